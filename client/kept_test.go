@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
@@ -104,7 +105,7 @@ func readAcrossAJump(t *testing.T, first int) {
 		time.AfterFunc(50*time.Second, func() { n.Enter(1000) })
 		time.Sleep(450 * time.Second)
 		blocks := n.Blocks()
-		must(0, keeper.Store.Backfill(headersOf(blocks[first-1:400])))
+		must(0, keeper.Store.Backfill(chaintest.Outlines(headersOf(blocks[first-1:400]))))
 		must(0, keeper.Store.Rebase(blocks[400]))
 		keeper.Heal()
 		if _, err := keeper.Block(ctx, 200); err == nil {

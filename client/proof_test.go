@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
@@ -28,8 +29,8 @@ func withoutCertificates(ctx context.Context, n *apitest.Network) (*apitest.Node
 	time.Sleep(6 * time.Second)
 	blocks := n.Blocks()
 	for _, b := range blocks[:5] {
-		must(0, node.Store.Backfill([]*chain.Header{b.Header()}))
-		must(node.Store.Shelve(b.Header().Height, b.Blobs()))
+		must(0, node.Store.Backfill(chaintest.Outlines([]*chain.Header{b.Header()})))
+		must(node.Store.Shelve(b.Header(), b.Blobs()))
 	}
 	must(0, node.Store.Bridge(1, blocks[5]))
 	node.Heal()
@@ -164,10 +165,10 @@ func TestAGapHidesNoProofOfAnOlderBlockWithoutItsCertificate(t *testing.T) {
 		time.Sleep(7 * time.Second)
 		blocks := n.Blocks()
 		for _, b := range blocks[:5] {
-			must(0, node.Store.Backfill([]*chain.Header{b.Header()}))
+			must(0, node.Store.Backfill(chaintest.Outlines([]*chain.Header{b.Header()})))
 		}
 		must(0, node.Store.Rebase(blocks[5]))
-		must(node.Store.Shelve(2, nil))
+		must(node.Store.Shelve(blocks[1].Header(), nil))
 		node.Heal()
 		if block, err := connect(n, nil, node).Block(ctx, 2); err != nil || block.Hash() != blocks[1].Hash() {
 			t.Error(err)

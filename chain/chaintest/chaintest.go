@@ -120,3 +120,11 @@ func Row(ns chain.Namespace, blobs ...chain.Blob) *chain.Row {
 	}
 	return chain.NewRow(refs, blobs, nil)
 }
+
+// Outlines returns some headers whole, as a store takes them and a peer sends them.
+func Outlines(headers []*chain.Header) (outlines []chain.Outline) {
+	for _, h := range headers {
+		outlines = append(outlines, h.Outline())
+	}
+	return outlines
+}

@@ -30,7 +30,7 @@ func TestARewindPassesOverBlocksThatWereSkipped(t *testing.T) {
 	}
 	defer s.Close()
 	dir := t.TempDir()
-	err = errors.Join(s.Commit(blocks[0]), s.Backfill([]*chain.Header{blocks[1].Header()}), s.Rebase(blocks[2]), saveBlobsAbove(t.Context(), s, 1, dir))
+	err = errors.Join(s.Commit(blocks[0]), s.Backfill(chaintest.Outlines([]*chain.Header{blocks[1].Header()})), s.Rebase(blocks[2]), saveBlobsAbove(t.Context(), s, 1, dir))
 	if saved, _ := os.ReadDir(dir); err != nil || len(saved) != 1 {
 		t.Errorf("it has saved %v: %v", saved, err)
 	}
@@ -74,8 +74,8 @@ func abandonedArchive(t *testing.T) (dir string, tip func() uint64) {
 		return s
 	}
 	s := open()
-	check(s.Commit(blocks[:2]...), s.Backfill(headers[2:5]))
-	_, err = s.Shelve(5, blocks[4].Blobs())
+	check(s.Commit(blocks[:2]...), s.Backfill(chaintest.Outlines(headers[2:5])))
+	_, err = s.Shelve(blocks[4].Header(), blocks[4].Blobs())
 	check(err, s.Bridge(5, blocks[5]), s.Close())
 	return string(own), func() uint64 {
 		s := open()

@@ -30,7 +30,7 @@ func TestNodesThatAllRebuildGiveEachOtherTheirHeaders(t *testing.T) {
 					var lost [][]byte
 					for height := 1; height <= damaged; height++ {
 						if height%len(w.nodes) != i {
-							lost = append(lost, must(n.process.store.Header(uint64(height))).Append(nil))
+							lost = append(lost, must(n.process.store.Brief(uint64(height))).Append(nil))
 						}
 					}
 					n.process.kill(time.Second)

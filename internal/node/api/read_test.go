@@ -315,7 +315,7 @@ func TestAKeeperCallsABlockThatItSkippedExpiredOnlyOnceNoContactHasIt(t *testing
 		time.Sleep(2 * retention)
 		blocks, edge := n.Blocks(), lost.Height+2
 		for _, b := range blocks[:edge-1] {
-			must(0, keeper.Store.Backfill([]*chain.Header{b.Header()}))
+			must(0, keeper.Store.Backfill(chaintest.Outlines([]*chain.Header{b.Header()})))
 		}
 		must(0, keeper.Store.Rebase(blocks[edge-1]))
 		keeper.Heal()
@@ -355,7 +355,7 @@ func jump(n *apitest.Network, keeper *apitest.Node, edge uint64) {
 	time.Sleep(2 * retention)
 	blocks := n.Blocks()
 	for _, b := range blocks[:edge-1] {
-		must(0, keeper.Store.Backfill([]*chain.Header{b.Header()}))
+		must(0, keeper.Store.Backfill(chaintest.Outlines([]*chain.Header{b.Header()})))
 	}
 	must(0, keeper.Store.Rebase(blocks[edge-1]))
 	keeper.Heal()

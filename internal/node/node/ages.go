@@ -16,7 +16,8 @@ func (n *node) newAges() *ages.Watch {
 		if height > n.store.Bounds().Tip.Height { // A node that catches up has later headers too.
 			return nil, store.ErrNotFound
 		}
-		return n.store.Header(height)
+		b, err := n.store.Brief(height)
+		return b.Header(), err
 	}
 	return ages.New(h.Genesis, committed, n.store.Bounds().Tip, kept, h.KeepAges, ages.Now())
 }

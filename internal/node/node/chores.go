@@ -28,7 +28,9 @@ const (
 
 // tendStore syncs the catalog, looks after the documents and prunes, which could keep the loop waiting.
 func (n *node) tendStore(ctx context.Context) error {
-	return n.repeat(ctx, "prune", func() error { return errors.Join(n.store.SyncCatalog(), n.store.MendDocuments(), n.store.Prune()) })
+	return n.repeat(ctx, "prune", func() error {
+		return errors.Join(n.store.SyncCatalog(), n.store.MendDocuments(), n.store.RecallRecent(), n.store.Prune())
+	})
 }
 
 // awaitRecovery looks for the operator's order to recover. It runs by itself, because the store's chores can wait long for the disk.

@@ -206,7 +206,7 @@ func (b *backlog) receive(r *request, reply Checked) {
 		w.next = max(w.next, reply.edge)
 	case len(reply.blocks) == 0 && reply.height >= r.first:
 		if w.offered = nil; !reply.pruned {
-			s.out.Shelve, w.offered = append(s.out.Shelve, Salvage{r.first, reply.intact}), &offer{r.first, *w}
+			s.out.Shelve, w.offered = append(s.out.Shelve, reply.salvage(r.first)), &offer{r.first, *w}
 		}
 		// Unless the store takes those blobs, its copy is damaged, and so may be those after it. A step by lot lets later sweeps find what this one passes over.
 		w.next, w.misses, w.passed = r.first+1+s.Chooser.Rand.Uint64N(1<<min(w.misses, 32)), w.misses+1, true

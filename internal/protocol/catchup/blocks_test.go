@@ -125,7 +125,7 @@ func TestPeersThatSendFalsehoodsAreBanned(t *testing.T) {
 			return r
 		},
 		"headers for blocks": func(r *wire.SyncReply) *wire.SyncReply {
-			return &wire.SyncReply{ID: r.ID, Headers: []*chain.Header{r.Blocks[0].Proof.Header}}
+			return &wire.SyncReply{ID: r.ID, Headers: chaintest.Outlines([]*chain.Header{r.Blocks[0].Proof.Header})}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

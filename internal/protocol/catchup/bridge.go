@@ -47,7 +47,7 @@ type survey struct {
 	reach  uint64 // how far above that the next request looks for a certificate
 	top    chain.Block
 	want   store.Link
-	linked []*chain.Header // for the next Step to hand over
+	linked []chain.Outline // for the next Step to hand over
 }
 
 // Bridged is a certified block, and the first of those below it whose blobs the store has taken without
@@ -147,7 +147,7 @@ func (b *bridge) handOver(tip chain.Anchor) {
 	case lowest.Height > v.first:
 		return
 	case jumps && s.rebase.followsExpired(s.charter, lowest.Anchor(), s.target):
-		traceBelow(s, lowest, new(v.top.Proof()))
+		traceBelow(s, lowest.Brief, new(v.top.Proof()))
 	case jumps || lowest.Parent != tip.Hash:
 		b.giveUp()
 		return
@@ -179,7 +179,7 @@ func (b *bridge) receive(r *request, reply Checked) {
 	case b.run.first == 0:
 		a.beginSurvey(b.height)
 	default:
-		s.out.Shelve, a.offered = append(s.out.Shelve, Salvage{r.first, reply.intact}), true
+		s.out.Shelve, a.offered = append(s.out.Shelve, reply.salvage(r.first)), true
 	}
 }
 

@@ -23,14 +23,14 @@ func TestARunWithoutCertificatesIsCrossedAndNoLiarChangesIt(t *testing.T) {
 		},
 		"false headers with their blobs": func(r *wire.SyncReply) *wire.SyncReply {
 			for i, header := range r.Headers {
-				forged := *header
-				if forged.Blobs = other.blocks[0].Header().Blobs; i > 0 {
+				forged := *other.blocks[header.Height-1].Header()
+				if forged.Parent = header.Parent; i > 0 {
 					forged.Parent = r.Headers[i-1].Hash()
 				}
-				r.Headers[i] = &forged
+				r.Headers[i] = forged.Outline()
 			}
 			if len(r.Intact) > 0 {
-				r.Intact = other.blocks[0].Blobs()
+				r.Damaged, r.Intact = other.blocks[r.Damaged.Height-1].Header(), other.blocks[0].Blobs()
 			}
 			return r
 		},
@@ -113,7 +113,7 @@ func TestAJumpOntoLostCertificatesSkipsNothingInsideTheWindow(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			liar := &server{name: "liar", lost: span{1, 199}, tamper: func(r *wire.SyncReply) *wire.SyncReply {
 				if r.Pruned {
-					r.Headers = []*chain.Header{h.blocks[edge+20].Header()}
+					r.Headers = chaintest.Outlines([]*chain.Header{h.blocks[edge+20].Header()})
 				}
 				return r
 			}}
@@ -157,7 +157,7 @@ func TestNoFalseEdgeMakesANodeStoreHeadersBelowItsTip(t *testing.T) {
 		w = newWorld(t, h, &server{name: "liar", claim: 150, tamper: func(r *wire.SyncReply) *wire.SyncReply {
 			asked := w.pipeline.requests[slices.IndexFunc(w.pipeline.requests, func(q *request) bool { return q.id == r.ID })]
 			if r.Height = 150; asked.purpose == forBridge && asked.first == 51 {
-				r.Pruned, r.Headers = true, []*chain.Header{&header}
+				r.Pruned, r.Headers = true, chaintest.Outlines([]*chain.Header{&header})
 			} else if asked.purpose == forBridge && asked.first < 7 {
 				r.Blocks = nil
 			} else if asked.purpose == forBridgeHeaders {

@@ -18,13 +18,14 @@ type Checked struct {
 	pruned bool
 	edge   uint64 // where the sender says that its blocks begin, if it cannot send the first
 
-	archive, withholds bool         // the sender's word
-	search             uint32       // and so is this
-	intact             []chain.Blob // of a block that it cannot send whole; only the store can tell whether they are
+	archive, withholds bool          // the sender's word
+	search             uint32        // and so is this
+	intact             []chain.Blob  // of a block that it cannot send whole; only the store can tell whether they are
+	damaged            *chain.Header // that block's, as it says
 
 	first   uint64 // the height of the first block or header
 	blocks  []chain.Block
-	headers []*chain.Header // linked to each other, but not yet to the chain
+	headers []chain.Outline // linked to each other, but not yet to the chain
 	bytes   int
 }
 
@@ -41,6 +42,13 @@ func (c *Checked) Screen(accept func(chain.Certified) bool) {
 
 func (c *Checked) count() int { return len(c.blocks) + len(c.headers) }
 
+func (c *Checked) salvage(height uint64) Salvage {
+	if c.damaged != nil && c.damaged.Height == height {
+		return Salvage{height, c.damaged, c.intact}
+	}
+	return Salvage{Height: height, Blobs: c.intact}
+}
+
 func (c *Checked) chunk(from *peer) chunk {
 	return chunk{span{c.first, c.first + uint64(c.count()) - 1}, from, c.blocks, c.headers, c.bytes}
 }
@@ -53,6 +61,7 @@ func Check(charter *chain.Charter, reply *wire.SyncReply) Checked {
 	if reply.Pruned && len(reply.Blocks) == 0 && len(headers) == 1 {
 		c.edge, headers = headers[0].Height, nil
 	}
+	c.damaged = reply.Damaged
 	if len(reply.Blocks) > maxBlocks || len(reply.Headers) > maxHeaders {
 		c.err = errors.New("too many heights")
 	} else {
@@ -83,7 +92,7 @@ func (c *Checked) addBlocks(charter *chain.Charter, claimed []wire.Block) error 
 		if err != nil {
 			return err
 		}
-		if err := c.admit(block.Header(), blockSize(b)); err != nil {
+		if err := c.admit(block.Header().Height, blockSize(b)); err != nil {
 			return err
 		}
 		c.blocks = append(c.blocks, block)
@@ -91,12 +100,12 @@ func (c *Checked) addBlocks(charter *chain.Charter, claimed []wire.Block) error 
 	return nil
 }
 
-func (c *Checked) addHeaders(headers []*chain.Header) error {
+func (c *Checked) addHeaders(headers []chain.Outline) error {
 	for i, h := range headers {
 		if i > 0 && h.Parent != headers[i-1].Hash() {
 			return fmt.Errorf("header %d does not follow from the one before it", h.Height)
 		}
-		if err := c.admit(h, headerSize(len(h.Blobs))); err != nil {
+		if err := c.admit(h.Height, outlineSize(h)); err != nil {
 			return err
 		}
 		c.headers = headers[:i+1]
@@ -105,12 +114,12 @@ func (c *Checked) addHeaders(headers []*chain.Header) error {
 }
 
 // admit accounts for the reply's next block or header.
-func (c *Checked) admit(h *chain.Header, size int) error {
+func (c *Checked) admit(height uint64, size int) error {
 	if c.count() == 0 {
-		c.first = h.Height
+		c.first = height
 	}
-	if want := c.first + uint64(c.count()); h.Height != want {
-		return fmt.Errorf("height %d stands where %d belongs", h.Height, want)
+	if want := c.first + uint64(c.count()); height != want {
+		return fmt.Errorf("height %d stands where %d belongs", height, want)
 	}
 	if c.bytes >= replyBytes {
 		return errors.New("too many bytes")

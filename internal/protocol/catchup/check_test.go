@@ -39,14 +39,14 @@ func TestAReplyMustProveItselfAndKeepToItsLimits(t *testing.T) {
 		reply wire.SyncReply
 		want  string
 	}{
-		"the most headers":    {wire.SyncReply{Headers: headers[:maxHeaders]}, ""},
-		"a header too many":   {wire.SyncReply{Headers: headers}, "too many heights"},
+		"the most headers":    {wire.SyncReply{Headers: chaintest.Outlines(headers[:maxHeaders])}, ""},
+		"a header too many":   {wire.SyncReply{Headers: chaintest.Outlines(headers)}, "too many heights"},
 		"a block too many":    {wire.SyncReply{Blocks: blocksOf(headers[:maxBlocks+1])}, "too many heights"},
 		"the most bytes":      {wire.SyncReply{Blocks: large[:11]}, ""},
 		"a block after those": {wire.SyncReply{Blocks: large}, "too many bytes"},
 		"a forged commit":     {wire.SyncReply{Blocks: forged}, "invalid signature"},
-		"a broken link":       {wire.SyncReply{Headers: []*chain.Header{headers[0], &unlinked}}, "does not follow"},
-		"a skipped height":    {wire.SyncReply{Headers: []*chain.Header{headers[0], &skipping}}, "stands where"},
+		"a broken link":       {wire.SyncReply{Headers: chaintest.Outlines([]*chain.Header{headers[0], &unlinked})}, "does not follow"},
+		"a skipped height":    {wire.SyncReply{Headers: chaintest.Outlines([]*chain.Header{headers[0], &skipping})}, "stands where"},
 	} {
 		if err := Check(n.Charter, &c.reply).err; (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: %v", name, err)

@@ -38,6 +38,10 @@ func transit(blockBytes int) time.Duration {
 // asker and the server must agree on them, to agree on when a reply is full.
 func headerSize(blobs int) int { return 200 + 72*blobs }
 
+func outlineSize(o chain.Outline) int {
+	return headerSize(o.Count()+o.Skips.Len()) + 72*max(0, len(o.Rows)-1)
+}
+
 func blockSize(b wire.Block) int {
 	size := headerSize(len(b.Blobs)) + len(b.Proof.Certificate.Signatures)*len(chain.Signature{})
 	for _, blob := range b.Blobs {

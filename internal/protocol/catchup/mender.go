@@ -173,6 +173,9 @@ func (m *Mender) Store(blocks []chain.Block) {
 
 // Salvage writes the blobs of [Actions.Salvaged]. So two nodes that have different blobs of a block damaged mend each other.
 func (m *Mender) Salvage(s Salvage) {
+	if s.Header != nil && !m.env.Check(m.env.Store.RepairHeader(s.Header)) {
+		return
+	}
 	whole, err := m.env.Store.RepairBlobs(s.Height, s.Blobs)
 	if !m.env.Check(err) || !whole {
 		return
@@ -189,7 +192,11 @@ func (m *Mender) Salvage(s Salvage) {
 
 // Shelve offers the store the blobs of [Actions.Shelve], and tells the syncer whether it took them.
 func (m *Mender) Shelve(b Salvage) {
-	taken, err := m.env.Store.Shelve(b.Height, b.Blobs)
+	var taken bool
+	var err error
+	if b.Header != nil {
+		taken, err = m.env.Store.Shelve(b.Header, b.Blobs)
+	}
 	m.syncer.rebase.shelved(b.Height, m.env.Check(err) && taken)
 }
 

@@ -26,7 +26,7 @@ type chunk struct {
 	span
 	peer    *peer
 	blocks  []chain.Block
-	headers []*chain.Header
+	headers []chain.Outline
 	bytes   int
 }
 

@@ -171,7 +171,7 @@ func TestAReplyIsHeldOnlyIfItBringsSomethingNew(t *testing.T) {
 			t.Errorf("after %v it holds %d replies", c.span, len(l.chunks))
 		}
 	}
-	l.keep(&request{purpose: forHeaders}, Checked{first: 50, headers: make([]*chain.Header, 3), bytes: 60})
+	l.keep(&request{purpose: forHeaders}, Checked{first: 50, headers: make([]chain.Outline, 3), bytes: 60})
 	if l.blockBytes != 30 || l.headerBytes != 20 {
 		t.Errorf("it takes a block for %d bytes, and a header for %d", l.blockBytes, l.headerBytes)
 	}
@@ -212,7 +212,7 @@ func TestOneStepHandsOverOneBatch(t *testing.T) {
 }
 
 func TestAReplyThatDoesNotAnswerItsRequestIsAMismatch(t *testing.T) {
-	blocks, headers := tiny.blocks[:2], make([]*chain.Header, 2)
+	blocks, headers := tiny.blocks[:2], make([]chain.Outline, 2)
 	for i, c := range []struct {
 		why      purpose
 		reply    Checked

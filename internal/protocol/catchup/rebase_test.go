@@ -79,11 +79,11 @@ func TestForgedHeadersAreNeverStored(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			liar := &server{name: "liar", tamper: func(r *wire.SyncReply) *wire.SyncReply {
 				for i, header := range r.Headers {
-					forged := *header
+					forged := *header.Header()
 					if forged.Traces = chain.Sum([]byte("forged")); relink && i > 0 {
 						forged.Parent = r.Headers[i-1].Hash()
 					}
-					r.Headers[i] = &forged
+					r.Headers[i] = forged.Outline()
 				}
 				return r
 			}}
@@ -117,7 +117,7 @@ func TestConvergesWhileThePrunerMoves(t *testing.T) {
 func TestResumesADescentAfterACrash(t *testing.T) {
 	// Header 5000 was stored before the crash, and nobody would send it again.
 	w := newWorld(t, old(), &server{name: "peer", tamper: func(r *wire.SyncReply) *wire.SyncReply {
-		if i := slices.IndexFunc(r.Headers, func(h *chain.Header) bool { return h.Height == 5000 }); i >= 0 {
+		if i := slices.IndexFunc(r.Headers, func(h chain.Outline) bool { return h.Height == 5000 }); i >= 0 {
 			r.Headers = r.Headers[:i]
 		}
 		return r

@@ -24,7 +24,7 @@ func (r *Rebuilder) Stepped(progress store.Rebuild) {
 	s := r.syncer
 	r.stepping, s.descent, s.pipeline.chunks, s.clock.changed = false, nil, nil, true
 	if progress.Stage == store.FetchingHeaders {
-		s.descent = &descent{next: progress.Missing.Height, hash: progress.Missing.Hash}
+		s.descent = &descent{next: progress.Missing.Height, hash: progress.Missing.Hash, whole: true}
 	}
 }
 

@@ -75,7 +75,7 @@ func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration)
 	}
 	s.out.Requests = append(s.out.Requests, Request{p.key, &wire.SyncRequest{
 		ID: r.id, From: heights.first, Count: heights.len(), HeadersOnly: why.isForHeaders(),
-		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1), Window: window, Partial: why == forRepair || why == forOlder || why == forBridge,
+		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1), Window: window, Partial: why == forRepair || why == forOlder || why == forBridge || why == forHeaders && s.descent != nil && s.descent.whole,
 	}})
 	return r
 }
@@ -144,7 +144,7 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 		s.out.Repairs = append(s.out.Repairs, s.repairs.receive(reply)...)
 		s.pipeline.noteSizes(reply)
 		if len(reply.intact) > 0 && s.repairs.has(r.first) {
-			s.out.Salvaged = append(s.out.Salvaged, Salvage{r.first, reply.intact})
+			s.out.Salvaged = append(s.out.Salvaged, reply.salvage(r.first))
 		}
 	default:
 		s.pipeline.rate(r, reply, now)

@@ -14,7 +14,8 @@ import (
 type Ledger interface {
 	Bounds() store.Bounds
 	FirstHeld(from uint64) uint64
-	Header(height uint64) (*chain.Header, error)
+	Brief(height uint64) (*chain.Brief, error)
+	Outline(height uint64, whole bool) (chain.Outline, error)
 	Proof(height uint64) (chain.Proof, error)
 	Blobs(height uint64) ([]chain.Blob, error)
 	Blob(height uint64, index int) (chain.Blob, error)
@@ -31,7 +32,7 @@ func within(charter *chain.Charter, ledger Ledger, filled uint64, req *wire.Sync
 		return narrowed{ledger, bounds.Earliest}
 	}
 	isPast := func(window time.Duration, height uint64) bool {
-		next, err := ledger.Header(height + 1)
+		next, err := ledger.Brief(height + 1)
 		return err == nil && charter.WindowLeft(window, next.Anchor(), bounds.Tip) < 0
 	}
 	if req.Window < charter.Retention.Duration || req.From == 0 || req.From >= bounds.Tip.Height ||
@@ -66,7 +67,7 @@ func (l narrowed) Proof(height uint64) (chain.Proof, error) {
 func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 	reply := &wire.SyncReply{ID: req.ID}
 	if req.HeadersOnly {
-		reply.Headers = readHeaders(ledger, req.From, req.Count)
+		reply.Headers = readHeaders(ledger, req.From, req.Count, req.Partial)
 	} else {
 		reply.Blocks = readBlocks(ledger, req.From, req.Count)
 	}
@@ -90,11 +91,11 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 		}
 		reply.Pruned, reply.Blocks = true, readBlocks(ledger, edge, maxBlocks)
 		if len(reply.Blocks) == 0 && edge > req.From {
-			reply.Headers = readHeaders(ledger, edge, 1) // It may have lost only the certificate.
+			reply.Headers = readHeaders(ledger, edge, 1, false) // It may have lost only the certificate.
 		}
 	}
 	if req.Partial && !req.HeadersOnly && !reply.Pruned && len(reply.Blocks) == 0 {
-		reply.Intact = readIntact(ledger, req.From)
+		reply.Damaged, reply.Intact = readIntact(ledger, req.From)
 	}
 	if req.WantTip || reply.Pruned {
 		if tip, err := ledger.Proof(reply.Height); err == nil {
@@ -105,15 +106,17 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 }
 
 // readHeaders begins at the first of those heights that is held. A store that rebuilds its index has only the higher ones.
-func readHeaders(ledger Ledger, from uint64, count int) (headers []*chain.Header) {
-	for i, bytes := 0, 0; i < min(count, maxHeaders) && bytes < replyBytes; i++ {
-		h, err := ledger.Header(from + uint64(i))
+func readHeaders(ledger Ledger, from uint64, count int, whole bool) (headers []chain.Outline) {
+	for i, bytes, encoded := 0, 0, 0; i < min(count, maxHeaders) && bytes < replyBytes; i++ {
+		h, err := ledger.Outline(from+uint64(i), whole)
 		if len(headers) == 0 && errors.Is(err, store.ErrNotFound) {
 			continue
 		} else if err != nil {
 			break
+		} else if encoded += len(h.Append(nil)); bytes > 0 && encoded > frameBytes {
+			break
 		}
-		headers, bytes = append(headers, h), bytes+headerSize(len(h.Blobs))
+		headers, bytes = append(headers, h), bytes+outlineSize(h)
 	}
 	return headers
 }
@@ -138,16 +141,16 @@ func readBlock(ledger Ledger, height uint64) (wire.Block, error) {
 	return wire.Block{Proof: proof, Blobs: blobs}, err
 }
 
-// readIntact returns those blobs of a block that can be read.
-func readIntact(ledger Ledger, height uint64) (intact []chain.Blob) {
-	h, err := ledger.Header(height)
-	if err != nil {
-		return nil
+// readIntact returns the header of a block, and those of its blobs that can be read.
+func readIntact(ledger Ledger, height uint64) (h *chain.Header, intact []chain.Blob) {
+	o, err := ledger.Outline(height, true)
+	if err != nil || o.Whole() == nil {
+		return nil, nil
 	}
-	for i := range h.Blobs {
+	for i := range o.Count() {
 		if b, err := ledger.Blob(height, i); err == nil {
 			intact = append(intact, b)
 		}
 	}
-	return intact
+	return o.Whole(), intact
 }

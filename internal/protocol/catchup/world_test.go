@@ -92,11 +92,20 @@ func (s *server) FirstHeld(from uint64) uint64 {
 	return from
 }
 
-func (s *server) Header(height uint64) (*chain.Header, error) {
+func (s *server) Brief(height uint64) (*chain.Brief, error) {
+	o, err := s.Outline(height, true)
+	return o.Brief, err
+}
+
+func (s *server) Outline(height uint64, whole bool) (chain.Outline, error) {
 	if height == 0 || height > s.tip {
-		return nil, store.ErrNotFound
+		return chain.Outline{}, store.ErrNotFound
 	}
-	return s.blocks[height-1].Header(), nil
+	o := s.blocks[height-1].Header().Outline()
+	if !whole || height < s.Bounds().Kept || s.FirstHeld(height) > height {
+		return o.Expired(), nil
+	}
+	return o, nil
 }
 
 func (s *server) Proof(height uint64) (chain.Proof, error) {
@@ -338,7 +347,7 @@ func (w *world) shelve(b Salvage) bool {
 			w.t.Fatalf("shelved block %d without header %d", b.Height, height)
 		}
 	}
-	if w.held[b.Height] || !slices.EqualFunc(w.history.blocks[b.Height-1].Header().Blobs, b.Blobs, chain.BlobRef.Matches) {
+	if w.held[b.Height] || b.Header == nil || b.Header.Hash() != w.history.blocks[b.Height-1].Hash() || !slices.EqualFunc(w.history.blocks[b.Height-1].Header().Blobs, b.Blobs, chain.BlobRef.Matches) {
 		return false
 	}
 	w.shelved[b.Height], w.held[b.Height] = true, b.Height <= w.older.High

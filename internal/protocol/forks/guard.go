@@ -38,7 +38,7 @@ type Guard struct {
 // NewGuard returns the Guard of a replica that starts now. If the order keeps a block, [Guard.Choose] must follow.
 func NewGuard(env *host.Env, table *peers.Table, order Order) *Guard {
 	g := &Guard{
-		env: env, peers: table, watch: &watch{ledger: env.Store, era: order.Era}, order: order, believed: order.Era,
+		env: env, peers: table, watch: &watch{ledger: storeLedger{env.Store}, era: order.Era}, order: order, believed: order.Era,
 		showAt: env.Now().Add(timing.ShowCommitEvery), signsFrom: env.Now().Add(timing.OrderWait),
 	}
 	if !env.IsAtLaunch() { // There is then no block to hear of.
@@ -189,7 +189,7 @@ func (g *Guard) TakeChosen() *chain.Proof {
 // as the one at the edge of the window. Headers that lead from it to another block than the tip are a fork.
 func (g *Guard) CheckRebase(err error, edge chain.Proof) bool {
 	if unlinked, ok := errors.AsType[*store.UnlinkedError](err); ok {
-		err = g.watch.unlinked(unlinked.Header, edge)
+		err = g.watch.unlinked(unlinked.Header.Header(), edge)
 	}
 	return g.check(err)
 }

@@ -18,12 +18,28 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// ledger is the chain that a node has committed. A [store.Store] is one.
+// ledger is the chain that a node has committed. Its headers may be briefs.
 type ledger interface {
 	Bounds() store.Bounds
 	Header(height uint64) (*chain.Header, error)
 	Proof(height uint64) (chain.Proof, error)
 	Ancestor(of *chain.Header, height uint64) (*chain.Header, error)
+}
+
+// storeLedger gives briefs, since those are kept for good.
+type storeLedger struct{ store *store.Store }
+
+func (l storeLedger) Bounds() store.Bounds                     { return l.store.Bounds() }
+func (l storeLedger) Proof(height uint64) (chain.Proof, error) { return l.store.Proof(height) }
+
+func (l storeLedger) Header(height uint64) (*chain.Header, error) {
+	b, err := l.store.Brief(height)
+	return b.Header(), err
+}
+
+func (l storeLedger) Ancestor(of *chain.Header, height uint64) (*chain.Header, error) {
+	b, err := l.store.Ancestor(of.Brief(), height)
+	return b.Header(), err
 }
 
 // watch compares commits with the ledger and with each other. It finds a fork

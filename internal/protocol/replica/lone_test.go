@@ -238,7 +238,7 @@ func TestARebuildGoesBackToItsOwnCopiesAfterAPeerHasBridgedAGap(t *testing.T) {
 	l.wantStatus(replica.Syncing, "rebuilding its index.*")
 	for _, m := range l.host.Take(l.upstream.Key) {
 		if request, ok := m.(*wire.SyncRequest); ok {
-			l.hear(&wire.SyncReply{ID: request.ID, Headers: []*chain.Header{header}, Withholds: true})
+			l.hear(&wire.SyncReply{ID: request.ID, Headers: chaintest.Outlines([]*chain.Header{header}), Withholds: true})
 		}
 	}
 	if l.wait(0); l.count(replica.Rebuilt) != 1 || l.Status().Height != tip {

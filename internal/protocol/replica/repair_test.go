@@ -73,7 +73,7 @@ func (s *scene) mustHoldWhole(blocks []chain.Block) {
 	for _, b := range blocks {
 		height := b.Header().Height
 		must(s.t, s.store.Check(height))
-		if h, _ := s.store.Header(height); h.Hash() != b.Hash() {
+		if h, _ := s.store.Brief(height); h.Hash() != b.Hash() {
 			s.t.Fatalf("it holds another block at height %d", height)
 		}
 	}
@@ -88,9 +88,9 @@ func TestANodeFetchesWhatItsDiskHasLostWithoutBeingAsked(t *testing.T) {
 	blocks := extend(g, nil, 1100, "main")
 	peer := storeOf(t, vfs.NewMem(), g, blocks)
 	for name, lost := range map[string][]string{
-		"the index and a catalog file": {"index", "witness", "blobs/0000000000.cat"},
+		"the index and a catalog file": {"index", "witness", "blobs/0000000000-256.cat"},
 		"two segments":                 {"blobs/0000000002.seg", "blobs/0000000050.seg"},
-		"a catalog file":               {"blobs/0000000000.cat"},
+		"a catalog file":               {"blobs/0000000000-256.cat"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			disk := vfs.NewMem()

@@ -42,12 +42,20 @@ func SyncDir(fs vfs.FS, dir string) error {
 
 // Replace atomically gives path new contents. It returns the file, open for appending.
 func Replace(fs vfs.FS, path string, contents []byte) (vfs.File, error) {
+	return ReplaceWith(fs, path, func(f vfs.File) error {
+		_, err := f.Write(bytes.Clone(contents)) // A vfs.File may change what it is given.
+		return err
+	})
+}
+
+// ReplaceWith is [Replace] for contents that a function writes.
+func ReplaceWith(fs vfs.FS, path string, write func(vfs.File) error) (vfs.File, error) {
 	temporary := path + ".new"
 	f, err := fs.Create(temporary, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	if _, err = f.Write(bytes.Clone(contents)); err == nil { // A vfs.File may change what it is given.
+	if err = write(f); err == nil {
 		err = f.Sync()
 	}
 	if err == nil {

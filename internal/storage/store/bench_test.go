@@ -55,6 +55,7 @@ func (p *producer) blocks(count, size int) []chain.Block {
 		for v := range 120 {
 			h.Heard.Add(v)
 		}
+		h = p.Extend(p.tip, *h)
 		blocks[i], p.tip = p.Commit(h, blobs...), h.Anchor()
 		for c := blocks[i].Certificate(); len(c.Signatures) < 81; {
 			var filler chain.Signature
@@ -74,9 +75,10 @@ func (p *producer) expire(t testing.TB, s *Store, heights uint64) {
 			for range p.MaxBlobs {
 				h.Blobs = append(h.Blobs, randomBlob(16).Ref(chain.Namespace(fmt.Sprintf("rollup-%02d", mathrand.N(40)))))
 			}
+			h = p.Extend(p.tip, *h)
 			headers[i], p.tip = h, h.Anchor()
 		}
-		ok(t, s.Backfill(headers))
+		ok(t, s.Backfill(chaintest.Outlines(headers)))
 	}
 	ok(t, s.Rebase(p.Commit(p.Header(p.tip, ""))))
 }

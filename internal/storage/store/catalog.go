@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"os"
 	"slices"
 	"sync"
@@ -33,18 +32,18 @@ const (
 // All heights of a file have slots of one size, so damage to one entry hides no
 // other, and an entry can be mended in place. See slots.go.
 type catalog struct {
-	fs       vfs.FS
-	dir      string
-	fuse     *fuse
-	seed     uint32 // of the checksums, so that another chain's entries fail them, and another format's
-	slotSize int    // of a file that has not been widened
+	fs   vfs.FS
+	dir  string
+	fuse *fuse
+	seed uint32 // of the checksums, so that another chain's entries fail them, and another format's
 
-	naming  sync.RWMutex   // held across a read, so that its file is not replaced meanwhile
-	widened map[uint64]int // the slot sizes of the other files, by number; see [catalog.list]
+	old         sync.Map // the numbers of the files of format 9; see [catalog.list]
+	oldSlotSize int
 
 	// Only the store's writer uses these.
 	file   vfs.File
 	number uint64 // of file
+	tail   int64  // where the next entry goes on in it
 
 	syncing sync.Mutex // held across an fsync, which writes do not wait for
 	oldest  uint64     // no file has a lower number; guarded by syncing
@@ -79,7 +78,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func newCatalog(fs vfs.FS, dir string, fuse *fuse, g *chain.Genesis) *catalog {
 	genesis := g.Hash()
-	return &catalog{fs: fs, dir: dir, fuse: fuse, seed: crc32.Checksum(append(genesis[:], recordsName...), castagnoli), slotSize: slotSize(g), widened: map[uint64]int{}}
+	return &catalog{fs: fs, dir: dir, fuse: fuse, seed: crc32.Checksum(append(genesis[:], recordsName...), castagnoli), oldSlotSize: slotSize9(g)}
 }
 
 // entryHead is the start of an entry. The header, the certificate and the layout follow it.
@@ -89,6 +88,8 @@ type entryHead struct {
 	Older          Span
 	Sizes          [3]uint32
 }
+
+const entryHeadSize = 48
 
 func (c *catalog) encode(e *entry) []byte {
 	header, certificate, places := e.Header.Append(nil), e.Certificate.Append(nil), e.layout.encode()
@@ -127,22 +128,15 @@ func (c *catalog) decode(slot []byte) *entry {
 
 // read returns the entry of a height, or nil if it is missing or damaged.
 func (c *catalog) read(height uint64) (*entry, error) {
-	c.naming.RLock()
-	defer c.naming.RUnlock()
-	size := cmp.Or(c.widened[height/entriesPerFile], c.slotSize)
-	slot := make([]byte, size)
-	file, err := c.fs.Open(c.pathWith(height/entriesPerFile, size))
-	if err == nil {
-		var n int
-		if n, err = file.ReadAt(slot, int64(height%entriesPerFile)*int64(size)); errors.Is(err, io.EOF) {
-			slot, err = slot[:n], nil // The last entry of a file does not fill its slot.
-		}
-		err = errors.Join(err, file.Close())
-	}
+	var data []byte
+	err := c.withFile(height/entriesPerFile, func(file vfs.File) (err error) {
+		data, _, err = c.readEntry(file, height)
+		return err
+	})
 	if diskerr.Is(err) {
-		return nil, c.fuse.readFailed(err)
+		return nil, err
 	}
-	if e := c.decode(slot); e != nil && e.Header.Height == height {
+	if e := c.decode(data); e != nil && e.Header.Height == height {
 		return e, nil
 	}
 	return nil, nil
@@ -155,8 +149,17 @@ func (c *catalog) first(from uint64) (*entry, error) {
 		return nil, c.fuse.readFailed(err)
 	}
 	for _, n := range numbers {
+		if n < from/entriesPerFile {
+			continue
+		}
+		present, err := c.present(n, true)
+		if err != nil {
+			return nil, err
+		}
 		for height := max(from, n*entriesPerFile); height < (n+1)*entriesPerFile; height++ {
-			if e, err := c.read(height); e != nil || err != nil {
+			if !present[height%entriesPerFile] {
+				continue
+			} else if e, err := c.read(height); e != nil || err != nil {
 				return e, err
 			}
 		}
@@ -174,13 +177,14 @@ func (c *catalog) last(above uint64) (*entry, error) {
 		if n < above/entriesPerFile {
 			break
 		}
-		info, err := c.fs.Stat(c.path(n))
+		present, err := c.present(n, true)
 		if err != nil {
-			return nil, c.fuse.readFailed(err)
+			return nil, err
 		}
-		first := n * entriesPerFile
-		for height := first + min(uint64(info.Size())/uint64(c.slotOf(n)), entriesPerFile-1); height >= first && height > above; height-- {
-			if e, err := c.read(height); e != nil || err != nil {
+		for height := (n+1)*entriesPerFile - 1; height >= n*entriesPerFile && height > above; height-- {
+			if !present[height%entriesPerFile] {
+				continue
+			} else if e, err := c.read(height); e != nil || err != nil {
 				return e, err
 			}
 		}
@@ -205,26 +209,28 @@ func (c *catalog) resume(synced uint64) {
 	c.synced, c.written = synced, 0
 }
 
-// write puts an entry in its slot, without an fsync.
-func (c *catalog) write(e *entry) (err error) {
+// add puts an entry in its slot, without an fsync.
+func (c *catalog) add(e *entry) error { return c.put(e, false) }
+
+// write is [catalog.add] where there may be one already. If that has the same size, the new one takes its place
+// in the tail too, so that to write an entry again as it is cannot tear it.
+func (c *catalog) write(e *entry) error { return c.put(e, true) }
+
+func (c *catalog) put(e *entry, replaces bool) (err error) {
 	height, data := e.Header.Height, c.encode(e)
-	if len(data) > c.slotOf(height/entriesPerFile) {
-		if err := c.widen(height/entriesPerFile, len(data)); err != nil {
-			return c.fuse.writeFailed(err)
-		}
-	}
-	opened := c.file == nil || c.number != height/entriesPerFile
+	opened := !c.isOpen(height / entriesPerFile)
 	if opened {
-		if err := c.closeFile(); err != nil {
+		if err := c.open(height / entriesPerFile); err != nil {
 			return err
 		}
-		file, err := c.fs.OpenReadWrite(c.path(height/entriesPerFile), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return c.fuse.writeFailed(err)
-		}
-		c.file, c.number = file, height/entriesPerFile
 	}
-	if _, err := c.file.WriteAt(data, c.offset(height)); err != nil {
+	at := c.tail
+	if replaces {
+		if at, err = c.placeOf(height, len(data)); err != nil {
+			return c.fuse.readFailed(err)
+		}
+	}
+	if err := c.writeEntry(height, data, at); err != nil {
 		return c.fuse.writeFailed(err)
 	}
 	c.mu.Lock()
@@ -233,6 +239,25 @@ func (c *catalog) write(e *entry) (err error) {
 		c.dirty = append(c.dirty, c.number)
 	}
 	c.written, c.unnamed = max(c.written, height), c.unnamed || opened
+	return nil
+}
+
+func (c *catalog) isOpen(number uint64) bool { return c.file != nil && c.number == number }
+
+func (c *catalog) open(number uint64) error {
+	if err := c.closeFile(); err != nil {
+		return err
+	}
+	file, err := c.fs.OpenReadWrite(c.path(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return c.fuse.writeFailed(err)
+	}
+	c.file, c.number = file, number
+	info, err := file.Stat()
+	if err != nil {
+		return c.fuse.writeFailed(err)
+	}
+	c.tail = max(info.Size(), int64(entriesPerFile*c.slotOf(number)))
 	return nil
 }
 
@@ -329,18 +354,24 @@ func (s *Store) copyEntry(height uint64) error {
 	return s.insertEntry(e)
 }
 
-// insertEntry writes an entry below the tip. It first writes those between the end of the file and that one.
-// The survey goes by the lengths of files, so this entry would hide from it that they are missing.
+// insertEntry writes an entry below the tip. Before the first in a file, it writes the others that the file has lost.
+// The survey goes by the length of a file and by its last entry, so this one could hide from it that they are missing.
 func (s *Store) insertEntry(e *entry) error {
-	height := e.Header.Height
-	end, err := s.catalog.end(height / entriesPerFile)
+	number, st := e.Header.Height/entriesPerFile, s.current.Load()
+	if s.catalog.isOpen(number) {
+		return s.catalog.write(e)
+	}
+	present, err := s.catalog.present(number, false)
 	if err != nil {
 		return err
 	}
-	for lost := max(end, s.Bounds().Kept); lost < height; lost++ {
-		earlier, err := s.entryOf(lost)
-		if earlier != nil {
-			err = s.catalog.write(earlier)
+	for height := max(number*entriesPerFile, st.Kept); height < (number+1)*entriesPerFile && height <= max(st.Cataloged, e.Header.Height); height++ {
+		if present[height%entriesPerFile] || height == e.Header.Height {
+			continue
+		}
+		lost, err := s.entryOf(height)
+		if lost != nil {
+			err = s.catalog.add(lost)
 		}
 		if err != nil {
 			return err
@@ -363,18 +394,6 @@ func (s *Store) entryOf(height uint64) (*entry, error) {
 	return newEntry(proof, l, s.Bounds()), nil
 }
 
-// end returns the first height whose slot begins at or after the end of its file.
-func (c *catalog) end(number uint64) (uint64, error) {
-	info, err := c.fs.Stat(c.path(number))
-	if errors.Is(err, os.ErrNotExist) {
-		return number * entriesPerFile, nil
-	} else if err != nil {
-		return 0, c.fuse.readFailed(err)
-	}
-	size := int64(c.slotOf(number))
-	return number*entriesPerFile + uint64((info.Size()+size-1)/size), nil
-}
-
 // checkEntry fails with [ErrDamaged] if a block lacks an entry that was once durable.
 func (s *Store) checkEntry(height uint64) error {
 	if height > s.current.Load().Cataloged {
@@ -393,13 +412,21 @@ func (s *Store) MendCatalog(height uint64) error {
 }
 
 func (s *Store) mendEntry(height uint64) error {
-	// An entry that the disk cannot read is written again too, which may mend its sector.
-	if e, err := s.catalog.read(height); e != nil && !e.isSkipped() || err != nil && !Repairable(err) {
-		return err
+	e, unread := s.catalog.read(height)
+	if e != nil && !e.isSkipped() || unread != nil && !Repairable(unread) {
+		return unread
 	}
 	// The file that is open may no longer be the one under its name.
 	if err := s.catalog.closeFile(); err != nil {
 		return err
 	}
-	return s.copyEntry(height)
+	if unread == nil {
+		return s.copyEntry(height)
+	}
+	// An entry that the disk cannot read is written again too, which may mend its sector.
+	e, err := s.entryOf(height)
+	if e == nil {
+		return err
+	}
+	return s.catalog.add(e)
 }

@@ -20,37 +20,57 @@ func (s *Store) Check(height uint64) error {
 }
 
 func (s *Store) check(height uint64) error {
-	h, err := s.header(height)
+	if err := s.requireCommitted(height); err != nil {
+		return err
+	}
+	o, err := s.index.outline(height, false)
+	if err == nil && o.Height != height {
+		err = s.fuse.corrupt(fmt.Errorf("header %d stands where %d belongs", o.Height, height))
+	} else if err == nil {
+		err = cmp.Or(s.checkLink(o.Brief), s.checkHints(o))
+	}
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkChain(h), s.checkHints(h)); err != nil {
-		return err
-	}
-	proof, err := s.proof(height)
-	if err != nil {
-		return err
-	}
-	if _, err := s.genesis.CertifyCommit(proof); err != nil {
-		return s.fuse.corrupt(err)
-	}
-	if _, err = s.blobs(h); err != nil {
-		return err
-	}
-	return s.checkEntry(height)
+	return s.checkHeld(o.Brief)
 }
 
-func (s *Store) checkChain(h *chain.Header) error {
+// checkHeld checks what goes with the block. It has one row in memory at a time.
+func (s *Store) checkHeld(b *chain.Brief) error {
+	c, err := s.certificate(b.Height)
+	if err != nil {
+		return err
+	}
+	h, err := s.index.complete(b)
+	if err != nil {
+		return s.whyNoRefs(b.Height, err)
+	}
 	parent, err := s.anchor(h.Height - 1)
 	if err != nil {
 		return err
 	}
-	err = s.genesis.ValidateHeader(parent, h)
-	if tip := s.Bounds().Tip; h.Height == tip.Height && h.Anchor() != tip {
-		err = errors.New("it is not the tip that was committed")
-	}
-	if err != nil {
+	_, err = s.genesis.CertifyCommit(chain.Proof{Header: h, Certificate: c})
+	if err = cmp.Or(err, s.genesis.ValidateHeader(parent, h)); err != nil {
 		return s.fuse.corrupt(fmt.Errorf("header %d: %w", h.Height, err))
+	}
+	for span := range b.RowSpans() {
+		if _, err := s.blobs(h.Height, span.First, h.Blobs[span.First:span.First+span.Count]); err != nil {
+			return err
+		}
+	}
+	return s.checkEntry(h.Height)
+}
+
+// checkLink checks a header's place in the hash chain, which ends with the tip.
+func (s *Store) checkLink(b *chain.Brief) error {
+	parent, err := s.anchor(b.Height - 1)
+	switch tip := s.Bounds().Tip; {
+	case err != nil:
+		return err
+	case b.Parent != parent.Hash:
+		return s.fuse.corrupt(fmt.Errorf("header %d does not follow from the one before", b.Height))
+	case b.Height == tip.Height && b.Anchor() != tip:
+		return s.fuse.corrupt(fmt.Errorf("header %d is not the tip that was committed", b.Height))
 	}
 	return nil
 }
@@ -60,17 +80,17 @@ func (s *Store) anchor(height uint64) (chain.Anchor, error) {
 	if height == 0 {
 		return s.genesis.Anchor(), nil
 	}
-	h, err := s.header(height)
+	h, err := s.index.brief(height)
 	if err != nil {
 		return chain.Anchor{}, err
 	}
 	return h.Anchor(), nil
 }
 
-func (s *Store) checkHints(h *chain.Header) error {
-	for _, t := range topicsOf(h) {
+func (s *Store) checkHints(h chain.Outline) error {
+	for _, t := range hintsOf(h.Brief, h.BlobTraces()) {
 		found := false
-		err := s.index.hints(t, h.Height, func(height uint64) (bool, error) {
+		err := s.index.hints(t.topic, h.Height, func(height uint64, _ int) (bool, error) {
 			found = height == h.Height
 			return false, nil
 		})

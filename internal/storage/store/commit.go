@@ -15,7 +15,7 @@ var errNoBlock = errors.New("the block is empty")
 // Staged blobs are not written again, and the other staged blobs are forgotten.
 //
 // It takes two fsyncs if the blobs are staged and synced, and otherwise three,
-// however many blocks there are.
+// however many blocks there are. Readers do not wait for it.
 func (s *Store) Commit(blocks ...chain.Block) error {
 	return s.write(&s.writing, func() error {
 		if len(blocks) == 0 {
@@ -65,7 +65,7 @@ func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
 	}
 	var entries []*entry
 	for i, b := range blocks {
-		l := layout{Floor: previous.Staging.Segment, End: s.segments.end, Blobs: places[i]}
+		l := layout{Floor: previous.Staging.Segment, End: s.segments.end, Runs: runsOf(b.Header(), places[i])}
 		if i == 0 && b.Header().Height > previous.Tip.Height+1 {
 			l.Skipped = previous.Tip.Height + 1
 		}
@@ -74,9 +74,7 @@ func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
 	}
 	// Readers see a batch before they see the bounds that go with it, so it
 	// deletes only what the previous bounds had already given up.
-	for _, tag := range []byte{tagCertificate, tagDamaged, tagLayout} {
-		changes.deleteHeights(tag, previous.Swept, previous.Kept)
-	}
+	changes.sweep(previous.Swept, previous.Kept)
 	next.Swept, next.Staging, next.Cataloged = previous.Kept, s.segments.end, s.catalog.syncedThrough()
 	next.Filed = max(next.Filed, s.headerFiles.filed.Load())
 	next.Sequence++
@@ -85,12 +83,19 @@ func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
 	}
 	// Nobody sees a height before the catalog has it too, or a power cut that also took the index would take it back.
 	for _, e := range entries {
-		if err := s.catalog.write(e); err != nil {
+		if err := s.catalog.add(e); err != nil {
 			return s.fuse.blow(err)
 		}
 	}
 	if err := s.catalog.sync(); err != nil {
 		return err
+	}
+	if first := blocks[0].Header(); first.Height > previous.Tip.Height+1 {
+		s.recent.reset(chain.Anchor{Height: first.Height - 1, Elapsed: first.Elapsed})
+	}
+	for _, b := range blocks {
+		s.recent.add(s.genesis, b.Header())
+		s.lastHeaders.add(b.Header())
 	}
 	s.current.Store(&next)
 	s.staged.reset(next.Staging)

@@ -143,7 +143,7 @@ func (w *workload) batch() {
 func (w *workload) rebase() {
 	tip := w.tip()
 	for _, low := range []uint64{tip + 5, tip + 1} {
-		w.do(func() error { return w.store.Backfill(w.headers(low, low+3)) }, func(p *promises) { p.backfill = Span{low, tip + 8} })
+		w.do(func() error { return w.store.Backfill(w.expired(low, low+3)) }, func(p *promises) { p.backfill = Span{low, tip + 8} })
 	}
 	w.advance(tip+9, func() error { return w.store.Rebase(w.blocks[tip+9]) })
 }
@@ -178,7 +178,7 @@ func (c *history) keeps(t *testing.T, fs vfs.FS, p promises) {
 		}
 	}
 	if p.backfill.High > 0 && !advanced {
-		if link, _, err := s.Missing(c.blocks[p.backfill.High+1].Header()); err != nil || link.Height >= p.backfill.Low {
+		if link, _, err := s.Missing(c.blocks[p.backfill.High+1].Header().Brief()); err != nil || link.Height >= p.backfill.Low {
 			t.Fatalf("header %d is missing after %+v: %v", link.Height, p, err)
 		}
 	}

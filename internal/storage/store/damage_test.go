@@ -194,8 +194,8 @@ func TestVerifyReportsEveryDamagedHeightAndChangesNothing(t *testing.T) {
 	changes, forged, other := s.index.newBatch(), *c.blocks[4].Certificate(), *c.blocks[8].Header()
 	forged.Signatures, other.Round = []chain.Signature{{}}, 1
 	changes.set(key(tagCertificate, 4), forged.Append(nil))
-	changes.set(key(tagHeader, 8), other.Append(nil))
-	ok(t, changes.changes.Delete(commitmentTopic(c.blocks[6].Blobs()[0].Commitment()).hint(6), nil))
+	changes.set(key(tagHeader, 8), other.Brief().Append(nil))
+	ok(t, changes.changes.Delete(commitmentTopic(c.blocks[6].Header().BlobTraces()[0]).hint(6), nil))
 	ok(t, errors.Join(s.apply(changes, *s.current.Load()), s.Close(), fs.Remove(s.segments.path(2)), fs.Remove(s.segments.path(11))))
 
 	before := fs.String()

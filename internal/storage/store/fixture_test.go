@@ -92,6 +92,24 @@ func (c *history) headers(from, to uint64) (headers []*chain.Header) {
 	return headers
 }
 
+// expired returns what is kept of those headers for good.
+func (c *history) expired(from, to uint64) (outlines []chain.Outline) {
+	for _, h := range c.headers(from, to) {
+		outlines = append(outlines, h.Outline().Expired())
+	}
+	return outlines
+}
+
+// placesOf returns where the blobs of a block are.
+func placesOf(t testing.TB, s *Store, height uint64) []location {
+	t.Helper()
+	h, err := s.header(height)
+	ok(t, err)
+	places, err := s.places(height, 0, h.Blobs)
+	ok(t, err)
+	return places
+}
+
 func (c *history) open(t testing.TB, fs vfs.FS, options Options) *Store {
 	t.Helper()
 	s, err := Open(fs, testDir, c.Genesis, options)
@@ -157,17 +175,33 @@ func (c *history) agrees(t testing.TB, s *Store, tolerated ...error) {
 		} else if height < bounds.Kept {
 			noBlock = ErrPruned
 		}
+		brief, err := s.Brief(height)
+		expect("brief", height, err, noHeader, func() bool { return brief.Hash() == b.Hash() })
+		o, err := s.Outline(height, false)
+		expect("outline", height, err, noHeader, func() bool { return bytes.Equal(o.Append(nil), b.Header().Outline().Expired().Append(nil)) })
 		h, err := s.Header(height)
-		expect("header", height, err, noHeader, func() bool { return h.Hash() == b.Hash() })
+		expect("header", height, err, noBlock, func() bool { return bytes.Equal(h.Append(nil), b.Header().Append(nil)) })
 		p, err := s.Proof(height)
 		expect("proof", height, err, noBlock, func() bool { return bytes.Equal(p.Certificate.Append(nil), b.Certificate().Append(nil)) })
 		for i, ref := range b.Header().Blobs {
 			blob, err := s.Blob(height, i)
 			expect("blob", height, err, noBlock, func() bool { return bytes.Equal(blob.Bytes(), b.Blobs()[i].Bytes()) })
+			receipt, err := s.Receipt(height, i)
+			expect("receipt", height, err, noBlock, func() bool { return receipt == c.Receipt(b.Header(), i) })
+			path, err := s.Path(height, i)
+			expect("path", height, err, noBlock, func() bool {
+				index, err := b.Header().Brief().VerifyPath(ref, path)
+				return err == nil && index == i
+			})
 			got, found, err := s.Newest(ref.Commitment)
 			lookup(height, got, found, err, chain.BlobRef{Commitment: ref.Commitment})
 			got, found, err = s.NewestIn(ref.Namespace, ref.Commitment)
 			lookup(height, got, found, err, ref)
+			got, found, err = s.Repeat(ref, bounds.Tip.Elapsed)
+			expect("repeat", height, err, nil, func() bool {
+				want, committed := newest[ref]
+				return found == (committed && c.IsRepeat(bounds.Tip.Elapsed, want.Elapsed)) && (!found || got == want)
+			})
 		}
 	}
 	list, err := s.List("a", 0, 0, 1<<62, 1<<30)

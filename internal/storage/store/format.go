@@ -16,18 +16,19 @@ const (
 	recordsName = "barge.store.9"
 )
 
-// Every key of the index is a tag and eight bytes, which is what its bloom
-// filters cover. A hint adds a height.
+// Every key of the index begins with a tag and eight bytes, which is what its bloom filters cover.
 const (
-	tagCertificate = 'c' // | height                                  → certificate, or nothing if it is lost
-	tagDamaged     = 'd' // | height                                  → nothing; the block awaits a repair
-	tagHeader      = 'h' // | height                                  → header
-	tagLayout      = 'l' // | height                                  → layout
-	tagNamespace   = 'n' // | SHA-256(namespace)[:8] | height
-	tagPost        = 'p' // | SHA-256(commitment, namespace)[:8] | ^height
-	tagRecord      = 'r' // | commitment | taken u8                   → note; only during a rebuild
-	tagState       = 's' // | sequence                                → state
-	tagCommitment  = 'x' // | commitment[:8] | ^height
+	tagRefs        = 'b' // | height | row u16 → the start of its root, and its references
+	tagCertificate = 'c' // | height → certificate, or nothing if it is lost
+	tagDamaged     = 'd' // | height → nothing; the block awaits a repair
+	tagHeader      = 'h' // | height → brief
+	tagTraces      = 'k' // | height | part u16 → traces
+	tagLayout      = 'l' // | height → layout
+	tagNamespace   = 'n' // | topic | height
+	tagPost        = 'p' // | topic | ^height → index
+	tagRecord      = 'r' // | commitment | taken u8 → note; only during a rebuild
+	tagState       = 's' // | sequence → state
+	tagCommitment  = 'x' // | topic | ^height → index
 
 	prefixSize = 9
 )
@@ -57,102 +58,6 @@ func decodeNote(data []byte) (n note, err error) {
 		return note{}, fmt.Errorf("%w note", chain.ErrMalformed)
 	}
 	return n, nil
-}
-
-// A topic is something that blocks are looked up by. For each block that has
-// it, the index holds a hint. A hint is never believed without the header, so a
-// short hash is enough, and a stray hint is harmless.
-type topic struct {
-	tag  byte
-	hash chain.Hash
-}
-
-func commitmentTopic(c chain.Hash) topic { return topic{tagCommitment, c} }
-
-func postTopic(ns chain.Namespace, c chain.Hash) topic {
-	return topic{tagPost, chain.Sum(append(c[:], ns...))}
-}
-
-func namespaceTopic(ns chain.Namespace) topic { return topic{tagNamespace, chain.Sum([]byte(ns))} }
-
-func topicsOf(h *chain.Header) []topic {
-	topics := make([]topic, 0, 3*len(h.Blobs))
-	for i, ref := range h.Blobs {
-		topics = append(topics, commitmentTopic(ref.Commitment), postTopic(ref.Namespace, ref.Commitment))
-		if i == 0 || ref.Namespace != h.Blobs[i-1].Namespace {
-			topics = append(topics, namespaceTopic(ref.Namespace))
-		}
-	}
-	return topics
-}
-
-func (t topic) hint(height uint64) []byte {
-	return binary.BigEndian.AppendUint64(key(t.tag, binary.BigEndian.Uint64(t.hash[:])), t.order(height))
-}
-
-// order sorts a namespace oldest first and the rest newest first. It is its own inverse.
-func (t topic) order(height uint64) uint64 {
-	if t.tag == tagNamespace {
-		return height
-	}
-	return ^height
-}
-
-// location is where a record starts.
-type location struct{ Segment, Offset uint64 }
-
-func (l location) before(other location) bool {
-	return l.Segment < other.Segment || l.Segment == other.Segment && l.Offset < other.Offset
-}
-
-// layout says where the blobs of one block are.
-type layout struct {
-	// Floor is a segment below which neither this block nor any later one has a blob.
-	Floor uint64
-	// End is where the segments ended when the block was committed.
-	End   location
-	Blobs []location
-	// Skipped, unless it is zero, is a height from which all the blocks below this one were skipped or given up.
-	// Those that are held have come since, to shelves, so what the segments have of them is left over.
-	Skipped uint64
-}
-
-// encode writes uvarints: the floor, then segment | offset for the end and for each blob, then 0 | Skipped unless that is zero.
-// Segments count from 1.
-func (l layout) encode() []byte {
-	b := binary.AppendUvarint(nil, l.Floor)
-	for _, at := range append([]location{l.End}, l.Blobs...) {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, at.Segment), at.Offset)
-	}
-	if l.Skipped > 0 {
-		b = binary.AppendUvarint(append(b, 0), l.Skipped)
-	}
-	return b
-}
-
-func decodeLayout(data []byte) (layout, error) {
-	numbers := make([]uint64, 0, min(len(data), 5+2*chain.MaxBlobsPerBlock))
-	for rest := data; len(rest) > 0 && len(numbers) <= 4+2*chain.MaxBlobsPerBlock; {
-		n, size := binary.Uvarint(rest)
-		if size <= 0 {
-			break
-		}
-		numbers, rest = append(numbers, n), rest[size:]
-	}
-	var l layout
-	if len(numbers) >= 3 {
-		l.Floor, l.End = numbers[0], location{numbers[1], numbers[2]}
-	}
-	for i := 3; i+1 < len(numbers); i += 2 {
-		l.Blobs = append(l.Blobs, location{numbers[i], numbers[i+1]})
-	}
-	if last := len(l.Blobs) - 1; last >= 0 && l.Blobs[last].Segment == 0 && l.Blobs[last].Offset > 0 {
-		l.Skipped, l.Blobs = l.Blobs[last].Offset, l.Blobs[:last]
-	}
-	if len(l.Blobs) > chain.MaxBlobsPerBlock || !bytes.Equal(l.encode(), data) {
-		return layout{}, fmt.Errorf("%w layout", chain.ErrMalformed)
-	}
-	return l, nil
 }
 
 // Span is a run of heights, with both ends included.

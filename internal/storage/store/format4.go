@@ -103,7 +103,7 @@ func (m *migration4) copyIndex() (*label, error) {
 }
 
 func (s *Store) openIndex4() bool {
-	s.index = newIndex(s.fuse.fs, s.fuse.dir, s.fuse)
+	s.index = newIndex(s.fuse.fs, s.fuse.dir, s.fuse, s.genesis)
 	o, named := s.index.options(s.fuse.fs, true), *comparer
 	named.Name, o.Comparer, s.index.decodeState = format4, &named, decodeState4
 	var err error
@@ -129,15 +129,16 @@ func (s *Store) admit4() (*state, error) {
 	if err != nil {
 		return nil, s.fuse.readFailed(err)
 	}
-	if s.catalog.slotSize -= slotGrowth4; len(numbers) > 0 {
-		if end, err := s.catalog.end(numbers[len(numbers)-1]); err != nil {
-			return nil, err
-		} else if end > st.Tip.Height+1 { // The index is older than the catalog.
+	if s.catalog.oldSlotSize -= slotGrowth4; len(numbers) > 0 {
+		last, size := numbers[len(numbers)-1], int64(s.catalog.oldSlotSize)
+		if info, err := s.fuse.fs.Stat(s.catalog.path(last)); err != nil {
+			return nil, s.fuse.readFailed(err)
+		} else if last*entriesPerFile+uint64((info.Size()+size-1)/size) > st.Tip.Height+1 { // The index is older than the catalog.
 			return nil, ErrCorrupt
 		}
 	}
 	left := st.Bounds
-	if err := s.expire(&left, s.index.header); err != nil {
+	if err := s.expire(&left, s.index.brief); err != nil {
 		return nil, err
 	}
 	return st, s.checkWindow(st.Bounds, left)
@@ -168,6 +169,7 @@ func (m *migration4) removeCatalog() error {
 	for _, n := range numbers {
 		err = errors.Join(err, m.fs.Remove(m.catalog.path(n)))
 	}
+	m.catalog.old.Clear()
 	return errors.Join(err, durable.SyncDir(m.fs, m.catalog.dir))
 }
 
@@ -176,7 +178,7 @@ func (m *migration4) writeIndexCopy(old *index, st *state) (err error) {
 	if err := errors.Join(m.fs.RemoveAll(m.path(indexCopy)), durable.MkdirAll(m.fs, m.path(indexCopy))); err != nil {
 		return m.fuse.writeFailed(err)
 	}
-	x := newIndex(m.fs, m.fuse.dir, m.fuse)
+	x := newIndex(m.fs, m.fuse.dir, m.fuse, m.genesis)
 	o := x.options(m.fs, false)
 	o.DisableWAL, o.MemTableSize = true, 16*batchBytes // A copy that is interrupted is begun again.
 	if x.db, err = pebble.Open(m.path(indexCopy), o); err != nil {

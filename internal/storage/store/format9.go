@@ -3,12 +3,13 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 )
 
-// This file reads what format 9, that of b930fe78, has of its own: the name in its label, and its state record.
-// All else is as today, so its migration replaces the label, and the next batch replaces the state.
+// This file reads what format 9, that of b930fe78, has of its own. Its migration replaces
+// the label, and the next batch replaces the state. The other records are read as they are.
 const format9 = "barge.store.9"
 
 // migrate9 comes before any other write, since the new label is what makes that release refuse the store.
@@ -70,7 +71,7 @@ func (s *Store) completeTips(st *state) error {
 		case tip.Height == 0:
 			*tip = s.genesis.Anchor()
 		default:
-			h, err := s.index.header(tip.Height)
+			h, err := s.index.brief(tip.Height)
 			if err != nil {
 				return err
 			} else if h.Hash() != tip.Hash {
@@ -80,4 +81,45 @@ func (s *Store) completeTips(st *state) error {
 		}
 	}
 	return nil
+}
+
+// slotSize9 is that of the catalog's files. They are read and written as they are, until they are pruned.
+func slotSize9(g *chain.Genesis) int {
+	first := g.CharterAt(1)
+	return 739 + len(g.ChainID) + 64*len(first.Validators) + 89*first.MaxBlobs
+}
+
+// postTopic9 is that of a blob in a header of version 0.
+func postTopic9(ref chain.BlobRef) topic {
+	sum := chain.Sum(append(ref.Commitment[:], ref.Namespace...))
+	return topic{tagPost, binary.BigEndian.Uint64(sum[:])}
+}
+
+// beginsUnversioned reports whether the chain, which has a block, has any header of version 0.
+func (s *Store) beginsUnversioned() (bool, error) {
+	first := s.first.Load()
+	if first == nil {
+		var err error
+		if first, err = s.index.brief(1); err != nil {
+			return false, err
+		}
+		s.first.Store(first)
+	}
+	return first.Version == 0, nil
+}
+
+// layout9 reads the floor, then segment | offset for the end and for each blob, then 0 | Skipped unless that is zero.
+func layout9(numbers []uint64) (layout, error) {
+	if len(numbers) < 3 || len(numbers)%2 == 0 || len(numbers) > 5+2*255 {
+		return layout{}, errLayout
+	}
+	l := layout{Floor: numbers[0], End: location{numbers[1], numbers[2]}}
+	for n := range slices.Chunk(numbers[3:], 2) {
+		if n[0] == 0 {
+			l.Skipped = n[1]
+		} else {
+			l.Runs = append(l.Runs, run{At: location{n[0], n[1]}, Blobs: 1})
+		}
+	}
+	return l, nil
 }

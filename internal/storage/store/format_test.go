@@ -22,12 +22,13 @@ func TestLocationsAreOrderedBySegmentAndThenOffset(t *testing.T) {
 }
 
 func TestALayoutHasOneEncodingAndNoMoreBlobsThanABlock(t *testing.T) {
-	largest := layout{Floor: 1, End: location{2, 300}, Blobs: slices.Repeat([]location{{2, 200}}, chain.MaxBlobsPerBlock)}.encode()
-	if l, err := decodeLayout(largest); err != nil || len(l.Blobs) != chain.MaxBlobsPerBlock {
-		t.Errorf("the largest layout has %d blobs: %v", len(l.Blobs), err)
+	largest := layout{Floor: 1, End: location{2, 300}, Runs: slices.Repeat([]run{{location{2, 200}, 1, 9}}, chain.MaxBlobsPerBlock)}.encode()
+	if l, err := decodeLayout(largest); err != nil || len(l.Runs) != chain.MaxBlobsPerBlock {
+		t.Errorf("the largest layout has %d runs: %v", len(l.Runs), err)
 	}
 	for _, data := range [][]byte{
-		nil, {1, 2}, {1, 2, 3, 4}, {1, 2, 0x83, 0}, {1, 2, 0x80}, bytes.Repeat([]byte{0xff}, 11), append(largest, 1, 1),
+		nil, {1, 2}, {1, 2, 3, 4}, {1, 2, 0x83, 0}, {1, 2, 0x80}, bytes.Repeat([]byte{0xff}, 11),
+		withRuns, {0x80, 0, 1, 2, 3}, {0x80, 0, 1, 2, 3, 0x80, 0}, append(largest, 1, 1, 1, 1),
 	} {
 		if _, err := decodeLayout(data); err == nil {
 			t.Errorf("%x was decoded", data)
@@ -46,14 +47,14 @@ func TestAnEntryThatIsCutShortOrInAnotherSlotIsMissing(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, Options{})
 	c.commitTo(t, s, 2)
-	whole, slot := contents(t, fs, s.catalog.path(0)), s.catalog.slotSize
-	for _, cut := range []int{1, len(whole) - 2*slot - 30, len(whole) - 2*slot - 3} {
+	whole, slot := contents(t, fs, s.catalog.path(0)), slotSize
+	for _, cut := range []int{1, 30, (len(whole)-entriesPerFile*slot)/2 - 100} {
 		rewrite(t, fs, s.catalog.path(0), whole[:len(whole)-cut])
 		if e, err := s.catalog.last(0); err != nil || e.Header.Height != 1 {
 			t.Errorf("with %d bytes cut off, the last entry is %+v: %v", cut, e, err)
 		}
 	}
-	rewrite(t, fs, s.catalog.path(0), slices.Concat(whole[:2*slot], whole[slot:2*slot]))
+	rewrite(t, fs, s.catalog.path(0), slices.Concat(whole[:2*slot], whole[slot:2*slot], whole[3*slot:]))
 	if e, err := s.catalog.read(2); e != nil || err != nil {
 		t.Errorf("the entry of block 1 passed for that of block 2: %v", err)
 	}

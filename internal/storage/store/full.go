@@ -54,7 +54,7 @@ func (s *Store) spendSpare() bool {
 // without waiting for a commit, for which a full disk would have no room.
 func (s *Store) pruneAtStart() error {
 	next := *s.current.Load()
-	if err := s.expire(&next.Bounds, s.index.header); err != nil {
+	if err := s.expire(&next.Bounds, s.index.brief); err != nil {
 		return err
 	}
 	if next.Bounds != s.Bounds() {
@@ -91,7 +91,7 @@ func (s *Store) pruneByIndex(fs vfs.FS, dir string) (freed bool, err error) {
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
 	bounds := s.Bounds()
-	if err := s.expire(&bounds, s.index.header); err != nil || bounds.Tip.Height == 0 {
+	if err := s.expire(&bounds, s.index.brief); err != nil || bounds.Tip.Height == 0 {
 		return false, err
 	}
 	l, err := s.firstLayout(bounds.Kept)
@@ -124,9 +124,9 @@ func (s *Store) boundsByCatalog() (held, left Bounds, err error) {
 	}
 	held = top.bounds()
 	left = held
-	err = s.expire(&left, func(height uint64) (*chain.Header, error) {
+	err = s.expire(&left, func(height uint64) (*chain.Brief, error) {
 		e, err := s.catalog.first(height)
-		return cmp.Or(e, top).Header, err
+		return cmp.Or(e, top).Header.Brief(), err
 	})
 	return held, left, err
 }

@@ -19,12 +19,10 @@ import (
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
-// The index's memory. Memtables are charged to the cache.
-const (
-	memtableBytes = 1 << 20
-	cacheBytes    = 6 << 20
-	maxOpenTables = 256
-)
+const maxOpenTables = 256
+
+// memtableBytes has room for a few dozen of a charter's blocks. The cache is six times as large, and memtables are charged to it.
+func memtableBytes(ch *chain.Charter) int { return min(max(ch.MaxBlobs<<12, 1<<20), 16<<20) }
 
 // MaxOpenFiles is how many descriptors a store needs for its tables, logs,
 // compactions and active segment. Each read in progress may hold one more.
@@ -47,21 +45,22 @@ type index struct {
 	fuse        *fuse
 	witness     *witness
 	decodeState func([]byte) (*state, error)
+	memtable    int
 	flushed     atomic.Bool // since the last commit
 }
 
-func newIndex(fs vfs.FS, dir string, fuse *fuse) *index {
-	return &index{fuse: fuse, witness: &witness{fs: fs, path: fs.PathJoin(dir, "witness")}, decodeState: decodeState}
+func newIndex(fs vfs.FS, dir string, fuse *fuse, g *chain.Genesis) *index {
+	return &index{fuse: fuse, witness: &witness{fs: fs, path: fs.PathJoin(dir, "witness")}, decodeState: decodeState, memtable: memtableBytes(g.NewestCharter())}
 }
 
-func openIndex(fs vfs.FS, dir string, fuse *fuse, readOnly bool) (*index, error) {
+func openIndex(fs vfs.FS, dir string, fuse *fuse, g *chain.Genesis, readOnly bool) (*index, error) {
 	path := fs.PathJoin(dir, "index")
 	if !readOnly {
 		if err := durable.MkdirAll(fs, path); err != nil {
 			return nil, fuse.writeFailed(err)
 		}
 	}
-	x := newIndex(fs, dir, fuse)
+	x := newIndex(fs, dir, fuse, g)
 	var err error
 	if !readOnly {
 		err = flushLog(path, x.options(fs, readOnly))
@@ -91,12 +90,12 @@ func (x *index) options(fs vfs.FS, readOnly bool) *pebble.Options {
 		FS: fusedFS{fs, x.fuse}, ReadOnly: readOnly, Comparer: comparer, Logger: pebbleLogger{x.fuse},
 		// It tells a damaged log from a torn one, and checksums a table's footer too.
 		FormatMajorVersion:  pebble.FormatTableFormatV6,
-		MemTableSize:        memtableBytes,
-		CacheSize:           cacheBytes,
+		MemTableSize:        uint64(x.memtable),
+		CacheSize:           6 * int64(x.memtable),
 		MaxOpenFiles:        maxOpenTables,
 		MaxManifestFileSize: 1 << 20, // It is replayed at every start.
 		// Hints come at random, so every few flushes rewrite all of the first level.
-		LBaseMaxBytes:         4 * memtableBytes,
+		LBaseMaxBytes:         4 * int64(x.memtable),
 		L0StopWritesThreshold: math.MaxInt32, // See awaitCompactions.
 		EventListener: &pebble.EventListener{
 			FlushEnd:        func(pebble.FlushInfo) { x.flushed.Store(true) },
@@ -177,18 +176,18 @@ func get[T any](x *index, key []byte, decode func([]byte) (T, error), excused fu
 	return value, nil
 }
 
-func (x *index) header(height uint64) (*chain.Header, error) {
-	return get(x, key(tagHeader, height), chain.DecodeHeader, nil)
-}
-
-// hints visits the heights hinted for a topic, in its order, for as long as visit asks for more.
-func (x *index) hints(t topic, from uint64, visit func(height uint64) (more bool, err error)) error {
+// hints visits the heights and indexes hinted for a topic, in its order, for as long as visit asks for more.
+func (x *index) hints(t topic, from uint64, visit func(height uint64, index int) (more bool, err error)) error {
 	iter, err := x.db.NewIter(nil)
 	if err != nil {
 		return x.explain(err)
 	}
 	for more := iter.SeekPrefixGE(t.hint(from)); more; more = more && iter.Next() {
-		if more, err = visit(t.order(binary.BigEndian.Uint64(iter.Key()[prefixSize:]))); err != nil {
+		index := noIndex
+		if n, size := binary.Uvarint(iter.Value()); size > 0 && n < chain.MaxBlobsPerBlock {
+			index = int(n)
+		}
+		if more, err = visit(t.order(binary.BigEndian.Uint64(iter.Key()[prefixSize:])), index); err != nil {
 			return errors.Join(err, iter.Close())
 		}
 	}
@@ -274,17 +273,9 @@ func (x *index) newBatch() *batch { return &batch{x.db.NewBatch()} }
 
 func (b *batch) set(key, value []byte) { _ = b.changes.Set(key, value, nil) }
 
-// setHeader adds a header with its hints.
-func (b *batch) setHeader(h *chain.Header) {
-	b.set(key(tagHeader, h.Height), h.Append(nil))
-	for _, t := range topicsOf(h) {
-		b.set(t.hint(h.Height), nil)
-	}
-}
-
 // setBlock adds all that the index holds of a block that is kept.
 func (b *batch) setBlock(proof chain.Proof, l layout) {
-	b.setHeader(proof.Header)
+	b.setOutline(proof.Header.Outline())
 	b.set(key(tagCertificate, proof.Header.Height), proof.Certificate.Append(nil))
 	b.set(key(tagLayout, proof.Header.Height), l.encode())
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 )
 
 func errorOf[T any](_ T, err error) error { return err }
@@ -48,15 +49,17 @@ func TestEveryCallThatNeedsALostRecordSaysThatTheIndexIsCorrupt(t *testing.T) {
 		}
 	)
 	for lost, calls := range map[string][]call{
-		string(key(tagHeader, 6)):      {check, lastCommit, proof, blob, blobs, list, repair, copyEntry, peek, survey, newest},
+		string(key(tagHeader, 6)):      {check, lastCommit, proof, blob, blobs, list, repair, copyEntry, peek, newest},
 		string(key(tagHeader, 5)):      {check},
 		string(key(tagCertificate, 6)): {check, lastCommit, proof, repair, copyEntry},
 		string(key(tagLayout, 6)):      {check, blob, blobs, repair, copyEntry, peek, survey},
+		string(partKey(tagRefs, 6, 0)): {check, lastCommit, proof, blob, blobs, repair, copyEntry, peek, newest},
 		string(key(tagLayout, 1)):      {prune},
 	} {
 		for i, call := range calls {
 			c, s := sixBlocks(t, vfs.NewMem())
 			ok(t, s.index.db.Delete([]byte(lost), nil))
+			s.lastHeaders.clear()
 			if err := call(c, s); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "record "+lost[:1]) {
 				t.Errorf("without the record %q, call %d gave %v", lost, i, err)
 			}
@@ -200,12 +203,12 @@ func TestNoCallTakesAnEmptyBlockOrHeadersThatAreNotARun(t *testing.T) {
 
 	rival, skipping := *c.Header(c.anchor(6), "rival", c.blob(8)), *c.headers(8, 8)[0]
 	skipping.Height++
-	fails(t, s.Backfill([]*chain.Header{&rival, c.headers(8, 8)[0]}), nil)
-	fails(t, s.Backfill([]*chain.Header{c.headers(7, 7)[0], &skipping}), nil)
+	fails(t, s.Backfill(chaintest.Outlines([]*chain.Header{&rival, c.headers(8, 8)[0]})), nil)
+	fails(t, s.Backfill(chaintest.Outlines([]*chain.Header{c.headers(7, 7)[0], &skipping})), nil)
 	ok(t, s.Backfill(nil))
-	ok(t, s.Backfill([]*chain.Header{c.Header(c.anchor(5), "rival", c.blob(8))}))
+	ok(t, s.Backfill(chaintest.Outlines([]*chain.Header{c.Header(c.anchor(5), "rival", c.blob(8))})))
 	c.agrees(t, s)
-	if text := (&UnlinkedError{&rival}).Error(); !strings.Contains(text, "header 7") || !strings.Contains(text, "block 6") {
+	if text := (&UnlinkedError{rival.Brief()}).Error(); !strings.Contains(text, "header 7") || !strings.Contains(text, "block 6") {
 		t.Error(text)
 	}
 }
@@ -215,7 +218,7 @@ func TestBackfilledRunsJoinOnlyWhereTheyLink(t *testing.T) {
 	s := c.open(t, vfs.NewMem(), Options{})
 	backfill := func(headers []*chain.Header, want ...Span) {
 		t.Helper()
-		ok(t, s.Backfill(headers))
+		ok(t, s.Backfill(chaintest.Outlines(headers)))
 		spans := s.current.Load().Backfilled
 		if got := slices.DeleteFunc(spans[:], func(sp Span) bool { return sp.High == 0 }); !slices.Equal(got, want) {
 			t.Fatalf("the runs are %v, not %v", got, want)
@@ -225,12 +228,12 @@ func TestBackfilledRunsJoinOnlyWhereTheyLink(t *testing.T) {
 	backfill(c.headers(5, 6), Span{5, 6}, Span{9, 9})
 	backfill(c.headers(7, 8), Span{5, 9})
 	backfill([]*chain.Header{c.Header(c.anchor(7), "rival", c.blob(8))}, Span{5, 8}, Span{9, 9})
-	if link, missing, err := s.Missing(c.headers(10, 10)[0]); err != nil || !missing || link.Height != 8 {
+	if link, missing, err := s.Missing(c.headers(10, 10)[0].Brief()); err != nil || !missing || link.Height != 8 {
 		t.Errorf("got %+v, %t, %v", link, missing, err)
 	}
 	for _, height := range []uint64{7, 5} {
 		ok(t, s.index.db.Delete(key(tagHeader, height), nil))
-		fails(t, errorOf(read(s, func() (bool, error) { _, _, err := s.missing(c.headers(8, 8)[0]); return false, err })), ErrCorrupt)
-		fails(t, errorOf(s.spansWith(s.current.Load(), c.headers(8, 8)[0], c.headers(8, 8)[0])), ErrCorrupt)
+		fails(t, errorOf(read(s, func() (bool, error) { _, _, err := s.missing(c.headers(8, 8)[0].Brief()); return false, err })), ErrCorrupt)
+		fails(t, errorOf(s.spansWith(s.current.Load(), c.headers(8, 8)[0].Brief(), c.headers(8, 8)[0].Brief())), ErrCorrupt)
 	}
 }

@@ -209,7 +209,7 @@ func (s *Store) admitUnlabelled(fs vfs.FS, dir string) error {
 			return err
 		}
 		held, left = s.Bounds(), s.Bounds()
-		err = errors.Join(s.expire(&left, s.index.header), s.Close())
+		err = errors.Join(s.expire(&left, s.index.brief), s.Close())
 	}
 	return cmp.Or(err, s.checkWindow(held, left))
 }

@@ -199,7 +199,7 @@ func TestAFileOfHeadersThatIsLostIsFoundAndMended(t *testing.T) {
 		return heights
 	}
 	lose := func() { ok(t, fs.Remove(numberedPath(fs, s.headersPath(), 0, headersSuffix))) }
-	ok(t, errors.Join(s.Backfill(c.headers(1, 1100)), s.Rebase(c.span(1101, 1101)[0])))
+	ok(t, errors.Join(s.Backfill(c.expired(1, 1100)), s.Rebase(c.span(1101, 1101)[0])))
 	if got := damaged(); got != nil {
 		t.Fatalf("a file that was not yet written is taken for damage at %v", got)
 	}

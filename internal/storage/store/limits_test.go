@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 )
 
@@ -33,8 +34,8 @@ func TestASurveyNoticesOneMissingByteAndLooksAtEachFileOnce(t *testing.T) {
 		_, s := sixBlocks(t, fs)
 		l, err := s.layout(6)
 		ok(t, err)
-		path, before := s.segments.path(l.Blobs[0].Segment), s.current.Load().Sequence
-		rewrite(t, fs, path, contents(t, fs, path)[:int(l.Blobs[0].Offset)+recordHeadSize+100-cut])
+		path, before := s.segments.path(l.Runs[0].At.Segment), s.current.Load().Sequence
+		rewrite(t, fs, path, contents(t, fs, path)[:int(l.Runs[0].At.Offset)+recordHeadSize+100-cut])
 		stats.Store(0)
 		if damaged, _, err := s.Survey(1); err != nil || !slices.Equal(damaged, want) || stats.Load() != 1 {
 			t.Errorf("with %d bytes cut off it found %v in %d looks: %v", cut, damaged, stats.Load(), err)
@@ -60,8 +61,8 @@ func TestAStartWritesAgainOnlyTheEntriesThatMayNotBeDurable(t *testing.T) {
 	c, s := sixBlocks(t, fs)
 	ok(t, errors.Join(s.SyncCatalog(), s.Commit(c.add(0)), s.Close()))
 	writes.Store(0)
-	if c.open(t, fs, Options{}); writes.Load() != 1 {
-		t.Errorf("it wrote %d entries", writes.Load())
+	if c.open(t, fs, Options{}); writes.Load() != 2 { // A slot and its tail.
+		t.Errorf("it wrote %d times", writes.Load())
 	}
 }
 
@@ -127,11 +128,11 @@ func TestARebuildReadsOnlyTheSegmentsOfAGapAndShelvesWhatItCannotFind(t *testing
 		ok(t, s.Commit(c.add(0, c.garbage(2)...)))
 	}
 	lost, err := s.layout(5)
-	ok(t, errors.Join(err, s.Close(), DiscardIndex(disk, testDir), disk.Remove(s.segments.path(lost.Blobs[0].Segment))))
+	ok(t, errors.Join(err, s.Close(), DiscardIndex(disk, testDir), disk.Remove(s.segments.path(lost.Runs[0].At.Segment))))
 	spoilEntries(t, c, disk, 5, 6)
 
 	s = c.open(t, disk, Options{})
-	ok(t, s.Backfill(c.headers(5, 6)))
+	ok(t, s.Backfill(chaintest.Outlines(c.headers(5, 6))))
 	for s.rebuild.Load().locator.last == 0 {
 		ok(t, s.StepRebuild())
 	}
@@ -140,11 +141,9 @@ func TestARebuildReadsOnlyTheSegmentsOfAGapAndShelvesWhatItCannotFind(t *testing
 		t.Errorf("it reads the segments %v", unread)
 	}
 	ok(t, errorOf(c.rebuild(s)))
-	shelved, err := s.layout(5)
-	ok(t, err)
-	const record = recordHeadSize + 8 // Blocks 1 to 4 have two each.
-	if !slices.Equal(shelved.Blobs, []location{{firstShelf, 8 * record}, {firstShelf, 9 * record}}) {
-		t.Errorf("the places are %v", shelved.Blobs)
+	start := uint64(4*roomOnShelf(c.headers(1, 1)[0].Brief()) + roomForRefs(c.headers(5, 5)[0].Brief())) // Blocks 1 to 4 are alike.
+	if shelved := placesOf(t, s, 5); !slices.Equal(shelved, []location{{firstShelf, start}, {firstShelf, start + recordHeadSize + 8}}) {
+		t.Errorf("the places are %v", shelved)
 	}
 }
 
@@ -183,7 +182,7 @@ func TestMakingRoomSaysWhetherItDidAndReportsEveryRefusal(t *testing.T) {
 func TestAStrayHintDoesNotDisturbVerify(t *testing.T) {
 	c, fs := expiredStore(t, 20)
 	s := c.open(t, fs, Options{})
-	stray := commitmentTopic(chain.Hash{1})
+	stray := commitmentTopic(chain.Trace{1})
 	for _, hint := range [][]byte{stray.hint(0), stray.hint(1 << 40), stray.hint(3)[:prefixSize+2]} {
 		ok(t, s.index.db.Set(hint, nil, nil))
 	}

@@ -102,8 +102,8 @@ func (l *locator) readSegment(next state) error {
 	const notesPerBatch = 8 << 10
 	s := l.store
 	changes, notes := s.index.newBatch(), 0
-	err := s.segments.scan(location{Segment: l.unread[0]}, func(at location, b chain.Blob) error {
-		if at.before(l.end) {
+	err := s.segments.scan(location{Segment: l.unread[0]}, func(at location, r record) error {
+		if b := r.blob; at.before(l.end) && !r.isTable() {
 			taken, err := l.isTaken(next.Rebuild, at, b.Commitment())
 			if err != nil {
 				return err
@@ -132,12 +132,12 @@ func (l *locator) isTaken(st rebuildState, at location, c chain.Hash) (taken boo
 		return false, nil
 	}
 	x := l.store.index
-	err = x.hints(commitmentTopic(c), st.Goal.Tip.Height, func(height uint64) (bool, error) {
+	err = x.hints(commitmentTopic(chain.Trace(c)), st.Goal.Tip.Height, func(height uint64, _ int) (bool, error) {
 		places, err := get(x, key(tagLayout, height), decodeLayout, func() error { return ErrNotFound })
 		if errors.Is(err, ErrNotFound) {
 			return height > st.Goal.Kept, nil
 		}
-		if err == nil && slices.Contains(places.Blobs, at) {
+		if err == nil && slices.ContainsFunc(places.Runs, func(r run) bool { return r.holds(at) }) {
 			taken, err = get(x, key(tagCertificate, height), func(data []byte) (bool, error) { return len(data) > 0, nil }, nil)
 		}
 		return !taken && at.before(places.End), err
@@ -150,8 +150,17 @@ func (l *locator) fill(next state) error {
 	s, st := l.store, &next.Rebuild
 	changes := s.index.newBatch()
 	for end := min(st.Located+entriesPerStep, l.last); st.Located < end; st.Located++ {
-		h, err := s.index.header(st.Located + 1)
-		if err != nil {
+		found := layout{Floor: l.floor, End: l.end}
+		if l.skipped <= st.Located+1 {
+			found.Skipped = l.skipped
+		}
+		h, err := l.header(changes, st.Located+1)
+		if errors.Is(err, errNoRefs) { // Nothing says which blobs to look for, so a repair brings them all.
+			if st.Located+1 > st.Goal.Older.High {
+				changes.setUncertified(st.Located+1, found)
+			}
+			continue
+		} else if err != nil {
 			return err
 		}
 		e, err := s.catalog.read(h.Height)
@@ -159,14 +168,11 @@ func (l *locator) fill(next state) error {
 			return err
 		}
 		disowned := e != nil && e.isSkipped() && e.Header.Hash() == h.Hash()
-		found := layout{Floor: l.floor, End: l.end}
-		if l.skipped <= h.Height {
-			found.Skipped = l.skipped
-		}
-		var held bool
-		switch found.Blobs, held, err = l.place(h, disowned || found.Skipped > 0); {
-		case err != nil:
+		places, held, err := l.place(h, disowned || found.Skipped > 0)
+		if err != nil {
 			return err
+		}
+		switch found.Runs = runsOf(h, places); {
 		case held && disowned: // Its shelf has outlived it, or has its blobs again.
 			changes.setBlock(e.Proof, found)
 		case held || h.Height > st.Goal.Older.High:
@@ -177,6 +183,22 @@ func (l *locator) fill(next state) error {
 		l.last = 0
 	}
 	return s.apply(changes, next)
+}
+
+// header returns a block's whole header. If the index lacks the references, it takes them from the block's shelf.
+func (l *locator) header(changes *batch, height uint64) (*chain.Header, error) {
+	x := l.store.index
+	b, err := x.brief(height)
+	if err != nil {
+		return nil, err
+	}
+	h, err := x.complete(b)
+	if errors.Is(err, errNoRefs) {
+		if h, err = l.shelf.header(l.store, b); err == nil {
+			changes.setRefs(h)
+		}
+	}
+	return h, err
 }
 
 // place returns where the blobs of a block are, and whether any of them shows that the block was held.

@@ -5,15 +5,16 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain/chaintest"
 )
 
 func spoilBlob(t testing.TB, s *Store, fs vfs.FS, height uint64, index int) {
 	t.Helper()
-	l, err := s.layout(height)
-	ok(t, err)
-	path := s.segments.path(l.Blobs[index].Segment)
+	at := placesOf(t, s, height)[index]
+	path := s.segments.path(at.Segment)
 	data := contents(t, fs, path)
-	data[l.Blobs[index].Offset+recordHeadSize] ^= 1
+	data[at.Offset+recordHeadSize] ^= 1
 	rewrite(t, fs, path, data)
 }
 
@@ -38,7 +39,7 @@ func TestARebuildThatResumesAmidSkippedBlocksBorrowsNoRecordThatIsPrunedEarlier(
 
 	for s = c.open(t, fs, smallKeeper); s.current.Load().Rebuild.Located <= 40; ok(t, s.StepRebuild()) {
 		if p, _ := s.Rebuilding(); p.Missing.Height > 0 {
-			ok(t, s.Backfill(c.headers(1, p.Missing.Height)))
+			ok(t, s.Backfill(chaintest.Outlines(c.headers(1, p.Missing.Height))))
 		}
 	}
 	ok(t, s.Close())
@@ -79,10 +80,10 @@ func TestARebuildTakesNoReservedSegmentForStagedBlobs(t *testing.T) {
 		s := c.open(t, fs, Options{})
 		ok(t, s.Commit(c.add(0, c.blob(100)), c.add(0, c.blob(100))))
 		l, err := s.layout(height)
-		l.Blobs = []location{{Segment: 5}}
+		l.Runs[0].At = location{Segment: 5}
 		changes := s.index.newBatch()
 		changes.set(key(tagLayout, height), l.encode())
-		ok(t, errors.Join(err, s.apply(changes, *s.current.Load()), s.putBack(l.Blobs, c.blocks[height].Blobs()), s.copyEntry(height)))
+		ok(t, errors.Join(err, s.apply(changes, *s.current.Load()), s.putBack([]location{l.Runs[0].At}, c.blocks[height].Blobs()), s.copyEntry(height)))
 		ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
 		s, _ = c.rebuilt(t, fs, Options{})
 		for range 2 * garbageBlocks * c.MaxBlobs {
@@ -132,7 +133,7 @@ func TestASecondRebuildKeepsAnOlderBlockWhoseRecordASkippedOneHasTaken(t *testin
 		}
 		s := c.open(t, fs, smallKeeper)
 		c.commitTo(t, s, 2)
-		c.jump(t, s, 50)
+		ok(t, errors.Join(s.Backfill(chaintest.Outlines(c.headers(1, 49))), s.Rebase(c.blocks[50]))) // A rebuild can guess only by whole headers.
 		c.commitTo(t, s, 52)
 		c.jump(t, s, 100)
 		spoilEntries(t, c, fs, 50)

@@ -239,7 +239,7 @@ func TestAStoreOfFormat4WhoseIndexIsNotWholeIsLeftToItsRelease(t *testing.T) {
 		},
 		"older than the catalog": func(fs vfs.FS) {
 			const path = testDir + "/blobs/0000000001.cat"
-			rewrite(t, fs, path, append(contents(t, fs, path), make([]byte, slotSize(o.genesis)-slotGrowth4)...))
+			rewrite(t, fs, path, append(contents(t, fs, path), make([]byte, slotSize9(o.genesis)-slotGrowth4)...))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

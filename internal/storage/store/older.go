@@ -55,7 +55,7 @@ func (s *Store) Widen() error {
 			return nil
 		}
 		oldest, err := firstNot(1, next.Oldest(), func(height uint64) (bool, error) {
-			child, err := s.index.header(height + 1)
+			child, err := s.index.brief(height + 1)
 			return err == nil && window != forGood && s.genesis.WindowLeft(window, child.Anchor(), next.Tip) < 0, err
 		})
 		if err != nil || oldest == next.Oldest() {
@@ -76,9 +76,7 @@ func (s *Store) Widen() error {
 		changes := s.index.newBatch()
 		l.Skipped = 1
 		changes.set(key(tagLayout, first), l.encode())
-		for _, tag := range []byte{tagCertificate, tagDamaged, tagLayout} { // Their blobs may be gone already.
-			changes.deleteHeights(tag, next.Swept, next.Kept)
-		}
+		changes.sweep(next.Swept, next.Kept) // Their blobs may be gone already.
 		next.Older, next.Kept = Span{oldest, next.Earliest - 1}, min(next.Kept, oldest)
 		next.Swept, s.oldestShelf = next.Kept, 0
 		if err := s.apply(changes, next); err != nil {
@@ -113,9 +111,11 @@ func (s *Store) disownEntries(from, kept uint64) error {
 			break
 		}
 		e.layout, from = layout{Floor: later.Floor}, e.Header.Height+1
-		if e.layout.Blobs, err = shelf.places(s.index, e.Header); err != nil {
+		places, err := shelf.places(s.index, e.Header)
+		if err != nil {
 			return err
 		}
+		e.layout.Runs = runsOf(e.Header, places)
 		if err := s.catalog.write(e); err != nil {
 			return err
 		}
@@ -193,7 +193,7 @@ func (s *Store) Fill(blocks ...chain.Block) error {
 	return s.write(&s.writing, func() error {
 		var skipped []WholeBlock
 		for _, b := range blocks {
-			if _, err := s.placesOfOwn(b); errors.Is(err, ErrSkipped) {
+			if _, err := s.placesOfOwn(b.Header()); errors.Is(err, ErrSkipped) {
 				skipped = append(skipped, WholeBlock{b.Proof(), b.Blobs()})
 			} else if err != nil && !errors.Is(err, ErrPruned) {
 				return err
@@ -211,20 +211,22 @@ func (s *Store) fill(blocks []WholeBlock) error {
 	var shelf shelver
 	var entries []*entry
 	var places []location
-	var blobs []chain.Blob
+	var records []record
 	for _, b := range blocks {
 		l, err := s.firstLayout(b.Proof.Header.Height) // A shelf is pruned by its heights, so the floor is that of the later blocks.
 		if err != nil {
 			return err
 		}
-		if l.Blobs, err = shelf.places(s.index, b.Proof.Header); err != nil {
+		shelved, err := shelf.places(s.index, b.Proof.Header)
+		if err != nil {
 			return err
 		}
+		l.Runs = runsOf(b.Proof.Header, shelved)
 		entries = append(entries, newEntry(b.Proof, l, s.Bounds()))
-		places, blobs = append(places, l.Blobs...), append(blobs, b.Blobs...)
+		places, records = shelf.withRefs(b.Proof.Header, append(places, shelved...), append(records, recordsOf(b.Blobs...)...))
 	}
 	// Each is written even if it reads well, since an earlier try may have left it only in the page cache.
-	if err := s.putBack(places, blobs); err != nil {
+	if err := s.putRecords(places, records); err != nil {
 		return err
 	}
 	// The index comes last. Its state does not say which of these entries are durable, so no start would write one again.
@@ -239,30 +241,6 @@ func (s *Store) fill(blocks []WholeBlock) error {
 		return err
 	}
 	return s.apply(changes, *s.current.Load())
-}
-
-// shelver works out where the blobs of older blocks belong. It is quickest for rising heights.
-type shelver struct {
-	height uint64
-	at     location // of that block's first blob
-}
-
-func (sh *shelver) places(x *index, h *chain.Header) (places []location, err error) {
-	if number := h.Height / heightsPerShelf; sh.at.Segment != firstShelf+number || sh.height > h.Height {
-		*sh = shelver{max(1, number*heightsPerShelf), location{Segment: firstShelf + number}}
-	}
-	for ; sh.height <= h.Height; sh.height++ {
-		before, err := x.header(sh.height)
-		if err != nil {
-			return nil, err
-		}
-		places = nil
-		for _, ref := range before.Blobs {
-			places = append(places, sh.at)
-			sh.at.Offset += uint64(recordHeadSize + ref.Size)
-		}
-	}
-	return places, nil
 }
 
 // removeShelves unlinks those that have blobs only below a height, and reports whether there were any.

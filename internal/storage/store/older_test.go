@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/barge-chain/barge/chain/chaintest"
 )
 
 // smallKeeper keeps about 600 blocks, and 60 more for its peers.
@@ -18,7 +20,7 @@ var smallKeeper = Options{Keep: 10 * time.Minute, SegmentBytes: smallSegments.Se
 
 func (c *history) jump(t *testing.T, s *Store, edge uint64) {
 	t.Helper()
-	ok(t, errors.Join(s.Backfill(c.headers(1, edge-1)), s.Rebase(c.span(edge, edge)[0]), s.Prune()))
+	ok(t, errors.Join(s.Backfill(c.expired(1, edge-1)), s.Rebase(c.span(edge, edge)[0]), s.Prune()))
 }
 
 // jumped returns a keeper that has committed the blocks 1-40, 300-320 and 500-520.
@@ -129,7 +131,7 @@ func TestOlderBlocksOutliveTheIndex(t *testing.T) {
 	s = c.open(t, fs, smallKeeper)
 	for progress, _ := s.Rebuilding(); progress.Stage != LocatingBlobs || progress.Left > 300; progress, _ = s.Rebuilding() {
 		if missing := progress.Missing.Height; missing > 0 {
-			ok(t, s.Backfill(c.headers(1, missing)))
+			ok(t, s.Backfill(chaintest.Outlines(c.headers(1, missing))))
 		}
 		ok(t, s.StepRebuild())
 	}

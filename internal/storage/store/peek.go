@@ -15,17 +15,16 @@ type Buffer [recordHeadSize + chain.MaxBlobSize]byte
 // been checked with SHA-256 is checked again by a much cheaper fingerprint.
 func (s *Store) Peek(height uint64, index int, buf *Buffer) (data []byte, commitment chain.Hash, err error) {
 	data, err = read(s, func() ([]byte, error) {
-		h, at, err := s.locate(height, index)
+		ref, at, err := s.locate(height, index)
 		if err != nil {
 			return nil, err
 		}
-		ref := h.Blobs[index]
 		record := buf[:recordHeadSize+ref.Size]
 		commitment = ref.Commitment
 		if s.segments.readAt(record, at, NoWait) == nil && checked.matches(ref, record) {
 			return record[recordHeadSize:], nil
 		}
-		b, err := s.blob(h, index, at) // The usual way knows what to call the fault.
+		b, err := s.blob(height, index, ref, at) // The usual way knows what to call the fault.
 		return b.Bytes(), err
 	})
 	return data, commitment, err
@@ -54,7 +53,7 @@ func (f *fingerprints) matches(ref chain.BlobRef, record []byte) bool {
 	if slot.Load() == fingerprint {
 		return true
 	}
-	if b, ok := decodeRecord(record); !ok || !ref.Matches(b) {
+	if r, ok := decodeRecord(record); !ok || !ref.Matches(r.blob) {
 		return false
 	}
 	slot.Store(fingerprint)

@@ -3,36 +3,33 @@ package store
 import (
 	"errors"
 	"fmt"
-	"time"
+	"slices"
+	"sync/atomic"
 
 	"github.com/barge-chain/barge/chain"
 )
 
-// Placement is where a blob was committed, and the date and elapsed time of that block.
-type Placement struct {
-	Height  uint64
-	Index   int
-	Time    chain.Time
-	Elapsed time.Duration
-	Doubted time.Duration // by how much its receipt's date is before Time
+// Brief returns that of any header from 1 to the tip. Briefs are kept for good.
+func (s *Store) Brief(height uint64) (*chain.Brief, error) {
+	return read(s, func() (*chain.Brief, error) { return s.brief(height) })
 }
 
-// PlacementIn returns the place of one of a header's blobs.
-func PlacementIn(h *chain.Header, index int) Placement {
-	return Placement{h.Height, index, h.Time, h.Elapsed, h.Time.Sub(h.ReceiptDate())}
-}
-
-// ReceiptDate returns the date that the blob's receipt counts its window from.
-func (p Placement) ReceiptDate() chain.Time { return p.Time.Add(-p.Doubted) }
-
-// Header returns any header from 1 to the tip. Headers are kept for good.
-// During a rebuild it returns those that are linked to the last commit so far, since a peer's rebuild may wait for one.
+// Header returns a header with the references of all its blobs, which costs a few hashes for each. They go
+// with the block, so it fails as [Store.Proof] does, unless the header is of version 0.
 func (s *Store) Header(height uint64) (*chain.Header, error) {
-	return read(s, func() (*chain.Header, error) {
-		if r := s.rebuild.Load(); r != nil && r.hasLinked(height) {
-			return s.index.header(height)
+	return read(s, func() (*chain.Header, error) { return s.header(height) })
+}
+
+// Outline returns what is kept for good of any header from 1 to the tip, or on request the whole header if that is held.
+// During a rebuild it returns those that are linked to the last commit so far, since a peer's rebuild may wait for one.
+func (s *Store) Outline(height uint64, whole bool) (chain.Outline, error) {
+	return read(s, func() (chain.Outline, error) {
+		if r := s.rebuild.Load(); r == nil || !r.hasLinked(height) {
+			if err := s.requireCommitted(height); err != nil {
+				return chain.Outline{}, err
+			}
 		}
-		return s.header(height)
+		return s.index.outline(height, whole)
 	})
 }
 
@@ -40,6 +37,17 @@ func (s *Store) Header(height uint64) (*chain.Header, error) {
 // It fails with [ErrDamaged] if a rebuild found no copy of the certificate.
 func (s *Store) Proof(height uint64) (chain.Proof, error) {
 	return read(s, func() (chain.Proof, error) { return s.proof(height) })
+}
+
+// BriefProof is [Store.Proof] for one who needs no more of the header than its brief.
+func (s *Store) BriefProof(height uint64) (chain.Proof, error) {
+	return withBrief(s, height, func(b *chain.Brief) (chain.Proof, error) {
+		c, err := s.certificate(height)
+		if err != nil {
+			return chain.Proof{}, err
+		}
+		return chain.Proof{Header: b.Header(), Certificate: c}, nil
+	})
 }
 
 // LastCommit returns the proof of the highest block that this node has committed, or nil if there is none.
@@ -53,7 +61,7 @@ func (s *Store) LastCommit() (*chain.Proof, error) {
 		}
 		header, err := s.index.header(height)
 		if err != nil {
-			return nil, err
+			return nil, s.whyNoRefs(height, err)
 		}
 		certificate, err := getKept(s, tagCertificate, height, chain.DecodeCertificate)
 		if err != nil {
@@ -63,33 +71,54 @@ func (s *Store) LastCommit() (*chain.Proof, error) {
 	})
 }
 
+// Ref returns the reference of one blob of a block. Like all calls for one blob, it reads those of only that blob's row.
+func (s *Store) Ref(height uint64, index int) (chain.BlobRef, error) {
+	return withBrief(s, height, func(b *chain.Brief) (chain.BlobRef, error) { return s.ref(b, index) })
+}
+
+// Receipt returns the receipt for one blob of a block.
+func (s *Store) Receipt(height uint64, index int) (chain.Receipt, error) {
+	return withBrief(s, height, func(b *chain.Brief) (chain.Receipt, error) {
+		ref, err := s.ref(b, index)
+		if err != nil {
+			return chain.Receipt{}, err
+		}
+		return s.genesis.ReceiptIn(b, index, ref), nil
+	})
+}
+
+// Path returns what leads from one blob of a block to its brief.
+func (s *Store) Path(height uint64, index int) (chain.Path, error) {
+	return withBrief(s, height, func(b *chain.Brief) (chain.Path, error) {
+		span, listed, err := s.rowOf(b, index)
+		if err != nil {
+			return chain.Path{}, err
+		}
+		return b.PathIn(span, listed, index), nil
+	})
+}
+
 // Blob returns one blob of a block, checked against the header. It fails with
 // [ErrPruned] below [Bounds.Kept], and with [ErrDamaged] if the bytes are bad.
 func (s *Store) Blob(height uint64, index int) (chain.Blob, error) {
 	return read(s, func() (chain.Blob, error) { return s.placed(Placement{Height: height, Index: index}) })
 }
 
-func (s *Store) placed(p Placement) (chain.Blob, error) {
-	h, at, err := s.locate(p.Height, p.Index)
-	if err != nil {
-		return chain.Blob{}, err
-	}
-	return s.blob(h, p.Index, at)
-}
-
-func (s *Store) locate(height uint64, index int) (*chain.Header, location, error) {
-	h, err := s.header(height)
-	if err != nil {
-		return nil, location{}, err
-	}
-	if index < 0 || index >= len(h.Blobs) {
-		return nil, location{}, fmt.Errorf("blob %d of block %d: %w", index, height, ErrNotFound)
-	}
-	places, err := s.places(h)
-	if err != nil {
-		return nil, location{}, err
-	}
-	return h, places[index], nil
+// Row is [Store.Blob] for all that a block commits of one of its rows.
+func (s *Store) Row(height uint64, row int) ([]chain.Blob, error) {
+	return withBrief(s, height, func(b *chain.Brief) ([]chain.Blob, error) {
+		for span := range b.RowSpans() {
+			if span.Row != row {
+				continue
+			}
+			listed, err := s.listed(b, span)
+			if err != nil {
+				return nil, err
+			}
+			return s.blobs(height, span.First, b.Committed(span, listed))
+		}
+		return nil, fmt.Errorf("row %d of block %d: %w", row, height, ErrNotFound)
+	})
 }
 
 // Blobs is [Store.Blob] for all the blobs of a block, in order.
@@ -99,131 +128,158 @@ func (s *Store) Blobs(height uint64) ([]chain.Blob, error) {
 		if err != nil {
 			return nil, err
 		}
-		return s.blobs(h)
+		return s.blobs(height, 0, h.Blobs)
 	})
 }
 
-// Newest finds the last block that holds some bytes, even if it has expired.
-func (s *Store) Newest(c chain.Hash) (Placement, bool, error) {
-	return s.newest(commitmentTopic(c), func(ref chain.BlobRef) bool { return ref.Commitment == c })
-}
-
-// Copy is [Store.Newest] for a reader of the bytes. If their last block is an older one that is not whole, an earlier one inside the window may be held.
-func (s *Store) Copy(c chain.Hash) (Placement, bool, error) {
-	return s.heldCopy(commitmentTopic(c), func(ref chain.BlobRef) bool { return ref.Commitment == c })
-}
-
-// CopyIn is [Store.Copy] within one namespace.
-func (s *Store) CopyIn(ns chain.Namespace, c chain.Hash) (Placement, bool, error) {
-	return s.heldCopy(postTopic(ns, c), chain.BlobRef{Namespace: ns, Commitment: c}.Repeats)
-}
-
-func (s *Store) heldCopy(t topic, matches func(chain.BlobRef) bool) (Placement, bool, error) {
-	place, found, err := s.newest(t, matches)
-	if !found || place.Height > s.Bounds().Older.High {
-		return place, found, err
-	}
-	held, err := read(s, func() (held []Placement, err error) {
-		err = s.index.hints(t, place.Height, func(height uint64) (bool, error) {
-			if height < s.Bounds().Oldest() {
-				return false, nil
-			}
-			if first, err := s.firstHeld(height); err != nil || first > height {
-				return err == nil, err
-			}
-			copies, err := s.placements(height, matches)
-			if err != nil || len(copies) == 0 {
-				return err == nil, err
-			}
-			last := copies[len(copies)-1]
-			missing, err := s.awaitsRepair(last)
-			if !missing || len(held) == 0 {
-				held = []Placement{last}
-			}
-			return missing, err
-		})
-		return held, err
-	})
-	return append(held, place)[0], err == nil, err
-}
-
-// awaitsRepair reports whether a blob's block is on record as damaged, and the blob itself cannot be read.
-func (s *Store) awaitsRepair(p Placement) (bool, error) {
-	damage, err := s.recordedDamage(Span{p.Height, p.Height})
-	if len(damage) == 0 {
-		return false, err
-	}
-	if _, err = s.placed(p); Repairable(err) || errors.Is(err, ErrPruned) {
-		return true, nil
-	}
-	return false, err
-}
-
-// NewestIn is [Store.Newest] within one namespace.
-func (s *Store) NewestIn(ns chain.Namespace, c chain.Hash) (Placement, bool, error) {
-	return s.newest(postTopic(ns, c), chain.BlobRef{Namespace: ns, Commitment: c}.Repeats)
-}
-
-func (s *Store) newest(t topic, matches func(chain.BlobRef) bool) (Placement, bool, error) {
-	found, err := read(s, func() (found []Placement, err error) {
-		err = s.index.hints(t, s.Bounds().Tip.Height, func(height uint64) (bool, error) {
-			found, err = s.placements(height, matches)
-			return len(found) == 0, err
-		})
-		return found, err
-	})
-	if err != nil || len(found) == 0 {
-		return Placement{}, false, err
-	}
-	return found[len(found)-1], true, nil
-}
-
-// List returns up to limit blobs of a namespace in chain order, expired ones
-// too, from one place up to and including the block at toHeight.
-func (s *Store) List(ns chain.Namespace, fromHeight uint64, fromIndex int, toHeight uint64, limit int) ([]Placement, error) {
-	return read(s, func() (list []Placement, err error) {
-		toHeight = min(toHeight, s.Bounds().Tip.Height)
-		err = s.index.hints(namespaceTopic(ns), fromHeight, func(height uint64) (bool, error) {
-			if height > toHeight {
-				return false, nil
-			}
-			found, err := s.placements(height, func(ref chain.BlobRef) bool { return ref.Namespace == ns })
-			for _, p := range found {
-				if len(list) < limit && (height > fromHeight || p.Index >= fromIndex) {
-					list = append(list, p)
-				}
-			}
-			return len(list) < limit, err
-		})
-		return list, err
+func withBrief[T any](s *Store, height uint64, f func(*chain.Brief) (T, error)) (T, error) {
+	return read(s, func() (value T, err error) {
+		b, err := s.brief(height)
+		if err != nil {
+			return value, err
+		}
+		return f(b)
 	})
 }
 
-func (s *Store) placements(height uint64, matches func(chain.BlobRef) bool) ([]Placement, error) {
-	h, err := s.header(height)
-	if err != nil {
+// lastHeaders has a few committed headers that were lately stored or read, by their heights' last bits.
+type lastHeaders [8]atomic.Pointer[chain.Header]
+
+func (c *lastHeaders) add(h *chain.Header) { c[h.Height%uint64(len(c))].Store(h) }
+
+func (c *lastHeaders) find(height uint64) *chain.Header {
+	if h := c[height%uint64(len(c))].Load(); h != nil && h.Height == height {
+		return h
+	}
+	return nil
+}
+
+func (c *lastHeaders) clear() {
+	for i := range c {
+		c[i].Store(nil)
+	}
+}
+
+func (s *Store) requireCommitted(height uint64) error {
+	if height == 0 || height > s.Bounds().Tip.Height {
+		return fmt.Errorf("block %d: %w", height, ErrNotFound)
+	}
+	return nil
+}
+
+func (s *Store) brief(height uint64) (*chain.Brief, error) {
+	if err := s.requireCommitted(height); err != nil {
 		return nil, err
 	}
-	var found []Placement
-	for i, ref := range h.Blobs {
-		if matches(ref) {
-			found = append(found, PlacementIn(h, i))
-		}
+	if h := s.lastHeaders.find(height); h != nil {
+		return h.Brief(), nil
 	}
-	return found, nil
+	return s.index.brief(height)
 }
 
 func (s *Store) header(height uint64) (*chain.Header, error) {
-	if height == 0 || height > s.Bounds().Tip.Height {
-		return nil, fmt.Errorf("block %d: %w", height, ErrNotFound)
+	b, err := s.brief(height)
+	if err == nil && b.Version > 0 {
+		err = s.pruned(height)
 	}
-	return s.index.header(height)
+	if err != nil {
+		return nil, err
+	} else if h := s.lastHeaders.find(height); h != nil {
+		return h, nil
+	}
+	h, err := s.index.complete(b)
+	if err != nil {
+		return nil, s.whyNoRefs(height, err)
+	}
+	s.lastHeaders.add(h)
+	return h, nil
+}
+
+// listed returns the references of a row, the skipped ones too.
+func (s *Store) listed(b *chain.Brief, span chain.RowSpan) ([]chain.BlobRef, error) {
+	if err := s.pruned(b.Height); err != nil && b.Version > 0 {
+		return nil, err
+	}
+	if h := s.lastHeaders.find(b.Height); h != nil && span.Count == b.Rows[span.Row].Blobs {
+		return slices.Clip(h.Blobs[span.First : span.First+span.Count]), nil
+	}
+	listed, err := s.index.listed(b, span)
+	return listed, s.whyNoRefs(b.Height, err)
+}
+
+// whyNoRefs explains an errNoRefs. A block is held without them only if a rebuild has found no copy.
+func (s *Store) whyNoRefs(height uint64, err error) error {
+	if !errors.Is(err, errNoRefs) {
+		return err
+	}
+	if l, err := s.layout(height); err != nil {
+		return err
+	} else if _, again := s.index.header(height); len(l.Runs) > 0 && errors.Is(again, errNoRefs) { // A repair may have brought both meanwhile.
+		if err := s.pruned(height); err != nil {
+			return err
+		}
+		return s.fuse.corrupt(fmt.Errorf("record %c/%d: %w", tagRefs, height, errNoRefs))
+	}
+	return fmt.Errorf("the references of block %d: %w, and lost with an earlier index", height, ErrDamaged)
+}
+
+func (s *Store) rowOf(b *chain.Brief, index int) (chain.RowSpan, []chain.BlobRef, error) {
+	span, found := b.RowOf(index)
+	if !found {
+		return span, nil, fmt.Errorf("blob %d of block %d: %w", index, b.Height, ErrNotFound)
+	}
+	listed, err := s.listed(b, span)
+	return span, listed, err
+}
+
+func (s *Store) ref(b *chain.Brief, index int) (chain.BlobRef, error) {
+	span, listed, err := s.rowOf(b, index)
+	if err != nil {
+		return chain.BlobRef{}, err
+	}
+	return b.Committed(span, listed)[index-span.First], nil
+}
+
+func (s *Store) placed(p Placement) (chain.Blob, error) {
+	ref, at, err := s.locate(p.Height, p.Index)
+	if err != nil {
+		return chain.Blob{}, err
+	}
+	return s.blob(p.Height, p.Index, ref, at)
+}
+
+func (s *Store) locate(height uint64, index int) (chain.BlobRef, location, error) {
+	b, err := s.brief(height)
+	if err != nil {
+		return chain.BlobRef{}, location{}, err
+	}
+	span, listed, err := s.rowOf(b, index)
+	if err != nil {
+		return chain.BlobRef{}, location{}, err
+	}
+	refs := b.Committed(span, listed)
+	places, err := s.places(height, span.First, refs)
+	if err != nil {
+		return chain.BlobRef{}, location{}, err
+	}
+	return refs[index-span.First], places[index-span.First], nil
 }
 
 func (s *Store) proof(height uint64) (chain.Proof, error) {
+	c, err := s.certificate(height)
+	if err != nil {
+		return chain.Proof{}, err
+	}
 	h, err := s.header(height)
 	if err != nil {
 		return chain.Proof{}, err
+	}
+	return chain.Proof{Header: h, Certificate: c}, nil
+}
+
+func (s *Store) certificate(height uint64) (*chain.Certificate, error) {
+	if err := s.requireCommitted(height); err != nil {
+		return nil, err
 	}
 	c, err := getKept(s, tagCertificate, height, func(data []byte) (*chain.Certificate, error) {
 		if len(data) == 0 {
@@ -231,51 +287,62 @@ func (s *Store) proof(height uint64) (chain.Proof, error) {
 		}
 		return chain.DecodeCertificate(data)
 	})
-	if err != nil {
-		return chain.Proof{}, err
+	if err == nil && c == nil {
+		err = fmt.Errorf("the certificate of block %d: %w, and lost with an earlier index", height, ErrDamaged)
 	}
-	if c == nil {
-		return chain.Proof{}, fmt.Errorf("the certificate of block %d: %w, and lost with an earlier index", height, ErrDamaged)
-	}
-	return chain.Proof{Header: h, Certificate: c}, nil
+	return c, err
 }
 
 func (s *Store) layout(height uint64) (layout, error) {
 	return getKept(s, tagLayout, height, decodeLayout)
 }
 
-// places returns where each blob of a committed header is.
-func (s *Store) places(h *chain.Header) ([]location, error) {
-	l, err := s.layout(h.Height)
-	if err == nil && len(l.Blobs) != len(h.Blobs) {
-		err = s.fuse.corrupt(fmt.Errorf("the layout of block %d does not fit its header", h.Height))
-	}
-	return l.Blobs, err
-}
-
-func (s *Store) blobs(h *chain.Header) ([]chain.Blob, error) {
-	places, err := s.places(h)
+// places returns where the blobs of some rows of a committed block are. They begin at an index.
+func (s *Store) places(height uint64, first int, refs []chain.BlobRef) ([]location, error) {
+	l, err := s.layout(height)
 	if err != nil {
 		return nil, err
 	}
-	blobs := make([]chain.Blob, len(places))
-	for i, at := range places {
-		if blobs[i], err = s.blob(h, i, at); err != nil {
-			return nil, err
+	places, fits := l.places(first, refs)
+	if !fits {
+		return nil, s.fuse.corrupt(fmt.Errorf("the layout of block %d does not fit its header", height))
+	}
+	return places, nil
+}
+
+// blobs reads the records that follow each other with one call.
+func (s *Store) blobs(height uint64, first int, refs []chain.BlobRef) ([]chain.Blob, error) {
+	places, err := s.places(height, first, refs)
+	if err != nil {
+		return nil, err
+	}
+	blobs := make([]chain.Blob, 0, len(refs))
+	for len(blobs) < len(refs) {
+		i := len(blobs)
+		end := i + 1
+		for end < len(refs) && places[end] == places[end-1].after(refs[end-1]) && places[end].Offset-places[i].Offset < chain.MaxRowSize {
+			end++
+		}
+		if blobs, err = s.segments.readRun(blobs, places[i], refs[i:end], NoWait); err != nil {
+			return nil, s.whyUnread(height, first+len(blobs), err)
 		}
 	}
 	return blobs, nil
 }
 
-func (s *Store) blob(h *chain.Header, index int, at location) (chain.Blob, error) {
-	b, err := s.segments.read(at, h.Blobs[index], NoWait)
-	if err == nil {
-		return b, nil
+func (s *Store) blob(height uint64, index int, ref chain.BlobRef, at location) (chain.Blob, error) {
+	b, err := s.segments.read(at, ref, NoWait)
+	if err != nil {
+		return chain.Blob{}, s.whyUnread(height, index, err)
 	}
-	if pruned := s.pruned(h.Height); errors.Is(err, ErrDamaged) && pruned != nil {
-		return chain.Blob{}, pruned
+	return b, nil
+}
+
+func (s *Store) whyUnread(height uint64, index int, err error) error {
+	if pruned := s.pruned(height); errors.Is(err, ErrDamaged) && pruned != nil {
+		return pruned
 	}
-	return chain.Blob{}, fmt.Errorf("blob %d of block %d: %w", index, h.Height, err)
+	return fmt.Errorf("blob %d of block %d: %w", index, height, err)
 }
 
 // getKept reads a record that goes when its block is pruned.

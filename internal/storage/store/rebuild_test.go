@@ -50,7 +50,7 @@ func (c *history) rebuild(s *Store) (fetched int, err error) {
 		}
 		if missing := progress.Missing.Height; missing > 0 {
 			headers := c.headers(missing-min(missing-1, 9), missing)
-			fetched, err = fetched+len(headers), s.Backfill(headers)
+			fetched, err = fetched+len(headers), s.Backfill(chaintest.Outlines(headers))
 		}
 		if err == nil {
 			err = s.StepRebuild()
@@ -414,8 +414,8 @@ func TestASecondRebuildKeepsWhatTheFirstHasMended(t *testing.T) {
 	c.commitTo(t, s, tip)
 
 	// The index, one block's entry and that block's segment are lost. The store mends all three.
-	places, err := s.places(c.blocks[top].Header())
-	ok(t, errors.Join(err, s.Close(), fs.Remove(s.segments.path(places[0].Segment)), DiscardIndex(fs, testDir)))
+	places := placesOf(t, s, top)
+	ok(t, errors.Join(s.Close(), fs.Remove(s.segments.path(places[0].Segment)), DiscardIndex(fs, testDir)))
 	spoilEntries(t, c, fs, top)
 	s, _ = c.rebuilt(t, fs, options)
 	ok(t, s.Repair(c.blocks[top]))
@@ -458,8 +458,7 @@ func TestMendedBlobsDoNotKeepASecondRebuildFromStarting(t *testing.T) {
 	s := c.open(t, fs, options)
 	c.commitTo(t, s, lost+1)
 	for _, height := range heights {
-		places, err := s.places(c.blocks[height].Header())
-		ok(t, errors.Join(err, fs.Remove(s.segments.path(places[0].Segment))))
+		ok(t, fs.Remove(s.segments.path(placesOf(t, s, height)[0].Segment)))
 	}
 	ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
 	spoilEntries(t, c, fs, heights...)
@@ -513,7 +512,7 @@ func TestARebuildNeedsNoPeerForTheHeadersOfPrunedOrSkippedBlocks(t *testing.T) {
 		c.add(0)
 	}
 	s := c.open(t, disk, Options{})
-	ok(t, errors.Join(s.Backfill(c.headers(1, edge-1)), s.Rebase(c.blocks[edge]), s.Commit(c.span(edge+1, tip)...), s.Prune(), s.Close()))
+	ok(t, errors.Join(s.Backfill(c.expired(1, edge-1)), s.Rebase(c.blocks[edge]), s.Commit(c.span(edge+1, tip)...), s.Prune(), s.Close()))
 	if left := files(t, disk, testDir, catalogSuffix); len(left) != 1 {
 		t.Fatalf("the catalog has %v", left)
 	}
@@ -620,8 +619,8 @@ func TestTwoRebuildsGiveEachOtherTheHeadersThatTheyLack(t *testing.T) {
 	for range 100 {
 		for i, s := range stores {
 			progress, _ := s.Rebuilding()
-			if header, err := stores[1-i].Header(progress.Missing.Height); err == nil {
-				ok(t, s.Backfill([]*chain.Header{header}))
+			if header, err := stores[1-i].Outline(progress.Missing.Height, true); err == nil {
+				ok(t, s.Backfill([]chain.Outline{header}))
 			}
 			ok(t, s.StepRebuild())
 		}
@@ -644,7 +643,7 @@ func TestARebuildShowsOnlyTheHeadersThatAreLinkedToItsLastCommit(t *testing.T) {
 		ok(t, s.StepRebuild())
 	}
 	for height := range uint64(tip + 2) {
-		h, err := s.Header(height)
+		h, err := s.Outline(height, true)
 		if linked := gap < height && height <= tip; linked && (err != nil || h.Hash() != c.blocks[height].Hash()) || !linked && !errors.Is(err, ErrNotFound) {
 			t.Errorf("header %d: %v", height, err)
 		}
@@ -659,11 +658,11 @@ func TestBlocksWithoutCertificatesAreCommittedOnlyWithTheOneThatProvesThem(t *te
 	forged := slices.Clone(c.span(6, 6)[0].Blobs())
 	for _, run := range [][]chain.Block{c.span(6, 8), c.span(5, 7), slices.Concat(c.span(5, 5), c.span(7, 8)), newHistory(2).span(5, 8)} {
 		s := c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), smallArchive)
-		if _, err := s.Shelve(5, c.span(5, 5)[0].Blobs()); err == nil {
+		if _, err := s.Shelve(c.headers(5, 5)[0], c.span(5, 5)[0].Blobs()); err == nil {
 			t.Fatal("it has shelved a block whose header it lacks")
 		}
 		c.shelve(t, s, 8, run)
-		if taken, err := s.Shelve(6, append(forged, c.blob(9))); taken || err != nil || s.Bridge(5, end) == nil {
+		if taken, err := s.Shelve(c.headers(6, 6)[0], append(forged, c.blob(9))); taken || err != nil || s.Bridge(5, end) == nil {
 			t.Fatal("it has committed blocks that nothing proves, or that it does not hold")
 		}
 	}

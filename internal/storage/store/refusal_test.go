@@ -13,6 +13,8 @@ import (
 
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
+
+	"github.com/barge-chain/barge/chain/chaintest"
 )
 
 // reportsEachRefusal does some work on a copy of a disk, once for each call that it makes outside the index,
@@ -50,7 +52,7 @@ func gapped(t *testing.T) (*history, *vfs.MemFS) {
 		ok(t, s.Commit(c.add(0, c.blob(100))))
 	}
 	l, err := s.layout(4)
-	ok(t, errors.Join(err, s.Close(), DiscardIndex(fs, testDir), fs.Remove(s.segments.path(l.Blobs[0].Segment))))
+	ok(t, errors.Join(err, s.Close(), DiscardIndex(fs, testDir), fs.Remove(s.segments.path(l.Runs[0].At.Segment))))
 	spoilEntries(t, c, fs, 3, 4)
 	return c, fs
 }
@@ -86,7 +88,7 @@ func TestEveryOtherCallReportsEveryRefusal(t *testing.T) {
 		"document": func(_ vfs.FS, s *Store) func() error { return func() error { return s.KeepDocument(c.blob(8)) } },
 		"survey": func(fs vfs.FS, s *Store) func() error {
 			l, err := s.layout(35)
-			ok(t, errors.Join(err, fs.Remove(s.segments.path(l.Blobs[0].Segment))))
+			ok(t, errors.Join(err, fs.Remove(s.segments.path(l.Runs[0].At.Segment))))
 			return func() error { _, _, err := s.Survey(34); return err }
 		},
 	} {
@@ -114,7 +116,7 @@ func TestARepairIsTriedForDamageAndForASectorThatCannotBeRead(t *testing.T) {
 }
 
 func TestAnEntryIsWrittenAgainOnlyIfItIsDamagedOrItsSectorIs(t *testing.T) {
-	for cause, writes := range map[error]int32{nil: 0, syscall.EIO: 1, syscall.EMFILE: 0} {
+	for cause, writes := range map[error]int32{nil: 0, syscall.EIO: 2, syscall.EMFILE: 0} { // An entry has a slot and a tail.
 		var armed atomic.Bool
 		var written atomic.Int32
 		_, s := sixBlocks(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -208,7 +210,7 @@ func TestARebuildSaysHowFarItHasCome(t *testing.T) {
 	var seen []Rebuild
 	for progress, rebuilding := s.Rebuilding(); rebuilding; progress, rebuilding = s.Rebuilding() {
 		if seen = append(seen, progress); progress.Stage == FetchingHeaders {
-			ok(t, s.Backfill(c.headers(progress.Missing.Height, progress.Missing.Height)))
+			ok(t, s.Backfill(chaintest.Outlines(c.headers(progress.Missing.Height, progress.Missing.Height))))
 		} else {
 			ok(t, errors.Join(s.Prune(), s.StepRebuild()))
 		}
@@ -231,7 +233,7 @@ func TestEachStepOfARebuildReportsARecordThatItHasLost(t *testing.T) {
 	for _, lost := range [][]byte{key(tagHeader, 6), key(tagHeader, 3), key(tagLayout, 6), key(tagLayout, 5), key(tagLayout, 2)} {
 		for steps, finished := 0, false; !finished; steps++ {
 			s := c.open(t, copyOf(disk, c), Options{})
-			ok(t, s.Backfill(c.headers(3, 4)))
+			ok(t, s.Backfill(c.expired(3, 4)))
 			for range steps {
 				ok(t, s.StepRebuild())
 			}

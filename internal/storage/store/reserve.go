@@ -248,7 +248,7 @@ func (s *Store) cutReserved(data []byte) (b WholeBlock, after []byte, intact boo
 		return WholeBlock{}, nil, false
 	}
 	rest, size := bytes.NewBuffer(data[end:]), int64(head.Sizes[0])+int64(head.Sizes[1])
-	if size > int64(min(rest.Len(), s.catalog.slotSize)) || head.Checksum != crc32.Update(s.catalog.seed, castagnoli, rest.Bytes()[:size]) {
+	if size > int64(min(rest.Len(), maxEntrySize)) || head.Checksum != crc32.Update(s.catalog.seed, castagnoli, rest.Bytes()[:size]) {
 		return WholeBlock{}, nil, false
 	}
 	h, errHeader := chain.DecodeHeader(rest.Next(int(head.Sizes[0])))

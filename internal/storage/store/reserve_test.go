@@ -21,7 +21,7 @@ var archive = Options{Archive: true}
 // jumpTo has a store skip all blocks below a height.
 func (c *history) jumpTo(t *testing.T, s *Store, height uint64) {
 	t.Helper()
-	ok(t, s.Backfill(c.headers(1, height-1)))
+	ok(t, s.Backfill(c.expired(1, height-1)))
 	ok(t, s.Rebase(c.span(height, height)[0]))
 }
 

@@ -44,6 +44,8 @@ func (s *Store) Rewind(height uint64) error {
 		changes.set(key(tagLayout, height), places.encode())
 		next.Bounds = next.upTo(top.Header.Anchor())
 		next.Cataloged, next.Backfilled = min(next.Cataloged, height-1), [maxSpans]Span{}
+		s.lastHeaders.clear()
+		s.recent.reset(next.Tip)
 		next.Filed = min(next.Filed, (height+1)/entriesPerFile)
 		if err := s.apply(changes, next); err != nil {
 			return err
@@ -65,7 +67,7 @@ func (s *Store) dropCopiesAbove(height uint64) error {
 	}
 	first := (height + 1) / entriesPerFile
 	for n := last + 1; n > first; n-- {
-		if err := errors.Join(removeIfExists(fs, c.path(n)), removeIfExists(fs, numberedPath(fs, s.headersPath(), n-1, headersSuffix))); err != nil {
+		if err := errors.Join(removeIfExists(fs, c.path(n)), removeIfExists(fs, s.headerFilePath(n-1, refsSuffix)), removeIfExists(fs, s.headerFilePath(n-1, headersSuffix))); err != nil {
 			return err
 		}
 	}

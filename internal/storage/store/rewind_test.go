@@ -32,7 +32,7 @@ func TestARewoundArchiveKeepsItsHistoryAndTakesTheOtherBranch(t *testing.T) {
 		}
 		ok(t, errors.Join(s.Commit(c.span(common+1, abandoned+5)...), s.Prune()))
 		c.agrees(t, s)
-		if copies, err := s.readHeaders(0, headersSuffix); err != nil || copies[c.blocks[common+1].Hash()] == nil {
+		if err := errors.Join(errorOf(fs.Stat(s.headerFilePath(0, headersSuffix))), s.checkHeaders(entriesPerFile-1)); err != nil {
 			t.Errorf("the copies of the headers are the abandoned branch's: %v", err)
 		}
 		ok(t, s.Close())

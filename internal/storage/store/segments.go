@@ -2,8 +2,7 @@ package store
 
 import (
 	"bufio"
-	"bytes"
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -21,25 +20,7 @@ import (
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
-// A segment is a run of records. A record describes itself, so staged blobs
-// are found again without the index:
-//
-//	size u32 | first 4 bytes of the commitment | blob
-const (
-	recordHeadSize = 8
-	segmentSuffix  = ".seg"
-)
-
-func recordHead(b chain.Blob) []byte {
-	c := b.Commitment()
-	return append(binary.BigEndian.AppendUint32(make([]byte, 0, recordHeadSize), uint32(b.Size())), c[:4]...)
-}
-
-// decodeRecord returns the blob of exactly one intact record. It refers to data.
-func decodeRecord(data []byte) (chain.Blob, bool) {
-	b, err := chain.NewBlob(data[min(recordHeadSize, len(data)):])
-	return b, err == nil && bytes.HasPrefix(data, recordHead(b))
-}
+const segmentSuffix = ".seg"
 
 // NoWait marks the opening of a segment for a reader who can be told to try
 // again. A file system that would wait for a free descriptor must fail it instead.
@@ -56,7 +37,7 @@ type segments struct {
 	dir    string
 	fuse   *fuse
 	end    location // of the next record
-	buffer []byte
+	writer appender
 
 	syncing sync.Mutex // held across an fsync, which appends do not wait for
 
@@ -131,43 +112,28 @@ func listNumbered(fs vfs.FS, dir, suffix string) ([]uint64, error) {
 	return numbers, nil
 }
 
-// append adds a record for each blob to the active segment, without an fsync.
-func (s *segments) append(blobs []chain.Blob) ([]location, error) {
-	if len(blobs) == 0 {
-		return nil, nil
+// append adds records to the active segment, without an fsync.
+func (s *segments) append(records []record) error {
+	if len(records) == 0 {
+		return nil
 	}
-	file, created := s.file, s.file == nil
+	created := s.file == nil
 	if created {
-		var err error
-		if file, err = s.fs.Create(s.path(s.end.Segment), vfs.WriteCategoryUnspecified); err != nil {
-			return nil, s.fuse.writeFailed(err)
+		file, err := s.fs.Create(s.path(s.end.Segment), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return s.fuse.writeFailed(err)
 		}
+		s.writer.file = file
 	}
-	places, err := s.write(file, blobs)
+	err := s.writer.write(int64(s.end.Offset), records)
+	for _, r := range records {
+		s.end.Offset += uint64(r.size())
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.file, s.size, s.dirty, s.unnamed = file, int64(s.end.Offset), true, s.unnamed || created
+	s.file, s.size, s.dirty, s.unnamed = s.writer.file, int64(s.end.Offset), true, s.unnamed || created
 	s.number = s.end.Segment
-	return places, s.fuse.writeFailed(err)
-}
-
-// write gathers small records into few writes. Large ones are copied too,
-// because a vfs.File may change what it is given.
-func (s *segments) write(file vfs.File, blobs []chain.Blob) ([]location, error) {
-	const gather = 32 << 10
-	places := make([]location, len(blobs))
-	for i, b := range blobs {
-		places[i] = s.end
-		s.end.Offset += uint64(recordHeadSize + b.Size())
-		s.buffer = append(append(s.buffer, recordHead(b)...), b.Bytes()...)
-		if len(s.buffer) >= gather || i == len(blobs)-1 {
-			_, err := file.Write(s.buffer)
-			if s.buffer = s.buffer[:0]; err != nil {
-				return nil, err
-			}
-		}
-	}
-	return places, nil
+	return s.fuse.writeFailed(err)
 }
 
 // sync makes all that was appended durable. The caller holds s.syncing.
@@ -223,7 +189,7 @@ func (s *segments) roll() error {
 	if s.file == nil {
 		return nil
 	}
-	err := s.file.Close()
+	err := s.writer.close()
 	s.file, s.dirty, s.unnamed = nil, false, false
 	s.end = location{Segment: s.end.Segment + 1}
 	return s.fuse.writeFailed(err)
@@ -232,18 +198,43 @@ func (s *segments) roll() error {
 // read returns the blob that ref describes, or ErrDamaged if it is not at its
 // place. A read that the system refused is not ErrDamaged.
 func (s *segments) read(at location, ref chain.BlobRef, options ...vfs.OpenOption) (chain.Blob, error) {
-	data := make([]byte, recordHeadSize+ref.Size)
-	err := s.readAt(data, at, options...)
-	if diskerr.Is(err) {
-		return chain.Blob{}, s.fuse.readFailed(err)
-	}
+	r, err := s.readRecord(extent{at, ref.Size}, func(r record) bool { return ref.Matches(r.blob) }, options...)
+	return r.blob, err
+}
+
+func (s *segments) readRecord(e extent, matches func(record) bool, options ...vfs.OpenOption) (record, error) {
+	data := make([]byte, recordHeadSize+e.size)
+	err := s.readAt(data, e.at, options...)
 	if err == nil {
-		if b, ok := decodeRecord(data); ok && ref.Matches(b) {
-			return b, nil
+		if r, intact := decodeRecord(data); intact && matches(r) {
+			return r, nil
 		}
-		err = errors.New("the bytes do not match their commitment")
 	}
-	return chain.Blob{}, fmt.Errorf("%w, at byte %d of %s: %w", ErrDamaged, at.Offset, s.path(at.Segment), err)
+	return record{}, s.unread(e.at, err)
+}
+
+// readRun is [segments.read] for records that follow each other. It adds their blobs to a list.
+func (s *segments) readRun(blobs []chain.Blob, at location, refs []chain.BlobRef, options ...vfs.OpenOption) ([]chain.Blob, error) {
+	data := make([]byte, recordHeadSize*len(refs)+chain.SizeOf(refs))
+	if err := s.readAt(data, at, options...); err != nil {
+		return blobs, s.unread(at, err)
+	}
+	for _, ref := range refs {
+		r, intact := decodeRecord(data[:recordHeadSize+ref.Size])
+		if !intact || !ref.Matches(r.blob) {
+			return blobs, s.unread(at, nil)
+		}
+		blobs, data, at = append(blobs, r.blob), data[r.size():], at.after(ref)
+	}
+	return blobs, nil
+}
+
+// unread explains a read that has failed, or has brought other bytes.
+func (s *segments) unread(at location, err error) error {
+	if diskerr.Is(err) {
+		return s.fuse.readFailed(err)
+	}
+	return fmt.Errorf("%w, at byte %d of %s: %w", ErrDamaged, at.Offset, s.path(at.Segment), cmp.Or(err, errors.New("the bytes do not match their commitment")))
 }
 
 func (s *segments) readAt(data []byte, at location, options ...vfs.OpenOption) error {
@@ -256,13 +247,13 @@ func (s *segments) readAt(data []byte, at location, options ...vfs.OpenOption) e
 }
 
 // scan visits the intact records of one segment, from a record's start on.
-func (s *segments) scan(from location, visit func(location, chain.Blob) error) error {
+func (s *segments) scan(from location, visit func(location, record) error) error {
 	file, err := s.fs.Open(s.path(from.Segment))
 	if err != nil {
 		return s.fuse.readFailed(err)
 	}
 	defer file.Close()
-	r := bufio.NewReader(io.NewSectionReader(file, int64(from.Offset), math.MaxInt64))
+	r := bufio.NewReaderSize(io.NewSectionReader(file, int64(from.Offset), math.MaxInt64), gatherBuffered)
 	for at := from; ; {
 		data, err := nextRecord(r)
 		if err != nil {
@@ -270,8 +261,8 @@ func (s *segments) scan(from location, visit func(location, chain.Blob) error) e
 		} else if data == nil {
 			return nil
 		}
-		if b, ok := decodeRecord(data); ok {
-			if err := visit(at, b); err != nil {
+		if record, intact := decodeRecord(data); intact {
+			if err := visit(at, record); err != nil {
 				return err
 			}
 		}
@@ -279,36 +270,42 @@ func (s *segments) scan(from location, visit func(location, chain.Blob) error) e
 	}
 }
 
-// nextRecord returns nil where the records end, cleanly or torn. A failed read
-// is an error and not the end, or the records after it would be given up.
-func nextRecord(r *bufio.Reader) (data []byte, err error) {
-	head, err := r.Peek(recordHeadSize)
-	if err == nil {
-		size := binary.BigEndian.Uint32(head)
-		if size == 0 || size > chain.MaxBlobSize {
-			return nil, nil
-		}
-		data = make([]byte, recordHeadSize+size)
-		if _, err = io.ReadFull(r, data); err == nil {
-			return data, nil
-		}
-	}
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, nil
-	}
-	return nil, err
+// rewriter puts records back in their places, and makes a file again if it is gone.
+type rewriter struct {
+	segments *segments
+	file     vfs.File
+	number   uint64
+	buffer   []byte
 }
 
-// overwrite puts a record back in its place, and makes the file if it is gone.
-// It is durable after [segments.flush].
-func (s *segments) overwrite(at location, b chain.Blob) error {
-	if err := s.restoreIfActive(at.Segment); err != nil {
-		return err
+func (s *segments) rewriter() *rewriter { return &rewriter{segments: s} }
+
+func (w *rewriter) put(at location, r record) error {
+	s := w.segments
+	if w.file == nil || w.number != at.Segment {
+		if err := cmp.Or(w.finish(true), s.restoreIfActive(at.Segment)); err != nil {
+			return err
+		}
+		file, err := s.fs.OpenReadWrite(s.path(at.Segment), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return s.fuse.writeFailed(err)
+		}
+		w.file, w.number = file, at.Segment
 	}
-	return s.change(at.Segment, func(file vfs.File) error {
-		_, err := file.WriteAt(append(recordHead(b), b.Bytes()...), int64(at.Offset))
-		return err
-	})
+	w.buffer = append(append(w.buffer[:0], r.head[:]...), r.body...)
+	_, err := w.file.WriteAt(w.buffer, int64(at.Offset))
+	return s.fuse.writeFailed(err)
+}
+
+// finish closes the open file. Unless something has failed, it first makes that durable.
+func (w *rewriter) finish(sound bool) (err error) {
+	file, s := w.file, w.segments
+	if w.file = nil; file == nil {
+		return nil
+	} else if sound {
+		err = errors.Join(file.SyncData(), durable.SyncDir(s.fs, s.dir))
+	}
+	return s.fuse.writeFailed(errors.Join(err, file.Close()))
 }
 
 // restoreIfActive is [segments.keepNamed] before a write by name. In a new file
@@ -323,17 +320,6 @@ func (s *segments) restoreIfActive(segment uint64) error {
 		return nil
 	}
 	return s.fuse.writeFailed(s.keepNamed(file, s.path(number), size))
-}
-
-// flush makes an overwritten segment durable.
-func (s *segments) flush(segment uint64) error {
-	return s.change(segment, func(file vfs.File) error {
-		return errors.Join(file.SyncData(), durable.SyncDir(s.fs, s.dir))
-	})
-}
-
-func (s *segments) change(segment uint64, f func(vfs.File) error) error {
-	return s.fuse.writeFailed(changeFile(s.fs, s.path(segment), f))
 }
 
 func changeFile(fs vfs.FS, path string, f func(vfs.File) error) error {

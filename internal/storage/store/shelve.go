@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,42 +19,44 @@ type shelvedRun struct {
 	last  chain.Hash
 }
 
-// Shelve durably stores the blobs of a block that comes without its certificate, and reports whether it took them.
-// It does not if they are not those of its own header, or if the block is held or has been pruned.
+// Shelve durably stores a block that comes without its certificate, and reports whether it took it. It does not if
+// the header is not its own, if the blobs are not that header's, or if the block is held or has been pruned.
 //
 // An older block is held from then on. One above the tip must be linked down to it, and is held only after [Store.Bridge].
-func (s *Store) Shelve(height uint64, blobs []chain.Blob) (taken bool, err error) {
+func (s *Store) Shelve(h *chain.Header, blobs []chain.Blob) (taken bool, err error) {
 	err = s.write(&s.writing, func() error {
-		older := height <= s.Bounds().Tip.Height
-		h, err := s.lacking(height)
-		if h == nil || !slices.EqualFunc(h.Blobs, blobs, chain.BlobRef.Matches) {
+		own, err := s.lacking(h.Height)
+		if own == nil || own.Hash() != h.Hash() || !slices.EqualFunc(h.Blobs, blobs, chain.BlobRef.Matches) {
 			return err
 		}
-		places, err := new(shelver).places(s.index, h)
+		var shelf shelver
+		places, err := shelf.places(s.index, h)
 		if err != nil {
 			return err
 		}
-		if err := s.putBack(places, blobs); err != nil {
+		if err := s.putRecords(shelf.withRefs(h, places, recordsOf(blobs...))); err != nil {
 			return err
 		}
-		if taken = true; older {
-			return s.holdOlder(height, places)
+		changes := s.index.newBatch()
+		changes.setRefs(h)
+		if taken = true; h.Height <= s.Bounds().Tip.Height {
+			return s.holdOlder(changes, h, places)
 		}
 		if h.Parent != s.shelved.last {
-			s.shelved.first = height
+			s.shelved.first = h.Height
 		}
 		s.shelved.last = h.Hash()
-		return s.keepDocumentsOf(h, blobs)
+		return cmp.Or(s.apply(changes, *s.current.Load()), s.keepDocumentsOf(h, blobs))
 	})
 	return taken && err == nil, err
 }
 
-// lacking returns the header of a block that was skipped or is above the tip, and nil for any other.
-func (s *Store) lacking(height uint64) (*chain.Header, error) {
+// lacking returns the brief of a block that was skipped or is above the tip, and nil for any other.
+func (s *Store) lacking(height uint64) (*chain.Brief, error) {
 	st := s.current.Load()
 	if height <= st.Tip.Height {
 		if _, err := s.layout(height); errors.Is(err, ErrSkipped) {
-			return s.header(height)
+			return s.brief(height)
 		} else if !errors.Is(err, ErrPruned) {
 			return nil, err
 		}
@@ -62,7 +65,7 @@ func (s *Store) lacking(height uint64) (*chain.Header, error) {
 	if !slices.ContainsFunc(st.Backfilled[:], func(sp Span) bool { return sp.Low <= height && height <= sp.High }) {
 		return nil, fmt.Errorf("cannot shelve block %d: its header has not been backfilled", height)
 	}
-	h, err := s.index.header(height)
+	h, err := s.index.brief(height)
 	if err == nil {
 		err = s.requireLinked(h)
 	}
@@ -72,14 +75,13 @@ func (s *Store) lacking(height uint64) (*chain.Header, error) {
 	return h, nil
 }
 
-func (s *Store) holdOlder(height uint64, places []location) error {
-	l, err := s.firstLayout(height) // As in [Store.Fill].
+func (s *Store) holdOlder(changes *batch, h *chain.Header, places []location) error {
+	l, err := s.firstLayout(h.Height) // As in [Store.Fill].
 	if err != nil {
 		return err
 	}
-	l.Blobs = places
-	changes := s.index.newBatch()
-	changes.setUncertified(height, l)
+	l.Runs = runsOf(h, places)
+	changes.setUncertified(h.Height, l)
 	return s.apply(changes, *s.current.Load())
 }
 
@@ -91,9 +93,11 @@ func (s *Store) recordShelved(changes *batch, run Span, l layout) error {
 		if err != nil {
 			return err
 		}
-		if l.Blobs, err = shelf.places(s.index, h); err != nil {
+		places, err := shelf.places(s.index, h)
+		if err != nil {
 			return err
 		}
+		l.Runs = runsOf(h, places)
 		changes.setUncertified(height, l)
 	}
 	return nil

@@ -7,18 +7,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 )
 
 // shelve backfills the headers through a height, and offers the store the blobs of some blocks.
 func (c *history) shelve(t *testing.T, s *Store, through uint64, blocks []chain.Block) {
 	t.Helper()
-	var headers []*chain.Header
-	for _, b := range c.span(1, through) {
-		headers = append(headers, b.Header())
-	}
-	ok(t, s.Backfill(headers))
+	ok(t, s.Backfill(c.expired(1, through)))
 	for _, b := range blocks {
-		_, err := s.Shelve(b.Header().Height, b.Blobs())
+		_, err := s.Shelve(b.Header(), b.Blobs())
 		ok(t, err)
 	}
 }
@@ -71,7 +68,7 @@ func TestAnOlderBlockIsHeldWithoutItsCertificate(t *testing.T) {
 	s := c.open(t, fs, options)
 	c.shelve(t, s, 99, nil)
 	ok(t, s.Rebase(c.span(100, 100)[0]))
-	if taken, err := s.Shelve(50, []chain.Blob{c.blob(9)}); taken || err != nil {
+	if taken, err := s.Shelve(c.headers(50, 50)[0], []chain.Blob{c.blob(9)}); taken || err != nil {
 		t.Fatalf("a false blob: %v, %v", taken, err)
 	}
 	c.shelve(t, s, 99, c.span(50, 60))
@@ -86,10 +83,10 @@ func TestNoOtherHeadersPushOutThoseThatFollowTheTip(t *testing.T) {
 	s := c.open(t, vfs.NewMem(), Options{})
 	c.shelve(t, s, 5, c.span(1, 2))
 	for i := range uint64(2 * maxSpans) {
-		ok(t, s.Backfill([]*chain.Header{c.span(10+2*i, 10+2*i)[0].Header()}))
+		ok(t, s.Backfill(chaintest.Outlines([]*chain.Header{c.span(10+2*i, 10+2*i)[0].Header()})))
 	}
 	for _, b := range c.span(3, 5) {
-		_, err := s.Shelve(b.Header().Height, b.Blobs())
+		_, err := s.Shelve(b.Header(), b.Blobs())
 		ok(t, err)
 	}
 	ok(t, s.Bridge(1, c.span(6, 6)[0]))
@@ -100,7 +97,7 @@ func TestOnlyABlocksOwnBlobsAreShelved(t *testing.T) {
 	s, b := c.open(t, vfs.NewMem(), Options{}), c.add(0, c.blob(100), c.blob(100))
 	c.shelve(t, s, 1, nil)
 	for _, blobs := range [][]chain.Blob{{b.Blobs()[0], c.blob(100)}, {b.Blobs()[1], b.Blobs()[0]}} {
-		if taken, err := s.Shelve(1, blobs); taken || err != nil {
+		if taken, err := s.Shelve(b.Header(), blobs); taken || err != nil {
 			t.Errorf("other blobs of the same sizes: %v, %v", taken, err)
 		}
 	}

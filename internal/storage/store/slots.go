@@ -1,66 +1,57 @@
 package store
 
 import (
-	"cmp"
+	"encoding/binary"
 	"errors"
-	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
-// Each file of the catalog has its own size of slot, so that headers and certificates can grow without a migration.
-// A file starts with the usual size. When an entry does not fit, that one file is written again with wider slots.
-// Its name then has their size, NUMBER-SIZE.cat, which no damage to its bytes can hide.
-
-// slotSize is the usual size, and part of the format. It allows for sets of 1,024 validators and for places of 20 bytes, so real entries have room to spare.
-func slotSize(g *chain.Genesis) int {
-	first := g.CharterAt(1)
-	return 739 + len(g.ChainID) + 64*len(first.Validators) + 89*first.MaxBlobs
-}
+// A file of the catalog begins with a slot for each of its heights. An entry that does not fit its slot goes on in the
+// file's tail, after the last slot, and the slot then ends with that offset as a u64. So an entry costs its own size, whatever the charter.
+const (
+	slotSize    = 256
+	pointerSize = 8
+	// slottedSuffix marks a file with such slots. One with the bare [catalogSuffix] is of format 9, and has those of [slotSize9].
+	slottedSuffix = "-256" + catalogSuffix
+	// maxEntrySize is more than any entry has. A damaged slot must not cost more memory.
+	maxEntrySize = 1<<20 + 128*chain.MaxBlobsPerBlock
+)
 
 func (c *catalog) slotOf(number uint64) int {
-	c.naming.RLock()
-	defer c.naming.RUnlock()
-	return cmp.Or(c.widened[number], c.slotSize)
+	if _, old := c.old.Load(number); old {
+		return c.oldSlotSize
+	}
+	return slotSize
 }
 
-func (c *catalog) path(number uint64) string { return c.pathWith(number, c.slotOf(number)) }
-
-func (c *catalog) pathWith(number uint64, slot int) string {
-	if slot == c.slotSize {
+func (c *catalog) path(number uint64) string {
+	if _, old := c.old.Load(number); old {
 		return numberedPath(c.fs, c.dir, number, catalogSuffix)
 	}
-	return numberedPath(c.fs, c.dir, number, fmt.Sprint("-", slot, catalogSuffix))
+	return numberedPath(c.fs, c.dir, number, slottedSuffix)
 }
 
 func (c *catalog) offset(height uint64) int64 {
 	return int64(height%entriesPerFile) * int64(c.slotOf(height/entriesPerFile))
 }
 
-// parseName is the inverse of [catalog.pathWith].
-func (c *catalog) parseName(name string) (number uint64, slot int, ok bool) {
-	const widest = 1 << 24 // A stray file must not cost more memory than this.
-	stem, ok := strings.CutSuffix(name, catalogSuffix)
-	digits, size, _ := strings.Cut(stem, "-")
-	number, errNumber := strconv.ParseUint(digits, 10, 63)
-	slot, errSlot := strconv.Atoi(cmp.Or(size, strconv.Itoa(c.slotSize)))
-	return number, slot, ok && errNumber == nil && errSlot == nil && slot >= c.slotSize && slot <= widest
-}
-
-// list returns the numbers of the files, in order, and notes their sizes of slot. Every start calls it before it reads an entry.
+// list returns the numbers of the files, in order, and notes those of format 9. Every start calls it before it reads an entry.
 func (c *catalog) list() (numbers []uint64, err error) {
 	names, err := c.fs.List(c.dir)
-	c.naming.Lock()
-	defer c.naming.Unlock()
 	for _, name := range names {
-		if number, slot, ok := c.parseName(name); ok {
-			if numbers = append(numbers, number); slot > max(c.slotSize, c.widened[number]) {
-				c.widened[number] = slot
+		digits, slotted := strings.CutSuffix(name, slottedSuffix)
+		digits, old := strings.CutSuffix(digits, catalogSuffix)
+		if number, err := strconv.ParseUint(digits, 10, 63); err == nil && slotted != old {
+			if numbers = append(numbers, number); old {
+				c.old.Store(number, true)
 			}
 		}
 	}
@@ -68,41 +59,137 @@ func (c *catalog) list() (numbers []uint64, err error) {
 	return slices.Compact(numbers), err
 }
 
-// widen durably replaces a file with one whose slots hold at least so many bytes. It copies damaged slots as they are.
-func (c *catalog) widen(number uint64, need int) error {
-	c.syncing.Lock()
-	defer c.syncing.Unlock()
-	if err := c.closeFile(); err != nil {
-		return err
-	}
-	old, err := durable.ReadFile(c.fs, c.path(number))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	var data []byte
-	slot := need + need/2
-	for i, entry := range slices.Collect(slices.Chunk(old, c.slotOf(number))) {
-		data = append(append(data, make([]byte, i*slot-len(data))...), entry...)
-	}
-	file, err := durable.Replace(c.fs, c.pathWith(number, slot), data)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Close(), c.removeReplaced())
+// slot is the bytes of one, which are fewer where the file ends.
+type slot struct {
+	data []byte
+	size int
 }
 
-// removeReplaced durably removes each file that has a wider copy.
-func (c *catalog) removeReplaced() error {
-	if _, err := c.list(); err != nil {
-		return c.fuse.readFailed(err)
-	} else if len(c.widened) == 0 { // Only the writer makes a wider file.
-		return nil
+// entrySize returns that of the entry with which the slot claims to begin, or zero if it can be none.
+func (s slot) entrySize() int {
+	if len(s.data) < entryHeadSize {
+		return 0
 	}
-	names, err := c.fs.List(c.dir)
-	for _, name := range names {
-		if number, slot, ok := c.parseName(name); ok && slot < c.slotOf(number) {
-			err = errors.Join(err, c.fs.Remove(c.fs.PathJoin(c.dir, name)))
+	size := int64(entryHeadSize)
+	for field := range slices.Chunk(s.data[entryHeadSize-12:entryHeadSize], 4) {
+		size += int64(binary.BigEndian.Uint32(field))
+	}
+	if size == entryHeadSize || size > maxEntrySize || min(size, int64(s.size)) > int64(len(s.data)) {
+		return 0
+	}
+	return int(size)
+}
+
+// tail returns where the entry goes on, and for how many bytes. Both are zero if it fits.
+func (s slot) tail() (offset, bytes int64) {
+	size := s.entrySize()
+	if size <= s.size {
+		return 0, 0
+	}
+	return int64(min(binary.BigEndian.Uint64(s.data[s.size-pointerSize:]), 1<<48)), int64(size - s.size + pointerSize)
+}
+
+// readSlots returns those of some heights of one file.
+func (c *catalog) readSlots(file vfs.File, first uint64, count int) ([]slot, error) {
+	size := c.slotOf(first / entriesPerFile)
+	data := make([]byte, count*size)
+	n, err := file.ReadAt(data, c.offset(first))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	slots := make([]slot, count)
+	for i := range slots {
+		slots[i] = slot{data[min(i*size, n):min((i+1)*size, n)], size}
+	}
+	return slots, nil
+}
+
+// readEntry returns the bytes that a height's slot claims for its entry, unchecked, or nil if the file does not have them all.
+func (c *catalog) readEntry(file vfs.File, height uint64) ([]byte, slot, error) {
+	slots, err := c.readSlots(file, height, 1)
+	if err != nil {
+		return nil, slot{}, err
+	}
+	s := slots[0]
+	offset, bytes := s.tail()
+	if bytes == 0 {
+		return s.data[:s.entrySize()], s, nil
+	}
+	data := make([]byte, s.entrySize())
+	copied := copy(data, s.data[:s.size-pointerSize])
+	if n, err := file.ReadAt(data[copied:], offset); int64(n) < bytes {
+		if errors.Is(err, io.EOF) {
+			err = nil
 		}
+		return nil, s, err
 	}
-	return c.fuse.writeFailed(errors.Join(err, durable.SyncDir(c.fs, c.dir)))
+	return data, s, nil
+}
+
+// placeOf returns where an intact entry of some size goes on in the open file, or else the end of its tail.
+func (c *catalog) placeOf(height uint64, size int) (int64, error) {
+	old, s, err := c.readEntry(c.file, height)
+	if offset, bytes := s.tail(); bytes > 0 && len(old) == size && c.decode(old) != nil {
+		return offset, nil
+	}
+	return c.tail, err
+}
+
+// writeEntry puts an entry into the open file. If it does not fit its slot, it goes on at an offset.
+func (c *catalog) writeEntry(height uint64, data []byte, at int64) error {
+	if size := c.slotOf(c.number); len(data) > size {
+		rest := data[size-pointerSize:]
+		if _, err := c.file.WriteAt(rest, at); err != nil {
+			return err
+		}
+		c.tail = max(c.tail, at+int64(len(rest)))
+		data = binary.BigEndian.AppendUint64(data[:size-pointerSize], uint64(at))
+	}
+	_, err := c.file.WriteAt(data, c.offset(height))
+	return err
+}
+
+// withFile calls f with a file that is open for reading, unless it is missing.
+func (c *catalog) withFile(number uint64, f func(vfs.File) error) error {
+	file, err := c.fs.Open(c.path(number))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		err = errors.Join(f(file), file.Close())
+	}
+	if err != nil {
+		return c.fuse.readFailed(err)
+	}
+	return nil
+}
+
+// presence says for each height of a file whether the file is long enough for an entry that its slot names.
+type presence [entriesPerFile]bool
+
+// present checks no entry. With trustLast it takes a file for whole if it has its last one: see [Store.insertEntry].
+func (c *catalog) present(number uint64, trustLast bool) (*presence, error) {
+	p := new(presence)
+	return p, c.withFile(number, func(file vfs.File) error {
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		isWhole := func(s slot) bool {
+			offset, bytes := s.tail()
+			return s.entrySize() > 0 && offset+bytes <= info.Size()
+		}
+		if trustLast {
+			if last, err := c.readSlots(file, (number+1)*entriesPerFile-1, 1); err != nil {
+				return err
+			} else if isWhole(last[0]) {
+				*p = presence(slices.Repeat([]bool{true}, entriesPerFile))
+				return nil
+			}
+		}
+		slots, err := c.readSlots(file, number*entriesPerFile, int(min(info.Size()/int64(c.slotOf(number))+1, entriesPerFile)))
+		for i, s := range slots {
+			p[i] = isWhole(s)
+		}
+		return err
+	})
 }

@@ -11,43 +11,39 @@ import (
 	"github.com/barge-chain/barge/internal/lab/oldhomes"
 )
 
-// oversized returns a block's entry with so many more blobs that it does not fit the usual slot.
-func oversized(t *testing.T, s *Store, height uint64, blobs int) *entry {
+// oversized returns a block's entry with so many more runs.
+func oversized(t *testing.T, s *Store, height uint64, runs int) *entry {
 	e, err := s.entryOf(height)
 	ok(t, err)
-	e.layout.Blobs = append(e.layout.Blobs, slices.Repeat([]location{{1 << 62, 1 << 62}}, blobs)...)
+	e.layout.Runs = append(e.layout.Runs, slices.Repeat([]run{{location{1 << 62, 1 << 62}, 1, 1}}, runs)...)
 	return e
 }
 
-func TestAFileOfTheCatalogIsWidenedThroughAnyPowerCut(t *testing.T) {
+func TestNoPowerCutInAWriteOfTheCatalogTearsAnotherEntryOrAnUnchangedOne(t *testing.T) {
+	const most = chain.MaxBlobsPerBlock - 10
 	c, disk := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, disk, smallArchive)
 	c.commitTo(t, s, 20)
 	ok(t, s.Close())
 	cuts, err := oldhomes.PowerCuts(disk, func(fs vfs.FS) error {
 		s := c.open(t, fs, smallArchive)
-		return errors.Join(s.catalog.write(oversized(t, s, 5, 100)), s.catalog.write(oversized(t, s, 6, chain.MaxBlobsPerBlock-10)), s.Close())
+		return errors.Join(s.catalog.write(oversized(t, s, 5, 100)), s.copyEntry(7), s.catalog.write(oversized(t, s, 6, most)), s.Close())
 	})
 	ok(t, err)
 	for _, fs := range append(cuts, disk) {
-		s := c.open(t, fs, smallArchive)
-		c.commitTo(t, s, 22)
-		for height := uint64(1); height <= 22; height++ {
-			if e, err := s.catalog.read(height); e == nil && height != 5 && height != 6 || e != nil && e.Header.Hash() != c.anchor(height).Hash {
+		catalog := newStore(fs, testDir, c.Genesis, smallArchive).catalog
+		for height := uint64(1); height <= 20; height++ {
+			if e, err := catalog.read(height); e == nil && height != 5 && height != 6 || e != nil && e.Header.Hash() != c.anchor(height).Hash {
 				t.Fatalf("the entry of block %d is %+v, %v", height, e, err)
 			}
 		}
-		if names := files(t, fs, testDir, catalogSuffix); len(names) != 1 {
-			t.Fatalf("the files are %v", names)
-		}
-		ok(t, s.Close())
 	}
-	if e, err := c.open(t, disk, smallArchive).catalog.read(6); e == nil || len(e.layout.Blobs) < chain.MaxBlobsPerBlock-10 {
+	if e, err := c.open(t, disk, smallArchive).catalog.read(6); e == nil || len(e.layout.Runs) < most {
 		t.Errorf("the largest entry is %+v, %v", e, err)
 	}
 }
 
-func TestAWidenedFileIsRewoundRebuiltFromAndPruned(t *testing.T) {
+func TestAFileWithALargeEntryIsRewoundRebuiltFromAndPruned(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, Options{})
 	c.commitTo(t, s, 10)
@@ -58,7 +54,7 @@ func TestAWidenedFileIsRewoundRebuiltFromAndPruned(t *testing.T) {
 	}
 	c.agrees(t, s)
 	ok(t, errors.Join(s.Commit(c.span(9, entriesPerFile+100)...), s.Prune()))
-	if names := files(t, fs, testDir, catalogSuffix); len(names) != 1 || names[testDir+"/blobs/0000000001.cat"] == 0 {
+	if names := files(t, fs, testDir, catalogSuffix); len(names) != 1 || names[s.catalog.path(1)] == 0 {
 		t.Errorf("the files are %v", names)
 	}
 }

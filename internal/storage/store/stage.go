@@ -11,243 +11,331 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// garbageBlocks is how many blocks' worth of unwanted blobs [Store.Unstage]
+// garbageBlocks is how many blocks' worth of unwanted blobs [Store.UnstageRows]
 // leaves be. The next round often wants the same blobs again.
 const garbageBlocks = 4
 
+// MostVouched is how many bytes of rows a caller of [Store.UnstageRows] may keep beside those of a few blocks.
+// With six blobs a block it outlasts the rounds of 39 liars and two honest proposers.
+func MostVouched(ch *chain.Charter) int { return max(32<<20, 3*ch.MaxTurnSize()) }
+
 // mostStaged is how many bytes failed rounds can leave at one height. Unwanted and kept blobs pile up in the segment
 // that has committed ones, which stays, and again in later ones. A crash in [Store.restage] leaves one more copy of the kept ones.
-func mostStaged(g *chain.Genesis) int64 {
+func mostStaged(ch *chain.Charter) int64 {
 	const roundBlocks = 4 // a lock, a later polka, and the streams of the round that ends and of the next
-	kept := MostVouched(g.NewestCharter())/chain.MaxBlobSize + roundBlocks*g.NewestCharter().MaxBlobs
-	return int64(2*garbageBlocks*g.NewestCharter().MaxBlobs+3*kept) * (recordHeadSize + chain.MaxBlobSize)
+	turn := int64(ch.MaxTurnSize())
+	return 2*garbageBlocks*turn + 3*(int64(MostVouched(ch))+roundBlocks*turn)
 }
 
-// staged is the blobs on disk that no committed block refers to yet.
+// staged is the records on disk that no committed block refers to yet: blobs, and the tables that make rows of them.
 type staged struct {
-	mu     sync.Mutex // guards blobs, which readers use too
-	blobs  map[chain.Hash]stagedBlob
-	tables map[chain.RowRef][]chain.Hash // the records of each
+	mu     sync.Mutex // guards the maps, which readers use too
+	blobs  map[chain.Hash]extent
+	tables map[chain.RowRef]extent
 
-	records int           // written, counting repeats and those since found damaged
+	weight  int           // of the blobs that were written, counting repeats and those since found damaged
+	bytes   int           // of the tables, likewise
 	scratch uint64        // segments from this one on hold no committed blob
 	started time.Duration // the tip's elapsed time when the active segment got its first record
 }
 
-type stagedBlob struct {
-	at  location
-	ref chain.BlobRef
-	row chain.RowRef // unless it is zero, the record is of this row's table
+// extent is where a record is, and the size of its body.
+type extent struct {
+	at   location
+	size int
 }
 
-func (st *staged) find(c chain.Hash) (stagedBlob, bool) {
+func findStaged[K comparable](st *staged, in *map[K]extent, key K) (extent, bool) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	b, ok := st.blobs[c]
-	return b, ok
+	e, ok := (*in)[key]
+	return e, ok
 }
 
-func (st *staged) add(at location, b chain.Blob) {
+// forgetStaged leaves a record that has been written again meanwhile.
+func forgetStaged[K comparable](st *staged, in *map[K]extent, key K, e extent) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	row, _, _, isTable := tableIn(b)
-	if st.blobs[b.Commitment()] = (stagedBlob{at, b.Ref(""), row}); isTable && !slices.Contains(st.tables[row], b.Commitment()) {
-		st.tables[row] = append(st.tables[row], b.Commitment())
-	}
-	st.records++
-}
-
-func (st *staged) tableOf(row chain.RowRef) (records []stagedBlob) {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	for _, c := range st.tables[row] {
-		if b, ok := st.blobs[c]; ok {
-			records = append(records, b)
-		}
-	}
-	return records
-}
-
-func (st *staged) forget(b stagedBlob) {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	if st.blobs[b.ref.Commitment] == b {
-		delete(st.blobs, b.ref.Commitment)
+	if (*in)[key] == e {
+		delete(*in, key)
 	}
 }
 
-// all returns the blobs in the order of their records.
-func (st *staged) all() []stagedBlob {
+// allStaged returns the keys in the order of their records.
+func allStaged[K comparable](st *staged, in *map[K]extent) []K {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	return slices.SortedFunc(maps.Values(st.blobs), func(a, b stagedBlob) int {
-		return cmp.Or(cmp.Compare(a.at.Segment, b.at.Segment), cmp.Compare(a.at.Offset, b.at.Offset))
+	return slices.SortedFunc(maps.Keys(*in), func(a, b K) int {
+		x, y := (*in)[a].at, (*in)[b].at
+		return cmp.Or(cmp.Compare(x.Segment, y.Segment), cmp.Compare(x.Offset, y.Offset))
 	})
+}
+
+func (st *staged) add(ch *chain.Charter, at location, r record) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if r.isTable() {
+		st.tables[r.row], st.bytes = extent{at, len(r.body)}, st.bytes+len(r.body)
+	} else {
+		st.blobs[r.blob.Commitment()], st.weight = extent{at, len(r.body)}, st.weight+ch.Weight(len(r.body))
+	}
+}
+
+// keepOnly forgets the records outside one segment.
+func (st *staged) keepOnly(ch *chain.Charter, segment uint64) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	maps.DeleteFunc(st.blobs, func(_ chain.Hash, e extent) bool { return e.at.Segment != segment })
+	maps.DeleteFunc(st.tables, func(_ chain.RowRef, e extent) bool { return e.at.Segment != segment })
+	st.weight, st.bytes, st.scratch = 0, 0, segment
+	for _, e := range st.blobs {
+		st.weight += ch.Weight(e.size)
+	}
+	for _, e := range st.tables {
+		st.bytes += e.size
+	}
 }
 
 // reset forgets everything. Committed blobs end at staging.
 func (st *staged) reset(staging location) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	st.blobs, st.records, st.scratch = map[chain.Hash]stagedBlob{}, 0, staging.Segment
-	if st.tables = map[chain.RowRef][]chain.Hash{}; staging.Offset > 0 {
+	st.blobs, st.tables, st.weight, st.bytes, st.scratch = map[chain.Hash]extent{}, map[chain.RowRef]extent{}, 0, 0, staging.Segment
+	if staging.Offset > 0 {
 		st.scratch++
 	}
 }
 
-// Stage appends blobs of the undecided height, once each, without an fsync.
-func (s *Store) Stage(blobs ...chain.Blob) error {
-	return s.write(&s.writing, func() error {
-		_, err := s.stage(blobs)
-		return err
-	})
-}
-
-// StageFor is [Store.Stage] for a caller that a commit may overtake. It does nothing once the height is committed.
-func (s *Store) StageFor(height uint64, blobs ...chain.Blob) error {
+// StageRows appends rows of the undecided height, without an fsync. It writes no blob or table twice, and
+// does nothing once that height is committed. A commit forgets all that is staged, whatever its height.
+func (s *Store) StageRows(height uint64, rows ...*chain.Row) error {
 	return s.write(&s.writing, func() (err error) {
 		if height > s.Bounds().Tip.Height {
-			_, err = s.stage(blobs)
+			_, err = s.stage(recordsOfRows(rows...))
 		}
 		return err
 	})
 }
 
-// stage returns where each blob is, by its commitment.
-func (s *Store) stage(blobs []chain.Blob) (map[chain.Hash]location, error) {
+// recordsOfRows puts each table after its blobs, so that a table is seldom found without them.
+func recordsOfRows(rows ...*chain.Row) (records []record) {
+	for _, row := range rows {
+		records = append(append(records, recordsOf(row.Blobs()...)...), tableRecord(row))
+	}
+	return records
+}
+
+// stage returns where each record is.
+func (s *Store) stage(records []record) ([]location, error) {
 	if s.rebuild.Load() != nil {
 		return nil, ErrRebuilding
 	}
-	places := make(map[chain.Hash]location, len(blobs))
-	var fresh []chain.Blob
-	for _, b := range blobs {
-		if _, repeated := places[b.Commitment()]; repeated {
-			continue
+	return s.appendStaged(records, func(location) bool { return true })
+}
+
+// appendStaged writes the records of which no copy is staged in a place that suits, and returns where each is.
+func (s *Store) appendStaged(records []record, suits func(location) bool) ([]location, error) {
+	if s.segments.end.Offset == 0 {
+		s.staged.started = s.Bounds().Tip.Elapsed
+	}
+	var fresh []record
+	places, next, planned := make([]location, len(records)), s.segments.end, map[[2]chain.Hash]location{}
+	for i, r := range records {
+		old, staged := findStaged(&s.staged, &s.staged.blobs, r.blob.Commitment())
+		if r.isTable() {
+			old, staged = findStaged(&s.staged, &s.staged.tables, r.row)
 		}
-		old, ok := s.staged.find(b.Commitment())
-		if places[b.Commitment()] = old.at; !ok {
-			fresh = append(fresh, b)
+		name := [2]chain.Hash{cmp.Or(r.row.Root, r.blob.Commitment()), r.row.Posts}
+		if staged && suits(old.at) {
+			places[i] = old.at
+		} else if at, twice := planned[name]; twice {
+			places[i] = at
+		} else {
+			places[i], planned[name], fresh = next, next, append(fresh, r)
+			next.Offset += uint64(r.size())
 		}
 	}
-	appended, err := s.appendStaged(fresh)
-	for i, at := range appended {
-		places[fresh[i].Commitment()] = at
+	at := s.segments.end
+	if err := s.segments.append(fresh); err != nil {
+		return nil, err
 	}
-	return places, err
+	for _, r := range fresh {
+		s.staged.add(s.genesis.NewestCharter(), at, r)
+		at.Offset += uint64(r.size())
+	}
+	return places, nil
 }
 
 // stageBlocks returns where the blobs of each block are. No two of the blocks share a record,
 // since only a record of its own shows a rebuild that an older block was held: see [locator].
 func (s *Store) stageBlocks(blocks []chain.Block) ([][]location, error) {
-	var blobs []chain.Blob
-	for _, b := range blocks {
-		blobs = append(blobs, b.Blobs()...)
+	if s.rebuild.Load() != nil {
+		return nil, ErrRebuilding
 	}
-	latest, err := s.stage(blobs)
-	if err != nil {
-		return nil, err
-	}
-	places, owners := make([][]location, len(blocks)), map[chain.Hash]int{}
-	for i, b := range blocks {
-		for _, blob := range b.Blobs() {
-			c := blob.Commitment()
-			if owner, owned := owners[c]; owned && owner != i {
-				again, err := s.appendStaged([]chain.Blob{blob})
-				if err != nil {
-					return nil, err
-				}
-				latest[c] = again[0]
+	var places [][]location
+	taken := map[location]bool{}
+	for len(blocks) > 0 { // Blocks that have no bytes in common are written together.
+		count, records := 1, recordsOf(blocks[0].Blobs()...)
+		for seen := (map[chain.Hash]bool{}); count < len(blocks); count++ {
+			for _, b := range blocks[count-1].Blobs() {
+				seen[b.Commitment()] = true
 			}
-			places[i], owners[c] = append(places[i], latest[c]), i
+			if slices.ContainsFunc(blocks[count].Blobs(), func(b chain.Blob) bool { return seen[b.Commitment()] }) {
+				break
+			}
+			records = append(records, recordsOf(blocks[count].Blobs()...)...)
 		}
-	}
-	return places, nil
-}
-
-func (s *Store) appendStaged(blobs []chain.Blob) ([]location, error) {
-	if s.segments.end.Offset == 0 {
-		s.staged.started = s.Bounds().Tip.Elapsed
-	}
-	places, err := s.segments.append(blobs)
-	if err != nil {
-		return nil, err
-	}
-	for i, at := range places {
-		s.staged.add(at, blobs[i])
+		all, err := s.appendStaged(records, func(at location) bool { return !taken[at] })
+		if err != nil {
+			return nil, err
+		}
+		for i := 0; i < len(all) && count < len(blocks); i++ {
+			taken[all[i]] = true
+		}
+		for _, b := range blocks[:count] {
+			places, all = append(places, all[:len(b.Blobs())]), all[len(b.Blobs()):]
+		}
+		blocks = blocks[count:]
 	}
 	return places, nil
 }
 
 // Sync makes all that is staged durable. It is free if it already is, and
-// [Store.Stage] does not wait for it.
+// [Store.StageRows] does not wait for it.
 func (s *Store) Sync() error { return s.write(&s.segments.syncing, s.segments.sync) }
 
-// Staged returns a staged blob, also after a restart.
+// Staged returns a staged blob, also after a restart. Earlier formats staged blobs without rows.
 func (s *Store) Staged(c chain.Hash) (chain.Blob, bool) {
-	blob, err := read(s, func() (chain.Blob, error) {
-		for {
-			b, ok := s.staged.find(c)
-			if !ok {
-				return chain.Blob{}, ErrNotFound
-			}
-			// If it is not there, it was either moved just now or must be staged anew.
-			if blob, err := s.segments.read(b.at, b.ref); !errors.Is(err, ErrDamaged) {
-				return blob, err
-			}
-			s.staged.forget(b)
+	r, err := read(s, func() (record, error) { return s.stagedBlob(c) })
+	return r.blob, err == nil
+}
+
+// StagedRow returns a staged row, also after a restart. It reads and hashes the blobs.
+func (s *Store) StagedRow(ref chain.RowRef) (*chain.Row, bool) {
+	row, err := read(s, func() (*chain.Row, error) { return s.stagedRow(ref) })
+	return row, err == nil
+}
+
+// StagedRows lists the staged rows, in the order in which they were written. After a power cut some may lack a blob.
+func (s *Store) StagedRows() []chain.RowRef { return allStaged(&s.staged, &s.staged.tables) }
+
+func (s *Store) stagedBlob(c chain.Hash) (record, error) {
+	return readStaged(s, &s.staged.blobs, c, func(r record) bool { return r.blob.Commitment() == c })
+}
+
+func (s *Store) stagedTable(ref chain.RowRef) (record, error) {
+	return readStaged(s, &s.staged.tables, ref, func(r record) bool { return r.row == ref })
+}
+
+// readStaged fails with [ErrNotFound] if a record is not staged, or is damaged and must be staged anew.
+func readStaged[K comparable](s *Store, in *map[K]extent, key K, matches func(record) bool) (record, error) {
+	for {
+		e, ok := findStaged(&s.staged, in, key)
+		if !ok {
+			return record{}, ErrNotFound
 		}
-	})
-	return blob, err == nil
-}
-
-// AllStaged lists the staged blobs, in the order in which they were written.
-func (s *Store) AllStaged() (commitments []chain.Hash) {
-	for _, b := range s.staged.all() {
-		commitments = append(commitments, b.ref.Commitment)
+		if r, err := s.segments.readRecord(e, matches); !errors.Is(err, ErrDamaged) { // Otherwise it may have been moved just now.
+			return r, err
+		}
+		forgetStaged(&s.staged, in, key, e)
 	}
-	return commitments
 }
 
-// Unstage lets the store forget all staged blobs but keep, so that failed rounds
-// take bounded space. It does nothing until enough of them have piled up.
-// Those of keep that were durable stay so throughout.
-func (s *Store) Unstage(keep []chain.Hash) error {
+func (s *Store) stagedRow(ref chain.RowRef) (*chain.Row, error) {
+	table, failure := s.stagedTable(ref)
+	if failure != nil {
+		return nil, failure
+	}
+	row, err := chain.JoinRow(table.table(), func(ref chain.BlobRef) (chain.Blob, bool) {
+		var r record
+		r, failure = s.stagedBlob(ref.Commitment)
+		return r.blob, failure == nil
+	})
+	if err != nil || row.Ref() != ref {
+		return nil, cmp.Or(failure, ErrNotFound)
+	}
+	return row, nil
+}
+
+// UnstageRows lets the store forget all staged rows but keep, so that failed rounds take bounded space. It does nothing until
+// enough of them have piled up, and then copies the others. Those of keep that were durable stay so throughout.
+func (s *Store) UnstageRows(keep []chain.RowRef) error {
 	return s.write(&s.writing, func() error {
-		kept := slices.DeleteFunc(s.staged.all(), func(b stagedBlob) bool { return !slices.Contains(keep, b.ref.Commitment) })
-		if s.staged.records-len(kept) <= garbageBlocks*s.genesis.NewestCharter().MaxBlobs {
+		ch := s.genesis.NewestCharter()
+		if !s.staged.isLittered(ch, 0, 0) {
 			return nil
 		}
-		return s.restage(kept)
+		var tables []chain.RowRef
+		wanted, weight, bytes := map[chain.Hash]bool{}, 0, 0
+		for _, ref := range s.StagedRows() {
+			table, err := s.stagedTable(ref)
+			if errors.Is(err, ErrNotFound) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			kept := slices.Contains(keep, ref)
+			refs, _ := chain.TableRefs(table.table()) // Its checksum has passed.
+			for _, blob := range refs {
+				wanted[blob.Commitment] = wanted[blob.Commitment] || kept
+			}
+			if kept {
+				tables, bytes = append(tables, ref), bytes+len(table.body)
+			}
+		}
+		// The blobs of a block that was locked under an earlier format are in no row.
+		keepsLoose := s.Bounds().Tip.Version == 0
+		blobs := slices.DeleteFunc(allStaged(&s.staged, &s.staged.blobs), func(c chain.Hash) bool {
+			kept, inRow := wanted[c]
+			if kept = kept || !inRow && keepsLoose; kept {
+				e, _ := findStaged(&s.staged, &s.staged.blobs, c)
+				weight += ch.Weight(e.size)
+			}
+			return !kept
+		})
+		if !s.staged.isLittered(ch, weight, bytes) {
+			return nil
+		}
+		return s.restage(blobs, tables)
 	})
 }
 
-// restage copies blobs to a new segment and drops everything else that is staged.
-func (s *Store) restage(kept []stagedBlob) error {
-	var blobs []chain.Blob
-	for _, b := range kept {
-		blob, err := s.segments.read(b.at, b.ref)
-		if err == nil {
-			blobs = append(blobs, blob)
-		} else if !errors.Is(err, ErrDamaged) {
-			return err
-		}
-	}
+// isLittered reports whether too much is staged beside blobs of some weight and tables of some size.
+func (st *staged) isLittered(ch *chain.Charter, weight, bytes int) bool {
+	return st.weight-weight > garbageBlocks*ch.BlockBytes || st.bytes-bytes > garbageBlocks*(ch.MaxTurnSize()-ch.BlockBytes)
+}
+
+// restage copies some records to a new segment, a few at a time, and drops everything else that is staged.
+func (s *Store) restage(blobs []chain.Hash, tables []chain.RowRef) error {
 	if err := s.segments.roll(); err != nil {
 		return err
 	}
-	if _, err := s.appendStaged(blobs); err != nil {
-		return err
+	var records []record
+	for i, bytes := 0, 0; i < len(blobs)+len(tables); i++ {
+		var r record
+		var err error
+		if i < len(blobs) {
+			r, err = s.stagedBlob(blobs[i])
+		} else {
+			r, err = s.stagedTable(tables[i-len(blobs)])
+		}
+		if err == nil {
+			records, bytes = append(records, r), bytes+r.size()
+		} else if !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		if bytes >= gatherDirect || i == len(blobs)+len(tables)-1 {
+			if _, err := s.appendStaged(records, func(location) bool { return false }); err != nil {
+				return err
+			}
+			records, bytes = nil, 0
+		}
 	}
 	if err := s.segments.settle(); err != nil {
 		return err
 	}
 	old, active := s.staged.scratch, s.segments.end.Segment
-	for _, b := range s.staged.all() {
-		if b.at.Segment != active {
-			s.staged.forget(b)
-		}
-	}
-	s.staged.records, s.staged.scratch = len(blobs), active
+	s.staged.keepOnly(s.genesis.NewestCharter(), active)
 	return s.segments.remove(old, active)
 }
 
@@ -255,7 +343,7 @@ func (s *Store) restage(kept []stagedBlob) error {
 func (s *Store) recoverStaged(staging location, segments []uint64) error {
 	s.staged.reset(staging)
 	for _, n := range segments {
-		from, before := location{Segment: n}, s.staged.records
+		from := location{Segment: n}
 		if n < staging.Segment {
 			continue
 		} else if n == staging.Segment {
@@ -263,15 +351,13 @@ func (s *Store) recoverStaged(staging location, segments []uint64) error {
 		}
 		// A record may exist only in the page cache, where after a failed fsync
 		// another fsync would not save it. So it is written again.
-		err := s.segments.scan(from, func(at location, b chain.Blob) error {
-			s.staged.add(at, b)
-			return s.segments.overwrite(at, b)
+		again := s.segments.rewriter()
+		err := s.segments.scan(from, func(at location, r record) error {
+			s.staged.add(s.genesis.NewestCharter(), at, r)
+			return again.put(at, r)
 		})
-		switch {
-		case err != nil:
-		case s.staged.records > before:
-			err = s.segments.flush(n)
-		case n >= s.staged.scratch:
+		found := again.file != nil
+		if err = cmp.Or(err, again.finish(err == nil)); err == nil && !found && n >= s.staged.scratch {
 			err = s.segments.remove(n, n+1)
 		}
 		if err != nil {

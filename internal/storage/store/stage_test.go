@@ -138,8 +138,8 @@ func TestARestartStagesOnlyWhatFollowsTheLastCommit(t *testing.T) {
 	s = c.open(t, fs, Options{})
 	ok(t, errors.Join(s.Stage(y), s.Close()))
 	s = c.open(t, fs, Options{})
-	if mustBeStaged(t, s, x, y); len(s.staged.all()) != 2 {
-		t.Errorf("%d blobs are staged", len(s.staged.all()))
+	if mustBeStaged(t, s, x, y); len(s.AllStaged()) != 2 {
+		t.Errorf("%d blobs are staged", len(s.AllStaged()))
 	}
 }
 

@@ -197,8 +197,8 @@ func TestBackfillIsInvisibleAndHarmless(t *testing.T) {
 	c, fork := newHistory(1), newHistory(2)
 	s := c.open(t, vfs.NewMem(), Options{})
 	c.commitTo(t, s, 5)
-	ok(t, s.Backfill(c.headers(3, 20)))
-	ok(t, s.Backfill(fork.headers(10, 14)))
+	ok(t, s.Backfill(c.expired(3, 20)))
+	ok(t, s.Backfill(fork.expired(10, 14)))
 	c.agrees(t, s)
 	fails(t, s.Rebase(c.span(21, 21)[0]), nil)
 	fails(t, s.Rebase(fork.span(15, 15)[0]), nil)
@@ -221,7 +221,7 @@ func TestBackfillResumesAndRebases(t *testing.T) {
 	c.commitTo(t, s, 5)
 	missing := func(target uint64, want string) {
 		t.Helper()
-		link, missing, err := s.Missing(c.blocks[target].Header())
+		link, missing, err := s.Missing(c.blocks[target].Header().Brief())
 		ok(t, err)
 		got := "nothing"
 		if missing && link.Hash == c.blocks[link.Height].Hash() {
@@ -234,19 +234,19 @@ func TestBackfillResumesAndRebases(t *testing.T) {
 	missing(100, "99")
 	downward := c.headers(70, 99)
 	slices.Reverse(downward)
-	ok(t, s.Backfill(downward))
-	fails(t, s.Backfill(append(c.headers(60, 64), c.headers(66, 69)...)), nil)
+	ok(t, s.Backfill(chaintest.Outlines(downward)))
+	fails(t, s.Backfill(chaintest.Outlines(append(c.headers(60, 64), c.headers(66, 69)...))), nil)
 
 	// After a crash the window's edge has moved on.
 	s = c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), Options{})
 	missing(100, "69")
 	missing(130, "129")
-	ok(t, s.Backfill(c.headers(110, 129)))
+	ok(t, s.Backfill(c.expired(110, 129)))
 	missing(130, "109")
-	ok(t, s.Backfill(c.headers(90, 109)))
+	ok(t, s.Backfill(c.expired(90, 109)))
 	missing(130, "69")
 	for high := uint64(69); high > 10; high -= 3 { // More runs than there are spans.
-		ok(t, s.Backfill(c.headers(high-2, high)))
+		ok(t, s.Backfill(c.expired(high-2, high)))
 	}
 	missing(130, "9")
 	fails(t, s.Rebase(c.blocks[130]), nil)
@@ -256,7 +256,7 @@ func TestBackfillResumesAndRebases(t *testing.T) {
 	for _, edge := range []uint64{120, 125, 126, 180} {
 		if edge == 180 {
 			missing(edge, "179")
-			ok(t, s.Backfill(c.headers(130, 179)))
+			ok(t, s.Backfill(c.expired(130, 179)))
 		}
 		ok(t, s.Rebase(c.blocks[edge]))
 		if got := s.Bounds(); got != (Bounds{Tip: c.anchor(edge), Earliest: edge, Kept: edge}) {
@@ -271,19 +271,19 @@ func TestBackfillResumesAndRebases(t *testing.T) {
 
 	// An archive may begin late, and gives up nothing in a later jump.
 	archive := c.open(t, vfs.NewMem(), Options{Archive: true})
-	ok(t, errors.Join(archive.Backfill(c.headers(1, 9)), archive.Rebase(c.blocks[10])))
+	ok(t, errors.Join(archive.Backfill(c.expired(1, 9)), archive.Rebase(c.blocks[10])))
 	c.jump(t, archive, 200)
 	c.lacks(t, archive, Span{1, 9}, Span{11, 199})
 }
 
 func FuzzDecoders(f *testing.F) {
 	blob := chaintest.Blob([]byte("blob"))
-	f.Add(append(recordHead(blob), blob.Bytes()...))
-	f.Add(layout{1, location{3, 9}, []location{{1, 0}, {2, 1 << 30}}, 7}.encode())
+	f.Add(append(recordsOf(blob)[0].head[:], blob.Bytes()...))
+	f.Add(layout{1, location{3, 9}, []run{{location{1, 0}, 1, 9}, {location{2, 1 << 30}, 2, 99}}, 7}.encode())
 	f.Add((&state{Sequence: 7}).encode())
-	f.Add(layout{1, location{}, make([]location, 1400), 0}.encode())
+	f.Add(layout{1, location{}, make([]run, 1400), 0}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if l, err := decodeLayout(data); err == nil && len(l.Blobs) > min(len(data)/2, chain.MaxBlobsPerBlock) {
+		if l, err := decodeLayout(data); err == nil && len(l.Runs) > min(len(data)/2, chain.MaxBlobsPerBlock) {
 			t.Error("a layout has more blobs than its bytes or a block can hold")
 		}
 		chaintest.CapAllocation(t, 4<<10+64*len(data), func() { decodeLayout(data); decodeState(data) })
@@ -292,9 +292,9 @@ func FuzzDecoders(f *testing.F) {
 		}
 		s := &segments{fs: vfs.NewMem()}
 		rewrite(t, s.fs, s.path(1), data)
-		chaintest.CapAllocation(t, 2*chain.MaxBlobSize+256*len(data), func() {
-			ok(t, s.scan(location{Segment: 1}, func(at location, b chain.Blob) error {
-				_, err := s.read(at, b.Ref(""))
+		chaintest.CapAllocation(t, chain.MaxRowSize+chain.MaxBlobSize+256*len(data), func() {
+			ok(t, s.scan(location{Segment: 1}, func(at location, r record) error {
+				_, err := s.readRecord(extent{at, len(r.body)}, func(record) bool { return true })
 				return err
 			}))
 		})

@@ -20,7 +20,7 @@ const heightsPerSurvey = 8 << 10
 // Entries whose catalog file is missing or cut short are written again at once.
 func (s *Store) Survey(from uint64) (damaged []Span, next uint64, err error) {
 	st := s.current.Load()
-	v := &survey{store: s, cataloged: st.Cataloged, sizes: map[string]int64{}}
+	v := &survey{store: s, cataloged: st.Cataloged, sizes: map[uint64]int64{}}
 	heights := Span{Low: max(from, st.Kept)}
 	if heights.High = min(heights.Low+heightsPerSurvey-1, st.Tip.Height); heights.High < st.Tip.Height {
 		next = heights.High + 1
@@ -71,7 +71,9 @@ func (s *Store) recordedDamage(within Span) (runs []Span, err error) {
 type survey struct {
 	store     *Store
 	cataloged uint64           // entries above this height may still be on their way
-	sizes     map[string]int64 // by path; zero for a file that is missing
+	sizes     map[uint64]int64 // by segment; zero for a file that is missing
+	file      uint64           // of the catalog
+	present   *presence        // in that file
 
 	withoutBlob, withoutEntry []uint64
 }
@@ -94,23 +96,21 @@ func (v *survey) visit(heights Span) error {
 }
 
 func (v *survey) checkBlobs(height uint64, l layout) error {
-	var h *chain.Header
-	for i, at := range l.Blobs {
-		size, err := v.size(v.store.segments.path(at.Segment))
+	for i, r := range l.Runs {
+		size, err := v.size(r.At.Segment)
 		if err != nil {
 			return err
 		}
-		// The header has the blob's size, but is needed only near the end of a file.
-		room := size - int64(at.Offset) - recordHeadSize
-		if room >= chain.MaxBlobSize {
-			continue
-		}
-		if h == nil {
-			if h, err = v.store.header(height); err != nil {
+		room := size - int64(r.At.Offset)
+		if r.Bytes == 0 && room < recordHeadSize+chain.MaxBlobSize { // The header is needed only near the end of a file.
+			b, err := v.store.brief(height)
+			if err != nil {
 				return err
+			} else if i < len(b.Blobs) {
+				r.Bytes = uint64(recordHeadSize + b.Blobs[i].Size)
 			}
 		}
-		if i < len(h.Blobs) && room < int64(h.Blobs[i].Size) {
+		if room < int64(r.Bytes) {
 			v.withoutBlob = append(v.withoutBlob, height)
 			break
 		}
@@ -118,25 +118,30 @@ func (v *survey) checkBlobs(height uint64, l layout) error {
 	return nil
 }
 
-func (v *survey) checkEntry(height uint64) error {
-	size, err := v.size(v.store.catalog.path(height / entriesPerFile))
-	if err == nil && height <= v.cataloged && size <= v.store.catalog.offset(height) {
+func (v *survey) checkEntry(height uint64) (err error) {
+	if v.present == nil || v.file != height/entriesPerFile {
+		v.file = height / entriesPerFile
+		if v.present, err = v.store.catalog.present(v.file, true); err != nil {
+			return err
+		}
+	}
+	if height <= v.cataloged && !v.present[height%entriesPerFile] {
 		v.withoutEntry = append(v.withoutEntry, height)
 	}
-	return err
+	return nil
 }
 
-func (v *survey) size(file string) (int64, error) {
-	if size, known := v.sizes[file]; known {
+func (v *survey) size(segment uint64) (int64, error) {
+	if size, known := v.sizes[segment]; known {
 		return size, nil
 	}
-	switch info, err := v.store.segments.fs.Stat(file); {
+	switch info, err := v.store.segments.fs.Stat(v.store.segments.path(segment)); {
 	case err == nil:
-		v.sizes[file] = info.Size()
+		v.sizes[segment] = info.Size()
 	case errors.Is(err, os.ErrNotExist):
-		v.sizes[file] = 0
+		v.sizes[segment] = 0
 	default:
 		return 0, v.store.fuse.readFailed(err)
 	}
-	return v.sizes[file], nil
+	return v.sizes[segment], nil
 }

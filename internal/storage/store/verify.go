@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"hash/maphash"
 	"os"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,10 +23,9 @@ import (
 // what is wrong there: [ErrDamaged], [ErrCorrupt] or [diskerr.ErrDevice]. Its
 // own error says why it could not check them all.
 //
-// Looking up each hint of each expired header would take hours for a year of
-// them. So Verify reads the hints once and the headers once, both in the order
+// Looking up each hint would take hours for a year of them. So Verify reads the hints once and the headers once, both in the order
 // of their keys, and compares their checksums for each run of heights. Only a
-// run that disagrees, and the blocks that are kept, are checked one by one.
+// run that disagrees has its hints looked up.
 func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, bounds Bounds, damage error)) error {
 	if _, err := fs.Stat(dir); errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("there is no store to verify: %w", err)
@@ -38,71 +39,102 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 	}
 	defer s.Close() // It can only repeat damage that has been reported.
 	bounds := s.Bounds()
-	sums := newHintSums(max(bounds.Kept, bounds.Older.High+1))
+	sums := newHintSums(bounds.Tip.Height + 1)
 	if err := errors.Join(s.index.readFilters(), sums.scan(s.index)); err != nil {
 		return endedEarly(err)
 	}
-	for from := uint64(1); from <= bounds.Tip.Height; {
-		to, sound := bounds.Tip.Height+1, false
-		if from < sums.end {
-			to = min(from+sums.run, sums.end)
-			sound = s.FirstHeld(max(from, bounds.Kept)) >= to && s.isSoundRun(from, to, sums)
+	// Runs are checked on all cores, and reported in order.
+	results, stop := make(chan chan []error, runtime.GOMAXPROCS(0)), make(chan struct{})
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer close(stop)
+	workers.Go(func() {
+		defer close(results)
+		for from := uint64(1); from <= bounds.Tip.Height; from += sums.run {
+			result := make(chan []error, 1)
+			select {
+			case results <- result:
+				workers.Go(func() { result <- s.verifyRun(from, min(from+sums.run, sums.end), sums) })
+			case <-stop:
+				return
+			}
 		}
-		for ; from < to; from++ {
-			var damage error
-			if !sound {
-				damage = s.Check(from)
-			}
-			if damage == nil {
-				damage = s.checkHeaders(from)
-			}
-			if damage == nil && from == bounds.Tip.Height {
+	})
+	height := uint64(0)
+	for result := range results {
+		for _, damage := range <-result {
+			if height++; damage == nil && height == bounds.Tip.Height {
 				damage = cmp.Or(s.checkDocuments(bounds.Tip), s.checkLabel(), s.checkReserve())
 			}
 			if diskerr.Is(damage) && !errors.Is(damage, diskerr.ErrDevice) {
 				return endedEarly(damage)
 			}
-			report(from, bounds, damage)
+			report(height, bounds, damage)
 		}
 	}
 	return nil
 }
 
+// verifyRun returns what is wrong at each height in [from, to).
+func (s *Store) verifyRun(from, to uint64, sums *hintSums) (damage []error) {
+	briefs := s.soundRun(from, to, sums)
+	held := s.FirstHeld(max(from, s.Bounds().Kept))
+	for height := from; height < to; height++ {
+		var err error
+		if briefs == nil {
+			err = s.check(height)
+		} else if height >= held {
+			err = s.checkHeld(briefs[height-from])
+		}
+		if err == nil || errors.Is(err, ErrPruned) {
+			err = s.checkHeaders(height)
+		}
+		damage = append(damage, err)
+	}
+	return damage
+}
+
 func endedEarly(err error) error { return fmt.Errorf("the check ended early: %w", err) }
 
-// isSoundRun reports whether the expired headers in [from, to) are all there,
-// follow from each other and have exactly their hints. If not, the cause may
-// still be harmless, such as a stray hint.
-func (s *Store) isSoundRun(from, to uint64, sums *hintSums) bool {
+// soundRun returns the briefs in [from, to) if they are all there, follow from each other and have exactly
+// their traces and hints. If not, the cause may still be harmless, such as a stray hint.
+func (s *Store) soundRun(from, to uint64, sums *hintSums) (briefs []*chain.Brief) {
 	parent, err := s.anchor(from - 1)
 	if err != nil {
-		return false
+		return nil
 	}
 	iter, err := s.index.db.NewIter(&pebble.IterOptions{LowerBound: key(tagHeader, from), UpperBound: key(tagHeader, to)})
 	if err != nil {
-		return false
+		return nil
 	}
 	var sum uint64
 	for iter.First(); iter.Valid() && slices.Equal(iter.Key(), key(tagHeader, parent.Height+1)); iter.Next() {
-		h, err := chain.DecodeHeader(iter.Value())
-		if err != nil || s.genesis.ValidateHeader(parent, h) != nil {
+		b, err := chain.DecodeBrief(iter.Value())
+		if err != nil || b.Height != parent.Height+1 || b.Parent != parent.Hash {
 			break
 		}
-		parent, sum = h.Anchor(), sum+sums.ofHeader(h)
+		o, err := s.index.expired(b)
+		if err != nil {
+			break
+		}
+		parent, sum, briefs = b.Anchor(), sum+sums.ofHeader(o), append(briefs, b)
 	}
-	return iter.Close() == nil && parent.Height == to-1 && sum == *sums.ofRun(from)
+	if tip := s.Bounds().Tip; iter.Close() != nil || parent.Height != to-1 || sum != *sums.ofRun(from) || parent.Height == tip.Height && parent != tip {
+		return nil
+	}
+	return briefs
 }
 
 // maxRuns bounds the memory of [hintSums] to 512 KiB. A year's run is then 482 heights.
 const maxRuns = 1 << 16
 
-// hintSums holds, for each run of expired heights, the sum of the hashes of the
+// hintSums holds, for each run of heights, the sum of the hashes of the
 // hints that the index has for it. A sum does not depend on the order of its
 // terms. The hash is keyed at random, so two different sets of hints have the
 // same sum about once in 2⁶⁴ times.
 type hintSums struct {
 	seed maphash.Seed
-	end  uint64 // no block from this height on has expired or been skipped
+	end  uint64 // the height after the tip
 	run  uint64 // heights in each
 	sums []uint64
 }
@@ -115,18 +147,15 @@ func newHintSums(end uint64) *hintSums {
 
 func (h *hintSums) ofRun(height uint64) *uint64 { return &h.sums[(height-1)/h.run] }
 
-// ofHeader returns the sum of the hints that a header must have. One that it needs twice is stored once.
-func (h *hintSums) ofHeader(header *chain.Header) (sum uint64) {
-	hashes := make([]uint64, 0, 3*len(header.Blobs))
-	for _, t := range topicsOf(header) {
-		if hash := maphash.Bytes(h.seed, t.hint(header.Height)); !slices.Contains(hashes, hash) {
-			hashes, sum = append(hashes, hash), sum+hash
-		}
+// ofHeader returns the sum of the hints that a header must have.
+func (h *hintSums) ofHeader(o chain.Outline) (sum uint64) {
+	for _, t := range hintsOf(o.Brief, o.BlobTraces()) {
+		sum += maphash.Bytes(h.seed, t.hint(o.Height))
 	}
 	return sum
 }
 
-// scan adds up all hints of expired heights.
+// scan adds up all hints of committed heights.
 func (h *hintSums) scan(x *index) error {
 	for _, tag := range []byte{tagNamespace, tagPost, tagCommitment} {
 		iter, err := x.db.NewIter(&pebble.IterOptions{LowerBound: []byte{tag}, UpperBound: []byte{tag + 1}})

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/barge-chain/barge/chain"
 )
 
 // checkEach returns the heights of a closed store that fail [Store.Check], the
@@ -34,14 +36,14 @@ func (c *history) checkEach(fs vfs.FS) (damaged []uint64, err error) {
 func expiredStore(t *testing.T, tip uint64) (*history, *vfs.MemFS) {
 	c, fs := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, fs, Options{})
-	ok(t, errors.Join(s.Backfill(c.headers(1, tip-1)), s.Rebase(c.add(0)), s.index.db.Flush(), s.Close()))
+	ok(t, errors.Join(s.Backfill(c.expired(1, tip-1)), s.Rebase(c.add(0)), s.index.db.Flush(), s.Close()))
 	options := s.index.options(fs, false)
 	options.DisableAutomaticCompactions = true // Only a table of level 0 has a filter.
 	db, err := pebble.Open(testDir+"/index", options)
 	ok(t, err)
 	for _, h := range c.headers(1, tip) {
 		for _, ref := range h.Blobs {
-			ok(t, db.Set(commitmentTopic(ref.Commitment).hint(h.Height), nil, nil))
+			ok(t, db.Set(commitmentTopic(chain.TraceOf(ref)).hint(h.Height), nil, nil))
 		}
 	}
 	ok(t, errors.Join(db.Flush(), db.Close()))
@@ -60,16 +62,20 @@ func TestVerifyNamesEachWrongRecordOfAnExpiredHeight(t *testing.T) {
 		other.Round++
 		harms := map[string]func(*batch){
 			"a lost header":      func(b *batch) { b.deleteHeights(tagHeader, h.Height, h.Height+1) },
-			"another header":     func(b *batch) { b.set(key(tagHeader, h.Height), other.Append(nil)) },
+			"another header":     func(b *batch) { b.set(key(tagHeader, h.Height), other.Brief().Append(nil)) },
 			"a malformed header": func(b *batch) { b.set(key(tagHeader, h.Height), []byte{1}) },
-			"a stray hint":       func(b *batch) { b.set(namespaceTopic("stray").hint(h.Height), nil) },
+			"a stray hint":       func(b *batch) { b.set(namespaceTopic(chain.Trace{}).hint(h.Height), nil) },
 		}
-		for _, topic := range topicsOf(h) {
+		if len(h.Blobs) > 0 {
+			harms["lost traces"] = func(b *batch) { ok(t, b.changes.Delete(partKey(tagTraces, h.Height, 0), nil)) }
+			harms["other traces"] = func(b *batch) { b.set(partKey(tagTraces, h.Height, 0), make([]byte, traceSize*len(h.Blobs))) }
+		}
+		for _, topic := range hintsOf(h.Brief(), h.BlobTraces()) {
 			lose := func(b *batch) { ok(t, b.changes.Delete(topic.hint(h.Height), nil)) }
 			harms["a lost hint "+string(topic.tag)] = lose
 			harms["a moved hint "+string(topic.tag)] = func(b *batch) {
 				lose(b)
-				b.set(commitmentTopic(h.Hash()).hint(h.Height), nil)
+				b.set(commitmentTopic(chain.Trace(h.Hash())).hint(h.Height), nil)
 			}
 		}
 		for name, harm := range harms {

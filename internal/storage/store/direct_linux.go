@@ -1,0 +1,18 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// openDirect opens a file a second time, for writes that pass the page cache by. It returns nil if it cannot.
+func openDirect(file vfs.File) *os.File {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	direct, _ := os.OpenFile(fmt.Sprint("/proc/self/fd/", file.Fd()), os.O_WRONLY|syscall.O_DIRECT, 0) // Its name may be another file's by now.
+	return direct
+}

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package store
+
+import (
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func openDirect(vfs.File) *os.File { return nil }

@@ -1,0 +1,275 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Placement is where a blob was committed, and the date and elapsed time of that block.
+type Placement struct {
+	Height  uint64
+	Index   int
+	Time    chain.Time
+	Elapsed time.Duration
+	Doubted time.Duration // by how much its receipt's date is before Time
+}
+
+// PlacementIn returns the place of one of a header's blobs.
+func PlacementIn[H chain.Header | chain.Brief](header *H, index int) Placement {
+	h := chain.Header(*header)
+	return Placement{h.Height, index, h.Time, h.Elapsed, h.Time.Sub(h.ReceiptDate())}
+}
+
+// ReceiptDate returns the date that the blob's receipt counts its window from.
+func (p Placement) ReceiptDate() chain.Time { return p.Time.Add(-p.Doubted) }
+
+// A topic is something that blocks are looked up by. For each block that has it, the index holds a hint, with the index of
+// the last such blob. A hint is never believed without the traces, so a short hash is enough, and a stray hint is harmless.
+type topic struct {
+	tag  byte
+	hash uint64
+}
+
+func commitmentTopic(t chain.Trace) topic { return topic{tagCommitment, binary.BigEndian.Uint64(t[:])} }
+
+func namespaceTopic(t chain.Trace) topic {
+	return topic{tagNamespace, binary.BigEndian.Uint64(t[chain.TraceKeySize:])}
+}
+
+func postTopic(t chain.Trace) topic {
+	return topic{tagPost, commitmentTopic(t).hash ^ namespaceTopic(t).hash}
+}
+
+func (t topic) hint(height uint64) []byte {
+	return binary.BigEndian.AppendUint64(key(t.tag, t.hash), t.order(height))
+}
+
+// order sorts a namespace oldest first and the rest newest first. It is its own inverse.
+func (t topic) order(height uint64) uint64 {
+	if t.tag == tagNamespace {
+		return height
+	}
+	return ^height
+}
+
+type hint struct {
+	topic
+	index int
+}
+
+// hintsOf returns each hint of a block once. They are in the order of their keys, in which the index takes them fastest.
+func hintsOf(b *chain.Brief, traces []chain.Trace) []hint {
+	hints := make([]hint, 0, 2*len(traces)+1)
+	for i, t := range traces {
+		post := postTopic(t)
+		if b.Version == 0 {
+			post = postTopic9(b.Blobs[i])
+		}
+		if hints = append(hints, hint{commitmentTopic(t), i}, hint{post, i}); i == 0 || namespaceTopic(t) != namespaceTopic(traces[i-1]) {
+			hints = append(hints, hint{namespaceTopic(t), i})
+		}
+	}
+	slices.SortFunc(hints, func(a, b hint) int {
+		return cmp.Or(cmp.Compare(a.tag, b.tag), cmp.Compare(a.hash, b.hash), cmp.Compare(b.index, a.index))
+	})
+	return slices.CompactFunc(hints, func(a, b hint) bool { return a.topic == b.topic })
+}
+
+// query is for the blobs that have some of the fields of a reference.
+type query struct {
+	ref                        chain.BlobRef
+	trace                      chain.Trace
+	bytes, namespace, manifest bool // which fields count
+}
+
+func byBytes(c chain.Hash) query {
+	return query{ref: chain.BlobRef{Commitment: c}, trace: chain.Trace(c), bytes: true}
+}
+
+func byPost(ref chain.BlobRef, marked bool) query {
+	return query{ref, chain.TraceOf(ref), true, true, marked}
+}
+
+func (q query) matches(ref chain.BlobRef) bool {
+	return (!q.bytes || ref.Commitment == q.ref.Commitment) && (!q.namespace || ref.Namespace == q.ref.Namespace) && (!q.manifest || ref.Manifest == q.ref.Manifest)
+}
+
+func (q query) mayMatch(t chain.Trace) bool {
+	const name, mark = chain.TraceKeySize, traceSize - 1
+	if !q.manifest {
+		t[mark] = t[mark]&^1 | q.trace[mark]&1
+	}
+	return (!q.bytes || [name]byte(t[:]) == [name]byte(q.trace[:])) && (!q.namespace || [traceSize - name]byte(t[name:]) == [traceSize - name]byte(q.trace[name:]))
+}
+
+// noIndex stands for a hint that names none, or for all the blobs of a block.
+const noIndex = -1
+
+// placements returns the blobs of a committed block that match. If the one that a hint names does, that is the last, and is returned alone.
+func (s *Store) placements(height uint64, hinted int, q query) (found []Placement, err error) {
+	b, err := s.brief(height)
+	if err != nil {
+		return nil, err
+	}
+	if hinted != noIndex && hinted < b.Count() {
+		found, err = s.matching(b, hinted, hinted+1, q)
+	}
+	if len(found) > 0 || err != nil {
+		return found, err
+	}
+	return s.matching(b, 0, b.Count(), q)
+}
+
+// matching goes by the traces. These have only a part of each commitment, so while a block has its references, it compares those too.
+func (s *Store) matching(b *chain.Brief, from, to int, q query) (found []Placement, err error) {
+	traces, err := s.index.traces(b, from, to)
+	for i, t := range traces {
+		if !q.mayMatch(t) {
+			continue
+		}
+		if q.bytes {
+			if ref, err := s.ref(b, from+i); err == nil && !q.matches(ref) {
+				continue
+			} else if err != nil && !errors.Is(err, ErrPruned) && !errors.Is(err, ErrDamaged) {
+				return nil, err
+			}
+		}
+		found = append(found, PlacementIn(b, from+i))
+	}
+	return found, err
+}
+
+// copies visits the hints for some bytes from a height down, for as long as visit asks for more.
+func (s *Store) copies(q query, through uint64, visit func(height uint64, index int) (more bool, err error)) error {
+	if !q.namespace {
+		return s.index.hints(commitmentTopic(q.trace), through, visit)
+	}
+	more := true
+	err := s.index.hints(postTopic(q.trace), through, func(height uint64, index int) (_ bool, err error) {
+		more, err = visit(height, index)
+		return more, err
+	})
+	if err != nil || !more || through == 0 {
+		return err
+	}
+	if begins, err := s.beginsUnversioned(); !begins {
+		return err
+	}
+	return s.index.hints(postTopic9(q.ref), through, visit)
+}
+
+// Newest finds the last block that holds some bytes, even if it has expired.
+func (s *Store) Newest(c chain.Hash) (Placement, bool, error) { return s.newest(byBytes(c), anyHeight) }
+
+// NewestIn is [Store.Newest] within one namespace.
+func (s *Store) NewestIn(ns chain.Namespace, c chain.Hash) (Placement, bool, error) {
+	return s.newest(byPost(chain.BlobRef{Namespace: ns, Commitment: c}, false), anyHeight)
+}
+
+// NewestOf is [Store.NewestIn] up to a height, and tells a manifest from a plain blob with the same bytes.
+func (s *Store) NewestOf(ref chain.BlobRef, through uint64) (Placement, bool, error) {
+	return s.newest(byPost(ref, true), through)
+}
+
+const anyHeight = 1<<64 - 1
+
+func (s *Store) newest(q query, through uint64) (Placement, bool, error) {
+	found, err := read(s, func() (found []Placement, err error) {
+		err = s.copies(q, min(through, s.Bounds().Tip.Height), func(height uint64, index int) (bool, error) {
+			found, err = s.placements(height, index, q)
+			return len(found) == 0, err
+		})
+		return found, err
+	})
+	if err != nil || len(found) == 0 {
+		return Placement{}, false, err
+	}
+	return found[len(found)-1], true, nil
+}
+
+// Copy is [Store.Newest] for a reader of the bytes. If their last block is an older one that is not whole, an earlier one inside the window may be held.
+func (s *Store) Copy(c chain.Hash) (Placement, bool, error) { return s.heldCopy(byBytes(c)) }
+
+// CopyIn is [Store.Copy] within one namespace.
+func (s *Store) CopyIn(ns chain.Namespace, c chain.Hash) (Placement, bool, error) {
+	return s.heldCopy(byPost(chain.BlobRef{Namespace: ns, Commitment: c}, false))
+}
+
+// CopyOf is [Store.CopyIn] that tells a manifest from a plain blob with the same bytes.
+func (s *Store) CopyOf(ref chain.BlobRef) (Placement, bool, error) {
+	return s.heldCopy(byPost(ref, true))
+}
+
+func (s *Store) heldCopy(q query) (Placement, bool, error) {
+	place, found, err := s.newest(q, anyHeight)
+	if !found || place.Height > s.Bounds().Older.High {
+		return place, found, err
+	}
+	held, err := read(s, func() (held []Placement, err error) {
+		err = s.copies(q, place.Height, func(height uint64, index int) (bool, error) {
+			if height < s.Bounds().Oldest() {
+				return false, nil
+			}
+			if first, err := s.firstHeld(height); err != nil || first > height {
+				return err == nil, err
+			}
+			copies, err := s.placements(height, index, q)
+			if err != nil || len(copies) == 0 {
+				return err == nil, err
+			}
+			last := copies[len(copies)-1]
+			missing, err := s.awaitsRepair(last)
+			if !missing || len(held) == 0 {
+				held = []Placement{last}
+			}
+			return missing, err
+		})
+		return held, err
+	})
+	return append(held, place)[0], err == nil, err
+}
+
+// awaitsRepair reports whether a blob's block is on record as damaged, and the blob itself cannot be read.
+func (s *Store) awaitsRepair(p Placement) (bool, error) {
+	damage, err := s.recordedDamage(Span{p.Height, p.Height})
+	if len(damage) == 0 {
+		return false, err
+	}
+	if _, err = s.placed(p); Repairable(err) || errors.Is(err, ErrPruned) {
+		return true, nil
+	}
+	return false, err
+}
+
+// List returns up to limit blobs of a namespace in chain order, expired ones
+// too, from one place up to and including the block at toHeight.
+func (s *Store) List(ns chain.Namespace, fromHeight uint64, fromIndex int, toHeight uint64, limit int) ([]Placement, error) {
+	q := byPost(chain.BlobRef{Namespace: ns}, false)
+	q.bytes = false
+	return read(s, func() (list []Placement, err error) {
+		toHeight = min(toHeight, s.Bounds().Tip.Height)
+		err = s.index.hints(namespaceTopic(q.trace), fromHeight, func(height uint64, _ int) (bool, error) {
+			if height > toHeight {
+				return false, nil
+			}
+			found, err := s.placements(height, noIndex, q)
+			for _, p := range found {
+				if len(list) < limit && (height > fromHeight || p.Index >= fromIndex) {
+					list = append(list, p)
+				}
+			}
+			return len(list) < limit, err
+		})
+		return list, err
+	})
+}
+
+// Traces returns those of all the blobs of any block from 1 to the tip.
+func (s *Store) Traces(height uint64) ([]chain.Trace, error) {
+	return withBrief(s, height, func(b *chain.Brief) ([]chain.Trace, error) { return s.index.traces(b, 0, b.Count()) })
+}
