@@ -51,7 +51,7 @@ func (s *Syncer) requestBlocks() {
 		}
 		timeout := timing.SyncTimeout
 		if s.target.height <= s.tip+2 {
-			reach, timeout = min(reach, s.tip+2), timing.SyncHedge+s.Patience
+			reach, timeout = min(reach, s.tip+2), timing.SyncHedge+s.Chooser.Patience
 		}
 		if p.claim > s.tip+1 {
 			// The peer will have more by the time that it is asked. A node that got only

@@ -18,10 +18,11 @@ type Checked struct {
 	pruned bool
 	edge   uint64 // where the sender says that its blocks begin, if it cannot send the first
 
-	archive, withholds bool          // the sender's word
-	search             uint32        // and so is this
-	intact             []chain.Blob  // of a block that it cannot send whole; only the store can tell whether they are
-	damaged            *chain.Header // that block's, as it says
+	archive, withholds bool    // the sender's word
+	search             uint32  // and so is this
+	left               Salvage // of a block that it cannot send whole, or of some rows; only a header that is proved can tell whether they are
+
+	large large
 
 	first   uint64 // the height of the first block or header
 	blocks  []chain.Block
@@ -29,24 +30,52 @@ type Checked struct {
 	bytes   int
 }
 
+// large is what a reply has of a block whose blobs travel by rows.
+type large struct {
+	header    *chain.Header   // of its last block, or of one that is damaged at the sender
+	certified chain.Certified // that block, unless it is damaged
+	hasRows   bool            // It has all the rows that were asked for.
+}
+
 // Screen shows accept every verified commit of a reply, whether or not a [Syncer] has a use for it.
 // If it refuses a block, the reply counts as one without blocks, so that another peer is asked.
 func (c *Checked) Screen(accept func(chain.Certified) bool) {
-	if slices.ContainsFunc(c.blocks, func(b chain.Block) bool { return !accept(b.Certified) }) {
-		c.blocks, c.bytes = nil, 0
+	if slices.ContainsFunc(c.blocks, func(b chain.Block) bool { return !accept(b.Certified) }) || !c.large.certified.IsZero() && !accept(c.large.certified) {
+		c.blocks, c.bytes, c.large = nil, 0, large{}
 	}
 	if !c.tip.IsZero() && !accept(c.tip) {
 		c.tip = chain.Certified{}
 	}
 }
 
-func (c *Checked) count() int { return len(c.blocks) + len(c.headers) }
+func (c *Checked) count() int {
+	if c.large.hasRows || !c.large.certified.IsZero() {
+		return len(c.blocks) + 1
+	}
+	return len(c.blocks) + len(c.headers)
+}
+
+// with returns what the reply would have been if it could have held those blobs of its large block that have come.
+func (c Checked) with(blobs []chain.Blob) Checked {
+	h, certified := c.large.header, c.large.certified
+	c.large = large{}
+	if block, err := certified.Fill(blobs); err == nil {
+		c.blocks = append(slices.Clip(c.blocks), block)
+		return c
+	}
+	if !certified.IsZero() {
+		c.bytes -= blockSize(wire.Block{Proof: certified.Proof()})
+	}
+	if len(c.blocks) == 0 && c.pruned {
+		c.edge = h.Height
+	} else if len(c.blocks) == 0 {
+		c.left.Header, c.left.Blobs = h, slices.DeleteFunc(slices.Clone(blobs), isAbsent)
+	}
+	return c
+}
 
 func (c *Checked) salvage(height uint64) Salvage {
-	if c.damaged != nil && c.damaged.Height == height {
-		return Salvage{height, c.damaged, c.intact}
-	}
-	return Salvage{Height: height, Blobs: c.intact}
+	return Salvage{height, c.left.Header, c.left.Blobs}
 }
 
 func (c *Checked) chunk(from *peer) chunk {
@@ -56,12 +85,14 @@ func (c *Checked) chunk(from *peer) chunk {
 // Check verifies all that a reply can prove by itself. This is where the time
 // goes, so it shares nothing with a [Syncer] and may run on any goroutine.
 func Check(charter *chain.Charter, reply *wire.SyncReply) Checked {
-	c := Checked{id: reply.ID, height: reply.Height, pruned: reply.Pruned, archive: reply.Archive, withholds: reply.Withholds, search: reply.Search, intact: reply.Intact}
+	c := Checked{id: reply.ID, height: reply.Height, pruned: reply.Pruned, archive: reply.Archive, withholds: reply.Withholds, search: reply.Search, left: Salvage{Header: reply.Damaged, Blobs: reply.Intact}}
 	headers := reply.Headers
 	if reply.Pruned && len(reply.Blocks) == 0 && len(headers) == 1 {
 		c.edge, headers = headers[0].Height, nil
 	}
-	c.damaged = reply.Damaged
+	if h := reply.Damaged; h != nil && isLarge(h) && charter.CharterAt(h.Height).Fits(h.Blobs) {
+		c.large.header = h
+	}
 	if len(reply.Blocks) > maxBlocks || len(reply.Headers) > maxHeaders {
 		c.err = errors.New("too many heights")
 	} else {
@@ -87,6 +118,13 @@ func (c *Checked) addBlocks(charter *chain.Charter, claimed []wire.Block) error 
 			return nil
 		} else if err != nil {
 			return err
+		}
+		if isBare(b) { // It fills the reply, so no other is admitted.
+			if err := c.admit(b.Proof.Header.Height, blockSize(b)); err != nil {
+				return err
+			}
+			c.large.header, c.large.certified = b.Proof.Header, certified
+			continue
 		}
 		block, err := certified.Fill(b.Blobs)
 		if err != nil {

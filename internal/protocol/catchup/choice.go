@@ -22,6 +22,9 @@ type Chooser struct {
 	// Rand draws the lots and the IDs of requests. A node replaces it with one that no peer can foresee, and that differs from run to run.
 	Rand *rand.Rand
 
+	// Patience is added to the time that live traffic has to bring the next height, and that a peer then has to send it.
+	Patience time.Duration
+
 	// Fed says that the node has an upstream.
 	Fed bool
 
@@ -66,7 +69,7 @@ func (c *Chooser) giveUp(r *request) {
 
 // judge notes how a reply to a request for a run of heights has served this node.
 func (c *Chooser) judge(r *request, reply Checked) {
-	if !r.shared && !r.purpose.isAside() {
+	if !r.shared && !r.purpose.isAside() && reply.large.header == nil {
 		c.time(r, reply)
 	}
 	switch short := reply.count() < r.wanted && reply.bytes < replyBytes; {
@@ -191,7 +194,7 @@ func (c *Chooser) liveHadItsChance(p *peer, height uint64) bool {
 
 // graceEnds lets a large block take longer, for as long as its blobs keep coming.
 func (c *Chooser) graceEnds(decided time.Time) time.Time {
-	return decided.Add(timing.SyncGrace + c.syncer.Patience + min(max(0, c.fedAt.Sub(decided)), transit(c.syncer.charter.MaxBlockBytes())))
+	return decided.Add(timing.SyncGrace + c.Patience + min(max(0, c.fedAt.Sub(decided)), transit(c.syncer.charter.MaxBlockBytes())))
 }
 
 // Crawls reports whether the node has lately been behind, and has gained little or nothing on the chain.

@@ -89,3 +89,19 @@ func (l heldLedger) Blobs(height uint64) ([]chain.Blob, error) {
 	}
 	return l.Ledger.Blobs(height)
 }
+
+func (l heldLedger) Brief(height uint64) (*chain.Brief, error) {
+	if i := l.find(height); i >= 0 {
+		return l.held[i].Header().Brief(), nil
+	}
+	return l.Ledger.Brief(height)
+}
+
+func (l heldLedger) Row(height uint64, row int) ([]chain.Blob, error) {
+	i := l.find(height)
+	if i < 0 {
+		return l.Ledger.Row(height, row)
+	}
+	span := slices.Collect(l.held[i].Header().Brief().RowSpans())[row]
+	return l.held[i].Blobs()[span.First : span.First+span.Count], nil
+}

@@ -9,18 +9,18 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 )
 
-func TestALargeBlockIsNotAskedForWhileItIsUnderWay(t *testing.T) {
+func TestALargeBlockIsNotAskedForWhileLiveTrafficBringsIt(t *testing.T) {
 	const ms = time.Millisecond
 	for _, c := range []struct {
 		name          string
 		blobs         int
 		fedFor        time.Duration
-		first, second time.Duration // when a peer is asked
+		first, second time.Duration // when a peer is asked for the header
 	}{
 		{"a small block gets no more time", 6, time.Hour, 150 * ms, 450 * ms},
-		{"a silent upstream gets none", 60, 0, 150 * ms, 980 * ms},
-		{"one that stops loses it", 60, 200 * ms, 350 * ms, 1180 * ms},
-		{"one that dribbles gets only so much", 60, time.Hour, 680 * ms, 1510 * ms},
+		{"a silent upstream gets none", 60, 0, 150 * ms, 450 * ms},
+		{"one that stops loses it", 60, 200 * ms, 350 * ms, 650 * ms},
+		{"one that dribbles gets only so much", 60, time.Hour, 680 * ms, 980 * ms},
 	} {
 		n := chaintest.New(1, func(p *chain.Params) { p.MaxBlobs = c.blobs })
 		var blobs []chain.Blob

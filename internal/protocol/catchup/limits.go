@@ -11,13 +11,14 @@ import (
 // Sizes. What a Syncer holds and has asked for stays near windowBytes, and one
 // batch on its way to the disk comes on top.
 const (
-	replyBytes  = 1280 << 10                  // a reply ends with the block or header that reaches this
-	frameBytes  = wire.MaxSyncBytes * 15 / 16 // only a lone block may pass this; sizes here are estimates
-	maxBlocks   = wire.MaxSyncBlocks          // in a reply
-	maxHeaders  = wire.MaxSyncHeaders         // in a reply
-	overshoot   = 16                          // heights asked for beyond a peer's claim
-	windowBytes = 12 << 20                    // or peerDepth blocks, if that is more
-	batchBytes  = 4 << 20                     // handed to the store in one Step, which blocks the caller
+	replyBytes       = 1280 << 10                  // a reply ends with the block or header that reaches this
+	frameBytes       = wire.MaxSyncBytes * 15 / 16 // only a lone block may pass this; sizes here are estimates
+	maxBlocks        = wire.MaxSyncBlocks          // in a reply
+	maxHeaders       = wire.MaxSyncHeaders         // in a reply
+	overshoot        = 16                          // heights asked for beyond a peer's claim
+	windowBytes      = 12 << 20
+	largeWindowBytes = 128 << 20 // takes its place for blocks that come by rows, or the next block if that is larger
+	batchBytes       = 4 << 20   // handed to the store in one Step, which blocks the caller
 
 	// The pipeline deepens while replies are prompt, so it fills a fast link and
 	// does not bury live traffic on a slow one.
@@ -28,7 +29,7 @@ const (
 	repairDepth = 4
 )
 
-// transit is what a block larger than a usual reply adds to the waits of sync: the rest of it at 100 Mbit/s.
+// transit is what a row or block larger than a usual reply adds to the waits of sync: the rest of it at 100 Mbit/s.
 // To ask again for what is still under way would only take the link from it.
 func transit(blockBytes int) time.Duration {
 	return time.Duration(max(0, blockBytes-replyBytes)) * timing.PerByte
@@ -42,13 +43,16 @@ func outlineSize(o chain.Outline) int {
 	return headerSize(o.Count()+o.Skips.Len()) + 72*max(0, len(o.Rows)-1)
 }
 
+// blockSize goes by the header, so it is the same for a block that comes bare.
 func blockSize(b wire.Block) int {
-	size := headerSize(len(b.Blobs)) + len(b.Proof.Certificate.Signatures)*len(chain.Signature{})
-	for _, blob := range b.Blobs {
-		size += blob.Size()
-	}
-	return size
+	h := b.Proof.Header
+	return outlineSize(h.Outline()) + len(b.Proof.Certificate.Signatures)*len(chain.Signature{}) + chain.SizeOf(h.Blobs)
 }
+
+// isLarge reports whether a block's blobs are sent only by rows.
+func isLarge(h *chain.Header) bool { return chain.SizeOf(h.Blobs) > replyBytes }
+
+func isBare(b wire.Block) bool { return len(b.Blobs) == 0 && isLarge(b.Proof.Header) }
 
 // fitting returns how many items of about that size to ask for. It aims a little
 // low, since a short reply leaves a remainder that needs a request of its own.

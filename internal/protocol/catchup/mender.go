@@ -85,7 +85,7 @@ func (m *Mender) searchSpares() {
 		for _, height := range heights {
 			if blobs, err := m.env.Store.Spares(height, nowhere); err == nil && len(blobs) > 0 { // If the store has failed, it says so itself.
 				found = append(found, Salvage{Height: height, Blobs: blobs})
-			} else if _, err := readBlock(m.env.Store, height); err == nil { // It shares a record with a block that has been mended.
+			} else if _, err := inspectBlock(m.env.Store, height); err == nil { // It shares a record with a block that has been mended.
 				found = append(found, Salvage{Height: height})
 			}
 		}
@@ -205,14 +205,23 @@ func (m *Mender) inspect(height uint64, direction int64) {
 	m.env.Background(func() func() {
 		for range maxEmptyBlocks {
 			height += uint64(direction)
-			b, err := readBlock(m.env.Store, height)
+			h, err := inspectBlock(m.env.Store, height)
 			if store.Repairable(err) {
 				return func() { m.syncer.RepairRun(height, height) }
 			}
-			if err != nil || len(b.Blobs) > 0 {
+			if err != nil || len(h.Blobs) > 0 {
 				break
 			}
 		}
 		return nil
 	})
+}
+
+// inspectBlock returns the header of a block if all of that can be read.
+func inspectBlock(ledger Ledger, height uint64) (*chain.Header, error) {
+	proof, err := ledger.Proof(height)
+	if err != nil {
+		return nil, err
+	}
+	return proof.Header, checkRows(ledger, height)
 }

@@ -36,7 +36,7 @@ func (l *pipeline) expire(clock *alarm, giveUp func(*request)) {
 		if r.answered {
 			continue
 		}
-		r.slow = clock.due(r.slowAt)
+		r.slow = clock.due(r.slowAt())
 		if !r.overdue && clock.due(r.deadline) && clock.due(r.sent.Add(l.patienceFor(r))) {
 			if r.overdue = true; !r.purpose.isAside() {
 				giveUp(r)
@@ -95,7 +95,7 @@ func (l *pipeline) covered(why purpose, tip uint64) (spans []span, room bool) {
 		spans = append(spans, c.span)
 		bytes += max(c.bytes, replyBytes/8) // The floor bounds their number too.
 	}
-	return spans, pending < l.depth && bytes < max(windowBytes, peerDepth*each)
+	return spans, pending < l.depth && bytes < max(windowBytes, min(maxDepth*(each-replyBytes), largeWindowBytes))
 }
 
 // noteLagging marks the request for the next height if other peers have filled half the window meanwhile, and
@@ -128,6 +128,10 @@ func (l *pipeline) load(p *peer) int {
 		}
 	}
 	return n
+}
+
+func (l *pipeline) forget(unwanted func(*request) bool) {
+	l.requests = slices.DeleteFunc(l.requests, unwanted)
 }
 
 func (l *pipeline) find(from chain.PublicKey, id uint64) int {

@@ -177,14 +177,14 @@ func TestAReplyIsHeldOnlyIfItBringsSomethingNew(t *testing.T) {
 	}
 }
 
-func TestThePipelineHasRoomForItsWindowOrForThreeBlocks(t *testing.T) {
+func TestThePipelineHasRoomForItsWindow(t *testing.T) {
 	for _, c := range []struct {
 		why                      purpose
 		blockBytes, asked, holds int
 		room                     bool
 	}{
 		{forBlocks, 0, 0, windowBytes - 1, true}, {forBlocks, 0, 0, windowBytes, false}, {forBlocks, 0, 1, windowBytes - replyBytes, false},
-		{forBlocks, windowBytes, 2, 0, true}, {forBlocks, windowBytes, 3, 0, false}, {forHeaders, windowBytes, 3, 0, true},
+		{forBlocks, largeWindowBytes / 4, 3, 0, true}, {forBlocks, largeWindowBytes / 2, 2, 0, false}, {forBlocks, 4 * largeWindowBytes, 1, 0, false}, {forHeaders, windowBytes, 3, 0, true},
 	} {
 		l := pipeline{depth: maxDepth, blockBytes: c.blockBytes, chunks: []chunk{{bytes: c.holds}}}
 		for range c.asked {

@@ -28,10 +28,14 @@ const (
 	forReserve
 	forBridge
 	forBridgeHeaders
+	forRows
+	forSendersRows
 )
 
 // isAside reports whether a request is outside the usual run of those above the tip, and for what no peer need have.
-func (p purpose) isAside() bool { return p != forBlocks && p != forHeaders }
+func (p purpose) isAside() bool { return p != forBlocks && p != forHeaders && p != forRows }
+
+func (p purpose) takesDamaged() bool { return p == forRepair || p == forOlder || p == forBridge }
 
 func (p purpose) isForHeaders() bool { return p == forHeaders || p == forBridgeHeaders }
 
@@ -44,8 +48,8 @@ type request struct {
 	wanted   int    // how many heights a peer that is not behind would send
 	wary     bool   // this node was
 	shared   bool   // it is for a single block, among nodes that are behind together
+	part     part
 	sent     time.Time
-	slowAt   time.Time
 	deadline time.Time
 	slow     bool // it was unanswered for longer than is prompt; checking the reply does not count
 	lagging  bool // the window was full of later blocks from others, and waited for it
@@ -53,17 +57,30 @@ type request struct {
 	answered bool // the reply is being checked
 }
 
+// part is some rows of a block.
+type part struct {
+	block *collection // nil unless the request is for rows
+	rows  chain.Set
+	bytes int // of their blobs
+}
+
+// slowAt returns when an answer stops being prompt.
+func (r *request) slowAt() time.Time { return r.sent.Add(transit(r.part.bytes) + timing.SyncPrompt) }
+
 func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration) *request {
-	began := s.clock.now
-	if !why.isForHeaders() {
-		began = began.Add(transit(max(s.pipeline.blockBytes, s.target.bytes)))
-	}
-	r := &request{
-		span: heights, id: s.Chooser.Rand.Uint64(), purpose: why, peer: p, claim: p.claim, wanted: heights.len(), wary: s.Chooser.isWary(),
-		sent: s.clock.now, slowAt: began.Add(timing.SyncPrompt), deadline: began.Add(timeout),
-	}
+	r := &request{span: heights, purpose: why, peer: p}
+	r.dispatch(s, timeout)
+	return r
+}
+
+// dispatch sends a request that says what is asked of whom.
+func (r *request) dispatch(s *Syncer, timeout time.Duration) {
+	p, why, heights := r.peer, r.purpose, r.span
+	r.id, r.claim, r.wanted, r.wary = s.Chooser.Rand.Uint64(), p.claim, heights.len(), s.Chooser.isWary()
+	r.sent, r.deadline = s.clock.now, s.clock.now.Add(transit(r.part.bytes)+timeout)
 	s.pipeline.requests = append(s.pipeline.requests, r)
-	s.clock.wakeAt(began.Add(min(timeout, timing.SyncPrompt)))
+	s.clock.wakeAt(r.deadline)
+	s.clock.wakeAt(r.slowAt())
 	var window time.Duration
 	switch {
 	case why == forBlocks && !s.rebase.archive, why == forBridge && s.rebase.mayJump(s.tip):
@@ -74,10 +91,14 @@ func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration)
 		window = math.MaxInt64
 	}
 	s.out.Requests = append(s.out.Requests, Request{p.key, &wire.SyncRequest{
-		ID: r.id, From: heights.first, Count: heights.len(), HeadersOnly: why.isForHeaders(),
-		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1), Window: window, Partial: why == forRepair || why == forOlder || why == forBridge || why == forHeaders && s.descent != nil && s.descent.whole,
+		ID: r.id, From: heights.first, Count: heights.len(), Rows: r.part.rows, HeadersOnly: why.isForHeaders(),
+		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1), Window: window, Partial: why.takesDamaged() || why == forHeaders && s.descent != nil && s.descent.whole,
 	}})
-	return r
+}
+
+// bringsBlobs reports whether a reply's time says anything of this node's link.
+func bringsBlobs(reply *wire.SyncReply, r *request) bool {
+	return len(reply.Blocks) > 0 && !isBare(reply.Blocks[len(reply.Blocks)-1]) || r.part.block != nil && len(reply.Intact) > 0
 }
 
 // Expects reports whether a reply is worth checking. It says so once for each
@@ -88,7 +109,7 @@ func (s *Syncer) Expects(from chain.PublicKey, reply *wire.SyncReply) bool {
 		return false
 	}
 	r := s.pipeline.requests[i]
-	if len(reply.Blocks) > 0 && !r.shared {
+	if bringsBlobs(reply, r) && !r.shared {
 		s.pipeline.noteTime(s.clock.seen.Sub(r.sent))
 	}
 	if r.overdue && !r.purpose.isAside() && r.last <= s.tip {
@@ -117,14 +138,30 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 	if n := len(reply.blocks); n > 0 {
 		s.Certified(reply.blocks[n-1].Certified)
 	}
+	s.Certified(reply.large.certified)
 	if r.peer.claim == r.claim {
 		r.peer.claim = min(r.claim, reply.height) // Unless a newer hint has overtaken the reply.
 	}
 	s.Hint(from, reply.height, now)
-	s.Chooser.judge(r, reply)
+	switch {
+	case r.part.block != nil:
+		if err := s.Collector.receive(r, reply); err != nil {
+			s.ban(r.peer, fmt.Errorf("bad sync reply: %w", err))
+		}
+	case reply.large.header != nil:
+		s.Chooser.judge(r, reply)
+		s.Collector.park(r, reply)
+	default:
+		s.Chooser.judge(r, reply)
+		r.deliver(s, reply)
+	}
+}
 
+// deliver gives a reply whose blocks are whole to the job that asked for it.
+func (r *request) deliver(s *Syncer, reply Checked) {
+	now := s.clock.now
 	if !reply.pruned && len(reply.blocks) > 0 {
-		s.rebase.scout.gave(from, now)
+		s.rebase.scout.gave(r.peer.key, now)
 	}
 	if r.purpose == forBlocks {
 		s.noteLack(r, reply)
@@ -143,7 +180,7 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 	case r.purpose == forRepair:
 		s.out.Repairs = append(s.out.Repairs, s.repairs.receive(reply)...)
 		s.pipeline.noteSizes(reply)
-		if len(reply.intact) > 0 && s.repairs.has(r.first) {
+		if len(reply.left.Blobs) > 0 && s.repairs.has(r.first) {
 			s.out.Salvaged = append(s.out.Salvaged, reply.salvage(r.first))
 		}
 	default:
@@ -158,9 +195,13 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 // mismatch says how a reply fails to be an answer to r.
 func (r *request) mismatch(reply Checked) error {
 	switch {
+	case r.part.block != nil && (reply.count() > 0 || reply.pruned || reply.large.header != nil):
+		return errors.New("more than the rows that were asked for")
+	case reply.left.Header != nil && (reply.left.Header.Height != r.first || reply.count() > 0 || reply.pruned || !r.purpose.takesDamaged()):
+		return errors.New("a damaged block that was not asked for")
 	case reply.count() > r.len() && !reply.pruned:
 		return fmt.Errorf("%d heights, when %d were asked for", reply.count(), r.len())
-	case r.purpose.isForHeaders() && (reply.pruned || len(reply.blocks) > 0),
+	case r.purpose.isForHeaders() && (reply.pruned || len(reply.blocks) > 0 || reply.large.header != nil),
 		!r.purpose.isForHeaders() && len(reply.headers) > 0:
 		return errors.New("not the kind that was asked for")
 	case reply.edge > 0 && reply.edge <= r.first:

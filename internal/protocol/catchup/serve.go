@@ -18,6 +18,7 @@ type Ledger interface {
 	Outline(height uint64, whole bool) (chain.Outline, error)
 	Proof(height uint64) (chain.Proof, error)
 	Blobs(height uint64) ([]chain.Blob, error)
+	Row(height uint64, row int) ([]chain.Blob, error)
 	Blob(height uint64, index int) (chain.Blob, error)
 }
 
@@ -66,7 +67,10 @@ func (l narrowed) Proof(height uint64) (chain.Proof, error) {
 // asker turns to another peer. It may run on any goroutine.
 func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 	reply := &wire.SyncReply{ID: req.ID}
-	if req.HeadersOnly {
+	if len(req.Rows) > 0 {
+		reply.Intact, reply.Height = readRows(ledger, req.From, req.Rows), ledger.Bounds().Tip.Height
+		return reply
+	} else if req.HeadersOnly {
 		reply.Headers = readHeaders(ledger, req.From, req.Count, req.Partial)
 	} else {
 		reply.Blocks = readBlocks(ledger, req.From, req.Count)
@@ -81,8 +85,7 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 		if req.Partial || req.From <= bounds.Older.High || req.From >= bounds.Earliest {
 			return false
 		}
-		_, err := ledger.Blobs(req.From)
-		return store.Repairable(err)
+		return store.Repairable(checkRows(ledger, req.From))
 	}
 	if !req.HeadersOnly && len(reply.Blocks) == 0 && req.From > 0 && (req.From < bounds.Kept || skipped || lost()) {
 		edge := bounds.Earliest
@@ -124,7 +127,14 @@ func readHeaders(ledger Ledger, from uint64, count int, whole bool) (headers []c
 func readBlocks(ledger Ledger, from uint64, count int) (blocks []wire.Block) {
 	for bytes := 0; len(blocks) < min(count, maxBlocks) && bytes < replyBytes; from++ {
 		b, err := readBlock(ledger, from)
-		if err != nil || bytes > 0 && bytes+blockSize(b) > frameBytes {
+		if err != nil {
+			break
+		}
+		size := blockSize(b)
+		if isBare(b) {
+			size -= chain.SizeOf(b.Proof.Header.Blobs)
+		}
+		if bytes > 0 && bytes+size > frameBytes {
 			break
 		}
 		blocks, bytes = append(blocks, b), bytes+blockSize(b)
@@ -132,25 +142,89 @@ func readBlocks(ledger Ledger, from uint64, count int) (blocks []wire.Block) {
 	return blocks
 }
 
+// readBlock leaves a large one bare.
 func readBlock(ledger Ledger, height uint64) (wire.Block, error) {
 	proof, err := ledger.Proof(height)
-	if err != nil {
-		return wire.Block{}, err
+	if err != nil || isLarge(proof.Header) {
+		return wire.Block{Proof: proof}, err
 	}
 	blobs, err := ledger.Blobs(height)
 	return wire.Block{Proof: proof, Blobs: blobs}, err
 }
 
-// readIntact returns the header of a block, and those of its blobs that can be read.
+// readIntact returns the header of a block and, unless that is large, those of its blobs that can be read.
 func readIntact(ledger Ledger, height uint64) (h *chain.Header, intact []chain.Blob) {
 	o, err := ledger.Outline(height, true)
-	if err != nil || o.Whole() == nil {
-		return nil, nil
+	if h = o.Whole(); err != nil || h == nil || isLarge(h) {
+		return h, nil
 	}
-	for i := range o.Count() {
+	for row := range o.RowSpans() {
+		intact = append(intact, readRow(ledger, height, row)...)
+	}
+	return h, intact
+}
+
+// readRows returns what can be read of as many of some rows as fit a reply.
+func readRows(ledger Ledger, height uint64, rows chain.Set) (intact []chain.Blob) {
+	b, err := ledger.Brief(height)
+	if err != nil {
+		return nil
+	}
+	encoded := 0
+	for row := range b.RowSpans() {
+		if !rows.Has(row.Row) {
+			continue
+		}
+		size := b.Rows[row.Row].Size
+		if encoded += size; encoded > max(size, frameBytes) {
+			break
+		}
+		intact = append(intact, readRow(ledger, height, row)...)
+	}
+	return intact
+}
+
+func readRow(ledger Ledger, height uint64, row chain.RowSpan) []chain.Blob {
+	intact, err := ledger.Row(height, row.Row)
+	for i := row.First; i < row.First+row.Count && store.Repairable(err); i++ {
 		if b, err := ledger.Blob(height, i); err == nil {
 			intact = append(intact, b)
 		}
 	}
-	return o.Whole(), intact
+	return intact
+}
+
+// checkRows reads all the blobs of a block, a row at a time.
+func checkRows(ledger Ledger, height uint64) error {
+	b, err := ledger.Brief(height)
+	for i := 0; err == nil && i < len(b.Rows); i++ {
+		_, err = ledger.Row(height, i)
+	}
+	return err
+}
+
+// suspect is a ledger with a block that awaits a repair. Its header is sent only if all its rows can be, as for a small one.
+type suspect struct {
+	Ledger
+	height uint64
+}
+
+func (l suspect) Proof(height uint64) (chain.Proof, error) {
+	proof, err := l.Ledger.Proof(height)
+	if err == nil && height == l.height && isLarge(proof.Header) {
+		err = checkRows(l.Ledger, height)
+	}
+	return proof, err
+}
+
+// watched is a ledger that notes whether a row was damaged.
+type watched struct {
+	Ledger
+	damaged *bool
+}
+
+func (l watched) Row(height uint64, row int) ([]chain.Blob, error) {
+	blobs, err := l.Ledger.Row(height, row)
+	*l.damaged = *l.damaged || store.Repairable(err)
+	return blobs, err
 }

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -131,6 +132,18 @@ func (s *server) Blob(height uint64, index int) (chain.Blob, error) {
 		return chain.Blob{}, err
 	}
 	return blobs[index], nil
+}
+
+func (s *server) Row(height uint64, row int) ([]chain.Blob, error) {
+	if _, err := s.Proof(height); errors.Is(err, store.ErrPruned) {
+		return nil, err
+	}
+	blobs, err := s.Blobs(height)
+	if err != nil {
+		return nil, err
+	}
+	span := slices.Collect(s.blocks[height-1].Header().Brief().RowSpans())[row]
+	return slices.Clone(blobs[span.First : span.First+span.Count]), nil
 }
 
 type delivery struct {
