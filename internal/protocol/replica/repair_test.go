@@ -233,6 +233,13 @@ type withoutFirst struct{ *store.Store }
 
 func (w withoutFirst) Blob(uint64, int) (chain.Blob, error) { return chain.Blob{}, store.ErrDamaged }
 
+func (w withoutFirst) Row(height uint64, row int) ([]chain.Blob, error) {
+	if height == 1 {
+		return nil, store.ErrDamaged
+	}
+	return w.Store.Row(height, row)
+}
+
 func (w withoutFirst) Blobs(height uint64) ([]chain.Blob, error) {
 	if height == 1 {
 		return nil, store.ErrDamaged

@@ -164,6 +164,7 @@ func (h *hintSums) scan(x *index) error {
 		}
 		for iter.First(); iter.Valid(); iter.Next() {
 			hint := iter.Key()
+			_, _ = iter.ValueAndErr() // It may lie in a block of its own. Close reports a failure.
 			if len(hint) != prefixSize+8 {
 				continue // It is missed in the sum of the height that it was for.
 			}
