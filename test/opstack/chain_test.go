@@ -40,13 +40,13 @@ type geth struct {
 func local(port int) string { return fmt.Sprint("http://127.0.0.1:", port) }
 
 // startChain has the sequencer and the batcher use one proxy.
-func startChain(t *testing.T, n *harness.Network, proxy *devnet.Process) *opChain {
+func startChain(t *testing.T, n *harness.Network, proxy *devnet.Process, batcherFlags ...string) *opChain {
 	c := &opChain{Network: n, t: t, dir: t.TempDir(), guide: readGuide(t)}
 	c.writeGenesis(c.guide.altDA())
 	c.l1 = c.startGeth("l1", "l1", "l1.json")
 	var rollupURL string
 	c.sequencer, rollupURL = c.startNode("sequencer", proxy, "--sequencer.enabled", "--sequencer.l1-confs=1")
-	c.batcher = c.startPart("op-batcher", "batcher", append(c.guide.flags("op-batcher", proxy.API),
+	c.batcher = c.startPart("op-batcher", "batcher", append(append(c.guide.flags("op-batcher", proxy.API), batcherFlags...),
 		"--l1-eth-rpc="+c.l1.url, "--l2-eth-rpc="+c.sequencer.url, "--rollup-rpc="+rollupURL, fmt.Sprintf("--private-key=%x", crypto.FromECDSA(batcherKey)),
 		"--rpc.addr=127.0.0.1", fmt.Sprint("--rpc.port=", harness.Ports(t, 1)),
 		// These only suit an L1 with a block every two seconds.
@@ -129,11 +129,13 @@ func (c *opChain) load() (stop func()) {
 	return stop
 }
 
-// send sends transactions of 20 kB, which do not compress.
+const transactionBytes = 20_000
+
+// send sends transactions that do not compress.
 func (c *opChain) send(count int) error {
 	for range count {
 		tx := types.MustSignNewTx(userKey, types.LatestSignerForChainID(big.NewInt(l2ChainID)), &types.DynamicFeeTx{
-			Nonce: c.sent.Load(), To: &user, Gas: 900_000, GasTipCap: big.NewInt(1e9), GasFeeCap: big.NewInt(1e11), Data: harness.RandomBytes(20_000),
+			Nonce: c.sent.Load(), To: &user, Gas: 900_000, GasTipCap: big.NewInt(1e9), GasFeeCap: big.NewInt(1e11), Data: harness.RandomBytes(transactionBytes),
 		})
 		if err := c.sequencer.SendTransaction(context.Background(), tx); err != nil {
 			return err
