@@ -133,7 +133,7 @@ func (s *shares) queue(p permit, blobs []chain.Blob) (release func(blocks uint64
 
 // isRepeat reports whether a blob will get its old receipt, and so needs no room in the queue.
 func (s *shares) isRepeat(ref chain.BlobRef) bool {
-	place, found, err := s.store.NewestIn(ref.Namespace, ref.Commitment)
+	place, found, err := s.store.NewestOf(ref, s.store.Bounds().Tip.Height)
 	return err == nil && found && s.genesis.IsRepeat(s.store.Bounds().Tip.Elapsed, place.Elapsed)
 }
 
@@ -145,7 +145,7 @@ func (s *shares) hasLeft(ref chain.BlobRef, q queued) bool {
 	case s.store.Bounds().Tip.Height >= q.staysUntil:
 		return true
 	}
-	place, found, err := s.store.NewestIn(ref.Namespace, ref.Commitment)
+	place, found, err := s.store.NewestOf(ref, s.store.Bounds().Tip.Height)
 	return err == nil && found && place.Height > q.postedAt
 }
 

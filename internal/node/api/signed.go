@@ -131,7 +131,7 @@ func (s *server) refuseSignature(err error) error {
 // isCommitted reports whether a post would take no slot. Its signature and its bytes are then public.
 func (s *server) isCommitted(post chain.VerifiedPost) bool {
 	return !slices.ContainsFunc(post.Refs(), func(ref chain.BlobRef) bool {
-		place, found, err := s.Store.NewestIn(ref.Namespace, ref.Commitment)
+		place, found, err := s.Store.NewestOf(ref, s.Store.Bounds().Tip.Height)
 		return err == nil && !(found && s.Genesis.IsRepeat(post.Time(), place.Elapsed))
 	})
 }
