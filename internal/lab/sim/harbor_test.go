@@ -62,7 +62,7 @@ func (q *quarter) offer(phase string, times float64, length time.Duration) {
 	w.run(length)
 }
 
-// The limits are twice the targets, which are for the benchmark to judge. Without the half turn, or without fetching ahead, they are missed.
+// The limits are twice the targets, which are for the benchmark to judge.
 func TestAQuarterOfHarbor(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")

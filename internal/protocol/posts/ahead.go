@@ -37,7 +37,7 @@ type comingTurn struct {
 
 func (p *prefetcher) onOffer(origin int, m *wire.Offer) {
 	tip := p.Tip().Height
-	if m.Height <= tip || m.Height > tip+farHeights+1 || !order.HasBulk(p.env.Charter) {
+	if m.Height <= tip || m.Height > tip+farHeights+1 || !order.HasBulk(p.env.Charter) || !p.env.Charter.Governs(m.Height) {
 		return
 	}
 	if m.Height > tip+givenHeights {

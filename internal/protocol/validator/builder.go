@@ -52,13 +52,18 @@ func (b *builder) resume() {
 	b.own.signed = len(b.own.rows)
 }
 
-// dealAhead deals some posts for round 0 of the next height.
-func (b *builder) dealAhead(picks []queue.Pick, rowBytes int) {
-	next := b.heights.Next()
+// aheadOf returns what has been dealt for round 0 of the next height.
+func (b *builder) aheadOf(next *pending.Height) *load {
 	if b.ahead.height != next.Number() {
 		b.ahead = load{height: next.Number()}
 	}
-	b.deal(next, &b.ahead, picks, rowBytes)
+	return &b.ahead
+}
+
+// dealAhead deals some posts for that round.
+func (b *builder) dealAhead(picks []queue.Pick, rowBytes int) {
+	next := b.heights.Next()
+	b.deal(next, b.aheadOf(next), picks, rowBytes)
 }
 
 // add deals some posts for the current round, and has them made durable. Those that were dealt ahead keep their rows.

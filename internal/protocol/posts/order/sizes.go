@@ -30,6 +30,9 @@ func Weigh(charter *chain.Charter, refs []chain.BlobRef) int {
 // and a height has so many posts that it must not wait for a late one.
 func IsWide(charter *chain.Charter) bool { return charter.MaxBlobs >= wideBlobs }
 
+// SealsAtOnce reports whether a chain's proposers seal what has arrived when their heights open.
+func SealsAtOnce(charter *chain.Charter) bool { return charter.Pace == chain.Eager && IsWide(charter) }
+
 // HasBulk reports whether a chain's blocks are so large that any post [IsBulk].
 func HasBulk(charter *chain.Charter) bool { return charter.MaxBlockBytes() > smallBlock }
 
@@ -54,7 +57,7 @@ func MostStriped(charter *chain.Charter) int {
 // TurnBytes returns how many bytes an honest proposer puts in a block, besides the post that reaches that size.
 // With the eager pace a wide chain makes two blocks in place of one, since a small post waits for all the bytes of its block.
 func TurnBytes(charter *chain.Charter) int {
-	if block := charter.MaxBlockBytes(); charter.Pace == chain.Eager && IsWide(charter) {
+	if block := charter.MaxBlockBytes(); SealsAtOnce(charter) {
 		return max(block/2, min(block, smallBlock))
 	}
 	return charter.MaxBlockBytes()
