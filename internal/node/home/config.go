@@ -23,6 +23,7 @@ type Config struct {
 	API      API       `toml:"api"`
 	Admin    Admin     `toml:"admin"`
 	Storage  Storage   `toml:"storage"`
+	Signer   Signer    `toml:"signer,omitempty"`
 	Fork     Fork      `toml:"fork,omitempty"`
 	Log      Log       `toml:"log"`
 	Contacts []Contact `toml:"contacts" comment:"For a validator, every other validator, and any archive to sync from. For a follower, nodes to start from."`
@@ -73,6 +74,14 @@ type Storage struct {
 	Archive bool           `toml:"archive" comment:"Keep blobs for good."`
 	// StateDir is for a read-only home. A validator waits for an fsync there at each signature. See journal/signing-copies.md.
 	StateDir string `toml:"state_dir,omitempty" comment:"For signing-copy.log and revoked.bin, which must outlast data/. The default is the home."`
+}
+
+// Signer is set by 'barge signer init', in the two homes that it leaves.
+type Signer struct {
+	// Address keeps the voting keys off the node's machine. It gains no speed, and costs a round trip for each signature. It is off because
+	// it takes a second machine. Turn it on if the node's may be broken into, or put back from a snapshot. See journal/remote-signer.md.
+	Address string `toml:"address,omitempty" comment:"Where this node's signer listens. It has the voting keys and the signing record."`
+	Listen  string `toml:"listen,omitempty" comment:"This is the home of a signer, which listens here."`
 }
 
 // Fork holds an unsigned order, for this node alone. 'barge order' derives these values, and writes them to the [OrderFile] instead.
@@ -129,7 +138,7 @@ func ReadConfig(dir Dir) (Config, error) {
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&c); err != nil {
 		return Config{}, explain(path, err)
 	}
-	tidy(&c.Name, &c.Region, &c.P2P.Listen, &c.P2P.Advertise, &c.P2P.Proxy, &c.API.Listen, &c.Admin.Listen)
+	tidy(&c.Name, &c.Region, &c.P2P.Listen, &c.P2P.Advertise, &c.P2P.Proxy, &c.API.Listen, &c.Admin.Listen, &c.Signer.Address, &c.Signer.Listen)
 	for i := range c.Contacts {
 		c.Contacts[i].tidy()
 	}
@@ -187,6 +196,14 @@ func (c Config) Validate() error {
 	}
 	if c.P2P.Proxy != "" {
 		problems = append(problems, checkReachable("p2p.proxy", c.P2P.Proxy))
+	}
+	switch s := c.Signer; {
+	case s.Address != "" && s.Listen != "":
+		problems = append(problems, errors.New("signer.address is for a node's home, and signer.listen for a signer's: set only one"))
+	case s.Address != "":
+		problems = append(problems, checkReachable("signer.address", s.Address))
+	case s.Listen != "":
+		problems = append(problems, checkAddress("signer.listen", s.Listen))
 	}
 	if c.P2P.UplinkMbit < 0 || c.P2P.UplinkMbit > 1e6 {
 		problems = append(problems, fmt.Errorf("p2p.uplink_mbit is %d: use the link's speed in Mbit/s, such as 100, or 0 for no limit", c.P2P.UplinkMbit))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/barge-chain/barge/chain"
@@ -23,6 +24,15 @@ const (
 // KeyPath returns the file of a key in the [KeysFolder].
 func (d Dir) KeyPath(use KeyUse, public chain.PublicKey) string {
 	return filepath.Join(d.Path(KeysFolder), fmt.Sprintf("%s-%.16s.key", use, public))
+}
+
+// keyFiles lists the files of the keys that have a use, or any if that is "*".
+func (d Dir) keyFiles(use KeyUse) (paths []string) {
+	names, _ := fs.Glob(os.DirFS(d.Path(KeysFolder)), string(use)+"-*.key") // The pattern is sound.
+	for _, name := range names {
+		paths = append(paths, filepath.Join(d.Path(KeysFolder), name))
+	}
+	return paths
 }
 
 // VotingKey finds a voting key. It reads the file each time, since a key may be added while the node runs.

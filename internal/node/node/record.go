@@ -24,14 +24,14 @@ func checkRecordFormat(h *home.Home, disk vfs.FS) error {
 	return nil
 }
 
-// vault has the voting keys and the signing record of a home. It opens the record when the node first is a validator.
-type vault struct {
+// localVault has the voting keys and the signing record of a home. It opens the record when the node first is a validator.
+type localVault struct {
 	*signer.Keeper
 	record *wal.Mirror // nil until then
 }
 
-func newVault(h *home.Home, disk vfs.FS, log *slog.Logger) *vault {
-	v := &vault{}
+func newLocalVault(h *home.Home, disk vfs.FS, log *slog.Logger) *localVault {
+	v := &localVault{}
 	v.Keeper = signer.NewKeeper(h.VotingKey, func() (_ signer.MarkedLog, frames [][]byte, err error) {
 		v.record, frames, err = openRecord(h, disk, log)
 		return v.record, frames, err
@@ -39,7 +39,7 @@ func newVault(h *home.Home, disk vfs.FS, log *slog.Logger) *vault {
 	return v
 }
 
-func (v *vault) Close() error {
+func (v *localVault) Close() error {
 	if v.record == nil {
 		return nil
 	}

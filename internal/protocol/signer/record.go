@@ -128,7 +128,13 @@ func (r *record) apply(e entry) {
 	case e.message != nil:
 		signed := *statementIn(e.message)
 		s := r.edit(signed.Height)
-		if signed.Round != s.last.Round {
+		if isLock(signed) && signed.Compare(s.locked) > 0 {
+			s.locked = signed.Position
+		}
+		if signed.Round < s.last.Round { // A summary of the record would begin there.
+			return
+		}
+		if signed.Round > s.last.Round {
 			s.round = nil
 		}
 		if s.round = append(s.round, e.message); signed.Compare(s.last.Position) > 0 { // What is adopted may come before a pass.

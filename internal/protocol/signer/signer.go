@@ -285,10 +285,13 @@ func (s *Signer) Enter(era chain.Era) error {
 	return s.save()
 }
 
-// LacksOrder returns the error of a validator that has signed in an era, and has been started without its order.
+// ErrLacksOrder is wrapped by the error of a validator that has signed in an era, and has been started without its order.
+var ErrLacksOrder = errors.New("now lacks it")
+
+// LacksOrder returns such an error.
 func LacksOrder(era chain.Era) error {
-	return fmt.Errorf("this validator has run under order %d, and now lacks it: "+
-		"put order.json or the [fork] settings back; only if no other node was given that order, move signing.log and signing-copy.log away instead", era)
+	return fmt.Errorf("this validator has run under order %d, and %w: "+
+		"put order.json or the [fork] settings back; only if no other node was given that order, move signing.log and signing-copy.log away instead", era, ErrLacksOrder)
 }
 
 // LockOnLater takes the lock that each polka allows, unless one as late is held at its height, and reports whether it has taken any.

@@ -18,6 +18,8 @@ type Vault interface {
 	SignReadiness(*chain.Genesis, chain.Readiness) (chain.Signature, error)
 }
 
+var errReopened = fmt.Errorf("%w: its record has been opened anew", ErrMute)
+
 // Start is what the machine that has a record knows of its past.
 type Start struct {
 	Created bool // no earlier run has had a record there
@@ -58,7 +60,7 @@ func Keep(log MarkedLog, frames [][]byte, keys ...chain.PrivateKey) *Keeper {
 // Open implements [Vault]. The caller has checked the order.
 func (k *Keeper) Open(charter *chain.Charter, member int, order chain.Order) (_ *Signer, start Start, err error) {
 	if s := k.signer; s != nil {
-		k.frames, k.signer, s.mute = [][]byte{encodeFrame(s.summary())}, nil, fmt.Errorf("%w: its record has been opened anew", ErrMute)
+		k.frames, k.signer, s.mute = [][]byte{encodeFrame(s.summary())}, nil, errReopened
 	}
 	key, err := k.keys(charter.Validators[member].VotingKey)
 	if err != nil {

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/signerlink"
+	"github.com/barge-chain/barge/internal/node/version"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+)
+
+// RunSigner runs the signer of a home until ctx ends, and logs to out. An error means that it could not start, or that its disk failed.
+func RunSigner(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
+	h, err := home.Load(dir)
+	if err != nil {
+		return err
+	}
+	if h.Config.Signer.Listen == "" {
+		return fmt.Errorf("%s is a node's home: name the folder that 'barge signer init' has made of it", dir)
+	}
+	unlock, err := dir.Lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	log := newLogger(out, h.Config.Log)
+	defer ignoreHangups(log)()
+	if !awaitMonotonicClock(ctx, log) {
+		return nil
+	}
+	key, err := home.ReadKey(dir.Path(home.LinkKeyFile))
+	if err != nil {
+		return err
+	}
+	order, err := LastOrder(h)
+	if err != nil {
+		return err
+	}
+	if err := checkRecordFormat(h, vfs.Default); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", h.Config.Signer.Listen)
+	if err != nil {
+		return fmt.Errorf("cannot listen for the node: %w", err)
+	}
+	vault := newLocalVault(h, vfs.Default, log)
+	defer closeInto(&err, vault)
+	server := signer.NewServer(signer.ServerConfig{Genesis: h.Genesis, Name: h.Config.Name, Keeper: vault.Keeper, Order: order.Order})
+	log.Info("started the signer", "name", h.Config.Name, "version", version.String(), "chain", h.Genesis.ChainID, "listen", h.Config.Signer.Listen)
+	return signerlink.Serve(ctx, listener, key, server, log)
+}
+
+// vault is a [signer.Vault] that holds files or a connection.
+type vault interface {
+	signer.Vault
+	io.Closer
+}
+
+// remoteVault is the signer that a node's settings name.
+type remoteVault struct {
+	*signer.Remote
+	*signerlink.Client
+}
+
+// openVault returns where the node's voting keys and signing record are.
+func (n *node) openVault(ctx context.Context, disk vfs.FS) (vault, error) {
+	h := n.home
+	if h.Config.Signer.Address == "" {
+		return newLocalVault(h, disk, n.log), nil
+	}
+	key, err := home.ReadKey(h.Dir.Path(home.LinkKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("signer.address is set, so the node needs the %s of its signer: %w", home.LinkKeyFile, err)
+	}
+	if n.signer, err = signerlink.Dial(ctx, h.Config.Signer.Address, key, n.log); err != nil {
+		return nil, err
+	}
+	return remoteVault{signer.NewRemote(n.signer, n.lastCommit), n.signer}, nil
+}
+
+func (n *node) lastCommit() *chain.Proof {
+	proof, err := n.store.Proof(n.store.Bounds().Tip.Height)
+	if err != nil {
+		return nil
+	}
+	return &proof
+}
+
+// watchSigner has a new replica take over whenever the signer has come or gone. So the node votes only by a record that it has just been handed.
+func (n *node) watchSigner(ctx context.Context) error {
+	if n.signer != nil {
+		n.signer.Run(ctx, func() { n.call(n.replica.Rebuild) })
+	}
+	return nil
+}

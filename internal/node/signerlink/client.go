@@ -1,0 +1,153 @@
+package signerlink
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+)
+
+// Client is a node's end of the connection. It is a [signer.Link], and is safe for concurrent use.
+type Client struct {
+	address string
+	config  *tls.Config
+	log     *slog.Logger
+	trouble atomic.Pointer[string] // why the last session has ended, or none has begun
+
+	mu      sync.Mutex
+	session *stream // nil if there is none
+}
+
+// Dial makes a first attempt to connect, and returns a Client whether or not that has worked.
+func Dial(ctx context.Context, address string, key chain.PrivateKey, log *slog.Logger) (*Client, error) {
+	config, err := tlsConfig(key)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{address: address, config: config, log: log}
+	c.connect(ctx)
+	return c, nil
+}
+
+// Run keeps a session until ctx ends. It calls changed whenever one has begun or ended.
+func (c *Client) Run(ctx context.Context, changed func()) {
+	for had := c.isConnected(); ctx.Err() == nil; sleep(ctx, pingEvery) {
+		var has bool
+		if had {
+			_, err := c.Call(&signer.Request{})
+			has = err == nil
+		} else {
+			has = c.connect(ctx)
+		}
+		if has != had {
+			changed()
+		}
+		had = has
+	}
+}
+
+func (c *Client) isConnected() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session != nil
+}
+
+func (c *Client) connect(ctx context.Context) (ok bool) {
+	session, err := c.dial(ctx)
+	if err != nil {
+		c.note(err)
+		return false
+	}
+	c.log.Info("connected to the signer", "address", c.address)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.session = session
+	return true
+}
+
+func (c *Client) dial(ctx context.Context) (*stream, error) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: patience}, Config: c.config}
+	secured, err := dialer.DialContext(ctx, "tcp", c.address)
+	if err != nil {
+		return nil, err
+	}
+	session, welcome := newStream(secured.(*tls.Conn)), new(signer.Reply)
+	session.allow(patience)
+	if err = session.read(welcome); err == nil && welcome.Refusal != "" {
+		err = errors.New(welcome.Refusal)
+	}
+	if err != nil {
+		session.socket.Close()
+		return nil, err
+	}
+	return session, nil
+}
+
+// note keeps why there is no session, and logs that unless it is the same as before.
+func (c *Client) note(reason error) {
+	if failure, ok := errors.AsType[*net.OpError](reason); ok {
+		reason = failure.Err // The rest has a port that changes each time.
+	}
+	if old := c.trouble.Swap(new(reason.Error())); old == nil || *old != reason.Error() {
+		c.log.Warn("this validator cannot use its signer, and only reads until it can", "address", c.address, "reason", reason.Error())
+	}
+}
+
+// absence is the error of a Client without a session. It gives the latest reason whenever it is read.
+type absence struct{ client *Client }
+
+func (a absence) Error() string {
+	return fmt.Sprintf("it cannot use its signer at %s: %s", a.client.address, *a.client.trouble.Load())
+}
+
+// Call implements [signer.Link].
+func (c *Client) Call(request *signer.Request) (*signer.Reply, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.session == nil {
+		return nil, absence{c}
+	}
+	reply := new(signer.Reply)
+	c.session.allow(patience)
+	err := c.session.encoder.Encode(request)
+	if err == nil {
+		err = c.session.read(reply)
+	}
+	if err != nil {
+		c.end(fmt.Errorf("the connection has ended: %v", err))
+		return nil, absence{c}
+	}
+	return reply, nil
+}
+
+// Reset implements [signer.Link].
+func (c *Client) Reset(reason error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.end(reason)
+}
+
+func (c *Client) end(reason error) {
+	if c.session != nil {
+		c.note(reason)
+		c.session.socket.Close()
+		c.session = nil
+	}
+}
+
+// Close ends the session, once [Client.Run] has returned.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.session == nil {
+		return nil
+	}
+	return c.session.socket.Close()
+}

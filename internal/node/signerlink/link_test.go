@@ -1,0 +1,134 @@
+package signerlink
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/wal"
+)
+
+var (
+	network = chaintest.New(4)
+	secret  = chaintest.Key("link")
+	quiet   = slog.New(slog.DiscardHandler)
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newKeeper(t testing.TB) *signer.Keeper {
+	dir := t.TempDir()
+	log, frames, err := wal.OpenMirror(wal.MirrorConfig{
+		FS: vfs.Default, Paths: [2]string{filepath.Join(dir, "a"), filepath.Join(dir, "b")}, Choose: signer.Newer(network.Genesis, network.Validators[0].Name),
+	})
+	t.Cleanup(func() { log.Close() })
+	return signer.Keep(must(log, err), frames, network.Keys[0])
+}
+
+// serve runs the signer of validator 0, and returns its address.
+func serve(t testing.TB) string {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	server := signer.NewServer(signer.ServerConfig{Genesis: network.Genesis, Name: network.Validators[0].Name, Keeper: newKeeper(t)})
+	ended := make(chan error)
+	go func() { ended <- Serve(t.Context(), listener, secret, server, quiet) }()
+	t.Cleanup(func() {
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	})
+	return listener.Addr().String()
+}
+
+func dial(t testing.TB, address string, key chain.PrivateKey) *Client {
+	c := must(Dial(t.Context(), address, key, quiet))
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func expectTrouble(t *testing.T, c *Client, want string) {
+	t.Helper()
+	if _, err := c.Call(&signer.Request{}); !strings.Contains(fmt.Sprint(err), want) {
+		t.Errorf("the error is %v, and should say %q", err, want)
+	}
+}
+
+func TestASignerServesOneNodeAtATimeAndNoStranger(t *testing.T) {
+	address := serve(t)
+	expectTrouble(t, dial(t, address, chaintest.Key("stranger")), "another signer.key")
+	for range 2 * maxCallers {
+		silent := must(net.Dial("tcp", address))
+		defer silent.Close()
+	}
+	first, second := dial(t, address, secret), dial(t, address, secret)
+	expectTrouble(t, first, "<nil>")
+	expectTrouble(t, second, "serving another node")
+
+	ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
+	defer stop()
+	first.Close()
+	second.Run(ctx, stop)
+	expectTrouble(t, second, "<nil>")
+}
+
+func TestANodeThatIsFrozenLosesItsPlace(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	address := serve(t)
+	frozen, next := dial(t, address, secret), dial(t, address, secret)
+	ctx, stop := context.WithTimeout(t.Context(), 4*silence)
+	defer stop()
+	next.Run(ctx, stop)
+	expectTrouble(t, next, "<nil>")
+	expectTrouble(t, frozen, "the connection has ended")
+}
+
+// A stranger's own TLS would accept any signer.
+func TestASignerAnswersNoCallerWithAnotherKey(t *testing.T) {
+	c := &Client{address: serve(t), config: must(tlsConfig(chaintest.Key("stranger"))), log: quiet}
+	if c.config.VerifyConnection = nil; c.connect(t.Context()) {
+		t.Error("it is served")
+	}
+}
+
+func BenchmarkASignature(b *testing.B) {
+	for _, where := range []string{"node", "signer"} {
+		open := func(b *testing.B) *signer.Signer {
+			var vault signer.Vault = newKeeper(b)
+			if where == "signer" {
+				vault = signer.NewRemote(dial(b, serve(b), secret), nil)
+			}
+			s, _, err := vault.Open(network.Charter, 0, chain.Order{})
+			return must(s, err)
+		}
+		b.Run("vote-in-"+where, func(b *testing.B) {
+			for s, round := open(b), 0; b.Loop(); round++ {
+				must(s.Vote(chain.Position{Height: 1, Round: round, Step: chain.Prevote}, chain.Hash{1}))
+			}
+		})
+		for _, count := range []int{1, 119} {
+			b.Run(fmt.Sprint(count, "-heads-in-", where), func(b *testing.B) {
+				for s, digests := open(b), make([]chain.Hash, count); b.Loop(); {
+					if len(s.SignHeads(chain.Head{}, digests...)) != count {
+						b.Fatal(s.Mute())
+					}
+				}
+			})
+		}
+	}
+}

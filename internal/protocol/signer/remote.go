@@ -1,0 +1,177 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// Link is a session with a [Server].
+type Link interface {
+	// Call fails if there is no session, or if that ends first.
+	Call(*Request) (*Reply, error)
+	// Reset ends the session. The node opens its vault again once it has a new one.
+	Reset(reason error)
+}
+
+// Remote is a [Vault] in another process. Each signature takes one round trip, in which the server also writes its record.
+type Remote struct {
+	link Link
+	// tip returns the node's highest commit, or nil.
+	tip       func() *chain.Proof
+	certified uint64
+	newest    uint64
+	signer    *Signer
+}
+
+// NewRemote returns the vault at the other end of a link.
+func NewRemote(link Link, tip func() *chain.Proof) *Remote { return &Remote{link: link, tip: tip} }
+
+// errRefused wraps a server's refusal.
+var errRefused = errors.New("its signer refuses")
+
+func (r *Remote) call(request *Request, signatures int) (*Reply, error) {
+	reply, err := r.link.Call(request)
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.Refusal != "":
+		return nil, fmt.Errorf("%w: %s", errRefused, reply.Refusal)
+	case len(reply.Signatures) != signatures:
+		return nil, fmt.Errorf("%w: it has sent %d signatures for %d", errRefused, len(reply.Signatures), signatures)
+	}
+	r.certified, r.newest = reply.Certified, reply.Newest
+	return reply, nil
+}
+
+// Open implements [Vault].
+func (r *Remote) Open(charter *chain.Charter, member int, order chain.Order) (*Signer, Start, error) {
+	if r.signer != nil {
+		r.signer.mute = errReopened
+	}
+	r.signer = nil
+	reply, err := r.open(charter, order)
+	if err != nil {
+		return muted(charter, member, err), Start{}, nil
+	}
+	s, err := open(charter, member, &distant{r, charter.Genesis, reply.Damaged}, [][]byte{reply.Record})
+	if err != nil {
+		return muted(charter, member, fmt.Errorf("the record of its signer: %w", err)), Start{}, nil
+	}
+	if s.era > order.Era {
+		return nil, Start{}, LacksOrder(s.era)
+	}
+	r.signer = s
+	return s, reply.Start, nil
+}
+
+// open first tells the server the charters that it lacks. It does so on both sides of the order, which may need some and void others.
+func (r *Remote) open(charter *chain.Charter, order chain.Order) (*Reply, error) {
+	for _, request := range []*Request{{}, {Order: &order}} {
+		if _, err := r.call(request, 0); err != nil {
+			return nil, err
+		}
+		for known := uint64(math.MaxUint64); r.newest != known && r.newest < charter.NewestCharter().Number; {
+			known = r.newest
+			if _, err := r.call(&Request{Links: r.links(charter.Genesis)}, 0); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return r.call(&Request{Open: &OpenRequest{charter.Number, charter.ID}}, 0)
+}
+
+// links returns the next few of the charters that the server lacks.
+func (r *Remote) links(g *chain.Genesis) (encoded [][]byte) {
+	for _, link := range g.LinksAfter(r.newest, wire.MaxLinks, wire.MaxLinkBytes) {
+		encoded = append(encoded, link.Append(nil))
+	}
+	return encoded
+}
+
+// SignReadiness implements [Vault].
+func (r *Remote) SignReadiness(_ *chain.Genesis, ready chain.Readiness) (chain.Signature, error) {
+	reply, err := r.call(&Request{Readiness: &ready}, 1)
+	if err != nil {
+		return chain.Signature{}, err
+	}
+	return reply.Signatures[0], nil
+}
+
+// Prove implements [Vault].
+func (r *Remote) Prove(height uint64) error {
+	if s := r.signer; s != nil && s.mute == nil {
+		_, s.mute = r.ask(&Request{Prove: height}, 0)
+	}
+	return nil
+}
+
+// ask returns the signatures for a request, or an [ErrMute]. The server never refuses a node whose copy of the
+// record is the same as its own, so a refusal ends the session, and the next one begins with a new copy.
+func (r *Remote) ask(request *Request, signatures int) ([]chain.Signature, error) {
+	reply, err := r.call(request, signatures)
+	if errors.Is(err, errRefused) {
+		r.link.Reset(err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMute, err)
+	}
+	return reply.Signatures, nil
+}
+
+// distant is custody by a [Server].
+type distant struct {
+	remote    *Remote
+	genesis   *chain.Genesis
+	isDamaged bool
+}
+
+func (*distant) sign(s chain.Statement) chain.Statement { return s }
+
+func (d *distant) damaged() bool { return d.isDamaged }
+
+func (d *distant) keep(r *record, entries []entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	request, needsCommit := &Request{Links: d.remote.links(d.genesis), Frame: encodeFrame(entries)}, false
+	var unsigned []*chain.Statement
+	for _, e := range entries {
+		needsCommit = needsCommit || !reaches(e.height(), r.Height(), d.remote.certified)
+		if s := statementIn(e.message); s != nil && s.Signature == (chain.Signature{}) {
+			unsigned = append(unsigned, s)
+		}
+	}
+	if needsCommit {
+		if tip := d.remote.tip(); tip != nil {
+			request.Header, request.Certificate = tip.Header.Append(nil), tip.Certificate.Append(nil)
+		}
+	}
+	signatures, err := d.remote.ask(request, len(unsigned))
+	if err != nil {
+		return err
+	}
+	for i, s := range unsigned {
+		s.Signature = signatures[i]
+	}
+	for _, e := range entries {
+		r.apply(e)
+	}
+	d.isDamaged = false
+	return nil
+}
+
+func (d *distant) signLapse(l wire.Lapse) (chain.Signature, error) {
+	signatures, err := d.remote.ask(&Request{Lapse: &l}, 1)
+	if err != nil {
+		return chain.Signature{}, err
+	}
+	return signatures[0], nil
+}
+
+func (d *distant) signHeads(head chain.Head, digests []chain.Hash) ([]chain.Signature, error) {
+	return d.remote.ask(&Request{Head: head, Digests: digests}, len(digests))
+}

@@ -1,0 +1,62 @@
+package signer
+
+import (
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// Request is what a [Remote] asks of a [Server]. The fields that are set take effect in this order. With none, it only shows that the node is there.
+type Request struct {
+	// Links are encodings of [chain.Link], in order. One that does not follow the server's newest charter is left out.
+	Links [][]byte
+	// Order is the node's last one.
+	Order *chain.Order
+	// Header and Certificate are a commit, which lets the heights just above it be signed.
+	Header, Certificate []byte
+
+	// Open asks for the record under the charter with this number. Those below need it to have been opened in the same session.
+	Open *OpenRequest
+	// Frame is entries for the record. The statements among them that have no signature are to be signed.
+	Frame []byte
+	// Lapse is to be signed, and so is Head together with each of the Digests.
+	Lapse   *wire.Lapse
+	Head    chain.Head
+	Digests []chain.Hash
+	// Readiness is to be signed by the voting key that it names. It needs no record.
+	Readiness *chain.Readiness
+	// Prove, if not zero, is the height for [Vault.Prove].
+	Prove uint64
+}
+
+// OpenRequest names a charter.
+type OpenRequest struct {
+	Number uint64
+	ID     chain.Hash
+}
+
+// Reply answers a [Request].
+type Reply struct {
+	// Refusal says why nothing was signed.
+	Refusal    string
+	Signatures []chain.Signature
+
+	// These answer an [OpenRequest]. The record is one frame.
+	Record  []byte
+	Damaged bool
+	Start   Start
+
+	// Certified is the height of the highest commit that the server has been shown.
+	Certified uint64
+	// Newest is the number of the newest charter that it knows.
+	Newest uint64
+}
+
+// uncertifiedHeights is how far a record may go, one height after another, beyond the last commit that a [Server] has checked.
+// A check takes longer than a signature, so it is not made at each height. This is far below a charter's delay, so no change is missed.
+const uncertifiedHeights = 16
+
+// reaches reports whether a record at some height may be changed at another. Without such a limit, a node
+// that was taken over could have one statement signed far ahead, and the validator could never vote again.
+func reaches(height, recorded, certified uint64) bool {
+	return height <= max(recorded, certified+2) || height == recorded+1 && height <= certified+uncertifiedHeights
+}

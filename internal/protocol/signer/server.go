@@ -1,0 +1,197 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// ServerConfig is what a [Server] is made from.
+type ServerConfig struct {
+	Genesis *chain.Genesis
+	Name    string // of the validator
+	Keeper  *Keeper
+	// Order is the one in the signer's own home, if any. Any later one needs the operator's signature.
+	Order chain.Order
+	// Certified, if not nil, is shown each commit that has been checked. An error stops the signer.
+	Certified func(*chain.Header) error
+}
+
+// Server signs for a node that it does not trust. Whatever it is asked, it signs no two statements for one position,
+// none at a height that no commit shows to have been reached, and no head below its last precommit for a block.
+// It serves one session at a time, and is not safe for concurrent use.
+type Server struct {
+	config    ServerConfig
+	certified uint64
+	signer    *Signer // nil until the session has opened the record
+	marked    []chain.Position
+}
+
+// NewServer returns a Server that has no session yet.
+func NewServer(c ServerConfig) *Server {
+	c.Genesis.Obey(c.Order)
+	return &Server{config: c}
+}
+
+// refusal is an error that the node is told. Any other is a failure of the disk.
+type refusal struct{ error }
+
+func refuse(format string, args ...any) error { return refusal{fmt.Errorf(format, args...)} }
+
+// EndSession makes the next node ask for the record before it has anything signed, and so gives it the lock.
+func (v *Server) EndSession() { v.signer = nil }
+
+// Serve answers a request. An error means that the disk has failed, and the signer must stop.
+func (v *Server) Serve(r *Request) (*Reply, error) {
+	reply := &Reply{}
+	err := v.learn(r)
+	if err == nil && r.Open != nil {
+		err = v.open(r.Open, reply)
+	}
+	if err == nil && (r.Frame != nil || r.Lapse != nil || r.Digests != nil || r.Prove > 0) {
+		reply.Signatures, err = v.sign(r)
+	}
+	if err == nil && r.Readiness != nil {
+		reply.Signatures, err = v.signReadiness(*r.Readiness)
+	}
+	if refused, ok := errors.AsType[refusal](err); ok {
+		reply, err = &Reply{Refusal: refused.Error()}, nil
+	}
+	reply.Certified, reply.Newest = v.certified, v.config.Genesis.NewestCharter().Number
+	return reply, err
+}
+
+// learn takes what a request proves of the chain.
+func (v *Server) learn(r *Request) error {
+	g := v.config.Genesis
+	for _, encoded := range r.Links {
+		link, err := chain.DecodeLink(encoded)
+		if err == nil {
+			_, err = g.Learn(link)
+		}
+		if err != nil && !errors.Is(err, chain.ErrUnknownCharter) {
+			return refuse("a charter that it was shown is false: %w", err)
+		}
+	}
+	if o := r.Order; o != nil && o.Era > v.config.Order.Era {
+		if err := g.VerifyOrder(*o); err != nil {
+			return refuse("order %d is not in its own home, and %w: copy the node's order.json or [fork] settings there", o.Era, err)
+		}
+		v.config.Order, v.signer = *o, nil
+		g.Obey(*o)
+	}
+	if r.Header == nil {
+		return nil
+	}
+	header, errHeader := chain.DecodeHeader(r.Header)
+	certificate, err := chain.DecodeCertificate(r.Certificate)
+	if err = errors.Join(errHeader, err); err == nil {
+		_, err = g.CertifyCommit(chain.Proof{Header: header, Certificate: certificate})
+	}
+	if err != nil {
+		return refuse("the commit that it was shown is false: %w", err)
+	}
+	if v.certified = max(v.certified, header.Height); v.config.Certified == nil {
+		return nil
+	}
+	return v.config.Certified(header)
+}
+
+func (v *Server) open(r *OpenRequest, reply *Reply) error {
+	v.signer = nil
+	charter := v.config.Genesis.CharterNumbered(r.Number)
+	if charter == nil || charter.ID != r.ID {
+		return refuse("it does not know the node's charter %d: check that both have the same genesis", r.Number)
+	}
+	member := charter.IndexOfName(v.config.Name)
+	if member < 0 {
+		return refuse("it signs for %s, who is no validator under charter %d", v.config.Name, r.Number)
+	}
+	s, start, err := v.config.Keeper.Open(charter, member, v.config.Order)
+	if errors.Is(err, ErrLacksOrder) {
+		return refusal{err}
+	} else if err != nil {
+		return err
+	}
+	if s.mute != nil {
+		return refusal{s.mute}
+	}
+	v.signer, v.marked = s, start.Marked
+	reply.Record, reply.Damaged, reply.Start = encodeFrame(s.summary()), s.Damaged(), start
+	return nil
+}
+
+func (v *Server) sign(r *Request) ([]chain.Signature, error) {
+	s := v.signer
+	switch {
+	case s == nil:
+		return nil, refuse("the record has not been opened in this session")
+	case r.Frame != nil:
+		return v.keep(r.Frame)
+	case r.Lapse != nil:
+		return []chain.Signature{s.SignLapse(r.Lapse.Height, r.Lapse.Spans).Signature}, nil
+	case r.Prove > 0:
+		v.marked = slices.DeleteFunc(v.marked, func(at chain.Position) bool { return at.Height > r.Prove+1 })
+		return nil, v.config.Keeper.Prove(r.Prove)
+	case s.Damaged() || s.loss.Unbounded:
+		return nil, refuse("it signs no head while its record is lost")
+	case r.Head.Era < s.era || r.Head.Height < max(s.Head(), s.floor):
+		return nil, refuse("it signs no head at height %d of era %d, since it may have precommitted block %d of era %d", r.Head.Height, r.Head.Era, max(s.Head(), s.floor), s.era)
+	}
+	return s.custody.signHeads(r.Head, r.Digests)
+}
+
+func (v *Server) signReadiness(r chain.Readiness) ([]chain.Signature, error) {
+	if r.Member.Name != v.config.Name {
+		return nil, refuse("it signs for %s, and not for %q", v.config.Name, r.Member.Name)
+	}
+	signature, err := v.config.Keeper.SignReadiness(v.config.Genesis, r)
+	if err != nil {
+		return nil, refusal{err}
+	}
+	return []chain.Signature{signature}, nil
+}
+
+// keep signs the new statements of a frame and makes it durable, or else does nothing.
+func (v *Server) keep(frame []byte) (signatures []chain.Signature, _ error) {
+	entries, err := decodeFrame(frame)
+	if err != nil {
+		return nil, refuse("%w: run the same release as the node", err)
+	}
+	// Each entry is judged by the record as those before it would leave it.
+	s := v.signer
+	trial := &Signer{charter: s.charter, self: s.self, custody: s.custody, record: record{own: s.own, floor: s.floor, loss: s.loss, era: s.era}}
+	for _, e := range entries {
+		if e.era != nil || e.under != nil {
+			return nil, refuse("only an order changes its era, and only the chain its charter")
+		}
+		if !reaches(e.height(), trial.Height(), v.certified) {
+			return nil, refuse("it has been at height %d, and has seen no commit that leads to height %d", trial.Height(), e.height())
+		}
+		if statement := statementIn(e.message); statement != nil && statement.Signature == (chain.Signature{}) {
+			if *statement, err = v.countersign(trial, *statement); err != nil {
+				return nil, refusal{err}
+			}
+			signatures = append(signatures, statement.Signature)
+		} else if statement != nil && (statement.Signer != s.self || statement.Era != s.era || s.charter.VerifyStatement(*statement) != nil) {
+			return nil, refuse("it was told of a statement of its own that it has not signed")
+		}
+		trial.apply(e)
+	}
+	return signatures, s.save(entries...)
+}
+
+func (v *Server) countersign(trial *Signer, asked chain.Statement) (chain.Statement, error) {
+	isUsed := func(at chain.Position) bool { return at.Height == asked.Height && at.Compare(asked.Position) >= 0 }
+	switch {
+	case asked.Era != trial.era || asked.Signer != trial.self:
+		return asked, fmt.Errorf("it is validator %d in era %d, and not %d in era %d", trial.self, trial.era, asked.Signer, asked.Era)
+	case !asked.Digest.IsZero() && (asked.Step == chain.Open || asked.Step == chain.Pass):
+		return asked, errors.New("an open or a pass has no digest")
+	case asked.Step != chain.Open && asked.Step != chain.Pass && slices.ContainsFunc(v.marked, isUsed):
+		return asked, fmt.Errorf("it had signed as far as %s before its home was put back", asked.Position)
+	}
+	return trial.sign(asked.Position, asked.Digest)
+}
