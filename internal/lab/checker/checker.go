@@ -20,7 +20,9 @@
 //	trace.go    a failure in words
 //	copy.go     copying and comparing Voters and pools
 //
-// [CheckPosts] is a second search, of a post's life at a follower and its standbys:
+// [CheckCrossing], in crossing.go, follows one restored validator across a change of the charter.
+//
+// [CheckPosts] is another search, of a post's life at a follower and its standbys:
 //
 //	posts.go    its steps, and the promises that it checks
 //	pools.go    one event at one pool, by the real code
@@ -53,6 +55,8 @@ type Config struct {
 	Restarts bool
 	// Wiped may lose its disk, or the blobs of its lock, once. Its operator then runs barge recover.
 	Wiped int
+	// Boundary makes the height the first of a charter, under which one validator is new and the others have new indexes.
+	Boundary bool
 	// Restored may be put back from backups, beside no liar. Only agreement and single signing are checked then.
 	Restored []Restore
 	// Mortal dies for good, at any time before the network turns timely.

@@ -37,6 +37,11 @@ func withRestores(rounds int, restored ...Restore) Config {
 	return Config{Proposers: inTurn, Rounds: rounds, Liar: Nobody, Wiped: Nobody, Mortal: Nobody, Restored: restored}
 }
 
+func atBoundary(c Config) Config {
+	c.Boundary = true
+	return c
+}
+
 func searches(t *testing.T) []Config {
 	switch *size {
 	case "quick":
@@ -44,14 +49,14 @@ func searches(t *testing.T) []Config {
 	case "short":
 		return []Config{
 			withRecovery(2, 0, 2, Nobody), withRecovery(2, 2, 1, Nobody), withLiar(3, 1, inTurn), withLiar(3, 2, inTurn), withRestarts(2, 0), withRestarts(2, 1),
-			withRecovery(1, 2, 0, Nobody), withRecovery(1, 2, Nobody, 0), withRestores(2, Restore{0, 1}, Restore{1, 0}),
+			withRecovery(1, 2, 0, Nobody), withRecovery(1, 2, Nobody, 0), withRestores(2, Restore{0, 1}, Restore{1, 0}), atBoundary(withRestarts(2, 1)),
 		}
 	case "long":
 		all := []Config{withLiar(3, 0, []int{0, 1, 0, 2, 0, 3}), withLiar(3, 0, []int{1, 0, 2, 0, 3, 0})}
 		// In the last, the second that is put back relies on the word of the first.
 		all = append(all, withRestores(2, Restore{0, 1}, Restore{1, 0}), withRestores(2, Restore{2, 3}, Restore{3, 2}), withRestores(2, Restore{0, 1}, Restore{1, 2}))
 		for faulty := range validators {
-			all = append(all, withLiar(3, faulty, inTurn), withRestarts(2, faulty))
+			all = append(all, withLiar(3, faulty, inTurn), withRestarts(2, faulty), atBoundary(withRestarts(2, faulty)))
 			for wiped := range validators {
 				if wiped != faulty {
 					all = append(all, withRecovery(2, wiped, faulty, Nobody), withRecovery(2, wiped, Nobody, faulty))
@@ -73,6 +78,9 @@ func nameOf(c Config) string {
 	}
 	if r := c.Restored; r != nil {
 		name += fmt.Sprintf("-restored-%d-%d-without-%d-%d", r[0].Validator, r[1].Validator, r[0].Unheard, r[1].Unheard)
+	}
+	if c.Boundary {
+		name += "-boundary"
 	}
 	if c.Restarts {
 		name += "-restarts"
@@ -172,4 +180,15 @@ func randomBatch(s *search, at state, self int8, random *rand.Rand) (batch []mes
 	}
 	random.Shuffle(len(batch), func(i, j int) { batch[i], batch[j] = batch[j], batch[i] })
 	return batch
+}
+
+func TestEveryCrossing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	runs, failure := CheckCrossing()
+	if t.Logf("%d runs", runs); failure != "" {
+		t.Fatal(failure)
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
@@ -14,7 +15,7 @@ func (t *turn) boot() { t.bootWith(voter.Start{Proved: true}) }
 func (t *turn) bootWith(start voter.Start) {
 	record, err := t.runner.openSigner(t.self)
 	if t.fail(err); err == nil {
-		t.voter, t.asked = voter.New(t.runner.forge.Charter, record, height, start), 0
+		t.voter, t.asked = voter.New(t.runner.forge.Charter, record, t.runner.forge.height, start), 0
 	}
 }
 
@@ -25,6 +26,21 @@ func (t *turn) restart() {
 		own = append(own, t.runner.forge.statement(m.from, m.round, m.step, m.block).Statement())
 	}
 	t.boot()
+	t.hearAll(own)
+}
+
+// cross boots a validator that has been running since before the charter. Unless it is the newcomer, it has signed the last block under another index.
+func (t *turn) cross() {
+	f := t.runner.forge
+	if key := f.Keys[t.self]; f.before.IndexOfVoter(key.Public()) >= 0 {
+		old := must(signer.Open(f.before.Charter, key, t.runner.disk, nil))
+		must(old.Vote(chain.Position{Height: f.height - 1, Step: chain.Precommit}, chain.Hash{1}))
+	}
+	t.bootWith(voter.Start{Fresh: true})
+	t.hearAll(nil)
+}
+
+func (t *turn) hearAll(own []chain.Statement) {
 	for peer := range validators {
 		if question := t.voter.Question(peer); question != nil {
 			_, err := t.voter.Recollect(peer, &wire.Recollection{Nonce: question.Nonce, Own: own})
@@ -80,7 +96,7 @@ func (t *turn) shakeHands() {
 			case m.kind == recalled && m.to == a.from:
 				reply.Own = append(reply.Own, f.statement(m.from, m.round, m.step, m.block).Statement())
 			case m.kind == vouch && m.from == a.from:
-				reply.Proved = &wire.Reach{Height: height, Round: int(m.round)}
+				reply.Proved = &wire.Reach{Height: f.height, Round: int(m.round)}
 			case m.kind == report && m.from == a.from:
 				reply.Polka = new(f.polka(t.notIn(m.since), m.since, m.block).Proof())
 				t.offerBlobs(m)

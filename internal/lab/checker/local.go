@@ -104,7 +104,7 @@ type runner struct {
 
 func newRunner(c Config) *runner {
 	return &runner{
-		Config: c, forge: newForge(c.proposer), copier: copier{}, disk: &disk{}, locals: []*local{nil},
+		Config: c, forge: newForge(c), copier: copier{}, disk: &disk{}, locals: []*local{nil},
 		ids: map[[sha256.Size]byte]localID{}, moves: map[moveKey]*move{},
 	}
 }
@@ -147,7 +147,11 @@ func (r *runner) begin(from localID) *turn {
 func (r *runner) start(self int8) *move {
 	t := &turn{runner: r, move: &move{event: nothing}, local: local{self: self}}
 	r.disk.frames = nil
-	t.restart()
+	if r.Boundary {
+		t.cross()
+	} else {
+		t.restart()
+	}
 	t.to = r.intern(t)
 	return t.move
 }

@@ -157,29 +157,35 @@ func (s *sets) copyOf(id setID) []message {
 	return s.scratch
 }
 
-// height is the one height that is checked.
-const height = 1
-
 // forge signs and verifies each real message once. It holds every key, so it is
 // the search that must ask only for what has been signed, or what the liar could sign.
 type forge struct {
 	*chaintest.Network
-	headers    []*chain.Header // by block
-	digests    []chain.Hash    // by block
+	height     uint64             // the one that is checked
+	before     *chaintest.Network // of the charter before, if the height is the first of its own
+	headers    []*chain.Header    // by block
+	digests    []chain.Hash       // by block
 	statements map[message]chain.Verified
 	polkas     map[message]chain.Polka
 	proposals  map[message]chain.Proposal
 	certified  map[ballot]bool
 }
 
-func newForge(proposer func(round int) int) *forge {
+func newForge(c Config) *forge {
 	f := &forge{
-		Network: chaintest.New(validators), headers: []*chain.Header{nil}, digests: []chain.Hash{{}},
+		Network: chaintest.New(validators), height: 1, headers: []*chain.Header{nil}, digests: []chain.Hash{{}},
 		statements: map[message]chain.Verified{}, polkas: map[message]chain.Polka{}, proposals: map[message]chain.Proposal{},
 		certified: map[ballot]bool{},
 	}
+	if c.Boundary {
+		f.before, f.Network = f.Network, f.Amend(1, func(m *chain.Motion) {
+			slices.Reverse(m.Validators)
+			m.Validators[0] = chaintest.Newcomer("newcomer")
+		})
+		f.height = f.From
+	}
 	for i := range 2 * maxRounds {
-		h := f.Extend(f.Anchor(), chain.Header{Time: f.Anchor().Time + chain.Time(1+i), Round: i / 2, Proposer: proposer(i / 2)})
+		h := f.Extend(f.AnchorAt(f.height-1), chain.Header{Time: f.Anchor().Time + chain.Time(1+i), Round: i / 2, Proposer: c.proposer(i / 2)})
 		f.headers, f.digests = append(f.headers, h), append(f.digests, h.Hash())
 	}
 	f.digests = append(f.digests, chain.Sum([]byte("unknown")))
@@ -200,7 +206,7 @@ func (f *forge) name(s chain.Statement) message {
 func (f *forge) statement(from, round int8, step chain.Step, b block) chain.Verified {
 	m := message{from: from, round: round, step: step, block: b}
 	if _, ok := f.statements[m]; !ok {
-		at := chain.Position{Height: height, Round: int(round), Step: step}
+		at := chain.Position{Height: f.height, Round: int(round), Step: step}
 		f.statements[m] = must(f.Authenticate(f.SignStatement(f.Keys[from], at, f.digests[b])))
 	}
 	return f.statements[m]
@@ -236,7 +242,7 @@ type ballot struct {
 func (f *forge) certifies(b ballot) bool {
 	if _, ok := f.certified[b]; !ok {
 		h := f.headers[freshBlock(0)]
-		c := &chain.Certificate{Position: chain.Position{Height: height, Step: b.step}, Digest: h.Hash()}
+		c := &chain.Certificate{Position: chain.Position{Height: f.height, Step: b.step}, Digest: h.Hash()}
 		for signer := range b.votes {
 			c.Signers.Add(signer)
 			c.Signatures = append(c.Signatures, f.statement(int8(signer), 0, b.step, freshBlock(0)).Statement().Signature)
