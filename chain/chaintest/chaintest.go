@@ -128,3 +128,16 @@ func Outlines(headers []*chain.Header) (outlines []chain.Outline) {
 	}
 	return outlines
 }
+
+// AnchorAt returns one at a height, for a header whose ancestors do not matter.
+func (n *Network) AnchorAt(height uint64) chain.Anchor {
+	anchor := n.Anchor()
+	anchor.Height = height
+	return anchor
+}
+
+// CommitAt returns the commit of such a header.
+func (n *Network) CommitAt(height uint64) *chain.Proof {
+	h := n.Header(n.AnchorAt(height-1), "")
+	return &chain.Proof{Header: h, Certificate: n.Certificate(h, 0, chain.Precommit)}
+}

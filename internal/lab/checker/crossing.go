@@ -40,7 +40,7 @@ type crossing struct {
 // once the members have answered under whose charter it last signed. And when the chain has gone on, it must vote again.
 func CheckCrossing() (runs int, failure string) {
 	c := crossing{old: chaintest.New(validators), commits: map[uint64]*chain.Proof{}}
-	c.next = c.old.Amend(1, func(m *chain.Motion) {
+	_, c.next = c.old.Amend(c.old.Anchor(), func(m *chain.Motion) {
 		m.Validators = []chain.Member{chaintest.Newcomer("a"), chaintest.Newcomer("b"), m.Validators[0], chaintest.Newcomer("c")}
 	})
 	for height := c.first() - 1; height < c.next.From+10; height++ {

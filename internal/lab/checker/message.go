@@ -178,7 +178,8 @@ func newForge(c Config) *forge {
 		certified: map[ballot]bool{},
 	}
 	if c.Boundary {
-		f.before, f.Network = f.Network, f.Amend(1, func(m *chain.Motion) {
+		f.before = f.Network
+		_, f.Network = f.Amend(f.Anchor(), func(m *chain.Motion) {
 			slices.Reverse(m.Validators)
 			m.Validators[0] = chaintest.Newcomer("newcomer")
 		})

@@ -110,13 +110,18 @@ func (b *Book) digest() chain.Hash {
 	return chain.Sum(signatures)
 }
 
+// All returns the addresses, the lowest sequence number first.
+func (b *Book) All() []chain.Address {
+	return slices.SortedFunc(maps.Values(b.newest), func(a, b chain.Address) int { return cmp.Compare(a.Sequence, b.Sequence) })
+}
+
 // TakeChanges returns all the addresses, if they have changed since it was last called.
 func (b *Book) TakeChanges() []chain.Address {
 	if !b.changed {
 		return nil
 	}
 	b.changed = false
-	return b.list(func(chain.PublicKey) bool { return true })
+	return b.All()
 }
 
 // Connected notes a new session. Its peer is asked next, since it may be this node's only way to the rest.

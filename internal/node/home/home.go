@@ -3,6 +3,7 @@
 //	config.toml    its settings
 //	genesis.json   its chain
 //	node.key       its private key
+//	keys/          the keys that have replaced it
 //	ticket.json    a follower's permission to join
 //	tokens/        who may post, if not everybody
 //	data/          its blocks, and all else that it writes while running, except:
@@ -148,6 +149,7 @@ func Load(dir Dir) (*Home, error) {
 	if _, err := h.OpenCharters(vfs.Default); err != nil {
 		return nil, err
 	}
+	h.Key = h.NetworkKeyUnder(h.Charter())
 	// A validator that has joined later keeps its ticket, for the nodes that know only earlier charters.
 	if h.Genesis.CharterAt(1).IndexOf(h.Key.Public()) < 0 {
 		h.Ticket = new(chain.Ticket)

@@ -6,11 +6,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
-// KeysFolder holds a validator's keys other than [KeyFile], each in a file that is named after its use and its public key.
+// KeysFolder holds the keys that a validator has made since its [KeyFile], each in a file that is named after its use and its public key.
 const KeysFolder = "keys"
 
 // KeyUse is what a key in the [KeysFolder] is for.
@@ -18,7 +23,9 @@ type KeyUse string
 
 // The uses of a key.
 const (
-	Voting KeyUse = "voting"
+	Voting  KeyUse = "voting"
+	Network KeyUse = "network"
+	anyUse  KeyUse = "*"
 )
 
 // KeyPath returns the file of a key in the [KeysFolder].
@@ -26,7 +33,6 @@ func (d Dir) KeyPath(use KeyUse, public chain.PublicKey) string {
 	return filepath.Join(d.Path(KeysFolder), fmt.Sprintf("%s-%.16s.key", use, public))
 }
 
-// keyFiles lists the files of the keys that have a use, or any if that is "*".
 func (d Dir) keyFiles(use KeyUse) (paths []string) {
 	names, _ := fs.Glob(os.DirFS(d.Path(KeysFolder)), string(use)+"-*.key") // The pattern is sound.
 	for _, name := range names {
@@ -35,15 +41,115 @@ func (d Dir) keyFiles(use KeyUse) (paths []string) {
 	return paths
 }
 
-// VotingKey finds a voting key. It reads the file each time, since a key may be added while the node runs.
+// AddKey makes a key in the [KeysFolder]. If root does that, the key belongs to the home's owner.
+func (d Dir) AddKey(use KeyUse) (chain.PrivateKey, error) {
+	key := NewKey()
+	path := d.KeyPath(use, key.Public())
+	if err := durable.MkdirAll(vfs.Default, filepath.Dir(path)); err != nil {
+		return key, err
+	}
+	if err := WriteKey(path, key); err != nil {
+		return key, err
+	}
+	return key, d.giveToOwner(filepath.Dir(path), path)
+}
+
+// findKey reads the files each time, since a key may be added while the node runs. The [KeyFile] may have any use.
+func (d Dir) findKey(use KeyUse, public chain.PublicKey) (chain.PrivateKey, error) {
+	for _, path := range []string{d.KeyPath(use, public), d.Path(KeyFile)} {
+		if key, err := ReadKey(path); err == nil && key.Public() == public {
+			return key, nil
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return chain.PrivateKey{}, err
+		}
+	}
+	return chain.PrivateKey{}, fmt.Errorf("the %s key %s is not in %s: put that file back and restart, or have a charter replace the key", use, public, d.KeyPath(use, public))
+}
+
+// VotingKey finds a voting key.
 func (h *Home) VotingKey(public chain.PublicKey) (chain.PrivateKey, error) {
-	if h.Key.Public() == public { // A genesis may give a validator one key for both uses.
-		return h.Key, nil
+	return h.Dir.findKey(Voting, public)
+}
+
+// NetworkKeyUnder returns the key by which a charter knows this node: the last that the home has of those that its name has had until then.
+func (h *Home) NetworkKeyUnder(charter *chain.Charter) chain.PrivateKey {
+	var tried chain.PublicKey
+	for number := charter.Number + 1; number > 0; number-- {
+		ch := charter.CharterNumbered(number - 1)
+		if ch == nil { // An order has voided it meanwhile.
+			continue
+		}
+		if i := ch.IndexOfName(h.Config.Name); i >= 0 && ch.Validators[i].Key != tried {
+			tried = ch.Validators[i].Key
+			if key, err := h.Dir.findKey(Network, tried); err == nil {
+				return key
+			}
+		}
 	}
-	path := h.Dir.KeyPath(Voting, public)
-	key, err := ReadKey(path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && key.Public() != public {
-		err = fmt.Errorf("the voting key %s is not in %s: put that file back and restart, or have a charter replace the key", public, path)
+	return h.Key
+}
+
+// lastUse returns the newest charter that has a key for either use, or nil.
+func (h *Home) lastUse(key chain.PublicKey) *chain.Charter {
+	for number := h.Charter().Number + 1; number > 0; number-- {
+		if ch := h.Genesis.CharterNumbered(number - 1); ch != nil && (ch.IndexOf(key) >= 0 || ch.IndexOfVoter(key) >= 0) {
+			return ch
+		}
 	}
-	return key, err
+	return nil
+}
+
+// SpareNetworkKey returns one that the home has, and no charter has had.
+func (h *Home) SpareNetworkKey() (_ chain.PrivateKey, found bool) {
+	for _, path := range h.Dir.keyFiles(Network) {
+		if key, err := ReadKey(path); err == nil && h.lastUse(key.Public()) == nil {
+			return key, true
+		}
+	}
+	return chain.PrivateKey{}, false
+}
+
+// EraseRetiredKeys deletes the keys whose last charter had ended a window before some block, and returns them.
+// Whoever stole a quorum of those could show another history to anybody who has been away since.
+// It keeps the node's network key. If the [KeyFile] is retired, that takes its place.
+func (h *Home) EraseRetiredKeys(height uint64, elapsed time.Duration) (erased []chain.PublicKey, _ error) {
+	if h.Charter().Number == 0 {
+		return nil, nil
+	}
+	current := h.NetworkKeyUnder(h.Genesis.CharterAt(height)).Public()
+	for _, path := range append(h.Dir.keyFiles(anyUse), h.Dir.Path(KeyFile)) {
+		key, err := ReadKey(path)
+		if err != nil {
+			return erased, err
+		}
+		if last := h.lastUse(key.Public()); key.Public() == current || last == nil || !last.HasExpiredBy(height, elapsed) {
+			continue
+		}
+		if path == h.Dir.Path(KeyFile) {
+			err = os.Rename(h.Dir.KeyPath(Network, current), path)
+		} else {
+			err = os.Remove(path)
+		}
+		if err == nil {
+			err = durable.SyncDir(vfs.Default, filepath.Dir(path))
+		}
+		if err != nil {
+			return erased, err
+		}
+		erased = append(erased, key.Public())
+	}
+	return erased, nil
+}
+
+// giveToOwner lets the node read what root has written into its home.
+func (d Dir) giveToOwner(paths ...string) error {
+	info, err := os.Stat(string(d))
+	if err != nil || os.Geteuid() != 0 {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	for _, path := range paths {
+		err = errors.Join(err, os.Chown(path, int(owner.Uid), int(owner.Gid)))
+	}
+	return err
 }

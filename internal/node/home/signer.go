@@ -30,10 +30,8 @@ func (h *Home) SplitOffSigner(dir Dir, address string) error {
 	if entries, _ := os.ReadDir(string(dir)); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty: choose another folder", dir)
 	}
-	if _, err := os.Stat(h.Dir.Path(LinkKeyFile)); errors.Is(err, fs.ErrNotExist) {
-		if err := WriteKey(h.Dir.Path(LinkKeyFile), NewKey()); err != nil {
-			return err
-		}
+	if err := h.addKeysForSigner(); err != nil {
+		return err
 	}
 	if err := h.copyForSigner(dir); err != nil {
 		return err
@@ -48,6 +46,21 @@ func (h *Home) SplitOffSigner(dir Dir, address string) error {
 	return removeAll(append(h.Dir.keyFiles(Voting), logs[0], logs[1], h.MarkPath()))
 }
 
+// addKeysForSigner makes those that both homes need. If the network key votes too, the first rotation will replace it.
+func (h *Home) addKeysForSigner() error {
+	if _, err := os.Stat(h.Dir.Path(LinkKeyFile)); errors.Is(err, fs.ErrNotExist) {
+		if err := WriteKey(h.Dir.Path(LinkKeyFile), NewKey()); err != nil {
+			return err
+		}
+	}
+	if _, hasSpare := h.SpareNetworkKey(); !hasSpare && h.Charter().IndexOfVoter(h.Key.Public()) >= 0 {
+		if _, err := h.Dir.AddKey(Network); err != nil {
+			return err
+		}
+	}
+	return h.Dir.giveToOwner(h.Dir.Path(LinkKeyFile))
+}
+
 func (h *Home) copyForSigner(dir Dir) error {
 	logs := h.SigningLogs()
 	sources := map[string]string{dir.SigningLog(): logs[0], dir.Path(SigningCopyFile): logs[1]}
@@ -59,6 +72,9 @@ func (h *Home) copyForSigner(dir Dir) error {
 	if err := errors.Join(os.MkdirAll(string(dir), 0o700), durable.MkdirAll(vfs.Default, dir.Data())); err != nil {
 		return err
 	}
+	if err := KeepCheckpoint(dir.Path(GenesisFile), h.Genesis); err != nil {
+		return err
+	}
 	for to, from := range sources {
 		data, err := os.ReadFile(from)
 		if err == nil {
@@ -68,7 +84,7 @@ func (h *Home) copyForSigner(dir Dir) error {
 			return err
 		}
 	}
-	for _, from := range append(h.Dir.keyFiles("*"), h.Dir.Path(KeyFile), h.Dir.Path(LinkKeyFile)) {
+	for _, from := range append(h.Dir.keyFiles(anyUse), h.Dir.Path(KeyFile), h.Dir.Path(LinkKeyFile)) {
 		name, _ := filepath.Rel(string(h.Dir), from)
 		key, err := ReadKey(from)
 		if err == nil {

@@ -68,7 +68,21 @@ func (n *node) contacts(charter *chain.Charter) []wire.Contact {
 			contacts = append(contacts, wire.Contact{Key: v.Key, Name: v.Name})
 		}
 	}
+	n.locator.followKeys(charter)
 	return contacts
+}
+
+// followKeys has a member that has replaced its key dialed where its last key was, until it has signed an address of its own.
+func (l *locator) followKeys(charter *chain.Charter) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	all := l.book.All()
+	for _, a := range all {
+		name, _ := charter.NameOf(a.Key)
+		if i := charter.IndexOfName(name); i >= 0 && !slices.ContainsFunc(all, func(own chain.Address) bool { return own.Key == charter.Validators[i].Key }) {
+			l.node.network.Relocate(charter.Validators[i].Key, a.Address)
+		}
+	}
 }
 
 // observe sees each event of the network, and reports whether it is a message for the locator alone.

@@ -39,6 +39,7 @@ func (n *node) observeCharter(event replica.Event) {
 		}
 		return
 	}
+	n.followKey(ch)
 	n.inForce.Store(ch)
 	n.network.SetCharter(ch)
 	n.roster.SetCharter(ch)

@@ -45,13 +45,27 @@ func RunSigner(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 	if err := checkRecordFormat(h, vfs.Default); err != nil {
 		return err
 	}
+	charters, err := h.OpenCharters(vfs.Default)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", h.Config.Signer.Listen)
 	if err != nil {
 		return fmt.Errorf("cannot listen for the node: %w", err)
 	}
 	vault := newLocalVault(h, vfs.Default, log)
 	defer closeInto(&err, vault)
-	server := signer.NewServer(signer.ServerConfig{Genesis: h.Genesis, Name: h.Config.Name, Keeper: vault.Keeper, Order: order.Order})
+	eraser := keyEraser{home: h, log: log}
+	server := signer.NewServer(signer.ServerConfig{
+		Genesis: h.Genesis, Name: h.Config.Name, Keeper: vault.Keeper, Order: order.Order,
+		Certified: func(tip *chain.Header) error {
+			if err := charters.Keep(h.Genesis); err != nil {
+				return err
+			}
+			eraser.erase(tip.Height, tip.Elapsed)
+			return nil
+		},
+	})
 	log.Info("started the signer", "name", h.Config.Name, "version", version.String(), "chain", h.Genesis.ChainID, "listen", h.Config.Signer.Listen)
 	return signerlink.Serve(ctx, listener, key, server, log)
 }

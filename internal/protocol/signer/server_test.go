@@ -243,10 +243,10 @@ func TestASignerEntersTheEraOfASignedOrder(t *testing.T) {
 // The validator's voting key is replaced, and it gets another index.
 func TestARetiredKeySignsNothingBeyondItsLastHeight(t *testing.T) {
 	b := newBooth(t)
-	next := b.Amend(1, func(m *chain.Motion) {
-		m.Validators[0].Key, m.Validators[0].VotingKey = b.Keys[0].Public(), nextKey.Public()
-		m.Validators[0], m.Validators[1] = m.Validators[1], m.Validators[0]
-	})
+	motion := b.Propose(0)
+	motion.Validators[0].Key, motion.Validators[0].VotingKey = b.Keys[0].Public(), nextKey.Public()
+	motion.Validators[0], motion.Validators[1] = motion.Validators[1], motion.Validators[0]
+	_, next := b.Announce(b.Anchor(), b.Approved(motion, b.Anchor()), nextKey)
 	last := b.CommitAt(next.From - 1)
 	hidden := frameOf(unsigned(next.From, 0, chain.Prevote, 1))
 	hidden.Header, hidden.Certificate = last.Header.Append(nil), last.Certificate.Append(nil)
