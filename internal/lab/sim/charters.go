@@ -142,6 +142,10 @@ func (w *world) gust() {
 
 // convene has a reform proposed, and approved by one validator after another, each at a node of its choice.
 func (a *assembly) convene(reform string) {
+	if reform == "rotation" {
+		a.rotate()
+		return
+	}
 	w := a.world
 	ch := w.chain.NewestCharter()
 	draft, operator := ch.Propose(0), a.operator
@@ -161,7 +165,7 @@ func (a *assembly) convene(reform string) {
 		proposal = &draft // The old key is lost.
 	}
 	for i, v := range ch.Validators {
-		note := &chain.Change{Proposal: proposal, Approvals: []chain.Approval{ch.Approve(w.byKey[v.Key].key, proposal)}}
+		note := &chain.Change{Proposal: proposal, Approvals: []chain.Approval{ch.Approve(w.votingKeyOf(v), proposal)}}
 		w.after(time.Duration(i)*a.between(0, w.interval), func() { a.record(ch, note) })
 	}
 }
