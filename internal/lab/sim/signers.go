@@ -63,7 +63,7 @@ func (p *process) vault(frames [][]byte) signer.Vault {
 		})
 	}
 	return signer.NewRemote(link, func() *chain.Proof {
-		if proof, err := p.store.Proof(p.store.Bounds().Tip.Height); err == nil {
+		if proof, err := p.store.BriefProof(p.store.Bounds().Tip.Height); err == nil {
 			return &proof
 		}
 		return nil

@@ -99,7 +99,7 @@ func (n *node) openVault(ctx context.Context, disk vfs.FS) (vault, error) {
 }
 
 func (n *node) lastCommit() *chain.Proof {
-	proof, err := n.store.Proof(n.store.Bounds().Tip.Height)
+	proof, err := n.store.BriefProof(n.store.Bounds().Tip.Height)
 	if err != nil {
 		return nil
 	}

@@ -147,7 +147,7 @@ func (d *distant) keep(r *record, entries []entry) error {
 	}
 	if needsCommit {
 		if tip := d.remote.tip(); tip != nil {
-			request.Header, request.Certificate = tip.Header.Append(nil), tip.Certificate.Append(nil)
+			request.Header, request.Certificate = tip.Header.Brief().Append(nil), tip.Certificate.Append(nil)
 		}
 	}
 	signatures, err := d.remote.ask(request, len(unsigned))

@@ -11,7 +11,7 @@ type Request struct {
 	Links [][]byte
 	// Order is the node's last one.
 	Order *chain.Order
-	// Header and Certificate are a commit, which lets the heights just above it be signed.
+	// Header, a [chain.Brief], and Certificate are a commit, which lets the heights just above it be signed.
 	Header, Certificate []byte
 
 	// Open asks for the record under the charter with this number. Those below need it to have been opened in the same session.

@@ -85,7 +85,8 @@ func (v *Server) learn(r *Request) error {
 	if r.Header == nil {
 		return nil
 	}
-	header, errHeader := chain.DecodeHeader(r.Header)
+	brief, errHeader := chain.DecodeBrief(r.Header)
+	header := brief.Header()
 	certificate, err := chain.DecodeCertificate(r.Certificate)
 	if err = errors.Join(errHeader, err); err == nil {
 		_, err = g.CertifyCommit(chain.Proof{Header: header, Certificate: certificate})

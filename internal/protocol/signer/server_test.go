@@ -97,7 +97,7 @@ func TestASignerRefusesWhatANodeThatWasTakenOverAsks(t *testing.T) {
 		"a recovery first":              {frameOf(entry{floor: new(uint64)}, entry{loss: &Loss{Recovered: 2}}, unsigned(2, 1, chain.Prevote, 2)), "refusing to sign"},
 		"a jump":                        {frameOf(unsigned(4, 0, chain.Prevote, 1)), "no commit"},
 		"a lock far ahead":              {frameOf(entry{lock: &Lock{At: chain.Position{Height: 1 << 60, Step: chain.Precommit}}}), "no commit"},
-		"a false commit":                {&Request{Header: short.Header.Append(nil), Certificate: short.Certificate.Append(nil)}, "false"},
+		"a false commit":                {&Request{Header: short.Header.Brief().Append(nil), Certificate: short.Certificate.Append(nil)}, "false"},
 		"a head below its precommit":    {headAt(1), "no head"},
 		"a vote of another era":         {frameOf(otherEra), "era"},
 		"an era without an order":       {frameOf(entry{era: new(chain.Era(1))}), "only an order"},
@@ -249,7 +249,7 @@ func TestARetiredKeySignsNothingBeyondItsLastHeight(t *testing.T) {
 	_, next := b.Announce(b.Anchor(), b.Approved(motion, b.Anchor()), nextKey)
 	last := b.CommitAt(next.From - 1)
 	hidden := frameOf(unsigned(next.From, 0, chain.Prevote, 1))
-	hidden.Header, hidden.Certificate = last.Header.Append(nil), last.Certificate.Append(nil)
+	hidden.Header, hidden.Certificate = last.Header.Brief().Append(nil), last.Certificate.Append(nil)
 	if reply := b.ask(hidden); !strings.Contains(reply.Refusal, "not known") {
 		t.Errorf("a node that hides the charter gets the refusal %q", reply.Refusal)
 	}
