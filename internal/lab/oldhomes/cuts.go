@@ -2,6 +2,7 @@ package oldhomes
 
 import (
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -19,15 +20,41 @@ func Load(dir, path string) (*vfs.MemFS, error) {
 	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}), nil
 }
 
-// PowerCuts runs work on a disk, and returns what a power cut at each of its writes may leave: none, some and all of what was not synced.
-func PowerCuts(disk *vfs.MemFS, work func(vfs.FS) error) (cuts []*vfs.MemFS, err error) {
+// PowerCuts runs work on a disk, and shows check what a power cut at every so many of its writes may leave: none, some and all of what was not synced.
+func PowerCuts(disk *vfs.MemFS, stride int, work func(vfs.FS) error, check func(*vfs.MemFS)) (cuts int, err error) {
 	random := rand.New(rand.NewPCG(1, 2))
-	err = atWrites(disk, work, func(int) {
-		for _, percent := range []int{0, 1 + random.IntN(99), 100} {
-			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
-		}
-	})
+	for cut := range Paced(func(emit func(*vfs.MemFS)) {
+		err = atWrites(disk, work, func(int) {
+			for _, percent := range []int{0, 1 + random.IntN(99), 100} {
+				if cuts++; (cuts-1)%stride == 0 {
+					emit(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+				}
+			}
+		})
+	}) {
+		check(cut)
+	}
 	return cuts, err
+}
+
+// Paced yields what work emits, from any goroutine, and holds that up meanwhile. Thousands of disks would not fit in memory together.
+func Paced[T any](work func(emit func(T))) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		values := make(chan T)
+		go func() {
+			defer close(values)
+			work(func(value T) { values <- value })
+		}()
+		defer func() {
+			for range values {
+			}
+		}()
+		for value := range values {
+			if !yield(value) {
+				return
+			}
+		}
+	}
 }
 
 // AnyPowerCut returns one such disk, at random.

@@ -84,7 +84,7 @@ func TestAQuorumRestoredFromBackupsBelievesAFollowerThatIsRebuilding(t *testing.
 		follower := w.nodes[4]
 		restoreQuorum(w, 3, 30*time.Second, 5*time.Second)
 		w.run(time.Second)
-		expired := must(follower.process.store.Brief(follower.process.store.Bounds().Kept - 1)).Append(nil)
+		expired := must(follower.process.store.Brief(follower.process.store.Bounds().Kept - 1)).Append(nil)[:inSlot]
 		follower.process.kill(time.Second)
 		follower.indexHarmed = true
 		w.after(0, func() {

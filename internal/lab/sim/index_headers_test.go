@@ -30,7 +30,7 @@ func TestNodesThatAllRebuildGiveEachOtherTheirHeaders(t *testing.T) {
 					var lost [][]byte
 					for height := 1; height <= damaged; height++ {
 						if height%len(w.nodes) != i {
-							lost = append(lost, must(n.process.store.Brief(uint64(height))).Append(nil))
+							lost = append(lost, must(n.process.store.Brief(uint64(height))).Append(nil)[:inSlot])
 						}
 					}
 					n.process.kill(time.Second)
@@ -55,3 +55,6 @@ func TestNodesThatAllRebuildGiveEachOtherTheirHeaders(t *testing.T) {
 		})
 	}
 }
+
+// inSlot is how much of a header lies together in its slot of the catalog. That includes its height.
+const inSlot = 160

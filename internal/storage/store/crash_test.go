@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/lab/oldhomes"
 )
 
 var smallSegments = Options{SegmentBytes: 12_000}
@@ -223,26 +224,35 @@ func TestAPowerCutAtEveryWrite(t *testing.T) {
 				fs       vfs.FS
 				promised promises
 			}
-			var cuts []cut
-			c, random := newHistory(seed), rand.New(rand.NewPCG(seed, 2))
+			c, model, random, cuts := newHistory(seed), newHistory(seed), rand.New(rand.NewPCG(seed, 2)), 0
 			c.grow(workloadHeights)
-			w := newWorkload(c, seed, func(w *workload, _ errorfs.Op) error {
-				w.mu.Lock()
-				defer w.mu.Unlock()
-				for _, percent := range []int{0, 1 + random.IntN(100)} {
-					cuts = append(cuts, cut{w.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), w.promised})
-				}
-				if fs, differs := unlinksOnly(w.disk); differs {
-					cuts = append(cuts, cut{fs, w.promised})
-				}
-				return nil
-			})
-			w.run()
-			ok(t, errors.Join(w.err, w.store.Close()))
-			for i := 0; i < len(cuts); i += faultStride {
-				c.keeps(t, cuts[i].fs, cuts[i].promised)
+			model.grow(workloadHeights)
+			var failure error
+			for cut := range oldhomes.Paced(func(emit func(cut)) {
+				w := newWorkload(c, seed, func(w *workload, _ errorfs.Op) error {
+					w.mu.Lock()
+					defer w.mu.Unlock()
+					var disks []vfs.FS
+					for _, percent := range []int{0, 1 + random.IntN(100)} {
+						disks = append(disks, w.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+					}
+					if fs, differs := unlinksOnly(w.disk); differs {
+						disks = append(disks, fs)
+					}
+					for _, fs := range disks {
+						if cuts++; (cuts-1)%faultStride == 0 {
+							emit(cut{fs, w.promised})
+						}
+					}
+					return nil
+				})
+				w.run()
+				failure = errors.Join(w.err, w.store.Close())
+			}) {
+				model.keeps(t, cut.fs, cut.promised)
 			}
-			t.Log(len(cuts), "power cuts")
+			ok(t, failure)
+			t.Log(cuts, "power cuts")
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -114,8 +115,38 @@ func (c *history) open(t testing.TB, fs vfs.FS, options Options) *Store {
 	t.Helper()
 	s, err := Open(fs, testDir, c.Genesis, options)
 	ok(t, err)
-	t.Cleanup(func() { _ = s.Close() })
+	closeAtEnd(t, s)
 	return s
+}
+
+// unclosed has the stores that tests have opened, each for as long as it may be open. A cleanup that held one would hold its whole disk.
+var unclosed = struct {
+	sync.Mutex
+	stores map[*Store]testing.TB
+}{stores: map[*Store]testing.TB{}}
+
+func closeAtEnd(t testing.TB, s *Store) {
+	unclosed.Lock()
+	defer unclosed.Unlock()
+	maps.DeleteFunc(unclosed.stores, func(s *Store, _ testing.TB) bool {
+		if !s.open.TryRLock() {
+			return false
+		}
+		defer s.open.RUnlock()
+		return s.closed
+	})
+	unclosed.stores[s] = t
+	t.Cleanup(func() {
+		unclosed.Lock()
+		stores := maps.Clone(unclosed.stores)
+		maps.DeleteFunc(unclosed.stores, func(_ *Store, owner testing.TB) bool { return owner == t })
+		unclosed.Unlock()
+		for s, owner := range stores {
+			if owner == t {
+				_ = s.Close()
+			}
+		}
+	})
 }
 
 // commitTo commits block by block.

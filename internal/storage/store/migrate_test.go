@@ -145,14 +145,13 @@ func TestAPowerCutAtEveryWriteOfAMigration(t *testing.T) {
 	}
 	eachOldStore(t, func(t *testing.T, o *oldStore) {
 		want := o.holdings(t, o.copy())
-		cuts, err := oldhomes.PowerCuts(o.copy(), o.use)
-		ok(t, err)
-		for i := 0; i < len(cuts); i += o.stride() {
-			if o.holdings(t, cuts[i]) != want {
-				t.Fatalf("cut %d has changed the store", i)
+		cuts, err := oldhomes.PowerCuts(o.copy(), o.stride(), o.use, func(cut *vfs.MemFS) {
+			if o.holdings(t, cut) != want {
+				t.Fatal("a cut has changed the store")
 			}
-		}
-		t.Log(len(cuts), "power cuts")
+		})
+		ok(t, err)
+		t.Log(cuts, "power cuts")
 	})
 }
 

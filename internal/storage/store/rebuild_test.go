@@ -68,7 +68,7 @@ func (c *history) rebuilt(t testing.TB, fs vfs.FS, options Options) (s *Store, f
 		s, err = Open(fs, testDir, c.Genesis, options)
 	}
 	ok(t, err)
-	t.Cleanup(func() { _ = s.Close() })
+	closeAtEnd(t, s)
 	fetched, err = c.rebuild(s)
 	ok(t, err)
 	return s, fetched

@@ -25,12 +25,13 @@ func TestNoPowerCutInAWriteOfTheCatalogTearsAnotherEntryOrAnUnchangedOne(t *test
 	s := c.open(t, disk, smallArchive)
 	c.commitTo(t, s, 20)
 	ok(t, s.Close())
-	cuts, err := oldhomes.PowerCuts(disk, func(fs vfs.FS) error {
+	cuts := []*vfs.MemFS{disk}
+	_, err := oldhomes.PowerCuts(disk, 1, func(fs vfs.FS) error {
 		s := c.open(t, fs, smallArchive)
 		return errors.Join(s.catalog.write(oversized(t, s, 5, 100)), s.copyEntry(7), s.catalog.write(oversized(t, s, 6, most)), s.Close())
-	})
+	}, func(cut *vfs.MemFS) { cuts = append(cuts, cut) })
 	ok(t, err)
-	for _, fs := range append(cuts, disk) {
+	for _, fs := range cuts {
 		catalog := newStore(fs, testDir, c.Genesis, smallArchive).catalog
 		for height := uint64(1); height <= 20; height++ {
 			if e, err := catalog.read(height); e == nil && height != 5 && height != 6 || e != nil && e.Header.Hash() != c.anchor(height).Hash {
