@@ -47,6 +47,13 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 |---|---|---|
 | `TestARestoredMachineBesideALiarCountsAsFaulty`, `TestValidatorsCountAsFaultyIfEveryTraceOfWhatTheySignedIsLost` | The restored machines are rebooted too | They show forks that the fault model allows. Without a reboot the mark now prevents these |
 | `TestAWipedValidatorReliesOnNoFloorFromALiarAndALaggard` | The wiped validator gets a mark | The wait of its start hid the planted bug that this test must catch |
+| `TestAFollowerWritesNoBlobBeforeItsBlockIsCommitted` | It runs at six blobs a block. `TestWithLargeBlocksAFollowerWritesOnlyTheFirstRoundEarly` has the rest | With large blocks a follower writes round 0 as it arrives. Rounds that an upstream makes up still cost no disk |
+| `TestHogsAreBounded`, `TestUploadsThatNeverEndKeepNoOtherPostOut`, `TestPayloadsThatWaitKeepNoOtherSenderOut` | Twice as much is held. The last also wants a payload refused while its sender's blobs are still taken | The memory for posts doubled with the largest payload |
+| `TestAPayloadFillsBlocksAndARetryTakesNoSlot`, `TestAPayloadKeepsWithinItsTokensShare`, `TestAPayloadEndsWithItsConnectionAndIsResumedElsewhere`, `TestAPayloadExpiresWithItsOldestPiece` | They expect the manifest a block sooner. The first has an hour's retention | 16 MiB take 22 blocks, and its retention was 20 s |
+| `TestASubmitGetsNoHeightAtWhichReadersPassItOver`, `TestAPayloadIsSavedAcrossTheEndOfADoubt` | Their payloads are larger | They need a manifest that is a block after a piece |
+| `TestANodeThatIsBehindGivesNoStaleReceiptOfAPayload`, `TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest` | The first posts the whole payload again, and the second has a manifest of an older format | A plain copy of a marked manifest is no payload |
+| `TestNoNodeCanPassOffAPayload`, `TestAReceiptIsNotTheNewestWhileMostNodesKnowOfALaterCopy`, `TestAPausedArchiveIsWaitedFor` and its sibling | The liars and the mock archive give receipts with true paths | Without one a lie fails for another reason than the one that is tested |
+| The recorder's forged manifests | One case changes the salt in place of a height, and a marked manifest that lacks a piece is posted too | The new format has no heights |
 
 ## The rest
 
