@@ -40,8 +40,12 @@ func TestSavedAttacks(t *testing.T) {
 		t.Skip("slow")
 	}
 	for _, path := range savedAttacks(t) {
-		for _, trial := range replays(t, load(t, path), "4,7,31") {
-			t.Run(fmt.Sprint(nameOf(path), "/", trial.Validators), func(t *testing.T) {
+		eager := trials(t, "4,7,13")
+		for i := range eager {
+			eager[i].Eager = true
+		}
+		for _, trial := range append(replays(t, load(t, path), "4,7,31"), eager...) {
+			t.Run(fmt.Sprint(nameOf(path), "/", trial.Validators, when(trial.Eager, "-eager")), func(t *testing.T) {
 				t.Parallel()
 				trial.Heights, trial.Trace = max(trial.Heights, 3), io.Discard // Some attacks prepare one height during another.
 				trial.MaxLost = *bound + 1

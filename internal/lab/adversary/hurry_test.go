@@ -1,0 +1,30 @@
+package adversary
+
+import (
+	"testing"
+	"time"
+)
+
+func eagerGame(posts int) Trial {
+	trial := loaded(13, posts)
+	trial.Eager, trial.Registered = true, false
+	return trial
+}
+
+// They call on everybody but the proposer to hurry, whether a post waits or not, and help to give up on it.
+func TestFalseCallsToHurryCostNoHonestRound(t *testing.T) {
+	t.Parallel()
+	genome, idle := load(t, "testdata/false-hurry.json"), eagerGame(0)
+	expectNoHarm(t, Play(genome, eagerGame(30)))
+	genome.Posts, idle.Heights = false, 20
+	expectNoHarm(t, Play(genome, idle))
+}
+
+// Each liar seals an empty block at the last moment. Without the call to hurry the p99 of these posts is LIMIT s.
+func TestLiarsThatSealLateAndEmptyDelayAPostLittle(t *testing.T) {
+	t.Parallel()
+	o := Play(load(t, "testdata/open/late-and-empty.json"), eagerGame(100))
+	if expectNoHarm(t, o); o.LiarsBlocks == 0 || o.Waits.P99 > 4*time.Second {
+		t.Error("want some blocks of the liars, and a p99 of 4 s at most")
+	}
+}
