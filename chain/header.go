@@ -33,10 +33,10 @@ type Header struct {
 	Registry   Succession    // the one that governs this block, and any that is pending
 	Round      int           // in which it was built; it may commit in a later one
 	Proposer   int
-	Echo       uint64    // the nonce of a validator that has lost its record, or zero; it shows that one that the block is newer than its start
-	Heard      Set       // validators that the proposer had lately heard from
-	Missed     Set       // proposers of this height's earlier rounds, and the parent's if its round failed
-	Penalties  Penalties // for the turns that were missed before; empty at all but one height in some hundreds
+	Echo       uint64 // the nonce of a validator that has lost its record, or zero; it shows that one that the block is newer than its start
+	Heard      Set    // validators that the proposer had lately heard from
+	Missed     Set    // proposers of this height's earlier rounds, and the parent's if its round failed
+	Complaints Set    // validators that the proposer has seen waste their turns; nobody checks it
 
 	Rows     []RowRef
 	Skips    Set  // the positions, counted through all the rows, of the blobs that are not in the block
@@ -75,7 +75,7 @@ func (h *Header) Anchor() Anchor {
 func (h *Header) Hash() Hash { return (*Brief)(h).Hash() }
 
 // Extend completes a draft, which holds the proposer's own choices (Time, Round,
-// Proposer, Echo, Heard, Missed, Penalties and [Header.SetRows]), with the fields that follow from its parent.
+// Proposer, Echo, Heard, Missed, Complaints and [Header.SetRows]), with the fields that follow from its parent.
 // A draft whose Blobs are not those of its rows gets rows without posts for them.
 func (ch *Charter) Extend(parent Anchor, draft Header) *Header {
 	if !draft.matchesRows() {

@@ -49,7 +49,7 @@ type Block struct {
 	Echo       uint64     `json:"echo,omitempty,string"`
 	Heard      []int      `json:"heard"`
 	Missed     []int      `json:"missed"`
-	Penalties  string     `json:"penalties,omitempty"`
+	Complaints []int      `json:"complaints,omitempty"`
 	Blobs      []Ref      `json:"blobs"`
 	Rows       []struct {
 		Root  string `json:"root"`
@@ -244,7 +244,7 @@ func (s *Setup) hash(b *Block) string {
 	}
 	header := encode("barge/1/header\x00", uint8(0), b.Version, name(b.ChainID), unhex(b.Validators), b.Charter.bytes(), b.Height, unhex(b.Parent), b.Time.UnixMilli(), b.Slot.UnixMilli(),
 		b.Elapsed*1e6, b.Uptime*1e6, b.Pause*1e6, doubted, b.Doubt.Left*1e6, b.Registry.bytes(),
-		b.Round, uint16(slices.Index(s.Nodes, b.Proposer)), b.Echo, set(b.Heard), set(b.Missed), uint16(len(b.Penalties)/6), unhex(b.Penalties), b.rows())
+		b.Round, uint16(slices.Index(s.Nodes, b.Proposer)), b.Echo, set(b.Heard), set(b.Missed), set(b.Complaints), b.rows())
 	return sum(header)
 }
 

@@ -26,7 +26,7 @@ type Genome struct {
 	Posts    bool   `json:"posts,omitempty"`    // honest clients post meanwhile
 	Mute     bool   `json:"mute,omitempty"`     // the liars send no heartbeats
 	Relays   bool   `json:"relays,omitempty"`   // they pass on the shards that they are sent, though never a stripe
-	Deaf     bool   `json:"deaf,omitempty"`     // their headers show as few honest validators as heard as they may
+	Deaf     bool   `json:"deaf,omitempty"`     // their headers show as few honest validators as heard as they may, and complain of all
 	Miscodes bool   `json:"miscodes,omitempty"` // their shards disagree
 	Region   Region `json:"region,omitempty"`
 

@@ -20,7 +20,7 @@ func TestFalseCallsToHurryCostNoHonestRound(t *testing.T) {
 	expectNoHarm(t, Play(genome, idle))
 }
 
-// Each liar seals an empty block at the last moment. Without the call to hurry the p99 of these posts is LIMIT s.
+// Each liar seals an empty block at the last moment. Without the call to hurry the p99 of these posts is 5.8 s.
 func TestLiarsThatSealLateAndEmptyDelayAPostLittle(t *testing.T) {
 	t.Parallel()
 	o := Play(load(t, "testdata/open/late-and-empty.json"), eagerGame(100))

@@ -11,17 +11,16 @@ import (
 
 // height is what the liars have seen of one height.
 type height struct {
-	number    uint64
-	parent    chain.Anchor
-	order     proposers.Order
-	penalties chain.Penalties
-	next      int // who proposes first at the next height
-	began     time.Duration
-	rounds    []*round
-	headers   map[chain.Hash]*chain.Header
-	polkas    []*chain.Certificate // that the liars can assemble, oldest first
-	commit    *chain.Certificate   // likewise, the latest
-	locks     map[int]chain.Hash   // by honest validator, the last block that it precommitted
+	number  uint64
+	parent  chain.Anchor
+	order   proposers.Order
+	next    int // who proposes first at the next height
+	began   time.Duration
+	rounds  []*round
+	headers map[chain.Hash]*chain.Header
+	polkas  []*chain.Certificate // that the liars can assemble, oldest first
+	commit  *chain.Certificate   // likewise, the latest
+	locks   map[int]chain.Hash   // by honest validator, the last block that it precommitted
 
 	lockRound int                      // the latest in which one did
 	shown     map[chain.Hash]chain.Set // who has been sent each header

@@ -36,9 +36,6 @@ func (h *Height) Stream() *stream.Stream { return h.streams.Current() }
 // Round returns the current round.
 func (h *Height) Round() int { return h.streams.Round() }
 
-// Penalties returns those that a header of this height, which must be the current one, carries.
-func (h *Height) Penalties() chain.Penalties { return h.schedule.Penalties() }
-
 // Order returns the proposers. It works them out on first use, which a syncing node never makes.
 func (h *Height) Order() proposers.Order {
 	if h.order == nil {

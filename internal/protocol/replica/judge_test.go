@@ -39,7 +39,6 @@ func TestAHeaderThatBreaksARuleGetsANilPrevoteAtOnce(t *testing.T) {
 		"it has not heard a quorum":            {func(_ *target, h *chain.Header) { h.Heard = chain.Set{1} }, 0, chain.NoRound, false},
 		"it repeats a committed blob":          {func(v *target, h *chain.Header) { h.Blobs = v.tip.Blobs }, 0, chain.NoRound, false},
 		"its registry is none":                 {func(_ *target, h *chain.Header) { h.Blobs = []chain.BlobRef{junk.Ref(chain.RegistryNamespace)} }, 0, chain.NoRound, false},
-		"it penalises a validator":             {func(v *target, h *chain.Header) { h.Penalties = chain.NewPenalties(map[int]int{v.honest: 255}) }, 0, chain.NoRound, false},
 		"it blames a validator without a turn": {func(v *target, h *chain.Header) { h.Missed.Add(v.honest) }, 0, chain.NoRound, false},
 		"it blames a late parent":              {blameParent, 0, 1, true},
 		"it blames its parent without proof":   {blameParent, 0, chain.NoRound, false},

@@ -51,8 +51,8 @@ func TestHowLongAnEagerProposerCanHoldItsRound(t *testing.T) {
 		told         int // how many validators are sent a call
 	}{
 		"no post waits":        {always, 0, func(*rig) {}, 1450 * ms, 0},
-		"it freezes":           {0, 0, func(*rig) {}, 500 * ms, 0},
-		"it freezes later":     {300 * ms, 0, func(*rig) {}, 750 * ms, 0},
+		"it freezes":           {0, 0, func(*rig) {}, 375 * ms, 0},
+		"it freezes later":     {300 * ms, 0, func(*rig) {}, 625 * ms, 0},
 		"a post waits afar":    {always, 100 * ms, hurry, 725 * ms, 1},
 		"when it is due":       {always, 1000 * ms, hurry, 1450 * ms, 1},
 		"for another height":   {always, 100 * ms, func(r *rig) { r.hear(proposerOf(4, 1), &wire.Hurry{Height: 5}) }, 1450 * ms, 0},

@@ -185,7 +185,6 @@ func (r *rig) header(refs ...chain.BlobRef) *chain.Header {
 	h := r.heights.Current()
 	draft := *network.Header(r.heights.Tip(), "")
 	draft.Round, draft.Proposer, draft.Missed, draft.Blobs = h.Round(), h.Proposer(), h.Order().Before(h.Round()), refs
-	draft.Penalties = h.Penalties()
 	return network.Extend(r.heights.Tip(), draft)
 }
 
