@@ -47,7 +47,7 @@ func (p *plot) regroup() []bool {
 }
 
 func (p *plot) enlist(n *node, names []string) {
-	n.liar = &liar{plot: p, node: n, tactics: names, forged: map[wire.Message]wire.Message{}, held: map[chain.Hash]chain.Blob{}, rows: map[chain.RowRef]*chain.Row{}}
+	n.liar = &liar{plot: p, node: n, tactics: names, forged: map[wire.Message]wire.Message{}, recasts: map[wire.Message]wire.Message{}, held: map[chain.Hash]chain.Blob{}, rows: map[chain.RowRef]*chain.Row{}}
 	p.liars = append(p.liars, n.liar)
 	p.world.witness.audit.Observe(audit.Byzantine{Node: n.String()})
 	for _, name := range names {

@@ -63,19 +63,19 @@ func TestAPeerCanPostponeOnlySoMuch(t *testing.T) {
 	}
 }
 
-func TestAMessageTakesThePlaceOfPartsAndOfWhatIsFarOff(t *testing.T) {
+func TestALargeMessageTakesThePlacesOfPartsAndOfWhatIsFarOff(t *testing.T) {
 	const near, far = 3, 3 + timing.MaxLag
 	for name, c := range map[string]struct {
 		filler wire.Message
 		height uint64
 	}{"parts": {&wire.Part{}, near}, "far off": {&wire.Heartbeat{}, far}} {
 		var p peers.Peer
-		for range 64 {
+		for range 63 {
 			p.Postpone(c.filler, c.height, 2)
 		}
-		p.Postpone(&wire.Heartbeat{}, near+1, 2)
+		p.PostponeIn(5, &wire.Heartbeat{}, near+1, 2)
 		if got := p.TakePostponed(near+1, near+1); len(got) != 1 {
-			t.Errorf("%s: it kept %d messages of the last one's height", name, len(got))
+			t.Errorf("%s: it kept %d messages of the large one's height", name, len(got))
 		}
 	}
 }

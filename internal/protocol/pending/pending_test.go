@@ -8,6 +8,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
@@ -250,5 +251,22 @@ func TestATipWhoseCertificateIsDamagedIsNotRestored(t *testing.T) {
 	c.Signatures = c.Signatures[:1]
 	if err := n.env.Store.Commit(n.blocks[4]); err != nil || n.Restore() {
 		t.Errorf("it went on: %v", err)
+	}
+}
+
+func TestAnEarlySealCountsByItsBlobs(t *testing.T) {
+	wide := chaintest.New(4, func(p *chain.Params) { p.MaxBlobs = chain.MaxBlobsPerBlock })
+	for blobs, want := range map[int]int{255: 64, 2048: 8, chain.MaxBlobsPerBlock: 1} {
+		n := blobstest.New(t, wide, 0, func(int) string { return "" })
+		h := &chain.Header{Height: 5, Rows: []chain.RowRef{{Blobs: blobs}}}
+		seal, from := &wire.Seal{Statement: chain.Statement{Position: chain.Position{Height: 5, Step: chain.Seal}}, Header: h}, n.Validators.Get(1)
+		for range 100 {
+			if _, _, err := n.Heights.CheckStream(from, seal, false); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if kept := from.TakePostponed(5, 6); len(kept) != want {
+			t.Errorf("it kept %d seals of %d blobs", len(kept), blobs)
+		}
 	}
 }

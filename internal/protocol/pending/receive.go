@@ -25,8 +25,10 @@ func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message, leads bool) (*Heig
 	hs.HintBy(p, s)
 	h := hs.at(s.Height)
 	if h == nil {
-		if seal, ok := m.(*wire.Seal); !ok || seal.Attached() == nil { // A certificate is too large to keep unverified.
+		if seal, ok := m.(*wire.Seal); !ok {
 			p.Postpone(m, s.Height, hs.next.number)
+		} else if seal.Attached() == nil { // A certificate is too large to keep unverified.
+			p.PostponeIn(placesOf(seal), m, s.Height, hs.next.number)
 		}
 		return nil, stream.Verified{}, nil
 	}
@@ -53,6 +55,14 @@ func (hs *Heights) accuseIfSigned(held, s chain.Statement) error {
 		hs.Accuse(held, s)
 	}
 	return err
+}
+
+// placesOf returns how many small messages a seal counts for, so that a peer's early ones take about 1 MiB at most.
+// The largest leaves a few places for the votes.
+func placesOf(seal *wire.Seal) int {
+	const blobsPerPlace = chain.MaxBlobsPerBlock / 56
+	_, listed := chain.SizeOfRows(seal.Header.Rows)
+	return 1 + listed/blobsPerPlace
 }
 
 // OnCommit takes a certificate that another node gathered. It overrides
