@@ -12,9 +12,11 @@ import (
 
 const (
 	// An idle flow reads into a small buffer, since there are many thousands of them.
-	idleBytes    = 8 << 10
-	segmentBytes = 32 << 10
-	socketBytes  = 64 << 10 // of receive buffer, so that a sender soon feels a full uplink
+	idleBytes = 8 << 10
+	// A busy flow reads what its link carries in segmentTime, within bounds, so a fast link takes no more system calls than a slow one.
+	// Its receive buffer holds two such segments, so that a sender soon feels a full uplink.
+	segmentTime                  = 2 * time.Millisecond
+	leastSegment, largestSegment = 32 << 10, 256 << 10
 
 	// slack keeps a line busy although timers fire late.
 	slack = 3 * time.Millisecond
@@ -70,7 +72,7 @@ type segment struct {
 }
 
 func (c *connection) newFlow(from, to end) *flow {
-	from.socket.SetReadBuffer(socketBytes)
+	from.socket.SetReadBuffer(2 * from.up.segmentBytes())
 	return &flow{connection: c, from: from, to: to, arrived: make(chan struct{}, 1), removed: make(chan struct{}, 1)}
 }
 
@@ -88,7 +90,7 @@ func (f *flow) send() {
 			return
 		}
 		if size = idleBytes; count == len(buffer) {
-			size = segmentBytes
+			size = f.from.up.segmentBytes()
 		}
 		paced = later(paced, time.Now()).Add(f.from.up.duration(count) / overdrive)
 		sleep(f.ctx, time.Until(paced)-slack)
@@ -140,9 +142,25 @@ func (f *flow) deliver() {
 			f.to.socket.CloseWrite()
 			return
 		}
-		f.to.socket.Write(s.data) // If the receiver has gone, the opposite flow says so.
-		f.pop()
+		due := f.allDue()
+		count := len(due)
+		due.WriteTo(f.to.socket) // If the receiver has gone, the opposite flow says so.
+		f.pop(count)
 	}
+}
+
+// allDue returns the bytes of the first segment, and of those behind it that are due too.
+func (f *flow) allDue() net.Buffers {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	due, now := net.Buffers{f.segments[0].data}, time.Now()
+	for _, s := range f.segments[1:] {
+		if len(s.data) == 0 || s.due.IsZero() || s.due.After(now) {
+			break
+		}
+		due = append(due, s.data)
+	}
+	return due
 }
 
 // awaitPath retransmits into a partition at ever longer intervals. As with TCP,
@@ -179,13 +197,15 @@ func (f *flow) windowSize() int {
 	return f.window.size(time.Now())
 }
 
-func (f *flow) pop() {
+func (f *flow) pop(count int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	data := f.segments[0].data
-	f.segments[0] = nil
-	f.segments, f.bytes = f.segments[1:], f.bytes-len(data)
-	pool.Put(data)
+	for _, s := range f.segments[:count] {
+		f.bytes -= len(s.data)
+		pool.Put(s.data)
+	}
+	clear(f.segments[:count])
+	f.segments = f.segments[count:]
 	signal(f.removed)
 }
 

@@ -118,6 +118,10 @@ func (l *line) duration(bytes int) time.Duration {
 	return time.Duration(l.nanosPerByte * float64(WithHeaders(bytes)))
 }
 
+func (l *line) segmentBytes() int {
+	return int(min(max(leastSegment, float64(segmentTime)/l.nanosPerByte), largestSegment))
+}
+
 // enqueue returns when the last of the bytes has passed, if the first is ready at a given time, or that they are dropped.
 func (l *line) enqueue(ready time.Time, bytes int) (passed time.Time, ok bool) {
 	l.mu.Lock()
