@@ -383,3 +383,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [591](an-order-that-was-made-again-was-ignored.md) | An order that was made again with one more draft was ignored | fixed |
 | [580](a-new-keepers-range-went-back.md) | The range of a node that became a keeper went back | fixed |
 | [780](a-head-was-below-a-recorded-precommit.md) | A validator whose store had lost a block signed a head below its last precommit | fixed |
+| [680](lost-shards-delay-a-bare-quorum.md) | Lost shards delay a bare quorum | partly fixed |

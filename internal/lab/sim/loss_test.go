@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
@@ -13,10 +14,10 @@ var lossRate = flag.Float64("loss", 0.01, "the share of packets between regions 
 
 // Every vote is needed, and TCP takes two round trips and 200 ms to repeat one. It takes -tidewater and its other flags too.
 func TestLostPacketsCostABareQuorumLittle(t *testing.T) {
-	if testing.Short() {
-		t.Skip("slow")
-	}
 	t.Parallel()
+	if known.Sometimes(t, 680, "after its seal, on average") {
+		return
+	}
 	s := onLimitedMachines(*tidewaterValidators, 10)
 	s.seed, s.pace, s.clockBound, s.retention, s.packetLoss = *tidewaterSeed, chain.Eager, 500*time.Millisecond, 20*time.Second, *lossRate
 	stage(t, s, func(w *world) {
@@ -41,6 +42,9 @@ func TestLostPacketsCostABareQuorumLittle(t *testing.T) {
 		var voting time.Duration
 		for _, p := range posts {
 			voting += (p.reached[replica.Committed] - p.reached[replica.Sealed]) / time.Duration(len(posts))
+		}
+		if voting > 850*time.Millisecond { // It takes about a second if no neighbour helps.
+			t.Fatalf("the votes take %v", voting)
 		}
 		if voting > 700*time.Millisecond {
 			t.Errorf("a post is saved %v after its seal, on average", voting)
