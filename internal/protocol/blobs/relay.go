@@ -100,10 +100,12 @@ func (sp *Spreader) keep(s *spread, d *deal, f wire.Fragment) {
 		sp.validators.BroadcastExcept(d.sent[len(d.sent)-1], s.proposer)
 		d.relays.Add(self)
 	}
-	if s.height == sp.heights.Current().Number() {
-		sp.lastShard = sp.env.Now()
+	if s.lastShard = sp.env.Now(); s.height == sp.heights.Current().Number() {
+		sp.lastShard = s.lastShard
 	}
-	d.assembly.Keep(f)
+	if d.assembly.Keep(f); d.halfAt.IsZero() && 2*d.assembly.Short() <= d.layout.Needed {
+		d.halfAt = sp.env.Now()
+	}
 	sp.rebuildIfAble(s, d)
 }
 
