@@ -25,7 +25,8 @@ type dial struct {
 	reported  uint64 // the last height at which we have said that we are short
 }
 
-// spare returns the relays that one of our rows can do without for now. Those that seem dead or slow count for nothing.
+// spare returns the relays that one of our rows can do without for now. Those that seem dead or slow count for nothing,
+// and neither does the next proposer, whose link is busy with its own turn.
 func (sp *Spreader) spare(s *spread, d *deal) (spared chain.Set) {
 	if s.height < sp.dial.fullUntil || !shard.IsThin(sp.env.Charter, s.round, d.label.Row) {
 		return nil
@@ -34,7 +35,7 @@ func (sp *Spreader) spare(s *spread, d *deal) (spared chain.Set) {
 	count, lacking := len(sp.env.Charter.Validators), d.layout.Needed+max(1, d.layout.Needed/spareDivisor)
 	for range count {
 		i := sp.dial.next
-		if p := sp.validators.Get(i); i != sp.env.Index && p != nil && sp.validators.KeepsUp(p) {
+		if p := sp.validators.Get(i); i != sp.env.Index && i != sp.heights.Next().Proposer() && p != nil && sp.validators.KeepsUp(p) {
 			first, end := d.layout.Owned(i)
 			chosen.Add(i)
 			lacking -= end - first
@@ -83,7 +84,7 @@ func (sp *Spreader) reportIfShort() {
 			continue
 		}
 		quiet := !s.lastShard.IsZero() && sp.checker.isIdle() && sp.env.DueOrWake(s.lastShard.Add(sp.env.Stretch(timing.Delay(0)*3/2)))
-		if quiet || !d.halfAt.IsZero() && sp.env.DueOrWake(d.halfAt.Add(sp.env.Stretch(2*timing.Delay(0)+timing.Spreading(charter, d.label.Row.Size)))) {
+		if quiet || !d.halfAt.IsZero() && sp.env.DueOrWake(d.halfAt.Add(sp.env.Stretch(2*timing.Delay(0)+timing.Spreading(charter, sp.SpreadBytes())))) {
 			sp.dial.reported, sp.dial.fullUntil = h.Number(), h.Number()+fullHeights
 			sp.validators.Broadcast(&wire.Short{Height: h.Number()})
 			sp.env.Logger.Info("short of shards, so proposers will deal to every relay", "height", h.Number())
