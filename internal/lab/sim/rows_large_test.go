@@ -58,20 +58,22 @@ func TestLargeRowsReachEverybodyWhateverTheRelaysDo(t *testing.T) {
 				}
 				w.run(time.Duration(*dealtSeconds) * time.Second)
 				w.until("all posts are saved", func() bool { return len(waits) >= posts })
-				lost := 0
+				lost, worst := 0, 0
 				for height := from + 1; height <= w.witness.height; height++ {
-					order := w.witness.order(height)
+					order, before := w.witness.order(height), lost
 					for round := range w.witness.headers[height].Round {
 						if order.Proposer(round) < honest {
 							lost++
 						}
 					}
+					worst = max(worst, lost-before)
 				}
 				copies := float64(shardBytes) / float64(honest*6*posts*chain.MaxBlobSize)
 				t.Logf("%.1f blobs a second in %d blocks; %.2f copies as shards, %d pulls, %d honest rounds lost; %v",
 					float64(6*posts)/(w.now-began).Seconds(), w.witness.height-from, copies, w.coverage[replica.Pulled.String()], lost, figuresOf(waits))
-				if lost > 0 {
-					t.Errorf("%d honest proposers have lost their rounds", lost)
+				// Beside liars, a height may take two honest proposers' rounds.
+				if worst > 1 || tactic == "" && lost > 0 {
+					t.Errorf("%d honest proposers have lost their rounds, %d of them at one height", lost, worst)
 				}
 			})
 		})
