@@ -63,6 +63,8 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [background.md](background.md) | What leaves the replica's goroutine? |
 | [backlog.md](backlog.md) | What grows with the square of the backlog? |
 | [room-to-grow.md](room-to-grow.md) | Does one proposer's link limit the size of a block? |
+| [dealing.md](dealing.md) | How does a row reach every validator, and with how many bytes? |
+| [pacing.md](pacing.md) | How does bulk wait for a link whose speed nobody knows? |
 | [lost-packets.md](lost-packets.md) | What does loss cost when every vote is needed? |
 | [uplink.md](uplink.md) | How is sync kept from filling the link that votes need? |
 | **Operating** | |

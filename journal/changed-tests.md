@@ -54,6 +54,13 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | `TestANodeThatIsBehindGivesNoStaleReceiptOfAPayload`, `TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest` | The first posts the whole payload again, and the second has a manifest of an older format | A plain copy of a marked manifest is no payload |
 | `TestNoNodeCanPassOffAPayload`, `TestAReceiptIsNotTheNewestWhileMostNodesKnowOfALaterCopy`, `TestAPausedArchiveIsWaitedFor` and its sibling | The liars and the mock archive give receipts with true paths | Without one a lie fails for another reason than the one that is tested |
 | The recorder's forged manifests | One case changes the salt in place of a height, and a marked manifest that lacks a piece is posted too | The new format has no heights |
+| The tests of `blobs/pull_test.go` and `replica/pulling_test.go` | They pull rows where they pulled blobs. A full block is one row, so one whole request an interval takes the place of six, and the window is a quarter of a block | The row is the unit. The liars among 120 now fall silent after their first piece, and also name roots of their own |
+| `TestAProposerDealsEachRowOnceInARoundAndEveryShardFitsItsFrame` | It replaces the test that no shard is larger than a blob | Among few validators a row's shard is larger, and the frame's limit allows for it |
+| `TestWhoeverHasPrevotedForABlockServesItsPiecesAfterFailedRoundsAndPowerCuts` | It checks that no prevote comes before the background has run, and then lets that run | A prevote now waits for a worker's fsync |
+| The adversary's cargo | A liar's block is one row. It sends rows unasked where it sent blobs, and asks for rows and other validators' pieces | The same |
+| `TestLargeRowsReachEverybodyWhateverTheRelaysDo` (new) | Its first draft allowed no lost honest round, and failed beside liars with and without the dial. It now allows one at a height beside liars, and none without | That is what is promised. See [dealing.md](dealing.md#what-is-not-met) |
+| `TestLostPacketsCostABareQuorumLittle` (new) | It misses its limit of 0.7 s, and is marked as showing bug 680. It fails outright beyond 0.85 s | The limit is kept |
+| Eight planted bugs | The same mistakes in the code for rows. Four have new seeds | Their functions went |
 
 ## The rest
 
