@@ -46,6 +46,8 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | Test | Change | Why |
 |---|---|---|
 | `TestARestoredMachineBesideALiarCountsAsFaulty`, `TestValidatorsCountAsFaultyIfEveryTraceOfWhatTheySignedIsLost` | The restored machines are rebooted too | They show forks that the fault model allows. Without a reboot the mark now prevents these |
+| `TestBadPeersAreTurnedAwayAndTheChainGoesOn` | The stranger believes in its own ticket by a charter of its own, and not by an edited field | Tickets are now checked by a charter's list of operators. The node sees the same knock |
+| `TestCommandLine/client` | A new manifest begins with `barge/3` | The new format |
 | `TestAWipedValidatorReliesOnNoFloorFromALiarAndALaggard` | The wiped validator gets a mark | The wait of its start hid the planted bug that this test must catch |
 | `TestAFollowerWritesNoBlobBeforeItsBlockIsCommitted` | It runs at six blobs a block. `TestWithLargeBlocksAFollowerWritesOnlyTheFirstRoundEarly` has the rest | With large blocks a follower writes round 0 as it arrives. Rounds that an upstream makes up still cost no disk |
 | `TestHogsAreBounded`, `TestUploadsThatNeverEndKeepNoOtherPostOut`, `TestPayloadsThatWaitKeepNoOtherSenderOut` | Twice as much is held. The last also wants a payload refused while its sender's blobs are still taken | The memory for posts doubled with the largest payload |

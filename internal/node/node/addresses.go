@@ -42,7 +42,7 @@ func (n *node) newLocator() *locator {
 	config := addresses.Config{
 		Genesis: h.Genesis, Key: h.Key, Advertise: n.network.Self().Address, Sequence: uint64(max(1, n.clock.read().Time)), Send: n.network.Send,
 		IsMember: func(key chain.PublicKey) bool {
-			return h.Genesis.NewestCharter().IndexOf(key) >= 0 || h.Genesis.CharterAt(n.store.Bounds().Tip.Height+1).IndexOf(key) >= 0
+			return h.Genesis.NewestCharter().IndexOf(key) >= 0 || n.charter().IndexOf(key) >= 0
 		},
 		Moved: func(a chain.Address) { n.network.Relocate(a.Key, a.Address) },
 	}

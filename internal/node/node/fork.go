@@ -138,12 +138,13 @@ func spreadAgain(h *home.Home, order forks.Order, fork Fork, log *slog.Logger) (
 	if err := cmp.Or(errKnown, errOther); err != nil {
 		return err
 	}
-	n := &node{home: h, order: order, log: log}
+	n := &node{home: h, order: order, log: log, clock: newSharedClock(h.Genesis)}
+	n.inForce.Store(h.Charter())
 	if err := n.openNetwork(); err != nil {
 		return err
 	}
 	defer closeInto(&err, n.network)
-	contacts := h.Contacts()
+	contacts := n.contacts(n.charter())
 	for _, i := range rand.Perm(len(contacts))[:min(len(contacts), forkCalls)] {
 		n.network.Dial(contacts[i])
 	}
