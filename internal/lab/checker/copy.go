@@ -22,6 +22,7 @@ var received = map[string][]string{
 	"consensus.Machine":    {"reports", "nilRounds", "decision"},
 	"consensus.roundState": {"proposal", "verdict", "polka", "waiting", "expired"},
 	"signer.Witnesses":     {"memories", "unsaved"},
+	"signer.local":         {"summarised"},
 	"voter.handshake":      {"nonce", "own"},
 	"voter.fence":          {"told", "lapses"},
 }

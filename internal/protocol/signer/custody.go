@@ -27,8 +27,8 @@ type Log interface {
 	Damaged() bool
 }
 
-// rewriteAt is the size at which the log is replaced by a summary, so that a
-// restart takes no longer in round 1,000 than in round 0.
+// rewriteAt is the size at which the log is replaced by a summary, so that a restart takes no longer in round 1,000 than
+// in round 0. Four times the last summary is added, since the locks on large blocks alone can be larger than this.
 const rewriteAt = 1 << 20
 
 // local is custody in this process.
@@ -37,6 +37,8 @@ type local struct {
 	key     chain.PrivateKey
 	log     Log
 	mark    *mark // nil if the log has none
+
+	summarised int64 // the size of the last summary
 }
 
 func (l *local) sign(s chain.Statement) chain.Statement {
@@ -50,9 +52,10 @@ func (l *local) keep(r *record, entries []entry) error {
 	if l.mark != nil {
 		l.mark.note(r)
 	}
-	if r.replacesLog || l.log.Damaged() || l.log.Size() > rewriteAt {
-		r.replacesLog = false
-		return l.log.Rewrite(encodeFrame(r.summary()))
+	if r.replacesLog || l.log.Damaged() || l.log.Size() > rewriteAt+4*l.summarised {
+		summary := encodeFrame(r.summary())
+		r.replacesLog, l.summarised = false, int64(len(summary))
+		return l.log.Rewrite(summary)
 	}
 	return l.log.Append(encodeFrame(entries))
 }

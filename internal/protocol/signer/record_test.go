@@ -195,3 +195,20 @@ func TestTheBlobsThatAreVouchedForAreWrittenOnceWithTheirVoteAndOutlastASummary(
 		t.Errorf("after a summary it has %v, and %v at the next height: %v", open(log).Vouched.At(5), open(log).Vouched.At(6), err)
 	}
 }
+
+func TestALockThatIsLargerThanALogIsNotWrittenWithEachSignature(t *testing.T) {
+	wide := chaintest.New(4, func(p *chain.Params) { p.MaxBlobs = chain.MaxBlobsPerBlock })
+	var blobs []chain.Blob
+	for i := range wide.MaxBlobs {
+		blobs = append(blobs, chaintest.Blob([]byte{byte(i), byte(i >> 8)}))
+	}
+	h, log := wide.Header(wide.Anchor(), "a-namespace-with-the-longest-nam", blobs...), &memoryLog{}
+	s := must(signer.Open(wide.Charter, wide.Keys[0], log, nil))
+	must(s.Precommit(must(wide.CertifyPolka(chain.Proof{Header: h, Certificate: wide.Certificate(h, 0, chain.Prevote)}))))
+	for round := 1; round <= 5; round++ {
+		must(s.Vote(at(1, round, chain.Prevote), chain.Hash{}))
+	}
+	if len(log.frames) < 5 {
+		t.Errorf("the log of %d bytes has %d frames", log.Size(), len(log.frames))
+	}
+}

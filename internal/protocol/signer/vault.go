@@ -75,7 +75,7 @@ func (k *Keeper) Open(charter *chain.Charter, member int, order chain.Order) (_ 
 		k.mark, k.frames = readMark(log), frames
 	}
 	log := k.mark.log
-	s, err := open(charter, member, &local{charter, key, log, k.mark}, k.frames)
+	s, err := open(charter, member, &local{charter: charter, key: key, log: log, mark: k.mark}, k.frames)
 	if err != nil {
 		return nil, start, err
 	}
