@@ -98,3 +98,23 @@ func TestABlobStaysWhileAnyRowHasIt(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise an upstream could keep a junk row in memory for each blob of a pinned one.
+func TestNoBlobKeepsTheBytesOfAnEvictedRow(t *testing.T) {
+	for _, junkFirst := range []bool{true, false} {
+		c, pinned := cache.New(g), full(1)
+		junk, err := chain.DecodeRow(chaintest.Row("junk", pinned.Blobs()[0], full(2).Blobs()[0]).Append(nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if junkFirst {
+			c.Put(junk, nil)
+		}
+		c.Put(pinned, nil)
+		c.Put(junk, nil)
+		c.Sweep([]chain.RowRef{junk.Ref()}, nil)
+		if blob, _ := c.Blob(pinned.Refs()[0].Commitment); &blob.Bytes()[0] != &pinned.Blobs()[0].Bytes()[0] {
+			t.Error("it gives the junk row's copy")
+		}
+	}
+}
