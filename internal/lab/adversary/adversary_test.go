@@ -232,3 +232,16 @@ func TestTheIdealQueueSkipsTheLiarsBlocks(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestALiarsBlockIsCommittedOnlyIfItsSkipsHaveReasons(t *testing.T) {
+	t.Parallel()
+	for block, want := range map[Block]int{repeats: 1, falseSkip: 0} {
+		genome := Genome{Opening: "L"}
+		for _, move := range []Move{sendOpen, sendParts, sendSeal, sendBlobs, sendPrevote, sendPrecommit} {
+			genome.Rules = append(genome.Rules, Rule{Rounds: "0", On: tick, Do: move, Block: block})
+		}
+		if o := Play(genome, small(7, 1)); o.Err != nil || o.LiarsBlocks != want || o.AllLost > 0 {
+			t.Errorf("%s: %s", block, o)
+		}
+	}
+}

@@ -166,11 +166,12 @@ const (
 	delayAll        Move = "delay all"
 	delayOwn        Move = "delay own" // what the audience sends
 
-	blockA, blockB      Block = "a", "b"           // two fresh headers without blobs
-	oneBlob, fullBlock  Block = "one blob", "full" // fresh headers with blobs that only the liars have
-	leading             Block = "leading"          // what has the most honest prevotes in the round
-	newestPolka         Block = "newest polka"     // that the liars can assemble
-	olderPolka          Block = "older polka"      // the one before that
+	blockA, blockB      Block = "a", "b"                // two fresh headers without blobs
+	oneBlob, fullBlock  Block = "one blob", "full"      // fresh headers with blobs that only the liars have
+	repeats, falseSkip  Block = "repeats", "false skip" // the one blob in two rows, with the second copy skipped, or both
+	leading             Block = "leading"               // what has the most honest prevotes in the round
+	newestPolka         Block = "newest polka"          // that the liars can assemble
+	olderPolka          Block = "older polka"           // the one before that
 	oldestPolka         Block = "oldest polka"
 	nilBlock, junkBlock Block = "nil", "junk"
 
@@ -218,7 +219,7 @@ var (
 		sendOffer, sendOffer, sendPost, sendHandover, sendShards, sendShards, sendRelays, sendEarlyShards, sendStripes, sendPieces, sendWant, sendBlobs, sendAnswer,
 		delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn,
 	}
-	allBlocks  = []Block{"", blockA, blockB, oneBlob, fullBlock, leading, newestPolka, olderPolka, oldestPolka, nilBlock, junkBlock}
+	allBlocks  = []Block{"", blockA, blockB, oneBlob, fullBlock, leading, newestPolka, olderPolka, oldestPolka, nilBlock, junkBlock, repeats, falseSkip}
 	allShifts  = []Shift{"", lastRound, nextRound, farRound, nextHeight, farHeight}
 	allLures   = []Lure{"", "", batch, waitingPosts, squat, ahead, change}
 	allBoasts  = []Boast{"", old, pushed, oldAndPushed}

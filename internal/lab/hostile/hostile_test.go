@@ -3,7 +3,7 @@
 // Real replicas run in virtual time. Under a third of the validators, and some followers, are hostile: they run a real
 // replica too, but change what it sends, and add messages of every kind, with extreme fields and good signatures.
 // It fails if an honest node panics, stops, spins, bans an honest node or sends what a peer would refuse,
-// if two commit different blocks, if one commits a forged post or registry or lacks a blob, if one takes itself for current while it is behind,
+// if two commit different blocks, if one commits a forged post, manifest or registry or a repeat, or lacks a blob, if one takes itself for current while it is behind,
 // or if the chain does not go on once the hostile members are silent.
 package hostile
 
@@ -67,7 +67,8 @@ type world struct {
 	nodes    []*node
 	byKey    map[chain.PublicKey]*node
 	sessions map[[2]int]*session
-	lawful   map[chain.BlobRef]bool // what the writer of "own" and the operator have posted
+	lawful   map[chain.BlobRef]bool          // what the writer of "own" and the operator have posted
+	lastIn   map[chain.BlobRef]*chain.Header // the latest block of each
 	calm     bool
 	eclipse  bool // A node that is cut off still hears the hostile members.
 	large    bool // Most blobs are full.
@@ -229,6 +230,14 @@ func (n *node) Notify(e replica.Event) {
 	for _, ref := range e.Header.Blobs {
 		if (ref.Namespace == "own" || ref.IsDocument()) && !w.lawful[ref] {
 			w.fault("FORGED POST IN "+string(ref.Namespace), "")
+		}
+		if ref.Manifest { // Nobody posts a true one.
+			w.fault("FALSE MANIFEST", "")
+		}
+		if last := w.lastIn[ref]; last == nil || last.Height < e.Height {
+			if w.lastIn[ref] = e.Header; last != nil && w.g.IsRepeat(e.Header.Elapsed, last.Elapsed) {
+				w.fault("REPEAT NOT SKIPPED", "")
+			}
 		}
 	}
 	if err := n.store.Check(e.Height); err != nil && e.Height >= n.store.Bounds().Kept {
@@ -720,21 +729,29 @@ func (n *node) sign(m wire.Message) {
 	}
 }
 
-// carry fills a draft with a row and any skips, and sends everybody that row soon after.
+// carry gives a draft some rows, which may repeat each other, and sends them soon after. The skip bits are none, those of the second copies, or any.
 func (n *node) carry(draft *chain.Header) {
-	w, row := n.w, n.w.row()
-	draft.Rows, draft.Blobs = []chain.RowRef{row.Ref()}, nil
-	for position, ref := range row.Refs() {
-		if w.r.IntN(4) == 0 {
-			draft.Skips.Add(position)
-			draft.Skipped = append(draft.Skipped, ref)
-		} else {
-			draft.Blobs = append(draft.Blobs, ref)
+	w, lot, seen := n.w, n.w.r.IntN(3), map[chain.BlobRef]bool{}
+	var rows []*chain.Row
+	var skips chain.Set
+	for position, count := 0, 1+w.r.IntN(min(3, w.g.MaxRows())); len(rows) < count; {
+		rows = append(rows, w.row())
+		for _, ref := range rows[len(rows)-1].Refs() {
+			if lot == 1 && seen[ref] || lot == 2 && w.r.IntN(4) == 0 {
+				skips.Add(position)
+			}
+			seen[ref], position = true, position+1
+		}
+		if position >= w.g.MaxBlobs/2 {
+			break
 		}
 	}
+	draft.SetRows(rows, skips)
 	w.after(200*time.Millisecond, func() {
-		for _, to := range w.nodes {
-			n.transmit(wire.Encode(&wire.Row{Row: row}), to)
+		for _, row := range rows {
+			for _, to := range w.nodes {
+				n.transmit(wire.Encode(&wire.Row{Row: row}), to)
+			}
 		}
 	})
 }
@@ -899,6 +916,9 @@ func run(seed uint64) *world {
 	validators, followers := pick(r, 4, 4, 4, 5, 7, 7, 10), 5
 	g := chaintest.New(validators, func(p *chain.Params) {
 		p.MaxBlobs, p.Pace = pick(r, 1, 2, 6, 6, 6, 9), pick(r, chain.Steady, chain.Eager)
+		if seed%4 == 3 { // Blocks of several rows.
+			p.MaxBlobs, p.BlockBytes = 300, 3<<20
+		}
 		if r.IntN(3) == 0 { // The hostile validators are the first, and stay under a third.
 			for i := range p.Validators[:(validators-1)/3] {
 				p.Validators[i].Power = uint64(1 + r.IntN(10))
@@ -917,7 +937,7 @@ func run(seed uint64) *world {
 	w := &world{
 		g: g, r: r, now: g.Time.Std(), byKey: map[chain.PublicKey]*node{}, sessions: map[[2]int]*session{}, faults: map[string]string{},
 		hashes: map[uint64]chain.Hash{}, headers: map[uint64]*chain.Header{}, corpus: map[reflect.Type][]wire.Message{}, mutate: pick(r, 0, .05, .3, .7),
-		lawful: map[chain.BlobRef]bool{}, eclipse: r.IntN(2) == 0, large: r.IntN(6) == 0,
+		lawful: map[chain.BlobRef]bool{}, lastIn: map[chain.BlobRef]*chain.Header{}, eclipse: r.IntN(2) == 0, large: r.IntN(6) == 0,
 	}
 	regions := 1 + r.IntN(2)
 	for i := range validators + followers {
@@ -954,7 +974,7 @@ func run(seed uint64) *world {
 	}
 	every(pick(r, 100*time.Millisecond, 400*time.Millisecond), func() {
 		n, batch := pick(r, w.nodes...), []chain.Blob{w.blob()}
-		for range r.IntN(2) * r.IntN(g.MaxBlobs) {
+		for range r.IntN(2) * r.IntN(min(g.MaxBlobs, 24)) {
 			batch = append(batch, w.blob())
 		}
 		ns := pick[chain.Namespace](r, "a", "b", "reg", "own")
