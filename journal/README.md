@@ -19,6 +19,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [forks.md](forks.md) | What keeps a restored quorum from forking the chain, and who notices if it does? |
 | **Moving blobs** | |
 | [stream.md](stream.md) | How does a blob reach every validator before its block is due? |
+| [rows.md](rows.md) | Why is a block signed, checked and written in rows, and what does its header commit to? |
 | [drafts.md](drafts.md) | Should the origin or the proposer spread a blob, under a flood and after an outage? |
 | [way-of-a-post.md](way-of-a-post.md) | Why does only the proposer spread blobs, and what did attacks and real machines find? |
 | [availability.md](availability.md) | What keeps liars from spoiling a round with blobs that only its proposer has? |

@@ -45,6 +45,14 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 
 | Test | Change | Why |
 |---|---|---|
+| The queue's three tests of a seal's signatures | Replaced by `TestWhichBlobsABlockSkips`, `TestNoProposerCanSplitAWritersBatch` and `TestAHeaderIsDatedForThePartsThatItKeeps` | A post is fixed in its row. One that has ended, or is not whole, is now skipped and not left out |
+| The codec's test of a padded seal | A case of `TestTheVerdictOnRowsAndSkipBits`, with the same limit | Posts travel in rows, whose size bounds them. The validators bound their repeats |
+| `TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob` | "Valid" now means that no blob is skipped | Validators refuse any other skip bits |
+| `TestNobodyCanStripOrSwapTheSignedPostsOfARow`, and the simulator's liar that stripped seals | They strip rows. The limits on early seals count blobs, not posts (`TestAnEarlySealCountsByItsBlobs`) | A seal has no posts |
+| The tests of the cache, of staging and of vouching; the replica's tests that sent single blobs | They send and keep rows. The cache's limit has room for the rows' tables (12.1 MiB), and its flood has 60,000 rows. `TestJunkPushesOutNoBlobThatWasVouchedForBeforeARestart` has 28 rounds of 64 rows in place of 7 of 255 blobs. "A stream that is full" has 64 parts | Rows are the unit, and a small one is charged less |
+| `TestForgedHeadersAreNeverStored` | It forges the hash of the traces | A changed list of blobs no longer changes the hash, and does not decode |
+| The simulator's witness | It sees a commit when a worker makes it, and wants a lock's rows after a restart, not only its blobs | A client can be answered from the store before the replica has heard (seed 358) |
+| The simulator's seeds that are 8, 15 or 20 modulo 25 | They have other blocks and lies | Rows |
 | `TestARestoredMachineBesideALiarCountsAsFaulty`, `TestValidatorsCountAsFaultyIfEveryTraceOfWhatTheySignedIsLost` | The restored machines are rebooted too | They show forks that the fault model allows. Without a reboot the mark now prevents these |
 | `TestBadPeersAreTurnedAwayAndTheChainGoesOn` | The stranger believes in its own ticket by a charter of its own, and not by an edited field | Tickets are now checked by a charter's list of operators. The node sees the same knock |
 | `TestCommandLine/client` | A new manifest begins with `barge/3` | The new format |
