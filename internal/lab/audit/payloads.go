@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -30,6 +31,34 @@ type savedPayload struct {
 	since moment // when its first receipt had arrived
 	// The checker does not read manifests. If a piece has several copies, the oldest piece lies between these heights.
 	oldestFrom, oldestTo uint64
+	again                []payloadCopy
+}
+
+// payloadCopy is a later commit of a marked manifest, which has a window of its own.
+type payloadCopy struct {
+	manifest place
+	oldest   uint64 // the height of its oldest piece
+}
+
+// copiesAfter returns the copies of a payload that follow its receipt. Each means the newest copies of the pieces up to its block.
+func (j *judge) copiesAfter(p PayloadPost) (copies []payloadCopy) {
+	for _, at := range j.ledger.places[p.Receipt.Commitment] {
+		if !at.ref.Manifest || at.ref.Namespace != p.Receipt.Namespace || at.height <= p.Receipt.Height {
+			continue
+		}
+		oldest := at.height
+		for _, piece := range p.Pieces {
+			var newest uint64
+			for _, other := range j.ledger.places[piece.Commitment] {
+				if other.ref == piece && other.height <= at.height {
+					newest = max(newest, other.height)
+				}
+			}
+			oldest = min(oldest, newest)
+		}
+		copies = append(copies, payloadCopy{at, oldest})
+	}
+	return copies
 }
 
 // payloads checks their receipts, their retries and every read of one.
@@ -91,7 +120,7 @@ func (j *judge) showsPieces(p PayloadPost, firstPosted map[chain.BlobRef]moment)
 // and stays for as long as the receipt says. single says that no piece has a second copy in its namespace.
 func (j *judge) bearsOut(p timed[PayloadPost]) (payload savedPayload, single, ok bool) {
 	r, exact := p.what.Receipt, false
-	payload, single = savedPayload{p.what.Sum, p.ended, math.MaxUint64, math.MaxUint64}, true
+	payload, single = savedPayload{p.what.Sum, p.ended, math.MaxUint64, math.MaxUint64, j.copiesAfter(p.what)}, true
 	for _, piece := range p.what.Pieces {
 		var copies, lasting []uint64
 		for _, at := range j.ledger.places[piece.Commitment] {
@@ -121,6 +150,16 @@ func (j *judge) bearsOut(p timed[PayloadPost]) (payload savedPayload, single, ok
 
 func (j *judge) payloadRead(n *node, r timed[PayloadRead], saved map[chain.Hash]savedPayload) {
 	payload, known := saved[r.what.Commitment]
+	hasPassed := func(height uint64) bool {
+		expired, _ := j.ledger.window(height, n.shown(r.span).height)
+		return expired
+	}
+	mayServe := func(c payloadCopy) bool {
+		return c.manifest.height <= j.ledger.highestBy(r.ended) && !hasPassed(c.oldest)
+	}
+	mustServe := func(c payloadCopy) bool {
+		return c.manifest.committed.before(r.began) && j.ledger.live(c.oldest, r.ended)
+	}
 	var wrong string
 	switch answer := r.what.Answer; {
 	case answer == Unclear:
@@ -133,12 +172,12 @@ func (j *judge) payloadRead(n *node, r timed[PayloadRead], saved map[chain.Hash]
 	case answer == OK && r.what.Got != payload.sum:
 		wrong = "with other bytes than were posted"
 	case answer == OK:
-		if expired, _ := j.ledger.window(payload.oldestTo, n.shown(r.span).height); expired && !n.archive {
+		if hasPassed(payload.oldestTo) && !n.archive && !slices.ContainsFunc(payload.again, mayServe) {
 			wrong = "though by its own chain the window of the oldest piece had passed"
 		}
 	case answer == NotFound && payload.since.before(r.began):
 		wrong = "though it was saved before the read began"
-	case answer == Expired && j.ledger.live(payload.oldestFrom, r.ended):
+	case answer == Expired && (j.ledger.live(payload.oldestFrom, r.ended) || slices.ContainsFunc(payload.again, mustServe)):
 		wrong = "though the window of its oldest piece had not passed"
 	}
 	if !j.holds(Payloads, wrong == "") {

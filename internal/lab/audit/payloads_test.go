@@ -98,3 +98,31 @@ func TestWhatIsAllowedOfAPayloadPasses(t *testing.T) {
 		t.Error(r)
 	}
 }
+
+// The payload is committed in block 21 and again in 35, and in some cases its piece in between.
+func TestAPayloadThatIsCommittedAgainHasAWindowOfItsOwn(t *testing.T) {
+	piece := blob(99, 0)
+	m := chain.Manifest{Namespace: "ns", Size: piece.Size(), Pieces: []chain.Piece{{Commitment: piece.Commitment()}}, Marked: true}
+	for _, c := range []struct {
+		pieceAgain, readAt int
+		want, wrong        Answer
+	}{{32, 33, Expired, OK}, {32, 36, OK, Expired}, {32, 47, Expired, OK}, {0, 36, Expired, OK}} {
+		for _, answer := range []Answer{c.want, c.wrong} {
+			s := newStory()
+			for height := 21; height <= 50; height++ {
+				blobs := map[int][]chain.Blob{21: {piece, m.Blob()}, c.pieceAgain: {piece}, 35: {m.Blob()}}[height]
+				s.headers = append(s.headers, s.Header(s.headers[height-1].Anchor(), "ns", blobs...))
+				s.add(s.commit(float64(height)+0.1, "v001", s.headers[height]))
+			}
+			first, read := s.Receipt(s.headers[21], 0), s.readPayload(float64(c.readAt)+0.5, 0, answer, "whole")
+			read.Commitment = m.Blob().Commitment()
+			s.add(read, PayloadPost{
+				Began: s.at(20.5), Ended: s.at(21.2), Node: "v001", Sum: read.Got, Size: m.Size, Pieces: []chain.BlobRef{first.BlobRef},
+				Answer: OK, Receipt: m.Receipt(s.Receipt(s.headers[21], 1), []chain.Receipt{first}),
+			})
+			if v := s.report().Verdicts[Payloads]; (v.Breaches > 0) != (answer == c.wrong) {
+				t.Errorf("%+v, with the answer %q: %+v", c, answer, v)
+			}
+		}
+	}
+}
