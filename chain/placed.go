@@ -10,11 +10,10 @@ import (
 // blocks alone decide whether it is true. It also names the hash of the last of those blocks, so nobody could write it
 // before its pieces were committed. Every copy of it in its namespace therefore means the same.
 
-const (
-	plainManifestTag, maskedManifestTag = "barge/1/manifest\x00", "barge/2/manifest\x00"
+const plainManifestTag, maskedManifestTag = "barge/1/manifest\x00", "barge/2/manifest\x00"
 
-	maxPlacedSize = 8 << 20
-)
+// MaxPlacedSize is the size of the largest payload that those formats can name, in bytes.
+const MaxPlacedSize = 8 << 20
 
 // NewManifest describes the blobs that have these receipts, in the first format, which has no mask.
 func NewManifest(pieces []Receipt) Manifest {
@@ -58,7 +57,7 @@ func readPlaced(r *reader, tag string, m Manifest) Manifest {
 		m.Mask = r.hash()
 		r.require(tag == maskedManifestTag && !m.Mask.IsZero())
 	}
-	r.require(m.Size >= 1 && m.Size <= maxPlacedSize)
+	r.require(m.Size >= 1 && m.Size <= MaxPlacedSize)
 	m.Pieces = readList(r, piecesOf(m.Size), func(r *reader) Piece { return Piece{r.uint64(), r.hash()} })
 	return m
 }
@@ -68,7 +67,7 @@ func (r BlobRef) MayBeManifest() bool {
 	const pieceSize = 8 + len(Hash{})
 	plain := r.Size - (len(plainManifestTag) + 1 + len(r.Namespace) + 4 + len(Hash{}))
 	isList := func(size int) bool {
-		return size > 0 && size%pieceSize == 0 && size/pieceSize <= piecesOf(maxPlacedSize)
+		return size > 0 && size%pieceSize == 0 && size/pieceSize <= piecesOf(MaxPlacedSize)
 	}
 	return r.Manifest || isList(plain) || isList(plain-len(Hash{}))
 }

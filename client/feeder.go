@@ -51,6 +51,9 @@ type Feeder struct {
 // Post returns once a payload's pieces and their manifest are committed.
 // If it fails after any piece has left, the error is [ErrPending] or [ErrUnavailable] and no other [Code].
 func (f Feeder) Post(ctx context.Context, payload chain.Payload) (chain.PayloadReceipt, error) {
+	if f.Namespace == "" && payload.Size > chain.MaxPlacedSize {
+		return chain.PayloadReceipt{}, fmt.Errorf("%w: a Feeder without a Namespace posts at most %d bytes", ErrTooLarge, chain.MaxPlacedSize)
+	}
 	run := &feeding{Feeder: f}
 	receipt, err := run.post(ctx, payload)
 	if err != nil && run.taken.Load() > 0 && !hasLeft(err) {

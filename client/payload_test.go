@@ -170,3 +170,10 @@ func TestAPayloadIsReadInAnOutageButItsNewestReceiptIsNot(t *testing.T) {
 		}
 	})
 }
+
+func TestAFeederWithoutANamespaceRefusesWhatItsManifestCannotName(t *testing.T) {
+	_, err := client.Feeder{}.Post(t.Context(), chain.Payload{Size: chain.MaxPlacedSize + 1})
+	if !errors.Is(err, client.ErrTooLarge) {
+		t.Error(err)
+	}
+}

@@ -25,8 +25,6 @@ const (
 	saturatingBlocks = 6
 	// preparation is how long before a post is due its bytes are made.
 	preparation Seconds = 0.25
-	// unversionedPayloadSize is the largest payload of the releases whose headers have no version.
-	unversionedPayloadSize = 8 << 20
 )
 
 func (r *run) startPosts(ctx context.Context) {
@@ -166,7 +164,7 @@ func (s *sending) payloads(ctx context.Context, data []byte) ([]stored, error) {
 // maxPayload returns the size of the largest payload that the nodes take, which may be of an earlier release.
 func (r *run) maxPayload() int {
 	if r.ledger.last().Version < 1 {
-		return unversionedPayloadSize
+		return chain.MaxPlacedSize
 	}
 	return chain.MaxPayloadSize
 }
@@ -181,14 +179,18 @@ func (s *sending) payload(ctx context.Context, data []byte) (receipt chain.Paylo
 			return err
 		})
 	case signs:
-		var pieces []chain.Blob
-		for piece, err := range chain.CutPayload(bytes.NewReader(data)) {
+		var pieces [][]byte
+		for piece, err := range chain.CutBytes(bytes.NewReader(data), len(data)) {
 			if err != nil {
 				return receipt, err
 			}
 			pieces = append(pieces, piece)
 		}
-		return client.Feeder{Genesis: s.Genesis, Send: s.batch}.Post(ctx, chain.MaskPayload(pieces))
+		feeder := client.Feeder{Genesis: s.Genesis, Send: s.batch}
+		if s.ledger.last().Version >= 1 { // Earlier releases know no marks.
+			feeder.Namespace = name
+		}
+		return feeder.Post(ctx, chain.NewPayload(pieces))
 	default:
 		err = s.insist(ctx, payloadTimeout, func(ctx context.Context, node *local) (err error) {
 			receipt, err = node.PostPayload(ctx, name, data)
