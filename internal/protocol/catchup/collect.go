@@ -99,6 +99,10 @@ func (k *Collector) receive(r *request, reply Checked) error {
 	}
 	if s.Chooser.judge(r, reply); r.purpose == forRows {
 		s.pipeline.rate(r, reply, s.clock.now)
+	} else if r.slow {
+		s.pipeline.depth = max(s.pipeline.depth-1, minDepth)
+	} else if reply.large.hasRows {
+		s.pipeline.depth = min(s.pipeline.depth+1, maxDepth)
 	}
 	return nil
 }
@@ -141,11 +145,11 @@ func (k *Collector) settle() {
 }
 
 // isExhausted reports whether nothing is awaited, and each peer that has sent the header has gone or has failed to send some row.
-// For an open block that ends the search only once no other peer has helped for a while.
+// An open block is given up only after a trial in which no peer has helped, since its rows are then fetched again.
 func (k *Collector) isExhausted(c *collection) bool {
 	s := k.syncer
 	if c.isOpen() {
-		return s.clock.due(c.movedAt.Add(timing.SyncTimeout)) && len(k.awaited(c)) == 0
+		return s.clock.due(c.movedAt.Add(timing.SyncTrial)) && len(k.awaited(c)) == 0
 	}
 	return len(k.awaited(c)) == 0 && !slices.ContainsFunc(c.replies, func(p parked) bool {
 		return slices.Contains(s.peers, p.peer) && slices.ContainsFunc(c.lacking, func(row chain.RowSpan) bool { return !p.tried.Has(row.Row) })
@@ -211,7 +215,9 @@ func (k *Collector) requestRows(c *collection) (room bool) {
 		r := &request{span: span{height, height}, purpose: forRows, part: part{block: c}}
 		if c.isOpen() {
 			if r.part.rows, r.part.bytes = c.portion(awaited, nil); len(r.part.rows) > 0 {
-				r.peer = s.Chooser.choose(height, s.mayHoldNext)
+				if r.peer = s.Chooser.choose(height, s.mayHoldNext); r.peer == nil {
+					return false
+				}
 			}
 		} else {
 			k.askSender(r, awaited)
@@ -219,7 +225,11 @@ func (k *Collector) requestRows(c *collection) (room bool) {
 		if r.peer == nil {
 			return true
 		}
-		r.dispatch(s, timing.SyncTimeout)
+		timeout := timing.SyncTimeout
+		if c.isOpen() && s.target.height <= s.tip+2 {
+			timeout = timing.SyncHedge + s.Chooser.Patience
+		}
+		r.dispatch(s, timeout)
 	}
 }
 
@@ -228,7 +238,7 @@ func (k *Collector) askSender(r *request, awaited chain.Set) {
 	s, c := k.syncer, r.part.block
 	for i := range c.replies {
 		p := &c.replies[i]
-		if r.part.rows, r.part.bytes = c.portion(awaited, p.tried); len(r.part.rows) > 0 && slices.Contains(s.peers, p.peer) && s.pipeline.load(p.peer) < peerDepth {
+		if r.part.rows, r.part.bytes = c.portion(awaited, p.tried); len(r.part.rows) > 0 && slices.Contains(s.peers, p.peer) && s.pipeline.load(p.peer) < maxDepth {
 			for row := range r.part.rows.All() {
 				p.tried.Add(row)
 			}

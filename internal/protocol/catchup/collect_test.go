@@ -113,6 +113,25 @@ func TestPeersThatSendAHeaderAndNotItsRowsOnlyCostTime(t *testing.T) {
 	}
 }
 
+func TestARowThatIsWithheldCostsNoOtherRow(t *testing.T) {
+	w, sent, withheld := newWorld(t, bulky()), 0, 0
+	last := bulky().blocks[0].Blobs()[bulkyBlobs-1].Commitment()
+	for _, s := range honest(3) {
+		s.tamper = func(r *wire.SyncReply) *wire.SyncReply {
+			if n := len(r.Intact); n > 0 && r.Intact[n-1].Commitment() == last && withheld < 2 {
+				withheld++
+				return nil
+			}
+			return r
+		}
+		w.connect(counted(t, s, &sent))
+	}
+	w.startAt(bulkyTip - 1)
+	if w.reach(bulkyTip, 3*time.Second); sent != w.history.BlockBytes+2*w.history.RowBytes() {
+		t.Errorf("%d bytes were sent", sent)
+	}
+}
+
 func TestLargeBlocksServeForEveryJob(t *testing.T) {
 	t.Run("a jump", func(t *testing.T) {
 		w := newWorld(t, bulky(), honest(3)...)

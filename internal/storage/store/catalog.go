@@ -128,18 +128,45 @@ func (c *catalog) decode(slot []byte) *entry {
 
 // read returns the entry of a height, or nil if it is missing or damaged.
 func (c *catalog) read(height uint64) (*entry, error) {
-	var data []byte
-	err := c.withFile(height/entriesPerFile, func(file vfs.File) (err error) {
-		data, _, err = c.readEntry(file, height)
-		return err
-	})
-	if diskerr.Is(err) {
+	entries, err := c.readFrom(height, height, 1)
+	if err != nil {
 		return nil, err
 	}
-	if e := c.decode(data); e != nil && e.Header.Height == height {
-		return e, nil
+	return entries[0], nil
+}
+
+// readFrom is [catalog.read] for a run of heights, which it ends once it has read some bytes. To decode an entry takes several hashes for each blob, so all cores do that.
+func (c *catalog) readFrom(first, last uint64, most int) ([]*entry, error) {
+	var encoded [][]byte
+	for height := first; height <= last && most > 0; height++ {
+		var data []byte
+		err := c.withFile(height/entriesPerFile, func(file vfs.File) (err error) {
+			data, _, err = c.readEntry(file, height)
+			return err
+		})
+		if diskerr.Is(err) {
+			return nil, err
+		}
+		if encoded, most = append(encoded, data), most-len(data); len(data) == 0 {
+			break
+		}
 	}
-	return nil, nil
+	entries := make([]*entry, len(encoded))
+	var decoders sync.WaitGroup
+	for i, data := range encoded {
+		decode := func() {
+			if e := c.decode(data); e != nil && e.Header.Height == first+uint64(i) {
+				entries[i] = e
+			}
+		}
+		if i < len(encoded)-1 && len(data) > 16<<10 {
+			decoders.Go(decode)
+		} else {
+			decode()
+		}
+	}
+	decoders.Wait()
+	return entries, nil
 }
 
 // first returns the lowest intact entry from a height on, or nil if there is none. It goes by the files, since years of blocks may have been skipped.

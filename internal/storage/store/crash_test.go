@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/lab/oldhomes"
 )
 
@@ -26,7 +27,7 @@ var smallSegments = Options{SegmentBytes: 12_000}
 type promises struct {
 	bounds   Bounds
 	pending  uint64       // the tip that the call in progress leads to
-	staged   []chain.Hash // synced, and not given up since
+	staged   []chain.Blob // synced, and not given up since
 	backfill Span         // returned from Backfill
 	damaged  bool         // the workload has broken a segment and not yet mended it
 }
@@ -115,19 +116,15 @@ func (w *workload) advance(to uint64, call func() error) {
 // rounds locks the next block, fails enough rounds to move its blobs, and commits it.
 func (w *workload) rounds() {
 	block := w.blocks[w.tip()+1]
-	var keep []chain.Hash
-	for _, b := range block.Blobs() {
-		keep = append(keep, b.Commitment())
-	}
-	w.do(func() error { return w.store.Stage(block.Blobs()...) }, nil)
-	w.do(w.store.Sync, func(p *promises) { p.staged = keep })
+	w.do(func() error { return w.store.stageRow(block.Blobs()...) }, nil)
+	w.do(w.store.Sync, func(p *promises) { p.staged = block.Blobs() })
 	for range w.dice.IntN(2 * garbageBlocks) {
 		var losers []chain.Blob
 		for range 2 * w.MaxBlobs {
 			losers = append(losers, randomBlob(400))
 		}
-		w.do(func() error { return w.store.Stage(losers...) }, nil)
-		w.do(func() error { return w.store.Unstage(keep) }, nil)
+		w.do(func() error { return w.store.stageRow(losers...) }, nil)
+		w.do(func() error { return w.store.keepRow(block.Blobs()...) }, nil)
 	}
 	if w.dice.IntN(3) == 0 {
 		w.reopen()
@@ -173,9 +170,9 @@ func (c *history) keeps(t *testing.T, fs vfs.FS, p promises) {
 	if advanced && tip != p.pending || got.Earliest < p.bounds.Earliest || got.Kept < p.bounds.Kept {
 		t.Fatalf("bounds are %+v after %+v", got, p)
 	}
-	for _, commitment := range p.staged {
-		if _, staged := s.Staged(commitment); !staged && !advanced {
-			t.Fatalf("a synced blob is no longer staged at height %d", tip+1)
+	if len(p.staged) > 0 && !advanced {
+		if _, staged := s.StagedRow(chaintest.Row("a", p.staged...).Ref()); !staged {
+			t.Fatalf("a synced row is no longer staged at height %d", tip+1)
 		}
 	}
 	if p.backfill.High > 0 && !advanced {

@@ -87,7 +87,7 @@ func TestARebuildTakesNoReservedSegmentForStagedBlobs(t *testing.T) {
 		ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
 		s, _ = c.rebuilt(t, fs, Options{})
 		for range 2 * garbageBlocks * c.MaxBlobs {
-			ok(t, errors.Join(s.Stage(c.blob(10)), s.Unstage(nil)))
+			ok(t, errors.Join(s.stageRow(c.blob(10)), s.keepRow()))
 		}
 		c.agrees(t, s)
 	}

@@ -209,7 +209,7 @@ func TestBlobsThatARebuildCannotFindAreRepairedAndSurviveTheNext(t *testing.T) {
 	ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
 	s, fetched := c.rebuilt(t, fs, smallArchive)
 	for range 2 * garbageBlocks * c.MaxBlobs {
-		ok(t, errors.Join(s.Stage(randomBlob(10)), s.Unstage(nil)))
+		ok(t, errors.Join(s.stageRow(randomBlob(10)), s.keepRow()))
 	}
 	if c.agrees(t, s); fetched > 0 {
 		t.Errorf("%d headers were fetched, although every entry had been mended", fetched)
@@ -431,7 +431,7 @@ func TestASecondRebuildKeepsWhatTheFirstHasMended(t *testing.T) {
 		t.Fatal("the second rebuild itself lost the blob:", err)
 	}
 	for range 2 * garbageBlocks * c.MaxBlobs {
-		ok(t, errors.Join(s.Stage(c.blob(10)), s.Unstage(nil)))
+		ok(t, errors.Join(s.stageRow(c.blob(10)), s.keepRow()))
 	}
 	if _, err := s.Blobs(top); err != nil {
 		t.Errorf("Unstage has removed the blob of committed block %d: %v", top, err)

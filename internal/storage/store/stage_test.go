@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 )
 
 // refusing is a disk that fails one call outside the index, once it is armed.
@@ -81,7 +82,7 @@ func TestAFailedSyncIsFinal(t *testing.T) {
 func TestNoRefusedCallLosesASyncedBlobOrGoesUnreported(t *testing.T) {
 	for name, call := range map[string]func(*history, *Store, vfs.FS, chain.Blob) error{
 		"moving it": func(_ *history, s *Store, _ vfs.FS, kept chain.Blob) error {
-			return s.Unstage([]chain.Hash{kept.Commitment()})
+			return s.keepRow(kept)
 		},
 		"finding it again": func(c *history, s *Store, fs vfs.FS, _ chain.Blob) error {
 			again, err := Open(fs, testDir, c.Genesis, Options{})
@@ -96,7 +97,7 @@ func TestNoRefusedCallLosesASyncedBlobOrGoesUnreported(t *testing.T) {
 				return strings.Contains(op.Path, "blobs") && op.Kind != errorfs.OpFileClose
 			})
 			s, kept := c.open(t, fs, Options{}), c.blob(100)
-			ok(t, errors.Join(s.Stage(append(c.garbage(garbageBlocks*c.MaxBlobs+1), kept)...), s.Sync()))
+			ok(t, errors.Join(s.stageRow(c.garbage(garbageBlocks*c.MaxBlobs+1)...), s.stageRow(kept), s.Sync()))
 			if name == "finding it again" {
 				ok(t, s.Close())
 			}
@@ -111,21 +112,28 @@ func TestNoRefusedCallLosesASyncedBlobOrGoesUnreported(t *testing.T) {
 			}
 			_ = s.Close()
 			afterCut, _ := unlinksOnly(fs.disk)
-			mustBeStaged(t, c.open(t, afterCut, Options{}), kept)
+			mustHaveRows(t, c.open(t, afterCut, Options{}), chaintest.Row("a", kept))
 		}
 	}
 }
 
 func TestUnwantedBlobsGoOnlyOnceEnoughHavePiledUp(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
-	s, kept := c.open(t, fs, Options{}), c.blob(8)
-	const record = recordHeadSize + 8
-	most := garbageBlocks * c.MaxBlobs
+	s, kept, most := c.open(t, fs, Options{}), c.blob(8), garbageBlocks*c.MaxBlobs
+	sizeOf := func(blobs ...chain.Blob) (size int64) {
+		for _, r := range recordsOfRows(chaintest.Row("a", blobs...)) {
+			size += int64(r.size())
+		}
+		return size
+	}
 	for range 2 {
-		for _, step := range []struct{ more, left int }{{most, most + 1}, {1, 1}} {
-			ok(t, errors.Join(s.Stage(append(c.garbage(step.more), kept)...), s.Unstage([]chain.Hash{kept.Commitment()})))
-			if got := segmentSizes(t, fs); !slices.Equal(got, []int64{int64(step.left * record)}) {
-				t.Fatalf("the segments have sizes %v, and should hold %d records", got, step.left)
+		for _, step := range []struct {
+			more int
+			left int64
+		}{{most, sizeOf(kept) + sizeOf(c.garbage(most)...)}, {1, sizeOf(kept)}} {
+			ok(t, errors.Join(s.stageRow(c.garbage(step.more)...), s.stageRow(kept), s.keepRow(kept)))
+			if got := segmentSizes(t, fs); !slices.Equal(got, []int64{step.left}) {
+				t.Fatalf("the segments have sizes %v, and should hold %d bytes", got, step.left)
 			}
 		}
 	}
@@ -138,8 +146,8 @@ func TestARestartStagesOnlyWhatFollowsTheLastCommit(t *testing.T) {
 	s = c.open(t, fs, Options{})
 	ok(t, errors.Join(s.Stage(y), s.Close()))
 	s = c.open(t, fs, Options{})
-	if mustBeStaged(t, s, x, y); len(s.AllStaged()) != 2 {
-		t.Errorf("%d blobs are staged", len(s.AllStaged()))
+	if mustBeStaged(t, s, x, y); len(s.staged.blobs) != 2 {
+		t.Errorf("%d blobs are staged", len(s.staged.blobs))
 	}
 }
 

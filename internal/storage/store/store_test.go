@@ -114,7 +114,7 @@ func TestBlobsAreWrittenOnceAndSyncsAreFew(t *testing.T) {
 	costs("syncing a new segment", 2, s.Sync)
 	costs("staging again", 0, func() error { return s.Stage(y) })
 	costs("syncing again", 0, s.Sync)
-	costs("unstaging a little", 0, func() error { return s.Unstage(nil) })
+	costs("unstaging a little", 0, func() error { return s.keepRow() })
 	costs("a staged commit that begins a file of the catalog", 3, func() error { return s.Commit(c.add(0, x, x, y)) })
 	if got := bytesIn(t, fs, testDir, segmentSuffix); got != 3000+2*recordHeadSize {
 		t.Errorf("the segments hold %d bytes", got)
@@ -164,17 +164,14 @@ func TestALongStallTakesBoundedSpace(t *testing.T) {
 	s := c.open(t, fs, Options{})
 	c.commitTo(t, s, 5)
 	committed, locked := bytesIn(t, fs, testDir, segmentSuffix), c.blob(1000)
-	ok(t, s.Stage(locked))
+	ok(t, s.stageRow(locked))
 	for round := range 1000 {
-		for range c.MaxBlobs {
-			ok(t, s.Stage(c.blob(1000)))
-		}
-		ok(t, s.Sync())
+		ok(t, errors.Join(s.StageRows(6, c.row(c.MaxBlobs, 1000)), s.Sync()))
 		if round%97 == 96 {
 			fs = fs.CrashClone(vfs.CrashCloneCfg{})
 			s = c.open(t, fs, Options{})
 		}
-		ok(t, s.Unstage([]chain.Hash{locked.Commitment()}))
+		ok(t, s.keepRow(locked))
 		// The garbage of the segment with committed blobs stays, besides the latest.
 		limit := committed + int64(2*(garbageBlocks+2)*c.MaxBlobs*1000)
 		if got, n := bytesIn(t, fs, testDir, segmentSuffix), len(files(t, fs, testDir, segmentSuffix)); got > limit || n > 3 {
