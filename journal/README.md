@@ -25,6 +25,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [availability.md](availability.md) | What keeps liars from spoiling a round with blobs that only its proposer has? |
 | [followers.md](followers.md) | How does a follower find an upstream, and leave one that fails it? |
 | [sync.md](sync.md) | How does a node catch up from peers that may lie? |
+| [sync-by-rows.md](sync-by-rows.md) | How does a node fetch a block that no frame can hold? |
 | [return.md](return.md) | What happens when a whole region catches up at once? |
 | [transport.md](transport.md) | What carries a message? |
 | [peer-port.md](peer-port.md) | How does a member get past strangers at the peer port? |
@@ -38,6 +39,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [layout.md](layout.md) | How was the replica split into parts, with no change of behaviour? |
 | [node.md](node.md) | How is its one loop kept free? |
 | [store.md](store.md) | How are 66 GB a day written? |
+| [store-at-size.md](store-at-size.md) | What does the store keep of a block with thousands of blobs, and what does a read or a commit cost? |
 | [upgrades.md](upgrades.md) | How does a chain go on when its headers and its store change? |
 | [retention.md](retention.md) | How are they deleted, under readers and crashes? |
 | [disk-errors.md](disk-errors.md) | What does it do when its disk fails or fills, or its files run out? |

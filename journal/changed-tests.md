@@ -63,6 +63,13 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | `TestASubmitGetsNoHeightAtWhichReadersPassItOver`, `TestAPayloadIsSavedAcrossTheEndOfADoubt` | Their payloads are larger | They need a manifest that is a block after a piece |
 | `TestANodeThatIsBehindGivesNoStaleReceiptOfAPayload`, `TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest` | The first posts the whole payload again, and the second has a manifest of an older format | A plain copy of a marked manifest is no payload |
 | `TestNoNodeCanPassOffAPayload`, `TestAReceiptIsNotTheNewestWhileMostNodesKnowOfALaterCopy`, `TestAPausedArchiveIsWaitedFor` and its sibling | The liars and the mock archive give receipts with true paths | Without one a lie fails for another reason than the one that is tested |
+| `TestALargeBlockIsNotAskedForWhileLiveTrafficBringsIt`, `TestThePipelineHasRoomForItsWindow` | A second peer is asked for a large block's header after 300 ms, and the window for large blocks is 128 MiB, not three blocks | The first reply has no blobs. `TestLargeBlocksComeOnceAndByRowsWithinTheWindow` checks that no byte comes twice |
+| `TestNoPowerCutInAWriteOfTheCatalogTearsAnotherEntryOrAnUnchangedOne`, `TestAFileWithALargeEntryIsRewoundRebuiltFromAndPruned` | They replace the two tests of widened files. Two tests that count writes of an entry count two | An entry has a slot and a tail, and no file is widened |
+| The store's model, `agrees`, and the tests that compare old heights | They want a brief and traces for good, and a whole header only while the block is held. Jumps give the store no references | References go with the block |
+| `TestEveryCallThatNeedsALostRecordSaysThatTheIndexIsCorrupt` | It empties the cache of headers, loses a row's references too, and no longer wants the survey to miss a header | The survey reads only layouts |
+| The store's tests of failed rounds and of power cuts | They stage rows, and check each cut as it is made | The same cuts, in a twentieth of the memory |
+| `TestASecondRebuildKeepsAnOlderBlockWhoseRecordASkippedOneHasTaken` | Its first jump has whole headers | Without references a rebuild cannot make the guess that the test is about |
+| Liars of sync that forge headers, and the simulator's two tests that spoil a header in the catalog | They forge outlines, and spoil the header's first 160 bytes | Those are what travels, and what lies together |
 | The recorder's forged manifests | One case changes the salt in place of a height, and a marked manifest that lacks a piece is posted too | The new format has no heights |
 | The tests of `blobs/pull_test.go` and `replica/pulling_test.go` | They pull rows where they pulled blobs. A full block is one row, so one whole request an interval takes the place of six, and the window is a quarter of a block | The row is the unit. The liars among 120 now fall silent after their first piece, and also name roots of their own |
 | `TestAProposerDealsEachRowOnceInARoundAndEveryShardFitsItsFrame` | It replaces the test that no shard is larger than a blob | Among few validators a row's shard is larger, and the frame's limit allows for it |
