@@ -78,6 +78,13 @@ func DecodeOutline(data []byte) (Outline, error) {
 	})
 }
 
+// Restore is [Brief.Complete] for references that were checked before they were stored. It hashes nothing.
+func (b *Brief) Restore(listed []BlobRef) *Header {
+	h := Header(*b)
+	h.Blobs, h.Skipped = splitSkipped(listed, h.Skips)
+	return &h
+}
+
 // RowSpan says which of a block's blobs one of its rows holds.
 type RowSpan struct {
 	Row          int // among the header's rows

@@ -21,6 +21,7 @@ type Collector struct {
 	Held func(chain.RowRef) (*chain.Row, bool)
 
 	syncer *Syncer
+	own    func(h *chain.Header, then func(intact []chain.Blob)) // of a block that needs a repair; see [NewMender]
 	blocks []*collection
 }
 
@@ -33,6 +34,7 @@ type collection struct {
 	lacking []chain.RowSpan // the rows that have such a blob
 	bytes   int             // of all its blobs
 	begun   bool            // Its bytes count as held.
+	reading bool            // The store is being asked for those that it has.
 	movedAt time.Time       // when a blob last came, or it had to wait for memory or for a request
 }
 
@@ -184,9 +186,10 @@ func (k *Collector) request() {
 	full := false
 	for _, c := range k.blocks {
 		if !c.begun && (held == 0 || held+c.bytes <= largeWindowBytes || c.rank() == s.tip+1) {
-			c.begun, held = true, held+c.bytes
+			held += c.bytes
+			k.begin(c)
 		}
-		if !c.begun || full {
+		if !c.begun || c.reading || full {
 			if len(k.awaited(c)) == 0 {
 				c.movedAt = s.clock.now
 			}
@@ -194,6 +197,22 @@ func (k *Collector) request() {
 		}
 		full = !k.requestRows(c)
 	}
+}
+
+// begin has a repair start with the blobs that are intact here.
+func (k *Collector) begin(c *collection) {
+	c.begun = true
+	if c.reading = k.own != nil && k.syncer.repairs.has(c.header.Height); !c.reading {
+		return
+	}
+	k.own(c.header, func(intact []chain.Blob) {
+		var all chain.Set
+		for row := range c.header.Rows {
+			all.Add(row)
+		}
+		c.fill(all, intact, k.syncer.clock.seen)
+		c.reading, k.syncer.clock.changed = false, true
+	})
 }
 
 func (c *collection) rank() uint64 {

@@ -147,11 +147,13 @@ func TestLargeBlocksServeForEveryJob(t *testing.T) {
 		w.gets(1, bulkyTip, 15*time.Second)
 	})
 	t.Run("a repair", func(t *testing.T) {
-		w := newWorld(t, bulky(), &server{name: "damaged", damaged: 90}, honest(1)[0])
+		w, sent := newWorld(t, bulky(), &server{name: "damaged", damaged: 90}), 0
+		w.connect(counted(t, honest(1)[0], &sent))
+		w.Collector.own = func(h *chain.Header, then func([]chain.Blob)) { then(bulky().blocks[h.Height-1].Blobs()[1:]) }
 		w.startAt(bulkyTip)
 		w.Repair(90)
-		if w.run(2 * time.Second); !slices.Equal(w.repaired, []uint64{90}) {
-			t.Errorf("it has repaired %v", w.repaired)
+		if w.run(2 * time.Second); !slices.Equal(w.repaired, []uint64{90}) || sent != w.history.RowBytes() {
+			t.Errorf("it has repaired %v with %d bytes", w.repaired, sent)
 		}
 	})
 	t.Run("lost certificates", func(t *testing.T) {

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"errors"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -39,7 +40,22 @@ type quota struct {
 }
 
 // NewMender returns a Mender that has not yet looked at the store.
-func NewMender(env *host.Env, syncer *Syncer) *Mender { return &Mender{env: env, syncer: syncer} }
+func NewMender(env *host.Env, syncer *Syncer) *Mender {
+	m := &Mender{env: env, syncer: syncer}
+	syncer.Collector.own = m.readOwn
+	return m
+}
+
+// readOwn reads what is intact of a block in the background.
+func (m *Mender) readOwn(h *chain.Header, then func([]chain.Blob)) {
+	m.env.Background(func() func() {
+		var intact []chain.Blob
+		for row := range h.Brief().RowSpans() {
+			intact = append(intact, readRow(m.env.Store, h.Height, row)...)
+		}
+		return func() { then(intact) }
+	})
+}
 
 // Tend must precede each [Syncer.Step]. Its first call begins a survey of the
 // store, which is at the node's start or at the end of a rebuild.
@@ -180,7 +196,7 @@ func (m *Mender) Salvage(s Salvage) {
 	if !m.env.Check(err) || !whole {
 		return
 	}
-	if h, err := m.env.Store.Header(s.Height); m.env.Check(err) {
+	if h, err := m.env.Store.Header(s.Height); !errors.Is(err, store.ErrPruned) && m.env.Check(err) {
 		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: s.Height, Hash: h.Hash()})
 		m.regained(h)
 	}

@@ -49,6 +49,7 @@ func (s *Store) checkHeld(b *chain.Brief) error {
 	if err != nil {
 		return err
 	}
+	// To validate a header is also to check its references against its roots.
 	_, err = s.genesis.CertifyCommit(chain.Proof{Header: h, Certificate: c})
 	if err = cmp.Or(err, s.genesis.ValidateHeader(parent, h)); err != nil {
 		return s.fuse.corrupt(fmt.Errorf("header %d: %w", h.Height, err))

@@ -95,6 +95,7 @@ func (x *index) header(height uint64) (*chain.Header, error) {
 	return x.complete(b)
 }
 
+// complete hashes nothing: see [Store.checkHeld].
 func (x *index) complete(b *chain.Brief) (*chain.Header, error) {
 	if b.Version == 0 {
 		return (*chain.Header)(b), nil
@@ -107,8 +108,7 @@ func (x *index) complete(b *chain.Brief) (*chain.Header, error) {
 		}
 		listed = append(listed, refs...)
 	}
-	h, err := b.Complete(listed)
-	return h, x.explain(err)
+	return b.Restore(listed), nil
 }
 
 // traces returns those of a block's blobs from one index up to another.

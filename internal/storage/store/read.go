@@ -14,7 +14,7 @@ func (s *Store) Brief(height uint64) (*chain.Brief, error) {
 	return read(s, func() (*chain.Brief, error) { return s.brief(height) })
 }
 
-// Header returns a header with the references of all its blobs, which costs a few hashes for each. They go
+// Header returns a header with the references of all its blobs. They go
 // with the block, so it fails as [Store.Proof] does, unless the header is of version 0.
 func (s *Store) Header(height uint64) (*chain.Header, error) {
 	return read(s, func() (*chain.Header, error) { return s.header(height) })

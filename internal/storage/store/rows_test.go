@@ -256,3 +256,21 @@ func TestLargeAndSmallAppendsMixOnARealDisk(t *testing.T) {
 	}
 	c.agrees(t, s)
 }
+
+// The record is wrong under a good checksum, as bad memory would leave it.
+func TestACheckFindsAReferenceThatIsNotTheHeaders(t *testing.T) {
+	c, fs := newWideHistory(), vfs.NewMem()
+	s := c.open(t, fs, Options{})
+	ok(t, s.Commit(c.addRows([]*chain.Row{c.row(3, 10)}, 1)))
+	for _, harm := range []func(*chain.Header){func(h *chain.Header) { h.Blobs[0].Namespace = "other" }, func(h *chain.Header) { h.Skipped[0].Size++ }} {
+		h, err := chain.DecodeHeader(c.blocks[1].Header().Append(nil))
+		ok(t, err)
+		harm(h)
+		changes := s.index.newBatch()
+		changes.setRefs(h)
+		ok(t, s.apply(changes, *s.current.Load()))
+		fails(t, s.Check(1), ErrCorrupt)
+		fails(t, s.Close(), ErrCorrupt)
+		s = c.open(t, fs, Options{})
+	}
+}
