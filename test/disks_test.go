@@ -65,11 +65,19 @@ func holdsItsWindow(g *chain.Genesis, s *store.Store) error {
 	return err
 }
 
+// holdsReceipts checks the receipt for an expired blob by its brief and its trace.
 func holdsReceipts(g *chain.Genesis, s *store.Store, receipts []chain.Receipt) error {
 	for _, receipt := range receipts {
-		h, err := s.Header(receipt.Height)
-		if err != nil || receipt.Index >= len(h.Blobs) || g.Receipt(h, receipt.Index) != receipt {
-			return fmt.Errorf("the receipt %+v was given, but the chain has %+v, %v", receipt, h, err)
+		o, err := s.Outline(receipt.Height, false)
+		if err != nil || receipt.Index >= o.Count() || o.BlobTraces()[receipt.Index] != chain.TraceOf(receipt.BlobRef) {
+			return fmt.Errorf("the receipt %+v was given, but the chain has %+v, %v", receipt, o, err)
+		}
+		own, err := s.Receipt(receipt.Height, receipt.Index)
+		if errors.Is(err, store.ErrPruned) {
+			own, err = g.ReceiptIn(o.Brief, receipt.Index, receipt.BlobRef), nil
+		}
+		if err != nil || own != receipt {
+			return fmt.Errorf("the receipt %+v was given, but the chain has %+v, %v", receipt, own, err)
 		}
 	}
 	return nil
@@ -77,8 +85,8 @@ func holdsReceipts(g *chain.Genesis, s *store.Store, receipts []chain.Receipt) e
 
 func agree(a, b *store.Store, top uint64) error {
 	for height := uint64(1); height <= top; height++ {
-		ours, errOurs := a.Header(height)
-		theirs, errTheirs := b.Header(height)
+		ours, errOurs := a.Outline(height, false)
+		theirs, errTheirs := b.Outline(height, false)
 		if err := errors.Join(errOurs, errTheirs); err != nil || ours.Hash() != theirs.Hash() {
 			return fmt.Errorf("header %d differs: %v", height, err)
 		}

@@ -73,7 +73,17 @@ func oldNetwork(t *testing.T, release string, stop oldhomes.Stop) (*harness.Netw
 	if err != nil {
 		t.Fatal(err)
 	}
-	return harness.Adopt(t, network), record
+	// Every run unpacks the same homes. To one that found another's marks, its homes would look put back.
+	memory, err := os.MkdirTemp("/dev/shm", "barge-upgrade-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(memory) })
+	n := harness.Adopt(t, network)
+	for _, p := range n.All {
+		p.Env = append(p.Env, "RUNTIME_DIRECTORY="+memory)
+	}
+	return n, record
 }
 
 // cutItsMigration leaves a node's store as two power cuts during its first starts would.

@@ -166,9 +166,9 @@ func (f *orderFlags) draftOf(h *home.Home) (draft forks.Order, _ error) {
 
 // ancestorsOf returns the hashes below a block, its parent first, as far as the store's headers link to it.
 func ancestorsOf(s *store.Store, block chain.Certified) (ancestors []chain.Hash) {
-	for h := block.Header(); h.Height > 1 && len(ancestors) < maxAncestors; {
+	for h := block.Header().Brief(); h.Height > 1 && len(ancestors) < maxAncestors; {
 		ancestors = append(ancestors, h.Parent)
-		parent, err := s.Header(h.Height - 1)
+		parent, err := s.Brief(h.Height - 1)
 		if err != nil || parent.Hash() != h.Parent {
 			break
 		}

@@ -95,7 +95,7 @@ func lastKeptBy(order forks.Order, s *store.Store) uint64 {
 		kept, known := order.KeptAt(height)
 		if !known {
 			break
-		} else if h, err := s.Header(height); err == nil && h.Hash() == kept {
+		} else if h, err := s.Brief(height); err == nil && h.Hash() == kept {
 			return height
 		}
 	}
@@ -131,7 +131,7 @@ func refuseExpired(s *store.Store, g *chain.Genesis, height uint64) error {
 	if height+1 >= tip.Height {
 		return nil
 	}
-	next, err := s.Header(height + 2) // A block expires by its child's time.
+	next, err := s.Brief(height + 2) // A block expires by its child's time.
 	if err != nil || !g.Expired(next.Anchor(), tip) {
 		return err
 	}
@@ -149,7 +149,9 @@ func saveBlobsAbove(ctx context.Context, s *store.Store, height uint64, dir stri
 			return errInterrupted
 		}
 		h, err := s.Header(height)
-		if err != nil {
+		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrSkipped) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		for i, ref := range h.Blobs {
