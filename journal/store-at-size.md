@@ -38,7 +38,7 @@ So whole headers have a second file for as long as their blocks, and a shelf has
 
 Four cores of a busy EPYC VM, ext4 on a virtual disk. `go test -bench 'Rows|ManyBlobs' ./internal/storage/store`.
 
-GAINS
+
 
 A row of 128 blobs of 2 KiB is under 1 MiB, and is written buffered. Its cost is the fsync and the maps.
 

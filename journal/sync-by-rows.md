@@ -22,4 +22,4 @@ A peer sends a large block's header without reading its blobs. Once a row has fa
 
 ## Figures
 
-FIGURES
+
