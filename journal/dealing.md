@@ -40,6 +40,9 @@ The dial has two positions, and one validator's word turns it. A report from a t
 | Small posts' p99, s | 1.38, 1.01, 1.14 | **0.91, 0.95, 0.89** |
 | The slowest payload | 4.3, 2.9, 3.2 | 2.2, 2.9, 2.1 |
 
+Later changes to the way of a post met the healthy limits without the dial, at 0.81 to 0.86 s. It then mattered in a burst of 60 MB/s: the small posts' p99 went from 2.02, 2.04, 1.82 to 1.93, 1.47, 2.04, and the slowest payload from 9.2, 10.0, 10.2 to 7.9, 7.4, 8.4.
+Validators still received 1.5 bytes for each, so it had fallen for part of those runs. One report turned it off for 512 heights, which outlasts any burst. The pause now begins at 8 heights and grows.
+
 **It gains nothing on a full link.** There the dial falls at once, probably because some connection is always recovering from a drop.
 
 | 100 Mbit/s, 96 blobs a block | Dealt to all | The dial | The dial, never falling |
@@ -59,6 +62,11 @@ A profile at 240 blobs a block had the collector, page faults and fresh buffers 
 | Rows dealt by workers | 11.2 | 270 |
 | **Garbage may grow to six blocks, up to 288 MiB, and large frames are pooled** | **7.9** | 417 |
 | The same through `GOGC`, which returns fewer pages | 8.5 | 434 |
+
+With Harbor's mix, five validators at 15 MB/s took 17 ns a byte: the deciding goroutine 32%, sockets and TLS 22%, posts' signatures 10%, the disk 9%, and rebuilding with its hashes 7%.
+We guessed that the replica ran too often, and had it rest for up to 3 ms between passes. That gave 17.3 and 16.0 against 17.0: its share fell by two points, and the scheduler's rose by as much. Its work follows the posts, not the passes. It was left out.
+
+The classic code replaced Leopard where the parity is 16 or less. In `BenchmarkRow`, on a busy core, a rebuild fell from 1.07 to 0.45 ns a byte among 16 validators, and from 1.0 to 0.68 among 49. It changes nothing among 120.
 
 ## What is not met
 

@@ -10,8 +10,9 @@ import (
 const (
 	// A row is first dealt to a spareDivisor'th more relays than it needs: 85 of 119.
 	spareDivisor = 16
-	// fullHeights is for how long rows are dealt to all after a validator was short. Mute relays can delay one height in so many.
-	fullHeights = 512
+	// After a validator was short, rows are dealt to all for a pause of leastPause to mostPause heights. It is four times
+	// the last, and a quarter of that for each calmHeights since that ended. So a false alarm costs little, and mute relays delay few heights.
+	leastPause, mostPause, calmHeights = 8, 512, 64
 )
 
 // dial saves the bytes that would only make up for mute relays, while none is. A proposer deals each thinly
@@ -22,7 +23,16 @@ const (
 type dial struct {
 	next      int    // the validator with which the next row's relays begin
 	fullUntil uint64 // the height from which relays are spared again
+	pause     uint64 // the latest, in heights
 	reported  uint64 // the last height at which we have said that we are short
+}
+
+// fall has rows dealt to all from a height on. Reports during a pause only prolong it.
+func (d *dial) fall(height uint64) {
+	if height >= d.fullUntil {
+		d.pause = min(max(leastPause, 4*d.pause>>(2*((height-d.fullUntil)/calmHeights))), mostPause)
+	}
+	d.fullUntil = height + d.pause
 }
 
 // spare returns the relays that one of our rows can do without for now. Those that seem dead or slow count for nothing,
@@ -58,7 +68,7 @@ func (sp *Spreader) OnShort(m *wire.Short) {
 	if m.Height < height-1 || m.Height > height+1 { // Whoever is that far off has other reasons to be short.
 		return
 	}
-	sp.dial.fullUntil = height + fullHeights
+	sp.dial.fall(height)
 	for _, s := range sp.spreads {
 		for _, d := range s.deals {
 			for i := range d.spared.All() {
@@ -83,9 +93,10 @@ func (sp *Spreader) reportIfShort() {
 		if d.assembly == nil || d.assembly.Short() == 0 || !shard.IsThin(charter, 0, d.label.Row) {
 			continue
 		}
-		quiet := !s.lastShard.IsZero() && sp.checker.isIdle() && sp.env.DueOrWake(s.lastShard.Add(sp.env.Stretch(timing.Delay(0)*3/2)))
+		quiet := !s.lastShard.IsZero() && sp.checker.isIdle() && sp.env.DueOrWake(s.lastShard.Add(sp.env.Stretch(2*timing.Delay(0))))
 		if quiet || !d.halfAt.IsZero() && sp.env.DueOrWake(d.halfAt.Add(sp.env.Stretch(2*timing.Delay(0)+timing.Spreading(charter, sp.SpreadBytes())))) {
-			sp.dial.reported, sp.dial.fullUntil = h.Number(), h.Number()+fullHeights
+			sp.dial.reported = h.Number()
+			sp.dial.fall(h.Number())
 			sp.validators.Broadcast(&wire.Short{Height: h.Number()})
 			sp.env.Logger.Info("short of shards, so proposers will deal to every relay", "height", h.Number())
 			return

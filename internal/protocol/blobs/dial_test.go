@@ -94,3 +94,27 @@ func TestAValidatorSaysOnceThatItIsShortEvenIfLiarsKeepShardsComing(t *testing.T
 		}
 	}
 }
+
+func TestThePauseGrowsWhileValidatorsStayShortAndShrinksWhenTheyDoNot(t *testing.T) {
+	n, serial := newDealer(t), 0
+	isSparing := func() bool {
+		serial++
+		return len(n.dealTo(rowOf(append(fullRow(0).Blobs()[:5:5], sized(serial+9, chain.MaxBlobSize))...))) <= 11
+	}
+	commit := func(count int) {
+		for range count {
+			n.Commit("a")
+		}
+		n.tend()
+	}
+	for _, c := range []struct{ calm, pause int }{{0, 8}, {0, 32}, {64, 32}, {128, 8}} {
+		commit(c.calm)
+		n.spreader.OnShort(&wire.Short{Height: n.Heights.Current().Number()})
+		if commit(c.pause - 1); isSparing() {
+			t.Fatalf("%+v: the pause was shorter", c)
+		}
+		if commit(1); !isSparing() {
+			t.Fatalf("%+v: the pause was longer", c)
+		}
+	}
+}
