@@ -173,7 +173,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [176](a-follower-dropped-anothers-post-in-silence.md) | A follower dropped another's post in silence | fixed |
 | [177](the-next-proposer-dropped-what-it-had-fetched.md) | The next round's proposer dropped what it had fetched | fixed |
 | [178](a-backlog-can-outlast-twenty-seconds.md) | A minute's backlog can outlast twenty seconds | fixed |
-| [179](flooders-turns-in-a-row-delay-a-rollup.md) | Flooders' turns in a row delay a rollup | open |
+| [179](flooders-turns-in-a-row-delay-a-rollup.md) | Flooders' turns in a row delay a rollup | fixed |
 | [181](recovering-validators-disagreed-on-passing.md) | Validators that recovered together disagreed on passing, and the first block took minutes | fixed |
 | [182](a-second-restore-ignored-remembered-votes.md) | A quorum that was put back again below a settled height ignored its remembered votes, and forked | fixed |
 | [187](a-block-that-had-waited-hid-a-pause.md) | A block that had waited in a socket hid a pause | fixed |

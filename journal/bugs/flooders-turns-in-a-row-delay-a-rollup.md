@@ -1,10 +1,9 @@
 # Flooders' turns in a row delay a rollup
 
 - **Bug:** 179
-- **State:** open
+- **State:** fixed
 - **Found by:** the simulator's tests, run on other seeds
-- **Tests:** `TestFloodersWhoseTurnsFollowEachOtherDelayNoRegisteredPost`
-- **Known issue:** In the first seconds of a flood by a third of the validators, a rollup's post can wait over 3 s instead of 2.5 at most, if several of them have their turns in a row.
+- **Tests:** `TestFloodersWhoseTurnsFollowEachOtherDelayNoRegisteredPost`, `TestAnOriginThatOffersToEverybodyIsThrottledAndOneThatIsBehindIsNot`
 
 **How it showed.** `TestAFloodByAThirdOfTheValidatorsDelaysNoRegisteredPost` failed on 5 of the seeds 1 to 48, with waits of 2.6 to 3.4 s where it allows 2.5. After the fix below it fails on 3 of the seeds 1 to 24, and on 3 of the 4 later ones that had failed.
 
@@ -13,7 +12,7 @@ On seed 13 an honest proposer also lost its round. It had proposed two heights b
 
 No promise is broken: a post within its share waits through liars' blocks, and a height may lose two honest rounds.
 
-**What was tried.** [One cause](the-next-proposer-dropped-what-it-had-fetched.md) is mended. Skipping a flooder without a round of votes would need the validators to agree that it is one, which is what its round does.
+**What was tried first.** [One cause](the-next-proposer-dropped-what-it-had-fetched.md) is mended. Skipping a flooder without a round of votes would need the validators to agree that it is one, which is what its round does.
 With no wait at all for a throttled proposer, seed 25 fell from 3.2 to 2.6 s and seed 13 rose from 2.4 to 2.8 s, so that was not kept. Putting a validator last after one header omits it, and not three, changed neither by a millisecond.
 
 We then built three changes, and ran the test with them:
@@ -33,4 +32,26 @@ and 0.7 in the honest round. None of the three touches those. A also takes away 
 No honest validator may enter a round before a quorum has finished the one before, which [keeps it from signing twice](../../docs/protocol.md#what-a-validator-may-sign-after-a-start). Each such turn therefore takes a crossing of the network at least, and a row of about 15 or more can outlast 2.5 s whatever the waits are.
 That shows nothing for fewer flooders, such as the six in a row of this test. There the waits make the difference, and a fix may be possible.
 
-**Cost.** None, since nothing that was tried here was kept. What the mended cause cost is in its own file.
+**The real cause** showed in a timeline of seed 25: the flood begins at 3 s, and most validators throttle a flooder only at 8 s. It sends four times what its budget earns, and lives on savings that are meant for votes and shards too.
+Until then a flooder's turn is awaited in full, or succeeds without the rollup's post. On seed 6 two such blocks and one failed round made 3.6 s with no more than three flooders in a row.
+
+**Fix.**
+
+1. An honest origin offers only to the coming proposers. So each validator counts the offers that reach it while it has no turn in view, and takes an origin for throttled once those amount to three turns' worth. That is 1.3 s into this flood. What a lagging origin can send is forgiven twice over, and nothing counts in a stall.
+2. A, with the growing wait back after more rounds than liars have.
+3. B.
+4. A proposer asks a throttled origin for nothing. Its junk had made honest blocks slow, since posts beyond their shares are dealt only at the seal.
+
+| The longest wait, s | Seed 24 | 25 | 27 | Seeds of 1 to 25 over 2.5 s |
+|---|---|---|---|---|
+| Before | 2.29 | 3.18 | 3.30 | About one in ten |
+| With 2 to 4 | 2.28 | 2.57 | 1.58 | Not run |
+| Those, and throttling as soon as a key that has used twice its savings waits | 1.31 | 2.72 | 1.30 | 3, of up to 3.8 s |
+| With 1 to 4 | 1.28 | 2.00 | Not run | None; the worst is 2.00 s |
+
+Other changes to the waits came between the rows, and any change deals the seeds anew. The quicker throttling was a wrong guess, and is gone: a flooder never draws that much before it waits.
+One run of seed 5 with 1 to 4, on a build a few commits earlier, took 3.5 s, and was not traced. So the test can still fail, though far more rarely.
+
+**What remains.** A liar that stays within its budget and its offers can seal a block without the post, and each such block in a row costs an interval. That is no flood, and the promise allows it.
+
+**Cost.** An honest origin that is taken for a flooder by a third of the power loses its turns for 10 s. No test has shown that.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/wan"
 )
 
@@ -60,9 +59,6 @@ func TestFloodersWhoseTurnsFollowEachOtherDelayNoRegisteredPost(t *testing.T) {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	if known.Sometimes(t, 179, "that was saved: want") {
-		return
-	}
 	floodByAThird(t, 25)
 }
 

@@ -269,3 +269,23 @@ func TestTheNextRoundsProposerKeepsWhatItHasAskedForUntilTheRoundEnds(t *testing
 		t.Error("it has dropped the blob")
 	}
 }
+
+func TestAnOriginThatOffersToEverybodyIsThrottledAndOneThatIsBehindIsNot(t *testing.T) {
+	const flooder, laggard, turn = 1, 2, 4 * 6
+	n := newNode(t, bystander, oneRegion)
+	isThrottled := func(origin int) bool { return n.Env.IsThrottled(net.Validators[origin].Key) }
+	for height := range 40 {
+		n.commit(time.Second, "b")
+		for i := range 3 * turn {
+			if n.offered(flooder); i < turn && height%8 == 0 {
+				n.offered(laggard)
+			}
+		}
+		if isThrottled(laggard) || height >= 8 && !isThrottled(flooder) {
+			t.Fatalf("at height %d it throttles the flooder: %t, and the other: %t", height, isThrottled(flooder), isThrottled(laggard))
+		}
+	}
+	if n.Wait(timing.StrayFor); isThrottled(flooder) {
+		t.Error("it stays throttled")
+	}
+}
