@@ -384,3 +384,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [580](a-new-keepers-range-went-back.md) | The range of a node that became a keeper went back | fixed |
 | [780](a-head-was-below-a-recorded-precommit.md) | A validator whose store had lost a block signed a head below its last precommit | fixed |
 | [680](lost-shards-delay-a-bare-quorum.md) | Lost shards delay a bare quorum | partly fixed |
+| [700](a-large-batch-was-passed-over-for-ever.md) | An idle chain passed over a large batch until it timed out | fixed |

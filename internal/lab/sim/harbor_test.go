@@ -15,7 +15,8 @@ var (
 	harborValidators = flag.Int("harbor", 10, "how many validators TestAQuarterOfHarbor has")
 	harborSeed       = flag.Uint64("harbor-seed", 1, "of its network and traffic")
 	harborBurst      = flag.Float64("harbor-burst", 2, "how many times the load its burst has")
-	harborSeconds    = flag.Int("harbor-seconds", 4, "how long its calm and its burst each last")
+	harborSeconds    = flag.Int("harbor-seconds", 4, "how long its calm lasts")
+	harborBurstFor   = flag.Int("harbor-burst-seconds", 4, "and its burst")
 )
 
 // quarter plays Harbor's traffic with a quarter of its bytes, on links and blocks that are a quarter as large.
@@ -94,7 +95,7 @@ func TestAQuarterOfHarbor(t *testing.T) {
 				length := time.Duration(*harborSeconds) * time.Second
 				q.offer("warm-up", 1, 2*time.Second)
 				q.offer("calm", 1, length)
-				q.offer("burst", *harborBurst, length)
+				q.offer("burst", *harborBurst, time.Duration(*harborBurstFor)*time.Second)
 				w.until("all posts are saved", func() bool { return q.waiting == 0 })
 				for i, class := range []string{"calm small", "calm batch", "calm payload", "burst small", "burst batch", "burst payload"} {
 					f, limit := figuresOf(q.waits[class]), []time.Duration{2, 3, 6, 4, 10, 12}[i]*time.Second

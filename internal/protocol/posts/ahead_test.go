@@ -33,8 +33,8 @@ func (n *node) ready(count int) (blobs []chain.Blob) {
 func spreadTwoAhead(t *testing.T) (n *node, spread, others []chain.Blob) {
 	n = nextProposer(t)
 	spread = n.ready(2)
-	if before, picks := n.fetcher.Prepare(); before != 0 || !slices.Equal(pool.Refs("a", n.fetcher.SpreadAhead(picks)), pool.Refs("a", spread)) {
-		t.Fatalf("it had spread %d blobs, and picks %v", before, picks)
+	if picks := n.fetcher.Prepare(); !slices.Equal(pool.Refs("a", n.fetcher.SpreadAhead(picks)), pool.Refs("a", spread)) {
+		t.Fatalf("it picks %v", picks)
 	}
 	return n, spread, n.ready(net.MaxBlobs)
 }
@@ -45,8 +45,8 @@ func areSpread(picks []queue.Pick) int {
 
 func TestPostsThatWereSpreadAheadAreNamedFirstAndOnce(t *testing.T) {
 	n, spread, others := spreadTwoAhead(t)
-	if count, picks := n.fetcher.Prepare(); count != 2 || len(picks) != 4 {
-		t.Fatalf("it has spread %d blobs, and would add %d", count, len(picks))
+	if picks := n.fetcher.Prepare(); len(picks) != 4 {
+		t.Fatalf("it would add %d blobs", len(picks))
 	}
 	n.commit(time.Second, "b")
 	picks, _ := n.fetcher.Plan(nil, false)
@@ -88,7 +88,7 @@ func TestNothingIsSpreadAheadOfAChangeToTheRegistry(t *testing.T) {
 	n.ready(1)
 	n.inventory.ReceiveRow(chaintest.Row("a", change))
 	n.offered(bystander, func(post *wire.Offered) { post.Signed = net.Post(0, change.Ref(chain.RegistryNamespace)).Signed() })
-	if _, picks := n.fetcher.Prepare(); picks != nil {
+	if picks := n.fetcher.Prepare(); picks != nil {
 		t.Errorf("it picks %v", picks)
 	}
 }
