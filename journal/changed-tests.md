@@ -83,6 +83,8 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | The checker's window of a payload, in `TestChaos` | A marked manifest that is committed again has a window of its own, as a blob has. Inside it 410 is now a breach too | A retry after the retry window used to get another commitment, so the checker knew only the first copy |
 | `TestAMisusedMessageHasNoEffect`, a request for a row | From a follower it must have no effect, where it led to a ban | Followers now ask for rows that are late |
 | `TestAThrottledProposerIsGivenUpAtOnce`, `TestAThrottledProposerIsGivenUpAfterItsSealToo` | The wait in round 0 is nothing, and not a quarter of a lost proposer's | [Bug 179](bugs/flooders-turns-in-a-row-delay-a-rollup.md) |
+| `TestProposersThatHoardPiecesOnlyDelayAPayload` | It posts on until the liars have hoarded 16 pieces | With eight payloads they could have no turn, and it failed for showing nothing |
+| `TestSeedsOnAWideChain` | `block_bytes` grows with `max_blobs` | Its clients made batches that no block could hold |
 | `TestFloodersWhoseTurnsFollowEachOtherDelayNoRegisteredPost` | The mark of an open bug is gone | The same |
 | `TestAMisusedMessageHasNoEffect` | A validator's refusal of a post that was never sent is ignored, and bans nobody | A proposer now declines posts with it, and that can cross a commit |
 | The tests of `order`, `pool` and `queue`, and four planted bugs | Counts of blobs are given as the weight of so many full ones. The bugs make the same mistakes in the new code | [Room is counted by weight](fetch-ahead.md) |

@@ -110,8 +110,8 @@ func TestProposersThatHoardPiecesOnlyDelayAPayload(t *testing.T) {
 		c, entry := w.clients, w.nodes[10]
 		c.quiet = true
 		w.run(3 * time.Second)
-		c.smallPosts(20 * time.Second)
-		for range 8 {
+		c.smallPosts(time.Minute)
+		for i := 0; i < 8 || i < 40 && w.coverage["lie: hoarded blobs"] < 16; i++ {
 			began, payload := w.now, chain.MaskPayload(c.randomBlobs(8, chain.MaxBlobSize))
 			var last uint64
 			var manifest chain.Receipt
@@ -135,7 +135,7 @@ func TestSeedsOnAWideChain(t *testing.T) {
 	var wide []scenario
 	for seed := *firstSeed; uint64(len(wide)) < 2+*seedCount/400; seed++ {
 		if s := draw(seed % timings); s.maxBlobs > 6 && len(s.powers) < 14 {
-			s.load, s.bandwidth = s.load*float64(s.maxBlobs)/256, s.bandwidth/s.maxBlobs*256
+			s.load, s.bandwidth, s.blockBytes = s.load*float64(s.maxBlobs)/256, s.bandwidth/s.maxBlobs*256, min(s.blockBytes/s.maxBlobs, chain.MaxBlobSize)*256
 			s.maxBlobs, s.pace, s.payloads = 256, []chain.Pace{chain.Eager, chain.Eager, chain.Steady}[len(wide)%3], true
 			wide = append(wide, s)
 		}

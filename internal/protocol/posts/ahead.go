@@ -4,12 +4,14 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
 	"github.com/barge-chain/barge/internal/protocol/posts/queue"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // givenHeights is for how many heights above its tip a validator keeps what it is given. An origin may be a block ahead.
@@ -28,8 +30,9 @@ type prefetcher struct {
 }
 
 type comingTurn struct {
-	queue     *queue.Queue // nil while it has nothing that the Fetcher has not taken over
-	review    review[bool] // by whether the disks are full
+	queue     *queue.Queue    // nil while it has nothing that the Fetcher has not taken over
+	review    review[[2]bool] // by whether the disks are full, and whether it gathers
+	began     time.Time       // when it was first given a post
 	isOurs    bool
 	judgedAt  uint64 // the height at which that was worked out
 	isAwaited bool   // posts wait for a later turn
@@ -56,7 +59,10 @@ func (p *prefetcher) onOffer(origin int, m *wire.Offer) {
 		return
 	}
 	if t.queue == nil {
-		t.queue, t.review = queue.New(p.env.Charter), review[bool]{}
+		t.queue, t.review = queue.New(p.env.Charter), review[[2]bool]{}
+	}
+	if t.began.IsZero() {
+		t.began = p.Now()
 	}
 	t.queue.Add(p.queueWorld, origin, m)
 }
@@ -84,10 +90,15 @@ func (p *prefetcher) fetch(from uint64) {
 	}
 }
 
-// fetchFor leaves a turn's reserve to the posts that are still to come.
+// fetchFor leaves a turn's reserve to the posts that are still to come. Under a backlog all origins give at about the same
+// time, and the nearest must not get the whole turn. So until the others have been heard it asks for a sixth of a turn only.
 func (p *prefetcher) fetchFor(height uint64) {
 	t, charter := p.turns[height], p.env.Charter
-	if t.queue == nil || !t.review.isDueOrWake(p.env, p.noRoom, t.queue.Version(), rest(t.queue.Len(), restPerOffer)) {
+	if t.queue == nil {
+		return
+	}
+	gathers := !p.env.DueOrWake(t.began.Add(timing.Crossing))
+	if !t.review.isDueOrWake(p.env, [2]bool{p.noRoom, gathers}, t.queue.Version(), rest(t.queue.Len(), restPerOffer)) {
 		return
 	}
 	if tip := p.Tip().Height; t.judgedAt != tip+1 {
@@ -97,7 +108,11 @@ func (p *prefetcher) fetchFor(height uint64) {
 		return
 	}
 	capacity := p.shares.CapacityIn(0)
-	turn := queue.Turn{Height: height, Room: charter.MaxBlockBytes(), Spent: charter.MaxBlockBytes() - max(capacity-order.Reserve(charter), capacity/2), Patient: true}
+	bytes := max(capacity-order.Reserve(charter), capacity/2)
+	if gathers {
+		bytes = capacity / 6
+	}
+	turn := queue.Turn{Height: height, Room: charter.MaxBlockBytes(), Spent: charter.MaxBlockBytes() - bytes, Patient: true, Gathers: gathers}
 	t.review.againAt(p.env, p.asker.plan(t.queue, turn).Overdue)
 }
 

@@ -154,8 +154,25 @@ func (n *node) prepare() {
 	for range 3 {
 		n.fetcher.Prepare()
 		n.Host.FinishBackground()
-		n.Wait(ms)
+		n.Wait(timing.Crossing)
 	}
+}
+
+func TestPostsThatHaveBeenAskedForKeepTheirPlacesAndTheNearestOriginDoesNotGetTheTurn(t *testing.T) {
+	n := newWideNode(t, wideProposer(4))
+	n.gives(wideOrigin, 4, 10)
+	n.fetcher.Prepare()
+	if wants, _ := blobstest.Take[*wire.Want](n.Node); len(wants) != 8 {
+		t.Fatalf("at first it asks for %d blobs", len(wants))
+	}
+	n.prepare()
+	blobstest.Take[*wire.Want](n.Node)
+	older := wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[wideOrigin], nil, pool.Refs("large", n.fullBlobs(4)), 0), Waited: time.Second}
+	n.fetcher.OnOffer(wideOrigin, &wire.Offer{Height: 4, Posts: []wire.Offered{older}})
+	if n.prepare(); len(n.Host.Sent[wideNet.Validators[wideOrigin].Key]) != 1 {
+		t.Errorf("for an older post it sends %v", n.Host.Sent)
+	}
+	blobstest.ExpectSent[*wire.Refusal](n.Node, wideOrigin)
 }
 
 func TestAProposerFetchesTwoHeightsAheadAndDeclinesWhatIsBeyondHalfATurn(t *testing.T) {

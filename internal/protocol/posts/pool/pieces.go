@@ -11,6 +11,9 @@ import (
 // withheldAfter is how many full blocks may pass pieces over before the other standbys get them too. A block with room counts twice.
 const withheldAfter = 8
 
+// givenAhead is how many eager blocks go by before the one that pieces are given to. Those do not pass them over.
+const givenAhead = 2
+
 // MarkPieces says that a client's post is pieces of a payload. On a chain with large blocks a follower then hands
 // it to one standby only, for as long as that one serves. A post that another client waits for too keeps its backups.
 func (p *Pool) MarkPieces(client Client) {

@@ -37,6 +37,8 @@ type Turn struct {
 	Patient bool
 	// AtOnce means that few such posts are waited for, unless the block has only posts that were given to it ahead. Hurried means that it has named another.
 	AtOnce, Hurried bool
+	// Gathers means that other origins may be about to give older posts, so none is declined yet.
+	Gathers bool
 	// Lot is a random number that no origin knows.
 	Lot uint64
 	// Slowness stretches the time that an origin has to answer, and decides the form that it is asked for.
@@ -131,7 +133,9 @@ func (q *Queue) Plan(w World, t Turn) Plan {
 		if manifests = slices.DeleteFunc(manifests, func(post *order.Post) bool { return !p.isComplete(post) }); len(manifests) > 0 {
 			p.pick(w.Shares().InTurns(manifests, len(manifests)), t)
 		}
-		p.decline(posts)
+		if !t.Gathers {
+			p.decline(posts)
+		}
 	}
 	p.trim(arranged)
 	p.Forgers, p.Checks = p.checker.forgers, p.checker.checks
@@ -268,7 +272,30 @@ func (p *planner) arrange(posts []*order.Post, t Turn, counts func(*order.Post) 
 	shares, had := p.world.Shares(), order.Had{}
 	shares.AdvanceBatch(arranged, t.Height)
 	maps.Copy(had, t.Had)
-	return shares.Halve(p.givenFirst(arranged), had)
+	return shares.Halve(p.givenFirst(p.askedFirst(arranged)), had)
+}
+
+// askedFirst lets the given posts that are here or on their way keep their places among those of their account.
+// To drop one for an older that another origin has given later would waste its bytes, and make it miss two more heights.
+func (p *planner) askedFirst(arranged []*order.Post) []*order.Post {
+	places, asked, others := map[order.Account][]int{}, map[order.Account][]*order.Post{}, map[order.Account][]*order.Post{}
+	for i, post := range arranged {
+		if !p.isGiven(post) || post.Advanced {
+			continue
+		}
+		places[post.Account] = append(places[post.Account], i)
+		if _, isFetched := p.fetched[post.Refs[0].Commitment]; isFetched || p.isComing(post) {
+			asked[post.Account] = append(asked[post.Account], post)
+		} else {
+			others[post.Account] = append(others[post.Account], post)
+		}
+	}
+	for account, places := range places {
+		for i, post := range append(asked[account], others[account]...) {
+			arranged[places[i]] = post
+		}
+	}
+	return arranged
 }
 
 // givenFirst puts back the posts of the commons, and those beyond their shares, that would displace what has been fetched ahead.
