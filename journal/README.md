@@ -10,6 +10,8 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [progress.md](progress.md) | Why can liars cost a round, and never minutes? |
 | [sealing.md](sealing.md) | When does a proposer seal, and when do the others give up on it? |
 | [timeouts.md](timeouts.md) | How long does a round wait when the machines are too slow? |
+| [wasted-turns.md](wasted-turns.md) | What may a frozen or lying proposer cost, and how long is it remembered? |
+| [leaving.md](leaving.md) | When does a node stop that has been told to? |
 | [eager.md](eager.md) | Can the wait be shorter than a block? |
 | [recovery.md](recovery.md) | How does a validator with an old or empty disk avoid signing twice? |
 | [signing-copies.md](signing-copies.md) | Why has the signing record two copies, and what does the second cost? |

@@ -30,6 +30,10 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | `TestValidatorsOfTwoErasAreNoQuorum`, `TestAQuorumThatSeesAnOrderWhichItLacksCommitsNothing`, `TestANodeThatLacksTheOrderTakesNoBlockOfItsEraAndSaysSo`, `TestAFollowerHeedsOnlyTheEraOfItsOrderOrOfItsOwnBlocks` | A node without the order no longer follows its era | Stricter on answers. A new test has such a node follow once a peer has passed the order on |
 | `TestHowManyBlocksAWindowLasts` | A first block is 500 minutes ahead, not a year, and pauses expiry for all of that | The cap on the pause was bug 13 |
 | The harness, `TestChaos`, the scripts, and the tests of `barge bench`, `barge devnet` and a launch | They name the steady pace, which was the default. `TestChaos` also runs at the eager one | Not yet read |
+| `TestWhenTheWaitForAProposalEnds`, `TestHowLongAValidatorWaitsForAProposal`, three tests of the waits for reports and votes, `TestDurationsRelate` | They state the [new waits](wasted-turns.md), as exactly as the old | Not yet read |
+| `TestALiarCannotHideAPolkaInEveryRound`, the two tests of `collusion_test.go`, the adversary's `vote timeout` | The liars aim at the new end of the wait for votes. The first three still fail if the attack misses | Not yet read |
+| The model checker's `outlastsReports` | It cites the wait that now bounds those for votes. Its verdicts are as before | Not yet read |
+| `TestNodesThatShareACoreSaveEveryPost`, `TestSavedAttacks` | They also run at the eager pace | Not yet read |
 | The record's checker for real nodes | It allows a 410 by W3 once the window has really passed | The fix of bug 157. The simulator's is unchanged |
 
 ## Tests of open bugs

@@ -385,3 +385,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [780](a-head-was-below-a-recorded-precommit.md) | A validator whose store had lost a block signed a head below its last precommit | fixed |
 | [680](lost-shards-delay-a-bare-quorum.md) | Lost shards delay a bare quorum | partly fixed |
 | [700](a-large-batch-was-passed-over-for-ever.md) | An idle chain passed over a large batch until it timed out | fixed |
+| [740](a-held-commit-kept-a-liars-turns.md) | A liar that held its commit back kept its turns | fixed |
+| [741](a-commit-for-a-few-slowed-every-height.md) | A commit that was shown to a few slowed every height | fixed |

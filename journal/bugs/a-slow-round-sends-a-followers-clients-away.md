@@ -18,4 +18,7 @@ In the first two the heads are those of a real validator that takes posts. The t
 **Fix.** None was tried. In the first case the follower could count from when it hears a quorum again, but it has that on its upstream's word, and a liar could then put off the 503 again and again. In the second it could wait for one more answer, which makes every due 503 later than T1 allows.
 In the third it is given just what it is if three liars sign patience on a chain that has stopped, where it must say 503 (`TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait`). So no rule on those seven heads meets both. If more validators answer, that is not shown.
 
+[Shorter rounds](../wasted-turns.md) make the second and third case rarer, since a liar's round now takes under 3 s, but mend none. The first would need a second kind of patience in a signed head, for a validator's own start, which a follower believes only from a quorum.
+The third would need heads that prove their failed round. Neither was built.
+
 **Cost.** None yet.

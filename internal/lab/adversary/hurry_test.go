@@ -28,3 +28,14 @@ func TestLiarsThatSealLateAndEmptyDelayAPostLittle(t *testing.T) {
 		t.Error("want some blocks of the liars, and a p99 of 4 s at most")
 	}
 }
+
+// Bug 740: they let their rounds fail, and then show a commit of that round, so that no header can blame them.
+func TestLiarsThatHoldTheirCommitsBackLoseTheirTurns(t *testing.T) {
+	t.Parallel()
+	trial := eagerGame(0)
+	trial.Heights = 130
+	o := Play(load(t, "testdata/open/held-commits.json"), trial)
+	if expectNoHarm(t, o); 2*o.LiarsBlocks > o.LiarsTurns {
+		t.Error("they have kept most of their turns")
+	}
+}
