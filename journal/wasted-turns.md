@@ -98,3 +98,22 @@ We rejected a vote by the next 64 headers: small validators can have half of the
 
 The limit for a slow turn is what liars can make an honest one take. Anything lower would let them put honest validators last, and raise their own share to 48%. **So a liar that stays just inside the waits is never punished,** and that sets the floor of the figures below.
 
+## Where it stands
+
+With 1,000 posts and seed 1, one run each. "Before" is `fac3b5d7`, and "after" has rows too, at `950b9256` or just later. No run lost an honest round or left a post unsaved.
+
+| The liars | Before | After | Their blocks | Target |
+|---|---|---|---|---|
+| `wasted-turns` | 28.8; seeds 2 and 3 gave 118.3 and 29.2 | 9.5 | 1.3% | 10 |
+| `held-commits`, bred against the new waits | not run | **26.3**; seed 2 gave **36.0** | 8.8% | 10 |
+| `late-and-empty` | not run; sealing at a fixed 1.3 s gave 7.0, 12.2 and 7.8, and lost over half of the turns | **13.0** | 32.0% | 4 |
+| `says-it-is-behind`, model-written | not run | **19.4** | 31.4% | 4 |
+
+**Both targets are missed.** The first 300 posts of `late-and-empty` had given 4.1 before rows. We have not found out whether the later posts or the rows make the difference. Six hours were not run.
+The bottleneck is the six blobs of an honest block: liars that keep a third of the turns, at 1.3 s each, leave little more than the load.
+
+Three searches ran, of four or five minutes each. For lost rounds, over 5,800 games among 7 found no height that lost one. For the wait, 1,300 games among 13 found `held-commits`.
+The third, after complaints, climbed from 2.2 to 20.1 s above the ideal in 664 games, and was stopped before it had saved its finding. **So a worse tactic than those above may exist.** It had `-eager -validators 10 -goal wait -heights 30 -without delay -seed 3`, and went on from these four.
+No search has yet climbed on the liars' share of blocks, which is how false complaints would show.
+
+60 real nodes on one core saved all 182 posts at the eager pace, with two lost rounds and a p99 of 37 s (`barge bench --validators 50 --followers 10 --duration 60s --retention 60s --seed 1`, one run).
