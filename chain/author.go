@@ -7,12 +7,11 @@ type Author struct {
 	charter *Charter
 	key     PrivateKey
 	ticket  *Ticket
-	genuine map[Ticket]bool
 }
 
-// NewAuthor returns the author that has a key, and a ticket or nil. It is not safe for concurrent use.
+// NewAuthor returns the author that has a key, and a ticket or nil.
 func (ch *Charter) NewAuthor(key PrivateKey, ticket *Ticket) *Author {
-	return &Author{ch, key, ticket, map[Ticket]bool{}}
+	return &Author{ch, key, ticket}
 }
 
 // Sign is [Genesis.SignTry] followed by [Charter.VerifyPost].
@@ -20,5 +19,5 @@ func (a *Author) Sign(refs []BlobRef, at time.Duration, first FirstTry) (Verifie
 	if err := a.charter.CheckPost(refs); err != nil {
 		return VerifiedPost{}, err
 	}
-	return a.charter.acceptPost(a.charter.SignTry(a.key, a.ticket, refs, at, first), a.genuine)
+	return a.charter.acceptPost(a.charter.SignTry(a.key, a.ticket, refs, at, first))
 }

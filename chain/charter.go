@@ -37,9 +37,11 @@ type Charter struct {
 
 	validatorsHash Hash
 	totalPower     uint64
-	keys           []*ed25519.ExpandedPublicKey // the voting keys
-	indexes        map[PublicKey]int            // by network key
-	voters         map[PublicKey]int            // by voting key
+	keys           []*ed25519.ExpandedPublicKey                 // the voting keys
+	indexes        map[PublicKey]int                            // by network key
+	voters         map[PublicKey]int                            // by voting key
+	tickets        *memo[Ticket, struct{}]                      // the genuine ones
+	authors        *memo[PublicKey, *ed25519.ExpandedPublicKey] // of posts
 }
 
 // Member is a validator under a charter. In the first, its one key of the genesis is both its network key and its voting key.
@@ -69,6 +71,7 @@ func (g *Genesis) firstCharter() (*Charter, error) {
 
 // indexMembers checks the members, and sets the fields that follow from them.
 func (ch *Charter) indexMembers() error {
+	ch.tickets, ch.authors = &memo[Ticket, struct{}]{}, &memo[PublicKey, *ed25519.ExpandedPublicKey]{}
 	ch.indexes, ch.voters = map[PublicKey]int{}, map[PublicKey]int{}
 	names := map[string]bool{}
 	set := []byte("barge/1/validators\x00")

@@ -109,11 +109,14 @@ const latestPostTime = 200 * 365 * 24 * time.Hour
 
 // VerifyPost checks that p was signed by the author that it names.
 func (ch *Charter) VerifyPost(p SignedPost) (VerifiedPost, error) {
-	verified, err := ch.acceptPost(p, map[Ticket]bool{})
-	if err == nil && !ed25519.VerifyWithOptions(p.Author[:], ch.signedBytes("post", p.claim()), p.Signature[:], zip215) {
+	verified, err := ch.acceptPost(p)
+	if err != nil {
+		return VerifiedPost{}, err
+	}
+	if author, err := ch.authors.get(p.Author, expand); err != nil || !ed25519.VerifyExpandedWithOptions(author, ch.signedBytes("post", p.claim()), p.Signature[:], zip215) {
 		return VerifiedPost{}, errPostSignature
 	}
-	return verified, err
+	return verified, nil
 }
 
 // Reverify holds a post that may have been verified under another charter to this one's limits and tickets.
@@ -121,20 +124,31 @@ func (ch *Charter) Reverify(p VerifiedPost) (VerifiedPost, error) {
 	if ch.NewestCharter().Number == 0 {
 		return p, nil
 	}
-	return ch.acceptPost(p.signed, map[Ticket]bool{})
+	return ch.acceptPost(p.signed)
 }
 
 // VerifyPosts is [Charter.VerifyPost] for many posts, all of which must be good. It checks
-// their signatures together and each ticket once, which for a large block takes under half the time.
+// their signatures together, which for a large block takes under half the time.
 func (ch *Charter) VerifyPosts(posts []SignedPost) ([]VerifiedPost, error) {
-	batch, tickets := ed25519.NewBatchVerifierWithCapacity(len(posts)), map[Ticket]bool{}
+	if len(posts) == 1 { // A batch of one is slower.
+		verified, err := ch.VerifyPost(posts[0])
+		if err != nil {
+			return nil, err
+		}
+		return []VerifiedPost{verified}, nil
+	}
+	batch := ed25519.NewBatchVerifierWithCapacity(len(posts))
 	verified := make([]VerifiedPost, len(posts))
 	for i, p := range posts {
 		var err error
-		if verified[i], err = ch.acceptPost(p, tickets); err != nil {
+		if verified[i], err = ch.acceptPost(p); err != nil {
 			return nil, err
 		}
-		batch.AddWithOptions(p.Author[:], ch.signedBytes("post", p.claim()), posts[i].Signature[:], zip215)
+		author, err := ch.authors.get(p.Author, expand)
+		if err != nil {
+			return nil, errPostSignature
+		}
+		batch.AddExpandedWithOptions(author, ch.signedBytes("post", p.claim()), posts[i].Signature[:], zip215)
 	}
 	if len(posts) > 0 && !batch.VerifyBatchOnly(nil) {
 		return nil, errPostSignature
@@ -142,21 +156,28 @@ func (ch *Charter) VerifyPosts(posts []SignedPost) ([]VerifiedPost, error) {
 	return verified, nil
 }
 
+func expand(key PublicKey) (*ed25519.ExpandedPublicKey, error) {
+	return ed25519.NewExpandedPublicKey(key[:])
+}
+
+// isGenuine checks a ticket once. A follower's comes with each of its posts, and costs more to check than the post.
+func (ch *Charter) isGenuine(t Ticket) bool {
+	_, err := ch.tickets.get(t, func(t Ticket) (struct{}, error) { return struct{}{}, ch.VerifyTicket(t) })
+	return err == nil
+}
+
 var errPostSignature = fmt.Errorf("%w on a post", ErrSignature)
 
-// acceptPost checks all of a post but its own signature. genuine is the tickets that have been checked already.
-func (ch *Charter) acceptPost(p SignedPost, genuine map[Ticket]bool) (VerifiedPost, error) {
+// acceptPost checks all of a post but its own signature.
+func (ch *Charter) acceptPost(p SignedPost) (VerifiedPost, error) {
 	if err := ch.CheckPost(p.Refs); err != nil {
 		return VerifiedPost{}, err
 	}
 	if p.Time < 0 || p.Time > latestPostTime || p.Time%time.Millisecond != 0 || !p.FirstTry.Stated && p.FirstTry.Millis != 0 {
 		return VerifiedPost{}, errPostSignature
 	}
-	if t := p.Ticket; t != nil {
-		if t.Key != p.Author || !genuine[*t] && ch.VerifyTicket(*t) != nil {
-			return VerifiedPost{}, fmt.Errorf("%w on the ticket of a post's author", ErrSignature)
-		}
-		genuine[*t] = true
+	if t := p.Ticket; t != nil && (t.Key != p.Author || !ch.isGenuine(*t)) {
+		return VerifiedPost{}, fmt.Errorf("%w on the ticket of a post's author", ErrSignature)
 	}
 	_, isMember := ch.NameOf(p.Author)
 	return VerifiedPost{p, p.Time + ch.PostLifetime(), p.Ticket != nil || isMember}, nil

@@ -122,3 +122,23 @@ func TestNoClockExtendsOrRevivesASignature(t *testing.T) {
 		walk(tip, 5)
 	}
 }
+
+func TestAGoodTicketVouchesForNoOtherLaterOn(t *testing.T) {
+	n, refs := chaintest.New(4), []chain.BlobRef{chaintest.Blob([]byte("a")).Ref("a")}
+	good := n.SignPost(chaintest.Key("f000"), n.Ticket("f000"), refs, 0)
+	renamed, forged := *good.Ticket, *good.Ticket
+	renamed.Name = "f001"
+	forged.Signature[0]++
+	for range 2 {
+		for _, ticket := range []*chain.Ticket{good.Ticket, &renamed, &forged} {
+			post := good
+			post.Ticket = ticket
+			if _, err := n.VerifyPost(post); (err == nil) != (ticket == good.Ticket) {
+				t.Errorf("with %+v: %v", ticket, err)
+			}
+		}
+		if _, err := n.VerifyPost(n.SignPost(chaintest.Key("f001"), good.Ticket, refs, 0)); err == nil {
+			t.Error("another key has used the ticket")
+		}
+	}
+}

@@ -36,3 +36,25 @@ It turns once blocks hold thousands of blobs among many validators: 4,096 take 2
 - **A header's hash no longer covers its list directly,** so tests that changed `Blobs` in place forged nothing. The decoder and the validation of a header both check the list against the roots.
 - **A restarted proposer does not seal.** The design has it re-stream its rows and seal them. It re-streams them, but the fence of a start then has it pass the round, as before.
 - **Three tests in virtual time sit at their limits,** and moved with the change: a tight link, a backlog and a frozen proposer. For the last, three seeds gave a p99 of 1.99, 1.75 and 1.95 s before, and 2.08, 1.62 and 1.85 s after.
+
+## Measurements
+
+All on a busy machine, with four validators on four cores and a disk in memory. Each network figure is one run, and has the other changes of the same days in it.
+
+| Load | A validator | Its deciding goroutine | Of that, judging and building rows |
+|---|---|---|---|
+| Harbor's mix at 15 MB/s, five regions | 15.6 ns a byte | 8% of a core | about a fifteenth |
+| 235 full blobs a second, `max_blobs` 240 | 9.7 ns a byte | 59 ms a block | under a tenth |
+
+The second row was 11.8 ns and 152 ms, with seven validators. **It misses the 5 ns that were asked for.** Four validators each take a quarter of the posts and the turns, which 120 do not.
+Of that profile, sockets and TLS are 28%, the API 14%, planning and offering 14%, writing 10%, rebuilding and hashing 7%, and coding 5%.
+What rows gain by themselves was not measured: they landed between other changes, and no build has them alone.
+
+**Posts' signatures** were then the largest cost of a row: 12% of a validator under Harbor's mix. A follower's ticket was checked in every row, and its key unpacked for every post. Both are now remembered.
+`BenchmarkVerifyPosts`, in µs a post, three alternating runs:
+
+| Posts in a row | Before | Tickets remembered | Keys too, and a single post checked alone |
+|---|---|---|---|
+| 1 | 101, 90, 73 | 51, 40, 48 | 32, 28, 24 |
+| 16 | 56, 52, 37 | 24, 18, 22 | 16, 17, 14 |
+| 128 | 28, 19, 19 | 21, 16, 19 | 13, 15, 13 |
