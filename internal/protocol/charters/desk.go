@@ -123,11 +123,11 @@ type extended struct {
 	blocks []chain.Block
 }
 
-func (e extended) Header(height uint64) (*chain.Header, error) {
+func (e extended) Brief(height uint64) (*chain.Brief, error) {
 	if first := e.blocks[0].Header().Height; height >= first {
-		return e.blocks[height-first].Header(), nil
+		return e.blocks[height-first].Header().Brief(), nil
 	}
-	return e.Ledger.Header(height)
+	return e.Ledger.Brief(height)
 }
 
 // Announcement returns one that the block of the current height could carry, or nil. A proposal goes before rotations.

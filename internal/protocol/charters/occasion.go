@@ -6,7 +6,7 @@ import (
 
 // Ledger is the blocks that a node has committed. A [store.Store] is one.
 type Ledger interface {
-	Header(height uint64) (*chain.Header, error)
+	Brief(height uint64) (*chain.Brief, error)
 }
 
 // heardSpan is how many headers have a say in who has lately been heard.
@@ -19,7 +19,7 @@ func OccasionAbove(g *chain.Genesis, ledger Ledger, tip chain.Anchor, era chain.
 		if height == 0 {
 			return g.Hash()
 		}
-		h, err := ledger.Header(height)
+		h, err := ledger.Brief(height)
 		if err != nil {
 			failed(err)
 			return chain.Hash{}
@@ -28,7 +28,7 @@ func OccasionAbove(g *chain.Genesis, ledger Ledger, tip chain.Anchor, era chain.
 	}
 	// A charter's first header lists everybody, so it shows nothing.
 	for height := tip.Height; height > max(1, g.CharterAt(at.Height).From) && height+heardSpan > tip.Height; height-- {
-		if h, err := ledger.Header(height); err != nil {
+		if h, err := ledger.Brief(height); err != nil {
 			failed(err)
 		} else {
 			at.Heard.Join(h.Heard)

@@ -48,7 +48,7 @@ type clerk struct {
 
 // stopIfOutlived must follow each commit before anything else is done. A testimony of this charter says nothing of the next one's heights.
 func (c *clerk) stopIfOutlived() {
-	if next := CharterFor(c.env.Charter.Genesis, c.heights.Tip().Height, c.heights.Target()); next.Number > c.env.Charter.Number {
+	if next := CharterFor(c.env.Charter.Genesis, c.heights.Tip().Height, c.heights.Target()); next.Number > c.env.Charter.Number && !c.heights.Committing {
 		c.env.Check(&Outlived{next})
 	}
 }
