@@ -74,6 +74,9 @@ func (g *Genesis) Certify(p Proof) (Certified, error) {
 	if err != nil {
 		return Certified{}, err
 	}
+	if p.Certificate.Step == Precommit {
+		g.Reach(p.Header.Height)
+	}
 	return Certified{p}, nil
 }
 

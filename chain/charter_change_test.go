@@ -54,7 +54,7 @@ func TestWhatACharterMayBe(t *testing.T) {
 		"no blobs":              {edit: func(m *chain.Motion) { m.MaxBlobs = 0 }, refusal: "max_blobs"},
 		"no bytes":              {edit: func(m *chain.Motion) { m.BlockBytes = 0 }, refusal: "block_bytes"},
 		"less than the shares":  {edit: func(m *chain.Motion) { m.MaxBlobs, m.BlockBytes = 2, 2*chain.MaxBlobSize }, refusal: "does not fit"},
-		"a short retention":     {edit: func(m *chain.Motion) { m.Retention.Duration = time.Minute }, refusal: "retry window"},
+		"a short retention":     {edit: func(m *chain.Motion) { m.Retention.Duration = time.Minute }, refusal: "cannot fall"},
 		"an earlier version":    {edit: func(m *chain.Motion) { m.Version = 0 }, refusal: "cannot fall"},
 		"a version, no release": {edit: func(m *chain.Motion) { m.Version = 2 }, refusal: "name the release"},
 		"another predecessor":   {edit: func(m *chain.Motion) { m.Follows[0]++ }, refusal: "stale"},

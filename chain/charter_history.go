@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // CharterDelay is how many heights after its announcement a charter comes into force.
@@ -19,8 +20,9 @@ var ErrUnknownCharter = errors.New("charter is not known")
 // history is the charters that have been verified, each by a quorum of the one before it.
 type history struct {
 	mu       sync.RWMutex
-	charters []*Charter // by number
-	order    Order      // the last that was obeyed
+	charters []*Charter    // by number
+	reached  atomic.Uint64 // the highest height that is known to be committed
+	order    Order         // the last that was obeyed
 }
 
 // Copy returns the same genesis with a history of its own, which has only the first charter.
@@ -49,6 +51,19 @@ func (g *Genesis) CharterAt(height uint64) *Charter {
 func (g *Genesis) NewestCharter() *Charter {
 	all := g.charters()
 	return all[len(all)-1]
+}
+
+// CharterInForce returns the latest charter that is known to have begun: by a commit that g has verified, or by [Genesis.Reach].
+// It is for what is about to be posted or signed. Nothing that is verified depends on it.
+func (g *Genesis) CharterInForce() *Charter {
+	return g.CharterAt(max(g.history.reached.Load()+1, max(g.NewestCharter().From, CharterDelay)-CharterDelay))
+}
+
+// Reach notes that the chain has committed a height.
+func (g *Genesis) Reach(height uint64) {
+	for old := g.history.reached.Load(); old < height && !g.history.reached.CompareAndSwap(old, height); {
+		old = g.history.reached.Load()
+	}
 }
 
 // CharterNumbered returns the charter that has a number, or nil if that is not known.
@@ -207,6 +222,7 @@ func (g *Genesis) Obey(o Order) {
 		return
 	}
 	g.history.order = o
+	g.history.reached.Store(min(g.history.reached.Load(), o.Height))
 	if i := slices.IndexFunc(all, func(ch *Charter) bool { return ch.isVoidedBy(o) }); i >= 0 {
 		g.history.charters = all[:i]
 	}

@@ -73,8 +73,10 @@ func (ch *Charter) adopt(m *Motion) error {
 	switch old := ch.previous; {
 	case len(m.Validators) < 1 || len(m.Validators) > max(MaxChosenValidators, len(old.Validators)):
 		return fmt.Errorf("there must be 1 to %d validators", MaxChosenValidators)
-	case m.Retention.Duration < ch.RetryWindow() || m.Retention.Duration%time.Millisecond != 0:
-		return fmt.Errorf("retention must be whole milliseconds, and at least the retry window of %s", ch.RetryWindow())
+	case m.Retention.Duration < old.Retention.Duration: // So blocks expire in order, and none within the retry window.
+		return fmt.Errorf("retention cannot fall below %s", old.Retention)
+	case m.Retention.Duration%time.Millisecond != 0 || m.Retention.Duration > latestPostTime:
+		return errors.New("retention must be whole milliseconds, and at most 200 years")
 	case m.Version < old.Version:
 		return fmt.Errorf("the version cannot fall below %d", old.Version)
 	case m.Version > old.Version && m.Release == "" || len(m.Release) > 64 || strings.ContainsFunc(m.Release, func(r rune) bool { return !unicode.IsPrint(r) || r > unicode.MaxASCII }):
@@ -274,7 +276,7 @@ func (ch *Charter) Judge(c *Change, at Occasion) (*Charter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return next, next.checkCanGoOn(c, at)
+	return next, next.CheckCanGoOn(c.Proposal, at.Heard)
 }
 
 func (ch *Charter) judgeProposal(c *Change, at Occasion) error {
@@ -324,11 +326,11 @@ func (ch *Charter) judgeRotations(c *Change, at Occasion) error {
 	return ch.CheckRotations(c.Rotations, at)
 }
 
-// checkCanGoOn fails unless the newcomers of a change and the members lately heard are a quorum of the charter that it makes.
-func (ch *Charter) checkCanGoOn(c *Change, at Occasion) error {
+// CheckCanGoOn fails unless the newcomers of the proposal that makes ch, and the members lately heard, are a quorum of it. For rotations the proposal is nil.
+func (ch *Charter) CheckCanGoOn(m *Motion, heard Set) error {
 	var up, down Set
 	for i, v := range ch.Validators {
-		if old := ch.previous.IndexOfName(v.Name); c.Proposal != nil && c.Proposal.Validators[i].hasKeys() || at.Heard.Has(old) {
+		if old := ch.previous.IndexOfName(v.Name); m != nil && m.Validators[i].hasKeys() || heard.Has(old) {
 			up.Add(i)
 		} else {
 			down.Add(i)

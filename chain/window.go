@@ -120,7 +120,7 @@ func (g *Genesis) BlocksLeft(window time.Duration, next, tip uint64) time.Durati
 // IsPastDate reports whether the headers allow a node to refuse a block that has not yet [Genesis.Expired]. That rule must hold
 // with nine tenths of the window in uptime, and the chain's date must be past the receipts'. The node must also know that the block [Genesis.HasLasted].
 func (g *Genesis) IsPastDate(next, tip Anchor) bool {
-	window := g.Retention.Duration
+	window := g.CharterAt(next.Height - 1).Retention.Duration
 	return tip.Elapsed-next.Elapsed > window && tip.Uptime-next.Uptime > window-window/10 && g.BlocksLeft(window, next.Height, tip.Height) < 0 &&
 		tip.receiptDate().Sub(next.receiptDate().Add(next.Pause)) > window
 }
@@ -128,6 +128,6 @@ func (g *Genesis) IsPastDate(next, tip Anchor) bool {
 // HasLasted reports whether a whole window of real time has passed since next, given that a monotonic
 // clock has run for some time since the commit of seen. The uptime between the two counts less its margin.
 func (g *Genesis) HasLasted(next, seen Anchor, age time.Duration) bool {
-	rest := g.Retention.Duration - age
+	rest := g.CharterAt(next.Height-1).Retention.Duration - age
 	return seen.Height >= next.Height && seen.Uptime-next.Uptime > rest+g.margin(rest)
 }

@@ -50,7 +50,8 @@ type Config struct {
 	// AwaitsArchive, if not nil, is called once in a request that would end with [ErrExpired] but for a node that may be an archive.
 	AwaitsArchive func(url string)
 	// Era, if the operator has ever given blocks up, is the number of the last such order: fork.settled_through.
-	// A client learns it from each testimony, so it matters only with AllowStale.
+	// A client believes blocks of a later era only with the operator's signed order, which it gets from the nodes.
+	// So it is needed after a fork that was settled without that signature, and matters otherwise only with AllowStale.
 	Era chain.Era
 	// AllowStale lets blocks and blobs be read by height while the chain has no quorum, on the word of more than half of the nodes.
 	// It is off because those nodes can then pass off blocks that the operator has given up. Set it to read during
@@ -177,7 +178,7 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs []chain.Blo
 	}
 	var taken atomic.Int32 // attempts that are under way, or that a node may have taken
 	if c.key != nil {
-		if err := c.genesis.NewestCharter().CheckPost(refs); err != nil {
+		if err := c.checkPost(ctx, refs); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		} else if len(refs) > MaxSignedBlobs {
 			return nil, fmt.Errorf("%w: a signed batch has at most %d blobs", ErrTooLarge, MaxSignedBlobs)
@@ -381,7 +382,7 @@ func (c *Client) latestFrom(ctx context.Context, n Node, v view) (chain.Certifie
 	if err != nil {
 		return chain.Certified{}, err
 	}
-	verified, err := c.verify(block, v, block.Height)
+	verified, err := c.verify(ctx, n, block, v, block.Height)
 	if err != nil {
 		return chain.Certified{}, err
 	}

@@ -25,6 +25,7 @@ type calendar struct {
 	entries int       // how many of the nodes, from the first, are [Config.Nodes]
 
 	mu        sync.Mutex
+	signed    chain.Era       // of the latest order that has been verified
 	highest   chain.Certified // of the latest era
 	line      line            // of that era
 	mark      dated
@@ -248,7 +249,7 @@ func (c *Client) isRecent(r chain.Receipt, began time.Time) bool {
 }
 
 func (c *Client) isRecentAt(r chain.Receipt, date chain.Time) bool {
-	return r.WindowEnd() >= date.Add(max(c.genesis.NewestCharter().Retention.Duration-c.genesis.RetryWindow()-time.Minute, -c.genesis.ClockBound.Duration))
+	return r.WindowEnd() >= date.Add(max(c.genesis.CharterAt(r.Height).Retention.Duration-c.genesis.RetryWindow()-time.Minute, -c.genesis.ClockBound.Duration))
 }
 
 // requireRecent refuses a receipt that is not recent. If only the testimony speaks against it, it gets a new one: the chain's date may have been set back.

@@ -100,7 +100,7 @@ func (f *feeding) post(ctx context.Context, payload chain.Payload) (chain.Payloa
 			continue
 		}
 		isStale := func(piece chain.Receipt) bool {
-			return own.WindowEnd().Sub(piece.WindowEnd()) >= f.Genesis.NewestCharter().Retention.Duration
+			return own.WindowEnd().Sub(piece.WindowEnd()) >= f.Genesis.CharterAt(own.Height).Retention.Duration
 		}
 		if !slices.ContainsFunc(pieces, isStale) {
 			return m.Receipt(own, pieces), nil
@@ -202,7 +202,7 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob, lastSent 
 			indexes[piece.Commitment()], distinct = len(distinct), append(distinct, piece)
 		}
 	}
-	perBlock := max(1, f.Genesis.NewestCharter().MaxBlockBytes()/chain.MaxBlobSize)
+	perBlock := max(1, f.Genesis.CharterInForce().MaxBlockBytes()/chain.MaxBlobSize)
 	waiting := feedBlocks * perBlock
 	if f.Share > 0 {
 		waiting = min(waiting, f.Share)

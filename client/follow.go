@@ -129,7 +129,7 @@ const readsPerBlock = 12
 func (f *following) read(ctx context.Context, block chain.Certified, receipt chain.Receipt) (Blob, error) {
 	began, node := time.Now(), f.preferred.Load()
 	blob, err := f.blob(ctx, block, receipt)
-	took, enough := time.Since(began), f.genesis.BlockInterval.Duration/time.Duration(min(2*f.genesis.NewestCharter().MaxBlobs, readsPerBlock))
+	took, enough := time.Since(began), f.genesis.BlockInterval.Duration/time.Duration(min(2*f.genesis.CharterInForce().MaxBlobs, readsPerBlock))
 	if err == nil && took > enough && f.calendar.at(began).Sub(block.Header().Time) > f.hedgeAfter {
 		f.mu.Lock()
 		defer f.mu.Unlock()

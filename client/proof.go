@@ -66,7 +66,7 @@ func (c *Client) ownCertified(ctx context.Context, n Node, height uint64) (chain
 	if err != nil || len(block.Certificate.Signers) == 0 {
 		return chain.Certified{}, err
 	}
-	verified, err := c.verify(block, brief, height)
+	verified, err := c.verify(ctx, n, block, brief, height)
 	return verified.Certified, err
 }
 
@@ -76,7 +76,7 @@ func (c *Client) certifiedFrom(ctx context.Context, n Node, v view, height uint6
 	if err != nil {
 		return Section{}, err
 	} else if len(block.Certificate.Signers) > 0 {
-		return c.verify(block, v, height)
+		return c.verify(ctx, n, block, v, height)
 	}
 	run, err := c.descend(ctx, n, height)
 	if err != nil { // Having given the header, the node cannot refuse.
@@ -150,7 +150,7 @@ func (c *Client) proven(ctx context.Context, n Node, v view, height uint64) iter
 			switch {
 			case err != nil:
 			case len(event.Certificate.Signers) > 0:
-				block, err = c.verify(event, v, height)
+				block, err = c.verify(ctx, n, event, v, height)
 			case len(run) == 0:
 				run, err = c.descend(ctx, n, height)
 			}
@@ -168,9 +168,12 @@ func (c *Client) proven(ctx context.Context, n Node, v view, height uint64) iter
 	}
 }
 
-func (c *Client) verify(block Block, v view, height uint64) (Section, error) {
+func (c *Client) verify(ctx context.Context, n Node, block Block, v view, height uint64) (Section, error) {
 	if block.Height != height {
 		return Section{}, fmt.Errorf("got block %d for height %d", block.Height, height)
+	}
+	if err := c.prepareFor(ctx, n, block); err != nil {
+		return Section{}, err
 	}
 	verified, err := block.verifyAs(c.genesis, v)
 	if err == nil {

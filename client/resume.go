@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -23,20 +24,22 @@ type WaitingStart struct {
 
 // NewWait describes the wait that an order would end.
 func NewWait(g *chain.Genesis, order chain.Resume) *Wait {
-	w := &Wait{Missing: g.NewestCharter().Names(order.Without)}
+	w := &Wait{Missing: g.CharterInForce().Names(order.Without)}
 	for _, s := range order.Starts {
-		w.Starts = append(w.Starts, WaitingStart{g.Validators[s.Validator].Name, fmt.Sprintf("%016x", s.Nonce)})
+		var one chain.Set
+		one.Add(s.Validator)
+		w.Starts = append(w.Starts, WaitingStart{strings.Join(g.CharterInForce().Names(one), ""), fmt.Sprintf("%016x", s.Nonce)})
 	}
 	return w
 }
 
 // Order is the inverse of [NewWait]. The order has no signature yet.
 func (w *Wait) Order(g *chain.Genesis) (order chain.Resume, err error) {
-	if order.Without, err = g.NewestCharter().Named(w.Missing...); err != nil {
+	if order.Without, err = g.CharterInForce().Named(w.Missing...); err != nil {
 		return order, err
 	}
 	for _, s := range w.Starts {
-		named, err := g.NewestCharter().Named(s.Name)
+		named, err := g.CharterInForce().Named(s.Name)
 		if err != nil {
 			return order, err
 		}

@@ -32,6 +32,9 @@ func (c *Client) testify(ctx context.Context, n Node) error {
 	asOf, nonce := time.Now(), chain.Hash{}
 	rand.Read(nonce[:])
 	answer, err := decode[Testimony](n.get(ctx, "/v1/testimony/"+nonce.String()+"?blobs=none"))
+	if err == nil {
+		err = c.prepareFor(ctx, n, answer.Block)
+	}
 	if err != nil {
 		return err
 	}

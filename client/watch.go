@@ -199,5 +199,5 @@ func (c *Client) passesOver(w *wait, rival Status, blobs int) bool {
 		w.first = mark{rival.Height, time.Now()}
 	}
 	due := uint64(time.Since(w.first.at) / c.genesis.BlockInterval.Duration)
-	return time.Since(w.began) >= c.hedgeAfter && rival.Height >= w.first.height+max(2, due) && rival.Blobs+blobs <= c.genesis.NewestCharter().MaxBlobs
+	return time.Since(w.began) >= c.hedgeAfter && rival.Height >= w.first.height+max(2, due) && rival.Blobs+blobs <= c.genesis.CharterInForce().MaxBlobs
 }

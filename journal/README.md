@@ -74,6 +74,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [lost-packets.md](lost-packets.md) | What does loss cost when every vote is needed? |
 | [uplink.md](uplink.md) | How is sync kept from filling the link that votes need? |
 | **Operating** | |
+| [charter.md](charter.md) | How do validators and limits change while the chain runs, and how does everybody follow? |
 | [who-is-down.md](who-is-down.md) | How does a node, a follower too, know who is down, and whom does it tell? |
 | **Checking** | |
 | [simulator.md](simulator.md) | How are rare schedules found and replayed? |

@@ -92,6 +92,8 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | `TestFloodersWhoseTurnsFollowEachOtherDelayNoRegisteredPost` | The mark of an open bug is gone | The same |
 | `TestAMisusedMessageHasNoEffect` | A validator's refusal of a post that was never sent is ignored, and bans nobody | A proposer now declines posts with it, and that can cross a commit |
 | The tests of `order`, `pool` and `queue`, and four planted bugs | Counts of blobs are given as the weight of so many full ones. The bugs make the same mistakes in the new code | [Room is counted by weight](fetch-ahead.md) |
+| The simulator's operator, in seeds that change the charter | It signs `barge resume` with the key of the charter in force, and goes by that one's indexes. The bound on streams grows with `block_bytes` | Seed 2147483836 stalled after a blackout beside a silent liar, because the order had the retired key's signature |
+| `TestNobodyButAValidatorSignsAsOne` | The ticket with a validator's name is for another key | A follower that becomes a validator keeps its own ticket |
 
 ## The rest
 

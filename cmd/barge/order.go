@@ -80,6 +80,9 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 		} else if key.Public() != g.NewestCharter().Operator {
 			return usageErrorf("%s is not the key of this chain's operator", f.keyFile)
 		}
+		if g.CharterAt(order.Height+chain.CharterDelay).Operator != key.Public() {
+			return usageErrorf("the order gives up the block that made this key the operator's, so nodes could not check its signature afterwards: give the unsigned order to every node")
+		}
 		order.Order, remark = g.SignOrder(key, order.Order), "It takes effect once a node starts with it as "+home.OrderFile+" in its home."
 	}
 	if err := order.Check(g.NewestCharter()); err != nil {

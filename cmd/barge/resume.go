@@ -47,7 +47,8 @@ with no effect, 5 no block in time (see barge status; running it again is safe).
 			return usageErrorf("--operator-key: %w", err)
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
-			if operator.Public() != c.Genesis().Operator {
+			_ = c.SyncCharters(ctx) // If no node answers, the search for the wait says so.
+			if !isOperator(ctx, c, operator) {
 				return usageErrorf("--operator-key: %s is not the key of this chain's operator", *keyFile)
 			}
 			node, before, err := findWait(ctx, c.Genesis(), flags.nodes)
@@ -91,6 +92,7 @@ const resumePoll = 100 * time.Millisecond
 
 // resume sends the order for a node's wait, and returns once that node has a new block.
 func resume(ctx context.Context, g *chain.Genesis, operator chain.PrivateKey, node client.Node, before client.Status) error {
+	g.Reach(before.Height)
 	order, err := before.Wait.Order(g)
 	if err != nil {
 		return err

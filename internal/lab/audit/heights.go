@@ -74,5 +74,5 @@ func (j *judge) owes(n *node, height uint64, s span) bool {
 
 // beforeExpiry reports whether no honest clock had reached the expires_at of h's receipts.
 func (j *judge) beforeExpiry(h *chain.Header, at moment) bool {
-	return at.clock().Add(j.genesis.ClockBound.Duration) < h.Time.Add(j.genesis.Retention.Duration)
+	return at.clock().Add(j.genesis.ClockBound.Duration) < h.Time.Add(j.genesis.CharterAt(h.Height).Retention.Duration)
 }

@@ -16,7 +16,7 @@ import (
 const charterSeeds = 1 << 31
 
 // reforms are the ways in which a charter can differ from the last.
-var reforms = []string{"unchanged", "reordered", "one added", "one removed", "one replaced", "all replaced", "powers", "limits", "operator"}
+var reforms = []string{"unchanged", "reordered", "one added", "one removed", "one replaced", "all replaced", "powers", "limits", "operator", "retention"}
 
 // Faults that rig the votes of certain validators, and lies that go by a validator's index, know only the first charter.
 var faultsOfTheFirstCharter = []string{"contest", ambush.name, "wrong clocks"}
@@ -46,11 +46,20 @@ type assembly struct {
 	world *world
 	dice
 	operator chain.PrivateKey
-	planned  *chain.Charter // what the open proposal would make; nil if there is none
+	heirs    []chain.PrivateKey // the operators after the first
+	planned  *chain.Charter     // what the open proposal would make; nil if there is none
 }
 
 // charter returns the one that governs the height above the highest commit.
 func (w *world) charter() *chain.Charter { return w.chain.CharterAt(w.witness.height + 1) }
+
+// operatorOf returns the key of a charter's operator.
+func (w *world) operatorOf(ch *chain.Charter) chain.PrivateKey {
+	if ch.Operator == w.chain.Operator {
+		return w.chain.OperatorKey
+	}
+	return w.assembly.heirs[slices.IndexFunc(w.assembly.heirs, func(key chain.PrivateKey) bool { return key.Public() == ch.Operator })]
+}
 
 // member returns the node of the validator that has an index at a height.
 func (w *world) member(height uint64, index int) *node {
@@ -216,8 +225,10 @@ func (a *assembly) edit(m *chain.Motion, reform string) {
 	case "limits": // Never below the first, which the clients' batches go by.
 		m.MaxBlobs = w.maxBlobs * oneOf(a.dice, 1, 2, 8)
 		m.BlockBytes = m.MaxBlobs * chain.MaxBlobSize
+	case "retention":
+		m.Retention.Duration *= oneOf[time.Duration](a.dice, 2, 10)
 	case "operator":
 		a.operator = chaintest.Key(fmt.Sprint("operator after ", m.Seen))
-		m.Operator = a.operator.Public()
+		m.Operator, a.heirs = a.operator.Public(), append(a.heirs, a.operator)
 	}
 }

@@ -132,21 +132,28 @@ func (w *world) resumeIfNeeded(p *process) {
 		return
 	}
 	var proved chain.Set
-	for _, n := range w.validators() {
-		if s.Resume.Without.Has(n.id) && !n.isFaulty() {
+	ch := p.replica.Charter()
+	for i, v := range ch.Validators {
+		n := w.byKey[v.Key]
+		if s.Resume.Without.Has(i) && !n.isFaulty() {
 			return
 		}
 		if !n.isFaulty() && n.up() && n.process.log.Proved() && !n.forgot && !n.lostData {
-			proved.Add(n.id)
+			proved.Add(i)
 		}
 	}
-	if !w.chain.IncludesHonest(w.chain.Power(proved)) {
+	if !ch.IncludesHonest(ch.Power(proved)) {
 		w.note("operator resumes", "%s", p.node)
 		p.resume(*s.Resume)
 	}
 }
 
 func (p *process) resume(order chain.Resume) {
-	signed := p.world.chain.SignResume(p.world.chain.OperatorKey, order)
-	p.do(func() { p.replica.Operator().Resume(signed) })
+	ch := p.replica.Charter()
+	signed := ch.SignResume(p.world.operatorOf(ch), order)
+	p.do(func() {
+		if p.replica.Charter() == ch {
+			p.replica.Operator().Resume(signed)
+		}
+	})
 }

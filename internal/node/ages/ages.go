@@ -114,7 +114,7 @@ func (w *Watch) find(b block) (chain.Anchor, bool) {
 // Tend must be called about once a second, with the store's tip and earliest height, which were read before now.
 // It acts only on a new tip, so nothing expires in a stall.
 func (w *Watch) Tend(tip chain.Anchor, earliest uint64, now Reading) error {
-	window, passed := w.genesis.Retention.Duration, now.Monotonic.Sub(w.reviewed)
+	window, passed := w.genesis.CharterAt(tip.Height).Retention.Duration, now.Monotonic.Sub(w.reviewed)
 	moved := w.lastTip != tip.Hash && !w.lastTip.IsZero() && tip.Height > 0
 	if w.lastTip = tip.Hash; !moved || passed < window/reviewsPerWindow {
 		return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/protocol/charters"
 	"github.com/barge-chain/barge/internal/protocol/clock"
 )
 
@@ -42,6 +43,9 @@ type Backend interface {
 
 	// FirstInWindow returns a height of the store below which the node knows every window to be over, although it may still hold those blocks. It may be zero.
 	FirstInWindow() uint64
+
+	// Charters returns what is on record for the next charter.
+	Charters() charters.State
 
 	// Registry returns the registry that is in force at the height being decided. It is never nil.
 	Registry() *chain.Registry

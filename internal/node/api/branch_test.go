@@ -44,6 +44,7 @@ func TestANodeThatMayBeOnAnAbandonedBranchSaysNothingOfTheChain(t *testing.T) {
 		bodies := map[string][]byte{
 			"postBatch":    []byte("--b\r\n\r\nx\r\n--b--\r\n"),
 			"postRegistry": n.SignRegistry(n.OperatorKey, n.FirstRegistry.Revoking(chaintest.Key("f001").Public())).Append(nil),
+			"postCharter":  (&chain.Change{Proposal: n.SignMotion(n.OperatorKey, n.Propose(0))}).Append(nil),
 			"postManifest": chain.NewPayload([][]byte{{1}}).ManifestIn("a").Blob().Bytes(),
 			"postBlob":     data, "postPayload": data, "altDAPut": data,
 		}

@@ -130,12 +130,12 @@ func (c *connection) evict() {
 
 // allowBody raises the current request's budget of bytes to what a body of that length needs.
 func (c *connection) allowBody(length int) {
-	c.received.Add(min(0, c.limits.requestBytes-withFraming(length)))
+	c.received.Add(min(0, c.limits.requestBytes.Load()-withFraming(length)))
 }
 
 // Read fails once the current request has had its budget of bytes.
 func (c *connection) Read(p []byte) (int, error) {
-	left := c.limits.requestBytes - c.received.Load()
+	left := c.limits.requestBytes.Load() - c.received.Load()
 	if left <= 0 {
 		return 0, errOverBudget
 	}

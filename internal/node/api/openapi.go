@@ -29,6 +29,7 @@ var (
 		"height":     {Schema: numberSchema, Description: "Heights start at 1"},
 		"index":      {Schema: numberSchema, Description: "Indexes start at 0"},
 		"from":       {Schema: numberSchema, Description: "The first height. 0 is the node's earliest. If absent, a list starts there and a stream with the next block. Headers go no lower than this"},
+		"after":      {Schema: numberSchema, Description: "The number of the newest charter that the reader has. If absent, 0: that of the genesis"},
 		"to":         {Schema: numberSchema, Description: "The last height. If absent or 0, the latest"},
 		"lost":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"link"}}, Description: "With link, a block whose certificate the node has lost comes without one, and not as a 503. The next block that has one proves it by the hash chain"},
 		"blobs":      {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"none"}}, Description: "With none, a block lists no blobs. That is all that a receipt's path needs"},

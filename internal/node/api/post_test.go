@@ -163,6 +163,7 @@ func TestNoRouteTakesAPostWithoutTheRightToken(t *testing.T) {
 		must(0, json.Unmarshal(ask(node, "GET /openapi.json", nil).body, &doc))
 		delete(doc.Paths, "/v1/registry")                         // See TestOnlyTheOperatorsSignatureChangesTheRegistry.
 		delete(doc.Paths, "/v1/namespaces/{namespace}/manifests") // See TestAManifestNeedsTheRightTokenAndHasAShareOfItsOwn.
+		delete(doc.Paths, "/v1/charter")                          // See TestOnlySignaturesPutAChangeOfTheCharterOnRecord.
 		delete(doc.Paths, "/v1/resume")                           // See TestOnlyTheOperatorsSignatureResumes.
 		for path, methods := range doc.Paths {
 			if methods["post"] != nil && postingRoutes()["POST "+strings.Replace(path, "{namespace}", "a", 1)] == nil {

@@ -10,7 +10,7 @@ import (
 
 // postResume needs no token. The operator's signature inside the body is its authority.
 func (s *server) postResume(w http.ResponseWriter, r *http.Request) error {
-	limit := chain.MaxResumeSize(len(s.Genesis.Validators))
+	limit := chain.MaxResumeSize(len(s.Genesis.CharterInForce().Validators))
 	if r.ContentLength > int64(limit) {
 		return tooLarge(limit)
 	}
@@ -23,7 +23,7 @@ func (s *server) postResume(w http.ResponseWriter, r *http.Request) error {
 	}
 	order, err := chain.DecodeResume(body)
 	if err == nil {
-		err = s.Genesis.NewestCharter().VerifyResume(order)
+		err = s.Genesis.CharterInForce().VerifyResume(order)
 	}
 	if err == nil {
 		err = s.Backend.Resume(order)

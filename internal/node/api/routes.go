@@ -75,6 +75,19 @@ func (s *server) routes() []route {
 		takes: blob, returns: content{typeJSON, client.Proven{}},
 		refusals: []client.Code{client.ErrInvalid, client.ErrForbidden, client.ErrStale, client.ErrTooLarge, client.ErrUnavailable, client.ErrPending},
 	}, {
+		pattern: "GET /v1/charter", serve: s.getCharter,
+		id: "getCharter", summary: "Get the charter in force, any that is pending, and the open proposals with who has approved them",
+		returns: content{typeJSON, client.Charters{}}, refusals: []client.Code{client.ErrUnavailable},
+	}, {
+		pattern: "GET /v1/charter/links", serve: s.getLinks,
+		id: "getCharterLinks", summary: "Get the encoded announcements of some charters that follow the one with a number, with their commits, each after its length as a u32",
+		query: []string{"after"}, returns: blob, refusals: []client.Code{client.ErrInvalid},
+	}, {
+		pattern: "POST /v1/charter", serve: s.postCharter,
+		id: "postCharter", summary: "Post a signed proposal for a charter, approvals of one or a rotation of keys, and wait until it is on record",
+		takes: blob, returns: content{typeJSON, client.Charters{}},
+		refusals: []client.Code{client.ErrInvalid, client.ErrForbidden, client.ErrStale, client.ErrTooLarge, client.ErrUnavailable, client.ErrPending},
+	}, {
 		pattern: "POST /v1/resume", serve: s.postResume,
 		id: "postResume", summary: "Give a validator the operator's signed order that rebooted validators go on without the missing ones",
 		takes: blob, returns: content{typeJSON, client.Status{}}, refusals: []client.Code{client.ErrInvalid, client.ErrTooLarge},

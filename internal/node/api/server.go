@@ -98,7 +98,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 		ConnContext:       contextOf,
 		ConnState:         conns.track,
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
-		MaxHeaderBytes:    headerLimit(cfg.Genesis),
+		MaxHeaderBytes:    headerLimit,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       requestTimeout,
 		WriteTimeout:      requestTimeout + postTimeout + sendTimeout,
@@ -158,6 +158,7 @@ func (s *server) metered(mux http.Handler) http.Handler {
 		for strings.Contains(r.URL.Path, "//") {
 			r.URL.Path = strings.ReplaceAll(r.URL.Path, "//", "/")
 		}
+		s.limits.follow(s.Genesis)
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set(client.HeaderKeeps, keeps)

@@ -59,7 +59,7 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 		return chain.VerifiedPost{}, refuse(client.ErrInvalid, "Correct the headers of the signature: %v.", err)
 	}
 	signed.Refs[0].Manifest = route == "manifests"
-	post, err := s.Genesis.NewestCharter().VerifyPost(signed)
+	post, err := s.Genesis.CharterInForce().VerifyPost(signed)
 	switch {
 	case errors.Is(err, chain.ErrSignature):
 		return post, refuse(client.ErrUnauthorized, "The signature does not verify. Check that it is by %s, and for the chain whose genesis has the hash %s.", signed.Author, s.Genesis.Hash())
@@ -98,7 +98,8 @@ func (s *server) getWriter(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	authorise := func(registry *chain.Registry) error {
-		return registry.AuthoriseKey(ns, key, s.Genesis.NewestCharter().IndexOf(key) >= 0)
+		_, isMember := s.Genesis.CharterInForce().NameOf(key)
+		return registry.AuthoriseKey(ns, key, isMember)
 	}
 	if authorise(s.Backend.Registry()) != nil {
 		registry, err := s.registryInForce(r.Context())

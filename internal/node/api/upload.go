@@ -92,7 +92,7 @@ func (u *upload) reserve(bytes int) error {
 // reserveOfLarge is reserve for a part of a post of more than a blob, of which so many more bytes are known to follow.
 // It refuses at once what would be refused later, so that no upload takes memory and time in vain.
 func (u *upload) reserveOfLarge(bytes, more int) error {
-	if l := u.conn.limits; !l.postBytes.Admits(u.conn.client(), bytes+more+l.reserved) {
+	if l := u.conn.limits; !l.postBytes.Admits(u.conn.client(), bytes+more+l.reserved()) {
 		return queueFull()
 	}
 	return u.reserve(bytes)

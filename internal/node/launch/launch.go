@@ -165,8 +165,8 @@ func (c Kit) Join(dir home.Dir, folder, api string) (*home.Home, error) {
 // ticket is all that other nodes need, so none of them has to be told.
 func (c Kit) Admit(folder string, operator chain.PrivateKey, follower home.Contact) (path string, err error) {
 	g := c.Genesis
-	if operator.Public() != g.Operator {
-		return "", fmt.Errorf("that is not the operator key of %s: use the one that the genesis was made with", g.ChainID)
+	if operator.Public() != g.NewestCharter().Operator {
+		return "", fmt.Errorf("that is not the operator key of %s: use the one that the genesis was made with, or if that has been replaced, first run barge charter show --checkpoint", g.ChainID)
 	}
 	if err := follower.Validate(); err != nil {
 		return "", err

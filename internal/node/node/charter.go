@@ -2,9 +2,12 @@ package node
 
 import (
 	"crypto/rand"
+	"path/filepath"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/charters"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/validator"
 )
@@ -18,6 +21,8 @@ func (n *node) charter() *chain.Charter {
 }
 
 func (n *node) role() home.Role { return home.RoleUnder(n.charter(), n.home.Key.Public()) }
+
+func (n *node) Charters() charters.State { return n.view.status().Charters }
 
 // operate has the loop give the validator an order of the operator, unless the node is a follower by then.
 func (n *node) operate(order func(*validator.Operator)) {
@@ -46,6 +51,17 @@ func (n *node) observeCharter(event replica.Event) {
 	TuneCollector(n.role(), ch.BlockBytes)
 	n.log.Info("going by a charter", "number", ch.Number, "from_height", ch.From, "role", n.role(), "validators", len(ch.Validators),
 		"max_blobs", ch.MaxBlobs, "block_bytes", ch.BlockBytes)
+}
+
+// keepRetiredRival keeps the proof that retired keys are in the wrong hands. Clients that know no later charter could be misled by them.
+func (n *node) keepRetiredRival(commit chain.Proof) {
+	path, ch := filepath.Join(n.home.Dir.Data(), "retired-rival.json"), n.home.Genesis.CharterAt(commit.Header.Height)
+	var err error
+	if commit.Header.Proposer < len(ch.Validators) { // Otherwise it has no name to be described by.
+		err = home.WriteJSON(path, client.NewBlock(n.home.Genesis, commit))
+	}
+	n.log.Error("the retired keys of an old charter have signed a block that is not the chain's: give clients and new nodes a checkpoint",
+		"charter", ch.Number, "height", commit.Header.Height, "evidence", path, "error", err)
 }
 
 func drawNonce() (nonce chain.Hash) {

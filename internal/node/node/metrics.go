@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"slices"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -89,10 +90,10 @@ func (r registry) addStatus(n *node) {
 	status := n.view.status
 	r.gauge("round", "The round of the height being decided.", func() int { return status().Round })
 	r.gauge("voting", "1 if this node is a validator that may sign.", func() int { return one(status().Voting) })
-	for i, v := range n.home.Genesis.Validators {
+	for _, v := range n.home.Charter().Validators {
 		r.gauge("awaited", "1 while validators whose starts are not proved wait for this one's answer, or for barge resume.", func() int {
-			order := status().Resume
-			return one(order != nil && order.Without.Has(i))
+			s := status()
+			return one(s.Resume != nil && slices.Contains(s.Charters.Charter.Names(s.Resume.Without), v.Name))
 		}, "validator", v.Name)
 	}
 	r.gauge("peers", "Connected peers.", func() int { return status().Peers })

@@ -21,6 +21,8 @@ func (n *node) observe(event replica.Event) {
 		n.observeCommit(event)
 	case replica.CharterLearned, replica.CharterBegun:
 		n.observeCharter(event)
+	case replica.RetiredRival:
+		n.keepRetiredRival(*event.Commit)
 	case replica.Equivocation:
 		n.observeEvidence(event.Evidence)
 	case replica.Rebased:

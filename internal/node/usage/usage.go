@@ -53,7 +53,7 @@ func (m *Meter) lock() (unlock func()) {
 	if r := m.inForce(); r != m.registry {
 		old := m.accounts
 		m.registry, m.accounts = r, map[chain.Namespace]*account{}
-		for _, n := range append(slices.Clip(r.Namespaces), chain.Registration{Name: client.Commons, Share: m.genesis.NewestCharter().CommonsShare(r)}) {
+		for _, n := range append(slices.Clip(r.Namespaces), chain.Registration{Name: client.Commons, Share: m.genesis.CharterInForce().CommonsShare(r)}) {
 			a := old[n.Name]
 			if a == nil {
 				a = &account{refusals: map[client.Code]uint64{}}

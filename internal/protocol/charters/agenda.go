@@ -166,16 +166,12 @@ func mergeRotations(ch *chain.Charter, old, note *chain.Change, at chain.Occasio
 // Under returns what is left of the agenda under the newest charter at an occasion. It checks every signature again.
 func (a Agenda) Under(ch *chain.Charter, at chain.Occasion) (left Agenda) {
 	for _, note := range a {
-		// Each part is taken by itself, so that one which has run out costs no other.
-		if note.Proposal != nil {
-			left, _ = left.With(ch, &chain.Change{Era: note.Era, Proposal: note.Proposal, Approvals: note.Approvals}, at)
-		}
-		for _, ready := range note.Ready {
-			left, _ = left.With(ch, &chain.Change{Era: note.Era, Proposal: note.Proposal, Ready: []chain.Readiness{ready}}, at)
-		}
-		for _, r := range note.Rotations {
-			left, _ = left.With(ch, &chain.Change{Era: note.Era, Rotations: []chain.Rotation{r}}, at)
-		}
+		fresh := *note // A part that has run out must cost no other.
+		fresh.Ready = slices.DeleteFunc(slices.Clone(note.Ready), func(r chain.Readiness) bool {
+			return note.Proposal == nil || ch.VerifyReadiness(r, at, note.Proposal.ReadyFor()) != nil
+		})
+		fresh.Rotations = slices.DeleteFunc(slices.Clone(note.Rotations), func(r chain.Rotation) bool { return ch.VerifyRotation(r, at) != nil })
+		left, _ = left.With(ch, &fresh, at)
 	}
 	return left
 }

@@ -57,6 +57,17 @@ func (d *Desk) Agenda() Agenda {
 	return d.agenda
 }
 
+// State is what a [Desk] shows to other goroutines.
+type State struct {
+	Charter    *chain.Charter // of the replica
+	Agenda     Agenda
+	Registries []*chain.Registry // that a new charter must fit
+	Era        chain.Era
+}
+
+// State returns that as of now.
+func (d *Desk) State() State { return State{d.env.Charter, d.Agenda(), d.registries.Held(), d.era()} }
+
 // Check returns nil if a blob is worth a place in the block of the current height, and otherwise an error that wraps [registry.ErrRefused].
 func (d *Desk) Check(blob chain.Blob) error {
 	const mostVerdicts = 64
@@ -105,7 +116,7 @@ func (d *Desk) Commit(blocks []chain.Block) error {
 			}
 		} else if ref, ok := h.Document(); ok && ref.Namespace == chain.CharterNamespace && h.Height+chain.CharterDelay >= g.NewestCharter().From {
 			note, err := chain.DecodeChange(b.Blobs()[slices.Index(h.Blobs, ref)].Bytes())
-			if err == nil && h.Height > blocks[0].Header().Height || err == nil && h.Parent == d.tip.Hash {
+			if err == nil && blocks[0].Header().Parent == d.tip.Hash { // After a jump the blocks below are not here to check it by.
 				agenda, _ = agenda.With(g.NewestCharter(), note, d.occasion(extended{d.env.Store, blocks}, chain.Anchor{Height: h.Height - 1, Elapsed: h.Elapsed}))
 			}
 		}

@@ -51,6 +51,9 @@ func NewGuard(env *host.Env, table *peers.Table, order Order) *Guard {
 	return g
 }
 
+// SkipListening is for a validator that is known to have signed nothing under its charter. No follower could show it a block that it has forgotten.
+func (g *Guard) SkipListening() { g.gate.listenUntil = time.Time{} }
+
 // Choose takes the commit that the operator has named as the last to be kept, and reports whether the replica may go on.
 // A node whose own blocks do not lead to that commit, or from it, stops with an [*Evidence]. If
 // its tip is further below than the parent, that shows only in the headers that [Guard.TakeChosen] has it fetch.
@@ -143,6 +146,9 @@ func (g *Guard) Doubts(commit chain.Proof) bool {
 // IsNews reports whether a commit, if it is genuine, would show a fork, an order, or which branch was chosen.
 // It spares verifying the many certificates that tell nothing new.
 func (g *Guard) IsNews(commit chain.Proof) bool {
+	if g.watch.retired != nil && g.isOfRetiredKeys(commit) {
+		return false
+	}
 	if era := commit.Certificate.Era; era > g.believed {
 		return era > g.claimed || g.watch.disputes(commit)
 	}
@@ -157,6 +163,13 @@ func (g *Guard) Accept(c chain.Certified) bool {
 		return false
 	}
 	era := c.Certificate().Era
+	if g.isOfRetiredKeys(c.Proof()) && (era > g.believed || g.watch.disputes(c.Proof())) {
+		if g.watch.retired == nil {
+			g.watch.retired = new(c.Proof())
+			g.env.Notify(host.Event{Kind: host.RetiredRival, Height: c.Header().Height, Hash: c.Hash(), Commit: g.watch.retired})
+		}
+		return false
+	}
 	if g.claimed = max(g.claimed, era); era > g.believed { // A quorum can make an era up, so it excuses no fork.
 		g.check(g.watch.forkBy(c.Proof()))
 		return false
@@ -167,6 +180,13 @@ func (g *Guard) Accept(c chain.Certified) bool {
 		g.own, g.ownAt = new(votes[i]), c.Header().Height
 	}
 	return g.check(g.watch.check(c))
+}
+
+// isOfRetiredKeys reports whether a commit's charter ended over a window ago. Nothing is assumed of its keys any more,
+// and no order goes back so far. So a rival or an era that they sign proves nothing about the chain, and stops nobody.
+func (g *Guard) isOfRetiredKeys(commit chain.Proof) bool {
+	h := g.watch.highest.Header
+	return h != nil && g.env.Charter.CharterAt(commit.Header.Height).HasExpiredBy(h.Height, h.Elapsed)
 }
 
 // HoldsGivenUp returns the height of the named block, if this node has blocks above it that the order gives up.

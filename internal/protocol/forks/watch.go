@@ -51,6 +51,8 @@ type watch struct {
 	// It is the first one seen that is not overruled. Until then it is the one that the operator has named, or nil for the genesis.
 	chosen *chain.Proof
 
+	retired *chain.Proof // the first rival of retired keys; it has been reported
+
 	highest chain.Proof
 	// above holds commits that were above the tip when they were checked: those
 	// of the next two heights, the highest and the latest.

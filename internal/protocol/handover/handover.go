@@ -86,6 +86,7 @@ func (r *Replica) start(ch *chain.Charter) error {
 		c.Ticket = nil // It needs none, and the charter may have voided it.
 	}
 	if ch.Number > 0 {
+		ch.Reach(ch.From - 1)
 		r.config.Host.Notify(host.Event{Kind: host.CharterBegun, Height: ch.From, Hash: ch.ID})
 	}
 	c.Contacts = r.sessions.contactsUnder(ch)
@@ -137,6 +138,7 @@ func (r *Replica) Advance() (wake time.Time, err error) {
 			continue
 		}
 		if r.err == nil {
+			r.sessions.dropRevoked()
 			r.err = r.links.tend(alarm)
 		}
 		if alarm.WakeAt(wake); r.err == nil {

@@ -91,6 +91,10 @@ func (l *links) onCharters(s *session, m *wire.Charters) {
 	}
 	delete(l.asked, s.Key)
 	for _, link := range m.Links {
+		if l.contradictsStore(link) { // The replica tells whether that is a fork, a forgery, or a block that was given up.
+			l.r.Receive(s.Key, &wire.Quorum{Proof: chain.Proof{Header: link.Header.Header(), Certificate: link.Certificate}})
+			break
+		}
 		if _, err := l.r.charter.Learn(link); errors.Is(err, chain.ErrUnknownCharter) {
 			break // One of the two nodes lacks an order.
 		} else if err != nil {
@@ -104,4 +108,11 @@ func (l *links) onCharters(s *session, m *wire.Charters) {
 	if l.r.err == nil {
 		l.r.err = l.keep()
 	}
+}
+
+// contradictsStore reports whether the node has committed another block than a link's. It must not take a charter from another branch.
+func (l *links) contradictsStore(link chain.Link) bool {
+	store := l.r.config.Store
+	own, err := store.Brief(link.Header.Height)
+	return err == nil && link.Header.Height <= store.Bounds().Tip.Height && own.Hash() != link.Header.Hash()
 }

@@ -27,12 +27,13 @@ type session struct {
 	heard    uint64    // the version of our standing that it has confirmed
 	tellAt   time.Time // when that is repeated, unless it is the latest
 
-	// The replica has been told of the session as of these. It is told again whenever they change, as if it were a new one.
-	// So each side sends again what the other has dropped.
-	footing footing
-	replica uint64
-	changed bool // the peer's standing, since it was last acted on
-	resets  limit.Bucket
+	// The replica is told of a session once it may send on it. It is told again, as of a new one, when a replica of the peer has come to be
+	// under our charter. So each side sends what the other has missed. A follower takes that for a failure of the peer, so it must not happen otherwise.
+	isAttached bool
+	footing    footing
+	replica    uint64
+	changed    bool // the peer's standing, since it was last acted on
+	resets     limit.Bucket
 }
 
 // sessions are the open ones.
@@ -105,7 +106,8 @@ func (t *sessions) beginTenure() {
 		t.dials[key] = false
 	}
 	for _, s := range t.all {
-		t.setFooting(s, uninformed) // The replica has not been told of it yet.
+		s.isAttached = false
+		t.setFooting(s, uninformed)
 	}
 }
 
@@ -150,10 +152,29 @@ func (t *sessions) setFooting(s *session, f footing) {
 }
 
 func (t *sessions) attach(s *session) {
-	if t.r.next == nil {
-		s.replica = s.standing.Replica
-		t.setFooting(s, t.footingOf(s))
+	if t.r.next != nil {
+		return
+	}
+	f := t.footingOf(s)
+	isDue := !s.isAttached && f != uninformed || f == together && (s.footing != together || s.replica != s.standing.Replica) || f == apart && s.footing == uninformed
+	s.replica = s.standing.Replica
+	if t.setFooting(s, f); isDue {
+		s.isAttached = true
 		t.r.Replica.Connected(s.Contact)
+	} else if !s.isAttached {
+		t.r.Replica.DropIfRevoked(s.Key)
+	}
+}
+
+// dropRevoked holds to the registry those peers that the replica has not been told of.
+func (t *sessions) dropRevoked() {
+	if t.strangers == 0 {
+		return
+	}
+	for _, s := range slices.Clone(t.all) {
+		if !s.isAttached {
+			t.r.Replica.DropIfRevoked(s.Key)
+		}
 	}
 }
 
@@ -173,9 +194,7 @@ func (t *sessions) review(s *session) {
 		return
 	}
 	s.changed = false
-	if t.footingOf(s) != s.footing || s.standing.Replica != s.replica {
-		t.attach(s)
-	}
+	t.attach(s)
 	// The peer may now be able to check the order, or may hold a charter that it voids.
 	known, order := t.r.charter.CharterNumbered(s.standing.Newest), t.r.config.Fork
 	if order.IsSigned() && (s.footing != uninformed || known == nil || known.ID != s.standing.NewestID) {
@@ -185,7 +204,12 @@ func (t *sessions) review(s *session) {
 
 // takes reports whether the replica is to see a peer's message.
 func (t *sessions) takes(s *session, m wire.Message) bool {
-	if order, isOrder := m.(*wire.Order); isOrder && s.standing.Newest > t.r.charter.NewestCharter().Number {
+	order, isOrder := m.(*wire.Order)
+	if isOrder && !s.isAttached { // It may void the charter that the peer lacks.
+		s.isAttached = true
+		t.r.Replica.Connected(s.Contact)
+	}
+	if isOrder && s.standing.Newest > t.r.charter.NewestCharter().Number {
 		// Its operator may be one that we do not know yet, and it comes again once we do. But one that voids our charters cannot wait for that.
 		return t.r.charter.VerifyOrder(order.Order) == nil
 	}

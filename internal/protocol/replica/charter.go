@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/protocol/charters"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/posts"
@@ -85,13 +84,4 @@ func (c *clerk) sign(member chain.Member, tip chain.Anchor) (ready chain.Readine
 		c.env.Logger.Warn("an approved charter adds this node, which cannot show that it is ready", "error", err)
 	}
 	return ready, err == nil
-}
-
-// Government is how a replica sees the charters.
-type Government struct {
-	Charter *chain.Charter // the replica's own
-	Agenda  charters.Agenda
-	// Registries are those that a new charter must fit.
-	Registries []*chain.Registry
-	Era        chain.Era
 }

@@ -22,12 +22,12 @@ func (r *Replica) tendRegistry() {
 		return
 	}
 	for _, p := range slices.Clone(r.peers.All()) {
-		r.dropIfRevoked(p.Key)
+		r.DropIfRevoked(p.Key)
 	}
 }
 
-// dropIfRevoked ends the session with a follower whose ticket is void, and reports whether it is.
-func (r *Replica) dropIfRevoked(key chain.PublicKey) bool {
+// DropIfRevoked ends the session with a follower whose ticket is void, and reports whether it is.
+func (r *Replica) DropIfRevoked(key chain.PublicKey) bool {
 	if !r.heights.Registries().Latest().IsRevoked(key) {
 		return false
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
+	"github.com/barge-chain/barge/internal/protocol/charters"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -38,7 +39,7 @@ type Status struct {
 	Peers           int
 	Memory
 	Signing
-	Government
+	Charters  charters.State
 	Upstream  string
 	Sync      catchup.Progress
 	Registry  *chain.Registry // in force at the height being decided
@@ -84,7 +85,7 @@ func (r *Replica) Status() Status {
 		Blocks: Blocks{Rebuilding: r.heights.Rebuilding(), OnChosenBranch: r.guard.IsOnChosenBranch()},
 	}
 	s.Admitting = r.heights.Registries().Latest()
-	s.Government = Government{r.env.Charter, r.heights.Charters().Agenda(), r.heights.Registries().Held(), r.guard.Heeded()}
+	s.Charters = r.heights.Charters().State()
 	s.State, s.Reason = r.state(s.Sync)
 	if !r.heights.Registries().IsCurrent() {
 		s.addReasons(LacksRegistry)

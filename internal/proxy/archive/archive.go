@@ -37,6 +37,8 @@ var ErrLacks = errors.New("the archive lacks it")
 
 // Archive is safe for concurrent use. Only one at a time may run on a namespace's objects.
 type Archive struct {
+	links links
+
 	client    *client.Client
 	nodes     []client.Node
 	namespace chain.Namespace
@@ -211,11 +213,24 @@ func (a *Archive) loadBlob(ctx context.Context, commitment chain.Hash) ([]byte, 
 
 func (a *Archive) loadSegment(ctx context.Context, height uint64) (segment, error) {
 	data, err := a.get(ctx, a.segmentKey(height), maxSegment)
-	return decodeSegment(a.client.Genesis(), a.namespace, data), err
+	if err == nil {
+		err = a.loadCharters(ctx, false)
+	}
+	g := a.client.Genesis()
+	known, s := g.NewestCharter(), decodeSegment(g, a.namespace, data)
+	if err == nil && len(data) > 0 && len(s.at(height)) == 0 { // Another proxy may have written it under a later charter.
+		if err = a.loadCharters(ctx, true); g.NewestCharter() != known {
+			s = decodeSegment(g, a.namespace, data)
+		}
+	}
+	return s, err
 }
 
 // saveBlocks adds a block with its own certificate, and its ancestors, to their segments. It needs the mutex for writing.
 func (a *Archive) saveBlocks(ctx context.Context, blocks []Block) error {
+	if err := a.saveCharters(ctx); err != nil {
+		return err
+	}
 	for len(blocks) > 0 {
 		first := blocks[0].Header().Height
 		s, err := a.loadSegment(ctx, first)

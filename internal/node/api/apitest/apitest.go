@@ -21,6 +21,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/usage"
+	"github.com/barge-chain/barge/internal/protocol/charters"
 	"github.com/barge-chain/barge/internal/protocol/clock"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -99,6 +100,24 @@ func (n *Network) Enter(era chain.Era) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.Era = era
+}
+
+// Amend has a charter approved, and returns once the chain has reached the last block before it. The nodes get all those blocks at once.
+func (n *Network) Amend(edit func(*chain.Motion)) {
+	wait := chain.CharterDelay * n.BlockInterval.Duration
+	n.Halt(wait + time.Millisecond)
+	time.Sleep(wait)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	parent := n.Anchor()
+	if len(n.blocks) > 0 {
+		parent = n.blocks[len(n.blocks)-1].Header().Anchor()
+	}
+	blocks, next := n.Network.Amend(parent, edit)
+	n.blocks, n.Network = append(n.blocks, blocks...), next
+	for _, node := range n.nodes {
+		node.catchUp()
+	}
 }
 
 // SetClocks puts the clocks of all validators and nodes so far ahead of the caller's.
@@ -359,7 +378,11 @@ func (b backend) offer(ns chain.Namespace, blobs []chain.Blob, since uint64) (re
 func (b backend) Status() client.Status {
 	b.network.mu.Lock()
 	defer b.network.mu.Unlock()
-	return client.Status{Name: "f000", Role: "follower", State: b.state, CannotCommit: b.stall, Older: b.older}
+	status := client.Status{Name: "f000", Role: "follower", State: b.state, CannotCommit: b.stall, Older: b.older}
+	if n := b.network; n.Era > 0 {
+		status.Order = n.SignOrder(n.OperatorKey, chain.Order{Era: n.Era, Hash: n.Genesis.Hash()})
+	}
+	return status
 }
 
 func (backend) Peers() client.Peers {
@@ -373,6 +396,12 @@ func (b backend) Registry() *chain.Registry {
 	b.network.mu.Lock()
 	defer b.network.mu.Unlock()
 	return b.registry
+}
+
+func (b backend) Charters() charters.State {
+	b.network.mu.Lock()
+	defer b.network.mu.Unlock()
+	return charters.State{Charter: b.network.Charter, Registries: []*chain.Registry{b.registry}, Era: b.network.Era}
 }
 
 func (b backend) Clock() clock.Reading {

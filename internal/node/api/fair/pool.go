@@ -31,6 +31,13 @@ type Claim struct {
 // NewPool returns a pool of a given size.
 func NewPool(size int) *Pool { return &Pool{free: int64(size), ledger: newLedger()} }
 
+// Grow changes the pool's size. If it shrinks below what is claimed, it is full until enough has been released.
+func (p *Pool) Grow(by int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.free += by
+}
+
 // Take claims an amount for a client. It returns nil if the pool is full and
 // the client itself would hold the most. A client's only claim wins a tie, or a
 // crowd with one claim each could keep everybody else out. If the claim is

@@ -5,13 +5,15 @@ import {parseDuration} from './format.js';
 export const HISTORY = 60; // blocks, and samples of the metrics
 const POLL = 1000;
 const STATUS_TIMEOUT = 3000; // a frozen node accepts connections and never answers
+const CHARTERS_EVERY = 5000;
 const READ_TIMEOUT = 35000; // a node may wait for a block before it says "not found"
 
 export const node = {
   state: 'connecting', // or the node's own live, syncing or stalled; or unreachable
   failure: '', // why it is unreachable
   answeredAt: 0,
-  genesis: null,
+  genesis: null, // with the validators and limits of the charter in force
+  charters: null, // as of a few seconds ago
   status: null,
   peers: null, // as of the last change in who is down; null while nobody is
   blocks: [], // consecutive, oldest first
@@ -20,6 +22,7 @@ export const node = {
 
 let skew = 0; // of the node's clock against the browser's, if that is enough to notice
 let events = null;
+let chartersAt = 0;
 
 export const now = () => Date.now() + skew;
 
@@ -59,6 +62,7 @@ async function poll(changed) {
   const offset = Date.parse(response.headers.get('Date')) + 500 - Date.now();
   skew = Math.abs(offset) > 2000 ? offset : 0;
   if (!events) await loadGenesis();
+  if (!events || Date.now() - chartersAt > CHARTERS_EVERY) await loadCharters().catch(() => {}); // A proxy may hide them.
   let peers = events && String(status.down) === String(node.status?.down) ? node.peers : null;
   if (status.down) peers ??= await getJSON('v1/peers', STATUS_TIMEOUT).catch(() => null); // A proxy may hide it.
   Object.assign(node, {status, peers, state: status.state, answeredAt: now()});
@@ -75,6 +79,19 @@ async function loadGenesis() {
   const genesis = await getJSON('v1/genesis', STATUS_TIMEOUT);
   if (genesis.time !== node.genesis?.time) node.blocks = [];
   node.genesis = {...genesis, interval: parseDuration(genesis.block_interval), retention: parseDuration(genesis.retention)};
+}
+
+async function loadCharters() {
+  chartersAt = Date.now();
+  node.charters = await getJSON('v1/charter', STATUS_TIMEOUT);
+  const {validators, max_blobs, retention} = node.charters.in_force;
+  Object.assign(node.genesis, {validators, max_blobs, retention: parseDuration(retention)});
+}
+
+// isGoverned reports whether a block's indexes name the validators that the page knows.
+export function isGoverned(block) {
+  const charter = node.charters?.in_force;
+  return !charter || (block.charter ? block.charter.in_force === charter.id : charter.number === 0);
 }
 
 function follow(from, changed) {

@@ -6,7 +6,7 @@ import {count, plural, size, span, sum} from './format.js';
 import {failedRounds, histogram, node} from './node.js';
 import {MAX_BLOB, blobRow, colour, nameRows, receiptsOf} from './parts.js';
 import {payloadsAmong} from './payloads.js';
-import {drawAbsent, drawValidators} from './validators.js';
+import {drawAbsent, drawCharter, drawValidators} from './validators.js';
 
 const BARGES = 14; // enough to fill the widest river
 const LATEST_BLOBS = 10;
@@ -17,6 +17,7 @@ export function drawOverview() {
   drawWait($('wait'));
   drawThroughput($('throughput'));
   drawValidators($('validators'), $('quorum'));
+  drawCharter($('charter'));
   drawAbsent($('absent'));
   drawNode();
   drawBlobs();

@@ -2,7 +2,7 @@
 
 import {facts, h} from './dom.js';
 import {count, hex, instant, plural, size, span, sum} from './format.js';
-import {get, getJSON, node, now} from './node.js';
+import {get, getJSON, isGoverned, node, now} from './node.js';
 import {MAX_BLOB, blobRow, blockLink, colour, lifetime, nameRows, namespaceTag, receiptsOf} from './parts.js';
 import {payloadAt, payloadOf, payloadsFrom, roleOf} from './payloads.js';
 import {conduct} from './validators.js';
@@ -61,7 +61,7 @@ async function blockPage(height) {
       Parent: h('code', block.parent_hash),
       Sealed: `${instant(time)}, ${span(Math.max(0, now() - time))} ago`,
       Proposer: `${block.proposer}, in round ${block.round}`,
-      Certificate: `${signers.length} of ${plural(node.genesis.validators.length, 'validator')}, in round ${round}`,
+      Certificate: `${isGoverned(block) ? `${signers.length} of ${plural(node.genesis.validators.length, 'validator')}` : plural(signers.length, 'validator')}, in round ${round}`,
     }),
     card(`${plural(block.blobs.length, 'blob')}, ${size(sum(block.blobs, blob => blob.size))}`, blobList(receiptsOf(block))),
     card('Validators', h('dl.facts.long', facts(roll(block)))),
@@ -69,6 +69,7 @@ async function blockPage(height) {
 }
 
 function roll(block) {
+  if (!isGoverned(block)) return {Charter: 'Another than the one in force', 'In the certificate': block.certificate.signers.map(i => `#${i}`).join(', ')};
   const names = kind => node.genesis.validators.filter((v, i) => conduct(block, v, i) === kind).map(v => v.name).join(', ');
   const signers = block.certificate.signers.map(i => node.genesis.validators[i].name).join(', ');
   return {'In the certificate': signers, 'Also heard': names('heard'), 'Missed a turn': names('missed'), Silent: names('silent')};

@@ -2,7 +2,7 @@
 
 import {facts, h} from './dom.js';
 import {count, plural, span, sum} from './format.js';
-import {HISTORY, node, now} from './node.js';
+import {HISTORY, isGoverned, node, now} from './node.js';
 
 const MANY = 10; // More validators than this get a tile each instead of a row.
 const TILE_BLOCKS = 15;
@@ -20,15 +20,28 @@ export function conduct(block, validator, index) {
 export function drawValidators(list, summary) {
   const many = node.genesis.validators.length > MANY;
   const shown = many ? TILE_BLOCKS : HISTORY;
+  const blocks = node.blocks.filter(isGoverned);
   const validators = node.genesis.validators.map((validator, index) => {
-    const record = node.blocks.map(block => conduct(block, validator, index));
-    const present = node.blocks.map(block => block.heard.includes(index) || block.certificate.signers.includes(index));
+    const record = blocks.map(block => conduct(block, validator, index));
+    const present = blocks.map(block => block.heard.includes(index) || block.certificate.signers.includes(index));
     const silent = present.length > 0 && !present.slice(-SILENT_AFTER).includes(true);
     return {...validator, record, present, silent, down: node.status.down?.includes(validator.name)};
   });
   list.classList.toggle('many', many);
   list.replaceChildren(...validators.map(validator => tile(validator, shown)));
   summary.replaceChildren(...describe(validators));
+}
+
+// drawCharter says what is to follow the charter in force, if anything.
+export function drawCharter(line) {
+  const {in_force, pending, proposals} = node.charters ?? {proposals: []};
+  const sentences = [
+    in_force?.number && `Charter ${in_force.number} has governed since block ${count(in_force.from_height)}.`,
+    pending && `Charter ${pending.number} is pending, and governs from block ${count(pending.from_height)}.`,
+    ...proposals.map(p => `Proposal ${p.id.slice(0, 8)} would ${p.changes.map(c => c.replace(/,? (the )?key .*/, '')).join('; ') || 'change nothing'}. Yet to approve: ${p.lacking.join(', ') || 'nobody'}.`),
+  ].filter(Boolean);
+  line.hidden = !sentences.length;
+  line.textContent = sentences.join(' ');
 }
 
 function tile({name, record, present, silent, down}, shown) {

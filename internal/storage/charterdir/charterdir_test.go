@@ -1,0 +1,51 @@
+package charterdir_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/charterdir"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEitherFolderIsEnoughAndMendsTheOther(t *testing.T) {
+	n, disk := chaintest.New(4), vfs.NewCrashableMem()
+	open := func() (*chain.Genesis, *charterdir.Dir) {
+		g := n.Copy()
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		dir, err := charterdir.Open(disk, g, "data", "home")
+		check(t, err)
+		return g, dir
+	}
+	blocks, second := n.Amend(n.Anchor(), chaintest.ReplaceAll("a"))
+	_, third := second.Amend(blocks[len(blocks)-1].Header().Anchor(), chaintest.ReplaceAll("b"))
+	_, dir := open()
+	check(t, dir.Keep(n.Genesis))
+	check(t, dir.KeepNotes([]*chain.Change{{Era: 7}}))
+	for _, damaged := range []string{"data/1.link", "home/1.link", "home/2.link", "data/2.link", "data/notes"} {
+		file, err := durable.Replace(disk, damaged, []byte("rot"))
+		check(t, err)
+		check(t, file.Close())
+		g, dir := open()
+		if g.NewestCharter().ID != third.ID || len(dir.Notes()) == 0 || dir.Notes()[0].Era != 7 {
+			t.Fatalf("without %s it has charter %d, and the notes %v", damaged, g.NewestCharter().Number, dir.Notes())
+		}
+		check(t, dir.Keep(g))
+	}
+	g, dir := open()
+	g.Obey(chain.Order{Era: 1, Height: 1})
+	check(t, dir.Keep(g))
+	if g, _ = open(); g.NewestCharter().ID != second.ID {
+		t.Errorf("after the order it has charter %d", g.NewestCharter().Number)
+	}
+}
