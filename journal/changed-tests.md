@@ -59,6 +59,9 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | The simulator's seeds that are 8, 15 or 20 modulo 25 | They have other blocks and lies | Rows |
 | `TestARestoredMachineBesideALiarCountsAsFaulty`, `TestValidatorsCountAsFaultyIfEveryTraceOfWhatTheySignedIsLost` | The restored machines are rebooted too | They show forks that the fault model allows. Without a reboot the mark now prevents these |
 | `TestBadPeersAreTurnedAwayAndTheChainGoesOn` | The stranger believes in its own ticket by a charter of its own, and not by an edited field | Tickets are now checked by a charter's list of operators. The node sees the same knock |
+| `TestAnOfferTakesOneSlotHoweverLateItArrives`, `TestSquattersShutNobodyOutOfTheCommons` | No block may skip a blob either | Their planted bugs now cost a skipped blob, where they cost a second slot or a round |
+| `TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer` | It also runs with the honest pieces lost | Otherwise the pull now succeeds before the rule that it guards is needed |
+| The planted bug `no-wait-for-followers` | A new test of the mesh catches it, with marks that match | The wait of a start that is not proved hid it from the old test, which is unchanged |
 | `TestCommandLine/client` | A new manifest begins with `barge/3` | The new format |
 | `TestAWipedValidatorReliesOnNoFloorFromALiarAndALaggard` | The wiped validator gets a mark | The wait of its start hid the planted bug that this test must catch |
 | `TestAFollowerWritesNoBlobBeforeItsBlockIsCommitted` | It runs at six blobs a block. `TestWithLargeBlocksAFollowerWritesOnlyTheFirstRoundEarly` has the rest | With large blocks a follower writes round 0 as it arrives. Rounds that an upstream makes up still cost no disk |

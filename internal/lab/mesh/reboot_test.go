@@ -227,3 +227,18 @@ func TestHomesThatAreAllPutBackWaitForTheBlocksThatTheirMarksShow(t *testing.T) 
 	w.blackout(0, 0, 1, 2, 3)
 	w.expectBlock(0, 6)
 }
+
+// Their marks match, so no wait holds them back. Only the time in which every start listens, for followers that dial again, saves the chain.
+func TestAQuorumRestoredWithItsMemoryHearsAHolderThatComesWithinASecond(t *testing.T) {
+	w := running(t)
+	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
+	w.await("more blocks", func() bool { return w.tip(3) == 9 })
+	for id, backup := range backups {
+		w.restoreWithMemory(id, backup)
+	}
+	w.connect(0, 1, 2)
+	if w.run(time.Second); w.tip(0) > 3 || w.machines[0].Status().Voting {
+		t.Fatal("they have begun to vote on a second branch")
+	}
+	w.recoverAndReach(12)
+}

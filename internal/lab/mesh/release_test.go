@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -20,6 +21,13 @@ import (
 // f validators lie, and one loses its disk and is recovered as the runbook says. Every message takes 5 ms, and every
 // honest validator that holds the lock answers all that it is asked at once. The liars send a false piece, and never the blob.
 func TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer(t *testing.T) {
+	// A pull asks for each piece once. If those are lost, only requests for the whole row are left.
+	for _, losesPieces := range []bool{false, true} {
+		t.Run(fmt.Sprint("pieces are lost: ", losesPieces), func(t *testing.T) { recoverBesideLiarsThatHoldUpAPull(t, losesPieces) })
+	}
+}
+
+func recoverBesideLiarsThatHoldUpAPull(t *testing.T, losesPieces bool) {
 	const f = 7
 	w := newMesh(t, chaintest.New(3*f+1))
 	order := proposers.New(w.Charter).Order(1)
@@ -47,6 +55,9 @@ func TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer(t *testing.T) 
 	}
 	wholes := map[bool]int{} // requests for the whole blob, by whether they went to a liar
 	w.tap = func(from, to int, m wire.Message) wire.Message {
+		if _, isPiece := m.(*wire.Piece); isPiece && losesPieces && to == recovered {
+			return nil
+		}
 		want, _ := m.(*wire.WantRow)
 		if want != nil && from == recovered && want.Pieces == nil {
 			wholes[slices.Contains(liars, to)]++

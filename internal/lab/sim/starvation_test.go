@@ -165,6 +165,7 @@ func TestSquattersShutNobodyOutOfTheCommons(t *testing.T) {
 		} else {
 			rollup.expectSaved(t, healthyWait)
 		}
+		w.expectNoSkips(t)
 	})
 }
 
