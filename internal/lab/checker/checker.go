@@ -171,7 +171,7 @@ func (s *search) expand(at state, visit visitor) (failure string) {
 		moves := slices.Clip(s.possibleMoves(id, at.sent))
 		if s.Restored != nil {
 			moves = append(moves, s.vouchings(at, self)...)
-		} else if s.locals[id].voter.Asking() {
+		} else if s.locals[id].voter.Handshake().Asking() {
 			moves = append(moves, s.handshakes(at, self, handshake)...)
 		}
 		if s.Restarts {

@@ -133,7 +133,7 @@ func forgetAndDescribe(b []byte, v reflect.Value) []byte {
 	case *chain.Charter, *chain.PrivateKey, *disk:
 		return b
 	case *voter.Voter:
-		if !x.Asking() {
+		if !x.Handshake().Asking() {
 			forget(settable(v.FieldByName("handshake")), answers)
 		}
 	case *chain.Statement:

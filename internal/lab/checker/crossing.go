@@ -173,7 +173,7 @@ func (t *traveller) hear(tip uint64) {
 	t.shown, t.heardNext = max(t.shown, tip), t.heardNext || n == t.next
 	for range 3 {
 		for peer := range validators {
-			question := t.voter.Question(peer)
+			question := t.voter.Handshake().Question(peer)
 			if question == nil || peer == t.record.Self() {
 				continue
 			}
@@ -181,7 +181,7 @@ func (t *traveller) hear(tip uint64) {
 			if forgotten := max(t.first(), n.From); t.recalled && forgotten <= t.signed {
 				answer.Own = []chain.Statement{n.SignStatement(t.old.Keys[0], chain.Position{Height: forgotten, Step: chain.Precommit}, chain.Hash{1})}
 			}
-			must(t.voter.Recollect(peer, answer))
+			must(t.voter.Handshake().Recollect(peer, answer))
 		}
 		t.run()
 	}

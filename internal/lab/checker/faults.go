@@ -42,8 +42,8 @@ func (t *turn) cross() {
 
 func (t *turn) hearAll(own []chain.Statement) {
 	for peer := range validators {
-		if question := t.voter.Question(peer); question != nil {
-			_, err := t.voter.Recollect(peer, &wire.Recollection{Nonce: question.Nonce, Own: own})
+		if question := t.voter.Handshake().Question(peer); question != nil {
+			_, err := t.voter.Handshake().Recollect(peer, &wire.Recollection{Nonce: question.Nonce, Own: own})
 			t.fail(err)
 		}
 	}
@@ -59,7 +59,7 @@ func (t *turn) loseAndRecover() {
 		t.boot()
 		t.shakeHands()
 	}
-	if !t.done && t.voter.Recover(t, t.runner.namedLost()) {
+	if !t.done && t.voter.Handshake().Recover(t, t.runner.namedLost()) {
 		t.shakeHands()
 	}
 }
@@ -86,7 +86,7 @@ func (t *turn) shakeHands() {
 		}
 	}
 	for _, a := range t.batch {
-		question := t.voter.Question(int(a.from))
+		question := t.voter.Handshake().Question(int(a.from))
 		if a.kind != answer || question == nil {
 			continue
 		}
@@ -102,9 +102,9 @@ func (t *turn) shakeHands() {
 				t.offerBlobs(m)
 			}
 		}
-		_, err := t.voter.Recollect(int(a.from), reply)
+		_, err := t.voter.Handshake().Recollect(int(a.from), reply)
 		t.fail(err)
-		if liar := t.runner.Liar; liar != Nobody && int(a.from) != liar && t.voter.Question(int(a.from)) != nil {
+		if liar := t.runner.Liar; liar != Nobody && int(a.from) != liar && t.voter.Handshake().Question(int(a.from)) != nil {
 			t.changed, t.done = false, true
 		}
 	}
@@ -143,7 +143,7 @@ func (s *search) answerOf(peer, asker localID) []message {
 	for _, own := range l.signed.Statements() {
 		t.deliver(s.forge.name(own))
 	}
-	reply := t.voter.Answer(int(l.self), &wire.Recall{}, nil)
+	reply := t.voter.Handshake().Answer(int(l.self), &wire.Recall{}, nil)
 	parts := []message{{kind: answer, from: t.self}}
 	if t.round() > 0 {
 		parts = append(parts, message{kind: statement, from: t.self, round: t.round(), step: chain.Open})

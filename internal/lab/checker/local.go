@@ -334,7 +334,7 @@ func (t *turn) carryOut(effect voter.Effect) {
 		// The wait is long enough for the blobs of those who have answered.
 		for t.fetch() {
 		}
-		t.voter.StopAwaiting()
+		t.voter.Handshake().StopAwaiting()
 	case voter.Relocked:
 		t.notes = append(t.notes, map[bool]string{true: "releases its lock", false: "has a polka for its lock again"}[e.Released])
 	}

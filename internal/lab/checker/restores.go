@@ -59,7 +59,7 @@ func (s *search) putBack(at state, visit visitor) bool {
 // vouchings returns the move in which a validator that waits gets the others' answers.
 func (s *search) vouchings(at state, self int8) []*move {
 	id := at.locals[self]
-	if voter.IsProved(s.locals[id].voter) {
+	if s.locals[id].voter.Handshake().IsProved() {
 		return nil
 	}
 	var answers []message
@@ -74,7 +74,7 @@ func (s *search) vouchings(at state, self int8) []*move {
 // vouchOf returns a peer's real answer to a start that is not proved.
 func (s *search) vouchOf(peer localID, asker int8) []message {
 	t := s.begin(peer)
-	reply := t.voter.Answer(int(asker), &wire.Recall{Start: 1}, nil)
+	reply := t.voter.Handshake().Answer(int(asker), &wire.Recall{Start: 1}, nil)
 	parts := []message{{kind: answer, from: t.self}}
 	if reply.Proved != nil {
 		parts = append(parts, message{kind: vouch, from: t.self, round: int8(reply.Proved.Round)})

@@ -70,7 +70,7 @@ func (s *search) expandTimely(at state, visit visitor) (failure string) {
 		if armed[self] = m.armed; m.acts() {
 			urgent[self] = append(urgent[self], m)
 		}
-		if s.locals[at.locals[self]].voter.Asking() {
+		if s.locals[at.locals[self]].voter.Handshake().Asking() {
 			urgent[self] = append(urgent[self], s.handshakes(at, self, handshake)...)
 		}
 	}

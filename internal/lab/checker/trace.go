@@ -48,7 +48,7 @@ func (s *search) describe(from state, by step, to state) string {
 	for _, m := range by.move.said {
 		effects = append(effects, "sends "+strings.TrimPrefix(m.String(), fmt.Sprintf("v%d's ", by.validator)))
 	}
-	if effects = slices.Concat(by.move.notes, effects); effects == nil && by.move.to != 0 && s.locals[by.move.to].voter.Asking() {
+	if effects = slices.Concat(by.move.notes, effects); effects == nil && by.move.to != 0 && s.locals[by.move.to].voter.Handshake().Asking() {
 		effects = []string{"asks for the others' locks"}
 	}
 	text := fmt.Sprintf("v%d %s", by.validator, strings.Join(effects, ", "))

@@ -18,7 +18,7 @@ func TestAPolkaOfAnotherEraIsDroppedUnread(t *testing.T) {
 				c.Signatures[i] = network.SignInEra(network.Keys[signer], c.Position, era, c.Digest).Signature
 			}
 			if recalled {
-				r.hear(from, &wire.Recollection{Nonce: r.voter.Question(from).Nonce, Polka: &polka})
+				r.hear(from, &wire.Recollection{Nonce: r.voter.Handshake().Question(from).Nonce, Polka: &polka})
 			} else {
 				r.hear(from, &wire.Quorum{Proof: polka})
 			}

@@ -69,7 +69,7 @@ func (h *handshake) hurry() {
 func (h *handshake) connected(p *peers.Peer) {
 	delete(h.retry.silences, p.Index())
 	delete(h.ofOtherEra, p.Index())
-	voter.NoteSession(h.voter, p.Index())
+	h.voter.Handshake().NoteSession(p.Index())
 	h.ask(p)
 }
 
@@ -77,7 +77,7 @@ func (h *handshake) awaitBlobs() { h.blobsDue = h.env.Now().Add(timing.RecoverWa
 
 // advance asks those again who have not answered, for as long as the voter needs answers.
 func (h *handshake) advance() {
-	if !h.voter.Asking() {
+	if !h.voter.Handshake().Asking() {
 		return
 	}
 	if !h.blobsDue.IsZero() {
@@ -85,7 +85,7 @@ func (h *handshake) advance() {
 			h.awaitBlobs()
 		}
 		if h.env.DueOrWake(h.blobsDue) {
-			h.voter.StopAwaiting()
+			h.voter.Handshake().StopAwaiting()
 		}
 	}
 	if h.env.DueOrWake(h.retry.at) {
@@ -119,7 +119,7 @@ func (h *handshake) canvass() bool {
 
 // ask sends our question to a validator, unless it has answered.
 func (h *handshake) ask(p *peers.Peer) {
-	if question := h.voter.Question(p.Index()); question != nil {
+	if question := h.voter.Handshake().Question(p.Index()); question != nil {
 		h.env.Send(question, p.Key)
 	}
 }
@@ -132,14 +132,14 @@ func (h *handshake) onRecall(p *peers.Peer, m *wire.Recall) {
 		h.asked.nonces[p.Index()] = m.Nonce
 	}
 	if p.TakeAnswer(h.env.Now()) {
-		answer := h.voter.Answer(p.Index(), m, h.guard.Highest())
+		answer := h.voter.Handshake().Answer(p.Index(), m, h.guard.Highest())
 		answer.Again = !h.asked.isFirstRun || h.asked.nonces[p.Index()] != m.Nonce
 		h.env.Send(answer, p.Key)
 	}
 }
 
 func (h *handshake) onRecollection(p *peers.Peer, m *wire.Recollection) error {
-	if voter.IsProved(h.voter) || !h.voter.Confirmed() { // A wait asks everybody again, and may last for hours.
+	if h.voter.Handshake().IsProved() || !h.voter.Handshake().Confirmed() { // A wait asks everybody again, and may last for hours.
 		delete(h.retry.silences, p.Index())
 	}
 	answer := *m
@@ -154,7 +154,7 @@ func (h *handshake) onRecollection(p *peers.Peer, m *wire.Recollection) error {
 	if h.ofOtherEra[p.Index()] || m.Tip != nil && h.guard.Doubts(*m.Tip) {
 		return nil
 	}
-	tip, err := h.voter.Recollect(p.Index(), &answer)
+	tip, err := h.voter.Handshake().Recollect(p.Index(), &answer)
 	if !tip.IsZero() && tip.Header().Height > h.heights.Target() {
 		h.heights.Learn(tip)
 	}

@@ -57,7 +57,7 @@ func TestAValidatorThatStaysSilentIsAskedLessAndLessOften(t *testing.T) {
 func TestACommitInAnAnswerKeepsAValidatorFromVotingAtAnOldHeight(t *testing.T) {
 	r := startRig(t, bystander())
 	tip := r.proof(network.Header(r.header().Anchor(), ""), 0, chain.Precommit)
-	r.hear(r.others[0], &wire.Recollection{Nonce: r.voter.Question(r.others[0]).Nonce, Tip: &tip})
+	r.hear(r.others[0], &wire.Recollection{Nonce: r.voter.Handshake().Question(r.others[0]).Nonce, Tip: &tip})
 	if r.confirm(r.others...); r.target != 2 || r.Status(false).Voting {
 		t.Errorf("it knows of height %d, and votes: %t", r.target, r.Status(false).Voting)
 	}
@@ -83,7 +83,7 @@ func TestARecoveryAsksAtOnceAndWaitsForAllThatAreNotNamedAsLost(t *testing.T) {
 	self := bystander()
 	r := startRig(t, self)
 	forgotten := []chain.Statement{sign(self, 1, 0, chain.Prevote, chain.Hash{})}
-	r.hear(r.others[0], &wire.Recollection{Nonce: r.voter.Question(r.others[0]).Nonce, Own: forgotten})
+	r.hear(r.others[0], &wire.Recollection{Nonce: r.voter.Handshake().Question(r.others[0]).Nonce, Own: forgotten})
 	r.confirm(r.others...)
 	clear(r.host.Sent)
 	if !r.Operator().Recover(nil) {

@@ -30,7 +30,7 @@ type askedStart struct {
 
 // Recover starts the recovery of a lost signing record, and reports whether one holds this validator back.
 // The recovery waits for the answer of every validator but those that are lost for good.
-func (o *Operator) Recover(lost chain.Set) bool { return o.voter.Recover(o.world, lost) }
+func (o *Operator) Recover(lost chain.Set) bool { return o.voter.Handshake().Recover(o.world, lost) }
 
 func (o *Operator) onRecall(p *peers.Peer, m *wire.Recall) {
 	o.starts[p.Index()] = askedStart{m.Start, o.env.Now()}
@@ -49,7 +49,7 @@ func (o *Operator) others() (starts []chain.Start) {
 // draft returns the order that would end the waits of which this validator knows, or nil if none would.
 // One that does not wait itself speaks for the others only in a stall, and takes those for missing that it has no session with.
 func (o *Operator) draft(stalled bool) *chain.Resume {
-	own := voter.WaitOf(o.voter)
+	own := o.voter.Handshake().Waiting()
 	if own != nil && own.Missing != nil {
 		return &chain.Resume{Starts: append(o.others(), chain.Start{Validator: o.env.Index, Nonce: own.Nonce}), Without: own.Missing}
 	}
@@ -74,7 +74,7 @@ func (o *Operator) draft(stalled bool) *chain.Resume {
 
 // reason says why this validator's start holds it back, if it does.
 func (o *Operator) reason(stalled bool) string {
-	own := voter.WaitOf(o.voter)
+	own := o.voter.Handshake().Waiting()
 	if own == nil {
 		return ""
 	}
@@ -94,7 +94,7 @@ func (o *Operator) reason(stalled bool) string {
 }
 
 // WithdrawRecovery takes back an order to recover that has not been carried out.
-func (o *Operator) WithdrawRecovery() { o.voter.Withdraw() }
+func (o *Operator) WithdrawRecovery() { o.voter.Handshake().Withdraw() }
 
 // Resume carries out an order whose signature has been checked, and passes it on.
 func (o *Operator) Resume(order chain.Resume) {
@@ -114,7 +114,7 @@ func (o *Operator) onResume(m *wire.Resume) error {
 }
 
 func (o *Operator) obey(order chain.Resume) bool {
-	if !voter.Resume(o.voter, order) {
+	if !o.voter.Handshake().Resume(order) {
 		return false
 	}
 	o.env.Logger.Warn("the operator has ordered this validator to go on without some answers", "without", o.env.Charter.Names(order.Without))

@@ -266,7 +266,7 @@ func (r *repair) help(theirs *wire.Progress) (help []wire.Message) {
 	if lock := r.voter.LockProof(); lock != nil && lock.Certificate.Round > theirs.LockRound {
 		help = append(help, &wire.Quorum{Proof: *lock})
 	}
-	if votes := voter.Missing(r.voter, theirs); len(votes) > 0 {
+	if votes := r.voter.Missing(theirs); len(votes) > 0 {
 		help = append(help, &wire.Votes{Votes: votes})
 	}
 	return help

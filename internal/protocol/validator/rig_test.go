@@ -156,7 +156,7 @@ func (r *rig) hear(from int, m wire.Message) {
 // confirm has some validators answer that they remember nothing of this one.
 func (r *rig) confirm(validators ...int) {
 	for _, other := range validators {
-		if question := r.voter.Question(other); question != nil {
+		if question := r.voter.Handshake().Question(other); question != nil {
 			r.hear(other, &wire.Recollection{Nonce: question.Nonce})
 		}
 	}

@@ -63,8 +63,8 @@ func (n node) open(peers ...int) {
 
 func (n node) answer(with wire.Recollection, peers ...int) {
 	for _, peer := range peers {
-		with.Nonce = n.Question(peer).Nonce
-		_, err := n.Recollect(peer, &with)
+		with.Nonce = n.Handshake().Question(peer).Nonce
+		_, err := n.Handshake().Recollect(peer, &with)
 		n.check(err)
 	}
 	n.run()
@@ -80,7 +80,7 @@ func relocking(t *testing.T) (node, *chain.Header) {
 	block := n.g.Header(n.g.Anchor(), "demo")
 	precommit := wire.Recollection{Own: []chain.Statement{n.sign(self, 0, chain.Precommit, block.Hash())}}
 	n.answer(precommit, 0, 1, 2)
-	n.Recover(n, nil)
+	n.Handshake().Recover(n, nil)
 	n.answer(precommit, 0, 1, 2)
 	n.open(1, 2)
 	n.Current().Expire(consensus.Reports)
@@ -113,7 +113,7 @@ func TestAnAnswerFromTheLocksOwnRoundCanSupplyItsPolka(t *testing.T) {
 func TestAReleaseIsAnnouncedBeforeItIsMade(t *testing.T) {
 	n, _ := relocking(t)
 	n.open(0)
-	_, err := n.Recollect(0, &wire.Recollection{Nonce: n.Question(0).Nonce})
+	_, err := n.Handshake().Recollect(0, &wire.Recollection{Nonce: n.Handshake().Question(0).Nonce})
 	n.check(err)
 	effect, err := n.Next(n)
 	if n.check(err); effect != (voter.Relocked{Released: true}) || !n.Current().Lock().IsBare() {

@@ -60,7 +60,7 @@ func (r *restored) run() {
 
 func (r *restored) hear(from int, messages ...wire.Message) {
 	for _, m := range messages {
-		r.check(r.NoteLapses(from, m.(*wire.Lapses)))
+		r.check(r.Handshake().NoteLapses(from, m.(*wire.Lapses)))
 		r.run()
 	}
 }
@@ -72,7 +72,7 @@ func (r *restored) hearOldThird(height uint64) {
 
 func (r *restored) hearAnswers() {
 	for _, peer := range []int{other, survivor} {
-		_, err := r.Recollect(peer, &wire.Recollection{Nonce: r.Question(peer).Nonce})
+		_, err := r.Handshake().Recollect(peer, &wire.Recollection{Nonce: r.Handshake().Question(peer).Nonce})
 		r.check(err)
 	}
 	r.run()

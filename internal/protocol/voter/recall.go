@@ -7,18 +7,23 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
-// This file is how the caller takes part in a handshake. The rules are in handshake.go.
+// Handshake is how the caller takes part in the questions that come before signing, and gives the operator's orders. The rules are in handshake.go.
+// It is a second face of the [Voter], which must hold no pointer to itself, or the model checker could not copy it.
+type Handshake Voter
+
+// Handshake returns that face.
+func (v *Voter) Handshake() *Handshake { return (*Handshake)(v) }
 
 // Asking reports whether answers are still needed.
-func (v *Voter) Asking() bool {
+func (v *Handshake) Asking() bool {
 	if v.signer.Mute() != nil {
 		return false
 	}
-	return v.handshake.purpose != settled || v.signer.Loss().Unbounded || v.handshake.fence.mayHaveBegun(&v.seat) || lacksAnswers(&v.handshake, &v.seat)
+	return v.handshake.purpose != settled || v.signer.Loss().Unbounded || v.handshake.fence.mayHaveBegun(&v.seat) || v.handshake.lacksAnswers(&v.seat)
 }
 
 // Question returns what to ask a validator, or nil if it has answered.
-func (v *Voter) Question(validator int) *wire.Recall {
+func (v *Handshake) Question(validator int) *wire.Recall {
 	if v.signer.Mute() != nil {
 		return nil
 	}
@@ -27,7 +32,7 @@ func (v *Voter) Question(validator int) *wire.Recall {
 
 // Answer answers a validator's question, whatever our own state: syncing and
 // silent validators remember too. The tip is the highest commit that we know, or nil.
-func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *wire.Recollection {
+func (v *Handshake) Answer(validator int, question *wire.Recall, tip *chain.Proof) *wire.Recollection {
 	var highest uint64
 	if tip != nil {
 		highest = tip.Header.Height
@@ -38,7 +43,7 @@ func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *
 	}
 	if question.Start != 0 {
 		answer.Run, answer.Sweep = v.handshake.run, question.Sweep
-		answer.Polka, answer.Proved = latestPolka(&v.seat), vouch(&v.handshake, &v.seat, highest)
+		answer.Polka, answer.Proved = latestPolka(&v.seat), v.handshake.vouch(&v.seat, highest)
 	}
 	if question.Lacks != nil {
 		shorten(answer, *question.Lacks)
@@ -48,15 +53,15 @@ func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *
 
 // Recollect takes a validator's answer. It returns the answer's commit if that
 // is higher than any so far, and otherwise zero. An error means that the answer is forged.
-func (v *Voter) Recollect(from int, answer *wire.Recollection) (tip chain.Certified, err error) {
+func (v *Handshake) Recollect(from int, answer *wire.Recollection) (tip chain.Certified, err error) {
 	// No quorum comes before the first round of a chain, but an earlier run of ours needed one of answers to sign there.
 	// So they can show that this start is not the launch, where our clock cannot.
 	v.Launched = v.Launched || answer.Again
 	if answer.Polka != nil {
-		if err := v.Report(from, *answer.Polka); err != nil {
+		if err := (*Voter)(v).Report(from, *answer.Polka); err != nil {
 			return tip, err
 		}
-		if err := keepIfEarly(v, from, answer); err != nil {
+		if err := v.keepIfEarly(from, answer); err != nil {
 			return tip, err
 		}
 	}
@@ -64,7 +69,7 @@ func (v *Voter) Recollect(from int, answer *wire.Recollection) (tip chain.Certif
 }
 
 // keepIfEarly keeps the polka of an answer to a recovery or a wait, if its height is not open yet.
-func keepIfEarly(v *Voter, from int, answer *wire.Recollection) error {
+func (v *Handshake) keepIfEarly(from int, answer *wire.Recollection) error {
 	if h := &v.handshake; h.purpose != recovering && !h.wait.isOn() || !h.awaits(from, answer) || answer.Polka.Header.Height <= v.next.Height() {
 		return nil
 	}
@@ -76,7 +81,7 @@ func keepIfEarly(v *Voter, from int, answer *wire.Recollection) error {
 }
 
 // NoteLapses takes validators' word that they cannot vouch for their records. An error means that one is forged.
-func (v *Voter) NoteLapses(from int, m *wire.Lapses) error {
+func (v *Handshake) NoteLapses(from int, m *wire.Lapses) error {
 	for _, lapse := range m.Lapses {
 		if lapse.Signer == from {
 			v.handshake.fence.lapses.noteSender(&v.seat, from, lapse.Height)
@@ -89,7 +94,7 @@ func (v *Voter) NoteLapses(from int, m *wire.Lapses) error {
 }
 
 // NoteVoting takes the height of a statement that a validator has sent as its own. It need not have been verified.
-func (v *Voter) NoteVoting(from int, height uint64) {
+func (v *Handshake) NoteVoting(from int, height uint64) {
 	if l := &v.handshake.fence.lapses; l.reached != nil && l.reached[from] > 0 {
 		l.noteSender(&v.seat, from, height)
 	}
@@ -97,7 +102,7 @@ func (v *Voter) NoteVoting(from int, height uint64) {
 
 // NoteSession sees each new session with a validator. If that has yet to answer, its answer may now come
 // from another run, on another disk. So it must show again how far it has come.
-func NoteSession(v *Voter, validator int) {
+func (v *Handshake) NoteSession(validator int) {
 	f := &v.handshake.fence
 	if l := &f.lapses; l.reached != nil && !f.told.Has(validator) {
 		l.reached[validator], l.met[validator] = min(l.reached[validator], 1), min(l.met[validator], 1)
@@ -106,50 +111,42 @@ func NoteSession(v *Voter, validator int) {
 
 // OwesLapse reports whether the lapse of our start, which must go before any answer, has yet to be signed.
 // The highest commit that is known shows that this is not the launch, whatever our clock and our disk say.
-func OwesLapse(v *Voter, highest uint64) bool { return v.handshake.owesFirstLapse(&v.seat, highest) }
+func (v *Handshake) OwesLapse(highest uint64) bool {
+	return v.handshake.owesFirstLapse(&v.seat, highest)
+}
 
 // Introduce signs that lapse. It returns what must be sent to every validator, since the Voter may not run for a long time.
-func Introduce(v *Voter, w World) *wire.Lapses {
+func (v *Handshake) Introduce(w World) *wire.Lapses {
 	l := &v.handshake.fence.lapses
 	l.admit(&v.seat, w)
 	return &wire.Lapses{Lapses: []wire.Lapse{l.own(&v.seat, l.admitted)}}
 }
 
-// Missing returns the statements of the current height that another validator lacks. It leaves
-// out our own until we have lapsed or begun to vote there, since they would tell it that we have.
-func Missing(v *Voter, theirs *wire.Progress) []chain.Statement {
-	missing := v.current.Missing(theirs.Round, theirs.Present, theirs.Prevotes, theirs.Precommits)
-	if v.handshake.hasArrived(&v.seat) {
-		return missing
-	}
-	return slices.DeleteFunc(missing, func(s chain.Statement) bool { return s.Signer == v.signer.Self() })
-}
-
 // NoteCommits takes the highest height for which any peer, a follower too, has shown a commit, and our own
 // vote in such a commit, or nil. If a quorum was restored from backups, only these show that our record is old.
-func (v *Voter) NoteCommits(highest uint64, own *chain.Verified) {
+func (v *Handshake) NoteCommits(highest uint64, own *chain.Verified) {
 	v.handshake.noteCommits(&v.seat, highest, own)
 }
 
 // NoteBlock sees each block that is committed.
-func (v *Voter) NoteBlock(c chain.Certified) {
+func (v *Handshake) NoteBlock(c chain.Certified) {
 	v.handshake.noteBlock(c.Header())
 	v.handshake.fence.lapses.noteBlock(c.Header())
 }
 
 // Confirmed reports whether a quorum has answered since the start, or since the order to recover.
-func (v *Voter) Confirmed() bool { return v.handshake.confirmed(&v.seat) }
+func (v *Handshake) Confirmed() bool { return v.handshake.confirmed(&v.seat) }
 
 // Recover is the operator's way out when the quorum needs a validator that has
 // lost its record, or the blobs of its lock. It trusts the peers' memory in their
 // place, and reports whether there is anything to recover from. It waits for the
 // answer of every validator but those that the operator has named as lost for good.
-func (v *Voter) Recover(w World, lost chain.Set) bool {
+func (v *Handshake) Recover(w World, lost chain.Set) bool {
 	return v.signer.Mute() == nil && v.handshake.beginRecovery(&v.seat, w, lost)
 }
 
 // Unheard returns the validators for whose answers a recovery waits, or nil.
-func Unheard(v *Voter) chain.Set {
+func (v *Handshake) Unheard() chain.Set {
 	if h := &v.handshake; h.purpose == recovering || h.purpose == relocking {
 		return everybodyBut(v.charter, h.answered, h.lost)
 	}
@@ -157,11 +154,11 @@ func Unheard(v *Voter) chain.Set {
 }
 
 // Withdraw takes back an order to recover that has not been carried out.
-func (v *Voter) Withdraw() {
+func (v *Handshake) Withdraw() {
 	if v.handshake.purpose == recovering {
 		v.handshake.begin(&v.seat, starting)
 	}
 }
 
 // StopAwaiting ends the time that [AwaitBlobs] began.
-func (v *Voter) StopAwaiting() { v.handshake.stopAwaiting() }
+func (v *Handshake) StopAwaiting() { v.handshake.stopAwaiting() }

@@ -124,8 +124,8 @@ func (r *rig) add(statements ...chain.Statement) *rig {
 // answers has some validators answer the current question, and does not run the voter.
 func (r *rig) answers(with wire.Recollection, peers ...int) *rig {
 	for _, peer := range peers {
-		with.Nonce = r.Question(peer).Nonce
-		must(r.Recollect(peer, &with))
+		with.Nonce = r.Handshake().Question(peer).Nonce
+		must(r.Handshake().Recollect(peer, &with))
 	}
 	return r
 }
@@ -149,24 +149,24 @@ func (r *rig) lock() *rig {
 
 // recoverFrom has it find out that its record is lost, and recover from what all the others remember.
 func (r *rig) recoverFrom(own ...chain.Statement) *rig {
-	r.answers(remembering(own...), 0, 1).run().Recover(r, nil)
+	r.answers(remembering(own...), 0, 1).run().Handshake().Recover(r, nil)
 	return r.answers(remembering(own...), 0, 1, 2)
 }
 
 func TestVotingBeginsOnlyWithAQuorumOfAnswersAndAtTheChainsTip(t *testing.T) {
 	r := newRig(t)
-	first := wire.Recollection{Nonce: r.Question(0).Nonce}
+	first := wire.Recollection{Nonce: r.Handshake().Question(0).Nonce}
 	r.answers(first, 0)
 	first.Own = []chain.Statement{ownAt(1)} // A second answer does not count.
-	must(r.Recollect(0, &first))
-	if r.run(); r.Confirmed() || !r.Asking() || r.Question(0) != nil || r.Current().Voting() {
+	must(r.Handshake().Recollect(0, &first))
+	if r.run(); r.Handshake().Confirmed() || !r.Handshake().Asking() || r.Handshake().Question(0) != nil || r.Current().Voting() {
 		t.Fatal("one answer was enough, or its sender is asked again")
 	}
 	r.behind = true
-	if r.answers(wire.Recollection{}, 1); !r.Confirmed() || r.run().Asking() || r.Current().Voting() {
+	if r.answers(wire.Recollection{}, 1); !r.Handshake().Confirmed() || r.run().Handshake().Asking() || r.Current().Voting() {
 		t.Fatal("a quorum was not enough, or it votes while it is behind")
 	}
-	if r.behind = false; !r.run().Current().Voting() || r.Recover(r, nil) || !r.run().Current().Voting() {
+	if r.behind = false; !r.run().Current().Voting() || r.Handshake().Recover(r, nil) || !r.run().Current().Voting() {
 		t.Fatal("it does not vote, or finds something to recover from")
 	}
 }
@@ -180,8 +180,8 @@ func TestAForgedAnswerIsRefusedAndDoesNotCount(t *testing.T) {
 		"statement": remembering(spoiled), "signer": remembering(sign(0, 1, 0, chain.Open, chain.Hash{})), "tip": {Tip: forgedTip}, "polka": {Polka: forgedPolka},
 	} {
 		r := newRig(t)
-		answer.Nonce = r.Question(0).Nonce
-		if _, err := r.Recollect(0, &answer); err == nil || r.Question(0) == nil {
+		answer.Nonce = r.Handshake().Question(0).Nonce
+		if _, err := r.Handshake().Recollect(0, &answer); err == nil || r.Handshake().Question(0) == nil {
 			t.Errorf("a false %s was taken", name)
 		}
 	}
@@ -190,7 +190,7 @@ func TestAForgedAnswerIsRefusedAndDoesNotCount(t *testing.T) {
 func TestAnAnswerGivesOnlyAHigherCommit(t *testing.T) {
 	r := newRig(t)
 	for peer, height := range []uint64{5, 5, 4} {
-		if tip := must(r.Recollect(peer, &wire.Recollection{Nonce: r.Question(peer).Nonce, Tip: commitAt(height)})); tip.IsZero() != (peer > 0) {
+		if tip := must(r.Handshake().Recollect(peer, &wire.Recollection{Nonce: r.Handshake().Question(peer).Nonce, Tip: commitAt(height)})); tip.IsZero() != (peer > 0) {
 			t.Errorf("answer %d gave %+v", peer, tip)
 		}
 	}
@@ -205,7 +205,7 @@ func TestTheFloorIsTheLastHeightThatALostRecordCouldHaveSignedIn(t *testing.T) {
 		"a far statement":  {func(r *rig) { r.answers(remembering(ownAt(9)), 0, 1) }, 9},
 		"a late statement": {func(r *rig) { r.confirm().add(ownAt(1), sign(self, 0, 0, chain.Open, chain.Hash{})) }, 2},
 		"a vote in a commit": {func(r *rig) {
-			r.confirm().NoteCommits(4, new(must(net.Authenticate(sign(self, 4, 0, chain.Precommit, block.Hash())))))
+			r.confirm().Handshake().NoteCommits(4, new(must(net.Authenticate(sign(self, 4, 0, chain.Precommit, block.Hash())))))
 		}, 6},
 	} {
 		r := newRig(t)
@@ -218,24 +218,24 @@ func TestTheFloorIsTheLastHeightThatALostRecordCouldHaveSignedIn(t *testing.T) {
 
 func TestARecoveryTakesOnlyNewAnswersAndFirstCatchesUpWithThem(t *testing.T) {
 	r := newRig(t)
-	old := wire.Recollection{Nonce: r.Question(2).Nonce}
-	if !r.answers(remembering(ownAt(1)), 0, 1).run().Recover(r, nil) {
+	old := wire.Recollection{Nonce: r.Handshake().Question(2).Nonce}
+	if !r.answers(remembering(ownAt(1)), 0, 1).run().Handshake().Recover(r, nil) {
 		t.Fatal("it found nothing to recover from")
 	}
-	if must(r.Recollect(2, &old)); r.Question(2) == nil {
+	if must(r.Handshake().Recollect(2, &old)); r.Handshake().Question(2) == nil {
 		t.Fatal("an answer to the earlier question counted")
 	}
 	if r.answers(wire.Recollection{Tip: commitAt(1)}, 0, 1, 2).run(); len(did[voter.Recovered](r)) > 0 {
 		t.Fatal("it recovered below the others' tip")
 	}
-	if r.MoveTo(2); len(did[voter.Recovered](r.run())) != 1 || !r.Current().Voting() || r.Asking() {
+	if r.MoveTo(2); len(did[voter.Recovered](r.run())) != 1 || !r.Current().Voting() || r.Handshake().Asking() {
 		t.Fatal("it did not recover")
 	}
 }
 
 func TestAnOrderToRecoverChangesNoSoundRecord(t *testing.T) {
 	r := newRig(t)
-	r.Recover(r, nil)
+	r.Handshake().Recover(r, nil)
 	if r.answers(wire.Recollection{}, 0, 1, 2).run(); len(did[voter.Recovered](r)) > 0 || len(did[voter.AwaitBlobs](r)) > 0 || len(r.frames) > 0 || !r.Current().Voting() {
 		t.Error("it recovered from nothing, or waited although all had answered")
 	}
@@ -285,14 +285,14 @@ func TestAStatementOfARecoveredHeightNeverRaisesTheFloorAgain(t *testing.T) {
 
 func TestAKnownLossEndsOnlyWithAQuorumOfOthersWhoAreSure(t *testing.T) {
 	r := newRig(t).answers(remembering(ownAt(1)), 0).run()
-	if r.restart(9).confirm(); r.Current().Voting() || !r.Asking() {
+	if r.restart(9).confirm(); r.Current().Voting() || !r.Handshake().Asking() {
 		t.Fatal("it counted itself, or a restart made it forget its loss")
 	}
-	if r.answers(wire.Recollection{Unsure: true}, 2).run(); !r.record.Loss().Unbounded || r.Question(2) != nil {
+	if r.answers(wire.Recollection{Unsure: true}, 2).run(); !r.record.Loss().Unbounded || r.Handshake().Question(2) != nil {
 		t.Fatal("it counted one who was unsure, or asks it again at once")
 	}
-	if r.MoveTo(10); !r.Question(0).Echo || r.answers(wire.Recollection{Tip: commitAt(20)}, 2).run().Floor() != 22 || r.Asking() {
-		t.Fatalf("the floor is %d, and it asks: %t", r.Floor(), r.Asking())
+	if r.MoveTo(10); !r.Handshake().Question(0).Echo || r.answers(wire.Recollection{Tip: commitAt(20)}, 2).run().Floor() != 22 || r.Handshake().Asking() {
+		t.Fatalf("the floor is %d, and it asks: %t", r.Floor(), r.Handshake().Asking())
 	}
 	if r.MoveTo(23); !r.run().Current().Voting() {
 		t.Error("it does not vote above the floor")
@@ -300,7 +300,7 @@ func TestAKnownLossEndsOnlyWithAQuorumOfOthersWhoAreSure(t *testing.T) {
 }
 
 func TestAnAnswerIsUnsureForAsLongAsALostDiskMayHaveHadLaterCommits(t *testing.T) {
-	unsure := func(r *rig, tip uint64) bool { return r.Answer(0, &wire.Recall{}, commitAt(tip)).Unsure }
+	unsure := func(r *rig, tip uint64) bool { return r.Handshake().Answer(0, &wire.Recall{}, commitAt(tip)).Unsure }
 	if !unsure(newRig(t), 1) || unsure(newRig(t).confirm(), 1) || unsure(newRig(t).confirm().lock().run().restart(1), 1) {
 		t.Error("only an empty record should be unsure, and only until a quorum has answered")
 	}
@@ -333,10 +333,10 @@ func TestAPolkaOfAnyHeightShowsAForgottenVoteAndIsRemembered(t *testing.T) {
 
 func TestALockWhoseBlobsAreLostIsRecoveredAsABareOne(t *testing.T) {
 	r := newRig(t).confirm().lock().run()
-	if r.LacksLockedBlobs(r) || r.Recover(r, nil) {
+	if r.LacksLockedBlobs(r) || r.Handshake().Recover(r, nil) {
 		t.Fatal("it lacks blobs that are here")
 	}
-	if r.lacks = true; !r.Recover(r, nil) || r.Current().Voting() {
+	if r.lacks = true; !r.Handshake().Recover(r, nil) || r.Current().Voting() {
 		t.Fatal("it found nothing to recover from, or votes meanwhile")
 	}
 	if r.answers(wire.Recollection{}, 0, 1, 2).run(); !r.Current().Lock().IsBare() {
@@ -359,13 +359,13 @@ func (r *rig) asking() *rig {
 
 func TestABareLockIsAskedAboutOnlyOnceALaterRoundHasAllItsReports(t *testing.T) {
 	r := bare(t)
-	if r.Current().Expire(consensus.Reports); r.run().Asking() || r.enter(2, 0, 1, 2).Asking() {
+	if r.Current().Expire(consensus.Reports); r.run().Handshake().Asking() || r.enter(2, 0, 1, 2).Handshake().Asking() {
 		t.Fatal("it asked too soon")
 	}
-	if len(did[voter.Ask](r.asking())) != 1 || !r.Confirmed() {
+	if len(did[voter.Ask](r.asking())) != 1 || !r.Handshake().Confirmed() {
 		t.Fatal("it did not ask, or no longer counts as confirmed")
 	}
-	if r.MoveTo(2); r.run().Asking() || !r.Confirmed() {
+	if r.MoveTo(2); r.run().Handshake().Asking() || !r.Handshake().Confirmed() {
 		t.Error("it still asks at the next height")
 	}
 }
@@ -391,7 +391,7 @@ func TestWhatBecomesOfABareLock(t *testing.T) {
 		if r.run().Current().Lock().IsBare() != c.waits {
 			t.Errorf("%s: it waits: %t", name, !c.waits)
 		}
-		r.StopAwaiting()
+		r.Handshake().StopAwaiting()
 		released := c.round == chain.NoRound
 		if r.run(); r.Current().Lock().Round != c.round || !slices.Equal(did[voter.Relocked](r), []voter.Relocked{{released}}) {
 			t.Errorf("%s: the lock is %+v", name, r.Current().Lock())
@@ -573,7 +573,7 @@ func TestAProposerBuildsOnlyOnItsOwnOpenAndWithNothingToProposeAgain(t *testing.
 
 // recoverAfter has a statement that it has forgotten turn up, and then recovers.
 func (r *rig) recoverAfter(own chain.Statement) *rig {
-	r.add(own).run().Recover(r, nil)
+	r.add(own).run().Handshake().Recover(r, nil)
 	return r.answers(remembering(own), 0, 1, 2).run()
 }
 

@@ -165,7 +165,7 @@ func (u *wait) firstNewRound(s *seat) (round int, found bool) {
 }
 
 // lacksAnswers reports whether the wait is on, and what has been heard does not allow it to end.
-func lacksAnswers(h *handshake, s *seat) bool {
+func (h *handshake) lacksAnswers(s *seat) bool {
 	u := &h.wait
 	if u.isOn() && !h.echoed && u.owes > max(h.tip, s.current.Height()-1) {
 		return true
@@ -178,7 +178,7 @@ func lacksAnswers(h *handshake, s *seat) bool {
 }
 
 // repeatedQuestion returns what a wait asks a validator. One that has answered before need not send the same certificates again.
-func repeatedQuestion(h *handshake, s *seat, validator int) *wire.Recall {
+func (h *handshake) repeatedQuestion(s *seat, validator int) *wire.Recall {
 	question := &wire.Recall{Nonce: h.nonce, Echo: true, Start: h.wait.nonce, Sweep: h.wait.sweep}
 	if h.fence.told.Has(validator) {
 		question.Lacks = &wire.Reach{Height: h.tip + 1}
@@ -202,13 +202,13 @@ func shorten(answer *wire.Recollection, lacks wire.Reach) {
 // endWait ends the wait once the answers allow it and the validator has all the blocks that they show, and reports whether it has.
 //
 // If a block was decided with a precommit that we have forgotten, every polka since is for that block. So we lock on the latest.
-func endWait(v *Voter, w World) (bool, error) {
+func (v *Voter) endWait(w World) (bool, error) {
 	h, s := &v.handshake, &v.seat
-	if u := &h.wait; u.swept != u.sweep && h.purpose == settled && u.unheard(s) == nil && lacksAnswers(h, s) {
+	if u := &h.wait; u.swept != u.sweep && h.purpose == settled && u.unheard(s) == nil && h.lacksAnswers(s) {
 		u.swept = u.sweep
 		s.emit(AskAgain{})
 	}
-	if !h.wait.isOn() || h.purpose != settled || h.isLost(s) || lacksAnswers(h, s) || !w.IsCurrent() || h.tip >= s.current.Height() || len(v.early) > 0 {
+	if !h.wait.isOn() || h.purpose != settled || h.isLost(s) || h.lacksAnswers(s) || !w.IsCurrent() || h.tip >= s.current.Height() || len(v.early) > 0 {
 		return false, nil
 	}
 	var polkas []chain.Polka
@@ -241,7 +241,7 @@ func endWait(v *Voter, w World) (bool, error) {
 
 // vouch returns what [wire.Recollection.Proved] says, given the highest commit that is known.
 // A validator that sits out vouches too, since its own wait has given it the locks that it may have lost.
-func vouch(h *handshake, s *seat, highest uint64) *wire.Reach {
+func (h *handshake) vouch(s *seat, highest uint64) *wire.Reach {
 	at, lock := wire.Reach{Height: highest + 1}, s.signer.Lock(highest+1)
 	if h.wait.isOn() || h.isLost(s) || s.signer.Loss().Unbounded || s.signer.Height() > at.Height || s.signer.Floor() > at.Height+1 || lock != nil && lock.Polka == nil {
 		return nil
@@ -264,7 +264,7 @@ func latestPolka(s *seat) *chain.Proof {
 }
 
 // IsProved reports whether the start was proved, or its wait has ended.
-func IsProved(v *Voter) bool { return !v.handshake.wait.isOn() }
+func (v *Handshake) IsProved() bool { return !v.handshake.wait.isOn() }
 
 // Waiting describes a validator whose start is not proved, and that only more answers or the operator can help.
 type Waiting struct {
@@ -273,10 +273,10 @@ type Waiting struct {
 	Lacks   uint64    // a block that it has had before its home was put back, and that nobody shows; or zero
 }
 
-// WaitOf returns what a validator waits for, or nil. One that lacks even a quorum's answers, or is catching up, cannot tell yet.
-func WaitOf(v *Voter) *Waiting {
+// Waiting returns what a validator waits for, or nil. One that lacks even a quorum's answers, or is catching up, cannot tell yet.
+func (v *Handshake) Waiting() *Waiting {
 	h, height := &v.handshake, v.current.Height()
-	if !h.confirmed(&v.seat) || h.tip >= height || !lacksAnswers(h, &v.seat) {
+	if !h.confirmed(&v.seat) || h.tip >= height || !h.lacksAnswers(&v.seat) {
 		return nil
 	}
 	waiting := &Waiting{Nonce: h.wait.nonce, Missing: h.wait.missing(&v.seat)}
@@ -287,7 +287,7 @@ func WaitOf(v *Voter) *Waiting {
 }
 
 // Resume takes an order that the operator has signed, and reports whether it changes anything for this start.
-func Resume(v *Voter, order chain.Resume) bool {
+func (v *Handshake) Resume(order chain.Resume) bool {
 	u := &v.handshake.wait
 	if !u.isOn() || !order.Names(chain.Start{Validator: v.signer.Self(), Nonce: u.nonce}) {
 		return false
