@@ -1,0 +1,165 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/home"
+)
+
+func charterRotateCommand() *cobra.Command {
+	var flags clientFlags
+	var dir home.Dir
+	cmd := &cobra.Command{
+		Use:   "rotate",
+		Short: "Replace one validator's voting key",
+		Long: `Rotate makes a new voting key in the home's keys/, and has the old one sign the change.
+It needs no approval, and the node may be running. If the validator has a signer, give it
+the signer's home. A network key that votes too, as a genesis has it, is replaced as well.
+
+It returns once the new keys are in force, which takes 64 heights. Rotations are announced
+together, once in 1,024 heights at most, so it may first wait for that. Run again, it only
+waits for a rotation that is under way. Back up keys/ afterwards.` + charterExitHelp,
+		Example: "  barge charter rotate --home /var/lib/barge --node http://127.0.0.1:7001",
+		Args:    cobra.NoArgs,
+	}
+	flags.add(cmd)
+	flags.addTimeout(cmd, 30*time.Minute)
+	addHomeFlag(cmd, &dir)
+	both := cmd.Flags().Bool("network-key", false, "replace the network key too, as after a break-in at the node")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		h, err := home.Load(dir)
+		if err != nil {
+			return usageErrorf("--home: %w", err)
+		}
+		if h.Config.Signer.Address != "" {
+			return usageErrorf("the signer at %s has this validator's voting key: run this on its home", h.Config.Signer.Address)
+		}
+		if flags.genesis == "" {
+			flags.genesis = dir.Path(home.GenesisFile)
+		}
+		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
+			if c.Genesis().Hash() != h.Genesis.Hash() {
+				return usageErrorf("%s is a home of another chain than that of --genesis", dir)
+			}
+			h.Genesis = c.Genesis()
+			r := rotator{cmd: cmd, client: c, home: h, replacesBoth: *both}
+			member, err := r.run(ctx)
+			if err != nil {
+				return err
+			}
+			return printEffect(func() error {
+				return flags.printLine(cmd, member, fmt.Sprintf("%s now votes with the key %s. Back up %s.", member.Name, member.VotingKey, dir.Path(home.KeysFolder)))
+			})
+		})
+	}
+	return cmd
+}
+
+// rotator sees one rotation through.
+type rotator struct {
+	cmd          *cobra.Command
+	client       *client.Client
+	home         *home.Home
+	replacesBoth bool
+
+	note *chain.Change // nil until this run has made keys
+	said string
+}
+
+const rotationPoll = 250 * time.Millisecond
+
+// run returns the validator once its voting key is another than it was.
+func (r *rotator) run(ctx context.Context) (client.CharterMember, error) {
+	var old chain.PublicKey
+	for name := r.home.Config.Name; ; time.Sleep(rotationPoll) {
+		shown, err := r.client.Charters(ctx)
+		if err != nil {
+			return client.CharterMember{}, err
+		}
+		newest, inForce := r.home.Charter(), slices.IndexFunc(shown.InForce.Validators, func(v client.CharterMember) bool { return v.Name == name })
+		if inForce < 0 || newest.IndexOfName(name) < 0 {
+			return client.CharterMember{}, usageErrorf("%s is not a validator under charter %d, or under the one that is pending", name, shown.InForce.Number)
+		}
+		now, next := shown.InForce.Validators[inForce], newest.Validators[newest.IndexOfName(name)]
+		voting, err := r.home.VotingKey(next.VotingKey)
+		if err != nil {
+			return now, usageErrorf("charter %d: %w", newest.Number, err)
+		}
+		if old == (chain.PublicKey{}) {
+			old = now.VotingKey
+		}
+		switch {
+		case now.VotingKey != old:
+			return now, nil
+		case next.VotingKey != old:
+			r.say("The new keys are announced, and in force from height %d.", newest.From)
+		case slices.Contains(shown.Rotations, name):
+			r.say("The new keys are on record, and can be announced from height %d.", max(newest.NextRotation(), newest.From))
+		default:
+			if err := r.submit(ctx, next, voting, shown.Era); err != nil {
+				return now, err
+			}
+		}
+	}
+}
+
+func (r *rotator) say(format string, args ...any) {
+	if line := fmt.Sprintf(format, args...); line != r.said {
+		r.said = line
+		r.cmd.PrintErrln(line)
+	}
+}
+
+// submit puts the rotation on record, or does so again. The new keys stay even if it is refused, since a node could lie about that.
+func (r *rotator) submit(ctx context.Context, member chain.Member, old chain.PrivateKey, era chain.Era) error {
+	isRepeat := r.note != nil
+	if !isRepeat {
+		tip, err := r.client.LatestBrief(ctx)
+		if err != nil {
+			return err
+		}
+		network, err := r.networkKey(member)
+		if err != nil {
+			return err
+		}
+		voting, err := r.home.Dir.AddKey(home.Voting)
+		if err != nil {
+			return err
+		}
+		g := r.home.Genesis
+		r.note = &chain.Change{Era: era, Rotations: []chain.Rotation{g.SignRotation(old, g.SignReadiness(member.Name, network, voting, tip.Header().Anchor()))}}
+	}
+	err := r.client.SubmitChange(ctx, r.note)
+	if isRepeat && err != nil && r.client.SyncCharters(ctx) == nil && r.home.Charter().IndexOfVoter(old.Public()) < 0 {
+		return nil // It has just been announced.
+	}
+	return refusedChange(err)
+}
+
+// networkKey returns the one that the validator is to have. A signer's node must have been given it beforehand.
+func (r *rotator) networkKey(member chain.Member) (chain.PrivateKey, error) {
+	h := r.home
+	if !r.replacesBoth && member.Key != member.VotingKey {
+		key := h.NetworkKeyUnder(h.Charter())
+		if key.Public() != member.Key {
+			return key, usageErrorf("%s lacks the network key %s: put it back, or replace it with --network-key", h.Dir, member.Key)
+		}
+		return key, nil
+	}
+	isSigner := h.Config.Signer.Listen != ""
+	if spare, found := h.SpareNetworkKey(); found && isSigner {
+		return spare, nil
+	}
+	key, err := h.Dir.AddKey(home.Network)
+	if err == nil && isSigner {
+		err = usageErrorf("the node needs the new network key first: copy %s into its %s/, and run this again", h.Dir.KeyPath(home.Network, key.Public()), home.KeysFolder)
+	}
+	return key, err
+}

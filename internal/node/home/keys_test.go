@@ -1,0 +1,58 @@
+package home
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+)
+
+func TestAKeyIsErasedAWindowAfterItWasRetired(t *testing.T) {
+	n := chaintest.New(4)
+	h := &Home{Dir: Dir(t.TempDir()), Config: Config{Name: "v000"}, Genesis: n.Genesis, Key: n.Keys[0]}
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	add := func(use KeyUse) chain.PrivateKey {
+		key, err := h.Dir.AddKey(use)
+		check(err)
+		return key
+	}
+	check(WriteKey(h.Dir.Path(KeyFile), h.Key))
+	network, first, second, unused := add(Network), add(Voting), add(Voting), add(Voting)
+	rotate := func(height uint64, old, voting chain.PrivateKey) {
+		parent := n.AnchorAt(height)
+		parent.Elapsed = time.Duration(height) * time.Second
+		change := &chain.Change{Announces: true, Rotations: []chain.Rotation{n.SignRotation(old, n.SignReadiness("v000", network, voting, parent))}}
+		_, n = n.Announce(parent, change, voting)
+	}
+	const window = 432 * 3600
+	expect := func(height uint64, kept ...chain.PrivateKey) {
+		t.Helper()
+		_, err := h.EraseRetiredKeys(height, time.Duration(height)*time.Second)
+		check(err)
+		for _, key := range append(kept, unused) {
+			_, err := h.VotingKey(key.Public())
+			check(err)
+		}
+		if files := len(h.Dir.keyFiles(anyUse)) + 1; files != len(kept)+2 || h.NetworkKeyUnder(h.Charter()).Public() != network.Public() {
+			t.Errorf("at height %d it has %d keys", height, files)
+		}
+	}
+	rotate(1000, n.Keys[0], first)
+	if h.NetworkKeyUnder(n.CharterAt(1064)).Public() != h.Key.Public() || h.NetworkKeyUnder(n.CharterAt(1065)).Public() != network.Public() {
+		t.Error("the network key does not change with the charter")
+	}
+	rotate(5000, first, second)
+	expect(1064+window, h.Key, first, second)
+	expect(2000+window, first, second)
+	expect(6000+window, second)
+	if data, _ := os.ReadFile(h.Dir.Path(KeyFile)); len(data) == 0 {
+		t.Error("the home has no node.key")
+	}
+}

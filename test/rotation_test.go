@@ -1,0 +1,64 @@
+package test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/test/harness"
+)
+
+// expectRotation rotates the keys in a home, and has the chain need the validator before and after a restart.
+func expectRotation(t *testing.T, n *harness.Network, p *devnet.Process, keys home.Dir) {
+	t.Helper()
+	load := n.Load(n.Validators[2:]...)
+	_, err := harness.Barge(t, "charter", "rotate", "--home", string(keys), "--node", n.Validators[3].API)
+	n.Must(err)
+	old := n.Genesis.Validators[0].Key
+	n.WaitStatus(p, "votes under another key", func(s client.Status) bool { return isVoting(s) && s.Key != old })
+	saved := load.Stop()
+	n.Kill(n.Validators[1])
+	n.WaitBlocks(3, p)
+	n.Kill(p)
+	n.Start(p)
+	n.WaitBlocks(3, n.Validators[2])
+	n.Check(saved, p, n.Validators[2])
+}
+
+func withFastBlocks(o *devnet.Options) { o.BlockInterval = 100 * time.Millisecond }
+
+func TestAValidatorRotatesBothItsKeysWhileItRuns(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 1), withFastBlocks)
+	p := n.Validators[0]
+	expectRotation(t, n, p, p.Dir)
+	if out, err := harness.Barge(t, "charter", "rotate", "--home", string(n.Followers[0].Dir), "--node", p.API); err == nil || !strings.Contains(out, "not a validator") {
+		t.Errorf("a follower's rotation: %s", out)
+	}
+}
+
+func TestAfterARotationAtItsSignerANodeHasNoVotingKey(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(4, 0), withFastBlocks)
+	p := n.Validators[0]
+	signer := splitOffSigner(t, n, p)
+	n.Must(signer.Start())
+	n.Start(n.All...)
+	n.WaitReady(n.All...)
+	if out, err := harness.Barge(t, "charter", "rotate", "--home", string(p.Dir), "--node", p.API); err == nil || !strings.Contains(out, "run this on its home") {
+		t.Errorf("a rotation at the node: %s", out)
+	}
+	expectRotation(t, n, p, signer.Dir)
+
+	h, err := home.Load(p.Dir)
+	n.Must(err)
+	if member := h.Charter().Validators[0]; member.Key != h.Key.Public() {
+		t.Errorf("the node's key is %s, and the charter has %s", h.Key.Public(), member.Key)
+	} else if _, err := h.VotingKey(member.VotingKey); err == nil {
+		t.Error("the node has the voting key")
+	}
+	n.Must(signer.Stop())
+}
