@@ -2,6 +2,7 @@ package chain
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,7 +23,7 @@ const MaxAddressLength = 262
 // MaxAddressSize is the longest encoding of an [Address].
 const MaxAddressSize = len(PublicKey{}) + 8 + 2 + MaxAddressLength + len(Signature{})
 
-const addressPurpose, presencePurpose = "address", "presence"
+const addressPurpose, presencePurpose, forwardPurpose = "address", "presence", "forward"
 
 // SignAddress returns the address of a key's holder.
 func (g *Genesis) SignAddress(key PrivateKey, sequence uint64, address string) Address {
@@ -100,5 +101,42 @@ func (p Presence) Append(b []byte) []byte { return append(p.appendClaim(b), p.Si
 func DecodePresence(data []byte) (Presence, error) {
 	return decode(data, "presence", func(r *reader) Presence {
 		return Presence{readAddress(r), Run{r.uint64(), r.duration()}, Run{r.uint64(), r.duration()}, r.signature()}
+	})
+}
+
+// Forward is a network key's word that another has taken its place. It is for nodes that know no charter with the new one.
+type Forward struct {
+	Old       PublicKey `json:"old"`
+	New       PublicKey `json:"new"`
+	Signature Signature `json:"signature"`
+}
+
+// ForwardSize is the length of a [Forward]'s encoding.
+const ForwardSize = 2*len(PublicKey{}) + len(Signature{})
+
+// SignForward has a key name its successor.
+func (g *Genesis) SignForward(old PrivateKey, successor PublicKey) Forward {
+	return Forward{old.Public(), successor, g.Sign(old, forwardPurpose, successor[:])}
+}
+
+// Follow returns the key to which some forwards, in their order, lead from another. It leaves out those that are forged.
+func (g *Genesis) Follow(key PublicKey, forwards []Forward) PublicKey {
+	for _, f := range forwards {
+		if f.Old == key && g.verifyBy(f.Old, forwardPurpose, f.New[:], f.Signature) == nil {
+			key = f.New
+		}
+	}
+	return key
+}
+
+// Append adds f's encoding to b:
+//
+//	old key 32 | new key 32 | signature 64
+func (f Forward) Append(b []byte) []byte { return slices.Concat(b, f.Old[:], f.New[:], f.Signature[:]) }
+
+// DecodeForwards reads a run of those.
+func DecodeForwards(data []byte) ([]Forward, error) {
+	return decode(data, "forwards", func(r *reader) []Forward {
+		return readList(r, len(data)/ForwardSize, func(r *reader) Forward { return Forward{PublicKey(r.hash()), PublicKey(r.hash()), r.signature()} })
 	})
 }

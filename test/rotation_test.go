@@ -25,6 +25,12 @@ func expectRotation(t *testing.T, n *harness.Network, p *devnet.Process, keys ho
 	n.Kill(p)
 	n.Start(p)
 	n.WaitBlocks(3, n.Validators[2])
+	links, err := harness.Client(p).Links(n.Context(), 0)
+	if n.Must(err); len(links) != 1 {
+		t.Fatalf("there are %d later charters", len(links))
+	}
+	_, err = n.Genesis.Learn(links[0])
+	n.Must(err)
 	n.Check(saved, p, n.Validators[2])
 }
 
@@ -61,4 +67,18 @@ func TestAfterARotationAtItsSignerANodeHasNoVotingKey(t *testing.T) {
 		t.Error("the node has the voting key")
 	}
 	n.Must(signer.Stop())
+}
+
+func TestAnEmptyNodeFindsAContactThatHasReplacedItsNetworkKey(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(1, 1), withFastBlocks)
+	validator, follower := n.Validators[0], n.Followers[0]
+	n.Start(validator)
+	n.WaitReady(validator)
+	_, err := harness.Barge(t, "charter", "rotate", "--home", string(validator.Dir), "--node", validator.API)
+	n.Must(err)
+	n.WaitStatus(validator, "votes under another key", func(s client.Status) bool { return isVoting(s) && s.Key != n.Genesis.Validators[0].Key })
+	n.Start(follower)
+	n.WaitReady(follower)
+	n.WaitBlocks(3, follower)
 }

@@ -56,5 +56,5 @@ func (n *Network) SetCharter(charter *chain.Charter) {
 // vouches reports whether a peer is let in on the word of this node's own configuration. A node that has
 // been away may know neither the operator of its contact's ticket nor a charter with its key, and has nobody else to ask.
 func (n *Network) vouches(key chain.PublicKey, inbound bool) bool {
-	return !inbound && slices.Contains(n.contacts, key)
+	return !inbound && (slices.Contains(n.contacts, key) || n.succession.includes(key))
 }

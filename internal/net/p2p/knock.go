@@ -3,6 +3,7 @@ package p2p
 import (
 	"io"
 	"net"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -39,6 +40,9 @@ func (k *knocked) Read(p []byte) (int, error) {
 		var answer [1]byte
 		if _, err := io.ReadFull(k.Conn, answer[:]); err != nil {
 			return 0, err
+		}
+		if int(answer[0])-1 == slices.Index(refusals, otherKey) {
+			k.network.hearForwards(k.peer, k.Conn)
 		}
 		if answer[0] != accepted {
 			return 0, k.network.refusedBy(k.peer, int(answer[0])-1)

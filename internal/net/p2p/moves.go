@@ -2,6 +2,9 @@ package p2p
 
 import (
 	"errors"
+	"io"
+	"slices"
+	"sync"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -19,4 +22,62 @@ func (d *dialer) nextAddress() string {
 		return signed.(string)
 	}
 	return d.peer.Address
+}
+
+// maxForwards is how many of its earlier network keys a node can be found by.
+const maxForwards = 16
+
+// succession lets a node that has been away reach a contact that has replaced its network key. A knock at
+// the old key is refused, and the refusal comes with that key's own word for the new one.
+type succession struct {
+	own     []chain.Forward
+	changed func()
+	keys    sync.Map // chain.PublicKey to chain.PublicKey: the successors of contacts
+}
+
+// explain returns what follows the byte of a knock's refusal.
+func (s *succession) explain(reason refusal) (data []byte) {
+	if reason == otherKey {
+		for _, f := range s.own[max(0, len(s.own)-maxForwards):] {
+			data = f.Append(data)
+		}
+	}
+	return data
+}
+
+// hearForwards reads what follows the refusal of a knock at a key. Each contact and validator may name a successor once.
+func (n *Network) hearForwards(key chain.PublicKey, from io.Reader) {
+	newest := n.rules.Load().newest
+	if _, isMember := newest.NameOf(key); !isMember && !slices.Contains(n.contacts, key) {
+		return
+	}
+	data, _ := io.ReadAll(io.LimitReader(from, int64(maxForwards*chain.ForwardSize))) // The other side resets the connection.
+	forwards, _ := chain.DecodeForwards(data)
+	successor := newest.Follow(key, forwards)
+	if _, isKnown := newest.NameOf(successor); successor == key || isKnown {
+		return
+	}
+	if _, had := n.succession.keys.LoadOrStore(key, successor); !had && n.succession.changed != nil {
+		if address, known := n.moves.Load(key); known {
+			n.moves.LoadOrStore(successor, address)
+		}
+		n.succession.changed()
+	}
+}
+
+// Successor returns the key that a contact has named in the place of its own, or else that one.
+func (n *Network) Successor(key chain.PublicKey) chain.PublicKey {
+	if successor, named := n.succession.keys.Load(key); named {
+		return successor.(chain.PublicKey)
+	}
+	return key
+}
+
+func (s *succession) includes(key chain.PublicKey) bool {
+	for _, successor := range s.keys.Range {
+		if successor == key {
+			return true
+		}
+	}
+	return false
 }

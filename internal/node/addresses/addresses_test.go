@@ -179,3 +179,13 @@ func TestOnlyTheKeysOwnFreshSignatureStopsANode(t *testing.T) {
 		t.Errorf("a proof that was held back gets verdict %d", verdict)
 	}
 }
+
+func TestOnlyAKeyItselfNamesItsSuccessor(t *testing.T) {
+	a, b, c := network.Keys[0], network.Keys[1], network.Keys[2]
+	forged := network.SignForward(c, c.Public())
+	forged.Old = a.Public()
+	forwards, err := chain.DecodeForwards(network.SignForward(b, c.Public()).Append(network.SignForward(a, b.Public()).Append(forged.Append(nil))))
+	if err != nil || network.Follow(a.Public(), forwards[:1]) != a.Public() || network.Follow(a.Public(), forwards) != c.Public() {
+		t.Errorf("the error is %v, or the forwards lead elsewhere", err)
+	}
+}

@@ -153,3 +153,31 @@ func (d Dir) giveToOwner(paths ...string) error {
 	}
 	return err
 }
+
+// ForwardsFile, in [Home.StateDir], leads from the node's earlier network keys to its present one. It outlasts those keys.
+const ForwardsFile = "forwards.json"
+
+// Forwards returns those, after adding one from each earlier key that the home still has. It returns them even if they cannot be kept.
+func (h *Home) Forwards() (forwards []chain.Forward, _ error) {
+	path := filepath.Join(h.StateDir(), ForwardsFile)
+	if err := ReadJSON(path, &forwards); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	kept, current := len(forwards), h.lastUse(h.Key.Public())
+	for _, file := range append(h.Dir.keyFiles(Network), h.Dir.Path(KeyFile)) {
+		old, err := ReadKey(file)
+		if err != nil {
+			return forwards, err
+		}
+		if last := h.lastUse(old.Public()); last != nil && current != nil && last.Number < current.Number && h.Genesis.Follow(old.Public(), forwards) != h.Key.Public() {
+			forwards = append(forwards, h.Genesis.SignForward(old, h.Key.Public()))
+		}
+	}
+	if len(forwards) == kept {
+		return forwards, nil
+	}
+	if err := durable.MkdirAll(vfs.Default, h.StateDir()); err != nil {
+		return forwards, err
+	}
+	return forwards, WriteJSON(path, forwards)
+}

@@ -68,6 +68,11 @@ func (n *node) contacts(charter *chain.Charter) []wire.Contact {
 			contacts = append(contacts, wire.Contact{Key: v.Key, Name: v.Name})
 		}
 	}
+	for i, c := range contacts {
+		if successor := n.network.Successor(c.Key); !slices.ContainsFunc(contacts, func(c wire.Contact) bool { return c.Key == successor }) {
+			contacts[i].Key = successor
+		}
+	}
 	n.locator.followKeys(charter)
 	return contacts
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
 // eraseEvery is how often a node looks for keys that have been retired for a window.
@@ -22,6 +23,18 @@ func (n *node) followKey(ch *chain.Charter) {
 		n.log.Info("starting again under a new network key", "key", key)
 		n.stop(errNewNetworkKey)
 	}
+}
+
+// onSuccessor has a new replica dial a contact by the key that it has named. A node that is live learns of that from the chain.
+func (n *node) onSuccessor() {
+	if n.calls == nil { // It only shows its peers a fork.
+		return
+	}
+	n.call(func() {
+		if n.replica.Status().State != replica.Live {
+			n.replica.Rebuild()
+		}
+	})
 }
 
 func (n *node) eraseKeys(ctx context.Context) error {
