@@ -16,6 +16,9 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [recovery.md](recovery.md) | How does a validator with an old or empty disk avoid signing twice? |
 | [signing-copies.md](signing-copies.md) | Why has the signing record two copies, and what does the second cost? |
 | [proved-starts.md](proved-starts.md) | How is a restart told from a restore of the whole machine, and whom does a rebooted validator wait for? |
+| [fence.md](fence.md) | In which rounds may a validator sign after a start, rule by rule? |
+| [signing-across-charters.md](signing-across-charters.md) | What becomes of the record, the floor and a proved start at a change of the charter? |
+| [remote-signer.md](remote-signer.md) | What must a signer keep and check, so that no node can make it sign twice? |
 | [clocks.md](clocks.md) | What may a wrong clock cost, even on every machine at once? |
 | [on-time.md](on-time.md) | How can a blob be refused on time, and never early? |
 | [forks.md](forks.md) | What keeps a restored quorum from forking the chain, and who notices if it does? |
@@ -75,6 +78,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [uplink.md](uplink.md) | How is sync kept from filling the link that votes need? |
 | **Operating** | |
 | [charter.md](charter.md) | How do validators and limits change while the chain runs, and how does everybody follow? |
+| [moves.md](moves.md) | How is a node found that has moved, and how does a key notice that it runs twice? |
 | [who-is-down.md](who-is-down.md) | How does a node, a follower too, know who is down, and whom does it tell? |
 | **Checking** | |
 | [simulator.md](simulator.md) | How are rare schedules found and replayed? |

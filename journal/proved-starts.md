@@ -42,6 +42,18 @@ A day is a compromise. Without any limit, a quorum that is rebuilt from its keys
 The second round of answers had two faults of its own. Asking again in every round, with whole certificates, broke the simulator's bound on work in 18 seeds of 2,000, by up to 2.3 MB in 7 s. A repeated question now says which certificates it needs, and the immediate repeats are rationed.
 And a key that ran twice changed its run with each answer, so the status blamed every validator. It now names the one that changes.
 
+## The model checker
+
+The rule of the proved third was at first only argued. The checker now puts two validators of four back after they have precommitted, and lets each hear only two others.
+
+| Search | Result |
+|---|---|
+| A restore at any moment, over two rounds | Not finished after six minutes and 3.3 GB |
+| Only right after a precommit for a block in round 0 | Not finished after a minute |
+| Also without nil prevotes, or nil precommits in the last round | 137,000 to 736,000 states, in 16 to 72 s. Nothing is broken |
+
+Both bounds leave runs out, so this is no proof. It does catch the two mistakes that we planted: ending the wait on the first answers, and not taking the lock that is shown.
+
 ## What it costs
 
 Two writes of 512 bytes to memory for each signature. A reboot beside a running chain ends its wait within the 1.2 s in which a start listens anyway. If the quorum needs the rebooted validator, it passes in the open round, as it did before.

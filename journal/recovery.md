@@ -40,7 +40,7 @@ would have answered.
 This section is as of `b930fe78`. Its arguments assume that the record is lost with the blocks, and that a blackout must never need the operator. [A second copy](signing-copies.md) and [proved starts](proved-starts.md) gave those assumptions up.
 
 We once wrote here that a lost signature which no honest answerer holds cannot be detected, and left it at that. It cannot be detected, but it can be avoided:
-[the protocol](../docs/protocol.md#what-a-validator-may-sign-after-a-start) has the argument. Four cases are left, each with tests in `internal/lab/mesh` that are expected to fail.
+[the protocol](../docs/signing.md#what-a-validator-may-sign-after-a-start) has the argument. Four cases are left, each with tests in `internal/lab/mesh` that are expected to fail.
 The first three take validators A, B, V and a fourth, L. In each, somebody must act alike in two worlds that it cannot tell apart.
 
 - **A restored quorum that no holder of the chain reaches.** It sees exactly what it would after a blackout at the time of the backup, and after a blackout it must go on by itself. No fix is possible.

@@ -12,7 +12,7 @@
 **Fix.** Every validator that starts, recovered or not, passes in the first round of the open height, and in each later one that any quorum of answers cannot rule out. See [the old disk](an-old-disk-made-two-proposals.md).
 
 That left the later rounds, if those who could have named them had lost their disks too. An answer now says whether its sender has. Unless a third of the power has kept its records and rules a round out, a recovered validator
-passes in all the [usual rounds](../../docs/protocol.md#what-a-validator-may-sign-after-a-start) of its two heights. A round in which a third has passed ends at once.
+passes in all the [usual rounds](../../docs/signing.md#what-a-validator-may-sign-after-a-start) of its two heights. A round in which a third has passed ends at once.
 A liar could still deny a round, and so complete the third that ruled it out. Now those who have lost their records sign that, and once a third has, [everybody skips](recovering-validators-disagreed-on-passing.md) the usual rounds, whatever anybody denies.
 They skip them once more for each 10 s since the last block, so a second loss in that height lands beyond the rounds that followed the first.
 Validators that are put back together may notice nothing, and nor do those that are emptied before the first block. So every start but the launch now counts as such a loss, and a blackout is followed by a skip.

@@ -9,7 +9,7 @@
 
 **Cause.** A validator trusted its record unless somebody showed it a statement beyond it. The documents excused the rest as undetectable.
 
-**Fix.** It cannot be detected, so it is avoided. No round now begins before a quorum has finished the one before, and each answer says how far its sender's own signatures reach. After every start a validator signs a pass, which has no digest, in place of the rest of each round that may have begun. [The protocol](../../docs/protocol.md#what-a-validator-may-sign-after-a-start) has the argument. The simulator no longer excuses a second signature while liars and lost disks hold under a third.
+**Fix.** It cannot be detected, so it is avoided. No round now begins before a quorum has finished the one before, and each answer says how far its sender's own signatures reach. After every start a validator signs a pass, which has no digest, in place of the rest of each round that may have begun. [The protocol](../../docs/signing.md#what-a-validator-may-sign-after-a-start) has the argument. The simulator no longer excuses a second signature while liars and lost disks hold under a third.
 
 **Cost.** A restart loses a round or two, of about a second each, if the quorum needs that validator or it had not yet sealed in its own turn. A failed round ends at a quorum of precommits and no longer at a third. Neither was measured on real machines. Statements have a sixth step, and `Recollection` one more field.
 

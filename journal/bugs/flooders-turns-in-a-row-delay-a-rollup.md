@@ -29,7 +29,7 @@ None meets 2.5 s. Quicker rounds alone make it worse, most likely because the ho
 and 0.7 in the honest round. None of the three touches those. A also takes away the wait that grows with the round, which is what keeps the chain going if honest validators should ever throttle each other. So nothing was kept.
 
 **Why no bound holds in a large network.** The order of a height follows from blocks that are committed before the flood begins, in which the flooders are like any other. So any number of them up to f can come first.
-No honest validator may enter a round before a quorum has finished the one before, which [keeps it from signing twice](../../docs/protocol.md#what-a-validator-may-sign-after-a-start). Each such turn therefore takes a crossing of the network at least, and a row of about 15 or more can outlast 2.5 s whatever the waits are.
+No honest validator may enter a round before a quorum has finished the one before, which [keeps it from signing twice](../../docs/signing.md#what-a-validator-may-sign-after-a-start). Each such turn therefore takes a crossing of the network at least, and a row of about 15 or more can outlast 2.5 s whatever the waits are.
 That shows nothing for fewer flooders, such as the six in a row of this test. There the waits make the difference, and a fix may be possible.
 
 **The real cause** showed in a timeline of seed 25: the flood begins at 3 s, and most validators throttle a flooder only at 8 s. It sends four times what its budget earns, and lives on savings that are meant for votes and shards too.

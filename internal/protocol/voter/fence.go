@@ -11,7 +11,7 @@ import (
 
 // fence is the rounds in which a validator may have signed before it started. No disk can show that it is not an
 // old one, and what was signed may have reached nobody who answers. So it passes in those rounds, whatever its record says.
-// docs/protocol.md has the argument.
+// journal/fence.md has the argument.
 type fence struct {
 	told   chain.Set // who has answered since the start; the validator itself has
 	claims []claim   // from the first answer of each

@@ -25,7 +25,7 @@ type Start struct {
 
 // wait holds back a validator whose start is not proved. Its whole machine may have been put back, and so may any
 // number of others, so a quorum's answers are not enough. Until the wait ends it signs only opens and passes.
-// docs/protocol.md has the argument.
+// docs/signing.md has the argument.
 type wait struct {
 	nonce      uint64 // of the start; zero if nothing is awaited
 	nearLaunch bool

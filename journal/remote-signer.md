@@ -1,0 +1,61 @@
+# A signer apart from its node
+
+## The problem
+
+The voting key and the record lay on the machine that faces the network. Whoever broke in had the key, and a snapshot of that machine with its memory counted as a faulty validator. Operators of other chains expect a separate signer for both reasons.
+
+## What it keeps
+
+| Option | Verdict |
+|---|---|
+| The key and the last position, as Tendermint's signers do | It never signs twice. But a restored node would forget its lock, which can fork the chain with no second signature |
+| The key and the last position there, and the record on the node | Two round trips and two fsyncs in a row for each signature, and the lock is still the node's |
+| The whole voter there | It would enforce the lock too. But every vote of every validator would cross the link, and the signer would need the rounds' timers |
+| **The key and the whole record** | Chosen. The node sends the frame that it would have written, with its new statements unsigned. One round trip and one write |
+
+The node keeps a copy of the record in memory, so the voter is unchanged and reads cost nothing. The signer applies each frame to a trial record with the same code, and so the guard is written once.
+It does not enforce the lock. A node that was taken over can still vote against it, and counts among the faulty.
+
+## What a hostile node could do
+
+Writing the checks found three holes in a record that had only ever been fed by its own voter.
+
+| Request | What it would have done | Now |
+|---|---|---|
+| The validator's own older statement, as `barge recover` sends one | The last position stayed, but the next summary of the log began at the older round. After a restart the signer signed twice | An older round changes nothing |
+| An entry two heights down | It replaced the newer height of the same parity | An older height replaces nothing |
+| A precommit without its lock | The signer then signed a head below it | A precommit for a block counts by itself |
+
+The rule for heads also showed [bug 780](bugs/a-head-was-below-a-recorded-precommit.md) in the node itself.
+
+One signature at height 2⁶⁰ would end a validator's voting for good, and so would a walk there, one height for each request. A commit at every height would stop both, but puts a quorum's signature checks before each height's first signature. So the signer checks a commit for any jump, and otherwise once in 16 heights. That is under a charter's delay of 64, so a node cannot hide a change.
+
+Approvals and rotations are not signed over the link: a rotation to a thief's key would be the theft of the key. Those commands run on the signer's home, which is why that is a whole home.
+
+## When it is away
+
+| Option | Verdict |
+|---|---|
+| The node stops | Its readers and its posts would fail for a machine that they do not need |
+| The voter waits, and goes on from its copy | Another node may have used the signer meanwhile |
+| The node starts afresh within its process | Built first. The test failed: the API closed, and posts that waited there were lost to their clients |
+| **The signer turns mute in place, and a new replica takes over when it is back** | Chosen. It is the path of a change of the charter, so sessions and clients stay |
+
+A mute validator drops no staged blob at a failed round, since it cannot tell which it has signed for. The simulator showed that it still sent a part that had been signed just before the link failed. That was harmless, and it now sends nothing.
+
+## The link
+
+Both sides hold one secret, and use it as the key of TLS 1.3. A pair of keys would keep a stolen node from posing as the signer, which gains it nothing. The network key would have tied the link to rotations.
+
+## What it costs
+
+`go test ./internal/node/signerlink -run xxx -bench ASignature -benchtime 300x`, three runs, on four cores of a busy machine, over loopback, with both copies of the record on one virtual ext4 disk:
+
+| | In the node | In the signer |
+|---|---|---|
+| A durable vote, ms | 0.37, 0.36, 0.38 | 0.50, 0.51, 0.41 |
+| One head, ms | 0.018, 0.018, 0.017 | 0.037, 0.049, 0.046 |
+| 119 heads, ms | 2.0, 1.9, 1.5 | 1.9, 1.9, 1.7 |
+
+The floor is one round trip and one fsync, and we are at it. A height has a seal, a prevote and a precommit in a row, so a signer 1 ms away adds 3 ms to it. A round trip for each head would have held the loop for 119 ms whenever all validators inquire, so the heads that are due go in one request.
+A signer on another machine was not measured.
