@@ -98,7 +98,7 @@ func (p *prefetcher) fetchFor(height uint64) {
 		return
 	}
 	gathers := !p.env.DueOrWake(t.began.Add(timing.Crossing))
-	if !t.review.isDueOrWake(p.env, [2]bool{p.noRoom, gathers}, t.queue.Version(), rest(t.queue.Len(), restPerOffer)) {
+	if !t.review.isDueOrWake(p.env, [2]bool{p.noRoom, gathers}, t.queue.Version(), rest(charter, t.queue.Len(), restPerOffer)) {
 		return
 	}
 	if tip := p.Tip().Height; t.judgedAt != tip+1 {

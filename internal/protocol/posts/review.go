@@ -3,14 +3,22 @@ package posts
 import (
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/posts/order"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // Sorting costs about a tenth of this for each post of a pool, or each offer, beyond the first few.
 const freePosts, restPerPost, restPerOffer = 64, 25 * time.Microsecond, 10 * time.Microsecond
 
-func rest(posts int, each time.Duration) time.Duration { return time.Duration(posts-freePosts) * each }
+// rest returns the least time between two reviews of so many posts.
+func rest(charter *chain.Charter, posts int, each time.Duration) time.Duration {
+	if order.IsWide(charter) {
+		return max(timing.ReviewEvery, time.Duration(posts-freePosts)*each)
+	}
+	return time.Duration(posts-freePosts) * each
+}
 
 // review says when a part is to sort its posts again, which it does at once in a new situation. Each new post
 // could change the order too, but a backlog is sorted less often than posts come, and takes a tenth of the time at most.

@@ -238,6 +238,7 @@ func TestAWorkerChecksManySignaturesAndAForgerIsBanned(t *testing.T) {
 	}
 	before, _ := n.fetcher.Plan(nil, true)
 	n.Host.FinishBackground()
+	n.Wait(timing.ReviewEvery)
 	if after, _ := n.fetcher.Plan(nil, true); len(before) != 8 || len(after) != 49 || !slices.Equal(n.Host.Banned, []chain.PublicKey{wideNet.Validators[forger].Key}) {
 		t.Errorf("it picks %d posts and then %d, and bans %v", len(before), len(after), n.Host.Banned)
 	}
