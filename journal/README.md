@@ -29,6 +29,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [way-of-a-post.md](way-of-a-post.md) | Why does only the proposer spread blobs, and what did attacks and real machines find? |
 | [availability.md](availability.md) | What keeps liars from spoiling a round with blobs that only its proposer has? |
 | [followers.md](followers.md) | How does a follower find an upstream, and leave one that fails it? |
+| [lighter-followers.md](lighter-followers.md) | How are 400 followers fed 30 MB/s? |
 | [sync.md](sync.md) | How does a node catch up from peers that may lie? |
 | [sync-by-rows.md](sync-by-rows.md) | How does a node fetch a block that no frame can hold? |
 | [return.md](return.md) | What happens when a whole region catches up at once? |
@@ -57,6 +58,8 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [celestia.md](celestia.md) | How do rollups' protocols share one interface, and how does Celestia's fit? |
 | [proxy.md](proxy.md) | How does a rollup do without a node, and keep its blobs for good? |
 | [payloads.md](payloads.md) | How do 8 MiB fit a chain of 128 KiB blobs? |
+| [manifests.md](manifests.md) | How does a manifest travel with its pieces, and who decides that it is true? |
+| [paths-and-sections.md](paths-and-sections.md) | How is a block of thousands of blobs read and verified, and how fast is each way in and out? |
 | [api-limits.md](api-limits.md) | How is its API divided among strangers? |
 | [failover.md](failover.md) | When does a node give up on a post, and a client on a node? |
 | [explorer.md](explorer.md) | Why is the explorer an ordinary client? |
