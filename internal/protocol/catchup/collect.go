@@ -257,7 +257,7 @@ func (k *Collector) askSender(r *request, awaited chain.Set) {
 	s, c := k.syncer, r.part.block
 	for i := range c.replies {
 		p := &c.replies[i]
-		if r.part.rows, r.part.bytes = c.portion(awaited, p.tried); len(r.part.rows) > 0 && slices.Contains(s.peers, p.peer) && s.pipeline.load(p.peer) < maxDepth {
+		if r.part.rows, r.part.bytes = c.portion(awaited, p.tried); len(r.part.rows) > 0 && slices.Contains(s.peers, p.peer) && s.pipeline.load(p.peer) < maxDepth/2 {
 			for row := range r.part.rows.All() {
 				p.tried.Add(row)
 			}

@@ -119,15 +119,18 @@ func (l *pipeline) noteLagging(clock *alarm, tip uint64) {
 	}
 }
 
-// load counts the replies that are expected from p in time.
+// load counts the replies that are expected from p in time. Two of rows count as one, so that a few far peers can fill a fast link.
 func (l *pipeline) load(p *peer) int {
-	n := 0
+	halves := 0
 	for _, r := range l.requests {
-		if r.peer == p && !r.answered && !r.overdue {
-			n++
+		if r.peer != p || r.answered || r.overdue {
+			continue
+		}
+		if halves++; r.part.block == nil {
+			halves++
 		}
 	}
-	return n
+	return (halves + 1) / 2
 }
 
 func (l *pipeline) forget(unwanted func(*request) bool) {
