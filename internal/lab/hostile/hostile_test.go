@@ -396,7 +396,9 @@ func (w *world) learn(m wire.Message) {
 		keep(&w.posts, m.Signed)
 		keep(&w.blobs, m.Blobs[0])
 	case *wire.Offer:
-		keep(&w.posts, m.Posts[0].Signed)
+		if len(m.Posts) > 0 {
+			keep(&w.posts, m.Posts[0].Signed)
+		}
 	case *wire.SyncRequest:
 		keep(&w.ids, m.ID)
 	case *wire.Inquiry:
@@ -917,7 +919,7 @@ func run(seed uint64) *world {
 	g := chaintest.New(validators, func(p *chain.Params) {
 		p.MaxBlobs, p.Pace = pick(r, 1, 2, 6, 6, 6, 9), pick(r, chain.Steady, chain.Eager)
 		if seed%4 == 3 { // Blocks of several rows.
-			p.MaxBlobs, p.BlockBytes = 300, 3<<20
+			p.MaxBlobs, p.BlockBytes = 20, 3<<19
 		}
 		if r.IntN(3) == 0 { // The hostile validators are the first, and stay under a third.
 			for i := range p.Validators[:(validators-1)/3] {
@@ -974,7 +976,7 @@ func run(seed uint64) *world {
 	}
 	every(pick(r, 100*time.Millisecond, 400*time.Millisecond), func() {
 		n, batch := pick(r, w.nodes...), []chain.Blob{w.blob()}
-		for range r.IntN(2) * r.IntN(min(g.MaxBlobs, 24)) {
+		for range r.IntN(2) * r.IntN(g.MaxBlobs) {
 			batch = append(batch, w.blob())
 		}
 		ns := pick[chain.Namespace](r, "a", "b", "reg", "own")
