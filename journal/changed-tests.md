@@ -79,6 +79,7 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | Liars of sync that forge headers, and the simulator's two tests that spoil a header in the catalog | They forge outlines, and spoil the header's first 160 bytes | Those are what travels, and what lies together |
 | `holdsReceipts` and `agree`, which the tests of processes run on stopped nodes | For an expired block they compare briefs and traces. A receipt's size is then not checked | References go with the block |
 | `TestAChainOfAnEarlierReleaseGoesOn` | Each run has a folder of its own for marks | A second run on one machine found the first's marks, and rightly took its homes for restored |
+| `TestDamageToEveryKindOfFile` | Of each slot of the catalog that no height has yet, it flips one byte. It still flips every other byte | Those 259,000 zeros were not in the file before, and took 20 minutes |
 | The recorder's forged manifests | One case changes the salt in place of a height, and a marked manifest that lacks a piece is posted too | The new format has no heights |
 | The tests of `blobs/pull_test.go` and `replica/pulling_test.go` | They pull rows where they pulled blobs. A full block is one row, so one whole request an interval takes the place of six, and the window is a quarter of a block | The row is the unit. The liars among 120 now fall silent after their first piece, and also name roots of their own |
 | `TestAProposerDealsEachRowOnceInARoundAndEveryShardFitsItsFrame` | It replaces the test that no shard is larger than a blob | Among few validators a row's shard is larger, and the frame's limit allows for it |

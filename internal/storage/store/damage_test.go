@@ -147,8 +147,14 @@ func TestDamageToEveryKindOfFile(t *testing.T) {
 			})
 		}
 		try(nil)
-		for at := len(original) - 1; at >= 0 && !t.Failed(); at -= 1 + c.rand.IntN(1+len(original)/flipsPerFile) {
-			flipped := bytes.Clone(original)
+		var places []int
+		for at := range original { // Of each slot that no height has yet, it takes one byte.
+			if slot := at / slotSize; !strings.HasSuffix(path, catalogSuffix) || slot <= 13 || slot >= entriesPerFile || at%slotSize == slot%slotSize {
+				places = append(places, at)
+			}
+		}
+		for i := len(places) - 1; i >= 0 && !t.Failed(); i -= 1 + c.rand.IntN(1+len(places)/flipsPerFile) {
+			at, flipped := places[i], bytes.Clone(original)
 			flipped[at] ^= 1 << c.rand.IntN(8)
 			try(flipped)
 			if at%8 == 0 {

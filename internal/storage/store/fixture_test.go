@@ -217,6 +217,13 @@ func (c *history) agrees(t testing.TB, s *Store, tolerated ...error) {
 		for i, ref := range b.Header().Blobs {
 			blob, err := s.Blob(height, i)
 			expect("blob", height, err, noBlock, func() bool { return bytes.Equal(blob.Bytes(), b.Blobs()[i].Bytes()) })
+			got, found, err := s.Newest(ref.Commitment)
+			lookup(height, got, found, err, chain.BlobRef{Commitment: ref.Commitment})
+			got, found, err = s.NewestIn(ref.Namespace, ref.Commitment)
+			lookup(height, got, found, err, ref)
+			if len(b.Blobs()) <= 6 && (int(height)+i)%4 != 0 { // The rest reads the same records again, and most tests come here thousands of times.
+				continue
+			}
 			receipt, err := s.Receipt(height, i)
 			expect("receipt", height, err, noBlock, func() bool { return receipt == c.Receipt(b.Header(), i) })
 			path, err := s.Path(height, i)
@@ -224,10 +231,6 @@ func (c *history) agrees(t testing.TB, s *Store, tolerated ...error) {
 				index, err := b.Header().Brief().VerifyPath(ref, path)
 				return err == nil && index == i
 			})
-			got, found, err := s.Newest(ref.Commitment)
-			lookup(height, got, found, err, chain.BlobRef{Commitment: ref.Commitment})
-			got, found, err = s.NewestIn(ref.Namespace, ref.Commitment)
-			lookup(height, got, found, err, ref)
 			got, found, err = s.Repeat(ref, bounds.Tip.Elapsed)
 			expect("repeat", height, err, nil, func() bool {
 				want, committed := newest[ref]

@@ -356,10 +356,21 @@ func TestAPowerCutAtEveryWriteOfARebuild(t *testing.T) {
 		}
 		return nil
 	}))
-	for _, fs := range cuts {
-		r.resumes(t, fs)
-	}
+	r.allResume(t, cuts)
 	t.Log(len(cuts), "power cuts")
+}
+
+func (r interrupted) allResume(t *testing.T, disks []vfs.FS) {
+	const parts = 4
+	for part := range parts {
+		t.Run(fmt.Sprint("part ", part), func(t *testing.T) {
+			t.Parallel()
+			for i := part; i < len(disks); i += parts {
+				r.resumes(t, disks[i])
+				disks[i] = nil
+			}
+		})
+	}
 }
 
 func TestAFailureOfEveryWriteOfARebuild(t *testing.T) {
@@ -368,6 +379,7 @@ func TestAFailureOfEveryWriteOfARebuild(t *testing.T) {
 	}
 	t.Parallel()
 	r := newInterrupted(t)
+	var disks []vfs.FS
 	for failing := int32(1); ; failing++ {
 		var writes atomic.Int32
 		disk := copyOf(r.disk, r.history)
@@ -380,12 +392,13 @@ func TestAFailureOfEveryWriteOfARebuild(t *testing.T) {
 		if writes.Load() < failing {
 			ok(t, err)
 			t.Log(failing-1, "failures")
+			r.allResume(t, disks)
 			return
 		}
 		if !errors.Is(err, syscall.ENOSPC) || errors.Is(err, ErrCorrupt) {
 			t.Fatalf("write %d failed, and the store said %v", failing, err)
 		}
-		r.resumes(t, disk)
+		disks = append(disks, disk)
 	}
 }
 
