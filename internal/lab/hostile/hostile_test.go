@@ -803,7 +803,7 @@ var kinds = []func() wire.Message{
 	fresh[wire.Offer], fresh[wire.Shard], fresh[wire.Want], fresh[wire.WantRow], fresh[wire.Row], fresh[wire.Short], fresh[wire.Blob], fresh[wire.Piece], fresh[wire.Stripe], fresh[wire.Heartbeat], fresh[wire.Follow],
 	fresh[wire.FollowReply], fresh[wire.Recall], fresh[wire.Recollection], fresh[wire.SyncRequest], fresh[wire.SyncReply],
 	fresh[wire.Inquiry], fresh[wire.Testimony], fresh[wire.Floods], fresh[wire.FloodQuery], fresh[wire.FloodProof], fresh[wire.Lapses], fresh[wire.Resume],
-	fresh[wire.Hurry], fresh[wire.Syncing],
+	fresh[wire.Hurry],
 }
 
 func fresh[T any]() wire.Message { return any(new(T)).(wire.Message) }

@@ -97,7 +97,7 @@ func (sp *Spreader) keep(s *spread, d *deal, f wire.Fragment) {
 	if self := sp.env.Index; d.layout.Owner(f.Index) == self && !sp.heights.FarBehind() {
 		// The label is the one that we have verified, so that a proposer cannot have us pass on a forged one.
 		d.sent = append(d.sent, &wire.Shard{Label: d.label, Fragment: f})
-		sp.validators.Relay(d.sent[len(d.sent)-1], s.proposer)
+		sp.validators.BroadcastExcept(d.sent[len(d.sent)-1], s.proposer)
 		d.relays.Add(self)
 	}
 	if s.lastShard = sp.env.Now(); s.height == sp.heights.Current().Number() {
