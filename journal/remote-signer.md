@@ -58,4 +58,6 @@ Both sides hold one secret, and use it as the key of TLS 1.3. A pair of keys wou
 | 119 heads, ms | 2.0, 1.9, 1.5 | 1.9, 1.9, 1.7 |
 
 The floor is one round trip and one fsync, and we are at it. A height has a seal, a prevote and a precommit in a row, so a signer 1 ms away adds 3 ms to it. A round trip for each head would have held the loop for 119 ms whenever all validators inquire, so the heads that are due go in one request.
-A signer on another machine was not measured.
+
+Four validators on the same four cores, with empty blocks every 100 ms, took 10.3, 10.1 and 10.1 ms from a block's date to its commit. With a signer each they took 11.4, 12.4 and 11.3 ms. Those are means of 100 blocks, in alternate runs.
+A signer on another machine, and a network of 120, were not measured.

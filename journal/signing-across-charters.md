@@ -36,4 +36,6 @@ Every session names a node by its network key, so the node opens its network and
 
 A knock needs the acceptor's key, so a node that was away while all its contacts rotated could reach nobody. To keep answering to the old key would keep that key, and to take whatever key answers at the address would let a stranger in. So the old key signs the new one, and the refusal of the knock carries that.
 
+Four real validators that all rotated at once went on, two in the first batch and two 1,024 heights later. On a machine with no folder for a mark, that new start counts as a reboot.
+
 We left the genesis without a separate voting key, since one rotation gives the same. No BLS key is made yet, as nothing uses one.
