@@ -39,7 +39,8 @@ At first a turn also waited until it held its parent's rows, as small blocks do.
 
 **Small posts ride in their offers.** Asking for 2 KiB costs a round trip, and stripes cost 20 messages.
 
-**Only wide chains seal at once,** which are those with a `max_blobs` of 256 or more. No earlier chain could be one.
+**Only wide chains seal at once,** which are those with a `max_blobs` of 256 or more. No earlier chain could be one. The model expected six blobs a block to gain too, from 0.67 / 1.14 s to 0.62 / 0.97 in mean and p99. In `TestTheWaitInFiveRegions` they lost: 0.69 / 1.26 and 0.71 / 1.22 s became 0.75 / 1.52 and 0.77 / 1.60 on two seeds.
+So small blocks still linger.
 
 **A window at the origin.** Bytes that are asked for and come too late stay in the socket, and delay those for the next turn, which then come too late as well. So an origin halves what it gives after such a turn.
 
@@ -59,12 +60,39 @@ So a lawful burst of two full blocks can be refused at a node that is flooded at
 
 ## What each part gains
 
+`TestAQuarterOfHarbor` plays a quarter of the bytes on links of 250 Mbit/s, here with 16 validators, 2 s of calm and a burst of 8 s. Each line leaves one thing out. Each cell has the p99 of two seeds, which with so few posts is about the longest wait.
+
+| Without | Calm: small | Batch | Payload | Burst: small | Batch | Payload |
+|---|---|---|---|---|---|---|
+| Nothing | 1.27, 0.94 | 1.71, 1.03 | 2.11, 1.59 | 1.39, 1.48 | 2.02, 2.13 | 3.40, 3.10 |
+| Nothing, with shares | 1.15, 1.16 | 0.99, 1.49 | 1.62, 1.44 | 1.39, 1.66 | 1.71, 1.82 | 3.12, 2.92 |
+| Treating pieces as bulk: three uploads, offered to all | 1.24, 1.18 | 1.21, 1.26 | 1.70, 1.61 | **2.44, 2.48** | 3.08, 2.76 | **7.90, 7.50** |
+| The third known turn | 1.14, 1.14 | 1.19, 1.46 | 1.94, 1.65 | 1.26, 1.41 | 1.60, 2.01 | **4.39, 4.51** |
+| Half a turn | 1.66, 0.96 | 1.23, 1.08 | 2.13, 1.76 | **1.85, 1.59** | 2.84, 2.32 | 3.27, 2.81 |
+| Small posts in offers | **1.34, 1.47** | 1.20, 1.22 | 2.45, 1.76 | 1.57, 1.55 | 1.79, 1.71 | 3.02, 2.99 |
+| Sealing at once | 1.13, 0.97 | 0.93, 0.90 | 1.69, 1.41 | 1.44, 1.30 | 1.85, 1.42 | 3.53, 3.38 |
+
+Sealing at once gains nothing here, where the model expected 0.25 s, and batches do better without it. With five batches a second few are on their way at a seal, and Harbor has four times as many. It has not been left out at the full load, which should be tried.
+
 A turn of 11/16 of a block, in place of half, was worse in the burst: small posts had 4.3 and 2.0 s, and payloads 7.0 and 4.5.
 
 `BenchmarkABacklog` takes on, ranks and commits 300 posts in 3.5 ms beside an empty pool, 5.5 ms beside 1,000 posts, and 18 ms beside 10,000.
+
+**Real processes,** 16 validators and 10 followers on one quiet machine, with emulated regions, three runs each. Other work went into each step too. The figures are the small posts' p99, and the longest wait of a payload.
+
+| Commit | Has | Healthy | Burst |
+|---|---|---|---|
+| `13a3ae76` | The first version of all this, before rows in the stream | 1.16; 3.3 s | Not run |
+| `950b9256` | Rows, manifests with their pieces, dealing from the parent's seal | 0.81 to 0.86; 1.5 s | 1.8 to 2.0; 9.2 to 10.2 s |
+| `d418c624` | The dial | Not recorded here | 1.5 to 2.0; 7.4 to 8.4 s |
+
+**Overload.** Four validators, two followers and the load shared four cores, for 15 s and one run each. Offered 30 MB/s they saved 29.2, and offered 70 they saved 33.5, with every post saved in the end and no node over 720 MB.
+While a build took most of those cores, 70 MB/s collapsed to 2.5: three rounds were lost, signatures of 10 s ended, and the followers uploaded each byte seven times. A follower reached 918 MB.
 
 ## What is left
 
 - A pool is still sorted whole, though at most a tenth of the time.
 - An origin's backlog of ordinary blobs is given ahead only by the first standby. The other two still offer it, and the next proposer may fetch some of it twice.
-- `posts` has grown by a third, where it was meant to shrink.
+- A follower hands over up to four turns whatever the chain has lately carried, and again with each new signature or standby. That is what collapses on starved machines.
+- A post that a pool refuses has been read and hashed first.
+- `posts` has grown by two fifths, where it was meant to shrink.

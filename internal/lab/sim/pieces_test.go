@@ -135,7 +135,10 @@ func TestSeedsOnAWideChain(t *testing.T) {
 	var wide []scenario
 	for seed := *firstSeed; uint64(len(wide)) < 2+*seedCount/400; seed++ {
 		if s := draw(seed % timings); s.maxBlobs > 6 && len(s.powers) < 14 {
-			s.load, s.bandwidth, s.blockBytes = s.load*float64(s.maxBlobs)/256, s.bandwidth/s.maxBlobs*256, min(s.blockBytes/s.maxBlobs, chain.MaxBlobSize)*256
+			s.load, s.bandwidth = s.load*float64(s.maxBlobs)/256, s.bandwidth/s.maxBlobs*256
+			if s.blockBytes > 0 {
+				s.blockBytes = max(min(s.blockBytes/s.maxBlobs, chain.MaxBlobSize)*256, chain.MaxBlobSize)
+			}
 			s.maxBlobs, s.pace, s.payloads = 256, []chain.Pace{chain.Eager, chain.Eager, chain.Steady}[len(wide)%3], true
 			wide = append(wide, s)
 		}
