@@ -44,9 +44,14 @@ func (p *prefetcher) onOffer(origin int, m *wire.Offer) {
 		return
 	}
 	if m.Height > tip+givenHeights {
-		// An origin has one such turn at a time, so liars cannot fill them all.
-		if old := p.far[origin]; old > tip+givenHeights && old != m.Height || len(m.Posts) == 0 || p.heights.Likely(m.Height) != p.env.Index {
+		if len(m.Posts) == 0 || p.heights.Likely(m.Height) != p.env.Index {
 			return
+		}
+		// An origin has one such turn at a time, so liars cannot fill them all.
+		if old := p.far[origin]; old > tip+givenHeights && old != m.Height && p.turns[old] != nil && p.turns[old].queue != nil {
+			if p.turns[old].queue.Forget(origin); p.turns[old].queue.Len() == 0 {
+				delete(p.turns, old)
+			}
 		}
 		p.far[origin] = m.Height
 	}

@@ -1,7 +1,6 @@
 package posts
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -29,7 +28,7 @@ type giver struct {
 	allowance int
 	misses    map[chain.Hash]miss // by the post
 	tip       chain.Anchor        // as last seen
-	gap       time.Duration       // between the last blocks, on average
+	gap       time.Duration       // between the last blocks, on average; an interval at first
 }
 
 type miss struct {
@@ -41,19 +40,19 @@ type miss struct {
 func (g *giver) note(in *Intake) {
 	if tip := in.Tip(); tip.Height > g.tip.Height {
 		gap := min((tip.Elapsed-g.tip.Elapsed)/time.Duration(tip.Height-g.tip.Height), in.env.Charter.BlockInterval.Duration)
-		g.tip, g.gap = tip, (cmp.Or(g.gap, gap)+gap)/2
+		g.tip, g.gap = tip, (3*g.gap+gap)/4
 		maps.DeleteFunc(g.misses, func(_ chain.Hash, m miss) bool { _, waits := in.Blob(m.first); return !waits })
 	}
 }
 
-// lead returns how many heights above the tip a batch is to be given, or zero if it has missed no turn.
-func (g *giver) lead(r pool.Ranked) uint64 {
+// lead returns how long a batch is to have for its way, and how many heights above the tip that is. Both are zero if it has missed no turn.
+func (g *giver) lead(charter *chain.Charter, r pool.Ranked) (travel time.Duration, heights uint64) {
 	times := g.misses[r.Pooled.ID()].times
 	if times == 0 {
-		return 0
+		return 0, 0
 	}
-	travel := time.Duration(chain.SizeOf(r.Refs)) * timing.PerByte << min(times-1, 8)
-	return min(givenHeights+uint64(travel/max(g.gap, time.Millisecond)), farHeights)
+	travel = min(time.Duration(chain.SizeOf(r.Refs))*timing.PerByte<<min(times-1, 8), charter.PostLifetime()/4)
+	return travel, min(givenHeights+uint64(travel/max(g.gap, time.Millisecond)), farHeights)
 }
 
 // gifts is what one turn has been given.
@@ -61,10 +60,11 @@ type gifts struct {
 	posts     map[chain.Hash]*gift
 	holds     map[chain.Hash]*gift // by the commitments of their blobs
 	bytes     int
-	taken     int  // of the proposer's room for offers
-	isLimited bool // by the allowance
-	isFull    bool // It has declined a post.
-	isHurried bool // It has been told that posts wait for a later turn.
+	taken     int       // of the proposer's room for offers
+	farUntil  time.Time // If it is a far turn, it should have come near by then.
+	isLimited bool      // by the allowance
+	isFull    bool      // It has declined a post.
+	isHurried bool      // It has been told that posts wait for a later turn.
 }
 
 type gift struct {
@@ -110,7 +110,11 @@ func (g *giver) settle(in *Intake, t *gifts, taken order.Taken) {
 			continue
 		}
 		if isLeftOut = true; order.IsBulk(in.env.Charter, given.refs, false) {
-			g.misses[id] = miss{given.refs[0].Commitment, g.misses[id].times + 1}
+			times := g.misses[id].times
+			if times == 0 || !t.farUntil.IsZero() { // Only a far turn shows that its lead was too short.
+				times++
+			}
+			g.misses[id] = miss{given.refs[0].Commitment, times}
 		}
 	}
 	if isLeftOut {
