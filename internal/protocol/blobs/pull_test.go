@@ -169,6 +169,19 @@ func TestPullingIsBoundedHoweverLateTheAnswers(t *testing.T) {
 	}
 }
 
+func TestARowThatIsOnlyOnTheDiskIsNotPulledAndIsServed(t *testing.T) {
+	for _, pulls := range []bool{true, false} {
+		n := newNode(t, 0)
+		n.Must(n.Env.Store.StageRows(1, row))
+		if !pulls {
+			n.server.OnWant(1, wantWhole(row))
+			blobstest.ExpectSent[*wire.Row](n.Node, 1)
+		} else if pieces, wholes := n.pull(rowsOf(blob), except(0)...); pieces != nil || wholes != nil || !n.holds(row) {
+			t.Errorf("it asked %v for pieces, and %v for the whole", pieces, wholes)
+		}
+	}
+}
+
 func TestARowThatIsHereIsNotPulled(t *testing.T) {
 	if pieces, wholes := newNode(t, 0).hold(row).pull(rowsOf(blob), except(0)...); pieces != nil || wholes != nil {
 		t.Fail()
