@@ -85,6 +85,9 @@ A turn of 11/16 of a block, in place of half, was worse in the burst: small post
 | `13a3ae76` | The first version of all this, before rows in the stream | 1.16; 3.3 s | Not run |
 | `950b9256` | Rows, manifests with their pieces, dealing from the parent's seal | 0.81 to 0.86; 1.5 s | 1.8 to 2.0; 9.2 to 10.2 s |
 | `d418c624` | The dial | Not recorded here | 1.5 to 2.0; 7.4 to 8.4 s |
+| `bc35ebc1` | Turns that keep what they have asked for | Not recorded here | 1.8 to 2.4; 4.3 to 9.6 s. With shares 1.5 to 2.4; 3.2 to 7.2 s |
+
+One of those last six runs met the burst's target of 2 and 6 s. The nodes and the load then take most of the machine's processor, so it is not known how much of the miss is the policy's.
 
 **Overload.** Four validators, two followers and the load shared four cores, for 15 s and one run each. Offered 30 MB/s they saved 29.2, and offered 70 they saved 33.5, with every post saved in the end and no node over 720 MB.
 While a build took most of those cores, 70 MB/s collapsed to 2.5: three rounds were lost, signatures of 10 s ended, and the followers uploaded each byte seven times. A follower reached 918 MB.
@@ -94,5 +97,6 @@ While a build took most of those cores, 70 MB/s collapsed to 2.5: three rounds w
 - A pool is still sorted whole, though at most a tenth of the time.
 - An origin's backlog of ordinary blobs is given ahead only by the first standby. The other two still offer it, and the next proposer may fetch some of it twice.
 - A follower hands over up to four turns whatever the chain has lately carried, and again with each new signature or standby. That is what collapses on starved machines.
+- A batch of 16,384 blobs of 2 KiB took 8.9 s on an idle chain in one run, and 4,000 took 0.33 s. Probably it missed its turns, since each blob is asked for and sent in a message of its own.
 - A post that a pool refuses has been read and hashed first.
 - `posts` has grown by two fifths, where it was meant to shrink.
