@@ -87,7 +87,6 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | The adversary's cargo | A liar's block is one row. It sends rows unasked where it sent blobs, and asks for rows and other validators' pieces | The same |
 | `TestLargeRowsReachEverybodyWhateverTheRelaysDo` (new) | Its first draft allowed no lost honest round, and failed beside liars with and without the dial. It now allows one at a height beside liars, and none without | That is what is promised. See [dealing.md](dealing.md#what-is-not-met) |
 | `TestLostPacketsCostABareQuorumLittle` (new) | It misses its limit of 0.7 s, and is marked as showing bug 680. It fails outright beyond 0.85 s | The limit is kept |
-| `TestARegionReturnsOverLossyLinks` | It misses its limit of 9 s by 0.1, and is marked as showing bug 681. It fails outright beyond 10 s | Not mended. The limit is kept |
 | Eight planted bugs | The same mistakes in the code for rows. Four have new seeds | Their functions went |
 | The checker's window of a payload, in `TestChaos` | A marked manifest that is committed again has a window of its own, as a blob has. Inside it 410 is now a breach too | A retry after the retry window used to get another commitment, so the checker knew only the first copy |
 | `TestAMisusedMessageHasNoEffect`, a request for a row | From a follower it must have no effect, where it led to a ban | Followers now ask for rows that are late |

@@ -387,4 +387,3 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [700](a-large-batch-was-passed-over-for-ever.md) | An idle chain passed over a large batch until it timed out | fixed |
 | [740](a-held-commit-kept-a-liars-turns.md) | A liar that held its commit back kept its turns | fixed |
 | [741](a-commit-for-a-few-slowed-every-height.md) | A commit that was shown to a few slowed every height | fixed |
-| [681](a-region-returns-late-over-lossy-links.md) | A region returns late over lossy links | open |
