@@ -227,23 +227,41 @@ func TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest(t *testing.T) {
 		t.Skip("slow")
 	}
 	const retention, between = 90 * time.Minute, 70 * time.Minute
-	for name, after := range map[string]time.Duration{"inside the window": 0, "the pieces have expired": retention / 2, "all has expired": retention + time.Minute} {
+	for name, c := range map[string]struct {
+		marked bool // Such a manifest is committed again only with its pieces.
+		after  time.Duration
+	}{
+		"inside the window":                  {false, 0},
+		"the pieces have expired":            {false, retention / 2},
+		"all has expired":                    {false, retention + time.Minute},
+		"marked, inside the window":          {true, 0},
+		"marked, the first copy has expired": {true, retention / 2},
+		"marked, all has expired":            {true, retention + time.Minute},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, n := t.Context(), apitest.New(func(p *chain.Params) { p.Retention.Duration, p.BlockInterval.Duration = retention, 10*time.Second })
 			defer n.Close()
 			keep := func(c *api.Config) { c.Archive = true }
 			liar, window, archive := n.Add(keep), n.Add(), n.Add(keep)
-			// A marked manifest could not be committed again without its pieces.
-			manifest := chain.NewManifest(must(liar.PostBatch(ctx, "a", []byte("x")))).Blob().Bytes()
-			old := must(liar.Post(ctx, "a", manifest))
-			resp := must(n.HTTP.Get(liar.URL + "/v1/payloads/" + old.Commitment.String() + "/receipt?pieces=true"))
+			manifest := chain.NewPayload([][]byte{[]byte("x")}).ManifestIn("a").Blob()
+			if !c.marked {
+				manifest = chain.NewManifest(must(liar.PostBatch(ctx, "a", []byte("x")))).Blob()
+			}
+			post := func(node *apitest.Node) (height uint64) {
+				if c.marked {
+					return must(connect(n, nil, node).PostPayload(ctx, "a", []byte("x"))).Height
+				}
+				return must(node.Post(ctx, "a", manifest.Bytes())).Height
+			}
+			old := post(liar)
+			resp := must(n.HTTP.Get(liar.URL + "/v1/payloads/" + manifest.Commitment().String() + "/receipt?pieces=true"))
 			claim := must(io.ReadAll(resp.Body))
 			time.Sleep(between)
-			newest := must(archive.Post(ctx, "a", manifest))
-			if must(archive.Post(ctx, "other", manifest)); newest.Height == old.Height {
-				t.Fatal("there is no second copy")
+			newest := post(archive)
+			if must(archive.Post(ctx, "other", manifest.Bytes())); resp.StatusCode != http.StatusOK || newest == old {
+				t.Fatalf("%s: there are no two copies", name)
 			}
-			time.Sleep(after)
+			time.Sleep(c.after)
 			ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 			defer cancel()
 			lied := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{liar.URL, window.URL, archive.URL}, HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
@@ -254,10 +272,10 @@ func TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest(t *testing.T) {
 				}
 				return n.HTTP.Transport.RoundTrip(r)
 			})}}))
-			if got, err := lied.PayloadReceipt(ctx, old.Commitment); got.Height != newest.Height {
-				t.Errorf("%s: last committed at %d; the client says %d, %v", name, newest.Height, got.Height, err)
+			if got, err := lied.PayloadReceipt(ctx, manifest.Commitment()); got.Height != newest {
+				t.Errorf("%s: last committed at %d; the client says %d, %v", name, newest, got.Height, err)
 			}
-			if got, err := connect(n, frozen, liar, window, archive).PayloadReceipt(ctx, old.Commitment); got.Height != newest.Height {
+			if got, err := connect(n, frozen, liar, window, archive).PayloadReceipt(ctx, manifest.Commitment()); got.Height != newest {
 				t.Errorf("%s: beside a frozen node the client says %d, %v", name, got.Height, err)
 			}
 		})

@@ -68,7 +68,7 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | `TestHogsAreBounded`, `TestUploadsThatNeverEndKeepNoOtherPostOut`, `TestPayloadsThatWaitKeepNoOtherSenderOut` | Twice as much is held. The last also wants a payload refused while its sender's blobs are still taken | The memory for posts doubled with the largest payload |
 | `TestAPayloadFillsBlocksAndARetryTakesNoSlot`, `TestAPayloadKeepsWithinItsTokensShare`, `TestAPayloadEndsWithItsConnectionAndIsResumedElsewhere`, `TestAPayloadExpiresWithItsOldestPiece` | They expect the manifest a block sooner. The first has an hour's retention | 16 MiB take 22 blocks, and its retention was 20 s |
 | `TestASubmitGetsNoHeightAtWhichReadersPassItOver`, `TestAPayloadIsSavedAcrossTheEndOfADoubt` | Their payloads are larger | They need a manifest that is a block after a piece |
-| `TestANodeThatIsBehindGivesNoStaleReceiptOfAPayload`, `TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest` | The first posts the whole payload again, and the second has a manifest of an older format | A plain copy of a marked manifest is no payload |
+| `TestANodeThatIsBehindGivesNoStaleReceiptOfAPayload`, `TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest` | The first posts the whole payload again, and the second has both a marked manifest and one of an older format | A plain copy of a marked manifest is no payload |
 | `TestNoNodeCanPassOffAPayload`, `TestAReceiptIsNotTheNewestWhileMostNodesKnowOfALaterCopy`, `TestAPausedArchiveIsWaitedFor` and its sibling | The liars and the mock archive give receipts with true paths | Without one a lie fails for another reason than the one that is tested |
 | `TestALargeBlockIsNotAskedForWhileLiveTrafficBringsIt`, `TestThePipelineHasRoomForItsWindow` | A second peer is asked for a large block's header after 300 ms, and the window for large blocks is 128 MiB, not three blocks | The first reply has no blobs. `TestLargeBlocksComeOnceAndByRowsWithinTheWindow` checks that no byte comes twice |
 | `TestNoPowerCutInAWriteOfTheCatalogTearsAnotherEntryOrAnUnchangedOne`, `TestAFileWithALargeEntryIsRewoundRebuiltFromAndPruned` | They replace the two tests of widened files. Two tests that count writes of an entry count two | An entry has a slot and a tail, and no file is widened |

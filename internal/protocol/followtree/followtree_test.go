@@ -37,7 +37,7 @@ func TestFollowersFormShallowTreesAndMoveWithoutMissingABlock(t *testing.T) {
 	w.misses, w.dials = 0, 0
 	w.run(time.Minute)
 	t.Logf("a minute later, after %d dials: %+v", w.dials, w.shape())
-	if s := w.shape(); w.misses > 0 || !lowAndLocal(s) {
+	if s := w.shape(); w.misses > 0 || !shallowAndLocal(s) {
 		t.Errorf("%d blocks were missed, and the trees are %+v", w.misses, s)
 	}
 	feeds := map[*node]int{}
