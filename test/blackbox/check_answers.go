@@ -41,7 +41,11 @@ func (v *verdict) inChain(receipt Receipt, l *Line) bool {
 	}
 	b := v.chain[receipt.Height]
 	ref := Ref{Namespace: receipt.Namespace, Commitment: receipt.Commitment, Size: receipt.Size, Manifest: receipt.Manifest}
-	return receipt.BlockHash == "" || receipt.Index < len(b.Blobs) && b.Blobs[receipt.Index] == ref && (receipt.Path == nil || b.proves(ref, receipt.Index, *receipt.Path)) &&
+	proved := l.Command || l.T1 > v.date(b.Height)+v.Retention || v.damaged(l.Node, b.Height, l.T1) // Only these may lack a path.
+	if receipt.Path != nil {
+		proved = b.proves(ref, receipt.Index, *receipt.Path)
+	}
+	return receipt.BlockHash == "" || receipt.Index < len(b.Blobs) && b.Blobs[receipt.Index] == ref && proved &&
 		(v.at(receipt.ExpiresAt) > v.date(b.Height)+v.Retention-0.002 || b.Doubt.Left > 0 && v.misdated(b.Height) > 0)
 }
 
@@ -186,13 +190,25 @@ func (v *verdict) slots() {
 		for _, ref := range b.Blobs {
 			lawful := func(l *Line) bool { return l.Bad == "" }
 			posted := slices.ContainsFunc(tries[ref.Namespace+ref.Commitment], lawful) || slices.ContainsFunc(tries[fmt.Sprint(ref.Namespace, ref.Size)], lawful)
-			v.expect(posted || ref.Namespace == "_registry" && tries[ref.Namespace+ref.Commitment] == nil, "P5", "a block has a blob that no writer posted", v.served[height])
+			v.expect(posted || ref.Namespace == "_charter" && v.of["charter"] != nil || ref.Namespace == "_registry" && tries[ref.Namespace+ref.Commitment] == nil, "P5", "a block has a blob that no writer posted", v.served[height])
+			if ref.Manifest {
+				whole := slices.ContainsFunc(tries[fmt.Sprint(ref.Namespace, ref.Size)], func(l *Line) bool { return v.hasPieces(b, l) && l.T0 <= v.seen[height] })
+				v.expect(whole, "L1", "a block has a marked manifest, and no payload of that size has all its pieces there or in the retry window before", v.served[height])
+			}
 			all := v.heights(ref.Namespace, ref.Commitment)
 			before := newest(all, b.Height-1)
 			once := len(slices.Compact(slices.Clone(all))) == len(all) && (before == 0 || b.Elapsed-v.chain[before].Elapsed >= v.retryWindow())
 			v.expect(once, "P2", "a blob took a second slot within the retry window", v.served[before], v.served[height])
 		}
 	}
+}
+
+// hasPieces reports whether each piece of a payload is in a block or in the retry window before it.
+func (v *verdict) hasPieces(b *Block, l *Line) bool {
+	return !slices.ContainsFunc(l.Blobs, func(piece string) bool {
+		at := newest(v.heights(l.NS, piece), b.Height)
+		return at == 0 || b.Elapsed-v.chain[at].Elapsed > v.retryWindow()
+	})
 }
 
 // tokenShare is how many blobs a token may have waiting. The node may have signed so many when it is revoked.

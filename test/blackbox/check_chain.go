@@ -36,12 +36,22 @@ func (v *verdict) blocks() {
 	for height := uint64(1); height <= v.top(); height++ {
 		b, parent, lines := v.chain[height], v.chain[height-1], v.served[height-1:height+1]
 		v.expect(b.Parent == parent.Hash, "B1", "a block does not follow from the one before", lines...)
-		step := int64(1000)
+		step, weight, size := int64(1000), 0, 0
+		mostBlobs, mostBytes := v.limits()
+		if b.Charter.InForce != v.GenesisHash { // The phase charter doubles both.
+			mostBlobs, mostBytes = 2*mostBlobs, 2*mostBytes
+		}
+		for _, ref := range b.Blobs {
+			weight, size = weight+max(ref.Size, mostBytes/mostBlobs), size+ref.Size
+		}
+		for _, skipped := range b.Skipped {
+			size += skipped.Size
+		}
 		if v.Pace == "eager" {
-			step = step * int64(len(b.Blobs)) / maxBlobs
+			step = step * int64(min(weight, mostBytes)) / int64(mostBytes)
 		}
 		paced := height == 1 || v.misdated(height) < v.misdated(height-1) || b.Slot.Sub(parent.Slot).Milliseconds() >= step-1
-		v.expect(paced && !b.Time.Before(b.Slot) && v.date(height) <= v.seen[height]+0.5 && len(b.Blobs) <= maxBlobs, "S8", "a block is too early or too large", lines...)
+		v.expect(paced && !b.Time.Before(b.Slot) && v.date(height) <= v.seen[height]+0.5 && len(b.Blobs)+len(b.Skipped) <= mostBlobs && size <= mostBytes, "S8", "a block is too early or too large", lines...)
 	}
 }
 

@@ -25,6 +25,9 @@ type wish struct {
 }
 
 func (v *verdict) shares() {
+	if v.Large { // No flood of the box's fills such blocks.
+		return
+	}
 	wishes := map[string][]wish{}
 	for _, tries := range byClient(filter(v.of["post"], func(l *Line) bool { return l.Bad == "" && !l.Command })) {
 		w := wish{tries[0], tries, math.MaxUint64}

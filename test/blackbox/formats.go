@@ -176,13 +176,29 @@ func (b *Block) sections() []byte {
 	return level[0]
 }
 
+// traces returns the hash of what is kept for good of a block's blobs.
+func (b *Block) traces() string {
+	var all []byte
+	for _, ref := range b.Blobs {
+		ns := sha256.Sum256([]byte(ref.Namespace))
+		if ns[11] &^= 1; ref.Manifest {
+			ns[11] |= 1
+		}
+		all = append(append(all, append(unhex(ref.Commitment), make([]byte, 20)...)[:20]...), ns[:12]...)
+	}
+	return sum(all)
+}
+
 // rows encodes the end of a header. It computes the roots from the blobs, so that the hash covers those.
 func (b *Block) rows() []byte {
-	listed, skips := slices.Clone(b.Blobs), []byte{}
+	listed, skips, last := slices.Clone(b.Blobs), []byte{}, -1
 	for _, s := range b.Skipped {
-		position := min(max(0, s.Index), len(listed))
-		listed, skips = slices.Insert(listed, position, s.Ref), append(skips, make([]byte, max(0, position/8+1-len(skips)))...)
-		skips[position/8] |= 1 << (position % 8)
+		if s.Index <= last || s.Index > len(listed) {
+			return nil
+		}
+		listed, skips = slices.Insert(listed, s.Index, s.Ref), append(skips, make([]byte, s.Index/8+1-len(skips))...)
+		skips[s.Index/8] |= 1 << (s.Index % 8)
+		last = s.Index
 	}
 	rows := encode(b.sections(), unhex(b.Traces), uint16(len(b.Rows)))
 	for _, row := range b.Rows {
@@ -279,7 +295,7 @@ func (s *Setup) certified(b *Block) bool {
 		}
 		signers[st.Signer] = true
 	}
-	return len(signers) >= quorum && s.hash(b) == b.Hash
+	return len(signers) >= quorum && s.hash(b) == b.Hash && b.traces() == b.Traces
 }
 
 // witnessed returns the other validators' statements in a signing log.

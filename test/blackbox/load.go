@@ -131,7 +131,50 @@ func (r *run) mix() (stop func()) {
 			time.Sleep(time.Second)
 		}
 	})
-	return func() { stopNodes(); stopProxy() }
+	stopBulk := func() {}
+	if r.Large {
+		stopBulk = r.bulk()
+	}
+	return func() { stopNodes(); stopProxy(); stopBulk() }
+}
+
+// bulk is traffic for large blocks: many small posts, long batches, and payloads of up to 16 MiB.
+// A fifth goes to two nodes at once, so that proposers come to skip blobs.
+func (r *run) bulk() (stop func()) {
+	small := func(route string, blobs int) *post {
+		p := r.newPost(route, oneOf("cargo", "alpha", "beta"), 0)
+		for range blobs {
+			p.blobs = append(p.blobs, fresh(16+rand.IntN(2000)))
+		}
+		return p
+	}
+	send := func(p *post) {
+		if rand.IntN(5) == 0 {
+			r.busy.Go(func() { r.try(p, r.pick(), 20*time.Second) })
+		}
+		for tries := 3; tries > 0 && r.try(p, r.pick(), 20*time.Second).Code != 200; tries-- {
+			time.Sleep(time.Second)
+		}
+	}
+	stops := []func(){
+		r.every(15, func() { send(small("blob", 1)) }),
+		r.every(0.1, func() { send(small("batch", 2+rand.IntN(400))) }),
+		r.every(0.2, func() {
+			p := small("batch", 2+rand.IntN(40))
+			p.ns, p.key = "cargo", r.writer
+			send(p)
+		}),
+		r.every(0.125, func() {
+			p := small(oneOf("payload", "payload", "altda", "nitro"), 0)
+			p.blobs = [][]byte{fresh(oneOf(16<<20, 1<<20+rand.IntN(15<<20), 1<<20+rand.IntN(3<<20)))}
+			send(p)
+		}),
+	}
+	return func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
 }
 
 func (r *run) mixAtNodes() (stop func()) {

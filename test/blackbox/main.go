@@ -17,7 +17,7 @@ import (
 	"syscall"
 )
 
-const usage = `usage: blackbox run -barge PATH [-seed N] [-out FOLDER] [-phases LIST]
+const usage = `usage: blackbox run -barge PATH [-seed N] [-out FOLDER] [-phases LIST] [-large]
        blackbox check RECORD
        blackbox selftest RECORD [RECORD]`
 
@@ -54,6 +54,7 @@ func runCommand(args []string) error {
 	seed := flags.Uint64("seed", 0, "picks the settings and the faults; 0 to 7 cover all settings")
 	out := flags.String("out", "", "the folder for the record and the nodes' logs (default: a new temporary one)")
 	only := flags.String("phases", strings.Join(phaseNames(), ","), "the phases to run, in that order")
+	large := flags.Bool("large", false, "give the chain blocks of 4,096 blobs and 64 MiB, and add bulk to the everyday traffic")
 	must(flags.Parse(args))
 	for name := range strings.SplitSeq(*only, ",") {
 		if !slices.Contains(phaseNames(), name) {
@@ -76,7 +77,7 @@ func runCommand(args []string) error {
 		must(errors.Join(os.MkdirAll(dir, 0o755), syscall.Mount("tmpfs", dir, "tmpfs", 0, "mode=755")))
 	}
 	loopbackUp()
-	record(binary, *seed, strings.Split(*only, ","), true, homes, memory, 7000, path)
+	record(binary, *seed, *large, strings.Split(*only, ","), true, homes, memory, 7000, path)
 	return checkCommand(path)
 }
 

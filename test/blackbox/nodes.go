@@ -23,6 +23,7 @@ type node struct {
 	Name, Role, Region, Home, API, P2P string // as in network.json
 
 	args    []string // of its process, unless that is barge node
+	signer  *node    // that holds its voting key, if any
 	memory  string   // the folder that a reboot of its machine empties
 	ahead   int32    // by how many seconds its next process's clock is wrong
 	clock   *clock   // of its process, if that began with a wrong one

@@ -71,6 +71,8 @@ var phases = []struct {
 	{"raise", 30, (*run).raise},
 	{"recount", 36, (*run).recount},
 	{"clocks", 42, (*run).clocks},
+	{"signers", 44, (*run).signers},
+	{"charter", 45, (*run).charter},
 }
 
 func phaseNames() (names []string) {

@@ -34,9 +34,10 @@ import (
 //	kept       the height from which all such nodes are to have every blob
 //	refill     a wait for one of them to serve all those, with the first height that it did not; or for any node to serve what was mended
 //	change     a run of `barge namespace set`, of apply or remove, or of `barge ticket revoke`
+//	charter    a run of `barge charter propose` or approve, or the height by which that charter must govern (crossed)
 //	tokens     a time in which a node wanted a token
 //	revoke     a run of `barge token revoke`
-//	fault      kill, stop, pause, cut, mute, deaf, apart, walled, severed or hang of a node; outage, recovery or slow of the network; each from T0 to T1
+//	fault      kill, stop, pause, cut, mute, deaf, apart, walled, severed or hang of a node, or a fault of its signer; outage, recovery or slow of the network; each from T0 to T1
 //	disk       wipe, restore, unindex, unlabel, unregister, unsign, uncatalog, flip or power
 //	timely     flood or backlog: a time with every node live and no fault
 //	minute     the outage of promise T3
@@ -96,10 +97,19 @@ type Setup struct {
 	Seed        uint64
 	Pace, Flood string
 	Retention   float64
+	Large       bool // whether blocks are
 	Start       time.Time
 	GenesisHash string
 	Nodes, Keys []string // the validators come first
 	Shares      map[string]float64
+}
+
+// limits returns the chain's max_blobs and block_bytes.
+func (s *Setup) limits() (blobs, size int) {
+	if s.Large {
+		return 4096, 64 << 20
+	}
+	return maxBlobs, maxBlobs * maxBlobSize
 }
 
 // Receipt is for a blob, a payload, which has no block hash, or a rollup's pointer, which has no date either.

@@ -247,7 +247,9 @@ func (r *run) events(l *Line, n *node, id string, length time.Duration, most int
 	if response, err := web.Do(request); err == nil {
 		defer response.Body.Close()
 		l.Code, l.Cache = response.StatusCode, response.Header.Get("Cache-Control")
-		for lines := bufio.NewScanner(response.Body); len(l.Blocks) < most && lines.Scan(); {
+		lines := bufio.NewScanner(response.Body)
+		lines.Buffer(nil, 4<<20) // A large block is one line.
+		for len(l.Blocks) < most && lines.Scan() {
 			if text, ok := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); ok {
 				l.noteBlock(text)
 			} else if l.Code != 200 {

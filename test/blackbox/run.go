@@ -53,14 +53,14 @@ func (r *run) file(name string) string { return filepath.Join(r.dir, name) }
 func (r *run) servers() []*node { return append(slices.Clone(r.nodes), r.proxy) }
 
 // record runs a network through some phases, with its homes in a folder and its ports from a base on.
-func record(barge string, seed uint64, only []string, probing bool, homes, memory string, basePort int, path string) {
+func record(barge string, seed uint64, large bool, only []string, probing bool, homes, memory string, basePort int, path string) {
 	file, err := os.Create(path)
 	must(err)
 	defer file.Close()
 	r := &run{barge: barge, dir: homes, memory: memory, basePort: basePort, logs: filepath.Dir(path)}
 	r.start, r.out = time.Now(), bufio.NewWriter(file)
 	r.Setup = Setup{
-		Seed: seed, Start: r.start,
+		Seed: seed, Start: r.start, Large: large,
 		Pace:      []string{"steady", "eager"}[seed%2],
 		Retention: []float64{18 * 24 * 3600, 60}[seed/2%2],
 		Flood:     []string{"single", "spread"}[seed/4%2],
@@ -95,7 +95,8 @@ func (r *run) launch() {
 	}
 	must(os.WriteFile(r.file("hosts"), hosts, 0o644))
 	r.dir = r.file("net")
-	r.mustRun("init", "--dir", r.dir, "--hosts", r.file("../hosts"), "--open-posts", "--validators", fmt.Sprint(validators), "--followers", fmt.Sprint(followers),
+	blobs, size := r.limits()
+	r.mustRun("init", "--dir", r.dir, "--max-blobs", fmt.Sprint(blobs), "--block-bytes", fmt.Sprint(size), "--hosts", r.file("../hosts"), "--open-posts", "--validators", fmt.Sprint(validators), "--followers", fmt.Sprint(followers),
 		"--base-port", fmt.Sprint(r.basePort), "--pace", r.Pace, "--retention", fmt.Sprintf("%.0fs", r.Retention), "--commons", "closed")
 	writer := strings.TrimSpace(r.mustRun("namespace", "keygen", r.file("writer.key")))
 	r.writer, r.operator = readKey(r.file("writer.key")), readKey(r.file("operator.key"))
@@ -219,6 +220,9 @@ func (r *run) fetch(n *node, height uint64, tag string) int {
 			if got := r.read(n, &Line{What: "place", Height: height, Index: i, Tag: tag}).Code; got != 200 {
 				code = got
 			}
+		}
+		for _, skipped := range b.Skipped { // It is served only if the chain has another copy.
+			r.read(n, &Line{What: oneOf("hash", "receipt"), Key: skipped.Commitment})
 		}
 	}
 	return code

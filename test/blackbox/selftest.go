@@ -223,6 +223,31 @@ var plants = []plant{
 	{"B2", "a receipt has a false path", func(v *verdict, l *Line) bool {
 		return l.is("post", "batch", 200) && l.Receipts[0].Path != nil && to(&l.Receipts[0].Path, &Path{l.Receipts[0].Path.Position, []string{wrong}})
 	}},
+	{"G1", "a header names another charter", func(v *verdict, l *Line) bool {
+		return v.forge(l, func(b *Block) bool { return to(&b.Charter.InForce, wrong) })
+	}},
+	{"B2", "a receipt has no path", func(v *verdict, l *Line) bool { return l.is("post", "batch", 200) && to(&l.Receipts[0].Path, nil) }},
+	{"W10", "a block shows a skipped blob as kept", func(v *verdict, l *Line) bool {
+		if len(l.Blocks) != 1 || len(l.Blocks[0].Skipped) == 0 {
+			return false
+		}
+		b, last := l.Blocks[0], len(l.Blocks[0].Skipped)-1
+		b.Blobs, b.Skipped = slices.Insert(slices.Clone(b.Blobs), b.Skipped[last].Index-last, b.Skipped[last].Ref), b.Skipped[:last]
+		return true
+	}},
+	{"B2", "a receipt has the true path of a skipped copy", func(v *verdict, l *Line) bool {
+		if !l.is("post", "blob", 200) {
+			return false
+		}
+		for _, b := range v.chain[:v.possible(l.T1)+1] {
+			if len(b.Skipped) == 1 && len(b.Blobs) == 0 && b.Skipped[0].Commitment == l.Blobs[0] {
+				receipt := &l.Receipts[0]
+				receipt.Height, receipt.BlockHash, receipt.Index, receipt.Path = b.Height, b.Hash, 0, new(Path)
+				return true
+			}
+		}
+		return false
+	}},
 	{"L1", "a payload lacks a piece", func(v *verdict, l *Line) bool {
 		return l.Kind == "post" && l.Sum != "" && l.Code == 200 && to(&l.Blobs[0], wrong)
 	}},

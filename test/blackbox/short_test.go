@@ -27,7 +27,7 @@ func TestNoAnswerIsFalseWhileNodesFail(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer os.RemoveAll(memory)
-	record(barge, 0, []string{"blackout", "squall"}, false, t.TempDir(), memory, reservePorts(t), path)
+	record(barge, 0, false, []string{"blackout", "squall"}, false, t.TempDir(), memory, reservePorts(t), path)
 	lines, err := readRecord(path)
 	if err != nil {
 		t.Fatal(err)
