@@ -29,11 +29,11 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | `TestRollupsHearAbsentOnlyForWhatNeverExisted`, `TestAPointerHasOneMeaningForAllTime`, `TestAFalseManifestMeansNothingForAllTime`, `TestUnknownData` and others of pointers | A short pointer's miss is 503, and a wrong namespace 400 | As bug 550 demands. Each 404 is still asked of a pointer that names its block, but for a height still to come, where none can |
 | `TestValidatorsOfTwoErasAreNoQuorum`, `TestAQuorumThatSeesAnOrderWhichItLacksCommitsNothing`, `TestANodeThatLacksTheOrderTakesNoBlockOfItsEraAndSaysSo`, `TestAFollowerHeedsOnlyTheEraOfItsOrderOrOfItsOwnBlocks` | A node without the order no longer follows its era | Stricter on answers. A new test has such a node follow once a peer has passed the order on |
 | `TestHowManyBlocksAWindowLasts` | A first block is 500 minutes ahead, not a year, and pauses expiry for all of that | The cap on the pause was bug 13 |
-| The harness, `TestChaos`, the scripts, and the tests of `barge bench`, `barge devnet` and a launch | They name the steady pace, which was the default. `TestChaos` also runs at the eager one | Not yet read |
-| `TestWhenTheWaitForAProposalEnds`, `TestHowLongAValidatorWaitsForAProposal`, three tests of the waits for reports and votes, `TestDurationsRelate` | They state the [new waits](wasted-turns.md), as exactly as the old | Not yet read |
-| `TestALiarCannotHideAPolkaInEveryRound`, the two tests of `collusion_test.go`, the adversary's `vote timeout` | The liars aim at the new end of the wait for votes. The first three still fail if the attack misses | Not yet read |
-| The model checker's `outlastsReports` | It cites the wait that now bounds those for votes. Its verdicts are as before | Not yet read |
-| `TestNodesThatShareACoreSaveEveryPost`, `TestSavedAttacks` | They also run at the eager pace | Not yet read |
+| The harness, `TestChaos`, the scripts, and the tests of `barge bench`, `barge devnet` and a launch | They name the steady pace, which was the default. `TestChaos` also runs at the eager one | The same runs as before, and one more pace. But the other tests of processes no longer meet the default pace |
+| `TestWhenTheWaitForAProposalEnds`, `TestHowLongAValidatorWaitsForAProposal`, three tests of the waits for reports and votes, `TestDurationsRelate` | They state the [new waits](wasted-turns.md), as exactly as the old | As exact. Each changed number is that of the new rule |
+| `TestALiarCannotHideAPolkaInEveryRound`, the two tests of `collusion_test.go`, the adversary's `vote timeout` | The liars aim at the new end of the wait for votes. The first three still fail if the attack misses | As strict |
+| The model checker's `outlastsReports` | It cites the wait that now bounds those for votes. Its verdicts are as before | As strict, given that a validator's test pins the wait for votes to the one that it cites |
+| `TestNodesThatShareACoreSaveEveryPost`, `TestSavedAttacks` | They also run at the eager pace | Stricter |
 | The record's checker for real nodes | It allows a 410 by W3 once the window has really passed | The fix of bug 157. The simulator's is unchanged |
 
 ## Tests of open bugs
@@ -45,7 +45,27 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | 157 | The test demanded deletion on the second, by the headers. `TestWithRightClocksABlockIsRefusedOnTime` demands a refusal within 6 s | A weaker demand, and the old one cannot be met together with bug 13. Deletion is as late as before |
 | 295, 448 | The order is now signed, and comes from a peer or from its file | That is the fix. A node that has only a peer's copy is left out of 448's |
 
-## Awaiting a second reader
+## Rows, charters and signers
+
+A model that wrote none of these changes read them against `22e54693`, with every changed or removed line of the tests outside `chain` and the benchmark. It ran none of the planted bugs.
+**Each change in the long table is as strict as before, or as strict as the changed promise, except these.** Some had no row.
+
+| Test | How it is weaker | Now |
+|---|---|---|
+| `TestFollowersFormShallowTreesAndMoveWithoutMissingABlock` (no row) | Its last check allowed a depth of 6 for 4, and no longer asked that all can post, or post nearby. The looser check was meant for large blocks | Open. It passes with the old check |
+| `TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest` | It tries only the older manifest. A marked one is committed again too, when its payload is | Open |
+| `TestNoPowerCutInAWriteOfTheCatalogTearsAnotherEntryOrAnUnchangedOne` | It reads the catalog after each cut, and no longer opens the store and commits on | Open |
+| `TestARowThatIsHereIsNotPulled` (no row) | The row is in memory. The test that it replaces had the blob only on disk | Open |
+| The adversary's cargo | A liar's full block is one row and one part, where it had six parts. A block may have six rows, so no saved attack now dribbles parts | Open. The simulator's and the fuzzer's liars send several |
+| `FuzzDecoders` of the store (no row) | A scan may allocate a row and a blob, not two blobs | Accepted: a record may be that large |
+| `TestAFloodEvictsNothingThatIsPinned` | 12.1 MiB for 12 | Accepted: the simulator's follower still has 12 |
+| `holdsReceipts` | It cannot check an expired blob's size | Accepted: a trace has none |
+
+Three changes followed a failure, and were read with that in mind. The witness saw a commit too late (seed 358), and the operator signed with a retired key (seed 2147483836): both were the test's fault, and no check was dropped.
+`TestLargeRowsReachEverybodyWhateverTheRelaysDo` was loosened after its first draft failed, and still demands more than Q6. `TestLostPacketsCostABareQuorumLittle` keeps its limit and fails it, as an open bug.
+
+Also without a row, and as strict: `restoreWithMemory` reboots the machine before it makes the mark match; three kinds of message have their misuse tested in package `handover`; and a rewound archive's copies of headers are checked by their links.
+The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and the store's model checks receipts and paths of small blocks at a quarter of the places. Both are new since `22e54693`.
 
 | Test | Change | Why |
 |---|---|---|
