@@ -32,12 +32,17 @@ func TestNoPowerCutInAWriteOfTheCatalogTearsAnotherEntryOrAnUnchangedOne(t *test
 	}, func(cut *vfs.MemFS) { cuts = append(cuts, cut) })
 	ok(t, err)
 	for _, fs := range cuts {
-		catalog := newStore(fs, testDir, c.Genesis, smallArchive).catalog
-		for height := uint64(1); height <= 20; height++ {
-			if e, err := catalog.read(height); e == nil && height != 5 && height != 6 || e != nil && e.Header.Hash() != c.anchor(height).Hash {
+		s := c.open(t, fs, smallArchive)
+		c.commitTo(t, s, 22)
+		for height := uint64(1); height <= 22; height++ {
+			if e, err := s.catalog.read(height); e == nil && height != 5 && height != 6 || e != nil && e.Header.Hash() != c.anchor(height).Hash {
 				t.Fatalf("the entry of block %d is %+v, %v", height, e, err)
 			}
 		}
+		if names := files(t, fs, testDir, catalogSuffix); len(names) != 1 {
+			t.Fatalf("the files are %v", names)
+		}
+		ok(t, s.Close())
 	}
 	if e, err := c.open(t, disk, smallArchive).catalog.read(6); e == nil || len(e.layout.Runs) < most {
 		t.Errorf("the largest entry is %+v, %v", e, err)
