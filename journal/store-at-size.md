@@ -36,9 +36,21 @@ So whole headers have a second file for as long as their blocks, and a shelf has
 
 ## What each change gains
 
-Four cores of a busy EPYC VM, ext4 on a virtual disk. `go test -bench 'Rows|ManyBlobs' ./internal/storage/store`.
+Four cores of a busy EPYC VM, ext4 on a virtual disk. `go test -bench 'Rows|ManyBlobs' ./internal/storage/store`. Each is one run.
 
+| Change | Before | After |
+|---|---|---|
+| Direct writes, rows of 2 MiB with an fsync each | 1.04 ns of CPU a byte, 642 MB/s | 0.49 ns, 837 MB/s |
+| The filters: a new blob is judged, among 20 million | two lookups of about 77 µs | 1.1 µs; 5.8 at the p99 |
+| A read of one blob, in blocks of 2,000 | a whole header, at 3 µs a blob | 83 µs; a path 89 µs |
+| The commit on a worker: what the deciding goroutine waited for | 2.2 ms for 128 full blobs, 19 ms for 4,096 of 2 KiB | a worker waits |
+| Entries decoded on all cores, and stored headers read without hashing: a rebuild | 6.9 µs a blob, with 2 million | 3.7 µs, with 20 million |
+| The slot and tail: an empty block at `max_blobs` 4,096 | 365 KB of the file | its entry |
 
+With 20 million blobs of 16 bytes the store opens in 0.8 s, fills its filters in 1.6 s, surveys in 0.03 s, verifies in 42 s and rebuilds in 74 s. It takes 268 bytes a blob without posts, and the run peaked at 880 MB.
+With a signed post each, blobs of 2 KiB take 1.21 times their size, and full ones 1.004.
+
+A commit of one full blob writes 22.6 KB beside the blob, against 22.4 before. So the store is not why a validator at six blobs a block writes 25 KB a block more than `b930fe78`. The second copy of the signing log is synced 2.5 times a block, which explains about 10 KB. The rest was not traced.
 
 A row of 128 blobs of 2 KiB is under 1 MiB, and is written buffered. Its cost is the fsync and the maps.
 
@@ -46,6 +58,6 @@ The tests of power cuts took 42 GB. They kept every cut's disk until they ended,
 
 ## What is left
 
-- Over half of a commit's, a check's and a rebuild's time for small blobs is hashing references: roots, traces and sections, 3 µs a blob each time a header is decoded or validated.
+- Nearly half of a commit's time for small blobs is hashing references: roots, traces and sections take 3 µs a blob each time a header is decoded or validated.
 - Failed rounds and skipped blobs stay in their segments, so liars can push a disk past 1.25 times what is committed, though never past the chain's rate.
-- Older blocks and repairs are still written by the deciding goroutine.
+- Older blocks and repairs are still written by the deciding goroutine, and so are the wanted rows after more than four failed rounds.

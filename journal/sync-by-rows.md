@@ -22,4 +22,15 @@ A peer sends a large block's header without reading its blobs. Once a row has fa
 
 ## Figures
 
+Four validators and their followers in five emulated regions, 1 Gbit/s, Harbor's traffic at 30 MB/s, all on four cores and a RAM disk. One node is frozen for 10 s, and timed until it is within two heights of another. The target is 15 s.
 
+| | Back in | Its peak memory |
+|---|---|---|
+| A validator, at first | 33 s, when the load had ended | 571 MB |
+| With the two changes below | 9.1, 6.5 and 9.0 s | 560 MB |
+| A follower; its own clients' posts waited, so the load was 22 MB/s | 5.4 s | 324 MB |
+
+A validator started no reply between a seal and its commit, which at this load is nearly always. And a peer had three requests at most, so three far peers could not fill the link. It now serves at any time if the pace is eager and blocks are large, and has six requests for rows.
+The two were not measured apart. At half the load and half the link, both versions took 7 s.
+
+A block of 512 MiB is still held whole before its commit, which was not run.

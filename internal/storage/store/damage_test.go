@@ -50,6 +50,7 @@ func (c *history) verify(fs vfs.FS) (map[uint64]error, error) {
 }
 
 func TestDamagedSegmentsAreRefusedAndMended(t *testing.T) {
+	t.Parallel()
 	harms := map[string]func(vfs.FS, string) error{
 		"removed": vfs.FS.Remove,
 		"truncated": func(fs vfs.FS, path string) error {

@@ -35,6 +35,7 @@ func fullDisk(fs vfs.FS) vfs.FS {
 }
 
 func TestAStartPrunesEvenAFullDisk(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		before Options
 		disk   func(vfs.FS) vfs.FS
@@ -121,6 +122,7 @@ func TestAFullDiskRecordsAShorterWindowBeforeAnyBlobGoes(t *testing.T) {
 
 // The disk copies on write, and has room for a write only once a file of some size has gone. The power fails at each removal.
 func TestAFullDiskThatCopiesOnWriteGivesUpItsSpareFileToRecordTheCut(t *testing.T) {
+	t.Parallel()
 	for _, long := range []Options{{Keep: time.Hour, SegmentBytes: 1}, {Archive: true, SegmentBytes: 1}} {
 		c, fs := newHistory(1), vfs.NewCrashableMem()
 		s := c.open(t, fs, long)
@@ -179,6 +181,7 @@ func TestAFullDiskThatCopiesOnWriteForgetsNothingInAPowerCut(t *testing.T) {
 }
 
 func TestAFullDiskIsPrunedWithoutItsIndex(t *testing.T) {
+	t.Parallel()
 	remove := func(t *testing.T, _ *history, fs vfs.FS) { ok(t, DiscardIndex(fs, testDir)) }
 	begin := func(t *testing.T, c *history, fs vfs.FS) {
 		remove(t, c, fs)

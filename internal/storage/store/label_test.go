@@ -50,6 +50,7 @@ func TestAShorterWindowDeletesNothingUntilItIsConfirmed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
+	t.Parallel()
 	for name, lost := range losses {
 		t.Run(name, func(t *testing.T) {
 			for _, long := range []Options{smallArchive, {Keep: time.Hour, SegmentBytes: 1}} {
@@ -149,6 +150,7 @@ func TestAShorterWindowIsRefusedWhileTheBlobsAreNotMounted(t *testing.T) {
 }
 
 func TestDamageToTheLabelAndToAFileOfHeadersIsFoundAndMended(t *testing.T) {
+	t.Parallel()
 	c := newHistory(1)
 	fs, _ := c.filled(t, Options{}, entriesPerFile+200)
 	s := c.open(t, fs, Options{})
@@ -186,6 +188,7 @@ func TestDamageToTheLabelAndToAFileOfHeadersIsFoundAndMended(t *testing.T) {
 
 // Once its part of the catalog has been pruned, that file is the only copy outside the index.
 func TestAFileOfHeadersThatIsLostIsFoundAndMended(t *testing.T) {
+	t.Parallel()
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, Options{})
 	damaged := func() (heights []uint64) {
@@ -216,6 +219,7 @@ func TestAFileOfHeadersThatIsLostIsFoundAndMended(t *testing.T) {
 
 // The window begins in a gap, and the shorter one would end before the jump.
 func TestALostLabelLetsNoShorterWindowDeleteOlderBlocks(t *testing.T) {
+	t.Parallel()
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, smallKeeper)
 	c.jump(t, s, 500)

@@ -151,6 +151,7 @@ func TestMakingRoomSaysWhetherItDidAndReportsEveryRefusal(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
+	t.Parallel()
 	c, disk := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, disk, Options{SegmentBytes: 1, Archive: true})
 	for range 37 {

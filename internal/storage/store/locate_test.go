@@ -121,6 +121,7 @@ func TestARebuildKeepsAnOlderBlockThatRepeatsAnotherOfItsBatch(t *testing.T) {
 
 // Blocks 3 and 7 were skipped, and have the same bytes as block 50, to which the store jumped. Peers still have some of them.
 func TestASecondRebuildKeepsAnOlderBlockWhoseRecordASkippedOneHasTaken(t *testing.T) {
+	t.Parallel()
 	for _, repairs := range [][]uint64{{3}, {3, 7}, {50, 7, 3}, {7, 50}} {
 		c, fs := newHistory(1), vfs.NewCrashableMem()
 		repeated := c.blob(100)

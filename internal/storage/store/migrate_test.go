@@ -190,6 +190,7 @@ func TestAnOldStoreThatIsRefusedIsNotMigrated(t *testing.T) {
 }
 
 func TestAStoreOfFormat9ThatHasLostItsLabelOrItsIndexGoesOn(t *testing.T) {
+	t.Parallel()
 	o := loadOld(t, "b930fe78", "v001")
 	want := o.holdings(t, o.copy())
 	for name, lost := range losses {

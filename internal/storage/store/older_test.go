@@ -60,6 +60,7 @@ func TestAKeeperLosesNothingInARebaseAndFillsInWhatItSkipped(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
+	t.Parallel()
 	c := newHistory(1)
 	s, fs := c.jumped(t)
 	if got := s.Bounds(); got != (Bounds{c.anchor(520), 500, 1, Span{1, 499}}) {
@@ -95,6 +96,7 @@ func TestOlderBlocksLeaveTheDiskWithTheirWindow(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
+	t.Parallel()
 	c := newHistory(1)
 	s, fs := c.jumped(t)
 	ok(t, s.Fill(c.span(200, 400)...))
@@ -115,6 +117,7 @@ func TestOlderBlocksLeaveTheDiskWithTheirWindow(t *testing.T) {
 }
 
 func TestOlderBlocksOutliveTheIndex(t *testing.T) {
+	t.Parallel()
 	c := newHistory(1)
 	s, fs := c.jumped(t)
 	ok(t, errors.Join(s.Fill(c.span(100, 110)...), s.Close()))
@@ -158,6 +161,7 @@ func TestOlderBlocksOutliveTheIndex(t *testing.T) {
 }
 
 func TestAPowerCutLeavesABlockThatIsFilledInWholeOrSkipped(t *testing.T) {
+	t.Parallel()
 	c := newHistory(1)
 	s, disk := c.jumped(t)
 	ok(t, s.Close())
@@ -197,6 +201,7 @@ func TestAPowerCutLeavesABlockThatIsFilledInWholeOrSkipped(t *testing.T) {
 }
 
 func TestAShorterWindowDropsOlderBlocksOnlyOnceItIsConfirmed(t *testing.T) {
+	t.Parallel()
 	c := newHistory(1)
 	s, fs := c.jumped(t)
 	ok(t, errors.Join(s.Fill(c.span(100, 110)...), s.Commit(c.span(521, 524)...), s.Close()))
@@ -209,6 +214,7 @@ func TestAShorterWindowDropsOlderBlocksOnlyOnceItIsConfirmed(t *testing.T) {
 }
 
 func TestARewindToAnOlderBlockKeepsThoseBeforeIt(t *testing.T) {
+	t.Parallel()
 	c := newHistory(1)
 	s, _ := c.jumped(t)
 	fails(t, s.Rewind(400), ErrSkipped)
@@ -250,6 +256,7 @@ func TestAPowerCutCostsAKeeperWithGapsNoBlockThatItHeld(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
+	t.Parallel()
 	c := newHistory(1)
 	c.grow(800)
 	s, disk := c.jumped(t)

@@ -456,6 +456,7 @@ func TestMendedBlobsDoNotKeepASecondRebuildFromStarting(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
+	t.Parallel()
 	const lost = 260 // full blocks, which are a little over maxUndescribed
 	c, fs, options := newHistory(1), vfs.NewMem(), Options{Archive: true, SegmentBytes: 1000}
 	var heights []uint64
@@ -613,6 +614,7 @@ func TestARebuildKeepsTheHeadersThatItFetchedOutsideTheIndex(t *testing.T) {
 
 // Both nodes have lost their index. Each has one damaged header, of which the other has an intact copy.
 func TestTwoRebuildsGiveEachOtherTheHeadersThatTheyLack(t *testing.T) {
+	t.Parallel()
 	const tip = 3*entriesPerFile + 100
 	c := newHistory(1)
 	for range tip {

@@ -119,6 +119,7 @@ func TestReadsRaceThePruner(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
+	t.Parallel()
 	c := newHistory(1)
 	c.grow(1500)
 	s := c.open(t, vfs.NewMem(), Options{SegmentBytes: 1})

@@ -44,6 +44,7 @@ func TestARewoundArchiveKeepsItsHistoryAndTakesTheOtherBranch(t *testing.T) {
 
 // The abandoned tip has moved the window past blocks that the chosen branch has not expired yet.
 func TestARewoundStoreKeepsAllThatTheAbandonedTipHadLeft(t *testing.T) {
+	t.Parallel()
 	for _, common := range []uint64{69, 75, 79, 95} {
 		for _, losesIndex := range []bool{false, true} {
 			c, fs := newHistory(1), vfs.NewCrashableMem()

@@ -110,6 +110,7 @@ func TestBlobsOfNoRowStayUntilTheFirstHeaderOfThisVersion(t *testing.T) {
 }
 
 func TestSkippedBlobsAreInNoAnswerThroughARestartARebuildAndExpiry(t *testing.T) {
+	t.Parallel()
 	c, fs := newWideHistory(), vfs.NewMem()
 	s, rows := c.open(t, fs, Options{}), []*chain.Row{c.row(150, 20), c.row(2, 20), c.row(150, 20)}
 	ok(t, errors.Join(s.StageRows(1, rows...), s.Commit(c.addRows(rows, 0, 7, 8, 149, 150, 151, 301))))
@@ -152,6 +153,7 @@ func TestALookupTellsAManifestFromItsBytesAndANearMissFromAHit(t *testing.T) {
 }
 
 func TestNewBlobsAreJudgedWithoutTheIndex(t *testing.T) {
+	t.Parallel()
 	c, fs := newWideHistory(), vfs.NewMem()
 	s := c.open(t, fs, Options{})
 	for range 80 {
@@ -215,6 +217,7 @@ func TestAnEmptyBlockCostsTheCatalogTheSameUnderAnyLimit(t *testing.T) {
 
 // The entry and the index are lost together. Only a peer or a file of whole headers can then say which blobs the block has.
 func TestABlockWhoseReferencesAreLostIsFoundByItsTracesAndRepaired(t *testing.T) {
+	t.Parallel()
 	for _, filed := range []bool{false, true} {
 		t.Run(fmt.Sprint("filed ", filed), func(t *testing.T) {
 			c, fs := newHistory(1), vfs.NewMem()

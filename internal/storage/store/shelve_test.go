@@ -44,6 +44,7 @@ func (c *history) holdsWithoutCertificates(t *testing.T, fs *vfs.MemFS, options 
 }
 
 func TestAJumpCanBeginWithBlocksThatHaveNoCertificates(t *testing.T) {
+	t.Parallel()
 	for _, options := range []Options{{}, {Archive: true}} {
 		c, fs := newHistory(1), vfs.NewCrashableMem()
 		s := c.open(t, fs, options)

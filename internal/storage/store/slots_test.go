@@ -20,6 +20,7 @@ func oversized(t *testing.T, s *Store, height uint64, runs int) *entry {
 }
 
 func TestNoPowerCutInAWriteOfTheCatalogTearsAnotherEntryOrAnUnchangedOne(t *testing.T) {
+	t.Parallel()
 	const most = chain.MaxBlobsPerBlock - 10
 	c, disk := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, disk, smallArchive)

@@ -212,6 +212,7 @@ func TestBackfillIsInvisibleAndHarmless(t *testing.T) {
 }
 
 func TestBackfillResumesAndRebases(t *testing.T) {
+	t.Parallel()
 	c, fs := newHistory(1), vfs.NewCrashableMem()
 	c.grow(200)
 	s := c.open(t, fs, Options{})

@@ -75,6 +75,7 @@ func TestASurveyGoesOnWhereItStopped(t *testing.T) {
 }
 
 func TestNoLaterEntryHidesThatACatalogFileWasLost(t *testing.T) {
+	t.Parallel()
 	const tip = entriesPerFile + 50
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, smallArchive)

@@ -12,6 +12,7 @@ func TestARaisedWindowCountsWhatWasGivenUpAsSkipped(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
+	t.Parallel()
 	for _, options := range []Options{{Archive: true}, {Keep: 1100 * time.Second}} {
 		c, fs := newHistory(1), vfs.NewCrashableMem()
 		s := c.open(t, fs, Options{})
@@ -112,6 +113,7 @@ func TestLeftoverBytesMakeNoSkippedBlockDamagedInARebuild(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
+	t.Parallel()
 	archive := Options{Archive: true}
 	widened := func(t *testing.T, c *history, fs vfs.FS, s *Store) *Store {
 		ok(t, errors.Join(s.Prune(), s.Close()))
