@@ -127,6 +127,14 @@ func (s *Store) placements(height uint64, hinted int, q query) (found []Placemen
 
 // matching goes by the traces. These have only a part of each commitment, so while a block has its references, it compares those too.
 func (s *Store) matching(b *chain.Brief, from, to int, q query) (found []Placement, err error) {
+	if h := s.lastHeaders.find(b.Height); h != nil && s.pruned(b.Height) == nil {
+		for i := from; i < to; i++ {
+			if q.matches(h.Blobs[i]) {
+				found = append(found, PlacementIn(b, i))
+			}
+		}
+		return found, nil
+	}
 	traces, err := s.index.traces(b, from, to)
 	for i, t := range traces {
 		if !q.mayMatch(t) {
