@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -131,10 +132,12 @@ func (f *feeding) pass(ctx context.Context, payload chain.Payload) (m chain.Mani
 	if f.Namespace == "" {
 		m = payload.Manifest(pieces)
 	}
-	last := slices.MaxFunc(pieces, byHeight).Height
-	for own.Height < last && m.Salt == 0 {
-		if own.Height > 0 { // It is a repeat of an earlier try's, and means that try's pieces.
-			m.Salt = last
+	last := slices.MaxFunc(pieces, byHeight)
+	for own.Height < last.Height {
+		if m.Salt != 0 {
+			return m, own, nil, errPiecesAged
+		} else if own.Height > 0 { // It is a repeat of an earlier try's, and means that try's pieces.
+			m.Salt = binary.BigEndian.Uint64(last.BlockHash[:]) | 1 // No earlier block can have a manifest with this one.
 		}
 		receipts, err := f.send(ctx, ctx, []chain.Blob{m.Blob()})
 		if errors.Is(context.Cause(ctx), errPiecesAged) {

@@ -38,7 +38,7 @@ func (c *Client) testify(ctx context.Context, n Node) error {
 	if err != nil {
 		return err
 	}
-	block, err := answer.Verify(c.genesis, nonce)
+	block, err := answer.VerifyBrief(c.genesis, nonce)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,7 @@ func TestATestimonyProvesOnlyTheLatestBlockAndOnlyForItsNonce(t *testing.T) {
 		}
 		earlier := client.NewBlock(n.Genesis, n.Blocks()[1].Proof())
 		for name, lie := range map[string]func(*client.Testimony){
+			"no list of blobs": func(t *client.Testimony) { t.Block = client.NewBrief(n.Genesis, n.Blocks()[2].Proof()) },
 			"an earlier block": func(t *client.Testimony) { t.Block = earlier },
 			"lowered heads": func(t *client.Testimony) {
 				for i := range t.Heads {

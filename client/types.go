@@ -183,9 +183,18 @@ func NewTestimony(b Block, t chain.Testimony) Testimony {
 	return described
 }
 
-// Verify returns t's block, if a quorum of g's validators knew of no later one after the nonce was drawn.
+// Verify returns t's block, if a quorum of g's validators knew of no later one after the nonce was drawn. The block must list all its blobs.
 func (t Testimony) Verify(g *chain.Genesis, nonce chain.Hash) (chain.Certified, error) {
-	verified, err := t.Block.verifyAs(g, view{brief: t.Block.Brief})
+	return t.verifyAs(g, whole, nonce)
+}
+
+// VerifyBrief is [Testimony.Verify] for an answer to blobs=none. The block's header is a [chain.Brief], which lists no blobs.
+func (t Testimony) VerifyBrief(g *chain.Genesis, nonce chain.Hash) (chain.Certified, error) {
+	return t.verifyAs(g, brief, nonce)
+}
+
+func (t Testimony) verifyAs(g *chain.Genesis, v view, nonce chain.Hash) (chain.Certified, error) {
+	verified, err := t.Block.verifyAs(g, v)
 	block := verified.Certified
 	if err != nil {
 		return chain.Certified{}, err

@@ -21,7 +21,7 @@ A model of 30 MB/s with payloads of 1 to 16 MiB put their p99 at 2.6 s with that
 Any copy has the same bytes, so we first took the newest. But then a stranger's post brings back an expired payload, which a test forbids. A manifest therefore means the last copies at or below its own height.
 
 That leaves a retry that comes when the first piece has left the retry window and the manifest has not. The piece is committed anew, and the manifest is a repeat that means the old copy. Waiting could take an hour.
-So the feeder posts a second manifest, whose *salt* is the height of the last piece.
+So the feeder posts a second manifest, whose *salt* comes from the hash of the last piece's block. It was that block's height at first, which [a stranger could foresee](bugs/a-stranger-could-foresee-a-manifests-salt.md).
 **The price:** once the first manifest has left the window too, a further retry commits it again, and gets the first commitment in place of the second. Both are true. Avoiding that needs a lookup that a client cannot verify.
 
 A piece can also leave the window between its repeat and the check of the manifest. The feeder waits for the manifest only until the oldest piece must have left, and for 45 s at most, and then posts the pieces again.

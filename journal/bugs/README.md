@@ -387,3 +387,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [700](a-large-batch-was-passed-over-for-ever.md) | An idle chain passed over a large batch until it timed out | fixed |
 | [740](a-held-commit-kept-a-liars-turns.md) | A liar that held its commit back kept its turns | fixed |
 | [741](a-commit-for-a-few-slowed-every-height.md) | A commit that was shown to a few slowed every height | fixed |
+| [720](a-stranger-could-foresee-a-manifests-salt.md) | A stranger could foresee a manifest's salt, and a payload expired before its receipt's date | fixed |
+| [721](a-node-could-hide-a-testified-blocks-blobs.md) | A node could hide the blobs of a block that `Testimony.Verify` returned | fixed |

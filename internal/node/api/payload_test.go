@@ -238,6 +238,23 @@ func TestARetryWhosePiecesAreCommittedAnewGetsANewManifest(t *testing.T) {
 	})
 }
 
+// Anybody in the commons can post a true manifest with any salt. Those here name the heights at which the retry may commit the first piece anew.
+func TestARetryIsNotGivenAManifestThatAStrangerHasSaltedBeforehand(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node, data := t.Context(), n.Add(), slices.Concat(full(1), full(2))
+		old := must(node.Post(ctx, "a", masked(data)[0].Bytes()))
+		time.Sleep(retention / 4)
+		first := must(node.PostPayload(ctx, "a", data))
+		m := must(chain.DecodeManifest(must(node.Blob(ctx, first.Commitment))))
+		for late := range uint64(6) {
+			m.Salt = old.Height + uint64(retention/n.Genesis.BlockInterval.Duration) + late
+			must(node.PostManifest(ctx, m))
+		}
+		time.Sleep(time.Until(old.ExpiresAt.Std()) + margin)
+		wantPayload(t, node, must(node.PostPayload(ctx, "a", data)), data)
+	})
+}
+
 func TestAPayloadEndsWithItsConnectionAndIsResumedElsewhere(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node, other, data := n.Add(), n.Add(), randomBytes(4<<20)
