@@ -54,7 +54,7 @@ func (g *Genesis) NewestCharter() *Charter {
 }
 
 // CharterInForce returns the latest charter that is known to have begun: by a commit that g has verified, or by [Genesis.Reach].
-// It is for what is about to be posted or signed. Nothing that is verified depends on it.
+// It is for what is about to be posted or signed, and no earlier one can testify. No block's proof depends on it.
 func (g *Genesis) CharterInForce() *Charter {
 	return g.CharterAt(max(g.history.reached.Load()+1, max(g.NewestCharter().From, CharterDelay)-CharterDelay))
 }

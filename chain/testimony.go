@@ -83,6 +83,9 @@ func (ch *Charter) AreQuorum(heads []Head) bool {
 // Any such commit has an honest signer in the testimony's quorum, whose head would show it.
 func (g *Genesis) VerifyLatest(b Certified, nonce Hash, t Testimony) error {
 	ch := g.CharterAt(b.Header().Height + 1) // Its members would have made the next block.
+	if ch.Number < g.CharterInForce().Number {
+		return errors.New("the testimony is of validators that are known to have retired")
+	}
 	if !ch.AreQuorum(t.Heads) {
 		return errors.New("the testimony lacks a quorum")
 	}

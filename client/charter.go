@@ -285,7 +285,7 @@ func (c *Client) SubmitChange(ctx context.Context, note *chain.Change) error {
 
 // checkPost refuses only what the newest charter that the nodes know would. They refuse what is too early for that one.
 func (c *Client) checkPost(ctx context.Context, refs []chain.BlobRef) error {
-	if len(refs) > c.genesis.NewestCharter().MaxBlobs && len(refs) <= chain.MaxBlobsPerBlock {
+	if !c.genesis.NewestCharter().Fits(refs) && len(refs) <= chain.MaxBlobsPerBlock {
 		_ = c.SyncCharters(ctx) // If no node answers, the limit that is known stands.
 	}
 	if c.genesis.CharterInForce().CheckPost(refs) == nil {

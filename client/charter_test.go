@@ -54,6 +54,19 @@ func TestAClientWithOnlyTheGenesisFollowsEveryCharter(t *testing.T) {
 	})
 }
 
+func TestAClientThatIsACharterBehindPostsWhatOnlyMoreBytesAllow(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		n.Amend(func(m *chain.Motion) { m.BlockBytes = chain.MaxBlobSize })
+		c := must(client.New(client.Config{Genesis: n.Genesis.Copy(), Nodes: []string{node.URL}, Key: &n.Keys[0], HTTP: n.HTTP}))
+		must(c.Post(ctx, "a", []byte("under the small one")))
+		n.Amend(func(m *chain.Motion) { m.BlockBytes = 2 * chain.MaxBlobSize })
+		if _, err := c.PostBatch(ctx, "a", make([]byte, chain.MaxBlobSize), []byte("over")); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // The retired validators are given the old charter's last block, and say truthfully that they know of no later one.
 func TestARetiredQuorumsTestimonyIsNotBelieved(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
