@@ -19,6 +19,8 @@ import (
 const (
 	// crossingDepth is how many blocks a node has coming from other regions at once, each on a connection of its own.
 	crossingDepth = 6
+	// mostInLine is at how many peers of its region a validator waits for the one block that it lacks.
+	mostInLine = 3
 	// lastTurn is that of all nodes but the first and the second to fetch a height.
 	lastTurn = 2
 	// Only blocks of a mean size between these are shared. Smaller ones are not worth
@@ -125,7 +127,7 @@ func (h *Sharer) request() {
 	}
 	var missing []uint64
 	for height := s.tip + 1; height <= min(s.target.height+overshoot, s.tip+maxAnnounced); height++ {
-		if !isCovered(height) || h.isOnlyCrossing(height) {
+		if !isCovered(height) || h.isOnlyCrossing(height) || h.isInLine(height) {
 			missing = append(missing, height)
 		}
 	}
@@ -138,6 +140,20 @@ func (h *Sharer) isOnlyCrossing(height uint64) bool {
 	l := &h.syncer.pipeline
 	return !slices.ContainsFunc(l.chunks, func(c chunk) bool { return c.has(height) }) &&
 		!slices.ContainsFunc(l.requests, func(r *request) bool { return r.has(height) && (r.answered || !r.overdue && !r.peer.isFar()) })
+}
+
+// isInLine reports whether a validator waits for nothing nearby but its next block, and has done so for a while. A block that
+// was stuck abroad is asked of its first holder by the whole region at once. So one of those that have been served is asked too.
+func (h *Sharer) isInLine(height uint64) bool {
+	s := h.syncer
+	if h.isFollower || height != s.tip+1 || slices.ContainsFunc(s.pipeline.chunks, func(c chunk) bool { return c.has(height) }) {
+		return false
+	}
+	near := slices.DeleteFunc(slices.Clone(s.pipeline.requests), func(r *request) bool { return !r.shared || r.peer.isFar() || r.last <= s.tip })
+	return len(near) > 0 && len(near) < mostInLine &&
+		!slices.ContainsFunc(near, func(r *request) bool {
+			return r.answered || !r.has(height) || !s.clock.due(r.sent.Add(2*timing.AnnounceEvery))
+		})
 }
 
 // window returns how many bytes may be held. A validator has more peers to keep busy than a follower, and more memory.
