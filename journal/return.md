@@ -133,6 +133,21 @@ Four followers on one such VM need 140 MB between them, which is 11 s of its lin
 The validators voted after **19.4 s**, and the median follower still lacked 21 blocks after 24 s, when the run ended. The one validator's VM that we looked at was 94% busy, a quarter of that with time taken by its host,
 and the median validator's own process used an eighth of a core. Validators received about 1.4 copies of what they had missed, so some requests are probably still made twice. Peak memory was 142 and 64 MB.
 
+## A block that everybody waits for
+
+Once blocks went by rows, the validators of the lossy test voted after 9.1 s, where it allows 9. We did not find which change moved it. A log of every request showed one block stuck for 6.7 s on two lossy links, while the region's windows filled behind it.
+When all were at last allowed to fetch it, the fastest of 20 copies took 0.5 s. Then 21 validators asked its first holder at once, and the last was served after 1.9 s.
+
+| Simulated, 24 validators, 1% loss | Until they vote | Until all are at the tip | Copies over the ocean |
+|---|---|---|---|
+| Before | 9.1 s | 10.5 s | 3.8 |
+| After 200 ms in line for its one missing block, a validator asks another partner, three at most | 8.8 s | 10.8 s | 3.8 |
+| A sixth of the region has the second turn at the next block to commit | 8.0 s | 9.6 s | 3.5 |
+| **Both** | **7.9 s** | 9.5 s | 3.4 |
+| Both, with seed 2 | 9.2 s | 11.2 s | 3.7 |
+
+So the test's own seed has its margin back, but **another seed misses the limit**. That seed was not run without these rules, and once took 8.4 s. Without loss nothing changed: 5.4 s.
+
 ## Left open
 
 - If followers return and their validators never left, nothing spares the validators' links.

@@ -21,6 +21,9 @@ const (
 	crossingDepth = 6
 	// mostInLine is at how many peers of its region a validator waits for the one block that it lacks.
 	mostInLine = 3
+	// helperShare is the part of a region, one in so many, that has the second turn at the block for which everybody waits.
+	// On lossy links the fastest of several copies comes much sooner than one.
+	helperShare = 6
 	// lastTurn is that of all nodes but the first and the second to fetch a height.
 	lastTurn = 2
 	// Only blocks of a mean size between these are shared. Smaller ones are not worth
@@ -247,7 +250,11 @@ func (h *Sharer) cross(heights []uint64) {
 		if height <= min(h.lookahead(), s.target.height) && wanted[height].IsZero() {
 			wanted[height] = s.clock.now
 		}
-		turn := min((place+members-height%members)%members, lastTurn)
+		distance := (place + members - height%members) % members
+		turn := min(distance, lastTurn)
+		if height == s.tip+1 && distance <= members/helperShare {
+			turn = min(distance, 1)
+		}
 		if h.isFollower && members > 1 {
 			turn = lastTurn
 		}

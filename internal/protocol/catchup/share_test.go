@@ -223,3 +223,13 @@ func TestABlockBeyondTheWindowThatNoPartnerBringsIsFetchedByTheNext(t *testing.T
 	s.asks(lastTurn*timing.ShareWait-instant, "")
 	s.asks(instant, "A:20-20")
 }
+
+func TestTheOneBlockThatAValidatorWaitsForIsAskedOfFurtherPartners(t *testing.T) {
+	s := returning(t, false)
+	s.asks(0, "A:1-1 B:5-5 C:9-9")
+	s.holds("a", 1)
+	s.asks(0, "a:1-1")
+	s.holds("b", 1)
+	s.asks(2*timing.AnnounceEvery-instant, "")
+	s.asks(instant, "b:1-1")
+}
