@@ -82,6 +82,8 @@ The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and th
 | `TestAnOfferTakesOneSlotHoweverLateItArrives`, `TestSquattersShutNobodyOutOfTheCommons` | No block may skip a blob either | Their planted bugs now cost a skipped blob, where they cost a second slot or a round |
 | `TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer` | It also runs with the honest pieces lost | Otherwise the pull now succeeds before the rule that it guards is needed |
 | The planted bug `no-wait-for-followers` | A new test of the mesh catches it, with marks that match | The wait of a start that is not proved hid it from the old test, which is unchanged |
+| The planted bugs `seal-not-logged` and `skipped-handshake` of the simulator | New tests of the mesh catch them | Their seeds no longer did, and a search had found none when it was cut off. The model checker still has the first too |
+| The planted bugs `repeated-blob-accepted` and `manifest-of-another-namespace` | The same mistakes, in other lines | Repeats are now judged by `Sift`, and a manifest's pieces are looked up in the namespace that it names |
 | `TestCommandLine/client` | A new manifest begins with `barge/3` | The new format |
 | `TestAWipedValidatorReliesOnNoFloorFromALiarAndALaggard` | The wiped validator gets a mark | The wait of its start hid the planted bug that this test must catch |
 | `TestAFollowerWritesNoBlobBeforeItsBlockIsCommitted` | It runs at six blobs a block. `TestWithLargeBlocksAFollowerWritesOnlyTheFirstRoundEarly` has the rest | With large blocks a follower writes round 0 as it arrives. Rounds that an upstream makes up still cost no disk |

@@ -242,3 +242,37 @@ func TestAQuorumRestoredWithItsMemoryHearsAHolderThatComesWithinASecond(t *testi
 	}
 	w.recoverAndReach(12)
 }
+
+func TestARestartedProposerSendsItsSealAgain(t *testing.T) {
+	w := running(t)
+	proposer := proposers.New(w.Charter).Order(4)[0]
+	w.tap = dropSeals
+	w.await("a seal", func() bool { return w.hasSigned(proposer, 4, 0, chain.Seal) })
+	sealed, isResent := w.signed[[2]any{proposer, chain.Position{Height: 4, Step: chain.Seal}}], false
+	w.stop(proposer)
+	w.run(10 * time.Millisecond)
+	w.tap = func(from, _ int, m wire.Message) wire.Message {
+		seal, isSeal := m.(*wire.Seal)
+		isResent = isResent || isSeal && from == proposer && seal.Statement == sealed
+		return m
+	}
+	w.start(proposer)
+	w.connect(0, 1, 2, 3)
+	if w.expectBlock(proposer, 5); !isResent {
+		t.Error("its record lacks the seal")
+	}
+}
+
+// Its disk is old and its mark matches, so only its peers can tell it that it has signed at that height before.
+func TestAValidatorThatHasHeardNoQuorumSignsNothing(t *testing.T) {
+	w := running(t)
+	proposer := proposers.New(w.Charter).Order(4)[0]
+	backup := w.backup(proposer)
+	w.await("more blocks", func() bool { return w.tip(proposer) == 6 })
+	w.restoreWithMemory(proposer, backup)
+	if w.run(10 * time.Second); w.machines[proposer].Status().Voting {
+		t.Error("it votes")
+	}
+	w.connect(0, 1, 2, 3)
+	w.expectBlock(proposer, 20)
+}
