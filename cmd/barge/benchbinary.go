@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 )
 
@@ -17,6 +18,10 @@ func (f *benchFlags) createWithBinary(cmd *cobra.Command) (*devnet.Network, erro
 	args := []string{"init", "--dir=" + f.dir}
 	for _, name := range []string{"base-port", "pace", "max-blobs", "block-interval", "retention", "mbit"} {
 		args = append(args, fmt.Sprintf("--%s=%s", name, cmd.Flags().Lookup(name).Value))
+	}
+	// Only this is left to the default where it can be, since an older release does not know the flag.
+	if f.BlockBytes != 0 && f.BlockBytes != f.MaxBlobs*chain.MaxBlobSize {
+		args = append(args, fmt.Sprint("--block-bytes=", f.BlockBytes))
 	}
 	ofInit := initCommand().Flags()
 	if err := cmd.Flags().ParseAll(os.Args[1:], func(flag *pflag.Flag, value string) error {
