@@ -65,7 +65,8 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [explorer.md](explorer.md) | Why is the explorer an ordinary client? |
 | **Speed and scale** | |
 | [measuring.md](measuring.md) | How much of a p99 is the engine's? |
-| [harbor-benchmark.md](harbor-benchmark.md) | How is mixed traffic measured, and what did the chain do with it before rows? |
+| [past-runs.md](past-runs.md) | What was measured before rows? |
+| [harbor-benchmark.md](harbor-benchmark.md) | How is mixed traffic measured, and what did each step toward it gain? |
 | [baseline.md](baseline.md) | How fast was the first version that worked? |
 | [tail.md](tail.md) | Where do the slowest posts spend their time on the Tidewater network, with and without faults? |
 | [cpu.md](cpu.md) | Where does a block's processor time go, and what sets the peak of memory? |

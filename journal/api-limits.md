@@ -102,7 +102,7 @@ The code before the remedies gave 6.2, 8.2 and 9.9 s on a third machine, whose h
 
 The remedies need a node to have about a core. With five attacked nodes on two cores, on that third machine, the p99 was 58, 39 and 27 s, rounds were lost, and about half of the reads failed.
 Runs of 70 s on a quiet machine missed too, with 8.1 and 10.5 s for `aaa6522` and 10.8 and 16.2 s for `cb1a4a2`.
-The cores were full, and nothing makes one node's strangers give way to another node's posts or votes. We have not profiled those runs. [BENCHMARKS.md](../BENCHMARKS.md#with-tls-on-two-cores) has every run.
+The cores were full, and nothing makes one node's strangers give way to another node's posts or votes. We have not profiled those runs. [The record of past runs](past-runs.md#with-tls-on-two-cores) has every run.
 
 ## What is left
 

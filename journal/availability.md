@@ -29,7 +29,7 @@ fill one validator's report with junk. Validators would also have had to agree o
 
 The p99 of these runs is a burst's queue, and does not tell the two apart. We kept the first for its median. Its price is that liars can spoil one honest round in 300 heights.
 
-**A shorter first caution.** On crowded cores the wait came out [0.1 to 0.2 s longer](../BENCHMARKS.md#what-the-defences-cost) than before any of this, and we guessed that one slow round had turned polling on for the whole run.
+**A shorter first caution.** On crowded cores the wait came out [0.1 to 0.2 s longer](past-runs.md#what-the-defences-cost) than before any of this, and we guessed that one slow round had turned polling on for the whole run.
 A first caution now lasts 30 heights, and 300 only if the trouble comes back, which leaves liars the same rate on average. We ran both once, side by side, with 31 validators in five regions on three cores each, and froze
 all nodes eight times for 0.85 s to cause slow rounds. The median was 1.19 s with 300 heights and 1.09 s with 30. The p99 was 9.1 and 15.1 s, both from the freezes, when both networks were cautious; we did not find why they differ.
 Neither network polled before the freezes, so this shows what a caution costs, and not that it explains the longer wait.

@@ -1,7 +1,7 @@
 # The baseline
 
 Commit `36639b1`, tagged `baseline`, is the first that does the main job from start to finish, `barge bench` included.
-Later versions are measured against it; `BENCHMARKS.md` has it on the full network.
+Later versions are measured against it; [past-runs.md](past-runs.md) has it on the full network.
 
 16 validators and 16 followers on loopback, on one 32-core machine that was busy with other work (load about 100).
 One run each.

@@ -3,7 +3,7 @@
 ## The problem
 
 A validator among 120 spent about 100 ms of a one-core VM on a full block. The aim was half of what `d4fbc82` takes, and two thirds on a follower.
-**Both are missed** ([the runs](../BENCHMARKS.md#processor-time-and-peak-memory)). This is where the time goes, what was taken out, and what it would cost to take out the rest.
+**Both are missed** ([the runs](past-runs.md#processor-time-and-peak-memory)). This is where the time goes, what was taken out, and what it would cost to take out the rest.
 
 ## The profiles
 
@@ -45,7 +45,7 @@ from one run each. The first is of `e09bd9a` with full blocks, and the second of
 Since messages cost the most, we built the design that sends fewer (`983f800`, removed in `90a4887`). Each region's validators form groups of eight, whose first member is a hub.
 Votes for a block in round 0 go only to the hubs and the next proposer, and each hub sends its group the polka and the commit. A validator then sends about 32 votes a block instead of 238.
 
-These are 120 validators with full blocks on a quiet 32-core machine, with the [commands in the benchmarks](../BENCHMARKS.md#processor-time-and-peak-memory), seed 1 and one run each, in turn. The trial was built on `fc22e23`.
+These are 120 validators with full blocks on a quiet 32-core machine, with the [commands in the benchmarks](past-runs.md#processor-time-and-peak-memory), seed 1 and one run each, in turn. The trial was built on `fc22e23`.
 
 | | `d4fbc82` | All to all | Hubs | The busiest validator, with hubs |
 |---|---|---|---|---|

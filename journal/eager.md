@@ -38,7 +38,7 @@ On 40 one-core VMs (35 validators, 10 followers, seed 2, 220 posts, one run each
 | On the first blob, `dca01ea` | 0.580 s | 0.747 s | 0.994 s | 2.16 |
 | Waiting for bytes, `05f4df1` | 0.546 s | 0.786 s | 1.000 s | 2.04 |
 
-On the whole Tidewater network three runs gave medians of 0.56 to 0.61 s and p99s of 1.05 to 1.13 s ([figures and costs](../BENCHMARKS.md#the-eager-pace)).
+On the whole Tidewater network three runs gave medians of 0.56 to 0.61 s and p99s of 1.05 to 1.13 s ([figures and costs](past-runs.md#the-eager-pace)).
 Of the mean 0.61 s, 0.27 are the votes, 0.24 the way to the proposer and the wait for the height before, and 0.09 the hops from and to the follower.
 We did not run it there without the wait, or again with loss.
 

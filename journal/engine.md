@@ -9,7 +9,7 @@ to let us decide when a proposal counts as complete, and keep clocks and sockets
 
 ## Engines we could have embedded
 
-From reading their sources; only CometBFT was also run (see `BENCHMARKS.md`).
+From reading their sources; only CometBFT was also run (see [past-runs.md](past-runs.md)).
 
 | Engine | Why not |
 |---|---|

@@ -4,7 +4,7 @@
 
 A post at a node that was cut off hung for 30 s, although the node's status said `stalled` after four. Package `client` asked a second node after 3 s and a third after 6, whatever the
 cause of the wait. That was too late for a frozen node, and under a backlog it sent every post to three nodes. The aim is a 503 within 4 s of a cut, and no post through `client` 3 s slower than usual.
-[BENCHMARKS.md](../BENCHMARKS.md#when-a-sequencers-node-fails) has the runs, and [api.md](../docs/api.md#when-a-node-cannot-commit) the rules.
+[The record of past runs](past-runs.md#when-a-sequencers-node-fails) has the runs, and [api.md](../docs/api.md#when-a-node-cannot-commit) the rules.
 
 ## The node's verdict
 

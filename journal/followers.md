@@ -194,7 +194,7 @@ With real processes, two of seven validators behind an extra second each way lef
 ## On 740 machines
 
 The trees of 1,880 real followers looked like the model's, and stood still: 1,863 within three hops, the same in every sample until the first partition.
-After a power cut of 30% of all nodes, every survivor was fed in the sample taken 10 s later. [The figures.](../BENCHMARKS.md#two-thousand-nodes)
+After a power cut of 30% of all nodes, every survivor was fed in the sample taken 10 s later. [The figures.](past-runs.md#two-thousand-nodes)
 
 What the model could not show is **a whole region that returns at once**, over links with 1% loss. Its 400 nodes took 24 to 40 s at the median to
 reach the tip, where nodes with a live neighbour took 3 s. Meanwhile up to 270 followers had no path to a validator, and some were dropped for reading too slowly.

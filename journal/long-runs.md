@@ -15,7 +15,7 @@ In neither it nor chaos does a node lie or lose an unsynced write; the simulator
 
 ## Two thousand nodes
 
-At `d005a21`, on 740 VMs, [through loss, a partition and two power cuts](../BENCHMARKS.md#two-thousand-nodes). Each VM recorded its own nodes, and one check merged the records:
+At `d005a21`, on 740 VMs, [through loss, a partition and two power cuts](past-runs.md#two-thousand-nodes). Each VM recorded its own nodes, and one check merged the records:
 3.9 million answers, and 985 restarts after unsynced writes were dropped. The five promises held, and seven false lines planted in the records were each caught.
 
 **Two checks of progress failed.** A recorder that sees one node took it to be at the tip when it was live but four blocks behind, and ended its minute after 3 or 4 s.

@@ -91,7 +91,7 @@ LevelDB, a shorter flush throttle, and the experimental libp2p transport. These 
 | 120 | The same with 6 peers, 3 of them for the mempool | 82.0 | 1.41 | 1,125 | 6.6 |
 | 120 | 4 peers, gossip sleep 10 ms, libp2p | 0 | | | |
 
-A validator's VM used 1.4 of its four cores, so the limit is the time that a block takes over several hops. Blocks of 240 later [carried a little more](../BENCHMARKS.md#cometbft-on-four-cores).
+A validator's VM used 1.4 of its four cores, so the limit is the time that a block takes over several hops. Blocks of 240 later [carried a little more](past-runs.md#cometbft-on-four-cores).
 With libp2p it made empty blocks, and none once the load began. On loopback it carried 30 a second, with more CPU than the usual transport. QUIC makes no use of a large MTU, so our tunnels may be to blame.
 
 ## First figures

@@ -123,5 +123,5 @@ Validators took on nine copies of posts for each one committed, and proposers fe
 | And an overloaded proposer asks for whole blobs | 16.9, 18.2 | 2.37, 2.28 |
 | The best: `--saturate`, with `--max-blobs` 32 and 24 | 18.6, 17.6 | 1.99, 1.98 |
 
-**That gain did not carry over to real machines.** On other, faster one-core VMs, `0626386` saved [84 to 87% of its best rate](../BENCHMARKS.md#twice-what-the-machines-carry) when offered twice as much, and the target is 90%.
+**That gain did not carry over to real machines.** On other, faster one-core VMs, `0626386` saved [84 to 87% of its best rate](past-runs.md#twice-what-the-machines-carry) when offered twice as much, and the target is 90%.
 The first of those runs seemed to meet it, against the best saturated run so far. But the best rate came from an offer just above the limit, which none of the tables above tried, so their percentages may be too high as well.

@@ -36,7 +36,7 @@ The six networks ran at once on a busy machine. The losers differ from the winne
 A longer queue gains the payload nothing and costs everybody else. A batch of a whole block cannot share one, which leaves slots empty; six samples only suggest that difference.
 **A payload still costs other rollups about 3 s of their p99** in these runs, because a short queue is served oldest first.
 
-On an idle chain all 60 payloads were saved 0.5 to 1.5 s after what their blocks take: [BENCHMARKS.md](../BENCHMARKS.md#payloads).
+On an idle chain all 60 payloads were saved 0.5 to 1.5 s after what their blocks take: [The record of past runs](past-runs.md#payloads).
 
 ## Retries
 

@@ -42,7 +42,7 @@ the limit saved little. At 10,000 a second the same test lets the follower in wi
 
 Amid strangers from 64 addresses, a restarted validator had not voted after 20 s in three runs of three. It now voted within 1.9 s in 21 restarts of 21.
 The review's own attack, 1,400 silent sockets at each of seven validators, had halted the chain; its restarts now take 0.9 s against 0.7 s without it.
-[BENCHMARKS.md](../BENCHMARKS.md#amid-strangers) has every run, and the wait of posts, which was 0.7 to 3 s longer than without strangers in six runs on an overloaded machine, and at most 0.2 s longer in six later runs on a quiet one.
+[The record of past runs](past-runs.md#amid-strangers) has every run, and the wait of posts, which was 0.7 to 3 s longer than without strangers in six runs on an overloaded machine, and at most 0.2 s longer in six later runs on a quiet one.
 
 Our first attack on the API mixed all its tactics, and in a short run `d4fbc82` saved every post without a retry. A node is locked out only when all its
 places are held in the one way that it cannot evict, so the strangers now also try each tactic alone.

@@ -63,7 +63,7 @@ The aim was a p99 within 3 s of ideal with 39 liars, and it is missed: 8.6 s ove
 A liar can use up every wait of its round, about 3 s, and one turn in ten is followed by another liar's. Each of the 39 can do that once in 480 heights, and they all begin with a clean record, so the first
 two minutes of a run lose a third of their turns and build a queue.
 
-We tried `VoteTimeout` at the old 300 ms and 50 a round, and then also `SealTimeout` at 350 and 100, `Delay` at 115 and 10, `CatchUpTimeout` at two delays and `FetchTimeout` at one ([the figures](../BENCHMARKS.md#with-39-liars)).
+We tried `VoteTimeout` at the old 300 ms and 50 a round, and then also `SealTimeout` at 350 and 100, `Delay` at 115 and 10, `CatchUpTimeout` at two delays and `FetchTimeout` at one ([the figures](past-runs.md#with-39-liars)).
 The first took 2.9 s off the p99 and the second nothing more. Both still miss by 2.6 s, and both let liars end an honest round while a validator is still fetching its blobs, which is how they once came to build 61% of the blocks.
 From outside, a liar that withholds blobs from 39 validators looks exactly like an honest proposer whose 39 slowest validators are late, so no timeout serves both. We kept the waits that the argument needs.
 

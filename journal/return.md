@@ -4,7 +4,7 @@ The first half is how the validators came to be spared. [The second](#sharing-th
 
 ## The problem
 
-[On 740 machines](../BENCHMARKS.md#two-thousand-nodes), a region that had been cut off or without power took 24 to 40 s to reach the tip, where a node with
+[On 740 machines](past-runs.md#two-thousand-nodes), a region that had been cut off or without power took 24 to 40 s to reach the tip, where a node with
 a live neighbour took 3 s. Its validators did not vote meanwhile, and its posts waited.
 
 We rebuilt the case on about 30 one-core VMs: five regions, 1% loss on the long links, 3 full posts a second, and Singapore away for 40 s with all the followers.

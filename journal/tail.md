@@ -1,6 +1,6 @@
 # Where the slowest posts spend their time
 
-2027-01-05. This is open work. [BENCHMARKS.md](../BENCHMARKS.md#on-the-tidewater-network) has the runs, all of them single ones on 220 one-core VMs.
+2027-01-05. This is open work. [The record of past runs](past-runs.md#on-the-tidewater-network) has the runs, all of them single ones on 220 one-core VMs.
 The bottlenecks are in the order found. [failover.md](failover.md) and [return.md](return.md) tell of a node and a region that are cut off.
 
 ## The healthy wait

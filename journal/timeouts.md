@@ -28,7 +28,7 @@ The real runs had 182 posts (`barge bench --validators 50 --followers 10 --durat
 | From the due time, and only whole batches ahead of the seal (`0e0343f`) | 0 | 2.15 | 1 | 0 | 0 | 13 |
 
 The last row changed two things at once, and we did not measure them apart. Its seeds 2 and 3 also saved every post, with 2.24 and 2.26 bytes for each and four lost rounds.
-Both changes were measured on top of `bcba0ec`, without the savings of CPU that their commits follow. [BENCHMARKS.md](../BENCHMARKS.md#too-little-cpu) has later runs.
+Both changes were measured on top of `bcba0ec`, without the savings of CPU that their commits follow. [The record of past runs](past-runs.md#too-little-cpu) has later runs.
 
 ## The first heights of a shortage
 

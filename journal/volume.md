@@ -4,7 +4,7 @@ The spreading from origins and the timed pulls that this entry tunes [have been 
 
 ## The problem
 
-[Our target](../BENCHMARKS.md#ten-times-the-volume) is 60 blobs a block: 7.9 MB a second to every node. Nothing had ever run with more than 6.
+[Our target](past-runs.md#ten-times-the-volume) is 60 blobs a block: 7.9 MB a second to every node. Nothing had ever run with more than 6.
 
 We expected fixed limits to refuse it, and loops over a block's blobs to fill the replica's goroutine. Both guesses were mostly wrong. On loopback,
 the code as it was (`dca01ea`) carried 60 and even 240 blobs a second among 10 validators and 5 followers. It broke only once links had a limit,
@@ -101,7 +101,7 @@ Only real machines can say whether parts need to travel several to a message.
 
 ## On real machines
 
-[The figures](../BENCHMARKS.md#ten-times-the-volume) are from 219 two-core VMs, with no tuning of the kernel. 60 blobs took 40% of a validator's VM and 53% of
+[The figures](past-runs.md#ten-times-the-volume) are from 219 two-core VMs, with no tuning of the kernel. 60 blobs took 40% of a validator's VM and 53% of
 one with four followers, tunnels included. We had predicted that 120 would be marginal, followers first, and that 240 would fail.
 
 - **At 120 the cores go first, not the links:** 76% on the median validator's VM and 86% on the followers', up to 98%. Followers fell behind and fetched
@@ -118,7 +118,7 @@ Until then `max_blobs` is the only brake, and must be set to what the machines c
 2027-01-05
 
 These runs had 40 validators on VMs with four cores and 40 followers on VMs with two, in five regions, with links of 2 Gbit/s and an MTU of 60,000. The network is emulated by tunnels, which use the VMs' cores.
-They are first looks, before [the published runs](../BENCHMARKS.md#volume-and-overload): each is one short run with seed 1 and 30 s of retention, and the two sets of VMs were different machines.
+They are first looks, before [the published runs](past-runs.md#volume-and-overload): each is one short run with seed 1 and 30 s of retention, and the two sets of VMs were different machines.
 
 | VMs | Commit | `max_blobs`; load | s | Blobs a second | Rounds lost | Seal to commit p50 / p99, ms | A validator: CPU ms a block; bytes received a byte |
 |---|---|---|---|---|---|---|---|

@@ -85,6 +85,7 @@ An idle eager proposer was silent for a second, so nobody could tell that it had
 | Giving up Δ after the open and not 2Δ after its quorum | 1.87 | 1.50 |
 
 A gap is the time for which the round was open before the freeze, and about 0.85 s. The slowest posts are bursts that then need two blocks.
+With a freeze every 10 s and over 1,000 posts (`-tidewater-seconds 340 -freeze-every 10s`), three seeds then gave a p99 of 1.55, 1.57 and 1.55 s, and a longest gap of 1.48, 1.44 and 1.75 s. The target is 1.5 s for both.
 
 ## Remembering
 

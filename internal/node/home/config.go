@@ -46,7 +46,7 @@ type API struct {
 	// post under this node's key. Turn it on for a test network, or behind a proxy that checks who posts. See journal/api-limits.md.
 	OpenPosts bool `toml:"open_posts" comment:"Take posts without a token even on a public address."`
 	// TLSCert and TLSKey keep tokens from being read on the way. What TLS alone costs was not measured; with it, the p99 wait stayed at 2.0 s amid
-	// strangers (BENCHMARKS.md). It is off because it needs a certificate. Turn it on if tokens cross a network that you do not trust. See journal/api-limits.md.
+	// strangers (journal/past-runs.md). It is off because it needs a certificate. Turn it on if tokens cross a network that you do not trust. See journal/api-limits.md.
 	TLSCert string `toml:"tls_cert" comment:"With tls_key, serve HTTPS. PEM files, relative to the home; a renewed pair needs no restart."`
 	TLSKey  string `toml:"tls_key"`
 	// PlainTokens spares a node its certificate; it gains no speed. It is off because whoever sees one post could then post as that
