@@ -224,13 +224,13 @@ func (v *verdict) revocations() {
 }
 
 func (v *verdict) reads() {
-	oldest, promised := map[string]uint64{}, map[uint64]float64{} // each payload's oldest piece; the latest expires_at of each height
+	payloads, promised := map[string]*Line{}, map[uint64]float64{} // a post of each manifest; the latest expires_at of each height
 	for _, l := range v.of["post"] {
 		for _, receipt := range l.Receipts {
 			from := receipt.Height
 			if l.Sum != "" {
 				from = v.oldestPiece(l)
-				oldest[receipt.Commitment] = from
+				payloads[receipt.Commitment] = l
 			}
 			promised[from] = max(promised[from], v.at(receipt.ExpiresAt))
 		}
@@ -249,7 +249,7 @@ func (v *verdict) reads() {
 		if l.What != "malformed" && l.What != "latest" && l.What != "registry" {
 			t := v.target(l)
 			if l.Sum != "" {
-				t.oldest = oldest[l.Key]
+				t.payload = payloads[l.Key]
 			}
 			v.lookup(l, t, promised)
 		}
@@ -263,9 +263,17 @@ func (v *verdict) reads() {
 // target is what a read asks for.
 type target struct {
 	heights []uint64 // where the chain has it
-	oldest  uint64   // for a payload, the height of its oldest piece
+	payload *Line    // a post of it, if it is one
 	sum     string   // of its bytes, if it has any
 	ids     string   // the promises of its route
+}
+
+// windowFrom returns the height from which the window of one copy counts. A payload that is posted again has the same manifest, and each copy has its own oldest piece.
+func (v *verdict) windowFrom(t target, height uint64) uint64 {
+	if t.payload == nil {
+		return height
+	}
+	return cmp.Or(v.oldestPieceBy(t.payload, height), height)
 }
 
 func (v *verdict) target(l *Line) target {
@@ -296,7 +304,7 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 	if l.Command {
 		node = claim{}
 	}
-	if v.damaged(l.Node, cmp.Or(t.oldest, maybe), l.T1) && l.Code == 200 {
+	if v.damaged(l.Node, v.windowFrom(t, maybe), l.T1) && l.Code == 200 {
 		t.ids += " D2"
 	}
 	if wrong := v.wrongClocks(); wrong != nil && l.T0 > wrong.T0 && t.sum != "" && (l.Code == 200 || l.Code == 410) {
@@ -305,7 +313,7 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 	switch {
 	case l.Code == 200 && t.sum != "", l.Code == 200 && l.What == "place":
 		v.answer(maybe > 0 && l.Got == t.sum, "B5"+t.ids, "a read gave bytes that are not those committed", l)
-		from := cmp.Or(t.oldest, maybe)
+		from := v.windowFrom(t, maybe)
 		ordinary := maybe > 0 && !v.keeps(l.Node, l.T1)
 		gone := ordinary && (from < node.earliest || v.overdue(from, v.known(l.T0-lingering)))
 		v.answer(!gone || l.Command, "B5", "a blob was served over 10 s after its window (like bug 19, if the node had restarted)", l, node.line)
@@ -329,13 +337,13 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 		}
 	case l.Code == 410:
 		at := cmp.Or(saved, maybe)
-		from := cmp.Or(t.oldest, at)
+		from := v.windowFrom(t, at)
 		over := at > 0 && (v.expired(from, v.possible(l.T1)) || v.possible(l.T1) == v.top()) && l.T1 >= max(v.date(from)+v.Retention, promised[from])
 		v.answer(over, "B5 W2"+t.ids, "410 for what has not expired", l, v.served[from])
 	}
 	// A node serves what it has reported, unless it is ending, rebuilding or repairing.
 	if held := newest(t.heights, node.height); held > 0 && (t.sum != "" || l.What == "block") {
-		from := cmp.Or(t.oldest, held)
+		from := v.windowFrom(t, held)
 		excused := v.damaged(l.Node, from, l.T1) || v.during(l.Node, l.T0, l.T1, "kill", "stop") != nil || v.during(l.Node, node.line.T0, l.T1, "unindex") != nil
 		if v.amidWrongClocks(l) { // A node whose clock is ahead may take a blob for expired, and not know.
 			excused = excused || l.Code == 503
@@ -385,6 +393,6 @@ func (v *verdict) sequence(l *Line) {
 		}
 	}
 	if l.What == "list" {
-		v.answer(l.Through == l.To && l.To <= v.possible(l.T1) && v.lists(l.Receipts, l.NS, min(l.Height, v.top()), l.To), "W8", "a list differs from the chain, or ends early", l)
+		v.answer((l.Through == l.To || l.Through < l.To && v.isFullPage(l)) && l.To <= v.possible(l.T1) && v.lists(l.Receipts, l.NS, min(l.Height, v.top()), l.Through), "W8", "a list differs from the chain, or ends early", l)
 	}
 }

@@ -27,6 +27,12 @@ func (v *verdict) lists(receipts []Receipt, ns string, from, to uint64) bool {
 	return slices.Equal(got, want)
 }
 
+// isFullPage reports whether a list ends where the next block would take it over 1,000 receipts, or it has as many already, and says where to go on.
+func (v *verdict) isFullPage(l *Line) bool {
+	next := filter(v.chain[min(l.Through+1, v.top())].Blobs, func(ref Ref) bool { return ref.Namespace == l.NS })
+	return l.Next == l.Through+1 && len(l.Receipts) > 0 && (len(l.Receipts) >= 1000 || len(l.Receipts)+len(next) > 1000)
+}
+
 func (v *verdict) probes() {
 	for _, l := range v.of["probe"] {
 		if l.What == "follow" {
@@ -58,7 +64,7 @@ func (v *verdict) probes() {
 			v.answer(l.Command || l.Code == 503 || l.Code == 410 && l.What == "rest", "W13", "a read got a status that does not fit it", l)
 		case l.What == "rest":
 			v.answer(l.Through <= v.possible(l.T1) && v.lists(l.Receipts, l.NS, l.Height, l.Through), "W8", "an open-ended list differs from the chain", l)
-			v.answer(l.Through >= v.known(l.T0-stale), "W5", "an open-ended list is over 6 s out of date", l)
+			v.answer(l.Through >= v.known(l.T0-stale) || v.isFullPage(l), "W5", "an open-ended list is over 6 s out of date", l)
 		case l.What == "all":
 			from, _ := v.keptFrom()
 			kept := filter(l.Receipts, func(r Receipt) bool { return r.Height >= from })

@@ -219,10 +219,13 @@ func newest(heights []uint64, limit uint64) (height uint64) {
 }
 
 // oldestPiece returns the height from which the window of a post's receipt counts, or 0 if a piece is not in the chain.
-func (h *history) oldestPiece(l *Line) uint64 {
+func (h *history) oldestPiece(l *Line) uint64 { return h.oldestPieceBy(l, l.reports()) }
+
+// oldestPieceBy is oldestPiece for a manifest at some height.
+func (h *history) oldestPieceBy(l *Line, height uint64) uint64 {
 	oldest := uint64(math.MaxUint64)
 	for _, piece := range l.Blobs {
-		oldest = min(oldest, newest(h.heights(l.NS, piece), l.reports()))
+		oldest = min(oldest, newest(h.heights(l.NS, piece), height))
 	}
 	return oldest
 }

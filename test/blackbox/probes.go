@@ -71,7 +71,8 @@ func (r *run) list(l *Line, n *node, query string) *Line {
 	json.Unmarshal(r.ask(l, n, "/v1/namespaces/"+l.NS+"/blobs"+query, nil, nil, 8*time.Second), &struct {
 		Receipts *[]Receipt
 		Through  *uint64
-	}{&l.Receipts, &l.Through})
+		Next     *uint64
+	}{&l.Receipts, &l.Through, &l.Next})
 	return l
 }
 

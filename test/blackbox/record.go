@@ -86,6 +86,7 @@ type Line struct {
 	Got       string     `json:"got,omitempty"` // the SHA-256 of the bytes, or the hash of a registry
 	Receipts  []Receipt  `json:"receipts,omitempty"`
 	Through   uint64     `json:"through,omitempty"`
+	Next      uint64     `json:"next,omitempty"`
 	Blocks    []*Block   `json:"blocks,omitempty"`
 	Status    *Status    `json:"status,omitempty"`
 	Statement *Statement `json:"statement,omitempty"`

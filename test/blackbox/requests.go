@@ -208,7 +208,8 @@ func (r *run) read(n *node, l *Line) *Line {
 		json.Unmarshal(get("/v1/namespaces/%s/blobs?from=%d&to=%d", l.NS, l.Height, l.To), &struct {
 			Receipts *[]Receipt
 			Through  *uint64
-		}{&l.Receipts, &l.Through})
+			Next     *uint64
+		}{&l.Receipts, &l.Through, &l.Next})
 	case "registry":
 		json.Unmarshal(get("/v1/namespaces"), &struct{ Hash *string }{&l.Got})
 	case "malformed":

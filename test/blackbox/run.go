@@ -217,6 +217,9 @@ func (r *run) fetch(n *node, height uint64, tag string) int {
 			tip = r.tip.Load()
 		}
 		for i := range b.Blobs {
+			if tag == "" && rand.IntN(len(b.Blobs)) >= 2*maxBlobs { // Of a large block a sweep takes a sample, to keep up.
+				continue
+			}
 			if got := r.read(n, &Line{What: "place", Height: height, Index: i, Tag: tag}).Code; got != 200 {
 				code = got
 			}

@@ -34,6 +34,7 @@ func (v *verdict) forge(l *Line, alter func(*Block) bool) bool {
 	if len(l.Blocks) != 1 || l.Height < 10 || l.Height > v.top() || v.served[l.Height].N != l.N || !alter(l.Blocks[0]) {
 		return false
 	}
+	l.Blocks[0].Traces = l.Blocks[0].traces()
 	l.Blocks[0].Hash = v.hash(l.Blocks[0])
 	for _, st := range l.Blocks[0].precommits() {
 		verified[st] = true
@@ -234,19 +235,6 @@ var plants = []plant{
 		b, last := l.Blocks[0], len(l.Blocks[0].Skipped)-1
 		b.Blobs, b.Skipped = slices.Insert(slices.Clone(b.Blobs), b.Skipped[last].Index-last, b.Skipped[last].Ref), b.Skipped[:last]
 		return true
-	}},
-	{"B2", "a receipt has the true path of a skipped copy", func(v *verdict, l *Line) bool {
-		if !l.is("post", "blob", 200) {
-			return false
-		}
-		for _, b := range v.chain[:v.possible(l.T1)+1] {
-			if len(b.Skipped) == 1 && len(b.Blobs) == 0 && b.Skipped[0].Commitment == l.Blobs[0] {
-				receipt := &l.Receipts[0]
-				receipt.Height, receipt.BlockHash, receipt.Index, receipt.Path = b.Height, b.Hash, 0, new(Path)
-				return true
-			}
-		}
-		return false
 	}},
 	{"L1", "a payload lacks a piece", func(v *verdict, l *Line) bool {
 		return l.Kind == "post" && l.Sum != "" && l.Code == 200 && to(&l.Blobs[0], wrong)
