@@ -52,10 +52,10 @@ A model that wrote none of these changes read them against `22e54693`, with ever
 
 | Test | How it is weaker | Now |
 |---|---|---|
-| `TestFollowersFormShallowTreesAndMoveWithoutMissingABlock` (no row) | Its last check allowed a depth of 6 for 4, and no longer asked that all can post, or post nearby. The looser check was meant for large blocks | Open. It passes with the old check |
-| `TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest` | It tries only the older manifest. A marked one is committed again too, when its payload is | Open |
-| `TestNoPowerCutInAWriteOfTheCatalogTearsAnotherEntryOrAnUnchangedOne` | It reads the catalog after each cut, and no longer opens the store and commits on | Open |
-| `TestARowThatIsHereIsNotPulled` (no row) | The row is in memory. The test that it replaces had the blob only on disk | Open |
+| `TestFollowersFormShallowTreesAndMoveWithoutMissingABlock` (no row) | Its last check allowed a depth of 6 for 4, and no longer asked that all can post, or post nearby. The looser check was meant for large blocks | Mended, and read again |
+| `TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest` | It tries only the older manifest. A marked one is committed again too, when its payload is | Mended, and read again |
+| `TestNoPowerCutInAWriteOfTheCatalogTearsAnotherEntryOrAnUnchangedOne` | It reads the catalog after each cut, and no longer opens the store and commits on | Mended, and read again |
+| `TestARowThatIsHereIsNotPulled` (no row) | The row is in memory. The test that it replaces had the blob only on disk | `TestARowThatIsOnlyOnTheDiskIsNotPulledAndIsServed` has that case |
 | The adversary's cargo | A liar's full block is one row and one part, where it had six parts. A block may have six rows, so no saved attack now dribbles parts | Open. The simulator's and the fuzzer's liars send several |
 | `FuzzDecoders` of the store (no row) | A scan may allocate a row and a blob, not two blobs | Accepted: a record may be that large |
 | `TestAFloodEvictsNothingThatIsPinned` | 12.1 MiB for 12 | Accepted: the simulator's follower still has 12 |

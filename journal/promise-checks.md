@@ -43,3 +43,46 @@ The box now notes a jump or a suspension, and calls those promises not judged.
 Another model checked the changes to existing checks. It found that the short run passed when it could not judge, and that a return of bug 157 would have failed no run. Both fail now.
 
 ## Runs
+
+### After rows, charters and signers
+
+A model that wrote none of the product checked again after the data path was replaced. All runs shared four cores of a crowded machine, and were short of CPU for most of their length. **So they judge answers, and say little about time.**
+
+**What is promised.** The list gained G1 to G7, for charters, keys, addresses and skipped blobs. Open bugs 761 and 762 break G3. S1, D7, Q6, W10 and L1 changed as designed. These rows promise less than the design allowed:
+
+| Row | Change |
+|---|---|
+| P11 | A standby may delay a payload's pieces by eight full blocks or 2.7 s, and not only by four blocks |
+| W8 | A page may have over 1,000 receipts, if they are one block's |
+| A3 | Posts may hold 64 to 320 MiB, where they held 32 |
+| E1 | A contact that a node itself dials gets in without a checked ticket |
+
+**The verifier** had been adapted by the author of the formats. It checked roots, sections and skip bits soundly. But it took a receipt without a path, believed the hash of the traces, clamped a skip's index, and left skipped blobs out of a block's limits.
+It now checks those, wants every piece of a marked manifest, and reads each skipped blob. The box also gained `-large`, `signers` and `charter`. Its self-test planted 122 of 123 lies in four of these records, and missed none.
+
+| Commit | Seed | Chain | Phases | Verdict |
+|---|---|---|---|---|
+| `bc35ebc1` | 2001 | eager | `blackout` to `mishaps` | Held. T1 not judged: 40 of 8,515 checks were late, and the two that were shown took 0.6 and 0.7 s for 0.5 |
+| `bc35ebc1` | 2003 | eager, expiry | `tokens` to `revoke`, `expired`, `keepers` | Held, once the box was mended (1) |
+| `bc35ebc1` | 2004 | steady | `giveup` to `unlink`, `clocks` | Held |
+| `bc35ebc1` | 2009 | eager, large | `reseal`, `squall`, `wreck`, `disks`, `power` | **No verdict** (2, 3) |
+| `56a20a01` | 2011 | eager, expiry | `signers`, `charter` | Held |
+| `56a20a01` | 2014 | steady, expiry, large | `squall`, `rot`, `signers`, `charter` | **B5 broken** (4), and 21 reads fell short. The rest held, once the box was mended (2) |
+| `31fd271f` | 2021, 2022, 2025, 2026, 2029, 2031 | | | **No verdict.** Six runs on four cores starved each other, five of them in `blackout`, and were ended |
+| `7ab1e266` | 2043 | eager, expiry | `reseal`, `forgetful`, `flood`, `storm`, `tokens`, `rot`, `third`, `pointers`, `signers`, `charter` | Held |
+| `7ab1e266` | 2044 | steady | `squall`, `wreck`, `power`, `giveup`, `disks`, `reboot`, `mend`, `proxy` | Held |
+| `7ab1e266` | 2045 | eager, large | `reseal`, `squall`, `wreck`, `charter` | Held, once the box was mended (5) |
+
+Each run began with `blackout`. `7ab1e266` has the last fixes before the freeze.
+
+1. A payload that is posted again now has the same manifest. The box judged every copy by the last one's pieces, and so called 18 right refusals early. Each copy now has its own window.
+2. It did not know full pages, and called them short or stale. A page may now end early only if the next block would take it over 1,000, and it names that block.
+3. Its sweeps read every blob of every block at every node, and fell hundreds of heights behind. So the record lacks the last blocks and most of the final reading, and U3 was not tested. A sweep now samples a large block; the final reading still takes all.
+4. Ninety reads got the right bytes of three or so blocks 11 to 12 s after those had expired by W3, where the box allows 10. All nodes had been killed as the window ended, and the reads that we looked at came within 2 s of the first block after that stall.
+   The documents say that nothing expires in a stall, and promise three minutes for 18 days. The check is unchanged, and the cause is not proved.
+5. The box kills `barge watch` at the end, and that fell amid a large block. The last block may now be a prefix.
+
+No model other than their author has read these changes to the box.
+
+**Not judged:** T1; shares with large blocks; U3 after power cuts with large blocks; `raise` and `recount`; changes of validators, keys or addresses; whether a skip has a reason; and blocks with `?blobs=none` or `?namespace=`, except through the commands and the proxy.
+The three long runs at six blobs had five blocks with a skip among them, and the large blocks had some hundreds of blobs, not thousands.

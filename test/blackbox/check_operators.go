@@ -33,11 +33,25 @@ func (v *verdict) isFullPage(l *Line) bool {
 	return l.Next == l.Through+1 && len(l.Receipts) > 0 && (len(l.Receipts) >= 1000 || len(l.Receipts)+len(next) > 1000)
 }
 
+// unprinted returns the rest of the recent block that `barge watch` was printing when the box killed it.
+func (v *verdict) unprinted(l *Line) (rest []Receipt) {
+	height := l.reports()
+	if height > v.top() || height <= v.known(l.T1-deadline) {
+		return nil
+	}
+	for i, ref := range v.chain[height].Blobs {
+		if ref.Namespace == l.NS && i > l.Receipts[len(l.Receipts)-1].Index {
+			rest = append(rest, Receipt{Height: height, Index: i, Namespace: ref.Namespace, Commitment: ref.Commitment, Size: ref.Size, Manifest: ref.Manifest})
+		}
+	}
+	return rest
+}
+
 func (v *verdict) probes() {
 	for _, l := range v.of["probe"] {
 		if l.What == "follow" {
 			through := max(l.reports(), v.known(l.T1-deadline))
-			v.expect(l.Code == 200 && v.lists(l.Receipts, l.NS, 1, through), "C5", "barge watch of a namespace ended, fell a minute behind, or differs from the chain", l)
+			v.expect(l.Code == 200 && v.lists(slices.Concat(l.Receipts, v.unprinted(l)), l.NS, 1, through), "C5", "barge watch of a namespace ended, fell a minute behind, or differs from the chain", l)
 			continue
 		}
 		if l.Code == 0 || l.Code == 429 || v.possible(l.T1) == v.top() {
