@@ -46,7 +46,7 @@ Another model checked the changes to existing checks. It found that the short ru
 
 ### After rows, charters and signers
 
-A model that wrote none of the product checked again after the data path was replaced. All runs shared four cores of a crowded machine, and were short of CPU for most of their length. **So they judge answers, and say little about time.**
+A model that wrote none of the product checked again after the data path was replaced. All runs shared four cores of a crowded machine, and all but the last two were short of CPU for half of their length or more. **So they judge answers, and say little about time.**
 
 **What is promised.** The list gained G1 to G7, for charters, keys, addresses and skipped blobs. Open bugs 761 and 762 break G3. S1, D7, Q6, W10 and L1 changed as designed. These rows promise less than the design allowed:
 
@@ -72,6 +72,8 @@ It now checks those, wants every piece of a marked manifest, and reads each skip
 | `7ab1e266` | 2043 | eager, expiry | `reseal`, `forgetful`, `flood`, `storm`, `tokens`, `rot`, `third`, `pointers`, `signers`, `charter` | Held |
 | `7ab1e266` | 2044 | steady | `squall`, `wreck`, `power`, `giveup`, `disks`, `reboot`, `mend`, `proxy` | Held |
 | `7ab1e266` | 2045 | eager, large | `reseal`, `squall`, `wreck`, `charter` | Held, once the box was mended (5) |
+| `7ab1e266` | 2046 | steady, expiry | `squall`, `failover`, `slips`, `unlink`, `expired` | Held, and never short of CPU |
+| `7ab1e266` | 2049 | eager | `minute` | Held, T1 to T3 too |
 
 Each run began with `blackout`. `7ab1e266` has the last fixes before the freeze.
 
@@ -84,5 +86,5 @@ Each run began with `blackout`. `7ab1e266` has the last fixes before the freeze.
 
 No model other than their author has read these changes to the box.
 
-**Not judged:** T1; shares with large blocks; U3 after power cuts with large blocks; `raise` and `recount`; changes of validators, keys or addresses; whether a skip has a reason; and blocks with `?blobs=none` or `?namespace=`, except through the commands and the proxy.
+**Not judged:** on the last commit, the 20 or so phases that its rows do not name, and large blocks with expiry; T1 in `backlog`; shares with large blocks; U3 after power cuts with large blocks; `raise` and `recount`; changes of validators, keys or addresses; whether a skip has a reason; and blocks with `?blobs=none` or `?namespace=`, except through the commands and the proxy.
 The three long runs at six blobs had five blocks with a skip among them, and the large blocks had some hundreds of blobs, not thousands.
