@@ -16,7 +16,8 @@ func TestTheAPIsReferenceIsShownWithoutAnotherHost(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, harness.Size(1, 0))
 	b := open(t, n.All[0])
-	b.click(`footer a[href="docs"]`)
+	// The footer jumps when the first blocks arrive, so a click at its place can miss.
+	b.do(chromedp.SendKeys(chromedp.CSS(`footer a[href="docs"]`), "\r"))
 	b.sees(".opblock-summary", "GET /v1/peers See which validators are up")
 	b.screenshot("docs")
 	b.click("#operations-Node-getPeers button")
