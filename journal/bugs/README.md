@@ -393,3 +393,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [741](a-commit-for-a-few-slowed-every-height.md) | A commit that was shown to a few slowed every height | fixed |
 | [720](a-stranger-could-foresee-a-manifests-salt.md) | A stranger could foresee a manifest's salt, and a payload expired before its receipt's date | fixed |
 | [721](a-node-could-hide-a-testified-blocks-blobs.md) | A node could hide the blobs of a block that `Testimony.Verify` returned | fixed |
+| [820](an-unreadable-piece-counted-as-missing.md) | A piece that the store could not read counted as missing | fixed |

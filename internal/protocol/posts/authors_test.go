@@ -33,8 +33,7 @@ func sift(env *host.Env, registry *chain.Registry, elapsed time.Duration, refs [
 	for _, ref := range refs {
 		rows = append(rows, chain.NewRow([]chain.BlobRef{ref}, []chain.Blob{bytesOf[ref.Commitment]}, nil))
 	}
-	skips, authors := posts.Sift(env, registry, elapsed, rows, verified)
-	return skips, authors, nil
+	return posts.Sift(env, registry, elapsed, rows, verified)
 }
 
 func TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob(t *testing.T) {
