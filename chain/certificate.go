@@ -69,19 +69,20 @@ func (g *Genesis) Certify(p Proof) (Certified, error) {
 	}
 	ch, err := g.CharterNamed(p.Header.Height, p.Header.Charter)
 	if err == nil {
-		err = ch.checkSignatures(p.Certificate)
+		err = ch.VerifyCertificate(p.Certificate)
 	}
 	if err != nil {
 		return Certified{}, err
 	}
 	if p.Certificate.Step == Precommit {
 		g.Reach(p.Header.Height)
+		g.NoteCommit(Certified{p})
 	}
 	return Certified{p}, nil
 }
 
-// checkSignatures checks that c is a quorum of valid signatures.
-func (ch *Charter) checkSignatures(c *Certificate) error {
+// VerifyCertificate checks that c is a quorum of valid signatures of ch. It does not check that ch governs c's height.
+func (ch *Charter) VerifyCertificate(c *Certificate) error {
 	if c.Signers.Len() != len(c.Signatures) || !ch.IsQuorum(ch.Power(c.Signers)) {
 		return fmt.Errorf("the certificate for %s lacks a quorum", c.Position)
 	}

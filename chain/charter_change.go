@@ -31,6 +31,8 @@ type Motion struct {
 	BlockBytes int
 	Retention  Duration
 	Operator   PublicKey
+	// Consent is that of a new operator's key, and otherwise zero.
+	Consent Consent
 	// VoidsTickets ends the tickets of all earlier operators' keys.
 	VoidsTickets bool
 	Version      Version
@@ -137,7 +139,8 @@ const announces, hasMotion = 1, 2
 //
 //	1 u8 | flags u8 | era u64 | with flag 2: proposal | count u16 | approvals | count u16 | readinesses | count u16 | rotations
 //	proposal:   follows 32 | seen u64 | era u64 | count u16 | members | max blobs u32 | block bytes u64 | retention in milliseconds u64 |
-//	            operator 32 | voids tickets u8 | version u8 | length u8 | release | signature 64
+//	            operator 32 | voids tickets u8 | version u8 | length u8 | release | consents u8 | if that is 1: consent | signature 64
+//	consent:    key 32 | height u64 | hash 32 | signature 64
 //	member:     length u8 | name | power u64 | keys u8 | if keys > 0: network key 32, voting key 32 | if keys is 2: BLS key 48
 //	approval:   validator u16 | signature 64
 //	readiness:  member | height u64 | hash 32 | by the network key 64 | by the voting key 64 | with a BLS key: its proof 96
@@ -172,7 +175,11 @@ func appendList[T any](b []byte, items []T, appendItem func(T, []byte) []byte) [
 func (m *Motion) appendContent(b []byte) []byte {
 	b = appendList(appendInt64s(append(b, m.Follows[:]...), int64(m.Seen), int64(m.Era)), m.Validators, Member.append)
 	b = appendInt64s(binary.BigEndian.AppendUint32(b, uint32(m.MaxBlobs)), int64(m.BlockBytes), m.Retention.Milliseconds())
-	return appendName(append(append(b, m.Operator[:]...), bit(m.VoidsTickets), byte(m.Version)), m.Release)
+	b = appendName(append(append(b, m.Operator[:]...), bit(m.VoidsTickets), byte(m.Version)), m.Release)
+	if m.Consent == (Consent{}) {
+		return append(b, 0)
+	}
+	return m.Consent.append(append(b, 1))
 }
 
 func (v Member) hasBLSKey() bool { return v.BLSKey != [48]byte{} }
@@ -219,7 +226,12 @@ func readMotion(r *reader) *Motion {
 	m.BlockBytes, m.Retention.Duration, m.Operator = int(size), time.Duration(millis)*time.Millisecond, PublicKey(r.hash())
 	voids := r.uint8()
 	r.require(voids <= 1)
-	m.VoidsTickets, m.Version, m.Release, m.Signature = voids == 1, Version(r.uint8()), string(r.bytes(int(r.uint8()))), r.signature()
+	m.VoidsTickets, m.Version, m.Release = voids == 1, Version(r.uint8()), string(r.bytes(int(r.uint8())))
+	if consents := r.uint8(); consents > 0 {
+		m.Consent = readConsent(r)
+		r.require(consents == 1 && m.Consent != Consent{})
+	}
+	m.Signature = r.signature()
 	return m
 }
 

@@ -31,6 +31,8 @@ func TestWhatACharterMayBe(t *testing.T) {
 	add := func(v chain.Member) func(*chain.Motion) {
 		return func(m *chain.Motion) { m.Validators = append(m.Validators, v) }
 	}
+	heir := chaintest.Key("heir")
+	appoint := func(m *chain.Motion) { m.Appoint(n.SignConsent(heir, n.Anchor())) }
 	for name, c := range map[string]struct {
 		edit    func(*chain.Motion)
 		spoil   func(*chain.Change, *chain.Occasion)
@@ -40,6 +42,7 @@ func TestWhatACharterMayBe(t *testing.T) {
 		"one added":        {edit: add(chaintest.Newcomer("new"))},
 		"a wholly new set": {edit: chaintest.ReplaceAll("a", "b", "c", "d"), spoil: func(_ *chain.Change, at *chain.Occasion) { at.Heard = nil }},
 		"Harbor":           {edit: func(m *chain.Motion) { m.MaxBlobs, m.BlockBytes = 4096, 64<<20 }},
+		"a new operator":   {edit: appoint},
 		"just a quorum":    {spoil: func(c *chain.Change, _ *chain.Occasion) { c.Approvals = c.Approvals[:5] }},
 		"a new version":    {edit: func(m *chain.Motion) { m.Version, m.Release = 2, "v2" }, spoil: func(c *chain.Change, _ *chain.Occasion) { c.Approvals = c.Approvals[:6] }},
 
@@ -66,6 +69,10 @@ func TestWhatACharterMayBe(t *testing.T) {
 		"a forged approval":     {spoil: func(c *chain.Change, _ *chain.Occasion) { c.Approvals[6].Signature[0]++ }, refusal: "approval of v006"},
 		"a forged proposal":     {spoil: func(c *chain.Change, _ *chain.Occasion) { c.Proposal.Signature[0]++ }, refusal: "not signed by this chain's operator"},
 		"no operator":           {spoil: func(c *chain.Change, _ *chain.Occasion) { c.Proposal.Signature = chain.Signature{} }, refusal: "only the operator's key"},
+		"an absent operator":    {edit: func(m *chain.Motion) { m.Operator = heir.Public() }, refusal: "not given its consent"},
+		"a borrowed consent":    {edit: func(m *chain.Motion) { appoint(m); m.Operator = n.Keys[0].Public() }, refusal: "not given its consent"},
+		"a forged consent":      {edit: func(m *chain.Motion) { appoint(m); m.Consent.Height++ }, refusal: "not given its consent"},
+		"an old consent":        {edit: appoint, spoil: func(_ *chain.Change, at *chain.Occasion) { at.Height += 432 * 3600 }, refusal: "not one of the last"},
 		"a note":                {spoil: func(c *chain.Change, _ *chain.Occasion) { c.Announces = false }, refusal: "an announcement has"},
 		"a silent newcomer":     {edit: add(chaintest.Newcomer("new")), spoil: func(c *chain.Change, _ *chain.Occasion) { c.Ready = nil }, refusal: "run its node"},
 		"an unsynced newcomer":  {edit: add(chaintest.Newcomer("new")), spoil: func(_ *chain.Change, at *chain.Occasion) { at.Height += 100 }, refusal: "not one of the last"},
@@ -110,7 +117,8 @@ func TestValidatorsAloneReplaceOnlyTheOperatorsKey(t *testing.T) {
 		n, heir := chaintest.New(4), chaintest.Key("heir")
 		at, tip := occasion(n, 1)
 		draft := n.Propose(0)
-		draft.Operator, draft.VoidsTickets = heir.Public(), voids
+		draft.Appoint(n.SignConsent(heir, tip))
+		draft.VoidsTickets = voids
 		change := n.Approved(draft, tip)
 		change.Proposal.Signature = chain.Signature{}
 		if _, err := n.Judge(change, at); err != nil {

@@ -23,6 +23,7 @@ type history struct {
 	charters []*Charter    // by number
 	reached  atomic.Uint64 // the highest height that is known to be committed
 	order    Order         // the last that was obeyed
+	expiry   expiry
 }
 
 // Copy returns the same genesis with a history of its own, which has only the first charter.
@@ -174,7 +175,7 @@ func (g *Genesis) Learn(l Link) (*Charter, error) {
 	if h.Charter.InForce != newest.ID || h.Height < newest.From {
 		return nil, fmt.Errorf("block %d announces a charter, and its own %w: the newest is number %d", h.Height, ErrUnknownCharter, newest.Number)
 	}
-	if err := newest.checkSignatures(certificate); err != nil {
+	if err := newest.VerifyCertificate(certificate); err != nil {
 		return nil, err
 	}
 	change, err := DecodeChange(l.Change.Bytes())

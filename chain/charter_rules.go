@@ -29,12 +29,17 @@ var ErrLacksApprovals = errors.New("the proposal lacks approvals")
 // Occasion is what the announcement of a charter is judged by, besides the charter in force. It follows from the committed blocks.
 type Occasion struct {
 	Height     uint64        // of the block that would carry it
-	Elapsed    time.Duration // at the block below it
+	Uptime     time.Duration // at the block below it
 	Era        Era
 	Heard      Set         // the validators that the last few headers list
 	Registries []*Registry // the one in force, and any that is pending
 	// HashAt returns that of a block below the height, or of the genesis for 0.
 	HashAt func(height uint64) Hash
+}
+
+// follows reports whether a block is one of so many below the occasion's.
+func (at Occasion) follows(height uint64, hash Hash, within uint64) bool {
+	return height < at.Height && at.Height-height <= within && at.HashAt(height) == hash
 }
 
 // apply returns the charter that a change would make of ch, if the block at a height announced it. It checks the content, and no signature.
@@ -152,19 +157,19 @@ func (ch *Charter) Preview(m *Motion, at Occasion) (*Charter, error) {
 		return nil, fmt.Errorf("%w: the proposal was not signed by this chain's operator", ErrSignature)
 	case !m.IsSigned() && !ch.replacesOnlyOperator(m):
 		return nil, fmt.Errorf("%w: without the operator's signature only the operator's key can be replaced", ErrSignature)
-	case !m.IsSigned() && ch.CharterNumbered(m.Seen).HasExpiredBy(at.Height, at.Elapsed):
+	case !m.IsSigned() && ch.CharterNumbered(m.Seen).HasExpiredBy(at.Height, at.Uptime):
 		return nil, fmt.Errorf("%w: keys that were retired over a window ago could have approved it", ErrStaleChange)
 	}
 	next, err := ch.apply(&Change{Announces: true, Proposal: m}, at.Height)
 	if err == nil {
-		err = next.fits(at.Registries)
+		err = cmp.Or(ch.checkConsent(m), next.fits(at.Registries))
 	}
 	return next, err
 }
 
 func (ch *Charter) replacesOnlyOperator(m *Motion) bool {
 	same := ch.Propose(m.Era)
-	same.Seen, same.Operator, same.VoidsTickets = m.Seen, m.Operator, m.VoidsTickets
+	same.Seen, same.Operator, same.Consent, same.VoidsTickets = m.Seen, m.Operator, m.Consent, m.VoidsTickets
 	return m.Operator != ch.Operator && same.ID() == m.ID()
 }
 
@@ -175,13 +180,6 @@ func (ch *Charter) fits(registries []*Registry) error {
 		}
 	}
 	return nil
-}
-
-// HasExpiredBy reports whether ch had ended a whole window before a height with some [Header.Elapsed]. Its keys may then have been thrown away, or sold.
-// The window is counted from the announcement of its successor, with two intervals for each height from there to the end.
-func (ch *Charter) HasExpiredBy(height uint64, elapsed time.Duration) bool {
-	next := ch.Successor()
-	return next != nil && height > next.From && elapsed-next.link.Header.Elapsed > ch.Retention.Duration+2*CharterDelay*ch.BlockInterval.Duration
 }
 
 func (g *Genesis) signedBy(key PublicKey, purpose string, payload []byte, sig Signature) bool {
@@ -219,7 +217,7 @@ const RotationLasts = 2 * RotationEvery
 // VerifyReadiness checks that both of a member's keys have signed one of the last blocks.
 func (g *Genesis) VerifyReadiness(r Readiness, at Occasion, lasts uint64) error {
 	switch claim := r.Claim(); {
-	case r.Height >= at.Height || at.Height-r.Height > lasts || at.HashAt(r.Height) != r.Hash:
+	case !at.follows(r.Height, r.Hash, lasts):
 		return fmt.Errorf("%w: %s has signed block %d, which is not one of the last %d", ErrStaleChange, r.Member.Name, r.Height, lasts)
 	case !g.signedBy(r.Member.Key, ReadyPurpose, claim, r.ByKey) || !g.signedBy(r.Member.VotingKey, ReadyPurpose, claim, r.ByVotingKey):
 		return fmt.Errorf("%w by a new key of %s", ErrSignature, r.Member.Name)
@@ -281,6 +279,9 @@ func (ch *Charter) Judge(c *Change, at Occasion) (*Charter, error) {
 
 func (ch *Charter) judgeProposal(c *Change, at Occasion) error {
 	if _, err := ch.Preview(c.Proposal, at); err != nil {
+		return err
+	}
+	if err := ch.CheckConsentIsRecent(c.Proposal, at); err != nil {
 		return err
 	}
 	var approvers Set

@@ -57,7 +57,7 @@ func (g *Genesis) SignOrder(operator PrivateKey, o Order) Order {
 	return o
 }
 
-// ValidateOrder checks that an order's fields fit each other and the chain.
+// ValidateOrder checks that an order's fields fit each other and the chain. See also [ErrOrderTooDeep].
 func (g *Genesis) ValidateOrder(o Order) error {
 	switch {
 	case o.Era == 0:
@@ -67,7 +67,7 @@ func (g *Genesis) ValidateOrder(o Order) error {
 	case (o.Height == 0) != (o.Hash == g.Hash()):
 		return errors.New("the order keeps neither a block nor this chain's genesis")
 	}
-	return nil
+	return g.checkDepth(o)
 }
 
 // VerifyOrder checks that an order is valid, and that this chain's operator has signed it.

@@ -169,7 +169,7 @@ func (ch *Charter) VerifyProposal(proposer int, seal Statement, h *Header, attac
 	case again:
 		p.polka, err = ch.CertifyPolka(Proof{h, attached})
 	case attached != nil:
-		p.parentRound, err = attached.Round, ch.checkSignatures(attached)
+		p.parentRound, err = attached.Round, ch.VerifyCertificate(attached)
 	}
 	if err != nil {
 		return Proposal{}, err

@@ -259,7 +259,7 @@ func (c *Client) checkCharters(said Charters, latest chain.Certified) (Charters,
 		if err != nil || note.Proposal == nil {
 			return Charters{}, errors.New("a proposal is malformed")
 		}
-		next, err := newest.Preview(note.Proposal, chain.Occasion{Height: h.Height + 1, Elapsed: h.Elapsed, Era: checked.Era})
+		next, err := newest.Preview(note.Proposal, chain.Occasion{Height: h.Height + 1, Uptime: h.Uptime, Era: checked.Era})
 		if errors.Is(err, chain.ErrStaleChange) { // A charter has been announced since the node answered.
 			continue
 		}

@@ -14,7 +14,21 @@ The voting key and the record lay on the machine that faces the network. Whoever
 | **The key and the whole record** | Chosen. The node sends the frame that it would have written, with its new statements unsigned. One round trip and one write |
 
 The node keeps a copy of the record in memory, so the voter is unchanged and reads cost nothing. The signer applies each frame to a trial record with the same code, and so the guard is written once.
-It does not enforce the lock. A node that was taken over can still vote against it, and counts among the faulty.
+
+## The lock
+
+The first version only stored the lock, so nodes that were taken over could fork the chain ([bug 923](bugs/a-signer-voted-against-its-lock.md)).
+
+| Option | Verdict |
+|---|---|
+| Check a polka for every precommit | It puts 81 signature checks before each height's precommit, about 3 ms |
+| **Check one only for a vote that leaves the lock** | Chosen. A healthy chain costs nothing |
+
+That is enough. If X is committed in round r, a quorum has precommitted it there. Take the first polka for another block in a later round. One of its signers is in that quorum and not faulty, so its signer held a lock on X of round r or later, and demanded an earlier such polka. There is none.
+A second commit needs a precommit of one of them, which demands such a polka too. The round must be strictly later than the lock's, unlike in the paper, since a precommit without a polka leaves room for another block's polka in its own round.
+
+`barge recover` may release a lock whose blobs nobody has, and a node cannot prove that. So that takes the same command on the signer's home, and serves for one height.
+The signer still does not see blobs or headers: a node that was taken over can vote for a block that is invalid or unavailable.
 
 ## What a hostile node could do
 

@@ -218,7 +218,11 @@ func TestValidatorsReplaceALostOperatorsKeyWhileAProxyServes(t *testing.T) {
 	if out, err := a.try(v[0], "charter", "propose", "--home", string(v[0].Dir), "--remove", v[1].Name); err == nil || !strings.Contains(out, "only the operator's key") {
 		t.Fatalf("validators alone remove one: %s", out)
 	}
-	a.approve(a.propose(v[0], "--home", string(v[0].Dir), "--set", "operator="+heir.Public().String(), "--set", "tickets=void"), v[1:]...)
+	if out, err := a.try(v[0], "charter", "propose", "--home", string(v[0].Dir), "--set", "operator="+heir.Public().String()); err == nil || !strings.Contains(out, "barge charter consent") {
+		t.Fatalf("a key that has signed nothing: %s", out)
+	}
+	consent := strings.TrimSpace(a.run(v[0], "charter", "consent", "--operator-key", a.operator))
+	a.approve(a.propose(v[0], "--home", string(v[0].Dir), "--set", "operator="+consent, "--set", "tickets=void"), v[1:]...)
 	a.awaitCharter(1, v...)
 	n.WaitStatus(n.Followers[0], "is dropped", func(s client.Status) bool { return s.Peers == 0 })
 	if out, err := a.try(v[0], "charter", "propose", "--operator-key", lostKey, "--set", "max_blobs=7"); err == nil {

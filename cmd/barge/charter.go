@@ -31,7 +31,7 @@ Once every newcomer's node follows the chain, a block announces the charter, and
 governs from 64 heights later. No node needs a restart.`,
 		Example: "  barge charter show",
 	}
-	cmd.AddCommand(charterShowCommand(), charterProposeCommand(), charterApproveCommand(), charterRotateCommand())
+	cmd.AddCommand(charterShowCommand(), charterProposeCommand(), charterApproveCommand(), charterRotateCommand(), charterConsentCommand())
 	return cmd
 }
 

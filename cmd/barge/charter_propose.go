@@ -41,7 +41,8 @@ a key that is lost, remove the validator and add the new contact.
   max_blobs=N  block_bytes=SIZE   block_bytes follows max_blobs unless it has been set
   retention=DURATION              it can only rise, and holds for new blocks
   power.NAME=N                    1 for a newcomer
-  operator=KEY  tickets=void      the public key; with void, the earlier keys' tickets end
+  operator=CONSENT                as 'barge charter consent' prints it for the new key
+  tickets=void                    ends the tickets of earlier operators' keys
   version=N  release=NAME         needs five sixths of the power
 
 If the operator's key is lost, a validator can propose another with --home in place of
@@ -184,7 +185,11 @@ func setInCharter(m *chain.Motion, name, value string) (err error) {
 	case name == "retention":
 		m.Retention.Duration, err = chain.ParseDuration(value)
 	case name == "operator":
-		err = m.Operator.UnmarshalText([]byte(value))
+		var consent chain.Consent
+		if consent.UnmarshalText([]byte(value)) != nil {
+			return errors.New("give what 'barge charter consent --operator-key NEW.key' prints, which shows that somebody holds the key")
+		}
+		m.Appoint(consent)
 	case name == "tickets" && value == "void":
 		m.VoidsTickets = true
 	case name == "version":

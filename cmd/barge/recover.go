@@ -32,7 +32,7 @@ func recoverCommand() *cobra.Command {
 heights, and needs no help while the others hold a quorum. If they do not, the
 chain stalls and 'barge status' says so. Recover is the way out. It waits for the
 answer of every other validator, except those that --lost names, and refuses a
-record that is intact.
+record that is intact. If the validator has a signer, run it on that one's home first.
 
 It works on a running node, or on one that is started within ten minutes.
 If the node runs and the order has
@@ -58,6 +58,10 @@ order that the node has not taken yet.
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n", recoveryRisk)
+			if h.Config.Signer.Listen != "" {
+				fmt.Fprintf(cmd.OutOrStdout(), "The signer of %s may give up one lock in the next %.0f minutes. Now run this on its node's home.\n", h.Config.Name, home.RecoveryLifetime.Minutes())
+				return nil
+			}
 			result, err := awaitRecovery(cmd.Context(), dir)
 			if errors.Is(err, errOrderStands) {
 				return exitError{exitTryAgain, fmt.Errorf("%s %w", h.Config.Name, err)}

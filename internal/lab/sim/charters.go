@@ -229,6 +229,7 @@ func (a *assembly) edit(m *chain.Motion, reform string) {
 		m.Retention.Duration *= oneOf[time.Duration](a.dice, 2, 10)
 	case "operator":
 		a.operator = chaintest.Key(fmt.Sprint("operator after ", m.Seen))
-		m.Operator, a.heirs = a.operator.Public(), append(a.heirs, a.operator)
+		a.heirs = append(a.heirs, a.operator)
+		m.Appoint(w.chain.SignConsent(a.operator, w.chain.Anchor()))
 	}
 }

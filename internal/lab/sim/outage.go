@@ -173,4 +173,7 @@ func (w *world) followRunbook(p *process) {
 	}
 }
 
-func (p *process) recoverWithout(lost chain.Set) { p.do(func() { p.replica.Recover(lost) }) }
+func (p *process) recoverWithout(lost chain.Set) {
+	p.node.wasRecovered = true
+	p.do(func() { p.replica.Recover(lost) })
+}

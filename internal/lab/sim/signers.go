@@ -53,7 +53,9 @@ func (p *process) vault(frames [][]byte) signer.Vault {
 	if !w.signers || p.liar != nil {
 		return keeper
 	}
-	link := &signerLink{process: p, server: signer.NewServer(signer.ServerConfig{Genesis: p.genesis.Copy(), Name: p.String(), Keeper: keeper, Order: p.order.Order})}
+	link := &signerLink{process: p, server: signer.NewServer(signer.ServerConfig{
+		Genesis: p.genesis.Copy(), Name: p.String(), Keeper: keeper, Order: p.order.Order, TakeRecovery: func() bool { return p.node.wasRecovered },
+	})}
 	if d := newDice(w.net.Uint64(), 0); slices.Contains(w.faults, "kill") {
 		w.every(d, 20*w.interval, func() bool {
 			if w.stormy && !link.isCut {

@@ -27,11 +27,11 @@ func TestAKeyIsErasedAWindowAfterItWasRetired(t *testing.T) {
 	network, first, second, unused := add(Network), add(Voting), add(Voting), add(Voting)
 	rotate := func(height uint64, old, voting chain.PrivateKey) {
 		parent := n.AnchorAt(height)
-		parent.Elapsed = time.Duration(height) * time.Second
+		parent.Uptime = time.Duration(height) * time.Second
 		change := &chain.Change{Announces: true, Rotations: []chain.Rotation{n.SignRotation(old, n.SignReadiness("v000", network, voting, parent))}}
 		_, n = n.Announce(parent, change, voting)
 	}
-	const window = 432 * 3600
+	const window = 432 * 3600 * 100 / 99 // with the margin of expiry
 	expect := func(height uint64, kept ...chain.PrivateKey) {
 		t.Helper()
 		_, err := h.EraseRetiredKeys(height, time.Duration(height)*time.Second)

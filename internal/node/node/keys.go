@@ -40,7 +40,7 @@ func (n *node) onSuccessor() {
 func (n *node) eraseKeys(ctx context.Context) error {
 	for eraser := (keyEraser{home: n.home, log: n.log}); sleep(ctx, eraseEvery); {
 		tip := n.store.Bounds().Tip
-		eraser.erase(tip.Height, tip.Elapsed)
+		eraser.erase(tip.Height, tip.Uptime)
 	}
 	return nil
 }
@@ -52,8 +52,8 @@ type keyEraser struct {
 	hasWarned bool
 }
 
-func (e *keyEraser) erase(height uint64, elapsed time.Duration) {
-	erased, err := e.home.EraseRetiredKeys(height, elapsed)
+func (e *keyEraser) erase(height uint64, uptime time.Duration) {
+	erased, err := e.home.EraseRetiredKeys(height, uptime)
 	for _, key := range erased {
 		e.log.Info("erased a retired key; delete it from the backups too", "key", key)
 	}

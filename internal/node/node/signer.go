@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -58,11 +59,20 @@ func RunSigner(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 	eraser := keyEraser{home: h, log: log}
 	server := signer.NewServer(signer.ServerConfig{
 		Genesis: h.Genesis, Name: h.Config.Name, Keeper: vault.Keeper, Order: order.Order,
+		TakeRecovery: func() bool {
+			ordered, _, err := dir.TakeRecovery(time.Now().UTC())
+			if err != nil {
+				log.Warn(err.Error())
+			} else if ordered {
+				log.Warn("the operator lets this signer give up its lock")
+			}
+			return ordered
+		},
 		Certified: func(tip *chain.Header) error {
 			if err := charters.Keep(h.Genesis); err != nil {
 				return err
 			}
-			eraser.erase(tip.Height, tip.Elapsed)
+			eraser.erase(tip.Height, tip.Uptime)
 			return nil
 		},
 	})

@@ -82,6 +82,9 @@ func (a Agenda) mergeProposal(ch *chain.Charter, old, note *chain.Change, at cha
 	if _, err := ch.Preview(m, at); err != nil {
 		return nil, err
 	}
+	if err := ch.CheckConsentIsRecent(m, at); err != nil {
+		return nil, err
+	}
 	for _, approval := range note.Approvals {
 		i, known := slices.BinarySearchFunc(merged.Approvals, approval, func(x, y chain.Approval) int { return cmp.Compare(x.Validator, y.Validator) })
 		if known && merged.Approvals[i] == approval {

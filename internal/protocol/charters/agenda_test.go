@@ -50,7 +50,7 @@ func TestOneValidatorMakesOnlySoMuchNews(t *testing.T) {
 	news := 0
 	for i := range 20 {
 		key, coup := chaintest.Key(fmt.Sprint(i)), n.Propose(0)
-		coup.Operator = key.Public()
+		coup.Appoint(n.SignConsent(key, tip))
 		for _, note := range []*chain.Change{
 			{Proposal: &coup},
 			{Proposal: &coup, Approvals: []chain.Approval{n.Approve(n.Keys[0], &coup)}},

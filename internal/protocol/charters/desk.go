@@ -110,6 +110,7 @@ func (d *Desk) Commit(blocks []chain.Block) error {
 	before := agenda
 	for _, b := range blocks {
 		h := b.Header()
+		g.NoteCommit(b.Certified)
 		if link, announces := b.Link(); announces {
 			if _, err := g.Learn(link); err != nil {
 				return fmt.Errorf("a quorum has announced a charter in block %d that no honest validator would: %w", h.Height, err)
@@ -117,7 +118,7 @@ func (d *Desk) Commit(blocks []chain.Block) error {
 		} else if ref, ok := h.Document(); ok && ref.Namespace == chain.CharterNamespace && h.Height+chain.CharterDelay >= g.NewestCharter().From {
 			note, err := chain.DecodeChange(b.Blobs()[slices.Index(h.Blobs, ref)].Bytes())
 			if err == nil && blocks[0].Header().Parent == d.tip.Hash { // After a jump the blocks below are not here to check it by.
-				agenda, _ = agenda.With(g.NewestCharter(), note, d.occasion(extended{d.env.Store, blocks}, chain.Anchor{Height: h.Height - 1, Elapsed: h.Elapsed}))
+				agenda, _ = agenda.With(g.NewestCharter(), note, d.occasion(extended{d.env.Store, blocks}, chain.Anchor{Height: h.Height - 1, Uptime: h.Uptime}))
 			}
 		}
 	}

@@ -14,7 +14,7 @@ const heardSpan = 3
 
 // OccasionAbove returns the occasion of the block above a tip. It reports what it cannot read to failed, now or later.
 func OccasionAbove(g *chain.Genesis, ledger Ledger, tip chain.Anchor, era chain.Era, registries []*chain.Registry, failed func(error)) chain.Occasion {
-	at := chain.Occasion{Height: tip.Height + 1, Elapsed: tip.Elapsed, Era: era, Registries: registries}
+	at := chain.Occasion{Height: tip.Height + 1, Uptime: tip.Uptime, Era: era, Registries: registries}
 	at.HashAt = func(height uint64) chain.Hash {
 		if height == 0 {
 			return g.Hash()

@@ -162,7 +162,7 @@ func shouldStart(t Timer, m *Machine, w World) bool {
 
 func (m *Machine) sign(step chain.Step, digest chain.Hash) Action {
 	m.current.signed = step
-	return Sign{m.at(step), digest}
+	return Sign{m.at(step), digest, unlockingPolka(m, digest)}
 }
 
 // needsReports holds for the proposer of a later round, and for a validator

@@ -107,6 +107,12 @@ func (g *Guard) OnOrder(m *wire.Order) error {
 	later, err := VerifyOrder(g.env.Charter, m)
 	if err == nil {
 		g.env.Check(&Superseded{later})
+	} else if errors.Is(err, chain.ErrOrderTooDeep) {
+		if g.watch.refused != m.Order.Era {
+			g.watch.refused = m.Order.Era
+			g.env.Logger.Error("refused an order that has the operator's signature", "era", m.Order.Era, "error", err)
+		}
+		return nil
 	}
 	return err
 }
@@ -186,7 +192,7 @@ func (g *Guard) Accept(c chain.Certified) bool {
 // and no order goes back so far. So a rival or an era that they sign proves nothing about the chain, and stops nobody.
 func (g *Guard) isOfRetiredKeys(commit chain.Proof) bool {
 	h := g.watch.highest.Header
-	return h != nil && g.env.Charter.CharterAt(commit.Header.Height).HasExpiredBy(h.Height, h.Elapsed)
+	return h != nil && g.env.Charter.CharterAt(commit.Header.Height).HasExpiredBy(h.Height, h.Uptime)
 }
 
 // HoldsGivenUp returns the height of the named block, if this node has blocks above it that the order gives up.

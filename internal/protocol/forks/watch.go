@@ -52,6 +52,7 @@ type watch struct {
 	chosen *chain.Proof
 
 	retired *chain.Proof // the first rival of retired keys; it has been reported
+	refused chain.Era    // of the last order that went back to such keys; likewise
 
 	highest chain.Proof
 	// above holds commits that were above the tip when they were checked: those

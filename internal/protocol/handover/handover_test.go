@@ -213,3 +213,20 @@ func TestAPeersFirstStandingIsNoReasonToHangUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderBackToRetiredKeysStopsANodeOnlyWithinTheirWindow(t *testing.T) {
+	for _, since := range []int{10, 3 * chain.CharterDelay} {
+		first := chaintest.New(4, func(p *chain.Params) { p.Retention.Duration = 10 * time.Second })
+		blocks, n := first.Amend(first.Anchor(), chaintest.ReplaceAll("a"))
+		for range since {
+			blocks = append(blocks, n.Block(tipOf(blocks), ""))
+		}
+		f := start(t, first, blocks...)
+		f.mustHear(f.honest, standingOf(n.Charter, 1))
+		f.mustHear(f.honest, &wire.Quorum{Proof: n.Block(tipOf(blocks), "").Proof()})
+		err := f.hears(f.honest, &wire.Order{Order: first.SignOrder(first.OperatorKey, chain.Order{Era: 1, Hash: first.Hash()})})
+		if _, obeys := errors.AsType[*forks.Superseded](err); obeys != (since == 10) || len(f.Banned) > 0 {
+			t.Errorf("%d blocks after their end: %v, and it bans %v", since, err, f.Banned)
+		}
+	}
+}

@@ -25,6 +25,7 @@ const (
 	kindThird                // a Lapses message
 	kindVouched              // height u64 | commitments
 	kindCharter              // number u64 | ID
+	kindPolka                // a certificate
 )
 
 var errEntry = errors.New("an entry of a kind or shape that this version does not know")
@@ -45,6 +46,8 @@ func (e entry) encode() (kind byte, body []byte) {
 		return kindLock, wire.Encode(&wire.Quorum{Proof: *e.lock.Polka})
 	case e.lock != nil:
 		return kindBareLock, chain.Statement{Position: e.lock.At, Digest: e.lock.Digest}.Append(nil)
+	case e.polka != nil:
+		return kindPolka, e.polka.Append(nil)
 	case e.third != nil:
 		return kindThird, wire.Encode(&wire.Lapses{Lapses: e.third})
 	case e.vouched != nil:
@@ -135,6 +138,9 @@ func decodeEntry(kind byte, body []byte) (entry, error) {
 	case kindBareLock:
 		s, err := chain.DecodeStatement(body)
 		return entry{lock: &Lock{At: s.Position, Digest: s.Digest}}, err
+	case kindPolka:
+		polka, err := chain.DecodeCertificate(body)
+		return entry{polka: polka}, err
 	case kindWitnessed:
 		s, err := chain.DecodeStatement(body)
 		return entry{witnessed: &s}, err

@@ -103,6 +103,7 @@ func (r *record) Height() uint64 { return max(r.own[0].height, r.own[1].height) 
 type entry struct {
 	message   wire.Message // signed with our key
 	lock      *Lock
+	polka     *chain.Certificate // why the next vote is not for the locked block; it changes nothing
 	floor     *uint64
 	loss      *Loss
 	era       *chain.Era
@@ -160,6 +161,7 @@ func (r *record) apply(e entry) {
 		r.Third = Third{lapses: e.third}
 	case e.vouched != nil:
 		r.Vouched = Vouched{height: e.vouched.height, rows: e.vouched.rows}
+	case e.polka != nil:
 	case e.witnessed.Signer < len(r.Witnesses.memories):
 		r.Witnesses.memories[e.witnessed.Signer].add(*e.witnessed)
 	}

@@ -17,16 +17,19 @@ type ServerConfig struct {
 	Order chain.Order
 	// Certified, if not nil, is shown each commit that has been checked. An error stops the signer.
 	Certified func(*chain.Header) error
+	// TakeRecovery, if not nil, uses up an order to recover that the operator has given at the signer, and reports whether there was one.
+	TakeRecovery func() bool
 }
 
 // Server signs for a node that it does not trust. Whatever it is asked, it signs no two statements for one position,
-// none at a height that no commit shows to have been reached, and no head below its last precommit for a block.
+// no vote against its lock, nothing at a height that no commit shows to have been reached, and no head below its last precommit for a block.
 // It serves one session at a time, and is not safe for concurrent use.
 type Server struct {
-	config    ServerConfig
-	certified uint64
-	signer    *Signer // nil until the session has opened the record
-	marked    []chain.Position
+	config     ServerConfig
+	certified  uint64
+	signer     *Signer // nil until the session has opened the record
+	marked     []chain.Position
+	recovering uint64 // the height whose lock may be given up
 }
 
 // NewServer returns a Server that has no session yet.
@@ -164,6 +167,7 @@ func (v *Server) keep(frame []byte) (signatures []chain.Signature, _ error) {
 	// Each entry is judged by the record as those before it would leave it.
 	s := v.signer
 	trial := &Signer{charter: s.charter, self: s.self, custody: s.custody, record: record{own: s.own, floor: s.floor, loss: s.loss, era: s.era}}
+	locks, kept := lockRule{server: v, trial: trial}, make([]entry, 0, len(entries))
 	for _, e := range entries {
 		if e.era != nil || e.under != nil {
 			return nil, refuse("only an order changes its era, and only the chain its charter")
@@ -171,6 +175,7 @@ func (v *Server) keep(frame []byte) (signatures []chain.Signature, _ error) {
 		if !reaches(e.height(), trial.Height(), v.certified) {
 			return nil, refuse("it has been at height %d, and has seen no commit that leads to height %d", trial.Height(), e.height())
 		}
+		admitted, errLock := locks.admit(e)
 		if statement := statementIn(e.message); statement != nil && statement.Signature == (chain.Signature{}) {
 			if *statement, err = v.countersign(trial, *statement); err != nil {
 				return nil, refusal{err}
@@ -179,9 +184,15 @@ func (v *Server) keep(frame []byte) (signatures []chain.Signature, _ error) {
 		} else if statement != nil && (statement.Signer != s.self || statement.Era != s.era || s.charter.VerifyStatement(*statement) != nil) {
 			return nil, refuse("it was told of a statement of its own that it has not signed")
 		}
-		trial.apply(e)
+		if errLock != nil {
+			return nil, refusal{errLock}
+		}
+		for _, e := range admitted {
+			trial.apply(e)
+		}
+		kept = append(kept, admitted...)
 	}
-	return signatures, s.save(entries...)
+	return signatures, s.save(kept...)
 }
 
 func (v *Server) countersign(trial *Signer, asked chain.Statement) (chain.Statement, error) {

@@ -134,8 +134,13 @@ func (s *Signer) Seal(round int, header *chain.Header, attached *chain.Certifica
 }
 
 // Vote signs a prevote, a precommit for nil, a pass, or the open of a validator that is not the proposer.
-func (s *Signer) Vote(at chain.Position, digest chain.Hash) (*wire.Votes, error) {
-	return s.vote(at, digest)
+// A prevote against the lock comes with the polka that allows it, which is recorded too.
+func (s *Signer) Vote(at chain.Position, digest chain.Hash, because ...chain.Polka) (*wire.Votes, error) {
+	var reasons []entry
+	for _, polka := range because {
+		reasons = append(reasons, entry{polka: polka.Proof().Certificate})
+	}
+	return s.vote(at, digest, reasons...)
 }
 
 // Precommit signs the precommit that a polka allows, and locks its header in

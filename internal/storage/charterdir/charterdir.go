@@ -1,6 +1,7 @@
 // Package charterdir keeps a chain's charters for good, and the notes that prepare the next one:
 //
 //	1.link, 2.link…  each charter's [chain.Link]
+//	expiry           length u32 | [chain.Brief] | [chain.Certificate] of [chain.Genesis.LastExpiry]
 //	notes            for each note: length u32 | [chain.Change]
 //
 // A node has two such folders. One is with its blocks, which cannot be checked without it. The other outlasts
@@ -22,13 +23,14 @@ import (
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
-const notesFile = "notes"
+const notesFile, expiryFile = "notes", "expiry"
 
 // Dir is all the folders of one node. The zero Dir keeps everything in memory. It is not safe for concurrent use.
 type Dir struct {
 	fs      vfs.FS
 	folders []string
 	kept    []chain.Hash // the IDs of the charters after the first that all folders have
+	expiry  chain.Proof  // that all folders have
 	notes   []*chain.Change
 }
 
@@ -44,9 +46,12 @@ func Open(fs vfs.FS, g *chain.Genesis, folders ...string) (*Dir, error) {
 		if ch == nil || ch.Number != number {
 			break
 		}
-		if isWhole := slices.IndexFunc(copies, func(data []byte) bool { return !slices.Equal(data, copies[0]) }) < 0; isWhole && uint64(len(d.kept)) == number-1 {
+		if areAlike(copies) && uint64(len(d.kept)) == number-1 {
 			d.kept = append(d.kept, ch.ID)
 		}
+	}
+	if err := d.recallExpiry(g); err != nil {
+		return nil, err
 	}
 	copies, err := d.read(notesFile)
 	for _, data := range copies {
@@ -114,7 +119,45 @@ func (d *Dir) Keep(g *chain.Genesis) error {
 		}
 		d.kept = append(d.kept, ch.ID)
 	}
+	return d.keepExpiry(g.LastExpiry())
+}
+
+func (d *Dir) keepExpiry(commit chain.Proof) error {
+	if commit == d.expiry {
+		return nil
+	}
+	if err := d.write(expiryFile, encodeCommit(commit)); err != nil {
+		return err
+	}
+	d.expiry = commit
 	return nil
+}
+
+func encodeCommit(commit chain.Proof) []byte {
+	header := commit.Header.Brief().Append(nil)
+	return commit.Certificate.Append(append(binary.BigEndian.AppendUint32(nil, uint32(len(header))), header...))
+}
+
+func (d *Dir) recallExpiry(g *chain.Genesis) error {
+	copies, err := d.read(expiryFile)
+	for _, data := range copies {
+		if len(data) < 4 {
+			continue
+		}
+		end := min(4+int(binary.BigEndian.Uint32(data)), len(data))
+		header, errHeader := chain.DecodeBrief(data[4:end])
+		if certificate, err := chain.DecodeCertificate(data[end:]); err == nil && errHeader == nil {
+			_, _ = g.CertifyCommit(chain.Proof{Header: header.Header(), Certificate: certificate}) // The next commit shows it again.
+		}
+	}
+	if known := g.LastExpiry(); known.Header != nil && len(copies) > 0 && areAlike(copies) && slices.Equal(copies[0], encodeCommit(known)) {
+		d.expiry = known
+	}
+	return err
+}
+
+func areAlike(copies [][]byte) bool {
+	return !slices.ContainsFunc(copies, func(data []byte) bool { return data == nil || !slices.Equal(data, copies[0]) })
 }
 
 // Notes returns those that were kept last. After a start it returns each folder's.

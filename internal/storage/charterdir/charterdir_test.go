@@ -49,3 +49,19 @@ func TestEitherFolderIsEnoughAndMendsTheOther(t *testing.T) {
 		t.Errorf("after the order it has charter %d", g.NewestCharter().Number)
 	}
 }
+
+func TestThatACharterHasExpiredOutlastsTheStore(t *testing.T) {
+	fs, first := vfs.NewMem(), chaintest.New(1, func(p *chain.Params) { p.Retention = p.BlockInterval })
+	blocks, n := first.Amend(first.Anchor(), chaintest.ReplaceAll("a"))
+	for tip := blocks[len(blocks)-1]; n.LastExpiry().Header == nil; {
+		tip = n.Block(tip.Header().Anchor(), "")
+	}
+	dir, err := charterdir.Open(fs, n.Genesis, "data", "state")
+	if err != nil || dir.Keep(n.Genesis) != nil || fs.RemoveAll("data") != nil {
+		t.Fatal("it is not kept", err)
+	}
+	g := n.Copy()
+	if _, err := charterdir.Open(fs, g, "data", "state"); err != nil || g.ValidateOrder(chain.Order{Era: 1, Hash: g.Hash()}) == nil {
+		t.Error("an order takes the node back to the first charter", err)
+	}
+}

@@ -1,0 +1,15 @@
+package consensus
+
+import "github.com/barge-chain/barge/chain"
+
+// unlockingPolka returns the one that allows a prevote for another block than the locked one, and is zero for any other statement.
+func unlockingPolka(m *Machine, digest chain.Hash) chain.Polka {
+	if m.lock.Round == chain.NoRound || m.lock.Digest == digest {
+		return chain.Polka{}
+	}
+	if p := m.current.proposal; p.Hash() == digest && p.Polka().Round() > m.lock.Round {
+		return p.Polka()
+	}
+	polka, _ := m.find(func(p chain.Polka) bool { return p.Hash() == digest && p.Round() <= m.round })
+	return polka
+}
