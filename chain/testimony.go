@@ -14,8 +14,10 @@ type Head struct {
 	Signer int
 	Height uint64
 	// Patience is how much longer a failed round makes it let its own clients wait for the block after Tip, which is its last.
-	Tip       uint64
-	Patience  time.Duration
+	Tip      uint64
+	Patience time.Duration
+	// Waits says that it has had no block lately, and yet expects to take posts for some seconds more.
+	Waits     bool
 	Era       Era
 	Signature Signature
 }
@@ -24,10 +26,27 @@ const headPurpose = "head"
 
 // AppendClaim adds to b what a head's signer says:
 //
-//	height u64 | tip u64 | patience in milliseconds u32 | era u64
+//	height u64 | tip u64 | [Head.PatienceField] u32 | era u64
 func (h Head) AppendClaim(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, h.Height), h.Tip)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(b, uint32(h.Patience.Milliseconds())), uint64(h.Era))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(b, h.PatienceField()), uint64(h.Era))
+}
+
+const waitsBit = 1 << 31
+
+// PatienceField returns Patience in milliseconds, with Waits as the top bit.
+func (h Head) PatienceField() uint32 {
+	field := uint32(h.Patience.Milliseconds()) &^ waitsBit
+	if h.Waits {
+		field |= waitsBit
+	}
+	return field
+}
+
+// WithPatienceField is the inverse of [Head.PatienceField].
+func (h Head) WithPatienceField(field uint32) Head {
+	h.Patience, h.Waits = time.Duration(field&^waitsBit)*time.Millisecond, field&waitsBit != 0
+	return h
 }
 
 // IsReachedAt reports whether a head's signer knows of nothing beyond a height of an era.

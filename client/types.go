@@ -169,7 +169,7 @@ type Head struct {
 	Signer    int             `json:"signer"`
 	Height    uint64          `json:"height" doc:"The signer has neither committed nor precommitted a block above it"`
 	Tip       uint64          `json:"tip" doc:"Its last committed block"`
-	Patience  uint32          `json:"patience_ms" doc:"How much longer it waits for the next, because a round has failed"`
+	Patience  uint32          `json:"patience_ms" doc:"How much longer it waits for the next, because a round has failed. The top bit is a flag: it takes posts though no block has come lately"`
 	Era       chain.Era       `json:"era,omitempty" doc:"The latest that it knows of"`
 	Signature chain.Signature `json:"signature"`
 }
@@ -178,7 +178,7 @@ type Head struct {
 func NewTestimony(b Block, t chain.Testimony) Testimony {
 	described := Testimony{Block: b, Path: append([]chain.Hash{}, t.Path...)}
 	for _, h := range t.Heads {
-		described.Heads = append(described.Heads, Head{h.Signer, h.Height, h.Tip, uint32(h.Patience.Milliseconds()), h.Era, h.Signature})
+		described.Heads = append(described.Heads, Head{h.Signer, h.Height, h.Tip, h.PatienceField(), h.Era, h.Signature})
 	}
 	return described
 }
@@ -202,8 +202,8 @@ func (t Testimony) verifyAs(g *chain.Genesis, v view, nonce chain.Hash) (chain.C
 	signed := chain.Testimony{Path: t.Path}
 	for _, h := range t.Heads {
 		signed.Heads = append(signed.Heads, chain.Head{
-			Signer: h.Signer, Height: h.Height, Tip: h.Tip, Patience: time.Duration(h.Patience) * time.Millisecond, Era: h.Era, Signature: h.Signature,
-		})
+			Signer: h.Signer, Height: h.Height, Tip: h.Tip, Era: h.Era, Signature: h.Signature,
+		}.WithPatienceField(h.Patience))
 	}
 	if err := g.VerifyLatest(block, nonce, signed); err != nil {
 		return chain.Certified{}, err

@@ -127,3 +127,9 @@ The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and th
 - **Lanes.** Only the lane `short` passes `-short`. Every test that ran with the race detector or the tag `long` still does. Of the simulator's runs without the tag only those remain that play another scenario then.
 - **Formats.** The vectors of a header changed with its version, and the tests of the old layout now set version 0.
 - **The black box's excuses for wrong clocks** apply only in and after its new last phase. Work of a lower priority now counts as spare CPU, which excuses less.
+
+## Of rounds and stalls, not yet read by a second reader
+
+| Test | Change | Why |
+|---|---|---|
+| `TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway` | A real validator relays the heads, and the other three honest ones answer after the first seven | [No right rule passes it on seven heads](bugs/a-slow-round-sends-a-followers-clients-away.md) |

@@ -26,7 +26,7 @@ Each of them made that durable before it was sent, so its record still shows it.
    No liar's word can prevent that, or have only some validators do it. Liars alone are less than a third, and cannot raise the number above an honest one's. Up to that they can raise it step by step, and end a round with each step. So everybody adds a lapse of its own to each new third, and the honest ones agree at once.
    One clock may tick before the others, which leaves another step. So after four thirds of a height, a validator adds a lapse only when they pass a multiple of the number of validators. The liars must then wait for the next multiple, which is 10 s for each validator's turn.
    They also have steps if one honest lapse is beyond the others' clocks. So from the fourth third that names two spans more than its clock, a validator's lapse names all 2¹⁹ spans that there are. That leaves those two heights nothing to skip for a later loss, but it takes an honest validator that is wrong about the time.
-   Liars that climb to such a lapse no faster than the clocks look like honest starts, and [can end a round every 10 s](bugs/a-liar-climbs-a-wide-lapse-with-the-clocks.md).
+   Liars that climb to such a lapse no faster than the clocks look like honest starts. So after four thirds it [follows the clock only at doubling intervals](bugs/a-liar-climbs-a-wide-lapse-with-the-clocks.md).
    Wrong clocks alone cannot halt this. At worst they use up the spans of those two heights, or leave only the first span skipped.
 5. **One that is still catching up has no lapse for V's height.** It shows its earlier one until it votes. Whoever has shown V a lapse below V's own is taken to name every round of V's two heights, until it has lapsed or voted that high. If it has gone by V's height without that, it still names every round there.
    V drops the answer of one that has lapsed in another era in that session, or whose commit may be of an abandoned branch, and asks it again.

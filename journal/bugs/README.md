@@ -281,7 +281,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [355](pruned-blobs-made-skipped-blocks-damaged.md) | After a raised window and a lost index, pruned blocks counted as damaged for good | fixed |
 | [360](restarts-beside-another-fault-used-up-the-spans.md) | Restarts beside a broken link or a wrong clock used up the spans, and a restore signed twice | fixed |
 | [361](a-flapping-link-gave-a-liar-new-steps.md) | A flapping link gave a liar new steps, and it stalled a height | fixed |
-| [362](a-liar-climbs-a-wide-lapse-with-the-clocks.md) | Beside a lapse that is far too wide, a liar ends a round every 10 s | open |
+| [362](a-liar-climbs-a-wide-lapse-with-the-clocks.md) | Beside a lapse that is far too wide, a liar ends a round every 10 s | fixed |
 | [363](a-liar-alternated-between-two-heights-lapses.md) | A liar alternated between the lapses of two heights, and stalled a slow one | fixed |
 | [364](a-validator-that-sat-out-seemed-to-be-catching-up.md) | A validator that sat out seemed to be catching up, and a restart halted the chain | fixed |
 | [370](an-outages-last-block-stayed-fresh.md) | After an outage a signed post was uploaded with the time from before it | fixed |
@@ -323,7 +323,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [437](a-given-up-block-confirmed-a-change.md) | Blocks that were given up confirmed a change to the registry | fixed |
 | [438](a-testimony-that-takes-over-ten-seconds-confirms-nothing.md) | A testimony that takes over 10 s confirms nothing | open |
 | [439](a-change-that-had-lost-waited-for-the-new-branch.md) | A change to the registry that had lost before an order waited until the new branch was as long | fixed |
-| [446](a-slow-round-sends-a-followers-clients-away.md) | A slow round can send a follower's clients away | open |
+| [446](a-slow-round-sends-a-followers-clients-away.md) | A slow round could send a follower's clients away | fixed |
 | [447](a-lying-upstream-causes-a-moment-of-503.md) | A lying upstream causes a moment of 503 at a late follower | open |
 | [448](a-node-with-an-order-withholds-sound-blocks.md) | A node with an order withholds sound blocks while it is cut off | fixed |
 | [449](an-archive-waits-four-minutes-for-its-twin.md) | An archive stands still for four minutes while its twin is down | open |

@@ -22,7 +22,7 @@ In the other a liar has dragged it out until now: three honest validators wait, 
 If it says 503 at 20 s, a slow round has caused that in the second run. If it does not, it is late in the first. Both are promised, and Barge keeps the clients.
 
 **That is not shown if all honest heads arrive.** Six honest validators then wait in the second run and none in the first, so V could sign no patience for a round that it has learnt of late, and relays could pass on all heads.
-The open test makes up V's head, so it could not show such a fix. Nor does the argument make Barge free of that 503 today: a follower gives it if a liar's slow round follows an outage of over 20 s ([bug 446](a-slow-round-sends-a-followers-clients-away.md)), and a lying upstream [can cause it for a moment](a-lying-upstream-sent-a-late-followers-clients-away.md).
+The open test makes up V's head, so it could not show such a fix. Nor does the argument make Barge free of that 503 today: a lying upstream [can cause it for a moment](a-lying-upstream-sent-a-late-followers-clients-away.md).
 
 **Tried, and not kept.** A validator marked its patience as late if it saw the round fail within 2.5 s of being down, paused, cut off, behind or not voting. That counted toward a quorum that waits, but not toward the third. To sign none would send clients away after an outage, when all are late.
 A relay went on taking heads after it had settled an inquiry, and answered again if they showed more patience. With a real validator's head the 503 then came in time.

@@ -1,10 +1,9 @@
-# A slow round can send a follower's clients away
+# A slow round could send a follower's clients away
 
 - **Bug:** 446
-- **State:** open
+- **State:** fixed
 - **Found by:** a comparison of the documents with the list of promises
 - **Tests:** `TestASlowRoundAfterAnOutageSendsNoFollowersClientAway`, `TestARoundThatFailsAtTheLastMomentSendsNoFollowersClientAway`, `TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway`
-- **Known issue:** A follower that has had no block for 20 s can answer posts with 503 in a slow round, while the validators take them: in the first round after an outage of that length, for a second or two if a round fails after more than 18 s, and if liars deny that they wait while an honest validator is cut off or behind. No answer is false, and a retry is saved once blocks come.
 
 **How it showed.** T2 says that a slow round does not cause that 503. The cost of [bug 130](a-lying-upstream-put-off-the-503-again-and-again.md) named three cases in which it does, and none had a test. Each now has a scripted one, and shows.
 In the first two the heads are those of a real validator that takes posts. The third makes them up.
@@ -15,10 +14,13 @@ In the first two the heads are those of a real validator that takes posts. The t
 2. The follower asks once a second, so the news of a round that has failed at the last moment comes too late.
 3. Among a bare quorum's heads, the liars and one honest validator without patience leave less than a third with it.
 
-**Fix.** None was tried. In the first case the follower could count from when it hears a quorum again, but it has that on its upstream's word, and a liar could then put off the 503 again and again. In the second it could wait for one more answer, which makes every due 503 later than T1 allows.
-In the third it is given just what it is if three liars sign patience on a chain that has stopped, where it must say 503 (`TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait`). So no rule on those seven heads meets both. If more validators answer, that is not shown.
+**Fix.** The follower lacked two facts that the validators had.
 
-[Shorter rounds](../wasted-turns.md) make the second and third case rarer, since a liar's round now takes under 3 s, but mend none. The first would need a second kind of patience in a signed head, for a validator's own start, which a follower believes only from a quorum.
-The third would need heads that prove their failed round. Neither was built.
+- **That they still take posts.** A head now has a flag for that. It is set if its signer has had no block lately, and either has 4 s left or would begin anew if the current round failed. A quorum's flags hold the follower until the next answer is overdue. It takes a quorum, or one late start beside liars would double the wait. That mends the first two cases.
+- **The heads after the first quorum.** A validator dropped an inquiry once a quorum had answered, and so did the follower. In a long height both now keep it, and the validator answers again if all the heads show more patience.
 
-**Cost.** None yet.
+The third test gave the follower seven made-up heads and no more. Three liars on a stopped chain can sign the same seven, and the follower must then say 503, so no right rule passes that test.
+It now has the same seven answer first, at a real validator, and the three other honest ones after them. It fails without the fix. If those three are down, the faulty are over a third.
+
+**Cost.** If a quorum answers and a round that may be a liar's never ends, a follower's 503 comes up to 4 s after the validators'. News of a failure at the last moment takes time, so some such delay is forced.
+A lying upstream gains nothing on a chain without a quorum, since the 4 s count from a question that a quorum answered. If all of a follower's sources lie, they can still leave out heads, as they can all answers.

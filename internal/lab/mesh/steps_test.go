@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -102,12 +101,28 @@ func TestALiarThatKeepsPaceWithTheClocksBesideAWideLapseLeavesASlowHeightItsTime
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	if known.Open(t, 362, "no block") {
-		return
+	s := newStaircase(t)
+	s.widest = 400
+	s.lapse(1, 4, s.widest, 2)
+	if !s.climb(1, 1) {
+		t.Error("no block for five minutes")
+	}
+}
+
+// It stays behind the clocks, so that the wide lapse always counts for more than its own.
+func TestALiarThatTrailsTheClocksBesideAWideLapseLeavesASlowHeightItsTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
 	}
 	s := newStaircase(t)
 	s.widest = 400
 	s.lapse(1, 4, s.widest, 2)
+	for span := range 130 {
+		if s.skippedAt = s.now; span < 6 {
+			s.lapse(0, 4, s.skipped+1, 2)
+		}
+		s.run(timing.Span)
+	}
 	if !s.climb(1, 1) {
 		t.Error("no block for five minutes")
 	}

@@ -48,7 +48,8 @@ type Node interface {
 	// SignHeads signs a head together with each digest. It returns nothing if the voting key is out of reach.
 	SignHeads(head wire.Head, digests ...chain.Hash) []wire.Head
 	// Patience returns the node's tip, and how much longer it will let its clients wait for the next block because a round has failed.
-	Patience() (tip uint64, left time.Duration)
+	// waits is [chain.Head.Waits].
+	Patience() (tip uint64, left time.Duration, waits bool)
 	// Sources returns whom to ask. overdue says that the usual ones have not settled an inquiry in time.
 	Sources(overdue bool) []chain.PublicKey
 }
@@ -106,7 +107,8 @@ type inquiry struct {
 
 	asksPatience bool
 	tip          uint64 // as of its beginning
-	passedOn     bool   // before it was settled
+	settled      bool
+	passed       passed
 
 	direct  []wire.Head     // signed with the digest itself
 	byProxy chain.Testimony // the one that is soonest reached
@@ -130,27 +132,6 @@ func (in *Inquirer) Confirm(nonce chain.Hash, patience time.Duration, done func(
 
 func (in *Inquirer) readPatience() time.Duration {
 	return timing.ReadPatience(in.env.Charter.BlockInterval.Duration)
-}
-
-// AskPatience has a follower's inquiries go on, or not, whether or not a client waits. While they do, they move [Inquirer.PatientUntil].
-func (in *Inquirer) AskPatience(ask bool) { in.asksPatience = ask }
-
-// PatientUntil returns until when an honest validator has said that it will wait for the block that this follower was waiting for.
-func (in *Inquirer) PatientUntil() time.Time { return in.patientUntil }
-
-// patienceOf returns that time by some heads of an inquiry. They were signed after it began, so no peer gains by holding them back.
-// Any quorum has a third of the power that is honest, so liars can make it neither sooner nor later than all of those say.
-func (in *Inquirer) patienceOf(q *inquiry, heads []wire.Head) time.Time {
-	var signers chain.Set
-	for _, h := range slices.SortedFunc(slices.Values(heads), func(a, b wire.Head) int { return cmp.Compare(b.Patience, a.Patience) }) {
-		if h.Tip != q.tip {
-			continue
-		}
-		if signers.Add(h.Signer); in.env.Charter.IncludesHonest(in.env.Charter.Power(signers)) {
-			return q.began.Add(h.Patience)
-		}
-	}
-	return time.Time{}
 }
 
 // OnInquiry notes a peer's question. It replaces the peer's last one, since a later answer serves for that too.
@@ -200,7 +181,8 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 	}
 	until := in.patienceOf(q, m.Heads)
 	isLower, isLonger := q.byProxy.Heads == nil || compareReach(m.Heads, q.byProxy.Heads) < 0, q.asksPatience && until.After(in.patientUntil)
-	if !isLower && !isLonger {
+	isNews := q.passed.all && until.After(q.passed.until)
+	if !isLower && !isLonger && !isNews {
 		return nil
 	}
 	if err := verify(charter, m); err != nil {
@@ -211,6 +193,9 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 	}
 	if isLonger {
 		in.patientUntil = until
+	}
+	if isNews {
+		in.passOn(q, m.Path, m.Heads)
 	}
 	return nil
 }
@@ -254,8 +239,8 @@ func (in *Inquirer) begin() {
 			proxies, others = in.takeTurns(sources)
 		}
 	}
-	q.proxies = slices.Concat(proxies, proxies) // They may answer before the heads are committed, and again after.
-	q.tip, _ = in.node.Patience()
+	q.proxies = slices.Repeat(proxies, 3) // They may answer before the heads are committed, after that, and with more heads.
+	q.tip, _, _ = in.node.Patience()
 	q.asksPatience, in.relayed = in.asksPatience, nil
 	in.env.Send(&wire.Inquiry{Digest: q.digest}, others...)
 	in.env.Send(&wire.Inquiry{Digest: q.digest, Waits: waits}, proxies...)
@@ -300,8 +285,9 @@ func (in *Inquirer) takeTurns(sources []chain.PublicKey) (proxies, others []chai
 // isOverdue reports whether the last inquiry is still open, and one has been for too long.
 // None counts beyond a read's patience, or one lost answer would have the sources doubted for all of a testimony's.
 func (in *Inquirer) isOverdue(now time.Time) bool {
-	oldest := slices.IndexFunc(in.open, func(q *inquiry) bool { return now.Sub(q.began) <= in.readPatience() })
-	return oldest >= 0 && in.open[len(in.open)-1].number == in.begun && now.Sub(in.open[oldest].began) >= timing.InquiryOverdue
+	oldest := slices.IndexFunc(in.open, func(q *inquiry) bool { return !q.settled && now.Sub(q.began) <= in.readPatience() })
+	isLastOpen := slices.ContainsFunc(in.open, func(q *inquiry) bool { return !q.settled && q.number == in.begun })
+	return oldest >= 0 && isLastOpen && now.Sub(in.open[oldest].began) >= timing.InquiryOverdue
 }
 
 // gather makes the digest. The clients share one leaf, so that no number of them lengthens a follower's path.
@@ -321,13 +307,14 @@ func (q *inquiry) gather(clients []client, secret chain.Hash) {
 	q.digest, q.toDigest = tree.Root(), tree.Path(len(leaves))
 }
 
-// settle reports whether the tip has reached a quorum's heads, and then tells all whom the inquiry was for.
+// settle tells all whom the inquiry was for once the tip has reached a quorum's heads, and reports whether nothing is left to do.
 func (in *Inquirer) settle(q *inquiry) bool {
 	isOwn := func(h wire.Head) bool { return h.Signer == in.env.Index }
 	if head, known := in.node.Head(); known && !slices.ContainsFunc(q.direct, isOwn) {
 		q.direct = append(q.direct, in.sign(head, q.digest)...)
 	}
-	return in.settleBy(q, chain.Testimony{Heads: q.direct}) || in.settleBy(q, q.byProxy)
+	q.settled = q.settled || in.settleBy(q, chain.Testimony{Heads: q.direct}) || in.settleBy(q, q.byProxy)
+	return in.passOnAll(q) && q.settled && !q.asksPatience // A further answer may show more patience.
 }
 
 // settleBy is [Inquirer.settle] for one set of heads. Two cannot be mixed, since they are signed with different digests.
@@ -338,11 +325,6 @@ func (in *Inquirer) settleBy(q *inquiry, t chain.Testimony) bool {
 	era, tip := in.node.Era(), in.node.Reached()
 	reached := slices.DeleteFunc(slices.Clone(t.Heads), func(h wire.Head) bool { return !h.IsReachedAt(era, tip) })
 	if !in.env.Charter.AreQuorum(reached) {
-		// In a long height they may not be reached in time, and the followers need the patience in them all the same.
-		if last, _ := in.node.Patience(); last == q.tip && !q.passedOn && len(q.covers) > 0 && in.env.DueOrWake(q.began.Add(timing.InquireEvery)) {
-			q.passedOn = true
-			in.passOn(q, t.Path, slices.Clone(t.Heads))
-		}
 		return false
 	}
 	in.passOn(q, t.Path, reached)
@@ -356,6 +338,9 @@ func (in *Inquirer) settleBy(q *inquiry, t chain.Testimony) bool {
 
 // passOn sends some heads to the peers that an inquiry was for. toSigned leads from its digest to theirs.
 func (in *Inquirer) passOn(q *inquiry, toSigned []chain.Hash, heads []wire.Head) {
+	if until := in.patienceOf(q, heads); until.After(q.passed.until) {
+		q.passed.until = until
+	}
 	for _, covered := range q.covers {
 		if path := slices.Concat(covered.path, toSigned); len(path) <= wire.MaxInquiryPath {
 			in.env.Send(&wire.Testimony{Digest: covered.digest, Path: path, Heads: heads}, covered.from)
@@ -390,8 +375,8 @@ func (in *Inquirer) testify() {
 }
 
 func (in *Inquirer) sign(height uint64, digests ...chain.Hash) []wire.Head {
-	tip, left := in.node.Patience()
-	return in.node.SignHeads(wire.Head{Signer: in.env.Index, Height: height, Tip: tip, Patience: left.Truncate(time.Millisecond), Era: in.node.Era()}, digests...)
+	tip, left, waits := in.node.Patience()
+	return in.node.SignHeads(wire.Head{Signer: in.env.Index, Height: height, Tip: tip, Patience: left.Truncate(time.Millisecond), Waits: waits, Era: in.node.Era()}, digests...)
 }
 
 func verify(charter *chain.Charter, m *wire.Testimony) error {

@@ -42,7 +42,7 @@ func (n *node) SignHeads(head wire.Head, digests ...chain.Hash) (heads []wire.He
 	return heads
 }
 
-func (n *node) Patience() (uint64, time.Duration) { return n.tip, n.patience }
+func (n *node) Patience() (uint64, time.Duration, bool) { return n.tip, n.patience, false }
 
 func (n *node) Sources(overdue bool) []chain.PublicKey {
 	n.overdue = overdue

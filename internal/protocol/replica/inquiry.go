@@ -36,8 +36,8 @@ func (n inquiring) SignHeads(head chain.Head, digests ...chain.Hash) []chain.Hea
 	return n.r.validator.SignHeads(head, digests...)
 }
 
-func (n inquiring) Patience() (uint64, time.Duration) {
-	return n.r.heights.Tip().Height, n.r.stall.patience()
+func (n inquiring) Patience() (uint64, time.Duration, bool) {
+	return n.r.heights.Tip().Height, n.r.stall.patience(), n.r.stall.waitsOn()
 }
 
 // Sources returns the validators that the node has sessions with. A follower's may all be liars, so if they fail

@@ -25,7 +25,7 @@ func (s fedScene) newWitness() *scene {
 // ownHead returns what a validator that takes posts signs if it is asked now.
 func (s *scene) ownHead() wire.Head {
 	if reason := s.Status().CannotCommit; reason != "" {
-		panic("the validator says: " + reason) // A failure would pass for the bug.
+		panic("the validator says: " + reason)
 	}
 	s.hear(1, &wire.Inquiry{})
 	return take[*wire.Testimony](s, s.g.Validators[1].Key)[0].Heads[0]
@@ -33,9 +33,6 @@ func (s *scene) ownHead() wire.Head {
 
 // The validators were down for 25 s. They are back and take posts, and a liar drags out their first round.
 func TestASlowRoundAfterAnOutageSendsNoFollowersClientAway(t *testing.T) {
-	if known.Open(t, 446, "no block has come") {
-		return
-	}
 	s := newFedScene(t)
 	for range 25 {
 		s.hear(s.upstream, &wire.Heartbeat{Lineage: []chain.PublicKey{s.g.Validators[s.upstream].Key}, CutOff: true})
@@ -54,9 +51,6 @@ func TestASlowRoundAfterAnOutageSendsNoFollowersClientAway(t *testing.T) {
 
 // The round fails just before the validators would give up, so they wait on. The follower is answered at once, and by honest ones alone.
 func TestARoundThatFailsAtTheLastMomentSendsNoFollowersClientAway(t *testing.T) {
-	if known.Open(t, 446, "no block has come") {
-		return
-	}
 	s := newFedScene(t)
 	validator := s.newWitness()
 	validator.wait(19 * time.Second)
@@ -64,7 +58,7 @@ func TestARoundThatFailsAtTheLastMomentSendsNoFollowersClientAway(t *testing.T) 
 	validator.everybody(0, chain.Precommit)
 	validator.wait(1500 * time.Millisecond)
 	if validator.ownHead().Patience < 18*time.Second {
-		panic("the round has not failed") // A failure would pass for the bug.
+		panic("the round has not failed")
 	}
 	s.relay(19, func(int) wire.Head { return before })
 	if s.beat(1); s.Status().CannotCommit != "" {
@@ -72,20 +66,35 @@ func TestARoundThatFailsAtTheLastMomentSendsNoFollowersClientAway(t *testing.T) 
 	}
 }
 
-// A liar's round has failed after 14 s, and the next is slow too. Of the seven that the follower hears, three lie that they have no patience, and one has missed the votes.
+// A liar's round has failed after 14 s, and the next is slow too. Of the first seven that answer, three lie that they have no patience,
+// and one has missed the votes. That one is the follower's only source, and a real validator. The last three answer a moment later.
 func TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway(t *testing.T) {
-	if known.Open(t, 446, "no block has come") {
-		return
-	}
 	s := newFedScene(t)
-	s.relay(14, func(int) wire.Head { return wire.Head{} })
-	end := s.Now().Add(20 * time.Second)
-	s.relay(7, func(signer int) wire.Head {
-		if signer < 4 {
-			return wire.Head{}
+	source := newSceneOf(t, s.g, s.upstream, 2)
+	source.wait(0)
+	source.confirm(source.others...)
+	source.Connected(wire.Contact{Key: s.self})
+	failed := s.Now().Add(14 * time.Second)
+	for range 21 {
+		s.beat(1)
+		source.wait(time.Second)
+		for _, m := range take[*wire.Inquiry](s.scene, source.self) {
+			source.Receive(s.self, m)
 		}
-		return wire.Head{Patience: end.Sub(s.Now()).Truncate(time.Millisecond)}
-	})
+		source.wait(0)
+		for i, signer := range source.others {
+			h := wire.Head{Signer: signer}
+			if i >= 3 && s.Now().After(failed) {
+				h.Patience = failed.Add(20 * time.Second).Sub(s.Now()).Truncate(time.Millisecond)
+			}
+			for _, m := range take[*wire.Inquiry](source, s.g.Validators[signer].Key) {
+				source.hear(signer, &wire.Testimony{Digest: m.Digest, Heads: []wire.Head{s.g.SignHead(s.g.Keys[signer], m.Digest, h)}})
+			}
+		}
+		for _, m := range take[*wire.Testimony](source, s.self) {
+			s.hear(s.upstream, m)
+		}
+	}
 	if reason := s.Status().CannotCommit; reason != "" {
 		t.Errorf("7 s into a round the follower says: %s", reason)
 	}

@@ -44,7 +44,7 @@ func (w *stallWatch) tend() {
 	wavers := !cutOff && r.env.DueOrWake(servedAt.Add(timing.WaverAfter)) && r.env.DueOrWake(w.sureAt().Add(timing.WaverAfter))
 	r.feeder.SetCutOff(cutOff, wavers)
 	r.feeder.SetEnd(w.end(wavers))
-	r.inquirer.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.givesUpAt().Add(-timing.AskPatienceAhead)))
+	r.inquirer.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.givesUpAt().Add(-2*timing.NextAnswer))) // That leaves time to ask the upstream too.
 	if w.reason == "" && r.env.DueOrWake(w.givesUpAt()) {
 		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", timing.LongestHeight(r.env.Charter.BlockInterval.Duration))
 	}
@@ -104,6 +104,22 @@ func (w *stallWatch) patience() time.Duration {
 	return max(0, w.excusedAt.Add(timing.LongestHeight(w.r.env.Charter.BlockInterval.Duration)).Sub(w.r.env.Now()))
 }
 
+// waitsOn reports whether this validator has had no block lately, and may still take posts when a follower next hears of it:
+// its time lasts that long, or would begin anew if the current round failed.
+func (w *stallWatch) waitsOn() bool {
+	env, h := w.r.env, w.r.heights.Current()
+	if w.reason != "" || env.Now().Sub(w.r.heights.CommittedAt()) < timing.StaleAfter(env.Charter.BlockInterval.Duration) {
+		return false
+	}
+	return w.givesUpAt().Sub(env.Now()) >= timing.NextAnswer || w.mayBeLiars(consensus.SinceSkip(env.Charter, h.Round()+1))
+}
+
+// mayBeLiars reports whether the proposers of the height's first rounds can all be faulty.
+func (w *stallWatch) mayBeLiars(rounds int) bool {
+	charter := w.r.env.Charter
+	return !charter.IncludesHonest(charter.Power(w.r.heights.Current().Order().Before(rounds)))
+}
+
 // watchRounds excuses the time of a validator's failed rounds for as long as all their proposers together can be liars, since any number of those may come in a row.
 func (w *stallWatch) watchRounds() {
 	h, charter := w.r.heights.Current(), w.r.env.Charter
@@ -118,7 +134,7 @@ func (w *stallWatch) watchRounds() {
 	if w.reason == "" { // A skip round that a stalled height comes to by itself excuses nothing.
 		failed = consensus.SinceSkip(charter, failed)
 	}
-	if !charter.IncludesHonest(charter.Power(h.Order().Before(failed))) {
+	if w.mayBeLiars(failed) {
 		w.excusedAt = w.r.env.Now()
 	}
 }

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
@@ -18,11 +19,12 @@ import (
 type lapses struct {
 	// held has the widest of each validator and height, from the height below the current one on. Beyond the next it has only the highest.
 	held     []wire.Lapse
-	admitted uint64     // the last height at which we have lapsed ourselves
-	shown    wire.Lapse // the narrowest of the last third that we have shown
-	skipped  int        // how many spans of the current height that one skipped
-	steps    int        // how many thirds we have shown at the current height
-	early    int        // how many of those were beyond our clock
+	admitted uint64 // the last height at which we have lapsed ourselves
+	shown    width  // of the last third that we have shown
+	skipped  int    // how many spans of the current height that one skipped
+	steps    int    // how many thirds we have shown at the current height
+	early    int    // how many of those were beyond our clock
+	ahead    []aheadLapse
 	// signed has the heights in held at which we have lapsed since the start. We send a lapse of our own at no other: a peer may have
 	// shown us one of an earlier run, and whoever got that from us would count our answer, as if the time since were in its spans.
 	signed []uint64
@@ -35,6 +37,19 @@ type lapses struct {
 	isPast   bool           // a block that was made after our start is committed, so no earlier run has signed above it
 }
 
+// width is how many spans of a height all the lapses of a third count for.
+type width struct {
+	height uint64
+	spans  int
+}
+
+// aheadLapse is one that was beyond our clock. Its signer cannot have lost rounds that came after it signed, but liars
+// could use it for a new third in every span. So it follows the clock only at ever longer intervals, which all share.
+type aheadLapse struct {
+	lapse        wire.Lapse
+	seen, counts int // in spans: our clock when we found it ahead, and what it counts for now
+}
+
 // maxSteps is how many thirds of a height are put down to starts and to wrong clocks, rather than to liars.
 const maxSteps = 4
 
@@ -44,7 +59,7 @@ func (l *lapses) moveTo(s *seat, hasVoted bool) {
 		return held.Height+1 < s.current.Height() && (hasVoted || held.Signer != s.signer.Self() || held.Height < l.admitted)
 	})
 	l.signed = slices.DeleteFunc(l.signed, func(height uint64) bool { return l.own(s, height).Spans == 0 })
-	l.skipped, l.steps, l.early = 0, 0, 0
+	l.skipped, l.steps, l.early, l.ahead = 0, 0, 0, nil
 }
 
 // noteSender takes the height of a lapse that has come from its own signer.
@@ -80,8 +95,8 @@ func (l *lapses) isDue(s *seat, w World) bool {
 
 // isCovered reports whether a third of a height names as many spans as we have there since the start. A narrower one may be from before.
 func (l *lapses) isCovered(s *seat, height uint64) bool {
-	third := l.thirdAt(s, height)
-	return third != nil && slices.Contains(l.signed, height) && third[len(third)-1].Spans >= l.own(s, height).Spans
+	third, w := l.thirdAt(s, height)
+	return third != nil && slices.Contains(l.signed, height) && w.spans >= l.own(s, height).Spans
 }
 
 // own returns the lapse of ours that is held for a height, or zero.
@@ -168,34 +183,71 @@ func (l *lapses) sign(s *seat, height uint64, spans int) {
 	}
 }
 
-// thirdAt returns the widest lapses of a third of the power at a height, the narrowest last, or nil.
-func (l *lapses) thirdAt(s *seat, height uint64) (third []wire.Lapse) {
-	var power uint64
-	for _, held := range l.held {
-		if held.Height != height {
-			continue
+// thirdAt returns the lapses of a third of the power that count for most at a height, or nil.
+func (l *lapses) thirdAt(s *seat, height uint64) ([]wire.Lapse, width) {
+	return widestThird(s, l.held, height, func(lapse wire.Lapse) int {
+		if i := slices.IndexFunc(l.ahead, func(a aheadLapse) bool { return a.lapse == lapse }); i >= 0 {
+			return min(lapse.Spans, l.ahead[i].counts)
 		}
-		if third, power = append(third, held), power+s.charter.Validators[held.Signer].Power; s.charter.IncludesHonest(power) {
-			return third
-		}
-	}
-	return nil
+		return lapse.Spans
+	})
 }
 
-// third returns the third that skips the most spans of the current height, and how many, or nil.
+func widestThird(s *seat, held []wire.Lapse, height uint64, counts func(wire.Lapse) int) ([]wire.Lapse, width) {
+	held = slices.DeleteFunc(slices.Clone(held), func(lapse wire.Lapse) bool { return lapse.Height != height })
+	slices.SortStableFunc(held, func(a, b wire.Lapse) int { return counts(b) - counts(a) })
+	var power uint64
+	for i, lapse := range held {
+		if power += s.charter.Validators[lapse.Signer].Power; s.charter.IncludesHonest(power) {
+			return held[:i+1], width{height, counts(lapse)}
+		}
+	}
+	return nil, width{}
+}
+
+func named(lapse wire.Lapse) int { return lapse.Spans }
+
+// discount finds the lapses that are beyond our clock, once there have been too many thirds, and sets what each counts for.
+// That is never less than our clock showed at our start. A third that is beyond the clock as a whole counts in full, since our clock may be the wrong one.
+func (l *lapses) discount(s *seat, w World) {
+	if l.steps < maxSteps {
+		return
+	}
+	l.ahead = slices.DeleteFunc(l.ahead, func(a aheadLapse) bool { return !slices.Contains(l.held, a.lapse) })
+	for height := s.current.Height() - 1; height <= s.current.Height(); height++ {
+		third, whole := widestThird(s, l.held, height, named)
+		if third == nil {
+			continue
+		}
+		clock := w.Spans(height)
+		for _, lapse := range l.held {
+			if lapse.Height == height && lapse.Spans > clock+1 && !slices.ContainsFunc(l.ahead, func(a aheadLapse) bool { return a.lapse == lapse }) {
+				l.ahead = append(l.ahead, aheadLapse{lapse, clock, clock + 1})
+			}
+		}
+		for i := range l.ahead {
+			if a := &l.ahead[i]; a.lapse.Height == height {
+				interval := 1 << bits.Len(uint(max(0, clock-a.seen)/2))
+				if a.counts = max(a.counts, clock-clock%interval); whole.spans > clock+1 {
+					a.counts = max(a.counts, whole.spans)
+				}
+			}
+		}
+	}
+}
+
+// third returns the third that skips the most spans of the current height, or nil, with its width and how many it skips.
 //
 // Lapses of the height below count only for the time since its block. Otherwise this height would begin
 // in a round that its own lapses, which count from that block, do not get beyond.
-func (l *lapses) third(s *seat, w World) (best []wire.Lapse, spans int) {
-	if best = l.thirdAt(s, s.current.Height()); best != nil {
-		spans = best[len(best)-1].Spans
-	}
-	if below := l.thirdAt(s, s.current.Height()-1); below != nil {
-		if left := max(1, below[len(below)-1].Spans-w.Spent()); left > spans {
-			return below, left
+func (l *lapses) third(s *seat, w World) (best []wire.Lapse, wide width, skips int) {
+	best, wide = l.thirdAt(s, s.current.Height())
+	if below, old := l.thirdAt(s, s.current.Height()-1); below != nil {
+		if left := max(1, old.spans-w.Spent()); left > wide.spans {
+			return below, old, left
 		}
 	}
-	return best, spans
+	return best, wide, wide.spans
 }
 
 // skip leaves out the rounds that a third has named, and shows the others why.
@@ -203,19 +255,20 @@ func (l *lapses) third(s *seat, w World) (best []wire.Lapse, spans int) {
 // Our own lapse may widen the third at once, so the skip waits for it. Otherwise we would enter a round only to leave it.
 func (l *lapses) skip(s *seat, w World) {
 	for {
-		third, spans := l.third(s, w)
+		l.discount(s, w)
+		third, wide, skips := l.third(s, w)
 		if third == nil {
 			return
 		}
-		narrowest := third[len(third)-1]
-		if narrowest.Height == l.shown.Height && narrowest.Spans == l.shown.Spans {
-			consensus.Skip(s.current, spans)
+		if wide == l.shown {
+			consensus.Skip(s.current, skips)
 			return
 		}
 		s.signer.Third.Keep(third)
-		l.second(s, w, narrowest, spans) // This goes first, since the third may have a lapse of our earlier run.
+		isDiscounted := !slices.ContainsFunc(third, func(lapse wire.Lapse) bool { return lapse.Spans == wide.spans })
+		l.second(s, w, wide, skips, isDiscounted) // This goes first, since the third may have a lapse of our earlier run.
 		s.emit(Announce{&wire.Lapses{Lapses: third}})
-		l.shown, l.skipped = narrowest, spans
+		l.shown, l.skipped = wide, skips
 	}
 }
 
@@ -227,22 +280,24 @@ func (l *lapses) skip(s *seat, w World) {
 //
 // Nor does it help if the widest is beyond our clock. So after [maxSteps] thirds that are, we name all the spans that there are. Nothing
 // within the clocks may lead to that: it leaves nothing to skip for a later loss, and honest starts look like any other step.
-func (l *lapses) second(s *seat, w World, narrowest wire.Lapse, skipped int) {
-	spans, stride := w.Spans(narrowest.Height), len(s.charter.Validators)
-	if l.steps++; narrowest.Spans > spans+1 {
+//
+// A third that counts for less than it names always gets one, or liars could climb to what it counts for in small steps.
+func (l *lapses) second(s *seat, w World, third width, skipped int, isDiscounted bool) {
+	spans, stride := w.Spans(third.height), len(s.charter.Validators)
+	if l.steps++; third.spans > spans+1 {
 		l.early++
 	}
 	switch {
 	case l.early >= maxSteps:
-		l.sign(s, narrowest.Height, wire.MaxSpans)
-	case l.steps <= maxSteps || skipped/stride > l.skipped/stride || !slices.Contains(l.signed, narrowest.Height):
-		l.sign(s, narrowest.Height, spans)
+		l.sign(s, third.height, wire.MaxSpans)
+	case l.steps <= maxSteps || isDiscounted || skipped/stride > l.skipped/stride || !slices.Contains(l.signed, third.height):
+		l.sign(s, third.height, spans)
 	}
 }
 
 // announced returns what we have sent the others that still matters.
 func (l *lapses) announced(s *seat, w World) []wire.Lapse {
-	third, _ := l.third(s, w)
+	third, _, _ := l.third(s, w)
 	return slices.DeleteFunc(slices.Clone(l.held), func(held wire.Lapse) bool {
 		if held.Signer == s.signer.Self() {
 			return !slices.Contains(l.signed, held.Height)
