@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/barge-chain/barge/chain/bls"
 )
 
 // Charter is what governs a run of heights: who votes, and within what limits. The genesis holds the first, and a block
@@ -42,6 +44,7 @@ type Charter struct {
 	voters         map[PublicKey]int                            // by voting key
 	tickets        *memo[Ticket, struct{}]                      // the genuine ones
 	authors        *memo[PublicKey, *ed25519.ExpandedPublicKey] // of posts
+	roll           *roll
 }
 
 // Member is a validator under a charter. In the first, its one key of the genesis is both its network key and its voting key.
@@ -51,8 +54,8 @@ type Member struct {
 	Key PublicKey
 	// VotingKey signs statements, lapses and heads.
 	VotingKey PublicKey
-	// BLSKey is a compressed point of BLS12-381, for attestations. It is zero in the first charter.
-	BLSKey [48]byte
+	// BLSKey signs attestations. It is zero until the first rotation, if the genesis is from before those.
+	BLSKey bls.PublicKey
 	Power  uint64
 }
 
@@ -64,7 +67,7 @@ func (g *Genesis) firstCharter() (*Charter, error) {
 	ch := &Charter{Genesis: g, MaxBlobs: g.MaxBlobs, BlockBytes: g.blockBytes(), Retention: g.Retention, Operator: g.Operator}
 	ch.Version, ch.approved, ch.issuers = firstChartersVersion, ch, []PublicKey{g.Operator}
 	for _, v := range g.Validators {
-		ch.Validators = append(ch.Validators, Member{Name: v.Name, Key: v.Key, VotingKey: v.Key, Power: v.Power})
+		ch.Validators = append(ch.Validators, Member{Name: v.Name, Key: v.Key, VotingKey: v.Key, BLSKey: v.BLSKey, Power: v.Power})
 	}
 	return ch, ch.indexMembers()
 }
@@ -73,7 +76,8 @@ func (g *Genesis) firstCharter() (*Charter, error) {
 func (ch *Charter) indexMembers() error {
 	ch.tickets, ch.authors = &memo[Ticket, struct{}]{}, &memo[PublicKey, *ed25519.ExpandedPublicKey]{}
 	ch.indexes, ch.voters = map[PublicKey]int{}, map[PublicKey]int{}
-	names := map[string]bool{}
+	ch.roll = new(roll)
+	names, blsKeys := map[string]bool{}, map[bls.PublicKey]bool{}
 	set := []byte("barge/1/validators\x00")
 	for i, v := range ch.Validators {
 		key, err := ch.expand(v.VotingKey)
@@ -82,13 +86,13 @@ func (ch *Charter) indexMembers() error {
 			return fmt.Errorf("validator name %q is not 1 to 32 characters of a-z, 0-9 and -", v.Name)
 		case err != nil:
 			return fmt.Errorf("the key of %s is not an Ed25519 key", v.Name)
-		case names[v.Name] || ch.IndexOf(v.Key) >= 0 || ch.IndexOfVoter(v.VotingKey) >= 0:
+		case names[v.Name] || ch.IndexOf(v.Key) >= 0 || ch.IndexOfVoter(v.VotingKey) >= 0 || blsKeys[v.BLSKey]:
 			return fmt.Errorf("the name or the key of %s is listed twice", v.Name)
 		case v.Power == 0 || v.Power > maxPower:
 			return fmt.Errorf("the power of %s must be 1 to %d", v.Name, uint64(maxPower))
 		}
 		names[v.Name], ch.indexes[v.Key], ch.voters[v.VotingKey] = true, i, i
-		ch.keys = append(ch.keys, key)
+		ch.keys, blsKeys[v.BLSKey] = append(ch.keys, key), v.hasBLSKey()
 		ch.totalPower += v.Power
 		set = binary.BigEndian.AppendUint64(append(appendName(set, v.Name), v.Key[:]...), v.Power)
 	}

@@ -3,6 +3,8 @@ package chain
 import (
 	"encoding/binary"
 	"time"
+
+	"github.com/barge-chain/barge/chain/bls"
 )
 
 // Change is the document in which a new charter is prepared and announced. It travels as a blob in [CharterNamespace].
@@ -53,7 +55,7 @@ type Readiness struct {
 	Height             uint64
 	Hash               Hash
 	ByKey, ByVotingKey Signature
-	ByBLSKey           [96]byte // its proof of possession; zero if the member has none
+	ByBLSKey           bls.Signature // its proof of possession; zero if the member has none
 }
 
 // Rotation is a validator's own order to replace its keys.
@@ -119,8 +121,16 @@ func (r Readiness) Claim() []byte {
 
 // SignReadiness shows that the holder of two keys has a block.
 func (g *Genesis) SignReadiness(name string, network, voting PrivateKey, tip Anchor) Readiness {
-	r := Readiness{Member: Member{Name: name, Key: network.Public(), VotingKey: voting.Public()}, Height: tip.Height, Hash: tip.Hash}
-	r.ByKey, r.ByVotingKey = g.Sign(network, ReadyPurpose, r.Claim()), g.Sign(voting, ReadyPurpose, r.Claim())
+	r := Readiness{Member: Member{Name: name, Key: network.Public(), VotingKey: voting.Public(), BLSKey: voting.BLS().Public()}, Height: tip.Height, Hash: tip.Hash}
+	r.ByKey = g.Sign(network, ReadyPurpose, r.Claim())
+	return g.Countersign(voting, r)
+}
+
+// Countersign adds to a readiness the signatures of its voting key, and of its BLS key if it has one.
+func (g *Genesis) Countersign(voting PrivateKey, r Readiness) Readiness {
+	if r.ByVotingKey = g.Sign(voting, ReadyPurpose, r.Claim()); r.Member.hasBLSKey() {
+		r.ByBLSKey = voting.BLS().Prove(g.signedBytes(ReadyPurpose, r.Claim()))
+	}
 	return r
 }
 
@@ -182,7 +192,7 @@ func (m *Motion) appendContent(b []byte) []byte {
 	return m.Consent.append(append(b, 1))
 }
 
-func (v Member) hasBLSKey() bool { return v.BLSKey != [48]byte{} }
+func (v Member) hasBLSKey() bool { return !v.BLSKey.IsZero() }
 
 func (v Member) append(b []byte) []byte {
 	b = append(binary.BigEndian.AppendUint64(appendName(b, v.Name), v.Power), bit(v.hasKeys())+bit(v.hasBLSKey()))
@@ -242,7 +252,7 @@ func readMember(r *reader) Member {
 		v.Key, v.VotingKey = PublicKey(r.hash()), PublicKey(r.hash())
 	}
 	if keys > 1 {
-		v.BLSKey = [48]byte(r.bytes(48))
+		v.BLSKey = bls.PublicKey(r.bytes(48))
 	}
 	r.require(keys == bit(v.hasKeys())+bit(v.hasBLSKey()))
 	return v
@@ -251,7 +261,7 @@ func readMember(r *reader) Member {
 func readReadiness(r *reader) Readiness {
 	ready := Readiness{Member: readMember(r), Height: r.uint64(), Hash: r.hash(), ByKey: r.signature(), ByVotingKey: r.signature()}
 	if r.require(ready.Member.Power == 0); ready.Member.hasBLSKey() {
-		ready.ByBLSKey = [96]byte(r.bytes(96))
+		ready.ByBLSKey = bls.Signature(r.bytes(96))
 	}
 	return ready
 }

@@ -51,7 +51,6 @@ func TestWhatACharterMayBe(t *testing.T) {
 		"a key twice":           {edit: add(chain.Member{Name: "new", Key: n.Keys[0].Public(), VotingKey: chaintest.Key("new").Public(), Power: 1}), refusal: "listed twice"},
 		"a newcomer, no keys":   {edit: add(chain.Member{Name: "new", Power: 1}), refusal: "needs keys"},
 		"a key of small order":  {edit: add(chain.Member{Name: "new", Key: chain.PublicKey{1}, VotingKey: chain.PublicKey{1}, Power: 1}), refusal: "small order"},
-		"a BLS key":             {edit: add(chain.Member{Name: "new", Key: chaintest.Key("new").Public(), BLSKey: [48]byte{1}, Power: 1}), refusal: "proof of possession"},
 		"a revoked newcomer":    {edit: add(chaintest.Newcomer("revoked")), refusal: "does not fit"},
 		"no power":              {edit: func(m *chain.Motion) { m.Validators[0].Power = 0 }, refusal: "power"},
 		"no blobs":              {edit: func(m *chain.Motion) { m.MaxBlobs = 0 }, refusal: "max_blobs"},
@@ -105,7 +104,7 @@ func TestTheLargestAnnouncementFitsABlob(t *testing.T) {
 	n := chaintest.New(chain.MaxChosenValidators)
 	draft := n.Propose(0)
 	for i := range draft.Validators {
-		draft.Validators[i] = chaintest.Newcomer(fmt.Sprintf("%032d", i))
+		draft.Validators[i] = chaintest.Attester(fmt.Sprintf("%032d", i))
 	}
 	if _, err := n.Approved(draft, n.Anchor()).Blob(); err != nil {
 		t.Error(err)

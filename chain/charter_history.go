@@ -24,6 +24,8 @@ type history struct {
 	reached  atomic.Uint64 // the highest height that is known to be committed
 	order    Order         // the last that was obeyed
 	expiry   expiry
+
+	proofs memo[Readiness, struct{}] // of possession, for charters that are yet to come
 }
 
 // Copy returns the same genesis with a history of its own, which has only the first charter.

@@ -61,6 +61,9 @@ func (ch *Charter) apply(c *Change, height uint64) (*Charter, error) {
 	if err == nil {
 		err = next.indexMembers()
 	}
+	if err == nil {
+		err = next.checkAttestsOn()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -136,9 +139,6 @@ func (ch *Charter) rotate(rotations []Rotation) error {
 }
 
 func (v Member) validateKeys() error {
-	if v.hasBLSKey() {
-		return fmt.Errorf("%s has a BLS key, whose proof of possession this version cannot check", v.Name)
-	}
 	if err := cmp.Or(v.Key.Validate(), v.VotingKey.Validate()); err != nil {
 		return fmt.Errorf("the validator %s: %w", v.Name, err)
 	}
@@ -214,13 +214,16 @@ func (m *Motion) ReadyFor() uint64 { return CharterDelay + 4*uint64(len(m.Newcom
 // RotationLasts is the same for a rotation, which may have to wait for the next occasion.
 const RotationLasts = 2 * RotationEvery
 
-// VerifyReadiness checks that both of a member's keys have signed one of the last blocks.
+// VerifyReadiness checks that all of a member's keys have signed one of the last blocks.
 func (g *Genesis) VerifyReadiness(r Readiness, at Occasion, lasts uint64) error {
 	switch claim := r.Claim(); {
 	case !at.follows(r.Height, r.Hash, lasts):
 		return fmt.Errorf("%w: %s has signed block %d, which is not one of the last %d", ErrStaleChange, r.Member.Name, r.Height, lasts)
 	case !g.signedBy(r.Member.Key, ReadyPurpose, claim, r.ByKey) || !g.signedBy(r.Member.VotingKey, ReadyPurpose, claim, r.ByVotingKey):
 		return fmt.Errorf("%w by a new key of %s", ErrSignature, r.Member.Name)
+	}
+	if err := g.checkReadyProof(r); err != nil {
+		return fmt.Errorf("%w by a new key of %s: %w", ErrSignature, r.Member.Name, err)
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 func oneValidator(t *testing.T, key PublicKey) *Genesis {
 	g, err := NewGenesis(Params{
 		ChainID: "test", Time: 1, Pace: Steady, BlockInterval: Duration{time.Second}, MaxBlobs: 6, Retention: Duration{2 * time.Hour},
-		ClockBound: Duration{time.Second}, Operator: NewPrivateKey([32]byte{9}).Public(), Validators: []Validator{{"v", key, 3}},
+		ClockBound: Duration{time.Second}, Operator: NewPrivateKey([32]byte{9}).Public(), Validators: []Validator{{Name: "v", Key: key, Power: 3}},
 	})
 	if err != nil {
 		t.Fatal(err)

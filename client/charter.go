@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/bls"
 )
 
 // A client begins with the first charter, and learns each later one from the block that announces it. Its [chain.Genesis] keeps them.
@@ -34,6 +35,7 @@ type CharterMember struct {
 	Name      string          `json:"name"`
 	Key       chain.PublicKey `json:"key" doc:"Its network key"`
 	VotingKey chain.PublicKey `json:"voting_key"`
+	BLSKey    bls.PublicKey   `json:"bls_key,omitzero" doc:"For attestations. Absent until its first rotation, if the genesis has none"`
 	Power     uint64          `json:"power"`
 }
 
@@ -47,7 +49,7 @@ func NewCharter(ch *chain.Charter) Charter {
 		described.FromHeight = ch.From
 	}
 	for _, v := range ch.Validators {
-		described.Validators = append(described.Validators, CharterMember{v.Name, v.Key, v.VotingKey, v.Power})
+		described.Validators = append(described.Validators, CharterMember{v.Name, v.Key, v.VotingKey, v.BLSKey, v.Power})
 	}
 	return described
 }
@@ -108,6 +110,7 @@ func Differences(old, next *chain.Charter) []string {
 			say(v.Power != was.Power, "change the power of %s from %d to %d", v.Name, was.Power, v.Power)
 			stayers = append(stayers, i)
 		}
+		say(!v.BLSKey.IsZero() && (i < 0 || v.BLSKey != old.Validators[i].BLSKey), "give %s the BLS key %s", v.Name, v.BLSKey)
 	}
 	say(!slices.IsSorted(stayers), "list the validators in another order")
 	say(old.MaxBlobs != next.MaxBlobs, "change max_blobs from %d to %d", old.MaxBlobs, next.MaxBlobs)

@@ -18,9 +18,16 @@ func (n *Network) Approved(draft chain.Motion, tip chain.Anchor) *chain.Change {
 		c.Approvals = append(c.Approvals, n.Approve(key, c.Proposal))
 	}
 	for _, v := range draft.Newcomers() {
-		c.Ready = append(c.Ready, n.SignReadiness(v.Name, Key(v.Name), Key(v.Name), tip))
+		c.Ready = append(c.Ready, Ready(n.Genesis, v, Key(v.Name), Key(v.Name), tip))
 	}
 	return c
+}
+
+// Ready is [chain.Genesis.SignReadiness] for a member that need not have a BLS key.
+func Ready(g *chain.Genesis, v chain.Member, network, voting chain.PrivateKey, tip chain.Anchor) chain.Readiness {
+	r := chain.Readiness{Member: v, Height: tip.Height, Hash: tip.Hash}
+	r.ByKey = g.Sign(network, chain.ReadyPurpose, r.Claim())
+	return g.Countersign(voting, r)
 }
 
 // Announce commits the child of parent with an announcement, and has the genesis learn it. It also returns the

@@ -214,5 +214,8 @@ func readNewcomer(file string) (chain.Member, error) {
 	if err := contact.Validate(); err != nil {
 		return chain.Member{}, fmt.Errorf("%s: %w", file, err)
 	}
-	return chain.Member{Name: contact.Name, Key: contact.Key, VotingKey: cmp.Or(extra.VotingKey, contact.Key), Power: 1}, nil
+	if err := contact.BLSKey.CheckProof(nil, contact.BLSProof); err != nil && !contact.BLSKey.IsZero() {
+		return chain.Member{}, fmt.Errorf("%s: %w", file, err)
+	}
+	return chain.Member{Name: contact.Name, Key: contact.Key, VotingKey: cmp.Or(extra.VotingKey, contact.Key), BLSKey: contact.BLSKey, Power: 1}, nil
 }

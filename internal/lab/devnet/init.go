@@ -116,7 +116,7 @@ func (o Options) plan(dir string, operator chain.PrivateKey) (*Network, []*home.
 		h := &home.Home{Dir: n.Home(node), Config: config, Key: home.NewKey()}
 		n.Nodes, homes = append(n.Nodes, node), append(homes, h)
 		if node.Role == home.Validator {
-			contacts = append(contacts, home.ContactOf(h.Self()))
+			contacts = append(contacts, home.ContactOf(h.Self()).WithKey(h.Key))
 		}
 	}
 	if o.History.Blocks > 0 {

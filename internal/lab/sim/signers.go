@@ -40,7 +40,8 @@ func (a *assembly) rotate() {
 	note := &chain.Change{}
 	for _, v := range ch.Validators {
 		if n := w.byKey[v.Key]; n.liar == nil && (note.Rotations == nil || a.chance(0.7)) {
-			ready := w.chain.SignReadiness(v.Name, n.key, n.nextVotingKey(), w.chain.Anchor())
+			member := chain.Member{Name: v.Name, Key: v.Key, VotingKey: n.nextVotingKey().Public()} // A BLS key would only slow the seeds.
+			ready := chaintest.Ready(w.chain.Genesis, member, n.key, n.nextVotingKey(), w.chain.Anchor())
 			note.Rotations = append(note.Rotations, w.chain.SignRotation(n.key, ready))
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/bls"
 	"github.com/barge-chain/barge/internal/text"
 )
 
@@ -114,6 +115,15 @@ type Contact struct {
 	Address string          `toml:"address" json:"address"`
 	// Twin says that it keeps the old blobs that this node is to keep. Only this node's operator can say so.
 	Twin bool `toml:"twin,omitempty" json:"-"`
+	// BLSKey and its proof of possession are for the genesis or a charter. No node's settings have them.
+	BLSKey   bls.PublicKey `toml:"-" json:"bls_key,omitzero"`
+	BLSProof bls.Signature `toml:"-" json:"bls_proof,omitzero"`
+}
+
+// WithKey returns the contact of the node whose one key serves for all uses.
+func (c Contact) WithKey(key chain.PrivateKey) Contact {
+	c.Key, c.BLSKey, c.BLSProof = key.Public(), key.BLS().Public(), key.BLS().Prove(nil)
+	return c
 }
 
 // DefaultConfig holds the value of every setting that config.toml may leave out.

@@ -9,6 +9,7 @@
 package launch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -59,7 +60,7 @@ type Kit struct {
 // Enrol makes a node's key in dir, and writes its public contact beside it.
 func Enrol(dir home.Dir, self home.Contact) (home.Contact, error) {
 	key := home.NewKey()
-	self.Key = key.Public()
+	self = self.WithKey(key)
 	if err := self.Validate(); err != nil {
 		return home.Contact{}, err
 	}
@@ -91,13 +92,17 @@ func Assemble(chainID string, r Rules, operator chain.PublicKey, validators []ho
 		if err := v.Validate(); err != nil {
 			return Kit{}, err
 		}
-		params.Validators = append(params.Validators, chain.Validator{Name: v.Name, Key: v.Key, Power: 1})
+		params.Validators = append(params.Validators, chain.Validator{Name: v.Name, Key: v.Key, Power: 1, BLSKey: v.BLSKey, BLSProof: v.BLSProof})
 	}
 	g, err := chain.NewGenesis(params)
 	if err != nil {
 		return Kit{}, err
 	}
-	return Kit{g, validators}, g.CharterAt(1).ValidateKeys()
+	return Kit{g, validators}, validateKeys(g)
+}
+
+func validateKeys(g *chain.Genesis) error {
+	return cmp.Or(g.CharterAt(1).ValidateKeys(), g.CheckPossession())
 }
 
 // Write puts genesis.json and contacts.json into a folder that has no genesis yet.
@@ -137,7 +142,7 @@ func (c Kit) Join(dir home.Dir, folder, api string) (*home.Home, error) {
 	}
 	for _, self := range c.Contacts {
 		if self.Key == key.Public() {
-			if err := c.Genesis.CharterAt(1).ValidateKeys(); err != nil {
+			if err := cmp.Or(validateKeys(c.Genesis), checkOwnBLSKey(c.Genesis, key)); err != nil {
 				return nil, fmt.Errorf("%w; ask the operator for another genesis", err)
 			}
 			h := c.home(dir, key, self, api)
@@ -158,6 +163,16 @@ func (c Kit) Join(dir home.Dir, folder, api string) (*home.Home, error) {
 	h := c.home(dir, key, self, api)
 	h.Ticket = &ticket
 	return h, h.Create()
+}
+
+// checkOwnBLSKey keeps anybody else from attesting in a validator's name.
+func checkOwnBLSKey(g *chain.Genesis, key chain.PrivateKey) error {
+	for _, v := range g.Validators {
+		if v.Key == key.Public() && !v.BLSKey.IsZero() && v.BLSKey != key.BLS().Public() {
+			return fmt.Errorf("the genesis gives %s a BLS key that is not its own", v.Name)
+		}
+	}
+	return nil
 }
 
 // Admit signs a ticket for a follower that has enrolled, and returns its path in

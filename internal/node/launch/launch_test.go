@@ -45,3 +45,23 @@ func TestAKeyForWhichAnybodyCanSignIsRefused(t *testing.T) {
 	_, err = public.Join(dir, t.TempDir(), "127.0.0.1:7001")
 	refused("joining", err)
 }
+
+func TestABLSKeyMustBeProvedAndItsValidatorsOwn(t *testing.T) {
+	dir, operator := home.Dir(t.TempDir()), home.NewKey()
+	contact, err := launch.Enrol(dir, home.Contact{Name: "alice", Region: "a", Address: "a.example:7000"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	contact.BLSKey = operator.BLS().Public()
+	if _, err := launch.Assemble("test", launch.DefaultRules(), operator.Public(), []home.Contact{contact}); err == nil || !strings.Contains(err.Error(), "proof of possession") {
+		t.Errorf("a key with another's proof: %v", err)
+	}
+	contact.BLSProof = operator.BLS().Prove(nil)
+	public, err := launch.Assemble("test", launch.DefaultRules(), operator.Public(), []home.Contact{contact})
+	if err == nil {
+		_, err = public.Join(dir, t.TempDir(), "127.0.0.1:7001")
+	}
+	if err == nil || !strings.Contains(err.Error(), "not its own") {
+		t.Errorf("the operator's key in a validator's name: %v", err)
+	}
+}

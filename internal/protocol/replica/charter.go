@@ -80,7 +80,7 @@ func (c *clerk) sign(member chain.Member, tip chain.Anchor) (ready chain.Readine
 	ready = chain.Readiness{Member: member, Height: tip.Height, Hash: tip.Hash}
 	ready.ByKey = c.env.Charter.Sign(c.key, chain.ReadyPurpose, ready.Claim())
 	var err error
-	if ready.ByVotingKey, err = c.vault.SignReadiness(c.env.Charter.Genesis, ready); err != nil && tip.Height%chain.CharterDelay == 0 {
+	if ready, err = c.vault.SignReadiness(c.env.Charter.Genesis, ready); err != nil && tip.Height%chain.CharterDelay == 0 {
 		c.env.Logger.Warn("an approved charter adds this node, which cannot show that it is ready", "error", err)
 	}
 	return ready, err == nil

@@ -93,12 +93,12 @@ func (r *Remote) links(g *chain.Genesis) (encoded [][]byte) {
 }
 
 // SignReadiness implements [Vault].
-func (r *Remote) SignReadiness(_ *chain.Genesis, ready chain.Readiness) (chain.Signature, error) {
+func (r *Remote) SignReadiness(_ *chain.Genesis, ready chain.Readiness) (chain.Readiness, error) {
 	reply, err := r.call(&Request{Readiness: &ready}, 1)
-	if err != nil {
-		return chain.Signature{}, err
+	if err == nil {
+		ready.ByVotingKey, ready.ByBLSKey = reply.Signatures[0], reply.ByBLSKey
 	}
-	return reply.Signatures[0], nil
+	return ready, err
 }
 
 // Prove implements [Vault].

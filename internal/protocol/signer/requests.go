@@ -2,6 +2,7 @@ package signer
 
 import (
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/bls"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -39,6 +40,7 @@ type Reply struct {
 	// Refusal says why nothing was signed.
 	Refusal    string
 	Signatures []chain.Signature
+	ByBLSKey   bls.Signature
 
 	// These answer an [OpenRequest]. The record is one frame.
 	Record  []byte

@@ -57,7 +57,7 @@ func (v *Server) Serve(r *Request) (*Reply, error) {
 		reply.Signatures, err = v.sign(r)
 	}
 	if err == nil && r.Readiness != nil {
-		reply.Signatures, err = v.signReadiness(*r.Readiness)
+		err = v.signReadiness(*r.Readiness, reply)
 	}
 	if refused, ok := errors.AsType[refusal](err); ok {
 		reply, err = &Reply{Refusal: refused.Error()}, nil
@@ -147,15 +147,16 @@ func (v *Server) sign(r *Request) ([]chain.Signature, error) {
 	return s.custody.signHeads(r.Head, r.Digests)
 }
 
-func (v *Server) signReadiness(r chain.Readiness) ([]chain.Signature, error) {
+func (v *Server) signReadiness(r chain.Readiness, reply *Reply) error {
 	if r.Member.Name != v.config.Name {
-		return nil, refuse("it signs for %s, and not for %q", v.config.Name, r.Member.Name)
+		return refuse("it signs for %s, and not for %q", v.config.Name, r.Member.Name)
 	}
-	signature, err := v.config.Keeper.SignReadiness(v.config.Genesis, r)
+	r, err := v.config.Keeper.SignReadiness(v.config.Genesis, r)
 	if err != nil {
-		return nil, refusal{err}
+		return refusal{err}
 	}
-	return []chain.Signature{signature}, nil
+	reply.Signatures, reply.ByBLSKey = []chain.Signature{r.ByVotingKey}, r.ByBLSKey
+	return nil
 }
 
 // keep signs the new statements of a frame and makes it durable, or else does nothing.

@@ -14,8 +14,8 @@ type Vault interface {
 	Open(charter *chain.Charter, member int, order chain.Order) (*Signer, Start, error)
 	// Prove has the record marked as current from now on, since the wait of the start has ended at a height.
 	Prove(height uint64) error
-	// SignReadiness signs its claim with the voting key that it names, which need not be in any charter yet.
-	SignReadiness(*chain.Genesis, chain.Readiness) (chain.Signature, error)
+	// SignReadiness signs its claim with the voting key and the BLS key that it names, which need not be in any charter yet.
+	SignReadiness(*chain.Genesis, chain.Readiness) (chain.Readiness, error)
 }
 
 var errReopened = fmt.Errorf("%w: its record has been opened anew", ErrMute)
@@ -106,10 +106,13 @@ func (k *Keeper) Prove(height uint64) error {
 }
 
 // SignReadiness implements [Vault].
-func (k *Keeper) SignReadiness(g *chain.Genesis, r chain.Readiness) (chain.Signature, error) {
+func (k *Keeper) SignReadiness(g *chain.Genesis, r chain.Readiness) (chain.Readiness, error) {
 	key, err := k.keys(r.Member.VotingKey)
 	if err != nil {
-		return chain.Signature{}, err
+		return r, err
 	}
-	return g.Sign(key, chain.ReadyPurpose, r.Claim()), nil
+	if own := key.BLS().Public(); !r.Member.BLSKey.IsZero() && r.Member.BLSKey != own {
+		return r, fmt.Errorf("the BLS key of its voting key is %s, and the charter has another", own)
+	}
+	return g.Countersign(key, r), nil
 }
