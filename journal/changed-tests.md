@@ -121,6 +121,15 @@ The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and th
 | The simulator's operator, in seeds that change the charter | It signs `barge resume` with the key of the charter in force, and goes by that one's indexes. The bound on streams grows with `block_bytes` | Seed 2147483836 stalled after a blackout beside a silent liar, because the order had the retired key's signature |
 | `TestNobodyButAValidatorSignsAsOne` | The ticket with a validator's name is for another key | A follower that becomes a validator keeps its own ticket |
 
+## The data path at both sizes
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| The simulator's seeds with payloads | Three payloads in four have a marked manifest, posted beside the pieces | Each must be saved by the end of the calm, the witness finds its pieces in the retry window, and a forged one must get no receipt. The rest keep the first format |
+| The simulator's seeds with rows | Their liars have one more tactic each | Nothing was taken away |
+| The adversary's games | A liar's full block has six rows, where it had one | That is six parts and six sets of shards, as before rows |
+| `TestHostileMembersHarmNoHonestNode` | Every eighth seed has a wide chain, and five seeds run | The first four are unchanged |
+
 ## The rest
 
 - **Planted bugs.** All 86 are there under the same names. In 71 the tokens that are removed and added are the same, and the other 15 were read, and make the same mistake. Some have a new seed, which is only tried first. The test of a released lock gained liars' heartbeats, without which it had stopped catching its bug.

@@ -398,3 +398,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [921](an-order-could-return-to-erased-keys.md) | An order could take the chain back to keys that had been erased | fixed |
 | [922](a-new-operators-key-signed-nothing.md) | A charter could name an operator's key that nobody held | fixed |
 | [923](a-signer-voted-against-its-lock.md) | A signer voted against its lock if its node asked | fixed |
+| [840](mute-relays-cost-a-thin-row-its-round.md) | Mute relays cost a thinly dealt row its round | open |
+| [841](a-large-block-for-just-enough-cost-honest-rounds.md) | A large block that was dealt to just enough validators cost honest rounds | open |

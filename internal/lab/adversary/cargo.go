@@ -218,7 +218,8 @@ func (c *cargo) lures(rule *Rule, block Block, r *round, from int) (posts []chai
 		perPost = c.MaxBlobs
 	case squat:
 		ns, refs, perPost = traffic.Namespaces()[0], slices.Clone(c.tip), c.MaxBlobs
-		refs = append(refs, c.junkRefs(fullBlock, r)[len(refs):]...)
+		junk := c.junkRefs(fullBlock, r)
+		refs = append(refs, junk[min(len(refs), len(junk)):]...)
 	case ahead:
 		date += c.PostLead()
 	case change:

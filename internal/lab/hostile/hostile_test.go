@@ -575,7 +575,7 @@ func (w *world) scramble(v reflect.Value, name string, chance float64) {
 			return
 		}
 		if p.Refs == nil {
-			p.Refs, p.Time = make([]chain.BlobRef, 1+r.IntN(w.g.MaxBlobs)), w.anchor().Elapsed
+			p.Refs, p.Time = make([]chain.BlobRef, 1+r.IntN(min(w.g.MaxBlobs, 20))), w.anchor().Elapsed
 		}
 	}
 	switch v.Kind() {
@@ -597,6 +597,9 @@ func (w *world) scramble(v reflect.Value, name string, chance float64) {
 	case reflect.Slice:
 		if hit {
 			most := w.g.MaxBlobs
+			if most > 20 && r.IntN(50) > 0 { // Hundreds of blobs take long to make.
+				most = 6
+			}
 			length := pick(r, 0, 1, 1, 2, 3, 4, most, most+1, 2*most, 9, 10, 15, 16, v.Len()+1, max(0, v.Len()-1))
 			grown := reflect.MakeSlice(v.Type(), length, length)
 			for i := range length {
@@ -916,10 +919,13 @@ func (n *node) restart(wipe bool) {
 func run(seed uint64) *world {
 	r := rand.New(rand.NewPCG(seed, 7))
 	validators, followers := pick(r, 4, 4, 4, 5, 7, 7, 10), 5
+	isWide := seed%8 == 5
 	g := chaintest.New(validators, func(p *chain.Params) {
 		p.MaxBlobs, p.Pace = pick(r, 1, 2, 6, 6, 6, 9), pick(r, chain.Steady, chain.Eager)
 		if seed%4 == 3 { // Blocks of several rows.
 			p.MaxBlobs, p.BlockBytes = 20, 3<<19
+		} else if isWide {
+			p.MaxBlobs, p.BlockBytes, p.Pace = 256, 2<<20, chain.Eager
 		}
 		if r.IntN(3) == 0 { // The hostile validators are the first, and stay under a third.
 			for i := range p.Validators[:(validators-1)/3] {
@@ -939,7 +945,7 @@ func run(seed uint64) *world {
 	w := &world{
 		g: g, r: r, now: g.Time.Std(), byKey: map[chain.PublicKey]*node{}, sessions: map[[2]int]*session{}, faults: map[string]string{},
 		hashes: map[uint64]chain.Hash{}, headers: map[uint64]*chain.Header{}, corpus: map[reflect.Type][]wire.Message{}, mutate: pick(r, 0, .05, .3, .7),
-		lawful: map[chain.BlobRef]bool{}, lastIn: map[chain.BlobRef]*chain.Header{}, eclipse: r.IntN(2) == 0, large: r.IntN(6) == 0,
+		lawful: map[chain.BlobRef]bool{}, lastIn: map[chain.BlobRef]*chain.Header{}, eclipse: r.IntN(2) == 0, large: r.IntN(6) == 0 || isWide,
 	}
 	regions := 1 + r.IntN(2)
 	for i := range validators + followers {
@@ -976,7 +982,7 @@ func run(seed uint64) *world {
 	}
 	every(pick(r, 100*time.Millisecond, 400*time.Millisecond), func() {
 		n, batch := pick(r, w.nodes...), []chain.Blob{w.blob()}
-		for range r.IntN(2) * r.IntN(g.MaxBlobs) {
+		for range r.IntN(2) * r.IntN(min(g.MaxBlobs, 20)) {
 			batch = append(batch, w.blob())
 		}
 		ns := pick[chain.Namespace](r, "a", "b", "reg", "own")
@@ -1074,7 +1080,7 @@ func run(seed uint64) *world {
 
 var (
 	firstSeed = flag.Uint64("from", 1, "the first seed")
-	seedCount = flag.Uint64("seeds", 4, "how many seeds to run")
+	seedCount = flag.Uint64("seeds", 5, "how many seeds to run")
 )
 
 func TestHostileMembersHarmNoHonestNode(t *testing.T) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
@@ -11,9 +12,8 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// The simulator has no HTTP, so its clients do what the API would: they post a
-// payload's pieces and then its manifest, and put it together from a node's store.
-// Their pieces are random, so they need no mask.
+// The simulator has no HTTP, so its clients do what the API would: they post a payload's
+// manifest beside its pieces, and put it together from a node's store. Some use the first format, as old programs do.
 
 const payloadNamespace = "payloads"
 
@@ -44,13 +44,89 @@ func (c *clients) startPayloads() {
 func (c *clients) postPayload() {
 	w, began := c.world, c.world.clock()
 	pieces := []chain.Blob{chaintest.Blob(c.bytes(1 + c.IntN(w.blobSize)))}
-	for w.blobSize == chain.MaxBlobSize && len(pieces) < 3 {
+	for w.blobSize == chain.MaxBlobSize && len(pieces) < max(3, w.maxBlobs/24) {
 		pieces = slices.Insert(pieces, 0, chaintest.Blob(c.bytes(chain.MaxBlobSize)))
 	}
 	var data []byte
+	for _, piece := range pieces {
+		data = append(data, piece.Bytes()...)
+	}
+	if c.chance(0.25) {
+		c.postInFirstFormat(pieces, data)
+		return
+	}
+	payload := chain.MaskPayload(pieces)
+	m := payload.ManifestIn(payloadNamespace)
+	if c.chance(0.3) {
+		forged := payload.ManifestIn(payloadNamespace)
+		oneOf(c.dice, func() { forged.Pieces[0].Commitment[0]++ }, func() { forged.Namespace = "alpha" })()
+		c.postBesidePieces(payload, forged, func(*process, chain.Receipt) { w.fail("a false manifest has a receipt") }, func() {})
+	}
+	var try func()
+	try = func() {
+		c.postBesidePieces(payload, m, func(entry *process, r chain.Receipt) {
+			c.manifests, c.unsavedPayloads = append(c.manifests, manifest{Receipt: r}), c.unsavedPayloads-1
+			w.coverage["manifest beside its pieces"]++
+			w.witness.audit.Observe(audit.PayloadPost{
+				Began: began, Ended: w.clock(), Node: entry.String(), Pieces: pool.Refs(payloadNamespace, pieces), Size: len(data), Sum: chain.Sum(data),
+				Answer: audit.OK, Receipt: m.Receipt(r, w.witness.piecesOf(m, r.Height)),
+			})
+		}, try)
+	}
+	c.unsavedPayloads++
+	try()
+}
+
+// postBesidePieces makes one attempt at one node. Nothing need answer a manifest whose pieces do not come, so its client gives up after a while.
+func (c *clients) postBesidePieces(payload chain.Payload, m chain.Manifest, saved func(*process, chain.Receipt), failed func()) {
+	w, entries := c.world, c.entries()
+	if len(entries) == 0 {
+		w.after(w.interval, failed)
+		return
+	}
+	entry, isOver, forget := oneOf(c.dice, entries...).process, false, func() {}
+	for pieces := range slices.Chunk(payload.Pieces, min(4, w.maxBlobs)) {
+		c.sendTo(entry.node, &post{namespace: payloadNamespace, blobs: pieces, pieces: true})
+	}
+	entry.do(func() {
+		forget = entry.replica.Post(payloadNamespace, []chain.Blob{m.Blob()}, func(receipts []chain.Receipt, err error) {
+			if err == nil && !entry.dead && !isOver {
+				isOver = true
+				saved(entry, receipts[0])
+			}
+		})
+	})
+	w.after(10*time.Second, func() {
+		if !isOver {
+			isOver = true
+			entry.do(func() { forget() })
+			failed()
+		}
+	})
+}
+
+// piecesOf returns the receipts of the pieces of a manifest that a block has, and fails the run unless all lie in the retry window.
+func (v *witness) piecesOf(m chain.Manifest, height uint64) []chain.Receipt {
+	g := v.world.chain
+	pieces, err := m.Locate(height, func(i int) (chain.Receipt, bool, error) {
+		for h := v.headers[height]; h != nil && g.IsRepeat(v.headers[height].Elapsed, h.Elapsed); h = v.headers[h.Height-1] {
+			if index := slices.Index(h.Blobs, m.PieceRef(i)); index >= 0 {
+				return g.Receipt(h, index), true, nil
+			}
+		}
+		return chain.Receipt{}, false, nil
+	})
+	if err != nil {
+		v.world.fail("block %d has a manifest without its pieces: %v", height, err)
+	}
+	return pieces
+}
+
+// postInFirstFormat posts the pieces, and then a manifest that names their heights. They are random, so they need no mask.
+func (c *clients) postInFirstFormat(pieces []chain.Blob, data []byte) {
+	w, began := c.world, c.world.clock()
 	receipts, missing := make([]chain.Receipt, len(pieces)), len(pieces)
 	for i, piece := range pieces {
-		data = append(data, piece.Bytes()...)
 		c.postThen(piece, true, func(_ *process, r chain.Receipt) {
 			if receipts[i], missing = r, missing-1; missing > 0 || c.quiet {
 				return
@@ -108,6 +184,12 @@ func assemble(s *store.Store, charter *chain.Charter, at chain.Receipt) (data []
 		return nil, err
 	}
 	pieces, err := charter.LocatePieces(m, at.Namespace, at.Height, s.Header)
+	if m.Marked {
+		pieces, err = m.Locate(at.Height, func(i int) (chain.Receipt, bool, error) {
+			place, found, err := s.NewestOf(m.PieceRef(i), at.Height)
+			return chain.Receipt{BlobRef: m.PieceRef(i), Height: place.Height, Index: place.Index}, found, err
+		})
+	}
 	for i, piece := range pieces {
 		if piece.Height < s.Bounds().Earliest {
 			return nil, store.ErrPruned

@@ -7,12 +7,17 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 )
 
 // rowTactics are a proposer's lies about its rows and skip bits.
 var rowTactics = []string{"other rows", "duplicates", "false skips"}
 
-// varyRows gives some scenarios blocks of very many small blobs, or of several rows, and liars that use rowTactics.
+// dealingTactics are lies on the way of a row's bytes: by an origin, a proposer and a receiver.
+var dealingTactics = []string{"double gifts", "other deals", "uneven coding", "false shortage"}
+
+// varyRows gives some scenarios blocks of very many small blobs, or of several rows, and liars that use rowTactics and dealingTactics.
 func (s *scenario) varyRows() {
 	d, lot := newDice(s.seed, 39), s.seed%25
 	if len(s.powers) >= 8 || !slices.Contains([]uint64{8, 15, 20}, lot) {
@@ -20,7 +25,7 @@ func (s *scenario) varyRows() {
 	}
 	for id := range s.powers {
 		if tactics := s.liars[id]; tactics != nil {
-			s.liars[id] = append(slices.Clip(tactics), oneOf(d, rowTactics...))
+			s.liars[id] = append(slices.Clip(tactics), oneOf(d, rowTactics...), dealingTactics[s.seed/25%uint64(len(dealingTactics))])
 		}
 	}
 	if s.shares || s.blobSize > 300 {
@@ -136,4 +141,79 @@ func (l *liar) skipFalsely(_ *node, m wire.Message) wire.Message {
 		skips.Add(h.Paths().Of(l.IntN(len(h.Blobs))).Position)
 		return rows, skips
 	}), "skips a blob for no reason")
+}
+
+// ownShard returns m if it is a shard that the liar deals, and the layout of its row.
+func (l *liar) ownShard(m wire.Message) (_ *wire.Shard, layout shard.Layout) {
+	charter := l.world.chain.Charter
+	s, ok := m.(*wire.Shard)
+	if !ok || !charter.Governs(s.Label.Height) || charter.VerifyByNetworkKey(l.node.id, "label", blobs.Claim(s.Label), s.Label.Signature) != nil {
+		return nil, layout
+	}
+	return s, shard.ForProposer(charter, l.node.id)
+}
+
+// relabel signs a label for other fragments, and returns one of them.
+func (l *liar) relabel(label wire.Label, root chain.Hash, f wire.Fragment) *wire.Shard {
+	label.Root = root
+	label.Signature = l.world.chain.Sign(l.node.key, "label", blobs.Claim(label))
+	return &wire.Shard{Label: label, Fragment: f}
+}
+
+// dealJunk deals one camp a true code of another row, so that its relays work for a row that no block has, and the others are too few.
+func (l *liar) dealJunk(to *node, m wire.Message) wire.Message {
+	genuine, layout := l.ownShard(m)
+	if genuine == nil || !l.targets(to) {
+		return m
+	}
+	label := genuine.Label
+	junk := chaintest.Row("junk", chaintest.Blob(append(make([]byte, min(label.Row.Size, chain.MaxBlobSize/2)), label.Root[:]...)))
+	label.Row = junk.Ref()
+	root, fragments := layout.ForRow(l.world.chain.Charter, label.Round, label.Row).SplitRow(junk)
+	return l.relabel(label, root, fragments[genuine.Index])
+}
+
+// codeUnevenly puts one false shard under the root, so that whether a validator gets the row depends on which shards come first.
+// It deals once the row is on its disk, where it can read it.
+func (l *liar) codeUnevenly(to *node, m wire.Message) wire.Message {
+	genuine, layout := l.ownShard(m)
+	if genuine == nil {
+		return m
+	}
+	label, p := genuine.Label, l.node.process
+	l.world.after(l.world.interval/20, func() {
+		if p.dead {
+			return
+		}
+		if row, staged := p.store.StagedRow(label.Row); staged {
+			var pieces [][]byte
+			_, fragments := layout.ForRow(l.world.chain.Charter, label.Round, label.Row).SplitRow(row)
+			for _, f := range fragments {
+				pieces = append(pieces, f.Data)
+			}
+			pieces[int(label.Root[0])%len(pieces)][0]++
+			root, fragments := shard.Commit(pieces)
+			l.send(to, l.relabel(label, root, fragments[genuine.Index]))
+		}
+	})
+	return nil
+}
+
+// giveToEveryTurn gives whatever it offers to the first rounds of three heights at once.
+func (l *liar) giveToEveryTurn(_ *node, m wire.Message) wire.Message {
+	offer, ok := m.(*wire.Offer)
+	if !ok || len(offer.Posts) == 0 || len(l.world.reforms) > 0 {
+		return m
+	}
+	for height := l.tip().Height + 1; height <= l.tip().Height+3; height++ {
+		l.send(l.world.nodes[l.world.witness.order(height).Proposer(0)], &wire.Offer{Height: height, Posts: offer.Posts})
+	}
+	return new(*offer)
+}
+
+// feignShortage has every proposer deal all of its parity.
+func (l *liar) feignShortage() {
+	for _, n := range l.world.validators() {
+		l.send(n, &wire.Short{Height: l.tip().Height + 1})
+	}
 }
