@@ -142,3 +142,11 @@ The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and th
 | Test | Change | Why |
 |---|---|---|
 | `TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway` | A real validator relays the heads, and the other three honest ones answer after the first seven | [No right rule passes it on seven heads](bugs/a-slow-round-sends-a-followers-clients-away.md) |
+
+## The way of a post, awaiting a second reader
+
+| Test | Change | Why |
+|---|---|---|
+| `TestPiecesGoToTheOthersOnceFourBlocksHavePassedThemOver` | Four blocks in every case, where it allowed 8 and 13. The other standbys get the pieces to push, and not as backups | P11 is restored |
+| `TestAPoolsMemoryIsLimitedInBytesAndAFloodLeavesOthersTheirPart` | The same limits, for posts from a follower. `TestClientsThatHangUpLeaveNoMoreThanAPoolsMemory` has the clients' | Q1 is restored: the API bounds the posts whose clients wait |
+| `TestPayloadsThatWaitKeepNoOtherSenderOut` | Its payloads fill 32 MiB in place of 64 | A3 is restored |

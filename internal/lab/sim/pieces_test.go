@@ -49,6 +49,42 @@ func TestAStandbyThatWithholdsPiecesDelaysThemByFourBlocksAndIsReplaced(t *testi
 	}
 }
 
+// Small posts keep the blocks a fifth of a second apart. One standby swallows its pieces, or offers them and sends no bytes.
+func TestAStandbyDelaysPiecesByFourBlocksHoweverQuickThoseAre(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	mostBlocks := func(tactics ...string) (most uint64) {
+		s := onAWideChain(1, 10, 1)
+		if s.latency = 40 * time.Millisecond; len(tactics) > 0 {
+			s.liars[0] = tactics
+		}
+		stage(t, s, func(w *world) {
+			c, follower := w.clients, w.nodes[10]
+			c.quiet = true
+			follower.preferFirst(1)
+			w.run(5 * time.Second)
+			c.smallPosts(time.Minute)
+			for range 6 {
+				w.run(c.between(time.Second, 2*time.Second))
+				began := w.witness.height
+				p := &post{namespace: "large", blobs: c.randomBlobs(2, chain.MaxBlobSize), pieces: true, then: func(_ *process, r chain.Receipt) { most = max(most, r.Height-began) }}
+				c.sendTo(follower, p)
+				w.until("the pieces are saved", func() bool { return p.saved })
+			}
+		})
+		return most
+	}
+	honest := mostBlocks()
+	for _, tactic := range []string{"swallowed posts", "withheld pieces"} {
+		most := mostBlocks(tactic)
+		if t.Logf("%s: %d blocks in place of %d", tactic, most, honest); most <= honest || most > honest+4 {
+			t.Fail()
+		}
+	}
+}
+
 // onAWideChain returns five regions with links of 100 Mbit/s, whose blocks may hold 32 MiB. That is far more than those carry.
 func onAWideChain(seed uint64, validators, followers int) scenario {
 	s := onLimitedMachines(validators, followers)

@@ -38,9 +38,7 @@ func (b connectorBackend) Post(w http.ResponseWriter, r *http.Request, how conne
 	read := func(u *upload) ([]chain.Blob, error) {
 		var body io.Reader = u.request.Body
 		if how.Buffers {
-			held := &heldBody{from: body, atMost: u.atMost, charged: upload{conn: u.conn, releaseShare: func() {}}}
-			defer held.charged.release()
-			body = held
+			body = &heldBody{from: body, charged: u}
 		}
 		pieces, err := u.readPieces(how.Decode(body, u.atMost))
 		if len(pieces) == 1 {
@@ -65,20 +63,20 @@ func (b connectorBackend) Post(w http.ResponseWriter, r *http.Request, how conne
 	return posted, err
 }
 
-// heldBody reserves memory for a body that its reader keeps, a blob's worth at a time.
+// heldBody reserves memory for a body that its reader keeps, a blob's worth at a time. The pieces that are made of it take that memory over.
 type heldBody struct {
 	from    io.Reader
-	atMost  int
-	charged upload
+	charged *upload
 	room    int // reserved and not yet read
 }
 
 func (b *heldBody) Read(p []byte) (int, error) {
 	if b.room == 0 {
-		b.room = min(b.atMost+1, chain.MaxBlobSize)
+		b.room = min(b.charged.atMost+1, chain.MaxBlobSize)
 		if err := b.charged.reserve(b.room); err != nil {
 			return 0, err
 		}
+		b.charged.prepaid += b.room
 	}
 	n, err := b.from.Read(p[:min(len(p), b.room)])
 	b.room -= n

@@ -167,11 +167,11 @@ func TestPayloadsThatWaitKeepNoOtherSenderOut(t *testing.T) {
 		greedy.Token, modest.Token = must(tokens.Add(grant("greedy", "a", 1000))), must(tokens.Add(grant("modest", "b", 6)))
 		n.Halt(5 * time.Second)
 		var posts sync.WaitGroup
-		for range 3 {
-			posts.Go(func() { _, _ = greedy.PostPayload(t.Context(), "a", make([]byte, chain.MaxPayloadSize)) })
+		for range 2 {
+			posts.Go(func() { _, _ = greedy.PostPayload(t.Context(), "a", make([]byte, 8<<20)) })
 			synctest.Wait()
 		}
-		wantCode(t, "a payload that leaves small posts too little", errOf(greedy.PostPayload(t.Context(), "a", make([]byte, 9<<20))), client.ErrOverloaded)
+		wantCode(t, "a payload that leaves small posts too little", errOf(greedy.PostPayload(t.Context(), "a", make([]byte, 13<<20))), client.ErrOverloaded)
 		var saved atomic.Int32
 		for range 128 { // These leave less of the memory for posts than a blob needs.
 			posts.Go(func() {

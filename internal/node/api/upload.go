@@ -22,6 +22,7 @@ type upload struct {
 
 	conn         *connection
 	memory       []*fair.Claim
+	prepaid      int // how much of that was for an encoded body, and is not yet used for its pieces
 	releaseShare func()
 }
 
@@ -111,6 +112,9 @@ func (u *upload) readPieces(body io.Reader, atMost int) (pieces [][]byte, err er
 	reserveNext := func() error {
 		next := min(atMost, chain.MaxBlobSize)
 		switch {
+		case u.prepaid >= next && len(u.memory) > 0:
+			u.prepaid -= next
+			return nil
 		case len(pieces) == 0 && (atMost == next || u.request.ContentLength < 0):
 			return u.reserve(next)
 		case u.request.ContentLength < 0:

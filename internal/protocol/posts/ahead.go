@@ -117,7 +117,7 @@ func (p *prefetcher) fetchFor(height uint64) {
 	if gathers {
 		bytes = capacity / 6
 	}
-	turn := queue.Turn{Height: height, Room: charter.MaxBlockBytes(), Spent: charter.MaxBlockBytes() - bytes, Patient: true, Gathers: gathers}
+	turn := queue.Turn{Height: height, Room: charter.MaxBlockBytes(), Spent: charter.MaxBlockBytes() - bytes, Patient: true, Ahead: true, Gathers: gathers}
 	t.review.againAt(p.env, p.asker.plan(t.queue, turn).Overdue)
 }
 

@@ -1,21 +1,16 @@
 package pool
 
-import (
-	"time"
-
-	"github.com/barge-chain/barge/chain"
-)
+import "github.com/barge-chain/barge/chain"
 
 // block is a committed one, for asking about many posts.
 type block struct {
-	charter      *chain.Charter
-	header       *chain.Header
-	places       map[chain.BlobRef]int // without their sizes, as [chain.BlobRef.Repeats] compares them
-	receipts     []chain.Receipt       // nil until one is needed
-	weight       int
-	isFull       bool
-	oldestPieces time.Time // when the first came of this node's pieces that it has, or zero
-	sated        map[chain.Namespace]bool
+	charter  *chain.Charter
+	header   *chain.Header
+	places   map[chain.BlobRef]int // without their sizes, as [chain.BlobRef.Repeats] compares them
+	receipts []chain.Receipt       // nil until one is needed
+	weight   int
+	isFull   bool
+	sated    map[chain.Namespace]bool
 }
 
 func newBlock(charter *chain.Charter, w World, h *chain.Header) *block {

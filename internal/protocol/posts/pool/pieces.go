@@ -1,18 +1,17 @@
 package pool
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// withheldAfter is how many full blocks may pass pieces over before the other standbys get them too. A block with room counts twice.
-const withheldAfter = 8
-
-// givenAhead is how many eager blocks go by before the one that pieces are given to. Those do not pass them over.
-const givenAhead = 2
+// withheldAfter is how many blocks one standby has for pieces. An honest one needs three, or four if it is a block ahead.
+const withheldAfter = 4
 
 // MarkPieces says that a client's post is pieces of a payload. On a chain with large blocks a follower then hands
 // it to one standby only, for as long as that one serves. A post that another client waits for too keeps its backups.
@@ -30,16 +29,49 @@ func (p *Post) isStranded(standbys []chain.PublicKey) bool {
 	return p.goesOnce() && !slices.ContainsFunc(p.standbys, func(s standby) bool { return slices.Contains(standbys, s.key) })
 }
 
-// Withholders returns the standbys whose pieces blocks keep passing over, although they have had the time that
-// any post gets to reach a proposer. Those pieces get their backups from the next [Pool.HandOver].
-func (p *Pool) Withholders(now time.Time) (keys []chain.PublicKey) {
-	for _, post := range p.in.posts {
-		if post.goesOnce() && post.passes >= withheldAfter && !post.isOnItsWay(p.charter, now) {
-			post.letDown, post.passes = true, 0
-			if len(post.standbys) > 0 {
-				keys = append(keys, post.standbys[0].key)
-			}
+// conduct is what has become of the pieces that one standby alone was handed.
+type conduct struct {
+	served    time.Time // when a block last had some
+	failing   time.Time // since when it has only withheld them, or zero
+	withholds bool      // for so long that it is to be replaced
+}
+
+// conducts has that of each standby.
+type conducts map[chain.PublicKey]conduct
+
+// judge takes a block, before its posts are answered. Pieces whose standby has had its blocks go to
+// the others if this one had room for them, has none of this node's pieces, or is the second to leave them behind later ones.
+func (cs conducts) judge(posts []*Post, b *block, now time.Time) {
+	alone, lastServed := slices.DeleteFunc(slices.Clone(posts), func(post *Post) bool { return !post.goesOnce() || len(post.standbys) == 0 }), -1
+	for i, post := range alone {
+		if b.overlaps(post.Pending()) {
+			lastServed, cs[post.standbys[0].key] = i, conduct{served: now}
 		}
 	}
+	isServed := slices.ContainsFunc(posts, func(post *Post) bool { return post.pieces && b.overlaps(post.Pending()) })
+	for i, post := range alone {
+		isPassedOver := b.hadRoomFor(post) || !isServed || post.overtaken
+		post.passes, post.overtaken = post.passes+1, post.overtaken || i < lastServed
+		if !isPassedOver || post.passes < withheldAfter || now.Sub(post.began) < 2*timing.Crossing || b.overlaps(post.Pending()) {
+			continue
+		}
+		post.letDown, post.passes = true, 0
+		c := cs[post.standbys[0].key]
+		if c.failing.IsZero() {
+			c.failing = slices.MaxFunc([]time.Time{post.began, c.served}, time.Time.Compare)
+		}
+		c.withholds = now.Sub(c.failing) >= 2*timing.Transfer(b.charter)
+		cs[post.standbys[0].key] = c
+	}
+}
+
+// Withholders returns the standbys that have got no piece saved for as long as any post may take to reach a proposer. It then forgets them.
+func (p *Pool) Withholders() (keys []chain.PublicKey) {
+	maps.DeleteFunc(p.conduct, func(key chain.PublicKey, c conduct) bool {
+		if c.withholds {
+			keys = append(keys, key)
+		}
+		return c.withholds
+	})
 	return keys
 }

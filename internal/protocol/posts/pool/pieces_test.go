@@ -45,25 +45,59 @@ func TestPiecesThatAreAlsoSomebodysBatchGetBackups(t *testing.T) {
 	n.expectHandovers("(1) (2)")
 }
 
-func TestPiecesGoToTheOthersOnceBlocksHavePassedThemOver(t *testing.T) {
+func TestPiecesGoToTheOthersOnceFourBlocksHavePassedThemOver(t *testing.T) {
 	for name, c := range map[string]struct {
-		gap            time.Duration
-		others, blocks int
+		gap    time.Duration
+		others int
+		blames bool
 	}{
-		"blocks with room":           {time.Second, 0, 4},
-		"full blocks":                {time.Second, 60, 8},
-		"blocks that outrun a piece": {200 * ms, 0, 13},
+		"blocks with room":  {time.Second, 0, true},
+		"full blocks":       {time.Second, 60, true},
+		"quick blocks":      {100 * ms, 0, false},
+		"quick full blocks": {100 * ms, 60, false},
 	} {
 		n := handedOnce(t)
-		for i := 1; i <= c.blocks; i++ {
+		for i := 1; i <= 4; i++ {
 			n.expectHandovers("")
 			n.blockAfter(c.gap, pool.Refs("b", n.NewBlobs(c.others))...)
-			if keys := n.Withholders(n.Now()); slices.Equal(keys, standbys[:1]) != (i == c.blocks) || n.Buried() {
+			if keys := n.Withholders(); slices.Equal(keys, standbys[:1]) != (i == 4 && c.blames) || n.Buried() {
 				t.Fatalf("%s: after %d of them it blames %v", name, i, keys)
 			}
 		}
-		n.expectHandovers("(1) (2)")
+		n.expectHandovers("1 2")
 	}
+}
+
+func TestAStandbyThatGoesOnWithholdingIsBlamedHoweverQuickTheBlocksAre(t *testing.T) {
+	n, _ := newLargeNode(t)
+	for began := n.Now(); len(n.Withholders()) == 0; {
+		if n.Now().Sub(began) > 4*time.Second {
+			t.Fatal("it is not blamed")
+		}
+		pieces := n.NewBlobs(1)
+		n.MarkPieces(n.post("a", pieces...))
+		n.expectHandovers("0")
+		for range 4 {
+			n.blockAfter(200 * ms)
+		}
+		n.expectHandovers("1 2")
+		n.blockAfter(200*ms, pool.Refs("a", pieces)...)
+	}
+}
+
+// An honest standby would have got them into the block that took the later ones.
+func TestInABacklogPiecesGoToTheOthersABlockAfterTheyAreOvertaken(t *testing.T) {
+	n, _ := newLargeNode(t)
+	pieces := n.NewBlobs(9)
+	for _, blob := range pieces {
+		n.MarkPieces(n.post("a", blob))
+	}
+	n.expectHandovers("0 1 0 1 0 1 0 1 0")
+	for _, i := range []int{0, 1, 2, 3, 4, 5, 7, 8} {
+		n.expectHandovers("")
+		n.blockAfter(500*ms, append(pool.Refs("b", n.NewBlobs(59)), pieces[i].Ref("a"))...)
+	}
+	n.expectHandovers("1 2")
 }
 
 func TestPiecesGoToTheOthersAtOnceIfTheirStandbyRefuses(t *testing.T) {
@@ -72,7 +106,7 @@ func TestPiecesGoToTheOthersAtOnceIfTheirStandbyRefuses(t *testing.T) {
 	if n.refused(order.ID(n.Key.Public(), refs), standbys[0], standbys) || n.Version() == version {
 		t.Fatal("they are given up, or are not looked at again")
 	}
-	n.expectHandovers("(1) (2)")
+	n.expectHandovers("1 2")
 }
 
 func TestPiecesGoToOneOtherIfTheirStandbyIsLost(t *testing.T) {

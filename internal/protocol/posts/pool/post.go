@@ -50,11 +50,12 @@ type Post struct {
 
 // adoption is how a post has come to this node.
 type adoption struct {
-	onTrust bool              // it has room only because its namespace has a token for it
-	pieces  bool              // it is pieces of a payload, on a chain where those are [order.IsBulk]
-	adopted bool              // a follower has handed it over
-	backup  bool              // another standby is the one to push its bytes
-	senders []chain.PublicKey // They rely on this node until it refuses.
+	hasToken bool              // it was within a registered share when it came
+	onTrust  bool              // it has room only because its namespace has a token for it
+	pieces   bool              // it is pieces of a payload, on a chain where those are [order.IsBulk]
+	adopted  bool              // a follower has handed it over
+	backup   bool              // another standby is the one to push its bytes
+	senders  []chain.PublicKey // They rely on this node until it refuses.
 }
 
 // request is one time that a post was made. Each has its own retry window, so

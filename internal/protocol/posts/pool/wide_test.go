@@ -8,8 +8,11 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/posts/order"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/posts/poststest"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // newHarbor returns a pool on a chain of 4,096 blobs and 64 MiB, on which some names have 100 full blobs a second each.
@@ -24,25 +27,77 @@ func newHarbor(registered ...chain.Namespace) (*pool.Pool, *poststest.World) {
 	return pool.New(n.Charter, w.Key.Public()), w
 }
 
-func TestAPoolsMemoryIsLimitedInBytesAndAFloodLeavesOthersTheirPart(t *testing.T) {
-	p, w := newHarbor("flood", "other-flood", "rollup")
-	w.Wait(4 * time.Minute) // The ledgers have tokens for gigabytes.
-	var blobs []chain.Blob
+// harborPool takes batches of 8 MiB, which share nearly all their bytes.
+type harborPool struct {
+	*pool.Pool
+	w      *poststest.World
+	blobs  []chain.Blob
+	client pool.Client
+}
+
+func newHarborPool() *harborPool {
+	h := &harborPool{}
+	h.Pool, h.w = newHarbor("flood", "other-flood", "rollup")
 	for i := range 64 {
-		blobs = append(blobs, chaintest.Blob(fmt.Appendf(make([]byte, chain.MaxBlobSize-2), "%02d", i)))
+		h.blobs = append(h.blobs, chaintest.Blob(fmt.Appendf(make([]byte, chain.MaxBlobSize-2), "%02d", i)))
 	}
-	client := pool.Client(0)
-	fill := func(ns chain.Namespace) (mib int) {
-		for ; ; mib += 8 {
-			client++
-			if p.Submit(w, client, ns, append(blobs[:64:64], w.NewBlobs(1)...)); p.Answers() != nil {
-				return mib
-			}
+	return h
+}
+
+// submit reports whether a client's batch is taken.
+func (h *harborPool) submit(ns chain.Namespace) bool {
+	h.client++
+	h.Submit(h.w, h.client, ns, append(h.w.NewBlobs(1), h.blobs...))
+	return h.Answers() == nil
+}
+
+// fill has a follower hand batches over until one is refused.
+func (h *harborPool) fill(ns chain.Namespace) (mib int) {
+	for ; ; mib += 8 {
+		blobs := append(h.w.NewBlobs(1), h.blobs...)
+		if h.Adopt(h.w, standbys[0], h.w.Signed(h.w.Key, 0, pool.Refs(ns, blobs)), &wire.Post{Blobs: blobs}) != nil {
+			return mib
 		}
 	}
-	flood, other, rollup, newcomer := fill("flood"), fill("other-flood"), fill("rollup"), fill("newcomer")
+}
+
+func TestAPoolsMemoryIsLimitedInBytesAndAFloodLeavesOthersTheirPart(t *testing.T) {
+	h := newHarborPool()
+	h.w.Wait(4 * time.Minute) // The ledgers have tokens for gigabytes.
+	flood, other, rollup, newcomer := h.fill("flood"), h.fill("other-flood"), h.fill("rollup"), h.fill("newcomer")
 	if flood < 200 || rollup < 25 || flood+other+rollup+newcomer > 448 {
 		t.Errorf("they have %d, %d, %d and %d MiB", flood, other, rollup, newcomer)
+	}
+}
+
+func TestClientsThatHangUpLeaveNoMoreThanAPoolsMemory(t *testing.T) {
+	h := newHarborPool()
+	h.w.Wait(4 * time.Minute)
+	for i := range 90 {
+		h.submit([]chain.Namespace{"flood", "other-flood", "rollup"}[i%3])
+		if h.Forget(h.client); 8*h.Len() > 256+8 {
+			t.Fatalf("it has %d MiB", 8*h.Len())
+		}
+	}
+}
+
+func TestABurstWithinAShareIsNotRefusedHoweverFullThePoolsAre(t *testing.T) {
+	h := newHarborPool()
+	for _, ns := range []chain.Namespace{"junk", "flood", "other-flood"} {
+		h.fill(ns)
+	}
+	for mib := 0; mib < 2*64; mib += 8 {
+		if !h.submit("rollup") {
+			t.Fatalf("its entry node refuses it after %d MiB", mib)
+		}
+	}
+	h.w.Shares().Commit(h.w.Header(pool.Refs("rollup", h.blobs)...), nil)
+	handovers, _ := h.HandOver(h.w, standbys[:1], 1, timing.MaxLag)
+	for _, m := range handovers {
+		h.Refused(h.w, order.ID(m.Message.Signed.Author, m.Message.Signed.Refs), standbys[0], standbys[:1])
+	}
+	if answers := h.Answers(); len(handovers) < 32 || answers != nil {
+		t.Errorf("once its standbys have refused %d posts, its clients get %v", len(handovers), answers)
 	}
 }
 

@@ -37,6 +37,8 @@ type Turn struct {
 	Patient bool
 	// AtOnce means that few such posts are waited for, unless the block has only posts that were given to it ahead. Hurried means that it has named another.
 	AtOnce, Hurried bool
+	// Ahead means that its parent is not sealed yet.
+	Ahead bool
 	// Gathers means that other origins may be about to give older posts, so none is declined yet.
 	Gathers bool
 	// Lot is a random number that no origin knows.
@@ -118,7 +120,9 @@ func (q *Queue) Plan(w World, t Turn) Plan {
 	wanted := p.arrange(posts, t, p.mayCome)
 	room := t.Room
 	t.Room = t.roomFor(q.charter, wanted)
-	draw(p, owed, p.request(owed, wanted, t.Room))
+	lacking := p.request(owed, wanted, t.Room)
+	p.hedge(owed, lacking, t)
+	draw(p, owed, lacking)
 	// A block that has a rollup's post waits only for more of those, or offers without bytes would delay it in every round.
 	// It also waits for a batch whose turn it is, which could not fit once that post was named.
 	serves := slices.ContainsFunc(wanted, (*order.Post).Reserved) || slices.ContainsFunc(t.Taken, p.hasShare)
