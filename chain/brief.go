@@ -249,9 +249,11 @@ func appendBrief(b []byte, h *Header) []byte {
 }
 
 func readBrief(r *reader) *Brief {
-	r.require(r.uint8() == 0 && Version(r.uint8()) == CurrentVersion)
+	r.require(r.uint8() == 0)
+	version := Version(r.uint8())
+	r.require(version > 0 && version <= CurrentVersion)
 	b := &Brief{
-		Version: CurrentVersion, ChainID: r.name(), Validators: r.hash(), Charter: r.succession(), Height: r.uint64(), Parent: r.hash(),
+		Version: version, ChainID: r.name(), Validators: r.hash(), Charter: r.succession(), Height: r.uint64(), Parent: r.hash(),
 		Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: r.duration(), Uptime: r.duration(), Pause: r.duration(),
 		Doubt: r.doubt(), Registry: r.succession(), Round: r.round(), Proposer: r.validator(), Echo: r.uint64(),
 		Heard: r.set(), Missed: r.set(), Complaints: r.set(),

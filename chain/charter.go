@@ -59,9 +59,6 @@ type Member struct {
 	Power  uint64
 }
 
-// firstChartersVersion also covers the headers of version 0 with which a migrated chain begins.
-const firstChartersVersion Version = 1
-
 // firstCharter checks the validators of a genesis. The result has no ID yet.
 func (g *Genesis) firstCharter() (*Charter, error) {
 	ch := &Charter{Genesis: g, MaxBlobs: g.MaxBlobs, BlockBytes: g.blockBytes(), Retention: g.Retention, Operator: g.Operator}

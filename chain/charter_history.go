@@ -146,13 +146,16 @@ func (b Block) Link() (Link, bool) {
 func (ch *Charter) Link() Link { return ch.link }
 
 // LinksAfter returns those of the charters that follow the one with a number: at most so many, of at most so many bytes, but the first in any case.
+// They end with one that raises the version, since an earlier release can read that far, and so learns which release it needs.
 func (g *Genesis) LinksAfter(number uint64, most, bytes int) (links []Link) {
 	all := g.charters()
 	for _, ch := range all[min(number, uint64(len(all)-1))+1:] {
 		if bytes -= len(ch.link.Append(nil)); len(links) > 0 && (bytes < 0 || len(links) == most) {
 			break
 		}
-		links = append(links, ch.link)
+		if links = append(links, ch.link); ch.Version > ch.previous.Version {
+			break
+		}
 	}
 	return links
 }

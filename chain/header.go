@@ -6,15 +6,6 @@ import (
 	"time"
 )
 
-// Version names a header's layout and rules. It never falls along a chain.
-type Version uint8
-
-// CurrentVersion is that of every header that this release builds. Version 0 is in unversioned.go.
-const CurrentVersion Version = 1
-
-// ErrNewerVersion means that a header was made by a later release.
-var ErrNewerVersion = errors.New("the header's version needs a newer release of Barge")
-
 // Header is everything that validators agree on about a block. Once built it
 // is shared freely and never changed.
 type Header struct {
@@ -82,7 +73,7 @@ func (ch *Charter) Extend(parent Anchor, draft Header) *Header {
 		draft.Rows, draft.Skips, draft.Skipped = ch.bareRows(draft.Blobs), nil, nil
 	}
 	draft.summarise()
-	draft.Version, draft.ChainID, draft.Validators = CurrentVersion, ch.ChainID, ch.validatorsHash
+	draft.Version, draft.ChainID, draft.Validators = ch.Version, ch.ChainID, ch.validatorsHash
 	draft.Charter = ch.successionAt(parent.Height + 1)
 	draft.Height, draft.Parent = parent.Height+1, parent.Hash
 	draft.Slot = ch.slot(parent, draft.Time, ch.WeightOf(draft.Blobs))
@@ -155,7 +146,7 @@ func DecodeHeader(data []byte) (*Header, error) {
 	})
 }
 
-// decodeVersion decodes a header of any version. The function reads the current one.
+// decodeVersion decodes a header of any version. The function reads all but version 0.
 func decodeVersion(data []byte, read func(*reader) *Header) (*Header, error) {
 	switch {
 	case isUnversioned(data):

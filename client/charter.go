@@ -189,6 +189,9 @@ func (c *Client) prepareFor(ctx context.Context, n Node, b Block) error {
 	if !isKnown() {
 		_ = c.learnFrom(ctx, n) // The block's check says what is wrong.
 	}
+	if err := c.genesis.CharterAt(b.Height).CheckVersion(); err != nil {
+		return err
+	}
 	if b.Certificate.Era <= c.calendar.ordered() {
 		return nil
 	}

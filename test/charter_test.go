@@ -25,14 +25,15 @@ type assembly struct {
 	*harness.Network
 	t        *testing.T
 	operator string // the file of its key
+	binary   string
 }
 
 func convene(t *testing.T, n *harness.Network) *assembly {
-	return &assembly{n, t, filepath.Join(n.Dir, "operator.key")}
+	return &assembly{n, t, filepath.Join(n.Dir, "operator.key"), harness.Binary(t)}
 }
 
 func (a *assembly) try(at *devnet.Process, args ...string) (string, error) {
-	return harness.Barge(a.t, append(args, "--node", at.API, "--genesis", filepath.Join(a.Dir, home.GenesisFile))...)
+	return harness.Run(a.t, a.binary, append(args, "--node", at.API, "--genesis", filepath.Join(a.Dir, home.GenesisFile))...)
 }
 
 func (a *assembly) run(at *devnet.Process, args ...string) string {
@@ -153,6 +154,7 @@ func TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts(t *testing.T) {
 		}
 		return nil
 	})
+	stops := []func() []chain.Receipt{postWithoutRetries(t, old[0]), postWithoutRetries(t, heirs[1]), postWithoutRetries(t, entry)}
 	n.Start(heirs[0])
 	replaced := a.awaitCharter(1, slices.Concat(heirs, old[:3], devnet.Fleet{entry})...)
 	for _, p := range heirs {
@@ -161,13 +163,17 @@ func TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts(t *testing.T) {
 	n.WaitStatus(old[0], "follows", func(s client.Status) bool { return s.Role == string(home.Follower) && s.State == client.Live })
 	t.Logf("the first block of the new validators came %s after the last of the old", a.gapAt(entry, replaced.FromHeight))
 	load.WaitSaved(5)
+	var saved []chain.Receipt
+	for _, stop := range stops {
+		saved = append(saved, stop()...)
+	}
 
 	n.Kill(old[1:3]...)
 	a.approve(a.propose(heirs[0], "--set", "max_blobs=4096", "--set", "block_bytes=64MiB", "--set", "retention=1h"), heirs...)
 	grown := a.awaitCharter(2, append(heirs[:4:4], entry)...)
 	t.Logf("the first large block came %s after the last small one", a.gapAt(entry, grown.FromHeight))
 	load.WaitSaved(5)
-	saved := load.Stop()
+	saved = append(saved, load.Stop()...)
 	n.Kill(old[0])
 
 	// No first validator is left. One node has been away since before the migration, and one validator has lost its data.

@@ -1,10 +1,13 @@
 package test
 
 import (
+	"context"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -14,12 +17,13 @@ import (
 // expectRotation rotates the keys in a home, and has the chain need the validator before and after a restart.
 func expectRotation(t *testing.T, n *harness.Network, p *devnet.Process, keys home.Dir) {
 	t.Helper()
-	load := n.Load(n.Validators[2:]...)
+	load, stopPosting := n.Load(n.Validators[2:]...), postWithoutRetries(t, p)
 	_, err := harness.Barge(t, "charter", "rotate", "--home", string(keys), "--node", n.Validators[3].API)
 	n.Must(err)
 	old := n.Genesis.Validators[0].Key
 	n.WaitStatus(p, "votes under another key", func(s client.Status) bool { return isVoting(s) && s.Key != old })
-	saved := load.Stop()
+	n.WaitBlocks(3, p)
+	saved := append(load.Stop(), stopPosting()...)
 	n.Kill(n.Validators[1])
 	n.WaitBlocks(3, p)
 	n.Kill(p)
@@ -32,6 +36,29 @@ func expectRotation(t *testing.T, n *harness.Network, p *devnet.Process, keys ho
 	_, err = n.Genesis.Learn(links[0])
 	n.Must(err)
 	n.Check(saved, p, n.Validators[2])
+}
+
+// postWithoutRetries always has a post waiting at a node, and fails the test if one gets no receipt.
+func postWithoutRetries(t *testing.T, p *devnet.Process) (stop func() []chain.Receipt) {
+	var saved []chain.Receipt
+	var posting sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	posting.Go(func() {
+		for ctx.Err() == nil {
+			receipt, err := harness.Client(p).Post(t.Context(), "unbroken", harness.RandomBytes(100))
+			if err != nil {
+				t.Errorf("a post at %s: %v", p.Name, err)
+				return
+			}
+			saved = append(saved, receipt)
+		}
+	})
+	t.Cleanup(posting.Wait)
+	return func() []chain.Receipt {
+		cancel()
+		posting.Wait()
+		return saved
+	}
 }
 
 func withFastBlocks(o *devnet.Options) { o.BlockInterval = 100 * time.Millisecond }

@@ -6,6 +6,7 @@
 package harness
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,6 +18,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"github.com/barge-chain/barge/chain"
 )
 
 var binaryDir string
@@ -62,12 +65,43 @@ var build = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
+	return compile("barge")
+})
+
+// NextBinary is [Binary] for a release that knows one more version of the protocol. Its source differs in that constant alone.
+func NextBinary(t testing.TB) string {
+	t.Helper()
+	Binary(t)
+	path, err := buildNext()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+var buildNext = sync.OnceValues(func() (string, error) {
+	source, edited, overlay := filepath.Join(Root(), "chain", "version.go"), filepath.Join(binaryDir, "version.go"), filepath.Join(binaryDir, "overlay.json")
+	text, err := os.ReadFile(source)
+	if err != nil {
+		return "", err
+	}
+	declaration := func(v chain.Version) []byte { return fmt.Appendln(nil, "const CurrentVersion Version =", v) }
+	if err := errors.Join(
+		os.WriteFile(edited, bytes.Replace(text, declaration(chain.CurrentVersion), declaration(chain.CurrentVersion+1), 1), 0o600),
+		os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, source, edited), 0o600),
+	); err != nil {
+		return "", err
+	}
+	return compile("barge-next", "-overlay", overlay)
+})
+
+func compile(name string, flags ...string) (string, error) {
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	path := filepath.Join(binaryDir, "barge")
-	out, err := exec.Command("go", "-C", Root(), "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-o", path, "./cmd/barge").CombinedOutput()
+	path := filepath.Join(binaryDir, name)
+	out, err := exec.Command("go", slices.Concat([]string{"-C", Root(), "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-o", path}, flags, []string{"./cmd/barge"})...).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build barge: %w\n%s", err, out)
 	}
 	return path, nil
-})
+}

@@ -265,7 +265,11 @@ func Retry(check func() error) error {
 // Barge runs the binary to its end, and returns all that it printed.
 func Barge(t testing.TB, args ...string) (string, error) {
 	t.Helper()
-	binary := Binary(t)
+	return Run(t, Binary(t), args...)
+}
+
+// Run is [Barge] for another build.
+func Run(t testing.TB, binary string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	defer cancel()
 	out, err := exec.CommandContext(ctx, binary, args...).CombinedOutput()

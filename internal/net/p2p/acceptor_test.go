@@ -121,7 +121,7 @@ func TestAStolenKnockOpensNoSession(t *testing.T) {
 		if l.Conn, err = victim.knock(socket, target.key); err != nil {
 			t.Fatal(err)
 		}
-		if l.Conn, err = thief.identity.secure(t.Context(), l.Conn, target.key, false); err == nil {
+		if l.Conn, err = thief.identity.Load().secure(t.Context(), l.Conn, target.key, false); err == nil {
 			_, err = thief.greet(l, false, func() {})
 		}
 		if err == nil || errors.Is(err, errRefused) != want {

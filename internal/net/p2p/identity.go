@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
@@ -25,6 +26,10 @@ type identity struct {
 	// issuer, so a session does not depend on either side's wall clock.
 	certificate tls.Certificate
 	exchange    []byte // the key for X25519
+
+	forwards []chain.Forward // from the node's earlier keys to this one
+	// expected has the proof to expect from each validator and each ticket's holder that has called.
+	expected sync.Map // chain.PublicKey to [32]byte
 }
 
 // link is an encrypted connection to the holder of a key.
@@ -32,6 +37,7 @@ type link struct {
 	net.Conn
 	socket *socket
 	key    chain.PublicKey
+	own    *identity // by which this node has proved itself
 }
 
 // Close skips TLS's farewell, which could wait for the peer.

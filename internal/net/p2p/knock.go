@@ -15,14 +15,15 @@ const accepted = 0
 // knock sends this node's knock, and returns the connection on which to start
 // TLS. It does not wait for the answer, so knocking adds no round trip.
 func (n *Network) knock(socket net.Conn, peer chain.PublicKey) (net.Conn, error) {
-	proof, _, err := n.identity.proofs(peer)
+	identity := n.identity.Load()
+	proof, _, err := identity.proofs(peer)
 	if err != nil {
 		return nil, err
 	}
 	hello := n.hello
 	_, err = socket.Write(wire.EncodeKnock(wire.Knock{
 		Protocol: hello.Protocol, Genesis: hello.Genesis, Proof: proof,
-		Ticket: chain.Ticket{Name: hello.Contact.Name, Key: n.identity.public, Signature: hello.Ticket},
+		Ticket: chain.Ticket{Name: hello.Contact.Name, Key: identity.public, Signature: hello.Ticket},
 	}))
 	return &knocked{Conn: socket, network: n, peer: peer}, err
 }

@@ -30,15 +30,14 @@ const maxForwards = 16
 // succession lets a node that has been away reach a contact that has replaced its network key. A knock at
 // the old key is refused, and the refusal comes with that key's own word for the new one.
 type succession struct {
-	own     []chain.Forward
 	changed func()
 	keys    sync.Map // chain.PublicKey to chain.PublicKey: the successors of contacts
 }
 
 // explain returns what follows the byte of a knock's refusal.
-func (s *succession) explain(reason refusal) (data []byte) {
+func (id *identity) explain(reason refusal) (data []byte) {
 	if reason == otherKey {
-		for _, f := range s.own[max(0, len(s.own)-maxForwards):] {
+		for _, f := range id.forwards[max(0, len(id.forwards)-maxForwards):] {
 			data = f.Append(data)
 		}
 	}

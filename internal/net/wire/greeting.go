@@ -8,8 +8,16 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire/pb"
 )
 
-// Protocol names this version of the messages. Nodes that differ in it do not talk.
-const Protocol = "/barge/7"
+// Protocol names the latest version of the messages that this release knows. Which of them it sends depends on the charter's [chain.Version].
+var Protocol = protocolOf(chain.CurrentVersion)
+
+// protocolOf counts on from the six protocols that came before versions.
+func protocolOf(v chain.Version) string { return fmt.Sprint("/barge/", 6+int(v)) }
+
+// IsNeighbour reports whether this release talks to one with some [Protocol]: its own, the one before, or the next.
+func IsNeighbour(protocol string) bool {
+	return protocol == Protocol || protocol == protocolOf(max(1, chain.CurrentVersion-1)) || protocol == protocolOf(chain.CurrentVersion+1)
+}
 
 const maxVersion = 64
 

@@ -158,19 +158,19 @@ func (d Dir) giveToOwner(paths ...string) error {
 const ForwardsFile = "forwards.json"
 
 // Forwards returns those, after adding one from each earlier key that the home still has. It returns them even if they cannot be kept.
-func (h *Home) Forwards() (forwards []chain.Forward, _ error) {
+func (h *Home) Forwards(present chain.PublicKey) (forwards []chain.Forward, _ error) {
 	path := filepath.Join(h.StateDir(), ForwardsFile)
 	if err := ReadJSON(path, &forwards); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	kept, current := len(forwards), h.lastUse(h.Key.Public())
+	kept, current := len(forwards), h.lastUse(present)
 	for _, file := range append(h.Dir.keyFiles(Network), h.Dir.Path(KeyFile)) {
 		old, err := ReadKey(file)
 		if err != nil {
 			return forwards, err
 		}
-		if last := h.lastUse(old.Public()); last != nil && current != nil && last.Number < current.Number && h.Genesis.Follow(old.Public(), forwards) != h.Key.Public() {
-			forwards = append(forwards, h.Genesis.SignForward(old, h.Key.Public()))
+		if last := h.lastUse(old.Public()); last != nil && current != nil && last.Number < current.Number && h.Genesis.Follow(old.Public(), forwards) != present {
+			forwards = append(forwards, h.Genesis.SignForward(old, present))
 		}
 	}
 	if len(forwards) == kept {

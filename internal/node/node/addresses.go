@@ -34,13 +34,25 @@ type locator struct {
 }
 
 func (n *node) newLocator() *locator {
-	h, began := n.home, processStart()
+	l := &locator{node: n, twin: make(chan error, 1)}
+	l.setKey(n.home.Key)
+	return l
+}
+
+// setKey has the node sign its address and its presence with a key. It must have no session.
+func (l *locator) setKey(key chain.PrivateKey) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n, h, began := l.node, l.node.home, processStart()
 	kept, err := h.Addresses()
+	if l.book != nil {
+		kept, err = l.book.All(), nil
+	}
 	if err != nil {
 		n.log.Warn("cannot read where nodes have moved to, so this node knows only its contacts until a peer tells it", "error", err.Error())
 	}
 	config := addresses.Config{
-		Genesis: h.Genesis, Key: h.Key, Advertise: n.network.Self().Address, Sequence: uint64(max(1, n.clock.read().Time)), Send: n.network.Send,
+		Genesis: h.Genesis, Key: key, Advertise: n.network.Self().Address, Sequence: uint64(max(1, n.clock.read().Time)), Send: n.network.Send,
 		IsMember: func(key chain.PublicKey) bool {
 			return h.Genesis.NewestCharter().IndexOf(key) >= 0 || n.charter().IndexOf(key) >= 0
 		},
@@ -49,16 +61,14 @@ func (n *node) newLocator() *locator {
 	for _, c := range h.Contacts() {
 		config.Contacts = append(config.Contacts, c.Key)
 	}
-	return &locator{
-		node: n, twin: make(chan error, 1), book: addresses.NewBook(config, kept),
-		watch: addresses.NewWatch(h.Genesis, h.Key, max(1, rand.Uint64()), func() time.Duration { return monotonic.Now().Sub(began) }),
-	}
+	l.book = addresses.NewBook(config, kept)
+	l.watch = addresses.NewWatch(h.Genesis, key, max(1, rand.Uint64()), func() time.Duration { return monotonic.Now().Sub(began) })
 }
 
 // contacts returns whom a replica is to dial under a charter. For a validator that is every member, also
 // one that the configuration lacks: its address comes from the peers. A member that has replaced its key is known by its name.
 func (n *node) contacts(charter *chain.Charter) []wire.Contact {
-	contacts, isValidator := n.home.Contacts(), charter.IndexOf(n.home.Key.Public()) >= 0
+	contacts, isValidator := n.home.Contacts(), charter.IndexOf(n.key()) >= 0
 	for _, v := range charter.Validators {
 		switch i := slices.IndexFunc(contacts, func(c wire.Contact) bool { return c.Name == v.Name }); {
 		case slices.ContainsFunc(contacts, func(c wire.Contact) bool { return c.Key == v.Key }):

@@ -20,7 +20,7 @@ func (n *node) charter() *chain.Charter {
 	return n.home.Charter() // The store is not open yet.
 }
 
-func (n *node) role() home.Role { return home.RoleUnder(n.charter(), n.home.Key.Public()) }
+func (n *node) role() home.Role { return home.RoleUnder(n.charter(), n.key()) }
 
 func (n *node) Charters() charters.State { return n.view.status().Charters }
 
@@ -38,13 +38,9 @@ func (n *node) observeCharter(event replica.Event) {
 	ch := n.home.Genesis.CharterAt(event.Height)
 	if event.Kind == replica.CharterLearned {
 		n.network.SetCharter(n.charter())
-		n.log.Info("knows a charter", "number", ch.Number, "id", ch.ID, "from_height", ch.From, "role", home.RoleUnder(ch, n.home.Key.Public()))
-		if ch.Version > chain.CurrentVersion {
-			n.log.Error("this node will stop at that charter, which needs a newer release", "release", ch.Release, "from_height", ch.From)
-		}
+		n.log.Info("knows a charter", "number", ch.Number, "id", ch.ID, "from_height", ch.From, "role", home.RoleUnder(ch, n.home.NetworkKeyUnder(ch).Public()))
 		return
 	}
-	n.followKey(ch)
 	n.inForce.Store(ch)
 	n.network.SetCharter(ch)
 	n.roster.SetCharter(ch)

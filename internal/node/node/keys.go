@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"time"
 
@@ -14,15 +13,36 @@ import (
 // eraseEvery is how often a node looks for keys that have been retired for a window.
 const eraseEvery = 10 * time.Second
 
-// errNewNetworkKey has the node start afresh within its process, since every session names it by that key.
-var errNewNetworkKey = errors.New("a charter has replaced this node's network key")
-
-// followKey ends the node's run if a charter that has begun knows it by another key.
-func (n *node) followKey(ch *chain.Charter) {
-	if key := n.home.NetworkKeyUnder(ch).Public(); key != n.home.Key.Public() {
-		n.log.Info("starting again under a new network key", "key", key)
-		n.stop(errNewNetworkKey)
+// adoptKey has all but the replica go by the network key that a charter knows the node by.
+func (n *node) adoptKey(ch *chain.Charter) (chain.PrivateKey, error) {
+	key := n.home.NetworkKeyUnder(ch)
+	if key.Public() == n.key() {
+		return key, nil
 	}
+	n.log.Info("going by a new network key", "key", key.Public())
+	if err := n.network.SetKey(key, n.forwards(key)); err != nil {
+		return key, err
+	}
+	n.roster.SetKey(key.Public())
+	n.locator.setKey(key)
+	return key, nil
+}
+
+// key returns the network key that the node goes by.
+func (n *node) key() chain.PublicKey {
+	if n.network == nil {
+		return n.home.Key.Public()
+	}
+	return n.network.Self().Key
+}
+
+// forwards returns what leads from the node's earlier network keys to one.
+func (n *node) forwards(key chain.PrivateKey) []chain.Forward {
+	forwards, err := n.home.Forwards(key.Public())
+	if err != nil {
+		n.log.Warn("nodes that know only an earlier key of this one may not find it", "error", err.Error())
+	}
+	return forwards
 }
 
 // onSuccessor has a new replica dial a contact by the key that it has named. A node that is live learns of that from the chain.

@@ -32,7 +32,7 @@ func newMetrics(n *node) *metrics {
 	all := prometheus.NewRegistry()
 	all.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	ours, meter := prometheus.WrapRegistererWithPrefix("barge_", all), usage.New(n.home.Genesis, n.Registry)
-	ours.MustRegister(meter, rosterMetrics{n})
+	ours.MustRegister(meter, rosterMetrics{n}, infoMetric{n})
 	r := registry{promauto.With(ours)}
 	r.addChain(n)
 	r.addStatus(n)
@@ -63,12 +63,21 @@ func newMetrics(n *node) *metrics {
 	}
 }
 
+var info = prometheus.NewDesc("info", "Always 1; the labels say which node this is.", []string{"name", "role", "region", "chain_id", "version"}, nil)
+
+// infoMetric is a [prometheus.Collector], since a charter may change the role.
+type infoMetric struct{ node *node }
+
+func (infoMetric) Describe(to chan<- *prometheus.Desc) { to <- info }
+
+func (m infoMetric) Collect(to chan<- prometheus.Metric) {
+	h := m.node.home
+	to <- prometheus.MustNewConstMetric(info, prometheus.GaugeValue, 1, h.Config.Name, string(m.node.role()), h.Config.Region, h.Genesis.ChainID, version.String())
+}
+
 type registry struct{ promauto.Factory }
 
 func (r registry) addChain(n *node) {
-	g := n.home.Genesis
-	r.gauge("info", "Always 1; the labels say which node this is.", func() int { return 1 },
-		"name", n.home.Config.Name, "role", string(n.home.Role()), "region", n.home.Config.Region, "chain_id", g.ChainID, "version", version.String())
 	r.gauge("validators", "Validators in the charter that is in force.", func() int { return len(n.charter().Validators) })
 	r.gauge("charter", "The number of that charter; 0 for that of the genesis.", func() int { return int(n.charter().Number) })
 	r.gauge("height", "The last committed height.", func() int { return int(n.store.Bounds().Tip.Height) })

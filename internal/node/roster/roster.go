@@ -69,6 +69,13 @@ func New(c Config) *Roster {
 	return r
 }
 
+// SetKey says which is the node's own under the next charter.
+func (r *Roster) SetKey(key chain.PublicKey) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.config.Self.Key = key
+}
+
 // SetCharter says who the validators are from now on. It keeps what is known of those that have a session.
 func (r *Roster) SetCharter(ch *chain.Charter) {
 	r.mu.Lock()

@@ -53,8 +53,17 @@ func (d *Desk) Agenda() Agenda {
 	if len(d.agenda) > 0 && (newest != d.reviewed || d.tip.Height >= d.reviewAt) {
 		d.agenda = d.agenda.Under(newest, d.occasion(d.env.Store, d.tip))
 		d.reviewed, d.reviewAt = newest, d.tip.Height+chain.CharterDelay
+		d.warnOfVersions()
 	}
 	return d.agenda
+}
+
+func (d *Desk) warnOfVersions() {
+	for _, note := range d.agenda {
+		if m := note.Proposal; m != nil && m.Version > chain.CurrentVersion {
+			d.env.Logger.Warn("a proposed charter needs a newer release, and this node will stop once that is announced", "release", m.Release, "approvals", len(note.Approvals))
+		}
+	}
 }
 
 // State is what a [Desk] shows to other goroutines.

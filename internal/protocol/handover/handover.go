@@ -13,7 +13,6 @@ package handover
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +30,8 @@ type Config struct {
 	replica.Config
 	// ContactsUnder, if not nil, is asked for each replica's contacts.
 	ContactsUnder func(*chain.Charter) []wire.Contact
+	// AdoptKey, if not nil, has the host go by the network key that a charter knows it by, and returns that. A new one ends all sessions.
+	AdoptKey func(*chain.Charter) (chain.PrivateKey, error)
 	// Nonce returns one that nobody can guess.
 	Nonce func() chain.Hash
 }
@@ -65,21 +66,11 @@ func New(c Config) (*Replica, error) {
 	return r, r.start(replica.CharterFor(g, c.Store.Bounds().Tip.Height, 0))
 }
 
-// NewerVersionError is the error with which a node stops at a charter whose protocol it does not know.
-type NewerVersionError struct{ Charter *chain.Charter }
-
-func (e *NewerVersionError) Error() string {
-	return fmt.Sprintf("from height %d the chain has version %d of the protocol, and this release knows only version %d: install Barge %s or later",
-		e.Charter.From, e.Charter.Version, chain.CurrentVersion, e.Charter.Release)
-}
-
-func (e *NewerVersionError) Unwrap() error { return chain.ErrNewerVersion }
-
 func (r *Replica) start(ch *chain.Charter) error {
-	if ch.Version > chain.CurrentVersion {
-		return &NewerVersionError{ch}
-	}
 	r.charter, r.next, r.host = ch, nil, &tenure{Host: r.config.Host, sessions: r.sessions}
+	if err := r.followKey(ch); err != nil {
+		return err
+	}
 	c := r.config.Config
 	c.Charter, c.Host, c.Fresh = ch, r.host, r.precedes == ch
 	if _, isMember := ch.NameOf(c.Key.Public()); isMember {
@@ -103,6 +94,25 @@ func (r *Replica) start(ch *chain.Charter) error {
 	return nil
 }
 
+func (r *Replica) followKey(ch *chain.Charter) error {
+	if r.config.AdoptKey == nil {
+		return nil
+	}
+	key, err := r.config.AdoptKey(ch)
+	if err == nil && key.Public() != r.config.Key.Public() {
+		r.config.Key, r.config.Self.Key = key, key.Public()
+		r.sessions.forget()
+	}
+	return err
+}
+
+// isMemberOf reports whether a pending charter lists this node, perhaps by a key that it is yet to adopt.
+func (r *Replica) isMemberOf(next *chain.Charter) bool {
+	key := r.config.Key.Public()
+	i := r.charter.IndexOf(key)
+	return next.IndexOf(key) >= 0 || i >= 0 && next.IndexOfName(r.charter.Validators[i].Name) >= 0
+}
+
 // Charter returns the one that the present replica is under.
 func (r *Replica) Charter() *chain.Charter { return r.charter }
 
@@ -118,7 +128,7 @@ func (r *Replica) end(next *chain.Charter) {
 	r.waiting.suspend()
 }
 
-// Advance is [replica.Replica.Advance] for whichever replica is due. It also fails with a [*NewerVersionError].
+// Advance is [replica.Replica.Advance] for whichever replica is due. It also fails with [chain.ErrNewerVersion].
 func (r *Replica) Advance() (wake time.Time, err error) {
 	for r.err == nil {
 		if r.next != nil && r.host.working.Load() > 0 { // It may be writing to the store.
@@ -153,7 +163,7 @@ func (r *Replica) Advance() (wake time.Time, err error) {
 func (r *Replica) inquireAhead() {
 	const againAfter = 8 // heights
 	next, tip := r.charter.Successor(), r.config.Store.Bounds().Tip.Height
-	if next == nil || next == r.precedes || next.IndexOf(r.config.Key.Public()) < 0 || r.askedAt > 0 && tip < r.askedAt+againAfter {
+	if next == nil || next == r.precedes || !r.isMemberOf(next) || r.askedAt > 0 && tip < r.askedAt+againAfter {
 		return
 	}
 	r.askedAt = tip

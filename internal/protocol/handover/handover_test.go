@@ -146,10 +146,15 @@ func TestAPeerGetsOnlySoManyLinksAndGreetings(t *testing.T) {
 
 func TestANodeStopsBeforeAVersionThatItDoesNotKnow(t *testing.T) {
 	first := chaintest.New(4)
-	blocks, _ := first.Amend(first.Anchor(), func(m *chain.Motion) { m.Version, m.Release = chain.CurrentVersion+1, "v9.9" })
-	f := start(t, first, blocks[:len(blocks)-1]...)
-	f.mustHear(f.honest, &wire.Heartbeat{})
-	err := f.hears(f.honest, &wire.Quorum{Proof: blocks[len(blocks)-1].Proof()})
+	blocks, n := first.Amend(first.Anchor(), func(m *chain.Motion) { m.Version, m.Release = chain.CurrentVersion+1, "v9.9" })
+	n.Amend(tipOf(blocks), func(*chain.Motion) {})
+	links := n.LinksAfter(0, wire.MaxLinks, wire.MaxLinkBytes)
+	if _, err := chain.DecodeLink(links[len(links)-1].Append(nil)); err != nil {
+		t.Errorf("it cannot read what it is sent: %v", err)
+	}
+	f := start(t, first)
+	f.mustHear(f.honest, standingOf(n.NewestCharter(), 1))
+	err := f.hears(f.honest, &wire.Charters{Links: links})
 	if !errors.Is(err, chain.ErrNewerVersion) || !strings.Contains(err.Error(), "v9.9") {
 		t.Errorf("got %v", err)
 	}

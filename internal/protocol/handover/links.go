@@ -28,6 +28,8 @@ type links struct {
 const servedEvery = timing.DocumentRetry
 
 // keep makes new charters durable and known to the host. The peers hear of them only then, since they may send larger frames at once.
+//
+// A charter of an unknown version stops the node at once. It could not even sync to the boundary, since it cannot read its peers' commits.
 func (l *links) keep() error {
 	c := l.r.config
 	newest := c.Charter.NewestCharter()
@@ -35,6 +37,9 @@ func (l *links) keep() error {
 		return nil
 	}
 	if err := c.Charters.Keep(newest.Genesis); err != nil {
+		return err
+	}
+	if err := newest.CheckVersion(); err != nil {
 		return err
 	}
 	if l.reported = newest; newest.Number > 0 {

@@ -95,6 +95,12 @@ func (t *sessions) end(key chain.PublicKey) {
 	}
 }
 
+// forget drops all sessions between two replicas.
+func (t *sessions) forget() {
+	clear(t.byKey)
+	t.all, t.strangers = nil, 0
+}
+
 // beginTenure is called before a replica is made.
 func (t *sessions) beginTenure() {
 	t.announce(func(own *wire.Standing) {
@@ -102,13 +108,22 @@ func (t *sessions) beginTenure() {
 			own.Replica++
 		}
 	})
-	for key := range t.dials {
-		t.dials[key] = false
+	for _, key := range chain.SortKeys(slices.Collect(maps.Keys(t.dials))) {
+		if t.dials[key] = false; hasOtherKey(t.r.charter, t.r.charter, key) {
+			delete(t.dials, key)
+			t.r.config.Host.Hangup(key)
+		}
 	}
 	for _, s := range t.all {
 		s.isAttached = false
 		t.setFooting(s, uninformed)
 	}
+}
+
+// hasOtherKey reports whether ch lists the member that another charter knows by some key, and not by that one.
+func hasOtherKey(ch, knowing *chain.Charter, key chain.PublicKey) bool {
+	name, _ := knowing.NameOf(key)
+	return ch.IndexOf(key) < 0 && ch.IndexOfName(name) >= 0
 }
 
 // contactsUnder returns the node's contacts, and besides those the members of a charter that are connected.
@@ -254,7 +269,7 @@ func (t *sessions) tendDials() {
 	host, self := t.r.config.Host, t.r.config.Key.Public()
 	if next := t.r.charter.Successor(); next != nil && next.IndexOf(self) >= 0 {
 		for _, c := range t.contactsUnder(next) {
-			if _, isDialed := t.dials[c.Key]; !isDialed && c.Key != self && next.IndexOf(c.Key) >= 0 {
+			if _, isDialed := t.dials[c.Key]; !isDialed && c.Key != self && next.IndexOf(c.Key) >= 0 && !hasOtherKey(t.r.charter, next, c.Key) {
 				t.dials[c.Key] = false
 				host.Dial(c)
 			}

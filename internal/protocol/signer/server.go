@@ -109,6 +109,9 @@ func (v *Server) open(r *OpenRequest, reply *Reply) error {
 	if charter == nil || charter.ID != r.ID {
 		return refuse("it does not know the node's charter %d: check that both have the same genesis", r.Number)
 	}
+	if err := charter.CheckVersion(); err != nil {
+		return refusal{err}
+	}
 	member := charter.IndexOfName(v.config.Name)
 	if member < 0 {
 		return refuse("it signs for %s, who is no validator under charter %d", v.config.Name, r.Number)

@@ -1,0 +1,39 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Version names the protocol's rules: a header's layout, what makes a block valid, and the messages between nodes.
+// A header has that of its charter, so new rules begin at a charter's first height. It never falls along a chain.
+//
+// A release keeps the rules of every earlier version for checking history, and takes part under the one before its own too.
+// So code goes by [Charter.Version] or [Header.Version], and never by [CurrentVersion].
+type Version uint8
+
+// CurrentVersion is the latest that this release knows. Version 0 is in unversioned.go.
+const CurrentVersion Version = 1
+
+// firstChartersVersion also covers the headers of version 0 with which a migrated chain begins.
+const firstChartersVersion Version = 1
+
+// ErrNewerVersion means that a header or a charter was made by a later release.
+var ErrNewerVersion = errors.New("the header's version needs a newer release of Barge")
+
+// CheckVersion fails, with an error that wraps [ErrNewerVersion] and names the release to install, unless this one knows ch's version.
+func (ch *Charter) CheckVersion() error {
+	if ch.Version > CurrentVersion {
+		return newerVersionError{ch}
+	}
+	return nil
+}
+
+type newerVersionError struct{ charter *Charter }
+
+func (e newerVersionError) Error() string {
+	return fmt.Sprintf("from height %d the chain has version %d of the protocol, and this release knows only version %d: install Barge %s or later",
+		e.charter.From, e.charter.Version, CurrentVersion, e.charter.Release)
+}
+
+func (newerVersionError) Unwrap() error { return ErrNewerVersion }
