@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -37,6 +38,8 @@ type Charter struct {
 	issuers   []PublicKey          // the operators whose tickets stand, the newest first
 	former    map[PublicKey]string // the names of all earlier members, by network key
 
+	shortestRetention time.Duration // of this one and all before it
+
 	validatorsHash Hash
 	totalPower     uint64
 	keys           []*ed25519.ExpandedPublicKey                 // the voting keys
@@ -63,6 +66,7 @@ type Member struct {
 func (g *Genesis) firstCharter() (*Charter, error) {
 	ch := &Charter{Genesis: g, MaxBlobs: g.MaxBlobs, BlockBytes: g.blockBytes(), Retention: g.Retention, Operator: g.Operator}
 	ch.Version, ch.approved, ch.issuers = firstChartersVersion, ch, []PublicKey{g.Operator}
+	ch.shortestRetention = g.Retention.Duration
 	for _, v := range g.Validators {
 		ch.Validators = append(ch.Validators, Member{Name: v.Name, Key: v.Key, VotingKey: v.Key, BLSKey: v.BLSKey, Power: v.Power})
 	}

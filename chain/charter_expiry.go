@@ -24,7 +24,7 @@ func (ch *Charter) HasExpiredBy(height uint64, uptime time.Duration) bool {
 // Elapsed time passes at least as fast, and has no such bound: one outage adds an hour.
 func (ch *Charter) windowLeftBefore(window time.Duration, height uint64, uptime time.Duration) time.Duration {
 	began := ch.link.Header.Uptime + 2*CharterDelay*ch.BlockInterval.Duration
-	return ch.WindowLeft(window, Anchor{Height: ch.From, Elapsed: began, Uptime: began}, Anchor{Height: height, Elapsed: uptime, Uptime: uptime})
+	return ch.timeLeft(window, Anchor{Height: ch.From, Elapsed: began, Uptime: began}, Anchor{Height: height, Elapsed: uptime, Uptime: uptime})
 }
 
 // expiry is how many charters are known to have expired, from the first on.

@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,5 +54,37 @@ func TestNoOrderReturnsToACharterThatHasExpired(t *testing.T) {
 	}
 	if err := errors.Join(order(2, n.From-1), order(1, 1)); err != nil {
 		t.Errorf("one that needs no retired key, or that the chain has gone by: %v", err)
+	}
+}
+
+func TestBlocksKeepTheirOwnRetentionAndExpireInOrder(t *testing.T) {
+	n := chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = 5 * time.Second })
+	anchors := []chain.Anchor{n.Anchor()}
+	for _, seconds := range []time.Duration{300, 5, 400, 100, 100, 20} {
+		var blocks []chain.Block
+		blocks, n = n.Amend(anchors[len(anchors)-1], func(m *chain.Motion) { m.Retention.Duration = seconds * time.Second })
+		for _, b := range blocks {
+			anchors = append(anchors, b.Header().Anchor())
+		}
+	}
+	earliest := 1
+	for range 400 {
+		tip := n.Header(anchors[len(anchors)-1], "").Anchor()
+		anchors, earliest = append(anchors, tip), 1
+		for height := 1; height < int(tip.Height); height++ {
+			next := anchors[height+1]
+			if n.IsPastDate(next, tip) && slices.ContainsFunc(anchors[1:height+1], func(a chain.Anchor) bool { return tip.Time.Sub(a.Time) <= n.CharterAt(a.Height).Retention.Duration }) {
+				t.Fatalf("at %d a node may refuse block %d, and so one within its window", tip.Height, height)
+			}
+			if !n.Expired(next, tip) {
+				continue
+			}
+			if earliest++; earliest != height+1 || tip.Time.Sub(next.Time) <= n.CharterAt(uint64(height)).Retention.Duration {
+				t.Fatalf("at %d, block %d expires out of order or within its window", tip.Height, height)
+			}
+		}
+	}
+	if kept := len(anchors) - earliest; kept > 30 {
+		t.Errorf("in the end %d blocks are kept", kept)
 	}
 }

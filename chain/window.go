@@ -1,6 +1,9 @@
 package chain
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // This file has the two windows: how long a blob is kept, and how long a repeat
 // of it gets the first receipt. Neither is measured between two dates, because
@@ -96,14 +99,42 @@ func (g *Genesis) margin(window time.Duration) time.Duration {
 //
 // All are measured from next, the block after it, because a locked header may
 // commit long after it was built. tip is any committed block.
-func (g *Genesis) Expired(next, tip Anchor) bool {
-	return g.WindowLeft(g.CharterAt(next.Height-1).Retention.Duration, next, tip) < 0
+//
+// The window is the retention of the block's own charter. Blocks expire in order, so
+// after the retention has fallen, a block also waits for all those that have a longer one.
+func (g *Genesis) Expired(next, tip Anchor) bool { return g.WindowLeft(0, next, tip) < 0 }
+
+// WindowLeft is the rule of [Genesis.Expired] at a node that keeps blocks for some window at least. It
+// returns how long, at least, a healthy chain must run on from tip before the block
+// below next expires there, which is negative once it has.
+func (g *Genesis) WindowLeft(window time.Duration, next, tip Anchor) time.Duration {
+	return g.WindowLeftBy(func(retention time.Duration) time.Duration { return max(window, retention) }, next, tip)
 }
 
-// WindowLeft is the rule of [Genesis.Expired] for a window of any length. It
-// returns how long, at least, a healthy chain must run on from tip before the window that
-// starts at next is over, which is negative once it is.
-func (g *Genesis) WindowLeft(window time.Duration, next, tip Anchor) time.Duration {
+// WindowLeftBy is [Genesis.WindowLeft] for a window that grows with a block's retention.
+func (g *Genesis) WindowLeftBy(window func(retention time.Duration) time.Duration, next, tip Anchor) time.Duration {
+	ch := g.CharterAt(max(next.Height, 1) - 1)
+	return max(g.timeLeft(window(ch.Retention.Duration), next, tip), ch.heldFor(window, tip))
+}
+
+// heldFor returns for how long after tip the blocks of earlier charters, whose retention has since fallen, keep ch's from expiring.
+func (ch *Charter) heldFor(window func(retention time.Duration) time.Duration, tip Anchor) time.Duration {
+	left := time.Duration(math.MinInt64)
+	for shortest := ch.Retention.Duration; ch.previous != nil; ch = ch.previous {
+		if earlier := ch.previous.Retention.Duration; earlier > shortest {
+			left = max(left, ch.windowLeftBefore(window(earlier), tip.Height, tip.Uptime))
+		} else {
+			shortest = earlier
+		}
+	}
+	return left
+}
+
+// ShortestRetention returns that of all the charters that are known. A node that is set to keep more than this may have blocks that others lack.
+func (g *Genesis) ShortestRetention() time.Duration { return g.NewestCharter().shortestRetention }
+
+// timeLeft applies the rule of [Genesis.Expired] to one window.
+func (g *Genesis) timeLeft(window time.Duration, next, tip Anchor) time.Duration {
 	return max(
 		window-(tip.Elapsed-next.Elapsed),
 		window+g.margin(window)-(tip.Uptime-next.Uptime),
@@ -120,8 +151,9 @@ func (g *Genesis) BlocksLeft(window time.Duration, next, tip uint64) time.Durati
 // IsPastDate reports whether the headers allow a node to refuse a block that has not yet [Genesis.Expired]. That rule must hold
 // with nine tenths of the window in uptime, and the chain's date must be past the receipts'. The node must also know that the block [Genesis.HasLasted].
 func (g *Genesis) IsPastDate(next, tip Anchor) bool {
-	window := g.CharterAt(next.Height - 1).Retention.Duration
-	return tip.Elapsed-next.Elapsed > window && tip.Uptime-next.Uptime > window-window/10 && g.BlocksLeft(window, next.Height, tip.Height) < 0 &&
+	ch := g.CharterAt(next.Height - 1)
+	window, isHeld := ch.Retention.Duration, ch.heldFor(func(retention time.Duration) time.Duration { return retention }, tip) >= 0
+	return !isHeld && tip.Elapsed-next.Elapsed > window && tip.Uptime-next.Uptime > window-window/10 && g.BlocksLeft(window, next.Height, tip.Height) < 0 &&
 		tip.receiptDate().Sub(next.receiptDate().Add(next.Pause)) > window
 }
 

@@ -101,7 +101,7 @@ func (f *feeding) post(ctx context.Context, payload chain.Payload) (chain.Payloa
 			continue
 		}
 		isStale := func(piece chain.Receipt) bool {
-			return own.WindowEnd().Sub(piece.WindowEnd()) >= f.Genesis.CharterAt(own.Height).Retention.Duration
+			return f.dateOf(own) >= piece.WindowEnd()
 		}
 		if !slices.ContainsFunc(pieces, isStale) {
 			return m.Receipt(own, pieces), nil
@@ -187,7 +187,7 @@ func (f *feeding) patienceAfter(pieces []chain.Receipt, err error) time.Duration
 	least := 2 * f.Genesis.BlockInterval.Duration
 	switch {
 	case err == nil:
-		spread := slices.MaxFunc(pieces, byHeight).WindowEnd().Sub(slices.MinFunc(pieces, byHeight).WindowEnd())
+		spread := f.dateOf(slices.MaxFunc(pieces, byHeight)).Sub(f.dateOf(slices.MinFunc(pieces, byHeight)))
 		return max(least, min(f.Genesis.RetryWindow()-spread, postTimeout))
 	case hasLeft(err):
 		return 0
@@ -267,4 +267,9 @@ func (f *feeding) send(ctx, wanted context.Context, batch []chain.Blob) ([]chain
 		sleep(wanted, feedPause)
 	}
 	return nil, wanted.Err()
+}
+
+// dateOf returns that of a receipt's block. The ends of two windows cannot be compared, since a charter may have changed the retention between them.
+func (f *feeding) dateOf(r chain.Receipt) chain.Time {
+	return r.WindowEnd().Add(-f.Genesis.CharterAt(r.Height).Retention.Duration)
 }

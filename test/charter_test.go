@@ -283,3 +283,37 @@ func TestAnOrderVoidsTheChartersAboveItsLastBlock(t *testing.T) {
 	_, err = reader.Post(n.Context(), "a", []byte("on the kept branch"))
 	n.Must(err)
 }
+
+func TestALowerRetentionCostsNoEarlierBlobItsWindow(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 2), quickly, func(o *devnet.Options) { o.Retention = 2 * time.Second })
+	a, v, restarted, empty := convene(t, n), n.Validators[0], n.Followers[0], n.Followers[1]
+	var saved []chain.Receipt
+	for i, retention := range []string{"8s", "2s"} {
+		a.approve(a.propose(v, "--set", "retention="+retention), v)
+		a.awaitCharter(uint64(1+i), n.All...)
+		saved = append(saved, n.Post(v, "a", []byte(retention))...)
+	}
+	if out, err := a.try(v, "charter", "propose", "--operator-key", a.operator, "--set", "retention=1s"); err == nil || !strings.Contains(out, "retry window") {
+		t.Errorf("less than the retry window: %s", out)
+	}
+	n.Kill(restarted, empty)
+	n.Must(empty.Wipe())
+	n.Start(restarted, empty)
+	n.WaitReady(restarted, empty)
+	n.Eventually("both blobs have expired everywhere", func() (kept error) {
+		for _, p := range n.All {
+			for _, receipt := range saved {
+				if _, err := harness.Client(p).Blob(n.Context(), receipt.Commitment); !errors.Is(err, client.ErrExpired) {
+					kept = fmt.Errorf("%s answers for block %d with %v", p.Name, receipt.Height, err)
+				} else if time.Now().Before(saved[0].ExpiresAt.Std()) {
+					t.Fatalf("%s has given up block %d within the window of block %d", p.Name, receipt.Height, saved[0].Height)
+				}
+			}
+		}
+		return kept
+	})
+	for _, p := range n.All {
+		n.WaitStatus(p, "keeps only the short window", func(s client.Status) bool { return s.Height-s.EarliestHeight < 100 })
+	}
+}

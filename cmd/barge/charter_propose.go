@@ -39,7 +39,7 @@ a key that is lost, remove the validator and add the new contact.
 
 --set takes any of these:
   max_blobs=N  block_bytes=SIZE   block_bytes follows max_blobs unless it has been set
-  retention=DURATION              it can only rise, and holds for new blocks
+  retention=DURATION              for new blocks; older ones keep theirs, and expire first
   power.NAME=N                    1 for a newcomer
   operator=CONSENT                as 'barge charter consent' prints it for the new key
   tickets=void                    ends the tickets of earlier operators' keys

@@ -40,7 +40,7 @@ func (j *judge) givenUp(n *node, height uint64, at moment) {
 	}
 	// The schedule counts whole intervals, and a block may be sealed a clock bound before its date.
 	rounding := j.genesis.BlockInterval.Duration + 2*j.genesis.ClockBound.Duration
-	if age := at.clock().Sub(e.sealed); !j.holds(Expiry, age+rounding >= j.genesis.Retention.Duration/10*8) {
+	if age := at.clock().Sub(e.sealed); !j.holds(Expiry, age+rounding >= j.genesis.CharterAt(height).Retention.Duration/10*8) {
 		j.breach(Expiry, "at %s, %s had given up block %d, which was only %s old in real time", at, n.name, height, age)
 	}
 }

@@ -31,6 +31,9 @@ func drawCharters(seed uint64) scenario {
 	s.seed, s.history, s.archives, s.writers, s.payloads, s.boundsWork = seed, 0, 0, false, false, false
 	s.faults = append(slices.DeleteFunc(s.faults, func(name string) bool { return slices.Contains(faultsOfTheFirstCharter, name) }), "kill")
 	s.reforms = []string{reforms[seed%uint64(len(reforms))]}
+	if s.reforms[0] == "retention" && seed/uint64(len(reforms))%2 == 0 { // The first is the retry window, which none can be below.
+		s.reforms = append(s.reforms, "less retention")
+	}
 	for d.chance(0.35) {
 		s.reforms = append(s.reforms, oneOf(d, reforms...))
 	}
@@ -227,6 +230,8 @@ func (a *assembly) edit(m *chain.Motion, reform string) {
 		m.BlockBytes = m.MaxBlobs * chain.MaxBlobSize
 	case "retention":
 		m.Retention.Duration *= oneOf[time.Duration](a.dice, 2, 10)
+	case "less retention":
+		m.Retention.Duration = w.chain.RetryWindow()
 	case "operator":
 		a.operator = chaintest.Key(fmt.Sprint("operator after ", m.Seen))
 		a.heirs = append(a.heirs, a.operator)

@@ -36,8 +36,8 @@ const cacheByHeight = 15 * time.Second
 // cacheUntilExpiry lets a cache keep an answer about a block, and not a moment past its window.
 // Only a commitment alone names the same bytes on every branch, so every other route gets [cacheByHeight].
 func (s *server) cacheUntilExpiry(w http.ResponseWriter, r *http.Request, receiptDate chain.Time) {
-	// A block from the future has a whole window at most. The first charter's is the shortest.
-	left := max(0, s.Genesis.Retention.Duration-max(0, s.Backend.Clock().Latest().Sub(receiptDate)))
+	// A block from the future has a whole window at most.
+	left := max(0, s.Genesis.ShortestRetention()-max(0, s.Backend.Clock().Latest().Sub(receiptDate)))
 	rules := "must-revalidate, immutable"
 	if r.PathValue("commitment") == "" {
 		left, rules = min(left, cacheByHeight), "must-revalidate"

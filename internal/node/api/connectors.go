@@ -28,7 +28,7 @@ func (s *server) newHost() *connector.Host {
 		},
 		Unreadable: func(r *http.Request, err error) error { return unlessLate(r, unreadable(err)) },
 		AllowCaching: func(w http.ResponseWriter, r *http.Request, expiresAt chain.Time) {
-			s.cacheUntilExpiry(w, r, expiresAt.Add(-s.Genesis.Retention.Duration))
+			s.cacheUntilExpiry(w, r, expiresAt.Add(-s.Genesis.ShortestRetention()))
 		},
 	}
 }

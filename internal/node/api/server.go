@@ -149,11 +149,11 @@ func (s *server) handler() http.Handler {
 
 // metered makes every request wait for its turn, even one that the mux or the handler will refuse.
 func (s *server) metered(mux http.Handler) http.Handler {
-	keeps := client.KeepsWindow
-	if s.Archive || s.Keep > s.Genesis.NewestCharter().Retention.Duration {
-		keeps = client.KeepsMore
-	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		keeps := client.KeepsWindow
+		if s.Archive || s.Keep > s.Genesis.ShortestRetention() {
+			keeps = client.KeepsMore
+		}
 		// The mux would redirect a path with a doubled slash, such as one with an empty namespace.
 		for strings.Contains(r.URL.Path, "//") {
 			r.URL.Path = strings.ReplaceAll(r.URL.Path, "//", "/")

@@ -24,10 +24,10 @@ func (n *node) newAges() *ages.Watch {
 
 // watchAges moves the start of the window as blocks outlive it. A node that keeps blobs for longer leaves it where an earlier run has put it.
 func (n *node) watchAges(ctx context.Context) error {
-	if s := n.home.Config.Storage; s.Archive || s.Keep.Duration > n.home.Genesis.Retention.Duration {
-		return nil
-	}
 	return n.repeat(ctx, "record the age of its blocks", func() error {
+		if s := n.home.Config.Storage; s.Archive || s.Keep.Duration > n.home.Genesis.ShortestRetention() {
+			return nil
+		}
 		bounds := n.store.Bounds()
 		return n.ages.Tend(bounds.Tip, bounds.Earliest, ages.Now())
 	})

@@ -20,7 +20,7 @@ var errNoRecord = errors.New("no blob was deleted, since the shorter window cann
 
 // keepSpare makes that file, if this store's window could be shortened. A disk that has no room for it does without.
 func (s *Store) keepSpare() error {
-	if s.ownLabel().Window == s.retention() {
+	if !s.keepsMore() {
 		return nil
 	}
 	fs := s.fuse.fs

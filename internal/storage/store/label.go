@@ -121,7 +121,7 @@ func (s *Store) noteCut(tip chain.Hash) error {
 		return err
 	case l == nil:
 		l = &own
-	case l.Window <= own.Window:
+	case !s.outlasts(l.Window, own.Window):
 		return nil
 	}
 	if l.Cut.Tip != tip || l.Cut.Window > own.Window {
@@ -163,7 +163,7 @@ func (s *Store) admit(fs vfs.FS, dir string) error {
 		return s.admitUnlabelled(fs, dir)
 	case l.Genesis != s.genesis.Hash():
 		return s.otherChain(l.Genesis)
-	case l.Window <= s.ownLabel().Window || s.options.Shorten:
+	case !s.outlasts(l.Window, s.ownLabel().Window) || s.options.Shorten:
 		return nil
 	case l.Window == forGood:
 		return shorter("storage.archive")
@@ -186,7 +186,7 @@ func (s *Store) checkIndexFormat(fs vfs.FS, dir string) error {
 // mayBeUnmounted reports whether a store without files of blobs would get a shorter window
 // although its index does not show it to be empty. Its blobs may be on a disk that comes back.
 func (s *Store) mayBeUnmounted(fs vfs.FS, dir string, l *label) bool {
-	if l == nil || l.Genesis != s.genesis.Hash() || l.Window <= s.ownLabel().Window {
+	if l == nil || l.Genesis != s.genesis.Hash() || !s.outlasts(l.Window, s.ownLabel().Window) {
 		return false
 	}
 	probe := newStore(fs, dir, s.genesis, s.options)

@@ -51,7 +51,7 @@ func (s *Store) Widen() error {
 		s.pruning.Lock()
 		defer s.pruning.Unlock()
 		next, window := *s.current.Load(), s.ownLabel().Window
-		if window == s.retention() || next.Oldest() == 1 {
+		if !s.keepsMore() || next.Oldest() == 1 {
 			return nil
 		}
 		oldest, err := firstNot(1, next.Oldest(), func(height uint64) (bool, error) {

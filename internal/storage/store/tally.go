@@ -94,7 +94,7 @@ func (s *Store) markTally(c cut) (marked bool, err error) {
 // clearTally makes its files, if this store's window could be shortened. The index must
 // have recorded any cut that it holds. A disk that has no room for them does without.
 func (s *Store) clearTally() error {
-	if s.ownLabel().Window == s.retention() {
+	if !s.keepsMore() {
 		return nil
 	}
 	has, err := s.readTally()

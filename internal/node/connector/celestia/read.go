@@ -102,7 +102,7 @@ func (e *exchange) frameOf(block connector.Block, receipt chain.Receipt) (_ conn
 		return frame, false, err
 	}
 	g := e.Host.Genesis
-	maxAge := min(2*g.RetryWindow(), g.Retention.Duration/2) // A retry may reuse pieces for one retry window.
+	maxAge := min(2*g.RetryWindow(), g.Retention.Duration/2, g.CharterAt(receipt.Height).Retention.Duration/2) // A retry may reuse pieces for one retry window.
 	if receipt.Manifest {
 		if maxAge >= g.RetryWindow() { // The validators allow no more.
 			return frame, true, nil
