@@ -85,6 +85,14 @@ func TestBenchRestartsAndRefillsNodesUnderLoad(t *testing.T) {
 	}
 }
 
+func TestBenchReplacesValidators(t *testing.T) {
+	t.Parallel()
+	r := runBench(t, "--replace-validators=1,4", "--followers=4", "--block-interval=50ms", "--duration=20s")
+	if len(r.Faults) != 4 || r.Faults[3].Kind != bench.Boundary {
+		t.Errorf("the faults are %v", r.Faults)
+	}
+}
+
 func TestBenchTimesPayloads(t *testing.T) {
 	t.Parallel()
 	text, err := harness.Barge(t, "bench", "--pace=steady", "--block-interval=100ms", "--payloads=1", "--public")

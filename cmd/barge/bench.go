@@ -109,6 +109,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&p.WipeValidators, "wipe-validators", 0, "kill this many validators at once, and start them again without their blocks")
 	seconds(&p.KillAt, "kill-at", 20*time.Second, "when to kill them")
 	seconds(&p.Rolling, "rolling", 0, "stop and start one node after another, this long apart")
+	flags.StringVar(&p.Replace, "replace-validators", "", "replace so many validators by followers, in one change of the charter for each of these `numbers`, such as 40,120")
 	seconds(&p.Outage, "outage", 0, "freeze a third of the validators for this long, which leaves no quorum")
 	seconds(&p.OutageAt, "outage-at", 10*time.Second, "when the outage begins")
 	flags.StringVar(&p.Cut, "cut", "", "for the outage, freeze nothing but cut these `regions` off from the others, such as us-east,us-west")

@@ -113,6 +113,7 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	r.load.Go(func() { r.repeatFault(loading) })
 	r.load.Go(func() { r.roll(loading) })
 	r.load.Go(func() { r.wipe(loading) })
+	r.load.Go(func() { r.replaceValidators(loading) })
 	r.load.Wait()
 	r.awaitEmptyQueue(loading)
 	r.checkReceipts(ctx)

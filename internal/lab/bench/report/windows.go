@@ -76,6 +76,12 @@ func (r *run) events() (all []Window) {
 		add(fmt.Sprintf("burst %d, %s", i+1, b.Name), Seconds(b.At.Seconds()), Seconds(b.Length.Seconds())+bench.BurstAftermath, InBurst, Healthy)
 	}
 	for _, fault := range r.Faults {
+		switch name := fmt.Sprint(fault.Kind, " ", len(all)/2+1); fault.Kind {
+		case bench.Proposal:
+			add(name, fault.At, r.length, Degraded, Degraded)
+		case bench.Boundary:
+			add(name, fault.At, bench.BoundaryAftermath, Degraded, Degraded)
+		}
 		if cmp.Or(p.ProposerFault, p.EntryFault) != "" && (all == nil || fault.At > all[len(all)-1].From+sameFaultInterval) {
 			add(fmt.Sprint(fault.Kind, " ", len(all)+1), fault.At, nodeFailsFor, NodeFails, Degraded)
 		}
