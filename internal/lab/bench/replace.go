@@ -118,8 +118,8 @@ func (a *assembly) approved(ch *chain.Charter, count int) (_ *chain.Change, err 
 	draft, leavers := ch.Propose(0), r.shuffled(members)[:count]
 	for _, leaver := range leavers {
 		i := max(0, slices.IndexFunc(a.outsiders, func(n devnet.Node) bool { return n.Region == leaver.Region }))
-		key := keyOf(a.outsiders[i]).Public()
-		draft.Validators[ch.IndexOfName(leaver.Name)] = chain.Member{Name: a.outsiders[i].Name, Key: key, VotingKey: key, Power: 1}
+		key := keyOf(a.outsiders[i])
+		draft.Validators[ch.IndexOfName(leaver.Name)] = chain.Member{Name: a.outsiders[i].Name, Key: key.Public(), VotingKey: key.Public(), BLSKey: key.BLS().Public(), Power: 1}
 		a.outsiders = slices.Delete(a.outsiders, i, i+1)
 	}
 	a.outsiders = append(a.outsiders, leavers...)
