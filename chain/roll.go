@@ -24,6 +24,17 @@ func (ch *Charter) Attests() bool {
 	return ch.IsQuorum(power)
 }
 
+// HasHandover reports whether the charter before ch attests, and so can hand a contract over to ch.
+func (ch *Charter) HasHandover() bool { return ch.previous != nil && ch.previous.Attests() }
+
+// HandoverAt returns the charter whose hand-over is the attestation of a height, since that block announces it. It is nil for most.
+func (g *Genesis) HandoverAt(height uint64) *Charter {
+	if ch := g.CharterAt(height + CharterDelay); ch.From == height+CharterDelay && ch.HasHandover() {
+		return ch
+	}
+	return nil
+}
+
 // checkAttestsOn keeps the hand-overs unbroken, once they have begun.
 func (ch *Charter) checkAttestsOn() error {
 	old := ch.previous

@@ -40,7 +40,7 @@ func (b *Budgets) Sent(now time.Time, m wire.Message, size int, to ...chain.Publ
 		if len(to) == 1 && b.charter.IndexOf(to[0]) >= 0 {
 			b.account(now, to[0]).charge(now, amount{link: float64(size)})
 		}
-	case *wire.Want, *wire.WantRow, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.Recall, *wire.Post, *wire.Inquiry, *wire.Floods, *wire.FloodQuery:
+	case *wire.Want, *wire.WantRow, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.Recall, *wire.Post, *wire.Inquiry, *wire.Floods, *wire.FloodQuery, *wire.AttestationQuery:
 		for _, key := range to {
 			if b.accounts[key] != nil || b.charter.IndexOf(key) >= 0 { // Any other key has had no session, and may be made up.
 				b.expectAnswer(now, b.account(now, key), m)
@@ -75,6 +75,12 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 		}
 	case *wire.SyncRequest:
 		expect(wire.KindSyncReply)
+	case *wire.AttestationQuery:
+		if m.Need == wire.NeedPage || m.Need != wire.NeedSignature && b.charter.HandoverAt(m.Height) != nil {
+			expect(wire.KindAttestations)
+		} else {
+			a.grant(now, wire.KindAttestations, attestationPrice.times(margin))
+		}
 	case *wire.Recall:
 		expect(wire.KindRecollection)
 	case *wire.Inquiry:

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -52,7 +53,7 @@ func TestOpenAPIMatchesTheAnswers(t *testing.T) {
 				checkFields(t, path, a.body, doc.Components.Schemas[name])
 			}
 		}
-	})
+	}, chaintest.WithBLSKeys)
 }
 
 func checkFields(t *testing.T, path string, body []byte, s schema) {

@@ -120,6 +120,10 @@ func (s *server) routes() []route {
 		id: "getBlock", summary: "Get a block, with all that is needed to verify it against the genesis",
 		query: []string{"blobs", "namespace", "lost"}, returns: content{typeJSON, client.Block{}}, refusals: heights,
 	}, {
+		pattern: "GET /v1/blocks/{height}/attestation", serve: s.getAttestation,
+		id: "getAttestation", summary: "Get a quorum's BLS signature on a block, which a contract on Ethereum can check. That of a block which announces a charter never expires",
+		returns: content{typeJSON, client.Attestation{}}, refusals: blobs,
+	}, {
 		pattern: "GET /v1/blocks/{height}/headers", serve: s.getHeaders,
 		id: "getHeaders", summary: "Get about 128 KiB of encoded brief headers from a height downward, each after its length as a u32, whether or not their blocks have expired",
 		query: []string{"from"}, returns: blob, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},

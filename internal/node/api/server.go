@@ -43,6 +43,9 @@ type Config struct {
 	Usage   *usage.Meter // is told how each post ends
 	Logger  *slog.Logger
 
+	// Attester may be nil on a chain without BLS keys.
+	Attester Attester
+
 	// Keep and Archive are as the store was opened with.
 	Keep    time.Duration
 	Archive bool

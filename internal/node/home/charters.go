@@ -2,7 +2,6 @@ package home
 
 import (
 	"path/filepath"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,7 +15,7 @@ const ChartersDir = "charters"
 
 // OpenCharters has the home's genesis learn the charters that the node has kept, and returns where it keeps them.
 func (h *Home) OpenCharters(fs vfs.FS) (*charterdir.Dir, error) {
-	return charterdir.Open(fs, h.Genesis, slices.Compact([]string{filepath.Join(h.Dir.Data(), ChartersDir), filepath.Join(h.StateDir(), ChartersDir)})...)
+	return charterdir.Open(fs, h.Genesis, h.charterFolders()...)
 }
 
 // OpenCheckpoint is [Home.OpenCharters] for the folder beside a genesis file.

@@ -111,7 +111,7 @@ func (h *Home) SpareNetworkKey() (_ chain.PrivateKey, found bool) {
 
 // EraseRetiredKeys deletes the keys whose last charter had ended a window before some block, and returns them.
 // Whoever stole a quorum of those could show another history to anybody who has been away since.
-// It keeps the node's network key. If the [KeyFile] is retired, that takes its place.
+// It keeps one whose hand-over is not stored, and the node's network key. If the [KeyFile] is retired, that takes its place.
 func (h *Home) EraseRetiredKeys(height uint64, uptime time.Duration) (erased []chain.PublicKey, _ error) {
 	if h.Charter().Number == 0 {
 		return nil, nil
@@ -122,7 +122,7 @@ func (h *Home) EraseRetiredKeys(height uint64, uptime time.Duration) (erased []c
 		if err != nil {
 			return erased, err
 		}
-		if last := h.lastUse(key.Public()); key.Public() == current || last == nil || !last.HasExpiredBy(height, uptime) {
+		if last := h.lastUse(key.Public()); key.Public() == current || last == nil || !last.HasExpiredBy(height, uptime) || h.owesHandover(key.Public()) {
 			continue
 		}
 		if path == h.Dir.Path(KeyFile) {

@@ -1,9 +1,12 @@
 package home
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
@@ -54,5 +57,26 @@ func TestAKeyIsErasedAWindowAfterItWasRetired(t *testing.T) {
 	expect(6000+window, second)
 	if data, _ := os.ReadFile(h.Dir.Path(KeyFile)); len(data) == 0 {
 		t.Error("the home has no node.key")
+	}
+}
+
+func TestNoKeyIsErasedBeforeItsHandoverIsStored(t *testing.T) {
+	n := chaintest.New(1, chaintest.WithBLSKeys)
+	h := &Home{Dir: Dir(t.TempDir()), Config: Config{Name: "v000"}, Genesis: n.Genesis, Key: n.Keys[0]}
+	network, errNetwork := h.Dir.AddKey(Network)
+	voting, errVoting := h.Dir.AddKey(Voting)
+	if err := errors.Join(errNetwork, errVoting, WriteKey(h.Dir.Path(KeyFile), h.Key)); err != nil {
+		t.Fatal(err)
+	}
+	change := &chain.Change{Announces: true, Rotations: []chain.Rotation{n.SignRotation(h.Key, n.SignReadiness("v000", network, voting, n.Anchor()))}}
+	block, next := n.Announce(n.Anchor(), change, voting)
+	if erased, err := h.EraseRetiredKeys(1<<30, 1<<30*time.Second); err != nil || len(erased) > 0 {
+		t.Fatalf("without the hand-over it erases %v: %v", erased, err)
+	}
+	if err := h.Handovers(vfs.Default).Keep(next.Charter, n.Attest(block.Header()).Attestation()); err != nil {
+		t.Fatal(err)
+	}
+	if erased, err := h.EraseRetiredKeys(1<<30, 1<<30*time.Second); err != nil || len(erased) != 1 {
+		t.Fatalf("with it, it erases %v: %v", erased, err)
 	}
 }

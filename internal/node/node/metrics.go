@@ -81,6 +81,7 @@ func (r registry) addChain(n *node) {
 	r.gauge("validators", "Validators in the charter that is in force.", func() int { return len(n.charter().Validators) })
 	r.gauge("charter", "The number of that charter; 0 for that of the genesis.", func() int { return int(n.charter().Number) })
 	r.gauge("height", "The last committed height.", func() int { return int(n.store.Bounds().Tip.Height) })
+	r.gauge("attested_height", "The highest height whose attestation this node has.", func() int { return int(n.attester.Attested()) })
 	r.gauge("earliest_height", "The first height inside this node's window.", func() int { return int(max(n.store.Bounds().Earliest, n.FirstInWindow())) })
 	for _, stage := range []store.Stage{store.ReadingCatalog, store.FetchingHeaders, store.LocatingBlobs} {
 		r.gauge("rebuild_heights_left", "Heights that this stage of a rebuild of the index still has to pass; 0 unless it is under way.", func() int {

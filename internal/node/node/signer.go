@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/node/attest"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/signerlink"
 	"github.com/barge-chain/barge/internal/node/version"
@@ -77,7 +78,8 @@ func RunSigner(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 		},
 	})
 	log.Info("started the signer", "name", h.Config.Name, "version", version.String(), "chain", h.Genesis.ChainID, "listen", h.Config.Signer.Listen)
-	return signerlink.Serve(ctx, listener, key, server, log)
+	attester := &attest.Server{Genesis: h.Genesis, Name: h.Config.Name, Keys: h.VotingKey, Handovers: h.Handovers(vfs.Default)}
+	return signerlink.Serve(ctx, listener, key, server, attester, log)
 }
 
 // vault is a [signer.Vault] that holds files or a connection.

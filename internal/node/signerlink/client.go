@@ -23,6 +23,8 @@ type Client struct {
 
 	mu      sync.Mutex
 	session *stream // nil if there is none
+
+	sideline sideline
 }
 
 // Dial makes a first attempt to connect, and returns a Client whether or not that has worked.
@@ -72,13 +74,21 @@ func (c *Client) connect(ctx context.Context) (ok bool) {
 	return true
 }
 
-func (c *Client) dial(ctx context.Context) (*stream, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: patience}, Config: c.config}
-	secured, err := dialer.DialContext(ctx, "tcp", c.address)
+func dialStream(ctx context.Context, address string, config *tls.Config) (*stream, error) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: patience}, Config: config}
+	secured, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	session, welcome := newStream(secured.(*tls.Conn)), new(signer.Reply)
+	return newStream(secured.(*tls.Conn)), nil
+}
+
+func (c *Client) dial(ctx context.Context) (*stream, error) {
+	session, err := dialStream(ctx, c.address, c.config)
+	if err != nil {
+		return nil, err
+	}
+	welcome := new(signer.Reply)
 	session.allow(patience)
 	if err = session.read(welcome); err == nil && welcome.Refusal != "" {
 		err = errors.New(welcome.Refusal)
@@ -144,6 +154,7 @@ func (c *Client) end(reason error) {
 
 // Close ends the session, once [Client.Run] has returned.
 func (c *Client) Close() error {
+	c.sideline.close()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.session == nil {

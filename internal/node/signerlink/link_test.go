@@ -45,7 +45,7 @@ func serve(t testing.TB) string {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	server := signer.NewServer(signer.ServerConfig{Genesis: network.Genesis, Name: network.Validators[0].Name, Keeper: newKeeper(t)})
 	ended := make(chan error)
-	go func() { ended <- Serve(t.Context(), listener, secret, server, quiet) }()
+	go func() { ended <- Serve(t.Context(), listener, secret, server, nil, quiet) }()
 	t.Cleanup(func() {
 		if err := <-ended; err != nil {
 			t.Error(err)

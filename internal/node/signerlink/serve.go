@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/node/attest"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
@@ -21,10 +22,11 @@ var errFailed = errors.New("the signer's disk has failed")
 
 // service lets one node at a time use a server.
 type service struct {
-	server *signer.Server
-	config *tls.Config
-	log    *slog.Logger
-	fail   context.CancelCauseFunc
+	server   *signer.Server
+	attester *attest.Server
+	config   *tls.Config
+	log      *slog.Logger
+	fail     context.CancelCauseFunc
 
 	mu      sync.Mutex
 	callers []net.Conn // the oldest first, and perhaps closed
@@ -32,7 +34,7 @@ type service struct {
 }
 
 // Serve answers nodes until ctx ends or the server's disk fails. It closes the listener.
-func Serve(ctx context.Context, listener net.Listener, key chain.PrivateKey, server *signer.Server, log *slog.Logger) error {
+func Serve(ctx context.Context, listener net.Listener, key chain.PrivateKey, server *signer.Server, attester *attest.Server, log *slog.Logger) error {
 	defer listener.Close()
 	config, err := tlsConfig(key)
 	if err != nil {
@@ -40,7 +42,8 @@ func Serve(ctx context.Context, listener net.Listener, key chain.PrivateKey, ser
 	}
 	serving, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	s := &service{server: server, config: config, log: log, fail: fail}
+	config.NextProtos = append(config.NextProtos, attestProtocol)
+	s := &service{server: server, attester: attester, config: config, log: log, fail: fail}
 	context.AfterFunc(serving, func() { listener.Close() })
 	var callers sync.WaitGroup
 	for serving.Err() == nil {
@@ -77,6 +80,10 @@ func (s *service) answer(socket net.Conn) {
 	secured := tls.Server(socket, s.config)
 	node := newStream(secured)
 	if node.allow(patience); secured.Handshake() != nil {
+		return
+	}
+	if secured.ConnectionState().NegotiatedProtocol == attestProtocol {
+		serveAttestations(node, s.attester)
 		return
 	}
 	if other := s.admit(socket); other != nil {

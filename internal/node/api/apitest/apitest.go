@@ -209,7 +209,7 @@ func (n *Network) AddAt(ip net.IP, adjust ...func(*api.Config)) *Node {
 		network: n, listener: newListener(address), state: client.Live, commit: make(chan struct{}), committed: time.Now(),
 		registry: &n.FirstRegistry, confirms: map[uint64]chan struct{}{},
 	}
-	cfg := api.Config{Genesis: n.Genesis, Backend: backend{node}, Logger: slog.New(slog.DiscardHandler), OpenPosts: true}
+	cfg := api.Config{Genesis: n.Genesis, Attester: attester{n}, Backend: backend{node}, Logger: slog.New(slog.DiscardHandler), OpenPosts: true}
 	cfg.Usage = usage.New(n.Genesis, cfg.Backend.Registry)
 	for _, change := range adjust {
 		change(&cfg)

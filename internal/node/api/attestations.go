@@ -1,0 +1,56 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/attest"
+)
+
+// Attester has the node's attestations. It returns only those that it has verified.
+type Attester interface {
+	Held(height uint64) (_ chain.Attestation, found bool)
+	Await(ctx context.Context, height uint64) (chain.Attestation, error)
+}
+
+func (s *server) getAttestation(w http.ResponseWriter, r *http.Request) error {
+	height, err := parseHeight(r.PathValue("height"))
+	if err != nil {
+		return err
+	}
+	a, err := s.attestation(r.Context(), height)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, client.NewAttestation(a))
+}
+
+// attestation serves that of a block which announces a charter for good.
+func (s *server) attestation(ctx context.Context, height uint64) (none chain.Attestation, _ error) {
+	if err := s.awaitHeight(ctx, height); err != nil {
+		return none, err
+	}
+	if !s.Genesis.CharterAt(height).Attests() {
+		return none, refuse(client.ErrNotFound, "Block %d has no attestation, and never will: too few of its validators had BLS keys, which each gets by rotating its keys.", height)
+	}
+	if s.Genesis.HandoverAt(height) == nil {
+		if err := s.requireWindow(height); err != nil {
+			return none, err
+		}
+	}
+	if a, found := s.Attester.Held(height); found {
+		return a, nil
+	}
+	c := connectionOf(ctx)
+	c.rest()
+	ctx, cancel := context.WithTimeout(ctx, attest.Patience)
+	defer cancel()
+	a, err := s.Attester.Await(ctx, height)
+	if err != nil {
+		err = refuse(client.ErrUnavailable, "This node has no attestation of block %d yet. Ask again, or ask another node.", height)
+	}
+	return a, cmp.Or(err, c.work())
+}

@@ -1,0 +1,329 @@
+// Package attest gets every committed block a [chain.Attestation], and every node a copy. It runs beside the
+// replica, on a goroutine of its own, and only reads the store. So nothing that happens here can delay a vote or stall the chain.
+//
+//  1. A block's proposer asks the validators for their signatures, adds up a quorum, verifies the sum, and sends it to them.
+//  2. For as long as a validator has none, four others do the same at each step. The block's hash chooses them.
+//  3. A follower asks its upstream, and verifies the copy only when that is first read.
+//  4. A node copies what it lacks of older blocks by pages. If a client asks for one that nobody has, it is signed anew.
+//
+// All of that is one mechanism, the want: a height whose attestation this node is trying to get.
+//
+//	attest.go   which heights are wanted
+//	ask.go      whom a want asks, and when
+//	answer.go   what peers are told
+//	collect.go  signing, and judging what peers have sent
+//	sweep.go    the pages
+//	service.go  the goroutine, and what the API may ask of it
+//	signer.go   who has the key
+package attest
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/attestdir"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// Time is counted in ticks, so a node that is short of CPU also waits longer for the others.
+const (
+	tick = timing.IdleTick
+	// ticksPerStep covers a collector's tick and its round trip.
+	ticksPerStep = 2
+	// demandSteps is how long an old block is sought for a client or a peer.
+	demandSteps = 8
+	// Patience is as long. A client that has waited so long had better ask again.
+	Patience = demandSteps * ticksPerStep * tick
+
+	// recentBlocks are sought until they are attested. They cover what a power cut takes of the slots.
+	recentBlocks = 256
+	// aheadBlocks is how far beyond this node's tip a peer's message may be.
+	aheadBlocks = 64
+)
+
+// Blocks is what an [Attester] needs of a store.
+type Blocks interface {
+	Bounds() store.Bounds
+	Brief(height uint64) (*chain.Brief, error)
+	BriefProof(height uint64) (chain.Proof, error)
+}
+
+// Standing is what it needs to know of the replica.
+type Standing struct {
+	Unsure   bool   // whether the store's blocks are on the chosen branch
+	Syncing  bool   // so that its newest blocks are not the chain's
+	Upstream string // the name of a follower's
+}
+
+// Config is what an [Attester] is made from.
+type Config struct {
+	Genesis   *chain.Genesis
+	Order     chain.Order // the last
+	Key       chain.PublicKey
+	Blocks    Blocks
+	Slots     *attestdir.Slots
+	Handovers attestdir.Handovers
+	Signer    Signer
+	Standing  func() Standing
+	Send      func(m wire.Message, to ...chain.PublicKey)
+	Logger    *slog.Logger
+}
+
+// Attester has no clock and no goroutine, and is not safe for concurrent use. See [Service].
+type Attester struct {
+	Config
+	now      time.Time // by the ticks
+	standing Standing
+	peers    []*peer // the oldest first
+	known    map[chain.PublicKey]*peer
+
+	wants     map[uint64]*want
+	tip       uint64         // the highest that has been wanted
+	isCurrent bool           // It has seen the chain grow to there.
+	newest    *chain.Charter // likewise, for hand-overs
+	attested  uint64         // the highest height that has been stored
+
+	asking, paging limit.Bucket // what it asks beyond the usual, and the pages that it serves
+	sweeper        sweeper
+	warned         map[string]time.Time
+}
+
+// peer outlasts its sessions.
+type peer struct {
+	key  chain.PublicKey
+	name string
+	// hasLied says that it has vouched for a false signature. Nothing of it is verified again, so a liar makes work once.
+	hasLied bool
+	favours limit.Bucket // its questions about old blocks
+}
+
+// cause says why a height is wanted.
+type cause int
+
+const (
+	forChain  cause = iota // It is recent, or announces a charter.
+	forClient              // It is old, and one of this node's clients has asked.
+	forPeer
+)
+
+// want is a height whose attestation this node is trying to get.
+type want struct {
+	height   uint64
+	cause    cause
+	ticks    int  // since the block was first here
+	isStrict bool // Only one that has been verified will do.
+
+	asked   []*peer // for a copy
+	askers  []*peer // that wait for the attestation
+	owed    []*peer // that wait for this validator's signature
+	clients []chan<- chain.Attestation
+
+	offers []offer
+	sum    *sum // nil until something is signed or verified
+}
+
+// New returns an Attester that has no peers yet.
+func New(c Config) *Attester {
+	return &Attester{
+		Config: c, now: time.Unix(0, 0), standing: Standing{Unsure: true},
+		known: map[chain.PublicKey]*peer{}, wants: map[uint64]*want{}, warned: map[string]time.Time{},
+	}
+}
+
+// Connected starts a session.
+func (a *Attester) Connected(c wire.Contact) {
+	if a.known[c.Key] == nil {
+		a.known[c.Key] = &peer{key: c.Key}
+	}
+	a.known[c.Key].name, a.peers = c.Name, including(a.peers, a.known[c.Key])
+}
+
+// Disconnected ends one.
+func (a *Attester) Disconnected(key chain.PublicKey) {
+	a.peers = slices.DeleteFunc(a.peers, func(p *peer) bool { return p.key == key })
+}
+
+// Receive takes one of this package's two messages.
+func (a *Attester) Receive(from chain.PublicKey, m wire.Message) {
+	if p := a.known[from]; p != nil {
+		switch m := m.(type) {
+		case *wire.AttestationQuery:
+			a.onQuery(p, m)
+		case *wire.Attestations:
+			a.onAttestations(p, m)
+		}
+	}
+}
+
+// Tick takes note of new blocks and charters, and does what has become due.
+func (a *Attester) Tick() {
+	if a.now, a.standing = a.now.Add(tick), a.Standing(); a.standing.Unsure {
+		return
+	}
+	a.wantHandovers()
+	a.wantRecent()
+	for _, height := range slices.Backward(slices.Sorted(maps.Keys(a.wants))) {
+		a.age(a.wants[height])
+	}
+	a.sweep()
+	a.warn("cannot delete old attestations", a.Slots.Prune(a.Blocks.Bounds().Oldest()))
+}
+
+func (a *Attester) wantHandovers() {
+	newest := a.Genesis.NewestCharter()
+	for ch := newest; ch != nil && ch != a.newest; ch = ch.CharterNumbered(ch.Number - 1) {
+		if a.Handovers.Lacks(ch) {
+			a.want(ch.Link().Header.Height, forChain).isStrict = true
+		}
+	}
+	a.newest = newest
+}
+
+// wantRecent wants the blocks since the last call. Those that came while the node was not following are most likely attested, so a page goes first.
+func (a *Attester) wantRecent() {
+	if a.standing.Syncing || a.standing.Unsure {
+		a.isCurrent = false
+		return
+	}
+	bounds := a.Blocks.Bounds()
+	first, lacks := max(a.tip+1, a.firstRecent(), bounds.Oldest()), false
+	for height := first; height <= bounds.Tip.Height; height++ {
+		if !a.Genesis.CharterAt(height).Attests() {
+			continue
+		} else if _, isHeld := a.held(height); isHeld {
+			a.attested = max(a.attested, height)
+		} else if w := a.want(height, forChain); a.isCurrent {
+			w.isStrict = w.isStrict || a.isValidator()
+		} else {
+			w.ticks, lacks = -ticksPerStep, true
+		}
+	}
+	if lacks {
+		a.askPage(first)
+	}
+	a.tip, a.isCurrent = bounds.Tip.Height, true
+}
+
+func (a *Attester) firstRecent() uint64 {
+	return max(a.Blocks.Bounds().Tip.Height, recentBlocks) - recentBlocks + 1
+}
+
+func (a *Attester) want(height uint64, why cause) *want {
+	if a.wants[height] == nil {
+		if !a.isOld(height) {
+			why = forChain
+		}
+		a.wants[height] = &want{height: height, cause: why}
+	}
+	return a.wants[height]
+}
+
+// isOld reports whether a height is sought only on demand.
+func (a *Attester) isOld(height uint64) bool {
+	return height < a.firstRecent() && a.Genesis.HandoverAt(height) == nil
+}
+
+// mayWant reports whether a height has an attestation that this node could verify, now or soon.
+func (a *Attester) mayWant(height uint64) bool {
+	bounds := a.Blocks.Bounds()
+	return a.Genesis.HandoverAt(height) != nil || height >= max(1, bounds.Oldest()) && height <= bounds.Tip.Height+aheadBlocks && a.Genesis.CharterAt(height).Attests()
+}
+
+// hasBlock reports whether this node can tell what the attestation of a height must say.
+func (a *Attester) hasBlock(height uint64) bool {
+	return !a.standing.Unsure && (height <= a.Blocks.Bounds().Tip.Height || a.Genesis.HandoverAt(height) != nil)
+}
+
+func (a *Attester) age(w *want) {
+	if !a.hasBlock(w.height) || a.advance(w) {
+		return
+	}
+	if a.isOld(w.height) && w.ticks >= demandSteps*ticksPerStep {
+		delete(a.wants, w.height)
+		return
+	}
+	if w.ticks >= 0 && w.ticks%ticksPerStep == 0 {
+		a.ask(w, w.ticks/ticksPerStep)
+	}
+	w.ticks++
+}
+
+// held returns what is stored for a height. A hand-over counts as checked only in its durable place.
+func (c *Config) held(height uint64) (_ attestdir.Entry, found bool) {
+	ch := c.Genesis.HandoverAt(height)
+	if ch != nil {
+		if handover, found := c.Handovers.Get(ch); found {
+			return attestdir.Entry{Attestation: handover, Checked: true}, true
+		}
+	}
+	for _, e := range c.read(height, 1) {
+		e.Checked = e.Checked && ch == nil
+		return e, true
+	}
+	return attestdir.Entry{}, false
+}
+
+func (c *Config) read(from, count uint64) []attestdir.Entry {
+	return slices.DeleteFunc(c.Slots.Read(from, count), func(e attestdir.Entry) bool { return c.Order.GivesUp(e.Era, e.Height) })
+}
+
+// fulfil ends a want.
+func (a *Attester) fulfil(w *want, e attestdir.Entry) {
+	delete(a.wants, w.height)
+	a.attested = max(a.attested, e.Height)
+	a.warn("cannot store an attestation", a.Slots.Put(e))
+	if ch := a.Genesis.HandoverAt(e.Height); ch != nil && e.Checked {
+		if err := a.Handovers.Keep(ch, e.Attestation); err != nil {
+			a.warn("cannot store the hand-over to a charter", err)
+			a.newest = nil // It is wanted again.
+		}
+	}
+	a.tell(e, w.askers...)
+	for _, client := range w.clients {
+		client <- e.Attestation
+	}
+}
+
+// indexIn returns the place in a charter of the member that has or had a network key, or -1.
+func (a *Attester) indexIn(ch *chain.Charter, key chain.PublicKey) int {
+	if i := ch.IndexOf(key); i >= 0 {
+		return i
+	}
+	name, _ := a.Genesis.NewestCharter().NameOf(key)
+	return ch.IndexOfName(name)
+}
+
+func (a *Attester) inForce() *chain.Charter {
+	return a.Genesis.CharterAt(a.Blocks.Bounds().Tip.Height + 1)
+}
+
+func (a *Attester) isValidator() bool { return a.inForce().IndexOf(a.Key) >= 0 }
+
+// warn logs a kind of failure once a minute. None stops the node.
+func (a *Attester) warn(message string, err error) {
+	if err != nil && a.now.Sub(a.warned[message]) >= time.Minute {
+		a.warned[message] = a.now
+		a.Logger.Warn(message, "error", err.Error())
+	}
+}
+
+func including(peers []*peer, p *peer) []*peer {
+	if slices.Contains(peers, p) {
+		return peers
+	}
+	return append(peers, p)
+}
+
+func (a *Attester) send(m wire.Message, to ...*peer) {
+	keys := make([]chain.PublicKey, len(to))
+	for i, p := range to {
+		keys[i] = p.key
+	}
+	a.Send(m, keys...)
+}

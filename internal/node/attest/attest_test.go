@@ -1,0 +1,373 @@
+package attest
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/bls"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/storage/attestdir"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// world is some attesters on one chain. Messages take no time.
+type world struct {
+	testing.TB
+	*chaintest.Network
+	blocks   []chain.Block
+	earliest uint64
+	nodes    []*node
+	queue    []func()
+	sent     int
+}
+
+type node struct {
+	*Attester
+	name   string
+	isDown bool
+	lies   bool // in every attestation that it sends
+	signed int
+	busy   time.Duration
+}
+
+func newWorld(t testing.TB, validators int) *world {
+	w := &world{TB: t, Network: chaintest.New(validators, chaintest.WithBLSKeys), earliest: 1}
+	for _, v := range w.Validators {
+		w.add(v.Name, w.nodes...)
+	}
+	return w
+}
+
+func (w *world) Bounds() store.Bounds {
+	b := store.Bounds{Tip: w.Anchor(), Earliest: w.earliest}
+	if len(w.blocks) > 0 {
+		b.Tip.Height = uint64(len(w.blocks))
+	}
+	return b
+}
+
+func (w *world) Brief(height uint64) (*chain.Brief, error) {
+	return w.blocks[height-1].Header().Brief(), nil
+}
+
+func (w *world) BriefProof(height uint64) (chain.Proof, error) {
+	if height < w.earliest {
+		return chain.Proof{}, store.ErrPruned
+	}
+	return w.blocks[height-1].Proof(), nil
+}
+
+func (n *node) Sign(_ chain.Proof, _ chain.Member, m *bls.Message) (bls.Signature, error) {
+	n.signed++
+	return chaintest.Key(n.name).BLS().Sign(m), nil
+}
+
+func (n *node) do(work func()) {
+	if began := time.Now(); !n.isDown {
+		work()
+		n.busy += time.Since(began)
+	}
+}
+
+var falseSignature = chaintest.Key("liar").BLS().Prove(nil)
+
+// add connects a new node to some peers, of which the first is its upstream.
+func (w *world) add(name string, peers ...*node) *node {
+	n, disk, standing := &node{name: name}, vfs.NewMem(), Standing{}
+	n.Attester = New(Config{
+		Genesis: w.Genesis, Key: chaintest.Key(name).Public(), Blocks: w, Signer: n, Logger: slog.New(slog.DiscardHandler),
+		Slots: attestdir.NewSlots(disk, "slots"), Handovers: attestdir.Handovers{FS: disk, Folders: []string{"charters"}},
+		Standing: func() Standing { return standing },
+		Send:     func(m wire.Message, to ...chain.PublicKey) { w.send(n, m, to) },
+	})
+	for _, p := range slices.Backward(peers) {
+		standing.Upstream = p.name
+		n.Connected(wire.Contact{Key: p.Key, Name: p.name})
+		p.Connected(wire.Contact{Key: n.Key, Name: name})
+	}
+	w.nodes = append(w.nodes, n)
+	return n
+}
+
+func (w *world) send(from *node, m wire.Message, to []chain.PublicKey) {
+	m, err := wire.Decode(wire.Encode(m))
+	if err != nil {
+		w.Fatal(err)
+	}
+	if answer, ok := m.(*wire.Attestations); ok && from.lies {
+		for i := range answer.List {
+			answer.List[i].Signature = falseSignature
+		}
+	}
+	for _, n := range w.nodes {
+		if slices.Contains(to, n.Key) {
+			w.sent++
+			w.queue = append(w.queue, func() { n.do(func() { n.Receive(from.Key, m) }) })
+		}
+	}
+}
+
+func (w *world) deliver() {
+	for ; len(w.queue) > 0; w.queue = w.queue[1:] {
+		w.queue[0]()
+	}
+}
+
+func (w *world) run(ticks int) {
+	for range ticks {
+		for _, n := range w.nodes {
+			n.do(n.Tick)
+		}
+		w.deliver()
+	}
+}
+
+func (w *world) tip() chain.Anchor {
+	if len(w.blocks) == 0 {
+		return w.Anchor()
+	}
+	return w.blocks[len(w.blocks)-1].Header().Anchor()
+}
+
+func (w *world) commit(blocks int) {
+	for range blocks {
+		w.blocks = append(w.blocks, w.Block(w.tip(), ""))
+	}
+}
+
+// await returns how many ticks it takes until every honest node that is up has a true attestation.
+func (w *world) await(height uint64, limit int) (ticks int) {
+	w.Helper()
+	for _, n := range w.nodes {
+		for !n.isDown && !n.lies {
+			if _, found := n.verified(height); found {
+				break
+			} else if ticks++; ticks > limit {
+				w.Fatalf("%s has no attestation of block %d after %d ticks", n.name, height, limit)
+			}
+			w.run(1)
+		}
+	}
+	return ticks
+}
+
+// demand is a client's request.
+func (w *world) demand(n *node, height uint64) {
+	w.Helper()
+	answer := make(chan chain.Attestation, 1)
+	n.Demand(height, answer)
+	w.deliver()
+	for ticks := 0; len(answer) == 0; ticks++ {
+		if w.run(1); time.Duration(ticks)*tick > Patience {
+			w.Fatalf("%s does not get the attestation of block %d", n.name, height)
+		}
+	}
+	if _, err := w.VerifyAttestation(w.blocks[height-1].Header().Brief(), <-answer); err != nil {
+		w.Fatal(err)
+	}
+}
+
+func TestABlockCostsEachValidatorOneSignatureAndThreeMessages(t *testing.T) {
+	w := newWorld(t, 7)
+	w.add("leaf", w.add("root", w.nodes[3]))
+	w.run(1)
+	for height := uint64(1); height <= 7; height++ {
+		w.commit(1)
+		w.await(height, 1)
+	}
+	w.run(40)
+	if want := 7 * (3*6 + 2*2); w.sent != want {
+		t.Errorf("%d messages were sent, not %d", w.sent, want)
+	}
+	for _, n := range w.nodes {
+		if n.signed > 7 || len(n.wants) > 0 {
+			t.Errorf("%s has signed %d times, and still wants %d blocks", n.name, n.signed, len(n.wants))
+		}
+	}
+}
+
+func TestNothingIsSignedBeforeItsCommitOrOnABranchThatIsGivenUp(t *testing.T) {
+	w := newWorld(t, 4)
+	n, ask := w.nodes[1], func() {
+		w.nodes[1].Receive(w.nodes[0].Key, &wire.AttestationQuery{Need: wire.NeedSignature, Height: 1})
+		w.run(8)
+	}
+	ask()
+	n.Order = chain.Order{Era: 1}
+	w.commit(1)
+	if ask(); n.signed > 0 {
+		t.Error("it has signed")
+	} else if _, found := n.verified(1); found {
+		t.Error("it serves the attestation of a block that was given up")
+	}
+}
+
+func TestLiarsDelayNoAttestationByTwoSecondsAndNoHonestPeerIsBlamed(t *testing.T) {
+	for _, fault := range []func(*node){func(n *node) { n.lies = true }, func(n *node) { n.isDown = true }} {
+		w := newWorld(t, 13)
+		for _, n := range w.nodes[:4] {
+			fault(n)
+		}
+		w.run(1)
+		for height := uint64(1); height <= 15; height++ {
+			w.commit(1)
+			w.await(height, int(2*time.Second/tick))
+		}
+		for _, n := range w.nodes[4:] {
+			for i, p := range n.peers {
+				if liar := w.nodes[w.IndexOf(p.key)].lies; p.hasLied != liar {
+					t.Errorf("%s takes its peer %d for a liar: %v", n.name, i, p.hasLied)
+				}
+			}
+		}
+	}
+}
+
+func TestABlockIsAttestedOnceAQuorumIsBack(t *testing.T) {
+	w := newWorld(t, 7)
+	for _, n := range w.nodes[4:] {
+		n.isDown = true
+	}
+	w.commit(3)
+	w.run(200)
+	if _, found := w.nodes[0].verified(1); found || w.nodes[0].signed != 3 {
+		t.Fatalf("four of seven have attested, or one has signed %d times", w.nodes[0].signed)
+	}
+	w.nodes[4].isDown = false
+	for height := range uint64(3) {
+		w.await(height+1, 8)
+	}
+}
+
+func TestALateNodeCopiesTheWindowAndServesNoFalseCopy(t *testing.T) {
+	w := newWorld(t, 1)
+	for w.run(1); len(w.blocks) < 600; w.run(1) {
+		w.commit(50)
+	}
+	liar := w.add("liar", w.nodes[0])
+	w.run(20)
+	if got := len(liar.read(1, 600)); got != 600 {
+		t.Fatalf("it has copied %d of 600", got)
+	}
+	liar.lies = true
+	late := w.add("late", liar)
+	w.run(20)
+	if _, found := late.verified(5); found || len(late.read(5, 1)) != 1 {
+		t.Fatal("it serves a false copy, or has none")
+	}
+	late.Connected(wire.Contact{Key: w.nodes[0].Key})
+	w.nodes[0].Connected(wire.Contact{Key: late.Key})
+	w.demand(late, 5)
+	w.demand(late, 599)
+
+	w.earliest = 513
+	if w.run(1); len(liar.read(1, 600)) != 600-511 {
+		t.Errorf("it keeps %d, of which 88 are in the window", len(liar.read(1, 600)))
+	}
+}
+
+func TestAnOldBlockThatNobodyHasAttestedIsSignedOnDemand(t *testing.T) {
+	w := newWorld(t, 4)
+	leaf := w.add("leaf", w.add("root", w.nodes[2]))
+	w.commit(recentBlocks + 40)
+	for _, n := range w.nodes {
+		n.tip, n.sweeper.next = recentBlocks+40, 41
+	}
+	w.run(1)
+	w.demand(leaf, 9)
+
+	before := w.nodes[0].signed
+	for height := range uint64(40) {
+		w.nodes[0].Receive(w.nodes[1].Key, &wire.AttestationQuery{Need: wire.NeedSignature, Height: height})
+	}
+	if got := w.nodes[0].signed - before; got > int(favourCapacity/favourCost) {
+		t.Errorf("one peer has had %d old blocks signed at once", got)
+	}
+
+	// A demand that nobody can meet dies out.
+	w.nodes[0].isDown, w.nodes[1].isDown = true, true
+	leaf.Demand(10, make(chan chain.Attestation, 1))
+	w.run(3 * demandSteps * ticksPerStep)
+	sent := w.sent
+	if w.run(100); w.sent != sent {
+		t.Errorf("%d more messages were sent", w.sent-sent)
+	}
+}
+
+func TestRetiredMembersCompleteAHandoverThroughFollowers(t *testing.T) {
+	w := newWorld(t, 4)
+	w.nodes = nil
+	w.blocks, w.Network = w.Amend(w.Anchor(), func(m *chain.Motion) { m.Validators = []chain.Member{chaintest.Attester("new")} })
+	w.commit(1)
+	w.earliest = uint64(len(w.blocks))
+	heir := w.add("new")
+	for i := range 3 { // Each has one peer, which is no validator.
+		w.add(fmt.Sprintf("v%03d", i), w.add(fmt.Sprint("relay", i), heir))
+	}
+	w.await(1, 400)
+	for _, n := range w.nodes {
+		if n.Handovers.Lacks(w.Charter) {
+			t.Errorf("%s has not stored it for good", n.name)
+		}
+	}
+}
+
+func TestASignerAttestsOnlyCommitsAndKeepsTheHandovers(t *testing.T) {
+	w := newWorld(t, 1)
+	server := &Server{
+		Genesis: w.Genesis.Copy(), Name: "v000", Handovers: attestdir.Handovers{FS: vfs.NewMem(), Folders: []string{"charters"}},
+		Keys: func(chain.PublicKey) (chain.PrivateKey, error) { return w.Keys[0], nil },
+	}
+	n := w.nodes[0]
+	n.Signer = &Remote{Genesis: w.Genesis, Handovers: n.Handovers, Call: func(r *Request) (*Reply, error) { return server.Serve(r), nil }}
+	h := w.Header(w.Anchor(), "")
+	forged := w.Certificate(h, 0, chain.Precommit)
+	forged.Signatures[0][0]++
+	for _, certificate := range []*chain.Certificate{w.Certificate(h, 0, chain.Prevote), forged} {
+		if _, err := n.Signer.Sign(chain.Proof{Header: h, Certificate: certificate}, w.Validators[0], nil); err == nil || !strings.Contains(err.Error(), "is false") {
+			t.Errorf("without a commit: %v", err)
+		}
+	}
+
+	w.run(1)
+	announcing, next := w.Announce(w.Anchor(), w.Approved(w.Propose(0), w.Anchor()))
+	w.blocks = append(w.blocks, announcing)
+	w.await(1, 1)
+	w.commit(1)
+	if w.await(2, 1); server.Handovers.Lacks(server.Genesis.CharterNumbered(next.Number)) {
+		t.Error("the signer has not been shown the hand-over")
+	}
+}
+
+// BenchmarkABlockAmong120 reports what an honest validator spends on a block, from its start. Run it with -benchtime 240x, so that each proposes twice.
+func BenchmarkABlockAmong120(b *testing.B) {
+	for _, liars := range []int{0, 39} {
+		b.Run(fmt.Sprint(liars, " liars"), func(b *testing.B) {
+			w, slowest := newWorld(b, 120), 0
+			for i := range liars {
+				w.nodes[3*i].lies = true
+			}
+			for w.run(1); b.Loop(); {
+				w.commit(1)
+				slowest = max(slowest, w.await(uint64(len(w.blocks)), 100))
+			}
+			var total, most time.Duration
+			for _, n := range w.nodes {
+				if !n.lies {
+					total, most = total+n.busy, max(most, n.busy)
+				}
+			}
+			b.ReportMetric(total.Seconds()*1000/float64((120-liars)*b.N), "mean-ms/block")
+			b.ReportMetric(most.Seconds()*1000/float64(b.N), "busiest-ms/block")
+			b.ReportMetric(float64(slowest), "most-ticks")
+		})
+	}
+}

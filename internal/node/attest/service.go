@@ -1,0 +1,132 @@
+package attest
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/p2p"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+const (
+	// queueLength holds a message from each peer for each of a few blocks. What is dropped is asked for again.
+	queueLength = 2048
+	// maxClients wait for one height at most. The oldest has most likely left.
+	maxClients = 1024
+)
+
+// Service runs an [Attester]. It is safe for concurrent use.
+type Service struct {
+	attester *Attester
+	queue    chan func()
+	sessions sessions
+	attested atomic.Uint64
+}
+
+// NewService returns one that has yet to be run.
+func NewService(c Config) *Service {
+	return &Service{attester: New(c), queue: make(chan func(), queueLength)}
+}
+
+// Run returns when ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		work := s.attester.Tick
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		case work = <-s.queue:
+		}
+		s.sessions.show(s.attester)
+		work()
+		s.attested.Store(s.attester.attested)
+		runtime.Gosched() // On one core, the replica goes first.
+	}
+}
+
+// Attested returns the highest height for which this node has had an attestation since its start.
+func (s *Service) Attested() uint64 { return s.attested.Load() }
+
+// Observe sees each event of the network, and reports whether it is a message for this package alone. It never waits.
+func (s *Service) Observe(e p2p.Event) (taken bool) {
+	switch from, m := e.Peer.Key, e.Message; m.(type) {
+	case *wire.AttestationQuery, *wire.Attestations:
+		select {
+		case s.queue <- func() { s.attester.Receive(from, m) }:
+		default:
+		}
+		return true
+	}
+	if e.Kind == p2p.Connected || e.Kind == p2p.Disconnected {
+		s.sessions.note(e.Peer, e.Kind == p2p.Connected)
+	}
+	return false
+}
+
+// Held returns the attestation of a committed block if a true one is stored. It verifies a peer's copy on the caller's goroutine, once.
+func (s *Service) Held(height uint64) (_ chain.Attestation, found bool) {
+	return s.attester.Config.verified(height)
+}
+
+func (c *Config) verified(height uint64) (_ chain.Attestation, found bool) {
+	e, found := c.held(height)
+	header, err := c.header(height)
+	switch {
+	case !found || err != nil:
+		return chain.Attestation{}, false
+	case e.Hash != header.Hash(): // It is of a branch that has lost.
+		_ = c.Slots.Clear(height) // The attester reports a disk that cannot be written.
+		return chain.Attestation{}, false
+	case !e.Checked:
+		if _, err := c.Genesis.VerifyAttestation(header, e.Attestation); err != nil {
+			return chain.Attestation{}, false
+		}
+		e.Checked = true
+		_ = c.Slots.Put(e)
+	}
+	return e.Attestation, true
+}
+
+// ErrNotYet means that no attestation has come in time.
+var ErrNotYet = errors.New("the block is not attested yet")
+
+// Await has the attestation of a committed block sought, and waits for it until ctx ends.
+func (s *Service) Await(ctx context.Context, height uint64) (chain.Attestation, error) {
+	answer := make(chan chain.Attestation, 1)
+	select {
+	case s.queue <- func() { s.attester.Demand(height, answer) }:
+	case <-ctx.Done():
+	}
+	select {
+	case a := <-answer:
+		if header, err := s.attester.header(height); err == nil && header.Hash() == a.Hash { // A lost branch's slot may not have been cleared.
+			return a, nil
+		}
+	case <-ctx.Done():
+	}
+	return chain.Attestation{}, ErrNotYet
+}
+
+// Demand sends the verified attestation of a height to a channel that has room, if one comes in time.
+func (a *Attester) Demand(height uint64, answer chan<- chain.Attestation) {
+	if !a.mayWant(height) {
+		return
+	}
+	w := a.want(height, forClient)
+	w.isStrict, w.clients = true, append(w.clients[max(0, len(w.clients)+1-maxClients):], answer)
+	if w.cause == forPeer {
+		w.cause = forClient
+	}
+	if w.ticks == 0 && (w.cause != forChain || !a.isValidator()) {
+		a.age(w)
+	} else {
+		a.advance(w)
+	}
+}

@@ -1,0 +1,28 @@
+package node
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/internal/node/attest"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/storage/attestdir"
+)
+
+// newAttester needs the store, the vault and the network.
+func (n *node) newAttester(ctx context.Context, disk vfs.FS) *attest.Service {
+	h := n.home
+	config := attest.Config{
+		Genesis: h.Genesis, Order: n.order.Order, Key: h.Key.Public(), Blocks: n.store, Signer: attest.Keys(h.VotingKey),
+		Slots: attestdir.NewSlots(disk, h.Dir.Attestations()), Handovers: h.Handovers(disk), Send: n.network.Send, Logger: n.log,
+		Standing: func() attest.Standing {
+			s := n.view.status()
+			return attest.Standing{Unsure: !s.OnChosenBranch || s.Rebuilding, Syncing: s.State == replica.Syncing && s.Sync.Target > s.Height, Upstream: s.Upstream}
+		},
+	}
+	if n.signer != nil {
+		config.Signer = &attest.Remote{Genesis: h.Genesis, Handovers: config.Handovers, Call: func(r *attest.Request) (*attest.Reply, error) { return n.signer.Attest(ctx, r) }}
+	}
+	return attest.NewService(config)
+}

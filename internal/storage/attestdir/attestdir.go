@@ -1,0 +1,133 @@
+// Package attestdir keeps attestations. That of each block has a slot in a file, by its height:
+//
+//	checksum u32 | checked u8 | length u16 | [chain.Attestation] | zeros
+//
+// Slots are never synced. An attestation proves itself and can be copied or signed again, so a damaged slot is only an empty one.
+// A hand-over, which is the attestation of the block that announces a charter, cannot be signed again once its keys
+// are erased. So it has a durable file of its own beside that charter's link, for good.
+package attestdir
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+const (
+	headSize     = 4 + 1 + 2
+	slotSize     = headSize + chain.MaxAttestationSize
+	slotsPerFile = 256
+	fileName     = "%012d.att" // by its first height
+)
+
+// Entry is the content of a slot.
+type Entry struct {
+	chain.Attestation
+	// Checked says that this node has verified it. Otherwise it is a peer's word.
+	Checked bool
+}
+
+func (e Entry) encode() []byte {
+	slot := make([]byte, slotSize)
+	if e.Checked {
+		slot[4] = 1
+	}
+	binary.BigEndian.PutUint16(slot[5:], uint16(copy(slot[headSize:], e.Append(nil))))
+	binary.BigEndian.PutUint32(slot, crc32.ChecksumIEEE(slot[4:]))
+	return slot
+}
+
+func decode(slot []byte, height uint64) (_ Entry, ok bool) {
+	if len(slot) != slotSize || binary.BigEndian.Uint32(slot) != crc32.ChecksumIEEE(slot[4:]) {
+		return Entry{}, false
+	}
+	a, err := chain.DecodeAttestation(slot[headSize:min(slotSize, headSize+int(binary.BigEndian.Uint16(slot[5:])))])
+	return Entry{a, slot[4] == 1}, err == nil && a.Height == height
+}
+
+// Slots is a folder of slots. It is safe for concurrent use.
+type Slots struct {
+	fs     vfs.FS
+	folder string
+	mu     sync.RWMutex
+	pruned uint64 // the first height of the first file that may exist
+}
+
+// NewSlots does not touch the disk.
+func NewSlots(fs vfs.FS, folder string) *Slots { return &Slots{fs: fs, folder: folder} }
+
+func (s *Slots) place(height uint64) (path string, offset int64) {
+	return s.fs.PathJoin(s.folder, fmt.Sprintf(fileName, height-height%slotsPerFile)), int64(height%slotsPerFile) * int64(slotSize)
+}
+
+// Read returns what can be read of so many heights from one on, in order.
+func (s *Slots) Read(from, count uint64) (entries []Entry) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for count > 0 {
+		run := min(count, slotsPerFile-from%slotsPerFile)
+		path, offset := s.place(from)
+		if file, err := s.fs.Open(path); err == nil {
+			data := make([]byte, int(run)*slotSize)
+			size, _ := file.ReadAt(data, offset)
+			file.Close()
+			for i := range size / slotSize {
+				if e, ok := decode(data[i*slotSize:][:slotSize], from+uint64(i)); ok {
+					entries = append(entries, e)
+				}
+			}
+		}
+		from, count = from+run, count-run
+	}
+	return entries
+}
+
+// Put fills an entry's slot.
+func (s *Slots) Put(e Entry) error { return s.write(e.Height, e.encode()) }
+
+// Clear empties that of a height.
+func (s *Slots) Clear(height uint64) error { return s.write(height, make([]byte, slotSize)) }
+
+func (s *Slots) write(height uint64, slot []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	path, offset := s.place(height)
+	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if errors.Is(err, os.ErrNotExist) && s.fs.MkdirAll(s.folder, 0o755) == nil {
+		file, err = s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(slot, offset)
+	return cmp.Or(err, file.Close())
+}
+
+// Prune removes the files that lie wholly below a height. It costs nothing if it has done so before.
+func (s *Slots) Prune(below uint64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if below -= below % slotsPerFile; below <= s.pruned {
+		return nil
+	}
+	s.pruned = below
+	names, err := s.fs.List(s.folder)
+	for _, name := range names {
+		var first uint64
+		if _, other := fmt.Sscanf(name, fileName, &first); other == nil && first < below {
+			err = cmp.Or(err, s.fs.Remove(s.fs.PathJoin(s.folder, name)))
+		}
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
