@@ -29,6 +29,8 @@ The headers must also allow it by promise W3, and the chain's date must be past 
 The notes name blocks by hash, and are facts about the chain. So they are kept outside `data/`, and hold after an empty or old disk. Between processes the kernel's time since boot carries them on; across a reboot they stand still.
 The start of the window is in the same file, and is durable before it is shown, so it never goes back.
 
+The review first ran on a timer alone. A node that became live again then served expired blobs until its next tick ([bug 860](bugs/expired-blobs-came-back-after-a-stall.md)). Now a read of a blob that is past its date asks for the review too.
+
 ## Figures
 
 - In virtual time, with a window of an hour and eleven outages of 30 s, a block is refused within 6 s of its window's end. By the headers it goes 6 minutes late.

@@ -81,7 +81,7 @@ Each run began with `blackout`. `7ab1e266` has the last fixes before the freeze.
 2. It did not know full pages, and called them short or stale. A page may now end early only if the next block would take it over 1,000, and it names that block.
 3. Its sweeps read every blob of every block at every node, and fell hundreds of heights behind. So the record lacks the last blocks and most of the final reading, and U3 was not tested. A sweep now samples a large block; the final reading still takes all.
 4. Ninety reads got the right bytes of three or so blocks 11 to 12 s after those had expired by W3, where the box allows 10. All nodes had been killed as the window ended, and the reads that we looked at came within 2 s of the first block after that stall.
-   The documents say that nothing expires in a stall, and promise three minutes for 18 days. The check is unchanged, and the cause is not proved.
+   The documents say that nothing expires in a stall, and promise three minutes for 18 days. The check is unchanged. The cause was [bug 860](bugs/expired-blobs-came-back-after-a-stall.md).
 5. The box kills `barge watch` at the end, and that fell amid a large block. The last block may now be a prefix.
 
 No model other than their author has read these changes to the box.

@@ -401,3 +401,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [840](mute-relays-cost-a-thin-row-its-round.md) | Mute relays cost a thinly dealt row its round | open |
 | [841](a-large-block-for-just-enough-cost-honest-rounds.md) | A large block that was dealt to just enough validators cost honest rounds | open |
 | [924](a-first-rotation-closed-the-api.md) | A new network key closed the node's API | fixed |
+| [860](expired-blobs-came-back-after-a-stall.md) | Expired blobs came back for a second after a stall | fixed |

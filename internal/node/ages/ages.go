@@ -16,7 +16,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// How many times in a window a [Watch] notes the tip, and moves the start of the window, at most. Neither is done more than once a second.
+// How many times in a window a [Watch] notes the tip, and moves the start of the window, at most. Neither is done more than once for a block.
 const (
 	sightingsPerWindow = 256
 	reviewsPerWindow   = 16 << 10
@@ -70,7 +70,7 @@ func New(g *chain.Genesis, headers Headers, tip chain.Anchor, kept []byte, keep 
 	if json.Unmarshal(kept, &r) != nil {
 		r = record{}
 	}
-	w := &Watch{genesis: g, headers: headers, keep: keep, sightings: aged(r.Sightings, now.since(r.Written)), reviewed: now.Monotonic}
+	w := &Watch{genesis: g, headers: headers, keep: keep, sightings: aged(r.Sightings, now.since(r.Written)), reviewed: now.Monotonic, lastTip: tip.Hash}
 	if w.earliest.Store(&r.Earliest); r.Earliest.Height > 0 && w.Earliest() == 0 && tip.Height > 0 {
 		// The store is an older one, or has given blocks up. It starts with what its own tip allows, as it did then.
 		w.earliest.Store(&edge{w.firstInWindow(1, tip), block{tip.Height, tip.Hash}})
@@ -111,11 +111,11 @@ func (w *Watch) find(b block) (chain.Anchor, bool) {
 	return anchor, anchor.Hash == b.Hash
 }
 
-// Tend must be called about once a second, with the store's tip and earliest height, which were read before now.
+// Tend must be called at least once a second, with the store's tip and earliest height, which were read before now.
 // It acts only on a new tip, so nothing expires in a stall.
 func (w *Watch) Tend(tip chain.Anchor, earliest uint64, now Reading) error {
 	window, passed := w.genesis.CharterAt(tip.Height).Retention.Duration, now.Monotonic.Sub(w.reviewed)
-	moved := w.lastTip != tip.Hash && !w.lastTip.IsZero() && tip.Height > 0
+	moved := w.lastTip != tip.Hash && tip.Height > 0
 	if w.lastTip = tip.Hash; !moved || passed < window/reviewsPerWindow {
 		return nil
 	}

@@ -44,6 +44,9 @@ type Backend interface {
 	// FirstInWindow returns a height of the store below which the node knows every window to be over, although it may still hold those blocks. It may be zero.
 	FirstInWindow() uint64
 
+	// ReviewWindow returns once FirstInWindow has taken account of the store's tip.
+	ReviewWindow(ctx context.Context)
+
 	// Charters returns what is on record for the next charter.
 	Charters() charters.State
 

@@ -22,15 +22,23 @@ func (n *node) newAges() *ages.Watch {
 	return ages.New(h.Genesis, committed, n.store.Bounds().Tip, kept, h.KeepAges, ages.Now())
 }
 
-// watchAges moves the start of the window as blocks outlive it. A node that keeps blobs for longer leaves it where an earlier run has put it.
+// watchAges moves the start of the window as blocks outlive it.
 func (n *node) watchAges(ctx context.Context) error {
-	return n.repeat(ctx, "record the age of its blocks", func() error {
-		if s := n.home.Config.Storage; s.Archive || s.Keep.Duration > n.home.Genesis.ShortestRetention() {
-			return nil
-		}
-		bounds := n.store.Bounds()
-		return n.ages.Tend(bounds.Tip, bounds.Earliest, ages.Now())
-	})
+	return n.repeat(ctx, "record the age of its blocks", n.reviewAges)
 }
+
+// reviewAges does nothing at a node that keeps blobs for longer, whose window starts where an earlier run has put it.
+func (n *node) reviewAges() error {
+	if s := n.home.Config.Storage; s.Archive || s.Keep.Duration > n.home.Genesis.ShortestRetention() {
+		return nil
+	}
+	n.reviewing.Lock()
+	defer n.reviewing.Unlock()
+	bounds := n.store.Bounds()
+	return n.ages.Tend(bounds.Tip, bounds.Earliest, ages.Now())
+}
+
+// ReviewWindow leaves it to watchAges to report a disk that fails.
+func (n *node) ReviewWindow(context.Context) { _ = n.reviewAges() }
 
 func (n *node) FirstInWindow() uint64 { return n.ages.Earliest() }

@@ -416,6 +416,8 @@ func (b backend) StalledFor() time.Duration { return b.Clock().SinceCommit }
 // FirstInWindow leaves the window to the store.
 func (backend) FirstInWindow() uint64 { return 0 }
 
+func (backend) ReviewWindow(context.Context) {}
+
 // Confirm answers at once, unless the node is cut off. It must then be healed, or be delivered the blocks that there are by now.
 func (b backend) Confirm() <-chan struct{} {
 	b.network.mu.Lock()
