@@ -221,7 +221,7 @@ func (b *Brief) VerifyPath(ref BlobRef, path Path) (index int, err error) {
 
 // Append adds b's encoding to data. That of the current version is:
 //
-//	0 u8 | version u8 | length u8 | chain id | validators 32 | charter | height u64 | parent 32 |
+//	0 u8 | version u8 | length u8 | chain id | validators 32 | charter | height u64 | parent 32 | near landmark 32 | far landmark 32 |
 //	time i64 | slot i64 | elapsed i64 | uptime i64 | pause i64 | doubt's date i64 | doubt's left i64 |
 //	registry | round u32 | proposer u16 | echo u64 | length u8 | heard | length u8 | missed | length u8 | complaints |
 //	sections 32 | traces 32 | count u16 | row references | length u16 | skips
@@ -234,6 +234,7 @@ func appendBrief(b []byte, h *Header) []byte {
 	b = append(b, 0, byte(h.Version))
 	b = h.Charter.append(append(appendName(b, h.ChainID), h.Validators[:]...))
 	b = append(binary.BigEndian.AppendUint64(b, h.Height), h.Parent[:]...)
+	b = append(append(b, h.Landmarks[0][:]...), h.Landmarks[1][:]...)
 	b = appendInt64s(b, int64(h.Time), int64(h.Slot), int64(h.Elapsed), int64(h.Uptime), int64(h.Pause), int64(h.Doubt.Date), int64(h.Doubt.Left))
 	b = h.Registry.append(b)
 	b = binary.BigEndian.AppendUint32(b, uint32(h.Round))
@@ -254,7 +255,7 @@ func readBrief(r *reader) *Brief {
 	r.require(version > 0 && version <= CurrentVersion)
 	b := &Brief{
 		Version: version, ChainID: r.name(), Validators: r.hash(), Charter: r.succession(), Height: r.uint64(), Parent: r.hash(),
-		Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: r.duration(), Uptime: r.duration(), Pause: r.duration(),
+		Landmarks: Landmarks{r.hash(), r.hash()}, Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: r.duration(), Uptime: r.duration(), Pause: r.duration(),
 		Doubt: r.doubt(), Registry: r.succession(), Round: r.round(), Proposer: r.validator(), Echo: r.uint64(),
 		Heard: r.set(), Missed: r.set(), Complaints: r.set(),
 		Sections: r.hash(), Traces: r.hash(), Rows: readList(r, int(r.uint16()), readRowRef), Skips: append(Set(nil), r.bytes(int(r.uint16()))...),

@@ -62,7 +62,7 @@ type Proof struct {
 type Certified struct{ proof Proof }
 
 // Certify checks that a quorum of its height's charter voted for p's header. Every signature must
-// verify, needed or not, so a certificate cannot carry junk.
+// verify, needed or not, so a certificate cannot carry junk. That is no proof of a block for which [Genesis.IsRetired] holds.
 func (g *Genesis) Certify(p Proof) (Certified, error) {
 	if err := p.checkShape(); err != nil {
 		return Certified{}, err
@@ -74,8 +74,7 @@ func (g *Genesis) Certify(p Proof) (Certified, error) {
 	if err != nil {
 		return Certified{}, err
 	}
-	if p.Certificate.Step == Precommit {
-		g.Reach(p.Header.Height)
+	if ch.noteReach(Certified{p}); p.Certificate.Step == Precommit {
 		g.NoteCommit(Certified{p})
 	}
 	return Certified{p}, nil

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,11 +18,12 @@ var ErrUnknownCharter = errors.New("charter is not known")
 
 // history is the charters that have been verified, each by a quorum of the one before it.
 type history struct {
-	mu       sync.RWMutex
-	charters []*Charter    // by number
-	reached  atomic.Uint64 // the highest height that is known to be committed
-	order    Order         // the last that was obeyed
-	expiry   expiry
+	mu        sync.RWMutex
+	charters  []*Charter    // by number
+	reached   atomic.Uint64 // the highest height that is known to be committed
+	beginning Certified     // see [Genesis.Beginning]
+	order     Order         // the last that was obeyed
+	expiry    expiry
 
 	proofs memo[Readiness, struct{}] // of possession, for charters that are yet to come
 }
@@ -59,7 +59,7 @@ func (g *Genesis) NewestCharter() *Charter {
 // CharterInForce returns the latest charter that is known to have begun: by a commit that g has verified, or by [Genesis.Reach].
 // It is for what is about to be posted or signed, and no earlier one can testify. No block's proof depends on it.
 func (g *Genesis) CharterInForce() *Charter {
-	return g.CharterAt(max(g.history.reached.Load()+1, max(g.NewestCharter().From, CharterDelay)-CharterDelay))
+	return g.CharterAt(max(g.history.reached.Load()+1, g.CharterBegun().From))
 }
 
 // Reach notes that the chain has committed a height.
@@ -201,7 +201,7 @@ func (g *Genesis) Learn(l Link) (*Charter, error) {
 	case all[len(all)-1] != newest || next.isVoidedBy(g.history.order):
 		return nil, fmt.Errorf("block %d has been given up, and so its %w", h.Height, ErrUnknownCharter)
 	}
-	g.history.charters = append(slices.Clip(g.history.charters), next)
+	g.history.charters, g.history.beginning = append(slices.Clip(g.history.charters), next), Certified{}
 	return next, nil
 }
 
@@ -214,7 +214,7 @@ func (ch *Charter) era() Era {
 }
 
 func (ch *Charter) isVoidedBy(o Order) bool {
-	return ch.Number > 0 && ch.era() < o.Era && ch.From-CharterDelay > o.Height
+	return ch.Number > 0 && o.givesUp(ch.era(), ch.From-CharterDelay)
 }
 
 // Obey takes the charters that were announced above an order's last block out of the history, and keeps them out.
@@ -230,7 +230,9 @@ func (g *Genesis) Obey(o Order) {
 	g.history.order = o
 	g.history.reached.Store(min(g.history.reached.Load(), o.Height))
 	if i := slices.IndexFunc(all, func(ch *Charter) bool { return ch.isVoidedBy(o) }); i >= 0 {
-		g.history.charters = all[:i]
+		g.history.charters, g.history.beginning = all[:i], Certified{}
+	} else if b := g.history.beginning; !b.IsZero() && o.givesUp(b.Certificate().Era, all[len(all)-1].From) {
+		g.history.beginning = Certified{}
 	}
 }
 
@@ -247,17 +249,12 @@ func (g *Genesis) CharterBefore(era Era) *Charter {
 //
 //	length u32 | brief header | length u32 | certificate | length u32 | announcement
 func (l Link) Append(b []byte) []byte {
-	for _, part := range [][]byte{l.Header.Append(nil), l.Certificate.Append(nil), l.Change.Bytes()} {
-		b = append(binary.BigEndian.AppendUint32(b, uint32(len(part))), part...)
-	}
-	return b
+	return appendParts(b, l.Header.Append(nil), l.Certificate.Append(nil), l.Change.Bytes())
 }
 
 // DecodeLink is the inverse of [Link.Append]. The result does not refer to data.
 func DecodeLink(data []byte) (Link, error) {
-	parts, err := decode(data, "link", func(r *reader) [][]byte {
-		return readList(r, 3, func(r *reader) []byte { return r.bytes(int(min(r.uint32(), uint32(len(r.rest)+1)))) })
-	})
+	parts, err := decodeParts(data, "link", 3)
 	if err != nil {
 		return Link{}, err
 	}

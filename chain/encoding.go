@@ -103,3 +103,18 @@ func appendInt64s(b []byte, numbers ...int64) []byte {
 func appendName(b []byte, name string) []byte {
 	return append(append(b, byte(len(name))), name...)
 }
+
+// appendParts adds each part to b after its length, as a u32.
+func appendParts(b []byte, parts ...[]byte) []byte {
+	for _, part := range parts {
+		b = append(binary.BigEndian.AppendUint32(b, uint32(len(part))), part...)
+	}
+	return b
+}
+
+// decodeParts is the inverse of [appendParts]. The result refers to data.
+func decodeParts(data []byte, what string, count int) ([][]byte, error) {
+	return decode(data, what, func(r *reader) [][]byte {
+		return readList(r, count, func(r *reader) []byte { return r.bytes(int(min(r.uint32(), uint32(len(r.rest)+1)))) })
+	})
+}

@@ -15,6 +15,7 @@ type Header struct {
 	Charter    Succession // the one that governs this block, and any that is pending
 	Height     uint64
 	Parent     Hash
+	Landmarks  Landmarks
 	Time       Time
 	Slot       Time          // where the schedule stands; see [Pace]
 	Elapsed    time.Duration // since the genesis; see [Genesis.ElapsedAt]
@@ -50,6 +51,7 @@ type Anchor struct {
 	Pause      time.Duration
 	Doubt      Doubt
 	Registry   Succession
+	Landmarks  Landmarks
 }
 
 // Anchor returns what the first block builds on.
@@ -59,7 +61,7 @@ func (g *Genesis) Anchor() Anchor {
 
 // Anchor returns what the block after h builds on.
 func (h *Header) Anchor() Anchor {
-	return Anchor{h.Version, h.Height, h.Hash(), h.Time, h.Slot, h.Elapsed, h.Uptime, h.Pause, h.Doubt, h.Registry}
+	return Anchor{h.Version, h.Height, h.Hash(), h.Time, h.Slot, h.Elapsed, h.Uptime, h.Pause, h.Doubt, h.Registry, h.Landmarks}
 }
 
 // Hash is the digest that votes sign.
@@ -75,7 +77,7 @@ func (ch *Charter) Extend(parent Anchor, draft Header) *Header {
 	draft.summarise()
 	draft.Version, draft.ChainID, draft.Validators = ch.Version, ch.ChainID, ch.validatorsHash
 	draft.Charter = ch.successionAt(parent.Height + 1)
-	draft.Height, draft.Parent = parent.Height+1, parent.Hash
+	draft.Height, draft.Parent, draft.Landmarks = parent.Height+1, parent.Hash, landmarksAfter(parent)
 	draft.Slot = ch.slot(parent, draft.Time, ch.WeightOf(draft.Blobs))
 	draft.Elapsed = ch.ElapsedAt(parent, draft.Time)
 	credited := ch.credited(parent, draft.Time, draft.Round)

@@ -71,6 +71,7 @@ func (ch *Charter) Assemble(h *Header, votes []Verified) (Certified, error) {
 	if err := proof.checkShape(); err != nil {
 		return Certified{}, err
 	}
+	ch.noteReach(Certified{proof})
 	return Certified{proof}, nil
 }
 

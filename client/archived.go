@@ -19,8 +19,8 @@ func (c *Client) CheckKept(ctx context.Context, block chain.Certified) error {
 	return err
 }
 
-// IsOverruled reports whether the client knows of an order from after a block that the caller has stored, and learns the block's own era.
-// Such a block may have been given up. It makes no request.
+// IsOverruled reports whether the client knows of an order or a charter from after a block that the caller has stored, and learns the block's own era.
+// Such a block may have been given up, or forged with retired keys. It makes no request.
 func (c *Client) IsOverruled(block chain.Certified) bool {
 	c.calendar.learn(block)
 	return c.calendar.isOverruled(block)

@@ -18,7 +18,7 @@
 // A block, a blob by its place, a receipt and the registry also need a [Testimony] from the last ten seconds: a quorum of validators
 // signs a nonce with how far the chain is. So those calls wait while the chain has no quorum, unless [Config.AllowStale] is set.
 // [Client.Get] and [Client.GetPayload] need none, since a commitment fixes the bytes.
-// Once the operator has given blocks up, one from before that is believed only if hashes link it to a later one.
+// Once the operator has given blocks up, or a new charter has begun, a block from before that is believed only if hashes link it to a later one.
 //
 // A [Node] is the layer underneath: one request to one node, unchecked.
 package client
@@ -108,7 +108,7 @@ func New(cfg Config) (*Client, error) {
 	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))
 	c.watch.crawlers = make([]int, len(c.nodes))
 	c.calendar.told, c.calendar.entries, c.calendar.asked = cfg.Era, c.entries, make([]asked, len(c.nodes))
-	c.calendar.changed = make(chan struct{})
+	c.calendar.genesis, c.calendar.changed = cfg.Genesis, make(chan struct{})
 	return c, nil
 }
 
@@ -388,7 +388,7 @@ func (c *Client) latestFrom(ctx context.Context, n Node, v view) (chain.Certifie
 	}
 	certified := verified.Certified
 	if c.calendar.isOverruled(certified) {
-		return chain.Certified{}, errEarlierEra
+		return chain.Certified{}, errOverruled
 	}
 	c.time.learn(certified)
 	return certified, nil
@@ -410,7 +410,7 @@ func (c *Client) tipFrom(ctx context.Context, n Node, willDo func(Status) bool) 
 		return block, false, refusal
 	}
 	last, err := c.certifiedFrom(ctx, n, brief, status.Height)
-	if err == nil {
+	if err == nil && !c.calendar.isRetired(last.Certified) {
 		c.time.learn(last.Certified)
 	}
 	return last.Certified, false, err

@@ -21,13 +21,14 @@ const (
 // calendar says how late it is on the chain, at least, and in which era. It carries the date of a certified block forward on the monotonic clock.
 // This machine's date alone will not do: if that is behind, a liar can replay the chain of that time.
 type calendar struct {
+	genesis *chain.Genesis
 	told    chain.Era // [Config.Era]
 	entries int       // how many of the nodes, from the first, are [Config.Nodes]
 
 	mu        sync.Mutex
 	signed    chain.Era       // of the latest order that has been verified
 	highest   chain.Certified // of the latest era
-	line      line            // of that era
+	line      *line
 	mark      dated
 	setAt     time.Time     // since when more than half of the nodes have shown their latest block
 	wantedAt  time.Time     // when the last call began that waits for the nodes
@@ -81,12 +82,12 @@ func (c *calendar) age(h *chain.Header) time.Duration { return c.at(time.Now()).
 func (c *calendar) learn(b chain.Certified) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	h, now := b.Header(), time.Now()
-	if c.highest.IsZero() {
-		c.highest, c.line, c.mark = b, lineBelow(h), dated{h.Time, now}
+	if c.isRetired(b) {
+		return
 	}
-	if eraOf(b) > eraOf(c.highest) || eraOf(b) == eraOf(c.highest) && h.Height <= c.line.end() {
-		c.line = lineBelow(h)
+	h, now := b.Header(), time.Now()
+	if c.moveLine(b); c.highest.IsZero() {
+		c.highest, c.mark = b, dated{h.Time, now}
 	}
 	if compareBlocks(b, c.highest) <= 0 {
 		return
@@ -104,7 +105,7 @@ func (c *calendar) note(node int, began time.Time, err error, isLive bool) {
 	defer c.mu.Unlock()
 	defer c.announce()
 	a := &c.asked[node]
-	if a.at = began; err == nil || errors.Is(err, errEarlierEra) {
+	if a.at = began; err == nil || errors.Is(err, errOverruled) {
 		a.heard, a.shown = began, began
 	} else if isUnreached(err) {
 		a.heard = began

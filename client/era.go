@@ -13,12 +13,13 @@ import (
 
 // The operator can give blocks up, and their certificates stay valid for ever. But each block since is certified in a later [chain.Era].
 // So once a client has seen one of those, or has been told, a certificate of an earlier era is overruled: its block may be of either branch.
+// So is one of a retired charter, whose keys could sign anything.
 
 // ErrGivenUp ends [Client.Blocks] and [Client.Follow] if the chain no longer has the last block that they read.
 // Undo what came from the blocks that the operator has given up, and read on from before them.
 var ErrGivenUp = errors.New("the chain has changed, and has given up blocks")
 
-var errEarlierEra = errors.New("it has no block from after the operator's last order")
+var errOverruled = errors.New("it has no block from after the operator's last order and the last change of the charter")
 
 // checkEvery is how many overruled blocks of a stream are held until the last of them is checked. Its hash covers the others.
 const checkEvery = 32
@@ -30,13 +31,29 @@ func compareBlocks(a, b chain.Certified) int {
 	return cmp.Or(cmp.Compare(eraOf(a), eraOf(b)), cmp.Compare(a.Header().Height, b.Header().Height))
 }
 
-// isOverruled reports whether a later era than a block's is known.
-func (c *calendar) isOverruled(b chain.Certified) bool { return eraOf(b) < c.era() }
+// isOverruled reports whether a later era or charter than a block's is known to have begun.
+func (c *calendar) isOverruled(b chain.Certified) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.overrules(b)
+}
+
+// overrules is the same for one who holds the mutex.
+func (c *calendar) overrules(b chain.Certified) bool {
+	return eraOf(b) < c.told || !c.highest.IsZero() && eraOf(b) < eraOf(c.highest) || c.isRetired(b)
+}
+
+func (c *calendar) isRetired(b chain.Certified) bool {
+	return c.genesis.IsRetired(b.Certificate().Height)
+}
 
 // era returns the latest that is known.
 func (c *calendar) era() chain.Era {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.highest.IsZero() {
+		return c.told
+	}
 	return max(c.told, eraOf(c.highest))
 }
 
@@ -92,9 +109,9 @@ func newest[T any](ctx context.Context, c *Client, s survey[T], blockOf func(T) 
 		if err != nil {
 			return none, err
 		}
-		if era, err := c.awaitValidators(ctx); err != nil {
+		if _, err := c.awaitValidators(ctx); err != nil {
 			return none, err
-		} else if eraOf(blockOf(answer)) >= era {
+		} else if !c.calendar.isOverruled(blockOf(answer)) {
 			return answer, nil
 		}
 	}

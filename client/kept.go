@@ -1,18 +1,20 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 )
 
-// An overruled block has been kept exactly if it is an ancestor of a block of the latest era. A header names only its parent, so the proof
-// is every header between the two. A client gets those once, downward from where the era begins, and remembers their hashes.
+// An overruled block is on the chain exactly if it is an ancestor of one that is not overruled. The proof is a path of headers
+// between the two, each of which names the next as its parent or as one of its [chain.Landmarks]. A client remembers their hashes.
 
-// closeEnough is how near to where the latest era begins a search for that place ends. About so many headers come in one answer.
-const closeEnough = 128
+// pruneEvery is after how many headers a line forgets the hashes between landmarks. One request brings any of those back.
+const pruneEvery = 1 << 14
 
 // fate is what a client knows of whether a block is on the chain.
 type fate int
@@ -20,113 +22,139 @@ type fate int
 const (
 	unproved fate = iota
 	kept
-	givenUp
+	givenUp // or it never was, and retired keys have signed it
 )
 
-// line is the ancestry of a block of an era, as far down as it is known.
+// line is the known ancestors of the blocks of one era and one charter.
 type line struct {
-	eraFrom   uint64       // that block's height
-	ancestors []chain.Hash // its parent first
+	root    chain.Certified  // the lowest of those blocks that has been seen
+	known   []chain.Ancestor // in falling order
+	headers int              // added since it was last pruned
 }
 
-func lineBelow(h *chain.Header) line {
-	return line{eraFrom: h.Height, ancestors: []chain.Hash{h.Parent}}
+func lineBelow(root chain.Certified) *line {
+	l := &line{root: root}
+	l.add(root.Header())
+	return l
 }
 
-// end returns the lowest height whose hash is known.
-func (l *line) end() uint64 { return l.eraFrom - uint64(len(l.ancestors)) }
+func (l *line) search(height uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(l.known, height, func(a chain.Ancestor, height uint64) int { return cmp.Compare(height, a.Height) })
+}
+
+// nearest returns the lowest ancestor that is not below a height, which must be below the root.
+func (l *line) nearest(height uint64) chain.Ancestor {
+	i, found := l.search(height)
+	if !found {
+		i--
+	}
+	return l.known[i]
+}
+
+// add takes headers that are on the line.
+func (l *line) add(headers ...*chain.Header) {
+	if l.headers += len(headers); l.headers > pruneEvery {
+		l.known = slices.DeleteFunc(l.known, func(a chain.Ancestor) bool {
+			return a.Height%chain.NearStride != 0 && a.Height+1 != l.root.Header().Height
+		})
+		l.headers = 0
+	}
+	for _, h := range headers {
+		for a := range (*chain.Brief)(h).Ancestors() {
+			if i, found := l.search(a.Height); !found {
+				l.known = slices.Insert(l.known, i, a)
+			}
+		}
+	}
+}
+
+// moveLine takes a block that is not of a retired charter. It needs the mutex.
+func (c *calendar) moveLine(b chain.Certified) {
+	switch l := c.line; {
+	case l == nil, eraOf(b) > eraOf(l.root), eraOf(b) == eraOf(l.root) && c.isRetired(l.root):
+		c.line = lineBelow(b)
+	case eraOf(b) == eraOf(l.root) && b.Header().Height < l.root.Header().Height:
+		l.root = b
+		l.add(b.Header())
+	}
+}
+
+// currentLine returns nil if the line is of an era or a charter that has ended. It needs the mutex.
+func (c *calendar) currentLine() *line {
+	if c.line == nil || c.overrules(c.line.root) {
+		return nil
+	}
+	return c.line
+}
 
 func (c *calendar) fateOf(b chain.Certified) fate {
+	f, _, _ := c.locate(b)
+	return f
+}
+
+// locate also says on which line the proof of an unproved block must begin, and where. Without a line it takes a later block first.
+func (c *calendar) locate(b chain.Certified) (_ fate, l *line, from chain.Ancestor) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch height, l := b.Header().Height, &c.line; {
-	case eraOf(b) >= max(c.told, eraOf(c.highest)):
-		return kept
-	case eraOf(c.highest) < c.told: // The line is of an era that has ended.
-		return unproved
-	case height < l.end():
-		return unproved
-	case height < l.eraFrom && l.ancestors[l.eraFrom-1-height] == b.Hash():
-		return kept
+	if !c.overrules(b) {
+		return kept, nil, from
 	}
-	return givenUp
-}
-
-func (c *calendar) lineEnd() uint64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.line.end()
-}
-
-// extend adds to the line what follows from some headers, which are in falling order.
-func (c *calendar) extend(headers []*chain.Header) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, h := range headers {
-		if l := &c.line; h.Height == l.end() && h.Hash() == l.ancestors[len(l.ancestors)-1] {
-			l.ancestors = append(l.ancestors, h.Parent)
-		}
+	height := b.Header().Height
+	if l = c.currentLine(); l == nil {
+		return unproved, nil, from
+	} else if height >= l.root.Header().Height {
+		return givenUp, l, from
 	}
+	if from = l.nearest(height); from.Height > height {
+		return unproved, l, from
+	} else if from.Hash == b.Hash() {
+		return kept, l, from
+	}
+	return givenUp, l, from
 }
 
-// checkKept has a node prove that a block which it has given is still on the chain. Having given the block, it cannot refuse.
-// That can take millions of headers, and more than one attempt. What one has proved serves the next, at any node.
-func (c *Client) checkKept(ctx context.Context, n Node, block chain.Certified) error {
+// checkKept has a node prove that a block which it has given is on the chain. Having given the block, it cannot refuse.
+// Among headers of version 0 that can take millions, and more than one attempt. What one has proved serves the next, at any node.
+func (c *Client) checkKept(ctx context.Context, n Node, block chain.Certified) (err error) {
 	height := block.Header().Height
-	for next := c.approach; ; next = c.extendLine {
-		switch c.calendar.fateOf(block) {
-		case kept:
+	for err == nil {
+		switch f, l, from := c.calendar.locate(block); {
+		case f == kept:
 			return nil
-		case givenUp:
-			return fmt.Errorf("its block %d has been given up", height)
-		}
-		if err := next(ctx, n, height); err != nil {
-			return fmt.Errorf("cannot prove that its block %d has been kept: %v", height, err)
+		case f == givenUp:
+			return fmt.Errorf("its block %d has been given up, or never was the chain's", height)
+		case l == nil:
+			err = c.requireCurrentTip(ctx, n)
+		default:
+			err = c.extendLine(ctx, n, l, from, height)
 		}
 	}
+	return fmt.Errorf("cannot prove that its block %d has been kept: %v", height, err)
 }
 
-// requireLatestEra fails unless a node shows a block of the latest era.
-func (c *Client) requireLatestEra(ctx context.Context, n Node) error {
+// requireCurrentTip fails unless a node shows a block that is not overruled.
+func (c *Client) requireCurrentTip(ctx context.Context, n Node) error {
 	last, _, err := c.lastFrom(ctx, n)
-	if err == nil && c.calendar.isOverruled(last) {
-		return errEarlierEra
+	if err == nil && (c.calendar.isOverruled(last) || last.IsIndirect()) {
+		return errOverruled
 	}
 	return err
 }
 
-// approach brings the line's end down toward a height without headers, as far as a node has blocks of the latest era.
-// Each of those moves the end, so this is a bisection. A height that the node refuses may be one that it has skipped in a jump.
-func (c *Client) approach(ctx context.Context, n Node, height uint64) error {
-	if err := c.requireLatestEra(ctx, n); err != nil {
-		return err
-	}
-	for from, to := height, c.calendar.lineEnd(); to > from+closeEnough; to = min(to, c.calendar.lineEnd()) {
-		middle := (from + to) / 2
-		switch block, err := c.ownCertified(ctx, n, middle); {
-		case errors.Is(err, ErrExpired) || errors.Is(err, ErrUnavailable) || err == nil && block.IsZero():
-			to = middle
-		case err != nil:
-			return err
-		case c.calendar.lineEnd() >= to:
-			from = middle
-		}
-	}
-	return nil
-}
-
-// extendLine brings the line's end nearer to a height, by one answer of a node's headers.
-func (c *Client) extendLine(ctx context.Context, n Node, height uint64) error {
-	end := c.calendar.lineEnd()
-	if end <= height {
-		return nil // Another call has moved it.
-	}
-	headers, err := n.headers(ctx, end, height+1)
+// extendLine leads a line from one of its blocks toward a height, by one answer of a node's headers.
+func (c *Client) extendLine(ctx context.Context, n Node, l *line, from chain.Ancestor, height uint64) error {
+	headers, err := n.briefs(ctx, fmt.Sprintf("/v1/blocks/%d/headers?toward=%d", from.Height, height))
 	if err != nil {
 		return err
 	}
-	if c.calendar.extend(headers); c.calendar.lineEnd() == end {
-		return errors.New("its headers do not lead to the latest era")
+	for _, h := range headers {
+		if from.Height <= height || h.Hash() != from.Hash {
+			return errors.New("its headers do not lead to the latest era and charter")
+		}
+		from = (*chain.Brief)(h).Toward(height)
 	}
+	c.calendar.mu.Lock()
+	defer c.calendar.mu.Unlock()
+	l.add(headers...)
 	return nil
 }

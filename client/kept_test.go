@@ -71,10 +71,12 @@ func TestOneNodeProvesAKeptBlockOfAnyAge(t *testing.T) {
 
 		b.dead = []string{"a", "b"}
 		c := b.connect(nil)
-		must(c.Block(ctx, 1))
 		b.streams.Store(0)
-		if must(c.Block(ctx, 600)); b.streams.Load() > 0 {
-			t.Error("it fetches the headers again")
+		for _, height := range []uint64{1, 600, 1, 100, 620} {
+			must(c.Block(ctx, height))
+		}
+		if asked := b.streams.Load(); asked > 2 {
+			t.Errorf("it fetches the headers again: %d requests for two runs of heights", asked)
 		}
 		for block, err := range b.connect(nil).Blocks(ctx, 1100) {
 			if err != nil {

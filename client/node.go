@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -195,25 +196,32 @@ func (n Node) Latest(ctx context.Context) (Block, error) {
 }
 
 // headers returns at least one brief header from a height downward, and none below lowest. It checks their heights, and not their hashes.
-func (n Node) headers(ctx context.Context, height, lowest uint64) (headers []*chain.Header, _ error) {
-	data, err := readAll(n.get(ctx, fmt.Sprintf("/v1/blocks/%d/headers?from=%d", height, lowest)))
+func (n Node) headers(ctx context.Context, height, lowest uint64) ([]*chain.Header, error) {
+	headers, err := n.briefs(ctx, fmt.Sprintf("/v1/blocks/%d/headers?from=%d", height, lowest))
+	for i, h := range headers {
+		if h.Height != height-uint64(i) || h.Height < lowest {
+			return nil, fmt.Errorf("header %d was not asked for", h.Height)
+		}
+	}
+	return headers, err
+}
+
+// briefs returns a page of at least one brief header.
+func (n Node) briefs(ctx context.Context, path string) (headers []*chain.Header, _ error) {
+	data, err := readAll(n.get(ctx, path))
 	if err != nil {
 		return nil, err
 	}
-	for ; len(headers) == 0 || len(data) > 0; height-- {
+	for len(headers) == 0 || len(data) > 0 {
 		if len(data) < 4 || uint64(binary.BigEndian.Uint32(data)) > uint64(len(data)-4) {
-			return nil, fmt.Errorf("header %d is cut short", height)
+			return nil, errors.New("a header is cut short")
 		}
 		end := 4 + int(binary.BigEndian.Uint32(data))
 		b, err := chain.DecodeBrief(data[4:end])
-		h := (*chain.Header)(b)
 		if err != nil {
 			return nil, err
 		}
-		if h.Height != height || height < lowest {
-			return nil, fmt.Errorf("header %d was not asked for", h.Height)
-		}
-		headers, data = append(headers, h), data[end:]
+		headers, data = append(headers, b.Header()), data[end:]
 	}
 	return headers, nil
 }

@@ -12,16 +12,16 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
-// connectWithCheckpoint is [connectAfresh] for a client that has been given every charter so far.
+// connectWithCheckpoint is [connectAfresh] for a client that has been given every charter so far, and a commit of the last.
 func connectWithCheckpoint(n *apitest.Network, via transport, node *apitest.Node) *client.Client {
 	c := connectAfresh(n, via, node)
 	for _, link := range n.LinksAfter(0, math.MaxInt, math.MaxInt) {
 		must(c.Genesis().Learn(link))
 	}
+	must(c.Genesis().CertifyCommit(n.Beginning().Proof()))
 	return c
 }
 
@@ -59,16 +59,10 @@ func testifyForThePast(t *testing.T, replacements int) {
 func TestAQuorumThatIsKnownToHaveRetiredTestifiesToNothing(t *testing.T) { testifyForThePast(t, 2) }
 
 func TestACheckpointRetiresTheQuorumBeforeItsNewestCharter(t *testing.T) {
-	if known.Open(t, 761, "it believes retired keys") {
-		return
-	}
 	testifyForThePast(t, 1)
 }
 
 func TestARetiredQuorumCannotRewriteItsOwnBlocks(t *testing.T) {
-	if known.Open(t, 762, "is not the chain's") {
-		return
-	}
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		node, retired := n.Add(), n.Network
 		forged := retired.Block(retired.Anchor(), "a", must(chain.NewBlob([]byte("never posted"))))

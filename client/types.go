@@ -112,6 +112,7 @@ type Block struct {
 	Height         uint64           `json:"height"`
 	Hash           chain.Hash       `json:"hash"`
 	ParentHash     chain.Hash       `json:"parent_hash"`
+	Landmarks      chain.Landmarks  `json:"landmarks,omitzero" doc:"The hashes of the last lower blocks whose heights are multiples of 128 and of 65536; absent if both are zero"`
 	Time           chain.Time       `json:"time"`
 	Slot           chain.Time       `json:"slot" doc:"Where the chain's schedule stands"`
 	Elapsed        int64            `json:"elapsed_ms" doc:"The block time since the genesis that counts toward a blob's window"`
@@ -215,7 +216,7 @@ func (t Testimony) verifyAs(g *chain.Genesis, v view, nonce chain.Hash) (chain.C
 func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 	h, c := p.Header, p.Certificate
 	b := Block{
-		Version: h.Version, Height: h.Height, Hash: h.Hash(), ParentHash: h.Parent, Time: h.Time, Slot: h.Slot,
+		Version: h.Version, Height: h.Height, Hash: h.Hash(), ParentHash: h.Parent, Landmarks: h.Landmarks, Time: h.Time, Slot: h.Slot,
 		Elapsed: h.Elapsed.Milliseconds(), Uptime: h.Uptime.Milliseconds(), Pause: h.Pause.Milliseconds(),
 		Doubt:   Doubt{h.Doubt.Date, h.Doubt.Left.Milliseconds()},
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Charter: h.Charter, Registry: h.Registry,
@@ -236,6 +237,7 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 }
 
 // Verify checks that a quorum of g's validators committed exactly what b says.
+// If they have retired ([chain.Genesis.IsRetired]), that is no proof without [Client.CheckKept].
 func (b Block) Verify(g *chain.Genesis) (chain.Certified, error) {
 	verified, err := b.verifyAs(g, whole)
 	return verified.Certified, err
@@ -247,7 +249,7 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 	complaints, errComplaints := setOf(b.Complaints)
 	signers, errSigners := setOf(b.Certificate.Signers)
 	h := &chain.Header{
-		Version: b.Version, ChainID: b.ChainID, Validators: b.ValidatorsHash, Charter: b.Charter, Height: b.Height, Parent: b.ParentHash,
+		Version: b.Version, ChainID: b.ChainID, Validators: b.ValidatorsHash, Charter: b.Charter, Height: b.Height, Parent: b.ParentHash, Landmarks: b.Landmarks,
 		Time: b.Time, Slot: b.Slot, Doubt: chain.Doubt{Date: b.Doubt.Date, Left: time.Duration(b.Doubt.Left) * time.Millisecond},
 		Elapsed: time.Duration(b.Elapsed) * time.Millisecond, Uptime: time.Duration(b.Uptime) * time.Millisecond,
 		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Echo: b.Echo, Heard: heard, Missed: missed, Complaints: complaints,

@@ -150,3 +150,9 @@ The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and th
 | `TestPiecesGoToTheOthersOnceFourBlocksHavePassedThemOver` | Four blocks in every case, where it allowed 8 and 13. The other standbys get the pieces to push, and not as backups | P11 is restored |
 | `TestAPoolsMemoryIsLimitedInBytesAndAFloodLeavesOthersTheirPart` | The same limits, for posts from a follower. `TestClientsThatHangUpLeaveNoMoreThanAPoolsMemory` has the clients' | Q1 is restored: the API bounds the posts whose clients wait |
 | `TestPayloadsThatWaitKeepNoOtherSenderOut` | Its payloads fill 32 MiB in place of 64 | A3 is restored |
+## Of what a client believes, not yet read by a second reader
+
+| Test | Change | Why |
+|---|---|---|
+| `TestOneNodeProvesAKeptBlockOfAnyAge` | It allowed any number of requests for block 1 and none for block 600. It now allows two in all, for five reads in those two runs | [A path skips most headers](retired-keys.md), so the first no longer brings all 1,200 |
+| The three tests in `client/retired_test.go` | Their checkpoint also has a commit of its newest charter | That is the fix of bug 761. Links alone cannot show that a charter has begun |

@@ -383,8 +383,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [591](an-order-that-was-made-again-was-ignored.md) | An order that was made again with one more draft was ignored | fixed |
 | [580](a-new-keepers-range-went-back.md) | The range of a node that became a keeper went back | fixed |
 | [760](a-retired-quorum-testified-past-a-checkpoint.md) | A retired quorum testified to a client that knew better | fixed |
-| [761](a-checkpoint-does-not-show-that-its-charter-began.md) | A checkpoint does not show that its newest charter has begun | open |
-| [762](a-retired-quorum-can-rewrite-its-own-blocks.md) | A retired quorum can rewrite its own blocks for a client | open |
+| [761](a-checkpoint-does-not-show-that-its-charter-began.md) | A checkpoint does not show that its newest charter has begun | fixed |
+| [762](a-retired-quorum-can-rewrite-its-own-blocks.md) | A retired quorum can rewrite its own blocks for a client | fixed |
 | [763](a-client-refused-a-batch-by-an-old-block-size.md) | A client refused a batch by an earlier `block_bytes` | fixed |
 | [780](a-head-was-below-a-recorded-precommit.md) | A validator whose store had lost a block signed a head below its last precommit | fixed |
 | [680](lost-shards-delay-a-bare-quorum.md) | Lost shards delay a bare quorum | partly fixed |

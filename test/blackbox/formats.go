@@ -31,6 +31,7 @@ type Block struct {
 	Height  uint64    `json:"height"`
 	Hash    string    `json:"hash"`
 	Parent  string    `json:"parent_hash"`
+	Marks   [2]string `json:"landmarks,omitzero"`
 	Time    time.Time `json:"time"`
 	Slot    time.Time `json:"slot"`
 	Elapsed int64     `json:"elapsed_ms"`
@@ -253,12 +254,16 @@ func set(members []int) []byte {
 	return name(string(bytes.TrimRight(bitmap[:], "\x00")))
 }
 
+// orZeros decodes a hash that the JSON leaves out if it is zero.
+func orZeros(hash string) []byte { return append(unhex(hash), make([]byte, 32)...)[:32] }
+
 func (s *Setup) hash(b *Block) string {
 	var doubted int64
 	if !b.Doubt.Date.IsZero() {
 		doubted = b.Doubt.Date.UnixMilli()
 	}
-	header := encode("barge/1/header\x00", uint8(0), b.Version, name(b.ChainID), unhex(b.Validators), b.Charter.bytes(), b.Height, unhex(b.Parent), b.Time.UnixMilli(), b.Slot.UnixMilli(),
+	header := encode("barge/1/header\x00", uint8(0), b.Version, name(b.ChainID), unhex(b.Validators), b.Charter.bytes(), b.Height, unhex(b.Parent),
+		orZeros(b.Marks[0]), orZeros(b.Marks[1]), b.Time.UnixMilli(), b.Slot.UnixMilli(),
 		b.Elapsed*1e6, b.Uptime*1e6, b.Pause*1e6, doubted, b.Doubt.Left*1e6, b.Registry.bytes(),
 		b.Round, uint16(slices.Index(s.Nodes, b.Proposer)), b.Echo, set(b.Heard), set(b.Missed), set(b.Complaints), b.rows())
 	return sum(header)

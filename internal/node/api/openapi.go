@@ -31,6 +31,7 @@ var (
 		"from":       {Schema: numberSchema, Description: "The first height. 0 is the node's earliest. If absent, a list starts there and a stream with the next block. Headers go no lower than this"},
 		"after":      {Schema: numberSchema, Description: "The number of the newest charter that the reader has. If absent, 0: that of the genesis"},
 		"to":         {Schema: numberSchema, Description: "The last height. If absent or 0, the latest"},
+		"toward":     {Schema: &huma.Schema{Type: huma.TypeInteger}, Description: "Gives only the headers on the shortest path to this lower height. Each names the next as its parent or a landmark, and the last names that height's block"},
 		"lost":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"link"}}, Description: "With link, a block whose certificate the node has lost comes without one, and not as a 503. The next block that has one proves it by the hash chain"},
 		"blobs":      {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"none"}}, Description: "With none, a block lists no blobs. That is all that a receipt's path needs"},
 		"pieces":     {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"true"}}, Description: "With true, the answer also has the receipt of each piece"},

@@ -100,17 +100,18 @@ func (s *server) getBlock(w http.ResponseWriter, r *http.Request) error {
 func (s *server) getHeaders(w http.ResponseWriter, r *http.Request) error {
 	height, errHeight := parseHeight(r.PathValue("height"))
 	from, errFrom := parseNumber("from", r.URL.Query().Get("from"))
-	if err := cmp.Or(errHeight, errFrom); err != nil {
+	toward, errToward := parseNumber("toward", r.URL.Query().Get("toward"))
+	if err := cmp.Or(errHeight, errFrom, errToward); err != nil {
 		return err
 	}
-	if from > height {
-		return refuse(client.ErrInvalid, "Give a from that is not above the height.")
+	if from > height || toward >= height {
+		return refuse(client.ErrInvalid, "Give a from that is not above the height, or a toward that is below it.")
 	}
 	if err := s.awaitHeight(r.Context(), height); err != nil {
 		return err
 	}
 	var page []byte
-	for ; height >= max(from, 1) && len(page) < chain.MaxBlobSize; height-- {
+	for height >= max(from, toward+1) && len(page) < chain.MaxBlobSize {
 		header, err := s.Store.Brief(height)
 		if store.Repairable(err) {
 			return refuse(client.ErrUnavailable, "This node's header %d is damaged or unreadable. Ask again, or ask another node.", height)
@@ -119,6 +120,9 @@ func (s *server) getHeaders(w http.ResponseWriter, r *http.Request) error {
 		}
 		encoded := header.Append(nil)
 		page = append(binary.BigEndian.AppendUint32(page, uint32(len(encoded))), encoded...)
+		if height--; toward > 0 {
+			height = header.Toward(toward).Height
+		}
 	}
 	return write(w, typeBytes, page)
 }

@@ -126,7 +126,7 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "GET /v1/blocks/{height}/headers", serve: s.getHeaders,
 		id: "getHeaders", summary: "Get about 128 KiB of encoded brief headers from a height downward, each after its length as a u32, whether or not their blocks have expired",
-		query: []string{"from"}, returns: blob, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
+		query: []string{"from", "toward"}, returns: blob, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
 	}, {
 		pattern: "GET /v1/blocks/{height}/blobs/{index}", serve: s.getBlobAt,
 		id: "getBlobAt", summary: "Read a blob by its place in the chain",

@@ -144,9 +144,25 @@ func (g *Guard) IsOnChosenBranch() bool {
 // Height returns that of [Guard.Highest], or zero.
 func (g *Guard) Height() uint64 { return g.watch.height() }
 
-// Doubts reports whether a commit may be of an abandoned branch, or is of an era whose order is lacking. [Guard.Accept] would refuse it.
+// Doubts reports whether a commit may be of an abandoned branch or a forgery by retired keys, or is of an era whose order is lacking. [Guard.Accept] would refuse it.
 func (g *Guard) Doubts(commit chain.Proof) bool {
-	return commit.Certificate.Era > g.believed || g.watch.doubts(commit)
+	return commit.Certificate.Era > g.believed || g.watch.doubts(commit) || g.mayBeForged(commit)
+}
+
+// mayBeForged reports whether a commit above the tip rests on retired keys alone. It counts once the store has the headers that link it to the root.
+func (g *Guard) mayBeForged(commit chain.Proof) bool {
+	height := commit.Header.Height
+	if !g.env.Charter.IsRetired(height) || height <= g.env.Store.Bounds().Tip.Height {
+		return false
+	} else if !g.hasRoot() {
+		return true
+	}
+	ancestor, err := g.watch.ledger.Ancestor(g.watch.root.Header, height)
+	return err != nil || ancestor.Hash() != commit.Certificate.Digest
+}
+
+func (g *Guard) hasRoot() bool {
+	return g.watch.root != nil && !g.env.Charter.IsRetired(g.watch.root.Header.Height)
 }
 
 // IsNews reports whether a commit, if it is genuine, would show a fork, an order, or which branch was chosen.
@@ -165,7 +181,7 @@ func (g *Guard) IsNews(commit chain.Proof) bool {
 // replica may act on it. It may not if [Guard.Doubts] the commit,
 // or if the replica has stopped, as it does with an [*Evidence] if the commit shows a fork.
 func (g *Guard) Accept(c chain.Certified) bool {
-	if g.env.Err() != nil || g.watch.doubts(c.Proof()) {
+	if g.env.Err() != nil || g.watch.doubts(c.Proof()) || g.mayBeForged(c.Proof()) {
 		return false
 	}
 	era := c.Certificate().Era
@@ -185,6 +201,9 @@ func (g *Guard) Accept(c chain.Certified) bool {
 		i := slices.IndexFunc(votes, func(vote chain.Verified) bool { return vote.Statement().Signer == g.env.Index })
 		g.own, g.ownAt = new(votes[i]), c.Header().Height
 	}
+	if !g.hasRoot() {
+		g.watch.root = new(c.Proof())
+	}
 	return g.check(g.watch.check(c))
 }
 
@@ -199,15 +218,19 @@ func (g *Guard) isOfRetiredKeys(commit chain.Proof) bool {
 func (g *Guard) HoldsGivenUp() (named uint64, holds bool) { return g.watch.isAboveNamed() }
 
 // TakeChosen returns each commit of the chosen branch once, if this node has yet to fetch heights below it at which
-// an abandoned branch has blocks. [Guard.Accept] refuses those heights until the store has all headers below that commit.
+// an abandoned branch has blocks, or retired keys could sign one. [Guard.Accept] refuses those heights until the store has all headers below that commit.
 func (g *Guard) TakeChosen() *chain.Proof {
-	if !g.compareNamed() || g.watch.chosen == g.traced {
+	if !g.compareNamed() {
 		return nil
 	}
-	if g.env.Store.Bounds().Tip.Height >= g.watch.chosen.Header.Height-1 {
+	chosen, next := g.watch.chosen, g.env.Store.Bounds().Tip.Height+1
+	if g.env.Charter.IsRetired(next) && g.hasRoot() && (chosen == nil || chosen.Header.Height < g.watch.root.Header.Height) {
+		chosen = g.watch.root
+	}
+	if chosen == nil || chosen == g.traced || next >= chosen.Header.Height {
 		return nil
 	}
-	g.traced = g.watch.chosen
+	g.traced = chosen
 	return g.traced
 }
 

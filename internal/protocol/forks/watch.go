@@ -51,6 +51,7 @@ type watch struct {
 	// It is the first one seen that is not overruled. Until then it is the one that the operator has named, or nil for the genesis.
 	chosen *chain.Proof
 
+	root    *chain.Proof // the first accepted commit of the latest charter that has any; of earlier charters' commits, only its ancestors are believed
 	retired *chain.Proof // the first rival of retired keys; it has been reported
 	refused chain.Era    // of the last order that went back to such keys; likewise
 

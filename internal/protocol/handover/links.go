@@ -33,10 +33,7 @@ const servedEvery = timing.DocumentRetry
 func (l *links) keep() error {
 	c := l.r.config
 	newest := c.Charter.NewestCharter()
-	if newest == l.reported {
-		return nil
-	}
-	if err := c.Charters.Keep(newest.Genesis); err != nil {
+	if err := c.Charters.Keep(newest.Genesis); err != nil || newest == l.reported {
 		return err
 	}
 	if err := newest.CheckVersion(); err != nil {

@@ -29,8 +29,7 @@ func (o *Outlived) Error() string {
 // CharterFor returns the charter of the replica of a node that has a tip, and has seen a commit at some height.
 // A node that is behind goes straight to the latest that is known to have begun, since its peers are there.
 func CharterFor(g *chain.Genesis, tip, seen uint64) *chain.Charter {
-	announced := max(g.NewestCharter().From, chain.CharterDelay) - chain.CharterDelay
-	return g.CharterAt(max(tip+1, seen, announced))
+	return g.CharterAt(max(tip+1, seen, g.CharterBegun().From))
 }
 
 // clerk posts what a change of the charter needs of this node, one document at a time.

@@ -2,6 +2,7 @@
 //
 //	1.link, 2.link…  each charter's [chain.Link]
 //	expiry           length u32 | [chain.Brief] | [chain.Certificate] of [chain.Genesis.LastExpiry]
+//	beginning        a commit of the last of them, once it has one: [chain.Genesis.Beginning]
 //	notes            for each note: length u32 | [chain.Change]
 //
 // A node has two such folders. One is with its blocks, which cannot be checked without it. The other outlasts
@@ -23,7 +24,7 @@ import (
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
-const notesFile, expiryFile = "notes", "expiry"
+const notesFile, beginningFile, expiryFile = "notes", "beginning", "expiry"
 
 // Dir is all the folders of one node. The zero Dir keeps everything in memory. It is not safe for concurrent use.
 type Dir struct {
@@ -32,6 +33,8 @@ type Dir struct {
 	kept    []chain.Hash // the IDs of the charters after the first that all folders have
 	expiry  chain.Proof  // that all folders have
 	notes   []*chain.Change
+
+	beginning *chain.Certificate // that all folders have; nil if none has the file, and empty if they are to be written anew
 }
 
 // Open has g learn the charters in some folders, which need not exist. It writes nothing.
@@ -50,7 +53,7 @@ func Open(fs vfs.FS, g *chain.Genesis, folders ...string) (*Dir, error) {
 			d.kept = append(d.kept, ch.ID)
 		}
 	}
-	if err := d.recallExpiry(g); err != nil {
+	if err := cmp.Or(d.learnBeginning(g), d.recallExpiry(g)); err != nil {
 		return nil, err
 	}
 	copies, err := d.read(notesFile)
@@ -58,6 +61,42 @@ func Open(fs vfs.FS, g *chain.Genesis, folders ...string) (*Dir, error) {
 		d.notes = append(d.notes, decodeNotes(data)...)
 	}
 	return d, err
+}
+
+func (d *Dir) learnBeginning(g *chain.Genesis) error {
+	copies, err := d.read(beginningFile)
+	for _, data := range copies {
+		if proof, err := chain.DecodeBriefProof(data); err == nil {
+			_, _ = g.CertifyCommit(proof) // If it fails, the file counts as missing.
+		}
+	}
+	want := encodeBeginning(g.Beginning())
+	if d.beginning = g.Beginning().Certificate(); slices.ContainsFunc(copies, func(data []byte) bool { return !slices.Equal(data, want) }) {
+		d.beginning = new(chain.Certificate)
+	}
+	return err
+}
+
+func encodeBeginning(c chain.Certified) []byte {
+	if c.IsZero() {
+		return nil
+	}
+	return c.Proof().AppendBrief(nil)
+}
+
+// keepBeginning must follow the links, since the next link takes its place as the proof.
+func (d *Dir) keepBeginning(c chain.Certified) (err error) {
+	switch {
+	case c.Certificate() == d.beginning:
+	case c.IsZero():
+		err = d.remove(beginningFile)
+	default:
+		err = d.write(beginningFile, encodeBeginning(c))
+	}
+	if err == nil {
+		d.beginning = c.Certificate()
+	}
+	return err
 }
 
 func linkFile(number uint64) string { return fmt.Sprint(number, ".link") }
@@ -104,6 +143,7 @@ func decodeNotes(data []byte) (notes []*chain.Change) {
 
 // Keep makes the folders hold g's history, durably. It costs nothing if they do.
 func (d *Dir) Keep(g *chain.Genesis) error {
+	beginning := g.Beginning()
 	for n := len(d.kept); n > 0; n-- {
 		if ch := g.CharterNumbered(uint64(n)); ch != nil && ch.ID == d.kept[n-1] {
 			break
@@ -119,7 +159,7 @@ func (d *Dir) Keep(g *chain.Genesis) error {
 		}
 		d.kept = append(d.kept, ch.ID)
 	}
-	return d.keepExpiry(g.LastExpiry())
+	return cmp.Or(d.keepBeginning(beginning), d.keepExpiry(g.LastExpiry()))
 }
 
 func (d *Dir) keepExpiry(commit chain.Proof) error {

@@ -65,3 +65,33 @@ func TestThatACharterHasExpiredOutlastsTheStore(t *testing.T) {
 		t.Error("an order takes the node back to the first charter", err)
 	}
 }
+
+func TestACheckpointShowsThatItsCharterHasBegunUntilAnOrderTakesThatBack(t *testing.T) {
+	n, disk := chaintest.New(4), vfs.NewCrashableMem()
+	reopen := func(change func(*chain.Genesis)) (isRetired bool) {
+		g := n.Copy()
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		dir, err := charterdir.Open(disk, g, "data", "home")
+		check(t, err)
+		isRetired = g.IsRetired(1)
+		change(g)
+		check(t, dir.Keep(g))
+		return isRetired
+	}
+	blocks, second := n.Amend(n.Anchor(), chaintest.ReplaceAll("a"))
+	reopen(func(g *chain.Genesis) {
+		_, err := g.Learn(second.Link())
+		check(t, err)
+		_, err = g.CertifyCommit(second.Block(blocks[len(blocks)-1].Header().Anchor(), "").Proof())
+		check(t, err)
+	})
+	for _, lost := range []string{"data/beginning", "home/beginning"} {
+		if check(t, disk.Remove(lost)); !reopen(func(*chain.Genesis) {}) {
+			t.Fatalf("without %s the first charter is back", lost)
+		}
+	}
+	reopen(func(g *chain.Genesis) { g.Obey(chain.Order{Era: 1, Height: 5}) })
+	if reopen(func(*chain.Genesis) {}) {
+		t.Error("the order has not brought the first charter back")
+	}
+}

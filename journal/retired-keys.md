@@ -1,0 +1,29 @@
+# Believing blocks whose signers have retired
+
+**Problem.** A certificate was the whole proof of a block, so the keys of every charter had to stay honest for as long as anybody read its heights. A review showed two wrong answers, bugs
+[761](bugs/a-checkpoint-does-not-show-that-its-charter-began.md) and [762](bugs/a-retired-quorum-can-rewrite-its-own-blocks.md). Reading the sync showed a third case: a node with a checkpoint committed any certified block that followed its tip.
+
+**Rule.** Once a commit of a later charter is known, a block of an earlier one counts only as an ancestor of a block of the charter in force.
+The last block of the old charter does not retire it, although the next height is the new charter's: until that has a block there is nothing to begin a path at.
+
+**Options for the proof.** Only the last was built. The sizes are calculated.
+
+| Option | Bytes in each header | Proof | Why not |
+|---|---|---|---|
+| Parents only | 0 | Every header between, 63 million for a year of two blocks a second | Too slow |
+| The present validators vouch for an old header | 0 | A round trip to a quorum for each run | Needs a quorum, so no stale read and no proxy's archive works in a stall. Anybody could make all validators read old headers |
+| A Merkle frontier | 32 for each set bit of the height, about 400 | 26 hashes | Doubles what is kept for good, and nodes must store inner nodes |
+| Its root alone, or one skip link to `height & (height - 1)` | 32 | 26 hashes, or up to 350 headers | Does not follow from the parent, so building and validating a header would read the store |
+| Links to the last multiples of 16, 256, … | 192 | Up to 100 headers | Three times the bytes, to shorten a path that a client fetches once |
+| **Links to the last multiples of 128 and 65,536** | 64 | Up to 638 headers, and 960 for each year. After that up to 127 | |
+
+**Client.** Blocks from before an order were already proved by ancestry, with a bisection for the first block of the era and then every header. Both cases now share one path, and the bisection is gone.
+A client keeps the hashes on its paths, so a scan makes one request for 128 heights. It forgets them when a later charter or era begins, since it may have been misled before it knew. A block of the charter in force takes no request.
+It also no longer sets its calendar by a block of retired keys, which could have dated one far ahead.
+
+**Node.** It uses no landmarks, since it needs every header anyway. It fetches the headers from a commit of the charter in force down to its tip, as it does after an order, and then takes only blocks that match them.
+So it gets those headers twice, and a node that is a few blocks behind at a boundary pays one more round trip.
+
+**Headers of version 0** name only their parents. After a migrated chain's first change of the charter, a client that reads a block from before the migration fetches every header from the migration down to it, once for each process and charter.
+
+**What it does not cover.** Whoever does not know that the later charter has begun, and hears no honest node. `client.Block.Verify` has no node to ask, and checks the certificate alone.
