@@ -26,8 +26,9 @@ type Outcome struct {
 	Blocks, LiarsBlocks int
 	// LiarsTurns is how many blocks the liars would have built by lot alone, or by delaying messages. Unlike
 	// their share of the power, it is a fair measure for their blocks in a short game too.
-	LiarsTurns int
-	Waits      Waits
+	LiarsTurns    int
+	Waits         Waits
+	Honest, Lying Turns // by their proposers
 	// Traffic is the most bytes of blobs that honest validators sent one of them, in full blocks for each round that was begun.
 	Traffic float64
 	// OverBudget counts the messages of honest validators that another would not have read at once. It needs [Trial.FullBlobs].

@@ -171,6 +171,9 @@ func TestMeasure(t *testing.T) {
 	fmt.Println(genome)
 	for _, trial := range trials(t, "120") {
 		trial.Heights, trial.Posts, trial.MaxLost = max(*heights, 1), *posts, 0
+		if *trace {
+			trial.Trace = os.Stdout
+		}
 		o, n := Play(genome, trial), trial.Validators
 		seconds := func(d time.Duration) string {
 			if d == Forever {
@@ -183,6 +186,7 @@ func TestMeasure(t *testing.T) {
 		fmt.Printf("  liars' share of blocks          %.1f%% of %d, with %.1f%% of the power\n", 100*o.Share(), o.Blocks, 100*float64((n-1)/3)/float64(n))
 		fmt.Printf("  p99 wait                        %s, ideal %s (p50 %s; %d posts, %d unsaved)\n",
 			seconds(o.Waits.P99), seconds(o.Waits.Ideal), seconds(o.Waits.P50), o.Waits.Posts, o.Waits.Unsaved)
+		fmt.Printf("  honest turns                    %s\n  liars' turns                    %s\n", o.Honest, o.Lying)
 		fmt.Printf("  honest rounds lost              %d\n  traffic                         %.1f blocks a round, and %d honest messages over their budget\n",
 			o.AllLost, o.Traffic, o.OverBudget)
 		if o.Err != nil {
