@@ -148,7 +148,7 @@ func TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds(t *testing.T
 		return
 	}
 	validator, upper, lower := newDeepOutage(t)
-	last := timing.WaverAfter - 100*time.Millisecond
+	last := timing.KeepaliveEvery - 100*time.Millisecond
 	pass(last, validator, upper, lower)
 	upper.froze = upper.Now()
 	pass(last, upper, lower)
@@ -161,7 +161,7 @@ func TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds(t *testing.T
 // The same with nodes that are killed. The first follower believes a validator that has not warned it for as long as one that is silent.
 func TestAFollowerWhoseLineIsKilledNodeByNodeSaysSoWithinFourSeconds(t *testing.T) {
 	validator, upper, lower := newDeepOutage(t)
-	first, second := timing.WaverAfter-100*time.Millisecond, timing.CutOffAfter-100*time.Millisecond
+	first, second := timing.KeepaliveEvery-100*time.Millisecond, timing.CutOffAfter-100*time.Millisecond
 	pass(first, validator, upper, lower)
 	upper.Disconnected(validator.self)
 	pass(second, upper, lower)
@@ -235,7 +235,7 @@ func TestAnUpstreamThatFindsANewSourceTakesBackTheEndOfItsWord(t *testing.T) {
 // is given just what it is in [TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds], so no rule can pass both.
 func TestALineThatPausesNodeByNodeSendsNoClientAway(t *testing.T) {
 	validator, upper, lower := newDeepOutage(t)
-	pause := timing.WaverAfter - 100*time.Millisecond
+	pause := timing.KeepaliveEvery - 100*time.Millisecond
 	pass(pause, validator, upper, lower)
 	upper.froze, validator.froze = upper.Now(), time.Time{}
 	pass(pause, upper, lower)

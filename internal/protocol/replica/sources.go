@@ -200,7 +200,7 @@ func (s *sources) listen() {
 		case p.IsCutOff():
 			s.believed = word{}
 		case p.Wavers():
-			until := heard.Add(timing.WaverAfter)
+			until := heard.Add(timing.KeepaliveEvery)
 			if end := p.EndsAt(); !end.IsZero() && end.Before(until) {
 				until = end
 			}

@@ -41,7 +41,7 @@ func (w *stallWatch) tend() {
 	}
 	// A node that has just started gives its own clients time, but tells no follower that it hears what it does not.
 	cutOff := w.reason != "" || servedAt.IsZero() && w.missingQuorum() != ""
-	wavers := !cutOff && r.env.DueOrWake(servedAt.Add(timing.WaverAfter)) && r.env.DueOrWake(w.sureAt().Add(timing.WaverAfter))
+	wavers := !cutOff && r.env.DueOrWake(servedAt.Add(timing.KeepaliveEvery)) && r.env.DueOrWake(w.sureAt().Add(timing.KeepaliveEvery))
 	r.feeder.SetCutOff(cutOff, wavers)
 	r.feeder.SetEnd(w.end(wavers))
 	r.inquirer.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.givesUpAt().Add(-2*timing.NextAnswer))) // That leaves time to ask the upstream too.

@@ -93,8 +93,8 @@ func TestWhenAValidatorAsksForWhatItLacks(t *testing.T) {
 		want  time.Duration
 	}{
 		"the open":             {func(*seated) {}, due/4 - timing.FirstRetry},
-		"a later round's open": {func(s *seated) { s.opens(2) }, timing.OpenTimeout(2) - timing.StreamGrace},
-		"the seal":             {func(s *seated) { s.streams(0, 0, 1) }, due + timing.StreamGrace},
+		"a later round's open": {func(s *seated) { s.opens(2) }, timing.OpenTimeout(2) - timing.Crossing},
+		"the seal":             {func(s *seated) { s.streams(0, 0, 1) }, due + timing.Crossing},
 		"prevotes":             {func(s *seated) { s.streams(1, 0, 3) }, timing.VotesGrace},
 		"precommits": {func(s *seated) {
 			s.streams(0, 0, 1).after(tick).streams(0, 1, 2).after(timing.VotesGrace / 2)

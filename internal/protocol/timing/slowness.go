@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// usualCommit is how long a block that is due may take to be committed on a network that is not slow. It is
+	// UsualCommit is how long a block that is due may take to be committed on a network that is not slow. It is
 	// four times the [Delay] of round 0: for its last blobs to reach the proposer, and then the others, and for each vote.
-	usualCommit = 500 * time.Millisecond
+	UsualCommit = 500 * time.Millisecond
 	// agreeing is how many heights in a row must have been slower than the estimate for it to rise.
 	agreeing = 3
 	// MaxSlowness is the most by which a wait is stretched, and so what a dead proposer can cost.
@@ -33,12 +33,12 @@ func (s *Slowness) Observe(took time.Duration) {
 	s.recent[0] = took
 	sorted := s.recent
 	slices.Sort(sorted[:])
-	least, median, old := sorted[0], sorted[agreeing/2], max(s.estimate, usualCommit)
-	s.estimate = min(max(old, least), median, old*3/2, MaxSlowness*usualCommit)
+	least, median, old := sorted[0], sorted[agreeing/2], max(s.estimate, UsualCommit)
+	s.estimate = min(max(old, least), median, old*3/2, MaxSlowness*UsualCommit)
 }
 
 // Factor returns the estimate, which is between 1 and [MaxSlowness].
-func (s Slowness) Factor() float64 { return max(1, float64(s.estimate)/float64(usualCommit)) }
+func (s Slowness) Factor() float64 { return max(1, float64(s.estimate)/float64(UsualCommit)) }
 
 // IsSevere reports whether the network takes twice as long as usual. It is then better to save work than to save time.
 func (s Slowness) IsSevere() bool { return s.Factor() >= 2 }

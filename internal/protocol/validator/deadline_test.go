@@ -294,7 +294,7 @@ func TestTheWaitForPrevotesIsShortIfOnlyTheGoneCouldCompleteAPolka(t *testing.T)
 		pass(r, others[2])
 		pass(r, others[3])
 		r.vote(0, chain.Prevote, h.Hash(), proposerOf(3, 0), others[0], others[1])
-		r.wait(timing.VerifyWithin)
+		r.wait(timing.Jitter)
 		started := r.deadline.round.started[consensus.Prevotes]
 		if got := r.endOf(consensus.Prevotes, false) - started.Sub(network.Time.Std()); started.IsZero() || got != c.want {
 			t.Errorf("%s: it waits %v, want %v", name, got, c.want)
@@ -313,7 +313,7 @@ func TestTheWaitForPrevotesIsTheUsualOneOnceAQuorumHasPrevoted(t *testing.T) {
 	r.vote(0, chain.Pass, chain.Hash{}, others[3])
 	r.vote(0, chain.Prevote, chain.Hash{}, others[2])
 	r.vote(0, chain.Prevote, h.Hash(), proposerOf(3, 0), others[0], others[1])
-	r.wait(timing.VerifyWithin)
+	r.wait(timing.Jitter)
 	started := r.deadline.round.started[consensus.Prevotes]
 	if got := r.endOf(consensus.Prevotes, false) - started.Sub(network.Time.Std()); started.IsZero() || got != timing.VoteTimeout(0) {
 		t.Errorf("it waits %v", got)
@@ -337,7 +337,7 @@ func TestARoundThatNeedsTheGoneWaitsLittleForItsProposalAndPrecommits(t *testing
 			t.Errorf("gone: %t; it has given up on the proposal: %t", gone, prevoted)
 		}
 		r.vote(0, chain.Precommit, r.header().Hash(), proposerOf(3, 0), others[0], others[1])
-		r.wait(timing.VerifyWithin)
+		r.wait(timing.Jitter)
 		started := r.deadline.round.started[consensus.Precommits]
 		if got := r.endOf(consensus.Precommits, false) - started.Sub(network.Time.Std()); started.IsZero() || (got == timing.LostTimeout(0)) != gone {
 			t.Errorf("gone: %t; it waits %v for precommits", gone, got)

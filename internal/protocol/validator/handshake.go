@@ -59,7 +59,7 @@ func (h *handshake) begin() {
 
 // hurry repeats the questions at once, unless that is asked for too often: a liar can call for it with each answer.
 func (h *handshake) hurry() {
-	const every = 4 * timing.RecallRetry
+	const every = 4 * timing.LastRetry
 	if h.retry.hurried.Take(h.env.Now(), every, 4*every) {
 		h.retry.at = time.Time{}
 		clear(h.retry.silences)
@@ -89,7 +89,7 @@ func (h *handshake) advance() {
 		}
 	}
 	if h.env.DueOrWake(h.retry.at) {
-		h.retry.at = h.env.Now().Add(timing.RecallRetry)
+		h.retry.at = h.env.Now().Add(timing.LastRetry)
 		for _, p := range h.validators.All() {
 			if h.retry.silences[p.Index()]++; isWorthAsking(h.retry.silences[p.Index()]) {
 				h.ask(p)
@@ -98,7 +98,7 @@ func (h *handshake) advance() {
 	}
 }
 
-// maxRetries is the longest pause between two questions to one validator, in [timing.RecallRetry].
+// maxRetries is the longest pause between two questions to one validator, in [timing.LastRetry].
 const maxRetries = 8
 
 // isWorthAsking doubles the pause for a validator that stays silent, up to [maxRetries].

@@ -27,7 +27,7 @@ func TestThoseWhoHaveNotAnsweredAreAskedAgainAfterAPause(t *testing.T) {
 	r := startRig(t, bystander())
 	r.confirm(r.others[0])
 	clear(r.host.Sent)
-	if r.wait(timing.RecallRetry - ms); len(sentTo[*wire.Recall](r, r.others...)) != 0 {
+	if r.wait(timing.LastRetry - ms); len(sentTo[*wire.Recall](r, r.others...)) != 0 {
 		t.Error("it asked again too soon")
 	}
 	if r.wait(ms); len(sentTo[*wire.Recall](r, r.others[0])) != 0 || len(sentTo[*wire.Recall](r, r.others...)) != 5 {
@@ -45,7 +45,7 @@ func TestAValidatorThatStaysSilentIsAskedLessAndLessOften(t *testing.T) {
 	var askedAt []int
 	for retry := 1; retry < 32; retry++ {
 		clear(r.host.Sent)
-		if r.wait(timing.RecallRetry); len(sentTo[*wire.Recall](r, r.others[0])) > 0 {
+		if r.wait(timing.LastRetry); len(sentTo[*wire.Recall](r, r.others[0])) > 0 {
 			askedAt = append(askedAt, retry)
 		}
 	}
@@ -149,7 +149,7 @@ func TestAValidatorThatStartsWithAnOldTipFirstListensForFollowers(t *testing.T) 
 		t.Error("it does not vote")
 	}
 	clear(r.host.Sent)
-	if r.wait(timing.RecallRetry); len(sentTo[*wire.Recall](r, r.others...)) > 0 {
+	if r.wait(timing.LastRetry); len(sentTo[*wire.Recall](r, r.others...)) > 0 {
 		t.Error("it goes on asking")
 	}
 }

@@ -67,11 +67,11 @@ func (r *repair) pollIfQuiet(lack lack, p *poll) {
 	if voters.Len() != p.voters {
 		p.voters, p.quietSince = voters.Len(), r.env.Now()
 	}
-	if power := charter.Power(voters); charter.IsQuorum(power) || !charter.IsQuorum(power+power/3) || !r.env.DueOrWake(r.deadline.after(p.quietSince, timing.VerifyWithin)) {
+	if power := charter.Power(voters); charter.IsQuorum(power) || !charter.IsQuorum(power+power/3) || !r.env.DueOrWake(r.deadline.after(p.quietSince, timing.Jitter)) {
 		return
 	}
 	p.sent, p.quietSince = p.sent+1, r.env.Now()
-	r.env.WakeAt(r.deadline.after(p.quietSince, timing.VerifyWithin))
+	r.env.WakeAt(r.deadline.after(p.quietSince, timing.Jitter))
 	if near := r.validators.PickNeighbour(); near != nil && near.Near() {
 		r.env.Send(r.progress(), near.Key)
 	}
@@ -95,7 +95,7 @@ func (r *repair) nearHolder() chain.Set {
 		r.lender.holder.Add(near[i].Index())
 		r.lender.since = r.env.Now()
 	}
-	if !r.env.DueOrWake(r.deadline.after(r.lender.since, timing.VerifyWithin)) {
+	if !r.env.DueOrWake(r.deadline.after(r.lender.since, timing.Jitter)) {
 		return nil
 	}
 	return r.lender.holder

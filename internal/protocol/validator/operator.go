@@ -39,7 +39,7 @@ func (o *Operator) onRecall(p *peers.Peer, m *wire.Recall) {
 // others returns the starts of the connected validators that still ask because they are not proved.
 func (o *Operator) others() (starts []chain.Start) {
 	for _, p := range o.validators.All() {
-		if s := o.starts[p.Index()]; s.nonce != 0 && o.env.Now().Sub(s.at) <= 2*maxRetries*timing.RecallRetry {
+		if s := o.starts[p.Index()]; s.nonce != 0 && o.env.Now().Sub(s.at) <= 2*maxRetries*timing.LastRetry {
 			starts = append(starts, chain.Start{Validator: p.Index(), Nonce: s.nonce})
 		}
 	}

@@ -79,18 +79,18 @@ func (r *repair) lacks() (lack, time.Time) {
 	now, s, b := r.env.Now(), r.heights.Current().Stream(), r.voter.Current()
 	switch {
 	case b.Decision() != nil || b.LacksHeader():
-		return lacksHeader, r.deadline.after(now, timing.HeaderGrace)
+		return lacksHeader, r.deadline.after(now, timing.Jitter)
 	case b.Awaits() == chain.Precommit:
 		return lacksPrecommits, r.deadline.after(now, timing.VotesGrace)
 	case b.Awaits() == chain.Prevote || s.Seal != nil:
 		return lacksPrevotes, r.deadline.after(now, timing.VotesGrace)
 	case r.env.Charter.IncludesHonest(r.env.Charter.Power(b.Voters(chain.Prevote))):
-		return lacksHeader, r.deadline.after(now, timing.HeaderGrace) // Others are voting on a seal that we lack.
+		return lacksHeader, r.deadline.after(now, timing.Jitter) // Others are voting on a seal that we lack.
 	case s.Opened():
-		return lacksSeal, r.deadline.after(latest(now, r.deadline.sealDue()), timing.StreamGrace)
+		return lacksSeal, r.deadline.after(latest(now, r.deadline.sealDue()), timing.Crossing)
 	}
 	if end, ok := r.deadline.forProposal(); ok {
-		return lacksOpen, r.deadline.after(end, -timing.StreamGrace)
+		return lacksOpen, r.deadline.after(end, -timing.Crossing)
 	}
 	return lacksOpen, r.deadline.after(r.deadline.overdue(), -timing.FirstRetry)
 }

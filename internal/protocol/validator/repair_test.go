@@ -54,7 +54,7 @@ func TestOnlyLiveValidatorsAreWaitedForBeforeVotesAreAskedFor(t *testing.T) {
 func TestAValidatorThatHasAskedWakesToAskAgain(t *testing.T) {
 	r := newRig(t, bystander())
 	r.open()
-	r.wait(1250*ms + timing.StreamGrace)
+	r.wait(1250*ms + timing.Crossing)
 	if asked := sentTo[*wire.Progress](r, r.others...); len(asked) != 2 || r.env.NextWake().Sub(r.env.Now()) != timing.FirstRetry {
 		t.Errorf("it asked %d validators, and wakes after %s", len(asked), r.env.NextWake().Sub(r.env.Now()))
 	}

@@ -113,7 +113,7 @@ func TestTheUplinkIsLeftToVotesFromTheSealToTheCommit(t *testing.T) {
 	before := r.BusyUntil()
 	r.seal(r.header(), nil)
 	during := r.BusyUntil().Sub(r.env.Now())
-	if r.commit(r.header()); !before.IsZero() || during != timing.LongestBusy || !r.BusyUntil().IsZero() || r.judge.verdict != consensus.Early {
+	if r.commit(r.header()); !before.IsZero() || during != timing.UsualCommit || !r.BusyUntil().IsZero() || r.judge.verdict != consensus.Early {
 		t.Errorf("it is busy until %v, then for %s, and then until %v", before, during, r.BusyUntil())
 	}
 }

@@ -17,7 +17,7 @@ import (
 const batchVotes = 16
 
 // verifier checks the signatures of votes in batches, which halves their cost. No vote counts before it is checked.
-// Votes wait until they fill a batch or could bring about a step, and for [timing.VerifyWithin] at most.
+// Votes wait until they fill a batch or could bring about a step, and for [timing.Jitter] at most.
 type verifier struct {
 	env     *host.Env
 	voter   *voter.Voter
@@ -34,7 +34,7 @@ func (v *verifier) add(from *peers.Peer, vote chain.Statement) {
 		return
 	}
 	if len(v.votes) == 0 {
-		v.due = v.env.Now().Add(timing.VerifyWithin)
+		v.due = v.env.Now().Add(timing.Jitter)
 	}
 	v.votes, v.senders = append(v.votes, vote), append(v.senders, from)
 	// Among few validators, a batch that is worth waiting for would never fill.

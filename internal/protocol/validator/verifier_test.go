@@ -77,7 +77,7 @@ func TestVotesWaitForABatchButAQuorumNeverWaits(t *testing.T) {
 	if c.hear(c.precommit(50, 1)) != 43 {
 		t.Error("a vote beyond the quorum is checked alone")
 	}
-	if c.host.Time = c.host.Time.Add(timing.VerifyWithin); c.hear() != 44 {
+	if c.host.Time = c.host.Time.Add(timing.Jitter); c.hear() != 44 {
 		t.Error("a vote waits for too long")
 	}
 }
@@ -100,7 +100,7 @@ func TestABatchHidesNeitherAForgedVoteNorAnEquivocation(t *testing.T) {
 	forged := c.precommit(0, 1)
 	forged.Digest[0]++
 	c.hear(c.precommit(1, 1), forged, c.precommit(2, 1), c.precommit(1, 2))
-	c.host.Time = c.host.Time.Add(timing.VerifyWithin)
+	c.host.Time = c.host.Time.Add(timing.Jitter)
 	if counted := c.hear(); counted != 2 || c.conflicts != 1 {
 		t.Errorf("%d votes count, and %d conflicts were noticed", counted, c.conflicts)
 	}
