@@ -63,12 +63,14 @@ compile/%:
 bin/staticcheck: tools/go.mod
 	go -C tools build -o ../bin/ honnef.co/go/tools/cmd/staticcheck
 
-lint: lint-format lint-scripts lint-builds lint/. $(MODULES:%=lint/%)
+lint: lint-format lint-scripts lint-contracts lint-builds lint/. $(MODULES:%=lint/%)
 lint-format:
 	$(FILES) -z '*.go' | xargs -0 gofmt -l | { ! sed 's/^/Run gofmt -w /' | grep .; }
 	go mod tidy -diff
 lint-scripts:
 	$(FILES) -z '*.sh' .ci/run .ci/install | xargs -0 shellcheck --external-sources --source-path=SCRIPTDIR
+lint-contracts: install
+	bin/.solidity/node_modules/.bin/solhint --disc --noPoster --max-warnings 0 --config contracts/.solhint.json contracts/*.sol
 # The files that the tag or Linux leaves out, and the build without C.
 lint-builds:
 	GOOS=darwin go vet ./...

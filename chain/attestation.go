@@ -145,8 +145,7 @@ func (a Attested) Append(b []byte) []byte {
 
 func readAttested(r *reader) Attested {
 	c := Claim{Era(r.uint64()), r.uint64(), r.hash(), r.uint64(), r.hash(), r.uint64(), r.hash(), r.hash()}
-	signature, ok := bls.SignatureAt([bls.SignaturePointSize]byte(r.bytes(bls.SignaturePointSize)))
-	r.require(ok)
+	signature := bls.SignatureAt([bls.SignaturePointSize]byte(r.bytes(bls.SignaturePointSize)))
 	return Attested{c, r.set(), signature}
 }
 

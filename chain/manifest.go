@@ -27,6 +27,8 @@ type Manifest struct {
 	Pieces []Piece
 	// Salt is zero, unless the pieces were committed anew while an earlier copy of the manifest was still a repeat. Any value is true.
 	Salt uint64
+	// Narrow pieces have [NarrowPieceSize] bytes, and others are as long as a full blob.
+	Narrow bool
 
 	Marked    bool // false in the older formats
 	LastBlock Hash // in those, the hash of the highest block that a piece names
@@ -39,7 +41,7 @@ type Piece struct {
 }
 
 // PieceSize returns how many of the payload's bytes piece i holds.
-func (m Manifest) PieceSize(i int) int { return min(MaxBlobSize, m.Size-i*MaxBlobSize) }
+func (m Manifest) PieceSize(i int) int { return min(FullPiece(m.Narrow), m.Size-i*FullPiece(m.Narrow)) }
 
 // PieceRef describes piece i as it is posted.
 func (m Manifest) PieceRef(i int) BlobRef {
@@ -58,16 +60,22 @@ func (m Manifest) Unmask(i int, blob []byte) (head, rest []byte) {
 	return head[:n], blob[n:]
 }
 
-const manifestTag = "barge/3/manifest\x00"
+const manifestTag, narrowManifestTag = "barge/3/manifest\x00", "barge/4/manifest\x00"
 
 // Blob returns m as the blob that is posted, whose [Blob.Ref] has the mark:
 //
 //	"barge/3/manifest" 0x00 | length u8 | namespace | size u32 | salt u64 | mask 32 | commitment 32...
+//
+// With narrow pieces it begins with "barge/4/manifest".
 func (m Manifest) Blob() Blob {
 	if !m.Marked {
 		return m.placedBlob()
 	}
-	b := appendName([]byte(manifestTag), string(m.Namespace))
+	tag := manifestTag
+	if m.Narrow {
+		tag = narrowManifestTag
+	}
+	b := appendName([]byte(tag), string(m.Namespace))
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(b, uint32(m.Size)), m.Salt)
 	b = append(b, m.Mask[:]...)
 	for _, p := range m.Pieces {
@@ -81,17 +89,15 @@ func DecodeManifest(data []byte) (Manifest, error) {
 	return decode(data, "manifest", func(r *reader) Manifest {
 		tag := string(r.bytes(len(manifestTag)))
 		m := Manifest{Namespace: Namespace(r.name()), Size: int(r.uint32())}
-		if tag != manifestTag {
+		if m.Narrow = tag == narrowManifestTag; tag != manifestTag && !m.Narrow {
 			return readPlaced(r, tag, m)
 		}
 		m.Marked, m.Salt, m.Mask = true, r.uint64(), r.hash()
-		r.require(m.Size >= 1 && m.Size <= MaxPayloadSize && !m.Mask.IsZero())
-		m.Pieces = readList(r, piecesOf(m.Size), func(r *reader) Piece { return Piece{Commitment: r.hash()} })
+		r.require(m.Size >= 1 && m.Size <= MaxPieces*FullPiece(m.Narrow) && !m.Mask.IsZero())
+		m.Pieces = readList(r, (m.Size-1)/FullPiece(m.Narrow)+1, func(r *reader) Piece { return Piece{Commitment: r.hash()} })
 		return m
 	})
 }
-
-func piecesOf(size int) int { return (size + MaxBlobSize - 1) / MaxBlobSize }
 
 // ManifestAt decodes the bytes of a blob, and checks that they can be a manifest where that was posted: in
 // the namespace that they name, and with the mark unless their format is older. An error wraps [ErrFalseManifest].

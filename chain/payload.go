@@ -13,7 +13,21 @@ import (
 // A payload is up to 16 MiB that is posted as blobs: its pieces, and a [Manifest] that lists them.
 
 // MaxPayloadSize is the size of the largest payload, in bytes.
-const MaxPayloadSize = 16 << 20
+const MaxPayloadSize = MaxPieces * MaxBlobSize
+
+// MaxPieces is how many a payload has at most.
+const MaxPieces = 128
+
+// NarrowPieceSize leaves a piece room for its proofs in one Ethereum transaction, which holds 128 KiB.
+const NarrowPieceSize = 96 << 10
+
+// FullPiece returns the size of all of a payload's pieces but the last.
+func FullPiece(narrow bool) int {
+	if narrow {
+		return NarrowPieceSize
+	}
+	return MaxBlobSize
+}
 
 // Why bytes cannot be posted as a payload.
 var (
@@ -25,9 +39,14 @@ var (
 // same bytes always give the same pieces. It reads one at a time, and yields nothing after an error.
 // The payload's expected size only decides how much is allocated.
 func CutBytes(r io.Reader, expected int) iter.Seq2[[]byte, error] {
+	return CutInto(MaxBlobSize, r, expected)
+}
+
+// CutInto is [CutBytes] for either [FullPiece].
+func CutInto(full int, r io.Reader, expected int) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for size := 0; ; {
-			data, err := ReadUpTo(r, expected-size, MaxBlobSize)
+			data, err := ReadUpTo(r, expected-size, full)
 			switch size += len(data); {
 			case err != nil:
 				yield(nil, err)
@@ -35,7 +54,9 @@ func CutBytes(r io.Reader, expected int) iter.Seq2[[]byte, error] {
 				yield(nil, ErrEmptyPayload)
 			case size > MaxPayloadSize:
 				yield(nil, ErrPayloadTooLarge)
-			case len(data) > 0 && yield(data, nil) && len(data) == MaxBlobSize:
+			case size > MaxPieces*full:
+				yield(nil, fmt.Errorf("%w, or %d in narrow pieces", ErrPayloadTooLarge, MaxPieces*full))
+			case len(data) > 0 && yield(data, nil) && len(data) == full:
 				continue
 			}
 			return
@@ -113,7 +134,7 @@ func MaskPayload(pieces []Blob) Payload {
 
 // ManifestIn returns the manifest that is posted with p's pieces.
 func (p Payload) ManifestIn(ns Namespace) Manifest {
-	m := Manifest{Namespace: ns, Size: p.Size, Mask: p.Mask, Marked: true}
+	m := Manifest{Namespace: ns, Size: p.Size, Mask: p.Mask, Marked: true, Narrow: len(p.Pieces) > 1 && p.Pieces[0].Size() == NarrowPieceSize}
 	for _, piece := range p.Pieces {
 		m.Pieces = append(m.Pieces, Piece{Commitment: piece.commitment})
 	}

@@ -62,6 +62,8 @@ func readPlaced(r *reader, tag string, m Manifest) Manifest {
 	return m
 }
 
+func piecesOf(size int) int { return (size + MaxBlobSize - 1) / MaxBlobSize }
+
 // MayBeManifest reports whether r has the mark, or a size that an older manifest of its namespace can have.
 func (r BlobRef) MayBeManifest() bool {
 	const pieceSize = 8 + len(Hash{})

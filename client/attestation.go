@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/bls"
@@ -99,4 +100,16 @@ func (c *Client) Handover(ctx context.Context, to *chain.Charter) (chain.Atteste
 		return chain.Attested{}, fmt.Errorf("%w: no charter with BLS keys comes before charter %d", ErrNotFound, to.Number)
 	}
 	return ask(ctx, c, c.readTimeout(), c.attestationOf(to.Link().Header.Header()))
+}
+
+// Testified returns the chain's last block, which is brief, on a quorum's word from after the call. The genesis then knows every charter that had begun.
+func (c *Client) Testified(ctx context.Context) (chain.Certified, error) {
+	began := time.Now().Add(time.Nanosecond) // A testimony of this very instant may be an earlier call's.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.calendar.demand(began)
+	go c.keepCalendar(ctx)
+	err := c.awaitTestimony(ctx, began)
+	block, _ := c.calendar.testifiedSince(began)
+	return block, err
 }

@@ -97,7 +97,7 @@ func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload
 		} else if err != nil {
 			return Payload{}, err
 		}
-		head, rest := located.manifest.Unmask(len(data)/chain.MaxBlobSize, piece)
+		head, rest := located.manifest.Unmask(len(data)/chain.FullPiece(located.manifest.Narrow), piece)
 		data = append(append(data, head...), rest...)
 	}
 	return Payload{located.receipt, data}, nil

@@ -82,6 +82,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [lost-packets.md](lost-packets.md) | What does loss cost when every vote is needed? |
 | [uplink.md](uplink.md) | How is sync kept from filling the link that votes need? |
 | **Operating** | |
+| [attestations.md](attestations.md) | How can a contract on Ethereum check that a blob was saved, and settle a dispute of Nitro? |
 | [charter.md](charter.md) | How do validators and limits change while the chain runs, and how does everybody follow? |
 | [moves.md](moves.md) | How is a node found that has moved, and how does a key notice that it runs twice? |
 | [who-is-down.md](who-is-down.md) | How does a node, a follower too, know who is down, and whom does it tell? |

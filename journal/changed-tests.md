@@ -156,3 +156,10 @@ The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and th
 |---|---|---|
 | `TestOneNodeProvesAKeptBlockOfAnyAge` | It allowed any number of requests for block 1 and none for block 600. It now allows two in all, for five reads in those two runs | [A path skips most headers](retired-keys.md), so the first no longer brings all 1,200 |
 | The three tests in `client/retired_test.go` | Their checkpoint also has a commit of its newest charter | That is the fix of bug 761. Links alone cannot show that a charter has begun |
+
+## Of attestations, not yet read by a second reader
+
+| Test | Change | Why |
+|---|---|---|
+| `TestWhatACharterMayBe` | It no longer expects every BLS key to be refused. `TestAChainThatAttestsTakesOnlyProvedBLSKeys` has one without its proof | Proofs of possession are checked now |
+| `TestNitroErrors` | Its unknown method is `startChunkedStore` | `generateReadPreimageProof` exists now |

@@ -51,7 +51,7 @@ Believing the newest charter's quorum would have kept unsigned orders working, b
 ## What was left out
 
 - **Lowering the retention.** Blocks must expire in order, so a new block would have to outlast its own window by a rule that depends on the last block of each earlier charter, in the store, in sync's proof of expiry and in the API. Raising needs none of that.
-- **BLS keys** have their place in the format, with the proof of possession. A charter that has one is refused until that proof can be checked.
+- **BLS keys** came [later](attestations.md).
 - **Neighbouring wire protocols.** There is only one so far, so nodes still demand the same. A charter can name a version, and a node that lacks it stops there. The next release can roll if it speaks this protocol until a charter has its version. No test runs two builds yet.
 - After two orders, an empty node can be given the link of a charter that the first one voided. It then stands still, and answers nothing wrong, until its `charters/` folders are replaced by a checkpoint.
 

@@ -3,11 +3,16 @@ package test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/node/launch"
 	"github.com/barge-chain/barge/test/harness"
 )
 
@@ -65,4 +70,23 @@ func TestEveryBlockIsAttestedThroughFailuresAndAtANodeThatSyncsLater(t *testing.
 		t.Errorf("the proof of a false receipt: %v", err)
 	}
 	n.Must(signer.Stop())
+}
+
+// BenchmarkTheDelayOfAnAttestation measures from a receipt at a follower to that follower's attestation, in five emulated regions. Run it with -benchtime 100x.
+func BenchmarkTheDelayOfAnAttestation(b *testing.B) {
+	n := harness.New(b, harness.Size(20, 5), func(o *devnet.Options) { o.Proxied, o.Regions, o.Rules = true, wan.Regions, launch.DefaultRules() })
+	n.Start(n.All...)
+	n.WaitReady(n.All...)
+	var delays []float64
+	for b.Loop() {
+		p := n.Followers[len(delays)%len(n.Followers)]
+		time.Sleep(rand.N(250 * time.Millisecond)) // Otherwise each post would follow a tick.
+		receipt, saved := n.Post(p, "a", harness.RandomBytes(1000))[0], time.Now()
+		_, err := harness.Client(p).Attestation(n.Context(), receipt.Height)
+		n.Must(err)
+		delays = append(delays, time.Since(saved).Seconds())
+	}
+	slices.Sort(delays)
+	b.ReportMetric(delays[len(delays)/2], "median-s")
+	b.ReportMetric(delays[len(delays)-1], "longest-s")
 }

@@ -69,7 +69,7 @@ func TestHalvingFindsExactlyTheFalseSignatures(t *testing.T) {
 			t.Errorf("of %v it finds %v", liars, FindFalse(message, terms))
 		}
 	}
-	if _, ok := SignatureAt([SignaturePointSize]byte(appendNumbers(nil, numbersOf(&outsider)...))); ok {
+	if SignatureAt([SignaturePointSize]byte(appendNumbers(nil, numbersOf(&outsider)...))) != (Signature{}) {
 		t.Error("a point off the curve is a signature")
 	}
 }

@@ -28,15 +28,18 @@ func (s Signature) AppendPoint(b []byte) []byte {
 	return appendNumbers(b, numbersOf(&t.signature)...)
 }
 
-// SignatureAt is the inverse of [Signature.AppendPoint]. It fails unless the point is on the curve.
-func SignatureAt(coordinates [SignaturePointSize]byte) (_ Signature, ok bool) {
+// SignatureAt is the inverse of [Signature.AppendPoint]. What is not on the curve gives the zero value, which never verifies.
+func SignatureAt(coordinates [SignaturePointSize]byte) Signature {
 	var point curve.G2Affine
 	for i, number := range numbersOf(&point) {
 		if number.SetBytesCanonical(coordinates[i*fp.Bytes:][:fp.Bytes]) != nil {
-			return Signature{}, false
+			return Signature{}
 		}
 	}
-	return point.Bytes(), point.IsOnCurve()
+	if !point.IsOnCurve() {
+		return Signature{}
+	}
+	return point.Bytes()
 }
 
 func numbersOf(p *curve.G2Affine) []*fp.Element {

@@ -50,11 +50,9 @@ chain stands still, it waits.` + clientExitHelp,
 			if commitment, err := chain.ParseHash(args[0]); err == nil {
 				return f.run(cmd, func(ctx context.Context, c *client.Client) error { return f.get(ctx, cmd, c, commitment) })
 			}
-			before, after, _ := strings.Cut(args[0], "/")
-			height, errHeight := strconv.ParseUint(before, 10, 63)
-			index, errIndex := strconv.Atoi(after)
-			if errHeight != nil || errIndex != nil {
-				return usageErrorf("%q is neither a commitment of 64 hex digits nor a place such as 42/0", args[0])
+			height, index, err := parsePlace(args[0])
+			if err != nil {
+				return err
 			} else if f.asPayload {
 				return usageErrorf("name a payload by its commitment, not by a place")
 			}
@@ -78,6 +76,17 @@ chain stands still, it waits.` + clientExitHelp,
 	cmd.MarkFlagsMutuallyExclusive("output", "json")
 	cmd.MarkFlagsMutuallyExclusive("blob", "payload")
 	return cmd
+}
+
+// parsePlace reads an argument that is no commitment.
+func parsePlace(text string) (height uint64, index int, _ error) {
+	before, after, _ := strings.Cut(text, "/")
+	height, errHeight := strconv.ParseUint(before, 10, 63)
+	index, errIndex := strconv.Atoi(after)
+	if errHeight != nil || errIndex != nil {
+		return 0, 0, usageErrorf("%q is neither a commitment of 64 hex digits nor a place such as 42/0", text)
+	}
+	return height, index, nil
 }
 
 // get asks for a blob's receipt only if it must, since that takes a block or two.

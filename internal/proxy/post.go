@@ -34,7 +34,7 @@ func (b backend) Post(w http.ResponseWriter, r *http.Request, u connector.Upload
 	ctx, cancel := context.WithTimeout(r.Context(), postTimeout+time.Duration(len(pieces))*b.watch.interval)
 	defer cancel()
 	go b.cancelInStall(ctx, cancel)
-	posted, err := b.commit(ctx, pieces)
+	posted, err := b.commit(ctx, chain.Namespace(r.PathValue("namespace")), pieces)
 	if err != nil {
 		return connector.Posted{}, b.postFailure(err)
 	}
@@ -64,7 +64,7 @@ func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upl
 	if err != nil {
 		return nil, nil, err
 	}
-	for piece, err := range connector.Cut(frame, atMost) {
+	for piece, err := range connector.Cut(chain.FullPiece(u.Narrow), frame, atMost) {
 		if err == nil {
 			pieces = append(pieces, piece)
 			continue
@@ -80,13 +80,13 @@ func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upl
 	return pieces, release, nil
 }
 
-func (b backend) commit(ctx context.Context, pieces [][]byte) (connector.Posted, error) {
+func (b backend) commit(ctx context.Context, ns chain.Namespace, pieces [][]byte) (connector.Posted, error) {
 	if len(pieces) == 1 {
-		r, err := b.client.Post(ctx, b.namespace, pieces[0])
+		r, err := b.client.Post(ctx, ns, pieces[0])
 		return connector.Posted{Height: r.Height, Commitment: r.Commitment}, err
 	}
 	payload := chain.NewPayload(pieces)
-	r, err := b.client.PostMasked(ctx, b.namespace, payload)
+	r, err := b.client.PostMasked(ctx, ns, payload)
 	return connector.Posted{Height: r.Height, Commitment: r.Commitment, FirstPiece: payload.Pieces[0].Commitment()}, err
 }
 

@@ -54,3 +54,36 @@ func (s *server) attestation(ctx context.Context, height uint64) (none chain.Att
 	}
 	return a, cmp.Or(err, c.work())
 }
+
+func (b connectorBackend) Prove(ctx context.Context, height uint64, blob chain.BlobRef) (proof chain.BlobProof, _ error) {
+	a, err := b.s.attestation(ctx, height)
+	if err != nil {
+		return proof, err
+	}
+	header, err := b.s.Store.Brief(height)
+	if err != nil {
+		return proof, err
+	}
+	place, _, errPlace := b.s.Store.NewestOf(blob, height)
+	path, errPath := b.s.Store.Path(height, place.Index)
+	claim, _, errClaim := b.s.Genesis.Claim(header, a.Era)
+	proof = chain.BlobProof{Attested: chain.Attested{Claim: claim, Signers: a.Signers, Signature: a.Signature}, Path: header.BlobPath(path)}
+	return proof, cmp.Or(errPlace, errPath, errClaim, proof.Shows(blob))
+}
+
+func (b connectorBackend) Confirm(ctx context.Context) (chain.Proof, error) {
+	c := connectionOf(ctx)
+	c.rest()
+	if err := cmp.Or(b.s.requireCurrent(ctx), c.work()); err != nil {
+		return chain.Proof{}, err
+	}
+	return b.s.Store.BriefProof(b.s.Store.Bounds().Tip.Height)
+}
+
+func (b storedBlock) Era() (chain.Era, bool) {
+	commit, err := b.s.Store.BriefProof(b.header.Height)
+	if err != nil {
+		return 0, false
+	}
+	return commit.Certificate.Era, true
+}

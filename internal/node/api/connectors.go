@@ -40,7 +40,8 @@ func (b connectorBackend) Post(w http.ResponseWriter, r *http.Request, how conne
 		if how.Buffers {
 			body = &heldBody{from: body, charged: u}
 		}
-		pieces, err := u.readPieces(how.Decode(body, u.atMost))
+		frame, atMost := how.Decode(body, u.atMost)
+		pieces, err := u.readPieces(frame, atMost, chain.FullPiece(how.Narrow))
 		if len(pieces) == 1 {
 			blob, err := newBlob(pieces[0])
 			return []chain.Blob{blob}, err

@@ -206,7 +206,7 @@ func TestNitroErrors(t *testing.T) {
 		}
 		for body, code := range map[string]int{
 			string(call("certificate validation failed")):      -32601,
-			string(call("generateReadPreimageProof")):          -32601,
+			string(call("startChunkedStore")):                  -32601,
 			string(call("store")):                              -32602,
 			string(call("store", "0x", "0x0")):                 -32602,
 			string(call("store", "0xabc", "0x0")):              -32602,

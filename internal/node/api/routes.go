@@ -165,8 +165,8 @@ func (s *server) routes() []route {
 		returns: blob, refusals: blobs,
 	}, {
 		pattern: "POST /nitro/{namespace}",
-		id:      "nitro", summary: "Arbitrum Nitro: the daprovider_* JSON-RPC methods for posting and syncing",
-		query: []string{"fallback_after"}, takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},
+		id:      "nitro", summary: "Arbitrum Nitro: the daprovider_* JSON-RPC methods for posting, syncing and disputes",
+		query: []string{"fallback_after", "scope", "notes"}, takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},
 		refusals: []client.Code{client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden, client.ErrUnavailable},
 	}, {
 		pattern: "POST /celestia/{namespace}",

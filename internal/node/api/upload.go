@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api/fair"
 	"github.com/barge-chain/barge/internal/node/connector"
@@ -108,9 +107,9 @@ func (u *upload) release() {
 
 // readPieces cuts at most so many bytes into the pieces of a payload. It reserves
 // memory for one piece at a time, so announcing a long body takes nothing from anybody.
-func (u *upload) readPieces(body io.Reader, atMost int) (pieces [][]byte, err error) {
+func (u *upload) readPieces(body io.Reader, atMost, full int) (pieces [][]byte, err error) {
 	reserveNext := func() error {
-		next := min(atMost, chain.MaxBlobSize)
+		next := min(atMost, full)
 		switch {
 		case u.prepaid >= next && len(u.memory) > 0:
 			u.prepaid -= next
@@ -125,14 +124,14 @@ func (u *upload) readPieces(body io.Reader, atMost int) (pieces [][]byte, err er
 	if err := reserveNext(); err != nil {
 		return nil, err
 	}
-	for piece, err := range connector.Cut(body, atMost) {
+	for piece, err := range connector.Cut(full, body, atMost) {
 		if _, refused := errors.AsType[*client.Problem](err); refused {
 			return nil, err
 		} else if err != nil {
 			return nil, unreadable(err)
 		}
 		pieces, atMost = append(pieces, piece), atMost-len(piece)
-		if len(piece) == chain.MaxBlobSize && atMost > 0 {
+		if len(piece) == full && atMost > 0 {
 			if err := reserveNext(); err != nil {
 				return nil, err
 			}

@@ -347,7 +347,7 @@ func TestASignerAttestsOnlyCommitsAndKeepsTheHandovers(t *testing.T) {
 	}
 }
 
-// BenchmarkABlockAmong120 reports what an honest validator spends on a block, from its start. Run it with -benchtime 240x, so that each proposes twice.
+// BenchmarkABlockAmong120 reports what an honest validator spends on a block, from its start. Run it with -benchtime 120x, so that each proposes once.
 func BenchmarkABlockAmong120(b *testing.B) {
 	for _, liars := range []int{0, 39} {
 		b.Run(fmt.Sprint(liars, " liars"), func(b *testing.B) {

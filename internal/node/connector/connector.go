@@ -41,6 +41,12 @@ type Backend interface {
 	// It returns none if there is no copy, and always none unless the operator has ever given blocks up.
 	Reposted(ctx context.Context, ns chain.Namespace, commitment chain.Hash) ([]chain.Receipt, error)
 
+	// Confirm returns the chain's last commit, on a quorum's word from after the call. The genesis then knows every charter that had begun.
+	Confirm(ctx context.Context) (chain.Proof, error)
+
+	// Prove returns the proof of a blob that the block at a height commits. It waits for that block's attestation.
+	Prove(ctx context.Context, height uint64, blob chain.BlobRef) (chain.BlobProof, error)
+
 	// StalledFor returns for how long this process has watched the chain be unable to commit, or zero while it can.
 	StalledFor() time.Duration
 }
@@ -49,6 +55,8 @@ type Backend interface {
 type Block interface {
 	// Header may be a [chain.Brief].
 	Header() *chain.Header
+	// Era returns the one in which it was committed, unless its own certificate is gone.
+	Era() (_ chain.Era, isKnown bool)
 	// Find returns the receipt of the blob that [chain.BlobRef.Repeats] a reference. That there is none is final.
 	Find(chain.BlobRef) (_ chain.Receipt, found bool, _ error)
 	// Receipts returns all of the namespace's, in order.
@@ -64,6 +72,8 @@ type Upload struct {
 	Decode func(body io.Reader, atMost int) (frame io.Reader, frameAtMost int)
 	// Buffers says that the frame's reader holds all of the body in memory before it gives any bytes.
 	Buffers bool
+	// Narrow has the frame cut into blobs of at most [chain.NarrowPieceSize].
+	Narrow bool
 }
 
 // Step is an empty reader that does something, and fails if that does. A Decode can so work before or after the frame's bytes.

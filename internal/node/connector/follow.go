@@ -104,7 +104,7 @@ func (h *Host) frameAt(ctx context.Context, blob chain.Receipt, p pointer) (Fram
 	if !p.payload {
 		return BlobFrame(blob), nil
 	}
-	m, err := h.manifest(ctx, blob)
+	m, err := h.Manifest(ctx, blob)
 	if err != nil {
 		return Frame{}, err
 	}

@@ -27,10 +27,10 @@ func BlobFrame(blob chain.Receipt) Frame {
 	return Frame{blob.Commitment, chain.Manifest{Size: blob.Size}, []chain.Receipt{blob}}
 }
 
-// Cut is [chain.CutBytes] with refusals for a frame that is empty or too large. It passes on the reader's errors.
-func Cut(frame io.Reader, atMost int) iter.Seq2[[]byte, error] {
+// Cut is [chain.CutInto] with refusals for a frame that is empty or too large. It passes on the reader's errors.
+func Cut(full int, frame io.Reader, atMost int) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		for piece, err := range chain.CutBytes(frame, atMost) {
+		for piece, err := range chain.CutInto(full, frame, atMost) {
 			switch {
 			case errors.Is(err, chain.ErrEmptyPayload):
 				err = reply.Refuse(client.ErrInvalid, "Send some data: %v.", err)
@@ -60,14 +60,15 @@ func (h *Host) Payload(ctx context.Context, at chain.Receipt) (Frame, error) {
 	if !at.MayBeManifest() {
 		return Frame{}, errNoManifest
 	}
-	m, err := h.manifest(ctx, at)
+	m, err := h.Manifest(ctx, at)
 	if err != nil {
 		return Frame{}, err
 	}
 	return h.Locate(ctx, m, at)
 }
 
-func (h *Host) manifest(ctx context.Context, at chain.Receipt) (m chain.Manifest, malformed error) {
+// Manifest reads the one that has a receipt.
+func (h *Host) Manifest(ctx context.Context, at chain.Receipt) (m chain.Manifest, malformed error) {
 	err := h.Read(ctx, []chain.Receipt{at}, func(_ int, data []byte) error {
 		if m, malformed = DecodeManifest(data); malformed == nil {
 			if _, err := chain.ManifestAt(at.BlobRef, data); err != nil {

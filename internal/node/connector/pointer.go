@@ -65,6 +65,12 @@ func (p pointer) bytes() []byte {
 	return append(binary.BigEndian.AppendUint64(b, p.height), p.commitment[:]...)
 }
 
+// IsPointer reports whether some bytes have the form of a pointer, true or not.
+func IsPointer(b []byte) bool {
+	_, err := parsePointer(b)
+	return err == nil
+}
+
 // parsePointer tells the forms apart by their lengths.
 func parsePointer(b []byte) (pointer, error) {
 	if prefix := len(b) - 8 - len(chain.Hash{}); prefix >= 0 {

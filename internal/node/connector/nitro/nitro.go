@@ -1,17 +1,21 @@
-// Package nitro speaks the daprovider JSON-RPC of Arbitrum Nitro, for posting and syncing.
+// Package nitro speaks the daprovider JSON-RPC of Arbitrum Nitro.
+//
+// A rollup whose URL has a [Scope] gets attested certificates (certificate.go), and proofs for its disputes (disputes.go). Any other gets pointers.
 package nitro
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
-
-	"golang.org/x/crypto/sha3"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -23,8 +27,8 @@ import (
 const (
 	tooLarge = "message too large for current DA backend"     // makes the poster build a smaller batch
 	fallback = "DA provider requests fallback to next writer" // makes it use its next provider, and after the last its parent chain
-	// isEmpty makes a node count the batch as empty. Barge never says it: whether a pointer is
-	// valid does not follow from its own bytes, so a node at the wrong chain would fork its rollup.
+	// isEmpty makes a node count the batch as empty. It is said only to a URL with the right scope,
+	// and never of a pointer: whether that is valid does not follow from its own bytes.
 	isEmpty = "certificate validation failed"
 )
 
@@ -33,10 +37,12 @@ const (
 	preimageType = 3  // of a certificate
 
 	maxStoreCall = 2*chain.MaxPayloadSize + connector.MaxReadCall
+	// maxReadCall has room for a false certificate that is several times as long as Nitro's inbox takes.
+	maxReadCall = 1 << 20
 )
 
 var dialect = connector.Dialect{
-	UnknownMethod: reply.Refuse(client.ErrInvalid, "Barge has the daprovider methods for posting and syncing, and none for fraud proofs or chunked stores."),
+	UnknownMethod: reply.Refuse(client.ErrInvalid, "Barge has the daprovider methods for posting, syncing and disputes, and none for chunked stores."),
 	Signals:       []string{tooLarge, fallback, isEmpty},
 }
 
@@ -50,11 +56,30 @@ func Routes(h *connector.Host) connector.Routes {
 type exchange struct {
 	connector.Exchange
 	namespace chain.Namespace
+	scope     chain.Hash      // zero if the URL has none
+	notes     chain.Namespace // in which a false certificate is dated
 	isStore   bool
 }
 
+func (e *exchange) parseScope(query url.Values) (err error) {
+	if !query.Has("scope") {
+		return nil
+	}
+	if e.scope, err = chain.ParseHash(query.Get("scope")); err != nil || e.scope != Scope(e.Host.Genesis, e.namespace, e.firstHeight()) {
+		return reply.Refuse(client.ErrInvalid, "That scope is not one of the chain %s and the namespace %s. Check the URL against the contract's scope().", e.Host.Genesis.ChainID, e.namespace)
+	}
+	e.notes, err = reply.ParseNamespace(cmp.Or(query.Get("notes"), string(e.namespace)))
+	return err
+}
+
+// firstHeight returns that of the rollup's contract.
+func (e *exchange) firstHeight() uint64 { return binary.BigEndian.Uint64(e.scope[:]) }
+
 func (e *exchange) serve() (err error) {
 	if e.namespace, err = reply.ParseNamespace(e.R.PathValue("namespace")); err != nil {
+		return err
+	}
+	if err := e.parseScope(e.R.URL.Query()); err != nil {
 		return err
 	}
 	var after connector.Fallback
@@ -66,7 +91,13 @@ func (e *exchange) serve() (err error) {
 	if err = e.call(); err == nil {
 		return nil
 	}
+	verdict, isInvalid := errors.AsType[*invalid](err)
+	if isInvalid {
+		err = reply.Refuse(client.ErrInvalid, "The certificate is invalid for the chain %s and the namespace %s: %v.", e.Host.Genesis.ChainID, e.namespace, verdict)
+	}
 	switch p := e.Host.Problem(err); {
+	case isInvalid && !e.scope.IsZero():
+		return e.Refuse(p, isEmpty)
 	case p.Code == client.ErrTooLarge:
 		return e.Refuse(p, tooLarge)
 	case e.isStore && after.IsDue(e.Host, p):
@@ -81,7 +112,14 @@ func (e *exchange) call() error {
 	if err != nil {
 		return err
 	}
-	if len(body) <= connector.MaxReadCall {
+	isWhole := len(body) <= connector.MaxReadCall
+	if !isWhole && takesCertificate.Match(body) {
+		if body, err = e.readShortened(); err != nil {
+			return err
+		}
+		isWhole = true
+	}
+	if isWhole {
 		call, err := e.Decode(body)
 		if err != nil {
 			return err
@@ -97,13 +135,44 @@ func (e *exchange) call() error {
 	// If the id comes before the batch, as it usually does, a refusal can carry it.
 	_, _ = e.Decode(slices.Concat(before, []byte(`"]}`)))
 	e.isStore = true
-	pointer, err := e.Host.Put(e.W, e.R, connector.Upload{Limit: maxStoreCall, Decode: func(body io.Reader, atMost int) (io.Reader, int) {
+	certificate, err := e.store(connector.Upload{Limit: maxStoreCall, Decode: func(body io.Reader, atMost int) (io.Reader, int) {
 		return e.decodeStore(bufio.NewReader(body), before), atMost / 2
 	}})
 	if err != nil {
 		return err
 	}
-	return e.Send(map[string]hexBytes{"serialized-da-cert": pointer})
+	return e.Send(map[string]hexBytes{"serialized-da-cert": certificate})
+}
+
+func (e *exchange) store(u connector.Upload) ([]byte, error) {
+	if e.scope.IsZero() {
+		return e.Host.Put(e.W, e.R, u)
+	}
+	return e.storeAttested(u)
+}
+
+var takesCertificate = regexp.MustCompile(`"method"\s*:\s*"daprovider_(recover|collect|generate)`)
+
+// readShortened reads a call, and drops the end of any string that is too long to hold a valid certificate.
+// That is still invalid, so a stranger cannot make the host hold more than the longest true one.
+func (e *exchange) readShortened() (call []byte, _ error) {
+	const longest = len("0x") + 2*(headerSize+maxCertificateSize+1)
+	body := bufio.NewReader(io.LimitReader(e.R.Body, maxReadCall))
+	for run := 0; len(call) <= longest+connector.MaxReadCall; {
+		c, err := body.ReadByte()
+		if err == io.EOF {
+			return call, nil
+		} else if err != nil {
+			return nil, reply.Refuse(client.ErrOverloaded, "The body did not arrive whole and in time. Send it again.")
+		}
+		if run++; c == '"' {
+			run = 0
+		}
+		if run <= longest {
+			call = append(call, c)
+		}
+	}
+	return nil, errStoreCall
 }
 
 // hexBytes is Ethereum's JSON for bytes.
@@ -128,7 +197,7 @@ func bytesParam(c connector.RPCCall, i, count int) (hexBytes, error) {
 var (
 	startOfBatch = regexp.MustCompile(`(?s)^.*?"params"\s*:\s*\[\s*"(0x)?`)
 
-	errStoreCall = reply.Refuse(client.ErrInvalid, "Only daprovider_store may be longer than %d bytes, and its 2 parameters are the batch in hex and a timeout.", connector.MaxReadCall)
+	errStoreCall = reply.Refuse(client.ErrInvalid, "Besides a certificate, only daprovider_store may be longer than %d bytes, and its 2 parameters are the batch in hex and a timeout.", connector.MaxReadCall)
 )
 
 // decodeStore takes what comes before the batch in the body, which is still unread. It decodes the batch as it arrives, and then
@@ -181,7 +250,14 @@ func (e *exchange) read(call connector.RPCCall) error {
 	case "daprovider_getSupportedHeaderBytes":
 		return e.Send(map[string]hexBytes{"headerBytes": {connector.PointerKind}})
 	case "daprovider_getMaxMessageSize":
+		if !e.scope.IsZero() {
+			return e.Send(map[string]int{"maxSize": chain.MaxPieces*chain.NarrowPieceSize - 1}) // One more would get a zero added.
+		}
 		return e.Send(map[string]int{"maxSize": chain.MaxPayloadSize})
+	case "daprovider_generateCertificateValidityProof":
+		return e.proveValidity(call)
+	case "daprovider_generateReadPreimageProof":
+		return e.proveRead(call)
 	case "daprovider_recoverPayload":
 		return e.recover(call, true, false)
 	case "daprovider_collectPreimages":
@@ -198,7 +274,7 @@ func (e *exchange) recover(call connector.RPCCall, payload, preimages bool) erro
 		return err
 	}
 	certificate := message[min(headerSize, len(message)):]
-	batch, err := e.Host.Follow(e.R.Context(), e.namespace, certificate)
+	batch, err := e.follow(certificate)
 	if err != nil {
 		return err
 	}
@@ -217,9 +293,7 @@ func (e *exchange) recover(call connector.RPCCall, payload, preimages bool) erro
 		out.Printf(",")
 	}
 	if preimages && err == nil {
-		keccak := sha3.NewLegacyKeccak256()
-		keccak.Write(certificate)
-		out.Printf(`"Preimages":{"%d":{"%#x":`, preimageType, keccak.Sum(nil))
+		out.Printf(`"Preimages":{"%d":{"%#x":`, preimageType, keccak(certificate))
 		err = writeBatch()
 		out.Printf("}}")
 	}

@@ -5,7 +5,7 @@
 import {get, getJSON} from './node.js';
 
 const TAG = 16 + 1; // bytes
-const MARKED = 'barge/3/manifest\0';
+const MARKED = ['barge/3/manifest\0', 'barge/4/manifest\0'];
 const MASKS = new Map([['barge/1/manifest\0', 0], ['barge/2/manifest\0', 32]]); // bytes, by an older manifest's tag
 const PIECE = 8 + 32; // bytes in one: a height and a commitment
 const MOST_PIECES = 64;
@@ -61,7 +61,7 @@ export function payloadAt(commitment) {
 async function readPayload(commitment) {
   const bytes = new Uint8Array(await (await get(`v1/blobs/${commitment}`)).arrayBuffer());
   const tag = new TextDecoder().decode(bytes.subarray(0, TAG));
-  return tag === MARKED || MASKS.has(tag) ? getJSON(`v1/payloads/${commitment}/receipt?copy=any&pieces=true`) : null;
+  return MARKED.includes(tag) || MASKS.has(tag) ? getJSON(`v1/payloads/${commitment}/receipt?copy=any&pieces=true`) : null;
 }
 
 // roleOf returns a payload that a blob belongs to, with the blob's number among its pieces, which is 0 for the manifest.

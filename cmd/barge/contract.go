@@ -1,0 +1,163 @@
+package main
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/home"
+)
+
+func init() { register(contractCommand) }
+
+func contractCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "contract",
+		GroupID: groupClient,
+		Short:   "Print what the contract on Ethereum takes",
+		Long: `Each of these prints, in hex, one argument of contracts/BargeVerifier.sol.
+None of them sends a transaction.`,
+		Example: "  barge contract proof 42/0",
+	}
+	cmd.AddCommand(contractStartCommand(), contractProofCommand(), contractHandoverCommand(), contractOrderCommand())
+	return cmd
+}
+
+// argument is what a contract command prints. With --json it has the other arguments of the call too.
+type argument struct {
+	Hex string `json:"hex"`
+	*chain.BlobRef
+	Height uint64 `json:"height,omitempty"`
+}
+
+func hexArgument(data []byte) argument { return argument{Hex: fmt.Sprintf("%#x", data)} }
+
+// printsArgument completes a command that asks the nodes.
+func printsArgument(cmd *cobra.Command, find func(context.Context, *client.Client, []string) (argument, error)) *cobra.Command {
+	var flags clientFlags
+	flags.add(cmd)
+	flags.addArchives(cmd)
+	flags.addTimeout(cmd, 30*time.Second)
+	cmd.Long += clientExitHelp
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
+			found, err := find(ctx, c, args)
+			if err != nil {
+				return err
+			}
+			return flags.printLine(cmd, found, found.Hex)
+		})
+	}
+	return cmd
+}
+
+func contractStartCommand() *cobra.Command {
+	return printsArgument(&cobra.Command{
+		Use:   "start",
+		Short: "Print the argument of the contract's constructor",
+		Long: `Start prints the genesis's hash, the era and the charter in force. A contract that is made
+with it verifies the blocks from that charter's first on, or after an order from now on.`,
+		Example: "  barge contract start --genesis genesis.json --node https://node.example.org",
+		Args:    cobra.NoArgs,
+	}, func(ctx context.Context, c *client.Client, _ []string) (argument, error) {
+		g := c.Genesis()
+		if err := g.CheckPossession(); err != nil {
+			return argument{}, err
+		}
+		last, err := c.Testified(ctx)
+		if err != nil {
+			return argument{}, err
+		}
+		ch, era := g.CharterAt(last.Header().Height), last.Certificate().Era
+		if !ch.Attests() {
+			return argument{}, fmt.Errorf("%w: the chain has no attestations until a quorum has run 'barge charter rotate'", client.ErrNotFound)
+		}
+		first := max(1, ch.From)
+		if era > 0 && (ch.Number == 0 || ch.Link().Certificate.Era < era) { // Some of this charter's blocks may have been given up.
+			first = last.Header().Height
+		}
+		genesis := g.Hash()
+		start := hexArgument(append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(genesis[:], uint64(era)), first), ch.Roll()...))
+		start.Height = first
+		return start, nil
+	})
+}
+
+func contractProofCommand() *cobra.Command {
+	return printsArgument(&cobra.Command{
+		Use:   "proof COMMITMENT | HEIGHT/INDEX",
+		Short: "Print the proof that a blob was saved",
+		Long: `Proof prints the last argument of the contract's verify and verifyData. With --json it
+also prints the others. A commitment names its newest copy, and a payload's names the manifest.
+A proof stays valid after the blob has expired, but can be made only before.`,
+		Example: "  barge contract proof 42/0 --json",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *client.Client, args []string) (argument, error) {
+		var blob client.Blob
+		commitment, err := chain.ParseHash(args[0])
+		if err == nil {
+			blob.Receipt, err = c.Receipt(ctx, commitment)
+		} else if blob.Height, blob.Index, err = parsePlace(args[0]); err == nil {
+			blob, err = c.GetAt(ctx, blob.Height, blob.Index)
+		}
+		if err != nil {
+			return argument{}, err
+		}
+		proof, err := c.Prove(ctx, blob.Receipt)
+		return argument{hexArgument(proof.Append(nil)).Hex, &blob.BlobRef, blob.Height}, err
+	})
+}
+
+func contractHandoverCommand() *cobra.Command {
+	return printsArgument(&cobra.Command{
+		Use:   "handover NUMBER",
+		Short: "Print the hand-over to a charter",
+		Long: `Handover prints the argument of the contract's handOver. Give it the number that the
+contract's nextCharter returns. If no such charter has been announced, that is "not found".`,
+		Example: "  barge contract handover 1",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *client.Client, args []string) (argument, error) {
+		number, err := strconv.ParseUint(args[0], 10, 64)
+		if err != nil {
+			return argument{}, usageErrorf("%q is not the number of a charter", args[0])
+		}
+		if c.Genesis().CharterNumbered(number) == nil {
+			if err := c.SyncCharters(ctx); err != nil {
+				return argument{}, err
+			}
+		}
+		ch := c.Genesis().CharterNumbered(number)
+		if ch == nil {
+			return argument{}, fmt.Errorf("%w: the newest charter is number %d", client.ErrNotFound, c.Genesis().NewestCharter().Number)
+		}
+		attested, err := c.Handover(ctx, ch)
+		return hexArgument(append(attested.Append(nil), ch.Roll()...)), err
+	})
+}
+
+func contractOrderCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "order FILE",
+		Short: "Print an order to give up blocks",
+		Long: `Order reads the file that 'barge order' has written, or a node's order.json, and prints
+the argument of the contract's obey. It leaves the operator's signature for the contract to check.`,
+		Example: "  barge contract order order.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var order chain.Order
+			if err := home.ReadJSON(args[0], &order); err != nil {
+				return usageErrorf("%w", err)
+			} else if !order.IsSigned() {
+				return usageErrorf("%s has no order that the operator has signed: make one with 'barge order --operator-key'", args[0])
+			}
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), hexArgument(order.Append(nil)).Hex)
+			return err
+		},
+	}
+}

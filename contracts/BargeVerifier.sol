@@ -1,0 +1,204 @@
+// SPDX-License-Identifier: Apache-2.0
+pragma solidity ^0.8.30;
+
+import {Bls} from "./Bls.sol";
+import {Ed25519} from "./Ed25519.sol";
+import {BlobRef, Claim, Proofs} from "./Proofs.sol";
+
+enum Verdict {
+    Invalid,
+    Valid,
+    Unknown // The proof names a charter or an era that the verifier has not been given.
+}
+
+/// @title Checks that a Barge chain has saved a blob. See docs/attestations.md. It has had no audit.
+/// @notice It has no owner. Anybody may give it the chain's next charter or order, since each proves itself.
+contract BargeVerifier {
+    using Proofs for bytes;
+
+    struct Charter {
+        bytes32 roll; // the SHA-256 of its roll
+        address members; // whose code is a STOP and then that roll
+        uint64 from; // its first height
+        uint64 era; // in which it was handed over
+        uint64 power; // of all its members
+    }
+
+    /// @dev It gives up what earlier eras have committed above a height.
+    struct Order {
+        uint64 era;
+        uint64 kept;
+    }
+
+    /// @dev A roll is: number u64 | from u64 | id 32 | operator 32 | for each member: BLS key 96, or zeros | power u64
+    uint256 private constant MEMBERS_AT = 80;
+    uint256 private constant MEMBER_SIZE = 104;
+    /// @dev So many heights lie between a charter's announcement and its first block.
+    uint256 private constant CHARTER_DELAY = 64;
+
+    bytes32 public immutable GENESIS;
+    /// @notice No block below this height counts.
+    uint64 public immutable FIRST_HEIGHT;
+    uint64 private immutable FIRST_CHARTER;
+    uint64 private immutable FIRST_ERA;
+
+    Charter[] private _charters;
+    Order[] private _orders;
+    /// @notice The latest era that it has been given.
+    uint64 public era;
+
+    event CharterAdded(uint64 indexed number, uint64 from);
+    event OrderObeyed(uint64 indexed era, uint64 kept, uint64 nextCharter);
+
+    error Malformed();
+    error NotTheNextCharter(uint64 next);
+    error NotAttested(Verdict verdict);
+    error NotByTheOperator();
+    error OrderIsKnown();
+    error CannotStoreRoll();
+    error StartWasGivenUp();
+
+    /// @param start What `barge contract start` prints: genesis 32 | era u64 | first height u64 | roll
+    /// It is all that the verifier trusts, so whoever relies on it must check this against their own genesis.
+    constructor(bytes memory start) {
+        require(start.length > 48 + MEMBERS_AT && (start.length - 48 - MEMBERS_AT) % MEMBER_SIZE == 0, Malformed());
+        bytes memory roll = new bytes(start.length - 48);
+        assembly ("memory-safe") {
+            mcopy(add(roll, 32), add(start, 80), mload(roll))
+        }
+        (GENESIS, era, FIRST_HEIGHT, FIRST_CHARTER) = (bytes32(start), _u64(start, 32), _u64(start, 40), _u64(roll, 0));
+        require(FIRST_HEIGHT > 0 && FIRST_HEIGHT >= _u64(roll, 8), Malformed());
+        FIRST_ERA = era;
+        _add(roll, era);
+    }
+
+    /// @notice Says whether these very bytes were saved as a blob in a namespace at a height.
+    /// @param proof What `barge contract proof` prints.
+    function verifyData(string calldata namespace, uint64 height, bytes calldata data, bytes calldata proof) external view returns (bool) {
+        return verify(BlobRef(namespace, sha256(data), uint32(data.length), false), height, proof);
+    }
+
+    /// @notice The same for a caller that has only the commitment.
+    function verify(BlobRef memory blob, uint64 height, bytes calldata proof) public view returns (bool) {
+        return judge(blob, proof) == Verdict.Valid && proof.claim().height == height;
+    }
+
+    /// @notice The same for any height. It tells a false proof from one that cannot be judged yet, and reverts only for lack of gas.
+    function judge(BlobRef memory blob, bytes calldata proof) public view returns (Verdict) {
+        return proof.shows(blob) ? _judge(proof[:proof.attestedSize()], FIRST_HEIGHT) : Verdict.Invalid;
+    }
+
+    /// @notice The number of the charter that `handOver` takes next.
+    function nextCharter() public view returns (uint64) {
+        return FIRST_CHARTER + uint64(_charters.length);
+    }
+
+    /// @notice Takes the next charter, on the word of a quorum of the newest.
+    /// @param handover What `barge contract handover` prints: attested | roll
+    function handOver(bytes calldata handover) external {
+        uint256 size = handover.attestedSize();
+        require(size > 0, Malformed());
+        Claim memory c = handover.claim();
+        require(sha256(handover[size:]) == c.nextRoll, Malformed());
+        require(uint256(c.charter) + 1 == nextCharter(), NotTheNextCharter(nextCharter()));
+        Verdict verdict = _judge(handover[:size], 0);
+        require(verdict == Verdict.Valid, NotAttested(verdict));
+        _add(handover[size:], c.era);
+    }
+
+    /// @notice Takes an order to give up blocks, which the operator of the newest charter has signed, and drops the charters that it voids.
+    /// An order that was left out can be given later.
+    /// @param order What `barge contract order` prints: era u64 | kept height u64 | more that is signed | signature 64
+    function obey(bytes calldata order) external {
+        require(order.length >= 16 + 64, Malformed());
+        require(_charters.length > 0, StartWasGivenUp());
+        Order memory o = Order(uint64(bytes8(order)), uint64(bytes8(order[8:])));
+        require(o.era > FIRST_ERA, OrderIsKnown());
+        for (uint256 i = 0; i < _orders.length; ++i) {
+            require(_orders[i].era != o.era, OrderIsKnown());
+        }
+
+        bytes calldata signature = order[order.length - 64:];
+        bytes memory signed = bytes.concat("barge/1/order\x00", GENESIS, order[:order.length - 64]);
+        bytes32 operator = _word(_charters[_charters.length - 1].members.code, 1 + 48);
+        require(Ed25519.verify(operator, signed, bytes32(signature), bytes32(signature[32:])), NotByTheOperator());
+
+        _orders.push(o);
+        if (o.era > era) era = o.era;
+        uint256 left = 0;
+        while (left < _charters.length && (_charters[left].era >= o.era || _charters[left].from <= o.kept + CHARTER_DELAY)) ++left;
+        while (_charters.length > left) _charters.pop();
+        emit OrderObeyed(o.era, o.kept, nextCharter());
+    }
+
+    function _judge(bytes calldata attested, uint64 lowest) private view returns (Verdict) {
+        Claim memory c = attested.claim();
+        if (c.height < lowest || c.era < FIRST_ERA || c.charter < FIRST_CHARTER || _isGivenUp(c)) return Verdict.Invalid;
+        uint256 index = c.charter - FIRST_CHARTER;
+        if (index >= _charters.length) return Verdict.Unknown;
+
+        Charter storage charter = _charters[index];
+        if (c.roll != charter.roll || c.height < charter.from || (index + 1 < _charters.length && c.height >= _charters[index + 1].from)) {
+            // An order that was left out could void the charters that say otherwise.
+            return c.era > _charters[_charters.length - 1].era ? Verdict.Unknown : Verdict.Invalid;
+        }
+        if (!_isSigned(attested, charter)) return Verdict.Invalid;
+        return c.era > era ? Verdict.Unknown : Verdict.Valid;
+    }
+
+    function _isGivenUp(Claim memory c) private view returns (bool) {
+        for (uint256 i = 0; i < _orders.length; ++i) {
+            if (c.era < _orders[i].era && c.height > _orders[i].kept) return true;
+        }
+        return false;
+    }
+
+    /// @dev Says whether the signers have over two thirds of the power, and have all signed.
+    function _isSigned(bytes calldata attested, Charter storage charter) private view returns (bool) {
+        bytes memory code = charter.members.code;
+        bytes32[8] memory sum;
+        uint256 power = 0;
+        unchecked {
+            for (uint256 i = Proofs.SIGNERS_AT; i < attested.length; ++i) {
+                uint256 member = 1 + MEMBERS_AT + (i - Proofs.SIGNERS_AT) * 8 * MEMBER_SIZE;
+                for (uint256 bits = uint8(attested[i]); bits != 0; (bits, member) = (bits >> 1, member + MEMBER_SIZE)) {
+                    if (bits & 1 == 0) continue;
+                    // Nobody can find the secret of a key that begins with 32 zeros.
+                    if (member >= code.length || _word(code, member) == 0) return false;
+                    power += uint64(uint256(_word(code, member + MEMBER_SIZE - 32)));
+                    Bls.addKey(sum, code, member);
+                }
+            }
+        }
+        bytes memory message = bytes.concat("barge/1/attestation\x00", GENESIS, attested[:Proofs.CLAIM_SIZE]);
+        return 3 * power > 2 * uint256(charter.power) && Bls.verify(sum, message, attested[Proofs.CLAIM_SIZE:Proofs.SIGNERS_AT - 1]);
+    }
+
+    /// @dev Keeps a roll as code, which costs a third as much as storage to write, and a hundredth to read. That holds 235 members.
+    function _add(bytes memory roll, uint64 inEra) private {
+        // PUSH2 size, DUP1, PUSH1 10, PUSH0, CODECOPY, PUSH0, RETURN, and then the code to be returned.
+        bytes memory creation = abi.encodePacked(hex"61", uint16(roll.length + 1), hex"80600a5f395ff3", hex"00", roll);
+        address members;
+        assembly ("memory-safe") {
+            members := create(0, add(creation, 32), mload(creation))
+        }
+        require(members.code.length == roll.length + 1, CannotStoreRoll());
+        uint64 power = 0;
+        for (uint256 end = MEMBERS_AT + MEMBER_SIZE; end <= roll.length; end += MEMBER_SIZE) {
+            power += uint64(uint256(_word(roll, end - 32)));
+        }
+        emit CharterAdded(nextCharter(), _u64(roll, 8));
+        _charters.push(Charter(sha256(roll), members, _u64(roll, 8), inEra, power));
+    }
+
+    function _u64(bytes memory data, uint256 offset) private pure returns (uint64) {
+        return uint64(bytes8(_word(data, offset)));
+    }
+
+    /// @dev The data must have 32 bytes from the offset on.
+    function _word(bytes memory data, uint256 offset) private pure returns (bytes32 word) {
+        assembly ("memory-safe") {
+            word := mload(add(add(data, 32), offset))
+        }
+    }
+}

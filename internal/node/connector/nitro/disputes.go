@@ -1,0 +1,248 @@
+package nitro
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+
+	"golang.org/x/crypto/sha3"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/node/reply"
+)
+
+// invalid is the final verdict on a certificate, which a contract with the same charters and orders reaches too.
+type invalid struct {
+	why error
+	// datedAt, if not zero, is the chain's height, and says that the certificate names a charter or an era that the chain does not have.
+	// A contract cannot tell that from one that it has yet to be given, so it needs a dating.
+	datedAt uint64
+}
+
+func (i *invalid) Error() string { return i.why.Error() }
+
+// judge returns a certificate that is valid, with its block. An error other than an [*invalid] is no verdict.
+func (e *exchange) judge(encoded []byte) (certificate, connector.Block, error) {
+	c, err := parseCertificate(encoded, e.namespace)
+	if err == nil && c.Height < max(1, e.firstHeight()) {
+		err = errors.New("its block is from before the contract's first")
+	}
+	if err != nil {
+		return c, nil, &invalid{why: err}
+	}
+	if e.Host.Known != nil {
+		e.Host.Known(e.R.Context(), c.Height) // An archive brings the block's charter with it.
+	}
+	switch err := e.Host.Genesis.VerifyAttested(c.Attested); {
+	case err == nil:
+		if block, err := e.blockOf(c); err == nil {
+			return c, block, nil
+		}
+	case !errors.Is(err, chain.ErrUnknownCharter):
+		return c, nil, &invalid{why: err}
+	}
+	block, err := e.judgeAfresh(c)
+	return c, block, err
+}
+
+// judgeAfresh is for a certificate that would look the same if this host lacked a charter, an order or a block.
+func (e *exchange) judgeAfresh(c certificate) (connector.Block, error) {
+	last, err := e.Host.Confirm(e.R.Context())
+	if err != nil {
+		return nil, e.Host.Failure(err)
+	}
+	g, era, tip := e.Host.Genesis, last.Certificate.Era, last.Header.Height
+	switch err := g.VerifyAttested(c.Attested); {
+	case c.Era > era:
+		return nil, &invalid{fmt.Errorf("there is no era %d", c.Era), tip}
+	case errors.Is(err, chain.ErrUnknownCharter) && (c.Charter > g.CharterAt(tip).Number || c.Era > 0):
+		return nil, &invalid{err, tip}
+	case err != nil:
+		return nil, &invalid{why: err}
+	case c.Era < era && c.Height > tip:
+		return nil, errGivenUp
+	}
+	return e.blockOf(c)
+}
+
+var (
+	errGivenUp = &invalid{why: errors.New("the operator has given up its block")}
+	errRival   = reply.Refuse(client.ErrUnavailable, "A quorum has attested this certificate's block, and no order voids it, but the chain has another at that height. Tell the operator.")
+)
+
+// blockOf takes a certificate that a quorum has signed.
+func (e *exchange) blockOf(c certificate) (connector.Block, error) {
+	block, err := e.Host.Block(e.R.Context(), e.namespace, c.Height)
+	if err != nil {
+		return nil, e.Host.Failure(err)
+	}
+	switch era, isKnown := block.Era(); {
+	case isKnown && era > c.Era:
+		return nil, errGivenUp
+	case block.Header().Hash() == c.Hash && (!isKnown || era == c.Era):
+		return block, nil
+	case !isKnown:
+		return nil, reply.Refuse(client.ErrUnavailable, "Block %d is another here, and without its certificate nothing shows that an order has replaced it. Ask an archive.", c.Height)
+	}
+	return nil, errRival
+}
+
+// follow returns the batch of a certificate of either kind.
+func (e *exchange) follow(encoded []byte) (connector.Frame, error) {
+	if connector.IsPointer(encoded) || e.scope.IsZero() && !bytes.HasPrefix(encoded, certificateTag) {
+		return e.Host.Follow(e.R.Context(), e.namespace, encoded)
+	}
+	c, block, err := e.judge(encoded)
+	if err != nil {
+		return connector.Frame{}, err
+	}
+	receipt, found, err := block.Find(c.blob)
+	switch {
+	case !found:
+		return connector.Frame{}, e.Host.Failure(cmp.Or(err, error(client.ErrNotFound)))
+	case c.blob.Manifest:
+		return e.Host.Locate(e.R.Context(), c.manifest, receipt)
+	}
+	return connector.BlobFrame(receipt), nil
+}
+
+// storeAttested commits a batch in narrow pieces, and returns its certificate.
+func (e *exchange) storeAttested(u connector.Upload) ([]byte, error) {
+	if !e.Host.Genesis.NewestCharter().Attests() {
+		return nil, reply.Refuse(client.ErrUnavailable, "This chain has no attestations until a quorum of its validators has rotated its keys.")
+	}
+	decode := u.Decode
+	u.Narrow, u.Decode = true, func(body io.Reader, atMost int) (io.Reader, int) {
+		batch, atMost := decode(body, atMost)
+		return &padded{batch: batch}, atMost + 1
+	}
+	posted, err := e.Host.Commit(e.W, e.R, u)
+	if err != nil {
+		return nil, err
+	}
+	_, receipt, err := e.Host.Committed(e.R.Context(), e.namespace, posted)
+	c := certificate{blob: receipt.BlobRef}
+	if err == nil {
+		c.BlobProof, err = e.Host.Prove(e.R.Context(), receipt.Height, c.blob)
+	}
+	if err == nil && c.blob.Manifest {
+		c.manifest, err = e.Host.Manifest(e.R.Context(), receipt)
+	}
+	if err != nil {
+		return nil, e.Host.Failure(err)
+	}
+	if first := e.firstHeight(); c.Height < first {
+		return nil, reply.Refuse(client.ErrUnavailable, "The batch is in block %d, and the contract takes none below %d. Store it again later.", c.Height, first)
+	}
+	return c.bytes(), nil
+}
+
+// padded adds a zero to a batch whose size is a multiple of [wordSize].
+type padded struct {
+	batch io.Reader
+	size  int
+}
+
+func (p *padded) Read(b []byte) (int, error) {
+	n, err := p.batch.Read(b)
+	if p.size += n; err == io.EOF && p.size > 0 && p.size%wordSize == 0 {
+		p.batch, err = bytes.NewReader([]byte{0}), nil
+	}
+	return n, err
+}
+
+// disputed returns the certificate of a call for a proof, which is its last parameter.
+func (e *exchange) disputed(call connector.RPCCall, count int) (hexBytes, error) {
+	encoded, err := bytesParam(call, count-1, count)
+	switch {
+	case err != nil:
+		return nil, err
+	case e.scope.IsZero():
+		return nil, reply.Refuse(client.ErrInvalid, "Proofs are for a rollup that has a BargeNitroValidator. Add its scope() to the URL, as ?scope=.")
+	case connector.IsPointer(encoded):
+		return nil, reply.Refuse(client.ErrInvalid, "This certificate is a pointer, which was stored without a scope. It can be read, and has no proofs.")
+	}
+	return encoded, nil
+}
+
+// proveValidity answers with the claim, 1 or 0, and any dating.
+func (e *exchange) proveValidity(call connector.RPCCall) error {
+	encoded, err := e.disputed(call, 1)
+	if err != nil {
+		return err
+	}
+	proof := hexBytes{1}
+	_, _, err = e.judge(encoded)
+	if verdict, isInvalid := errors.AsType[*invalid](err); isInvalid && verdict.datedAt > 0 {
+		proof, err = e.date(encoded, verdict.datedAt)
+	} else if isInvalid {
+		proof, err = hexBytes{0}, nil
+	}
+	if err != nil && err != errRival {
+		return err
+	}
+	return e.Send(map[string]hexBytes{"proof": proof})
+}
+
+// date posts a false certificate's hash, and proves that. The certificate is then older than a block of the newest charter and era, so it cannot be of later ones.
+// The salt keeps the post from being a repeat of one under an earlier charter.
+//
+//	0 u8 | salt u64 | length u8 | namespace | [chain.BlobProof]
+func (e *exchange) date(encoded []byte, tip uint64) ([]byte, error) {
+	salt := binary.BigEndian.AppendUint64(nil, tip)
+	note := append(keccak(encoded), salt...)
+	post := e.R.Clone(e.R.Context())
+	post.SetPathValue("namespace", string(e.notes))
+	posted, err := e.Host.Commit(e.W, post, connector.Upload{Limit: maxReadCall, Decode: func(io.Reader, int) (io.Reader, int) { return bytes.NewReader(note), len(note) }})
+	if err != nil {
+		return nil, err
+	}
+	proof, err := e.Host.Prove(e.R.Context(), posted.Height, chain.BlobRef{Namespace: e.notes, Commitment: posted.Commitment, Size: len(note)})
+	if err != nil {
+		return nil, e.Host.Failure(err)
+	}
+	return proof.Append(slices.Concat([]byte{0}, salt, []byte{byte(len(e.notes))}, []byte(e.notes))), nil
+}
+
+// proveRead answers with the piece that has an offset, as it was posted.
+func (e *exchange) proveRead(call connector.RPCCall) error {
+	encoded, err := e.disputed(call, 2)
+	if err != nil {
+		return err
+	}
+	var text string
+	_ = json.Unmarshal(call.Params[0], &text) // If it is no string, it is no number either.
+	offset, err := strconv.ParseUint(text, 0, 64)
+	if err != nil {
+		return reply.Refuse(client.ErrInvalid, "The first parameter is an offset such as \"0x20\".")
+	}
+	batch, err := e.follow(encoded)
+	if err != nil {
+		return err
+	}
+	proof := hexBytes{}
+	if offset < uint64(batch.Layout.Size) {
+		err = e.Host.Read(e.R.Context(), batch.Blobs[offset/chain.NarrowPieceSize:][:1], func(_ int, piece []byte) error {
+			proof = bytes.Clone(piece)
+			return nil
+		})
+	}
+	if err != nil {
+		return e.Host.Failure(err)
+	}
+	return e.Send(map[string]hexBytes{"proof": proof})
+}
+
+func keccak(data []byte) []byte {
+	hash := sha3.NewLegacyKeccak256()
+	hash.Write(data)
+	return hash.Sum(nil)
+}
