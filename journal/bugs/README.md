@@ -402,3 +402,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [841](a-large-block-for-just-enough-cost-honest-rounds.md) | A large block that was dealt to just enough validators cost honest rounds | open |
 | [924](a-first-rotation-closed-the-api.md) | A new network key closed the node's API | fixed |
 | [860](expired-blobs-came-back-after-a-stall.md) | Expired blobs came back for a second after a stall | fixed |
+| [925](a-vote-overtook-its-senders-charter.md) | A node that restarted under an earlier charter banned an honest peer | fixed |

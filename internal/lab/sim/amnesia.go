@@ -146,7 +146,8 @@ func (a *amnesia) awaitsItsFloor(n *node) bool {
 	log, frames, err := n.openLog(synced(n.disk), nil)
 	check(err)
 	defer log.Close()
-	return must(signer.Open(a.world.chain.Charter, n.key, log, frames)).Loss().Unbounded
+	ch := n.process.replica.Charter()
+	return must(signer.Open(ch, a.world.votingKeyOf(ch.Validators[ch.IndexOf(n.contact.Key)]), log, frames)).Loss().Unbounded
 }
 
 // isBeyondF reports whether the liars and the validators that have lost a disk hold a third of the power.

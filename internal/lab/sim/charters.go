@@ -18,8 +18,11 @@ const charterSeeds = 1 << 31
 // reforms are the ways in which a charter can differ from the last.
 var reforms = []string{"unchanged", "reordered", "one added", "one removed", "one replaced", "all replaced", "powers", "limits", "operator", "retention"}
 
-// Faults that rig the votes of certain validators, and lies that go by a validator's index, know only the first charter.
-var faultsOfTheFirstCharter = []string{"contest", ambush.name, "wrong clocks"}
+// hardCharterSeeds is the first of those that have the faults which the others leave out.
+const hardCharterSeeds = charterSeeds + 1<<29
+
+// hardFaults are left to those seeds, as are outages and mass faults.
+var hardFaults = []string{"contest", ambush.name, "wrong clocks"}
 
 // drawCharters turns the scenario of a usual seed into one with a storm at each of a few boundaries.
 func drawCharters(seed uint64) scenario {
@@ -29,7 +32,7 @@ func drawCharters(seed uint64) scenario {
 		s = draw(next)
 	}
 	s.seed, s.history, s.archives, s.writers, s.payloads, s.boundsWork = seed, 0, 0, false, false, false
-	s.faults = append(slices.DeleteFunc(s.faults, func(name string) bool { return slices.Contains(faultsOfTheFirstCharter, name) }), "kill")
+	s.faults = append(slices.DeleteFunc(s.faults, func(name string) bool { return slices.Contains(hardFaults, name) }), "kill")
 	s.reforms = []string{reforms[seed%uint64(len(reforms))]}
 	if s.reforms[0] == "retention" && seed/uint64(len(reforms))%2 == 0 { // The first is the retry window, which none can be below.
 		s.reforms = append(s.reforms, "less retention")
@@ -41,6 +44,23 @@ func drawCharters(seed uint64) scenario {
 	s.sleeps, s.stormLength = d.chance(0.4), s.stormLength/2
 	s.registryChanges = s.registryChanges && !slices.Contains(s.reforms, "operator")
 	s.load = min(s.load, 0.6/float64(s.maxBlobs))
+	return s
+}
+
+// drawHardCharters has one boundary, and at it rigged votes, wrong clocks, mass faults or an outage.
+func drawHardCharters(seed uint64) scenario {
+	s, d := drawCharters(seed-hardCharterSeeds+charterSeeds), newDice(seed, 44)
+	s.seed, s.reforms, s.signers = seed, []string{oneOf(d, append([]string{"rotation", "all replaced"}, reforms...)...)}, d.chance(0.3)
+	s.registryChanges, s.lengthened = s.registryChanges && s.reforms[0] != "operator", true
+	switch kind := int(seed % 5); kind {
+	case 3:
+		s.drawMassFaults(d)
+	case 4: // Its leavers and victims must be validators on both sides.
+		s.reforms[0] = oneOf(d, "reordered", "rotation")
+		s.drawOutage(d)
+	default:
+		s.faults = append(s.faults, slices.Repeat(hardFaults[kind:kind+1], len(s.faults))...)
+	}
 	return s
 }
 
@@ -113,7 +133,7 @@ func (w *world) changeCharters() {
 	for _, reform := range w.reforms {
 		w.note("reform: "+reform, "")
 		before := w.chain.NewestCharter()
-		if a.convene(reform); a.chance(0.4) {
+		if a.convene(reform); a.chance(0.4) && !w.outage.isPlanned() {
 			w.gust()
 		}
 		w.await(3*recovery, func() error { return unless(w.chain.NewestCharter() != before, "no charter is announced") })

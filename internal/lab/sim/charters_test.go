@@ -20,6 +20,14 @@ func TestSeedsThatChangeTheCharter(t *testing.T) {
 	t.Log(s)
 }
 
+func TestSeedsWithHardFaultsAtABoundary(t *testing.T) {
+	count := max(10, *seedCount/20)
+	if testing.Short() {
+		count = 1
+	}
+	t.Log(runSeeds(t, count, func(i uint64) uint64 { return hardCharterSeeds + *firstSeed + i }))
+}
+
 // reforming returns a healthy network whose charter a script changes. Blocks come fast, since a change takes many.
 func reforming(seed uint64, reform string, followers int) scenario {
 	s := plain(seed, 4, followers)

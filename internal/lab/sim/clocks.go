@@ -67,12 +67,17 @@ func (w *world) spoilClocks(p *process) {
 // mayBeMisdated reports whether liars and validators with wrong clocks have been enough to give a block any date.
 func (w *world) mayBeMisdated(wrong func(*node) bool) bool {
 	unreliable := w.plot.members()
-	for _, n := range w.validators() {
+	for _, n := range w.nodes {
 		if wrong(n) {
 			unreliable.Add(n.id)
 		}
 	}
-	return w.chain.IsQuorum(w.chain.Power(unreliable))
+	for ch := w.chain.Charter; ch != nil && ch.Number <= w.charter().Number; ch = ch.Successor() { // A later one may have to set the time back.
+		if ch.IsQuorum(w.powerIn(ch, unreliable)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *node) hasJumped() bool { return n.jumped }

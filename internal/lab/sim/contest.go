@@ -27,11 +27,14 @@ type rigging struct {
 	informed, hidden [chain.Pass + 1]chain.Set
 }
 
+// contested returns the height that a contest would rig if it began now.
+func (w *world) contested() uint64 { return w.witness.height + 2 }
+
 func (w *world) startContest() {
 	if w.contest != nil {
 		return
 	}
-	c := &contest{height: w.witness.height + 2}
+	c := &contest{height: w.contested()}
 	for range oneOf(w.fate, 1, 1, 2, 2, 3, 5) {
 		c.rounds = append(c.rounds, w.rig())
 	}
@@ -45,12 +48,12 @@ func (w *world) loneCommit(p *process) {
 		return
 	}
 	var r rigging
-	for _, n := range w.validators() {
+	for _, n := range w.validatorsAt(w.contested()) {
 		r.informed[chain.Prevote].Add(n.id)
 		r.hidden[chain.Precommit].Add(n.id)
 	}
 	r.informed[chain.Precommit].Add(p.id)
-	c := &contest{height: w.witness.height + 2, rounds: []rigging{r}, hushed: true}
+	c := &contest{height: w.contested(), rounds: []rigging{r}, hushed: true}
 	w.hold(c)
 	w.every(w.fate, w.interval/10, func() bool {
 		if w.contest == c && !p.dead && w.witness.last[p.id].Height > c.height && w.tolerates(p.node) {
@@ -81,7 +84,7 @@ func (w *world) rig() (r rigging) {
 		r.hidden[step] = w.minority(r.blind)
 		r.informed[step] = slices.Clone(r.hidden[step])
 		share := oneOf(w.fate, 0, 0, 0.3)
-		for _, n := range w.validators() {
+		for _, n := range w.validatorsAt(w.contested()) {
 			if step == chain.Prevote && everybodyLocks && !r.blind.Has(n.id) || w.fate.chance(share) {
 				r.informed[step].Add(n.id)
 			}
@@ -98,10 +101,11 @@ func members(s chain.Set) []int { return slices.Collect(s.All()) }
 // minority picks as many validators outside a set as stay under a third of the power.
 func (w *world) minority(outside chain.Set) (s chain.Set) {
 	var power uint64
-	for _, i := range w.fate.Perm(len(w.powers)) {
-		if !outside.Has(i) && !w.chain.IncludesHonest(power+w.powers[i]) {
-			s.Add(i)
-			power += w.powers[i]
+	ch := w.chain.CharterAt(w.contested())
+	for _, i := range w.fate.Perm(len(ch.Validators)) {
+		if id := w.member(w.contested(), i).id; !outside.Has(id) && !ch.IncludesHonest(power+ch.Validators[i].Power) {
+			s.Add(id)
+			power += ch.Validators[i].Power
 		}
 	}
 	return s
@@ -122,7 +126,8 @@ func (c *contest) censor(to *node, m wire.Message) wire.Message {
 		}
 	case *wire.Votes:
 		seen := slices.DeleteFunc(slices.Clone(m.Votes), func(vote chain.Statement) bool {
-			return c.hides(to, vote.Position) && c.rigging(vote.Position).hidden[vote.Step].Has(vote.Signer)
+			signer := to.world.member(vote.Height, vote.Signer)
+			return signer != nil && c.hides(to, vote.Position) && c.rigging(vote.Position).hidden[vote.Step].Has(signer.id)
 		})
 		if len(seen) == 0 {
 			return nil

@@ -160,10 +160,10 @@ func (w *world) followRunbook(p *process) {
 		return
 	}
 	w.note("operator recovers", "%s", p.node)
-	lost := w.plot.members()
-	for _, n := range w.validators() {
-		if n.left {
-			lost.Add(n.id)
+	var lost chain.Set
+	for i, v := range p.replica.Charter().Validators {
+		if n := w.byKey[v.Key]; n.left || w.plot.members().Has(n.id) {
+			lost.Add(i)
 		}
 	}
 	p.recoverWithout(lost)

@@ -224,7 +224,7 @@ func (t *tenure) Hangup(key chain.PublicKey) {
 }
 
 func (t *tenure) Ban(key chain.PublicKey, reason error) {
-	if !errors.Is(reason, chain.ErrUnknownCharter) && !t.sessions.isSettling() {
+	if !errors.Is(reason, chain.ErrUnknownCharter) && !t.sessions.isSettling() && !t.sessions.mayBeAhead(key) {
 		t.Host.Ban(key, reason)
 	}
 }

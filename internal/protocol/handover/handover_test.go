@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -16,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
 // follower is one that has only the genesis and some blocks, and a session with each of two peers.
@@ -233,5 +236,35 @@ func TestAnOrderBackToRetiredKeysStopsANodeOnlyWithinTheirWindow(t *testing.T) {
 		if _, obeys := errors.AsType[*forks.Superseded](err); obeys != (since == 10) || len(f.Banned) > 0 {
 			t.Errorf("%d blocks after their end: %v, and it bans %v", since, err, f.Banned)
 		}
+	}
+}
+
+func TestAVoteThatOvertakesItsSendersCharterBansNobody(t *testing.T) {
+	first := chaintest.New(4)
+	blocks, n := first.Amend(first.Anchor(), chaintest.ReplaceAll("a", "b"))
+	own := &chaintest.Network{Charter: first.Copy().CharterAt(1)}
+	if _, err := own.Learn(n.Link()); err != nil {
+		t.Fatal(err)
+	}
+	env, h := hosttest.New(t, own, first.Keys[0].Public(), blocks[0])
+	log, frames, err := wal.OpenMirror(wal.MirrorConfig{FS: vfs.NewMem(), Paths: [2]string{"a", "b"}, Choose: signer.Newer(own.Genesis, "v000"), Serial: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	validator, err := handover.New(handover.Config{Nonce: func() chain.Hash { return chain.Hash{1} }, Config: replica.Config{
+		Charter: own.Charter, Key: first.Keys[0], Self: env.Self, Store: env.Store, Vault: signer.Keep(log, frames, first.Keys[0]), Host: h, Logger: env.Logger, Rand: env.Rand,
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	v, peer := &follower{Replica: validator, Host: h, t: t}, first.Keys[1].Public()
+	vote := &wire.Votes{Votes: []chain.Statement{n.SignStatement(n.Keys[1], chain.Position{Height: n.From, Step: chain.Pass}, chain.Hash{})}}
+	v.Connected(wire.Contact{Key: peer})
+	if v.mustHear(peer, vote); len(h.Banned) > 0 {
+		t.Error("its sender is banned")
+	}
+	v.mustHear(peer, &wire.Standing{Charter: first.ID, Newest: 1, NewestID: n.ID, Version: 1})
+	if v.mustHear(peer, vote); len(h.Banned) == 0 {
+		t.Error("one that has stated the first charter is not banned for it")
 	}
 }

@@ -249,6 +249,12 @@ func (t *sessions) isSettling() bool {
 	return t.r.charter.Number > 0 && t.tip() < t.r.charter.From+chain.CharterDelay
 }
 
+// mayBeAhead reports whether a peer that has stated no charter may be under a later one. Its first messages can have been meant for our last run.
+func (t *sessions) mayBeAhead(key chain.PublicKey) bool {
+	s := t.byKey[key]
+	return s != nil && s.standing.Version == 0 && t.r.charter.Successor() != nil
+}
+
 func (t *sessions) tend(alarm *timing.Alarm) {
 	for _, s := range t.all {
 		if s.heard < t.own.Version && alarm.DueOrWake(s.tellAt) {
