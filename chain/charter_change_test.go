@@ -257,6 +257,11 @@ func TestARetiredQuorumSignsNothingThatCounts(t *testing.T) {
 		t.Error("a statement counts below its charter")
 	}
 	draft := *n.Header(tip, "")
+	parent := n.Certificate(end.Header(), 1, chain.Precommit)
+	seal := n.SignStatement(n.Keys[draft.Proposer], chain.Position{Height: draft.Height, Step: chain.Seal}, chain.SealDigest(&draft, parent))
+	if _, err := n.VerifyProposal(draft.Proposer, seal, &draft, parent); err == nil || !strings.Contains(err.Error(), "first header of a charter") {
+		t.Errorf("a charter's first seal may show a late commit, and so blame its parent's proposer: %v", err)
+	}
 	if draft.Heard = (chain.Set{0b01111}); n.ValidateHeader(tip, n.Extend(tip, draft)) == nil {
 		t.Error("a charter's first header may leave a member unheard")
 	}

@@ -30,7 +30,7 @@ func (ch *Charter) windowLeftBefore(window time.Duration, height uint64, uptime 
 // expiry is how many charters are known to have expired, from the first on.
 type expiry struct {
 	charters uint64
-	commit   Proof // that shows it
+	commit   Certified // that shows it
 }
 
 // NoteCommit has g learn which charters a commit shows to have expired. [Genesis.Certify] does that by itself.
@@ -45,9 +45,8 @@ func (g *Genesis) NoteCommit(commit Certified) {
 	}
 	g.history.mu.Lock()
 	defer g.history.mu.Unlock()
-	isGivenUp := commit.Certificate().Era < g.history.order.Era && h.Height > g.history.order.Height
-	if expired > g.history.expiry.charters && !isGivenUp {
-		g.history.expiry = expiry{expired, Proof{h.Brief().Header(), commit.Certificate()}}
+	if expired > g.history.expiry.charters && !g.history.order.givesUp(commit.Certificate().Era, h.Height) {
+		g.history.expiry = expiry{expired, Certified{Proof{h.Brief().Header(), commit.Certificate()}}}
 	}
 }
 
@@ -59,14 +58,14 @@ func (g *Genesis) expiry() expiry {
 
 // LastExpiry returns the commit by which g last learned that a charter has expired, or zero. Whoever keeps the links
 // keeps this too, and gives it to [Genesis.CertifyCommit] after them.
-func (g *Genesis) LastExpiry() Proof { return g.expiry().commit }
+func (g *Genesis) LastExpiry() Certified { return g.expiry().commit }
 
 // checkDepth refuses an order after which an expired charter would govern again. That would halt the chain
 // for want of its keys, or hand it to whoever has got hold of them.
 func (g *Genesis) checkDepth(o Order) error {
-	if ch, known := g.CharterAt(o.Height+1), g.expiry(); ch.Number < known.charters && known.commit.Certificate.Era < o.Era {
+	if ch, known := g.CharterAt(o.Height+1), g.expiry(); ch.Number < known.charters && known.commit.Certificate().Era < o.Era {
 		return fmt.Errorf("the order returns to charter %d, which had ended over a window before block %d, and whose keys may be gone: %w",
-			ch.Number, known.commit.Header.Height, ErrOrderTooDeep)
+			ch.Number, known.commit.Header().Height, ErrOrderTooDeep)
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ type benchFlags struct {
 	plan                                  bench.Plan
 	network, binary, host, startAt, token string
 	traffic                               string
-	public, tls, signed                   bool
+	public, tls, signed, signers          bool
 	strangers                             int
 	attacked                              []string
 	syncers, payloads                     uint
@@ -118,6 +118,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	flags.BoolVar(&f.public, "public", false, "give the nodes the API's default limits, and post with a token")
 	flags.BoolVar(&f.tls, "tls", false, "with --public, serve the API over TLS; it needs Linux")
 	flags.BoolVar(&f.signed, "signed", false, "register each sequencer's namespace with a share, and sign its posts with its own key")
+	flags.BoolVar(&f.signers, "signers", false, "give each validator a 'barge signer' on loopback")
 	f.flood.add(flags)
 	flags.IntVar(&f.strangers, "strangers", 0, "attack both ports of every node from this many loopback addresses")
 	flags.StringSliceVar(&f.attacked, "attacked", nil, "the `names` of the only nodes that the strangers can reach")
@@ -135,6 +136,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("posts", "duration")
 	cmd.MarkFlagsMutuallyExclusive("network", "dir")
 	cmd.MarkFlagsMutuallyExclusive("network", "binary")
+	cmd.MarkFlagsMutuallyExclusive("network", "signers")
 	cmd.MarkFlagsMutuallyExclusive("network", "flooding-followers")
 	cmd.MarkFlagsMutuallyExclusive("network", "flooding-validators")
 	for _, other := range notWithPayloads {
@@ -237,6 +239,13 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 		}
 	}
 	ordinary := without(nodes, flooders)
+	if f.signers {
+		stop, failure := startSigners(network, binary, ordinary)
+		if failure != nil {
+			return fmt.Errorf("--signers: %w", failure)
+		}
+		defer func() { err = errors.Join(err, stop()) }()
+	}
 	return network.Run(binary, ordinary, func(fleet devnet.Fleet) (err error) {
 		site := bench.Site{Network: honest, Fleet: fleet}
 		if f.plan.NeedsLinks() {

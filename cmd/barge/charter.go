@@ -48,8 +48,8 @@ func charterShowCommand() *cobra.Command {
 validators that have yet to approve it.
 
 With --checkpoint it also writes every charter into the folder charters/ beside the genesis
-file. Each command reads that folder, and then cannot be taken back to validators that have
-retired. Give it to new nodes together with the genesis.` + charterExitHelp,
+file. Each command reads that folder, and then takes no word of validators that had
+retired by now. Renew it after later changes. Give it to new nodes together with the genesis.` + charterExitHelp,
 		Example: "  barge charter show --node http://10.0.0.1:7001 --genesis genesis.json",
 		Args:    cobra.NoArgs,
 	}

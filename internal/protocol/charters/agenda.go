@@ -169,6 +169,11 @@ func mergeRotations(ch *chain.Charter, old, note *chain.Change, at chain.Occasio
 // Under returns what is left of the agenda under the newest charter at an occasion. It checks every signature again.
 func (a Agenda) Under(ch *chain.Charter, at chain.Occasion) (left Agenda) {
 	for _, note := range a {
+		if m := note.Proposal; m != nil {
+			if _, err := ch.Preview(m, at); err != nil { // As at each boundary, where every node has the proposal that has just come into force.
+				continue
+			}
+		}
 		fresh := *note // A part that has run out must cost no other.
 		fresh.Ready = slices.DeleteFunc(slices.Clone(note.Ready), func(r chain.Readiness) bool {
 			return note.Proposal == nil || ch.VerifyReadiness(r, at, note.Proposal.ReadyFor()) != nil

@@ -206,3 +206,28 @@ func TestAForeseenRegistryServesNoHeightBeyondTheLastThatNamedIt(t *testing.T) {
 		t.Error("the second serves the branch that follows an order")
 	}
 }
+
+func TestAChangeMustFitThePendingCharterToo(t *testing.T) {
+	n := chaintest.New(4)
+	env, _ := hosttest.New(t, n, n.Validators[0].Key)
+	check := func(r chain.Registry) error {
+		k := registry.NewKeeper(env, func() chain.Era { return 0 })
+		k.Follow(n.Anchor())
+		return k.Check(chaintest.Blob(n.SignRegistry(n.OperatorKey, r).Append(nil)))
+	}
+	changes := []chain.Registry{
+		n.FirstRegistry.Revoking(chaintest.Key("new").Public()),
+		n.FirstRegistry.With(chain.Registration{Name: "a", Writers: []chain.PublicKey{n.Operator}, Share: 3 * chain.BlobPerSecond}),
+	}
+	if err := errors.Join(check(changes[0]), check(changes[1])); err != nil {
+		t.Fatal(err)
+	}
+	n.Amend(n.Anchor(), func(m *chain.Motion) {
+		m.Validators, m.MaxBlobs, m.BlockBytes = append(m.Validators, chaintest.Newcomer("new")), 2, 2*chain.MaxBlobSize
+	})
+	for i, change := range changes {
+		if err := check(change); !errors.Is(err, registry.ErrRefused) {
+			t.Errorf("change %d: %v", i, err)
+		}
+	}
+}

@@ -1,7 +1,7 @@
 // Package charterdir keeps a chain's charters for good, and the notes that prepare the next one:
 //
 //	1.link, 2.link…  each charter's [chain.Link]
-//	expiry           length u32 | [chain.Brief] | [chain.Certificate] of [chain.Genesis.LastExpiry]
+//	expiry           a commit that shows which have expired: [chain.Genesis.LastExpiry]
 //	beginning        a commit of the last of them, once it has one: [chain.Genesis.Beginning]
 //	notes            for each note: length u32 | [chain.Change]
 //
@@ -24,17 +24,16 @@ import (
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
-const notesFile, beginningFile, expiryFile = "notes", "beginning", "expiry"
+const notesFile = "notes"
 
 // Dir is all the folders of one node. The zero Dir keeps everything in memory. It is not safe for concurrent use.
 type Dir struct {
 	fs      vfs.FS
 	folders []string
 	kept    []chain.Hash // the IDs of the charters after the first that all folders have
-	expiry  chain.Proof  // that all folders have
 	notes   []*chain.Change
 
-	beginning *chain.Certificate // that all folders have; nil if none has the file, and empty if they are to be written anew
+	commits [len(commitFiles)]*chain.Certificate // that all folders have; nil if none has the file, and empty if they are to be written anew
 }
 
 // Open has g learn the charters in some folders, which need not exist. It writes nothing.
@@ -53,7 +52,7 @@ func Open(fs vfs.FS, g *chain.Genesis, folders ...string) (*Dir, error) {
 			d.kept = append(d.kept, ch.ID)
 		}
 	}
-	if err := cmp.Or(d.learnBeginning(g), d.recallExpiry(g)); err != nil {
+	if err := d.learnCommits(g); err != nil {
 		return nil, err
 	}
 	copies, err := d.read(notesFile)
@@ -63,40 +62,58 @@ func Open(fs vfs.FS, g *chain.Genesis, folders ...string) (*Dir, error) {
 	return d, err
 }
 
-func (d *Dir) learnBeginning(g *chain.Genesis) error {
-	copies, err := d.read(beginningFile)
-	for _, data := range copies {
+// commitFile is the file of a commit that shows something of the charters.
+type commitFile struct {
+	name   string
+	wanted func(*chain.Genesis) chain.Certified
+}
+
+var commitFiles = [...]commitFile{{"expiry", (*chain.Genesis).LastExpiry}, {"beginning", (*chain.Genesis).Beginning}}
+
+func (d *Dir) learnCommits(g *chain.Genesis) (err error) {
+	var copies [len(commitFiles)][][]byte
+	for i, file := range commitFiles {
+		if copies[i], err = d.read(file.name); err != nil {
+			return err
+		}
+	}
+	for _, data := range slices.Backward(slices.Concat(copies[:]...)) { // Any commit of a charter could pass for its beginning.
 		if proof, err := chain.DecodeBriefProof(data); err == nil {
 			_, _ = g.CertifyCommit(proof) // If it fails, the file counts as missing.
 		}
 	}
-	want := encodeBeginning(g.Beginning())
-	if d.beginning = g.Beginning().Certificate(); slices.ContainsFunc(copies, func(data []byte) bool { return !slices.Equal(data, want) }) {
-		d.beginning = new(chain.Certificate)
+	for i, file := range commitFiles {
+		want := encodeCommit(file.wanted(g))
+		if d.commits[i] = file.wanted(g).Certificate(); slices.ContainsFunc(copies[i], func(data []byte) bool { return !slices.Equal(data, want) }) {
+			d.commits[i] = new(chain.Certificate)
+		}
 	}
-	return err
+	return nil
 }
 
-func encodeBeginning(c chain.Certified) []byte {
+func encodeCommit(c chain.Certified) []byte {
 	if c.IsZero() {
 		return nil
 	}
 	return c.Proof().AppendBrief(nil)
 }
 
-// keepBeginning must follow the links, since the next link takes its place as the proof.
-func (d *Dir) keepBeginning(c chain.Certified) (err error) {
-	switch {
-	case c.Certificate() == d.beginning:
-	case c.IsZero():
-		err = d.remove(beginningFile)
-	default:
-		err = d.write(beginningFile, encodeBeginning(c))
+// keepCommits must follow the links, since the next link takes the place of a beginning as the proof.
+func (d *Dir) keepCommits(commits []chain.Certified) (err error) {
+	for i, c := range commits {
+		switch {
+		case c.Certificate() == d.commits[i]:
+		case c.IsZero():
+			err = d.remove(commitFiles[i].name)
+		default:
+			err = d.write(commitFiles[i].name, encodeCommit(c))
+		}
+		if err != nil {
+			return err
+		}
+		d.commits[i] = c.Certificate()
 	}
-	if err == nil {
-		d.beginning = c.Certificate()
-	}
-	return err
+	return nil
 }
 
 func linkFile(number uint64) string { return fmt.Sprint(number, ".link") }
@@ -143,7 +160,10 @@ func decodeNotes(data []byte) (notes []*chain.Change) {
 
 // Keep makes the folders hold g's history, durably. It costs nothing if they do.
 func (d *Dir) Keep(g *chain.Genesis) error {
-	beginning := g.Beginning()
+	var commits [len(commitFiles)]chain.Certified // These are read first, so that their links are among those below.
+	for i, file := range commitFiles {
+		commits[i] = file.wanted(g)
+	}
 	for n := len(d.kept); n > 0; n-- {
 		if ch := g.CharterNumbered(uint64(n)); ch != nil && ch.ID == d.kept[n-1] {
 			break
@@ -159,41 +179,7 @@ func (d *Dir) Keep(g *chain.Genesis) error {
 		}
 		d.kept = append(d.kept, ch.ID)
 	}
-	return cmp.Or(d.keepBeginning(beginning), d.keepExpiry(g.LastExpiry()))
-}
-
-func (d *Dir) keepExpiry(commit chain.Proof) error {
-	if commit == d.expiry {
-		return nil
-	}
-	if err := d.write(expiryFile, encodeCommit(commit)); err != nil {
-		return err
-	}
-	d.expiry = commit
-	return nil
-}
-
-func encodeCommit(commit chain.Proof) []byte {
-	header := commit.Header.Brief().Append(nil)
-	return commit.Certificate.Append(append(binary.BigEndian.AppendUint32(nil, uint32(len(header))), header...))
-}
-
-func (d *Dir) recallExpiry(g *chain.Genesis) error {
-	copies, err := d.read(expiryFile)
-	for _, data := range copies {
-		if len(data) < 4 {
-			continue
-		}
-		end := min(4+int(binary.BigEndian.Uint32(data)), len(data))
-		header, errHeader := chain.DecodeBrief(data[4:end])
-		if certificate, err := chain.DecodeCertificate(data[end:]); err == nil && errHeader == nil {
-			_, _ = g.CertifyCommit(chain.Proof{Header: header.Header(), Certificate: certificate}) // The next commit shows it again.
-		}
-	}
-	if known := g.LastExpiry(); known.Header != nil && len(copies) > 0 && areAlike(copies) && slices.Equal(copies[0], encodeCommit(known)) {
-		d.expiry = known
-	}
-	return err
+	return d.keepCommits(commits[:])
 }
 
 func areAlike(copies [][]byte) bool {

@@ -53,7 +53,7 @@ func TestEitherFolderIsEnoughAndMendsTheOther(t *testing.T) {
 func TestThatACharterHasExpiredOutlastsTheStore(t *testing.T) {
 	fs, first := vfs.NewMem(), chaintest.New(1, func(p *chain.Params) { p.Retention = p.BlockInterval })
 	blocks, n := first.Amend(first.Anchor(), chaintest.ReplaceAll("a"))
-	for tip := blocks[len(blocks)-1]; n.LastExpiry().Header == nil; {
+	for tip := blocks[len(blocks)-1]; n.LastExpiry().IsZero(); {
 		tip = n.Block(tip.Header().Anchor(), "")
 	}
 	dir, err := charterdir.Open(fs, n.Genesis, "data", "state")

@@ -38,7 +38,8 @@ export function drawCharter(line) {
   const sentences = [
     in_force?.number && `Charter ${in_force.number} has governed since block ${count(in_force.from_height)}.`,
     pending && `Charter ${pending.number} is pending, and governs from block ${count(pending.from_height)}.`,
-    ...proposals.map(p => `Proposal ${p.id.slice(0, 8)} would ${p.changes.map(c => c.replace(/,? (the )?key .*/, '')).join('; ') || 'change nothing'}. Yet to approve: ${p.lacking.join(', ') || 'nobody'}.`),
+    ...proposals.map(p => `Proposal ${p.id.slice(0, 8)} would ${p.changes.map(c => c.replace(/,? (the )?key .*/, '')).join('; ') || 'change nothing'}. Yet to approve: ${p.lacking.join(', ') || 'nobody'}.` +
+      (p.waits ? ` Not announced: ${p.waits}.` : '')),
   ].filter(Boolean);
   line.hidden = !sentences.length;
   line.textContent = sentences.join(' ');
