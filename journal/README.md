@@ -33,6 +33,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [lighter-followers.md](lighter-followers.md) | How are 400 followers fed 30 MB/s? |
 | [sync.md](sync.md) | How does a node catch up from peers that may lie? |
 | [sync-by-rows.md](sync-by-rows.md) | How does a node fetch a block that no frame can hold? |
+| [one-fetch-loop.md](one-fetch-loop.md) | Can one loop and one score do all of catching up, also at full load? |
 | [return.md](return.md) | What happens when a whole region catches up at once? |
 | [transport.md](transport.md) | What carries a message? |
 | [peer-port.md](peer-port.md) | How does a member get past strangers at the peer port? |

@@ -163,3 +163,21 @@ The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and th
 |---|---|---|
 | `TestWhatACharterMayBe` | It no longer expects every BLS key to be refused. `TestAChainThatAttestsTakesOnlyProvedBLSKeys` has one without its proof | Proofs of possession are checked now |
 | `TestNitroErrors` | Its unknown method is `startChunkedStore` | `generateReadPreimageProof` exists now |
+
+## Of catching up, not yet read by a second reader
+
+All are in `internal/protocol/catchup`. [One loop and one score](one-fetch-loop.md) replaced what they looked inside. No test of another package changed its limits.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAnArchiveThatJumpsWhileItsTwinIsDownDeniesAndLosesNoBlock` | Its twin has connected once. `TestAnArchiveWhoseTwinIsDownCatchesUpWithinAMinute` makes the same checks for one that never has | It demanded the four minutes of bug 449, in that bug's own scenario |
+| `TestAPeerThatDribblesExpiredBlocksDoesNotPutOffARebase` | 5 s, not 6 | The survey is a second shorter |
+| `TestAPeerThatKeepsFailingRests…` | It checks the same rests, and the standing in place of the bench's length. Forgiveness comes after a minute, not two | There is no bench |
+| `TestAPeerThatHangsUp…` | A peer with a clean record is remembered too | Tickets bound the keys |
+| `TestThePipelineDeepens…` | A slow reply sets the score, and does not bench | The score replaces that |
+| `TestHowFarARequestReaches…` | The same requests. It wakes at the timeout, not after a second | Replies are timed when they arrive |
+| `TestAPeerHasOnlySoManyRequestsToAnswer`, `TestTheHeadersOfABannedPeer…`, `TestOnlySoManyRepairs…` | Their peers are proven first. The last hedges the same heights | An untried peer gets two requests, not three |
+| Three scripts in `share_test.go` | Partners connect in a fixed order, and one more block is asked for, within the same six | Peers are served in turn, not heights |
+| `TestOnlyABlockThatHasExpired…` | A repair is shown the start of the grace, not of the window | One reply tells it all that the peer lacks |
+| `TestTheGapsBetweenWhatIsCovered…` | `TestASetOfHeightsAgreesWithABitmap` replaces it | So does the set |
+| `TestEachDamagedBlockIsCountedOnce…`, `TestNoFalseEdge…`, `TestARebaseWaitsAWhile…` | The same cases, on the new types | |

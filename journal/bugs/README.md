@@ -326,7 +326,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [446](a-slow-round-sends-a-followers-clients-away.md) | A slow round could send a follower's clients away | fixed |
 | [447](a-lying-upstream-causes-a-moment-of-503.md) | A lying upstream causes a moment of 503 at a late follower | open |
 | [448](a-node-with-an-order-withholds-sound-blocks.md) | A node with an order withholds sound blocks while it is cut off | fixed |
-| [449](an-archive-waits-four-minutes-for-its-twin.md) | An archive stands still for four minutes while its twin is down | open |
+| [449](an-archive-waits-four-minutes-for-its-twin.md) | An archive stands still for four minutes while its twin is down | partly fixed |
 | [450](a-node-that-had-jumped-withheld-its-blocks.md) | A node that had jumped withheld its blocks until it reached the newest registry | fixed |
 | [451](a-lapse-of-an-earlier-run-made-an-answer-count.md) | A lapse of an earlier run made an answer count, and a validator signed twice | fixed |
 | [452](a-statement-of-an-earlier-run-made-an-answer-count.md) | A statement of an earlier run made an answer count, and a validator signed twice | fixed |

@@ -1,15 +1,19 @@
 # An archive stands still for four minutes while its twin is down
 
 - **Bug:** 449
-- **State:** open
+- **State:** partly fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestAnArchiveWhoseTwinIsDownCatchesUpWithinAMinute`
-- **Known issue:** An archive whose next block has expired at the validators waits four minutes while a follower or twin among its contacts is down, and an empty one if no contact is an archive. It is promised to catch up within a minute. Start that contact, or add an archive.
+- **Tests:** `TestAnArchiveWhoseTwinIsDownCatchesUpWithinAMinute`, and for the rest `TestANewArchiveCatchesUpWithinAMinuteThoughNoContactIsAnArchive`
+- **Known issue:** An archive whose next block has expired waits four minutes for a follower or twin that it has reached since its start and that then gives no answer, and an empty one waits as long if no contact is an archive. It is promised to catch up within a minute. Start that contact, or add an archive.
 
 **How it showed.** S7 gives a node a minute to catch up. The [fix that ended an endless wait](a-keeper-took-the-window-of-a-stale-contact.md) left four, and [the limits](../limits.md) excused that because no rule meets both S7 and W12. That is true, but this wait meets neither.
 
 **Cause.** The wait is meant to outlast a contact's restart, so that the archive need not jump.
 
-**Fix.** None was tried. A jump drops nothing, and the skipped blocks are fetched later, so a wait of under a minute would meet S7 on a small network. A twin's restart would then move the archive's `earliest_height` for good. With 120 validators the tour alone takes 85 s.
+**Fix.** A contact that the archive has not reached since it started is down, not restarting, and gets 40 s. A tour visits 16 validators at a time, so 120 take 50 s where they took 85. The archive then jumps, denies no block that it skipped, and fetches them all when the twin returns.
 
-**Cost.** None yet.
+**What is left.** Two waits still last four minutes, because tests of W12 forbid a jump within the minute of S7:
+for a twin that was reached and is then silent, rebuilding or gone (`TestNoContactMakesAnArchiveJumpWhileItsTwinMayHaveTheBlock`, `TestATwinsWordThatItLacksABlockEndsWithItsSession`),
+and that of an empty archive among ordinary contacts (`TestAnArchiveDoesNotBeginWhereAnOrdinaryContactDoes`). No rule passes both, so one of the two promises must give way.
+
+**Cost.** If an archive and its twin are both started after an absence, and the twin over 40 s later, the archive's `earliest_height` moves for good. It still gets and serves the blocks.

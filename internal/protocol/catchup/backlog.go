@@ -6,292 +6,251 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-const (
-	// backlogDepth is how many peers are asked together while none of them delivers.
-	backlogDepth = 4
-	// maxHops is how far word of a search is passed on. In a ring of twins it comes back with a hop more each time, and so dies out.
-	maxHops = 8
-)
-
-// backlog is the blocks that a node has skipped in its jumps although it is to keep them. The
-// store takes them at any time, so a jump waits for nobody, and a contact may bring them whenever it comes.
-//
-// Each peer is swept from the oldest gap upward, since the oldest blocks are pruned first. A peer's word that
-// it lacks a run counts for that peer alone, and only until its next sweep. Like repairs, these requests bench nobody.
+// backlog is the missing heights below the tip. The store takes them at any time, so nothing waits for them.
+// A height stays until it has come or this node has pruned it, even if no peer has it, because an archive may connect later.
 type backlog struct {
 	syncer *Syncer
-	older  span   // the store's; see [store.Bounds]
-	gaps   []span // in order; until they are listed, all of older
+
+	damaged   heights   // on disk
+	urgent    heights   // those of them for which a reader may be waiting
+	damagedAt time.Time // since when any has been
+
+	older  span    // the store's; see [store.Bounds]
+	gaps   heights // skipped in jumps, although the node is to keep them; until they are listed, all of older
 	listed bool
-	stale  bool // The node has jumped, and the store has not been asked since.
-
-	sweeps   map[chain.PublicKey]*sweep // of the contacts, and of other peers while they are connected
-	giver    *peer                      // the last to bring a block that was lacking
-	gaveAt   time.Time
-	probedAt time.Time // when any other was last asked
+	stale  bool      // The node has jumped, and the store has not been asked since.
+	gaveAt time.Time // when a peer last filled a gap
 }
 
+// sweep is how far a peer has been asked for the backlog, from the oldest height upward, since those are pruned first.
+// Its word that it lacks a run counts for that peer alone.
 type sweep struct {
-	next    uint64 // the peer has been asked for the gaps below this height
-	misses  int    // replies in a row that brought nothing, and did not say that it lacks the block
-	passed  bool   // This sweep has passed over blocks for that reason.
-	emptied bool   // A sweep has shown that it has none of the gaps' blocks.
-	search  uint32 // its last word that it is looking for some of them itself; see [backlog.search]
-	seeks   bool   // It has said so in this sweep.
-
-	offered *offer // the block whose blobs it has last sent without a certificate
-
-	askedAt, retryAt, beginsAt time.Time
-	retry, rest                limit.Backoff
+	asked   heights // in vain, since the sweep began
+	lacks   heights // those of which it has said, in any sweep, that it does not hold them
+	search  uint32  // its word that it is looking for some of them itself; see [backlog.search]
+	movedAt time.Time
+	repeats int // sweeps in a row that have brought nothing new
 }
 
-// nextRest returns the pause after a sweep. It stays short while the peer is searching, since readers
-// wait for that search to end, and word of its end moves by one hop a sweep.
-func (w *sweep) nextRest() time.Duration {
-	if w.seeks {
-		return w.rest.Next(timing.Visit/5, 2*timing.Visit)
+// Repair asks for a damaged block to be fetched again before any others, since a reader may be waiting for it.
+//
+// No block is turned away, or old damage that nobody can mend would shut out new damage that
+// anybody can. The oldest single block makes room instead, and the scrub finds it again.
+func (s *Syncer) Repair(height uint64) {
+	if b := s.backlog; len(b.urgent) >= maxRepairs && !b.urgent.has(height) {
+		if oldest := b.urgent[0]; slices.Contains(b.damaged, oldest) {
+			b.damaged.remove(oldest)
+		}
+		b.urgent = b.urgent[1:]
 	}
-	return w.rest.Next(2*timing.Visit, timing.LongestTourRest)
+	s.RepairRun(height, height)
+	s.backlog.urgent.add(span{height, height})
 }
 
-// offer has what a sweep needs to go on from a block as if it had come whole.
-type offer struct {
-	height uint64
-	before sweep
+// RepairRun asks for the blocks from first through last to be fetched again.
+func (s *Syncer) RepairRun(first, last uint64) {
+	for _, fresh := range (heights{{first, last}}).without(s.backlog.damaged) {
+		for _, p := range s.peers {
+			p.sweep.asked.remove(fresh)
+			p.sweep.lacks.remove(fresh)
+			p.sweep.repeats = 0
+		}
+		s.backlog.damaged.add(fresh)
+	}
+	s.clock.changed = true
 }
 
-// Older says how far a node is from holding all that it skipped and is to keep.
-type Older struct {
-	From, Through uint64 // the part of its window before its last jump
-	Missing       uint64 // of those blocks
-	Newest        uint64 // of the missing ones
-	Search        string // why the missing ones may yet come; empty once every contact has said that it lacks them, and has ended its own search
+// prune drops the damaged blocks below a height, which this node no longer keeps.
+func (b *backlog) prune(below uint64) {
+	b.damaged.remove(span{0, below - 1})
+	b.urgent.remove(span{0, below - 1})
 }
 
 // skipped takes the store's older blocks. It returns true if they include new ones, whose gaps must then be passed to [backlog.list].
 func (b *backlog) skipped(older store.Span) bool {
 	fresh := older.High != b.older.last
 	if fresh {
-		*b = backlog{syncer: b.syncer, gaps: []span{{older.Low, older.High}}, sweeps: map[chain.PublicKey]*sweep{}}
+		b.gaps, b.listed, b.gaveAt = nil, false, time.Time{}
+		b.gaps.add(span{older.Low, older.High})
+		for _, p := range b.syncer.byKey {
+			p.sweep = sweep{}
+		}
 		b.syncer.rebase.scout.restart()
 	}
-	if fresh || older.Low != b.older.first {
-		b.remove(span{0, older.Low - 1})
-	}
+	b.gaps.remove(span{0, older.Low - 1})
 	b.older, b.stale = span{older.Low, older.High}, false
 	return fresh
 }
 
 // list takes the gaps among the older blocks that end at a height. It does nothing if the node has jumped again since.
 func (b *backlog) list(through uint64, gaps []store.Span) {
-	if through != b.older.last {
-		return
-	}
-	b.gaps, b.listed, b.syncer.clock.changed = nil, true, true
-	for _, gap := range gaps {
-		b.gaps = append(b.gaps, span{gap.Low, gap.High})
-	}
-	b.remove(span{0, b.older.first - 1})
-}
-
-func (b *backlog) sweepOf(key chain.PublicKey) *sweep {
-	if b.sweeps[key] == nil {
-		if b.sweeps[key] = new(sweep); b.syncer.rebase.scout.find(key) == nil {
-			b.sweeps[key].askedAt = b.syncer.clock.now // A new session must not earn the next turn.
+	if through == b.older.last {
+		b.gaps, b.listed, b.syncer.clock.changed = nil, true, true
+		for _, gap := range gaps {
+			b.gaps.add(span{max(gap.Low, b.older.first), gap.High})
 		}
 	}
-	return b.sweeps[key]
 }
 
-// connected ends a contact's rest between sweeps, since it may be back with another disk.
-func (b *backlog) connected(key chain.PublicKey) {
-	if w := b.sweeps[key]; w != nil {
-		w.beginsAt = time.Time{}
-	}
-}
-
-// filled returns the height at which the older blocks end if none of them is lacking, and otherwise zero.
-func (b *backlog) filled() uint64 {
-	if len(b.gaps) > 0 {
-		return 0
-	}
-	return b.older.last
-}
-
-// lowest returns the first height from one on that is lacking.
-func (b *backlog) lowest(from uint64) (height uint64, found bool) {
-	i := slices.IndexFunc(b.gaps, func(gap span) bool { return gap.last >= from })
-	if i < 0 {
-		return 0, false
-	}
-	return max(from, b.gaps[i].first), true
-}
-
-func (b *backlog) remove(gone span) {
-	var rest []span
-	for _, gap := range b.gaps {
-		if gap.first < gone.first {
-			rest = append(rest, span{gap.first, min(gap.last, gone.first-1)})
-		}
-		if gap.last > gone.last {
-			rest = append(rest, span{max(gap.first, gone.last+1), gap.last})
-		}
-	}
-	b.gaps = rest
-}
-
-// needsContacts reports whether a sweep of any contact is due or under way.
-func (b *backlog) needsContacts() bool {
+// needs has a second peer asked soon if the first is not proven.
+func (b *backlog) needs() (all []need) {
 	s := b.syncer
-	return b.listed && len(b.gaps) > 0 && slices.ContainsFunc(s.rebase.scout.contacts, func(c *contact) bool { return s.clock.due(b.sweepOf(c.Key).beginsAt) })
-}
-
-// request keeps to the peer that delivers. Now and then another is asked for the same blocks, so that a slow one is replaced.
-func (b *backlog) request() {
-	s := b.syncer
-	if !b.listed || len(b.gaps) == 0 {
-		return
+	if len(b.damaged) == 0 {
+		b.damagedAt = time.Time{}
+	} else if b.damagedAt.IsZero() {
+		b.damagedAt = s.clock.now
 	}
-	inTurn := slices.Clone(s.peers)
-	slices.SortStableFunc(inTurn, func(p, q *peer) int { return b.sweepOf(p.key).askedAt.Compare(b.sweepOf(q.key).askedAt) })
-	for _, p := range inTurn {
-		w := b.sweepOf(p.key)
-		from, found := b.lowest(w.next)
-		if !found { // It may come by more blocks later, as this node hopes to.
-			if !w.seeks && !w.passed {
-				w.search = 0
+	add := func(h heights, window time.Duration) {
+		for _, r := range s.pipeline.requests {
+			if r.optional && r.isUnderWay() && (r.answered || s.Chooser.standingOf(r.peer) == proven || !s.clock.due(r.sent.Add(timing.SyncHedge))) {
+				h.remove(r.span)
 			}
-			w.beginsAt = s.clock.now.Add(w.nextRest())
-			w.next, w.misses, w.passed, w.seeks, w.emptied = 0, 0, false, false, w.emptied || !w.passed
 		}
-		if !s.clock.due(w.beginsAt) || !s.clock.due(w.retryAt) || p != b.giver && !b.mayProbe() {
-			continue
+		for _, c := range s.Collector.blocks {
+			h.remove(c.span)
 		}
-		r := s.send(p, forOlder, span{from, min(b.older.last, from+fitting(s.pipeline.blockBytes, maxBlocks)-1)}, timing.SyncTimeout)
-		w.askedAt, w.retryAt = s.clock.now, r.deadline.Add(s.pipeline.linkPatience()+w.retry.Next(timing.SyncHedge, timing.LongestBench))
-		if s.clock.wakeAt(w.retryAt); p != b.giver {
-			b.probedAt = s.clock.now
-		}
+		all = append(all, need{heights: h, terms: terms{partial: true, optional: true, window: window}, pick: b.pick, room: b.hasRoom})
 	}
+	if len(b.damaged) > 0 {
+		add(slices.Clone(b.urgent), 0)
+		add(b.damaged.without(b.urgent), 0)
+	}
+	if b.listed && s.rebase.archive {
+		add(slices.Clone(b.gaps), math.MaxInt64)
+	} else if b.listed {
+		add(slices.Clone(b.gaps), s.rebase.window)
+	}
+	return all
 }
 
-func (b *backlog) mayProbe() bool {
-	s := b.syncer
-	return len(s.pipeline.underWay(forOlder, s.tip)) < backlogDepth &&
-		(s.clock.due(b.gaveAt.Add(timing.SyncTimeout)) || s.clock.due(b.probedAt.Add(timing.Visit)))
+func (b *backlog) hasRoom() bool {
+	collecting, _ := b.syncer.Collector.find(b.syncer.tip + 1)
+	return collecting < backlogDepth && b.syncer.pipeline.hasSpareRoom()
 }
 
-func (b *backlog) receive(r *request, reply Checked) {
-	s := b.syncer
-	if !b.listed {
-		return
+func (b *backlog) pick(p *peer, h heights) uint64 {
+	switch load := b.syncer.pipeline.load(p); {
+	case load > 0 && b.syncer.Chooser.standingOf(p) != proven:
+		return 0
+	case load == 0 && len(p.sweep.asked) > 0 && b.isDue(p.sweep):
+		p.sweep.asked, p.sweep.repeats = nil, p.sweep.repeats+1
 	}
-	w := b.sweepOf(r.peer.key)
-	if reply.search > 0 && (reply.pruned || len(reply.blocks) == 0) {
-		if reply.search != w.search {
-			w.rest = limit.Backoff{} // Word that goes round a ring must die out soon.
-		}
-		w.search, w.seeks = reply.search, true
+	return h.outside(p.sweep.asked)
+}
+
+// isDue reports whether the rest after a sweep is over, which doubles each time. It stays short while the peer may hold a damaged block,
+// and while it is searching, since readers wait for that search to end, and word of its end moves by one hop a sweep.
+func (b *backlog) isDue(w sweep) bool {
+	first, longest := 2*timing.Visit, timing.LongestTourRest
+	if b.damaged.outside(w.lacks) > 0 {
+		first, longest = timing.SyncHedge, max(timing.SyncTimeout, timing.SyncHedge*time.Duration(len(b.syncer.peers)))
 	}
-	switch {
+	if w.search > 0 {
+		first, longest = min(first, timing.Visit/5), min(longest, 2*timing.Visit)
+	}
+	return b.syncer.clock.due(w.movedAt.Add(min(first<<min(w.repeats, 16), longest)))
+}
+
+// refused takes a reply without the first block that was asked for. If the peer lacks that, it has shown the next that it has.
+func (b *backlog) refused(r *request, reply Checked) {
+	w, run := &r.peer.sweep, span{r.first, r.first}
+	if r.window > 0 && (reply.search > 0 || !w.asked.has(b.gaps.from(1))) && reply.search != w.search {
+		w.search, w.repeats = reply.search, 0 // Word that goes round a ring must die out soon.
+	}
+	switch edge := min(max(reply.first, reply.edge), endless); {
 	case reply.withholds: // It shows no block, and may hold them all.
-		w.emptied = false
+		w.lacks = nil
 		return
-	case reply.edge > 0: // It cannot send the first block that it has after that one, but may have its blobs.
-		w.next = max(w.next, reply.edge)
-	case len(reply.blocks) == 0 && reply.height >= r.first:
-		if w.offered = nil; !reply.pruned {
-			s.out.Shelve, w.offered = append(s.out.Shelve, reply.salvage(r.first)), &offer{r.first, *w}
-		}
-		// Unless the store takes those blobs, its copy is damaged, and so may be those after it. A step by lot lets later sweeps find what this one passes over.
-		w.next, w.misses, w.passed = r.first+1+s.Chooser.Rand.Uint64N(1<<min(w.misses, 32)), w.misses+1, true
-		return
-	case len(reply.blocks) == 0:
-		w.next = math.MaxUint64
-	default: // If it lacks the block, it has sent the first that it has after that.
-		w.next = max(w.next, reply.first)
-		s.pipeline.noteSizes(reply)
-		for _, block := range reply.blocks {
-			if slices.ContainsFunc(b.gaps, func(gap span) bool { return gap.has(block.Header().Height) }) {
-				s.out.Older = append(s.out.Older, block)
-				b.giver, b.gaveAt, w.rest, w.emptied = r.peer, s.clock.now, limit.Backoff{}, false
-			}
-		}
-		b.remove(reply.chunk(nil).span)
+	case reply.pruned && edge > 0:
+		run.last = edge - 1
+		w.lacks.add(run)
+	case reply.height < r.first:
+		run.last = b.syncer.tip
+		w.lacks.add(span{r.first, b.older.last})
+	case r.form == asBlocks:
+		run.last += b.stride(r.first)
 	}
-	w.misses, w.retry, w.retryAt = 0, limit.Backoff{}, time.Time{}
+	b.pass(r.peer, run)
 }
 
-// shelved notes that the store holds an older block, and lacks only its certificate.
-func (b *backlog) shelved(height uint64) {
-	if height > b.older.last {
-		return
-	}
-	b.remove(span{height, height})
-	b.syncer.RepairRun(height, height)
-	for _, p := range b.syncer.peers {
-		if w := b.sweeps[p.key]; w != nil && w.offered != nil && w.offered.height == height {
-			*w = w.offered.before
-			w.misses, w.retry, w.retryAt, w.rest, w.emptied = 0, limit.Backoff{}, time.Time{}, limit.Backoff{}, false
-			b.giver, b.gaveAt = p, b.syncer.clock.now
-			b.syncer.rebase.scout.gave(p.key, b.gaveAt)
+// stride returns how many heights to pass over after one that is damaged at a peer. It grows with the length of the run
+// so far, so that blocks which nobody has do not hide those behind them, and is drawn by lot, so that later sweeps find the rest.
+func (b *backlog) stride(height uint64) uint64 {
+	for _, h := range []heights{b.damaged, b.gaps} {
+		if i := h.index(height); h.has(height) && height < h[i].last {
+			return min(b.syncer.Chooser.Rand.Uint64N(height-h[i].first+1), h[i].last-height-1)
 		}
 	}
+	return 0
 }
 
-// search returns what an asker is told of this node's own search for the blocks from a height on: see SyncReply in package wire.
-// What the node waits for from the asker, or through it, does not count, or two twins would keep each other waiting.
-func (b *backlog) search(asker chain.PublicKey, from uint64) (hops uint32) {
-	s := b.syncer
-	if !s.rebase.keepsMore(s.charter) {
-		return 0
-	}
-	others := slices.DeleteFunc(slices.Clone(s.rebase.scout.contacts), func(c *contact) bool { return c.Key == asker })
-	if from > s.tip && slices.ContainsFunc(others, func(c *contact) bool { return s.rebase.mayJump(s.tip) || c.lacks <= s.tip }) {
-		return 1 // It has yet to fetch those blocks, or to jump and begin its search.
-	}
-	if b.stale || s.clock.seen.Sub(b.gaveAt) < timing.Visit {
-		return 1 // The gaps may not be those of the store.
-	}
-	if _, lacks := b.lowest(from); !lacks {
-		return 0
-	}
-	for _, c := range others {
-		switch w := b.sweeps[c.Key]; {
-		case w == nil || !w.emptied:
-			return 1
-		case w.search > 0 && w.search < maxHops && (hops == 0 || w.search < hops):
-			hops = w.search + 1
-		}
-	}
-	return hops
+func (b *backlog) pass(p *peer, run span) {
+	p.sweep.asked.add(run)
+	p.sweep.movedAt = b.syncer.clock.now
 }
 
-func (b *backlog) progress() Older {
-	contacts, now := b.syncer.rebase.scout.contacts, b.syncer.clock.now
-	if len(b.gaps) == 0 {
-		return Older{}
-	}
-	o := Older{From: b.older.first, Through: b.older.last, Newest: b.gaps[len(b.gaps)-1].last}
-	for _, gap := range b.gaps {
-		o.Missing += uint64(gap.len())
-	}
-	i := slices.IndexFunc(contacts, func(c *contact) bool { return b.sweeps[c.Key] == nil || !b.sweeps[c.Key].emptied })
-	seeker := slices.IndexFunc(contacts, func(c *contact) bool { return b.sweeps[c.Key] != nil && b.sweeps[c.Key].search > 0 })
+// take has a verified block below the tip stored, if it is missing.
+func (b *backlog) take(from *peer, block chain.Block) {
+	s, height := b.syncer, block.Header().Height
 	switch {
-	case !b.listed:
-		o.Search = "it is still counting those that it holds"
-	case now.Sub(b.gaveAt) < timing.Visit:
-		o.Search = "a peer is sending them"
-	case i >= 0:
-		o.Search = "its contact " + contacts[i].Name + " may have them"
-	case seeker >= 0:
-		o.Search = "its contact " + contacts[seeker].Name + " is still looking for them"
+	case b.gaps.has(height) && b.listed:
+		s.out.Older = append(s.out.Older, block)
+	case b.damaged.has(height):
+		s.out.Repairs = append(s.out.Repairs, block)
+	default:
+		return
 	}
-	return o
+	if from.sweep.lacks.has(height) { // It has come by more.
+		from.sweep.lacks = nil
+	}
+	from.sweep.movedAt, from.sweep.repeats = s.clock.now, 0
+	b.remove(height)
+}
+
+// mended takes a height whose blobs have come without their certificate. A peer that was passed over for that may have the next ones too.
+func (b *backlog) mended(height uint64) {
+	for _, p := range b.syncer.peers {
+		if w := &p.sweep; w.asked.has(height) && !w.lacks.has(height) {
+			w.asked.remove(span{height + 1, height + 1})
+			w.repeats = 0
+			b.syncer.rebase.scout.gave(p.key, b.syncer.clock.now)
+		}
+	}
+	b.remove(height)
+}
+
+func (b *backlog) remove(height uint64) {
+	if b.gaps.has(height) {
+		b.gaveAt = b.syncer.clock.now
+	}
+	for _, h := range []*heights{&b.gaps, &b.damaged, &b.urgent} {
+		h.remove(span{height, height})
+	}
+	b.syncer.clock.changed = true
+}
+
+// sample returns the urgent blocks, and up to limit other damaged ones from a height on.
+// It also returns the height at which to go on, which is zero if no others are left.
+func (b *backlog) sample(from uint64, limit int) (some heights, next uint64) {
+	some, others := slices.Clone(b.urgent), b.damaged.without(b.urgent)
+	for next = others.from(from); next > 0 && limit > 0; next, limit = others.from(next+1), limit-1 {
+		some.add(span{next, next})
+	}
+	return some, next
+}
+
+// unavailable counts the damaged blocks that every connected peer has pruned.
+func (b *backlog) unavailable() int {
+	if len(b.damaged) == 0 || len(b.syncer.peers) == 0 {
+		return 0
+	}
+	gone := b.damaged
+	for _, p := range b.syncer.peers {
+		gone = gone.without(heights{{1, endless}}.without(p.sweep.lacks))
+	}
+	return gone.count()
 }

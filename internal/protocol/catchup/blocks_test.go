@@ -34,7 +34,7 @@ func TestFetchesFromSeveralPeersAtOnce(t *testing.T) {
 
 func TestSlowChecksDoNotShrinkThePipeline(t *testing.T) {
 	w := newWorld(t, full(), honest(4)...)
-	w.checking = 2 * timing.SyncPrompt
+	w.checking = 2 * prompt
 	w.reach(300, 40*time.Second) // Two replies at a time would take 150 s.
 }
 
@@ -190,10 +190,10 @@ func TestOnlyTheFirstAnswerToARequestIsExpected(t *testing.T) {
 	w := newWorld(t, small(), honest(2)...)
 	asked := w.Step(w.clock, w.anchor).Requests[0]
 	reply := &wire.SyncReply{ID: asked.Message.ID}
-	if w.Expects(w.servers[1].key(), reply) || w.Expects(asked.To, &wire.SyncReply{ID: 99}) {
+	if w.Expects(w.servers[1].key(), reply, w.clock) || w.Expects(asked.To, &wire.SyncReply{ID: 99}, w.clock) {
 		t.Error("an unsolicited reply is expected")
 	}
-	if !w.Expects(asked.To, reply) || w.Expects(asked.To, reply) {
+	if !w.Expects(asked.To, reply, w.clock) || w.Expects(asked.To, reply, w.clock) {
 		t.Error("the answer is not expected exactly once")
 	}
 }

@@ -1,218 +1,102 @@
 package catchup
 
 import (
-	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/protocol/timing"
-	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// bridge gets a node past blocks whose certificates every peer has lost, above its tip or at the edge of the window.
+// bridge takes the tip to a block that is not its child: over heights that have expired, over blocks whose certificates every peer has lost, or both.
 //
-// One peer at a time is asked for a certified block above them, and for the headers down from that, which it proves.
-// Then the blobs of one block after another go to the store, until a block comes with its certificate, and all are
-// committed with that one. The usual requests go on meanwhile, and these bench nobody.
+// A descent first links their headers. The blobs of the blocks without certificates then go to the store one after
+// another, until a block comes with its certificate, and all are committed with that one. It begins anew whenever the tip moves.
 type bridge struct {
 	syncer *Syncer
+	tip    uint64
 
-	height  uint64 // the last next block that a peer could not send although it was past it
-	retryAt time.Time
-	retry   limit.Backoff
-	tries   int
-	run     lostRun
-	attempt attempt
-}
-
-// lostRun is the blocks whose headers have been linked. It outlasts an attempt, so a liar cannot undo what another peer has sent.
-type lostRun struct {
-	first, next uint64      // The store has the blobs of the heights from first to just below next. Both are zero if there is no run.
-	end         chain.Block // the lowest above them that has come with its certificate
-}
-
-type attempt struct {
-	peer    *peer     // nil unless one is under way
-	endsAt  time.Time // zero until it asks for the blobs of a run
-	asked   *request  // until its reply has been taken in
-	offered bool      // The store has yet to say whether the last blobs were right.
-	survey  *survey   // nil unless it is finding a new run
-	found   bool      // It has begun a survey, which it may do once.
-}
-
-// survey proves the headers of a new run.
-type survey struct {
-	first  uint64
-	reach  uint64 // how far above that the next request looks for a certificate
-	top    chain.Block
-	want   store.Link
-	linked []chain.Outline // for the next Step to hand over
+	refusedAt   time.Time // when a peer that is past the next block first could not send it
+	linked      uint64    // The store has the headers between the tip and this height.
+	first, next uint64    // The heights below first have expired, and the store has the blobs from there to just below next. Both are zero until that is so.
+	offeredBy   *peer     // whose blobs the store has yet to judge
 }
 
 // Bridged is a certified block, and the first of those below it whose blobs the store has taken without
-// their certificates. The heights between the tip and that one have expired.
+// their certificates, if any. The heights between the tip and that one have expired.
 type Bridged struct {
 	First uint64
 	End   chain.Block
 }
 
-// noteRefusal has an attempt begin unless the block comes within a trial, in which the other peers are asked for it whole.
-func (b *bridge) noteRefusal(r *request, reply Checked) {
+// isNeeded reports whether the other peers have had a trial to send the next block whole.
+func (b *bridge) isNeeded(now time.Time) bool {
+	return !b.refusedAt.IsZero() && now.Sub(b.refusedAt) >= timing.SyncTrial
+}
+
+// need asks one peer at a time for the blobs of the block that it could not send.
+func (b *bridge) need() need {
 	s := b.syncer
-	if r.first == s.tip+1 && r.first != b.height && reply.height > r.first && len(reply.blocks) == 0 && !reply.withholds && (!reply.pruned || reply.edge > 0) {
-		*b = bridge{syncer: s, height: r.first, retryAt: s.clock.now.Add(timing.SyncTrial)}
+	if !b.isNeeded(s.clock.now) || s.descent != nil || b.offeredBy != nil {
+		return need{}
 	}
+	n := need{heights: s.missing(span{s.next(), s.Target() - 1}), terms: terms{partial: true, optional: true}}
+	for _, c := range s.Collector.blocks {
+		n.remove(c.span)
+	}
+	if s.rebase.mayJump() {
+		n.window = s.charter.Retention.Duration
+	}
+	n.room = func() bool {
+		return s.pipeline.count(func(r *request) bool { return r.partial && r.first > s.tip && r.isUnderWay() }) == 0
+	}
+	n.pick = func(p *peer, h heights) uint64 {
+		if h.has(p.blobsOf) && (p.blobsOf == s.next() || s.rebase.mayJump()) {
+			return p.blobsOf
+		}
+		return 0
+	}
+	return n
 }
 
-func (b *bridge) step(tip chain.Anchor) {
-	s, a := b.syncer, &b.attempt
-	switch {
-	case b.height != s.tip+1:
-		*b = bridge{syncer: s}
-	case s.descent != nil, a.offered:
-	case b.run.first > 0 && b.run.next == b.run.end.Header().Height:
-		s.out.Bridged, s.tip = &Bridged{b.run.first, b.run.end}, b.run.next
-		if b.run.first < b.run.next {
-			s.RepairRun(b.run.first, b.run.next-1) // A peer that has the certificates may yet come.
-		}
-		if b.run.first > b.height {
-			s.rebase.backlog.stale = true
-			s.askAgain()
-		}
-		*b = bridge{syncer: s}
-	case a.peer == nil:
-		if s.clock.due(b.retryAt) {
-			b.begin()
-		}
-	case !slices.Contains(s.peers, a.peer), !a.endsAt.IsZero() && s.clock.due(a.endsAt),
-		a.asked != nil && (a.asked.overdue || !slices.Contains(s.pipeline.requests, a.asked)):
-		b.giveUp()
-	case a.survey != nil && a.survey.linked != nil:
-		b.handOver(tip)
-	case a.asked == nil:
-		b.ask()
-	}
-}
-
-// begin draws a peer by lot. Every other one is a validator, since any number of followers may lie.
-func (b *bridge) begin() {
-	s := b.syncer
-	b.tries++
-	ahead := slices.DeleteFunc(slices.Clone(s.peers), func(p *peer) bool { return !p.claims(b.height+1) || !s.mayHoldNext(p) })
-	if b.tries%2 == 1 && slices.ContainsFunc(ahead, func(p *peer) bool { return p.isValidator }) {
-		ahead = slices.DeleteFunc(ahead, func(p *peer) bool { return !p.isValidator })
-	}
-	if len(ahead) == 0 {
-		b.giveUp()
-		return
-	}
-	b.attempt = attempt{peer: ahead[s.Chooser.Rand.IntN(len(ahead))]}
-	b.ask()
-}
-
-func (b *bridge) giveUp() {
-	clock := &b.syncer.clock
-	b.attempt, b.retryAt = attempt{}, clock.now.Add(b.retry.Next(timing.SyncTimeout, timing.LongestBench))
-	clock.wakeAt(b.retryAt)
-}
-
-// ask sends the attempt's next request. A peer has a limited time for blobs, since it
-// could keep back every certificate and drip them. Headers come in full replies or not at all.
-func (b *bridge) ask() {
-	s, a := b.syncer, &b.attempt
-	height := max(b.height, b.run.next)
-	switch v := a.survey; {
-	case v == nil:
-		if a.endsAt.IsZero() {
-			a.endsAt = s.clock.now.Add(timing.SyncReplyLifetime)
-		}
-	case v.top.IsZero():
-		height = max(v.first+1, min(v.first+v.reach, a.peer.claim))
+// offer has the store judge a block without its certificate, if that follows the tip, the last one, or an expired one.
+func (b *bridge) offer(from *peer, left Salvage) {
+	s, h := b.syncer, left.Header
+	follows := h.Height == b.next || h.Height == s.next() && h.Parent == s.anchor.Hash
+	jumps := h.Height > s.next() && s.rebase.mayJump() && s.rebase.followsExpired(h.Anchor())
+	switch from.blobsOf = 0; {
+	case len(left.Blobs) != len(h.Blobs) || !follows && !jumps || h.Height >= s.target.height:
+		s.Chooser.demote(from, failed)
+	case s.descent != nil || b.offeredBy != nil:
+	case h.Height >= b.linked:
+		from.blobsOf, s.descent = h.Height, newDescent(s.target.proof)
+		s.descent.aside = true
 	default:
-		count := min(v.want.Height-v.first+1, fitting(headerSize(s.charter.MaxBlobs), maxHeaders))
-		a.asked = s.send(a.peer, forBridgeHeaders, span{v.want.Height - count + 1, v.want.Height}, timing.SyncTimeout)
-		return
+		s.out.Shelve, b.offeredBy = append(s.out.Shelve, left), from
 	}
-	a.asked = s.send(a.peer, forBridge, span{height, height}, timing.SyncTimeout)
-}
-
-// handOver has linked headers stored. With the lowest of them the run begins, if it follows the tip or an expired block.
-func (b *bridge) handOver(tip chain.Anchor) {
-	s, v := b.syncer, b.attempt.survey
-	lowest := v.linked[0]
-	s.out.Backfill, s.out.Edge, v.linked = v.linked, v.top.Proof(), nil
-	s.clock.wakeAt(s.clock.now)
-	switch jumps := v.first > b.height; {
-	case lowest.Height > v.first:
-		return
-	case jumps && s.rebase.followsExpired(s.charter, lowest.Anchor(), s.target):
-		traceBelow(s, lowest.Brief, new(v.top.Proof()))
-	case jumps || lowest.Parent != tip.Hash:
-		b.giveUp()
-		return
-	}
-	b.run, b.attempt.survey = lostRun{v.first, v.first, v.top}, nil
-}
-
-func (b *bridge) receive(r *request, reply Checked) {
-	s, a := b.syncer, &b.attempt
-	if r != a.asked {
-		return
-	}
-	switch a.asked = nil; {
-	case a.survey != nil:
-		if !a.survey.receive(r, reply) {
-			b.giveUp()
-		}
-	case reply.edge > 0 && reply.edge < s.target.height && !a.found && s.rebase.mayJump(s.tip): // The edge is the peer's word, so it must be a height that exists.
-		a.beginSurvey(reply.edge)
-	case reply.pruned, reply.withholds:
-		b.giveUp()
-	case len(reply.blocks) > 0 && r.first == b.height:
-		if s.descent == nil {
-			s.pipeline.keep(r, reply)
-		}
-		b.giveUp()
-	case len(reply.blocks) > 0:
-		b.run.end = reply.blocks[0]
-	case b.run.first == 0:
-		a.beginSurvey(b.height)
-	default:
-		s.out.Shelve, a.offered = append(s.out.Shelve, reply.salvage(r.first)), true
-	}
-}
-
-func (a *attempt) beginSurvey(first uint64) {
-	a.survey, a.found, a.endsAt = &survey{first: first, reach: 1}, true, time.Time{}
-}
-
-// receive reports whether the peer is worth asking further.
-func (v *survey) receive(r *request, reply Checked) bool {
-	switch n := len(reply.headers); {
-	case r.purpose == forBridgeHeaders:
-		if n < r.len() || reply.headers[n-1].Hash() != v.want.Hash {
-			return false
-		}
-		v.linked, v.want = reply.headers, store.Link{Height: r.first - 1, Hash: reply.headers[0].Parent}
-	case reply.pruned:
-		return false
-	case len(reply.blocks) > 0:
-		v.top, v.want = reply.blocks[0], store.Link{Height: r.first - 1, Hash: reply.blocks[0].Header().Parent}
-	default: // A peer's tip always has its certificate.
-		v.reach *= 2
-		return reply.height > r.first && v.reach < 1<<32
-	}
-	return true
 }
 
 func (b *bridge) shelved(height uint64, taken bool) {
-	if height != b.run.next {
-		return
+	switch p := b.offeredBy; {
+	case p == nil:
+	case !taken:
+		b.syncer.Chooser.demote(p, failed)
+	case height != b.next:
+		b.first = height
+		fallthrough
+	default:
+		b.next, p.blobsOf = height+1, height+1
 	}
-	if b.attempt.offered = false; taken {
-		b.run.next++
-	} else {
-		b.giveUp()
+	b.offeredBy = nil
+}
+
+// cross ends the bridge if its next block has come with its certificate.
+func (b *bridge) cross() {
+	s := b.syncer
+	if c, found := s.pipeline.chunks.find(b.next); found && b.tip == s.tip {
+		s.out.Bridged, s.tip = &Bridged{b.first, c.blocks[b.next-c.first]}, b.next
+		if b.first < b.next {
+			s.RepairRun(b.first, b.next-1) // A peer that has the certificates may yet come.
+		}
+		s.backlog.stale = b.first > b.tip+1
 	}
 }

@@ -156,11 +156,11 @@ func TestNoFalseEdgeMakesANodeStoreHeadersBelowItsTip(t *testing.T) {
 		var w *world
 		w = newWorld(t, h, &server{name: "liar", claim: 150, tamper: func(r *wire.SyncReply) *wire.SyncReply {
 			asked := w.pipeline.requests[slices.IndexFunc(w.pipeline.requests, func(q *request) bool { return q.id == r.ID })]
-			if r.Height = 150; asked.purpose == forBridge && asked.first == 51 {
+			if r.Height = 150; asked.form == asBlocks && asked.first == 51 {
 				r.Pruned, r.Headers = true, chaintest.Outlines([]*chain.Header{&header})
-			} else if asked.purpose == forBridge && asked.first < 7 {
+			} else if asked.form == asBlocks && asked.first < 7 {
 				r.Blocks = nil
-			} else if asked.purpose == forBridgeHeaders {
+			} else if asked.form == asHeaders {
 				t.Fatalf("for the edge %d it asks for the headers %v", edge, asked.span)
 			}
 			return r

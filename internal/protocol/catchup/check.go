@@ -11,30 +11,34 @@ import (
 
 // Checked is the verdict on a reply, and what was verified in it.
 type Checked struct {
-	id     uint64
-	err    error
-	height uint64
-	tip    chain.Certified
-	pruned bool
-	edge   uint64 // where the sender says that its blocks begin, if it cannot send the first
+	id  uint64
+	err error
+	tip chain.Certified
+	claims
 
-	archive, withholds bool    // the sender's word
-	search             uint32  // and so is this
-	left               Salvage // of a block that it cannot send whole, or of some rows; only a header that is proved can tell whether they are
+	large   large
+	hasRows bool // It has all the rows that were asked for.
 
-	large large
-
-	first   uint64 // the height of the first block or header
+	first   uint64      // the height of the first block or header
+	lowest  chain.Proof // of the first block
 	blocks  []chain.Block
 	headers []chain.Outline // linked to each other, but not yet to the chain
 	bytes   int
+}
+
+// claims is the part of a reply that is only its sender's word.
+type claims struct {
+	height                     uint64
+	pruned, archive, withholds bool
+	edge                       uint64 // where its blocks begin, if it cannot send the first
+	search                     uint32
+	left                       Salvage // of a block that it cannot send whole, or of some rows
 }
 
 // large is what a reply has of a block whose blobs travel by rows.
 type large struct {
 	header    *chain.Header   // of its last block, or of one that is damaged at the sender
 	certified chain.Certified // that block, unless it is damaged
-	hasRows   bool            // It has all the rows that were asked for.
 }
 
 // Screen shows accept every verified commit of a reply, whether or not a [Syncer] has a use for it.
@@ -49,43 +53,20 @@ func (c *Checked) Screen(accept func(chain.Certified) bool) {
 }
 
 func (c *Checked) count() int {
-	if c.large.hasRows || !c.large.certified.IsZero() {
+	if c.hasRows || !c.large.certified.IsZero() {
 		return len(c.blocks) + 1
 	}
 	return len(c.blocks) + len(c.headers)
 }
 
-// with returns what the reply would have been if it could have held those blobs of its large block that have come.
-func (c Checked) with(blobs []chain.Blob) Checked {
-	h, certified := c.large.header, c.large.certified
-	c.large = large{}
-	if block, err := certified.Fill(blobs); err == nil {
-		c.blocks = append(slices.Clip(c.blocks), block)
-		return c
-	}
-	if !certified.IsZero() {
-		c.bytes -= blockSize(wire.Block{Proof: certified.Proof()})
-	}
-	if len(c.blocks) == 0 && c.pruned {
-		c.edge = h.Height
-	} else if len(c.blocks) == 0 {
-		c.left.Header, c.left.Blobs = h, slices.DeleteFunc(slices.Clone(blobs), isAbsent)
-	}
-	return c
-}
-
-func (c *Checked) salvage(height uint64) Salvage {
-	return Salvage{height, c.left.Header, c.left.Blobs}
-}
-
-func (c *Checked) chunk(from *peer) chunk {
-	return chunk{span{c.first, c.first + uint64(c.count()) - 1}, from, c.blocks, c.headers, c.bytes}
-}
+func (c *Checked) span() span { return span{c.first, c.first + uint64(c.count()) - 1} }
 
 // Check verifies all that a reply can prove by itself. This is where the time
 // goes, so it shares nothing with a [Syncer] and may run on any goroutine.
 func Check(charter *chain.Charter, reply *wire.SyncReply) Checked {
-	c := Checked{id: reply.ID, height: reply.Height, pruned: reply.Pruned, archive: reply.Archive, withholds: reply.Withholds, search: reply.Search, left: Salvage{Header: reply.Damaged, Blobs: reply.Intact}}
+	c := Checked{id: reply.ID, claims: claims{
+		height: reply.Height, pruned: reply.Pruned, archive: reply.Archive, withholds: reply.Withholds, search: reply.Search, left: Salvage{Header: reply.Damaged, Blobs: reply.Intact},
+	}}
 	headers := reply.Headers
 	if reply.Pruned && len(reply.Blocks) == 0 && len(headers) == 1 {
 		c.edge, headers = headers[0].Height, nil
@@ -118,6 +99,9 @@ func (c *Checked) addBlocks(charter *chain.Charter, claimed []wire.Block) error 
 			return nil
 		} else if err != nil {
 			return err
+		}
+		if c.count() == 0 {
+			c.lowest = certified.Proof()
 		}
 		if isBare(b) { // It fills the reply, so no other is admitted.
 			if err := c.admit(b.Proof.Header.Height, blockSize(b)); err != nil {

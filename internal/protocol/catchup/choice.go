@@ -5,17 +5,42 @@ import (
 	"slices"
 	"time"
 
+	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// A peer's region and height are its own word, and any number of followers may lie. So that word is taken on credit.
+// A peer's region and height are its own word, and any number of followers may lie. So its word only gets it
+// a trial, and from then on it has one score: how long its replies take. A node asks the proven peer with the best.
 //
-// A node asks the cheapest peer that claims a height, until requests that came to nothing have taken a fifth of its time.
-// It is then wary, and asks the peers that have delivered. It finds those by lot among the validators, of which
-// two thirds are honest whatever anybody claims. What liars cost therefore does not grow with their number.
+// What liars can cost does not grow with their number:
+//   - While a proven peer has the height, trials that go badly take at most a fifth of the time.
+//   - While requests fail or the best peer is slow, a validator is drawn by lot every two [timing.SyncTimeout], and
+//     for every other request if no proven peer is left. Two thirds of them are honest, whatever anybody claims.
 
-// lossWeight is how many times its length a wait in vain counts for.
-const lossWeight = 5
+// quicker is how many times faster a busy peer must be to be waited for. Its [peerDepth] requests
+// then bring more than the whole window of the others, which moves once for each of their replies.
+const quicker = maxDepth / peerDepth
+
+// standing is the state of a peer. Each lasts for a [timing.SyncTrial] after the reply that earned it.
+type standing uint8
+
+const (
+	untried  standing = iota // It gets minDepth requests, in the order of its cost, if no proven peer is free.
+	proven                   // It has sent all that it was asked for. It gets peerDepth requests, in the order of its score.
+	declined                 // It has promptly said that it withholds, or has sent too little of what exists. It counts as failed, but for shared blocks.
+	failed                   // It was silent, or sent less than it had claimed. After a rest it gets one request, if nobody better has the height.
+)
+
+// record is what a [Chooser] has seen of a peer.
+type record struct {
+	standing standing
+	since    time.Time
+	score    time.Duration // how long a full reply takes, while it is proven
+	missedAt time.Time     // when it last brought nothing or too little, whatever its excuse
+	misses   int
+	rest     limit.Backoff
+	restEnds time.Time // Failures must not spin.
+}
 
 // Chooser is the part of a [Syncer] that says whom to ask and when, and judges what comes of it.
 type Chooser struct {
@@ -31,149 +56,158 @@ type Chooser struct {
 	syncer *Syncer
 	fedAt  time.Time // see [Syncer.Fed]
 
-	waryUntil     time.Time
-	chargedUntil  time.Time // Requests that were under way together count once.
-	followersTurn bool      // A validator has failed since a follower was last tried.
-
-	pace   stint
-	crawls bool
-	race   race
+	missedAt  time.Time // when a request last came to nothing
+	waryUntil time.Time // Two have within a trial. One honest peer may fail at any time.
+	trialAt   time.Time // when an untried peer may next be asked beside a proven one
+	lotAt     time.Time // when a validator may next be drawn beside a proven peer
+	drew      bool      // The last choice was by lot.
 }
 
-// deeds is what a [Chooser] has seen of a peer.
-type deeds struct {
-	proven   bool          // It has delivered while this node was wary, and has not failed since.
-	failedAt time.Time     // when it last let this node down, with or without a strike
-	took     time.Duration // its last full reply; zero if it has sent none, or has failed since
+// offer is a peer that may be asked for a height.
+type offer struct {
+	*peer
+	height uint64
+	rank   standing      // failed unless it has said that it has the height
+	wait   time.Duration // for its reply, by its score and its other requests, and weighed by its cost
+	free   bool
 }
 
-func (c *Chooser) isWary() bool { return c.syncer.clock.now.Before(c.waryUntil) }
-
-// letDown notes that a peer has not delivered in full and promptly what it was asked for at some time, whatever its excuse.
-// The first [timing.SyncTimeout] is free, since one honest peer may fail at any time.
-func (c *Chooser) letDown(p *peer, asked time.Time) {
-	now := c.syncer.clock.now
-	lost := min(now.Sub(asked), now.Sub(c.chargedUntil), timing.ShareLinger)
-	owed := max(c.waryUntil.Sub(now), -lossWeight*timing.SyncTimeout) + lossWeight*lost
-	c.waryUntil, c.chargedUntil = now.Add(min(owed, timing.LongestBench)), now
-	c.followersTurn = p.isValidator
-	p.deeds = deeds{failedAt: now}
-}
-
-// giveUp holds a request that was not answered in time against its peer.
-func (c *Chooser) giveUp(r *request) {
-	if r.strike(c.syncer.clock.now); !r.shared && !r.purpose.isAside() {
-		c.letDown(r.peer, r.sent)
+func (c *Chooser) standingOf(p *peer) standing {
+	if c.syncer.clock.now.Sub(p.since) > timing.SyncTrial {
+		return untried
 	}
+	return p.standing
 }
 
-// judge notes how a reply to a request for a run of heights has served this node.
+func (c *Chooser) offers(n need) (offers []offer) {
+	s, quickest := c.syncer, timing.SyncReplyLifetime
+	for _, p := range s.peers {
+		height := n.pick(p, n.heights)
+		if height == 0 {
+			continue
+		}
+		o, load := offer{peer: p, height: height, rank: c.standingOf(p)}, s.pipeline.load(p)
+		switch {
+		case o.rank >= declined, !n.optional && !p.claims(height) && !(n.shared && p.has(height)):
+			o.rank, o.free = failed, load == 0 && s.clock.due(p.restEnds)
+		case o.rank == untried:
+			o.free = load < minDepth
+		default:
+			o.wait, o.free = p.score*time.Duration((load+1)*(2+p.cost)), load < peerDepth || n.form == asRows && load < 2*peerDepth
+			quickest = min(quickest, p.score)
+		}
+		offers = append(offers, o)
+	}
+	return slices.DeleteFunc(offers, func(o offer) bool { return o.rank == proven && o.score > max(quicker*quickest, timing.SyncBeat) })
+}
+
+// choose returns the peer to ask for some of a need's heights, or false to wait.
+func (c *Chooser) choose(n need) (offer, bool) {
+	now, offers := c.syncer.clock.now, c.offers(n)
+	wary, hopeful := now.Before(c.waryUntil), slices.ContainsFunc(offers, func(o offer) bool { return o.rank != failed })
+	var best, next offer // among the proven peers, and among the others
+	var lots []offer
+	for _, o := range offers {
+		if o.free && o.isValidator {
+			lots = append(lots, o)
+		}
+		switch {
+		case o.rank == proven:
+			if best.peer == nil || o.free && !best.free || o.free == best.free && o.wait < best.wait {
+				best = o
+			}
+		case !o.free || hopeful && o.rank == failed:
+		case next.peer == nil || (wary || !hopeful) && o.missedAt.Before(next.missedAt): // They take turns, since only one may have the block.
+			next = o
+		}
+	}
+	if best.peer != nil || slices.ContainsFunc(lots, func(o offer) bool { return o.rank != failed }) {
+		lots = slices.DeleteFunc(lots, func(o offer) bool { return o.rank == failed })
+	}
+	looks := best.peer != nil && (wary || best.score > timing.SyncHedge) && !now.Before(c.lotAt)
+	if looks {
+		c.lotAt = now.Add(2 * timing.SyncTimeout)
+	}
+	switch c.drew = len(lots) > 0 && (looks || best.peer == nil && wary && !c.drew); {
+	case c.drew:
+		return lots[c.Rand.IntN(len(lots))], true
+	case next.peer != nil && (looks || best.peer == nil || !best.free && !now.Before(c.trialAt)):
+		return next, true
+	}
+	return best, best.free
+}
+
+// judge gives a peer the standing that its reply has earned.
 func (c *Chooser) judge(r *request, reply Checked) {
-	if !r.shared && !r.purpose.isAside() && reply.large.header == nil {
-		c.time(r, reply)
+	p, s, got := r.peer, c.syncer, reply.count()
+	owed, exist := r.len(), min(r.len(), span{r.first, max(r.first, s.Target())}.len())
+	if r.has(r.claim) {
+		owed = span{r.first, r.claim}.len()
 	}
-	switch short := reply.count() < r.wanted && reply.bytes < replyBytes; {
-	case r.shared || r.purpose.isAside() || r.overdue:
-	case short || r.slow || r.lagging || reply.pruned:
-		c.letDown(r.peer, r.sent)
-	case r.wary && r.sent.After(r.peer.failedAt): // At other times its word got it asked, so every liar could earn this.
-		r.peer.proven = true
+	if h := reply.left.Header; h != nil && r.first > s.tip && (len(reply.left.Blobs) == len(h.Blobs) || reply.large.header != nil) {
+		got = r.len() // A peer sends only one block without its certificate.
+	}
+	switch {
+	case r.misses != p.misses: // Requests that were under way together count once.
+	case (reply.pruned || got == 0) && r.optional && !reply.withholds && !r.isSlow():
+	case reply.pruned && got > 0 && s.rebase.isFreshEdge(reply.lowest.Header.Anchor()):
+	case (reply.withholds || r.shared) && got == 0 && !r.isSlow():
+		c.demote(p, declined)
+	case got == 0 && r.claim < r.first && !r.optional && !r.shared && !r.isSlow(): // It lacks what it never claimed.
+		c.rest(p)
+	case reply.pruned || got < owed && reply.bytes < replyBytes:
+		c.giveUp(r)
+	case got >= exist || reply.bytes >= replyBytes:
+		c.prove(p, r.took)
+	case r.took*time.Duration(exist/got) < timing.SyncTimeout:
+		c.prove(p, r.took*time.Duration(exist/got))
+	default: // It is behind too, or dribbles.
+		p.standing, p.since, p.missedAt = declined, s.clock.now, s.clock.now
+		c.miss()
 	}
 }
 
-// choose returns the peer to ask for a run of blocks or headers that has a height, or nil to wait.
-func (c *Chooser) choose(height uint64, candidate func(*peer) bool) *peer {
-	candidate, trial := c.quickest(height, candidate)
-	if trial != nil {
-		return trial
+// prove notes how long a full reply has taken. A trial that a proven peer would have beaten by far puts the next one off.
+func (c *Chooser) prove(p *peer, took time.Duration) {
+	now := c.syncer.clock.now
+	if c.standingOf(p) == proven {
+		took = (took + p.score) / 2
+	} else if took > timing.SyncHedge && slices.ContainsFunc(c.syncer.peers, func(q *peer) bool { return c.standingOf(q) == proven && q.score < took/quicker }) {
+		c.trialAt = now.Add(4 * min(took, timing.SyncTimeout))
 	}
-	if c.isWary() {
-		return c.byDeeds(height, candidate)
-	}
-	return c.byWord(height, peerDepth, (*peer).claims, candidate)
+	p.record = record{standing: proven, since: now, score: took, missedAt: p.missedAt, misses: p.misses}
 }
 
-// byWord lets each peer have depth requests under way. If any candidate has the height and
-// is not benched, it takes the cheapest of those, or waits for one. Otherwise the rest take turns.
-func (c *Chooser) byWord(height uint64, depth int, has func(*peer, uint64) bool, candidate func(*peer) bool) *peer {
-	s := c.syncer
-	var fallback *peer
-	wait := false
-	for _, p := range s.peers {
-		switch {
-		case !candidate(p) || (!has(p, height) && s.target.height < height):
-		case has(p, height) && !p.benched(s.clock.now):
-			if s.pipeline.load(p) < depth && c.liveHadItsChance(p, height) {
-				return p
-			}
-			wait = true
-		case c.mayTry(p, height):
-			if fallback == nil || p.struckAt.Before(fallback.struckAt) {
-				fallback = p
-			}
-		}
+// giveUp holds a request against its peer, and against all untried ones unless it was shared.
+func (c *Chooser) giveUp(r *request) {
+	if r.misses != r.peer.misses {
+		return
 	}
-	if wait {
-		return nil
+	if c.demote(r.peer, failed); !r.shared {
+		c.miss()
 	}
-	return fallback
 }
 
-// byDeeds takes a peer that has delivered, and otherwise draws a validator. Only a follower may have
-// the block, as an archive does, so after each validator that fails one of those is tried. They take turns.
-func (c *Chooser) byDeeds(height uint64, candidate func(*peer) bool) *peer {
-	s := c.syncer
-	var validators []*peer
-	var follower *peer
-	served := false // by a peer that has delivered, once it is free
-	for _, p := range s.peers {
-		switch {
-		case !candidate(p) || (!p.claims(height) && s.target.height < height):
-		case p.proven && p.claims(height):
-			if s.pipeline.load(p) < peerDepth && c.liveHadItsChance(p, height) {
-				return p
-			}
-			served = true
-		case !c.mayTry(p, height):
-		case p.isValidator:
-			validators = append(validators, p)
-		case follower == nil || p.goesBefore(follower, height):
-			follower = p
-		}
-	}
-	if served {
-		follower = nil
-		validators = slices.DeleteFunc(validators, func(p *peer) bool { return p.benched(s.clock.now) || !p.claims(height) })
-	}
-	if len(validators) == 0 || follower != nil && c.followersTurn {
-		c.followersTurn = c.followersTurn && follower == nil
-		return follower
-	}
-	return validators[c.Rand.IntN(len(validators))]
+func (c *Chooser) demote(p *peer, to standing) {
+	p.standing, p.since = to, c.syncer.clock.now
+	c.rest(p)
 }
 
-// forRepair returns the peers to ask for a repair. They take turns, the cheapest first.
-// Liars can fill the head of that line, so after two misses a validator is drawn as well.
-func (c *Chooser) forRepair(holders []*peer, r repair) []*peer {
-	next := holders[r.turn%len(holders)]
-	validators := slices.DeleteFunc(slices.Clone(holders), func(p *peer) bool { return !p.isValidator || p == next })
-	if r.misses < 2 || len(validators) == 0 {
-		return []*peer{next}
+func (c *Chooser) rest(p *peer) {
+	now := c.syncer.clock.now
+	if now.Sub(p.missedAt) > timing.SyncReplyLifetime {
+		p.rest = limit.Backoff{}
 	}
-	return []*peer{next, validators[c.Rand.IntN(len(validators))]}
+	p.misses, p.missedAt, p.restEnds = p.misses+1, now, now.Add(p.rest.Next(timing.SyncBeat, timing.SyncTimeout))
 }
 
-// goesBefore puts first the follower that claims a height, and then the one that failed longest ago.
-func (p *peer) goesBefore(q *peer, height uint64) bool {
-	if p.claims(height) != q.claims(height) {
-		return p.claims(height)
+// miss notes that a request has cost this node up to a timeout.
+func (c *Chooser) miss() {
+	now := c.syncer.clock.now
+	if now.Sub(c.missedAt) <= timing.SyncTrial+timing.SyncTimeout {
+		c.waryUntil, c.trialAt = now.Add(timing.SyncTrial), now.Add(4*timing.SyncTimeout)
 	}
-	return p.failedAt.Before(q.failedAt)
-}
-
-// mayTry reports whether a peer that is not relied on may be sent a request now. It gets one at a time.
-func (c *Chooser) mayTry(p *peer, height uint64) bool {
-	return c.syncer.pipeline.load(p) == 0 && c.syncer.clock.due(p.restingUntil) && c.liveHadItsChance(p, height)
+	c.missedAt = now
 }
 
 // liveHadItsChance holds back a request for a height that has only just been
@@ -195,34 +229,6 @@ func (c *Chooser) liveHadItsChance(p *peer, height uint64) bool {
 // graceEnds lets a large block take longer, for as long as its blobs keep coming.
 func (c *Chooser) graceEnds(decided time.Time) time.Time {
 	return decided.Add(timing.SyncGrace + c.Patience + min(max(0, c.fedAt.Sub(decided)), transit(c.syncer.charter.MaxBlockBytes())))
-}
-
-// Crawls reports whether the node has lately been behind, and has gained little or nothing on the chain.
-func (c *Chooser) Crawls() bool { return c.crawls }
-
-func (c *Chooser) watchPace() {
-	s := c.syncer
-	if s.target.height <= s.tip+1 || s.descent != nil {
-		c.pace, c.crawls = stint{}, false
-	} else if risen, over := c.pace.ends(&s.clock, s.tip, timing.SyncTrial); over {
-		c.crawls = !outruns(s.charter, risen, timing.SyncTrial)
-		waitedFor := slices.IndexFunc(s.pipeline.requests, func(r *request) bool {
-			return r.has(s.tip+1) && !r.shared && !r.overdue && !r.purpose.isAside()
-		})
-		if c.crawls && risen > 0 && waitedFor >= 0 {
-			c.doubt(s.pipeline.requests[waitedFor].peer)
-		}
-	}
-}
-
-// doubt makes a node that crawls wary for the next trial, and has the peer that its window waits for prove itself anew.
-// A peer that is only just prompt never lets it down, and yet the window moves only once for each of its replies.
-func (c *Chooser) doubt(p *peer) {
-	now := c.syncer.clock.now
-	if until := now.Add(timing.SyncTrial); until.After(c.waryUntil) {
-		c.waryUntil = until
-	}
-	p.proven, p.failedAt = false, now
 }
 
 // LinkDelay returns how long the last replies say that a block takes over this node's link, or zero if that is too short to matter.

@@ -20,16 +20,16 @@ var tactics = map[string]func(*world, *server){
 	"silent":   func(_ *world, s *server) { s.tamper = silent },
 	"boasting": func(_ *world, s *server) { s.tamper, s.claim = silent, 1<<40 },
 	"in time":  func(_ *world, s *server) { s.delay = timing.SyncTimeout - justInside },
-	"prompt":   func(_ *world, s *server) { s.delay = timing.SyncPrompt - justInside },
+	"prompt":   func(_ *world, s *server) { s.delay = prompt - justInside },
 	"empty": func(_ *world, s *server) {
 		s.delay, s.tamper = timing.SyncHedge-justInside, func(r *wire.SyncReply) *wire.SyncReply { empty(r); return r }
 	},
 	"false": func(_ *world, s *server) {
-		s.delay, s.tamper = timing.SyncPrompt-justInside, func(r *wire.SyncReply) *wire.SyncReply { r.Pruned = true; return r }
+		s.delay, s.tamper = prompt-justInside, func(r *wire.SyncReply) *wire.SyncReply { r.Pruned = true; return r }
 	},
 	"good once": func(_ *world, s *server) {
 		s.tamper = func(r *wire.SyncReply) *wire.SyncReply {
-			s.tamper, s.delay = silent, timing.SyncPrompt-justInside
+			s.tamper, s.delay = silent, prompt-justInside
 			return r
 		}
 	},
@@ -38,7 +38,7 @@ var tactics = map[string]func(*world, *server){
 
 // dribble has a liar claim one block more than the node has, and send that just in time to be prompt.
 func dribble(w *world, s *server) {
-	s.delay, s.claims = timing.SyncPrompt-justInside, func() uint64 { return w.anchor.Height + 1 }
+	s.delay, s.claims = prompt-justInside, func() uint64 { return w.anchor.Height + 1 }
 	s.tamper = func(r *wire.SyncReply) *wire.SyncReply {
 		r.Blocks, r.Headers, r.Height = r.Blocks[:min(1, len(r.Blocks))], r.Headers[:min(1, len(r.Headers))], w.anchor.Height+2
 		return r
@@ -164,7 +164,7 @@ func TestAPeerThatDribblesExpiredBlocksDoesNotPutOffARebase(t *testing.T) {
 	w.Certified(old().blocks[oldTip-1].Certified)
 	dribble(w, liar)
 	w.connect(liar)
-	w.reach(oldTip, timing.SyncSurvey+3*time.Second)
+	w.reach(oldTip, timing.SyncTimeout+3*time.Second)
 }
 
 func TestAnArchiveFindsTheOneFollowerThatHasItsBlocks(t *testing.T) {
@@ -184,7 +184,7 @@ func TestANodeKnowsWhenItGainsTooLittleOnTheChain(t *testing.T) {
 		crawls bool
 	}{{39, true}, {79, false}, {80, true}, {99, false}} {
 		s.moveTo(c.tip)
-		if s.step(timing.SyncTrial); s.Chooser.Crawls() != c.crawls {
+		if s.step(timing.SyncTrial); s.Crawls() != c.crawls {
 			t.Errorf("at %d it crawls: %t", c.tip, !c.crawls)
 		}
 	}

@@ -42,7 +42,7 @@ func TestHeadersAreFetchedDownwardAndTheBlocksAtTheEdgeAreNotFetchedTwice(t *tes
 	s.Backfilled(38, s.last.Backfill[0].Parent)
 	s.Backfilled(50, chain.Hash{}) // The descent never goes up again.
 	s.answer("a:h11-38")
-	if s.asks(0, ""); s.last.Rebase == nil || s.last.Rebase.Header().Height != 79 || s.anchor.Height != 100 {
+	if s.asks(0, ""); s.last.Bridged == nil || s.last.Bridged.First != 79 || s.anchor.Height != 100 {
 		t.Errorf("it ended at %d", s.anchor.Height)
 	}
 }
@@ -58,8 +58,9 @@ func TestTheNextHeadersAreAskedForEvenIfThePipelineIsFull(t *testing.T) {
 
 func TestTheHeadersOfABannedPeerAreDroppedAndNoOthers(t *testing.T) {
 	s := prunedScript(t)
+	s.prove()
 	s.peer("b", 0)
-	s.descent, s.pipeline.depth = &descent{next: 78, hash: pruning.blocks[77].Hash()}, 4
+	s.descent, s.pipeline.depth = newDescent(pruning.blocks[78].Proof()), 4
 	s.asks(0, "a:h59-78 a:h39-58 a:h19-38")
 	s.Hint(s.peer("c", 100).key(), 100, s.now)
 	s.asks(0, "c:h11-18")
@@ -76,13 +77,13 @@ func TestOneStepLinksOneBatchOfHeaders(t *testing.T) {
 	s.step(0)
 	s.answer("a:h59-78")
 	s.answer("a:h39-58")
-	s.pipeline.chunks[0].bytes = batchBytes
+	s.descent.chunks[0].bytes = batchBytes
 	if s.step(0); len(s.last.Backfill) != 20 {
 		t.Errorf("the first step stored %d headers", len(s.last.Backfill))
 	}
 	s.wakesAfter(0)
 	s.Backfilled(38, pruning.blocks[37].Hash()) // The rest was stored before a crash.
-	if s.step(0); len(s.last.Backfill) > 0 || len(s.pipeline.chunks) > 0 {
+	if s.step(0); len(s.last.Backfill) > 0 || len(s.descent.chunks) > 0 {
 		t.Error("it stored or holds headers that the store has")
 	}
 }
@@ -92,7 +93,7 @@ func TestADescentIsCalledOffIfTheTipReachesTheEdge(t *testing.T) {
 	s.step(0)
 	s.answer("a:h39-58")
 	s.moveTo(78)
-	if s.step(0); s.last.Rebase != nil || s.anchor.Height != 100 || len(s.pipeline.chunks) > 0 {
+	if s.step(0); s.last.Bridged != nil || s.anchor.Height != 100 || len(s.pipeline.chunks) > 0 {
 		t.Errorf("it rebased, or is at %d", s.anchor.Height)
 	}
 }
@@ -103,11 +104,11 @@ func TestARebaseWaitsAWhileForAPeerThatMayHaveKeptTheBlocks(t *testing.T) {
 		waits bool
 	}{
 		"one that has not been asked":    {peer{}, true},
-		"one that claims the block":      {peer{claim: 11, struckAt: time.Unix(1e9, 0)}, true},
-		"one that has just denied it":    {peer{claim: 10, struckAt: time.Unix(1e9, 0).Add(-timing.FirstBench)}, false},
-		"one that denied it a while ago": {peer{struckAt: time.Unix(1e9, 0).Add(-timing.FirstBench - instant)}, true},
-		"one that is benched":            {peer{claim: 100, benchedUntil: time.Unix(2e9, 0)}, false},
-		"one that has pruned it":         {peer{claim: 100, pruned: expiry{forBlocks: 11}}, false},
+		"one that claims the block":      {peer{word: word{claim: 11}, record: record{missedAt: time.Unix(1e9, 0)}}, true},
+		"one that has just denied it":    {peer{word: word{claim: 10}, record: record{missedAt: time.Unix(1e9, 0).Add(-timing.SyncTrial)}}, false},
+		"one that denied it a while ago": {peer{record: record{missedAt: time.Unix(1e9, 0).Add(-timing.SyncTrial - instant)}}, true},
+		"one that has failed":            {peer{word: word{claim: 100}, record: record{standing: failed, since: time.Unix(1e9, 0)}}, false},
+		"one that has pruned it":         {peer{word: word{claim: 100, pruned: 11}}, false},
 	} {
 		s := prunedScript(t)
 		b := s.peer("b", 0)
@@ -129,14 +130,14 @@ func TestTheWaitForSuchAPeerDoesNotBeginAgainWithBlocksThatHaveExpired(t *testin
 			t.Fatalf("it descends: %t", !descends)
 		}
 	}
-	wait(timing.SyncSurvey-instant, false)
+	wait(timing.SyncTimeout-instant, false)
 	s.moveTo(60)
 	wait(instant, true)
 }
 
 func TestABlockThatIsHeldIsCommittedBeforeAnyRebase(t *testing.T) {
 	s := prunedScript(t)
-	s.pipeline.chunks = []chunk{{span: span{11, 11}, blocks: pruning.blocks[10:11]}}
+	s.pipeline.chunks = []chunk{{span: span{11, 11}, peer: s.peers[0], blocks: pruning.blocks[10:11]}}
 	if s.step(0); s.anchor.Height != 11 {
 		t.Errorf("the tip is %d", s.anchor.Height)
 	}
@@ -161,7 +162,7 @@ func TestAPeerThatShowsNoBlockWithItsClaimOfPruningIsBenched(t *testing.T) {
 	s := newScript(t, pruning)
 	a := s.peer("a", 100)
 	s.step(0)
-	if s.answer("a:1-2", empty); !s.isBenched(a) || !s.mayHoldNext(s.byKey[a.key()]) {
+	if s.answer("a:1-2", empty); !s.hasFailed(a) || s.byKey[a.key()].pruned > 0 {
 		t.Error("it was believed")
 	}
 }
@@ -177,7 +178,7 @@ func TestProgressSaysWhyNothingMoves(t *testing.T) {
 	s.peer("a", 100)
 	s.step(2 * timing.SyncTimeout)
 	s.wantReason("")
-	s.step(timing.SyncPrompt)
+	s.step(prompt)
 	s.wantReason("no peer has delivered what follows block 0")
 	s.moveTo(1)
 	s.step(0)

@@ -45,7 +45,7 @@ func (h *Sharer) heldBlocks() (blocks []chain.Block) {
 
 // Announce tells the peers that are behind which blocks this node has got, if it has got any since the last time.
 func (s *Server) Announce(heartbeat func() *wire.Heartbeat) {
-	if !s.syncer.Sharer.hasNews || !s.env.DueOrWake(s.announcedAt.Add(timing.AnnounceEvery)) {
+	if !s.syncer.Sharer.hasNews || !s.env.DueOrWake(s.announcedAt.Add(2*timing.SyncBeat)) {
 		return
 	}
 	s.syncer.Sharer.hasNews, s.announcedAt = false, s.env.Now()

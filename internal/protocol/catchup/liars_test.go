@@ -52,7 +52,7 @@ func TestAPeerThatAnnouncesBlocksAndSendsNoneDoesNotStopSync(t *testing.T) {
 }
 
 func TestLiarsOfTheRegionCannotPassASharedBlockAroundForEver(t *testing.T) {
-	for _, delay := range []time.Duration{timing.SyncPrompt * 9 / 10, timing.SyncTimeout * 9 / 10} {
+	for _, delay := range []time.Duration{prompt * 9 / 10, timing.SyncTimeout * 9 / 10} {
 		for _, honestIsNear := range []bool{false, true} {
 			t.Run(fmt.Sprint(delay, " near ", honestIsNear), func(t *testing.T) {
 				s := returning(t, false)

@@ -18,15 +18,16 @@ const (
 	overshoot        = 16                          // heights asked for beyond a peer's claim
 	windowBytes      = 12 << 20
 	largeWindowBytes = 128 << 20 // takes its place for blocks that come by rows, or the next block if that is larger
+	largeAhead       = 12        // blocks of those, if they are smaller
 	batchBytes       = 4 << 20   // handed to the store in one Step, which blocks the caller
 
 	// The pipeline deepens while replies are prompt, so it fills a fast link and
 	// does not bury live traffic on a slow one.
 	minDepth, maxDepth = 2, 12
-	peerDepth          = 3 // requests under way to one peer
+	peerDepth          = 3 // requests under way to one peer; twice as many for rows, so that a few far peers can fill a fast link
 
-	maxRepairs  = 4096 // single blocks, beyond which the oldest is left for the scrub to find again
-	repairDepth = 4
+	maxRepairs   = 4096 // single blocks, beyond which the oldest is left for the scrub to find again
+	backlogDepth = 4    // requests under way for blocks that no peer need have
 )
 
 // transit is what a row or block larger than a usual reply adds to the waits of sync: the rest of it at 100 Mbit/s.

@@ -24,7 +24,7 @@ type Mender struct {
 	started bool
 
 	looking bool      // The survey has yet to reach the tip.
-	lost    repairs   // what it has found, and has not come back since
+	lost    heights   // what it has found, and has not come back since
 	hopeful time.Time // when it last found some, peers last completed a quota, or there was no peer to ask
 	quota   quota
 
@@ -65,7 +65,7 @@ func (m *Mender) Tend() {
 	}
 	m.env.Check(m.env.Store.SettleReserve()) // before the gaps are listed
 	held := m.env.Store.Bounds()
-	m.syncer.Pruned(held.Kept)
+	m.syncer.backlog.prune(held.Kept)
 	m.lost.remove(span{0, held.Kept - 1})
 	if len(m.syncer.peers) == 0 {
 		m.hopeful = m.env.Now()
@@ -74,7 +74,7 @@ func (m *Mender) Tend() {
 		m.looking = true
 		m.survey(held.Kept)
 	}
-	if m.started = true; m.syncer.rebase.backlog.skipped(held.Older) {
+	if m.started = true; m.syncer.backlog.skipped(held.Older) {
 		m.listGaps(held.Older, nil)
 	}
 	m.searchSpares()
@@ -84,7 +84,7 @@ func (m *Mender) Tend() {
 // Peers get the first try. It goes round for as long as any block is listed, because a new block may bring those bytes.
 func (m *Mender) searchSpares() {
 	switch {
-	case len(m.syncer.repairs) == 0:
+	case len(m.syncer.backlog.damaged) == 0:
 		m.searchAt = time.Time{}
 		return
 	case m.searchAt.IsZero():
@@ -93,12 +93,12 @@ func (m *Mender) searchSpares() {
 	if m.searching || !m.env.DueOrWake(m.searchAt) {
 		return
 	}
-	heights, next := m.syncer.repairs.sample(m.searchFrom, heightsPerSearch)
+	sample, next := m.syncer.backlog.sample(m.searchFrom, heightsPerSearch)
 	m.searching, m.searchFrom = true, next
 	m.env.Background(func() func() {
 		var found []Salvage
 		nowhere := map[chain.Hash]bool{}
-		for _, height := range heights {
+		for height := sample.from(1); height > 0; height = sample.from(height + 1) {
 			if blobs, err := m.env.Store.Spares(height, nowhere); err == nil && len(blobs) > 0 { // If the store has failed, it says so itself.
 				found = append(found, Salvage{Height: height, Blobs: blobs})
 			} else if _, err := inspectBlock(m.env.Store, height); err == nil { // It shares a record with a block that has been mended.
@@ -108,7 +108,7 @@ func (m *Mender) searchSpares() {
 		return func() {
 			m.searching, m.searchAt = false, time.Time{}
 			for _, s := range found {
-				if m.syncer.repairs.has(s.Height) {
+				if m.syncer.backlog.damaged.has(s.Height) {
 					m.Salvage(s)
 				}
 			}
@@ -143,7 +143,7 @@ func (m *Mender) listGaps(rest store.Span, found []store.Span) {
 			case next > 0:
 				m.listGaps(store.Span{Low: next, High: rest.High}, found)
 			default:
-				m.syncer.rebase.backlog.list(rest.High, found)
+				m.syncer.backlog.list(rest.High, found)
 			}
 		}
 	})
@@ -158,7 +158,8 @@ func (m *Mender) survey(from uint64) {
 			}
 			m.looking = next > 0
 			for _, run := range damaged {
-				m.lost, m.hopeful = append(m.lost, repair{span: span{run.Low, run.High}}), m.env.Now()
+				m.hopeful = m.env.Now()
+				m.lost.add(span{run.Low, run.High})
 				m.syncer.RepairRun(run.Low, run.High)
 			}
 			if next > 0 {
@@ -200,8 +201,7 @@ func (m *Mender) Salvage(s Salvage) {
 		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: s.Height, Hash: h.Hash()})
 		m.regained(h)
 	}
-	m.syncer.repairs.remove(span{s.Height, s.Height})
-	m.syncer.clock.changed = true
+	m.syncer.backlog.mended(s.Height)
 	m.inspect(s.Height, -1)
 	m.inspect(s.Height, +1)
 }
@@ -213,7 +213,7 @@ func (m *Mender) Shelve(b Salvage) {
 	if b.Header != nil {
 		taken, err = m.env.Store.Shelve(b.Header, b.Blobs)
 	}
-	m.syncer.rebase.shelved(b.Height, m.env.Check(err) && taken)
+	m.syncer.shelved(b.Height, m.env.Check(err) && taken)
 }
 
 // inspect reads the nearest block with blobs on one side of a height, and asks for its repair if it is damaged.

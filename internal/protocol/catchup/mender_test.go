@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -53,11 +52,7 @@ func newMendingWith(t *testing.T, picture string, options store.Options) (*Mende
 
 func wantListed(t *testing.T, s *Syncer, want ...span) {
 	t.Helper()
-	var got []span
-	for _, r := range s.repairs {
-		got = append(got, r.span)
-	}
-	if slices.SortFunc(got, func(a, b span) int { return cmp.Compare(a.first, b.first) }); !slices.Equal(got, want) {
+	if got := s.backlog.damaged; !slices.Equal(got, want) {
 		t.Errorf("the repairs are %v, not %v", got, want)
 	}
 }
@@ -108,14 +103,15 @@ func TestEachDamagedBlockIsCountedOnceAndReadersCanListOnlySoMany(t *testing.T) 
 	s.RepairRun(3, 6)
 	s.Repair(4)
 	s.RepairRun(1, 8)
-	wantListed(t, s, span{1, 2}, span{3, 6}, span{4, 4}, span{7, 8})
+	wantListed(t, s, span{1, 8})
 	if p := s.Progress(); p.Repairs != 8 {
 		t.Errorf("it counts %d blocks", p.Repairs)
 	}
-	s.repairs = slices.Repeat(repairs{{single: true}}, maxRepairs-1)
-	s.Repair(1)
-	if s.Repair(2); len(s.repairs) != maxRepairs {
-		t.Errorf("%d repairs are listed", len(s.repairs))
+	for i := range uint64(2 * maxRepairs) {
+		s.Repair(10 + 2*i)
+	}
+	if b := s.backlog; len(b.urgent) != maxRepairs || len(b.damaged) != 1+maxRepairs || !b.damaged.has(4) {
+		t.Errorf("%d repairs are listed", len(b.damaged))
 	}
 }
 
@@ -124,13 +120,14 @@ func TestOnlySoManyRepairsAreUnderWayAndEachIsSoonAskedOfTheNextPeer(t *testing.
 	s.moveTo(100)
 	s.peer("a", 0)
 	s.peer("b", 0)
-	s.RepairRun(1, 9)
+	s.RepairRun(1, 2)
 	s.asks(0, "a:1-2")
 	s.wakesAfter(timing.SyncHedge)
-	s.asks(timing.SyncHedge, "b:5-6")
+	s.asks(timing.SyncHedge, "b:1-2")
 	for height := uint64(20); height < 30; height += 2 {
 		s.RepairRun(height, height)
 	}
+	s.prove()
 	s.asks(0, "a:20-20 a:22-22")
 	s.Hint(s.peer("c", 0).key(), 1, s.now)
 	s.asks(0, "")
@@ -165,9 +162,9 @@ func TestTheSearchForSpareCopiesGoesRoundAllRunsAndTakesEverySingleBlockEachTime
 	s.RepairRun(2, 3)
 	s.Repair(20)
 	var from uint64
-	for _, want := range [][]uint64{{2, 3, 7, 20}, {8, 9, 20}, {2, 3, 7, 20}} {
-		var got []uint64
-		if got, from = s.repairs.sample(from, 3); !slices.Equal(got, want) {
+	for _, want := range []heights{{{2, 3}, {7, 7}, {20, 20}}, {{8, 9}, {20, 20}}, {{2, 3}, {7, 7}, {20, 20}}} {
+		var got heights
+		if got, from = s.backlog.sample(from, 3); !slices.Equal(got, want) {
 			t.Errorf("it takes %v, not %v", got, want)
 		}
 	}

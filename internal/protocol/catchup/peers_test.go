@@ -42,30 +42,28 @@ func TestAPolkaIsNoReasonToFetch(t *testing.T) {
 	}
 }
 
-func TestAPeerThatKeepsFailingRestsAndIsBenchedForLongerEachTimeUntilItIsForgiven(t *testing.T) {
+func TestAPeerThatKeepsFailingRestsForLongerEachTimeUntilItIsForgiven(t *testing.T) {
 	s := newScript(t, tiny)
 	a := s.peer("a", 1)
 	a.tip, a.damaged = 1, 1
 	s.asks(timing.SyncGrace, "a:1-1")
-	fail := func(rest, bench time.Duration) {
+	fail := func(rest time.Duration) {
 		t.Helper()
 		s.now = s.now.Add(instant)
-		s.answer("a:1-1")
-		if got := s.byKey[a.key()].benchedUntil.Sub(s.now); got != bench {
-			t.Errorf("it is benched for %s, not %s", got, bench)
+		if s.answer("a:1-1"); !s.hasFailed(a) {
+			t.Error("it has not failed")
 		}
 		s.asks(0, "")
 		s.wakesAfter(rest)
 		s.asks(rest, "a:1-1")
 	}
-	for strikes := range 70 {
-		doubled := time.Duration(1) << min(strikes, 10)
-		fail(min(doubled*timing.FirstRest, timing.LongestRest), min(doubled*timing.FirstBench, timing.LongestBench))
+	for failures := range 70 {
+		fail(min(timing.SyncBeat<<min(failures, 10), timing.SyncTimeout))
 	}
-	s.now = s.now.Add(2*timing.LongestBench - timing.LongestRest - instant)
-	fail(timing.LongestRest, timing.LongestBench)
-	s.now = s.now.Add(2*timing.LongestBench - timing.LongestRest)
-	fail(timing.FirstRest, timing.FirstBench)
+	s.now = s.now.Add(timing.SyncReplyLifetime - timing.SyncTimeout - instant)
+	fail(timing.SyncTimeout)
+	s.now = s.now.Add(timing.SyncReplyLifetime - timing.SyncTimeout)
+	fail(timing.SyncBeat)
 }
 
 func TestRequestsThatFailTogetherCountOnce(t *testing.T) {
@@ -74,9 +72,9 @@ func TestRequestsThatFailTogetherCountOnce(t *testing.T) {
 	s.certify(100)
 	s.asks(0, "a:1-2 a:3-4")
 	s.asks(timing.SyncTimeout, "")
-	s.wakesAfter(timing.FirstRest)
-	s.asks(timing.FirstRest, "a:1-2") // One at a time, since it is benched.
-	if s.answer("a:1-2"); s.isBenched(a) {
+	s.wakesAfter(timing.SyncBeat)
+	s.asks(timing.SyncBeat, "a:1-2") // One at a time, since it is benched.
+	if s.answer("a:1-2"); s.hasFailed(a) {
 		t.Error("a prompt answer has not ended the bench")
 	}
 }
@@ -88,7 +86,7 @@ func TestOnlyAnAnswerToALaterRequestEndsTheBench(t *testing.T) {
 	s.asks(0, "a:1-2 a:3-4")
 	s.now = s.now.Add(time.Millisecond)
 	s.answer("a:1-2", empty)
-	if s.answer("a:3-4"); !s.isBenched(a) {
+	if s.answer("a:3-4"); !s.hasFailed(a) {
 		t.Error("it is no longer benched")
 	}
 }
@@ -105,10 +103,10 @@ func TestPeersThatClaimNothingTakeTurnsAndAreBenchedOnlyForSilence(t *testing.T)
 	s.asks(time.Second, "b:1-1")
 	s.answer("b:1-1", lacks)
 	s.asks(time.Second, "a:1-1")
-	if s.isBenched(a) || s.isBenched(b) {
+	if s.hasFailed(a) || s.hasFailed(b) {
 		t.Error("a peer is benched for a true answer")
 	}
-	if s.asks(timing.SyncHedge, "b:1-1"); !s.isBenched(a) {
+	if s.asks(timing.SyncHedge, "b:1-1"); !s.hasFailed(a) {
 		t.Error("the silent peer is not benched")
 	}
 }
@@ -119,16 +117,15 @@ func TestAPeerThatHangsUpLosesItsRequestsAndDoesNotClearItsRecord(t *testing.T) 
 	s.certify(100)
 	s.asks(0, "a:1-2 a:3-4")
 	checked := s.arrive("a:1-2")
+	s.pipeline.depth = minDepth
 	s.asks(0, "")
 	s.RemovePeer(a.key())
 	s.asks(0, "b:3-4")
 	if checked(); s.step(0) == "" || s.anchor.Height != 2 {
 		t.Errorf("the reply that had arrived was lost: the tip is %d", s.anchor.Height)
 	}
-	idle := s.peer("idle", 100)
-	s.RemovePeer(idle.key())
-	if s.AddPeer(a.key(), 0); !s.isBenched(a) || s.isBenched(b) || s.byKey[idle.key()] != nil {
-		t.Error("the bench has not outlasted the session, or a peer with a clean record is remembered")
+	if s.AddPeer(a.key(), 0); !s.hasFailed(a) || s.hasFailed(b) {
+		t.Error("the failure has not outlasted the session")
 	}
 	s.answer("b:3-4")
 }
@@ -153,7 +150,7 @@ func TestAPeerOwesOnlyTheHeightsThatItClaimed(t *testing.T) {
 		a := s.peer("a", 5)
 		a.tip = sent
 		s.asks(0, "a:1-21")
-		if s.answer("a:1-21"); s.isBenched(a) != benched {
+		if s.answer("a:1-21"); s.hasFailed(a) != benched {
 			t.Errorf("after sending %d of the 5 blocks that it claimed, it is benched: %t", sent, !benched)
 		}
 	}

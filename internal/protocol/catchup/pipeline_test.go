@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 func TestHowFarARequestReachesAndHowLongItMayTake(t *testing.T) {
-	const hedge, prompt = timing.SyncHedge, timing.SyncPrompt
+	const hedge, timeout = timing.SyncHedge, timing.SyncTimeout
 	for _, c := range []struct {
 		claim, target uint64 // the tip is 10
 		want          string
@@ -22,13 +23,13 @@ func TestHowFarARequestReachesAndHowLongItMayTake(t *testing.T) {
 		{11, 0, "a:11-11", hedge, false},
 		{0, 12, "a:11-12", hedge, false},
 		{11, 12, "a:11-11", hedge, false},
-		{0, 13, "a:11-13", prompt, false},
+		{0, 13, "a:11-13", timeout, false},
 		{12, 0, "a:11-28", hedge, false},
-		{12, 13, "a:11-28", prompt, false},
-		{13, 13, "a:11-29", prompt, false},
+		{12, 13, "a:11-28", timeout, false},
+		{13, 13, "a:11-29", timeout, false},
 		{74, 0, "a:11-74", hedge, false},
-		{75, 75, "a:11-74", prompt, false},
-		{75, 74, "a:11-74", prompt, true},
+		{75, 75, "a:11-74", timeout, false},
+		{75, 74, "a:11-74", timeout, true},
 	} {
 		s := newScript(t, tiny)
 		s.pipeline.blockBytes, s.pipeline.depth = replyBytes*3/4/63, 1 // 64 blocks fit in a reply.
@@ -52,34 +53,45 @@ func TestOnlyHeightsThatAreKnownToExistFillThePipeline(t *testing.T) {
 	}
 }
 
-func TestTheGapsBetweenWhatIsCoveredAreFoundFromEitherEnd(t *testing.T) {
-	for _, c := range []struct {
-		covered         []span
-		lowest, highest span
-	}{
-		{nil, span{10, 30}, span{10, 30}},
-		{[]span{{15, 16}}, span{10, 14}, span{17, 30}},
-		{[]span{{20, 22}, {10, 12}, {28, 30}}, span{13, 19}, span{23, 27}},
-		{[]span{{13, 14}, {26, 27}, {5, 12}, {28, 35}, {6, 7}, {31, 32}}, span{15, 25}, span{15, 25}},
-		{[]span{{40, 50}, {1, 2}}, span{10, 30}, span{10, 30}},
-	} {
-		if low, high := lowestGap(slices.Clone(c.covered), span{10, 30}), highestGap(slices.Clone(c.covered), span{10, 30}); low != c.lowest || high != c.highest {
-			t.Errorf("%+v: got %v and %v", c, low, high)
+func TestASetOfHeightsAgreesWithABitmap(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	var set heights
+	var bitmap [42]bool
+	for range 5000 {
+		run, adds, before := span{rng.Uint64N(41), rng.Uint64N(41)}, rng.IntN(2) == 0, slices.Clone(set)
+		if adds {
+			set.add(run)
+		} else {
+			set.remove(run)
+		}
+		var want heights
+		var firstNew uint64
+		for height := uint64(1); height < uint64(len(bitmap)); height++ {
+			if run.has(height) {
+				if adds && !bitmap[height] && firstNew == 0 {
+					firstNew = height
+				}
+				bitmap[height] = adds
+			}
+			if bitmap[height] && bitmap[height-1] {
+				want[len(want)-1].last++
+			} else if bitmap[height] {
+				want = append(want, span{height, height})
+			}
+		}
+		if !slices.Equal(set, want) || set.outside(before) != firstNew || set.without(before).from(0) != firstNew {
+			t.Fatalf("%v with %v added (%t) is %v, not %v", before, run, adds, set, want)
 		}
 	}
 }
 
 func TestThePipelineDeepensWithPromptRepliesAndShrinksWithSlowOnes(t *testing.T) {
 	for _, c := range []struct {
-		depth   int
-		took    time.Duration
-		want    int
-		benched bool
+		depth int
+		took  time.Duration
+		want  int
 	}{
-		{minDepth, timing.SyncPrompt - instant, minDepth + 1, false},
-		{maxDepth, 0, maxDepth, false},
-		{minDepth + 1, timing.SyncPrompt, minDepth, false},
-		{minDepth, timing.SyncPrompt, minDepth, true},
+		{minDepth, prompt - instant, minDepth + 1}, {maxDepth, 0, maxDepth}, {minDepth + 1, prompt, minDepth}, {minDepth, prompt, minDepth},
 	} {
 		s := newScript(t, tiny)
 		a := s.peer("a", 100)
@@ -87,7 +99,7 @@ func TestThePipelineDeepensWithPromptRepliesAndShrinksWithSlowOnes(t *testing.T)
 		s.certify(100)
 		s.step(0)
 		s.step(c.took)
-		if s.answer("a:1-2"); s.pipeline.depth != c.want || s.isBenched(a) != c.benched {
+		if s.answer("a:1-2"); s.pipeline.depth != c.want || s.byKey[a.key()].score != c.took {
 			t.Errorf("%+v: the depth is %d", c, s.pipeline.depth)
 		}
 	}
@@ -98,13 +110,13 @@ func TestAPeerHasOnlySoManyRequestsToAnswer(t *testing.T) {
 	s.pipeline.depth = 6
 	s.peer("a", 100)
 	s.peer("b", 100)
+	s.prove()
 	s.certify(100)
 	s.asks(0, "a:1-2 a:3-4 a:5-6 b:7-8 b:9-10 b:11-12")
-	s.pipeline.depth++
 	s.arrive("a:3-4")
 	s.asks(0, "a:13-14") // A reply that is being checked is no longer the peer's to send, and is not asked for again.
 	s.asks(timing.SyncTimeout, "")
-	s.asks(timing.FirstRest, "a:1-2 b:5-6")
+	s.asks(timing.SyncBeat, "a:1-2 b:5-6")
 }
 
 func TestALateReplyIsUsedUnlessAnotherWasQuickerOrItIsVeryLate(t *testing.T) {
@@ -167,11 +179,12 @@ func TestAReplyIsHeldOnlyIfItBringsSomethingNew(t *testing.T) {
 		span
 		held int
 	}{{span{3, 5}, 1}, {span{3, 5}, 1}, {span{4, 4}, 1}, {span{5, 6}, 2}, {span{2, 3}, 3}} {
-		if l.keep(&request{}, Checked{first: c.first, blocks: tiny.blocks[c.first-1 : c.last], bytes: 60}); len(l.chunks) != c.held {
+		if l.chunks.keep(chunk{span: c.span}); len(l.chunks) != c.held {
 			t.Errorf("after %v it holds %d replies", c.span, len(l.chunks))
 		}
 	}
-	l.keep(&request{purpose: forHeaders}, Checked{first: 50, headers: make([]chain.Outline, 3), bytes: 60})
+	l.noteSizes(Checked{blocks: tiny.blocks[:2], bytes: 60})
+	l.noteSizes(Checked{headers: make([]chain.Outline, 3), bytes: 60})
 	if l.blockBytes != 30 || l.headerBytes != 20 {
 		t.Errorf("it takes a block for %d bytes, and a header for %d", l.blockBytes, l.headerBytes)
 	}
@@ -179,18 +192,18 @@ func TestAReplyIsHeldOnlyIfItBringsSomethingNew(t *testing.T) {
 
 func TestThePipelineHasRoomForItsWindow(t *testing.T) {
 	for _, c := range []struct {
-		why                      purpose
+		why                      form
 		blockBytes, asked, holds int
 		room                     bool
 	}{
-		{forBlocks, 0, 0, windowBytes - 1, true}, {forBlocks, 0, 0, windowBytes, false}, {forBlocks, 0, 1, windowBytes - replyBytes, false},
-		{forBlocks, largeWindowBytes / 4, 3, 0, true}, {forBlocks, largeWindowBytes / 2, 2, 0, false}, {forBlocks, 4 * largeWindowBytes, 1, 0, false}, {forHeaders, windowBytes, 3, 0, true},
+		{asBlocks, 0, 0, windowBytes - 1, true}, {asBlocks, 0, 0, windowBytes, false}, {asBlocks, 0, 1, windowBytes - replyBytes, false},
+		{asBlocks, largeWindowBytes / 4, 3, 0, true}, {asBlocks, largeWindowBytes / 2, 2, 0, false}, {asBlocks, 4 * largeWindowBytes, 1, 0, false}, {asHeaders, windowBytes, 3, 0, true},
 	} {
-		l := pipeline{depth: maxDepth, blockBytes: c.blockBytes, chunks: []chunk{{bytes: c.holds}}}
+		l := pipeline{depth: maxDepth, blockBytes: c.blockBytes}
 		for range c.asked {
-			l.requests = append(l.requests, &request{span: span{1, 1}, purpose: c.why}, &request{span: span{1, 1}, purpose: forRepair})
+			l.requests = append(l.requests, &request{span: span{1, 1}, terms: terms{form: c.why}}, &request{span: span{1, 1}, terms: terms{optional: true}})
 		}
-		if _, room := l.covered(c.why, 0); room != c.room {
+		if room := l.hasRoom(c.why, c.holds); room != c.room {
 			t.Errorf("%+v: room is %t", c, room)
 		}
 	}
@@ -200,7 +213,7 @@ func TestThePipelineHasRoomForItsWindow(t *testing.T) {
 func TestOneStepHandsOverOneBatch(t *testing.T) {
 	s := newScript(t, tiny)
 	for height := uint64(1); height <= 3; height++ {
-		s.pipeline.chunks = append(s.pipeline.chunks, chunk{span: span{height, height}, blocks: tiny.blocks[height-1 : height], bytes: batchBytes / 2})
+		s.pipeline.chunks = append(s.pipeline.chunks, chunk{span: span{height, height}, peer: &peer{}, blocks: tiny.blocks[height-1 : height], bytes: batchBytes / 2})
 	}
 	s.certify(3)
 	if s.step(0); s.anchor.Height != 2 {
@@ -214,23 +227,23 @@ func TestOneStepHandsOverOneBatch(t *testing.T) {
 func TestAReplyThatDoesNotAnswerItsRequestIsAMismatch(t *testing.T) {
 	blocks, headers := tiny.blocks[:2], make([]chain.Outline, 2)
 	for i, c := range []struct {
-		why      purpose
+		why      form
 		reply    Checked
 		mismatch bool
 	}{
-		{forBlocks, Checked{first: 5, blocks: blocks}, false},
-		{forBlocks, Checked{first: 5, blocks: tiny.blocks[:3]}, true},
-		{forBlocks, Checked{first: 6, blocks: blocks[:1]}, true},
-		{forBlocks, Checked{first: 5, headers: headers}, true},
-		{forBlocks, Checked{first: 6, blocks: tiny.blocks[:3], pruned: true}, false},
-		{forBlocks, Checked{first: 5, blocks: blocks, pruned: true}, true},
-		{forBlocks, Checked{pruned: true}, false},
-		{forHeaders, Checked{first: 5, headers: headers}, false},
-		{forHeaders, Checked{first: 5, blocks: blocks}, true},
-		{forHeaders, Checked{pruned: true}, true},
+		{asBlocks, Checked{first: 5, blocks: blocks}, false},
+		{asBlocks, Checked{first: 5, blocks: tiny.blocks[:3]}, true},
+		{asBlocks, Checked{first: 6, blocks: blocks[:1]}, true},
+		{asBlocks, Checked{first: 5, headers: headers}, true},
+		{asBlocks, Checked{first: 6, blocks: tiny.blocks[:3], claims: claims{pruned: true}}, false},
+		{asBlocks, Checked{first: 5, blocks: blocks, claims: claims{pruned: true}}, true},
+		{asBlocks, Checked{claims: claims{pruned: true}}, false},
+		{asHeaders, Checked{first: 5, headers: headers}, false},
+		{asHeaders, Checked{first: 5, blocks: blocks}, true},
+		{asHeaders, Checked{claims: claims{pruned: true}}, true},
 	} {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
-			if err := (&request{span: span{5, 6}, purpose: c.why}).mismatch(c.reply); (err != nil) != c.mismatch {
+			if err := (&request{span: span{5, 6}, terms: terms{form: c.why}}).mismatch(c.reply); (err != nil) != c.mismatch {
 				t.Error(err)
 			}
 		})

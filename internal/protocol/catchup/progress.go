@@ -23,8 +23,8 @@ type Progress struct {
 
 // Progress describes the state as of the last Step.
 func (s *Syncer) Progress() Progress {
-	p := Progress{Target: s.Target(), Rate: s.meter.rate, Older: s.rebase.backlog.progress()}
-	p.Repairs, p.Unavailable = s.repairs.count(s.peers)
+	p := Progress{Target: s.Target(), Rate: s.meter.rate, Older: s.backlog.progress(), Unavailable: s.backlog.unavailable()}
+	p.Repairs = s.backlog.damaged.count() - p.Unavailable
 	left := p.Target - s.tip
 	if left > 0 {
 		p.Reason = s.obstacle()
@@ -43,10 +43,10 @@ func (s *Syncer) obstacle() string {
 	switch stuck := s.meter.isStuck(s.clock.now); {
 	case len(s.peers) == 0:
 		return "no peer is connected"
-	case !s.rebase.mayJump(s.tip) && !slices.ContainsFunc(s.peers, s.mayHoldNext):
+	case !s.rebase.mayJump() && !slices.ContainsFunc(s.peers, func(p *peer) bool { return p.pruned <= s.tip }):
 		return fmt.Sprintf("every peer has pruned block %d, and an archive waits for it: "+
 			"add another archive to its contacts, or see \"An archive that stands still\" in the runbook", s.tip+1)
-	case stuck && !s.rebase.mayJump(s.tip):
+	case stuck && !s.rebase.mayJump():
 		return fmt.Sprintf("no peer has delivered what follows block %d: if that lasts, see \"An archive that stands still\" in the runbook", s.tip)
 	case stuck:
 		return fmt.Sprintf("no peer has delivered what follows block %d", s.tip)
@@ -62,23 +62,8 @@ func outruns(charter *chain.Charter, heights uint64, took time.Duration) bool {
 	return float64(heights) >= goodPace*took.Seconds()/charter.BlockInterval.Seconds()
 }
 
-// stint is a stretch of time over which the tip's rise is measured. The zero value begins at its first use.
-type stint struct {
-	began time.Time
-	tip   uint64
-}
-
-// ends reports whether the stint has lasted some time, and how far the tip has risen in it. If so, the next begins.
-func (t *stint) ends(clock *alarm, tip uint64, length time.Duration) (risen uint64, over bool) {
-	if t.began.IsZero() {
-		*t = stint{clock.now, tip}
-	}
-	if risen, over = tip-t.tip, !clock.now.Before(t.began.Add(length)); over {
-		*t = stint{clock.now, tip}
-	}
-	clock.wakeAt(t.began.Add(length))
-	return risen, over
-}
+// Crawls reports whether the node has lately been behind, and has gained little or nothing on the chain.
+func (s *Syncer) Crawls() bool { return s.meter.crawls }
 
 // meter measures how fast the tip rises or, in a descent, how fast headers are linked.
 type meter struct {
@@ -88,6 +73,10 @@ type meter struct {
 	sampled    uint64 // the position at sampledAt
 	sampledAt  time.Time
 	rate       float64
+
+	trialEnds time.Time // zero unless the node is behind
+	trialFrom uint64    // the tip at its start
+	crawls    bool      // in the last trial
 }
 
 func (s *Syncer) measure() {
@@ -95,13 +84,29 @@ func (s *Syncer) measure() {
 	if s.descent != nil {
 		position = -s.descent.next // Only differences matter, and this one rises too.
 	}
-	if !m.sampledAt.IsZero() && m.descending == (s.descent != nil) && s.out.Rebase == nil && s.out.Bridged == nil && s.target.height > s.tip {
+	if !m.sampledAt.IsZero() && m.descending == (s.descent != nil) && s.out.Bridged == nil && s.target.height > s.tip {
 		m.advance(position, s.clock.now)
+		s.watchPace()
 		return
 	}
 	*m = meter{descending: s.descent != nil, position: position, movedAt: s.clock.now, sampled: position}
+	s.watchPace()
 	if s.target.height > s.tip {
 		m.sampledAt = s.clock.now
+	}
+}
+
+func (s *Syncer) watchPace() {
+	m := &s.meter
+	if s.target.height <= s.tip+1 || s.descent != nil {
+		m.trialEnds, m.crawls, s.Sharer.alone = time.Time{}, false, false
+	} else if s.clock.due(m.trialEnds) {
+		if risen := s.tip - m.trialFrom; !m.trialEnds.IsZero() {
+			m.crawls = !outruns(s.charter, risen, timing.SyncTrial)
+			s.Sharer.judge(risen, m.crawls)
+		}
+		m.trialEnds, m.trialFrom = s.clock.now.Add(timing.SyncTrial), s.tip
+		s.clock.wakeAt(m.trialEnds)
 	}
 }
 
@@ -113,7 +118,7 @@ func (m *meter) advance(position uint64, now time.Time) {
 	if position != m.position {
 		m.position, m.movedAt = position, now
 	}
-	if elapsed := now.Sub(m.sampledAt); elapsed >= timing.SyncRateSample {
+	if elapsed := now.Sub(m.sampledAt); elapsed >= timing.SyncTimeout/2 {
 		rate := float64(position-m.sampled) / elapsed.Seconds()
 		if m.rate > 0 {
 			rate = (rate + 2*m.rate) / 3

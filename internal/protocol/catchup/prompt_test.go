@@ -16,7 +16,7 @@ func withLaggards(t *testing.T, laggards, blobs int, behind uint64) *world {
 	w.growing = true
 	w.Chooser.Rand = rand.New(rand.NewPCG(1, 0))
 	for i := range laggards {
-		w.connect(&server{name: "laggard" + strings.Repeat("'", i), tip: behind, delay: timing.SyncPrompt - 20*time.Millisecond + transit(blobs*chain.MaxBlobSize)})
+		w.connect(&server{name: "laggard" + strings.Repeat("'", i), tip: behind, delay: prompt - 20*time.Millisecond + transit(blobs*chain.MaxBlobSize)})
 	}
 	for _, s := range honest(3) {
 		s.tip = behind

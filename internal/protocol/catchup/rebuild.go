@@ -22,7 +22,7 @@ func NewRebuilder(s *Syncer) *Rebuilder { return &Rebuilder{syncer: s} }
 // Stepped reports how far the store has come with the step that [Actions.StepRebuild] asked for.
 func (r *Rebuilder) Stepped(progress store.Rebuild) {
 	s := r.syncer
-	r.stepping, s.descent, s.pipeline.chunks, s.clock.changed = false, nil, nil, true
+	r.stepping, s.descent, s.clock.changed = false, nil, true
 	if progress.Stage == store.FetchingHeaders {
 		s.descent = &descent{next: progress.Missing.Height, hash: progress.Missing.Hash, whole: true}
 	}
@@ -32,25 +32,16 @@ func (r *Rebuilder) Stepped(progress store.Rebuild) {
 func (r *Rebuilder) Step(now time.Time) Actions {
 	s := r.syncer
 	s.clock.now, s.clock.wake = now, time.Time{}
-	if s.pipeline.expire(&s.clock, s.Chooser.giveUp); s.descent != nil {
-		s.linkHeaders()
+	if s.pipeline.expire(&s.clock, s.tip, s.Chooser.giveUp); s.descent != nil {
+		s.rebase.link()
 	}
 	if r.needsHeaders() {
-		s.requestHeaders(r.mayAsk)
+		s.fetch(s.rebase.headers())
 	} else if !r.stepping {
 		r.stepping, s.out.StepRebuild = true, true
 	}
 	s.measure()
-
-	acts := s.out
-	s.out, acts.Wake = Actions{}, s.clock.wake
-	return acts
-}
-
-// mayAsk keeps a peer that claims nothing for the header that is needed next. It may be rebuilding too, and have
-// that one and none below. Were it asked for lower ones, it could be resting whenever its turn for that one came.
-func (r *Rebuilder) mayAsk(p *peer, last uint64) bool {
-	return p.claims(last) || last == r.syncer.descent.next
+	return s.flush()
 }
 
 func (r *Rebuilder) needsHeaders() bool { return r.syncer.descent != nil && r.syncer.descent.next > 0 }

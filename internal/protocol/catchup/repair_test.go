@@ -44,7 +44,7 @@ func TestBlocksThatNobodyHasDoNotHideTheRestOfTheirRun(t *testing.T) {
 	w.RepairRun(1, 1000)
 	w.run(10 * time.Minute)
 	w.wantRepaired(101, 1000, 100, 0)
-	if w.Pruned(51); w.Progress().Repairs != 50 {
+	if w.backlog.prune(51); w.Progress().Repairs != 50 {
 		t.Errorf("it still counts blocks that it has pruned: %+v", w.Progress())
 	}
 }
@@ -111,7 +111,7 @@ func TestAReplyAboutTheWindowKeepsNoRepairFromAnArchive(t *testing.T) {
 		w.run(tick)
 	}
 	archive.delay = time.Second
-	w.send(w.peers[0], forBlocks, span{oldTip - 200, oldTip}, time.Minute)
+	w.send(&request{span: span{oldTip - 200, oldTip}, terms: w.ahead().terms, peer: w.peers[0], timeout: time.Minute})
 	w.apply(w.out)
 	w.out, archive.delay = Actions{}, 0
 	w.run(5 * time.Second)

@@ -60,7 +60,7 @@ func TestAnArchiveWaitsForItsTwinNoLongerThanItCanHoldWhatFollowsARottenBlock(t 
 // restartBeforeRot gives the archive of [beforeRot] a new Syncer, and leaves it only what is on its disk.
 func (w *world) restartBeforeRot() {
 	w.Syncer, w.mail = New(w.history.Charter, true, 0, 0), nil
-	RestoreReserve(w.Syncer, slices.Collect(maps.Values(w.reserved)))
+	w.RestoreReserve(slices.Collect(maps.Values(w.reserved)))
 	for _, s := range w.servers {
 		w.AddPeer(s.key(), s.cost)
 	}

@@ -10,12 +10,8 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-const (
-	// visitsAtOnce is how many of the validators among its contacts a node visits together.
-	visitsAtOnce = 8
-	// manyMisses is how often a repair is asked of the usual peers in vain before the other contacts are tried.
-	manyMisses = 6
-)
+// visitsAtOnce is how many of the validators among its contacts a node visits together. A tour of 120 then takes under a minute.
+const visitsAtOnce = 16
 
 // Scout looks among a node's contacts for blocks that its usual peers do not have: those
 // that have expired and that it is to keep, and damaged ones that it cannot get.

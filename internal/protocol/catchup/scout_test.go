@@ -538,11 +538,11 @@ func TestAKeeperCountsAsFilledOnlyWithoutAGap(t *testing.T) {
 		t.Skip("slow")
 	}
 	w := keeping(t)
-	if w.run(time.Minute); w.Syncer.rebase.backlog.filled() != 0 {
+	if w.run(time.Minute); w.backlog.filled() != 0 {
 		t.Error("it counts as filled, though it lacks every older block")
 	}
 	w.connect(&server{name: "twin", archive: true})
-	if w.gets(1, oldTip, time.Minute); w.Syncer.rebase.backlog.filled() != w.older.High {
+	if w.gets(1, oldTip, time.Minute); w.backlog.filled() != w.older.High {
 		t.Error("it does not count as filled")
 	}
 }
@@ -558,7 +558,7 @@ func keepers(t *testing.T, contacts map[string]string) (worlds map[string]*world
 			twin := &server{name: other}
 			if twins = append(twins, twin); contacts[other] != "" {
 				twin.search = func(from uint64) uint32 {
-					return worlds[other].Syncer.rebase.backlog.search((&server{name: name}).key(), from)
+					return worlds[other].backlog.search((&server{name: name}).key(), from)
 				}
 				w.connect(twin)
 			}
@@ -632,10 +632,10 @@ func TestTwinsEndTheirSearchWithinAMinuteOfTheLastAnswer(t *testing.T) {
 func TestAKeeperThatHasNotJumpedYetCountsAsSearching(t *testing.T) {
 	w, asker := newWorld(t, old()), chain.PublicKey{1}
 	w.list(&server{name: "holder"})
-	if w.run(time.Second); w.Syncer.rebase.backlog.search(asker, 5) != 0 {
+	if w.run(time.Second); w.backlog.search(asker, 5) != 0 {
 		t.Error("a node that keeps nothing more searches")
 	}
-	if w.Syncer.rebase.window = time.Hour; w.Syncer.rebase.backlog.search(asker, 5) != 1 {
+	if w.Syncer.rebase.window = time.Hour; w.backlog.search(asker, 5) != 1 {
 		t.Error("it does not search")
 	}
 }
@@ -744,15 +744,16 @@ func TestAnArchiveWhoseTwinIsDownCatchesUpWithinAMinute(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	if known.Open(t, 449, "an archive waits for it") {
-		return
-	}
 	contacts := honest(3)
 	w := newWorld(t, old(), contacts...)
 	w.Syncer.rebase.archive = true
 	w.list(append(contacts, &server{name: "twin"})...)
 	w.startAt(30)
 	w.reach(oldTip, time.Minute)
+	w.run(time.Minute)
+	w.wantSearch(oldEdge-31, "contact twin")
+	w.connect(&server{name: "twin", archive: true})
+	w.gets(1, oldTip, time.Minute)
 }
 
 func TestAnArchiveThatJumpsWhileItsTwinIsDownDeniesAndLosesNoBlock(t *testing.T) {
@@ -764,6 +765,8 @@ func TestAnArchiveThatJumpsWhileItsTwinIsDownDeniesAndLosesNoBlock(t *testing.T)
 	w.Syncer.rebase.archive = true
 	w.list(append(contacts, twin)...)
 	w.startAt(30)
+	w.AddPeer(twin.key(), 0) // It may only be restarting.
+	w.RemovePeer(twin.key())
 	w.run(timing.ArchivePatience - time.Second)
 	w.wantRebases()
 	w.reach(oldTip, time.Minute)
@@ -779,6 +782,17 @@ func TestANewArchiveCatchesUpThoughNoContactIsAnArchive(t *testing.T) {
 	w.Syncer.rebase.archive = true
 	w.list(contacts...)
 	w.reach(oldTip, timing.ArchivePatience+time.Minute)
+}
+
+func TestANewArchiveCatchesUpWithinAMinuteThoughNoContactIsAnArchive(t *testing.T) {
+	if known.Open(t, 449, "an archive waits for it") {
+		return
+	}
+	contacts := honest(2)
+	w := newWorld(t, old(), contacts...)
+	w.Syncer.rebase.archive = true
+	w.list(contacts...)
+	w.reach(oldTip, time.Minute)
 }
 
 // One validator has said that it lacks the block. The other has it, and is reached only after the cut.

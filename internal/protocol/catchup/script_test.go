@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // script runs a Syncer one step at a time. Unlike in a world, nothing is answered until the test says so.
@@ -22,6 +23,12 @@ type script struct {
 	open    map[string]Request // the latest of each that has been sent
 	last    Actions
 }
+
+const (
+	prompt      = timing.SyncTimeout / 2 // A reply that takes less does not shrink the pipeline.
+	shareWait   = timing.SyncTimeout * 3 / 4
+	shareLinger = timing.SyncTrial - timing.SyncTimeout
+)
 
 // tiny is a chain of 100 blocks of ten bytes. Until a reply has shown their size, a request is for two.
 var tiny = newHistory(100, time.Hour, 1, 10)
@@ -55,8 +62,8 @@ func (s *script) step(after time.Duration) string {
 
 func (s *script) apply(acts Actions) string {
 	s.last = acts
-	if acts.Rebase != nil {
-		s.anchor = acts.Rebase.Header().Anchor()
+	if acts.Bridged != nil {
+		s.anchor = acts.Bridged.End.Header().Anchor()
 	}
 	for _, b := range acts.Commit {
 		s.anchor = b.Header().Anchor()
@@ -91,12 +98,15 @@ func (s *script) wakesAfter(want time.Duration) {
 
 // arrive has the reply to a request arrive, and returns what ends its check, or nil if it is not expected.
 func (s *script) arrive(name string, changes ...func(*wire.SyncReply)) (checked func()) {
-	r := s.open[name]
+	r, sent := s.open[name]
+	if !sent {
+		s.t.Fatalf("it has not asked for %s", name)
+	}
 	reply := Serve(s.servers[r.To], r.Message)
 	for _, change := range changes {
 		change(reply)
 	}
-	if !s.Expects(r.To, reply) {
+	if !s.Expects(r.To, reply, s.now) {
 		return nil
 	}
 	return func() { s.Receive(r.To, Check(s.history.Charter, reply), s.now) }
@@ -112,7 +122,14 @@ func (s *script) answer(name string, changes ...func(*wire.SyncReply)) {
 	checked()
 }
 
-func (s *script) isBenched(p *server) bool { return s.byKey[p.key()].benched(s.now) }
+// prove gives every peer the standing of one that has just delivered.
+func (s *script) prove() {
+	for _, p := range s.peers {
+		p.record = record{standing: proven, since: s.now}
+	}
+}
+
+func (s *script) hasFailed(p *server) bool { return s.Chooser.standingOf(s.byKey[p.key()]) == failed }
 
 func (s *script) wantReason(want string) {
 	s.t.Helper()

@@ -78,8 +78,7 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 	// Looking at the bounds after the read leaves no gap for the pruner to fall into.
 	bounds := ledger.Bounds()
 	reply.Height = bounds.Tip.Height
-	// A repair, which names no window, takes a pruned block to mean that all before it are pruned too, which is not so for one that was skipped.
-	skipped := (!req.Partial || req.Window > 0) && req.From <= bounds.Older.High && ledger.FirstHeld(req.From) > req.From
+	skipped := req.From <= bounds.Older.High && ledger.FirstHeld(req.From) > req.From
 	// A block with a damaged blob counts as pruned once it has expired. The asker can then jump while the grace still holds those after it.
 	lost := func() bool {
 		if req.Partial || req.From <= bounds.Older.High || req.From >= bounds.Earliest {
@@ -89,7 +88,9 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 	}
 	if !req.HeadersOnly && len(reply.Blocks) == 0 && req.From > 0 && (req.From < bounds.Kept || skipped || lost()) {
 		edge := bounds.Earliest
-		if req.Window > 0 && bounds.Older.High > 0 {
+		if req.Partial && req.Window == 0 { // A repair has a use for the grace too.
+			edge = ledger.FirstHeld(max(req.From+1, bounds.Kept))
+		} else if req.Window > 0 && bounds.Older.High > 0 {
 			edge = ledger.FirstHeld(max(req.From+1, bounds.Oldest()))
 		}
 		reply.Pruned, reply.Blocks = true, readBlocks(ledger, edge, maxBlocks)

@@ -18,14 +18,14 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// The window begins at 79, and the grace at 74. A repair takes a pruned block to mean that all before it are pruned too.
+// The window begins at 79, and the grace at 74. A repair takes a pruned block to mean that all up to the edge are pruned too.
 func TestOnlyABlockThatHasExpiredAndCannotBeReadIsCalledPruned(t *testing.T) {
 	for _, damaged := range []uint64{74, 78, 79} {
 		ledger := &server{history: pruning, tip: 100, damaged: damaged}
-		for _, repair := range []bool{false, true} {
+		for repair, edge := range map[bool]uint64{false: 79, true: 74} {
 			for from, pruned := range map[uint64]bool{0: false, 1: true, 73: true, damaged: damaged < 79 && !repair, 75: false, 101: false} {
 				reply := Serve(ledger, &wire.SyncRequest{From: from, Count: 1, Partial: repair})
-				if reply.Pruned != pruned || (reply.Tip != nil) != pruned || pruned && damaged < 79 && reply.Blocks[0].Proof.Header.Height != 79 {
+				if c := Check(pruning.Charter, reply); reply.Pruned != pruned || (reply.Tip != nil) != pruned || pruned && max(c.first, c.edge) != edge {
 					t.Errorf("from %d, with %d damaged: pruned is %t, with %d blocks", from, damaged, reply.Pruned, len(reply.Blocks))
 				}
 			}
@@ -109,8 +109,8 @@ func TestAValidatorThatWasFarBehindLeavesOldBlocksToTheTree(t *testing.T) {
 		after  time.Duration
 		served bool
 	}{
-		"another's follower": {validator, 2, 1, timing.SpareLinkFor - time.Millisecond, false},
-		"a while later":      {validator, 2, 1, timing.SpareLinkFor, true},
+		"another's follower": {validator, 2, 1, timing.SyncTimeout*3/2 - time.Millisecond, false},
+		"a while later":      {validator, 2, 1, timing.SyncTimeout * 3 / 2, true},
 		"its own child":      {validator, 1, 1, 0, true},
 		"a new block":        {validator, 2, 2, 0, true},
 		"at a follower":      {chain.PublicKey{9}, 2, 1, 0, true},
@@ -283,7 +283,7 @@ func (h *costlyClock) Now() time.Time {
 func TestAValidatorThatWaitsForAnExpiredBlockServesThoseThatItHas(t *testing.T) {
 	s := newServing(t, tiny.Validators[0].Key)
 	s.syncer.Certified(old().blocks[oldTip-1].Certified)
-	s.syncer.rebase.wait.began, s.syncer.meter.movedAt = s.host.Now(), s.host.Now()
+	s.syncer.rebase.waitBegan, s.syncer.meter.movedAt = s.host.Now(), s.host.Now()
 	asker := s.follower(2)
 	s.host.Time = s.host.Time.Add(time.Minute)
 	s.Answer(time.Time{})
@@ -296,7 +296,7 @@ func TestAValidatorThatWaitsForAnExpiredBlockServesThoseThatItHas(t *testing.T) 
 func TestAValidatorThatWaitsForABlockThatNoPeerCanSendServesThoseThatItHas(t *testing.T) {
 	s := newServing(t, tiny.Validators[0].Key)
 	s.syncer.Certified(old().blocks[oldTip-1].Certified)
-	s.syncer.rebase.bridge.tries, s.syncer.meter.movedAt = 1, s.host.Now()
+	s.syncer.rebase.bridge.refusedAt, s.syncer.meter.movedAt = s.host.Now().Add(-timing.SyncTrial), s.host.Now()
 	asker := s.follower(2)
 	s.host.Time = s.host.Time.Add(time.Minute)
 	s.Answer(time.Time{})

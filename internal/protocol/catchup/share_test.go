@@ -25,7 +25,8 @@ func returning(t *testing.T, isFollower bool) *script {
 	if isFollower {
 		own = -1
 	}
-	for index, name := range map[int]string{0: "a", 2: "b", 3: "c"} {
+	for i, name := range []string{"a", "b", "c"} {
+		index := 2 * i
 		p := s.peer(name, 0)
 		s.AddPeer(p.key(), 1)
 		s.Sharer.AddPartner(p.key(), index, own)
@@ -54,7 +55,7 @@ func TestAValidatorFetchesItsOwnHeightsFromAfarAndTheRestFromItsPartners(t *test
 	s.asks(0, "A:1-1 B:5-5 C:9-9")
 	s.holds("a", 4, 8)
 	s.holds("b", 2, 6)
-	s.asks(0, "b:2-2 a:4-4")
+	s.asks(0, "a:4-4 b:2-2")
 	s.answer("a:4-4", func(r *wire.SyncReply) { r.Height = 0 })
 	s.asks(0, "a:8-8")
 }
@@ -65,9 +66,9 @@ func TestABlockThatNoPartnerBringsIsFetchedByTheNextAndThenByAll(t *testing.T) {
 	for _, request := range []string{"A:1-1", "B:5-5", "C:9-9"} {
 		s.answer(request)
 	}
-	s.asks(timing.ShareWait-instant, "")
+	s.asks(shareWait-instant, "")
 	s.asks(instant, "A:4-4 B:8-8 C:12-12")
-	s.asks(timing.ShareWait-instant, "")
+	s.asks(shareWait-instant, "")
 	s.asks(instant, "D:2-2 E:3-3 F:6-6")
 }
 
@@ -84,7 +85,7 @@ func TestABlockThatIsStillCrossingIsAlsoAskedOfAPartnerThatHasGotIt(t *testing.T
 func TestAFollowerLeavesTheOceanToItsValidatorsForAWhile(t *testing.T) {
 	s := returning(t, true)
 	s.asks(0, "")
-	s.asks(lastTurn*timing.ShareWait-instant, "")
+	s.asks(lastTurn*shareWait-instant, "")
 	s.asks(instant, "A:1-1 B:2-2 C:3-3 D:4-4 E:5-5 F:6-6")
 }
 
@@ -92,12 +93,12 @@ func TestOverdueRequestsStillCountAgainstThoseThatMayCrossTheOcean(t *testing.T)
 	s := returning(t, false)
 	s.step(0)
 	s.asks(timing.SyncTimeout, "D:1-1 E:5-5 F:9-9")
-	s.asks(timing.ShareLinger-timing.SyncTimeout-instant, "")
-	s.asks(instant, "G:1-1 H:5-5")
+	s.asks(shareLinger-timing.SyncTimeout-instant, "")
+	s.asks(instant, "G:1-1 H:5-5 A:9-9")
 }
 
 func TestAPeerThatDoesNotSendWhatItAnnouncedRestsAndIsBenchedIfItWasSlowToSaySo(t *testing.T) {
-	for took, benched := range map[time.Duration]bool{timing.SyncPrompt - instant: false, timing.SyncPrompt: true} {
+	for took, benched := range map[time.Duration]bool{prompt - instant: false, prompt: true} {
 		s := returning(t, false)
 		s.step(0)
 		s.holds("a", 2)
@@ -106,7 +107,7 @@ func TestAPeerThatDoesNotSendWhatItAnnouncedRestsAndIsBenchedIfItWasSlowToSaySo(
 		s.answer("a:2-2", empty, func(r *wire.SyncReply) { r.Height = 0 })
 		s.asks(0, "")
 		s.holds("b", 2)
-		if s.asks(0, "b:2-2"); s.isBenched(&server{name: "a"}) != benched {
+		if s.asks(0, "b:2-2"); s.hasFailed(&server{name: "a"}) != benched {
 			t.Errorf("after %s it is benched: %t", took, !benched)
 		}
 	}
@@ -119,15 +120,15 @@ func TestAPeerThatHasDeclinedGetsFirstRequestsButNoSecondOne(t *testing.T) {
 	s.asks(0, "a:2-2")
 	s.answer("a:2-2", empty, func(r *wire.SyncReply) { r.Height = 0 })
 	s.holds("b", 2, 3)
-	s.asks(timing.FirstRest, "b:2-2")
+	s.asks(timing.SyncBeat, "b:2-2")
 	s.holds("a", 2, 3)
 	s.asks(0, "a:3-3")
 	s.answer("a:3-3", empty, func(r *wire.SyncReply) { r.Height = 0 })
-	s.asks(2*timing.FirstRest, "")
+	s.asks(2*timing.SyncBeat, "")
 }
 
 func TestWhereRepliesAreSlowARequestIsWaitedForLonger(t *testing.T) {
-	for mean, wait := range map[time.Duration]time.Duration{0: timing.SyncTimeout, 2 * time.Second: 4 * time.Second, time.Hour: timing.ShareLinger} {
+	for mean, wait := range map[time.Duration]time.Duration{0: timing.SyncTimeout, 2 * time.Second: 4 * time.Second, time.Hour: shareLinger} {
 		s := returning(t, true)
 		s.pipeline.sharedTime = mean
 		s.holds("a", 1)
@@ -180,7 +181,7 @@ func TestBlocksThatWaitForAGapAreAnnouncedAndServed(t *testing.T) {
 	s.syncer.AddPeer(ahead.Key, 0)
 	s.syncer.Hint(ahead.Key, 7, s.host.Now())
 	s.syncer.pipeline.chunks = []chunk{{span: span{6, 7}, blocks: tiny.blocks[5:7]}}
-	for _, after := range []time.Duration{0, timing.AnnounceEvery - instant} {
+	for _, after := range []time.Duration{0, 2*timing.SyncBeat - instant} {
 		s.host.Time, s.syncer.Sharer.hasNews = s.host.Time.Add(after), true
 		s.Announce(func() *wire.Heartbeat { return &wire.Heartbeat{Height: 3} })
 	}
@@ -220,7 +221,7 @@ func TestABlockBeyondTheWindowThatNoPartnerBringsIsFetchedByTheNext(t *testing.T
 	}
 	s.asks(0, "A:1-1")
 	s.arrive("A:1-1")
-	s.asks(lastTurn*timing.ShareWait-instant, "")
+	s.asks(lastTurn*shareWait-instant, "")
 	s.asks(instant, "A:20-20")
 }
 
@@ -230,6 +231,6 @@ func TestTheOneBlockThatAValidatorWaitsForIsAskedOfFurtherPartners(t *testing.T)
 	s.holds("a", 1)
 	s.asks(0, "a:1-1")
 	s.holds("b", 1)
-	s.asks(2*timing.AnnounceEvery-instant, "")
+	s.asks(4*timing.SyncBeat-instant, "")
 	s.asks(instant, "b:1-1")
 }

@@ -249,7 +249,7 @@ func (w *world) tend() {
 		w.history.WindowLeft(own.window, w.history.blocks[w.older.Low].Header().Anchor(), w.anchor) < 0; {
 		w.older.Low++
 	}
-	if !w.Syncer.rebase.backlog.skipped(w.older) {
+	if !w.backlog.skipped(w.older) {
 		return
 	}
 	var gaps []store.Span
@@ -262,7 +262,7 @@ func (w *world) tend() {
 			gaps = append(gaps, store.Span{Low: height, High: height})
 		}
 	}
-	w.Syncer.rebase.backlog.list(w.older.High, gaps)
+	w.backlog.list(w.older.High, gaps)
 }
 
 // gets runs until the node holds some blocks, which must take no longer than limit.
@@ -280,7 +280,7 @@ func (w *world) gets(first, last uint64, limit time.Duration) {
 // deliver moves a reply along, and reports whether it is done with.
 func (w *world) deliver(m *delivery) bool {
 	if !m.expected && !m.at.After(w.clock) {
-		if !w.Expects(m.from.key(), m.reply) {
+		if !w.Expects(m.from.key(), m.reply, w.clock) {
 			return true
 		}
 		m.expected, m.at = true, w.clock.Add(w.checking)
@@ -328,9 +328,6 @@ func (w *world) apply(acts Actions) {
 		}
 		w.Backfilled(missing, w.history.blocks[missing].Header().Parent)
 	}
-	if acts.Rebase != nil {
-		w.rebase(acts.Rebase.Header())
-	}
 	if run := acts.Bridged; run != nil {
 		w.bridge(run)
 	}
@@ -350,7 +347,7 @@ func (w *world) apply(acts Actions) {
 		w.repaired = append(w.repaired, b.Header().Height)
 	}
 	for _, b := range acts.Shelve {
-		w.Syncer.rebase.shelved(b.Height, w.shelve(b))
+		w.Syncer.shelved(b.Height, w.shelve(b))
 	}
 }
 

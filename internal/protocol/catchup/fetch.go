@@ -1,0 +1,162 @@
+package catchup
+
+import (
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// need is a part of the missing heights, and how to ask for it. Each Step works the needs out
+// afresh from what is held and under way, so a short, lost or late reply needs no record of a retry.
+type need struct {
+	heights
+	terms
+	pick   func(*peer, heights) uint64 // the height that a peer may be asked for, if any
+	room   func() bool                 // for another request
+	urgent uint64                      // is asked for even without room, since all else waits for it
+}
+
+// terms say what a request asks for, and what its peer owes.
+type terms struct {
+	form     form
+	partial  bool          // Blobs without the rest of their block are of use, or headers with their references.
+	window   time.Duration // Blocks that are well past it count as pruned.
+	optional bool          // An honest peer may lack these blocks whatever its height, so it may refuse.
+	shared   bool          // It is for a single block, among nodes that are behind together.
+}
+
+type form uint8
+
+const (
+	asBlocks form = iota
+	asHeaders
+	asRows
+)
+
+// needs returns all that is missing, the most pressing first.
+func (s *Syncer) needs() (all []need) {
+	if s.descent != nil {
+		all = append(all, s.rebase.headers())
+	}
+	all = append(all, s.rebase.bridge.need(), s.rebase.reserve.need())
+	switch {
+	case s.descent != nil && !s.descent.aside, s.rebase.bridge.offeredBy != nil:
+	case s.descent == nil && s.rebase.bridge.first == 0 && s.Sharer.shares():
+		all = append(all, s.Sharer.needs()...)
+	default:
+		all = append(all, s.ahead())
+	}
+	return append(append(all, s.Collector.needs()...), s.backlog.needs()...)
+}
+
+// fetch is the one loop that makes requests: while there is room, it asks the best peer that may have any of the heights.
+func (s *Syncer) fetch(n need) {
+	for len(n.heights) > 0 {
+		if !n.room() {
+			if !n.has(n.urgent) {
+				return
+			} else if n.heights = (heights{n.heights[n.index(n.urgent)]}); n.shared || n.form == asRows {
+				n.heights[0].last = n.urgent
+			}
+		}
+		o, found := s.Chooser.choose(n)
+		if !found {
+			return
+		}
+		r := s.portion(n, o)
+		if s.send(r); r.form != asRows || !s.Collector.hasUnasked(r.part.block) {
+			n.remove(r.span)
+		}
+		if r.has(n.urgent) {
+			n.urgent = 0
+		}
+	}
+}
+
+// ahead returns the blocks above the tip. The next is always worth a request, which tests a claim. The others must be known to exist.
+func (s *Syncer) ahead() need {
+	next := s.next()
+	n := need{heights: s.missing(span{next, endless}), terms: terms{window: s.rebase.askedWindow()}, urgent: next}
+	n.room = func() bool {
+		return s.descent == nil && s.rebase.bridge.first == 0 && s.pipeline.hasRoom(asBlocks, s.pipeline.chunks.bytes()+s.Collector.bytesAhead())
+	}
+	n.pick = func(p *peer, h heights) uint64 {
+		if height := h[0].first; (height == next || height <= s.target.height) && !s.Collector.isSending(p, height) {
+			return s.mayServe(p, height)
+		}
+		return 0
+	}
+	return n
+}
+
+// missing returns those of some heights above the tip that are neither held nor under way.
+func (s *Syncer) missing(bounds span) heights {
+	h := s.pipeline.unasked(s.pipeline.chunks.absent(bounds), asBlocks)
+	for _, c := range s.Collector.blocks {
+		if !c.certified.IsZero() {
+			h.remove(c.span)
+		}
+	}
+	return h
+}
+
+// mayServe returns a height above the tip if a peer may be asked for it now, and otherwise zero.
+func (s *Syncer) mayServe(p *peer, height uint64) uint64 {
+	if p.pruned < s.next() && (p.claims(height) || height <= s.target.height) && s.Chooser.liveHadItsChance(p, height) {
+		return height
+	}
+	return 0
+}
+
+// portion returns the request for as much as fits a reply, from the height of an offer on. Headers go downward from it.
+func (s *Syncer) portion(n need, o offer) *request {
+	run := n.heights[n.index(o.height)]
+	r := &request{span: span{o.height, o.height}, terms: n.terms, peer: o.peer, timeout: timing.SyncTimeout}
+	nearTip := s.target.height <= s.tip+2 && n.form != asHeaders && !n.optional && !n.shared
+	if nearTip {
+		r.timeout = timing.SyncHedge + s.Chooser.Patience
+	}
+	switch {
+	case n.form == asRows:
+		r.part = s.Collector.portion(o.height)
+	case n.form == asHeaders:
+		r.first = o.height + 1 - min(o.height+1-run.first, fitting(s.pipeline.headerBytes, maxHeaders))
+	case n.shared:
+		if !o.isFar() {
+			s.Sharer.swapped.add(r.span)
+		}
+	case n.optional:
+		r.last = min(run.last, o.height+fitting(s.pipeline.blockBytes, maxBlocks)-1)
+	default:
+		reach := s.target.height
+		if claim := min(o.claim, endless); claim > s.tip+1 {
+			// The peer will have more by the time that it is asked. A node that got only
+			// what it had heard of would trail a fast chain by a round trip for good.
+			reach = claim + overshoot
+		} else if o.claims(o.height) {
+			reach = claim
+		}
+		r.last = min(run.last, max(reach, o.height), o.height+fitting(s.pipeline.blockBytes, maxBlocks)-1)
+	}
+	return r
+}
+
+func (s *Syncer) send(r *request) {
+	r.id, r.claim, r.misses, r.sent = s.Chooser.Rand.Uint64(), r.peer.claim, r.peer.misses, s.clock.now
+	s.pipeline.requests = append(s.pipeline.requests, r)
+	if s.clock.wakeAt(s.pipeline.deadline(r)); r.optional {
+		s.clock.wakeAt(r.sent.Add(timing.SyncHedge)) // See [backlog.needs].
+	}
+	s.out.Requests = append(s.out.Requests, Request{r.peer.key, &wire.SyncRequest{
+		ID: r.id, From: r.first, Count: r.len(), Rows: r.part.rows, HeadersOnly: r.form == asHeaders,
+		WantTip: r.claim > max(s.target.height, r.last, s.tip+1), Window: r.window, Partial: r.partial,
+	}})
+}
+
+// Request is a message to send.
+type Request struct {
+	To      chain.PublicKey
+	Message *wire.SyncRequest
+}

@@ -1,0 +1,92 @@
+package catchup
+
+import (
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// maxHops is how far word of a search is passed on. In a ring of twins it comes back with a hop more each time, and so dies out.
+const maxHops = 8
+
+// Older says how far a node is from holding all that it skipped and is to keep.
+type Older struct {
+	From, Through uint64 // the part of its window before its last jump
+	Missing       uint64 // of those blocks
+	Newest        uint64 // of the missing ones
+	Search        string // why the missing ones may yet come; empty once every contact has said that it lacks them, and has ended its own search
+}
+
+// filled returns the height at which the older blocks end if none of them is lacking, and otherwise zero.
+func (b *backlog) filled() uint64 {
+	if len(b.gaps) > 0 {
+		return 0
+	}
+	return b.older.last
+}
+
+func (b *backlog) sweepOf(c *contact) sweep {
+	if p := b.syncer.byKey[c.Key]; p != nil {
+		return p.sweep
+	}
+	return sweep{}
+}
+
+// needsContacts reports whether the usual peers have left damage unmended for a while, or a sweep of any contact for the gaps is due or under way.
+func (b *backlog) needsContacts() bool {
+	return len(b.damaged) > 0 && !b.damagedAt.IsZero() && b.syncer.clock.due(b.damagedAt.Add(timing.SyncTimeout)) ||
+		b.listed && len(b.gaps) > 0 && slices.ContainsFunc(b.syncer.rebase.scout.contacts, func(c *contact) bool {
+			return b.gaps.outside(b.sweepOf(c).asked) > 0 || b.isDue(b.sweepOf(c))
+		})
+}
+
+// awaited returns the contact, other than one, through which the gaps may soonest be filled, and how many hops away the node is that has yet to answer.
+func (b *backlog) awaited(except chain.PublicKey) (nearest *contact, hops uint32) {
+	for _, c := range b.syncer.rebase.scout.contacts {
+		switch w := b.sweepOf(c); {
+		case c.Key == except:
+		case b.gaps.outside(w.lacks) > 0:
+			return c, 1
+		case w.search > 0 && (hops == 0 || w.search < hops):
+			nearest, hops = c, min(w.search, maxHops)+1
+		}
+	}
+	return nearest, hops
+}
+
+// search returns what an asker is told of this node's own search for the blocks from a height on: see SyncReply in package wire.
+// What the node waits for from the asker, or through it, does not count, or two twins would keep each other waiting.
+func (b *backlog) search(asker chain.PublicKey, from uint64) uint32 {
+	s := b.syncer
+	switch {
+	case !s.rebase.keepsMore():
+		return 0
+	case from > s.tip && slices.ContainsFunc(s.rebase.scout.contacts, func(c *contact) bool { return c.Key != asker && (s.rebase.mayJump() || c.lacks <= s.tip) }):
+		return 1 // It has yet to fetch those blocks, or to jump and begin its search.
+	case b.stale || s.clock.now.Sub(b.gaveAt) < timing.Visit:
+		return 1 // The gaps may not be those of the store.
+	}
+	if _, hops := b.awaited(asker); b.gaps.from(from) > 0 && hops <= maxHops {
+		return hops
+	}
+	return 0
+}
+
+func (b *backlog) progress() Older {
+	if len(b.gaps) == 0 {
+		return Older{}
+	}
+	o := Older{From: b.older.first, Through: b.older.last, Missing: uint64(b.gaps.count()), Newest: b.gaps[len(b.gaps)-1].last}
+	switch c, hops := b.awaited(chain.PublicKey{}); {
+	case !b.listed:
+		o.Search = "it is still counting those that it holds"
+	case b.syncer.clock.now.Sub(b.gaveAt) < timing.Visit:
+		o.Search = "a peer is sending them"
+	case hops == 1:
+		o.Search = "its contact " + c.Name + " may have them"
+	case hops > 1:
+		o.Search = "its contact " + c.Name + " is still looking for them"
+	}
+	return o
+}
