@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"sync/atomic"
+	"time"
 
 	"github.com/barge-chain/barge/internal/node/home"
 )
@@ -34,6 +35,13 @@ func TuneCollector(role home.Role, blockBytes int) {
 // garbageAllowance changes with the charter.
 var garbageAllowance atomic.Uint64
 
+// hugePagesFrom is the allowance from which the heap is put into huge pages. Every blob then lands in memory that
+// has not been touched for seconds, and with small pages each 4 KiB of it would miss the processor's cache of addresses.
+const hugePagesFrom = 48 << 20
+
+// inHugePages is how much memory was mapped when that was last done.
+var inHugePages atomic.Uint64
+
 // followLiveHeap sets the memory limit, now and after every collection.
 func followLiveHeap(struct{}) {
 	samples := []runtimemetrics.Sample{
@@ -47,6 +55,10 @@ func followLiveHeap(struct{}) {
 	bytes := func(i int) uint64 { return samples[i].Value.Uint64() }
 	overhead, live := bytes(0)-bytes(1)-bytes(2)-bytes(3), bytes(4) // The limit also counts stacks and the runtime's own tables.
 	debug.SetMemoryLimit(int64(overhead + live + live/5 + garbageAllowance.Load()))
+	if mapped := bytes(0); garbageAllowance.Load() >= hugePagesFrom && mapped > inHugePages.Load()*9/8 {
+		inHugePages.Store(mapped)
+		useHugePages(mapped)
+	}
 	runtime.AddCleanup(new(*byte), followLiveHeap, struct{}{}) // The next collection finds this object unreachable.
 }
 
@@ -60,3 +72,7 @@ func limitThreads() {
 		runtime.GOMAXPROCS(maxThreads)
 	}
 }
+
+// timerSlack is for Go's monitor thread, which otherwise wakes every 70 µs after each system call for as long as the node is busy.
+// It is less than the millisecond to which Go rounds the waits of timers.
+const timerSlack = 500 * time.Microsecond
