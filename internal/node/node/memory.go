@@ -35,13 +35,6 @@ func TuneCollector(role home.Role, blockBytes int) {
 // garbageAllowance changes with the charter.
 var garbageAllowance atomic.Uint64
 
-// hugePagesFrom is the allowance from which the heap is put into huge pages. Every blob then lands in memory that
-// has not been touched for seconds, and with small pages each 4 KiB of it would miss the processor's cache of addresses.
-const hugePagesFrom = 48 << 20
-
-// inHugePages is how much memory was mapped when that was last done.
-var inHugePages atomic.Uint64
-
 // followLiveHeap sets the memory limit, now and after every collection.
 func followLiveHeap(struct{}) {
 	samples := []runtimemetrics.Sample{
@@ -55,10 +48,6 @@ func followLiveHeap(struct{}) {
 	bytes := func(i int) uint64 { return samples[i].Value.Uint64() }
 	overhead, live := bytes(0)-bytes(1)-bytes(2)-bytes(3), bytes(4) // The limit also counts stacks and the runtime's own tables.
 	debug.SetMemoryLimit(int64(overhead + live + live/5 + garbageAllowance.Load()))
-	if mapped := bytes(0); garbageAllowance.Load() >= hugePagesFrom && mapped > inHugePages.Load()*9/8 {
-		inHugePages.Store(mapped)
-		useHugePages(mapped)
-	}
 	runtime.AddCleanup(new(*byte), followLiveHeap, struct{}{}) // The next collection finds this object unreachable.
 }
 

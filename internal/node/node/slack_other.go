@@ -4,6 +4,4 @@ package node
 
 import "time"
 
-func useHugePages(uint64) {}
-
 func setTimerSlack(time.Duration) {}
