@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/barge-chain/barge/chain/internal/pairsum"
 )
 
 const (
@@ -54,13 +56,52 @@ type Blob struct {
 
 // NewBlob checks the size of data and hashes it. The Blob takes ownership.
 func NewBlob(data []byte) (Blob, error) {
-	switch {
-	case len(data) == 0:
-		return Blob{}, ErrEmptyBlob
-	case len(data) > MaxBlobSize:
-		return Blob{}, ErrBlobTooLarge
+	if err := checkBlobSize(data); err != nil {
+		return Blob{}, err
 	}
 	return Blob{data: data, commitment: Sum(data)}, nil
+}
+
+// NewBlobs is [NewBlob] for several, which it hashes faster.
+func NewBlobs(contents [][]byte) ([]Blob, error) {
+	for _, data := range contents {
+		if err := checkBlobSize(data); err != nil {
+			return nil, err
+		}
+	}
+	return hashBlobs(contents), nil
+}
+
+func checkBlobSize(data []byte) error {
+	switch {
+	case len(data) == 0:
+		return ErrEmptyBlob
+	case len(data) > MaxBlobSize:
+		return ErrBlobTooLarge
+	}
+	return nil
+}
+
+// hashBlobs pairs the large blobs, which have nearly all of the bytes.
+func hashBlobs(contents [][]byte) []Blob {
+	blobs := make([]Blob, len(contents))
+	var waiting *Blob
+	for i, data := range contents {
+		b := &blobs[i]
+		switch b.data = data; {
+		case len(data) < MaxBlobSize/4:
+			b.commitment = Sum(data)
+		case waiting == nil:
+			waiting = b
+		default:
+			waiting.commitment, b.commitment = pairsum.Sum(waiting.data, data)
+			waiting = nil
+		}
+	}
+	if waiting != nil {
+		waiting.commitment = Sum(waiting.data)
+	}
+	return blobs
 }
 
 // Bytes returns the blob's contents, which must not be changed.

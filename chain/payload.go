@@ -113,11 +113,13 @@ func NewPayload(pieces [][]byte) Payload {
 		p.Size += len(data)
 	}
 	p.Mask = Hash(sum.Sum(nil))
+	var masked [][]byte
 	for _, data := range pieces {
 		data = append(data, make([]byte, max(0, len(p.Mask)-len(data)))...)
 		subtle.XORBytes(data, data, p.Mask[:])
-		p.Pieces = append(p.Pieces, Blob{data: data, commitment: Sum(data)})
+		masked = append(masked, data)
 	}
+	p.Pieces = hashBlobs(masked)
 	return p
 }
 

@@ -121,13 +121,12 @@ func DecodeRow(data []byte) (*Row, error) {
 		r.require(len(data) <= MaxRowSize)
 		refs, posts := readTable(r)
 		r.require(SizeOf(refs) == len(r.rest))
-		blobs := make([]Blob, len(refs))
+		contents := make([][]byte, len(refs))
 		for i := 0; i < len(refs) && !r.failed; i++ {
-			data := slices.Clip(r.bytes(refs[i].Size))
-			blobs[i] = Blob{data: data, commitment: Sum(data)}
-			r.require(refs[i].Matches(blobs[i]))
+			contents[i] = slices.Clip(r.bytes(refs[i].Size))
 		}
-		if r.failed {
+		blobs := hashBlobs(contents)
+		if r.require(slices.EqualFunc(refs, blobs, BlobRef.Matches)); r.failed {
 			return nil
 		}
 		return NewRow(refs, blobs, posts)
