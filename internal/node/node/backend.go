@@ -102,7 +102,7 @@ func (n *node) await(ctx context.Context, submit submission) ([]chain.Receipt, e
 	}
 	check := time.NewTicker(timing.IdleTick)
 	defer check.Stop()
-	for calls := n.calls; ; {
+	for calls := n.posts; ; {
 		select {
 		case calls <- call:
 			calls = nil

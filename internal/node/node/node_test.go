@@ -40,7 +40,7 @@ func TestALoopThatDoesNotRunIsNotLive(t *testing.T) {
 
 func TestAPostDoesNotWaitForALoopThatIsStuck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &node{calls: make(chan func(), callQueue)}
+		n := &node{posts: make(chan func(), callQueue)}
 		n.view.set(replica.Status{State: replica.Live}, time.Now().Add(timing.IdleTick))
 		submitted, forgotten := 0, 0
 		post := func(patience, within time.Duration, want error) {
@@ -53,7 +53,7 @@ func TestAPostDoesNotWaitForALoopThatIsStuck(t *testing.T) {
 			}
 		}
 		var loop sync.WaitGroup
-		loop.Go(func() { (<-n.calls)() }) // It takes the first post, and nothing more.
+		loop.Go(func() { (<-n.posts)() }) // It takes the first post, and nothing more.
 		post(time.Second, time.Second, context.DeadlineExceeded)
 		post(time.Minute, 3*time.Second, replica.ErrStalled)
 		post(time.Minute, 0, replica.ErrStalled)
@@ -61,7 +61,7 @@ func TestAPostDoesNotWaitForALoopThatIsStuck(t *testing.T) {
 			t.Error("the status does not say that the node cannot commit")
 		}
 		loop.Wait()
-		(<-n.calls)()
+		(<-n.posts)()
 		if n.abandoned.forget(); submitted != 1 || forgotten != 1 {
 			t.Errorf("the replica was given %d posts, and told to forget %d", submitted, forgotten)
 		}
