@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -69,6 +70,7 @@ type host struct {
 	Node
 	region   int // in [Regions], or -1
 	up, down *line
+	agenda   *agenda // of what is under way to it
 }
 
 const (
@@ -94,6 +96,14 @@ func Start(nodes []Node, o Options) (*Emulator, error) {
 		}
 	}
 	e.ctx, e.stop = context.WithCancel(context.Background())
+	agendas := make([]*agenda, max(1, runtime.GOMAXPROCS(0)/3))
+	for i := range agendas {
+		agendas[i] = newAgenda()
+		e.wg.Go(func() { agendas[i].run(e.ctx) })
+	}
+	for i, node := range nodes {
+		e.byName[node.Name].agenda = agendas[i%len(agendas)]
+	}
 	for _, h := range e.byName {
 		listener, err := net.Listen("tcp", h.Proxy)
 		if err != nil {

@@ -5,15 +5,15 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
+	"golang.org/x/sys/unix"
 )
 
 const (
-	// An idle flow reads into a small buffer, since there are many thousands of them.
-	idleBytes = 8 << 10
-	// A busy flow reads what its link carries in segmentTime, within bounds, so a fast link takes no more system calls than a slow one.
+	// A flow reads what its link carries in segmentTime, within bounds, so a fast link takes no more system calls than a slow one.
 	// Its receive buffer holds two such segments, so that a sender soon feels a full uplink.
 	segmentTime                  = 2 * time.Millisecond
 	leastSegment, largestSegment = 32 << 10, 256 << 10
@@ -44,24 +44,30 @@ type end struct {
 }
 
 func (c *connection) carry(a, b end) {
-	var wg sync.WaitGroup
-	for _, f := range []*flow{c.newFlow(a, b), c.newFlow(b, a)} {
-		wg.Go(f.send)
-		wg.Go(f.deliver)
+	flows := []*flow{c.newFlow(a, b), c.newFlow(b, a)}
+	for _, f := range flows {
+		c.emulator.wg.Go(f.send)
 	}
-	wg.Wait()
+	for _, f := range flows {
+		select {
+		case <-f.ended:
+		case <-c.ctx.Done():
+		}
+	}
 }
 
 // flow is the bytes under way in one direction.
 type flow struct {
 	*connection
-	from, to         end
-	arrived, removed chan struct{}
+	from, to       end
+	source, sink   syscall.RawConn
+	removed, ended chan struct{}
 
-	mu       sync.Mutex
-	segments []*segment
-	bytes    int
-	window   window
+	mu         sync.Mutex
+	segments   []*segment
+	bytes      int
+	window     window
+	delivering bool // Some goroutine is, and no other may.
 }
 
 // segment is one read from the sender. Without data it is the end of the stream.
@@ -73,28 +79,40 @@ type segment struct {
 
 func (c *connection) newFlow(from, to end) *flow {
 	from.socket.SetReadBuffer(2 * from.up.segmentBytes())
-	return &flow{connection: c, from: from, to: to, arrived: make(chan struct{}, 1), removed: make(chan struct{}, 1)}
+	f := &flow{connection: c, from: from, to: to, removed: make(chan struct{}, 1), ended: make(chan struct{})}
+	f.source, _ = from.socket.SyscallConn() // It fails only without a socket.
+	f.sink, _ = to.socket.SyscallConn()
+	return f
 }
 
 // send takes bytes from the sender as fast as its window allows.
 func (f *flow) send() {
-	var paced time.Time
-	for size := idleBytes; f.awaitRoom(); {
-		buffer := pool.Get(min(size, f.windowSize()))
-		count, err := f.from.socket.Read(buffer)
-		f.transmit(f.push(buffer[:count]))
-		if err != nil {
+	for paced := (time.Time{}); f.awaitRoom(); {
+		data := f.read(min(f.from.up.segmentBytes(), f.windowSize()))
+		f.transmit(f.push(data))
+		if len(data) == 0 {
 			if f.closed.Add(1) == 2 && f.path().cut {
 				f.hangUp() // Both have given up, so there is nobody left to tell.
 			}
 			return
 		}
-		if size = idleBytes; count == len(buffer) {
-			size = f.from.up.segmentBytes()
-		}
-		paced = later(paced, time.Now()).Add(f.from.up.duration(count) / overdrive)
+		paced = later(paced, time.Now()).Add(f.from.up.duration(len(data)) / overdrive)
 		sleep(f.ctx, time.Until(paced)-slack)
 	}
+}
+
+// read returns nothing at the end of the stream. It holds no buffer while it waits, since many thousands of flows do.
+func (f *flow) read(most int) (data []byte) {
+	_ = f.source.Read(func(socket uintptr) bool {
+		buffer := pool.Get(most)
+		count, err := unix.Read(int(socket), buffer)
+		if data = buffer[:max(0, count)]; count < most/2 {
+			data = append(pool.Get(len(data))[:0], data...)
+			pool.Put(buffer)
+		}
+		return err != unix.EAGAIN
+	})
+	return data
 }
 
 func (f *flow) path() path { return f.emulator.path(f.from.host, f.to.host) }
@@ -108,7 +126,7 @@ func (f *flow) transmit(s *segment) {
 		return
 	}
 	arrival := departure.Add(f.path().transit(bytes))
-	time.AfterFunc(time.Until(arrival), func() {
+	f.to.agenda.at(arrival, func() {
 		// On an idle downlink the bytes came in while the last were still being sent.
 		ready := later(arrival, time.Now().Add(-slack)).Add(-f.to.down.duration(bytes))
 		if due, ok := f.to.down.enqueue(ready, bytes); ok {
@@ -126,41 +144,70 @@ func (f *flow) drop(s *segment) {
 	defer f.mu.Unlock()
 	f.window.shrink(time.Now(), f.bytes, roundTrip)
 	if f.ctx.Err() == nil {
-		time.AfterFunc(recovery(len(s.data), roundTrip)<<min(s.drops, 6), func() { f.transmit(s) })
+		f.to.agenda.at(time.Now().Add(recovery(len(s.data), roundTrip)<<min(s.drops, 6)), func() { f.transmit(s) })
 		s.drops++
 	}
 }
 
-// deliver hands each segment to the receiver when it is due, in the order of the stream.
+// deliver hands the receiver the segments that are due, in the order of the stream. If that takes waiting, another goroutine does it.
 func (f *flow) deliver() {
-	for {
-		s, ok := f.awaitFirst()
-		if !ok || !sleep(f.ctx, time.Until(s.due)) || !f.awaitPath() {
-			return
+	for due := f.claim(); len(due) > 0; due = f.claim() {
+		count, isEnd := len(due), len(due[0]) == 0
+		if !isEnd && !f.path().cut {
+			due = f.writeSome(due)
 		}
-		if len(s.data) == 0 {
-			f.to.socket.CloseWrite()
-			return
+		if len(due) == 0 {
+			f.pop(count)
+			continue
 		}
-		due := f.allDue()
-		count := len(due)
-		due.WriteTo(f.to.socket) // If the receiver has gone, the opposite flow says so.
-		f.pop(count)
+		f.emulator.wg.Go(func() {
+			switch {
+			case !f.awaitPath():
+			case isEnd:
+				f.to.socket.CloseWrite()
+				close(f.ended)
+			default:
+				due.WriteTo(f.to.socket) // If the receiver has gone, the opposite flow says so.
+				f.pop(count)
+				f.deliver()
+			}
+		})
+		return
 	}
 }
 
-// allDue returns the bytes of the first segment, and of those behind it that are due too.
-func (f *flow) allDue() net.Buffers {
+// claim returns the bytes of the first segments that are due, or the end of the stream by itself. It then returns nothing until [flow.pop].
+func (f *flow) claim() (due net.Buffers) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	due, now := net.Buffers{f.segments[0].data}, time.Now()
-	for _, s := range f.segments[1:] {
-		if len(s.data) == 0 || s.due.IsZero() || s.due.After(now) {
+	if f.delivering {
+		return nil
+	}
+	now := time.Now()
+	for _, s := range f.segments {
+		if s.due.IsZero() || s.due.After(now) || len(s.data) == 0 && len(due) > 0 {
 			break
 		}
 		due = append(due, s.data)
 	}
+	f.delivering = len(due) > 0
 	return due
+}
+
+// writeSome returns what the receiver's socket does not take at once.
+func (f *flow) writeSome(data net.Buffers) net.Buffers {
+	var written int
+	_ = f.sink.Write(func(socket uintptr) bool {
+		written, _ = unix.Writev(int(socket), data)
+		return true
+	})
+	for ; len(data) > 0 && written >= len(data[0]); data = data[1:] {
+		written -= len(data[0])
+	}
+	if written > 0 {
+		data[0] = data[0][written:]
+	}
+	return data
 }
 
 // awaitPath retransmits into a partition at ever longer intervals. As with TCP,
@@ -186,9 +233,9 @@ func (f *flow) push(data []byte) *segment {
 
 func (f *flow) arrive(s *segment, due time.Time) {
 	f.mu.Lock()
-	defer f.mu.Unlock()
 	s.due = due
-	signal(f.arrived)
+	f.mu.Unlock()
+	f.to.agenda.at(later(due, time.Now()), f.deliver) // after the other arrivals that are due, so that they share a write
 }
 
 func (f *flow) windowSize() int {
@@ -205,43 +252,28 @@ func (f *flow) pop(count int) {
 		pool.Put(s.data)
 	}
 	clear(f.segments[:count])
-	f.segments = f.segments[count:]
+	f.segments, f.delivering = f.segments[count:], false
 	signal(f.removed)
 }
 
-func (f *flow) awaitFirst() (first *segment, ok bool) {
-	ok = f.await(f.arrived, func() bool {
-		if len(f.segments) > 0 {
-			first = f.segments[0]
-		}
-		return first != nil && !first.due.IsZero()
-	})
-	return first, ok
-}
-
+// awaitRoom reports whether the sender may go on before the connection breaks.
 func (f *flow) awaitRoom() bool {
-	return f.await(f.removed, func() bool {
-		now := time.Now()
-		stuck := f.bytes >= backlogBytes && !f.segments[0].due.IsZero() && now.Sub(f.segments[0].due) >= backlogTime
-		return !stuck && f.bytes < f.window.size(now)
-	})
-}
-
-// await reports whether ready, which runs under the lock, came true before the connection broke.
-func (f *flow) await(changed chan struct{}, ready func() bool) bool {
-	for {
-		f.mu.Lock()
-		done := ready()
-		f.mu.Unlock()
-		if done {
-			return true
-		}
+	for !f.hasRoom() {
 		select {
-		case <-changed:
+		case <-f.removed:
 		case <-f.ctx.Done():
 			return false
 		}
 	}
+	return true
+}
+
+func (f *flow) hasRoom() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	stuck := f.bytes >= backlogBytes && !f.segments[0].due.IsZero() && now.Sub(f.segments[0].due) >= backlogTime
+	return !stuck && f.bytes < f.window.size(now)
 }
 
 func signal(c chan struct{}) {
