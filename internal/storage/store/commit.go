@@ -98,6 +98,7 @@ func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
 		s.lastHeaders.add(b.Header())
 	}
 	s.current.Store(&next)
+	_ = s.reclaim(places) // The blocks are committed all the same, and the fuse fails the next call.
 	s.staged.reset(next.Staging)
 	return nil
 }

@@ -9,3 +9,5 @@ import (
 )
 
 func openDirect(vfs.File) *os.File { return nil }
+
+func punchHole(vfs.File, int64, int64) {}
