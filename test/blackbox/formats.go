@@ -6,12 +6,14 @@ package main
 
 import (
 	"bytes"
+	"compress/flate"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"io"
 	"maps"
 	"math/bits"
 	"slices"
@@ -308,7 +310,7 @@ func witnessed(log []byte) (all []Statement) {
 	const preamble, frameHead, entryHead, kind, size = 16, 12, 5, 5, 112
 	u32 := binary.BigEndian.Uint32
 	for log = log[min(preamble, len(log)):]; len(log) >= frameHead && len(log) >= frameHead+int(u32(log)); log = log[frameHead+u32(log):] {
-		for e := log[frameHead:][:u32(log)]; len(e) >= entryHead && len(e) >= entryHead+int(u32(e[1:])); e = e[entryHead+u32(e[1:]):] {
+		for e := inflated(log[frameHead:][:u32(log)]); len(e) >= entryHead && len(e) >= entryHead+int(u32(e[1:])); e = e[entryHead+u32(e[1:]):] {
 			b, era := e[entryHead:][:u32(e[1:])], uint64(0)
 			if e[0] == kind && len(b) == size+8 {
 				b, era = slices.Concat(b[:14], b[22:]), binary.BigEndian.Uint64(b[14:])
@@ -320,6 +322,14 @@ func witnessed(log []byte) (all []Statement) {
 		}
 	}
 	return all
+}
+
+// inflated returns the entries of a frame. Of a damaged one it returns those before the damage.
+func inflated(frame []byte) []byte {
+	if rest, packed := bytes.CutPrefix(frame, []byte{0x80}); packed {
+		frame, _ = io.ReadAll(flate.NewReader(bytes.NewReader(rest)))
+	}
+	return frame
 }
 
 func manifestSize(ns string, pieces int) int {

@@ -57,7 +57,7 @@ func (l *local) keep(r *record, entries []entry) error {
 		r.replacesLog, l.summarised = false, int64(len(summary))
 		return l.log.Rewrite(summary)
 	}
-	return l.log.Append(encodeFrame(entries))
+	return l.log.Append(packFrame(entries))
 }
 
 func (l *local) damaged() bool { return l.log.Damaged() }

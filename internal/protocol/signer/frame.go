@@ -70,7 +70,7 @@ func (e entry) encode() (kind byte, body []byte) {
 
 func decodeFrames(frames [][]byte) (all []entry, err error) {
 	for _, frame := range frames {
-		entries, err := decodeFrame(frame)
+		entries, err := unpackFrame(frame)
 		if err != nil {
 			// The log has checked the frame, so these are the bytes that were written.
 			return nil, diskerr.Explain(fmt.Errorf("%w of the signing record: %w", diskerr.ErrFormat, err))
