@@ -10,8 +10,8 @@ MODULES := $(patsubst %/go.mod,%,$(shell $(FILES) '*/go.mod'))
 # Those that are most sensitive to load come first, while the machine is quiet, and then the longest.
 LANES := prepare:0 \
 	chaos:6 flood:3 sieges:4 serial:4 soak:3 processes:8 scripts:4 \
-	raced-processes:6 raced-sieges:4 store:4 raced-store:6 regions:2 $(MODULES:%=module/%:4) tagged:4 sockets:6 \
-	raced:6 checker:4 planted:8 seeds:6 raced-seeds:6 attacks-120:4 lint:4 short:2 smaller:2 attacks:2
+	raced-processes:6 raced-sieges:4 store:4 raced-store:6 regions:2 raced-seeds:6 $(MODULES:%=module/%:4) tagged:4 raced:6 \
+	seeds:6 checker:4 sockets:6 short:2 lint:4 planted:8 attacks-120:4 smaller:2 attacks:2
 
 .PHONY: build release test rollup blackbox mutants install $(filter-out module/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
 
