@@ -8,6 +8,7 @@ parse_job() {
 	local region='--cut tokyo --outage 90s --outage-at 2s' outage='--outage 60s --outage-at 5s'
 	local americas="$outage --cut us-east,us-west"
 	local gone="--kill-validators $((validators / 10)) --kill-followers $((followers / 10)) --kill-at 0s"
+	local third="--rate 4.2 --kill-validators $faulty --kill-at 2s"
 	pace=steady drain=6 flags='' cubic_alone=''
 	case $scenario in
 	steady) ;;
@@ -21,13 +22,18 @@ parse_job() {
 	f3) usual=120 drain=10 flags=$americas ;;
 	f3gone) usual=120 drain=10 flags="$americas $gone" ;;
 	f3frozen) usual=120 drain=10 flags=$outage ;;
-	f4) usual=75 drain=12 flags="--rate 4.2 --kill-validators $faulty --kill-at 2s" ;;
+	f4) usual=75 drain=12 flags=$third ;;
 	f5) flags=$loss ;;
 	f5eager) pace=eager flags=$loss ;;
 	flood) drain=12 flags="--flooding-validators $faulty" ;;
 	stay) drain=12 flags="--flooding-validators $faulty --flooders-stay" ;;
 	h1) usual=300 drain=30 flags="--flooding-validators $faulty --flooding-followers 5" ;;
 	h1stay) usual=300 drain=30 flags="--flooding-validators $faulty --flooding-followers 5 --flooders-stay" ;;
+	w2) pace=eager usual=85 drain=12 flags=$third ;;
+	w2loss) pace=eager usual=85 drain=12 flags="$third $loss" ;;
+	w3) pace=eager drain=10 flags='--proposer-fault freeze --fault-every 10s' ;;
+	w4) pace=eager drain=12 flags="--flooding-validators $faulty --flooding-followers 5" ;;
+	w5) pace=eager usual=110 drain=10 flags=$americas ;;
 	a1) pace=eager usual=45 drain=12 flags=$harbor ;;
 	a2) pace=eager usual=70 drain=12 flags="$harbor --burst double,small,spike --burst-at 10s" ;;
 	a3) pace=eager usual=45 drain=12 flags="$harbor --rolling 2s --clients" ;;

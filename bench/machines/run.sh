@@ -14,7 +14,12 @@ net=$work/net allowed=/proc/sys/net/ipv4/tcp_allowed_congestion_control
 
 sleep_until() { while ((EPOCHSECONDS < $1)); do sleep 0.1; done; }
 
-unpack() { rm -rf "$net" && tar -C "$work" -xJf "$kit/nets/$build-$layout-$pace.txz"; }
+# Jobs share a genesis and keys. A validator that found an earlier job's mark would wait for that job's blocks.
+RUNTIME_DIRECTORY=$(mktemp -dp /dev/shm)
+export RUNTIME_DIRECTORY
+trap 'rm -rf "$RUNTIME_DIRECTORY"' EXIT
+
+unpack() { rm -rf "$net" "${RUNTIME_DIRECTORY:?}"/* && tar -C "$work" -xJf "$kit/nets/$build-$layout-$pace.txz"; }
 
 # without_bbr makes the nodes run as they do on a stock Linux, where only root may choose BBR.
 without_bbr() {
