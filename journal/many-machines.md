@@ -10,3 +10,41 @@ One machine runs Harbor's load among 16 validators and 10 followers, and is shor
 4. What are W1, W2, W4 and W5 over real TCP with packets of 1,500 bytes?
 
 The first three need 120 machines for the validators, and few followers. A trial among 15 machines comes first, since the scripts have never played Harbor.
+
+## The machines
+
+Each node has a VM of an AMD EPYC, but for Tidewater's followers, which are eight to a VM. Tunnels on the VMs' own cores emulate the five regions' round trips and the links' speed, and took about as much CPU as the nodes. A round trip within a region takes 2 ms. The VMs' speeds differ by up to a factor of two. Posts are signed, and the disks are real.
+
+| Network | Validators | Followers | Cores a VM | Links | MTU |
+|---|---|---|---|---|---|
+| Trial | 10 | 5 | 4 | 1 Gbit/s | 60,000 |
+| Harbor | 120 | 20 | 4 | 1 Gbit/s | 60,000 |
+| Tidewater | 120 | 400 | 2 | 100 Mbit/s | 1,500 |
+
+## The first answers
+
+Each row is one short run, so these are leads and not results. Times are in seconds. For small posts the figure is a p99, and for the others the longest wait.
+
+| `7d367a10` | Small | Batch | Payload | A validator's ns a byte |
+|---|---|---|---|---|
+| Trial, healthy | 0.84 | 1.19 | 1.96 | 15.4 |
+| Trial, the large rollup's node freezes | 2.25 | **3.29** | 3.89 | |
+| Trial, a region is silent for 15 s | 1.96 | 2.16 | 4.87 | |
+| Harbor, healthy | 0.94 | **1.78** | **7.80** | 17.9 |
+| Harbor, the 6 s after 39 validators die | 1.69 | 2.00 | **9.71** | |
+| Harbor, while they stay dead | 1.44 | 1.76 | **6.38** | |
+
+- **The guess about messages was wrong.** Twelve times the validators cost a sixth more CPU, and the machines were two thirds idle.
+- **Payloads waited 6 s in the mean among 120, and 1.1 s among ten.** Nearly all of that was before a proposer dealt their pieces. The sessions between regions had receive windows of 250 to 900 kB: an origin sends bulk to each proposer only once in 120 heights.
+- **Saturation collapsed the followers** of the trial: 119 ns a byte, 1.3 GB, and 13 s without a block.
+- **A payload's read took 2 to 5 s.** On several machines the load generator reads from another region across the network, so that figure holds a transfer of up to 16 MiB over a round trip of up to 227 ms.
+- **The second job of the trial stalled, and rightly.** It had the first job's genesis and keys, so each validator found a mark of blocks that its home lacked. Each job now has a folder of its own for marks.
+
+| `46252a48`, Tidewater | Posts | p50 | Longest | |
+|---|---|---|---|---|
+| W1, healthy | 182 | 0.62 | 1.48 | Of a mean of 0.67, the way to the proposer took 0.20, and the votes 0.34 |
+| W2, 39 dead and 1% loss | 195 | 0.96 | 2.27 | |
+| W4, 39 validators and 5 followers flood | 131 | 1.43 | **10.2** | The ten slowest were due within 11 s of the flood's start, and nine took over 2 s to reach an honest validator |
+| W5, a minute without a quorum | 334 | | | Waits were normal 14.5 s after the heal |
+
+A validator took at most 107 MB and a follower 58. In the healthy run a validator wrote 1.59 bytes for each byte of blobs.
