@@ -48,3 +48,5 @@ Each row is one short run, so these are leads and not results. Times are in seco
 | W5, a minute without a quorum | 334 | | | Waits were normal 14.5 s after the heal |
 
 A validator took at most 107 MB and a follower 58. In the healthy run a validator wrote 1.59 bytes for each byte of blobs.
+
+The traces of four of W4's slow posts show no honest validator holding them for 2.9 to 9.0 s. That fits followers whose three standbys all flood, as one in 27 must. A follower notices after four blocks, and then replaces one standby in 5 s. The median misses too, so quicker replacement alone would not meet the target. It was not tried.
