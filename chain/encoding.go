@@ -114,7 +114,15 @@ func appendParts(b []byte, parts ...[]byte) []byte {
 
 // decodeParts is the inverse of [appendParts]. The result refers to data.
 func decodeParts(data []byte, what string, count int) ([][]byte, error) {
-	return decode(data, what, func(r *reader) [][]byte {
-		return readList(r, count, func(r *reader) []byte { return r.bytes(int(min(r.uint32(), uint32(len(r.rest)+1)))) })
+	return decode(data, what, func(r *reader) [][]byte { return readList(r, count, (*reader).part) })
+}
+
+func (r *reader) part() []byte { return r.bytes(int(min(r.uint32(), uint32(len(r.rest)+1)))) }
+
+func readParts[T any](r *reader, count int, decode func([]byte) (T, error)) []T {
+	return readList(r, count, func(r *reader) T {
+		value, err := decode(r.part())
+		r.require(err == nil)
+		return value
 	})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // A client begins with the first charter, and learns each later one from the block that announces it. Its [chain.Genesis] keeps them.
-// To keep them across runs, save [chain.Genesis.LinksAfter] and give them to [chain.Genesis.Learn] at the next start.
+// [Config.Checkpoint] keeps them across runs.
 
 // Charter is a [chain.Charter] in JSON.
 type Charter struct {
@@ -149,6 +149,7 @@ func (n Node) Links(ctx context.Context, after uint64) (links []chain.Link, _ er
 
 // learnFrom has the genesis learn all the charters that a node can prove.
 func (c *Client) learnFrom(ctx context.Context, n Node) error {
+	defer c.checkpoint.keep()
 	for {
 		after := c.genesis.NewestCharter().Number
 		links, err := n.Links(ctx, after)
@@ -192,9 +193,24 @@ func (c *Client) prepareFor(ctx context.Context, n Node, b Block) error {
 	if err := c.genesis.CharterAt(b.Height).CheckVersion(); err != nil {
 		return err
 	}
-	if b.Certificate.Era <= c.calendar.ordered() {
+	switch era := b.Certificate.Era; {
+	case era > c.calendar.ordered():
+		if err := c.obeyOrderOf(ctx, n, b); err != nil {
+			return err
+		}
+	case c.calendar.isOnlyTold(era) && c.genesis.CharterBefore(era) == c.genesis.NewestCharter() && (!isKnown() || c.genesis.IsRetired(b.Height)):
+		_ = c.obeyOrderOf(ctx, n, b) // It may have voided a charter that was kept.
+	default:
 		return nil
 	}
+	if !isKnown() {
+		_ = c.learnFrom(ctx, n)
+	}
+	return nil
+}
+
+// obeyOrderOf gets the signed order that began a block's era, or a later one.
+func (c *Client) obeyOrderOf(ctx context.Context, n Node, b Block) error {
 	status, err := n.Status(ctx)
 	if err != nil {
 		return err
@@ -207,9 +223,7 @@ func (c *Client) prepareFor(ctx context.Context, n Node, b Block) error {
 			"if the operator has settled a fork without signing, name the order in Config.Era (--settled-through)", b.Height, b.Certificate.Era)
 	}
 	c.genesis.Obey(status.Order)
-	if c.calendar.order(status.Order.Era); !isKnown() {
-		_ = c.learnFrom(ctx, n)
-	}
+	c.calendar.order(status.Order.Era)
 	return nil
 }
 
@@ -218,6 +232,13 @@ func (c *calendar) ordered() chain.Era {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return max(c.told, c.signed)
+}
+
+// isOnlyTold reports whether no order of an era has been verified.
+func (c *calendar) isOnlyTold(era chain.Era) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return era > c.signed
 }
 
 func (c *calendar) order(era chain.Era) {

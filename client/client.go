@@ -42,7 +42,10 @@ import (
 // Config says which chain to believe and where to ask.
 type Config struct {
 	Genesis *chain.Genesis
-	Nodes   []string // URLs, nearest first
+	// Checkpoint is a file in which the client keeps the charters that it learns, so that no later run believes validators that have retired.
+	// Several processes may share it. If it is empty, each run begins with what Genesis knows.
+	Checkpoint string
+	Nodes      []string // URLs, nearest first
 	// Archives are URLs of further nodes, or of some in Nodes, that keep blobs past the window.
 	// [ErrExpired] waits until they have refused, whatever they have said of themselves.
 	// One that is not in Nodes is only read from: it gets no post, and no token.
@@ -70,6 +73,7 @@ type Client struct {
 	allowStale    bool
 	time          chainTime
 	calendar      calendar
+	checkpoint    checkpoint
 	tries         tries
 	briefs        briefs
 	writes        sync.Map      // the namespaces in which a node has said that the key may write
@@ -90,7 +94,7 @@ func New(cfg Config) (*Client, error) {
 	c := &Client{genesis: cfg.Genesis, key: cfg.Key, allowStale: cfg.AllowStale, entries: len(cfg.Nodes), awaitsArchive: cfg.AwaitsArchive, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
 	urls, errNodes := parseURLs(cfg.Nodes)
 	archives, errArchives := parseURLs(cfg.Archives)
-	if err := errors.Join(errNodes, errArchives); err != nil {
+	if err := errors.Join(errNodes, errArchives, c.checkpoint.open(cfg.Checkpoint, cfg.Genesis)); err != nil {
 		return nil, err
 	}
 	for _, archive := range archives {

@@ -178,6 +178,7 @@ func (c *Client) verify(ctx context.Context, n Node, block Block, v view, height
 	verified, err := block.verifyAs(c.genesis, v)
 	if err == nil {
 		c.calendar.learn(verified.Certified)
+		c.checkpoint.keep()
 	}
 	return verified, err
 }

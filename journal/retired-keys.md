@@ -27,3 +27,16 @@ So it gets those headers twice, and a node that is a few blocks behind at a boun
 **Headers of version 0** name only their parents. After a migrated chain's first change of the charter, a client that reads a block from before the migration fetches every header from the migration down to it, once for each process and charter.
 
 **What it does not cover.** Whoever does not know that the later charter has begun, and hears no honest node. `client.Block.Verify` has no node to ask, and checks the certificate alone.
+
+## Where a client keeps its charters
+
+In one file, replaced whole, which exists only once the chain has a second charter. A writer first reads it again, so that a process which knows less does not undo another's.
+
+| Place for the commands | Verdict |
+|---|---|
+| The folder `charters/` beside the genesis, which they already read | A node reads it too. One command run by root in a node's home would leave files that the node cannot read. Its code also needs Pebble's file system, which package `client` must not import |
+| The user's configuration folder | A service often has none, and it does not travel with the genesis |
+| **A file beside the genesis, named by its hash** | Chosen. A new test network in the same folder gets another |
+
+A damaged file is an error, since going on without it would silently trust retired keys again. A failed write is a warning, since no answer of that run depends on it.
+Package `client` writes no file unless it is given a path.

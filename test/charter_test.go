@@ -235,6 +235,9 @@ func TestValidatorsReplaceALostOperatorsKeyWhileAProxyServes(t *testing.T) {
 		t.Fatalf("the old key proposes: %s", out)
 	}
 	a.run(v[0], "namespace", "set", "late", "--share", "1", "--writer", heir.Public().String(), "--operator-key", a.operator)
+	if kept, _ := filepath.Glob(filepath.Join(filepath.Dir(string(v[0].Dir)), "*.checkpoint")); len(kept) != 1 {
+		t.Errorf("beside the genesis, the clients have kept %q", kept)
+	}
 	a.run(v[0], "charter", "show", "--checkpoint")
 	newcomer := a.enrol("newcomer")
 	n.Start(newcomer)

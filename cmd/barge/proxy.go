@@ -45,6 +45,7 @@ It trusts only the genesis, moves among the nodes that it is given, and keeps th
 namespaces' blobs in an archive after the chain has pruned them.
 
 It runs in the foreground, logs to standard error, and is safe to kill.
+It keeps the chain's charters in a file beside the genesis, or in $BARGE_CHECKPOINT.
 Without --key it posts with the nodes' token in $BARGE_TOKEN, if that is set.
 A bucket's keys are $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, or are in the
 file that $AWS_SHARED_CREDENTIALS_FILE names.`,
@@ -111,6 +112,7 @@ func (f *proxyFlags) config(log *slog.Logger) (cfg proxy.Config, err error) {
 	if cfg.Client.Genesis, err = home.ReadGenesis(f.genesis); err != nil {
 		return cfg, err
 	}
+	cfg.Client.Checkpoint = f.checkpoint(cfg.Client.Genesis)
 	if cfg.Client.Key, err = f.loadKey(); err != nil {
 		return cfg, err
 	}

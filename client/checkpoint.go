@@ -1,0 +1,95 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// checkpoint is the file of [Config.Checkpoint].
+type checkpoint struct {
+	path    string
+	genesis *chain.Genesis
+
+	mu    sync.Mutex
+	saved knowledge
+}
+
+// knowledge changes whenever a [chain.Checkpoint] would.
+type knowledge struct {
+	newest, begun *chain.Charter
+	expiry        chain.Proof
+}
+
+func knowledgeOf(g *chain.Genesis) knowledge {
+	return knowledge{g.NewestCharter(), g.CharterBegun(), g.LastExpiry().Proof()}
+}
+
+// open has the genesis learn what the file holds, if there is one.
+func (c *checkpoint) open(path string, g *chain.Genesis) error {
+	if c.path, c.genesis = path, g; path == "" {
+		return nil
+	}
+	if err := c.recall(); err != nil {
+		return fmt.Errorf("cannot use the checkpoint %s; get a copy from somebody you trust, or remove it: %w", path, err)
+	}
+	c.saved = knowledgeOf(g)
+	return nil
+}
+
+func (c *checkpoint) recall() error {
+	data, err := os.ReadFile(c.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	kept, err := chain.DecodeCheckpoint(data)
+	if err != nil {
+		return err
+	}
+	return c.genesis.Recall(kept)
+}
+
+// keep writes the file if the genesis has learned something. A failure makes no answer of this run wrong, so it is only logged.
+func (c *checkpoint) keep() {
+	if c.path == "" {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if knowledgeOf(c.genesis) == c.saved {
+		return
+	}
+	_ = c.recall() // Another process may know more. A damaged file is replaced.
+	c.saved = knowledgeOf(c.genesis)
+	if err := replaceFile(c.path, c.genesis.Checkpoint().Append(nil)); err != nil {
+		slog.Warn("cannot keep the newest charter, so retired validators could mislead the next run", "checkpoint", c.path, "error", err)
+	}
+}
+
+// replaceFile leaves the old contents or the new ones after a crash, and beside other writers.
+func replaceFile(path string, data []byte) error {
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	draft, err := os.CreateTemp(folder.Name(), filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	_, err = draft.Write(data)
+	if err := cmp.Or(err, draft.Chmod(0o644), draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	return cmp.Or(os.Rename(draft.Name(), path), folder.Sync())
+}
