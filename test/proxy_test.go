@@ -5,6 +5,7 @@ package test
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -166,6 +167,44 @@ func BenchmarkProxyLoad(b *testing.B) {
 			b.ReportMetric(0, "ns/op")
 		})
 	}
+}
+
+// BenchmarkProxyHarbor offers Harbor's large rollup for 30 s: 20 MB/s in frames of 1 to 16 MiB, each read back at once.
+func BenchmarkProxyHarbor(b *testing.B) {
+	const rate, length = 20e6, 30 * time.Second
+	n := harness.Start(b, harness.Size(1, 1), func(o *devnet.Options) {
+		o.BlockInterval, o.Pace, o.MaxBlobs, o.BlockBytes = time.Second, chain.Eager, 4096, 64<<20
+	})
+	p, _ := startProxy(b, n, false)
+	var putters sync.WaitGroup
+	var mu sync.Mutex
+	var waits []time.Duration
+	began, offered := time.Now(), 0
+	for due := began; due.Sub(began) < length; due = began.Add(time.Duration(float64(offered) / rate * float64(time.Second))) {
+		frame := harness.RandomBytes(1<<20 + rand.IntN(15<<20))
+		offered += len(frame)
+		time.Sleep(time.Until(due))
+		putters.Go(func() {
+			path, err := harness.Put(p, "rollup", frame)
+			mu.Lock()
+			waits = append(waits, time.Since(due))
+			if mu.Unlock(); err == nil {
+				err = wantFrame(p, path, frame)
+			}
+			if err != nil {
+				b.Error(err)
+			}
+		})
+	}
+	putters.Wait()
+	b.ReportMetric(float64(offered)/1e6/max(length, time.Since(began)).Seconds(), "put-MB/s")
+	began = time.Now()
+	waitArchived(n, p, 1, n.Status(n.Followers[0]).Height)
+	b.ReportMetric(time.Since(began).Seconds(), "archive-lag-s")
+	b.ReportMetric(slices.Max(waits).Seconds(), "slowest-put-s")
+	b.ReportMetric(p.PeakMemory()/1e6, "peak-MB")
+	b.ReportMetric(n.Metric(p, "process_cpu_seconds_total"), "cpu-s")
+	b.ReportMetric(0, "ns/op")
 }
 
 // BenchmarkProxyFailover times a put, and a get of a frame that is not yet archived, just after the proxy's first node has failed.
