@@ -12,7 +12,7 @@
 // Two things cannot be proved, and are taken on the nodes' word: that an answer
 // is the newest, and that there is no answer. A refusal such as [ErrNotFound] is
 // returned only when every node was asked, none did better, and more than half agree.
-// [ErrExpired] also waits for each node that may be an archive, as any may that does not answer at all.
+// [ErrExpired] also waits for each node that is known as an archive. While any other node is silent, the error is an [ExpiredElsewhere].
 // The latest block, the registry and a receipt from before the retry window are as new as the newest among more than half of the nodes.
 //
 // A block, a blob by its place, a receipt and the registry also need a [Testimony] from the last ten seconds: a quorum of validators
@@ -50,7 +50,7 @@ type Config struct {
 	// [ErrExpired] waits until they have refused, whatever they have said of themselves.
 	// One that is not in Nodes is only read from: it gets no post, and no token.
 	Archives []string
-	// AwaitsArchive, if not nil, is called once in a request that would end with [ErrExpired] but for a node that may be an archive.
+	// AwaitsArchive, if not nil, is called once in a request that would end with [ErrExpired] but for a node that is known as an archive.
 	AwaitsArchive func(url string)
 	// Era, if the operator has ever given blocks up, is the number of the last such order: fork.settled_through.
 	// A client believes blocks of a later era only with the operator's signed order, which it gets from the nodes.
@@ -104,7 +104,7 @@ func New(cfg Config) (*Client, error) {
 		c.archives = append(c.archives, slices.Index(urls, archive))
 	}
 	for i, node := range urls {
-		c.nodes = append(c.nodes, Node{URL: node, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), saidWindow: new(atomic.Pointer[time.Time]), footholds: new(footholds)})
+		c.nodes = append(c.nodes, Node{URL: node, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), keeps: new(atomic.Pointer[keeping]), footholds: new(footholds)})
 		if i < c.entries {
 			c.nodes[i].Token = cfg.Token
 		}

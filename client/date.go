@@ -38,8 +38,7 @@ type calendar struct {
 	renewedAt time.Time     // when [Client.freshen] last asked one node for the next
 	changed   chan struct{} // is closed and replaced when setAt, wantedAt, asked, testified or demanded changes
 
-	keepers    int                // how many calls are in [Client.keepCalendar]
-	stopAsking context.CancelFunc // ends the asking that they share
+	keepers errand // the calls in [Client.keepCalendar]
 }
 
 // asked says when a node was last asked for its last block.
@@ -182,31 +181,13 @@ func (c *calendar) standingOf(began time.Time) (_ standing, changed <-chan struc
 	}, c.changed
 }
 
-// join counts a call among the keepers. The first gets the context for the asking, which lasts until all have left.
-func (c *calendar) join(ctx context.Context) (asking context.Context, isFirst bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.keepers++; c.keepers == 1 {
-		asking, c.stopAsking = context.WithCancel(context.WithoutCancel(ctx))
-	}
-	return asking, c.keepers == 1
-}
-
-func (c *calendar) leave() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.keepers--; c.keepers == 0 {
-		c.stopAsking()
-	}
-}
-
 // keepCalendar has the nodes asked whenever that is due, until ctx ends. All calls that are under way share the asking,
 // and it ends only with the last of them: a node may need longer to answer than any one call has left.
 func (c *Client) keepCalendar(ctx context.Context) {
 	if ctx.Err() != nil {
 		return
 	}
-	if asking, isFirst := c.calendar.join(ctx); isFirst {
+	if asking, isFirst := c.calendar.keepers.join(ctx); isFirst {
 		for node := range c.nodes {
 			go c.keepTestifying(asking, node)
 			if len(c.nodes) > 1 { // The only node's word is in every block that it gives.
@@ -215,7 +196,7 @@ func (c *Client) keepCalendar(ctx context.Context) {
 		}
 	}
 	<-ctx.Done()
-	c.calendar.leave()
+	c.calendar.keepers.leave()
 }
 
 func (c *Client) keepAsking(ctx context.Context, node int) {

@@ -61,8 +61,10 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcomes := make(chan outcome[T])
+	looking, _ := c.watch.looking.join(context.Background())
+	defer c.watch.looking.leave()
 	call := &call{
-		client: c, blobs: blobs, began: time.Now(), next: int(c.preferred.Load()),
+		client: c, looking: looking, blobs: blobs, began: time.Now(), next: int(c.preferred.Load()),
 		candidates: make([]candidate, c.nodesFor(blobs)), failures: make([]error, c.nodesFor(blobs)),
 	}
 	if call.next >= len(call.candidates) {
@@ -70,7 +72,7 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 	}
 	attempts, lacks := 0, make([]atomic.Pointer[error], len(call.candidates))
 	for tick := time.Tick(minPause); ; {
-		for _, node := range call.due(ctx) {
+		for _, node := range call.due() {
 			lacks[node].Store(nil)
 			ctx := context.WithValue(ctx, lackKey{}, &lacks[node])
 			if attempts++; attempts > 1 && blobs > 0 {
@@ -120,9 +122,10 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 // call is one request on its way round the nodes. It relies on one node at a time, beginning with the preferred one.
 // It turns to the next when that fails, or when [Client.betterNode] finds against it, and then leaves the first attempt running.
 type call struct {
-	client *Client
-	blobs  int
-	began  time.Time
+	client  *Client
+	looking context.Context // for requests of the nodes' statuses
+	blobs   int
+	began   time.Time
 
 	candidates []candidate // by node
 	failures   []error     // the latest, by node
@@ -141,7 +144,7 @@ type candidate struct {
 }
 
 // due returns the nodes to make an attempt at now.
-func (c *call) due(ctx context.Context) (nodes []int) {
+func (c *call) due() (nodes []int) {
 	running, relies := 0, false
 	for i := range c.candidates {
 		candidate := &c.candidates[i]
@@ -149,7 +152,7 @@ func (c *call) due(ctx context.Context) (nodes []int) {
 			continue
 		}
 		if running++; !candidate.doubted {
-			if better, ok := c.client.betterNode(ctx, candidate.wait, c.blobs); ok {
+			if better, ok := c.client.betterNode(c.looking, candidate.wait, c.blobs); ok {
 				candidate.doubted, c.next = true, better
 			}
 		}
@@ -158,7 +161,7 @@ func (c *call) due(ctx context.Context) (nodes []int) {
 	wanted := !relies && running <= maxHedges
 	for i, first := 0, c.next; i < len(c.candidates); i++ {
 		node := (first + i) % len(c.candidates)
-		if c.candidates[node].wait == nil && (wanted || c.refused) && c.mayTry(ctx, node) {
+		if c.candidates[node].wait == nil && (wanted || c.refused) && c.mayTry(node) {
 			c.candidates[node].wait, c.candidates[node].doubted = c.client.newWait(node), false
 			nodes, wanted, c.next = append(nodes, node), false, node+1
 		}
@@ -169,13 +172,13 @@ func (c *call) due(ctx context.Context) (nodes []int) {
 
 // mayTry reports whether it is time to ask a node. A post is not sent again to one whose status says that it cannot
 // commit. That node keeps the post's place, and in an outage the uploads of all that wait would fill the client's link.
-func (c *call) mayTry(ctx context.Context, node int) bool {
+func (c *call) mayTry(node int) bool {
 	failure := c.failures[node]
 	if failure == nil || isFinal(failure) {
 		return failure == nil
 	}
 	if c.blobs > 0 && errors.Is(failure, ErrUnavailable) {
-		if s := c.client.look(ctx, node, 2*firstLookEvery); s.status.CannotCommit != "" && s.isRecent() {
+		if s := c.client.look(c.looking, node, 2*firstLookEvery); s.status.CannotCommit != "" && s.isRecent() {
 			return false
 		}
 	}
@@ -202,7 +205,7 @@ func (c *call) verdict(ctx context.Context) error {
 	}
 	failures := slices.Clone(c.failures)
 	for node, candidate := range c.candidates {
-		if failures[node] == nil && candidate.wait != nil && (c.blobs == 0 && candidate.wait.lagging || c.client.isFrozen(ctx, candidate.wait)) {
+		if failures[node] == nil && candidate.wait != nil && (c.blobs == 0 && candidate.wait.lagging || c.client.isFrozen(c.looking, candidate.wait)) {
 			failures[node] = errors.New("it does not answer")
 		}
 	}
@@ -210,12 +213,13 @@ func (c *call) verdict(ctx context.Context) error {
 	if c.isAboutToken(ctx, err) {
 		return c.unlessAnotherMayTake(err)
 	}
-	if node := c.awaitedArchive(); node >= 0 && errors.Is(err, ErrExpired) {
-		if tell := c.client.awaitsArchive; tell != nil && !c.hasTold {
-			c.hasTold = true
-			tell(c.client.publicURL(node))
-		}
-		return nil
+	if !errors.Is(err, ErrExpired) {
+		return err
+	}
+	awaited, err := c.client.judgeExpiry(err, c.began, func(node int) bool { return isFinal(c.failures[node]) })
+	if tell := c.client.awaitsArchive; err == nil && tell != nil && !c.hasTold {
+		c.hasTold = true
+		tell(awaited)
 	}
 	return err
 }
@@ -240,24 +244,6 @@ func (c *call) unlessAnotherMayTake(refusal error) error {
 		verdict = fmt.Errorf("%w: %s does not answer, and may take the post although the others say: %v", ErrUnavailable, c.client.publicURL(node), refusal)
 	}
 	return verdict
-}
-
-// awaitedArchive returns a node that may keep more than the window and has yet to refuse, or -1.
-// That a blob has expired is each node's own matter, so no other can speak for it.
-func (c *call) awaitedArchive() int {
-	for node, failure := range c.failures {
-		if !isFinal(failure) && c.client.mayBeArchive(node, c.began) {
-			return node
-		}
-	}
-	return -1
-}
-
-// mayBeArchive reports whether a node may keep more than the window. Only its own word since a call
-// began shows that it keeps no more, since it may have been made an archive after any earlier one.
-func (c *Client) mayBeArchive(node int, began time.Time) bool {
-	said := c.nodes[node].saidWindow.Load()
-	return said == nil || said.Before(began) || slices.Contains(c.archives, node)
 }
 
 // isFinal reports whether asking the same node again would get the same refusal.

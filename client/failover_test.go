@@ -19,7 +19,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -493,7 +492,11 @@ func readFromAPausedArchive(t *testing.T, isNamed bool) {
 		c := must(client.New(cfg))
 		time.Sleep(2 * n.Retention.Duration)
 		thaws = time.Now().Add(5 * time.Second)
-		if _, err := c.GetAt(ctx, r.Height, r.Index); err != nil {
+		_, err := c.GetAt(ctx, r.Height, r.Index)
+		for !isNamed && isExpiredButAt(archive.URL, err) {
+			_, err = c.GetAt(ctx, r.Height, r.Index)
+		}
+		if err != nil {
 			t.Error(err)
 		}
 	})
@@ -501,7 +504,7 @@ func readFromAPausedArchive(t *testing.T, isNamed bool) {
 
 func TestAPausedArchiveIsWaitedFor(t *testing.T) { readFromAPausedArchive(t, true) }
 
-func TestAPausedArchiveThatNobodyHasNamedIsWaitedFor(t *testing.T) {
+func TestAPausedArchiveThatNobodyHasNamedIsNotOutvoted(t *testing.T) {
 	readFromAPausedArchive(t, false)
 }
 
@@ -527,7 +530,7 @@ func TestANodeThatHasSaidThatItKeepsMoreIsWaitedForHoweverItFails(t *testing.T) 
 	}
 }
 
-func TestANodeThatHasBecomeAnArchiveUnseenIsWaitedFor(t *testing.T) {
+func TestANodeThatHasBecomeAnArchiveUnseenIsNotOutvoted(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		before, after := n.Add(), n.Add(func(c *api.Config) { c.Archive = true })
 		pauses := time.Now().Add(2 * n.Retention.Duration)
@@ -542,16 +545,42 @@ func TestANodeThatHasBecomeAnArchiveUnseenIsWaitedFor(t *testing.T) {
 		}, before, n.Add(), n.Add())
 		r := must(c.Post(ctx, "a", []byte("x")))
 		time.Sleep(time.Until(pauses))
-		if _, err := c.Get(ctx, r.Commitment); err != nil {
+		_, err := c.Get(ctx, r.Commitment)
+		for isExpiredButAt(before.URL, err) {
+			_, err = c.Get(ctx, r.Commitment)
+		}
+		if err != nil {
 			t.Error(err)
 		}
 	})
 }
 
-func TestAFollowThatWaitsForAPossibleArchiveSaysSoOnce(t *testing.T) {
+// isExpiredButAt reports whether an error names a node as the one that may still have a blob, and cannot be taken for "expired".
+func isExpiredButAt(url string, err error) bool {
+	e, ok := errors.AsType[*client.ExpiredElsewhere](err)
+	return ok && len(e.Silent) == 1 && e.Silent[0] == url && errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrExpired)
+}
+
+func TestASilentNodeHoldsUpNoFollowOfWhatHasExpired(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c := newTrio(n)
+		time.Sleep(2 * n.Retention.Duration)
+		c.replaceFirst(frozen)
+		began := time.Now()
+		for _, err := range c.Follow(ctx, "a", 1) {
+			if !isExpiredButAt(c.nodes[0].URL, err) || time.Since(began) >= 3*time.Second {
+				t.Errorf("after %v: %v", time.Since(began), err)
+			}
+		}
+	})
+}
+
+func TestAFollowThatWaitsForAnArchiveSaysSoOnce(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		var awaited []string
-		c := newTrio(n, func(cfg *client.Config) { cfg.AwaitsArchive = func(url string) { awaited = append(awaited, url) } })
+		c := newTrio(n, func(cfg *client.Config) {
+			cfg.Archives, cfg.AwaitsArchive = cfg.Nodes[:1], func(url string) { awaited = append(awaited, url) }
+		})
 		time.Sleep(2 * n.Retention.Duration)
 		c.replaceFirst(frozen)
 		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
@@ -600,9 +629,6 @@ func TestAPostThatIsMadeAgainSaysHowLongItHasWaited(t *testing.T) {
 }
 
 func TestANodeThatOnceServedWhatHadExpiredHoldsUpNoRefusal(t *testing.T) {
-	if known.Open(t, 161, "may be an archive") {
-		return
-	}
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		c := newTrio(n)
 		r := must(c.Post(ctx, "a", []byte("x")))
@@ -612,7 +638,7 @@ func TestANodeThatOnceServedWhatHadExpiredHoldsUpNoRefusal(t *testing.T) {
 		time.Sleep(2 * n.Retention.Duration)
 		c.replaceFirst(frozen)
 		began := time.Now()
-		if _, err := c.GetAt(ctx, r.Height, r.Index); !errors.Is(err, client.ErrExpired) || time.Since(began) >= 3*time.Second {
+		if _, err := c.GetAt(ctx, r.Height, r.Index); !isExpiredButAt(c.nodes[0].URL, err) || time.Since(began) >= 3*time.Second {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 	})

@@ -136,20 +136,22 @@ func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 }
 
 // surveyVerdict is [verdict] for a survey. "Expired" stands against a node that has answered, since it tells of a later
-// copy than that node's. But it waits for any other node that may be an archive, which would have that copy.
+// copy than that node's. But any other node may be an archive, and have that copy.
 func (c *Client) surveyVerdict(began time.Time, answered []bool, failures []error) error {
 	if !slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, ErrExpired) }) {
 		return verdict(failures)
 	}
 	failures = slices.Clone(failures)
-	for node, failure := range failures {
-		if !answered[node] && !isFinal(failure) && c.mayBeArchive(node, began) {
-			return nil
-		} else if answered[node] {
+	for node := range failures {
+		if answered[node] {
 			failures[node] = errors.New("its answer is not the last")
 		}
 	}
-	return verdict(failures)
+	err := verdict(failures)
+	if errors.Is(err, ErrExpired) {
+		_, err = c.judgeExpiry(err, began, func(node int) bool { return answered[node] || isFinal(failures[node]) })
+	}
+	return err
 }
 
 // poll asks a node until it answers or ctx ends. It goes on if a later answer might suffice.

@@ -39,8 +39,8 @@ type Node struct {
 	// Chain, if not zero, is the hash of the genesis that requests are meant for. A node of another chain refuses them.
 	Chain chain.Hash
 
-	saidWindow *atomic.Pointer[time.Time] // if not nil, is set to when an answer last had [KeepsWindow]
-	footholds  *footholds                 // nil outside a [Client]
+	keeps     *atomic.Pointer[keeping] // if not nil, is set by each answer that has [HeaderKeeps]
+	footholds *footholds               // nil outside a [Client]
 }
 
 // HeaderKeeps is in a node's answers, and says for how long it keeps blobs.
@@ -331,8 +331,8 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 	} else if err != nil {
 		return nil, err
 	}
-	if resp.Header.Get(HeaderKeeps) == KeepsWindow && n.saidWindow != nil {
-		n.saidWindow.Store(new(time.Now()))
+	if said := resp.Header.Get(HeaderKeeps); said != "" && n.keeps != nil {
+		n.keeps.Store(&keeping{said != KeepsWindow, time.Now()})
 	}
 	if t != nil {
 		resp.Body = t.meter(resp.Body)

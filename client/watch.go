@@ -35,6 +35,8 @@ const (
 //
 // Nothing in it is verified. It decides when one more node is asked, and when a frozen one is no longer waited for.
 type watch struct {
+	looking errand // One call times a look that another has begun.
+
 	mu        sync.Mutex
 	sightings []sighting // by node
 	saved     [][]saving // by node, the last one and those of the few seconds before it
@@ -78,7 +80,7 @@ func (c *Client) look(ctx context.Context, node int, every time.Duration) sighti
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			switch {
-			case ctx.Err() != nil: // The call has ended, which says nothing of the node.
+			case ctx.Err() != nil: // The calls have ended, which says nothing of the node.
 				s.pending = time.Time{}
 			case errors.Is(err, ErrOverloaded): // Nor does a limit on our reads.
 				*s = sighting{asked: s.pending}

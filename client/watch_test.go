@@ -285,3 +285,20 @@ func TestNoPostIsSignedWithATimeThatTheNextBlockWillEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestACallThatEndsDoesNotMakeAnotherWaitAnewForAFrozenNode(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c := newTrio(n)
+		r := must(c.Post(ctx, "a", []byte("x")))
+		time.Sleep(3 * time.Second)
+		c.replaceFirst(frozen)
+		impatient, cancel := context.WithTimeout(ctx, 1200*time.Millisecond)
+		defer cancel()
+		go func() { _, _ = c.Get(impatient, r.Commitment) }()
+		time.Sleep(10 * time.Millisecond)
+		began := time.Now()
+		if must(c.Get(ctx, r.Commitment)); time.Since(began) > 1400*time.Millisecond {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}

@@ -155,6 +155,9 @@ The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and th
 | Test | Change | Why |
 |---|---|---|
 | `TestOneNodeProvesAKeptBlockOfAnyAge` | It allowed any number of requests for block 1 and none for block 600. It now allows two in all, for five reads in those two runs | [A path skips most headers](retired-keys.md), so the first no longer brings all 1,200 |
+| `TestANodeThatOnceServedWhatHadExpiredHoldsUpNoRefusal`, and the black box's C3 for an expired blob | Within the same 3 s they want the error that names the silent node. They wanted "expired", and were expected to fail | ["Expired" could be false](bugs/a-silent-node-holds-up-expired.md) |
+| `TestAPausedArchiveThatNobodyHasNamedIsNotOutvoted`, `TestANodeThatHasBecomeAnArchiveUnseenIsNotOutvoted` | They ask again after that error, and fail on any other, so still on "expired". They no longer require that one call waits | No client can both wait there and end in 3 s in the test above |
+| `TestAFollowThatWaitsForAnArchiveSaysSoOnce` | Its silent node is a named archive | It recorded bug 161. A new test has the unnamed node |
 | The three tests in `client/retired_test.go` | Their checkpoint also has a commit of its newest charter | That is the fix of bug 761. Links alone cannot show that a charter has begun |
 
 ## Of attestations, not yet read by a second reader

@@ -158,7 +158,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | fixed |
 | [159](a-proposer-can-split-a-writers-batch.md) | A lying proposer could split a writer's batch, or change its order | fixed |
 | [160](false-pieces-cost-an-honest-proposer-its-round.md) | False pieces cost an honest proposer its round | fixed |
-| [161](a-silent-node-holds-up-expired.md) | A silent node holds up "expired" | open |
+| [161](a-silent-node-holds-up-expired.md) | A silent node holds up "expired" | fixed |
 | [162](a-liar-and-a-cut-off-node-passed-off-a-registry.md) | A liar and a node that was just cut off passed off a replaced registry | fixed |
 | [163](a-receipt-that-had-run-out-settled-a-post.md) | A receipt that had run out settled a post | fixed |
 | [164](a-refused-signature-was-committed-later.md) | A signed post that was called refused was committed later | fixed |
@@ -403,3 +403,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [924](a-first-rotation-closed-the-api.md) | A new network key closed the node's API | fixed |
 | [860](expired-blobs-came-back-after-a-stall.md) | Expired blobs came back for a second after a stall | fixed |
 | [925](a-vote-overtook-its-senders-charter.md) | A node that restarted under an earlier charter banned an honest peer | fixed |
+| [940](a-call-that-ended-restarted-the-wait-for-a-frozen-node.md) | A call that ended restarted the wait for a frozen node | fixed |

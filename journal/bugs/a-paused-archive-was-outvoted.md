@@ -3,7 +3,7 @@
 - **Bug:** 105
 - **State:** fixed
 - **Found by:** a tester of the clients and connectors, in an attack on the fix of bug 52
-- **Tests:** `TestAPausedArchiveIsWaitedFor`, `TestAPausedArchiveThatNobodyHasNamedIsWaitedFor`, `TestANodeThatHasSaidThatItKeepsMoreIsWaitedForHoweverItFails`, `TestANodeThatIsCutOffHoldsUpNoExpiredRead`, `TestANodeThatHasBecomeAnArchiveUnseenIsWaitedFor`
+- **Tests:** `TestAPausedArchiveIsWaitedFor`, `TestAPausedArchiveThatNobodyHasNamedIsNotOutvoted`, `TestANodeThatHasSaidThatItKeepsMoreIsWaitedForHoweverItFails`, `TestANodeThatIsCutOffHoldsUpNoExpiredRead`, `TestANodeThatHasBecomeAnArchiveUnseenIsNotOutvoted`
 
 **How it showed.** With an archive and two other nodes, `barge get` of a blob past its window exited with 4 while the archive restarted. Since the fix of bug 52 it did so while the archive was paused, too. A `Follow` through old blocks would end.
 

@@ -7,6 +7,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 const (
@@ -112,13 +113,10 @@ func (v *verdict) failover() {
 			} else if l.Kind == "post" {
 				why += " while blocks were full (like bug 51)"
 			}
-			v.timing(l.Code == group[i].Code, l.T0, l.T1, "C3", fmt.Sprintf("a %s cost a %s its answer", fault.What, l.Kind), l, group[i], fault)
+			namesSilent := group[i].Code == 410 && l.Code == 504 && strings.Contains(l.Detail, "its window is over") // That node may be an archive.
+			v.timing(l.Code == group[i].Code || namesSilent, l.T0, l.T1, "C3", fmt.Sprintf("a %s cost a %s its answer", fault.What, l.Kind), l, group[i], fault)
 			cost := (l.T1 - l.T0) - (group[i].T1 - group[i].T0)
-			ids := "C3"
-			if l.Tag == "expired" && group[i].Code == 410 {
-				ids, why = silentExpiry, why+" of an expired blob (open bug 161)"
-			}
-			v.timing(cost < 3+startupNoise, l.T0, l.T1, ids, why, l, group[i], fault)
+			v.timing(cost < 3+startupNoise, l.T0, l.T1, "C3", why, l, group[i], fault)
 		}
 	}
 }

@@ -77,12 +77,9 @@ var judged = []struct{ id, title string }{
 // lateExpiry is B5 as the list has it, where blobs go once they have expired by W3. A node that cannot know a blob's real age serves it for longer.
 const lateExpiry = "B5/age-unknown"
 
-// silentExpiry is C3 for a read of what has expired. That waits for a silent node, which is an open bug.
-const silentExpiry = "C3/bug-161"
-
 // shortfalls names, by promise, the part of it that an open bug breaks in ordinary runs.
 // That part is counted apart and fails no run, so that it hides no other breach. But the promise has then not held.
-var shortfalls = map[string]string{"B5": lateExpiry, "C3": silentExpiry}
+var shortfalls = map[string]string{"B5": lateExpiry}
 
 // verdict is what the checks have found in a record.
 type verdict struct {
