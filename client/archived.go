@@ -26,6 +26,22 @@ func (c *Client) IsOverruled(block chain.Certified) bool {
 	return c.calendar.isOverruled(block)
 }
 
+// IsProvedBy reports whether headers that the caller has stored lead to a block from one that is not overruled. It makes no request.
+// The function returns nil for a header that it lacks.
+func (c *Client) IsProvedBy(block chain.Certified, stored func(chain.Ancestor) *chain.Header) bool {
+	for {
+		f, l, from := c.calendar.locate(block)
+		if f != unproved || l == nil {
+			return f == kept
+		}
+		h := stored(from)
+		if h == nil || h.Hash() != from.Hash {
+			return false
+		}
+		c.calendar.extend(l, h)
+	}
+}
+
 // ClaimedHeight returns the height at which a node says that a namespace last had a commitment, also if that copy has expired.
 // Nothing is verified, so look in that block.
 func (c *Client) ClaimedHeight(ctx context.Context, ns chain.Namespace, commitment chain.Hash) (uint64, error) {

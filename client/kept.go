@@ -153,8 +153,12 @@ func (c *Client) extendLine(ctx context.Context, n Node, l *line, from chain.Anc
 		}
 		from = (*chain.Brief)(h).Toward(height)
 	}
-	c.calendar.mu.Lock()
-	defer c.calendar.mu.Unlock()
-	l.add(headers...)
+	c.calendar.extend(l, headers...)
 	return nil
+}
+
+func (c *calendar) extend(l *line, headers ...*chain.Header) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l.add(headers...)
 }

@@ -21,6 +21,8 @@ The last block of the old charter does not retire it, although the next height i
 A client keeps the hashes on its paths, so a scan makes one request for 128 heights. It forgets them when a later charter or era begins, since it may have been misled before it knew. A block of the charter in force takes no request.
 It also no longer sets its calendar by a block of retired keys, which could have dated one far ahead.
 
+**Proxy.** Its archive has every header, so it follows the same path through its own objects, and still serves old heights with every node down.
+
 **Node.** It uses no landmarks, since it needs every header anyway. It fetches the headers from a commit of the charter in force down to its tip, as it does after an order, and then takes only blocks that match them.
 So it gets those headers twice, and a node that is a few blocks behind at a boundary pays one more round trip.
 

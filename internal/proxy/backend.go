@@ -99,13 +99,13 @@ func (backend) Pieces(_ context.Context, m chain.Manifest, at chain.Receipt) ([]
 	return pieces, nil
 }
 
-// archivedBlock needs the nodes only for a block from before the last order that the proxy knows of, which may have given it up.
+// archivedBlock needs the nodes only for a block from before the last order or charter that the proxy knows of, if the archive has no path to it.
 func (b backend) archivedBlock(ctx context.Context, height uint64) (archive.Block, error) {
 	blocks, err := b.archive.Blocks(ctx, height)
 	if err != nil {
 		return archive.Block{}, err
 	}
-	if !b.client.IsOverruled(blocks[0].Certified) {
+	if b.archive.Proves(ctx, blocks[0]) {
 		return blocks[0], nil
 	}
 	return b.archive.Block(ctx, height)

@@ -149,6 +149,23 @@ func (a *Archive) Block(ctx context.Context, height uint64) (Block, error) {
 	return block, err
 }
 
+// Proves reports whether a block is not overruled, or the archive's own headers lead to it from one that is not. It asks no node.
+func (a *Archive) Proves(ctx context.Context, block Block) bool {
+	if !a.client.IsOverruled(block.Certified) {
+		return true
+	}
+	if last, err := a.unresolved(ctx, a.snapshot().Through); err == nil {
+		a.client.IsOverruled(last[0].Certified) // The path can then begin there.
+	}
+	return a.client.IsProvedBy(block.Certified, func(want chain.Ancestor) *chain.Header {
+		blocks, _ := a.unresolved(ctx, want.Height) // The nodes have it too.
+		if i := slices.IndexFunc(blocks, func(b Block) bool { return b.Hash() == want.Hash }); i >= 0 {
+			return blocks[i].Header()
+		}
+		return nil
+	})
+}
+
 // keptAmong tries each block, since both branches of a fork have one era, and an order can go back to an earlier era's.
 func (a *Archive) keptAmong(ctx context.Context, blocks []Block) (Block, error) {
 	for _, block := range blocks {

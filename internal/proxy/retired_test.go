@@ -1,0 +1,63 @@
+package proxy
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+)
+
+func (p *running) getAll(height int) answer {
+	call := map[string]any{"jsonrpc": "2.0", "id": 1, "method": "blob.GetAll", "params": []any{height, [][]byte{make([]byte, 29)}}}
+	return p.do("POST", "/celestia/a", must(json.Marshal(call)))
+}
+
+func withOnlyTheGenesis(cfg *Config) { cfg.Client.Genesis = cfg.Client.Genesis.Copy() }
+
+func TestTheArchiveAloneProvesBlocksOfRetiredCharters(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start(withOnlyTheGenesis)
+		frames := p.putSome()
+		for i := range 3 {
+			w.Amend(chaintest.ReplaceAll(fmt.Sprint("n", i)))
+			time.Sleep(20 * time.Second)
+		}
+		w.prune()
+		p.wantWhole(w.Network)
+		p.stop()
+		w.fail(dead, 0, 1, 2)
+		p = w.start(withOnlyTheGenesis)
+		p.wantFrames(0, frames...)
+		if _, err := (backend{p.Proxy, "a", p.archives["a"]}).Block(w.t.Context(), "a", 2); err != nil { // as for a pointer that has only a height
+			w.t.Error(err)
+		}
+	})
+}
+
+func TestRetiredKeysCannotHideABlobFromTheProxy(t *testing.T) {
+	run(t, func(w *world) {
+		retired := w.Network.Network
+		posted := must(w.links[0].node.Load().Post(w.t.Context(), "a", []byte("x")))
+		forged := *w.Blocks()[posted.Height-1].Header()
+		forged.Blobs, forged.Rows, forged.Sections, forged.Traces = nil, nil, chain.Hash{}, chain.Sum(nil)
+		shown := must(json.Marshal(client.NewSection(w.Genesis, retired.Commit(&forged).Proof(), chain.Section{})))
+		w.Amend(chaintest.ReplaceAll("n"))
+		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			if r.URL.Path != fmt.Sprint("/v1/blocks/", posted.Height) {
+				return honest()
+			}
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(shown))}, nil
+		}, 0, 1, 2)
+		w.store.isDown.Store(true)
+		if a := w.start(withOnlyTheGenesis).getAll(int(posted.Height)); !bytes.Contains(a.body, []byte(`"error"`)) {
+			t.Errorf("it believes that the block is empty: %v", a)
+		}
+	})
+}
