@@ -1,39 +1,57 @@
-# What grows with the square of the backlog?
+# A backlog must make no work
 
-2027-01-05
+2027-01-08
 
 ## The problem
 
-With six blobs a block a pool holds a few dozen posts, and it was simplest to go through them all whenever one came. At 240 it holds thousands.
-We profiled [real machines](volume.md#240-blobs-a-block), and one machine with blobs of a few KiB, where only the number of posts counts.
+Harbor's burst missed its limits in five runs of six, and twice the limit saved two thirds of the best rate. Among 120 validators on separate machines, payloads waited 6 to 8 s on idle processors.
 
-| What | Cost | Now |
-|---|---|---|
-| Each waiting offer was compared with each blob of the block | An eighth of a validator's deciding, saturated. A plan over 4,320 offers took 15.7 ms | A set: 3.5 ms (`c0542b3`, `BenchmarkPlan`) |
-| Each named blob was compared with each signed post before the seal | Found by reading | An index, in the same commit |
-| Each new post had the pool sorted, to be offered or handed over | 52 ms a block at twice the chain's rate, and growing | After a sort the pool rests 25 µs for each blob beyond 64 (`3ebd3a0`) |
-| Each new post had the pool counted, for room | 17 ms a block there | Counts by namespace and author, in the same commit |
-| A seal's posts were verified one by one, each with its ticket | 10 ms between seal and prevote | One batch, and each ticket once: 7 ms (`e8e65f4`) |
-| A proposer took honest posts for copied ones, and asked four origins | Up to twice a block's blobs were fetched | At most 36 blobs of such requests at a time (`a484f06`) |
+We logged each height's gifts, requests, deals and votes among 16 validators and 10 followers. The machine was shared, so these figures show mechanisms and not speed.
 
-The last is a loop. A follower whose posts are passed over tries another standby, so they get a fourth origin, which is also the mark of a liar that has copied an offer.
-The copies then delay the block, and more posts are passed over. Without a long backlog the limit changed nothing: 247 blobs a second with it, and 244 without.
+| Seen | Cause |
+|---|---|
+| The large rollup had 16.8 MB in every block of a burst, and needed 18 to 20 | Half a turn for an account |
+| Proposers asked for 67 to 174 MB, for blocks of 33 | In a backlog every batch was old enough to be asked of all three origins |
+| Blocks with no small post at all | The commons went oldest first, and the oldest filled the turn |
+| 4 to 11 MB were dealt after the height had opened, and the seal came 0.2 to 0.3 s late | Backups were still offered to the next proposer, which lingered for them |
+| Followers uploaded up to 167 MB in one height | Each handed over four turns, and again with each new signature or standby |
 
-Resting keeps the sort, which is the one statement of the order, and costs a post 50 ms when 2,000 wait before it. A heap would have to be rebuilt with each block, since the order depends on the shares' tokens.
+Each of these makes blocks slower, and slower blocks make more of each. So the chain had two stable states.
 
-## Before and after
+## What was built
 
-`barge bench --validators 15 --followers 15 --wan --mbit 2000 --max-blobs 240 --retention 30s --rate 480 --signed --duration 28s --seed 1`, with the size of blobs in package `traffic` cut to 4 KiB.
-All 30 nodes shared five cores of a busy machine, so this shows what a shortage of CPU does, and is no timing. One run each.
+- **Small posts have room beyond the turn,** and the half-turn limit is gone. The model needed that limit only to keep small posts from waiting behind payloads. The extra room does so behind any number of accounts. Only posts with a token get it, so it takes nothing from anybody once the pace binds.
+- **The chain says when there is a backlog:** one of the last three blocks was full. All origins then give every blob and batch ahead, backups too. Nothing is striped, and no seal waits.
+- **Odd and even heights.** At first each standby gave a batch to the last turn that it knew. Backups come 0.1 s later, so the three got out of step for good: a turn fetched 29 MB, and found that its parent had taken up to 12 of them. Now the post's name says at which heights it may be given.
+- **A follower hands over five times what a block has lately taken of it,** while there is a backlog.
+- **A turn hedges for a quarter of its size at most.**
+- **A proposer has an eighth of the capacity on its way** in a backlog, and a third otherwise. That replaces asking for a sixth at first.
+- **Detours.** A session between two of 120 validators carries a gift once in minutes, and so its window is always small. Each far blob now goes whole through another validator of the proposer's region.
 
-| | Before `a484f06` and `3ebd3a0` | After |
-|---|---|---|
-| Blobs a second | 162 | 235 |
-| Blocks a second; rounds lost | 0.68; 1 | 0.98; 0 |
-| A validator's CPU, ms a block | 271 | 173 |
+| For far gifts | Why, or why not |
+|---|---|
+| More heights of lead | A standby has four blocks for a piece. Every honest one would then seem to withhold |
+| Stripes | They are 1.7 times the bytes, on a link that the shards of a burst already fill to two thirds |
+| Larger receive buffers | The sender's window is as cold |
+| **Detours** | One more hop within a region, and no parity. A lying neighbour costs a request to the origin |
 
-## Left as they are
+## Figures
 
-- **Feeding followers looks at the whole block for each arrival,** about 11 ms a block. A block has 255 blobs at most, so that cannot grow. A node without children now skips it.
-- **The status adds up the bytes of all shards** after each step, about 14 ms a block. It is bounded in the same way.
-- **A post is found in its pool, and an offer among its origin's, by a scan of their ids.** Each took under 1% of a validator's CPU.
+16 validators and 10 followers on one quiet machine with 32 cores, in the commons, with seeds 1 to 3 and the builds in turn. The flags were `--duration 18s --warmup 3s --drain 4s --burst double --burst-at 1s`.
+
+| | Small, p99 | Batch, longest | Payload, longest |
+|---|---|---|---|
+| `0f1b07a7` | 3.25, 2.50, 1.88 | 4.96, 4.02, 2.36 | ten unsaved, 5.62, 5.52 |
+| All of the above, with an eighth on its way at all times | 1.47, 1.92, 1.32 | 2.88, 4.25, 2.39 | 3.35, 5.05, 2.75 |
+
+`TestAQuarterOfHarbor` has TCP's slow start. Each cell is a mean and a p99, of one seed or two.
+
+| Validators | Build | Calm: payload | Burst: small | Burst: payload |
+|---|---|---|---|---|
+| 50 | The first two points, the follower's window and the hedges | 1.69; 2.66 | 1.09; 2.53 | 2.67; 3.49 |
+| 50 | And detours, odd and even heights, and no wait for other origins without a backlog | 1.38; 1.69 | 0.90; 1.36 | 1.75; 2.97 |
+| 16 | The same | 1.45, 0.89; 1.77, 0.97 | 0.93, 0.86; 1.66, 1.56 | 1.71, 1.42; 2.32, 2.71 |
+| 16 | An eighth on its way at all times | 1.80, 1.05; 2.48, 1.30 | 0.95, 0.89; 1.84, 1.89 | 2.21, 1.73; 3.00, 2.70 |
+| 16 | That, and turns of 3/8 of a block | 1.62, 1.03; 2.06, 1.27 | 0.76, 0.76; 1.14, 1.09 | 2.25, 1.86; 4.00, 3.48 |
+
+So a small window costs cold sessions time, and it binds only in a backlog.

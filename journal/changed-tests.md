@@ -150,6 +150,7 @@ The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and th
 | `TestPiecesGoToTheOthersOnceFourBlocksHavePassedThemOver` | Four blocks in every case, where it allowed 8 and 13. The other standbys get the pieces to push, and not as backups | P11 is restored |
 | `TestAPoolsMemoryIsLimitedInBytesAndAFloodLeavesOthersTheirPart` | The same limits, for posts from a follower. `TestClientsThatHangUpLeaveNoMoreThanAPoolsMemory` has the clients' | Q1 is restored: the API bounds the posts whose clients wait |
 | `TestPayloadsThatWaitKeepNoOtherSenderOut` | Its payloads fill 32 MiB in place of 64 | A3 is restored |
+| `TestAProposerFetchesItsTurnInPartsTwoHeightsAheadAndDeclinesTheRest`, `TestPostsThatHaveBeenFetchedKeepTheirPlaces` | They replace three tests of half a turn for an account and a sixth at first. `TestASmallPostGetsIntoATurnThatIsFull` has what the half was for | [Both rules are gone](backlog.md) |
 ## Of what a client believes, not yet read by a second reader
 
 | Test | Change | Why |

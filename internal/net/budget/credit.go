@@ -59,7 +59,7 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 	switch m := request.(type) {
 	case *wire.Want:
 		switch m.Form {
-		case wire.Whole, wire.Striped: // Stripes are part of the guarantee, but an origin that has sent too many answers with the whole blob.
+		case wire.Whole, wire.Striped, wire.Detour, wire.Onward: // Stripes are part of the guarantee, but an origin that has sent too many answers with the whole blob.
 			expect(wire.KindBlob)
 		case wire.Relayed:
 			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, stripeBytes).times(float64(max(furtherStripes, m.Stripes))))

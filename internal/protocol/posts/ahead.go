@@ -15,7 +15,7 @@ import (
 )
 
 // givenHeights is for how many heights above its tip a validator keeps what it is given. An origin may be a block ahead.
-const givenHeights = 4
+const givenHeights = blobs.DetourHeights
 
 // A batch that needs longer to travel is given to a turn up to farHeights ahead. A validator fetches for farTurns of those.
 const farHeights, farTurns = 256, 3
@@ -96,13 +96,14 @@ func (p *prefetcher) fetch(from uint64) {
 }
 
 // fetchFor leaves a turn's reserve to the posts that are still to come. Under a backlog all origins give at about the same
-// time, and the nearest must not get the whole turn. So until the others have been heard it asks for a sixth of a turn only.
+// time, and the nearest must not get the whole turn. So until the others have been heard, and it is known what the current height takes, it declines nothing.
 func (p *prefetcher) fetchFor(height uint64) {
 	t, charter := p.turns[height], p.env.Charter
 	if t.queue == nil {
 		return
 	}
-	gathers := !p.env.DueOrWake(t.began.Add(timing.Crossing))
+	h := p.heights.Current()
+	gathers := p.shares.HasBacklog() && (!p.env.DueOrWake(t.began.Add(timing.Crossing)) || height == h.Number()+2 && !isClosed(charter, h))
 	if !t.review.isDueOrWake(p.env, [2]bool{p.noRoom, gathers}, t.queue.Version(), rest(charter, t.queue.Len(), restPerOffer)) {
 		return
 	}
@@ -112,12 +113,12 @@ func (p *prefetcher) fetchFor(height uint64) {
 	if !t.isOurs {
 		return
 	}
-	capacity := p.shares.CapacityIn(0)
-	bytes := max(capacity-order.Reserve(charter), capacity/2)
-	if gathers {
-		bytes = capacity / 6
+	// A whole turn from all origins at once would overflow this validator's link, above all while that brings the shards of full blocks.
+	window := p.shares.Capacity() / 3
+	if p.shares.HasBacklog() {
+		window = p.shares.Capacity() / 8
 	}
-	turn := queue.Turn{Height: height, Room: charter.MaxBlockBytes(), Spent: charter.MaxBlockBytes() - bytes, Patient: true, Ahead: true, Gathers: gathers}
+	turn := queue.Turn{Height: height, Room: charter.MaxBlockBytes(), Spent: charter.MaxBlockBytes() - p.shares.AheadBytes(), Taken: h.Refs(), Patient: true, Window: window, Gathers: gathers}
 	t.review.againAt(p.env, p.asker.plan(t.queue, turn).Overdue)
 }
 
@@ -140,6 +141,7 @@ func (p *prefetcher) committed(h *chain.Header) {
 type asker struct {
 	queueWorld
 	striper  *blobs.Striper
+	detours  *blobs.Detours
 	declines func(id chain.Hash) // one of this validator's own posts
 	main     func() *queue.Queue
 }
@@ -147,11 +149,17 @@ type asker struct {
 func (a *asker) plan(q *queue.Queue, t queue.Turn) queue.Plan {
 	env, version := a.env, q.Version()
 	t.Lot, t.Slowness, t.ChangesOnly = env.Rand.Uint64(), env.Slowness, a.noRoom
+	neighbours := a.detours.Neighbours()
+	t.HasDetours = len(neighbours) > 0 && t.Height <= a.Tip().Height+givenHeights
 	plan := q.Plan(a.queueWorld, t)
 	for _, forger := range plan.Forgers {
 		env.Ban(env.Charter.Validators[forger].Key, errors.New("it has offered a post with a false signature"))
 	}
 	for _, ask := range plan.Asks {
+		if ask.Form == wire.Detour {
+			a.detours.Ask(neighbours, ask.Origin, ask.Ref.Commitment)
+			continue
+		}
 		env.Send(&wire.Want{Commitment: ask.Ref.Commitment, Form: ask.Form}, env.Charter.Validators[ask.Origin].Key)
 		if ask.Form != wire.Whole {
 			a.striper.Collect(ask.Origin, ask.Ref)

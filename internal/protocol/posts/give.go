@@ -12,9 +12,6 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// leastAllowance is two posts of pieces, so that a slow link still gets something into every turn.
-const leastAllowance = 8 * chain.MaxBlobSize
-
 // giver decides how much an origin gives to one turn. A post that is given is offered to no other proposer, so this one can
 // fetch it before it knows what the earlier ones take. It stays in the pool, and is free again once that turn has been sealed
 // without it, has ended or has declined it, or the proposer's session has ended.
@@ -118,7 +115,7 @@ func (g *giver) settle(in *Intake, t *gifts, taken order.Taken) {
 		}
 	}
 	if isLeftOut {
-		g.allowance = max(leastAllowance, min(g.allowance, t.bytes)/2)
+		g.allowance = max(order.LeastGiven, min(g.allowance, t.bytes)/2)
 	} else if t.isLimited {
 		g.allowance = min(2*g.allowance, order.TurnBytes(in.env.Charter))
 	}

@@ -2,6 +2,7 @@ package posts_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -158,16 +159,25 @@ func (n *node) prepare() {
 	}
 }
 
-func TestPostsThatHaveBeenAskedForKeepTheirPlacesAndTheNearestOriginDoesNotGetTheTurn(t *testing.T) {
-	n := newWideNode(t, wideProposer(4))
-	n.gives(wideOrigin, 4, 10)
-	n.fetcher.Prepare()
-	if wants, _ := blobstest.Take[*wire.Want](n.Node); len(wants) != 8 {
-		t.Fatalf("at first it asks for %d blobs", len(wants))
+// deliver lets a proposer fetch, and answers it from some blobs until it asks for no more. It returns how many it asked for each time.
+func (n *node) deliver(origin int, blobs []chain.Blob) (rounds []int) {
+	for {
+		n.prepare()
+		wants, _ := blobstest.Take[*wire.Want](n.Node)
+		if len(wants) == 0 {
+			return rounds
+		}
+		rounds = append(rounds, len(wants))
+		for _, want := range wants {
+			n.fetcher.OnBlob(origin, blobs[slices.IndexFunc(blobs, func(b chain.Blob) bool { return b.Commitment() == want.Commitment })])
+		}
 	}
-	n.prepare()
-	blobstest.Take[*wire.Want](n.Node)
-	older := wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[wideOrigin], nil, pool.Refs("large", n.fullBlobs(4)), 0), Waited: time.Second}
+}
+
+func TestPostsThatHaveBeenFetchedKeepTheirPlaces(t *testing.T) {
+	n := newWideNode(t, wideProposer(4))
+	n.deliver(wideOrigin, n.gives(wideOrigin, 4, 10))
+	older := wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[wideOrigin], nil, pool.Refs("large", n.fullBlobs(4)), 0), Waited: 3 * time.Second}
 	n.fetcher.OnOffer(wideOrigin, &wire.Offer{Height: 4, Posts: []wire.Offered{older}})
 	if n.prepare(); len(n.Host.Sent[wideNet.Validators[wideOrigin].Key]) != 1 {
 		t.Errorf("for an older post it sends %v", n.Host.Sent)
@@ -175,33 +185,108 @@ func TestPostsThatHaveBeenAskedForKeepTheirPlacesAndTheNearestOriginDoesNotGetTh
 	blobstest.ExpectSent[*wire.Refusal](n.Node, wideOrigin)
 }
 
-func TestAProposerFetchesTwoHeightsAheadAndDeclinesWhatIsBeyondHalfATurn(t *testing.T) {
+// The first capacity is 48 blobs, and the reserve 8.
+func TestAProposerFetchesItsTurnInPartsTwoHeightsAheadAndDeclinesTheRest(t *testing.T) {
 	n := newWideNode(t, wideProposer(4))
 	n.gives(wideOrigin+1, 3, 1) // That turn is not ours.
-	pieces := n.gives(wideOrigin, 4, 10)
-	other := wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[wideOrigin+1], nil, pool.Refs("other", n.fullBlobs(1)), 0)}
-	n.fetcher.OnOffer(wideOrigin+1, &wire.Offer{Height: 4, Posts: []wire.Offered{other}})
-	n.prepare()
-	wants, _ := blobstest.Take[*wire.Want](n.Node)
-	if declined, _ := blobstest.Take[*wire.Refusal](n.Node); len(wants) != 8*4+1 || len(declined) != 2 {
-		t.Fatalf("it asks for %d blobs, and declines %d posts", len(wants), len(declined))
-	}
-	for _, piece := range pieces {
-		n.fetcher.OnBlob(wideOrigin, piece)
+	rounds := n.deliver(wideOrigin, n.gives(wideOrigin, 4, 12))
+	if declined, _ := blobstest.Take[*wire.Refusal](n.Node); !slices.Equal(rounds, []int{16, 16, 8}) || len(declined) != 2 {
+		t.Fatalf("it asks for %v blobs, and declines %d posts", rounds, len(declined))
 	}
 	n.commit(300*ms, "a")
 	n.commit(300*ms, "a")
-	if picks, _ := n.fetcher.Plan(nil, true); len(picks) != 8 {
+	if picks, _ := n.fetcher.Plan(nil, true); len(picks) != 10 {
 		t.Errorf("it picks %d posts", len(picks))
 	}
 }
 
-func TestALoneAccountGetsTheTurnUpToItsReserve(t *testing.T) {
-	n := newWideNode(t, wideProposer(4))
-	n.gives(wideOrigin, 4, 20)
+func TestASmallPostGetsIntoATurnThatIsFull(t *testing.T) {
+	n := newWideNode(t, wideProposer(2))
+	small, large := n.post("small", n.newBlobs(1)...).blobs, n.post("batch", n.fullBlobs(1)...).blobs
+	n.offerer.Offer()
+	picks, _ := n.fetcher.Plan(pool.Refs("large", n.fullBlobs(48)), true)
+	if len(picks) != 1 || !picks[0].Refs[0].Matches(small[0]) {
+		t.Errorf("of %v and %v it picks %v", small[0].Commitment(), large[0].Commitment(), picks)
+	}
+}
+
+func TestInABacklogNoTwoTurnsInARowAreGivenTheSameBatch(t *testing.T) {
+	turns := map[chain.Hash][]uint64{}
+	for later := range 2 {
+		n := newWideNode(t, wideOrigin)
+		n.commit(300*ms, "other", n.fullBlobs(60)...)
+		blobs := n.fullBlobs(8)
+		for range later {
+			n.commit(300*ms, "a")
+		}
+		for _, blob := range blobs {
+			n.Must(n.OnPost(&peers.Peer{}, &wire.Post{Signed: wideNet.Post(0, blob.Ref("a")).Signed(), Blobs: []chain.Blob{blob}, Backup: later > 0}))
+		}
+		n.Host.FinishBackground()
+		n.offerer.Offer()
+		offers, _ := blobstest.Take[*wire.Offer](n.Node)
+		for _, m := range offers {
+			for _, post := range m.Posts {
+				turns[idOf(post.Signed)] = append(turns[idOf(post.Signed)], m.Height)
+			}
+		}
+	}
+	for _, heights := range turns {
+		if len(heights) != 1 || heights[0] < 5 {
+			t.Errorf("a post is offered for the heights %v", heights)
+		}
+	}
+	if len(turns) != 8 {
+		t.Errorf("%d posts are given", len(turns))
+	}
+}
+
+func TestPiecesFromAfarComeThroughTheProposersNeighboursOrElseFromTheirOrigin(t *testing.T) {
+	self, nodes := wideProposer(4), map[int]*node{}
+	at := func(v int) *node {
+		if nodes[v] == nil {
+			nodes[v] = newNodeOf(t, wideNet, v, func(v int) string { return fmt.Sprint(v == wideOrigin) })
+			nodes[v].commit(time.Second, "a")
+		}
+		return nodes[v]
+	}
+	origin, n := at(wideOrigin), at(self)
+	pieces := origin.postPieces(1)
+	origin.offerer.Offer()
+	offers, to := blobstest.Take[*wire.Offer](origin.Node)
+	n.fetcher.OnOffer(wideOrigin, offers[slices.Index(to, self)])
 	n.prepare()
-	if wants, _ := blobstest.Take[*wire.Want](n.Node); len(wants) != 40 { // The first capacity is 48 blobs, and the reserve 8.
-		t.Errorf("it asks for %d blobs", len(wants))
+	wants, neighbours := blobstest.Take[*wire.Want](n.Node)
+	if len(slices.Compact(slices.Clone(neighbours))) != 4 || slices.Contains(neighbours, wideOrigin) {
+		t.Fatalf("it asks %v", neighbours)
+	}
+	for i, v := range neighbours[1:] { // The first one fails.
+		detours := at(v).fetcher.Detours()
+		detours.OnWant(wideOrigin, wants[i+1]) // It has no turn.
+		detours.OnWant(self, wants[i+1])
+		onward := blobstest.ExpectSent[*wire.Want](at(v).Node, wideOrigin)[0]
+		origin.offerer.OnWant(v, onward)
+		origin.offerer.OnWant(v, onward)
+		blob := blobstest.ExpectSent[*wire.Blob](origin.Node, v)[0]
+		detours.OnBlob(wideOrigin, blob)
+		detours.OnBlob(wideOrigin, blob)
+		n.fetcher.OnBlob(v, blobstest.ExpectSent[*wire.Blob](at(v).Node, self)[0].Blob)
+	}
+	n.commit(300*ms, "a")
+	n.commit(300*ms, "a")
+	n.fetcher.Plan(nil, true)
+	origin.offerer.OnWant(self, blobstest.ExpectSent[*wire.Want](n.Node, wideOrigin)[0])
+	n.fetcher.OnBlob(wideOrigin, blobstest.ExpectSent[*wire.Blob](origin.Node, self)[0].Blob)
+	n.Wait(timing.ReviewEvery)
+	if picks, _ := n.fetcher.Plan(nil, true); len(picks) != 1 || len(picks[0].Blobs) != len(pieces) {
+		t.Errorf("it picks %v", picks)
+	}
+
+	for range 100 {
+		at(neighbours[0]).fetcher.Detours().OnWant(self, wants[0])
+	}
+	if sent, _ := blobstest.Take[*wire.Want](at(neighbours[0]).Node); len(sent) != 7 { // Two blocks are 256 blobs, and there are 38 neighbours.
+		t.Errorf("a lying proposer has one neighbour fetch %d blobs", len(sent))
 	}
 }
 

@@ -45,7 +45,7 @@ func (s *Shares) IntervalsWorth() int { return max(s.Capacity()/2, leastCapacity
 func (s *Shares) IsFull(h *chain.Header) bool {
 	took, allowed := s.timeOf(h)
 	size := chain.SizeOf(h.Blobs)
-	return s.charter.IsFull(s.charter.WeightOf(h.Blobs)) || IsWide(s.charter) && size >= TurnBytes(s.charter)-Reserve(s.charter) || size >= leastCapacity && took > allowed*3/4
+	return s.charter.IsFull(s.charter.WeightOf(h.Blobs)) || IsWide(s.charter) && size >= s.AheadBytes() || size >= leastCapacity && took > allowed*3/4
 }
 
 // timeOf returns how long after its parent the next block was sealed, and how long is in good time.

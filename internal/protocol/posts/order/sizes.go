@@ -21,6 +21,9 @@ const (
 	wideStriped = 16
 )
 
+// LeastGiven is how many bytes an origin can give to every turn, however slow its link is. It is two posts of pieces.
+const LeastGiven = 8 * chain.MaxBlobSize
+
 // Weigh returns the weight of a post. One that a block may hold always fits in an empty one.
 func Weigh(charter *chain.Charter, refs []chain.BlobRef) int {
 	return min(charter.WeightOf(refs), charter.MaxBlockBytes())
@@ -44,6 +47,12 @@ func IsBulk(charter *chain.Charter, refs []chain.BlobRef, pieces bool) bool {
 // IsCarried reports whether a post's bytes travel in its offer. A manifest's always do, since only they tell when it can be named.
 func IsCarried(charter *chain.Charter, refs []chain.BlobRef) bool {
 	return (IsWide(charter) || refs[0].Manifest) && chain.SizeOf(refs) <= largestCarried
+}
+
+// IsLight reports whether a post is small and within a share, on a chain whose turns leave half of a block empty.
+// Such posts have a [Reserve] of their own beyond the turn, so they never wait behind a backlog of large ones.
+func IsLight(charter *chain.Charter, p *Post) bool {
+	return !p.Spare && SealsAtOnce(charter) && IsCarried(charter, p.Refs)
 }
 
 // MostStriped returns how many blobs an origin sends one turn in stripes.

@@ -10,13 +10,12 @@ type block struct {
 	receipts []chain.Receipt       // nil until one is needed
 	weight   int
 	isFull   bool
-	sated    map[chain.Namespace]bool
 }
 
 func newBlock(charter *chain.Charter, w World, h *chain.Header) *block {
 	b := &block{
 		charter: charter, header: h, places: make(map[chain.BlobRef]int, len(h.Blobs)),
-		weight: charter.WeightOf(h.Blobs), isFull: w.Shares().IsFull(h), sated: w.Shares().Sated(h),
+		weight: charter.WeightOf(h.Blobs), isFull: w.Shares().IsFull(h),
 	}
 	for i, ref := range h.Blobs {
 		ref.Size = 0
@@ -56,5 +55,5 @@ func (b *block) receiptsFor(refs []chain.BlobRef) []chain.Receipt {
 
 // hadRoomFor reports whether the block could have taken a post too.
 func (b *block) hadRoomFor(post *Post) bool {
-	return !b.isFull && !b.sated[post.source.namespace] && b.weight+b.charter.WeightOf(post.Pending()) <= b.charter.MaxBlockBytes()
+	return !b.isFull && b.weight+b.charter.WeightOf(post.Pending()) <= b.charter.MaxBlockBytes()
 }

@@ -40,17 +40,19 @@ type conduct struct {
 type conducts map[chain.PublicKey]conduct
 
 // judge takes a block, before its posts are answered. Pieces whose standby has had its blocks go to
-// the others if this one had room for them, has none of this node's pieces, or is the second to leave them behind later ones.
+// the others if this one had room for them and has less from that standby than the slowest link gives,
+// has none of this node's pieces, or is the second to leave them behind later ones.
 func (cs conducts) judge(posts []*Post, b *block, now time.Time) {
 	alone, lastServed := slices.DeleteFunc(slices.Clone(posts), func(post *Post) bool { return !post.goesOnce() || len(post.standbys) == 0 }), -1
+	served := map[chain.PublicKey]int{}
 	for i, post := range alone {
-		if b.overlaps(post.Pending()) {
-			lastServed, cs[post.standbys[0].key] = i, conduct{served: now}
+		if key := post.standbys[0].key; b.overlaps(post.Pending()) {
+			lastServed, cs[key], served[key] = i, conduct{served: now}, served[key]+post.weight
 		}
 	}
 	isServed := slices.ContainsFunc(posts, func(post *Post) bool { return post.pieces && b.overlaps(post.Pending()) })
 	for i, post := range alone {
-		isPassedOver := b.hadRoomFor(post) || !isServed || post.overtaken
+		isPassedOver := b.hadRoomFor(post) && served[post.standbys[0].key] < order.LeastGiven || !isServed || post.overtaken
 		post.passes, post.overtaken = post.passes+1, post.overtaken || i < lastServed
 		if !isPassedOver || post.passes < withheldAfter || now.Sub(post.began) < 2*timing.Crossing || b.overlaps(post.Pending()) {
 			continue

@@ -93,6 +93,9 @@ func (p *Post) IsBackup() bool { return p.backup }
 // IsPieces reports whether it is pieces of a payload, which no other origin need have.
 func (p *Post) IsPieces() bool { return p.pieces }
 
+// IsShared reports whether other origins are likely to have it too.
+func (p *Post) IsShared() bool { return p.adopted && !p.pieces }
+
 func (p *Post) isManifest() bool { return p.refs[0].Manifest }
 
 // Signed returns its signature.

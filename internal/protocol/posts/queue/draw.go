@@ -28,7 +28,7 @@ func draw(p *planner, w *window, lacking []*order.Post) {
 			}
 		}
 		places := drawSize(p.charter, origins) - owing.Len()
-		slices.SortFunc(origins, func(a, b int) int { return cmp.Compare(placeBy(p.lot, a), placeBy(p.lot, b)) })
+		slices.SortFunc(origins, func(a, b int) int { return cmp.Compare(placeBy(p.turn.Lot, a), placeBy(p.turn.Lot, b)) })
 		for _, origin := range origins {
 			if places > 0 && w.owed[origin] == 0 && askDrawn(p, w, choices[origin]) {
 				places--

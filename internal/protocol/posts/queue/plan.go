@@ -1,7 +1,6 @@
 package queue
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -25,8 +24,8 @@ type Turn struct {
 	Spent int
 	// Taken is the blobs that it cannot have: those that it has named, or that its parent is about to take.
 	Taken []chain.BlobRef
-	// Had is the bytes that each account has in it.
-	Had order.Had
+	// Light is how many bytes it has in small blobs: see [order.IsLight].
+	Light int
 	// Repeats is how many committed blobs the posts have signed that it has spread ahead, and not yet named.
 	Repeats int
 	// ReservedOnly means that the turn may never come, so only posts within registered shares are worth fetching.
@@ -35,10 +34,12 @@ type Turn struct {
 	ChangesOnly bool
 	// Patient means that a post whose bytes are on their way keeps its slots.
 	Patient bool
-	// AtOnce means that few such posts are waited for, unless the block has only posts that were given to it ahead. Hurried means that it has named another.
-	AtOnce, Hurried bool
-	// Ahead means that its parent is not sealed yet.
-	Ahead bool
+	// AtOnce means that few such posts are waited for, once the block has a small post.
+	AtOnce bool
+	// Window, unless zero, means that its parent is not sealed yet, and is how much may be on its way at a time.
+	Window int
+	// HasDetours means that the proposer's neighbours can fetch for it.
+	HasDetours bool
 	// Gathers means that other origins may be about to give older posts, so none is declined yet.
 	Gathers bool
 	// Lot is a random number that no origin knows.
@@ -49,9 +50,13 @@ type Turn struct {
 
 // roomFor returns how much weight the block may still take, if it is to take the foremost of some posts.
 func (t Turn) roomFor(charter *chain.Charter, arranged []*order.Post) (room int) {
-	left := charter.MaxBlockBytes() - t.Spent
-	for i := 0; i < len(arranged) && left > 0 && room < t.Room; i++ {
-		room, left = room+arranged[i].Weight, left-chain.SizeOf(arranged[i].Refs)
+	left, lane := charter.MaxBlockBytes()-t.Spent, order.Reserve(charter)-t.Light
+	for _, post := range arranged {
+		if size := chain.SizeOf(post.Refs); lane > 0 && order.IsLight(charter, post) {
+			room, lane = room+post.Weight, lane-size
+		} else if left > 0 {
+			room, left = room+post.Weight, left-size
+		}
 	}
 	return max(0, min(room, t.Room))
 }
@@ -94,22 +99,21 @@ func (p Pick) End() time.Duration { return p.Signed.End() }
 type planner struct {
 	*state
 	Plan
-	world    World
-	checker  *checker
-	lot      uint64
-	now      time.Time
-	slowness timing.Slowness
-	elapsed  time.Duration // of a block that was sealed now
-	offers   [][]*offer    // for each post, by its [order.Post.Index]; those with the fewest repeats first
-	byPost   map[chain.Hash][]*request
-	taken    order.Taken
-	carried  map[chain.Hash]chain.Blob
-	placed   map[*order.Post]bool // the posts that are here or on their way, and that the block has room for
+	world   World
+	checker *checker
+	turn    Turn
+	now     time.Time
+	elapsed time.Duration // of a block that was sealed now
+	offers  [][]*offer    // for each post, by its [order.Post.Index]; those with the fewest repeats first
+	byPost  map[chain.Hash][]*request
+	taken   order.Taken
+	carried map[chain.Hash]chain.Blob
+	placed  map[*order.Post]bool // the posts that are here or on their way, and that the block has room for
 }
 
 // Plan looks through all the offers. The requests that it returns count as sent.
 func (q *Queue) Plan(w World, t Turn) Plan {
-	p := &planner{state: &q.state, world: w, lot: t.Lot, slowness: t.Slowness, now: w.Now(), elapsed: q.charter.ElapsedAt(w.Tip(), w.Clock())}
+	p := &planner{state: &q.state, world: w, turn: t, now: w.Now(), elapsed: q.charter.ElapsedAt(w.Tip(), w.Clock())}
 	p.checker = &checker{state: p.state, world: w, elapsed: p.elapsed}
 	p.taken, p.carried, p.placed = order.NewTaken(t.Taken), map[chain.Hash]chain.Blob{}, map[*order.Post]bool{}
 	posts, manifests := p.gather(t)
@@ -121,12 +125,12 @@ func (q *Queue) Plan(w World, t Turn) Plan {
 	room := t.Room
 	t.Room = t.roomFor(q.charter, wanted)
 	lacking := p.request(owed, wanted, t.Room)
-	p.hedge(owed, lacking, t)
+	p.hedge(owed, lacking)
 	draw(p, owed, lacking)
 	// A block that has a rollup's post waits only for more of those, or offers without bytes would delay it in every round.
 	// It also waits for a batch whose turn it is, which could not fit once that post was named.
 	serves := slices.ContainsFunc(wanted, (*order.Post).Reserved) || slices.ContainsFunc(t.Taken, p.hasShare)
-	atOnce := t.AtOnce && (t.Hurried || slices.ContainsFunc(wanted, func(post *order.Post) bool { return !p.isGiven(post) && p.holds(post.Refs) }))
+	atOnce := t.AtOnce && (t.Light > 0 || slices.ContainsFunc(wanted, func(post *order.Post) bool { return !p.isGiven(post) && p.holds(post.Refs) }))
 	awaits := func(post *order.Post) bool {
 		return t.Patient && p.isComing(post) && (post.Reserved() || post.Advanced || !serves) && (!atOnce || p.isWorthWaiting(post))
 	}
@@ -147,12 +151,12 @@ func (q *Queue) Plan(w World, t Turn) Plan {
 }
 
 // isWorthWaiting reports whether a block that is sealed at once waits for a post all the same. One that was given
-// ahead has usually had a height or two to come. Where heights are quicker than that, it gets as long as any other.
+// ahead has usually had a height or two to come. Where heights are quicker than across the world, it gets as long all the same.
 func (p *planner) isWorthWaiting(post *order.Post) bool {
 	if !p.isGiven(post) {
 		return post.Advanced || !post.Spare && post.Waited > missedBlock
 	}
-	ends := p.requestsFor(post)[0].at.Add(p.slowness.Stretch(timing.Linger))
+	ends := p.requestsFor(post)[0].at.Add(missedBlock + timing.Linger)
 	if p.now.Before(ends) && (p.Overdue.IsZero() || ends.Before(p.Overdue)) {
 		p.Overdue = ends
 	}
@@ -273,50 +277,56 @@ func (p *planner) arrange(posts []*order.Post, t Turn, counts func(*order.Post) 
 		// The next in line may be no better, so checking them all is cheaper than sorting again for each.
 		arranged = p.world.Shares().Arrange(slices.DeleteFunc(posts, isUnsigned), t.Taken...)
 	}
-	shares, had := p.world.Shares(), order.Had{}
+	shares := p.world.Shares()
 	shares.AdvanceBatch(arranged, t.Height)
-	maps.Copy(had, t.Had)
-	return shares.Halve(p.givenFirst(p.askedFirst(arranged)), had)
+	return p.byWay(p.askedFirst(arranged), order.Reserve(p.charter)-t.Light)
 }
 
-// askedFirst lets the given posts that are here or on their way keep their places among those of their account.
+// askedFirst lets the given posts that are here or on their way keep their places, except that one within a registered share displaces any other.
 // To drop one for an older that another origin has given later would waste its bytes, and make it miss two more heights.
 func (p *planner) askedFirst(arranged []*order.Post) []*order.Post {
-	places, asked, others := map[order.Account][]int{}, map[order.Account][]*order.Post{}, map[order.Account][]*order.Post{}
-	for i, post := range arranged {
-		if !p.isGiven(post) || post.Advanced {
-			continue
+	for _, reserved := range []bool{true, false} {
+		var places []int
+		var asked, others []*order.Post
+		for i, post := range arranged {
+			if post.Reserved() != reserved || !p.isGiven(post) || post.Advanced {
+				continue
+			}
+			places = append(places, i)
+			if _, isFetched := p.fetched[post.Refs[0].Commitment]; isFetched || p.isComing(post) {
+				asked = append(asked, post)
+			} else {
+				others = append(others, post)
+			}
 		}
-		places[post.Account] = append(places[post.Account], i)
-		if _, isFetched := p.fetched[post.Refs[0].Commitment]; isFetched || p.isComing(post) {
-			asked[post.Account] = append(asked[post.Account], post)
-		} else {
-			others[post.Account] = append(others[post.Account], post)
-		}
-	}
-	for account, places := range places {
-		for i, post := range append(asked[account], others[account]...) {
+		for i, post := range append(asked, others...) {
 			arranged[places[i]] = post
 		}
 	}
 	return arranged
 }
 
-// givenFirst puts back the posts of the commons, and those beyond their shares, that would displace what has been fetched ahead.
-// They still get the reserve. Under a backlog their origins give them to a turn ahead too, where the order decides.
-func (p *planner) givenFirst(arranged []*order.Post) []*order.Post {
-	if !order.IsWide(p.charter) || !slices.ContainsFunc(arranged, p.isGiven) {
+// byWay puts so many bytes of light posts first. It puts last the posts of the commons, and those beyond their shares, that would displace
+// what has been fetched ahead. They still get the reserve. Under a backlog their origins give them to a turn ahead too, where the order decides.
+func (p *planner) byWay(arranged []*order.Post, lane int) []*order.Post {
+	if !order.IsWide(p.charter) {
 		return arranged
 	}
-	var last []*order.Post
-	arranged = slices.DeleteFunc(arranged, func(post *order.Post) bool {
-		waits := !post.Reserved() && !post.Advanced && !p.isGiven(post) && !order.IsCarried(p.charter, post.Refs)
-		if waits {
+	var first, usual, last []*order.Post
+	hasGiven := slices.ContainsFunc(arranged, p.isGiven)
+	for _, post := range arranged {
+		switch {
+		case lane > 0 && order.IsLight(p.charter, post):
+			first, lane = append(first, post), lane-chain.SizeOf(post.Refs)
+		case post.Advanced || post.Account.IsDocument():
+			first = append(first, post)
+		case hasGiven && !post.Reserved() && !p.isGiven(post) && !order.IsCarried(p.charter, post.Refs):
 			last = append(last, post)
+		default:
+			usual = append(usual, post)
 		}
-		return waits
-	})
-	return append(arranged, last...)
+	}
+	return slices.Concat(first, usual, last)
 }
 
 // withinRepeats returns the foremost posts for whose repeats a seal has room. The others are not even checked, since that looks each repeat up.

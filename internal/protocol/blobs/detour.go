@@ -1,0 +1,92 @@
+package blobs
+
+import (
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/pending"
+)
+
+const (
+	// DetourHeights is how many heights before its turn a proposer may have its neighbours fetch for it.
+	DetourHeights = 4
+	// leastNeighbours is how many it takes for that to be worth the second hop.
+	leastNeighbours = 4
+)
+
+// Detours takes megabytes from a far origin to a proposer. One session would need many round trips to open its window, and
+// is idle again long before it is next used. So each blob goes whole, over the session of another of the proposer's neighbours:
+//
+//	proposer ─Detour─▶ neighbour ═Onward═▶ origin ═Blob═▶ neighbour ─Blob─▶ proposer
+//
+// Unlike stripes this has no parity. If a neighbour fails, the proposer asks the origin itself.
+type Detours struct {
+	env        *host.Env
+	heights    *pending.Heights
+	validators *peers.Validators
+	next       int
+	errands    map[int][]errand // by proposer
+}
+
+// errand is a blob that this validator has asked an origin for, on a proposer's behalf.
+type errand struct {
+	commitment chain.Hash // zero once it has been passed on
+	origin     int
+	height     uint64
+}
+
+// NewDetours returns the Detours of a validator.
+func NewDetours(inventory *Inventory, validators *peers.Validators) *Detours {
+	return &Detours{env: inventory.env, heights: inventory.heights, validators: validators, errands: map[int][]errand{}}
+}
+
+// Neighbours returns the validators that can fetch for this one, or none if they are too few.
+func (d *Detours) Neighbours() []*peers.Peer {
+	region := d.validators.Region(d.env.Self.Region)
+	if punctual := d.validators.PreferPunctual(region); len(punctual) >= max(leastNeighbours, len(region)/2) {
+		return punctual
+	}
+	return nil
+}
+
+// Ask has the next of some neighbours fetch a blob.
+func (d *Detours) Ask(neighbours []*peers.Peer, origin int, commitment chain.Hash) {
+	d.next++
+	d.env.Send(&wire.Want{Commitment: commitment, Form: wire.Detour, Origin: origin}, neighbours[d.next%len(neighbours)].Key)
+}
+
+// OnWant runs an errand for a coming proposer. Its whole region fetches two blocks' worth for it at most.
+func (d *Detours) OnWant(proposer int, m *wire.Want) {
+	charter, tip, hasTurn := d.env.Charter, d.heights.Tip().Height, len(d.errands[proposer]) > 0
+	for height := tip + 1; height <= tip+DetourHeights+1 && !hasTurn; height++ {
+		hasTurn = d.heights.Likely(height) == proposer
+	}
+	most := 1 + 2*charter.MaxBlockBytes()/chain.MaxBlobSize/max(leastNeighbours, len(d.validators.Region(d.env.Self.Region)))
+	if errands := d.errands[proposer]; hasTurn && len(errands) < most && m.Origin < len(charter.Validators) && d.validators.Get(m.Origin) != nil {
+		d.errands[proposer] = append(errands, errand{m.Commitment, m.Origin, tip})
+		d.env.Send(&wire.Want{Commitment: m.Commitment, Form: wire.Onward, Origin: proposer}, charter.Validators[m.Origin].Key)
+	}
+}
+
+// OnBlob passes a blob on to the proposers who have asked for it.
+func (d *Detours) OnBlob(origin int, m *wire.Blob) {
+	for proposer := 0; proposer < len(d.env.Charter.Validators) && len(d.errands) > 0; proposer++ {
+		errands := d.errands[proposer]
+		if i := slices.IndexFunc(errands, func(e errand) bool { return e.origin == origin && e.commitment == m.Blob.Commitment() }); i >= 0 {
+			errands[i].commitment = chain.Hash{}
+			d.env.Send(m, d.env.Charter.Validators[proposer].Key)
+		}
+	}
+}
+
+// Sweep forgets, after a commit, the errands of the turns that are over.
+func (d *Detours) Sweep() {
+	for proposer, errands := range d.errands {
+		if errands[0].height+DetourHeights <= d.heights.Tip().Height {
+			delete(d.errands, proposer)
+		}
+	}
+}
