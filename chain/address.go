@@ -14,20 +14,24 @@ type Address struct {
 	Key       PublicKey `json:"key"`
 	Sequence  uint64    `json:"sequence"`
 	Address   string    `json:"address"` // host:port
+	Region    string    `json:"region"`
 	Signature Signature `json:"signature"`
 }
 
 // MaxAddressLength is that of the longest host name with a port.
 const MaxAddressLength = 262
 
+// MaxRegionLength is that of the longest name of a region.
+const MaxRegionLength = 64
+
 // MaxAddressSize is the longest encoding of an [Address].
-const MaxAddressSize = len(PublicKey{}) + 8 + 2 + MaxAddressLength + len(Signature{})
+const MaxAddressSize = len(PublicKey{}) + 8 + 2 + MaxAddressLength + 1 + MaxRegionLength + len(Signature{})
 
 const addressPurpose, presencePurpose, forwardPurpose = "address", "presence", "forward"
 
 // SignAddress returns the address of a key's holder.
-func (g *Genesis) SignAddress(key PrivateKey, sequence uint64, address string) Address {
-	a := Address{Key: key.Public(), Sequence: sequence, Address: address}
+func (g *Genesis) SignAddress(key PrivateKey, sequence uint64, address, region string) Address {
+	a := Address{Key: key.Public(), Sequence: sequence, Address: address, Region: region}
 	a.Signature = g.Sign(key, addressPurpose, a.appendClaim(nil))
 	return a
 }
@@ -46,19 +50,21 @@ func (g *Genesis) verifyBy(key PublicKey, purpose string, payload []byte, sig Si
 
 func (a Address) appendClaim(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(append(b, a.Key[:]...), a.Sequence)
-	return append(binary.BigEndian.AppendUint16(b, uint16(len(a.Address))), a.Address...)
+	return appendName(append(binary.BigEndian.AppendUint16(b, uint16(len(a.Address))), a.Address...), a.Region)
 }
 
 // Append adds a's encoding to b:
 //
-//	key 32 | sequence u64 | length u16 | address | signature 64
+//	key 32 | sequence u64 | length u16 | address | length u8 | region | signature 64
 func (a Address) Append(b []byte) []byte { return append(a.appendClaim(b), a.Signature[:]...) }
 
 // DecodeAddress is the inverse of [Address.Append]. It checks no signature.
 func DecodeAddress(data []byte) (Address, error) { return decode(data, "address", readAddress) }
 
 func readAddress(r *reader) Address {
-	a := Address{Key: PublicKey(r.hash()), Sequence: r.uint64(), Address: string(r.bytes(int(min(r.uint16(), MaxAddressLength+1)))), Signature: r.signature()}
+	a := Address{Key: PublicKey(r.hash()), Sequence: r.uint64(), Address: string(r.bytes(int(min(r.uint16(), MaxAddressLength+1))))}
+	a.Region, a.Signature = string(r.bytes(int(r.uint8()))), r.signature()
+	r.require(len(a.Region) <= MaxRegionLength && !strings.ContainsFunc(a.Region, func(c rune) bool { return c < ' ' || c > '~' }))
 	r.require(len(a.Address) <= MaxAddressLength && !strings.ContainsFunc(a.Address, func(c rune) bool { return c <= ' ' || c > '~' }))
 	return a
 }

@@ -174,7 +174,9 @@ func TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts(t *testing.T) {
 	t.Logf("the first large block came %s after the last small one", a.gapAt(entry, grown.FromHeight))
 	load.WaitSaved(5)
 	saved = append(saved, load.Stop()...)
-	n.Kill(old[0])
+	n.Kill(old[0], entry)
+	n.Start(entry) // Its configuration names only the first validators.
+	n.WaitBlocks(3, entry)
 
 	// No first validator is left. One node has been away since before the migration, and one validator has lost its data.
 	n.Kill(heirs[3])

@@ -2,6 +2,7 @@ package addresses
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,9 +85,9 @@ func TestNobodyElseMovesAMember(t *testing.T) {
 	old := l.books[5].Own()
 	l.start(5, "second:5", 200, nil)
 	l.expectAllToDial(5, "second:5")
-	forged := network.SignAddress(liar, 999, "liar:1")
+	forged := network.SignAddress(liar, 999, "liar:1", "")
 	forged.Key = victim.Public()
-	stranger := network.SignAddress(chaintest.Key("stranger"), 1, "stranger:1")
+	stranger := network.SignAddress(chaintest.Key("stranger"), 1, "stranger:1", "")
 
 	b := l.books[0]
 	if err := b.Learn(old, stranger); err != nil || len(l.dials[0]) != len(l.books) {
@@ -118,7 +119,9 @@ func (c *copies) start(nonce uint64) *Watch {
 	return NewWatch(network.Genesis, network.Keys[0], nonce, func() time.Duration { return c.now - began })
 }
 
-func presenceOf(w *Watch) chain.Presence { return w.Presence(network.SignAddress(w.key, 1, "here:1")) }
+func presenceOf(w *Watch) chain.Presence {
+	return w.Presence(network.SignAddress(w.key, 1, "here:1", ""))
+}
 
 // connect plays the start of a session.
 func (c *copies) connect(w *Watch) (verdict Verdict) {
@@ -187,5 +190,33 @@ func TestOnlyAKeyItselfNamesItsSuccessor(t *testing.T) {
 	forwards, err := chain.DecodeForwards(network.SignForward(b, c.Public()).Append(network.SignForward(a, b.Public()).Append(forged.Append(nil))))
 	if err != nil || network.Follow(a.Public(), forwards[:1]) != a.Public() || network.Follow(a.Public(), forwards) != c.Public() {
 		t.Errorf("the error is %v, or the forwards lead elsewhere", err)
+	}
+}
+
+func TestNewValidatorsTakeThePlaceOfContactsThatHaveLeft(t *testing.T) {
+	old := chaintest.New(7)
+	_, n := old.Amend(old.Anchor(), chaintest.ReplaceAll("a", "b"))
+	var validators []wire.Contact
+	for _, v := range old.Validators {
+		validators = append(validators, wire.Contact{Key: v.Key, Name: v.Name, Region: "here"})
+	}
+	contactsOf := func(name string, configured []wire.Contact) (near []string, all int) {
+		config := Config{Genesis: n.Genesis, Key: chaintest.Key(name), Moved: func(chain.Address) {}}
+		contacts := NewBook(config, []chain.Address{n.SignAddress(n.Keys[1], 1, "b:1", "here")}).ContactsUnder(n.Charter, slices.Clone(configured), nil)
+		for _, c := range contacts {
+			if c.Region == "here" {
+				near = append(near, c.Name)
+			}
+		}
+		return near, len(contacts)
+	}
+	if near, all := contactsOf("a", validators); !slices.Contains(near, "b") || all != 2+leaversKept {
+		t.Errorf("a validator dials %d, and has the neighbours %v", all, near)
+	}
+	if near, all := contactsOf("follower", validators); !slices.Equal(near, []string{"b"}) || all != 8 {
+		t.Errorf("a follower knows %d, and prefers %v", all, near)
+	}
+	if _, all := contactsOf("follower", []wire.Contact{{Key: chaintest.Key("gateway").Public()}}); all != 1 {
+		t.Errorf("a follower behind another knows %d", all)
 	}
 }

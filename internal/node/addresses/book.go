@@ -20,6 +20,7 @@ type Config struct {
 	Genesis   *chain.Genesis
 	Key       chain.PrivateKey
 	Advertise string
+	Region    string
 	// Sequence is the least for a new address of this node's. The date serves, since it outlasts a lost disk.
 	Sequence uint64
 	// IsMember reports whether a key is a validator's, now or soon. Only their addresses are passed on.
@@ -66,8 +67,8 @@ func (b *Book) Own() chain.Address { return b.newest[b.config.Key.Public()] }
 
 // correctOwn signs a new address if the newest of this key is not where the node is now.
 func (b *Book) correctOwn() {
-	if own := b.Own(); own.Address != b.config.Advertise {
-		b.take(b.config.Genesis.SignAddress(b.config.Key, max(own.Sequence+1, b.config.Sequence), b.config.Advertise))
+	if own := b.Own(); own.Address != b.config.Advertise || own.Region != b.config.Region {
+		b.take(b.config.Genesis.SignAddress(b.config.Key, max(own.Sequence+1, b.config.Sequence), b.config.Advertise, b.config.Region))
 	}
 }
 

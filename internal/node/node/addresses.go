@@ -52,7 +52,7 @@ func (l *locator) setKey(key chain.PrivateKey) {
 		n.log.Warn("cannot read where nodes have moved to, so this node knows only its contacts until a peer tells it", "error", err.Error())
 	}
 	config := addresses.Config{
-		Genesis: h.Genesis, Key: key, Advertise: n.network.Self().Address, Sequence: uint64(max(1, n.clock.read().Time)), Send: n.network.Send,
+		Genesis: h.Genesis, Key: key, Advertise: n.network.Self().Address, Region: h.Config.Region, Sequence: uint64(max(1, n.clock.read().Time)), Send: n.network.Send,
 		IsMember: func(key chain.PublicKey) bool {
 			return h.Genesis.NewestCharter().IndexOf(key) >= 0 || n.charter().IndexOf(key) >= 0
 		},
@@ -65,19 +65,11 @@ func (l *locator) setKey(key chain.PrivateKey) {
 	l.watch = addresses.NewWatch(h.Genesis, key, max(1, rand.Uint64()), func() time.Duration { return monotonic.Now().Sub(began) })
 }
 
-// contacts returns whom a replica is to dial under a charter. For a validator that is every member, also
-// one that the configuration lacks: its address comes from the peers. A member that has replaced its key is known by its name.
+// contacts returns whom a replica is to dial under a charter.
 func (n *node) contacts(charter *chain.Charter) []wire.Contact {
-	contacts, isValidator := n.home.Contacts(), charter.IndexOf(n.key()) >= 0
-	for _, v := range charter.Validators {
-		switch i := slices.IndexFunc(contacts, func(c wire.Contact) bool { return c.Name == v.Name }); {
-		case slices.ContainsFunc(contacts, func(c wire.Contact) bool { return c.Key == v.Key }):
-		case i >= 0:
-			contacts[i].Key = v.Key
-		case isValidator:
-			contacts = append(contacts, wire.Contact{Key: v.Key, Name: v.Name})
-		}
-	}
+	n.locator.mu.Lock()
+	contacts := n.locator.book.ContactsUnder(charter, n.home.Contacts(), n.home.Twins())
+	n.locator.mu.Unlock()
 	for i, c := range contacts {
 		if successor := n.network.Successor(c.Key); !slices.ContainsFunc(contacts, func(c wire.Contact) bool { return c.Key == successor }) {
 			contacts[i].Key = successor

@@ -179,11 +179,12 @@ func (s *linkSet) scout(now time.Time) {
 }
 
 // spare returns the first in some order of the contacts and stand-ins that are not standbys,
-// or nil. Equals take turns.
+// or nil. Equals take turns, beginning with those whose sessions have outlasted a change of the charter.
 func (s *linkSet) spare(order func(a, b *link) int) (first *link) {
+	lacksSession := func(l *link) bool { _, has := s.sessions[l.Key]; return !has }
 	for _, links := range [][]*link{s.known, s.standIns} {
 		for _, l := range links {
-			if !l.standby && (first == nil || cmp.Or(order(l, first), l.dialed.Compare(first.dialed)) < 0) {
+			if !l.standby && (first == nil || cmp.Or(order(l, first), l.dialed.Compare(first.dialed), falseFirst(lacksSession(l), lacksSession(first))) < 0) {
 				first = l
 			}
 		}
