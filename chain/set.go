@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
 	"math/bits"
@@ -16,6 +17,14 @@ func (s *Set) Add(validator int) {
 		*s = append(*s, 0)
 	}
 	(*s)[validator/8] |= 1 << (validator % 8)
+}
+
+// Remove takes a validator out, if it is in.
+func (s *Set) Remove(validator int) {
+	if s.Has(validator) {
+		(*s)[validator/8] &^= 1 << (validator % 8)
+		*s = bytes.TrimRight(*s, "\x00")
+	}
 }
 
 // Join puts all the members of another set in this one.

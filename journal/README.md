@@ -82,6 +82,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [backlog.md](backlog.md) | What grows with the square of the backlog? |
 | [room-to-grow.md](room-to-grow.md) | Does one proposer's link limit the size of a block? |
 | [dealing.md](dealing.md) | How does a row reach every validator, and with how many bytes? |
+| [borrowing.md](borrowing.md) | To which relays does a validator listen, and what if their shards are late? |
 | [pacing.md](pacing.md) | How does bulk wait for a link whose speed nobody knows? |
 | [lost-packets.md](lost-packets.md) | What does loss cost when every vote is needed? |
 | [uplink.md](uplink.md) | How is sync kept from filling the link that votes need? |

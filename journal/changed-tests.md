@@ -127,6 +127,8 @@ The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and th
 |---|---|---|
 | The simulator's seeds with payloads | Three payloads in four have a marked manifest, posted beside the pieces | Each must be saved by the end of the calm, the witness finds its pieces in the retry window, and a forged one must get no receipt. The rest keep the first format |
 | The simulator's seeds with rows | Their liars have one more tactic each | Nothing was taken away |
+| The dial's four tests in `blobs` | The dial is gone | `borrow_test.go` asks the same of its successor: just enough relays, none that is gone, and one request though liars keep shards coming |
+| `TestInconsistentCodingBlamesNoRelayAndYieldsNoOtherRow` | The shards of a true row stay, to be lent | Those of a false row still go at once |
 | The adversary's games | A liar's full block has six rows, where it had one | That is six parts and six sets of shards, as before rows |
 | `TestHostileMembersHarmNoHonestNode` | Every eighth seed has a wide chain, and five seeds run | The first four are unchanged |
 

@@ -1,10 +1,6 @@
 package adversary
 
-import (
-	"testing"
-
-	"github.com/barge-chain/barge/internal/known"
-)
+import "testing"
 
 // playWide plays saved attacks on the way of a blob. On a wide chain they meet full rows, the workers, gifts and dealing ahead.
 func playWide(t *testing.T, names ...string) {
@@ -26,15 +22,9 @@ func TestJunkSpoilsNoRoundOfAWideChain(t *testing.T) {
 }
 
 func TestMuteRelaysSpoilNoRoundOfAWideChain(t *testing.T) {
-	if known.Open(t, 840, "the liars did harm") {
-		return
-	}
 	playWide(t, "false-holders", "junk-for-each-proposer", "late-deliveries", "stolen-offers")
 }
 
 func TestALyingProposerOfAWideChainCostsNoRoundButItsOwn(t *testing.T) {
-	if known.Open(t, 841, "the liars did harm") {
-		return
-	}
 	playWide(t, "block-for-just-enough", "two-streams")
 }

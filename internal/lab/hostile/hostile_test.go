@@ -803,7 +803,7 @@ func (w *world) junk(code shard.Code, size int) (root chain.Hash, fragments []wi
 
 var kinds = []func() wire.Message{
 	fresh[wire.Open], fresh[wire.Part], fresh[wire.Seal], fresh[wire.Votes], fresh[wire.Quorum], fresh[wire.Progress], fresh[wire.Post], fresh[wire.Refusal],
-	fresh[wire.Offer], fresh[wire.Shard], fresh[wire.Want], fresh[wire.WantRow], fresh[wire.Row], fresh[wire.Short], fresh[wire.Blob], fresh[wire.Piece], fresh[wire.Stripe], fresh[wire.Heartbeat], fresh[wire.Follow],
+	fresh[wire.Offer], fresh[wire.Shard], fresh[wire.Want], fresh[wire.WantRow], fresh[wire.Row], fresh[wire.Spare], fresh[wire.Blob], fresh[wire.Piece], fresh[wire.Stripe], fresh[wire.Heartbeat], fresh[wire.Follow],
 	fresh[wire.FollowReply], fresh[wire.Recall], fresh[wire.Recollection], fresh[wire.SyncRequest], fresh[wire.SyncReply],
 	fresh[wire.Inquiry], fresh[wire.Testimony], fresh[wire.Floods], fresh[wire.FloodQuery], fresh[wire.FloodProof], fresh[wire.Lapses], fresh[wire.Resume],
 	fresh[wire.Hurry],

@@ -211,9 +211,17 @@ func (l *liar) giveToEveryTurn(_ *node, m wire.Message) wire.Message {
 	return new(*offer)
 }
 
-// feignShortage has every proposer deal all of its parity.
-func (l *liar) feignShortage() {
-	for _, n := range l.world.validators() {
-		l.send(n, &wire.Short{Height: l.tip().Height + 1})
+// feignShortage asks a validator for all shards of each row that the liar relays to it, once they should be there.
+func (l *liar) feignShortage(to *node, m wire.Message) wire.Message {
+	genuine, ok := m.(*wire.Shard)
+	if !ok {
+		return m
 	}
+	p, want := l.node.process, &wire.WantRow{Row: genuine.Label.Row, Pieces: chain.Set{0xff, 0xff}, Shards: 16}
+	l.world.after(l.world.latency, func() {
+		if !p.dead {
+			l.send(to, want)
+		}
+	})
+	return new(*genuine)
 }

@@ -70,6 +70,8 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 	case *wire.WantRow:
 		if m.Pieces == nil {
 			a.grant(now, wire.KindRow, priceOf(wire.KindRow, m.Row.Size+4*m.Row.Blobs+pieceOverhead).times(margin))
+		} else if m.Shards > 0 {
+			a.grant(now, wire.KindShard, priceOf(wire.KindShard, m.Row.Size/max(1, n/2)+pieceOverhead).times(margin*float64(m.Shards)))
 		} else { // A third of the validators' pieces make the row.
 			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, m.Row.Size/(n/3+1)+pieceOverhead).times(margin*float64(m.Pieces.Len())))
 		}

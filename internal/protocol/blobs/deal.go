@@ -53,11 +53,8 @@ func (sp *Spreader) sendDeal(s *spread, d *deal, row *chain.Row, root chain.Hash
 		d.sent = append(d.sent, &wire.Shard{Label: d.label, Fragment: f})
 	}
 	s.deals = append(s.deals, d)
-	d.spared = sp.spare(s, d)
 	for _, p := range sp.validators.All() {
-		if !d.spared.Has(p.Index()) {
-			sp.send(d, p)
-		}
+		sp.send(d, p)
 	}
 	for _, ref := range row.Refs() {
 		sp.heights.Notify(host.Spread, ref.Commitment)

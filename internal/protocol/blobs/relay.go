@@ -39,7 +39,8 @@ func (sp *Spreader) admit(s *spread, from int, l wire.Label) (*deal, error) {
 			return nil, err
 		}
 		layout := s.layout.ForRow(charter, s.round, l.Row)
-		d = &deal{label: l, layout: layout, assembly: layout.Assemble(l.Root, l.Row.Size)}
+		d = &deal{label: l, layout: layout, assembly: layout.Assemble(l.Root, l.Row.Size), isThin: shard.IsThin(charter, s.round, l.Row)}
+		d.spare = sp.doWithout(s, d)
 		s.deals, s.byLabel[key] = append(s.deals, d), d
 	}
 	d.senders.Add(from)
@@ -54,7 +55,8 @@ func (sp *Spreader) take(s *spread, from int, m *wire.Shard) error {
 	owner := s.layout.Owner(m.Index)
 	ours := owner == sp.env.Index
 	if s.proposer == sp.env.Index || from != owner && !(ours && from == s.proposer) {
-		return nil // Only its owner relays a shard, and only the proposer hands it to that owner.
+		sp.takeLent(s, from, m) // Only its owner relays a shard, and only the proposer hands it to that owner.
+		return nil
 	}
 	d, err := sp.admit(s, from, m.Label)
 	if d == nil {
@@ -97,7 +99,13 @@ func (sp *Spreader) keep(s *spread, d *deal, f wire.Fragment) {
 	if self := sp.env.Index; d.layout.Owner(f.Index) == self && !sp.heights.FarBehind() {
 		// The label is the one that we have verified, so that a proposer cannot have us pass on a forged one.
 		d.sent = append(d.sent, &wire.Shard{Label: d.label, Fragment: f})
-		sp.validators.BroadcastExcept(d.sent[len(d.sent)-1], s.proposer)
+		var to []chain.PublicKey
+		for _, p := range sp.validators.All() {
+			if p.Index() != s.proposer && !d.spare.Has(p.Index()) {
+				to = append(to, p.Key)
+			}
+		}
+		sp.env.Send(d.sent[len(d.sent)-1], to...)
 		d.relays.Add(self)
 	}
 	if s.lastShard = sp.env.Now(); s.height == sp.heights.Current().Number() {
@@ -143,6 +151,9 @@ func (sp *Spreader) rebuilt(s *spread, d *deal, row *chain.Row, forged []wire.Fr
 		sp.waryUntil = sp.heights.Current().Number() + waryHeights
 	}
 	if d.rebuilding = false; len(forged) == 0 {
+		if row != nil && sp.hasFewToSpare(d) {
+			d.held = slices.Clone(d.assembly.Fragments()[:d.layout.Needed])
+		}
 		d.assembly.Close()
 	}
 	switch {

@@ -85,7 +85,7 @@ func TestInconsistentCodingBlamesNoRelayAndYieldsNoOtherRow(t *testing.T) {
 		for _, relay := range s.others[first:] {
 			s.Must(s.onShard(relay, shards[relay]))
 		}
-		if s.expectBanned(); s.has(row.Blobs()...) != holds || (s.Inventory.Bytes() > 0) != holds || s.spreader.Bytes() > 0 {
+		if s.expectBanned(); s.has(row.Blobs()...) != holds || (s.Inventory.Bytes() > 0) != holds || (s.spreader.Bytes() > 0) != holds {
 			t.Errorf("from relay %d on it holds %d bytes, and %d of shards", first, s.Inventory.Bytes(), s.spreader.Bytes())
 		}
 	}

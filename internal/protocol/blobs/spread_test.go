@@ -125,7 +125,6 @@ func TestAProposerDealsEachRowOnceInARoundAndEveryShardFitsItsFrame(t *testing.T
 			n, row := newNodeOf(t, net, proposers.New(net.Charter).Order(1).Proposer(0)), several(net.RowBytes()/chain.MaxBlobSize, chain.MaxBlobSize)
 			n.spread(row...)
 			n.spread(row...)
-			n.spreader.OnShort(&wire.Short{Height: 1})
 			shards, _ := blobstest.Take[*wire.Shard](n.Node)
 			if len(shards) != validators-1 || n.Events(host.Spread) != len(row) || len(wire.Encode(shards[0])) > wire.LimitsOf(net.Charter).Size(wire.KindShard) {
 				t.Errorf("among %d it has sent %d shards of %d bytes", validators, len(shards), len(shards[0].Data))

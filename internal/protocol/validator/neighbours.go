@@ -26,16 +26,6 @@ type poll struct {
 	quietSince   time.Time // since when neither has changed
 }
 
-// isQuorumBare reports whether the validators that the last block has heard would be no quorum without a seventh of them.
-func (r *repair) isQuorumBare() bool {
-	tip := r.heights.TipProof()
-	if tip == nil {
-		return false
-	}
-	heard := r.env.Charter.Power(tip.Header.Heard)
-	return !r.env.Charter.IsQuorum(heard - heard/7)
-}
-
 // shareSeal passes a far proposer's seal on to the next neighbours in the order of the validators.
 func (r *repair) shareSeal() {
 	h := r.heights.Current()
@@ -43,7 +33,7 @@ func (r *repair) shareSeal() {
 	if seal == nil || seal == r.shared {
 		return
 	}
-	if r.shared = seal; proposer == nil || proposer.Near() || !r.isQuorumBare() {
+	if r.shared = seal; proposer == nil || proposer.Near() || !r.heights.IsQuorumBare() {
 		return
 	}
 	count := len(r.env.Charter.Validators)
@@ -59,7 +49,7 @@ func (r *repair) shareSeal() {
 
 // pollIfQuiet asks a neighbour whenever the votes have stopped between half of the power and a quorum.
 func (r *repair) pollIfQuiet(lack lack, p *poll) {
-	if lack != lacksPrevotes && lack != lacksPrecommits || p.sent == mostPolls || !r.isQuorumBare() {
+	if lack != lacksPrevotes && lack != lacksPrecommits || p.sent == mostPolls || !r.heights.IsQuorumBare() {
 		return
 	}
 	m, charter := r.voter.Current(), r.env.Charter
@@ -75,28 +65,4 @@ func (r *repair) pollIfQuiet(lack lack, p *poll) {
 	if near := r.validators.PickNeighbour(); near != nil && near.Near() {
 		r.env.Send(r.progress(), near.Key)
 	}
-}
-
-// lender is the first neighbour that has prevoted in this round, while we lacked rows.
-type lender struct {
-	holder chain.Set
-	since  time.Time
-}
-
-// nearHolder returns a neighbour to pull the sealed block's rows from, or nil. Shards reach
-// a region together, so if ours have not followed its prevote within a moment, some were lost.
-func (r *repair) nearHolder() chain.Set {
-	if r.lender.holder == nil {
-		near, voters := r.validators.Region(r.env.Self.Region), r.voter.Current().Voters(chain.Prevote)
-		i := slices.IndexFunc(near, func(p *peers.Peer) bool { return voters.Has(p.Index()) })
-		if i < 0 || !r.isQuorumBare() {
-			return nil
-		}
-		r.lender.holder.Add(near[i].Index())
-		r.lender.since = r.env.Now()
-	}
-	if !r.env.DueOrWake(r.deadline.after(r.lender.since, timing.Jitter)) {
-		return nil
-	}
-	return r.lender.holder
 }

@@ -26,7 +26,6 @@ type repair struct {
 	heartbeat  func() *wire.Heartbeat
 
 	asking asking
-	lender lender
 	shared *wire.Seal        // the last that we have passed on to neighbours
 	seals  map[int]*sentSeal // by validator, at this height
 	// The validators that have come to the next height, and so can show this one's commit.
@@ -72,7 +71,7 @@ type asking struct {
 
 func (r *repair) beginHeight() { r.ahead, r.unasked, r.seals = nil, nil, map[int]*sentSeal{} }
 
-func (r *repair) beginRound() { r.asking, r.lender = asking{}, lender{} }
+func (r *repair) beginRound() { r.asking = asking{} }
 
 // lacks returns what we are waiting for, and from when it is overdue.
 func (r *repair) lacks() (lack, time.Time) {

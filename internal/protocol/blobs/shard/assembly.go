@@ -68,6 +68,16 @@ func (c Code) Assemble(root chain.Hash, size int) *Assembly {
 // Lacks reports whether it is open, and has no fragment in a place.
 func (a *Assembly) Lacks(index int) bool { return !a.closed && index < a.Total && !a.places.Has(index) }
 
+// Lacking returns the places that it lacks.
+func (a *Assembly) Lacking() (places chain.Set) {
+	for index := range a.Total {
+		if a.Lacks(index) {
+			places.Add(index)
+		}
+	}
+	return places
+}
+
 // Short returns how many more fragments it needs, which is none once it is closed.
 func (a *Assembly) Short() int {
 	if a.closed {
