@@ -56,7 +56,7 @@ func (a *audience) Review(now time.Time, random *rand.Rand) {
 		a.since, a.successor = time.Time{}, nil
 	case a.since.IsZero():
 		a.since = now // Not the last commit's time: the chain may have stalled since.
-	case now.Sub(a.since) >= timing.ReplaceChildAfter:
+	case now.Sub(a.since) >= timing.MendWithin:
 		a.since, a.successor = now, &unfed[0].Key
 	}
 }

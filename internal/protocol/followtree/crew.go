@@ -104,7 +104,7 @@ func (c *crew) tend(links *linkSet, upstream *link, searching bool, tip uint64, 
 	for _, m := range c.mates {
 		switch {
 		case m.link == upstream:
-		case m.helps && (m.state != answering || m.height+timing.MaxLag < tip), !m.asked.IsZero() && now.Sub(m.asked) > 2*timing.FollowReplyWait:
+		case m.helps && (m.state != answering || m.height+timing.MaxLag < tip), !m.asked.IsZero() && now.Sub(m.asked) > 2*timing.SearchEvery:
 			m.dismiss(links, now.Add(timing.RoamEvery))
 		case m.asked.IsZero() && !m.helps && !searching && now.After(m.rests):
 			m.link, m.asked = links.dial(links.linkTo(m.Contact), now), now

@@ -169,7 +169,7 @@ func TestOnlyAValidatorGivesItsChildsPlaceToAnother(t *testing.T) {
 		f.follow('a', wire.Follow{Feed: true})
 		f.OnHeartbeat(f.follower('b'), &wire.Heartbeat{})
 		f.TipMoved()
-		f.host.Time = f.host.Time.Add(timing.ReplaceChildAfter)
+		f.host.Time = f.host.Time.Add(timing.MendWithin)
 		f.TipMoved()
 		if !f.Feeds(keyOf('a')) {
 			t.Error("the child is ousted before its successor has asked")
@@ -233,7 +233,7 @@ func TestEachAnswerNamesSomeOtherFollowersOfTheAskersRegionByLot(t *testing.T) {
 	}
 	f.Disconnected(f.follower('g'))
 	for range 100 {
-		f.host.Time = f.host.Time.Add(timing.FollowEvery)
+		f.host.Time = f.host.Time.Add(timing.SearchEvery)
 		for _, c := range f.follow('a', wire.Follow{Feed: true}).Sample {
 			named[rune(c.Key[0])]++
 		}

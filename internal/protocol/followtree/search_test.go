@@ -42,18 +42,18 @@ func TestASearchTriesTheStandbysAndThenGoesDownATree(t *testing.T) {
 func TestALeadThatDoesNotAnswerInTimeIsShunnedForAWhile(t *testing.T) {
 	s := unfedScript(t, "ab")
 	s.does(0, "ask a")
-	s.does(timing.FollowReplyWait, "")
+	s.does(timing.SearchEvery, "")
 	s.does(instant, "leave a, ask b")
 	s.wantOutlets("ba")
 	s.accept('a')
 	s.refuse('b', "")
-	s.does(timing.PardonAfter-instant, "ask b")
+	s.does(timing.MendWithin-instant, "ask b")
 	s.refuse('b', "a")
 	s.does(instant, "ask a")
 
 	s = unfedScript(t, "a")
 	s.does(0, "ask a")
-	s.does(timing.FollowReplyWait+instant, "leave a, ask a") // There is no other.
+	s.does(timing.SearchEvery+instant, "leave a, ask a") // There is no other.
 }
 
 func TestASearchThatFailsIsRepeatedAfterAPauseWithAnotherStandby(t *testing.T) {
@@ -225,7 +225,7 @@ func TestTheOrderInWhichLeadsAreTaken(t *testing.T) {
 		},
 	} {
 		s := fedScript(t, "abc", "vwx")
-		if s.deliverer, s.shunned[keyOf('s')] = keyOf('d'), s.now.Add(-timing.PardonAfter); !c.fed {
+		if s.deliverer, s.shunned[keyOf('s')] = keyOf('d'), s.now.Add(-timing.MendWithin); !c.fed {
 			s.upstream = nil
 		}
 		for _, o := range c.leads {

@@ -62,7 +62,7 @@ func TestALeadThatIsFurtherThanALineageShowsIsAskedLast(t *testing.T) {
 
 // starve has the upstream leave two blocks to be fetched.
 func (s *script) starve() {
-	s.now = s.now.Add(timing.ExcuseFor + instant)
+	s.now = s.now.Add(timing.SearchEvery + instant)
 	for range maxMisses {
 		s.Committed(false, s.now)
 	}
@@ -73,7 +73,7 @@ func TestBlocksThatAreFetchedWhileCatchingUpAreNotTheUpstreamsFault(t *testing.T
 	s.step(time.Minute)
 	s.Committed(false, s.now)
 	s.Excuse(s.now)
-	s.step(timing.ExcuseFor)
+	s.step(timing.SearchEvery)
 	s.Committed(false, s.now)
 	s.step(instant)
 	s.Committed(false, s.now)
@@ -110,7 +110,7 @@ func TestAfterBeingStarvedAFollowerGivesTheNextUpstreamOneBlockAndClimbsOnlyFrom
 	if s.mayClimb(starved.Add(timing.ShunFor-instant)) || !s.mayClimb(starved.Add(timing.ShunFor)) {
 		t.Error("it does not stay put for as long as it shuns")
 	}
-	s.Committed(false, s.now.Add(timing.ExcuseFor+instant))
+	s.Committed(false, s.now.Add(timing.SearchEvery+instant))
 	if _, fed := s.Upstream(); fed {
 		t.Error("it has kept the second upstream")
 	}
@@ -126,9 +126,9 @@ func TestOnlyAFollowerThatIsFedFromAfarOrTooDeepClimbs(t *testing.T) {
 	}{{"abc", "vw", ""}, {"abc", "vwx", "ask b"}, {"Abc", "", "ask b"}} {
 		s := fedScript(t, c.contacts, c.above)
 		s.beat('b', "b")
-		s.Committed(true, s.now.Add(timing.FirstClimb/2-instant))
+		s.Committed(true, s.now.Add(2*timing.SearchEvery/2-instant))
 		s.does(0, "")
-		s.step(timing.FirstClimb * 3 / 2)
+		s.step(2 * timing.SearchEvery * 3 / 2)
 		s.Committed(true, s.now)
 		if s.does(0, c.want); c.want != "" {
 			s.accept('b')
@@ -140,8 +140,8 @@ func TestOnlyAFollowerThatIsFedFromAfarOrTooDeepClimbs(t *testing.T) {
 
 func TestClimbsThatFindNothingGrowRarer(t *testing.T) {
 	s := fedScript(t, "abc", "vwx")
-	for mean := timing.FirstClimb; mean < 4*timing.LongestClimb; mean *= 2 {
-		if wait, mean := s.nextSearch.Sub(s.now), min(mean, timing.LongestClimb); wait < mean/2 || wait > mean*3/2 {
+	for mean := 2 * timing.SearchEvery; mean < 4*2*timing.StandbyDisfavour; mean *= 2 {
+		if wait, mean := s.nextSearch.Sub(s.now), min(mean, 2*timing.StandbyDisfavour); wait < mean/2 || wait > mean*3/2 {
 			t.Fatalf("it waits %s, not about %s", wait, mean)
 		}
 		s.now = s.nextSearch.Add(instant)
@@ -172,7 +172,7 @@ func TestAStandbyThatBecomesFedIsALeadOnlyForAFollowerThatNeedsOne(t *testing.T)
 }
 
 func TestAStarvedFollowerExcusesItsNextUpstreamForHalfTheUsualTime(t *testing.T) {
-	for after, kept := range map[time.Duration]bool{timing.ExcuseFor / 2: true, timing.ExcuseFor/2 + instant: false} {
+	for after, kept := range map[time.Duration]bool{timing.SearchEvery / 2: true, timing.SearchEvery/2 + instant: false} {
 		s := fedScript(t, "abc", "")
 		s.starve()
 		s.join(s.links.known[1], s.now)

@@ -205,7 +205,7 @@ func (t *sessions) onStanding(s *session, m *wire.Standing) {
 
 // review acts on a peer's new standing. That costs about as much as a new session, so a peer that keeps changing it waits.
 func (t *sessions) review(s *session) {
-	if !s.changed || t.r.next != nil || !s.resets.Take(t.r.config.Host.Now(), timing.FollowEvery, 8*timing.FollowEvery) {
+	if !s.changed || t.r.next != nil || !s.resets.Take(t.r.config.Host.Now(), timing.SearchEvery, 8*timing.SearchEvery) {
 		return
 	}
 	s.changed = false
@@ -261,7 +261,7 @@ func (t *sessions) tend(alarm *timing.Alarm) {
 			t.tell(s)
 		}
 		if t.review(s); s.changed {
-			alarm.WakeAt(s.resets.ReadyAt(timing.FollowEvery, 8*timing.FollowEvery))
+			alarm.WakeAt(s.resets.ReadyAt(timing.SearchEvery, 8*timing.SearchEvery))
 		}
 	}
 	if tip := t.tip(); tip != t.dialedAt && t.r.charter.NewestCharter().Number > 0 {

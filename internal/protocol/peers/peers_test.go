@@ -23,7 +23,7 @@ func TestAPeersBudgetsAllowABurstAndThenTheirRate(t *testing.T) {
 		burst int
 	}{
 		"answers":    {p.TakeAnswer, timing.AnswerEvery, 20},
-		"follows":    {p.TakeFollow, timing.FollowEvery, 2},
+		"follows":    {p.TakeFollow, timing.SearchEvery, 2},
 		"registries": {p.TakeDocument, timing.DocumentEvery, 2},
 	} {
 		taken := func(periods time.Duration) (count int) {
