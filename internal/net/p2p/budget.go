@@ -32,6 +32,7 @@ func (n *Network) Reached(height uint64, round int) {
 func (n *Network) Committed(h *chain.Header) {
 	n.budgets.use(func(all *budget.Budgets, now time.Time) { all.Committed(now, h.Blobs) })
 	n.pacer.noteCommitted(h.Blobs)
+	n.pacer.tip.Store(h.Height)
 }
 
 // IsThrottled reports whether a peer's messages are being read late. See [budget.Budgets.IsThrottled].

@@ -66,10 +66,20 @@ func (s *shares) charge(c class, bytes int) { s[c] += bytes * bytePrices[c] }
 type frame struct {
 	class   class
 	size    int
+	height  uint64 // unless it is zero, the frame is not begun once this node has committed that height
 	draft   wire.Draft
 	data    []byte // from the pool; nil until the first receiver's turn
 	holders atomic.Int32
 	total   *atomic.Int64
+}
+
+// UsefulUntil returns the height whose commit makes a message useless that is queued at some tip, or zero.
+// A shard that still waits then would only hold up those of the next height, and keep a slow session behind for good. Its receiver can borrow another.
+func UsefulUntil(m wire.Message, tip uint64) uint64 {
+	if s, ok := m.(*wire.Shard); ok && s.Label.Height > tip {
+		return s.Label.Height
+	}
+	return 0
 }
 
 // newFrame returns a frame that the caller holds.
@@ -88,6 +98,8 @@ func (f *frame) bytes() []byte {
 	}
 	return f.data
 }
+
+func (f *frame) isUseless(tip uint64) bool { return f.height != 0 && f.height <= tip }
 
 func (f *frame) cost() int { return f.size + 64 }
 

@@ -3,6 +3,7 @@ package p2p
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -17,6 +18,7 @@ const payloadPercent = 94
 // It works where bytes leave, because a peer can stop reading and then take all that is queued at once.
 type pacer struct {
 	asked chan struct{}
+	tip   atomic.Uint64
 
 	mu              sync.Mutex
 	gauge           gauge
