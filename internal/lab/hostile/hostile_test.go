@@ -176,6 +176,8 @@ func (n *node) IsThrottled(chain.PublicKey) bool      { return false }
 func (n *node) Silence(chain.PublicKey) time.Duration { return 0 }
 func (n *node) Dial(c wire.Contact)                   { n.dials[c.Key] = true }
 
+func (*node) DownlinkLoad() float64 { return 0 }
+
 func (n *node) Hangup(key chain.PublicKey) {
 	delete(n.dials, key)
 	if other := n.w.byKey[key]; other != nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/net/p2p"
 )
 
 const (
@@ -23,7 +24,9 @@ type link struct {
 	upFree, downFree time.Duration // when each direction will have carried what it has been given
 	stormFree        time.Duration // when the downlink will have carried what it was given in the storm
 	turns            fifo[*flow]   // the flows that wait for the uplink
-	serving          bool          // serve is running or planned
+	arrived          uint64        // bytes, through the downlink
+	load             p2p.Load
+	serving          bool // serve is running or planned
 }
 
 // timeFor returns how long some bytes take, with the headers of their packets.

@@ -185,3 +185,5 @@ func (m *machine) IsThrottled(chain.PublicKey) bool      { return false }
 func (m *machine) Silence(chain.PublicKey) time.Duration { return 0 }
 func (m *machine) Hangup(chain.PublicKey)                { panic("a validator hung up on another") }
 func (m *machine) Ban(_ chain.PublicKey, why error)      { panic(why) }
+
+func (*machine) DownlinkLoad() float64 { return 0 }

@@ -71,6 +71,10 @@ func (p *process) Silence(key chain.PublicKey) time.Duration {
 	return w.now - s.heard
 }
 
+func (p *process) DownlinkLoad() float64 {
+	return p.link.load.At(p.Now(), p.link.arrived, p.link.bandwidth)
+}
+
 // Ban ends a session and refuses the peer for a while.
 func (p *process) Ban(key chain.PublicKey, reason error) {
 	n := p.world.byKey[key]

@@ -14,8 +14,9 @@ type class byte
 const (
 	passing  class = iota // nothing: votes, and all else that is small
 	relaying              // the link: a shard that all validators wait for
-	dealing               // what relaying leaves of it: all other bulk that a round needs
-	syncing               // what those two leave
+	feeding               // its share of the link: rows for followers, and posts on their way to a proposer
+	dealing               // likewise: a shard for one validator
+	syncing               // what those leave
 	classes
 )
 
@@ -25,8 +26,10 @@ func classOf(kind wire.Kind, receivers int) class {
 		return syncing
 	case kind == wire.KindShard && receivers > 1:
 		return relaying
-	case kind.IsBulk():
+	case kind == wire.KindShard:
 		return dealing
+	case kind.IsBulk():
+		return feeding
 	}
 	return passing
 }
@@ -38,11 +41,11 @@ func (c class) lane() lane {
 	return bulk
 }
 
-// shares divides a line among the classes of bulk. While both wait, relaying gets three bytes for each one
-// of dealing, and so neither can starve. It holds how far each class is ahead of its share.
+// shares divides a line among the classes of bulk. While all wait, relaying gets three bytes for each one
+// of feeding and of dealing, and so none can starve. It holds how far each class is ahead of its share.
 type shares [classes]int
 
-var bytePrices = [classes]int{relaying: 1, dealing: 3, syncing: 12}
+var bytePrices = [classes]int{relaying: 1, feeding: 3, dealing: 3, syncing: 12}
 
 // next returns the class that is furthest behind among those that wait, or [passing] if none does.
 func (s *shares) next(waits func(class) bool) class {

@@ -22,6 +22,7 @@ type pacer struct {
 
 	mu              sync.Mutex
 	gauge           gauge
+	downlink        Load
 	link            limit.Bucket // is full when all that has been allowed has left
 	queued, written Uplink       // pace sync; they are told of the bytes as those enter the outboxes, and as they leave
 	waiting         [classes]fifo[*outbox]
@@ -146,7 +147,7 @@ func (p *pacer) giveTurns() <-chan time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := monotonic.Now()
-	p.gauge.beginIfDue(now, p.backlog, p.waiting[relaying], p.waiting[dealing])
+	p.gauge.beginIfDue(now, p.backlog, p.waiting[relaying], p.waiting[feeding], p.waiting[dealing])
 	for c := p.next(now); c != passing; c = p.next(now) {
 		if wait := p.waitFor(now, c); wait > 0 {
 			return time.After(wait + pacingLead/4)

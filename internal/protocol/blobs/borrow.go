@@ -14,6 +14,9 @@ import (
 // Under a bare quorum they are asked sooner, when they may lack them too, and so more often.
 const mostLoans, mostBareLoans = 3, 12
 
+// While its downlink is fuller than busyLoad, that is where a validator's shards wait. To ask for more would only add to it.
+const busyLoad = 0.7
+
 // loans is what has been borrowed and lent of one row's shards.
 //
 // A shard that is late sits behind a lost packet or a busy uplink. Any other does as well, and a neighbour has others and is a few milliseconds away.
@@ -55,9 +58,19 @@ func (sp *Spreader) borrowFor(s *spread, d *deal) {
 	hasPassed := func(since time.Time, wait time.Duration) bool {
 		return sp.env.DueOrWake(since.Add(sp.env.Stretch(wait)))
 	}
-	isQuiet := isHalf && hasPassed(s.lastShard, delay) || hasPassed(s.lastShard, 2*delay)
+	load := sp.env.DownlinkLoad()
+	if !d.isThin || isHalf && hasPassed(d.halfAt, 2*delay+timing.Spreading(sp.env.Charter, sp.env.Charter.BlockBytes)) { // Liars may be what fills the link.
+		load = 0
+	}
+	if load > busyLoad/2 {
+		sp.env.WakeAt(sp.env.Now().Add(timing.Jitter))
+	}
+	if load > busyLoad {
+		return
+	}
+	isQuiet := load <= busyLoad/2 && (isHalf && hasPassed(s.lastShard, delay) || hasPassed(s.lastShard, 2*delay))
 	isOverdue, pause, most := isQuiet || isHalf && hasPassed(d.halfAt, 2*delay), delay, mostLoans
-	if !d.isThin && isHalf { // Everybody waits for the unluckiest validator.
+	if !d.isThin && 4*d.assembly.Short() <= d.layout.Needed { // Everybody waits for the unluckiest validator.
 		isOverdue, pause, most = isOverdue || hasPassed(s.lastShard, timing.Jitter), timing.Jitter, mostBareLoans
 	}
 	if isOverdue && d.asks < most && !sp.env.IsSevere() && hasPassed(d.askedAt, pause) {

@@ -124,6 +124,8 @@ func (s *scene) Silence(chain.PublicKey) time.Duration {
 	return s.Now().Sub(s.froze)
 }
 
+func (*scene) DownlinkLoad() float64 { return 0 }
+
 func (s *scene) Notify(e replica.Event) { s.events = append(s.events, e) }
 
 func (s *scene) Dial(c wire.Contact) { s.dialed = append(s.dialed, c) }

@@ -21,6 +21,7 @@ import (
 
 // Host records what it is asked to do. Its time moves only when the test sets it.
 type Host struct {
+	Load      float64 // of the downlink
 	Time      chain.Time
 	Sent      map[chain.PublicKey][]wire.Message
 	Banned    []chain.PublicKey
@@ -65,6 +66,9 @@ func (h *Host) IsThrottled(key chain.PublicKey) bool { return h.Throttled[key] }
 
 // Silence says that every peer is heard.
 func (*Host) Silence(chain.PublicKey) time.Duration { return 0 }
+
+// DownlinkLoad returns Load.
+func (h *Host) DownlinkLoad() float64 { return h.Load }
 
 // Dial does nothing.
 func (*Host) Dial(wire.Contact) {}
