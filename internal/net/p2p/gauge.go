@@ -13,13 +13,14 @@ import (
 )
 
 const (
-	// A trial lets through as many bytes as the link is thought to carry in trialBurst. At worst they delay a vote by that much.
-	trialBurst = 40 * time.Millisecond
+	// A trial goes at overdrive times the speed, until a link of just that speed has a queue of trialBurst. At worst it delays a vote by that much.
+	// A burst that left all at once would put both marks into one packet, or one read.
+	overdrive, trialBurst = 3, 40 * time.Millisecond
 	// witnesses is how many peers are asked to time a trial.
 	witnesses = 8
 	// A trial that shows over surprisePercent of the speed is followed by another at once, and any other
-	// after trialTime. Less than that much of the setting is put down to noise.
-	surprisePercent = 125
+	// after trialTime. Less than noisePercent of the setting is put down to noise.
+	surprisePercent, noisePercent = 125, 150
 )
 
 // gauge finds out whether the uplink is faster than its setting. While bulk waits it now and then lets
@@ -29,7 +30,7 @@ const (
 // Answers that are too good only move the queue from the node into the link.
 type gauge struct {
 	setting int    // in bytes of payload a second; 0 for no limit
-	shown   [3]int // by the latest trials, likewise
+	shown   [4]int // by the latest trials, likewise
 	due     time.Time
 
 	number  byte      // of the latest trial
@@ -41,7 +42,8 @@ type gauge struct {
 
 // speed returns the bytes of payload that the link carries in a second, or 0 for any number.
 func (g *gauge) speed() int {
-	if best := slices.Max(g.shown[:]); best > g.setting*surprisePercent/100 {
+	// Marks that wait behind a lost packet, or for a busy reader, arrive together. So a speed counts only if two trials in a row show it.
+	if best := max(min(g.shown[0], g.shown[1]), min(g.shown[1], g.shown[2]), min(g.shown[2], g.shown[3])); best > g.setting*noisePercent/100 {
 		return best
 	}
 	return g.setting
@@ -54,23 +56,24 @@ func (g *gauge) timeFor(bytes int) time.Duration {
 	return time.Duration(bytes) * time.Second / time.Duration(g.speed())
 }
 
-// lead returns how much further ahead of the link than usual bulk may be.
-func (g *gauge) lead() time.Duration {
+// charge returns for how long some bytes hold up the next.
+func (g *gauge) charge(bytes int) time.Duration {
 	if g.size > 0 {
-		return trialBurst
+		return g.timeFor(bytes) / overdrive
 	}
-	return 0
+	return g.timeFor(bytes)
 }
 
 // beginIfDue begins a trial if the outboxes in some lines have enough for its burst.
 func (g *gauge) beginIfDue(now time.Time, backlog int, lines ...fifo[*outbox]) {
-	if now.Before(g.due) || g.timeFor(backlog) < trialBurst {
+	const length = trialBurst * overdrive / (overdrive - 1)
+	if now.Before(g.due) || g.timeFor(backlog) < length {
 		return
 	}
 	all := slices.Concat(lines...)
 	g.asked, g.took, g.written = all[:min(len(all), witnesses)], nil, 0
 	g.number, g.due = g.number+1, now.Add(trialTime/10) // in case they do not answer
-	g.size = int(float64(g.speed()) * trialBurst.Seconds())
+	g.size = int(float64(g.speed()) * length.Seconds())
 	g.send(beginning)
 }
 
@@ -92,21 +95,21 @@ func (g *gauge) send(kind markKind) {
 	}
 }
 
-// echo takes an answer. The median of the first half decides: those are the nearest peers, whose own links and windows add the least.
+// echo takes an answer. The second slowest of the first two thirds decides.
 func (g *gauge) echo(now time.Time, from *outbox, m mark) {
 	i := slices.Index(g.asked, from)
 	if i < 0 || m.trial != g.number || g.size > 0 {
 		return
 	}
-	if g.asked, g.took = slices.Delete(g.asked, i, i+1), append(g.took, m.took); len(g.took) < len(g.asked) {
+	if g.asked, g.took = slices.Delete(g.asked, i, i+1), append(g.took, m.took); len(g.took) < 2*len(g.asked) {
 		return
 	}
 	slices.Sort(g.took)
-	shown := int(float64(g.written) / max(g.took[len(g.took)/2], time.Millisecond).Seconds())
+	shown := int(float64(g.written) / max(g.took[max(len(g.took)/2, len(g.took)-2)], time.Millisecond).Seconds())
 	if g.asked, g.due = nil, now; shown <= g.speed()*surprisePercent/100 {
 		g.due = now.Add(trialTime)
 	}
-	g.shown = [...]int{shown, g.shown[0], g.shown[1]}
+	g.shown = [...]int{shown, g.shown[0], g.shown[1], g.shown[2]}
 }
 
 // A mark is a chunk that belongs to no frame:

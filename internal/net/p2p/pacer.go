@@ -53,7 +53,11 @@ func (p *pacer) noteQueued(bytes int, isSync bool) {
 func (p *pacer) noteWritten(urgent, granted int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.gauge.count(urgent + granted); urgent > 0 {
+	wasTrying := p.gauge.size > 0
+	if p.gauge.count(urgent + granted); wasTrying && p.gauge.size == 0 { // Any queue that it has left must drain.
+		p.link.Charge(monotonic.Now(), trialBurst)
+	}
+	if urgent > 0 {
 		p.charge(monotonic.Now(), passing, urgent)
 	}
 }
@@ -119,7 +123,7 @@ func (p *pacer) grant(now time.Time, c class, wanted int) int {
 func (p *pacer) charge(now time.Time, c class, bytes int) {
 	p.written.Add(now, bytes, c == syncing)
 	// Urgent frames never wait, so they must not run up a debt that shuts out bulk for long.
-	p.link.Charge(now, min(p.gauge.timeFor(bytes), otherMemory-p.link.Spent(now)))
+	p.link.Charge(now, min(p.gauge.charge(bytes), otherMemory-p.link.Spent(now)))
 }
 
 // waitFor returns how long it is until the link has room for a class.
@@ -127,7 +131,7 @@ func (p *pacer) waitFor(now time.Time, c class) time.Duration {
 	if c == syncing {
 		return p.written.FreeAt().Sub(now.Add(pacingLead))
 	}
-	return p.link.Spent(now) - pacingLead - p.gauge.lead()
+	return p.link.Spent(now) - pacingLead
 }
 
 // run hands out the turns until ctx ends.

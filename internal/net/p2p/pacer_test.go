@@ -104,8 +104,8 @@ func TestTheGaugeFollowsItsNearestWitnessesAndNeverGoesBelowTheSetting(t *testin
 		answers []float64
 		want    float64
 	}{
-		{all(1.2), 1}, {all(0.01), 1}, {[]float64{30, 30, 30}, 1}, {[]float64{30, 30, 1, 1, 30}, 1},
-		{[]float64{10, 10, 10, 0.1, 0.1}, 10}, {all(2), 10}, {all(2), 10}, {all(2), 2},
+		{all(1.2), 1}, {all(1.2), 1}, {all(0.01), 1}, {all(30), 1}, {[]float64{30, 30, 30}, 1}, {[]float64{30, 30, 1, 1, 30, 30}, 1},
+		{all(10), 1}, {[]float64{10, 10, 10, 10, 10, 0.1, 0.1, 0.1}, 10}, {all(2), 10}, {all(2), 10}, {all(2), 2},
 	} {
 		if got := trial(c.answers...); got < 0.99*c.want || got > 1.01*c.want {
 			t.Errorf("after trial %d the speed is %.2f times the setting, want %v", i, got, c.want)
