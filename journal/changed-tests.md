@@ -129,6 +129,7 @@ The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and th
 | The simulator's seeds with rows | Their liars have one more tactic each | Nothing was taken away |
 | The dial's four tests in `blobs` | The dial is gone | `borrow_test.go` asks the same of its successor: just enough relays, none that is gone, and one request though liars keep shards coming |
 | `TestInconsistentCodingBlamesNoRelayAndYieldsNoOtherRow` | The shards of a true row stay, to be lent | Those of a false row still go at once |
+| `TestTheGaugeFollowsItsNearestWitnessesAndNeverGoesBelowTheSetting` | Six witnesses and two trials in a row raise the pace | It still never falls below the setting, and a minority still cannot raise it |
 | The adversary's games | A liar's full block has six rows, where it had one | That is six parts and six sets of shards, as before rows |
 | `TestHostileMembersHarmNoHonestNode` | Every eighth seed has a wide chain, and five seeds run | The first four are unchanged |
 

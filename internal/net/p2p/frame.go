@@ -41,11 +41,11 @@ func (c class) lane() lane {
 	return bulk
 }
 
-// shares divides a line among the classes of bulk. While all wait, relaying gets three bytes for each one
-// of feeding and of dealing, and so none can starve. It holds how far each class is ahead of its share.
+// shares divides a line among the classes of bulk. While all wait, relaying and feeding each get three bytes for each one
+// of dealing, and so none can starve. It holds how far each class is ahead of its share.
 type shares [classes]int
 
-var bytePrices = [classes]int{relaying: 1, feeding: 3, dealing: 3, syncing: 12}
+var bytePrices = [classes]int{relaying: 1, feeding: 1, dealing: 3, syncing: 12}
 
 // next returns the class that is furthest behind among those that wait, or [passing] if none does.
 func (s *shares) next(waits func(class) bool) class {

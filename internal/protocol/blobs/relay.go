@@ -39,7 +39,7 @@ func (sp *Spreader) admit(s *spread, from int, l wire.Label) (*deal, error) {
 			return nil, err
 		}
 		layout := s.layout.ForRow(charter, s.round, l.Row)
-		d = &deal{label: l, layout: layout, assembly: layout.Assemble(l.Root, l.Row.Size), isThin: shard.IsThin(charter, s.round, l.Row)}
+		d = &deal{label: l, layout: layout, assembly: layout.Assemble(l.Root, l.Row.Size), isThin: shard.IsThin(charter, s.round, l.Row) && !l.Urgent}
 		d.spare = sp.doWithout(s, d)
 		s.deals, s.byLabel[key] = append(s.deals, d), d
 	}

@@ -69,7 +69,9 @@ func (f *RowFetcher) Fetch(linkDelay time.Duration) {
 	if f.height != h || len(missing) != f.missing {
 		f.height, f.missing, f.progress, f.asked, f.starved = h, len(missing), f.env.Now(), false, false
 	}
-	if f.env.DueOrWake(f.progress.Add(f.env.Stretch(timing.RowGap(f.env.Charter) + linkDelay))) {
+	if f.env.DownlinkLoad() > 1.0/crewSize && f.env.Now().Sub(f.progress) < timing.LinkSilence { // The row is probably half read.
+		f.env.WakeAt(f.env.Now().Add(timing.Jitter))
+	} else if f.env.DueOrWake(f.progress.Add(f.env.Stretch(timing.RowGap(f.env.Charter) + linkDelay))) {
 		f.ask(h, missing)
 	}
 }

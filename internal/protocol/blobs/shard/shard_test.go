@@ -102,10 +102,10 @@ func TestEqualValidatorsHaveOneFragmentEach(t *testing.T) {
 	}
 }
 
-func TestOnlyAFullRowOfALargeBlockInRoundZeroIsCodedThinly(t *testing.T) {
+func TestOnlyARowOfSeveralBlobsInALargeBlocksFirstRoundIsCodedThinly(t *testing.T) {
 	for _, c := range []struct{ maxBlobs, round, size, needed int }{
 		{6, 0, 6 * chain.MaxBlobSize, 66}, {48, 0, 6 * chain.MaxBlobSize, 80}, {48, 0, chain.MaxBlobSize, 66},
-		{512, 0, 2 << 20, 80}, {512, 0, 1 << 20, 66}, {512, 1, 2 << 20, 66},
+		{512, 0, 2 << 20, 80}, {512, 0, 300 << 10, 80}, {512, 0, 200 << 10, 66}, {512, 1, 2 << 20, 66},
 	} {
 		g := chaintest.New(120, func(p *chain.Params) { p.MaxBlobs = c.maxBlobs }).Charter
 		if got := shard.ForProposer(g, 0).ForRow(g, c.round, chain.RowRef{Size: c.size}).Code; got != (shard.Code{Needed: c.needed, Total: 119}) {
