@@ -38,6 +38,7 @@ Among 120, over their first 120 blocks, an honest validator spent 1.78 ms a bloc
 With real processes in five emulated regions the delay was 0.33 s at the median and 0.52 s at most, in one run of 100 posts. In a profile of 30 validators and 10 followers under Tidewater's traffic, it was 8% of a validator's CPU.
 
 **Followers verify nothing until it is read.** At two blocks a second, 400 of them would take a core, and a node that syncs 18 days over an hour. A slot has to be distrusted anyway, for damage and for orders. So slots are never synced, and one path mends all of that: ask again, and at last have the block signed anew.
+At first each slot was written at once. That dirtied a page for every block, and in one run of Tidewater on separate machines a validator wrote 1.59 bytes for each one saved, against 1.33 before. Slots now wait in memory for 128 at a time.
 The price is that a follower whose upstream lied, and which then reaches no honest peer, answers 503.
 
 A remote signer checks each block's certificate. On the connection for votes that would hold up a vote, so attestations have a second one.

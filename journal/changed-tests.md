@@ -169,6 +169,7 @@ The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and th
 | Test | Change | Why |
 |---|---|---|
 | `TestWhatACharterMayBe` | It no longer expects every BLS key to be refused. `TestAChainThatAttestsTakesOnlyProvedBLSKeys` has one without its proof | Proofs of possession are checked now |
+| `TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts` | It also expects attestations to begin with the new validators | Only an addition |
 | `TestNitroErrors` | Its unknown method is `startChunkedStore` | `generateReadPreimageProof` exists now |
 
 ## Of catching up, not yet read by a second reader

@@ -174,6 +174,10 @@ func TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts(t *testing.T) {
 	t.Logf("the first large block came %s after the last small one", a.gapAt(entry, grown.FromHeight))
 	load.WaitSaved(5)
 	saved = append(saved, load.Stop()...)
+	expectAttested(n, replaced.FromHeight, replaced.FromHeight, entry)
+	if _, err := harness.Client(entry).Attestation(n.Context(), replaced.FromHeight-1); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("the attestation of a block from before BLS keys: %v", err)
+	}
 	n.Kill(old[0], entry)
 	n.Start(entry) // Its configuration names only the first validators.
 	n.WaitBlocks(3, entry)

@@ -41,7 +41,7 @@ const (
 	// Patience is as long. A client that has waited so long had better ask again.
 	Patience = demandSteps * ticksPerStep * tick
 
-	// recentBlocks are sought until they are attested. They cover what a power cut takes of the slots.
+	// recentBlocks are sought until they are attested. They cover what a crash or a power cut takes of the slots.
 	recentBlocks = 256
 	// aheadBlocks is how far beyond this node's tip a peer's message may be.
 	aheadBlocks = 64

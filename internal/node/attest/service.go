@@ -40,6 +40,7 @@ func (s *Service) Run(ctx context.Context) error {
 		work := s.attester.Tick
 		select {
 		case <-ctx.Done():
+			s.attester.warn("cannot store an attestation", s.attester.Slots.Flush())
 			return nil
 		case <-ticker.C:
 		case work = <-s.queue:

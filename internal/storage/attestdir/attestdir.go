@@ -2,7 +2,7 @@
 //
 //	checksum u32 | checked u8 | length u16 | [chain.Attestation] | zeros
 //
-// Slots are never synced. An attestation proves itself and can be copied or signed again, so a damaged slot is only an empty one.
+// Slots are written late, and never synced. An attestation proves itself and can be copied or signed again, so a damaged slot is only an empty one.
 // A hand-over, which is the attestation of the block that announces a charter, cannot be signed again once its keys
 // are erased. So it has a durable file of its own beside that charter's link, for good.
 package attestdir
@@ -13,7 +13,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,7 +27,9 @@ const (
 	headSize     = 4 + 1 + 2
 	slotSize     = headSize + chain.MaxAttestationSize
 	slotsPerFile = 256
-	fileName     = "%012d.att" // by its first height
+	// slotsPerWrite wait in memory. Written one by one, each would cost a whole page.
+	slotsPerWrite = 128
+	fileName      = "%012d.att" // by its first height
 )
 
 // Entry is the content of a slot.
@@ -55,14 +59,17 @@ func decode(slot []byte, height uint64) (_ Entry, ok bool) {
 
 // Slots is a folder of slots. It is safe for concurrent use.
 type Slots struct {
-	fs     vfs.FS
-	folder string
-	mu     sync.RWMutex
-	pruned uint64 // the first height of the first file that may exist
+	fs      vfs.FS
+	folder  string
+	mu      sync.RWMutex
+	waiting map[uint64][]byte // the slots that have yet to be written, by height
+	pruned  uint64            // the first height of the first file that may exist
 }
 
 // NewSlots does not touch the disk.
-func NewSlots(fs vfs.FS, folder string) *Slots { return &Slots{fs: fs, folder: folder} }
+func NewSlots(fs vfs.FS, folder string) *Slots {
+	return &Slots{fs: fs, folder: folder, waiting: map[uint64][]byte{}}
+}
 
 func (s *Slots) place(height uint64) (path string, offset int64) {
 	return s.fs.PathJoin(s.folder, fmt.Sprintf(fileName, height-height%slotsPerFile)), int64(height%slotsPerFile) * int64(slotSize)
@@ -74,15 +81,17 @@ func (s *Slots) Read(from, count uint64) (entries []Entry) {
 	defer s.mu.RUnlock()
 	for count > 0 {
 		run := min(count, slotsPerFile-from%slotsPerFile)
-		path, offset := s.place(from)
-		if file, err := s.fs.Open(path); err == nil {
-			data := make([]byte, int(run)*slotSize)
-			size, _ := file.ReadAt(data, offset)
-			file.Close()
-			for i := range size / slotSize {
-				if e, ok := decode(data[i*slotSize:][:slotSize], from+uint64(i)); ok {
-					entries = append(entries, e)
+		var stored []byte
+		for i := range run {
+			slot := s.waiting[from+i]
+			if slot == nil {
+				if stored == nil {
+					stored = s.readRun(from, int(run))
 				}
+				slot = stored[int(i)*slotSize:][:slotSize]
+			}
+			if e, ok := decode(slot, from+i); ok {
+				entries = append(entries, e)
 			}
 		}
 		from, count = from+run, count-run
@@ -90,16 +99,53 @@ func (s *Slots) Read(from, count uint64) (entries []Entry) {
 	return entries
 }
 
+// readRun returns some slots of one file, with zeros for what cannot be read.
+func (s *Slots) readRun(from uint64, slots int) []byte {
+	data := make([]byte, slots*slotSize)
+	path, offset := s.place(from)
+	if file, err := s.fs.Open(path); err == nil {
+		_, _ = file.ReadAt(data, offset)
+		file.Close()
+	}
+	return data
+}
+
 // Put fills an entry's slot.
-func (s *Slots) Put(e Entry) error { return s.write(e.Height, e.encode()) }
+func (s *Slots) Put(e Entry) error { return s.set(e.Height, e.encode()) }
 
 // Clear empties that of a height.
-func (s *Slots) Clear(height uint64) error { return s.write(height, make([]byte, slotSize)) }
+func (s *Slots) Clear(height uint64) error { return s.set(height, make([]byte, slotSize)) }
 
-func (s *Slots) write(height uint64, slot []byte) error {
+func (s *Slots) set(height uint64, slot []byte) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	path, offset := s.place(height)
+	if len(s.waiting) == slotsPerWrite {
+		err = s.flush()
+	}
+	s.waiting[height] = slot
+	return err
+}
+
+// Flush writes the slots that are only in memory. Those that cannot be written are lost.
+func (s *Slots) Flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.flush()
+}
+
+func (s *Slots) flush() (err error) {
+	var run []byte
+	for _, height := range slices.Sorted(maps.Keys(s.waiting)) {
+		if run = append(run, s.waiting[height]...); s.waiting[height+1] == nil || (height+1)%slotsPerFile == 0 {
+			err, run = cmp.Or(err, s.writeRun(height+1-uint64(len(run)/slotSize), run)), nil
+		}
+	}
+	clear(s.waiting)
+	return err
+}
+
+func (s *Slots) writeRun(from uint64, run []byte) error {
+	path, offset := s.place(from)
 	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if errors.Is(err, os.ErrNotExist) && s.fs.MkdirAll(s.folder, 0o755) == nil {
 		file, err = s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -107,7 +153,7 @@ func (s *Slots) write(height uint64, slot []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(slot, offset)
+	_, err = file.WriteAt(run, offset)
 	return cmp.Or(err, file.Close())
 }
 
@@ -119,6 +165,7 @@ func (s *Slots) Prune(below uint64) error {
 		return nil
 	}
 	s.pruned = below
+	maps.DeleteFunc(s.waiting, func(height uint64, _ []byte) bool { return height < below })
 	names, err := s.fs.List(s.folder)
 	for _, name := range names {
 		var first uint64
