@@ -224,7 +224,7 @@ func (b *Brief) VerifyPath(ref BlobRef, path Path) (index int, err error) {
 //	0 u8 | version u8 | length u8 | chain id | validators 32 | charter | height u64 | parent 32 | near landmark 32 | far landmark 32 |
 //	time i64 | slot i64 | elapsed i64 | uptime i64 | pause i64 | doubt's date i64 | doubt's left i64 |
 //	registry | round u32 | proposer u16 | echo u64 | length u8 | heard | length u8 | missed | length u8 | complaints |
-//	sections 32 | traces 32 | count u16 | row references | length u16 | skips
+//	length u8 | slowest | sections 32 | traces 32 | count u16 | row references | length u16 | skips
 func (b *Brief) Append(data []byte) []byte { return appendBrief(data, (*Header)(b)) }
 
 func appendBrief(b []byte, h *Header) []byte {
@@ -240,7 +240,7 @@ func appendBrief(b []byte, h *Header) []byte {
 	b = binary.BigEndian.AppendUint32(b, uint32(h.Round))
 	b = binary.BigEndian.AppendUint16(b, uint16(h.Proposer))
 	b = binary.BigEndian.AppendUint64(b, h.Echo)
-	b = h.Complaints.append(h.Missed.append(h.Heard.append(b)))
+	b = h.Slowest.append(h.Complaints.append(h.Missed.append(h.Heard.append(b))))
 	b = append(append(b, h.Sections[:]...), h.Traces[:]...)
 	b = binary.BigEndian.AppendUint16(b, uint16(len(h.Rows)))
 	for _, row := range h.Rows {
@@ -257,7 +257,7 @@ func readBrief(r *reader) *Brief {
 		Version: version, ChainID: r.name(), Validators: r.hash(), Charter: r.succession(), Height: r.uint64(), Parent: r.hash(),
 		Landmarks: Landmarks{r.hash(), r.hash()}, Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: r.duration(), Uptime: r.duration(), Pause: r.duration(),
 		Doubt: r.doubt(), Registry: r.succession(), Round: r.round(), Proposer: r.validator(), Echo: r.uint64(),
-		Heard: r.set(), Missed: r.set(), Complaints: r.set(),
+		Heard: r.set(), Missed: r.set(), Complaints: r.set(), Slowest: r.set(),
 		Sections: r.hash(), Traces: r.hash(), Rows: readList(r, int(r.uint16()), readRowRef), Skips: append(Set(nil), r.bytes(int(r.uint16()))...),
 	}
 	_, listed := SizeOfRows(b.Rows)

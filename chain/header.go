@@ -29,6 +29,7 @@ type Header struct {
 	Heard      Set    // validators that the proposer had lately heard from
 	Missed     Set    // proposers of this height's earlier rounds, and the parent's if its round failed
 	Complaints Set    // validators that the proposer has seen waste their turns; nobody checks it
+	Slowest    Set    // the third whose turns it has seen take longest, in the last headers of a lap; nor this
 
 	Rows     []RowRef
 	Skips    Set  // the positions, counted through all the rows, of the blobs that are not in the block
@@ -68,7 +69,7 @@ func (h *Header) Anchor() Anchor {
 func (h *Header) Hash() Hash { return (*Brief)(h).Hash() }
 
 // Extend completes a draft, which holds the proposer's own choices (Time, Round,
-// Proposer, Echo, Heard, Missed, Complaints and [Header.SetRows]), with the fields that follow from its parent.
+// Proposer, Echo, Heard, Missed, Complaints, Slowest and [Header.SetRows]), with the fields that follow from its parent.
 // A draft whose Blobs are not those of its rows gets rows without posts for them.
 func (ch *Charter) Extend(parent Anchor, draft Header) *Header {
 	if !draft.matchesRows() {

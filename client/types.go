@@ -129,6 +129,7 @@ type Block struct {
 	Heard          []int            `json:"heard" doc:"Validators that the proposer had lately heard from"`
 	Missed         []int            `json:"missed" doc:"Proposers of this height's earlier rounds, and the parent's if its own round failed"`
 	Complaints     []int            `json:"complaints,omitempty" doc:"Validators that the proposer has seen waste their turns"`
+	Slowest        []int            `json:"slowest,omitempty" doc:"Validators whose turns it has seen take longest"`
 	Blobs          []Entry          `json:"blobs"`
 	Rows           []chain.RowRef   `json:"rows,omitempty" doc:"The runs of blobs that the hash covers by their Merkle roots"`
 	Skipped        []Entry          `json:"skipped,omitempty" doc:"Blobs that the rows list and that are not in the block, each with its position among all that they list"`
@@ -221,7 +222,7 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 		Doubt:   Doubt{h.Doubt.Date, h.Doubt.Left.Milliseconds()},
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Charter: h.Charter, Registry: h.Registry,
 		Proposer: g.CharterAt(h.Height).Validators[h.Proposer].Name, Round: h.Round, Echo: h.Echo,
-		Heard: members(h.Heard), Missed: members(h.Missed), Complaints: members(h.Complaints), Blobs: make([]Entry, len(h.Blobs)),
+		Heard: members(h.Heard), Missed: members(h.Missed), Complaints: members(h.Complaints), Slowest: members(h.Slowest), Blobs: make([]Entry, len(h.Blobs)),
 		Rows: h.Rows, Sections: h.Sections, Traces: h.Traces,
 	}
 	if c != nil && c.Height == h.Height {
@@ -247,12 +248,13 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 	heard, errHeard := setOf(b.Heard)
 	missed, errMissed := setOf(b.Missed)
 	complaints, errComplaints := setOf(b.Complaints)
+	slowest, errSlowest := setOf(b.Slowest)
 	signers, errSigners := setOf(b.Certificate.Signers)
 	h := &chain.Header{
 		Version: b.Version, ChainID: b.ChainID, Validators: b.ValidatorsHash, Charter: b.Charter, Height: b.Height, Parent: b.ParentHash, Landmarks: b.Landmarks,
 		Time: b.Time, Slot: b.Slot, Doubt: chain.Doubt{Date: b.Doubt.Date, Left: time.Duration(b.Doubt.Left) * time.Millisecond},
 		Elapsed: time.Duration(b.Elapsed) * time.Millisecond, Uptime: time.Duration(b.Uptime) * time.Millisecond,
-		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Echo: b.Echo, Heard: heard, Missed: missed, Complaints: complaints,
+		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Echo: b.Echo, Heard: heard, Missed: missed, Complaints: complaints, Slowest: slowest,
 		Rows: append([]chain.RowRef(nil), b.Rows...), Sections: b.Sections, Traces: b.Traces,
 		Proposer: slices.IndexFunc(g.CharterAt(b.Height).Validators, func(v chain.Member) bool { return v.Name == b.Proposer }),
 	}
@@ -286,7 +288,7 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 		Position: chain.Position{Height: b.Height, Round: b.Certificate.Round, Step: chain.Precommit},
 		Era:      b.Certificate.Era, Digest: b.Hash, Signers: signers, Signatures: b.Certificate.Signatures,
 	}
-	return chain.Proof{Header: h, Certificate: c}, errors.Join(errHeard, errMissed, errComplaints, errSigners, encodable(h, c, b.Brief))
+	return chain.Proof{Header: h, Certificate: c}, errors.Join(errHeard, errMissed, errComplaints, errSlowest, errSigners, encodable(h, c, b.Brief))
 }
 
 // encodable refuses values that the signed encoding would cut short. JSON could

@@ -53,6 +53,7 @@ type Block struct {
 	Heard      []int      `json:"heard"`
 	Missed     []int      `json:"missed"`
 	Complaints []int      `json:"complaints,omitempty"`
+	Slowest    []int      `json:"slowest,omitempty"`
 	Blobs      []Ref      `json:"blobs"`
 	Rows       []struct {
 		Root  string `json:"root"`
@@ -267,7 +268,7 @@ func (s *Setup) hash(b *Block) string {
 	header := encode("barge/1/header\x00", uint8(0), b.Version, name(b.ChainID), unhex(b.Validators), b.Charter.bytes(), b.Height, unhex(b.Parent),
 		orZeros(b.Marks[0]), orZeros(b.Marks[1]), b.Time.UnixMilli(), b.Slot.UnixMilli(),
 		b.Elapsed*1e6, b.Uptime*1e6, b.Pause*1e6, doubted, b.Doubt.Left*1e6, b.Registry.bytes(),
-		b.Round, uint16(slices.Index(s.Nodes, b.Proposer)), b.Echo, set(b.Heard), set(b.Missed), set(b.Complaints), b.rows())
+		b.Round, uint16(slices.Index(s.Nodes, b.Proposer)), b.Echo, set(b.Heard), set(b.Missed), set(b.Complaints), set(b.Slowest), b.rows())
 	return sum(header)
 }
 

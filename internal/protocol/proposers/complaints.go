@@ -20,13 +20,16 @@ const forgivenAfter = 64
 type Ledger struct {
 	charter *chain.Charter
 	debts   map[int]debt
+	times   map[int]uint64 // see [Ledger.Time]
 }
 
 // debt is at which height a validator last wasted a turn, and at which all will be forgiven.
 type debt struct{ since, until uint64 }
 
 // NewLedger returns a Ledger with no complaint.
-func NewLedger(charter *chain.Charter) *Ledger { return &Ledger{charter, map[int]debt{}} }
+func NewLedger(charter *chain.Charter) *Ledger {
+	return &Ledger{charter, map[int]debt{}, map[int]uint64{}}
+}
 
 // Note takes the validators whose turns were wasted at a height. If they are too many to be all faulty, the network was.
 func (l *Ledger) Note(height uint64, wasted chain.Set) {
