@@ -34,12 +34,17 @@ func TestAFrozenProposerCostsLittle(t *testing.T) {
 		}
 		var waits []time.Duration
 		for _, p := range w.postAsTidewater(*tidewaterSeed, 3, length) {
-			waits = append(waits, p.wait())
+			if waits = append(waits, p.wait()); p.wait() > 1300*time.Millisecond {
+				t.Logf("a post waited %v: %s", p.wait(), describeStages([]timedPost{p}))
+			}
 		}
 		var lost int
 		var gap time.Duration
 		for h := from + 1; h <= w.witness.height; h++ {
 			header := w.witness.headers[h]
+			if since := header.Time.Sub(w.witness.headers[h-1].Time); since > 1200*time.Millisecond {
+				t.Logf("block %d of round %d, with %d blobs, came after %v", h, header.Round, len(header.Blobs), since)
+			}
 			lost, gap = lost+header.Round, max(gap, header.Time.Sub(w.witness.headers[h-1].Time))
 		}
 		got := figuresOf(waits)

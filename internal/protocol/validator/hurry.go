@@ -29,17 +29,17 @@ type hurry struct {
 	intake     *posts.Intake
 	heartbeat  func() *wire.Heartbeat
 
-	heard  map[uint64]time.Time // when the first call came, for this height and the next
-	called uint64               // the last height for which we have told everybody
-	round  hurryTimes
+	heard        map[uint64]time.Time // when the first call came, for this height and the next
+	called       uint64               // the last height for which we have told everybody
+	holdingSince time.Time            // a post, without a break; the coming proposers have been offered it meanwhile
+	round        hurryTimes
 }
 
 // hurryTimes is when things happened in the current round. A time is zero if they have not.
 type hurryTimes struct {
-	began        time.Time
-	holdingSince time.Time // a post
-	passedOn     time.Time // to the proposer
-	beat         time.Time // our last heartbeat as the proposer
+	began    time.Time
+	passedOn time.Time // to the proposer
+	beat     time.Time // our last heartbeat as the proposer
 }
 
 func (u *hurry) beginHeight() {
@@ -82,6 +82,9 @@ func (u *hurry) tellAgain(proposer *peers.Peer) {
 
 // tend sends what is due while the round waits for its seal.
 func (u *hurry) tend() {
+	if u.holdingSince = earliest(u.holdingSince, u.env.Now()); u.intake.Blobs() == 0 {
+		u.holdingSince = time.Time{}
+	}
 	h := u.heights.Current()
 	switch {
 	case u.env.Charter.Pace != chain.Eager || h.Stream().Seal != nil || u.voter.Current().Awaits() != chain.Seal || u.heights.Behind():
@@ -112,14 +115,7 @@ func (u *hurry) call(h *pending.Height) {
 	}
 }
 
-// hasWaitedOrWake reports whether this round has had time to seal a post that we hold. Most healthy rounds under load then need no call.
+// hasWaitedOrWake reports whether the proposer has had time to hear of a post that we hold.
 func (u *hurry) hasWaitedOrWake() bool {
-	if u.intake.Blobs() == 0 {
-		u.round.holdingSince = time.Time{}
-		return false
-	}
-	if u.round.holdingSince.IsZero() {
-		u.round.holdingSince = u.env.Now()
-	}
-	return u.env.DueOrWake(u.round.holdingSince.Add(u.env.Stretch(timing.Delay(0))))
+	return !u.holdingSince.IsZero() && u.env.DueOrWake(u.holdingSince.Add(u.env.Stretch(timing.Delay(0))))
 }

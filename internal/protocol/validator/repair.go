@@ -166,7 +166,7 @@ func (r *repair) progress() *wire.Progress {
 // next height. Its proposer does that at once in any case, so we first give our own votes a moment.
 func (r *repair) noteOpen(p *peers.Peer, s chain.Statement) {
 	if s.Step == chain.Open && s.Height == r.heights.Next().Number() {
-		r.noteAhead(p)
+		r.noteAhead(p, p.Index() == r.heights.Next().Proposer())
 	}
 }
 
@@ -180,16 +180,23 @@ func (r *repair) noteLiveCommit() {
 
 func (r *repair) noteHeartbeat(p *peers.Peer, m *wire.Heartbeat) {
 	if p.IsValidator() && m.Height == r.heights.Current().Number() {
-		r.noteAhead(p)
+		r.noteAhead(p, p.Index() == r.heights.Next().Proposer())
 	}
 }
 
-func (r *repair) noteAhead(p *peers.Peer) {
+// noteHurry has the next proposer ask those who already wait for its seal. That happens on a healthy network too, so its own votes get a moment.
+func (r *repair) noteHurry(p *peers.Peer, m *wire.Hurry) {
+	if next := r.heights.Next(); m.Height == next.Number() && next.Proposer() == r.env.Index {
+		r.noteAhead(p, true)
+	}
+}
+
+func (r *repair) noteAhead(p *peers.Peer, isUsual bool) {
 	if r.ahead.Has(p.Index()) {
 		return
 	}
 	askAt := r.env.Now()
-	if p.Index() == r.heights.Next().Proposer() {
+	if isUsual {
 		askAt = r.deadline.after(askAt, timing.FirstRetry)
 	}
 	r.ahead.Add(p.Index())
