@@ -21,12 +21,22 @@ import (
 // wideNet has turns of 8 MiB.
 var wideNet = chaintest.New(40, func(p *chain.Params) { p.Pace, p.MaxBlobs, p.BlockBytes = chain.Eager, 1024, 16<<20 })
 
-func wideProposer(height uint64) int { return proposers.New(wideNet.Charter).Order(height).Proposer(0) }
+func wideProposer(height uint64) int { return wideOrder(height).Proposer(0) }
+
+func wideOrder(height uint64) proposers.Order {
+	s, tip := proposers.New(wideNet.Charter), wideNet.Anchor()
+	for tip.Height+1 < height {
+		h := wideNet.Block(tip, "a").Header()
+		s.Add(h)
+		tip = h.Anchor()
+	}
+	return s.Order(height)
+}
 
 // wideOrigin has no turn in the first heights.
 var wideOrigin = func() (v int) {
 	for height := uint64(2); height < 8; height++ {
-		if slices.Contains(proposers.New(wideNet.Charter).Order(height)[:2], v) {
+		if slices.Contains(wideOrder(height)[:2], v) {
 			v, height = v+1, 1
 		}
 	}

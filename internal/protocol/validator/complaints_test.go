@@ -21,7 +21,7 @@ func TestWhichTurnsAValidatorComplainsOf(t *testing.T) {
 		}
 		r.vote(0, chain.Precommit, h.Hash(), r.others[:5]...)
 		r.commit(h)
-		if got := r.deadline.ledger.Complaints(2); got.Has(h.Proposer) != c.complains || got.Len() > 1 {
+		if got := r.judge.referee.ledger.Complaints(2); got.Has(h.Proposer) != c.complains || got.Len() > 1 {
 			t.Errorf("%s: it complains of %d validators", name, got.Len())
 		}
 	}

@@ -51,8 +51,8 @@ func TestHowLongAnEagerProposerCanHoldItsRound(t *testing.T) {
 		told         int // how many validators are sent a call
 	}{
 		"no post waits":        {always, 0, func(*rig) {}, 1450 * ms, 0},
-		"it freezes":           {0, 0, func(*rig) {}, 375 * ms, 0},
-		"it freezes later":     {300 * ms, 0, func(*rig) {}, 625 * ms, 0},
+		"it freezes":           {0, 0, func(*rig) {}, 315 * ms, 0},
+		"it freezes later":     {300 * ms, 0, func(*rig) {}, 565 * ms, 0},
 		"a post waits afar":    {always, 100 * ms, hurry, 725 * ms, 1},
 		"when it is due":       {always, 1000 * ms, hurry, 1450 * ms, 1},
 		"for another height":   {always, 100 * ms, func(r *rig) { r.hear(proposerOf(4, 1), &wire.Hurry{Height: 5}) }, 1450 * ms, 0},
@@ -84,7 +84,7 @@ func TestAHurriedProposerSealsAtOnceWithNoPostAndShowsThatItIsAliveUntilThen(t *
 	for range 60 {
 		r.wait(5 * ms)
 	}
-	if beats, seals := len(sentTo[*wire.Heartbeat](r, r.others[0])), len(sentTo[*wire.Seal](r, r.others[0])); beats != 2 || seals != 0 {
+	if beats, seals := len(sentTo[*wire.Heartbeat](r, r.others[0])), len(sentTo[*wire.Seal](r, r.others[0])); beats != 4 || seals != 0 {
 		t.Fatalf("in 300 ms it has sent %d heartbeats and %d seals", beats, seals)
 	}
 	if r.hear(r.others[0], &wire.Hurry{Height: 4}); len(sentTo[*wire.Seal](r, r.others[0])) != 1 {
@@ -122,5 +122,42 @@ func TestWithheldBlobsCostAnEagerRoundOnlyTheirOwnTime(t *testing.T) {
 	r.seal(network.Extend(r.heights.Tip(), *h), nil)
 	if end, _ := r.deadline.end(consensus.Proposal, false); end.Sub(r.env.Now()).Truncate(ms) != timing.SealTimeout(0) {
 		t.Errorf("they are awaited for %s", end.Sub(r.env.Now()))
+	}
+}
+
+func TestAHurriedProposerThatIsBehindGetsMoreTimeOnlyForTheParentsRows(t *testing.T) {
+	r := restedRig(t, watches)
+	r.wait(100 * ms)
+	r.hear(proposerOf(4, 1), &wire.Hurry{Height: 4})
+	r.hear(proposerOf(4, 0), &wire.Progress{Height: 3})
+	r.wait(300 * ms)
+	r.openQuorum(0)
+	for rows, want := range []time.Duration{325 * ms, 575 * ms} {
+		r.heights.TipProof().Header.Rows = make([]chain.RowRef, rows)
+		if end, _ := r.deadline.forProposal(); end.Sub(r.env.Now()) != want {
+			t.Errorf("with %d rows it has %s more", rows, end.Sub(r.env.Now()))
+		}
+	}
+}
+
+func TestOnlyTheNextProposerAsksACallerForTheCommit(t *testing.T) {
+	useNetwork(t, func(p *chain.Params) { p.Pace = chain.Eager })
+	for round, want := range []bool{true, false} {
+		r, caller := newRig(t, proposerOf(2, round)), proposerOf(2, 2)
+		if r.hear(caller, &wire.Hurry{Height: 2}); r.repair.ahead.Has(caller) != want {
+			t.Errorf("the proposer of round %d will ask: %t", round, !want)
+		}
+	}
+}
+
+func TestAPostThatABlockHasLeftOutHurriesTheNextAtOnce(t *testing.T) {
+	r := restedRig(t, watches)
+	r.judge.intake.Post("demo", []chain.Blob{chaintest.Blob([]byte("waits"))}, func([]chain.Receipt, error) {})
+	r.wait(0)
+	r.wait(timing.Delay(0))
+	clear(r.host.Sent)
+	r.commitNow(r.header())
+	if calls := sentTo[*wire.Hurry](r, proposerOf(5, 0)); len(calls) != 1 || calls[0].Height != 5 {
+		t.Errorf("it has sent %v", calls)
 	}
 }

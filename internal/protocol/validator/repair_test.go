@@ -12,10 +12,10 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-func TestAValidatorThatHasPrevotedLacksPrevotesEvenWithoutASeal(t *testing.T) {
+func TestAValidatorThatHasVotedLacksVotesEvenWithoutASeal(t *testing.T) {
 	r := newRig(t, bystander())
 	r.openQuorum(0)
-	if r.wait(timing.OpenTimeout(0)); r.repair.asking.lack != lacksPrevotes {
+	if r.wait(timing.OpenTimeout(0)); r.repair.asking.lack != lacksPrecommits {
 		t.Errorf("it lacks %d", r.repair.asking.lack)
 	}
 }
