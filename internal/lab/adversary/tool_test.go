@@ -17,7 +17,7 @@ import (
 
 var (
 	searchFor  = flag.Duration("search", 0, "TestSearch: how long to search")
-	goalName   = flag.String("goal", "rounds", "TestSearch: what to climb on: rounds, length, share, traffic, budget or wait")
+	goalName   = flag.String("goal", "rounds", "TestSearch: what to climb on: rounds, length, share, traffic, budget, wait or turns")
 	without    = flag.String("without", "", "TestSearch: moves to rule out, separated by commas; 'delay' and 'cargo' name groups")
 	resume     = flag.String("resume", "", "TestSearch: a pattern of files with genomes to go on from")
 	saveTo     = flag.String("save", "", "TestSearch: a folder to save the findings in")
@@ -87,9 +87,12 @@ func TestSearch(t *testing.T) {
 		t.Fatalf("there is no goal %q", *goalName)
 	}
 	games, began := trials(t, "7"), time.Now()
-	if *goalName == "wait" {
-		for i := range games {
+	for i := range games {
+		switch *goalName {
+		case "wait":
 			games[i].Heights, games[i].Posts = max(*heights, 1), postRate*max(*heights, 1)
+		case "turns":
+			games[i].Heights, games[i].Posts = max(*heights, 1), 1
 		}
 	}
 	s := NewSearch(*seed, goal, games, ruledOut()...)

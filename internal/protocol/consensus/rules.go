@@ -183,15 +183,15 @@ func (m *Machine) HasAllReports() bool { return m.current.expired[Reports] }
 // That is the latest polka whose blobs we hold, not merely the latest: a liar
 // can report one whose blobs nobody has kept. An honest validator keeps those of its lock.
 // There is nothing to wait for while every round has had a quorum of nil prevotes,
-// since then nobody can have locked.
+// since then nobody can have locked. Nor is there with a polka of the last round, since no lock is later.
 func (m *Machine) Turn(w World) (again chain.Polka, ok bool) {
 	if !m.voting || w.Proposer(m.round) != m.self || m.current.signed == 0 || m.current.signed >= chain.Seal {
 		return chain.Polka{}, false
 	}
-	if m.nilRounds < m.round && !m.HasAllReports() {
+	again, _ = m.find(func(p chain.Polka) bool { return p.Round() < m.round && w.Holds(p.Header()) })
+	if m.nilRounds < m.round && again.Round() < m.round-1 && !m.HasAllReports() {
 		return chain.Polka{}, false
 	}
-	again, _ = m.find(func(p chain.Polka) bool { return p.Round() < m.round && w.Holds(p.Header()) })
 	return again, true
 }
 

@@ -14,8 +14,10 @@ import (
 // minRota is the fewest validators that have a rota. With fewer, a lap is over before its turns have been judged.
 const minRota = 16
 
-// standIns is how many of the later rounds go to the latest proposers, who have just shown that they do propose.
-const standIns = 3
+// A lap cannot space liars that have not yet been seen. So the proposers of the last recentTurns headers stand in: they come
+// first for the later rounds, and take every other turn while one of the last waryTurns has a miss. Liars that choose the
+// moment for that can win half as many turns, which is no more than the miss costs them.
+const recentTurns, waryTurns = 16, 8
 
 // lapOf returns the first height of a height's lap.
 func lapOf(charter *chain.Charter, height uint64) uint64 {
@@ -64,16 +66,35 @@ type lapTurns struct {
 	isFinal bool
 }
 
-// foremost returns who goes first at a height, unless it is put last: the validator whose turn it is, and then the stand-ins.
-func (s *Schedule) foremost(height uint64, newestFirst []reputation) (turn int, latest []int, ok bool) {
-	if len(s.charter.Validators) < minRota || len(newestFirst) == 0 || s.lagAt(height) != lag && s.Knows(height) {
-		return 0, nil, false
+// hasRota is false where an earlier release may have begun the height, and before any header counts.
+func (s *Schedule) hasRota(height uint64) bool {
+	return len(s.charter.Validators) >= minRota && len(s.recent) > 0 && (s.lagAt(height) == lag || !s.Knows(height))
+}
+
+// arrange takes those that are not put last, in the order of their lots. It puts first the one whose turn it is, and then the stand-ins.
+func (s *Schedule) arrange(order Order, height uint64, newestFirst []reputation) {
+	var missed, standIns chain.Set
+	isWary := false
+	for i, rep := range newestFirst[:min(recentTurns, len(newestFirst))] {
+		// Only its child can say that a block was late, and a liar's would not.
+		if i > 0 && !missed.Has(rep.proposer) && !missed.Has(newestFirst[i-1].proposer) {
+			standIns.Add(rep.proposer)
+		}
+		missed.Join(rep.missed)
+		isWary = isWary || i < waryTurns && rep.missed.Len() > 0
 	}
-	for _, rep := range newestFirst[:min(standIns, len(newestFirst))] {
-		latest = append(latest, rep.proposer)
+	lap, drawn := lapOf(s.charter, height), slices.Clone(order)
+	for _, validator := range slices.Backward(drawn) {
+		if standIns.Has(validator) {
+			order.putFirst(validator)
+		}
 	}
-	lap := lapOf(s.charter, height)
-	return s.rota(lap)[height-lap], latest, true
+	if turn := s.rota(lap)[height-lap]; !isWary || height%2 == 0 {
+		if !slices.Contains(order, turn) {
+			turn = drawn[0]
+		}
+		order.putFirst(turn)
+	}
 }
 
 // Time takes how long a validator's turn has lasted since its block was due, less the time for its bytes.

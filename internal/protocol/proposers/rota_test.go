@@ -61,17 +61,28 @@ func TestLiarsThatMakeOthersSlowGainNoTurn(t *testing.T) {
 	}
 }
 
-func TestLaterRoundsGoToTheLatestProposersThatHaveNotFailedSince(t *testing.T) {
-	s := proposers.New(chaintest.New(120).Charter)
-	var turns []int
-	for height := uint64(1); height < 20; height++ {
-		h := &chain.Header{Version: chain.CurrentVersion, Height: height, Proposer: s.Order(height)[0], Heard: span(0, 120)}
-		if turns = append(turns, h.Proposer); height == 17 {
-			h.Missed.Add(turns[15])
+func TestRecentProposersStandInForLaterRoundsAndAfterAMiss(t *testing.T) {
+	const late = 40 // This block's child says that it was.
+	s, turns := proposers.New(chaintest.New(120).Charter), []int{0}
+	var stoodIn []int
+	for height := 1; height < 70; height++ {
+		order := s.Order(uint64(height))
+		if height > 30 {
+			recent := turns[height-18 : height-3]
+			if !slices.Contains(recent, order[1]) || height >= late+4 && slices.ContainsFunc(order[:8], func(v int) bool { return v == turns[late] || v == turns[late-1] }) {
+				t.Errorf("after %v the order is %v", recent, order)
+			}
+			if slices.Contains(recent, order[0]) {
+				stoodIn = append(stoodIn, height)
+			}
+		}
+		h := &chain.Header{Version: chain.CurrentVersion, Height: uint64(height), Proposer: order[0], Heard: span(0, 120)}
+		if turns = append(turns, h.Proposer); height == late+1 {
+			h.Missed.Add(turns[late])
 		}
 		s.Add(h)
 	}
-	if order := s.Order(20); order[1] != turns[16] || order[2] != turns[14] || order[119] != turns[15] {
-		t.Errorf("after %v the order is %v", turns, order)
+	if !slices.Equal(stoodIn, []int{45, 47, 49, 51}) {
+		t.Errorf("they had round 0 at heights %v", stoodIn)
 	}
 }
