@@ -189,3 +189,6 @@ All are in `internal/protocol/catchup`. [One loop and one score](one-fetch-loop.
 | `TestOnlyABlockThatHasExpired…` | A repair is shown the start of the grace, not of the window | One reply tells it all that the peer lacks |
 | `TestTheGapsBetweenWhatIsCovered…` | `TestASetOfHeightsAgreesWithABitmap` replaces it | So does the set |
 | `TestEachDamagedBlockIsCountedOnce…`, `TestNoFalseEdge…`, `TestARebaseWaitsAWhile…` | The same cases, on the new types | |
+| The transcript `nil`, `TestAValidatorThatHasVotedLacksVotesEvenWithoutASeal` | Both nil votes go at once. A new transcript has the rule that the old one showed | The rule changed |
+| `TestHowLongAnEagerProposerCanHoldItsRound`, `TestAHurriedProposerSealsAtOnce…` | A frozen proposer is given up 60 ms sooner, and there are twice the heartbeats | Stricter |
+| `expectNoHarm` of the adversary, and `wideProposer` of package `posts` | A validator's own turns are those of the rota if nobody were blamed, and no longer those of the lot | [The order changed](liars-turns.md). Under 16 validators nothing did |

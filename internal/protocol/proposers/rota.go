@@ -14,8 +14,8 @@ import (
 // minRota is the fewest validators that have a rota. With fewer, a lap is over before its turns have been judged.
 const minRota = 16
 
-// A lap cannot space liars that have not yet been seen. So the proposers of the last recentTurns headers stand in: they come
-// first for the later rounds, and take every other turn while one of the last waryTurns has a miss. Liars that choose the
+// A lap cannot space liars that have not yet been seen. So the proposers of the last recentTurns headers stand in: one has
+// round 1, and they take every other turn while one of the last waryTurns has a miss. Liars that choose the
 // moment for that can win half as many turns, which is no more than the miss costs them.
 const recentTurns, waryTurns = 16, 8
 
@@ -71,30 +71,42 @@ func (s *Schedule) hasRota(height uint64) bool {
 	return len(s.charter.Validators) >= minRota && len(s.recent) > 0 && (s.lagAt(height) == lag || !s.Knows(height))
 }
 
-// arrange takes those that are not put last, in the order of their lots. It puts first the one whose turn it is, and then the stand-ins.
+// arrange takes those that are not put last, in the order of their lots. It puts first the one whose turn it is, and then a stand-in.
 func (s *Schedule) arrange(order Order, height uint64, newestFirst []reputation) {
-	var missed, standIns chain.Set
-	isWary := false
+	lap := lapOf(s.charter, height)
+	turn := s.rota(lap)[height-lap]
+	if !slices.Contains(order, turn) {
+		turn = order[0]
+	}
+	order.putFirst(turn)
+	if i := slices.IndexFunc(order[1:], standIns(newestFirst).Has); i >= 0 {
+		order[1:].putFirst(order[1+i])
+		hasMiss := func(rep reputation) bool { return rep.missed.Len() > 0 }
+		if height%2 == 1 && slices.ContainsFunc(newestFirst[:min(waryTurns, len(newestFirst))], hasMiss) {
+			order[0], order[1] = order[1], order[0]
+		}
+	}
+}
+
+// standIns returns the recent proposers against whom nothing is known.
+func standIns(newestFirst []reputation) (good chain.Set) {
+	var missed chain.Set
+	var judges int
+	against := map[int]int{}
 	for i, rep := range newestFirst[:min(recentTurns, len(newestFirst))] {
-		// Only its child can say that a block was late, and a liar's would not.
+		// Only its child can prove that a block was late, and a liar's would not.
 		if i > 0 && !missed.Has(rep.proposer) && !missed.Has(newestFirst[i-1].proposer) {
-			standIns.Add(rep.proposer)
+			if 2*against[rep.proposer] <= judges {
+				good.Add(rep.proposer)
+			}
+			judges++
+			for validator := range rep.complaints.All() {
+				against[validator]++
+			}
 		}
 		missed.Join(rep.missed)
-		isWary = isWary || i < waryTurns && rep.missed.Len() > 0
 	}
-	lap, drawn := lapOf(s.charter, height), slices.Clone(order)
-	for _, validator := range slices.Backward(drawn) {
-		if standIns.Has(validator) {
-			order.putFirst(validator)
-		}
-	}
-	if turn := s.rota(lap)[height-lap]; !isWary || height%2 == 0 {
-		if !slices.Contains(order, turn) {
-			turn = drawn[0]
-		}
-		order.putFirst(turn)
-	}
+	return good
 }
 
 // Time takes how long a validator's turn has lasted since its block was due, less the time for its bytes.

@@ -69,7 +69,7 @@ func TestRecentProposersStandInForLaterRoundsAndAfterAMiss(t *testing.T) {
 		order := s.Order(uint64(height))
 		if height > 30 {
 			recent := turns[height-18 : height-3]
-			if !slices.Contains(recent, order[1]) || height >= late+4 && slices.ContainsFunc(order[:8], func(v int) bool { return v == turns[late] || v == turns[late-1] }) {
+			if !slices.Contains(recent, order[0]) && !slices.Contains(recent, order[1]) || height >= late+4 && slices.ContainsFunc(order[:2], func(v int) bool { return v == turns[late] || v == turns[late-1] }) {
 				t.Errorf("after %v the order is %v", recent, order)
 			}
 			if slices.Contains(recent, order[0]) {

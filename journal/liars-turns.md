@@ -1,0 +1,1 @@
+# Keeping liars' turns apart
