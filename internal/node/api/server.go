@@ -71,6 +71,7 @@ type server struct {
 	loopback bool // whether the listener is
 	limits   *limits
 	shares   *shares
+	full     fullQueues
 	inUse    signaturesInUse
 	recent   recent
 	host     *connector.Host
@@ -218,6 +219,9 @@ func (s *server) adapt(serve handler) http.Handler {
 func discardRest(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).Flush()
 	c := connectionOf(r.Context())
+	if w.Header().Get("Connection") == "close" {
+		c.sleep(answerPoll) // A client that reads while it sends now hangs up, and saves the rest.
+	}
 	var err error
 	for err == nil {
 		if _, err = io.CopyN(io.Discard, r.Body, discardBytes); err == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api/fair"
 	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/text"
 )
 
@@ -48,6 +49,14 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 	if err := RefuseWrapped(r); err != nil {
 		w.Header().Set("Accept-Encoding", "identity")
 		return nil, err
+	}
+	// With small blocks a flood has few bytes, and a repeat in its midst can have its receipt.
+	if timing.HasLargeBlocks(s.Genesis.CharterInForce()) && s.full.refuses(p, s.Store.Bounds().Tip.Height, int(r.ContentLength)) {
+		return nil, queueFull()
+	}
+	// Each new connection would evict the post that has waited longest, and so none would be saved.
+	if s.limits.connections.IsCrowdedBy(u.conn.client()) {
+		return nil, queueFull()
 	}
 	u.releaseShare, err = s.shares.open(p)
 	return u, err

@@ -2,6 +2,7 @@
 package reply
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ func ProblemOf(err error, log *slog.Logger) *client.Problem {
 func Problem(w http.ResponseWriter, p *client.Problem) {
 	switch p.Code {
 	case client.ErrOverloaded, client.ErrUnavailable:
-		w.Header().Set("Retry-After", "1")
+		w.Header().Set("Retry-After", cmp.Or(w.Header().Get("Retry-After"), "1"))
 	case client.ErrUnauthorized:
 		w.Header().Set("WWW-Authenticate", `Bearer realm="barge", Basic realm="barge"`)
 	}

@@ -16,7 +16,7 @@ func TestAFollowerIsBusyForAWhileAfterHeavyUploadsToAChainWithLargeBlocks(t *tes
 		maxBlobs int
 		gap      time.Duration
 		busy     bool
-	}{{1024, 5 * time.Millisecond, true}, {1024, timing.BusyPerBlob, false}, {6, 5 * time.Millisecond, false}} {
+	}{{1024, 5 * time.Millisecond, true}, {1024, 27 * time.Millisecond, false}, {6, 5 * time.Millisecond, false}} {
 		net := chaintest.New(4, func(p *chain.Params) { p.MaxBlobs = c.maxBlobs })
 		n := newNodeOf(t, net, 0, oneRegion)
 		f := posts.NewForwarder(n.Intake, &standbys{keys: []chain.PublicKey{net.Validators[1].Key, net.Validators[2].Key}})
@@ -28,7 +28,7 @@ func TestAFollowerIsBusyForAWhileAfterHeavyUploadsToAChainWithLargeBlocks(t *tes
 		if f.Busy() != c.busy {
 			t.Errorf("%+v: it is busy: %t", c, f.Busy())
 		}
-		if n.Wait(timing.BusyFor); f.Busy() {
+		if n.Wait(timing.UsageHalfLife); f.Busy() {
 			t.Errorf("%+v: it stays busy", c)
 		}
 	}

@@ -10,6 +10,9 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
+// postsPerQuery is how many posts a request for a proof counts as, whatever its answer has.
+const postsPerQuery = 30
+
 // floods takes the proof of a flood from the node that it entered at to the proposers. A follower tells its standbys, and
 // a validator all the others, that it has one. Each asks for it, a part at a time, and adds the posts to its own [unsaved].
 type floods struct {
@@ -53,7 +56,7 @@ func (f *floods) tend(listeners func() []chain.PublicKey) {
 		c := f.line[0]
 		f.line, c.floods = f.line[1:], slices.DeleteFunc(c.floods, func(flood wire.Flood) bool { return !f.wants(flood) })
 		if len(c.floods) > 0 {
-			c.asked, f.queryAt = true, f.Now().Add(timing.QueryFloodEvery)
+			c.asked, f.queryAt = true, f.Now().Add(postsPerQuery*timing.ProofPerPost)
 			f.env.Send(&wire.FloodQuery{Namespace: c.floods[0].Namespace}, c.from)
 		}
 	}

@@ -12,12 +12,16 @@ import (
 // Sorting costs about a tenth of this for each post of a pool, or each offer, beyond the first few.
 const freePosts, restPerPost, restPerOffer = 64, 25 * time.Microsecond, 10 * time.Microsecond
 
-// rest returns the least time between two reviews of so many posts.
+// rest returns the least time between two reviews of so many posts. On a wide chain, and behind two large blocks, it is four times as long while that stays short.
 func rest(charter *chain.Charter, posts int, each time.Duration) time.Duration {
-	if order.IsWide(charter) {
-		return max(timing.ReviewEvery, time.Duration(posts-freePosts)*each)
+	needed := time.Duration(posts-freePosts) * each
+	if order.IsWide(charter) || order.HasBulk(charter) && posts > 2*charter.MaxBlobs {
+		needed = max(min(4*needed, 2*timing.Jitter), needed)
 	}
-	return time.Duration(posts-freePosts) * each
+	if order.IsWide(charter) {
+		return max(timing.Jitter/3, needed)
+	}
+	return needed
 }
 
 // review says when a part is to sort its posts again, which it does at once in a new situation. Each new post

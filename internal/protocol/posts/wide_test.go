@@ -287,7 +287,7 @@ func TestPiecesFromAfarComeThroughTheProposersNeighboursOrElseFromTheirOrigin(t 
 	n.fetcher.Plan(nil, true)
 	origin.offerer.OnWant(self, blobstest.ExpectSent[*wire.Want](n.Node, wideOrigin)[0])
 	n.fetcher.OnBlob(wideOrigin, blobstest.ExpectSent[*wire.Blob](origin.Node, self)[0].Blob)
-	n.Wait(timing.ReviewEvery)
+	n.Wait(timing.Jitter)
 	if picks, _ := n.fetcher.Plan(nil, true); len(picks) != 1 || len(picks[0].Blobs) != len(pieces) {
 		t.Errorf("it picks %v", picks)
 	}
@@ -333,7 +333,7 @@ func TestAWorkerChecksManySignaturesAndAForgerIsBanned(t *testing.T) {
 	}
 	before, _ := n.fetcher.Plan(nil, true)
 	n.Host.FinishBackground()
-	n.Wait(timing.ReviewEvery)
+	n.Wait(timing.Jitter)
 	if after, _ := n.fetcher.Plan(nil, true); len(before) != 8 || len(after) != 49 || !slices.Equal(n.Host.Banned, []chain.PublicKey{wideNet.Validators[forger].Key}) {
 		t.Errorf("it picks %d posts and then %d, and bans %v", len(before), len(after), n.Host.Banned)
 	}

@@ -69,11 +69,11 @@ func TestAProposerNamesPostsInAFewBatches(t *testing.T) {
 	s.after(tick / 2).post(blobs[0])
 	s.mustHaveSpread(0, "long before its tick", blobs[:1])
 	s.post(blobs[1], blobs[2])
-	s.wait(timing.SpreadLead - ms) // The pause is that long while the block is not nearly due.
+	s.wait(timing.Linger - ms) // The pause is that long while the block is not nearly due.
 	s.mustHaveSpread(0, "soon after a batch")
 	s.wait(ms)
 	s.mustHaveSpread(0, "a while after a batch", blobs[1:3])
-	s.wait(due - tick/2 - timing.SpreadLead - ms)
+	s.wait(due - tick/2 - timing.Linger - ms)
 	s.post(blobs[3])
 	s.mustHaveSpread(0, "a while after another", blobs[3:])
 	if mustTake(t, "it sealed", s.timeToSign(0, chain.Seal), ms); len(s.sealed().Blobs) != len(blobs) {
@@ -83,10 +83,10 @@ func TestAProposerNamesPostsInAFewBatches(t *testing.T) {
 
 func TestAPostThatWaitsForTheNextBatchIsNamedWithTheSeal(t *testing.T) {
 	s, blobs := newSeatedOn(t, vfs.NewMem(), tenNetwork, 0), fullBlobs(2, "post")
-	s.after(due - timing.BatchEvery/2).post(blobs[0])
+	s.after(due - 3*timing.Jitter/2).post(blobs[0])
 	s.post(blobs[1])
 	s.mustHaveSpread(0, "before the seal", blobs[:1])
-	mustTake(t, "it sealed", s.timeToSign(0, chain.Seal), timing.BatchEvery/2)
+	mustTake(t, "it sealed", s.timeToSign(0, chain.Seal), 3*timing.Jitter/2)
 	if s.mustHaveSpread(0, "with the seal", blobs[1:]); len(s.sealed().Blobs) != len(blobs) {
 		t.Error("its block lacks a post")
 	}

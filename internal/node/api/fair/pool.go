@@ -59,6 +59,14 @@ func (p *Pool) Admits(client Client, amount int) bool {
 	return p.oldestOfLargest().owner.compare(claim.owner) > 0
 }
 
+// IsCrowdedBy reports whether the pool is full, and the next claim would evict one of several that a client has.
+func (p *Pool) IsCrowdedBy(client Client) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	e := p.ledger.entries[client]
+	return p.free <= 0 && e != nil && e.queue.Len() > 1 && p.oldestOfLargest().owner.compare(e) <= 0
+}
+
 // Displace is [Pool.Take], except that a client that holds the most loses its
 // own oldest claim and keeps the new one. It suits claims that are made before
 // it is known who is really asking.

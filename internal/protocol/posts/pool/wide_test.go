@@ -92,11 +92,13 @@ func TestABurstWithinAShareIsNotRefusedHoweverFullThePoolsAre(t *testing.T) {
 		}
 	}
 	h.w.Shares().Commit(h.w.Header(pool.Refs("rollup", h.blobs)...), nil)
+	h.Pool, _ = newHarbor("flood", "other-flood", "rollup") // Its follower has nothing else to hand over.
+	h.submit("rollup")
 	handovers, _ := h.HandOver(h.w, standbys[:1], 1, timing.MaxLag)
 	for _, m := range handovers {
 		h.Refused(h.w, order.ID(m.Message.Signed.Author, m.Message.Signed.Refs), standbys[0], standbys[:1])
 	}
-	if answers := h.Answers(); len(handovers) < 32 || answers != nil {
+	if answers := h.Answers(); len(handovers) != 1 || answers != nil {
 		t.Errorf("once its standbys have refused %d posts, its clients get %v", len(handovers), answers)
 	}
 }

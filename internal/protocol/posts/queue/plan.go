@@ -115,8 +115,8 @@ type planner struct {
 func (q *Queue) Plan(w World, t Turn) Plan {
 	p := &planner{state: &q.state, world: w, turn: t, now: w.Now(), elapsed: q.charter.ElapsedAt(w.Tip(), w.Clock())}
 	p.checker = &checker{state: p.state, world: w, elapsed: p.elapsed}
-	p.taken, p.carried, p.placed = order.NewTaken(t.Taken), map[chain.Hash]chain.Blob{}, map[*order.Post]bool{}
-	posts, manifests := p.gather(t)
+	p.taken, p.placed = order.NewTaken(t.Taken), map[*order.Post]bool{}
+	posts, manifests := p.gather(t, q.Len()/2) // Most posts have three offers.
 	owed := p.review()
 	if t.ReservedOnly {
 		posts = slices.DeleteFunc(p.arrange(posts, t, p.mayCome), func(post *order.Post) bool { return !post.Reserved() })
@@ -207,8 +207,9 @@ func (p *planner) hasShare(ref chain.BlobRef) bool {
 
 // gather makes one post of all the offers of it, and leaves out those that the block could not hold.
 // It returns apart the manifests that lack pieces, which take no token and no room.
-func (p *planner) gather(t Turn) (posts, manifests []*order.Post) {
-	byID := map[chain.Hash]*order.Post{}
+func (p *planner) gather(t Turn, expected int) (posts, manifests []*order.Post) {
+	byID := make(map[chain.Hash]*order.Post, expected)
+	p.carried = make(map[chain.Hash]chain.Blob, expected)
 	for _, origin := range p.origins {
 		for _, o := range origin.offers {
 			isChange := o.refs[0].IsDocument()
