@@ -192,3 +192,15 @@ All are in `internal/protocol/catchup`. [One loop and one score](one-fetch-loop.
 | The transcript `nil`, `TestAValidatorThatHasVotedLacksVotesEvenWithoutASeal` | Both nil votes go at once. A new transcript has the rule that the old one showed | The rule changed |
 | `TestHowLongAnEagerProposerCanHoldItsRound`, `TestAHurriedProposerSealsAtOnce…` | A frozen proposer is given up 60 ms sooner, and there are twice the heartbeats | Stricter |
 | `expectNoHarm` of the adversary, and `wideProposer` of package `posts` | A validator's own turns are those of the rota if nobody were blamed, and no longer those of the lot | [The order changed](liars-turns.md). Under 16 validators nothing did |
+
+## Versions, retention and hard faults at a boundary
+
+These have had no second reader yet.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestANodeStopsBeforeAVersionThatItDoesNotKnow` | The node must stop at the link, and not at the last old block | [One that is behind never got there](charter.md#versions) |
+| `TestAKeyIsErasedAWindowAfterItWasRetired` | Uptime in place of elapsed time, and a hundredth more of it | Bug 920 |
+| Every test that changes the operator's key | The new key consents | Bug 922 |
+| Half of the seeds whose first reform is the retention | They lower it again afterwards | It can now fall |
+| The simulator's contests, lone commits, recoveries and check of dates | They look members up in the charter. Under the first they draw and judge as before | They now run at boundaries |

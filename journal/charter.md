@@ -48,11 +48,76 @@ Every member of a wholly new set has a blank signing record, which looks like a 
 Package `client` believed any era that a quorum had signed, and preferred it to a greater height. Retired keys could so have overruled the live chain. It now needs the operator's signed order, or to be told the era.
 Believing the newest charter's quorum would have kept unsigned orders working, but a client cannot know that its charter is the newest, and the false era would stay after it had learned better.
 
+## Lowering the retention
+
+Blocks expire in order, so a block with a short retention waits for all earlier ones with a longer one. We first left this out, since the rule seemed to need the last header of each earlier charter, in the store, in sync and in the API.
+But the announcement bounds that header's uptime, and everybody has it. So the rule is one loop in `Genesis.WindowLeftBy`, and holds blocks for at most 128 intervals too long.
+
+The store's label held the larger of the retention and `storage.keep`, so a lower retention would have looked like a changed setting and refused the start. It now holds the setting alone.
+Package `client` compared the ends of two receipts' windows to tell a payload's age, which any change of the retention between them falsified. It compares their blocks' dates.
+
+## Versions
+
+A header has its charter's version, and a release lets in the protocols next to its own. The test builds the next release from the same source with one constant raised, so the released binary has no switch. That changes each header's bytes and the handshake, but no other rule: there is none yet.
+
+An old node used to stop at the charter's first height. One that was behind would never have got there, since it cannot decode its peers' commits or any later link. Now a list of links ends at one that raises the version, and a node stops when it learns that one. A live node loses 64 heights of service by that.
+
+## A new operator's key
+
+It signs a recent block, as every new key does. A validator's node renews that word every 32 heights, but an operator's key is offline while people take days to approve. So its word lasts for a window.
+It signs a block and not the proposal, so the proposer needs no private key of another's.
+
+## Contacts that need no ticket
+
+Promise E1 lets in a contact that a node itself dials, without a ticket that it can check. A stale node must be able to get the charters from any contact, whatever keys have changed.
+Suppose a follower's only contact is another follower, and the operator's key is replaced and all tickets are issued anew while it is away. Without that rule it would refuse the only node that can tell it so. The contact must still prove the key that the configuration names.
+
+## What a boundary costs
+
+`barge bench --validators 40 --followers 50 --rate 0.3 --block-interval 400ms --replace-validators 40`, with all 90 nodes on four cores of a busy machine, and a profile of each over the boundary. Each row is one run.
+
+| | Gap, s | Handshakes, s of CPU | Checking the agenda, s of CPU |
+|---|---|---|---|
+| At first | 2.4 | 1.85 | 0.46 |
+| A stale proposal is dropped before its signatures are checked, and [contacts follow the charter](bugs/contacts-did-not-follow-the-charter.md) | 1.6 | 0.67 | Not among the 40 largest |
+
+Building the replicas took 3 ms each. We had guessed that it was most of the cost, and that the newcomers still listened for followers for a second. Neither was so.
+`BenchmarkAWhollyNewSet` has a node's steps for 120 newcomers: 4 ms for each note, 18 to 24 ms to judge the announcement, and 27 to 40 ms to review the agenda, once in 64 heights.
+
+## The rules, and the test of each
+
+| Rule | Tests |
+|---|---|
+| A charter is validated before the prevote | `TestALiarAnnouncesNoCharterOfItsOwn` |
+| Every new key has signed a recent block. Newcomers and those lately heard are a quorum. A duplicate member, an unsynced newcomer and a bad parameter are refused | `TestWhatACharterMayBe`, `TestNoCharterIsAnnouncedForANewcomerThatIsDown` |
+| Approvals name the genesis, the era and the last approved charter. Rotations neither void them nor are undone, and delay them by 64 heights at most | `TestWhatACharterMayBe`, `TestRotationsNeitherVoidApprovalsNorAreUndoneByThem` |
+| Charters and registries fit each other, in force or pending | `TestWhatACharterMayBe`, `TestAChangeMustFitThePendingCharterToo` |
+| A new operator voids no registry, and tickets only if the charter says so | `TestValidatorsAloneReplaceOnlyTheOperatorsKey` |
+| A block keeps its own retention, at least the retry window, and blocks expire in order | `TestBlocksKeepTheirOwnRetentionAndExpireInOrder`, `TestALowerRetentionCostsNoEarlierBlobItsWindow` |
+| An unknown version stops a node, which names the release | `TestANodeStopsBeforeAVersionThatItDoesNotKnow`, `TestANetworkRollsToTheNextVersionUnderLoad` |
+| One charter for each height and replica; nothing that goes by index crosses | `TestSeedsThatChangeTheCharter`, `TestSeedsWithHardFaultsAtABoundary` |
+| A first header lists everybody, and has no commit of its parent to blame anybody by | `TestARetiredQuorumSignsNothingThatCounts` |
+| A new replica asks its own quorum, and needs no operator; a wholly new set | `TestANewSetBeginsWithOnlyAQuorumUp`, `TestEveryCrossing` |
+| The floor, a loss and the era outlive a change; a floor is final only by its own charter | `TestEveryCrossing` |
+| A record of a later charter signs nothing; a retired key signs nothing beyond its last height | `TestARetiredKeySignsNothingBeyondItsLastHeight` |
+| The signer serves one node, and hands it the lock | `TestASignerServesOneNodeAtATimeAndNoStranger`, `TestTheNextNodeIsHandedTheLockAndTheLastIsMute` |
+| It refuses a jump and a low head, and `recover` lowers no position; one without its record gets the floor | `TestASignerRefusesWhatANodeThatWasTakenOverAsks`, `TestNoRequestsMakeASignerSignTwice`, `TestSeedsWithSigners` |
+| A testimony needs the charter of the next height, and each head names its charter | `TestARetiredQuorumSignsNothingThatCounts`, `TestARetiredQuorumsTestimonyIsNotBelieved` |
+| An unknown charter is fetched and bans nobody; a claim holds nobody back | `TestAClaimHoldsNobodyBackAndAnUnknownCharterBansNobody`, `TestAVoteThatOvertakesItsSendersCharterBansNobody` |
+| A stale node gets the charters from any contact | `TestANodeTenChartersBehindCatchesUp`, `TestAnEmptyNodeFindsAContactThatHasReplacedItsNetworkKey`, `TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts` |
+| The newest charter is stored, and only an order takes it back | `TestEitherFolderIsEnoughAndMendsTheOther`, `TestOnlyAnOrderTakesACharterBack` |
+| An era needs its order, which voids the charters above it; a retired quorum invents none | `TestAnEraIsBelievedOnlyWithItsOrder`, `TestAnOrderVoidsTheChartersAboveItsLastBlock` |
+| A retired key is erased a window later, and no order goes back further | `TestAKeyIsErasedAWindowAfterItWasRetired`, `TestACharterExpiresNoSoonerThanItsLastBlock`, `TestNoOrderReturnsToACharterThatHasExpired` |
+| A rival stops a node only within its charter's window | `TestARivalOfRetiredKeysStopsANodeOnlyWithinTheirWindow` |
+| Validators that all move find each other | `TestValidatorsThatAllMoveOneAfterAnotherFindEachOther` |
+| The newer copy of a key stops, by that key's own signature | `TestTheNewerOfTwoCopiesOfAValidatorStopsAndSaysWhy`, `TestOnlyTheKeysOwnFreshSignatureStopsANode` |
+| A crash, an old disk and an empty one at each height near a boundary | `TestAQuorumThatLosesItsPowerAtEachHeightNearABoundary`, `TestAValidatorThatLosesItsDiskAtEachHeightNearABoundary` |
+| The API and its waiting posts outlast a new role or key | `TestAValidatorRotatesBothItsKeysWhileItRuns`, `TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts` |
+
 ## What was left out
 
-- **Lowering the retention.** Blocks must expire in order, so a new block would have to outlast its own window by a rule that depends on the last block of each earlier charter, in the store, in sync's proof of expiry and in the API. Raising needs none of that.
-- **BLS keys** came [later](attestations.md).
-- **Neighbouring wire protocols.** There is only one so far, so nodes still demand the same. A charter can name a version, and a node that lacks it stops there. The next release can roll if it speaks this protocol until a charter has its version. No test runs two builds yet.
+- **The key of a validator that leaves without ever having rotated is not erased,** since it is also the network key with which it follows. A ticket that the old key signs for a new one would let a leaver mint any number of followers, past any revocation.
+  A rotation by leavers costs every validator a boundary, and puts off real rotations by 1,024 heights. Erasing it anyway would keep an archive or an entry node from starting, 18 days after a change that was to need no restart. The node warns when the window is over.
 - After two orders, an empty node can be given the link of a charter that the first one voided. It then stands still, and answers nothing wrong, until its `charters/` folders are replaced by a checkpoint.
 
 ## What the tests found

@@ -123,3 +123,9 @@ Siblings, which had the same effect:
 
 **A wrong guess.** We believed that asking after a quorum had opened a later round made the release safe whenever all honest validators answer. The [model checker](checker.md) found a fork in 17 steps: a slow validator
 that is still in the lock's round answers "no lock", and locks afterwards. Since `a8479d6` its answer does not count until it has been seen to leave that round.
+
+## Why a silent validator must be named
+
+At `b930fe78` a recovery waited 2 s for answers beyond a quorum, so promise F6 needed no `--lost`. That cannot be restored safely.
+Of four validators, V precommits a block, which reaches only H, and V then loses both copies of its record. H is slow. V, A and B are a quorum, so after 2 s V signs that position again: a second signature with one lost disk and no liar.
+To V, a slow H and a liar that keeps silent look the same for any length of time. So either silence holds a recovery up, or a delay costs a right answer. The operator is already at the keyboard, and the command names who is missing.

@@ -32,7 +32,7 @@ They may stop one block short of their own last commit while the new set runs on
 ## Keys
 
 A genesis has one key for both uses. If the first rotation left it as the network key, a quorum of the first voting keys would stay on the nodes for good. So that rotation replaces both.
-Every session names a node by its network key, so the node opens its network and its API anew. That happens once in most validators' lives. A key is never reused from an earlier attempt, since a thief may have had the home in between.
+Every session names a node by its network key, so the node opens its sessions anew. At first it [closed its API too](bugs/a-first-rotation-closed-the-api.md). That happens once in most validators' lives. A key is never reused from an earlier attempt, since a thief may have had the home in between.
 
 A knock needs the acceptor's key, so a node that was away while all its contacts rotated could reach nobody. To keep answering to the old key would keep that key, and to take whatever key answers at the address would let a stranger in. So the old key signs the new one, and the refusal of the knock carries that.
 

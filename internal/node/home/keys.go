@@ -141,6 +141,12 @@ func (h *Home) EraseRetiredKeys(height uint64, uptime time.Duration) (erased []c
 	return erased, nil
 }
 
+// HasLongRetired reports whether a key voted under its last charter, and that had ended a window before some block.
+func (h *Home) HasLongRetired(key chain.PublicKey, height uint64, uptime time.Duration) bool {
+	last := h.lastUse(key)
+	return last != nil && last.IndexOfVoter(key) >= 0 && last.HasExpiredBy(height, uptime)
+}
+
 // giveToOwner lets the node read what root has written into its home.
 func (d Dir) giveToOwner(paths ...string) error {
 	info, err := os.Stat(string(d))

@@ -55,6 +55,9 @@ func TestAKeyIsErasedAWindowAfterItWasRetired(t *testing.T) {
 	expect(1064+window, h.Key, first, second)
 	expect(2000+window, first, second)
 	expect(6000+window, second)
+	if h.HasLongRetired(h.Key.Public(), window, window*time.Second) || !h.HasLongRetired(h.Key.Public(), 2*window, 2*window*time.Second) {
+		t.Error("the first key is not due at the end of its window")
+	}
 	if data, _ := os.ReadFile(h.Dir.Path(KeyFile)); len(data) == 0 {
 		t.Error("the home has no node.key")
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -58,9 +59,15 @@ func (n *node) onSuccessor() {
 }
 
 func (n *node) eraseKeys(ctx context.Context) error {
+	warn := sync.OnceFunc(func() {
+		n.log.Warn("this node's only key has been a voting key, and is due to be erased: join again with a new key, or delete this home", "key", n.key())
+	})
 	for eraser := (keyEraser{home: n.home, log: n.log}); sleep(ctx, eraseEvery); {
 		tip := n.store.Bounds().Tip
 		eraser.erase(tip.Height, tip.Uptime)
+		if n.home.HasLongRetired(n.key(), tip.Height, tip.Uptime) {
+			warn()
+		}
 	}
 	return nil
 }
