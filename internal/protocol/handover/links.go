@@ -25,7 +25,7 @@ type links struct {
 }
 
 // servedEvery is how long a peer must wait for each full answer, after the first few.
-const servedEvery = timing.DocumentRetry
+const servedEvery = timing.LastRetry
 
 // keep makes new charters durable and known to the host. The peers hear of them only then, since they may send larger frames at once.
 //
@@ -66,7 +66,7 @@ func (l *links) ask(s *session) {
 	if l.asked == nil {
 		l.asked = map[chain.PublicKey]uint64{}
 	}
-	l.asked[s.Key], l.askAt = after, l.r.config.Host.Now().Add(timing.DocumentRetry)
+	l.asked[s.Key], l.askAt = after, l.r.config.Host.Now().Add(timing.LastRetry)
 	l.r.config.Host.Send(&wire.CharterQuery{After: after}, s.Key)
 }
 

@@ -71,7 +71,7 @@ func (t *sessions) announce(change func(*wire.Standing)) {
 
 func (t *sessions) tell(s *session) {
 	m := t.own
-	m.Heard, m.Asks, s.tellAt = s.standing.Version, s.heard < m.Version, t.r.config.Host.Now().Add(timing.DocumentRetry)
+	m.Heard, m.Asks, s.tellAt = s.standing.Version, s.heard < m.Version, t.r.config.Host.Now().Add(timing.LastRetry)
 	t.r.config.Host.Send(&m, s.Key)
 }
 

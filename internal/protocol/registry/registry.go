@@ -239,7 +239,7 @@ func (k *Keeper) Fetch(all []*peers.Peer) {
 	if k.HoldsAll() && !k.lacksAhead() || len(all) == 0 || !k.env.DueOrWake(k.askAt) {
 		return
 	}
-	k.askAt = k.env.Now().Add(timing.DocumentRetry)
+	k.askAt = k.env.Now().Add(timing.LastRetry)
 	k.env.WakeAt(k.askAt)
 	asked := []chain.PublicKey{all[k.env.Rand.IntN(len(all))].Key}
 	if validators := slices.DeleteFunc(slices.Clone(all), func(p *peers.Peer) bool { return !p.IsValidator() }); len(validators) > 0 {
@@ -261,7 +261,7 @@ func (k *Keeper) OnWant(p *peers.Peer, m *wire.Want) bool {
 	}
 	// Neither budget is charged unless both can pay.
 	now, shared := k.env.Now(), k.toFollowers
-	if !p.IsValidator() && !shared.Take(now, timing.AnyDocumentEvery, 8*timing.AnyDocumentEvery) || !p.TakeDocument(now) {
+	if !p.IsValidator() && !shared.Take(now, timing.AnswerEvery, 8*timing.AnswerEvery) || !p.TakeDocument(now) {
 		return false
 	}
 	k.toFollowers = shared

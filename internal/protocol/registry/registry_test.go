@@ -137,7 +137,7 @@ func TestAMissingRegistryIsAskedForUntilItsBytesCome(t *testing.T) {
 		if k.Fetch(k.table.All()); len(k.takeWants()) > 0 {
 			t.Fatal("it asked again without waiting")
 		}
-		k.host.Time = k.host.Time.Add(timing.DocumentRetry)
+		k.host.Time = k.host.Time.Add(timing.LastRetry)
 		if k.Fetch(k.table.All()); k.takeWants()[validator.Key] != 1 {
 			t.Fatal("the followers crowded out the validator")
 		}
@@ -146,7 +146,7 @@ func TestAMissingRegistryIsAskedForUntilItsBytesCome(t *testing.T) {
 		t.Fatal("another registry was taken for it")
 	}
 	k.OnBlob(missing)
-	k.host.Time = k.host.Time.Add(timing.DocumentRetry)
+	k.host.Time = k.host.Time.Add(timing.LastRetry)
 	k.Fetch(k.table.All())
 	if _, kept := k.env.Store.Document(missing.Commitment()); !kept || !k.IsCurrent() || !k.TakeChange() || len(k.takeWants()) > 0 {
 		t.Error("the registry was not kept and enforced, or is still asked for")
