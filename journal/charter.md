@@ -102,6 +102,7 @@ Building the replicas took 3 ms each. We had guessed that it was most of the cos
 | A record of a later charter signs nothing; a retired key signs nothing beyond its last height | `TestARetiredKeySignsNothingBeyondItsLastHeight` |
 | The signer serves one node, and hands it the lock | `TestASignerServesOneNodeAtATimeAndNoStranger`, `TestTheNextNodeIsHandedTheLockAndTheLastIsMute` |
 | It refuses a jump and a low head, and `recover` lowers no position; one without its record gets the floor | `TestASignerRefusesWhatANodeThatWasTakenOverAsks`, `TestNoRequestsMakeASignerSignTwice`, `TestSeedsWithSigners` |
+| Spreading ahead never reaches across a boundary | `TestNothingIsSpreadAheadForAHeightOfAnotherCharter` |
 | A testimony needs the charter of the next height, and each head names its charter | `TestARetiredQuorumSignsNothingThatCounts`, `TestARetiredQuorumsTestimonyIsNotBelieved` |
 | An unknown charter is fetched and bans nobody; a claim holds nobody back | `TestAClaimHoldsNobodyBackAndAnUnknownCharterBansNobody`, `TestAVoteThatOvertakesItsSendersCharterBansNobody` |
 | A stale node gets the charters from any contact | `TestANodeTenChartersBehindCatchesUp`, `TestAnEmptyNodeFindsAContactThatHasReplacedItsNetworkKey`, `TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts` |
