@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"math"
+	"slices"
 )
 
 // Checkpoint is all that a verifier must keep of the charters, so that no retired quorum can take it back.
@@ -56,10 +57,27 @@ func (c Checkpoint) Append(b []byte) []byte {
 }
 
 // DecodeCheckpoint is the inverse of [Checkpoint.Append]. The result does not refer to data.
+// If the error wraps [ErrNewerVersion], it still has the links that this release can read, of which the last names the release needed.
 func DecodeCheckpoint(data []byte) (Checkpoint, error) {
-	return decode(data, "checkpoint", func(r *reader) Checkpoint {
+	var newer error
+	c, err := decode(data, "checkpoint", func(r *reader) Checkpoint {
 		genesis, links, commits := r.hash(), r.uint64(), r.uint64()
 		r.require(max(links, commits) <= uint64(len(r.rest)))
-		return Checkpoint{genesis, readParts(r, int(links), DecodeLink), readParts(r, int(commits), DecodeBriefProof)}
+		return Checkpoint{genesis, readParts(r, int(links), unlessNewer(DecodeLink, &newer)), readParts(r, int(commits), unlessNewer(DecodeBriefProof, &newer))}
 	})
+	if err != nil || newer == nil {
+		return c, err
+	}
+	return Checkpoint{Genesis: c.Genesis, Links: slices.DeleteFunc(c.Links, func(l Link) bool { return l.Header == nil })}, newer
+}
+
+// unlessNewer has a decoder give the zero value for what is of a later version, and note that.
+func unlessNewer[T any](decode func([]byte) (T, error), newer *error) func([]byte) (T, error) {
+	return func(data []byte) (T, error) {
+		value, err := decode(data)
+		if errors.Is(err, ErrNewerVersion) {
+			*newer, err = err, nil
+		}
+		return value, err
+	}
 }

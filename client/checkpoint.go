@@ -37,7 +37,9 @@ func (c *checkpoint) open(path string, g *chain.Genesis) error {
 	if c.path, c.genesis = path, g; path == "" {
 		return nil
 	}
-	if err := c.recall(); err != nil {
+	if err := c.recall(); errors.Is(err, chain.ErrNewerVersion) {
+		return fmt.Errorf("the checkpoint %s is a later release's: %w", path, err)
+	} else if err != nil {
 		return fmt.Errorf("cannot use the checkpoint %s; get a copy from somebody you trust, or remove it: %w", path, err)
 	}
 	c.saved = knowledgeOf(g)
@@ -52,7 +54,9 @@ func (c *checkpoint) recall() error {
 		return err
 	}
 	kept, err := chain.DecodeCheckpoint(data)
-	if err != nil {
+	if errors.Is(err, chain.ErrNewerVersion) {
+		return cmp.Or(c.genesis.Recall(kept), c.genesis.NewestCharter().CheckVersion(), err)
+	} else if err != nil {
 		return err
 	}
 	return c.genesis.Recall(kept)
@@ -68,8 +72,10 @@ func (c *checkpoint) keep() {
 	if knowledgeOf(c.genesis) == c.saved {
 		return
 	}
-	_ = c.recall() // Another process may know more. A damaged file is replaced.
-	c.saved = knowledgeOf(c.genesis)
+	err := c.recall() // Another process may know more. A damaged file is replaced.
+	if c.saved = knowledgeOf(c.genesis); errors.Is(err, chain.ErrNewerVersion) {
+		return
+	}
 	if err := replaceFile(c.path, c.genesis.Checkpoint().Append(nil)); err != nil {
 		slog.Warn("cannot keep the newest charter, so retired validators could mislead the next run", "checkpoint", c.path, "error", err)
 	}

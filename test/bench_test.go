@@ -87,7 +87,7 @@ func TestBenchRestartsAndRefillsNodesUnderLoad(t *testing.T) {
 
 func TestBenchReplacesValidators(t *testing.T) {
 	t.Parallel()
-	r := runBench(t, "--replace-validators=1,4", "--signers", "--followers=4", "--block-interval=50ms", "--duration=20s")
+	r := runBench(t, "--replace-validators=1,4", "--signers", "--followers=4", "--block-interval=50ms", "--duration=45s")
 	if len(r.Faults) != 4 || r.Faults[3].Kind != bench.Boundary {
 		t.Errorf("the faults are %v", r.Faults)
 	}
