@@ -331,7 +331,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [451](a-lapse-of-an-earlier-run-made-an-answer-count.md) | A lapse of an earlier run made an answer count, and a validator signed twice | fixed |
 | [452](a-statement-of-an-earlier-run-made-an-answer-count.md) | A statement of an earlier run made an answer count, and a validator signed twice | fixed |
 | [453](a-vote-in-an-earlier-session-made-an-answer-count.md) | A vote in an earlier session made an answer count, and a validator signed twice | fixed |
-| [455](a-validator-on-a-tight-link-never-catches-up.md) | A validator on a tight link never catches up | open |
+| [455](a-validator-on-a-tight-link-never-catches-up.md) | A validator on a tight link never catches up | fixed |
 | [456](a-draft-of-evidence-kept-a-node-down.md) | A draft of evidence kept a node down, and it named another file | fixed |
 | [457](verify-called-another-releases-log-sound.md) | `barge verify` called another release's signing log sound | fixed |
 | [458](two-inquiries-had-one-digest.md) | Two inquiries had one digest, and an honest validator was banned | fixed |

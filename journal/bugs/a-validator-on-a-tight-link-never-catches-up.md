@@ -1,10 +1,9 @@
 # A validator on a tight link never catches up
 
 - **Bug:** 455
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester of the core, on separate processes
 - **Tests:** `TestAValidatorOnATightLinkIsLiveAgainAfterAPause`
-- **Known issue:** A validator whose link carries less than about three times the chain's rate, which is below the runbook's advice, can keep up, but after a restart or a pause of 20 s it may fall further behind for as long as the load lasts. Its peers keep sending it shards that it cannot use. No answer is false. Give it a faster link.
 
 **How it showed.** Four validators carried full blocks, 6.3 Mbit/s. One had a link of 16 Mbit/s, and stayed live on it. After it was killed for 20 s it was 21 blocks behind, and 41 after 150 s. S7 promises that it catches up. A follower on that link was live in 20 s, and the validator in 40 s at 20 Mbit/s and in 10 s at 25.
 
@@ -16,6 +15,13 @@ The likely cause is that sync also reads those heartbeats, when it chooses whom 
 
 **So was a second,** the commit "Send no shards to a validator that is far behind". It had a message of its own, which sync does not read, so that cause was not the whole of it: a region's validators took 6.4 s to vote, where they take 5.4 and 6 are allowed, and each block crossed the ocean 1.8 times, not 1.06.
 A returning region seems to use the shards. Nor was it enough on the tight link, where the validator had 99 of 103 blocks after a minute. A trace shows why: replies of two blocks queue on the link for over 2 s, so many are asked for twice.
-Next, decline shards only once sync has crawled for a trial, and count a request's time from the reply before it.
 
-**Cost.** None, since nothing was kept.
+**Fix.** Three changes, in this order. The test allows until second 103 of its run.
+
+| Change | The validator then |
+|---|---|
+| It declines shards (`NoShards`, in a heartbeat) only once it has crawled for 10 s, which a returning region does not | had 92 of 103 blocks |
+| While live traffic for old heights is still arriving, a request has 8 s and keeps its room. Replies had waited behind 16 s of queued shards, and 23 requests had been made meanwhile; now 8 | reached the tip at 95 s, but fell back: shards and sync brought each block twice |
+| Near the tip it leaves blocks to a stream that is late on a tight link, as a follower already did | kept up from 97 s on |
+
+**Cost.** While a validator declines, its own shards are not relayed, as they already were not while it was far behind. A liar that feeds old blobs to a validator which is behind can stretch its timeouts from 2 to 8 s.

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/barge-chain/barge/internal/known"
 )
 
 // Blocks are full. A follower keeps up on a link with little room to spare, and is then frozen for three seconds.
@@ -46,9 +44,6 @@ func TestAFollowerOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
 func TestAValidatorOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
-	}
-	if known.Open(t, 455, "it has not caught up") {
-		return
 	}
 	const allowed, steady = 60, 10 // seconds
 	s := onLimitedMachines(4, 0)

@@ -101,7 +101,7 @@ func (sp *Spreader) keep(s *spread, d *deal, f wire.Fragment) {
 		d.sent = append(d.sent, &wire.Shard{Label: d.label, Fragment: f})
 		var to []chain.PublicKey
 		for _, p := range sp.validators.All() {
-			if p.Index() != s.proposer && !d.spare.Has(p.Index()) {
+			if p.Index() != s.proposer && !d.spare.Has(p.Index()) && !p.DeclinesShards() {
 				to = append(to, p.Key)
 			}
 		}

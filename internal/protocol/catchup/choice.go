@@ -215,7 +215,7 @@ func (c *Chooser) miss() {
 func (c *Chooser) liveHadItsChance(p *peer, height uint64) bool {
 	s := c.syncer
 	switch {
-	case c.Fed && c.LinkDelay() > 0 && s.target.height <= s.tip+timing.MaxLag/2 && !s.clock.due(c.fedAt.Add(timing.SyncGrace+c.LinkDelay())):
+	case c.LinkDelay() > 0 && s.target.height <= s.tip+timing.MaxLag/2 && !s.clock.due(c.fedAt.Add(timing.SyncGrace+c.LinkDelay())):
 		return false // The stream is late because the link is tight, and a second copy would make it later.
 	case max(p.claim, s.target.height) > s.tip+1:
 		return true

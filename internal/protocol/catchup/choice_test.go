@@ -184,7 +184,7 @@ func TestANodeKnowsWhenItGainsTooLittleOnTheChain(t *testing.T) {
 		crawls bool
 	}{{39, true}, {79, false}, {80, true}, {99, false}} {
 		s.moveTo(c.tip)
-		if s.step(timing.SyncTrial); s.Crawls() != c.crawls {
+		if s.step(timing.SyncTrial); s.Progress().Crawls != c.crawls {
 			t.Errorf("at %d it crawls: %t", c.tip, !c.crawls)
 		}
 	}

@@ -20,6 +20,7 @@ type pipeline struct {
 
 	sharedTime time.Duration    // the mean time that the last few shared requests took
 	replyTimes [3]time.Duration // of the last other replies with blobs, the newest first
+	clogged    bool             // Live traffic for old heights is still arriving, as after a pause, and replies wait behind it.
 }
 
 type request struct {
@@ -36,7 +37,7 @@ type request struct {
 
 	answered bool // The reply is being checked.
 	overdue  bool // Its heights may be asked of others, but a reply is still welcome.
-	needless bool // The tip has passed its heights.
+	needless bool // The tip has passed its heights, and it takes no room.
 }
 
 // isAwaited reports whether the peer is still counted on to answer.
@@ -53,6 +54,8 @@ func (l *pipeline) deadline(r *request) time.Time {
 	patience := 3 * slices.Min(l.replyTimes[:])
 	if r.shared {
 		patience = 2 * l.sharedTime
+	} else if l.clogged {
+		patience = timing.SyncTrial
 	}
 	return r.sent.Add(max(r.timeout+transit(r.part.bytes), min(patience, timing.SyncTrial-timing.SyncTimeout)))
 }
@@ -60,7 +63,7 @@ func (l *pipeline) deadline(r *request) time.Time {
 // expire gives up on the requests that are overdue, and forgets those that nobody will answer.
 func (l *pipeline) expire(clock *alarm, tip uint64, giveUp func(*request)) {
 	for _, r := range l.requests {
-		if r.needless = !r.optional && r.last <= tip; r.isAwaited() && clock.due(l.deadline(r)) {
+		if r.needless = !r.optional && r.last <= tip && (!l.clogged || r.overdue); r.isAwaited() && clock.due(l.deadline(r)) {
 			r.overdue = true
 			giveUp(r)
 		}

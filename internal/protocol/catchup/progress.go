@@ -18,6 +18,8 @@ type Progress struct {
 	Repairs     int           // damaged blocks that are still to be fetched
 	Unavailable int           // damaged blocks that every connected peer has pruned
 	Older       Older
+	Crawls      bool   // It has gained little or nothing on the chain in the last trial.
+	NeedsLink   bool   // It has crawled while it was far behind, and has not caught up since. Live traffic only takes its link.
 	Reason      string // why nothing moves, if that is known
 }
 
@@ -25,6 +27,7 @@ type Progress struct {
 func (s *Syncer) Progress() Progress {
 	p := Progress{Target: s.Target(), Rate: s.meter.rate, Older: s.backlog.progress(), Unavailable: s.backlog.unavailable()}
 	p.Repairs = s.backlog.damaged.count() - p.Unavailable
+	p.Crawls, p.NeedsLink = s.meter.crawls, s.meter.needsLink
 	left := p.Target - s.tip
 	if left > 0 {
 		p.Reason = s.obstacle()
@@ -62,8 +65,12 @@ func outruns(charter *chain.Charter, heights uint64, took time.Duration) bool {
 	return float64(heights) >= goodPace*took.Seconds()/charter.BlockInterval.Seconds()
 }
 
-// Crawls reports whether the node has lately been behind, and has gained little or nothing on the chain.
-func (s *Syncer) Crawls() bool { return s.meter.crawls }
+// pace is what trials have shown of the node's gain on the chain, since it was last at the tip.
+type pace struct {
+	trialEnds         time.Time
+	trialFrom         uint64 // the tip at the start of the current one
+	crawls, needsLink bool
+}
 
 // meter measures how fast the tip rises or, in a descent, how fast headers are linked.
 type meter struct {
@@ -73,24 +80,20 @@ type meter struct {
 	sampled    uint64 // the position at sampledAt
 	sampledAt  time.Time
 	rate       float64
-
-	trialEnds time.Time // zero unless the node is behind
-	trialFrom uint64    // the tip at its start
-	crawls    bool      // in the last trial
+	pace
 }
 
 func (s *Syncer) measure() {
+	s.watchPace()
 	m, position := &s.meter, s.tip
 	if s.descent != nil {
 		position = -s.descent.next // Only differences matter, and this one rises too.
 	}
 	if !m.sampledAt.IsZero() && m.descending == (s.descent != nil) && s.out.Bridged == nil && s.target.height > s.tip {
 		m.advance(position, s.clock.now)
-		s.watchPace()
 		return
 	}
-	*m = meter{descending: s.descent != nil, position: position, movedAt: s.clock.now, sampled: position}
-	s.watchPace()
+	*m = meter{descending: s.descent != nil, position: position, movedAt: s.clock.now, sampled: position, pace: m.pace}
 	if s.target.height > s.tip {
 		m.sampledAt = s.clock.now
 	}
@@ -98,11 +101,13 @@ func (s *Syncer) measure() {
 
 func (s *Syncer) watchPace() {
 	m := &s.meter
+	m.needsLink = m.needsLink && s.target.height > s.tip+2 // By sync alone it may get no closer.
 	if s.target.height <= s.tip+1 || s.descent != nil {
-		m.trialEnds, m.crawls, s.Sharer.alone = time.Time{}, false, false
+		m.pace, s.Sharer.alone = pace{}, false
 	} else if s.clock.due(m.trialEnds) {
 		if risen := s.tip - m.trialFrom; !m.trialEnds.IsZero() {
 			m.crawls = !outruns(s.charter, risen, timing.SyncTrial)
+			m.needsLink = m.needsLink || m.crawls && s.target.height > s.tip+timing.MaxLag
 			s.Sharer.judge(risen, m.crawls)
 		}
 		m.trialEnds, m.trialFrom = s.clock.now.Add(timing.SyncTrial), s.tip
