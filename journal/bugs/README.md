@@ -394,6 +394,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [720](a-stranger-could-foresee-a-manifests-salt.md) | A stranger could foresee a manifest's salt, and a payload expired before its receipt's date | fixed |
 | [721](a-node-could-hide-a-testified-blocks-blobs.md) | A node could hide the blobs of a block that `Testimony.Verify` returned | fixed |
 | [820](an-unreadable-piece-counted-as-missing.md) | A piece that the store could not read counted as missing | fixed |
+| [821](a-follower-overflowed-its-outboxes-without-end.md) | A saturated follower overflowed its outboxes without end | fixed |
+| [822](gifts-without-bytes-filled-every-turn.md) | Gifts without bytes could fill every turn | fixed |
 | [920](retired-keys-were-erased-early.md) | An outage while a charter was pending had retired keys erased early | fixed |
 | [921](an-order-could-return-to-erased-keys.md) | An order could take the chain back to keys that had been erased | fixed |
 | [922](a-new-operators-key-signed-nothing.md) | A charter could name an operator's key that nobody held | fixed |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
 )
 
 // randomBlobs returns new blobs of one size.
@@ -49,21 +50,31 @@ func TestAStandbyThatWithholdsPiecesDelaysThemByFourBlocksAndIsReplaced(t *testi
 	}
 }
 
+// sendsNoBlob is a liar's script.
+func sendsNoBlob(_ *liar, m wire.Message) wire.Message {
+	if is[*wire.Blob](m) {
+		return nil
+	}
+	return m
+}
+
 // Small posts keep the blocks a fifth of a second apart. One standby swallows its pieces, or offers them and sends no bytes.
 func TestAStandbyDelaysPiecesByFourBlocksHoweverQuickThoseAre(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	mostBlocks := func(tactics ...string) (most uint64) {
+	mostBlocks := func(tactics []string) (most uint64) {
 		s := onAWideChain(1, 10, 1)
-		if s.latency = 40 * time.Millisecond; len(tactics) > 0 {
+		if s.latency = 40 * time.Millisecond; tactics != nil {
 			s.liars[0] = tactics
 		}
 		stage(t, s, func(w *world) {
 			c, follower := w.clients, w.nodes[10]
 			c.quiet = true
-			follower.preferFirst(1)
+			if follower.preferFirst(1); tactics != nil && len(tactics) == 0 {
+				w.nodes[0].liar.script = sendsNoBlob
+			}
 			w.run(5 * time.Second)
 			c.smallPosts(time.Minute)
 			for range 6 {
@@ -76,9 +87,9 @@ func TestAStandbyDelaysPiecesByFourBlocksHoweverQuickThoseAre(t *testing.T) {
 		})
 		return most
 	}
-	honest := mostBlocks()
-	for _, tactic := range []string{"swallowed posts", "withheld pieces"} {
-		most := mostBlocks(tactic)
+	honest := mostBlocks(nil)
+	for tactic, tactics := range map[string][]string{"swallowed posts": {"swallowed posts"}, "withheld pieces": {}} {
+		most := mostBlocks(tactics)
 		if t.Logf("%s: %d blocks in place of %d", tactic, most, honest); most <= honest || most > honest+4 {
 			t.Fail()
 		}
@@ -161,6 +172,81 @@ func TestProposersThatHoardPiecesOnlyDelayAPayload(t *testing.T) {
 			}
 		}
 	}, "lie: hoarded blobs")
+}
+
+// Three of ten validators give each turn more than it holds, claim that it is old, and send none of it.
+func TestGiftsWithoutBytesOnlyDelayPieces(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	s := onAWideChain(1, 10, 1)
+	for id := range 3 {
+		s.liars[7+id] = []string{}
+	}
+	stage(t, s, func(w *world) {
+		for _, n := range w.nodes[7:10] {
+			n.liar.script = sendsNoBlob
+		}
+		c, given := w.clients, uint64(0)
+		c.quiet = true
+		w.run(3 * time.Second)
+		c.smallPosts(time.Minute)
+		w.every(c.dice, 10*time.Millisecond, func() bool {
+			for ; given < w.witness.height+4; given++ {
+				for _, n := range w.nodes[7:10] {
+					m := &wire.Offer{Height: given + 1}
+					for range 4 {
+						refs := make([]chain.BlobRef, 8)
+						for i := range refs {
+							refs[i] = chain.BlobRef{Namespace: "junk", Commitment: chain.Sum(c.bytes(16)), Size: chain.MaxBlobSize}
+						}
+						m.Posts = append(m.Posts, wire.Offered{Signed: n.liar.author(refs...), Waited: time.Hour, Pushes: true})
+					}
+					n.liar.broadcast(m)
+				}
+			}
+			return true
+		})
+		w.run(time.Second)
+		for range 4 {
+			began, p := w.now, &post{namespace: "large", blobs: c.randomBlobs(4, chain.MaxBlobSize), pieces: true}
+			c.sendTo(w.nodes[0], p)
+			w.until("the pieces are saved", func() bool { return p.saved })
+			within(t, "their wait", w.now-began, 0, 2*time.Second)
+		}
+	})
+}
+
+// The batch needs a whole block, and a rollup has posts within its share in each.
+func TestABatchBeyondItsShareGetsItsTurnOnAWideChain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	for _, hasShares := range []bool{false, true} {
+		s := onAWideChain(1, 7, 1)
+		if s.latency = 80 * time.Millisecond; hasShares {
+			s.registered = []chain.Registration{{Name: "small", Writers: []chain.PublicKey{chaintest.Key("f000").Public()}, Share: 200 * chain.BlobPerSecond}}
+		}
+		stage(t, s, func(w *world) {
+			c := w.clients
+			c.quiet = true
+			w.run(3 * time.Second)
+			c.smallPosts(2 * time.Minute)
+			for range 5 {
+				w.run(c.between(time.Second, 2*time.Second))
+				began, p := w.now, &post{namespace: "large", blobs: c.randomBlobs(w.maxBlobs, 200)}
+				c.sendTo(w.nodes[7], p)
+				w.until("the batch is saved", func() bool { return p.saved })
+				within(t, fmt.Sprint("its wait with shares ", hasShares), w.now-began, 0, 8*time.Second)
+				began, p = w.now, &post{namespace: "large", blobs: c.randomBlobs(w.maxBlobs, 4200)}
+				c.sendTo(w.nodes[7], p)
+				w.until("the batch of over 1 MiB is saved", func() bool { return p.saved })
+				within(t, fmt.Sprint("that of over 1 MiB with shares ", hasShares), w.now-began, 0, 8*time.Second)
+			}
+		})
+	}
 }
 
 // The seeds that have large blocks are played again with the least max_blobs at which posts ride in their offers and turns seal at once.

@@ -29,8 +29,9 @@ type giver struct {
 }
 
 type miss struct {
-	first chain.Hash // commitment
-	times int
+	first        chain.Hash // commitment
+	times        int
+	isCrowdedOut bool // It did not fit beside the rest of a block, and needs a height of [order.Shares.AdvanceBatch].
 }
 
 // note takes the tip, and forgets the batches that are gone.
@@ -44,12 +45,15 @@ func (g *giver) note(in *Intake) {
 
 // lead returns how long a batch is to have for its way, and how many heights above the tip that is. Both are zero if it has missed no turn.
 func (g *giver) lead(charter *chain.Charter, r pool.Ranked) (travel time.Duration, heights uint64) {
-	times := g.misses[r.Pooled.ID()].times
-	if times == 0 {
+	m, hasMissed := g.misses[r.Pooled.ID()]
+	if !hasMissed {
 		return 0, 0
 	}
-	travel = min(time.Duration(chain.SizeOf(r.Refs))*timing.PerByte<<min(times-1, 8), charter.PostLifetime()/4)
-	return travel, min(givenHeights+uint64(travel/max(g.gap, time.Millisecond)), farHeights)
+	travel = min(time.Duration(chain.SizeOf(r.Refs))*timing.PerByte<<min(m.times, 9)/2, charter.PostLifetime()/4)
+	if heights = min(givenHeights+uint64(travel/max(g.gap, time.Millisecond)), farHeights-order.BatchHeights); m.isCrowdedOut {
+		heights += -(g.tip.Height + heights) % order.BatchHeights
+	}
+	return max(travel, time.Duration(heights)*g.gap), heights
 }
 
 // gifts is what one turn has been given.
@@ -97,7 +101,7 @@ func (t *gifts) takeBack(id chain.Hash) bool {
 }
 
 // settle frees what a turn was given, once it can name no more. taken is the blobs of the current stream.
-func (g *giver) settle(in *Intake, t *gifts, taken order.Taken) {
+func (g *giver) settle(in *Intake, t *gifts, taken taken) {
 	if len(t.posts) == 0 {
 		return
 	}
@@ -111,7 +115,7 @@ func (g *giver) settle(in *Intake, t *gifts, taken order.Taken) {
 			if times == 0 || !t.farUntil.IsZero() { // Only a far turn shows that its lead was too short.
 				times++
 			}
-			g.misses[id] = miss{given.refs[0].Commitment, times}
+			g.misses[id] = miss{given.refs[0].Commitment, times, taken.weight+order.Weigh(in.env.Charter, given.refs) > in.env.Charter.MaxBlockBytes()}
 		}
 	}
 	if isLeftOut {

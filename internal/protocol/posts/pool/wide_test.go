@@ -103,6 +103,35 @@ func TestABurstWithinAShareIsNotRefusedHoweverFullThePoolsAre(t *testing.T) {
 	}
 }
 
+func TestInABacklogAFollowerHandsOverLittleAndDoubtsOnlyStandbysThatServeNothing(t *testing.T) {
+	for _, serves := range []bool{true, false} {
+		h := newHarborPool()
+		var refs, others []chain.BlobRef
+		for i := range 400 {
+			ns := chain.Namespace(fmt.Sprint("n", i))
+			h.Submit(h.w, pool.Client(i), ns, h.blobs[:1])
+			refs, others = append(refs, h.blobs[0].Ref(ns)), append(others, h.blobs[1].Ref(ns))
+		}
+		if handovers, _ := h.HandOver(h.w, standbys, 1, 0); len(handovers) != 128 {
+			t.Fatalf("at first it hands over %d full blobs", len(handovers))
+		}
+		doubts := false
+		for i := range 16 {
+			taken := others[:256:256]
+			if serves {
+				taken = append(taken, refs[1+i])
+			}
+			h.w.Wait(500 * ms)
+			header := h.w.Append(h.w.Header(taken...))
+			h.w.Shares().Commit(header, h.Commit(h.w, header))
+			doubts = h.Buried() || doubts
+		}
+		if doubts == serves {
+			t.Errorf("its standbys serve: %t; it doubts them: %t", serves, doubts)
+		}
+	}
+}
+
 func TestWaitingManifestsTakeNeitherRoomNorPlacesFromPieces(t *testing.T) {
 	n := newNode(t)
 	var err error

@@ -15,11 +15,13 @@ const honestDrawn = 6
 
 // draw asks origins by lot for some posts that the block lacks. Those within registered shares have a draw of their own.
 // While blocks are full of such posts, honest origins have a backlog and would all answer. The draw is then only for authors that are starved.
+//
+// A turn that is fetched ahead is over before any request is overdue. So without a backlog it does not wait to be let down.
 func draw(p *planner, w *window, lacking []*order.Post) {
+	if !p.letDown && (p.turn.Window == 0 || p.world.Shares().HasBacklog()) {
+		return
+	}
 	for _, reserved := range []bool{true, false} {
-		if !p.letDown {
-			continue
-		}
 		origins, choices := choicesAmong(p, lacking, reserved)
 		var owing chain.Set
 		for _, r := range p.requests {
@@ -27,10 +29,11 @@ func draw(p *planner, w *window, lacking []*order.Post) {
 				owing.Add(r.origin)
 			}
 		}
-		places := drawSize(p.charter, origins) - owing.Len()
+		size := drawSize(p.charter, origins)
+		places := size - owing.Len()
 		slices.SortFunc(origins, func(a, b int) int { return cmp.Compare(placeBy(p.turn.Lot, a), placeBy(p.turn.Lot, b)) })
 		for _, origin := range origins {
-			if places > 0 && w.owed[origin] == 0 && askDrawn(p, w, choices[origin]) {
+			if places > 0 && w.owed[origin] == 0 && askDrawn(p, w, choices[origin], max(chain.MaxBlobSize, p.turn.Window/2/size)) {
 				places--
 			}
 		}
@@ -79,24 +82,24 @@ func drawSize(charter *chain.Charter, origins []int) int {
 	return len(origins)
 }
 
-// askDrawn asks one origin for a post, and for more while they are small. It reports whether there was any.
+// askDrawn asks one origin for a post, and for more up to so many bytes. It reports whether there was any.
 //
 // It first takes the posts that nobody owes. It takes the others only if liars may have copied their offers.
 // Only one blob comes in stripes, since the relays keep few requests.
-func askDrawn(p *planner, w *window, choices []choice) bool {
+func askDrawn(p *planner, w *window, choices []choice, most int) bool {
 	owed := func(c choice) int { return len(p.requestsFor(c.post)) }
 	slices.SortStableFunc(choices, func(a, b choice) int { return owed(a) - owed(b) })
 	bytes := 0
 	for _, c := range choices {
 		post, o := c.post, c.offer
-		if bytes > 0 && (bytes+chain.SizeOf(post.Refs) > chain.MaxBlobSize || w.owed[o.origin]+post.Weight > p.charter.MaxBlockBytes()) {
+		if bytes > 0 && (bytes+chain.SizeOf(post.Refs) > most || w.owed[o.origin]+post.Weight > p.charter.MaxBlockBytes()) {
 			break
 		}
 		wasAsked := slices.ContainsFunc(p.requestsFor(post), func(r *request) bool { return r.origin == o.origin })
 		if wasAsked || p.isComing(post) && len(p.offers[post.Index]) <= usualOrigins || p.signature(post).IsZero() || o.void {
 			continue
 		}
-		r := p.ask(post, o, bytes > 0 || len(post.Refs) > 1)
+		r := p.ask(post, o, !o.given && (bytes > 0 || len(post.Refs) > 1))
 		r.drawn, bytes = true, bytes+chain.SizeOf(post.Refs)
 		p.count(w, r)
 	}

@@ -151,12 +151,16 @@ func (q *Queue) Plan(w World, t Turn) Plan {
 }
 
 // isWorthWaiting reports whether a block that is sealed at once waits for a post all the same. One that was given
-// ahead has usually had a height or two to come. Where heights are quicker than across the world, it gets as long all the same.
+// ahead has usually had a height or two to come. Where heights are quicker than across the world, the block has time to spare for it.
 func (p *planner) isWorthWaiting(post *order.Post) bool {
 	if !p.isGiven(post) {
 		return post.Advanced || !post.Spare && post.Waited > missedBlock
 	}
-	ends := p.requestsFor(post)[0].at.Add(missedBlock + timing.Linger)
+	asked := p.requestsFor(post)[0].at
+	ends := p.now.Add(timing.Linger - min(p.now.Sub(asked), p.world.Clock().Sub(p.world.Tip().Time)-timing.Crossing))
+	if post.Waited-p.now.Sub(asked) > missedBlock { // It may have been too late for an earlier turn.
+		ends = asked.Add(missedBlock + timing.Linger)
+	}
 	if p.now.Before(ends) && (p.Overdue.IsZero() || ends.Before(p.Overdue)) {
 		p.Overdue = ends
 	}
@@ -316,6 +320,9 @@ func (p *planner) byWay(arranged []*order.Post, lane int) []*order.Post {
 	var first, usual, last []*order.Post
 	hasGiven := slices.ContainsFunc(arranged, p.isGiven)
 	for _, post := range arranged {
+		if post.Weight > order.TurnBytes(p.charter) {
+			lane = 0 // It might not fit behind them.
+		}
 		switch {
 		case lane > 0 && order.IsLight(p.charter, post):
 			first, lane = append(first, post), lane-chain.SizeOf(post.Refs)
