@@ -8,7 +8,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
-// class says what a frame waits for. Frames of one class reach a peer in order.
+// class says what a frame waits for. Frames of one class reach a peer in order, but for the shards of different heights.
 type class byte
 
 const (

@@ -33,14 +33,14 @@ type loans struct {
 // hasFewToSpare reports whether a few late shards hold a row up.
 func (sp *Spreader) hasFewToSpare(d *deal) bool { return d.isThin || sp.heights.IsQuorumBare() }
 
-// borrow asks for shards of the open rounds' rows that are overdue.
+// borrow asks for shards of the current round's rows that are overdue. Those of the next height give way to them, and may well be late.
 func (sp *Spreader) borrow() {
 	if sp.heights.Behind() || !sp.checker.isIdle() {
 		return
 	}
 	h := sp.heights.Current()
 	for _, s := range sp.spreads {
-		if s.lastShard.IsZero() || s.height < h.Number() || s.height == h.Number() && s.round != h.Round() {
+		if s.lastShard.IsZero() || s.height != h.Number() || s.round != h.Round() {
 			continue
 		}
 		for _, d := range s.deals {
