@@ -112,3 +112,44 @@ func TestTheGaugeFollowsItsNearestWitnessesAndNeverGoesBelowTheSetting(t *testin
 		}
 	}
 }
+
+func TestShardsLeaveByTheirHeightsAndNotAfterTheCommit(t *testing.T) {
+	o := newOutbox(wire.LimitsOf(testChain.Charter), newPacer(0), func() {})
+	var total Network
+	for _, height := range []uint64{5, 7, 5, 6, 7, 5, 4} {
+		m := &wire.Shard{Label: wire.Label{Height: height}, Fragment: wire.Fragment{Data: fullBlob.Bytes()}}
+		f := newFrame(m, 2, &total.queued)
+		f.height = UsefulUntil(m, 4) // The last is lent from the tip.
+		o.push(f)
+		f.release()
+	}
+	var heights []uint64
+	for _, f := range o.queues[relaying].frames {
+		heights = append(heights, f.height)
+	}
+	sent := 0
+	for o.queued() > 0 {
+		b := batch{chunks: make([]byte, 0, largestBatch)}
+		o.fill(&b)
+		sent += b.frames
+		o.pacer.tip.Store(5) // The first has been begun.
+	}
+	if !slices.Equal(heights, []uint64{5, 5, 5, 6, 7, 7, 0}) || sent != 5 || total.queued.Load() != 0 {
+		t.Errorf("of the heights %v it has sent %d, and keeps %d bytes", heights, sent, total.queued.Load())
+	}
+}
+
+func TestTheLoadOfALinkFollowsItsLastTenthOfASecond(t *testing.T) {
+	var l Load
+	now, bytes := time.Unix(1, 0), uint64(0)
+	for _, percent := range []uint64{0, 90, 30, 0} {
+		var got float64
+		for range 20 {
+			now, bytes = now.Add(10*time.Millisecond), bytes+percent
+			got = l.At(now, bytes, 10_000)
+		}
+		if want := float64(percent) / 100; got < want-0.03 || got > want+0.03 {
+			t.Errorf("at %d%% it is %.2f", percent, got)
+		}
+	}
+}

@@ -210,3 +210,17 @@ func TestAllAskersTogetherBorrowOneRowsWorthUntilTheNextCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullDownlinkPutsOffBorrowingButOnlyForAsLongAsABlockMayTake(t *testing.T) {
+	l := newListener(t)
+	l.Host.Load = 0.9
+	l.hearFrom(fullRow(0), l.heard[:9]...)
+	l.Wait(timing.Spreading(thinNet.Charter, thinNet.BlockBytes))
+	l.tend()
+	blobstest.ExpectSent[*wire.WantRow](l.Node)
+	l.Wait(2 * timing.Delay(0))
+	l.tend()
+	if wants, _ := blobstest.Take[*wire.WantRow](l.Node); len(wants) != 1+5 {
+		t.Errorf("it has sent %d requests, want one to a neighbour and five to relays", len(wants))
+	}
+}
