@@ -16,3 +16,23 @@ And one slow link anywhere turned it off for everybody, so on full links it save
 
 A lender passes on shards as it got them, so it codes nothing. It has not checked them, so the borrower does, and bans nobody for a false one.
 Borrowing replaced the pulling of whole rows from a neighbour under a bare quorum, which needed that neighbour to have the row first.
+
+**The first draft** had each validator listen to a fixed set of relays. A third of all connections would then carry only votes, and be cold when their end came to deal. So relays take turns by the row, and a validator names only those that are down or late.
+
+**Two wrong guesses.** Borrowing for every row took 60 nodes on one core over the bound on work, so small rows are borrowed only under a bare quorum.
+And "no shard for 125 ms" did not mean an idle link: with endless queues, validators asked for what was waiting in their own downlinks, and received 1.8 to 2.0 copies as shards. The host now tells how full the downlink is.
+
+## With a bare quorum and 1% loss
+
+`TestLostPacketsCostABareQuorumLittle`, 30 simulated validators, seeds 1 to 3.
+
+| | Seal to decision, s | Mean wait |
+|---|---|---|
+| Whole rows from a neighbour that has prevoted | 1.32, 0.78, 0.71 | 4.23, 1.96, 1.66 |
+| **Shards from any neighbour, once three quarters are here** | 0.65, 0.71, 0.69 | 1.81, 3.30, 1.75 |
+| The same, once half are here | 0.78, 0.66, 0.62 | 2.36, 1.86, 1.56 |
+
+That network is near its capacity, so the waits say little. [Bug 680](bugs/lost-shards-delay-a-bare-quorum.md) stays open: a shard that is lost on its first hop is missing everywhere.
+Giving the dead relays' shards to live ones would mend that. It was not built, since it doubles what some relays send, beyond their budgets.
+
+[full-links.md](full-links.md) has the figures for saturated links.

@@ -23,6 +23,8 @@ So one forgery has every shard checked for 1,024 heights. Shards of 16 KiB or le
 
 ## The dial
 
+It has since been [replaced](borrowing.md).
+
 The plan was a second code, 112 of 119 out of 238 points, with second fragments for a short row. A draft with thin parity alone had carried 5 blobs a second in place of 32 once 6 of 20 validators were dead.
 
 | Option | Verdict |

@@ -55,6 +55,6 @@ It guessed 2 ns a byte. A validator takes 14, so 26 nodes and the driver need mo
 **Overload bends too far.** [BENCHMARKS.md](../BENCHMARKS.md) has the runs. At twice the limit a validator receives 1.8 bytes for each in place of 1.4, so the dial is off, and the small posts, twice as many, take the processors. Hardly a payload is completed.
 A node reads and hashes a post before its pool refuses it, and a follower hands over more than the chain carries. Neither has been tried yet.
 
-**Saturated with full blobs,** blocks grow until each takes two seconds, a validator receives two to three bytes for each, and the rate is no better than before rows. That is less than the same links carry of Harbor's mix. The cause has not been traced.
+**Saturated with full blobs,** blocks grow until each takes two seconds, a validator receives two to three bytes for each, and the rate is no better than before rows. That is less than the same links carry of Harbor's mix. [full-links.md](full-links.md) traces the causes.
 
 **A wrong guess of the driver's own.** With `--binary` it did not pass Harbor's block size on, so such a chain had blocks of 512 MiB. Its nodes then wanted a tenth of the disk free, and refused every post on a fuller one.

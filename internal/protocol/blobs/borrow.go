@@ -58,8 +58,9 @@ func (sp *Spreader) borrowFor(s *spread, d *deal) {
 	hasPassed := func(since time.Time, wait time.Duration) bool {
 		return sp.env.DueOrWake(since.Add(sp.env.Stretch(wait)))
 	}
-	load := sp.env.DownlinkLoad()
-	if !d.isThin || isHalf && hasPassed(d.halfAt, 2*delay+timing.Spreading(sp.env.Charter, sp.env.Charter.BlockBytes)) { // Liars may be what fills the link.
+	// It may be the next height that fills the link, or liars. And once a block is decided, relays drop what they have yet to send.
+	load, isDecided := sp.env.DownlinkLoad(), sp.heights.Current().Decision() != nil
+	if !d.isThin || isDecided || hasPassed(s.lastShard, 3*delay) || isHalf && hasPassed(d.halfAt, 2*delay+timing.Spreading(sp.env.Charter, sp.env.Charter.BlockBytes)) {
 		load = 0
 	}
 	if load > busyLoad/2 {
@@ -69,7 +70,7 @@ func (sp *Spreader) borrowFor(s *spread, d *deal) {
 		return
 	}
 	isQuiet := load <= busyLoad/2 && (isHalf && hasPassed(s.lastShard, delay) || hasPassed(s.lastShard, 2*delay))
-	isOverdue, pause, most := isQuiet || isHalf && hasPassed(d.halfAt, 2*delay), delay, mostLoans
+	isOverdue, pause, most := isQuiet || isDecided || isHalf && hasPassed(d.halfAt, 2*delay), delay, mostLoans
 	if !d.isThin && 4*d.assembly.Short() <= d.layout.Needed { // Everybody waits for the unluckiest validator.
 		isOverdue, pause, most = isOverdue || hasPassed(s.lastShard, timing.Jitter), timing.Jitter, mostBareLoans
 	}

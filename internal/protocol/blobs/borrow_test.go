@@ -211,16 +211,20 @@ func TestAllAskersTogetherBorrowOneRowsWorthUntilTheNextCommit(t *testing.T) {
 	}
 }
 
-func TestAFullDownlinkPutsOffBorrowingButOnlyForAsLongAsABlockMayTake(t *testing.T) {
-	l := newListener(t)
-	l.Host.Load = 0.9
-	l.hearFrom(fullRow(0), l.heard[:9]...)
-	l.Wait(timing.Spreading(thinNet.Charter, thinNet.BlockBytes))
-	l.tend()
-	blobstest.ExpectSent[*wire.WantRow](l.Node)
-	l.Wait(2 * timing.Delay(0))
-	l.tend()
-	if wants, _ := blobstest.Take[*wire.WantRow](l.Node); len(wants) != 1+5 {
-		t.Errorf("it has sent %d requests, want one to a neighbour and five to relays", len(wants))
+func TestAFullDownlinkPutsOffBorrowingWhileShardsComeAndForAsLongAsABlockMayTake(t *testing.T) {
+	for dribbles, want := range map[bool]int{false: 3, true: 10} {
+		l, delays := newListener(t), 0
+		l.Host.Load = 0.9
+		l.hearFrom(fullRow(0), l.heard[:9]...)
+		for wants := []*wire.WantRow(nil); wants == nil && delays < 20; wants, _ = blobstest.Take[*wire.WantRow](l.Node) {
+			if delays++; dribbles {
+				l.hearFrom(rowOf(sized(delays, 4)), l.heard[9])
+			}
+			l.Wait(timing.Delay(0))
+			l.tend()
+		}
+		if delays != want {
+			t.Errorf("it has asked after %d delays, want %d", delays, want)
+		}
 	}
 }

@@ -1,0 +1,58 @@
+# Where a full link's bytes and time go
+
+**The problem.** Saturated with full blobs, the chain carried about a third of a link, as it had before rows. A validator received two to three bytes for each.
+
+## The trace
+
+Every frame, event and dropped segment of `barge bench --saturate` was logged, with 20 validators and 5 followers on emulated links of 100 Mbit/s, and `TestSaturatedLinksCarryFewCopies` does the like in the simulator.
+The traced runs were single, and on crowded cores. They show causes, and no rates.
+
+| Bytes received for each | At first | Cause |
+|---|---|---|
+| Shards | 1.56 | Two fifths of the bytes went in rows under 1 MiB, at 1.8 copies, since a proposer deals posts as they arrive. Slow sessions still sent shards 10 s after their commit |
+| Posts | 0.79 | Followers uploaded 16 copies of each committed blob: to three standbys, again to each new one, and again with each new signature |
+| Stripes and pieces | 0.23 | Stripes were sent under a backlog, and rows were pulled while they were on their way |
+| Fetched blobs | 0.11 | Twice what was needed |
+
+- **Nearly every downlink overflowed in most half seconds.** Relays alone fill 94% of it while two proposers deal. A follower's upload or a proposer's fetch comes on top. A far connection then needs seconds to get its window back, and a thin row needs nearly all of them.
+- **Pacing was mostly off** ([bug 842](bugs/the-gauge-took-slow-links-for-gigabits.md)).
+- **Heights went in pairs,** of about 2.7 and 0.3 s. Both proposers dealt together, and then the links idled for 0.7 s.
+- **A proposer lost one round in six** in some runs, because its own fetch made it the last to get the parent. That wasted the block that it had dealt.
+- **Followers lagged by seconds.** Their rows had one session's part of a dealing validator's uplink, and a root then dismissed that feeder.
+
+## What each change gained
+
+Simulated, one run of 10 s each. The simulator has slow start, and no classes of bulk.
+
+| Each adds to the last | Blobs a second | Received: all; as shards |
+|---|---|---|
+| The dial | 21.9 | 3.06; 2.18 |
+| [Sparing and borrowing](borrowing.md), with fixed relays | 29.2 | 2.52; 1.54 |
+| Relays take turns, and shards of committed heights are dropped | 28.1 | 2.50; 1.51 |
+| Followers hand over less, and no stripes under a backlog | 36.3 | 2.04; 1.38 |
+| The proposer has 1 MiB of requests under way | 38.1 | 1.83; 1.31 |
+| Nothing is asked for while the downlink is full | 43.4 | 1.65; 1.26 |
+
+| Tried, and left out | Blobs a second |
+|---|---|
+| Rows of a 32nd of the capacity | 38.2 against 38.1 |
+| No session gets over 30% of a link; 20% | 31.7; 30.3, against 43.4. Half as many drops, but followers starved |
+| Router queues of 5 s, to see what drops cost | 33.3 against 43.4. Votes waited, and rounds were lost |
+
+Measured on one quiet machine with 32 cores, by the commands of [BENCHMARKS.md](../BENCHMARKS.md), both networks at once and the builds in turn. Both builds have the followers' smaller uploads.
+
+| | Blobs a second | Received for each byte | A validator's ns a byte |
+|---|---|---|---|
+| 1 Gbit/s, the dial (`667c137e`) | 295, 365, 394 | 2.20, 1.97, 1.93 | 19.6, 13.4, 13.0 |
+| With all of the above, and the older height first | 281, 381, 397 | 1.94, 1.72, 1.65 | 15.7, 11.8, 11.4 |
+| 100 Mbit/s, the dial | 32, 33, 35 | 2.05, 2.35, 2.12 | |
+| With all of the above | 33, 20, 41 | 1.78, 3.60, 1.62 | |
+
+**So a seventh fewer bytes gave no higher rate,** and one run collapsed, with four lost rounds. We think that a validator which had fallen behind took the next height's shards for its own, and so did not ask for those that had been dropped.
+It now asks as soon as the block is decided.
+
+## What is left
+
+- **Nothing but TCP's losses limits what many senders put on one downlink.** That is the bottleneck. The next step is a rate for each session that the receiver sets.
+- A proposer's uplink carries 1.49 blocks of its own and, in a crew, two thirds of a block for followers, within two heights. With 0.8 s for hops and votes, that allows about 64 blobs a second at 100 Mbit/s. So 60 also needs a third dealer, or a crew that spares its dealer.
+- The gauge cannot work behind a queue that serves connections in turn, since its marks pass the other sessions' bytes. It then finds any link fast, and the node stops pacing.
