@@ -18,7 +18,7 @@ A model gave small posts a p99 of 3.1 s with a fan-out of four, and no gain from
 
 With 120 validators and 400 followers that all start within a second, all are fed after 1.1 s. After 4.2 s there are 40 trees, each with three validators, and 40, 80, 160, 118 and 2 followers at each depth.
 
-Thirds go by a row's place and the height, since a hash would divide a block of five rows unevenly.
+Thirds go by a row's place and the height, since a hash would divide a block of five rows unevenly. By the height alone, a lone rollup's rows, which come in every third block, mostly fell to one validator (0.63 of them). So the height's thirds and ninths count too.
 
 ## A late third
 

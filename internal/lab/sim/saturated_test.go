@@ -71,7 +71,7 @@ func TestSaturatedLinksCarryFewCopies(t *testing.T) {
 	}
 	t.Parallel()
 	s := onAWideChain(*tidewaterSeed, *fullValidators, *fullFollowers)
-	s.maxBlobs, s.bandwidth, s.retention = *fullBlobs, *fullMbit*125_000, 5*time.Second
+	s.maxBlobs, s.bandwidth, s.retention = *fullBlobs, *fullMbit*125_000, 20*time.Second
 	stage(t, s, func(w *world) {
 		w.clients.quiet = true
 		w.inFiveRegions()

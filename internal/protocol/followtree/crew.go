@@ -20,8 +20,11 @@ const (
 	allThirds = 1<<crewSize - 1
 )
 
-// thirdOf returns the bit of the third that a row belongs to, by its place in its block.
-func thirdOf(height uint64, row int) uint8 { return 1 << ((height + uint64(row)) % crewSize) }
+// thirdOf returns the bit of the third that a row belongs to, by its place in its block. A lone rollup's rows
+// come in every third block, since its posts are given two heights ahead. So the first row's third must not repeat with that period.
+func thirdOf(height uint64, row int) uint8 {
+	return 1 << ((height + height/crewSize + height/(crewSize*crewSize) + uint64(row)) % crewSize)
+}
 
 // CrewOf returns the other members of a validator's crew, and whether it is the leader. One that is left over in its region has none, and does not lead.
 func CrewOf(self wire.Contact, validators []wire.Contact) (mates []wire.Contact, leads bool) {
