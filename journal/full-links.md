@@ -39,6 +39,9 @@ Simulated, one run of 10 s each. The simulator has slow start, and no classes of
 | No session gets over 30% of a link; 20% | 31.7; 30.3, against 43.4. Half as many drops, but followers starved |
 | Router queues of 5 s, to see what drops cost | 33.3 against 43.4. Votes waited, and rounds were lost |
 
+Three later changes were simulated together, with two seeds: the older height's shards go first, a proposer keeps its round while its shards arrive, and a standby may be two blocks late.
+They gave 38 and 30 blobs a second against 25 and 40, and no lost round against five. **With six of the 20 validators dead the rate is higher,** at 43 either way, probably since a proposer then sends one copy in place of 1.46.
+
 Measured on one quiet machine with 32 cores, by the commands of [BENCHMARKS.md](../BENCHMARKS.md), both networks at once and the builds in turn. Both builds have the followers' smaller uploads.
 
 | | Blobs a second | Received for each byte | A validator's ns a byte |
