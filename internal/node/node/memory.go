@@ -29,6 +29,7 @@ func TuneCollector(role home.Role, blockBytes int) {
 	if garbageAllowance.Swap(uint64(allowance)) == 0 {
 		followLiveHeap(struct{}{})
 	}
+	debug.SetGCPercent(-1)
 }
 
 // garbageAllowance changes with the charter.
@@ -42,16 +43,11 @@ func followLiveHeap(struct{}) {
 		{Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/gc/heap/live:bytes"},
-		{Name: "/gc/scan/stack:bytes"},
-		{Name: "/gc/scan/globals:bytes"},
 	}
 	runtimemetrics.Read(samples)
 	bytes := func(i int) uint64 { return samples[i].Value.Uint64() }
 	overhead, live := bytes(0)-bytes(1)-bytes(2)-bytes(3), bytes(4) // The limit also counts stacks and the runtime's own tables.
-	allowance := garbageAllowance.Load()
-	garbage, base := live/5+allowance, max(live+bytes(5)+bytes(6), 4<<20) // Go applies the percentage to no less.
-	debug.SetGCPercent(int(100 * garbage / base))
-	debug.SetMemoryLimit(int64(overhead + live + garbage + allowance/2))
+	debug.SetMemoryLimit(int64(overhead + live + live/5 + garbageAllowance.Load()))
 	runtime.AddCleanup(new(*byte), followLiveHeap, struct{}{}) // The next collection finds this object unreachable.
 }
 
