@@ -408,3 +408,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [940](a-call-that-ended-restarted-the-wait-for-a-frozen-node.md) | A call that ended restarted the wait for a frozen node | fixed |
 | [926](contacts-did-not-follow-the-charter.md) | Nodes went on preferring the validators that had left | fixed |
 | [842](the-gauge-took-slow-links-for-gigabits.md) | The gauge took slow links for gigabits | fixed |
+| [861](the-benchmark-called-a-true-receipt-false.md) | The benchmark called a true receipt false | fixed |

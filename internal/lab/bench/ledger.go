@@ -15,8 +15,8 @@ import (
 )
 
 // watch notes each block that a node commits, through its restarts.
-func (r *run) watch(ctx context.Context, node *local) {
-	var next uint64 // zero asks for whichever comes next
+// It begins at a height, or with zero at whichever comes next.
+func (r *run) watch(ctx context.Context, node *local, next uint64) {
 	for ok := true; ok; ok = sleep(ctx, retryPause) {
 		for block, err := range node.Events(ctx, next, "") {
 			if err != nil {
@@ -145,4 +145,29 @@ func (l *ledger) summary(start chain.Time) (blocks []Block) {
 		blocks = append(blocks, block)
 	}
 	return blocks
+}
+
+// nextHeight returns the first height that a post can get from now on, or zero if a node cannot say.
+func nextHeight(ctx context.Context, node *local) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if status, err := node.Status(ctx); err == nil && status.State == client.Live {
+		return status.Height + 1
+	}
+	return 0
+}
+
+// obtain reports whether the ledger has a block, once it has asked the nodes for one that no stream has brought.
+func (r *run) obtain(ctx context.Context, height uint64) bool {
+	for _, node := range r.nodes {
+		if r.ledger.at(height).Height == height {
+			break
+		}
+		if block, err := node.Block(ctx, height); err == nil {
+			if err := r.ledger.add(block); err != nil {
+				r.failf("at %s, %v", node.log.Name, err)
+			}
+		}
+	}
+	return r.ledger.at(height).Height == height
 }

@@ -255,7 +255,9 @@ func (r *run) checkReceipts(ctx context.Context) {
 	check := func(height uint64, commitment chain.Hash, isBorneOut func(client.Block) bool) {
 		for r.ledger.last().Height < height && sleep(ctx, retryPause) {
 		}
-		if !isBorneOut(r.ledger.at(height)) {
+		if height <= r.ledger.last().Height && !r.obtain(ctx, height) {
+			r.failf("the receipt for %s cannot be checked, since no node has shown block %d", commitment, height)
+		} else if !isBorneOut(r.ledger.at(height)) {
 			r.failf("block %d does not bear out the receipt for %s", height, commitment)
 		}
 	}

@@ -97,8 +97,12 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	var watchers sync.WaitGroup
-	for _, node := range r.nodes {
-		watchers.Go(func() { r.watch(watching, node) })
+	for i, node := range r.nodes {
+		var from uint64
+		if i == 0 { // The first posts can be committed before any stream has begun, and the ledger needs their block.
+			from = nextHeight(ctx, node)
+		}
+		watchers.Go(func() { r.watch(watching, node, from) })
 		watchers.Go(func() { r.sample(watching, node) })
 	}
 
