@@ -76,6 +76,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [baseline.md](baseline.md) | How fast was the first version that worked? |
 | [tail.md](tail.md) | Where do the slowest posts spend their time on the Tidewater network, with and without faults? |
 | [cpu.md](cpu.md) | Where does a block's processor time go, and what sets the peak of memory? |
+| [cpu-by-the-byte.md](cpu-by-the-byte.md) | What does a byte cost with rows, and which promises did they weaken? |
 | [one-machine.md](one-machine.md) | Do 520 nodes fit on one machine? |
 | [validators.md](validators.md) | How far do all-to-all votes go? |
 | [volume.md](volume.md) | What breaks at 60 blobs a block, and at 240? |

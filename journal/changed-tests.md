@@ -206,3 +206,9 @@ These have had no second reader yet.
 | Every test that changes the operator's key | The new key consents | Bug 922 |
 | Half of the seeds whose first reform is the retention | They lower it again afterwards | It can now fall |
 | The simulator's contests, lone commits, recoveries and check of dates | They look members up in the charter. Under the first they draw and judge as before | They now run at boundaries |
+## Of the node's loop and the signing log, not yet read by a second reader
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAPostDoesNotWaitForALoopThatIsStuck` | Its stand-in for the loop reads another channel | Posts have a queue of their own |
+| B4 of the black box | It inflates a frame of the signing log before it reads the votes | Large frames are compressed |

@@ -59,5 +59,5 @@ The tests of power cuts took 42 GB. They kept every cut's disk until they ended,
 ## What is left
 
 - Nearly half of a commit's time for small blobs is hashing references: roots, traces and sections take 3 µs a blob each time a header is decoded or validated.
-- Failed rounds and skipped blobs stay in their segments, so liars can push a disk past 1.25 times what is committed, though never past the chain's rate.
+- Failed rounds and skipped blobs stayed in their segments, so liars could push a disk past 1.25 times what is committed. [A commit now frees them](cpu-by-the-byte.md#promises-that-rows-had-weakened).
 - Older blocks and repairs are still written by the deciding goroutine, and so are the wanted rows after more than four failed rounds.
