@@ -211,4 +211,5 @@ These have had no second reader yet.
 | Test | Change | Why |
 |---|---|---|
 | `TestAPostDoesNotWaitForALoopThatIsStuck` | Its stand-in for the loop reads another channel | Posts have a queue of their own |
+| `TestPostsAreRefusedBeforeTheDisksFill` | The limit of 4 MiB applies to the room at which the node called its disk nearly full, and not four blocks later. The metric must then agree with the volume within 64 KiB | It failed at 4.4 MB, since a rejected block now gives its space back |
 | B4 of the black box | It inflates a frame of the signing log before it reads the votes | Large frames are compressed |

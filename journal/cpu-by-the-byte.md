@@ -54,6 +54,33 @@ These were reasoned about, and not built:
 - **A reader that hands its message to the replica itself,** under a lock. It saves the wake-ups that one thread in place of two saves, which was 4%.
 - **TLS in the kernel,** whose AES uses wider instructions. Go's TLS does not hand over its keys.
 
+## Beside `b930fe78`
+
+`9e51a948` and `b930fe78` ran in turn on a machine with 32 threads, each under its own driver. That commit has other changes too.
+
+```
+TMPDIR=/dev/shm barge bench --reads 0 --drain 1s --retention 20s FLAGS
+```
+
+| Figure | Flags | Now | `b930fe78` | Target |
+|---|---|---|---|---|
+| A validator's ms a block | `--saturate --duration 10s --pace steady --validators 7 --followers 3 --max-blobs 240` | 407, 321, 343 | 724, 599, 555 | 0.42 of the old, **missed** at 0.54 to 0.62 |
+| Blobs a second | `--rate 2700 --duration 7s --validators 4 --followers 0 --max-blobs 4096` | 1,888, 2,505, 1,819 | It cannot | 2,400, met in **one run of three** |
+
+In the good run blocks had 345 blobs, the p99 wait was 1.4 s, and a validator took 3.4 cores. In the others a backlog formed, a byte cost 14 ns and not 11, and a validator still took only 3 cores of its 8.
+So the limit is some stage with one goroutine, and not the machine. A profile of a saturated run points to the deciding goroutine, which had three times the work of the busiest worker, two thirds of it to plan the backlog. That was not isolated.
+`--saturate` cannot measure this: its 24,576 posts overflow the nodes' 4,096 connections each.
+
+## Other limits
+
+On six cores of a busy machine, with the stores on a RAM disk:
+
+| | Runs | Limit |
+|---|---|---|
+| `BenchmarkRestartWith18Days`: seconds until it serves | 0.26, 0.19, 0.14 | 2 |
+| `BenchmarkReads`: the share of `http.FileServer`'s rate | 0.59, 0.49, 0.54 | 0.5 |
+| `BenchmarkManyBlobs`, 20 million: seconds to open; prune all; verify; rebuild | 0.3; 0.7; 45; 68 | |
+
 ## Bytes written at Tidewater's load
 
 `strace` of one of 40 validators shows 10.8 kB a block for each copy of the signing log, in 2.2 syncs, and 5.2 kB for the index and the catalog. Each sync also writes a page that is only partly new.

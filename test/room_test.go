@@ -4,9 +4,11 @@ package test
 
 import (
 	"bytes"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -50,8 +52,13 @@ func TestPostsAreRefusedBeforeTheDisksFill(t *testing.T) {
 	if _, err := body.ReadFrom(answer.Body); err != nil || answer.StatusCode != http.StatusServiceUnavailable || answer.Header.Get("Retry-After") == "" || !strings.Contains(body.String(), "nearly full") {
 		t.Errorf("a post gets %d, %v and %s", answer.StatusCode, answer.Header, &body)
 	}
-	if disk, err := vfs.Default.GetDiskUsage(filepath.Join(small[0].Dir.Store(), "blobs")); err != nil || disk.AvailBytes < 1<<20 || n.Metric(small[0], "barge_disk_free_bytes") > 4<<20 {
+	if disk, err := vfs.Default.GetDiskUsage(filepath.Join(small[0].Dir.Store(), "blobs")); err != nil || disk.AvailBytes < 1<<20 || math.Abs(n.Metric(small[0], "barge_disk_free_bytes")-float64(disk.AvailBytes)) > 64<<10 {
 		t.Errorf("the small volume has %+v, %v", disk, err)
+	}
+	log, err := os.ReadFile(small[0].LogPath) // The room has grown since, if a block was staged and then rejected.
+	n.Must(err)
+	if free, err := strconv.Atoi(matches(`add room" free_bytes=(\d+)`, string(log))[0]); err != nil || free > 4<<20 {
+		t.Errorf("it was called nearly full with %d bytes free, %v", free, err)
 	}
 	_, err = harness.Barge(t, "end-pause", "--operator-key", filepath.Join(n.Dir, devnet.OperatorKeyFile), "--node", follower.API)
 	n.Must(err)

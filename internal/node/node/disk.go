@@ -29,10 +29,11 @@ func diskReserve(g *chain.Genesis, total uint64) uint64 {
 }
 
 // isLow reports whether a disk is nearly full. One that was must gain an eighth more, so that posts do not start and stop with each block.
+// On a small disk that is less than a failed round gives back, so there it is two blocks, or the reserve again.
 func isLow(g *chain.Genesis, disk vfs.DiskUsage, wasLow bool) bool {
 	reserve := diskReserve(g, disk.TotalBytes)
 	if wasLow {
-		reserve += reserve / 8
+		reserve += max(reserve/8, min(reserve, 2*uint64(g.NewestCharter().MaxBlockBytes())))
 	}
 	return disk.AvailBytes < reserve
 }
