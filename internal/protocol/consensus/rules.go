@@ -121,9 +121,9 @@ func voteNil(m *Machine, _ World) Action {
 	failed := m.votes.failed(m.at(chain.Prevote))
 	switch {
 	case m.current.signed < chain.Prevote && (failed || m.current.expired[Proposal] && (!m.lock.IsBare() || m.lock.Round == m.round)):
-		m.current.unheard = m.current.proposal.IsZero() && m.current.waiting[Proposal]
+		m.current.givenUp = failed || m.current.proposal.IsZero() && m.current.waiting[Proposal]
 		return m.sign(chain.Prevote, chain.Hash{})
-	case m.current.signed == chain.Prevote && (failed || m.current.expired[Prevotes] || m.current.unheard):
+	case m.current.signed == chain.Prevote && (failed || m.current.expired[Prevotes] || m.current.givenUp):
 		return m.sign(chain.Precommit, chain.Hash{})
 	}
 	return nil
