@@ -72,7 +72,7 @@ TACTICS = {
     "junk 0.4": dict(liar=0.4, junk=True), "junk 1.6": dict(liar=1.6, junk=True),
 }
 ORDERS = {"lot": {}, "spaced": dict(spaced=True)}
-ORDERS.update({f"encore {t} in {w}": dict(pick=encore(t, w)) for w in (1, 3, 8) for t in (1, 2, 4, 8)})
+ORDERS.update({f"encore {t} in {w}": dict(pick=encore(t, w)) for t, w in ((1, 1), (2, 1), (4, 1), (8, 1), (1, 3))})
 
 if __name__ == "__main__":
     print("The p99 of 1,000 posts: median and ninth decile of 21 seeds. Last, the share of blocks that liars with junk get.")

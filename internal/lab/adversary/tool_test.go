@@ -187,8 +187,8 @@ func TestMeasure(t *testing.T) {
 		fmt.Printf("%d validators, %d liars, seed %d%s\n", n, (n-1)/3, trial.Seed, when(o.Halted, ": GIVEN UP at a height that did not end"))
 		fmt.Printf("  most honest rounds in a height  %d (the longest took %s)\n", o.Rounds, seconds(o.Longest))
 		fmt.Printf("  liars' share of blocks          %.1f%% of %d, with %.1f%% of the power\n", 100*o.Share(), o.Blocks, 100*float64((n-1)/3)/float64(n))
-		fmt.Printf("  p99 wait                        %s, ideal %s (p50 %s; %d posts, %d unsaved)\n",
-			seconds(o.Waits.P99), seconds(o.Waits.Ideal), seconds(o.Waits.P50), o.Waits.Posts, o.Waits.Unsaved)
+		fmt.Printf("  p99 wait                        %s, ideal %s (p50 %s; %d posts, %d over 2 s, %d unsaved)\n",
+			seconds(o.Waits.P99), seconds(o.Waits.Ideal), seconds(o.Waits.P50), o.Waits.Posts, o.Waits.Slow, o.Waits.Unsaved)
 		fmt.Printf("  honest turns                    %s\n  liars' turns                    %s\n", o.Honest, o.Lying)
 		fmt.Printf("  honest rounds lost              %d\n  traffic                         %.1f blocks a round, and %d honest messages over their budget\n",
 			o.AllLost, o.Traffic, o.OverBudget)
