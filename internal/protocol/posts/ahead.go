@@ -120,6 +120,7 @@ func (p *prefetcher) fetchFor(height uint64) {
 	}
 	turn := queue.Turn{Height: height, Room: charter.MaxBlockBytes(), Spent: charter.MaxBlockBytes() - p.shares.AheadBytes(), Taken: h.Refs(), Patient: true, Window: window, Gathers: gathers}
 	t.review.againAt(p.env, p.asker.plan(t.queue, turn).Overdue)
+	t.review.end(p.env)
 }
 
 // handOver moves a turn's offers and bytes to another queue.

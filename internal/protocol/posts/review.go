@@ -12,6 +12,9 @@ import (
 // Sorting costs about a tenth of this for each post of a pool, or each offer, beyond the first few.
 const freePosts, restPerPost, restPerOffer = 64, 25 * time.Microsecond, 10 * time.Microsecond
 
+// restFactor is how many times its own length a review is followed by no other, unless the situation changes.
+const restFactor = 6
+
 // rest returns the least time between two reviews of so many posts. On a wide chain, and behind two large blocks, it is four times as long while that stays short.
 func rest(charter *chain.Charter, posts int, each time.Duration) time.Duration {
 	needed := time.Duration(posts-freePosts) * each
@@ -28,16 +31,17 @@ func rest(charter *chain.Charter, posts int, each time.Duration) time.Duration {
 // could change the order too, but a backlog is sorted less often than posts come, and takes a tenth of the time at most.
 type review[Situation comparable] struct {
 	situation Situation
-	version   uint64    // of the posts
-	at        time.Time // of the last review; zero to have one at once
-	wanted    time.Time // when that one asked for the next, or zero
+	version   uint64        // of the posts
+	at        time.Time     // of the last review; zero to have one at once
+	took      time.Duration // that one, on a wide chain
+	wanted    time.Time     // when that one asked for the next, or zero
 }
 
 // isDueOrWake reports whether to sort the posts now, and then counts that as done. rest is the least time between two reviews.
 func (r *review[Situation]) isDueOrWake(env *host.Env, s Situation, version uint64, rest time.Duration) bool {
 	due := r.at.Add(timing.IdleTick) // A signature that is dated ahead may have become valid by then.
 	if version != r.version {
-		due = r.at.Add(rest)
+		due = r.at.Add(max(rest, min(restFactor*r.took, r.took+timing.IdleTick)))
 	} else if !r.wanted.IsZero() && r.wanted.Before(due) {
 		due = r.wanted
 	}
@@ -46,6 +50,13 @@ func (r *review[Situation]) isDueOrWake(env *host.Env, s Situation, version uint
 	}
 	*r = review[Situation]{situation: s, version: version, at: env.Now()}
 	return true
+}
+
+// end must be called when a review is over. On a processor that is slower than [rest] assumes, reviews would otherwise leave no time for votes.
+func (r *review[Situation]) end(env *host.Env) {
+	if order.IsWide(env.Charter) && !r.at.IsZero() {
+		r.took = env.Now().Sub(r.at)
+	}
 }
 
 // againAt asks for the next review by some time, unless that is zero.
