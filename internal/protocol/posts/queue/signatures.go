@@ -11,7 +11,7 @@ import (
 )
 
 // On a wide chain a turn checks checkedInPlace signatures itself, which spares a quiet chain the wait for a worker. A worker gets mostChecked at once.
-const checkedInPlace, mostChecked = 8, 256
+const checkedInPlace, mostChecked = 8, 512
 
 // signature is an offer's, and what is known of it.
 type signature struct {
