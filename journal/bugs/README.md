@@ -409,3 +409,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [926](contacts-did-not-follow-the-charter.md) | Nodes went on preferring the validators that had left | fixed |
 | [842](the-gauge-took-slow-links-for-gigabits.md) | The gauge took slow links for gigabits | fixed |
 | [861](the-benchmark-called-a-true-receipt-false.md) | The benchmark called a true receipt false | fixed |
+| [927](blocks-were-slow-after-a-boundary.md) | Blocks were slower for half a minute after each change of the charter | fixed |

@@ -93,6 +93,28 @@ func TestANewSetBeginsWithOnlyAQuorumUp(t *testing.T) {
 	})
 }
 
+func TestBlocksAreNoSlowerAfterABoundary(t *testing.T) {
+	t.Parallel()
+	s := reforming(1, "all replaced", 4)
+	s.interval, s.latency = time.Second, 100*time.Millisecond
+	stage(t, s, func(w *world) {
+		took := map[uint64]time.Duration{} // from its date to its first commit
+		w.observer = func(e replica.Event) {
+			if e.Kind == replica.Committed && took[e.Height] == 0 {
+				took[e.Height] = w.clock().Sub(e.Header.Time.Std())
+			}
+		}
+		for _, n := range w.nodes {
+			n.skew = 0
+		}
+		first := w.announce().From
+		w.awaitHeight(first + 5)
+		if before, after := max(took[first-3], took[first-2]), min(took[first+3], took[first+4]); after > before+s.latency/2 {
+			t.Errorf("a block took %s before it, and %s after", before, after)
+		}
+	})
+}
+
 func TestNoCharterIsAnnouncedForANewcomerThatIsDown(t *testing.T) {
 	t.Parallel()
 	stage(t, reforming(1, "one added", 1), func(w *world) {

@@ -21,6 +21,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/validator"
 	"github.com/barge-chain/barge/internal/storage/charterdir"
 )
 
@@ -63,7 +64,10 @@ func New(c Config) (*Replica, error) {
 	if err := r.links.keep(); err != nil {
 		return nil, err
 	}
-	return r, r.start(replica.CharterFor(g, c.Store.Bounds().Tip.Height, 0))
+	err := r.start(replica.CharterFor(g, c.Store.Bounds().Tip.Height, 0))
+	// A follower keeps one too, since it may come to validate.
+	r.config.Stopwatch = validator.NewStopwatch(&host.Env{Host: c.Host, Charter: c.Charter}, c.Store.Bounds().Tip)
+	return r, err
 }
 
 func (r *Replica) start(ch *chain.Charter) error {
@@ -142,6 +146,7 @@ func (r *Replica) Advance() (wake time.Time, err error) {
 		r.sessions.tend(alarm)
 		r.inquireAhead()
 		wake, r.err = r.Replica.Advance()
+		r.config.Stopwatch.TipMoved(r.config.Store.Bounds().Tip)
 		if outlived, ok := errors.AsType[*replica.Outlived](r.err); ok {
 			r.err = r.links.keep()
 			r.end(outlived.By)

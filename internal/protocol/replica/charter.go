@@ -8,6 +8,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/protocol/validator"
 	"github.com/barge-chain/barge/internal/storage/charterdir"
 )
 
@@ -17,6 +18,8 @@ type Tenure struct {
 	Charters *charterdir.Dir
 	// Fresh says that a quorum has shown this process a chain on which the charter had not begun. It holds only for the first replica of that charter.
 	Fresh bool
+	// Stopwatch has timed every block since the process began. Without it a validator starts with no time in hand, and its first prevotes are late.
+	Stopwatch *validator.Stopwatch
 }
 
 // Outlived is the error with which a replica stops once the chain has left its charter. Package handover then starts the next.

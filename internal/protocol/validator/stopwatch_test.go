@@ -14,14 +14,14 @@ import (
 func heldFor(t *testing.T, window time.Duration, jumps int, restarts bool) time.Duration {
 	net := chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = window })
 	env, real := hosttest.New(t, net, net.Validators[0].Key)
-	watch, tip := newStopwatch(env, net.Anchor()), net.Anchor()
+	watch, tip := NewStopwatch(env, net.Anchor()), net.Anchor()
 	commit := func(jump time.Duration) {
 		real.Time = real.Time.Add(time.Second)
 		tip = net.Extend(tip, chain.Header{Time: tip.Time.Add(time.Second + jump)}).Anchor()
 		for !watch.hasPassedOrWake(tip.Uptime) {
 			real.Time++
 		}
-		watch.tipMoved(tip)
+		watch.TipMoved(tip)
 	}
 	commit(0)
 	began := real.Time
@@ -31,7 +31,7 @@ func heldFor(t *testing.T, window time.Duration, jumps int, restarts bool) time.
 			continue
 		}
 		if restarts {
-			watch = newStopwatch(env, tip)
+			watch = NewStopwatch(env, tip)
 		}
 		commit(time.Second)
 	}
@@ -67,7 +67,7 @@ func TestJumpsExpireNothingBeforeItsDateInAShortWindow(t *testing.T) {
 
 func TestRightClocksWaitForTheStopwatchOnlyAfterAStart(t *testing.T) {
 	env, real := hosttest.New(t, network, network.Validators[0].Key)
-	watch, tip := newStopwatch(env, network.Anchor()), network.Anchor()
+	watch, tip := NewStopwatch(env, network.Anchor()), network.Anchor()
 	// Proposers' clocks are a whole bound ahead and behind in turn, and a block takes 400 ms to commit.
 	waits := func(blocks int) (count int) {
 		for i := range blocks {
@@ -78,14 +78,14 @@ func TestRightClocksWaitForTheStopwatchOnlyAfterAStart(t *testing.T) {
 				count++
 			}
 			real.Time = real.Time.Add(400 * ms)
-			watch.tipMoved(tip)
+			watch.TipMoved(tip)
 		}
 		return count
 	}
 	if count := waits(1000); count > 0 {
 		t.Errorf("%d prevotes of a new chain had to wait", count)
 	}
-	watch = newStopwatch(env, tip)
+	watch = NewStopwatch(env, tip)
 	if first, later := waits(150), waits(1000); first == 0 || later > 0 {
 		t.Errorf("%d of the first prevotes after a start had to wait, and %d later ones", first, later)
 	}
