@@ -84,6 +84,17 @@ Suppose a follower's only contact is another follower, and the operator's key is
 Building the replicas took 3 ms each. We had guessed that it was most of the cost, and that the newcomers still listened for followers for a second. Neither was so.
 `BenchmarkAWhollyNewSet` has a node's steps for 120 newcomers: 4 ms for each note, 18 to 24 ms to judge the announcement, and 27 to 40 ms to review the agenda, once in 64 heights.
 
+A fifth of Harbor's load showed that [blocks stayed slow after a boundary](bugs/blocks-were-slow-after-a-boundary.md). These are small posts in the 6 s after each of two changes, in one run each, on two cores of a very busy machine with a RAM disk:
+`barge bench --traffic harbor --load 6 --wan --signed --validators 5 --followers 5 --retention 10s --replace-validators 2,5 --duration 80s --seed 1`.
+
+| | Mean wait, s | Longest wait, s | Longest gap, s |
+|---|---|---|---|
+| Each replica starts its own stopwatch | 0.89, 1.02 | 1.52, 1.73 | 0.97 |
+| The process keeps one | 0.68, 0.62 | 1.24, 1.11 | 0.94 |
+
+At Tidewater's load, with 15 validators and 25 followers in five regions, replacing 5 and then 15 gave a longest gap of 1.07 s, in one run before both fixes. An idle eager chain has gaps of a second anyway.
+A run of 520 nodes with `--wan` never began: the emulator needs more than the machine's 20,000 open files. So 520 nodes, Harbor's full load and `--signers` at that size are not measured here.
+
 ## The rules, and the test of each
 
 | Rule | Tests |
