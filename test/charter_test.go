@@ -326,3 +326,11 @@ func TestALowerRetentionCostsNoEarlierBlobItsWindow(t *testing.T) {
 		n.WaitStatus(p, "keeps only the short window", func(s client.Status) bool { return s.Height-s.EarliestHeight < 100 })
 	}
 }
+
+func TestAFollowerOfADevnetBecomesAValidator(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 1), quickly)
+	a, v := convene(t, n), n.Validators[0]
+	a.approve(a.propose(v, "--add", contactOf(n.Followers[0])), v)
+	n.WaitStatus(n.Followers[0], "votes", isVoting)
+}

@@ -76,6 +76,9 @@ func Init(dir string, o Options) (*Network, error) {
 		if err := h.Create(); err != nil {
 			return nil, err
 		}
+		if err := home.WriteJSON(h.Dir.Path(launch.ContactFile), home.ContactOf(h.Self()).WithKey(h.Key)); err != nil { // for a charter to add it by
+			return nil, err
+		}
 	}
 	if err := history.Write(homes, o.History); err != nil {
 		return nil, fmt.Errorf("writing the history: %w", err)

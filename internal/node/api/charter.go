@@ -20,9 +20,8 @@ func (s *server) occasion(state charters.State) (_ chain.Occasion, failure func(
 	return at, func() error { return failed }
 }
 
-// getCharter answers in any state, since an operator needs it most when the chain stands still. Its height says how far it holds.
 func (s *server) getCharter(w http.ResponseWriter, _ *http.Request) error {
-	if err := s.requireChosenBranch(); err != nil {
+	if err := s.requireLive(); err != nil {
 		return err
 	}
 	return writeJSON(w, s.describeCharters(s.Backend.Charters()))
@@ -53,7 +52,7 @@ func (s *server) describeCharters(state charters.State) client.Charters {
 	return described
 }
 
-// getLinks needs no state either: a link proves itself.
+// getLinks answers in any state: a link proves itself.
 func (s *server) getLinks(w http.ResponseWriter, r *http.Request) error {
 	after, err := strconv.ParseUint(r.URL.Query().Get("after"), 10, 64)
 	if err != nil && r.URL.Query().Has("after") {

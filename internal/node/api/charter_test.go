@@ -64,3 +64,19 @@ func TestTheLimitsOfARunningServerFollowTheCharter(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatIsNotLiveNamesNoCharterInForce(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		for _, state := range []client.State{client.Syncing, client.Stalled} {
+			node := n.Add()
+			node.CutOff(state)
+			asked := node.Node
+			if _, err := asked.Charters(t.Context()); !errors.Is(err, client.ErrUnavailable) {
+				t.Errorf("%s: %v", state, err)
+			}
+			if _, err := asked.Links(t.Context(), 0); err != nil {
+				t.Errorf("%s, its links: %v", state, err)
+			}
+		}
+	})
+}

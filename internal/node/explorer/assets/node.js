@@ -90,8 +90,8 @@ async function loadCharters() {
 
 // isGoverned reports whether a block's indexes name the validators that the page knows.
 export function isGoverned(block) {
-  const charter = node.charters?.in_force;
-  return !charter || (block.charter ? block.charter.in_force === charter.id : charter.number === 0);
+  const charter = node.charters?.in_force ?? {id: node.status.genesis_hash, number: 0}; // Only a live node names it.
+  return block.charter ? block.charter.in_force === charter.id : charter.number === 0;
 }
 
 function follow(from, changed) {
