@@ -19,7 +19,7 @@ import (
 
 // quicker is how many times faster a busy peer must be to be waited for. Its [peerDepth] requests
 // then bring more than the whole window of the others, which moves once for each of their replies.
-const quicker = maxDepth / peerDepth
+const quicker = 4
 
 // standing is the state of a peer. Each lasts for a [timing.SyncTrial] after the reply that earned it.
 type standing uint8

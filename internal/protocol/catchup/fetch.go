@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -35,8 +36,11 @@ const (
 	asRows
 )
 
-// needs returns all that is missing, the most pressing first.
-func (s *Syncer) needs() (all []need) {
+// request asks for all that is missing, the most pressing first.
+func (s *Syncer) request() {
+	s.pipeline.clogged = !s.Chooser.Fed && s.target.height > s.tip+2 && !s.clock.due(s.Chooser.fedAt.Add(timing.SyncTimeout))
+	s.pipeline.expire(&s.clock, s.tip, s.Chooser.giveUp)
+	var all []need
 	if s.descent != nil {
 		all = append(all, s.rebase.headers())
 	}
@@ -48,7 +52,9 @@ func (s *Syncer) needs() (all []need) {
 	default:
 		all = append(all, s.ahead())
 	}
-	return append(append(all, s.Collector.needs()...), s.backlog.needs()...)
+	for _, n := range slices.Concat(all, s.Collector.needs(), s.backlog.needs()) {
+		s.fetch(n)
+	}
 }
 
 // fetch is the one loop that makes requests: while there is room, it asks the best peer that may have any of the heights.

@@ -41,7 +41,7 @@ func (r *Rebuilder) Step(now time.Time) Actions {
 		r.stepping, s.out.StepRebuild = true, true
 	}
 	s.measure()
-	return s.flush()
+	return s.out.take(s.clock.wake)
 }
 
 func (r *Rebuilder) needsHeaders() bool { return r.syncer.descent != nil && r.syncer.descent.next > 0 }
