@@ -19,7 +19,7 @@ import (
 
 // quicker is how many times faster a busy peer must be to be waited for. Its [peerDepth] requests
 // then bring more than the whole window of the others, which moves once for each of their replies.
-const quicker = 4
+const quicker = maxDepth / peerDepth
 
 // standing is the state of a peer. Each lasts for a [timing.SyncTrial] after the reply that earned it.
 type standing uint8
@@ -144,6 +144,9 @@ func (c *Chooser) judge(r *request, reply Checked) {
 	if r.has(r.claim) {
 		owed = span{r.first, r.claim}.len()
 	}
+	if reply.bytes > frameBytes-replyBytes { // The next block may not have fitted.
+		got = r.len()
+	}
 	if h := reply.left.Header; h != nil && r.first > s.tip && (len(reply.left.Blobs) == len(h.Blobs) || reply.large.header != nil) {
 		got = r.len() // A peer sends only one block without its certificate.
 	}
@@ -155,9 +158,9 @@ func (c *Chooser) judge(r *request, reply Checked) {
 		c.demote(p, declined)
 	case got == 0 && r.claim < r.first && !r.optional && !r.shared && !r.isSlow(): // It lacks what it never claimed.
 		c.rest(p)
-	case reply.pruned || got < owed && reply.bytes < replyBytes:
+	case reply.pruned || got < owed:
 		c.giveUp(r)
-	case got >= exist || reply.bytes >= replyBytes:
+	case got >= exist:
 		c.prove(p, r.took)
 	case r.took*time.Duration(exist/got) < timing.SyncTimeout:
 		c.prove(p, r.took*time.Duration(exist/got))

@@ -23,7 +23,7 @@ const (
 
 	// The pipeline deepens while replies are prompt, so it fills a fast link and
 	// does not bury live traffic on a slow one.
-	minDepth, maxDepth = 2, 24
+	minDepth, maxDepth = 2, 12
 	peerDepth          = 3 // requests under way to one peer; twice as many for rows, so that a few far peers can fill a fast link
 
 	maxRepairs   = 4096 // single blocks, beyond which the oldest is left for the scrub to find again
