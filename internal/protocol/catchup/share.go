@@ -15,7 +15,7 @@ import (
 // Within the region each asks every peer for one block, so that all uplinks are in use. From other regions
 // each block is fetched once: the region's validators take the heights in turn, in the order of the charter.
 // Nobody promises anything. A block that has not appeared in the region after three quarters of a
-// timeout is fetched by the next validator too, and after twice as long by whoever lacks it.
+// timeout is fetched by the next validator too, after twice as long by several, and then by whoever lacks it.
 const (
 	// crossingDepth is how many blocks a node has coming from other regions at once, each on a connection of its own.
 	crossingDepth = 6
@@ -24,8 +24,8 @@ const (
 	// helperShare is the part of a region, one in so many, that has the second turn at the block for which everybody waits.
 	// On lossy links the fastest of several copies comes much sooner than one.
 	helperShare = 6
-	// lastTurn is that of all nodes but the first and the second to fetch a height.
-	lastTurn = 2
+	// lateTurn is that of followers, and of so many validators after the first. All others have the one after it.
+	lateTurn, lateValidators = 2, 8
 	// Only blocks of a mean size between these are shared. Smaller ones are not worth
 	// a request each, and of larger ones the window holds too few to keep many peers busy.
 	minSharedBytes, maxSharedBytes = replyBytes / 8, replyBytes
@@ -197,22 +197,26 @@ func (h *Sharer) abroad(missing heights, lookahead uint64, depth int) (own, late
 		case h.isInRegion(height, true):
 			continue
 		case h.isFollower && members > 1:
-			turn = lastTurn
+			turn = lateTurn
 		case turn == 0:
 			own.add(span{height, height})
 			continue
 		case height == s.tip+1 && turn <= members/helperShare:
 			turn = 1
+		case turn > lateValidators:
+			turn = lateTurn + 1
+		default:
+			turn = min(turn, lateTurn)
 		}
 		if height > s.target.height || height > lookahead && turn > 1 {
 			continue
 		} else if height > lookahead { // A block that is stuck on a lossy link gets its second try before the window has come to wait for it.
-			turn = lastTurn
+			turn = lateTurn
 		}
 		if h.wanted[height].IsZero() {
 			h.wanted[height] = s.clock.now
 		}
-		if s.clock.due(h.wanted[height].Add(time.Duration(min(turn, lastTurn)) * wait)) {
+		if s.clock.due(h.wanted[height].Add(time.Duration(turn) * wait)) {
 			late.add(span{height, height})
 		}
 	}

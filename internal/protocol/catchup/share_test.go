@@ -85,7 +85,7 @@ func TestABlockThatIsStillCrossingIsAlsoAskedOfAPartnerThatHasGotIt(t *testing.T
 func TestAFollowerLeavesTheOceanToItsValidatorsForAWhile(t *testing.T) {
 	s := returning(t, true)
 	s.asks(0, "")
-	s.asks(lastTurn*shareWait-instant, "")
+	s.asks(lateTurn*shareWait-instant, "")
 	s.asks(instant, "A:1-1 B:2-2 C:3-3 D:4-4 E:5-5 F:6-6")
 }
 
@@ -221,7 +221,7 @@ func TestABlockBeyondTheWindowThatNoPartnerBringsIsFetchedByTheNext(t *testing.T
 	}
 	s.asks(0, "A:1-1")
 	s.arrive("A:1-1")
-	s.asks(lastTurn*shareWait-instant, "")
+	s.asks(lateTurn*shareWait-instant, "")
 	s.asks(instant, "A:20-20")
 }
 
