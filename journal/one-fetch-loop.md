@@ -55,3 +55,38 @@ A region of 24 validators and 80 followers returns after 90 s, simulated, seed 1
 | No loss | 5.4; 8.3 | under 6; 8.6 |
 | 1% loss | 7.9; 9.5 | 7.9; 9.3 |
 | A quarter frozen | 7.0; 9.5 | 7.0; 9.4 |
+
+### The last turn
+
+After other changes the lossy return took 4.2 copies over the ocean, where 4 are allowed. A block that was 3 s late was fetched by all 24 validators. Now eight fetch it, and the rest 1.5 s later. No other variant was tried.
+
+| With that | Validators; all | Copies over the ocean |
+|---|---|---|
+| 1% loss, seeds 1, 2 and 3 | 7.8; 9.9, 7.8; 11.2, 8.3; 10.7 | 3.4, 3.0, 3.4 |
+| No loss | **5.9**; 8.0 | 1.06 |
+| A quarter frozen | 6.6; 11.3 | 1.13 |
+
+Seed 2 had taken 9.2 s with the old code. Without loss the validators are half a second slower than they were, and only 0.1 s within their limit. We did not find why. The frozen region's last follower is 2 s later.
+
+### At Harbor's load
+
+16 validators and 10 followers on a 32-core machine. Singapore, with three and two of them, is away for 10 s, so the target is 15 s. Each pair of rows ran in turn.
+
+```
+TMPDIR=/dev/shm barge bench --traffic harbor --wan --validators 16 --followers 10 --duration 27s --warmup 2s --drain 6s --cut singapore --outage 10s --outage-at 1s
+```
+
+| | The last validator votes, s | The last node is at the tip, s |
+|---|---|---|
+| One loop (30 s of load) | 7.1, 8.2, 7.6 | 9.1, 11.2, 10.8 |
+| 24 requests at once in place of 12, also during a commit | 10.1, 7.6, 11.3 | **not within the run**, 10.8, **20.9** |
+| One loop, `b42bcc43` | 8.6, 7.1, 8.8 | 12.9, 9.9, 9.4 |
+| **12 requests, also during a commit;** returning validators serve large blocks to any follower; a reply that its frame cut short is no failure | 7.8, 8.0, 7.0 | 10.3, 9.7, 8.3 |
+
+The guess that a deeper pipeline fills a long link was wrong. It probably overflows the downlink, which slows far connections most. Why a follower then took so long was not traced.
+The last row's three changes were not measured apart, and their gain is within the spread. It ran with the mean size of blocks deciding what is large; the newest block's size does now.
+In the second pair, every class of post met its limit after the heal: the p99 of small ones was 1.1 to 1.4 s. In the first, batches missed theirs once, at 2.6 s.
+
+On separate machines, with 120 validators and before the last row, a region that was away for 15 s had its median node back after 9.8 s and **its last after 21.1 s, which misses 20**.
+
+A follower on a link of 100 Mbit/s fetched 500 full blocks at 95% of it, in one run of `BenchmarkCatchUpFull`.
