@@ -79,6 +79,19 @@ A node with the wrong chain or namespace would call every certificate invalid, s
 - A lone validator was always its own collector, and so never asked a follower for the signatures of retired members.
 - Retries at the steps 2, 4 and 8 always came to the same one of two peers.
 
-## Not measured
+## With and without
 
-All 520 nodes as processes, the wait of posts with and without attestations, and liars as real processes.
+`barge bench --validators 4 --followers 1 --duration 75s`, seeds 1 and 2, beside a build that does not run the attester. Both shared two cores of an overloaded machine.
+
+| | With | Without |
+|---|---|---|
+| A validator's CPU, ms a block | 15.4, 17.2 | 12.4, 13.8 |
+| It writes, for each byte saved (seed 2) | 1.28 | 1.28 |
+| Wait p50, s | 0.076, 0.122 | 0.060, 0.117 |
+| Wait p99, s | 0.234, 0.338 | 0.283, 0.245 |
+
+The waits are too noisy to show that nothing is added to them.
+
+**Sixty nodes on one core failed on that machine, with and without.** With attestations 49 of 122 posts went unsaved (45 validators, eager), and without them 96 of 182 (50, steady). Three more runs did not end in 150 s. That needs a quiet core to settle. The test of 41 nodes passes.
+
+Not measured: 520 nodes on one machine, and liars as real processes.
