@@ -60,7 +60,20 @@ And we took the estimate of slowness to be safe from a third of the turns. With 
 
 ## Where it stands
 
-STANDS
+120 validators and the first 1,000 posts, with seed 1 unless it says otherwise. No run lost an honest round or left a post unsaved.
+
+| The liars | Their mean turn | Their blocks | p99 | Target |
+|---|---|---|---|---|
+| `held-commits`, seeds 1 to 3 | 1.6 s | 8 to 9% | 3.2, **10.5**, 7.0 s | 10 |
+| `dragged-votes`, which the search bred against the new waits | 1.36 s | 32.7% | **11.9 s** | 10; its blocks are empty, so also 4 |
+| `late-and-empty` | 0.74 s | 32.4% | **4.2 s** | 4 |
+| `just-in-time`, model-written: the same 165 ms later, with false votes on who is slow | 0.91 s | 32.4% | **7.2 s** | 4 |
+| `says-it-is-behind`, before the stand-ins. It now seals too late | 0.92 s | 0.1% | 3.2 s | 4 |
+
+**The worst tactics still miss both targets.** `dragged-votes` splits the prevotes and completes the commit just before it would be blamed, so it keeps its turns for ever. That also rules out 2 s over six hours, which were not run.
+The bottleneck is the turn that cannot be punished, beside honest blocks of six blobs. We have not looked at how much of each p99 is the first lap.
+
+The search climbed on the new goal `turns`, in 4,634 games of 40 heights among 7, which have no rota. Its best, `late-junk`, commits full blocks of junk late, and so takes a third of the slots as well.
 
 ## A frozen proposer
 
@@ -73,7 +86,12 @@ Heartbeats now come twice as often, the next proposer fetches from the first tha
 | Before | 1.55, 1.57, 1.55 s | 1.48, 1.44, 1.75 s |
 | With all three, and the rota | 1.35, 1.37, **1.58** s | 1.40, 1.34, 1.44 s |
 
-The slowest posts are bursts whose six blobs are dealt at the seal of round 1, and then take 400 to 470 ms to reach the voters.
+In a later round both nils go at once even before a quorum of opens. Seven flooders in a row had each cost two crossings, and a post in `TestFloodersWhoseTurnsFollowEachOtherDelayNoRegisteredPost` waited 2.84 s. It now waits 1.87 s.
+
+With real processes (`barge bench --pace eager --seed 1 --signed --wan --validators 40 --followers 20 --duration 26s --proposer-fault freeze`, 98 posts, in turn on 32 cores) the longest waits were 0.84, 0.96 and 1.05 s, and 1.71, 1.02 and 1.29 s at `b930fe78`.
+The means were 0.59, 0.57 and 0.66 s against 0.58, 0.57 and 0.62 s. Only one run of each lost a round, and the last pair had a busy host, so that shows little.
+
+The simulator's slowest posts are bursts whose six blobs are dealt at the seal of round 1, and then take 400 to 470 ms to reach the voters.
 
 ## The healthy wait
 
@@ -83,4 +101,4 @@ An empty block is decided in 0.26 s, which is distance. The rest of those 0.35 i
 ## Both paces
 
 The 2,000 seeds of the long run draw every fault, shortage and tactic at both paces, and a test now holds them to that. Most scripted tests name the steady pace.
-We ran those of the simulator and the mesh once at the eager pace. Four failed on the heights, blocks or moments that their scripts expect, and none on a promise.
+We ran those of the simulator and the mesh once at the eager pace. Four failed: `TestTheChainGoesOnOnceLostBlocksAreGivenUp`, `TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer`, `TestTheCountOfBlocksKeepsAShortWindowThroughAJump` and `TestARepeatThatJoinsAWaitingPostHasItsOwnWindow`. By our reading each expects a height or a moment of the steady pace.

@@ -116,12 +116,12 @@ func voteForPolka(m *Machine, w World) Action {
 
 // voteNil is lines 44, 57 and 61: no proposal came in time, no polka did, or none can.
 // A bare lock holds the nil back, but not in its own round, which must end before it can be released.
-// If a quorum has waited and we have no proposal, both nils go at once. If the others make a polka without us, they are a quorum without us too.
+// If a quorum has come this far and we have no proposal, both nils go at once. If the others make a polka without us, they are a quorum without us too.
 func voteNil(m *Machine, _ World) Action {
 	failed := m.votes.failed(m.at(chain.Prevote))
 	switch {
 	case m.current.signed < chain.Prevote && (failed || m.current.expired[Proposal] && (!m.lock.IsBare() || m.lock.Round == m.round)):
-		m.current.givenUp = failed || m.current.proposal.IsZero() && m.current.waiting[Proposal]
+		m.current.givenUp = failed || m.current.proposal.IsZero() && (m.round > 0 || m.current.waiting[Proposal])
 		return m.sign(chain.Prevote, chain.Hash{})
 	case m.current.signed == chain.Prevote && (failed || m.current.expired[Prevotes] || m.current.givenUp):
 		return m.sign(chain.Precommit, chain.Hash{})
