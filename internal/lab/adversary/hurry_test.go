@@ -39,3 +39,22 @@ func TestLiarsThatHoldTheirCommitsBackLoseTheirTurns(t *testing.T) {
 		t.Error("they have kept most of their turns")
 	}
 }
+
+// By lot, eleven of their blocks would follow another.
+func TestLiarsThatSealLateAreKeptApartOnceALapHasShownThem(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	trial := eagerGame(1)
+	trial.Validators, trial.Heights = 16, 8*16
+	o, pairs := Play(load(t, "testdata/open/late-and-empty.json"), trial), 0
+	for i := 16; i < len(o.byLiars); i++ {
+		if o.byLiars[i-1] && o.byLiars[i] {
+			pairs++
+		}
+	}
+	if expectNoHarm(t, o); o.LiarsBlocks < 35 || pairs > 3 {
+		t.Errorf("%d of their blocks follow another", pairs)
+	}
+}

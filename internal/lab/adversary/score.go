@@ -24,6 +24,7 @@ type Outcome struct {
 	Longest time.Duration
 
 	Blocks, LiarsBlocks int
+	byLiars             []bool // for each block
 	// LiarsTurns is how many blocks the liars would have built by lot alone, or by delaying messages. Unlike
 	// their share of the power, it is a fair measure for their blocks in a short game too.
 	LiarsTurns    int
@@ -107,7 +108,7 @@ func (g *game) score() {
 		o.Story = g.story(worst)
 	}
 	o.Traffic = float64(slices.Max(g.received)) / float64(max(1, rounds)*g.MaxBlockBytes())
-	o.Waits = g.clients.waits()
+	o.Waits, o.byLiars = g.clients.waits(), g.clients.byLiars
 }
 
 // noteRoundOver sketches a height's latest round, as the next begins.
