@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -66,6 +67,8 @@ func (f *fullQueues) retryAfter(size int64) int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := monotonic.Now()
-	f.retries.Take(now, perRetry*time.Duration(1+min(size, keptAliveBytes)/chain.MaxBlobSize), longestRetry)
+	if !f.retries.Take(now, perRetry*time.Duration(1+min(size, keptAliveBytes)/chain.MaxBlobSize), longestRetry) {
+		return 1 + rand.IntN(int(longestRetry/time.Second)) // Or they would all return together.
+	}
 	return max(1, int(f.retries.Spent(now).Round(time.Second)/time.Second))
 }

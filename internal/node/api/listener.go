@@ -45,10 +45,7 @@ func (l *listener) track(conn net.Conn, state http.ConnState) {
 		c.busy.Store(true)
 	case http.StateIdle:
 		c.received.Store(0)
-		if c.lines = 0; c.purpose == posting { // It must give way before a post that waits.
-			c.purpose = connecting
-			c.claim.Renew(c.client())
-		}
+		c.lines = 0
 		if c.busy.Store(false); l.stopping.Err() != nil {
 			_ = c.Close()
 		}

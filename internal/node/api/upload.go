@@ -55,7 +55,7 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 		return nil, queueFull()
 	}
 	// Each new connection would evict the post that has waited longest, and so none would be saved.
-	if s.limits.connections.IsCrowdedBy(u.conn.client()) {
+	if s.limits.connections.IsCrowdedBy(u.conn.caller.client(saving)) {
 		return nil, queueFull()
 	}
 	u.releaseShare, err = s.shares.open(p)
