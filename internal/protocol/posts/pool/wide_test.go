@@ -132,6 +132,25 @@ func TestInABacklogAFollowerHandsOverLittleAndDoubtsOnlyStandbysThatServeNothing
 	}
 }
 
+func TestAPostThatHasWaitedInABacklogLeavesWithAYoungSignature(t *testing.T) {
+	h := newHarborPool()
+	h.submit("a")
+	var others []chain.BlobRef
+	for i := range 4 {
+		others = append(others, pool.Refs(chain.Namespace(fmt.Sprint("n", i)), h.blobs)...)
+	}
+	for range 25 {
+		h.w.Wait(time.Second)
+		header := h.w.Append(h.w.Header(others...))
+		h.w.Shares().Commit(header, h.Commit(h.w, header))
+		h.Renew(h.w)
+	}
+	handovers, _ := h.HandOver(h.w, standbys, 1, 0)
+	if age := h.w.Tip().Elapsed - handovers[0].Message.Signed.Time; age > h.w.Net.PostLifetime()/4 {
+		t.Errorf("it is %v old", age)
+	}
+}
+
 func TestWaitingManifestsTakeNeitherRoomNorPlacesFromPieces(t *testing.T) {
 	n := newNode(t)
 	var err error
