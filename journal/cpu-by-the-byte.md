@@ -32,7 +32,7 @@ In a double burst, 26 nodes and the driver filled 32 threads. **The target is st
 
 ## What was tried
 
-Two builds ran at the same time on the same cores, so that both met the same load. Each figure is one such pair. Equal builds differ by about 5% with 240 blobs, so the small gains rest on the profiles.
+Two builds ran at the same time on the same cores, so that both met the same load. Each figure is one such pair. Runs of one build differ by up to 10%, so the small gains rest on the profiles.
 
 | Change | By itself | Kept |
 |---|---|---|
@@ -41,6 +41,7 @@ Two builds ran at the same time on the same cores, so that both met the same loa
 | A slack of 1 ms | Little more, and the longest waits | No |
 | Posts wake the replica only after a rest | With the paired hashes and the slack: Harbor 15.7 to 14.9 ns. Under saturation it left the plans' share as it was | Yes |
 | The emulator's segments on a few agendas, and one read for each | The driver took 0.47 and then 0.43 cores with ten nodes | Yes |
+| Shards decoded without reflection | Decoding fell from 5.0% to 4.0% at Tidewater's load | Yes |
 | The heap in huge pages | 8.9 to 9.4 ns. A first way, by advice on a large unused object, gave 9.0 to 8.5 with fewer bytes received | No |
 | The collector paced by a percentage, with the limit as a backstop | Page faults rose by two thirds | No |
 
@@ -81,13 +82,29 @@ On six cores of a busy machine, with the stores on a RAM disk:
 | `BenchmarkReads`: the share of `http.FileServer`'s rate | 0.59, 0.49, 0.54 | 0.5 |
 | `BenchmarkManyBlobs`, 20 million: seconds to open; prune all; verify; rebuild | 0.3; 0.7; 45; 68 | |
 
-## Bytes written at Tidewater's load
+## Tidewater's load
+
+It costs more than at `b930fe78`, and that is **not mended**. These ran in turn on six cores of an overloaded machine, which also lengthens the waits of the costlier build.
+
+```
+barge bench --pace eager --seed N --signed --wan --validators 40 --followers 10 --duration 15s --drain 2s
+```
+
+| Seeds 1, 2 and 3 | `9db0a755` | `b930fe78` |
+|---|---|---|
+| A validator's ms a block | 30.1, 31.0, 31.2 | 23.8, 20.2, 21.3 |
+| Its bytes written for a blob's byte | 1.25, 1.38, 1.37 | 1.19, 1.30, 1.28 |
+| Its peak, and a follower's, in MB | 78; 50 | 64; 42 |
+| The median wait | 0.71, 0.62, 0.58 | 0.61, 0.56, 0.52 |
+
+Attestations are about 8% of a validator, and the second signing log 2%. The rest of the difference was not traced.
+Without the slack and the rest for posts, 20 validators took 34.3 and 34.6 ms in place of 30.8 and 32.2, and the waits differed both ways.
 
 `strace` of one of 40 validators shows 10.8 kB a block for each copy of the signing log, in 2.2 syncs, and 5.2 kB for the index and the catalog. Each sync also writes a page that is only partly new.
 A block has 160 to 230 kB of blobs at the eager pace, so the second copy is most of the step from 1.21 to 1.33 bytes a byte.
 
 The log is mostly others' votes, which differ only in their signatures. Large frames are now compressed, and a vote takes under 75 bytes where it took 117.
-Among 120 validators the signatures alone are 15 kB a copy, and the two certificates 10 kB. So **1.2 cannot be met at the eager pace** while the record has two copies.
+Among 120 validators the signatures alone are 15 kB a copy, and the two certificates 10 kB. With the partly new pages that is more than a fifth of a usual eager block, so **1.2 is missed**.
 
 ## Promises that rows had weakened
 
