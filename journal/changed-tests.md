@@ -213,3 +213,48 @@ These have had no second reader yet.
 | `TestAPostDoesNotWaitForALoopThatIsStuck` | Its stand-in for the loop reads another channel | Posts have a queue of their own |
 | `TestPostsAreRefusedBeforeTheDisksFill` | The limit of 4 MiB applies to the room at which the node called its disk nearly full, and not four blocks later. The metric must then agree with the volume within 64 KiB | It failed at 4.4 MB, since a rejected block now gives its space back |
 | B4 of the black box | It inflates a frame of the signing log before it reads the votes | Large frames are compressed |
+
+## The second reading of the changes since `7d367a10`
+
+A model that wrote none of them read each changed or removed line of a test from `7d367a10` to `9db0a755`, and the black box's checks since `22e54693`. It ran no planted bug.
+**Each is as strict as before, or as the changed promise, except these.**
+
+| Test | Verdict |
+|---|---|
+| `TestANodeThatOnceServedWhatHadExpiredHoldsUpNoRefusal`, and the box's C3 | The time is now enforced, but **the answer is weaker**: exit code 5 where they wanted 4. A frozen node still costs that read its answer, so bug 161 is narrowed and not fixed. The argument that no client passes the old three tests together is sound |
+| The two tests of unnamed archives | **Weaker.** They passed at `b930fe78`, where one call outwaited a pause of 5 s and got the blob. Now the call fails and the test repeats it. Both still forbid a false "expired" |
+| `TestAnArchiveWhoseTwinIsDownCatchesUpWithinAMinute`, `TestAnArchiveThatJumps…` | Accepted. The two contradicted each other, and both now check that no block is lost or denied |
+| `TestAPeerThatHangsUp…`, `TestThePipelineDeepens…` | Each lost one check of the old mechanism: that a clean peer is forgotten, and that a slow one is benched. Accepted, since the tests of liars' tactics keep their limits |
+| The simulator's check of a blank validator's lock | **Weaker.** At a charter's last height it skips every process that has not been proved, and not only one whose wait ended there |
+| `TestABurstWithinAShareIsNotRefusedHoweverFullThePoolsAre` (no row) | **Weaker** than its first version. Its second half had 32 or more refusals in a full pool, and now has one in an empty pool |
+| `TestAProposerFetchesItsTurnInParts…` | Its second account is gone. `TestASmallPostGetsIntoATurnThatIsFull` covers a small post, and `TestAccountsDivideTheRoomThatIsNotReserved` the division of room |
+| `TestLiarsAndOneValidatorThatMissedARound…` | Milder: all honest validators answer in the end. The old one never passed |
+| `TestAValidatorThatHasVotedLacksVotes…`, `TestHowLongAnEagerProposerCanHoldItsRound`, and the tests that name merged durations (no rows) | They state the new rules as exactly as the old |
+| The box's window for each copy of a payload, its full pages, and the last block of `barge watch` | Sound. A full page must name the next height, and a prefix is allowed only in the last block |
+| The box's sample of a large block | Sound, since the final reading takes all. With `-large` it judges no share at all |
+
+### Tests of `b930fe78` that are gone by name
+
+There are 38, and each has a successor. "Row" means the same name with rows for blobs.
+
+| Gone | Successor |
+|---|---|
+| Seven of `blobs/pull_test.go`, `TestAWholeBlobIsTakenOnlyIfItIsNeeded`, `TestABlobThatWasStagedBeforeARestartIsFound` | Row |
+| `TestABlobOnTheDiskIsNotPulled` | `TestARowThatIsOnlyOnTheDiskIsNotPulledAndIsServed` |
+| `TestABlobThatIsRenewedOutlastsOneMoreSweep` | `TestARowThatComesAgainOutlastsOneMoreSweep` |
+| `TestAProposerSpreadsEachBlobOnce…`, `TestBatchesThatDifferOnlyInTheirSizes…` | `TestAProposerDealsEachRowOnce…`, `TestLabelsThatDifferOnlyInTheirSizes…` |
+| `TestABatchOfFullBlobsIsAnEighth…`, `TestOnlySixBlobsArePulledAtATime…` | `TestARowIsAnEighth…`, `TestOnlyAQuarterOfABlockIsPulledAtATime…` |
+| `TestAForgedCopyOfAnOfferNeverReachesASeal`, `TestNobodyCanStripOrSwapTheSignedPostsOfASeal` | The same, of a row |
+| `TestASealHasASignatureForEachBlob…` | `TestAPlanHasASignatureForEachBlob…` |
+| `TestASealHasEachSignatureOnce…`, `TestASealHasOnlyPostsThatItsHeaderHasWhole`, `TestNoSignatureStandsInForABlobThatItDoesNotList` | `TestWhichBlobsABlockSkips`, `TestNoProposerCanSplitAWritersBatch`, `TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob`. These check the rule that proposer and validators share, and not the queue |
+| `TestASealThatIsPaddedWithRepeatsIsRefused` | A case of `TestTheVerdictOnRowsAndSkipBits` |
+| `TestAPauseHasOneEncoding`, `TestAnEchoHasOneEncoding` | The same, `…InVersion0` |
+| `TestAChainThatMakesUpForOutagesEndsTheWindowOnTime` | `TestWithRightClocksABlockIsRefusedOnTime`, which is weaker: it demands no deletion |
+| `TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead` | `TestClocksThatStayAheadMisdateAReceipt…`, which is weaker: it shows the limit |
+| `TestAPausedArchiveThatNobodyHasNamedIsWaitedFor`, `TestANodeThatHasBecomeAnArchiveUnseenIsWaitedFor` | `…IsNotOutvoted`, which are weaker |
+| `TestAFollowThatWaitsForAPossibleArchiveSaysSoOnce` | `TestAFollowThatWaitsForAnArchiveSaysSoOnce` |
+| `TestAFollowerHeedsOnlyAnEraInWhich…`, `TestANodeThatLacksTheOrderFollowsTheChainAndSaysSo` | `TestAFollowerHeedsOnlyTheEraOfItsOrder…`, `TestANodeThatLacksTheOrderTakesNoBlockOfItsEraAndSaysSo` |
+| `TestARecoveryAsksAtOnceAndGivesThoseBeyondAQuorumTheirTime` | `TestARecoveryAsksAtOnceAndWaitsForAllThatAreNotNamedAsLost` |
+| `TestAThrottledProposerIsGivenUpAsSoonAs…`, `TestAValidatorThatHasPrevotedLacksPrevotes…` | `TestAThrottledProposerIsGivenUpAtOnce`, `TestAValidatorThatHasVotedLacksVotes…` |
+| `TestALargeBlockIsNotAskedForWhileItIsUnderWay`, `TestThePipelineHasRoomForItsWindowOrForThreeBlocks` | `…WhileLiveTrafficBringsIt`, `TestThePipelineHasRoomForItsWindow` |
+| `TestAPeerThatKeepsFailingRestsAndIsBenched…`, `TestTheGapsBetweenWhatIsCovered…` | `TestAPeerThatKeepsFailingRestsForLonger…`, `TestASetOfHeightsAgreesWithABitmap` |

@@ -37,10 +37,7 @@ func (v *verdict) blocks() {
 		b, parent, lines := v.chain[height], v.chain[height-1], v.served[height-1:height+1]
 		v.expect(b.Parent == parent.Hash, "B1", "a block does not follow from the one before", lines...)
 		step, weight, size := int64(1000), 0, 0
-		mostBlobs, mostBytes := v.limits()
-		if b.Charter.InForce != v.GenesisHash { // The phase charter doubles both.
-			mostBlobs, mostBytes = 2*mostBlobs, 2*mostBytes
-		}
+		mostBlobs, mostBytes := v.Charters.at(height).MaxBlobs, v.Charters.at(height).BlockBytes
 		for _, ref := range b.Blobs {
 			weight, size = weight+max(ref.Size, mostBytes/mostBlobs), size+ref.Size
 		}
@@ -65,7 +62,7 @@ func (v *verdict) signatures() {
 	note := func(st Statement, l *Line) {
 		if w, known := first[st.Position]; w.digest != st.Digest && v.signed(st) && !v.staged(st.Position) {
 			ids, why := "B4", "a validator signed two digests at one position"
-			if signer := v.Nodes[st.Signer]; v.during(signer, l.T1-deadline, l.T1, "wipe", "restore") != nil {
+			if signer := v.Charters.at(st.Height).Validators[st.Signer].Node; v.during(signer, l.T1-deadline, l.T1, "wipe", "restore") != nil {
 				ids, why = "B4 U2", why+", on an old or empty disk (like bug 5, or 6 if a third lost theirs)"
 			}
 			v.expect(!known, ids, why, w.line, l)

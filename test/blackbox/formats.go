@@ -91,16 +91,13 @@ type Ref struct {
 	Manifest   bool   `json:"manifest,omitempty"`
 }
 
-// root returns that of the Merkle tree over some blobs, by the recursion of RFC 6962.
+// root returns that of the Merkle tree over some blobs.
 func root(refs []Ref) []byte {
-	if len(refs) == 0 {
-		return nil
+	var leaves [][]byte
+	for _, ref := range refs {
+		leaves = append(leaves, unhex(sum(encode(uint8(0), name(ref.Namespace), ref.blob()))))
 	}
-	if len(refs) > 1 {
-		left := 1 << (bits.Len(uint(len(refs)-1)) - 1)
-		return unhex(sum(encode(uint8(1), root(refs[:left]), root(refs[left:]))))
-	}
-	return unhex(sum(encode(uint8(0), name(refs[0].Namespace), refs[0].blob())))
+	return join(leaves)
 }
 
 // blob encodes what follows the namespace.
@@ -265,10 +262,11 @@ func (s *Setup) hash(b *Block) string {
 	if !b.Doubt.Date.IsZero() {
 		doubted = b.Doubt.Date.UnixMilli()
 	}
+	proposer := slices.IndexFunc(s.Charters.at(b.Height).Validators, func(m Member) bool { return m.Name == b.Proposer })
 	header := encode("barge/1/header\x00", uint8(0), b.Version, name(b.ChainID), unhex(b.Validators), b.Charter.bytes(), b.Height, unhex(b.Parent),
 		orZeros(b.Marks[0]), orZeros(b.Marks[1]), b.Time.UnixMilli(), b.Slot.UnixMilli(),
 		b.Elapsed*1e6, b.Uptime*1e6, b.Pause*1e6, doubted, b.Doubt.Left*1e6, b.Registry.bytes(),
-		b.Round, uint16(slices.Index(s.Nodes, b.Proposer)), b.Echo, set(b.Heard), set(b.Missed), set(b.Complaints), set(b.Slowest), b.rows())
+		b.Round, uint16(proposer), b.Echo, set(b.Heard), set(b.Missed), set(b.Complaints), set(b.Slowest), b.rows())
 	return sum(header)
 }
 
@@ -284,26 +282,27 @@ func (b *Block) precommits() (all []Statement) {
 var verified = map[Statement]bool{}
 
 func (s *Setup) signed(st Statement) bool {
-	if _, known := verified[st]; !known && st.Signer >= 0 && st.Signer < validators {
+	members := s.Charters.at(st.Height).Validators
+	if _, known := verified[st]; !known && st.Signer >= 0 && st.Signer < len(members) {
 		step := encode(st.Step, st.Index)
 		if st.Era > 0 {
 			step = encode(st.Step|1<<7, st.Index, st.Era)
 		}
 		claim := encode("barge/1/statement\x00", unhex(s.GenesisHash), st.Height, st.Round, step, unhex(st.Digest))
-		verified[st] = ed25519.Verify(unhex(s.Keys[st.Signer]), claim, unhex(st.Signature))
+		verified[st] = ed25519.Verify(unhex(members[st.Signer].VotingKey), claim, unhex(st.Signature))
 	}
 	return verified[st]
 }
 
 func (s *Setup) certified(b *Block) bool {
-	signers := map[int]bool{}
+	var signers []int
 	for _, st := range b.precommits() {
 		if !s.signed(st) {
 			return false
 		}
-		signers[st.Signer] = true
+		signers = append(signers, st.Signer)
 	}
-	return len(signers) >= quorum && s.hash(b) == b.Hash && b.traces() == b.Traces
+	return s.Charters.at(b.Height).isQuorum(signers) && s.hash(b) == b.Hash && b.traces() == b.Traces
 }
 
 // witnessed returns the other validators' statements in a signing log.

@@ -38,8 +38,13 @@ type claim struct {
 }
 
 func newHistory(lines []*Line) *history {
-	h := &history{Setup: lines[0].Setup, end: lines[len(lines)-1], of: map[string][]*Line{}, events: map[string][]*Line{}, claims: map[string][]claim{}, copies: map[string][]place{}}
+	h := &history{Setup: new(*lines[0].Setup), end: lines[len(lines)-1], of: map[string][]*Line{}, events: map[string][]*Line{}, claims: map[string][]claim{}, copies: map[string][]place{}}
 	lines = slices.SortedStableFunc(slices.Values(lines), func(a, b *Line) int { return cmp.Compare(a.T1, b.T1) })
+	for _, l := range lines {
+		if l.Kind == "charter" && l.Charter != nil {
+			h.Charters = append(slices.Clip(h.Charters), l.Charter)
+		}
+	}
 	first := map[uint64]*Line{}
 	for _, l := range lines {
 		h.of[l.Kind] = append(h.of[l.Kind], l)

@@ -40,6 +40,7 @@ type node struct {
 	lives      atomic.Int64
 	severed    atomic.Pointer[[]*node] // the peers that it does not reach
 	status     atomic.Pointer[Line]
+	title      atomic.Pointer[string] // its name on the chain, if that has changed
 }
 
 func (n *node) data(parts ...string) string {
@@ -248,7 +249,7 @@ func (r *run) settle(nodes ...*node) {
 
 // recovered reports whether a status shows a node at work above a height.
 func recovered(l *Line, height uint64) bool {
-	return l.Status.State == "live" && l.Status.Height > height && (l.Status.Voting || !strings.HasPrefix(l.Node, "v"))
+	return l.Status.State == "live" && l.Status.Height > height && (l.Status.Voting || !l.Member)
 }
 
 // readSigningLogs records each statement that a validator has seen another sign.

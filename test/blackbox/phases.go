@@ -73,6 +73,8 @@ var phases = []struct {
 	{"clocks", 42, (*run).clocks},
 	{"signers", 44, (*run).signers},
 	{"charter", 45, (*run).charter},
+	{"turnover", 46, (*run).turnover},
+	{"keys", 47, (*run).keys},
 }
 
 func phaseNames() (names []string) {

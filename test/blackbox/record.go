@@ -34,7 +34,11 @@ import (
 //	kept       the height from which all such nodes are to have every blob
 //	refill     a wait for one of them to serve all those, with the first height that it did not; or for any node to serve what was mended
 //	change     a run of `barge namespace set`, of apply or remove, or of `barge ticket revoke`
-//	charter    a run of `barge charter propose` or approve, or the height by which that charter must govern (crossed)
+//	charter    a run of `barge charter`; the Node that is about to approve (approver); the Charter that the box means by an announcement (announced);
+//	           or the height by which that must govern (crossed)
+//	shown      a read of the charter in force
+//	attestation  a read of one
+//	attested   a wait for a node to serve one
 //	tokens     a time in which a node wanted a token
 //	revoke     a run of `barge token revoke`
 //	fault      kill, stop, pause, cut, mute, deaf, apart, walled, severed or hang of a node, or a fault of its signer; outage, recovery or slow of the network; each from T0 to T1
@@ -91,6 +95,10 @@ type Line struct {
 	Status    *Status    `json:"status,omitempty"`
 	Statement *Statement `json:"statement,omitempty"`
 	Setup     *Setup     `json:"setup,omitempty"`
+
+	Member      bool         `json:"member,omitempty"` // whether a status is of a node that the box means to vote at the next height
+	Charter     *Charter     `json:"charter,omitempty"`
+	Attestation *Attestation `json:"attestation,omitempty"`
 }
 
 // Setup is what a check must know about a run.
@@ -103,6 +111,7 @@ type Setup struct {
 	GenesisHash string
 	Nodes, Keys []string // the validators come first
 	Shares      map[string]float64
+	Charters    Charters // A record has only the first here.
 }
 
 // limits returns the chain's max_blobs and block_bytes.

@@ -29,17 +29,24 @@ func (r *run) admit() *node {
 		return "127.0.0.3:" + port
 	}
 	n.P2P, n.API = address(r.nodes[0].P2P), "http://"+address(r.nodes[0].API)
-	r.mustRun("keygen", "--home", n.Home, "--name", n.Name, "--region", n.Region, "--address", n.P2P)
-	r.mustRun("ticket", "--dir", r.dir, filepath.Join(n.Home, "contact.json"))
-	r.mustRun("join", "--home", n.Home, "--dir", r.dir, "--api", address(n.API))
+	r.enrol(n, n.Name)
+	r.keepLog(n, filepath.Join(r.logs, n.Name+".log"))
+	r.startNode(n)
+	return n
+}
+
+func (n *node) contact() string { return filepath.Join(n.Home, "contact.json") }
+
+// enrol makes a follower's home.
+func (r *run) enrol(n *node, name string) {
+	r.mustRun("keygen", "--home", n.Home, "--name", name, "--region", n.Region, "--address", n.P2P)
+	r.mustRun("ticket", "--dir", r.dir, n.contact())
+	r.mustRun("join", "--home", n.Home, "--dir", r.dir, "--api", strings.TrimPrefix(n.API, "http://"))
 	n.configure(func(text string) string {
 		before, after, _ := strings.Cut(text, "[p2p]\nlisten = ")
 		_, after, _ = strings.Cut(after, "\n")
 		return fmt.Sprintf("%s[p2p]\nproxy = '%s'\nlisten = '%s'\n%s", before, r.links.proxy(n), n.P2P, after)
 	})
-	r.keepLog(n, filepath.Join(r.logs, n.Name+".log"))
-	r.startNode(n)
-	return n
 }
 
 // revocation revokes a follower amid posts that its key signs, while one validator is down and another is frozen.

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -38,6 +39,7 @@ type run struct {
 	keptSince        uint64  // the height from which they have every blob
 
 	tip        atomic.Pointer[Block] // the highest that any node has served
+	charters   atomic.Pointer[Charters]
 	statements sync.Map
 	gaveUp     atomic.Bool
 	lateIsOpen atomic.Bool // whether the nodes have been made writers of the namespace late
@@ -71,6 +73,7 @@ func record(barge string, seed uint64, large bool, only []string, probing bool, 
 	stops := []func(){stopReading, r.follow(), r.every(readsPerSecond/8, r.readProxied)}
 	if probing {
 		stops = append(stops, r.every(probesPerSecond, func() { r.probeSomething(r.pick()) }), r.followName())
+		stops = append(stops, r.every(2, r.readSomeAttestation), r.every(1, func() { r.readCharter(r.pick()) }))
 	}
 	for _, name := range only {
 		if phase := phases[slices.Index(phaseNames(), name)]; !r.gaveUp.Load() {
@@ -119,6 +122,13 @@ func (r *run) launch() {
 	}) {
 		must(errors.New("the first node gives no status; see its log"))
 	}
+	first := new(Charter)
+	must(json.Unmarshal([]byte(readFile(r.file("genesis.json"))), first))
+	first.ID, first.BlockBytes, r.Charters = r.GenesisHash, size, Charters{first}
+	for i, m := range first.Validators {
+		first.Validators[i].Node, first.Validators[i].VotingKey = m.Name, m.Key
+	}
+	r.charters.Store(&r.Charters)
 	r.add(&Line{Kind: "run", Setup: &r.Setup})
 	r.tip.Store(new(Block))
 	for _, n := range r.nodes {
@@ -189,6 +199,8 @@ func (r *run) askStatus(n *node) bool {
 		return false
 	}
 	l.Cache = ""
+	title := *cmp.Or(n.title.Load(), &n.Name)
+	l.Member = slices.ContainsFunc(r.charters.Load().at(l.Status.Height+1).Validators, func(m Member) bool { return m.Name == title })
 	n.status.Store(r.add(l))
 	return true
 }

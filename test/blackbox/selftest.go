@@ -227,6 +227,19 @@ var plants = []plant{
 	{"G1", "a header names another charter", func(v *verdict, l *Line) bool {
 		return v.forge(l, func(b *Block) bool { return to(&b.Charter.InForce, wrong) })
 	}},
+	{"G1", "a charter lacks its last approval", func(v *verdict, l *Line) bool { return l.What == "approver" && to(&l.Node, "nobody") }},
+	{"G1", "a node shows another operator", func(v *verdict, l *Line) bool {
+		return l.Kind == "shown" && l.Charter != nil && to(&l.Charter, new(*l.Charter)) && to(&l.Charter.Operator, wrong)
+	}},
+	{"G2", "a bad proposal is taken", func(v *verdict, l *Line) bool { return l.Kind == "charter" && l.Bad != "" && to(&l.Code, 200) }},
+	{"G3", "a node shows a charter that has ended", func(v *verdict, l *Line) bool {
+		return l.Kind == "shown" && l.Charter != nil && v.Charters.at(v.known(l.T0-stale)).Number > 0 && to(&l.Charter, v.Charters[0])
+	}},
+	{"G4", "a rotation is refused", func(v *verdict, l *Line) bool { return l.What == "rotate" && l.Bad == "" && to(&l.Code, 400) }},
+	{"V1", "an attestation is of another era", func(v *verdict, l *Line) bool {
+		return l.Attestation != nil && to(&l.Attestation, new(*l.Attestation)) && to(&l.Attestation.Era, l.Attestation.Era+1)
+	}},
+	{"V1", "an attestation is denied", func(v *verdict, l *Line) bool { return l.Attestation != nil && to(&l.Attestation, nil) && l.fails(404) }},
 	{"B2", "a receipt has no path", func(v *verdict, l *Line) bool { return l.is("post", "batch", 200) && to(&l.Receipts[0].Path, nil) }},
 	{"W10", "a block shows a skipped blob as kept", func(v *verdict, l *Line) bool {
 		if len(l.Blocks) != 1 || len(l.Blocks[0].Skipped) == 0 {

@@ -59,6 +59,10 @@ var judged = []struct{ id, title string }{
 	{"R3", "409 only for a number that is taken"},
 	{"R4", "a revoked follower is dropped, and signs no post"},
 	{"G1", "one charter at each height, and only with a quorum's approval"},
+	{"G2", "a bad change of the charter is refused"},
+	{"G3", "a node that was away follows the charters"},
+	{"G4", "a validator rotates its keys by itself"},
+	{"V1", "every block has a true attestation"},
 	{"L1", "a payload is whole or not at all"},
 	{"L4", "a pointer has one meaning"},
 	{"L5", "a rollup hears absent only for what never existed"},
@@ -97,7 +101,7 @@ type breach struct {
 
 func check(lines []*Line) *verdict {
 	v := &verdict{newHistory(lines), map[string]int{}, map[string]int{}, map[string][]*breach{}}
-	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.tickets, v.reads, v.durability, v.lastWords, v.progress, v.outages, v.shares, v.failover, v.probes, v.rebuilds, v.keepers, v.operators, v.mending, v.reboots, v.pointers, v.clocks, v.proxy, v.charters} {
+	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.tickets, v.reads, v.durability, v.lastWords, v.progress, v.outages, v.shares, v.failover, v.probes, v.rebuilds, v.keepers, v.operators, v.mending, v.reboots, v.pointers, v.clocks, v.proxy, v.charters, v.attestations} {
 		check()
 	}
 	return v

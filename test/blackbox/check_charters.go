@@ -1,0 +1,110 @@
+//go:build linux
+
+package main
+
+import (
+	"reflect"
+	"slices"
+)
+
+// Charter is as /v1/charter has it. The box verifies blocks by the charters that it has meant, and not by those that nodes show.
+type Charter struct {
+	Number     uint64   `json:"number"`
+	ID         string   `json:"id"`
+	From       uint64   `json:"from_height"`
+	Validators []Member `json:"validators"`
+	MaxBlobs   int      `json:"max_blobs"`
+	BlockBytes int      `json:"block_bytes"`
+	Operator   string   `json:"operator"`
+}
+
+// Member is a validator under a charter.
+type Member struct {
+	Node      string `json:"node,omitempty"` // as the record calls it
+	Name      string `json:"name"`
+	Key       string `json:"key"`
+	VotingKey string `json:"voting_key"`
+	BLSKey    string `json:"bls_key"`
+	Power     uint64 `json:"power"`
+}
+
+// Charters are all of a chain's, from the first.
+type Charters []*Charter
+
+func (all Charters) at(height uint64) (governing *Charter) {
+	for _, c := range all {
+		if c.From <= height {
+			governing = c
+		}
+	}
+	return governing
+}
+
+func (c *Charter) index(node string) int {
+	return slices.IndexFunc(c.Validators, func(m Member) bool { return m.Node == node })
+}
+
+func (c *Charter) isQuorum(indexes []int) bool {
+	var some, all uint64
+	for i, m := range c.Validators {
+		if all += m.Power; slices.Contains(indexes, i) {
+			some += m.Power
+		}
+	}
+	return 3*some > 2*all
+}
+
+// charters wants each header's charters to follow from its parent's, and just those changes to come into force that a quorum has approved.
+func (v *verdict) charters() {
+	var last float64 // when the last announcement was seen
+	for height := uint64(2); height <= v.top(); height++ {
+		b, want, c := v.chain[height], v.chain[height-1].Charter, v.Charters.at(height)
+		if want.Wait > 0 {
+			if want.Wait--; want.Wait == 0 {
+				want.InForce, want.Next = want.Next, ""
+			}
+		}
+		if want.Wait == 0 && b.Charter.Wait > 0 {
+			var approvers []int
+			isRotation := false
+			for _, l := range v.of["charter"] {
+				if l.T0 > last && l.T0 <= v.seen[height] {
+					if isRotation = isRotation || l.What == "rotate"; l.What == "approver" {
+						approvers = append(approvers, c.index(l.Node))
+					}
+				}
+			}
+			v.expect(c.isQuorum(approvers) || isRotation, "G1", "a charter was announced that no quorum had approved", v.served[height])
+			want.Next, want.Wait, last = b.Charter.Next, charterWait, v.seen[height]
+		}
+		v.expect(b.Charter == want && want.InForce == c.ID, "G1", "a header names the wrong charter", v.served[height-1:height+1]...)
+	}
+	for _, l := range v.of["charter"] {
+		switch {
+		case l.Bad != "":
+			v.expect(l.Code == 400, "G2", "a bad change of the charter did not end with exit code 2", l)
+		case l.What == "rotate":
+			v.expect(l.Code == 200, "G4", "a rotation failed", l)
+		default:
+			inForce := l.What != "crossed" || v.chain[min(l.Height, v.top())].Charter.InForce == l.Got
+			v.expect(inForce && (l.Code == 200 || l.Code == 504), "G1", "a valid change of the charter was refused, or never came into force", l)
+		}
+	}
+	for _, l := range v.of["shown"] {
+		if v.form(l); l.Charter != nil {
+			v.answer(v.isMeant(*l.Charter), "G1", "a node shows a charter that nobody meant", l)
+			v.answer(l.Charter.Number >= v.Charters.at(v.known(l.T0-stale)).Number, "G3", "a node says that a charter is in force which ended over 6 s ago", l)
+		}
+	}
+}
+
+func (v *verdict) isMeant(shown Charter) bool {
+	return slices.ContainsFunc(v.Charters, func(c *Charter) bool {
+		meant := *c
+		meant.Validators = slices.Clone(c.Validators)
+		for i := range meant.Validators {
+			meant.Validators[i].Node = ""
+		}
+		return reflect.DeepEqual(meant, shown)
+	})
+}
