@@ -1,7 +1,7 @@
 package posts
 
 import (
-	"errors"
+	"fmt"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -55,7 +55,7 @@ func (a *adopter) check() {
 		return func() {
 			for i, post := range batch {
 				if verified[i].IsZero() {
-					env.Ban(post.from, errors.New("it has handed over a post with a false signature"))
+					env.Ban(post.from, fmt.Errorf("a post that it has handed over: %w", chain.ErrSignature))
 				} else {
 					a.adopt(post, verified[i])
 				}
