@@ -55,3 +55,34 @@ Each of these makes blocks slower, and slower blocks make more of each. So the c
 | 16 | That, and turns of 3/8 of a block | 1.62, 1.03; 2.06, 1.27 | 0.76, 0.76; 1.14, 1.09 | 2.25, 1.86; 4.00, 3.48 |
 
 So a small window costs cold sessions time, and it binds only in a backlog.
+
+`07191afd`, which also has the new choice of relays, ran once among 120 validators and 20 followers on separate machines. The longest payload waited 1.2 to 1.5 s when calm, in place of 6 to 8, and 3.7 s in a double burst.
+
+## Overload
+
+| Cost | Change |
+|---|---|
+| A follower's sessions [ended without end](bugs/a-follower-overflowed-its-outboxes-without-end.md) | It hands over what its outboxes hold |
+| Posts that overtook each other made it doubt its standbys, and hand its window to new ones | No doubt in a backlog, while the post's account is being served |
+| A post's signature wore out just after it had left | The node signs it again while it waits. A client's own signature still costs a second upload |
+| A refused post had been read and hashed | The API remembers whom the pool has refused since the last block, and closes the connection of a large body |
+| Beyond 4,096 connections, each new one evicted the post that had waited longest | Posts that have been read give way last, and `Retry-After` spreads the others over 8 s |
+| On busy processors a proposer planned for up to 6.6 s in one turn | A review rests for five times what it took |
+
+These ran on the quiet machine with `--load 110 --duration 18s --warmup 6s --drain 1s --scan 0`, once each. `731fe2ce` has the first and the fourth change, and a first form of the fifth. None was timed by itself.
+
+| MB/s saved | Commons | Shares |
+|---|---|---|
+| `07191afd` | 10.3, while the machine's host was busy | 41.8 |
+| `731fe2ce` | 46.1 | 41.4 |
+
+**Wrong guesses.**
+
+- Turns of three quarters of a block, and twice the proposer's window, gained nothing in a simulated overload: 13.2 and 13.6 MB/s of a quarter of Harbor, against 14.1. The first and the last of those runs ended early, for lack of memory.
+- The first `Retry-After` gave 8 s to everybody beyond the first 4,000, and requests that waited for a turn counted as holding the connections. A saturated chain then stood idle for 7 s.
+- Waiting for pieces only until 420 ms after the parent made a cold session miss three turns in a row. A post that has missed one gets 750 ms from its request.
+- A batch of 16,384 blobs of 2 KiB took 1.65 and 1.56 s among four validators on loopback, and not the 8.9 s of one earlier run. Its 32,768 messages took 0.13 s of that, so they still go one by one.
+
+**Not built.** A proposer could deal given posts before its parent is sealed, for about 8% by arithmetic. A lying standby could then have a piece dealt twice, and nobody could tell who it was.
+
+**What is left.** `posts` has about 6,200 lines, against 4,261 at `b930fe78`. A pool is still sorted whole, and a post's signature is still checked by each origin and again in its row.

@@ -94,6 +94,8 @@ While a build took most of those cores, 70 MB/s collapsed to 2.5: three rounds w
 
 ## What is left
 
+[backlog.md](backlog.md) takes these up, and removes the half-turn limit.
+
 - A pool is still sorted whole, though at most a tenth of the time.
 - An origin's backlog of ordinary blobs is given ahead only by the first standby. The other two still offer it, and the next proposer may fetch some of it twice.
 - A follower hands over up to four turns whatever the chain has lately carried, and again with each new signature or standby. That is what collapses on starved machines.
