@@ -54,6 +54,16 @@ Measured on one quiet machine with 32 cores, by the commands of [BENCHMARKS.md](
 **So a seventh fewer bytes gave no higher rate,** and one run collapsed, with four lost rounds. We think that a validator which had fallen behind took the next height's shards for its own, and so did not ask for those that had been dropped.
 It now asks as soon as the block is decided.
 
+The last comparison ran three networks at once. `e43e02ed` also has the changes to posts and to the CPU of the same days, so this is no gain of spreading alone.
+
+| Blobs a second (received for each byte) | `7d367a10` | `e43e02ed` | Target |
+|---|---|---|---|
+| 1 Gbit/s | 249, 319, 297 (2.66, 2.23, 2.32) | 369, 416, 399 (1.66, 1.60, 1.67) | 600, missed |
+| 100 Mbit/s | 33, 31, 33 (2.08, 2.12, 2.35) | 33, 41, 38 (1.79, 1.56, 1.74) | 60, missed |
+| The same with `--kill-validators 6 --kill-at 1s` | 14, 19, 10 (3.57, 2.93, 6.25) | 24, 18, 24 (2.13, 3.00, 2.79) | 43, missed |
+
+The last row includes the failover, in which the newer build lost 5, 6 and 3 rounds, and the older 2, 1 and 2. Why is not known. The simulator, which gave 43, killed the validators before the load began.
+
 ## What is left
 
 - **Nothing but TCP's losses limits what many senders put on one downlink.** That is the bottleneck. The next step is a rate for each session that the receiver sets.
