@@ -202,7 +202,7 @@ These have had no second reader yet.
 | `TestANodeStopsBeforeAVersionThatItDoesNotKnow` | The node must stop at the link, and not at the last old block | [One that is behind never got there](charter.md#versions) |
 | `TestAKeyIsErasedAWindowAfterItWasRetired` | Uptime in place of elapsed time, and a hundredth more of it | Bug 920 |
 | `TestBenchReplacesValidators` | Its load lasts 45 s, not 20, with the same changes and checks | It failed under the race detector, where a block took 130 ms: the second change came 1.5 s after the load had ended. The length is no limit on the product |
-| The simulator's check that a blank validator holds no lock but its own | It leaves out a charter's last height, for a process that has never been proved | A validator rightly takes a shown lock where its wait ends, and the check learned of that by an event which that one height lacks. Seed 2684354659 failed so |
+| The simulator's check that a blank validator holds no lock but its own | It learns by a new event of a wait that ends at a charter's last height. A first version left that height out, which a second reader found weaker | A validator rightly takes a shown lock where its wait ends, and the check learned of that by an event which that one height lacks. Seed 2684354659 failed so |
 | Every test that changes the operator's key | The new key consents | Bug 922 |
 | Half of the seeds whose first reform is the retention | They lower it again afterwards | It can now fall |
 | The simulator's contests, lone commits, recoveries and check of dates | They look members up in the charter. Under the first they draw and judge as before | They now run at boundaries |

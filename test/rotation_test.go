@@ -102,8 +102,12 @@ func TestAnEmptyNodeFindsAContactThatHasReplacedItsNetworkKey(t *testing.T) {
 	validator, follower := n.Validators[0], n.Followers[0]
 	n.Start(validator)
 	n.WaitReady(validator)
-	_, err := harness.Barge(t, "charter", "rotate", "--home", string(validator.Dir), "--node", validator.API)
-	n.Must(err)
+	a := convene(t, n)
+	a.run(validator, "namespace", "set", "acme", "--share", "1", "--writer", n.Genesis.Validators[0].Key.String(), "--operator-key", a.operator)
+	out, err := harness.Barge(t, "charter", "rotate", "--home", string(validator.Dir), "--node", validator.API)
+	if n.Must(err); !strings.Contains(out, "a writer of acme") {
+		t.Errorf("it does not say that a writer's key is replaced: %s", out)
+	}
 	n.WaitStatus(validator, "votes under another key", func(s client.Status) bool { return isVoting(s) && s.Key != n.Genesis.Validators[0].Key })
 	n.Start(follower)
 	n.WaitReady(follower)

@@ -129,6 +129,9 @@ func (r *rotator) submit(ctx context.Context, member chain.Member, old chain.Pri
 		if err != nil {
 			return err
 		}
+		if err := r.warnIfWriter(ctx, member.Key, network.Public()); err != nil {
+			return err
+		}
 		voting, err := r.home.Dir.AddKey(home.Voting)
 		if err != nil {
 			return err
@@ -141,6 +144,20 @@ func (r *rotator) submit(ctx context.Context, member chain.Member, old chain.Pri
 		return nil // It has just been announced.
 	}
 	return refusedChange(err)
+}
+
+// warnIfWriter names the namespaces that the node could no longer sign for with another network key.
+func (r *rotator) warnIfWriter(ctx context.Context, old, next chain.PublicKey) error {
+	registry, err := r.client.Registry(ctx)
+	if err != nil {
+		return err
+	}
+	for _, namespace := range registry.Namespaces {
+		if slices.Contains(namespace.Writers, old) && !slices.Contains(namespace.Writers, next) {
+			r.cmd.PrintErrf("Warning: this node's key is a writer of %s. Have the operator add %s now, or the node will refuse its unsigned posts.\n", namespace.Name, next)
+		}
+	}
+	return nil
 }
 
 // networkKey returns the one that the validator is to have. A signer's node must have been given it beforehand.

@@ -60,9 +60,6 @@ func (a *amnesia) sent(p *process, m wire.Message) {
 	if lock == nil || !p.blank || a.lockedAtStart[p] == lock.Header.Height {
 		return
 	}
-	if _, isProved := a.lockedAtStart[p]; !isProved && a.world.chain.CharterAt(lock.Header.Height+1).From == lock.Header.Height+1 {
-		return // A wait that ends at a charter's last height proves nothing, and so no event has told of it.
-	}
 	if block := (ballot{height: lock.Header.Height, digest: lock.Certificate.Digest}); !a.precommits[block].Has(p.id) && a.relocked[p] != block {
 		a.world.fail("%s is locked on block %s, which it never precommitted", p.node, short(lock.Certificate.Digest))
 	}

@@ -235,6 +235,8 @@ func (v *Voter) endWait(w World) (bool, error) {
 	// At a charter's last height, its members cannot say how far the next have come. The next replica must then wait too.
 	if h.echoed || s.charter.CharterAt(s.current.Height()+1) == s.charter {
 		s.emit(Proved{})
+	} else {
+		s.emit(WaitEnded{})
 	}
 	return true, nil
 }
