@@ -73,7 +73,15 @@ And we took the estimate of slowness to be safe from a third of the turns. With 
 **The worst tactics still miss both targets.** `dragged-votes` splits the prevotes and completes the commit just before it would be blamed, so it keeps its turns for ever. That also rules out 2 s over six hours, which were not run.
 The bottleneck is the turn that cannot be punished, beside honest blocks of six blobs. We have not looked at how much of each p99 is the first lap.
 
-The search climbed on the new goal `turns`, in 4,634 games of 40 heights among 7, which have no rota. Its best, `late-junk`, commits full blocks of junk late, and so takes a third of the slots as well.
+The search climbed on the new goal `turns`, in 4,634 games of 40 heights among 7, which have no rota. Its best, `late-junk`, commits full blocks of junk late, and floods the commons, which it shares equally with the honest posters.
+**Among 120 that left 61 of 1,000 posts in the commons unsaved after five minutes,** with a median of 6.5 s. The rota does not help there. Among 40, with 400 posts:
+
+| `late-junk`, p99 | By lot | Now |
+|---|---|---|
+| In the commons | 287 s | 27 unsaved |
+| With registered shares | 7.2 s | 8.8 s |
+
+A search for lost rounds found none in 5,421 games among 7. One for the liars' share, of only 284 games among 16, got no further than 17 blocks of 48, for 15 turns.
 
 ## A frozen proposer
 
