@@ -90,3 +90,11 @@ In the second pair, every class of post met its limit after the heal: the p99 of
 On separate machines, with 120 validators and before the last row, a region that was away for 15 s had its median node back after 9.8 s and **its last after 21.1 s, which misses 20**.
 
 A follower on a link of 100 Mbit/s fetched 500 full blocks at 95% of it, in one run of `BenchmarkCatchUpFull`.
+At 1 Gbit/s the runs above imply about 70 MB/s, **under 60% of the link**, where the target is 80%. Twelve requests of a row cannot do more across an ocean, and more at once did worse.
+
+Two more runs, one each, on four cores of a busy machine:
+
+- A validator of 120 fetched 50,000 small blocks in 42 s and 92 s of processor time, from three peers on the same cores. The chain had no quorum and one charter, so neither its first vote nor a change of charters was timed.
+- One of four validators was wiped at Harbor's load. It jumped to the edge of the 30 s window within 3 s, went at 2.6 times the chain's pace, and lacked 11 blocks after 28 s, when the watch ended. Every post met A3 or A4.
+
+The package has about 3,770 lines, where a quarter less than at `b930fe78` would be 2,740.
