@@ -97,4 +97,4 @@ Two more runs, one each, on four cores of a busy machine:
 - A validator of 120 fetched 50,000 small blocks in 42 s and 92 s of processor time, from three peers on the same cores. The chain had no quorum and one charter, so neither its first vote nor a change of charters was timed.
 - One of four validators was wiped at Harbor's load. It jumped to the edge of the 30 s window within 3 s, went at 2.6 times the chain's pace, and lacked 11 blocks after 28 s, when the watch ended. Every post met A3 or A4.
 
-The package has about 3,770 lines, where a quarter less than at `b930fe78` would be 2,740.
+The package has 3,802 lines, where a quarter less than at `b930fe78` would be 2,740.
