@@ -50,3 +50,19 @@ Each row is one short run, so these are leads and not results. Times are in seco
 A validator took at most 107 MB and a follower 58. In the healthy run a validator wrote 1.59 bytes for each byte of blobs.
 
 The traces of four of W4's slow posts show no honest validator holding them for 2.9 to 9.0 s. That fits followers whose three standbys all flood, as one in 27 must. A follower notices after four blocks, and then replaces one standby in 5 s. The median misses too, so quicker replacement alone would not meet the target. It was not tried.
+
+## After far pieces went through neighbours
+
+`07191afd` fetches a far origin's pieces through the proposer's neighbours, and codes rows thinly. This is one run of `a2` and one of `a5` on the Harbor network.
+
+| Window | Small | Batch | Payload |
+|---|---|---|---|
+| Healthy, the worst of five windows | 0.96 | 1.17 | 1.50 |
+| Twice the load | 1.39 | 3.13 | 3.66 |
+| Three times the small posts | 1.03 | 1.15 | 1.40 |
+| 3 s of load in 250 ms | **2.01** | 3.02 | 3.02 |
+| A region is silent | 1.19 | 1.35 | 2.91 |
+
+A validator received 1.14 bytes a byte, where it had 1.29. The region was away for 15 s, and its last node was at the tip **21.1 s** after its return. The median took 9.8 s.
+
+W9 was tried with 520 nodes and `--wan` on one machine. The network never became ready: the emulator needs more than the 20,000 open files that the machine allows.
