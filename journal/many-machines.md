@@ -66,3 +66,4 @@ The traces of four of W4's slow posts show no honest validator holding them for 
 A validator received 1.14 bytes a byte, where it had 1.29. The region was away for 15 s, and its last node was at the tip **21.1 s** after its return. The median took 9.8 s.
 
 W9 was tried with 520 nodes and `--wan` on one machine. The network never became ready: the emulator needs more than the 20,000 open files that the machine allows.
+So a fifth question needs many machines: how long is the gap when 120 distant validators are replaced, and does the rota meet W3 over real TCP?

@@ -34,6 +34,7 @@ parse_job() {
 	w3) pace=eager drain=10 flags='--proposer-fault freeze --fault-every 10s' ;;
 	w4) pace=eager drain=12 flags="--flooding-validators $faulty --flooding-followers 5" ;;
 	w5) pace=eager usual=110 drain=10 flags=$americas ;;
+	w9) pace=eager usual=200 flags="--replace-validators $((validators / 3)),$validators" ;;
 	a1) pace=eager usual=45 drain=12 flags=$harbor ;;
 	a2) pace=eager usual=70 drain=12 flags="$harbor --burst double,small,spike --burst-at 10s" ;;
 	a3) pace=eager usual=45 drain=12 flags="$harbor --rolling 2s --clients" ;;
