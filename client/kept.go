@@ -33,16 +33,32 @@ type line struct {
 }
 
 func lineBelow(root chain.Certified) *line {
-	l := &line{root: root}
-	l.add(root.Header())
+	l := &line{}
+	l.moveTo(root)
 	return l
+}
+
+// moveTo takes a new root. An indirect one may be of an earlier era or charter than its certificate, so the line begins at that.
+func (l *line) moveTo(root chain.Certified) {
+	l.root = root
+	l.add(root.Header())
+	l.insert(chain.Ancestor{Height: l.top(), Hash: root.Certificate().Digest})
+}
+
+// top returns a height that the line's own era and charter have decided.
+func (l *line) top() uint64 { return l.root.Certificate().Height }
+
+func (l *line) insert(a chain.Ancestor) {
+	if i, found := l.search(a.Height); !found {
+		l.known = slices.Insert(l.known, i, a)
+	}
 }
 
 func (l *line) search(height uint64) (index int, found bool) {
 	return slices.BinarySearchFunc(l.known, height, func(a chain.Ancestor, height uint64) int { return cmp.Compare(height, a.Height) })
 }
 
-// nearest returns the lowest ancestor that is not below a height, which must be below the root.
+// nearest returns the lowest ancestor that is not below a height, which must be below the top.
 func (l *line) nearest(height uint64) chain.Ancestor {
 	i, found := l.search(height)
 	if !found {
@@ -55,15 +71,13 @@ func (l *line) nearest(height uint64) chain.Ancestor {
 func (l *line) add(headers ...*chain.Header) {
 	if l.headers += len(headers); l.headers > pruneEvery {
 		l.known = slices.DeleteFunc(l.known, func(a chain.Ancestor) bool {
-			return a.Height%chain.NearStride != 0 && a.Height+1 != l.root.Header().Height
+			return a.Height%chain.NearStride != 0 && a.Height+1 != l.root.Header().Height && a.Height != l.top()
 		})
 		l.headers = 0
 	}
 	for _, h := range headers {
 		for a := range (*chain.Brief)(h).Ancestors() {
-			if i, found := l.search(a.Height); !found {
-				l.known = slices.Insert(l.known, i, a)
-			}
+			l.insert(a)
 		}
 	}
 }
@@ -102,7 +116,7 @@ func (c *calendar) locate(b chain.Certified) (_ fate, l *line, from chain.Ancest
 	height := b.Header().Height
 	if l = c.currentLine(); l == nil {
 		return unproved, nil, from
-	} else if height >= l.root.Header().Height {
+	} else if height >= l.top() {
 		return givenUp, l, from
 	}
 	if from = l.nearest(height); from.Height > height {
