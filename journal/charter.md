@@ -93,7 +93,24 @@ A fifth of Harbor's load showed that [blocks stayed slow after a boundary](bugs/
 | The process keeps one | 0.68, 0.62 | 1.24, 1.11 | 0.94 |
 
 At Tidewater's load, with 15 validators and 25 followers in five regions, replacing 5 and then 15 gave a longest gap of 1.07 s, in one run before both fixes. An idle eager chain has gaps of a second anyway.
-A run of 520 nodes with `--wan` never began: the emulator needs more than the machine's 20,000 open files. So 520 nodes, Harbor's full load and `--signers` at that size are not measured here.
+A run of 520 nodes with `--wan` never began: the emulator needs more than the machine's 20,000 open files. Harbor's full load and `--signers` at that size are not measured.
+
+### 520 nodes on 170 machines
+
+One run at Tidewater's load replaced 40 validators, and then all 120. The longest gaps were 1.27 s and **3.12 s, which misses the 2 s**. Every post was saved.
+In the three new validators' logs that we read, the first turn of the loop came 0.4 to 0.6 s after the boundary, and they voted from 1.3 s on. Round 0 then failed, and we do not know why.
+
+| Posts that were due | Count | Mean wait, s | Longest, s |
+|---|---|---|---|
+| While 40 newcomers showed their readiness | 72 | 0.95 | 2.9 |
+| While that charter was pending | 70 | 0.64 | 1.1 |
+| Around its boundary | 34 | 1.16 | 2.2 |
+| While 120 showed their readiness | 242 | **2.54** | **9.1** |
+| While that charter was pending | 94 | 0.71 | 1.4 |
+| Around its boundary | 27 | 1.21 | 2.9 |
+| Afterwards | 77 | 0.90 | 1.5 |
+
+So the long waits come before the announcement, and not from the followers' standbys. They were spent waiting to be fetched. All newcomers post their notes at once, a block carries one, and each proposer asks for all of them before any post. That cause is read from the code, and no run has confirmed it.
 
 ## The rules, and the test of each
 
