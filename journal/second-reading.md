@@ -1,0 +1,38 @@
+# Are the tests that changed since `7d367a10` as strict as before?
+
+2027-01-08
+
+This is a model-written reading, by a model that wrote none of the changes. It covers each changed or removed line of the tests, the simulator, the adversary and the black box from `7d367a10` to `233b9087`.
+That includes every section of [changed-tests.md](changed-tests.md) that awaited a second reader. Nothing was run.
+
+**Each change is as strict as before, or states a changed rule as exactly, except those in the first table.**
+
+## Weaker
+
+| Test | How | What would mend it |
+|---|---|---|
+| `TestALyingProposerOfAWideChainCostsNoRoundButItsOwn`, marked `Sometimes` for bug 841 (no row) | Its symptom, "1 of them lost", is in the summary that each game logs. Once one game has lost a round, the mark excuses all else in both games: a broken safety rule, a halt, unsaved posts, or a lost round at every height. It also passes if the bug does not show. The test is new, and had no mark from `abc743d0` to `1002c9ae` | Play `two-streams` unmarked, and check the other game unmarked for all but its one lost round |
+| The simulator's payloads | The client of a marked manifest gives up after 10 s and tries any node. So for three payloads in four, a node that never answers a manifest no longer fails the run. The payload must still be saved | Keep one attempt waiting in the calm |
+| `TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway` (bug 446) | The old test was wrong: liars on a stopped chain can sign the same seven heads. But in the new one the last three answer at the same virtual instant, before the follower has heard the first seven. No test has them late, or the follower's status read in between | Delay them by a crossing or more, and read the status at each step |
+| `TestPiecesGoToTheOthersOnceFourBlocksHavePassedThemOver` | Stricter on the delay. With quick blocks, one withheld post had to get its standby blamed after 2.6 s. Now only repeated ones must, within 4 s | Accepted: the pieces have gone to the others by then |
+| `TestABurstWithinAShareIsNotRefusedHoweverFullThePoolsAre` | As [already found](changed-tests.md): one refusal in an empty pool, where it had 32 in a full one | Refuse what the full pool hands over, until the burst has had its turn |
+| The three tests of a silent possible archive in `client`, and the box's C3 | As already found: they accept an error that names the silent node, where they wanted the blob or "expired" | It follows the narrowed promise of bug 161 |
+| `TestOnlySoManyRepairsAreUnderWayAndEachIsSoonAskedOfTheNextPeer` | Its first run has two blocks, not nine, so it no longer shows that a long run gets one request at a time | A case with a long run |
+| `TestAFollowerIsBusyForAWhile…`, `TestAWorkerChecksManySignatures…` (no rows) | The load that must not count as busy is a blob each 27 ms, not 25. The second plan comes after 20 ms, not 6 | Accepted: both follow merged durations, and neither is a promise |
+
+## Read closely, and as strict
+
+| Test | Verdict |
+|---|---|
+| `TestAnArchiveThatJumpsWhileItsTwinIsDownDeniesAndLosesNoBlock` | Its scenario changed, but the old one is now in `TestAnArchiveWhoseTwinIsDownCatchesUpWithinAMinute`, with the same checks that the search goes on and every block comes. Only the wait for a twin that never connected is gone, and that was bug 449. A new test keeps the rest of that bug open |
+| The other tests of `catchup` | No limit of a whole sync rose, and one fell. The checks of the bench went with it. No script has a region of over nine validators, where the last turn for a shared block now differs |
+| The tactic "withheld pieces" | It came and went after `7d367a10`, so `TestSeeds` has lost nothing since then. "Withheld blobs" holds back the same message and more. Its scripted test keeps the same lie and limit, and a second one was added |
+| `TestPostsAreRefusedBeforeTheDisksFill` | The test was wrong to assume that room never grows. The 4 MiB now bind when the node decides, the floor of 1 MiB and the 503 are unchanged, and the metric is newly checked against the volume. The wider margin in `isLow`, of the same commit, has no test of its own |
+| The simulator's `wait_ended` | The exception is again one process at one height, and the event comes from the branch that would have sent `proved`. The weaker version that changed-tests.md names is gone |
+| The adversary's count of liars' turns | It follows the rota that the liars' own headers shape, so it cannot see turns won that way. `TestLiarsThatMakeOthersSlowGainNoTurn` is for those |
+| `TestANodeStopsBeforeAVersionThatItDoesNotKnow` | It now has a node that is behind. The one at the tip is in `TestANetworkRollsToTheNextVersionUnderLoad` |
+| `TestPayloadsThatWaitKeepNoOtherSenderOut` | The same checks at half the memory |
+| The black box's certificates, limits and votes | Stricter: each goes by the charter that the box meant, with its keys and powers |
+| The box's G1 | A rotation since the last announcement waives the quorum of approvals, as the rule does. What such a charter holds is checked only by reads of `/v1/charter` |
+| The box's phases `signers` and `charter` (no row) | The same faults, but never at a keeper, so old seeds draw other victims |
+| The box's V1 (new) | It verifies each attestation that is served. It demands one only at four heights of two boundaries: elsewhere a 503 always passes, which is less than "every block" |
