@@ -216,7 +216,7 @@ These have had no second reader yet.
 
 ## The second reading of the changes since `7d367a10`
 
-A model that wrote none of them read each changed or removed line of a test from `7d367a10` to `9db0a755`, and the black box's checks since `22e54693`. It ran no planted bug.
+A model that wrote none of them read each changed or removed line of a test from `7d367a10` to `13bc9b1b`, and the black box's checks since `22e54693`. It ran no planted bug.
 **Each is as strict as before, or as the changed promise, except these.**
 
 | Test | Verdict |
@@ -225,7 +225,7 @@ A model that wrote none of them read each changed or removed line of a test from
 | The two tests of unnamed archives | **Weaker.** They passed at `b930fe78`, where one call outwaited a pause of 5 s and got the blob. Now the call fails and the test repeats it. Both still forbid a false "expired" |
 | `TestAnArchiveWhoseTwinIsDownCatchesUpWithinAMinute`, `TestAnArchiveThatJumps…` | Accepted. The two contradicted each other, and both now check that no block is lost or denied |
 | `TestAPeerThatHangsUp…`, `TestThePipelineDeepens…` | Each lost one check of the old mechanism: that a clean peer is forgotten, and that a slow one is benched. Accepted, since the tests of liars' tactics keep their limits |
-| The simulator's check of a blank validator's lock | **Weaker.** At a charter's last height it skips every process that has not been proved, and not only one whose wait ended there |
+| The simulator's check of a blank validator's lock | At a charter's last height it skipped every process that had not been proved. Mended, and read again |
 | `TestABurstWithinAShareIsNotRefusedHoweverFullThePoolsAre` (no row) | **Weaker** than its first version. Its second half had 32 or more refusals in a full pool, and now has one in an empty pool |
 | `TestAProposerFetchesItsTurnInParts…` | Its second account is gone. `TestASmallPostGetsIntoATurnThatIsFull` covers a small post, and `TestAccountsDivideTheRoomThatIsNotReserved` the division of room |
 | `TestLiarsAndOneValidatorThatMissedARound…` | Milder: all honest validators answer in the end. The old one never passed |

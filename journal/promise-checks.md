@@ -84,7 +84,68 @@ Each run began with `blackout`. `7ab1e266` has the last fixes before the freeze.
    The documents say that nothing expires in a stall, and promise three minutes for 18 days. The check is unchanged. The cause was [bug 860](bugs/expired-blobs-came-back-after-a-stall.md).
 5. The box kills `barge watch` at the end, and that fell amid a large block. The last block may now be a prefix.
 
-No model other than their author has read these changes to the box.
+Another model has [read these changes](changed-tests.md) to the box since.
 
 **Not judged:** on the last commit, the 20 or so phases that its rows do not name, and large blocks with expiry; T1 in `backlog`; shares with large blocks; U3 after power cuts with large blocks; `raise` and `recount`; changes of validators, keys or addresses; whether a skip has a reason; and blocks with `?blobs=none` or `?namespace=`, except through the commands and the proxy.
 The three long runs at six blobs had five blocks with a skip among them, and the large blocks had some hundreds of blobs, not thousands.
+
+### After attestations, landmarks and the one fetch loop
+
+Again by a model that wrote none of the product.
+
+**What is promised.** The list gained G8, for retention and the operator's key, and V1 and V2, for attestations. P11 and A3 are restored. These rows still promise less than the design allowed:
+
+| Row | Change since `b930fe78` |
+|---|---|
+| F6 | A silent validator holds a recovery up until the operator names it |
+| D7 | Blobs leave the disk 7.4 hours and any outages past the window, not two hours |
+| W8 | A page may have over 1,000 receipts, if they are one block's |
+| E1 | A contact that a node itself dials gets in without a checked ticket |
+| L4 | After an order a pointer may mean any copy of its bytes. The design only took its 404 away |
+| C3 | Its words are the same. But a frozen node turns "expired" into "unavailable", and a read no longer outwaits an unnamed archive |
+
+**The box** gained `turnover` and `keys`, reads of the charter, and attestations, whose BLS signatures it verifies.
+
+| Find | By | Outcome |
+|---|---|---|
+| The client called a true block given up | Reading the fix of bug 762 | [Bug 980](bugs/a-stored-ancestor-hid-true-blocks.md) |
+| A syncing node named an old charter as in force | The box | [Bug 981](bugs/a-syncing-node-named-an-old-charter.md) |
+| A rotation silently ended a node's right to write | Writing `keys` | The command and the guide now warn |
+| A follower of `barge init` had no contact file, and could not become a validator | Trying it | It has one now |
+
+An operator's other tries did no harm: eight bad proposals, and blocks of 64 MiB followed by blocks of one blob, through which an empty follower, a wiped validator and a new client all read. A reading of the fetch loop found nothing.
+The guide for rollups works as written, up to a frame that the proxy serves with every node down. No block of a rollup was derived.
+
+A whole run now takes over half an hour, so seeds ran **in parts, each on a chain of its own**. Each part begins with `blackout`.
+
+| Part | Phases |
+|---|---|
+| A | `reseal` to `wreck` |
+| B | `twice` to `proxy` |
+| C | `revoke` to `laggard` |
+| D | `mesh` to `expired`, and `clocks` |
+| E | `signers`, `charter`, `turnover`, `keys` |
+| K | `squall`, `expired`, `keepers`, `raise`, `recount` |
+
+| Commit | Seed | Chain | Phases | Verdict |
+|---|---|---|---|---|
+| `667c137e` | 3001 | eager | `wreck`, `disks`, `rot`, `giveup` | Held |
+| `87d558e9` | 3003 | eager, expiry | `turnover` | **Bug 981.** The box had left the newcomers' voting keys out of the record, and they were added before it was judged |
+| `87d558e9` | 3005 | eager | `signers`, `keys` | G2 broken, by the box's mistake (1) |
+| `87d558e9` | 3006 | steady, expiry | `failover`, `squall`, `slips`, `unlink`, `expired` | Held, C3 too |
+| `87d558e9` | 3014 | steady, expiry, large | Those of seed 2014 | Held, B5 too |
+| `c67f734a` | 3025 | eager | `charter`, and then `wreck`, `rot`, `proxy`, `pointers`, `mend`, `reboot`, `giveup`, `power` | **Bug 981** |
+| `c67f734a` | 3023 | eager, expiry | A to E | **Bug 981** and (1) in E. T1 not judged in A, for 4 of 15,196 checks. In D, S6 and P8 not judged (2), and 136 reads fell short of B5 after wrong clocks |
+| `c67f734a` | 3016 | steady | B, C, E | **Bug 981** in E. **No verdict** on B and C (2) |
+| `13bc9b1b` | 3041 | eager | A to E, which are all that need no expiry | None broken. T1 not judged (3) |
+| `13bc9b1b` | 3046 | steady, expiry | A to E, and K, which are all | None broken. T1 not judged (3). 49 reads fell short of B5 after wrong clocks |
+| `13bc9b1b` | 3051 | eager, expiry, large | `squall`, `rot`, E | **P6 broken** (4) |
+
+1. It expected the first rotation at a signer to be refused until the node has the new network key. `barge signer init` makes that key beforehand, as it should. The step is gone.
+2. Six more runs were started on the same six cores by mistake. They starved these, whose chains stood still for over a minute, and left no verdict of their own. Eight later runs were ended within a minute, to make room for the last commit.
+3. Of some 39,000 checks in three parts, 25 failed while the cores were full. The three that were shown are posts at followers whose 503 took 0.54 to 0.71 s, for 0.5. Seed 2001 looked the same, so the cause may be the node's.
+4. A client posted a registry again whose receipt had expired. That got 409 until the operator's key was replaced, and then three times 400, for its signature. Either is a final refusal, and nothing was lost. The check is unchanged.
+
+`13bc9b1b` has the last fixes of the protocol. Its parts at six blobs were short of CPU for 14 to 39% of their length.
+
+**Not judged:** all phases on one chain, and more than two seeds' worth on the last commit; `-large` in most phases, and shares with it; a registry that is posted again within its window after the operator's key has changed; changes of addresses, retention or version; erased keys; and the contracts.

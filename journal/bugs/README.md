@@ -411,3 +411,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [861](the-benchmark-called-a-true-receipt-false.md) | The benchmark called a true receipt false | fixed |
 | [927](blocks-were-slow-after-a-boundary.md) | Blocks were slower for half a minute after each change of the charter | fixed |
 | [980](a-stored-ancestor-hid-true-blocks.md) | A stored ancestor made true blocks count as given up | fixed |
+| [981](a-syncing-node-named-an-old-charter.md) | A syncing node named an old charter as the one in force | fixed |
