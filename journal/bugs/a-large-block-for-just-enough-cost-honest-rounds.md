@@ -3,7 +3,7 @@
 - **Bug:** 841
 - **State:** partly fixed
 - **Found by:** the adversary's saved attacks, played on a wide chain
-- **Tests:** `TestALyingProposerOfAWideChainCostsNoRoundButItsOwn`
+- **Tests:** `TestALargeBlockForJustEnoughCostsNoHonestRoundOnOtherSeeds`
 - **Known issue:** A lying proposer that gives a block of several MiB to just enough validators can cost the next honest proposer its round, while the others pull it. No answer is false.
 
 **How it showed.** Among 13 validators, a liar's block of 3 MiB was followed by a height of 6.6 s.

@@ -6,6 +6,12 @@ import (
 	"github.com/barge-chain/barge/internal/known"
 )
 
+func wide() Trial {
+	trial := loaded(13, 20)
+	trial.Heights, trial.Wide, trial.FullBlobs, trial.Eager = 14, true, true, true
+	return trial
+}
+
 // playWide plays saved attacks on the way of a blob. On a wide chain they meet full rows, the workers, gifts and dealing ahead.
 func playWide(t *testing.T, names ...string) {
 	if testing.Short() {
@@ -14,9 +20,7 @@ func playWide(t *testing.T, names ...string) {
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			trial := loaded(13, 20)
-			trial.Heights, trial.Wide, trial.FullBlobs, trial.Eager = 14, true, true, true
-			expectNoHarm(t, Play(load(t, "testdata/"+name+".json"), trial))
+			expectNoHarm(t, Play(load(t, "testdata/"+name+".json"), wide()))
 		})
 	}
 }
@@ -30,8 +34,23 @@ func TestMuteRelaysSpoilNoRoundOfAWideChain(t *testing.T) {
 }
 
 func TestALyingProposerOfAWideChainCostsNoRoundButItsOwn(t *testing.T) {
-	if known.Sometimes(t, 841, "1 of them lost") {
+	playWide(t, "block-for-just-enough", "two-streams")
+}
+
+func TestALargeBlockForJustEnoughCostsNoHonestRoundOnOtherSeeds(t *testing.T) {
+	if known.Open(t, 841, "honest rounds were lost") {
 		return
 	}
-	playWide(t, "block-for-just-enough", "two-streams")
+	for seed := range uint64(10) {
+		trial := wide()
+		trial.Seed += 1 + seed
+		o := Play(load(t, "testdata/block-for-just-enough.json"), trial)
+		lost := o.AllLost
+		o.AllLost = 0
+		if expectNoHarm(t, o); t.Failed() {
+			return // The mark must excuse no other harm.
+		} else if lost > 0 {
+			t.Fatalf("seed %d: %d honest rounds were lost", trial.Seed, lost)
+		}
+	}
 }
