@@ -67,3 +67,16 @@ A validator received 1.14 bytes a byte, where it had 1.29. The region was away f
 
 W9 was tried with 520 nodes and `--wan` on one machine. The network never became ready: the emulator needs more than the 20,000 open files that the machine allows.
 So a fifth question needs many machines: how long is the gap when 120 distant validators are replaced, and does the rota meet W3 over real TCP?
+
+`c67f734a` met W3 in one run of 182 posts, with a longest wait and a longest gap of 1.37 s. Only two of its six freezes cost a round. [charter.md](charter.md) has the replacement.
+
+## Sixty nodes on one core
+
+This is [the earlier command](past-runs.md#too-little-cpu) with `--pace steady` and seed 1, once for each build, at the same time on different cores of a busy machine.
+
+| | Unsaved 30 s after the load | p50 | Blocks a second | A validator's ms a block |
+|---|---|---|---|---|
+| `7aae1f08` | **30 of 182** | 23.2 | 0.29 | 58 |
+| `b930fe78` | 0 | 18.9 | 0.35 | 47 |
+
+Neither lost more than three rounds, so the difference is the processor time that a block costs.

@@ -833,3 +833,35 @@ Figures are the medians of each half hour, on the validator and the follower tha
 | `01516b2` | 414, 7,208, 43,248 | 79, 81, 82, 83; 54, 57, 59, 59 | 48 to 50; 33 to 35 | 38; 31 to 32 | 30 MB |
 
 Memory rose by 4 to 5 MB in each run, mostly in the first hour, which is within the test's 15%. Two hours cannot tell whether it stops.
+
+## The first rows, saturated
+
+`09c5154e` and `b930fe78` ran in turn, under the newer driver. The host was busy during the first run of each.
+
+```
+TMPDIR=/dev/shm barge bench --binary BUILD --saturate --reads 0 --duration 16s --drain 3s --retention 20s FLAGS
+```
+
+| Figure | Flags, with `b930fe78`'s `--max-blobs` in brackets | Now | `b930fe78` | Target |
+|---|---|---|---|---|
+| Blobs a second at 1 Gbit/s | `--pace eager --wan --mbit 1000 --validators 16 --followers 5 --max-blobs 1024` (255) | 237, 322, 239 | 112, 257, 259 | 600, **missed** |
+| At 100 Mbit/s | `--pace eager --wan --mbit 100 --validators 20 --followers 5 --max-blobs 256` (60) | 39, 26, 29 | 29, 26, 29 | 60, **missed** |
+| A validator's CPU, in ns a byte | `--pace steady --validators 7 --followers 3 --max-blobs 240` | 11.6, 11.3, 10.6 | 20.7, 17.6, 17.8 | 0.42 of the old, **missed** at 0.6 |
+
+## The first rows at Tidewater's load
+
+Three blobs a second at six a block, among 40 validators and 40 followers with 100 Mbit/s links and a real disk. Each run has about 110 posts, which is too few for a p99.
+The newer build is `950b9256` with the dial.
+
+```
+barge bench --pace PACE --seed N --signed --wan --validators 40 --followers 40 --duration 35s --drain 6s
+```
+
+| | Eager, now | `b930fe78` | Steady, now | `b930fe78` |
+|---|---|---|---|---|
+| Mean wait | 0.56, 0.60, 0.53 | 0.55, 0.60, 0.52 | 0.92, 0.90, 0.83 | 0.86, 0.84, 0.87 |
+| Longest wait | 0.91, 1.06, 0.82 | 0.92, 0.91, 0.86 | 1.74, 2.10, 1.77 | 1.82, 1.89, 1.64 |
+| A validator's CPU, in ms a block | 39, 38, 34 | 33, 30, 31 | 49, 50, 52 | 44, 46, 41 |
+| Bytes that it writes for a blob's byte | 1.32, 1.34, 1.36 | 1.21, 1.21, 1.22 | 1.18, 1.22, 1.20 | 1.12, 1.15, 1.14 |
+
+[The journal](wasted-turns.md) has simulated waits under frozen and lying proposers. Lying ones can still take the p99 to 36 s.
