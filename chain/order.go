@@ -15,7 +15,9 @@ type Order struct {
 	// Earliest is needed because the blocks that are given up may be the only proof that older ones have expired.
 	Earliest uint64 `json:"earliest_height" doc:"The blocks below this height had expired"`
 	// Ancestry lets a node that is further back tell, with no peer, whether its own blocks are kept.
-	Ancestry  Hash      `json:"ancestry" doc:"The SHA-256 of the hashes of some blocks just below the kept one, highest first"`
+	Ancestry Hash `json:"ancestry" doc:"The SHA-256 of the hashes of some blocks just below the kept one, highest first"`
+	// Branch lets a contract, which has no blocks, tell an order that replaces earlier ones from one that follows them.
+	Branch    Era       `json:"branch" doc:"The era in which the kept block was committed. The orders since that era are void"`
 	Signature Signature `json:"signature,omitzero" doc:"The operator's. An order without one counts only at the nodes where it is installed"`
 }
 
@@ -23,10 +25,11 @@ const orderPurpose = "order"
 
 // appendClaim adds what the operator signs:
 //
-//	era u64 | height u64 | hash 32 | earliest u64 | ancestry 32
+//	era u64 | height u64 | hash 32 | earliest u64 | ancestry 32 | branch u64
 func (o Order) appendClaim(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(o.Era)), o.Height)
-	return append(binary.BigEndian.AppendUint64(append(b, o.Hash[:]...), o.Earliest), o.Ancestry[:]...)
+	b = append(binary.BigEndian.AppendUint64(append(b, o.Hash[:]...), o.Earliest), o.Ancestry[:]...)
+	return binary.BigEndian.AppendUint64(b, uint64(o.Branch))
 }
 
 // Append adds the order's encoding to b: its claim, and then its signature.
@@ -35,7 +38,7 @@ func (o Order) Append(b []byte) []byte { return append(o.appendClaim(b), o.Signa
 // DecodeOrder is the inverse of [Order.Append].
 func DecodeOrder(data []byte) (Order, error) {
 	return decode(data, "order", func(r *reader) Order {
-		return Order{Era: Era(r.uint64()), Height: r.uint64(), Hash: r.hash(), Earliest: r.uint64(), Ancestry: r.hash(), Signature: r.signature()}
+		return Order{Era: Era(r.uint64()), Height: r.uint64(), Hash: r.hash(), Earliest: r.uint64(), Ancestry: r.hash(), Branch: Era(r.uint64()), Signature: r.signature()}
 	})
 }
 

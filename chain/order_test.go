@@ -11,9 +11,9 @@ import (
 
 func TestAnOrdersSignatureCoversEachOfItsBytesAndItsChain(t *testing.T) {
 	n := chaintest.New(4)
-	order := n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: 3, Hash: chain.Hash{4}, Earliest: 2, Ancestry: chain.Hash{5}})
+	order := n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: 3, Hash: chain.Hash{4}, Earliest: 2, Ancestry: chain.Hash{5}, Branch: 6})
 	data, zeros := order.Append(nil), strings.Repeat("00", 31)
-	if claim := "0000000000000001" + "0000000000000003" + "04" + zeros + "0000000000000002" + "05" + zeros; hex.EncodeToString(data) != claim+hex.EncodeToString(order.Signature[:]) {
+	if claim := "0000000000000001" + "0000000000000003" + "04" + zeros + "0000000000000002" + "05" + zeros + "0000000000000006"; hex.EncodeToString(data) != claim+hex.EncodeToString(order.Signature[:]) {
 		t.Errorf("its encoding is %x", data)
 	}
 	if decoded, err := chain.DecodeOrder(data); decoded != order || err != nil || n.VerifyOrder(order) != nil {

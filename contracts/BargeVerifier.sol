@@ -24,15 +24,17 @@ contract BargeVerifier {
         uint64 power; // of all its members
     }
 
-    /// @dev It gives up what earlier eras have committed above a height.
+    /// @dev It gives up what earlier eras have committed above a height, and voids the eras between its branch and its own.
     struct Order {
         uint64 era;
         uint64 kept;
+        uint64 branch; // the era of the kept block
     }
 
     /// @dev A roll is: number u64 | from u64 | id 32 | operator 32 | for each member: BLS key 96, or zeros | power u64
     uint256 private constant MEMBERS_AT = 80;
     uint256 private constant MEMBER_SIZE = 104;
+    uint256 private constant BRANCH_AT = 88;
     /// @dev So many heights lie between a charter's announcement and its first block.
     uint256 private constant CHARTER_DELAY = 64;
 
@@ -43,7 +45,7 @@ contract BargeVerifier {
     uint64 private immutable FIRST_ERA;
 
     Charter[] private _charters;
-    Order[] private _orders;
+    Order[] private _orders; // by rising era
     /// @notice The latest era that it has been given.
     uint64 public era;
 
@@ -108,11 +110,11 @@ contract BargeVerifier {
 
     /// @notice Takes an order to give up blocks, which the operator of the newest charter has signed, and drops the charters that it voids.
     /// An order that was left out can be given later.
-    /// @param order What `barge contract order` prints: era u64 | kept height u64 | more that is signed | signature 64
+    /// @param order What `barge contract order` prints: era u64 | kept height u64 | 72 bytes | branch u64 | any more that is signed | signature 64
     function obey(bytes calldata order) external {
-        require(order.length >= 16 + 64, Malformed());
+        require(order.length >= BRANCH_AT + 8 + 64, Malformed());
         require(_charters.length > 0, StartWasGivenUp());
-        Order memory o = Order(uint64(bytes8(order)), uint64(bytes8(order[8:])));
+        Order memory o = Order(uint64(bytes8(order)), uint64(bytes8(order[8:])), uint64(bytes8(order[BRANCH_AT:])));
         require(o.era > FIRST_ERA, OrderIsKnown());
         for (uint256 i = 0; i < _orders.length; ++i) {
             require(_orders[i].era != o.era, OrderIsKnown());
@@ -124,16 +126,20 @@ contract BargeVerifier {
         require(Ed25519.verify(operator, signed, bytes32(signature), bytes32(signature[32:])), NotByTheOperator());
 
         _orders.push(o);
+        for (uint256 i = _orders.length - 1; i > 0 && _orders[i - 1].era > o.era; --i) {
+            _orders[i] = _orders[i - 1];
+            _orders[i - 1] = o;
+        }
         if (o.era > era) era = o.era;
-        uint256 left = 0;
-        while (left < _charters.length && (_charters[left].era >= o.era || _charters[left].from <= o.kept + CHARTER_DELAY)) ++left;
+        uint256 left = _isGivenUp(o.era, 0) ? _charters.length : 0; // An order that a later one has replaced drops none.
+        while (left < _charters.length && _keeps(o, left)) ++left;
         while (_charters.length > left) _charters.pop();
         emit OrderObeyed(o.era, o.kept, nextCharter());
     }
 
     function _judge(bytes calldata attested, uint64 lowest) private view returns (Verdict) {
         Claim memory c = attested.claim();
-        if (c.height < lowest || c.era < FIRST_ERA || c.charter < FIRST_CHARTER || _isGivenUp(c)) return Verdict.Invalid;
+        if (c.height < lowest || c.era < FIRST_ERA || c.charter < FIRST_CHARTER || _isGivenUp(c.era, c.height)) return Verdict.Invalid;
         uint256 index = c.charter - FIRST_CHARTER;
         if (index >= _charters.length) return Verdict.Unknown;
 
@@ -146,9 +152,19 @@ contract BargeVerifier {
         return c.era > era ? Verdict.Unknown : Verdict.Valid;
     }
 
-    function _isGivenUp(Claim memory c) private view returns (bool) {
-        for (uint256 i = 0; i < _orders.length; ++i) {
-            if (c.era < _orders[i].era && c.height > _orders[i].kept) return true;
+    function _keeps(Order memory o, uint256 index) private view returns (bool) {
+        Charter storage charter = _charters[index];
+        return charter.era >= o.era || (charter.from <= o.kept + CHARTER_DELAY && (index == 0 || charter.era <= o.branch));
+    }
+
+    /// @dev Follows the orders back from the newest, each to the era of its kept block.
+    function _isGivenUp(uint64 inEra, uint64 height) private view returns (bool) {
+        uint64 branch = type(uint64).max;
+        for (uint256 i = _orders.length; i > 0 && _orders[i - 1].era > inEra; --i) {
+            Order memory o = _orders[i - 1];
+            if (o.era > branch) continue;
+            if (height > o.kept || inEra > o.branch) return true;
+            branch = o.branch;
         }
         return false;
     }

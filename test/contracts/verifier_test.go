@@ -193,7 +193,7 @@ func TestAnOrderVoidsTheBlocksAndChartersAboveItsLast(t *testing.T) {
 	}
 	_, voided := n.Amend(n.AnchorAt(10), replaceAll("a"))
 	toVoided, kept, lost, ofVoided := handover(n, voided.Charter), at(n, 0, 10), at(n, 0, 11), at(voided, 0, 100)
-	order, later := n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: 10}), n.SignOrder(n.OperatorKey, chain.Order{Era: 2, Height: 200})
+	order, later := n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: 10}), n.SignOrder(n.OperatorKey, chain.Order{Era: 2, Height: 200, Branch: 1})
 	n.Obey(order)
 
 	v.expect("before the order", nil, "handOver", toVoided)
@@ -213,6 +213,37 @@ func TestAnOrderVoidsTheBlocksAndChartersAboveItsLast(t *testing.T) {
 	v.expectVerdict("the new branch", valid, ref, at(n, 1, 200))
 	v.expectVerdict("what the second order gives up", invalid, ref, at(n, 1, 201))
 	v.expectVerdict("the newest branch", valid, ref, at(n, 2, 201))
+}
+
+func TestAnOrderThatWasReplacedVoidsNothing(t *testing.T) {
+	t.Parallel()
+	n, blob := chaintest.New(4, chaintest.WithBLSKeys), chaintest.Blob([]byte("blob"))
+	early, late, ref := deployVerifier(t, n.Genesis), deployVerifier(t, n.Genesis), blob.Ref("a")
+	at := func(by *chaintest.Network, era chain.Era, height uint64) chain.BlobProof {
+		inEra := *by
+		inEra.Era = era
+		return inEra.BlobProof(by.Header(by.AnchorAt(height-1), "a", blob), 0)
+	}
+	_, next := n.Amend(n.AnchorAt(10), replaceAll("a"))
+	toNext := handover(n, next.Charter)
+	hasty := n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: 5}).Append(nil)
+	better := n.SignOrder(n.OperatorKey, chain.Order{Era: 2, Height: 100}).Append(nil)
+
+	early.expect("the replaced order first", nil, "obey", hasty)
+	early.expect("its replacement", nil, "obey", better)
+	early.expect("a charter from between their heights", nil, "handOver", toNext)
+
+	late.expect("that charter first", nil, "handOver", toNext)
+	late.expect("the replacement", nil, "obey", better)
+	late.expect("the replaced order last", nil, "obey", hasty)
+
+	for _, expectVerdict := range []func(string, int, chain.BlobRef, chain.BlobProof){early.expectVerdict, late.expectVerdict} {
+		expectVerdict("a block that only the replacement keeps", valid, ref, at(n, 0, 20))
+		expectVerdict("its last", valid, ref, at(next, 0, 100))
+		expectVerdict("the first that it gives up", invalid, ref, at(next, 0, 101))
+		expectVerdict("a block of the replaced order's era", invalid, ref, at(n, 1, 6))
+		expectVerdict("the new branch", valid, ref, at(next, 2, 101))
+	}
 }
 
 // An order may grow, so its signature is tried at every length around SHA-512's blocks.

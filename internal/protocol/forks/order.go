@@ -20,7 +20,7 @@ type Order struct {
 func NewOrder(charter *chain.Charter, era chain.Era, chosen chain.Certified, earliest uint64, ancestors []chain.Hash) Order {
 	o := Order{chain.Order{Era: era, Hash: charter.Genesis.Hash(), Earliest: earliest, Ancestry: chain.Ancestry(ancestors)}, chosen, ancestors}
 	if !chosen.IsZero() {
-		o.Height, o.Hash = chosen.Header().Height, chosen.Hash()
+		o.Height, o.Hash, o.Branch = chosen.Header().Height, chosen.Hash(), chosen.Certificate().Era
 	}
 	return o
 }
