@@ -145,7 +145,7 @@ A whole run now takes over half an hour, so seeds ran **in parts, each on a chai
 1. It expected the first rotation at a signer to be refused until the node has the new network key. `barge signer init` makes that key beforehand, as it should. The step is gone.
 2. Six more runs were started on the same six cores by mistake. They starved these, whose chains stood still for over a minute, and left no verdict of their own. Eight later runs were ended within a minute, to make room for the last commit.
 3. Of some 39,000 checks in three parts, 25 failed while the cores were full. The three that were shown are posts at followers whose 503 took 0.54 to 0.71 s, for 0.5. Seed 2001 looked the same. On quiet cores, with other seeds, those phases had none.
-4. A client posted a registry again whose receipt had expired. That got 409 until the operator's key was replaced, and then three times 400, for its signature. Nothing was lost, and the check is unchanged. **This is open, as bug 982,** and has no test yet.
+4. A client posted a registry again whose receipt had expired. That got 409 until the operator's key was replaced, and then three times 400, for its signature. Nothing was lost, and the check is unchanged. This is [bug 982](bugs/an-earlier-operators-registry-got-400.md).
    `postRegistry` verifies by the present operator unless the registry is in force or pending. So, by reading, one that is still in its window also gets 400, where R3 promises its receipt.
 
 `13bc9b1b` has the last fixes of the protocol. Its parts at six blobs were short of CPU for 14 to 39% of their length. The self-test planted 68 of 130 lies in part E of seed 3041, the new ones among them, and missed none.

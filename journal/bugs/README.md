@@ -413,3 +413,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [980](a-stored-ancestor-hid-true-blocks.md) | A stored ancestor made true blocks count as given up | fixed |
 | [981](a-syncing-node-named-an-old-charter.md) | A syncing node named an old charter as the one in force | fixed |
 | [960](a-replaced-order-bound-the-contract.md) | An order that had been replaced still bound the contract | fixed |
+| [982](an-earlier-operators-registry-got-400.md) | An earlier operator's registry got 400 | fixed |

@@ -184,3 +184,22 @@ func TestARepeatedRegistryMendsItsDamagedBlob(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEarlierOperatorsRegistryIsAnsweredAsBefore(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		revoking := func(key chain.PrivateKey, name string) *chain.Registry {
+			return n.SignRegistry(key, n.FirstRegistry.Revoking(chaintest.Key(name).Public()))
+		}
+		node, committed, rival, forged := n.Add(), revoking(n.OperatorKey, "a"), revoking(n.OperatorKey, "b"), revoking(n.Keys[0], "a")
+		receipt := must(node.PostRegistry(t.Context(), committed))
+		time.Sleep(5 * time.Second)
+		node.Enforce(committed)
+		n.Amend(func(m *chain.Motion) { m.Operator = chaintest.Key("heir").Public() })
+		time.Sleep(3 * time.Second)
+		if again, err := node.PostRegistry(t.Context(), committed); again != receipt {
+			t.Errorf("the one that was committed: %+v, %v", again, err)
+		}
+		wantCode(t, "its rival", errOf(node.PostRegistry(t.Context(), rival)), client.ErrStale)
+		wantCode(t, "a forgery", errOf(node.PostRegistry(t.Context(), forged)), client.ErrInvalid)
+	}, func(p *chain.Params) { p.Retention.Duration = time.Hour }) // The receipt outlasts the change.
+}
