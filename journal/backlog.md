@@ -75,6 +75,12 @@ These ran on the quiet machine with `--load 110 --duration 18s --warmup 6s --dra
 |---|---|---|
 | `07191afd` | 10.3, while the machine's host was busy | 41.8 |
 | `731fe2ce` | 46.1 | 41.4 |
+| The same, on a busy host | 3.7 | 35.0 |
+| `b051837f`, with all the changes, in turn with that | 35.4 | 33.5 |
+| `7aae1f08` and its parent, three seeds each | 39.1, 47.3, 46.8 | 45.3, 43.1, 45.4 |
+
+Offered 58 MB/s on the busy host, `731fe2ce` saved 49.3 and `b051837f` 54.4. So 90% is not reached. At 110 a validator receives 1.4 bytes for each in place of 1.25, and full blocks come 1.5 times a second in place of 1.8.
+Probably that is because batches and small posts, which have three origins each, then take most of a block. It has not been traced on a quiet machine.
 
 **Wrong guesses.**
 
@@ -85,4 +91,4 @@ These ran on the quiet machine with `--load 110 --duration 18s --warmup 6s --dra
 
 **Not built.** A proposer could deal given posts before its parent is sealed, for about 8% by arithmetic. A lying standby could then have a piece dealt twice, and nobody could tell who it was.
 
-**What is left.** `posts` has about 6,200 lines, against 4,261 at `b930fe78`. A pool is still sorted whole, and a post's signature is still checked by each origin and again in its row.
+**What is left.** `posts` has about 6,100 lines, against 4,261 at `b930fe78`. A pool is still sorted whole, and a post's signature is still checked by each origin and again in its row.
