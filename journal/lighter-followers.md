@@ -12,7 +12,7 @@ A model gave small posts a p99 of 3.1 s with a fan-out of four, and no gain from
 | Option | What is wrong with it |
 |---|---|
 | Each root asks its other two standbys for a third | Every validator still has a root of its own, so nothing is saved |
-| Roots that find no helpers join other trees | A root's standbys are three of 24, and followers that climb take the places that come free |
+| Roots that find no mates join other trees | A root's standbys are three of 24, and followers that climb take the places that come free |
 | Fixed crews, of which only the first takes a root | A dead leader, or a small network, leaves followers unfed |
 | Fixed crews, whose other two say that they are busy | Chosen. A busy node takes a follower that nobody feeds, and that one then moves. A validator still has one place, so liars can take no more of its uplink than before |
 

@@ -414,3 +414,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [981](a-syncing-node-named-an-old-charter.md) | A syncing node named an old charter as the one in force | fixed |
 | [960](a-replaced-order-bound-the-contract.md) | An order that had been replaced still bound the contract | fixed |
 | [982](an-earlier-operators-registry-got-400.md) | An earlier operator's registry got 400 | fixed |
+| [928](a-slow-handover-sent-clients-away.md) | A slow change of replicas sent waiting clients away | fixed |

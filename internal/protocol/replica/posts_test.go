@@ -68,3 +68,36 @@ func TestOnlyANodeThatIsFarBehindRefusesPosts(t *testing.T) {
 		}
 	}
 }
+
+// slowStart is a host on which each step of a start takes five seconds.
+type slowStart struct {
+	deafHost
+	isOver bool
+}
+
+func (h *slowStart) Now() time.Time {
+	if !h.isOver {
+		h.at = h.at.Add(5 * time.Second)
+	}
+	return h.at.Std()
+}
+
+func TestTheTimeOfAStartIsNoSilenceOfThePeers(t *testing.T) {
+	network, self := chaintest.New(4), chaintest.Key("f000")
+	s, err := store.Open(vfs.NewMem(), "store", network.Genesis, store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	host := &slowStart{deafHost: deafHost{network.Time}}
+	r, err := replica.New(replica.Config{
+		Charter: network.Charter, Key: self, Ticket: network.Ticket("f000"), Self: wire.Contact{Key: self.Public()}, Contacts: []wire.Contact{{Key: network.Keys[0].Public()}},
+		Store: s, Host: host, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
+	})
+	if host.isOver = true; err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.Advance(); err != nil || r.Status().CannotCommit != "" {
+		t.Errorf("it sends clients away before it has listened: %q, %v", r.Status().CannotCommit, err)
+	}
+}
