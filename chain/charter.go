@@ -55,7 +55,7 @@ type Member struct {
 	Name string
 	// Key is the network key. It names the member, and signs its sessions, its posts and the shards that it deals.
 	Key PublicKey
-	// VotingKey signs statements, lapses and heads.
+	// VotingKey signs statements, loss notices and heads.
 	VotingKey PublicKey
 	// BLSKey signs attestations. It is zero until the first rotation, if the genesis is from before those.
 	BLSKey bls.PublicKey
@@ -160,7 +160,7 @@ func (ch *Charter) PowerShare(validator int) float64 {
 func (ch *Charter) MaxFaultyPower() uint64 { return (ch.totalPower - 1) / 3 }
 
 // IsQuorum reports whether power is more than two thirds of the total. That is
-// 81 of 120 equal validators: two sets of 2f+1 = 79 could share only liars.
+// 81 of 120 equal validators: two sets of 2f+1 = 79 could share only Byzantine nodes.
 func (ch *Charter) IsQuorum(power uint64) bool { return 3*power > 2*ch.totalPower }
 
 // IncludesHonest reports whether power is more than the faulty validators can

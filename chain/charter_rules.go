@@ -146,7 +146,7 @@ func (v Member) validateKeys() error {
 	return nil
 }
 
-// Preview returns the charter that a proposal would make of ch, after checking all of it that no approval could mend.
+// Preview returns the charter that a proposal would make of ch, after checking all of it that no approval could repair.
 // The result has no ID and no first height.
 func (ch *Charter) Preview(m *Motion, at Occasion) (*Charter, error) {
 	switch {

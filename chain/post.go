@@ -37,7 +37,7 @@ func TriedAgo(waited time.Duration) FirstTry {
 
 // FirstTry returns the statement for a post that has waited some time, and is dated by a block that its author has known for some time.
 //
-// In an outage that block grows old, and a liar could add its age to the post's. The usual gap between blocks is not taken off: it allows for the validators' clocks.
+// In an outage that block grows old, and a Byzantine node could add its age to the post's. The usual gap between blocks is not taken off: it allows for the validators' clocks.
 func (g *Genesis) FirstTry(waited, blockKnown time.Duration) FirstTry {
 	return TriedAgo(max(0, waited) - max(0, blockKnown-g.LongestGap()))
 }

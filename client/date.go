@@ -19,7 +19,7 @@ const (
 )
 
 // calendar says how late it is on the chain, at least, and in which era. It carries the date of a certified block forward on the monotonic clock.
-// This machine's date alone will not do: if that is behind, a liar can replay the chain of that time.
+// This machine's date alone will not do: if that is behind, a Byzantine node can replay the chain of that time.
 type calendar struct {
 	genesis *chain.Genesis
 	told    chain.Era // [Config.Era]
@@ -262,7 +262,7 @@ func (c *Client) hearNodes(ctx context.Context) (context.Context, context.Cancel
 	}
 	ctx, cancel := context.WithCancel(context.WithValue(ctx, hearingKey{}, began))
 	isWanted := c.calendar.want(began)
-	if !c.takesStale(ctx) && c.freshen(context.Background()) { // An inquiry takes longer than a read, so it outlives the call.
+	if !c.takesStale(ctx) && c.freshen(context.Background()) { // A read-index request takes longer than a read, so it outlives the call.
 		isWanted = true
 	}
 	go func() {

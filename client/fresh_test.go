@@ -101,11 +101,11 @@ func TestInAStallAReadByCommitmentNeedsNoQuorum(t *testing.T) {
 	})
 }
 
-// An inquiry takes a second, and each call has a context of its own.
+// A read-index request takes a second, and each call has a context of its own.
 func TestOnlyAReadersFirstCallWaitsForATestimony(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		var testimonies atomic.Int32
-		node := n.Add(func(c *api.Config) { c.Backend = slowInquiries{c.Backend, time.Second} })
+		node := n.Add(func(c *api.Config) { c.Backend = slowReadIndexRequests{c.Backend, time.Second} })
 		c := connect(n, func(r *http.Request) (*http.Response, error) {
 			if strings.HasPrefix(r.URL.Path, "/v1/testimony/") {
 				testimonies.Add(1)

@@ -108,7 +108,7 @@ func readAcrossAJump(t *testing.T, first int) {
 		time.Sleep(450 * time.Second)
 		blocks := n.Blocks()
 		must(0, keeper.Store.Backfill(chaintest.Outlines(headersOf(blocks[first-1:400]))))
-		must(0, keeper.Store.Rebase(blocks[400]))
+		must(0, keeper.Store.FastForward(blocks[400]))
 		keeper.Heal()
 		if _, err := keeper.Block(ctx, 200); err == nil {
 			t.Fatal("the keeper has not jumped")

@@ -167,7 +167,7 @@ func TestAGapHidesNoProofOfAnOlderBlockWithoutItsCertificate(t *testing.T) {
 		for _, b := range blocks[:5] {
 			must(0, node.Store.Backfill(chaintest.Outlines([]*chain.Header{b.Header()})))
 		}
-		must(0, node.Store.Rebase(blocks[5]))
+		must(0, node.Store.FastForward(blocks[5]))
 		must(node.Store.Shelve(blocks[1].Header(), nil))
 		node.Heal()
 		if block, err := connect(n, nil, node).Block(ctx, 2); err != nil || block.Hash() != blocks[1].Hash() {

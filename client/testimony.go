@@ -44,7 +44,7 @@ func (c *Client) testify(ctx context.Context, n Node) error {
 	}
 	c.calendar.learn(block)
 	c.checkpoint.keep()
-	// A liar may have held it back, so the block is taken to be no younger than a read's would be.
+	// A Byzantine node may have held it back, so the block is taken to be no younger than a read's would be.
 	arrived := asOf.Add(min(time.Since(asOf), c.readTimeout()))
 	c.calendar.take(testified{asOf, block, dated{block.Header().Time, arrived}})
 	return nil

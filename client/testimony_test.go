@@ -132,32 +132,32 @@ func TestAReadDoesNotWaitForASlowRound(t *testing.T) {
 	})
 }
 
-// slowInquiries is a node whose inquiries take so long.
-type slowInquiries struct {
+// slowReadIndexRequests is a node whose read-index requests take so long.
+type slowReadIndexRequests struct {
 	api.Backend
 	take time.Duration
 }
 
-func (b slowInquiries) Testify(ctx context.Context, nonce chain.Hash) (chain.Testimony, bool) {
+func (b slowReadIndexRequests) Testify(ctx context.Context, nonce chain.Hash) (chain.Testimony, bool) {
 	testimony, ok := b.Backend.Testify(ctx, nonce)
 	sleep(ctx, b.take)
 	return testimony, ok && ctx.Err() == nil
 }
 
-func TestAPostEndsThoughAnInquiryTakesLongerThanARead(t *testing.T) {
-	postWithInquiriesOf(t, 6*time.Second)
+func TestAPostEndsThoughAReadIndexRequestTakesLongerThanARead(t *testing.T) {
+	postWithReadIndexRequestsOf(t, 6*time.Second)
 }
 
-func TestAPostEndsThoughAnInquiryTakesOverTenSeconds(t *testing.T) {
+func TestAPostEndsThoughAReadIndexRequestTakesOverTenSeconds(t *testing.T) {
 	if known.Open(t, 438, "a quorum's word") {
 		return
 	}
-	postWithInquiriesOf(t, 11*time.Second)
+	postWithReadIndexRequestsOf(t, 11*time.Second)
 }
 
-func postWithInquiriesOf(t *testing.T, take time.Duration) {
+func postWithReadIndexRequestsOf(t *testing.T, take time.Duration) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		node := n.Add(func(c *api.Config) { c.Backend = slowInquiries{c.Backend, take} })
+		node := n.Add(func(c *api.Config) { c.Backend = slowReadIndexRequests{c.Backend, take} })
 		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 		defer cancel()
 		if _, err := connect(n, nil, node).Post(ctx, "a", []byte("x")); err != nil {
@@ -243,7 +243,7 @@ func TestACallThatEndsForWantOfATestimonySaysSo(t *testing.T) {
 		}
 	})
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		node := n.Add(func(c *api.Config) { c.Backend = slowInquiries{c.Backend, 6 * time.Second} })
+		node := n.Add(func(c *api.Config) { c.Backend = slowReadIndexRequests{c.Backend, 6 * time.Second} })
 		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 		defer cancel()
 		if _, err := connect(n, nil, node).Post(ctx, "a", []byte("x")); !errors.Is(err, client.ErrPending) || !strings.Contains(err.Error(), "a quorum's word") {

@@ -158,7 +158,7 @@ func (c *Client) hasSaved(node int) bool {
 }
 
 // savesNothing reports whether the node has long saved neither this post nor any that was ahead of it. That
-// rests on no status, so it also holds against a liar that keeps the blocks full, or whose friend says that they are.
+// rests on no status, so it also holds against a Byzantine node that keeps the blocks full, or whose friend says that they are.
 // A post that came more than a block later does not count: it shows no backlog, but that this one was passed over.
 func (c *Client) savesNothing(w *wait) bool {
 	c.watch.mu.Lock()

@@ -49,6 +49,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [refusals.md](refusals.md) | When is a refusal final? |
 | **One node** | |
 | [layout.md](layout.md) | How was the replica split into parts, with no change of behaviour? |
+| [names.md](names.md) | Which words got the field's names, and what do the older entries call them? |
 | [node.md](node.md) | How is its one loop kept free? |
 | [store.md](store.md) | How are 66 GB a day written? |
 | [store-at-size.md](store-at-size.md) | What does the store keep of a block with thousands of blobs, and what does a read or a commit cost? |

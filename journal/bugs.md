@@ -168,7 +168,7 @@ Every bug that a test or a check found in the system, oldest first. A fix is tol
 - **Found by** the simulator, seed 1194.
 - **Cause:** posts went round the follower's three standbys, all of which accepted them and withheld the bytes. It tried other contacts only while it got no blocks.
 - **Fix:** it also roams once every standby has disappointed it.
-- **Test:** `TestAFollowerLeavesStandbysThatAreAllLiars`.
+- **Test:** `TestAFollowerLeavesGatewaysThatAreAllLiars`.
 
 ## A clock jump stranded a repeated post
 
@@ -296,12 +296,12 @@ Every bug that a test or a check found in the system, oldest first. A fix is tol
 - **Found by** the first tests of `internal/protocol/followtree`.
 - **Cause:** standbys were tried three at a time for 3 s each, nearest first, and nothing ever looked for a better place.
 - **Fix:** see [followers.md](followers.md).
-- **Tests:** `TestARegionOutlivesItsValidatorsAndReturnsToThem`, `TestTreesStayShallowThroughRollingRestarts`, `TestTreesMendWhenAThirdOfTheParentsFail`.
+- **Tests:** `TestARegionOutlivesItsValidatorsAndReturnsToThem`, `TestTreesStayShallowThroughRollingRestarts`, `TestTreesRepairWhenAThirdOfTheParentsFail`.
 
 ## During a flood, three lying standbys could drop a post for good
 
 - **Symptom:** not saved in ten simulated minutes.
-- **Found by** `TestWhatAFailingOriginCostsAPost`.
+- **Found by** `TestWhatAFailingIngressCostsAPost`.
 - **Cause:** a follower looked further only if all three had failed it within 30 s, and behind full blocks its attempts were further apart than that.
 - **Fix:** any standby that disappoints is replaced, and full blocks can show that a post is lost.
 - **Test:** the same.
@@ -328,7 +328,7 @@ Every bug that a test or a check found in the system, oldest first. A fix is tol
 - **Found by** `TestFollowersFeedFollowers`, which failed in two runs of three on a busy machine.
 - **Cause:** a follower that has just caught up offers no place until a block has been fed to it, and the one that it refused asked again only a second later.
 - **Fix:** a standby is asked as soon as its heartbeat shows that it is fed.
-- **Test:** `TestAStandbyIsAskedTheMomentThatItIsFedItself`.
+- **Test:** `TestAGatewayIsAskedTheMomentThatItIsFedItself`.
 
 ## A layout could list any number of blobs
 
@@ -348,7 +348,7 @@ Every bug that a test or a check found in the system, oldest first. A fix is tol
 - **Test:** the same, which passed with 120 seeds on 4 and 7 validators. `make test` runs 10.
   That was only half of it: the last blocks of its own catch-up also counted against its new upstream, which it then shunned.
 - **Fix:** a standby is asked as soon as its heartbeat shows that it is fed, and blocks fetched within a second of joining or catching up do not count.
-- **Test:** `TestAStandbyIsAskedTheMomentThatItIsFedItself`, `TestBlocksFetchedJustAfterJoiningAreNotTheUpstreamsFault`.
+- **Test:** `TestAGatewayIsAskedTheMomentThatItIsFedItself`, `TestBlocksFetchedJustAfterJoiningAreNotTheUpstreamsFault`.
 
 ## A burst of heights left a far validator a round trip behind, again and again
 
@@ -443,7 +443,7 @@ Every bug that a test or a check found in the system, oldest first. A fix is tol
 - **Found by** an independent review of `bff2607`.
 - **Cause and fix:** see [overload.md](overload.md#a-follower-that-blamed-honest-validators).
 - **Since 2027-01-05** [one rule](signed-posts.md) sends a post again, whatever its origin says.
-- **Test:** `TestEveryStandbyIsSentAPostOnceWhateverTheyAnswer`.
+- **Test:** `TestEveryGatewayIsSentAPostOnceWhateverTheyAnswer`.
 
 ## A rebase waited for the node's own child
 
@@ -452,7 +452,7 @@ Every bug that a test or a check found in the system, oldest first. A fix is tol
 - **Cause:** before a rebase, a node waits up to 3 s for any peer that is not benched and may still have the next block. Since `0b9aaa3` a peer that lacks
   what it never claimed is not benched, so a child that was just as far behind counted. By the end of the wait the new edge had expired too.
 - **Fix:** a peer that has just said that it lacks the block is not waited for.
-- **Test:** `TestAPeerThatIsBehindDoesNotHoldUpARebase`, and four of the seeds.
+- **Test:** `TestAPeerThatIsBehindDoesNotHoldUpAFastForward`, and four of the seeds.
 
 ## A repeat that joined a waiting post got an expired receipt
 
@@ -484,7 +484,7 @@ Every bug that a test or a check found in the system, oldest first. A fix is tol
 - **Found by** the same review, by reading.
 - **Cause:** a rebase fetches the headers of the last retry window, to judge repeats. The search for an earlier receipt took such a header for a commit.
 - **Fix:** only a block inside the node's own window answers a post.
-- **Test:** `TestARepeatAfterARebaseGetsNoReceiptForACrossedBlock`.
+- **Test:** `TestARepeatAfterAFastForwardGetsNoReceiptForACrossedBlock`.
 
 ## With a slow clock, a syncing node said 404
 
@@ -519,7 +519,7 @@ Still open: a node that serves each blob just inside the 3 s hedge stays preferr
 - **Options:** keep the old blobs beside a gap, which breaks the one contiguous range that every answer relies on; warn in the docs; or wait.
 - **Fix:** it waits like an archive, says why, and jumps by itself once its own window has passed. That can be days of downtime, but the operator can end it by lowering the setting, and could not have undone the deletion.
 - **The first fix was not enough:** a validator that far behind hears of no new block, so its window never passed. It now asks again when that should have happened. And an edge that it had found earlier could still be used.
-- **Tests:** `TestARebaseDropsNothingInsideALongerKeep`. The wait has since been [replaced](bugs/a-keeper-fetched-only-the-chains-window.md).
+- **Tests:** `TestAFastForwardDropsNothingInsideALongerKeep`. The wait has since been [replaced](bugs/a-keeper-fetched-only-the-chains-window.md).
 
 ## `barge recover` did not wait for a validator that was still connecting
 
@@ -712,7 +712,7 @@ The bugs below were found in those new mechanisms.
   And one pass of the scrub over an old archive can outlast the peers' window, so that window now gets passes of its own (`TestAnArchiveScrubsWhatItsPeersStillHoldApart`).
 - **Fix:** the index records the blocks that await a repair, and a [survey](../docs/storage.md#finding-damage) at every start and after a rebuild adds what the files' lengths show. The syncer holds them as runs of heights until they are fetched or pruned.
   Finding lost certificates without a record would have meant reading all 8.4 GB of them at every start.
-- **Tests:** `TestANodeFetchesWhatItsDiskHasLostWithoutBeingAsked`, `TestOneReadMendsAStretchThatHasEmptyBlocks` and `TestARunIsRepairedAsFarAsPeersHoldItAndTheRestWhenAnArchiveConnects`.
+- **Tests:** `TestANodeFetchesWhatItsDiskHasLostWithoutBeingAsked`, `TestOneReadRepairsAStretchThatHasEmptyBlocks` and `TestARunIsRepairedAsFarAsPeersHoldItAndTheRestWhenAnArchiveConnects`.
 
 ## A full disk could not prune while its index was damaged
 
@@ -761,7 +761,7 @@ The bugs below were found in those new mechanisms.
 - **Found by** the model checker's first search of a post's life.
 - **Cause:** the retry renewed the follower's signature, and the follower went by that one to tell whether the post could still be committed.
 - **Fix:** it remembers which signature it handed over, and starts again when that one is ending. Doing so at every retry would have sent the bytes three more times for each.
-- **Tests:** `TestStandbysGetARetrysSignatureOnceTheirsIsEnding` and `TestEveryLifeOfAPost`.
+- **Tests:** `TestGatewaysGetARetrysSignatureOnceTheirsIsEnding` and `TestEveryLifeOfAPost`.
 
 ## A request with an older signature got a receipt from before its retry window
 
@@ -816,7 +816,7 @@ The bugs below were found in those new mechanisms.
 - **Fix:** the first frame of each of those two kinds in a session is left out. **That makes the check looser.** An independent review found that it cannot hide work that grows with lateness,
   but that it exempts more than it must, since neither frame's size is checked.
 - **Since tightened:** the bound allows one commit for each session and one recollection from each peer for each start, each up to the size that a full block gives it. That seed and 2,000 others pass.
-- **Test:** `TestTheMeterAllowsOneCommitASessionAndOneRecollectionAStart`.
+- **Test:** `TestTheMeterAllowsOneCommitASessionAndOneRecoveryResponseAStart`.
 
 ## Whether the commons took turns changed from plan to plan
 

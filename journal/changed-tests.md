@@ -179,7 +179,7 @@ All are in `internal/protocol/catchup`. [One loop and one score](one-fetch-loop.
 | Test | Change | Why |
 |---|---|---|
 | `TestAnArchiveThatJumpsWhileItsTwinIsDownDeniesAndLosesNoBlock` | Its twin has connected once. `TestAnArchiveWhoseTwinIsDownCatchesUpWithinAMinute` makes the same checks for one that never has | It demanded the four minutes of bug 449, in that bug's own scenario |
-| `TestAPeerThatDribblesExpiredBlocksDoesNotPutOffARebase` | 5 s, not 6 | The survey is a second shorter |
+| `TestAPeerThatDribblesExpiredBlocksDoesNotPutOffAFastForward` | 5 s, not 6 | The survey is a second shorter |
 | `TestAPeerThatKeepsFailingRests…` | It checks the same rests, and the standing in place of the bench's length. Forgiveness comes after a minute, not two | There is no bench |
 | `TestAPeerThatHangsUp…` | A peer with a clean record is remembered too | Tickets bound the keys |
 | `TestThePipelineDeepens…` | A slow reply sets the score, and does not bench | The score replaces that |

@@ -134,7 +134,7 @@ So the long waits come before the announcement, and not from the followers' stan
 | A testimony needs the charter of the next height, and each head names its charter | `TestARetiredQuorumSignsNothingThatCounts`, `TestARetiredQuorumsTestimonyIsNotBelieved` |
 | An unknown charter is fetched and bans nobody; a claim holds nobody back | `TestAClaimHoldsNobodyBackAndAnUnknownCharterBansNobody`, `TestAVoteThatOvertakesItsSendersCharterBansNobody` |
 | A stale node gets the charters from any contact | `TestANodeTenChartersBehindCatchesUp`, `TestAnEmptyNodeFindsAContactThatHasReplacedItsNetworkKey`, `TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts` |
-| The newest charter is stored, and only an order takes it back | `TestEitherFolderIsEnoughAndMendsTheOther`, `TestAClientKeepsItsNewestCharterForItsNextRun`, `TestOnlyAnOrderTakesACharterBack` |
+| The newest charter is stored, and only an order takes it back | `TestEitherFolderIsEnoughAndRepairsTheOther`, `TestAClientKeepsItsNewestCharterForItsNextRun`, `TestOnlyAnOrderTakesACharterBack` |
 | An era needs its order, which voids the charters above it; a retired quorum invents none | `TestAnEraIsBelievedOnlyWithItsOrder`, `TestAnOrderVoidsTheChartersAboveItsLastBlock` |
 | A retired key is erased a window later, and no order goes back further | `TestAKeyIsErasedAWindowAfterItWasRetired`, `TestACharterExpiresNoSoonerThanItsLastBlock`, `TestNoOrderReturnsToACharterThatHasExpired` |
 | A rival stops a node only within its charter's window | `TestARivalOfRetiredKeysStopsANodeOnlyWithinTheirWindow` |

@@ -41,7 +41,7 @@ The test later failed now and then: a validator grew from 68 to 79 MB, late in t
   the same validator was handed *earlier*. Later posts earn it nothing, or it could sit on one for ever.
 - **A refusal.** Now one is not held against a validator if the namespace has more than its share by the follower's own count.
 
-With either rule alone, all four validators still hold the flood within 70 simulated seconds; with both, one does (`TestAFloodedFollowerKeepsAnHonestOrigin`).
+With either rule alone, all four validators still hold the flood within 70 simulated seconds; with both, one does (`TestAFloodedFollowerKeepsAnHonestIngress`).
 A follower that sees only a part of the flood still changes its origin on a refusal.
 
 We reasoned that a liar could gain only one queue's length, since few posts are ahead of any other. That was wrong, and an independent review showed it: the liar sets the queue's speed.

@@ -93,7 +93,7 @@ func TestANodeReturnsAfterTheWindow(t *testing.T) {
 	n.WaitReady(away...)
 	for _, p := range away {
 		if n.Metric(p, `barge_events_total{kind="rebased"`) == 0 {
-			t.Errorf("%s did not rebase", p.Name)
+			t.Errorf("%s did not fast-forward", p.Name)
 		}
 		expectServed(t, p, held, client.ErrExpired)
 		expectServed(t, p, missed, client.ErrExpired)
@@ -196,7 +196,7 @@ func returnAfterTheWindow(n *harness.Network, keeper *devnet.Process, keep time.
 	return old
 }
 
-func TestARebaseDropsNothingInsideALongerKeep(t *testing.T) {
+func TestAFastForwardDropsNothingInsideALongerKeep(t *testing.T) {
 	t.Parallel()
 	const keep = 25 * time.Second
 	n := harness.New(t, harness.Size(4, 1), withRetention(shortWindow))

@@ -30,7 +30,7 @@ func TestARewindPassesOverBlocksThatWereSkipped(t *testing.T) {
 	}
 	defer s.Close()
 	dir := t.TempDir()
-	err = errors.Join(s.Commit(blocks[0]), s.Backfill(chaintest.Outlines([]*chain.Header{blocks[1].Header()})), s.Rebase(blocks[2]), saveBlobsAbove(t.Context(), s, 1, dir))
+	err = errors.Join(s.Commit(blocks[0]), s.Backfill(chaintest.Outlines([]*chain.Header{blocks[1].Header()})), s.FastForward(blocks[2]), saveBlobsAbove(t.Context(), s, 1, dir))
 	if saved, _ := os.ReadDir(dir); err != nil || len(saved) != 1 {
 		t.Errorf("it has saved %v: %v", saved, err)
 	}

@@ -102,7 +102,7 @@ func (r *diskReport) checkStore(h *home.Home) error {
 	if _, err := os.Stat(h.Dir.Store()); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	remedy := "start the node, and it mends them, fetching from its peers what it lacks"
+	remedy := "start the node, and it repairs them, fetching from its peers what it lacks"
 	var unreadable error // the first
 	bar := newProgressBar("reading the lookups", 1)
 	_ = bar.RenderBlank()
@@ -137,7 +137,7 @@ func (r *diskReport) checkStore(h *home.Home) error {
 }
 
 func (r *diskReport) checkLog(h *home.Home) error {
-	if h.Role() != home.Validator { // It signs nothing, so it would never mend its log either.
+	if h.Role() != home.Validator { // It signs nothing, so it would never repair its log either.
 		r.SigningLog = "unused"
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/barge-chain/barge/internal/lab/planted"
 )
 
-// `go doc ./internal/lab/planted` says how to mend a bug that no longer applies.
+// `go doc ./internal/lab/planted` says how to repair a bug that no longer applies.
 func TestEveryPlantedBugApplies(t *testing.T) {
 	bugs, err := planted.Load(os.DirFS("../.."))
 	if err != nil || len(bugs) == 0 {

@@ -108,7 +108,7 @@ var damages = map[string]func(w *world, key string){
 	"removed":   func(w *world, key string) { must(0, w.disk.Remove("archive/"+key)) },
 }
 
-func TestDamageIsRefusedAndReportedUntilACopyMendsIt(t *testing.T) {
+func TestDamageIsRefusedAndReportedUntilACopyRepairsIt(t *testing.T) {
 	for name, damage := range damages {
 		for _, kind := range []string{"/a/blobs/", "/a/headers/"} {
 			t.Run(name+" in "+kind, func(t *testing.T) {
@@ -158,7 +158,7 @@ func TestOneDamagedPieceRefusesThePayloadBeforeItsFirstByte(t *testing.T) {
 	})
 }
 
-func TestDamageInsideTheWindowIsMendedFromTheNodes(t *testing.T) {
+func TestDamageInsideTheWindowIsRepairedFromTheNodes(t *testing.T) {
 	run(t, func(w *world) {
 		p := w.start()
 		frames := p.putSome()

@@ -3,7 +3,7 @@
 - **Bug:** 332
 - **State:** fixed
 - **Found by:** a tester of the store
-- **Tests:** `TestADamagedBlockIsMendedFromAnotherWithTheSameBytesThoughNoPeerHasIt`, `TestTheSearchForSpareCopiesGoesRoundAllRunsAndTakesEverySingleBlockEachTime`
+- **Tests:** `TestADamagedBlockIsRepairedFromAnotherWithTheSameBytesThoughNoPeerHasIt`, `TestTheSearchForSpareCopiesGoesRoundAllRunsAndTakesEverySingleBlockEachTime`
 
 **How it showed.** The same bytes were in two blocks, and the newer record rotted at every validator. The read by hash was 503 for good, though the older block gave the bytes, and a new follower stood before the damaged block.
 Posting the bytes in a third namespace mended neither the block nor the follower.

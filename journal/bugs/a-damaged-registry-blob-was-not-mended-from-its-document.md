@@ -3,7 +3,7 @@
 - **Bug:** 421
 - **State:** fixed
 - **Found by:** a tester of the operator's tools
-- **Tests:** `TestADocumentIsASpareForItsDamagedBlob`, `TestARepeatedRegistryMendsItsDamagedBlob`
+- **Tests:** `TestADocumentIsASpareForItsDamagedBlob`, `TestARepeatedRegistryRepairsItsDamagedBlob`
 
 **How it showed.** The block that carried a registry was damaged at every validator, though each had the same bytes in `documents/`. The blob stayed 503, and a follower on an empty disk could not pass that block.
 `POST /v1/registry` with those bytes got the old receipt, and mended nothing.

@@ -3,7 +3,7 @@
 - **Bug:** 30
 - **State:** fixed
 - **Found by:** an independent review of storage and catching up
-- **Tests:** `TestAPeerThatDribblesExpiredBlocksDoesNotPutOffARebase`, `TestTheWaitForSuchAPeerDoesNotBeginAgainWithBlocksThatHaveExpired`
+- **Tests:** `TestAPeerThatDribblesExpiredBlocksDoesNotPutOffAFastForward`, `TestTheWaitForSuchAPeerDoesNotBeginAgainWithBlocksThatHaveExpired`
 
 **How it showed.** A node that was behind the window followed one faulty peer at a block a second, and stayed as far behind as it began.
 

@@ -3,7 +3,7 @@
 - **Bug:** 361
 - **State:** fixed
 - **Found by:** a tester who attacked the fix of bug 271
-- **Tests:** `TestALiarBesideALinkThatFlapsStillRunsOutOfSteps`, `TestALiarThatTimesItsLapsesLeavesASlowHeightItsTime`, `TestALiarThatOutrunsTheClocksLeavesASlowHeightItsTime`
+- **Tests:** `TestALiarBesideALinkThatFlapsStillRunsOutOfSteps`, `TestALiarThatTimesItsLossNoticesLeavesASlowHeightItsTime`, `TestALiarThatOutrunsTheClocksLeavesASlowHeightItsTime`
 
 **How it showed.** One liar of four ended every round with a skip, while a link between two honest validators broke and came back. There was no block for over ten minutes.
 

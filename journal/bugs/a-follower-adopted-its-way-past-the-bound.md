@@ -3,7 +3,7 @@
 - **Bug:** 193
 - **State:** fixed
 - **Found by:** a tester who attacked the fix of [bug 128](ledger-filled-a-node-with-bytes.md)
-- **Tests:** `TestAFollowerCannotFillAStandbyWithPostsThatAreThereAlready`
+- **Tests:** `TestAFollowerCannotFillAGatewayWithPostsThatAreThereAlready`
 
 **How it showed.** In an outage a writer sent each signed post to a validator's API, had its own follower hand the same post over, and hung up. The validator kept all of them, where 48 blocks' worth is the bound.
 

@@ -3,7 +3,7 @@
 - **Bug:** 15
 - **State:** fixed
 - **Found by:** an independent review of the project's history
-- **Tests:** `TestEveryContactIsVisitedForABlockThatTheUsualPeersCannotRepair`, `TestAVisitedContactIsDialedBesideTheStandbys`
+- **Tests:** `TestEveryContactIsProbedForABlockThatTheUsualPeersCannotRepair`, `TestAProbedContactIsDialedBesideTheGateways`
 
 **How it showed.** An archive had lost a segment, or had been away for longer than the window. The other archive was among its contacts, in another region, and was never asked.
 

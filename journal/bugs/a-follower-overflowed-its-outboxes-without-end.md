@@ -3,7 +3,7 @@
 - **Bug:** 821
 - **State:** fixed
 - **Found by:** a saturated run on separate machines
-- **Tests:** `TestInABacklogAFollowerHandsOverLittleAndDoubtsOnlyStandbysThatServeNothing`
+- **Tests:** `TestInABacklogAFollowerHandsOverLittleAndDistrustsOnlyGatewaysThatServeNothing`
 
 **How it showed.** Followers took 118 ns a byte and 1.3 GB, and went 13 s without a block. In one traced height they handed over 23 GB.
 

@@ -3,7 +3,7 @@
 - **Bug:** 297
 - **State:** fixed
 - **Found by:** a tester who attacked the fixes of the followers' trees
-- **Tests:** `TestAFollowerThatGetsBlocksButCanHandItsPostsToNobodySaysSoWithinFourSeconds`, `TestAFollowerThatGetsBlocksAndHasAStandbyButNoUpstreamSendsNoClientAway`
+- **Tests:** `TestAFollowerThatGetsBlocksButCanHandItsPostsToNobodySaysSoWithinFourSeconds`, `TestAFollowerThatGetsBlocksAndHasAGatewayButNoUpstreamSendsNoClientAway`
 
 **How it showed.** A firewall cut two followers off from all four validators, but other followers still dialed them. They had no upstream, yet stayed at the tip, and `/readyz` said 200. A post got 504 after 30 s, where 503 within 4 s is promised.
 

@@ -3,7 +3,7 @@
 - **Bug:** 122
 - **State:** fixed
 - **Found by:** a tester who attacked the fixes of the store
-- **Tests:** `TestAKeeperGetsOlderBlocksFromAnyValidatorThatWasAway`, `TestAKeeperKeepsVisitingItsTwinThoughThatIsAValidator`, `TestTwoKeepersRefillEachOther`
+- **Tests:** `TestAKeeperGetsOlderBlocksFromAnyValidatorThatWasAway`, `TestAKeeperKeepsProbingItsTwinThoughThatIsAValidator`, `TestTwoKeepersRefillEachOther`
 
 **How it showed.** Two validators kept an hour. One got a new disk while the other was paused for 10 s, and came back with only the chain's window. After the second disk was replaced too, the older blobs were gone.
 

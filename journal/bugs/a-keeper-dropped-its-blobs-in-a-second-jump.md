@@ -3,7 +3,7 @@
 - **Bug:** 16
 - **State:** fixed
 - **Found by:** an independent review of the store
-- **Tests:** `TestAKeeperLosesNothingInARebaseAndFillsInWhatItSkipped`, `TestARebaseDropsNothingInsideALongerKeep`
+- **Tests:** `TestAKeeperLosesNothingInAFastForwardAndFillsInWhatItSkipped`, `TestAFastForwardDropsNothingInsideALongerKeep`
 
 **How it showed.** A new node had jumped and fetched half the window when it was cut off for longer than the chain's retention. It jumped again, and gave up all that it had fetched.
 

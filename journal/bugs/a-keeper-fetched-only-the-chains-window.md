@@ -3,7 +3,7 @@
 - **Bug:** 63
 - **State:** fixed
 - **Found by:** a tester of the operator's tools
-- **Tests:** `TestANodeFetchesItsOwnWindowFromAnArchiveAndNoMore`, `TestAnEmptyDiskGetsTheOldestBlocksThatAnyPeerHasWheneverThatComes`, `TestAContactThatSendsOldBlocksAndStopsDoesNotStopAKeeper`, `TestAKeeperLosesNothingInARebaseAndFillsInWhatItSkipped`, `TestAKeeperCallsABlockThatItSkippedExpiredOnlyOnceNoContactHasIt`, `TestTwoKeepersRefillEachOther`
+- **Tests:** `TestANodeFetchesItsOwnWindowFromAnArchiveAndNoMore`, `TestAnEmptyDiskGetsTheOldestBlocksThatAnyPeerHasWheneverThatComes`, `TestAContactThatSendsOldBlocksAndStopsDoesNotStopAKeeper`, `TestAKeeperLosesNothingInAFastForwardAndFillsInWhatItSkipped`, `TestAKeeperCallsABlockThatItSkippedExpiredOnlyOnceNoContactHasIt`, `TestTwoKeepersRefillEachOther`
 
 **How it showed.** Two such nodes had their disks replaced one after the other. Each jumped to the edge of the chain's window, and the older blobs were then gone from every node.
 

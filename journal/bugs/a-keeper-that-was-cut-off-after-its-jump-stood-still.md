@@ -3,7 +3,7 @@
 - **Bug:** 125
 - **State:** fixed
 - **Found by:** a tester who attacked the fixes of the store
-- **Tests:** `TestAKeeperThatIsCutOffJustAfterItsJumpCatchesUp`, `TestAKeeperLosesNothingInARebaseAndFillsInWhatItSkipped`, `TestAValidatorThatKeepsMoreVotesAgainAtOnce`
+- **Tests:** `TestAKeeperThatIsCutOffJustAfterItsJumpCatchesUp`, `TestAKeeperLosesNothingInAFastForwardAndFillsInWhatItSkipped`, `TestAValidatorThatKeepsMoreVotesAgainAtOnce`
 
 **How it showed.** A node with a new disk was away for 14 s just after its jump, on a chain that keeps 40 s. It stayed at block 55 of 617, to protect 15 blocks.
 

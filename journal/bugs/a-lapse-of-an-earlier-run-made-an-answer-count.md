@@ -3,7 +3,7 @@
 - **Bug:** 451
 - **State:** fixed
 - **Found by:** a tester who attacked the fixes of bugs 6, 272 and 415
-- **Tests:** `TestALapseOfAnEarlierRunDoesNotMakeAnAnswerCount`, `TestAValidatorLapsesAnewBeforeItShowsAThirdWithItsOldLapse`, `TestAnOldThirdOfTheHeightBelowDoesNotCoverAStart`, `TestAnOldLapseIsSentOnceItsSignerLapsesAtThatHeight`
+- **Tests:** `TestALossNoticeOfAnEarlierRunDoesNotMakeAnAnswerCount`, `TestAValidatorLossNoticesAnewBeforeItShowsAThirdWithItsOldLossNotice`, `TestAnOldThirdOfTheHeightBelowDoesNotCoverAStart`, `TestAnOldLossNoticeIsSentOnceItsSignerLossNoticesAtThatHeight`
 
 **How it showed.** On real processes, 30 s after a skip, A got an empty disk and V a snapshot. They reached each other, the clocks were right and nobody lied.
 V prevoted for nil in the round after that skip, where it had prevoted for its block before.

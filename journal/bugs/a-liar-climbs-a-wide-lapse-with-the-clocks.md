@@ -3,7 +3,7 @@
 - **Bug:** 362
 - **State:** fixed
 - **Found by:** the author of the fix of bug 360, which caused it
-- **Tests:** `TestALiarThatKeepsPaceWithTheClocksBesideAWideLapseLeavesASlowHeightItsTime`, `TestALiarThatTrailsTheClocksBesideAWideLapseLeavesASlowHeightItsTime`
+- **Tests:** `TestALiarThatKeepsPaceWithTheClocksBesideAWideLossNoticeLeavesASlowHeightItsTime`, `TestALiarThatTrailsTheClocksBesideAWideLossNoticeLeavesASlowHeightItsTime`
 
 **How it showed.** One honest lapse named 400 spans, and a height needed 25 s after each skip. One liar of four named one span more every 10 s, and there was no block for the five minutes that the test ran.
 

@@ -3,7 +3,7 @@
 - **Bug:** 227
 - **State:** fixed
 - **Found by:** a tester who attacked the skipping of rounds
-- **Tests:** `TestALiarThatTimesItsLapsesStallsNoHeight`, `TestALiarBesideALapseThatIsFarTooWideStallsNoHeight`, `TestALiarThatEndsEveryRoundWithASkipRunsOutOfSteps`, `TestALiarThatTimesItsLapsesLeavesASlowHeightItsTime`, `TestALiarThatOutrunsTheClocksLeavesASlowHeightItsTime`
+- **Tests:** `TestALiarThatTimesItsLossNoticesStallsNoHeight`, `TestALiarBesideALossNoticeThatIsFarTooWideStallsNoHeight`, `TestALiarThatEndsEveryRoundWithASkipRunsOutOfSteps`, `TestALiarThatTimesItsLossNoticesLeavesASlowHeightItsTime`, `TestALiarThatOutrunsTheClocksLeavesASlowHeightItsTime`
 
 **How it showed.** One liar of four showed a new third just before a multiple of 10 s. One honest validator heard of it a moment later, and added a wider lapse than the others. With the liar's that was the next third.
 Each skip landed on the liar's turn, and there was no block for the 30 minutes that the test ran.

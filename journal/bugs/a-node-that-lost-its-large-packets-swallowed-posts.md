@@ -3,7 +3,7 @@
 - **Bug:** 340
 - **State:** fixed
 - **Found by:** a tester of the core
-- **Tests:** `TestAPathThatDropsLargePacketsCostsOneSession`, `TestAFollowerWhoseLargePacketsAreDroppedLosesNoSessionWithANewStandby`, `TestAPartitionLeavesSegmentsLarge`
+- **Tests:** `TestAPathThatDropsLargePacketsCostsOneSession`, `TestAFollowerWhoseLargePacketsAreDroppedLosesNoSessionWithANewGateway`, `TestAPartitionLeavesSegmentsLarge`
 
 **How it showed.** A firewall dropped a node's outgoing peer packets of over 1,400 bytes. At a validator every post of 2,000 bytes got 504 after 30 s, while `/readyz` said 200. A follower said 503 after 25 s, and fell behind.
 

@@ -3,7 +3,7 @@
 - **Bug:** 282
 - **State:** fixed
 - **Found by:** a tester of the core
-- **Tests:** `TestARepeatedPostMendsItsDamagedBlob`
+- **Tests:** `TestARepeatedPostRepairsItsDamagedBlob`
 
 **How it showed.** A bit of a saved blob flipped on every validator. The client saw 503 and posted it again. It got the old receipt, and the blob stayed 503.
 

@@ -3,7 +3,7 @@
 - **Bug:** 6
 - **State:** fixed
 - **Found by:** an independent review of voting and recovery
-- **Tests:** `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight`, `TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain`, `TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain`, `TestALiarThatCallsItselfForgetfulDelaysNoRecovery`, `TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTwiceAndTheTimeBetweenSignNothingAgain`, `TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain`, `TestWhoeverAnswersAfterAStartHasSignedItsLapse`, `TestAValidatorThatCatchesUpAfterAStartSignsALapseWhereItBeginsToVote`, `TestAValidatorThatIsRestoredBesideTwoThatAreCatchingUpSignsNothingAgain`, `TestAValidatorShowsItsLapseUntilItVotes`, `TestAnAnswerCountsOnceItsSenderHasCaughtUp`, `TestAnAnswerCountsOnceItsSenderVotesAtTheHeight`, `TestAValidatorThatBeginsToVoteBelowAnotherThatWasRestoredSignsNothingAgain`, `TestAnAnswerDoesNotCountOnceItsSenderHasCaughtUpBeyondTheHeight`, `TestAStartIsFollowedByFewLapses`, `TestAValidatorWhoseClockIsPutBackWithItsDiskSignsNothingAgainAtALaterHeight`, `TestValidatorsThatAreRestoredJustAfterASkipSignNothingAgain`, `TestValidatorsThatAreRestoredAfterALiarHasUsedUpTheSpansSignNothingAgain`, `TestValidatorsThatLoseOnlyTheirDataWaitForTheBlocksAndNeedNoOperator`
+- **Tests:** `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight`, `TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain`, `TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain`, `TestALiarThatCallsItselfForgetfulDelaysNoRecovery`, `TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTwiceAndTheTimeBetweenSignNothingAgain`, `TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain`, `TestWhoeverAnswersAfterAStartHasSignedItsLossNotice`, `TestAValidatorThatCatchesUpAfterAStartSignsALossNoticeWhereItBeginsToVote`, `TestAValidatorThatIsRestoredBesideTwoThatAreCatchingUpSignsNothingAgain`, `TestAValidatorShowsItsLossNoticeUntilItVotes`, `TestAnAnswerCountsOnceItsSenderHasCaughtUp`, `TestAnAnswerCountsOnceItsSenderVotesAtTheHeight`, `TestAValidatorThatBeginsToVoteBelowAnotherThatWasRestoredSignsNothingAgain`, `TestAnAnswerDoesNotCountOnceItsSenderHasCaughtUpBeyondTheHeight`, `TestAStartIsFollowedByFewLossNotices`, `TestAValidatorWhoseClockIsPutBackWithItsDiskSignsNothingAgainAtALaterHeight`, `TestValidatorsThatAreRestoredJustAfterASkipSignNothingAgain`, `TestValidatorsThatAreRestoredAfterALiarHasUsedUpTheSpansSignNothingAgain`, `TestValidatorsThatLoseOnlyTheirDataWaitForTheBlocksAndNeedNoOperator`
 
 **How it showed.** Three validators of four were restored and recovered as the runbook says. In 12 runs of 12 one of them signed a second time at the height that had been open.
 

@@ -3,7 +3,7 @@
 - **Bug:** 351
 - **State:** fixed
 - **Found by:** a tester who attacked the fix of bug 326
-- **Tests:** `TestABlockThatNobodyCanMendCostsANodeThatKeepsMoreNoOther`, `TestOnlyABlockThatHasExpiredAndCannotBeReadIsCalledPruned`, `TestADamagedOlderBlockIsNotCalledPruned`, `TestABlockThatNobodyCanMendCostsNoOtherInAShortWindow`, `TestAnArchiveWaitsForItsTwinNoLongerThanItCanHoldWhatFollowsARottenBlock`, `TestSeveralRottenBlocksCostAnArchiveNoOther`, `TestAPeerThatRefusesAndThenSaysNothingKeepsNoBlockOutOfTheReserve`, `TestAnArchiveThatHoldsWhatFollowsARottenBlockStillTakesThatFromItsTwin`, `TestABlobThatIsDamagedEverywhereCostsThoseThatKeepMoreNoOther`, `TestARestartCostsAnArchiveNoBlockThatFollowsARottenOne`, `TestAnArchiveBehindARottenBlockMayRestartAtAnyTime`, `TestAnArchiveThatIsKilledBehindARottenBlobKeepsThoseThatItsPeersHavePruned`, `TestTheReserveOutlastsAPowerCutAtEveryStep`, `TestTheReserveOutlastsTheIndex`, `TestNoBlockOfAnotherBranchIsFilledInFromTheReserve`, `TestNoDamageGetsFromTheReserveIntoTheStore`
+- **Tests:** `TestABlockThatNobodyCanRepairCostsANodeThatKeepsMoreNoOther`, `TestOnlyABlockThatHasExpiredAndCannotBeReadIsCalledPruned`, `TestADamagedOlderBlockIsNotCalledPruned`, `TestABlockThatNobodyCanRepairCostsNoOtherInAShortWindow`, `TestAnArchiveWaitsForItsTwinNoLongerThanItCanHoldWhatFollowsARottenBlock`, `TestSeveralRottenBlocksCostAnArchiveNoOther`, `TestAPeerThatRefusesAndThenSaysNothingKeepsNoBlockOutOfTheReserve`, `TestAnArchiveThatHoldsWhatFollowsARottenBlockStillTakesThatFromItsTwin`, `TestABlobThatIsDamagedEverywhereCostsThoseThatKeepMoreNoOther`, `TestARestartCostsAnArchiveNoBlockThatFollowsARottenOne`, `TestAnArchiveBehindARottenBlockMayRestartAtAnyTime`, `TestAnArchiveThatIsKilledBehindARottenBlobKeepsThoseThatItsPeersHavePruned`, `TestTheReserveOutlastsAPowerCutAtEveryStep`, `TestTheReserveOutlastsTheIndex`, `TestNoBlockOfAnotherBranchIsFilledInFromTheReserve`, `TestNoDamageGetsFromTheReserveIntoTheStore`
 
 **How it showed.** It stood still for a whole window, and then jumped too far. Ten of ten intact blobs were 410 at every node. A node with `storage.keep` did the same in the test.
 

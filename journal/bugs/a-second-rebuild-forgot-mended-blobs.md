@@ -3,7 +3,7 @@
 - **Bug:** 64
 - **State:** fixed
 - **Found by:** an independent review of the store
-- **Tests:** `TestASecondRebuildKeepsWhatTheFirstHasMended`, `TestMendedBlobsDoNotKeepASecondRebuildFromStarting`
+- **Tests:** `TestASecondRebuildKeepsWhatTheFirstHasRepaired`, `TestRepairedBlobsDoNotKeepASecondRebuildFromStarting`
 
 **How it showed.** The index, some entries of the catalog and their segments were lost, and the node mended all that. When it lost its index again, a mended blob counted as staged and was removed, or the store refused to open.
 

@@ -3,7 +3,7 @@
 - **Bug:** 372
 - **State:** fixed
 - **Found by:** an independent attack on the fix of [bugs 242](a-slow-clock-let-a-liar-pass-off-an-old-registry.md) and 311, with real processes
-- **Tests:** `TestAPostEndsThoughAnInquiryTakesLongerThanARead`, `TestATestimonyOutlastsAReadOnSlowLinks`, `TestAnInquiryThatWasLostLongAgoHasNoSourceDoubted`, `TestATestimonyThatIsHeldBackLetsNoExpiredReceiptPass`, `TestATestimonyOutlastsAReadAtTheNodeThatInquiresForAnother`
+- **Tests:** `TestAPostEndsThoughAReadIndexRequestTakesLongerThanARead`, `TestATestimonyOutlastsAReadOnSlowLinks`, `TestAReadIndexRequestThatWasLostLongAgoHasNoSourceDoubted`, `TestATestimonyThatIsHeldBackLetsNoExpiredReceiptPass`, `TestATestimonyOutlastsAReadAtTheNodeThatAsksForAnother`
 
 **How it showed.** With four validators, three followers and 2.6 s of delay each way on the followers' links, all nodes were live and `barge post` exited with 5 after 30 s. Before that fix it took 6.3 s. With 2 s of delay it still takes 5.2 s. No answer is wrong.
 

@@ -3,7 +3,7 @@
 - **Bug:** 197
 - **State:** fixed
 - **Found by:** a tester who attacked the fixes of the way of a post, with a backlog at twelve followers
-- **Tests:** `TestAStandbyThatIsCatchingUpRefusesAPost`, `TestAStandbyThatIsHoursBehindRefusesAPostToo`
+- **Tests:** `TestAGatewayThatIsCatchingUpRefusesAPost`, `TestAGatewayThatIsHoursBehindRefusesAPostToo`
 
 **How it showed.** In the simulator, on one of 32 runs, a post within its share waited 61 s after an outage while the blocks were nearly empty.
 

@@ -3,7 +3,7 @@
 - **Bug:** 37
 - **State:** fixed
 - **Found by:** an independent review of storage and catching up
-- **Tests:** `TestARebaseGoesOnAfterACommitIsTraced`
+- **Tests:** `TestAFastForwardGoesOnAfterACommitIsTraced`
 
 **How it showed.** After a settled fork, an emptied node that was crossing the expired heights stayed at height 0.
 

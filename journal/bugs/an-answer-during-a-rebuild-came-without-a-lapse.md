@@ -3,7 +3,7 @@
 - **Bug:** 474
 - **State:** fixed
 - **Found by:** a tester of the core
-- **Tests:** `TestAnAnswerDuringARebuildComesWithALapse`, `TestAnAnswerFromBeforeTheGenesisTimeComesWithALapse`, `TestAValidatorWithGivenUpBlocksAnswersOnlyAfterItsLapse`
+- **Tests:** `TestAnAnswerDuringARebuildComesWithALossNotice`, `TestAnAnswerFromBeforeTheGenesisTimeComesWithALossNotice`, `TestAValidatorWithGivenUpBlocksAnswersOnlyAfterItsLossNotice`
 
 **How it showed.** Two of four validators were put back from snapshots, at a height in its second round, and one of them had lost its index. All four reached each other, with right clocks and no liar.
 The other of the two sealed and prevoted a second block in that round, in both runs on real processes that met the schedule. With the index kept, it did not. No fork was shown.

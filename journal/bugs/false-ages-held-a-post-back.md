@@ -3,7 +3,7 @@
 - **Bug:** 47
 - **State:** partly fixed
 - **Found by:** a long run of the simulator on other seeds, and a tester who attacked the fixes of the way of a post
-- **Tests:** `TestFalseAgesOnCopiesHoldNoOlderPostBack`, `TestAForgedTimeOnACopyHoldsNoOlderPostBack`, `TestAPostIsAsOldAsItsOldestOfferSaysIfItsAuthorOrItsSignatureBearsThatOut`, `TestTheOnlyOriginOfAPostCannotAgeIt`, `TestPostsThatWereSignedAnewAfterAnOutageKeepTheAgeThatTheirOnlyOriginGives`, `TestTheOnlyOriginOfAPostCannotAgeItBeyondItsSignedFirstTry`, `TestTheOnlyOriginOfAPostThatWasSignedInAnOutageCannotAgeIt`, `TestACopyCannotMakeAPostYoungerThanItsSignedFirstTry`, `TestANodeSignsTheFirstTryOfItsClientsPosts`, `TestANodeSignsThatAPostWasMadeAfterTheBlockByWhichItIsDated`, `TestAClientSignsTheFirstTryOnceNoEarlierProcessCanHaveMadeIt`
+- **Tests:** `TestFalseAgesOnCopiesHoldNoOlderPostBack`, `TestAForgedTimeOnACopyHoldsNoOlderPostBack`, `TestAPostIsAsOldAsItsOldestOfferSaysIfItsAuthorOrItsSignatureBearsThatOut`, `TestTheOnlyIngressOfAPostCannotAgeIt`, `TestPostsThatWereSignedAnewAfterAnOutageKeepTheAgeThatTheirOnlyIngressGives`, `TestTheOnlyIngressOfAPostCannotAgeItBeyondItsSignedFirstTry`, `TestTheOnlyIngressOfAPostThatWasSignedInAnOutageCannotAgeIt`, `TestACopyCannotMakeAPostYoungerThanItsSignedFirstTry`, `TestANodeSignsTheFirstTryOfItsClientsPosts`, `TestANodeSignsThatAPostWasMadeAfterTheBlockByWhichItIsDated`, `TestAClientSignsTheFirstTryOnceNoEarlierProcessCanHaveMadeIt`
 - **Known issue:** A lying validator that is the only one to offer some of a rollup's posts can give them a false age, if the rollup signs them itself and without `Barge-First-Try`, as package `client` does until a minute after its first receipt. During a backlog they then go before that rollup's older posts. No fix is possible for such posts. With that header it can still add about a second, and the age that the block by which the post is dated had when its author first saw it.
 
 **How it showed.** A validator copied the offers of a rollup's newer posts and said that they were an hour old. The oldest post then waited for as long as the backlog lasted.
@@ -16,7 +16,7 @@ Without that statement a post's only origin is still believed, since the backlog
 
 **Why the rest cannot be fixed at the proposer.** Take a post that is signed after an outage, and that one validator offers as a minute old. In one world that is true: the validator sent its client away, and the client has signed it anew.
 It must then go before younger posts, as [promised](../../docs/promises.md). In the other the post is new, and the validator lies. The chain, the signatures, the offers and their times are the same in both, so every rule gives both the same order.
-`TestTheOnlyOriginOfAPostCannotAgeIt` and the test after it are those worlds, though the liar's needs no outage. Nobody else can bear the age out, since no other node need have seen the post. Only the author can, and to require that would take their place from the clients that cannot know it.
+`TestTheOnlyIngressOfAPostCannotAgeIt` and the test after it are those worlds, though the liar's needs no outage. Nobody else can bear the age out, since no other node need have seen the post. Only the author can, and to require that would take their place from the clients that cannot know it.
 
 **Posts that are made in an outage.** Such a post is dated by the block before, so its signature bore out the whole outage: posts of a second ago took the slot of one of 28 s ago.
 The first try now counts from the signed time, and may be negative. A node and package `client` take off the time for which they have known that block, by the monotonic clock, less the usual gap between blocks.

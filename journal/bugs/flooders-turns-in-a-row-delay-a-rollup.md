@@ -3,7 +3,7 @@
 - **Bug:** 179
 - **State:** fixed
 - **Found by:** the simulator's tests, run on other seeds
-- **Tests:** `TestFloodersWhoseTurnsFollowEachOtherDelayNoRegisteredPost`, `TestAnOriginThatOffersToEverybodyIsThrottledAndOneThatIsBehindIsNot`
+- **Tests:** `TestFloodersWhoseTurnsFollowEachOtherDelayNoRegisteredPost`, `TestAnIngressThatOffersToEverybodyIsThrottledAndOneThatIsBehindIsNot`
 
 **How it showed.** `TestAFloodByAThirdOfTheValidatorsDelaysNoRegisteredPost` failed on 5 of the seeds 1 to 48, with waits of 2.6 to 3.4 s where it allows 2.5. After the fix below it fails on 3 of the seeds 1 to 24, and on 3 of the 4 later ones that had failed.
 

@@ -3,7 +3,7 @@
 - **Bug:** 270
 - **State:** fixed
 - **Found by:** an independent review of the skipping of rounds
-- **Tests:** `TestReplayedLapsesOfTheAbandonedBranchHaveNobodySkip`
+- **Tests:** `TestReplayedLossNoticesOfTheAbandonedBranchHaveNobodySkip`
 
 **How it showed.** After an order had settled a fork, a liar showed the lapses that had been signed on the abandoned branch. The validators skipped rounds at each of those heights, though none of them had started there. That cost rounds, and no agreement.
 

@@ -3,7 +3,7 @@
 - **Bug:** 128
 - **State:** fixed
 - **Found by:** a tester who attacked the fixes of the way of a post
-- **Tests:** `TestALedgerKeepsFewBytesThatNobodyWaitsFor`, `TestAFollowerCannotFillAStandbyWithAWholeLedger`, `TestAPostWithinItsShareOutlastsAStandbyThatIsFullOfItsNamespace`
+- **Tests:** `TestALedgerKeepsFewBytesThatNobodyWaitsFor`, `TestAFollowerCannotFillAGatewayWithAWholeLedger`, `TestAPostWithinItsShareOutlastsAGatewayThatIsFullOfItsNamespace`
 
 **How it showed.** With `max_blobs` 60, a share of 50 and no quorum, a writer posted for 40 s and got 503 each time. The node grew to 2 GB. A lawful rollup would do the same in five minutes of outage.
 

@@ -3,7 +3,7 @@
 - **Bug:** 123
 - **State:** fixed
 - **Found by:** a tester who attacked the fixes of the store
-- **Tests:** `TestDamageToTheLabelAndToAFileOfHeadersIsFoundAndMended`, `TestAShorterWindowIsRefusedWhileTheBlobsAreNotMounted`, `TestTwoRebuildsGiveEachOtherTheHeadersThatTheyLack`, `TestNodesThatAllRebuildGiveEachOtherTheirHeaders`, `TestARebuildShowsOnlyTheHeadersThatAreLinkedToItsLastCommit`, `TestARebuildGoesBackToItsOwnCopiesAfterAPeerHasBridgedAGap`, `TestARebuildAsksPeersThatClaimNothingOnlyForTheHeadersThatItNeedsNext`, `TestAValidatorThatRebuildsGivesItsHeadersToAnyFollower`
+- **Tests:** `TestDamageToTheLabelAndToAFileOfHeadersIsFoundAndRepaired`, `TestAShorterWindowIsRefusedWhileTheBlobsAreNotMounted`, `TestTwoRebuildsGiveEachOtherTheHeadersThatTheyLack`, `TestNodesThatAllRebuildGiveEachOtherTheirHeaders`, `TestARebuildShowsOnlyTheHeadersThatAreLinkedToItsLastCommit`, `TestARebuildGoesBackToItsOwnCopiesAfterAPeerHasBridgedAGap`, `TestARebuildAsksPeersThatClaimNothingOnlyForTheHeadersThatItNeedsNext`, `TestAValidatorThatRebuildsGivesItsHeadersToAnyFollower`
 
 **How it showed.** `barge verify` passed an empty file of headers and a damaged label, and nothing ever mended that file. With such damage on every node and every index lost, all waited for good.
 

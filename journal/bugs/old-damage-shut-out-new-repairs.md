@@ -3,7 +3,7 @@
 - **Bug:** 14
 - **State:** fixed
 - **Found by:** an independent review of the store
-- **Tests:** `TestOldDamageThatNobodyCanMendDoesNotShutOutNewDamage`, `TestEachDamagedBlockIsCountedOnceAndReadersCanListOnlySoMany`
+- **Tests:** `TestOldDamageThatNobodyCanRepairDoesNotShutOutNewDamage`, `TestEachDamagedBlockIsCountedOnceAndReadersCanListOnlySoMany`
 
 **How it showed.** An archive had lost 4,500 blocks that every peer had pruned. A fresh blob was then damaged. It was never asked for, although four peers had it, and so was lost too.
 

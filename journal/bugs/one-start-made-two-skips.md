@@ -3,7 +3,7 @@
 - **Bug:** 415
 - **State:** fixed
 - **Found by:** the simulator, in the longer storm of seed 229
-- **Tests:** `TestAThirdThatOnesOwnLapseWidensIsOneSkip`
+- **Tests:** `TestAThirdThatOnesOwnLossNoticeWidensIsOneSkip`
 
 **How it showed.** Two validators of four came back to a timely network. The height then took rounds 1, 67, 135 and 137, which the simulator's bound of three forbids. Two of them were skip rounds, so it cost a signature and no block.
 

@@ -3,7 +3,7 @@
 - **Bug:** 7
 - **State:** fixed
 - **Found by:** an independent review of the API
-- **Tests:** `TestNotFoundWaitsUntilTheNodeHasAllThatWasCommittedBeforeTheRead`, `TestNoNodeIsCurrentWithoutABlockThatAQuorumHadPrecommitted`, `TestOnlyAnInquiryThatBeganAfterARequestServesIt`, `TestAValidatorsHeadCoversItsPrecommit`, `TestNoNumberOfQuestionsCostsTheValidatorsMore`
+- **Tests:** `TestNotFoundWaitsUntilTheNodeHasAllThatWasCommittedBeforeTheRead`, `TestNoNodeIsCurrentWithoutABlockThatAQuorumHadPrecommitted`, `TestOnlyAReadIndexRequestThatBeganAfterARequestServesIt`, `TestAValidatorsHeadCoversItsPrecommit`, `TestNoNumberOfQuestionsCostsTheValidatorsMore`
 
 **How it showed.** A follower whose machine had been paused with both its clocks woke, and said 404 from a block in the middle of its catch-up. It did so after 9 of 65 pauses.
 

@@ -3,7 +3,7 @@
 - **Bug:** 181
 - **State:** fixed
 - **Found by:** a tester who attacked the fixes of voting
-- **Tests:** `TestADeathBetweenTheStartsOfTwoWipedValidatorsDelaysNoRecovery`, `TestALiarThatIsForgetfulToOnlyOneDelaysNoRecovery`, `TestALapseThatALiarShowsToOnlyOneDelaysNoRecovery`, `TestTheLapsesOfLiarsAloneHaveNobodySkip`, `TestAValidatorThatHasSkippedHelpsNoLiarToBeginAnEarlierRound`, `TestALiarThatWidensItsLapseStepByStepDelaysNoRecovery`, `TestNobodyIsBlamedForRoundsThatWereSkipped`
+- **Tests:** `TestADeathBetweenTheStartsOfTwoWipedValidatorsDelaysNoRecovery`, `TestALiarThatIsForgetfulToOnlyOneDelaysNoRecovery`, `TestALossNoticeThatALiarShowsToOnlyOneDelaysNoRecovery`, `TestTheLossNoticesOfLiarsAloneHaveNobodySkip`, `TestAValidatorThatHasSkippedHelpsNoLiarToBeginAnEarlierRound`, `TestALiarThatWidensItsLossNoticeStepByStepDelaysNoRecovery`, `TestNobodyIsBlamedForRoundsThatWereSkipped`
 
 **How it showed.** Two of four validators lost their disks, and a third died between their starts. After `barge recover` the next three blocks took 444 s.
 

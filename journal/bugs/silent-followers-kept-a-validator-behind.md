@@ -3,7 +3,7 @@
 - **Bug:** 22
 - **State:** fixed
 - **Found by:** an independent review of storage and catching up
-- **Tests:** `TestNoCrowdOfLiarsKeepsANodeFromItsHonestPeers`, `TestNoCrowdOfLiarsHoldsUpARebase`, `TestNoCrowdOfSilentPeersHoldsUpARepair`, `TestAnArchiveFindsTheOneFollowerThatHasItsBlocks`
+- **Tests:** `TestNoCrowdOfLiarsKeepsANodeFromItsHonestPeers`, `TestNoCrowdOfLiarsHoldsUpAFastForward`, `TestNoCrowdOfSilentPeersHoldsUpARepair`, `TestAnArchiveFindsTheOneFollowerThatHasItsBlocks`
 
 **How it showed.** 31 followers claimed every block and answered no request. A validator that had been paused never asked an honest peer, and with one more down the chain stopped.
 

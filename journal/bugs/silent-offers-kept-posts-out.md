@@ -3,7 +3,7 @@
 - **Bug:** 27
 - **State:** fixed
 - **Found by:** an independent review of the way from a post to a block
-- **Tests:** `TestOneWaitGetsPastAThirdOfTheValidators`, `TestAFloodThatFillsTheBlocksDoesNotLetLiarsStarveAnAuthor`, `TestFewOriginsAreDrawnIfMostOfThemMustBeHonestAndNoneWhileBlocksAreFull`
+- **Tests:** `TestOneWaitGetsPastAThirdOfTheValidators`, `TestAFloodThatFillsTheBlocksDoesNotLetLiarsStarveAnAuthor`, `TestFewIngressesAreDrawnIfMostOfThemMustBeHonestAndNoneWhileBlocksAreFull`
 
 **How it showed.** With 20 liars of 61 that each made one offer every 20 s, 41 of 45 blocks were empty.
 

@@ -3,7 +3,7 @@
 - **Bug:** 50
 - **State:** fixed
 - **Found by:** an independent review of the project's history
-- **Tests:** `TestAFollowerThatIsChangingItsStandbysSendsNoClientAway`, `TestNodesThatShareACoreSaveEveryPost`, `TestAFollowerWhoseNewStandbysAreSlowToConnectSendsNoClientAway`, `TestAFollowerHangsUpASourceThatItHasLeftOnceAnotherAnswers`
+- **Tests:** `TestAFollowerThatIsChangingItsGatewaysSendsNoClientAway`, `TestNodesThatShareACoreSaveEveryPost`, `TestAFollowerWhoseNewGatewaysAreSlowToConnectSendsNoClientAway`, `TestAFollowerHangsUpASourceThatItHasLeftOnceAnotherAnswers`
 
 **How it showed.** With 60 simulated nodes on one core and no fault, followers said that no peer heard a quorum. They did on four of eight other seeds of that test.
 

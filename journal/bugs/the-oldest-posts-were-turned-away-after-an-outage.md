@@ -3,7 +3,7 @@
 - **Bug:** 147
 - **State:** fixed
 - **Found by:** an independent check of the promises
-- **Tests:** `TestABacklogThatIsLargerThanThePoolDrainsOldestFirst`, `TestYoungerPostsDoNotUseTheRationOfOneFromAnOutage`, `TestOnlyAYoungerPostOfTheSameNameThatHasNotLeftGivesUpItsRoom`, `TestAnOvertakenPostFromAnOutageIsHandedOverAgainWhenItsStandbysWereFull`, `TestAnAgeThatAClientClaimsWinsNoRoom`
+- **Tests:** `TestABacklogThatIsLargerThanThePoolDrainsOldestFirst`, `TestYoungerPostsDoNotUseTheRationOfOneFromAnOutage`, `TestOnlyAYoungerPostOfTheSameNameThatHasNotLeftGivesUpItsRoom`, `TestAnOvertakenPostFromAnOutageIsHandedOverAgainWhenItsGatewaysWereFull`, `TestAnAgeThatAClientClaimsWinsNoRoom`
 
 **How it showed.** After an outage of a minute, clients waited up to 79 s where 70 are promised. One got 429 fifteen times
 in a row while its node committed far younger posts.

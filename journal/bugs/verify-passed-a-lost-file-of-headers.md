@@ -3,7 +3,7 @@
 - **Bug:** 169
 - **State:** fixed
 - **Found by:** a tester who attacked the fix of bug 123
-- **Tests:** `TestAFileOfHeadersThatIsLostIsFoundAndMended`
+- **Tests:** `TestAFileOfHeadersThatIsLostIsFoundAndRepaired`
 
 **How it showed.** A file of headers was deleted after its part of the catalog had been pruned. `barge verify` passed, although the index then had the only copy of those headers.
 

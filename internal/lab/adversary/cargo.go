@@ -88,7 +88,7 @@ func (c *cargo) noteBlock(h *chain.Header) {
 
 // answer delivers a blob that was offered with its bytes. A proposer takes it whole, in whatever form it has asked.
 func (c *cargo) answer(liar, asker int, m *wire.Want) {
-	if wait, ok := c.promised[m.Commitment]; ok && (m.Form != wire.Relayed || m.Origin == liar) {
+	if wait, ok := c.promised[m.Commitment]; ok && (m.Form != wire.Relayed || m.Ingress == liar) {
 		c.arena.After(wait, func() { c.arena.Transmit(liar, asker, &wire.Blob{Blob: c.blobs[m.Commitment]}) })
 	}
 }
@@ -153,7 +153,7 @@ func (c *cargo) wants(form wire.Form, block Block, r *round, to, i, liars int) (
 	var all []wire.Message
 	for _, ref := range c.refs(block, r) {
 		if form != wire.Coded {
-			all = append(all, &wire.Want{Commitment: ref.Commitment, Form: form, Origin: to})
+			all = append(all, &wire.Want{Commitment: ref.Commitment, Form: form, Ingress: to})
 		}
 	}
 	for _, row := range c.rowsOf(block, r) {

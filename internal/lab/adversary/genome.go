@@ -31,13 +31,13 @@ type Genome struct {
 	Region   Region `json:"region,omitempty"`
 
 	// Found is the game in which a saved genome did its harm. Many attacks need its luck, so a regression test plays it.
-	Found Origin `json:"found,omitzero"`
+	Found Ingress `json:"found,omitzero"`
 
 	Rules []Rule `json:"rules"`
 }
 
-// Origin is what a [Trial] is made from.
-type Origin struct {
+// Ingress is what a [Trial] is made from.
+type Ingress struct {
 	Validators int    `json:"validators"`
 	Seed       uint64 `json:"seed"`
 	Heights    int    `json:"heights,omitempty"`
@@ -126,7 +126,7 @@ const (
 	precommitted Trigger = "precommitted"
 	gotCommits   Trigger = "got precommits"
 	wanted       Trigger = "sent want"
-	gotOffer     Trigger = "got offer" // from an honest origin
+	gotOffer     Trigger = "got offer" // from an honest ingress validator
 	asked        Trigger = "sent progress"
 	opened       Trigger = "sent open" // which in round 0 shows that it is about to give up
 	hurried      Trigger = "sent hurry"
@@ -148,7 +148,7 @@ const (
 	sendCommit      Move = "commit"
 	sendOffer       Move = "offer"        // without the bytes
 	sendPost        Move = "post"         // an offer whose bytes are delivered when they are asked for
-	sendHandover    Move = "handover"     // posts in the commons, as a follower hands them to its standby
+	sendHandover    Move = "handover"     // posts in the commons, as a follower hands them to its gateway
 	sendShards      Move = "shards"       // a lying proposer gives the recipient its own, to relay
 	sendRelays      Move = "relays"       // each liar passes its own shards on
 	sendEarlyShards Move = "early shards" // junk, for a far height

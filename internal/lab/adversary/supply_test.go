@@ -60,7 +60,7 @@ func TestLiarsCannotHaveStripesSentToAnHonestRegion(t *testing.T) {
 	expectNoHarm(t, Play(load(t, "testdata/stripes-on-demand.json"), trial))
 }
 
-// It takes a few of the liars' turns to use up what origins have saved.
+// It takes a few of the liars' turns to use up what ingress validators have saved.
 func TestLyingProposersCannotFillARegionWithStripes(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")

@@ -122,7 +122,7 @@ func TestSearch(t *testing.T) {
 		shown[f.Genome.moves()] = true
 		fmt.Printf("\nFinding %d scores %.2f: %s\n", i+1, f.Score, f.Genome)
 		last := games[len(games)-1]
-		if f.Genome.Found = (Origin{last.Validators, last.Seed, last.Heights, last.Quiet, last.Eager}); *saveTo != "" {
+		if f.Genome.Found = (Ingress{last.Validators, last.Seed, last.Heights, last.Quiet, last.Eager}); *saveTo != "" {
 			if err := f.Genome.Save(filepath.Join(*saveTo, fmt.Sprintf("%s-%d-%d.json", *goalName, *seed, i+1))); err != nil {
 				t.Error(err)
 			}

@@ -215,7 +215,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"a restored disk is behind": func(s *story) {
 			s.add(Started{At: s.at(21), Node: "v001", Disk: OldDisk}, s.status(22, "v001", 1, 5), s.commit(23, "v001", s.headers[6]))
 		},
-		"a rebase skips expired blocks": func(s *story) { s.add(s.commit(21, "f000", s.headers[9])) },
+		"a fast-forward skips expired blocks": func(s *story) { s.add(s.commit(21, "f000", s.headers[9])) },
 		"a slow answer is overtaken": func(s *story) {
 			slow := s.status(9, "v000", 1, 5)
 			slow.Began = s.at(5.5)

@@ -58,8 +58,8 @@ func (j *judge) statedRange(n *node, m mark) {
 
 func (j *judge) step(n *node, m mark) {
 	was := n.shown(m.span).height
-	rebased := m.height > was+1 && !j.ledger.live(m.height-1, m.ended)
-	if !j.holds(Contiguity, m.height == was+1 || rebased) {
+	fastForwarded := m.height > was+1 && !j.ledger.live(m.height-1, m.ended)
+	if !j.holds(Contiguity, m.height == was+1 || fastForwarded) {
 		j.breach(Contiguity, "%s committed block %d after block %d, at %s", n.name, m.height, was, m.ended)
 	}
 }

@@ -233,7 +233,7 @@ func (f *fault) restore() {
 func (f *fault) corrupt() {
 	f.replaceDisk(f.anyone(), audit.DamagedDisk, func(m *member) (string, error) {
 		what, err := damage(m.Dir.Data(), f.random)
-		if err == nil && strings.Contains(what, filepath.Base(m.Dir.SigningLog())) { // Its copy would only mend it.
+		if err == nil && strings.Contains(what, filepath.Base(m.Dir.SigningLog())) { // Its copy would only repair it.
 			what, err = what+", and no second copy", os.RemoveAll(m.Dir.Path(home.SigningCopyFile))
 		}
 		return what, err

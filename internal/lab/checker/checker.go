@@ -22,7 +22,7 @@
 //
 // [CheckCrossing], in crossing.go, follows one restored validator across a change of the charter.
 //
-// [CheckPosts] is another search, of a post's life at a follower and its standbys:
+// [CheckPosts] is another search, of a post's life at a follower and its gateways:
 //
 //	posts.go    its steps, and the promises that it checks
 //	pools.go    one event at one pool, by the real code

@@ -21,10 +21,10 @@ var received = map[string][]string{
 	"consensus.tally":      {"ballots", "latest", "reachedBy", "passed", "honestRound"},
 	"consensus.Machine":    {"reports", "nilRounds", "decision"},
 	"consensus.roundState": {"proposal", "verdict", "polka", "waiting", "expired"},
-	"signer.Witnesses":     {"memories", "unsaved"},
+	"signer.Observations":  {"memories", "unsaved"},
 	"signer.local":         {"summarised"},
 	"voter.handshake":      {"nonce", "own"},
-	"voter.fence":          {"told", "lapses"},
+	"voter.fence":          {"told", "lossNotices"},
 }
 
 // byValidator lists those of them that have a place for each validator, and so keep their length.

@@ -177,11 +177,11 @@ func (t *traveller) hear(tip uint64) {
 			if question == nil || peer == t.record.Self() {
 				continue
 			}
-			answer := &wire.Recollection{Nonce: question.Nonce, Sweep: question.Sweep, Tip: t.commits[tip], Proved: &wire.Reach{Height: tip + 1}}
+			answer := &wire.RecoveryResponse{Nonce: question.Nonce, Sweep: question.Sweep, Tip: t.commits[tip], Proved: &wire.Reach{Height: tip + 1}}
 			if forgotten := max(t.first(), n.From); t.recalled && forgotten <= t.signed {
 				answer.Own = []chain.Statement{n.SignStatement(t.old.Keys[0], chain.Position{Height: forgotten, Step: chain.Precommit}, chain.Hash{1})}
 			}
-			must(t.voter.Handshake().Recollect(peer, answer))
+			must(t.voter.Handshake().TakeResponse(peer, answer))
 		}
 		t.run()
 	}

@@ -43,7 +43,7 @@ func (t *turn) cross() {
 func (t *turn) hearAll(own []chain.Statement) {
 	for peer := range validators {
 		if question := t.voter.Handshake().Question(peer); question != nil {
-			_, err := t.voter.Handshake().Recollect(peer, &wire.Recollection{Nonce: question.Nonce, Own: own})
+			_, err := t.voter.Handshake().TakeResponse(peer, &wire.RecoveryResponse{Nonce: question.Nonce, Own: own})
 			t.fail(err)
 		}
 	}
@@ -90,7 +90,7 @@ func (t *turn) shakeHands() {
 		if a.kind != answer || question == nil {
 			continue
 		}
-		reply := &wire.Recollection{Nonce: question.Nonce}
+		reply := &wire.RecoveryResponse{Nonce: question.Nonce}
 		for _, m := range t.batch {
 			switch {
 			case m.kind == recalled && m.to == a.from:
@@ -102,7 +102,7 @@ func (t *turn) shakeHands() {
 				t.offerBlobs(m)
 			}
 		}
-		_, err := t.voter.Handshake().Recollect(int(a.from), reply)
+		_, err := t.voter.Handshake().TakeResponse(int(a.from), reply)
 		t.fail(err)
 		if liar := t.runner.Liar; liar != Nobody && int(a.from) != liar && t.voter.Handshake().Question(int(a.from)) != nil {
 			t.changed, t.done = false, true
@@ -143,7 +143,7 @@ func (s *search) answerOf(peer, asker localID) []message {
 	for _, own := range l.signed.Statements() {
 		t.deliver(s.forge.name(own))
 	}
-	reply := t.voter.Handshake().Answer(int(l.self), &wire.Recall{}, nil)
+	reply := t.voter.Handshake().Answer(int(l.self), &wire.RecoveryRequest{}, nil)
 	parts := []message{{kind: answer, from: t.self}}
 	if t.round() > 0 {
 		parts = append(parts, message{kind: statement, from: t.self, round: t.round(), step: chain.Open})

@@ -374,7 +374,7 @@ func (t *turn) name(sent wire.Message, to int) message {
 	return f.name(wire.Statements(sent)[0])
 }
 
-// resend returns what a Voter sends on a new session, except for lapses. The search delivers none, so no round is skipped in it.
+// resend returns what a Voter sends on a new session, except for loss notices. The search delivers none, so no round is skipped in it.
 func (t *turn) resend(v *voter.Voter, to int) []wire.Message {
-	return slices.DeleteFunc(v.Resend(t, to), func(m wire.Message) bool { _, lapses := m.(*wire.Lapses); return lapses })
+	return slices.DeleteFunc(v.Resend(t, to), func(m wire.Message) bool { _, lossNotices := m.(*wire.LossNotices); return lossNotices })
 }

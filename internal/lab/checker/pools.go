@@ -108,7 +108,7 @@ type poolEvent struct {
 	to             *poolState
 	clock          chain.Time
 	kind           poolEventKind
-	index, standby int // the index is of a request or a message
+	index, gateway int // the index is of a request or a message
 	block          *link
 	knowsOfMore    bool
 }
@@ -116,7 +116,7 @@ type poolEvent struct {
 type outcome struct {
 	to      *poolState
 	answers []pool.Answer
-	handed  [mostStandbys]handed
+	handed  [mostGateways]handed
 	offered handed
 	buried  bool
 }
@@ -124,7 +124,7 @@ type outcome struct {
 type pools struct {
 	PostConfig
 	net      *chaintest.Network
-	standbys []chain.PublicKey
+	gateways []chain.PublicKey
 	copier   copier
 
 	links    map[linkName]*link
@@ -145,15 +145,15 @@ func newPools(c PostConfig) *pools {
 		params.MaxBlobs = len(alphabet)
 		params.FirstRegistry = params.FirstRegistry.With(chain.Registration{Name: namespace, Writers: []chain.PublicKey{params.Validators[0].Key}})
 	})
-	for s := range c.Standbys {
-		p.standbys = append(p.standbys, p.net.Validators[1+s].Key)
+	for s := range c.Gateways {
+		p.gateways = append(p.gateways, p.net.Validators[1+s].Key)
 	}
 	return p
 }
 
 func (p *pools) first() life {
 	first := life{clock: p.net.Time, tip: &link{anchor: p.net.Anchor()}}
-	for n := range 1 + p.Standbys {
+	for n := range 1 + p.Gateways {
 		first.nodes[n] = p.empty(n, first.tip)
 	}
 	if p.Crowded {
@@ -246,9 +246,9 @@ func (p *pools) run(e poolEvent) *outcome {
 		next.pool.Renew(w)
 	case isRefused:
 		m := p.messages[e.index]
-		next.pool.Refused(w, order.ID(m.signed.Author(), pool.Refs(namespace, blobsOf(m.blobs))), p.standbys[e.standby], p.standbys)
+		next.pool.Refused(w, order.ID(m.signed.Author(), pool.Refs(namespace, blobsOf(m.blobs))), p.gateways[e.gateway], p.gateways)
 	case disconnects:
-		next.pool.Disconnected(p.standbys[e.standby])
+		next.pool.Disconnected(p.gateways[e.gateway])
 	case doubts:
 		o.buried = next.pool.Buried()
 	case adopts:
@@ -260,9 +260,9 @@ func (p *pools) run(e poolEvent) *outcome {
 		}
 	}
 	if next.node == 0 {
-		handovers, _ := next.pool.HandOver(w, p.standbys, 1, 0)
+		handovers, _ := next.pool.HandOver(w, p.gateways, 1, 0)
 		for _, h := range handovers {
-			o.handed[slices.Index(p.standbys, h.To)] += p.name(h.Message)
+			o.handed[slices.Index(p.gateways, h.To)] += p.name(h.Message)
 		}
 	}
 	o.answers = next.pool.Answers()

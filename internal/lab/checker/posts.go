@@ -11,7 +11,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
 
-// This file is a second search, of a post's life. It runs the real pools of a follower and its standbys, and checks:
+// This file is a second search, of a post's life. It runs the real pools of a follower and its gateways, and checks:
 //
 //   - one slot: a blob takes another only for a request that came after the last one's retry window;
 //   - final refusals: nothing leaves the follower that only finally refused requests have asked for;
@@ -20,7 +20,7 @@ import (
 //     timely network answers those that wait within a few blocks, and then empties all pools.
 
 const (
-	mostRequests, mostStandbys = 3, 2
+	mostRequests, mostGateways = 3, 2
 	// timelyBlocks is how many blocks a timely network may need. That is far less than a signature lasts, so signing again hides nothing.
 	timelyBlocks = 10
 )
@@ -32,8 +32,8 @@ type PostConfig struct {
 	// Waits pass in this order, at any times. No other time passes before the network turns timely.
 	Waits    []time.Duration
 	Blocks   int // that liars make before then
-	Standbys int
-	// Faults is how often a session may be lost, a standby restart or refuse a post, or a client give up.
+	Gateways int
+	// Faults is how often a session may be lost, a gateway restart or refuse a post, or a client give up.
 	Faults int
 	// Stalls is how often the follower may take its chain for stalled, and send its clients away.
 	Stalls int
@@ -52,14 +52,14 @@ type Request struct {
 type life struct {
 	clock    chain.Time
 	tip      *link
-	nodes    [1 + mostStandbys]*poolState // the follower is first
-	inFlight [mostStandbys]handed         // oldest first
+	nodes    [1 + mostGateways]*poolState // the follower is first
+	inFlight [mostGateways]handed         // oldest first
 	left     handed                       // all that the follower has ever sent, sorted; the liars know it
 	clients  [mostRequests]client
 
 	posted, waited, faults, stalls int8
-	// excused means that a standby was handed a post while it lacked blocks. It may have ignored
-	// the post then, and only in that case may the follower have to replace an honest standby.
+	// excused means that a gateway was handed a post while it lacked blocks. It may have ignored
+	// the post then, and only in that case may the follower have to replace an honest gateway.
 	excused bool
 }
 
@@ -139,11 +139,11 @@ func (p *pools) steps(at life) (steps []func(*walk)) {
 	for i, c := range at.clients {
 		add(mayFail && c.waits, func(w *walk) { w.faults++; w.giveUp(i) })
 	}
-	for n, node := range at.nodes[:1+p.Standbys] {
+	for n, node := range at.nodes[:1+p.Gateways] {
 		add(node.tip != at.tip, func(w *walk) { w.takeBlock(n, false) })
 		add(node.tip.height+1 < at.tip.height, func(w *walk) { w.takeBlock(n, true) })
 	}
-	for s, inFlight := range at.inFlight[:p.Standbys] {
+	for s, inFlight := range at.inFlight[:p.Gateways] {
 		add(inFlight != "", func(w *walk) { w.deliver(s) })
 		add(mayFail && inFlight != "", func(w *walk) { w.faults++; w.refuse(s) })
 		add(mayFail, func(w *walk) { w.faults++; w.disconnect(s, false) })
@@ -256,19 +256,19 @@ func (w *walk) deliver(s int) {
 func (w *walk) refuse(s int) {
 	m := w.inFlight[s].take()
 	w.tell("node", 1+s, "refuses", w.messages[m])
-	w.apply(0, poolEvent{kind: isRefused, index: m, standby: s})
+	w.apply(0, poolEvent{kind: isRefused, index: m, gateway: s})
 }
 
-// disconnect starts a new session with a standby, which may have lost its pool, or be another validator.
+// disconnect starts a new session with a gateway, which may have lost its pool, or be another validator.
 func (w *walk) disconnect(s int, empty bool) {
 	w.tell("node", 1+s, "has a new session, and an empty pool:", empty)
 	if w.inFlight[s] = ""; empty {
 		w.nodes[1+s] = w.empty(1+s, w.nodes[1+s].tip)
 	}
-	w.apply(0, poolEvent{kind: disconnects, standby: s})
+	w.apply(0, poolEvent{kind: disconnects, gateway: s})
 }
 
-// apply gives an event to a node, and checks what the follower then tells its clients and its standbys.
+// apply gives an event to a node, and checks what the follower then tells its clients and its gateways.
 func (w *walk) apply(n int, e poolEvent) *outcome {
 	e.to, e.clock = w.nodes[n], w.clock
 	o := w.run(e)
@@ -282,7 +282,7 @@ func (w *walk) apply(n int, e poolEvent) *outcome {
 			w.inFlight[s], w.left = w.inFlight[s]+handed(m), w.left.with(m)
 		}
 	}
-	if len(o.answers) > 0 || o.handed != [mostStandbys]handed{} {
+	if len(o.answers) > 0 || o.handed != [mostGateways]handed{} {
 		w.checkRefusals()
 	}
 	return o
@@ -345,16 +345,16 @@ func (w *walk) turnTimely() {
 	w.wait(2 * w.net.PostLifetime())
 	w.commit("")
 	w.settle()
-	for n, node := range w.nodes[:1+w.Standbys] {
+	for n, node := range w.nodes[:1+w.Gateways] {
 		if node.pool.Blobs() > 0 {
 			w.breaks("no post kept for ever", "node %d still has one when all signatures have ended", n)
 		}
 	}
 }
 
-// settle has every node take all blocks, and the standbys all posts. A follower that doubts its standbys gets new ones.
+// settle has every node take all blocks, and the gateways all posts. A follower that doubts its gateways gets new ones.
 func (w *walk) settle() {
-	for n := w.Standbys; n >= 0; n-- {
+	for n := w.Gateways; n >= 0; n-- {
 		for w.nodes[n].tip != w.tip {
 			w.takeBlock(n, w.nodes[n].tip != w.tip.parent)
 		}
@@ -362,16 +362,16 @@ func (w *walk) settle() {
 	if w.excused && w.apply(0, poolEvent{kind: doubts}).buried {
 		w.disconnect(0, true)
 	}
-	for s := range w.Standbys {
+	for s := range w.Gateways {
 		for w.inFlight[s] != "" {
 			w.deliver(s)
 		}
 	}
 }
 
-// honestBlock returns the blobs of the standbys' foremost posts, each post whole.
+// honestBlock returns the blobs of the gateways' foremost posts, each post whole.
 func (w *walk) honestBlock() (blobs string) {
-	for s := range w.Standbys {
+	for s := range w.Gateways {
 		for _, m := range w.apply(1+s, poolEvent{kind: offers}).offered {
 			offer := w.messages[m]
 			if strings.ContainsFunc(offer.blobs, func(letter rune) bool { return !w.allows(w.life, offer.signed, letter) }) {

@@ -23,22 +23,22 @@ func waits(all ...time.Duration) []time.Duration { return all }
 
 func postSearches() map[string]PostConfig {
 	searches := map[string]PostConfig{
-		"faults":  {Requests: own("ab"), Waits: waits(timing.BackupAfter), Blocks: 1, Standbys: 2, Faults: 2},
-		"crowded": {Requests: own("ab", "a", "c"), Blocks: 1, Standbys: 1, Faults: 1, Crowded: true},
+		"faults":  {Requests: own("ab"), Waits: waits(timing.BackupAfter), Blocks: 1, Gateways: 2, Faults: 2},
+		"crowded": {Requests: own("ab", "a", "c"), Blocks: 1, Gateways: 1, Faults: 1, Crowded: true},
 	}
 	if *size == "quick" {
 		return searches
 	}
 	maps.Copy(searches, map[string]PostConfig{
-		"overlap":      {Requests: own("ab", "bc"), Waits: waits(pastSignature), Blocks: 2, Standbys: 1, Faults: 1},
-		"retry":        {Requests: own("ab", "ab"), Waits: waits(57*second, 4*second), Blocks: 2, Standbys: 1},
-		"ending":       {Requests: own("ab"), Waits: waits(59*second, pastWindow), Blocks: 3, Standbys: 1},
-		"window":       {Requests: own("ab", "ab"), Waits: waits(pastWindow), Blocks: 3, Standbys: 1},
-		"window-edge":  {Requests: own("a", "a"), Waits: waits(nearWindow, second), Blocks: 3, Standbys: 1, Faults: 1},
-		"signed":       {Requests: []Request{{"ab", true}, {"ab", false}, {"ab", true}}, Waits: waits(pastSignature), Blocks: 2, Standbys: 1},
-		"signed-later": {Requests: []Request{{"ab", false}, {"ab", true}}, Waits: waits(second, pastWindow), Blocks: 2, Standbys: 1},
-		"stall":        {Requests: own("ab", "ab"), Waits: waits(pastSignature, 4*second), Blocks: 2, Standbys: 1, Stalls: 1},
-		"stall-signed": {Requests: []Request{{"a", true}, {"a", false}}, Waits: waits(pastWindow), Blocks: 2, Standbys: 1, Stalls: 2},
+		"overlap":      {Requests: own("ab", "bc"), Waits: waits(pastSignature), Blocks: 2, Gateways: 1, Faults: 1},
+		"retry":        {Requests: own("ab", "ab"), Waits: waits(57*second, 4*second), Blocks: 2, Gateways: 1},
+		"ending":       {Requests: own("ab"), Waits: waits(59*second, pastWindow), Blocks: 3, Gateways: 1},
+		"window":       {Requests: own("ab", "ab"), Waits: waits(pastWindow), Blocks: 3, Gateways: 1},
+		"window-edge":  {Requests: own("a", "a"), Waits: waits(nearWindow, second), Blocks: 3, Gateways: 1, Faults: 1},
+		"signed":       {Requests: []Request{{"ab", true}, {"ab", false}, {"ab", true}}, Waits: waits(pastSignature), Blocks: 2, Gateways: 1},
+		"signed-later": {Requests: []Request{{"ab", false}, {"ab", true}}, Waits: waits(second, pastWindow), Blocks: 2, Gateways: 1},
+		"stall":        {Requests: own("ab", "ab"), Waits: waits(pastSignature, 4*second), Blocks: 2, Gateways: 1, Stalls: 1},
+		"stall-signed": {Requests: []Request{{"a", true}, {"a", false}}, Waits: waits(pastWindow), Blocks: 2, Gateways: 1, Stalls: 2},
 	})
 	if *size == "long" {
 		for name, c := range searches {

@@ -74,7 +74,7 @@ func (s *search) vouchings(at state, self int8) []*move {
 // vouchOf returns a peer's real answer to a start that is not proved.
 func (s *search) vouchOf(peer localID, asker int8) []message {
 	t := s.begin(peer)
-	reply := t.voter.Handshake().Answer(int(asker), &wire.Recall{Start: 1}, nil)
+	reply := t.voter.Handshake().Answer(int(asker), &wire.RecoveryRequest{Start: 1}, nil)
 	parts := []message{{kind: answer, from: t.self}}
 	if reply.Proved != nil {
 		parts = append(parts, message{kind: vouch, from: t.self, round: int8(reply.Proved.Round)})

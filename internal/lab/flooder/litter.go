@@ -36,7 +36,7 @@ func (f *flood) litter(s replica.Status, proposers []chain.PublicKey) {
 	f.sent.Shards += f.send(junk, len(junk.Data), 0, proposer, anybody)
 
 	// Every validator can answer a request for a named blob. One for stripes makes it send them to this flooder's whole region.
-	want := &wire.Want{Commitment: f.awaited(), Form: wire.Form(f.random.IntN(int(wire.Coded) + 1)), Origin: f.random.IntN(len(f.home.Genesis.Validators))}
+	want := &wire.Want{Commitment: f.awaited(), Form: wire.Form(f.random.IntN(int(wire.Coded) + 1)), Ingress: f.random.IntN(len(f.home.Genesis.Validators))}
 	if n := len(f.named); n > 0 && want.Form != wire.Relayed {
 		want.Commitment = f.named[n-1-f.random.IntN(min(n, f.home.Genesis.MaxBlobs))]
 	}

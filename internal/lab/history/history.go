@@ -139,10 +139,10 @@ func writeRecord(h *home.Home, precommits []chain.Verified) (err error) {
 	}
 	for _, verified := range precommits {
 		if vote := verified.Statement(); vote.Signer != s.Self() {
-			s.Witnesses.Add(verified)
+			s.Observations.Add(verified)
 		} else if _, err := s.Vote(vote.Position, vote.Digest); err != nil {
 			return err
 		}
 	}
-	return errors.Join(s.SaveWitnessed(), log.Prove())
+	return errors.Join(s.SaveObserved(), log.Prove())
 }

@@ -403,9 +403,9 @@ func (w *world) learn(m wire.Message) {
 		}
 	case *wire.SyncRequest:
 		keep(&w.ids, m.ID)
-	case *wire.Inquiry:
+	case *wire.ReadIndexRequest:
 		keep(&w.digests, m.Digest)
-	case *wire.Recall:
+	case *wire.RecoveryRequest:
 		keep(&w.ids, m.Nonce)
 	}
 }
@@ -806,8 +806,8 @@ func (w *world) junk(code shard.Code, size int) (root chain.Hash, fragments []wi
 var kinds = []func() wire.Message{
 	fresh[wire.Open], fresh[wire.Part], fresh[wire.Seal], fresh[wire.Votes], fresh[wire.Quorum], fresh[wire.Progress], fresh[wire.Post], fresh[wire.Refusal],
 	fresh[wire.Offer], fresh[wire.Shard], fresh[wire.Want], fresh[wire.WantRow], fresh[wire.Row], fresh[wire.Spare], fresh[wire.Blob], fresh[wire.Piece], fresh[wire.Stripe], fresh[wire.Heartbeat], fresh[wire.Follow],
-	fresh[wire.FollowReply], fresh[wire.Recall], fresh[wire.Recollection], fresh[wire.SyncRequest], fresh[wire.SyncReply],
-	fresh[wire.Inquiry], fresh[wire.Testimony], fresh[wire.Floods], fresh[wire.FloodQuery], fresh[wire.FloodProof], fresh[wire.Lapses], fresh[wire.Resume],
+	fresh[wire.FollowReply], fresh[wire.RecoveryRequest], fresh[wire.RecoveryResponse], fresh[wire.SyncRequest], fresh[wire.SyncReply],
+	fresh[wire.ReadIndexRequest], fresh[wire.Testimony], fresh[wire.Floods], fresh[wire.FloodQuery], fresh[wire.FloodProof], fresh[wire.LossNotices], fresh[wire.Resume],
 	fresh[wire.Hurry],
 }
 

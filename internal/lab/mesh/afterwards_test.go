@@ -76,7 +76,7 @@ func TestALateAnswerFromANewStoreLiftsNoFence(t *testing.T) {
 
 		var held []func() // All but the answers is slow on the way to v.
 		w.tap = func(from, to int, m wire.Message) wire.Message {
-			if _, answer := m.(*wire.Recollection); to != v || answer {
+			if _, answer := m.(*wire.RecoveryResponse); to != v || answer {
 				return m
 			}
 			if from != late && carries(m, func(s chain.Statement) bool { return s.Height == 4 && s.Round <= 1 && s.Signer != v }) {
@@ -125,9 +125,9 @@ func TestAPowerCutInARecoveryLosesNoLock(t *testing.T) {
 		w.restore(v, vfs.NewCrashableMem())
 		w.tap = func(from, to int, m wire.Message) wire.Message {
 			switch m := m.(type) {
-			case *wire.Recollection:
+			case *wire.RecoveryResponse:
 				if to == liar {
-					return &wire.Recollection{Nonce: m.Nonce}
+					return &wire.RecoveryResponse{Nonce: m.Nonce}
 				}
 			case *wire.Quorum:
 				if to != v && m.Proof.Header.Height == 4 && m.Proof.Certificate.Digest == first {

@@ -11,7 +11,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// One honest validator starts one block behind, so it lapses at heights 3 and 4. The liar steps at the two heights in turn.
+// One honest validator starts one block behind, so it gives notice at heights 3 and 4. The liar steps at the two heights in turn.
 func TestALiarThatAlternatesHeightsLeavesASlowHeightItsTime(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
@@ -35,9 +35,9 @@ func TestALiarThatAlternatesHeightsLeavesASlowHeightItsTime(t *testing.T) {
 				}
 				skipped, skippedAt := 0, w.now
 				w.tap = func(from, to int, m wire.Message) wire.Message {
-					if l, ok := m.(*wire.Lapses); ok {
-						for _, lapse := range l.Lapses {
-							widest[lapse.Height] = max(widest[lapse.Height], lapse.Spans)
+					if l, ok := m.(*wire.LossNotices); ok {
+						for _, lossNotice := range l.LossNotices {
+							widest[lossNotice.Height] = max(widest[lossNotice.Height], lossNotice.Spans)
 						}
 					}
 					for _, s := range wire.Statements(m) {
@@ -56,7 +56,7 @@ func TestALiarThatAlternatesHeightsLeavesASlowHeightItsTime(t *testing.T) {
 					for _, h := range heights {
 						if (w.now.Sub(since[h])+lead/2+5*time.Millisecond)%timing.Span == 0 && widest[h] > 0 {
 							for to := 1; to < 4; to++ {
-								w.lapse(0, h, widest[h], to)
+								w.lossNotice(0, h, widest[h], to)
 							}
 						}
 					}

@@ -152,8 +152,8 @@ func TestACertificateOfTheAbandonedBranchDoesNotHaltTheChosenOne(t *testing.T) {
 	w.recoverUntil(6, 0, 1, 2, 3)
 	w.stop(3)
 	w.tap = func(from, to int, m wire.Message) wire.Message {
-		if question, ok := m.(*wire.Recall); ok && to == 3 {
-			w.send(3, &wire.Recollection{Nonce: question.Nonce, Tip: &abandoned.Proof}, from)
+		if question, ok := m.(*wire.RecoveryRequest); ok && to == 3 {
+			w.send(3, &wire.RecoveryResponse{Nonce: question.Nonce, Tip: &abandoned.Proof}, from)
 		}
 		return m
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 )
 
-// In these tests V and A are put back together. A lapses at a low height, comes to V's while it is still listening,
-// and sends a statement of its earlier run. It then stalls before it lapses there. In the control that statement is lost.
+// In these tests V and A are put back together. A gives notice at a low height, comes to V's while it is still listening,
+// and sends a statement of its earlier run. It then stalls before it gives notice there. In the control that statement is lost.
 
 // toRoundOne lets V prevote in round 1 of height 6, which the survivor never enters. Of that round it sees only A's open, if it is to see any.
 func (w *mesh) toRoundOne(survivorSeesOpen bool, inRoundZero func(a, v int)) (a, v, survivor int, pastOfV *vfs.MemFS) {

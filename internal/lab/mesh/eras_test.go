@@ -46,14 +46,14 @@ func TestReplayedStatementsOfTheAbandonedBranchStallAndAccuseNobody(t *testing.T
 	}
 }
 
-// Two validators started at each height of the abandoned branch. A liar shows their lapses when the chain comes there again.
-func TestReplayedLapsesOfTheAbandonedBranchHaveNobodySkip(t *testing.T) {
+// Two validators started at each height of the abandoned branch. A liar shows their loss notices when the chain comes there again.
+func TestReplayedLossNoticesOfTheAbandonedBranchHaveNobodySkip(t *testing.T) {
 	w, _ := givenUp(t)
 	w.nameTheLastBlockOf(0)
 	w.start(0, 1, 2)
 	w.connect(0, 1, 2, 3)
 	for tip := w.tip(0); tip < 12; tip = w.tip(0) {
-		w.send(3, &wire.Lapses{Lapses: []wire.Lapse{w.signLapse(0, tip+1, 1), w.signLapse(1, tip+1, 1)}}, 0, 1, 2)
+		w.send(3, &wire.LossNotices{LossNotices: []wire.LossNotice{w.signLossNotice(0, tip+1, 1), w.signLossNotice(1, tip+1, 1)}}, 0, 1, 2)
 		w.await("the next block", func() bool { return w.tip(0) > tip })
 	}
 	if w.hasSkipped(0, 12, 1, chain.Pass) || len(w.machines[0].banned) > 0 {

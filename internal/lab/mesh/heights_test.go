@@ -61,7 +61,7 @@ func (w *mesh) restoreBelowAnother(lead time.Duration, restore func(int, *vfs.Me
 	w.machines[v].lead = lead
 	restore(v, newer)
 	w.tap = func(_, to int, m wire.Message) wire.Message {
-		if _, asks := m.(*wire.Recall); to == a && !asks {
+		if _, asks := m.(*wire.RecoveryRequest); to == a && !asks {
 			return nil
 		}
 		return m
@@ -69,7 +69,7 @@ func (w *mesh) restoreBelowAnother(lead time.Duration, restore func(int, *vfs.Me
 	w.connect(a, v, behind)
 	w.await("it votes", func() bool { return w.machines[v].Status().Voting })
 	w.tap = func(_, to int, m wire.Message) wire.Message {
-		if _, answer := m.(*wire.Recollection); to == v && (answer || carries(m, func(s chain.Statement) bool { return s.Signer == v })) {
+		if _, answer := m.(*wire.RecoveryResponse); to == v && (answer || carries(m, func(s chain.Statement) bool { return s.Signer == v })) {
 			return nil
 		}
 		return m
@@ -126,9 +126,9 @@ func TestAnAnswerDoesNotCountOnceItsSenderHasCaughtUpBeyondTheHeight(t *testing.
 	w.expectNoSecondSignature()
 }
 
-// Liars can make a third with any honest lapse, so a start must not bring many. By a clock that is ahead every block
+// Liars can make a third with any honest loss notice, so a start must not bring many. By a clock that is ahead every block
 // is from before the start, and a validator that learns of blocks only from their commits never prevotes.
-func TestAStartIsFollowedByFewLapses(t *testing.T) {
+func TestAStartIsFollowedByFewLossNotices(t *testing.T) {
 	for name, c := range map[string]struct {
 		lead  time.Duration
 		isFar bool
@@ -138,9 +138,9 @@ func TestAStartIsFollowedByFewLapses(t *testing.T) {
 			w := running(t)
 			var highest uint64
 			w.tap = func(_, to int, m wire.Message) wire.Message {
-				if l, ok := m.(*wire.Lapses); ok {
-					for _, lapse := range l.Lapses {
-						highest = max(highest, lapse.Height)
+				if l, ok := m.(*wire.LossNotices); ok {
+					for _, lossNotice := range l.LossNotices {
+						highest = max(highest, lossNotice.Height)
 					}
 				}
 				if c.isFar && to == 0 && len(wire.Statements(m)) > 0 {
@@ -152,7 +152,7 @@ func TestAStartIsFollowedByFewLapses(t *testing.T) {
 			w.restore(0, w.backup(0))
 			w.connect(0, 1, 2, 3)
 			if w.expectBlock(0, 15); highest > c.last {
-				t.Errorf("it lapsed up to height %d", highest)
+				t.Errorf("it gave notice up to height %d", highest)
 			}
 		})
 	}

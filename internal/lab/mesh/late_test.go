@@ -52,7 +52,7 @@ func TestALateAnswerFromFurtherOnLiftsNoFence(t *testing.T) {
 
 		var held []func() // All but the answers is slow on the way to v.
 		w.tap = func(from, to int, m wire.Message) wire.Message {
-			if _, answer := m.(*wire.Recollection); to != v || answer {
+			if _, answer := m.(*wire.RecoveryResponse); to != v || answer {
 				return m
 			}
 			if from != late && carries(m, func(s chain.Statement) bool { return s.Height == 4 && s.Round <= 1 && s.Signer != v }) {
@@ -124,10 +124,10 @@ func TestAForgottenLockIsNoticedInALaterRound(t *testing.T) {
 		w.restore(liar, liarsPast)
 		shown := false
 		w.tap = func(from, to int, m wire.Message) wire.Message {
-			if _, lapses := m.(*wire.Lapses); lapses && (from == liar || to == liar) {
+			if _, lossNotices := m.(*wire.LossNotices); lossNotices && (from == liar || to == liar) {
 				return nil // The liar does not admit its start, so no rounds are skipped.
 			}
-			answer, ok := m.(*wire.Recollection)
+			answer, ok := m.(*wire.RecoveryResponse)
 			if ok && from == a {
 				shown = slices.ContainsFunc(answer.Own, func(s chain.Statement) bool { return s.Step == chain.Precommit && s.Digest == first })
 			} else if from == a || to == liar && carries(m, func(s chain.Statement) bool { return s.Signer == liar }) {
@@ -165,10 +165,10 @@ func TestARecoveryThatIsShownThePolkaHelpsNoLiarToFork(t *testing.T) {
 		shown := false
 		w.tap = func(from, to int, m wire.Message) wire.Message {
 			switch m := m.(type) {
-			case *wire.Recollection:
+			case *wire.RecoveryResponse:
 				shown = shown || from == a && to == v && m.Polka != nil
 				if to == liar {
-					return &wire.Recollection{Nonce: m.Nonce}
+					return &wire.RecoveryResponse{Nonce: m.Nonce}
 				}
 			case *wire.Quorum:
 				if to != v && m.Proof.Header.Height == 4 && m.Proof.Certificate.Digest == first {
@@ -222,8 +222,8 @@ func TestAWipedValidatorRejoinsBesideALiarThatIsUnsure(t *testing.T) {
 		const wiped, liar = 2, 3
 		w := running(t)
 		w.tap = func(from, _ int, m wire.Message) wire.Message {
-			if answer, ok := m.(*wire.Recollection); ok && from == liar && !control {
-				return &wire.Recollection{Nonce: answer.Nonce, Unsure: true}
+			if answer, ok := m.(*wire.RecoveryResponse); ok && from == liar && !control {
+				return &wire.RecoveryResponse{Nonce: answer.Nonce, Unsure: true}
 			}
 			return m
 		}

@@ -54,10 +54,10 @@ func TestAnOldDiskIsNoticedInThePolkaOfAnAnswer(t *testing.T) {
 	w.signed[[2]any{restored, polka.Position}] = w.sign(restored, 1, 0, chain.Prevote, h.Hash())
 
 	w.tap = func(_, to int, m wire.Message) wire.Message {
-		if question, ok := m.(*wire.Recall); ok && to == locked {
-			w.send(to, &wire.Recollection{Nonce: question.Nonce, Polka: &chain.Proof{Header: h, Certificate: polka}}, restored)
+		if question, ok := m.(*wire.RecoveryRequest); ok && to == locked {
+			w.send(to, &wire.RecoveryResponse{Nonce: question.Nonce, Polka: &chain.Proof{Header: h, Certificate: polka}}, restored)
 		} else if ok {
-			w.send(to, &wire.Recollection{Nonce: question.Nonce}, restored)
+			w.send(to, &wire.RecoveryResponse{Nonce: question.Nonce}, restored)
 		} else if want, ok := m.(*wire.Want); ok && to == locked && want.Form == wire.Whole {
 			w.after(2*time.Second, func() { w.send(to, &wire.Blob{Blob: chaintest.Blob([]byte("blob"))}, restored) })
 		}
@@ -115,8 +115,8 @@ func TestAnOldDiskSignsNothingAgainInALaterRound(t *testing.T) {
 		t.Fatal("the scenario did not get as far as its seal")
 	}
 	w.tap = func(from, _ int, m wire.Message) wire.Message {
-		if answer, ok := m.(*wire.Recollection); ok {
-			return &wire.Recollection{Nonce: answer.Nonce, Tip: answer.Tip, Reach: answer.Reach, Proved: answer.Proved}
+		if answer, ok := m.(*wire.RecoveryResponse); ok {
+			return &wire.RecoveryResponse{Nonce: answer.Nonce, Tip: answer.Tip, Reach: answer.Reach, Proved: answer.Proved}
 		}
 		if from != restored && slices.ContainsFunc(wire.Statements(m), func(s chain.Statement) bool { return s.Signer == restored }) {
 			return nil // A repair would show it a vote of its own.
@@ -154,10 +154,10 @@ func TestALiarCannotFenceOffRoundsThatNeverBegan(t *testing.T) {
 	w := running(t)
 	w.stop(liar)
 	w.tap = func(from, to int, m wire.Message) wire.Message {
-		if question, ok := m.(*wire.Recall); ok && to == liar {
-			w.send(liar, &wire.Recollection{Nonce: question.Nonce, Reach: []wire.Reach{{Height: 4, Round: chain.MaxRound}, {Height: 5, Round: 1000}}}, from)
+		if question, ok := m.(*wire.RecoveryRequest); ok && to == liar {
+			w.send(liar, &wire.RecoveryResponse{Nonce: question.Nonce, Reach: []wire.Reach{{Height: 4, Round: chain.MaxRound}, {Height: 5, Round: 1000}}}, from)
 		}
-		if _, ok := m.(*wire.Recollection); ok && from == slow && !w.machines[restarted].Status().Voting {
+		if _, ok := m.(*wire.RecoveryResponse); ok && from == slow && !w.machines[restarted].Status().Voting {
 			return nil
 		}
 		return m

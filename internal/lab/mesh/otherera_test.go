@@ -54,7 +54,7 @@ func TestTheAnswerOfAValidatorOfAnotherEraDoesNotCount(t *testing.T) {
 }
 
 // A is overlooked when blocks are given up, and answers from the abandoned branch. It is given the order later, and the
-// quorum needs it. If it has run on for a while since its start, it shows no lapse. In the control it has the order in time.
+// quorum needs it. If it has run on for a while since its start, it shows no loss notice. In the control it has the order in time.
 func TestTheChainGoesOnOnceAnOverlookedValidatorHasTheOrder(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")

@@ -12,7 +12,7 @@ import (
 
 // V and A are put back together, and A answers while it rebuilds its index. X has opened round 1 and
 // seen no more of it, and Y has seen nothing of that height. In the control A keeps its index.
-func TestAnAnswerDuringARebuildComesWithALapse(t *testing.T) {
+func TestAnAnswerDuringARebuildComesWithALossNotice(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
 		order := proposers.New(w.Charter).Order(6)

@@ -97,8 +97,8 @@ func TestARecalledVoteOfTheAbandonedBranchHaltsNothing(t *testing.T) {
 		w.recoverUntil(10, 0, 1, 2, 3)
 		w.stop(3)
 		w.tap = func(from, to int, m wire.Message) wire.Message {
-			if question, ok := m.(*wire.Recall); ok && to == 3 && from == 0 {
-				answer := &wire.Recollection{Nonce: question.Nonce}
+			if question, ok := m.(*wire.RecoveryRequest); ok && to == 3 && from == 0 {
+				answer := &wire.RecoveryResponse{Nonce: question.Nonce}
 				if !control {
 					answer.Own = []chain.Statement{old[w.tip(0)+2]}
 				}
@@ -128,9 +128,9 @@ func TestARecoveryOrderedBeforeCatchingUpTakesThePolka(t *testing.T) {
 		w.restore(v, vfs.NewCrashableMem())
 		w.tap = func(from, to int, m wire.Message) wire.Message {
 			switch m := m.(type) {
-			case *wire.Recollection:
+			case *wire.RecoveryResponse:
 				if to == liar {
-					return &wire.Recollection{Nonce: m.Nonce}
+					return &wire.RecoveryResponse{Nonce: m.Nonce}
 				}
 			case *wire.Quorum:
 				if m.Proof.Header.Height == 4 && m.Proof.Certificate.Digest == first { // Only answers carry the polka.

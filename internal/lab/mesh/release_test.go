@@ -64,10 +64,10 @@ func recoverBesideLiarsThatHoldUpAPull(t *testing.T, losesPieces bool) {
 			// The holder that was heard last is asked next, so the liars speak up just before this request times out.
 			w.after(timing.Transfer(w.Charter)-6*time.Millisecond, func() { all(func(int) wire.Message { return &wire.Heartbeat{} }, from) })
 		}
-		switch question, _ := m.(*wire.Recall); {
+		switch question, _ := m.(*wire.RecoveryRequest); {
 		case !slices.Contains(liars, to):
 		case question != nil:
-			w.after(20*time.Millisecond, func() { w.send(to, &wire.Recollection{Nonce: question.Nonce}, from) })
+			w.after(20*time.Millisecond, func() { w.send(to, &wire.RecoveryResponse{Nonce: question.Nonce}, from) })
 		case want != nil && want.Pieces != nil: // A false piece, a little later than the true ones.
 			root, fragments := shard.ForRepair(w.Charter).SplitRow(chaintest.Row("demo", chaintest.Blob(bytes.Repeat([]byte{1}, 1000)))) // It fits a root of their own.
 			piece := &wire.Piece{Commitment: want.Row.Hash(), Form: wire.Coded, Root: root, Fragment: fragments[to]}

@@ -177,14 +177,14 @@ func TestValidatorsThatAreRestoredJustAfterASkipSignNothingAgain(t *testing.T) {
 	})
 }
 
-// One honest lapse is far too wide, and the liar steps towards it until nothing is left to skip.
+// One honest loss notice is far too wide, and the liar steps towards it until nothing is left to skip.
 func TestValidatorsThatAreRestoredAfterALiarHasUsedUpTheSpansSignNothingAgain(t *testing.T) {
 	const wide, liar = 0, 3
 	eachLoss(t, func(w *mesh, restore func(int, *vfs.MemFS)) {
 		w.tap = dropSeals
-		w.lapse(wide, 4, 400, 1)
+		w.lossNotice(wide, 4, 400, 1)
 		for spans := 1; spans <= 8; spans++ {
-			w.lapse(liar, 4, spans, 1)
+			w.lossNotice(liar, 4, spans, 1)
 			w.run(100 * time.Millisecond)
 		}
 		w.restoreThreeAfterFailedRounds(restore)

@@ -11,7 +11,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 )
 
-// A has lapsed at height 5. It sends the restored V that lapse and a vote of height 6, and loses its disk before it
+// A has given notice at height 5. It sends the restored V that loss notice and a vote of height 6, and loses its disk before it
 // has answered. Its next run answers from height 1. In the control the earlier run does not reach V.
 func TestAVoteInAnEarlierSessionDoesNotMakeAnAnswerCount(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {

@@ -22,11 +22,11 @@ func (w *mesh) blackout(lasts time.Duration, back ...int) {
 	w.connect(back...)
 }
 
-// showAnOldThird shows some validators the lapses of two that lost their records just after block 3. Each adds its own, by its clock.
+// showAnOldThird shows some validators the loss notices of two that lost their records just after block 3. Each adds its own, by its clock.
 func (w *mesh) showAnOldThird(to ...int) {
-	var third wire.Lapses
+	var third wire.LossNotices
 	for id := range 2 {
-		third.Lapses = append(third.Lapses, w.signLapse(id, 4, 1))
+		third.LossNotices = append(third.LossNotices, w.signLossNotice(id, 4, 1))
 	}
 	for i, id := range to {
 		w.send(to[(i+1)%len(to)], &third, id)
@@ -69,12 +69,12 @@ func TestABlackoutAfterASkipStrandsNobodyInALateRound(t *testing.T) {
 	w.expectBlock(d, 7)
 }
 
-// One alone has got a third of lapses, and has passed. The power fails before it tells anybody, and the clocks come back an hour earlier.
+// One alone has got a third of loss notices, and has passed. The power fails before it tells anybody, and the clocks come back an hour earlier.
 func TestAValidatorThatHasSkippedShowsWhyAfterAStart(t *testing.T) {
 	const a, b, c, d = 0, 1, 2, 3
 	w := running(t)
 	w.tap = func(_, to int, m wire.Message) wire.Message {
-		if _, lapses := m.(*wire.Lapses); to != a && lapses || len(wire.Statements(m)) > 0 {
+		if _, lossNotices := m.(*wire.LossNotices); to != a && lossNotices || len(wire.Statements(m)) > 0 {
 			return nil
 		}
 		return m
@@ -111,7 +111,7 @@ func TestDisksThatAreLostAtTheSecondHeightAfterASkipSignNothingAgain(t *testing.
 			w.must(err)
 			w.start(down)
 			w.tap = func(from, to int, m wire.Message) wire.Message {
-				if _, lapses := m.(*wire.Lapses); lapses || carries(m, func(s chain.Statement) bool { return s.Height == 5 }) {
+				if _, lossNotices := m.(*wire.LossNotices); lossNotices || carries(m, func(s chain.Statement) bool { return s.Height == 5 }) {
 					return nil
 				}
 				return m
@@ -129,7 +129,7 @@ func TestDisksThatAreLostAtTheSecondHeightAfterASkipSignNothingAgain(t *testing.
 	}
 }
 
-// stepUp has a liar show two validators a lapse of one more span just before each span ends, until there is a block.
+// stepUp has a liar show two validators a loss notice of one more span just before each span ends, until there is a block.
 // The third hears of it a moment later, when its clock shows yet another. Each skip lands on the liar's turn, which it draws out.
 //
 // The chain stands for 20 minutes first, and the validators come back at the given times after that.
@@ -143,12 +143,12 @@ func (w *mesh) stepUp(starts [3]time.Duration, tooWide bool) {
 		w.until(time.Hour, func() bool { return w.now.Sub(parent.Time) >= d || w.tip(honest[0]) > 3 })
 	}
 	w.tap = func(from, to int, m wire.Message) wire.Message {
-		_, lapses := m.(*wire.Lapses)
+		_, lossNotices := m.(*wire.LossNotices)
 		_, polka := m.(*wire.Quorum)
 		withheld := polka || carries(m, func(s chain.Statement) bool {
 			return s.Step != chain.Open && s.Step != chain.Pass || w.machines[honest[2]].Replica == nil
 		})
-		if lapses && (to == liar || from == liar) || withheld && from == liar {
+		if lossNotices && (to == liar || from == liar) || withheld && from == liar {
 			return nil
 		}
 		return m
@@ -165,21 +165,21 @@ func (w *mesh) stepUp(starts [3]time.Duration, tooWide bool) {
 	ahead := 0
 	if tooWide {
 		ahead = 1 // It and the last to start have made a third of that width already.
-		w.lapse(honest[2], 4, outage+360, honest[0])
-		w.lapse(honest[2], 4, outage+360, honest[1])
+		w.lossNotice(honest[2], 4, outage+360, honest[0])
+		w.lossNotice(honest[2], 4, outage+360, honest[1])
 	}
 	first := outage + 1 + int(starts[2]/(10*time.Second))
 	for spans := first; spans < first+steps && w.tip(honest[0]) == 3; spans++ {
 		runTo(time.Duration(spans)*10*time.Second - 7*time.Millisecond)
-		w.lapse(liar, 4, spans+ahead, honest[0])
-		w.lapse(liar, 4, spans+ahead, honest[1])
+		w.lossNotice(liar, 4, spans+ahead, honest[0])
+		w.lossNotice(liar, 4, spans+ahead, honest[1])
 	}
 	if w.tip(honest[0]) == 3 {
 		w.t.Errorf("no block while the liar took %d steps", steps)
 	}
 }
 
-func TestALiarThatTimesItsLapsesStallsNoHeight(t *testing.T) {
+func TestALiarThatTimesItsLossNoticesStallsNoHeight(t *testing.T) {
 	for name, starts := range map[string][3]time.Duration{
 		"one starts late":   {5 * time.Second, 5 * time.Second, 15 * time.Second},
 		"all start in turn": {5 * time.Second, 15 * time.Second, 25 * time.Second},
@@ -188,12 +188,12 @@ func TestALiarThatTimesItsLapsesStallsNoHeight(t *testing.T) {
 	}
 }
 
-// An honest validator has signed a lapse while its clock was an hour ahead.
-func TestALiarBesideALapseThatIsFarTooWideStallsNoHeight(t *testing.T) {
+// An honest validator has signed a loss notice while its clock was an hour ahead.
+func TestALiarBesideALossNoticeThatIsFarTooWideStallsNoHeight(t *testing.T) {
 	running(t).stepUp([3]time.Duration{5 * time.Second, 5 * time.Second, 15 * time.Second}, true)
 }
 
-// The liar does nothing else. It has an honest lapse that is far wider than the last skip, and widens its own whenever a round has begun, or sooner.
+// The liar does nothing else. It has an honest loss notice that is far wider than the last skip, and widens its own whenever a round has begun, or sooner.
 func TestALiarThatEndsEveryRoundWithASkipRunsOutOfSteps(t *testing.T) {
 	const liar, late = 0, 1
 	for _, trigger := range []chain.Step{chain.Open, chain.Pass} {
@@ -214,18 +214,18 @@ func TestALiarThatEndsEveryRoundWithASkipRunsOutOfSteps(t *testing.T) {
 				if cause == "a start after many skips" {
 					for i := range 6 {
 						w.now = w.now.Add(30 * time.Second)
-						w.lapse(late, 4, 3*i+4, 2)
-						w.lapse(liar, 4, 3*i+4, 2)
+						w.lossNotice(late, 4, 3*i+4, 2)
+						w.lossNotice(liar, 4, 3*i+4, 2)
 						w.run(100 * time.Millisecond)
 					}
 					w.now = w.now.Add(time.Duration(widest) * 10 * time.Second)
 				}
-				w.lapse(late, 4, widest, 2)
+				w.lossNotice(late, 4, widest, 2)
 				steps, last := 0, 0
 				step := func(spans int) {
 					if last < spans && spans <= widest {
 						steps, last = steps+1, spans
-						w.lapse(liar, 4, spans, 2)
+						w.lossNotice(liar, 4, spans, 2)
 					}
 				}
 				w.tap = func(_, _ int, m wire.Message) wire.Message {

@@ -34,7 +34,7 @@ func TestRestartsOfAThirdLeaveRoundsToSkipForARestore(t *testing.T) {
 	w.restoreThreeAfterFailedRounds(w.restore)
 }
 
-// The same beside a link that is down, so that some lapses arrive only through others, or beside one clock that is wrong.
+// The same beside a link that is down, so that some loss notices arrive only through others, or beside one clock that is wrong.
 func TestRestartsBesideAnotherFaultLeaveRoundsToSkipForARestore(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
@@ -86,19 +86,19 @@ func (w *mesh) restoreThreeAfterFailedRounds(restore func(int, *vfs.MemFS)) {
 	w.expectBlock(3, 4)
 }
 
-// An honest lapse is far too wide. The liar widens its own whenever a round has begun, and opens new sessions each time.
+// An honest loss notice is far too wide. The liar widens its own whenever a round has begun, and opens new sessions each time.
 func TestALiarThatOpensNewSessionsStillRunsOutOfSteps(t *testing.T) {
 	const liar, wide = 0, 1
 	w := running(t)
 	w.stop(liar)
 	w.connect(0, 1, 2, 3)
-	w.lapse(wide, 4, 400, 2)
+	w.lossNotice(wide, 4, 400, 2)
 	steps := 0
 	for ; steps < 20 && w.tip(wide) == 3; steps++ {
 		w.isolate(liar)
 		w.connect(0, 1, 2, 3)
 		spans := (w.machines[wide].Status().Round+1)/consensus.UsualRounds(w.Charter) + 1
-		w.lapse(liar, 4, spans, 2)
+		w.lossNotice(liar, 4, spans, 2)
 		w.run(100 * time.Millisecond)
 		if w.hasSkipped(wide, 4, wire.MaxSpans, chain.Pass) {
 			return
@@ -113,7 +113,7 @@ func TestALiarBesideALinkThatFlapsStillRunsOutOfSteps(t *testing.T) {
 	w := running(t)
 	w.stop(liar)
 	w.connect(0, 1, 2, 3)
-	w.lapse(wide, 4, 400, 2)
+	w.lossNotice(wide, 4, 400, 2)
 	for steps := 0; w.tip(wide) == 3; steps++ {
 		if steps > 8 {
 			t.Fatalf("the liar took %d steps", steps)
@@ -121,7 +121,7 @@ func TestALiarBesideALinkThatFlapsStillRunsOutOfSteps(t *testing.T) {
 		w.isolate(liar)
 		w.cut(2, 3)
 		w.connect(0, 1, 2, 3)
-		w.lapse(liar, 4, (w.machines[wide].Status().Round+1)/consensus.UsualRounds(w.Charter)+1, 2)
+		w.lossNotice(liar, 4, (w.machines[wide].Status().Round+1)/consensus.UsualRounds(w.Charter)+1, 2)
 		if w.run(100 * time.Millisecond); w.hasSkipped(wide, 4, wire.MaxSpans, chain.Pass) {
 			w.expectBlock(wide, 4)
 		}
@@ -153,7 +153,7 @@ func (w *mesh) restoreBesideTwo(behind bool) {
 		w.restore(id, snapshots[id])
 	}
 	w.tap = func(_, to int, m wire.Message) wire.Message {
-		if _, asks := m.(*wire.Recall); (to == a || to == b) && !asks {
+		if _, asks := m.(*wire.RecoveryRequest); (to == a || to == b) && !asks {
 			return nil
 		}
 		return m
@@ -166,18 +166,18 @@ func (w *mesh) restoreBesideTwo(behind bool) {
 	w.expectNoSecondSignature()
 }
 
-// The two never get as far as voting, so only the lapses that came with their answers can make a third.
-func TestWhoeverAnswersAfterAStartHasSignedItsLapse(t *testing.T) {
+// The two never get as far as voting, so only the loss notices that came with their answers can make a third.
+func TestWhoeverAnswersAfterAStartHasSignedItsLossNotice(t *testing.T) {
 	running(t).restoreBesideTwo(false)
 }
 
-// The two have signed lapses, but of a height that is over.
+// The two have signed loss notices, but of a height that is over.
 func TestAValidatorThatIsRestoredBesideTwoThatAreCatchingUpSignsNothingAgain(t *testing.T) {
 	running(t).restoreBesideTwo(true)
 }
 
 // It has fetched blocks since its start, but lacks the answers to vote. Whoever asks it now must still learn that it has started.
-func TestAValidatorShowsItsLapseUntilItVotes(t *testing.T) {
+func TestAValidatorShowsItsLossNoticeUntilItVotes(t *testing.T) {
 	const late, first, second = 0, 1, 2
 	w := running(t)
 	w.stop(late)
@@ -185,12 +185,12 @@ func TestAValidatorShowsItsLapseUntilItVotes(t *testing.T) {
 	w.start(late)
 	w.connect(late, first)
 	w.await("it has the blocks", func() bool { return w.tip(late) >= 8 })
-	lapsed, answered := false, false
+	givenNotice, answered := false, false
 	w.tap = func(from, to int, m wire.Message) wire.Message {
 		switch m.(type) {
-		case *wire.Lapses:
-			lapsed = lapsed || from == late && to == second
-		case *wire.Recollection:
+		case *wire.LossNotices:
+			givenNotice = givenNotice || from == late && to == second
+		case *wire.RecoveryResponse:
 			answered = answered || from == late && to == second
 			return nil
 		}
@@ -198,8 +198,8 @@ func TestAValidatorShowsItsLapseUntilItVotes(t *testing.T) {
 	}
 	w.restore(second, w.backup(second))
 	w.connect(late, second)
-	if w.await("its answer", func() bool { return answered }); !lapsed {
-		t.Error("it has answered without a lapse")
+	if w.await("its answer", func() bool { return answered }); !givenNotice {
+		t.Error("it has answered without a loss notice")
 	}
 }
 
@@ -228,7 +228,7 @@ func TestAnAnswerCountsOnceItsSenderHasCaughtUp(t *testing.T) {
 	}
 }
 
-// The first to start has lapsed one height below the second, and never does again. The quorum needs both.
+// The first to start has given notice one height below the second, and never does again. The quorum needs both.
 func TestAnAnswerCountsOnceItsSenderVotesAtTheHeight(t *testing.T) {
 	w := running(t)
 	w.stop(3)
@@ -240,22 +240,22 @@ func TestAnAnswerCountsOnceItsSenderVotesAtTheHeight(t *testing.T) {
 	}
 }
 
-// Its first lapse is of a height that is over, and makes no third with those of validators that were put back less far.
-func TestAValidatorThatCatchesUpAfterAStartSignsALapseWhereItBeginsToVote(t *testing.T) {
+// Its first loss notice is of a height that is over, and makes no third with those of validators that were put back less far.
+func TestAValidatorThatCatchesUpAfterAStartSignsALossNoticeWhereItBeginsToVote(t *testing.T) {
 	const late = 0
 	w := running(t)
 	w.stop(late)
 	w.await("more blocks", func() bool { return w.tip(1) == 6 })
-	lapsed := false
+	givenNotice := false
 	w.tap = func(_, _ int, m wire.Message) wire.Message {
-		if l, ok := m.(*wire.Lapses); ok {
-			lapsed = lapsed || slices.ContainsFunc(l.Lapses, func(l wire.Lapse) bool { return l.Signer == late && l.Height > 6 })
+		if l, ok := m.(*wire.LossNotices); ok {
+			givenNotice = givenNotice || slices.ContainsFunc(l.LossNotices, func(l wire.LossNotice) bool { return l.Signer == late && l.Height > 6 })
 		}
 		return m
 	}
 	w.start(late)
 	w.connect(0, 1, 2, 3)
-	if w.expectBlock(late, 11); !lapsed {
-		t.Error("it has signed no lapse since it caught up")
+	if w.expectBlock(late, 11); !givenNotice {
+		t.Error("it has signed no loss notice since it caught up")
 	}
 }

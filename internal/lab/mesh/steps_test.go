@@ -12,7 +12,7 @@ import (
 )
 
 // staircase is a height that needs 25 s after each skip, as on a slow network or where many liars have the first turns.
-// Validator 0 lies. It sees every lapse, and does nothing but step towards the widest honest one.
+// Validator 0 lies. It sees every loss notice, and does nothing but step towards the widest honest one.
 type staircase struct {
 	*mesh
 	since     chain.Time // the date of the last block
@@ -30,9 +30,9 @@ func newStaircase(t *testing.T) *staircase {
 	s.stop(0)
 	s.connect(0, 1, 2, 3)
 	s.tap = func(from, to int, m wire.Message) wire.Message {
-		if l, ok := m.(*wire.Lapses); ok {
-			for _, lapse := range l.Lapses {
-				s.widest = max(s.widest, lapse.Spans)
+		if l, ok := m.(*wire.LossNotices); ok {
+			for _, lossNotice := range l.LossNotices {
+				s.widest = max(s.widest, lossNotice.Spans)
 			}
 		}
 		for _, signed := range wire.Statements(m) {
@@ -61,14 +61,14 @@ func (s *staircase) climb(by, every int) bool {
 			s.connect(0, 1, 2, 3)
 		}
 		s.run(900 * time.Millisecond)
-		s.lapse(0, 4, min(s.skipped+by, s.widest), 2)
+		s.lossNotice(0, 4, min(s.skipped+by, s.widest), 2)
 		s.run(100 * time.Millisecond)
 	}
 	return false
 }
 
-// One clock is 0.2 s ahead, so the lapses that answer a step just before a span ends leave room for the next.
-func TestALiarThatTimesItsLapsesLeavesASlowHeightItsTime(t *testing.T) {
+// One clock is 0.2 s ahead, so the loss notices that answer a step just before a span ends leave room for the next.
+func TestALiarThatTimesItsLossNoticesLeavesASlowHeightItsTime(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -90,36 +90,36 @@ func TestALiarThatTimesItsLapsesLeavesASlowHeightItsTime(t *testing.T) {
 func TestALiarThatOutrunsTheClocksLeavesASlowHeightItsTime(t *testing.T) {
 	s := newStaircase(t)
 	s.widest = 400
-	s.lapse(1, 4, s.widest, 2)
+	s.lossNotice(1, 4, s.widest, 2)
 	if !s.climb(2, 1) {
 		t.Error("no block for five minutes")
 	}
 }
 
-// The others see the same lapses as if an honest validator started every 10 s.
-func TestALiarThatKeepsPaceWithTheClocksBesideAWideLapseLeavesASlowHeightItsTime(t *testing.T) {
+// The others see the same loss notices as if an honest validator started every 10 s.
+func TestALiarThatKeepsPaceWithTheClocksBesideAWideLossNoticeLeavesASlowHeightItsTime(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
 	s := newStaircase(t)
 	s.widest = 400
-	s.lapse(1, 4, s.widest, 2)
+	s.lossNotice(1, 4, s.widest, 2)
 	if !s.climb(1, 1) {
 		t.Error("no block for five minutes")
 	}
 }
 
-// It stays behind the clocks, so that the wide lapse always counts for more than its own.
-func TestALiarThatTrailsTheClocksBesideAWideLapseLeavesASlowHeightItsTime(t *testing.T) {
+// It stays behind the clocks, so that the wide loss notice always counts for more than its own.
+func TestALiarThatTrailsTheClocksBesideAWideLossNoticeLeavesASlowHeightItsTime(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
 	s := newStaircase(t)
 	s.widest = 400
-	s.lapse(1, 4, s.widest, 2)
+	s.lossNotice(1, 4, s.widest, 2)
 	for span := range 130 {
 		if s.skippedAt = s.now; span < 6 {
-			s.lapse(0, 4, s.skipped+1, 2)
+			s.lossNotice(0, 4, s.skipped+1, 2)
 		}
 		s.run(timing.Span)
 	}

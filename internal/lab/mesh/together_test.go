@@ -95,8 +95,8 @@ func TestALiarThatCallsItselfForgetfulDelaysNoRecovery(t *testing.T) {
 	w := running(t)
 	w.stop(liar)
 	w.tap = func(from, to int, m wire.Message) wire.Message {
-		if question, ok := m.(*wire.Recall); ok && to == liar {
-			w.send(liar, &wire.Recollection{Nonce: question.Nonce, Unsure: true, Forgetful: true}, from)
+		if question, ok := m.(*wire.RecoveryRequest); ok && to == liar {
+			w.send(liar, &wire.RecoveryResponse{Nonce: question.Nonce, Unsure: true, Forgetful: true}, from)
 		}
 		return m
 	}
@@ -146,8 +146,8 @@ func TestALiarThatIsForgetfulToOnlyOneDelaysNoRecovery(t *testing.T) {
 			w := running(t)
 			w.stop(liar)
 			w.tap = func(from, to int, m wire.Message) wire.Message {
-				if question, ok := m.(*wire.Recall); ok && to == liar && mode != "silent" {
-					w.send(liar, &wire.Recollection{Nonce: question.Nonce, Unsure: true, Forgetful: from == 2}, from)
+				if question, ok := m.(*wire.RecoveryRequest); ok && to == liar && mode != "silent" {
+					w.send(liar, &wire.RecoveryResponse{Nonce: question.Nonce, Unsure: true, Forgetful: from == 2}, from)
 				}
 				return m
 			}
@@ -186,18 +186,18 @@ func TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain(t *testing.
 	}
 }
 
-// lapse has a liar tell one validator that it has lost its record of a height.
-func (w *mesh) lapse(liar int, height uint64, spans, to int) {
-	w.send(liar, &wire.Lapses{Lapses: []wire.Lapse{w.signLapse(liar, height, spans)}}, to)
+// lossNotice has a liar tell one validator that it has lost its record of a height.
+func (w *mesh) lossNotice(liar int, height uint64, spans, to int) {
+	w.send(liar, &wire.LossNotices{LossNotices: []wire.LossNotice{w.signLossNotice(liar, height, spans)}}, to)
 }
 
-func (w *mesh) signLapse(id int, height uint64, spans int) wire.Lapse {
+func (w *mesh) signLossNotice(id int, height uint64, spans int) wire.LossNotice {
 	signature := w.Sign(w.Keys[id], "lapse", binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, height), uint32(spans)))
-	return wire.Lapse{Signer: id, Height: height, Spans: spans, Signature: signature}
+	return wire.LossNotice{Signer: id, Height: height, Spans: spans, Signature: signature}
 }
 
-// The liar does nothing else. Its lapse and the wiped validator's are a third, which only one validator has at first.
-func TestALapseThatALiarShowsToOnlyOneDelaysNoRecovery(t *testing.T) {
+// The liar does nothing else. Its loss notice and the wiped validator's are a third, which only one validator has at first.
+func TestALossNoticeThatALiarShowsToOnlyOneDelaysNoRecovery(t *testing.T) {
 	const liar, wiped = 1, 2
 	for name, told := range map[string]int{"the wiped one": wiped, "another": 3} {
 		t.Run(name, func(t *testing.T) {
@@ -205,7 +205,7 @@ func TestALapseThatALiarShowsToOnlyOneDelaysNoRecovery(t *testing.T) {
 			w.stop(liar)
 			w.restore(wiped, vfs.NewCrashableMem())
 			w.connect(0, 1, 2, 3)
-			w.lapse(liar, 4, wire.MaxSpans, told)
+			w.lossNotice(liar, 4, wire.MaxSpans, told)
 			if w.expectAQuickRecovery(t, wiped); !w.hasSigned(0, 4, consensus.UsualRounds(w.Charter)-1, chain.Pass) {
 				t.Error("the third was not shown to the others")
 			}
@@ -213,8 +213,8 @@ func TestALapseThatALiarShowsToOnlyOneDelaysNoRecovery(t *testing.T) {
 	}
 }
 
-// The third names one span. With the lapse that the validator adds to it, it names three.
-func TestAThirdThatOnesOwnLapseWidensIsOneSkip(t *testing.T) {
+// The third names one span. With the loss notice that the validator adds to it, it names three.
+func TestAThirdThatOnesOwnLossNoticeWidensIsOneSkip(t *testing.T) {
 	w := running(t)
 	w.stop(1)
 	w.stop(2)
@@ -222,21 +222,21 @@ func TestAThirdThatOnesOwnLapseWidensIsOneSkip(t *testing.T) {
 	w.run(time.Minute)
 	w.connect(0, 3)
 	height, usual := w.tip(0)+1, consensus.UsualRounds(w.Charter)
-	w.send(3, &wire.Lapses{Lapses: []wire.Lapse{w.signLapse(2, height, 1), w.signLapse(3, height, 3)}}, 0)
+	w.send(3, &wire.LossNotices{LossNotices: []wire.LossNotice{w.signLossNotice(2, height, 1), w.signLossNotice(3, height, 3)}}, 0)
 	w.run(time.Second)
 	if first, third := w.hasSigned(0, height, usual-1, chain.Pass), w.hasSigned(0, height, 3*usual-1, chain.Pass); first || !third {
 		t.Errorf("it has passed at the end of the first span: %t, and of the third: %t", first, third)
 	}
 }
 
-func TestTheLapsesOfLiarsAloneHaveNobodySkip(t *testing.T) {
+func TestTheLossNoticesOfLiarsAloneHaveNobodySkip(t *testing.T) {
 	const liar = 1
 	w := running(t)
 	w.stop(liar)
 	w.connect(0, 1, 2, 3)
 	for height := range uint64(12) {
 		for to := range 4 {
-			w.lapse(liar, height, 1, to)
+			w.lossNotice(liar, height, 1, to)
 		}
 	}
 	w.await("more blocks", func() bool { return w.tip(0) >= 12 })
@@ -247,7 +247,7 @@ func TestTheLapsesOfLiarsAloneHaveNobodySkip(t *testing.T) {
 	}
 }
 
-// One validator has skipped, and its lapses have yet to arrive. With the liar it is a third, but no quorum has finished round 4.
+// One validator has skipped, and its loss notices have yet to arrive. With the liar it is a third, but no quorum has finished round 4.
 func TestAValidatorThatHasSkippedHelpsNoLiarToBeginAnEarlierRound(t *testing.T) {
 	const honest, skipped, liar = 0, 2, 3
 	w := running(t)
@@ -262,8 +262,8 @@ func TestAValidatorThatHasSkippedHelpsNoLiarToBeginAnEarlierRound(t *testing.T) 
 	}
 }
 
-// The chain has stood for ten minutes. The liar's lapses name ever more of that time, each early enough to end a round.
-func TestALiarThatWidensItsLapseStepByStepDelaysNoRecovery(t *testing.T) {
+// The chain has stood for ten minutes. The liar's loss notices name ever more of that time, each early enough to end a round.
+func TestALiarThatWidensItsLossNoticeStepByStepDelaysNoRecovery(t *testing.T) {
 	const liar, wiped = 1, 2
 	for name, from := range map[string]uint64{"at that height": 3, "at the next": 4} {
 		t.Run(name, func(t *testing.T) {
@@ -277,7 +277,7 @@ func TestALiarThatWidensItsLapseStepByStepDelaysNoRecovery(t *testing.T) {
 			w.tap = func(_, _ int, m wire.Message) wire.Message {
 				if w.tip(0) >= from && w.now.Sub(last) >= 400*time.Millisecond && len(wire.Statements(m)) > 0 {
 					spans, last = spans+1, w.now
-					w.lapse(liar, 4, spans, 0)
+					w.lossNotice(liar, 4, spans, 0)
 				}
 				return m
 			}

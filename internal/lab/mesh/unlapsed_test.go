@@ -13,7 +13,7 @@ import (
 
 // V is put back, and A has an empty disk and a clock from before the genesis, so it takes its start for the launch.
 // X has opened round 1 and seen no more of it, and Y has seen nothing of that height. In the control A's clock is right.
-func TestAnAnswerFromBeforeTheGenesisTimeComesWithALapse(t *testing.T) {
+func TestAnAnswerFromBeforeTheGenesisTimeComesWithALossNotice(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
 		order := proposers.New(w.Charter).Order(6)
@@ -50,7 +50,7 @@ func TestAnAnswerFromBeforeTheGenesisTimeComesWithALapse(t *testing.T) {
 }
 
 // A has the order, and is put back to blocks that it gives up. It signs nothing until it is shown a block of the new era.
-func TestAValidatorWithGivenUpBlocksAnswersOnlyAfterItsLapse(t *testing.T) {
+func TestAValidatorWithGivenUpBlocksAnswersOnlyAfterItsLossNotice(t *testing.T) {
 	const a = 3
 	for _, last := range []uint64{0, 50} {
 		w := running(t)
@@ -65,17 +65,17 @@ func TestAValidatorWithGivenUpBlocksAnswersOnlyAfterItsLapse(t *testing.T) {
 		if w.nameTheLastBlockOf(0, 1, 2, 3); last > 0 {
 			w.recoverUntil(last, 0, 1, 2, 3)
 		}
-		hasLapsed := false
+		hasGivenNotice := false
 		w.tap = func(from, to int, m wire.Message) wire.Message {
 			if from != a || to != 0 {
 				return m
 			}
 			switch m.(type) {
-			case *wire.Lapses:
-				hasLapsed = true
-			case *wire.Recollection:
-				if !hasLapsed {
-					t.Fatalf("with the new era at height %d, it has answered without a lapse", last)
+			case *wire.LossNotices:
+				hasGivenNotice = true
+			case *wire.RecoveryResponse:
+				if !hasGivenNotice {
+					t.Fatalf("with the new era at height %d, it has answered without a loss notice", last)
 				}
 			}
 			return m

@@ -39,8 +39,8 @@ func TestAWipedValidatorCatchesUpBeforeItVotesDespiteOneLiar(t *testing.T) {
 	w.restore(liar, liarsPast)
 	w.restore(wiped, vfs.NewCrashableMem())
 	w.tap = func(from, _ int, m wire.Message) wire.Message {
-		if answer, ok := m.(*wire.Recollection); from == liar && ok {
-			return &wire.Recollection{Nonce: answer.Nonce}
+		if answer, ok := m.(*wire.RecoveryResponse); from == liar && ok {
+			return &wire.RecoveryResponse{Nonce: answer.Nonce}
 		} else if from == liar && !w.machines[wiped].has(replica.FloorRaised) {
 			return nil
 		}
@@ -97,10 +97,10 @@ func TestALiarThatAsksForEchoesCrowdsOutNobody(t *testing.T) {
 	const wiped, liar = 2, 3
 	w := running(t)
 	w.tap = func(from, to int, m wire.Message) wire.Message {
-		if _, answer := m.(*wire.Recollection); from == liar && answer {
+		if _, answer := m.(*wire.RecoveryResponse); from == liar && answer {
 			return nil
 		} else if _, votes := m.(*wire.Votes); from == liar && votes {
-			w.send(liar, &wire.Recall{Nonce: uint64(w.now), Echo: true}, to)
+			w.send(liar, &wire.RecoveryRequest{Nonce: uint64(w.now), Echo: true}, to)
 		}
 		return m
 	}
@@ -116,8 +116,8 @@ func TestTheEchoOfAnEarlierStartSetsNoFloor(t *testing.T) {
 	w := running(t)
 	for _, heard := range []bool{true, false} {
 		w.tap = func(_, _ int, m wire.Message) wire.Message {
-			if question, ok := m.(*wire.Recall); ok && !heard {
-				return &wire.Recall{Nonce: question.Nonce}
+			if question, ok := m.(*wire.RecoveryRequest); ok && !heard {
+				return &wire.RecoveryRequest{Nonce: question.Nonce}
 			}
 			return m
 		}

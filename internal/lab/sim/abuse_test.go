@@ -50,8 +50,8 @@ func TestLiarsTogetherCannotFillTheRelaysUplinks(t *testing.T) {
 				for _, s := range l.node.process.sockets() {
 					s.far.deliver(stripe)
 					s.far.deliver(forNext)
-					s.far.deliver(&wire.Want{Commitment: blob.Commitment(), Form: wire.Relayed, Origin: i})
-					s.far.deliver(&wire.Want{Commitment: smallBallast()[previous].Commitment(), Form: wire.Relayed, Origin: previous})
+					s.far.deliver(&wire.Want{Commitment: blob.Commitment(), Form: wire.Relayed, Ingress: i})
+					s.far.deliver(&wire.Want{Commitment: smallBallast()[previous].Commitment(), Form: wire.Relayed, Ingress: previous})
 					// It spreads for the first round that is its own, whether or not that will ever be open.
 					height := w.witness.height + 1
 					m := wire.Label{Height: height, Round: slices.Index(w.witness.order(height), i), Row: row.Ref(), Root: shardRoot}

@@ -45,12 +45,12 @@ func isLock(s chain.Statement) bool { return s.Step == chain.Precommit && !s.Dig
 func (a *amnesia) sent(p *process, m wire.Message) {
 	var lock *chain.Proof
 	switch m := m.(type) {
-	case *wire.Recall:
+	case *wire.RecoveryRequest:
 		// A question with the complement of the nonce is one whose answer does not count.
 		if q := a.handshakes[p.node]; q == nil || q.nonce != m.Nonce && q.nonce != ^m.Nonce && q.nonce+1 != ^m.Nonce {
 			a.handshakes[p.node] = &questioning{nonce: m.Nonce, calm: a.world.isUndisturbed()}
 		}
-	case *wire.Recollection:
+	case *wire.RecoveryResponse:
 		lock = m.Polka
 	case *wire.Quorum:
 		if m.Proof.Certificate.Step == chain.Prevote {
@@ -85,7 +85,7 @@ func (a *amnesia) noteSigned(n *node, s chain.Statement) {
 
 // arrived sees what an honest validator tells another.
 func (a *amnesia) arrived(from, to *process, m wire.Message) {
-	if answer, ok := m.(*wire.Recollection); ok {
+	if answer, ok := m.(*wire.RecoveryResponse); ok {
 		if q := a.handshakes[to.node]; q != nil && q.nonce == answer.Nonce {
 			if q.answered = append(q.answered, from); answer.Tip != nil {
 				q.tip = max(q.tip, answer.Tip.Header.Height)

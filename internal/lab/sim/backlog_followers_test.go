@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A lawful rollup posts full blobs through twelve followers, most of which have other followers for standbys. Each client returns to its own.
+// A lawful rollup posts full blobs through twelve followers, most of which have other followers for gateways. Each client returns to its own.
 func TestNoPostOfABacklogAtManyFollowersIsPassedOver(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")

@@ -177,5 +177,5 @@ func TestANodeTenChartersBehindCatchesUp(t *testing.T) {
 		}
 		sleeper.left = false
 		w.calm()
-	}, replica.Rebased.String())
+	}, replica.FastForwarded.String())
 }

@@ -150,7 +150,7 @@ func TestAValidatorFarBehindResumesFromTheRightAnchor(t *testing.T) {
 }
 
 // A follower returns just as its next block is pruned, give or take. Whether
-// it syncs or rebases, it must end up with every blob of the window.
+// it syncs or fast-forwards, it must end up with every blob of the window.
 func TestSyncAtThePruningEdge(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
@@ -169,7 +169,7 @@ func TestSyncAtThePruningEdge(t *testing.T) {
 			reached[kind] += count
 		}
 	}
-	for _, kind := range []string{"sync at the pruning edge", "sync of a pruned block", replica.Rebased.String()} {
+	for _, kind := range []string{"sync at the pruning edge", "sync of a pruned block", replica.FastForwarded.String()} {
 		if reached[kind] == 0 {
 			t.Errorf("no run reached %q", kind)
 		}

@@ -177,7 +177,7 @@ func TestAForkIsNoticedWhicheverBranchIsLonger(t *testing.T) {
 }
 
 // The validators have been told to keep their branch. So they go on, and the follower, to which they pass the order on, must find the fork in the headers that it crosses.
-func TestARebaseOntoAnotherBranchIsAFork(t *testing.T) {
+func TestAFastForwardOntoAnotherBranchIsAFork(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/barge-chain/barge/internal/lab/audit"
 )
 
-// One origin has many batches of four, each of which leaves two slots of its block empty.
+// One ingress validator has many batches of four, each of which leaves two slots of its block empty.
 func TestASinglePostFillsTheGapsThatBatchesLeave(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")

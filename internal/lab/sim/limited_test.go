@@ -231,7 +231,7 @@ func TestTheMeterPassesAHealthyNetworkAndCatchesASenderThatRepeatsItself(t *test
 	}
 }
 
-func TestTheMeterAllowsOneCommitASessionAndOneRecollectionAStart(t *testing.T) {
+func TestTheMeterAllowsOneCommitASessionAndOneRecoveryResponseAStart(t *testing.T) {
 	t.Parallel()
 	stage(t, onLimitedMachines(4, 0), func(w *world) {
 		w.run(3 * time.Second)
@@ -253,9 +253,9 @@ func TestTheMeterAllowsOneCommitASessionAndOneRecollectionAStart(t *testing.T) {
 			{first, &wire.Quorum{Proof: commit}, size(&wire.Quorum{Proof: commit})},
 			{first, &wire.Quorum{Proof: commit}, 0},
 			{session(to.process), &wire.Quorum{Proof: bloated}, w.meter.greetingCap[wire.KindQuorum]},
-			{session(to.process), &wire.Recollection{Tip: &commit}, 0}, // This peer has answered since the start.
-			{session(restarted), &wire.Recollection{Tip: &commit}, size(&wire.Recollection{Tip: &commit})},
-			{session(restarted), &wire.Recollection{Tip: &commit}, 0},
+			{session(to.process), &wire.RecoveryResponse{Tip: &commit}, 0}, // This peer has answered since the start.
+			{session(restarted), &wire.RecoveryResponse{Tip: &commit}, size(&wire.RecoveryResponse{Tip: &commit})},
+			{session(restarted), &wire.RecoveryResponse{Tip: &commit}, 0},
 		} {
 			before := w.meter.accounts[to.id].greetings
 			w.meter.received(c.socket, w.frameOf(c.message))

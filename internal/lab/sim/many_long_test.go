@@ -15,7 +15,7 @@ import (
 
 var manyValidators = flag.Int("validators", 250, "how many TestManyValidatorsGetOverFaults runs")
 
-// The longest messages are the lists of votes, certificates and recollections that mend a fault.
+// The longest messages are the lists of votes, certificates and recovery responses that repair a fault.
 // Each passes through the codec here, so one that has outgrown its frame fails the run.
 func TestManyValidatorsGetOverFaults(t *testing.T) {
 	t.Parallel()

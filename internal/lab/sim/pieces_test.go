@@ -19,8 +19,8 @@ func (c *clients) randomBlobs(count, size int) (blobs []chain.Blob) {
 	return blobs
 }
 
-// The follower's first standbys swallow what it hands them. Only the first payloads wait for that to show.
-func TestAStandbyThatWithholdsPiecesDelaysThemByFourBlocksAndIsReplaced(t *testing.T) {
+// The follower's first gateways swallow what it hands them. Only the first payloads wait for that to show.
+func TestAGatewayThatWithholdsPiecesDelaysThemByFourBlocksAndIsReplaced(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -58,8 +58,8 @@ func sendsNoBlob(_ *liar, m wire.Message) wire.Message {
 	return m
 }
 
-// Small posts keep the blocks a fifth of a second apart. One standby swallows its pieces, or offers them and sends no bytes.
-func TestAStandbyDelaysPiecesByFourBlocksHoweverQuickThoseAre(t *testing.T) {
+// Small posts keep the blocks a fifth of a second apart. One gateway swallows its pieces, or offers them and sends no bytes.
+func TestAGatewayDelaysPiecesByFourBlocksHoweverQuickThoseAre(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}

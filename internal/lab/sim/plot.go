@@ -88,7 +88,7 @@ func (p *plot) overhear(from *node, m wire.Message) {
 		if m.Proof.Certificate.Step == chain.Prevote {
 			p.polkas = append(p.polkas, m.Proof)
 		}
-	case *wire.Recollection:
+	case *wire.RecoveryResponse:
 		if m.Polka != nil {
 			p.polkas = append(p.polkas, *m.Polka)
 		}

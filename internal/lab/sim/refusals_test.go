@@ -108,7 +108,7 @@ func (y *tally) trickle(w *world, n *node) {
 	w.run(5 * time.Second)
 }
 
-func TestOneLyingStandbyGetsNoPostRefused(t *testing.T) {
+func TestOneLyingGatewayGetsNoPostRefused(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -120,7 +120,7 @@ func TestOneLyingStandbyGetsNoPostRefused(t *testing.T) {
 	}, "lie: false refusals")
 }
 
-func TestTwoLyingStandbysGetNoPostRefused(t *testing.T) {
+func TestTwoLyingGatewaysGetNoPostRefused(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -133,7 +133,7 @@ func TestTwoLyingStandbysGetNoPostRefused(t *testing.T) {
 }
 
 // The checker fails this if the follower passes their refusal on as final, for they commit the post.
-func TestWhatAllStandbysRefuseIsOnlyUndecided(t *testing.T) {
+func TestWhatAllGatewaysRefuseIsOnlyUndecided(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -156,7 +156,7 @@ func TestWhatAllStandbysRefuseIsOnlyUndecided(t *testing.T) {
 	}, "lie: false refusals")
 }
 
-func TestAFollowerLeavesStandbysThatAllClaimToHaveNoRoom(t *testing.T) {
+func TestAFollowerLeavesGatewaysThatAllClaimToHaveNoRoom(t *testing.T) {
 	amidFalseRefusals(t, 3, func(w *world, follower *node) {
 		var y tally
 		w.await(15*time.Second, func() error {

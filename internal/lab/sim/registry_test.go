@@ -110,8 +110,8 @@ func TestAPendingChangeOutlivesABlackout(t *testing.T) {
 	}
 }
 
-// A node returns at each moment at which the edge of the window, onto which it rebases, is near the change.
-func TestARebaseAcrossAChange(t *testing.T) {
+// A node returns at each moment at which the edge of the window, onto which it fast-forwards, is near the change.
+func TestAFastForwardAcrossAChange(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -130,7 +130,7 @@ func TestARebaseAcrossAChange(t *testing.T) {
 			w.until("the height has come", func() bool { return w.witness.height >= at })
 			w.calm()
 			w.awaitRegistry(next, w.nodes...)
-		}, replica.Rebased.String())
+		}, replica.FastForwarded.String())
 	}
 }
 

@@ -49,7 +49,7 @@ func (w *world) rebootMany(*process) {
 }
 
 // restoreMany takes the blocks of any number of validators but a keeper, and may cut that one off. It waits for
-// a moment at which no block is lost for good, since only the operator's order to give it up could mend that.
+// a moment at which no block is lost for good, since only the operator's order to give it up could repair that.
 func (w *world) restoreMany(keeper *node, lose func(*node)) {
 	end := w.now + 2*w.interval
 	w.every(w.fate, w.interval/10, func() bool {

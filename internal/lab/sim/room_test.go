@@ -177,7 +177,7 @@ func TestOnlyTheOperatorEndsAPauseAlsoWhenTheDisksAreNearlyFull(t *testing.T) {
 	}, "block time set back", "lie: no pause")
 }
 
-// The follower's upstream and all its standbys are liars.
+// The follower's upstream and all its gateways are liars.
 func TestLiarsThatClaimFullDisksStopNoPost(t *testing.T) {
 	s := plain(1, 10, 1)
 	s.liars = map[int][]string{0: {}, 1: {}, 2: {}}

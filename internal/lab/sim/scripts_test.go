@@ -80,7 +80,7 @@ func TestOffersWithoutBytesDoNotShutOutPosts(t *testing.T) {
 	})
 }
 
-func TestAFollowerLeavesStandbysThatAreAllLiars(t *testing.T) {
+func TestAFollowerLeavesGatewaysThatAreAllLiars(t *testing.T) {
 	for _, lie := range []string{"swallowed posts", "stale news"} {
 		t.Run(lie, func(t *testing.T) {
 			s := plain(1, 10, 1)
@@ -134,7 +134,7 @@ func TestARepeatThatJoinsAWaitingPostHasItsOwnWindow(t *testing.T) {
 	})
 }
 
-// Around the end of a blob's retry window, the node that has the client, the origin and
+// Around the end of a blob's retry window, the node that has the client, the ingress validator and
 // the proposer disagree on whether it is a repeat, for their clocks and tips differ.
 func TestABatchIsNotSplitAsTheWindowOfOneOfItsBlobsEnds(t *testing.T) {
 	if testing.Short() {
@@ -200,7 +200,7 @@ func TestAFollowerHandsOnTheNewPartOfABatchOnce(t *testing.T) {
 		before := w.coverage[replica.Posted.String()]
 		w.save(w.nodes[4], blobs...)
 		if taken := w.coverage[replica.Posted.String()] - before; taken != 2+3 {
-			t.Errorf("blobs were taken on %d times, not twice at the follower and once at each of its standbys", taken)
+			t.Errorf("blobs were taken on %d times, not twice at the follower and once at each of its gateways", taken)
 		}
 	})
 }
@@ -268,13 +268,13 @@ func TestARepeatIsStillHeldBackAfterOldBlocksFromAStalePeer(t *testing.T) {
 	}
 }
 
-// save posts blobs at a node, and runs until it has their receipts. Only a rebase, or being cut off from a chain that has gone on, excuses a refusal.
+// save posts blobs at a node, and runs until it has their receipts. Only a fast-forward, or being cut off from a chain that has gone on, excuses a refusal.
 func (w *world) save(entry *node, blobs ...chain.Blob) (receipts []chain.Receipt) {
 	var send func()
 	send = func() {
 		entry.process.do(func() {
 			entry.process.replica.Post("a", blobs, func(got []chain.Receipt, err error) {
-				if receipts = got; errors.Is(err, replica.ErrUnavailable) && w.coverage[replica.Rebased.String()] > 0 {
+				if receipts = got; errors.Is(err, replica.ErrUnavailable) && w.coverage[replica.FastForwarded.String()] > 0 {
 					w.after(time.Millisecond, send)
 				} else if errors.Is(err, replica.ErrStalled) && entry.process.replica.Status().Height < w.witness.height {
 					w.every(w.fate, time.Millisecond, func() (waits bool) {
@@ -296,7 +296,7 @@ func (w *world) save(entry *node, blobs ...chain.Blob) (receipts []chain.Receipt
 
 // The post is committed while its follower hears nothing, and has expired by the time it
 // does. By the follower's slow clock the retry window is still open.
-func TestNoReceiptIsForABlockThatARebaseOnlyCrossed(t *testing.T) {
+func TestNoReceiptIsForABlockThatAFastForwardOnlyCrossed(t *testing.T) {
 	s := plain(1, 4, 1)
 	s.retention = 30 * time.Second
 	stage(t, s, func(w *world) {
@@ -309,12 +309,12 @@ func TestNoReceiptIsForABlockThatARebaseOnlyCrossed(t *testing.T) {
 		if held := entry.process.store.Bounds(); got.Height < held.Kept {
 			t.Errorf("a receipt for block %d, from a node that holds %d to %d", got.Height, held.Kept, held.Tip.Height)
 		}
-	}, replica.Rebased.String())
+	}, replica.FastForwarded.String())
 }
 
 // A follower is posted again the blobs of the last blocks that it has just crossed. By its slow clock they are still repeats.
 // The blocks are full, so that it is not at the tip at once, and the window is short, so that it is near enough to take posts.
-func TestARepeatAfterARebaseGetsNoReceiptForACrossedBlock(t *testing.T) {
+func TestARepeatAfterAFastForwardGetsNoReceiptForACrossedBlock(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -335,7 +335,7 @@ func TestARepeatAfterARebaseGetsNoReceiptForACrossedBlock(t *testing.T) {
 				w.save(w.nodes[0], blobs[i*w.maxBlobs:]...)
 			}
 			w.barriers = nil
-			w.until("it has rebased", func() bool { return w.coverage[replica.Rebased.String()] > 0 })
+			w.until("it has fast-forwarded", func() bool { return w.coverage[replica.FastForwarded.String()] > 0 })
 			held, tempted := entry.process.store.Bounds(), false
 			for _, blob := range blobs {
 				place, found, _ := entry.process.store.NewestIn("a", blob.Commitment())

@@ -42,8 +42,8 @@ func TestEachShardReachesEachValidatorOnce(t *testing.T) {
 				w.clients.quiet = true
 				w.run(1500 * time.Millisecond)
 				w.trace = &trace
-				for _, origin := range w.nodes {
-					w.clients.sendTo(origin, &post{namespace: "a", blobs: []chain.Blob{chaintest.Blob([]byte(origin.String()))}})
+				for _, ingress := range w.nodes {
+					w.clients.sendTo(ingress, &post{namespace: "a", blobs: []chain.Blob{chaintest.Blob([]byte(ingress.String()))}})
 				}
 				w.run(time.Second)
 				w.calm()
@@ -62,7 +62,7 @@ func TestEachShardReachesEachValidatorOnce(t *testing.T) {
 			if want := len(batches) * others * others; len(arrivals) != want || want == 0 {
 				t.Errorf("%d shards arrived; want %d", len(arrivals), want)
 			}
-			// Each validator is the origin of one blob, and gets all the others.
+			// Each validator is the ingress validator of one blob, and gets all the others.
 			received, pulled := result.Coverage[replica.Received.String()], result.Coverage[replica.Pulled.String()]
 			if want := len(regions) * others; received != want || pulled > 0 {
 				t.Errorf("%d blobs were received, with %d pulls; want %d with none", received, pulled, want)

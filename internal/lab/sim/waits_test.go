@@ -42,8 +42,8 @@ const (
 	floodedWait = 6 * time.Second
 )
 
-// A follower's first choice of origin fails, or all three of its standbys do.
-func TestWhatAFailingOriginCostsAPost(t *testing.T) {
+// A follower's first choice of ingress validator fails, or all three of its gateways do.
+func TestWhatAFailingIngressCostsAPost(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -88,7 +88,7 @@ func TestWhatAFailingOriginCostsAPost(t *testing.T) {
 }
 
 // A post that just misses a block waits a whole interval for the next, so the cost is judged by the mean.
-func TestAStandbyThatDropsPostsCostsLittleWhileAnotherIsHonest(t *testing.T) {
+func TestAGatewayThatDropsPostsCostsLittleWhileAnotherIsHonest(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -228,7 +228,7 @@ func TestAnEagerProposerWaitsForTheRestOfABurst(t *testing.T) {
 }
 
 // In a full queue an honest validator refuses posts, and takes over 20 s for others. Neither is a reason to leave it.
-func TestAFloodedFollowerKeepsAnHonestOrigin(t *testing.T) {
+func TestAFloodedFollowerKeepsAnHonestIngress(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -240,7 +240,7 @@ func TestAFloodedFollowerKeepsAnHonestOrigin(t *testing.T) {
 				n.process.replica.Post(chain.Namespace(ns), []chain.Blob{chaintest.Blob(w.fate.bytes(200))}, func([]chain.Receipt, error) {})
 			})
 		}
-		origins := map[*node]bool{}
+		ingresses := map[*node]bool{}
 		for i := range 18 * 70 {
 			if post(w.nodes[4], fmt.Sprint("flood-", i%40)); i%50 == 49 {
 				post(w.nodes[0], "polite")
@@ -248,12 +248,12 @@ func TestAFloodedFollowerKeepsAnHonestOrigin(t *testing.T) {
 			w.run(time.Second / 18)
 			for _, n := range w.nodes[:4] {
 				if n.process.replica.Status().PendingBlobs > w.maxBlobs {
-					origins[n] = true
+					ingresses[n] = true
 				}
 			}
 		}
-		if len(origins) != 3 {
-			w.fail("the flood was held by %d validators, not by the first three standbys", len(origins))
+		if len(ingresses) != 3 {
+			w.fail("the flood was held by %d validators, not by the first three gateways", len(ingresses))
 		}
 	})
 }

@@ -35,7 +35,7 @@ type demand struct {
 	named      int // bytes of the blobs that proposers have named, once for each round that names them
 	block      int // bytes of a full block of the run's largest blobs
 	posted     int // bytes of its followers' posts, each once for each session
-	greetings  int // bytes of one commit for each session, and of one recollection from each peer for each of its starts
+	greetings  int // bytes of one commit for each session, and of one recovery response from each peer for each of its starts
 	forgotten  int // bytes that it had fetched before a restart, up to what it may fetch ahead, for each restart, as far as it has fetched them again
 }
 
@@ -93,7 +93,7 @@ func fetchedIn(f *frame) (blob chain.Hash, ok bool) {
 // anything is late. Each session begins with a commit, and a validator that starts asks each peer what it had signed.
 type greeting struct {
 	session *socket  // for a commit
-	start   *process // for a recollection, together with
+	start   *process // for a recovery response, together with
 	peer    int
 }
 
@@ -102,7 +102,7 @@ func greetingOf(s *socket, f *frame) (g greeting, ok bool) {
 	switch m := f.message.(type) {
 	case *wire.Quorum:
 		return greeting{session: s}, m.Proof.Certificate.Step == chain.Precommit
-	case *wire.Recollection:
+	case *wire.RecoveryResponse:
 		return greeting{start: s.owner, peer: s.far.owner.node.id}, true
 	}
 	return g, false
@@ -120,8 +120,8 @@ func largestGreetings(charter *chain.Charter) map[wire.Kind]int {
 		Certificate: &chain.Certificate{Signers: all, Signatures: make([]chain.Signature, len(charter.Validators))},
 	}
 	return map[wire.Kind]int{
-		wire.KindQuorum:       len(wire.Encode(&wire.Quorum{Proof: proof})),
-		wire.KindRecollection: len(wire.Encode(&wire.Recollection{Own: make([]chain.Statement, wire.MaxRemembered), Tip: &proof, Polka: &proof})),
+		wire.KindQuorum:           len(wire.Encode(&wire.Quorum{Proof: proof})),
+		wire.KindRecoveryResponse: len(wire.Encode(&wire.RecoveryResponse{Own: make([]chain.Statement, wire.MaxRemembered), Tip: &proof, Polka: &proof})),
 	}
 }
 

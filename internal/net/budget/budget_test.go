@@ -137,7 +137,7 @@ func TestLiarsTogetherStayWithinTheBound(t *testing.T) {
 	}
 }
 
-// One validator is the origin of every post, and each proposer asks it for a block's worth of stripes.
+// One validator is the ingress validator of every post, and each proposer asks it for a block's worth of stripes.
 func TestNoFloodMakesAnHonestValidatorWait(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
@@ -279,7 +279,7 @@ func TestAnswersAreFreeAndTheSameFramesUnaskedAreNot(t *testing.T) {
 		&wire.Follow{Feed: true}:                    {wire.KindFollowReply, 2000},
 		&wire.Progress{Height: 1}:                   {wire.KindVotes, 2 * validators * 115},
 		&wire.Progress{Height: 2}:                   {wire.KindQuorum, 8000},
-		&wire.Recall{}:                              {wire.KindRecollection, 16_000},
+		&wire.RecoveryRequest{}:                     {wire.KindRecoveryResponse, 16_000},
 	} {
 		s, asked, other := newScene(), network.Validators[1].Key, network.Validators[2].Key
 		for range 1000 {
@@ -356,7 +356,7 @@ func TestAValidatorPaysForAQuorumsHeadsWhenItAsksForThem(t *testing.T) {
 	for _, waits := range []time.Duration{0, time.Second} {
 		s := newScene()
 		for range 200 {
-			s.Decoded(s.now, key, &wire.Inquiry{Waits: waits})
+			s.Decoded(s.now, key, &wire.ReadIndexRequest{Waits: waits})
 		}
 		if mustWait := s.Wait(s.now, key) > 0; mustWait != (waits > 0) {
 			t.Errorf("after questions that wait for %v it must wait: %t", waits, mustWait)

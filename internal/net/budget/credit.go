@@ -20,7 +20,7 @@ const (
 	pieceShare = 12
 	// pieceOverhead covers the names, the path and the padding in a frame.
 	pieceOverhead = 512
-	// furtherStripes is how many more a relay may pass on for one request, unless that allows more. It cannot tell that they are a liar's junk.
+	// furtherStripes is how many more a relay may pass on for one request, unless that allows more. It cannot tell that they are a Byzantine node's junk.
 	furtherStripes = 2
 )
 
@@ -36,11 +36,11 @@ type claims struct {
 // An answer that repairs one validator is charged to it, because it is much larger than the request.
 func (b *Budgets) Sent(now time.Time, m wire.Message, size int, to ...chain.PublicKey) {
 	switch m.(type) {
-	case *wire.Votes, *wire.Quorum, *wire.Seal, *wire.Recollection:
+	case *wire.Votes, *wire.Quorum, *wire.Seal, *wire.RecoveryResponse:
 		if len(to) == 1 && b.charter.IndexOf(to[0]) >= 0 {
 			b.account(now, to[0]).charge(now, amount{link: float64(size)})
 		}
-	case *wire.Want, *wire.WantRow, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.Recall, *wire.Post, *wire.Inquiry, *wire.Floods, *wire.FloodQuery, *wire.AttestationQuery:
+	case *wire.Want, *wire.WantRow, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.RecoveryRequest, *wire.Post, *wire.ReadIndexRequest, *wire.Floods, *wire.FloodQuery, *wire.AttestationQuery:
 		for _, key := range to {
 			if b.accounts[key] != nil || b.charter.IndexOf(key) >= 0 { // Any other key has had no session, and may be made up.
 				b.expectAnswer(now, b.account(now, key), m)
@@ -59,7 +59,7 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 	switch m := request.(type) {
 	case *wire.Want:
 		switch m.Form {
-		case wire.Whole, wire.Striped, wire.Detour, wire.Onward: // Stripes are part of the guarantee, but an origin that has sent too many answers with the whole blob.
+		case wire.Whole, wire.Striped, wire.Detour, wire.Onward: // Stripes are part of the guarantee, but an ingress validator that has sent too many answers with the whole blob.
 			expect(wire.KindBlob)
 		case wire.Relayed:
 			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, stripeBytes).times(float64(max(furtherStripes, m.Stripes))))
@@ -83,9 +83,9 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 		} else {
 			a.grant(now, wire.KindAttestations, attestationPrice.times(margin))
 		}
-	case *wire.Recall:
-		expect(wire.KindRecollection)
-	case *wire.Inquiry:
+	case *wire.RecoveryRequest:
+		expect(wire.KindRecoveryResponse)
+	case *wire.ReadIndexRequest:
 		expect(wire.KindTestimony, wire.KindTestimony)                                // before and after the heads are committed
 		a.grant(now, wire.KindTestimony, priceOf(wire.KindTestimony, statementBytes)) // a validator's own head, beside those
 	case *wire.Post:
@@ -99,7 +99,7 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 		a.feeds = m.Feed
 	case *wire.Progress:
 		expect(wire.KindQuorum, wire.KindHeartbeat)
-		// A validator that is ahead answers with the commit alone. Any liar can get itself asked by claiming to be.
+		// A validator that is ahead answers with the commit alone. Any Byzantine node can get itself asked by claiming to be.
 		if a.signedAt <= m.Height {
 			expect(wire.KindOpen, wire.KindSeal)
 			a.grant(now, wire.KindPart, priceOf(wire.KindPart, b.limits.Size(wire.KindPart)).times(float64(b.charter.MaxRows())))
@@ -118,7 +118,7 @@ func (b *Budgets) Decoded(now time.Time, key chain.PublicKey, m wire.Message) {
 		}
 	}
 	// A quorum's heads are far larger than the question, and may be sent twice. A validator pays for them before they are gathered.
-	if q, ok := m.(*wire.Inquiry); ok && q.Waits > 0 && b.charter.IndexOf(key) >= 0 {
+	if q, ok := m.(*wire.ReadIndexRequest); ok && q.Waits > 0 && b.charter.IndexOf(key) >= 0 {
 		a.charge(now, amount{link: 2 * float64(b.limits.Size(wire.KindTestimony))})
 	}
 	if offer, ok := m.(*wire.Offer); ok {

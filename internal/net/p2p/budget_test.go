@@ -36,7 +36,7 @@ func TestAFloodIsNotReadAndANewSessionDoesNotHelpIt(t *testing.T) {
 		most   uint64 // bytes in the first three seconds
 	}{
 		"blobs":      {chunk(bulk, wire.Encode(&wire.Blob{Blob: chaintest.Blob(make([]byte, 11_000))})), 3_500_000},
-		"small":      {bytes.Repeat(chunk(urgent, wire.Encode(&wire.Recall{})), 100), 10_000},
+		"small":      {bytes.Repeat(chunk(urgent, wire.Encode(&wire.RecoveryRequest{})), 100), 10_000},
 		"keepalives": {bytes.Repeat(keepalive, 100), 40_000},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -21,7 +21,7 @@ func replaying(stream []byte) link { return link{Conn: replay{rest: bytes.NewRea
 func (r replay) Read(p []byte) (int, error) { return r.rest.Read(p) }
 
 func FuzzChunks(f *testing.F) {
-	recall, blob := wire.Encode(&wire.Recall{}), wire.Encode(&wire.Blob{Blob: chaintest.Blob([]byte("more than the start of a frame"))})
+	recall, blob := wire.Encode(&wire.RecoveryRequest{}), wire.Encode(&wire.Blob{Blob: chaintest.Blob([]byte("more than the start of a frame"))})
 	f.Add(slices.Concat(chunk(bulk, blob[:frameStart]), chunk(urgent, recall), chunk(urgent, nil), chunk(bulk, blob[frameStart:])))
 	f.Add(chunk(bulk, wire.Encode(fullPost)[:100]))
 	n := start(f, validator(0))

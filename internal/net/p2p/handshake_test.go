@@ -199,7 +199,7 @@ func TestABanDropsWaitingMessagesAndEnds(t *testing.T) {
 	t.Parallel()
 	a, b := start(t, validator(0)), start(t, validator(1))
 	connect(a, b)
-	a.Send(&wire.Recall{}, b.key)
+	a.Send(&wire.RecoveryRequest{}, b.key)
 	eventually(t, "the message waits", func() bool { return b.inbox.waiting() > 0 })
 	b.Ban(a.key, errors.New("a bad signature"))
 	b.expect(Disconnected, a)

@@ -103,7 +103,7 @@ func (n *node) expectLog(text string) {
 // talk checks that a message gets through, and is the receiver's next event.
 func talk(from, to *node) {
 	from.t.Helper()
-	from.Send(&wire.Recall{}, to.key)
+	from.Send(&wire.RecoveryRequest{}, to.key)
 	to.expect(Message, from)
 }
 

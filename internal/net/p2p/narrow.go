@@ -26,7 +26,7 @@ func (s *session) wasChoked() bool {
 	return !lapsed && s.link.socket != nil && stuckFor(s.link.socket.Conn) > lapse
 }
 
-// path names the sessions that get small segments once one of them was choked. It is the peer's key, since a liar
+// path names the sessions that get small segments once one of them was choked. It is the peer's key, since a Byzantine node
 // can feign it, and must slow nobody else. But a follower replaces the peers to which its posts seem lost,
 // and would learn of each anew. So all the sessions that it has dialed go by its own key.
 func (s *session) path() chain.PublicKey {

@@ -76,16 +76,16 @@ func TestAPathThatDropsLargePacketsCostsOneSession(t *testing.T) {
 	}
 }
 
-func TestAFollowerWhoseLargePacketsAreDroppedLosesNoSessionWithANewStandby(t *testing.T) {
+func TestAFollowerWhoseLargePacketsAreDroppedLosesNoSessionWithANewGateway(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	f, old, standby := start(t, follower(0)), start(t, validator(0)), start(t, validator(1))
+	f, old, gateway := start(t, follower(0)), start(t, validator(0)), start(t, validator(1))
 	connect(f, old)
 	choke(f, old)
-	connect(f, standby)
-	if sendLarge(f, standby) != Message {
+	connect(f, gateway)
+	if sendLarge(f, gateway) != Message {
 		t.Fatalf("that session ended too; the follower's log:\n%s", f.logs)
 	}
 }
@@ -105,7 +105,7 @@ func TestAPartitionLeavesSegmentsLarge(t *testing.T) {
 				dropAbove(t, a.session(b.key).link.socket.Conn, 0)
 			}
 			a.Send(fullPost, b.key)
-			b.Send(&wire.Recall{}, a.key)
+			b.Send(&wire.RecoveryRequest{}, a.key)
 			a.expectLog("disconnected")
 			if strings.Contains(a.logs.String(), chokedWarning) {
 				t.Errorf("it blames the size of its packets:\n%s", a.logs)

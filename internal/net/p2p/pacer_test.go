@@ -45,7 +45,7 @@ func TestBulkWaitsInsideTheNodeAndAVoteDoesNot(t *testing.T) {
 	if most := int((time.Since(began) + pacingLead + trialBurst).Microseconds()) + 2*batchBytes; written == 0 || written > most {
 		t.Errorf("it has written %d bytes, and the link has room for %d", written, most)
 	}
-	if enqueue(o, &wire.Recall{}, 1); write().frames != 1 {
+	if enqueue(o, &wire.RecoveryRequest{}, 1); write().frames != 1 {
 		t.Error("the urgent frame waits")
 	}
 }

@@ -317,7 +317,7 @@ func TestAKeeperCallsABlockThatItSkippedExpiredOnlyOnceNoContactHasIt(t *testing
 		for _, b := range blocks[:edge-1] {
 			must(0, keeper.Store.Backfill(chaintest.Outlines([]*chain.Header{b.Header()})))
 		}
-		must(0, keeper.Store.Rebase(blocks[edge-1]))
+		must(0, keeper.Store.FastForward(blocks[edge-1]))
 		keeper.Heal()
 		answers := func(r chain.Receipt, status int) {
 			t.Helper()
@@ -357,7 +357,7 @@ func jump(n *apitest.Network, keeper *apitest.Node, edge uint64) {
 	for _, b := range blocks[:edge-1] {
 		must(0, keeper.Store.Backfill(chaintest.Outlines([]*chain.Header{b.Header()})))
 	}
-	must(0, keeper.Store.Rebase(blocks[edge-1]))
+	must(0, keeper.Store.FastForward(blocks[edge-1]))
 	keeper.Heal()
 }
 
@@ -648,7 +648,7 @@ func TestAMalformedQueryIsRefusedAndNotDropped(t *testing.T) {
 	})
 }
 
-func TestARepeatedPostMendsItsDamagedBlob(t *testing.T) {
+func TestARepeatedPostRepairsItsDamagedBlob(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		ctx, node := t.Context(), n.Add()
 		r := must(node.Post(ctx, "a", full(1)))

@@ -163,7 +163,7 @@ func TestNoRegistryIsShownAsInForceThatMayHaveBeenReplaced(t *testing.T) {
 	}, ownedByWriter)
 }
 
-func TestARepeatedRegistryMendsItsDamagedBlob(t *testing.T) {
+func TestARepeatedRegistryRepairsItsDamagedBlob(t *testing.T) {
 	for _, inForce := range []bool{false, true} {
 		run(t, func(t *testing.T, n *apitest.Network) {
 			node, next := n.Add(), n.SignRegistry(n.OperatorKey, n.FirstRegistry.Revoking(chaintest.Key("a").Public()))

@@ -98,7 +98,7 @@ type Attester struct {
 type peer struct {
 	key  chain.PublicKey
 	name string
-	// hasLied says that it has vouched for a false signature. Nothing of it is verified again, so a liar makes work once.
+	// hasLied says that it has vouched for a false signature. Nothing of it is verified again, so a Byzantine node makes work once.
 	hasLied bool
 	favours limit.Bucket // its questions about old blocks
 }

@@ -29,7 +29,7 @@ const (
 // tendStore syncs the catalog, looks after the documents and prunes, which could keep the loop waiting.
 func (n *node) tendStore(ctx context.Context) error {
 	return n.repeat(ctx, "prune", func() error {
-		return errors.Join(n.store.SyncCatalog(), n.store.MendDocuments(), n.store.RecallRecent(), n.store.Prune())
+		return errors.Join(n.store.SyncCatalog(), n.store.RepairDocuments(), n.store.RecallRecent(), n.store.Prune())
 	})
 }
 
@@ -111,7 +111,7 @@ func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience 
 const givingUp = `If it waits for blocks that no node has any more, see "Giving up blocks" in the runbook`
 
 // scrub reads every block that is held, again and again, so that damage is
-// found and mended while peers still have the bytes. A pass over an archive can take
+// found and repaired while peers still have the bytes. A pass over an archive can take
 // longer than they keep them, so the blocks inside the chain's window get passes of their own.
 func (n *node) scrub(ctx context.Context) error {
 	for n.rebuildProgress() != nil {
@@ -159,8 +159,8 @@ func (n *node) scrubHeaders(ctx context.Context) error {
 		start := rand.Uint64N(max(count, 1))
 		for i := range count {
 			began, file := monotonic.Now(), (start+i)%count
-			switch mended, err := n.store.MendHeaders(file); {
-			case mended:
+			switch repaired, err := n.store.RepairHeaders(file); {
+			case repaired:
 				n.log.Warn("the scrub has written a damaged file of headers again", "file", file)
 			case diskerr.Is(err) && n.store.Err() == nil:
 				n.log.Warn("the scrub skips a file of headers until its next pass", "file", file, "error", err)
@@ -181,7 +181,7 @@ func (n *node) scrubBlock(height uint64) error {
 	err := n.store.Check(height)
 	n.metrics.scrubbed.Inc()
 	if store.Repairable(err) { // It may be only the catalog, which needs no peer.
-		if err = n.store.MendCatalog(height); err == nil {
+		if err = n.store.RepairCatalog(height); err == nil {
 			err = n.store.Check(height)
 		}
 	}

@@ -39,7 +39,7 @@ func (n *node) gather() *gathered {
 	c := &n.confirming
 	if c.gathering == nil {
 		c.gathering = &gathered{done: make(chan struct{})}
-		time.AfterFunc(gatherFor, func() { n.call(n.inquire) })
+		time.AfterFunc(gatherFor, func() { n.call(n.askReadIndex) })
 	}
 	return c.gathering
 }
@@ -71,8 +71,8 @@ func (n *node) Testify(ctx context.Context, nonce chain.Hash) (chain.Testimony, 
 	}
 }
 
-// inquire runs on the loop. It draws its own nonce after the last of its requests has come.
-func (n *node) inquire() {
+// askReadIndex runs on the loop. It draws its own nonce after the last of its requests has come.
+func (n *node) askReadIndex() {
 	c := &n.confirming
 	c.mu.Lock()
 	g := c.gathering

@@ -14,7 +14,7 @@ import (
 )
 
 // evidencePerValidator bounds the file and the log. One pair convicts, and a
-// bound for each validator means that no liar can crowd out the case against another.
+// bound for each validator means that no Byzantine node can crowd out the case against another.
 const evidencePerValidator = 4
 
 // evidence is one line of the evidence file: two signatures on different

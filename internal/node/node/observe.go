@@ -25,7 +25,7 @@ func (n *node) observe(event replica.Event) {
 		n.keepRetiredRival(*event.Commit)
 	case replica.Equivocation:
 		n.observeEvidence(event.Evidence)
-	case replica.Rebased:
+	case replica.FastForwarded:
 		n.view.announceCommit()
 	case replica.Rebuilt:
 		n.view.announceCommit()

@@ -20,7 +20,7 @@ import (
 )
 
 // reportLife is for how long a validator's report is believed. Each follower can hold it for a heartbeat before it passes it on.
-const reportLife = wire.MaxHearsay * timing.HeartbeatEvery
+const reportLife = wire.MaxRoute * timing.HeartbeatEvery
 
 // Config is what a roster is made from.
 type Config struct {

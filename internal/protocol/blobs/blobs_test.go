@@ -61,7 +61,7 @@ type node struct {
 
 	posted    map[chain.Hash]chain.Blob
 	needed    int   // how many blobs came that the current height needs
-	collected []int // the origins of the blobs that came in stripes
+	collected []int // the ingress validators of the blobs that came in stripes
 	record    record
 }
 
@@ -89,8 +89,8 @@ func newNodeOf(t *testing.T, net *chaintest.Network, self int) *node {
 	n := &node{Node: blobstest.New(t, net, self, func(v int) string { return []string{"here", "far"}[min(1, v/4)] }), posted: map[chain.Hash]chain.Blob{}, record: record{}}
 	n.restartInventory()
 	n.spreader = blobs.NewSpreader(n.Inventory, n.Validators, net.Keys[self])
-	n.striper = blobs.NewStriper(n.Inventory, n.Validators, func(origin int, blob chain.Blob) {
-		n.collected = append(n.collected, origin)
+	n.striper = blobs.NewStriper(n.Inventory, n.Validators, func(ingress int, blob chain.Blob) {
+		n.collected = append(n.collected, ingress)
 		n.give(blob)
 	})
 	n.puller, n.server = blobs.NewPuller(n.Inventory, n.Validators), blobs.NewServer(n.Inventory, n.Validators)

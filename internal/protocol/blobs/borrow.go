@@ -52,13 +52,13 @@ func (sp *Spreader) borrow() {
 }
 
 // borrowFor asks neighbours once a row is overdue, and then the spared relays, of which the honest ones are sure to complete it.
-// A row is overdue once no shard has come for a delay. Liars and later rows can keep them coming, so it also is two delays after half of its own.
+// A row is overdue once no shard has come for a delay. Byzantine nodes and later rows can keep them coming, so it also is two delays after half of its own.
 func (sp *Spreader) borrowFor(s *spread, d *deal) {
 	delay, isHalf := timing.Delay(0), !d.halfAt.IsZero()
 	hasPassed := func(since time.Time, wait time.Duration) bool {
 		return sp.env.DueOrWake(since.Add(sp.env.Stretch(wait)))
 	}
-	// It may be the next height that fills the link, or liars. And once a block is decided, relays drop what they have yet to send.
+	// It may be the next height that fills the link, or Byzantine nodes. And once a block is decided, relays drop what they have yet to send.
 	load, isDecided := sp.env.DownlinkLoad(), sp.heights.Current().Decision() != nil
 	if !d.isThin || isDecided || hasPassed(s.lastShard, 3*delay) || isHalf && hasPassed(d.halfAt, 2*delay+timing.Spreading(sp.env.Charter, sp.env.Charter.BlockBytes)) {
 		load = 0

@@ -43,8 +43,8 @@ func TestAStriperCountsTheStripesThatItHoldsAndThoseThatItHasCollected(t *testin
 	n, large := newNode(t, 0), sized(1, 2*shard.StripeSize)
 	root, fragments := shard.ForStripes(large.Size()).Split(large)
 	piece := wire.Piece{Commitment: large.Commitment(), Form: wire.Relayed, Root: root, Fragment: fragments[0]}
-	n.Must(n.striper.OnStripe(origin, &wire.Stripe{Piece: piece}))
+	n.Must(n.striper.OnStripe(ingress, &wire.Stripe{Piece: piece}))
 	expectBytes(t, "a held stripe", n.striper, shard.StripeSize)
-	n.striper.Collect(origin, large.Ref("a"))
+	n.striper.Collect(ingress, large.Ref("a"))
 	expectBytes(t, "a collected one", n.striper, 2*shard.StripeSize)
 }

@@ -17,12 +17,12 @@ const (
 	leastNeighbours = 4
 )
 
-// Detours takes megabytes from a far origin to a proposer. One session would need many round trips to open its window, and
+// Detours takes megabytes from a far ingress validator to a proposer. One session would need many round trips to open its window, and
 // is idle again long before it is next used. So each blob goes whole, over the session of another of the proposer's neighbours:
 //
-//	proposer ─Detour─▶ neighbour ═Onward═▶ origin ═Blob═▶ neighbour ─Blob─▶ proposer
+//	proposer ─Detour─▶ neighbour ═Onward═▶ ingress validator ═Blob═▶ neighbour ─Blob─▶ proposer
 //
-// Unlike stripes this has no parity. If a neighbour fails, the proposer asks the origin itself.
+// Unlike stripes this has no parity. If a neighbour fails, the proposer asks the ingress validator itself.
 type Detours struct {
 	env        *host.Env
 	heights    *pending.Heights
@@ -31,10 +31,10 @@ type Detours struct {
 	errands    map[int][]errand // by proposer
 }
 
-// errand is a blob that this validator has asked an origin for, on a proposer's behalf.
+// errand is a blob that this validator has asked an ingress validator for, on a proposer's behalf.
 type errand struct {
 	commitment chain.Hash // zero once it has been passed on
-	origin     int
+	ingress    int
 	height     uint64
 }
 
@@ -53,9 +53,9 @@ func (d *Detours) Neighbours() []*peers.Peer {
 }
 
 // Ask has the next of some neighbours fetch a blob.
-func (d *Detours) Ask(neighbours []*peers.Peer, origin int, commitment chain.Hash) {
+func (d *Detours) Ask(neighbours []*peers.Peer, ingress int, commitment chain.Hash) {
 	d.next++
-	d.env.Send(&wire.Want{Commitment: commitment, Form: wire.Detour, Origin: origin}, neighbours[d.next%len(neighbours)].Key)
+	d.env.Send(&wire.Want{Commitment: commitment, Form: wire.Detour, Ingress: ingress}, neighbours[d.next%len(neighbours)].Key)
 }
 
 // OnWant runs an errand for a coming proposer. Its whole region fetches two blocks' worth for it at most.
@@ -65,17 +65,17 @@ func (d *Detours) OnWant(proposer int, m *wire.Want) {
 		hasTurn = d.heights.Likely(height) == proposer
 	}
 	most := 1 + 2*charter.MaxBlockBytes()/chain.MaxBlobSize/max(leastNeighbours, len(d.validators.Region(d.env.Self.Region)))
-	if errands := d.errands[proposer]; hasTurn && len(errands) < most && m.Origin < len(charter.Validators) && d.validators.Get(m.Origin) != nil {
-		d.errands[proposer] = append(errands, errand{m.Commitment, m.Origin, tip})
-		d.env.Send(&wire.Want{Commitment: m.Commitment, Form: wire.Onward, Origin: proposer}, charter.Validators[m.Origin].Key)
+	if errands := d.errands[proposer]; hasTurn && len(errands) < most && m.Ingress < len(charter.Validators) && d.validators.Get(m.Ingress) != nil {
+		d.errands[proposer] = append(errands, errand{m.Commitment, m.Ingress, tip})
+		d.env.Send(&wire.Want{Commitment: m.Commitment, Form: wire.Onward, Ingress: proposer}, charter.Validators[m.Ingress].Key)
 	}
 }
 
 // OnBlob passes a blob on to the proposers who have asked for it.
-func (d *Detours) OnBlob(origin int, m *wire.Blob) {
+func (d *Detours) OnBlob(ingress int, m *wire.Blob) {
 	for proposer := 0; proposer < len(d.env.Charter.Validators) && len(d.errands) > 0; proposer++ {
 		errands := d.errands[proposer]
-		if i := slices.IndexFunc(errands, func(e errand) bool { return e.origin == origin && e.commitment == m.Blob.Commitment() }); i >= 0 {
+		if i := slices.IndexFunc(errands, func(e errand) bool { return e.ingress == ingress && e.commitment == m.Blob.Commitment() }); i >= 0 {
 			errands[i].commitment = chain.Hash{}
 			d.env.Send(m, d.env.Charter.Validators[proposer].Key)
 		}

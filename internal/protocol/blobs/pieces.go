@@ -9,7 +9,7 @@ import (
 // pieces rebuilds one blob from the stripes that were asked for.
 //
 // Nobody signs a piece's root. Honest senders all have the same one, so pieces are sorted by
-// root and a liar's cannot spoil the others'. What is rebuilt must match the blob's commitment.
+// root and a Byzantine node's cannot spoil the others'. What is rebuilt must match the blob's commitment.
 type pieces struct {
 	ref    chain.BlobRef
 	code   shard.Code

@@ -64,7 +64,7 @@ func (s *Server) OnWant(asker int, m *wire.WantRow) {
 	s.queue(asker, request{WantRow: *m}, s.env.Charter.MaxRows())
 }
 
-// OnWantBlob is [Server.OnWant] for one blob of a post, which a proposer asks its origin for.
+// OnWantBlob is [Server.OnWant] for one blob of a post, which a proposer asks its ingress validator for.
 func (s *Server) OnWantBlob(asker int, commitment chain.Hash) {
 	s.queue(asker, request{blob: commitment}, s.env.Charter.MaxBlobs)
 }

@@ -122,7 +122,7 @@ func (s *Staging) addVouched(rows []chain.RowRef) {
 }
 
 // beginHeight takes up the record's list. Whatever else is staged fills the room that this leaves, since the record
-// may have been lost. It counts as older, since it may be a liar's junk. After a commit there is neither.
+// may have been lost. It counts as older, since it may be a Byzantine node's junk. After a commit there is neither.
 func (s *Staging) beginHeight() {
 	if s.durable, s.upTo, s.vouched = nil, (Supply{}), nil; s.record == nil {
 		return

@@ -11,10 +11,10 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 )
 
-// In these tests validator 6 is the origin, 0 and 2 are far proposers, and 1 is a relay in their region.
+// In these tests validator 6 is the ingress validator, 0 and 2 are far proposers, and 1 is a relay in their region.
 const (
-	origin = 6
-	// perRelay is how many stripes of a blob one of four relays may get, and heldStripes how many of an origin's it holds.
+	ingress = 6
+	// perRelay is how many stripes of a blob one of four relays may get, and heldStripes how many of an ingress validator's it holds.
 	perRelay, heldStripes = 11, 44
 )
 
@@ -23,27 +23,27 @@ func stripeOf(commitment byte, proposer int) *wire.Stripe {
 }
 
 func wantOf(commitment byte) *wire.Want {
-	return &wire.Want{Commitment: chain.Hash{commitment}, Form: wire.Relayed, Origin: origin}
+	return &wire.Want{Commitment: chain.Hash{commitment}, Form: wire.Relayed, Ingress: ingress}
 }
 
 func TestStripesBringABlobWhetherTheyComeBeforeOrAfterTheRequest(t *testing.T) {
 	full := sized(1, chain.MaxBlobSize)
 	for _, pushed := range []bool{true, false} {
-		from, region := newNode(t, origin), []*node{newNode(t, 0), newNode(t, 1), newNode(t, 2), newNode(t, 3)}
+		from, region := newNode(t, ingress), []*node{newNode(t, 0), newNode(t, 1), newNode(t, 2), newNode(t, 3)}
 		send := func() {
 			if !from.striper.Send(full, from.Validators.Get(0)) {
 				t.Error("it has no room for one blob")
 			}
 			stripes, to := blobstest.Take[*wire.Stripe](from.Node)
 			for i, m := range stripes {
-				from.Must(region[to[i]].striper.OnStripe(origin, m))
+				from.Must(region[to[i]].striper.OnStripe(ingress, m))
 			}
 		}
 		if pushed {
 			send()
 			blobstest.ExpectSent[*wire.Piece](region[1].Node)
 		}
-		region[0].striper.Collect(origin, full.Ref("a"))
+		region[0].striper.Collect(ingress, full.Ref("a"))
 		for i, want := range blobstest.ExpectSent[*wire.Want](region[0].Node, 1, 2, 3) {
 			region[1+i].striper.OnWant(0, want)
 		}
@@ -58,17 +58,17 @@ func TestStripesBringABlobWhetherTheyComeBeforeOrAfterTheRequest(t *testing.T) {
 				region[0].striper.OnPiece(relay, piece)
 			}
 		}
-		if !slices.Equal(region[0].collected, []int{origin}) || !region[0].has(full) {
+		if !slices.Equal(region[0].collected, []int{ingress}) || !region[0].has(full) {
 			t.Errorf("pushed: %t; it has collected blobs of %v", pushed, region[0].collected)
 		}
 	}
 }
 
-func TestStripesThatNoHonestOriginSendsAreErrors(t *testing.T) {
+func TestStripesThatNoHonestIngressSendsAreErrors(t *testing.T) {
 	coded, large := stripeOf(1, 0), stripeOf(1, 0)
 	coded.Form, large.Data = wire.Coded, make([]byte, shard.StripeSize+1)
 	for i, m := range []*wire.Stripe{coded, large, stripeOf(1, len(net.Validators))} {
-		if newNode(t, 1).striper.OnStripe(origin, m) == nil {
+		if newNode(t, 1).striper.OnStripe(ingress, m) == nil {
 			t.Errorf("stripe %d was taken", i)
 		}
 	}
@@ -76,11 +76,11 @@ func TestStripesThatNoHonestOriginSendsAreErrors(t *testing.T) {
 
 func TestARelayPassesAStripeOnlyToAProposerThatItIsForAndThatAsksAndOnce(t *testing.T) {
 	n := newNode(t, 1)
-	n.striper.OnWant(0, &wire.Want{Commitment: chain.Hash{1}, Origin: len(net.Validators)})
+	n.striper.OnWant(0, &wire.Want{Commitment: chain.Hash{1}, Ingress: len(net.Validators)})
 	n.striper.OnWant(0, wantOf(2))
 	n.striper.OnWant(3, wantOf(1))
-	n.Must(n.striper.OnStripe(origin, stripeOf(1, 0)))
-	n.Must(n.striper.OnStripe(origin, stripeOf(1, 2)))
+	n.Must(n.striper.OnStripe(ingress, stripeOf(1, 0)))
+	n.Must(n.striper.OnStripe(ingress, stripeOf(1, 2)))
 	n.Must(n.striper.OnStripe(5, stripeOf(2, 0)))
 	blobstest.ExpectSent[*wire.Piece](n.Node)
 	for range 2 {
@@ -90,19 +90,19 @@ func TestARelayPassesAStripeOnlyToAProposerThatItIsForAndThatAsksAndOnce(t *test
 	blobstest.ExpectSent[*wire.Piece](n.Node, 0, 2)
 }
 
-func TestAnOriginCannotFillAProposersLinkThroughARelay(t *testing.T) {
+func TestAnIngressCannotFillAProposersLinkThroughARelay(t *testing.T) {
 	n := newNode(t, 1)
 	n.striper.OnWant(0, wantOf(1))
 	for range 100 {
-		n.Must(n.striper.OnStripe(origin, stripeOf(1, 0)))
+		n.Must(n.striper.OnStripe(ingress, stripeOf(1, 0)))
 	}
 	blobstest.ExpectSent[*wire.Piece](n.Node, slices.Repeat([]int{0}, perRelay)...)
 }
 
-func TestEachOriginAndEachProposerHasBoundedRoomOfItsOwnAtARelay(t *testing.T) {
+func TestEachIngressAndEachProposerHasBoundedRoomOfItsOwnAtARelay(t *testing.T) {
 	n := newNode(t, 1)
 	for i := range byte(200) {
-		n.Must(n.striper.OnStripe(origin, stripeOf(i, 0)))
+		n.Must(n.striper.OnStripe(ingress, stripeOf(i, 0)))
 		n.Must(n.striper.OnStripe(5, stripeOf(i, 0)))
 	}
 	for i := range byte(200) {
@@ -116,7 +116,7 @@ func TestEachOriginAndEachProposerHasBoundedRoomOfItsOwnAtARelay(t *testing.T) {
 		n.striper.OnWant(3, wantOf(i))
 	}
 	for i := range byte(200) {
-		n.Must(n.striper.OnStripe(origin, stripeOf(i, 2)))
+		n.Must(n.striper.OnStripe(ingress, stripeOf(i, 2)))
 	}
 	blobstest.ExpectSent[*wire.Piece](n.Node, slices.Repeat([]int{2}, 4*net.MaxBlobs)...)
 }
@@ -124,14 +124,14 @@ func TestEachOriginAndEachProposerHasBoundedRoomOfItsOwnAtARelay(t *testing.T) {
 func TestARelayForgetsStripesAndRequestsAfterThreeHeights(t *testing.T) {
 	for heights, want := range map[int][]int{2: {0, 0}, 3: nil} {
 		n := newNode(t, 1)
-		n.Must(n.striper.OnStripe(origin, stripeOf(1, 0)))
+		n.Must(n.striper.OnStripe(ingress, stripeOf(1, 0)))
 		n.striper.OnWant(0, wantOf(2))
 		for range heights {
 			n.Commit("a")
 			n.striper.Sweep()
 		}
 		n.striper.OnWant(0, wantOf(1))
-		n.Must(n.striper.OnStripe(origin, stripeOf(2, 0)))
+		n.Must(n.striper.OnStripe(ingress, stripeOf(2, 0)))
 		blobstest.ExpectSent[*wire.Piece](n.Node, want...)
 	}
 }
@@ -142,10 +142,10 @@ func TestAProposerLooksAtOnlyAsManyStripesAsItHasAskedFor(t *testing.T) {
 		return &wire.Piece{Commitment: blob.Commitment(), Form: wire.Relayed, Root: root, Fragment: fragments[0]}
 	}
 	n := newNode(t, 0)
-	n.striper.Collect(origin, refs[0])
+	n.striper.Collect(ingress, refs[0])
 	n.striper.StopCollecting()
 	n.striper.OnPiece(1, pieceOf(blob))
-	n.striper.Collect(origin, refs[0])
+	n.striper.Collect(ingress, refs[0])
 	n.striper.OnPiece(5, pieceOf(blob))
 	for range perRelay {
 		n.striper.OnPiece(1, pieceOf(sized(1, blob.Size())))
@@ -160,8 +160,8 @@ func TestAProposerLooksAtOnlyAsManyStripesAsItHasAskedFor(t *testing.T) {
 	}
 }
 
-func TestAnOriginSendsARegionOnlyItsPartOfWhatTheRelaysTake(t *testing.T) {
-	n, full := newNode(t, origin), sized(1, chain.MaxBlobSize)
+func TestAnIngressSendsARegionOnlyItsPartOfWhatTheRelaysTake(t *testing.T) {
+	n, full := newNode(t, ingress), sized(1, chain.MaxBlobSize)
 	sendAll := func() (count int) {
 		for ; count < 100 && n.striper.Send(full, n.Validators.Get(0)); count++ {
 			n.striper.Sweep()
@@ -172,7 +172,7 @@ func TestAnOriginSendsARegionOnlyItsPartOfWhatTheRelaysTake(t *testing.T) {
 		}
 		return count
 	}
-	// Four relays take nine blobs' worth a second each from seven origins, and stripes are five thirds of a blob.
+	// Four relays take nine blobs' worth a second each from seven ingress validators, and stripes are five thirds of a blob.
 	saved := sendAll()
 	n.Wait(time.Second)
 	if earned := sendAll(); saved != 30 || earned != 3 || !n.striper.Send(full, n.Validators.Get(5)) {

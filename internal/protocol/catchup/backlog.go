@@ -38,7 +38,7 @@ type sweep struct {
 
 // Repair asks for a damaged block to be fetched again before any others, since a reader may be waiting for it.
 //
-// No block is turned away, or old damage that nobody can mend would shut out new damage that
+// No block is turned away, or old damage that nobody can repair would shut out new damage that
 // anybody can. The oldest single block makes room instead, and the scrub finds it again.
 func (s *Syncer) Repair(height uint64) {
 	if b := s.backlog; len(b.urgent) >= maxRepairs && !b.urgent.has(height) {
@@ -79,7 +79,7 @@ func (b *backlog) skipped(older store.Span) bool {
 		for _, p := range b.syncer.byKey {
 			p.sweep = sweep{}
 		}
-		b.syncer.rebase.scout.restart()
+		b.syncer.fastForward.scout.restart()
 	}
 	b.gaps.remove(span{0, older.Low - 1})
 	b.older, b.stale = span{older.Low, older.High}, false
@@ -119,10 +119,10 @@ func (b *backlog) needs() (all []need) {
 		add(slices.Clone(b.urgent), 0)
 		add(b.damaged.without(b.urgent), 0)
 	}
-	if b.listed && s.rebase.archive {
+	if b.listed && s.fastForward.archive {
 		add(slices.Clone(b.gaps), math.MaxInt64)
 	} else if b.listed {
-		add(slices.Clone(b.gaps), s.rebase.window)
+		add(slices.Clone(b.gaps), s.fastForward.window)
 	}
 	return all
 }
@@ -145,12 +145,12 @@ func (b *backlog) pick(p *peer, h heights) uint64 {
 // isDue reports whether the rest after a sweep is over, which doubles each time. It stays short while the peer may hold a damaged block,
 // and while it is searching, since readers wait for that search to end, and word of its end moves by one hop a sweep.
 func (b *backlog) isDue(w sweep) bool {
-	first, longest := 2*timing.Visit, timing.LongestTourRest
+	first, longest := 2*timing.Probe, timing.LongestTourRest
 	if b.damaged.outside(w.lacks) > 0 {
 		first, longest = timing.SyncHedge, max(timing.SyncTimeout, timing.SyncHedge*time.Duration(len(b.syncer.peers)))
 	}
 	if w.search > 0 {
-		first, longest = min(first, timing.Visit/5), min(longest, 2*timing.Visit)
+		first, longest = min(first, timing.Probe/5), min(longest, 2*timing.Probe)
 	}
 	return b.syncer.clock.due(w.movedAt.Add(min(first<<min(w.repeats, 16), longest)))
 }
@@ -211,13 +211,13 @@ func (b *backlog) take(from *peer, block chain.Block) {
 	b.remove(height)
 }
 
-// mended takes a height whose blobs have come without their certificate. A peer that was passed over for that may have the next ones too.
-func (b *backlog) mended(height uint64) {
+// repaired takes a height whose blobs have come without their certificate. A peer that was passed over for that may have the next ones too.
+func (b *backlog) repaired(height uint64) {
 	for _, p := range b.syncer.peers {
 		if w := &p.sweep; w.asked.has(height) && !w.lacks.has(height) {
 			w.asked.remove(span{height + 1, height + 1})
 			w.repeats = 0
-			b.syncer.rebase.scout.gave(p.key, b.syncer.clock.now)
+			b.syncer.fastForward.scout.gave(p.key, b.syncer.clock.now)
 		}
 	}
 	b.remove(height)

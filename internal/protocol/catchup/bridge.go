@@ -43,14 +43,14 @@ func (b *bridge) need() need {
 	for _, c := range s.Collector.blocks {
 		n.remove(c.span)
 	}
-	if s.rebase.mayJump() {
+	if s.fastForward.mayJump() {
 		n.window = s.charter.Retention.Duration
 	}
 	n.room = func() bool {
 		return s.pipeline.count(func(r *request) bool { return r.partial && r.first > s.tip && r.isUnderWay() }) == 0
 	}
 	n.pick = func(p *peer, h heights) uint64 {
-		if h.has(p.blobsOf) && (p.blobsOf == s.next() || s.rebase.mayJump()) {
+		if h.has(p.blobsOf) && (p.blobsOf == s.next() || s.fastForward.mayJump()) {
 			return p.blobsOf
 		}
 		return 0
@@ -62,7 +62,7 @@ func (b *bridge) need() need {
 func (b *bridge) offer(from *peer, left Salvage) {
 	s, h := b.syncer, left.Header
 	follows := h.Height == b.next || h.Height == s.next() && h.Parent == s.anchor.Hash
-	jumps := h.Height > s.next() && s.rebase.mayJump() && s.rebase.followsExpired(h.Anchor())
+	jumps := h.Height > s.next() && s.fastForward.mayJump() && s.fastForward.followsExpired(h.Anchor())
 	switch from.blobsOf = 0; {
 	case len(left.Blobs) != len(h.Blobs) || !follows && !jumps || h.Height >= s.target.height:
 		s.Chooser.demote(from, failed)

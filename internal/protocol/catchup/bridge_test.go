@@ -84,7 +84,7 @@ func TestALostCertificateAtTheEdgeOfTheWindowStopsNoNode(t *testing.T) {
 
 func TestAKeeperFetchesOlderBlocksWhoseCertificatesAreLost(t *testing.T) {
 	w := newWorld(t, newHistory(200, 56*time.Second, 1, 100), honest(1)...)
-	w.Syncer.rebase.window = time.Hour
+	w.Syncer.fastForward.window = time.Hour
 	w.reach(200, 2*time.Minute)
 	w.connect(&server{name: "archive", archive: true, lost: span{50, 50}})
 	w.gets(1, 49, 2*time.Minute)
@@ -105,10 +105,10 @@ func TestARunWithoutCertificatesIsCrossedWhateverItsLength(t *testing.T) {
 func TestAJumpOntoLostCertificatesSkipsNothingInsideTheWindow(t *testing.T) {
 	const edge = 200 - 61
 	h := newHistory(200, 56*time.Second, 1, 100)
-	for name, keep := range map[string]func(*rebase){
-		"a plain node": func(*rebase) {},
-		"a keeper":     func(r *rebase) { r.window = time.Hour },
-		"an archive":   func(r *rebase) { r.archive = true },
+	for name, keep := range map[string]func(*fastForward){
+		"a plain node": func(*fastForward) {},
+		"a keeper":     func(r *fastForward) { r.window = time.Hour },
+		"an archive":   func(r *fastForward) { r.archive = true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			liar := &server{name: "liar", lost: span{1, 199}, tamper: func(r *wire.SyncReply) *wire.SyncReply {
@@ -119,13 +119,13 @@ func TestAJumpOntoLostCertificatesSkipsNothingInsideTheWindow(t *testing.T) {
 			}}
 			peer := &server{name: "peer", lost: span{edge - 10, edge + 30}}
 			w := newWorld(t, h, liar)
-			keep(&w.Syncer.rebase)
+			keep(&w.Syncer.fastForward)
 			w.list(liar)
 			w.startAt(3)
 			w.run(2 * time.Minute)
 			w.connect(peer)
 			w.gets(edge, 200, 10*time.Minute)
-			w.wantRebases(edge)
+			w.wantFastForwards(edge)
 		})
 	}
 }

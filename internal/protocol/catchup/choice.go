@@ -12,7 +12,7 @@ import (
 // A peer's region and height are its own word, and any number of followers may lie. So its word only gets it
 // a trial, and from then on it has one score: how long its replies take. A node asks the proven peer with the best.
 //
-// What liars can cost does not grow with their number:
+// What Byzantine nodes can cost does not grow with their number:
 //   - While a proven peer has the height, trials that go badly take at most a fifth of the time.
 //   - While requests fail or the best peer is slow, a validator is drawn by lot every two [timing.SyncTimeout], and
 //     for every other request if no proven peer is left. Two thirds of them are honest, whatever anybody claims.
@@ -153,7 +153,7 @@ func (c *Chooser) judge(r *request, reply Checked) {
 	switch {
 	case r.misses != p.misses: // Requests that were under way together count once.
 	case (reply.pruned || got == 0) && r.optional && !reply.withholds && !r.isSlow():
-	case reply.pruned && got > 0 && s.rebase.isFreshEdge(reply.lowest.Header.Anchor()):
+	case reply.pruned && got > 0 && s.fastForward.isFreshEdge(reply.lowest.Header.Anchor()):
 	case (reply.withholds || r.shared) && got == 0 && !r.isSlow():
 		c.demote(p, declined)
 	case got == 0 && r.claim < r.first && !r.optional && !r.shared && !r.isSlow(): // It lacks what it never claimed.

@@ -146,7 +146,7 @@ func TestANodeSharesAgainIfFetchingAloneIsNoFaster(t *testing.T) {
 	}
 }
 
-func TestNoCrowdOfLiarsHoldsUpARebase(t *testing.T) {
+func TestNoCrowdOfLiarsHoldsUpAFastForward(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -157,7 +157,7 @@ func TestNoCrowdOfLiarsHoldsUpARebase(t *testing.T) {
 	})
 }
 
-func TestAPeerThatDribblesExpiredBlocksDoesNotPutOffARebase(t *testing.T) {
+func TestAPeerThatDribblesExpiredBlocksDoesNotPutOffAFastForward(t *testing.T) {
 	liar := &server{name: "liar", archive: true}
 	w := newWorld(t, old(), honest(3)...)
 	w.startAt(11000)
@@ -169,7 +169,7 @@ func TestAPeerThatDribblesExpiredBlocksDoesNotPutOffARebase(t *testing.T) {
 
 func TestAnArchiveFindsTheOneFollowerThatHasItsBlocks(t *testing.T) {
 	w := besieged(t, old(), oldTip, 1, true, tactics["silent"])
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.connect(&server{name: "twin", cost: 9, archive: true, delay: 150 * time.Millisecond})
 	w.startAt(oldTip - 1000)
 	w.reach(oldTip, 10*time.Minute)

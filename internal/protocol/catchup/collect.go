@@ -17,7 +17,7 @@ type Collector struct {
 	Held func(chain.RowRef) (*chain.Row, bool)
 
 	syncer *Syncer
-	own    func(h *chain.Header, then func(intact []chain.Blob)) // of a block that needs a repair; see [NewMender]
+	own    func(h *chain.Header, then func(intact []chain.Blob)) // of a block that needs a repair; see [NewRepairer]
 	blocks []*collection                                         // in order
 }
 

@@ -135,13 +135,13 @@ func TestARowThatIsWithheldCostsNoOtherRow(t *testing.T) {
 func TestLargeBlocksServeForEveryJob(t *testing.T) {
 	t.Run("a jump", func(t *testing.T) {
 		w := newWorld(t, bulky(), honest(3)...)
-		if w.reach(bulkyTip, 15*time.Second); len(w.rebases) != 1 {
-			t.Errorf("it rebased on %v", w.rebases)
+		if w.reach(bulkyTip, 15*time.Second); len(w.fastForwards) != 1 {
+			t.Errorf("it fast-forwarded on %v", w.fastForwards)
 		}
 	})
 	t.Run("older blocks", func(t *testing.T) {
 		w := newWorld(t, bulky(), honest(3)...)
-		w.Syncer.rebase.window = time.Hour
+		w.Syncer.fastForward.window = time.Hour
 		w.reach(bulkyTip, 15*time.Second)
 		w.connect(&server{name: "archive", archive: true, delay: tick})
 		w.gets(1, bulkyTip, 15*time.Second)

@@ -94,11 +94,11 @@ func TestADescentIsCalledOffIfTheTipReachesTheEdge(t *testing.T) {
 	s.answer("a:h39-58")
 	s.moveTo(78)
 	if s.step(0); s.last.Bridged != nil || s.anchor.Height != 100 || len(s.pipeline.chunks) > 0 {
-		t.Errorf("it rebased, or is at %d", s.anchor.Height)
+		t.Errorf("it fast-forwarded, or is at %d", s.anchor.Height)
 	}
 }
 
-func TestARebaseWaitsAWhileForAPeerThatMayHaveKeptTheBlocks(t *testing.T) {
+func TestAFastForwardWaitsAWhileForAPeerThatMayHaveKeptTheBlocks(t *testing.T) {
 	for name, c := range map[string]struct {
 		peer  peer
 		waits bool
@@ -135,7 +135,7 @@ func TestTheWaitForSuchAPeerDoesNotBeginAgainWithBlocksThatHaveExpired(t *testin
 	wait(instant, true)
 }
 
-func TestABlockThatIsHeldIsCommittedBeforeAnyRebase(t *testing.T) {
+func TestABlockThatIsHeldIsCommittedBeforeAnyFastForward(t *testing.T) {
 	s := prunedScript(t)
 	s.pipeline.chunks = []chunk{{span: span{11, 11}, peer: s.peers[0], blocks: pruning.blocks[10:11]}}
 	if s.step(0); s.anchor.Height != 11 {
@@ -169,7 +169,7 @@ func TestAPeerThatShowsNoBlockWithItsClaimOfPruningIsBenched(t *testing.T) {
 
 func TestProgressSaysWhyNothingMoves(t *testing.T) {
 	s := newScript(t, tiny)
-	s.rebase.archive = true
+	s.fastForward.archive = true
 	s.step(0)
 	s.wantReason("")
 	s.certify(100)
@@ -184,7 +184,7 @@ func TestProgressSaysWhyNothingMoves(t *testing.T) {
 	s.step(0)
 	s.wantReason("")
 
-	s = prunedScript(t, func(s *script) { s.rebase.archive = true })
+	s = prunedScript(t, func(s *script) { s.fastForward.archive = true })
 	s.step(0)
 	s.wantReason("pruned block 11, and an archive")
 	s = prunedScript(t)

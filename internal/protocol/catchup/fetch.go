@@ -42,12 +42,12 @@ func (s *Syncer) request() {
 	s.pipeline.expire(&s.clock, s.tip, s.Chooser.giveUp)
 	var all []need
 	if s.descent != nil {
-		all = append(all, s.rebase.headers())
+		all = append(all, s.fastForward.headers())
 	}
-	all = append(all, s.rebase.bridge.need(), s.rebase.reserve.need())
+	all = append(all, s.fastForward.bridge.need(), s.fastForward.reserve.need())
 	switch {
-	case s.descent != nil && !s.descent.aside, s.rebase.bridge.offeredBy != nil:
-	case s.descent == nil && s.rebase.bridge.first == 0 && s.Sharer.shares():
+	case s.descent != nil && !s.descent.aside, s.fastForward.bridge.offeredBy != nil:
+	case s.descent == nil && s.fastForward.bridge.first == 0 && s.Sharer.shares():
 		all = append(all, s.Sharer.needs()...)
 	default:
 		all = append(all, s.ahead())
@@ -84,9 +84,9 @@ func (s *Syncer) fetch(n need) {
 // ahead returns the blocks above the tip. The next is always worth a request, which tests a claim. The others must be known to exist.
 func (s *Syncer) ahead() need {
 	next := s.next()
-	n := need{heights: s.missing(span{next, endless}), terms: terms{window: s.rebase.askedWindow()}, urgent: next}
+	n := need{heights: s.missing(span{next, endless}), terms: terms{window: s.fastForward.askedWindow()}, urgent: next}
 	n.room = func() bool {
-		return s.descent == nil && s.rebase.bridge.first == 0 && s.pipeline.hasRoom(asBlocks, s.pipeline.chunks.bytes()+s.Collector.bytesAhead())
+		return s.descent == nil && s.fastForward.bridge.first == 0 && s.pipeline.hasRoom(asBlocks, s.pipeline.chunks.bytes()+s.Collector.bytesAhead())
 	}
 	n.pick = func(p *peer, h heights) uint64 {
 		if height := h[0].first; (height == next || height <= s.target.height) && !s.Collector.isSending(p, height) {

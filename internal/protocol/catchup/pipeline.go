@@ -49,7 +49,7 @@ func (r *request) isUnderWay() bool { return (r.answered || !r.overdue) && !r.ne
 func (r *request) isSlow() bool { return r.took >= transit(r.part.bytes)+timing.SyncTimeout/2 }
 
 // deadline returns when a request's heights are asked of another peer. Where links or cores are slow all replies are, and to ask twice would make them slower still.
-// This node's own link slows all of the last replies, and a liar only its own. Liars can drag the mean of shared ones after them, but the node then fetches alone.
+// This node's own link slows all of the last replies, and a Byzantine node only its own. Byzantine nodes can drag the mean of shared ones after them, but the node then fetches alone.
 func (l *pipeline) deadline(r *request) time.Time {
 	patience := 3 * slices.Min(l.replyTimes[:])
 	if r.shared {

@@ -46,10 +46,10 @@ func (s *Syncer) obstacle() string {
 	switch stuck := s.meter.isStuck(s.clock.now); {
 	case len(s.peers) == 0:
 		return "no peer is connected"
-	case !s.rebase.mayJump() && !slices.ContainsFunc(s.peers, func(p *peer) bool { return p.pruned <= s.tip }):
+	case !s.fastForward.mayJump() && !slices.ContainsFunc(s.peers, func(p *peer) bool { return p.pruned <= s.tip }):
 		return fmt.Sprintf("every peer has pruned block %d, and an archive waits for it: "+
 			"add another archive to its contacts, or see \"An archive that stands still\" in the runbook", s.tip+1)
-	case stuck && !s.rebase.mayJump():
+	case stuck && !s.fastForward.mayJump():
 		return fmt.Sprintf("no peer has delivered what follows block %d: if that lasts, see \"An archive that stands still\" in the runbook", s.tip)
 	case stuck:
 		return fmt.Sprintf("no peer has delivered what follows block %d", s.tip)

@@ -10,7 +10,7 @@ import (
 
 // Rebuilder drives a [Syncer] while the store rebuilds its index, in place of
 // [Syncer.Step]. The store has its blocks, so none is fetched. It lacks only
-// headers, and those come by the same descent as before a rebase.
+// headers, and those come by the same descent as before a fast-forward.
 type Rebuilder struct {
 	syncer   *Syncer
 	stepping bool // the store has been asked for a step, and has not yet reported
@@ -33,10 +33,10 @@ func (r *Rebuilder) Step(now time.Time) Actions {
 	s := r.syncer
 	s.clock.now, s.clock.wake = now, time.Time{}
 	if s.pipeline.expire(&s.clock, s.tip, s.Chooser.giveUp); s.descent != nil {
-		s.rebase.link()
+		s.fastForward.link()
 	}
 	if r.needsHeaders() {
-		s.fetch(s.rebase.headers())
+		s.fetch(s.fastForward.headers())
 	} else if !r.stepping {
 		r.stepping, s.out.StepRebuild = true, true
 	}

@@ -62,7 +62,7 @@ func TestABlockThatAReaderWaitsForGoesBeforeALongRun(t *testing.T) {
 	w.wantRepaired(1, 300, 0, 0)
 }
 
-func TestOldDamageThatNobodyCanMendDoesNotShutOutNewDamage(t *testing.T) {
+func TestOldDamageThatNobodyCanRepairDoesNotShutOutNewDamage(t *testing.T) {
 	for name, peers := range map[string][]*server{
 		"every peer has pruned it": honest(4),
 		"one peer does not say so": append(honest(3), &server{name: "silent", tamper: silent}),
@@ -105,7 +105,7 @@ func TestNoCrowdOfSilentPeersHoldsUpARepair(t *testing.T) {
 func TestAReplyAboutTheWindowKeepsNoRepairFromAnArchive(t *testing.T) {
 	archive := &server{name: "archive", archive: true}
 	w := newWorld(t, old(), archive)
-	w.Syncer.rebase.window = time.Hour
+	w.Syncer.fastForward.window = time.Hour
 	w.startAt(11000)
 	for w.descent == nil {
 		w.run(tick)

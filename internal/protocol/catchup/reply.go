@@ -63,9 +63,9 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 
 	switch {
 	case !reply.pruned && (reply.count() > 0 || reply.large.header != nil):
-		s.rebase.scout.gave(from, now)
+		s.fastForward.scout.gave(from, now)
 	case r.first > s.tip:
-		if !s.rebase.refused(r, reply) {
+		if !s.fastForward.refused(r, reply) {
 			return
 		}
 	case r.optional:
@@ -105,7 +105,7 @@ func (s *Syncer) take(from *peer, blocks []chain.Block) {
 // takeBlobs does the same for what has come of a block without its certificate. Only the store can tell whether that is true.
 func (s *Syncer) takeBlobs(from *peer, left Salvage) {
 	if left.Height = left.Header.Height; left.Height > s.tip {
-		s.rebase.bridge.offer(from, left)
+		s.fastForward.bridge.offer(from, left)
 	} else if s.backlog.gaps.has(left.Height) {
 		s.out.Shelve = append(s.out.Shelve, left)
 	} else if s.backlog.damaged.has(left.Height) && len(left.Blobs) > 0 {
@@ -116,9 +116,9 @@ func (s *Syncer) takeBlobs(from *peer, left Salvage) {
 // shelved takes the store's verdict on the blobs of [Actions.Shelve].
 func (s *Syncer) shelved(height uint64, taken bool) {
 	if s.clock.changed = true; height > s.tip {
-		s.rebase.bridge.shelved(height, taken)
+		s.fastForward.bridge.shelved(height, taken)
 	} else if taken {
-		s.backlog.mended(height)
+		s.backlog.repaired(height)
 		s.backlog.damaged.add(span{height, height}) // It still lacks its certificate.
 	}
 }

@@ -30,7 +30,7 @@ type reserved struct {
 // RestoreReserve tells a Syncer of blocks that the store has in its reserve. It may know of some already.
 func (s *Syncer) RestoreReserve(blocks []store.WholeBlock) {
 	for _, b := range blocks {
-		s.clock.changed = s.rebase.reserve.add(b.Proof) || s.clock.changed
+		s.clock.changed = s.fastForward.reserve.add(b.Proof) || s.clock.changed
 	}
 }
 
@@ -47,7 +47,7 @@ func (v *reserve) add(p chain.Proof) bool {
 // hasRoom reports whether the reserve is to grow. A next block that is past the grace is pruned, not damaged,
 // unless a reserve has been begun behind it, as before a restart.
 func (v *reserve) hasRoom() bool {
-	j := &v.syncer.rebase
+	j := &v.syncer.fastForward
 	return j.keepsMore() && !j.bridge.refusedAt.IsZero() && v.bytes < windowBytes && (len(v.blocks) > 0 || j.isInGrace(v.syncer.anchor))
 }
 

@@ -28,7 +28,7 @@ func beforeRot(t *testing.T, h *history, peers ...*server) *world {
 		s.tip, s.damaged = 33, 31
 	}
 	w := newWorld(t, h, peers...)
-	w.Syncer.rebase.archive, w.growing = true, true
+	w.Syncer.fastForward.archive, w.growing = true, true
 	w.list(append(peers, &server{name: "twin"})...)
 	w.startAt(30)
 	return w
@@ -44,12 +44,12 @@ func TestAnArchiveWaitsForItsTwinNoLongerThanItCanHoldWhatFollowsARottenBlock(t 
 			t.Run(name, func(t *testing.T) {
 				w := beforeRot(t, h, honest(peers)...)
 				for range 60 {
-					if w.run(time.Second); w.Syncer.rebase.reserve.bytes > windowBytes+h.MaxBlockBytes()*2 {
-						t.Fatalf("it holds %d bytes", w.Syncer.rebase.reserve.bytes)
+					if w.run(time.Second); w.Syncer.fastForward.reserve.bytes > windowBytes+h.MaxBlockBytes()*2 {
+						t.Fatalf("it holds %d bytes", w.Syncer.fastForward.reserve.bytes)
 					}
 				}
 				w.gets(32, 100, 30*time.Second)
-				if v := w.Syncer.rebase.reserve; len(v.blocks) > 0 || v.bytes != 0 {
+				if v := w.Syncer.fastForward.reserve; len(v.blocks) > 0 || v.bytes != 0 {
 					t.Errorf("it still holds %d blocks and %d bytes", len(v.blocks), v.bytes)
 				}
 			})
@@ -71,7 +71,7 @@ func TestARestartCostsAnArchiveNoBlockThatFollowsARottenOne(t *testing.T) {
 	h := newHistory(120, 30*time.Second, 1, 100)
 	w := beforeRot(t, h, honest(3)...)
 	w.run(45 * time.Second)
-	w.wantRebases()
+	w.wantFastForwards()
 	w.restartBeforeRot()
 	w.gets(32, 120, timing.ArchivePatience+time.Minute)
 }
@@ -120,5 +120,5 @@ func TestAnArchiveThatHoldsWhatFollowsARottenBlockStillTakesThatFromItsTwin(t *t
 	w.run(40 * time.Second)
 	w.connect(&server{name: "twin", archive: true, tip: 73})
 	w.gets(31, 100, time.Minute)
-	w.wantRebases()
+	w.wantFastForwards()
 }

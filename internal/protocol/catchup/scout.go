@@ -10,26 +10,26 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// visitsAtOnce is how many of the validators among its contacts a node visits together. A tour of 120 then takes under a minute.
-const visitsAtOnce = 16
+// probesAtOnce is how many of the validators among its contacts a node probes together. A tour of 120 then takes under a minute.
+const probesAtOnce = 16
 
 // Scout looks among a node's contacts for blocks that its usual peers do not have: those
 // that have expired and that it is to keep, and damaged ones that it cannot get.
 //
 // The operator lists a follower or names a twin for a reason, so those are all dialed for as long as
-// the search lasts. The other validators are many, and are visited on tours, a few at a time.
+// the search lasts. The other validators are many, and are probed on tours, a few at a time.
 type Scout struct {
 	contacts   []*contact
 	validators []*contact // those of them that are toured
 
 	began  time.Time // of the tour under way, or of the next; zero while nothing is sought
 	rest   limit.Backoff
-	visits []chain.PublicKey
+	probes []chain.PublicKey
 }
 
 type contact struct {
 	wire.Contact
-	gaveAt time.Time // when it last sent a block during a visit
+	gaveAt time.Time // when it last sent a block during a probe
 	always bool      // It is a follower or a twin.
 	lacks  uint64    // the block above this node's tip that it last could not give
 	passed bool      // It is past that block, and should have kept it.
@@ -39,7 +39,7 @@ type contact struct {
 // lacksNext reports whether a contact has said that it lacks the block after a tip. The word of a follower or twin
 // outlasts its session only by the time to dial it again, since it may come by the block while it is out of reach.
 func (c *contact) lacksNext(tip uint64, now time.Time) bool {
-	return c.lacks > tip && (c.leftAt.IsZero() || now.Sub(c.leftAt) < timing.Visit)
+	return c.lacks > tip && (c.leftAt.IsZero() || now.Sub(c.leftAt) < timing.Probe)
 }
 
 // NewScout gives a Syncer the node's contacts, among which a validator may find itself. Twins are those that keep what it is to keep.
@@ -49,15 +49,15 @@ func NewScout(s *Syncer, self chain.PublicKey, contacts []wire.Contact, twins []
 			continue
 		}
 		c := &contact{Contact: listed, always: s.charter.IndexOf(listed.Key) < 0 || slices.Contains(twins, listed.Key)}
-		if s.rebase.scout.contacts = append(s.rebase.scout.contacts, c); !c.always {
-			s.rebase.scout.validators = append(s.rebase.scout.validators, c)
+		if s.fastForward.scout.contacts = append(s.fastForward.scout.contacts, c); !c.always {
+			s.fastForward.scout.validators = append(s.fastForward.scout.validators, c)
 		}
 	}
-	return s.rebase.scout
+	return s.fastForward.scout
 }
 
-// Visits returns the contacts to be connected to, as of the last [Syncer.Step]. A validator is connected to all of them anyway.
-func (s *Scout) Visits() []chain.PublicKey { return s.visits }
+// Probes returns the contacts to be connected to, as of the last [Syncer.Step]. A validator is connected to all of them anyway.
+func (s *Scout) Probes() []chain.PublicKey { return s.probes }
 
 func (s *Scout) find(key chain.PublicKey) *contact {
 	if i := slices.IndexFunc(s.contacts, func(c *contact) bool { return c.Key == key }); i >= 0 {
@@ -68,7 +68,7 @@ func (s *Scout) find(key chain.PublicKey) *contact {
 
 // gave notes that a peer has sent blocks.
 func (s *Scout) gave(key chain.PublicKey, now time.Time) {
-	if slices.Contains(s.visits, key) {
+	if slices.Contains(s.probes, key) {
 		s.find(key).gaveAt = now
 	}
 }
@@ -76,28 +76,28 @@ func (s *Scout) gave(key chain.PublicKey, now time.Time) {
 // restart has the next tour begin at once.
 func (s *Scout) restart() { s.began, s.rest = time.Time{}, limit.Backoff{} }
 
-// step chooses the visits. A contact that has sent blocks is kept for as long as it does.
+// step chooses the probes. A contact that has sent blocks is kept for as long as it does.
 func (s *Scout) step(clock *alarm, seeking bool) {
 	if !seeking {
-		if s.restart(); len(s.visits) == 0 {
+		if s.restart(); len(s.probes) == 0 {
 			return
 		}
 	}
 	var due []*contact
-	if s.visits = nil; seeking {
+	if s.probes = nil; seeking {
 		due = s.tour(clock)
 	}
 	for _, c := range s.contacts {
-		if !clock.due(c.gaveAt.Add(timing.Visit)) || seeking && c.always || slices.Contains(due, c) {
-			s.visits = append(s.visits, c.Key)
-			clock.wakeAt(clock.now.Add(timing.Visit)) // This very Step may bring the last block that is sought.
+		if !clock.due(c.gaveAt.Add(timing.Probe)) || seeking && c.always || slices.Contains(due, c) {
+			s.probes = append(s.probes, c.Key)
+			clock.wakeAt(clock.now.Add(timing.Probe)) // This very Step may bring the last block that is sought.
 		}
 	}
 }
 
-// fullTour is how long it takes to visit every validator, with two visits to spare.
+// fullTour is how long it takes to probe every validator, with two probes to spare.
 func (s *Scout) fullTour() time.Duration {
-	return time.Duration((len(s.validators)+visitsAtOnce-1)/visitsAtOnce+2) * timing.Visit
+	return time.Duration((len(s.validators)+probesAtOnce-1)/probesAtOnce+2) * timing.Probe
 }
 
 // tour returns the validators whose turn it is. Blocks may be lost for good, so tours become rare.
@@ -108,12 +108,12 @@ func (s *Scout) tour(clock *alarm) []*contact {
 	if !clock.due(s.began) {
 		return nil
 	}
-	turn := int(clock.now.Sub(s.began) / timing.Visit)
-	if rest := s.validators[min(turn*visitsAtOnce, len(s.validators)):]; len(rest) > 0 {
-		clock.wakeAt(s.began.Add(time.Duration(turn+1) * timing.Visit))
-		return rest[:min(visitsAtOnce, len(rest))]
+	turn := int(clock.now.Sub(s.began) / timing.Probe)
+	if rest := s.validators[min(turn*probesAtOnce, len(s.validators)):]; len(rest) > 0 {
+		clock.wakeAt(s.began.Add(time.Duration(turn+1) * timing.Probe))
+		return rest[:min(probesAtOnce, len(rest))]
 	}
-	s.began = clock.now.Add(s.rest.Next(timing.Visit, timing.LongestTourRest))
+	s.began = clock.now.Add(s.rest.Next(timing.Probe, timing.LongestTourRest))
 	clock.wakeAt(s.began)
 	return nil
 }

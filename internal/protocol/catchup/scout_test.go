@@ -24,17 +24,17 @@ func (w *world) list(servers ...*server) *Scout {
 	return NewScout(w.Syncer, chain.PublicKey{}, contacts, nil)
 }
 
-func (w *world) wantRebases(heights ...uint64) {
+func (w *world) wantFastForwards(heights ...uint64) {
 	w.t.Helper()
-	if !slices.Equal(w.rebases, heights) {
-		w.t.Fatalf("it rebased on %v, not %v: %+v", w.rebases, heights, w.Progress())
+	if !slices.Equal(w.fastForwards, heights) {
+		w.t.Fatalf("it fast-forwarded on %v, not %v: %+v", w.fastForwards, heights, w.Progress())
 	}
 }
 
 // keeping returns the world of a node with an empty disk that keeps a day, among three ordinary peers and some others.
 func keeping(t *testing.T, others ...*server) *world {
 	w := newWorld(t, old(), append(honest(3), others...)...)
-	w.Syncer.rebase.window = 24 * time.Hour
+	w.Syncer.fastForward.window = 24 * time.Hour
 	return w
 }
 
@@ -50,7 +50,7 @@ func TestANodeFetchesItsOwnWindowFromAnArchiveAndNoMore(t *testing.T) {
 		for _, others := range []int{0, 3} {
 			archive := &server{name: "archive", archive: true}
 			w := newWorld(t, old(), append(honest(others), archive)...)
-			w.Syncer.rebase.window = keep
+			w.Syncer.fastForward.window = keep
 			w.list(archive)
 			w.gets(edge, oldTip, 5*time.Second)
 			if w.run(time.Minute); len(w.held) != int(oldTip-edge+1) {
@@ -64,20 +64,20 @@ func TestAnEmptyDiskGetsTheOldestBlocksThatAnyPeerHasWheneverThatComes(t *testin
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	for name, set := range map[string]func(*rebase){
-		"an archive": func(r *rebase) { r.archive = true },
-		"a keeper":   func(r *rebase) { r.window = 24 * time.Hour },
+	for name, set := range map[string]func(*fastForward){
+		"an archive": func(r *fastForward) { r.archive = true },
+		"a keeper":   func(r *fastForward) { r.window = 24 * time.Hour },
 	} {
 		t.Run(name, func(t *testing.T) {
 			twin, younger := &server{name: "twin", archive: true, first: 11000, cost: 9}, &server{name: "younger", archive: true, first: 11500}
 			empty := &server{name: "empty", tip: 1, archive: true}
 			empty.tamper = func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID} }
 			w := newWorld(t, old(), append(honest(3), younger, empty)...)
-			set(&w.Syncer.rebase)
+			set(&w.Syncer.fastForward)
 			scout := w.list(twin, younger, empty)
 			w.gets(11500, oldTip, 10*time.Second)
 			w.run(time.Minute)
-			if w.wantSearch(11499, "contact twin"); !slices.Contains(scout.Visits(), twin.key()) {
+			if w.wantSearch(11499, "contact twin"); !slices.Contains(scout.Probes(), twin.key()) {
 				t.Fatal("it does not look for its twin")
 			}
 
@@ -88,12 +88,12 @@ func TestAnEmptyDiskGetsTheOldestBlocksThatAnyPeerHasWheneverThatComes(t *testin
 
 			twin.tamper = nil
 			w.gets(11000, oldTip, 2*time.Minute)
-			w.run(2 * timing.Visit)
+			w.run(2 * timing.Probe)
 			w.wantSearch(10999, "")
 
 			twin.first = 1 // It has come by more.
 			w.gets(1, oldTip, time.Minute)
-			if w.run(2 * timing.Visit); len(scout.Visits()) > 0 {
+			if w.run(2 * timing.Probe); len(scout.Probes()) > 0 {
 				t.Error("it goes on visiting")
 			}
 			w.wantSearch(0, "")
@@ -109,7 +109,7 @@ func TestANewArchiveGathersItsBlocksFromSeveralThatHaveGaps(t *testing.T) {
 	a := &server{name: "a", archive: true, first: 11000, skipped: []span{{500, 4000}, {6000, 10999}}, damaged: 4500}
 	b := &server{name: "b", archive: true, first: 9000, skipped: []span{{1, 300}, {4400, 5000}, {8000, 8999}}}
 	w := newWorld(t, old(), a, b)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(a, b)
 	w.gets(1, 4499, 5*time.Minute)
 	w.gets(4501, 7999, 5*time.Minute)
@@ -157,60 +157,60 @@ func TestBlocksThatNobodyHasAreAskedForRarely(t *testing.T) {
 	w.reach(oldTip, 5*time.Second)
 	before := w.servers[0].asked
 	w.run(15 * time.Minute)
-	if w.wantSearch(oldEdge-1, ""); w.servers[0].asked-before > 8 || len(scout.Visits()) > 0 {
-		t.Errorf("it has asked %d times, and visits %d", w.servers[0].asked-before, len(scout.Visits()))
+	if w.wantSearch(oldEdge-1, ""); w.servers[0].asked-before > 8 || len(scout.Probes()) > 0 {
+		t.Errorf("it has asked %d times, and visits %d", w.servers[0].asked-before, len(scout.Probes()))
 	}
 }
 
 func TestAnArchiveDoesNotBeginWhereAnOrdinaryContactDoes(t *testing.T) {
 	peers := honest(2)
 	w := newWorld(t, old(), peers...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(peers...)
 	w.run(time.Minute)
-	w.wantRebases()
+	w.wantFastForwards()
 }
 
 func TestAnArchiveDoesNotBeginWhereAStrangerDoes(t *testing.T) {
 	peers := honest(2)
 	w := newWorld(t, old(), append(peers, &server{name: "stranger", archive: true, first: 500})...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(peers...)
 	w.run(time.Minute)
-	w.wantRebases()
+	w.wantFastForwards()
 }
 
-func TestEveryContactIsVisitedForABlockThatTheUsualPeersCannotRepair(t *testing.T) {
+func TestEveryContactIsProbedForABlockThatTheUsualPeersCannotRepair(t *testing.T) {
 	for name, damaged := range map[string]uint64{"they have pruned it": 5, "they have it damaged": oldTip} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, old(), &server{name: "a", damaged: oldTip}, &server{name: "silent", tamper: silent})
 			archive := &server{name: "archive", archive: true}
 			scout := w.list(archive)
-			for i := range 3 * visitsAtOnce {
+			for i := range 3 * probesAtOnce {
 				c := &contact{Contact: wire.Contact{Key: (&server{name: fmt.Sprint(i)}).key()}}
 				scout.contacts, scout.validators = append(scout.contacts, c), append(scout.validators, c)
 			}
 			w.startAt(oldTip)
-			if w.run(time.Second); len(scout.Visits()) > 0 {
+			if w.run(time.Second); len(scout.Probes()) > 0 {
 				t.Fatal("it visits for no reason")
 			}
 			w.Repair(damaged)
-			visited := map[chain.PublicKey]bool{}
+			probed := map[chain.PublicKey]bool{}
 			for range 30 {
 				w.run(time.Second)
-				for _, key := range scout.Visits() {
-					visited[key] = true
+				for _, key := range scout.Probes() {
+					probed[key] = true
 				}
-				if len(scout.Visits()) > 1+visitsAtOnce {
-					t.Fatalf("it visits %d at once", len(scout.Visits()))
+				if len(scout.Probes()) > 1+probesAtOnce {
+					t.Fatalf("it visits %d at once", len(scout.Probes()))
 				}
 			}
-			if len(visited) != 1+len(scout.validators) {
-				t.Errorf("it has visited %d", len(visited))
+			if len(probed) != 1+len(scout.validators) {
+				t.Errorf("it has visited %d", len(probed))
 			}
 			w.connect(archive)
-			if w.run(3 * timing.Visit); len(w.repaired) != 1 || len(scout.Visits()) > 0 {
-				t.Errorf("it has repaired %v, and still visits %d", w.repaired, len(scout.Visits()))
+			if w.run(3 * timing.Probe); len(w.repaired) != 1 || len(scout.Probes()) > 0 {
+				t.Errorf("it has repaired %v, and still visits %d", w.repaired, len(scout.Probes()))
 			}
 		})
 	}
@@ -225,7 +225,7 @@ func TestAContactThatSendsOldBlocksAndStopsDoesNotStopAKeeper(t *testing.T) {
 		return r
 	}}
 	w := newWorld(t, old(), append(honest(3), liar)...)
-	w.Syncer.rebase.window = 24 * time.Hour
+	w.Syncer.fastForward.window = 24 * time.Hour
 	w.list(liar)
 	w.reach(oldTip, 5*time.Minute)
 }
@@ -249,8 +249,8 @@ func amongValidators(t *testing.T, down int, followers ...wire.Contact) *world {
 
 func TestAValidatorDoesNotWaitForItself(t *testing.T) {
 	w := amongValidators(t, 0)
-	w.Syncer.rebase.archive = true
-	w.reach(300, timing.Visit/2)
+	w.Syncer.fastForward.archive = true
+	w.reach(300, timing.Probe/2)
 }
 
 func TestNoContactThatIsDownKeepsAValidatorFromCatchingUp(t *testing.T) {
@@ -258,17 +258,17 @@ func TestNoContactThatIsDownKeepsAValidatorFromCatchingUp(t *testing.T) {
 		t.Skip("slow")
 	}
 	archive := amongValidators(t, 1)
-	archive.Syncer.rebase.archive = true
+	archive.Syncer.fastForward.archive = true
 	keeper := amongValidators(t, 0, wire.Contact{Key: chain.PublicKey{1}})
-	keeper.Syncer.rebase.window = time.Hour
+	keeper.Syncer.fastForward.window = time.Hour
 	for _, w := range []*world{archive, keeper} {
-		w.gets(100, 300, 2*timing.Visit)
+		w.gets(100, 300, 2*timing.Probe)
 	}
 }
 
 func TestNoContactThatIsDownKeepsAFollowerFromCatchingUp(t *testing.T) {
 	w := newWorld(t, old(), honest(3)...)
-	w.Syncer.rebase.window = time.Hour
+	w.Syncer.fastForward.window = time.Hour
 	w.list(&server{name: "down"})
 	w.reach(oldTip, 5*time.Minute)
 }
@@ -278,7 +278,7 @@ func TestAKeeperGetsWhatASlowContactIsSendingIt(t *testing.T) {
 	h := newHistory(2000, 56*time.Second, 2, 100000)
 	twin := &server{id: h.Validators[0].Key, archive: true, delay: 4 * time.Second}
 	w := newWorld(t, h, append(honest(3), twin)...)
-	w.Syncer.rebase.window = 1500 * time.Second
+	w.Syncer.fastForward.window = 1500 * time.Second
 	w.list(twin)
 	w.startAt(360)
 	w.gets(499, 660, 10*time.Minute) // The first of those is the oldest in its window at the tip.
@@ -289,7 +289,7 @@ func TestAKeeperIsNotStoppedByAContactThatIsMoreThanAWindowBehind(t *testing.T) 
 		stale := &server{name: "stale", tip: 5000, delay: delay}
 		peers := append(honest(3), stale)
 		w := newWorld(t, old(), peers...)
-		w.Syncer.rebase.window = 24 * time.Hour
+		w.Syncer.fastForward.window = 24 * time.Hour
 		w.list(peers...)
 		w.reach(oldTip, time.Minute)
 		w.gets(5000-61, 5000, time.Minute)
@@ -300,7 +300,7 @@ func TestAKeeperIsNotStoppedByAContactThatIsMoreThanAWindowBehind(t *testing.T) 
 func awayTwin(t *testing.T, marked bool) (*world, *server) {
 	twin := &server{name: "v0", id: old().Validators[0].Key, archive: true, first: 11000}
 	w := newWorld(t, old(), honest(3)...)
-	w.Syncer.rebase.window = 24 * time.Hour
+	w.Syncer.fastForward.window = 24 * time.Hour
 	var twins []chain.PublicKey
 	if marked {
 		twins = append(twins, twin.key())
@@ -310,10 +310,10 @@ func awayTwin(t *testing.T, marked bool) (*world, *server) {
 	return w, twin
 }
 
-func TestAKeeperKeepsVisitingItsTwinThoughThatIsAValidator(t *testing.T) {
+func TestAKeeperKeepsProbingItsTwinThoughThatIsAValidator(t *testing.T) {
 	w, twin := awayTwin(t, true)
 	for range 60 {
-		if w.run(time.Second); !slices.Contains(w.Syncer.rebase.scout.Visits(), twin.key()) {
+		if w.run(time.Second); !slices.Contains(w.Syncer.fastForward.scout.Probes(), twin.key()) {
 			t.Fatal("it does not look for its twin")
 		}
 	}
@@ -322,7 +322,7 @@ func TestAKeeperKeepsVisitingItsTwinThoughThatIsAValidator(t *testing.T) {
 func TestAKeeperGetsOlderBlocksFromAnyValidatorThatWasAway(t *testing.T) {
 	w, twin := awayTwin(t, false)
 	w.wantSearch(oldEdge-1, "contact v0")
-	for end := w.clock.Add(2 * time.Minute); !slices.Contains(w.Syncer.rebase.scout.Visits(), twin.key()); w.run(tick) {
+	for end := w.clock.Add(2 * time.Minute); !slices.Contains(w.Syncer.fastForward.scout.Probes(), twin.key()); w.run(tick) {
 		if w.clock.After(end) {
 			t.Fatal("it does not visit that validator again")
 		}
@@ -334,7 +334,7 @@ func TestAKeeperGetsOlderBlocksFromAnyValidatorThatWasAway(t *testing.T) {
 // It holds a few blocks that nobody else has any more.
 func TestAKeeperThatIsCutOffJustAfterItsJumpCatchesUp(t *testing.T) {
 	w := newWorld(t, newHistory(1400, 1000*time.Second, 2, 100000))
-	w.Syncer.rebase.window = 24 * time.Hour
+	w.Syncer.fastForward.window = 24 * time.Hour
 	first := &server{name: "a", tip: 1200, delay: 50 * time.Millisecond}
 	w.connect(first)
 	w.reach(230, time.Minute)
@@ -348,7 +348,7 @@ func TestAKeeperThatIsCutOffJustAfterItsJumpCatchesUp(t *testing.T) {
 func TestAKeeperIsNotStoppedByAStaleContactThatStillHasTheFirstBlock(t *testing.T) {
 	stale := &server{name: "stale", tip: 30}
 	w := newWorld(t, old(), append(honest(3), stale)...)
-	w.Syncer.rebase.window = 24 * time.Hour
+	w.Syncer.fastForward.window = 24 * time.Hour
 	w.list(stale)
 	w.reach(oldTip, 5*time.Minute)
 }
@@ -357,7 +357,7 @@ func TestAKeeperIsNotStoppedByAStaleContactThatStillHasTheFirstBlock(t *testing.
 func TestAKeeperIsNotStoppedByAStaleContactThatItHeardFirst(t *testing.T) {
 	stale := &server{name: "stale", tip: 5000}
 	w := newWorld(t, old(), stale)
-	w.Syncer.rebase.window = 24 * time.Hour
+	w.Syncer.fastForward.window = 24 * time.Hour
 	w.list(stale)
 	w.reach(5000, time.Minute)
 	w.connect(honest(1)[0])
@@ -368,7 +368,7 @@ func TestAKeeperIsNotStoppedByAStaleContactThatItHeardFirst(t *testing.T) {
 func TestANewArchiveIsNotStoppedByAStalePeerThatStillHasTheFirstBlock(t *testing.T) {
 	twin := &server{name: "twin", archive: true, first: 11000, cost: 9}
 	w := newWorld(t, old(), append(honest(3), &server{name: "stale", tip: 30}, twin)...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(twin)
 	w.reach(oldTip, 5*time.Minute)
 }
@@ -389,7 +389,7 @@ func TestABlockThatIsDamagedAtItsTwinDoesNotStopAnArchive(t *testing.T) {
 	}
 	twin := &server{name: "twin", archive: true, damaged: 3}
 	w := newWorld(t, old(), append(honest(3), twin)...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(twin)
 	w.gets(4, oldTip, time.Minute)
 }
@@ -403,7 +403,7 @@ func TestABlockThatIsDamagedAtAKeeperDoesNotStopAnArchive(t *testing.T) {
 		return r
 	}}
 	w := newWorld(t, old(), append(honest(3), keeper)...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(keeper)
 	w.gets(4, oldTip, time.Minute)
 
@@ -422,7 +422,7 @@ func TestAKeeperThatMeetsARottenBlockCatchesUpAndLacksOnlyThat(t *testing.T) {
 	w.startAt(2)
 	w.reach(oldTip, 10*time.Second)
 	w.gets(4, oldTip, time.Minute)
-	w.run(2 * timing.Visit)
+	w.run(2 * timing.Probe)
 	w.wantSearch(1, "contact twin")
 }
 
@@ -437,13 +437,13 @@ func TestNoContactMakesAnArchiveJumpWhileItsTwinMayHaveTheBlock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			liar, twin := &server{name: "liar", archive: true, first: 11000}, &server{name: "twin", archive: true, cost: 9, tamper: excuse}
 			w := newWorld(t, old(), append(honest(3), liar, twin)...)
-			w.Syncer.rebase.archive = true
+			w.Syncer.fastForward.archive = true
 			w.list(liar, twin)
 			w.startAt(30)
 			w.run(3 * time.Minute)
 			twin.tamper = nil
 			w.gets(1, oldTip, 2*time.Minute)
-			w.wantRebases()
+			w.wantFastForwards()
 		})
 	}
 }
@@ -455,19 +455,19 @@ func TestAnArchiveAsksEveryValidatorBeforeItJumps(t *testing.T) {
 	}
 	liar, last := &server{name: "liar", archive: true, first: 11000}, &server{name: "last", archive: true, cost: 9}
 	w := newWorld(t, old(), append(honest(3), liar)...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	scout := w.list(liar)
 	for _, s := range append(slices.Repeat(honest(1), 119), last) {
 		c := &contact{Contact: wire.Contact{Key: s.key()}}
 		scout.contacts, scout.validators = append(scout.contacts, c), append(scout.validators, c)
 	}
 	w.startAt(30)
-	for end := w.clock.Add(2 * time.Minute); !slices.Contains(scout.Visits(), last.key()) && w.clock.Before(end); {
+	for end := w.clock.Add(2 * time.Minute); !slices.Contains(scout.Probes(), last.key()) && w.clock.Before(end); {
 		w.run(time.Second)
 	}
 	w.connect(last)
 	w.gets(1, oldTip, time.Minute)
-	w.wantRebases()
+	w.wantFastForwards()
 }
 
 // The headers take longer than the peers' grace, so it must jump more than once.
@@ -478,10 +478,10 @@ func TestValidatorsThatAreDownDoNotKeepAKeeperJumping(t *testing.T) {
 		}
 		return r
 	}})
-	w.Syncer.rebase.window, w.growing = time.Hour, true
-	w.list(slices.Repeat([]*server{{id: old().Validators[0].Key}}, 2*visitsAtOnce)...)
+	w.Syncer.fastForward.window, w.growing = time.Hour, true
+	w.list(slices.Repeat([]*server{{id: old().Validators[0].Key}}, 2*probesAtOnce)...)
 	if w.run(3 * time.Minute); w.anchor.Height+3 < w.servers[0].tip {
-		t.Errorf("it is at %d of %d, after %d jumps", w.anchor.Height, w.servers[0].tip, len(w.rebases))
+		t.Errorf("it is at %d of %d, after %d jumps", w.anchor.Height, w.servers[0].tip, len(w.fastForwards))
 	}
 }
 
@@ -496,7 +496,7 @@ func dripping() *server {
 func TestAContactThatDripsExpiredBlocksDoesNotHoldAKeeperBack(t *testing.T) {
 	liar := dripping()
 	w := newWorld(t, old(), append(honest(3), liar)...)
-	w.Syncer.rebase.window = time.Hour
+	w.Syncer.fastForward.window = time.Hour
 	w.list(liar)
 	w.startAt(8100)
 	w.reach(oldTip, 2*time.Minute)
@@ -527,10 +527,10 @@ func TestANewArchiveStartsFromAKeeperThatHasFilledInAllThatItSkipped(t *testing.
 	}
 	keeper := &server{name: "keeper", filled: 5000}
 	w := newWorld(t, old(), append(honest(3), keeper)...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(keeper)
 	w.gets(1, oldTip, time.Minute)
-	w.wantRebases()
+	w.wantFastForwards()
 }
 
 func TestAKeeperCountsAsFilledOnlyWithoutAGap(t *testing.T) {
@@ -635,7 +635,7 @@ func TestAKeeperThatHasNotJumpedYetCountsAsSearching(t *testing.T) {
 	if w.run(time.Second); w.backlog.search(asker, 5) != 0 {
 		t.Error("a node that keeps nothing more searches")
 	}
-	if w.Syncer.rebase.window = time.Hour; w.backlog.search(asker, 5) != 1 {
+	if w.Syncer.fastForward.window = time.Hour; w.backlog.search(asker, 5) != 1 {
 		t.Error("it does not search")
 	}
 }
@@ -692,7 +692,7 @@ func TestAnArchiveWhoseNextBlockIsNowhereCatchesUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			contacts := append(honest(3), others...)
 			w := newWorld(t, old(), contacts...)
-			w.Syncer.rebase.archive = true
+			w.Syncer.fastForward.archive = true
 			w.list(contacts...)
 			w.startAt(30)
 			w.reach(oldTip, time.Minute)
@@ -705,13 +705,13 @@ func TestATwinsWordThatItLacksABlockEndsWithItsSession(t *testing.T) {
 	twin := &server{name: "twin", archive: true, tip: 30}
 	contacts := append(honest(3), twin)
 	w := newWorld(t, old(), contacts...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(contacts...)
 	w.startAt(30)
-	w.run(timing.Visit)
+	w.run(timing.Probe)
 	w.RemovePeer(twin.key())
 	w.run(time.Minute)
-	w.wantRebases()
+	w.wantFastForwards()
 }
 
 // Two followers that list each other share a session, which either may end.
@@ -719,7 +719,7 @@ func TestATwinThatKeepsHangingUpDoesNotKeepAnArchiveWaiting(t *testing.T) {
 	twin := &server{name: "twin"}
 	contacts := append(honest(3), twin)
 	w := newWorld(t, old(), contacts...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(contacts...)
 	w.startAt(30)
 	for range 6 {
@@ -734,7 +734,7 @@ func TestATwinThatKeepsHangingUpDoesNotKeepAnArchiveWaiting(t *testing.T) {
 func TestAnArchiveCatchesUpWhileItsTwinIsDown(t *testing.T) {
 	contacts := honest(3)
 	w := newWorld(t, old(), contacts...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(append(contacts, &server{name: "twin"})...)
 	w.startAt(30)
 	w.reach(oldTip, 5*time.Minute)
@@ -746,7 +746,7 @@ func TestAnArchiveWhoseTwinIsDownCatchesUpWithinAMinute(t *testing.T) {
 	}
 	contacts := honest(3)
 	w := newWorld(t, old(), contacts...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(append(contacts, &server{name: "twin"})...)
 	w.startAt(30)
 	w.reach(oldTip, time.Minute)
@@ -762,13 +762,13 @@ func TestAnArchiveThatJumpsWhileItsTwinIsDownDeniesAndLosesNoBlock(t *testing.T)
 	}
 	twin, contacts := &server{name: "twin", archive: true}, honest(3)
 	w := newWorld(t, old(), contacts...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(append(contacts, twin)...)
 	w.startAt(30)
 	w.AddPeer(twin.key(), 0) // It may only be restarting.
 	w.RemovePeer(twin.key())
 	w.run(timing.ArchivePatience - time.Second)
-	w.wantRebases()
+	w.wantFastForwards()
 	w.reach(oldTip, time.Minute)
 	w.run(time.Minute)
 	w.wantSearch(oldEdge-31, "contact twin")
@@ -779,7 +779,7 @@ func TestAnArchiveThatJumpsWhileItsTwinIsDownDeniesAndLosesNoBlock(t *testing.T)
 func TestANewArchiveCatchesUpThoughNoContactIsAnArchive(t *testing.T) {
 	contacts := honest(2)
 	w := newWorld(t, old(), contacts...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(contacts...)
 	w.reach(oldTip, timing.ArchivePatience+time.Minute)
 }
@@ -790,7 +790,7 @@ func TestANewArchiveCatchesUpWithinAMinuteThoughNoContactIsAnArchive(t *testing.
 	}
 	contacts := honest(2)
 	w := newWorld(t, old(), contacts...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.list(contacts...)
 	w.reach(oldTip, time.Minute)
 }
@@ -801,7 +801,7 @@ func TestATourOnWhichAnArchiveIsCutOffDoesNotMakeItJump(t *testing.T) {
 		t.Skip("slow")
 	}
 	w := newWorld(t, old())
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	plain, holder := honest(1)[0], &server{name: "holder", archive: true, cost: 9}
 	scout := w.list()
 	for _, s := range []*server{plain, holder} {
@@ -814,26 +814,26 @@ func TestATourOnWhichAnArchiveIsCutOffDoesNotMakeItJump(t *testing.T) {
 	w.RemovePeer(plain.key())
 	w.run(time.Minute)
 	w.connect(plain)
-	w.run(timing.Visit)
+	w.run(timing.Probe)
 	w.connect(holder)
 	w.gets(1, oldTip, time.Minute)
-	w.wantRebases()
+	w.wantFastForwards()
 }
 
 // The peers hold a block for five seconds past its window, and the node's own wait is longer than that.
-func TestABlockThatNobodyCanMendCostsANodeThatKeepsMoreNoOther(t *testing.T) {
+func TestABlockThatNobodyCanRepairCostsANodeThatKeepsMoreNoOther(t *testing.T) {
 	expectAllAfterARottenBlock(t, time.Minute)
 }
 
-func TestABlockThatNobodyCanMendCostsNoOtherInAShortWindow(t *testing.T) {
+func TestABlockThatNobodyCanRepairCostsNoOtherInAShortWindow(t *testing.T) {
 	expectAllAfterARottenBlock(t, 12*time.Second)
 }
 
 func expectAllAfterARottenBlock(t *testing.T, window time.Duration) {
 	const rotten = 31
-	for name, set := range map[string]func(*rebase){
-		"an archive": func(r *rebase) { r.archive = true },
-		"a keeper":   func(r *rebase) { r.window = 24 * time.Hour },
+	for name, set := range map[string]func(*fastForward){
+		"an archive": func(r *fastForward) { r.archive = true },
+		"a keeper":   func(r *fastForward) { r.window = 24 * time.Hour },
 	} {
 		t.Run(name, func(t *testing.T) {
 			peers := honest(3)
@@ -841,7 +841,7 @@ func expectAllAfterARottenBlock(t *testing.T, window time.Duration) {
 				s.tip, s.damaged = 40, rotten
 			}
 			w := newWorld(t, newHistory(200, window, 1, 100), peers...)
-			set(&w.Syncer.rebase)
+			set(&w.Syncer.fastForward)
 			w.growing = true
 			w.list(peers...)
 			w.startAt(rotten - 1)

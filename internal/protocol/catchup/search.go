@@ -33,17 +33,17 @@ func (b *backlog) sweepOf(c *contact) sweep {
 	return sweep{}
 }
 
-// needsContacts reports whether the usual peers have left damage unmended for a while, or a sweep of any contact for the gaps is due or under way.
+// needsContacts reports whether the usual peers have left damage unrepaired for a while, or a sweep of any contact for the gaps is due or under way.
 func (b *backlog) needsContacts() bool {
 	return len(b.damaged) > 0 && !b.damagedAt.IsZero() && b.syncer.clock.due(b.damagedAt.Add(timing.SyncTimeout)) ||
-		b.listed && len(b.gaps) > 0 && slices.ContainsFunc(b.syncer.rebase.scout.contacts, func(c *contact) bool {
+		b.listed && len(b.gaps) > 0 && slices.ContainsFunc(b.syncer.fastForward.scout.contacts, func(c *contact) bool {
 			return b.gaps.outside(b.sweepOf(c).asked) > 0 || b.isDue(b.sweepOf(c))
 		})
 }
 
 // awaited returns the contact, other than one, through which the gaps may soonest be filled, and how many hops away the node is that has yet to answer.
 func (b *backlog) awaited(except chain.PublicKey) (nearest *contact, hops uint32) {
-	for _, c := range b.syncer.rebase.scout.contacts {
+	for _, c := range b.syncer.fastForward.scout.contacts {
 		switch w := b.sweepOf(c); {
 		case c.Key == except:
 		case b.gaps.outside(w.lacks) > 0:
@@ -60,11 +60,11 @@ func (b *backlog) awaited(except chain.PublicKey) (nearest *contact, hops uint32
 func (b *backlog) search(asker chain.PublicKey, from uint64) uint32 {
 	s := b.syncer
 	switch {
-	case !s.rebase.keepsMore():
+	case !s.fastForward.keepsMore():
 		return 0
-	case from > s.tip && slices.ContainsFunc(s.rebase.scout.contacts, func(c *contact) bool { return c.Key != asker && (s.rebase.mayJump() || c.lacks <= s.tip) }):
+	case from > s.tip && slices.ContainsFunc(s.fastForward.scout.contacts, func(c *contact) bool { return c.Key != asker && (s.fastForward.mayJump() || c.lacks <= s.tip) }):
 		return 1 // It has yet to fetch those blocks, or to jump and begin its search.
-	case b.stale || s.clock.now.Sub(b.gaveAt) < timing.Visit:
+	case b.stale || s.clock.now.Sub(b.gaveAt) < timing.Probe:
 		return 1 // The gaps may not be those of the store.
 	}
 	if _, hops := b.awaited(asker); b.gaps.from(from) > 0 && hops <= maxHops {
@@ -81,7 +81,7 @@ func (b *backlog) progress() Older {
 	switch c, hops := b.awaited(chain.PublicKey{}); {
 	case !b.listed:
 		o.Search = "it is still counting those that it holds"
-	case b.syncer.clock.now.Sub(b.gaveAt) < timing.Visit:
+	case b.syncer.clock.now.Sub(b.gaveAt) < timing.Probe:
 		o.Search = "a peer is sending them"
 	case hops == 1:
 		o.Search = "its contact " + c.Name + " may have them"

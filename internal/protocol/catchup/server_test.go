@@ -283,7 +283,7 @@ func (h *costlyClock) Now() time.Time {
 func TestAValidatorThatWaitsForAnExpiredBlockServesThoseThatItHas(t *testing.T) {
 	s := newServing(t, tiny.Validators[0].Key)
 	s.syncer.Certified(old().blocks[oldTip-1].Certified)
-	s.syncer.rebase.waitBegan, s.syncer.meter.movedAt = s.host.Now(), s.host.Now()
+	s.syncer.fastForward.waitBegan, s.syncer.meter.movedAt = s.host.Now(), s.host.Now()
 	asker := s.follower(2)
 	s.host.Time = s.host.Time.Add(time.Minute)
 	s.Answer(time.Time{})
@@ -296,7 +296,7 @@ func TestAValidatorThatWaitsForAnExpiredBlockServesThoseThatItHas(t *testing.T) 
 func TestAValidatorThatWaitsForABlockThatNoPeerCanSendServesThoseThatItHas(t *testing.T) {
 	s := newServing(t, tiny.Validators[0].Key)
 	s.syncer.Certified(old().blocks[oldTip-1].Certified)
-	s.syncer.rebase.bridge.refusedAt, s.syncer.meter.movedAt = s.host.Now().Add(-timing.SyncTrial), s.host.Now()
+	s.syncer.fastForward.bridge.refusedAt, s.syncer.meter.movedAt = s.host.Now().Add(-timing.SyncTrial), s.host.Now()
 	asker := s.follower(2)
 	s.host.Time = s.host.Time.Add(time.Minute)
 	s.Answer(time.Time{})

@@ -103,7 +103,7 @@ func (h *Sharer) needs() []need {
 		window = windowBytes
 	}
 	lookahead, most := s.tip+uint64(window/h.blockBytes), max(2*windowBytes/s.charter.MaxBlockBytes(), peerDepth)
-	missing, shared := s.missing(span{s.tip + 1, min(s.target.height+overshoot, s.tip+maxAnnounced)}), terms{shared: true, window: s.rebase.askedWindow()}
+	missing, shared := s.missing(span{s.tip + 1, min(s.target.height+overshoot, s.tip+maxAnnounced)}), terms{shared: true, window: s.fastForward.askedWindow()}
 
 	near := need{heights: h.nearby(missing), terms: shared, pick: h.pickNear, urgent: s.tip + 1}
 	near.remove(span{lookahead + 1, endless})
@@ -148,7 +148,7 @@ func (h *Sharer) nearby(missing heights) heights {
 }
 
 // pickNear gives each free peer of this region the lowest missing block that it has. One that has lately declined may have been busy, so it still
-// gets first requests. It gets a second for a height only if nobody is relied on, or liars could pass that height around among themselves.
+// gets first requests. It gets a second for a height only if nobody is relied on, or Byzantine nodes could pass that height around among themselves.
 //
 // A follower may have a second request waiting at a validator that has caught up, whose link would otherwise be idle between the replies.
 func (h *Sharer) pickNear(p *peer, missing heights) uint64 {

@@ -165,15 +165,15 @@ type world struct {
 	checking time.Duration // how long it takes to check a reply
 	mail     []*delivery
 
-	anchor     chain.Anchor
-	backfilled map[uint64]bool
-	shelved    map[uint64]bool
-	held       map[uint64]bool // the blocks that were stored
-	reserved   map[uint64]store.WholeBlock
-	older      store.Span
-	rebases    []uint64
-	repaired   []uint64
-	peakBytes  int
+	anchor       chain.Anchor
+	backfilled   map[uint64]bool
+	shelved      map[uint64]bool
+	held         map[uint64]bool // the blocks that were stored
+	reserved     map[uint64]store.WholeBlock
+	older        store.Span
+	fastForwards []uint64
+	repaired     []uint64
+	peakBytes    int
 }
 
 const tick = 10 * time.Millisecond
@@ -232,7 +232,7 @@ func (w *world) run(d time.Duration) {
 	}
 }
 
-// tend does what a [Mender] does for the older blocks.
+// tend does what a [Repairer] does for the older blocks.
 func (w *world) tend() {
 	for height := range w.reserved {
 		if height <= w.anchor.Height {
@@ -245,7 +245,7 @@ func (w *world) tend() {
 			delete(w.reserved, height)
 		}
 	}
-	for own := w.Syncer.rebase; !own.archive && w.older.High > 0 && w.older.Low <= w.older.High &&
+	for own := w.Syncer.fastForward; !own.archive && w.older.High > 0 && w.older.Low <= w.older.High &&
 		w.history.WindowLeft(own.window, w.history.blocks[w.older.Low].Header().Anchor(), w.anchor) < 0; {
 		w.older.Low++
 	}
@@ -373,7 +373,7 @@ func (w *world) bridge(run *Bridged) {
 			}
 		}
 		if height > w.anchor.Height+1 {
-			w.rebase(h)
+			w.fastForward(h)
 		} else if err := w.history.ValidateHeader(w.anchor, h); err != nil {
 			w.t.Fatalf("bridged a false block %d: %v", height, err)
 		}
@@ -398,18 +398,18 @@ func (w *world) serve(s *server, req *wire.SyncRequest) {
 	}
 }
 
-func (w *world) rebase(edge *chain.Header) {
+func (w *world) fastForward(edge *chain.Header) {
 	for h := w.anchor.Height + 1; h < edge.Height; h++ {
 		if !w.backfilled[h] {
-			w.t.Fatalf("rebased on %d without header %d", edge.Height, h)
+			w.t.Fatalf("fast-forwarded on %d without header %d", edge.Height, h)
 		}
 	}
 	newest := w.history.blocks[len(w.history.blocks)-1].Header()
-	if edge.Height <= w.anchor.Height || edge.Height > w.Syncer.rebase.earliest && !w.history.Expired(edge.Anchor(), newest.Anchor()) {
-		w.t.Fatalf("rebased from %d on %d, inside the window", w.anchor.Height, edge.Height)
+	if edge.Height <= w.anchor.Height || edge.Height > w.Syncer.fastForward.earliest && !w.history.Expired(edge.Anchor(), newest.Anchor()) {
+		w.t.Fatalf("fast-forwarded from %d on %d, inside the window", w.anchor.Height, edge.Height)
 	}
-	w.anchor, w.rebases, w.held[edge.Height] = edge.Anchor(), append(w.rebases, edge.Height), true
-	if own := w.Syncer.rebase; own.archive || own.window > w.history.Retention.Duration {
+	w.anchor, w.fastForwards, w.held[edge.Height] = edge.Anchor(), append(w.fastForwards, edge.Height), true
+	if own := w.Syncer.fastForward; own.archive || own.window > w.history.Retention.Duration {
 		w.older = store.Span{Low: max(1, w.older.Low), High: edge.Height - 1}
 	}
 }

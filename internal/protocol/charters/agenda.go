@@ -43,7 +43,7 @@ func (a Agenda) Rotations() *chain.Change {
 }
 
 // With returns the agenda with what a note adds to it, or why the note is of no use. ch is the newest charter.
-// Documents go before all posts, so it takes only so much from one validator that a liar cannot crowd others out.
+// Documents go before all posts, so it takes only so much from one validator that a Byzantine node cannot crowd others out.
 func (a Agenda) With(ch *chain.Charter, note *chain.Change, at chain.Occasion) (Agenda, error) {
 	var old, merged *chain.Change
 	var err error

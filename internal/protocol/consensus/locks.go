@@ -7,7 +7,7 @@ import (
 )
 
 // Locks has, by validator, the polka of the latest lock that it has shown us, or zero.
-// One slot each bounds the memory, and lets no liar's polka take the place of an honest one's.
+// One slot each bounds the memory, and lets no Byzantine node's polka take the place of an honest one's.
 type Locks []chain.Polka
 
 // Holders returns who has reported a lock on a polka's block, and so has its blobs if it is honest.

@@ -101,7 +101,7 @@ func prevoteProposal(m *Machine, w World) Action {
 
 // voteForPolka is lines 36 to 41: lock a held block that has a polka in this
 // round. We prevote for it first if we have not prevoted, because the polka may
-// include liars' votes, and the others then need ours to see one too.
+// include Byzantine nodes' votes, and the others then need ours to see one too.
 func voteForPolka(m *Machine, w World) Action {
 	polka := m.current.polka
 	switch {
@@ -180,7 +180,7 @@ func (m *Machine) HasAllReports() bool { return m.current.expired[Reports] }
 // Turn is lines 14 to 19. It reports whether we are the proposer and may now
 // seal, and returns the polka of the block to propose again, or zero for a fresh one.
 //
-// That is the latest polka whose blobs we hold, not merely the latest: a liar
+// That is the latest polka whose blobs we hold, not merely the latest: a Byzantine node
 // can report one whose blobs nobody has kept. An honest validator keeps those of its lock.
 // There is nothing to wait for while every round has had a quorum of nil prevotes,
 // since then nobody can have locked. Nor is there with a polka of the last round, since no lock is later.

@@ -239,7 +239,7 @@ func (t *tally) quorum(at chain.Position) (votes []chain.Verified) {
 }
 
 // failed reports whether no block could get a quorum at a position, even with
-// all the votes that are still to come. That takes a third of the power, so liars cannot do it alone.
+// all the votes that are still to come. That takes a third of the power, so Byzantine nodes cannot do it alone.
 func (t *tally) failed(at chain.Position) bool {
 	b := t.ballots[at]
 	return b != nil && t.charter.IncludesHonest(b.cast-b.bestPower()) || t.isPassed()

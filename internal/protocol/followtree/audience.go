@@ -11,7 +11,7 @@ import (
 )
 
 // audience is the followers that have a session with this node. Whenever
-// it must single some out, it draws lots, because liars would win any race.
+// it must single some out, it draws lots, because Byzantine nodes would win any race.
 type audience struct {
 	members   []member
 	since     time.Time        // since when most have been unfed, or when the last successor was drawn
@@ -49,14 +49,14 @@ func (a *audience) Sample(asker wire.Contact, random *rand.Rand) []wire.Contact 
 }
 
 // Review is for a validator to call at each commit. It cannot see whether its child withholds, so it goes by how the others fare.
-// If most have been unfed for too long, one of those may take the child's place. It takes most, or any liar could oust an honest child.
+// If most have been unfed for too long, one of those may take the child's place. It takes most, or any Byzantine node could oust an honest child.
 func (a *audience) Review(now time.Time, random *rand.Rand) {
 	switch unfed := a.draw(random, func(m member) bool { return !m.fed }); {
 	case 2*len(unfed) <= len(a.members):
 		a.since, a.successor = time.Time{}, nil
 	case a.since.IsZero():
 		a.since = now // Not the last commit's time: the chain may have stalled since.
-	case now.Sub(a.since) >= timing.MendWithin:
+	case now.Sub(a.since) >= timing.RepairWithin:
 		a.since, a.successor = now, &unfed[0].Key
 	}
 }

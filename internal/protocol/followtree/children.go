@@ -5,7 +5,7 @@
 // those, so a validator's load does not grow with the number of followers and
 // nobody needs a list of them all.
 //
-// The trees mend as Plumtree's do. Each follower also has a few neighbours, which its standbys
+// The trees repair as Plumtree's do. Each follower also has a few neighbours, which its gateways
 // have drawn by lot. It fetches from them the blocks that its upstream fails to send, and asks the
 // one that delivers to be its upstream. No node's word about another is needed for that.
 package followtree

@@ -169,7 +169,7 @@ func TestOnlyAValidatorGivesItsChildsPlaceToAnother(t *testing.T) {
 		f.follow('a', wire.Follow{Feed: true})
 		f.OnHeartbeat(f.follower('b'), &wire.Heartbeat{})
 		f.TipMoved()
-		f.host.Time = f.host.Time.Add(timing.MendWithin)
+		f.host.Time = f.host.Time.Add(timing.RepairWithin)
 		f.TipMoved()
 		if !f.Feeds(keyOf('a')) {
 			t.Error("the child is ousted before its successor has asked")
@@ -185,7 +185,7 @@ func TestOnlyAValidatorGivesItsChildsPlaceToAnother(t *testing.T) {
 
 func TestOnlyTheLatestWordOfConnectedFollowersCountsAgainstAChild(t *testing.T) {
 	fed := &wire.Heartbeat{Lineage: lineageOf("v")}
-	for name, mend := range map[string]func(*Children){
+	for name, repair := range map[string]func(*Children){
 		"it is fed now": func(cs *Children) { cs.Heard(contactOf('c'), fed) },
 		"it has left":   func(cs *Children) { cs.Remove(keyOf('c')) },
 	} {
@@ -197,7 +197,7 @@ func TestOnlyTheLatestWordOfConnectedFollowersCountsAgainstAChild(t *testing.T) 
 		}
 		review(1)
 		review(100)
-		mend(&cs)
+		repair(&cs)
 		if review(101); cs.successor != nil || !cs.since.IsZero() {
 			t.Errorf("%s, and there is still a successor", name)
 		}

@@ -52,7 +52,7 @@ func TestFollowersFormShallowTreesAndMoveWithoutMissingABlock(t *testing.T) {
 	}
 }
 
-func TestTreesMendWhenAThirdOfTheParentsFail(t *testing.T) {
+func TestTreesRepairWhenAThirdOfTheParentsFail(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -200,7 +200,7 @@ func TestACycleIsBroken(t *testing.T) {
 	}
 }
 
-func TestAStandbyIsAskedTheMomentThatItIsFedItself(t *testing.T) {
+func TestAGatewayIsAskedTheMomentThatItIsFedItself(t *testing.T) {
 	w := newWorld(t, 1, 2)
 	first, second := w.followers[0], w.followers[1]
 	first.Region, second.Region = w.validators[0].Region, w.validators[0].Region
@@ -251,9 +251,9 @@ func TestAChildIsSentEachItemOnceUnlessItIsAheadOrFarBehind(t *testing.T) {
 
 func TestTheUpstreamsNameComesFromItsHandshake(t *testing.T) {
 	w := newWorld(t, 1, 1)
-	n, hearsay := w.followers[0], w.validators[0].Contact
-	hearsay.Name = "another"
-	n.seeker = followtree.NewSeeker(n.Contact, []wire.Contact{hearsay}, n, w.rand)
+	n, route := w.followers[0], w.validators[0].Contact
+	route.Name = "another"
+	n.seeker = followtree.NewSeeker(n.Contact, []wire.Contact{route}, n, w.rand)
 	w.expect("all are fed", 5*time.Second, allFed)
 	if upstream, _ := n.seeker.Upstream(); upstream.Name != w.validators[0].Name {
 		t.Errorf("the upstream is called %q", upstream.Name)
@@ -400,7 +400,7 @@ func TestWithLargeBlocksAFollowerFeedsTwoAndTheTreesStayShallow(t *testing.T) {
 	}
 }
 
-func TestWithLargeBlocksTreesMendWhenAThirdOfTheParentsFail(t *testing.T) {
+func TestWithLargeBlocksTreesRepairWhenAThirdOfTheParentsFail(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// unfedScript returns a Seeker with three standbys that has just lost its upstream.
+// unfedScript returns a Seeker with three gateways that has just lost its upstream.
 func unfedScript(t *testing.T, contacts string) *script {
 	s := fedScript(t, contacts, "")
 	s.leave(s.upstream)
@@ -17,7 +17,7 @@ func unfedScript(t *testing.T, contacts string) *script {
 	return s
 }
 
-func TestASearchTriesTheStandbysAndThenGoesDownATree(t *testing.T) {
+func TestASearchTriesTheGatewaysAndThenGoesDownATree(t *testing.T) {
 	s := unfedScript(t, "abc")
 	s.does(0, "ask a")
 	s.accept('b') // It was not asked.
@@ -47,7 +47,7 @@ func TestALeadThatDoesNotAnswerInTimeIsShunnedForAWhile(t *testing.T) {
 	s.wantOutlets("ba")
 	s.accept('a')
 	s.refuse('b', "")
-	s.does(timing.MendWithin-instant, "ask b")
+	s.does(timing.RepairWithin-instant, "ask b")
 	s.refuse('b', "a")
 	s.does(instant, "ask a")
 
@@ -56,7 +56,7 @@ func TestALeadThatDoesNotAnswerInTimeIsShunnedForAWhile(t *testing.T) {
 	s.does(timing.SearchEvery+instant, "leave a, ask a") // There is no other.
 }
 
-func TestASearchThatFailsIsRepeatedAfterAPauseWithAnotherStandby(t *testing.T) {
+func TestASearchThatFailsIsRepeatedAfterAPauseWithAnotherGateway(t *testing.T) {
 	s := unfedScript(t, "abcd")
 	s.links.roamed = s.now
 	for _, name := range "abc" {
@@ -80,7 +80,7 @@ func TestASearchThatTakesLongIsNotBegunAgain(t *testing.T) {
 }
 
 func TestAShunnedNodeIsForgottenSoonerByAFollowerThatIsFedFromAfar(t *testing.T) {
-	for contacts, memory := range map[string]time.Duration{"abc": timing.ShunFor, "Abc": timing.StandbyDisfavour} {
+	for contacts, memory := range map[string]time.Duration{"abc": timing.ShunFor, "Abc": timing.GatewayDisfavour} {
 		s := fedScript(t, contacts, "")
 		s.shunned[keyOf('x')], s.shunned[keyOf('y')] = s.now.Add(-memory), s.now.Add(-memory-instant)
 		s.leads = []lead{{link: s.links.linkTo(contactOf('x'))}}
@@ -113,7 +113,7 @@ func (s *script) introduce(name rune, children, sample string) {
 	s.Reply(keyOf(name), reply, s.now)
 }
 
-// neighbourlyScript returns a Seeker that has the standby a and the neighbours p, q and r, and is fed by x.
+// neighbourlyScript returns a Seeker that has the gateway a and the neighbours p, q and r, and is fed by x.
 func neighbourlyScript(t *testing.T) *script {
 	s := unfedScript(t, "ab")
 	s.does(0, "ask a")
@@ -196,7 +196,7 @@ func TestAFollowerThatWasStarvedClimbsAgainOnceANodeAboveItHas(t *testing.T) {
 	}
 }
 
-func TestOnlyAStandbyIntroducesNeighbours(t *testing.T) {
+func TestOnlyAGatewayIntroducesNeighbours(t *testing.T) {
 	s := unfedScript(t, "a")
 	s.does(0, "ask a")
 	s.refuse('a', "x")
@@ -209,7 +209,7 @@ func TestOnlyAStandbyIntroducesNeighbours(t *testing.T) {
 
 func TestTheOrderInWhichLeadsAreTaken(t *testing.T) {
 	type offer struct {
-		name  rune // b is a standby, d has delivered, and s is shunned
+		name  rune // b is a gateway, d has delivered, and s is shunned
 		depth int
 	}
 	for name, c := range map[string]struct {
@@ -217,7 +217,7 @@ func TestTheOrderInWhichLeadsAreTaken(t *testing.T) {
 		leads []offer
 		want  string
 	}{
-		"unfed: the deliverer, standbys, then the deepest, then the far, then the shunned": {
+		"unfed: the deliverer, gateways, then the deepest, then the far, then the shunned": {
 			false, []offer{{'s', 9}, {'P', 9}, {'p', 1}, {'q', 2}, {'b', 0}, {'d', 1}}, "dbqpPs",
 		},
 		"climbing: only better places, the highest first": {
@@ -225,7 +225,7 @@ func TestTheOrderInWhichLeadsAreTaken(t *testing.T) {
 		},
 	} {
 		s := fedScript(t, "abc", "vwx")
-		if s.deliverer, s.shunned[keyOf('s')] = keyOf('d'), s.now.Add(-timing.MendWithin); !c.fed {
+		if s.deliverer, s.shunned[keyOf('s')] = keyOf('d'), s.now.Add(-timing.RepairWithin); !c.fed {
 			s.upstream = nil
 		}
 		for _, o := range c.leads {

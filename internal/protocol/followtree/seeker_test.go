@@ -140,8 +140,8 @@ func TestOnlyAFollowerThatIsFedFromAfarOrTooDeepClimbs(t *testing.T) {
 
 func TestClimbsThatFindNothingGrowRarer(t *testing.T) {
 	s := fedScript(t, "abc", "vwx")
-	for mean := 2 * timing.SearchEvery; mean < 4*2*timing.StandbyDisfavour; mean *= 2 {
-		if wait, mean := s.nextSearch.Sub(s.now), min(mean, 2*timing.StandbyDisfavour); wait < mean/2 || wait > mean*3/2 {
+	for mean := 2 * timing.SearchEvery; mean < 4*2*timing.GatewayDisfavour; mean *= 2 {
+		if wait, mean := s.nextSearch.Sub(s.now), min(mean, 2*timing.GatewayDisfavour); wait < mean/2 || wait > mean*3/2 {
 			t.Fatalf("it waits %s, not about %s", wait, mean)
 		}
 		s.now = s.nextSearch.Add(instant)
@@ -150,14 +150,14 @@ func TestClimbsThatFindNothingGrowRarer(t *testing.T) {
 	}
 }
 
-func TestAStandbyThatBecomesFedIsALeadOnlyForAFollowerThatNeedsOne(t *testing.T) {
+func TestAGatewayThatBecomesFedIsALeadOnlyForAFollowerThatNeedsOne(t *testing.T) {
 	for name, c := range map[string]struct {
 		change func(*script, *link)
 		leads  int
 	}{
 		"it needs one":      {func(*script, *link) {}, 1},
 		"it was fed before": {func(_ *script, b *link) { b.lineage = lineageOf("b") }, 0},
-		"it is no standby":  {func(_ *script, b *link) { b.standby = false }, 0},
+		"it is no gateway":  {func(_ *script, b *link) { b.gateway = false }, 0},
 		"it is being asked": {func(s *script, b *link) { s.asking.to = b }, 0},
 		"it has too many":   {func(s *script, _ *link) { s.leads = make([]lead, maxLeads) }, maxLeads},
 	} {

@@ -11,18 +11,18 @@ import (
 
 // Referred takes the word of a contact that it has no room, and the follower that it names as its stand-in.
 //
-// A stand-in can be a standby in that contact's place, and in no other, and is no nearer than the contact.
-// So a liar gains nothing by a name that it would not gain by answering the call itself.
+// A stand-in can be a gateway in that contact's place, and in no other, and is no nearer than the contact.
+// So a Byzantine node gains nothing by a name that it would not gain by answering the call itself.
 func (s *Seeker) Referred(by chain.PublicKey, named wire.Contact, now time.Time) {
 	links := &s.links
 	full := find(links.known, by)
-	if full == nil || !full.standby || full.state == answering {
+	if full == nil || !full.gateway || full.state == answering {
 		return
 	}
 	full.failed = now
-	full.standby = len(links.answering(now)) < standbys // Each further call would cost it a handshake.
+	full.gateway = len(links.answering(now)) < gateways // Each further call would cost it a handshake.
 	old := links.standInFor(full)
-	if old != nil && old.standby && (now.Sub(old.failed) >= timing.StandbyDisfavour || now.Sub(old.dialed) <= timing.RoamEvery) {
+	if old != nil && old.gateway && (now.Sub(old.failed) >= timing.GatewayDisfavour || now.Sub(old.dialed) <= timing.RoamEvery) {
 		return // It serves, or has yet to show whether it does.
 	}
 	if full.far {
@@ -34,9 +34,9 @@ func (s *Seeker) Referred(by chain.PublicKey, named wire.Contact, now time.Time)
 	}
 }
 
-// hasContact reports whether any of some standbys is no stand-in.
-func hasContact(standbys []*link) bool {
-	return slices.ContainsFunc(standbys, func(l *link) bool { return l.standsFor == nil })
+// hasContact reports whether any of some gateways is no stand-in.
+func hasContact(gateways []*link) bool {
+	return slices.ContainsFunc(gateways, func(l *link) bool { return l.standsFor == nil })
 }
 
 // standInFor returns the stand-in of a contact, or nil.
@@ -50,6 +50,6 @@ func (s *linkSet) standInFor(contact *link) *link {
 // dismiss forgets a link as a stand-in, if it is one. None is tried twice, since its contact can name another.
 func (s *linkSet) dismiss(l *link) {
 	if i := slices.Index(s.standIns, l); i >= 0 {
-		l.standsFor, l.standby, s.standIns = nil, false, slices.Delete(s.standIns, i, i+1)
+		l.standsFor, l.gateway, s.standIns = nil, false, slices.Delete(s.standIns, i, i+1)
 	}
 }

@@ -68,8 +68,8 @@ func TestAFollowerReturnsToContactsThatHaveRoomAgain(t *testing.T) {
 	w.run(2 * time.Minute)
 	for _, n := range w.followers {
 		keys, _ := n.seeker.Outlets(w.clock())
-		if standby := w.byKey[keys[0]]; standby.seeker != nil && slices.ContainsFunc(w.validators, func(v *node) bool { return v.Region == n.Region }) {
-			t.Fatalf("%s still hands its posts to %s", n.Name, standby.Name)
+		if gateway := w.byKey[keys[0]]; gateway.seeker != nil && slices.ContainsFunc(w.validators, func(v *node) bool { return v.Region == n.Region }) {
+			t.Fatalf("%s still hands its posts to %s", n.Name, gateway.Name)
 		}
 	}
 }
@@ -99,7 +99,7 @@ func TestALiarsNamesTakeNoPlaceButItsOwn(t *testing.T) {
 						}
 					}
 					if liars > 1 {
-						t.Fatalf("%d standbys of %s were named by the liar", liars, n.Name)
+						t.Fatalf("%d gateways of %s were named by the liar", liars, n.Name)
 					}
 				}
 			}

@@ -117,7 +117,7 @@ func (g *Guard) OnOrder(m *wire.Order) error {
 	return err
 }
 
-// Counts reports whether a statement or a polka of an era is of any concern. Only one era is, so that no quorum is of two and no liar
+// Counts reports whether a statement or a polka of an era is of any concern. Only one era is, so that no quorum is of two and no Byzantine node
 // can sign twice by making one up.
 func (g *Guard) Counts(era chain.Era) bool { return era == g.Heeded() }
 
@@ -234,9 +234,9 @@ func (g *Guard) TakeChosen() *chain.Proof {
 	return g.traced
 }
 
-// CheckRebase is [host.Env.Check] for the store's steps toward a later commit, such
+// CheckFastForward is [host.Env.Check] for the store's steps toward a later commit, such
 // as the one at the edge of the window. Headers that lead from it to another block than the tip are a fork.
-func (g *Guard) CheckRebase(err error, edge chain.Proof) bool {
+func (g *Guard) CheckFastForward(err error, edge chain.Proof) bool {
 	if unlinked, ok := errors.AsType[*store.UnlinkedError](err); ok {
 		err = g.watch.unlinked(unlinked.Header.Header(), edge)
 	}

@@ -60,8 +60,8 @@ func TestAForkStopsTheNodeAndIsShownToEveryPeer(t *testing.T) {
 func TestHeadersThatLeadToAnotherTipAreAFork(t *testing.T) {
 	g := newGuarded(t, 0)
 	other := branch(g.n, 3)
-	if !g.CheckRebase(nil, other[12].Proof()) || g.CheckRebase(&store.UnlinkedError{Header: other[6].Header().Brief()}, other[12].Proof()) {
-		t.Fatal("it does not tell a rebase that failed from one that did not")
+	if !g.CheckFastForward(nil, other[12].Proof()) || g.CheckFastForward(&store.UnlinkedError{Header: other[6].Header().Brief()}, other[12].Proof()) {
+		t.Fatal("it does not tell a fast-forward that failed from one that did not")
 	}
 	g.mustHaveShown(t, g.follower, g.main[5], other[12])
 }

@@ -2,7 +2,7 @@
 //
 // Two quorums commit different blocks only if a third of the power has lied or
 // has forgotten what it signed, as after a restore of many validators from
-// backups. Barge cannot mend that. This package makes it rare, and never silent:
+// backups. Barge cannot repair that. This package makes it rare, and never silent:
 //
 //	guard.go     what a replica calls; it also shows peers the highest commit
 //	gate.go      a starting validator listens for higher commits before it signs

@@ -48,7 +48,7 @@ type Replica struct {
 	waiting  *waiting
 
 	next     *chain.Charter // of the replica that takes over once this one's work in the background has ended
-	askedAt  uint64         // the tip at the last inquiry for a pending charter
+	askedAt  uint64         // the tip at the last read-index request for a pending charter
 	precedes *chain.Charter // A quorum has testified that this charter had not begun when the process was running.
 	err      error
 }
@@ -144,7 +144,7 @@ func (r *Replica) Advance() (wake time.Time, err error) {
 		alarm := timing.NewAlarm(r.config.Host)
 		alarm.ResetWake()
 		r.sessions.tend(alarm)
-		r.inquireAhead()
+		r.askReadIndexAhead()
 		wake, r.err = r.Replica.Advance()
 		r.config.Stopwatch.TipMoved(r.config.Store.Bounds().Tip)
 		if outlived, ok := errors.AsType[*replica.Outlived](r.err); ok {
@@ -163,9 +163,9 @@ func (r *Replica) Advance() (wake time.Time, err error) {
 	return wake, r.err
 }
 
-// inquireAhead has a member of a pending charter ask how far the chain is. If a quorum shows that the charter has not
+// askReadIndexAhead has a member of a pending charter ask how far the chain is. If a quorum shows that the charter has not
 // begun, no earlier run has signed anything under it. Its first replica then need not doubt its record, however blank or old.
-func (r *Replica) inquireAhead() {
+func (r *Replica) askReadIndexAhead() {
 	const againAfter = 8 // heights
 	next, tip := r.charter.Successor(), r.config.Store.Bounds().Tip.Height
 	if next == nil || next == r.precedes || !r.isMemberOf(next) || r.askedAt > 0 && tip < r.askedAt+againAfter {

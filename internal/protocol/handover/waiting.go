@@ -11,10 +11,10 @@ import (
 
 // waiting is the clients that have had no answer yet. Each new replica is given them again.
 type waiting struct {
-	r         *Replica
-	posts     []*post // oldest first, with some that have ended
-	ended     int
-	inquiries []*inquiry
+	r                 *Replica
+	posts             []*post // oldest first, with some that have ended
+	ended             int
+	readIndexRequests []*readIndexRequest
 }
 
 type post struct {
@@ -26,7 +26,7 @@ type post struct {
 	isOld  bool // An earlier replica has had it.
 }
 
-type inquiry struct {
+type readIndexRequest struct {
 	nonce chain.Hash
 	until time.Time
 	done  func(chain.Testimony) // nil once it has ended
@@ -63,16 +63,16 @@ func (r *Replica) Annotate(waited time.Duration, pieces bool) {
 // Confirm is [replica.Replica.Confirm] for all replicas to come.
 func (r *Replica) Confirm(nonce chain.Hash, patience time.Duration, done func(chain.Testimony)) {
 	w, now := r.waiting, r.config.Host.Now()
-	for len(w.inquiries) > 0 && (w.inquiries[0].done == nil || now.After(w.inquiries[0].until)) {
-		w.inquiries = w.inquiries[1:]
+	for len(w.readIndexRequests) > 0 && (w.readIndexRequests[0].done == nil || now.After(w.readIndexRequests[0].until)) {
+		w.readIndexRequests = w.readIndexRequests[1:]
 	}
-	q := &inquiry{nonce, now.Add(patience), done}
-	if w.inquiries = append(w.inquiries, q); r.next == nil {
-		w.inquire(q)
+	q := &readIndexRequest{nonce, now.Add(patience), done}
+	if w.readIndexRequests = append(w.readIndexRequests, q); r.next == nil {
+		w.askReadIndex(q)
 	}
 }
 
-func (w *waiting) inquire(q *inquiry) {
+func (w *waiting) askReadIndex(q *readIndexRequest) {
 	if left := q.until.Sub(w.r.config.Host.Now()); q.done != nil && left >= 0 {
 		w.r.Replica.Confirm(q.nonce, left, func(t chain.Testimony) {
 			done := q.done
@@ -139,7 +139,7 @@ func (w *waiting) resume() {
 			w.r.Replica.Annotate(w.r.config.Host.Now().Sub(p.since), p.pieces)
 		}
 	}
-	for _, q := range w.inquiries {
-		w.inquire(q)
+	for _, q := range w.readIndexRequests {
+		w.askReadIndex(q)
 	}
 }

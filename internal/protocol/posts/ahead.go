@@ -14,19 +14,19 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// givenHeights is for how many heights above its tip a validator keeps what it is given. An origin may be a block ahead.
+// givenHeights is for how many heights above its tip a validator keeps what it is given. An ingress validator may be a block ahead.
 const givenHeights = blobs.DetourHeights
 
 // A batch that needs longer to travel is given to a turn up to farHeights ahead. A validator fetches for farTurns of those.
 const farHeights, farTurns = 256, 3
 
-// prefetcher fetches the posts that origins have given to this validator's coming turns. No earlier turn
+// prefetcher fetches the posts that ingress validators have given to this validator's coming turns. No earlier turn
 // wants them, so it need not know what those take. It only fetches: the [Fetcher] takes a turn over once its parent is sealed.
 type prefetcher struct {
 	queueWorld
 	asker *asker
 	turns map[uint64]*comingTurn
-	far   map[int]uint64 // by origin, the last height beyond [givenHeights] to which it has given
+	far   map[int]uint64 // by ingress validator, the last height beyond [givenHeights] to which it has given
 }
 
 type comingTurn struct {
@@ -38,7 +38,7 @@ type comingTurn struct {
 	isAwaited bool   // posts wait for a later turn
 }
 
-func (p *prefetcher) onOffer(origin int, m *wire.Offer) {
+func (p *prefetcher) onOffer(ingress int, m *wire.Offer) {
 	tip := p.Tip().Height
 	if m.Height <= tip || m.Height > tip+farHeights+1 || !order.HasBulk(p.env.Charter) || !p.env.Charter.Governs(m.Height) {
 		return
@@ -47,13 +47,13 @@ func (p *prefetcher) onOffer(origin int, m *wire.Offer) {
 		if len(m.Posts) == 0 || p.heights.Likely(m.Height) != p.env.Index {
 			return
 		}
-		// An origin has one such turn at a time, so liars cannot fill them all.
-		if old := p.far[origin]; old > tip+givenHeights && old != m.Height && p.turns[old] != nil && p.turns[old].queue != nil {
-			if p.turns[old].queue.Forget(origin); p.turns[old].queue.Len() == 0 {
+		// An ingress validator has one such turn at a time, so Byzantine nodes cannot fill them all.
+		if old := p.far[ingress]; old > tip+givenHeights && old != m.Height && p.turns[old] != nil && p.turns[old].queue != nil {
+			if p.turns[old].queue.Forget(ingress); p.turns[old].queue.Len() == 0 {
 				delete(p.turns, old)
 			}
 		}
-		p.far[origin] = m.Height
+		p.far[ingress] = m.Height
 	}
 	if p.turns[m.Height] == nil {
 		p.turns[m.Height] = &comingTurn{}
@@ -69,7 +69,7 @@ func (p *prefetcher) onOffer(origin int, m *wire.Offer) {
 	if t.began.IsZero() {
 		t.began = p.Now()
 	}
-	t.queue.Add(p.queueWorld, origin, m)
+	t.queue.Add(p.queueWorld, ingress, m)
 }
 
 // queues returns those of the turns, in their order.
@@ -95,7 +95,7 @@ func (p *prefetcher) fetch(from uint64) {
 	}
 }
 
-// fetchFor leaves a turn's reserve to the posts that are still to come. Under a backlog all origins give at about the same
+// fetchFor leaves a turn's reserve to the posts that are still to come. Under a backlog all ingress validators give at about the same
 // time, and the nearest must not get the whole turn. So until the others have been heard, and it is known what the current height takes, it declines nothing.
 func (p *prefetcher) fetchFor(height uint64) {
 	t, charter := p.turns[height], p.env.Charter
@@ -113,7 +113,7 @@ func (p *prefetcher) fetchFor(height uint64) {
 	if !t.isOurs {
 		return
 	}
-	// A whole turn from all origins at once would overflow this validator's link, above all while that brings the shards of full blocks.
+	// A whole turn from all ingress validators at once would overflow this validator's link, above all while that brings the shards of full blocks.
 	window := p.shares.Capacity() / 3
 	if p.shares.HasBacklog() {
 		window = p.shares.Capacity() / 8
@@ -158,19 +158,19 @@ func (a *asker) plan(q *queue.Queue, t queue.Turn) queue.Plan {
 	}
 	for _, ask := range plan.Asks {
 		if ask.Form == wire.Detour {
-			a.detours.Ask(neighbours, ask.Origin, ask.Ref.Commitment)
+			a.detours.Ask(neighbours, ask.Ingress, ask.Ref.Commitment)
 			continue
 		}
-		env.Send(&wire.Want{Commitment: ask.Ref.Commitment, Form: ask.Form}, env.Charter.Validators[ask.Origin].Key)
+		env.Send(&wire.Want{Commitment: ask.Ref.Commitment, Form: ask.Form}, env.Charter.Validators[ask.Ingress].Key)
 		if ask.Form != wire.Whole {
-			a.striper.Collect(ask.Origin, ask.Ref)
+			a.striper.Collect(ask.Ingress, ask.Ref)
 		}
 	}
 	for _, post := range plan.Declined {
-		if post.Origin == env.Index {
+		if post.Ingress == env.Index {
 			a.declines(post.ID)
 		} else {
-			env.Send(&wire.Refusal{ID: post.ID}, env.Charter.Validators[post.Origin].Key)
+			env.Send(&wire.Refusal{ID: post.ID}, env.Charter.Validators[post.Ingress].Key)
 		}
 	}
 	if checks := plan.Checks; checks != nil {

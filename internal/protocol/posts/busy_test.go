@@ -19,7 +19,7 @@ func TestAFollowerIsBusyForAWhileAfterHeavyUploadsToAChainWithLargeBlocks(t *tes
 	}{{1024, 5 * time.Millisecond, true}, {1024, 27 * time.Millisecond, false}, {6, 5 * time.Millisecond, false}} {
 		net := chaintest.New(4, func(p *chain.Params) { p.MaxBlobs = c.maxBlobs })
 		n := newNodeOf(t, net, 0, oneRegion)
-		f := posts.NewForwarder(n.Intake, &standbys{keys: []chain.PublicKey{net.Validators[1].Key, net.Validators[2].Key}})
+		f := posts.NewForwarder(n.Intake, &gateways{keys: []chain.PublicKey{net.Validators[1].Key, net.Validators[2].Key}})
 		for i := range byte(150) {
 			n.post("a", chaintest.Blob(slices.Repeat([]byte{i}, chain.MaxBlobSize)))
 			n.Wait(c.gap)

@@ -15,14 +15,14 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// offered has an origin offer a new blob, after a change to the offer.
-func (n *node) offered(origin int, changes ...func(*wire.Offered)) chain.Blob {
+// offered has an ingress validator offer a new blob, after a change to the offer.
+func (n *node) offered(ingress int, changes ...func(*wire.Offered)) chain.Blob {
 	blobs := n.newBlobs(1)
-	post := wire.Offered{Signed: net.SignPost(net.Keys[origin], nil, pool.Refs("a", blobs), 0)}
+	post := wire.Offered{Signed: net.SignPost(net.Keys[ingress], nil, pool.Refs("a", blobs), 0)}
 	for _, change := range changes {
 		change(&post)
 	}
-	n.fetcher.OnOffer(origin, &wire.Offer{Posts: []wire.Offered{post}})
+	n.fetcher.OnOffer(ingress, &wire.Offer{Posts: []wire.Offered{post}})
 	return blobs[0]
 }
 
@@ -34,7 +34,7 @@ func (n *node) expectPicks(want ...chain.Blob) {
 	}
 }
 
-func TestAProposerAsksANearOriginForTheWholeBlobAndTakesNoOther(t *testing.T) {
+func TestAProposerAsksANearIngressForTheWholeBlobAndTakesNoOther(t *testing.T) {
 	n := newNode(t, proposerOf(1, 0), oneRegion)
 	blob := n.offered(bystander)
 	n.fetcher.OnBlob(bystander, blob)
@@ -58,7 +58,7 @@ func TestAProposerAsksANearOriginForTheWholeBlobAndTakesNoOther(t *testing.T) {
 }
 
 // The proposer is alone in its region, and so is the only relay.
-func TestAProposerCollectsAFarOriginsStripesAndAsksForTheWholeOnceTheyAreOverdue(t *testing.T) {
+func TestAProposerCollectsAFarIngressesStripesAndAsksForTheWholeOnceTheyAreOverdue(t *testing.T) {
 	n := newNode(t, proposerOf(1, 0), ownRegions)
 	blob := n.offered(bystander, func(*wire.Offered) {})
 	n.expectPicks()
@@ -90,7 +90,7 @@ func (n *node) stripe(blob chain.Blob) {
 	n.Must(n.striper.OnStripe(bystander, m))
 }
 
-func TestAnOriginThatOffersAFalseSignatureIsBanned(t *testing.T) {
+func TestAnIngressThatOffersAFalseSignatureIsBanned(t *testing.T) {
 	n := newNode(t, proposerOf(1, 0), oneRegion)
 	n.offered(bystander, func(post *wire.Offered) { post.Signed.Signature[0]++ })
 	if n.expectPicks(); !slices.Equal(n.Host.Banned, []chain.PublicKey{net.Validators[bystander].Key}) {
@@ -99,7 +99,7 @@ func TestAnOriginThatOffersAFalseSignatureIsBanned(t *testing.T) {
 	n.ExpectWake(0)
 }
 
-func TestOffersGoWithTheirSessionARebaseOrACommit(t *testing.T) {
+func TestOffersGoWithTheirSessionAFastForwardOrACommit(t *testing.T) {
 	for i, end := range []func(n *node, blob chain.Blob){
 		func(n *node, _ chain.Blob) {
 			n.offered(bystander)
@@ -228,7 +228,7 @@ func TestAPlanFillsTheBlockOnlyUpToTheCapacityOfItsRound(t *testing.T) {
 	}
 }
 
-func TestAProposerOnAnOverloadedNetworkAsksAFarOriginForTheWholeBlob(t *testing.T) {
+func TestAProposerOnAnOverloadedNetworkAsksAFarIngressForTheWholeBlob(t *testing.T) {
 	n := newNode(t, proposerOf(1, 0), ownRegions)
 	for !n.Env.IsSevere() {
 		n.Env.Slowness.Observe(time.Minute)
@@ -270,10 +270,10 @@ func TestTheNextRoundsProposerKeepsWhatItHasAskedForUntilTheRoundEnds(t *testing
 	}
 }
 
-func TestAnOriginThatOffersToEverybodyIsThrottledAndOneThatIsBehindIsNot(t *testing.T) {
+func TestAnIngressThatOffersToEverybodyIsThrottledAndOneThatIsBehindIsNot(t *testing.T) {
 	const flooder, laggard, turn = 1, 2, 4 * 6
 	n := newNode(t, bystander, oneRegion)
-	isThrottled := func(origin int) bool { return n.Env.IsThrottled(net.Validators[origin].Key) }
+	isThrottled := func(ingress int) bool { return n.Env.IsThrottled(net.Validators[ingress].Key) }
 	for height := range 40 {
 		n.commit(time.Second, "b")
 		for i := range 3 * turn {

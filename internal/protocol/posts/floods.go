@@ -13,7 +13,7 @@ import (
 // postsPerQuery is how many posts a request for a proof counts as, whatever its answer has.
 const postsPerQuery = 30
 
-// floods takes the proof of a flood from the node that it entered at to the proposers. A follower tells its standbys, and
+// floods takes the proof of a flood from the node that it entered at to the proposers. A follower tells its gateways, and
 // a validator all the others, that it has one. Each asks for it, a part at a time, and adds the posts to its own [unsaved].
 type floods struct {
 	*world
@@ -107,7 +107,7 @@ func (f *floods) wants(flood wire.Flood) bool {
 func (f *floods) receive(from chain.PublicKey, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Floods:
-		// A peer has one place in the line, and seldom, so liars can keep an honest one waiting only for their own turns.
+		// A peer has one place in the line, and seldom, so Byzantine nodes can keep an honest one waiting only for their own turns.
 		if c := f.claims[from]; c == nil || f.Now().Sub(c.at) >= timing.ClaimFloodsEvery/2 && !slices.Contains(f.line, c) {
 			f.claims[from] = &claim{from: from, at: f.Now(), floods: slices.Clone(m.Floods)}
 			f.line = append(f.line, f.claims[from])

@@ -12,7 +12,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// giver decides how much an origin gives to one turn. A post that is given is offered to no other proposer, so this one can
+// giver decides how much an ingress validator gives to one turn. A post that is given is offered to no other proposer, so this one can
 // fetch it before it knows what the earlier ones take. It stays in the pool, and is free again once that turn has been sealed
 // without it, has ended or has declined it, or the proposer's session has ended.
 //

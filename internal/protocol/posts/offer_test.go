@@ -232,7 +232,7 @@ func TestTheBlocksThatANodeHasSeenDecideWhoseTurnItIs(t *testing.T) {
 func TestALongBacklogIsSortedLessOftenThanPostsCome(t *testing.T) {
 	const backlog, later = 300, 100
 	n := newNodeOf(t, chaintest.New(len(net.Validators), func(p *chain.Params) { p.MaxBlobs = 240 }), 0, oneRegion)
-	outlets := &standbys{keys: []chain.PublicKey{n.Net.Validators[1].Key}}
+	outlets := &gateways{keys: []chain.PublicKey{n.Net.Validators[1].Key}}
 	forwarder := posts.NewForwarder(n.Intake, outlets)
 	for range backlog {
 		n.post("a", n.newBlobs(1)...)

@@ -125,7 +125,7 @@ func TestAClientIsToldOnceUnlessItHasGivenUp(t *testing.T) {
 	}
 	signed := &request{blobs: n.newBlobs(1)}
 	n.PostSigned(net.Post(0, pool.Refs("a", signed.blobs)...), signed.blobs, signed.done)
-	if n.commit(net.PostLifetime()+ms, "a"); !errors.Is(signed.err, pool.ErrLapsed) || gone.err != nil || n.Blobs() != 0 {
+	if n.commit(net.PostLifetime()+ms, "a"); !errors.Is(signed.err, pool.ErrSignatureEnded) || gone.err != nil || n.Blobs() != 0 {
 		t.Errorf("a signed post ended with %v, one that was given up with %v, and %d blobs are left", signed.err, gone.err, n.Blobs())
 	}
 }
@@ -148,10 +148,10 @@ func TestWhyANodeTakesNoPost(t *testing.T) {
 	}
 }
 
-func TestARebaseEndsTheRequestsAtOnce(t *testing.T) {
+func TestAFastForwardEndsTheRequestsAtOnce(t *testing.T) {
 	n := newNode(t, 0, oneRegion)
 	r := n.post("a", n.newBlobs(1)...)
-	if n.TipMoved(pending.ByRebase, 0); !errors.Is(r.err, pool.ErrUnavailable) {
+	if n.TipMoved(pending.ByFastForward, 0); !errors.Is(r.err, pool.ErrUnavailable) {
 		t.Errorf("it ended with %v", r.err)
 	}
 }
@@ -220,7 +220,7 @@ func TestOnlyASteadyStreamOfBlocksShowsThatTheClockIsAhead(t *testing.T) {
 	}
 }
 
-func TestAStandbyRefusesWhatItHasNoRoomForAndTakesNoForgery(t *testing.T) {
+func TestAGatewayRefusesWhatItHasNoRoomForAndTakesNoForgery(t *testing.T) {
 	n := newNode(t, 0, oneRegion)
 	hand := func(spoil byte) error {
 		blobs := n.newBlobs(6)
@@ -239,31 +239,31 @@ func TestAStandbyRefusesWhatItHasNoRoomForAndTakesNoForgery(t *testing.T) {
 	}
 }
 
-// standbys is a follower's choice of standbys.
-type standbys struct {
-	lag    int
-	keys   []chain.PublicKey
-	doubts int
-	failed []chain.PublicKey
+// gateways is a follower's choice of gateways.
+type gateways struct {
+	lag       int
+	keys      []chain.PublicKey
+	distrusts int
+	failed    []chain.PublicKey
 }
 
-func (s *standbys) Disfavour(hasFailed func(chain.PublicKey) bool, _ time.Time) {
+func (s *gateways) Disfavour(hasFailed func(chain.PublicKey) bool, _ time.Time) {
 	s.failed = slices.DeleteFunc(slices.Clone(s.keys), func(key chain.PublicKey) bool { return !hasFailed(key) })
 }
 
-func (s *standbys) Lag(time.Time, uint64) int                  { return s.lag }
-func (s *standbys) Outlets(time.Time) ([]chain.PublicKey, int) { return s.keys, 1 }
-func (s *standbys) Doubt(time.Time)                            { s.doubts++ }
+func (s *gateways) Lag(time.Time, uint64) int                  { return s.lag }
+func (s *gateways) Outlets(time.Time) ([]chain.PublicKey, int) { return s.keys, 1 }
+func (s *gateways) Distrust(time.Time)                         { s.distrusts++ }
 
-func (s *standbys) choose(validators ...int) {
+func (s *gateways) choose(validators ...int) {
 	s.keys = nil
 	for _, v := range validators {
 		s.keys = append(s.keys, net.Validators[v].Key)
 	}
 }
 
-func newFollower(t *testing.T) (n *node, f *posts.Forwarder, s *standbys, forward func(after time.Duration, want ...int)) {
-	n, s = newNode(t, 0, oneRegion), &standbys{}
+func newFollower(t *testing.T) (n *node, f *posts.Forwarder, s *gateways, forward func(after time.Duration, want ...int)) {
+	n, s = newNode(t, 0, oneRegion), &gateways{}
 	s.choose(1, 2, 3)
 	f = posts.NewForwarder(n.Intake, s)
 	return n, f, s, func(after time.Duration, want ...int) {
@@ -274,7 +274,7 @@ func newFollower(t *testing.T) (n *node, f *posts.Forwarder, s *standbys, forwar
 	}
 }
 
-func TestAFollowerHandsAPostToEachStandbyAsSoonAsItIsDue(t *testing.T) {
+func TestAFollowerHandsAPostToEachGatewayAsSoonAsItIsDue(t *testing.T) {
 	n, f, s, forward := newFollower(t)
 	forward(0)
 	n.post("a", n.newBlobs(1)...)
@@ -309,7 +309,7 @@ func TestALateFollowerHandsOverABlocksWorthMoreForEachThatItLacks(t *testing.T) 
 	}
 }
 
-func TestAFollowerDoubtsItsStandbysIfBlocksPassAPostByOrAllRefuseIt(t *testing.T) {
+func TestAFollowerDistrustsItsGatewaysIfBlocksPassAPostByOrAllRefuseIt(t *testing.T) {
 	n, f, s, forward := newFollower(t)
 	r := n.post("a", n.newBlobs(1)...)
 	forward(0, 1)
@@ -318,18 +318,18 @@ func TestAFollowerDoubtsItsStandbysIfBlocksPassAPostByOrAllRefuseIt(t *testing.T
 		if n.commit(time.Second, "a"); i == 3 {
 			n.Highest = 100 // The blocks that it lacks may have the post.
 		}
-		if forward(0); s.doubts != want {
-			t.Fatalf("after %d blocks it has doubted %d times", i+1, s.doubts)
+		if forward(0); s.distrusts != want {
+			t.Fatalf("after %d blocks it has doubted %d times", i+1, s.distrusts)
 		}
 	}
 	f.Disconnected(n.Validators.Get(1))
 	f.Forward()
 	m := blobstest.ExpectSent[*wire.Post](n.Node, 1)[0]
-	for standby := 1; standby <= 3; standby++ {
-		f.OnRefusal(n.Validators.Get(standby), &wire.Refusal{ID: order.ID(m.Signed.Author, m.Signed.Refs)})
+	for gateway := 1; gateway <= 3; gateway++ {
+		f.OnRefusal(n.Validators.Get(gateway), &wire.Refusal{ID: order.ID(m.Signed.Author, m.Signed.Refs)})
 	}
-	if s.doubts != 2 || !errors.Is(r.err, pool.ErrTurnedAway) {
-		t.Errorf("it has doubted %d times, and the client got %v", s.doubts, r.err)
+	if s.distrusts != 2 || !errors.Is(r.err, pool.ErrTurnedAway) {
+		t.Errorf("it has doubted %d times, and the client got %v", s.distrusts, r.err)
 	}
 }
 
@@ -341,9 +341,9 @@ func TestAFollowerThatGivesUpAnothersPostRefusesItInTurn(t *testing.T) {
 	forward(0, 1)
 	forward(time.Second, 2, 3)
 	refusal := &wire.Refusal{ID: order.ID(signed.Author, signed.Refs)}
-	for standby := 1; standby <= 3; standby++ {
+	for gateway := 1; gateway <= 3; gateway++ {
 		blobstest.ExpectSent[*wire.Refusal](n.Node)
-		f.OnRefusal(n.Validators.Get(standby), refusal)
+		f.OnRefusal(n.Validators.Get(gateway), refusal)
 	}
 	if sent := blobstest.ExpectSent[*wire.Refusal](n.Node, 4); *sent[0] != *refusal {
 		t.Error("it has refused another post")
@@ -355,13 +355,13 @@ func TestANodeThatJumpsRefusesThePostsThatItHadTakenOn(t *testing.T) {
 	blobs := n.newBlobs(1)
 	signed := net.Post(n.Heights.Tip().Elapsed, pool.Refs("a", blobs)...).Signed()
 	n.Must(n.OnPost(n.Validators.Get(4), &wire.Post{Signed: signed, Blobs: blobs}))
-	n.TipMoved(pending.ByRebase, time.Hour)
+	n.TipMoved(pending.ByFastForward, time.Hour)
 	if sent := blobstest.ExpectSent[*wire.Refusal](n.Node, 4); sent[0].ID != order.ID(signed.Author, signed.Refs) {
 		t.Error("it has refused another post")
 	}
 }
 
-func TestAStandbyTakesTheRestOfABatch(t *testing.T) {
+func TestAGatewayTakesTheRestOfABatch(t *testing.T) {
 	n := newNode(t, 0, oneRegion)
 	batch := n.newBlobs(2)
 	n.commit(time.Second, "a", batch[0])

@@ -9,18 +9,18 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// strayTurns is how many turns' worth of stray offers an origin may have made.
+// strayTurns is how many turns' worth of stray offers an ingress validator may have made.
 const strayTurns = 3
 
-// strays finds the origins that flood with offers, some seconds before their budgets would. Those can be saved up, and cover votes
-// and shards too. But an honest origin offers only to the coming proposers, so its offers stray only if it is behind, for a turn that was ours.
+// strays finds the ingress validators that flood with offers, some seconds before their budgets would. Those can be saved up, and cover votes
+// and shards too. But an honest ingress validator offers only to the coming proposers, so its offers stray only if it is behind, for a turn that was ours.
 type strays struct {
 	*world
-	room []int // that each origin's stray offers would take
+	room []int // that each ingress validator's stray offers would take
 }
 
-// note takes an offer, and has an origin that has strayed too often counted as throttled.
-func (s *strays) note(origin int, m *wire.Offer) {
+// note takes an offer, and has an ingress validator that has strayed too often counted as throttled.
+func (s *strays) note(ingress int, m *wire.Offer) {
 	charter, h := s.env.Charter, s.heights.Current()
 	coming := []int{h.Proposer(), h.Order().Proposer(h.Round() + 1), h.Order().Proposer(nextRound(s.env, h)), s.heights.Next().Proposer()}
 	if later := s.heights.Later(); later != nil {
@@ -31,17 +31,17 @@ func (s *strays) note(origin int, m *wire.Offer) {
 		return
 	}
 	for _, post := range m.Posts {
-		s.room[origin] += queue.RoomOf(charter, post.Signed)
+		s.room[ingress] += queue.RoomOf(charter, post.Signed)
 	}
-	if most := strayTurns * s.turnsWorth(); s.room[origin] > most {
-		s.room[origin] = most
-		s.env.Throttle(charter.Validators[origin].Key, s.Now().Add(timing.StrayFor))
+	if most := strayTurns * s.turnsWorth(); s.room[ingress] > most {
+		s.room[ingress] = most
+		s.env.Throttle(charter.Validators[ingress].Key, s.Now().Add(timing.StrayFor))
 	}
 }
 
 func (s *strays) turnsWorth() int { return queue.OfferedBlocks * order.TurnBytes(s.env.Charter) }
 
-// committed forgives twice what an origin that is behind can send in a height: two of all validators are offered a turn's worth in each.
+// committed forgives twice what an ingress validator that is behind can send in a height: two of all validators are offered a turn's worth in each.
 func (s *strays) committed() {
 	forgiven := s.turnsWorth() * 4 / min(len(s.room), 16)
 	for i := range s.room {

@@ -33,8 +33,8 @@ func wideOrder(height uint64) proposers.Order {
 	return s.Order(height)
 }
 
-// wideOrigin has no turn in the first heights.
-var wideOrigin = func() (v int) {
+// wideIngress has no turn in the first heights.
+var wideIngress = func() (v int) {
 	for height := uint64(2); height < 8; height++ {
 		if slices.Contains(wideOrder(height)[:2], v) {
 			v, height = v+1, 1
@@ -101,7 +101,7 @@ func (n *node) askedFor(proposer int, blobs []chain.Blob) (sent int) {
 }
 
 func TestPiecesAreGivenToOneTurnUntilThatHasGoneByWithoutThem(t *testing.T) {
-	n := newWideNode(t, wideOrigin)
+	n := newWideNode(t, wideIngress)
 	pieces := n.postPieces(2)
 	if posts, hurried := n.given(); posts[4] != 2 || len(posts) != 1 || !slices.Equal(hurried, []uint64{2, 3}) {
 		t.Fatalf("it gives %v, and hurries %v", posts, hurried)
@@ -118,7 +118,7 @@ func TestPiecesAreGivenToOneTurnUntilThatHasGoneByWithoutThem(t *testing.T) {
 }
 
 func TestPiecesAreFreeAgainIfTheirProposerDeclinesThemOrIsLost(t *testing.T) {
-	n := newWideNode(t, wideOrigin)
+	n := newWideNode(t, wideIngress)
 	n.postPieces(1)
 	n.offerer.Offer()
 	offers, _ := blobstest.Take[*wire.Offer](n.Node)
@@ -136,8 +136,8 @@ func TestPiecesAreFreeAgainIfTheirProposerDeclinesThemOrIsLost(t *testing.T) {
 	n.expectGiven(6, 1)
 }
 
-func TestAnOriginGivesLessAfterATurnHasLeftOutWhatItAskedFor(t *testing.T) {
-	n := newWideNode(t, wideOrigin)
+func TestAnIngressGivesLessAfterATurnHasLeftOutWhatItAskedFor(t *testing.T) {
+	n := newWideNode(t, wideIngress)
 	pieces := n.postPieces(8)
 	n.expectGiven(4, 8)
 	n.askedFor(wideProposer(4), pieces)
@@ -149,14 +149,14 @@ func TestAnOriginGivesLessAfterATurnHasLeftOutWhatItAskedFor(t *testing.T) {
 	n.expectGiven(8, 4)
 }
 
-// gives has an origin give a turn so many posts of four pieces.
-func (n *node) gives(origin int, height uint64, count int) (pieces []chain.Blob) {
+// gives has an ingress validator give a turn so many posts of four pieces.
+func (n *node) gives(ingress int, height uint64, count int) (pieces []chain.Blob) {
 	m := &wire.Offer{Height: height}
 	for range count {
 		blobs := n.fullBlobs(4)
-		m.Posts, pieces = append(m.Posts, wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[origin], nil, pool.Refs("large", blobs), 0)}), append(pieces, blobs...)
+		m.Posts, pieces = append(m.Posts, wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[ingress], nil, pool.Refs("large", blobs), 0)}), append(pieces, blobs...)
 	}
-	n.fetcher.OnOffer(origin, m)
+	n.fetcher.OnOffer(ingress, m)
 	return pieces
 }
 
@@ -170,7 +170,7 @@ func (n *node) prepare() {
 }
 
 // deliver lets a proposer fetch, and answers it from some blobs until it asks for no more. It returns how many it asked for each time.
-func (n *node) deliver(origin int, blobs []chain.Blob) (rounds []int) {
+func (n *node) deliver(ingress int, blobs []chain.Blob) (rounds []int) {
 	for {
 		n.prepare()
 		wants, _ := blobstest.Take[*wire.Want](n.Node)
@@ -179,27 +179,27 @@ func (n *node) deliver(origin int, blobs []chain.Blob) (rounds []int) {
 		}
 		rounds = append(rounds, len(wants))
 		for _, want := range wants {
-			n.fetcher.OnBlob(origin, blobs[slices.IndexFunc(blobs, func(b chain.Blob) bool { return b.Commitment() == want.Commitment })])
+			n.fetcher.OnBlob(ingress, blobs[slices.IndexFunc(blobs, func(b chain.Blob) bool { return b.Commitment() == want.Commitment })])
 		}
 	}
 }
 
 func TestPostsThatHaveBeenFetchedKeepTheirPlaces(t *testing.T) {
 	n := newWideNode(t, wideProposer(4))
-	n.deliver(wideOrigin, n.gives(wideOrigin, 4, 10))
-	older := wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[wideOrigin], nil, pool.Refs("large", n.fullBlobs(4)), 0), Waited: 3 * time.Second}
-	n.fetcher.OnOffer(wideOrigin, &wire.Offer{Height: 4, Posts: []wire.Offered{older}})
-	if n.prepare(); len(n.Host.Sent[wideNet.Validators[wideOrigin].Key]) != 1 {
+	n.deliver(wideIngress, n.gives(wideIngress, 4, 10))
+	older := wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[wideIngress], nil, pool.Refs("large", n.fullBlobs(4)), 0), Waited: 3 * time.Second}
+	n.fetcher.OnOffer(wideIngress, &wire.Offer{Height: 4, Posts: []wire.Offered{older}})
+	if n.prepare(); len(n.Host.Sent[wideNet.Validators[wideIngress].Key]) != 1 {
 		t.Errorf("for an older post it sends %v", n.Host.Sent)
 	}
-	blobstest.ExpectSent[*wire.Refusal](n.Node, wideOrigin)
+	blobstest.ExpectSent[*wire.Refusal](n.Node, wideIngress)
 }
 
 // The first capacity is 48 blobs, and the reserve 8.
 func TestAProposerFetchesItsTurnInPartsTwoHeightsAheadAndDeclinesTheRest(t *testing.T) {
 	n := newWideNode(t, wideProposer(4))
-	n.gives(wideOrigin+1, 3, 1) // That turn is not ours.
-	rounds := n.deliver(wideOrigin, n.gives(wideOrigin, 4, 12))
+	n.gives(wideIngress+1, 3, 1) // That turn is not ours.
+	rounds := n.deliver(wideIngress, n.gives(wideIngress, 4, 12))
 	if declined, _ := blobstest.Take[*wire.Refusal](n.Node); !slices.Equal(rounds, []int{16, 16, 8}) || len(declined) != 2 {
 		t.Fatalf("it asks for %v blobs, and declines %d posts", rounds, len(declined))
 	}
@@ -223,7 +223,7 @@ func TestASmallPostGetsIntoATurnThatIsFull(t *testing.T) {
 func TestInABacklogNoTwoTurnsInARowAreGivenTheSameBatch(t *testing.T) {
 	turns := map[chain.Hash][]uint64{}
 	for later := range 2 {
-		n := newWideNode(t, wideOrigin)
+		n := newWideNode(t, wideIngress)
 		n.commit(300*ms, "other", n.fullBlobs(60)...)
 		blobs := n.fullBlobs(8)
 		for range later {
@@ -251,42 +251,42 @@ func TestInABacklogNoTwoTurnsInARowAreGivenTheSameBatch(t *testing.T) {
 	}
 }
 
-func TestPiecesFromAfarComeThroughTheProposersNeighboursOrElseFromTheirOrigin(t *testing.T) {
+func TestPiecesFromAfarComeThroughTheProposersNeighboursOrElseFromTheirIngress(t *testing.T) {
 	self, nodes := wideProposer(4), map[int]*node{}
 	at := func(v int) *node {
 		if nodes[v] == nil {
-			nodes[v] = newNodeOf(t, wideNet, v, func(v int) string { return fmt.Sprint(v == wideOrigin) })
+			nodes[v] = newNodeOf(t, wideNet, v, func(v int) string { return fmt.Sprint(v == wideIngress) })
 			nodes[v].commit(time.Second, "a")
 		}
 		return nodes[v]
 	}
-	origin, n := at(wideOrigin), at(self)
-	pieces := origin.postPieces(1)
-	origin.offerer.Offer()
-	offers, to := blobstest.Take[*wire.Offer](origin.Node)
-	n.fetcher.OnOffer(wideOrigin, offers[slices.Index(to, self)])
+	ingress, n := at(wideIngress), at(self)
+	pieces := ingress.postPieces(1)
+	ingress.offerer.Offer()
+	offers, to := blobstest.Take[*wire.Offer](ingress.Node)
+	n.fetcher.OnOffer(wideIngress, offers[slices.Index(to, self)])
 	n.prepare()
 	wants, neighbours := blobstest.Take[*wire.Want](n.Node)
-	if len(slices.Compact(slices.Clone(neighbours))) != 4 || slices.Contains(neighbours, wideOrigin) {
+	if len(slices.Compact(slices.Clone(neighbours))) != 4 || slices.Contains(neighbours, wideIngress) {
 		t.Fatalf("it asks %v", neighbours)
 	}
 	for i, v := range neighbours[1:] { // The first one fails.
 		detours := at(v).fetcher.Detours()
-		detours.OnWant(wideOrigin, wants[i+1]) // It has no turn.
+		detours.OnWant(wideIngress, wants[i+1]) // It has no turn.
 		detours.OnWant(self, wants[i+1])
-		onward := blobstest.ExpectSent[*wire.Want](at(v).Node, wideOrigin)[0]
-		origin.offerer.OnWant(v, onward)
-		origin.offerer.OnWant(v, onward)
-		blob := blobstest.ExpectSent[*wire.Blob](origin.Node, v)[0]
-		detours.OnBlob(wideOrigin, blob)
-		detours.OnBlob(wideOrigin, blob)
+		onward := blobstest.ExpectSent[*wire.Want](at(v).Node, wideIngress)[0]
+		ingress.offerer.OnWant(v, onward)
+		ingress.offerer.OnWant(v, onward)
+		blob := blobstest.ExpectSent[*wire.Blob](ingress.Node, v)[0]
+		detours.OnBlob(wideIngress, blob)
+		detours.OnBlob(wideIngress, blob)
 		n.fetcher.OnBlob(v, blobstest.ExpectSent[*wire.Blob](at(v).Node, self)[0].Blob)
 	}
 	n.commit(300*ms, "a")
 	n.commit(300*ms, "a")
 	n.fetcher.Plan(nil, true)
-	origin.offerer.OnWant(self, blobstest.ExpectSent[*wire.Want](n.Node, wideOrigin)[0])
-	n.fetcher.OnBlob(wideOrigin, blobstest.ExpectSent[*wire.Blob](origin.Node, self)[0].Blob)
+	ingress.offerer.OnWant(self, blobstest.ExpectSent[*wire.Want](n.Node, wideIngress)[0])
+	n.fetcher.OnBlob(wideIngress, blobstest.ExpectSent[*wire.Blob](ingress.Node, self)[0].Blob)
 	n.Wait(timing.Jitter)
 	if picks, _ := n.fetcher.Plan(nil, true); len(picks) != 1 || len(picks[0].Blobs) != len(pieces) {
 		t.Errorf("it picks %v", picks)
@@ -301,15 +301,15 @@ func TestPiecesFromAfarComeThroughTheProposersNeighboursOrElseFromTheirOrigin(t 
 }
 
 func TestASmallPostRidesInItsOfferAndIsSealedWithoutWaitingForOthers(t *testing.T) {
-	origin := newWideNode(t, wideOrigin)
-	origin.post("small", origin.newBlobs(1)...)
-	origin.Wait(ms)
-	origin.post("batch", origin.fullBlobs(2)...)
-	origin.offerer.Offer()
-	offers, to := blobstest.Take[*wire.Offer](origin.Node)
+	ingress := newWideNode(t, wideIngress)
+	ingress.post("small", ingress.newBlobs(1)...)
+	ingress.Wait(ms)
+	ingress.post("batch", ingress.fullBlobs(2)...)
+	ingress.offerer.Offer()
+	offers, to := blobstest.Take[*wire.Offer](ingress.Node)
 
 	n := newWideNode(t, wideProposer(2))
-	n.fetcher.OnOffer(wideOrigin, offers[slices.Index(to, wideProposer(2))])
+	n.fetcher.OnOffer(wideIngress, offers[slices.Index(to, wideProposer(2))])
 	picks, awaits := n.fetcher.Plan(nil, true)
 	if wants, _ := blobstest.Take[*wire.Want](n.Node); len(picks) != 1 || awaits || len(wants) != 2 {
 		t.Fatalf("it picks %d posts, asks for %d blobs, and waits: %t", len(picks), len(wants), awaits)
@@ -321,15 +321,15 @@ func TestASmallPostRidesInItsOfferAndIsSealedWithoutWaitingForOthers(t *testing.
 }
 
 func TestAWorkerChecksManySignaturesAndAForgerIsBanned(t *testing.T) {
-	n, forger := newWideNode(t, wideProposer(2)), wideOrigin+1
+	n, forger := newWideNode(t, wideProposer(2)), wideIngress+1
 	for i := range 50 {
-		blobs, origin := n.newBlobs(1), wideOrigin
-		post := wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[origin], nil, pool.Refs("a", blobs), 0), Blobs: blobs}
+		blobs, ingress := n.newBlobs(1), wideIngress
+		post := wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[ingress], nil, pool.Refs("a", blobs), 0), Blobs: blobs}
 		if i == 40 {
 			post.Signed.Signature[0]++
-			origin = forger
+			ingress = forger
 		}
-		n.fetcher.OnOffer(origin, &wire.Offer{Posts: []wire.Offered{post}})
+		n.fetcher.OnOffer(ingress, &wire.Offer{Posts: []wire.Offered{post}})
 	}
 	before, _ := n.fetcher.Plan(nil, true)
 	n.Host.FinishBackground()
@@ -340,7 +340,7 @@ func TestAWorkerChecksManySignaturesAndAForgerIsBanned(t *testing.T) {
 }
 
 func TestAWorkerChecksWhatFollowersHandOver(t *testing.T) {
-	n := newWideNode(t, wideOrigin)
+	n := newWideNode(t, wideIngress)
 	for i := range byte(5) {
 		blobs := n.newBlobs(1)
 		m := &wire.Post{Signed: wideNet.Post(0, pool.Refs("a", blobs)...).Signed(), Blobs: blobs}

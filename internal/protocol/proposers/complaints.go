@@ -9,13 +9,13 @@ import (
 )
 
 // forgivenAfter is in how many spans one wasted turn is forgiven. A validator is complained of for one span, and
-// for as long as it owes for more than one turn. So a first miss is cheap, and yet a liar cannot keep up
+// for as long as it owes for more than one turn. So a first miss is cheap, and yet a Byzantine node cannot keep up
 // more than one in so many spans, however it spaces them.
 const forgivenAfter = 64
 
 // Ledger is one validator's memory of the turns that others have wasted. Its headers complain of those validators.
 //
-// A header's Missed needs proof, and liars can leave none: they hold back the commit of their round until the
+// A header's Missed needs proof, and Byzantine nodes can leave none: they hold back the commit of their round until the
 // others have given it up. A complaint needs no proof, since it counts only once a third of the power has made it.
 type Ledger struct {
 	charter *chain.Charter

@@ -7,15 +7,15 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// A liar that stays just inside the waits cannot be told from an honest proposer whom liars have slowed, so it must keep its
+// A Byzantine node that stays just inside the waits cannot be told from an honest proposer whom Byzantine nodes have slowed, so it must keep its
 // share of the turns. But posts wait longest where such turns follow each other. So round 0 goes by a rota, in which every
 // validator has one turn in each lap, and the slowest third has every third turn. Nobody gains a turn by being called slow or quick.
 
 // minRota is the fewest validators that have a rota. With fewer, a lap is over before its turns have been judged.
 const minRota = 16
 
-// A lap cannot space liars that have not yet been seen. So the proposers of the last recentTurns headers stand in: one has
-// round 1, and they take every other turn while one of the last waryTurns has a miss. Liars that choose the
+// A lap cannot space Byzantine nodes that have not yet been seen. So the proposers of the last recentTurns headers stand in: one has
+// round 1, and they take every other turn while one of the last waryTurns has a miss. Byzantine nodes that choose the
 // moment for that can win half as many turns, which is no more than the miss costs them.
 const recentTurns, waryTurns = 16, 8
 
@@ -94,7 +94,7 @@ func standIns(newestFirst []reputation) (good chain.Set) {
 	var judges int
 	against := map[int]int{}
 	for i, rep := range newestFirst[:min(recentTurns, len(newestFirst))] {
-		// Only its child can prove that a block was late, and a liar's would not.
+		// Only its child can prove that a block was late, and a Byzantine node's would not.
 		if i > 0 && !missed.Has(rep.proposer) && !missed.Has(newestFirst[i-1].proposer) {
 			if 2*against[rep.proposer] <= judges {
 				good.Add(rep.proposer)
@@ -111,7 +111,7 @@ func standIns(newestFirst []reputation) (good chain.Set) {
 
 // Time takes how long a validator's turn has lasted since its block was due, less the time for its bytes.
 func (l *Ledger) Time(validator int, took time.Duration) {
-	// A slow turn counts at once and fades over some laps, so that liars cannot be slow together in every other lap.
+	// A slow turn counts at once and fades over some laps, so that Byzantine nodes cannot be slow together in every other lap.
 	l.times[validator] = max(uint64(max(took, 1)), l.times[validator]-l.times[validator]/8)
 }
 

@@ -21,13 +21,13 @@ import (
 // askedHost counts what followers get out of a validator while its clock stands still.
 type askedHost struct {
 	servingHost
-	accepted, refused, recollections int
+	accepted, refused, recoveryResponses int
 }
 
 func (h *askedHost) Send(m wire.Message, to ...chain.PublicKey) {
 	h.servingHost.Send(m, to...)
-	if _, ok := m.(*wire.Recollection); ok {
-		h.recollections++
+	if _, ok := m.(*wire.RecoveryResponse); ok {
+		h.recoveryResponses++
 	}
 	if reply, ok := m.(*wire.FollowReply); ok && reply.Accepted {
 		h.accepted++
@@ -64,15 +64,15 @@ func TestANewSessionRefillsNoBudget(t *testing.T) {
 	r, host, g := askedValidator(t)
 	for i := range 100 {
 		r.Connected(wire.Contact{Key: g.Validators[1].Key})
-		r.Receive(g.Validators[1].Key, &wire.Recall{Nonce: uint64(i)})
+		r.Receive(g.Validators[1].Key, &wire.RecoveryRequest{Nonce: uint64(i)})
 		r.Connected(wire.Contact{Key: followerKey(0)})
 		r.Receive(followerKey(0), &wire.Follow{Feed: true})
 	}
 	if answers := host.accepted + host.refused; answers != 2 {
 		t.Errorf("a follower got %d answers at one instant, where its budget is 2", answers)
 	}
-	if host.recollections != 20 {
-		t.Errorf("a validator got %d answers at one instant, where its budget is 20", host.recollections)
+	if host.recoveryResponses != 20 {
+		t.Errorf("a validator got %d answers at one instant, where its budget is 20", host.recoveryResponses)
 	}
 }
 

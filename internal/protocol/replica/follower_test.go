@@ -49,7 +49,7 @@ func TestWithLargeBlocksAFollowerWritesOnlyTheFirstRoundEarly(t *testing.T) {
 	}
 }
 
-// The two list each other. This one has no more use for the other as a standby, but it is the other's upstream.
+// The two list each other. This one has no more use for the other as a gateway, but it is the other's upstream.
 func TestAFollowerDoesNotHangUpOnAFollowerThatItFeeds(t *testing.T) {
 	g, other := chaintest.New(4), wire.Contact{Key: chaintest.Key("f001").Public(), Name: "f001", Region: "far"}
 	s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) {
@@ -70,7 +70,7 @@ func TestAFollowerDoesNotHangUpOnAFollowerThatItFeeds(t *testing.T) {
 	s.Connected(other)
 	s.Receive(other.Key, &wire.Follow{Feed: true})
 	if !slices.Contains(s.dialed, other) || !take[*wire.FollowReply](s, other.Key)[0].Accepted {
-		t.Fatal("the other is not both a standby and a child")
+		t.Fatal("the other is not both a gateway and a child")
 	}
 	for _, validator := range []int{1, 2} {
 		s.Connected(wire.Contact{Key: g.Validators[validator].Key})

@@ -32,7 +32,7 @@ func spoilBlobOnDisk(t *testing.T, disk *vfs.MemFS, index int) {
 	data[index*(chain.MaxBlobSize+8)+100] ^= 1
 }
 
-func TestALargeBlockIsFetchedAndMendedThoughNoPeerHasItWhole(t *testing.T) {
+func TestALargeBlockIsFetchedAndRepairedThoughNoPeerHasItWhole(t *testing.T) {
 	g, blocks := largeChain(3)
 	first, second, own := vfs.NewMem(), vfs.NewMem(), vfs.NewMem()
 	a, b := storeOf(t, first, g, blocks), storeOf(t, second, g, blocks)

@@ -169,8 +169,8 @@ func TestANodeThatCrossesExpiredHeightsSaysSo(t *testing.T) {
 	_, err := l.serve()
 	l.must(err)
 	l.wantStatus(replica.Syncing, "checking headers.*; 78 are left")
-	if l.must(l.catchUp()); l.Status().Height != 100 || l.count(replica.Rebased) != 1 {
-		t.Errorf("it rebased %d times: %+v", l.count(replica.Rebased), l.Status())
+	if l.must(l.catchUp()); l.Status().Height != 100 || l.count(replica.FastForwarded) != 1 {
+		t.Errorf("it fast-forwarded %d times: %+v", l.count(replica.FastForwarded), l.Status())
 	}
 }
 
@@ -180,7 +180,7 @@ func TestHeadersThatLeadToAnotherBranchStopANode(t *testing.T) {
 	h.Time++
 	l.hear(&wire.Quorum{Proof: soloNetwork.Commit(soloNetwork.Extend(soloNetwork.Anchor(), *h)).Proof()})
 	l.hear(l.grow(100))
-	if _, forked := errors.AsType[*forks.Evidence](l.catchUp()); !forked || l.Status().Height != 1 || l.count(replica.Rebased) > 0 {
+	if _, forked := errors.AsType[*forks.Evidence](l.catchUp()); !forked || l.Status().Height != 1 || l.count(replica.FastForwarded) > 0 {
 		t.Errorf("it went on: %+v", l.Status())
 	}
 }

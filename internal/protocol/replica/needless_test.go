@@ -27,7 +27,7 @@ func (s *scene) ownHead() wire.Head {
 	if reason := s.Status().CannotCommit; reason != "" {
 		panic("the validator says: " + reason)
 	}
-	s.hear(1, &wire.Inquiry{})
+	s.hear(1, &wire.ReadIndexRequest{})
 	return take[*wire.Testimony](s, s.g.Validators[1].Key)[0].Heads[0]
 }
 
@@ -78,7 +78,7 @@ func TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway(t *testin
 	for range 21 {
 		s.beat(1)
 		source.wait(time.Second)
-		for _, m := range take[*wire.Inquiry](s.scene, source.self) {
+		for _, m := range take[*wire.ReadIndexRequest](s.scene, source.self) {
 			source.Receive(s.self, m)
 		}
 		source.wait(0)
@@ -87,7 +87,7 @@ func TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway(t *testin
 			if i >= 3 && s.Now().After(failed) {
 				h.Patience = failed.Add(20 * time.Second).Sub(s.Now()).Truncate(time.Millisecond)
 			}
-			for _, m := range take[*wire.Inquiry](source, s.g.Validators[signer].Key) {
+			for _, m := range take[*wire.ReadIndexRequest](source, s.g.Validators[signer].Key) {
 				source.hear(signer, &wire.Testimony{Digest: m.Digest, Heads: []wire.Head{s.g.SignHead(s.g.Keys[signer], m.Digest, h)}})
 			}
 		}
@@ -101,7 +101,7 @@ func TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway(t *testin
 }
 
 // The follower has no session with a validator. Its upstream begins to say that it is cut off, while its other contact hears a quorum.
-func TestALyingUpstreamSendsNoClientAwayBesideAnHonestStandby(t *testing.T) {
+func TestALyingUpstreamSendsNoClientAwayBesideAnHonestGateway(t *testing.T) {
 	if known.Open(t, 447, "it turned posts away") {
 		return
 	}

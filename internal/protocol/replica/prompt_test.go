@@ -223,7 +223,7 @@ func TestAnUpstreamThatFindsANewSourceTakesBackTheEndOfItsWord(t *testing.T) {
 	upper.Disconnected(validator.self)
 	pass(2300*time.Millisecond, upper, lower)
 	upper.Connected(wire.Contact{Key: validator.self})
-	upper.Receive(validator.self, &wire.Heartbeat{Height: 1, Wavers: true})
+	upper.Receive(validator.self, &wire.Heartbeat{Height: 1, LosingQuorum: true})
 	for range 40 {
 		if pass(50*time.Millisecond, upper, lower); lower.Status().CannotCommit != "" {
 			t.Fatal(lower.Status().CannotCommit)
@@ -245,8 +245,8 @@ func TestALineThatPausesNodeByNodeSendsNoClientAway(t *testing.T) {
 	}
 }
 
-// newSceneWithLateStandby returns a follower on a chain so slow that it has just given up the only standby that has answered.
-func newSceneWithLateStandby(t *testing.T) (s *scene, source chain.PublicKey) {
+// newSceneWithLateGateway returns a follower on a chain so slow that it has just given up the only gateway that has answered.
+func newSceneWithLateGateway(t *testing.T) (s *scene, source chain.PublicKey) {
 	g := chaintest.New(10)
 	s = newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) {
 		for _, v := range g.Validators {
@@ -261,7 +261,7 @@ func newSceneWithLateStandby(t *testing.T) (s *scene, source chain.PublicKey) {
 }
 
 func TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort(t *testing.T) {
-	s, source := newSceneWithLateStandby(t)
+	s, source := newSceneWithLateGateway(t)
 	s.Disconnected(source)
 	if s.wait(timing.CutOffAfter - 2*timing.IdleTick); s.Status().CannotCommit != "" {
 		t.Error(s.Status().CannotCommit)
@@ -297,24 +297,24 @@ func TestAFollowerThatGetsBlocksButCanHandItsPostsToNobodySaysSoWithinFourSecond
 	}
 }
 
-func TestAFollowerThatGetsBlocksAndHasAStandbyButNoUpstreamSendsNoClientAway(t *testing.T) {
-	standby := wire.Contact{Key: chaintest.Key("f001").Public(), Name: "f001"}
-	s := newSceneOn(t, vfs.NewMem(), chaintest.New(10), asFollower, 2, func(c *replica.Config) { c.Contacts = []wire.Contact{standby} })
+func TestAFollowerThatGetsBlocksAndHasAGatewayButNoUpstreamSendsNoClientAway(t *testing.T) {
+	gateway := wire.Contact{Key: chaintest.Key("f001").Public(), Name: "f001"}
+	s := newSceneOn(t, vfs.NewMem(), chaintest.New(10), asFollower, 2, func(c *replica.Config) { c.Contacts = []wire.Contact{gateway} })
 	for _, v := range s.g.Validators {
 		s.Disconnected(v.Key)
 	}
 	s.wait(0)
-	s.Connected(standby)
-	if took := s.commitFrom(standby.Key, 8); took != 0 {
+	s.Connected(gateway)
+	if took := s.commitFrom(gateway.Key, 8); took != 0 {
 		t.Errorf("after %d s the follower says: %s", took, s.Status().CannotCommit)
 	}
 }
 
-// relay is [fedScene.beat] with an upstream that also brings seven validators' answers to the follower's inquiries.
+// relay is [fedScene.beat] with an upstream that also brings seven validators' answers to the follower's read-index requests.
 func (s fedScene) relay(seconds int, head func(signer int) wire.Head) {
 	for range seconds {
 		s.beat(1)
-		for _, m := range take[*wire.Inquiry](s.scene, s.g.Validators[s.upstream].Key) {
+		for _, m := range take[*wire.ReadIndexRequest](s.scene, s.g.Validators[s.upstream].Key) {
 			testimony := &wire.Testimony{Digest: m.Digest}
 			for signer := range 7 {
 				h := head(signer)
@@ -388,7 +388,7 @@ func TestAValidatorSignsHowLongItWillWait(t *testing.T) {
 	s := newScene(t, 0)
 	s.confirm(s.others...)
 	patience := func() time.Duration {
-		s.hear(1, &wire.Inquiry{})
+		s.hear(1, &wire.ReadIndexRequest{})
 		return take[*wire.Testimony](s, s.g.Validators[1].Key)[0].Heads[0].Patience
 	}
 	if s.wait(5 * time.Second); patience() != 0 {
@@ -413,7 +413,7 @@ func TestAValidatorThatHasJustStartedCountsAmongThoseThatWaitOutALiarsRound(t *t
 	started.confirm(started.others...)
 	started.everybody(0, chain.Precommit)
 	started.wait(2 * time.Second)
-	started.hear(1, &wire.Inquiry{})
+	started.hear(1, &wire.ReadIndexRequest{})
 	signed := take[*wire.Testimony](started, s.g.Validators[1].Key)[0].Heads[0]
 	s.relay(18, func(int) wire.Head { return wire.Head{} })
 	s.relay(7, func(signer int) wire.Head {

@@ -130,7 +130,7 @@ func TestAnEagerBlockLingersForBytesThatAreOnTheirWayButOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestAProposerAsksAnOriginForOneBlocksWorthHoweverLongItTakes(t *testing.T) {
+func TestAProposerAsksAnIngressForOneBlocksWorthHoweverLongItTakes(t *testing.T) {
 	s, blobs := newFirstProposer(t, chain.Steady), fullBlobs(21, "offered")
 	s.hear(s.seat[1], s.offerOf(blobs[:20]...))
 	if s.wait(tick); takeAll[*wire.Want](s.scene, s.others...) != s.g.MaxBlobs {

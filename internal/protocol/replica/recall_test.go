@@ -23,8 +23,8 @@ func TestARecoveryWaitsForAFellowThatIsStillConnecting(t *testing.T) {
 	}
 	answer := func(from int, last chain.Statement) {
 		for _, m := range slices.Backward(s.sent[wideNetwork.Validators[from].Key]) {
-			if question, ok := m.(*wire.Recall); ok {
-				s.hear(from, &wire.Recollection{Nonce: question.Nonce, Own: []chain.Statement{last}})
+			if question, ok := m.(*wire.RecoveryRequest); ok {
+				s.hear(from, &wire.RecoveryResponse{Nonce: question.Nonce, Own: []chain.Statement{last}})
 				return
 			}
 		}
@@ -77,11 +77,11 @@ func TestTheAnswerOfARebuildingValidatorSetsTheFloor(t *testing.T) {
 	const committed = 9
 	wiped, rebuilding := newScene(t, 0), newSceneOn(t, diskWithoutIndex(t, committed), wideNetwork, 1, 2)
 	key := func(index int) chain.PublicKey { return wideNetwork.Validators[index].Key }
-	rebuilding.Receive(key(0), take[*wire.Recall](wiped, key(1))[0])
-	wiped.hear(1, take[*wire.Recollection](rebuilding, key(0))[0])
+	rebuilding.Receive(key(0), take[*wire.RecoveryRequest](wiped, key(1))[0])
+	wiped.hear(1, take[*wire.RecoveryResponse](rebuilding, key(0))[0])
 	// The third of the quorum is far behind, or lies.
-	question := take[*wire.Recall](wiped, key(2))[0]
-	wiped.hear(2, &wire.Recollection{Nonce: question.Nonce, Own: []chain.Statement{signAt(0, 1, 0, chain.Prevote, chain.Hash{})}})
+	question := take[*wire.RecoveryRequest](wiped, key(2))[0]
+	wiped.hear(2, &wire.RecoveryResponse{Nonce: question.Nonce, Own: []chain.Statement{signAt(0, 1, 0, chain.Prevote, chain.Hash{})}})
 	if floor := wiped.Status().Floor; floor != committed+2 {
 		t.Errorf("the floor is %d, although the validator may have signed at height %d", floor, committed+2)
 	}

@@ -43,9 +43,9 @@ func (r *recovery) answerFor(d time.Duration, own []chain.Statement, polka *chai
 	for end := r.at.Add(d); r.at < end; r.wait(100 * time.Millisecond) {
 		sent := r.sent[r.g.Validators[r.alive[0]].Key]
 		for _, m := range sent[r.answered:] {
-			if question, ok := m.(*wire.Recall); ok {
-				r.hear(r.alive[0], &wire.Recollection{Nonce: question.Nonce, Own: own})
-				r.hear(r.alive[1], &wire.Recollection{Nonce: question.Nonce, Own: own, Polka: polka})
+			if question, ok := m.(*wire.RecoveryRequest); ok {
+				r.hear(r.alive[0], &wire.RecoveryResponse{Nonce: question.Nonce, Own: own})
+				r.hear(r.alive[1], &wire.RecoveryResponse{Nonce: question.Nonce, Own: own, Polka: polka})
 			}
 		}
 		r.answered = len(sent)

@@ -110,7 +110,7 @@ func TestANodeFetchesWhatItsDiskHasLostWithoutBeingAsked(t *testing.T) {
 	}
 }
 
-func TestOneReadMendsAStretchThatHasEmptyBlocks(t *testing.T) {
+func TestOneReadRepairsAStretchThatHasEmptyBlocks(t *testing.T) {
 	g, disk := chaintest.New(4), vfs.NewMem()
 	blocks := extend(g, nil, 40, "main")
 	peer := storeOf(t, vfs.NewMem(), g, blocks)
@@ -247,7 +247,7 @@ func (w withoutFirst) Blobs(height uint64) ([]chain.Blob, error) {
 	return w.Store.Blobs(height)
 }
 
-func TestADamagedBlockIsMendedFromAnotherWithTheSameBytesThoughNoPeerHasIt(t *testing.T) {
+func TestADamagedBlockIsRepairedFromAnotherWithTheSameBytesThoughNoPeerHasIt(t *testing.T) {
 	g, disk := chaintest.New(4), vfs.NewMem()
 	early, late := chaintest.Blob([]byte("held before")), chaintest.Blob([]byte("posted again"))
 	blocks := extend(g, []chain.Block{g.Block(g.Anchor(), "a", early)}, 10, "main")

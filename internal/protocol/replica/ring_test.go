@@ -130,9 +130,9 @@ func TestFollowersThatHaveJoinedEachOtherDoNotVouchForEachOther(t *testing.T) {
 	}
 }
 
-// No member of these rings is named by the nearest keys of its upstream's hearsay. Each hop takes 50 ms.
-func TestARingThatIsLongerThanAHearsayDoesNotVouchForItself(t *testing.T) {
-	for _, size := range []int{wire.MaxHearsay + 1, 2 * wire.MaxHearsay} {
+// No member of these rings is named by the nearest keys of its upstream's route. Each hop takes 50 ms.
+func TestARingThatIsLongerThanARouteDoesNotVouchForItself(t *testing.T) {
+	for _, size := range []int{wire.MaxRoute + 1, 2 * wire.MaxRoute} {
 		r := newRing(t, size)
 		for i, s := range r.nodes {
 			s.Disconnected(r.far(i).Key)
@@ -150,13 +150,13 @@ func TestARingThatIsLongerThanAHearsayDoesNotVouchForItself(t *testing.T) {
 func TestAFollowerThatWasInARingTakesPostsAgain(t *testing.T) {
 	g, upstream := chaintest.New(4), wire.Contact{Key: chaintest.Key("f001").Public(), Name: "f001"}
 	s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) { c.Contacts = []wire.Contact{upstream} })
-	beat := func(hearsay ...chain.PublicKey) {
+	beat := func(route ...chain.PublicKey) {
 		for _, m := range take[*wire.Follow](s, upstream.Key) {
 			if m.Feed {
 				s.Receive(upstream.Key, &wire.FollowReply{Accepted: true})
 			}
 		}
-		s.Receive(upstream.Key, &wire.Heartbeat{Lineage: []chain.PublicKey{g.Validators[0].Key, upstream.Key}, Hearsay: hearsay})
+		s.Receive(upstream.Key, &wire.Heartbeat{Lineage: []chain.PublicKey{g.Validators[0].Key, upstream.Key}, Route: route})
 		s.wait(time.Second)
 	}
 	s.wait(0)
@@ -216,7 +216,7 @@ func TestARingFindsItselfWhateverHopsALiarHasClaimed(t *testing.T) {
 			s.Disconnected(r.far(i).Key)
 			clear(s.sent)
 			lineage := []chain.PublicKey{r.far(0).Key, r.near(i + 1).Key}
-			s.Receive(r.near(i+1).Key, &wire.Heartbeat{Height: r.tip.Height, Lineage: lineage, Hops: hops, Hearsay: make([]chain.PublicKey, wire.MaxHearsay)})
+			s.Receive(r.near(i+1).Key, &wire.Heartbeat{Height: r.tip.Height, Lineage: lineage, Hops: hops, Route: make([]chain.PublicKey, wire.MaxRoute)})
 		}
 		r.run(10 * time.Second)
 		for i, s := range r.nodes {
@@ -269,7 +269,7 @@ func TestFollowersThatCanHandTheirPostsOnlyToEachOtherSaySoWithinFourSeconds(t *
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	for _, size := range []int{2, 3, 5, wire.MaxHearsay + 2} {
+	for _, size := range []int{2, 3, 5, wire.MaxRoute + 2} {
 		for _, apart := range []time.Duration{0, time.Second / 2, 2 * time.Second, 5 * time.Second} {
 			r := newIsland(t, size)
 			for i, s := range r.nodes[1:] {
@@ -304,30 +304,30 @@ func TestFollowersThatListEachOtherSendNoClientAwayWhileOneHearsAValidator(t *te
 	}
 }
 
-// The follower's only standby hands its posts back. The upstream is one that the standby has named.
+// The follower's only gateway hands its posts back. The upstream is one that the gateway has named.
 func TestAFollowerHandsItsPostsToThePeerWhoseWordItTakes(t *testing.T) {
 	for name, lineage := range map[string][]chain.PublicKey{"its upstream": {{1}, {2}}, "an upstream that it has left": nil} {
 		t.Run(name, func(t *testing.T) {
 			g, r := chaintest.New(4), ring{nodes: make([]*scene, 3)}
-			standby, upstream := r.near(1), r.near(2)
+			gateway, upstream := r.near(1), r.near(2)
 			s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) {
-				c.Contacts, c.Ticket = []wire.Contact{standby}, g.Ticket("f000")
+				c.Contacts, c.Ticket = []wire.Contact{gateway}, g.Ticket("f000")
 			})
 			for _, v := range g.Validators {
 				s.Disconnected(v.Key)
 			}
 			s.wait(0)
-			s.Connected(standby)
+			s.Connected(gateway)
 			s.Connected(upstream)
 			s.wait(0)
-			s.Receive(standby.Key, &wire.FollowReply{Others: []wire.Contact{upstream}})
+			s.Receive(gateway.Key, &wire.FollowReply{Others: []wire.Contact{upstream}})
 			s.wait(0)
 			s.Receive(upstream.Key, &wire.FollowReply{Accepted: true})
 			for step := range 10 {
 				if step == 8 {
 					s.Post("demo", []chain.Blob{chaintest.Blob([]byte("x"))}, func(_ []chain.Receipt, err error) { t.Errorf("the post got %v", err) })
 				}
-				s.Receive(standby.Key, &wire.Heartbeat{Hearsay: []chain.PublicKey{s.self}})
+				s.Receive(gateway.Key, &wire.Heartbeat{Route: []chain.PublicKey{s.self}})
 				s.Receive(upstream.Key, &wire.Heartbeat{Lineage: lineage})
 				s.wait(time.Second / 2)
 			}

@@ -25,7 +25,7 @@ func (w *roomWatch) tend() {
 	if r.validator != nil {
 		w.reason = w.askValidators(lowDisk)
 	} else if w.reason = w.askSources(); w.reason != "" {
-		r.follower.seeker.Doubt(r.env.Now()) // They may all be liars, and only a new standby can show that.
+		r.follower.seeker.Distrust(r.env.Now()) // They may all be Byzantine nodes, and only a new gateway can show that.
 	}
 	noRoom := w.reason != ""
 	r.feeder.SetRoom(lowDisk, noRoom)
@@ -70,7 +70,7 @@ func (w *roomWatch) askValidators(ownLowDisk bool) string {
 	return fmt.Sprintf("no quorum of validators has room, and the disks of these are nearly full: %s", strings.Join(low, ", "))
 }
 
-// askSources returns a reason if all of a follower's sources see no room, so that one liar among several cannot turn its clients away.
+// askSources returns a reason if all of a follower's sources see no room, so that one Byzantine node among several cannot turn its clients away.
 func (w *roomWatch) askSources() (reason string) {
 	for _, p := range w.r.peers.All() {
 		if !w.r.follower.sources.vouches(p) {

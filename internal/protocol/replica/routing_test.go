@@ -48,8 +48,8 @@ func TestTwoVotesForOnePositionAreReported(t *testing.T) {
 func TestASealIsRememberedForItsProposer(t *testing.T) {
 	v := newTarget(t, false, false)
 	v.stream()
-	v.hear(v.proposer, &wire.Recall{})
-	if answer := take[*wire.Recollection](v.scene, v.g.Validators[v.proposer].Key); !slices.Contains(answer[0].Own, v.seal.Statement) {
+	v.hear(v.proposer, &wire.RecoveryRequest{})
+	if answer := take[*wire.RecoveryResponse](v.scene, v.g.Validators[v.proposer].Key); !slices.Contains(answer[0].Own, v.seal.Statement) {
 		t.Errorf("it remembers %v", answer[0].Own)
 	}
 }

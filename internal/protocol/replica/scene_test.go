@@ -231,8 +231,8 @@ func (s *scene) confirm(validators ...int) {
 		s.at = now
 	}
 	for _, v := range validators {
-		if questions := take[*wire.Recall](s, s.g.Validators[v].Key); len(questions) > 0 {
-			s.hear(v, &wire.Recollection{Nonce: questions[0].Nonce})
+		if questions := take[*wire.RecoveryRequest](s, s.g.Validators[v].Key); len(questions) > 0 {
+			s.hear(v, &wire.RecoveryResponse{Nonce: questions[0].Nonce})
 		}
 	}
 }

@@ -26,29 +26,29 @@ type sources struct {
 	left     []leftSource
 
 	believed word      // until when a quorum is heard; zero if a source has since said that it is cut off
-	linked   word      // when a source or the witness was last heard; zero if a peer that is handed posts has since said that they get no further
-	sureAt   time.Time // the last sign of life of a connected source that does not waver
+	linked   word      // when a source or the next hop was last heard; zero if a peer that is handed posts has since said that they get no further
+	sureAt   time.Time // the last sign of life of a connected source that is not losing its quorum
 }
 
-// word is a time that the peers vouch for. What one says while it wavers ends with its session: it may have been
+// word is a time that the peers vouch for. What one says while it is losing its quorum ends with its session: it may have been
 // about to say that it is cut off, and each node of a line could add to the delay. What it said before outlasts that.
-type word struct{ sure, wavering time.Time }
+type word struct{ sure, unsure time.Time }
 
 // renew takes what the connected peers say now.
-func (w *word) renew(said word) { w.sure, w.wavering = later(w.sure, said.sure), said.wavering }
+func (w *word) renew(said word) { w.sure, w.unsure = later(w.sure, said.sure), said.unsure }
 
 // note adds what one peer says.
 func (w *word) note(p *peers.Peer, t time.Time) {
-	if p.Wavers() {
-		w.wavering = later(w.wavering, t)
+	if p.LosingQuorum() {
+		w.unsure = later(w.unsure, t)
 	} else {
 		w.sure = later(w.sure, t)
 	}
 }
 
-func (w *word) time() time.Time { return later(w.sure, w.wavering) }
+func (w *word) time() time.Time { return later(w.sure, w.unsure) }
 
-// hopsWrap is where the count of hops begins again. A liar can claim any count, and a far key is kept until that has doubled.
+// hopsWrap is where the count of hops begins again. A Byzantine node can claim any count, and a far key is kept until that has doubled.
 // So half of this is both the longest that a forged key lasts, and the longest ring that is sure to find itself.
 const hopsWrap = 256
 
@@ -123,8 +123,8 @@ func (s *sources) areSpent() (end time.Time, spent bool) {
 
 // restsOnUs reports whether a peer's word has come through this node.
 func (s *sources) restsOnUs(p *peers.Peer) bool {
-	hearsay, _ := p.Hearsay()
-	return slices.Contains(hearsay, s.env.Self.Key)
+	route, _ := p.Route()
+	return slices.Contains(route, s.env.Self.Key)
 }
 
 // onHeartbeat forgets an upstream, and what it has said, if its word rests on this node's, and reports whether it has.
@@ -136,9 +136,9 @@ func (s *sources) onHeartbeat(p *peers.Peer) (inRing bool) {
 	return true
 }
 
-// witness returns the peer through which posts are sure to get on, or nil: a validator, else the upstream, else a follower among the outlets.
-// Each follower hands its posts to its witness and names it in its hearsay, so that the line of witnesses ends at a validator or finds itself.
-func (s *sources) witness(outlets []chain.PublicKey) (follower *peers.Peer) {
+// nextHop returns the peer through which posts are sure to get on, or nil: a validator, else the upstream, else a follower among the outlets.
+// Each follower hands its posts to its next hop and names it in its route, so that the line of next hops ends at a validator or finds itself.
+func (s *sources) nextHop(outlets []chain.PublicKey) (follower *peers.Peer) {
 	for _, key := range outlets {
 		switch p := s.peers.Get(key); {
 		case !s.affirms(p):
@@ -158,34 +158,34 @@ func (s *sources) witness(outlets []chain.PublicKey) (follower *peers.Peer) {
 }
 
 // trace notes whether posts still get on. The word of a peer that has gone lasts, unless one that is left knows of no way but through this node.
-func (s *sources) trace(witness *peers.Peer, outlets []chain.PublicKey) {
+func (s *sources) trace(nextHop *peers.Peer, outlets []chain.PublicKey) {
 	var said word
 	for _, p := range s.peers.All() {
 		switch {
 		case !s.has(p) && !slices.Contains(outlets, p.Key):
 		case p.IsCutOff() || s.restsOnUs(p):
 			s.linked = word{}
-		case s.has(p) || p == witness:
+		case s.has(p) || p == nextHop:
 			said.note(p, s.env.Now().Add(-s.env.Silence(p.Key)))
 		}
 	}
 	s.linked.renew(said)
 }
 
-// hearsay returns this node's [wire.Heartbeat.Hearsay] and its hops.
+// route returns this node's [wire.Heartbeat.Route] and its hops.
 //
 // A full list keeps its last key until the hops have doubled, as in Brent's search for a cycle. A word that goes round a ring
 // counts ever more hops, so that key is soon kept for a whole lap, and its owner finds itself.
-func (s *sources) hearsay(witness *peers.Peer) (keys []chain.PublicKey, hops uint32) {
-	if witness == nil || witness.IsValidator() {
+func (s *sources) route(nextHop *peers.Peer) (keys []chain.PublicKey, hops uint32) {
+	if nextHop == nil || nextHop.IsValidator() {
 		return nil, 0
 	}
-	keys, hops = witness.Hearsay()
-	keys, hops = append([]chain.PublicKey{witness.Key}, keys...), (hops+1)%hopsWrap
-	if len(keys) > wire.MaxHearsay && bits.OnesCount32(hops) > 1 {
-		keys[wire.MaxHearsay-1] = keys[wire.MaxHearsay]
+	keys, hops = nextHop.Route()
+	keys, hops = append([]chain.PublicKey{nextHop.Key}, keys...), (hops+1)%hopsWrap
+	if len(keys) > wire.MaxRoute && bits.OnesCount32(hops) > 1 {
+		keys[wire.MaxRoute-1] = keys[wire.MaxRoute]
 	}
-	return keys[:min(len(keys), wire.MaxHearsay)], hops
+	return keys[:min(len(keys), wire.MaxRoute)], hops
 }
 
 // listen notes what the sources say. A word counts from its source's last sign of life.
@@ -199,7 +199,7 @@ func (s *sources) listen() {
 		switch heard := s.env.Now().Add(-s.env.Silence(p.Key)); {
 		case p.IsCutOff():
 			s.believed = word{}
-		case p.Wavers():
+		case p.LosingQuorum():
 			until := heard.Add(timing.KeepaliveEvery)
 			if end := p.EndsAt(); !end.IsZero() && end.Before(until) {
 				until = end

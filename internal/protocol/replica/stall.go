@@ -17,13 +17,13 @@ type stallWatch struct {
 	room      roomWatch
 
 	round     chain.Position // the height and round that a validator last saw
-	excusedAt time.Time      // when a round of that height last failed that may have been a liar's
+	excusedAt time.Time      // when a round of that height last failed that may have been a Byzantine node's
 	linkedAt  time.Time      // when it last heard a third of the power
 }
 
 // tend judges whether this node can get a post committed. If not, it tells the waiting clients, and if it is cut off, its followers.
 //
-// The time since the last block cannot decide that soon enough, because a liar's round or an overloaded chain takes as long as
+// The time since the last block cannot decide that soon enough, because a Byzantine node's round or an overloaded chain takes as long as
 // a client should wait. So a node goes by whom it still hears, and by the time alone only once no round can explain the wait.
 func (w *stallWatch) tend() {
 	r, committedAt := w.r, w.r.heights.CommittedAt()
@@ -41,10 +41,10 @@ func (w *stallWatch) tend() {
 	}
 	// A node that has just started gives its own clients time, but tells no follower that it hears what it does not.
 	cutOff := w.reason != "" || servedAt.IsZero() && w.missingQuorum() != ""
-	wavers := !cutOff && r.env.DueOrWake(servedAt.Add(timing.KeepaliveEvery)) && r.env.DueOrWake(w.sureAt().Add(timing.KeepaliveEvery))
-	r.feeder.SetCutOff(cutOff, wavers)
-	r.feeder.SetEnd(w.end(wavers))
-	r.inquirer.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.givesUpAt().Add(-2*timing.NextAnswer))) // That leaves time to ask the upstream too.
+	losingQuorum := !cutOff && r.env.DueOrWake(servedAt.Add(timing.KeepaliveEvery)) && r.env.DueOrWake(w.sureAt().Add(timing.KeepaliveEvery))
+	r.feeder.SetCutOff(cutOff, losingQuorum)
+	r.feeder.SetEnd(w.end(losingQuorum))
+	r.requester.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.givesUpAt().Add(-2*timing.NextAnswer))) // That leaves time to ask the upstream too.
 	if w.reason == "" && r.env.DueOrWake(w.givesUpAt()) {
 		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", timing.LongestHeight(r.env.Charter.BlockInterval.Duration))
 	}
@@ -53,10 +53,10 @@ func (w *stallWatch) tend() {
 	}
 }
 
-// end returns when a follower that wavers will be cut off, if only a new session can avert that, and otherwise zero.
+// end returns when a follower that is losing its quorum will be cut off, if only a new session can avert that, and otherwise zero.
 // It may freeze before it can say so, and its followers would then believe it for longer than it does itself.
-func (w *stallWatch) end(wavers bool) time.Time {
-	if !wavers || w.r.follower == nil {
+func (w *stallWatch) end(losingQuorum bool) time.Time {
+	if !losingQuorum || w.r.follower == nil {
 		return time.Time{}
 	}
 	end, spent := w.r.follower.sources.areSpent()
@@ -78,9 +78,9 @@ func (w *stallWatch) listen() (linkedAt time.Time) {
 	}
 	sources := r.follower.sources
 	outlets, _ := r.follower.seeker.Outlets(r.env.Now())
-	witness := sources.witness(outlets)
-	r.feeder.SetHearsay(sources.hearsay(witness))
-	sources.trace(witness, outlets)
+	nextHop := sources.nextHop(outlets)
+	r.feeder.SetRoute(sources.route(nextHop))
+	sources.trace(nextHop, outlets)
 	if sources.listen(); sources.areCutOff() {
 		return time.Time{} // A source that says that it is cut off may still pass blocks on.
 	}
@@ -88,15 +88,15 @@ func (w *stallWatch) listen() (linkedAt time.Time) {
 }
 
 // givesUpAt returns until when a node that hears a quorum waits for a block.
-// A follower sees no votes, and a liar can open its own round at any time. So it waits on only as long as the validators sign that they do.
+// A follower sees no votes, and a Byzantine node can open its own round at any time. So it waits on only as long as the validators sign that they do.
 func (w *stallWatch) givesUpAt() time.Time {
 	r := w.r
 	began := later(later(w.startedAt, r.heights.CommittedAt()), w.excusedAt)
-	return later(began.Add(timing.LongestHeight(r.env.Charter.BlockInterval.Duration)), r.inquirer.PatientUntil())
+	return later(began.Add(timing.LongestHeight(r.env.Charter.BlockInterval.Duration)), r.requester.PatientUntil())
 }
 
 // patience returns how much longer this validator will let its clients wait because a round has failed.
-// What its own late start or commit adds is left out: a follower has its own count of that, and liars could make it wait twice.
+// What its own late start or commit adds is left out: a follower has its own count of that, and Byzantine nodes could make it wait twice.
 func (w *stallWatch) patience() time.Duration {
 	if w.reason != "" || w.round.Height != w.r.heights.Current().Number() {
 		return 0
@@ -120,7 +120,7 @@ func (w *stallWatch) mayBeLiars(rounds int) bool {
 	return !charter.IncludesHonest(charter.Power(w.r.heights.Current().Order().Before(rounds)))
 }
 
-// watchRounds excuses the time of a validator's failed rounds for as long as all their proposers together can be liars, since any number of those may come in a row.
+// watchRounds excuses the time of a validator's failed rounds for as long as all their proposers together can be Byzantine nodes, since any number of those may come in a row.
 func (w *stallWatch) watchRounds() {
 	h, charter := w.r.heights.Current(), w.r.env.Charter
 	if h.Number() != w.round.Height {

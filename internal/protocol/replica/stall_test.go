@@ -32,8 +32,8 @@ func TestAValidatorThatStartsInAnOutageTellsItsFollowersSo(t *testing.T) {
 	}
 }
 
-// On a slow chain a follower gives up its standbys, whose heartbeats are late, before others have answered.
-func TestAFollowerThatIsChangingItsStandbysSendsNoClientAway(t *testing.T) {
+// On a slow chain a follower gives up its gateways, whose heartbeats are late, before others have answered.
+func TestAFollowerThatIsChangingItsGatewaysSendsNoClientAway(t *testing.T) {
 	for _, anotherIsCutOff := range []bool{false, true} {
 		s := newScene(t, asFollower)
 		s.hear(0, &wire.Heartbeat{})
@@ -42,7 +42,7 @@ func TestAFollowerThatIsChangingItsStandbysSendsNoClientAway(t *testing.T) {
 			s.hear(1, &wire.Heartbeat{CutOff: true})
 		}
 		if s.wait(timing.CutOffAfter / 2); (s.Status().CannotCommit != "") != anotherIsCutOff {
-			t.Errorf("another standby says that it is cut off: %t, and the follower says %q", anotherIsCutOff, s.Status().CannotCommit)
+			t.Errorf("another gateway says that it is cut off: %t, and the follower says %q", anotherIsCutOff, s.Status().CannotCommit)
 		}
 		if s.wait(timing.CutOffAfter); s.Status().CannotCommit == "" {
 			t.Error("it goes on believing a peer that has gone")
@@ -51,7 +51,7 @@ func TestAFollowerThatIsChangingItsStandbysSendsNoClientAway(t *testing.T) {
 }
 
 // The chain is so slow that no heartbeat comes in time, and no handshake. Keepalives still do.
-func TestAFollowerWhoseNewStandbysAreSlowToConnectSendsNoClientAway(t *testing.T) {
+func TestAFollowerWhoseNewGatewaysAreSlowToConnectSendsNoClientAway(t *testing.T) {
 	g := chaintest.New(10)
 	for name, source := range map[string]wire.Contact{"a validator": {Key: g.Validators[0].Key}, "an upstream": {Key: chaintest.Key("f001").Public()}} {
 		s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) {
@@ -86,7 +86,7 @@ func TestAFollowerWhoseNewStandbysAreSlowToConnectSendsNoClientAway(t *testing.T
 }
 
 func TestAFollowerHangsUpASourceThatItHasLeftOnceAnotherAnswers(t *testing.T) {
-	s, source := newSceneWithLateStandby(t)
+	s, source := newSceneWithLateGateway(t)
 	if slices.Contains(s.hungUp, source) {
 		t.Error("it has hung up its only source")
 	}

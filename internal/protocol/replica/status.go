@@ -133,7 +133,7 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 		return Stalled, fmt.Sprintf("no block has been committed lately; the last is dated %s, and this machine's clock says %s", tip.Time, r.env.Clock())
 	case age > stale+r.env.Charter.ClockBound.Duration:
 		return Stalled, fmt.Sprintf("the latest block is %s old by this machine's clock", age.Round(time.Second))
-	case r.mender.Refilling():
+	case r.repairer.Refilling():
 		return Syncing, "fetching again any blocks that its disk has lost"
 	}
 	return Live, ""

@@ -15,7 +15,7 @@ type custody interface {
 	damaged() bool
 
 	// These two fail only with ErrMute.
-	signLapse(wire.Lapse) (chain.Signature, error)
+	signLossNotice(wire.LossNotice) (chain.Signature, error)
 	signHeads(chain.Head, []chain.Hash) ([]chain.Signature, error)
 }
 
@@ -62,8 +62,8 @@ func (l *local) keep(r *record, entries []entry) error {
 
 func (l *local) damaged() bool { return l.log.Damaged() }
 
-func (l *local) signLapse(lapse wire.Lapse) (chain.Signature, error) {
-	return l.charter.Sign(l.key, lapsePurpose, claimOf(lapse)), nil
+func (l *local) signLossNotice(lossNotice wire.LossNotice) (chain.Signature, error) {
+	return l.charter.Sign(l.key, lossNoticePurpose, claimOf(lossNotice)), nil
 }
 
 func (l *local) signHeads(head chain.Head, digests []chain.Hash) (signatures []chain.Signature, _ error) {

@@ -14,18 +14,18 @@ import (
 //
 //	kind u8 | length u32 | body
 const (
-	kindMessage   = iota + 1 // a message as on the wire
-	kindLock                 // a Quorum message with the polka
-	kindBareLock             // a statement, unsigned; one for nil releases the lock
-	kindFloor                // u64
-	kindWitnessed            // a statement
-	kindLoss                 // recovered u64 | unbounded u8
-	kindEra                  // u64
-	_                        // Logs from before there were eras have this kind wherever they have an order, and so are refused.
-	kindThird                // a Lapses message
-	kindVouched              // height u64 | commitments
-	kindCharter              // number u64 | ID
-	kindPolka                // a certificate
+	kindMessage  = iota + 1 // a message as on the wire
+	kindLock                // a Quorum message with the polka
+	kindBareLock            // a statement, unsigned; one for nil releases the lock
+	kindFloor               // u64
+	kindObserved            // a statement
+	kindLoss                // recovered u64 | unbounded u8
+	kindEra                 // u64
+	_                       // Logs from before there were eras have this kind wherever they have an order, and so are refused.
+	kindThird               // a LossNotices message
+	kindVouched             // height u64 | commitments
+	kindCharter             // number u64 | ID
+	kindPolka               // a certificate
 )
 
 var errEntry = errors.New("an entry of a kind or shape that this version does not know")
@@ -49,7 +49,7 @@ func (e entry) encode() (kind byte, body []byte) {
 	case e.polka != nil:
 		return kindPolka, e.polka.Append(nil)
 	case e.third != nil:
-		return kindThird, wire.Encode(&wire.Lapses{Lapses: e.third})
+		return kindThird, wire.Encode(&wire.LossNotices{LossNotices: e.third})
 	case e.vouched != nil:
 		return kindVouched, e.vouched.encode()
 	case e.floor != nil:
@@ -65,7 +65,7 @@ func (e entry) encode() (kind byte, body []byte) {
 		}
 		return kindLoss, body
 	}
-	return kindWitnessed, e.witnessed.Append(nil)
+	return kindObserved, e.observed.Append(nil)
 }
 
 func decodeFrames(frames [][]byte) (all []entry, err error) {
@@ -112,8 +112,8 @@ func decodeEntry(kind byte, body []byte) (entry, error) {
 		}
 	case kindThird:
 		m, _ := wire.Decode(body)
-		if l, ok := m.(*wire.Lapses); ok {
-			return entry{third: l.Lapses}, nil
+		if l, ok := m.(*wire.LossNotices); ok {
+			return entry{third: l.LossNotices}, nil
 		}
 	case kindVouched:
 		if v, ok := decodeVouched(body); ok {
@@ -141,9 +141,9 @@ func decodeEntry(kind byte, body []byte) (entry, error) {
 	case kindPolka:
 		polka, err := chain.DecodeCertificate(body)
 		return entry{polka: polka}, err
-	case kindWitnessed:
+	case kindObserved:
 		s, err := chain.DecodeStatement(body)
-		return entry{witnessed: &s}, err
+		return entry{observed: &s}, err
 	}
 	return entry{}, errEntry
 }

@@ -60,14 +60,14 @@ func (m *Memory) Statements() (statements []chain.Statement) {
 	return statements
 }
 
-// Witnesses is a [Memory] of each other validator.
-type Witnesses struct {
+// Observations is a [Memory] of each other validator.
+type Observations struct {
 	memories []Memory
 	unsaved  chain.Set // whose has changed since it was last written
 }
 
 // Add remembers a statement. If it conflicts with that validator's latest, that one is returned as evidence.
-func (w *Witnesses) Add(v chain.Verified) (conflict *chain.Statement) {
+func (w *Observations) Add(v chain.Verified) (conflict *chain.Statement) {
 	statement := v.Statement()
 	memory := w.Of(statement.Signer)
 	if memory.Wants(statement) {
@@ -81,18 +81,18 @@ func (w *Witnesses) Add(v chain.Verified) (conflict *chain.Statement) {
 }
 
 // Of returns what is remembered of a validator. The caller must not change it.
-func (w *Witnesses) Of(validator int) *Memory { return &w.memories[validator] }
+func (w *Observations) Of(validator int) *Memory { return &w.memories[validator] }
 
-// Unsaved reports whether [Signer.SaveWitnessed] has anything to write.
-func (w *Witnesses) Unsaved() bool { return len(w.unsaved) > 0 }
+// Unsaved reports whether [Signer.SaveObserved] has anything to write.
+func (w *Observations) Unsaved() bool { return len(w.unsaved) > 0 }
 
 // takeUnsaved returns the entries that make the changes durable. Below the height at which we sign, we can show the commit instead.
-func (w *Witnesses) takeUnsaved(height uint64) (entries []entry) {
+func (w *Observations) takeUnsaved(height uint64) (entries []entry) {
 	for validator := range w.unsaved.All() {
 		memory := w.Of(validator)
 		for _, statement := range memory.Statements() {
 			if statement.Height >= height || statement == memory.Latest() {
-				entries = append(entries, entry{witnessed: &statement})
+				entries = append(entries, entry{observed: &statement})
 			}
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // A frame of the log from leastPacked bytes on is compressed with DEFLATE, by a factor of mostPacking at most, and then begins with packedMark.
-// Witnessed votes differ in little but their signatures, which a polka then repeats.
+// Observed votes differ in little but their signatures, which a polka then repeats.
 const packedMark, leastPacked, mostPacking = 0x80, 4 << 10, 8
 
 var packers = sync.Pool{New: func() any {

@@ -8,12 +8,12 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-func TestWitnessedVotesTakeLittleMoreThanTheirSignatures(t *testing.T) {
+func TestObservedVotesTakeLittleMoreThanTheirSignatures(t *testing.T) {
 	var entries []entry
 	for signer := range 120 {
 		vote := &chain.Statement{Position: chain.Position{Height: 1000, Step: chain.Prevote}, Digest: chain.Sum(nil), Signer: signer}
 		rand.Read(vote.Signature[:])
-		entries = append(entries, entry{witnessed: vote})
+		entries = append(entries, entry{observed: vote})
 	}
 	frame := packFrame(entries)
 	if each := len(frame) / len(entries); each > 75 {

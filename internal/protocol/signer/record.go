@@ -18,25 +18,25 @@ type Lock struct {
 type record struct {
 	// own has our two latest heights, by their parity. The older one matters if its
 	// commit was lost with our store and nobody else has it: it must then be decided again.
-	own       [2]standing
-	floor     uint64
-	loss      Loss
-	era       chain.Era // of the operator's last order; see [Signer.Enter]
-	under     charterName
-	Witnesses Witnesses
-	Third     Third
-	Vouched   Vouched
+	own          [2]standing
+	floor        uint64
+	loss         Loss
+	era          chain.Era // of the operator's last order; see [Signer.Enter]
+	under        charterName
+	Observations Observations
+	Third        Third
+	Vouched      Vouched
 
 	replacesLog bool // the log's entries no longer add up to this, so the next write is a summary
 }
 
 func blankRecord(charter *chain.Charter) record {
-	return record{under: nameOf(charter), Witnesses: Witnesses{memories: make([]Memory, len(charter.Validators))}}
+	return record{under: nameOf(charter), Observations: Observations{memories: make([]Memory, len(charter.Validators))}}
 }
 
 // readRecord adds up the frames of a validator's log. It keeps what that remembers of so many others.
-func readRecord(g *chain.Genesis, validator string, witnesses int, frames [][]byte) (record, error) {
-	r := record{Witnesses: Witnesses{memories: make([]Memory, witnesses)}}
+func readRecord(g *chain.Genesis, validator string, observations int, frames [][]byte) (record, error) {
+	r := record{Observations: Observations{memories: make([]Memory, observations)}}
 	entries, err := decodeFrames(frames)
 	for _, e := range entries {
 		r.apply(e)
@@ -101,16 +101,16 @@ func (r *record) Height() uint64 { return max(r.own[0].height, r.own[1].height) 
 
 // entry is one change to the record. Exactly one field is set.
 type entry struct {
-	message   wire.Message // signed with our key
-	lock      *Lock
-	polka     *chain.Certificate // why the next vote is not for the locked block; it changes nothing
-	floor     *uint64
-	loss      *Loss
-	era       *chain.Era
-	under     *charterName
-	witnessed *chain.Statement
-	third     []wire.Lapse
-	vouched   *Vouched
+	message  wire.Message // signed with our key
+	lock     *Lock
+	polka    *chain.Certificate // why the next vote is not for the locked block; it changes nothing
+	floor    *uint64
+	loss     *Loss
+	era      *chain.Era
+	under    *charterName
+	observed *chain.Statement
+	third    []wire.LossNotice
+	vouched  *Vouched
 }
 
 // height returns the one whose standing an entry changes, or zero.
@@ -158,12 +158,12 @@ func (r *record) apply(e entry) {
 	case e.under != nil:
 		r.under = *e.under
 	case e.third != nil:
-		r.Third = Third{lapses: e.third}
+		r.Third = Third{lossNotices: e.third}
 	case e.vouched != nil:
 		r.Vouched = Vouched{height: e.vouched.height, rows: e.vouched.rows}
 	case e.polka != nil:
-	case e.witnessed.Signer < len(r.Witnesses.memories):
-		r.Witnesses.memories[e.witnessed.Signer].add(*e.witnessed)
+	case e.observed.Signer < len(r.Observations.memories):
+		r.Observations.memories[e.observed.Signer].add(*e.observed)
 	}
 }
 
@@ -173,8 +173,8 @@ func (r *record) summary() []entry {
 	if r.under.number > 0 {
 		entries = append(entries, entry{under: &r.under})
 	}
-	if r.Third.lapses != nil {
-		entries = append(entries, entry{third: r.Third.lapses})
+	if r.Third.lossNotices != nil {
+		entries = append(entries, entry{third: r.Third.lossNotices})
 	}
 	if r.Vouched.rows != nil {
 		entries = append(entries, entry{vouched: &r.Vouched})
@@ -190,9 +190,9 @@ func (r *record) summary() []entry {
 			entries = append(entries, entry{lock: s.lock})
 		}
 	}
-	for i := range r.Witnesses.memories {
-		for _, statement := range r.Witnesses.Of(i).Statements() {
-			entries = append(entries, entry{witnessed: &statement})
+	for i := range r.Observations.memories {
+		for _, statement := range r.Observations.Of(i).Statements() {
+			entries = append(entries, entry{observed: &statement})
 		}
 	}
 	return entries

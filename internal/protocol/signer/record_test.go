@@ -92,21 +92,21 @@ func TestAMemoryWantsOnlyALaterStatementOrALaterLock(t *testing.T) {
 	}
 }
 
-func TestWhatIsWitnessedIsSavedOnceAndAConflictIsEvidence(t *testing.T) {
+func TestWhatIsObservedIsSavedOnceAndAConflictIsEvidence(t *testing.T) {
 	log := &memoryLog{}
 	s := must(signer.Open(net.Charter, net.Keys[1], log, nil))
 	must(s.Vote(at(9, 0, chain.Open), chain.Hash{}))
 	first, second := signed(1, 0, chain.Prevote, 1), signed(1, 0, chain.Prevote, 2)
-	if s.Witnesses.Unsaved() || s.Witnesses.Add(must(net.Authenticate(first))) != nil || !s.Witnesses.Unsaved() || s.SaveWitnessed() != nil || s.Witnesses.Unsaved() {
+	if s.Observations.Unsaved() || s.Observations.Add(must(net.Authenticate(first))) != nil || !s.Observations.Unsaved() || s.SaveObserved() != nil || s.Observations.Unsaved() {
 		t.Fatal("it does not know when there is something to save")
 	}
 	s = must(signer.Open(net.Charter, net.Keys[1], log, log.frames))
-	if conflict := s.Witnesses.Add(must(net.Authenticate(second))); conflict == nil || *conflict != first {
+	if conflict := s.Observations.Add(must(net.Authenticate(second))); conflict == nil || *conflict != first {
 		t.Errorf("the conflict is with %v", conflict)
 	}
 	// Saving would rewrite the log, and so hide its damage before a floor is set.
 	log.damaged = true
-	if s.Witnesses.Add(must(net.Authenticate(signed(2, 0, chain.Open, 0)))); s.SaveWitnessed() != nil || !log.damaged {
+	if s.Observations.Add(must(net.Authenticate(signed(2, 0, chain.Open, 0)))); s.SaveObserved() != nil || !log.damaged {
 		t.Error("it has saved to a damaged log")
 	}
 }
@@ -129,8 +129,8 @@ func TestAFrameThatIsCutOrHoldsNoStatementIsRefused(t *testing.T) {
 func TestAStatementOfAValidatorThatTheGenesisLacksIsSkipped(t *testing.T) {
 	log, larger := &memoryLog{}, chaintest.New(5)
 	s := must(signer.Open(larger.Charter, larger.Keys[0], log, nil))
-	s.Witnesses.Add(must(larger.Authenticate(larger.SignStatement(larger.Keys[4], at(1, 0, chain.Open), chain.Hash{}))))
-	if _ = s.SaveWitnessed(); len(open(log).Witnesses.Of(3).Statements()) > 0 {
+	s.Observations.Add(must(larger.Authenticate(larger.SignStatement(larger.Keys[4], at(1, 0, chain.Open), chain.Hash{}))))
+	if _ = s.SaveObserved(); len(open(log).Observations.Of(3).Statements()) > 0 {
 		t.Error("it was given to another")
 	}
 }
@@ -138,14 +138,14 @@ func TestAStatementOfAValidatorThatTheGenesisLacksIsSkipped(t *testing.T) {
 func TestAnOrderDropsWhatCameBeforeItAndNothingSince(t *testing.T) {
 	log := &memoryLog{}
 	s := open(log)
-	s.Witnesses.Add(must(net.Authenticate(net.SignStatement(net.Keys[1], at(41, 0, chain.Open), chain.Hash{}))))
-	s.Witnesses.Add(must(net.Authenticate(net.SignStatement(net.Keys[2], at(42, 0, chain.Open), chain.Hash{}))))
+	s.Observations.Add(must(net.Authenticate(net.SignStatement(net.Keys[1], at(41, 0, chain.Open), chain.Hash{}))))
+	s.Observations.Add(must(net.Authenticate(net.SignStatement(net.Keys[2], at(42, 0, chain.Open), chain.Hash{}))))
 	must(s.Vote(at(41, 0, chain.Prevote), chain.Hash{1}))
 	if err := open(log).Enter(40); err != nil {
 		t.Fatal(err)
 	}
-	if s = open(log); s.Height() != 0 || s.Witnesses.Of(1).Latest().Step != 0 || s.Witnesses.Of(2).Latest().Step != 0 {
-		t.Fatalf("it has signed at height %d, and remembers %v and %v", s.Height(), s.Witnesses.Of(1).Latest(), s.Witnesses.Of(2).Latest())
+	if s = open(log); s.Height() != 0 || s.Observations.Of(1).Latest().Step != 0 || s.Observations.Of(2).Latest().Step != 0 {
+		t.Fatalf("it has signed at height %d, and remembers %v and %v", s.Height(), s.Observations.Of(1).Latest(), s.Observations.Of(2).Latest())
 	}
 	if vote := must(s.Vote(at(9, 0, chain.Prevote), chain.Hash{1})).Votes[0]; vote.Era != 40 {
 		t.Errorf("it signs in era %d", vote.Era)

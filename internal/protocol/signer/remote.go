@@ -164,8 +164,8 @@ func (d *distant) keep(r *record, entries []entry) error {
 	return nil
 }
 
-func (d *distant) signLapse(l wire.Lapse) (chain.Signature, error) {
-	signatures, err := d.remote.ask(&Request{Lapse: &l}, 1)
+func (d *distant) signLossNotice(l wire.LossNotice) (chain.Signature, error) {
+	signatures, err := d.remote.ask(&Request{LossNotice: &l}, 1)
 	if err != nil {
 		return chain.Signature{}, err
 	}

@@ -19,10 +19,10 @@ type Request struct {
 	Open *OpenRequest
 	// Frame is entries for the record. The statements among them that have no signature are to be signed.
 	Frame []byte
-	// Lapse is to be signed, and so is Head together with each of the Digests.
-	Lapse   *wire.Lapse
-	Head    chain.Head
-	Digests []chain.Hash
+	// LossNotice is to be signed, and so is Head together with each of the Digests.
+	LossNotice *wire.LossNotice
+	Head       chain.Head
+	Digests    []chain.Hash
 	// Readiness is to be signed by the voting key that it names. It needs no record.
 	Readiness *chain.Readiness
 	// Prove, if not zero, is the height for [Vault.Prove].

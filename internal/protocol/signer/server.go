@@ -53,7 +53,7 @@ func (v *Server) Serve(r *Request) (*Reply, error) {
 	if err == nil && r.Open != nil {
 		err = v.open(r.Open, reply)
 	}
-	if err == nil && (r.Frame != nil || r.Lapse != nil || r.Digests != nil || r.Prove > 0) {
+	if err == nil && (r.Frame != nil || r.LossNotice != nil || r.Digests != nil || r.Prove > 0) {
 		reply.Signatures, err = v.sign(r)
 	}
 	if err == nil && r.Readiness != nil {
@@ -137,8 +137,8 @@ func (v *Server) sign(r *Request) ([]chain.Signature, error) {
 		return nil, refuse("the record has not been opened in this session")
 	case r.Frame != nil:
 		return v.keep(r.Frame)
-	case r.Lapse != nil:
-		return []chain.Signature{s.SignLapse(r.Lapse.Height, r.Lapse.Spans).Signature}, nil
+	case r.LossNotice != nil:
+		return []chain.Signature{s.SignLossNotice(r.LossNotice.Height, r.LossNotice.Spans).Signature}, nil
 	case r.Prove > 0:
 		v.marked = slices.DeleteFunc(v.marked, func(at chain.Position) bool { return at.Height > r.Prove+1 })
 		return nil, v.config.Keeper.Prove(r.Prove)

@@ -199,8 +199,8 @@ func TestTheNextNodeIsHandedTheLockAndTheLastIsMute(t *testing.T) {
 	if lock := second.Lock(1); lock == nil || lock.Digest != h.Hash() || lock.Polka == nil || len(second.Signed(1)) != 1 {
 		t.Errorf("the second node has the lock %+v", lock)
 	}
-	if lapse := second.SignLapse(1, 1); VerifyLapse(b.Charter, lapse) != nil {
-		t.Error("its lapse is not signed")
+	if lossNotice := second.SignLossNotice(1, 1); VerifyLossNotice(b.Charter, lossNotice) != nil {
+		t.Error("its loss notice is not signed")
 	}
 	if heads := second.SignHeads(wire.Head{Height: 1}, chain.Hash{7}); len(heads) != 1 || b.VerifyHeads(chain.Hash{7}, chain.Testimony{Heads: heads}) != nil {
 		t.Errorf("its heads are %v", heads)

@@ -191,8 +191,8 @@ func (s *Signer) SignHeads(head chain.Head, digests ...chain.Hash) (heads []chai
 	return heads
 }
 
-// SaveWitnessed makes durable what has been witnessed. So does every signature, for free. It leaves a damaged log as it is, which would else look sound.
-func (s *Signer) SaveWitnessed() error {
+// SaveObserved makes durable what has been observed. So does every signature, for free. It leaves a damaged log as it is, which would else look sound.
+func (s *Signer) SaveObserved() error {
 	if s.Damaged() {
 		return nil
 	}
@@ -338,12 +338,12 @@ func (s *Signer) save(entries ...entry) error {
 		height = max(height, e.height())
 	}
 	if s.Third.unsaved {
-		entries = append(entries, entry{third: s.Third.lapses})
+		entries = append(entries, entry{third: s.Third.lossNotices})
 	}
 	if s.Vouched.unsaved {
 		entries = append(entries, entry{vouched: &s.Vouched})
 	}
-	err := s.custody.keep(&s.record, append(entries, s.Witnesses.takeUnsaved(height)...))
+	err := s.custody.keep(&s.record, append(entries, s.Observations.takeUnsaved(height)...))
 	if errors.Is(err, ErrMute) {
 		s.mute = err
 	}

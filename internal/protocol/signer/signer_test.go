@@ -80,14 +80,14 @@ func TestTheRecordStaysSmallAndWholeThroughManyRounds(t *testing.T) {
 	log := &memoryLog{}
 	s := open(log)
 	theirs := net.SignStatement(net.Keys[2], at(1, 0, chain.Prevote), chain.Hash{})
-	s.Witnesses.Add(must(net.Authenticate(theirs)))
+	s.Observations.Add(must(net.Authenticate(theirs)))
 	must(s.Precommit(polka(0)))
 	const rounds = 10_000
 	for round := 1; round <= rounds; round++ {
 		must(s.Vote(at(1, round, chain.Prevote), chain.Hash{}))
 	}
 	s = open(log)
-	if len(log.frames) > rounds/2 || s.Last(1).Round != rounds || s.Lock(1).Polka == nil || s.Witnesses.Of(2).Latest() != theirs {
+	if len(log.frames) > rounds/2 || s.Last(1).Round != rounds || s.Lock(1).Polka == nil || s.Observations.Of(2).Latest() != theirs {
 		t.Fatalf("%d frames, last %s, lock %+v", len(log.frames), s.Last(1), s.Lock(1))
 	}
 	if _, err := signer.Open(net.Charter, net.Keys[1], log, log.frames); err == nil {
@@ -131,10 +131,10 @@ func TestAnotherValidatorsLockIsRememberedAcrossARestart(t *testing.T) {
 	s := must(signer.Open(net.Charter, net.Keys[1], log, nil))
 	theirs := []chain.Statement{signed(1, 0, chain.Precommit, 1), signed(1, 1, chain.Open, 0)}
 	for _, statement := range theirs {
-		s.Witnesses.Add(must(net.Authenticate(statement)))
+		s.Observations.Add(must(net.Authenticate(statement)))
 	}
 	must(s.Vote(at(1, 1, chain.Open), chain.Hash{}))
-	if got := must(signer.Open(net.Charter, net.Keys[1], log, log.frames)).Witnesses.Of(0).Statements(); !slices.Equal(got, theirs) {
+	if got := must(signer.Open(net.Charter, net.Keys[1], log, log.frames)).Observations.Of(0).Statements(); !slices.Equal(got, theirs) {
 		t.Fatalf("it remembers %v", got)
 	}
 }

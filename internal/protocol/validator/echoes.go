@@ -20,7 +20,7 @@ func (e *echoes) ask(validator int, nonce uint64) {
 	slices.SortFunc(e.wanted, func(a, b echo) int { return a.validator - b.validator })
 }
 
-// pick returns the nonce for the child of a block, or zero. That block's hash draws the lot, so that liars who ask all the time cannot crowd anybody out.
+// pick returns the nonce for the child of a block, or zero. That block's hash draws the lot, so that Byzantine nodes who ask all the time cannot crowd anybody out.
 func (e *echoes) pick(parent chain.Hash) uint64 {
 	if len(e.wanted) == 0 {
 		return 0

@@ -18,11 +18,11 @@ func TestAPolkaOfAnotherEraIsDroppedUnread(t *testing.T) {
 				c.Signatures[i] = network.SignInEra(network.Keys[signer], c.Position, era, c.Digest).Signature
 			}
 			if recalled {
-				r.hear(from, &wire.Recollection{Nonce: r.voter.Handshake().Question(from).Nonce, Polka: &polka})
+				r.hear(from, &wire.RecoveryResponse{Nonce: r.voter.Handshake().Question(from).Nonce, Polka: &polka})
 			} else {
 				r.hear(from, &wire.Quorum{Proof: polka})
 			}
-			if seen := r.voter.Witnessed(from); (seen.Step != 0) != (era == 0) {
+			if seen := r.voter.Observed(from); (seen.Step != 0) != (era == 0) {
 				t.Errorf("of a polka of era %d (recalled: %t) it remembers %v", era, recalled, seen)
 			}
 		}

@@ -32,7 +32,7 @@ type handshake struct {
 	operator   *Operator
 
 	asked      firstQuestions
-	ofOtherEra map[int]bool // who has sent a lapse of its own in another era, in its session
+	ofOtherEra map[int]bool // who has sent a loss notice of its own in another era, in its session
 
 	retry    retry
 	blobsDue time.Time // when a recovery stops waiting for the blobs of its lock; zero if none waits
@@ -57,7 +57,7 @@ func (h *handshake) begin() {
 	clear(h.retry.silences)
 }
 
-// hurry repeats the questions at once, unless that is asked for too often: a liar can call for it with each answer.
+// hurry repeats the questions at once, unless that is asked for too often: a Byzantine node can call for it with each answer.
 func (h *handshake) hurry() {
 	const every = 4 * timing.LastRetry
 	if h.retry.hurried.Take(h.env.Now(), every, 4*every) {
@@ -124,7 +124,7 @@ func (h *handshake) ask(p *peers.Peer) {
 	}
 }
 
-func (h *handshake) onRecall(p *peers.Peer, m *wire.Recall) {
+func (h *handshake) onRecoveryRequest(p *peers.Peer, m *wire.RecoveryRequest) {
 	if m.Echo {
 		h.echoes.ask(p.Index(), m.Nonce)
 	}
@@ -138,7 +138,7 @@ func (h *handshake) onRecall(p *peers.Peer, m *wire.Recall) {
 	}
 }
 
-func (h *handshake) onRecollection(p *peers.Peer, m *wire.Recollection) error {
+func (h *handshake) onRecoveryResponse(p *peers.Peer, m *wire.RecoveryResponse) error {
 	if h.voter.Handshake().IsProved() || !h.voter.Handshake().Confirmed() { // A wait asks everybody again, and may last for hours.
 		delete(h.retry.silences, p.Index())
 	}
@@ -150,11 +150,11 @@ func (h *handshake) onRecollection(p *peers.Peer, m *wire.Recollection) error {
 	if err := h.stopIfOrderIsLost(m.Own); err != nil || h.env.Err() != nil {
 		return err
 	}
-	// An answer from another era or branch says nothing of our rounds, and would stand for good in the place of the one that its sender gives once it is mended.
+	// An answer from another era or branch says nothing of our rounds, and would stand for good in the place of the one that its sender gives once it is repaired.
 	if h.ofOtherEra[p.Index()] || m.Tip != nil && h.guard.Doubts(*m.Tip) {
 		return nil
 	}
-	tip, err := h.voter.Handshake().Recollect(p.Index(), &answer)
+	tip, err := h.voter.Handshake().TakeResponse(p.Index(), &answer)
 	if !tip.IsZero() && tip.Header().Height > h.heights.Target() {
 		h.heights.Learn(tip)
 	}
@@ -178,12 +178,12 @@ func (h *handshake) stopIfOrderIsLost(recalled []chain.Statement) error {
 // saveRemembered makes the others' statements durable, if no signature of ours has done so in time.
 func (h *handshake) saveRemembered() {
 	switch {
-	case !h.signer.Witnesses.Unsaved() || h.signer.Mute() != nil:
+	case !h.signer.Observations.Unsaved() || h.signer.Mute() != nil:
 		h.saveAt = time.Time{}
 	case h.saveAt.IsZero():
 		h.saveAt = h.env.Now().Add(timing.SaveStatementsAfter)
 	case h.env.DueOrWake(h.saveAt):
-		h.env.Check(h.signer.SaveWitnessed())
+		h.env.Check(h.signer.SaveObserved())
 		h.saveAt = time.Time{}
 	}
 }

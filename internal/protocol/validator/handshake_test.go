@@ -27,10 +27,10 @@ func TestThoseWhoHaveNotAnsweredAreAskedAgainAfterAPause(t *testing.T) {
 	r := startRig(t, bystander())
 	r.confirm(r.others[0])
 	clear(r.host.Sent)
-	if r.wait(timing.LastRetry - ms); len(sentTo[*wire.Recall](r, r.others...)) != 0 {
+	if r.wait(timing.LastRetry - ms); len(sentTo[*wire.RecoveryRequest](r, r.others...)) != 0 {
 		t.Error("it asked again too soon")
 	}
-	if r.wait(ms); len(sentTo[*wire.Recall](r, r.others[0])) != 0 || len(sentTo[*wire.Recall](r, r.others...)) != 5 {
+	if r.wait(ms); len(sentTo[*wire.RecoveryRequest](r, r.others[0])) != 0 || len(sentTo[*wire.RecoveryRequest](r, r.others...)) != 5 {
 		t.Error("it did not ask exactly the other five")
 	}
 	r.wantReasons(false, "until a quorum has confirmed")
@@ -45,7 +45,7 @@ func TestAValidatorThatStaysSilentIsAskedLessAndLessOften(t *testing.T) {
 	var askedAt []int
 	for retry := 1; retry < 32; retry++ {
 		clear(r.host.Sent)
-		if r.wait(timing.LastRetry); len(sentTo[*wire.Recall](r, r.others[0])) > 0 {
+		if r.wait(timing.LastRetry); len(sentTo[*wire.RecoveryRequest](r, r.others[0])) > 0 {
 			askedAt = append(askedAt, retry)
 		}
 	}
@@ -57,7 +57,7 @@ func TestAValidatorThatStaysSilentIsAskedLessAndLessOften(t *testing.T) {
 func TestACommitInAnAnswerKeepsAValidatorFromVotingAtAnOldHeight(t *testing.T) {
 	r := startRig(t, bystander())
 	tip := r.proof(network.Header(r.header().Anchor(), ""), 0, chain.Precommit)
-	r.hear(r.others[0], &wire.Recollection{Nonce: r.voter.Handshake().Question(r.others[0]).Nonce, Tip: &tip})
+	r.hear(r.others[0], &wire.RecoveryResponse{Nonce: r.voter.Handshake().Question(r.others[0]).Nonce, Tip: &tip})
 	if r.confirm(r.others...); r.target != 2 || r.Status(false).Voting {
 		t.Errorf("it knows of height %d, and votes: %t", r.target, r.Status(false).Voting)
 	}
@@ -83,13 +83,13 @@ func TestARecoveryAsksAtOnceAndWaitsForAllThatAreNotNamedAsLost(t *testing.T) {
 	self := bystander()
 	r := startRig(t, self)
 	forgotten := []chain.Statement{sign(self, 1, 0, chain.Prevote, chain.Hash{})}
-	r.hear(r.others[0], &wire.Recollection{Nonce: r.voter.Handshake().Question(r.others[0]).Nonce, Own: forgotten})
+	r.hear(r.others[0], &wire.RecoveryResponse{Nonce: r.voter.Handshake().Question(r.others[0]).Nonce, Own: forgotten})
 	r.confirm(r.others...)
 	clear(r.host.Sent)
 	if !r.Operator().Recover(nil) {
 		t.Fatal("it sees nothing to recover from")
 	}
-	if r.wait(0); len(sentTo[*wire.Recall](r, r.others...)) != 6 {
+	if r.wait(0); len(sentTo[*wire.RecoveryRequest](r, r.others...)) != 6 {
 		t.Fatal("it did not ask everybody at once")
 	}
 	r.confirm(r.others[:4]...)
@@ -119,10 +119,10 @@ func TestOthersStatementsAreSavedAfterAWhileIfNoSignatureHasSavedThem(t *testing
 		}
 	}
 	r.vote(2, chain.Prevote, chain.Hash{}, r.others[0])
-	r.must(r.handshake.signer.SaveWitnessed()) // as a signature does
+	r.must(r.handshake.signer.SaveObserved()) // as a signature does
 	r.wait(timing.SaveStatementsAfter / 2)
 	r.vote(3, chain.Prevote, chain.Hash{}, r.others[0])
-	if r.wait(timing.SaveStatementsAfter - ms); !r.handshake.signer.Witnesses.Unsaved() {
+	if r.wait(timing.SaveStatementsAfter - ms); !r.handshake.signer.Observations.Unsaved() {
 		t.Error("the wait did not begin again")
 	}
 }
@@ -149,7 +149,7 @@ func TestAValidatorThatStartsWithAnOldTipFirstListensForFollowers(t *testing.T) 
 		t.Error("it does not vote")
 	}
 	clear(r.host.Sent)
-	if r.wait(timing.LastRetry); len(sentTo[*wire.Recall](r, r.others...)) > 0 {
+	if r.wait(timing.LastRetry); len(sentTo[*wire.RecoveryRequest](r, r.others...)) > 0 {
 		t.Error("it goes on asking")
 	}
 }

@@ -104,7 +104,7 @@ func (u *hurry) call(h *pending.Height) {
 		u.called = h.Number()
 		u.validators.Broadcast(call)
 	}
-	// A prevote is a call too, or a liar could keep the origins quiet by showing its seal to them alone.
+	// A prevote is a call too, or a Byzantine node could keep the ingress validators quiet by showing its seal to them alone.
 	if isCalling || u.voter.Current().Voters(chain.Prevote).Len() > 0 {
 		u.note(h.Number())
 	}

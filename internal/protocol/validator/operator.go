@@ -32,7 +32,7 @@ type askedStart struct {
 // The recovery waits for the answer of every validator but those that are lost for good.
 func (o *Operator) Recover(lost chain.Set) bool { return o.voter.Handshake().Recover(o.world, lost) }
 
-func (o *Operator) onRecall(p *peers.Peer, m *wire.Recall) {
+func (o *Operator) onRecoveryRequest(p *peers.Peer, m *wire.RecoveryRequest) {
 	o.starts[p.Index()] = askedStart{m.Start, o.env.Now()}
 }
 

@@ -31,7 +31,7 @@ type arrival struct {
 
 // propose runs the validator's round, and tells when it named how many blobs, and when it sealed how many.
 func (r *rig) propose(arrivals ...arrival) (story string) {
-	origin := r.others[0]
+	ingress := r.others[0]
 	for now := time.Duration(0); now < 3*time.Second; now += 10 * ms {
 		for i, a := range arrivals {
 			var blobs []chain.Blob
@@ -39,16 +39,16 @@ func (r *rig) propose(arrivals ...arrival) (story string) {
 				blobs = append(blobs, chaintest.Blob(fmt.Append(nil, i, j)))
 			}
 			if a.at == now {
-				signed := network.SignPost(network.Keys[origin], nil, pool.Refs(a.namespace, blobs), 0)
-				r.hear(origin, &wire.Offer{Posts: []wire.Offered{{Signed: signed}}})
+				signed := network.SignPost(network.Keys[ingress], nil, pool.Refs(a.namespace, blobs), 0)
+				r.hear(ingress, &wire.Offer{Posts: []wire.Offered{{Signed: signed}}})
 			}
 			for _, blob := range blobs {
 				if a.at+a.takes == now {
-					r.hear(origin, &wire.Blob{Blob: blob})
+					r.hear(ingress, &wire.Blob{Blob: blob})
 				}
 			}
 		}
-		if parts := sentTo[*wire.Part](r, origin); parts != nil {
+		if parts := sentTo[*wire.Part](r, ingress); parts != nil {
 			named := 0
 			for _, part := range parts {
 				named += part.Row.Blobs
@@ -57,11 +57,11 @@ func (r *rig) propose(arrivals ...arrival) (story string) {
 				}
 			}
 			story += fmt.Sprintf("%d at %v, ", named, now)
-			if sentTo[*wire.Shard](r, origin) == nil {
+			if sentTo[*wire.Shard](r, ingress) == nil {
 				r.t.Error("it has named blobs and not spread them")
 			}
 		}
-		if seals := sentTo[*wire.Seal](r, origin); seals != nil {
+		if seals := sentTo[*wire.Seal](r, ingress); seals != nil {
 			r.must(network.ValidateHeader(r.heights.Tip(), seals[0].Header))
 			return story + fmt.Sprintf("a seal of %d at %v", len(seals[0].Header.Blobs), now)
 		}
@@ -151,13 +151,13 @@ func TestAWholeRowIsTakenOnlyIfItIsNeeded(t *testing.T) {
 
 func TestRequestsAndTheirAnswersReachThePartsThatTheyAreFor(t *testing.T) {
 	r, blob := newRig(t, bystander()), chaintest.Blob([]byte("held"))
-	asker, origin := r.others[0], r.others[1]
+	asker, ingress := r.others[0], r.others[1]
 	r.supply.inventory.ReceiveRow(rowOf(blob).Row)
 	stripe := &wire.Stripe{Piece: *firstStripe(blob)}
 	stripe.For = asker
-	r.hear(origin, stripe)
+	r.hear(ingress, stripe)
 	for _, form := range []wire.Form{wire.Relayed, wire.Whole, wire.Striped} {
-		r.hear(asker, &wire.Want{Commitment: blob.Commitment(), Form: form, Origin: origin})
+		r.hear(asker, &wire.Want{Commitment: blob.Commitment(), Form: form, Ingress: ingress})
 	}
 	r.hear(asker, &wire.WantRow{Row: rowOf(blob).Row.Ref(), Pieces: shard.ForRepair(network.Charter).Places(r.env.Index)})
 	pieces := sentTo[*wire.Piece](r, asker)
@@ -201,13 +201,13 @@ func firstStripe(blob chain.Blob) *wire.Piece {
 	return &wire.Piece{Commitment: blob.Commitment(), Form: wire.Relayed, Root: root, Fragment: fragments[0]}
 }
 
-func TestTheNextProposerCollectsAFarOriginsStripesOnceTheCurrentBlockIsSealed(t *testing.T) {
+func TestTheNextProposerCollectsAFarIngressesStripesOnceTheCurrentBlockIsSealed(t *testing.T) {
 	r, blob := newRig(t, proposerOf(2, 0)), chaintest.Blob([]byte("far"))
-	origin, relay := r.except(proposerOf(1, 0))[0], r.except(proposerOf(1, 0))[1]
-	r.moveFar(origin)
-	r.hear(origin, &wire.Offer{Posts: []wire.Offered{{Signed: network.Post(0, blob.Ref("a")).Signed()}}})
+	ingress, relay := r.except(proposerOf(1, 0))[0], r.except(proposerOf(1, 0))[1]
+	r.moveFar(ingress)
+	r.hear(ingress, &wire.Offer{Posts: []wire.Offered{{Signed: network.Post(0, blob.Ref("a")).Signed()}}})
 	r.seal(r.header(), nil)
-	if r.hear(relay, firstStripe(blob)); len(sentTo[*wire.Want](r, origin)) != 1 || len(r.events(host.Fetched)) != 1 {
+	if r.hear(relay, firstStripe(blob)); len(sentTo[*wire.Want](r, ingress)) != 1 || len(r.events(host.Fetched)) != 1 {
 		t.Fail()
 	}
 }
@@ -220,7 +220,7 @@ func TestStripesAreDroppedAsBlocksAreCommitted(t *testing.T) {
 	for range 3 {
 		r.commit(r.header())
 	}
-	if r.hear(r.others[0], &wire.Want{Commitment: blob.Commitment(), Form: wire.Relayed, Origin: r.others[1]}); sentTo[*wire.Piece](r, r.others[0]) != nil {
+	if r.hear(r.others[0], &wire.Want{Commitment: blob.Commitment(), Form: wire.Relayed, Ingress: r.others[1]}); sentTo[*wire.Piece](r, r.others[0]) != nil {
 		t.Fail()
 	}
 }

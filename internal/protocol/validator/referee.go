@@ -32,7 +32,7 @@ func (r *referee) endTurn(isWasted bool) {
 	}
 }
 
-// noteDecision judges the round that was under way. Liars can delay an honest block's decision by showing its commit
+// noteDecision judges the round that was under way. Byzantine nodes can delay an honest block's decision by showing its commit
 // to a few, so besides the hops of its shards it has one delay for the prevotes, and three to learn of that commit.
 func (r *referee) noteDecision() {
 	if d, seen := r.deadline, r.deadline.sealSeen(); !r.decided {

@@ -161,7 +161,7 @@ func (r *repair) progress() *wire.Progress {
 	}
 }
 
-// noteOpen sees every statement that comes from its own signer. Liars can show a commit to a few
+// noteOpen sees every statement that comes from its own signer. Byzantine nodes can show a commit to a few
 // validators alone, whom asking at random would not find in time. So we ask each that opens the
 // next height. Its proposer does that at once in any case, so we first give our own votes a moment.
 func (r *repair) noteOpen(p *peers.Peer, s chain.Statement) {
@@ -171,7 +171,7 @@ func (r *repair) noteOpen(p *peers.Peer, s chain.Statement) {
 }
 
 // noteLiveCommit tells the others of a commit that has come before our precommit, which we will now never send.
-// Liars who show a commit to a few could otherwise leave the rest short of a quorum at every height, until they ask.
+// Byzantine nodes who show a commit to a few could otherwise leave the rest short of a quorum at every height, until they ask.
 func (r *repair) noteLiveCommit() {
 	if m := r.voter.Current(); m.Voting() && !m.Voters(chain.Precommit).Has(r.env.Index) && !r.heights.Behind() {
 		r.validators.Broadcast(r.heartbeat())

@@ -157,7 +157,7 @@ func (r *rig) hear(from int, m wire.Message) {
 func (r *rig) confirm(validators ...int) {
 	for _, other := range validators {
 		if question := r.voter.Handshake().Question(other); question != nil {
-			r.hear(other, &wire.Recollection{Nonce: question.Nonce})
+			r.hear(other, &wire.RecoveryResponse{Nonce: question.Nonce})
 		}
 	}
 }

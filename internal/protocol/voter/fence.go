@@ -16,8 +16,8 @@ type fence struct {
 	told   chain.Set // who has answered since the start; the validator itself has
 	claims []claim   // from the first answer of each
 	// forgetful is those whose latest answer says that they have lost their records, so that their claims may fall short.
-	forgetful []int
-	lapses    lapses
+	forgetful   []int
+	lossNotices lossNotices
 
 	placed bool
 	// opening is the first height that was not known to be committed when voting began, until it is behind us.
@@ -54,7 +54,7 @@ func roundReached(last chain.Position) int {
 	return last.Round
 }
 
-func (f *fence) hear(from int, answer *wire.Recollection) {
+func (f *fence) hear(from int, answer *wire.RecoveryResponse) {
 	if f.forgetful = slices.DeleteFunc(f.forgetful, func(v int) bool { return v == from }); answer.Forgetful {
 		f.forgetful = append(f.forgetful, from)
 	}
@@ -109,7 +109,7 @@ func (f *fence) mustPass(s *seat) bool {
 }
 
 // mayHaveBegun reports whether the current round may have begun before we started: no quorum has told us that it
-// had no part in that. Any quorum will do, so a liar that claims too much is no worse than one that is silent.
+// had no part in that. Any quorum will do, so a Byzantine node that claims too much is no worse than one that is silent.
 func (f *fence) mayHaveBegun(s *seat) bool {
 	height, round := s.current.Height(), s.current.Round()
 	var claimers chain.Set
@@ -118,7 +118,7 @@ func (f *fence) mayHaveBegun(s *seat) bool {
 			claimers.Add(c.from)
 		}
 	}
-	for validator := range f.lapses.trailing(s).All() {
+	for validator := range f.lossNotices.trailing(s).All() {
 		if f.told.Has(validator) {
 			claimers.Add(validator)
 		}
@@ -129,7 +129,7 @@ func (f *fence) mayHaveBegun(s *seat) bool {
 
 // isForgottenByAll reports whether a quorum may have come to the current round, and left nobody who can tell us. That takes
 // a third of the power that has lost its records with us. It is ruled out once another third has kept them and does not claim the round.
-// Until then we take every round that a height can be expected to reach for used. This covers those whose [lapses] we lack, as when they are still catching up.
+// Until then we take every round that a height can be expected to reach for used. This covers those whose [lossNotices] we lack, as when they are still catching up.
 func (f *fence) isForgottenByAll(s *seat, claimers chain.Set) bool {
 	if s.signer.Loss().Recovered < s.current.Height() || s.current.Round() >= consensus.UsualRounds(s.charter) {
 		return false

@@ -61,10 +61,10 @@ func (n node) open(peers ...int) {
 	n.run()
 }
 
-func (n node) answer(with wire.Recollection, peers ...int) {
+func (n node) answer(with wire.RecoveryResponse, peers ...int) {
 	for _, peer := range peers {
 		with.Nonce = n.Handshake().Question(peer).Nonce
-		_, err := n.Handshake().Recollect(peer, &with)
+		_, err := n.Handshake().TakeResponse(peer, &with)
 		n.check(err)
 	}
 	n.run()
@@ -78,32 +78,32 @@ func relocking(t *testing.T) (node, *chain.Header) {
 	n.check(err)
 	n.Voter = voter.New(n.g.Charter, record, 1, voter.Start{Nonce: 7, Proved: true})
 	block := n.g.Header(n.g.Anchor(), "demo")
-	precommit := wire.Recollection{Own: []chain.Statement{n.sign(self, 0, chain.Precommit, block.Hash())}}
+	precommit := wire.RecoveryResponse{Own: []chain.Statement{n.sign(self, 0, chain.Precommit, block.Hash())}}
 	n.answer(precommit, 0, 1, 2)
 	n.Handshake().Recover(n, nil)
 	n.answer(precommit, 0, 1, 2)
 	n.open(1, 2)
 	n.Current().Expire(consensus.Reports)
 	n.run()
-	n.answer(wire.Recollection{}, 1, 2)
+	n.answer(wire.RecoveryResponse{}, 1, 2)
 	return n, block
 }
 
 // Validator 0 could answer that it has no lock, and then precommit the block. With ours and a liar's, that decides it.
 func TestAnAnswerFromTheLocksOwnRoundDoesNotReleaseIt(t *testing.T) {
 	n, _ := relocking(t)
-	if n.answer(wire.Recollection{}, 0); !n.Current().Lock().IsBare() {
+	if n.answer(wire.RecoveryResponse{}, 0); !n.Current().Lock().IsBare() {
 		t.Fatal("the lock was released while another validator could still lock in its round")
 	}
 	n.open(0)
-	if n.answer(wire.Recollection{}, 0); n.Current().Lock().Round != chain.NoRound {
+	if n.answer(wire.RecoveryResponse{}, 0); n.Current().Lock().Round != chain.NoRound {
 		t.Fatal("the lock was kept, although everybody has left its round without its polka")
 	}
 }
 
 func TestAnAnswerFromTheLocksOwnRoundCanSupplyItsPolka(t *testing.T) {
 	n, block := relocking(t)
-	n.answer(wire.Recollection{Polka: &chain.Proof{Header: block, Certificate: n.g.Certificate(block, 0, chain.Prevote)}}, 0)
+	n.answer(wire.RecoveryResponse{Polka: &chain.Proof{Header: block, Certificate: n.g.Certificate(block, 0, chain.Prevote)}}, 0)
 	if n.LockProof() == nil {
 		t.Fatal("the polka was ignored")
 	}
@@ -113,7 +113,7 @@ func TestAnAnswerFromTheLocksOwnRoundCanSupplyItsPolka(t *testing.T) {
 func TestAReleaseIsAnnouncedBeforeItIsMade(t *testing.T) {
 	n, _ := relocking(t)
 	n.open(0)
-	_, err := n.Handshake().Recollect(0, &wire.Recollection{Nonce: n.Handshake().Question(0).Nonce})
+	_, err := n.Handshake().TakeResponse(0, &wire.RecoveryResponse{Nonce: n.Handshake().Question(0).Nonce})
 	n.check(err)
 	effect, err := n.Next(n)
 	if n.check(err); effect != (voter.Relocked{Released: true}) || !n.Current().Lock().IsBare() {

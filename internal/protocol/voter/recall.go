@@ -23,7 +23,7 @@ func (v *Handshake) Asking() bool {
 }
 
 // Question returns what to ask a validator, or nil if it has answered.
-func (v *Handshake) Question(validator int) *wire.Recall {
+func (v *Handshake) Question(validator int) *wire.RecoveryRequest {
 	if v.signer.Mute() != nil {
 		return nil
 	}
@@ -32,13 +32,13 @@ func (v *Handshake) Question(validator int) *wire.Recall {
 
 // Answer answers a validator's question, whatever our own state: syncing and
 // silent validators remember too. The tip is the highest commit that we know, or nil.
-func (v *Handshake) Answer(validator int, question *wire.Recall, tip *chain.Proof) *wire.Recollection {
+func (v *Handshake) Answer(validator int, question *wire.RecoveryRequest, tip *chain.Proof) *wire.RecoveryResponse {
 	var highest uint64
 	if tip != nil {
 		highest = tip.Header.Height
 	}
-	answer := &wire.Recollection{
-		Nonce: question.Nonce, Own: v.signer.Witnesses.Of(validator).Statements(), Tip: tip, Polka: v.LockProof(),
+	answer := &wire.RecoveryResponse{
+		Nonce: question.Nonce, Own: v.signer.Observations.Of(validator).Statements(), Tip: tip, Polka: v.LockProof(),
 		Unsure: v.handshake.isUnsure(&v.seat, highest), Reach: reachOf(v.signer), Forgetful: v.handshake.isForgetful(&v.seat),
 	}
 	if question.Start != 0 {
@@ -51,9 +51,9 @@ func (v *Handshake) Answer(validator int, question *wire.Recall, tip *chain.Proo
 	return answer
 }
 
-// Recollect takes a validator's answer. It returns the answer's commit if that
+// TakeResponse takes a validator's answer. It returns the answer's commit if that
 // is higher than any so far, and otherwise zero. An error means that the answer is forged.
-func (v *Handshake) Recollect(from int, answer *wire.Recollection) (tip chain.Certified, err error) {
+func (v *Handshake) TakeResponse(from int, answer *wire.RecoveryResponse) (tip chain.Certified, err error) {
 	// No quorum comes before the first round of a chain, but an earlier run of ours needed one of answers to sign there.
 	// So they can show that this start is not the launch, where our clock cannot.
 	v.Launched = v.Launched || answer.Again
@@ -69,7 +69,7 @@ func (v *Handshake) Recollect(from int, answer *wire.Recollection) (tip chain.Ce
 }
 
 // keepIfEarly keeps the polka of an answer to a recovery or a wait, if its height is not open yet.
-func (v *Handshake) keepIfEarly(from int, answer *wire.Recollection) error {
+func (v *Handshake) keepIfEarly(from int, answer *wire.RecoveryResponse) error {
 	if h := &v.handshake; h.purpose != recovering && !h.wait.isOn() || !h.awaits(from, answer) || answer.Polka.Header.Height <= v.next.Height() {
 		return nil
 	}
@@ -80,13 +80,13 @@ func (v *Handshake) keepIfEarly(from int, answer *wire.Recollection) error {
 	return err
 }
 
-// NoteLapses takes validators' word that they cannot vouch for their records. An error means that one is forged.
-func (v *Handshake) NoteLapses(from int, m *wire.Lapses) error {
-	for _, lapse := range m.Lapses {
-		if lapse.Signer == from {
-			v.handshake.fence.lapses.noteSender(&v.seat, from, lapse.Height)
+// NoteLossNotices takes validators' word that they cannot vouch for their records. An error means that one is forged.
+func (v *Handshake) NoteLossNotices(from int, m *wire.LossNotices) error {
+	for _, lossNotice := range m.LossNotices {
+		if lossNotice.Signer == from {
+			v.handshake.fence.lossNotices.noteSender(&v.seat, from, lossNotice.Height)
 		}
-		if err := v.handshake.fence.lapses.add(&v.seat, lapse); err != nil {
+		if err := v.handshake.fence.lossNotices.add(&v.seat, lossNotice); err != nil {
 			return err
 		}
 	}
@@ -95,7 +95,7 @@ func (v *Handshake) NoteLapses(from int, m *wire.Lapses) error {
 
 // NoteVoting takes the height of a statement that a validator has sent as its own. It need not have been verified.
 func (v *Handshake) NoteVoting(from int, height uint64) {
-	if l := &v.handshake.fence.lapses; l.reached != nil && l.reached[from] > 0 {
+	if l := &v.handshake.fence.lossNotices; l.reached != nil && l.reached[from] > 0 {
 		l.noteSender(&v.seat, from, height)
 	}
 }
@@ -104,22 +104,22 @@ func (v *Handshake) NoteVoting(from int, height uint64) {
 // from another run, on another disk. So it must show again how far it has come.
 func (v *Handshake) NoteSession(validator int) {
 	f := &v.handshake.fence
-	if l := &f.lapses; l.reached != nil && !f.told.Has(validator) {
+	if l := &f.lossNotices; l.reached != nil && !f.told.Has(validator) {
 		l.reached[validator], l.met[validator] = min(l.reached[validator], 1), min(l.met[validator], 1)
 	}
 }
 
-// OwesLapse reports whether the lapse of our start, which must go before any answer, has yet to be signed.
+// OwesLossNotice reports whether the loss notice of our start, which must go before any answer, has yet to be signed.
 // The highest commit that is known shows that this is not the launch, whatever our clock and our disk say.
-func (v *Handshake) OwesLapse(highest uint64) bool {
-	return v.handshake.owesFirstLapse(&v.seat, highest)
+func (v *Handshake) OwesLossNotice(highest uint64) bool {
+	return v.handshake.owesFirstLossNotice(&v.seat, highest)
 }
 
-// Introduce signs that lapse. It returns what must be sent to every validator, since the Voter may not run for a long time.
-func (v *Handshake) Introduce(w World) *wire.Lapses {
-	l := &v.handshake.fence.lapses
+// Introduce signs that loss notice. It returns what must be sent to every validator, since the Voter may not run for a long time.
+func (v *Handshake) Introduce(w World) *wire.LossNotices {
+	l := &v.handshake.fence.lossNotices
 	l.admit(&v.seat, w)
-	return &wire.Lapses{Lapses: []wire.Lapse{l.own(&v.seat, l.admitted)}}
+	return &wire.LossNotices{LossNotices: []wire.LossNotice{l.own(&v.seat, l.admitted)}}
 }
 
 // NoteCommits takes the highest height for which any peer, a follower too, has shown a commit, and our own
@@ -131,7 +131,7 @@ func (v *Handshake) NoteCommits(highest uint64, own *chain.Verified) {
 // NoteBlock sees each block that is committed.
 func (v *Handshake) NoteBlock(c chain.Certified) {
 	v.handshake.noteBlock(c.Header())
-	v.handshake.fence.lapses.noteBlock(c.Header())
+	v.handshake.fence.lossNotices.noteBlock(c.Header())
 }
 
 // Confirmed reports whether a quorum has answered since the start, or since the order to recover.

@@ -104,7 +104,9 @@ func sign(signer int, height uint64, round int, step chain.Step, digest chain.Ha
 
 func ownAt(height uint64) chain.Statement { return sign(self, height, 0, chain.Prevote, chain.Hash{}) }
 
-func remembering(own ...chain.Statement) wire.Recollection { return wire.Recollection{Own: own} }
+func remembering(own ...chain.Statement) wire.RecoveryResponse {
+	return wire.RecoveryResponse{Own: own}
+}
 
 func proofOf(h *chain.Header, round int, step chain.Step) *chain.Proof {
 	return &chain.Proof{Header: h, Certificate: net.Certificate(h, round, step)}
@@ -122,15 +124,15 @@ func (r *rig) add(statements ...chain.Statement) *rig {
 }
 
 // answers has some validators answer the current question, and does not run the voter.
-func (r *rig) answers(with wire.Recollection, peers ...int) *rig {
+func (r *rig) answers(with wire.RecoveryResponse, peers ...int) *rig {
 	for _, peer := range peers {
 		with.Nonce = r.Handshake().Question(peer).Nonce
-		must(r.Handshake().Recollect(peer, &with))
+		must(r.Handshake().TakeResponse(peer, &with))
 	}
 	return r
 }
 
-func (r *rig) confirm() *rig { return r.answers(wire.Recollection{}, 0, 1).run() }
+func (r *rig) confirm() *rig { return r.answers(wire.RecoveryResponse{}, 0, 1).run() }
 
 func (r *rig) enter(round int, peers ...int) *rig {
 	for _, peer := range peers {
@@ -155,15 +157,15 @@ func (r *rig) recoverFrom(own ...chain.Statement) *rig {
 
 func TestVotingBeginsOnlyWithAQuorumOfAnswersAndAtTheChainsTip(t *testing.T) {
 	r := newRig(t)
-	first := wire.Recollection{Nonce: r.Handshake().Question(0).Nonce}
+	first := wire.RecoveryResponse{Nonce: r.Handshake().Question(0).Nonce}
 	r.answers(first, 0)
 	first.Own = []chain.Statement{ownAt(1)} // A second answer does not count.
-	must(r.Handshake().Recollect(0, &first))
+	must(r.Handshake().TakeResponse(0, &first))
 	if r.run(); r.Handshake().Confirmed() || !r.Handshake().Asking() || r.Handshake().Question(0) != nil || r.Current().Voting() {
 		t.Fatal("one answer was enough, or its sender is asked again")
 	}
 	r.behind = true
-	if r.answers(wire.Recollection{}, 1); !r.Handshake().Confirmed() || r.run().Handshake().Asking() || r.Current().Voting() {
+	if r.answers(wire.RecoveryResponse{}, 1); !r.Handshake().Confirmed() || r.run().Handshake().Asking() || r.Current().Voting() {
 		t.Fatal("a quorum was not enough, or it votes while it is behind")
 	}
 	if r.behind = false; !r.run().Current().Voting() || r.Handshake().Recover(r, nil) || !r.run().Current().Voting() {
@@ -176,12 +178,12 @@ func TestAForgedAnswerIsRefusedAndDoesNotCount(t *testing.T) {
 	spoiled.Signature[0]++
 	forgedTip.Certificate.Signatures[0][0]++
 	forgedPolka.Certificate.Signatures[0][0]++
-	for name, answer := range map[string]wire.Recollection{
+	for name, answer := range map[string]wire.RecoveryResponse{
 		"statement": remembering(spoiled), "signer": remembering(sign(0, 1, 0, chain.Open, chain.Hash{})), "tip": {Tip: forgedTip}, "polka": {Polka: forgedPolka},
 	} {
 		r := newRig(t)
 		answer.Nonce = r.Handshake().Question(0).Nonce
-		if _, err := r.Handshake().Recollect(0, &answer); err == nil || r.Handshake().Question(0) == nil {
+		if _, err := r.Handshake().TakeResponse(0, &answer); err == nil || r.Handshake().Question(0) == nil {
 			t.Errorf("a false %s was taken", name)
 		}
 	}
@@ -190,7 +192,7 @@ func TestAForgedAnswerIsRefusedAndDoesNotCount(t *testing.T) {
 func TestAnAnswerGivesOnlyAHigherCommit(t *testing.T) {
 	r := newRig(t)
 	for peer, height := range []uint64{5, 5, 4} {
-		if tip := must(r.Handshake().Recollect(peer, &wire.Recollection{Nonce: r.Handshake().Question(peer).Nonce, Tip: commitAt(height)})); tip.IsZero() != (peer > 0) {
+		if tip := must(r.Handshake().TakeResponse(peer, &wire.RecoveryResponse{Nonce: r.Handshake().Question(peer).Nonce, Tip: commitAt(height)})); tip.IsZero() != (peer > 0) {
 			t.Errorf("answer %d gave %+v", peer, tip)
 		}
 	}
@@ -201,7 +203,7 @@ func TestTheFloorIsTheLastHeightThatALostRecordCouldHaveSignedIn(t *testing.T) {
 		lose  func(*rig)
 		floor uint64
 	}{
-		"a damaged log":    {func(r *rig) { r.damaged = true; r.answers(wire.Recollection{Tip: commitAt(5)}, 0, 1) }, 7},
+		"a damaged log":    {func(r *rig) { r.damaged = true; r.answers(wire.RecoveryResponse{Tip: commitAt(5)}, 0, 1) }, 7},
 		"a far statement":  {func(r *rig) { r.answers(remembering(ownAt(9)), 0, 1) }, 9},
 		"a late statement": {func(r *rig) { r.confirm().add(ownAt(1), sign(self, 0, 0, chain.Open, chain.Hash{})) }, 2},
 		"a vote in a commit": {func(r *rig) {
@@ -218,14 +220,14 @@ func TestTheFloorIsTheLastHeightThatALostRecordCouldHaveSignedIn(t *testing.T) {
 
 func TestARecoveryTakesOnlyNewAnswersAndFirstCatchesUpWithThem(t *testing.T) {
 	r := newRig(t)
-	old := wire.Recollection{Nonce: r.Handshake().Question(2).Nonce}
+	old := wire.RecoveryResponse{Nonce: r.Handshake().Question(2).Nonce}
 	if !r.answers(remembering(ownAt(1)), 0, 1).run().Handshake().Recover(r, nil) {
 		t.Fatal("it found nothing to recover from")
 	}
-	if must(r.Handshake().Recollect(2, &old)); r.Handshake().Question(2) == nil {
+	if must(r.Handshake().TakeResponse(2, &old)); r.Handshake().Question(2) == nil {
 		t.Fatal("an answer to the earlier question counted")
 	}
-	if r.answers(wire.Recollection{Tip: commitAt(1)}, 0, 1, 2).run(); len(did[voter.Recovered](r)) > 0 {
+	if r.answers(wire.RecoveryResponse{Tip: commitAt(1)}, 0, 1, 2).run(); len(did[voter.Recovered](r)) > 0 {
 		t.Fatal("it recovered below the others' tip")
 	}
 	if r.MoveTo(2); len(did[voter.Recovered](r.run())) != 1 || !r.Current().Voting() || r.Handshake().Asking() {
@@ -236,7 +238,7 @@ func TestARecoveryTakesOnlyNewAnswersAndFirstCatchesUpWithThem(t *testing.T) {
 func TestAnOrderToRecoverChangesNoSoundRecord(t *testing.T) {
 	r := newRig(t)
 	r.Handshake().Recover(r, nil)
-	if r.answers(wire.Recollection{}, 0, 1, 2).run(); len(did[voter.Recovered](r)) > 0 || len(did[voter.AwaitBlobs](r)) > 0 || len(r.frames) > 0 || !r.Current().Voting() {
+	if r.answers(wire.RecoveryResponse{}, 0, 1, 2).run(); len(did[voter.Recovered](r)) > 0 || len(did[voter.AwaitBlobs](r)) > 0 || len(r.frames) > 0 || !r.Current().Voting() {
 		t.Error("it recovered from nothing, or waited although all had answered")
 	}
 }
@@ -288,10 +290,10 @@ func TestAKnownLossEndsOnlyWithAQuorumOfOthersWhoAreSure(t *testing.T) {
 	if r.restart(9).confirm(); r.Current().Voting() || !r.Handshake().Asking() {
 		t.Fatal("it counted itself, or a restart made it forget its loss")
 	}
-	if r.answers(wire.Recollection{Unsure: true}, 2).run(); !r.record.Loss().Unbounded || r.Handshake().Question(2) != nil {
+	if r.answers(wire.RecoveryResponse{Unsure: true}, 2).run(); !r.record.Loss().Unbounded || r.Handshake().Question(2) != nil {
 		t.Fatal("it counted one who was unsure, or asks it again at once")
 	}
-	if r.MoveTo(10); !r.Handshake().Question(0).Echo || r.answers(wire.Recollection{Tip: commitAt(20)}, 2).run().Floor() != 22 || r.Handshake().Asking() {
+	if r.MoveTo(10); !r.Handshake().Question(0).Echo || r.answers(wire.RecoveryResponse{Tip: commitAt(20)}, 2).run().Floor() != 22 || r.Handshake().Asking() {
 		t.Fatalf("the floor is %d, and it asks: %t", r.Floor(), r.Handshake().Asking())
 	}
 	if r.MoveTo(23); !r.run().Current().Voting() {
@@ -300,7 +302,9 @@ func TestAKnownLossEndsOnlyWithAQuorumOfOthersWhoAreSure(t *testing.T) {
 }
 
 func TestAnAnswerIsUnsureForAsLongAsALostDiskMayHaveHadLaterCommits(t *testing.T) {
-	unsure := func(r *rig, tip uint64) bool { return r.Handshake().Answer(0, &wire.Recall{}, commitAt(tip)).Unsure }
+	unsure := func(r *rig, tip uint64) bool {
+		return r.Handshake().Answer(0, &wire.RecoveryRequest{}, commitAt(tip)).Unsure
+	}
 	if !unsure(newRig(t), 1) || unsure(newRig(t).confirm(), 1) || unsure(newRig(t).confirm().lock().run().restart(1), 1) {
 		t.Error("only an empty record should be unsure, and only until a quorum has answered")
 	}
@@ -308,8 +312,8 @@ func TestAnAnswerIsUnsureForAsLongAsALostDiskMayHaveHadLaterCommits(t *testing.T
 	if !unsure(ahead, 7) || unsure(ahead, 8) {
 		t.Error("having signed at height 9, it should be sure only with the commit of height 8")
 	}
-	r := newRig(t).answers(wire.Recollection{Own: []chain.Statement{ownAt(1)}, Tip: commitAt(5)}, 0, 1).run()
-	if !unsure(r, 9) || !unsure(r.answers(wire.Recollection{}, 2).run(), 5) || unsure(r, 6) {
+	r := newRig(t).answers(wire.RecoveryResponse{Own: []chain.Statement{ownAt(1)}, Tip: commitAt(5)}, 0, 1).run()
+	if !unsure(r, 9) || !unsure(r.answers(wire.RecoveryResponse{}, 2).run(), 5) || unsure(r, 6) {
 		t.Error("with a floor at 7, it should be sure from the commit of height 6 on")
 	}
 }
@@ -325,7 +329,7 @@ func TestAPolkaOfAnyHeightShowsAForgottenVoteAndIsRemembered(t *testing.T) {
 		if err := r.Report(0, must(net.Assemble(h, votes)).Proof()); err != nil || r.run().Floor() < height {
 			t.Errorf("at height %d the floor is %d: %v", height, r.Floor(), err)
 		}
-		if height == 1 && r.Witnessed(1) != votes[0].Statement() {
+		if height == 1 && r.Observed(1) != votes[0].Statement() {
 			t.Error("another's vote in the polka was not remembered")
 		}
 	}
@@ -339,7 +343,7 @@ func TestALockWhoseBlobsAreLostIsRecoveredAsABareOne(t *testing.T) {
 	if r.lacks = true; !r.Handshake().Recover(r, nil) || r.Current().Voting() {
 		t.Fatal("it found nothing to recover from, or votes meanwhile")
 	}
-	if r.answers(wire.Recollection{}, 0, 1, 2).run(); !r.Current().Lock().IsBare() {
+	if r.answers(wire.RecoveryResponse{}, 0, 1, 2).run(); !r.Current().Lock().IsBare() {
 		t.Errorf("the lock is %+v", r.Current().Lock())
 	}
 }
@@ -386,7 +390,7 @@ func TestWhatBecomesOfABareLock(t *testing.T) {
 		r := bare(t).asking()
 		r.lacks = c.lacks
 		for peer, polka := range append(c.polkas, nil, nil, nil)[:3] {
-			r.answers(wire.Recollection{Polka: polka}, peer)
+			r.answers(wire.RecoveryResponse{Polka: polka}, peer)
 		}
 		if r.run().Current().Lock().IsBare() != c.waits {
 			t.Errorf("%s: it waits: %t", name, !c.waits)
@@ -412,7 +416,7 @@ func TestAFailedWriteIsReportedAndNothingIsSent(t *testing.T) {
 		"a floor":          {voting().add(ownAt(1)), false},
 		"a recovery":       {newRig(t).recoverFrom(ownAt(1)), false},
 		"a lock's blobs":   {voting().lock(), true},
-		"a relock's blobs": {bare(t).asking().answers(wire.Recollection{Polka: proofOf(block, 1, chain.Prevote)}, 0), true},
+		"a relock's blobs": {bare(t).asking().answers(wire.RecoveryResponse{Polka: proofOf(block, 1, chain.Prevote)}, 0), true},
 		"a proposal's blobs": {func() *rig {
 			r := voting().lock().run().enter(3, 0, 1)
 			r.Current().Expire(consensus.Reports)
@@ -441,7 +445,7 @@ func TestALockWithAFalsePolkaInTheRecordStopsTheValidator(t *testing.T) {
 	polka := must(net.CertifyPolka(*proofOf(block, 0, chain.Prevote)))
 	polka.Proof().Certificate.Signatures[0][0]++
 	must(r.record.Precommit(polka))
-	if err := r.restart(1).answers(wire.Recollection{}, 0, 1).drain(); !errors.Is(err, chain.ErrSignature) {
+	if err := r.restart(1).answers(wire.RecoveryResponse{}, 0, 1).drain(); !errors.Is(err, chain.ErrSignature) {
 		t.Error(err)
 	}
 }
@@ -578,7 +582,7 @@ func (r *rig) recoverAfter(own chain.Statement) *rig {
 }
 
 func TestABareLockIsLeftAloneOnceTheRecordIsLostAgain(t *testing.T) {
-	r := bare(t).asking().answers(wire.Recollection{}, 0, 1, 2).add(ownAt(9)).run()
+	r := bare(t).asking().answers(wire.RecoveryResponse{}, 0, 1, 2).add(ownAt(9)).run()
 	if len(did[voter.Relocked](r)) > 0 || r.record.Lock(1) == nil {
 		t.Error("it was released")
 	}

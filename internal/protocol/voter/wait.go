@@ -70,7 +70,7 @@ func (u *wait) excuse(validators chain.Set) {
 	u.owes = 0
 }
 
-func (u *wait) hear(from int, answer *wire.Recollection) {
+func (u *wait) hear(from int, answer *wire.RecoveryResponse) {
 	if !u.isOn() {
 		return
 	}
@@ -178,8 +178,8 @@ func (h *handshake) lacksAnswers(s *seat) bool {
 }
 
 // repeatedQuestion returns what a wait asks a validator. One that has answered before need not send the same certificates again.
-func (h *handshake) repeatedQuestion(s *seat, validator int) *wire.Recall {
-	question := &wire.Recall{Nonce: h.nonce, Echo: true, Start: h.wait.nonce, Sweep: h.wait.sweep}
+func (h *handshake) repeatedQuestion(s *seat, validator int) *wire.RecoveryRequest {
+	question := &wire.RecoveryRequest{Nonce: h.nonce, Echo: true, Start: h.wait.nonce, Sweep: h.wait.sweep}
 	if h.fence.told.Has(validator) {
 		question.Lacks = &wire.Reach{Height: h.tip + 1}
 		if shown := s.current.Reports().Distinct(); len(shown) > 0 && s.current.Height() == h.tip+1 {
@@ -190,7 +190,7 @@ func (h *handshake) repeatedQuestion(s *seat, validator int) *wire.Recall {
 }
 
 // shorten leaves out of an answer the certificates that the asker has no need of.
-func shorten(answer *wire.Recollection, lacks wire.Reach) {
+func shorten(answer *wire.RecoveryResponse, lacks wire.Reach) {
 	if answer.Tip != nil && answer.Tip.Header.Height < lacks.Height {
 		answer.Tip = nil
 	}
@@ -241,7 +241,7 @@ func (v *Voter) endWait(w World) (bool, error) {
 	return true, nil
 }
 
-// vouch returns what [wire.Recollection.Proved] says, given the highest commit that is known.
+// vouch returns what [wire.RecoveryResponse.Proved] says, given the highest commit that is known.
 // A validator that sits out vouches too, since its own wait has given it the locks that it may have lost.
 func (h *handshake) vouch(s *seat, highest uint64) *wire.Reach {
 	at, lock := wire.Reach{Height: highest + 1}, s.signer.Lock(highest+1)

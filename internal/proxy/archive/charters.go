@@ -51,7 +51,7 @@ func (a *Archive) loadCharters(ctx context.Context, again bool) error {
 	}
 }
 
-// saveCharters must come before a block is saved. It writes each link once in a run, which also mends it.
+// saveCharters must come before a block is saved. It writes each link once in a run, which also repairs it.
 func (a *Archive) saveCharters(ctx context.Context) error {
 	l := &a.links
 	l.mu.Lock()

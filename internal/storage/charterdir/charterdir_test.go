@@ -18,7 +18,7 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func TestEitherFolderIsEnoughAndMendsTheOther(t *testing.T) {
+func TestEitherFolderIsEnoughAndRepairsTheOther(t *testing.T) {
 	n, disk := chaintest.New(4), vfs.NewCrashableMem()
 	open := func() (*chain.Genesis, *charterdir.Dir) {
 		g := n.Copy()

@@ -80,7 +80,7 @@ func (p *producer) expire(t testing.TB, s *Store, heights uint64) {
 		}
 		ok(t, s.Backfill(chaintest.Outlines(headers)))
 	}
-	ok(t, s.Rebase(p.Commit(p.Header(p.tip, ""))))
+	ok(t, s.FastForward(p.Commit(p.Header(p.tip, ""))))
 }
 
 func (p *producer) open(b *testing.B, fs vfs.FS, dir string) *Store {

@@ -30,7 +30,7 @@ const (
 // and [Open] writes it again if a crash came in between.
 //
 // All heights of a file have slots of one size, so damage to one entry hides no
-// other, and an entry can be mended in place. See slots.go.
+// other, and an entry can be repaired in place. See slots.go.
 type catalog struct {
 	fs   vfs.FS
 	dir  string
@@ -368,7 +368,7 @@ func (c *catalog) unprune() {
 	c.oldest = 0
 }
 
-// SyncCatalog makes the entries that were mended durable, without waiting for the next commit.
+// SyncCatalog makes the entries that were repaired durable, without waiting for the next commit.
 func (s *Store) SyncCatalog() error { return s.write(&s.pruning, s.catalog.sync) }
 
 // copyEntry writes the entry of a block from what the index holds of it. A block
@@ -432,13 +432,13 @@ func (s *Store) checkEntry(height uint64) error {
 	return cmp.Or(s.pruned(height), fmt.Errorf("the entry of block %d in %s: %w", height, s.catalog.path(height/entriesPerFile), ErrDamaged))
 }
 
-// MendCatalog writes a block's entry in the catalog again if it is damaged or
+// RepairCatalog writes a block's entry in the catalog again if it is damaged or
 // missing. The index has all that an entry needs, so this takes no peer.
-func (s *Store) MendCatalog(height uint64) error {
-	return s.write(&s.writing, func() error { return s.mendEntry(height) })
+func (s *Store) RepairCatalog(height uint64) error {
+	return s.write(&s.writing, func() error { return s.repairEntry(height) })
 }
 
-func (s *Store) mendEntry(height uint64) error {
+func (s *Store) repairEntry(height uint64) error {
 	e, unread := s.catalog.read(height)
 	if e != nil && !e.isSkipped() || unread != nil && !Repairable(unread) {
 		return unread
@@ -450,7 +450,7 @@ func (s *Store) mendEntry(height uint64) error {
 	if unread == nil {
 		return s.copyEntry(height)
 	}
-	// An entry that the disk cannot read is written again too, which may mend its sector.
+	// An entry that the disk cannot read is written again too, which may repair its sector.
 	e, err := s.entryOf(height)
 	if e == nil {
 		return err

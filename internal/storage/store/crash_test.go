@@ -29,7 +29,7 @@ type promises struct {
 	pending  uint64       // the tip that the call in progress leads to
 	staged   []chain.Blob // synced, and not given up since
 	backfill Span         // returned from Backfill
-	damaged  bool         // the workload has broken a segment and not yet mended it
+	damaged  bool         // the workload has broken a segment and not yet repaired it
 }
 
 // workload takes a store through every kind of write, and stops at the first error.
@@ -78,7 +78,7 @@ func (w *workload) promise(change func(*promises)) {
 
 func (w *workload) run() {
 	w.reopen()
-	steps := []func(){w.rounds, w.rounds, w.batch, w.batch, w.batch, w.reopen, w.rebase, w.repair, w.flush}
+	steps := []func(){w.rounds, w.rounds, w.batch, w.batch, w.batch, w.reopen, w.fastForward, w.repair, w.flush}
 	for w.err == nil && w.tip() < workloadHeights-50 {
 		for _, i := range w.dice.Perm(len(steps)) {
 			if w.err == nil && w.tip() < workloadHeights-20 {
@@ -138,15 +138,15 @@ func (w *workload) batch() {
 	w.advance(to, func() error { return w.store.Commit(w.span(from, to)...) })
 }
 
-func (w *workload) rebase() {
+func (w *workload) fastForward() {
 	tip := w.tip()
 	for _, low := range []uint64{tip + 5, tip + 1} {
 		w.do(func() error { return w.store.Backfill(w.expired(low, low+3)) }, func(p *promises) { p.backfill = Span{low, tip + 8} })
 	}
-	w.advance(tip+9, func() error { return w.store.Rebase(w.blocks[tip+9]) })
+	w.advance(tip+9, func() error { return w.store.FastForward(w.blocks[tip+9]) })
 }
 
-// repair loses the newest segment, and mends every block.
+// repair loses the newest segment, and repairs every block.
 func (w *workload) repair() {
 	numbers, _ := w.store.segments.list()
 	if len(numbers) == 0 {

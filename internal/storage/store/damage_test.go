@@ -49,7 +49,7 @@ func (c *history) verify(fs vfs.FS) (map[uint64]error, error) {
 	})
 }
 
-func TestDamagedSegmentsAreRefusedAndMended(t *testing.T) {
+func TestDamagedSegmentsAreRefusedAndRepaired(t *testing.T) {
 	t.Parallel()
 	harms := map[string]func(vfs.FS, string) error{
 		"removed": vfs.FS.Remove,

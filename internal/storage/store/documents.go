@@ -12,7 +12,7 @@ import (
 
 // A document is a blob that the node needs long after its window: a registry.
 // Each is a file named by its hash, beside the index and the segments, so that
-// neither pruning, a rebase nor the loss of the index touches it. Only the
+// neither pruning, a fast-forward nor the loss of the index touches it. Only the
 // operator can add one, and none is ever removed.
 const documentsDir = "documents"
 
@@ -30,15 +30,15 @@ func (s *Store) Document(hash chain.Hash) (chain.Blob, bool) {
 	return blob, err == nil && s.KeepDocument(blob) == nil
 }
 
-// documentCopies are the documents that [Store.MendDocuments] found when it last looked.
+// documentCopies are the documents that [Store.RepairDocuments] found when it last looked.
 type documentCopies struct {
 	mu    sync.Mutex
 	blobs map[chain.Hash]chain.Blob
 }
 
-// MendDocuments writes again any document that the tip needs and whose file has been lost or damaged.
+// RepairDocuments writes again any document that the tip needs and whose file has been lost or damaged.
 // A running node never reads those files, so otherwise it would miss one only at its next start, when no node may have the bytes.
-func (s *Store) MendDocuments() error {
+func (s *Store) RepairDocuments() error {
 	s.documents.mu.Lock()
 	defer s.documents.mu.Unlock()
 	copies := map[chain.Hash]chain.Blob{}
@@ -97,7 +97,7 @@ func (s *Store) checkDocuments(tip chain.Anchor) error {
 }
 
 // KeepDocument durably stores a document whose block this store does not have.
-// [Store.Commit] and [Store.Rebase] keep those of their own blocks.
+// [Store.Commit] and [Store.FastForward] keep those of their own blocks.
 func (s *Store) KeepDocument(document chain.Blob) error {
 	return s.write(&s.writing, func() error { return s.keepDocument(document) })
 }

@@ -62,10 +62,10 @@ func TestADocumentThatIsLostWhileTheStoreIsOpenIsWrittenAgain(t *testing.T) {
 	c.blocks = append(c.blocks, c.Block(c.Anchor(), chain.RegistryNamespace, document))
 	c.commitTo(t, s, 100) // Its block has expired.
 	for range 3 {
-		ok(t, s.MendDocuments())
+		ok(t, s.RepairDocuments())
 		ok(t, fs.RemoveAll(fs.PathJoin(testDir, documentsDir)))
 	}
-	ok(t, s.MendDocuments())
+	ok(t, s.RepairDocuments())
 	ok(t, s.Close())
 	if _, found := c.open(t, fs, Options{}).Document(document.Commitment()); !found {
 		t.Error("the registry is gone")

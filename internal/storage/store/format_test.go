@@ -72,9 +72,9 @@ func TestTheLastEntryMayBeTheFirstOfItsFile(t *testing.T) {
 	}
 }
 
-func TestTheWitnessObjectsOnlyWithAWholeNoteOfALaterBatch(t *testing.T) {
+func TestTheMarkerObjectsOnlyWithAWholeNoteOfALaterBatch(t *testing.T) {
 	fs := vfs.NewMem()
-	w := &witness{fs: fs, path: "witness"}
+	w := &marker{fs: fs, path: "witness"}
 	ok(t, w.check(0))
 	ok(t, w.note(5))
 	ok(t, w.close())

@@ -29,7 +29,7 @@ const (
 	refsSuffix = ".refs"
 	// draftSuffix marks one that is unfinished. The catalog has no entry for a height that was skipped, and a file waits for its last height.
 	draftSuffix = ".draft"
-	// headerFilesPerCall bounds the time of one [Store.Prune]. After a rebase there may be years to copy.
+	// headerFilesPerCall bounds the time of one [Store.Prune]. After a fast-forward there may be years to copy.
 	headerFilesPerCall = 8
 )
 
@@ -237,8 +237,8 @@ func (s *Store) checkHeaderFile(last *chain.Brief, suffix string) error {
 // HeaderFiles returns how many files of headers the committed heights fill.
 func (s *Store) HeaderFiles() uint64 { return (s.Bounds().Tip.Height + 1) / entriesPerFile }
 
-// MendHeaders checks one of those files, and writes it again from the index if it is damaged or cannot be read.
-func (s *Store) MendHeaders(number uint64) (mended bool, err error) {
+// RepairHeaders checks one of those files, and writes it again from the index if it is damaged or cannot be read.
+func (s *Store) RepairHeaders(number uint64) (repaired bool, err error) {
 	err = s.write(&s.pruning, func() error {
 		if s.rebuild.Load() != nil || number >= s.HeaderFiles() {
 			return nil
@@ -246,10 +246,10 @@ func (s *Store) MendHeaders(number uint64) (mended bool, err error) {
 		if err := s.checkHeaders((number+1)*entriesPerFile - 1); !Repairable(err) {
 			return err
 		}
-		mended = true
+		repaired = true
 		return s.writeHeaders(number)
 	})
-	return mended && err == nil, err
+	return repaired && err == nil, err
 }
 
 // ownHeaders returns the copies that lead down from a link, highest first, as far as they are intact, in one file and one step's work.

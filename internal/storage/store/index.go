@@ -43,14 +43,14 @@ var comparer = func() *pebble.Comparer {
 type index struct {
 	db          *pebble.DB
 	fuse        *fuse
-	witness     *witness
+	marker      *marker
 	decodeState func([]byte) (*state, error)
 	memtable    int
 	flushed     atomic.Bool // since the last commit
 }
 
 func newIndex(fs vfs.FS, dir string, fuse *fuse, g *chain.Genesis) *index {
-	return &index{fuse: fuse, witness: &witness{fs: fs, path: fs.PathJoin(dir, "witness")}, decodeState: decodeState, memtable: memtableBytes(g.NewestCharter())}
+	return &index{fuse: fuse, marker: &marker{fs: fs, path: fs.PathJoin(dir, "witness")}, decodeState: decodeState, memtable: memtableBytes(g.NewestCharter())}
 }
 
 func openIndex(fs vfs.FS, dir string, fuse *fuse, g *chain.Genesis, readOnly bool) (*index, error) {
@@ -137,7 +137,7 @@ func (x *index) awaitCompactions() {
 }
 
 func (x *index) close() error {
-	return errors.Join(x.witness.close(), x.db.Close())
+	return errors.Join(x.marker.close(), x.db.Close())
 }
 
 // explain turns an error of Pebble's into one of the store's.
@@ -242,7 +242,7 @@ func (x *index) layouts(within Span, visit func(height uint64, l layout) error) 
 // drops a run of batches. So the first batch leaves a state record 0 for good,
 // and every batch replaces the record of the one before. If the first batches
 // are lost, so is record 0; lost ones in the middle leave a record too many;
-// and lost ones at the end are known from the witness.
+// and lost ones at the end are known from the sequence marker.
 func (x *index) loadState() (st *state, err error) {
 	iter, err := x.db.NewIter(&pebble.IterOptions{LowerBound: key(tagState, 0), UpperBound: key(tagState+1, 0)})
 	if err != nil {
@@ -256,9 +256,9 @@ func (x *index) loadState() (st *state, err error) {
 	switch err = errors.Join(err, iter.Close()); {
 	case err != nil:
 	case len(records) == 0:
-		err = x.witness.check(0)
+		err = x.marker.check(0)
 	case len(records) == 2 && records[0] == 0:
-		err = x.witness.check(st.Sequence)
+		err = x.marker.check(st.Sequence)
 	default:
 		err = fmt.Errorf("batches are lost, leaving the state records %v", records)
 	}
@@ -317,7 +317,7 @@ func (x *index) commit(b *batch, next *state) error {
 	if err := x.fuse.err(); err != nil {
 		return err
 	}
-	return x.fuse.writeFailed(x.witness.note(next.Sequence))
+	return x.fuse.writeFailed(x.marker.note(next.Sequence))
 }
 
 type pebbleLogger struct{ fuse *fuse }

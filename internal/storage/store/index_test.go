@@ -197,7 +197,7 @@ func TestAListBeginsAtTheBlobThatItIsAskedFor(t *testing.T) {
 
 func TestNoCallTakesAnEmptyBlockOrHeadersThatAreNotARun(t *testing.T) {
 	c, s := sixBlocks(t, vfs.NewMem())
-	fails(t, s.Rebase(chain.Block{}), errNoBlock)
+	fails(t, s.FastForward(chain.Block{}), errNoBlock)
 	fails(t, s.Repair(chain.Block{}), errNoBlock)
 	fails(t, s.Repair(c.span(7, 7)...), ErrNotFound)
 

@@ -149,7 +149,7 @@ func TestAShorterWindowIsRefusedWhileTheBlobsAreNotMounted(t *testing.T) {
 	refuses(t, fs, c.Genesis, Options{}, ErrShorter)
 }
 
-func TestDamageToTheLabelAndToAFileOfHeadersIsFoundAndMended(t *testing.T) {
+func TestDamageToTheLabelAndToAFileOfHeadersIsFoundAndRepaired(t *testing.T) {
 	t.Parallel()
 	c := newHistory(1)
 	fs, _ := c.filled(t, Options{}, entriesPerFile+200)
@@ -176,8 +176,8 @@ func TestDamageToTheLabelAndToAFileOfHeadersIsFoundAndMended(t *testing.T) {
 	}
 	s = c.open(t, fs, Options{})
 	for _, want := range []bool{true, false} {
-		if mended, err := s.MendHeaders(0); mended != want || err != nil {
-			t.Errorf("mended is %v, with error %v", mended, err)
+		if repaired, err := s.RepairHeaders(0); repaired != want || err != nil {
+			t.Errorf("repaired is %v, with error %v", repaired, err)
 		}
 	}
 	ok(t, s.Close())
@@ -187,7 +187,7 @@ func TestDamageToTheLabelAndToAFileOfHeadersIsFoundAndMended(t *testing.T) {
 }
 
 // Once its part of the catalog has been pruned, that file is the only copy outside the index.
-func TestAFileOfHeadersThatIsLostIsFoundAndMended(t *testing.T) {
+func TestAFileOfHeadersThatIsLostIsFoundAndRepaired(t *testing.T) {
 	t.Parallel()
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, Options{})
@@ -202,7 +202,7 @@ func TestAFileOfHeadersThatIsLostIsFoundAndMended(t *testing.T) {
 		return heights
 	}
 	lose := func() { ok(t, fs.Remove(numberedPath(fs, s.headersPath(), 0, headersSuffix))) }
-	ok(t, errors.Join(s.Backfill(c.expired(1, 1100)), s.Rebase(c.span(1101, 1101)[0])))
+	ok(t, errors.Join(s.Backfill(c.expired(1, 1100)), s.FastForward(c.span(1101, 1101)[0])))
 	if got := damaged(); got != nil {
 		t.Fatalf("a file that was not yet written is taken for damage at %v", got)
 	}
@@ -212,8 +212,8 @@ func TestAFileOfHeadersThatIsLostIsFoundAndMended(t *testing.T) {
 		t.Fatalf("Verify finds damage at %v", got)
 	}
 	lose()
-	if mended, err := s.MendHeaders(0); !mended || err != nil || damaged() != nil {
-		t.Errorf("mended is %v, with error %v", mended, err)
+	if repaired, err := s.RepairHeaders(0); !repaired || err != nil || damaged() != nil {
+		t.Errorf("repaired is %v, with error %v", repaired, err)
 	}
 }
 

@@ -134,7 +134,7 @@ func TestASecondRebuildKeepsAnOlderBlockWhoseRecordASkippedOneHasTaken(t *testin
 		}
 		s := c.open(t, fs, smallKeeper)
 		c.commitTo(t, s, 2)
-		ok(t, errors.Join(s.Backfill(chaintest.Outlines(c.headers(1, 49))), s.Rebase(c.blocks[50]))) // A rebuild can guess only by whole headers.
+		ok(t, errors.Join(s.Backfill(chaintest.Outlines(c.headers(1, 49))), s.FastForward(c.blocks[50]))) // A rebuild can guess only by whole headers.
 		c.commitTo(t, s, 52)
 		c.jump(t, s, 100)
 		spoilEntries(t, c, fs, 50)

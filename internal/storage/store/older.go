@@ -8,7 +8,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// A node that keeps more than the chain does loses nothing in a rebase. What it held and what it skipped
+// A node that keeps more than the chain does loses nothing in a fast-forward. What it held and what it skipped
 // both become its older blocks, [Bounds.Older], and it may fill in the skipped ones at any time and in any order.
 //
 // A skipped block has a header and no other record. Once it is filled in, its blobs lie on a shelf: a segment for a fixed

@@ -20,7 +20,7 @@ var smallKeeper = Options{Keep: 10 * time.Minute, SegmentBytes: smallSegments.Se
 
 func (c *history) jump(t *testing.T, s *Store, edge uint64) {
 	t.Helper()
-	ok(t, errors.Join(s.Backfill(c.expired(1, edge-1)), s.Rebase(c.span(edge, edge)[0]), s.Prune()))
+	ok(t, errors.Join(s.Backfill(c.expired(1, edge-1)), s.FastForward(c.span(edge, edge)[0]), s.Prune()))
 }
 
 // jumped returns a keeper that has committed the blocks 1-40, 300-320 and 500-520.
@@ -56,7 +56,7 @@ func (c *history) lacks(t *testing.T, s *Store, want ...Span) {
 	}
 }
 
-func TestAKeeperLosesNothingInARebaseAndFillsInWhatItSkipped(t *testing.T) {
+func TestAKeeperLosesNothingInAFastForwardAndFillsInWhatItSkipped(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -286,7 +286,7 @@ func TestAPowerCutCostsAKeeperWithGapsNoBlockThatItHeld(t *testing.T) {
 		}
 		for height := s.Bounds().Oldest(); height <= s.Bounds().Tip.Height; height++ {
 			if _, err := s.Blobs(height); err != nil && !errors.Is(err, ErrSkipped) && !slices.Contains(surveyed(t, s), height) {
-				t.Fatalf("after write %d, block %d gives %v, and nothing would mend it", i, height, err)
+				t.Fatalf("after write %d, block %d gives %v, and nothing would repair it", i, height, err)
 			}
 		}
 		ok(t, s.Close())

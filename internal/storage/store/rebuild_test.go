@@ -212,11 +212,11 @@ func TestBlobsThatARebuildCannotFindAreRepairedAndSurviveTheNext(t *testing.T) {
 		ok(t, errors.Join(s.stageRow(randomBlob(10)), s.keepRow()))
 	}
 	if c.agrees(t, s); fetched > 0 {
-		t.Errorf("%d headers were fetched, although every entry had been mended", fetched)
+		t.Errorf("%d headers were fetched, although every entry had been repaired", fetched)
 	}
 }
 
-func TestTheCatalogIsMendedFromTheIndex(t *testing.T) {
+func TestTheCatalogIsRepairedFromTheIndex(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, fs, smallArchive)
 	c.commitTo(t, s, 10)
@@ -227,7 +227,7 @@ func TestTheCatalogIsMendedFromTheIndex(t *testing.T) {
 
 	s = c.open(t, fs, smallArchive)
 	fails(t, s.Check(5), ErrDamaged)
-	ok(t, errors.Join(s.MendCatalog(5), s.Check(5), s.SyncCatalog()))
+	ok(t, errors.Join(s.RepairCatalog(5), s.Check(5), s.SyncCatalog()))
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	ok(t, DiscardIndex(fs, testDir))
 	s, fetched := c.rebuilt(t, fs, smallArchive)
@@ -417,7 +417,7 @@ func TestARebuildDoesNotTakeBackWhatAStartHasPruned(t *testing.T) {
 }
 
 // A rebuild chooses a new place for a blob that it cannot find. That block may be the top entry of a later rebuild.
-func TestASecondRebuildKeepsWhatTheFirstHasMended(t *testing.T) {
+func TestASecondRebuildKeepsWhatTheFirstHasRepaired(t *testing.T) {
 	const top, tip = 4, 5
 	c, fs, options := newHistory(1), vfs.NewCrashableMem(), Options{Archive: true, SegmentBytes: 1000}
 	for range tip + 1 {
@@ -426,7 +426,7 @@ func TestASecondRebuildKeepsWhatTheFirstHasMended(t *testing.T) {
 	s := c.open(t, fs, options)
 	c.commitTo(t, s, tip)
 
-	// The index, one block's entry and that block's segment are lost. The store mends all three.
+	// The index, one block's entry and that block's segment are lost. The store repairs all three.
 	places := placesOf(t, s, top)
 	ok(t, errors.Join(s.Close(), fs.Remove(s.segments.path(places[0].Segment)), DiscardIndex(fs, testDir)))
 	spoilEntries(t, c, fs, top)
@@ -452,7 +452,7 @@ func TestASecondRebuildKeepsWhatTheFirstHasMended(t *testing.T) {
 }
 
 // The blobs that are repaired after a rebuild lie apart from all others, and the index may be lost again before the next commit.
-func TestMendedBlobsDoNotKeepASecondRebuildFromStarting(t *testing.T) {
+func TestRepairedBlobsDoNotKeepASecondRebuildFromStarting(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -526,7 +526,7 @@ func TestARebuildNeedsNoPeerForTheHeadersOfPrunedOrSkippedBlocks(t *testing.T) {
 		c.add(0)
 	}
 	s := c.open(t, disk, Options{})
-	ok(t, errors.Join(s.Backfill(c.expired(1, edge-1)), s.Rebase(c.blocks[edge]), s.Commit(c.span(edge+1, tip)...), s.Prune(), s.Close()))
+	ok(t, errors.Join(s.Backfill(c.expired(1, edge-1)), s.FastForward(c.blocks[edge]), s.Commit(c.span(edge+1, tip)...), s.Prune(), s.Close()))
 	if left := files(t, disk, testDir, catalogSuffix); len(left) != 1 {
 		t.Fatalf("the catalog has %v", left)
 	}

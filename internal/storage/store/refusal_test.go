@@ -130,7 +130,7 @@ func TestAnEntryIsWrittenAgainOnlyIfItIsDamagedOrItsSectorIs(t *testing.T) {
 			return nil
 		})))
 		armed.Store(true)
-		if err := s.MendCatalog(3); written.Load() != writes || (err != nil) != (cause == syscall.EMFILE) {
+		if err := s.RepairCatalog(3); written.Load() != writes || (err != nil) != (cause == syscall.EMFILE) {
 			t.Errorf("after a read that gave %v, it wrote %d times: %v", cause, written.Load(), err)
 		}
 	}
@@ -162,7 +162,7 @@ func TestASyncOfTheCatalogCoversItsNewNameAndIsNotRepeated(t *testing.T) {
 func TestAFailedStoreSyncsNothingWhenItCloses(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	c, s := sixBlocks(t, disk)
-	ok(t, errors.Join(disk.Remove(s.catalog.path(0)), durable.SyncDir(disk, s.catalog.dir), s.MendCatalog(6)))
+	ok(t, errors.Join(disk.Remove(s.catalog.path(0)), durable.SyncDir(disk, s.catalog.dir), s.RepairCatalog(6)))
 	fails(t, s.fuse.blow(errors.New("a failure")), nil)
 	fails(t, s.Close(), nil)
 	if e, _ := newStore(disk.CrashClone(vfs.CrashCloneCfg{}), testDir, c.Genesis, Options{}).catalog.last(0); e != nil {

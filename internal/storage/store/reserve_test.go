@@ -22,7 +22,7 @@ var archive = Options{Archive: true}
 func (c *history) jumpTo(t *testing.T, s *Store, height uint64) {
 	t.Helper()
 	ok(t, s.Backfill(c.expired(1, height-1)))
-	ok(t, s.Rebase(c.span(height, height)[0]))
+	ok(t, s.FastForward(c.span(height, height)[0]))
 }
 
 func wantSettled(t *testing.T, s *Store, want ...Span) {

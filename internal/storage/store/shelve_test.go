@@ -68,7 +68,7 @@ func TestAnOlderBlockIsHeldWithoutItsCertificate(t *testing.T) {
 	c, fs, options := newHistory(1), vfs.NewCrashableMem(), Options{Archive: true}
 	s := c.open(t, fs, options)
 	c.shelve(t, s, 99, nil)
-	ok(t, s.Rebase(c.span(100, 100)[0]))
+	ok(t, s.FastForward(c.span(100, 100)[0]))
 	if taken, err := s.Shelve(c.headers(50, 50)[0], []chain.Blob{c.blob(9)}); taken || err != nil {
 		t.Fatalf("a false blob: %v, %v", taken, err)
 	}

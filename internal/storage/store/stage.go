@@ -16,7 +16,7 @@ import (
 const garbageBlocks = 4
 
 // MostVouched is how many bytes of rows a caller of [Store.UnstageRows] may keep beside those of a few blocks.
-// With six blobs a block it outlasts the rounds of 39 liars and two honest proposers.
+// With six blobs a block it outlasts the rounds of 39 Byzantine nodes and two honest proposers.
 func MostVouched(ch *chain.Charter) int { return max(32<<20, 3*ch.MaxTurnSize()) }
 
 // mostStaged is how many bytes failed rounds can leave at one height. Unwanted and kept blobs pile up in the segment

@@ -197,8 +197,8 @@ func TestBackfillIsInvisibleAndHarmless(t *testing.T) {
 	ok(t, s.Backfill(c.expired(3, 20)))
 	ok(t, s.Backfill(fork.expired(10, 14)))
 	c.agrees(t, s)
-	fails(t, s.Rebase(c.span(21, 21)[0]), nil)
-	fails(t, s.Rebase(fork.span(15, 15)[0]), nil)
+	fails(t, s.FastForward(c.span(21, 21)[0]), nil)
+	fails(t, s.FastForward(fork.span(15, 15)[0]), nil)
 
 	c.commitTo(t, s, 25)
 	c.agrees(t, s)
@@ -211,7 +211,7 @@ func TestBackfillIsInvisibleAndHarmless(t *testing.T) {
 	}
 }
 
-func TestBackfillResumesAndRebases(t *testing.T) {
+func TestBackfillResumesAndFastForwards(t *testing.T) {
 	t.Parallel()
 	c, fs := newHistory(1), vfs.NewCrashableMem()
 	c.grow(200)
@@ -247,7 +247,7 @@ func TestBackfillResumesAndRebases(t *testing.T) {
 		ok(t, s.Backfill(c.expired(high-2, high)))
 	}
 	missing(130, "9")
-	fails(t, s.Rebase(c.blocks[130]), nil)
+	fails(t, s.FastForward(c.blocks[130]), nil)
 	c.commitTo(t, s, 12)
 	missing(130, "nothing")
 
@@ -256,20 +256,20 @@ func TestBackfillResumesAndRebases(t *testing.T) {
 			missing(edge, "179")
 			ok(t, s.Backfill(c.expired(130, 179)))
 		}
-		ok(t, s.Rebase(c.blocks[edge]))
+		ok(t, s.FastForward(c.blocks[edge]))
 		if got := s.Bounds(); got != (Bounds{Tip: c.anchor(edge), Earliest: edge, Kept: edge}) {
-			t.Fatalf("bounds are %+v after a rebase to %d", got, edge)
+			t.Fatalf("bounds are %+v after a fast-forward to %d", got, edge)
 		}
 		ok(t, s.Prune())
 		c.agrees(t, s)
 	}
-	fails(t, s.Rebase(c.blocks[180]), nil)
+	fails(t, s.FastForward(c.blocks[180]), nil)
 	c.commitTo(t, s, 200)
 	c.agrees(t, s)
 
 	// An archive may begin late, and gives up nothing in a later jump.
 	archive := c.open(t, vfs.NewMem(), Options{Archive: true})
-	ok(t, errors.Join(archive.Backfill(c.expired(1, 9)), archive.Rebase(c.blocks[10])))
+	ok(t, errors.Join(archive.Backfill(c.expired(1, 9)), archive.FastForward(c.blocks[10])))
 	c.jump(t, archive, 200)
 	c.lacks(t, archive, Span{1, 9}, Span{11, 199})
 }

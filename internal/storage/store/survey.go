@@ -29,7 +29,7 @@ func (s *Store) Survey(from uint64) (damaged []Span, next uint64, err error) {
 		return nil, next, err
 	}
 	for _, height := range v.withoutEntry {
-		if err := s.MendCatalog(height); err != nil {
+		if err := s.RepairCatalog(height); err != nil {
 			return nil, next, err
 		}
 	}

@@ -82,7 +82,7 @@ func TestNoLaterEntryHidesThatACatalogFileWasLost(t *testing.T) {
 	ok(t, errors.Join(s.Commit(c.span(1, tip-1)...), s.SyncCatalog(), s.Commit(c.span(tip, tip)...), s.Close()))
 	ok(t, errors.Join(fs.Remove(s.catalog.path(0)), fs.Remove(s.catalog.path(1))))
 	s = c.open(t, fs, smallArchive) // It writes the tip's entry,
-	ok(t, s.MendCatalog(500))       // and the scrub may come before the survey.
+	ok(t, s.RepairCatalog(500))     // and the scrub may come before the survey.
 	surveyed(t, s)
 	for height := uint64(1); height <= tip; height++ {
 		ok(t, s.checkEntry(height))

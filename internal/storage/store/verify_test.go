@@ -36,7 +36,7 @@ func (c *history) checkEach(fs vfs.FS) (damaged []uint64, err error) {
 func expiredStore(t *testing.T, tip uint64) (*history, *vfs.MemFS) {
 	c, fs := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, fs, Options{})
-	ok(t, errors.Join(s.Backfill(c.expired(1, tip-1)), s.Rebase(c.add(0)), s.index.db.Flush(), s.Close()))
+	ok(t, errors.Join(s.Backfill(c.expired(1, tip-1)), s.FastForward(c.add(0)), s.index.db.Flush(), s.Close()))
 	options := s.index.options(fs, false)
 	options.DisableAutomaticCompactions = true // Only a table of level 0 has a filter.
 	db, err := pebble.Open(testDir+"/index", options)

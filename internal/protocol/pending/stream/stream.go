@@ -216,7 +216,7 @@ func (b *Buffer) Add(v Verified) {
 		for len(s.Parts) <= at.Index {
 			s.Parts = append(s.Parts, nil)
 		}
-		// A liar's parts could otherwise have every node keep, and write, as many blocks' worth as there are parts.
+		// A Byzantine node's parts could otherwise have every node keep, and write, as many blocks' worth as there are parts.
 		if named := append(s.named, m.Row); s.Parts[at.Index] == nil && v.charter.AllowsRows(named...) {
 			s.named = named
 		}

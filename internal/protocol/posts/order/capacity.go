@@ -12,7 +12,7 @@ const (
 	slowCapacity, fastCapacity = 48 * chain.MaxBlobSize, 1024 * chain.MaxBlobSize
 	// leastCapacity keeps a block worth its votes, which cost the same whatever it holds.
 	leastCapacity = 6 * chain.MaxBlobSize
-	// lateBlocks is how many blocks in a row must be late for the capacity to fall, since a liar can delay its own.
+	// lateBlocks is how many blocks in a row must be late for the capacity to fall, since a Byzantine node can delay its own.
 	lateBlocks = 3
 )
 
@@ -30,7 +30,7 @@ func firstCapacity(charter *chain.Charter) int {
 //
 // It is a congestion window, and comes from the committed headers alone. While blocks keep the pace it is up to twice their
 // size, and it never falls for want of posts. Once they are late, it falls toward what would have been on time,
-// but by no more than half in three blocks: liars can make a few late that hold nothing.
+// but by no more than half in three blocks: Byzantine nodes can make a few late that hold nothing.
 func (s *Shares) Capacity() int { return slices.Max(s.carried[:]) }
 
 // CapacityIn returns how many bytes a round's proposer should put into its block. Each lost round halves that, so that a height which began too boldly ends.

@@ -9,7 +9,7 @@ import (
 )
 
 // A bucket is charged when a blob is committed, but the promise counts from when it was posted. While a namespace's
-// posts wait, behind an outage, liars' blocks or other rollups' bursts, its bucket overflows. So each registered share
+// posts wait, behind an outage, Byzantine nodes' blocks or other rollups' bursts, its bucket overflows. So each registered share
 // also has a ledger, which forgets a token only once the chain has shown that nobody was waiting to use it.
 //
 // No node can tell a backlog from a flood of the same size, so a flood has a ledger too. The ledgers take turns in
@@ -50,7 +50,7 @@ type arrears struct {
 	// drainsFrom on each block with a slot to spare makes up an interval, so that slow heights never add up to a long outage.
 	outages    time.Duration
 	drainsFrom chain.Time
-	// doubted is how many such blocks make up nothing yet: one for each that had none. Liars leave slots empty amid any backlog.
+	// doubted is how many such blocks make up nothing yet: one for each that had none. Byzantine nodes leave slots empty amid any backlog.
 	doubted int
 	resumed resumption
 
@@ -146,8 +146,8 @@ func (a *arrears) lost() time.Duration {
 	return a.outages
 }
 
-// sinceOutages returns for how long a backlog may have gone on growing after each of those outages, in all: until its client returned, and through liars' blocks.
-// That is no more than the outages took, since a client stays away for no longer than it was turned away, and honest blocks make up for liars'.
+// sinceOutages returns for how long a backlog may have gone on growing after each of those outages, in all: until its client returned, and through Byzantine nodes' blocks.
+// That is no more than the outages took, since a client stays away for no longer than it was turned away, and honest blocks make up for Byzantine nodes'.
 func (a *arrears) sinceOutages(charter *chain.Charter) time.Duration {
 	return min(a.resumed.since+min(a.date.Sub(a.resumed.at), timing.RememberAgesFor+mostDoubted*charter.BlockInterval.Duration), a.lost())
 }

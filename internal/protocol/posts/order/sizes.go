@@ -17,11 +17,11 @@ const (
 	largestBatch = 8 * chain.MaxBlobSize
 	// largestCarried is the most bytes of a post that travel in its offer. Asking for them would cost more than sending them.
 	largestCarried = 32 << 10
-	// wideStriped is how many blobs an origin on a wide chain stripes for one turn. With more its links are not idle, and gain nothing by stripes.
+	// wideStriped is how many blobs an ingress validator on a wide chain stripes for one turn. With more its links are not idle, and gain nothing by stripes.
 	wideStriped = 16
 )
 
-// LeastGiven is how many bytes an origin can give to every turn, however slow its link is. It is two posts of pieces.
+// LeastGiven is how many bytes an ingress validator can give to every turn, however slow its link is. It is two posts of pieces.
 const LeastGiven = 8 * chain.MaxBlobSize
 
 // Weigh returns the weight of a post. One that a block may hold always fits in an empty one.
@@ -55,7 +55,7 @@ func IsLight(charter *chain.Charter, p *Post) bool {
 	return !p.Spare && SealsAtOnce(charter) && IsCarried(charter, p.Refs)
 }
 
-// MostStriped returns how many blobs an origin sends one turn in stripes.
+// MostStriped returns how many blobs an ingress validator sends one turn in stripes.
 func MostStriped(charter *chain.Charter) int {
 	if IsWide(charter) {
 		return wideStriped

@@ -45,7 +45,7 @@ func (c *contents) insert(post *Post) {
 	c.tally(post, 1)
 }
 
-// delete takes a post out of all but the list, which [contents.sweep] must mend before the event ends.
+// delete takes a post out of all but the list, which [contents.sweep] must repair before the event ends.
 func (c *contents) delete(post *Post) {
 	delete(c.byID, post.id)
 	post.isGone = true

@@ -16,12 +16,12 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-var standbys = []chain.PublicKey{{0}, {1}, {2}}
+var gateways = []chain.PublicKey{{0}, {1}, {2}}
 
-// expectHandovers checks who is handed posts now, when two standbys are near. A backup is in brackets.
+// expectHandovers checks who is handed posts now, when two gateways are near. A backup is in brackets.
 func (n *node) expectHandovers(want string) (again time.Time) {
 	n.t.Helper()
-	handovers, again := n.HandOver(n, standbys, 2, 0)
+	handovers, again := n.HandOver(n, gateways, 2, 0)
 	var got []string
 	for _, h := range handovers {
 		format := "%d"
@@ -36,7 +36,7 @@ func (n *node) expectHandovers(want string) (again time.Time) {
 	return again
 }
 
-// handed returns a node whose one post all standbys have.
+// handed returns a node whose one post all gateways have.
 func handed(t *testing.T) (*node, pool.Client) {
 	n := newNode(t)
 	client := n.post("a", blobs...)
@@ -46,17 +46,17 @@ func handed(t *testing.T) (*node, pool.Client) {
 	return n, client
 }
 
-// No answer of a standby is awaited, so none can keep the post from the others.
-func TestEveryStandbyIsSentAPostOnceWhateverTheyAnswer(t *testing.T) {
+// No answer of a gateway is awaited, so none can keep the post from the others.
+func TestEveryGatewayIsSentAPostOnceWhateverTheyAnswer(t *testing.T) {
 	for _, refuses := range []bool{false, true} {
 		n := newNode(t)
 		n.post("a", blobs...)
 		if again := n.expectHandovers("0"); again.Sub(n.Now()) != timing.BackupAfter {
 			t.Fatalf("the backups are due in %v", again.Sub(n.Now()))
 		}
-		for _, key := range standbys {
+		for _, key := range gateways {
 			if refuses {
-				n.refused(order.ID(n.Key.Public(), refs), key, standbys)
+				n.refused(order.ID(n.Key.Public(), refs), key, gateways)
 			}
 		}
 		n.Wait(timing.BackupAfter - ms)
@@ -71,7 +71,7 @@ func TestEveryStandbyIsSentAPostOnceWhateverTheyAnswer(t *testing.T) {
 	}
 }
 
-func TestABurstIsDealtOutAmongTheNearStandbys(t *testing.T) {
+func TestABurstIsDealtOutAmongTheNearGateways(t *testing.T) {
 	n := newNode(t)
 	n.post("a", n.NewBlobs(2)...)
 	first := n.expectHandovers("0")
@@ -84,12 +84,12 @@ func TestABurstIsDealtOutAmongTheNearStandbys(t *testing.T) {
 	}
 }
 
-func TestAPostWaitsForAStandbyAndTakesAFarOneIfNeedBe(t *testing.T) {
+func TestAPostWaitsForAGatewayAndTakesAFarOneIfNeedBe(t *testing.T) {
 	n := newNode(t)
 	n.post("a", blobs...)
 	n.HandOver(n, nil, 0, 0)
 	n.Wait(time.Second)
-	if h, _ := n.HandOver(n, standbys[2:], 0, 0); len(h) != 1 || h[0].Message.Backup || h[0].Message.Waited != time.Second {
+	if h, _ := n.HandOver(n, gateways[2:], 0, 0); len(h) != 1 || h[0].Message.Backup || h[0].Message.Waited != time.Second {
 		t.Fatalf("it handed over %+v", h)
 	}
 }
@@ -100,11 +100,11 @@ func TestOnlyTheForemostPostsAreHandedOver(t *testing.T) {
 	for _, blob := range all {
 		n.post("a", blob)
 	}
-	if handovers, _ := n.HandOver(n, standbys[:1], 1, 0); len(handovers) != 4*net.MaxBlobs {
+	if handovers, _ := n.HandOver(n, gateways[:1], 1, 0); len(handovers) != 4*net.MaxBlobs {
 		t.Fatalf("it handed over %d posts", len(handovers))
 	}
 	n.block(pool.Refs("a", all[:2])...)
-	if handovers, _ := n.HandOver(n, standbys[:1], 1, 0); len(handovers) != 2 {
+	if handovers, _ := n.HandOver(n, gateways[:1], 1, 0); len(handovers) != 2 {
 		t.Fatalf("a commit of two posts made room for %d", len(handovers))
 	}
 }
@@ -121,7 +121,7 @@ func TestAPostThatNoBlockCouldUseHoldsNoPlace(t *testing.T) {
 
 func TestAPostIsHandedOverAgainOnlyToThoseWhoMayHaveLostIt(t *testing.T) {
 	n, _ := handed(t)
-	n.Disconnected(standbys[1])
+	n.Disconnected(gateways[1])
 	n.expectHandovers("(1)")
 	n.post("a", blobs...)
 	n.expectHandovers("")
@@ -131,7 +131,7 @@ func TestAPostIsHandedOverAgainOnlyToThoseWhoMayHaveLostIt(t *testing.T) {
 	n.expectHandovers("0")
 }
 
-func TestStandbysGetARetrysSignatureOnceTheirsIsEnding(t *testing.T) {
+func TestGatewaysGetARetrysSignatureOnceTheirsIsEnding(t *testing.T) {
 	n, _ := handed(t)
 	n.blockAfter(net.PostLifetime() / 2)
 	n.post("a", blobs...)
@@ -144,32 +144,32 @@ func TestStandbysGetARetrysSignatureOnceTheirsIsEnding(t *testing.T) {
 func TestARowOfBarelyNewerSignaturesGetsNoBytesSentAgain(t *testing.T) {
 	n := newNode(t)
 	n.postSigned(writer, 0, "rollup", blobs...)
-	n.HandOver(n, standbys[:1], 1, 0)
+	n.HandOver(n, gateways[:1], 1, 0)
 	n.blockAfter(net.PostLifetime() - 4*time.Second)
 	for i := range 10 {
 		n.postSigned(writer, time.Duration(i)*ms, "rollup", blobs...)
-		if sent, _ := n.HandOver(n, standbys[:1], 1, 0); len(sent) > 0 {
+		if sent, _ := n.HandOver(n, gateways[:1], 1, 0); len(sent) > 0 {
 			t.Fatalf("signature %d was handed over", i)
 		}
 	}
 }
 
-func TestAPostIsGivenUpOnlyWhenAllStandbysRefuseIt(t *testing.T) {
+func TestAPostIsGivenUpOnlyWhenAllGatewaysRefuseIt(t *testing.T) {
 	n, client := handed(t)
 	id := order.ID(n.Key.Public(), refs)
-	if n.refused(id, standbys[0], standbys) || n.refused(id, standbys[1], standbys) ||
-		n.refused(id, chain.PublicKey{9}, standbys) || n.refused(order.ID(n.Key.Public(), refs[:1]), standbys[2], standbys) {
+	if n.refused(id, gateways[0], gateways) || n.refused(id, gateways[1], gateways) ||
+		n.refused(id, chain.PublicKey{9}, gateways) || n.refused(order.ID(n.Key.Public(), refs[:1]), gateways[2], gateways) {
 		t.Fatal("two refusals were enough, with a stranger's or one of another post")
 	}
 	n.expect(client)
-	if !n.refused(id, standbys[2], standbys) {
+	if !n.refused(id, gateways[2], gateways) {
 		t.Fatal("three were not")
 	}
 	n.expectError(client, pool.ErrTurnedAway)
 	n.expectBlobs(0)
 }
 
-func TestBlocksThatPassAPostOverHaveItsStandbysDoubted(t *testing.T) {
+func TestBlocksThatPassAPostOverHaveItsGatewaysDistrusted(t *testing.T) {
 	for name, c := range map[string]struct{ others, blocks int }{
 		"empty blocks":             {0, 2},
 		"blocks with just enough":  {net.MaxBlobs - 2, 2},
@@ -185,7 +185,7 @@ func TestBlocksThatPassAPostOverHaveItsStandbysDoubted(t *testing.T) {
 	}
 }
 
-func TestNoStandbyIsDoubtedForAPostThatWaitsItsTurn(t *testing.T) {
+func TestNoGatewayIsDistrustedForAPostThatWaitsItsTurn(t *testing.T) {
 	n := newNode(t)
 	var own []chain.BlobRef
 	for _, blob := range n.NewBlobs(5 * net.MaxBlobs) {
@@ -193,14 +193,14 @@ func TestNoStandbyIsDoubtedForAPostThatWaitsItsTurn(t *testing.T) {
 		own = append(own, blob.Ref("a"))
 	}
 	for _, ref := range own {
-		n.HandOver(n, standbys, 1, 0)
+		n.HandOver(n, gateways, 1, 0)
 		if n.block(slices.Concat([]chain.BlobRef{ref}, pool.Refs("b", n.NewBlobs(net.MaxBlobs-1)))...); n.Buried() {
 			t.Fatal("full blocks that served older posts raised a doubt")
 		}
 	}
 	n.postSigned(writer, n.Tip().Elapsed+10*time.Second, "rollup", blobs...)
 	for range 5 {
-		n.HandOver(n, standbys, 1, 0)
+		n.HandOver(n, gateways, 1, 0)
 		if n.block(); n.Buried() {
 			t.Fatal("a post that has not left raised a doubt")
 		}
@@ -256,7 +256,7 @@ func TestABlocksWorthOfPostsIsWhatTheNetworkCarriesInAnInterval(t *testing.T) {
 func TestABlockThatIsAsLargeAsTheNetworkCarriesHadNoRoomForAPost(t *testing.T) {
 	n, full := newLargeNode(t)
 	n.post("a", blobs[0])
-	n.HandOver(n, standbys, 1, 0)
+	n.HandOver(n, gateways, 1, 0)
 	n.block()
 	n.Wait(time.Second)
 	for i := range 4 {
@@ -266,53 +266,53 @@ func TestABlockThatIsAsLargeAsTheNetworkCarriesHadNoRoomForAPost(t *testing.T) {
 	}
 }
 
-// refused reports whether all the standbys have refused a post, now that one more has.
-func (n *node) refused(id chain.Hash, from chain.PublicKey, standbys []chain.PublicKey) bool {
-	byAll, _ := n.Refused(n, id, from, standbys)
+// refused reports whether all the gateways have refused a post, now that one more has.
+func (n *node) refused(id chain.Hash, from chain.PublicKey, gateways []chain.PublicKey) bool {
+	byAll, _ := n.Refused(n, id, from, gateways)
 	return byAll
 }
 
-// Other followers have filled the standby with the same backlog.
-func TestAPostWithinItsShareOutlastsAStandbyThatIsFullOfItsNamespace(t *testing.T) {
-	n, standby, standbys := newRichNode(t), newRichNode(t), []chain.PublicKey{net.Keys[1].Public()}
+// Other followers have filled the gateway with the same backlog.
+func TestAPostWithinItsShareOutlastsAGatewayThatIsFullOfItsNamespace(t *testing.T) {
+	n, gateway, gateways := newRichNode(t), newRichNode(t), []chain.PublicKey{net.Keys[1].Public()}
 	var others []chain.BlobRef
-	for _, blob := range standby.NewBlobs(200) {
+	for _, blob := range gateway.NewBlobs(200) {
 		others = append(others, blob.Ref("rollup"))
-		standby.adopt(n.Signed(writer, n.Tip().Elapsed, others[len(others)-1:]), wire.Post{Blobs: []chain.Blob{blob}})
+		gateway.adopt(n.Signed(writer, n.Tip().Elapsed, others[len(others)-1:]), wire.Post{Blobs: []chain.Blob{blob}})
 	}
 	client := n.postSigned(writer, n.Tip().Elapsed, "rollup", blobs[0])
 	handOver := func() *wire.Refusal {
-		handed, _ := n.HandOver(n, standbys, 1, 0)
+		handed, _ := n.HandOver(n, gateways, 1, 0)
 		if len(handed) != 1 {
 			t.Fatalf("%d posts are handed over", len(handed))
 		}
 		signed, _ := net.VerifyPost(handed[0].Message.Signed)
-		return standby.adopt(signed, *handed[0].Message)
+		return gateway.adopt(signed, *handed[0].Message)
 	}
-	if refusal := handOver(); refusal == nil || !n.refused(refusal.ID, standbys[0], standbys) {
-		t.Fatal("the standby had room")
+	if refusal := handOver(); refusal == nil || !n.refused(refusal.ID, gateways[0], gateways) {
+		t.Fatal("the gateway had room")
 	}
 	n.block(others[:net.MaxBlobs]...)
-	standby.block(others[:net.MaxBlobs]...)
+	gateway.block(others[:net.MaxBlobs]...)
 	if n.expect(client); handOver() != nil {
 		t.Error("the block has made no room")
 	}
 }
 
-func TestAStandbyThatIsCatchingUpRefusesAPost(t *testing.T) {
+func TestAGatewayThatIsCatchingUpRefusesAPost(t *testing.T) {
 	n := newNode(t)
 	n.CatchingUp = true
-	refusal := n.Adopt(n, standbys[0], n.Signed(n.Key, 0, refs), &wire.Post{Blobs: blobs})
+	refusal := n.Adopt(n, gateways[0], n.Signed(n.Key, 0, refs), &wire.Post{Blobs: blobs})
 	if refusal == nil || refusal.ID != order.ID(n.Key.Public(), refs) {
 		t.Errorf("it has not taken the post, and answers %v", refusal)
 	}
 }
 
-func TestAStandbyThatIsHoursBehindRefusesAPostToo(t *testing.T) {
+func TestAGatewayThatIsHoursBehindRefusesAPostToo(t *testing.T) {
 	n := newNode(t)
 	n.CatchingUp = true
 	n.Time = n.Time.Add(3 * time.Hour)
-	refusal := n.Adopt(n, standbys[0], n.Signed(n.Key, 3*time.Hour, refs), &wire.Post{Blobs: blobs})
+	refusal := n.Adopt(n, gateways[0], n.Signed(n.Key, 3*time.Hour, refs), &wire.Post{Blobs: blobs})
 	if refusal == nil || refusal.ID != order.ID(n.Key.Public(), refs) {
 		t.Errorf("it has not taken the post, and answers %v", refusal)
 	}

@@ -91,7 +91,7 @@ func Backdate(p *Pool, w World, client Client, since time.Time) {
 }
 
 // stateAge replaces a signature that this node has just made, if the post has turned out to be noticeably older than that says.
-// A proposer believes no more of any other origin.
+// A proposer believes no more of any other ingress validator.
 func stateAge(w World, post *Post) {
 	waited := w.Now().Sub(post.since)
 	isOwn := slices.ContainsFunc(post.waiters, func(w waiter) bool { return w.end == renewable })

@@ -130,7 +130,7 @@ func (n *node) lapse() {
 // isRemembered posts a blob to an empty pool, and reports whether it has an age already.
 func (n *node) isRemembered(blob chain.Blob) bool {
 	n.post("a", blob)
-	defer n.Rebase()
+	defer n.FastForward()
 	return n.only().Waited > 0
 }
 
@@ -151,7 +151,7 @@ func TestNoAgeIsRememberedOfAFollowersPostOrOfOneThatCameAfterTheStall(t *testin
 	n.adopt(n.Signed(n.Key, 0, refs[:1]), wire.Post{Blobs: blobs[:1]})
 	n.block()
 	n.post("a", blobs[1])
-	n.Rebase()
+	n.FastForward()
 	if n.block(); n.isRemembered(blobs[0]) || n.isRemembered(blobs[1]) {
 		t.Fail()
 	}
@@ -165,7 +165,7 @@ func TestOnlySoManyAgesAreRememberedAndEachRequestInAStallRenewsOne(t *testing.T
 	for _, blob := range posted {
 		n.post("a", blob)
 	}
-	n.Rebase()
+	n.FastForward()
 	if n.block(); !n.isRemembered(posted[room-1]) || n.isRemembered(posted[room]) {
 		t.Errorf("it does not remember just the first %d", room)
 	}
@@ -180,7 +180,7 @@ func TestAPostThatWasSentAwayKeepsItsAgeHoweverItLeavesThePool(t *testing.T) {
 	n := newNode(t)
 	n.post("a", blobs[0])
 	n.Dismiss(n)
-	n.Rebase()
+	n.FastForward()
 	if n.block(); !n.isRemembered(blobs[0]) {
 		t.Fail()
 	}

@@ -17,7 +17,7 @@ func (n *node) sendAway(ns chain.Namespace, count int) []chain.Blob {
 		n.Dismiss(n)
 		n.Wait(300 * ms)
 	}
-	n.Rebase()
+	n.FastForward()
 	n.block()
 	return posted
 }
@@ -91,11 +91,11 @@ func TestAnAgeThatAClientClaimsWinsNoRoom(t *testing.T) {
 	for _, blob := range honest {
 		n.post("a", blob)
 	}
-	n.Rebase()
+	n.FastForward()
 	n.Wait(time.Second)
 	pool.Backdate(n.Pool, n, n.post("a", blobs[0]), n.Now().Add(-time.Minute))
 	n.Dismiss(n)
-	n.Rebase()
+	n.FastForward()
 	n.block()
 	for _, blob := range honest {
 		n.post("a", blob)
@@ -103,20 +103,20 @@ func TestAnAgeThatAClientClaimsWinsNoRoom(t *testing.T) {
 	n.expectError(n.post("a", blobs[0]), pool.ErrOverloaded)
 }
 
-func TestAnOvertakenPostFromAnOutageIsHandedOverAgainWhenItsStandbysWereFull(t *testing.T) {
+func TestAnOvertakenPostFromAnOutageIsHandedOverAgainWhenItsGatewaysWereFull(t *testing.T) {
 	n := newNode(t)
-	backlog, standbys := n.sendAway("a", 2), []chain.PublicKey{net.Keys[1].Public()}
+	backlog, gateways := n.sendAway("a", 2), []chain.PublicKey{net.Keys[1].Public()}
 	n.post("a", backlog[1])
-	n.HandOver(n, standbys, 1, 0)
+	n.HandOver(n, gateways, 1, 0)
 	oldest := n.post("a", backlog[0])
-	n.HandOver(n, standbys, 1, 0)
-	n.refused(order.ID(n.Key.Public(), pool.Refs("a", backlog[:1])), standbys[0], standbys)
+	n.HandOver(n, gateways, 1, 0)
+	n.refused(order.ID(n.Key.Public(), pool.Refs("a", backlog[:1])), gateways[0], gateways)
 	n.expect(oldest)
-	if handed, _ := n.HandOver(n, standbys, 1, 0); len(handed) > 0 {
+	if handed, _ := n.HandOver(n, gateways, 1, 0); len(handed) > 0 {
 		t.Error("it is handed over again before a block has made room")
 	}
 	n.block(backlog[1].Ref("a"))
-	if handed, _ := n.HandOver(n, standbys, 1, 0); len(handed) != 1 {
+	if handed, _ := n.HandOver(n, gateways, 1, 0); len(handed) != 1 {
 		t.Errorf("%d posts are handed over after the block", len(handed))
 	}
 }

@@ -10,11 +10,11 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// withheldAfter is how many blocks one standby has for pieces. An honest one needs three, or four if it is a block ahead.
+// withheldAfter is how many blocks one gateway has for pieces. An honest one needs three, or four if it is a block ahead.
 const withheldAfter = 4
 
 // MarkPieces says that a client's post is pieces of a payload. On a chain with large blocks a follower then hands
-// it to one standby only, for as long as that one serves. A post that another client waits for too keeps its backups.
+// it to one gateway only, for as long as that one serves. A post that another client waits for too keeps its backups.
 func (p *Pool) MarkPieces(client Client) {
 	if post := p.in.clients[client]; post != nil && len(post.waiters) == 1 && !post.adopted {
 		post.pieces = !post.isManifest() && order.IsBulk(p.charter, post.refs, true)
@@ -24,50 +24,50 @@ func (p *Pool) MarkPieces(client Client) {
 // goesOnce reports whether the post is to have no backups.
 func (p *Post) goesOnce() bool { return p.pieces && !p.letDown }
 
-// isStranded reports whether such a post has lost its one standby.
-func (p *Post) isStranded(standbys []chain.PublicKey) bool {
-	return p.goesOnce() && !slices.ContainsFunc(p.standbys, func(s standby) bool { return slices.Contains(standbys, s.key) })
+// isStranded reports whether such a post has lost its one gateway.
+func (p *Post) isStranded(gateways []chain.PublicKey) bool {
+	return p.goesOnce() && !slices.ContainsFunc(p.gateways, func(s gateway) bool { return slices.Contains(gateways, s.key) })
 }
 
-// conduct is what has become of the pieces that one standby alone was handed.
+// conduct is what has become of the pieces that one gateway alone was handed.
 type conduct struct {
 	served    time.Time // when a block last had some
 	failing   time.Time // since when it has only withheld them, or zero
 	withholds bool      // for so long that it is to be replaced
 }
 
-// conducts has that of each standby.
+// conducts has that of each gateway.
 type conducts map[chain.PublicKey]conduct
 
-// judge takes a block, before its posts are answered. Pieces whose standby has had its blocks go to
-// the others if this one had room for them and has less from that standby than the slowest link gives,
+// judge takes a block, before its posts are answered. Pieces whose gateway has had its blocks go to
+// the others if this one had room for them and has less from that gateway than the slowest link gives,
 // has none of this node's pieces, or is the second to leave them behind later ones.
 func (cs conducts) judge(posts []*Post, b *block, now time.Time) {
-	alone, lastServed := slices.DeleteFunc(slices.Clone(posts), func(post *Post) bool { return !post.goesOnce() || len(post.standbys) == 0 }), -1
+	alone, lastServed := slices.DeleteFunc(slices.Clone(posts), func(post *Post) bool { return !post.goesOnce() || len(post.gateways) == 0 }), -1
 	served := map[chain.PublicKey]int{}
 	for i, post := range alone {
-		if key := post.standbys[0].key; b.overlaps(post.Pending()) {
+		if key := post.gateways[0].key; b.overlaps(post.Pending()) {
 			lastServed, cs[key], served[key] = i, conduct{served: now}, served[key]+post.weight
 		}
 	}
 	isServed := slices.ContainsFunc(posts, func(post *Post) bool { return post.pieces && b.overlaps(post.Pending()) })
 	for i, post := range alone {
-		isPassedOver := b.hadRoomFor(post) && served[post.standbys[0].key] < order.LeastGiven || !isServed || post.overtaken
+		isPassedOver := b.hadRoomFor(post) && served[post.gateways[0].key] < order.LeastGiven || !isServed || post.overtaken
 		post.passes, post.overtaken = post.passes+1, post.overtaken || i < lastServed
 		if !isPassedOver || post.passes < withheldAfter || now.Sub(post.began) < 2*timing.Crossing || b.overlaps(post.Pending()) {
 			continue
 		}
 		post.letDown, post.passes = true, 0
-		c := cs[post.standbys[0].key]
+		c := cs[post.gateways[0].key]
 		if c.failing.IsZero() {
 			c.failing = slices.MaxFunc([]time.Time{post.began, c.served}, time.Time.Compare)
 		}
 		c.withholds = now.Sub(c.failing) >= 2*timing.Transfer(b.charter)
-		cs[post.standbys[0].key] = c
+		cs[post.gateways[0].key] = c
 	}
 }
 
-// Withholders returns the standbys that have got no piece saved for as long as any post may take to reach a proposer. It then forgets them.
+// Withholders returns the gateways that have got no piece saved for as long as any post may take to reach a proposer. It then forgets them.
 func (p *Pool) Withholders() (keys []chain.PublicKey) {
 	maps.DeleteFunc(p.conduct, func(key chain.PublicKey, c conduct) bool {
 		if c.withholds {

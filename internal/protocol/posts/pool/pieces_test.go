@@ -10,7 +10,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// handedOnce returns a node on a chain with large blocks, whose one post is pieces that the first standby has.
+// handedOnce returns a node on a chain with large blocks, whose one post is pieces that the first gateway has.
 func handedOnce(t *testing.T) *node {
 	n, _ := newLargeNode(t)
 	n.MarkPieces(n.post("a", blobs...))
@@ -20,7 +20,7 @@ func handedOnce(t *testing.T) *node {
 	return n
 }
 
-func TestPiecesGoToOneStandbyEachInTurn(t *testing.T) {
+func TestPiecesGoToOneGatewayEachInTurn(t *testing.T) {
 	n, _ := newLargeNode(t)
 	for _, blob := range n.NewBlobs(4) {
 		n.MarkPieces(n.post("a", blob))
@@ -60,7 +60,7 @@ func TestPiecesGoToTheOthersOnceFourBlocksHavePassedThemOver(t *testing.T) {
 		for i := 1; i <= 4; i++ {
 			n.expectHandovers("")
 			n.blockAfter(c.gap, pool.Refs("b", n.NewBlobs(c.others))...)
-			if keys := n.Withholders(); slices.Equal(keys, standbys[:1]) != (i == 4 && c.blames) || n.Buried() {
+			if keys := n.Withholders(); slices.Equal(keys, gateways[:1]) != (i == 4 && c.blames) || n.Buried() {
 				t.Fatalf("%s: after %d of them it blames %v", name, i, keys)
 			}
 		}
@@ -68,7 +68,7 @@ func TestPiecesGoToTheOthersOnceFourBlocksHavePassedThemOver(t *testing.T) {
 	}
 }
 
-func TestAStandbyThatGoesOnWithholdingIsBlamedHoweverQuickTheBlocksAre(t *testing.T) {
+func TestAGatewayThatGoesOnWithholdingIsBlamedHoweverQuickTheBlocksAre(t *testing.T) {
 	n, _ := newLargeNode(t)
 	for began := n.Now(); len(n.Withholders()) == 0; {
 		if n.Now().Sub(began) > 4*time.Second {
@@ -85,7 +85,7 @@ func TestAStandbyThatGoesOnWithholdingIsBlamedHoweverQuickTheBlocksAre(t *testin
 	}
 }
 
-// An honest standby would have got them into the block that took the later ones.
+// An honest gateway would have got them into the block that took the later ones.
 func TestInABacklogPiecesGoToTheOthersABlockAfterTheyAreOvertaken(t *testing.T) {
 	n, _ := newLargeNode(t)
 	pieces := n.NewBlobs(9)
@@ -100,23 +100,23 @@ func TestInABacklogPiecesGoToTheOthersABlockAfterTheyAreOvertaken(t *testing.T) 
 	n.expectHandovers("1 2")
 }
 
-func TestPiecesGoToTheOthersAtOnceIfTheirStandbyRefuses(t *testing.T) {
+func TestPiecesGoToTheOthersAtOnceIfTheirGatewayRefuses(t *testing.T) {
 	n := handedOnce(t)
 	version := n.Version()
-	if n.refused(order.ID(n.Key.Public(), refs), standbys[0], standbys) || n.Version() == version {
+	if n.refused(order.ID(n.Key.Public(), refs), gateways[0], gateways) || n.Version() == version {
 		t.Fatal("they are given up, or are not looked at again")
 	}
 	n.expectHandovers("1 2")
 }
 
-func TestPiecesGoToOneOtherIfTheirStandbyIsLost(t *testing.T) {
+func TestPiecesGoToOneOtherIfTheirGatewayIsLost(t *testing.T) {
 	n := handedOnce(t)
-	n.Disconnected(standbys[0])
+	n.Disconnected(gateways[0])
 	n.expectHandovers("0")
-	if h, _ := n.HandOver(n, standbys[1:], 2, 0); len(h) != 1 || h[0].To != standbys[1] || h[0].Message.Backup {
-		t.Errorf("without that standby it handed over %+v", h)
+	if h, _ := n.HandOver(n, gateways[1:], 2, 0); len(h) != 1 || h[0].To != gateways[1] || h[0].Message.Backup {
+		t.Errorf("without that gateway it handed over %+v", h)
 	}
-	if h, _ := n.HandOver(n, standbys[:1], 1, 0); len(h) > 0 {
-		t.Error("a standby that was only quiet is sent them again")
+	if h, _ := n.HandOver(n, gateways[:1], 1, 0); len(h) > 0 {
+		t.Error("a gateway that was only quiet is sent them again")
 	}
 }

@@ -191,7 +191,7 @@ func TestALaterRequestWithAnOlderSignatureGetsNoReceiptFromBeforeItsWindow(t *te
 	after := n.postSigned(n.Key, 0, "a", blobs...)
 	n.take(old)
 	n.expect(inside, 2, 2)
-	n.expectError(after, pool.ErrLapsed)
+	n.expectError(after, pool.ErrSignatureEnded)
 }
 
 func TestABatchKeepsItsEarlierReceiptsWhenALaterRequestJoinsIt(t *testing.T) {
@@ -302,14 +302,14 @@ func TestARequestLapsesWithTheSignatureThatItCameWith(t *testing.T) {
 	n.blockAfter(net.PostLifetime() - 1500*ms) // the last moment at which a proposer takes it
 	n.expect(early)
 	n.blockAfter(ms)
-	n.expectError(early, pool.ErrLapsed)
-	n.expectError(replayed, pool.ErrLapsed)
+	n.expectError(early, pool.ErrSignatureEnded)
+	n.expectError(replayed, pool.ErrSignatureEnded)
 	n.expect(later)
 	n.only()
 	n.blockAfter(5*time.Second - ms)
 	n.expect(later)
 	n.blockAfter(ms)
-	n.expectError(later, pool.ErrLapsed)
+	n.expectError(later, pool.ErrSignatureEnded)
 	n.blockAfter(1499 * ms)
 	n.expectBlobs(2)
 	n.blockAfter(ms)
@@ -319,7 +319,7 @@ func TestARequestLapsesWithTheSignatureThatItCameWith(t *testing.T) {
 // fullBlock commits a block of other posts a second from now.
 func (n *node) fullBlock() { n.block(pool.Refs("others", n.NewBlobs(net.MaxBlobs))...) }
 
-// The writer returns a block after it is told. Both the node and its first standby must always have a signature that keeps the post's place.
+// The writer returns a block after it is told. Both the node and its first gateway must always have a signature that keeps the post's place.
 func TestAPostInABacklogAlwaysHasASignatureThatLasts(t *testing.T) {
 	for _, byWriter := range []bool{false, true} {
 		n, returns, handovers := newNode(t), -1, 0
@@ -334,15 +334,15 @@ func TestAPostInABacklogAlwaysHasASignatureThatLasts(t *testing.T) {
 			if a, ended := n.answer(client); block == returns {
 				client = post()
 			} else if ended && block > returns {
-				if returns = block + 1; !byWriter || a.Err != pool.ErrLapsed {
+				if returns = block + 1; !byWriter || a.Err != pool.ErrSignatureEnded {
 					t.Fatalf("its client was told %v", a.Err)
 				}
 			}
-			if sent, _ := n.HandOver(n, standbys[:1], 1, 0); len(sent) > 0 {
+			if sent, _ := n.HandOver(n, gateways[:1], 1, 0); len(sent) > 0 {
 				handed, handovers = sent[0].Message.Signed.Time, handovers+1
 			}
 			if waited := n.only().Waited; waited != time.Duration(block)*time.Second || !timing.Outlasts(net.Charter, handed, n.Tip().Elapsed) {
-				t.Fatalf("by its writer: %t; after %d blocks it has waited %v, and its standby has a signature of %v", byWriter, block, waited, handed)
+				t.Fatalf("by its writer: %t; after %d blocks it has waited %v, and its gateway has a signature of %v", byWriter, block, waited, handed)
 			}
 			n.fullBlock()
 		}
@@ -375,11 +375,11 @@ func TestAPostLapsesWhenItsAuthorLosesTheNamespace(t *testing.T) {
 	own, signed := n.post("a", blobs...), n.postSigned(writer, 0, "rollup", blobs...)
 	n.InForce, n.KnowsOfMore = n.InForce.Without("rollup").With(chain.Registration{Name: "a"}), true
 	n.block()
-	n.expectError(signed, pool.ErrLapsed)
+	n.expectError(signed, pool.ErrSignatureEnded)
 	n.expectNothingToSend()
 	n.KnowsOfMore = false
 	n.block()
-	n.expectError(own, pool.ErrLapsed)
+	n.expectError(own, pool.ErrSignatureEnded)
 	n.expectBlobs(0)
 }
 
@@ -396,10 +396,10 @@ func TestAChangeFailsOnceAnotherHasOvertakenIt(t *testing.T) {
 	n.expectBlobs(1)
 }
 
-func TestARebaseEndsEveryRequest(t *testing.T) {
+func TestAFastForwardEndsEveryRequest(t *testing.T) {
 	n := newNode(t)
 	first, second := n.post("a", blobs...), n.post("b", blobs...)
-	n.Rebase()
+	n.FastForward()
 	n.expectError(first, pool.ErrUnavailable)
 	n.expectError(second, pool.ErrUnavailable)
 	n.expectBlobs(0)
@@ -423,8 +423,8 @@ func TestTheVersionGrowsWheneverThereMayBeMoreToSend(t *testing.T) {
 		func() { n.post("a", blobs...) },
 		func() { n.Commit(n, n.Append(n.Header(refs[0]))) },
 		func() { n.Renew(n) },
-		func() { n.Disconnected(standbys[0]) },
-		func() { n.Rebase() },
+		func() { n.Disconnected(gateways[0]) },
+		func() { n.FastForward() },
 	} {
 		before := n.Version()
 		if event(); n.Version() <= before {
@@ -439,7 +439,7 @@ func (n *node) adopt(signed chain.VerifiedPost, m wire.Post) *wire.Refusal {
 	return n.Adopt(n, signed.Author(), signed, &m)
 }
 
-func TestAStandbyTakesAPostOnlyIfBothAgreeOnWhatIsLeftOfIt(t *testing.T) {
+func TestAGatewayTakesAPostOnlyIfBothAgreeOnWhatIsLeftOfIt(t *testing.T) {
 	n, signed := newNode(t), net.Post(0, refs...)
 	n.adopt(signed, wire.Post{Blobs: blobs[1:]})
 	n.block(refs[0])
@@ -449,7 +449,7 @@ func TestAStandbyTakesAPostOnlyIfBothAgreeOnWhatIsLeftOfIt(t *testing.T) {
 	n.expectBlobs(1)
 }
 
-func TestAStandbyGivesNoRoomToAPostThatIsDatedAhead(t *testing.T) {
+func TestAGatewayGivesNoRoomToAPostThatIsDatedAhead(t *testing.T) {
 	n, bound := newNode(t), 2*net.ClockBound.Duration
 	if n.adopt(net.Post(bound+ms, refs...), wire.Post{Blobs: blobs}) != nil {
 		t.Error("it was refused for lack of room")
@@ -459,7 +459,7 @@ func TestAStandbyGivesNoRoomToAPostThatIsDatedAhead(t *testing.T) {
 	n.expectBlobs(2)
 }
 
-func TestAStandbySignsAChangeItself(t *testing.T) {
+func TestAGatewaySignsAChangeItself(t *testing.T) {
 	n, change := newNode(t), pool.Refs(chain.RegistryNamespace, blobs[:1])
 	n.adopt(n.Signed(net.Keys[1], 0, change), wire.Post{Blobs: blobs[:1]})
 	if author := n.only().Author; author != n.Key.Public() {
@@ -483,7 +483,7 @@ func TestOnlyThePostsFirstArrivalSetsItsAgeAndWhoPushesIt(t *testing.T) {
 	}
 }
 
-func TestAStandbyNamesThePostThatItHasNoRoomFor(t *testing.T) {
+func TestAGatewayNamesThePostThatItHasNoRoomFor(t *testing.T) {
 	n := newNode(t)
 	n.flood(1, "a")
 	refusal := n.adopt(n.Signed(net.Keys[1], 0, refs), wire.Post{Blobs: blobs})
@@ -514,7 +514,7 @@ func TestASignatureIsNotSentOnceABlockThatIsNoAnswerHasUsedIt(t *testing.T) {
 	n.Wait(net.RetryWindow())
 	client := n.postSigned(n.Key, 0, "a", blobs...)
 	n.take(old)
-	n.expectError(client, pool.ErrLapsed)
+	n.expectError(client, pool.ErrSignatureEnded)
 }
 
 func TestANewRequestRevivesAPostWhoseSignatureHasEnded(t *testing.T) {

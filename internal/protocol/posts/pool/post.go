@@ -54,7 +54,7 @@ type adoption struct {
 	onTrust  bool              // it has room only because its namespace has a token for it
 	pieces   bool              // it is pieces of a payload, on a chain where those are [order.IsBulk]
 	adopted  bool              // a follower has handed it over
-	backup   bool              // another standby is the one to push its bytes
+	backup   bool              // another gateway is the one to push its bytes
 	senders  []chain.PublicKey // They rely on this node until it refuses.
 }
 
@@ -87,13 +87,13 @@ func (r request) collect(receipts []chain.Receipt) (answered bool) {
 	return answered
 }
 
-// IsBackup reports whether another origin is the one to push its bytes.
+// IsBackup reports whether another ingress validator is the one to push its bytes.
 func (p *Post) IsBackup() bool { return p.backup }
 
-// IsPieces reports whether it is pieces of a payload, which no other origin need have.
+// IsPieces reports whether it is pieces of a payload, which no other ingress validator need have.
 func (p *Post) IsPieces() bool { return p.pieces }
 
-// IsShared reports whether other origins are likely to have it too.
+// IsShared reports whether other ingress validators are likely to have it too.
 func (p *Post) IsShared() bool { return p.adopted && !p.pieces }
 
 func (p *Post) isManifest() bool { return p.refs[0].Manifest }

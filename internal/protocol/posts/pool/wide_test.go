@@ -55,7 +55,7 @@ func (h *harborPool) submit(ns chain.Namespace) bool {
 func (h *harborPool) fill(ns chain.Namespace) (mib int) {
 	for ; ; mib += 8 {
 		blobs := append(h.w.NewBlobs(1), h.blobs...)
-		if h.Adopt(h.w, standbys[0], h.w.Signed(h.w.Key, 0, pool.Refs(ns, blobs)), &wire.Post{Blobs: blobs}) != nil {
+		if h.Adopt(h.w, gateways[0], h.w.Signed(h.w.Key, 0, pool.Refs(ns, blobs)), &wire.Post{Blobs: blobs}) != nil {
 			return mib
 		}
 	}
@@ -94,16 +94,16 @@ func TestABurstWithinAShareIsNotRefusedHoweverFullThePoolsAre(t *testing.T) {
 	h.w.Shares().Commit(h.w.Header(pool.Refs("rollup", h.blobs)...), nil)
 	h.Pool, _ = newHarbor("flood", "other-flood", "rollup") // Its follower has nothing else to hand over.
 	h.submit("rollup")
-	handovers, _ := h.HandOver(h.w, standbys[:1], 1, timing.MaxLag)
+	handovers, _ := h.HandOver(h.w, gateways[:1], 1, timing.MaxLag)
 	for _, m := range handovers {
-		h.Refused(h.w, order.ID(m.Message.Signed.Author, m.Message.Signed.Refs), standbys[0], standbys[:1])
+		h.Refused(h.w, order.ID(m.Message.Signed.Author, m.Message.Signed.Refs), gateways[0], gateways[:1])
 	}
 	if answers := h.Answers(); len(handovers) != 1 || answers != nil {
-		t.Errorf("once its standbys have refused %d posts, its clients get %v", len(handovers), answers)
+		t.Errorf("once its gateways have refused %d posts, its clients get %v", len(handovers), answers)
 	}
 }
 
-func TestInABacklogAFollowerHandsOverLittleAndDoubtsOnlyStandbysThatServeNothing(t *testing.T) {
+func TestInABacklogAFollowerHandsOverLittleAndDistrustsOnlyGatewaysThatServeNothing(t *testing.T) {
 	for _, serves := range []bool{true, false} {
 		h := newHarborPool()
 		var refs, others []chain.BlobRef
@@ -112,10 +112,10 @@ func TestInABacklogAFollowerHandsOverLittleAndDoubtsOnlyStandbysThatServeNothing
 			h.Submit(h.w, pool.Client(i), ns, h.blobs[:1])
 			refs, others = append(refs, h.blobs[0].Ref(ns)), append(others, h.blobs[1].Ref(ns))
 		}
-		if handovers, _ := h.HandOver(h.w, standbys, 1, 0); len(handovers) != 128 {
+		if handovers, _ := h.HandOver(h.w, gateways, 1, 0); len(handovers) != 128 {
 			t.Fatalf("at first it hands over %d full blobs", len(handovers))
 		}
-		doubts := false
+		distrusts := false
 		for i := range 16 {
 			taken := others[:256:256]
 			if serves {
@@ -124,10 +124,10 @@ func TestInABacklogAFollowerHandsOverLittleAndDoubtsOnlyStandbysThatServeNothing
 			h.w.Wait(500 * ms)
 			header := h.w.Append(h.w.Header(taken...))
 			h.w.Shares().Commit(header, h.Commit(h.w, header))
-			doubts = h.Buried() || doubts
+			distrusts = h.Buried() || distrusts
 		}
-		if doubts == serves {
-			t.Errorf("its standbys serve: %t; it doubts them: %t", serves, doubts)
+		if distrusts == serves {
+			t.Errorf("its gateways serve: %t; it doubts them: %t", serves, distrusts)
 		}
 	}
 }
@@ -145,7 +145,7 @@ func TestAPostThatHasWaitedInABacklogLeavesWithAYoungSignature(t *testing.T) {
 		h.w.Shares().Commit(header, h.Commit(h.w, header))
 		h.Renew(h.w)
 	}
-	handovers, _ := h.HandOver(h.w, standbys, 1, 0)
+	handovers, _ := h.HandOver(h.w, gateways, 1, 0)
 	if age := h.w.Tip().Elapsed - handovers[0].Message.Signed.Time; age > h.w.Net.PostLifetime()/4 {
 		t.Errorf("it is %v old", age)
 	}

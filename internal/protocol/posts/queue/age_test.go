@@ -50,8 +50,8 @@ func TestFalseAgesOnCopiesHoldNoOlderPostBack(t *testing.T) {
 	}
 }
 
-// A standby has a follower's newer posts before the honest ones offer them, and can hand out their bytes.
-func TestTheOnlyOriginOfAPostCannotAgeItBeyondItsSignedFirstTry(t *testing.T) {
+// A gateway has a follower's newer posts before the honest ones offer them, and can hand out their bytes.
+func TestTheOnlyIngressOfAPostCannotAgeItBeyondItsSignedFirstTry(t *testing.T) {
 	for waited, overtakes := range map[time.Duration]bool{0: false, time.Minute: true} {
 		f := newFixture(t, "rollup")
 		other := f.offer(0, "rollup", 1)
@@ -81,7 +81,7 @@ func TestACopyCannotMakeAPostYoungerThanItsSignedFirstTry(t *testing.T) {
 }
 
 // All posts have a true, signed first try. The newer ones were signed while no block came, and so are dated by the block before.
-func TestTheOnlyOriginOfAPostThatWasSignedInAnOutageCannotAgeIt(t *testing.T) {
+func TestTheOnlyIngressOfAPostThatWasSignedInAnOutageCannotAgeIt(t *testing.T) {
 	for _, claimed := range []time.Duration{time.Second, time.Hour} {
 		f := newFixture(t, "rollup")
 		before := f.Tip().Elapsed
@@ -99,7 +99,7 @@ func TestTheOnlyOriginOfAPostThatWasSignedInAnOutageCannotAgeIt(t *testing.T) {
 }
 
 // This author signs no first try.
-func TestTheOnlyOriginOfAPostCannotAgeIt(t *testing.T) {
+func TestTheOnlyIngressOfAPostCannotAgeIt(t *testing.T) {
 	if known.Open(t, 47, "taken the oldest one's slot") {
 		return
 	}
@@ -113,9 +113,9 @@ func TestTheOnlyOriginOfAPostCannotAgeIt(t *testing.T) {
 	}
 }
 
-// This is the twin of the test above, and shows why that cannot pass in general. Here the origin is honest: the posts have waited at it
+// This is the twin of the test above, and shows why that cannot pass in general. Here the ingress validator is honest: the posts have waited at it
 // through an outage, and their client has signed them anew. A liar can send the same offers for posts that are new, at the same times.
-func TestPostsThatWereSignedAnewAfterAnOutageKeepTheAgeThatTheirOnlyOriginGives(t *testing.T) {
+func TestPostsThatWereSignedAnewAfterAnOutageKeepTheAgeThatTheirOnlyIngressGives(t *testing.T) {
 	f := newFixture(t, "rollup")
 	f.Wait(time.Minute)
 	f.commit(nil)

@@ -14,7 +14,7 @@ import (
 )
 
 // BenchmarkPlan plans the block after a full one, with six blocks' worth of posts waiting at three
-// origins each. The time for each offer should hardly grow with the size of a block.
+// ingress validators each. The time for each offer should hardly grow with the size of a block.
 func BenchmarkPlan(b *testing.B) {
 	for _, size := range []int{6, 60, 240} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
@@ -23,8 +23,8 @@ func BenchmarkPlan(b *testing.B) {
 			refs := pool.Refs("a", f.NewBlobs(6*size))
 			for i := range refs {
 				signed := net.SignPost(net.Keys[i%40], nil, refs[i:i+1], 0)
-				for origin := range 3 {
-					f.add((i+origin)%40, wire.Offered{Signed: signed})
+				for ingress := range 3 {
+					f.add((i+ingress)%40, wire.Offered{Signed: signed})
 				}
 			}
 			for b.Loop() {
@@ -35,14 +35,14 @@ func BenchmarkPlan(b *testing.B) {
 	}
 }
 
-func TestALargeBlockOfPostsWithManyOriginsIsNotFetchedSeveralTimes(t *testing.T) {
+func TestALargeBlockOfPostsWithManyIngressesIsNotFetchedSeveralTimes(t *testing.T) {
 	net := chaintest.New(40, func(p *chain.Params) { p.MaxBlobs = 240 })
 	f := &fixture{Queue: queue.New(net.Charter), World: poststest.New(net)}
 	f.register("rollup", 200*chain.BlobPerSecond)
 	for _, ref := range pool.Refs("rollup", f.NewBlobs(net.MaxBlobs)) {
 		signed := net.SignPost(net.Keys[0], nil, []chain.BlobRef{ref}, 0)
-		for origin := range 5 {
-			f.add(origin, wire.Offered{Signed: signed})
+		for ingress := range 5 {
+			f.add(ingress, wire.Offered{Signed: signed})
 		}
 	}
 	if asks := len(f.Plan(f, queue.Turn{Height: 1, Room: net.BlockBytes}).Asks); asks <= net.MaxBlobs || asks > net.MaxBlobs*5/4 {
@@ -62,9 +62,9 @@ func TestABlockHasRoomForFewRepeatsAndGivesItToTheForemostPosts(t *testing.T) {
 		committed.Add(i)
 	}
 	var fresh []chain.BlobRef
-	for origin := 20; origin > 0; origin-- {
+	for ingress := 20; ingress > 0; ingress-- {
 		fresh = append(fresh, f.newPost("a", 1)...)
-		f.add(origin, wire.Offered{Signed: f.sign(origin, append(slices.Clone(old), fresh[len(fresh)-1])), Committed: committed})
+		f.add(ingress, wire.Offered{Signed: f.sign(ingress, append(slices.Clone(old), fresh[len(fresh)-1])), Committed: committed})
 	}
 	plain := f.offer(0, "a", 1)
 	plan := f.fetch()

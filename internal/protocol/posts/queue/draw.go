@@ -8,13 +8,13 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
 )
 
-// Liars can claim the foremost places in the order, and a turn is too short to wait for one group of them after another.
-// So once a proposer has been let down, it also asks origins by lot, whatever they claim: so many that honestDrawn
-// of them are honest on average if a third of the power lies, or else all. One wait then gets past any number of liars.
+// Byzantine nodes can claim the foremost places in the order, and a turn is too short to wait for one group of them after another.
+// So once a proposer has been let down, it also asks ingress validators by lot, whatever they claim: so many that honestDrawn
+// of them are honest on average if a third of the power lies, or else all. One wait then gets past any number of Byzantine nodes.
 const honestDrawn = 6
 
-// draw asks origins by lot for some posts that the block lacks. Those within registered shares have a draw of their own.
-// While blocks are full of such posts, honest origins have a backlog and would all answer. The draw is then only for authors that are starved.
+// draw asks ingress validators by lot for some posts that the block lacks. Those within registered shares have a draw of their own.
+// While blocks are full of such posts, honest ingress validators have a backlog and would all answer. The draw is then only for authors that are starved.
 //
 // A turn that is fetched ahead is over before any request is overdue. So without a backlog it does not wait to be let down.
 func draw(p *planner, w *window, lacking []*order.Post) {
@@ -22,69 +22,69 @@ func draw(p *planner, w *window, lacking []*order.Post) {
 		return
 	}
 	for _, reserved := range []bool{true, false} {
-		origins, choices := choicesAmong(p, lacking, reserved)
+		ingresses, choices := choicesAmong(p, lacking, reserved)
 		var owing chain.Set
 		for _, r := range p.requests {
 			if r.drawn && r.reserved == reserved && p.isTimely(r) {
-				owing.Add(r.origin)
+				owing.Add(r.ingress)
 			}
 		}
-		size := drawSize(p.charter, origins)
+		size := drawSize(p.charter, ingresses)
 		places := size - owing.Len()
-		slices.SortFunc(origins, func(a, b int) int { return cmp.Compare(placeBy(p.turn.Lot, a), placeBy(p.turn.Lot, b)) })
-		for _, origin := range origins {
-			if places > 0 && w.owed[origin] == 0 && askDrawn(p, w, choices[origin], max(chain.MaxBlobSize, p.turn.Window/2/size)) {
+		slices.SortFunc(ingresses, func(a, b int) int { return cmp.Compare(placeBy(p.turn.Lot, a), placeBy(p.turn.Lot, b)) })
+		for _, ingress := range ingresses {
+			if places > 0 && w.owed[ingress] == 0 && askDrawn(p, w, choices[ingress], max(chain.MaxBlobSize, p.turn.Window/2/size)) {
 				places--
 			}
 		}
 	}
 }
 
-// choice is a post that one origin could be asked for.
+// choice is a post that one ingress validator could be asked for.
 type choice struct {
 	post  *order.Post
 	offer *offer
 }
 
-// choicesAmong returns the origins that are not late and offer posts of one kind, and for each those posts in their order.
-func choicesAmong(p *planner, posts []*order.Post, reserved bool) (origins []int, choices map[int][]choice) {
+// choicesAmong returns the ingress validators that are not late and offer posts of one kind, and for each those posts in their order.
+func choicesAmong(p *planner, posts []*order.Post, reserved bool) (ingresses []int, choices map[int][]choice) {
 	choices, shares := map[int][]choice{}, p.world.Shares()
 	for _, post := range posts {
 		if post.Reserved() != reserved || post.Account.IsDocument() || !shares.HadRoom(reserved) && !shares.IsStarved(post.Account) {
 			continue
 		}
 		for _, o := range p.offers[post.Index] {
-			if connected, _ := p.world.Link(o.origin); connected && !o.withdrawn && !p.origins[o.origin].late {
-				if choices[o.origin] == nil {
-					origins = append(origins, o.origin)
+			if connected, _ := p.world.Link(o.ingress); connected && !o.withdrawn && !p.ingresses[o.ingress].late {
+				if choices[o.ingress] == nil {
+					ingresses = append(ingresses, o.ingress)
 				}
-				choices[o.origin] = append(choices[o.origin], choice{post, o})
+				choices[o.ingress] = append(choices[o.ingress], choice{post, o})
 			}
 		}
 	}
-	return origins, choices
+	return ingresses, choices
 }
 
-// drawSize returns how many of some origins to ask at once. The most that can lie are those with the least power.
-func drawSize(charter *chain.Charter, origins []int) int {
+// drawSize returns how many of some ingress validators to ask at once. The most that can lie are those with the least power.
+func drawSize(charter *chain.Charter, ingresses []int) int {
 	var powers []uint64
-	for _, origin := range origins {
-		powers = append(powers, charter.Validators[origin].Power)
+	for _, ingress := range ingresses {
+		powers = append(powers, charter.Validators[ingress].Power)
 	}
 	slices.Sort(powers)
 	var power uint64
 	for liars := range powers {
 		if power += powers[liars]; charter.IncludesHonest(power) {
-			honest := len(origins) - liars
-			return (honestDrawn*len(origins) + honest - 1) / honest
+			honest := len(ingresses) - liars
+			return (honestDrawn*len(ingresses) + honest - 1) / honest
 		}
 	}
-	return len(origins)
+	return len(ingresses)
 }
 
-// askDrawn asks one origin for a post, and for more up to so many bytes. It reports whether there was any.
+// askDrawn asks one ingress validator for a post, and for more up to so many bytes. It reports whether there was any.
 //
-// It first takes the posts that nobody owes. It takes the others only if liars may have copied their offers.
+// It first takes the posts that nobody owes. It takes the others only if Byzantine nodes may have copied their offers.
 // Only one blob comes in stripes, since the relays keep few requests.
 func askDrawn(p *planner, w *window, choices []choice, most int) bool {
 	owed := func(c choice) int { return len(p.requestsFor(c.post)) }
@@ -92,11 +92,11 @@ func askDrawn(p *planner, w *window, choices []choice, most int) bool {
 	bytes := 0
 	for _, c := range choices {
 		post, o := c.post, c.offer
-		if bytes > 0 && (bytes+chain.SizeOf(post.Refs) > most || w.owed[o.origin]+post.Weight > p.charter.MaxBlockBytes()) {
+		if bytes > 0 && (bytes+chain.SizeOf(post.Refs) > most || w.owed[o.ingress]+post.Weight > p.charter.MaxBlockBytes()) {
 			break
 		}
-		wasAsked := slices.ContainsFunc(p.requestsFor(post), func(r *request) bool { return r.origin == o.origin })
-		if wasAsked || p.isComing(post) && len(p.offers[post.Index]) <= usualOrigins || p.signature(post).IsZero() || o.void {
+		wasAsked := slices.ContainsFunc(p.requestsFor(post), func(r *request) bool { return r.ingress == o.ingress })
+		if wasAsked || p.isComing(post) && len(p.offers[post.Index]) <= usualIngresses || p.signature(post).IsZero() || o.void {
 			continue
 		}
 		r := p.ask(post, o, !o.given && (bytes > 0 || len(post.Refs) > 1))
@@ -106,5 +106,5 @@ func askDrawn(p *planner, w *window, choices []choice, most int) bool {
 	return bytes > 0
 }
 
-// placeBy returns an origin's place in an order that none can know.
-func placeBy(lot uint64, origin int) uint64 { return uint64(origin+1) * (lot | 1) >> 1 }
+// placeBy returns an ingress validator's place in an order that none can know.
+func placeBy(lot uint64, ingress int) uint64 { return uint64(ingress+1) * (lot | 1) >> 1 }

@@ -53,11 +53,11 @@ func TestOneWaitGetsPastAThirdOfTheValidators(t *testing.T) {
 					f.oldBatch(liar, f.newPost(spaces[0], net.MaxBlobs), c.left)
 				}
 				honest := f.offer(manyValidators-1, spaces[1], 1)
-				asks := slices.DeleteFunc(f.plan(false).Asks, func(ask queue.Ask) bool { return ask.Origin >= manyLiars })
+				asks := slices.DeleteFunc(f.plan(false).Asks, func(ask queue.Ask) bool { return ask.Ingress >= manyLiars })
 				f.Wait(transfer - ms)
 				for i, ask := range asks {
 					if i%net.MaxBlobs < c.withdraws {
-						f.oldBatch(ask.Origin, f.newPost(spaces[0], net.MaxBlobs), c.left)
+						f.oldBatch(ask.Ingress, f.newPost(spaces[0], net.MaxBlobs), c.left)
 					}
 					if i%net.MaxBlobs < c.delivered {
 						f.deliver(asks[i : i+1])
@@ -66,7 +66,7 @@ func TestOneWaitGetsPastAThirdOfTheValidators(t *testing.T) {
 				f.Wait(2 * ms)
 				f.plan(false)
 				for _, ask := range f.asks {
-					if ask.Origin >= manyLiars {
+					if ask.Ingress >= manyLiars {
 						f.deliver([]queue.Ask{ask})
 					}
 				}
@@ -76,15 +76,15 @@ func TestOneWaitGetsPastAThirdOfTheValidators(t *testing.T) {
 	}
 }
 
-func TestFewOriginsAreDrawnIfMostOfThemMustBeHonestAndNoneWhileBlocksAreFull(t *testing.T) {
+func TestFewIngressesAreDrawnIfMostOfThemMustBeHonestAndNoneWhileBlocksAreFull(t *testing.T) {
 	for fullBlocks, want := range map[int]int{0: net.MaxBlobs + 9, 8: net.MaxBlobs} {
 		f := newLargeFixture(t)
 		for range fullBlocks {
 			f.commit(nil, f.newPost("a", net.MaxBlobs)...)
 		}
 		f.promise(0, "a", net.MaxBlobs)
-		for origin := 1; origin < manyValidators; origin++ {
-			f.add(origin, wire.Offered{Signed: f.sign(origin, f.newPost("a", 1))})
+		for ingress := 1; ingress < manyValidators; ingress++ {
+			f.add(ingress, wire.Offered{Signed: f.sign(ingress, f.newPost("a", 1))})
 		}
 		f.plan(false)
 		f.Wait(transfer + ms)
@@ -126,7 +126,7 @@ func TestOffersThatAreWithdrawnInAStallLeaveNothingBehind(t *testing.T) {
 	}
 }
 
-// Each proposer has the flood in its own pool, so blocks are full although no origin delivers.
+// Each proposer has the flood in its own pool, so blocks are full although no ingress validator delivers.
 func TestAFloodThatFillsTheBlocksDoesNotLetLiarsStarveAnAuthor(t *testing.T) {
 	f := newLargeFixture(t)
 	for range 10 {

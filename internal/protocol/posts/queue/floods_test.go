@@ -12,58 +12,58 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/posts/queue"
 )
 
-// In these tests clients post to the origins' pools, which refuse what they have no room for and offer their foremost posts for each block.
+// In these tests clients post to the ingress validators' pools, which refuse what they have no room for and offer their foremost posts for each block.
 
 // post returns the blobs of a new post, or nil if it was refused.
-func (f *fixture) post(origin int, ns chain.Namespace, count int) []chain.BlobRef {
+func (f *fixture) post(ingress int, ns chain.Namespace, count int) []chain.BlobRef {
 	refs := f.newPost(ns, count)
 	var blobs []chain.Blob
 	for _, ref := range refs {
 		blobs = append(blobs, f.bytes[ref])
 	}
-	f.Key = net.Keys[origin]
-	if f.pools[origin].Submit(f, 1, ns, blobs); f.pools[origin].Answers() != nil {
+	f.Key = net.Keys[ingress]
+	if f.pools[ingress].Submit(f, 1, ns, blobs); f.pools[ingress].Answers() != nil {
 		return nil
 	}
 	f.Wait(ms)
 	return refs
 }
 
-// forward puts a post in an origin's pool as a follower does, for which there is more room than for a client.
-func (f *fixture) forward(origin int, ns chain.Namespace) chain.BlobRef {
+// forward puts a post in an ingress validator's pool as a follower does, for which there is more room than for a client.
+func (f *fixture) forward(ingress int, ns chain.Namespace) chain.BlobRef {
 	refs := f.newPost(ns, 1)
-	f.pools[origin].Adopt(f, chain.PublicKey{}, f.Signed(net.Keys[origin], f.Tip().Elapsed, refs), &wire.Post{Blobs: []chain.Blob{f.bytes[refs[0]]}})
+	f.pools[ingress].Adopt(f, chain.PublicKey{}, f.Signed(net.Keys[ingress], f.Tip().Elapsed, refs), &wire.Post{Blobs: []chain.Blob{f.bytes[refs[0]]}})
 	return refs[0]
 }
 
 // fill posts what there is room for, with a new name for each post if ns is empty.
-func (f *fixture) fill(origin int, ns chain.Namespace) {
+func (f *fixture) fill(ingress int, ns chain.Namespace) {
 	for name := ns; ; {
 		if ns == "" {
 			name = chain.Namespace(fmt.Sprint("junk", len(f.bytes)))
 		}
-		if f.post(origin, name, 1) == nil {
+		if f.post(ingress, name, 1) == nil {
 			return
 		}
 	}
 }
 
 func (f *fixture) offerPools() {
-	for origin, p := range f.pools {
+	for ingress, p := range f.pools {
 		offer := &wire.Offer{First: true}
 		for _, r := range p.Foremost(f, wire.OfferedBlocks) {
 			offer.Posts = append(offer.Posts, wire.Offered{Signed: r.Pooled.Signed(), Waited: r.Waited})
 		}
 		if offer.Posts != nil {
-			f.Add(f, origin, offer)
+			f.Add(f, ingress, offer)
 		}
 	}
 }
 
 func TestANewcomerIsServedWithinATurnOfTheFlooders(t *testing.T) {
 	f := newFixture(t)
-	for origin := range 8 {
-		f.fill(origin, "flood")
+	for ingress := range 8 {
+		f.fill(ingress, "flood")
 	}
 	if polite := f.post(9, "polite", 1); !slices.Contains(append(f.block(), f.block()...), polite[0]) {
 		t.Fatal("the newcomer was not in the next two blocks")
@@ -142,8 +142,8 @@ func TestAnOldBacklogDoesNotOvertakeAPostWithinItsShare(t *testing.T) {
 	f := newFixture(t)
 	f.register("small", chain.BlobPerSecond/10)
 	flood := func() []chain.BlobRef {
-		for origin := range 7 {
-			f.fill(origin, "")
+		for ingress := range 7 {
+			f.fill(ingress, "")
 		}
 		return f.block()
 	}
@@ -163,8 +163,8 @@ func TestFloodingAuthorsGetEqualPartsAndAModestNameAtOneOfThemIsServedSoon(t *te
 		if second%4 == 0 {
 			posted[f.forward(0, "polite")] = second
 		}
-		for origin := range 7 {
-			f.fill(origin, chain.Namespace(fmt.Sprint("flood", origin)))
+		for ingress := range 7 {
+			f.fill(ingress, chain.Namespace(fmt.Sprint("flood", ingress)))
 		}
 		for _, ref := range f.block() {
 			served[ref.Namespace]++
@@ -177,9 +177,9 @@ func TestFloodingAuthorsGetEqualPartsAndAModestNameAtOneOfThemIsServedSoon(t *te
 		t.Errorf("%d of %d polite posts were served", served["polite"], len(posted))
 	}
 	served["flood0"] += served["polite"]
-	for origin := range 7 {
-		if got := served[chain.Namespace(fmt.Sprint("flood", origin))]; got < 114 || got > 126 {
-			t.Errorf("author %d got %d of 840 slots", origin, got)
+	for ingress := range 7 {
+		if got := served[chain.Namespace(fmt.Sprint("flood", ingress))]; got < 114 || got > 126 {
+			t.Errorf("author %d got %d of 840 slots", ingress, got)
 		}
 	}
 }
@@ -187,14 +187,14 @@ func TestFloodingAuthorsGetEqualPartsAndAModestNameAtOneOfThemIsServedSoon(t *te
 // A batch that does not fit in what is left of the block is never needed, and so might never be checked.
 func TestAForgedBatchSpendsNoTokenOfANamespace(t *testing.T) {
 	f := newFixture(t, "rollup")
-	for origin := range 13 {
+	for ingress := range 13 {
 		refs := f.newPost("rollup", net.MaxBlobs)
 		for _, ref := range refs {
 			f.own[ref.Commitment] = f.bytes[ref]
 		}
 		forged := f.sign(0, refs)
 		forged.Signature[0]++
-		f.add(origin, wire.Offered{Signed: forged, Waited: time.Hour})
+		f.add(ingress, wire.Offered{Signed: forged, Waited: time.Hour})
 	}
 	post := f.offer(20, "rollup", 1)
 	for range 2 * net.MaxBlobs {

@@ -11,12 +11,12 @@ import (
 )
 
 // offerManifest offers the manifest of a new payload of one piece, and returns both.
-func (f *fixture) offerManifest(origin int) (manifest, piece []chain.BlobRef) {
+func (f *fixture) offerManifest(ingress int) (manifest, piece []chain.BlobRef) {
 	payload := chain.MaskPayload([]chain.Blob{chaintest.Blob(f.NewBlobs(1)[0].Bytes())})
 	blobs := []chain.Blob{payload.ManifestIn("a").Blob()}
 	piece = pool.Refs("a", payload.Pieces)
 	f.bytes[piece[0]] = payload.Pieces[0]
-	return f.add(origin, wire.Offered{Signed: f.sign(origin, pool.Refs("a", blobs)), Blobs: blobs}), piece
+	return f.add(ingress, wire.Offered{Signed: f.sign(ingress, pool.Refs("a", blobs)), Blobs: blobs}), piece
 }
 
 func (f *fixture) pickedRefs(taken ...chain.BlobRef) (refs []chain.BlobRef) {

@@ -40,11 +40,11 @@ type Turn struct {
 	Window int
 	// HasDetours means that the proposer's neighbours can fetch for it.
 	HasDetours bool
-	// Gathers means that other origins may be about to give older posts, so none is declined yet.
+	// Gathers means that other ingress validators may be about to give older posts, so none is declined yet.
 	Gathers bool
-	// Lot is a random number that no origin knows.
+	// Lot is a random number that no ingress validator knows.
 	Lot uint64
-	// Slowness stretches the time that an origin has to answer, and decides the form that it is asked for.
+	// Slowness stretches the time that an ingress validator has to answer, and decides the form that it is asked for.
 	Slowness timing.Slowness
 }
 
@@ -67,15 +67,15 @@ type Plan struct {
 	Asks     []Ask
 	Awaits   bool      // the bytes of a post that would be picked are on their way
 	Overdue  time.Time // when the next request will be, or zero
-	Forgers  []int     // the origins that have offered a false signature
+	Forgers  []int     // the ingress validators that have offered a false signature
 	Checks   *Checks   // nil unless a worker is to check signatures
 	Declined []Declined
 }
 
 // Declined is a post that was given to the turn, which has no room for it.
 type Declined struct {
-	Origin int
-	ID     chain.Hash
+	Ingress int
+	ID      chain.Hash
 }
 
 // Pick is a post whose bytes are here.
@@ -84,7 +84,7 @@ type Pick struct {
 	Blobs []chain.Blob
 	// IsSpread means that its shards were sent ahead of its height, so that its slots are spent.
 	IsSpread bool
-	// IsGiven means that its origin has given it to this turn alone.
+	// IsGiven means that its ingress validator has given it to this turn alone.
 	IsGiven bool
 	Signed  chain.VerifiedPost
 }
@@ -171,7 +171,7 @@ func (p *planner) isGiven(post *order.Post) bool {
 	return slices.ContainsFunc(p.offers[post.Index], func(o *offer) bool { return o.given })
 }
 
-// decline hands back the posts that were given to the turn and have no place in it, so that their origins can give them to the next.
+// decline hands back the posts that were given to the turn and have no place in it, so that their ingress validators can give them to the next.
 func (p *planner) decline(posts []*order.Post) {
 	for _, post := range posts {
 		if !p.isGiven(post) || p.placed[post] || len(p.requestsFor(post)) > 0 || p.fetched[post.Refs[0].Commitment].Size() > 0 {
@@ -183,7 +183,7 @@ func (p *planner) decline(posts []*order.Post) {
 		for _, o := range p.offers[post.Index] {
 			if o.given && !o.void {
 				p.release(o)
-				p.Declined = append(p.Declined, Declined{o.origin, o.id})
+				p.Declined = append(p.Declined, Declined{o.ingress, o.id})
 			}
 		}
 	}
@@ -214,10 +214,10 @@ func (p *planner) hasShare(ref chain.BlobRef) bool {
 func (p *planner) gather(t Turn, expected int) (posts, manifests []*order.Post) {
 	byID := make(map[chain.Hash]*order.Post, expected)
 	p.carried = make(map[chain.Hash]chain.Blob, expected)
-	for _, origin := range p.origins {
-		for _, o := range origin.offers {
+	for _, ingress := range p.ingresses {
+		for _, o := range ingress.offers {
 			isChange := o.refs[0].IsDocument()
-			if o.void || isChange && origin.voidChange || !isChange && t.ChangesOnly || !timing.Lasts(p.charter, o.signed.Time, p.elapsed) || p.taken.Overlaps(o.refs) {
+			if o.void || isChange && ingress.voidChange || !isChange && t.ChangesOnly || !timing.Lasts(p.charter, o.signed.Time, p.elapsed) || p.taken.Overlaps(o.refs) {
 				continue
 			}
 			for _, blob := range o.blobs {
@@ -246,7 +246,7 @@ func (p *planner) gather(t Turn, expected int) (posts, manifests []*order.Post) 
 }
 
 // ageOf returns how long a post has waited. Anybody can copy an offer, so a claim that it is older than its signature bears out counts only
-// if its author makes it. If the author has signed no first try, it also counts as far as every origin makes it: an outage leaves such posts.
+// if its author makes it. If the author has signed no first try, it also counts as far as every ingress validator makes it: an outage leaves such posts.
 // A copy can be forged too, so a signature is checked if it makes the post older than the others do.
 func ageOf(p *planner, offers []*offer) time.Duration {
 	age, borneOut := p.now.Sub(offers[0].since), offers[0].signed.SignedAge(p.elapsed)
@@ -258,7 +258,7 @@ func ageOf(p *planner, offers []*offer) time.Duration {
 	}
 	for _, o := range offers {
 		claimed := p.now.Sub(o.since)
-		if o.signed.Author == p.charter.Validators[o.origin].Key {
+		if o.signed.Author == p.charter.Validators[o.ingress].Key {
 			age = max(age, claimed)
 			continue
 		}
@@ -288,7 +288,7 @@ func (p *planner) arrange(posts []*order.Post, t Turn, counts func(*order.Post) 
 }
 
 // askedFirst lets the given posts that are here or on their way keep their places, except that one within a registered share displaces any other.
-// To drop one for an older that another origin has given later would waste its bytes, and make it miss two more heights.
+// To drop one for an older that another ingress validator has given later would waste its bytes, and make it miss two more heights.
 func (p *planner) askedFirst(arranged []*order.Post) []*order.Post {
 	for _, reserved := range []bool{true, false} {
 		var places []int
@@ -312,7 +312,7 @@ func (p *planner) askedFirst(arranged []*order.Post) []*order.Post {
 }
 
 // byWay puts so many bytes of light posts first. It puts last the posts of the commons, and those beyond their shares, that would displace
-// what has been fetched ahead. They still get the reserve. Under a backlog their origins give them to a turn ahead too, where the order decides.
+// what has been fetched ahead. They still get the reserve. Under a backlog their ingress validators give them to a turn ahead too, where the order decides.
 func (p *planner) byWay(arranged []*order.Post, lane int) []*order.Post {
 	if !order.IsWide(p.charter) {
 		return arranged
@@ -399,7 +399,7 @@ func (p *planner) pick(arranged []*order.Post, t Turn) (used int) {
 		}
 		if isChange && p.world.CheckChange(post.Refs[0].Namespace, pick.Blobs[0], chain.Receipt{}) != nil {
 			for _, o := range p.offers[post.Index] {
-				p.origins[o.origin].voidChange = true
+				p.ingresses[o.ingress].voidChange = true
 			}
 		} else {
 			p.Picks, room, hasChange = append(p.Picks, pick), room-post.Weight, hasChange || isChange

@@ -23,13 +23,13 @@ var (
 	transfer = timing.Transfer(net.Charter)
 )
 
-// fixture is one proposer's queue. Each origin is also the author of its posts.
+// fixture is one proposer's queue. Each ingress validator is also the author of its posts.
 type fixture struct {
 	*queue.Queue
 	*poststest.World
 	t         *testing.T
 	far, down chain.Set
-	bytes     map[chain.BlobRef]chain.Blob // that origins give when they are asked
+	bytes     map[chain.BlobRef]chain.Blob // that ingress validators give when they are asked
 	own       map[chain.Hash]chain.Blob
 	asks      []queue.Ask // so far
 	pools     []*pool.Pool
@@ -61,8 +61,8 @@ func (f *fixture) Blob(commitment chain.Hash) (chain.Blob, bool) {
 	return blob, ok
 }
 
-func (f *fixture) Link(origin int) (connected, near bool) {
-	return !f.down.Has(origin), !f.far.Has(origin)
+func (f *fixture) Link(ingress int) (connected, near bool) {
+	return !f.down.Has(ingress), !f.far.Has(ingress)
 }
 
 // newPost returns new blobs whose bytes can be had.
@@ -79,19 +79,19 @@ func (f *fixture) sign(author int, refs []chain.BlobRef) chain.SignedPost {
 }
 
 // add offers a post. The next one is a millisecond younger.
-func (f *fixture) add(origin int, post wire.Offered) []chain.BlobRef {
-	f.Add(f, origin, &wire.Offer{Posts: []wire.Offered{post}})
+func (f *fixture) add(ingress int, post wire.Offered) []chain.BlobRef {
+	f.Add(f, ingress, &wire.Offer{Posts: []wire.Offered{post}})
 	f.Wait(ms)
 	return post.Signed.Refs
 }
 
-func (f *fixture) offer(origin int, ns chain.Namespace, blobs int) []chain.BlobRef {
-	return f.add(origin, wire.Offered{Signed: f.sign(origin, f.newPost(ns, blobs))})
+func (f *fixture) offer(ingress int, ns chain.Namespace, blobs int) []chain.BlobRef {
+	return f.add(ingress, wire.Offered{Signed: f.sign(ingress, f.newPost(ns, blobs))})
 }
 
 // promise offers blobs, claims that they are old, and withholds their bytes.
-func (f *fixture) promise(origin int, ns chain.Namespace, blobs int) []chain.BlobRef {
-	return f.add(origin, wire.Offered{Signed: f.sign(origin, pool.Refs(ns, f.NewBlobs(blobs))), Waited: time.Second})
+func (f *fixture) promise(ingress int, ns chain.Namespace, blobs int) []chain.BlobRef {
+	return f.add(ingress, wire.Offered{Signed: f.sign(ingress, pool.Refs(ns, f.NewBlobs(blobs))), Waited: time.Second})
 }
 
 // plan plans a block that has named some blobs, and delivers nothing.
@@ -105,7 +105,7 @@ func (f *fixture) plan(patient bool, taken ...chain.BlobRef) queue.Plan {
 func (f *fixture) deliver(asks []queue.Ask) {
 	for _, ask := range asks {
 		if blob, ok := f.bytes[ask.Ref]; ok {
-			f.Deliver(ask.Origin, blob)
+			f.Deliver(ask.Ingress, blob)
 		}
 	}
 }
@@ -146,8 +146,8 @@ func (f *fixture) commit(authors map[chain.BlobRef]chain.PublicKey, refs ...chai
 	f.Shares().Commit(h, authors)
 	f.Commit(h)
 	f.EndTurn()
-	for origin, p := range f.pools {
-		f.Key = net.Keys[origin]
+	for ingress, p := range f.pools {
+		f.Key = net.Keys[ingress]
 		p.Commit(f, h)
 		p.Renew(f)
 		p.Answers()
@@ -168,18 +168,18 @@ func includes(refs, some []chain.BlobRef) bool {
 func TestOldestFirstAndBatchesWhole(t *testing.T) {
 	f := newFixture(t)
 	a, b, c := f.offer(0, "a", 3), f.offer(1, "b", 5), f.offer(2, "a", 1)
-	f.add(3, wire.Offered{Signed: f.sign(0, a)}) // The same post, sent again through another origin.
+	f.add(3, wire.Offered{Signed: f.sign(0, a)}) // The same post, sent again through another ingress validator.
 	f.expect(f.block(), a, c)
 	f.expect(f.block(), b)
 	f.expect(f.block())
-	if slices.ContainsFunc(f.asks, func(ask queue.Ask) bool { return ask.Origin == 3 }) || f.Len() != 0 {
+	if slices.ContainsFunc(f.asks, func(ask queue.Ask) bool { return ask.Ingress == 3 }) || f.Len() != 0 {
 		t.Errorf("it asked for %v, and has %d offers left", f.asks, f.Len())
 	}
 }
 
 func TestAPostIsAsOldAsItsOldestOfferSaysIfItsAuthorOrItsSignatureBearsThatOut(t *testing.T) {
 	for name, c := range map[string]struct {
-		origin   int
+		ingress  int
 		signedAt time.Duration
 		believed bool
 	}{"its author": {1, time.Second, true}, "an old signature": {2, 0, true}, "a copy": {2, time.Second, false}} {
@@ -190,7 +190,7 @@ func TestAPostIsAsOldAsItsOldestOfferSaysIfItsAuthorOrItsSignatureBearsThatOut(t
 			signed := net.SignPost(net.Keys[1], nil, second, c.signedAt+2*ms)
 			f.Wait(ms)
 			f.add(3, wire.Offered{Signed: signed})
-			if f.add(c.origin, wire.Offered{Signed: signed, Waited: time.Second}); c.believed {
+			if f.add(c.ingress, wire.Offered{Signed: signed, Waited: time.Second}); c.believed {
 				first, second = second, first
 			}
 			f.expect(picked(f.fetch()), first, second)
@@ -208,7 +208,7 @@ func TestNoBlobIsPickedTwiceForABlock(t *testing.T) {
 	}
 }
 
-func TestAnOriginHasRoomForFourBlocksWhichAFirstOfferClears(t *testing.T) {
+func TestAnIngressHasRoomForFourBlocksWhichAFirstOfferClears(t *testing.T) {
 	f := newFixture(t)
 	first := f.offer(0, "a", 1)
 	for range 100 {
@@ -241,7 +241,7 @@ func TestAnOfferMustCountAsCommittedExactlyWhatIs(t *testing.T) {
 	}
 }
 
-func TestAFalseSignatureCostsItsOriginAllItsOffersAndThePostNothing(t *testing.T) {
+func TestAFalseSignatureCostsItsIngressAllItsOffersAndThePostNothing(t *testing.T) {
 	f := newFixture(t)
 	refs := f.newPost("a", 1)
 	forged := f.sign(1, refs)
@@ -250,7 +250,7 @@ func TestAFalseSignatureCostsItsOriginAllItsOffersAndThePostNothing(t *testing.T
 	f.offer(0, "a", 1)
 	f.add(1, wire.Offered{Signed: f.sign(1, refs)})
 	plan := f.plan(false)
-	if f.deliver(plan.Asks); !slices.Equal(plan.Forgers, []int{0}) || len(plan.Asks) > 0 && plan.Asks[0].Origin == 0 || f.Len() != 1 {
+	if f.deliver(plan.Asks); !slices.Equal(plan.Forgers, []int{0}) || len(plan.Asks) > 0 && plan.Asks[0].Ingress == 0 || f.Len() != 1 {
 		t.Fatalf("the plan is %+v", plan)
 	}
 	f.expect(f.block(), refs)
@@ -275,14 +275,14 @@ func TestAPostThatNoBlockCouldHoldDelaysNoOther(t *testing.T) {
 				f := newFixture(t, "rollup", "other")
 				f.Wait(now)
 				f.commit(nil)
-				for origin := range 13 {
+				for ingress := range 13 {
 					refs := f.newPost("rollup", 6)
 					for _, ref := range refs {
 						if here {
 							f.own[ref.Commitment] = f.bytes[ref]
 						}
 					}
-					f.add(origin, wire.Offered{Signed: spoil(f, refs), Waited: time.Hour})
+					f.add(ingress, wire.Offered{Signed: spoil(f, refs), Waited: time.Hour})
 				}
 				same, other := f.offer(20, "rollup", 3), f.offer(21, "other", 3)
 				if block := f.block(); !includes(block, same) || !includes(block, other) || len(f.asks) != 6 {
@@ -315,7 +315,7 @@ func TestABatchGetsItsTurn(t *testing.T) {
 	t.Fatal("a single blob in each block has shut it out")
 }
 
-func TestJunkChangesCostOneCheckForEachOriginAndDelayNothing(t *testing.T) {
+func TestJunkChangesCostOneCheckForEachIngressAndDelayNothing(t *testing.T) {
 	const liars = 13
 	f := newFixture(t)
 	junk := func() {
@@ -338,7 +338,7 @@ func TestJunkChangesCostOneCheckForEachOriginAndDelayNothing(t *testing.T) {
 	}
 	f.commit(nil, post...)
 	f.Forget(21)
-	f.expect(f.offer(0, chain.RegistryNamespace, 1), f.block()) // The next turn holds nothing against an origin.
+	f.expect(f.offer(0, chain.RegistryNamespace, 1), f.block()) // The next turn holds nothing against an ingress validator.
 }
 
 func TestAChangeIsAskedForHoweverFullTheWindowAndABlockHasOnlyOne(t *testing.T) {
@@ -421,8 +421,8 @@ func TestAForgedCopyOfAnOfferNeverReachesARow(t *testing.T) {
 // Their signatures are true, so they stay in the queue.
 func TestPostsThatAreDatedAheadSpendNoTokenOfANamespace(t *testing.T) {
 	f := newFixture(t, "rollup")
-	for origin := range 2 {
-		f.add(origin, wire.Offered{Signed: net.SignPost(net.Keys[0], nil, f.newPost("rollup", 6), time.Minute)})
+	for ingress := range 2 {
+		f.add(ingress, wire.Offered{Signed: net.SignPost(net.Keys[0], nil, f.newPost("rollup", 6), time.Minute)})
 	}
 	post := f.offer(2, "rollup", 1)
 	junk := f.offer(3, "junk", 5)
@@ -446,7 +446,7 @@ func TestThePostThatUsesUpABlocksBytesIsItsLast(t *testing.T) {
 	}
 }
 
-func TestAnOverloadedProposerAsksAFarOriginForWholeBlobsAndWaitsLonger(t *testing.T) {
+func TestAnOverloadedProposerAsksAFarIngressForWholeBlobsAndWaitsLonger(t *testing.T) {
 	f := newFixture(t)
 	f.far.Add(0)
 	f.offer(0, "demo", 1)

@@ -20,7 +20,7 @@ func (f *fixture) expectAsks(want string) queue.Plan {
 	plan := f.plan(false)
 	var got []string
 	for _, ask := range plan.Asks {
-		got = append(got, fmt.Sprint(map[wire.Form]string{wire.Whole: "whole", wire.Striped: "striped"}[ask.Form], ask.Origin))
+		got = append(got, fmt.Sprint(map[wire.Form]string{wire.Whole: "whole", wire.Striped: "striped"}[ask.Form], ask.Ingress))
 	}
 	if strings.Join(got, " ") != want {
 		f.t.Fatalf("it asks for %v, want %q", got, want)
@@ -28,14 +28,14 @@ func (f *fixture) expectAsks(want string) queue.Plan {
 	return plan
 }
 
-func TestTheEarliestOriginIsAskedFirstAndNoneTwiceInOneForm(t *testing.T) {
+func TestTheEarliestIngressIsAskedFirstAndNoneTwiceInOneForm(t *testing.T) {
 	f := newFixture(t)
 	f.far, f.down = chain.Set{0b11010}, chain.Set{0b00001}
 	signed := f.sign(0, f.newPost("a", 1))
-	for _, origin := range []int{0, 3, 1, 2, 4} {
-		f.add(origin, wire.Offered{Signed: signed, Pushes: origin != 1})
+	for _, ingress := range []int{0, 3, 1, 2, 4} {
+		f.add(ingress, wire.Offered{Signed: signed, Pushes: ingress != 1})
 	}
-	// Each origin that is late has three more asked. The one that has failed comes last.
+	// Each ingress validator that is late has three more asked. The one that has failed comes last.
 	for _, asks := range []string{"striped3", "whole1 whole2 whole4", "whole3"} {
 		if due := f.expectAsks(asks).Overdue; due.Sub(f.Now()) != transfer {
 			t.Fatalf("%s is due in %v", asks, due.Sub(f.Now()))
@@ -51,16 +51,16 @@ func TestTheEarliestOriginIsAskedFirstAndNoneTwiceInOneForm(t *testing.T) {
 	f.expect(picked(f.plan(false)), signed.Refs)
 }
 
-func TestAReservedPostThatHasBeenCopiedIsRequestedFromSeveralOriginsAtOnce(t *testing.T) {
-	for origins, asks := range map[int][]string{
+func TestAReservedPostThatHasBeenCopiedIsRequestedFromSeveralIngressesAtOnce(t *testing.T) {
+	for ingresses, asks := range map[int][]string{
 		3: {"striped0", "whole1 whole2 whole0"},
 		5: {"striped0 striped2 striped4 whole1"},
 	} {
 		f := newFixture(t, "rollup")
 		f.far = chain.Set{0b11111}
 		signed := f.sign(0, f.newPost("rollup", 1))
-		for origin := range origins {
-			f.add(origin, wire.Offered{Signed: signed, Pushes: origin%2 == 0})
+		for ingress := range ingresses {
+			f.add(ingress, wire.Offered{Signed: signed, Pushes: ingress%2 == 0})
 		}
 		for _, want := range asks {
 			f.expectAsks(want)
@@ -74,8 +74,8 @@ func TestABacklogOfReservedPostsIsHardlyFetchedTwice(t *testing.T) {
 		f := newFixture(t, "rollup")
 		for range posts {
 			signed := f.sign(0, f.newPost("rollup", 1))
-			for origin := range 5 {
-				f.add(origin, wire.Offered{Signed: signed})
+			for ingress := range 5 {
+				f.add(ingress, wire.Offered{Signed: signed})
 			}
 		}
 		if asks := len(f.plan(false).Asks); asks != want {
@@ -99,7 +99,7 @@ func TestABlockWithARollupsPostWaitsForNoOtherKind(t *testing.T) {
 	}
 }
 
-func TestTheOriginThatPushesIsAskedBeforeAnEarlierOne(t *testing.T) {
+func TestTheIngressThatPushesIsAskedBeforeAnEarlierOne(t *testing.T) {
 	f := newFixture(t)
 	f.far = chain.Set{0b110}
 	signed := f.sign(1, f.newPost("a", 1))
@@ -153,8 +153,8 @@ func TestAPatientProposerKeepsTheSlotsOfBytesThatAreOnTheirWay(t *testing.T) {
 
 func TestNothingIsAskedForThatTheBlockHasNoRoomFor(t *testing.T) {
 	f := newFixture(t)
-	for origin := range 20 {
-		f.offer(origin, "a", 1)
+	for ingress := range 20 {
+		f.offer(ingress, "a", 1)
 	}
 	if f.fetch(); len(f.asks) != net.MaxBlobs {
 		t.Fatalf("it asked for %d blobs", len(f.asks))
@@ -162,24 +162,24 @@ func TestNothingIsAskedForThatTheBlockHasNoRoomFor(t *testing.T) {
 }
 
 // Nobody is late yet, and ever older posts arrive.
-func TestTheWindowIsABlockForEachOriginAndTwoForAll(t *testing.T) {
-	for origins, want := range map[int]int{1: net.MaxBlobs, 20: 2 * net.MaxBlobs} {
+func TestTheWindowIsABlockForEachIngressAndTwoForAll(t *testing.T) {
+	for ingresses, want := range map[int]int{1: net.MaxBlobs, 20: 2 * net.MaxBlobs} {
 		f := newFixture(t)
 		for i := range 20 {
-			f.add(i%origins, wire.Offered{Signed: f.sign(0, f.newPost("a", 1)), Waited: time.Duration(i) * 10 * ms})
+			f.add(i%ingresses, wire.Offered{Signed: f.sign(0, f.newPost("a", 1)), Waited: time.Duration(i) * 10 * ms})
 			f.plan(false)
 		}
 		if len(f.asks) != want {
-			t.Errorf("%d origins were asked for %d blobs", origins, len(f.asks))
+			t.Errorf("%d origins were asked for %d blobs", ingresses, len(f.asks))
 		}
 	}
 }
 
-func TestTimeAloneGetsNoOriginAskedForMoreThanABlock(t *testing.T) {
+func TestTimeAloneGetsNoIngressAskedForMoreThanABlock(t *testing.T) {
 	f := newFixture(t)
-	for origin := range net.Validators {
+	for ingress := range net.Validators {
 		for range 4 * net.MaxBlobs {
-			f.offer(origin, "a", 1)
+			f.offer(ingress, "a", 1)
 		}
 	}
 	for range 200 {
@@ -188,13 +188,13 @@ func TestTimeAloneGetsNoOriginAskedForMoreThanABlock(t *testing.T) {
 	}
 	asked := map[int]int{}
 	for _, ask := range f.asks {
-		if asked[ask.Origin]++; asked[ask.Origin] > net.MaxBlobs {
-			t.Fatalf("origin %d owes more than a block", ask.Origin)
+		if asked[ask.Ingress]++; asked[ask.Ingress] > net.MaxBlobs {
+			t.Fatalf("origin %d owes more than a block", ask.Ingress)
 		}
 	}
 }
 
-func TestALateOriginIsAskedAgainOnceItDeliversOrInTheNextTurn(t *testing.T) {
+func TestALateIngressIsAskedAgainOnceItDeliversOrInTheNextTurn(t *testing.T) {
 	f := newFixture(t)
 	slow := f.bytes[f.offer(1, "a", 1)[0]]
 	f.expectAsks("whole1")
@@ -212,7 +212,7 @@ func TestALateOriginIsAskedAgainOnceItDeliversOrInTheNextTurn(t *testing.T) {
 }
 
 // The liar gets its second post asked for just before its first becomes overdue.
-func TestALateOriginsOtherRequestsHoldNoPostBack(t *testing.T) {
+func TestALateIngressesOtherRequestsHoldNoPostBack(t *testing.T) {
 	f := newFixture(t)
 	f.promise(0, "a", 1)
 	f.expectAsks("whole0")
@@ -272,7 +272,7 @@ func TestOffersWithoutBytesCostOneWaitHoweverManyTheyAre(t *testing.T) {
 	f.expect(picked(f.fetch()), honest)
 }
 
-func TestAnOriginPaysForOffersThatEndBeforeTheyAreOverdue(t *testing.T) {
+func TestAnIngressPaysForOffersThatEndBeforeTheyAreOverdue(t *testing.T) {
 	f := newFixture(t)
 	f.promise(3, "junk", 6)
 	f.plan(false)
@@ -309,11 +309,11 @@ func TestLiarsThatTakeTurnsCannotKeepAPostFromBeingAskedFor(t *testing.T) {
 	}
 }
 
-func TestEachLateOriginHasOnlyAFewMoreAsked(t *testing.T) {
+func TestEachLateIngressHasOnlyAFewMoreAsked(t *testing.T) {
 	f := newFixture(t)
-	for origin := range net.Validators {
-		f.promise(origin, "junk", 6)
-		f.promise(origin, "junk", 6)
+	for ingress := range net.Validators {
+		f.promise(ingress, "junk", 6)
+		f.promise(ingress, "junk", 6)
 	}
 	f.waitOut(1)
 	if first, second := len(f.asks), len(f.plan(false).Asks); first != 6 || second != 3*6 || f.plan(false).Asks != nil {
@@ -324,11 +324,11 @@ func TestEachLateOriginHasOnlyAFewMoreAsked(t *testing.T) {
 // Ever older posts overtake those that were fetched.
 func TestOnlyTheForemostPostsBytesAreKept(t *testing.T) {
 	f := newFixture(t)
-	overtake := func(origin, blobs int) []chain.BlobRef {
-		return f.add(origin, wire.Offered{Signed: f.sign(0, f.newPost("a", blobs)), Waited: time.Duration(origin) * 50 * ms})
+	overtake := func(ingress, blobs int) []chain.BlobRef {
+		return f.add(ingress, wire.Offered{Signed: f.sign(0, f.newPost("a", blobs)), Waited: time.Duration(ingress) * 50 * ms})
 	}
-	for origin := range 38 {
-		overtake(origin, 1)
+	for ingress := range 38 {
+		overtake(ingress, 1)
 		f.fetch()
 	}
 	batch := overtake(39, 2)
@@ -377,14 +377,14 @@ func TestTheNextPlanIsDueWithTheOldestRequest(t *testing.T) {
 	}
 }
 
-// The liars copy the offer, and claim its place before the honest origin's has arrived.
-func TestAfterAFailedRequestSeveralOriginsAreAskedByLot(t *testing.T) {
+// The liars copy the offer, and claim its place before the honest ingress validator's has arrived.
+func TestAfterAFailedRequestSeveralIngressesAreAskedByLot(t *testing.T) {
 	var asked chain.Set
 	for lot := range uint64(20) {
 		f := newFixture(t)
 		signed := f.sign(0, f.newPost("a", 1))
-		for origin := range 14 {
-			f.add(origin, wire.Offered{Signed: signed})
+		for ingress := range 14 {
+			f.add(ingress, wire.Offered{Signed: signed})
 		}
 		f.expectAsks("whole0")
 		f.Wait(transfer + ms)
@@ -393,7 +393,7 @@ func TestAfterAFailedRequestSeveralOriginsAreAskedByLot(t *testing.T) {
 			t.Fatalf("it asked %v", asks)
 		}
 		for _, ask := range asks {
-			asked.Add(ask.Origin)
+			asked.Add(ask.Ingress)
 		}
 	}
 	if asked.Len() != 13 {
@@ -401,7 +401,7 @@ func TestAfterAFailedRequestSeveralOriginsAreAskedByLot(t *testing.T) {
 	}
 }
 
-func TestAnOriginThatHasFailedIsAskedLastInLaterTurns(t *testing.T) {
+func TestAnIngressThatHasFailedIsAskedLastInLaterTurns(t *testing.T) {
 	f := newFixture(t)
 	f.promise(0, "a", 1)
 	f.waitOut(1)
@@ -414,7 +414,7 @@ func TestAnOriginThatHasFailedIsAskedLastInLaterTurns(t *testing.T) {
 	f.expectAsks("whole1")
 }
 
-func TestAnOverdueRequestHoldsNoSlotAlthoughItsOriginHasDeliveredAnother(t *testing.T) {
+func TestAnOverdueRequestHoldsNoSlotAlthoughItsIngressHasDeliveredAnother(t *testing.T) {
 	f := newFixture(t)
 	f.promise(0, "a", 5)
 	slow := f.offer(0, "a", 1)
@@ -437,7 +437,7 @@ func TestJunkThatIsHereTakesNoRoomFromThePostsToAskFor(t *testing.T) {
 	}
 }
 
-func TestBytesThatAreHereKeepTheirSlotsWhenTheirOriginIsLate(t *testing.T) {
+func TestBytesThatAreHereKeepTheirSlotsWhenTheirIngressIsLate(t *testing.T) {
 	f := newFixture(t)
 	f.offer(0, "a", 5)
 	f.promise(0, "a", 1)
@@ -446,7 +446,7 @@ func TestBytesThatAreHereKeepTheirSlotsWhenTheirOriginIsLate(t *testing.T) {
 	f.expectAsks("")
 }
 
-func TestALateOriginsOtherRequestsHoldNoSlots(t *testing.T) {
+func TestALateIngressesOtherRequestsHoldNoSlots(t *testing.T) {
 	f := newFixture(t)
 	f.promise(0, "a", 1)
 	f.plan(false)
@@ -458,7 +458,7 @@ func TestALateOriginsOtherRequestsHoldNoSlots(t *testing.T) {
 	}
 }
 
-func TestAnOriginIsNoLongerLateOnceItDeliversAlthoughAnotherRequestIsOverdue(t *testing.T) {
+func TestAnIngressIsNoLongerLateOnceItDeliversAlthoughAnotherRequestIsOverdue(t *testing.T) {
 	f := newFixture(t)
 	slow := f.bytes[f.offer(1, "a", 1)[0]]
 	f.promise(1, "a", 1)
@@ -470,7 +470,7 @@ func TestAnOriginIsNoLongerLateOnceItDeliversAlthoughAnotherRequestIsOverdue(t *
 	f.expectAsks("whole1")
 }
 
-func TestOnlyADeliveryOnTimeClearsAnOriginOfDoubt(t *testing.T) {
+func TestOnlyADeliveryOnTimeClearsAnIngressOfDistrust(t *testing.T) {
 	for onTime, want := range map[bool]string{false: "whole1", true: "whole0"} {
 		f := newFixture(t)
 		f.offer(0, "a", 1)
@@ -488,28 +488,28 @@ func TestOnlyADeliveryOnTimeClearsAnOriginOfDoubt(t *testing.T) {
 	}
 }
 
-func TestOneOriginIsAskedForAChangeHoweverManyOfferIt(t *testing.T) {
+func TestOneIngressIsAskedForAChangeHoweverManyOfferIt(t *testing.T) {
 	f := newFixture(t)
 	signed := f.sign(0, f.newPost(chain.RegistryNamespace, 1))
-	for origin := range 5 {
-		f.add(origin, wire.Offered{Signed: signed})
+	for ingress := range 5 {
+		f.add(ingress, wire.Offered{Signed: signed})
 	}
 	f.expectAsks("whole0")
 }
 
-func TestALateOriginHasNoOtherPostFetchedTwice(t *testing.T) {
+func TestALateIngressHasNoOtherPostFetchedTwice(t *testing.T) {
 	f := newFixture(t)
 	f.promise(0, "a", 1)
 	f.waitOut(1)
 	signed := f.sign(1, f.newPost("a", 1))
-	for origin := 1; origin <= 3; origin++ {
-		f.add(origin, wire.Offered{Signed: signed})
+	for ingress := 1; ingress <= 3; ingress++ {
+		f.add(ingress, wire.Offered{Signed: signed})
 	}
 	f.expectAsks("whole1")
 }
 
-// They come through the relays, so it is not the origin's own link that they depend on.
-func TestALateOriginsStripesAreAwaitedUntilTheyAreOverdue(t *testing.T) {
+// They come through the relays, so it is not the ingress validator's own link that they depend on.
+func TestALateIngressesStripesAreAwaitedUntilTheyAreOverdue(t *testing.T) {
 	f := newFixture(t)
 	f.far = chain.Set{0b1}
 	f.promise(0, "a", 1)
@@ -524,18 +524,18 @@ func TestALateOriginsStripesAreAwaitedUntilTheyAreOverdue(t *testing.T) {
 	f.expectAsks("")
 }
 
-func TestAReservedPostWhoseRequestHasFailedIsRequestedFromSeveralOriginsAtOnce(t *testing.T) {
+func TestAReservedPostWhoseRequestHasFailedIsRequestedFromSeveralIngressesAtOnce(t *testing.T) {
 	f := newFixture(t, "rollup")
 	signed := f.sign(0, f.newPost("rollup", 1))
 	f.add(0, wire.Offered{Signed: signed})
 	f.expectAsks("whole0")
 	f.Wait(transfer + ms)
-	for origin := 10; origin < 13; origin++ { // These take the places that stand in for the late origin.
-		f.promise(origin, "rollup", 1)
+	for ingress := 10; ingress < 13; ingress++ { // These take the places that stand in for the late ingress validator.
+		f.promise(ingress, "rollup", 1)
 	}
 	f.plan(false)
-	for origin := 1; origin <= 3; origin++ {
-		f.add(origin, wire.Offered{Signed: signed})
+	for ingress := 1; ingress <= 3; ingress++ {
+		f.add(ingress, wire.Offered{Signed: signed})
 	}
 	if asks := f.plan(false).Asks; len(asks) != 3 {
 		t.Errorf("it asks for %v", asks)

@@ -101,15 +101,15 @@ func (c *checker) check(o *offer) {
 }
 
 // verify reports whether an offer is known to be good, and voids a bad one. One that counts other blobs
-// as pending than this node does would split a batch or repeat a blob. Its origin is behind, or ahead.
+// as pending than this node does would split a batch or repeat a blob. Its ingress validator is behind, or ahead.
 func (c *checker) verify(o *offer) bool {
 	if o.void {
 		return false
 	}
 	if c.check(o); o.isFalse {
-		c.forgers = append(c.forgers, o.origin)
+		c.forgers = append(c.forgers, o.ingress)
 		c.release(o)
-		c.Forget(o.origin)
+		c.Forget(o.ingress)
 	}
 	if o.verified.IsZero() {
 		return false

@@ -1,4 +1,4 @@
-package inquiry
+package readindex
 
 import (
 	"fmt"
@@ -18,7 +18,7 @@ import (
 var network = chaintest.New(4)
 
 type node struct {
-	*Inquirer
+	*Requester
 	*hosttest.Host
 	key       chain.PrivateKey
 	table     *peers.Table
@@ -60,8 +60,8 @@ func (n *node) receive(from *node, m wire.Message) error {
 	if p == nil {
 		p = n.table.Add(wire.Contact{Key: from.key.Public()})
 	}
-	if m, ok := m.(*wire.Inquiry); ok {
-		n.OnInquiry(p, m)
+	if m, ok := m.(*wire.ReadIndexRequest); ok {
+		n.OnReadIndexRequest(p, m)
 		return nil
 	}
 	return n.OnTestimony(p, m.(*wire.Testimony))
@@ -74,7 +74,7 @@ func newMesh(t *testing.T) (m mesh) {
 	for i, key := range append(slices.Clone(network.Keys), chaintest.Key("f0"), chaintest.Key("f1"), chaintest.Key("f2")) {
 		env, h := hosttest.New(t, network, key.Public())
 		n := &node{Host: h, key: key, table: peers.NewTable(env), tip: 9, head: 9, votes: i < 4}
-		n.Inquirer, m = New(env, n), append(m, n)
+		n.Requester, m = New(env, n), append(m, n)
 	}
 	for i, sources := range [][]int{{1, 2, 3}, {0, 2, 3}, {0, 1, 3}, {0, 1, 2}, {0}, {0}, {5}} {
 		for _, source := range sources {
@@ -133,16 +133,16 @@ func TestALiarWhoNamesAFarHeadDelaysNobody(t *testing.T) {
 	}
 }
 
-func TestOnlyAnInquiryThatBeganAfterARequestServesIt(t *testing.T) {
+func TestOnlyAReadIndexRequestThatBeganAfterARequestServesIt(t *testing.T) {
 	m := newMesh(t)
 	first := m[4].confirm()
 	m.run(t, 10*time.Millisecond)
 	second := m[4].confirm()
-	if m.run(t, timing.InquireEvery/2); !*first || *second {
+	if m.run(t, timing.ReadIndexEvery/2); !*first || *second {
 		t.Fatalf("the first request is served: %t, and the second: %t", *first, *second)
 	}
 	old := *m[0].sent[len(m[0].sent)-1].(*wire.Testimony)
-	m[4:5].run(t, timing.InquireEvery/2+10*time.Millisecond)
+	m[4:5].run(t, timing.ReadIndexEvery/2+10*time.Millisecond)
 	if err := m[4].receive(m[0], &old); err != nil {
 		t.Errorf("a late answer is called %v", err)
 	}
@@ -173,10 +173,10 @@ func TestAFollowerNeedsTheHeadsOfAQuorum(t *testing.T) {
 func TestAFollowerDoubtsSourcesThatWithhold(t *testing.T) {
 	m := newMesh(t)
 	m[4].confirm()
-	if m[4:5].run(t, timing.InquiryOverdue-timing.InquireEvery/2); m[4].overdue {
+	if m[4:5].run(t, timing.ReadIndexOverdue-timing.ReadIndexEvery/2); m[4].overdue {
 		t.Error("it doubts too soon")
 	}
-	if m[4:5].run(t, timing.InquireEvery); !m[4].overdue {
+	if m[4:5].run(t, timing.ReadIndexEvery); !m[4].overdue {
 		t.Error("it does not doubt")
 	}
 }
@@ -187,18 +187,18 @@ func TestNoNumberOfQuestionsCostsTheValidatorsMore(t *testing.T) {
 	var served []*bool
 	for i := range seconds * 100 {
 		served = append(served, m[0].confirm(), m[4].confirm(), m[5].confirm(), m[6].confirm())
-		_ = m[2].receive(m[3], &wire.Inquiry{Digest: chain.Hash{byte(i)}})
+		_ = m[2].receive(m[3], &wire.ReadIndexRequest{Digest: chain.Hash{byte(i)}})
 		m.run(t, 10*time.Millisecond)
 	}
 	if honest, flooded := len(m[1].sent), len(m[2].sent); honest > seconds || flooded > 2*seconds+2 {
 		t.Errorf("a validator has signed %d heads, and one that a liar floods %d", honest, flooded)
 	}
-	if m.run(t, 3*timing.InquireEvery); slices.ContainsFunc(served, func(done *bool) bool { return !*done }) {
+	if m.run(t, 3*timing.ReadIndexEvery); slices.ContainsFunc(served, func(done *bool) bool { return !*done }) {
 		t.Error("a request was not served")
 	}
 }
 
-// The validators have precommitted in a round that failed, so no inquiry can be settled. One of them says that it waits for an hour.
+// The validators have precommitted in a round that failed, so no read-index request can be settled. One of them says that it waits for an hour.
 func TestFollowersLearnTheValidatorsPatienceFromHeadsThatAreNotCommitted(t *testing.T) {
 	for _, asker := range []int{4, 6} {
 		m := newMesh(t)
@@ -317,7 +317,7 @@ func TestATestimonyOutlastsAReadOnSlowLinks(t *testing.T) {
 	}
 }
 
-func TestAnInquiryThatWasLostLongAgoHasNoSourceDoubted(t *testing.T) {
+func TestAReadIndexRequestThatWasLostLongAgoHasNoSourceDoubted(t *testing.T) {
 	m := newMesh(t)
 	follower := m[4]
 	follower.testified()
@@ -325,7 +325,7 @@ func TestAnInquiryThatWasLostLongAgoHasNoSourceDoubted(t *testing.T) {
 	follower.Take(m[0].key.Public())
 	m.run(t, 10*time.Second)
 	follower.testified()
-	if m[4:5].run(t, 2*timing.InquireEvery); follower.overdue {
+	if m[4:5].run(t, 2*timing.ReadIndexEvery); follower.overdue {
 		t.Error("it doubts after a second")
 	}
 	if m[4:5].run(t, 2*timing.TestimonyPatience+time.Second); len(follower.open)+len(follower.clients) > 0 {
@@ -334,7 +334,7 @@ func TestAnInquiryThatWasLostLongAgoHasNoSourceDoubted(t *testing.T) {
 }
 
 // The asker's only source is a follower whose own links are slow.
-func TestATestimonyOutlastsAReadAtTheNodeThatInquiresForAnother(t *testing.T) {
+func TestATestimonyOutlastsAReadAtTheNodeThatAsksForAnother(t *testing.T) {
 	m := newMesh(t)
 	testified := m[6].testified()
 	if m.runApart(t, 25*time.Second, m[5], 3*time.Second); !*testified {
@@ -374,15 +374,15 @@ func TestAProxyLetsNoValidatorOrItsFollowersPassForCurrentWithoutABlock(t *testi
 }
 
 // The first validator has sessions with a quorum, but one of those withholds its head.
-func TestAValidatorAsksProxiesOnceItsOwnInquiryIsOverdue(t *testing.T) {
+func TestAValidatorAsksProxiesOnceItsOwnReadIndexRequestIsOverdue(t *testing.T) {
 	m := newMesh(t)
 	m.link([2]int{0, 1}, [2]int{0, 2}, [2]int{1, 2}, [2]int{1, 3}, [2]int{2, 3})
 	m[2].votes, m[2].sources = false, nil
 	done := m[0].confirm()
-	if m.run(t, timing.InquiryOverdue-timing.InquireEvery/2); m[1].begun > 0 {
-		t.Error("it has another inquire too soon")
+	if m.run(t, timing.ReadIndexOverdue-timing.ReadIndexEvery/2); m[1].begun > 0 {
+		t.Error("it has another ask for the read index too soon")
 	}
-	if m.run(t, 2*timing.InquireEvery); !*done {
+	if m.run(t, 2*timing.ReadIndexEvery); !*done {
 		t.Error("the validator still waits")
 	}
 }
@@ -407,14 +407,14 @@ func TestEveryValidatorHasItsTurnAsAProxy(t *testing.T) {
 	}
 }
 
-// Two validators reach only each other. A liar has asked one of them to inquire, and says that it waits for ever.
+// Two validators reach only each other. A liar has asked one of them to ask for the read index, and says that it waits for ever.
 func TestNoQuestionGoesRoundAmongValidatorsForEver(t *testing.T) {
 	m := newMesh(t)
 	m.link([2]int{0, 1})
-	_ = m[0].receive(m[3], &wire.Inquiry{Waits: math.MaxInt64})
+	_ = m[0].receive(m[3], &wire.ReadIndexRequest{Waits: math.MaxInt64})
 	m.run(t, 2*timing.TestimonyPatience)
 	if begun, open := m[0].begun+m[1].begun, len(m[0].open)+len(m[1].open); begun > 30 || open > 0 {
-		t.Errorf("they have begun %d inquiries, and %d are open", begun, open)
+		t.Errorf("they have begun %d read-index requests, and %d are open", begun, open)
 	}
 }
 
@@ -504,7 +504,7 @@ func TestNoTwoNodesOrRunsMakeTheSameDigestThoughNoClientHasAsked(t *testing.T) {
 	m := newMesh(t)
 	m[4].Time = m[4].Time.Add(time.Second)
 	again := *m[4]
-	again.Inquirer = New(m[4].env, &again)
+	again.Requester = New(m[4].env, &again)
 	seen := map[chain.Hash]bool{}
 	for _, n := range []*node{m[4], m[5], &again} {
 		n.AskPatience(true)

@@ -1,23 +1,23 @@
-// Package inquiry answers whether this node holds every block that had been committed, anywhere, when a
+// Package readindex answers whether this node holds every block that had been committed, anywhere, when a
 // client asked. Only then may it say what the chain does not hold, or whom the registry does not allow.
 //
 // The node makes a digest that nobody could know before, and asks the validators to sign it together with their
 // head: the highest height at which they have committed or precommitted a block. It is current once its tip has
 // reached the heads of a quorum. That quorum has an honest signer of every earlier certificate, and no clock has a part in it.
-// A liar that names too high a head, or none, only fails to count.
+// A Byzantine node that names too high a head, or none, only fails to count.
 //
-// A follower has no sessions with a quorum, so it asks a few peers to inquire for it. Each hashes the digests
+// A follower has no sessions with a quorum, so it asks a few peers to get the read index for it. Each hashes the digests
 // that it is sent into its own, and returns the signatures with the path that leads to it. So it can withhold, but not lie.
-// A validator asks a few others in the same way, beside its own inquiry, if it lacks those sessions too or they fail it.
+// A validator asks a few others in the same way, beside its own read-index request, if it lacks those sessions too or they fail it.
 // A question says how long its asker waits. That shrinks at each node, so none goes round among validators for ever.
 //
 // A client can check the heads for itself, if the nonce is made from its own. They name their era, since a branch that was given up may be the higher one.
 //
 // A head also says how much longer its signer will wait for the next block. A follower sees no votes, so
-// that alone tells it whether liars' rounds explain a long height: see [Inquirer.AskPatience].
+// that alone tells it whether Byzantine nodes' rounds explain a long height: see [Requester.AskPatience].
 //
-// However many clients and peers ask, a node begins one inquiry in each [timing.InquireEvery] at most.
-package inquiry
+// However many clients and peers ask, a node begins one read-index request in each [timing.ReadIndexEvery] at most.
+package readindex
 
 import (
 	"cmp"
@@ -34,10 +34,10 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// maxProxies is how many others a validator asks to inquire for it at a time. Each sends it a quorum's heads.
+// maxProxies is how many others a validator asks to get the read index for it at a time. Each sends it a quorum's heads.
 const maxProxies = 3
 
-// Node is what an [Inquirer] needs of the rest of the node.
+// Node is what a [Requester] needs of the rest of the node.
 type Node interface {
 	// Reached returns the height through which the node has every block, and the registry that follows from them.
 	Reached() uint64
@@ -50,18 +50,18 @@ type Node interface {
 	// Patience returns the node's tip, and how much longer it will let its clients wait for the next block because a round has failed.
 	// waits is [chain.Head.Waits].
 	Patience() (tip uint64, left time.Duration, waits bool)
-	// Sources returns whom to ask. overdue says that the usual ones have not settled an inquiry in time.
+	// Sources returns whom to ask. overdue says that the usual ones have not settled a read-index request in time.
 	Sources(overdue bool) []chain.PublicKey
 }
 
-// Inquirer makes one node's inquiries, and answers those of its peers.
-type Inquirer struct {
+// Requester makes one node's read-index requests, and answers those of its peers.
+type Requester struct {
 	env  *host.Env
 	node Node
 
 	secret  chain.Hash // depends on the nonce of every client so far
 	clients []client
-	relayed []question // for the next inquiry
+	relayed []question // for the next read-index request
 	asked   []question // validators', for this one's head
 	signing []limit.Bucket
 
@@ -70,16 +70,16 @@ type Inquirer struct {
 
 	nextProxy int // among a validator's sources
 
-	open   []*inquiry
+	open   []*readIndexRequest
 	begun  uint64 // how many have been
 	nextAt time.Time
 }
 
-// client waits for an inquiry that begins after it came.
+// client waits for a read-index request that begins after it came.
 type client struct {
 	came  time.Time
 	waits time.Duration
-	after uint64 // the number of the last inquiry before it
+	after uint64 // the number of the last read-index request before it
 	nonce chain.Hash
 	done  func(chain.Testimony)
 }
@@ -89,10 +89,10 @@ type question struct {
 	from   chain.PublicKey
 	digest chain.Hash
 	waits  time.Duration // for a quorum's heads
-	path   []chain.Hash  // from the digest to that of the inquiry that covers it
+	path   []chain.Hash  // from the digest to that of the read-index request that covers it
 }
 
-type inquiry struct {
+type readIndexRequest struct {
 	number   uint64
 	began    time.Time
 	lasts    time.Duration // as long as the most patient of those waits whom it is for, and a read's patience at least
@@ -114,29 +114,29 @@ type inquiry struct {
 	byProxy chain.Testimony // the one that is soonest reached
 }
 
-// New returns an Inquirer that nobody waits for.
-func New(env *host.Env, node Node) *Inquirer {
-	// Each node and run begins with another secret, so that no two inquiries have one digest by accident: the answers to the second would go to the first.
-	// It can be guessed until a client has asked, so a liar can still cause that. The second inquiry then loses its answers, and nobody is banned.
+// New returns a Requester that nobody waits for.
+func New(env *host.Env, node Node) *Requester {
+	// Each node and run begins with another secret, so that no two read-index requests have one digest by accident: the answers to the second would go to the first.
+	// It can be guessed until a client has asked, so a Byzantine node can still cause that. The second read-index request then loses its answers, and nobody is banned.
 	secret := chain.Sum(fmt.Append(nil, env.Self.Key, env.Now().UnixNano()))
-	return &Inquirer{env: env, node: node, secret: secret, signing: make([]limit.Bucket, len(env.Charter.Validators))}
+	return &Requester{env: env, node: node, secret: secret, signing: make([]limit.Bucket, len(env.Charter.Validators))}
 }
 
 // Confirm calls done once the node holds every block that has been committed by now, or never if that is not shown
 // within the patience. Nobody else may be able to guess the nonce, or the answers could be made beforehand.
 // done is given what has shown it.
-func (in *Inquirer) Confirm(nonce chain.Hash, patience time.Duration, done func(chain.Testimony)) {
+func (in *Requester) Confirm(nonce chain.Hash, patience time.Duration, done func(chain.Testimony)) {
 	in.secret = chain.Join(in.secret, nonce)
 	in.clients = append(in.clients, client{in.env.Now(), patience, in.begun, nonce, done})
 }
 
-func (in *Inquirer) readPatience() time.Duration {
+func (in *Requester) readPatience() time.Duration {
 	return timing.ReadPatience(in.env.Charter.BlockInterval.Duration)
 }
 
-// OnInquiry notes a peer's question. It replaces the peer's last one, since a later answer serves for that too.
-func (in *Inquirer) OnInquiry(p *peers.Peer, m *wire.Inquiry) {
-	q := question{from: p.Key, digest: m.Digest, waits: min(m.Waits, timing.TestimonyPatience) - timing.InquireEvery}
+// OnReadIndexRequest notes a peer's question. It replaces the peer's last one, since a later answer serves for that too.
+func (in *Requester) OnReadIndexRequest(p *peers.Peer, m *wire.ReadIndexRequest) {
+	q := question{from: p.Key, digest: m.Digest, waits: min(m.Waits, timing.TestimonyPatience) - timing.ReadIndexEvery}
 	switch {
 	case !p.IsValidator():
 		q.waits = max(q.waits, in.readPatience())
@@ -152,9 +152,9 @@ func (q question) replaceIn(list []question) []question {
 	return append(slices.DeleteFunc(list, func(other question) bool { return other.from == q.from }), q)
 }
 
-// OnTestimony takes the answer to one of this node's inquiries. An error means that it is forged.
-func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
-	i := slices.IndexFunc(in.open, func(q *inquiry) bool { return q.digest == m.Digest })
+// OnTestimony takes the answer to one of this node's read-index requests. An error means that it is forged.
+func (in *Requester) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
+	i := slices.IndexFunc(in.open, func(q *readIndexRequest) bool { return q.digest == m.Digest })
 	if i < 0 {
 		return nil
 	}
@@ -209,11 +209,11 @@ func strikeOff(list *[]chain.PublicKey, key chain.PublicKey) bool {
 	return i >= 0
 }
 
-// Tend begins the inquiry that is due, ends those that the tip has settled, and answers the validators.
-func (in *Inquirer) Tend() {
+// Tend begins the read-index request that is due, ends those that the tip has settled, and answers the validators.
+func (in *Requester) Tend() {
 	now := in.env.Now()
 	in.clients = slices.DeleteFunc(in.clients, func(c client) bool { return now.Sub(c.came) > c.waits })
-	in.open = slices.DeleteFunc(in.open, func(q *inquiry) bool { return in.settle(q) || now.Sub(q.began) > q.lasts })
+	in.open = slices.DeleteFunc(in.open, func(q *readIndexRequest) bool { return in.settle(q) || now.Sub(q.began) > q.lasts })
 	if (in.asksPatience || len(in.clients)+len(in.relayed) > 0) && in.env.DueOrWake(in.nextAt) {
 		in.begin()
 	}
@@ -221,16 +221,16 @@ func (in *Inquirer) Tend() {
 }
 
 // begin asks for all who wait, also if they were asked for before: a message may have been lost.
-func (in *Inquirer) begin() {
+func (in *Requester) begin() {
 	now := in.env.Now()
 	overdue := in.isOverdue(now)
 	sources := in.node.Sources(overdue)
 	if len(sources) == 0 && !in.env.IsValidator() {
 		return
 	}
-	in.begun, in.nextAt, in.secret = in.begun+1, now.Add(timing.InquireEvery), chain.Sum(in.secret[:])
+	in.begun, in.nextAt, in.secret = in.begun+1, now.Add(timing.ReadIndexEvery), chain.Sum(in.secret[:])
 	waits := in.longestWait()
-	q := &inquiry{number: in.begun, began: now, lasts: max(waits, in.readPatience()), covers: in.relayed}
+	q := &readIndexRequest{number: in.begun, began: now, lasts: max(waits, in.readPatience()), covers: in.relayed}
 	q.gather(in.clients, in.secret)
 	proxies, others := sources, []chain.PublicKey(nil)
 	if in.env.IsValidator() {
@@ -242,16 +242,16 @@ func (in *Inquirer) begin() {
 	q.proxies = slices.Repeat(proxies, 3) // They may answer before the heads are committed, after that, and with more heads.
 	q.tip, _, _ = in.node.Patience()
 	q.asksPatience, in.relayed = in.asksPatience, nil
-	in.env.Send(&wire.Inquiry{Digest: q.digest}, others...)
-	in.env.Send(&wire.Inquiry{Digest: q.digest, Waits: waits}, proxies...)
+	in.env.Send(&wire.ReadIndexRequest{Digest: q.digest}, others...)
+	in.env.Send(&wire.ReadIndexRequest{Digest: q.digest, Waits: waits}, proxies...)
 	if !in.settle(q) {
 		in.open = append(in.open, q)
 		in.env.WakeAt(in.nextAt)
 	}
 }
 
-// longestWait returns that of the clients and peers whom the next inquiry is for.
-func (in *Inquirer) longestWait() (waits time.Duration) {
+// longestWait returns that of the clients and peers whom the next read-index request is for.
+func (in *Requester) longestWait() (waits time.Duration) {
 	for _, c := range in.clients {
 		waits = max(waits, c.waits)
 	}
@@ -262,7 +262,7 @@ func (in *Inquirer) longestWait() (waits time.Duration) {
 }
 
 // makeQuorum reports whether some validators do, together with this one.
-func (in *Inquirer) makeQuorum(validators []chain.PublicKey) bool {
+func (in *Requester) makeQuorum(validators []chain.PublicKey) bool {
 	var set chain.Set
 	set.Add(in.env.Index)
 	for _, key := range validators {
@@ -271,8 +271,8 @@ func (in *Inquirer) makeQuorum(validators []chain.PublicKey) bool {
 	return in.env.Charter.IsQuorum(in.env.Charter.Power(set))
 }
 
-// takeTurns picks a validator's proxies. They change with each inquiry, so that no liars keep the place.
-func (in *Inquirer) takeTurns(sources []chain.PublicKey) (proxies, others []chain.PublicKey) {
+// takeTurns picks a validator's proxies. They change with each read-index request, so that no Byzantine nodes keep the place.
+func (in *Requester) takeTurns(sources []chain.PublicKey) (proxies, others []chain.PublicKey) {
 	if len(sources) <= maxProxies {
 		return sources, nil
 	}
@@ -282,16 +282,16 @@ func (in *Inquirer) takeTurns(sources []chain.PublicKey) (proxies, others []chai
 	return sources[:maxProxies], sources[maxProxies:]
 }
 
-// isOverdue reports whether the last inquiry is still open, and one has been for too long.
+// isOverdue reports whether the last read-index request is still open, and one has been for too long.
 // None counts beyond a read's patience, or one lost answer would have the sources doubted for all of a testimony's.
-func (in *Inquirer) isOverdue(now time.Time) bool {
-	oldest := slices.IndexFunc(in.open, func(q *inquiry) bool { return !q.settled && now.Sub(q.began) <= in.readPatience() })
-	isLastOpen := slices.ContainsFunc(in.open, func(q *inquiry) bool { return !q.settled && q.number == in.begun })
-	return oldest >= 0 && isLastOpen && now.Sub(in.open[oldest].began) >= timing.InquiryOverdue
+func (in *Requester) isOverdue(now time.Time) bool {
+	oldest := slices.IndexFunc(in.open, func(q *readIndexRequest) bool { return !q.settled && now.Sub(q.began) <= in.readPatience() })
+	isLastOpen := slices.ContainsFunc(in.open, func(q *readIndexRequest) bool { return !q.settled && q.number == in.begun })
+	return oldest >= 0 && isLastOpen && now.Sub(in.open[oldest].began) >= timing.ReadIndexOverdue
 }
 
 // gather makes the digest. The clients share one leaf, so that no number of them lengthens a follower's path.
-func (q *inquiry) gather(clients []client, secret chain.Hash) {
+func (q *readIndexRequest) gather(clients []client, secret chain.Hash) {
 	var nonces, leaves []chain.Hash
 	for _, c := range clients {
 		nonces = append(nonces, c.nonce)
@@ -307,8 +307,8 @@ func (q *inquiry) gather(clients []client, secret chain.Hash) {
 	q.digest, q.toDigest = tree.Root(), tree.Path(len(leaves))
 }
 
-// settle tells all whom the inquiry was for once the tip has reached a quorum's heads, and reports whether nothing is left to do.
-func (in *Inquirer) settle(q *inquiry) bool {
+// settle tells all whom the read-index request was for once the tip has reached a quorum's heads, and reports whether nothing is left to do.
+func (in *Requester) settle(q *readIndexRequest) bool {
 	isOwn := func(h wire.Head) bool { return h.Signer == in.env.Index }
 	if head, known := in.node.Head(); known && !slices.ContainsFunc(q.direct, isOwn) {
 		q.direct = append(q.direct, in.sign(head, q.digest)...)
@@ -317,8 +317,8 @@ func (in *Inquirer) settle(q *inquiry) bool {
 	return in.passOnAll(q) && q.settled && !q.asksPatience // A further answer may show more patience.
 }
 
-// settleBy is [Inquirer.settle] for one set of heads. Two cannot be mixed, since they are signed with different digests.
-func (in *Inquirer) settleBy(q *inquiry, t chain.Testimony) bool {
+// settleBy is [Requester.settle] for one set of heads. Two cannot be mixed, since they are signed with different digests.
+func (in *Requester) settleBy(q *readIndexRequest, t chain.Testimony) bool {
 	if !in.env.Charter.AreQuorum(t.Heads) {
 		return false
 	}
@@ -336,21 +336,21 @@ func (in *Inquirer) settleBy(q *inquiry, t chain.Testimony) bool {
 	return true
 }
 
-// passOn sends some heads to the peers that an inquiry was for. toSigned leads from its digest to theirs.
-func (in *Inquirer) passOn(q *inquiry, toSigned []chain.Hash, heads []wire.Head) {
+// passOn sends some heads to the peers that a read-index request was for. toSigned leads from its digest to theirs.
+func (in *Requester) passOn(q *readIndexRequest, toSigned []chain.Hash, heads []wire.Head) {
 	if until := in.patienceOf(q, heads); until.After(q.passed.until) {
 		q.passed.until = until
 	}
 	for _, covered := range q.covers {
-		if path := slices.Concat(covered.path, toSigned); len(path) <= wire.MaxInquiryPath {
+		if path := slices.Concat(covered.path, toSigned); len(path) <= wire.MaxReadIndexPath {
 			in.env.Send(&wire.Testimony{Digest: covered.digest, Path: path, Heads: heads}, covered.from)
 		}
 	}
 }
 
 // testify answers the validators, all with one call for signatures. None gets more than an honest one asks for.
-func (in *Inquirer) testify() {
-	const cost, capacity = timing.InquireEvery, 2 * timing.InquireEvery
+func (in *Requester) testify() {
+	const cost, capacity = timing.ReadIndexEvery, 2 * timing.ReadIndexEvery
 	if len(in.asked) == 0 {
 		return
 	}
@@ -374,7 +374,7 @@ func (in *Inquirer) testify() {
 	}
 }
 
-func (in *Inquirer) sign(height uint64, digests ...chain.Hash) []wire.Head {
+func (in *Requester) sign(height uint64, digests ...chain.Hash) []wire.Head {
 	tip, left, waits := in.node.Patience()
 	return in.node.SignHeads(wire.Head{Signer: in.env.Index, Height: height, Tip: tip, Patience: left.Truncate(time.Millisecond), Waits: waits, Era: in.node.Era()}, digests...)
 }

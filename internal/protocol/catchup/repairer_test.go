@@ -17,13 +17,13 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// newMending returns a Mender and the blocks of its store, which a picture describes:
+// newRepairing returns a Repairer and the blocks of its store, which a picture describes:
 // a dot is an empty block, an o one with a blob, and an x one whose blob has been lost.
-func newMending(t *testing.T, picture string) (*Mender, *hosttest.Host, []chain.Block) {
-	return newMendingWith(t, picture, store.Options{SegmentBytes: 1})
+func newRepairing(t *testing.T, picture string) (*Repairer, *hosttest.Host, []chain.Block) {
+	return newRepairingWith(t, picture, store.Options{SegmentBytes: 1})
 }
 
-func newMendingWith(t *testing.T, picture string, options store.Options) (*Mender, *hosttest.Host, []chain.Block) {
+func newRepairingWith(t *testing.T, picture string, options store.Options) (*Repairer, *hosttest.Host, []chain.Block) {
 	env, host := hosttest.New(t, tiny.Network, chain.PublicKey{1})
 	disk := vfs.NewMem()
 	s, err := store.Open(disk, "store", tiny.Genesis, options)
@@ -47,7 +47,7 @@ func newMendingWith(t *testing.T, picture string, options store.Options) (*Mende
 		}
 	}
 	env.Store = s
-	return NewMender(env, New(tiny.Charter, false, 0, 0)), host, blocks
+	return NewRepairer(env, New(tiny.Charter, false, 0, 0)), host, blocks
 }
 
 func wantListed(t *testing.T, s *Syncer, want ...span) {
@@ -58,7 +58,7 @@ func wantListed(t *testing.T, s *Syncer, want ...span) {
 }
 
 func TestAStoreIsSurveyedOnceAtTheStart(t *testing.T) {
-	m, host, _ := newMending(t, "oxxoxo")
+	m, host, _ := newRepairing(t, "oxxoxo")
 	m.syncer.RepairRun(0, 0) // Only pruned heights lie below the first that is kept.
 	for range 2 {
 		m.Tend()
@@ -70,7 +70,7 @@ func TestAStoreIsSurveyedOnceAtTheStart(t *testing.T) {
 }
 
 func TestARepairLooksForMoreDamageAsFarAsTheNextBlobOnEitherSide(t *testing.T) {
-	m, host, blocks := newMending(t, "x.xxxoxx.x")
+	m, host, blocks := newRepairing(t, "x.xxxoxx.x")
 	m.Store([]chain.Block{blocks[2], blocks[3], blocks[6], blocks[7]})
 	if len(host.Work) != 4 || len(host.Events) != 4 {
 		t.Errorf("it looks in %d places, and reported %d repairs", len(host.Work), len(host.Events))
@@ -81,14 +81,14 @@ func TestARepairLooksForMoreDamageAsFarAsTheNextBlobOnEitherSide(t *testing.T) {
 }
 
 func TestARepairThatCannotBeStoredStopsTheNode(t *testing.T) {
-	m, host, _ := newMending(t, "x")
+	m, host, _ := newRepairing(t, "x")
 	if m.Store(tiny.blocks[:1]); m.env.Err() == nil || len(host.Events) > 0 {
 		t.Error("another block was taken for a repair")
 	}
 }
 
 func TestAServerThatCannotReadABlockRepairsIt(t *testing.T) {
-	m, _, _ := newMending(t, "oxo")
+	m, _, _ := newRepairing(t, "oxo")
 	s := newServing(t, chain.PublicKey{9})
 	s.env.Store = m.env.Store
 	asker := s.follower(2)
@@ -147,7 +147,7 @@ func TestANodeThatBecomesAnArchiveSeeksWhatItHadPruned(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer env.Store.Close()
-	m := NewMender(env, New(h.Charter, true, 0, 0))
+	m := NewRepairer(env, New(h.Charter, true, 0, 0))
 	NewScout(m.syncer, chain.PublicKey{}, []wire.Contact{{Key: chain.PublicKey{2}, Name: "twin"}}, nil)
 	for m.Tend(); host.RunBackground(); {
 	}
@@ -172,7 +172,7 @@ func TestTheSearchForSpareCopiesGoesRoundAllRunsAndTakesEverySingleBlockEachTime
 
 func TestOnlyLostBlocksThatComeBackAtAGoodPaceKeepANodeRefilling(t *testing.T) {
 	for perSecond, refilling := range map[int]bool{1: false, goodPace + 1: true} {
-		m, host, blocks := newMending(t, strings.Repeat("x", 100)+"o")
+		m, host, blocks := newRepairing(t, strings.Repeat("x", 100)+"o")
 		m.Tend()
 		m.syncer.AddPeer(chain.PublicKey{2}, 0)
 		host.RunBackground()
@@ -188,7 +188,7 @@ func TestOnlyLostBlocksThatComeBackAtAGoodPaceKeepANodeRefilling(t *testing.T) {
 
 func TestANodeIsRefillingUntilItsSurveyHasReachedTheTip(t *testing.T) {
 	// Nothing expires, so the loss is beyond what the survey's first call covers.
-	m, host, _ := newMendingWith(t, strings.Repeat(".", 8<<10)+"xo", store.Options{SegmentBytes: 1, Archive: true})
+	m, host, _ := newRepairingWith(t, strings.Repeat(".", 8<<10)+"xo", store.Options{SegmentBytes: 1, Archive: true})
 	m.Tend()
 	m.syncer.AddPeer(chain.PublicKey{2}, 0)
 	for calls := 1; host.RunBackground(); calls++ {
@@ -199,9 +199,9 @@ func TestANodeIsRefillingUntilItsSurveyHasReachedTheTip(t *testing.T) {
 	wantListed(t, m.syncer, span{8<<10 + 1, 8<<10 + 1})
 }
 
-// Blocks that repeat a blob can share its record, so the repair of one mends the others.
+// Blocks that repeat a blob can share its record, so the repair of one repairs the others.
 func TestAListedBlockThatHasBecomeWholeIsTakenOffTheList(t *testing.T) {
-	m, host, _ := newMending(t, "oxo")
+	m, host, _ := newRepairing(t, "oxo")
 	m.syncer.RepairRun(1, 2)
 	for range 2 {
 		for m.Tend(); host.RunBackground(); {

@@ -25,7 +25,7 @@ func (e *UnlinkedError) Error() string {
 
 // Backfill durably stores a run of headers, each the parent of the next, given
 // in ascending or descending order. The caller has linked them to a certified
-// header. No read sees them before [Store.Rebase], and those at or below the
+// header. No read sees them before [Store.FastForward], and those at or below the
 // tip are ignored. It takes one fsync.
 func (s *Store) Backfill(headers []chain.Outline) error {
 	headers = slices.SortedFunc(slices.Values(headers), func(a, b chain.Outline) int { return cmp.Compare(a.Height, b.Height) })
@@ -162,10 +162,10 @@ func (s *Store) missing(h *chain.Brief) (Link, bool, error) {
 	}
 }
 
-// Rebase atomically makes b the tip and the earliest block, if the backfilled headers link it down
+// FastForward atomically makes b the tip and the earliest block, if the backfilled headers link it down
 // to the old tip. The caller has seen a certified header that proves the blocks in between expired.
 // All blocks before b are given up, except those that are inside a longer window of this store's own.
-func (s *Store) Rebase(b chain.Block) error {
+func (s *Store) FastForward(b chain.Block) error {
 	if b.IsZero() {
 		return errNoBlock
 	}
@@ -173,7 +173,7 @@ func (s *Store) Rebase(b chain.Block) error {
 }
 
 // Bridge atomically commits the blocks from first on that [Store.Shelve] has taken, and the certified one that follows
-// and proves them. If first does not follow the tip, it becomes the earliest block, as in [Store.Rebase].
+// and proves them. If first does not follow the tip, it becomes the earliest block, as in [Store.FastForward].
 func (s *Store) Bridge(first uint64, end chain.Block) error {
 	return s.cross(first, end, first > s.Bounds().Tip.Height+1)
 }
@@ -185,7 +185,7 @@ func (s *Store) cross(first uint64, end chain.Block, jumps bool) error {
 		}
 		h, next := end.Header(), *s.current.Load()
 		if err := s.requireLinked(h.Brief()); err != nil {
-			return fmt.Errorf("cannot rebase onto block %d: %w", h.Height, err)
+			return fmt.Errorf("cannot fast-forward onto block %d: %w", h.Height, err)
 		}
 		if first != h.Height && (first <= next.Tip.Height || first > h.Height || first < s.shelved.first || s.shelved.last != h.Parent) {
 			return fmt.Errorf("cannot commit blocks %d to %d: their blobs have not been shelved", first, h.Height)

@@ -35,12 +35,12 @@ func TestALinkThatFallsSilentIsFirstNotReliedOnAndThenGivenUp(t *testing.T) {
 	s.does(instant, "leave a, hangup a, ask b")
 }
 
-func TestAStandbyWhoseSessionEndsIsReplacedAndTriedLast(t *testing.T) {
+func TestAGatewayWhoseSessionEndsIsReplacedAndTriedLast(t *testing.T) {
 	s := fedScript(t, "abcd", "")
 	s.disconnect('a')
 	s.wantOutlets("bc")
 	s.does(0, "leave a, hangup a, dial d, ask b")
-	if a := s.links.known[0]; a.failed != s.now || a.standby {
+	if a := s.links.known[0]; a.failed != s.now || a.gateway {
 		t.Errorf("a is %+v", a)
 	}
 }
@@ -66,8 +66,8 @@ func TestAFollowerWithFewContactsKeepsThemAll(t *testing.T) {
 	s.wantOutlets("acb")
 
 	pointedTo := s.links.dial(s.links.linkTo(contactOf('x')), s.now)
-	if s.links.giveUp(pointedTo, s.now); pointedTo.standby {
-		t.Error("a follower that is no contact has become a standby")
+	if s.links.giveUp(pointedTo, s.now); pointedTo.gateway {
+		t.Error("a follower that is no contact has become a gateway")
 	}
 }
 
@@ -82,7 +82,7 @@ func TestALinkAnswersAtOnceOnlyIfItsSessionIsOpen(t *testing.T) {
 	s.wantOutlets("ad")
 }
 
-func TestWhileTooFewStandbysAnswerANearAndAFarContactAreTriedToo(t *testing.T) {
+func TestWhileTooFewGatewaysAnswerANearAndAFarContactAreTriedToo(t *testing.T) {
 	s := newScript(t, "abcdeAB")
 	s.does(0, "dial a, dial b, dial c")
 	s.does(timing.ScoutEvery(0), "")
@@ -93,10 +93,10 @@ func TestWhileTooFewStandbysAnswerANearAndAFarContactAreTriedToo(t *testing.T) {
 	s = fedScript(t, "abcdeA", "")
 	s.does(time.Hour, "")
 	s.disconnect('c')
-	s.does(0, "hangup c, dial d") // The wait begins when a standby is lost.
+	s.does(0, "hangup c, dial d") // The wait begins when a gateway is lost.
 }
 
-func TestAFarStandbyIsGivenUpOnceANearOneAnswers(t *testing.T) {
+func TestAFarGatewayIsGivenUpOnceANearOneAnswers(t *testing.T) {
 	s := fedScript(t, "abAc", "")
 	s.wantOutlets("abA")
 	s.connect('c', "c")
@@ -105,28 +105,28 @@ func TestAFarStandbyIsGivenUpOnceANearOneAnswers(t *testing.T) {
 	s.does(0, "hangup A")
 }
 
-func TestADoubtSwapsTheOldestStandbyButNotOften(t *testing.T) {
+func TestADistrustSwapsTheOldestGatewayButNotOften(t *testing.T) {
 	s := fedScript(t, "abcde", "")
 	s.links.known[1].dialed = s.now.Add(-time.Hour)
-	s.Doubt(s.now)
+	s.Distrust(s.now)
 	s.wantOutlets("acb")
 	s.does(0, "dial d")
 	s.connect('d', "d")
 	s.does(0, "")
 	s.does(timing.RoamEvery, "hangup b")
-	s.Doubt(s.now)
+	s.Distrust(s.now)
 	s.wantOutlets("acd")
 	s.does(instant, "")
-	s.Doubt(s.now)
+	s.Distrust(s.now)
 	s.wantOutlets("cda")
 	s.does(0, "dial e")
 }
 
 // All the validators of one region may be liars.
-func TestADoubtOfNearStandbysBringsAFarOneThatStaysForAWhile(t *testing.T) {
+func TestADistrustOfNearGatewaysBringsAFarOneThatStaysForAWhile(t *testing.T) {
 	s := fedScript(t, "abcdeAB", "")
 	s.links.known[1].dialed = s.now.Add(-time.Hour)
-	s.Doubt(s.now)
+	s.Distrust(s.now)
 	s.does(0, "dial A")
 	s.connect('A', "A")
 	s.does(0, "")
@@ -139,40 +139,40 @@ func TestADoubtOfNearStandbysBringsAFarOneThatStaysForAWhile(t *testing.T) {
 	s.wantOutlets("acd")
 }
 
-func TestAFurtherDoubtSwapsANearStandbyAndKeepsTheFarOne(t *testing.T) {
+func TestAFurtherDistrustSwapsANearGatewayAndKeepsTheFarOne(t *testing.T) {
 	s := fedScript(t, "abcdeAB", "")
 	s.links.known[1].dialed, s.links.known[2].dialed = s.now.Add(-time.Hour), s.now.Add(-time.Minute)
-	s.Doubt(s.now)
+	s.Distrust(s.now)
 	s.connect('A', "A")
 	s.step(0)
 	s.step(timing.RoamEvery + instant)
-	s.Doubt(s.now)
+	s.Distrust(s.now)
 	s.does(0, "dial d")
 	s.connect('d', "d")
 	s.step(0)
 	s.wantOutlets("adA")
 }
 
-func TestOnlyStandbysThatAreNearAndInFavourCountAsNear(t *testing.T) {
+func TestOnlyGatewaysThatAreNearAndInFavourCountAsNear(t *testing.T) {
 	s := fedScript(t, "abA", "")
 	for _, want := range []int{2, 1} {
 		if _, near := s.Outlets(s.now); near != want {
 			t.Errorf("%d count as near, not %d", near, want)
 		}
-		s.Doubt(s.now)
+		s.Distrust(s.now)
 	}
 }
 
-func TestADoubtIsForgotten(t *testing.T) {
+func TestADistrustIsForgotten(t *testing.T) {
 	s := fedScript(t, "abc", "")
-	s.Doubt(s.now)
-	s.step(timing.StandbyDisfavour - instant)
+	s.Distrust(s.now)
+	s.step(timing.GatewayDisfavour - instant)
 	s.wantOutlets("bca")
 	s.step(instant)
 	s.wantOutlets("abc")
 }
 
-func TestAFollowerThatGetsNowhereDropsItsOldestStandbyButNotOften(t *testing.T) {
+func TestAFollowerThatGetsNowhereDropsItsOldestGatewayButNotOften(t *testing.T) {
 	s := fedScript(t, "abc", "")
 	s.links.known[1].dialed, s.links.roamed = s.now.Add(-time.Hour), s.now
 	s.step(timing.RoamEvery)
@@ -183,12 +183,12 @@ func TestAFollowerThatGetsNowhereDropsItsOldestStandbyButNotOften(t *testing.T) 
 	s.wantOutlets("acb")
 }
 
-func TestAStandbyThatCommitsLateFallsOutOfFavour(t *testing.T) {
+func TestAGatewayThatCommitsLateFallsOutOfFavour(t *testing.T) {
 	s := fedScript(t, "abc", "")
 	late := func() { s.Heartbeat(keyOf('a'), &wire.Heartbeat{Height: 4, Lineage: lineageOf("a")}, s.now) }
 	s.tip = 5
-	s.step(timing.StandbyDelay)
-	s.step(timing.StandbyDelay - instant)
+	s.step(timing.GatewayDelay)
+	s.step(timing.GatewayDelay - instant)
 	late()
 	s.wantOutlets("abc")
 	s.step(instant)
@@ -197,7 +197,7 @@ func TestAStandbyThatCommitsLateFallsOutOfFavour(t *testing.T) {
 	s.wantOutlets("bca")
 }
 
-func TestPostsGoToTheUpstreamOnlyIfNoStandbyAnswers(t *testing.T) {
+func TestPostsGoToTheUpstreamOnlyIfNoGatewayAnswers(t *testing.T) {
 	s := fedScript(t, "a", "")
 	s.join(s.links.dial(s.links.linkTo(contactOf('x')), s.now), s.now)
 	s.connect('x', "ax")
@@ -209,7 +209,7 @@ func TestPostsGoToTheUpstreamOnlyIfNoStandbyAnswers(t *testing.T) {
 	s.wantOutlets("")
 }
 
-func TestAStandbyThatTheChainDoesNotHearFallsOutOfFavour(t *testing.T) {
+func TestAGatewayThatTheChainDoesNotHearFallsOutOfFavour(t *testing.T) {
 	s := fedScript(t, "abc", "")
 	isSilent := func(key chain.PublicKey) bool { return key == keyOf('a') }
 	s.Disfavour(isSilent, s.now.Add(timing.RoamEvery))
@@ -218,23 +218,23 @@ func TestAStandbyThatTheChainDoesNotHearFallsOutOfFavour(t *testing.T) {
 	s.wantOutlets("bca")
 }
 
-func TestAVisitedContactIsDialedBesideTheStandbys(t *testing.T) {
+func TestAProbedContactIsDialedBesideTheGateways(t *testing.T) {
 	s := fedScript(t, "abcdE", "")
-	s.Visit(lineageOf("aE"), s.now)
+	s.Probe(lineageOf("aE"), s.now)
 	s.does(0, "dial E")
 	s.connect('E', "E")
 	s.does(time.Second, "")
 	s.wantOutlets("abc")
-	s.Visit(nil, s.now)
+	s.Probe(nil, s.now)
 	s.does(0, "hangup E")
 }
 
-// standIn makes a follower a standby in the place of a full contact.
+// standIn makes a follower a gateway in the place of a full contact.
 func (s *script) standIn(name, contact rune) {
 	l := s.links.linkTo(contactOf(name))
 	l.standsFor, s.links.standIns = find(s.links.known, keyOf(contact)), append(s.links.standIns, l)
 	l.standsFor.failed = s.now
-	s.links.dial(l, s.now).standby = true
+	s.links.dial(l, s.now).gateway = true
 	s.connect(name, "v"+string(name))
 }
 
@@ -248,7 +248,7 @@ func TestAStandInThatIsCutOffFallsOutOfFavour(t *testing.T) {
 
 func TestPostsAreNotLeftToStandInsAlone(t *testing.T) {
 	s := newScript(t, "abcd")
-	s.links.dial(s.links.known[3], s.now).standby = true
+	s.links.dial(s.links.known[3], s.now).gateway = true
 	s.connect('d', "vd")
 	s.join(s.links.dial(s.links.linkTo(contactOf('x')), s.now), s.now)
 	s.connect('x', "vx")

@@ -9,13 +9,13 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// standbys is how many of its contacts a follower stays connected to. They
+// gateways is how many of its contacts a follower stays connected to. They
 // announce each commit, take posts, and are the first asked to feed it.
-const standbys = 3
+const gateways = 3
 
-// compareStandbys puts the better standby first: one that has not lately failed us, then a near one, then a contact.
-func compareStandbys(a, b *link, now time.Time) int {
-	left := func(l *link) time.Duration { return max(0, l.failed.Add(timing.StandbyDisfavour).Sub(now)) }
+// compareGateways puts the better gateway first: one that has not lately failed us, then a near one, then a contact.
+func compareGateways(a, b *link, now time.Time) int {
+	left := func(l *link) time.Duration { return max(0, l.failed.Add(timing.GatewayDisfavour).Sub(now)) }
 	return cmp.Or(cmp.Compare(left(a), left(b)), falseFirst(a.far, b.far), falseFirst(a.standsFor != nil, b.standsFor != nil))
 }
 
@@ -30,12 +30,12 @@ func falseFirst(a, b bool) int {
 }
 
 // Outlets returns the peers to hand posts to, the best first, and how many of the first are near and in
-// favour. A standby is usually a validator, and so a hop closer than an upstream deep in a tree.
-// Stand-ins are drawn from whoever came first, and may all be liars. So if no standby is a contact, the reserve and the upstream come last.
+// favour. A gateway is usually a validator, and so a hop closer than an upstream deep in a tree.
+// Stand-ins are drawn from whoever came first, and may all be Byzantine nodes. So if no gateway is a contact, the reserve and the upstream come last.
 func (s *Seeker) Outlets(now time.Time) (keys []chain.PublicKey, near int) {
 	links := s.links.answering(now)
 	for _, l := range links {
-		if keys = append(keys, l.Key); !l.far && now.Sub(l.failed) >= timing.StandbyDisfavour {
+		if keys = append(keys, l.Key); !l.far && now.Sub(l.failed) >= timing.GatewayDisfavour {
 			near++
 		}
 	}
@@ -49,7 +49,7 @@ func (s *Seeker) Outlets(now time.Time) (keys []chain.PublicKey, near int) {
 	return keys, near
 }
 
-// Lag returns how many blocks the furthest standby says that it has beyond a tip, up to [timing.MaxLag].
+// Lag returns how many blocks the furthest gateway says that it has beyond a tip, up to [timing.MaxLag].
 func (s *Seeker) Lag(now time.Time, tip uint64) int {
 	furthest := tip
 	for _, l := range s.links.answering(now) {
@@ -58,9 +58,9 @@ func (s *Seeker) Lag(now time.Time, tip uint64) int {
 	return int(min(furthest-tip, timing.MaxLag))
 }
 
-// Doubt is for a follower that gets too few blocks, or whose posts come to nothing. It has the oldest standby replaced. If all are near,
-// the new one is from another region and stays for a while, since all the validators of one region may be behind, cut off or liars.
-func (s *Seeker) Doubt(now time.Time) {
+// Distrust is for a follower that gets too few blocks, or whose posts come to nothing. It has the oldest gateway replaced. If all are near,
+// the new one is from another region and stays for a while, since all the validators of one region may be behind, cut off or Byzantine nodes.
+func (s *Seeker) Distrust(now time.Time) {
 	links := &s.links
 	if now.Sub(links.roamed) <= timing.RoamEvery {
 		return
@@ -68,13 +68,13 @@ func (s *Seeker) Doubt(now time.Time) {
 	links.disfavourOldest(now)
 	far := links.spare(func(a, b *link) int { return falseFirst(!a.far, !b.far) })
 	if far != nil && far.far && !slices.ContainsFunc(links.answering(now), func(l *link) bool { return l.far }) {
-		links.dial(far, now).standby = true
-		links.roamed, links.doubted = now, now
+		links.dial(far, now).gateway = true
+		links.roamed, links.distrusted = now, now
 	}
 }
 
-// Disfavour has those standbys replaced that the chain does not hear, or that withhold pieces. They may answer us, but they get no post to a proposer.
-// A new standby is given time, since a validator that has just come back is not yet in the headers.
+// Disfavour has those gateways replaced that the chain does not hear, or that withhold pieces. They may answer us, but they get no post to a proposer.
+// A new gateway is given time, since a validator that has just come back is not yet in the headers.
 func (s *Seeker) Disfavour(hasFailed func(chain.PublicKey) bool, now time.Time) {
 	for _, l := range s.links.answering(now) {
 		if hasFailed(l.Key) && now.Sub(l.dialed) > timing.RoamEvery {
@@ -84,17 +84,17 @@ func (s *Seeker) Disfavour(hasFailed func(chain.PublicKey) bool, now time.Time) 
 }
 
 // Roam is for a follower that finds no upstream: its few links may be alive and yet
-// lack or withhold what it needs. It has the oldest standby replaced.
+// lack or withhold what it needs. It has the oldest gateway replaced.
 func (s *Seeker) Roam(now time.Time) {
 	if now.Sub(s.links.roamed) > timing.RoamEvery {
 		s.links.disfavourOldest(now)
 	}
 }
 
-// Visit keeps some contacts connected besides the standbys, until it is called without them.
-func (s *Seeker) Visit(keys []chain.PublicKey, now time.Time) {
+// Probe keeps some contacts connected besides the gateways, until it is called without them.
+func (s *Seeker) Probe(keys []chain.PublicKey, now time.Time) {
 	for _, l := range s.links.known {
-		if l.visited = slices.Contains(keys, l.Key); l.visited {
+		if l.probed = slices.Contains(keys, l.Key); l.probed {
 			s.links.dial(l, now)
 		}
 	}
@@ -106,85 +106,85 @@ func (s *linkSet) disfavourOldest(now time.Time) {
 	}
 }
 
-// answering returns the standbys that can be relied on, the best first.
+// answering returns the gateways that can be relied on, the best first.
 func (s *linkSet) answering(now time.Time) (links []*link) {
 	for _, l := range s.active {
-		if l.standby && l.state == answering {
+		if l.gateway && l.state == answering {
 			links = append(links, l)
 		}
 	}
-	slices.SortStableFunc(links, func(a, b *link) int { return compareStandbys(a, b, now) })
+	slices.SortStableFunc(links, func(a, b *link) int { return compareGateways(a, b, now) })
 	return links
 }
 
-// keepStandbys dials contacts that would be better than a standby, and gives
+// keepGateways dials contacts that would be better than a gateway, and gives
 // that one up only when they answer.
-func (s *linkSet) keepStandbys(now time.Time) {
+func (s *linkSet) keepGateways(now time.Time) {
 	links := s.answering(now)
-	for len(links) > standbys {
+	for len(links) > gateways {
 		last := links[len(links)-1]
-		if last.standby, links = false, links[:len(links)-1]; last.standsFor == nil {
+		if last.gateway, links = false, links[:len(links)-1]; last.standsFor == nil {
 			s.reserve = last
 		}
 	}
 	if hasContact(links) {
 		s.reserve = nil
 	}
-	if len(links) == standbys || s.scouted.IsZero() {
+	if len(links) == gateways || s.scouted.IsZero() {
 		s.scouted = now
 	}
 	switch {
-	case len(links) < standbys:
+	case len(links) < gateways:
 		for s.dialBetter(now) {
 		}
 		if now.Sub(s.scouted) > timing.ScoutEvery(len(links)) {
 			s.scout(now)
 		}
-	case now.Sub(links[standbys-1].failed) < timing.StandbyDisfavour:
-		// Under overload every follower doubts its standbys, so this must be slow.
+	case now.Sub(links[gateways-1].failed) < timing.GatewayDisfavour:
+		// Under overload every follower distrusts its gateways, so this must be slow.
 		if now.Sub(s.roamed) > timing.RoamEvery {
 			s.dialBetter(now)
 			s.roamed = now
 		}
-	case links[standbys-2].far || links[standbys-1].far && now.Sub(s.doubted) > timing.ShunFor || links[standbys-1].standsFor != nil:
+	case links[gateways-2].far || links[gateways-1].far && now.Sub(s.distrusted) > timing.ShunFor || links[gateways-1].standsFor != nil:
 		s.dialBetter(now)
 	}
 }
 
-// dialBetter dials the best other contact, unless enough standbys are as good.
+// dialBetter dials the best other contact, unless enough gateways are as good.
 func (s *linkSet) dialBetter(now time.Time) bool {
-	best := s.spare(func(a, b *link) int { return compareStandbys(a, b, now) })
+	best := s.spare(func(a, b *link) int { return compareGateways(a, b, now) })
 	if best == nil {
 		return false
 	}
 	asGood := 0
 	for _, l := range s.active {
-		if l.standby && l.state != quiet && compareStandbys(l, best, now) <= 0 {
+		if l.gateway && l.state != quiet && compareGateways(l, best, now) <= 0 {
 			asGood++
 		}
 	}
-	if asGood < standbys {
-		s.dial(best, now).standby = true
+	if asGood < gateways {
+		s.dial(best, now).gateway = true
 	}
-	return best.standby
+	return best.gateway
 }
 
 func (s *linkSet) scout(now time.Time) {
 	for _, far := range []bool{false, true} {
 		if l := s.spare(func(a, b *link) int { return falseFirst(a.far != far, b.far != far) }); l != nil {
-			s.dial(l, now).standby = true
+			s.dial(l, now).gateway = true
 		}
 	}
 	s.scouted = now
 }
 
-// spare returns the first in some order of the contacts and stand-ins that are not standbys,
+// spare returns the first in some order of the contacts and stand-ins that are not gateways,
 // or nil. Equals take turns, beginning with those whose sessions have outlasted a change of the charter.
 func (s *linkSet) spare(order func(a, b *link) int) (first *link) {
 	lacksSession := func(l *link) bool { _, has := s.sessions[l.Key]; return !has }
 	for _, links := range [][]*link{s.known, s.standIns} {
 		for _, l := range links {
-			if !l.standby && (first == nil || cmp.Or(order(l, first), l.dialed.Compare(first.dialed), falseFirst(lacksSession(l), lacksSession(first))) < 0) {
+			if !l.gateway && (first == nil || cmp.Or(order(l, first), l.dialed.Compare(first.dialed), falseFirst(lacksSession(l), lacksSession(first))) < 0) {
 				first = l
 			}
 		}

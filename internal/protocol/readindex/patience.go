@@ -1,4 +1,4 @@
-package inquiry
+package readindex
 
 import (
 	"cmp"
@@ -10,23 +10,23 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// passed is what the peers that an inquiry is for have been told.
+// passed is what the peers that a read-index request is for have been told.
 type passed struct {
 	all   bool      // of its heads, whether or not they are reached
 	until time.Time // the longest patience
 }
 
-// AskPatience has a follower's inquiries go on, or not, whether or not a client waits. While they do, they move [Inquirer.PatientUntil].
-func (in *Inquirer) AskPatience(ask bool) { in.asksPatience = ask }
+// AskPatience has a follower's read-index requests go on, or not, whether or not a client waits. While they do, they move [Requester.PatientUntil].
+func (in *Requester) AskPatience(ask bool) { in.asksPatience = ask }
 
 // PatientUntil returns until when the validators have said that they will wait for the block that this follower was waiting for.
-func (in *Inquirer) PatientUntil() time.Time { return in.patientUntil }
+func (in *Requester) PatientUntil() time.Time { return in.patientUntil }
 
-// patienceOf returns that time by some heads of an inquiry. They were signed after it began, so no peer gains by holding them back.
+// patienceOf returns that time by some heads of a read-index request. They were signed after it began, so no peer gains by holding them back.
 //
-// A failed round counts if a third of the power names it, which liars alone cannot. That they still wait for any other reason,
-// such as their own start, counts only from a quorum and until the next answer. One late start would otherwise be enough beside liars.
-func (in *Inquirer) patienceOf(q *inquiry, heads []wire.Head) time.Time {
+// A failed round counts if a third of the power names it, which Byzantine nodes alone cannot. That they still wait for any other reason,
+// such as their own start, counts only from a quorum and until the next answer. One late start would otherwise be enough beside Byzantine nodes.
+func (in *Requester) patienceOf(q *readIndexRequest, heads []wire.Head) time.Time {
 	var patient, waiting chain.Set
 	var left time.Duration
 	charter := in.env.Charter
@@ -47,9 +47,9 @@ func (in *Inquirer) patienceOf(q *inquiry, heads []wire.Head) time.Time {
 	return q.began.Add(left)
 }
 
-// passOnAll gives those whom an inquiry is for all its heads, if the height is long. The first quorum to answer may
+// passOnAll gives those whom a read-index request is for all its heads, if the height is long. The first quorum to answer may
 // hide the others' patience, and may not be reached in time. It reports whether that is done or needless.
-func (in *Inquirer) passOnAll(q *inquiry) bool {
+func (in *Requester) passOnAll(q *readIndexRequest) bool {
 	t := q.byProxy
 	if in.env.Charter.AreQuorum(q.direct) {
 		t = chain.Testimony{Heads: slices.Clone(q.direct)}
@@ -58,7 +58,7 @@ func (in *Inquirer) passOnAll(q *inquiry) bool {
 	if tip, _, _ := in.node.Patience(); tip != q.tip || len(q.covers) == 0 || t.Heads == nil || !isLong {
 		return true
 	}
-	if !q.passed.all && (q.settled && len(q.signers) == 0 || in.env.DueOrWake(q.began.Add(timing.InquireEvery))) {
+	if !q.passed.all && (q.settled && len(q.signers) == 0 || in.env.DueOrWake(q.began.Add(timing.ReadIndexEvery))) {
 		if q.passed.all = true; !q.settled || in.patienceOf(q, t.Heads).After(q.passed.until) {
 			in.passOn(q, t.Path, t.Heads)
 		}

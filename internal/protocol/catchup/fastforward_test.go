@@ -23,8 +23,8 @@ func TestCrossesExpiredHeightsByHeaders(t *testing.T) {
 			w.startAt(start)
 		}
 		w.reach(oldTip, 2*time.Second)
-		if !slices.Equal(w.rebases, []uint64{oldEdge}) {
-			t.Errorf("from %d it rebased on %v", start, w.rebases)
+		if !slices.Equal(w.fastForwards, []uint64{oldEdge}) {
+			t.Errorf("from %d it fast-forwarded on %v", start, w.fastForwards)
 		}
 		w.wantBanned()
 	}
@@ -32,12 +32,12 @@ func TestCrossesExpiredHeightsByHeaders(t *testing.T) {
 
 func TestAKeeperFetchesWhatItMissedFromAPeerThatKeptIt(t *testing.T) {
 	w := newWorld(t, old(), append(honest(3), &server{name: "archive", cost: 9, archive: true})...)
-	w.Syncer.rebase.window = time.Hour
+	w.Syncer.fastForward.window = time.Hour
 	w.startAt(11000)
 	w.gets(11000, oldTip, 5*time.Second)
 }
 
-func TestSilentPeersDoNotHoldUpARebase(t *testing.T) {
+func TestSilentPeersDoNotHoldUpAFastForward(t *testing.T) {
 	w := newWorld(t, old(), &server{name: "honest"})
 	for i := range 39 {
 		w.connect(&server{name: strings.Repeat("x", i+1), cost: 1, tamper: silent})
@@ -47,7 +47,7 @@ func TestSilentPeersDoNotHoldUpARebase(t *testing.T) {
 
 func TestAnArchiveSaysWhyItIsStuck(t *testing.T) {
 	w := newWorld(t, old(), honest(2)...)
-	w.Syncer.rebase.archive = true
+	w.Syncer.fastForward.archive = true
 	w.run(time.Minute)
 	if p := w.Progress(); w.anchor.Height != 0 || p.Target != oldTip || !strings.Contains(p.Reason, "pruned block 1") {
 		t.Fatalf("at %d: %+v", w.anchor.Height, p)
@@ -105,11 +105,11 @@ func TestConvergesWhileThePrunerMoves(t *testing.T) {
 	w.growing = true
 	for w.anchor.Height+20 < peer.tip {
 		if w.run(time.Second); peer.tip == oldTip {
-			t.Fatalf("still at %d, after rebasing on %v", w.anchor.Height, w.rebases)
+			t.Fatalf("still at %d, after fast-forwarding on %v", w.anchor.Height, w.fastForwards)
 		}
 	}
-	if len(w.rebases) < 2 {
-		t.Fatalf("the pruner never got ahead: %v", w.rebases)
+	if len(w.fastForwards) < 2 {
+		t.Fatalf("the pruner never got ahead: %v", w.fastForwards)
 	}
 	w.wantBanned()
 }
@@ -139,7 +139,7 @@ func TestRepairOfAnExpiredBlockIsGivenUp(t *testing.T) {
 }
 
 // Our own children are peers too, and as far behind as we are.
-func TestAPeerThatIsBehindDoesNotHoldUpARebase(t *testing.T) {
+func TestAPeerThatIsBehindDoesNotHoldUpAFastForward(t *testing.T) {
 	w := newWorld(t, old(), append(honest(1), &server{name: "child", tip: 5000})...)
 	w.startAt(5000)
 	w.reach(oldTip, 2*time.Second)
@@ -148,7 +148,7 @@ func TestAPeerThatIsBehindDoesNotHoldUpARebase(t *testing.T) {
 // Nothing but sync tells this node of new commits, as with a validator that is far behind.
 func TestAKeeperDoesNotWaitForItsWindowToPass(t *testing.T) {
 	w := newWorld(t, old(), &server{name: "a", tip: 11100}, &server{name: "b", tip: 11100})
-	w.Syncer.rebase.window, w.growing = 2*time.Minute, true
+	w.Syncer.fastForward.window, w.growing = 2*time.Minute, true
 	w.startAt(11000)
 	w.reach(11100, 15*time.Second)
 }
@@ -161,14 +161,14 @@ func TestAKeeperGetsAllThatAPeerSendsBeforeItFallsSilent(t *testing.T) {
 		return r
 	}}
 	w := newWorld(t, old(), append(honest(3), archive)...)
-	w.Syncer.rebase.window = time.Hour
+	w.Syncer.fastForward.window = time.Hour
 	w.startAt(8398)
 	w.gets(8398, 11000, time.Minute)
 	w.reach(oldTip, time.Second)
 }
 
 // After a settled fork, the first commit of the era is seen while a node is crossing the expired heights.
-func TestARebaseGoesOnAfterACommitIsTraced(t *testing.T) {
+func TestAFastForwardGoesOnAfterACommitIsTraced(t *testing.T) {
 	w := newWorld(t, old(), &server{name: "peer", delay: tick})
 	for w.descent == nil {
 		w.run(tick)
@@ -182,7 +182,7 @@ func TestTheOperatorsWordLetsANodeSkipNoLaterBlock(t *testing.T) {
 	h := newHistory(60, time.Hour, 1, 100)
 	for earliest, want := range map[uint64]uint64{0: 0, 49: 0, 50: 60, 55: 60} {
 		w := newWorld(t, h, &server{name: "peer", archive: true, first: 50})
-		w.Syncer.rebase.earliest = earliest
+		w.Syncer.fastForward.earliest = earliest
 		if w.run(20 * time.Second); w.anchor.Height != want {
 			t.Errorf("told that %d is the earliest, it is at %d", earliest, w.anchor.Height)
 		}

@@ -10,39 +10,39 @@ import (
 // Confirm calls done once this node holds every block that has been committed anywhere by now.
 // If that cannot be shown within the patience it never does. The nonce must be secret and new.
 func (r *Replica) Confirm(nonce chain.Hash, patience time.Duration, done func(chain.Testimony)) {
-	r.inquirer.Confirm(nonce, patience, done)
+	r.requester.Confirm(nonce, patience, done)
 }
 
-// inquiring is the replica as an [inquiry.Node].
-type inquiring struct{ r *Replica }
+// askingReadIndex is the replica as a [readindex.Node].
+type askingReadIndex struct{ r *Replica }
 
-func (n inquiring) Reached() uint64 {
+func (n askingReadIndex) Reached() uint64 {
 	if !n.r.heights.Registries().IsCurrent() || !n.r.heights.IsGoverned() {
 		return 0
 	}
 	return n.r.heights.Tip().Height
 }
 
-func (n inquiring) Era() chain.Era { return n.r.guard.Believed() }
+func (n askingReadIndex) Era() chain.Era { return n.r.guard.Believed() }
 
-func (n inquiring) Head() (uint64, bool) {
+func (n askingReadIndex) Head() (uint64, bool) {
 	if n.r.validator == nil || n.r.heights.Rebuilding() || !n.r.heights.IsGoverned() {
 		return 0, false
 	}
 	return n.r.validator.Head()
 }
 
-func (n inquiring) SignHeads(head chain.Head, digests ...chain.Hash) []chain.Head {
+func (n askingReadIndex) SignHeads(head chain.Head, digests ...chain.Hash) []chain.Head {
 	return n.r.validator.SignHeads(head, digests...)
 }
 
-func (n inquiring) Patience() (uint64, time.Duration, bool) {
+func (n askingReadIndex) Patience() (uint64, time.Duration, bool) {
 	return n.r.heights.Tip().Height, n.r.stall.patience(), n.r.stall.waitsOn()
 }
 
-// Sources returns the validators that the node has sessions with. A follower's may all be liars, so if they fail
+// Sources returns the validators that the node has sessions with. A follower's may all be Byzantine nodes, so if they fail
 // it while blocks come, it has one replaced. Of the followers it asks only its upstream, so that no question goes in circles.
-func (n inquiring) Sources(overdue bool) (keys []chain.PublicKey) {
+func (n askingReadIndex) Sources(overdue bool) (keys []chain.PublicKey) {
 	r := n.r
 	for _, p := range r.peers.All() {
 		if p.IsValidator() {
@@ -56,7 +56,7 @@ func (n inquiring) Sources(overdue bool) (keys []chain.PublicKey) {
 		keys = append(keys, upstream.Key)
 	}
 	if now := r.env.Now(); overdue && !r.heights.Behind() && now.Sub(r.heights.CommittedAt()) < timing.StaleAfter(r.env.Charter.BlockInterval.Duration) {
-		r.follower.seeker.Doubt(now)
+		r.follower.seeker.Distrust(now)
 	}
 	return keys
 }

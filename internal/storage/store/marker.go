@@ -11,20 +11,20 @@ import (
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
-// witness remembers, outside the index, a batch that the index made durable:
+// marker remembers, outside the index, a batch that the index made durable:
 //
 //	sequence u64 | ^sequence u64
 //
 // It is not synced. After a power cut it may be behind or unreadable, but it
 // is never ahead of an index that is whole.
-type witness struct {
+type marker struct {
 	fs   vfs.FS
 	path string
 	file vfs.File
 }
 
 // check fails if a batch later than sequence was once durable.
-func (w *witness) check(sequence uint64) error {
+func (w *marker) check(sequence uint64) error {
 	data, err := durable.ReadFile(w.fs, w.path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -38,7 +38,7 @@ func (w *witness) check(sequence uint64) error {
 	return nil
 }
 
-func (w *witness) note(sequence uint64) (err error) {
+func (w *marker) note(sequence uint64) (err error) {
 	if w.file == nil {
 		if w.file, err = w.fs.OpenReadWrite(w.path, vfs.WriteCategoryUnspecified); err != nil {
 			return err
@@ -48,7 +48,7 @@ func (w *witness) note(sequence uint64) (err error) {
 	return err
 }
 
-func (w *witness) close() error {
+func (w *marker) close() error {
 	if w.file == nil {
 		return nil
 	}

@@ -16,9 +16,9 @@ const maxEmptyBlocks = 1024
 // heightsPerSearch is how many blocks of the listed runs one search for spare copies takes.
 const heightsPerSearch = 64
 
-// Mender tells a [Syncer] which blocks of the store need repair or were skipped, and stores what it fetches for them.
+// Repairer tells a [Syncer] which blocks of the store need repair or were skipped, and stores what it fetches for them.
 // Peers prune those blocks in time, so it does not wait for a reader or the scrub to meet them.
-type Mender struct {
+type Repairer struct {
 	env     *host.Env
 	syncer  *Syncer
 	started bool
@@ -39,15 +39,15 @@ type quota struct {
 	bytes  int
 }
 
-// NewMender returns a Mender that has not yet looked at the store.
-func NewMender(env *host.Env, syncer *Syncer) *Mender {
-	m := &Mender{env: env, syncer: syncer}
+// NewRepairer returns a Repairer that has not yet looked at the store.
+func NewRepairer(env *host.Env, syncer *Syncer) *Repairer {
+	m := &Repairer{env: env, syncer: syncer}
 	syncer.Collector.own = m.readOwn
 	return m
 }
 
 // readOwn reads what is intact of a block in the background.
-func (m *Mender) readOwn(h *chain.Header, then func([]chain.Blob)) {
+func (m *Repairer) readOwn(h *chain.Header, then func([]chain.Blob)) {
 	m.env.Background(func() func() {
 		var intact []chain.Blob
 		for row := range h.Brief().RowSpans() {
@@ -59,7 +59,7 @@ func (m *Mender) readOwn(h *chain.Header, then func([]chain.Blob)) {
 
 // Tend must precede each [Syncer.Step]. Its first call begins a survey of the
 // store, which is at the node's start or at the end of a rebuild.
-func (m *Mender) Tend() {
+func (m *Repairer) Tend() {
 	if !m.started {
 		m.env.Check(m.env.Store.Widen())
 	}
@@ -80,9 +80,9 @@ func (m *Mender) Tend() {
 	m.searchSpares()
 }
 
-// searchSpares mends blocks from others in this store that have the same bytes, since no peer may have them whole.
+// searchSpares repairs blocks from others in this store that have the same bytes, since no peer may have them whole.
 // Peers get the first try. It goes round for as long as any block is listed, because a new block may bring those bytes.
-func (m *Mender) searchSpares() {
+func (m *Repairer) searchSpares() {
 	switch {
 	case len(m.syncer.backlog.damaged) == 0:
 		m.searchAt = time.Time{}
@@ -101,7 +101,7 @@ func (m *Mender) searchSpares() {
 		for height := sample.from(1); height > 0; height = sample.from(height + 1) {
 			if blobs, err := m.env.Store.Spares(height, nowhere); err == nil && len(blobs) > 0 { // If the store has failed, it says so itself.
 				found = append(found, Salvage{Height: height, Blobs: blobs})
-			} else if _, err := inspectBlock(m.env.Store, height); err == nil { // It shares a record with a block that has been mended.
+			} else if _, err := inspectBlock(m.env.Store, height); err == nil { // It shares a record with a block that has been repaired.
 				found = append(found, Salvage{Height: height})
 			}
 		}
@@ -117,13 +117,13 @@ func (m *Mender) searchSpares() {
 }
 
 // Refilling reports whether the node may have come back without blocks that its peers can give it. It has then not caught up,
-// whatever its tip. That ends with a trial in which too few come back, since every honest node may have lost them, and a liar may drip them.
-func (m *Mender) Refilling() bool {
+// whatever its tip. That ends with a trial in which too few come back, since every honest node may have lost them, and a Byzantine node may drip them.
+func (m *Repairer) Refilling() bool {
 	return m.looking || len(m.lost) > 0 && len(m.syncer.peers) > 0 && m.env.Now().Sub(m.hopeful) < timing.SyncTrial
 }
 
 // regained begins a new trial once the lost blocks that have come back make a [goodPace] for one, or fill a window.
-func (m *Mender) regained(h *chain.Header) {
+func (m *Repairer) regained(h *chain.Header) {
 	if !m.lost.has(h.Height) {
 		return
 	}
@@ -134,7 +134,7 @@ func (m *Mender) regained(h *chain.Header) {
 	}
 }
 
-func (m *Mender) listGaps(rest store.Span, found []store.Span) {
+func (m *Repairer) listGaps(rest store.Span, found []store.Span) {
 	m.env.Background(func() func() {
 		gaps, next, err := m.env.Store.Gaps(rest.Low)
 		return func() {
@@ -149,7 +149,7 @@ func (m *Mender) listGaps(rest store.Span, found []store.Span) {
 	})
 }
 
-func (m *Mender) survey(from uint64) {
+func (m *Repairer) survey(from uint64) {
 	m.env.Background(func() func() {
 		damaged, next, err := m.env.Store.Survey(from)
 		return func() {
@@ -170,8 +170,8 @@ func (m *Mender) survey(from uint64) {
 }
 
 // Store writes the blocks of [Actions.Repairs]. Damage comes in runs, so it
-// then inspects their neighbours, and one read mends a whole stretch of a file.
-func (m *Mender) Store(blocks []chain.Block) {
+// then inspects their neighbours, and one read repairs a whole stretch of a file.
+func (m *Repairer) Store(blocks []chain.Block) {
 	if !m.env.Check(m.env.Store.Repair(blocks...)) {
 		return
 	}
@@ -188,8 +188,8 @@ func (m *Mender) Store(blocks []chain.Block) {
 	}
 }
 
-// Salvage writes the blobs of [Actions.Salvaged]. So two nodes that have different blobs of a block damaged mend each other.
-func (m *Mender) Salvage(s Salvage) {
+// Salvage writes the blobs of [Actions.Salvaged]. So two nodes that have different blobs of a block damaged repair each other.
+func (m *Repairer) Salvage(s Salvage) {
 	if s.Header != nil && !m.env.Check(m.env.Store.RepairHeader(s.Header)) {
 		return
 	}
@@ -201,13 +201,13 @@ func (m *Mender) Salvage(s Salvage) {
 		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: s.Height, Hash: h.Hash()})
 		m.regained(h)
 	}
-	m.syncer.backlog.mended(s.Height)
+	m.syncer.backlog.repaired(s.Height)
 	m.inspect(s.Height, -1)
 	m.inspect(s.Height, +1)
 }
 
 // Shelve offers the store the blobs of [Actions.Shelve], and tells the syncer whether it took them.
-func (m *Mender) Shelve(b Salvage) {
+func (m *Repairer) Shelve(b Salvage) {
 	var taken bool
 	var err error
 	if b.Header != nil {
@@ -217,7 +217,7 @@ func (m *Mender) Shelve(b Salvage) {
 }
 
 // inspect reads the nearest block with blobs on one side of a height, and asks for its repair if it is damaged.
-func (m *Mender) inspect(height uint64, direction int64) {
+func (m *Repairer) inspect(height uint64, direction int64) {
 	m.env.Background(func() func() {
 		for range maxEmptyBlocks {
 			height += uint64(direction)

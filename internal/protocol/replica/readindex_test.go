@@ -12,7 +12,7 @@ import (
 func TestAValidatorsHeadCoversItsPrecommit(t *testing.T) {
 	v := newTarget(t, false, false)
 	head := func() uint64 {
-		v.hear(v.honest, &wire.Inquiry{})
+		v.hear(v.honest, &wire.ReadIndexRequest{})
 		return take[*wire.Testimony](v.scene, v.g.Validators[v.honest].Key)[0].Heads[0].Height
 	}
 	if v.stream(); head() != 1 {
@@ -28,8 +28,8 @@ func TestAValidatorsHeadCoversItsPrecommit(t *testing.T) {
 
 func TestAValidatorThatMayHaveForgottenNamesNoHead(t *testing.T) {
 	s := newScene(t, 0)
-	s.hear(1, &wire.Inquiry{})
-	if s.wait(timing.InquireEvery); len(take[*wire.Testimony](s, s.g.Validators[1].Key)) > 0 {
+	s.hear(1, &wire.ReadIndexRequest{})
+	if s.wait(timing.ReadIndexEvery); len(take[*wire.Testimony](s, s.g.Validators[1].Key)) > 0 {
 		t.Error("it answers before a quorum has confirmed its record")
 	}
 }

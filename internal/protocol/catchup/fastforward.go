@@ -10,11 +10,11 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// rebase decides whether, and where, a node may skip expired blocks, and links their headers.
+// fastForward decides whether, and where, a node may skip expired blocks, and links their headers.
 //
 // A node jumps to the freshest edge, which is the furthest from the pruners, whatever it is to keep: the
 // store gives up nothing that is inside its own window, and the [backlog] gets what was skipped.
-type rebase struct {
+type fastForward struct {
 	syncer   *Syncer
 	archive  bool          // its window has no end
 	window   time.Duration // this node's own window, if that is longer than the chain's
@@ -47,13 +47,15 @@ func newDescent(top chain.Proof) *descent {
 	return &descent{top: top, next: top.Header.Height - 1, hash: top.Header.Parent}
 }
 
-func (j *rebase) keepsMore() bool { return j.archive || j.window > j.syncer.charter.Retention.Duration }
+func (j *fastForward) keepsMore() bool {
+	return j.archive || j.window > j.syncer.charter.Retention.Duration
+}
 
 // mayJump is false for an archive, unless it has stopped waiting for its next block.
-func (j *rebase) mayJump() bool { return !j.archive || j.lost == j.syncer.tip+1 }
+func (j *fastForward) mayJump() bool { return !j.archive || j.lost == j.syncer.tip+1 }
 
 // askedWindow has a peer that keeps more offer the edge of the chain's window, unless this node is an archive.
-func (j *rebase) askedWindow() time.Duration {
+func (j *fastForward) askedWindow() time.Duration {
 	if j.archive {
 		return 0
 	}
@@ -61,24 +63,24 @@ func (j *rebase) askedWindow() time.Duration {
 }
 
 // followsExpired reports whether the parent of a block is known to have expired.
-func (j *rebase) followsExpired(next chain.Anchor) bool {
+func (j *fastForward) followsExpired(next chain.Anchor) bool {
 	return j.earliest > 0 && next.Height <= j.earliest || j.syncer.charter.Expired(next, j.syncer.target.anchor())
 }
 
 // isInGrace reports whether peers should still hold the parent of a block.
-func (j *rebase) isInGrace(next chain.Anchor) bool {
+func (j *fastForward) isInGrace(next chain.Anchor) bool {
 	s, window := j.syncer, j.syncer.charter.Retention.Duration
 	return s.charter.WindowLeft(window+store.Grace(s.charter.Genesis, window), next, s.target.anchor()) >= 0
 }
 
-// isFreshEdge is false for a block far below the window, with which a liar could have a node cross the expired heights in many small jumps.
-func (j *rebase) isFreshEdge(edge chain.Anchor) bool {
+// isFreshEdge is false for a block far below the window, with which a Byzantine node could have a node cross the expired heights in many small jumps.
+func (j *fastForward) isFreshEdge(edge chain.Anchor) bool {
 	return j.followsExpired(edge) && j.isInGrace(edge)
 }
 
 // refused takes a reply without the first block that was asked for, and reports whether its blocks are those of a better edge.
 // It believes a claim of pruning only if certified headers or the operator bear it out. A peer that cannot prove it may be honest, if it has only just jumped itself.
-func (j *rebase) refused(r *request, reply Checked) bool {
+func (j *fastForward) refused(r *request, reply Checked) bool {
 	s, p := j.syncer, r.peer
 	if reply.withholds || r.form == asRows {
 		return false
@@ -127,7 +129,7 @@ func (j *rebase) refused(r *request, reply Checked) bool {
 //
 // Any validator may be an archive, so the wait lasts for a whole tour without progress. That counts only
 // from a contact's first answer and while a peer is connected, since a tour on which nobody is reached shows nothing.
-func (j *rebase) awaitExpired(expired bool) {
+func (j *fastForward) awaitExpired(expired bool) {
 	s, contacts := j.syncer, j.scout.contacts
 	if expired && !j.mayJump() && j.reserve.runsOut() {
 		j.stopWaiting()
@@ -152,24 +154,24 @@ func (j *rebase) awaitExpired(expired bool) {
 
 // wantsExpired reports whether an archive's next block has expired, or the archive stands still before one that expires within a tour.
 // Its wait begins that early, since the peers prune the blocks after it in the meantime.
-func (j *rebase) wantsExpired() bool {
+func (j *fastForward) wantsExpired() bool {
 	s := j.syncer
 	return j.archive && s.target.height > s.tip && (j.followsExpired(s.anchor) ||
 		s.meter.isStuck(s.clock.now) && s.charter.WindowLeft(s.charter.Retention.Duration, s.anchor, s.target.anchor()) < j.scout.fullTour())
 }
 
 // standsStill reports whether a node has long been waiting for a block that a peer is past and cannot send, or an archive for one that has expired.
-func (j *rebase) standsStill(now time.Time) bool {
+func (j *fastForward) standsStill(now time.Time) bool {
 	return j.syncer.meter.isStuck(now) && (!j.waitBegan.IsZero() || j.bridge.isNeeded(now))
 }
 
-func (j *rebase) stopWaiting() {
+func (j *fastForward) stopWaiting() {
 	j.lost = j.syncer.tip + 1
 	j.askAgain()
 }
 
 // askAgain has every peer asked for an edge again.
-func (j *rebase) askAgain() {
+func (j *fastForward) askAgain() {
 	for _, p := range j.syncer.peers {
 		p.pruned = 0
 	}
@@ -178,13 +180,13 @@ func (j *rebase) askAgain() {
 // Trace has all headers between a commit and the tip backfilled before any more blocks are
 // fetched. What waits to be committed is dropped, since it may not lead to that commit.
 func (s *Syncer) Trace(commit *chain.Proof) {
-	s.descent, s.rebase.edge, s.rebase.bridge = newDescent(*commit), chain.Proof{}, bridge{syncer: s, tip: s.tip}
+	s.descent, s.fastForward.edge, s.fastForward.bridge = newDescent(*commit), chain.Proof{}, bridge{syncer: s, tip: s.tip}
 	s.descent.traced, s.clock.changed = true, true
 	s.dropAhead(s.tip + 1)
 }
 
 // noteTip ends the waits and the bridge if the tip has moved, and a jump if the tip has got there by other means.
-func (j *rebase) noteTip() {
+func (j *fastForward) noteTip() {
 	s := j.syncer
 	if j.bridge.tip == s.tip {
 		return
@@ -199,7 +201,7 @@ func (j *rebase) noteTip() {
 
 // descend starts a descent from the edge once the peers have been asked for theirs, and links what has come.
 // Progress does not put the jump off, since a peer may send expired blocks as slowly as it likes.
-func (j *rebase) descend() {
+func (j *fastForward) descend() {
 	s := j.syncer
 	if j.edge.Header != nil && (s.descent == nil || s.descent.aside) && j.bridge.offeredBy == nil {
 		_, held := s.pipeline.chunks.find(s.next())
@@ -222,7 +224,7 @@ func (j *rebase) descend() {
 
 // isWorthWaitingFor excludes a peer that has just said that it lacks the next block.
 // With a short window, the edge would expire while we waited for it.
-func (j *rebase) isWorthWaitingFor(p *peer) bool {
+func (j *fastForward) isWorthWaitingFor(p *peer) bool {
 	s := j.syncer
 	return p.pruned < s.next() && s.Chooser.standingOf(p) < declined && (p.claims(s.next()) || s.clock.now.Sub(p.missedAt) > timing.SyncTrial)
 }
@@ -237,7 +239,7 @@ func (s *Syncer) Backfilled(missing uint64, hash chain.Hash) {
 }
 
 // link hands over the headers that the hash chain now reaches.
-func (j *rebase) link() {
+func (j *fastForward) link() {
 	s, d := j.syncer, j.syncer.descent
 	s.out.Edge = d.top
 	for bytes := 0; d.next > s.tip; {
@@ -262,7 +264,7 @@ func (j *rebase) link() {
 
 // headers returns those of the descent, which are asked for from the highest down. A peer that claims nothing is kept for the one that is needed next.
 // It may be rebuilding its index, and have that one and none below. Were it asked for lower ones, it could be resting whenever its turn for that one came.
-func (j *rebase) headers() need {
+func (j *fastForward) headers() need {
 	s, d := j.syncer, j.syncer.descent
 	n := need{heights: s.pipeline.unasked(d.chunks.absent(span{s.tip + 1, d.next}), asHeaders), terms: terms{form: asHeaders, partial: d.whole}, urgent: d.next}
 	n.room = func() bool { return s.pipeline.hasRoom(asHeaders, d.chunks.bytes()) }

@@ -20,7 +20,7 @@ type restored struct {
 	node
 	record   *signer.Signer
 	isBehind bool
-	sent     []wire.Message // the lapses that it has announced
+	sent     []wire.Message // the loss notices that it has announced
 	last     chain.Position // of its latest statement
 }
 
@@ -60,19 +60,19 @@ func (r *restored) run() {
 
 func (r *restored) hear(from int, messages ...wire.Message) {
 	for _, m := range messages {
-		r.check(r.Handshake().NoteLapses(from, m.(*wire.Lapses)))
+		r.check(r.Handshake().NoteLossNotices(from, m.(*wire.LossNotices)))
 		r.run()
 	}
 }
 
-// hearOldThird has the survivor show the lapses that it and the other signed for the old skip.
+// hearOldThird has the survivor show the loss notices that it and the other signed for the old skip.
 func (r *restored) hearOldThird(height uint64) {
-	r.hear(survivor, &wire.Lapses{Lapses: []wire.Lapse{r.recordOf(other).SignLapse(height, 1), r.recordOf(survivor).SignLapse(height, 1)}})
+	r.hear(survivor, &wire.LossNotices{LossNotices: []wire.LossNotice{r.recordOf(other).SignLossNotice(height, 1), r.recordOf(survivor).SignLossNotice(height, 1)}})
 }
 
 func (r *restored) hearAnswers() {
 	for _, peer := range []int{other, survivor} {
-		_, err := r.Handshake().Recollect(peer, &wire.Recollection{Nonce: r.Handshake().Question(peer).Nonce})
+		_, err := r.Handshake().TakeResponse(peer, &wire.RecoveryResponse{Nonce: r.Handshake().Question(peer).Nonce})
 		r.check(err)
 	}
 	r.run()
@@ -92,7 +92,7 @@ func (r *restored) expectNoVoteAfterTheOldSkip() {
 	}
 }
 
-func TestALapseOfAnEarlierRunDoesNotMakeAnAnswerCount(t *testing.T) {
+func TestALossNoticeOfAnEarlierRunDoesNotMakeAnAnswerCount(t *testing.T) {
 	for name, height := range map[string]uint64{"far behind": 1, "one behind": 5, "just arrived": 6} {
 		t.Run(name, func(t *testing.T) {
 			a, v := restore(t, other, 1), restore(t, self, 6)
@@ -108,7 +108,7 @@ func TestALapseOfAnEarlierRunDoesNotMakeAnAnswerCount(t *testing.T) {
 }
 
 // The link may stall after any message.
-func TestAValidatorLapsesAnewBeforeItShowsAThirdWithItsOldLapse(t *testing.T) {
+func TestAValidatorLossNoticesAnewBeforeItShowsAThirdWithItsOldLossNotice(t *testing.T) {
 	a := restore(t, other, 1)
 	a.isBehind = true
 	a.hearOldThird(6)
@@ -135,9 +135,9 @@ func TestAnOldThirdOfTheHeightBelowDoesNotCoverAStart(t *testing.T) {
 }
 
 // It was held back while its signer was behind, and no new one is wider.
-func TestAnOldLapseIsSentOnceItsSignerLapsesAtThatHeight(t *testing.T) {
+func TestAnOldLossNoticeIsSentOnceItsSignerLossNoticesAtThatHeight(t *testing.T) {
 	a, v := restore(t, other, 1), restore(t, self, 6)
-	a.hear(survivor, &wire.Lapses{Lapses: []wire.Lapse{a.record.SignLapse(6, 4)}})
+	a.hear(survivor, &wire.LossNotices{LossNotices: []wire.LossNotice{a.record.SignLossNotice(6, 4)}})
 	a.MoveTo(6)
 	a.run()
 	v.hear(other, a.sent...)
