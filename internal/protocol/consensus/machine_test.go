@@ -138,7 +138,7 @@ func (p *player) apply(command string, args []string) {
 			digest = p.header(args[1], number(args[0])).Hash()
 		}
 		for _, signer := range args[2:] {
-			if vote := p.sign(number(signer), at(args[0], command), digest); !p.machine.Wants(vote.Statement()) {
+			if vote := p.sign(number(signer), at(args[0], command), digest); !p.machine.Votes().Wants(vote.Statement()) {
 				fmt.Fprintf(&p.out, "not wanted from %s\n", signer)
 			} else if first := p.machine.Add(vote); first != nil {
 				fmt.Fprintf(&p.out, "evidence: %s also voted for %s\n", signer, p.name(first.Digest))
@@ -240,7 +240,7 @@ func TestAFloodOfRoundsTakesNoMemory(t *testing.T) {
 		m.Add(flood[0])
 		flood = flood[1:]
 	})
-	if m.Next(p); m.Round() != 0 || len(m.Missing(1010, nil, nil, nil)) != 0 || allocs > 2 {
+	if m.Next(p); m.Round() != 0 || len(m.Votes().Missing(1010, nil, nil, nil)) != 0 || allocs > 2 {
 		t.Fatalf("one liar moved us to round %d, left old votes behind or cost %v allocations a vote", m.Round(), allocs)
 	}
 }

@@ -15,52 +15,58 @@ func (m *Machine) Next(w World) Action {
 	case !m.voting:
 		return nil
 	}
-	for _, rule := range rules {
-		if action := rule(m, w); action != nil {
+	for _, rule := range inOrder {
+		if action := rule(rules{m, w}); action != nil {
 			return action
 		}
 	}
 	return nil
 }
 
-var rules = [...]func(*Machine, World) Action{
-	open,
-	prevoteProposal,
-	voteForPolka,
-	voteNil,
-	startTimers,
+// rules decide what a voting Machine signs or waits for next. Each returns nil unless its condition holds.
+type rules struct {
+	m *Machine
+	w World
+}
+
+var inOrder = [...]func(rules) Action{
+	rules.open,
+	rules.prevoteProposal,
+	rules.voteForPolka,
+	rules.voteNil,
+	rules.startTimers,
 }
 
 // observe draws the conclusions that need no signature of ours.
 func (m *Machine) observe() {
-	for m.decision == nil && roundIsOver(m) {
+	for m.decision == nil && m.roundIsOver() {
 		m.enter(max(m.round+1, m.votes.honestRound))
 	}
 	for m.votes.nilQuorum(chain.Position{Height: m.height, Round: m.nilRounds, Step: chain.Prevote}) {
 		m.nilRounds++
 	}
 	if m.current.polka.IsZero() {
-		m.current.polka = polkaOfRound(m)
+		m.current.polka = m.polkaOfRound()
 	}
 }
 
 // roundIsOver is lines 55 (an honest validator is in a later round) and 65 (the
 // wait for precommits ran out). There is no need to wait once no block can get a quorum.
 // No honest validator ever votes in a round before a quorum has finished the one before, which is how one that starts learns where it may have signed.
-func roundIsOver(m *Machine) bool {
+func (m *Machine) roundIsOver() bool {
 	return m.votes.honestRound > m.round || m.current.expired[Precommits] ||
 		m.votes.failed(m.at(chain.Precommit)) && m.votes.quorumReached(chain.Precommit, nobody)
 }
 
 // Skip is the one way to leave a round that is not over. It leaves out the usual rounds so many times, up to a skip round.
-func Skip(m *Machine, spans int) {
+func (m *Machine) Skip(spans int) {
 	if round := spans*UsualRounds(m.charter) - 1; m.round < round && m.decision == nil {
 		m.enter(round)
 	}
 }
 
 // polkaOfRound returns the current round's polka, if there is one and its header is known.
-func polkaOfRound(m *Machine) chain.Polka {
+func (m *Machine) polkaOfRound() chain.Polka {
 	if digest, ok := m.votes.winner(m.at(chain.Prevote)); ok {
 		if certified, err := m.charter.Assemble(m.Header(digest), m.votes.quorum(m.at(chain.Prevote))); err == nil {
 			polka, _ := certified.Polka()
@@ -72,29 +78,31 @@ func polkaOfRound(m *Machine) chain.Polka {
 }
 
 // open tells the others that we are in this round. In round 0 only the proposer does so at once.
-func open(m *Machine, w World) Action {
+func (r rules) open() Action {
+	m, w := r.m, r.w
 	if m.current.signed != 0 || m.round == 0 && w.Proposer(0) != m.self && !m.current.expired[Overdue] {
 		return nil
 	}
-	return m.sign(chain.Open, chain.Hash{})
+	return r.sign(chain.Open, chain.Hash{})
 }
 
 // prevoteProposal is lines 22 to 33. A fresh proposal has no polka round, so
 // one condition covers both: a lock yields only to a polka at least as recent.
-func prevoteProposal(m *Machine, w World) Action {
+func (r rules) prevoteProposal() Action {
+	m, w := r.m, r.w
 	p := m.current.proposal
 	switch {
 	case m.current.signed >= chain.Prevote || p.IsZero() || m.current.verdict == Early:
 		return nil
 	case m.current.verdict == Invalid:
-		return m.sign(chain.Prevote, chain.Hash{})
+		return r.sign(chain.Prevote, chain.Hash{})
 	case m.lock.Round > p.Polka().Round() && m.lock.Digest != p.Hash():
 		if m.lock.IsBare() {
 			return nil // The lock may yet be released, and our nil could fail the round.
 		}
-		return m.sign(chain.Prevote, chain.Hash{})
+		return r.sign(chain.Prevote, chain.Hash{})
 	case w.Holds(p.Header()):
-		return m.sign(chain.Prevote, p.Hash())
+		return r.sign(chain.Prevote, p.Hash())
 	}
 	return nil
 }
@@ -102,13 +110,14 @@ func prevoteProposal(m *Machine, w World) Action {
 // voteForPolka is lines 36 to 41: lock a held block that has a polka in this
 // round. We prevote for it first if we have not prevoted, because the polka may
 // include Byzantine nodes' votes, and the others then need ours to see one too.
-func voteForPolka(m *Machine, w World) Action {
+func (r rules) voteForPolka() Action {
+	m, w := r.m, r.w
 	polka := m.current.polka
 	switch {
 	case m.current.signed >= chain.Precommit || polka.IsZero() || !w.Holds(polka.Header()):
 		return nil
 	case m.current.signed < chain.Prevote:
-		return m.sign(chain.Prevote, polka.Hash())
+		return r.sign(chain.Prevote, polka.Hash())
 	}
 	m.current.signed, m.lock = chain.Precommit, LockOn(polka)
 	return Precommit{polka}
@@ -117,14 +126,15 @@ func voteForPolka(m *Machine, w World) Action {
 // voteNil is lines 44, 57 and 61: no proposal came in time, no polka did, or none can.
 // A bare lock holds the nil back, but not in its own round, which must end before it can be released.
 // If a quorum has come this far and we have no proposal, both nils go at once. If the others make a polka without us, they are a quorum without us too.
-func voteNil(m *Machine, _ World) Action {
+func (r rules) voteNil() Action {
+	m := r.m
 	failed := m.votes.failed(m.at(chain.Prevote))
 	switch {
 	case m.current.signed < chain.Prevote && (failed || m.current.expired[Proposal] && (!m.lock.IsBare() || m.lock.Round == m.round)):
 		m.current.givenUp = failed || m.current.proposal.IsZero() && (m.round > 0 || m.current.waiting[Proposal])
-		return m.sign(chain.Prevote, chain.Hash{})
+		return r.sign(chain.Prevote, chain.Hash{})
 	case m.current.signed == chain.Prevote && (failed || m.current.expired[Prevotes] || m.current.givenUp):
-		return m.sign(chain.Precommit, chain.Hash{})
+		return r.sign(chain.Precommit, chain.Hash{})
 	}
 	return nil
 }
@@ -132,9 +142,10 @@ func voteNil(m *Machine, _ World) Action {
 // startTimers is lines 21, 34 and 47. The paper counts the votes of one step. We
 // also count validators seen past it, because one that restarted keeps only its
 // latest round and could never supply the older vote.
-func startTimers(m *Machine, w World) Action {
+func (r rules) startTimers() Action {
+	m := r.m
 	for t := range Timers {
-		if !m.current.waiting[t] && shouldStart(t, m, w) {
+		if !m.current.waiting[t] && r.shouldStart(t) {
 			m.current.waiting[t] = true
 			return Wait{t}
 		}
@@ -142,7 +153,8 @@ func startTimers(m *Machine, w World) Action {
 	return nil
 }
 
-func shouldStart(t Timer, m *Machine, w World) bool {
+func (r rules) shouldStart(t Timer) bool {
+	m, w := r.m, r.w
 	switch t {
 	case Overdue:
 		return m.current.signed == 0
@@ -162,9 +174,9 @@ func shouldStart(t Timer, m *Machine, w World) bool {
 	return m.votes.quorumReached(chain.Precommit, nobody)
 }
 
-func (m *Machine) sign(step chain.Step, digest chain.Hash) Action {
-	m.current.signed = step
-	return Sign{m.at(step), digest, unlockingPolka(m, digest)}
+func (r rules) sign(step chain.Step, digest chain.Hash) Action {
+	r.m.current.signed = step
+	return Sign{r.m.at(step), digest, r.unlockingPolka(digest)}
 }
 
 // needsReports holds for the proposer of a later round, and for a validator

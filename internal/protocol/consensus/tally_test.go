@@ -52,7 +52,7 @@ func TestWhichStatementsAreWorthASignatureCheck(t *testing.T) {
 		{3, at("9", "prevote"), chain.Hash{}, false},
 		{3, at("9", "precommit"), chain.Hash{}, true},
 	} {
-		if got := p.machine.Wants(chain.Statement{Position: c.at, Digest: c.digest, Signer: c.signer}); got != c.want {
+		if got := p.machine.Votes().Wants(chain.Statement{Position: c.at, Digest: c.digest, Signer: c.signer}); got != c.want {
 			t.Errorf("%s by %d is wanted: %t", c.at, c.signer, got)
 		}
 	}
@@ -81,7 +81,7 @@ func TestNilVotesDoNotHideTheBestBlock(t *testing.T) {
 func TestVotesAreKeptForFourRoundsBack(t *testing.T) {
 	for round, kept := range map[string]bool{"4": true, "5": false} {
 		p := play("precommit 0 A 1 2", "open "+round+" - 1 2")
-		held := slices.ContainsFunc(p.machine.Missing(0, nil, nil, nil), func(s chain.Statement) bool { return s.Round == 0 })
+		held := slices.ContainsFunc(p.machine.Votes().Missing(0, nil, nil, nil), func(s chain.Statement) bool { return s.Round == 0 })
 		if decided := p.then("precommit 0 A 3").machine.Decision() != nil; held != kept || decided != kept {
 			t.Errorf("in round %s they are held: %t, and decide: %t", round, held, decided)
 		}
@@ -119,7 +119,7 @@ func TestAPeerIsSentExactlyWhatItLacks(t *testing.T) {
 	p := &player{}
 	p.then("new 1 1 1 1 1 1 1", "open 0 - 6", "open 1 - 1 2 3", "prevote 1 A 3 4", "precommit 1 A 4", "open 2 - 5")
 	missing := func(round int, present, prevotes, precommits chain.Set) (names []string) {
-		for _, s := range p.machine.Missing(round, present, prevotes, precommits) {
+		for _, s := range p.machine.Votes().Missing(round, present, prevotes, precommits) {
 			names = append(names, fmt.Sprint(s.Position, " by ", s.Signer))
 		}
 		return names
@@ -242,7 +242,7 @@ func TestTheFirstOfTwoVotesStandsAlsoInARoundThatIsNotYetCounted(t *testing.T) {
 	for _, digest := range []chain.Hash{{1}, {2}} {
 		p.machine.Add(p.sign(3, at("9", "prevote"), digest))
 	}
-	if held := p.machine.Missing(0, nil, nil, nil); len(held) != 1 || held[0].Digest != (chain.Hash{1}) {
+	if held := p.machine.Votes().Missing(0, nil, nil, nil); len(held) != 1 || held[0].Digest != (chain.Hash{1}) {
 		t.Errorf("it holds %v", held)
 	}
 }

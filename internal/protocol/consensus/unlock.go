@@ -3,7 +3,8 @@ package consensus
 import "github.com/barge-chain/barge/chain"
 
 // unlockingPolka returns the one that allows a prevote for another block than the locked one, and is zero for any other statement.
-func unlockingPolka(m *Machine, digest chain.Hash) chain.Polka {
+func (r rules) unlockingPolka(digest chain.Hash) chain.Polka {
+	m := r.m
 	if m.lock.Round == chain.NoRound || m.lock.Digest == digest {
 		return chain.Polka{}
 	}

@@ -17,7 +17,7 @@ func TestNothingIsSignedThroughTheFloorOrWithADamagedLog(t *testing.T) {
 	if s.Allows(at(9, 0, chain.Open)) {
 		t.Error("it signs with a damaged log")
 	}
-	if _ = s.RaiseFloor(5); s.Allows(at(5, 9, chain.Open)) || !s.Allows(at(6, 0, chain.Open)) {
+	if _ = s.Recovery().RaiseFloor(5); s.Allows(at(5, 9, chain.Open)) || !s.Allows(at(6, 0, chain.Open)) {
 		t.Error("the floor is not at height 5")
 	}
 	if _, err := s.Vote(at(5, 0, chain.Prevote), chain.Hash{}); err == nil {
@@ -28,7 +28,7 @@ func TestNothingIsSignedThroughTheFloorOrWithADamagedLog(t *testing.T) {
 func TestWhichOfItsOwnStatementsARecordExplains(t *testing.T) {
 	s, floored := open(&memoryLog{}), open(&memoryLog{})
 	must(s.Vote(at(5, 1, chain.Prevote), chain.Hash{1}))
-	_ = floored.RaiseFloor(5)
+	_ = floored.Recovery().RaiseFloor(5)
 	for statement, want := range map[chain.Statement]bool{
 		signed(3, 9, chain.Prevote, 0): true, signed(4, 0, chain.Prevote, 0): false, signed(5, 0, chain.Precommit, 0): true,
 		signed(5, 1, chain.Prevote, 1): true, signed(5, 1, chain.Prevote, 2): false, signed(6, 0, chain.Open, 0): false,
@@ -49,18 +49,18 @@ func TestTheRecordOfAnotherChainIsRefused(t *testing.T) {
 
 func TestNothingAtOrBelowTheTipIsAdopted(t *testing.T) {
 	s := open(&memoryLog{})
-	if must(s.Adopt(memoryOf(signed(3, 0, chain.Precommit, 1), signed(4, 0, chain.Precommit, 1)), chain.Polka{}, 4)) || s.Height() != 0 {
+	if must(s.Recovery().Adopt(memoryOf(signed(3, 0, chain.Precommit, 1), signed(4, 0, chain.Precommit, 1)), chain.Polka{}, 4)) || s.Height() != 0 {
 		t.Errorf("the record reaches height %d", s.Height())
 	}
 }
 
 func TestARecoveryOnAnAbandonedBranchDoesNotPreventOneOnTheChosen(t *testing.T) {
 	log := &memoryLog{}
-	must(open(log).Adopt(memoryOf(signed(24, 0, chain.Precommit, 1)), chain.Polka{}, 23))
+	must(open(log).Recovery().Adopt(memoryOf(signed(24, 0, chain.Precommit, 1)), chain.Polka{}, 23))
 	if err := open(log).Enter(41); err != nil {
 		t.Fatal(err)
 	}
-	must(open(log).Adopt(memoryOf(), chain.Polka{}, 12))
+	must(open(log).Recovery().Adopt(memoryOf(), chain.Polka{}, 12))
 	if s := open(log); !s.Covers(13) || s.Loss().Recovered != 14 {
 		t.Errorf("the floor is at %d, and the recovery covers heights through %d", s.Floor(), s.Loss().Recovered)
 	}
@@ -151,7 +151,7 @@ func TestAnOrderDropsWhatCameBeforeItAndNothingSince(t *testing.T) {
 		t.Errorf("it signs in era %d", vote.Era)
 	}
 	log.damaged = true // The next write is a summary.
-	if err := errors.Join(open(log).RaiseFloor(3), open(log).Enter(40)); err != nil || open(log).Height() != 9 {
+	if err := errors.Join(open(log).Recovery().RaiseFloor(3), open(log).Enter(40)); err != nil || open(log).Height() != 9 {
 		t.Errorf("the order counts again: %v", err)
 	}
 }
@@ -191,7 +191,7 @@ func TestTheBlobsThatAreVouchedForAreWrittenOnceWithTheirVoteAndOutlastASummary(
 		t.Errorf("after the first vote it has %v", got)
 	}
 	log.damaged = true // The next write is a summary.
-	if err := open(log).RaiseFloor(3); err != nil || !slices.Equal(open(log).Vouched.At(5), list) || open(log).Vouched.At(6) != nil {
+	if err := open(log).Recovery().RaiseFloor(3); err != nil || !slices.Equal(open(log).Vouched.At(5), list) || open(log).Vouched.At(6) != nil {
 		t.Errorf("after a summary it has %v, and %v at the next height: %v", open(log).Vouched.At(5), open(log).Vouched.At(6), err)
 	}
 }

@@ -13,7 +13,6 @@ package signer
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -218,61 +217,6 @@ func (s *Signer) Explains(own chain.Statement) bool {
 	return own.Compare(last.Position) < 0 || own.Position == last.Position && own.Digest == last.Digest
 }
 
-// NoteLoss durably forbids all signing until [Signer.RaiseFloor] or [Signer.Adopt]. The floor will be at least some height.
-func (s *Signer) NoteLoss(height uint64) error {
-	floor := max(s.floor, height)
-	return s.save(entry{floor: &floor}, entry{loss: &Loss{Unbounded: true}})
-}
-
-// RaiseFloor durably forbids signing through a height, and allows it above.
-func (s *Signer) RaiseFloor(height uint64) error {
-	floor := max(s.floor, height)
-	return s.save(entry{floor: &floor}, entry{loss: &Loss{}})
-}
-
-// Adopt rebuilds the record of the two heights above a tip from what peers
-// remember of this validator, and lowers the floor to that tip. It takes a bare lock
-// from our own precommit, or from a polka that was shown if that is later; the polka may be zero.
-// All of it is one write, so that no crash can leave the floor lowered and the lock not taken.
-// It is as safe as their memory is complete, and reports whether the record has changed.
-func (s *Signer) Adopt(own *Memory, shown chain.Polka, tip uint64) (changed bool, err error) {
-	var entries []entry
-	for _, r := range own.heights {
-		if r.latest.Height <= tip {
-			continue
-		}
-		// Sent again, the bare statement shows how far we have come. The rest of a stream is lost.
-		at := s.at(r.latest.Height)
-		if r.lock.Compare(at.locked) > 0 {
-			entries = append(entries, entry{lock: &Lock{At: r.lock.Position, Digest: r.lock.Digest}})
-		}
-		if r.lock.Compare(at.known().Position) > 0 {
-			entries = append(entries, bare(r.lock))
-		}
-		if r.latest != r.lock && r.latest != at.last && r.latest.Compare(at.known().Position) > 0 {
-			entries = append(entries, bare(r.latest))
-		}
-	}
-	if !shown.IsZero() {
-		at := lockOn(shown.Proof()).At
-		isAsLate := func(e entry) bool {
-			return e.lock != nil && e.lock.At.Height == at.Height && e.lock.At.Round >= at.Round
-		}
-		if !isAsLate(entry{lock: s.Lock(at.Height)}) && !slices.ContainsFunc(entries, isAsLate) {
-			entries = append(entries, entry{lock: &Lock{At: at, Digest: shown.Hash()}})
-		}
-	}
-	recovered := s.loss.Recovered
-	if recovered <= tip || s.floor > tip { // The last recovery is behind us, or was of a store that has been lost since.
-		recovered = tip + 2
-	} else if len(entries) == 0 && !s.Damaged() {
-		return false, nil
-	}
-	return len(entries) > 0, s.save(append(entries, entry{floor: &tip}, entry{loss: &Loss{Recovered: recovered}})...)
-}
-
-func bare(s chain.Statement) entry { return entry{message: &wire.Votes{Votes: []chain.Statement{s}}} }
-
 // Enter has the record go on in the era of the operator's last order.
 //
 // What was signed before the order, by us or by others, binds nobody, so it is dropped, and so is the floor that guarded it.
@@ -297,35 +241,6 @@ var ErrLacksOrder = errors.New("now lacks it")
 func LacksOrder(era chain.Era) error {
 	return fmt.Errorf("this validator has run under order %d, and %w: "+
 		"put order.json or the [fork] settings back; only if no other node was given that order, move signing.log and signing-copy.log away instead", era, ErrLacksOrder)
-}
-
-// LockOnLater takes the lock that each polka allows, unless one as late is held at its height, and reports whether it has taken any.
-// Their blobs need not be here: the polkas' signers keep them.
-func (s *Signer) LockOnLater(polkas []chain.Polka) (changed bool, err error) {
-	var entries []entry
-	for _, polka := range polkas {
-		if lock := lockOn(polka.Proof()); lock.At.Compare(s.at(lock.At.Height).locked) > 0 {
-			entries = append(entries, entry{lock: lock})
-		}
-	}
-	if entries == nil {
-		return false, nil
-	}
-	return true, s.save(entries...)
-}
-
-// Strip takes a bare lock on a polka's block and round, in place of the lock at its height.
-func (s *Signer) Strip(polka chain.Proof) error {
-	lock := lockOn(polka)
-	return s.save(entry{lock: &Lock{At: lock.At, Digest: lock.Digest}})
-}
-
-// Relock replaces the bare lock at a height. The polka's blobs must be durable. A zero polka leaves no lock.
-func (s *Signer) Relock(height uint64, polka chain.Polka) error {
-	if polka.IsZero() {
-		return s.save(entry{lock: &Lock{At: s.Lock(height).At}})
-	}
-	return s.save(entry{lock: lockOn(polka.Proof())})
 }
 
 // save is the one place where the record changes.

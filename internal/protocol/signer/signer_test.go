@@ -155,9 +155,9 @@ func TestSigningGoesOnAtTheHeightBeforeTheLastAndNoFurtherBack(t *testing.T) {
 func TestAdoptingTakesABareLockFromOurOwnPrecommit(t *testing.T) {
 	log := &memoryLog{}
 	lock, last, ahead := signed(2, 1, chain.Precommit, 7), signed(2, 3, chain.Prevote, 0), signed(3, 0, chain.Open, 0)
-	_ = open(log).RaiseFloor(9)
+	_ = open(log).Recovery().RaiseFloor(9)
 	own := memoryOf(lock, last, ahead)
-	if !must(open(log).Adopt(own, chain.Polka{}, 1)) || must(open(log).Adopt(own, chain.Polka{}, 1)) {
+	if !must(open(log).Recovery().Adopt(own, chain.Polka{}, 1)) || must(open(log).Recovery().Adopt(own, chain.Polka{}, 1)) {
 		t.Fatal("only the first adoption changes the record")
 	}
 	s := open(log)
@@ -167,7 +167,7 @@ func TestAdoptingTakesABareLockFromOurOwnPrecommit(t *testing.T) {
 	if got := s.Lock(2); got == nil || *got != (signer.Lock{At: lock.Position, Digest: lock.Digest}) {
 		t.Errorf("the lock is %+v", got)
 	}
-	if _ = s.Relock(2, chain.Polka{}); open(log).Lock(2) != nil {
+	if _ = s.Recovery().Relock(2, chain.Polka{}); open(log).Lock(2) != nil {
 		t.Error("a lock that was released came back")
 	}
 }
@@ -180,7 +180,7 @@ func FuzzRecord(f *testing.F) {
 		chaintest.CapAllocation(t, 64<<10+64*len(frame), func() { signer.Open(net.Charter, net.Keys[0], &memoryLog{}, [][]byte{frame}) })
 		damaged := &memoryLog{damaged: true} // So that the next write is a summary.
 		if s, err := signer.Open(net.Charter, net.Keys[0], damaged, [][]byte{frame}); err == nil {
-			if _ = s.RaiseFloor(1); open(damaged).Last(s.Height()) != s.Last(s.Height()) {
+			if _ = s.Recovery().RaiseFloor(1); open(damaged).Last(s.Height()) != s.Last(s.Height()) {
 				t.Fatal("the summary lost the last position")
 			}
 		}

@@ -333,7 +333,7 @@ func TestARoundThatNeedsTheGoneWaitsLittleForItsProposalAndPrecommits(t *testing
 		r.wait(time.Second)
 		r.vote(0, chain.Pass, chain.Hash{}, others[2], others[3])
 		r.vote(0, chain.Open, chain.Hash{}, others[0], others[1])
-		if prevoted := r.voter.Current().Voters(chain.Prevote).Has(r.env.Index); prevoted != gone {
+		if prevoted := r.voter.Current().Votes().Voters(chain.Prevote).Has(r.env.Index); prevoted != gone {
 			t.Errorf("gone: %t; it has given up on the proposal: %t", gone, prevoted)
 		}
 		r.vote(0, chain.Precommit, r.header().Hash(), proposerOf(3, 0), others[0], others[1])

@@ -105,7 +105,7 @@ func (u *hurry) call(h *pending.Height) {
 		u.validators.Broadcast(call)
 	}
 	// A prevote is a call too, or a Byzantine node could keep the ingress validators quiet by showing its seal to them alone.
-	if isCalling || u.voter.Current().Voters(chain.Prevote).Len() > 0 {
+	if isCalling || u.voter.Current().Votes().Voters(chain.Prevote).Len() > 0 {
 		u.note(h.Number())
 	}
 	if u.round.passedOn.IsZero() && !u.since().IsZero() {

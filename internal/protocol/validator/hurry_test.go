@@ -34,7 +34,7 @@ const proposes, watches = 0, 1
 // timeToGiveUp plays a proposer that opens its stream and never seals, beside a quorum that has opened too.
 func (r *rig) timeToGiveUp(each func(since time.Duration)) (took time.Duration) {
 	r.open()
-	for r.openQuorum(0); !r.voter.Current().Voters(chain.Prevote).Has(r.env.Index) && took < 5*time.Second; took += 5 * ms {
+	for r.openQuorum(0); !r.voter.Current().Votes().Voters(chain.Prevote).Has(r.env.Index) && took < 5*time.Second; took += 5 * ms {
 		each(took)
 		r.wait(5 * ms)
 	}

@@ -53,7 +53,7 @@ func (r *repair) pollIfQuiet(lack lack, p *poll) {
 		return
 	}
 	m, charter := r.voter.Current(), r.env.Charter
-	voters := m.Voters(max(chain.Prevote, m.Awaits()))
+	voters := m.Votes().Voters(max(chain.Prevote, m.Awaits()))
 	if voters.Len() != p.voters {
 		p.voters, p.quietSince = voters.Len(), r.env.Now()
 	}

@@ -83,7 +83,7 @@ func (r *repair) lacks() (lack, time.Time) {
 		return lacksPrecommits, r.deadline.after(now, timing.VotesGrace)
 	case b.Awaits() == chain.Prevote || s.Seal != nil:
 		return lacksPrevotes, r.deadline.after(now, timing.VotesGrace)
-	case r.env.Charter.IncludesHonest(r.env.Charter.Power(b.Voters(chain.Prevote))):
+	case r.env.Charter.IncludesHonest(r.env.Charter.Power(b.Votes().Voters(chain.Prevote))):
 		return lacksHeader, r.deadline.after(now, timing.Jitter) // Others are voting on a seal that we lack.
 	case s.Opened():
 		return lacksSeal, r.deadline.after(latest(now, r.deadline.sealDue()), timing.Crossing)
@@ -100,9 +100,9 @@ func (r *repair) isCutOff(lack lack) bool {
 	b := r.voter.Current()
 	if lack == lacksOpen || lack == lacksSeal {
 		p := r.validators.Get(r.heights.Current().Proposer())
-		return !r.heights.IsProposer() && (p == nil || !r.validators.IsLive(p)) && b.Voters(chain.Prevote).Len() > 0
+		return !r.heights.IsProposer() && (p == nil || !r.validators.IsLive(p)) && b.Votes().Voters(chain.Prevote).Len() > 0
 	}
-	voters, all := b.Voters(max(chain.Prevote, b.Awaits())), r.validators.All()
+	voters, all := b.Votes().Voters(max(chain.Prevote, b.Awaits())), r.validators.All()
 	awaited := func(p *peers.Peer) bool { return !voters.Has(p.Index()) && r.validators.IsLive(p) }
 	// We are cut off if at most one live validator has yet to vote, since its link may have only just gone silent.
 	first := slices.IndexFunc(all, awaited)
@@ -157,7 +157,7 @@ func (r *repair) progress() *wire.Progress {
 	s, m := r.heights.Current().Stream(), r.voter.Current()
 	return &wire.Progress{
 		Height: m.Height(), Round: m.Round(), Opened: s.Open != nil, Sealed: s.Seal != nil, LockRound: m.Lock().Polka.Round(),
-		Present: m.Present(), Prevotes: m.Voters(chain.Prevote), Precommits: m.Voters(chain.Precommit),
+		Present: m.Votes().Present(), Prevotes: m.Votes().Voters(chain.Prevote), Precommits: m.Votes().Voters(chain.Precommit),
 	}
 }
 
@@ -173,7 +173,7 @@ func (r *repair) noteOpen(p *peers.Peer, s chain.Statement) {
 // noteLiveCommit tells the others of a commit that has come before our precommit, which we will now never send.
 // Byzantine nodes who show a commit to a few could otherwise leave the rest short of a quorum at every height, until they ask.
 func (r *repair) noteLiveCommit() {
-	if m := r.voter.Current(); m.Voting() && !m.Voters(chain.Precommit).Has(r.env.Index) && !r.heights.Behind() {
+	if m := r.voter.Current(); m.Voting() && !m.Votes().Voters(chain.Precommit).Has(r.env.Index) && !r.heights.Behind() {
 		r.validators.Broadcast(r.heartbeat())
 	}
 }

@@ -45,12 +45,12 @@ func (v *verifier) add(from *peers.Peer, vote chain.Statement) {
 
 // hasJoined reports whether a vote is the latest of several, and has not brought their check forward.
 func (v *verifier) hasJoined(vote chain.Statement) bool {
-	return len(v.votes) > 1 && v.votes[len(v.votes)-1] == vote && !v.voter.Current().WouldHeed(v.votes)
+	return len(v.votes) > 1 && v.votes[len(v.votes)-1] == vote && !v.voter.Current().Votes().WouldHeed(v.votes)
 }
 
 // verifyIfDue checks the waiting votes if they have waited for long enough, or if the machine could act on them.
 func (v *verifier) verifyIfDue() {
-	if len(v.votes) > 0 && (v.voter.Current().WouldHeed(v.votes) || v.env.DueOrWake(v.due)) {
+	if len(v.votes) > 0 && (v.voter.Current().Votes().WouldHeed(v.votes) || v.env.DueOrWake(v.due)) {
 		v.verify()
 	}
 }

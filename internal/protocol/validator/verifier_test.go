@@ -55,7 +55,7 @@ func (c *crowd) hear(votes ...chain.Statement) int {
 		c.add(c.table.Get(c.network.Validators[vote.Signer].Key), vote)
 	}
 	c.verifyIfDue()
-	return c.voter.Current().Voters(chain.Precommit).Len()
+	return c.voter.Current().Votes().Voters(chain.Precommit).Len()
 }
 
 func TestVotesWaitForABatchButAQuorumNeverWaits(t *testing.T) {

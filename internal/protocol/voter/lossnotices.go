@@ -7,7 +7,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
@@ -261,7 +260,7 @@ func (l *lossNotices) skip(s *seat, w World) {
 			return
 		}
 		if wide == l.shown {
-			consensus.Skip(s.current, skips)
+			s.current.Skip(skips)
 			return
 		}
 		s.signer.Third.Keep(third)

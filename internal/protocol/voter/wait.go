@@ -217,7 +217,7 @@ func (v *Voter) endWait(w World) (bool, error) {
 			polkas = append(polkas, shown[0])
 		}
 	}
-	if changed, err := s.signer.LockOnLater(polkas); err != nil {
+	if changed, err := s.signer.Recovery().LockOnLater(polkas); err != nil {
 		return false, err
 	} else if changed {
 		s.current.Stop()
