@@ -80,3 +80,11 @@ This is [the earlier command](past-runs.md#too-little-cpu) with `--pace steady` 
 | `b930fe78` | 0 | 18.9 | 0.35 | 47 |
 
 Neither lost more than three rounds, so the difference is the processor time that a block costs.
+
+## The questions for version 1.0
+
+One machine cannot emulate regions among 520 nodes, and has processors for 26 nodes at Harbor's load. So these are left:
+
+6. Do A1 and A2 hold when there are ten followers for three validators, so that most are fed by other followers? Can such machines carry five followers each? Fifteen validators and fifty followers answer that.
+7. If so, what are A1, A2, A4 and A5 among 120 validators and 400 followers?
+8. What are W1, W2, W4 and W5 at that size, in turn with `b930fe78`?
