@@ -272,7 +272,7 @@ The client's tests now wait for the same times through a context, and 39 batches
 
 ## The black box
 
-The earlier checks were thrown away after use. [This one](../docs/testing.md#the-black-box) is kept, with [the list](../docs/promise-list.md) that it judges by. Its authors wrote none of the node.
+The earlier checks were thrown away after use. [This one](../docs/testing.md#the-black-box) is kept, with [the list](../test/blackbox/promises.md) that it judges by. Its authors wrote none of the node.
 
 **It can fail.** At `6dca25a` its self-test caught 58 of 58 lies in the record of seed 2, and an earlier version caught eight of eight bugs that were planted in the node.
 It was then given the phases `mishaps`, `tokens` and `squall`, and the promises P9 and C2. A 400 after a slow upload, which it had excused, is now a breach. Run alone on `6dca25a`, the first two showed bugs 79, 80, 83, 86 and 87.

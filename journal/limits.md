@@ -1,7 +1,7 @@
 # The limits that were admitted, and the promises that were narrowed
 
 At `6dca25a` the documents admitted many limits, and had reworded some promises after a failing run. A weaker promise is not a fix, so this page says what became of each.
-Ids are those of [the list of promises](../docs/promise-list.md), and numbers those of [the bugs](bugs/README.md). Limits of speed alone are left out.
+Ids are those of [the list of promises](../test/blackbox/promises.md), and numbers those of [the bugs](bugs/README.md). Limits of speed alone are left out.
 
 **It comes from reading** the documents, the bugs' files and parts of the code. Only the tests of bugs 130 to 134, 157 to 160 and 446 to 449 were run for it. "Mended" and "impossible" are the word of that bug's file.
 

@@ -7,7 +7,7 @@ This entry has what was added for those, and the runs since. The check is by a m
 
 ## What is promised
 
-[The list](../docs/promise-list.md) has every row that it had at `b930fe78`, and three more: L8 for Celestia, and X1 and X2 for the proxy. D5 and L5 promise more than they did. These promise less:
+[The list](../test/blackbox/promises.md) has every row that it had at `b930fe78`, and three more: L8 for Celestia, and X1 and X2 for the proxy. D5 and L5 promise more than they did. These promise less:
 
 | Row | Change |
 |---|---|

@@ -158,7 +158,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | fixed |
 | [159](a-proposer-can-split-a-writers-batch.md) | A lying proposer could split a writer's batch, or change its order | fixed |
 | [160](false-pieces-cost-an-honest-proposer-its-round.md) | False pieces cost an honest proposer its round | fixed |
-| [161](a-silent-node-holds-up-expired.md) | A silent node holds up "expired" | fixed |
+| [161](a-silent-node-holds-up-expired.md) | A silent node holds up "expired" | partly fixed |
 | [162](a-liar-and-a-cut-off-node-passed-off-a-registry.md) | A liar and a node that was just cut off passed off a replaced registry | fixed |
 | [163](a-receipt-that-had-run-out-settled-a-post.md) | A receipt that had run out settled a post | fixed |
 | [164](a-refused-signature-was-committed-later.md) | A signed post that was called refused was committed later | fixed |
@@ -415,3 +415,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [960](a-replaced-order-bound-the-contract.md) | An order that had been replaced still bound the contract | fixed |
 | [982](an-earlier-operators-registry-got-400.md) | An earlier operator's registry got 400 | fixed |
 | [928](a-slow-handover-sent-clients-away.md) | A slow change of replicas sent waiting clients away | fixed |
+| [1000](a-silent-validator-holds-a-recovery-up.md) | A silent validator holds a recovery up | open |
+| [1001](blobs-leave-the-disk-late.md) | Blobs leave the disk over seven hours past their window | open |
+| [1002](a-page-can-have-over-a-thousand-receipts.md) | A page can have over 1,000 receipts | open |
+| [1003](a-contact-gets-in-without-a-ticket.md) | A contact gets in without a valid ticket | open |
+| [1004](after-an-order-a-made-up-pointer-gets-bytes.md) | After an order, a made-up long pointer gets the bytes of another height | open |

@@ -1,9 +1,9 @@
 # A silent node holds up "expired"
 
 - **Bug:** 161
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** the fix of bug 105, whose price it is
-- **Tests:** `TestANodeThatOnceServedWhatHadExpiredHoldsUpNoRefusal`, `TestASilentNodeHoldsUpNoFollowOfWhatHasExpired`, `TestAFollowThatWaitsForAnArchiveSaysSoOnce`
+- **Tests:** `TestAnExpiredBlobIsCalledExpiredThoughANodeIsFrozen`, `TestANodeThatOnceServedWhatHadExpiredHoldsUpNoRefusal`, `TestASilentNodeHoldsUpNoFollowOfWhatHasExpired`, `TestAFollowThatWaitsForAnArchiveSaysSoOnce`
 
 **How it showed.** With one of three ordinary nodes frozen, a read of an expired blob ended with its context. At first `barge watch` waited in silence. Now it says for whom, through `Config.AwaitsArchive`.
 
@@ -22,3 +22,5 @@ That is an `ErrUnavailable` and no `ErrExpired`, so no program skips data becaus
 A node that the caller has named as an archive, or whose last word was that it keeps more, is waited for as before.
 
 **Cost.** A read no longer outwaits an archive that is paused, if nobody has named it and the client has not heard that it is one. The caller must ask again, and a `Follow` ends.
+
+**What remains.** C3 says that a frozen node costs a read less than 3 s. It still costs this read its answer: the exit code is 5 and not 4, for as long as that node is frozen.

@@ -2,7 +2,7 @@
 
 package main
 
-// These checks are about a rollup's share. They count as docs/promise-list.md says, under "How a share is counted".
+// These checks are about a rollup's share. They count as promises.md says, under "How a share is counted".
 
 import (
 	"math"

@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// judged lists the promises of docs/promise-list.md that a record can show broken.
+// judged lists the promises of promises.md that a record can show broken.
 var judged = []struct{ id, title string }{
 	{"B1", "one block at each height"},
 	{"B2", "saved only once committed, and committed only with every blob"},
