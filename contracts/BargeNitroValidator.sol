@@ -30,21 +30,23 @@ contract BargeNitroValidator is ICustomDAProofValidator {
     uint256 private constant MAX_CERTIFICATE_SIZE = 8192;
 
     BargeVerifier public immutable VERIFIER;
+    /// @notice From the batch of this number on, the rollup takes only attested certificates, and its nodes skip any other.
+    /// @dev Nitro does not say which batch is disputed. So this must become the rollup's validator only when every earlier
+    /// batch that is a pointer has been confirmed, and can be disputed no more.
+    uint64 public immutable FIRST_BATCH;
     string public namespace;
 
     /// @notice The verifier lacks a charter or an order. Give it those, and ask the node for a new proof.
     error Undecided();
-    /// @notice The certificate is a pointer, which nodes can read and no contract can judge.
-    error NotAttested();
     error FalseProof();
 
-    constructor(BargeVerifier verifier, string memory namespace_) {
-        (VERIFIER, namespace) = (verifier, namespace_);
+    constructor(BargeVerifier verifier, string memory namespace_, uint64 firstBatch) {
+        (VERIFIER, namespace, FIRST_BATCH) = (verifier, namespace_, firstBatch);
     }
 
-    /// @notice What the rollup's nodes must have in their URL. It binds them to this chain, namespace and first height.
+    /// @notice What the rollup's nodes must have in their URL. It binds them to this chain, namespace, first height and first batch.
     function scope() external view returns (bytes32) {
-        bytes8 first = bytes8(VERIFIER.FIRST_HEIGHT());
+        bytes memory first = abi.encodePacked(VERIFIER.FIRST_HEIGHT(), FIRST_BATCH);
         return bytes32(bytes.concat(first, sha256(bytes.concat("barge/1/nitro\x00", VERIFIER.GENESIS(), first, bytes(namespace)))));
     }
 
@@ -53,7 +55,6 @@ contract BargeNitroValidator is ICustomDAProofValidator {
     /// @param proof size u64 | certificate | claimed u8 | perhaps a dating: salt u64 | length u8 | any namespace | blob proof
     function validateCertificate(bytes calldata proof) external view returns (bool) {
         (bytes calldata certificate, bytes calldata rest) = _split(proof);
-        require(!_isPointer(certificate), NotAttested());
         Batch memory batch = _parse(certificate);
         if (batch.size == 0) return false;
         Verdict verdict = VERIFIER.judge(batch.blob, certificate[PROOF_AT:batch.proofEnd]);
@@ -94,12 +95,6 @@ contract BargeNitroValidator is ICustomDAProofValidator {
         uint256 end = 8 + uint256(uint64(bytes8(proof)));
         if (end > proof.length) return (proof[:0], proof[:0]);
         return (proof[8:end], proof[end:]);
-    }
-
-    function _isPointer(bytes calldata certificate) private pure returns (bool) {
-        (uint256 size, bytes3 start) = (certificate.length, bytes3(certificate));
-        return (size == 42 && bytes2(start) == 0x0162) || (size == 43 && start == 0x016270) || (size == 55 && start == 0x016242)
-            || (size == 87 && start == 0x016250);
     }
 
     function _parse(bytes calldata certificate) private view returns (Batch memory batch) {

@@ -87,7 +87,7 @@ contract BargeVerifier {
 
     /// @notice The same for any height. It tells a false proof from one that cannot be judged yet, and reverts only for lack of gas.
     function judge(BlobRef memory blob, bytes calldata proof) public view returns (Verdict) {
-        return proof.shows(blob) ? _judge(proof[:proof.attestedSize()], FIRST_HEIGHT) : Verdict.Invalid;
+        return proof.shows(blob) ? _judge(proof[:proof.attestedSize()], FIRST_HEIGHT, era) : Verdict.Invalid;
     }
 
     /// @notice The number of the charter that `handOver` takes next.
@@ -95,7 +95,8 @@ contract BargeVerifier {
         return FIRST_CHARTER + uint64(_charters.length);
     }
 
-    /// @notice Takes the next charter, on the word of a quorum of the newest.
+    /// @notice Takes the next charter, on the word of a quorum of the newest. That may be of an era whose order
+    /// it lacks, since the charter may appoint the only operator that can sign that order.
     /// @param handover What `barge contract handover` prints: attested | roll
     function handOver(bytes calldata handover) external {
         uint256 size = handover.attestedSize();
@@ -103,13 +104,13 @@ contract BargeVerifier {
         Claim memory c = handover.claim();
         require(sha256(handover[size:]) == c.nextRoll, Malformed());
         require(uint256(c.charter) + 1 == nextCharter(), NotTheNextCharter(nextCharter()));
-        Verdict verdict = _judge(handover[:size], 0);
+        Verdict verdict = _judge(handover[:size], 0, type(uint64).max);
         require(verdict == Verdict.Valid, NotAttested(verdict));
         _add(handover[size:], c.era);
     }
 
     /// @notice Takes an order to give up blocks, which the operator of the newest charter has signed, and drops the charters that it voids.
-    /// An order that was left out can be given later.
+    /// An order that was left out can be given later, also with the signature of the operator of its own time.
     /// @param order What `barge contract order` prints: era u64 | kept height u64 | 72 bytes | branch u64 | any more that is signed | signature 64
     function obey(bytes calldata order) external {
         require(order.length >= BRANCH_AT + 8 + 64, Malformed());
@@ -120,10 +121,12 @@ contract BargeVerifier {
             require(_orders[i].era != o.era, OrderIsKnown());
         }
 
-        bytes calldata signature = order[order.length - 64:];
-        bytes memory signed = bytes.concat("barge/1/order\x00", GENESIS, order[:order.length - 64]);
-        bytes32 operator = _word(_charters[_charters.length - 1].members.code, 1 + 48);
-        require(Ed25519.verify(operator, signed, bytes32(signature), bytes32(signature[32:])), NotByTheOperator());
+        uint256 newest = _charters.length - 1;
+        uint256 before = newest;
+        while (before > 0 && _charters[before].era >= o.era) --before;
+        // A replaced key may have been stolen, so it counts only while an order of its time is lacking.
+        bool isLacking = before < newest && _hasBegun(o.era);
+        require(_isSignedByOperator(order, newest) || (isLacking && _isSignedByOperator(order, before)), NotByTheOperator());
 
         _orders.push(o);
         for (uint256 i = _orders.length - 1; i > 0 && _orders[i - 1].era > o.era; --i) {
@@ -131,13 +134,31 @@ contract BargeVerifier {
             _orders[i - 1] = o;
         }
         if (o.era > era) era = o.era;
-        uint256 left = _isGivenUp(o.era, 0) ? _charters.length : 0; // An order that a later one has replaced drops none.
+        // It drops none if a later order has replaced it, or a charter of its era descends from them all.
+        uint256 left = _isGivenUp(o.era, 0) || before < newest ? _charters.length : 0;
         while (left < _charters.length && _keeps(o, left)) ++left;
         while (_charters.length > left) _charters.pop();
         emit OrderObeyed(o.era, o.kept, nextCharter());
     }
 
-    function _judge(bytes calldata attested, uint64 lowest) private view returns (Verdict) {
+    /// @dev Says whether a charter or an order that stands shows that an era has begun.
+    function _hasBegun(uint64 ofEra) private view returns (bool shown) {
+        for (uint256 i = 0; i < _charters.length; ++i) {
+            shown = shown || _charters[i].era == ofEra;
+        }
+        for (uint256 i = 0; i < _orders.length; ++i) {
+            shown = shown || _orders[i].branch == ofEra;
+        }
+        return shown && !_isGivenUp(ofEra, 0);
+    }
+
+    function _isSignedByOperator(bytes calldata order, uint256 index) private view returns (bool) {
+        bytes calldata signature = order[order.length - 64:];
+        bytes memory signed = bytes.concat("barge/1/order\x00", GENESIS, order[:order.length - 64]);
+        return Ed25519.verify(_word(_charters[index].members.code, 1 + 48), signed, bytes32(signature), bytes32(signature[32:]));
+    }
+
+    function _judge(bytes calldata attested, uint64 lowest, uint64 latestEra) private view returns (Verdict) {
         Claim memory c = attested.claim();
         if (c.height < lowest || c.era < FIRST_ERA || c.charter < FIRST_CHARTER || _isGivenUp(c.era, c.height)) return Verdict.Invalid;
         uint256 index = c.charter - FIRST_CHARTER;
@@ -149,7 +170,7 @@ contract BargeVerifier {
             return c.era > _charters[_charters.length - 1].era ? Verdict.Unknown : Verdict.Invalid;
         }
         if (!_isSigned(attested, charter)) return Verdict.Invalid;
-        return c.era > era ? Verdict.Unknown : Verdict.Valid;
+        return c.era > latestEra ? Verdict.Unknown : Verdict.Valid;
     }
 
     function _keeps(Order memory o, uint256 index) private view returns (bool) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"os"
 	"strconv"
 	"time"
 
@@ -142,22 +143,53 @@ contract's nextCharter returns. If no such charter has been announced, that is "
 }
 
 func contractOrderCommand() *cobra.Command {
-	return &cobra.Command{
+	var genesis, keyFile string
+	cmd := &cobra.Command{
 		Use:   "order FILE",
 		Short: "Print an order to give up blocks",
 		Long: `Order reads the file that 'barge order' has written, or a node's order.json, and prints
-the argument of the contract's obey. It leaves the operator's signature for the contract to check.`,
-		Example: "  barge contract order order.json",
-		Args:    cobra.ExactArgs(1),
+the argument of the contract's obey. It leaves the operator's signature for the contract to check.
+
+An order that the nodes were given unsigned needs --operator-key: that of the newest
+charter that the contract has. If that key is lost, have the validators replace it,
+hand that charter over, and sign with the new key.`,
+		Example: `  barge contract order order.json
+  barge contract order order.json --operator-key operator.key --genesis genesis.json`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var order chain.Order
 			if err := home.ReadJSON(args[0], &order); err != nil {
 				return usageErrorf("%w", err)
+			} else if order.Era == 0 {
+				return usageErrorf("%s has no order: make one with 'barge order'", args[0])
+			}
+			if keyFile != "" {
+				if err := signForContract(&order, genesis, keyFile); err != nil {
+					return err
+				}
 			} else if !order.IsSigned() {
-				return usageErrorf("%s has no order that the operator has signed: make one with 'barge order --operator-key'", args[0])
+				return usageErrorf("the order in %s is not signed: add --operator-key", args[0])
 			}
 			_, err := fmt.Fprintln(cmd.OutOrStdout(), hexArgument(order.Append(nil)).Hex)
 			return err
 		},
 	}
+	cmd.Flags().StringVar(&genesis, "genesis", os.Getenv("BARGE_GENESIS"), "the chain's genesis `file`, with --operator-key ($BARGE_GENESIS)")
+	cmd.Flags().StringVar(&keyFile, "operator-key", "", "sign the order with the key in this `file`")
+	return cmd
+}
+
+// signForContract does not check the key, since the contract's newest charter may be later than the order, or one that it voids.
+func signForContract(order *chain.Order, genesis, keyFile string) error {
+	key, err := home.ReadKey(keyFile)
+	if err != nil {
+		return usageErrorf("--operator-key: %w", err)
+	} else if genesis == "" {
+		return usageErrorf("--operator-key needs --genesis")
+	}
+	g, err := home.ReadGenesis(genesis)
+	if err == nil {
+		*order = g.SignOrder(key, *order)
+	}
+	return err
 }

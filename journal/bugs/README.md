@@ -420,3 +420,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1002](a-page-can-have-over-a-thousand-receipts.md) | A page can have over 1,000 receipts | open |
 | [1003](a-contact-gets-in-without-a-ticket.md) | A contact gets in without a valid ticket | open |
 | [1004](after-an-order-a-made-up-pointer-gets-bytes.md) | After an order, a made-up long pointer gets the bytes of another height | open |
+| [1100](the-contract-could-not-take-some-orders.md) | The contract could not take an unsigned order, or one of an earlier operator | fixed |
+| [1101](a-false-pointer-stalled-a-dispute.md) | A false pointer stalled a Nitro dispute | fixed |
+| [1105](a-void-charter-with-a-lost-key-binds-the-contract.md) | A void charter whose operator's key is lost binds the contract | open |

@@ -32,6 +32,7 @@ type rollup struct {
 	t                   *testing.T
 	node                *devnet.Process
 	verifier, validator *contract
+	era                 chain.Era // of an order that is not signed
 }
 
 func launch(t *testing.T) *rollup {
@@ -42,14 +43,17 @@ func launch(t *testing.T) *rollup {
 	return r
 }
 
+// firstBatch is the first of the rollup's that must be attested.
+const firstBatch = 7
+
 func (r *rollup) deploy() {
 	r.verifier = deploy(r.t, newEVM(), "BargeVerifier", unhex(r.barge("contract", "start")))
-	r.validator = deploy(r.t, r.verifier.evm, "BargeNitroValidator", r.verifier.address, "rollup")
+	r.validator = deploy(r.t, r.verifier.evm, "BargeNitroValidator", r.verifier.address, "rollup", uint64(firstBatch))
 }
 
 func (r *rollup) barge(args ...string) string {
 	r.t.Helper()
-	out, err := harness.Barge(r.t, append(args, "--node", r.node.API, "--genesis", filepath.Join(r.Dir, home.GenesisFile))...)
+	out, err := harness.Barge(r.t, append(args, "--settled-through", fmt.Sprint(r.era), "--node", r.node.API, "--genesis", filepath.Join(r.Dir, home.GenesisFile))...)
 	r.Must(err)
 	return out
 }
@@ -58,7 +62,12 @@ func (r *rollup) operator() string { return filepath.Join(r.Dir, devnet.Operator
 
 // remove returns once a charter without a validator is in force.
 func (r *rollup) remove(leaver *devnet.Process) {
-	id := regexp.MustCompile(`(?m)^[0-9a-f]{64}$`).FindString(r.barge("charter", "propose", "--remove", leaver.Name, "--operator-key", r.operator()))
+	r.amend("--remove", leaver.Name, "--operator-key", r.operator())
+}
+
+// amend does the same for any proposal.
+func (r *rollup) amend(flags ...string) {
+	id := regexp.MustCompile(`(?m)^[0-9a-f]{64}$`).FindString(r.barge(append([]string{"charter", "propose"}, flags...)...))
 	for _, p := range r.Validators[:3] {
 		r.barge("charter", "approve", id, "--home", string(p.Dir), "--yes")
 	}
@@ -123,9 +132,9 @@ func (p provider) store(batch []byte) []byte {
 }
 
 // recover returns nil for a batch that Nitro would count as empty.
-func (p provider) recover(certificate []byte) ([]byte, error) {
+func (p provider) recover(number uint64, certificate []byte) ([]byte, error) {
 	var result struct{ Payload []byte }
-	err := p.rpc.Call(&result, "daprovider_recoverPayload", hexutil.Uint64(1), common.Hash{}, hexutil.Bytes(append(make([]byte, 40), certificate...)))
+	err := p.rpc.Call(&result, "daprovider_recoverPayload", hexutil.Uint64(number), common.Hash{}, hexutil.Bytes(append(make([]byte, 40), certificate...)))
 	if err != nil && strings.Contains(err.Error(), "certificate validation failed") {
 		return nil, nil
 	}
@@ -147,7 +156,7 @@ func (p provider) prove(method string, args ...any) []byte {
 // judge fails the test unless the host's read, its proof and the contract agree on a certificate.
 func (p provider) judge(what string, certificate []byte) (batch []byte) {
 	p.t.Helper()
-	batch, err := p.recover(certificate)
+	batch, err := p.recover(firstBatch, certificate)
 	if err != nil {
 		p.t.Fatalf("%s: %v", what, err)
 	}
@@ -211,6 +220,42 @@ func TestTheContractsFollowANetworkThroughACharterAndAnOrder(t *testing.T) {
 	r.save()("at a contract that starts late", true)
 	kept("before its start", false)
 	r.scoped(r.node).expect("before its start", keptCertificate, nil)
+}
+
+func TestTheVerifierTakesAnOrderThatWasGivenWithoutTheOperatorsKey(t *testing.T) {
+	t.Parallel()
+	r := launch(t)
+	keeper, kept := r.Followers[0], r.save()
+	r.WaitBlocks(2, r.node, keeper)
+	r.Must(keeper.Stop())
+	lost := r.save()
+	r.Must(r.Validators.Stop())
+
+	file, order := must(harness.Barge(t, "order", "--home", string(keeper.Dir))), chain.Order{}
+	file = regexp.MustCompile(`(?m)^\{.*$`).FindString(file)
+	r.Must(json.Unmarshal([]byte(file), &order))
+	for _, p := range r.All {
+		r.Must(os.WriteFile(p.Dir.Path(home.OrderFile), []byte(file), 0o644))
+	}
+	for _, p := range r.Validators {
+		r.Must(os.RemoveAll(p.Dir.Store()))
+	}
+	r.era = order.Era
+	r.Start(r.All...)
+	r.WaitReady(r.All...)
+	since := r.save()
+
+	key := filepath.Join(t.TempDir(), "new.key")
+	r.Must(home.WriteKey(key, home.NewKey()))
+	r.amend("--home", string(r.Validators[3].Dir), "--set", "operator="+strings.TrimSpace(r.barge("charter", "consent", "--operator-key", key)))
+	r.verifier.expect("the charter of the new operator", nil, "handOver", unhex(r.barge("contract", "handover", "1")))
+	since("an era without its order", false)
+	signed := must(harness.Barge(t, "contract", "order", keeper.Dir.Path(home.OrderFile), "--operator-key", key, "--genesis", filepath.Join(r.Dir, home.GenesisFile)))
+	r.verifier.expect("the order", nil, "obey", unhex(signed))
+	lost("given up", false)
+	kept("kept", true)
+	since("the new branch", true)
+	r.save()("under the new charter", true)
 }
 
 func TestEveryReadOfABatchIsProvedInOneTransaction(t *testing.T) {
@@ -284,23 +329,31 @@ func TestABatchPosterCannotMakeADisputeThatNobodyCanSettle(t *testing.T) {
 	r.validator.expect("a dating of a true certificate", true, "validateCertificate", enhanced(genuine, dating))
 
 	pointer := plain.store([]byte("old"))
-	if batch, err := host.recover(pointer); string(batch) != "old" {
+	if batch, err := host.recover(firstBatch-1, pointer); string(batch) != "old" {
 		t.Errorf("a pointer gives %q: %v", batch, err)
 	}
-	r.validator.expect("a pointer", "NotAttested", "validateCertificate", enhanced(pointer, []byte{0}))
-	if batch, err := plain.recover(genuine); string(batch) != "batch" {
+	host.expect("a pointer where the rollup takes none", pointer, nil)
+	if batch, err := plain.recover(firstBatch, pointer); string(batch) != "old" {
+		t.Errorf("without a scope a pointer gives %q: %v", batch, err)
+	}
+	if batch, err := plain.recover(firstBatch, genuine); string(batch) != "batch" {
 		t.Errorf("without a scope a true certificate gives %q: %v", batch, err)
 	}
 	pointer[len(pointer)-1]++
+	host.expect("a false pointer", pointer, nil)
+	host.expect("a false short pointer", slices.Concat(pointer[:2], pointer[15:]), nil)
+	otherBatch := r.validator.try("scope").([32]byte)
+	otherBatch[15] = 0
 	for what, c := range map[string]struct {
 		provider
 		certificate []byte
 	}{
-		"a false pointer":       {host, pointer},
+		"a false, old pointer":  {host, pointer},
+		"another first batch":   {r.dial(r.node, fmt.Sprintf("?scope=%#x", otherBatch)), pointer},
 		"a URL with no scope":   {plain, foreign},
 		"another chain's scope": {r.dial(r.node, "?scope="+chain.Hash{7: 1}.String()), foreign},
 	} {
-		if _, err := c.recover(c.certificate); err == nil {
+		if _, err := c.recover(firstBatch-1, c.certificate); err == nil {
 			t.Errorf("%s makes Nitro go on", what)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/bls"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 )
 
 func first(signers int) (set chain.Set) {
@@ -244,6 +245,59 @@ func TestAnOrderThatWasReplacedVoidsNothing(t *testing.T) {
 		expectVerdict("a block of the replaced order's era", invalid, ref, at(n, 1, 6))
 		expectVerdict("the new branch", valid, ref, at(next, 2, 101))
 	}
+}
+
+// appoint has a network of some era make a key the operator's, and returns the hand-over.
+func appoint(n *chaintest.Network, era chain.Era, above uint64, operator chain.PrivateKey) []byte {
+	inEra := *n
+	inEra.Era = era
+	_, next := inEra.Amend(n.AnchorAt(above), func(m *chain.Motion) { m.Appoint(n.SignConsent(operator, n.Anchor())) })
+	return handover(&inEra, next.Charter)
+}
+
+func TestAReplacedOperatorsKeyCountsOnlyForItsOrdersThatAreLacking(t *testing.T) {
+	t.Parallel()
+	n, blob := chaintest.New(4, chaintest.WithBLSKeys), chaintest.Blob([]byte("blob"))
+	v, lost := deployVerifier(t, n.Genesis), n.BlobProof(n.Header(n.AnchorAt(10), "a", blob), 0)
+	obey := func(what string, want any, o chain.Order) {
+		t.Helper()
+		v.expect(what, want, "obey", n.SignOrder(n.OperatorKey, o).Append(nil))
+	}
+	v.expect("the change of the key", nil, "handOver", appoint(n, 20, 300, chaintest.Key("heir")))
+	obey("an era that nothing names", "NotByTheOperator", chain.Order{Era: 15})
+	obey("the second order", nil, chain.Order{Era: 20, Height: 200, Branch: 10})
+	v.expectVerdict("while the first is left out", valid, blob.Ref("a"), lost)
+	obey("the first", nil, chain.Order{Era: 10, Height: 10})
+	v.expectVerdict("what the first gives up", invalid, blob.Ref("a"), lost)
+	for _, era := range []chain.Era{5, 15, 25} {
+		obey("a thief's order", "NotByTheOperator", chain.Order{Era: era})
+	}
+	v.expect("afterwards", 2, "nextCharter")
+}
+
+func TestNoOrderOfAReplacedOperatorsKeyTakesItsReplacementBack(t *testing.T) {
+	t.Parallel()
+	n := chaintest.New(4, chaintest.WithBLSKeys)
+	v := deployVerifier(t, n.Genesis)
+	_, second := n.Amend(n.AnchorAt(10), func(*chain.Motion) {})
+	v.expect("a charter before the order", nil, "handOver", handover(n, second.Charter))
+	v.expect("one after it", nil, "handOver", appoint(second, 1, 300, chaintest.Key("heir")))
+	v.expect("a thief's order in the place of the true one", nil, "obey", n.SignOrder(n.OperatorKey, chain.Order{Era: 1}).Append(nil))
+	v.expect("afterwards", 3, "nextCharter")
+}
+
+func TestTheVerifierLeavesAVoidCharterWhoseOperatorsKeyIsLost(t *testing.T) {
+	t.Parallel()
+	if known.Open(t, 1105, "NotTheNextCharter") {
+		return
+	}
+	n, heir, order := chaintest.New(4, chaintest.WithBLSKeys), chaintest.Key("heir"), chain.Order{Era: 1, Height: 10}
+	v := deployVerifier(t, n.Genesis)
+	_, voided := n.Amend(n.AnchorAt(10), replaceAll("a"))
+	v.expect("before the order", nil, "handOver", handover(n, voided.Charter))
+	n.Obey(order)
+	v.expect("the charter of the new operator", nil, "handOver", appoint(n, 1, 20, heir))
+	v.expect("the order", nil, "obey", n.SignOrder(heir, order).Append(nil))
 }
 
 // An order may grow, so its signature is tried at every length around SHA-512's blocks.

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 
 	"golang.org/x/crypto/sha3"
 
@@ -95,11 +93,23 @@ func (e *exchange) blockOf(c certificate) (connector.Block, error) {
 	return nil, errRival
 }
 
-// follow returns the batch of a certificate of either kind.
-func (e *exchange) follow(encoded []byte) (connector.Frame, error) {
-	if connector.IsPointer(encoded) || e.scope.IsZero() && !bytes.HasPrefix(encoded, certificateTag) {
+// follow returns the batch of a certificate of either kind. The call says which of the rollup's batches it is.
+func (e *exchange) follow(call connector.RPCCall, encoded []byte) (connector.Frame, error) {
+	isOld := !bytes.HasPrefix(encoded, certificateTag)
+	if !e.scope.IsZero() {
+		number, err := numberParam(call)
+		if err != nil {
+			return connector.Frame{}, err
+		}
+		isOld = number < e.firstBatch() && connector.IsPointer(encoded)
+	}
+	if isOld {
 		return e.Host.Follow(e.R.Context(), e.namespace, encoded)
 	}
+	return e.followAttested(encoded)
+}
+
+func (e *exchange) followAttested(encoded []byte) (connector.Frame, error) {
 	c, block, err := e.judge(encoded)
 	if err != nil {
 		return connector.Frame{}, err
@@ -167,8 +177,6 @@ func (e *exchange) disputed(call connector.RPCCall, count int) (hexBytes, error)
 		return nil, err
 	case e.scope.IsZero():
 		return nil, reply.Refuse(client.ErrInvalid, "Proofs are for a rollup that has a BargeNitroValidator. Add its scope() to the URL, as ?scope=.")
-	case connector.IsPointer(encoded):
-		return nil, reply.Refuse(client.ErrInvalid, "This certificate is a pointer, which was stored without a scope. It can be read, and has no proofs.")
 	}
 	return encoded, nil
 }
@@ -218,13 +226,11 @@ func (e *exchange) proveRead(call connector.RPCCall) error {
 	if err != nil {
 		return err
 	}
-	var text string
-	_ = json.Unmarshal(call.Params[0], &text) // If it is no string, it is no number either.
-	offset, err := strconv.ParseUint(text, 0, 64)
+	offset, err := numberParam(call)
 	if err != nil {
-		return reply.Refuse(client.ErrInvalid, "The first parameter is an offset such as \"0x20\".")
+		return err
 	}
-	batch, err := e.follow(encoded)
+	batch, err := e.followAttested(encoded)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -28,7 +29,7 @@ const (
 	tooLarge = "message too large for current DA backend"     // makes the poster build a smaller batch
 	fallback = "DA provider requests fallback to next writer" // makes it use its next provider, and after the last its parent chain
 	// isEmpty makes a node count the batch as empty. It is said only to a URL with the right scope,
-	// and never of a pointer: whether that is valid does not follow from its own bytes.
+	// and never of a pointer from before the scope's first batch: whether that is valid does not follow from its own bytes.
 	isEmpty = "certificate validation failed"
 )
 
@@ -65,7 +66,7 @@ func (e *exchange) parseScope(query url.Values) (err error) {
 	if !query.Has("scope") {
 		return nil
 	}
-	if e.scope, err = chain.ParseHash(query.Get("scope")); err != nil || e.scope != Scope(e.Host.Genesis, e.namespace, e.firstHeight()) {
+	if e.scope, err = chain.ParseHash(query.Get("scope")); err != nil || e.scope != Scope(e.Host.Genesis, e.namespace, e.firstHeight(), e.firstBatch()) {
 		return reply.Refuse(client.ErrInvalid, "That scope is not one of the chain %s and the namespace %s. Check the URL against the contract's scope().", e.Host.Genesis.ChainID, e.namespace)
 	}
 	e.notes, err = reply.ParseNamespace(cmp.Or(query.Get("notes"), string(e.namespace)))
@@ -74,6 +75,9 @@ func (e *exchange) parseScope(query url.Values) (err error) {
 
 // firstHeight returns that of the rollup's contract.
 func (e *exchange) firstHeight() uint64 { return binary.BigEndian.Uint64(e.scope[:]) }
+
+// firstBatch returns the number of the batch from which the rollup takes only attested certificates.
+func (e *exchange) firstBatch() uint64 { return binary.BigEndian.Uint64(e.scope[8:]) }
 
 func (e *exchange) serve() (err error) {
 	if e.namespace, err = reply.ParseNamespace(e.R.PathValue("namespace")); err != nil {
@@ -194,6 +198,17 @@ func bytesParam(c connector.RPCCall, i, count int) (hexBytes, error) {
 	return b, nil
 }
 
+// numberParam returns the first parameter of a call that has one.
+func numberParam(c connector.RPCCall) (uint64, error) {
+	var text string
+	_ = json.Unmarshal(c.Params[0], &text) // If it is no string, it is no number either.
+	number, err := strconv.ParseUint(text, 0, 64)
+	if err != nil {
+		return 0, reply.Refuse(client.ErrInvalid, "The first parameter is a number such as \"0x20\".")
+	}
+	return number, nil
+}
+
 var (
 	startOfBatch = regexp.MustCompile(`(?s)^.*?"params"\s*:\s*\[\s*"(0x)?`)
 
@@ -274,7 +289,7 @@ func (e *exchange) recover(call connector.RPCCall, payload, preimages bool) erro
 		return err
 	}
 	certificate := message[min(headerSize, len(message)):]
-	batch, err := e.follow(certificate)
+	batch, err := e.follow(call, certificate)
 	if err != nil {
 		return err
 	}
