@@ -72,6 +72,18 @@ func TestEveryBlockIsAttestedThroughFailuresAndAtANodeThatSyncsLater(t *testing.
 	n.Must(signer.Stop())
 }
 
+func TestEveryBlockIsAttestedAcrossAWhollyNewSet(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 4), quickly)
+	a, changes := convene(t, n), []string{}
+	for i, p := range n.Validators {
+		changes = append(changes, "--remove", p.Name, "--add", contactOf(n.Followers[i]))
+	}
+	a.approve(a.propose(n.Validators[0], changes...), n.Validators[:3]...)
+	first := a.awaitCharter(1, n.All...).FromHeight
+	expectAttested(n, first-8, first, n.Followers[0], n.Validators[0])
+}
+
 // BenchmarkTheDelayOfAnAttestation measures from a receipt at a follower to that follower's attestation, in five emulated regions. Run it with -benchtime 100x.
 func BenchmarkTheDelayOfAnAttestation(b *testing.B) {
 	n := harness.New(b, harness.Size(20, 5), func(o *devnet.Options) { o.Proxied, o.Regions, o.Rules = true, wan.Regions, launch.DefaultRules() })

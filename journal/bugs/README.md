@@ -423,3 +423,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1100](the-contract-could-not-take-some-orders.md) | The contract could not take an unsigned order, or one of an earlier operator | fixed |
 | [1101](a-false-pointer-stalled-a-dispute.md) | A false pointer stalled a Nitro dispute | fixed |
 | [1105](a-void-charter-with-a-lost-key-binds-the-contract.md) | A void charter whose operator's key is lost binds the contract | open |
+| [1102](a-retired-sets-last-blocks-were-never-attested.md) | The last blocks before a wholly new set were never attested | fixed |
+| [1104](a-validator-stopped-collecting-after-a-rotation.md) | A validator stopped collecting attestations once it had a new network key | fixed |

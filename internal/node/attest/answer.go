@@ -30,6 +30,9 @@ func (a *Attester) onQuery(p *peer, q *wire.AttestationQuery) {
 	if !a.mayWant(q.Height) || a.isOld(q.Height) && (q.Need == wire.NeedCopy || !a.grantsFavour(p)) {
 		return
 	}
+	if q.Need == wire.NeedSignature {
+		a.gatherFor(p, q.Height)
+	}
 	if q.Need == wire.NeedSignature && a.isOld(q.Height) && a.wants[q.Height] == nil {
 		a.paySignatures(&want{height: q.Height, owed: []*peer{p}}) // The asker collects, so this node need not.
 		return
@@ -39,6 +42,7 @@ func (a *Attester) onQuery(p *peer, q *wire.AttestationQuery) {
 		w.owed = including(w.owed, p)
 	} else {
 		w.askers, w.isStrict = including(w.askers, p), w.isStrict || q.Need == wire.NeedChecked
+		w.cause = min(w.cause, forPeer)
 	}
 	if w.cause == forPeer && w.ticks == 0 {
 		a.age(w)
@@ -66,28 +70,6 @@ func (a *Attester) paySignatures(w *want) {
 		}
 	}
 	w.owed = nil
-}
-
-// isOverdue reports whether a height announces a charter that has begun. The old members may then be followers, whom no collector reaches.
-func (a *Attester) isOverdue(height uint64) bool {
-	ch := a.Genesis.HandoverAt(height)
-	return ch != nil && ch.Number <= a.inForce().Number
-}
-
-// relaySignatures passes on the signatures of an overdue hand-over, so that they meet at some node.
-func (a *Attester) relaySignatures(w *want, to *peer) {
-	s := a.sumOf(w)
-	if s == nil {
-		return
-	}
-	a.sign(s)
-	m := &wire.Attestations{Need: wire.NeedSignature}
-	for _, t := range s.terms {
-		if t.isSound && len(m.List) < wire.PageOfAttestations {
-			m.List = append(m.List, t.single)
-		}
-	}
-	a.send(m, to)
 }
 
 func (a *Attester) servePage(p *peer, from uint64) {

@@ -25,6 +25,7 @@ const (
 // ask takes one step of a want.
 func (a *Attester) ask(w *want, step int) {
 	switch {
+	case w.cause == forCollector:
 	case a.isValidator():
 		a.askAsValidator(w, step)
 	case w.cause == forChain && step == 0:
@@ -76,7 +77,7 @@ func (a *Attester) afford(cost time.Duration) bool { return a.asking.Take(a.now,
 // hasTurn reports whether this node is one of a block's collectors at a step.
 func (a *Attester) hasTurn(height uint64, step int) bool {
 	ch := a.inForce()
-	self := ch.IndexOf(a.Key)
+	self := a.indexIn(ch, a.Key)
 	if self < 0 {
 		return false
 	}
@@ -130,7 +131,8 @@ func (a *Attester) collect(w *want) {
 	s.isOwn = true
 	a.send(&wire.AttestationQuery{Need: wire.NeedSignature, Height: w.height}, slices.DeleteFunc(slices.Clone(a.peers), func(p *peer) bool {
 		signer := a.indexIn(s.charter, p.key)
-		return p.hasLied || s.charter.AttestingKey(signer) == nil || s.signers().Has(signer)
+		gathers := a.isOverdue(w.height) && a.inForce().IndexOf(p.key) >= 0
+		return p.hasLied || !gathers && (s.charter.AttestingKey(signer) == nil || s.signers().Has(signer))
 	})...)
 	a.sign(s)
 	a.advance(w)

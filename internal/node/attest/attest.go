@@ -12,6 +12,7 @@
 //	ask.go      whom a want asks, and when
 //	answer.go   what peers are told
 //	collect.go  signing, and judging what peers have sent
+//	retired.go  the signatures of members that have left
 //	sweep.go    the pages
 //	service.go  the goroutine, and what the API may ask of it
 //	signer.go   who has the key
@@ -64,8 +65,8 @@ type Standing struct {
 // Config is what an [Attester] is made from.
 type Config struct {
 	Genesis   *chain.Genesis
-	Order     chain.Order // the last
-	Key       chain.PublicKey
+	Order     chain.Order     // the last
+	Key       chain.PublicKey // any network key that this node has had
 	Blocks    Blocks
 	Slots     *attestdir.Slots
 	Handovers attestdir.Handovers
@@ -103,13 +104,14 @@ type peer struct {
 	favours limit.Bucket // its questions about old blocks
 }
 
-// cause says why a height is wanted.
+// cause says why a height is wanted. Of two, the lower counts.
 type cause int
 
 const (
 	forChain  cause = iota // It is recent, or announces a charter.
 	forClient              // It is old, and one of this node's clients has asked.
 	forPeer
+	forCollector // It is old, and only the signatures of retired peers are sought.
 )
 
 // want is a height whose attestation this node is trying to get.
@@ -123,6 +125,9 @@ type want struct {
 	askers  []*peer // that wait for the attestation
 	owed    []*peer // that wait for this validator's signature
 	clients []chan<- chain.Attestation
+
+	collectors []*peer   // that wait for those of its retired peers
+	gatheredAt time.Time // when those were last asked
 
 	offers []offer
 	sum    *sum // nil until something is signed or verified
@@ -303,7 +308,7 @@ func (a *Attester) inForce() *chain.Charter {
 	return a.Genesis.CharterAt(a.Blocks.Bounds().Tip.Height + 1)
 }
 
-func (a *Attester) isValidator() bool { return a.inForce().IndexOf(a.Key) >= 0 }
+func (a *Attester) isValidator() bool { return a.indexIn(a.inForce(), a.Key) >= 0 }
 
 // warn logs a kind of failure once a minute. None stops the node.
 func (a *Attester) warn(message string, err error) {

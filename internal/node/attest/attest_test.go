@@ -320,6 +320,49 @@ func TestRetiredMembersCompleteAHandoverThroughFollowers(t *testing.T) {
 	}
 }
 
+func TestTheLastBlocksBeforeAWhollyNewSetAreAttested(t *testing.T) {
+	const members = 16
+	for _, later := range []int{0, recentBlocks + 10} { // blocks, before anybody looks
+		w, names := newWorld(t, members), []string{}
+		w.nodes = nil
+		w.blocks, w.Network = w.Amend(w.Anchor(), func(m *chain.Motion) {
+			for i := range m.Validators {
+				m.Validators[i] = chaintest.Attester(fmt.Sprint("new", i))
+				names = append(names, m.Validators[i].Name)
+			}
+		})
+		last := uint64(len(w.blocks))
+		for _, name := range names {
+			w.add(name, w.nodes...)
+		}
+		for i := range members { // Each follows another of the new.
+			w.add(fmt.Sprintf("v%03d", i), w.nodes[i])
+		}
+		w.commit(later)
+		for _, n := range w.nodes {
+			n.tip, n.isCurrent, n.newest, n.sweeper.next = uint64(len(w.blocks))-2, true, w.Charter, uint64(len(w.blocks))
+		}
+		if later == 0 {
+			w.await(last, int(2*time.Second/tick))
+			w.await(last-1, 0)
+		}
+		w.run(1)
+		w.demand(w.nodes[members], last)
+	}
+}
+
+func TestValidatorsThatHaveReplacedTheirNetworkKeysStillCollect(t *testing.T) {
+	w := newWorld(t, 1)
+	ready := w.SignReadiness("v000", chaintest.Key("network"), chaintest.Key("voting"), w.Anchor())
+	announcing, next := w.Announce(w.Anchor(), &chain.Change{Announces: true, Rotations: []chain.Rotation{w.SignRotation(w.Keys[0], ready)}}, chaintest.Key("voting"))
+	w.blocks = append(w.blocks, announcing)
+	w.commit(chain.CharterDelay - 1)
+	w.Network, w.nodes[0].name = next, "voting"
+	w.commit(1)
+	w.nodes[0].tip, w.nodes[0].newest = next.From-1, next.Charter
+	w.await(next.From, 8)
+}
+
 func TestASignerAttestsOnlyCommitsAndKeepsTheHandovers(t *testing.T) {
 	w := newWorld(t, 1)
 	server := &Server{

@@ -115,7 +115,7 @@ func (a *Attester) onAttestations(p *peer, m *wire.Attestations) {
 		return
 	}
 	wasAsked := slices.Contains(w.asked, p)
-	w.asked = slices.DeleteFunc(w.asked, func(other *peer) bool { return other == p })
+	w.asked = slices.DeleteFunc(w.asked, func(other *peer) bool { return other == p && m.Need != wire.NeedSignature })
 	switch isVouched := m.Need == wire.NeedChecked; {
 	case m.Need == wire.NeedSignature:
 		a.takeSignatures(w, p, m.List)
@@ -125,7 +125,7 @@ func (a *Attester) onAttestations(p *peer, m *wire.Attestations) {
 	a.advance(w)
 }
 
-// takeSignatures adds a member's own signature on trust. Those of an overdue hand-over are passed on, so each is verified.
+// takeSignatures adds a member's own signature on trust. Those of an overdue block are passed on, so each is verified.
 func (a *Attester) takeSignatures(w *want, p *peer, singles []chain.Attestation) {
 	s, isRelayed := w.sum, a.isOverdue(w.height)
 	if isRelayed {
@@ -134,6 +134,7 @@ func (a *Attester) takeSignatures(w *want, p *peer, singles []chain.Attestation)
 	if s == nil || !s.isOwn && !isRelayed {
 		return
 	}
+	known := len(s.terms)
 	for _, single := range singles {
 		signers := slices.Collect(single.Signers.All())
 		if len(signers) != 1 || !s.isAbout(single) || s.signers().Has(signers[0]) || !isRelayed && signers[0] != a.indexIn(s.charter, p.key) {
@@ -143,10 +144,11 @@ func (a *Attester) takeSignatures(w *want, p *peer, singles []chain.Attestation)
 		t, ok := bls.NewTerm(key, single.Signature)
 		if !ok || key == nil || isRelayed && !bls.Verify(s.message, single.Signature, key) {
 			a.distrust(p, w.height)
-			return
+			break
 		}
 		s.terms = append(s.terms, term{Term: t, single: s.attestation(single.Signers, single.Signature), from: p, isSound: isRelayed})
 	}
+	a.relay(s.terms[known:], w.collectors...)
 }
 
 func (a *Attester) distrust(p *peer, height uint64) {

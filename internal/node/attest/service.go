@@ -122,9 +122,7 @@ func (a *Attester) Demand(height uint64, answer chan<- chain.Attestation) {
 	}
 	w := a.want(height, forClient)
 	w.isStrict, w.clients = true, append(w.clients[max(0, len(w.clients)+1-maxClients):], answer)
-	if w.cause == forPeer {
-		w.cause = forClient
-	}
+	w.cause = min(w.cause, forClient)
 	if w.ticks == 0 && (w.cause != forChain || !a.isValidator()) {
 		a.age(w)
 	} else {
