@@ -11,7 +11,7 @@ func (r *Replica) tendRegistry() {
 	keeper := r.heights.Registries()
 	var goal chain.Proof
 	if r.heights.Behind() {
-		goal = r.syncer.Goal()
+		goal = r.sync.syncer.Goal()
 	}
 	keeper.Foresee(goal)
 	keeper.Fetch(r.peers.All())
