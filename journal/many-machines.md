@@ -88,3 +88,16 @@ One machine cannot emulate regions among 520 nodes, and has processors for 26 no
 6. Do A1 and A2 hold when there are ten followers for three validators, so that most are fed by other followers? Can such machines carry five followers each? Fifteen validators and fifty followers answer that.
 7. If so, what are A1, A2, A4 and A5 among 120 validators and 400 followers?
 8. What are W1, W2, W4 and W5 at that size, in turn with `b930fe78`?
+
+### Five followers to a machine
+
+`7040664f` played `a2` twice among 15 validators on four cores each, and 50 followers on ten machines of eight cores and 5 Gbit/s.
+
+| The followers' disk | Healthy: small, batch | The worst burst: small, batch | Unsaved |
+|---|---|---|---|
+| Real | 6.5, 6.4 | 9.2, 14.0 | 2 |
+| RAM | 3.5, 4.6 | 3.5, 7.4 | 0 |
+
+**These machines do not carry five followers.** Every validator committed within 0.1 s of the first, and so in the median did the followers of seven or eight machines. Those of the others fell up to 12 s behind.
+The hosts withheld up to 38% of a VM's processor time, and its disk took 174 to 366 MB/s, where five followers write 150 to 300.
+The product has a share in this: followers on a sound machine stayed for about 10 s under an upstream that lagged, and then took one in another region, which was no better.
