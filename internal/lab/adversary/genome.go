@@ -31,13 +31,13 @@ type Genome struct {
 	Region   Region `json:"region,omitempty"`
 
 	// Found is the game in which a saved genome did its harm. Many attacks need its luck, so a regression test plays it.
-	Found Ingress `json:"found,omitzero"`
+	Found Origin `json:"found,omitzero"`
 
 	Rules []Rule `json:"rules"`
 }
 
-// Ingress is what a [Trial] is made from.
-type Ingress struct {
+// Origin is what a [Trial] is made from.
+type Origin struct {
 	Validators int    `json:"validators"`
 	Seed       uint64 `json:"seed"`
 	Heights    int    `json:"heights,omitempty"`

@@ -29,6 +29,7 @@ var (
 	seed       = flag.Uint64("seed", 1, "the seed of the search, and the first of the games")
 	seeds      = flag.Int("seeds", 1, "how many games of each size")
 	trace      = flag.Bool("trace", false, "TestReplay: print all that happens")
+	brief      = flag.Bool("brief", false, "TestMeasure: print each turn, and each post's wait")
 	posts      = flag.Int("posts", 1000, "TestMeasure: how many posts to measure")
 	registered = flag.Bool("registered", false, "the sequencers sign their posts, in namespaces with shares")
 	flooding   = flag.Bool("flood", false, "all the liars also post, offer, litter and ask in every round")
@@ -122,7 +123,7 @@ func TestSearch(t *testing.T) {
 		shown[f.Genome.moves()] = true
 		fmt.Printf("\nFinding %d scores %.2f: %s\n", i+1, f.Score, f.Genome)
 		last := games[len(games)-1]
-		if f.Genome.Found = (Ingress{last.Validators, last.Seed, last.Heights, last.Quiet, last.Eager}); *saveTo != "" {
+		if f.Genome.Found = (Origin{last.Validators, last.Seed, last.Heights, last.Quiet, last.Eager}); *saveTo != "" {
 			if err := f.Genome.Save(filepath.Join(*saveTo, fmt.Sprintf("%s-%d-%d.json", *goalName, *seed, i+1))); err != nil {
 				t.Error(err)
 			}
@@ -174,8 +175,8 @@ func TestMeasure(t *testing.T) {
 	fmt.Println(genome)
 	for _, trial := range trials(t, "120") {
 		trial.Heights, trial.Posts, trial.MaxLost = max(*heights, 1), *posts, 0
-		if *trace {
-			trial.Trace = os.Stdout
+		if *trace || *brief {
+			trial.Trace, trial.Brief = os.Stdout, *brief
 		}
 		o, n := Play(genome, trial), trial.Validators
 		seconds := func(d time.Duration) string {

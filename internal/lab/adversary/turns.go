@@ -27,7 +27,7 @@ func (g *game) endTurn(blobs int) {
 	if g.lying.Has(g.turn.proposer()) {
 		t = &g.outcome.Lying
 	}
-	g.arena.Log("turn %d/%d%s took %d ms, for %d blobs of %d", g.turn.number, g.turn.index, when(t == &g.outcome.Lying, " of a liar"), took.Milliseconds(), blobs, len(g.clients.posted)-g.clients.saved)
+	g.logBriefly("turn %d/%d%s took %d ms, for %d blobs of %d", g.turn.number, g.turn.index, when(t == &g.outcome.Lying, " of a liar"), took.Milliseconds(), blobs, len(g.clients.posted)-g.clients.saved)
 	t.Count, t.Blobs, t.Total, t.Longest = t.Count+1, t.Blobs+blobs, t.Total+took, max(t.Longest, took)
 	g.turn = nil
 }
