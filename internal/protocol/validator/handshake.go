@@ -187,3 +187,39 @@ func (h *handshake) saveRemembered() {
 		h.saveAt = time.Time{}
 	}
 }
+
+// introduce sends the loss notice of our start if the voter has yet to, as while the index is being rebuilt, and reports
+// whether we may answer questions. Outside the era no loss notice of ours would tell the asker not to count our answer.
+func (h *handshake) introduce(w world) bool {
+	record := h.signer
+	if record.Mute() != nil || !h.voter.Handshake().OwesLossNotice(h.guard.Height()) {
+		return record.Mute() == nil
+	}
+	if !h.isInEra() {
+		return false
+	}
+	if lossNotice := h.voter.Handshake().Introduce(w); record.Mute() == nil {
+		h.validators.Broadcast(lossNotice)
+	}
+	return record.Mute() == nil
+}
+
+func (h *handshake) onLossNotices(p *peers.Peer, m *wire.LossNotices) error {
+	if slices.ContainsFunc(m.LossNotices, func(l wire.LossNotice) bool { return l.Signer == p.Index() && !h.guard.Counts(l.Era) }) {
+		h.ofOtherEra[p.Index()] = true
+	}
+	ofOurEra := slices.DeleteFunc(slices.Clone(m.LossNotices), func(l wire.LossNotice) bool { return !h.guard.Counts(l.Era) })
+	return h.voter.Handshake().NoteLossNotices(p.Index(), &wire.LossNotices{LossNotices: ofOurEra})
+}
+
+// isInEra is false on blocks that were given up, where a signature or a floor would keep the validator from the chosen
+// branch's lower heights. It is also false on blocks of an order that it lacks, which a quorum would go on with in an era that has ended.
+func (h *handshake) isInEra() bool {
+	_, holds := h.guard.HoldsGivenUp()
+	_, lacks := h.guard.LacksOrder()
+	return !holds && !lacks
+}
+
+func (h *handshake) isVoting() bool {
+	return h.voter.Current().Voting() && h.voter.Handshake().IsProved() && h.isInEra() && h.signer.Mute() == nil
+}

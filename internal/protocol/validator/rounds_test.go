@@ -102,7 +102,7 @@ func TestTheBlobsOfALockAreKeptAfterItsRound(t *testing.T) {
 	r.seal(h, nil)
 	r.vote(0, chain.Prevote, h.Hash(), r.others...)
 	r.openQuorum(1)
-	if kept := r.kept(); len(kept) != 1 || kept[0].Header.Hash() != h.Hash() {
+	if kept := r.needs.kept(); len(kept) != 1 || kept[0].Header.Hash() != h.Hash() {
 		t.Errorf("it keeps the blobs of %v", kept)
 	}
 	r.wantReasons(true)
@@ -175,7 +175,7 @@ func TestTheBlobsOfAPrecommitAreOnTheDiskAndStayPinnedAfterItsRound(t *testing.T
 	}
 	r.openQuorum(1)
 	pins := cache.Pins{}
-	if r.pin(pins); len(pins) != 1 {
+	if r.needs.pin(pins); len(pins) != 1 {
 		t.Errorf("it pins %d blobs", len(pins))
 	}
 }

@@ -17,14 +17,14 @@ const honestDrawn = 6
 // While blocks are full of such posts, honest ingress validators have a backlog and would all answer. The draw is then only for authors that are starved.
 //
 // A turn that is fetched ahead is over before any request is overdue. So without a backlog it does not wait to be let down.
-func draw(p *planner, w *window, lacking []*order.Post) {
-	if !p.letDown && (p.turn.Window == 0 || p.world.Shares().HasBacklog()) {
+func (p *requester) draw(lacking []*order.Post) {
+	if !p.queue.letDown && (p.turn.Window == 0 || p.world.Shares().HasBacklog()) {
 		return
 	}
 	for _, reserved := range []bool{true, false} {
-		ingresses, choices := choicesAmong(p, lacking, reserved)
+		ingresses, choices := p.choicesAmong(lacking, reserved)
 		var owing chain.Set
-		for _, r := range p.requests {
+		for _, r := range p.queue.requests {
 			if r.drawn && r.reserved == reserved && p.isTimely(r) {
 				owing.Add(r.ingress)
 			}
@@ -33,7 +33,7 @@ func draw(p *planner, w *window, lacking []*order.Post) {
 		places := size - owing.Len()
 		slices.SortFunc(ingresses, func(a, b int) int { return cmp.Compare(placeBy(p.turn.Lot, a), placeBy(p.turn.Lot, b)) })
 		for _, ingress := range ingresses {
-			if places > 0 && w.owed[ingress] == 0 && askDrawn(p, w, choices[ingress], max(chain.MaxBlobSize, p.turn.Window/2/size)) {
+			if places > 0 && p.window.owed[ingress] == 0 && p.askDrawn(choices[ingress], max(chain.MaxBlobSize, p.turn.Window/2/size)) {
 				places--
 			}
 		}
@@ -47,14 +47,14 @@ type choice struct {
 }
 
 // choicesAmong returns the ingress validators that are not late and offer posts of one kind, and for each those posts in their order.
-func choicesAmong(p *planner, posts []*order.Post, reserved bool) (ingresses []int, choices map[int][]choice) {
+func (p *requester) choicesAmong(posts []*order.Post, reserved bool) (ingresses []int, choices map[int][]choice) {
 	choices, shares := map[int][]choice{}, p.world.Shares()
 	for _, post := range posts {
 		if post.Reserved() != reserved || post.Account.IsDocument() || !shares.HadRoom(reserved) && !shares.IsStarved(post.Account) {
 			continue
 		}
 		for _, o := range p.offers[post.Index] {
-			if connected, _ := p.world.Link(o.ingress); connected && !o.withdrawn && !p.ingresses[o.ingress].late {
+			if connected, _ := p.world.Link(o.ingress); connected && !o.withdrawn && !p.queue.ingresses[o.ingress].late {
 				if choices[o.ingress] == nil {
 					ingresses = append(ingresses, o.ingress)
 				}
@@ -86,13 +86,13 @@ func drawSize(charter *chain.Charter, ingresses []int) int {
 //
 // It first takes the posts that nobody owes. It takes the others only if Byzantine nodes may have copied their offers.
 // Only one blob comes in stripes, since the relays keep few requests.
-func askDrawn(p *planner, w *window, choices []choice, most int) bool {
+func (p *requester) askDrawn(choices []choice, most int) bool {
 	owed := func(c choice) int { return len(p.requestsFor(c.post)) }
 	slices.SortStableFunc(choices, func(a, b choice) int { return owed(a) - owed(b) })
 	bytes := 0
 	for _, c := range choices {
 		post, o := c.post, c.offer
-		if bytes > 0 && (bytes+chain.SizeOf(post.Refs) > most || w.owed[o.ingress]+post.Weight > p.charter.MaxBlockBytes()) {
+		if bytes > 0 && (bytes+chain.SizeOf(post.Refs) > most || p.window.owed[o.ingress]+post.Weight > p.charter.MaxBlockBytes()) {
 			break
 		}
 		wasAsked := slices.ContainsFunc(p.requestsFor(post), func(r *request) bool { return r.ingress == o.ingress })
@@ -101,7 +101,7 @@ func askDrawn(p *planner, w *window, choices []choice, most int) bool {
 		}
 		r := p.ask(post, o, !o.given && (bytes > 0 || len(post.Refs) > 1))
 		r.drawn, bytes = true, bytes+chain.SizeOf(post.Refs)
-		p.count(w, r)
+		p.count(r)
 	}
 	return bytes > 0
 }

@@ -97,42 +97,32 @@ func (p Pick) End() time.Duration { return p.Signed.End() }
 
 // planner makes one plan.
 type planner struct {
-	*state
+	*candidates
 	Plan
-	world   World
-	checker *checker
-	turn    Turn
-	now     time.Time
-	elapsed time.Duration // of a block that was sealed now
-	offers  [][]*offer    // for each post, by its [order.Post.Index]; those with the fewest repeats first
-	byPost  map[chain.Hash][]*request
-	taken   order.Taken
-	carried map[chain.Hash]chain.Blob
-	placed  map[*order.Post]bool // the posts that are here or on their way, and that the block has room for
+	requester *requester
 }
 
 // Plan looks through all the offers. The requests that it returns count as sent.
 func (q *Queue) Plan(w World, t Turn) Plan {
-	p := &planner{state: &q.state, world: w, turn: t, now: w.Now(), elapsed: q.charter.ElapsedAt(w.Tip(), w.Clock())}
-	p.checker = &checker{state: p.state, world: w, elapsed: p.elapsed}
-	p.taken, p.placed = order.NewTaken(t.Taken), map[*order.Post]bool{}
+	p := &planner{candidates: q.candidatesFor(w, t)}
 	posts, manifests := p.gather(t, q.Len()/2) // Most posts have three offers.
-	owed := p.review()
+	p.requester = newRequester(p.candidates)
 	if t.ReservedOnly {
-		posts = slices.DeleteFunc(p.arrange(posts, t, p.mayCome), func(post *order.Post) bool { return !post.Reserved() })
+		posts = slices.DeleteFunc(p.arrange(posts, t, p.requester.mayCome), func(post *order.Post) bool { return !post.Reserved() })
 	}
-	wanted := p.arrange(posts, t, p.mayCome)
+	wanted := p.arrange(posts, t, p.requester.mayCome)
 	room := t.Room
 	t.Room = t.roomFor(q.charter, wanted)
-	lacking := p.request(owed, wanted, t.Room)
-	p.hedge(owed, lacking)
-	draw(p, owed, lacking)
+	lacking := p.requester.request(wanted, t.Room)
+	p.requester.hedge(lacking)
+	p.requester.draw(lacking)
+	p.Asks, p.Overdue = p.requester.asks, p.requester.overdue
 	// A block that has a rollup's post waits only for more of those, or offers without bytes would delay it in every round.
 	// It also waits for a batch whose turn it is, which could not fit once that post was named.
 	serves := slices.ContainsFunc(wanted, (*order.Post).Reserved) || slices.ContainsFunc(t.Taken, p.hasShare)
 	atOnce := t.AtOnce && (t.Light > 0 || slices.ContainsFunc(wanted, func(post *order.Post) bool { return !p.isGiven(post) && p.holds(post.Refs) }))
 	awaits := func(post *order.Post) bool {
-		return t.Patient && p.isComing(post) && (post.Reserved() || post.Advanced || !serves) && (!atOnce || p.isWorthWaiting(post))
+		return t.Patient && p.requester.isComing(post) && (post.Reserved() || post.Advanced || !serves) && (!atOnce || p.isWorthWaiting(post))
 	}
 	// Posts without bytes are left out of this order, or they would use up the tokens of their accounts.
 	arranged := p.arrange(posts, t, func(post *order.Post) bool { return p.holds(post.Refs) || awaits(post) })
@@ -156,7 +146,7 @@ func (p *planner) isWorthWaiting(post *order.Post) bool {
 	if !p.isGiven(post) {
 		return post.Advanced || !post.Spare && post.Waited > missedBlock
 	}
-	asked := p.requestsFor(post)[0].at
+	asked := p.requester.requestsFor(post)[0].at
 	ends := p.now.Add(timing.Linger - min(p.now.Sub(asked), p.world.Clock().Sub(p.world.Tip().Time)-timing.Crossing))
 	if post.Waited-p.now.Sub(asked) > missedBlock { // It may have been too late for an earlier turn.
 		ends = asked.Add(missedBlock + timing.Linger)
@@ -167,14 +157,10 @@ func (p *planner) isWorthWaiting(post *order.Post) bool {
 	return post.Advanced || p.now.Before(ends)
 }
 
-func (p *planner) isGiven(post *order.Post) bool {
-	return slices.ContainsFunc(p.offers[post.Index], func(o *offer) bool { return o.given })
-}
-
 // decline hands back the posts that were given to the turn and have no place in it, so that their ingress validators can give them to the next.
 func (p *planner) decline(posts []*order.Post) {
 	for _, post := range posts {
-		if !p.isGiven(post) || p.placed[post] || len(p.requestsFor(post)) > 0 || p.fetched[post.Refs[0].Commitment].Size() > 0 {
+		if !p.isGiven(post) || p.requester.placed[post] || len(p.requester.requestsFor(post)) > 0 || p.queue.fetched[post.Refs[0].Commitment].Size() > 0 {
 			continue
 		}
 		if first := p.offers[post.Index][0]; first.checking || p.checker.isUnchecked(first) && p.checker.checks != nil && len(p.checker.checks.offers) == mostChecked {
@@ -182,26 +168,11 @@ func (p *planner) decline(posts []*order.Post) {
 		}
 		for _, o := range p.offers[post.Index] {
 			if o.given && !o.void {
-				p.release(o)
+				p.queue.release(o)
 				p.Declined = append(p.Declined, Declined{o.ingress, o.id})
 			}
 		}
 	}
-}
-
-// isComplete reports whether all the pieces of a manifest are committed, or will be before it.
-func (p *planner) isComplete(post *order.Post) bool {
-	manifest := p.carried[post.Refs[0].Commitment]
-	return chain.CheckManifest(post.Refs[0], manifest.Bytes(), func(piece chain.BlobRef) bool {
-		if p.taken.Has(piece) || p.committed[piece] {
-			return true
-		}
-		// The block may be sealed a little later than it is planned.
-		if _, isRecent := p.world.Earlier(piece, p.elapsed+p.charter.LongestGap()); isRecent {
-			p.committed[piece] = true
-		}
-		return p.committed[piece]
-	}) == nil
 }
 
 func (p *planner) hasShare(ref chain.BlobRef) bool {
@@ -209,73 +180,12 @@ func (p *planner) hasShare(ref chain.BlobRef) bool {
 	return registration.Share > 0
 }
 
-// gather makes one post of all the offers of it, and leaves out those that the block could not hold.
-// It returns apart the manifests that lack pieces, which take no token and no room.
-func (p *planner) gather(t Turn, expected int) (posts, manifests []*order.Post) {
-	byID := make(map[chain.Hash]*order.Post, expected)
-	p.carried = make(map[chain.Hash]chain.Blob, expected)
-	for _, ingress := range p.ingresses {
-		for _, o := range ingress.offers {
-			isChange := o.refs[0].IsDocument()
-			if o.void || isChange && ingress.voidChange || !isChange && t.ChangesOnly || !timing.Lasts(p.charter, o.signed.Time, p.elapsed) || p.taken.Overlaps(o.refs) {
-				continue
-			}
-			for _, blob := range o.blobs {
-				p.carried[blob.Commitment()] = blob
-			}
-			post := byID[o.id]
-			if post == nil {
-				post = &order.Post{Author: o.signed.Author, Refs: o.refs, Index: len(posts)}
-				byID[o.id], posts, p.offers = post, append(posts, post), append(p.offers, nil)
-			}
-			p.offers[post.Index] = append(p.offers[post.Index], o)
-		}
-	}
-	for _, post := range posts {
-		slices.SortStableFunc(p.offers[post.Index], func(a, b *offer) int { return a.repeats() - b.repeats() })
-		post.Waited = ageOf(p, p.offers[post.Index])
-	}
-	posts = slices.DeleteFunc(posts, func(post *order.Post) bool {
-		waits := post.Refs[0].Manifest && !p.isComplete(post)
-		if waits {
-			manifests = append(manifests, post)
-		}
-		return waits
-	})
-	return posts, manifests
-}
-
-// ageOf returns how long a post has waited. Anybody can copy an offer, so a claim that it is older than its signature bears out counts only
-// if its author makes it. If the author has signed no first try, it also counts as far as every ingress validator makes it: an outage leaves such posts.
-// A copy can be forged too, so a signature is checked if it makes the post older than the others do.
-func ageOf(p *planner, offers []*offer) time.Duration {
-	age, borneOut := p.now.Sub(offers[0].since), offers[0].signed.SignedAge(p.elapsed)
-	for _, o := range offers {
-		age, borneOut = min(age, p.now.Sub(o.since)), min(borneOut, o.signed.SignedAge(p.elapsed))
-		if o.signed.FirstTry.Stated {
-			age = min(age, max(0, o.signed.SignedAge(p.elapsed)))
-		}
-	}
-	for _, o := range offers {
-		claimed := p.now.Sub(o.since)
-		if o.signed.Author == p.charter.Validators[o.ingress].Key {
-			age = max(age, claimed)
-			continue
-		}
-		age = max(age, min(claimed, borneOut))
-		if claimed = min(claimed, o.signed.SignedAge(p.elapsed)); claimed > age && p.checker.verify(o) {
-			age = claimed
-		}
-	}
-	return age
-}
-
 // arrange orders the posts that count. One that takes a token must have a good signature, or it could make the real posts of its account wait.
 func (p *planner) arrange(posts []*order.Post, t Turn, counts func(*order.Post) bool) []*order.Post {
 	posts = slices.DeleteFunc(slices.Clone(posts), func(post *order.Post) bool { return !counts(post) })
 	isUnsigned := func(post *order.Post) bool { return p.signature(post).IsZero() }
 	arranged := p.world.Shares().Arrange(posts, t.Taken...)
-	if kept := withinRepeats(p, arranged, t); len(kept) < len(arranged) {
+	if kept := p.withinRepeats(arranged, t); len(kept) < len(arranged) {
 		posts, arranged = kept, p.world.Shares().Arrange(kept, t.Taken...)
 	}
 	if slices.ContainsFunc(arranged, func(post *order.Post) bool { return !post.Spare && isUnsigned(post) }) {
@@ -298,7 +208,7 @@ func (p *planner) askedFirst(arranged []*order.Post) []*order.Post {
 				continue
 			}
 			places = append(places, i)
-			if _, isFetched := p.fetched[post.Refs[0].Commitment]; isFetched || p.isComing(post) {
+			if _, isFetched := p.queue.fetched[post.Refs[0].Commitment]; isFetched || p.requester.isComing(post) {
 				asked = append(asked, post)
 			} else {
 				others = append(others, post)
@@ -338,12 +248,12 @@ func (p *planner) byWay(arranged []*order.Post, lane int) []*order.Post {
 }
 
 // withinRepeats returns the foremost posts for whose repeats a seal has room. The others are not even checked, since that looks each repeat up.
-func withinRepeats(p *planner, arranged []*order.Post, t Turn) (kept []*order.Post) {
+func (p *planner) withinRepeats(arranged []*order.Post, t Turn) (kept []*order.Post) {
 	left, taken := p.charter.MaxSignedBlobs()-p.charter.MaxBlobs-t.Repeats, p.taken
 	if p.charter.MaxBlobs*(p.charter.MaxBlobs-1) <= left {
 		return arranged
 	}
-	for _, named := range p.named {
+	for _, named := range p.queue.named {
 		if taken.Overlaps(named.Refs()) {
 			left -= len(slices.DeleteFunc(slices.Clone(named.Refs()), func(ref chain.BlobRef) bool { return taken.Overlaps([]chain.BlobRef{ref}) }))
 		}
@@ -360,21 +270,6 @@ func withinRepeats(p *planner, arranged []*order.Post, t Turn) (kept []*order.Po
 		}
 	}
 	return kept
-}
-
-func (p *planner) blob(ref chain.BlobRef) (chain.Blob, bool) {
-	blob, ok := p.fetched[ref.Commitment]
-	if !ok {
-		blob, ok = p.carried[ref.Commitment]
-	}
-	if !ok {
-		blob, ok = p.world.Blob(ref.Commitment)
-	}
-	return blob, ok && ref.Matches(blob)
-}
-
-func (p *planner) holds(refs []chain.BlobRef) bool {
-	return !slices.ContainsFunc(refs, func(ref chain.BlobRef) bool { _, ok := p.blob(ref); return !ok })
 }
 
 // pick gives the slots to the foremost posts that fit whole, and returns the weight that it has given.
@@ -399,7 +294,7 @@ func (p *planner) pick(arranged []*order.Post, t Turn) (used int) {
 		}
 		if isChange && p.world.CheckChange(post.Refs[0].Namespace, pick.Blobs[0], chain.Receipt{}) != nil {
 			for _, o := range p.offers[post.Index] {
-				p.ingresses[o.ingress].voidChange = true
+				p.queue.ingresses[o.ingress].voidChange = true
 			}
 		} else {
 			p.Picks, room, hasChange = append(p.Picks, pick), room-post.Weight, hasChange || isChange
@@ -412,7 +307,7 @@ func (p *planner) pick(arranged []*order.Post, t Turn) (used int) {
 // trim drops the fetched bytes of all but the foremost posts.
 func (p *planner) trim(arranged []*order.Post) {
 	kept, weight, most := map[chain.Hash]chain.Blob{}, 0, keptTurns*order.TurnBytes(p.charter)
-	for _, blob := range p.fetched {
+	for _, blob := range p.queue.fetched {
 		weight += p.charter.Weight(blob.Size())
 	}
 	if weight <= most {
@@ -421,12 +316,12 @@ func (p *planner) trim(arranged []*order.Post) {
 	weight = 0
 	keep := func(refs []chain.BlobRef) {
 		for _, ref := range refs {
-			if blob, ok := p.fetched[ref.Commitment]; ok && kept[ref.Commitment].Size() == 0 {
+			if blob, ok := p.queue.fetched[ref.Commitment]; ok && kept[ref.Commitment].Size() == 0 {
 				kept[ref.Commitment], weight = blob, weight+p.charter.Weight(blob.Size())
 			}
 		}
 	}
-	for _, r := range p.requests {
+	for _, r := range p.queue.requests {
 		if !r.overdue {
 			keep(r.refs) // A batch arrives blob by blob.
 		}
@@ -434,7 +329,7 @@ func (p *planner) trim(arranged []*order.Post) {
 	for i := 0; i < len(arranged) && weight < most; i++ {
 		keep(arranged[i].Refs)
 	}
-	p.fetched = kept
+	p.queue.fetched = kept
 }
 
 // Name notes that our stream has named some posts, whose signatures its seal will need.

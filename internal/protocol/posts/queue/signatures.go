@@ -2,7 +2,6 @@ package queue
 
 import (
 	"slices"
-	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
@@ -43,15 +42,14 @@ func (q *Queue) Checked(c *Checks) {
 
 // checker checks signatures for one plan.
 type checker struct {
-	*state
+	queue   *Queue
 	world   World
-	elapsed time.Duration // of a block that was sealed now
 	forgers []int
 	checks  *Checks
 }
 
 // signature returns one of a post's signatures that a block can use now, or else the zero one.
-func (p *planner) signature(post *order.Post) chain.VerifiedPost {
+func (p *candidates) signature(post *order.Post) chain.VerifiedPost {
 	for _, o := range p.offers[post.Index] {
 		if p.checker.verify(o) && o.signed.Time <= p.elapsed {
 			return o.verified
@@ -64,7 +62,7 @@ func (p *planner) signature(post *order.Post) chain.VerifiedPost {
 }
 
 // countOn notes that the plan relies on a signature of a post, and reports whether it has one that is sure to last until the seal.
-func (p *planner) countOn(post *order.Post) (lasts bool) {
+func (p *candidates) countOn(post *order.Post) (lasts bool) {
 	if post.Account.IsDocument() {
 		return false
 	}
@@ -82,7 +80,7 @@ func (p *planner) countOn(post *order.Post) (lasts bool) {
 
 // isUnchecked reports whether an offer's signature has yet to come back from a worker, or to be given to one.
 func (c *checker) isUnchecked(o *offer) bool {
-	return !o.void && o.verified.IsZero() && order.IsWide(c.charter) && (o.checking || c.checked >= checkedInPlace)
+	return !o.void && o.verified.IsZero() && order.IsWide(c.queue.charter) && (o.checking || c.queue.checked >= checkedInPlace)
 }
 
 // check has an offer's signature checked, now or by a worker.
@@ -90,10 +88,10 @@ func (c *checker) check(o *offer) {
 	switch {
 	case !o.verified.IsZero() || o.isFalse || o.checking:
 	case !c.isUnchecked(o):
-		verified, err := c.charter.VerifyPost(o.signed)
-		o.verified, o.isFalse, c.checked = verified, err != nil, c.checked+1
+		verified, err := c.queue.charter.VerifyPost(o.signed)
+		o.verified, o.isFalse, c.queue.checked = verified, err != nil, c.queue.checked+1
 	case c.checks == nil:
-		c.checks = &Checks{charter: c.charter}
+		c.checks = &Checks{charter: c.queue.charter}
 		fallthrough
 	case len(c.checks.offers) < mostChecked:
 		o.checking, c.checks.offers, c.checks.signed = true, append(c.checks.offers, o), append(c.checks.signed, o.signed)
@@ -108,8 +106,8 @@ func (c *checker) verify(o *offer) bool {
 	}
 	if c.check(o); o.isFalse {
 		c.forgers = append(c.forgers, o.ingress)
-		c.release(o)
-		c.Forget(o.ingress)
+		c.queue.release(o)
+		c.queue.Forget(o.ingress)
 	}
 	if o.verified.IsZero() {
 		return false
@@ -118,7 +116,7 @@ func (c *checker) verify(o *offer) bool {
 		o.isJudged, o.void = true, !slices.Equal(pool.Uncommitted(c.world, o.verified), o.refs)
 	}
 	if o.void = o.void || c.world.Registry().Authorise(o.verified) != nil; o.void {
-		c.version++ // It has held a place in the order.
+		c.queue.version++ // It has held a place in the order.
 	}
 	return !o.void
 }

@@ -1,0 +1,105 @@
+package validator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// Status is a validator's share of a node's status.
+type Status struct {
+	Voting  bool
+	Offers  int           // that it keeps for its turns
+	Bytes   int           // of shards, stripes, pieces and fetched blobs
+	Floor   uint64        // if it is still ahead: the height through which nothing is signed
+	Resume  *chain.Resume // the order that would end the wait of starts that are not proved, if there are any
+	Reasons []string      // why it is not voting, or why the chain may have stalled
+}
+
+// Status describes the validator. stalled says whether the node has stopped committing.
+func (v *Validator) Status(stalled bool) Status {
+	s := Status{Voting: v.handshake.isVoting(), Offers: v.supply.fetcher.Offers(), Bytes: v.supply.bytes()}
+	if stalled {
+		if reason := v.MissingQuorum(); reason != "" {
+			s.Reasons = append(s.Reasons, reason)
+		}
+	}
+	if reason := v.handshake.signer.Mute(); reason != nil {
+		s.Reasons = append(s.Reasons, reason.Error())
+		return s
+	}
+	if floor := v.handshake.signer.Floor(); floor >= v.heights.Current().Number() {
+		s.Floor = floor
+	}
+	s.Resume = v.Operator().draft(stalled)
+	if reason := v.Operator().reason(stalled); reason != "" {
+		s.Reasons = append(s.Reasons, reason)
+	}
+	switch unheard := v.voter.Handshake().Unheard(); {
+	case !v.voter.Handshake().Confirmed():
+		s.Reasons = append(s.Reasons, "not voting until a quorum has confirmed this validator's signing record")
+	case unheard != nil && (stalled || !s.Voting):
+		names := strings.Join(v.env.Charter.Names(unheard), ",")
+		s.Reasons = append(s.Reasons, fmt.Sprintf("its recovery waits for the answers of %s: start them, or if they are lost for good, run barge recover --lost %[1]s", names))
+	case s.Floor > 0:
+		s.Reasons = append(s.Reasons, fmt.Sprintf("this validator's signing record was lost, so it signs nothing through height %d", s.Floor))
+		if stalled {
+			s.Reasons = append(s.Reasons, "if the quorum needs it, run barge recover")
+		}
+	case v.handshake.signer.Loss().Unbounded:
+		s.Reasons = append(s.Reasons, "this validator's signing record was lost, so it signs nothing until a quorum of the others has answered it or made a block for it")
+		if stalled {
+			s.Reasons = append(s.Reasons, "if the quorum needs it, run barge recover")
+		}
+	case !s.Voting && v.env.IsAtLaunch():
+		s.Reasons = append(s.Reasons, "not voting until this validator's clock is past the genesis time")
+	case stalled && v.voter.LacksLockedBlobs(v.world()):
+		s.Reasons = append(s.Reasons, "the disk has lost blobs of the block on which this validator is locked; if no peer supplies them, run barge recover")
+	}
+	if signed := v.handshake.signer.Height(); stalled && signed > v.heights.Current().Number()+1 {
+		s.Reasons = append(s.Reasons, fmt.Sprintf("this validator has signed at height %d, above its chain, and waits for those blocks; "+
+			"if no node has them, see 'Giving up blocks' in the runbook", signed))
+	}
+	return s
+}
+
+// HeardAt returns the latest time since which this validator has heard from enough of the power, its own included. It is zero without sessions with so much.
+func (v *Validator) HeardAt(isEnough func(power uint64) bool) time.Time {
+	type heard struct {
+		silence time.Duration
+		power   uint64
+	}
+	charter := v.env.Charter
+	all := []heard{{0, charter.Validators[v.env.Index].Power}}
+	for _, p := range v.validators.All() {
+		all = append(all, heard{v.env.Silence(p.Key), charter.Validators[p.Index()].Power})
+	}
+	slices.SortFunc(all, func(a, b heard) int { return cmp.Compare(a.silence, b.silence) })
+	var power uint64
+	for _, h := range all {
+		if power += h.power; isEnough(power) {
+			return v.env.Now().Add(-h.silence)
+		}
+	}
+	return time.Time{}
+}
+
+// MissingQuorum says how many validators this one hears, if they are not a quorum. Otherwise it returns "".
+func (v *Validator) MissingQuorum() string {
+	var heard chain.Set
+	heard.Add(v.env.Index)
+	for _, p := range v.validators.All() {
+		if v.env.Silence(p.Key) < timing.CutOffAfter {
+			heard.Add(p.Index())
+		}
+	}
+	if charter := v.env.Charter; !charter.IsQuorum(charter.Power(heard)) {
+		return fmt.Sprintf("only %d of %d validators can be reached, which is not a quorum", heard.Len(), len(charter.Validators))
+	}
+	return ""
+}
