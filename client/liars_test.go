@@ -97,7 +97,7 @@ func TestAWithheldPostMovesOnWhileLaterOnesAreSaved(t *testing.T) {
 	})
 }
 
-// docs/promises.md: with three nodes, a frozen one "costs a post or a read less than 3 s".
+// test/blackbox/promises.md: with three nodes, a frozen one "costs a post or a read less than 3 s".
 func TestAFrozenNodeCostsARefusalLessThanThreeSeconds(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		nodes := []*apitest.Node{n.Add(), n.Add(), n.Add()}

@@ -100,6 +100,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [checker.md](checker.md) | How is every state of the voting code visited? |
 | [adversary.md](adversary.md) | How are the attacks found that nobody has thought of? |
 | [mutants.md](mutants.md) | Which mistakes would no test notice? |
+| [prior-art.md](prior-art.md) | Which bugs have similar engines had, and which test guards against each? |
 | [lanes.md](lanes.md) | How does every test run in a quarter of an hour, and how do planted bugs survive code that moves? |
 | [long-runs.md](long-runs.md) | What did the longest runs of the simulator, of faults and of 2,000 nodes show? |
 | [audit.md](audit.md) | How are the promises checked, in the simulator and on real networks, and what did each run show? |

@@ -259,7 +259,7 @@ Those of 35, 36, 65 and 66 gave an order without `fork.chosen_block` or `fork.ea
 None of those is of the last fixes, and 120 validators have not run as processes since `6dca25a`.
 
 Two tests have failed on cores that were far overloaded, and on no others. Neither has been changed.
-`TestNobodyKeepsAMemberOut` with a forged ticket did so in 1 of 12 runs at `ee8049d` too: a follower's first call has [a chance in proportion](../docs/wire.md#the-knock) to the tickets that the node has time to check. Its cause was later found to be [bug 480](bugs/a-crowd-kept-a-stage-from-giving-turns.md).
+`TestNobodyKeepsAMemberOut` with a forged ticket did so in 1 of 12 runs at `ee8049d` too: a follower's first call has [a chance in proportion](../internal/net/p2p/doc.go) to the tickets that the node has time to check. Its cause was later found to be [bug 480](bugs/a-crowd-kept-a-stage-from-giving-turns.md).
 `TestADamagedIndexGivesNoWrongAnswer` has no time for a second pass of reads if its first, which begins before the node listens, takes 90 s.
 
 `TestChaos` is close to its limit. Its storm takes 77 to 87 s, at `6dca25a` as after the fixes, and any command in a test gets 90. On a busy machine it was once killed for that. The limit is unchanged.
@@ -272,7 +272,7 @@ The client's tests now wait for the same times through a context, and 39 batches
 
 ## The black box
 
-The earlier checks were thrown away after use. [This one](../docs/testing.md#the-black-box) is kept, with [the list](../test/blackbox/promises.md) that it judges by. Its authors wrote none of the node.
+The earlier checks were thrown away after use. [This one](../test/blackbox/README.md) is kept, with [the list](../test/blackbox/promises.md) that it judges by. Its authors wrote none of the node.
 
 **It can fail.** At `6dca25a` its self-test caught 58 of 58 lies in the record of seed 2, and an earlier version caught eight of eight bugs that were planted in the node.
 It was then given the phases `mishaps`, `tokens` and `squall`, and the promises P9 and C2. A 400 after a slow upload, which it had excused, is now a breach. Run alone on `6dca25a`, the first two showed bugs 79, 80, 83, 86 and 87.

@@ -1,6 +1,6 @@
 # A model checker that runs the real code
 
-2027-01-05. [docs/testing.md](../docs/testing.md#the-model-checker) says what it checks, and has its bounds and counts.
+2027-01-05. [docs/testing.md](../internal/lab/checker/README.md) says what it checks, and has its bounds and counts.
 
 ## The problem
 
@@ -76,3 +76,15 @@ so they are now offered whether or not they were. That adds behaviours and remov
 
 `a8479d6` still has `spec/`. The checker replaces its models of a height and of the handshake, apart from two things: the floor across several heights, and a power cut between the writes of one signature.
 For those, and for its model of sync, the simulator runs the real code, and has planted bugs to show that it notices. Nothing tied the models to the Go code, so we removed all three, and npm with them.
+
+## The long run at `7ecdb94`
+
+The long run takes nine minutes on eight cores, and needs about 2 GB for each. These figures are from `7ecdb94`. It found nothing there, and so missed [bugs 1 to 6](bugs/README.md).
+
+| Faults | Rounds before the network is timely | Searches | States | Runs of the real code |
+|---|---|---|---|---|
+| A liar in each seat | 3 | 4 | 3,059,640 | 2,745,375 |
+| A liar with every other turn | 3 | 2 | 3,297,211 | 2,331,142 |
+| Any number of restarts, and a liar in each seat | 2 | 4 | 471,219 | 750,789 |
+| One validator loses its disk or its lock's blobs and is recovered, and another lies; each pair of seats | 2 | 12 | 17,471,630 | 8,798,968 |
+| The same, but the other dies for good | 2 | 12 | 23,503,156 | 2,436,972 |

@@ -1,7 +1,7 @@
 # What a validator may sign after a start: the whole argument
 
 [docs/signing.md](../docs/signing.md#what-a-validator-may-sign-after-a-start) has the mechanism. This is every rule with its reason, as of `b930fe78`. Most of the small ones are the fix of one [bug](bugs/README.md), and [recovery.md](recovery.md) has the options that lost.
-"Rule 9" is one of the protocol's [departures from the paper](../docs/protocol.md#departures-from-the-paper).
+"Rule 9" is one of the protocol's [departures from the paper](../internal/protocol/consensus/doc.go).
 
 No disk can show that it is not an old one, and a forgotten statement may have reached nobody who answers. So a validator V treats every start alike. Opens and passes have no digest, so they are never a second signature.
 All else rests on one fact: **an honest validator votes in a round only after a quorum has finished the one before.** For round 0 that quorum has precommitted a block at the height below. For a later round it has precommitted or passed, or is further on.
@@ -22,7 +22,7 @@ Each of them made that durable before it was sent, so its record still shows it.
    since those who are put back together see what they would after a blackout. It signs one before it answers anybody, also while it rebuilds its index, and another if it has to catch up before it votes. If it cannot, because it holds blocks that were given up or lacks an order, it does not answer. It signs one at each later height too, unless a third of the height below is as wide as the one that it has signed there, until it commits a block that is dated after its start or was built in a round in which it has prevoted. A lapse names one span, and one more for each 10 s that its clock shows since the last block, and another if that block was built after a skip round.
    Whoever has lapses of a third of the power passes them on, and goes straight to the end of as many spans as all of them name. They are saved with its next signature and shown again after a start, so nobody is left alone in a late round.
    At the next height they count only for the time since the block between, and for one span at least, so that the lapses of that height can get beyond them. Nobody ever votes in the last round of a span, its **skip round**, so the fact above still holds, and the next round begins once a quorum has passed in it.
-   The order of proposers begins anew there, and so do the [waits](../docs/protocol.md#waits).
+   The order of proposers begins anew there, and so do the [waits](../docs/consensus.md#timeouts).
    No liar's word can prevent that, or have only some validators do it. Liars alone are less than a third, and cannot raise the number above an honest one's. Up to that they can raise it step by step, and end a round with each step. So everybody adds a lapse of its own to each new third, and the honest ones agree at once.
    One clock may tick before the others, which leaves another step. So after four thirds of a height, a validator adds a lapse only when they pass a multiple of the number of validators. The liars must then wait for the next multiple, which is 10 s for each validator's turn.
    They also have steps if one honest lapse is beyond the others' clocks. So from the fourth third that names two spans more than its clock, a validator's lapse names all 2¹⁹ spans that there are. That leaves those two heights nothing to skip for a later loss, but it takes an honest validator that is wrong about the time.
@@ -36,6 +36,6 @@ Each of them made that durable before it was sent, so its record still shows it.
    Each answer also says whether its sender has lost its record. If a third says so, V votes in a usual round of a recovery's two heights
    only if others with a third of the power have kept theirs and do not name it, since they share a member with any quorum. Otherwise it passes there.
 
-What is left is in [promise 4](../docs/promises.md#4-a-restarted-validator-never-signs-two-different-things-for-one-height-and-round), and [the journal](recovery.md#what-remains) says why.
+What is left is in [promise 4](../docs/promises.md#the-five-promises), and [the journal](recovery.md#what-remains) says why.
 Rule 1 costs nothing while the others hold a quorum and it is not V's turn. Otherwise it costs a round or two, of about a second each.
 After a start of a third, as in a blackout, the skip round takes the place of round 0 at two heights, so their blocks have round numbers beyond the usual ones.

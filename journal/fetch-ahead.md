@@ -28,7 +28,7 @@ It rejected a last small row (0.01 s), uploading straight to the proposer, two o
 
 ## What was built
 
-[protocol.md](../docs/protocol.md#the-way-of-a-post) has the rules. These are the choices.
+[protocol.md](../docs/posts.md) has the rules. These are the choices.
 
 **Who decides which turn gets a piece.** The design offered a piece to all three known proposers, and gave it to the first that asked. The others would then wait for bytes that never come, and take an honest origin for late.
 So the origin chooses, offers it to that turn alone, and the proposer declines what does not fit. With the eager pace it always chooses the last known turn. The model nearly always did too, and nobody need guess how long a height will last.

@@ -59,7 +59,7 @@ every seed still fails if a node stops, which shows that liars within f cannot c
 Orders have since become [signed, and are passed on](orders.md#signed-orders).
 
 Bugs 35, 104, 142, 156 and 182 had one cause. Nothing that was signed said whether it came before or after the operator's order, so the code guessed by heights and times, and each guess had a hole.
-The order's height is now [part of what is signed](../docs/protocol.md#eras).
+The order's height is now [part of what is signed](../docs/forks.md#orders-and-eras).
 
 | Choice | Why |
 |---|---|

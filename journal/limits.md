@@ -126,7 +126,7 @@ These stand as they were, and each has been judged. A second reader has checked 
 | A post goes to a second node if none is saved for 8 s | N12 | It costs an upload, and takes one slot. The client cannot tell that node from one that withholds |
 | An address keeps its part of a quarter of the API, and not of half. Readers can fill the uplink | N13 | It costs strangers time, and changes no answer. The other quarter went to sequencers' addresses, whose posts waited behind strangers otherwise. What it costs token holders is bug 54 |
 | A client keeps its place at another node only if it sends `Barge-Waited`, and for 4 s | N15 | T3 is for a client that returns to its node. Believing 30 s starved the others (127) |
-| Strangers can keep a member out in the ways that [the knock](../docs/wire.md#the-knock) lists | N21 | They cut a link, for as long as they flood it, which the brief lets cost progress. None gets a session |
+| Strangers can keep a member out in the ways that [the knock](../internal/net/p2p/doc.go) lists | N21 | They cut a link, for as long as they flood it, which the brief lets cost progress. None gets a session |
 | A few dozen keys can close the commons, and liars can waste a third of the slots | Q4, Q6 | Q4 promises each key an equal part, and Q6 allows that third. A refusal is clear |
 
 **Neither mended nor shown impossible.** None of these has a test that shows a broken promise.

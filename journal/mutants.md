@@ -1,6 +1,6 @@
 # Checks that notice
 
-2027-01-05. [docs/testing.md](../docs/testing.md#mutation-testing) says how to run them.
+2027-01-05. [docs/testing.md](../tools/mutants/README.md) says how to run them.
 
 ## The problem
 

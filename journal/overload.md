@@ -91,7 +91,7 @@ All runs in this table had 16 validators and 4 followers on one core for 40 s (`
 
 **Limiting the block was the smaller half.** Every other bound was still counted in blocks of 255. Followers handed over a thousand posts each, and took every smaller block for one with room.
 So they suspected their standbys, changed them and sent everything again, and validators spent a third of their time on sorting and offering it all.
-A follower has no rounds to time, so [the capacity](../docs/protocol.md#how-large-a-block-is) comes from the headers, which every node has.
+A follower has no rounds to time, so [the capacity](../docs/consensus.md#pace-and-size) comes from the headers, which every node has.
 
 We did not build a proposer that is clocked by acknowledgements of its batches. It would need no estimate, but to carry 240 blobs a second across the world it would keep a hundred in flight, which is already too much for a slow network.
 

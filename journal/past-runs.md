@@ -80,11 +80,11 @@ A node that was catching up peaked above T10, at 179 MB on a validator and 84 MB
 | T6 | the same, 70 s (342 posts) | 15 | 1.58 | 5.21 | 3.08 | 0.532 / 1.080 | 3.19 / 3.29 |
 | T6 | the same, 70 s (261 posts) | 16 | 1.56 | 3.59 | 2.90 | 0.621 / 1.389 | 2.18 / 2.34 |
 
-![Waits against ideal, healthy, seed 11](../docs/plots/t1-waits.svg)
-![The same arrivals on the baseline](../docs/plots/baseline-waits.svg)
-![Where the wait goes](../docs/plots/t1-stages.svg)
-![Waits over time while a proposer freezes every 20 s](../docs/plots/t5-timeline.svg)
-![Waits over time with 39 validators killed at second 20](../docs/plots/t6-timeline.svg)
+![Waits against ideal, healthy, seed 11](plots/t1-waits.svg)
+![The same arrivals on the baseline](plots/baseline-waits.svg)
+![Where the wait goes](plots/t1-stages.svg)
+![Waits over time while a proposer freezes every 20 s](plots/t5-timeline.svg)
+![Waits over time with 39 validators killed at second 20](plots/t6-timeline.svg)
 
 ## Where it is slow, and what was tried
 
@@ -168,7 +168,7 @@ We have not found the cause. The rows with regions also compare two emulators, s
 
 ## Amid strangers
 
-The target: while [strangers from 64 addresses](../docs/benchmarking.md#strangers) hold both ports of every node, a restarted validator votes within 3 s, and
+The target: while [strangers from 64 addresses](../internal/lab/bench/README.md#the-traffic) hold both ports of every node, a restarted validator votes within 3 s, and
 the p99 of posts with a token or a signature stays within 0.5 s of the same traffic alone. **Without TLS both are met. With TLS and two attacked nodes on two cores, both are met in six runs of six on a quiet machine; on a busy one, posts missed in one run of three.
 With five attacked nodes on two cores, posts miss by far. Memory is far above T10.**
 
@@ -244,7 +244,7 @@ On that machine the mended `47c8c9e` missed the target too: 2.64 to 4.87 s in si
 
 ## Amid members that flood
 
-The target: while followers and up to a third of the validators [flood posts and offers](../docs/benchmarking.md#the-traffic), the p99 of sequencers with shares stays within 1 s of the same traffic alone, and every slot is filled.
+The target: while followers and up to a third of the validators [flood posts and offers](../internal/lab/bench/README.md#the-traffic), the p99 of sequencers with shares stays within 1 s of the same traffic alone, and every slot is filled.
 **The wait is met in two runs of three. The slots are not all filled in any.** Every post was saved at its first attempt.
 
 ```
@@ -276,7 +276,7 @@ barge bench --validators 31 --wan --history 12 --history-blobs 6 --history-blob-
 
 This is `1a74a25` on one quiet 32-core machine. The run alone has `--followers 5` and no `--syncers`. The two ran side by side, each pinned to its own cores, and every post was saved.
 
-| [Syncers](../docs/benchmarking.md#syncers) | Cores | p50 (s) | p99 (s) | Ideal p99 (s) | Seal to commit p50 / p99 (s) | Each node sent the syncers | CPU a block, validator (ms) |
+| [Syncers](../internal/lab/bench/README.md#scenarios) | Cores | p50 (s) | p99 (s) | Ideal p99 (s) | Seal to commit p50 / p99 (s) | Each node sent the syncers | CPU a block, validator (ms) |
 |---|---|---|---|---|---|---|---|
 | None | 5 | 0.98 | 2.55 | 2.70 | 0.244 / 0.354 | | 42 |
 | 10 | 27 | 0.94 | **2.87** | 2.55 | 0.237 / 0.284 | 78 Mbit/s | 209 |
@@ -316,7 +316,7 @@ Both shorter settings break the argument that bounds the honest rounds, so neith
 
 ### And a flood
 
-The sequencers now sign their posts, in namespaces with shares, and the liars [flood the proposers](../docs/testing.md#the-adversary) as well (`-registered -flood`).
+The sequencers now sign their posts, in namespaces with shares, and the liars [flood the proposers](../internal/lab/adversary/README.md) as well (`-registered -flood`).
 **The rounds and the share are met, and no honest proposer's round was lost. The p99 is missed wherever the liars use their own turns.** Each row is one run of `c2d4823`, with 1,000 posts and seed 1, all of them saved.
 
 | The liars | Honest rounds | Their blocks | p50 | p99 | Ideal p99 | Longest height |
@@ -340,7 +340,7 @@ barge bench --payloads 5 --validators 31 --followers 5 --wan --seed N
 ```
 
 Real processes of `195fb98` over five emulated regions, with seeds 1, 2 and 3, one run after another. **The 32-core machine was shared with other work**: its load average was 21 to 47.
-The sequencer reaches its follower over loopback, so the upload itself costs nothing here; 8 MiB would take 0.7 s at 100 Mbit/s. [The figures](../docs/benchmarking.md#payloads) are in seconds.
+The sequencer reaches its follower over loopback, so the upload itself costs nothing here; 8 MiB would take 0.7 s at 100 Mbit/s. [The figures](../internal/lab/bench/README.md#scenarios) are in seconds.
 
 | Payload, cut by | Its blocks take | Fastest and slowest of five, in each run | Worst beyond its blocks |
 |---|---|---|---|
@@ -354,7 +354,7 @@ Beside other traffic a payload takes longer, and [delays that traffic](payloads.
 
 ## Since only the proposer spreads blobs
 
-[The way of a post](../docs/protocol.md#the-way-of-a-post) has changed since the runs on VMs above. It survives floods and outages that stopped `6060c07`, and when nothing fails it is a little slower.
+[The way of a post](../docs/posts.md) has changed since the runs on VMs above. It survives floods and outages that stopped `6060c07`, and when nothing fails it is a little slower.
 
 ### On 120 VMs, beside the old way
 
@@ -548,7 +548,7 @@ barge bench --validators 31 --followers 5 --wan --rate 1 --cut us-east,us-west -
 
 ### Catching up and restarting
 
-These are [benchmarks of package `test`](../docs/benchmarking.md#catching-up), at `7f210be`. [The journal](sync.md#measured) has longer runs of earlier commits, and [the section on memory](#processor-time-and-peak-memory) has T11 and T12 on more cores.
+These are [benchmarks of package `test`](../test/README.md#benchmarks), at `7f210be`. [The journal](sync.md#measured) has longer runs of earlier commits, and [the section on memory](#processor-time-and-peak-memory) has T11 and T12 on more cores.
 T12 has not been measured since: one attempt at `7f210be` ran out of disk while it wrote the history.
 
 | | Target | Benchmark, and cores for all its nodes | Three runs | Peak memory (MB) |
@@ -615,7 +615,7 @@ Blocks of 240 blobs take far more. The figures are the peak of the worst node, i
 | The second | 82, 81, 83 | 43, 43, 43 | |
 | The second without `--wan`, with `GOMAXPROCS=32`; one run | 93 | 47 | |
 | `--signed --wan --validators 30 --followers 45 --cut tokyo --outage 90s --outage-at 2s --duration 110s`, with `GOMAXPROCS=32`; one run | 86 | 49 | |
-| [`RejoinAmong120Validators`](../docs/benchmarking.md#catching-up), 50,000 heights behind | **123, 125, 123** | | Voting after 24.3, 23.5, 24.6 s |
+| [`RejoinAmong120Validators`](../test/README.md#benchmarks), 50,000 heights behind | **123, 125, 123** | | Voting after 24.3, 23.5, 24.6 s |
 | `CatchUpFull/loopback -full-blocks 5000` | | **75, 75, 77** | 71, 72, 68% of the speed of a copy; it was 82 to 86% |
 
 A node uses eight threads at most unless `GOMAXPROCS` says otherwise. A follower that is given 32 and catches up at the speed of its disk may pass 80 MB: on a busy machine, a build just before this one reached 93.
@@ -665,7 +665,7 @@ This is the small network with `max_blobs` 255, `load240` for 90 s, and seeds 1,
 | `0626386` | 113.2 | 95.5, 97.1, 98.0 | **84, 86, 87%** | **2.19, 2.20, 2.16** | 0, 0, 0 | 3.4, 3.6, 2.9 | 523 / 570 / 522; 849 / 978 / 997 |
 | `d4fbc82` | 121.0 | 10.6, 12.4, 8.6 | **9, 10, 7%** | **17.37, 14.80, 19.58** | 18, 17, 17 | 37.5, 35.0, 32.7 | 1,878 / 1,589 / 1,429; 1,022 / 936 / 973 |
 
-![Blobs saved against blobs offered, on one-core validators](../docs/plots/overload.svg)
+![Blobs saved against blobs offered, on one-core validators](plots/overload.svg)
 
 These are all the other runs on that network, sorted by load. Those with a rate had `max_blobs` 255 and lasted 50 s, and the saturated ones 40 s. Each is one run, with seed 1 unless it says otherwise.
 A saturated run's blobs are all full, and the others' are 5% smaller on average.
@@ -747,7 +747,7 @@ VMs took so long that our budget reached 740, not 1,000. All 2,000 nodes were li
 | 400 followers, on other VMs (T1) | 1.08 | 2.50 | 2.39 | 0.284 / 0.447 | 2.14, 3.06 | 86 MB |
 | 1,880 followers | 1.03 | **2.65** | 2.36 | 0.256 / 0.354 | 2.16, 3.16 | 91 MB |
 
-![Traffic and wait against the number of followers](../docs/plots/followers.svg)
+![Traffic and wait against the number of followers](plots/followers.svg)
 
 Each validator fed one follower, and no follower more than four. 1,863 were within three hops of a validator and 17 at four; after the faults, 1,850 and 30.
 
@@ -788,7 +788,7 @@ and six posts of the first run at 30 a second were never sent. No kernel setting
 | 60, 30 a second, seed 3 | 1.000, 30.8 | 0.88 / **1.40** (0.98) | 245 / 327 | 195, 60 | 93, 55 |
 | 60, saturated for 10 minutes | **1.000, 60.0** | | 246 / 337 | 233, 91 | 165, 68 |
 
-![Throughput and CPU against the blobs in a block](../docs/plots/volume.svg)
+![Throughput and CPU against the blobs in a block](plots/volume.svg)
 
 **That build broke between 60 and 120, for lack of cores,** and not gently: late blobs were fetched a second time, which made more of them late. At 240 a validator received
 5.5 bytes a byte instead of 2. No answer was wrong. In the ten minutes one follower once went 5.6 s without a block. [The journal](volume.md) has more.
@@ -805,7 +805,7 @@ and six posts of the first run at 30 a second were never sent. No kernel setting
 | | 13 | **0.56** | **1.07** | 2.09 | 1.97 | 76 | 2.23, 3.19, 1.35 |
 | Steady, on the same validators' VMs, with 1,880 followers | 12 | 1.03 | 2.65 | 2.36 | 1.00 | 51 | 2.16, 3.16, 1.18 |
 
-![Waits with the eager pace, seed 12](../docs/plots/eager-waits.svg)
+![Waits with the eager pace, seed 12](plots/eager-waits.svg)
 
 It more than halves the p99. It costs half as much CPU again, 2% more traffic, 14% more writes, and twice the headers and certificates: 169,000 a day. See [the journal](eager.md).
 
@@ -820,7 +820,7 @@ It more than halves the p99. It costs half as much CPU again, 2% more traffic, 1
 | Seal to commit p50 / p99, ms | 231 / 271 | 248 / 303 | 269 / 305 | 342 / 405 |
 | Wait p50 / longest of 72, s | 0.92 / 1.77 | 0.93 / 1.82 | 0.96 / 1.83 | 1.02 / 1.93 |
 
-![Simulated CPU and seal to commit against the number of validators](../docs/plots/validators.svg)
+![Simulated CPU and seal to commit against the number of validators](plots/validators.svg)
 
 ### The soak
 

@@ -17,7 +17,7 @@ The long runs missed all of it. The simulator has no sockets or certificates, an
 ## What we chose
 
 A member proves itself in its first packet, the *knock*, with a MAC under the Diffie-Hellman secret of the two nodes' keys.
-Connections then pass through stages that evict from the heaviest group and never make the accept loop wait. [docs/wire.md](../docs/wire.md#the-knock) has the format and the bounds.
+Connections then pass through stages that evict from the heaviest group and never make the accept loop wait. [docs/wire.md](../internal/net/p2p/doc.go) has the format and the bounds.
 
 These were reasoned about, and not built:
 

@@ -36,7 +36,7 @@ height, so there it is signed only once the proposer is late.
 **Reports.** On entering a round a validator sends its lock to that round's proposer. Each reporter has one slot, so a liar's polka displaces nothing. Reporting the lock, and not the latest
 polka seen, matters twice: a lock's blobs are durable, so an honest report can always be used, and a lock only rises, so each report is verified at most once.
 
-[protocol.md](../docs/protocol.md#why-liars-cost-a-round-and-never-minutes) has the argument.
+[protocol.md](../internal/protocol/consensus/doc.go) has the argument.
 
 ## What could go
 

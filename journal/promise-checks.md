@@ -2,7 +2,7 @@
 
 2027-01-08
 
-The [black box](../docs/testing.md#the-black-box) had no fault that takes most validators' disks while the holders of the chain are away. It had no reboots, no wrong clocks and no proxy.
+The [black box](../test/blackbox/README.md) had no fault that takes most validators' disks while the holders of the chain are away. It had no reboots, no wrong clocks and no proxy.
 This entry has what was added for those, and the runs since. The check is by a model that wrote none of the product. Earlier runs are in [audit.md](audit.md#the-black-box).
 
 ## What is promised

@@ -52,7 +52,7 @@ The test against SeaweedFS found one thing that a stub would not have: given a m
 
 ## Figures
 
-At `07fc5b8b`, on three shared cores, in three runs each. [The proxy's page](../docs/proxy.md#measured) has the commands.
+At `07fc5b8b`, on three shared cores, in three runs each. [The last section](#every-run) has the commands.
 
 | Load | Puts | Peak memory | With Go's default collector, one run |
 |---|---|---|---|
@@ -72,3 +72,32 @@ Its first version relied on the outage's backlog to make a frame larger than a b
 In 15 s without a quorum the sequencer made 15 blocks and 2 puts failed, against 13,887 in 30 s at a node.
 
 One module can hold only one release of Optimism, and v1.19.6 lacks a generated file that op-node needs. So the batcher is v1.19.0 too, and `test/rollups` keeps the later release's client.
+
+## Every run
+
+At `07fc5b8b`, on three cores of an AMD EPYC that also ran the nodes and SeaweedFS, over loopback, with a block a second. Each figure is given for three runs.
+
+```sh
+go test -tags long ./test -run '^$' -bench ProxyLoad -benchtime 1x
+go test -tags long ./test -run '^$' -bench ProxyFailover -benchtime 7x
+```
+
+For 30 s, frames are put as fast as the chain takes them, and read back. Then the nodes are killed, and one reader gets them all from the archive. The chain has one validator and one follower.
+
+| Blobs a block | Frames | Archive | Puts, MB/s | From the archive, MB/s | Peak memory, MB |
+|---|---|---|---|---|---|
+| 6 | 128 KiB | Folder | 0.79, 0.80, 0.80 | 55, 56, 77 | 51, 51, 52 |
+| 6 | 128 KiB | Bucket | 0.81, 0.81, 0.81 | 29, 29, 41 | 56, 57, 57 |
+| 6 | 8 MiB | Folder | 0.74, 0.74, 0.74 | 142, 176, 228 | 75, 75, 76 |
+| 240 | 8 MiB | Folder | 20.1, 22.8, 23.4 | 229, 241, 263 | 392, 396, 408 |
+| 240 | 8 MiB | Bucket | 22.7, 23.0, 23.4 | 118, 139, 159 | 380, 384, 390 |
+
+With `-bench ProxyHarbor`, on four cores and an eager chain of 64 MiB blocks, it carried 20 MB/s in frames of 1 to 16 MiB. It took 91 to 93 MB and half a core, and the slowest put 0.35 to 0.44 s.
+
+The archive had caught up at most 1.0 s after the last put. The slowest of seven requests just after the proxy's first node fails, with four validators and three followers:
+
+| The node is | A put, s | A get that is not yet archived, s |
+|---|---|---|
+| Healthy | 0.72, 0.72, 0.93 | 0.01, 0.02, 0.02 |
+| Dead | 0.74, 0.74, 0.75 | 0.02, 0.03, 0.04 |
+| Frozen | 2.26, 2.30, 2.31 | 1.31, 1.31, 1.31 |

@@ -1,7 +1,7 @@
 # Reads: when a node may say 404, and how fast it serves
 
 **The rule by the clock, which this page chose, has been replaced.** It gave wrong answers after [a pause](bugs/paused-node-denied-a-saved-blob.md) and with [a slow clock](bugs/slow-clock-and-lag-denied-a-saved-blob.md).
-The fourth option below is now built, as [inquiries](../docs/protocol.md#inquiries), which have its argument. Requests share one inquiry a second, and validators inquire for followers, which answers both objections to it.
+The fourth option below is now built, as [inquiries](../docs/reads.md), which have its argument. Requests share one inquiry a second, and validators inquire for followers, which answers both objections to it.
 
 ## The problem
 

@@ -12,7 +12,7 @@ Blobs are pruned after 18 days, a node can skip expired heights, and the index c
 
 ## What was chosen
 
-The rules are in [protocol.md](../docs/protocol.md#the-registry). These are the decisions behind them. None of the rejected options was built: each failed on a
+The rules are in [protocol.md](../docs/registry.md). These are the decisions behind them. None of the rejected options was built: each failed on a
 case that could be stated, and none was a matter of speed.
 
 | Question | Chosen | Rejected, and why |

@@ -91,8 +91,8 @@ on each pass. With six blobs a block that is nothing. It is not mended, and woul
 2027-01-05. An independent review halted the chain twice with `barge recover`, and once made a height last minutes. The seeds had run that command 6,811 times and seen none of it, for three reasons.
 The faults stayed within f, so once the storm ended the quorum never needed the validator that had recovered. A validator that had lost a disk was excused from the rule on locks altogether. And any height passed that ended within 90 s.
 
-So 16% of the seeds are now [outages](../docs/testing.md#outages-and-barge-recover), in which a third never comes back, and the record must excuse each lost lock.
-Every height on a timely network is held to [three honest rounds](../docs/testing.md#the-bound-on-honest-rounds).
+So 16% of the seeds are now [outages](../internal/lab/sim/README.md#what-a-seed-can-draw), in which a third never comes back, and the record must excuse each lost lock.
+Every height on a timely network is held to [three honest rounds](../internal/lab/sim/README.md#what-fails-a-run).
 
 At `8d566bf`, 10,100 seeds committed 152,505 heights, and none failed. They are seeds 1 to 10,200, less the 100 with blocks of 255 blobs or with 20 validators or more, of which some take minutes.
 
@@ -128,7 +128,7 @@ The review's own scripts pass on the new core. Its two recoveries commit 4.6 s a
 ## Machines that run short
 
 2027-01-05. On real machines a flood stopped the chain, and on one crowded core most posts were never saved. No seed could show either: work was free, and a downlink took any number of bytes at once.
-So a scenario can now have [limited machines](../docs/testing.md#limited-machines), and be held to [a bound on work](../docs/testing.md#the-bound-on-work).
+So a scenario can now have [limited machines](../internal/lab/sim/README.md#limited-machines), and be held to [a bound on work](../internal/lab/sim/README.md#what-fails-a-run).
 
 | How to charge for CPU | Why, or why not |
 |---|---|

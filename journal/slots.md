@@ -32,7 +32,7 @@ At 4.2 a second the shares are only 1.3 times the means, and the p99 rises by 0.
 
 ## What else had to follow
 
-Order alone was not enough. These are the other places where a flood could take what a rollup needs. [The protocol](../docs/protocol.md#slots-and-room) has today's rules.
+Order alone was not enough. These are the other places where a flood could take what a rollup needs. [The protocol](../docs/shares.md) has today's rules.
 
 - **The block itself.** A proposer named junk as soon as its height began, and a part cannot be taken back. In the simulator a flood so moved honest waits from
   0.1–1.1 s to 0.8–2.3 s, although the order was right. Spare slots are now given away 100 ms before the seal. A cautious proposer's poll had the same fault.

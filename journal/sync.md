@@ -38,7 +38,7 @@ These follow from reasoning, and were not measured against alternatives.
 One machine with 32 cores, **shared with other work**: its load average was between 35 and 450. All nodes use one disk, and the
 peers read from the page cache. The chain runs under load, with a block a second. A time runs from the start of the process
 until it is live and, if a validator, voting. Every run is listed. For the commands, see
-[benchmarking.md](../docs/benchmarking.md#catching-up).
+[benchmarking.md](../test/README.md#benchmarks).
 
 **Full blocks**, a follower with three validators as peers. The targets are half the rate of copying, hashing and syncing the same files
 on one thread, and 80% of the link.

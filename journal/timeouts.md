@@ -10,7 +10,7 @@ The simulator's twin of that run passed, because its core was fast enough for a 
 
 ## What to measure
 
-One factor stretches every wait that ends in more work ([the rules](../docs/protocol.md#slow-networks)). The question was what to take it from.
+One factor stretches every wait that ends in more work ([the rules](../docs/consensus.md#timeouts)). The question was what to take it from.
 
 - **From a validator's own vote to a quorum of votes.** Not built. It depends on whether that validator was early or late, and the last one measures nothing.
   Nor is it safe from liars: in its own round a proposer can show a polka to some validators long before the rest.
@@ -56,7 +56,7 @@ It is 1.09, and was 1.17 when the estimate could double, as it could in the runs
 
 Liars can lower the estimate with two quick, empty blocks in three. That can cost an overloaded network rounds, as fixed timeouts did, but no more than that.
 
-Stretching a proposer's wait for reports would break [the argument for progress](../docs/protocol.md#why-liars-cost-a-round-and-never-minutes): validators that had measured less would give up on it.
+Stretching a proposer's wait for reports would break [the argument for progress](../internal/protocol/consensus/doc.go): validators that had measured less would give up on it.
 A factor in the header would make all agree, but the proposer could then state any. So each validator keeps its own, and stretches only its waits for others.
 
 ## What attacks found
@@ -75,7 +75,7 @@ An independent review played 7 liars among 22 validators in five regions, at 3 p
 
 By reading, the time after which a node sends its clients away is not stretched. Ten liars' heights in a row, which come about once a day, could raise the factor far enough for one height to outlast it. That was not played.
 
-**Liars could shrink [the capacity](../docs/protocol.md#how-large-a-block-is).** It matters only if `max_blobs` is over six. Three late blocks lowered it to what they held, and a liar chooses both the size and the lateness of its own.
+**Liars could shrink [the capacity](../docs/consensus.md#pace-and-size).** It matters only if `max_blobs` is over six. Three late blocks lowered it to what they held, and a liar chooses both the size and the lateness of its own.
 With an early date it makes the next block late too. In a model where a third of the blocks are such (`TestWhatLiarsDoToTheCapacity`, the same commit), honest blocks had room for 176 of 255 blobs on average, and a sixth of them for fewer than 60.
 Without the early dates it was 218, and empty blocks on time cost nothing. It [now falls by half at most](overload.md#more-than-the-machines-carry).
 

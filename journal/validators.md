@@ -38,7 +38,7 @@ At `1a020b7`, on a shared machine. Costs are the mean for one validator and one 
 | Seal to commit p50 / p99, ms | 231 / 271 | 248 / 303 | 269 / 305 | 342 / 405 |
 | Wait p50 / worst, s | 0.92 / 1.77 | 0.93 / 1.82 | 0.96 / 1.83 | 1.02 / 1.93 |
 
-![Simulated CPU and seal to commit against the number of validators](../docs/plots/validators.svg)
+![Simulated CPU and seal to commit against the number of validators](plots/validators.svg)
 
 An earlier run of both commands, before a change to the choice of relays, agreed within 20% on the measured CPU, and within 9 ms on
 every median. Each size draws other proposers, and with 21 blocks that moves a p99 more than the size does. The model is optimistic:

@@ -1,6 +1,6 @@
 # The way of a post: only the proposer spreads blobs
 
-2027-01-05. [protocol.md](../docs/protocol.md#the-way-of-a-post) has the rules, and [the record of past runs](past-runs.md#since-only-the-proposer-spreads-blobs) the final runs.
+2027-01-05. [protocol.md](../docs/posts.md) has the rules, and [the record of past runs](past-runs.md#since-only-the-proposer-spreads-blobs) the final runs.
 
 ## The problem
 

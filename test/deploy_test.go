@@ -43,7 +43,7 @@ func TestEveryAlertIsTestedAndExplained(t *testing.T) {
 	alerts := matches(`- alert: (\w+)`, checkedIn(t, "deploy/alerts.yml"))
 	for file, pattern := range map[string]string{
 		"deploy/alerts_test.yml": `alertname: (\w+)\s+exp_alerts`,
-		"docs/runbook.md":        "(?m)^\\| `(Barge\\w+)`",
+		"docs/metrics.md":        "(?m)^\\| `(Barge\\w+)`",
 	} {
 		if covered := matches(pattern, checkedIn(t, file)); !slices.Equal(covered, alerts) {
 			t.Errorf("the alerts are\n%s\nbut %s covers\n%s", alerts, file, covered)

@@ -113,7 +113,7 @@ func expectExitForAFork(t *testing.T, p *devnet.Process) {
 	}
 }
 
-// This follows "A fork" in the runbook. The follower is down while the restored validators start.
+// This follows "A fork" in docs/recovery.md. The follower is down while the restored validators start.
 func TestAForkStopsEveryNodeUntilTheOperatorChoosesABranch(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, harness.Size(4, 1))

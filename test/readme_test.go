@@ -12,7 +12,22 @@ import (
 	"github.com/barge-chain/barge/test/harness"
 )
 
+// codeUnder returns the blocks of code under one of a page's headings.
+func codeUnder(t *testing.T, page, heading string) (blocks []string) {
+	t.Helper()
+	_, rest, _ := strings.Cut(checkedIn(t, page), "# "+heading+"\n")
+	section, _, _ := strings.Cut(rest, "\n##")
+	for _, match := range regexp.MustCompile("(?s)```\\w+\n(.*?)```").FindAllStringSubmatch(section, -1) {
+		blocks = append(blocks, match[1])
+	}
+	if len(blocks) == 0 {
+		t.Fatalf("%s has no code under %q", page, heading)
+	}
+	return blocks
+}
+
 // TestTheReadmeWorks runs the README's commands as written, but in a folder and on ports of its own.
+// It goes on with the manual's examples that use the same devnet.
 func TestTheReadmeWorks(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
@@ -50,6 +65,7 @@ func TestTheReadmeWorks(t *testing.T) {
 	for _, block := range blocks[1:] {
 		script += block[1]
 	}
+	script += codeUnder(t, "docs/registry.md", "Keep the registry in a file")[0] + codeUnder(t, "docs/charter.md", "On a devnet")[0]
 	printed := shell(dir, script)
 	rest := printed
 	for _, step := range []struct{ what, pattern string }{
@@ -61,7 +77,10 @@ func TestTheReadmeWorks(t *testing.T) {
 		{"a registration and its writer's post", `Registry 1 is in force.\n.* in acme, 12 bytes`},
 		{"a stranger's post, refused", `not a writer of the namespace acme.*\nrefused without the key\n`},
 		{"a dry run", `~ acme: share 1, was 0.5\n.*dry run`},
-		{"the applied file", `~ acme: share 1, was 0.5\nRegistry 2 is in force.\n$`},
+		{"the applied file", `~ acme: share 1, was 0.5\nRegistry 2 is in force.\n`},
+		{"a proposal", `^The proposal is on record`},
+		{"a quorum's approvals", `(?s)approval of v000 is on record.*approval of v001 is on record.*approval of v002 is on record`},
+		{"the coming charter", `(?s)Charter 0 is in force.*remove v003\n +- add f000`},
 	} {
 		found := regexp.MustCompile(step.pattern).FindStringIndex(rest)
 		if found == nil {

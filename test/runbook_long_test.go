@@ -13,7 +13,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,26 +24,12 @@ import (
 	"github.com/barge-chain/barge/test/harness"
 )
 
-// runbookCode returns the blocks of code under one of the runbook's headings.
-func runbookCode(t *testing.T, heading string) (blocks []string) {
-	t.Helper()
-	_, rest, _ := strings.Cut(checkedIn(t, "docs/runbook.md"), "# "+heading+"\n")
-	section, _, _ := strings.Cut(rest, "\n##")
-	for _, match := range regexp.MustCompile("(?s)```\\w+\n(.*?)```").FindAllStringSubmatch(section, -1) {
-		blocks = append(blocks, match[1])
-	}
-	if len(blocks) == 0 {
-		t.Fatalf("the runbook has no code under %q", heading)
-	}
-	return blocks
-}
-
 // followRunbook runs a section's commands on a node. It stands in for sudo and systemd, and has folders of its own.
 func followRunbook(t *testing.T, n *harness.Network, p *devnet.Process, heading, backups string) {
 	t.Helper()
 	local := strings.NewReplacer("sudo -u barge barge", harness.Binary(t), "sudo ", "", "/var/lib/barge", string(p.Dir), "/backup", backups,
 		"barge:barge", fmt.Sprint(os.Getuid(), ":", os.Getgid()))
-	for line := range strings.Lines(strings.Join(runbookCode(t, heading), "")) {
+	for line := range strings.Lines(strings.Join(codeUnder(t, "docs/runbook.md", heading), "")) {
 		switch line {
 		case "sudo systemctl stop barge\n":
 			n.Must(p.Stop())
@@ -97,7 +82,7 @@ func TestPrometheusScrapesANodeUnderTLSAsTheRunbookSays(t *testing.T) {
 	n.Must(n.All.Start())
 	query := startPrometheus(t, n, n.Validators, strings.NewReplacer(
 		"edge-7.example.org:7001", strings.TrimPrefix(p.API, "http://"), "/etc/prometheus/barge-ca.pem", p.Dir.Path("cert.pem"),
-	).Replace(runbookCode(t, "Metrics under TLS")[0]))
+	).Replace(codeUnder(t, "docs/runbook.md", "Metrics under TLS")[0]))
 	n.Eventually("both nodes are scraped", func() error { return query(`count(barge_info{job="barge"}) == 2`) })
 }
 

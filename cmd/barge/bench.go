@@ -44,7 +44,7 @@ func benchCommand() *cobra.Command {
 		Short:   "Measure a network under Tidewater's or Harbor's traffic, checking every answer",
 		Long: `Bench posts and reads blobs on a schedule that does not wait for answers, and
 reports how long posts took to be saved. A wrong answer fails the run.
-docs/benchmarking.md explains every figure.
+docs/benchmarking.md explains the loads, and leads to a definition of every figure.
 
 With --traffic harbor a new network is eager, with large blocks, 1 Gbit/s links
 and a retention of 30 s, unless flags say otherwise, and --reads is 0.

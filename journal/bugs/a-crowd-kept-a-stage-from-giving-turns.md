@@ -6,7 +6,7 @@
 - **Tests:** `TestATurnThatIsDueWaitsForNoOtherGoroutine`
 
 **How it showed.** With the race detector, on busy cores, `TestNobodyKeepsAMemberOut` with a forged ticket kept a follower out for 30 s in two runs of three, and on quiet ones for up to 20 s.
-A probe then found that the acceptor at times checked 1 ticket of 479, although only 3,300 came in a second and a check took 0.2 ms. That is far less than [the chance in proportion](../../docs/wire.md#the-knock) that is promised.
+A probe then found that the acceptor at times checked 1 ticket of 479, although only 3,300 came in a second and a check took 0.2 ms. That is far less than [the chance in proportion](../../internal/net/p2p/doc.go) that is promised.
 
 **Cause.** One goroutine gave the turns, and took the stage's lock for each. Once the stage was full, each connection held that lock for longer, to choose whom to evict, and hundreds queued for it.
 So there was one turn for each pass of the whole queue, and the stage stayed full.

@@ -12,7 +12,7 @@
 **What was tried first.** The node waited for its contacts, and took the oldest edge among them. Each wait then needed a rule for when to end it, and each rule either missed blobs for good or stood still:
 bugs 108, 120, 121, 122, 125, 167 and 168. No such rule can be right, since a contact that is silent cannot be told from one that is about to answer.
 
-**Fix.** There is no choice any more. A keeper catches up as any node does, and its jump gives up nothing. The blocks before the jump are its [older blocks](../../docs/storage.md#older-blocks):
+**Fix.** There is no choice any more. A keeper catches up as any node does, and its jump gives up nothing. The blocks before the jump are its [older blocks](../../internal/storage/store/doc.go):
 the store keeps those that it held, and takes those that it skipped at any later time, from any peer. The node goes on asking for them for as long as they are inside its window.
 It answers 503 for one that it lacks, and 410 only once every contact has said that it lacks it too. All the waits are gone. The range of promise 3 is as it was, and the older blocks lie below it.
 

@@ -9,6 +9,6 @@
 
 **Cause.** A node looked only for the file, and then asked its peers, which did the same.
 
-**Fix.** A store that lacks the file looks the hash up among its blobs, and writes the file again. Once the block has expired everywhere too, no node has the bytes, and only [a backup](../../docs/runbook.md#a-node-that-lacks-the-registry) helps.
+**Fix.** A store that lacks the file looks the hash up among its blobs, and writes the file again. Once the block has expired everywhere too, no node has the bytes, and only [a backup](../../docs/registry.md#restore-a-lost-registry) helps.
 
 **Cost.** None.

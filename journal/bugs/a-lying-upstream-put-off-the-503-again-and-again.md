@@ -10,7 +10,7 @@
 
 **Cause.** Since the fix for [liars' turns](liars-turns-sent-clients-away.md), the wait begins anew with each round. A follower sees no votes, so the proposer's own open is all its evidence that a round has begun.
 
-**Fix.** A follower no longer goes by rounds. From 8 s before it would give up it makes [inquiries](../../docs/protocol.md#inquiries), and each validator signs, beside its head, its tip and how much longer it will wait itself.
+**Fix.** A follower no longer goes by rounds. From 8 s before it would give up it makes [inquiries](../../docs/reads.md), and each validator signs, beside its head, its tip and how much longer it will wait itself.
 The follower waits as long as a third of the power at its own tip says, among a quorum's answers, counted from when it asked. So no peer can add time, and without a quorum there is no answer. Heads that are not committed within a second are passed on all the same.
 A validator signs only the patience that a failed round of that height has given it, and none for its own late start or commit.
 

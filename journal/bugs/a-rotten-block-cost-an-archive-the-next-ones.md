@@ -18,7 +18,7 @@ The reserve's blocks are certified, and are compared with the store's headers be
 The reserve was at first in memory, and can be the only copy for up to a window. A tester who attacked that fix restarted such an archive for 0.2 s, with a retention of 25 s. It lost 87 and 66 of 102 intact blobs in two runs, and none without the restart.
 A node that started when its next block was past the grace also built no new reserve, so it waited four minutes for its twin while the peers pruned.
 
-The store now [holds the reserve](../../docs/storage.md#the-reserve), and fills it in itself before it removes a file. The syncer keeps only the heights, dates and sizes. A start reads those back, so the reserve grows on and ends the wait as it would have.
+The store now [holds the reserve](../../internal/storage/store/doc.go), and fills it in itself before it removes a file. The syncer keeps only the heights, dates and sizes. A start reads those back, so the reserve grows on and ends the wait as it would have.
 To jump before the peers prune the reserve's first block would have needed no disk. But that is a race which any restart can lose, and it gives up on a twin that is only restarting.
 
 **Cost.** It still stands still until the block expires, since no node commits a block without its blobs. The reserve takes up to 12 MiB of disk, and a synced file for each reply. That is a new folder in the store, and no change of its format. An archive may jump although a twin that is down has the block: it fetches that later, but its `earliest_height` does not return.

@@ -9,7 +9,7 @@
 
 **Cause.** A recalled statement more than two heights above the chain was taken for one of the abandoned branch.
 
-**Fix.** The order is now part of what is signed: see [eras](../../docs/protocol.md#eras), and [why](../forks.md#eras). A recalled statement of the validator's era counts at any height, and one from before never does. The three stall, and say why.
+**Fix.** The order is now part of what is signed: see [eras](../../docs/forks.md#orders-and-eras), and [why](../forks.md#eras). A recalled statement of the validator's era counts at any height, and one from before never does. The three stall, and say why.
 If their settings were put back too, they stop and name the order. If nobody who remembers reaches them they still fork, as any restored quorum may, but two branches from since the order are now evidence, where they used to be ignored.
 
 A first fix counted every recalled statement until the validator's first lock under the order. It missed a backup from after that lock, and let a liar keep a validator out before it.

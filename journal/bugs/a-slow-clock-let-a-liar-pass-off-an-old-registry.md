@@ -18,7 +18,7 @@
 - The date goes back if two blocks prove that the chain's was set back, or if more than half of the nodes have no block as late. Otherwise a client would refuse true receipts after the validators' clocks were corrected.
 
 That left a client which no honest node had ever answered. A liar could replay an earlier hour to it, since nothing that the client could check depended on its request.
-So now something does (`client/testimony.go`). The client draws a nonce, and a node puts that into its next [inquiry](../../docs/protocol.md#inquiries). It returns its latest block with a quorum's signed heads, none of which is beyond that block.
+So now something does (`client/testimony.go`). The client draws a nonce, and a node puts that into its next [inquiry](../../docs/reads.md). It returns its latest block with a quorum's signed heads, none of which is beyond that block.
 Any block that had been committed before has an honest signer in that quorum, so this *testimony* proves the block to be the latest. All nodes are asked for one, and one is enough.
 
 - A post or a lookup takes a receipt only with a testimony from at most 10 s before the call, however many nodes agree. Its block dates the receipt, and only a later testimony puts that date back.

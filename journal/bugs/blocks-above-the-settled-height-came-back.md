@@ -9,6 +9,6 @@
 
 **Cause.** An era ended one above that height, and every commit above it counted as of the chosen branch. The operator cannot know how far a branch went that no running node holds. The end-to-end test hid that with a height of 100,000.
 
-**Fix.** An [era](../../docs/protocol.md#eras) lasts until the next order, and the setting only numbers it. Whether a commit, a file of evidence or a store that is to be rewound is from before the order goes by its era alone.
+**Fix.** An [era](../../docs/forks.md#orders-and-eras) lasts until the next order, and the setting only numbers it. Whether a commit, a file of evidence or a store that is to be rewound is from before the order goes by its era alone.
 
 **Cost.** Every validator needs the order for good, also one that is set up long afterwards; its status says so. Statements and certificates stay 8 bytes longer. A damaged file of evidence keeps a node down until it is moved away, even if its fork was settled.

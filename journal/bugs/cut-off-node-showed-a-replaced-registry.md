@@ -9,6 +9,6 @@
 
 **Cause.** Only the answer that a name is not registered waited for an inquiry.
 
-**Fix.** Both routes that show the registry wait for an [inquiry](../../docs/protocol.md#inquiries).
+**Fix.** Both routes that show the registry wait for an [inquiry](../../docs/reads.md).
 
 **Cost.** Each such read takes a round trip or two to the validators, and up to two seconds more while many ask. Not measured.

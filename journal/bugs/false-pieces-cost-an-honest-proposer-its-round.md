@@ -5,7 +5,7 @@
 - **Found by:** a comparison of the documents with the list of promises
 - **Tests:** `TestFalsePiecesCostNoProposerItsRoundWhileOneHolderIsLeft`, `TestWhoeverHasPrevotedForABlockServesItsPiecesAfterFailedRoundsAndPowerCuts`, `TestOnlyTheLatestBlobsThatAreVouchedForOutliveFailedRounds`, `TestWhatIsVouchedForAtOneHeightIsNotKeptAtTheNext`, `TestWhatIsFoundStagedWhenTheTipMovesOutlivesFailedRounds`, `TestTruePiecesOfLiarsCostNoProposerItsRoundWhileOneHolderIsLeft`, `TestPiecesUnderRootsOfTheirOwnCostNoProposerItsRoundWhileOneHolderIsLeft`, `TestOneHonestHolderIsEnoughOnceTheHoldersArePressed`
 
-**How it showed.** [protocol.md](../../docs/protocol.md#why-it-makes-progress) admitted it. With one honest holder and silent liars the second proposer has the blobs in time, and with false pieces it does not. The test shows that one round. No run of a whole network has shown a third.
+**How it showed.** [protocol.md](../../docs/posts.md) admitted it. With one honest holder and silent liars the second proposer has the blobs in time, and with false pieces it does not. The test shows that one round. No run of a whole network has shown a third.
 
 **Cause.** The pieces of a polka's honest signers rebuild its blobs in one round trip, whatever liars do, but with 120 validators only one of those 42 can be spared. And a prevote did not bind its signer to keep the blobs:
 they were not yet durable, and later rounds pushed them off the disk and out of the cache. So two power cuts, or 16 rounds of liars, left the proposer to seek a whole copy.

@@ -9,6 +9,6 @@
 
 **Cause.** To be safe from a fast clock, it doubted a blob only once the time since its start had added up to the window.
 
-**Fix.** A node that has seen no fresh block since its start serves a blob past its date only after an [inquiry](../../docs/protocol.md#inquiries) has shown that it is current. Otherwise it says 503.
+**Fix.** A node that has seen no fresh block since its start serves a blob past its date only after an [inquiry](../../docs/reads.md) has shown that it is current. Otherwise it says 503.
 
 **Cost.** Availability: a node that starts with a clock more than a window ahead, and is cut off too, says 503 for its blobs.

@@ -9,6 +9,6 @@
 
 **Cause.** A node took a block for newer than a read if its date was later by the node's own clock. A pause puts the clock behind by just as much as the node lags.
 
-**Fix.** No clock decides any more. A 404, a 410 by hash, a receipt that is looked up and a 403 by the registry wait for an [inquiry](../../docs/protocol.md#inquiries): a quorum signs its heads together with a digest that was drawn after the request came. Followers check those signatures themselves.
+**Fix.** No clock decides any more. A 404, a 410 by hash, a receipt that is looked up and a 403 by the registry wait for an [inquiry](../../docs/reads.md): a quorum signs its heads together with a digest that was drawn after the request came. Followers check those signatures themselves.
 
 **Cost.** Protocol: two new messages. While clients keep asking for what is not there, a validator sends one inquiry a second to every other, and signs and checks up to one head a second for each; a follower checks a quorum of signatures a second. That work was not measured. A follower all of whose sources withhold says 503 until it has replaced one.

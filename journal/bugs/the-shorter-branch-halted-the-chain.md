@@ -9,7 +9,7 @@
 
 **Cause.** Their signing logs were at the abandoned heights, and a record more than one height above the chain is beyond a recovery. `fork.settled_through` had no effect on the log.
 
-**Fix.** With that setting, a starting validator drops what it signed and remembers, and signs those heights again in a new [era](../../docs/protocol.md#eras). `barge recover` waits for the outcome, and fails with the reason if there is none.
+**Fix.** With that setting, a starting validator drops what it signed and remembers, and signs those heights again in a new [era](../../docs/forks.md#orders-and-eras). `barge recover` waits for the outcome, and fails with the reason if there is none.
 
 Earlier fixes guessed by heights and times which branch a certificate was of. A node with no block from since the order could not, so it waited for the abandoned branch's, and one member could halt the chain.
 The era alone does not mend that, since the blocks that are kept are from before the order too: a certificate of lost blocks looks like one of kept blocks whose holder is slow. To wait for neither would lose the kept ones.

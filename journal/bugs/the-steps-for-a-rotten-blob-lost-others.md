@@ -9,6 +9,6 @@
 
 **Cause.** The steps replaced the only stores with that blob, and the survivor had not mended it, since validators that are far behind withhold old blocks from followers. They left an archive its store, so it stayed before the block and could not vote.
 
-**Fix.** A validator that stands still before a block which its peers cannot send no longer withholds. [The runbook](../../docs/runbook.md#a-damaged-block-in-the-only-copy) gives the copy to every node, keeps the moved stores, and has a spare follower serve one of them until the others have fetched what the copy lacks.
+**Fix.** A validator that stands still before a block which its peers cannot send no longer withholds. [The runbook](../../docs/recovery.md#a-damaged-block-in-the-only-copy) gives the copy to every node, keeps the moved stores, and has a spare follower serve one of them until the others have fetched what the copy lacks.
 
 **Cost.** An archive needs room for a second copy of its history, and says 503 for its older blobs until it has them back.

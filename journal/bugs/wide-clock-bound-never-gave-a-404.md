@@ -9,6 +9,6 @@
 
 **Cause.** They waited at most 30 s for a block that was dated twice the bound after the read.
 
-**Fix.** They wait for an [inquiry](../../docs/protocol.md#inquiries) instead, which needs neither a clock nor a new block.
+**Fix.** They wait for an [inquiry](../../docs/reads.md) instead, which needs neither a clock nor a new block.
 
 **Cost.** None beyond that of inquiries.

@@ -2,7 +2,7 @@
 
 package main
 
-// This file has the formats of docs/protocol.md and docs/api.md, written anew.
+// This file has the formats of package chain's comments and docs/api.md, written anew.
 
 import (
 	"bytes"

@@ -1,5 +1,5 @@
 // Mutants makes small changes to the chain, protocol and storage packages, and reports those that no test notices.
-// Run it in the repository's root, which it does not change. See docs/testing.md.
+// Run it in the repository's root, which it does not change. See README.md.
 //
 // All the mutants are compiled into one set of test binaries, and a variable of the environment
 // switches one on. Each test first runs with none, to find the mutants that would change a value

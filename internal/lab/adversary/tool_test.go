@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// These are commands rather than tests. docs/testing.md shows how to run them.
+// These are commands rather than tests. README.md shows how to run them.
 
 var (
 	searchFor  = flag.Duration("search", 0, "TestSearch: how long to search")

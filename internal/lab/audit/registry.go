@@ -39,7 +39,7 @@ func (j *judge) registryAt(height uint64) (r *chain.Registry, known bool) {
 // succession checks that every change is the operator's next, that it governs from
 // exactly the documented height on, and that every node goes by the same registry.
 func (j *judge) succession() {
-	const delay = 3 // As docs/protocol.md says. The node's own constant would agree with any mistake in it.
+	const delay = 3 // As docs/registry.md says. The node's own constant would agree with any mistake in it.
 	for _, e := range j.ledger.ordered {
 		if e.header == nil {
 			continue

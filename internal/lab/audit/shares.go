@@ -13,7 +13,7 @@ type Timely struct{ At, Until time.Time }
 
 func (o Timely) addTo(c *Checker) { c.timely = append(c.timely, c.span(o.At, o.Until)) }
 
-// The promise of shares, as docs/promises.md states it.
+// The promise of shares, as test/blackbox/promises.md states it.
 const (
 	burstBlocks = 2
 	// A post has travelTime to reach the proposers. After that at most mostPasses of their blocks may pass it over.

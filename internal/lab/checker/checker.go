@@ -8,7 +8,7 @@
 //     begins with an honest proposer decides, whatever the liar goes on to do.
 //
 // The search is breadth-first, so a failure comes with a shortest trace.
-// docs/testing.md says which reductions it relies on, and what it leaves out.
+// README.md says which reductions it relies on, and what it leaves out.
 //
 //	checker.go  the search
 //	local.go    one move of one validator, by the real code

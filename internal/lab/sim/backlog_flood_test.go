@@ -9,7 +9,7 @@ import (
 )
 
 // The lawful client retries, so its whole backlog outlives the outage. The flood may then have its bucket, and three blocks more.
-// A flood that is spread so evenly that no node sees it is not stopped; see docs/promises.md.
+// A flood that is spread so evenly that no node sees it is not stopped; see SECURITY.md.
 func TestNoFloodPassesOverABacklogThatIsRetried(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")

@@ -10,7 +10,7 @@ import (
 )
 
 // maxHonestRounds is how many rounds of honest proposers one height may take on a
-// timely network. docs/protocol.md argues for two, and the coverage counts each third.
+// timely network. Package consensus argues for two, and the coverage counts each third.
 const maxHonestRounds = 3
 
 // bound holds every height to [maxHonestRounds].
@@ -62,7 +62,7 @@ func (b *bound) committed(height uint64, decided int) {
 
 func (n *node) isFaulty() bool { return n.liar != nil || n.left }
 
-// isTimely reports whether the network is as docs/protocol.md assumes for a round.
+// isTimely reports whether the network is as package consensus assumes for a round.
 // It judges the seed's links and machines, and never how quickly the replicas have acted.
 func (w *world) isTimely(height uint64, round int) bool {
 	// Only a quorum with wrong clocks can date a block so far ahead, and proposers then wait for that date.

@@ -9,7 +9,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 )
 
-// docs/promises.md: "After a minute's outage at 3 blobs a second, no client that returns to its node every 2 s waits 10 s longer than the outage".
+// test/blackbox/promises.md: "After a minute's outage at 3 blobs a second, no client that returns to its node every 2 s waits 10 s longer than the outage".
 //
 // Here some share is reserved, for rollups that post nothing. Nobody lies or floods,
 // the machines are endlessly fast, and every client returns to its own node 2 s after any error.

@@ -14,7 +14,7 @@ import (
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
-// These are bugs that other engines have had. See docs/prior-art.md.
+// These are bugs that other engines have had. See journal/prior-art.md.
 
 // inRoundZero runs for some heights, and fails if a round does, unless its proposer was banned at that height.
 func (w *world) inRoundZero(heights uint64) {

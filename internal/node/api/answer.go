@@ -30,7 +30,7 @@ func refuse(code client.Code, format string, args ...any) *client.Problem {
 func (s *server) problemOf(err error) *client.Problem { return reply.ProblemOf(err, s.Logger) }
 
 // cacheByHeight is how long a cache may keep what was asked for by its height, alone or in a pointer. The operator can give a
-// block up, and that height then names another. So the runbook has every node stay stopped for this long.
+// block up, and that height then names another. So validators sign nothing for this long after an order.
 const cacheByHeight = 15 * time.Second
 
 // cacheUntilExpiry lets a cache keep an answer about a block, and not a moment past its window.

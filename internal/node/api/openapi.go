@@ -64,11 +64,7 @@ func describe(routes []route) ([]byte, error) {
 	schemas.RegisterTypeAlias(reflect.TypeFor[chain.Rate](), reflect.TypeFor[float64]())
 	doc := &huma.OpenAPI{
 		OpenAPI: "3.1.0",
-		Info: &huma.Info{
-			Title: "Barge", Version: "1",
-			Description: "Post a blob to any node and wait until it is saved. Then any node returns the exact bytes. " +
-				"A node that is cut off, or whose chain has stopped, answers posts with 503 at once. That is not final: post the same bytes again, here or elsewhere.",
-		},
+		Info:    &huma.Info{Title: "Barge", Version: "1", Description: overview},
 		Components: &huma.Components{Schemas: schemas, SecuritySchemes: map[string]*huma.SecurityScheme{
 			"bearer": {Type: "http", Scheme: "bearer"},
 			"basic":  {Type: "http", Scheme: "basic", Description: "The token is the password"},
@@ -89,7 +85,7 @@ func describe(routes []route) ([]byte, error) {
 func (r route) operation(schemas huma.Registry) *huma.Operation {
 	method, path, _ := strings.Cut(r.pattern, " ")
 	op := &huma.Operation{
-		Method: method, Path: path, OperationID: r.id, Summary: r.summary, Tags: []string{headingOf(path)},
+		Method: method, Path: path, OperationID: r.id, Summary: r.summary, Description: descriptions[r.id], Tags: []string{headingOf(path)},
 		Responses: map[string]*huma.Response{"200": {Description: "OK", Content: r.returns.describe(schemas)}},
 	}
 	for _, match := range wildcard.FindAllStringSubmatch(path, -1) {

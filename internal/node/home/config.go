@@ -228,7 +228,7 @@ func (c Config) Validate() error {
 		problems = append(problems, errors.New("api.reads_per_second is negative: use 0 for no limit"))
 	}
 	if c.Fork.EarliestHeight > 0 && !c.Fork.NamesBlock() {
-		problems = append(problems, errors.New("fork.earliest_height needs a block in fork.chosen_block: set both, as the runbook says"))
+		problems = append(problems, errors.New("fork.earliest_height needs a block in fork.chosen_block: set both, or use barge order"))
 	}
 	if c.Storage.Keep.Duration < 0 {
 		problems = append(problems, errors.New("storage.keep is negative: use a duration such as \"720h\""))

@@ -108,7 +108,7 @@ func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience 
 		". It needs the answers of a quorum and of every validator that is not named as lost, and every block that was committed. " + givingUp
 }
 
-const givingUp = `If it waits for blocks that no node has any more, see "Giving up blocks" in the runbook`
+const givingUp = `If it waits for blocks that no node has any more, see "Giving up blocks" in docs/recovery.md`
 
 // scrub reads every block that is held, again and again, so that damage is
 // found and repaired while peers still have the bytes. A pass over an archive can take

@@ -22,7 +22,7 @@ import (
 )
 
 // ErrFork is why a node stops, and does not start again, once it has seen that the chain has forked.
-var ErrFork = errors.New(`this node stays down until its operator has chosen a branch: see "A fork" in docs/runbook.md`)
+var ErrFork = errors.New(`this node stays down until its operator has chosen a branch: see "A fork" in docs/recovery.md`)
 
 // forkLinger is how long the sessions outlive a node that has stopped for a fork, so that the evidence reaches its peers.
 // It covers the longest pause of a peer that is dialing, and a handshake across the world.

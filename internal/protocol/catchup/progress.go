@@ -48,9 +48,9 @@ func (s *Syncer) obstacle() string {
 		return "no peer is connected"
 	case !s.fastForward.mayJump() && !slices.ContainsFunc(s.peers, func(p *peer) bool { return p.pruned <= s.tip }):
 		return fmt.Sprintf("every peer has pruned block %d, and an archive waits for it: "+
-			"add another archive to its contacts, or see \"An archive that stands still\" in the runbook", s.tip+1)
+			"add another archive to its contacts, or see \"An archive that stands still\" in docs/troubleshooting.md", s.tip+1)
 	case stuck && !s.fastForward.mayJump():
-		return fmt.Sprintf("no peer has delivered what follows block %d: if that lasts, see \"An archive that stands still\" in the runbook", s.tip)
+		return fmt.Sprintf("no peer has delivered what follows block %d: if that lasts, see \"An archive that stands still\" in docs/troubleshooting.md", s.tip)
 	case stuck:
 		return fmt.Sprintf("no peer has delivered what follows block %d", s.tip)
 	}

@@ -47,7 +47,7 @@ func mustTake(t *testing.T, what string, got, want time.Duration) {
 	}
 }
 
-// docs/protocol.md derives the bound on honest rounds from these waits, so none may be shorter, and none need be longer.
+// Package consensus derives the bound on honest rounds from these waits, so none may be shorter, and none need be longer.
 func TestHowLongAValidatorWaitsForAProposal(t *testing.T) {
 	full, forSeal := wideNetwork.MaxBlobs, wideNetwork.ClockBound.Duration+timing.SealTimeout(0)/2
 	for name, c := range map[string]struct {

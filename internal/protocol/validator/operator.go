@@ -80,7 +80,7 @@ func (o *Operator) reason(stalled bool) string {
 	}
 	if own.Missing == nil {
 		return fmt.Sprintf("this validator's home was put back after it had committed block %d, and no peer shows that block; "+
-			"start a node that has it, or if none has, see 'Giving up blocks' in the runbook", own.Lacks)
+			"start a node that has it, or if none has, see 'Giving up blocks' in docs/recovery.md", own.Lacks)
 	}
 	reason := fmt.Sprintf("nothing proves this validator's signing record current, as after a reboot, so it waits for the answers of %s",
 		strings.Join(o.env.Charter.Names(own.Missing), ","))

@@ -63,7 +63,7 @@ func (v *Validator) Status(stalled bool) Status {
 	}
 	if signed := v.handshake.signer.Height(); stalled && signed > v.heights.Current().Number()+1 {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("this validator has signed at height %d, above its chain, and waits for those blocks; "+
-			"if no node has them, see 'Giving up blocks' in the runbook", signed))
+			"if no node has them, see 'Giving up blocks' in docs/recovery.md", signed))
 	}
 	return s
 }

@@ -5,7 +5,7 @@ CometBFT (C), celestia-core (X), the older Tendermint (T), Malachite (M) and thr
 Emerald (E) and Arc (A), and beacon-kit (B). These are the 30 bugs that we could have repeated. The numbers are those
 of each project's issues, pull requests or advisories. We read the reports and did not reproduce them.
 
-Tests are in `internal/lab/sim` unless a package is given. Every simulated run is also held to all the [promises](promises.md).
+Tests are in `internal/lab/sim` unless a package is given. Every simulated run is also held to all the [promises](../docs/promises.md).
 
 ## Streams
 
@@ -29,7 +29,7 @@ Tests are in `internal/lab/sim` unless a package is given. Every simulated run i
 | 11 | Sync chased for ever a height that a peer had only claimed (ASA-2025-001) | A claim decides whom to ask, never whether we are behind | catchup: `TestABoasterDoesNotDelayTheNextHeight`, and the boasters in 13 |
 | 12 | A reply with gaps, or a failed retry, left a range that nobody fetched (M 1541, 1413) | Whatever is neither held nor under way is asked for | catchup: `TestPeersThatSendFalsehoodsAreBanned`, `TestSurvivesLossReconnectionsAndLiveCommits` |
 | 13 | Replies that arrived after the switch got honest peers dropped (C 5959) | A late reply is ignored | catchup: `TestDisappointingPeersCostBoundedTimeAndAreNotBanned` |
-| 14 | Blocks grew past the size of a sync message (U) | The limits follow from the genesis. **We had this bug**; see [the journal](../journal/bugs.md) | catchup: `TestAReplyOfLargeBlocksFitsItsFrame`; wire: `TestTheDensestSyncRepliesAreAccepted` |
+| 14 | Blocks grew past the size of a sync message (U) | The limits follow from the genesis. **We had this bug**; see [the journal](bugs.md) | catchup: `TestAReplyOfLargeBlocksFitsItsFrame`; wire: `TestTheDensestSyncRepliesAreAccepted` |
 
 ## Pruning and storage
 
@@ -64,5 +64,5 @@ Tests are in `internal/lab/sim` unless a package is given. Every simulated run i
 
 | | What went wrong | In Barge | Tests |
 |---|---|---|---|
-| 29 | The algorithm assumes that all hear what one hears, which plain broadcast does not give; a lock could stay hidden (M 998, 956) | A validator that waits too long says what it holds and is sent the rest. **One broken link still cost us rounds**; see [the journal](../journal/bugs.md) | `TestTheChainGoesOnAfterEveryMessageWasLost`, `TestAPolkaThatOneValidatorSawIsProposedAgain`, `TestOneBrokenLinkCostsNoRound`; consensus: `TestTranscripts/equivocation` |
+| 29 | The algorithm assumes that all hear what one hears, which plain broadcast does not give; a lock could stay hidden (M 998, 956) | A validator that waits too long says what it holds and is sent the rest. **One broken link still cost us rounds**; see [the journal](bugs.md) | `TestTheChainGoesOnAfterEveryMessageWasLost`, `TestAPolkaThatOneValidatorSawIsProposedAgain`, `TestOneBrokenLinkCostsNoRound`; consensus: `TestTranscripts/equivocation` |
 | 30 | A re-proposal without its polka stopped the timer; a commit in a later round only skipped to it (M 862, 1483) | Such a seal is malformed and never reaches the machine. A quorum of precommits decides in any round | stream: `TestAStatementMustCoverItsMessage`; consensus: `TestTranscripts/nil` and `/skip` |

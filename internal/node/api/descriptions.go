@@ -1,0 +1,111 @@
+package api
+
+// overview begins the OpenAPI document. docs/api.md has the main rules, and this file the details.
+const overview = `Post a blob to any node and wait until it is saved. Then any node returns the exact bytes.
+
+Hashes are hex, and times are RFC 3339. An error has a stable code, and a detail that says what to do.
+A post that gets 400, 401, 403, 413 or 429 is never committed through that request. After 503 or 504 it may still be,
+until the error's commits_by: post the same bytes again, here or elsewhere.
+
+A node that is syncing or stalled serves the blocks that it holds. It answers 503 where an answer could be stale:
+for the latest block, receipts, the registry and lists without an end.
+
+**Caching.** A read by commitment may be cached until expires_at, and its ETag is the commitment. A read by height or by pointer
+may be cached for 15 s, since the operator can roll a block back. Nothing else may be cached.
+
+**Optional headers.** Barge-Genesis names the genesis hash that you expect, and a node of another chain answers 400.
+Barge-Waited gives the milliseconds since a post's first try, of which the node credits up to 4 s in a backlog.
+Barge-Pieces: true marks a batch of a payload's pieces, which a follower then uploads to only one validator.
+
+**Sizes.** With all framing, a request may have 4 MB, or 1.25 full batches if that is more. A caller who may post has 20 MiB
+for a payload or a frame, 30 MiB for Celestia's base64, and 40 MiB for Nitro's hex. A header may have 64 lines, and that of a batch's part 1 KiB.
+A client may close its sending half after the request. It may then get a 100 Continue before the answer.
+
+**Signed posts.** Barge-Signature covers these bytes, with big-endian numbers:
+
+    "barge/1/post" | 0x00 | genesis hash 32 | Barge-Time u64 | length u8 | namespace |
+    count u8 | for each blob: SHA-256 32, size u32 | Barge-First-Try i32, if it is sent
+
+A count above 255 is a zero byte and a u16. A manifest's size has its top bit set, though not in Barge-Blobs.
+Take Barge-Time from a block that you have verified, or a Byzantine node could have you sign a post that is valid much later.
+A signature lasts a minute, or half the retry window if that is less, but at least 10 s and four block intervals.
+One that has expired, or is over half that long ahead, gets 400 with the chain's elapsed_ms. One that is about to expire while
+the post waits gets 503. In both cases, sign again.
+
+Barge-First-Try keeps a Byzantine validator from overstating a post's age. Send 0 for a first try, and otherwise the milliseconds since then.
+If you have known the block of Barge-Time for over 1.25 block intervals, subtract the excess. Leave it out if you may have forgotten an earlier try.`
+
+// descriptions has what a route's summary leaves out, by the route's id.
+var descriptions = map[string]string{
+	"postBlob": `The body has 1 to 131,072 bytes, and no Content-Encoding. The same bytes in the same namespace get the same receipt for the retry window,
+which is an hour of block time, or the retention if that is shorter. With so short a retention a repeat can get an expired receipt, so read its expires_at.
+
+For a while after block time has leapt ahead, as after a long outage, expires_at is early by doubted_ms. The blob is still kept for the whole retention.`,
+
+	"postBatch": `Each part of the form is one blob, and none may repeat. A signed batch has at most 512. Blobs that are already committed keep their receipts,
+also if another post got them in first. A batch that is larger than the token's quota gets 413.`,
+
+	"postPayload": `The node cuts the body into pieces, and posts them and a manifest. The commitment and the height are the manifest's, and the payload expires with its oldest piece.
+Nothing leaves the node until the whole body has arrived, and it stops if the client hangs up. It answers 503 if it has no room for a piece in 30 s, and 504 if a piece is not committed in 30 s.
+
+A retry gets the same answer while the oldest piece is inside the retry window. After that the piece is committed again, and the payload can get a second commitment. Both stay valid.`,
+
+	"postManifest": `Cut the payload into pieces of 128 KiB. Fill a piece of under 32 bytes with zeros, and XOR the mask, which is the payload's SHA-256, into the first 32 bytes of each.
+Post the pieces in batches of up to four, and the manifest together with the last ones:
+
+    "barge/3/manifest" 0x00 | length u8 | namespace | size u32 | salt u64 | mask 32 | for each piece: commitment 32
+
+Validators commit it only if every piece is in its namespace, in the same block or in the retry window before it. Blocks and lists then mark it as a manifest.
+The salt is 0, unless an earlier copy of the manifest refers to pieces that have since been committed again.`,
+
+	"listBlobs": `Both heights are included. A page holds whole blocks: at most 1,000 receipts, without their paths, or one block that has more. Nothing is left out up to "through".
+If the answer has "next", ask again from there. A "to" that the node has not reached gets 503, and never a shorter list. "manifests" has the commitments of the payloads on the page.`,
+
+	"getNamespaces": `Shares are in full blobs a second. To verify the answer, compare its hash with registry.in_force in a block.`,
+
+	"getNamespace": `Usage is counted since the node started, and nothing certifies it. All unregistered names count together, as (commons).
+blobs_per_second covers the last minute, and share_used divides it by the share. "saved", "refusals" and the waits cover the posts that entered at this node, and the waits only the last 256.`,
+
+	"getWriter": `A signature cannot be withdrawn: a node that has seen one can get it committed if the key becomes a writer in time. So ask this first, and sign nothing after a 403.`,
+
+	"postRegistry": `The body is encoded as by Registry.Append in package chain, and needs no token. A change governs from the third block after its own.
+It gets 409 if another registry has taken its sequence number, or if its era has ended. One that was committed gets its receipt again, until that expires.
+One that follows a registry which this node does not have in force yet gets 503. A node that has lost this very registry takes it back, whatever it answers.`,
+
+	"getBlob": `The node checks the hash on every read. If the blob is damaged, it fetches it again, and answers 503 if that takes over 2 s.
+For a manifest this returns the manifest's own bytes. A 410 names the block as "height", and the node's earliest_height. A 404 does not cancel a pending post.`,
+
+	"getReceipt": `With a namespace, this gives the newest receipt there. The node first has a quorum confirm that it is up to date.`,
+
+	"getPayload": `The manifests of releases before 1.0 are plain blobs, and are still read. One is valid only if it is in the namespace that it names, each piece is in the block that it names,
+and the last of those blocks has the hash that it names. Any other blob gets 404 here.`,
+
+	"getBlock": `With a namespace, the block lists only that namespace's blobs, with a proof that there are no others.`,
+
+	"getTestimony": `The node asks the validators. It answers 503 if no quorum replies in 30 s, or as soon as it cannot commit.`,
+
+	"getAttestation": `The node waits up to 4 s for one, and then answers 503. A block from before a quorum had BLS keys gets 404.`,
+
+	"getEvents": `An event's id is HEIGHT-HASH, and its data is the block. Last-Event-ID overrides "from", also at another node, and gets 409 if the chain has no such block.
+With a namespace, every block is still sent, but lists only that namespace's blobs. A stream ends rather than skip a block.
+A browser's EventSource does not retry after an error status, so open it again after 429 or 503.`,
+
+	"getStatus": `"state" is live, syncing or stalled, and "reason" says why. cannot_commit and no_room say why posts get 503. "down" names the validators that are down.
+"rebuild", "repair" and "older" show the progress of an index rebuild, of repairs, and of an archive's search for older blocks.`,
+
+	"getPeers": `Only programs on the node's own machine get the peers' addresses.`,
+
+	"altDAPut": `At /altda/{namespace}/fallback_after/5m/put, a stall gets 504 in place of 503 until it has lasted so long.`,
+
+	"nitro": `The methods are getSupportedHeaderBytes, getMaxMessageSize, store, recoverPayload, collectPreimages and recoverPayloadAndPreimages.
+With a scope there are also generateCertificateValidityProof and generateReadPreimageProof, and a batch whose size is a multiple of 32 gets a zero added, which Brotli ignores.
+The timeout of store is ignored.
+
+Send one call in each request. A refusal is a JSON-RPC error whose data is the usual problem. 401, 403 and an early 429 stay HTTP statuses.`,
+
+	"celestia": `blob.Submit packs its blobs into one post of up to 16 MiB, with 66 bytes for each, ignores its options, and returns the height. The same blobs get the same height for an hour.
+blob.GetAll returns the blobs of every Submit with that height, or null. blob.Get returns the first with a commitment, which is the one that its writer sent, or else its SHA-256.
+header.GetByHeight, header.NetworkHead and header.LocalHead give Barge's height, chain id and time.
+
+A node that is not live refuses every read. Errors are as for Nitro.`,
+}

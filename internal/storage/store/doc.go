@@ -1,0 +1,68 @@
+// Package store keeps a node's committed blocks on disk.
+//
+// Blobs are written once, into append-only segment files, and pruned by
+// unlinking whole files. Headers, certificates and lookup hints live in Pebble,
+// the index. A block is committed by one synced batch in the index, written
+// after its blobs are durable. Readers look no further than [Store.Bounds],
+// which moves only after that, so they never see what a crash could take back.
+//
+// A catalog beside the segments repeats what the index says of each block that
+// is held, so that a lost or damaged index can be rebuilt: see rebuild.go.
+//
+// # Files
+//
+//	blobs/0000000001.seg      segments
+//	blobs/0000000000-256.cat  the catalog
+//	blobs/0000000000.old      shelves, for blocks that were fetched out of order
+//	documents/HASH            each registry, which is durable before its block and is never removed
+//	headers/0000000000.hdr    a second copy of every brief header and trace
+//	headers/0000000000.refs   the same heights' whole headers, while their blocks are held
+//	index/                    Pebble; format.go lists its keys
+//	label                     the format, the chain and the retention; see label.go
+//	reserve/FIRST-LAST-HASH   blocks above the tip that an archive expects to skip
+//	spare, tally/             room, and empty files, with which a full disk records a shorter retention
+//	witness                   the index's sequence number, which shows when that has lost its last batches
+//
+// Numbers are big-endian. A segment is a run of records:
+//
+//	size u32 | first 4 bytes of the body's SHA-256 | body
+//
+// The body is a blob or, if the top bit of the size is set, a row's reference and table. A commit ends the segment once it has
+// passed 128 MiB or is older than the grace, and so does a restart. Two blocks never share a record. On Linux, a commit frees the pages
+// of the staged blobs that it does not use. Each such run becomes one record with a false checksum, whose body is a hole.
+//
+// File n of the catalog begins with a slot of 256 bytes for each height from 1024n to 1024n+1023. What does not fit
+// its slot continues after the last one, at the offset with which the slot ends. An entry is
+//
+//	CRC-32C u32 | earliest u64 | kept u64 | older 2 × u64 | 3 × size u32 | header | certificate | layout
+//
+// File n of headers/ has the same heights, each as a size u32, the brief header and the traces. It is written once all
+// of them are committed, or as n.draft before a fast-forward or a rewind. A rebuild believes a copy only if its child names its hash.
+//
+// The index's lookups by commitment and namespace use short keys, so they are only hints. A read checks the trace that a hint names.
+// Bloom filters in memory hold the traces of the retry window, so a new blob seldom needs the index.
+//
+// # Bounds
+//
+//	1 ................. kept ........ earliest ................. tip
+//	headers and traces       for peers         inside the window
+//
+// Earliest follows the chain's rule of expiry. Kept follows it after a grace of a tenth of the retention, from ten block intervals
+// to an hour, so that a peer which is syncing can finish. Both move in the commit's own batch, and pruning unlinks files afterwards.
+//
+// A node that keeps blobs for longer than the chain gives none up in a fast-forward. The rest of its window becomes its older
+// blocks, each of which is held or skipped. A skipped block can be filled in at any time. Its blobs then go on a shelf,
+// which is a segment for 256 heights in which the headers alone fix each block's place.
+//
+// # Migration
+//
+// A node migrates an older store at its first start. It copies no blob, and survives a power cut at any point.
+// From format 9 (b930fe78) it replaces only the label and the state. From format 4 (6dca25a) it copies the index, and writes the
+// catalog and headers/ from that. Format 4 has its expired headers only in the index, so a damaged one must be rebuilt by the old release.
+//
+// # What a rebuild cannot restore
+//
+// If a block's entry in the catalog is damaged too, its certificate must come from a peer. So must its blobs if they follow a damaged
+// length in their segment, and its references if it is among the last 1,024. A rebuild waits if an expired header is damaged and no peer has it.
+// It refuses to start if more follows the catalog's last entry than failed rounds can leave, since files of the catalog are then lost.
+package store
