@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"net/http"
+	"net/url"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -189,22 +190,30 @@ func (s *server) getTestimony(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, client.NewTestimony(block, testimony))
 }
 
-func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
-	query := r.URL.Query()
-	ns, errNamespace := parseNamespace(r.PathValue("namespace"))
+// parseRange reads the heights of a list. If left out, from is zero, and to is the tip of a live node.
+func (s *server) parseRange(query url.Values) (from, to uint64, err error) {
 	from, errFrom := parseNumber("from", query.Get("from"))
 	to, errTo := parseNumber("to", query.Get("to"))
-	if err := cmp.Or(errNamespace, errFrom, errTo); err != nil {
+	switch err := cmp.Or(errFrom, errTo); {
+	case err != nil:
+		return 0, 0, err
+	case to == 0:
+		err = s.requireLive()
+		return from, max(1, from, s.Store.Bounds().Tip.Height), err
+	case from > to:
+		return 0, 0, refuse(client.ErrInvalid, "Give a from that is not above to.")
+	}
+	return from, to, nil
+}
+
+func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
+	ns, err := parseNamespace(r.PathValue("namespace"))
+	if err != nil {
 		return err
 	}
-	if to == 0 {
-		if err := s.requireLive(); err != nil {
-			return err
-		}
-		to = max(1, from, s.Store.Bounds().Tip.Height)
-	}
-	if from > to {
-		return refuse(client.ErrInvalid, "Give a from that is not above to.")
+	from, to, err := s.parseRange(r.URL.Query())
+	if err != nil {
+		return err
 	}
 	if err := s.awaitHeight(r.Context(), to); err != nil {
 		return err

@@ -58,6 +58,10 @@ func (s *server) routes() []route {
 		id: "listBlobs", summary: "List a namespace's receipts in chain order",
 		query: []string{"from", "to"}, returns: content{typeJSON, client.Page{}}, refusals: heights,
 	}, {
+		pattern: "GET /v1/namespaces/{namespace}/blobs/latest", serve: s.listLatest,
+		id: "listLatest", summary: "List a namespace's last 100 receipts, newest first",
+		query: []string{"to", "before"}, returns: content{typeJSON, client.Latest{}}, refusals: heights,
+	}, {
 		pattern: "GET /v1/namespaces", serve: s.getNamespaces,
 		id: "getNamespaces", summary: "Get the registry in force: namespaces with their writers and shares, the commons and revoked tickets",
 		returns: content{typeJSON, client.Namespaces{}}, refusals: current,
@@ -108,6 +112,10 @@ func (s *server) routes() []route {
 		id: "getPayloadReceipt", summary: "Get a payload's newest receipt, which says where to start verifying it",
 		query: []string{"copy", "namespace", "pieces"}, returns: content{typeJSON, client.ProvenPayload{}}, refusals: blobs,
 	}, {
+		pattern: "GET /v1/blocks", serve: s.listBlocks,
+		id: "listBlocks", summary: "Summarize the last 60 blocks of a range, with no signatures and no lists of blobs",
+		query: []string{"from", "to", "totals"}, returns: content{typeJSON, client.Summaries{}}, refusals: heights,
+	}, {
 		pattern: "GET /v1/blocks/latest", serve: s.getLatest,
 		id: "getLatest", summary: "Get the last committed block",
 		query: []string{"blobs", "namespace"}, returns: content{typeJSON, client.Block{}}, refusals: current,
@@ -127,6 +135,10 @@ func (s *server) routes() []route {
 		pattern: "GET /v1/blocks/{height}/headers", serve: s.getHeaders,
 		id: "getHeaders", summary: "Get about 128 KiB of encoded brief headers from a height downward, each after its length as a u32, whether or not their blocks have expired",
 		query: []string{"from", "toward"}, returns: blob, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
+	}, {
+		pattern: "GET /v1/blocks/{height}/blobs", serve: s.listBlobsOfBlock,
+		id: "listBlobsOfBlock", summary: "List up to 100 of a block's receipts",
+		query: []string{"start"}, returns: content{typeJSON, client.BlockPage{}}, refusals: heights,
 	}, {
 		pattern: "GET /v1/blocks/{height}/blobs/{index}", serve: s.getBlobAt,
 		id: "getBlobAt", summary: "Read a blob by its place in the chain",
