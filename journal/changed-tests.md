@@ -258,3 +258,9 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 | `TestAThrottledProposerIsGivenUpAsSoonAs…`, `TestAValidatorThatHasPrevotedLacksPrevotes…` | `TestAThrottledProposerIsGivenUpAtOnce`, `TestAValidatorThatHasVotedLacksVotes…` |
 | `TestALargeBlockIsNotAskedForWhileItIsUnderWay`, `TestThePipelineHasRoomForItsWindowOrForThreeBlocks` | `…WhileLiveTrafficBringsIt`, `TestThePipelineHasRoomForItsWindow` |
 | `TestAPeerThatKeepsFailingRestsAndIsBenched…`, `TestTheGapsBetweenWhatIsCovered…` | `TestAPeerThatKeepsFailingRestsForLonger…`, `TestASetOfHeightsAgreesWithABitmap` |
+
+## Of the explorer, not yet read by a second reader
+
+| Test | Change | Why |
+|---|---|---|
+| `TestANamespaceIsListedNewestFirstAndOldBlocksHaveExpired` | Its two pages hold 25 and 11 of the 36 blobs, not 30 and 6. All are still checked in order | A page no longer runs on to the end of a block, which can hold thousands |

@@ -1,7 +1,7 @@
 # The explorer
 
 **The problem.** Every node, validators too, serves a live page to anyone. It must not become a second, less careful
-API, and it is wanted most when things are broken. Only the chosen design was built, so nothing here is a measured comparison.
+API, and it is wanted most when things are broken. The first design is described first. [At Harbor's size](#at-harbors-size) says what has replaced parts of it.
 
 **It is an ordinary client.** It reads `/v1/status` and `/metrics` once a second, and `/v1/events`. An endpoint of its own
 would have given charts a past, but it would be more state in the node and more to attack. The price: the chart of waits starts
@@ -24,3 +24,37 @@ The price: a piece has no name until its manifest is committed, or if that is ov
 
 **No framework and no build step,** so `go build` is the whole build. Blobs are anybody's bytes: the policy
 requires Trusted Types and defines none, so a browser that knows them refuses to turn any string into markup.
+
+## At Harbor's size
+
+2027-01-08
+
+**The problem.** The page took every block whole from `/v1/events`, drew an element for each blob, and read all of `/metrics` each second. A block of 4,096 blobs is 531 kB of JSON, and `/metrics` grows with the registry.
+
+| Option | A block of 4,096 blobs among 120 validators | |
+|---|---|---|
+| The whole block | 531 kB | What it did |
+| `blobs=none` | 12 kB, mostly signatures | It says nothing of namespaces or bytes |
+| A summary, from `GET /v1/blocks` | 0.9 kB | Chosen. Sixty of them took the node 116 ms |
+
+So the explorer is still an ordinary client, but the API has three more routes: summaries of a range, a page of a block's receipts, and a namespace's last receipts. They keep no state, and each block or stretch takes a turn like any read.
+The stream is gone. One poll a second fetches the new summaries, so the page draws once a second however fast the chain is. It asks `/metrics` for four names.
+
+Harbor's signed traffic on one validator, with a block every 300 ms, on two busy cores: `barge bench --traffic harbor --signed --validators 1 --followers 0 --pace steady --block-interval 300ms --scanners 0 --seed 1`.
+Headless Chromium had the front page open for 10 s after its first 3 s. The two versions ran in turn. The summaries and the narrower `/metrics` were not measured apart.
+
+| | `0afe5bef` | With summaries |
+|---|---|---|
+| Read in the first 3 s, kB | 1,232, 1,153, 1,146 | 121, 147, 119 |
+| Then, kB a second | 336, 331, 308 | 11, 9, 13 |
+| The tab's main thread, ms of CPU a second | 169, 178, 168 | 27, 28, 28 |
+| Elements | 2,719, 2,651, 2,706 | 593, 592, 597 |
+
+On a stalled node of 120 validators, with 60 blocks of 4,096 blobs, one run took 9 kB and 46 ms a second. No live network of 120 was watched.
+
+**A wrong guess.** A namespace's page first kept its search backwards through the forward list. That list never splits a block, so a namespace that fills one cost 1,070 kB for 25 rows. The search is now the node's.
+
+**What it still costs.** The page of a single blob reads the forward list once, to find a manifest that names it. Lists do so only for their three largest namespaces, and only for one with a full blob's worth of bytes among the rows, so a short last piece may go unnamed.
+Rates are over the last 60 blocks. One validator on loopback makes those in half a second, and the figure then jumps about.
+
+**Types and lint.** The modules have JSDoc types, which `tsc` checks in strict mode, and Biome lints them with the CSS and the HTML. Neither is part of the build. Biome's rule against descending specificity is off: the sheets are ordered by component.

@@ -115,9 +115,9 @@ func TestANamespaceIsListedNewestFirstAndOldBlocksHaveExpired(t *testing.T) {
 	}
 	b := open(t, n.All[0])
 	b.search("paged")
-	b.sees("#page code", "%s", newestFirst(posted[6:])) // A page ends with a whole block.
-	b.click("#page nav a")
-	b.sees("#page code", "%s", newestFirst(posted[:6]))
+	b.sees("#page code", "%s", newestFirst(posted[11:])) // The page ends inside a block.
+	b.click("#page .pager a[href]")
+	b.sees("#page code", "%s", newestFirst(posted[:11]))
 
 	b.search(1)
 	b.sees("#page", "^Expired Block 1 has left the retention window")
@@ -171,6 +171,9 @@ func TestItIsHonestAboutFailures(t *testing.T) {
 	b.sees("#node", "Version %s", regexp.QuoteMeta(n.Status(own).Version))
 	b.yields(`['#validators', '.wide .legend'].map(e => getComputedStyle(document.querySelector(e)).filter)`, "^none,none$")
 	b.screenshot("stalled")
+	b.click("#notice a")
+	b.sees("#page", `^Validator v002 .* State down for `)
+	b.click(".brand")
 	b.sees("#figures", "Block time – Throughput – Post to saved –")
 	b.search(chain.Sum([]byte("never posted")))
 	b.sees("#page", "^This node cannot know yet")
@@ -221,7 +224,15 @@ func TestManyValidatorsFitAPhoneInLightAndDark(t *testing.T) {
 	b.sees("#validators .name", `^(v\d\d\d ){119}v119$`)
 	b.yields(`[...document.querySelectorAll('#validators .name')].some(e => e.scrollWidth > e.clientWidth)`, "false")
 	b.yields(overflow, "^0$")
-	for _, page := range [][2]string{{"20", "^Block 20"}, {"20/0", "^Blob 20 / 0"}, {strings.Repeat("w", 32), "^Namespace"}} {
+	b.sees("#quorum", "119 are down now")
+	b.click(`#sections a[href="#/validators"]`)
+	b.sees("#page", `^Validators Down 119, with 99%% of the power.* Page 1 of 5 .* v001 down for .* v025 down for [\d.]+ \w+ 100%%$`)
+	b.screenshot("phone-validators")
+	b.yields(`[...document.querySelectorAll('#sections, .table a > span')].some(e => e.scrollWidth > e.clientWidth)`, "false")
+	b.yields(overflow, "^0$")
+	b.click(`.pager [title="Last page"]`)
+	b.sees("#page .table a > :first-child", `^v101 (v\d\d\d ){18}v000$`)
+	for _, page := range [][2]string{{"V119", "^Validator v119 .* Heard in 20 of the last 20 blocks.* Blocks 1 to 20"}, {"20", "^Block 20"}, {"20/0", "^Blob 20 / 0"}, {strings.Repeat("w", 32), "^Namespace"}} {
 		b.search(page[0])
 		b.sees("#page", "%s", page[1])
 		b.yields(overflow, "^0$")

@@ -1,12 +1,16 @@
 // The frame around every view: which view is shown, the search box, and the node's state.
 
-import {$, h} from './dom.js';
+import {$, h, update} from './dom.js';
 import {count, span} from './format.js';
-import {node, now, watch} from './node.js';
+import {genesis, node, now, since, status, watch} from './node.js';
 import {drawOverview} from './overview.js';
-import {pageAt} from './pages.js';
+import {addressOf, pageAt} from './pages.js';
+import {validatorLinks} from './parts.js';
 
-let shown = null; // the address of the view on screen
+const NAMED = 48; // validators that are down, at most. It takes 40 to stall 120.
+
+/** @type {string | null} the address of the view on screen */
+let shown = null;
 let scheduled = false;
 
 function schedule() {
@@ -15,7 +19,7 @@ function schedule() {
   requestAnimationFrame(() => {
     scheduled = false;
     drawState();
-    if (node.status) drawView();
+    if (node.answeredAt) drawView();
   });
 }
 
@@ -23,61 +27,77 @@ function drawView() {
   const address = location.hash.replace(/^#\/?/, '');
   $('overview').hidden = address !== '';
   $('page').hidden = address === '';
+  for (const link of $('sections').querySelectorAll('a')) {
+    link.ariaCurrent = sectionOf(link.hash.slice(2)) === sectionOf(address) ? 'page' : null;
+  }
   if (address === '') drawOverview();
   else if (address !== shown) loadPage(address);
   shown = address;
 }
 
+/**
+ * sectionOf is the same for a list and its items, such as "blocks" and "block/7".
+ * @param {string} address
+ */
+const sectionOf = address => address.replace(/s?([/?].*)?$/, '');
+
+/** @param {string} address */
 async function loadPage(address) {
-  scrollTo(0, 0);
-  $('page').replaceChildren(h('p.card.empty', 'Asking the node…'));
-  const content = await pageAt(address);
-  if (address === shown) $('page').replaceChildren(...content);
+  // A list that turns its page stays where it is, so that its buttons stay under the pointer.
+  if (!document.activeElement?.closest('.pager')) {
+    scrollTo(0, 0);
+    update($('page'), h('p.card.empty', 'Asking the node…'));
+  }
+  const content = h('div', await pageAt(address));
+  if (address === shown) $('page').replaceChildren(...content.childNodes);
 }
 
 function drawState() {
-  const {state, status, genesis} = node;
+  const {state} = node;
   document.body.dataset.state = state;
-  if ($('state').textContent !== state) $('state').textContent = state;
-  if (status) {
-    $('chain').textContent = genesis.chain_id;
-    $('name').textContent = status.name;
+  update($('state'), state);
+  if (node.answeredAt) {
+    update($('chain'), genesis.chain_id);
+    update($('name'), status.name);
+    update($('version'), `Barge ${status.version}.`);
     document.title = `${status.name} is ${state} · Barge`;
   }
-  const notice = notices[state]?.(status);
+  const notice = notices[state]();
   $('notice').hidden = !notice;
-  $('notice').replaceChildren(...notice ?? []);
+  update($('notice'), notice);
 }
 
-const sentence = text => (text ? `${text[0].toUpperCase()}${text.slice(1)}. ` : '');
+const sentence = (text = '') => text && `${text[0].toUpperCase()}${text.slice(1)}. `;
 
-const some = names => names.slice(0, 12).join(', ') + (names.length > 12 ? ` and ${count(names.length - 12)} more` : '');
-
+/** @type {Record<typeof node.state, () => import('./dom.js').Content>} */
 const notices = {
-  live: status => status.reason && [h('p', sentence(status.reason))],
-  stalled: status => [
-    h('b', status.height ? `This node has seen no new block since ${count(status.height)}, sealed ${span(now() - Date.parse(status.time))} ago` : 'This node has seen no block yet'),
+  connecting: () => null,
+  live: () => status.reason && h('p', sentence(status.reason)),
+  stalled: () => [
+    h('b', status.height ? `This node has seen no new block since ${count(status.height)}, sealed ${since(status.time)} ago` : 'This node has seen no block yet'),
     h('p', sentence(status.reason), 'Other nodes may be further on.'),
-    ...status.down ? [h('p', h('b', 'Down: '), some(status.down))] : [],
+    status.down && h('p', h('b', 'Down: '), validatorLinks(status.down, NAMED, '#/validators')),
   ],
-  syncing: ({height, reason, sync}) => [
-    h('b', sync?.target > height ? `This node is catching up: block ${count(height)} of ${count(sync.target)}` : 'This node is catching up'),
-    h('p', sentence(reason), sync?.remaining_seconds > 0 && `${count(Math.round(sync.blocks_per_second))} blocks a second, about ${span(1000 * sync.remaining_seconds)} left.`),
-    ...sync?.target > height ? [h('progress', {value: height, max: sync.target, 'aria-label': 'Blocks fetched'})] : [],
-  ],
-  unreachable: status => [
+  syncing: () => {
+    const {height, reason, sync: {target = 0, blocks_per_second = 0, remaining_seconds = 0} = {}} = status;
+    return [
+      h('b', target > height ? `This node is catching up: block ${count(height)} of ${count(target)}` : 'This node is catching up'),
+      h('p', sentence(reason), remaining_seconds > 0 && `${count(Math.round(blocks_per_second))} blocks a second, about ${span(1000 * remaining_seconds)} left.`),
+      target > height && h('progress', {value: height, max: target, 'aria-label': 'Blocks fetched'}),
+    ];
+  },
+  unreachable: () => [
     h('b', 'This node does not answer'),
-    h('p', node.failure, status ? ` What you see is from ${span(now() - node.answeredAt)} ago.` : '', ' This page keeps trying.'),
+    h('p', node.failure, node.answeredAt > 0 && ` What you see is from ${span(now() - node.answeredAt)} ago.`, ' This page keeps trying.'),
   ],
 };
 
 $('search').addEventListener('submit', event => {
   event.preventDefault();
-  const query = event.target.query.value.trim().toLowerCase().replace(/^(0x(?=\w{64})|#)|,/g, '');
-  const kind = /^[0-9a-f]{64}$/.test(query) ? 'hash' : /^\d+(\/\d+)?$/.test(query) ? 'block' : 'namespace';
-  location.hash = query ? `#/${kind}/${query}` : '#/';
+  const input = /** @type {HTMLInputElement} */ ($('query'));
+  location.hash = `#/${addressOf(input.value)}`;
   shown = null; // Asking again may get another answer.
-  event.target.reset();
+  input.value = '';
   schedule();
 });
 

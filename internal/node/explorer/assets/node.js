@@ -1,131 +1,166 @@
 // What this page knows of its node, and how that is kept fresh.
+//
+// It asks once a second, and only for summaries, so its work does not grow with the size of the blocks.
 
-import {parseDuration} from './format.js';
+import {parseDuration, span} from './format.js';
+import {readMetrics, restartedBetween} from './metrics.js';
+import {get, getBlocks, getJSON, getReceipts, Refusal} from './requests.js';
 
 export const HISTORY = 60; // blocks, and samples of the metrics
+export const MAX_BLOB = 131072;
+const LATEST_BLOBS = 10;
 const POLL = 1000;
-const STATUS_TIMEOUT = 3000; // a frozen node accepts connections and never answers
-const CHARTERS_EVERY = 5000;
-const READ_TIMEOUT = 35000; // a node may wait for a block before it says "not found"
+const TIMEOUT = 3000; // a frozen node accepts connections and never answers
+const MEMBERS_EVERY = 5000;
 
 export const node = {
-  state: 'connecting', // or the node's own live, syncing or stalled; or unreachable
+  /** @type {Status['state'] | 'connecting' | 'unreachable'} */
+  state: 'connecting',
   failure: '', // why it is unreachable
   answeredAt: 0,
-  genesis: null, // with the validators and limits of the charter in force
-  charters: null, // as of a few seconds ago
-  status: null,
-  peers: null, // as of the last change in who is down; null while nobody is
-  blocks: [], // consecutive, oldest first
-  samples: [], // of /metrics, oldest first
+  /** @type {Charters | null} as of a few seconds ago */
+  charters: null,
+  /** @type {Peers | null} as of a few seconds ago, or of the last change in who is down */
+  peers: null,
+  /** @type {Summary[]} consecutive, oldest first */
+  blocks: [],
+  /** @type {Receipt[]} of the last blobs in those blocks, oldest first */
+  receipts: [],
+  /** @type {import('./metrics.js').Sample[]} oldest first */
+  samples: [],
 };
 
+// These two are set once node.answeredAt is, and no view is drawn before.
+/** @type {Status} */
+export let status;
+/** @type {Genesis} */
+export let genesis;
+
 let skew = 0; // of the node's clock against the browser's, if that is enough to notice
-let events = null;
-let chartersAt = 0;
+let membersAt = 0;
 
 export const now = () => Date.now() + skew;
 
-// failedRounds leaves out the rounds that validators skip when many of them start together.
-export const failedRounds = round => round % node.status.rounds_per_skip;
+/** @param {string} time */
+export const since = time => span(Math.max(0, now() - Date.parse(time)));
 
-// get returns a successful response. A refusal is thrown, with its code and the node's own words.
-export async function get(path, timeout = READ_TIMEOUT) {
-  // Blocks may be cached for weeks, and a test network at this address may have been replaced since.
-  const response = await fetch(path, {cache: 'no-store', signal: AbortSignal.timeout(timeout)});
-  if (response.ok) return response;
-  const problem = await response.json().catch(() => ({}));
-  throw Object.assign(new Error(problem.detail ?? `The answer was ${response.status}.`), {code: problem.code});
+/**
+ * charter is the one in force. Only a live node names that. Until it has, this is the first,
+ * unless the node lists other validators: then it has those, and a number that no block matches.
+ * @returns {Charter}
+ */
+export function charter() {
+  if (node.charters) return node.charters.in_force;
+  const {validators} = node.peers ?? genesis;
+  const roster = (/** @type {Member[]} */ members) => String(members.map(v => [v.key, v.power]));
+  return roster(validators) === roster(genesis.validators) ? {...genesis, number: 0} : {...genesis, validators, number: NaN};
 }
 
-export const getJSON = async (path, timeout) => (await get(path, timeout)).json();
+export const interval = () => parseDuration(genesis.block_interval);
+export const retention = (terms = charter()) => parseDuration(terms.retention);
+export const blockBytes = (terms = charter()) => terms.block_bytes ?? terms.max_blobs * MAX_BLOB;
 
-// watch calls changed whenever node may have.
+/**
+ * isGoverned reports whether a block's indexes name the validators that the page knows.
+ * @param {Summary} block
+ */
+export const isGoverned = block => block.charter === charter().number;
+
+/**
+ * failedRounds leaves out the rounds that validators skip when many of them start together.
+ * @param {number} round
+ */
+export const failedRounds = round => round % status.rounds_per_skip;
+
+/** blockTime is the mean gap between the recent blocks, or 0 if there are too few. */
+export function blockTime() {
+  const {blocks} = node, gaps = blocks.length - 1;
+  return gaps > 0 ? Math.max(0, Date.parse(blocks[gaps].time) - Date.parse(blocks[0].time)) / gaps : 0;
+}
+
+/**
+ * watch calls changed whenever node may have.
+ * @param {() => void} changed
+ */
 export async function watch(changed) {
   for (;;) {
-    if (document.hidden) {
-      unfollow(); // A browser has six connections to a node, and each tab would hold one.
-    } else {
-      await poll(changed).catch(error => {
-        Object.assign(node, {state: 'unreachable', failure: error.code ? error.message : ''});
-        unfollow();
+    const due = new Promise(resolve => setTimeout(resolve, POLL));
+    if (!document.hidden) {
+      await poll().catch(error => {
+        node.state = 'unreachable';
+        node.failure = error instanceof Refusal && error.code ? error.message : '';
+        membersAt = 0;
       });
       changed();
     }
-    await new Promise(resolve => setTimeout(resolve, POLL));
+    await due;
   }
 }
 
-async function poll(changed) {
-  const response = await get('v1/status', STATUS_TIMEOUT);
-  const status = await response.json();
-  const offset = Date.parse(response.headers.get('Date')) + 500 - Date.now();
+async function poll() {
+  const next = await getStatus();
+  if (next.genesis_hash !== status?.genesis_hash) {
+    genesis = await getJSON('v1/genesis', TIMEOUT);
+    Object.assign(node, {charters: null, peers: null, blocks: [], receipts: []});
+    membersAt = 0;
+  }
+  const membersDue = Date.now() - membersAt > MEMBERS_EVERY;
+  if (membersDue) membersAt = Date.now();
+  // A proxy may hide any of these, which only leaves a part of the page empty.
+  await Promise.allSettled([
+    (membersDue || node.state !== 'live') && next.state === 'live' && loadCharters(),
+    (membersDue || String(next.down) !== String(status.down)) && loadPeers(),
+    loadBlocks(next),
+    sample(),
+  ]);
+  status = next;
+  node.state = status.state;
+  node.answeredAt = now();
+}
+
+/** @returns {Promise<Status>} */
+export async function getStatus() {
+  const response = await get('v1/status', TIMEOUT);
+  const offset = Date.parse(response.headers.get('Date') ?? '') + 500 - Date.now();
   skew = Math.abs(offset) > 2000 ? offset : 0;
-  if (!events) await loadGenesis();
-  if (!events || Date.now() - chartersAt > CHARTERS_EVERY) await loadCharters().catch(() => {}); // A proxy may hide them.
-  let peers = events && String(status.down) === String(node.status?.down) ? node.peers : null;
-  if (status.down) peers ??= await getJSON('v1/peers', STATUS_TIMEOUT).catch(() => null); // A proxy may hide it.
-  Object.assign(node, {status, peers, state: status.state, answeredAt: now()});
-  if (status.state === 'syncing') {
-    unfollow(); // It commits thousands of old blocks a second.
-    node.blocks = [];
-  } else if (!events) {
-    follow(Math.max(status.earliest_height, status.height - HISTORY + 1), changed);
-  }
-  await sample().catch(() => {}); // A proxy may hide /metrics, which only leaves a chart empty.
-}
-
-async function loadGenesis() {
-  const genesis = await getJSON('v1/genesis', STATUS_TIMEOUT);
-  if (genesis.time !== node.genesis?.time) node.blocks = [];
-  node.genesis = {...genesis, interval: parseDuration(genesis.block_interval), retention: parseDuration(genesis.retention)};
+  return response.json();
 }
 
 async function loadCharters() {
-  chartersAt = Date.now();
-  node.charters = await getJSON('v1/charter', STATUS_TIMEOUT);
-  const {validators, max_blobs, retention} = node.charters.in_force;
-  Object.assign(node.genesis, {validators, max_blobs, retention: parseDuration(retention)});
+  node.charters = await getJSON('v1/charter', TIMEOUT);
 }
 
-// isGoverned reports whether a block's indexes name the validators that the page knows.
-export function isGoverned(block) {
-  const charter = node.charters?.in_force ?? {id: node.status.genesis_hash, number: 0}; // Only a live node names it.
-  return block.charter ? block.charter.in_force === charter.id : charter.number === 0;
+async function loadPeers() {
+  node.peers = await /** @type {Promise<Peers>} */ (getJSON('v1/peers', TIMEOUT)).catch(() => null);
 }
 
-function follow(from, changed) {
-  events = new EventSource(`v1/events?from=${from}`);
-  events.onerror = unfollow; // The next poll knows better than the browser where to resume.
-  events.onmessage = message => {
-    const block = JSON.parse(message.data);
-    if (node.blocks.at(-1)?.height !== block.height - 1) node.blocks = [];
-    node.blocks = [...node.blocks.slice(1 - HISTORY), block];
-    changed();
-  };
+/** @param {Status} tip */
+async function loadBlocks({state, height, earliest_height, hash}) {
+  const last = node.blocks.at(-1);
+  if (state === 'syncing' || !height) { // It commits thousands of old blocks a second.
+    Object.assign(node, {blocks: [], receipts: []});
+  } else if (last?.hash !== hash) {
+    const {blocks} = await getBlocks(last && last.height < height ? last.height + 1 : earliest_height, height, TIMEOUT);
+    const receipts = await lastReceipts(blocks);
+    const kept = blocks[0].parent_hash === last?.hash ? node : {blocks: [], receipts: []};
+    node.blocks = [...kept.blocks, ...blocks].slice(-HISTORY);
+    node.receipts = [...kept.receipts, ...receipts].slice(-LATEST_BLOBS).filter(receipt => receipt.height >= node.blocks[0].height);
+  }
 }
 
-function unfollow() {
-  events?.close();
-  events = null;
+/** @param {Summary[]} blocks */
+async function lastReceipts(blocks) {
+  /** @type {Receipt[]} */
+  const receipts = [];
+  for (const {height, blobs} of blocks.toReversed()) {
+    const wanted = Math.min(blobs, LATEST_BLOBS - receipts.length);
+    if (wanted > 0) receipts.unshift(...(await getReceipts(height, blobs - wanted, TIMEOUT)).receipts);
+  }
+  return receipts;
 }
 
 async function sample() {
-  const text = await (await get('metrics', STATUS_TIMEOUT)).text();
-  const values = new Map([...text.matchAll(/^barge_(\S+) (\S+)$/gm)].map(([, name, value]) => [name, +value]));
+  const next = {values: await readMetrics(TIMEOUT), time: now()};
   const previous = node.samples.at(-1);
-  // Counters that fall mean a restart, and differences across one mean nothing.
-  const restarted = previous && values.get('p2p_sent_bytes_total') < previous.values.get('p2p_sent_bytes_total');
-  node.samples = [...(restarted ? [] : node.samples.slice(-HISTORY)), {time: now(), values}];
-}
-
-// histogram returns {count, mean, p99}, in milliseconds, of what was observed between two samples.
-// The p99 is the upper edge of its bucket, so it never flatters.
-export function histogram(name, first, last) {
-  const grown = series => last.values.get(series) - first.values.get(series);
-  const count = grown(`${name}_count`);
-  if (!count) return null;
-  const buckets = [...last.values.keys()].filter(series => series.startsWith(`${name}_bucket`) && !series.includes('Inf'));
-  const bucket = buckets.find(series => grown(series) >= 0.99 * count) ?? buckets.at(-1);
-  return {count, mean: 1000 * grown(`${name}_sum`) / count, p99: 1000 * bucket.split('"')[1]};
+  node.samples = [...(previous && restartedBetween(previous, next) ? [] : node.samples.slice(-HISTORY)), next];
 }

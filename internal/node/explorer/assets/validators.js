@@ -1,85 +1,78 @@
-// Each validator's liveness: its past from committed blocks, and its present from the node's sessions.
+// The list of validators, and the page of one.
 
-import {facts, h} from './dom.js';
-import {count, plural, span, sum} from './format.js';
-import {HISTORY, isGoverned, node, now} from './node.js';
+import {blockList} from './blocks.js';
+import {h} from './dom.js';
+import {count, plural, rounded, sum} from './format.js';
+import {conduct, heardShare, peers, presence, records, strip} from './liveness.js';
+import {charter, HISTORY, isGoverned, node} from './node.js';
+import {button, card, details, heading, listCard, message, onPage, pager, table, validatorAddress} from './parts.js';
 
-const MANY = 10; // More validators than this get a tile each instead of a row.
-const TILE_BLOCKS = 15;
-const SILENT_AFTER = 3; // blocks, as in the order of proposers
+const CONDUCTS = {proposed: 'proposed', signed: 'signed', heard: 'heard', missed: 'missed turn', silent: 'silent'};
 
-// conduct says what a block shows of a validator. A certificate needs only a
-// quorum, so being left out of it is no fault: not being heard is.
-export function conduct(block, validator, index) {
-  if (block.missed.includes(index)) return 'missed';
-  if (block.proposer === validator.name) return 'proposed';
-  if (block.certificate.signers.includes(index)) return 'signed';
-  return block.heard.includes(index) ? 'heard' : 'silent';
+/** members returns the validators in force, and then those of a pending charter. */
+export const members = () => [...charter().validators, ...node.charters?.pending?.validators ?? []];
+
+/** @param {string} name */
+const peerNamed = name => peers().find(peer => peer.name === name);
+
+/** @param {Peer | undefined} peer */
+const state = peer => h(peer?.state === 'down' ? 'b.wrong' : 'span', peer ? presence(peer) : 'unknown');
+
+/** @param {number} power */
+const powerShare = power => `${rounded(100 * power / sum(charter().validators, v => v.power))}%`;
+
+/** @param {number} page */
+export function validatorsPage(page) {
+  const validators = records().sort((a, b) => +b.down - +a.down || +b.silent - +a.silent);
+  const versions = Map.groupBy(validators, ({name}) => peerNamed(name)?.version ?? 'unknown');
+  const down = validators.filter(v => v.down);
+  return [
+    heading('Validators'),
+    details({
+      Down: down.length ? `${count(down.length)}, with ${powerShare(sum(down, v => v.power))} of the power. They are listed first.` : 'none that this node knows of',
+      Versions: [...versions].map(([version, own]) => h('p', `${count(own.length)} × ${version}`)),
+      'Reported by': node.peers?.reported_by,
+    }),
+    listCard(plural(validators.length, 'validator'), pager('#/validators', page, validators.length),
+      table(['Name', 'State', 'Heard', 'Power', 'Region', 'Version'], onPage(validators, page).map(record => {
+        const peer = peerNamed(record.name);
+        return {
+          href: validatorAddress(record.name),
+          cells: [record.name, state(peer), heardShare(record), powerShare(record.power), peer?.region ?? '–', peer?.version ?? '–'],
+        };
+      }))),
+  ];
 }
 
-export function drawValidators(list, summary) {
-  const many = node.genesis.validators.length > MANY;
-  const shown = many ? TILE_BLOCKS : HISTORY;
-  const blocks = node.blocks.filter(isGoverned);
-  const validators = node.genesis.validators.map((validator, index) => {
-    const record = blocks.map(block => conduct(block, validator, index));
-    const present = blocks.map(block => block.heard.includes(index) || block.certificate.signers.includes(index));
-    const silent = present.length > 0 && !present.slice(-SILENT_AFTER).includes(true);
-    return {...validator, record, present, silent, down: node.status.down?.includes(validator.name)};
-  });
-  list.classList.toggle('many', many);
-  list.replaceChildren(...validators.map(validator => tile(validator, shown)));
-  summary.replaceChildren(...describe(validators));
-}
-
-// drawCharter says what is to follow the charter in force, if anything.
-export function drawCharter(line) {
-  const {in_force, pending, proposals} = node.charters ?? {proposals: []};
-  const sentences = [
-    in_force?.number && `Charter ${in_force.number} has governed since block ${count(in_force.from_height)}.`,
-    pending && `Charter ${pending.number} is pending, and governs from block ${count(pending.from_height)}.`,
-    ...proposals.map(p => `Proposal ${p.id.slice(0, 8)} would ${p.changes.map(c => c.replace(/,? (the )?key .*/, '')).join('; ') || 'change nothing'}. Yet to approve: ${p.lacking.join(', ') || 'nobody'}.` +
-      (p.waits ? ` Not announced: ${p.waits}.` : '')),
-  ].filter(Boolean);
-  line.hidden = !sentences.length;
-  line.textContent = sentences.join(' ');
-}
-
-function tile({name, record, present, silent, down}, shown) {
-  const heard = present.filter(Boolean).length;
-  const title = `${name}: heard in ${heard} of the last ${plural(present.length, 'block')}`;
-  return h(silent || down ? 'li.down' : 'li', {title},
-    h('span.name', name),
-    h('span.strip', {'--stripes': stripes(record.slice(-shown), shown), '--blocks': shown}),
-    h('span.share', present.length ? `${Math.floor(100 * heard / present.length)}%` : '–'));
-}
-
-// stripes is one gradient for a whole record: an element for each block would be thousands.
-function stripes(record, shown) {
-  const padded = [...Array(shown - record.length).fill('line'), ...record];
-  return `linear-gradient(90deg, ${padded.map((kind, i) => `var(--${kind}) 0 ${100 * (i + 1) / shown}%`)})`;
-}
-
-// drawAbsent lists the validators that are down, with the last that the node knows of each.
-export function drawAbsent(list) {
-  const down = node.state === 'unreachable' ? [] : node.peers?.validators.filter(v => v.state === 'down') ?? [];
-  list.replaceChildren(...facts(Object.fromEntries(down.map(v => [v.name, [
-    `down for ${span(Math.max(1000, now() - Date.parse(v.since)))}`, v.region, v.height && `last at ${count(v.height)}`, v.version,
-  ].filter(Boolean).join(' · ')]))));
-}
-
-function downNow() {
-  const {down} = node.status;
-  if (!down || node.state === 'unreachable') return null;
-  const source = node.peers?.reported_by;
-  return h('b', `${count(down.length)} ${down.length === 1 ? 'is' : 'are'} down now${source ? `, says ${source}` : ''}.`);
-}
-
-function describe(validators) {
-  if (!node.blocks.length) return [downNow() ?? 'Unknown until this node has recent blocks.'];
-  const heard = validators.filter(validator => !validator.silent);
-  const power = Math.floor(100 * sum(heard, v => v.power) / sum(validators, v => v.power));
-  const tally = h('b', `${heard.length} of ${validators.length} heard`);
-  if (node.state !== 'live') return [tally, ` as of block ${count(node.blocks.at(-1).height)}. `, downNow() ?? (node.state === 'unreachable' ? 'Who is up now is not known.' : 'This node knows of none that is down now.')];
-  return [tally, `, with ${power}% of the power. A block needs more than two thirds.`];
+/**
+ * @param {string} name
+ * @param {number} to the newest block to list, or 0 for the latest
+ */
+export async function validatorPage(name, to) {
+  const member = members().find(v => v.name === name), record = records().find(v => v.name === name), peer = peerNamed(name);
+  if (!member) return message('Not a validator', `No present or coming validator is called ${name}.`);
+  const {pending, proposals = [], rotations = []} = node.charters ?? {};
+  const stays = pending?.validators.some(v => v.name === name);
+  const times = (/** @type {string} */ kind) => record?.conducts.filter(own => own === kind).length;
+  return [
+    heading(`Validator ${name}`, button('Namespace of this name', `#/namespace/${name}`)),
+    details({
+      State: state(peer),
+      Version: peer?.version,
+      Region: peer?.region,
+      'Last at': peer?.height && count(peer.height),
+      Power: record && `${count(record.power)}, or ${powerShare(record.power)}`,
+      Pending: pending && stays !== Boolean(record) && `${stays ? 'Joins' : 'Leaves'} at block ${count(pending.from_height ?? 0)}`,
+      'Yet to approve': proposals.filter(p => p.lacking.includes(name)).flatMap(p => [h('a', {href: '#/charter'}, `Proposal ${p.id.slice(0, 8)}`), ' ']),
+      'Network key': h('code', member.key),
+      'Voting key': member.voting_key && [h('code', member.voting_key), rotations.includes(name) && ' A new one waits to be announced.'],
+      'BLS key': member.bls_key && h('code', member.bls_key),
+    }),
+    record && card(`Heard in ${record.heard} of the last ${plural(record.conducts.length, 'block')}, proposed ${times('proposed')}, missed ${times('missed')}`,
+      strip(record.conducts, HISTORY)),
+    record && await blockList(validatorAddress(name), to, ['Its part', 'Blobs'], block => {
+      const kind = isGoverned(block) && conduct(block, name, record.index);
+      return [kind ? h('span.tag', {'--colour': `var(--${kind})`}, CONDUCTS[kind]) : `charter ${block.charter}`, count(block.blobs)];
+    }),
+  ];
 }
