@@ -63,7 +63,7 @@ compile/%:
 bin/staticcheck: tools/go.mod
 	go -C tools build -o ../bin/ honnef.co/go/tools/cmd/staticcheck
 
-lint: lint-format lint-scripts lint-contracts lint-builds lint/. $(MODULES:%=lint/%)
+lint: lint-format lint-scripts lint-contracts lint-pages lint-builds lint/. $(MODULES:%=lint/%)
 lint-format:
 	$(FILES) -z '*.go' | xargs -0 gofmt -l | { ! sed 's/^/Run gofmt -w /' | grep .; }
 	go mod tidy -diff
@@ -71,6 +71,9 @@ lint-scripts:
 	$(FILES) -z '*.sh' .ci/run .ci/install | xargs -0 shellcheck --external-sources --source-path=SCRIPTDIR
 lint-contracts: install
 	bin/.solidity/node_modules/.bin/solhint --disc --noPoster --max-warnings 0 --config contracts/.solhint.json contracts/*.sol
+lint-pages: install
+	bin/.javascript/node_modules/.bin/tsc --project internal/node/explorer
+	bin/.javascript/node_modules/.bin/biome lint --error-on-warnings
 # The files that the tag or Linux leaves out, and the build without C.
 lint-builds:
 	GOOS=darwin go vet ./...
