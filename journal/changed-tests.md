@@ -264,3 +264,8 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 | Test | Change | Why |
 |---|---|---|
 | `TestANamespaceIsListedNewestFirstAndOldBlocksHaveExpired` | Its two pages hold 25 and 11 of the 36 blobs, not 30 and 6. All are still checked in order | A page no longer runs on to the end of a block, which can hold thousands |
+## Of floods and trees, not yet read by a second reader
+
+| Test | Change |
+|---|---|
+| `TestAHeaderCountsAThrottledValidatorAsHeardOnlyIfItHasSignedTheCommit` | A throttled signer is now heard only if the quorum needs it. The old checks stay, with a second signer throttled so that it does, and the other case is added |

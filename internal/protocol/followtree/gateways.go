@@ -73,16 +73,6 @@ func (s *Seeker) Distrust(now time.Time) {
 	}
 }
 
-// Disfavour has those gateways replaced that the chain does not hear, or that withhold pieces. They may answer us, but they get no post to a proposer.
-// A new gateway is given time, since a validator that has just come back is not yet in the headers.
-func (s *Seeker) Disfavour(hasFailed func(chain.PublicKey) bool, now time.Time) {
-	for _, l := range s.links.answering(now) {
-		if hasFailed(l.Key) && now.Sub(l.dialed) > timing.RoamEvery {
-			l.failed = now
-		}
-	}
-}
-
 // Roam is for a follower that finds no upstream: its few links may be alive and yet
 // lack or withhold what it needs. It has the oldest gateway replaced.
 func (s *Seeker) Roam(now time.Time) {
@@ -184,7 +174,7 @@ func (s *linkSet) spare(order func(a, b *link) int) (first *link) {
 	lacksSession := func(l *link) bool { _, has := s.sessions[l.Key]; return !has }
 	for _, links := range [][]*link{s.known, s.standIns} {
 		for _, l := range links {
-			if !l.gateway && (first == nil || cmp.Or(order(l, first), l.dialed.Compare(first.dialed), falseFirst(lacksSession(l), lacksSession(first))) < 0) {
+			if !l.gateway && (first == nil || cmp.Or(order(l, first), falseFirst(l.silent, first.silent), l.dialed.Compare(first.dialed), falseFirst(lacksSession(l), lacksSession(first))) < 0) {
 				first = l
 			}
 		}

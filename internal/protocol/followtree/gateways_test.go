@@ -1,6 +1,7 @@
 package followtree
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -212,9 +213,9 @@ func TestPostsGoToTheUpstreamOnlyIfNoGatewayAnswers(t *testing.T) {
 func TestAGatewayThatTheChainDoesNotHearFallsOutOfFavour(t *testing.T) {
 	s := fedScript(t, "abc", "")
 	isSilent := func(key chain.PublicKey) bool { return key == keyOf('a') }
-	s.Disfavour(isSilent, s.now.Add(timing.RoamEvery))
+	s.Replacer.Disfavour(isSilent, s.now.Add(timing.RoamEvery))
 	s.wantOutlets("abc")
-	s.Disfavour(isSilent, s.now.Add(timing.RoamEvery+instant))
+	s.Replacer.Disfavour(isSilent, s.now.Add(timing.RoamEvery+instant))
 	s.wantOutlets("bca")
 }
 
@@ -266,4 +267,38 @@ func TestPostsAreNotLeftToStandInsAlone(t *testing.T) {
 	s.disconnect('d')
 	s.does(0, "hangup d")
 	s.wantOutlets("pqrx")
+}
+
+func TestAllGatewaysAreRedrawnAtOnceButSeldom(t *testing.T) {
+	s := fedScript(t, "abcdefghijklmno", "")
+	redraw := func(want string) {
+		t.Helper()
+		s.Replacer.Redraw(s.now)
+		for _, name := range want {
+			s.connect(name, string(name))
+		}
+		s.step(instant)
+		s.wantOutlets(want)
+	}
+	for _, want := range []string{"def", "ghi", "jkl"} {
+		redraw(want)
+	}
+	s.step(2*timing.GatewayDisfavour - time.Second)
+	s.log = nil
+	s.Replacer.Redraw(s.now)
+	s.does(time.Second, "")
+	redraw("mno")
+}
+
+func TestGatewaysThatAreAllSilentAreReplacedAtOnceByOnesThatAreHeard(t *testing.T) {
+	s := fedScript(t, "abcdefgh", "")
+	avoid := func(names string) {
+		s.Replacer.Avoid(func(key chain.PublicKey) bool { return slices.Contains(lineageOf(names), key) }, s.now)
+	}
+	avoid("abdf")
+	s.does(0, "")
+	avoid("abcdf")
+	s.does(0, "dial e, dial g, dial h")
+	avoid("abcdf")
+	s.does(0, "")
 }

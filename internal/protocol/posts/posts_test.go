@@ -244,6 +244,7 @@ type gateways struct {
 	lag       int
 	keys      []chain.PublicKey
 	distrusts int
+	redraws   int
 	failed    []chain.PublicKey
 }
 
@@ -254,6 +255,8 @@ func (s *gateways) Disfavour(hasFailed func(chain.PublicKey) bool, _ time.Time) 
 func (s *gateways) Lag(time.Time, uint64) int                  { return s.lag }
 func (s *gateways) Outlets(time.Time) ([]chain.PublicKey, int) { return s.keys, 1 }
 func (s *gateways) Distrust(time.Time)                         { s.distrusts++ }
+
+func (s *gateways) Redraw(time.Time) { s.redraws++ }
 
 func (s *gateways) choose(validators ...int) {
 	s.keys = nil

@@ -334,10 +334,13 @@ func TestAHeaderCountsAThrottledValidatorAsHeardOnlyIfItHasSignedTheCommit(t *te
 	r.commit(r.header())
 	r.vote(0, chain.Open, chain.Hash{}, last)
 	for _, throttled := range []bool{false, true} {
-		r.host.Throttled = map[chain.PublicKey]bool{keyOf(last): throttled, keyOf(r.others[0]): throttled, keyOf(r.env.Index): throttled}
+		r.host.Throttled = map[chain.PublicKey]bool{keyOf(last): throttled, keyOf(r.others[0]): throttled, keyOf(r.others[1]): throttled, keyOf(r.env.Index): throttled}
 		if heard := r.proposer.heard(); heard.Has(last) == throttled || !heard.Has(r.others[0]) || !heard.Has(r.env.Index) {
 			t.Errorf("throttled: %t; it has heard %v", throttled, slices.Collect(heard.All()))
 		}
+	}
+	if delete(r.host.Throttled, keyOf(r.others[1])); r.proposer.heard().Has(r.others[0]) {
+		t.Error("it has heard a throttled signer, although the others are a quorum")
 	}
 }
 

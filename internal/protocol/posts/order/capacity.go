@@ -45,7 +45,13 @@ func (s *Shares) IntervalsWorth() int { return max(s.Capacity()/2, leastCapacity
 func (s *Shares) IsFull(h *chain.Header) bool {
 	took, allowed := s.timeOf(h)
 	size := chain.SizeOf(h.Blobs)
-	return s.charter.IsFull(s.charter.WeightOf(h.Blobs)) || IsWide(s.charter) && size >= s.AheadBytes() || size >= leastCapacity && took > allowed*3/4
+	return s.charter.IsFull(s.charter.WeightOf(h.Blobs)) || IsWide(s.charter) && size >= s.AheadBytes() || size >= leastCapacity && took > allowed*3/4 || s.keptHeadroom(h)
+}
+
+// IsBrisk reports whether the next block shows that posts reach proposers promptly: it has some, it came on time, and there is no backlog.
+func (s *Shares) IsBrisk(h *chain.Header) bool {
+	took, _ := s.timeOf(h)
+	return len(h.Blobs) > 0 && took <= s.charter.LongestGap() && !s.HasBacklog()
 }
 
 // timeOf returns how long after its parent the next block was sealed, and how long is in good time.

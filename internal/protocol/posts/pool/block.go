@@ -9,6 +9,7 @@ type block struct {
 	places   map[chain.BlobRef]int // without their sizes, as [chain.BlobRef.Repeats] compares them
 	receipts []chain.Receipt       // nil until one is needed
 	weight   int
+	commons  int // of that weight
 	isFull   bool
 }
 
@@ -18,6 +19,9 @@ func newBlock(charter *chain.Charter, w World, h *chain.Header) *block {
 		weight: charter.WeightOf(h.Blobs), isFull: w.Shares().IsFull(h),
 	}
 	for i, ref := range h.Blobs {
+		if _, isRegistered := w.Registry().Lookup(ref.Namespace); !isRegistered {
+			b.commons += charter.Weight(ref.Size)
+		}
 		ref.Size = 0
 		b.places[ref] = i
 	}
@@ -56,4 +60,9 @@ func (b *block) receiptsFor(refs []chain.BlobRef) []chain.Receipt {
 // hadRoomFor reports whether the block could have taken a post too.
 func (b *block) hadRoomFor(post *Post) bool {
 	return !b.isFull && b.weight+b.charter.WeightOf(post.Pending()) <= b.charter.MaxBlockBytes()
+}
+
+// owedRoomTo reports whether an honest proposer would have taken a post. A rollup's goes before most of the commons.
+func (b *block) owedRoomTo(post *Post, isRegistered bool) bool {
+	return b.hadRoomFor(post) || isRegistered && 2*b.commons > b.weight && b.commons >= post.weight
 }
