@@ -38,23 +38,52 @@ func (r *run) readSomeAttestation() {
 	}
 }
 
-// demandAttestations asks each node, for a minute at most, for those of a charter's announcement and of the blocks at its boundary.
+// awaitAttestation asks until it gets one or hears that the block has expired, for a minute at most. It reports whether that ended the wait.
+func (r *run) awaitAttestation(n *node, height uint64) bool {
+	l := &Line{Kind: "attested", Node: n.Name, Height: height, T0: r.now()}
+	defer r.add(l)
+	return until(deadline*time.Second, func() bool { l.Code = r.readAttestation(n, height).Code; return l.Code == 200 || l.Code == 410 })
+}
+
+// seekAttestations asks for that of each new block, at one node after another, until the run ends or the block has expired.
+func (r *run) seekAttestations() {
+	for height := uint64(1); ; height++ {
+		until(time.Hour, func() bool { return r.tip.Load().Height >= height })
+		go until(time.Hour, func() bool {
+			sleep(1)
+			code := r.readAttestation(oneOf(r.nodes...), height).Code
+			return code == 200 || code == 410
+		})
+	}
+}
+
+// demandAttestations asks each node for those of a charter's announcement and of the blocks at its boundary.
 func (r *run) demandAttestations(c *Charter) {
 	var all sync.WaitGroup
 	for _, n := range r.nodes {
 		for _, height := range []uint64{c.From - charterWait, c.From - 2, c.From - 1, c.From} {
-			all.Go(func() {
-				l := &Line{Kind: "attested", Node: n.Name, Height: height, T0: r.now()}
-				until(deadline*time.Second, func() bool { l.Code = r.readAttestation(n, height).Code; return l.Code == 200 || l.Code == 410 })
-				r.add(l)
-			})
+			all.Go(func() { r.awaitAttestation(n, height) })
 		}
 	}
 	all.Wait()
 }
 
+// demandEveryAttestation asks a node for all up to a height. It pauses, since the node may have to verify each.
+func (r *run) demandEveryAttestation(n *node, through uint64) {
+	for height := through; height > 0 && r.awaitAttestation(n, height); height-- {
+		if height >= n.status.Load().Status.Earliest {
+			sleep(0.01)
+		}
+	}
+}
+
 func (v *verdict) attestations() {
+	served := map[uint64]bool{}
 	for _, l := range v.of["attestation"] {
+		served[l.Height] = served[l.Height] || l.Attestation != nil
+		if span := covering(v.of["timely"], l.T0, l.T1); span != nil && l.Height <= v.claimed(l.Node, l.T0).height {
+			v.timing(l.Code != 503, l.T0, l.T1, "V1", "a node had no attestation of its own block while nothing had failed", l, span)
+		}
 		if v.form(l); l.Code == 0 || l.Code == 429 || l.Code == 503 || v.possible(l.T1) == v.top() {
 			continue
 		}
@@ -67,6 +96,9 @@ func (v *verdict) attestations() {
 	}
 	for _, l := range v.of["attested"] {
 		v.timing(l.Code == 200 || l.Code == 410, l.T0, l.T1, "V1", "a node had no attestation of a block for a minute", l)
+	}
+	for height := uint64(1); height <= min(v.end.Height, v.top()); height++ {
+		v.timing(served[height], v.seen[height], v.seen[height]+deadline, "V1", "no node served an attestation of a block in all its window", v.served[height])
 	}
 }
 

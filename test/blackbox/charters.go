@@ -2,7 +2,7 @@
 
 package main
 
-// These phases change who holds a validator's key, and the charter. Each can run once, in this order, and only phases of this file may follow.
+// These phases change who holds a validator's key, and the charter. Each can run once, in this order, and only phases of this file and moves may follow.
 
 import (
 	"encoding/json"
@@ -54,6 +54,25 @@ func (r *run) signers(dice *rand.Rand) {
 	}
 	all.Wait()
 	r.settle(r.nodes...)
+	for i, n := range filter(r.nodes, func(n *node) bool { return n.signer != nil }) {
+		r.serveWithoutSigner([]string{"kill", "pause"}[i%2], n)
+	}
+}
+
+// serveWithoutSigner posts and reads at a node whose signer has failed, for longer than a node takes to call itself cut off.
+func (r *run) serveWithoutSigner(what string, n *node) {
+	fault, heal := &Line{Kind: "fault", What: "signer", Node: n.Name, T0: r.now()}, r.fail(what, n.signer)
+	for r.now() < fault.T0+stale {
+		p := r.newPost("blob", "cargo", 1)
+		p.tag = "signerless"
+		for _, receipt := range r.try(p, n, 8*time.Second).Receipts {
+			r.read(n, &Line{What: "hash", Key: receipt.Commitment, Tag: p.tag})
+		}
+		sleep(0.5)
+	}
+	heal()
+	r.add(fault)
+	r.settle(n)
 }
 
 // ordinary leaves out the keepers, whose disks no later phase may take.
@@ -304,6 +323,22 @@ func (r *run) keys(dice *rand.Rand) {
 	r.killOthers(nil)
 	r.settle(r.nodes...)
 	r.demandAttestations(rotated)
+}
+
+// window doubles the retention, and all nodes die at the boundary. With expiry, reads go on until the last blocks of the old charter have expired.
+func (r *run) window(dice *rand.Rand) {
+	defer r.mix()()
+	c := r.draft()
+	c.Window = 2 * r.Retention
+	r.approve(r.propose("", "--set", fmt.Sprintf("retention=%.0fs", c.Window)), shuffled(dice, r.members(true)))
+	if !r.announced(c, nil) {
+		return
+	}
+	r.near(c, dice.IntN(3))
+	r.killOthers(nil)
+	if r.crossed(c, func() {}); r.Retention <= deadline {
+		sleep(r.Retention + 2*lingering)
+	}
 }
 
 // onlyKey returns the public key that a home's first rotation has made.

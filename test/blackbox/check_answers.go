@@ -41,12 +41,12 @@ func (v *verdict) inChain(receipt Receipt, l *Line) bool {
 	}
 	b := v.chain[receipt.Height]
 	ref := Ref{Namespace: receipt.Namespace, Commitment: receipt.Commitment, Size: receipt.Size, Manifest: receipt.Manifest}
-	proved := l.Command || l.T1 > v.date(b.Height)+v.Retention || v.damaged(l.Node, b.Height, l.T1) // Only these may lack a path.
+	proved := l.Command || l.T1 > v.windowEnd(b.Height) || v.damaged(l.Node, b.Height, l.T1) // Only these may lack a path.
 	if receipt.Path != nil {
 		proved = b.proves(ref, receipt.Index, *receipt.Path)
 	}
 	return receipt.BlockHash == "" || receipt.Index < len(b.Blobs) && b.Blobs[receipt.Index] == ref && proved &&
-		(v.at(receipt.ExpiresAt) > v.date(b.Height)+v.Retention-0.002 || b.Doubt.Left > 0 && v.misdated(b.Height) > 0)
+		(v.at(receipt.ExpiresAt) > v.windowEnd(b.Height)-0.002 || b.Doubt.Left > 0 && v.misdated(b.Height) > 0)
 }
 
 func (v *verdict) retryWindow() int64 { return int64(1000 * min(3600, v.Retention)) }
@@ -78,7 +78,7 @@ func (v *verdict) posts() {
 		case l.Code == 403 && v.revoking(l):
 		case l.Code == 409:
 			at := newest(v.heights(l.NS, l.Blobs[0]), v.top())
-			v.answer(l.T1 > v.date(at)+v.Retention, "R3", "a committed registry got 409 before its receipt expired", l, v.served[at])
+			v.answer(l.T1 > v.windowEnd(at), "R3", "a committed registry got 409 before its receipt expired", l, v.served[at])
 		case l.Code != 200:
 			v.refusal(l)
 		case l.Sum != "":
@@ -190,8 +190,8 @@ func (v *verdict) slots() {
 		for _, ref := range b.Blobs {
 			lawful := func(l *Line) bool { return l.Bad == "" }
 			posted := slices.ContainsFunc(tries[ref.Namespace+ref.Commitment], lawful) || slices.ContainsFunc(tries[fmt.Sprint(ref.Namespace, ref.Size)], lawful)
-			v.expect(posted || ref.Namespace == "_charter" && v.of["charter"] != nil || ref.Namespace == "_registry" && tries[ref.Namespace+ref.Commitment] == nil, "P5", "a block has a blob that no writer posted", v.served[height])
-			if ref.Manifest {
+			v.expect(posted || ref.Namespace == framed || ref.Namespace == "_charter" && v.of["charter"] != nil || ref.Namespace == "_registry" && tries[ref.Namespace+ref.Commitment] == nil, "P5", "a block has a blob that no writer posted", v.served[height])
+			if ref.Manifest && ref.Namespace != framed {
 				whole := slices.ContainsFunc(tries[fmt.Sprint(ref.Namespace, ref.Size)], func(l *Line) bool { return v.hasPieces(b, l) && l.T0 <= v.seen[height] })
 				v.expect(whole, "L1", "a block has a marked manifest, and no payload of that size has all its pieces there or in the retry window before", v.served[height])
 			}
@@ -325,7 +325,7 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 		}
 		if age := -1.0; (l.What == "place" || l.What == "altda") && maybe > 0 {
 			fmt.Sscanf(l.Cache, "public, max-age=%f", &age)
-			v.expect(age <= max(0, v.at(v.chain[maybe].Time)+v.Retention-l.T0+0.5), "W13", "a cache may keep a blob past its expires_at", l)
+			v.expect(age <= max(0, v.at(v.chain[maybe].Time)+v.retention(maybe)-l.T0+0.5), "W13", "a cache may keep a blob past its expires_at", l)
 			v.expect(age <= 15, "W13", "a cache may keep what a height or a pointer names for over 15 s (like bug 325 or 411)", l)
 		}
 	case l.Code == 404:
@@ -338,7 +338,7 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 	case l.Code == 410:
 		at := cmp.Or(saved, maybe)
 		from := v.windowFrom(t, at)
-		over := at > 0 && (v.expired(from, v.possible(l.T1)) || v.possible(l.T1) == v.top()) && l.T1 >= max(v.date(from)+v.Retention, promised[from])
+		over := at > 0 && (v.expired(from, v.possible(l.T1)) || v.possible(l.T1) == v.top()) && l.T1 >= max(v.windowEnd(from), promised[from])
 		v.answer(over, "B5 W2"+t.ids, "410 for what has not expired", l, v.served[from])
 	}
 	// A node serves what it has reported, unless it is ending, rebuilding or repairing.
@@ -348,7 +348,7 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 		if v.amidWrongClocks(l) { // A node whose clock is ahead may take a blob for expired, and not know.
 			excused = excused || l.Code == 503
 		}
-		if !excused && l.T1 < v.date(from)+v.Retention+v.promisedAhead(from, promised) {
+		if !excused && l.T1 < v.windowEnd(from)+v.promisedAhead(from, promised) {
 			v.answer(l.Code == 200, "B2 B3 B5", "a node does not serve a block or a blob that it has reported as committed", l, node.line)
 		}
 	}

@@ -185,7 +185,7 @@ func (v *verdict) durability() {
 	}
 	for _, l := range v.of["post"] {
 		for _, receipt := range l.Receipts {
-			if receipt.Height <= v.top() && max(v.date(receipt.Height)+v.Retention, v.at(receipt.ExpiresAt)) < v.end.T1 {
+			if receipt.Height <= v.top() && max(v.windowEnd(receipt.Height), v.at(receipt.ExpiresAt)) < v.end.T1 {
 				continue
 			}
 			for _, node := range v.Nodes {

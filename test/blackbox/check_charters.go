@@ -3,6 +3,7 @@
 package main
 
 import (
+	"math"
 	"reflect"
 	"slices"
 )
@@ -16,6 +17,7 @@ type Charter struct {
 	MaxBlobs   int      `json:"max_blobs"`
 	BlockBytes int      `json:"block_bytes"`
 	Operator   string   `json:"operator"`
+	Window     float64  `json:"window,omitempty"` // the retention in seconds, once the box has changed it
 }
 
 // Member is a validator under a charter.
@@ -90,6 +92,21 @@ func (v *verdict) charters() {
 			v.expect(inForce && (l.Code == 200 || l.Code == 504), "G1", "a valid change of the charter was refused, or never came into force", l)
 		}
 	}
+	for _, l := range v.of["post"] {
+		c := v.Charters.at(max(v.possible(l.T1), 1))
+		if l.What == "registry" && l.Bad == "" && c.Operator != v.Charters[0].Operator {
+			v.answer(l.Code != 400, "G8", "a committed registry was called invalid under a new operator's key (like bug 982)", l)
+		}
+		for _, receipt := range l.Receipts {
+			if b := v.chain[min(receipt.Height, v.top())]; c.Number > 0 && receipt.BlockHash != "" && b.Doubt.Left == 0 {
+				window := receipt.ExpiresAt.Sub(b.Time).Seconds()
+				v.answer(math.Abs(window-v.retention(b.Height)) < 0.002, "G8", "a receipt does not have the retention of its block's charter", l, v.served[b.Height])
+			}
+		}
+	}
+	for _, l := range filter(slices.Concat(v.of["post"], v.of["read"]), func(l *Line) bool { return l.Tag == "signerless" }) {
+		v.timing(l.Code == 200, l.T0, l.T1, "G5", "a "+l.Kind+" failed at a node whose signer was away", l)
+	}
 	for _, l := range v.of["shown"] {
 		if v.form(l); l.Charter != nil {
 			v.answer(v.isMeant(*l.Charter), "G1", "a node shows a charter that nobody meant", l)
@@ -101,7 +118,7 @@ func (v *verdict) charters() {
 func (v *verdict) isMeant(shown Charter) bool {
 	return slices.ContainsFunc(v.Charters, func(c *Charter) bool {
 		meant := *c
-		meant.Validators = slices.Clone(c.Validators)
+		meant.Validators, meant.Window = slices.Clone(c.Validators), 0
 		for i := range meant.Validators {
 			meant.Validators[i].Node = ""
 		}

@@ -208,6 +208,8 @@ func (v *verdict) operators() {
 			v.timing(l.Code == forkExit, l.T1-10, l.T1, ids, why, l)
 		case "watch":
 			v.timing(l.Code == 500 && strings.Contains(l.Detail, "given up"), l.T1-deadline, l.T1, "C5", "barge watch did not end when its blocks were given up (like bug 312 or 412)", l)
+		case "twin":
+			v.timing(l.Code == twinExit, l.T0, l.T1, "G6", "the second process with a key did not exit with 8 in a minute", l)
 		case "evidence":
 			v.expect(l.Code == 0, "F2", "a node that stopped for a fork kept no proof of it", l)
 		case "overlooked":

@@ -39,7 +39,7 @@ func (v *verdict) progress() {
 			}
 			// If another fault came first, that one is judged.
 			if from, to := fault.T1+0.001, min(back, fault.T1+deadline); v.during(node, from, to) == nil && v.during("", from, to) == nil {
-				v.timing(back-fault.T1 <= deadline, from, to, "S7", "a node was not back at work a minute after a fault", fault, v.statusBefore(&Line{Node: node, T0: to}))
+				v.timing(back-fault.T1 <= deadline, from, to, "S7"+map[string]string{"signer": " G5", "move": " G6"}[fault.What], "a node was not back at work a minute after a fault", fault, v.statusBefore(&Line{Node: node, T0: to}))
 			}
 		}
 	}

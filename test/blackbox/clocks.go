@@ -99,5 +99,5 @@ func (h *history) promisedAhead(height uint64, promised map[uint64]float64) floa
 	if h.misdated(height) == 0 {
 		return 0
 	}
-	return max(0, promised[height]-h.date(height)-h.Retention)
+	return max(0, promised[height]-h.windowEnd(height))
 }

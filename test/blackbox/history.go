@@ -102,6 +102,13 @@ func (h *history) date(height uint64) float64 {
 	return h.at(h.chain[height].Time) - h.misdated(height)
 }
 
+// retention returns that of a block's charter, in seconds.
+func (h *history) retention(height uint64) float64 {
+	return cmp.Or(h.Charters.at(max(height, 1)).Window, h.Retention)
+}
+
+func (h *history) windowEnd(height uint64) float64 { return h.date(height) + h.retention(height) }
+
 // known returns the highest height that some client had been told of before a time.
 func (h *history) known(t float64) uint64 {
 	return uint64(max(sort.Search(len(h.seen), func(i int) bool { return h.seen[i] > t }), 1) - 1)
@@ -117,8 +124,8 @@ func (h *history) expired(height, tip uint64) bool {
 	if height+1 >= tip {
 		return false
 	}
-	next, last, window := h.chain[height+1], h.chain[tip], 1000*h.Retention
-	return float64(last.Elapsed-next.Elapsed) > window && float64(last.Uptime-next.Uptime) > 0.9*window && float64(tip-height-1) > 0.9*h.Retention
+	next, last, window := h.chain[height+1], h.chain[tip], 1000*h.retention(height)
+	return float64(last.Elapsed-next.Elapsed) > window && float64(last.Uptime-next.Uptime) > 0.9*window && float64(tip-height-1) > 0.9*h.retention(height)
 }
 
 // overdue reports whether a block's blobs must be refused as of a later block, by the rule in docs/promises.md.
@@ -132,8 +139,8 @@ func (h *history) overdue(height, tip uint64) bool {
 		return false
 	}
 	const interval, tenIntervals, clockBound = 1000, 10_000, 500
-	window := int64(1000 * h.Retention)
-	longestStep := min(tenIntervals, interval+window/10)
+	window := int64(1000 * h.retention(height))
+	longestStep := min(tenIntervals, interval+int64(100*h.Retention))
 	var uptime int64
 	for i := height + 1; i < tip; i++ {
 		step := h.chain[i+1].Elapsed - h.chain[i].Elapsed
@@ -146,7 +153,7 @@ func (h *history) overdue(height, tip uint64) bool {
 		uptime += min(step, 2*interval)
 	}
 	margin := window/99 + 2*interval + 3*clockBound
-	return uptime > window+margin && float64(tip-height-1) > 0.9*h.Retention // The elapsed time is never less than the uptime.
+	return uptime > window+margin && float64(tip-height-1) > 0.9*h.retention(height) // The elapsed time is never less than the uptime.
 }
 
 // claimed returns what a node had reported of its present disk before a time.

@@ -75,7 +75,7 @@ func (l *links) connect(from *node, caller net.Conn) {
 	caller.Write([]byte{5, 0})
 	request := read(10) // for an IPv4 address
 	address := fmt.Sprintf("%v:%d", net.IP(request[4:8]), binary.BigEndian.Uint16(request[8:]))
-	i := slices.IndexFunc(l.nodes, func(n *node) bool { return n.P2P == address })
+	i := slices.IndexFunc(l.nodes, func(n *node) bool { return n.P2P == address || elsewhere(n.P2P) == address })
 	if i < 0 || !until(dialPatience, func() bool { return open(from, l.nodes[i]) && open(l.nodes[i], from) }) {
 		return
 	}

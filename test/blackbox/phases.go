@@ -54,6 +54,7 @@ var phases = []struct {
 	{"bare", 40, (*run).bare},
 	{"pointers", 41, (*run).pointers},
 	{"proxy", 43, (*run).proxyFaults},
+	{"celestia", 48, (*run).celestia},
 	{"revoke", 23, (*run).revocation},
 	{"giveup", 24, (*run).giveUp},
 	{"fork", 25, (*run).fork},
@@ -75,6 +76,8 @@ var phases = []struct {
 	{"charter", 45, (*run).charter},
 	{"turnover", 46, (*run).turnover},
 	{"keys", 47, (*run).keys},
+	{"window", 49, (*run).window},
+	{"moves", 50, (*run).moves},
 }
 
 func phaseNames() (names []string) {

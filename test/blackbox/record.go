@@ -21,10 +21,13 @@ import (
 //	probe      ready, rest, all, name, writer, receipt, registry, follow, resume or foreign
 //	pointer    a read by altda or nitro of a pointer that was issued: mistyped, foreign, givenup, mending or mended, as its Tag says
 //	height     a read of a block's date through Celestia's protocol
+//	submit     a Submit of that protocol, with the hashes of its Blobs and the Height that it got
+//	getall     a GetAll at that height, with those hashes as its Key, and the Blobs that came
 //	status     of a node
 //	operator   a run of `barge verify` or `barge recover`, with its exit code; or the whole of a restore by the runbook
 //	           After a fork also `barge evidence`, a node's exit (forkstop), the end of `barge watch`, and what an overlooked node served
 //	           After reboots a run of `barge resume`, and a time in which validators must wait for the missing Node
+//	           The exit of a second process with the key of a Node (twin)
 //	reboot     of a node's machine
 //	clocks     a time in which a quorum's clocks were Ahead, and the time after it until a block had the right date (corrected)
 //	fork       a time in which a restored quorum built a second branch, above a height and in an era
@@ -41,7 +44,7 @@ import (
 //	attested   a wait for a node to serve one
 //	tokens     a time in which a node wanted a token
 //	revoke     a run of `barge token revoke`
-//	fault      kill, stop, pause, cut, mute, deaf, apart, walled, severed or hang of a node, or a fault of its signer; outage, recovery or slow of the network; each from T0 to T1
+//	fault      kill, stop, pause, cut, mute, deaf, apart, walled, severed or hang of a node, its move, or a fault of its signer; outage, recovery or slow of the network; each from T0 to T1
 //	disk       wipe, restore, unindex, unlabel, unregister, unsign, uncatalog, flip or power
 //	timely     flood or backlog: a time with every node live and no fault
 //	minute     the outage of promise T3
@@ -49,7 +52,7 @@ import (
 //	trouble    exit, ban or evidence: what no node should do or find
 //	starved    a time in which the machine was short of CPU
 //	leap       a time in which the machine was suspended, or a jump of its own clock
-//	end        the last line
+//	end        the last line, with the Height through which every node was asked for every attestation
 type Line struct {
 	N       int     `json:"-"` // its number in the record
 	Kind    string  `json:"kind"`

@@ -90,9 +90,9 @@ func (l *Line) noteProblem(text []byte) {
 	l.Code, l.Problem, l.Detail, l.CommitsBy = problem.Status, problem.Code, fmt.Sprintf("%.130s", problem.Detail), problem.CommitsBy
 }
 
-// callNitro is ask for JSON-RPC. A refusal's Detail is the error's message, which is what Nitro acts on.
-func (r *run) callNitro(l *Line, n *node, path, method, params string, patience time.Duration, result any) {
-	call := fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":"daprovider_%s","params":[%s]}`, method, params)
+// call is ask for JSON-RPC. A refusal's Detail is the error's message, which is what Nitro acts on.
+func (r *run) call(l *Line, n *node, path, method, params string, patience time.Duration, result any) {
+	call := fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":"%s","params":[%s]}`, method, params)
 	var reply struct {
 		Result json.RawMessage
 		Error  *struct {
@@ -150,7 +150,7 @@ func (r *run) try(p *post, n *node, patience time.Duration) *Line {
 			path += "?fallback_after=" + p.fallback.String()
 		}
 		var result map[string]string
-		r.callNitro(l, n, path, "store", fmt.Sprintf(`"0x%x","0x0"`, p.blobs[0]), patience, &result)
+		r.call(l, n, path, "daprovider_store", fmt.Sprintf(`"0x%x","0x0"`, p.blobs[0]), patience, &result)
 		l.Receipts = parsePointer(unhex(strings.TrimPrefix(result["serialized-da-cert"], "0x")), p.ns)
 	}
 	return r.confirm(p, r.add(l))
@@ -196,7 +196,7 @@ func (r *run) read(n *node, l *Line) *Line {
 		data = get("/altda/%s/get/0x%x", l.NS, l.pointer())
 	case "nitro":
 		var result struct{ Payload []byte }
-		r.callNitro(l, n, "/nitro/"+l.NS, "recoverPayload", fmt.Sprintf(`"0x1","0x%064d","0x%080d%x"`, 0, 0, l.pointer()), patience, &result)
+		r.call(l, n, "/nitro/"+l.NS, "daprovider_recoverPayload", fmt.Sprintf(`"0x1","0x%064d","0x%080d%x"`, 0, 0, l.pointer()), patience, &result)
 		data = result.Payload
 	case "receipt":
 		l.noteReceipt(get("/v1/%s/%s/receipt", map[bool]string{false: "blobs", true: "payloads"}[l.Sum != ""], l.Key))

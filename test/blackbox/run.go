@@ -74,6 +74,7 @@ func record(barge string, seed uint64, large bool, only []string, probing bool, 
 	if probing {
 		stops = append(stops, r.every(probesPerSecond, func() { r.probeSomething(r.pick()) }), r.followName())
 		stops = append(stops, r.every(2, r.readSomeAttestation), r.every(1, func() { r.readCharter(r.pick()) }))
+		go r.seekAttestations()
 	}
 	for _, name := range only {
 		if phase := phases[slices.Index(phaseNames(), name)]; !r.gaveUp.Load() {
@@ -84,7 +85,7 @@ func record(barge string, seed uint64, large bool, only []string, probing bool, 
 	for _, stop := range stops {
 		stop()
 	}
-	r.finish()
+	r.finish(probing)
 	for _, n := range r.servers() {
 		r.endNode(n, syscall.SIGKILL)
 	}
@@ -244,7 +245,7 @@ func (r *run) fetch(n *node, height uint64, tag string) int {
 }
 
 // finish asks every node for everything, once the load has ended.
-func (r *run) finish() {
+func (r *run) finish(attesting bool) {
 	r.busy.Wait()
 	r.settle(r.nodes...)
 	fmt.Printf("%4.0f s  reading everything from every node\n", r.now())
@@ -256,6 +257,9 @@ func (r *run) finish() {
 			for height := uint64(1); height <= top; height++ {
 				until(time.Until(end), func() bool { code := r.fetch(n, height, "final"); return code == 200 || code == 410 })
 			}
+			if attesting {
+				r.demandEveryAttestation(n, top)
+			}
 			if evidence, _ := os.ReadFile(n.data("evidence.jsonl")); len(evidence) > 0 {
 				r.add(&Line{Kind: "trouble", What: "evidence", Node: n.Name, Detail: string(evidence)})
 			}
@@ -263,9 +267,13 @@ func (r *run) finish() {
 	}
 	r.readArchive(top, deadline*time.Second)
 	all.Wait()
+	last := &Line{Kind: "end"}
+	if attesting {
+		last.Height = top
+	}
 	top = r.tip.Load().Height
 	until(deadline*time.Second, func() bool { return r.tip.Load().Height > top+1 })
-	r.add(&Line{Kind: "end"})
+	r.add(last)
 }
 
 // watchClock records that this machine's wall clock has jumped, or that the machine has stood still for 5 s.

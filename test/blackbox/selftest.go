@@ -116,7 +116,7 @@ var plants = []plant{
 	}},
 	{"U3", "a node lacks a confirmed blob at the end", func(v *verdict, l *Line) bool {
 		confirms := func(p *Line) bool { return len(p.Receipts) > 0 && p.Receipts[0].Commitment == l.Got }
-		return l.is("read", "place", 200) && l.Tag == "final" && v.date(l.Height)+v.Retention > v.end.T1 && slices.ContainsFunc(v.of["post"], confirms) && to(&l.Code, 0)
+		return l.is("read", "place", 200) && l.Tag == "final" && v.windowEnd(l.Height) > v.end.T1 && slices.ContainsFunc(v.of["post"], confirms) && to(&l.Code, 0)
 	}},
 	{"S6", "the minute's outage has no cause", func(v *verdict, l *Line) bool { return l.What == "outage" && l.T1-l.T0 > 59 && to(&l.Kind, "") }},
 	{"S7", "a node takes a minute to return", func(v *verdict, l *Line) bool {
@@ -240,6 +240,17 @@ var plants = []plant{
 		return l.Attestation != nil && to(&l.Attestation, new(*l.Attestation)) && to(&l.Attestation.Era, l.Attestation.Era+1)
 	}},
 	{"V1", "an attestation is denied", func(v *verdict, l *Line) bool { return l.Attestation != nil && to(&l.Attestation, nil) && l.fails(404) }},
+	{"V1", "an attestation is late while nothing fails", func(v *verdict, l *Line) bool {
+		return l.Attestation != nil && covering(v.of["timely"], l.T0, l.T1) != nil && l.Height <= v.claimed(l.Node, l.T0).height && to(&l.Attestation, nil) && l.fails(503)
+	}},
+	{"V1", "a node never serves an attestation", func(v *verdict, l *Line) bool { return l.Kind == "attested" && to(&l.Code, 503) }},
+	{"G5", "a node without its signer refuses a post", func(v *verdict, l *Line) bool { return l.Tag == "signerless" && l.Kind == "post" && l.fails(503) }},
+	{"G6", "a key goes on running twice", func(v *verdict, l *Line) bool { return l.What == "twin" && to(&l.Code, -1) }},
+	{"G8", "a receipt has the retention of an earlier charter", func(v *verdict, l *Line) bool {
+		return l.is("post", "blob", 200) && v.retention(l.reports()) != v.Retention && v.chain[l.reports()].Doubt.Left == 0 &&
+			to(&l.Receipts[0].ExpiresAt, l.Receipts[0].ExpiresAt.Add(-time.Duration(v.Retention)*time.Second))
+	}},
+	{"L8", "a height with a Submit is called empty", func(v *verdict, l *Line) bool { return l.Kind == "getall" && l.Code == 200 && to(&l.Blobs, nil) }},
 	{"B2", "a receipt has no path", func(v *verdict, l *Line) bool { return l.is("post", "batch", 200) && to(&l.Receipts[0].Path, nil) }},
 	{"W10", "a block shows a skipped blob as kept", func(v *verdict, l *Line) bool {
 		if len(l.Blocks) != 1 || len(l.Blocks[0].Skipped) == 0 {

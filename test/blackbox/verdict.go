@@ -62,11 +62,15 @@ var judged = []struct{ id, title string }{
 	{"G2", "a bad change of the charter is refused"},
 	{"G3", "a node that was away follows the charters"},
 	{"G4", "a validator rotates its keys by itself"},
+	{"G5", "a node whose signer is away serves clients, and votes again"},
+	{"G6", "a node moves with no edit elsewhere, and a key's second process stops"},
+	{"G8", "a block keeps its charter's retention, and a registry outlasts its operator's key"},
 	{"V1", "every block has a true attestation"},
 	{"L1", "a payload is whole or not at all"},
 	{"L4", "a pointer has one meaning"},
 	{"L5", "a rollup hears absent only for what never existed"},
 	{"L6", "Nitro falls back only after the stall that it names"},
+	{"L8", "a Submit comes back whole at its height"},
 	{"X1", "the proxy serves its namespaces for good"},
 	{"X2", "a failed node costs a request through the proxy under 3 s"},
 	{"C1", "the commands accept nothing false"},
@@ -101,7 +105,7 @@ type breach struct {
 
 func check(lines []*Line) *verdict {
 	v := &verdict{newHistory(lines), map[string]int{}, map[string]int{}, map[string][]*breach{}}
-	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.tickets, v.reads, v.durability, v.lastWords, v.progress, v.outages, v.shares, v.failover, v.probes, v.rebuilds, v.keepers, v.operators, v.mending, v.reboots, v.pointers, v.clocks, v.proxy, v.charters, v.attestations} {
+	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.tickets, v.reads, v.durability, v.lastWords, v.progress, v.outages, v.shares, v.failover, v.probes, v.rebuilds, v.keepers, v.operators, v.mending, v.reboots, v.pointers, v.clocks, v.proxy, v.charters, v.attestations, v.celestia} {
 		check()
 	}
 	return v
