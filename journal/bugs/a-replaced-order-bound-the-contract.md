@@ -11,4 +11,6 @@
 
 **Options.** Obeying only the newest order fails if the chain has moved between the two: the blocks that the first gave up would count again.
 
-**The fix.** An order also signs the era of its kept block. The verifier follows those eras back from the newest order, and ignores the orders that it passes over. Nobody else has read this fix.
+**The fix.** An order also signs the era of its kept block. The verifier follows those eras back from the newest order, and ignores the orders that it passes over.
+
+**Checked.** A model-written second reading gave the contract three orders in three sequences. The blocks were judged rightly, and the charters were not: [bug 1005](a-revived-order-drops-no-charter.md).

@@ -10,3 +10,5 @@
 **Cause.** A new replica reads the last headers from its store. It counted that time as silence of its peers, and so took itself for cut off before it had listened. That the reading took those seconds is inferred from the code, and was not profiled.
 
 **The fix.** The count begins when the replica is ready. The reading itself still lengthens the gap at a boundary.
+
+**Checked.** A model-written second reading found no other count of silence that can end before that one. The test now also wants the 503 within 4 s of a slow start.

@@ -10,3 +10,5 @@
 **Cause.** The client took every overruled block at or above its lowest current block for given up. It went by that block's height, and not by its certificate's.
 
 **The fix.** The bound is the certificate's height. Blocks below it are proved by headers.
+
+**Checked.** A model-written second reading found nothing. `TestTrueBlocksAroundTwoBoundariesAreKeptInWhateverOrderTheyAreShown` shows a new client 50 direct and indirect blocks in 20 orders.

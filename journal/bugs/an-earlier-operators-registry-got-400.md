@@ -8,3 +8,5 @@
 **How it showed.** A client posted an old registry again after the operator's key had been replaced. It got 400 for its signature, and not 409 or its receipt.
 
 **The fix.** A registry whose number is taken may be signed by the operator of any charter. The seed was not run again.
+
+**Checked.** A model-written second reading found nothing. `TestAfterTwoChangesOfOperatorOldRegistriesKeepTheirReceiptsAndOldKeysChangeNothing` tries two changes of key, and new registries by the retired ones. The black box now judges this as G8.

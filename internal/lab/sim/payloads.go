@@ -78,6 +78,7 @@ func (c *clients) postPayload() {
 }
 
 // postBesidePieces makes one attempt at one node. Nothing need answer a manifest whose pieces do not come, so its client gives up after a while.
+// In the calm it waits on for one that is saved or can be, so a node that never answers that fails the run.
 func (c *clients) postBesidePieces(payload chain.Payload, m chain.Manifest, saved func(*process, chain.Receipt), failed func()) {
 	w, entries := c.world, c.entries()
 	if len(entries) == 0 {
@@ -85,30 +86,54 @@ func (c *clients) postBesidePieces(payload chain.Payload, m chain.Manifest, save
 		return
 	}
 	entry, isOver, forget := oneOf(c.dice, entries...).process, false, func() {}
+	since, isAnswered := w.witness.height, false
 	for pieces := range slices.Chunk(payload.Pieces, min(4, w.maxBlobs)) {
 		c.sendTo(entry.node, &post{namespace: payloadNamespace, blobs: pieces, pieces: true})
 	}
 	entry.do(func() {
 		forget = entry.replica.Post(payloadNamespace, []chain.Blob{m.Blob()}, func(receipts []chain.Receipt, err error) {
-			if err == nil && !entry.dead && !isOver {
+			if isAnswered = true; err == nil && !entry.dead && !isOver {
 				isOver = true
 				saved(entry, receipts[0])
 			}
 		})
 	})
-	w.after(10*time.Second, func() {
-		if !isOver {
+	var giveUp func()
+	giveUp = func() {
+		if w.healed && !entry.dead && !isAnswered && w.witness.owesAnswer(m, since) {
+			w.after(w.interval, giveUp)
+		} else if !isOver {
 			isOver = true
 			entry.do(func() { forget() })
 			failed()
 		}
-	})
+	}
+	w.after(10*time.Second, giveUp)
+}
+
+// owesAnswer reports whether a block above a height has a manifest, or the retry window has all its pieces.
+func (v *witness) owesAnswer(m chain.Manifest, since uint64) bool {
+	for h := v.headers[v.height]; h != nil && h.Height > since; h = v.headers[h.Height-1] {
+		if slices.Contains(h.Blobs, m.Blob().Ref(payloadNamespace)) {
+			return true
+		}
+	}
+	_, err := v.locate(m, v.height)
+	return err == nil
 }
 
 // piecesOf returns the receipts of the pieces of a manifest that a block has, and fails the run unless all lie in the retry window.
 func (v *witness) piecesOf(m chain.Manifest, height uint64) []chain.Receipt {
+	pieces, err := v.locate(m, height)
+	if err != nil {
+		v.world.fail("block %d has a manifest without its pieces: %v", height, err)
+	}
+	return pieces
+}
+
+func (v *witness) locate(m chain.Manifest, height uint64) ([]chain.Receipt, error) {
 	g := v.world.chain
-	pieces, err := m.Locate(height, func(i int) (chain.Receipt, bool, error) {
+	return m.Locate(height, func(i int) (chain.Receipt, bool, error) {
 		for h := v.headers[height]; h != nil && g.IsRepeat(v.headers[height].Elapsed, h.Elapsed); h = v.headers[h.Height-1] {
 			if index := slices.Index(h.Blobs, m.PieceRef(i)); index >= 0 {
 				return g.Receipt(h, index), true, nil
@@ -116,10 +141,6 @@ func (v *witness) piecesOf(m chain.Manifest, height uint64) []chain.Receipt {
 		}
 		return chain.Receipt{}, false, nil
 	})
-	if err != nil {
-		v.world.fail("block %d has a manifest without its pieces: %v", height, err)
-	}
-	return pieces
 }
 
 // postInFirstFormat posts the pieces, and then a manifest that names their heights. They are random, so they need no mask.

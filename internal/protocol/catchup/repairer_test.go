@@ -115,6 +115,20 @@ func TestEachDamagedBlockIsCountedOnceAndReadersCanListOnlySoMany(t *testing.T) 
 	}
 }
 
+func TestALongRunOfDamageGetsOneRequestForEachPeerAndFourInAll(t *testing.T) {
+	s := newScript(t, tiny)
+	s.moveTo(100)
+	s.peer("a", 0)
+	s.peer("b", 0)
+	s.RepairRun(1, 90)
+	s.asks(0, "a:1-2 b:3-4")
+	s.asks(timing.SyncHedge, "")
+	for _, name := range []string{"c", "d", "e"} {
+		s.peer(name, 0)
+	}
+	s.asks(0, "c:1-2 d:3-4") // Those that are late are asked for again.
+}
+
 func TestOnlySoManyRepairsAreUnderWayAndEachIsSoonAskedOfTheNextPeer(t *testing.T) {
 	s := newScript(t, tiny)
 	s.moveTo(100)

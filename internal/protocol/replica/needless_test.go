@@ -75,16 +75,10 @@ func TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway(t *testin
 	source.confirm(source.others...)
 	source.Connected(wire.Contact{Key: s.self})
 	failed := s.Now().Add(14 * time.Second)
-	for range 21 {
-		s.beat(1)
-		source.wait(time.Second)
-		for _, m := range take[*wire.ReadIndexRequest](s.scene, source.self) {
-			source.Receive(s.self, m)
-		}
-		source.wait(0)
-		for i, signer := range source.others {
+	answer := func(from, to int) {
+		for i, signer := range source.others[from:to] {
 			h := wire.Head{Signer: signer}
-			if i >= 3 && s.Now().After(failed) {
+			if from+i >= 3 && s.Now().After(failed) {
 				h.Patience = failed.Add(20 * time.Second).Sub(s.Now()).Truncate(time.Millisecond)
 			}
 			for _, m := range take[*wire.ReadIndexRequest](source, s.g.Validators[signer].Key) {
@@ -94,9 +88,24 @@ func TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway(t *testin
 		for _, m := range take[*wire.Testimony](source, s.self) {
 			s.hear(s.upstream, m)
 		}
+		if reason := s.Status().CannotCommit; reason != "" {
+			t.Fatalf("%s after the round failed the follower says: %s", s.Now().Sub(failed), reason)
+		}
 	}
-	if reason := s.Status().CannotCommit; reason != "" {
-		t.Errorf("7 s into a round the follower says: %s", reason)
+	const lag = 250 * time.Millisecond // more than the longest round trip
+	for s.Now().Before(failed.Add(7 * time.Second)) {
+		s.beat(1)
+		source.wait(time.Second)
+		for _, m := range take[*wire.ReadIndexRequest](s.scene, source.self) {
+			source.Receive(s.self, m)
+		}
+		source.wait(0)
+		answer(0, 6)
+		if s.wait(lag); s.Status().CannotCommit != "" {
+			t.Fatalf("while three answers are on their way the follower says: %s", s.Status().CannotCommit)
+		}
+		source.wait(lag)
+		answer(6, 9)
 	}
 }
 

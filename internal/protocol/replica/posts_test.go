@@ -100,4 +100,10 @@ func TestTheTimeOfAStartIsNoSilenceOfThePeers(t *testing.T) {
 	if _, err := r.Advance(); err != nil || r.Status().CannotCommit != "" {
 		t.Errorf("it sends clients away before it has listened: %q, %v", r.Status().CannotCommit, err)
 	}
+	for _, isCutOff := range []bool{false, true} {
+		host.at = host.at.Add(2 * time.Second)
+		if _, err := r.Advance(); err != nil || r.Status().CannotCommit != "" != isCutOff {
+			t.Errorf("it must send them away after 4 s of silence and not after 2: %q, %v", r.Status().CannotCommit, err)
+		}
+	}
 }

@@ -92,14 +92,17 @@ func TestABurstWithinAShareIsNotRefusedHoweverFullThePoolsAre(t *testing.T) {
 		}
 	}
 	h.w.Shares().Commit(h.w.Header(pool.Refs("rollup", h.blobs)...), nil)
-	h.Pool, _ = newHarbor("flood", "other-flood", "rollup") // Its follower has nothing else to hand over.
-	h.submit("rollup")
-	handovers, _ := h.HandOver(h.w, gateways[:1], 1, timing.MaxLag)
-	for _, m := range handovers {
-		h.Refused(h.w, order.ID(m.Message.Signed.Author, m.Message.Signed.Refs), gateways[0], gateways[:1])
+	refused := map[chain.Namespace]int{}
+	for range 32 { // It hands over only a few posts for each block.
+		handovers, _ := h.HandOver(h.w, gateways[:1], 1, timing.MaxLag)
+		for _, m := range handovers {
+			refused[m.Message.Signed.Refs[0].Namespace]++
+			h.Refused(h.w, order.ID(m.Message.Signed.Author, m.Message.Signed.Refs), gateways[0], gateways[:1])
+		}
+		h.Renew(h.w)
 	}
-	if answers := h.Answers(); len(handovers) != 1 || answers != nil {
-		t.Errorf("once its gateways have refused %d posts, its clients get %v", len(handovers), answers)
+	if answers := h.Answers(); refused["rollup"] < 32 || answers != nil {
+		t.Errorf("once its gateways have refused %v, its clients get %v", refused, answers)
 	}
 }
 

@@ -1,0 +1,35 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+func TestAfterTwoChangesOfOperatorOldRegistriesKeepTheirReceiptsAndOldKeysChangeNothing(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, last, keys := n.Add(), &n.FirstRegistry, []chain.PrivateKey{n.OperatorKey, chaintest.Key("heir")}
+		receipts := map[*chain.Registry]chain.Receipt{}
+		for i, successor := range []string{"heir", "second heir"} {
+			last = n.SignRegistry(keys[i], last.Revoking(chaintest.Key("follower of "+successor).Public()))
+			receipts[last] = must(node.PostRegistry(t.Context(), last))
+			time.Sleep(5 * time.Second)
+			node.Enforce(last)
+			n.Amend(func(m *chain.Motion) { m.Operator = chaintest.Key(successor).Public() })
+			time.Sleep(3 * time.Second)
+		}
+		for registry, receipt := range receipts {
+			if again, err := node.PostRegistry(t.Context(), registry); again != receipt {
+				t.Errorf("registry %d: %+v, %v", registry.Sequence, again, err)
+			}
+		}
+		for _, key := range keys {
+			next := n.SignRegistry(key, last.Revoking(chaintest.Key("victim").Public()))
+			wantCode(t, "a retired key's next registry", errOf(node.PostRegistry(t.Context(), next)), client.ErrInvalid)
+		}
+	}, func(p *chain.Params) { p.Retention.Duration = time.Hour })
+}
