@@ -28,9 +28,13 @@ func (r *run) submit(n *node) *Line {
 	l := &Line{Kind: "submit"}
 	var blobs []celestiaBlob
 	for _, data := range r.newPost("", framed, 1+rand.IntN(4)).blobs {
-		blobs, l.Blobs = append(blobs, celestiaBlob{oneOf(celestiaNamespaces...), data}), append(l.Blobs, sum(data))
+		blobs = append(blobs, celestiaBlob{oneOf(celestiaNamespaces...), data})
 	}
 	params, _ := json.Marshal(blobs)
+	slices.SortStableFunc(blobs, func(a, b celestiaBlob) int { return slices.Compare(a.Namespace, b.Namespace) })
+	for _, blob := range blobs { // GetAll gives one namespace after another.
+		l.Blobs = append(l.Blobs, sum(blob.Data))
+	}
 	r.call(l, n, "/celestia/"+framed, "blob.Submit", string(params)+",{}", 8*time.Second, &l.Height)
 	return r.add(l)
 }
@@ -82,7 +86,8 @@ func (v *verdict) celestia() {
 	}
 	for _, l := range v.of["getall"] {
 		if l.Code == 200 {
-			v.answer(strings.Contains(strings.Join(l.Blobs, ","), l.Key), "L8", "GetAll lacks blobs of a Submit of its height, or has them out of order", l)
+			own := filter(l.Blobs, func(blob string) bool { return strings.Contains(l.Key, blob) })
+			v.answer(strings.Join(own, ",") == l.Key, "L8", "GetAll lacks blobs of a Submit of its height, or has them out of order", l)
 			v.answer(!slices.ContainsFunc(l.Blobs, func(blob string) bool { return !submitted[blob] }), "L8", "GetAll has a blob that was refused, or never submitted", l)
 		}
 		if l.Tag == "final" {

@@ -5,10 +5,10 @@ package main
 // This file has the phase in which nodes change their addresses.
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -51,8 +51,8 @@ func (r *run) startTwice(n *node) {
 			must(os.WriteFile(filepath.Join(twin.Home, file.Name()), data, 0o600))
 		}
 	}
-	port := func(address string) string { return address[strings.LastIndex(address, ":"):] + "'" }
-	twin.configure(strings.NewReplacer(port(n.P2P), fmt.Sprintf(":%d'", r.basePort+2000), port(n.API), fmt.Sprintf(":%d'", r.basePort+2001)).Replace)
+	own := regexp.MustCompile(`(?m)^(listen|advertise) = '127\.0\.0\.1`)
+	twin.configure(func(text string) string { return own.ReplaceAllString(text, "$1 = '127.0.0.7") })
 	r.keepLog(twin, filepath.Join(r.logs, "twin.log"))
 
 	l := &Line{Kind: "operator", What: "twin", Node: n.Name, T0: r.now()}
