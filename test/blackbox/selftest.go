@@ -245,7 +245,7 @@ var plants = []plant{
 	}},
 	{"V1", "a node never serves an attestation", func(v *verdict, l *Line) bool { return l.Kind == "attested" && to(&l.Code, 503) }},
 	{"G5", "a node without its signer refuses a post", func(v *verdict, l *Line) bool { return l.Tag == "signerless" && l.Kind == "post" && l.fails(503) }},
-	{"G6", "a key goes on running twice", func(v *verdict, l *Line) bool { return l.What == "twin" && to(&l.Code, -1) }},
+	{"G6", "a key goes on running twice", func(v *verdict, l *Line) bool { return l.What == "twin" && l.Code == twinExit && to(&l.Code, -1) }},
 	{"G8", "a receipt has the retention of an earlier charter", func(v *verdict, l *Line) bool {
 		return l.is("post", "blob", 200) && v.retention(l.reports()) != v.Retention && v.chain[l.reports()].Doubt.Left == 0 &&
 			to(&l.Receipts[0].ExpiresAt, l.Receipts[0].ExpiresAt.Add(-time.Duration(v.Retention)*time.Second))

@@ -1,0 +1,10 @@
+# A follower's key runs twice unnoticed
+
+- **Bug:** 1006
+- **State:** open
+- **Found by:** the black box, with seed 4013
+- **Tests:** `TestTheNewerOfTwoCopiesOfAFollowerStops`
+
+**How it shows.** G6 says that of two processes with one key the newer stops. A copy of a follower's home was started beside the original, and both were live for the minute that the box waits. Neither logged a word about it.
+
+**Cause.** The proof [needs three changes of session at one peer](../moves.md#a-key-that-runs-twice). A validator dials every other again, so those come at once. A follower that loses a session takes another peer, and the two copies then stay out of each other's way.
