@@ -68,7 +68,7 @@ func (a *adopter) check() {
 
 func (a *adopter) adopt(post handed, signed chain.VerifiedPost) {
 	in := a.intake
-	in.unsaved.note(in.world, signed)
+	in.world.unsaved.note(in.world, signed)
 	in.take(post.Blobs, func() {
 		if refusal := in.pool.Adopt(in.world, post.from, signed, post.Post); refusal != nil {
 			in.env.Send(refusal, post.from)

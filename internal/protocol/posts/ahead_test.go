@@ -97,9 +97,9 @@ func TestWhatWasFetchedForTheNextHeightOutlivesALostRoundOfThisOne(t *testing.T)
 	n := nextProposer(t)
 	blob := n.offered(bystander)
 	n.fetcher.Prepare()
-	n.fetcher.OnBlob(bystander, blob)
+	n.fetcher.Inbox.OnBlob(bystander, blob)
 	n.Heights.Current().Streams().MoveTo(1)
-	if n.fetcher.Prepare(); n.fetcher.Bytes() != blob.Size() {
-		t.Errorf("it keeps %d bytes", n.fetcher.Bytes())
+	if n.fetcher.Prepare(); n.fetcher.Inbox.Bytes() != blob.Size() {
+		t.Errorf("it keeps %d bytes", n.fetcher.Inbox.Bytes())
 	}
 }

@@ -22,7 +22,7 @@ func (n *node) offered(ingress int, changes ...func(*wire.Offered)) chain.Blob {
 	for _, change := range changes {
 		change(&post)
 	}
-	n.fetcher.OnOffer(ingress, &wire.Offer{Posts: []wire.Offered{post}})
+	n.fetcher.Inbox.OnOffer(ingress, &wire.Offer{Posts: []wire.Offered{post}})
 	return blobs[0]
 }
 
@@ -37,7 +37,7 @@ func (n *node) expectPicks(want ...chain.Blob) {
 func TestAProposerAsksANearIngressForTheWholeBlobAndTakesNoOther(t *testing.T) {
 	n := newNode(t, proposerOf(1, 0), oneRegion)
 	blob := n.offered(bystander)
-	n.fetcher.OnBlob(bystander, blob)
+	n.fetcher.Inbox.OnBlob(bystander, blob)
 	if _, awaits := n.fetcher.Plan(nil, true); !awaits || blobstest.ExpectSent[*wire.Want](n.Node, bystander)[0].Form != wire.Whole {
 		t.Fatal("it does not await a whole blob")
 	}
@@ -45,10 +45,10 @@ func TestAProposerAsksANearIngressForTheWholeBlobAndTakesNoOther(t *testing.T) {
 	if _, awaits := n.fetcher.Plan(nil, false); awaits {
 		t.Fatal("it awaits the blob although it is not patient")
 	}
-	n.fetcher.OnBlob(bystander, blob)
+	n.fetcher.Inbox.OnBlob(bystander, blob)
 	n.ExpectWake(0)
 	n.expectPicks(blob)
-	if n.fetcher.Disconnected(n.Validators.Get(bystander)); n.Events(host.Fetched) != 1 {
+	if n.fetcher.Inbox.Disconnected(n.Validators.Get(bystander)); n.Events(host.Fetched) != 1 {
 		t.Errorf("it has reported %d blobs as fetched", n.Events(host.Fetched))
 	}
 	n.inventory.ReceiveRow(chaintest.Row("a", n.offered(bystander)))
@@ -103,7 +103,7 @@ func TestOffersGoWithTheirSessionAFastForwardOrACommit(t *testing.T) {
 	for i, end := range []func(n *node, blob chain.Blob){
 		func(n *node, _ chain.Blob) {
 			n.offered(bystander)
-			if n.fetcher.Disconnected(n.Validators.Get(bystander)); n.fetcher.Offers() != 1 {
+			if n.fetcher.Inbox.Disconnected(n.Validators.Get(bystander)); n.fetcher.Inbox.Offers() != 1 {
 				t.Error("only the offer that the plan counts on should outlast its session")
 			}
 			n.commit(0, "a")
@@ -116,7 +116,7 @@ func TestOffersGoWithTheirSessionAFastForwardOrACommit(t *testing.T) {
 		blob := n.offered(bystander)
 		n.inventory.ReceiveRow(chaintest.Row("a", blob))
 		n.expectPicks(blob)
-		if end(n, blob); n.fetcher.Offers() != 0 {
+		if end(n, blob); n.fetcher.Inbox.Offers() != 0 {
 			t.Errorf("the offer has outlived event %d", i)
 		}
 		n.expectPicks()
@@ -137,7 +137,7 @@ func TestTheNextProposerFetchesWhatTheCurrentBlockLeaves(t *testing.T) {
 	prepare()
 	n.Highest = 0
 	prepare(bystander)
-	n.fetcher.OnBlob(bystander, left)
+	n.fetcher.Inbox.OnBlob(bystander, left)
 	n.commit(time.Second, "a", taken)
 	prepare()
 	n.expectPicks(left)
@@ -217,7 +217,7 @@ func TestAPlanFillsTheBlockOnlyUpToTheCapacityOfItsRound(t *testing.T) {
 	for i := range byte(large.MaxBlobs) {
 		blob := chaintest.Blob(slices.Repeat([]byte{i}, chain.MaxBlobSize))
 		n.inventory.ReceiveRow(chaintest.Row("a", blob))
-		n.fetcher.OnOffer(bystander, &wire.Offer{Posts: []wire.Offered{{Signed: large.Post(0, blob.Ref("a")).Signed()}}})
+		n.fetcher.Inbox.OnOffer(bystander, &wire.Offer{Posts: []wire.Offered{{Signed: large.Post(0, blob.Ref("a")).Signed()}}})
 		refs = append(refs, blob.Ref("a"))
 	}
 	for _, c := range []struct{ round, named, want int }{{0, 0, 48}, {0, 10, 38}, {1, 0, 24}} {
@@ -244,7 +244,7 @@ func TestTheNextRoundsProposerFetchesARollupsPostsOnceTheSealIsOverdue(t *testin
 	n.commit(time.Second, "a")
 	n.offered(bystander)
 	refs := pool.Refs("rollup", n.newBlobs(1))
-	n.fetcher.OnOffer(bystander, &wire.Offer{Posts: []wire.Offered{{Signed: net.Post(0, refs...).Signed()}}})
+	n.fetcher.Inbox.OnOffer(bystander, &wire.Offer{Posts: []wire.Offered{{Signed: net.Post(0, refs...).Signed()}}})
 	n.fetcher.Prepare()
 	blobstest.ExpectSent[*wire.Want](n.Node)
 	n.Wait(net.LongestGap() + timing.Crossing)
@@ -259,13 +259,13 @@ func TestTheNextRoundsProposerKeepsWhatItHasAskedForUntilTheRoundEnds(t *testing
 	n := newNode(t, proposerOf(2, 1), oneRegion)
 	n.commit(time.Second, "a")
 	blob := n.newBlobs(1)[0]
-	n.fetcher.OnOffer(bystander, &wire.Offer{Posts: []wire.Offered{{Signed: net.Post(0, blob.Ref("rollup")).Signed()}}})
+	n.fetcher.Inbox.OnOffer(bystander, &wire.Offer{Posts: []wire.Offered{{Signed: net.Post(0, blob.Ref("rollup")).Signed()}}})
 	n.Host.Throttled = map[chain.PublicKey]bool{net.Validators[proposerOf(2, 0)].Key: true}
 	n.fetcher.Prepare()
 	blobstest.ExpectSent[*wire.Want](n.Node, bystander)
 	n.Host.Throttled = nil
 	n.fetcher.Prepare()
-	if n.fetcher.OnBlob(bystander, blob); n.fetcher.Bytes() == 0 {
+	if n.fetcher.Inbox.OnBlob(bystander, blob); n.fetcher.Inbox.Bytes() == 0 {
 		t.Error("it has dropped the blob")
 	}
 }

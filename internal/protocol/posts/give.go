@@ -36,7 +36,7 @@ type miss struct {
 
 // note takes the tip, and forgets the batches that are gone.
 func (g *giver) note(in *Intake) {
-	if tip := in.Tip(); tip.Height > g.tip.Height {
+	if tip := in.world.Tip(); tip.Height > g.tip.Height {
 		gap := min((tip.Elapsed-g.tip.Elapsed)/time.Duration(tip.Height-g.tip.Height), in.env.Charter.BlockInterval.Duration)
 		g.tip, g.gap = tip, (3*g.gap+gap)/4
 		maps.DeleteFunc(g.misses, func(_ chain.Hash, m miss) bool { _, waits := in.Blob(m.first); return !waits })

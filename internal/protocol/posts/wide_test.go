@@ -156,7 +156,7 @@ func (n *node) gives(ingress int, height uint64, count int) (pieces []chain.Blob
 		blobs := n.fullBlobs(4)
 		m.Posts, pieces = append(m.Posts, wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[ingress], nil, pool.Refs("large", blobs), 0)}), append(pieces, blobs...)
 	}
-	n.fetcher.OnOffer(ingress, m)
+	n.fetcher.Inbox.OnOffer(ingress, m)
 	return pieces
 }
 
@@ -179,7 +179,7 @@ func (n *node) deliver(ingress int, blobs []chain.Blob) (rounds []int) {
 		}
 		rounds = append(rounds, len(wants))
 		for _, want := range wants {
-			n.fetcher.OnBlob(ingress, blobs[slices.IndexFunc(blobs, func(b chain.Blob) bool { return b.Commitment() == want.Commitment })])
+			n.fetcher.Inbox.OnBlob(ingress, blobs[slices.IndexFunc(blobs, func(b chain.Blob) bool { return b.Commitment() == want.Commitment })])
 		}
 	}
 }
@@ -188,7 +188,7 @@ func TestPostsThatHaveBeenFetchedKeepTheirPlaces(t *testing.T) {
 	n := newWideNode(t, wideProposer(4))
 	n.deliver(wideIngress, n.gives(wideIngress, 4, 10))
 	older := wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[wideIngress], nil, pool.Refs("large", n.fullBlobs(4)), 0), Waited: 3 * time.Second}
-	n.fetcher.OnOffer(wideIngress, &wire.Offer{Height: 4, Posts: []wire.Offered{older}})
+	n.fetcher.Inbox.OnOffer(wideIngress, &wire.Offer{Height: 4, Posts: []wire.Offered{older}})
 	if n.prepare(); len(n.Host.Sent[wideNet.Validators[wideIngress].Key]) != 1 {
 		t.Errorf("for an older post it sends %v", n.Host.Sent)
 	}
@@ -264,7 +264,7 @@ func TestPiecesFromAfarComeThroughTheProposersNeighboursOrElseFromTheirIngress(t
 	pieces := ingress.postPieces(1)
 	ingress.offerer.Offer()
 	offers, to := blobstest.Take[*wire.Offer](ingress.Node)
-	n.fetcher.OnOffer(wideIngress, offers[slices.Index(to, self)])
+	n.fetcher.Inbox.OnOffer(wideIngress, offers[slices.Index(to, self)])
 	n.prepare()
 	wants, neighbours := blobstest.Take[*wire.Want](n.Node)
 	if len(slices.Compact(slices.Clone(neighbours))) != 4 || slices.Contains(neighbours, wideIngress) {
@@ -280,13 +280,13 @@ func TestPiecesFromAfarComeThroughTheProposersNeighboursOrElseFromTheirIngress(t
 		blob := blobstest.ExpectSent[*wire.Blob](ingress.Node, v)[0]
 		detours.OnBlob(wideIngress, blob)
 		detours.OnBlob(wideIngress, blob)
-		n.fetcher.OnBlob(v, blobstest.ExpectSent[*wire.Blob](at(v).Node, self)[0].Blob)
+		n.fetcher.Inbox.OnBlob(v, blobstest.ExpectSent[*wire.Blob](at(v).Node, self)[0].Blob)
 	}
 	n.commit(300*ms, "a")
 	n.commit(300*ms, "a")
 	n.fetcher.Plan(nil, true)
 	ingress.offerer.OnWant(self, blobstest.ExpectSent[*wire.Want](n.Node, wideIngress)[0])
-	n.fetcher.OnBlob(wideIngress, blobstest.ExpectSent[*wire.Blob](ingress.Node, self)[0].Blob)
+	n.fetcher.Inbox.OnBlob(wideIngress, blobstest.ExpectSent[*wire.Blob](ingress.Node, self)[0].Blob)
 	n.Wait(timing.Jitter)
 	if picks, _ := n.fetcher.Plan(nil, true); len(picks) != 1 || len(picks[0].Blobs) != len(pieces) {
 		t.Errorf("it picks %v", picks)
@@ -309,7 +309,7 @@ func TestASmallPostRidesInItsOfferAndIsSealedWithoutWaitingForOthers(t *testing.
 	offers, to := blobstest.Take[*wire.Offer](ingress.Node)
 
 	n := newWideNode(t, wideProposer(2))
-	n.fetcher.OnOffer(wideIngress, offers[slices.Index(to, wideProposer(2))])
+	n.fetcher.Inbox.OnOffer(wideIngress, offers[slices.Index(to, wideProposer(2))])
 	picks, awaits := n.fetcher.Plan(nil, true)
 	if wants, _ := blobstest.Take[*wire.Want](n.Node); len(picks) != 1 || awaits || len(wants) != 2 {
 		t.Fatalf("it picks %d posts, asks for %d blobs, and waits: %t", len(picks), len(wants), awaits)
@@ -329,7 +329,7 @@ func TestAWorkerChecksManySignaturesAndAForgerIsBanned(t *testing.T) {
 			post.Signed.Signature[0]++
 			ingress = forger
 		}
-		n.fetcher.OnOffer(ingress, &wire.Offer{Posts: []wire.Offered{post}})
+		n.fetcher.Inbox.OnOffer(ingress, &wire.Offer{Posts: []wire.Offered{post}})
 	}
 	before, _ := n.fetcher.Plan(nil, true)
 	n.Host.FinishBackground()

@@ -23,7 +23,7 @@ type Status struct {
 
 // Status describes the validator. stalled says whether the node has stopped committing.
 func (v *Validator) Status(stalled bool) Status {
-	s := Status{Voting: v.handshake.isVoting(), Offers: v.supply.fetcher.Offers(), Bytes: v.supply.bytes()}
+	s := Status{Voting: v.handshake.isVoting(), Offers: v.supply.fetcher.Inbox.Offers(), Bytes: v.supply.bytes()}
 	if stalled {
 		if reason := v.MissingQuorum(); reason != "" {
 			s.Reasons = append(s.Reasons, reason)

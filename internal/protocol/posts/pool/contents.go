@@ -12,12 +12,11 @@ const leastMemory = 16 << 10
 
 // contents is a pool's posts, with the indexes and sums that spare each new post a look at all the others.
 type contents struct {
-	posts   []*Post // oldest first; see [contents.sweep]
-	byID    map[chain.Hash]*Post
-	clients map[Client]*Post
-	blobs   map[chain.Hash]sharedBlob
-	count   int // of the posts' blobs
-	memory  int // that those take
+	posts  []*Post // oldest first; see [contents.sweep]
+	byID   map[chain.Hash]*Post
+	blobs  map[chain.Hash]sharedBlob
+	count  int // of the posts' blobs
+	memory int // that those take
 
 	// The weight of the posts. Manifests are counted apart, so that they never take the room that their pieces need.
 	weight     int
@@ -35,7 +34,7 @@ type sharedBlob struct {
 
 func newContents() contents {
 	return contents{
-		byID: map[chain.Hash]*Post{}, clients: map[Client]*Post{}, blobs: map[chain.Hash]sharedBlob{},
+		byID: map[chain.Hash]*Post{}, blobs: map[chain.Hash]sharedBlob{},
 		sources: map[source]int{}, namespaces: map[chain.Namespace]int{}, adopted: map[chain.Namespace]int{}, manifests: map[source]int{},
 	}
 }

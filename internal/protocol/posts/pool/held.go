@@ -83,8 +83,8 @@ func (a ages) nextBlock(now time.Time) {
 }
 
 // Backdate gives a client's post the time at which it was first made at another node, unless it is older already.
-func Backdate(p *Pool, w World, client Client, since time.Time) {
-	if post := p.in.clients[client]; post != nil && since.Before(post.since) {
+func (p *Pool) Backdate(w World, client Client, since time.Time) {
+	if post := p.desk.clients[client]; post != nil && since.Before(post.since) {
 		post.since = since
 		stateAge(w, post)
 	}
@@ -111,7 +111,7 @@ func (p *Pool) Dismiss(w World) {
 			post.inOutage = true
 			p.ages.remember(w, post)
 			post.hold = hold{held: !post.adopted} // A follower still relies on a post that it has handed over.
-			p.answer(post, ErrStalled, func(waiter) bool { return true })
+			p.desk.answer(post, ErrStalled, func(waiter) bool { return true })
 		}
 	}
 }
@@ -121,19 +121,19 @@ func (p *Post) staysHere() bool { return p.held && p.state == Fresh }
 
 // keepsHold is called after each new block, and reports whether a post's clients still have time to return. When
 // they have not, a post that never left is given up, so that it takes no room from those whose clients wait.
-func (p *Pool) keepsHold(post *Post, now time.Time) bool {
-	if !post.held {
+func (p *Post) keepsHold(charter *chain.Charter, now time.Time) bool {
+	if !p.held {
 		return false
 	}
-	if post.heldUntil.IsZero() {
-		post.heldUntil = now.Add(timing.StaleAfter(p.charter.BlockInterval.Duration))
+	if p.heldUntil.IsZero() {
+		p.heldUntil = now.Add(timing.StaleAfter(charter.BlockInterval.Duration))
 	}
-	if now.Before(post.heldUntil) {
+	if now.Before(p.heldUntil) {
 		return true
 	}
-	if post.staysHere() {
-		post.become(Spent)
+	if p.staysHere() {
+		p.become(Spent)
 	}
-	post.hold = hold{}
+	p.hold = hold{}
 	return false
 }

@@ -93,7 +93,7 @@ func TestAnAgeThatAClientClaimsWinsNoRoom(t *testing.T) {
 	}
 	n.FastForward()
 	n.Wait(time.Second)
-	pool.Backdate(n.Pool, n, n.post("a", blobs[0]), n.Now().Add(-time.Minute))
+	n.Pool.Backdate(n, n.post("a", blobs[0]), n.Now().Add(-time.Minute))
 	n.Dismiss(n)
 	n.FastForward()
 	n.block()

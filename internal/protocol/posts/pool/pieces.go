@@ -16,7 +16,7 @@ const withheldAfter = 4
 // MarkPieces says that a client's post is pieces of a payload. On a chain with large blocks a follower then hands
 // it to one gateway only, for as long as that one serves. A post that another client waits for too keeps its backups.
 func (p *Pool) MarkPieces(client Client) {
-	if post := p.in.clients[client]; post != nil && len(post.waiters) == 1 && !post.adopted {
+	if post := p.desk.clients[client]; post != nil && len(post.waiters) == 1 && !post.adopted {
 		post.pieces = !post.isManifest() && order.IsBulk(p.charter, post.refs, true)
 	}
 }
