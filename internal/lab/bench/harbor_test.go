@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/bench"
+	"github.com/barge-chain/barge/internal/lab/bench/report"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 )
 
@@ -99,6 +101,46 @@ func TestEveryByteOfHarborIsReadBackInAnotherRegion(t *testing.T) {
 	defer mu.Unlock()
 	if posted[0] > served[1] || posted[1] > served[0] { // A busy machine may have had a read repeated.
 		t.Errorf("the followers took %d bytes, and served %d", posted, served)
+	}
+}
+
+// withReaders gives each follower a reader, as on several machines.
+func withReaders(t *testing.T, network *devnet.Network) *devnet.Network {
+	base, release, err := devnet.ReservePorts(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	for i := range network.Nodes {
+		network.Nodes[i].Reader = fmt.Sprint("127.0.0.1:", base+i)
+	}
+	return network
+}
+
+func TestAReaderBesideTheFarNodeChecksEveryByte(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	plan := harborPlan
+	plan.Drain, plan.Harbor.Scanners = 8, 0
+	for name, c := range map[string]struct {
+		lie
+		want string
+	}{
+		"honest nodes":        {honest, ""},
+		"a payload's bytes":   {rewriting("/v1/payloads/", ""), "returned wrong bytes"},
+		"a blob's bytes":      {rewriting("/v1/blobs/", ""), "returned wrong bytes"},
+		"a payload's absence": {refusing("/v1/payloads/", client.ErrNotFound), "not_found"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, _ := play(t, plan, withReaders(t, inTwoRegions(t, c.lie, c.lie)), "v000", "f000", "f001")
+			isUnread := slices.ContainsFunc(r.Harbor.Classes, func(s report.Score) bool { return s.Unread > 0 || s.Read.Count == 0 })
+			if failures := strings.Join(r.Failures, "\n"); !strings.Contains(failures, c.want) || c.want == "" && (failures != "" || isUnread) {
+				t.Errorf("the run gave:\n%s", r.Text())
+			}
+		})
 	}
 }
 

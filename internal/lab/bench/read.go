@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -57,7 +58,7 @@ func (r *run) read(ctx context.Context, node *local, blob stored, timeout time.D
 		r.failf("%s denied the saved blob %s: %v", node.log.Name, blob.commitment, err)
 	case err != nil:
 		r.noteUnanswered(reason(err))
-	case !blob.is(data):
+	case !blob.is(data, node.hashes):
 		r.failf("%s returned wrong bytes for %s", node.log.Name, blob.commitment)
 	default:
 		r.mu.Lock()
@@ -78,8 +79,12 @@ func (s stored) get(ctx context.Context, node client.Node) ([]byte, error) {
 	return node.Blob(ctx, s.commitment)
 }
 
-func (s stored) is(data []byte) bool {
-	if s.data != nil {
+func (s stored) is(data []byte, isHash bool) bool {
+	switch {
+	case isHash:
+		sum := sha256.Sum256(s.data)
+		return bytes.Equal(data, sum[:])
+	case s.data != nil:
 		return bytes.Equal(data, s.data)
 	}
 	return chain.Sum(data) == s.commitment

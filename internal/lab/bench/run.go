@@ -48,8 +48,11 @@ func (s Site) Local() []devnet.Node {
 // local is a node of this host.
 type local struct {
 	client.Node
-	admin string // empty if out of reach
-	log   *Log
+	admin  string // empty if out of reach
+	log    *Log
+	reader string // see [devnet.Node.Reader]
+	// hashes means that it is the reader of another host's node, which answers with hashes in place of bytes.
+	hashes bool
 }
 
 // run is one host playing its share of a plan.
@@ -90,6 +93,11 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	if r.now() > -plan.Harbor.Warmup {
 		return nil, fmt.Errorf("the start, %s, has passed; choose a later --start-at", plan.Start)
 	}
+	readsForOthers, stopReaders, err := r.serveReaders()
+	defer stopReaders()
+	if err != nil {
+		return nil, err
+	}
 	r.sleepUntil(ctx, -secondsOf(plan.LeadIn(site.Genesis)))
 	r.lose(plan.Loss)
 	defer r.lose(0)
@@ -124,7 +132,7 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	r.checkProcesses()
 	stopWatching()
 	watchers.Wait()
-	if plan.Loss > 0 && site.Host != "" { // Other hosts may be measuring to the very end.
+	if plan.Loss > 0 && site.Host != "" || readsForOthers { // Other hosts may be measuring to the very end.
 		sleep(ctx, time.Until(r.end))
 	}
 	r.restartValidators(ctx)
@@ -149,8 +157,9 @@ func newRun(plan Plan, site Site, httpClient *http.Client) *run {
 	}
 	for _, node := range site.Local() {
 		l := &local{
-			Node: client.Node{URL: node.API, Token: site.Token, HTTP: httpClient},
-			log:  &Log{Name: node.Name, Role: node.Role, Region: node.Region},
+			Node:   client.Node{URL: node.API, Token: site.Token, HTTP: httpClient},
+			log:    &Log{Name: node.Name, Role: node.Role, Region: node.Region},
+			reader: node.Reader,
 		}
 		if site.Host != "" && !home.IsLoopback(node.P2P) {
 			l.URL = strings.Replace(node.API, "//"+node.Host()+":", "//127.0.0.1:", 1)
@@ -199,6 +208,8 @@ func (r *run) seatSequencers(httpClient *http.Client) {
 		reader := &local{Node: client.Node{URL: node.API, HTTP: httpClient}, log: &Log{Name: node.Name, Region: node.Region}}
 		if place := placeOf(node); place >= 0 {
 			reader = r.entries[place]
+		} else if node.Reader != "" {
+			reader.URL, reader.hashes = "http://"+node.Reader, true
 		}
 		r.readers = append(r.readers, reader)
 	}

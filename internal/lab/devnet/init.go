@@ -20,7 +20,7 @@ import (
 const (
 	p2pPort = iota
 	apiPort
-	proxyPort
+	proxyPort // or on several machines that of its [Node.Reader]
 	adminPort
 	PortsPerNode
 )
@@ -173,11 +173,14 @@ func (o Options) node(i int) (Node, home.Config) {
 	if o.Mbit > 0 || !o.Proxied && o.Hosts == nil { // Loopback needs no limit.
 		c.P2P.UplinkMbit = int(o.Mbit)
 	}
+	var reader string
 	if o.Proxied {
 		c.P2P.Proxy = at(loopback, proxyPort)
+	} else if o.Hosts != nil {
+		reader = at(host.Name, proxyPort)
 	}
 	return Node{
 		Name: c.Name, Role: role, Region: c.Region, Home: c.Name,
-		API: "http://" + at(host.Name, apiPort), P2P: c.P2P.Advertise, Admin: c.Admin.Listen, Proxy: c.P2P.Proxy,
+		API: "http://" + at(host.Name, apiPort), P2P: c.P2P.Advertise, Admin: c.Admin.Listen, Proxy: c.P2P.Proxy, Reader: reader,
 	}, c
 }

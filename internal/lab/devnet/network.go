@@ -50,6 +50,8 @@ type Node struct {
 	P2P    string    `json:"p2p"`             // host:port
 	Admin  string    `json:"admin"`           // host:port, on the node's own loopback
 	Proxy  string    `json:"proxy,omitempty"` // host:port of its emulated link, if it has one
+	// Reader is the host:port at which a benchmark on several machines has this node read from, by a reader on its own machine.
+	Reader string `json:"reader,omitempty"`
 }
 
 // Host returns the machine that the node runs on.
