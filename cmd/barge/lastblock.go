@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/barge-chain/barge/client"
@@ -45,17 +44,3 @@ certificate. Use it to see how far a branch goes.`,
 }
 
 var errRebuilding = fmt.Errorf("%w: start the node with no peer in reach, and let it finish", store.ErrRebuilding)
-
-// withStore gives work the store of a stopped node.
-func withStore(h *home.Home, work func(*store.Store) error) error {
-	unlock, err := h.Dir.Lock()
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	s, err := store.Open(vfs.Default, h.Dir.Store(), h.Genesis, store.Options{Keep: h.Config.Storage.Keep.Duration, Archive: h.Config.Storage.Archive})
-	if err != nil {
-		return err
-	}
-	return errors.Join(work(s), s.Close())
-}

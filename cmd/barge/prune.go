@@ -23,26 +23,16 @@ because no other node may have what it would delete. Prune confirms the new
 setting, and deletes the older blobs for good. It works on a full disk.`,
 		Example: "  barge prune --home devnet/f000",
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			h, err := home.Load(dir)
-			if err != nil {
-				return err
-			}
-			unlock, err := dir.Lock()
-			if err != nil {
-				return err
-			}
-			defer unlock()
+		RunE: onStoppedNode(&dir, func(cmd *cobra.Command, h *home.Home) error {
 			if cmd.Context().Err() != nil {
 				return errInterrupted
 			}
-			options := store.Options{Keep: h.Config.Storage.Keep.Duration, Archive: h.Config.Storage.Archive}
-			if err := store.Shorten(vfs.Default, dir.Store(), h.Genesis, options); err != nil {
+			if err := store.Shorten(vfs.Default, dir.Store(), h.Genesis, storeOptions(h)); err != nil {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), "The store now keeps what config.toml says. Start the node.")
 			return nil
-		},
+		}),
 	}
 	addHomeFlag(cmd, &dir)
 	return cmd

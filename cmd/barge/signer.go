@@ -47,23 +47,14 @@ The keys in it have been on the node's machine, so then replace them: run
 'barge charter rotate' on the signer's home.`,
 		Example: "  barge signer init --home alice --to alice-signer --address 10.0.0.9:7002",
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			h, err := home.Load(dir)
-			if err != nil {
-				return err
-			}
-			unlock, err := dir.Lock()
-			if err != nil {
-				return err
-			}
-			defer unlock()
+		RunE: onStoppedNode(&dir, func(cmd *cobra.Command, h *home.Home) error {
 			if err := h.SplitOffSigner(home.Dir(to), address); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "The voting keys and the signing record of %s are now in %s.\nMove that folder to %s, run 'barge signer' on it there, and start the node.\n"+
 				"Then run 'barge charter rotate' there too. Until then, whoever has had the node's files can vote as %[1]s.\n", h.Config.Name, to, address)
 			return nil
-		},
+		}),
 	}
 	addHomeFlag(cmd, &dir)
 	cmd.Flags().StringVar(&to, "to", "", "the `folder` to make for the signer")

@@ -35,16 +35,7 @@ its checksums. It changes nothing, and exits with 1 if it finds damage or cannot
 read something. It says which of the two, and what to do.`,
 		Example: "  barge verify --home devnet/v000\n  barge verify --home devnet/v000 --json | jq .damage",
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			h, err := home.Load(dir)
-			if err != nil {
-				return err
-			}
-			unlock, err := dir.Lock()
-			if err != nil {
-				return err
-			}
-			defer unlock()
+		RunE: onStoppedNode(&dir, func(cmd *cobra.Command, h *home.Home) error {
 			// Verifying only reads, so an interrupt need not wait for it.
 			verdict := make(chan error, 1)
 			go func() { verdict <- verifyDisk(cmd.OutOrStdout(), h, asJSON) }()
@@ -54,7 +45,7 @@ read something. It says which of the two, and what to do.`,
 			case <-cmd.Context().Done():
 				return errors.New("interrupted before the whole disk was checked")
 			}
-		},
+		}),
 	}
 	addHomeFlag(cmd, &dir)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
