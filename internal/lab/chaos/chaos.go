@@ -19,6 +19,7 @@ import (
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/lab/recorder"
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 // startTimeout is how long a new network has to become ready.
@@ -122,11 +123,11 @@ func (r *run) storm(ctx context.Context, random *rand.Rand) {
 	for _, c := range shuffledDeck(random) {
 		f := &fault{run: r, kind: c.kind, ctx: ctx, raging: raging, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
 		faults.Go(func() { c.strike(f) })
-		if !sleep(ctx, time.Duration(random.ExpFloat64()*float64(r.Gap))) {
+		if !monotonic.Sleep(ctx, time.Duration(random.ExpFloat64()*float64(r.Gap))) {
 			break
 		}
 	}
-	sleep(ctx, 2*r.Gap)
+	monotonic.Sleep(ctx, 2*r.Gap)
 	calm()
 	faults.Wait()
 }
@@ -156,15 +157,5 @@ func (r *run) incident(err error) {
 	if err != nil {
 		r.logf("INCIDENT: %v", err)
 		r.note(func(o *Outcome) { o.Incidents = append(o.Incidents, err) })
-	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
 	}
 }

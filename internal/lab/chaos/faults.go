@@ -14,6 +14,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/home"
 )
 
@@ -82,8 +83,8 @@ func (f *fault) length(gaps float64) time.Duration {
 // last lets the fault last for d. The end of the storm cuts that short, to one gap.
 func (f *fault) last(d time.Duration) {
 	began := time.Now()
-	sleep(f.raging, d)
-	sleep(f.ctx, min(d, f.Gap)-time.Since(began))
+	monotonic.Sleep(f.raging, d)
+	monotonic.Sleep(f.ctx, min(d, f.Gap)-time.Since(began))
 }
 
 func (f *fault) anyone() int {
@@ -101,7 +102,7 @@ func (f *fault) with(choose func() int, harm func(*member)) {
 			harm(f.members[victim])
 			return
 		}
-		sleep(f.ctx, pollInterval)
+		monotonic.Sleep(f.ctx, pollInterval)
 	}
 }
 
@@ -271,7 +272,7 @@ func (f *fault) awaitRejoin(m *member, mustVote bool) {
 	var s client.Status
 	var err error
 	for deadline := time.Now().Add(rejoinTimeout); time.Now().Before(deadline); {
-		if !sleep(f.ctx, 5*pollInterval) {
+		if !monotonic.Sleep(f.ctx, 5*pollInterval) {
 			return
 		}
 		ctx, cancel := context.WithTimeout(f.ctx, time.Second)

@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/home"
 )
 
@@ -77,7 +78,7 @@ func (r *run) checkRegistries(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, rejoinTimeout)
 		defer cancel()
 		described, err := client.Node{URL: m.API}.Namespaces(ctx)
-		for err != nil && sleep(ctx, pollInterval) {
+		for err != nil && monotonic.Sleep(ctx, pollInterval) {
 			described, err = client.Node{URL: m.API}.Namespaces(ctx)
 		}
 		if errors.Is(ctx.Err(), context.Canceled) {

@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/home"
 )
 
@@ -36,7 +37,7 @@ func (r *run) testShares(ctx context.Context, random *rand.Rand) {
 	timely, perBlock := audit.Timely{At: time.Now()}, floodLoad*g.MaxBlobs
 	flooding, stop := context.WithCancel(ctx)
 	var junk, modest sync.WaitGroup
-	for i := 0; i < floodBlocks*perBlock && sleep(ctx, g.BlockInterval.Duration/time.Duration(perBlock)); i++ {
+	for i := 0; i < floodBlocks*perBlock && monotonic.Sleep(ctx, g.BlockInterval.Duration/time.Duration(perBlock)); i++ {
 		m, data := r.members[random.IntN(len(r.members))], fmt.Append(nil, writer.Public(), i)
 		junk.Go(func() { _, _ = client.Node{URL: m.API}.Post(flooding, chain.Namespace(fmt.Sprint("junk-", i)), data) })
 		if i >= floodLead*perBlock && i%(4*floodLoad) == 0 { // That is a quarter of the chain's rate.

@@ -9,6 +9,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 const (
@@ -62,7 +63,7 @@ func (r *Recorder) awaitRecovery(ctx context.Context) audit.Healed {
 		// A live node may be a few blocks behind, and a recorder of one share sees no other that could tell.
 		return s == nil || s.State != client.Live || s.Height < goal || r.Share != nil && s.Time.Std().Before(healed.At)
 	}
-	for sleep(ctx, pollInterval) {
+	for monotonic.Sleep(ctx, pollInterval) {
 		if slices.ContainsFunc(r.nodes, behind) {
 			continue
 		}
@@ -104,7 +105,7 @@ func (r *Recorder) sweep(ctx context.Context, n *node, saved []chain.Receipt) {
 
 func insist(ctx context.Context, ask func() audit.Answer) bool {
 	for deadline := time.Now().Add(patience); unsettled(ask()); {
-		if time.Now().After(deadline) || !sleep(ctx, retryPause) {
+		if time.Now().After(deadline) || !monotonic.Sleep(ctx, retryPause) {
 			return false
 		}
 	}

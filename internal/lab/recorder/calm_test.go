@@ -7,6 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 // The chain seals a block a second. Its node is live throughout, and commits one a second until it stops.
@@ -29,7 +30,7 @@ func TestHowLongARecorderWaitsForRecovery(t *testing.T) {
 				commits.Go(func() {
 					for height := uint64(100); time.Since(began) < c.stops; height++ {
 						n.status.Store(&client.Status{State: client.Live, Height: height, Time: chain.TimeOf(time.Now().Add(-c.lag))})
-						if !sleep(commits.ctx, time.Second) {
+						if !monotonic.Sleep(commits.ctx, time.Second) {
 							return
 						}
 					}

@@ -10,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/lab/traffic"
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 // One seed gives unrelated numbers to each part of the load.
@@ -48,7 +49,7 @@ func (r *Recorder) sendPosts(ctx context.Context) {
 			return
 		}
 		r.load.run(func(ctx context.Context) {
-			if !sleep(ctx, time.Until(due)) {
+			if !monotonic.Sleep(ctx, time.Until(due)) {
 				return
 			}
 			select {
@@ -61,7 +62,7 @@ func (r *Recorder) sendPosts(ctx context.Context) {
 	}
 	for p := range traffic.Tidewater(r.Seed, r.PostRate) {
 		due := r.began.Add(p.At)
-		if !sleep(ctx, time.Until(due)) {
+		if !monotonic.Sleep(ctx, time.Until(due)) {
 			return
 		}
 		blobs := []chain.Blob{p.Blob(r.salt)}
@@ -95,7 +96,7 @@ func (r *Recorder) sendFloods(ctx context.Context) {
 		if drawn := r.entry(common); flood%2 == 1 || within == 0 {
 			n = drawn
 		}
-		if !sleep(ctx, time.Until(due)) {
+		if !monotonic.Sleep(ctx, time.Until(due)) {
 			return
 		}
 		if n := n; n != nil && due.After(joined) {
@@ -121,7 +122,7 @@ func (r *Recorder) note(about any) chain.Blob {
 // for the blob at once, which is when a false 404 is most likely.
 func (r *Recorder) save(ctx context.Context, random *rand.Rand, first *node, ns chain.Namespace, blobs []chain.Blob) {
 	for n := first; unsettled(r.post(ctx, n, ns, blobs).Answer); n = r.anyNode(random) {
-		if !sleep(ctx, retryPause) {
+		if !monotonic.Sleep(ctx, retryPause) {
 			return
 		}
 	}
@@ -138,7 +139,7 @@ func (r *Recorder) sendReads(ctx context.Context) {
 	own := chain.Sum([]byte(r.nodes[0].name)) // or all recorders of a share would read in step
 	seed := r.Seed ^ binary.BigEndian.Uint64(own[:])
 	reader, random := traffic.NewReader(seed), rand.New(rand.NewPCG(seed, readStream))
-	for sleep(ctx, reader.Pause(r.ReadRate)) {
+	for monotonic.Sleep(ctx, reader.Pause(r.ReadRate)) {
 		r.mu.Lock()
 		saved := r.saved
 		r.mu.Unlock()

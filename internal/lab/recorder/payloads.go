@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 const (
@@ -36,7 +37,7 @@ func (r *Recorder) sendPayloads(ctx context.Context) {
 		r.load.run(func(ctx context.Context) { r.postPayload(ctx, twin, payloadNamespace, data, audit.PayloadPost{}) })
 		var saved audit.PayloadPost
 		for saved.Answer != audit.OK {
-			if saved = r.postPayload(ctx, r.anyNode(random), payloadNamespace, data, audit.PayloadPost{}); saved.Answer != audit.OK && !sleep(ctx, retryPause) {
+			if saved = r.postPayload(ctx, r.anyNode(random), payloadNamespace, data, audit.PayloadPost{}); saved.Answer != audit.OK && !monotonic.Sleep(ctx, retryPause) {
 				return
 			}
 		}
@@ -46,14 +47,14 @@ func (r *Recorder) sendPayloads(ctx context.Context) {
 		if window, n := r.Genesis.RetryWindow(), r.anyNode(random); window < longestRepeat && random.IntN(3) == 0 {
 			due := saved.Began.Add(window + time.Duration(random.Int64N(int64(3*r.Genesis.BlockInterval.Duration))))
 			r.load.run(func(ctx context.Context) {
-				if sleep(ctx, time.Until(due)) {
+				if monotonic.Sleep(ctx, time.Until(due)) {
 					if again := r.postPayload(ctx, n, payloadNamespace, data, audit.PayloadPost{}); again.Answer == audit.OK {
 						r.readPayload(ctx, n, audit.PayloadRead{Commitment: again.Receipt.Commitment})
 					}
 				}
 			})
 		}
-		if !sleep(ctx, payloadPause*r.Genesis.BlockInterval.Duration) {
+		if !monotonic.Sleep(ctx, payloadPause*r.Genesis.BlockInterval.Duration) {
 			return
 		}
 	}
@@ -112,7 +113,7 @@ func (r *Recorder) reread(random *rand.Rand, o audit.PayloadRead) {
 	for i := range rereads {
 		n, wait := r.anyNode(random), time.Duration(random.Int64N(int64(min(2*r.Genesis.Retention.Duration, longestRepeat))))
 		r.load.run(func(ctx context.Context) {
-			if i < rereads/4 || sleep(ctx, wait) {
+			if i < rereads/4 || monotonic.Sleep(ctx, wait) {
 				r.readPayload(ctx, n, o)
 			}
 		})

@@ -138,13 +138,3 @@ func (r *Recorder) Saved() int {
 	}
 	return len(blobs)
 }
-
-// sleep reports whether it slept for all of d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -8,6 +8,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 const (
@@ -42,7 +43,7 @@ func (r *Recorder) askAround(commitment chain.Hash) {
 		}
 		r.load.run(func(ctx context.Context) {
 			switch {
-			case !sleep(ctx, rand.N(askWithin)):
+			case !monotonic.Sleep(ctx, rand.N(askWithin)):
 			case rand.IntN(4) == 0:
 				r.lookUp(ctx, n, commitment)
 			default:

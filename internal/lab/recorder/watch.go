@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 )
 
 func (r *Recorder) poll(ctx context.Context, n *node) {
-	for pause := time.Duration(0); sleep(ctx, pause); {
+	for pause := time.Duration(0); monotonic.Sleep(ctx, pause); {
 		r.refresh(ctx, n)
 		if pause = pollInterval; n.status.Load() == nil {
 			pause = outagePoll
@@ -43,7 +44,7 @@ func (r *Recorder) walk(ctx context.Context, n *node) {
 		if s != nil && next <= s.Height && r.readBlock(ctx, n, next) {
 			next++
 		} else {
-			sleep(ctx, pollInterval)
+			monotonic.Sleep(ctx, pollInterval)
 		}
 	}
 }
@@ -65,7 +66,7 @@ func (r *Recorder) readBlock(ctx context.Context, n *node, height uint64) bool {
 func (r *Recorder) subscribe(ctx context.Context) {
 	random := rand.New(rand.NewPCG(r.Seed, eventStream))
 	var next uint64
-	for sleep(ctx, pollInterval) {
+	for monotonic.Sleep(ctx, pollInterval) {
 		n := r.anyNode(random)
 		s := n.status.Load()
 		if s == nil {
