@@ -25,19 +25,15 @@ import (
 // restoreAQuorum backs up three validators of four, saves a blob, kills all four, and
 // puts the backups in place. Only the followers and v003 then have that blob.
 func restoreAQuorum(t *testing.T, n *harness.Network) (restored devnet.Fleet, saved chain.Receipt) {
-	restored, backups := n.Validators[:3], []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	restored = n.Validators[:3]
 	n.Kill(restored...)
-	for i, p := range restored {
-		n.Must(p.Snapshot(backups[i]))
-	}
+	backups := backUp(t, n, restored)
 	n.Start(restored...)
 	n.WaitBlocks(15, n.All...)
 	saved = n.Post(n.All[len(n.All)-1], "a", harness.RandomBytes(999))[0]
 	n.WaitBlocks(2, n.All...)
 	n.Kill(n.Validators...)
-	for i, p := range restored {
-		n.Must(p.RestoreHome(backups[i]))
-	}
+	restoreHomes(n, backups)
 	for _, p := range n.Followers {
 		n.WaitStatus(p, "stalls", func(s client.Status) bool { return s.State == client.Stalled })
 	}
@@ -203,6 +199,22 @@ func TestANodeThatConnectsToOneThatIsStoppingForAForkStopsToo(t *testing.T) {
 	}
 }
 
+// backUp copies the homes of stopped nodes, and returns the folder of each copy.
+func backUp(t *testing.T, n *harness.Network, nodes devnet.Fleet) map[*devnet.Process]string {
+	backups := map[*devnet.Process]string{}
+	for _, p := range nodes {
+		backups[p] = t.TempDir()
+		n.Must(p.Snapshot(backups[p]))
+	}
+	return backups
+}
+
+func restoreHomes(n *harness.Network, backups map[*devnet.Process]string) {
+	for p, backup := range backups {
+		n.Must(p.RestoreHome(backup))
+	}
+}
+
 // recoverUntil follows the runbook's last step: it recovers each validator whose status says so, until all nodes have reached a height.
 func recoverUntil(t *testing.T, n *harness.Network, height uint64) { recoverAt(t, n, height, n.All) }
 
@@ -254,20 +266,15 @@ func TestTheOperatorCanGiveUpBlocksThatNoNodeCanSupply(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, harness.Size(4, 1))
 	n.ExpectEvidence()
-	follower, backups := n.Followers[0], map[*devnet.Process]string{}
+	follower := n.Followers[0]
 	n.Kill(n.Validators...)
-	for _, p := range n.Validators {
-		backups[p] = t.TempDir()
-		n.Must(p.Snapshot(backups[p]))
-	}
+	backups := backUp(t, n, n.Validators)
 	n.Start(n.Validators...)
 	n.WaitReady(n.All...)
 	damaged := n.Post(follower, "a", harness.RandomBytes(99_999))[0].Height
 	n.WaitBlocks(5, n.All...)
 	n.Kill(n.All...)
-	for p, backup := range backups {
-		n.Must(p.RestoreHome(backup))
-	}
+	restoreHomes(n, backups)
 	for _, path := range filesOf(n, follower, segments) {
 		n.Must(os.Truncate(path, 0))
 	}
@@ -298,7 +305,7 @@ func TestOneDamagedBlobInTheOnlyCopyCostsNoOther(t *testing.T) {
 			}
 			n := harness.New(t, options...)
 			n.ExpectEvidence()
-			survivor, spare, archives, backups := n.Followers[0], n.Followers[1], n.Validators[:2], map[*devnet.Process]string{}
+			survivor, spare, archives := n.Followers[0], n.Followers[1], n.Validators[:2]
 			running := harness.Without(n.All, spare)
 			for _, p := range archives {
 				n.Configure(p, func(c *home.Config) { c.Storage.Archive = true })
@@ -313,10 +320,7 @@ func TestOneDamagedBlobInTheOnlyCopyCostsNoOther(t *testing.T) {
 				holders = archives
 			}
 			n.Kill(n.Validators...)
-			for _, p := range n.Validators {
-				backups[p] = t.TempDir()
-				n.Must(p.Snapshot(backups[p]))
-			}
+			backups := backUp(t, n, n.Validators)
 			n.Start(n.Validators...)
 			n.WaitReady(running...)
 			n.Post(survivor, "a", rotten)
@@ -378,11 +382,7 @@ func TestNoRegistryOfGivenUpBlocksIsCommittedAgain(t *testing.T) {
 	}
 	n.WaitBlocks(1, n.All...)
 	n.Kill(n.All...)
-	backups := map[*devnet.Process]string{}
-	for _, p := range n.All {
-		backups[p] = t.TempDir()
-		n.Must(p.Snapshot(backups[p]))
-	}
+	backups := backUp(t, n, n.All)
 	n.Start(n.All...)
 	n.WaitReady(n.All...)
 	leaked := change(func(r chain.Registry) chain.Registry {
@@ -391,9 +391,7 @@ func TestNoRegistryOfGivenUpBlocksIsCommittedAgain(t *testing.T) {
 	change(func(r chain.Registry) chain.Registry { return r.Without("a") })
 	lost := n.Status(n.All[0]).Height
 	n.Kill(n.All...)
-	for p, backup := range backups {
-		n.Must(p.RestoreHome(backup))
-	}
+	restoreHomes(n, backups)
 	giveOrder(t, n, n.All, n.All)
 	n.Start(n.All...)
 	recoverUntil(t, n, lost)
@@ -412,22 +410,17 @@ func TestNoBlockThatWasGivenUpIsServedOrWaitedFor(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, harness.Size(4, 2))
 	n.ExpectEvidence()
-	holder, stranger, backups := n.Followers[0], n.Followers[1], map[*devnet.Process]string{}
+	holder, stranger := n.Followers[0], n.Followers[1]
 	kept := n.Post(holder, "a", harness.RandomBytes(999))
 	n.WaitBlocks(2, n.All...)
 	n.Kill(n.All...)
-	for _, p := range n.Validators {
-		backups[p] = t.TempDir()
-		n.Must(p.Snapshot(backups[p]))
-	}
+	backups := backUp(t, n, n.Validators)
 	n.Start(harness.Without(n.All, stranger)...)
 	n.WaitReady(holder)
 	n.WaitBlocks(5, holder)
 	lost := n.Post(holder, "a", harness.RandomBytes(999))[0]
 	n.Kill(harness.Without(n.All, stranger)...)
-	for p, backup := range backups {
-		n.Must(p.RestoreHome(backup))
-	}
+	restoreHomes(n, backups)
 	giveOrder(t, n, n.Validators, devnet.Fleet{holder, n.Validators[0]})
 
 	n.Start(holder)
@@ -506,12 +499,8 @@ func jumpBeforeALostBlock(t *testing.T) (n *harness.Network, damaged, lost uint6
 	n = harness.Start(t, harness.Size(4, 1), withRetention(8*time.Second))
 	n.ExpectEvidence()
 	follower, jumped := n.Followers[0], n.Validators[:2]
-	backups := map[*devnet.Process]string{}
 	n.Kill(n.Validators...)
-	for _, p := range n.Validators {
-		backups[p] = t.TempDir()
-		n.Must(p.Snapshot(backups[p]))
-	}
+	backups := backUp(t, n, n.Validators)
 	n.Start(n.Validators...)
 	backedUp := n.Status(follower).Height
 	n.WaitStatus(follower, "has left the backups behind", func(s client.Status) bool { return s.EarliestHeight > backedUp+30 })
@@ -519,9 +508,7 @@ func jumpBeforeALostBlock(t *testing.T) (n *harness.Network, damaged, lost uint6
 	n.WaitStatus(follower, "goes on", func(s client.Status) bool { return s.Height > damaged+2 })
 	lost = n.Status(follower).Height + 20 // It goes on until it is killed.
 	n.Kill(n.All...)
-	for p, backup := range backups {
-		n.Must(p.RestoreHome(backup))
-	}
+	restoreHomes(n, backups)
 	for _, path := range filesOf(n, follower, segments) {
 		n.Must(os.Truncate(path, 0))
 	}

@@ -33,7 +33,7 @@ func TestARollupComesBackAfterBlocksWereGivenUp(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, harness.Size(4, 1))
 	n.ExpectEvidence()
-	stale, entry, reader, backups := n.Followers[0], n.Validators[0], n.Validators[1], map[*devnet.Process]string{}
+	stale, entry, reader := n.Followers[0], n.Validators[0], n.Validators[1]
 	get := func(p *devnet.Process, pointer []byte, want int) []byte {
 		t.Helper()
 		status, body, err := harness.Get(fmt.Sprintf("%s/altda/a/get/%#x", p.API, pointer))
@@ -44,10 +44,7 @@ func TestARollupComesBackAfterBlocksWereGivenUp(t *testing.T) {
 	}
 	n.WaitBlocks(1, n.All...)
 	n.Kill(n.Validators...)
-	for _, p := range n.Validators {
-		backups[p] = t.TempDir()
-		n.Must(p.Snapshot(backups[p]))
-	}
+	backups := backUp(t, n, n.Validators)
 	n.Start(n.Validators...)
 	n.WaitReady(n.All...)
 	frames := [][]byte{harness.RandomBytes(999), harness.RandomBytes(786_432)}

@@ -57,39 +57,7 @@ func TestAStatementThatIsAdoptedAfterARecoveryFencesItsRound(t *testing.T) {
 func TestALateAnswerFromANewStoreLiftsNoFence(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
-		w.resumesAtOnce = true
-		order := proposers.New(w.Charter).Order(4)
-		late, v, a, b := order[0], order[1], order[2], order[3]
-		w.isolate(b)
-		var snapshot *vfs.MemFS
-		w.tap = func(from, _ int, m wire.Message) wire.Message {
-			if from == v && snapshot == nil && w.hasSigned(v, 4, 0, chain.Precommit) {
-				snapshot = w.backup(v)
-			}
-			if carries(m, func(s chain.Statement) bool { return s.Step == chain.Seal || s.Signer == v && s.Round > 0 }) {
-				return nil
-			}
-			return m
-		}
-		w.await("its seal in round 1", func() bool { return w.hasSigned(v, 4, 1, chain.Seal) })
-		w.run(time.Second)
-
-		var held []func() // All but the answers is slow on the way to v.
-		w.tap = func(from, to int, m wire.Message) wire.Message {
-			if _, answer := m.(*wire.RecoveryResponse); to != v || answer {
-				return m
-			}
-			if from != late && carries(m, func(s chain.Statement) bool { return s.Height == 4 && s.Round <= 1 && s.Signer != v }) {
-				held = append(held, func() { w.send(from, m, v) })
-			}
-			return nil
-		}
-		w.restore(v, snapshot)
-		w.connect(v, a)
-		w.connect(v, b)
-		w.await("it votes", func() bool { return w.machines[v].Status().Voting })
-		w.connect(late, a, b)
-		w.await("the others go on", func() bool { return w.tip(late) >= 7 })
+		late, v, deliverHeld := w.restoreBeforeALateAnswer()
 		w.stop(late)
 		if !control {
 			w.must(w.machines[late].disk.RemoveAll("store"))
@@ -97,9 +65,7 @@ func TestALateAnswerFromANewStoreLiftsNoFence(t *testing.T) {
 		w.start(late)
 		w.connect(v, late)
 		w.run(100 * time.Millisecond)
-		for _, deliver := range held {
-			deliver()
-		}
+		deliverHeld()
 		w.run(5 * time.Second)
 		w.expectNoSecondSignature()
 	})

@@ -29,50 +29,59 @@ func withControl(t *testing.T, f func(t *testing.T, control bool)) {
 	}
 }
 
+// restoreBeforeALateAnswer puts v back to before its seal in round 1 of height 4. It votes again without late's answer, while the others go on.
+// deliverHeld gives it what they had signed in those two rounds.
+func (w *mesh) restoreBeforeALateAnswer() (late, v int, deliverHeld func()) {
+	w.resumesAtOnce = true
+	order := proposers.New(w.Charter).Order(4)
+	late, v, a, b := order[0], order[1], order[2], order[3]
+	w.isolate(b)
+	var snapshot *vfs.MemFS
+	w.tap = func(from, _ int, m wire.Message) wire.Message {
+		if from == v && snapshot == nil && w.hasSigned(v, 4, 0, chain.Precommit) {
+			snapshot = w.backup(v)
+		}
+		if carries(m, func(s chain.Statement) bool { return s.Step == chain.Seal || s.Signer == v && s.Round > 0 }) {
+			return nil
+		}
+		return m
+	}
+	w.await("its seal in round 1", func() bool { return w.hasSigned(v, 4, 1, chain.Seal) })
+	w.run(time.Second)
+
+	var held []func() // All but the answers is slow on the way to v.
+	w.tap = func(from, to int, m wire.Message) wire.Message {
+		if _, answer := m.(*wire.RecoveryResponse); to != v || answer {
+			return m
+		}
+		if from != late && carries(m, func(s chain.Statement) bool { return s.Height == 4 && s.Round <= 1 && s.Signer != v }) {
+			held = append(held, func() { w.send(from, m, v) })
+		}
+		return nil
+	}
+	w.restore(v, snapshot)
+	w.connect(v, a)
+	w.connect(v, b)
+	w.await("it votes", func() bool { return w.machines[v].Status().Voting })
+	w.connect(late, a, b)
+	w.await("the others go on", func() bool { return w.tip(late) >= 7 })
+	return late, v, func() {
+		for _, deliver := range held {
+			deliver()
+		}
+	}
+}
+
 // One old disk, no liar. Control: the late answer does not come.
 func TestALateAnswerFromFurtherOnLiftsNoFence(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
-		w.resumesAtOnce = true
-		order := proposers.New(w.Charter).Order(4)
-		late, v, a, b := order[0], order[1], order[2], order[3]
-		w.isolate(b)
-		var snapshot *vfs.MemFS
-		w.tap = func(from, _ int, m wire.Message) wire.Message {
-			if from == v && snapshot == nil && w.hasSigned(v, 4, 0, chain.Precommit) {
-				snapshot = w.backup(v)
-			}
-			if carries(m, func(s chain.Statement) bool { return s.Step == chain.Seal || s.Signer == v && s.Round > 0 }) {
-				return nil
-			}
-			return m
-		}
-		w.await("its seal in round 1", func() bool { return w.hasSigned(v, 4, 1, chain.Seal) })
-		w.run(time.Second)
-
-		var held []func() // All but the answers is slow on the way to v.
-		w.tap = func(from, to int, m wire.Message) wire.Message {
-			if _, answer := m.(*wire.RecoveryResponse); to != v || answer {
-				return m
-			}
-			if from != late && carries(m, func(s chain.Statement) bool { return s.Height == 4 && s.Round <= 1 && s.Signer != v }) {
-				held = append(held, func() { w.send(from, m, v) })
-			}
-			return nil
-		}
-		w.restore(v, snapshot)
-		w.connect(v, a)
-		w.connect(v, b)
-		w.await("it votes", func() bool { return w.machines[v].Status().Voting })
-		w.connect(late, a, b)
-		w.await("the others go on", func() bool { return w.tip(late) >= 7 })
+		late, v, deliverHeld := w.restoreBeforeALateAnswer()
 		if !control {
 			w.connect(v, late)
 		}
 		w.run(100 * time.Millisecond)
-		for _, deliver := range held {
-			deliver()
-		}
+		deliverHeld()
 		w.run(5 * time.Second)
 		t.Log("passed in round 1:", w.hasSigned(v, 4, 1, chain.Pass), "noticed:", w.machines[v].has(replica.FloorRaised))
 		w.expectNoSecondSignature()
@@ -235,4 +244,17 @@ func TestAWipedValidatorRejoinsBesideALiarThatIsUnsure(t *testing.T) {
 			t.Errorf("HALT at %d with three honest validators up and current: %+v", w.tip(0), w.machines[wiped].Status().Reason)
 		}
 	})
+}
+
+// stopAfterPrevote stops a and v for 25 s once v has prevoted in a round, and cuts x off. It returns v's disk from before that prevote.
+func (w *mesh) stopAfterPrevote(a, v, x int, height uint64, round int) *vfs.MemFS {
+	w.await("its round", func() bool { return w.hasSigned(v, height, round, chain.Open) })
+	pastOfV := w.backup(v)
+	w.await("its prevote", func() bool { return w.hasSigned(v, height, round, chain.Prevote) })
+	w.stop(a)
+	w.stop(v)
+	w.isolate(x)
+	w.run(25 * time.Second)
+	w.tap = passAll
+	return pastOfV
 }

@@ -33,14 +33,7 @@ func TestTheAnswerOfAValidatorOfAnotherEraDoesNotCount(t *testing.T) {
 			}
 			return m
 		}
-		w.await("round 1", func() bool { return w.hasSigned(v, height, 1, chain.Open) })
-		pastOfV := w.backup(v)
-		w.await("its prevote", func() bool { return w.hasSigned(v, height, 1, chain.Prevote) })
-		w.stop(a)
-		w.stop(v)
-		w.isolate(x)
-		w.run(25 * time.Second)
-		w.tap = passAll
+		pastOfV := w.stopAfterPrevote(a, v, x, height, 1)
 		w.restore(v, pastOfV)
 		w.run(2 * time.Second)
 		if !control {
@@ -117,14 +110,7 @@ func TestTheAnswerOfAValidatorOfAnotherEraDoesNotCountAtTheFirstHeight(t *testin
 		}
 		w.start(a, v, x, y)
 		w.connect(a, v, x, y)
-		w.await("its round", func() bool { return w.hasSigned(v, 1, first+1, chain.Open) })
-		pastOfV := w.backup(v)
-		w.await("its prevote", func() bool { return w.hasSigned(v, 1, first+1, chain.Prevote) })
-		w.stop(a)
-		w.stop(v)
-		w.isolate(x)
-		w.run(25 * time.Second)
-		w.tap = passAll
+		pastOfV := w.stopAfterPrevote(a, v, x, 1, first+1)
 		w.restore(v, pastOfV)
 		w.run(2 * time.Second)
 		if !control {

@@ -26,14 +26,7 @@ func TestAnAnswerDuringARebuildComesWithALossNotice(t *testing.T) {
 			}
 			return m
 		}
-		w.await("round 1", func() bool { return w.hasSigned(v, 6, 1, chain.Open) })
-		pastOfV := w.backup(v)
-		w.await("its prevote", func() bool { return w.hasSigned(v, 6, 1, chain.Prevote) })
-		w.stop(a)
-		w.stop(v)
-		w.isolate(x)
-		w.run(25 * time.Second)
-		w.tap = passAll
+		pastOfV := w.stopAfterPrevote(a, v, x, 6, 1)
 		if !control {
 			w.must(store.DiscardIndex(pastOfA, "store"))
 		}
