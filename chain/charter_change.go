@@ -163,8 +163,8 @@ func (c *Change) Append(b []byte) []byte {
 	b = appendList(b, c.Approvals, func(a Approval, b []byte) []byte {
 		return append(binary.BigEndian.AppendUint16(b, uint16(a.Validator)), a.Signature[:]...)
 	})
-	b = appendList(b, c.Ready, Readiness.append)
-	return appendList(b, c.Rotations, func(r Rotation, b []byte) []byte { return append(r.Readiness.append(b), r.Signature[:]...) })
+	b = appendList(b, c.Ready, Readiness.Append)
+	return appendList(b, c.Rotations, func(r Rotation, b []byte) []byte { return append(r.Readiness.Append(b), r.Signature[:]...) })
 }
 
 func bit(set bool) byte {
@@ -205,12 +205,16 @@ func (v Member) append(b []byte) []byte {
 	return b
 }
 
-func (r Readiness) append(b []byte) []byte {
+// Append adds r's encoding to b, as it is in a [Change].
+func (r Readiness) Append(b []byte) []byte {
 	if b = append(append(append(b, r.Claim()...), r.ByKey[:]...), r.ByVotingKey[:]...); r.Member.hasBLSKey() {
 		b = append(b, r.ByBLSKey[:]...)
 	}
 	return b
 }
+
+// DecodeReadiness is the inverse of [Readiness.Append]. It checks no signature.
+func DecodeReadiness(data []byte) (Readiness, error) { return decode(data, "readiness", readReadiness) }
 
 // DecodeChange is the inverse of [Change.Append]. It checks no signature, and the result does not refer to data.
 func DecodeChange(data []byte) (*Change, error) {

@@ -209,7 +209,7 @@ func (ch *Charter) IsApproved(m *Motion, approvers Set) bool {
 	return ch.IsQuorum(power) && (m.Version == ch.Version || 6*power >= 5*ch.totalPower)
 }
 
-// ReadyFor returns for how many heights the readiness of a proposal's newcomers lasts. Each needs a block of its own to state it.
+// ReadyFor returns for how many heights the readiness of a proposal's newcomers lasts. They state it one after another.
 func (m *Motion) ReadyFor() uint64 { return CharterDelay + 4*uint64(len(m.Newcomers())) }
 
 // RotationLasts is the same for a rotation, which may have to wait for the next occasion.

@@ -12,6 +12,9 @@ const (
 	KindCharters
 )
 
+// KindReady is for the newcomers of a charter that is yet to be announced.
+const KindReady Kind = 43
+
 const (
 	// MaxLinkBytes bounds the encodings of the links of one [Charters]. Any one link fits.
 	MaxLinkBytes = 256 << 10
@@ -38,11 +41,15 @@ type (
 
 	// Charters answers it, with at least one link, in order.
 	Charters struct{ Links []chain.Link }
+
+	// Ready takes a newcomer's readiness to the validators, who put many on record with one note.
+	Ready struct{ Readiness chain.Readiness }
 )
 
 func (*Standing) isMessage()     {}
 func (*CharterQuery) isMessage() {}
 func (*Charters) isMessage()     {}
+func (*Ready) isMessage()        {}
 
 // IsNeutral reports whether a message means the same under every charter, so that a node can catch up from a peer under another.
 func IsNeutral(m Message) bool {

@@ -5,7 +5,8 @@
 //
 //	agenda.go    plain data: what the notes add up to
 //	occasion.go  what the committed blocks say of a height
-//	desk.go      a replica's agenda, its verdicts, and what it posts by itself
+//	desk.go      a replica's agenda, its verdicts, and its announcement
+//	ready.go     how the readiness of newcomers gets on record
 package charters
 
 import (

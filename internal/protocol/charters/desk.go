@@ -27,11 +27,14 @@ type Desk struct {
 	reviewed *chain.Charter // the newest when the agenda was last checked; nil before that
 	reviewAt uint64         // the height at which that is due again
 	verdicts map[chain.Hash]error
+
+	heard   map[chain.Member]chain.Readiness // the latest of each newcomer, whether on record or not
+	notedAt uint64                           // the height of the last note that had any
 }
 
 // NewDesk returns a Desk that must be given the tip before any other use.
 func NewDesk(env *host.Env, registries *registry.Keeper, era func() chain.Era) *Desk {
-	return &Desk{env: env, registries: registries, era: era, agenda: env.Charters.Notes(), verdicts: map[chain.Hash]error{}}
+	return &Desk{env: env, registries: registries, era: era, agenda: env.Charters.Notes(), verdicts: map[chain.Hash]error{}, heard: map[chain.Member]chain.Readiness{}}
 }
 
 // Follow turns to the height above a new tip.
@@ -127,7 +130,10 @@ func (d *Desk) Commit(blocks []chain.Block) error {
 		} else if ref, ok := h.Document(); ok && ref.Namespace == chain.CharterNamespace && h.Height+chain.CharterDelay >= g.NewestCharter().From {
 			note, err := chain.DecodeChange(b.Blobs()[slices.Index(h.Blobs, ref)].Bytes())
 			if err == nil && blocks[0].Header().Parent == d.tip.Hash { // After a jump the blocks below are not here to check it by.
-				agenda, _ = agenda.With(g.NewestCharter(), note, d.occasion(extended{d.env.Store, blocks}, chain.Anchor{Height: h.Height - 1, Uptime: h.Uptime}))
+				agenda, err = agenda.With(g.NewestCharter(), note, d.occasion(extended{d.env.Store, blocks}, chain.Anchor{Height: h.Height - 1, Uptime: h.Uptime}))
+				if err == nil && len(note.Ready) > 0 {
+					d.notedAt = h.Height
+				}
 			}
 		}
 	}
@@ -167,22 +173,4 @@ func (d *Desk) Announcement() *chain.Change {
 		}
 	}
 	return rotations
-}
-
-// Readiness returns the note in which this node shows that it is ready for an approved proposal that adds it, or nil if none is due.
-func (d *Desk) Readiness(sign func(chain.Member, chain.Anchor) (chain.Readiness, bool)) *chain.Change {
-	for _, note := range d.Agenda() {
-		if note.Proposal == nil || !d.env.Charter.NewestCharter().IsApproved(note.Proposal, Approvers(note)) {
-			continue
-		}
-		for _, member := range note.Proposal.Newcomers() {
-			if member.Key != d.env.Self.Key || !IsDue(note, member, d.tip.Height) {
-				continue
-			}
-			if ready, signed := sign(member, d.tip); signed {
-				return &chain.Change{Era: note.Era, Proposal: note.Proposal, Approvals: note.Approvals, Ready: []chain.Readiness{ready}}
-			}
-		}
-	}
-	return nil
 }

@@ -76,7 +76,7 @@ func (r *Replica) start(ch *chain.Charter) error {
 		return err
 	}
 	c := r.config.Config
-	c.Charter, c.Host, c.Fresh = ch, r.host, r.precedes == ch
+	c.Charter, c.Host, c.Fresh, c.Predecessor = ch, r.host, r.precedes == ch, r.Replica
 	if _, isMember := ch.NameOf(c.Key.Public()); isMember {
 		c.Ticket = nil // It needs none, and the charter may have voided it.
 	}

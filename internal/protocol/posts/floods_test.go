@@ -26,6 +26,7 @@ func newOldNode(t *testing.T, self int) *node {
 // restart has a bystander forget all but its blocks.
 func (n *node) restart() {
 	n.Intake = posts.NewIntake(n.Env, n.Heights, net.Keys[bystander], nil)
+	n.RecallOutages()
 	n.offerer = posts.NewOfferer(n.Intake, n.Validators, n.striper, n.fetcher)
 }
 

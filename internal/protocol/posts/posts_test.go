@@ -68,6 +68,7 @@ func newNode(t *testing.T, self int, region func(int) string) *node {
 func newNodeOf(t *testing.T, net *chaintest.Network, self int, region func(int) string) *node {
 	n := &node{Node: blobstest.New(t, net, self, region)}
 	n.Intake = posts.NewIntake(n.Env, n.Heights, net.Keys[self], nil)
+	n.RecallOutages()
 	n.inventory = blobs.NewInventory(n.Env, n.Heights, n.Intake, func(time.Time) {})
 	n.fetcher, n.striper = posts.NewFetcher(n.Intake, n.Validators, n.inventory)
 	n.offerer = posts.NewOfferer(n.Intake, n.Validators, n.striper, n.fetcher)

@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/charters"
 	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/protocol/signer"
@@ -20,6 +24,18 @@ type Tenure struct {
 	Fresh bool
 	// Stopwatch has timed every block since the process began. Without it a validator starts with no time in hand, and its first prevotes are late.
 	Stopwatch *validator.Stopwatch
+	// Predecessor is the replica that has just ended, or nil at the start of the process.
+	Predecessor *Replica
+}
+
+// succeed goes on where another replica, if any, has ended.
+func (r *Replica) succeed(last *Replica) {
+	if last == nil || !r.intake.Shares().Inherit(last.intake.Shares(), r.heights.Tip()) {
+		r.intake.RecallOutages()
+	}
+	if last != nil && last.heights.Rebuilding() && !r.heights.Rebuilding() { // Its worker has finished that after its end.
+		r.committer.notifyAtTip(Rebuilt)
+	}
 }
 
 // Outlived is the error with which a replica stops once the chain has left its charter. Package handover then starts the next.
@@ -35,15 +51,19 @@ func CharterFor(g *chain.Genesis, tip, seen uint64) *chain.Charter {
 	return g.CharterAt(max(tip+1, seen, g.CharterBegun().From))
 }
 
-// clerk posts what a change of the charter needs of this node, one document at a time.
+// clerk sends what a change of the charter needs of this node, and posts one document at a time.
 type clerk struct {
 	env     *host.Env
 	heights *pending.Heights
 	intake  *posts.Intake
 	key     chain.PrivateKey
 	vault   signer.Vault
+	// upward returns the peers that are validators or lead to them. overdue says that those have failed.
+	upward func(overdue bool) []chain.PublicKey
 
 	lookedAt uint64 // the tip
+	readyAt  uint64 // the tip from which this node sends its readiness, or zero while it owes none
+	wasReady bool   // It has sent one since it began to owe it.
 	isBusy   bool
 }
 
@@ -54,17 +74,18 @@ func (c *clerk) stopIfOutlived() {
 	}
 }
 
-// tend has a newcomer show that it is ready, and a proposer announce a charter that has all it needs. Any validator could, but one is enough.
+// tend has a newcomer show that it is ready, and a proposer put that on record or announce a charter that has all it needs.
+// Any validator could, but one is enough.
 func (c *clerk) tend() {
 	desk, tip := c.heights.Charters(), c.heights.Tip().Height
 	if c.isBusy || tip == c.lookedAt || c.heights.Behind() || !c.heights.IsGoverned() {
 		return
 	}
 	c.lookedAt = tip
-	change := desk.Readiness(c.sign)
-	if change == nil && len(desk.Agenda()) > 0 && c.heights.IsProposer() {
-		change = desk.Announcement()
+	if c.showReadiness(); len(desk.Agenda()) == 0 || !c.heights.IsProposer() {
+		return
 	}
+	change := cmp.Or(desk.Announcement(), desk.Gathered())
 	if change == nil {
 		return
 	}
@@ -76,6 +97,35 @@ func (c *clerk) tend() {
 	c.isBusy = true
 	c.intake.Post(chain.CharterNamespace, []chain.Blob{blob}, func([]chain.Receipt, error) { c.isBusy = false })
 	c.env.WakeAt(c.env.Now()) // It has yet to be passed on.
+}
+
+func (c *clerk) showReadiness() {
+	members, wait := c.heights.Charters().Owed()
+	tip := c.heights.Tip()
+	if len(members) == 0 {
+		c.readyAt, c.wasReady = 0, false
+		return
+	}
+	if c.readyAt = cmp.Or(c.readyAt, tip.Height+wait); tip.Height < c.readyAt {
+		return
+	}
+	to := c.upward(c.wasReady)
+	for _, member := range members {
+		if ready, signed := c.sign(member, tip); signed {
+			_, _ = c.heights.Charters().Hear(ready) // It may be the only validator.
+			c.env.Send(&wire.Ready{Readiness: ready}, to...)
+			c.readyAt, c.wasReady = tip.Height+charters.RepeatAfter, true
+		}
+	}
+}
+
+// onReady passes a follower's news on. A validator's has gone to all the others.
+func (c *clerk) onReady(from *peers.Peer, m *wire.Ready) error {
+	isNews, err := c.heights.Charters().Hear(m.Readiness)
+	if isNews && !from.IsValidator() {
+		c.env.Send(m, c.upward(false)...)
+	}
+	return err
 }
 
 func (c *clerk) sign(member chain.Member, tip chain.Anchor) (ready chain.Readiness, signed bool) {

@@ -114,6 +114,19 @@ func (s *Shares) Recall(headers []*chain.Header) {
 			clear(past.buckets) // Its blobs were judged by other shares, and would empty a smaller bucket.
 		}
 	}
+	s.takeUp(past)
+}
+
+// Inherit is [Shares.Recall] from the shares of an earlier replica. It reports false unless those have been charged up to a tip.
+func (s *Shares) Inherit(past *Shares, tip chain.Anchor) bool {
+	if past.last == nil || past.last.Height != tip.Height {
+		return false
+	}
+	s.takeUp(past)
+	return true
+}
+
+func (s *Shares) takeUp(past *Shares) {
 	s.now, s.buckets = past.now, past.buckets
 	a, was := &s.arrears, &past.arrears
 	a.date, a.dated, a.resumed = was.date, true, was.resumed

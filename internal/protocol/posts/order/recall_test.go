@@ -49,3 +49,22 @@ func TestARestartAmidALongFloodAgreesOnItsTokens(t *testing.T) {
 		}
 	}
 }
+
+func TestANewReplicaInheritsTheBucketsOnlyIfTheyAreCurrent(t *testing.T) {
+	w := newWorld()
+	w.register("rollup", 5*chain.BlobPerSecond)
+	var tip chain.Anchor
+	for range 10 {
+		w.Wait(time.Second)
+		h := w.Append(w.Header(pool.Refs("junk", w.NewBlobs(net.MaxBlobs))...))
+		w.Shares().Commit(h, nil)
+		tip.Height = h.Height
+	}
+	next := order.NewShares(net.Charter, func() *chain.Registry { return &w.InForce })
+	if next.Inherit(w.Shares(), chain.Anchor{Height: tip.Height + 1}) || !next.Has("", chain.MaxBlobSize) {
+		t.Error("it takes shares that lack a block")
+	}
+	if !next.Inherit(w.Shares(), tip) || next.Has("", chain.MaxBlobSize) {
+		t.Error("the flood has a new burst")
+	}
+}

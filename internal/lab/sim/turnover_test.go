@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+var (
+	turnoverValidators = flag.Int("turnover", 10, "how many validators TestAWhollyNewSetTakesFewSlotsAndLeavesNoLongGap replaces")
+	turnoverSeed       = flag.Uint64("turnover-seed", 1, "of its network and traffic")
+)
+
+func TestAWhollyNewSetTakesFewSlotsAndLeavesNoLongGap(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	count := *turnoverValidators
+	s := onLimitedMachines(count, count)
+	s.seed, s.pace, s.clockBound, s.retention, s.reforms = *turnoverSeed, chain.Eager, 500*time.Millisecond, 20*time.Second, []string{"all replaced"}
+	stage(t, s, func(w *world) {
+		w.clients.quiet = true
+		w.inFiveRegions()
+		for _, n := range w.nodes {
+			n.skew = 0
+			for _, heir := range w.nodes[count:] { // The simulator passes no addresses on.
+				n.contacts = append(n.contacts, heir.contact)
+			}
+		}
+		w.run(5 * time.Second)
+		old, draft := w.charter(), w.charter().Propose(0)
+		w.assembly.edit(&draft, "all replaced")
+		note := &chain.Change{Proposal: w.chain.SignMotion(w.chain.OperatorKey, draft)}
+		for _, v := range old.Validators {
+			note.Approvals = append(note.Approvals, old.Approve(w.votingKeyOf(v), note.Proposal))
+		}
+		w.assembly.record(old, note)
+		course := w.courseOfBoundary(old)
+		posts := w.postAsTidewater(s.seed, 3, time.Duration(45+count/3)*time.Second)
+		w.until("a charter is announced", func() bool { return old.Successor() != nil })
+		first := old.Successor().From
+		w.awaitHeight(first + 3)
+
+		var waits []time.Duration
+		for _, p := range posts {
+			waits = append(waits, p.wait())
+		}
+		documents, gap := 0, time.Duration(0)
+		for height := uint64(2); height <= w.witness.height; height++ {
+			h := w.witness.headers[height]
+			if _, has := h.Document(); has {
+				documents++
+			}
+			gap = max(gap, h.Time.Sub(w.witness.headers[height-1].Time))
+		}
+		t.Logf("%d documents; the longest gap is %v; %d posts: %v", documents, gap, len(posts), figuresOf(waits))
+		for _, step := range slices.SortedFunc(maps.Keys(course), func(a, b string) int { return int(course[a][0] - course[b][0]) }) {
+			at, zero := course[step], course[fmt.Sprint(replica.Committed, " ", first-1, "/0")][0]
+			t.Logf("%-28s at %3d nodes: first %.2f, median %.2f, last %.2f s", step, len(at), (at[0] - zero).Seconds(), (at[len(at)/2] - zero).Seconds(), (at[len(at)-1] - zero).Seconds())
+		}
+		if documents > 4+count/4 || gap > 2*time.Second {
+			t.Error("that is too much")
+		}
+	})
+}
+
+// courseOfBoundary notes when each node takes each step of the heights around a charter's end.
+func (w *world) courseOfBoundary(old *chain.Charter) map[string][]time.Duration {
+	course := map[string][]time.Duration{}
+	w.after(time.Millisecond, func() { // The traffic has set its own observer by then.
+		others := w.observer
+		w.observer = func(e replica.Event) {
+			if next := old.Successor(); next != nil && e.Height+1 >= next.From && e.Height <= next.From+1 {
+				step := fmt.Sprint(e.Kind, " ", e.Height, "/", e.Round)
+				course[step] = append(course[step], w.now)
+			}
+			others(e)
+		}
+	})
+	return course
+}
