@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/barge-chain/barge/internal/lab/bench"
+	"github.com/barge-chain/barge/internal/lab/traffic"
 )
 
 // JSON is the whole report for programs. An endless wait is null.
@@ -59,10 +60,13 @@ func (r *Report) plotWaits() string {
 		percentiles.ticks = append(percentiles.ticks, tick{nines(percent / 100), fmt.Sprint(percent, "%")})
 	}
 	title := fmt.Sprintf("Post to saved: p99 %v s, ideal %v s (%d posts, %d nodes)", r.Wait.P99, r.Ideal.P99, r.Wait.Count, r.Nodes)
+	if r.Harbor != nil {
+		title = fmt.Sprintf("Post to saved (%d posts, %d nodes)", r.Wait.Count, r.Nodes)
+	}
 	p := newPlot(title, linear("seconds", r.longestWait()), percentiles)
-	curve := func(name string, wait func(post) Seconds) {
-		waits := make([]float64, len(r.posts))
-		for i, post := range r.posts {
+	curve := func(name string, posts []post, wait func(post) Seconds) {
+		waits := make([]float64, len(posts))
+		for i, post := range posts {
 			waits[i] = float64(wait(post))
 		}
 		slices.Sort(waits)
@@ -72,8 +76,14 @@ func (r *Report) plotWaits() string {
 		}
 		p.line(p.series(name), points...)
 	}
-	curve("measured", post.Wait)
-	curve("ideal", func(p post) Seconds { return p.Ideal })
+	if r.Harbor == nil {
+		curve("measured", r.posts, post.Wait)
+		curve("ideal", r.posts, func(p post) Seconds { return p.Ideal })
+		return p.String()
+	}
+	for _, class := range traffic.Classes {
+		curve(string(class), only(r.posts, func(p post) bool { return p.Class == class }), post.Wait)
+	}
 	return p.String()
 }
 

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 )
 
@@ -83,12 +84,12 @@ func (p *plot) series(name string) string {
 }
 
 func (p *plot) line(colour string, points ...point) {
-	var path []byte
+	var path []string
 	for _, at := range points {
 		at = p.pixel(at)
-		path = fmt.Appendf(path, "%.1f,%.1f ", at.x, at.y)
+		path = append(path, fmt.Sprintf("%.1f,%.1f", at.x, at.y))
 	}
-	p.printf(`<polyline points="%s" fill="none" stroke="%s" stroke-width="1.5"/>`, path, colour)
+	p.printf(`<polyline points="%s" fill="none" stroke="%s" stroke-width="1.5"/>`, strings.Join(slices.Compact(path), " "), colour)
 }
 
 func (p *plot) dot(colour string, at point) {
