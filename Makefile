@@ -69,6 +69,8 @@ lint-format:
 	go mod tidy -diff
 lint-scripts:
 	$(FILES) -z '*.sh' .ci/run .ci/install | xargs -0 shellcheck --external-sources --source-path=SCRIPTDIR
+	$(FILES) -z '*.py' | xargs -0 pyflakes3
+	$(FILES) -z '*.py' | xargs -0 mypy --strict --cache-dir=/dev/null
 lint-contracts: install
 	bin/.solidity/node_modules/.bin/solhint --disc --noPoster --max-warnings 0 --config contracts/.solhint.json contracts/*.sol
 lint-pages: install

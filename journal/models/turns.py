@@ -4,21 +4,26 @@
 """
 import random
 import statistics
+from collections.abc import Callable
+from typing import Any
+
+Blocks = list[tuple[int, bool]]  # each block's proposer, and whether it was full
+Pick = Callable[[Blocks], int | None]
 
 N, LIARS, ROOM, LAG, SPAN = 120, 39, 6, 3, 480
 
 
-def arrivals(dice, count):
-    at, times = 0, []
+def arrivals(dice: random.Random, count: int) -> list[float]:
+    at, times = 0.0, list[float]()
     while len(times) < count:
         at += dice.expovariate(3 / 1.6)
         times += [at] * (dice.randint(2, 6) if dice.random() < 0.2 else 1)
     return times
 
 
-def encore(turns, window):
+def encore(turns: int, window: int) -> Pick:
     """A proposer whose block was full gets so many more turns, within so many heights, while its blocks stay full."""
-    def pick(blocks):
+    def pick(blocks: Blocks) -> int | None:
         known = blocks[:len(blocks) - LAG + 1]
         if len(blocks) < LAG:
             return None
@@ -31,13 +36,16 @@ def encore(turns, window):
             mine = [f for q, f in known[-len(recent):] if q == p]
             if full and mine[-1] and sum(q == p for q, _ in recent) <= turns and blocks[-1][0] != p:
                 return p
+        return None
     return pick
 
 
-def play(seed, liar, fails=False, junk=False, blame=None, pick=None, spaced=False, posts=1000):
+def play(seed: int, liar: float, fails: bool = False, junk: bool = False, blame: int = 0, pick: Pick | None = None,
+         spaced: bool = False, posts: int = 1000) -> tuple[float, float]:
     """liar is how long a liar's turn takes, and blame after how many heights it is put last, if at all."""
     dice = random.Random(seed)
-    posted, waits, blocks, now, slot, last, known, junked = arrivals(dice, posts + 600), [], [], 0, 0, {}, set(), 0
+    posted, waits, blocks = arrivals(dice, posts + 600), list[float](), Blocks()
+    now, slot, last, known, junked = 0.0, 0.0, dict[int, int](), set[int](), 0
     while len(waits) < posts:
         h = len(blocks)
         free = [v for v in range(N) if not last.get(v, -SPAN) <= h < last.get(v, -SPAN) + SPAN]
@@ -66,12 +74,12 @@ def play(seed, liar, fails=False, junk=False, blame=None, pick=None, spaced=Fals
     return sorted(waits[:posts])[posts * 99 // 100 - 1], sum(p < LIARS for p, _ in blocks) / len(blocks)
 
 
-TACTICS = {
+TACTICS: dict[str, dict[str, Any]] = {
     "empty 0.25": dict(liar=0.25), "empty 0.8": dict(liar=0.8), "empty 1.25": dict(liar=1.25), "empty 1.6": dict(liar=1.6),
     "fails 2.3": dict(liar=2.3, fails=True, blame=LAG), "held 2.3": dict(liar=2.3, blame=85),
     "junk 0.4": dict(liar=0.4, junk=True), "junk 1.6": dict(liar=1.6, junk=True),
 }
-ORDERS = {"lot": {}, "spaced": dict(spaced=True)}
+ORDERS: dict[str, dict[str, Any]] = {"lot": {}, "spaced": dict(spaced=True)}
 ORDERS.update({f"encore {t} in {w}": dict(pick=encore(t, w)) for t, w in ((1, 1), (2, 1), (4, 1), (8, 1), (1, 3))})
 
 if __name__ == "__main__":
