@@ -134,8 +134,7 @@ contract BargeVerifier {
             _orders[i - 1] = o;
         }
         if (o.era > era) era = o.era;
-        // It drops none if a later order has replaced it, or a charter of its era descends from them all.
-        uint256 left = _isGivenUp(o.era, 0) || before < newest ? _charters.length : 0;
+        uint256 left = before < newest ? _charters.length : 0; // A charter of its era descends from them all.
         while (left < _charters.length && _keeps(o, left)) ++left;
         while (_charters.length > left) _charters.pop();
         emit OrderObeyed(o.era, o.kept, nextCharter());
@@ -173,9 +172,11 @@ contract BargeVerifier {
         return c.era > latestEra ? Verdict.Unknown : Verdict.Valid;
     }
 
+    /// @dev All orders count, since this one may return to the branch of one that had been replaced. The first charter's era is not known.
     function _keeps(Order memory o, uint256 index) private view returns (bool) {
         Charter storage charter = _charters[index];
-        return charter.era >= o.era || (charter.from <= o.kept + CHARTER_DELAY && (index == 0 || charter.era <= o.branch));
+        if (index == 0) return charter.from <= o.kept + CHARTER_DELAY || _isGivenUp(o.era, 0);
+        return !_isGivenUp(charter.era, uint64(charter.from - CHARTER_DELAY));
     }
 
     /// @dev Follows the orders back from the newest, each to the era of its kept block.

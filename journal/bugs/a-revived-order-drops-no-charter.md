@@ -1,7 +1,7 @@
 # An order that counts again drops no charter in the contract
 
 - **Bug:** 1005
-- **State:** open
+- **State:** fixed
 - **Found by:** a second reading of the fix of [960](a-replaced-order-bound-the-contract.md)
 - **Tests:** `TestAnOrderThatReturnsToABranchVoidsWhatThatBranchGaveUp`
 
@@ -9,3 +9,5 @@
 The verifier then calls true blocks of era 3 `Unknown` from the voided charter's first height on, and calls `Valid` a block that only the voided charter's keys have signed.
 
 **Cause.** `obey` drops charters by the new order alone. `_isGivenUp` follows the orders back, and order 1 counts there again, but nothing applies it to the charters.
+
+**Fix.** After each order the verifier drops every charter whose announcement all its orders together give up.

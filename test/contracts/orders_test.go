@@ -6,15 +6,11 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 // The first order gives up a charter, the second keeps it after all, and the third returns to the first one's branch.
 func TestAnOrderThatReturnsToABranchVoidsWhatThatBranchGaveUp(t *testing.T) {
 	t.Parallel()
-	if known.Open(t, 1005, "the voided charter") {
-		return
-	}
 	n, blob := chaintest.New(4, chaintest.WithBLSKeys), chaintest.Blob([]byte("blob"))
 	at := func(by *chaintest.Network, era chain.Era, height uint64) chain.BlobProof {
 		inEra := *by
