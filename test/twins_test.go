@@ -9,16 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
 
 func TestTheNewerOfTwoCopiesOfAFollowerStops(t *testing.T) {
 	t.Parallel()
-	if known.Sometimes(t, 1006, "both copies still run") {
-		return
-	}
 	n := harness.Start(t, harness.Size(10, 1))
 	original, dir, port := n.Followers[0], home.Dir(t.TempDir()), harness.Ports(t, 1)
 	for _, file := range []string{home.ConfigFile, home.GenesisFile, home.KeyFile, home.TicketFile} {

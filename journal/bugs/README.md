@@ -426,5 +426,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1102](a-retired-sets-last-blocks-were-never-attested.md) | The last blocks before a wholly new set were never attested | fixed |
 | [1104](a-validator-stopped-collecting-after-a-rotation.md) | A validator stopped collecting attestations once it had a new network key | fixed |
 | [1005](a-revived-order-drops-no-charter.md) | An order that counts again drops no charter in the contract | fixed |
-| [1006](a-followers-key-ran-twice-unnoticed.md) | A follower's key runs twice unnoticed | open |
+| [1006](a-followers-key-ran-twice-unnoticed.md) | A follower's key runs twice unnoticed | fixed |
 | [1107](a-rebuild-that-ended-between-replicas-went-unreported.md) | A rebuild that ended between two replicas was never reported | fixed |

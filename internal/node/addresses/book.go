@@ -135,6 +135,9 @@ func (b *Book) Disconnected(peer chain.PublicKey) {
 	delete(b.awaited, peer)
 }
 
+// Peers returns those that have sessions. The caller must not change the list.
+func (b *Book) Peers() []chain.PublicKey { return b.peers }
+
 // Receive takes a peer's question or list. An error means that the list is forged.
 func (b *Book) Receive(from chain.PublicKey, m *wire.Addresses) error {
 	isList := len(m.List) > 0

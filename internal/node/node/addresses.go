@@ -31,10 +31,12 @@ type locator struct {
 	watch *addresses.Watch
 	// warnedAt is when the log last spoke of a newer copy of this node.
 	warnedAt time.Time
+	carried  addresses.Carried
+	height   uint64 // of the tip, at the last tick
 }
 
 func (n *node) newLocator() *locator {
-	l := &locator{node: n, twin: make(chan error, 1)}
+	l := &locator{carried: addresses.Carried{}, node: n, twin: make(chan error, 1)}
 	l.setKey(n.home.Key)
 	return l
 }
@@ -128,11 +130,16 @@ func (l *locator) receive(from chain.PublicKey, m wire.Message) error {
 	if !ok {
 		return l.book.Receive(from, m.(*wire.Addresses))
 	}
-	if presence.Address.Key == from {
-		if other, found := l.watch.Relay(presence.Presence); found {
-			l.node.network.Send(&wire.Presence{Presence: other}, from)
+	switch key := presence.Address.Key; {
+	case key == from:
+		l.relay(from, presence)
+		if ch := l.node.charter(); ch.IndexOf(key) < 0 && ch.IndexOf(l.node.key()) >= 0 && l.carried.Take(key) {
+			l.node.network.Send(presence, l.rendezvous(key))
 		}
 		return l.book.Learn(presence.Address)
+	case key != l.node.key():
+		l.carry(from, presence)
+		return nil
 	}
 	switch l.watch.Judge(presence.Presence) {
 	case addresses.Forged:
@@ -154,12 +161,44 @@ func (l *locator) receive(from chain.PublicKey, m wire.Message) error {
 	return err
 }
 
+// relay answers a presence with the last one of its key, if that is of another process.
+func (l *locator) relay(from chain.PublicKey, p *wire.Presence) {
+	if other, found := l.watch.Relay(p.Presence); found {
+		l.node.network.Send(&wire.Presence{Presence: other}, from)
+	}
+}
+
+func (l *locator) rendezvous(follower chain.PublicKey) chain.PublicKey {
+	return addresses.Rendezvous(l.node.charter(), follower, l.height)
+}
+
+// carry takes a follower's presence from a validator, on its way to the rendezvous or back.
+func (l *locator) carry(from chain.PublicKey, p *wire.Presence) {
+	switch ch, key := l.node.charter(), p.Address.Key; {
+	case ch.IndexOf(from) < 0 || ch.IndexOf(key) >= 0 || ch.VerifyPresence(p.Presence) != nil:
+	case l.rendezvous(key) == l.node.key():
+		l.relay(from, p)
+	case l.rendezvous(key) == from && l.carried.Take(key):
+		l.node.network.Send(p, key)
+	}
+}
+
+// beginPeriod has a follower send its presence toward its rendezvous.
+func (l *locator) beginPeriod() {
+	clear(l.carried)
+	ch, peers := l.node.charter(), l.book.Peers()
+	validators := slices.DeleteFunc(slices.Clone(peers), func(key chain.PublicKey) bool { return ch.IndexOf(key) < 0 })
+	if len(validators) > 0 && ch.IndexOf(l.node.key()) < 0 {
+		l.introduce(validators[rand.N(len(validators))])
+	}
+}
+
 // run passes addresses on and keeps them, until the node stops or must stop.
 func (l *locator) run(ctx context.Context) error {
 	defer l.keep()
 	ticker := time.NewTicker(gossipEvery)
 	defer ticker.Stop()
-	for {
+	for ticks := 1; ; ticks++ {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -170,6 +209,9 @@ func (l *locator) run(ctx context.Context) error {
 		l.mu.Lock()
 		l.book.Tick()
 		l.watch.Forget()
+		if l.height = l.node.store.Bounds().Tip.Height; ticks%addresses.TicksPerPeriod == 0 {
+			l.beginPeriod()
+		}
 		l.mu.Unlock()
 		l.keep()
 	}
