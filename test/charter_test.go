@@ -334,3 +334,23 @@ func TestAFollowerOfADevnetBecomesAValidator(t *testing.T) {
 	a.approve(a.propose(v, "--add", contactOf(n.Followers[0])), v)
 	n.WaitStatus(n.Followers[0], "votes", isVoting)
 }
+
+func TestAStaleFollowerJoinsThroughAContactWithALaterOperatorsTicket(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0), quickly)
+	a, v := convene(t, n), n.Validators[0]
+	stale, heir := a.enrol("stale"), filepath.Join(t.TempDir(), "heir.key")
+	n.Must(home.WriteKey(heir, home.NewKey()))
+	a.approve(a.propose(v, "--set", "operator="+strings.TrimSpace(a.run(v, "charter", "consent", "--operator-key", heir))), v)
+	a.awaitCharter(1, v)
+	a.operator = heir
+	a.run(v, "charter", "show", "--checkpoint")
+	middle := a.enrol("middle")
+	n.Configure(stale, func(c *home.Config) {
+		c.Contacts = make([]home.Contact, 1)
+		n.Must(home.ReadJSON(contactOf(middle), &c.Contacts[0]))
+	})
+	n.Start(middle, stale)
+	n.WaitReady(middle, stale)
+	a.awaitCharter(1, stale)
+}

@@ -428,3 +428,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1005](a-revived-order-drops-no-charter.md) | An order that counts again drops no charter in the contract | fixed |
 | [1006](a-followers-key-ran-twice-unnoticed.md) | A follower's key runs twice unnoticed | fixed |
 | [1107](a-rebuild-that-ended-between-replicas-went-unreported.md) | A rebuild that ended between two replicas was never reported | fixed |
+| [1106](a-contact-got-in-without-a-ticket.md) | A contact got in without a ticket | fixed |

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -43,17 +44,28 @@ func (n *Network) SetCharter(charter *chain.Charter) {
 	old := n.rules.Swap(r)
 	n.largeFrames.grow(r.largeFrameMemory() - old.largeFrameMemory())
 	n.budgets.use(func(all *budget.Budgets, _ time.Time) { all.SetCharter(charter) })
-	for key, s := range n.sessions {
+	for _, s := range n.sessions {
 		s.outbox.setLimits(r.limits)
-		if !slices.Equal(charter.Issuers(), old.charter.Issuers()) {
-			if !r.admits(chain.Ticket{Name: s.peer.Name, Key: key, Signature: s.ticket}) && !n.vouches(key, s.inbound) {
-				n.end(s, stranger)
-			}
+		if s.isGuest && r.admits(s.ticket) {
+			n.end(s, errAdmitted)
+		} else if !s.isGuest && !slices.Equal(charter.Issuers(), old.charter.Issuers()) && !r.admits(s.ticket) {
+			n.end(s, stranger)
 		}
 	}
 }
 
-// vouches reports whether a peer is let in on the word of this node's own configuration. A node that has
+var errAdmitted = errors.New("the guest has turned out to belong to the network, and gets a new session")
+
+// carries reports whether a message passes, either way. With a guest that is only what can show that it belongs to the network.
+func (s *session) carries(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Standing, *wire.CharterQuery, *wire.Charters, *wire.Order:
+		return true
+	}
+	return !s.isGuest
+}
+
+// vouches reports whether a peer may be a guest, on the word of this node's own configuration. A node that has
 // been away may know neither the operator of its contact's ticket nor a charter with its key, and has nobody else to ask.
 func (n *Network) vouches(key chain.PublicKey, inbound bool) bool {
 	return !inbound && (slices.Contains(n.contacts, key) || n.succession.includes(key))

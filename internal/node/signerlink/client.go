@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
@@ -40,7 +41,7 @@ func Dial(ctx context.Context, address string, key chain.PrivateKey, log *slog.L
 
 // Run keeps a session until ctx ends. It calls changed whenever one has begun or ended.
 func (c *Client) Run(ctx context.Context, changed func()) {
-	for had := c.isConnected(); ctx.Err() == nil; sleep(ctx, pingEvery) {
+	for had := c.isConnected(); ctx.Err() == nil; monotonic.Sleep(ctx, pingEvery) {
 		var has bool
 		if had {
 			_, err := c.Call(&signer.Request{})

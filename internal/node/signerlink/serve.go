@@ -8,9 +8,9 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/attest"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 )
@@ -49,7 +49,7 @@ func Serve(ctx context.Context, listener net.Listener, key chain.PrivateKey, ser
 	for serving.Err() == nil {
 		socket, err := listener.Accept()
 		if err != nil {
-			sleep(serving, pingEvery) // Most likely the process is out of files.
+			monotonic.Sleep(serving, pingEvery) // Most likely the process is out of files.
 			continue
 		}
 		s.makeRoomFor(socket)
@@ -130,12 +130,5 @@ func (s *service) converse(node *stream) (err error) {
 		if reply.Refusal != "" {
 			s.log.Warn("refused the node", "reason", reply.Refusal)
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }
