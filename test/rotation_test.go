@@ -2,6 +2,9 @@ package test
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -112,4 +115,36 @@ func TestAnEmptyNodeFindsAContactThatHasReplacedItsNetworkKey(t *testing.T) {
 	n.Start(follower)
 	n.WaitReady(follower)
 	n.WaitBlocks(3, follower)
+}
+
+func TestALeaverAndItsSignerEraseItsOnlyKeyWhileItFollows(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(2, 0), quickly, func(o *devnet.Options) { o.Retention = 2 * time.Second })
+	a, stayer, leaver := convene(t, n), n.Validators[0], n.Validators[1]
+	signer := splitOffSigner(t, n, leaver)
+	n.Must(signer.Start())
+	n.Start(n.All...)
+	n.WaitReady(n.All...)
+	id := a.propose(stayer, "--remove", leaver.Name)
+	a.approve(id, stayer)
+	a.run(stayer, "charter", "approve", id, "--home", string(signer.Dir), "--yes")
+	a.awaitCharter(1, n.All...)
+	for _, dir := range []home.Dir{leaver.Dir, signer.Dir} {
+		n.Eventually("the key is erased", func() error {
+			if _, err := os.Stat(dir.Path(home.KeyFile)); !os.IsNotExist(err) {
+				return fmt.Errorf("it is in %s: %v", dir, err)
+			}
+			return nil
+		})
+	}
+	n.Post(leaver, "a", []byte("it still follows"))
+	n.Must(errors.Join(leaver.Stop(), signer.Stop()))
+	if _, err := home.Load(leaver.Dir); err == nil || !strings.Contains(err.Error(), home.HowToRejoin) {
+		t.Errorf("its next start says: %v", err)
+	}
+
+	heir := a.enrol("heir")
+	n.Must(errors.Join(os.RemoveAll(heir.Dir.Data()), os.Rename(leaver.Dir.Data(), heir.Dir.Data())))
+	n.Start(heir)
+	n.WaitReady(heir)
 }

@@ -429,3 +429,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1006](a-followers-key-ran-twice-unnoticed.md) | A follower's key runs twice unnoticed | fixed |
 | [1107](a-rebuild-that-ended-between-replicas-went-unreported.md) | A rebuild that ended between two replicas was never reported | fixed |
 | [1106](a-contact-got-in-without-a-ticket.md) | A contact got in without a ticket | fixed |
+| [1103](a-leaver-kept-its-voting-key.md) | A leaver that had never rotated kept its voting key for ever | fixed |

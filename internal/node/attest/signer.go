@@ -83,6 +83,8 @@ type Server struct {
 	Name      string // of the validator
 	Keys      Keys
 	Handovers attestdir.Handovers
+	// Outlived, if not nil, sees each committed header of a charter that does not have the validator.
+	Outlived func(*chain.Brief)
 
 	mu   sync.Mutex
 	kept *chain.Charter // It has every hand-over up to this one.
@@ -140,6 +142,9 @@ func (s *Server) sign(r *Request) (none bls.Signature, _ error) {
 	}
 	self := ch.IndexOfName(s.Name)
 	if self < 0 {
+		if s.Outlived != nil {
+			s.Outlived(header)
+		}
 		return none, errors.New("its validator is no member of that block's charter")
 	}
 	return s.Keys.Sign(commit, ch.Validators[self], s.Genesis.Message(claim))

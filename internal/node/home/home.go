@@ -143,10 +143,12 @@ func Load(dir Dir) (*Home, error) {
 	if h.Genesis, err = ReadGenesis(dir.Path(GenesisFile)); err != nil {
 		return nil, err
 	}
-	if h.Key, err = ReadKey(dir.Path(KeyFile)); err != nil {
+	if _, err := h.OpenCharters(vfs.Default); err != nil {
 		return nil, err
 	}
-	if _, err := h.OpenCharters(vfs.Default); err != nil {
+	if h.Key, err = ReadKey(dir.Path(KeyFile)); errors.Is(err, fs.ErrNotExist) && h.Charter().Number > 0 && h.Charter().IndexOfName(h.Config.Name) < 0 {
+		return nil, fmt.Errorf("%w: if it was the key of a validator that has left, it has been erased; %s", err, HowToRejoin)
+	} else if err != nil {
 		return nil, err
 	}
 	h.Key = h.NetworkKeyUnder(h.Charter())

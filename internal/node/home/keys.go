@@ -111,7 +111,7 @@ func (h *Home) SpareNetworkKey() (_ chain.PrivateKey, found bool) {
 
 // EraseRetiredKeys deletes the keys whose last charter had ended a window before some block, and returns them.
 // Whoever stole a quorum of those could show another history to anybody who has been away since.
-// It keeps one whose hand-over is not stored, and the node's network key. If the [KeyFile] is retired, that takes its place.
+// It keeps one whose hand-over is not stored, and the node's network key unless that has voted. If the [KeyFile] is retired, the network key takes its place.
 func (h *Home) EraseRetiredKeys(height uint64, uptime time.Duration) (erased []chain.PublicKey, _ error) {
 	if h.Charter().Number == 0 {
 		return nil, nil
@@ -119,13 +119,16 @@ func (h *Home) EraseRetiredKeys(height uint64, uptime time.Duration) (erased []c
 	current := h.NetworkKeyUnder(h.Genesis.CharterAt(height)).Public()
 	for _, path := range append(h.Dir.keyFiles(anyUse), h.Dir.Path(KeyFile)) {
 		key, err := ReadKey(path)
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
 			return erased, err
 		}
-		if last := h.lastUse(key.Public()); key.Public() == current || last == nil || !last.HasExpiredBy(height, uptime) || h.owesHandover(key.Public()) {
+		last, isCurrent := h.lastUse(key.Public()), key.Public() == current
+		if last == nil || !last.HasExpiredBy(height, uptime) || h.owesHandover(key.Public()) || isCurrent && !h.HasRetired(current, height) {
 			continue
 		}
-		if path == h.Dir.Path(KeyFile) {
+		if path == h.Dir.Path(KeyFile) && !isCurrent {
 			err = os.Rename(h.Dir.KeyPath(Network, current), path)
 		} else {
 			err = os.Remove(path)
@@ -141,10 +144,13 @@ func (h *Home) EraseRetiredKeys(height uint64, uptime time.Duration) (erased []c
 	return erased, nil
 }
 
-// HasLongRetired reports whether a key voted under its last charter, and that had ended a window before some block.
-func (h *Home) HasLongRetired(key chain.PublicKey, height uint64, uptime time.Duration) bool {
+// HowToRejoin is for a validator that has left, and whose network key was its voting key too.
+const HowToRejoin = "to go on as a follower, make a new home with barge keygen, ticket and join, and move data/ there"
+
+// HasRetired reports whether a key voted under its last charter, and that had ended before some height.
+func (h *Home) HasRetired(key chain.PublicKey, height uint64) bool {
 	last := h.lastUse(key)
-	return last != nil && last.IndexOfVoter(key) >= 0 && last.HasExpiredBy(height, uptime)
+	return last != nil && last.IndexOfVoter(key) >= 0 && last.Number < h.Genesis.CharterAt(height).Number
 }
 
 // giveToOwner lets the node read what root has written into its home.

@@ -55,11 +55,31 @@ func TestAKeyIsErasedAWindowAfterItWasRetired(t *testing.T) {
 	expect(1064+window, h.Key, first, second)
 	expect(2000+window, first, second)
 	expect(6000+window, second)
-	if h.HasLongRetired(h.Key.Public(), window, window*time.Second) || !h.HasLongRetired(h.Key.Public(), 2*window, 2*window*time.Second) {
-		t.Error("the first key is not due at the end of its window")
+	if h.HasRetired(h.Key.Public(), 1064) || !h.HasRetired(h.Key.Public(), 1065) {
+		t.Error("the first key does not retire with its charter")
 	}
 	if data, _ := os.ReadFile(h.Dir.Path(KeyFile)); len(data) == 0 {
 		t.Error("the home has no node.key")
+	}
+}
+
+func TestALeaversOnlyKeyIsErasedAWindowLater(t *testing.T) {
+	n := chaintest.New(4)
+	n.Amend(n.Anchor(), func(m *chain.Motion) { m.Validators = m.Validators[1:] })
+	for i, leaves := range []bool{true, false} {
+		h := &Home{Dir: Dir(t.TempDir()), Config: Config{Name: n.Validators[i].Name}, Genesis: n.Genesis, Key: n.Keys[i]}
+		if err := WriteKey(h.Dir.Path(KeyFile), h.Key); err != nil {
+			t.Fatal(err)
+		}
+		const window = 432 * 3600
+		for _, height := range []uint64{window, 2 * window, 3 * window} {
+			if _, err := h.EraseRetiredKeys(height, time.Duration(height)*time.Second); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := h.VotingKey(h.Key.Public()); (err != nil) != (leaves && height > window) {
+				t.Errorf("%s looks for its key at height %d: %v", h.Config.Name, height, err)
+			}
+		}
 	}
 }
 

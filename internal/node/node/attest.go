@@ -22,7 +22,11 @@ func (n *node) newAttester(ctx context.Context, disk vfs.FS) *attest.Service {
 		},
 	}
 	if n.signer != nil {
-		config.Signer = &attest.Remote{Genesis: h.Genesis, Handovers: config.Handovers, Call: func(r *attest.Request) (*attest.Reply, error) { return n.signer.Attest(ctx, r) }}
+		config.Signer = n.remoteAttester(ctx, config.Handovers)
 	}
 	return attest.NewService(config)
+}
+
+func (n *node) remoteAttester(ctx context.Context, handovers attestdir.Handovers) *attest.Remote {
+	return &attest.Remote{Genesis: n.home.Genesis, Handovers: handovers, Call: func(r *attest.Request) (*attest.Reply, error) { return n.signer.Attest(ctx, r) }}
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/replica"
@@ -60,13 +62,20 @@ func (n *node) onSuccessor() {
 
 func (n *node) eraseKeys(ctx context.Context) error {
 	warn := sync.OnceFunc(func() {
-		n.log.Warn("this node's only key has been a voting key, and is due to be erased: join again with a new key, or delete this home", "key", n.key())
+		n.log.Warn("this node's only key has voted, and is erased a window after its last block; the node cannot start again then: "+home.HowToRejoin, "key", n.key())
 	})
+	remote := n.remoteAttester(ctx, n.home.Handovers(vfs.Default))
 	for eraser := (keyEraser{home: n.home, log: n.log}); sleep(ctx, eraseEvery); {
 		tip := n.store.Bounds().Tip
 		eraser.erase(tip.Height, tip.Uptime)
-		if n.home.HasLongRetired(n.key(), tip.Height, tip.Uptime) {
+		if n.home.HasRetired(n.key(), tip.Height) {
 			warn()
+		}
+		if n.signer == nil || n.role() == home.Validator {
+			continue
+		}
+		if last := n.lastCommit(); last != nil {
+			_, _ = remote.Sign(*last, chain.Member{}, nil) // A leaver's signer refuses, but sees how far the chain is, and erases its own keys.
 		}
 	}
 	return nil

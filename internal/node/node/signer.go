@@ -79,6 +79,8 @@ func RunSigner(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 	})
 	log.Info("started the signer", "name", h.Config.Name, "version", version.String(), "chain", h.Genesis.ChainID, "listen", h.Config.Signer.Listen)
 	attester := &attest.Server{Genesis: h.Genesis, Name: h.Config.Name, Keys: h.VotingKey, Handovers: h.Handovers(vfs.Default)}
+	leaver := keyEraser{home: h, log: log}
+	attester.Outlived = func(tip *chain.Brief) { leaver.erase(tip.Height, tip.Uptime) }
 	return signerlink.Serve(ctx, listener, key, server, attester, log)
 }
 
