@@ -269,3 +269,10 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 | Test | Change |
 |---|---|
 | `TestAHeaderCountsAThrottledValidatorAsHeardOnlyIfItHasSignedTheCommit` | A throttled signer is now heard only if the quorum needs it. The old checks stay, with a second signer throttled so that it does, and the other case is added |
+
+## Of Nitro's pointers and retired keys, not yet read by a second reader
+
+| Test | Change | Why |
+|---|---|---|
+| `TestABatchPosterCannotMakeADisputeThatNobodyCanSettle` | The contract says `false` of a pointer, where it reverted. Below the scope's first batch a host still reads a true one, and still declares no false one invalid | Bug 1101 |
+| `TestAKeyIsErasedAWindowAfterItWasRetired` | It checks `HasRetired` at the boundary in place of `HasLongRetired` after the window. The checks of the files are unchanged | The warning now comes before the erasure: bug 1103 |

@@ -69,8 +69,9 @@ It signs a block and not the proposal, so the proposer needs no private key of a
 
 ## Contacts that need no ticket
 
-Promise E1 lets in a contact that a node itself dials, without a ticket that it can check. A stale node must be able to get the charters from any contact, whatever keys have changed.
+A stale node must be able to get the charters from any contact, whatever keys have changed.
 Suppose a follower's only contact is another follower, and the operator's key is replaced and all tickets are issued anew while it is away. Without that rule it would refuse the only node that can tell it so. The contact must still prove the key that the configuration names.
+At first it got a whole session. Now [only charters pass](bugs/a-contact-gets-in-without-a-ticket.md).
 
 ## What a boundary costs
 
@@ -112,6 +113,21 @@ In the three new validators' logs that we read, the first turn of the loop came 
 
 So the long waits come before the announcement, and not from the followers' standbys. They were spent waiting to be fetched. All newcomers post their notes at once, a block carries one, and each proposer asks for all of them before any post. That cause is read from the code, and no run has confirmed it.
 
+### Readiness without a note each
+
+| Option | Verdict |
+|---|---|
+| Newcomers post one after another | Proposers fetch one note and not 120. But each still takes a slot: 2.5 a second beside Tidewater's 3, of 6. At one a second the change takes two minutes |
+| A note weighs nothing | It changes which blocks are valid, and a liar's notes would be free |
+| A proposer fetches all the notes and merges them | 120 notes of 23 kB, and half a second of checks, in one turn |
+| **A newcomer sends its readiness to the validators, and a proposer posts what it has heard** | Chosen, and the only one built. It takes one more kind of message |
+
+Two newcomers send at each height, since a proof of possession costs every node 2 ms on its loop. A note follows every four heights. The notes stay, so that any node can say who is missing.
+In `TestAWhollyNewSetTakesFewSlotsAndLeavesNoLongGap -turnover 30`, seeds 1 to 3, the whole change took 8, 7 and 8 documents, where it needed 32. The longest gaps were 1.11, 1.25 and 1.25 s, and the p99 of the waits 1.75, 1.78 and 1.41 s.
+There the new validators enter their first round 0.3 s after the last commit, which is one round trip for their questions, and no round is lost. So the simulator does not explain the lost round above.
+
+A new replica also read its last 2,000 headers again, to find the shares' buckets. It now takes them from its predecessor.
+
 ## The rules, and the test of each
 
 | Rule | Tests |
@@ -145,8 +161,6 @@ So the long waits come before the announcement, and not from the followers' stan
 
 ## What was left out
 
-- **The key of a validator that leaves without ever having rotated is not erased,** since it is also the network key with which it follows. A ticket that the old key signs for a new one would let a leaver mint any number of followers, past any revocation.
-  A rotation by leavers costs every validator a boundary, and puts off real rotations by 1,024 heights. Erasing it anyway would keep an archive or an entry node from starting, 18 days after a change that was to need no restart. The node warns when the window is over.
 - After two orders, an empty node can be given the link of a charter that the first one voided. It then stands still, and answers nothing wrong, until its `charters/` folders are replaced by a checkpoint.
 
 ## What the tests found

@@ -418,7 +418,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1000](a-silent-validator-holds-a-recovery-up.md) | A silent validator holds a recovery up | open |
 | [1001](blobs-leave-the-disk-late.md) | Blobs leave the disk over seven hours past their window | open |
 | [1002](a-page-can-have-over-a-thousand-receipts.md) | A page can have over 1,000 receipts | open |
-| [1003](a-contact-gets-in-without-a-ticket.md) | A contact gets in without a valid ticket | open |
+| [1003](a-contact-gets-in-without-a-ticket.md) | A contact gets in without a valid ticket | fixed |
 | [1004](after-an-order-a-made-up-pointer-gets-bytes.md) | After an order, a made-up long pointer gets the bytes of another height | open |
 | [1100](the-contract-could-not-take-some-orders.md) | The contract could not take an unsigned order, or one of an earlier operator | fixed |
 | [1101](a-false-pointer-stalled-a-dispute.md) | A false pointer stalled a Nitro dispute | fixed |
@@ -428,5 +428,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1005](a-revived-order-drops-no-charter.md) | An order that counts again drops no charter in the contract | fixed |
 | [1006](a-followers-key-ran-twice-unnoticed.md) | A follower's key runs twice unnoticed | fixed |
 | [1107](a-rebuild-that-ended-between-replicas-went-unreported.md) | A rebuild that ended between two replicas was never reported | fixed |
-| [1106](a-contact-got-in-without-a-ticket.md) | A contact got in without a ticket | fixed |
 | [1103](a-leaver-kept-its-voting-key.md) | A leaver that had never rotated kept its voting key for ever | fixed |

@@ -1,7 +1,7 @@
 # A contact gets in without a valid ticket
 
 - **Bug:** 1003
-- **State:** open
+- **State:** fixed
 - **Found by:** a comparison of the promises with their frozen list
 - **Tests:** `TestAContactWithAForgedTicketDoesNotGetIn`
 
@@ -10,3 +10,6 @@
 **Cause.** `Network.vouches` is there for a node that was away, and knows neither its contact's charter nor the operator of its ticket (G3). But it applies at all times, also at a node that is current, and the session is a full one.
 
 **Untried.** Such a session could carry only charters until the ticket checks, and end if it still does not.
+
+**Fix.** Such a contact is refused, unless it claims a later charter than the node knows, which might prove its ticket. It is then a guest: it has no name, and only charters and orders pass. Once its ticket can be checked, it gets a new session.
+`TestAContactBringsOnlyChartersUntilItsTicketCanBeChecked` and `TestAStaleFollowerJoinsThroughAContactWithALaterOperatorsTicket` show that.

@@ -5,15 +5,11 @@ import (
 	"testing"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 // Promise E1.
 func TestAContactWithAForgedTicketDoesNotGetIn(t *testing.T) {
 	t.Parallel()
-	if known.Open(t, 1003, "got in as") {
-		return
-	}
 	outsider, cfg := start(t, follower(0)), validator(0)
 	outsider.hello.Contact.Name = "f1"
 	cfg.Contacts = []chain.PublicKey{outsider.Self().Key}

@@ -30,6 +30,8 @@ type Greeting struct {
 	Ticket chain.Signature
 	// Epoch changes when the sender restarts, or loses a session with the receiver.
 	Epoch uint64
+	// NewestCharter is the number of the newest that the sender knows.
+	NewestCharter uint64
 	// Version is the sender's release, to show to operators. It is cut to [maxVersion] characters.
 	Version string
 	// Refusal, if set, says why the sender hangs up. The fields above are then unset.
@@ -48,7 +50,7 @@ func EncodeGreeting(g Greeting) []byte {
 		return marshal(m)
 	}
 	return marshal(&pb.Greeting{
-		Protocol: g.Protocol, Genesis: g.Genesis[:], Contact: encodeContact(g.Contact), Ticket: g.Ticket[:], Epoch: g.Epoch,
+		Protocol: g.Protocol, Genesis: g.Genesis[:], Contact: encodeContact(g.Contact), Ticket: g.Ticket[:], Epoch: g.Epoch, NewestCharter: g.NewestCharter,
 		Version: g.Version[:min(len(g.Version), maxVersion)],
 	})
 }
@@ -64,7 +66,7 @@ func DecodeGreeting(data []byte) (Greeting, error) {
 	switch {
 	case m.Refusal == "":
 		g = Greeting{
-			Protocol: m.Protocol, Genesis: d.hash(m.Genesis), Contact: d.contact(m.Contact), Ticket: d.signature(m.Ticket), Epoch: m.Epoch,
+			Protocol: m.Protocol, Genesis: d.hash(m.Genesis), Contact: d.contact(m.Contact), Ticket: d.signature(m.Ticket), Epoch: m.Epoch, NewestCharter: m.NewestCharter,
 			Version: m.Version,
 		}
 		if !isShowable(m.Version, maxVersion) {
