@@ -23,7 +23,7 @@ func noted(blob chain.Blob) chain.Blob {
 	return blob
 }
 
-// sift judges a block that has a row for each of some blobs.
+// sift judges a block of validator 3 that has a row for each of some blobs.
 func sift(env *host.Env, registry *chain.Registry, elapsed time.Duration, refs []chain.BlobRef, signed []chain.SignedPost) (chain.Set, posts.Authors, error) {
 	verified, err := env.Charter.VerifyPosts(signed)
 	if err != nil {
@@ -33,7 +33,10 @@ func sift(env *host.Env, registry *chain.Registry, elapsed time.Duration, refs [
 	for _, ref := range refs {
 		rows = append(rows, chain.NewRow([]chain.BlobRef{ref}, []chain.Blob{bytesOf[ref.Commitment]}, nil))
 	}
-	return posts.Sift(env, registry, elapsed, rows, verified)
+	skips, err := posts.Sift(env, registry, elapsed, rows, verified)
+	h := &chain.Header{Proposer: 3}
+	h.SetRows(rows, skips)
+	return skips, posts.AuthorsOf(env.Charter, h, verified), err
 }
 
 func TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob(t *testing.T) {
@@ -89,8 +92,19 @@ func TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob(t *testing.T) {
 		if (err == nil && skips == nil) != c.valid {
 			t.Errorf("%s: it skips %v: %v", name, skips, err)
 		}
-		if author, named := authors[c.blobs[0]]; named != (err == nil && !skips.Has(0) && c.posts != nil) || named && author != c.posts[0].Author {
+		author := n.Validators[3].Key
+		if c.posts != nil {
+			author = c.posts[0].Author
+		}
+		if c.valid && authors[c.blobs[0]] != author {
 			t.Errorf("%s: the authors are %v", name, authors)
+		}
+	}
+	// A proposer must not have another author charged by adding a post of that author's which has ended.
+	ended, own := n.SignPost(n.Keys[0], nil, refs{common}, 0), n.SignPost(n.Keys[1], nil, refs{common}, end)
+	for _, both := range []signed{{ended, own}, {own, ended}, {ended, own, ended}} {
+		if skips, authors, err := sift(&host.Env{Charter: n.Charter, Store: s}, &open, 2*end, refs{common}, both); err != nil || skips != nil || authors[common] != n.Validators[3].Key {
+			t.Errorf("of a blob with two signatures it skips %v, and the authors are %v: %v", skips, authors, err)
 		}
 	}
 }
