@@ -1,10 +1,9 @@
 # A large block that was dealt to just enough validators cost honest rounds
 
 - **Bug:** 841
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** the adversary's saved attacks, played on a wide chain
 - **Tests:** `TestALargeBlockForJustEnoughCostsNoHonestRoundOnOtherSeeds`
-- **Known issue:** A lying proposer that gives a block of several MiB to just enough validators can cost the next honest proposer its round, while the others pull it. No answer is false.
 
 **How it showed.** Among 13 validators, a liar's block of 3 MiB was followed by a height of 6.6 s.
 
@@ -12,4 +11,8 @@
 
 **Fix.** A decided block is pulled once no shard has come for 250 ms, and at least two rows at a time.
 
-**What is left.** The pull now takes 0.7 s, and the next round allows 0.625, so one honest round in 14 heights was still lost. A liar's block of tens of MiB still takes as long to pull as the link needs for up to three copies, and no test plays that.
+**A second cause.** The pull then took 0.7 s, and the next round allowed 0.625, so five games of ten still lost an honest round. No wait allowed for a voter that was still pulling the parent.
+
+**Its fix.** After a large block, the waits for votes last until those who were left out can have pulled it, as long as a validator that is heard has yet to vote. So do the wait for a proposer that says it is behind, and the limit of a slow turn. Forty games of forty now lose no honest round.
+
+**Cost.** A liar whose turn follows a large block can hold it until 5Δ + 2S after that block's commit, and 2Δ more, without being punished. That is 1.9 s at most. No test plays a liar's block of tens of MiB, and links that cannot carry a full block in an interval can still lose the round.

@@ -1,9 +1,8 @@
 package adversary
 
 import (
+	"fmt"
 	"testing"
-
-	"github.com/barge-chain/barge/internal/known"
 )
 
 func wide() Trial {
@@ -38,19 +37,15 @@ func TestALyingProposerOfAWideChainCostsNoRoundButItsOwn(t *testing.T) {
 }
 
 func TestALargeBlockForJustEnoughCostsNoHonestRoundOnOtherSeeds(t *testing.T) {
-	if known.Open(t, 841, "honest rounds were lost") {
-		return
+	if testing.Short() {
+		t.Skip("slow")
 	}
 	for seed := range uint64(10) {
 		trial := wide()
 		trial.Seed += 1 + seed
-		o := Play(load(t, "testdata/block-for-just-enough.json"), trial)
-		lost := o.AllLost
-		o.AllLost = 0
-		if expectNoHarm(t, o); t.Failed() {
-			return // The mark must excuse no other harm.
-		} else if lost > 0 {
-			t.Fatalf("seed %d: %d honest rounds were lost", trial.Seed, lost)
-		}
+		t.Run(fmt.Sprint(trial.Seed), func(t *testing.T) {
+			t.Parallel()
+			expectNoHarm(t, Play(load(t, "testdata/block-for-just-enough.json"), trial))
+		})
 	}
 }

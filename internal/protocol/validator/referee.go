@@ -34,9 +34,11 @@ func (r *referee) endTurn(isWasted bool) {
 
 // noteDecision judges the round that was under way. Byzantine nodes can delay an honest block's decision by showing its commit
 // to a few, so besides the hops of its shards it has one delay for the prevotes, and three to learn of that commit.
+// They can also keep a large parent from some voters.
 func (r *referee) noteDecision() {
 	if d, seen := r.deadline, r.deadline.sealSeen(); !r.decided {
-		r.endTurn(!seen.IsZero() && d.env.Now().After(d.after(d.forUsualShards(seen), 4*timing.Delay(d.grade()))))
+		delay := timing.Delay(d.grade())
+		r.endTurn(!seen.IsZero() && d.env.Now().After(latest(d.after(d.forUsualShards(seen), 4*delay), d.after(d.forLeftOut(), 2*delay))))
 	}
 	r.decided = true
 }
