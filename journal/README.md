@@ -41,6 +41,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [peer-port.md](peer-port.md) | How does a member get past strangers at the peer port? |
 | [budget.md](budget.md) | How much may a member make a node do? |
 | [overload.md](overload.md) | Who is served when too much is posted, and how large is a block then? |
+| [fair-commons.md](fair-commons.md) | What is left of the commons while a third of the validators flood it? |
 | [slots.md](slots.md) | Who gets the next slot, when names are free? |
 | [fetch-ahead.md](fetch-ahead.md) | How do hundreds of small posts and 20 MB/s of pieces reach a proposer that does not wait? |
 | [backlog.md](backlog.md) | Why did a burst tip the chain into a slow state, and why did payloads wait among 120 validators? |

@@ -401,7 +401,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [922](a-new-operators-key-signed-nothing.md) | A charter could name an operator's key that nobody held | fixed |
 | [923](a-signer-voted-against-its-lock.md) | A signer voted against its lock if its node asked | fixed |
 | [840](mute-relays-cost-a-thin-row-its-round.md) | Mute relays cost a thinly dealt row its round | fixed |
-| [841](a-large-block-for-just-enough-cost-honest-rounds.md) | A large block that was dealt to just enough validators cost honest rounds | partly fixed |
+| [841](a-large-block-for-just-enough-cost-honest-rounds.md) | A large block that was dealt to just enough validators cost honest rounds | fixed |
 | [924](a-first-rotation-closed-the-api.md) | A new network key closed the node's API | fixed |
 | [860](expired-blobs-came-back-after-a-stall.md) | Expired blobs came back for a second after a stall | fixed |
 | [925](a-vote-overtook-its-senders-charter.md) | A node that restarted under an earlier charter banned an honest peer | fixed |
@@ -429,3 +429,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1006](a-followers-key-ran-twice-unnoticed.md) | A follower's key runs twice unnoticed | fixed |
 | [1107](a-rebuild-that-ended-between-replicas-went-unreported.md) | A rebuild that ended between two replicas was never reported | fixed |
 | [1103](a-leaver-kept-its-voting-key.md) | A leaver that had never rotated kept its voting key for ever | fixed |
+| [1060](liars-took-two-parts-of-the-commons.md) | Liars took two parts of the commons, and honest posts waited for minutes | partly fixed |
+| [1061](the-simulator-walked-millions-of-rounds.md) | The simulator walked millions of rounds | fixed |

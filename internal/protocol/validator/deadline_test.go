@@ -96,12 +96,12 @@ func TestAProposerIsGoneOnlyIfTheLastBlockWasCommittedWithoutIt(t *testing.T) {
 		if r.others = r.except(proposer); voted {
 			r.hear(r.others[0], &wire.Votes{Votes: []chain.Statement{sign(proposer, 1, 0, chain.Prevote, chain.Hash{})}})
 		}
-		if r.commit(r.header()); r.deadline.proposerIsGone() != gone {
+		if r.commit(r.header()); r.deadline.presence().proposerIsGone() != gone {
 			t.Errorf("with a vote (%t) it is gone: %t", voted, !gone)
 		}
 	}
 	r := newRig(t, proposerOf(1, 1))
-	if r.openQuorum(1); r.deadline.proposerIsGone() {
+	if r.openQuorum(1); r.deadline.presence().proposerIsGone() {
 		t.Error("it has given up on itself")
 	}
 }
