@@ -53,3 +53,39 @@ func TestAFrozenProposerCostsLittle(t *testing.T) {
 		}
 	})
 }
+
+// The order takes three headers to find that a validator is silent, and applies that three heights later.
+func TestKilledValidatorsCostOnlyTheirOwnRoundsOfAFewHeights(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	s := onLimitedMachines(*tidewaterValidators, 5)
+	s.seed, s.pace, s.clockBound, s.retention = *tidewaterSeed, chain.Eager, 500*time.Millisecond, 20*time.Second
+	stage(t, s, func(w *world) {
+		w.clients.quiet = true
+		w.inFiveRegions()
+		for _, n := range w.nodes {
+			n.skew = 0
+		}
+		w.run(3 * time.Second)
+		var tip uint64
+		w.after(2*time.Second+w.fate.between(0, time.Second), func() {
+			tip = w.witness.height
+			for _, n := range shuffled(w.fate, w.validators())[:(len(w.powers)-1)/3] {
+				n.process.kill(time.Hour)
+			}
+		})
+		w.postAsTidewater(*tidewaterSeed, 4.2, 14*time.Second)
+		reader, lost := w.running()[0].process.store, 0
+		for h := tip + 1; h <= reader.Bounds().Tip.Height; h++ {
+			for round := range must(reader.Proof(h)).Certificate.Round {
+				// The dead may have signed at the height after the tip, so the two headers after it can list them.
+				if lost++; w.nodes[w.witness.order(h).Proposer(round)].up() || h > tip+2+5 {
+					t.Errorf("round %d/%d was lost, after a kill at height %d", h, round, tip+1)
+				}
+			}
+		}
+		t.Logf("%d rounds were lost", lost)
+	})
+}
