@@ -13,6 +13,6 @@
 
 **A second cause.** The pull then took 0.7 s, and the next round allowed 0.625, so five games of ten still lost an honest round. No wait allowed for a voter that was still pulling the parent.
 
-**Its fix.** After a large block, the waits for votes last until those who were left out can have pulled it, as long as a validator that is heard has yet to vote. So do the wait for a proposer that says it is behind, and the limit of a slow turn. Forty games of forty now lose no honest round.
+**Its fix.** After a large block, the waits for votes last until those who were left out can have pulled it, as long as a validator that is heard has yet to vote. The limit of a slow turn allows for that too. Forty games of forty now lose no honest round. Waiting as long for a proposer that says it is behind saved no further round, and was not kept.
 
 **Cost.** A liar whose turn follows a large block can hold it until 5Δ + 2S after that block's commit, and 2Δ more, without being punished. That is 1.9 s at most. No test plays a liar's block of tens of MiB, and links that cannot carry a full block in an interval can still lose the round.
