@@ -44,3 +44,6 @@ Two more fell on paper:
 | There, the longest wait of sequencers 9 to 26 | not measured | 20.5 s | 5.8 s |
 
 Among 13 and 40 the busiest nodes ask for more than an equal part, and the p99 is theirs. We did not trace why one seed among 13 got worse. Slots that light users now get sooner come from the busiest too.
+
+**Wide chains keep the old fading.** With the new one there, `TestSaturatedLinksCarryFewCopies` failed, at 1.61 copies against its limit of 1.5. It has 1.48 with the charge alone, and had 1.22.
+That says little: the test counts only five blocks, with the shards of lost rounds, and of seeds 2 to 9 it failed four before these changes and four with both.
