@@ -46,7 +46,7 @@ func (a *Attester) onQuery(p *peer, q *wire.AttestationQuery) {
 	}
 	if w.cause == forPeer && w.ticks == 0 {
 		a.age(w)
-	} else if !a.advance(w) && q.Need != wire.NeedSignature && a.isOverdue(w.height) && a.grantsFavour(p) {
+	} else if !a.advance(w) && q.Need != wire.NeedSignature && a.isStuck(w) && a.grantsFavour(p) {
 		a.relaySignatures(w, p)
 	}
 }

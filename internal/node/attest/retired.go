@@ -15,6 +15,11 @@ func (a *Attester) isOverdue(height uint64) bool {
 	return a.Genesis.CharterAt(height).Number < a.inForce().Number
 }
 
+// isStuck reports whether the collectors of an overdue block have failed. Until then it would be waste for every asker to verify signatures.
+func (a *Attester) isStuck(w *want) bool {
+	return a.isOverdue(w.height) && w.ticks > 2*usualSteps*ticksPerStep
+}
+
 // gatherFor has a validator get a collector the signatures of its retired peers.
 func (a *Attester) gatherFor(collector *peer, height uint64) {
 	if !a.isOverdue(height) || !a.isValidator() || a.inForce().IndexOf(collector.key) < 0 {
