@@ -268,6 +268,7 @@ func (r *run) turnover(dice *rand.Rand) {
 	r.crossed(c, back)
 	r.deal("wipe", []*node{leaver}, 0, false)
 	r.demandAttestations(c)
+	r.renew(leaver) // Its only key is retired, and will be erased.
 }
 
 // keys has the validators replace the operator's key, which is lost. While that is pending three of them rotate their keys, one at its signer if it has one.
