@@ -9,4 +9,4 @@
 
 **The fix.** A registry whose number is taken may be signed by the operator of any charter. The seed was not run again.
 
-**Checked.** A model-written second reading found nothing. `TestAfterTwoChangesOfOperatorOldRegistriesKeepTheirReceiptsAndOldKeysChangeNothing` tries two changes of key, and new registries by the retired ones. The black box now judges this as G8.
+**Checked.** A model-written second reading found nothing, but the black box then found [bug 1007](a-node-that-was-behind-called-a-registry-invalid.md). `TestAfterTwoChangesOfOperatorOldRegistriesKeepTheirReceiptsAndOldKeysChangeNothing` tries two changes of key, and new registries by the retired ones. The black box now judges this as G8.

@@ -77,7 +77,7 @@ func (r *run) serveWithoutSigner(what string, n *node) {
 
 // ordinary leaves out the keepers, whose disks no later phase may take.
 func (r *run) ordinary(nodes []*node) []*node {
-	return filter(nodes, func(n *node) bool { return !slices.Contains(r.kept, n) })
+	return filter(nodes, func(n *node) bool { return !slices.Contains(r.kept, n) && !slices.Contains(r.raised, n) })
 }
 
 // members returns the nodes that the newest charter lists, or the others.

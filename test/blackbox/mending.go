@@ -240,6 +240,7 @@ func (r *run) raise(dice *rand.Rand) {
 	var all sync.WaitGroup
 	for i, some := range shuffled(dice, [][]*node{r.nodes[2:validators], r.nodes[validators:]}) {
 		n, pause := chosen(dice, filter(some, func(n *node) bool { return !slices.Contains(r.kept, n) })), 3*dice.Float64()
+		r.raised = append(r.raised, n)
 		all.Go(func() {
 			restart := r.fail("stop", n)
 			r.makeKeeper(n, i == 0, r.kept)

@@ -36,6 +36,7 @@ type run struct {
 	era              uint64  // that of the last order
 	earlierOrder     []byte  // the file of the one before it
 	kept             []*node // the keepers, once there are any
+	raised           []*node // those that became keepers later
 	keptSince        uint64  // the height from which they have every blob
 
 	tip        atomic.Pointer[Block] // the highest that any node has served

@@ -1,12 +1,14 @@
 package api_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -32,4 +34,23 @@ func TestAfterTwoChangesOfOperatorOldRegistriesKeepTheirReceiptsAndOldKeysChange
 			wantCode(t, "a retired key's next registry", errOf(node.PostRegistry(t.Context(), next)), client.ErrInvalid)
 		}
 	}, func(p *chain.Params) { p.Retention.Duration = time.Hour })
+}
+
+// Promise P6. On an empty disk a node learns the charters before the blocks and their registries.
+func TestANodeThatIsBehindCallsNoCommittedRegistryInvalid(t *testing.T) {
+	if known.Open(t, 1007, "not signed by this chain's operator") {
+		return
+	}
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, behind := n.Add(), n.Add()
+		behind.CutOff(client.Syncing)
+		committed := n.SignRegistry(n.OperatorKey, n.FirstRegistry.Revoking(chaintest.Key("a").Public()))
+		must(node.PostRegistry(t.Context(), committed))
+		time.Sleep(5 * time.Second)
+		n.Amend(func(m *chain.Motion) { m.Operator = chaintest.Key("heir").Public() })
+		time.Sleep(3 * time.Second)
+		if _, err := behind.PostRegistry(t.Context(), committed); !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrPending) {
+			t.Errorf("it answers: %v", err)
+		}
+	})
 }
