@@ -25,6 +25,7 @@ type fullQueues struct {
 	mu        sync.Mutex
 	height    uint64
 	least     map[poster]int // the size of the smallest post that was refused
+	previous  map[poster]int // the same for the height before
 	stalledAt time.Time
 	retries   limit.Bucket // the time that has been handed out to refused posts
 }
@@ -45,6 +46,9 @@ func (f *fullQueues) note(p permit, height uint64, size int, err error) {
 		return
 	}
 	if height > f.height || f.least == nil {
+		if f.previous = nil; height == f.height+1 {
+			f.previous = f.least
+		}
 		f.height, f.least = height, map[poster]int{}
 	}
 	from := poster{p.namespace, p.signed.Author()}
@@ -59,7 +63,20 @@ func (f *fullQueues) refuses(p permit, height uint64, size int) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	least, known := f.least[poster{p.namespace, p.signed.Author()}]
-	return known && height == f.height && size >= least && (f.stalledAt.IsZero() || time.Since(f.stalledAt) > timing.LongestBacklog)
+	return known && height == f.height && size >= least && !f.followsStall()
+}
+
+// refusesPayload reports whether the pool has refused a sender at a height or the one before. The room that
+// a block makes is then left to the payloads that have begun, or more and more would begin and none would end.
+func (f *fullQueues) refusesPayload(p permit, height uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	from := poster{p.namespace, p.signed.Author()}
+	return (f.least[from] > 0 && height <= f.height+1 || f.previous[from] > 0 && height == f.height) && !f.followsStall()
+}
+
+func (f *fullQueues) followsStall() bool {
+	return !f.stalledAt.IsZero() && time.Since(f.stalledAt) <= timing.LongestBacklog
 }
 
 // retryAfter returns in how many seconds a post of some size is to return, so that all the refused ones together take a small part of a processor.

@@ -58,3 +58,16 @@ func TestMorePostsThanConnectionsDoNotEvictThoseThatWait(t *testing.T) {
 		}
 	}, withManyBlobs)
 }
+
+func TestNoPayloadBeginsUntilABlockHasPassedWithoutARefusal(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node, large := t.Context(), n.Add(), make([]byte, 2<<20)
+		node.RefusePosts(client.ErrOverloaded)
+		wantCode(t, "the first post", errOf(node.Post(ctx, "a", full(1))), client.ErrOverloaded)
+		node.RefusePosts(nil)
+		must(node.Post(ctx, "b", []byte("makes a block")))
+		wantCode(t, "a payload after one block", errOf(node.PostPayload(ctx, "a", large)), client.ErrOverloaded)
+		must(node.Post(ctx, "a", full(1)))
+		must(node.PostPayload(ctx, "a", large))
+	}, withManyBlobs)
+}

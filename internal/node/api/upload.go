@@ -19,6 +19,8 @@ type upload struct {
 	permit
 	request *http.Request // with a body that ends at the limit
 	atMost  int           // the body's length, or the limit if that is unknown
+	// noPayload means that the pool has no room for one to begin.
+	noPayload bool
 
 	conn         *connection
 	memory       []*fair.Claim
@@ -51,8 +53,11 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 		return nil, err
 	}
 	// With small blocks a flood has few bytes, and a repeat in its midst can have its receipt.
-	if timing.HasLargeBlocks(s.Genesis.CharterInForce()) && s.full.refuses(p, s.Store.Bounds().Tip.Height, int(r.ContentLength)) {
-		return nil, queueFull()
+	if tip := s.Store.Bounds().Tip.Height; timing.HasLargeBlocks(s.Genesis.CharterInForce()) {
+		if s.full.refuses(p, tip, int(r.ContentLength)) {
+			return nil, queueFull()
+		}
+		u.noPayload = s.full.refusesPayload(p, tip)
 	}
 	// Each new connection would evict the post that has waited longest, and so none would be saved.
 	if s.limits.connections.IsCrowdedBy(u.conn.caller.client(saving)) {
@@ -119,11 +124,14 @@ func (u *upload) release() {
 func (u *upload) readPieces(body io.Reader, atMost, full int) (pieces [][]byte, err error) {
 	reserveNext := func() error {
 		next := min(atMost, full)
+		mayBeOneBlob := len(pieces) == 0 && (atMost == next || u.request.ContentLength < 0)
 		switch {
+		case u.noPayload && !mayBeOneBlob:
+			return queueFull()
 		case u.prepaid >= next && len(u.memory) > 0:
 			u.prepaid -= next
 			return nil
-		case len(pieces) == 0 && (atMost == next || u.request.ContentLength < 0):
+		case mayBeOneBlob:
 			return u.reserve(next)
 		case u.request.ContentLength < 0:
 			return u.reserveOfLarge(next, 0)
