@@ -154,6 +154,26 @@ func TestAPostThatHasWaitedInABacklogLeavesWithAYoungSignature(t *testing.T) {
 	}
 }
 
+func TestAClientSignsAgainBeforeItsPostLeavesABacklogWithAnOldSignature(t *testing.T) {
+	h := newHarborPool()
+	signed, _ := h.w.Sign(pool.Refs("a", h.blobs), 0)
+	h.SubmitSigned(h.w, 1, signed, h.blobs)
+	var others []chain.BlobRef
+	for i := range 4 {
+		others = append(others, pool.Refs(chain.Namespace(fmt.Sprint("n", i)), h.blobs)...)
+	}
+	for isOld := false; !isOld; {
+		h.w.Wait(time.Second)
+		header := h.w.Append(h.w.Header(others...))
+		h.w.Shares().Commit(header, h.Commit(h.w, header))
+		h.Renew(h.w)
+		age, answers := h.w.Tip().Elapsed-signed.Time(), h.Answers()
+		if isOld = age >= h.w.Net.PostLifetime()/2; isOld != (len(answers) == 1 && errors.Is(answers[0].Err, pool.ErrSignatureEnded)) {
+			t.Errorf("after %v the answers are %v", age, answers)
+		}
+	}
+}
+
 func TestWaitingManifestsTakeNeitherRoomNorPlacesFromPieces(t *testing.T) {
 	n := newNode(t)
 	var err error
