@@ -163,7 +163,14 @@ func (n Node) ReceiptIn(ctx context.Context, ns chain.Namespace, commitment chai
 
 // PostPayload has the node cut data into blobs, and waits until all of them are committed.
 func (n Node) PostPayload(ctx context.Context, ns chain.Namespace, data []byte) (chain.PayloadReceipt, error) {
-	return decode[chain.PayloadReceipt](n.do(ctx, http.MethodPost, namespacePath(ns, "payloads"), rawBytes(), bytes.Clone(data)))
+	req, err := n.newRequest(ctx, http.MethodPost, namespacePath(ns, "payloads"), rawBytes(), data)
+	if err == nil && len(data) > 0 {
+		lent := &loan{data: data, size: len(data)}
+		defer lent.end()
+		req.GetBody = lent.open
+		req.Body, _ = lent.open()
+	}
+	return decode[chain.PayloadReceipt](n.send(req, err))
 }
 
 // Payload has the node put a payload together.
@@ -294,8 +301,10 @@ func (n Node) get(ctx context.Context, path string) (*http.Response, error) {
 
 // do returns a response only if its status is 200. The body may still be read after that, so it must not be the caller's memory.
 func (n Node) do(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
-	var sent atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent.Store(true) }})
+	return n.send(n.newRequest(ctx, method, path, header, body))
+}
+
+func (n Node) newRequest(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Request, error) {
 	base, err := parseURL(n.URL)
 	if err != nil {
 		return nil, err
@@ -317,9 +326,18 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 	if ArePieces(ctx) && method == http.MethodPost {
 		req.Header.Set(HeaderPieces, "true")
 	}
-	t, _ := ctx.Value(transferKey{}).(*transfer)
-	if t != nil && len(body) > 0 {
-		req.Body = t.send(req.Body, len(body))
+	return req, nil
+}
+
+func (n Node) send(req *http.Request, err error) (*http.Response, error) {
+	if err != nil {
+		return nil, err
+	}
+	var sent atomic.Bool
+	req = req.WithContext(httptrace.WithClientTrace(req.Context(), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent.Store(true) }}))
+	t, _ := req.Context().Value(transferKey{}).(*transfer)
+	if t != nil && req.ContentLength > 0 {
+		req.Body = t.send(req.Body, int(req.ContentLength))
 	}
 	httpClient := n.HTTP
 	if httpClient == nil {
@@ -340,7 +358,7 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 	if resp.Request == nil {
 		resp.Request = req
 	}
-	if resp.Request.Method != method {
+	if resp.Request.Method != req.Method {
 		resp.Body.Close()
 		return nil, fmt.Errorf("%s redirects to %s, which drops the body of a post; use that address", req.URL.Redacted(), resp.Request.URL.Redacted())
 	}
