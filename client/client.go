@@ -76,6 +76,7 @@ type Client struct {
 	checkpoint    checkpoint
 	tries         tries
 	briefs        briefs
+	payloads      Line
 	writes        sync.Map      // the namespaces in which a node has said that the key may write
 	nodes         []Node        // those of Config.Nodes, and then the other archives
 	entries       int           // how many of them are sent posts

@@ -43,6 +43,8 @@ type Feeder struct {
 	Send func(ctx context.Context, batch []chain.Blob) ([]chain.Receipt, error)
 	// Share, if not zero, is how many blobs the sender may have waiting.
 	Share int
+	// Line, if not nil, is shared by all of the sender's Feeders.
+	Line *Line
 
 	// givenUp, if not nil, reports whether the operator has given blocks up since a receipt. It says so once.
 	// A node needs none, since it is stopped for that.
@@ -54,6 +56,11 @@ type Feeder struct {
 func (f Feeder) Post(ctx context.Context, payload chain.Payload) (chain.PayloadReceipt, error) {
 	if f.Namespace == "" && payload.Size > chain.MaxPlacedSize {
 		return chain.PayloadReceipt{}, fmt.Errorf("%w: a Feeder without a Namespace posts at most %d bytes", ErrTooLarge, chain.MaxPlacedSize)
+	}
+	leave, err := f.Line.enter(ctx, f.Namespace, payload.Size)
+	defer leave()
+	if err != nil {
+		return chain.PayloadReceipt{}, err
 	}
 	run := &feeding{Feeder: f}
 	receipt, err := run.post(ctx, payload)

@@ -186,7 +186,7 @@ func (s *sending) payload(ctx context.Context, data []byte) (receipt chain.Paylo
 			}
 			pieces = append(pieces, piece)
 		}
-		feeder := client.Feeder{Genesis: s.Genesis, Send: s.batch}
+		feeder := client.Feeder{Genesis: s.Genesis, Send: s.batch, Line: &s.line}
 		if s.ledger.last().Version >= 1 { // Earlier releases know no marks.
 			feeder.Namespace = name
 		}

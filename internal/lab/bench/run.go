@@ -74,6 +74,7 @@ type run struct {
 	regionOf map[string]string // every node's, by its name
 
 	ledger  ledger
+	line    client.Line    // of the payloads that their senders cut and sign
 	load    sync.WaitGroup // posts, reads and faults
 	reading chan struct{}  // holds a token for each read in flight
 
