@@ -427,7 +427,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1104](a-validator-stopped-collecting-after-a-rotation.md) | A validator stopped collecting attestations once it had a new network key | fixed |
 | [1005](a-revived-order-drops-no-charter.md) | An order that counts again drops no charter in the contract | fixed |
 | [1006](a-followers-key-ran-twice-unnoticed.md) | A follower's key runs twice unnoticed | fixed |
-| [1007](a-node-that-was-behind-called-a-registry-invalid.md) | A node that is behind calls a committed registry invalid | open |
+| [1007](a-node-that-was-behind-called-a-registry-invalid.md) | A node that is behind calls a committed registry invalid | fixed |
 | [1107](a-rebuild-that-ended-between-replicas-went-unreported.md) | A rebuild that ended between two replicas was never reported | fixed |
 | [1103](a-leaver-kept-its-voting-key.md) | A leaver that had never rotated kept its voting key for ever | fixed |
 | [1060](liars-took-two-parts-of-the-commons.md) | Liars took two parts of the commons, and honest posts waited for minutes | partly fixed |

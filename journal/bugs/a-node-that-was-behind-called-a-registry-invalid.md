@@ -1,7 +1,7 @@
 # A node that is behind calls a committed registry invalid
 
 - **Bug:** 1007
-- **State:** open
+- **State:** fixed
 - **Found by:** the black box, with seed 4003
 - **Tests:** `TestANodeThatIsBehindCallsNoCommittedRegistryInvalid`
 
@@ -9,3 +9,5 @@
 
 **Cause.** The node had learnt the new charter, and none of the registries. So it took the old one for the next, and checked it against the new operator. The fix of [bug 982](an-earlier-operators-registry-got-400.md) covers only numbers that the node knows to be taken.
 By reading, a node that lacks the new charter likewise says 400 to the new operator's registry. Neither asks a quorum first.
+
+**Fix.** A signature is refused only by a node that a quorum has just confirmed to be current, and that has then checked it again. Any other says 503.

@@ -8,7 +8,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -38,9 +37,6 @@ func TestAfterTwoChangesOfOperatorOldRegistriesKeepTheirReceiptsAndOldKeysChange
 
 // Promise P6. On an empty disk a node learns the charters before the blocks and their registries.
 func TestANodeThatIsBehindCallsNoCommittedRegistryInvalid(t *testing.T) {
-	if known.Open(t, 1007, "not signed by this chain's operator") {
-		return
-	}
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node, behind := n.Add(), n.Add()
 		behind.CutOff(client.Syncing)
