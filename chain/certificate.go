@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Certificate is a quorum of equal votes for a header. One of prevotes, a
@@ -22,6 +23,12 @@ func (c *Certificate) Votes() []Statement {
 		votes = append(votes, Statement{c.Position, c.Era, c.Digest, signer, c.Signatures[len(votes)]})
 	}
 	return votes
+}
+
+// Add puts in the signature of a validator that c lacks.
+func (c *Certificate) Add(signer int, signature Signature) {
+	c.Signatures = slices.Insert(c.Signatures, c.Signers.countBelow(signer), signature)
+	c.Signers.Add(signer)
 }
 
 // Overrules reports whether c was made under an order that came after another certificate.

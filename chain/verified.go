@@ -61,8 +61,7 @@ func (ch *Charter) Assemble(h *Header, votes []Verified) (Certified, error) {
 		if vote.Position != c.Position || vote.Era != c.Era || vote.Digest != c.Digest || i > 0 && vote.Signer <= votes[i-1].statement.Signer {
 			return Certified{}, fmt.Errorf("the votes for %s are not alike, or not in order", c.Position)
 		}
-		c.Signers.Add(vote.Signer)
-		c.Signatures = append(c.Signatures, vote.Signature)
+		c.Add(vote.Signer, vote.Signature)
 	}
 	if !ch.IsQuorum(ch.Power(c.Signers)) {
 		return Certified{}, fmt.Errorf("the votes for %s are no quorum", c.Position)

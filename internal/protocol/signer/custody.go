@@ -57,7 +57,8 @@ func (l *local) keep(r *record, entries []entry) error {
 		r.replacesLog, l.summarised = false, int64(len(summary))
 		return l.log.Rewrite(summary)
 	}
-	return l.log.Append(packFrame(entries))
+	frame := padFrame(packFrame(entries), l.log.Size())
+	return l.log.Append(frame)
 }
 
 func (l *local) damaged() bool { return l.log.Damaged() }

@@ -26,16 +26,27 @@ const (
 	kindVouched             // height u64 | commitments
 	kindCharter             // number u64 | ID
 	kindPolka               // a certificate
+
+	// Only the log has these. See [packFrame].
+	kindGroup   // a certificate of observed statements, which need not be a quorum
+	kindShown   // the set of those whose votes in the frame's polka are observed
+	kindPadding // zeros
 )
+
+const entryHead = 5
 
 var errEntry = errors.New("an entry of a kind or shape that this version does not know")
 
 func encodeFrame(entries []entry) (frame []byte) {
 	for _, e := range entries {
 		kind, body := e.encode()
-		frame = append(binary.BigEndian.AppendUint32(append(frame, kind), uint32(len(body))), body...)
+		frame = appendEntry(frame, kind, body)
 	}
 	return frame
+}
+
+func appendEntry(frame []byte, kind byte, body []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(append(frame, kind), uint32(len(body))), body...)
 }
 
 func (e entry) encode() (kind byte, body []byte) {
@@ -80,17 +91,23 @@ func decodeFrames(frames [][]byte) (all []entry, err error) {
 	return all, nil
 }
 
-func decodeFrame(frame []byte) (entries []entry, err error) {
+func decodeFrame(frame []byte) ([]entry, error) { return readEntries(frame, plainEntry) }
+
+func plainEntry(entries []entry, kind byte, body []byte) ([]entry, error) {
+	e, err := decodeEntry(kind, body)
+	return append(entries, e), err
+}
+
+func readEntries(frame []byte, add func(_ []entry, kind byte, body []byte) ([]entry, error)) (entries []entry, err error) {
 	for len(frame) > 0 {
-		if len(frame) < 5 || uint64(binary.BigEndian.Uint32(frame[1:])) > uint64(len(frame)-5) {
+		if len(frame) < entryHead || uint64(binary.BigEndian.Uint32(frame[1:])) > uint64(len(frame)-entryHead) {
 			return nil, errEntry
 		}
-		end := 5 + int(binary.BigEndian.Uint32(frame[1:]))
-		e, err := decodeEntry(frame[0], frame[5:end])
-		if err != nil {
+		end := entryHead + int(binary.BigEndian.Uint32(frame[1:]))
+		if entries, err = add(entries, frame[0], frame[entryHead:end]); err != nil {
 			return nil, err
 		}
-		entries, frame = append(entries, e), frame[end:]
+		frame = frame[end:]
 	}
 	return entries, nil
 }

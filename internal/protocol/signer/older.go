@@ -1,6 +1,10 @@
 package signer
 
 import (
+	"bytes"
+	"compress/flate"
+	"io"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/barge-chain/barge/chain"
@@ -24,4 +28,19 @@ func olderStream(frame []byte) (s chain.Statement, ok bool) {
 	}
 	s, err := chain.DecodeStatement(statement)
 	return s, err == nil
+}
+
+// inflate undoes DEFLATE for a frame that begins with its mark, and returns any other as it is. Only earlier builds wrote those.
+func inflate(frame []byte) ([]byte, error) {
+	const mark, largestFactor = 0x80, 8
+	deflated, ok := bytes.CutPrefix(frame, []byte{mark})
+	if !ok {
+		return frame, nil
+	}
+	most := largestFactor * len(frame)
+	frame, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(deflated)), int64(most+1)))
+	if err != nil || len(frame) > most {
+		return nil, errEntry
+	}
+	return frame, nil
 }

@@ -37,6 +37,12 @@ func checked(data []byte, offset, size int) ([]byte, bool) {
 	return fields, binary.BigEndian.Uint32(data[offset+size-4:]) == check(fields, offset)
 }
 
+// RoomAfter returns how many bytes are left in the last page of a log of some size, once a frame has been appended.
+func RoomAfter(size int64, frame []byte) int {
+	const page = 4096
+	return (page - (int(size)+headSize+len(frame))%page) % page
+}
+
 func encodeFrame(payload []byte, offset int) []byte {
 	b := binary.BigEndian.AppendUint32(make([]byte, 0, headSize+len(payload)), uint32(len(payload)))
 	b = binary.BigEndian.AppendUint32(b, crc32.Checksum(payload, castagnoli))
