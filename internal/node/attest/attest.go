@@ -1,7 +1,7 @@
 // Package attest gets every committed block a [chain.Attestation], and every node a copy. It runs beside the
 // replica, on a goroutine of its own, and only reads the store. So nothing that happens here can delay a vote or stall the chain.
 //
-//  1. A block's proposer asks the validators for their signatures, adds up a quorum, verifies the sum, and sends it to them.
+//  1. A block's proposer asks the validators for their signatures, adds up a quorum, verifies the sum, and sends it to them. A few of them verify it again.
 //  2. For as long as a validator has none, four others do the same at each step. The block's hash chooses them.
 //  3. A follower asks its upstream, and verifies the copy only when that is first read.
 //  4. A node copies what it lacks of older blocks by pages. If a client asks for one that nobody has, it is signed anew.
@@ -12,6 +12,7 @@
 //	ask.go      whom a want asks, and when
 //	answer.go   what peers are told
 //	collect.go  signing, and judging what peers have sent
+//	sample.go   who verifies a proposer's sum
 //	retired.go  the signatures of members that have left
 //	sweep.go    the pages
 //	service.go  the goroutine, and what the API may ask of it
@@ -32,7 +33,7 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// Time is counted in ticks, so a node that is short of CPU also waits longer for the others.
+// Time is counted in ticks, which are longer on a slow network.
 const (
 	tick = timing.IdleTick
 	// ticksPerStep covers a collector's tick and its round trip.
@@ -60,6 +61,8 @@ type Standing struct {
 	Unsure   bool   // whether the store's blocks are on the chosen branch
 	Syncing  bool   // so that its newest blocks are not the chain's
 	Upstream string // the name of a follower's
+	// Slowness is [timing.Slowness.Factor]. Ticks are so much longer, or validators that are short of CPU would all stand in for each other.
+	Slowness float64
 }
 
 // Config is what an [Attester] is made from.
@@ -67,6 +70,7 @@ type Config struct {
 	Genesis   *chain.Genesis
 	Order     chain.Order     // the last
 	Key       chain.PublicKey // any network key that this node has had
+	Secret    chain.Hash      // random; it decides which sums this validator verifies
 	Blocks    Blocks
 	Slots     *attestdir.Slots
 	Handovers attestdir.Handovers
@@ -101,7 +105,8 @@ type peer struct {
 	name string
 	// hasLied says that it has vouched for a false signature. Nothing of it is verified again, so a Byzantine node makes work once.
 	hasLied bool
-	favours limit.Bucket // its questions about old blocks
+	favours limit.Bucket      // its questions about old blocks
+	trusted chain.Attestation // the last sum that was stored on its word
 }
 
 // cause says why a height is wanted. Of two, the lower counts.
@@ -116,10 +121,12 @@ const (
 
 // want is a height whose attestation this node is trying to get.
 type want struct {
-	height   uint64
-	cause    cause
-	ticks    int  // since the block was first here
-	isStrict bool // Only one that has been verified will do.
+	height     uint64
+	cause      cause
+	ticks      int  // since the block was first here
+	isStrict   bool // Only one that has been verified will do.
+	isSampled  bool // Likewise, but for the proposer's own sum: see [Attester.trusts].
+	isDisputed bool // This node has found a false one, which others may hold for true.
 
 	asked   []*peer // for a copy
 	askers  []*peer // that wait for the attestation
@@ -204,7 +211,7 @@ func (a *Attester) wantRecent() {
 		} else if _, isHeld := a.held(height); isHeld {
 			a.attested = max(a.attested, height)
 		} else if w := a.want(height, forChain); a.isCurrent {
-			w.isStrict = w.isStrict || a.isValidator()
+			w.isSampled = w.isSampled || a.isValidator()
 		} else {
 			w.ticks, lacks = -ticksPerStep, true
 		}
@@ -253,7 +260,8 @@ func (a *Attester) age(w *want) {
 		delete(a.wants, w.height)
 		return
 	}
-	if w.ticks >= 0 && w.ticks%ticksPerStep == 0 {
+	a.settleDispute(w)
+	if a.wants[w.height] == w && w.ticks >= 0 && w.ticks%ticksPerStep == 0 {
 		a.ask(w, w.ticks/ticksPerStep)
 	}
 	w.ticks++

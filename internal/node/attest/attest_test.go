@@ -83,7 +83,7 @@ var falseSignature = chaintest.Key("liar").BLS().Prove(nil)
 func (w *world) add(name string, peers ...*node) *node {
 	n, disk, standing := &node{name: name}, vfs.NewMem(), Standing{}
 	n.Attester = New(Config{
-		Genesis: w.Genesis, Key: chaintest.Key(name).Public(), Blocks: w, Signer: n, Logger: slog.New(slog.DiscardHandler),
+		Genesis: w.Genesis, Key: chaintest.Key(name).Public(), Secret: chain.Sum([]byte(name)), Blocks: w, Signer: n, Logger: slog.New(slog.DiscardHandler),
 		Slots: attestdir.NewSlots(disk, "slots"), Handovers: attestdir.Handovers{FS: disk, Folders: []string{"charters"}},
 		Standing: func() Standing { return standing },
 		Send:     func(m wire.Message, to ...chain.PublicKey) { w.send(n, m, to) },
@@ -226,6 +226,52 @@ func TestLiarsDelayNoAttestationByTwoSecondsAndNoHonestPeerIsBlamed(t *testing.T
 				if liar := w.nodes[w.IndexOf(p.key)].lies; p.hasLied != liar {
 					t.Errorf("%s takes its peer %d for a liar: %v", n.name, i, p.hasLied)
 				}
+			}
+		}
+	}
+}
+
+func TestOnlyASampleOfValidatorsVerifiesAnHonestSum(t *testing.T) {
+	const blocks = 10
+	w, checked := newWorld(t, 40), 0
+	for w.run(1); len(w.blocks) < blocks; w.run(1) {
+		w.commit(1)
+	}
+	for _, n := range w.nodes {
+		held := n.read(1, blocks)
+		if len(held) != blocks {
+			t.Fatalf("%s holds %d attestations", n.name, len(held))
+		}
+		checked += len(slices.DeleteFunc(held, func(e attestdir.Entry) bool { return !e.Checked }))
+	}
+	if checked < blocks*checkersPerBlock/2 || checked > blocks*checkersPerBlock*3/2 {
+		t.Errorf("%d sums were verified for %d blocks", checked, blocks)
+	}
+}
+
+func TestAFalseSumThatEscapesEverySampleIsReplacedEverywhereWhenItIsRead(t *testing.T) {
+	for _, reader := range []int{20, 40} { // a validator, and a follower
+		w := newWorld(t, 40)
+		w.add("leaf", w.nodes[30])
+		w.run(1)
+		w.commit(1)
+		liar := w.nodes[w.blocks[0].Header().Proposer]
+		liar.lies = true
+		for _, n := range w.nodes[:40] {
+			for n.samples(1) {
+				n.Secret = chain.Sum(n.Secret[:])
+			}
+		}
+		w.run(8)
+		if _, found := w.nodes[reader].verified(1); found || len(w.nodes[reader].read(1, 1)) != 1 {
+			t.Fatal("the reader serves the false sum, or does not hold it")
+		}
+		w.demand(w.nodes[reader], 1)
+		w.nodes = w.nodes[:40]
+		w.await(1, 0)
+		for _, n := range w.nodes {
+			if n != liar && !n.known[liar.Key].hasLied {
+				t.Errorf("%s still trusts the liar", n.name)
 			}
 		}
 	}

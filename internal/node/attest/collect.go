@@ -120,7 +120,7 @@ func (a *Attester) onAttestations(p *peer, m *wire.Attestations) {
 	case m.Need == wire.NeedSignature:
 		a.takeSignatures(w, p, m.List)
 	case (wasAsked || isVouched) && !slices.ContainsFunc(w.offers, func(o offer) bool { return o.from == p }):
-		w.offers, w.isStrict = append(w.offers, offer{first, p, isVouched}), w.isStrict || !wasAsked
+		w.offers, w.isSampled = append(w.offers, offer{first, p, isVouched}), w.isSampled || !wasAsked
 	}
 	a.advance(w)
 }
@@ -186,18 +186,28 @@ func (a *Attester) advance(w *want) bool {
 
 // judgeOffers returns the first that will do. What the slot holds counts as one.
 func (a *Attester) judgeOffers(w *want) (_ attestdir.Entry, found bool) {
-	isStrict := w.isStrict || len(w.owed) > 0
+	isStrict := w.isStrict || w.isSampled || len(w.owed) > 0
 	if e, isHeld := a.held(w.height); isHeld {
 		if e.Checked = e.Checked || isStrict && a.isValid(w, offer{Attestation: e.Attestation}); e.Checked || !isStrict {
 			return e, true
 		}
 		a.warn("cannot delete a false attestation", a.Slots.Clear(w.height))
+		a.dispute(w, e.Attestation)
 	}
 	offers := w.offers
 	w.offers = nil
 	for _, o := range offers {
-		if !o.from.hasLied && !a.Order.GivesUp(o.Era, o.Height) && (!isStrict || a.isValid(w, o)) {
-			return attestdir.Entry{Attestation: o.Attestation, Checked: isStrict}, true
+		switch {
+		case o.from.hasLied || a.Order.GivesUp(o.Era, o.Height):
+		case !isStrict:
+			return attestdir.Entry{Attestation: o.Attestation}, true
+		case a.trusts(w, o):
+			o.from.trusted = o.Attestation
+			return attestdir.Entry{Attestation: o.Attestation}, true
+		case a.isValid(w, o):
+			return attestdir.Entry{Attestation: o.Attestation, Checked: true}, true
+		case o.from.hasLied || !o.isVouched: // No peer can repeat either unasked.
+			a.dispute(w, o.Attestation)
 		}
 	}
 	return attestdir.Entry{}, false

@@ -43,6 +43,7 @@ func (s *Service) Run(ctx context.Context) error {
 			s.attester.warn("cannot store an attestation", s.attester.Slots.Flush())
 			return nil
 		case <-ticker.C:
+			ticker.Reset(time.Duration(float64(tick) * max(1, s.attester.standing.Slowness)))
 		case work = <-s.queue:
 		}
 		s.sessions.show(s.attester)

@@ -14,11 +14,11 @@ import (
 func (n *node) newAttester(ctx context.Context, disk vfs.FS) *attest.Service {
 	h := n.home
 	config := attest.Config{
-		Genesis: h.Genesis, Order: n.order.Order, Key: h.Key.Public(), Blocks: n.store, Signer: attest.Keys(h.VotingKey),
+		Genesis: h.Genesis, Order: n.order.Order, Key: h.Key.Public(), Secret: drawNonce(), Blocks: n.store, Signer: attest.Keys(h.VotingKey),
 		Slots: attestdir.NewSlots(disk, h.Dir.Attestations()), Handovers: h.Handovers(disk), Send: n.network.Send, Logger: n.log,
 		Standing: func() attest.Standing {
 			s := n.view.status()
-			return attest.Standing{Unsure: !s.OnChosenBranch || s.Rebuilding, Syncing: s.State == replica.Syncing && s.Sync.Target > s.Height, Upstream: s.Upstream}
+			return attest.Standing{Unsure: !s.OnChosenBranch || s.Rebuilding, Syncing: s.State == replica.Syncing && s.Sync.Target > s.Height, Upstream: s.Upstream, Slowness: s.Slowness}
 		},
 	}
 	if n.signer != nil {

@@ -37,6 +37,7 @@ type Status struct {
 	// Round and Proposer are those of the height being decided.
 	Round, Proposer int
 	Peers           int
+	Slowness        float64 // see [timing.Slowness.Factor]
 	Memory
 	Signing
 	Charters  charters.State
@@ -79,7 +80,7 @@ type Memory struct {
 func (r *Replica) Status() Status {
 	current, next := r.heights.Current(), r.heights.Next()
 	s := Status{
-		Height: r.heights.Tip().Height, Round: current.Round(), Proposer: current.Proposer(), Peers: len(r.peers.All()),
+		Height: r.heights.Tip().Height, Round: current.Round(), Proposer: current.Proposer(), Peers: len(r.peers.All()), Slowness: r.env.Slowness.Factor(),
 		Memory: Memory{Streams: current.Streams().Len() + next.Streams().Len(), StreamBytes: r.inventory.Bytes(), PendingBlobs: r.intake.Blobs()},
 		Sync:   r.sync.progress(), Registry: r.heights.Registry(), Refusals: Refusals{CannotCommit: r.stall.reason, NoRoom: r.stall.room.reason},
 		Blocks: Blocks{Rebuilding: r.heights.Rebuilding(), OnChosenBranch: r.guard.IsOnChosenBranch()},
