@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // Head is a validator's signed word that it has neither committed nor precommitted a block above a height, or in a later era.
@@ -78,10 +80,19 @@ func (ch *Charter) VerifyHeads(nonce Hash, t Testimony) error {
 	for _, sibling := range t.Path {
 		root = Join(root, sibling)
 	}
+	if len(t.Heads) == 1 { // A batch of one is slower.
+		h := t.Heads[0]
+		return ch.Verify(h.Signer, headPurpose, ch.headPayload(root, h), h.Signature)
+	}
+	batch := ed25519.NewBatchVerifierWithCapacity(len(t.Heads))
 	for _, h := range t.Heads {
-		if err := ch.Verify(h.Signer, headPurpose, ch.headPayload(root, h), h.Signature); err != nil {
-			return err
+		if h.Signer < 0 || h.Signer >= len(ch.keys) {
+			return ErrSignature
 		}
+		batch.AddExpandedWithOptions(ch.keys[h.Signer], ch.signedBytes(headPurpose, ch.headPayload(root, h)), h.Signature[:], zip215)
+	}
+	if len(t.Heads) > 0 && !batch.VerifyBatchOnly(nil) {
+		return ErrSignature
 	}
 	return nil
 }

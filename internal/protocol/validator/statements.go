@@ -28,6 +28,7 @@ const statementsPerSigner = 3
 
 func (in *statements) onVotes(p *peers.Peer, m *wire.Votes) error {
 	var seen [chain.MaxValidators]uint8
+	wanted := make([]chain.Statement, 0, 1)
 	for _, s := range m.Votes {
 		if s.Signer >= len(in.env.Charter.Validators) {
 			return errors.New("a statement is not a validator's")
@@ -48,17 +49,9 @@ func (in *statements) onVotes(p *peers.Peer, m *wire.Votes) error {
 		if !in.voter.Wants(s) && !in.heights.IsNewEvidence(in.voter.Observed(s.Signer), s) {
 			continue
 		}
-		if len(m.Votes) == 1 && s.Signer == p.Index() && s.Step.IsVote() && !s.Digest.IsZero() {
-			in.verifier.add(p, s) // Nearly all are like this. The others are signs of trouble, which should not wait.
-			continue
-		}
-		in.verifier.verify()
-		verified, err := in.env.Charter.Authenticate(s)
-		if err != nil {
-			return err
-		}
-		in.receive(p, verified)
+		wanted = append(wanted, s)
 	}
+	in.verifier.take(p, m, wanted)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -26,9 +27,27 @@ type verifier struct {
 	votes   []chain.Statement
 	senders []*peers.Peer
 	due     time.Time
+	forger  *peers.Peer // the last that was banned
 }
 
-// add takes a vote that a peer has signed itself.
+// take takes the statements of a message that are news. Nearly all are a peer's own vote for a block. The others are signs of trouble.
+// Its nil vote or open waits only for what has arrived with it, and the rest is checked at once.
+func (v *verifier) take(from *peers.Peer, m *wire.Votes, wanted []chain.Statement) {
+	for _, s := range wanted {
+		if v.forger == from { // A batch that fails costs more than its votes one by one.
+			return
+		}
+		v.add(from, s)
+	}
+	switch {
+	case len(wanted) == 0:
+	case len(m.Votes) > 1 || wanted[0].Signer != from.Index() || !wanted[0].Step.IsVote() && wanted[0].Step != chain.Open:
+		v.verify()
+	case wanted[0].Digest.IsZero():
+		v.due = v.env.Now()
+	}
+}
+
 func (v *verifier) add(from *peers.Peer, vote chain.Statement) {
 	if slices.Contains(v.votes, vote) {
 		return
@@ -45,7 +64,7 @@ func (v *verifier) add(from *peers.Peer, vote chain.Statement) {
 
 // hasJoined reports whether a vote is the latest of several, and has not brought their check forward.
 func (v *verifier) hasJoined(vote chain.Statement) bool {
-	return len(v.votes) > 1 && v.votes[len(v.votes)-1] == vote && !v.voter.Current().Votes().WouldHeed(v.votes)
+	return len(v.votes) > 1 && v.votes[len(v.votes)-1] == vote && !vote.Digest.IsZero() && !v.voter.Current().Votes().WouldHeed(v.votes)
 }
 
 // verifyIfDue checks the waiting votes if they have waited for long enough, or if the machine could act on them.
@@ -59,6 +78,7 @@ func (v *verifier) verifyIfDue() {
 func (v *verifier) verify() {
 	for i, vote := range v.env.Charter.AuthenticateAll(v.votes) {
 		if vote.IsZero() {
+			v.forger = v.senders[i]
 			v.env.Ban(v.senders[i].Key, fmt.Errorf("%w on %s", chain.ErrSignature, v.votes[i].Position))
 		} else {
 			v.receive(v.senders[i], vote)
