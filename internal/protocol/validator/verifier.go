@@ -24,24 +24,33 @@ type verifier struct {
 	voter   *voter.Voter
 	receive func(*peers.Peer, chain.Verified)
 
+	spares  spares
 	votes   []chain.Statement
 	senders []*peers.Peer
 	due     time.Time
-	forger  *peers.Peer // the last that was banned
+	forger  *peers.Peer // the last that was found since a message was taken
 }
 
 // take takes the statements of a message that are news. Nearly all are a peer's own vote for a block. The others are signs of trouble.
 // Its nil vote or open waits only for what has arrived with it, and the rest is checked at once.
 func (v *verifier) take(from *peers.Peer, m *wire.Votes, wanted []chain.Statement) {
+	isOwn := len(m.Votes) == 1 && len(wanted) == 1 && wanted[0].Signer == from.Index()
+	if isOwn && isSpare(v.voter.Current(), wanted[0]) && v.spares.add(spare{from, wanted[0], v.env.Now()}) {
+		return
+	}
+	v.forger = nil
 	for _, s := range wanted {
 		if v.forger == from { // A batch that fails costs more than its votes one by one.
 			return
+		}
+		if spare, ok := v.spares.remove(s.Signer); ok && !(isOwn && supersedes(s, spare.vote)) {
+			v.add(spare.from, spare.vote)
 		}
 		v.add(from, s)
 	}
 	switch {
 	case len(wanted) == 0:
-	case len(m.Votes) > 1 || wanted[0].Signer != from.Index() || !wanted[0].Step.IsVote() && wanted[0].Step != chain.Open:
+	case !isOwn || !wanted[0].Step.IsVote() && wanted[0].Step != chain.Open:
 		v.verify()
 	case wanted[0].Digest.IsZero():
 		v.due = v.env.Now()
@@ -62,16 +71,28 @@ func (v *verifier) add(from *peers.Peer, vote chain.Statement) {
 	}
 }
 
-// hasJoined reports whether a vote is the latest of several, and has not brought their check forward.
+// hasJoined reports whether a vote is spare, or the latest of several and has not brought their check forward.
 func (v *verifier) hasJoined(vote chain.Statement) bool {
-	return len(v.votes) > 1 && v.votes[len(v.votes)-1] == vote && !vote.Digest.IsZero() && !v.voter.Current().Votes().WouldHeed(v.votes)
+	return v.spares.endWith(vote) || len(v.votes) > 1 && v.votes[len(v.votes)-1] == vote && !vote.Digest.IsZero() && !v.voter.Current().Votes().WouldHeed(v.votes)
 }
 
 // verifyIfDue checks the waiting votes if they have waited for long enough, or if the machine could act on them.
 func (v *verifier) verifyIfDue() {
+	if len(v.spares) > 0 && v.env.Now().Sub(v.spares[0].came) >= v.env.Stretch(timing.VotesGrace) {
+		v.verifyAll()
+	}
 	if len(v.votes) > 0 && (v.voter.Current().Votes().WouldHeed(v.votes) || v.env.DueOrWake(v.due)) {
 		v.verify()
 	}
+}
+
+// verifyAll is [verifier.verify] with the spare prevotes.
+func (v *verifier) verifyAll() {
+	for _, spare := range v.spares {
+		v.add(spare.from, spare.vote)
+	}
+	v.spares = nil
+	v.verify()
 }
 
 // verify passes on the waiting votes, in the order of their arrival, and bans the senders of forged ones.

@@ -8,6 +8,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/signer"
@@ -106,5 +107,56 @@ func TestABatchHidesNeitherAForgedVoteNorAnEquivocation(t *testing.T) {
 	}
 	if len(c.host.Banned) != 1 || c.host.Banned[0] != c.network.Validators[0].Key {
 		t.Errorf("it banned %v", c.host.Banned)
+	}
+}
+
+func TestRelayedVotesCountAtOnceAndTheirForgerCostsOneBatch(t *testing.T) {
+	c, m := newCrowd(t), &wire.Votes{}
+	for i := range 40 {
+		m.Votes = append(m.Votes, c.precommit(i, 1))
+	}
+	if c.take(c.table.All()[50], m, m.Votes[:3]); c.voter.Current().Votes().Voters(chain.Precommit).Len() != 3 {
+		t.Error("relayed votes wait")
+	}
+	m.Votes[3].Signature[0]++
+	if c.take(c.table.All()[51], m, m.Votes[3:]); c.hear() != 3+batchVotes-1 || len(c.host.Banned) != 1 || c.host.Banned[0] != c.table.All()[51].Key {
+		t.Errorf("%d votes count, and it banned %v", c.hear(), c.host.Banned)
+	}
+}
+
+// say has a validator send a vote of its own.
+func (c *crowd) say(validator int, step chain.Step, digest chain.Hash) {
+	m := &wire.Votes{Votes: []chain.Statement{c.network.SignStatement(c.network.Keys[validator], chain.Position{Height: 1, Step: step}, digest)}}
+	c.take(c.table.Get(c.network.Validators[validator].Key), m, m.Votes)
+	c.verifyIfDue()
+}
+
+func TestANilVoteWaitsForNoOther(t *testing.T) {
+	c := newCrowd(t)
+	if c.say(1, chain.Precommit, chain.Hash{}); c.hear() != 1 {
+		t.Error("it waits")
+	}
+}
+
+func TestAPrevoteAfterItsPolkaIsVerifiedUnlessItsPrecommitFollows(t *testing.T) {
+	c := newCrowd(t)
+	h := c.network.Header(c.network.Anchor(), "")
+	polka, err := c.network.CertifyPolka(chain.Proof{Header: h, Certificate: c.network.Certificate(h, 0, chain.Prevote)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.voter.Current().Relock(consensus.Lock{Digest: h.Hash(), Polka: polka})
+	const usual, equivocator, silent = 1, 2, 3
+	for _, validator := range []int{usual, equivocator, silent} {
+		c.say(validator, chain.Prevote, h.Hash())
+	}
+	c.say(usual, chain.Precommit, h.Hash())
+	if c.say(equivocator, chain.Prevote, chain.Hash{}); c.conflicts != 1 || c.voter.Observed(silent).Step != 0 {
+		t.Errorf("%d conflicts were noticed, and the spare vote is %s", c.conflicts, c.voter.Observed(silent).Position)
+	}
+	c.host.Time = c.host.Time.Add(timing.VotesGrace)
+	c.hear()
+	if prevotes := c.voter.Current().Votes().Voters(chain.Prevote); prevotes.Has(usual) || !prevotes.Has(silent) || c.voter.Observed(usual).Step != chain.Precommit {
+		t.Errorf("the prevotes of %v were verified", c.network.Names(prevotes))
 	}
 }
