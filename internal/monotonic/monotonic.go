@@ -35,3 +35,12 @@ func Now() time.Time {
 	from := *origin.Load()
 	return from.Add(time.Since(from))
 }
+
+// UntilBeat returns how long it is until the process has run for a multiple of a period.
+// Chores that sleep so long share their wake-ups, each of which costs more than most chores.
+func UntilBeat(period time.Duration) time.Duration {
+	if !Ready() {
+		return period
+	}
+	return period - time.Since(*origin.Load())%period
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/net/p2p"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
@@ -43,7 +44,7 @@ func (s *Service) Run(ctx context.Context) error {
 			s.attester.warn("cannot store an attestation", s.attester.Slots.Flush())
 			return nil
 		case <-ticker.C:
-			ticker.Reset(time.Duration(float64(tick) * max(1, s.attester.standing.Slowness)))
+			ticker.Reset(monotonic.UntilBeat(tick) + tick*time.Duration(max(0, s.attester.standing.Slowness-1)))
 		case work = <-s.queue:
 		}
 		s.sessions.show(s.attester)

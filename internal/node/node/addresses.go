@@ -196,15 +196,13 @@ func (l *locator) beginPeriod() {
 // run passes addresses on and keeps them, until the node stops or must stop.
 func (l *locator) run(ctx context.Context) error {
 	defer l.keep()
-	ticker := time.NewTicker(gossipEvery)
-	defer ticker.Stop()
 	for ticks := 1; ; ticks++ {
 		select {
 		case <-ctx.Done():
 			return nil
 		case err := <-l.twin:
 			return err
-		case <-ticker.C:
+		case <-time.After(monotonic.UntilBeat(gossipEvery)):
 		}
 		l.mu.Lock()
 		l.book.Tick()

@@ -54,7 +54,7 @@ func (n *node) repeat(ctx context.Context, what string, chore func() error) erro
 			n.log.Warn("cannot "+what+"; still trying", "error", err)
 		}
 		failing = err != nil
-		if !sleep(ctx, choreInterval) {
+		if !sleep(ctx, monotonic.UntilBeat(choreInterval)) {
 			return nil
 		}
 	}

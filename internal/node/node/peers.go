@@ -26,7 +26,7 @@ func (n *node) newRoster() *roster.Roster {
 // reviewRoster keeps the roster current, and logs who is down when that has changed, at most once in a while.
 func (n *node) reviewRoster(ctx context.Context) error {
 	var logged []string
-	for loggedAt := monotonic.Now(); sleep(ctx, timing.IdleTick); {
+	for loggedAt := monotonic.Now(); sleep(ctx, monotonic.UntilBeat(timing.IdleTick)); {
 		n.roster.Review()
 		if down := n.roster.Down(); !slices.Equal(down, logged) && monotonic.Now().Sub(loggedAt) >= reportEvery {
 			n.log.Info("the validators that are down have changed", "count", len(down), "down", strings.Join(down, ","))

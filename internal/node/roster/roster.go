@@ -153,7 +153,7 @@ func (m *member) hear(message wire.Message, now func() time.Time) {
 func (r *Roster) Review() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now, heard := r.config.Now(), map[*member]bool{}
+	now, heard := r.config.Now(), make(map[*member]bool, len(r.members))
 	for _, m := range r.members {
 		heard[m] = m.session == self || m.session != none && r.config.Silence(m.Key) < timing.CutOffAfter
 	}
