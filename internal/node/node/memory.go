@@ -6,7 +6,6 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"sync/atomic"
-	"time"
 
 	"github.com/barge-chain/barge/internal/node/home"
 )
@@ -50,18 +49,3 @@ func followLiveHeap(struct{}) {
 	debug.SetMemoryLimit(int64(overhead + live + live/5 + garbageAllowance.Load()))
 	runtime.AddCleanup(new(*byte), followLiveHeap, struct{}{}) // The next collection finds this object unreachable.
 }
-
-// maxThreads is twice the cores that the largest blocks need. Each further thread
-// holds memory of its own, and is woken for work that another has already taken.
-const maxThreads = 8
-
-// limitThreads applies maxThreads, unless GOMAXPROCS says otherwise.
-func limitThreads() {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
-		runtime.GOMAXPROCS(maxThreads)
-	}
-}
-
-// timerSlack is for Go's monitor thread, which otherwise wakes every 70 µs after each system call for as long as the node is busy.
-// It is less than the millisecond to which Go rounds the waits of timers.
-const timerSlack = 500 * time.Microsecond

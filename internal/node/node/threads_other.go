@@ -5,3 +5,5 @@ package node
 import "time"
 
 func setTimerSlack(time.Duration) {}
+
+func scheduleInBatches() {}
