@@ -59,11 +59,12 @@ type Requester struct {
 	env  *host.Env
 	node Node
 
-	secret  chain.Hash // depends on the nonce of every client so far
-	clients []client
-	relayed []question // for the next read-index request
-	asked   []question // validators', for this one's head
-	signing []limit.Bucket
+	secret      chain.Hash // depends on the nonce of every client so far
+	clients     []client
+	relayed     []question // for the next read-index request
+	asked       []question // validators', for this one's head
+	signing     []limit.Bucket
+	testifiedAt time.Time
 
 	asksPatience bool
 	patientUntil time.Time
@@ -145,7 +146,15 @@ func (in *Requester) OnReadIndexRequest(p *peers.Peer, m *wire.ReadIndexRequest)
 		if in.asked = q.replaceIn(in.asked); m.Waits > 0 {
 			in.relayed = q.replaceIn(in.relayed)
 		}
+		if in.env.Now().Sub(in.testifiedAt) >= timing.Jitter { // Those of a burst share a call to the signer.
+			in.testify()
+		}
 	}
+}
+
+// HasAnswered reports whether a validator's question that was just noted leaves nothing for [Requester.Tend].
+func (in *Requester) HasAnswered(m *wire.ReadIndexRequest) bool {
+	return m.Waits == 0 && len(in.asked) == 0
 }
 
 func (q question) replaceIn(list []question) []question {
@@ -369,6 +378,7 @@ func (in *Requester) testify() {
 	if digests == nil {
 		return
 	}
+	in.testifiedAt = in.env.Now()
 	for i, signed := range in.sign(head, digests...) {
 		in.env.Send(&wire.Testimony{Digest: digests[i], Heads: []wire.Head{signed}}, askers[i])
 	}
