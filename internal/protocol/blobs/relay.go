@@ -49,7 +49,7 @@ func (sp *Spreader) admit(s *spread, from int, l wire.Label) (*deal, error) {
 
 // take keeps a shard of an open round, and relays it if it is ours.
 //
-// Ours is checked first, since we answer for it. The others' are not, unless they are small or a relay has lately lied:
+// Ours is checked first, since we answer for it. The others' are not, unless their row is small or a relay has lately lied:
 // the row that they rebuild is hashed anyway, and to hash them too would double that work.
 func (sp *Spreader) take(s *spread, from int, m *wire.Shard) error {
 	owner := s.layout.Owner(m.Index)
@@ -69,11 +69,11 @@ func (sp *Spreader) take(s *spread, from int, m *wire.Shard) error {
 		return nil
 	}
 	coding, f := d.assembly.Coding, m.Fragment
-	isLarge := sp.checker.isWorthATrip(len(f.Data))
-	if !coding.Fits(f) || !isLarge && coding.Check(f) != nil {
+	isLarge, checks := sp.checker.isWorthATrip(len(f.Data)), ours || s.height < sp.waryUntil || m.Label.Row.Size <= inPlaceBytes
+	if !coding.Fits(f) || checks && !isLarge && coding.Check(f) != nil {
 		return shard.ErrForged
 	}
-	if d.taken.Add(f.Index); isLarge && (ours || s.height < sp.waryUntil) {
+	if d.taken.Add(f.Index); checks && isLarge {
 		sp.checkInBackground(s, d, from, f)
 	} else {
 		sp.keep(s, d, f)
