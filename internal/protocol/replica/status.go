@@ -37,7 +37,6 @@ type Status struct {
 	// Round and Proposer are those of the height being decided.
 	Round, Proposer int
 	Peers           int
-	Slowness        float64 // see [timing.Slowness.Factor]
 	Memory
 	Signing
 	Charters  charters.State
@@ -49,10 +48,11 @@ type Status struct {
 
 // Signing says whether a validator signs, and what holds it back.
 type Signing struct {
-	Voting  bool
-	HasTurn bool          // at this height or the next two, and the others could go on without it
-	Floor   uint64        // if it is still ahead: the height through which nothing is signed
-	Resume  *chain.Resume // the order that would end the wait of starts that are not proved, if it knows of any
+	Voting   bool
+	HasTurn  bool          // at this height or the next two, and the others could go on without it
+	Floor    uint64        // if it is still ahead: the height through which nothing is signed
+	Resume   *chain.Resume // the order that would end the wait of starts that are not proved, if it knows of any
+	Slowness float64       // see [timing.Slowness.Factor]
 }
 
 // Refusals says why posts are refused at once, if they are.
@@ -80,7 +80,7 @@ type Memory struct {
 func (r *Replica) Status() Status {
 	current, next := r.heights.Current(), r.heights.Next()
 	s := Status{
-		Height: r.heights.Tip().Height, Round: current.Round(), Proposer: current.Proposer(), Peers: len(r.peers.All()), Slowness: r.env.Slowness.Factor(),
+		Height: r.heights.Tip().Height, Round: current.Round(), Proposer: current.Proposer(), Peers: len(r.peers.All()),
 		Memory: Memory{Streams: current.Streams().Len() + next.Streams().Len(), StreamBytes: r.inventory.Bytes(), PendingBlobs: r.intake.Blobs()},
 		Sync:   r.sync.progress(), Registry: r.heights.Registry(), Refusals: Refusals{CannotCommit: r.stall.reason, NoRoom: r.stall.room.reason},
 		Blocks: Blocks{Rebuilding: r.heights.Rebuilding(), OnChosenBranch: r.guard.IsOnChosenBranch()},
@@ -108,7 +108,7 @@ func (r *Replica) Status() Status {
 		s.addReasons(fmt.Sprintf("not voting until %s after its start under a new order", timing.OrderWait))
 	}
 	v := r.validator.Status(s.State == Stalled)
-	s.Signing, s.Offers = Signing{v.Voting, v.Voting && hasTurn(r.env, r.heights, r.peers), v.Floor, v.Resume}, v.Offers
+	s.Signing, s.Offers = Signing{v.Voting, v.Voting && hasTurn(r.env, r.heights, r.peers), v.Floor, v.Resume, r.env.Slowness.Factor()}, v.Offers
 	s.StreamBytes += v.Bytes
 	s.addReasons(v.Reasons...)
 	return s
