@@ -13,10 +13,12 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"maps"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -64,6 +66,8 @@ type Slots struct {
 	mu      sync.RWMutex
 	waiting map[uint64][]byte // the slots that have yet to be written, by height
 	pruned  uint64            // the first height of the first file that may exist
+	// unwritten is a height that lies beyond the end of its file, or zero. The newest is looked up at each message about it.
+	unwritten atomic.Uint64
 }
 
 // NewSlots does not touch the disk.
@@ -102,10 +106,18 @@ func (s *Slots) Read(from, count uint64) (entries []Entry) {
 // readRun returns some slots of one file, with zeros for what cannot be read.
 func (s *Slots) readRun(from uint64, slots int) []byte {
 	data := make([]byte, slots*slotSize)
+	if from > 0 && from == s.unwritten.Load() {
+		return data
+	}
 	path, offset := s.place(from)
-	if file, err := s.fs.Open(path); err == nil {
-		_, _ = file.ReadAt(data, offset)
+	file, err := s.fs.Open(path)
+	count := 0
+	if err == nil {
+		count, err = file.ReadAt(data, offset)
 		file.Close()
+	}
+	if count == 0 && (err == io.EOF || errors.Is(err, os.ErrNotExist)) {
+		s.unwritten.Store(from)
 	}
 	return data
 }
@@ -141,6 +153,7 @@ func (s *Slots) flush() (err error) {
 		}
 	}
 	clear(s.waiting)
+	s.unwritten.Store(0)
 	return err
 }
 
