@@ -432,3 +432,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1103](a-leaver-kept-its-voting-key.md) | A leaver that had never rotated kept its voting key for ever | fixed |
 | [1060](liars-took-two-parts-of-the-commons.md) | Liars took two parts of the commons, and honest posts waited for minutes | partly fixed |
 | [1061](the-simulator-walked-millions-of-rounds.md) | The simulator walked millions of rounds | fixed |
+| [1080](a-late-tree-never-caught-up.md) | A tree that was late once never caught up | fixed |
+| [1081](a-slow-root-holds-up-the-only-tree.md) | A slow root holds up the only tree of a region | open |

@@ -55,6 +55,7 @@ type Chooser struct {
 
 	syncer *Syncer
 	fedAt  time.Time // see [Syncer.Fed]
+	reach  uint64    // see [Chooser.LeaveToTree]
 
 	missedAt  time.Time // when a request last came to nothing
 	waryUntil time.Time // Two have within a trial. One honest peer may fail at any time.
@@ -131,10 +132,15 @@ func (c *Chooser) choose(n need) (offer, bool) {
 	switch c.drew = len(lots) > 0 && (looks || best.peer == nil && wary && !c.drew); {
 	case c.drew:
 		return lots[c.Rand.IntN(len(lots))], true
-	case next.peer != nil && (looks || best.peer == nil || !best.free && !now.Before(c.trialAt)):
+	case next.peer != nil && (looks || best.peer == nil || c.isTaken(best, n) && !now.Before(c.trialAt)):
 		return next, true
 	}
 	return best, best.free
+}
+
+// isTaken reports whether another peer is worth a trial beside a proven one. A validator has little room for rows, so those go to many.
+func (c *Chooser) isTaken(o offer, n need) bool {
+	return !o.free || n.form == asRows && c.syncer.pipeline.load(o.peer) > 0
 }
 
 // judge gives a peer the standing that its reply has earned.
@@ -213,11 +219,18 @@ func (c *Chooser) miss() {
 	c.missedAt = now
 }
 
+// LeaveToTree has no committed block above a height asked for, because an upstream is expected to bring those.
+func (c *Chooser) LeaveToTree(above uint64) {
+	c.syncer.clock.changed, c.reach = c.syncer.clock.changed || above > c.reach, above
+}
+
 // liveHadItsChance holds back a request for a height that has only just been
 // decided. In a healthy network it arrives by itself, and sync sends nothing.
 func (c *Chooser) liveHadItsChance(p *peer, height uint64) bool {
 	s := c.syncer
 	switch {
+	case height > c.reach && height <= s.target.height:
+		return false
 	case c.LinkDelay() > 0 && s.target.height <= s.tip+timing.MaxLag/2 && !s.clock.due(c.fedAt.Add(timing.SyncGrace+c.LinkDelay())):
 		return false // The stream is late because the link is tight, and a second copy would make it later.
 	case max(p.claim, s.target.height) > s.tip+1:

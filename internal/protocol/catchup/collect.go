@@ -104,7 +104,7 @@ func (p part) receive(reply *Checked, now time.Time) error {
 func (k *Collector) settle() {
 	s := k.syncer
 	for _, c := range slices.Clone(k.blocks) {
-		if k.Held != nil && c.first > s.tip && c.first <= s.tip+2 {
+		if k.Held != nil && c.first > s.tip && c.first <= s.tip+timing.MaxLag {
 			for _, row := range slices.Clone(c.lacking) {
 				if held, ok := k.Held(c.header.Rows[row.Row]); ok {
 					var rows chain.Set

@@ -71,7 +71,7 @@ func (hs *Heights) OnCommit(p *peers.Peer, proof chain.Proof) error {
 	number := proof.Header.Height
 	h := hs.at(number)
 	highest := number > hs.Target() && !hs.guard.Doubts(proof)
-	if !highest && (h == nil || h.decision != nil) && !hs.guard.IsNews(proof) {
+	if !highest && (h == nil || h.decision != nil) && !hs.lacksEarly(number) && !hs.guard.IsNews(proof) {
 		return nil
 	}
 	c, err := hs.env.Charter.CertifyCommit(proof)
@@ -100,7 +100,14 @@ func (hs *Heights) Learn(c chain.Certified) {
 	if h := hs.at(c.Header().Height); h != nil && h.decision == nil {
 		h.Decide(c)
 		hs.env.Notify(host.Event{Kind: host.Decided, Height: h.number, Round: c.Certificate().Round, Hash: c.Hash()})
+	} else if hs.lacksEarly(c.Header().Height) {
+		hs.early[c.Header().Height] = c
 	}
+}
+
+func (hs *Heights) lacksEarly(number uint64) bool {
+	_, isKept := hs.early[number]
+	return !isKept && hs.Trails() && hs.next.number < number && number <= hs.tip.Height+timing.MaxLag
 }
 
 // Hint notes that a peer seems to have committed a height.

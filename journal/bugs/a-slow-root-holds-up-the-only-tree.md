@@ -1,0 +1,12 @@
+# A slow root holds up the only tree of a region
+
+- **Bug:** 1081
+- **State:** open
+- **Found by:** a simulation
+- **Tests:** `TestTheOnlyTreeOfARegionLeavesASlowRoot`
+
+**How it shows.** A region has three validators and ten followers, at Harbor's load. The root's link comes to carry only nine tenths of that. The others are then four heights behind in the mean, for all of the 9 s that the test watches.
+
+**Cause.** The root keeps the places of all three validators until it has crawled for 10 s, and there is no other tree to move to. Its children fetch for the rest, but sync gets little of a busy validator's uplink.
+
+**Tried.** A root that gives up its place sooner made it worse: see [late-trees.md](../late-trees.md).
