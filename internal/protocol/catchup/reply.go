@@ -79,7 +79,8 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 	s.pipeline.noteSizes(reply)
 	if s.take(r.peer, reply.blocks); reply.large.header != nil {
 		s.Collector.add(r.peer, reply.large)
-	} else if reply.left.Header != nil && r.first <= s.tip {
+	} else if reply.left.Header != nil && r.first <= s.tip && !(reply.withholds && s.backlog.gaps.has(r.first)) {
+		// A peer that rebuilds its index shows the headers of blocks that it has never held, and an empty one would pass for whole.
 		s.takeBlobs(r.peer, reply.left)
 	}
 }

@@ -29,11 +29,12 @@ type Scout struct {
 
 type contact struct {
 	wire.Contact
-	gaveAt time.Time // when it last sent a block during a probe
-	always bool      // It is a follower or a twin.
-	lacks  uint64    // the block above this node's tip that it last could not give
-	passed bool      // It is past that block, and should have kept it.
-	leftAt time.Time // when a follower's or twin's session ended after it had said that, if one has
+	gaveAt  time.Time // when it last sent a block during a probe
+	always  bool      // It is a follower or a twin.
+	retired bool      // It has ceased to validate, and may be gone for good. It is asked if it is reached, but not waited for.
+	lacks   uint64    // the block above this node's tip that it last could not give
+	passed  bool      // It is past that block, and should have kept it.
+	leftAt  time.Time // when a follower's or twin's session ended after it had said that, if one has
 }
 
 // lacksNext reports whether a contact has said that it lacks the block after a tip. The word of a follower or twin
@@ -48,7 +49,9 @@ func NewScout(s *Syncer, self chain.PublicKey, contacts []wire.Contact, twins []
 		if listed.Key == self {
 			continue
 		}
-		c := &contact{Contact: listed, always: s.charter.IndexOf(listed.Key) < 0 || slices.Contains(twins, listed.Key)}
+		_, hasValidated := s.charter.NameOf(listed.Key)
+		c := &contact{Contact: listed, always: !hasValidated || slices.Contains(twins, listed.Key)}
+		c.retired = !c.always && s.charter.IndexOf(listed.Key) < 0
 		if s.fastForward.scout.contacts = append(s.fastForward.scout.contacts, c); !c.always {
 			s.fastForward.scout.validators = append(s.fastForward.scout.validators, c)
 		}

@@ -849,3 +849,32 @@ func expectAllAfterARottenBlock(t *testing.T, window time.Duration) {
 		})
 	}
 }
+
+func TestAKeeperWaitsForNoValidatorThatHasLeftButTakesItsBlocks(t *testing.T) {
+	first := chaintest.New(1)
+	_, later := first.Amend(first.Anchor(), chaintest.ReplaceAll("heir"))
+	leaver, w := &server{name: "leaver", id: first.Validators[0].Key, archive: true, first: 11000}, keeping(t)
+	w.charter = later.Charter
+	w.list(leaver)
+	w.charter = w.history.Charter
+	w.gets(oldEdge, oldTip, 10*time.Second)
+	w.run(2 * timing.Probe)
+	if older := w.Progress().Older; older.Missing == 0 || older.Search != "" {
+		t.Errorf("its older blocks are %+v", older)
+	}
+	w.connect(leaver)
+	w.gets(11000, oldTip, 10*time.Second)
+}
+
+func TestAPeerThatRebuildsItsIndexGetsNoGapFilledWithoutACertificate(t *testing.T) {
+	w := newWorld(t, newHistory(400, time.Minute, 0, 0), honest(1)...)
+	w.Syncer.fastForward.window = 24 * time.Hour
+	w.reach(400, 10*time.Second)
+	rebuilder := &server{name: "rebuilder", tamper: func(r *wire.SyncReply) *wire.SyncReply {
+		return &wire.SyncReply{ID: r.ID, Withholds: true, Damaged: w.history.blocks[0].Header()}
+	}}
+	w.connect(rebuilder)
+	if w.run(10 * time.Second); rebuilder.asked == 0 || w.shelved[1] {
+		t.Errorf("it has asked %d times, and shelved %v", rebuilder.asked, w.shelved)
+	}
+}

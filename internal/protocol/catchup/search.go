@@ -45,7 +45,7 @@ func (b *backlog) needsContacts() bool {
 func (b *backlog) awaited(except chain.PublicKey) (nearest *contact, hops uint32) {
 	for _, c := range b.syncer.fastForward.scout.contacts {
 		switch w := b.sweepOf(c); {
-		case c.Key == except:
+		case c.Key == except, c.retired && !slices.Contains(b.syncer.peers, b.syncer.byKey[c.Key]):
 		case b.gaps.outside(w.lacks) > 0:
 			return c, 1
 		case w.search > 0 && (hops == 0 || w.search < hops):
