@@ -39,7 +39,7 @@ func (b *bridge) need() need {
 	if !b.isNeeded(s.clock.now) || s.descent != nil || b.offeredBy != nil {
 		return need{}
 	}
-	n := need{heights: s.missing(span{s.next(), s.Target() - 1}), terms: terms{partial: true, optional: true}}
+	n := need{heights: s.fetcher.missing(span{s.next(), s.Target() - 1}), terms: terms{partial: true, optional: true}}
 	for _, c := range s.Collector.blocks {
 		n.remove(c.span)
 	}

@@ -36,8 +36,12 @@ const (
 	asRows
 )
 
+// fetcher is the part of a [Syncer] that turns the missing heights into requests.
+type fetcher struct{ syncer *Syncer }
+
 // request asks for all that is missing, the most pressing first.
-func (s *Syncer) request() {
+func (f fetcher) request() {
+	s := f.syncer
 	s.pipeline.clogged = !s.Chooser.Fed && s.target.height > s.tip+2 && !s.clock.due(s.Chooser.fedAt.Add(timing.SyncTimeout))
 	s.pipeline.expire(&s.clock, s.tip, s.Chooser.giveUp)
 	var all []need
@@ -50,15 +54,16 @@ func (s *Syncer) request() {
 	case s.descent == nil && s.fastForward.bridge.first == 0 && s.Sharer.shares():
 		all = append(all, s.Sharer.needs()...)
 	default:
-		all = append(all, s.ahead())
+		all = append(all, f.ahead())
 	}
 	for _, n := range slices.Concat(all, s.Collector.needs(), s.backlog.needs()) {
-		s.fetch(n)
+		f.fetch(n)
 	}
 }
 
 // fetch is the one loop that makes requests: while there is room, it asks the best peer that may have any of the heights.
-func (s *Syncer) fetch(n need) {
+func (f fetcher) fetch(n need) {
+	s := f.syncer
 	for len(n.heights) > 0 {
 		if !n.room() {
 			if !n.has(n.urgent) {
@@ -71,8 +76,8 @@ func (s *Syncer) fetch(n need) {
 		if !found {
 			return
 		}
-		r := s.portion(n, o)
-		if s.send(r); r.form != asRows || !s.Collector.hasUnasked(r.part.block) {
+		r := f.portion(n, o)
+		if f.send(r); r.form != asRows || !s.Collector.hasUnasked(r.part.block) {
 			n.remove(r.span)
 		}
 		if r.has(n.urgent) {
@@ -82,15 +87,16 @@ func (s *Syncer) fetch(n need) {
 }
 
 // ahead returns the blocks above the tip. The next is always worth a request, which tests a claim. The others must be known to exist.
-func (s *Syncer) ahead() need {
+func (f fetcher) ahead() need {
+	s := f.syncer
 	next := s.next()
-	n := need{heights: s.missing(span{next, endless}), terms: terms{window: s.fastForward.askedWindow()}, urgent: next}
+	n := need{heights: f.missing(span{next, endless}), terms: terms{window: s.fastForward.askedWindow()}, urgent: next}
 	n.room = func() bool {
 		return s.descent == nil && s.fastForward.bridge.first == 0 && s.pipeline.hasRoom(asBlocks, s.pipeline.chunks.bytes()+s.Collector.bytesAhead())
 	}
 	n.pick = func(p *peer, h heights) uint64 {
 		if height := h[0].first; (height == next || height <= s.target.height) && !s.Collector.isSending(p, height) {
-			return s.mayServe(p, height)
+			return f.mayServe(p, height)
 		}
 		return 0
 	}
@@ -98,7 +104,8 @@ func (s *Syncer) ahead() need {
 }
 
 // missing returns those of some heights above the tip that are neither held nor under way.
-func (s *Syncer) missing(bounds span) heights {
+func (f fetcher) missing(bounds span) heights {
+	s := f.syncer
 	h := s.pipeline.unasked(s.pipeline.chunks.absent(bounds), asBlocks)
 	for _, c := range s.Collector.blocks {
 		if !c.certified.IsZero() {
@@ -109,7 +116,8 @@ func (s *Syncer) missing(bounds span) heights {
 }
 
 // mayServe returns a height above the tip if a peer may be asked for it now, and otherwise zero.
-func (s *Syncer) mayServe(p *peer, height uint64) uint64 {
+func (f fetcher) mayServe(p *peer, height uint64) uint64 {
+	s := f.syncer
 	if p.pruned < s.next() && (p.claims(height) || height <= s.target.height) && s.Chooser.liveHadItsChance(p, height) {
 		return height
 	}
@@ -117,8 +125,8 @@ func (s *Syncer) mayServe(p *peer, height uint64) uint64 {
 }
 
 // portion returns the request for as much as fits a reply, from the height of an offer on. Headers go downward from it.
-func (s *Syncer) portion(n need, o offer) *request {
-	run := n.heights[n.index(o.height)]
+func (f fetcher) portion(n need, o offer) *request {
+	s, run := f.syncer, n.heights[n.index(o.height)]
 	r := &request{span: span{o.height, o.height}, terms: n.terms, peer: o.peer, timeout: timing.SyncTimeout}
 	nearTip := s.target.height <= s.tip+2 && n.form != asHeaders && !n.optional && !n.shared
 	if nearTip {
@@ -149,7 +157,8 @@ func (s *Syncer) portion(n need, o offer) *request {
 	return r
 }
 
-func (s *Syncer) send(r *request) {
+func (f fetcher) send(r *request) {
+	s := f.syncer
 	r.id, r.claim, r.misses, r.sent = s.Chooser.Rand.Uint64(), r.peer.claim, r.peer.misses, s.clock.now
 	s.pipeline.requests = append(s.pipeline.requests, r)
 	if s.clock.wakeAt(s.pipeline.deadline(r)); r.optional {

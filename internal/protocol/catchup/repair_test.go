@@ -111,7 +111,7 @@ func TestAReplyAboutTheWindowKeepsNoRepairFromAnArchive(t *testing.T) {
 		w.run(tick)
 	}
 	archive.delay = time.Second
-	w.send(&request{span: span{oldTip - 200, oldTip}, terms: w.ahead().terms, peer: w.peers[0], timeout: time.Minute})
+	w.fetcher.send(&request{span: span{oldTip - 200, oldTip}, terms: w.fetcher.ahead().terms, peer: w.peers[0], timeout: time.Minute})
 	w.apply(w.out)
 	w.out, archive.delay = Actions{}, 0
 	w.run(5 * time.Second)

@@ -57,7 +57,7 @@ func (v *reserve) need() need {
 	if !v.hasRoom() || s.descent != nil && s.descent.traced {
 		return need{}
 	}
-	n := need{heights: s.missing(span{s.next() + 1, endless}), terms: terms{optional: true}, room: s.pipeline.hasSpareRoom}
+	n := need{heights: s.fetcher.missing(span{s.next() + 1, endless}), terms: terms{optional: true}, room: s.pipeline.hasSpareRoom}
 	for _, b := range v.blocks {
 		n.remove(span{b.Height, b.Height})
 	}

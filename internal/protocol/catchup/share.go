@@ -103,7 +103,7 @@ func (h *Sharer) needs() []need {
 		window = windowBytes
 	}
 	lookahead, most := s.tip+uint64(window/h.blockBytes), max(2*windowBytes/s.charter.MaxBlockBytes(), peerDepth)
-	missing, shared := s.missing(span{s.tip + 1, min(s.target.height+overshoot, s.tip+maxAnnounced)}), terms{shared: true, window: s.fastForward.askedWindow()}
+	missing, shared := s.fetcher.missing(span{s.tip + 1, min(s.target.height+overshoot, s.tip+maxAnnounced)}), terms{shared: true, window: s.fastForward.askedWindow()}
 
 	near := need{heights: h.nearby(missing), terms: shared, pick: h.pickNear, urgent: s.tip + 1}
 	near.remove(span{lookahead + 1, endless})
@@ -227,7 +227,7 @@ func (h *Sharer) abroad(missing heights, lookahead uint64, depth int) (own, late
 func (h *Sharer) pickFar(p *peer, missing heights) uint64 {
 	s := h.syncer
 	if height := missing[0].first; (p.isFar() || height == s.tip+1) && s.pipeline.load(p) == 0 {
-		return s.mayServe(p, height)
+		return s.fetcher.mayServe(p, height)
 	}
 	return 0
 }
