@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -67,6 +68,19 @@ type PrivateKey struct{ key ed25519.PrivateKey }
 
 // NewPrivateKey derives a key from a secret, random seed.
 func NewPrivateKey(seed [32]byte) PrivateKey { return PrivateKey{ed25519.NewKeyFromSeed(seed[:])} }
+
+// byteOrderMark is what editors on Windows may put before a file's text.
+const byteOrderMark = "\ufeff"
+
+// ParsePrivateKey reads the contents of a key file, such as 'barge namespace keygen' writes: the seed in hex.
+// Its error shows no part of them.
+func ParsePrivateKey(data []byte) (PrivateKey, error) {
+	var seed [32]byte
+	if decodeHex(seed[:], bytes.TrimPrefix(data, []byte(byteOrderMark)), "seed") != nil {
+		return PrivateKey{}, errors.New("a private key is 64 hex digits")
+	}
+	return NewPrivateKey(seed), nil
+}
 
 // Seed returns the secret that the key was derived from.
 func (k PrivateKey) Seed() [32]byte { return [32]byte(k.key.Seed()) }

@@ -186,8 +186,8 @@ func (r Registration) validate(chainRate Rate) error {
 		return fmt.Errorf("its share is %s blobs a second, and the chain carries %s", r.Share, chainRate)
 	}
 	for _, key := range r.Writers {
-		if key.Validate() != nil {
-			return fmt.Errorf("the writer %s is not an Ed25519 public key", key)
+		if key.Validate() != nil { // The error must not show what may be a secret.
+			return errors.New("a writer is not an Ed25519 public key, and may be a private one: give the key that 'barge namespace keygen' prints, and never its file's contents")
 		}
 	}
 	return nil

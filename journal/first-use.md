@@ -49,3 +49,28 @@ already, and does not travel with a copied home. So Barge adds a line to a file 
 
 **Finding a payload by its file** was considered, and left out. The client could look up each piece and rebuild the manifest, but a lookup gives the newest copy of a piece, which may be somebody else's,
 and the answer would then be a false `not_found` again.
+
+## An operator's first day, at `504346de`
+
+This section is model-written. A model that had read no code followed the README, the pages that it links and the help, on one machine with loopback addresses.
+
+It launched four validators and four followers from separate homes, and registered a rollup. It then replaced two validators, one with a lost key, raised the block size, rotated a key, moved a node,
+put a validator behind a signer, stalled the chain, and restored a node from a backup. A client posted throughout, and all 462 posts got receipts. One waited 27 s for the stall to end, and the rest of the first 300 at most 1.7 s.
+The OP guide worked as written: the verifier derived block 32 through the proxy, with the sequencer's hash. Files with CRLF, a byte order mark or UTF-16, and values pasted with spaces, were read as meant by the commands.
+
+| What tripped | Now |
+|---|---|
+| A writer's public key could not be printed again, and the private key was accepted in its place | [Bug 1120](bugs/a-private-key-was-registered-as-a-writer.md) |
+| A validator without its rotated keys was a live follower. An interrupted rotation blamed the nodes | [Bug 1121](bugs/a-validator-without-its-new-keys-followed-in-silence.md) |
+| The key of a removed validator was to be revoked from a ticket that it never had, and `charter show` listed only voting keys | `show` lists both keys, and `propose --remove` prints the command |
+| `charter approve --home bob` asked port 7001, where another chain ran. `status` had no `--home` | They ask the home's node, as do `rotate`, `propose` and `peers`. A signer's home asks for `--node` |
+| The Go client's page had no import path, and nothing read a writer's key, so its example got 403 | `chain.ParsePrivateKey`, and a fuller example |
+| `chain.ParseGenesis` refused a byte order mark | It skips it |
+| Run twice, `keygen`, `genesis` and `join` advised another folder or path, which makes a second key or chain | Each says what is there and how to correct it. `join` prints the hash again |
+| `node` before `join`, or without its key, and a folder or key given as a contact, named no useful remedy | Each names one |
+| An empty `$writer` gave `accepts 1 arg(s), received 2` | The error names the flag that lacks a value |
+| The proxy's guide left `writer.key` outside `devnet`, and so failed after a fresh start | Its files are in `devnet` |
+
+Left as it is: with a validator's signer down, `barge peers` showed three of four up on a stalled chain. Only that validator's own status gave the cause. The help now says that a validator can be up and not vote.
+
+Not tried: systemd, `sudo`, the Debian package, kernel settings, TLS, nginx, a bucket, and deploying the contracts. Proofs were printed, but not verified in an EVM.

@@ -76,6 +76,45 @@ func TestAValidatorRotatesBothItsKeysWhileItRuns(t *testing.T) {
 	}
 }
 
+func TestAValidatorRestoredFromBeforeItsRotationSaysWhichKeyItLacks(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 0), withFastBlocks)
+	p := n.Validators[1]
+	_, err := harness.Barge(t, "charter", "rotate", "--home", string(p.Dir)) // The home says where its node is.
+	n.Must(err)
+	n.WaitStatus(p, "votes under another key", func(s client.Status) bool { return isVoting(s) && s.Key != n.Genesis.Validators[1].Key })
+	rotated, err := harness.Client(p).Status(n.Context())
+	n.Must(err)
+
+	n.Kill(p)
+	n.Must(os.Rename(p.Dir.Path(home.KeysFolder), p.Dir.Path("lost")))
+	n.Start(p)
+	file := home.Dir("").KeyPath(home.Network, rotated.Key)
+	n.WaitStatus(p, "names "+file, func(s client.Status) bool { return s.State == client.Live && strings.Contains(s.Reason, file) })
+
+	a, other := convene(t, n), n.Validators[0]
+	if out := a.run(other, "charter", "show"); !strings.Contains(out, rotated.Key.String()) {
+		t.Errorf("the charter does not show the network key: %s", out)
+	}
+	if out := a.run(other, "charter", "propose", "--operator-key", a.operator, "--remove", p.Name); !strings.Contains(out, "barge ticket revoke "+rotated.Key.String()) {
+		t.Errorf("the proposal does not say which key to revoke: %s", out)
+	}
+
+	n.Kill(p)
+	n.Must(os.Rename(p.Dir.Path("lost"), p.Dir.Path(home.KeysFolder)))
+	n.Start(p)
+	n.WaitStatus(p, "votes again", func(s client.Status) bool { return isVoting(s) && s.Reason == "" })
+}
+
+func TestARotationThatIsNotWaitedForStillAsksForABackup(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0), func(o *devnet.Options) { o.BlockInterval = 500 * time.Millisecond })
+	out, err := harness.Barge(t, "charter", "rotate", "--home", string(n.Validators[0].Dir), "--timeout", "8s") // 64 blocks take 32 s.
+	if err == nil || !strings.Contains(out, "may still come into force: back up") {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
 func TestAfterARotationAtItsSignerANodeHasNoVotingKey(t *testing.T) {
 	t.Parallel()
 	n := harness.New(t, harness.Size(4, 0), withFastBlocks)

@@ -81,7 +81,11 @@ func describeCharters(g *chain.Genesis, shown client.Charters) string {
 	fmt.Fprintf(&b, "  max_blobs    %d\n  block_bytes  %s\n  retention    %s\n  version      %d\n  operator     %s\n",
 		ch.MaxBlobs, humanize.IBytes(uint64(ch.BlockBytes)), ch.Retention, ch.Version, ch.Operator)
 	for _, v := range ch.Validators {
-		fmt.Fprintf(&b, "  validator    %s, power %d, voting key %s\n", v.Name, v.Power, v.VotingKey)
+		fmt.Fprintf(&b, "  validator    %s, power %d, key %s", v.Name, v.Power, v.Key)
+		if v.VotingKey != v.Key {
+			fmt.Fprintf(&b, ", voting key %s", v.VotingKey)
+		}
+		b.WriteByte('\n')
 	}
 	if p := shown.Pending; p != nil {
 		fmt.Fprintf(&b, "Charter %d is pending, and governs from height %d.\n%s", p.Number, p.FromHeight,
@@ -138,8 +142,8 @@ record. An approval cannot be taken back, but it ends when any other proposal is
 		if err != nil {
 			return usageErrorf("--home: %w", err)
 		}
-		if flags.genesis == "" {
-			flags.genesis = dir.Path(home.GenesisFile)
+		if err := flags.actAs(cmd, dir); err != nil {
+			return err
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 			proposal, note, err := findProposal(ctx, c, id)

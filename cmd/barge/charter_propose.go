@@ -51,6 +51,11 @@ If the operator's key is lost, a validator can propose another with --home in pl
   barge charter propose --operator-key operator.key --set max_blobs=4096 --set block_bytes=64MiB`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if f.sponsor != "" {
+				if err := f.actAs(cmd, f.sponsor); err != nil {
+					return err
+				}
+			}
 			return f.run(cmd, func(ctx context.Context, c *client.Client) error { return f.propose(ctx, cmd, c) })
 		},
 	}
@@ -89,6 +94,11 @@ func (f *proposeFlags) propose(ctx context.Context, cmd *cobra.Command, c *clien
 	}
 	id := note.Proposal.ID()
 	cmd.PrintErrf("The proposal is on record. It would:\n%sEach validator approves it with: barge charter approve %s --home HOME\n", listChanges(client.Differences(ch, next)), id)
+	for _, v := range ch.Validators {
+		if next.IndexOf(v.Key) < 0 {
+			cmd.PrintErrf("If the key of %s is lost or stolen, run this once the charter is in force: barge ticket revoke %s --operator-key %s\n", v.Name, v.Key, f.operatorKey)
+		}
+	}
 	return printEffect(func() error { return f.printLine(cmd, map[string]any{"id": id}, id.String()) })
 }
 

@@ -21,7 +21,7 @@ func charterRotateCommand() *cobra.Command {
 		Short: "Replace one validator's voting key",
 		Long: `Rotate makes a new voting key in the home's keys/, and has the old one sign the change.
 It needs no approval, and the node may be running. If the validator has a signer, give it
-the signer's home. A network key that votes too, as a genesis has it, is replaced as well.
+the signer's home and --node. A network key that votes too, as a genesis has it, is replaced as well.
 
 It returns once the new keys are in force, which takes 64 heights. Rotations are announced
 together, once in 1,024 heights at most, so it may first wait for that. Run again, it only
@@ -41,8 +41,8 @@ waits for a rotation that is under way. Back up keys/ afterwards.` + charterExit
 		if h.Config.Signer.Address != "" {
 			return usageErrorf("the signer at %s has this validator's voting key: run this on its home", h.Config.Signer.Address)
 		}
-		if flags.genesis == "" {
-			flags.genesis = dir.Path(home.GenesisFile)
+		if err := flags.actAs(cmd, dir); err != nil {
+			return err
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 			if c.Genesis().Hash() != h.Genesis.Hash() {
@@ -51,7 +51,9 @@ waits for a rotation that is under way. Back up keys/ afterwards.` + charterExit
 			h.Genesis = c.Genesis()
 			r := rotator{cmd: cmd, client: c, home: h, replacesBoth: *both}
 			member, err := r.run(ctx)
-			if err != nil {
+			if err != nil && ctx.Err() != nil && (r.note != nil || r.said != "") {
+				return exitError{exitTryAgain, fmt.Errorf("stopped waiting, but the new keys may still come into force: back up %s now, and run this again to see it through", dir.Path(home.KeysFolder))}
+			} else if err != nil {
 				return err
 			}
 			return printEffect(func() error {

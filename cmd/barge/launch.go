@@ -71,7 +71,8 @@ namespaces. It is made if it does not exist. Unless --commons or the file of
 			}
 			validators := make([]home.Contact, len(files))
 			for i, file := range files {
-				if err := home.ReadJSON(file, &validators[i]); err != nil {
+				var err error
+				if validators[i], err = launch.ReadContact(file); err != nil {
 					return err
 				}
 			}
@@ -165,8 +166,8 @@ needs a change or a restart.`,
 			if err != nil {
 				return err
 			}
-			var follower home.Contact
-			if err := home.ReadJSON(files[0], &follower); err != nil {
+			follower, err := launch.ReadContact(files[0])
+			if err != nil {
 				return err
 			}
 			// The followers that 'barge init' made have their tickets only in their homes.

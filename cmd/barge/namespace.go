@@ -39,23 +39,44 @@ the chain, and the operator's key changes it.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(namespaceKeygenCommand(), namespaceSetCommand(), namespaceApplyCommand(), namespaceRemoveCommand(), namespaceCommonsCommand(), namespaceListCommand(), namespaceRestoreCommand())
+	cmd.AddCommand(namespaceKeygenCommand(), namespaceKeyCommand(), namespaceSetCommand(), namespaceApplyCommand(), namespaceRemoveCommand(), namespaceCommonsCommand(), namespaceListCommand(), namespaceRestoreCommand())
 	return cmd
 }
 
 func namespaceKeygenCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:     "keygen FILE",
-		Short:   "Write a writer's private key, and print the public one",
-		Long:    "Keygen writes a new private key, which only you can read, and has git ignore it by a line in the .gitignore beside it.",
+		Use:   "keygen FILE",
+		Short: "Write a writer's private key, and print the public one",
+		Long: `Keygen writes a new private key, which only you can read, and has git ignore it by a line in the .gitignore beside it.
+Send the operator the public key that it prints, and never the file. 'barge namespace key' prints that again.`,
 		Example: "  barge namespace keygen acme.key",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if _, err := home.ReadKey(args[0]); err == nil {
+				return fmt.Errorf("%s already exists, and a key is never overwritten: 'barge namespace key %[1]s' prints its public key", args[0])
+			}
 			key := home.NewKey()
 			if err := home.WriteKey(args[0], key); err != nil {
 				return err
 			}
 			_, err := fmt.Fprintln(cmd.OutOrStdout(), key.Public())
+			return err
+		},
+	}
+}
+
+func namespaceKeyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "key FILE",
+		Short:   "Print the public key of a writer's private key",
+		Example: "  barge namespace key acme.key",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			key, err := home.ReadKey(args[0])
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), key.Public())
 			return err
 		},
 	}
@@ -118,7 +139,7 @@ or the key in the status of a node that is to sign for its own clients.`,
 		n := chain.Registration{Name: chain.Namespace(args[0]), Writers: make([]chain.PublicKey, len(*writers))}
 		for i, writer := range *writers {
 			if err := n.Writers[i].UnmarshalText([]byte(writer)); err != nil {
-				return nil, fmt.Errorf("--writer: %w", err)
+				return nil, fmt.Errorf("--writer: %w; 'barge namespace key FILE' prints the public key of a key's file", err)
 			}
 		}
 		if n.Share, err = chain.ParseRate(*share); err != nil {
@@ -170,7 +191,10 @@ func ticketRevokeCommand() *cobra.Command {
 		Short: "Have every node drop a follower",
 		Long: `Revoke voids the ticket of the follower that has a public key, which is in its ticket and
 its status. Every node ends its session with it and refuses it from then on, also as a
-writer. To come back, the follower needs a new key and a new ticket.`,
+writer. To come back, the follower needs a new key and a new ticket.
+
+A validator that a charter has removed is a follower too. 'barge charter propose --remove'
+prints its key, and so does 'barge charter show' until it has left.`,
 		Example: "  barge ticket revoke $KEY --operator-key operator.key",
 		Args:    cobra.ExactArgs(1),
 	}, func(args []string) (edit, error) {

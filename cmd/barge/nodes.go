@@ -1,11 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"errors"
+	"net"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/spf13/cobra"
 
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -51,6 +56,43 @@ func (f *clientFlags) resolveNodes() error {
 		f.nodes[i] = network.Nodes[at].API
 	}
 	return nil
+}
+
+// askHome has the command ask the node of a home, unless --node names another.
+func (f *clientFlags) askHome(cmd *cobra.Command, dir home.Dir) error {
+	if dir == "" || cmd.Flags().Changed("node") {
+		return nil
+	}
+	config, err := home.ReadConfig(dir)
+	if err != nil {
+		return usageErrorf("--home: %w", err)
+	}
+	if config.Signer.Listen != "" {
+		return usageErrorf("%s is a signer's home, which does not say where a node's API is: name any node with --node", dir)
+	}
+	f.nodes = []string{localURL(config)}
+	return nil
+}
+
+// actAs takes the genesis and the node from a validator's home, unless a flag or the environment names them.
+func (f *clientFlags) actAs(cmd *cobra.Command, dir home.Dir) error {
+	f.genesis = cmp.Or(f.genesis, dir.Path(home.GenesisFile))
+	if os.Getenv("BARGE_NODE") != "" {
+		return nil
+	}
+	return f.askHome(cmd, dir)
+}
+
+// localURL returns where a node's API is reached from its own machine.
+func localURL(config home.Config) string {
+	host, port, _ := net.SplitHostPort(config.API.Listen) // The configuration has been validated.
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	if config.API.TLSCert != "" {
+		return "https://" + net.JoinHostPort(host, port)
+	}
+	return "http://" + net.JoinHostPort(host, port)
 }
 
 // withScheme makes a URL of a bare host:port.

@@ -27,6 +27,9 @@ whether it is up, since when, where, and at what height and version. Those that
 are down come first. A follower knows the heights and versions only of its own
 peers, and a node shows addresses only to programs on its own machine.
 
+A validator that is up may still not vote, as when its signer is down. If the chain
+stalls while enough are up, ask each of them with 'barge status'.
+
 It exits with 0 if every node that was asked has answered, and otherwise with 5.`,
 		Example: `  barge peers
   barge peers --node v001

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/home"
 )
 
 func init() { register(statusCommand) }
@@ -25,6 +26,7 @@ func statusCommand() *cobra.Command {
 		Long:    "Status asks each node once. It exits with 0 if all are live, and otherwise with 5.",
 		Example: `  barge status
   barge status --node f000
+  barge status --home alice
   barge status --node http://10.0.0.1:7001,http://10.0.0.2:7001
   barge status --json | jq .height`,
 		Args: cobra.NoArgs,
@@ -61,6 +63,9 @@ const checkTheNode = "check that the node runs, and that --node ($BARGE_NODE) is
 func (f *clientFlags) addUnverified(cmd *cobra.Command) {
 	f.add(cmd)
 	cmd.Flag("genesis").Usage = "a test network's genesis `file`, to look up the names of its nodes ($BARGE_GENESIS)"
+	dir := cmd.Flags().String("home", "", "ask the node whose `folder` this is")
+	cmd.MarkFlagsMutuallyExclusive("home", "node")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return f.askHome(cmd, home.Dir(*dir)) }
 }
 
 // askEach asks all nodes at once.

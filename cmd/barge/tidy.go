@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"regexp"
 	"strings"
 
@@ -20,7 +21,7 @@ func tidyValues(cmd *cobra.Command) {
 	}
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		if takes, _ := pflag.UnquoteUsage(flag); takes != "" && !pathWord.MatchString(takes) {
-			flag.Value = tidied{flag.Value}
+			flag.Value = tidied{flag.Value, cmd.Flags()}
 			flag.DefValue = strings.TrimPrefix(flag.DefValue, "[]") // The help knows this form of an empty default only for its own types.
 		}
 	})
@@ -37,9 +38,15 @@ func tidyValues(cmd *cobra.Command) {
 	}
 }
 
-type tidied struct{ pflag.Value }
+type tidied struct {
+	pflag.Value
+	others *pflag.FlagSet
+}
 
 func (t tidied) Set(value string) error {
+	if name, isFlag := strings.CutPrefix(value, "--"); isFlag && t.others.Lookup(name) != nil {
+		return errors.New("that is the next flag, so the value is missing: is a shell variable empty?")
+	}
 	if t.Type() != "stringSlice" {
 		return t.Value.Set(text.Tidy(value))
 	}

@@ -136,6 +136,9 @@ func Load(dir Dir) (*Home, error) {
 	h := &Home{Dir: dir}
 	var err error
 	if h.Config, err = ReadConfig(dir); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(dir.Path(KeyFile)); err == nil {
+			return nil, fmt.Errorf("%s is not a node's home yet, for it has a key but no %s: run 'barge join' on it, or restore that file", dir, ConfigFile)
+		}
 		return nil, fmt.Errorf("%s is not a node's home, for it has no %s: name a folder that 'barge init' or 'barge join' made", dir, ConfigFile)
 	} else if err != nil {
 		return nil, err
@@ -148,6 +151,8 @@ func Load(dir Dir) (*Home, error) {
 	}
 	if h.Key, err = ReadKey(dir.Path(KeyFile)); errors.Is(err, fs.ErrNotExist) && h.Charter().Number > 0 && h.Charter().IndexOfName(h.Config.Name) < 0 {
 		return nil, fmt.Errorf("%w: if it was the key of a validator that has left, it has been erased; %s", err, HowToRejoin)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: restore the key from your backup. Without one, start a new node, and if this was a validator have the operator replace it with 'barge charter propose'", err)
 	} else if err != nil {
 		return nil, err
 	}

@@ -16,10 +16,17 @@ import (
 )
 
 // NewKey makes a random private key.
+//
+// A key's file looks just like a public key, and people send it in place of one. So the seed is drawn
+// from the half of all values that are no public key, which a registry refuses before it is published.
 func NewKey() chain.PrivateKey {
-	var seed [32]byte
-	rand.Read(seed[:])
-	return chain.NewPrivateKey(seed)
+	for {
+		var seed [32]byte
+		rand.Read(seed[:])
+		if chain.PublicKey(seed).Validate() != nil {
+			return chain.NewPrivateKey(seed)
+		}
+	}
 }
 
 // WriteKey writes a key that only its owner can read, and that git ignores. It never
@@ -54,9 +61,9 @@ func ReadKey(path string) (chain.PrivateKey, error) {
 	if err != nil {
 		return chain.PrivateKey{}, err
 	}
-	seed, err := chain.ParseHash(text.Tidy(string(data))) // A seed is written as a hash is.
+	key, err := chain.ParsePrivateKey([]byte(text.Tidy(string(data))))
 	if err != nil {
 		return chain.PrivateKey{}, fmt.Errorf("%s is not a key, which is 64 hex digits: restore it from your backup", path)
 	}
-	return chain.NewPrivateKey(seed), nil
+	return key, nil
 }

@@ -89,6 +89,17 @@ func (h *Home) NetworkKeyUnder(charter *chain.Charter) chain.PrivateKey {
 	return h.Key
 }
 
+// CheckNetworkKey fails if a charter lists this node's name with a network key that the home lacks,
+// as after a backup from before a rotation was restored. The node can then only follow.
+func (h *Home) CheckNetworkKey(ch *chain.Charter) error {
+	i := ch.IndexOfName(h.Config.Name)
+	if i < 0 || h.NetworkKeyUnder(ch).Public() == ch.Validators[i].Key {
+		return nil
+	}
+	return fmt.Errorf("the validator %s now has a key that this home lacks: restore %s and the rest of that folder and restart, or have a charter replace the validator",
+		h.Config.Name, Dir("").KeyPath(Network, ch.Validators[i].Key))
+}
+
 // lastUse returns the newest charter that has a key for either use, or nil.
 func (h *Home) lastUse(key chain.PublicKey) *chain.Charter {
 	for number := h.Charter().Number + 1; number > 0; number-- {

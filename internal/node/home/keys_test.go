@@ -103,3 +103,11 @@ func TestNoKeyIsErasedBeforeItsHandoverIsStored(t *testing.T) {
 		t.Fatalf("with it, it erases %v: %v", erased, err)
 	}
 }
+
+func TestNoNewKeysFileCanPassForAPublicKey(t *testing.T) {
+	for range 200 {
+		if key := NewKey(); chain.PublicKey(key.Seed()).Validate() == nil || key.Public().Validate() != nil {
+			t.Fatal("a key's two halves cannot be told apart")
+		}
+	}
+}

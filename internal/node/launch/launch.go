@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -64,6 +65,12 @@ func Enrol(dir home.Dir, self home.Contact) (home.Contact, error) {
 	if err := self.Validate(); err != nil {
 		return home.Contact{}, err
 	}
+	if earlier, err := ReadContact(dir.Path(ContactFile)); err == nil {
+		if _, err := os.Stat(dir.Path(home.KeyFile)); err == nil {
+			return home.Contact{}, fmt.Errorf("%s already has the key of %s, and a key is never overwritten: to correct its name, region or address before it joins, edit %s and send that again",
+				dir, earlier.Name, dir.Path(ContactFile))
+		}
+	}
 	if err := os.MkdirAll(string(dir), 0o755); err != nil {
 		return home.Contact{}, err
 	}
@@ -74,6 +81,14 @@ func Enrol(dir home.Dir, self home.Contact) (home.Contact, error) {
 		return home.Contact{}, errors.Join(err, os.Remove(dir.Path(home.KeyFile))) // Nobody knows the key yet, and it would keep the next try out.
 	}
 	return self, nil
+}
+
+// ReadContact reads the public file that [Enrol] wrote.
+func ReadContact(path string) (contact home.Contact, _ error) {
+	if err := home.ReadJSON(path, &contact); err != nil {
+		return contact, fmt.Errorf("%w: name a copy of the %s that 'barge keygen' wrote", err, ContactFile)
+	}
+	return contact, nil
 }
 
 // Assemble makes the charter of a chain whose validators have equal power.
@@ -109,7 +124,7 @@ func validateKeys(g *chain.Genesis) error {
 func (c Kit) Write(dir string) error {
 	genesis := filepath.Join(dir, home.GenesisFile)
 	if _, err := os.Stat(genesis); err == nil {
-		return fmt.Errorf("%s already exists: choose another folder", genesis)
+		return fmt.Errorf("%s already exists: use it as it is, or if no validator has joined yet, delete it to make another", genesis)
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
@@ -125,7 +140,7 @@ func Read(dir string) (c Kit, err error) {
 	if c.Genesis, err = home.ReadGenesis(filepath.Join(dir, home.GenesisFile)); err == nil {
 		err = home.ReadJSON(filepath.Join(dir, ContactsFile), &c.Contacts)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		err = fmt.Errorf("%w: name the folder that 'barge genesis' or 'barge init' wrote", err)
 	}
 	return c, err
@@ -134,6 +149,9 @@ func Read(dir string) (c Kit, err error) {
 // Join completes the home of a node that has enrolled. A follower's ticket must be
 // in the charter's folder. api is where the node will serve HTTP.
 func (c Kit) Join(dir home.Dir, folder, api string) (*home.Home, error) {
+	if h, err := home.Load(dir); err == nil {
+		return nil, fmt.Errorf("%s has already joined %s, whose genesis has the hash %s: change its settings in %s", dir, h.Genesis.ChainID, h.Genesis.Hash(), dir.Path(home.ConfigFile))
+	}
 	key, err := home.ReadKey(dir.Path(home.KeyFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no key: name the folder that 'barge keygen' wrote", dir)

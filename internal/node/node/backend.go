@@ -166,8 +166,10 @@ func (n *node) Status() client.Status {
 		PendingBlobs: s.PendingBlobs, Offers: s.Offers, Rebuild: n.rebuildProgress(), CannotCommit: s.CannotCommit, NoRoom: s.NoRoom, Order: n.order.Order,
 		Version: version.String(), Down: n.roster.Down(), RoundsPerSkip: consensus.UsualRounds(n.charter()),
 	}
-	if fault := n.clockFault(); fault != "" {
-		status.Reason = strings.TrimPrefix(status.Reason+"; "+fault, "; ")
+	for _, fault := range []string{n.clockFault(), n.keyFault()} {
+		if fault != "" {
+			status.Reason = strings.TrimPrefix(status.Reason+"; "+fault, "; ")
+		}
 	}
 	if s.State == replica.Syncing {
 		status.Sync = &client.Sync{

@@ -39,6 +39,17 @@ func (n *node) key() chain.PublicKey {
 	return n.network.Self().Key
 }
 
+// keyFault says why a node with a validator's name only follows, or is empty.
+func (n *node) keyFault() string {
+	if n.role() == home.Validator {
+		return ""
+	}
+	if err := n.home.CheckNetworkKey(n.charter()); err != nil {
+		return "not voting: " + err.Error()
+	}
+	return ""
+}
+
 // forwards returns what leads from the node's earlier network keys to one.
 func (n *node) forwards(key chain.PrivateKey) []chain.Forward {
 	forwards, err := n.home.Forwards(key.Public())

@@ -106,6 +106,9 @@ func (n *node) report(ctx context.Context) error {
 		if fault := n.clockFault(); fault != "" {
 			n.log.Warn("check the clocks", "reason", fault)
 		}
+		if fault := n.keyFault(); fault != "" {
+			n.log.Warn("check the keys", "reason", fault)
+		}
 		if sync := n.view.status().Sync; sync.Repairs > 0 {
 			n.log.Warn("still repairing blocks", "pending", sync.Repairs, "unavailable", sync.Unavailable)
 		}
