@@ -25,3 +25,23 @@ Polling at all times raised the repairs of a bare quorum without loss by a third
 
 **What is left** is [bug 680](bugs/lost-shards-delay-a-bare-quorum.md). The target was a p99 of 2 s, and is missed. A shard of several packets is hit far more often than a vote, at each of two hops, and a bare quorum can spare only a sixth of its shards.
 The way from an origin to the proposer also takes 0.15 s longer. Not tried: more parity while the quorum is bare, which a proposer that deals ahead would have to name in its label, and neighbours that pool their shards.
+
+## Loss was taken for overload
+
+A timeline of each height at W2's 4.2 blobs a second, simulated with hashes for signatures, and with cores twice as fast as the test's:
+
+- **Among 120 validators the shards are not the trouble.** The last prevote came 0.10 to 0.38 s after the seal, and the commit after 0.27 to 0.53 s, where an empty block takes 0.28. Of 81 posts the median waited 0.96 s, as on the separate machines, and the slowest 1.80 s.
+  Blocks in a burst came 0.5 to 0.8 s apart, since a proposer waits up to 0.25 s for the bytes that it has asked for. So a burst of over six blobs sets the tail.
+- **Among 30 the chain collapsed.** A far connection carries 47 kB of each full block, which takes several round trips at 1% loss. After a few slow heights validators took the network for overloaded, and so gave up loans, stripes and small rows. Votes then took 1.6 to 2 s, and that never ended.
+
+A validator now times its neighbours' loans. While they come within 20 ms, cores and links have room, so it does not count as overloaded and does not stretch its waits for a loan. It also asks 24 times in place of 12.
+
+| 30 validators, seeds 1 to 3 | Mean wait, s | Seal to decision | Slowest post |
+|---|---|---|---|
+| 4.2 blobs a second, before | 6.68, 4.43, 2.54 | 1.33, 0.76, 0.71 | 26.6, 13.1, 6.2 |
+| Now | 3.46, 1.64, 1.98 | 0.72, 0.68, 0.76 | 13.7, 3.6, 4.8 |
+| 3 blobs a second, before | 1.64, 1.60, 4.54 | 0.69, 0.65, 0.71 | 3.2, 3.0, 15.5 |
+| Now | 1.58, 1.73, 1.44 | 0.68, 0.74, 0.61 | 3.0, 4.0, 3.1 |
+
+Lending each row three times over changed nothing. Asking once half of a row is here gave means of 2.50, 3.68 and 1.70 at three blobs a second.
+**Bug 680 stays open.** What is left among 30 is TCP's window on a lossy connection, and more parity would only add to its bytes. No gain is to be expected among 120, where the chain never counted as overloaded.

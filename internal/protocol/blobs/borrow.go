@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -12,7 +11,7 @@ import (
 
 // Neighbours are asked mostLoans times, one after another, for the shards that a row lacks.
 // Under a bare quorum they are asked sooner, when they may lack them too, and so more often.
-const mostLoans, mostBareLoans = 3, 12
+const mostLoans, mostBareLoans = 3, 24
 
 // While its downlink is fuller than busyLoad, that is where a validator's shards wait. To ask for more would only add to it.
 const busyLoad = 0.7
@@ -21,7 +20,7 @@ const busyLoad = 0.7
 //
 // A shard that is late sits behind a lost packet or a busy uplink. Any other does as well, and a neighbour has others and is a few milliseconds away.
 type loans struct {
-	lenders    chain.Set
+	lenders    map[int]time.Time // when each was last asked
 	asks, owed int
 	askedAt    time.Time // the latest
 	askedSpare bool      // the relays that were spared
@@ -56,7 +55,10 @@ func (sp *Spreader) borrow() {
 func (sp *Spreader) borrowFor(s *spread, d *deal) {
 	delay, isHalf := timing.Delay(0), !d.halfAt.IsZero()
 	hasPassed := func(since time.Time, wait time.Duration) bool {
-		return sp.env.DueOrWake(since.Add(sp.env.Stretch(wait)))
+		if d.isThin || !sp.env.IsPromptNearby() {
+			wait = sp.env.Stretch(wait)
+		}
+		return sp.env.DueOrWake(since.Add(wait))
 	}
 	// It may be the next height that fills the link, or Byzantine nodes. And once a block is decided, relays drop what they have yet to send.
 	load, isDecided := sp.env.DownlinkLoad(), sp.heights.Current().Decision() != nil
@@ -85,9 +87,9 @@ func (sp *Spreader) borrowFor(s *spread, d *deal) {
 		d.askedAt, d.asks = sp.env.Now(), d.asks+1
 		sp.env.WakeAt(d.askedAt.Add(pause))
 		if p := sp.validators.Pick(func(p *peers.Peer) bool {
-			return p.Near() && p.Index() != s.proposer && !(d.isThin && d.lenders.Has(p.Index()))
+			return p.Near() && p.Index() != s.proposer && (!d.isThin || d.lenders[p.Index()].IsZero())
 		}); p != nil {
-			d.lenders.Add(p.Index())
+			d.lenders[p.Index()] = d.askedAt
 			d.owed += d.assembly.Short()
 			sp.env.Send(&wire.WantRow{Row: d.label.Row, Pieces: d.assembly.Lacking(), Shards: d.assembly.Short()}, p.Key)
 		}
@@ -131,10 +133,12 @@ func (sp *Spreader) Lend(asker int, m *wire.WantRow) {
 // takeLent takes a shard from another than its relay, if that was asked. A false one is only dropped, since a lender has not checked it.
 func (sp *Spreader) takeLent(s *spread, from int, m *wire.Shard) {
 	d := s.byLabel[labelKey{m.Label.Row, m.Label.Root}]
-	if d == nil || !d.lenders.Has(from) || d.owed == 0 || !d.assembly.Lacks(m.Index) {
+	if d == nil || d.lenders[from].IsZero() || d.owed == 0 || !d.assembly.Lacks(m.Index) {
 		return
 	}
-	d.owed--
+	if d.owed--; !d.isThin {
+		sp.env.ObserveLoan(sp.env.Now().Sub(d.lenders[from]))
+	}
 	coding := d.assembly.Coding
 	sp.checker.do(len(m.Data), func() func() {
 		err := coding.Check(m.Fragment)

@@ -2,6 +2,7 @@ package blobs
 
 import (
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -40,7 +41,7 @@ func (sp *Spreader) admit(s *spread, from int, l wire.Label) (*deal, error) {
 		}
 		layout := s.layout.ForRow(charter, s.round, l.Row)
 		d = &deal{label: l, layout: layout, assembly: layout.Assemble(l.Root, l.Row.Size), isThin: shard.IsThin(charter, s.round, l.Row) && !l.Urgent}
-		d.spare = sp.doWithout(s, d)
+		d.spare, d.lenders = sp.doWithout(s, d), map[int]time.Time{}
 		s.deals, s.byLabel[key] = append(s.deals, d), d
 	}
 	d.senders.Add(from)

@@ -1,6 +1,7 @@
 package timing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -25,6 +26,7 @@ const (
 type Slowness struct {
 	recent   [agreeing]time.Duration // newest first
 	estimate time.Duration
+	nearby   time.Duration // the mean time that neighbours have lately taken to lend a shard, or zero
 }
 
 // Observe takes the time from when a block was due to its commit.
@@ -35,13 +37,21 @@ func (s *Slowness) Observe(took time.Duration) {
 	slices.Sort(sorted[:])
 	least, median, old := sorted[0], sorted[agreeing/2], max(s.estimate, UsualCommit)
 	s.estimate = min(max(old, least), median, old*3/2, MaxSlowness*UsualCommit)
+	s.nearby = min(s.nearby*9/8, UsualCommit) // Old answers must stop counting.
 }
+
+// ObserveLoan takes the time that a neighbour has taken to lend a shard that was late.
+func (s *Slowness) ObserveLoan(took time.Duration) { s.nearby = (cmp.Or(s.nearby, took) + took) / 2 }
 
 // Factor returns the estimate, which is between 1 and [MaxSlowness].
 func (s Slowness) Factor() float64 { return max(1, float64(s.estimate)/float64(UsualCommit)) }
 
 // IsSevere reports whether the network takes twice as long as usual. It is then better to save work than to save time.
-func (s Slowness) IsSevere() bool { return s.Factor() >= 2 }
+// That is not so if [Slowness.IsPromptNearby]. Stripes, small rows and loans are just what makes up for lost packets.
+func (s Slowness) IsSevere() bool { return s.Factor() >= 2 && !s.IsPromptNearby() }
+
+// IsPromptNearby reports whether neighbours have lately lent shards at once. Cores and links then have room, and only far connections are slow.
+func (s Slowness) IsPromptNearby() bool { return s.nearby > 0 && s.nearby <= Jitter }
 
 // Stretch returns how long to wait in place of a duration that suits a network that is not slow.
 func (s Slowness) Stretch(usual time.Duration) time.Duration {

@@ -51,3 +51,23 @@ func TestLiarsCannotFeedTheEstimateWithTheirOwnSlowRounds(t *testing.T) {
 		t.Error("that is more than a tenth")
 	}
 }
+
+func TestASlowNetworkIsNotOverloadedWhileNeighboursLendAtOnce(t *testing.T) {
+	var s Slowness
+	for range 10 {
+		s.Observe(4 * UsualCommit)
+	}
+	if s.ObserveLoan(Jitter / 4); s.IsSevere() {
+		t.Error("a prompt loan has not counted")
+	}
+	late := s
+	if late.ObserveLoan(2 * Jitter); !late.IsSevere() {
+		t.Error("a late loan has not counted")
+	}
+	for range 12 {
+		s.Observe(4 * UsualCommit)
+	}
+	if !s.IsSevere() {
+		t.Error("a loan still counts after twelve heights")
+	}
+}
