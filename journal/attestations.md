@@ -94,4 +94,15 @@ The waits are too noisy to show that nothing is added to them.
 
 **Sixty nodes on one core failed on that machine, with and without.** With attestations 49 of 122 posts went unsaved (45 validators, eager), and without them 96 of 182 (50, steady). Three more runs did not end in 150 s. That needs a quiet core to settle. The test of 41 nodes passes.
 
-Not measured: 520 nodes on one machine, and liars as real processes.
+### On quiet cores, and with liars as real processes
+
+`barge bench --wan --signed --validators 61 --followers 20 --retention 20s --duration 50s --reads 20 --seed 1`, on 16 cores and a RAM disk, with 142 posts in each run.
+The builds are `36e9bd08` with no attester, as it is, and with 20 validators that forge every attestation they send. They ran in turn, two networks at a time. Every validator found every liar.
+
+| | Mean wait, s | Longest wait, s | A validator's CPU, ms a block |
+|---|---|---|---|
+| No attester | 0.608, 0.607, 0.569, 0.573, 0.565, 0.589 | 0.86 to 1.03 | 39.5, 40.1, 37.6, 37.0, 36.0, 36.0 |
+| All honest | 0.577, 0.559, 0.571 | 0.88 to 1.10 | 40.6, 40.9, 40.2 |
+| 20 liars | 0.588, 0.579, 0.580 | 0.86 to 1.04 | 41.2, 40.7, 40.9 |
+
+So it costs about 3 ms a block, and the waits differ by less than two runs do. No round was lost. Not measured: 120 validators as real processes.
