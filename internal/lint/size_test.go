@@ -31,9 +31,10 @@ func TestFieldsAndMethodsAreCounted(t *testing.T) {
 	types := declarations{}
 	types.add(parse(t, "p/a.go", `package p; import other "`+module+`q"
 		type T[E any] struct{ a, b E; *inner; named inner }; func (T[E]) f() {}; func (*T[E]) g() {}; func h() {}
+		func disguised(*T[int], int) {}; func second(int, *T[int]) {}; func foreign(*other.I) {}
 		type inner struct{ c int; other.I }; func (inner) g() {}; func (inner) i() {}; func (inner) hidden() {}`))
 	types.add(parse(t, "q/a.go", `package q; type I interface{ J(); private(); K }; type K interface{ L() }`))
-	for name, want := range map[string]size{"p.T": {fields: 4, methods: 6}, "p.inner": {fields: 2, methods: 5}, "q.I": {methods: 3}} {
+	for name, want := range map[string]size{"p.T": {fields: 4, methods: 7}, "p.inner": {fields: 2, methods: 5}, "q.I": {methods: 3}} {
 		if got := types.sizeOf(name); got != want {
 			t.Errorf("%s: counted %+v, want %+v", name, got, want)
 		}
@@ -63,12 +64,26 @@ func (d declarations) add(s source) {
 		case *ast.TypeSpec:
 			d.of(s.typeName(node.Name)).addBody(s, node.Type)
 		case *ast.FuncDecl:
-			if node.Recv != nil {
-				receiver := d.of(s.typeName(node.Recv.List[0].Type))
-				receiver.methods = append(receiver.methods, node.Name.Name)
+			if name := s.receiver(node); name != "" {
+				d.of(name).methods = append(d.of(name).methods, node.Name.Name)
 			}
 		}
 	}
+}
+
+// receiver returns the type of which f is a method. So is a function that takes a pointer to a type of its own package first.
+func (s source) receiver(f *ast.FuncDecl) string {
+	if f.Recv != nil {
+		return s.typeName(f.Recv.List[0].Type)
+	}
+	if params := f.Type.Params.List; len(params) > 0 {
+		if pointer, ok := params[0].Type.(*ast.StarExpr); ok {
+			if _, isImported := pointer.X.(*ast.SelectorExpr); !isImported {
+				return s.typeName(pointer)
+			}
+		}
+	}
+	return ""
 }
 
 func (d *declaration) addBody(s source, body ast.Expr) {
