@@ -101,3 +101,7 @@ One machine cannot emulate regions among 520 nodes, and has processors for 26 no
 **These machines do not carry five followers.** Every validator committed within 0.1 s of the first, and so in the median did the followers of seven or eight machines. Those of the others fell up to 12 s behind.
 The hosts withheld up to 38% of a VM's processor time, and its disk took 174 to 366 MB/s, where five followers write 150 to 300.
 The product has a share in this: followers on a sound machine stayed for about 10 s under an upstream that lagged, and then took one in another region, which was no better.
+
+That was a collapse of the tree: a follower two blocks behind dropped what its upstream brought, and fed nobody. With a draft of its fix, and three followers on each of 15 machines of four cores, no follower was over 2.1 s behind.
+Small posts took 1.29 s in the first healthy window and 0.89 to 0.93 in the others, and 2.74 in the worst burst. Both the build and the machines changed, so this does not say what the fix gained. Three to a machine is what the full size will use.
+With the reader in the node's own region, a payload's read took at most 1.6 s.
