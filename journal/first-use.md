@@ -74,3 +74,5 @@ The OP guide worked as written: the verifier derived block 32 through the proxy,
 Left as it is: with a validator's signer down, `barge peers` showed three of four up on a stalled chain. Only that validator's own status gave the cause. The help now says that a validator can be up and not vote.
 
 Not tried: systemd, `sudo`, the Debian package, kernel settings, TLS, nginx, a bucket, and deploying the contracts. Proofs were printed, but not verified in an EVM.
+
+The corrected pages were followed again at `5f1b0874`, with blocks of 300 ms for the launch. One step failed: with a `replace` for a checkout, `go get` of the client still looks for a published module. `go mod tidy` does not. Fetching a published release was not tested.
