@@ -12,6 +12,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
@@ -70,7 +71,21 @@ func TestSaturatedLinksCarryFewCopies(t *testing.T) {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	s := onAWideChain(*tidewaterSeed, *fullValidators, *fullFollowers)
+	expectFewCopies(t, *tidewaterSeed)
+}
+
+func TestSaturatedLinksCarryFewCopiesOnOtherSeeds(t *testing.T) {
+	t.Parallel()
+	if known.Open(t, 1063, "copies as shards") {
+		return
+	}
+	for seed := uint64(2); seed < 12 && !t.Failed(); seed++ {
+		expectFewCopies(t, seed)
+	}
+}
+
+func expectFewCopies(t *testing.T, seed uint64) {
+	s := onAWideChain(seed, *fullValidators, *fullFollowers)
 	s.maxBlobs, s.bandwidth, s.retention = *fullBlobs, *fullMbit*125_000, 20*time.Second
 	stage(t, s, func(w *world) {
 		w.clients.quiet = true
