@@ -286,3 +286,11 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 | `TestALargeBlockForJustEnoughCostsNoHonestRoundOnOtherSeeds` | It is no longer expected to fail, and plays its seeds in parallel | Bug 841 is fixed |
 | The witness of `TestSeeds` | A block counts as committed after a failed write only if the store's tip was below it when that write failed | In seed 5004283 the write that frees space failed, after the block was durable. The witness sees a commit only once its call returns |
 | The bound on work | It allows for stripes that a validator holds for other proposers, up to one block for each round that named no blob | In seed 5004447 four rounds failed before any blob was named, and a relay got 1.3% more than the bound. Stripes go ahead by design, and were paid for only as copies of named bytes |
+
+## Of the black box and the tests that were made strict again
+
+| Test | Change | Why |
+|---|---|---|
+| The box's phases `signers` to `keys` | They spare the two keepers of `raise`, like the first four | Seed 4003 gave one an ordinary new home, and still judged it as a keeper |
+| The box's `turnover` | The retired validator joins again with a new key | Since bug 1103 its only key is erased, and it could not start in later phases |
+| Five that [had been weakened](second-reading.md#what-became-of-those) | See there | |

@@ -20,6 +20,18 @@ That includes every section of [changed-tests.md](changed-tests.md) that awaited
 | `TestOnlySoManyRepairsAreUnderWayAndEachIsSoonAskedOfTheNextPeer` | Its first run has two blocks, not nine, so it no longer shows that a long run gets one request at a time | A case with a long run |
 | `TestAFollowerIsBusyForAWhile…`, `TestAWorkerChecksManySignatures…` (no rows) | The load that must not count as busy is a blob each 27 ms, not 25. The second plan comes after 20 ms, not 6 | Accepted: both follow merged durations, and neither is a promise |
 
+### What became of those
+
+| Test | Now |
+|---|---|
+| The lying proposer of a wide chain | Bug 841 is fixed. Both games and ten more seeds run with no mark |
+| The simulator's payloads | In the calm the client waits for a manifest that is saved, or whose pieces are all in the retry window. 600 seeds pass. With one node made never to answer a manifest, 2 of 100 fail. A first version also waited once the pieces had left the window, and so failed five seeds wrongly |
+| The liars and one validator | The last three answers come 250 ms late, and the status is read at each step. It passes |
+| The burst within a share | The full pool's burst is refused at least 32 times. It passes. The pool hands over only its first posts, so those are refused again after each block |
+| The silent possible archive | Bug 161 is open again, with a test that wants "expired". The box still accepts the error that names the node |
+| The long run of repairs | The rule has changed: each peer gets one request, and four are under way at most. A new test pins that |
+| The box's V1 | It demands every block's attestation |
+
 ## Read closely, and as strict
 
 | Test | Verdict |
@@ -36,3 +48,14 @@ That includes every section of [changed-tests.md](changed-tests.md) that awaited
 | The box's G1 | A rotation since the last announcement waives the quorum of approvals, as the rule does. What such a charter holds is checked only by reads of `/v1/charter` |
 | The box's phases `signers` and `charter` (no row) | The same faults, but never at a keeper, so old seeds draw other victims |
 | The box's V1 (new) | It verifies each attestation that is served. It demands one only at four heights of two boundaries: elsewhere a 503 always passes, which is less than "every block" |
+
+## From `0afe5bef` to 1.0
+
+A model that wrote none of the product read each changed or removed line of the tests, the lab and the Makefile. **Each change is as strict as before, or stricter, except as the table says.** Most follow a type that was split, or move repeated steps into a helper unchanged.
+
+| Test | Verdict |
+|---|---|
+| `TestABatchPosterCannotMakeADisputeThatNobodyCanSettle` | **It follows a weaker promise.** From the scope's first batch on it wants a true pointer called invalid, where it wanted the bytes. That is now [bug 1010](bugs/a-poster-without-the-scope-has-its-batches-skipped.md) |
+| `TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob` | It no longer checks that a skipped blob has no author. It gains the case of two signatures |
+| `TestAHeaderCountsAThrottledValidatorAsHeardOnlyIfItHasSignedTheCommit`, `TestAKeyIsErasedAWindowAfterItWasRetired`, `TestANamespaceIsListedNewestFirstAndOldBlocksHaveExpired` | Each states a changed rule as exactly |
+| The simulator's check of a lock that was left | The same: it passes over only rounds with no honest prevote, where liars alone are no quorum |

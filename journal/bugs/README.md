@@ -436,6 +436,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1081](a-slow-root-holds-up-the-only-tree.md) | A slow root holds up the only tree of a region | open |
 | [1008](a-keeper-waited-for-a-validator-that-had-left.md) | A keeper waited for a validator that had left | fixed |
 | [1009](empty-blocks-were-shelved-without-certificates.md) | Empty blocks that nobody held were shelved without certificates | fixed |
+| [1010](a-poster-without-the-scope-has-its-batches-skipped.md) | A Nitro poster without the scope has its saved batches skipped | open |
 | [1120](a-private-key-was-registered-as-a-writer.md) | A private key was registered as a writer | fixed |
 | [1121](a-validator-without-its-new-keys-followed-in-silence.md) | A validator without its new keys followed in silence | fixed |
 | [1062](repeated-questions-got-repeated-answers.md) | Repeated questions for votes got the same answer each time | open |
