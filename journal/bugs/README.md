@@ -442,3 +442,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1062](repeated-questions-got-repeated-answers.md) | Repeated questions for votes got the same answer each time | open |
 | [1063](posts-crowd-out-shards-on-slow-links.md) | Followers' posts crowd out the shards on slow links | open |
 | [1064](a-coming-proposer-fetches-twice.md) | A coming proposer fetches the same posts twice | open |
+| [1180](a-spare-prevote-took-evidence-with-it.md) | A prevote that was never verified took evidence with it | fixed |

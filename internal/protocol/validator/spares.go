@@ -19,10 +19,11 @@ type spare struct {
 	came time.Time
 }
 
-// isSpare reports whether a vote is a prevote like those of the polka on which a machine has locked in its current round.
+// isSpare reports whether a vote is its signer's first prevote, and like those of the polka on which a machine has locked in its current round.
 func isSpare(m *consensus.Machine, vote chain.Statement) bool {
 	lock := m.Lock()
-	return vote.Step == chain.Prevote && vote.Height == m.Height() && vote.Round == m.Round() && vote.Round == lock.Polka.Round() && vote.Digest == lock.Digest
+	return vote.Step == chain.Prevote && vote.Height == m.Height() && vote.Round == m.Round() && vote.Round == lock.Polka.Round() && vote.Digest == lock.Digest &&
+		!m.Votes().Voters(chain.Prevote).Has(vote.Signer)
 }
 
 // supersedes reports whether a statement is the precommit that follows from a spare prevote.

@@ -25,6 +25,7 @@ type verifier struct {
 	receive func(*peers.Peer, chain.Verified)
 
 	spares  spares
+	dropped [chain.MaxValidators]spare // each signer's last one that was superseded, which may yet become evidence
 	votes   []chain.Statement
 	senders []*peers.Peer
 	due     time.Time
@@ -35,7 +36,7 @@ type verifier struct {
 // Its nil vote or open waits only for what has arrived with it, and the rest is checked at once.
 func (v *verifier) take(from *peers.Peer, m *wire.Votes, wanted []chain.Statement) {
 	isOwn := len(m.Votes) == 1 && len(wanted) == 1 && wanted[0].Signer == from.Index()
-	if isOwn && isSpare(v.voter.Current(), wanted[0]) && v.spares.add(spare{from, wanted[0], v.env.Now()}) {
+	if isOwn && isSpare(v.voter.Current(), wanted[0]) && !slices.ContainsFunc(v.votes, wanted[0].Conflicts) && v.spares.add(spare{from, wanted[0], v.env.Now()}) {
 		return
 	}
 	v.forger = nil
@@ -43,8 +44,14 @@ func (v *verifier) take(from *peers.Peer, m *wire.Votes, wanted []chain.Statemen
 		if v.forger == from { // A batch that fails costs more than its votes one by one.
 			return
 		}
-		if spare, ok := v.spares.remove(s.Signer); ok && !(isOwn && supersedes(s, spare.vote)) {
+		if spare, ok := v.spares.remove(s.Signer); ok && isOwn && supersedes(s, spare.vote) {
+			v.dropped[s.Signer] = spare
+		} else if ok {
 			v.add(spare.from, spare.vote)
+		}
+		if dropped := v.dropped[s.Signer]; dropped.vote.Conflicts(s) {
+			v.dropped[s.Signer] = spare{}
+			v.add(dropped.from, dropped.vote)
 		}
 		v.add(from, s)
 	}

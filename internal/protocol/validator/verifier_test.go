@@ -138,19 +138,25 @@ func TestANilVoteWaitsForNoOther(t *testing.T) {
 	}
 }
 
-func TestAPrevoteAfterItsPolkaIsVerifiedUnlessItsPrecommitFollows(t *testing.T) {
-	c := newCrowd(t)
+// lock gives the machine a polka, and returns its block.
+func (c *crowd) lock(t *testing.T) chain.Hash {
 	h := c.network.Header(c.network.Anchor(), "")
 	polka, err := c.network.CertifyPolka(chain.Proof{Header: h, Certificate: c.network.Certificate(h, 0, chain.Prevote)})
 	if err != nil {
 		t.Fatal(err)
 	}
 	c.voter.Current().Relock(consensus.Lock{Digest: h.Hash(), Polka: polka})
+	return h.Hash()
+}
+
+func TestAPrevoteAfterItsPolkaIsVerifiedUnlessItsPrecommitFollows(t *testing.T) {
+	c := newCrowd(t)
+	block := c.lock(t)
 	const usual, equivocator, silent = 1, 2, 3
 	for _, validator := range []int{usual, equivocator, silent} {
-		c.say(validator, chain.Prevote, h.Hash())
+		c.say(validator, chain.Prevote, block)
 	}
-	c.say(usual, chain.Precommit, h.Hash())
+	c.say(usual, chain.Precommit, block)
 	if c.say(equivocator, chain.Prevote, chain.Hash{}); c.conflicts != 1 || c.voter.Observed(silent).Step != 0 {
 		t.Errorf("%d conflicts were noticed, and the spare vote is %s", c.conflicts, c.voter.Observed(silent).Position)
 	}
@@ -158,5 +164,29 @@ func TestAPrevoteAfterItsPolkaIsVerifiedUnlessItsPrecommitFollows(t *testing.T) 
 	c.hear()
 	if prevotes := c.voter.Current().Votes().Voters(chain.Prevote); prevotes.Has(usual) || !prevotes.Has(silent) || c.voter.Observed(usual).Step != chain.Precommit {
 		t.Errorf("the prevotes of %v were verified", c.network.Names(prevotes))
+	}
+}
+
+func TestASparePrevoteIsEvidenceInEveryOrderOfArrival(t *testing.T) {
+	// P is the prevote for the block, C its precommit, and n a prevote for something else.
+	for _, other := range []chain.Hash{{}, {1}} {
+		for _, order := range []string{"PnC", "PCn", "nPC", "nCP", "CPn", "CnP"} {
+			c := newCrowd(t)
+			block := c.lock(t)
+			for _, vote := range order {
+				switch vote {
+				case 'P':
+					c.say(1, chain.Prevote, block)
+				case 'C':
+					c.say(1, chain.Precommit, block)
+				case 'n':
+					c.say(1, chain.Prevote, other)
+				}
+			}
+			c.host.Time = c.host.Time.Add(timing.VotesGrace)
+			if c.hear(); c.conflicts != 1 {
+				t.Errorf("%s, with n for %.2s: %d conflicts were noticed", order, other, c.conflicts)
+			}
+		}
 	}
 }
