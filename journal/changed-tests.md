@@ -294,3 +294,10 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 | The box's phases `signers` to `keys` | They spare the two keepers of `raise`, like the first four | Seed 4003 gave one an ordinary new home, and still judged it as a keeper |
 | The box's `turnover` | The retired validator joins again with a new key | Since bug 1103 its only key is erased, and it could not start in later phases |
 | Five that [had been weakened](second-reading.md#what-became-of-those) | See there | |
+
+## Of processor time
+
+| Test | Change | Why |
+|---|---|---|
+| `TestEachLiarOfTheDataPathOnlyDelaysPayloads` | At its end it also reads every payload at every honest node | It must have read one, but left that to a random reader. With `bad coding, small` the run was over in 2.3 s, before that had tried any |
+| `TestObservedVotesTakeLittleMoreThanTheirSignatures` | A vote may take 65 bytes, and no longer 75 | Votes are now written as certificates |

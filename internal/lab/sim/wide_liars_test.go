@@ -46,6 +46,11 @@ func TestEachLiarOfTheDataPathOnlyDelaysPayloads(t *testing.T) {
 						}
 					}
 					w.calm()
+					for _, n := range w.honest() {
+						for _, m := range c.manifests {
+							c.readPayload(n.process, m)
+						}
+					}
 				}, "lie: "+lie, "payload read")
 			})
 		}
