@@ -8,6 +8,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/net/wire"
 )
 
 // tree is a region's followers at Harbor's load, with links and load a fifth as large.
@@ -130,4 +131,43 @@ func TestTheOnlyTreeOfARegionLeavesASlowRoot(t *testing.T) {
 		return
 	}
 	inATree(t, 1, func(y *tree) { y.slowDown(y.root()) })
+}
+
+// withhold has the root pass on commits and no blocks. If it repeats, it fills half of each child's link with one row of the block that the child awaits.
+func (y *tree) withhold(repeats bool) {
+	root, rows := y.root(), map[chain.RowRef]*wire.Row{}
+	y.followers = slices.DeleteFunc(slices.Clone(y.followers), func(n *node) bool { return n == root })
+	root.link.bandwidth *= 10
+	root.liar = &liar{plot: y.plot, node: root, script: func(_ *liar, m wire.Message) wire.Message {
+		if row, ok := m.(*wire.Row); ok {
+			rows[row.Row.Ref()] = row
+		} else if !is[*wire.SyncReply](m) {
+			return m
+		}
+		return nil
+	}}
+	for _, child := range y.followers {
+		var repeat func()
+		repeat = func() {
+			pause := 10 * time.Millisecond
+			if h := y.witness.headers[child.tip()+1]; repeats && h != nil && len(h.Rows) > 0 && rows[h.Rows[0]] != nil && child.process.replica.Status().Upstream == root.contact.Name {
+				root.liar.send(child, rows[h.Rows[0]])
+				pause = max(time.Millisecond, 2*time.Second*time.Duration(h.Rows[0].Size)/time.Duration(child.link.bandwidth))
+			}
+			y.after(pause, repeat)
+		}
+		repeat()
+	}
+	within(y.t, "the time behind", y.watch("its root withholds", 15*time.Second), 0, 4*time.Second)
+	if left := y.childrenOf(root); left > 0 {
+		y.t.Errorf("the root still has %d children", left)
+	}
+}
+
+func TestATreeLeavesARootThatWithholds(t *testing.T) {
+	inATree(t, 2, func(y *tree) { y.withhold(false) })
+}
+
+func TestATreeLeavesARootThatRepeatsOneRow(t *testing.T) {
+	inATree(t, 2, func(y *tree) { y.withhold(true) })
 }

@@ -38,8 +38,11 @@ func NewTrail(env *host.Env, heights *pending.Heights, inventory *blobs.Inventor
 	return &Trail{env: env, heights: heights, inventory: inventory, seeker: seeker}
 }
 
-// RowCame notes a row from the upstream or one of its mates.
+// RowCame notes a row from the upstream or one of its mates, before it is kept. A repeat is no progress, or one row could hold sync off.
 func (t *Trail) RowCame(row chain.RowRef) {
+	if _, isHeld := t.inventory.Row(row); isHeld {
+		return
+	}
 	if t.rowAt = t.env.Now(); slices.Contains(t.heights.Current().Rows(), row) {
 		t.usefulAt = t.rowAt
 	}
