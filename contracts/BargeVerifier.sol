@@ -135,7 +135,7 @@ contract BargeVerifier {
         }
         if (o.era > era) era = o.era;
         uint256 left = before < newest ? _charters.length : 0; // A charter of its era descends from them all.
-        while (left < _charters.length && _keeps(o, left)) ++left;
+        while (left < _charters.length && _isKept(left)) ++left;
         while (_charters.length > left) _charters.pop();
         emit OrderObeyed(o.era, o.kept, nextCharter());
     }
@@ -172,11 +172,10 @@ contract BargeVerifier {
         return c.era > latestEra ? Verdict.Unknown : Verdict.Valid;
     }
 
-    /// @dev All orders count, since this one may return to the branch of one that had been replaced. The first charter's era is not known.
-    function _keeps(Order memory o, uint256 index) private view returns (bool) {
+    /// @dev All orders count, since the newest may return to the branch of one that had been replaced. The first charter's era is not known.
+    function _isKept(uint256 index) private view returns (bool) {
         Charter storage charter = _charters[index];
-        if (index == 0) return charter.from <= o.kept + CHARTER_DELAY || _isGivenUp(o.era, 0);
-        return !_isGivenUp(charter.era, uint64(charter.from - CHARTER_DELAY));
+        return charter.from <= CHARTER_DELAY || !_isGivenUp(index == 0 ? 0 : charter.era, uint64(charter.from - CHARTER_DELAY));
     }
 
     /// @dev Follows the orders back from the newest, each to the era of its kept block.

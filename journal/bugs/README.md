@@ -444,3 +444,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1064](a-coming-proposer-fetches-twice.md) | A coming proposer fetches the same posts twice | open |
 | [1180](a-spare-prevote-took-evidence-with-it.md) | A prevote that was never verified took evidence with it | fixed |
 | [1181](a-repeated-row-held-sync-off.md) | An upstream that repeated one row held sync off | fixed |
+| [1182](a-revived-order-kept-the-contracts-start.md) | An order that counts again left the contract's first charter standing | fixed |

@@ -1,6 +1,7 @@
 package contracts
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 
@@ -33,5 +34,23 @@ func TestAnOrderThatReturnsToABranchVoidsWhatThatBranchGaveUp(t *testing.T) {
 		v.expectVerdict(fmt.Sprint(eras, " one of the second's"), invalid, ref, at(voided, 2, 101))
 		v.expectVerdict(fmt.Sprint(eras, " a true one beyond the voided charter's start"), valid, ref, at(n, 3, 200))
 		v.expectVerdict(fmt.Sprint(eras, " one that the voided charter's keys have forged"), unknown, ref, at(voided, 3, 200))
+	}
+}
+
+func TestAnOrderThatReturnsToABranchVoidsTheStartToo(t *testing.T) {
+	t.Parallel()
+	n, blob := chaintest.New(4, chaintest.WithBLSKeys), chaintest.Blob([]byte("blob"))
+	_, voided := n.Amend(n.AnchorAt(10), replaceAll("a"))
+	genesis := n.Genesis.Hash()
+	start := append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(genesis[:], 0), voided.From), voided.Charter.Roll()...)
+	voided.Era = 3
+	forged := voided.BlobProof(voided.Header(voided.AnchorAt(199), "a", blob), 0)
+	orders := []chain.Order{1: {Era: 1, Height: 5}, {Era: 2, Height: 100}, {Era: 3, Height: 40, Branch: 1}}
+	for _, eras := range [][]int{{2, 1, 3}, {2, 3, 1}} {
+		v := deploy(t, newEVM(), "BargeVerifier", start)
+		for _, era := range eras {
+			v.expect("an order", nil, "obey", n.SignOrder(n.OperatorKey, orders[era]).Append(nil))
+		}
+		v.expectVerdict(fmt.Sprint(eras, " a block that the voided charter's keys have forged"), unknown, blob.Ref("a"), forged)
 	}
 }
