@@ -236,6 +236,14 @@ func (g *Genesis) Obey(o Order) {
 	}
 }
 
+// NewestEra returns the later of the last order's and the newest charter's.
+func (g *Genesis) NewestEra() Era {
+	newest := g.NewestCharter()
+	g.history.mu.RLock()
+	defer g.history.mu.RUnlock()
+	return max(g.history.order.Era, newest.era())
+}
+
 // CharterBefore returns the newest charter from before an era. Only its operator can have begun that era.
 func (g *Genesis) CharterBefore(era Era) *Charter {
 	ch := g.NewestCharter()

@@ -32,6 +32,11 @@ func (r *rules) admits(t chain.Ticket) bool {
 	return isMember || r.charter.VerifyTicket(t) == nil || r.newest != r.charter && r.newest.VerifyTicket(t) == nil
 }
 
+// isBehind reports whether a greeting claims a later charter, or an order that may void some of these.
+func (r *rules) isBehind(hello wire.Greeting) bool {
+	return hello.NewestCharter > r.newest.Number || hello.Era > r.newest.NewestEra()
+}
+
 // largeFrameMemory returns how many bytes the large frames of all peers may take together.
 func (r *rules) largeFrameMemory() int { return max(largeFrameBytes, 3*r.limits.Largest()) }
 

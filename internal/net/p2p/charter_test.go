@@ -39,3 +39,16 @@ func TestAContactBringsOnlyChartersUntilItsTicketCanBeChecked(t *testing.T) {
 	talk(stale, contact)
 	talk(contact, stale)
 }
+
+func TestANodeWithAVoidCharterCanHearOfTheOrderFromItsContact(t *testing.T) {
+	n, other, heir, key := chaintest.New(4), chaintest.New(4), chaintest.Key("heir"), chaintest.Key("contact")
+	_, voided := other.Amend(other.Anchor(), func(m *chain.Motion) { m.Validators = m.Validators[:3] })
+	n.Era = 1
+	_, next := n.Amend(n.Anchor(), func(m *chain.Motion) { m.Appoint(n.SignConsent(heir, n.Anchor())) })
+	contact := start(t, Config{Charter: next.Charter, Key: key, Ticket: new(n.IssueTicket(heir, "contact", key.Public()))})
+	stale := start(t, Config{Charter: voided.Charter, Key: n.Keys[0], Contacts: []chain.PublicKey{contact.key}})
+	stale.Dial(contact.Self())
+	if stale.expect(Connected, contact).Peer.Name == "contact" {
+		t.Error("it is more than a guest")
+	}
+}
