@@ -59,3 +59,19 @@ A model that wrote none of the product read each changed or removed line of the 
 | `TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob` | It no longer checks that a skipped blob has no author. It gains the case of two signatures |
 | `TestAHeaderCountsAThrottledValidatorAsHeardOnlyIfItHasSignedTheCommit`, `TestAKeyIsErasedAWindowAfterItWasRetired`, `TestANamespaceIsListedNewestFirstAndOldBlocksHaveExpired` | Each states a changed rule as exactly |
 | The simulator's check of a lock that was left | The same: it passes over only rounds with no honest prevote, where liars alone are no quorum |
+
+## The second reader's own changes
+
+This section is model-written, by a model that wrote none of these tests. It compared each with its state at `0afe5bef`, and the tests of the pool, the replica and the repairs also with their earlier versions. It did not run the black box.
+
+| Test | Verdict |
+|---|---|
+| The simulator's payloads | Stricter than at `0afe5bef`, and the check of a manifest's pieces is unchanged. A client still gives up during faults, or once the pieces have left the retry window |
+| `TestABurstWithinAShareIsNotRefusedHoweverFullThePoolsAre` | Stricter than at `0afe5bef`, and it fails without the rule that keeps a post with a token. **Narrower than its first version:** two of the burst's 16 posts are refused 28 times each, where that wanted 32 hand-overs at once |
+| `TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway` | Stricter: the same 7 s, with three late answers and the status read at each step |
+| `TestALongRunOfDamageGetsOneRequestForEachPeerAndFourInAll` | New, and exact. It pins the present rule, and not the earlier one of one request at a time |
+| `TestTheTimeOfAStartIsNoSilenceOfThePeers` | Stricter: it also wants the refusal after 4 s |
+| The box's P5 and L1 | **Weaker, and mended.** They pass over the namespace of the phase `celestia`. That was `delta`, where `forks.go` also posts a payload, so that payload's manifest went unchecked. The phase now has a namespace of its own |
+| The box's phase `turnover` | The same checks. The leaver then gets a new home, so no later phase has a retired validator among its followers, and the box sees no erasure. `TestALeaverAndItsSignerEraseItsOnlyKeyWhileItFollows` has both |
+| The box's windows by charter | The same numbers until a phase changes the retention |
+| The box's V1, G5, G6, G8 and L8 | Stricter, or new. V1 still passes over a miss while the machine was short of CPU |

@@ -14,7 +14,8 @@ import (
 )
 
 // framed is the namespace of that rollup. No document gives the bytes of its frames, so the box cannot tell which of its blobs were posted.
-const framed = "delta"
+// No other phase may use it.
+const framed = "epsilon"
 
 type celestiaBlob struct {
 	Namespace []byte `json:"namespace"`
