@@ -64,8 +64,39 @@ The last comparison ran three networks at once. `e43e02ed` also has the changes 
 
 The last row includes the failover, in which the newer build lost 5, 6 and 3 rounds, and the older 2, 1 and 2. Why is not known. The simulator, which gave 43, killed the validators before the load began.
 
+## Followers sent their backlogs again and again
+
+Counting each post's frames showed three causes. Each new signature brought the bytes again. A chain that is slow looks stalled, so followers changed gateways, and each new one got the whole backlog. And each block changes which posts are foremost, so the limit on those bounded little.
+
+`TestSaturatedLinksCarryFewCopies` with `-full-seconds 30` and seeds 1 to 4: ten simulated validators at 50 Mbit/s, and signatures that last 10 s. Three copies of each post would be 0.3.
+
+| Each adds to the last | Blobs a second | Posts' bytes received for each |
+|---|---|---|
+| Before | 12.7, 8.7, 9.0, 12.0 | 1.26, 2.08, 1.87, 1.36 |
+| A new signature goes without the bytes. A gateway that lacks them refuses, and gets them | 15.6, 9.5, 10.5, 10.2 | 0.48, 1.39, 1.20, 1.09 |
+| Of a backlog over 6 MiB, a fourth gateway gets six blobs at a time | 15.9, 14.2, 13.4, 16.5 | 0.51 and 0.38 on the last two |
+| The limit counts all that has left, and begins at 3 MiB on a slow network | 15.4, 15.4, 15.0, 14.6 | 0.44, 0.52, 0.50, 0.49 |
+| It follows the mean that blocks take, and not the peak. Left out | 12.0, 13.1, 13.3, 13.8 | 0.58, 0.52, 0.54, 0.48 |
+
+The fourth row gains no rate, but steadies the first seconds. On 32 cores, in turn, with several networks at once and 14 s a run:
+
+| Blobs a second | `b930fe78` | `f7519648` | With the first four rows |
+|---|---|---|---|
+| 1 Gbit/s | 178, 238, 219 | 240, 344, 381 | 312, 363, 382 |
+| Five of 16 validators die | 80, 172, 184 | 86, 230, 92 | 364, 81, 338 |
+| 100 Mbit/s | 31, 24, 29 | 36, 38, 35 | 40, 45, 43 |
+| Six of 20 die | 10, 20, 15 | 20, 13, 20 | 31, 9, 15 |
+
+**It is on the branch `links-upload-once`, and not merged.** The test passes with it on nine of the seeds 1 to 11, but not on its own, where a validator gets 1.62 copies as shards and 1.5 are allowed. So it does not end [bug 1063](bugs/posts-crowd-out-shards-on-slow-links.md).
+A further limit on slow networks passed that seed and failed three others, so it was no fix, and was dropped.
+
 ## What is left
 
 - **Nothing but TCP's losses limits what many senders put on one downlink.** That is the bottleneck. The next step is a rate for each session that the receiver sets.
 - A proposer's uplink carries 1.49 blocks of its own and, in a crew, two thirds of a block for followers, within two heights. With 0.8 s for hops and votes, that allows about 64 blobs a second at 100 Mbit/s. So 60 also needs a third dealer, or a crew that spares its dealer.
 - The gauge cannot work behind a queue that serves connections in turn, since its marks pass the other sessions' bytes. It then finds any link fast, and the node stops pacing.
+
+## Room on the links lost
+
+Bulk was paced to 84% of the uplink in the long run, and posts to 60%, while bursts still left at full speed. On four crowded cores a cruder form of that had taken the rate with six validators dead from under 13 blobs a second to about 30, in two runs.
+On 32 cores it gave 35, 33 and 35 at 100 Mbit/s, against 40, 45 and 43 without it. With six dead it gave 22, 22 and 9, against 31, 9 and 15. It is on the branch `links-sustained`, and was left out.

@@ -98,3 +98,22 @@ Two more runs, one each, on four cores of a busy machine:
 - One of four validators was wiped at Harbor's load. It jumped to the edge of the 30 s window within 3 s, went at 2.6 times the chain's pace, and lacked 11 blocks after 28 s, when the watch ended. Every post met A3 or A4.
 
 The package has 3,802 lines, where a quarter less than at `b930fe78` would be 2,740.
+
+## Why the package is not a quarter smaller
+
+A second reading looked for 1,060 lines that could go with every test kept, and did not find them. The loop now has a type of its own, and three fixes have added lines, so there are 3,836. **The target of 2,740 is missed.**
+
+| Job | Lines | What it keeps |
+|---|---|---|
+| The missing heights, the loop, the score, checking and progress | 1,532 | B2, B3, S7, E2 |
+| Serving | 463 | E3 |
+| Jumps, bridges, the reserve and rebuilds | 547 | B5, W11, W12 |
+| Repairs, older blocks and the search for them | 713 | W4, D2, W12 |
+| Sharing within a region | 353 | A region's return |
+| Rows | 228 | Large blocks |
+
+The last four only name heights for the one loop. Dropping the reserve, the search, the scout and sharing would save 670 lines, and break W12 and the limit on copies over the ocean. Moving the server to a package of its own would save none.
+Bug 449 stays open too, since tests of W12 demand the very wait that S7 forbids.
+
+Package `blobs` misses its target likewise, with 2,041 lines against 1,250: keeping and staging 477, dealing and relaying 501, sparing and borrowing 243, pulling and serving 488, stripes and detours 332.
+Shards, stripes and pieces are one `wire.Fragment`, with one code and one `shard.Assembly`, but still three messages. They differ in who vouches for the root and who pays for the bytes. Merging them was not tried.
