@@ -293,6 +293,7 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 |---|---|---|
 | The box's phases `signers` to `keys` | They spare the two keepers of `raise`, like the first four | Seed 4003 gave one an ordinary new home, and still judged it as a keeper |
 | The box's `turnover` | The retired validator joins again with a new key | Since bug 1103 its only key is erased, and it could not start in later phases |
+| The box's last demand for attestations | It covers the chain's window and every hand-over, and begins at once. It had covered all that a keeper holds | V1 promises no more. A restored keeper took a second for each older one, so seed 4023 did not end |
 | Five that [had been weakened](second-reading.md#what-became-of-those) | See there | |
 
 ## Of processor time

@@ -151,3 +151,42 @@ A whole run now takes over half an hour, so seeds ran **in parts, each on a chai
 `13bc9b1b` has the last fixes of the protocol. Its parts at six blobs were short of CPU for 14 to 39% of their length. The self-test planted 68 of 130 lies in part E of seed 3041, the new ones among them, and missed none.
 
 **Not judged:** all phases on one chain, and more than two seeds' worth on the last commit; `-large` in most phases, and shares with it; a registry that is posted again within its window after the operator's key has changed; changes of addresses, retention or version; erased keys; and the contracts.
+
+### Whole runs before 1.0
+
+Again by a model that wrote none of the product.
+
+**What is promised.** The list moved beside the box, and now names the only changes that the design allowed. F6, D7, W8, E1 and L4 have their words back, and became bugs 1000 to 1004. Bug 161 is open again for C3. Only 1003 has been fixed.
+The first table of [limits.md](limits.md) has further places where the code does less than the list.
+
+**The box** now demands every block's attestation, where a 503 had passed at all but eight heights. It gained `celestia`, `window` and `moves`, and clients at a node whose signer is away. So it judges G5, G6, G8 and L8 too. Of the new promises it lacks only V2, which needs an EVM.
+
+| Find | By | Outcome |
+|---|---|---|
+| The contract took a voided charter's word | Reading the fix of bug 960 | [Bug 1005](bugs/a-revived-order-drops-no-charter.md) |
+| A follower's key ran twice unnoticed (G6) | Seed 4013 | [Bug 1006](bugs/a-followers-key-ran-twice-unnoticed.md) |
+| A wiped node said 400 to a committed registry (P6) | Seed 4003 | [Bug 1007](bugs/a-node-that-was-behind-called-a-registry-invalid.md) |
+| Keepers waited for ever for a validator that had been removed, and said 503 for 410 (B5) | Seeds 4003 and 4019 | Bug 1008 |
+| Keepers held two empty blocks without certificates, for good (B5, D4) | Seed 4003 | Bug 1009 |
+
+The last three need phases from different parts on one chain, which is why the runs in parts had missed them. Tests against the fixes of bugs 928, 980 and 982 found nothing.
+
+A whole run takes 30 to 40 minutes and about one core, so two to four runs shared six cores.
+
+| Commit | Seed | Chain | Phases | Verdict |
+|---|---|---|---|---|
+| `0afe5bef` | 4003 | eager, expiry | Whole | **B5, P6 and D4 broken,** and with P6 U1 and U2: bugs 1007 to 1009. W12 too, by the box's mistake (1) |
+| `0afe5bef` | 4004 | steady | Whole | Held, by the box as it was |
+| `0afe5bef` | 4011 | eager, expiry | `celestia`, `signers`, `keys`, `window`, `moves` | L8 and G6 broken, by the box's mistakes (2) |
+| Just before `6b875a76` | 4013 | eager | `celestia`, `moves` | **G6 broken:** bug 1006 |
+| `504346de` | 4006 | steady, expiry | Whole | **No verdict.** It was ended after three minutes, since it could not have finished in time |
+| `504346de` | 4003 | eager, expiry | `storm`, `keepers`, `raise` | Held. It was meant to show bug 1009 |
+| `504346de` | 4019 | eager, expiry | `storm`, `keepers`, `turnover` | **Bug 1008.** The box called B5 not judged, since its own retries had filled the cores |
+| `0b379169` | 4001 | eager | Whole | None broken. **T1 not judged,** for 48 checks, and the machine stood still for 10 s when its memory ran out |
+| `0b379169` | 4021 | eager, large | Twelve from `reseal` to `celestia` | None broken. T1 not judged, for 8 checks |
+| `5f1b0874` | 4023 | eager, expiry, large | Twelve from `squall` to `recount` | **No verdict** (3) |
+
+1. `turnover` gave one of the keepers of `raise` an ordinary new home, and the box still judged it as a keeper. Later phases now spare those.
+2. `GetAll` returns one of Celestia's namespaces after another, and the box wanted the order of the Submit across them. And the second process had a port of the first.
+3. In `recount` a keeper with 356 MB of segments, and neither index nor catalog, refused to start until an operator moves those. That is deliberate, and less than S7 and D3 promise. So `recount` cannot pass with `-large`.
+   The run was then ended in its last reading, in which a restored keeper took a second for each attestation from before the chain's window.

@@ -58,6 +58,9 @@ A model that wrote none of the product read each changed or removed line of the 
 | `TestABatchPosterCannotMakeADisputeThatNobodyCanSettle` | **It follows a weaker promise.** From the scope's first batch on it wants a true pointer called invalid, where it wanted the bytes. That is now [bug 1010](bugs/a-poster-without-the-scope-has-its-batches-skipped.md) |
 | `TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob` | It no longer checks that a skipped blob has no author. It gains the case of two signatures |
 | `TestAHeaderCountsAThrottledValidatorAsHeardOnlyIfItHasSignedTheCommit`, `TestAKeyIsErasedAWindowAfterItWasRetired`, `TestANamespaceIsListedNewestFirstAndOldBlocksHaveExpired` | Each states a changed rule as exactly |
+| The simulator's bound on work | **Weaker.** Seed 5004447 went 1.3% over it, and the bound gained a term: the stripes that a validator relays, up to a block for each round that named no blob. The product is unchanged. The term is narrow and follows the design, but it is a limit that was raised after a failure |
+| The calm of `TestSeeds` | It excuses an unsaved payload only where the pieces fill a block, and the retry window is no longer than those blocks take. The old demand was wrong there. The estimate of that time is generous, so a few such seeds could have met it |
+| The simulator's check of a failed write | As strict: it excuses only a block that was durable before the write failed |
 | The simulator's check of a lock that was left | The same: it passes over only rounds with no honest prevote, where liars alone are no quorum |
 
 ## The second reader's own changes

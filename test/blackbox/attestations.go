@@ -68,12 +68,14 @@ func (r *run) demandAttestations(c *Charter) {
 	all.Wait()
 }
 
-// demandEveryAttestation asks a node for all up to a height. It pauses, since the node may have to verify each.
+// demandEveryAttestation asks a node for each hand-over, and for all blocks up to a height that are in the chain's window, as the first node has that.
+// It pauses, since the node may have to verify each.
 func (r *run) demandEveryAttestation(n *node, through uint64) {
-	for height := through; height > 0 && r.awaitAttestation(n, height); height-- {
-		if height >= n.status.Load().Status.Earliest {
-			sleep(0.01)
-		}
+	for _, c := range (*r.charters.Load())[1:] {
+		r.awaitAttestation(n, c.From-charterWait)
+	}
+	for height := through; height >= max(1, r.nodes[0].status.Load().Status.Earliest) && r.awaitAttestation(n, height); height-- {
+		sleep(0.01)
 	}
 }
 

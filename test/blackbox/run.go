@@ -254,12 +254,12 @@ func (r *run) finish(attesting bool) {
 	until(deadline*time.Second, func() bool { return !r.saved.has(func(c confirmed) bool { return c.Height > r.tip.Load().Height }) })
 	top, end := r.tip.Load().Height, time.Now().Add(deadline*time.Second)
 	for _, n := range r.nodes {
+		if attesting {
+			all.Go(func() { r.demandEveryAttestation(n, top) })
+		}
 		all.Go(func() {
 			for height := uint64(1); height <= top; height++ {
 				until(time.Until(end), func() bool { code := r.fetch(n, height, "final"); return code == 200 || code == 410 })
-			}
-			if attesting {
-				r.demandEveryAttestation(n, top)
 			}
 			if evidence, _ := os.ReadFile(n.data("evidence.jsonl")); len(evidence) > 0 {
 				r.add(&Line{Kind: "trouble", What: "evidence", Node: n.Name, Detail: string(evidence)})
