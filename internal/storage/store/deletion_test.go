@@ -1,10 +1,11 @@
-package chain_test
+package store
 
 import (
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/known"
 )
 
@@ -14,17 +15,14 @@ func TestBlobsLeaveTheDiskAboutTwoHoursPastTheWindow(t *testing.T) {
 		return
 	}
 	const window = 18 * 24 * time.Hour
-	s := newSchedule(chain.Steady, func(p *chain.Params) { p.Retention.Duration = window })
-	for range 10 { // The first blocks come early.
-		s.seal(s.Due(s.tip, s.MaxBlobs), s.MaxBlobs)
-	}
-	next, tip := s.tip, s.tip
-	s.seal(s.Due(s.tip, s.MaxBlobs), s.MaxBlobs)
-	for !s.Expired(next, tip) { // Every block takes as long as that one.
+	n := chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = window })
+	next := n.AnchorAt(1)
+	tip := next
+	for !n.Expired(next, tip) { // Every block comes on time.
 		tip.Height++
-		tip.Time = tip.Time.Add(s.tip.Time.Sub(next.Time))
-		tip.Elapsed += s.tip.Elapsed - next.Elapsed
-		tip.Uptime += s.tip.Uptime - next.Uptime
+		tip.Time = tip.Time.Add(time.Second)
+		tip.Elapsed += time.Second
+		tip.Uptime += time.Second
 	}
 	if late := tip.Time.Sub(next.Time) - window; late > 2*time.Hour {
 		t.Errorf("with no fault, a block may be deleted only %s past its window", late)
