@@ -10,6 +10,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [progress.md](progress.md) | Why can liars cost a round, and never minutes? |
 | [sealing.md](sealing.md) | When does a proposer seal, and when do the others give up on it? |
 | [timeouts.md](timeouts.md) | How long does a round wait when the machines are too slow? |
+| [worst-liars.md](worst-liars.md) | What do the worst liars that we know cost, and why do the targets stay missed? |
 | [liars-turns.md](liars-turns.md) | How are liars' turns kept from following each other, without changing anybody's share? |
 | [wasted-turns.md](wasted-turns.md) | What may a frozen or lying proposer cost, and how long is it remembered? |
 | [leaving.md](leaving.md) | When does a node stop that has been told to? |
