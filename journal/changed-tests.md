@@ -285,7 +285,6 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 | `TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob` | An unsigned blob's author is the proposer, and no longer nobody. A skipped blob's author is not checked, since only a header's blobs are charged | [Bug 1060](bugs/liars-took-two-parts-of-the-commons.md) |
 | `TestALargeBlockForJustEnoughCostsNoHonestRoundOnOtherSeeds` | It is no longer expected to fail, and plays its seeds in parallel | Bug 841 is fixed |
 | The witness of `TestSeeds` | A block counts as committed after a failed write only if the store's tip was below it when that write failed | In seed 5004283 the write that frees space failed, after the block was durable. The witness sees a commit only once its call returns |
-| The bound on work | It allows for stripes that a validator holds for other proposers, up to one block for each round that named no blob | In seed 5004447 four rounds failed before any blob was named, and a relay got 1.3% more than the bound. Stripes go ahead by design, and were paid for only as copies of named bytes |
 
 ## Of the black box and the tests that were made strict again
 

@@ -19,3 +19,10 @@ func TestFetchingInLostRoundsStaysWithinTheBoundOnWork(t *testing.T) {
 	}
 	runSeeds(t, 1, func(uint64) uint64 { return 5011570 })
 }
+
+func TestStripesForFailedRoundsStayWithinTheBoundOnWork(t *testing.T) {
+	if known.Sometimes(t, 1065, "the bound on work") {
+		return
+	}
+	runSeeds(t, 1, func(uint64) uint64 { return 5004447 })
+}
