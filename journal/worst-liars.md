@@ -17,7 +17,7 @@ The p99 in seconds of seeds 1, 2 and 3, from `TestMeasure -eager` with 39 liars 
 
 | The liars | Their mean turn | `b930fe78` | Now | Target |
 |---|---|---|---|---|
-| `slow-junk`, with `-registered` | 1.2 to 1.4 s | OLDJUNK | **16.0**, 8.8, 6.5 | 10 |
+| `slow-junk`, with `-registered` | 1.2 to 1.4 s | not run | **16.0**, 8.8, 6.5 | 10 |
 | `dragged-votes`, whose blocks are empty | 1.35 s | 14.3, 18.2, 25.2 | **11.9, 8.3, 8.2** | 10, and 4 |
 | `held-commits` | 1.6 s | not run | 3.3, **10.1**, 5.8 | 10 |
 | `split-votes`, empty | 1.2 s | not run | **9.6, 5.9, 7.0** | 4 |

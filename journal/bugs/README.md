@@ -447,3 +447,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1182](a-revived-order-kept-the-contracts-start.md) | An order that counts again left the contract's first charter standing | fixed |
 | [1183](a-void-charter-shut-a-contact-out.md) | A node with a void charter refused the contact that had the order | fixed |
 | [1065](stripes-for-failed-rounds-exceed-the-bound.md) | Stripes for failed rounds exceed the bound on work | open |
+| [1066](an-emptied-newcomer-banned-a-validator.md) | An emptied newcomer banned an honest validator | fixed |
