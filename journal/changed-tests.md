@@ -301,3 +301,9 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 |---|---|---|
 | `TestEachLiarOfTheDataPathOnlyDelaysPayloads` | At its end it also reads every payload at every honest node | It must have read one, but left that to a random reader. With `bad coding, small` the run was over in 2.3 s, before that had tried any |
 | `TestObservedVotesTakeLittleMoreThanTheirSignatures` | A vote may take 65 bytes, and no longer 75 | Votes are now written as certificates |
+
+## With payloads divided between two blocks
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAnIngressGivesLessAfterATurnHasLeftOutWhatItAskedFor` | Its pieces have waited a second when they are posted. It expects the same gifts | New pieces are now divided between two turns, which `TestALargePayloadIsDividedBetweenTwoTurns` checks |

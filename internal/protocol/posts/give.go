@@ -89,6 +89,17 @@ func (g *giver) add(charter *chain.Charter, to *gifts, r pool.Ranked) bool {
 	return true
 }
 
+// freshPart is how much of a turn an ingress validator fills with pieces that have come since the last block.
+const freshPart = 10
+
+// waitsForNextTurn reports whether some pieces are held back for one height, so that a large payload is divided between two blocks.
+// Small posts wait for all the bytes of their block and of its parent. In a backlog every block is full anyway.
+func waitsForNextTurn(in *Intake, to *gifts, r pool.Ranked) bool {
+	charter := in.env.Charter
+	return order.SealsAtOnce(charter) && r.Pooled.IsPieces() && to.bytes >= max(order.TurnBytes(charter)/freshPart, order.LeastGiven) &&
+		!in.Shares().HasBacklog() && r.Waited < in.env.Now().Sub(in.heights.CommittedAt())
+}
+
 // takeBack reports whether a post was given and has not been asked for. It is then free again, and the turn gets no more.
 func (t *gifts) takeBack(id chain.Hash) bool {
 	given := t.posts[id]

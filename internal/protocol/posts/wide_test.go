@@ -57,10 +57,13 @@ func (n *node) fullBlobs(count int) (blobs []chain.Blob) {
 	return blobs
 }
 
-func (n *node) postPieces(posts int) (pieces []chain.Blob) {
+func (n *node) postPieces(posts int) []chain.Blob { return n.postPiecesAfter(0, posts) }
+
+// postPiecesAfter posts pieces that have waited for some time elsewhere.
+func (n *node) postPiecesAfter(waited time.Duration, posts int) (pieces []chain.Blob) {
 	for range posts {
 		pieces = append(pieces, n.post("large", n.fullBlobs(4)...).blobs...)
-		n.Annotate(0, true)
+		n.Annotate(waited, true)
 		n.Wait(ms)
 	}
 	return pieces
@@ -138,7 +141,7 @@ func TestPiecesAreFreeAgainIfTheirProposerDeclinesThemOrIsLost(t *testing.T) {
 
 func TestAnIngressGivesLessAfterATurnHasLeftOutWhatItAskedFor(t *testing.T) {
 	n := newWideNode(t, wideIngress)
-	pieces := n.postPieces(8)
+	pieces := n.postPiecesAfter(time.Second, 8)
 	n.expectGiven(4, 8)
 	n.askedFor(wideProposer(4), pieces)
 	for range 3 {
@@ -147,6 +150,15 @@ func TestAnIngressGivesLessAfterATurnHasLeftOutWhatItAskedFor(t *testing.T) {
 	n.expectGiven(7, 4)
 	n.commit(300*ms, "a")
 	n.expectGiven(8, 4)
+}
+
+func TestALargePayloadIsDividedBetweenTwoTurns(t *testing.T) {
+	n := newWideNode(t, wideIngress)
+	n.Wait(ms)
+	n.postPieces(8)
+	n.expectGiven(4, 2)
+	n.commit(300*ms, "a")
+	n.expectGiven(5, 6)
 }
 
 // gives has an ingress validator give a turn so many posts of four pieces.
