@@ -332,6 +332,18 @@ func TestASmallPostRidesInItsOfferAndIsSealedWithoutWaitingForOthers(t *testing.
 	}
 }
 
+func TestASealWaitsForAnOldGiftUnlessThereIsABacklog(t *testing.T) {
+	for _, blobs := range []int{0, 60} {
+		n := newWideNode(t, wideProposer(3))
+		n.commit(300*ms, "other", n.fullBlobs(blobs)...)
+		old := wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[wideIngress], nil, pool.Refs("large", n.fullBlobs(4)), 0), Waited: 3 * time.Second}
+		n.fetcher.Inbox.OnOffer(wideIngress, &wire.Offer{Height: 3, Posts: []wire.Offered{old}})
+		if _, awaits := n.fetcher.Plan(pool.Refs("small", n.newBlobs(1)), true); awaits != (blobs == 0) {
+			t.Errorf("after a block of %d blobs it waits: %t", blobs, awaits)
+		}
+	}
+}
+
 func TestAWorkerChecksManySignaturesAndAForgerIsBanned(t *testing.T) {
 	n, forger := newWideNode(t, wideProposer(2)), wideIngress+1
 	for i := range 50 {
