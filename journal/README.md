@@ -46,6 +46,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [slots.md](slots.md) | Who gets the next slot, when names are free? |
 | [fetch-ahead.md](fetch-ahead.md) | How do hundreds of small posts and 20 MB/s of pieces reach a proposer that does not wait? |
 | [backlog.md](backlog.md) | Why did a burst tip the chain into a slow state, and why did payloads wait among 120 validators? |
+| [twice-the-limit.md](twice-the-limit.md) | What costs the rate under overload, and why is the first run on a machine slow? |
 | [registry.md](registry.md) | Who may write to a namespace, and how does every node agree on that at every height? |
 | [signed-posts.md](signed-posts.md) | Who wrote a post, for how long is it valid, and when is it sent again? |
 | [refusals.md](refusals.md) | When is a refusal final? |
