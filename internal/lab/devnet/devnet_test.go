@@ -37,7 +37,7 @@ func TestInitPlacesNodesOnTheirHosts(t *testing.T) {
 	}
 	want := devnet.Node{
 		Name: "f000", Role: "follower", Region: "europe", Home: "f000",
-		API: "http://192.0.2.1:9009", P2P: "192.0.2.1:9008", Admin: "127.0.0.1:9011",
+		API: "http://192.0.2.1:9009", P2P: "192.0.2.1:9008", Admin: "127.0.0.1:9011", Reader: "192.0.2.1:9010",
 	}
 	if local := network.On("192.0.2.1"); len(local) != 2 || local[0].Name != "v000" || local[1] != want {
 		t.Errorf("the first host runs %+v", local)
