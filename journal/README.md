@@ -81,6 +81,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [tail.md](tail.md) | Where do the slowest posts spend their time on the Tidewater network, with and without faults? |
 | [cpu.md](cpu.md) | Where does a block's processor time go, and what sets the peak of memory? |
 | [cpu-by-the-byte.md](cpu-by-the-byte.md) | What does a byte cost with rows, and which promises did they weaken? |
+| [cpu-by-the-block.md](cpu-by-the-block.md) | Why did a light load cost more than before rows, and what lets sixty nodes share a core? |
 | [one-machine.md](one-machine.md) | Do 520 nodes fit on one machine? |
 | [validators.md](validators.md) | How far do all-to-all votes go? |
 | [volume.md](volume.md) | What breaks at 60 blobs a block, and at 240? |

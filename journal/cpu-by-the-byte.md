@@ -84,7 +84,7 @@ On six cores of a busy machine, with the stores on a RAM disk:
 
 ## Tidewater's load
 
-It costs more than at `b930fe78`, and that is **not mended**. These ran in turn on six cores of an overloaded machine, which also lengthens the waits of the costlier build.
+It costs more than at `b930fe78`. [A later entry](cpu-by-the-block.md) mends a part of that. These ran in turn on six cores of an overloaded machine, which also lengthens the waits of the costlier build.
 
 ```
 barge bench --pace eager --seed N --signed --wan --validators 40 --followers 10 --duration 15s --drain 2s
