@@ -11,4 +11,6 @@
 
 **Fix.** Two copies may never share a peer, so dialing again would not do. Every 10 s a follower sends its presence to one of its validators, which passes it to the validator that the key and the height choose. That one answers with the other process's presence, by the same way.
 
-**Cost.** Two small messages and a signature for each follower in 10 s. A copy stops within about 20 s. A follower without a session with any validator still needs a peer in common.
+**Cost.** Two small messages and a signature for each follower in 10 s. A follower without a session with any validator still needs a peer in common.
+
+**The first version stopped the wrong copy** in one run of that test. A presence lay at the validator for up to 10 s, so a copy that was 2 s newer took the two for equally old, and won the tie. That validator now shows both at once, and the exchange takes two round trips.

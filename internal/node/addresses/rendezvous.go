@@ -9,7 +9,7 @@ import (
 // Two processes with a follower's key may never have a peer in common. So a follower sends its presence to one of its
 // validators once in a period, which carries it to the key's rendezvous, and carries back what that validator's [Watch] shows.
 const (
-	// TicksPerPeriod counts calls of [Book.Tick]. A proof takes two periods, and must not outlast [proofLasts].
+	// TicksPerPeriod counts calls of [Book.Tick]. A period must be well under [proofLasts].
 	TicksPerPeriod = 10
 	// rendezvousHeights is for how long one validator is a key's rendezvous, which may be down or lie.
 	rendezvousHeights = 256

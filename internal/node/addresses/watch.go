@@ -38,7 +38,8 @@ type Watch struct {
 // shown is a peer's last presence.
 type shown struct {
 	chain.Presence
-	at time.Duration // by our uptime
+	at  time.Duration   // by our uptime
+	via chain.PublicKey // the peer itself, or the validator that has carried it
 }
 
 // NewWatch returns the Watch of a process. The nonce must be random, and not zero.
@@ -55,9 +56,15 @@ func (w *Watch) Presence(own chain.Address) chain.Presence {
 
 // Relay takes a peer's own presence. If the one before it came from another process, it returns that to show the peer.
 func (w *Watch) Relay(p chain.Presence) (other chain.Presence, found bool) {
+	other, _, found = w.RelayVia(p.Address.Key, p)
+	return other, found
+}
+
+// RelayVia is [Watch.Relay] for a presence that any peer has brought. It also says who brought the other.
+func (w *Watch) RelayVia(via chain.PublicKey, p chain.Presence) (other chain.Presence, otherVia chain.PublicKey, found bool) {
 	last, found := w.peers[p.Address.Key]
-	w.peers[p.Address.Key] = shown{p, w.uptime()}
-	return last.Presence, found && last.Run.Nonce != p.Run.Nonce
+	w.peers[p.Address.Key] = shown{p, w.uptime(), via}
+	return last.Presence, last.via, found && last.Run.Nonce != p.Run.Nonce
 }
 
 // Forget drops the presences that can no longer prove anything.

@@ -132,7 +132,11 @@ func (l *locator) receive(from chain.PublicKey, m wire.Message) error {
 	}
 	switch key := presence.Address.Key; {
 	case key == from:
-		l.relay(from, presence)
+		if l.rendezvous(key) == l.node.key() {
+			l.relay(from, presence)
+		} else if other, found := l.watch.Relay(presence.Presence); found {
+			l.node.network.Send(&wire.Presence{Presence: other}, from)
+		}
 		if ch := l.node.charter(); ch.IndexOf(key) < 0 && ch.IndexOf(l.node.key()) >= 0 && l.carried.Take(key) {
 			l.node.network.Send(presence, l.rendezvous(key))
 		}
@@ -161,10 +165,12 @@ func (l *locator) receive(from chain.PublicKey, m wire.Message) error {
 	return err
 }
 
-// relay answers a presence with the last one of its key, if that is of another process.
+// relay has a rendezvous show two processes each other's presence. Both answer at once, for an age that has lain here would make the older seem the newer.
 func (l *locator) relay(from chain.PublicKey, p *wire.Presence) {
-	if other, found := l.watch.Relay(p.Presence); found {
-		l.node.network.Send(&wire.Presence{Presence: other}, from)
+	if other, via, found := l.watch.RelayVia(from, p.Presence); found {
+		if l.node.network.Send(&wire.Presence{Presence: other}, from); via != from {
+			l.node.network.Send(p, via)
+		}
 	}
 }
 
