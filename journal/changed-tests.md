@@ -275,6 +275,7 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 | Test | Change | Why |
 |---|---|---|
 | `TestABatchPosterCannotMakeADisputeThatNobodyCanSettle` | The contract says `false` of a pointer, where it reverted. Below the scope's first batch a host still reads a true one, and still declares no false one invalid | Bug 1101 |
+| `TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts` | It waits until a newcomer is ready before it posts there without retries | That node syncs some 1,800 blocks from empty, and must say 503 meanwhile. The posts still begin before the announcement, and cross the boundary |
 | `TestAKeyIsErasedAWindowAfterItWasRetired` | It checks `HasRetired` at the boundary in place of `HasLongRetired` after the window. The checks of the files are unchanged | The warning now comes before the erasure: bug 1103 |
 
 ## Of the simulator and the commons, not yet read by a second reader

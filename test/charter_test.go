@@ -154,6 +154,7 @@ func TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts(t *testing.T) {
 		}
 		return nil
 	})
+	n.WaitReady(heirs[1]) // It has begun empty, and rightly refuses posts until it has caught up.
 	stops := []func() []chain.Receipt{postWithoutRetries(t, old[0]), postWithoutRetries(t, heirs[1]), postWithoutRetries(t, entry)}
 	n.Start(heirs[0])
 	replaced := a.awaitCharter(1, slices.Concat(heirs, old[:3], devnet.Fleet{entry})...)
