@@ -128,6 +128,22 @@ There the new validators enter their first round 0.3 s after the last commit, wh
 
 A new replica also read its last 2,000 headers again, to find the shares' buckets. It now takes them from its predecessor.
 
+### 520 nodes on one machine
+
+`barge bench --signed --validators 120 --followers 400 --retention 20s --replace-validators 40,120 --duration 115s --drain 8s --seed 1`, on 32 cores and a RAM disk, without `--wan`, in turn. Each run had 397 posts.
+The later commit also has other savings of CPU, so this is not the gain of those two changes alone.
+
+| Commit | Longest gap, s | At a follower, s | Wait p50, s | Longest wait, s | Unsaved |
+|---|---|---|---|---|---|
+| `0afe5bef` | 2.03, 2.24 | 2.80, 2.61 | 1.83, 2.12 | | 24, 31 |
+| `6b2f6f6e` | **2.15**, 1.44, 1.10 | 2.86, 2.62, 1.86 | 0.62, 0.58, 0.59 | 2.65, 2.07, 2.55 | 0, 0, 0 |
+
+The runs were too short. `0afe5bef` never reached the second boundary, and one more run of it was cut off before its report. The last run of `6b2f6f6e` reached it 0.6 s after the load had ended, so its 1.10 s covers only the first change.
+So one of two runs misses the 2 s for a wholly new set. No round was lost at a boundary. The new validator whose log we read in that run voted 1.8 s after it, and the one in the other 1.1 s.
+
+**One 503 is unexplained.** Under the race detector, `TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts` once had its follower say that it was cut off, at about the boundary. Its log of that time was not kept, and two more runs did not show it.
+Our guess is that it knew no new validator's address yet, since those 64 heights take only seconds there. The test still fails if that happens.
+
 ## The rules, and the test of each
 
 | Rule | Tests |
