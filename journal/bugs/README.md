@@ -448,3 +448,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1183](a-void-charter-shut-a-contact-out.md) | A node with a void charter refused the contact that had the order | fixed |
 | [1065](stripes-for-failed-rounds-exceed-the-bound.md) | Stripes for failed rounds exceed the bound on work | open |
 | [1066](an-emptied-newcomer-banned-a-validator.md) | An emptied newcomer banned an honest validator | fixed |
+| [1160](a-short-window-left-a-manifest-no-time.md) | A short retry window left a manifest no time | fixed |

@@ -99,8 +99,8 @@ func (p *candidates) isComplete(post *order.Post) bool {
 		if p.taken.Has(piece) || p.queue.committed[piece] {
 			return true
 		}
-		// The block may be sealed a little later than it is planned.
-		if _, isRecent := p.world.Earlier(piece, p.elapsed+p.charter.LongestGap()); isRecent {
+		// The block may be sealed a little later than it is planned. The allowance for that must leave most of a short window.
+		if _, isRecent := p.world.Earlier(piece, p.elapsed+min(p.charter.LongestGap(), p.charter.RetryWindow()/4)); isRecent {
 			p.queue.committed[piece] = true
 		}
 		return p.queue.committed[piece]
