@@ -449,3 +449,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1065](stripes-for-failed-rounds-exceed-the-bound.md) | Stripes for failed rounds exceed the bound on work | open |
 | [1066](an-emptied-newcomer-banned-a-validator.md) | An emptied newcomer banned an honest validator | fixed |
 | [1160](a-short-window-left-a-manifest-no-time.md) | A short retry window left a manifest no time | fixed |
+| [1161](a-late-liar-stood-in.md) | A late Byzantine proposer got another turn as a stand-in | fixed |

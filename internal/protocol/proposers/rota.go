@@ -88,7 +88,7 @@ func (s *Schedule) arrange(order Order, height uint64, newestFirst []reputation)
 	}
 }
 
-// standIns returns the recent proposers against whom nothing is known.
+// standIns returns the recent proposers against whom nothing is known, though a later one could have complained.
 func standIns(newestFirst []reputation) (good chain.Set) {
 	var missed chain.Set
 	var judges int
@@ -96,7 +96,7 @@ func standIns(newestFirst []reputation) (good chain.Set) {
 	for i, rep := range newestFirst[:min(recentTurns, len(newestFirst))] {
 		// Only its child can prove that a block was late, and a Byzantine node's would not.
 		if i > 0 && !missed.Has(rep.proposer) && !missed.Has(newestFirst[i-1].proposer) {
-			if 2*against[rep.proposer] <= judges {
+			if judges > 0 && 2*against[rep.proposer] <= judges {
 				good.Add(rep.proposer)
 			}
 			judges++
