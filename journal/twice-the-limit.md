@@ -64,6 +64,32 @@ These ran with `--load 112 --duration 30s --warmup 6s --drain 1s --scan 0 --seed
 
 The hedges stay, since a gateway could otherwise withhold a batch for whole turns. The last row is what a program gets that signs pieces itself and has no such limit.
 
+## The result
+
+`278b2b94`, with a driver that also logged dropped segments, on a machine whose memory had been touched:
+
+```
+TMPDIR=/dev/shm barge bench --traffic harbor --wan --validators 16 --followers 10 --duration 18s --warmup 6s --drain 1s --scan 0 --load LOAD --seed SEED [--signed]
+```
+
+| Load | Posts | Seeds | Saved, in MB/s | Of 56.0 | Cores that the host withheld |
+|---|---|---|---|---|---|
+| 62 | Commons | 1 | 56.0 | | 0.8 |
+| 112 | Commons | 1, 2, 3 | 51.6, 48.4, 50.8 | 92, **86**, 91% | 0.9, 3.8, 1.1 |
+| 112 | Shares | 4, 5 | 53.1, 49.3 | 95, **88**% | 2.4, 0.9 |
+
+**So the mix misses 90% in two runs of five.** Earlier builds saved 53.4, 55.3 and 54.0 at loads of 60, 64 and 70 in the commons, and 56.8 at 60 with shares. Against that last figure, three runs miss.
+Before the changes, and not in turn with these, loads of 110 and 120 gave 50.4 and 50.1 in the commons, and 48.7 and 37.9 with shares. So the commons gained nothing that we can measure.
+
+Full blobs ran with `--wan --mbit 1000 --validators 16 --followers 10 --max-blobs 4096 --block-bytes 64MiB --retention 30s --reads 0 --drain 1s --rate RATE`. One blob in ten of that traffic is smaller.
+
+| Build | `--rate 480` | `--rate 900` | Of 55.9 |
+|---|---|---|---|
+| Still waiting for late gifts, 30 s, seed 1 | 55.9 | 50.3, with a lost round | 90% |
+| `278b2b94`, 18 s, seed 2 | 52.7 | 55.0 | 98% |
+
+Next to try: a proposer deals half of its block 0.19 to 0.24 s after its parent's seal in overload, and after 0.16 s at the best rate. We suspect the planning of twice as many small posts.
+
 ## Dividing a payload between two blocks
 
 A small post waits for all the bytes of its block and of its parent, so its tail came from blocks of 20 MB and more. Payloads waited 1.3 s, and may wait 3.
@@ -77,6 +103,13 @@ An ingress validator now fills a tenth of a turn with new pieces, and gives the 
 
 The benchmark's builds ran in turn, but its host disturbed only the older one, so that row is no comparison. Undisturbed runs of older builds had 0.90 to 0.97.
 The price is 0.1 s of a calm payload's mean wait, and 0.2 to 0.3 s in a burst.
+
+Two runs with `--duration 30s --burst double,spike --burst-at 1s` met every limit. The one with shares was the first on a machine whose memory had been touched.
+
+| Small; batch; payload | Twice the load | The spike |
+|---|---|---|
+| Commons, seed 1, still waiting for late gifts | 1.33; 2.47; 2.30 | 1.17; 1.78; 2.74 |
+| Shares, seed 4, `278b2b94` | 1.37; 3.06; 2.45 | 1.36; 1.73; 2.91 |
 
 ## Every way in and out, again
 
@@ -98,4 +131,4 @@ Asking more often would raise what strangers can make all validators sign. Keepi
 
 ## What is left
 
-`posts` and its subpackages are half as large again as at `b930fe78`. We found no large part that no promise or measured gain rests on.
+`posts` and its subpackages are half as large again as at `b930fe78`. By reading we found no large part that no promise or measured gain rests on. None was taken out to test that.
