@@ -114,6 +114,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [limits.md](limits.md) | Which limits did the documents admit, which promises were narrowed, and what became of each? |
 | [price-of-the-fixes.md](price-of-the-fixes.md) | What do the fixes of the numbered bugs cost a healthy chain, all together? |
 | [inputs.md](inputs.md) | Which files and values are tidied, and which are refused? |
+| [manual.md](manual.md) | What belongs in the manual, and where did the rest go? |
 | [first-use.md](first-use.md) | What tripped a newcomer? |
 | [changed-tests.md](changed-tests.md) | Are the tests that were changed since `b930fe78` as strict as before? |
 | [second-reading.md](second-reading.md) | And those that changed since `7d367a10`? |
