@@ -87,7 +87,7 @@ The fourth row gains no rate, but steadies the first seconds. On 32 cores, in tu
 | 100 Mbit/s | 31, 24, 29 | 36, 38, 35 | 40, 45, 43 |
 | Six of 20 die | 10, 20, 15 | 20, 13, 20 | 31, 9, 15 |
 
-**It is on the branch `links-upload-once`, and not merged.** The test passes with it on nine of the seeds 1 to 11, but not on its own, where a validator gets 1.62 copies as shards and 1.5 are allowed. So it does not end [bug 1063](bugs/posts-crowd-out-shards-on-slow-links.md).
+**It is commit `d1bd2fae`, and was taken out again.** The test passes with it on nine of the seeds 1 to 11, but not on its own, where a validator gets 1.62 copies as shards and 1.5 are allowed. So it does not end [bug 1063](bugs/posts-crowd-out-shards-on-slow-links.md).
 A further limit on slow networks passed that seed and failed three others, so it was no fix, and was dropped.
 
 ## What is left
@@ -99,4 +99,4 @@ A further limit on slow networks passed that seed and failed three others, so it
 ## Room on the links lost
 
 Bulk was paced to 84% of the uplink in the long run, and posts to 60%, while bursts still left at full speed. On four crowded cores a cruder form of that had taken the rate with six validators dead from under 13 blobs a second to about 30, in two runs.
-On 32 cores it gave 35, 33 and 35 at 100 Mbit/s, against 40, 45 and 43 without it. With six dead it gave 22, 22 and 9, against 31, 9 and 15. It is on the branch `links-sustained`, and was left out.
+On 32 cores it gave 35, 33 and 35 at 100 Mbit/s, against 40, 45 and 43 without it. With six dead it gave 22, 22 and 9, against 31, 9 and 15. It is commit `e42d9592`, and was left out.

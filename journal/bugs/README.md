@@ -450,3 +450,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1066](an-emptied-newcomer-banned-a-validator.md) | An emptied newcomer banned an honest validator | fixed |
 | [1160](a-short-window-left-a-manifest-no-time.md) | A short retry window left a manifest no time | fixed |
 | [1161](a-late-liar-stood-in.md) | A late Byzantine proposer got another turn as a stand-in | fixed |
+| [1162](a-lossy-return-can-take-ten-seconds.md) | A return over lossy links can take ten seconds | open |

@@ -10,4 +10,4 @@
 
 **Cause.** Only a seal was held back once it had been sent. Questions that had piled up behind a stall each got the same votes, and a coming proposer asks ten times a second.
 
-**A fix** repeats no answer to a session before a pause, which doubles. With it 10,000 fresh seeds showed no such run. It is not in, because it changes the course of `TestSaturatedLinksCarryFewCopies`, which then shows [bug 1063](posts-crowd-out-shards-on-slow-links.md).
+**A fix,** `85ac1121`, repeats no answer to a session before a pause, which doubles. With it 10,000 fresh seeds showed no such run. It is not in, because it changes the course of `TestSaturatedLinksCarryFewCopies`, which then shows [bug 1063](posts-crowd-out-shards-on-slow-links.md).
