@@ -396,7 +396,9 @@ func (w *world) learn(m wire.Message) {
 		keep(&w.blobs, m.Blob)
 	case *wire.Post:
 		keep(&w.posts, m.Signed)
-		keep(&w.blobs, m.Blobs[0])
+		if len(m.Blobs) > 0 {
+			keep(&w.blobs, m.Blobs[0])
+		}
 	case *wire.Offer:
 		if len(m.Posts) > 0 {
 			keep(&w.posts, m.Posts[0].Signed)

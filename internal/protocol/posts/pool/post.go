@@ -151,7 +151,7 @@ func (p *Post) join(signed chain.VerifiedPost, spent bool, r request) {
 }
 
 // become forgets where the post has been sent, since nobody there can get it committed as it was.
-func (p *Post) become(s State) { p.state, p.delivery = s, delivery{} }
+func (p *Post) become(s State) { p.state, p.delivery = s, delivery{uploads: p.uploads} }
 
 // Refs describes blobs as posted to a namespace.
 func Refs(ns chain.Namespace, blobs []chain.Blob) (refs []chain.BlobRef) {

@@ -220,3 +220,58 @@ func BenchmarkABacklog(b *testing.B) {
 		})
 	}
 }
+
+// handAll returns what some gateways are handed within the time for backups, and how many blobs that has.
+func (h *harborPool) handAll(to ...chain.PublicKey) (all []pool.Handover, blobs int) {
+	for range 2 {
+		handovers, _ := h.HandOver(h.w, to, 1, 0)
+		h.w.Wait(timing.BackupAfter)
+		for _, m := range handovers {
+			all, blobs = append(all, m), blobs+len(m.Message.Blobs)
+		}
+	}
+	return all, blobs
+}
+
+func TestANewSignatureGoesWithoutBytesUnlessAGatewayHasDroppedThose(t *testing.T) {
+	h, keeper, forgetful := newHarborPool(), newHarborPool(), newHarborPool()
+	post := func(to *harborPool) ([]pool.Handover, int, *wire.Refusal) {
+		signed := h.w.Signed(h.w.Key, h.w.Tip().Elapsed, pool.Refs("a", h.blobs[:2]))
+		h.client++
+		h.SubmitSigned(h.w, h.client, signed, h.blobs[:2])
+		handovers, blobs := h.handAll(gateways...)
+		if refusal := keeper.Adopt(h.w, signed.Author(), signed, handovers[0].Message); refusal != nil || keeper.Foremost(h.w, 1)[0].Pooled.Signed().Time != signed.Time() {
+			t.Fatal("the gateway does not offer it with that signature")
+		}
+		return handovers, blobs, to.Adopt(h.w, signed.Author(), signed, handovers[1].Message)
+	}
+	post(keeper)
+	h.w.Wait(time.Minute)
+	h.w.Append(h.w.Header())
+	handovers, blobs, refusal := post(forgetful)
+	if len(handovers) != 3 || blobs != 0 || refusal == nil {
+		t.Fatalf("%d gateways were sent %d blobs, and the one that lacks them answers %v", len(handovers), blobs, refusal)
+	}
+	for _, key := range gateways {
+		h.Refused(h.w, refusal.ID, key, gateways)
+	}
+	if _, blobs := h.handAll(gateways...); blobs != 6 || h.Answers() != nil {
+		t.Errorf("once all have refused, they are sent %d blobs, or the client is turned away", blobs)
+	}
+}
+
+func TestANewGatewayGetsABacklogBitByBitUnlessNoOtherHasIt(t *testing.T) {
+	for waiting, want := range map[int]int{40: 40, 100: 6} {
+		h := newHarborPool()
+		for i := range waiting {
+			h.Submit(h.w, pool.Client(i), chain.Namespace(fmt.Sprint("n", i)), h.blobs[:1])
+		}
+		h.handAll(gateways...)
+		if _, blobs := h.handAll(gateways[0], gateways[1], chain.PublicKey{3}); blobs != want {
+			t.Errorf("of %d blobs a fourth gateway gets %d", waiting, blobs)
+		}
+		if _, blobs := h.handAll(chain.PublicKey{4}); blobs != waiting {
+			t.Errorf("of %d blobs the only gateway gets %d", waiting, blobs)
+		}
+	}
+}
