@@ -15,6 +15,7 @@ const (
 	passing  class = iota // nothing: votes, and all else that is small
 	relaying              // the link: a shard that all validators wait for
 	feeding               // its share of the link: rows for followers, and posts on their way to a proposer
+	posting               // likewise: a post for a gateway
 	dealing               // likewise: a shard for one validator
 	syncing               // what those leave
 	classes
@@ -28,6 +29,8 @@ func classOf(kind wire.Kind, receivers int) class {
 		return relaying
 	case kind == wire.KindShard:
 		return dealing
+	case kind == wire.KindPost:
+		return posting
 	case kind.IsBulk():
 		return feeding
 	}
@@ -45,7 +48,7 @@ func (c class) lane() lane {
 // of dealing, and so none can starve. It holds how far each class is ahead of its share.
 type shares [classes]int
 
-var bytePrices = [classes]int{relaying: 1, feeding: 1, dealing: 3, syncing: 12}
+var bytePrices = [classes]int{relaying: 1, feeding: 1, posting: 1, dealing: 3, syncing: 12}
 
 // next returns the class that is furthest behind among those that wait, or [passing] if none does.
 func (s *shares) next(waits func(class) bool) class {

@@ -28,6 +28,7 @@ type pacer struct {
 	waiting         [classes]fifo[*outbox]
 	backlog         int // of the outboxes that wait to relay or deal
 	shares          shares
+	sustained       sustained
 }
 
 // turn is an outbox's place at the pacer, and is under the pacer's lock.
@@ -122,6 +123,7 @@ func (p *pacer) grant(now time.Time, c class, wanted int) int {
 
 func (p *pacer) charge(now time.Time, c class, bytes int) {
 	p.written.Add(now, bytes, c == syncing)
+	p.sustained.charge(now, c, p.gauge.charge(bytes))
 	// Urgent frames never wait, so they must not run up a debt that shuts out bulk for long.
 	p.link.Charge(now, min(p.gauge.charge(bytes), otherMemory-p.link.Spent(now)))
 }
@@ -131,7 +133,7 @@ func (p *pacer) waitFor(now time.Time, c class) time.Duration {
 	if c == syncing {
 		return p.written.FreeAt().Sub(now.Add(pacingLead))
 	}
-	return p.link.Spent(now) - pacingLead
+	return max(p.link.Spent(now)-pacingLead, p.sustained.all.Spent(now)-sprint, p.sustained.postsWait(now, c))
 }
 
 // run hands out the turns until ctx ends.
@@ -151,7 +153,7 @@ func (p *pacer) giveTurns() <-chan time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := monotonic.Now()
-	p.gauge.beginIfDue(now, p.backlog, p.waiting[relaying], p.waiting[feeding], p.waiting[dealing])
+	p.gauge.beginIfDue(now, p.backlog, p.waiting[relaying], p.waiting[feeding], p.waiting[posting], p.waiting[dealing])
 	for c := p.next(now); c != passing; c = p.next(now) {
 		if wait := p.waitFor(now, c); wait > 0 {
 			return time.After(wait + pacingLead/4)
@@ -170,7 +172,10 @@ func (p *pacer) giveTurns() <-chan time.Time {
 
 // next returns the class whose turn comes first, or [passing] if nobody waits. Sync's comes only with room to spare, or for its minimum.
 func (p *pacer) next(now time.Time) class {
-	c := p.shares.next(func(c class) bool { return c != syncing && len(p.waiting[c]) > 0 })
+	c := p.shares.next(func(c class) bool { return c != syncing && len(p.waiting[c]) > 0 && p.sustained.postsWait(now, c) <= 0 })
+	if c == passing && len(p.waiting[posting]) > 0 {
+		c = posting
+	}
 	if len(p.waiting[syncing]) > 0 && (c == passing || p.waitFor(now, syncing) <= max(0, p.waitFor(now, c))) {
 		return syncing
 	}
