@@ -276,3 +276,11 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 |---|---|---|
 | `TestABatchPosterCannotMakeADisputeThatNobodyCanSettle` | The contract says `false` of a pointer, where it reverted. Below the scope's first batch a host still reads a true one, and still declares no false one invalid | Bug 1101 |
 | `TestAKeyIsErasedAWindowAfterItWasRetired` | It checks `HasRetired` at the boundary in place of `HasLongRetired` after the window. The checks of the files are unchanged | The warning now comes before the erasure: bug 1103 |
+
+## Of the simulator and the commons, not yet read by a second reader
+
+| Test | Change | Why |
+|---|---|---|
+| The calm of `TestSeeds` | A payload need not be saved if a block holds one blob and the retry window is at most four one-way delays | Seed 5001872 has a window of 0.4 s and heights of 0.46 s. Each manifest was rightly skipped, since its piece had left the window |
+| `TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob` | An unsigned blob's author is the proposer, and no longer nobody. A skipped blob's author is not checked, since only a header's blobs are charged | [Bug 1060](bugs/liars-took-two-parts-of-the-commons.md) |
+| `TestALargeBlockForJustEnoughCostsNoHonestRoundOnOtherSeeds` | It is no longer expected to fail, and plays its seeds in parallel | Bug 841 is fixed |

@@ -438,3 +438,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1009](empty-blocks-were-shelved-without-certificates.md) | Empty blocks that nobody held were shelved without certificates | fixed |
 | [1120](a-private-key-was-registered-as-a-writer.md) | A private key was registered as a writer | fixed |
 | [1121](a-validator-without-its-new-keys-followed-in-silence.md) | A validator without its new keys followed in silence | fixed |
+| [1062](repeated-questions-got-repeated-answers.md) | Repeated questions for votes got the same answer each time | fixed |

@@ -90,7 +90,7 @@ func (w *world) unsettled(goal uint64) error {
 		r := w.clients.waiting[0]
 		return fmt.Errorf("%s has not answered the post of blob %s", r.entry.node, short(r.blobs[0].Commitment()))
 	}
-	if w.clients.unsavedPayloads > 0 {
+	if w.clients.unsavedPayloads > 0 && w.canFollowItsPieces() {
 		return errors.New("a payload is never saved")
 	}
 	for _, p := range w.clients.posts {

@@ -111,6 +111,12 @@ func (c *clients) postBesidePieces(payload chain.Payload, m chain.Manifest, save
 	w.after(10*time.Second, giveUp)
 }
 
+// canFollowItsPieces reports whether a manifest can be committed at all. If a block holds one blob, the next
+// must come within the retry window, and between regions that takes two hops for the shards and two for the votes.
+func (w *world) canFollowItsPieces() bool {
+	return w.maxBlobs > 1 || w.chain.RetryWindow() > 4*w.latency
+}
+
 // owesAnswer reports whether a block above a height has a manifest, or the retry window has all its pieces.
 func (v *witness) owesAnswer(m chain.Manifest, since uint64) bool {
 	for h := v.headers[v.height]; h != nil && h.Height > since; h = v.headers[h.Height-1] {
