@@ -281,6 +281,8 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 
 | Test | Change | Why |
 |---|---|---|
-| The calm of `TestSeeds` | A payload need not be saved if a block holds one blob and the retry window is at most four one-way delays | Seed 5001872 has a window of 0.4 s and heights of 0.46 s. Each manifest was rightly skipped, since its piece had left the window |
+| The calm of `TestSeeds` | A payload need not be saved if the retry window is at most four one-way delays for each block that its pieces fill | Seeds 5001872 and 5003717 have one blob a block, heights of about 0.4 s, and windows of 0.4 s for one piece and 1 s for three. No manifest could be valid, since its first piece had left the window |
 | `TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob` | An unsigned blob's author is the proposer, and no longer nobody. A skipped blob's author is not checked, since only a header's blobs are charged | [Bug 1060](bugs/liars-took-two-parts-of-the-commons.md) |
 | `TestALargeBlockForJustEnoughCostsNoHonestRoundOnOtherSeeds` | It is no longer expected to fail, and plays its seeds in parallel | Bug 841 is fixed |
+| The witness of `TestSeeds` | A block counts as committed after a failed write only if the store's tip was below it when that write failed | In seed 5004283 the write that frees space failed, after the block was durable. The witness sees a commit only once its call returns |
+| The bound on work | It allows for stripes that a validator holds for other proposers, up to one block for each round that named no blob | In seed 5004447 four rounds failed before any blob was named, and a relay got 1.3% more than the bound. Stripes go ahead by design, and were paid for only as copies of named bytes |

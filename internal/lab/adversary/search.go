@@ -30,9 +30,9 @@ var Goals = map[string]Goal{
 	"wait": func(o Outcome) float64 {
 		return math.Round((min(o.Waits.P99, drainTime)-min(o.Waits.Ideal, drainTime)).Seconds()*10) / 10
 	},
-	// This too: the liars' time for each honest turn. The wait follows from it, and it needs no luck with the traffic.
+	// This too: the liars' time for each turn that is theirs by lot. The wait follows from it, and it needs no luck with the traffic or the seating.
 	"turns": func(o Outcome) float64 {
-		return math.Round(100*o.Lying.Total.Seconds()/float64(max(o.Honest.Count, 1))) / 100
+		return math.Round(100*o.Lying.Total.Seconds()/float64(max(o.LiarsTurns, o.Blocks/4, 1))) / 100
 	},
 	// A game that is given up after one block of the liars' says little about their share.
 	"share": func(o Outcome) float64 { return float64(o.LiarsBlocks) / float64(max(o.Blocks, 20)) },

@@ -182,7 +182,9 @@ func (p *process) write(name string, do func() error) (err error) {
 		p.kill(w.downtime())
 		return errDisk
 	case failAt:
-		p.failing = true
+		if p.failing = true; p.store != nil {
+			p.tipAtFailure = p.tip()
+		}
 		return errDisk
 	case blackoutAt:
 		w.blackout()

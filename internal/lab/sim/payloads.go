@@ -40,11 +40,24 @@ func (c *clients) startPayloads() {
 	})
 }
 
-// postPayload makes one of several pieces only if the links are fast enough for full blobs.
+// payloadPieces is several only if the links are fast enough for full blobs.
+func (w *world) payloadPieces() int {
+	if w.blobSize == chain.MaxBlobSize {
+		return max(3, w.maxBlobs/24)
+	}
+	return 1
+}
+
+// canFollowItsPieces reports whether a manifest can be committed at all. Its block must come within the retry window
+// of its first piece's, and between regions each block takes two hops for the shards and two for the votes.
+func (w *world) canFollowItsPieces() bool {
+	return w.chain.RetryWindow() > time.Duration(w.payloadPieces()/w.maxBlobs)*4*w.latency
+}
+
 func (c *clients) postPayload() {
 	w, began := c.world, c.world.clock()
 	pieces := []chain.Blob{chaintest.Blob(c.bytes(1 + c.IntN(w.blobSize)))}
-	for w.blobSize == chain.MaxBlobSize && len(pieces) < max(3, w.maxBlobs/24) {
+	for len(pieces) < w.payloadPieces() {
 		pieces = slices.Insert(pieces, 0, chaintest.Blob(c.bytes(chain.MaxBlobSize)))
 	}
 	var data []byte
@@ -109,12 +122,6 @@ func (c *clients) postBesidePieces(payload chain.Payload, m chain.Manifest, save
 		}
 	}
 	w.after(10*time.Second, giveUp)
-}
-
-// canFollowItsPieces reports whether a manifest can be committed at all. If a block holds one blob, the next
-// must come within the retry window, and between regions that takes two hops for the shards and two for the votes.
-func (w *world) canFollowItsPieces() bool {
-	return w.maxBlobs > 1 || w.chain.RetryWindow() > 4*w.latency
 }
 
 // owesAnswer reports whether a block above a height has a manifest, or the retry window has all its pieces.

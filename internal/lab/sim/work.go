@@ -34,6 +34,7 @@ type demand struct {
 	turns      int // those of them that were this validator's
 	named      int // bytes of the blobs that proposers have named, once for each round that names them
 	block      int // bytes of a full block of the run's largest blobs
+	relayed    int // bytes of stripes for other proposers, up to a block for each round that has named no blob
 	posted     int // bytes of its followers' posts, each once for each session
 	greetings  int // bytes of one commit for each session, and of one recovery response from each peer for each of its starts
 	forgotten  int // bytes that it had fetched before a restart, up to what it may fetch ahead, for each restart, as far as it has fetched them again
@@ -43,7 +44,7 @@ type demand struct {
 // No term grows with how late anything is, except the fixed amounts for each round and each second.
 func workBound(d demand) int {
 	fixed := d.validators * (d.rounds*roundBytes + int(1+d.elapsed/time.Second)*secondBytes)
-	return namedCopies*d.named + fixed + d.posted + d.greetings + d.forgotten + (d.turns+turnsAhead)*turnBlocks*d.block
+	return namedCopies*d.named + fixed + d.relayed + d.posted + d.greetings + d.forgotten + (d.turns+turnsAhead)*turnBlocks*d.block
 }
 
 // meter holds the honest validators on limited machines to [workBound], at every frame that they receive.
@@ -56,6 +57,7 @@ type meter struct {
 	order       proposers.Order // at orderHeight
 	orderHeight uint64
 	names       map[naming]bool
+	naming      map[roundID]bool // the rounds that have named a blob
 	named       int
 	largestBlob int
 	greetingCap map[wire.Kind]int
@@ -69,6 +71,7 @@ type account struct {
 	byKind        map[wire.Kind]int
 	turns, posted int
 	greetings     int
+	relayed       int
 	life          *process // that received the last frame
 	fetched       int      // bytes of blobs and stripes, in that life
 	forgotten     int
@@ -142,7 +145,7 @@ type handing struct {
 }
 
 func newMeter(w *world) *meter {
-	m := &meter{world: w, fedBy: map[int]int{}, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize, greetingCap: largestGreetings(w.chain.Charter)}
+	m := &meter{world: w, fedBy: map[int]int{}, rounds: map[roundID]bool{}, names: map[naming]bool{}, naming: map[roundID]bool{}, largestBlob: w.blobSize, greetingCap: largestGreetings(w.chain.Charter)}
 	for range w.powers {
 		m.accounts = append(m.accounts, account{byKind: map[wire.Kind]int{}, posts: map[handing]bool{}, greeted: map[greeting]bool{}, firstLife: map[chain.Hash]*process{}})
 	}
@@ -173,7 +176,7 @@ func (m *meter) sent(from *node, f *frame) {
 	for _, s := range wire.Statements(f.message) {
 		for _, ref := range f.refs {
 			if name := (naming{roundID{s.Height, s.Round}, ref.Commitment}); s.Signer == from.id && !m.names[name] {
-				m.names[name] = true
+				m.names[name], m.naming[name.roundID] = true, true
 				m.named += ref.Size + blobOverhead
 			}
 		}
@@ -215,6 +218,9 @@ func (m *meter) received(s *socket, f *frame) {
 			a.refetched += f.size
 		}
 	}
+	if stripe, ok := f.message.(*wire.Stripe); ok && stripe.For != to.id {
+		a.relayed += f.size
+	}
 	a.received += f.size
 	a.byKind[f.kind] += f.size
 	if !from.validates() && f.kind.IsBulk() && len(f.signatures) > 0 {
@@ -225,7 +231,8 @@ func (m *meter) received(s *socket, f *frame) {
 	}
 	d := demand{
 		validators: len(w.powers), elapsed: w.now, rounds: len(m.rounds), turns: a.turns,
-		named: m.named, block: block, posted: a.posted, greetings: a.greetings, forgotten: min(a.forgotten, a.refetched),
+		relayed: min(a.relayed, max(0, len(m.rounds)-len(m.naming))*block),
+		named:   m.named, block: block, posted: a.posted, greetings: a.greetings, forgotten: min(a.forgotten, a.refetched),
 	}
 	bound := workBound(d)
 	if m.peak = max(m.peak, float64(a.received)/float64(bound)); a.received > bound && w.boundsWork && !w.isOver() {
