@@ -281,7 +281,7 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 
 | Test | Change | Why |
 |---|---|---|
-| The calm of `TestSeeds` | A payload need not be saved if the retry window is at most four one-way delays for each block that its pieces fill | Seeds 5001872 and 5003717 have one blob a block, heights of about 0.4 s, and windows of 0.4 s for one piece and 1 s for three. No manifest could be valid, since its first piece had left the window |
+| The calm of `TestSeeds` | A payload need not be saved if the retry window is at most an interval, or four one-way delays, for each block that its pieces fill | Seeds 5001872 and 5003717 have one blob a block, heights of about 0.4 s, and windows of 0.4 s for one piece and 1 s for three. Seed 5004447 has a window of three intervals for three. No manifest could be valid, since its first piece had left the window |
 | `TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob` | An unsigned blob's author is the proposer, and no longer nobody. A skipped blob's author is not checked, since only a header's blobs are charged | [Bug 1060](bugs/liars-took-two-parts-of-the-commons.md) |
 | `TestALargeBlockForJustEnoughCostsNoHonestRoundOnOtherSeeds` | It is no longer expected to fail, and plays its seeds in parallel | Bug 841 is fixed |
 | The witness of `TestSeeds` | A block counts as committed after a failed write only if the store's tip was below it when that write failed | In seed 5004283 the write that frees space failed, after the block was durable. The witness sees a commit only once its call returns |

@@ -47,3 +47,4 @@ Among 13 and 40 the busiest nodes ask for more than an equal part, and the p99 i
 
 **Wide chains keep the old fading.** With the new one there, `TestSaturatedLinksCarryFewCopies` failed, at 1.61 copies against its limit of 1.5. It has 1.48 with the charge alone, and had 1.22.
 That says little: the test counts only five blocks, with the shards of lost rounds, and of seeds 2 to 9 it failed four before these changes and four with both.
+`TestBlocksStayAsSmallAsTheLinksNeedWhateverTheGenesisAllows` is as noisy. It counts nine blocks, and four builds gave it ratios from 0.86 to 1.13, against its limit of 0.9. Its first blocks are too large for the links, and still lose rounds after its warm-up.

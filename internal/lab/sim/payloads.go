@@ -49,9 +49,9 @@ func (w *world) payloadPieces() int {
 }
 
 // canFollowItsPieces reports whether a manifest can be committed at all. Its block must come within the retry window
-// of its first piece's, and between regions each block takes two hops for the shards and two for the votes.
+// of its first piece's. Each full block takes an interval of the schedule, and two hops for its shards and two for its votes.
 func (w *world) canFollowItsPieces() bool {
-	return w.chain.RetryWindow() > time.Duration(w.payloadPieces()/w.maxBlobs)*4*w.latency
+	return w.chain.RetryWindow() > time.Duration(w.payloadPieces()/w.maxBlobs)*max(w.interval, 4*w.latency)
 }
 
 func (c *clients) postPayload() {
