@@ -199,3 +199,16 @@ One check was wrong on a busy machine: seed 9 blamed a replica for a session wit
 
 A third of the simulator's CPU time checks signatures, and a cache that its nodes share would save most of that. We did not build one: it would need a hook in package `chain` or a second stand-in for the library, and the simulator is no longer on the critical path.
 What is left there is the real time of the tests with real processes, about 500 s, and that of the flood in package `p2p`, 256 s.
+
+## Fresh seeds for version 1.0
+
+At `eb700bd9`, `-from 7000000 -seeds 10000` failed on 7 seeds and on 4 of the 400 longer storms. None lost data, forked or gave a wrong answer.
+
+| Failure | Seeds |
+|---|---|
+| Over the bound on work, mostly with votes and commits, as in bug 1062 | 7001459, 7001756, 7003834, 7005143 |
+| The same with stripes, as in bug 1065 | 7000951, 7007220 |
+| Too many honest rounds (bug 1164) | 7000111, and the longer 7002557 |
+| A backlog that does not drain (bug 1163) | The longer 7000797, 7001117 and 7002897 |
+
+The first two rows are matched to those bugs by their bytes alone.

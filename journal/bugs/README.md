@@ -451,3 +451,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1160](a-short-window-left-a-manifest-no-time.md) | A short retry window left a manifest no time | fixed |
 | [1161](a-late-liar-stood-in.md) | A late Byzantine proposer got another turn as a stand-in | fixed |
 | [1162](a-lossy-return-can-take-ten-seconds.md) | A return over lossy links can take ten seconds | open |
+| [1163](payloads-clog-a-chain-with-a-short-window.md) | Payloads clog a chain with a short retry window | open |
+| [1164](a-height-skipped-rounds-twice.md) | A height skipped rounds twice | open |
