@@ -39,3 +39,34 @@ each gave 6.00 blobs a second.
   nodes then write and delete 400 MB a second on one disk.
 - In a profile of 120 validators on a busy machine, checking votes one by one took 32% of the time, and checking the certificate made of those same votes 5% more.
   They are [now checked in batches](cpu.md).
+
+## Why a signed run takes half a minute to begin
+
+2027-01-08. With 120 validators, `barge bench` had been seen to take 27 s longer at `b930fe78` than at `6dca25a`. The flags were not noted, so we tried three sets, once each and in turn, on a VM of 32 threads whose host withheld 3 to 13 of them.
+
+```
+barge bench --validators 120 --duration 2s --seed SEED --dir DIR FLAGS
+```
+
+| Flags | Seed | The whole run at `6dca25a`, s | At `b930fe78` |
+|---|---|---|---|
+| `--followers 0` | 1 | 13.7 | 11.2 |
+| `--followers 10 --wan --signed` | 2 | 19.1 | 64.2 |
+| `--followers 400` | 3 | 15.4 | 20.1 |
+
+The nodes' logs divide the second row as follows. The last two columns have the same flags with seed 1, on a RAM disk and a quiet host. In those two the link emulator warned at the start that it was near its limit on open files.
+
+| Seconds | `6dca25a` | `b930fe78` | `b930fe78`, quiet | `eb700bd9`, quiet |
+|---|---|---|---|---|
+| Until the first commit | 6.5 | 20.5 | 5.2 | 4.4 |
+| From there until the driver says "Measuring" | 4.8 | 35.9 | 28.5 | 27.6 |
+| Of that, after the last node had the new registry in force | not noted | not noted | 24.6 | 24.7 |
+| The lead-in, the load and the stop | 7.8 | 7.8 | 6.9 | 7.0 |
+
+**The driver asks the nodes for the registry one after another, and each answer now takes a round trip to a quorum.** With `--signed`, `RegisterWriters` calls `GET /v1/namespaces` at every node before the load.
+At `6dca25a` a node answered from memory. Since [a cut-off node showed a replaced registry](bugs/cut-off-node-showed-a-replaced-registry.md), it first has a quorum confirm that it is current.
+
+That is 0.19 s for each of 130 nodes with `--wan`. For 40 nodes the pause was 8.1 to 8.2 s at `b930fe78` and 7.6 to 7.8 s at `eb700bd9`, in three runs each, which is about as much a node. For 520 nodes without `--wan` it was 28.7, 28.7 and 29.4 s at `eb700bd9`.
+It is not the skip after a start: in the first row, `b930fe78` committed height 1 in round 184 after 3.8 s, and `6dca25a` in round 0 after 4.7 s.
+
+**`eb700bd9` still has the pause.** It ends before the load begins, so no reported wait includes it. Asking several nodes at once should shorten it, and has not been tried.

@@ -74,4 +74,30 @@ Both sides hold one secret, and use it as the key of TLS 1.3. A pair of keys wou
 The floor is one round trip and one fsync, and we are at it. A height has a seal, a prevote and a precommit in a row, so a signer 1 ms away adds 3 ms to it. A round trip for each head would have held the loop for 119 ms whenever all validators inquire, so the heads that are due go in one request.
 
 Four validators on the same four cores, with empty blocks every 100 ms, took 10.3, 10.1 and 10.1 ms from a block's date to its commit. With a signer each they took 11.4, 12.4 and 11.3 ms. Those are means of 100 blocks, in alternate runs.
-A signer on another machine, and a network of 120, were not measured.
+A signer on another machine was not measured.
+
+## Among 520 nodes
+
+`eb700bd9`, on one VM with 32 threads whose memory had been touched. The two settings ran in turn with seeds 1, 2 and 3, and the signers went first with seed 2. Times are in seconds.
+
+```
+barge bench --signed --validators 120 --followers 400 --retention 20s --duration 30s --drain 5s --dir /dev/shm/sg --seed SEED [--signers]
+```
+
+| | In the node | With a signer each |
+|---|---|---|
+| Posts, too few for a p99 | 104, 88, 87 | 104, 88, 87 |
+| Unsaved | 0, 0, 0 | 0, 0, 0 |
+| Mean wait | 0.324, 0.411, 0.346 | 0.402, **1.126**, 0.441 |
+| Median wait | 0.303, 0.336, 0.313 | 0.317, **1.102**, 0.429 |
+| Longest wait | 0.731, 1.179, 0.651 | 0.943, **3.075**, 1.133 |
+| Seal to commit, median | 0.142, 0.168, 0.152 | 0.162, **0.264**, 0.182 |
+| Lost rounds | 0, 0, 0 | 0, **3**, 0 |
+| A validator's peak, in MB, without its signer | 96, 95, 98 | 97, 100, 97 |
+| A follower's | 53, 52, 53 | 53, 53, 52 |
+| Core-seconds that the host withheld, set-up included | 0, 8, 8 | 1, **580**, 37 |
+
+With seeds 1 and 3 the signers added 20 and 30 ms from seal to commit, and 0.08 and 0.10 s to the mean wait. Runs without them differ among themselves by as much, but every pair went the same way.
+That is far more than the 1 to 2 ms among four validators. We suspect the 120 more processes on the same cores, and did not test that. The records were on a RAM disk, so no fsync is in these figures.
+
+The run in bold is much worse. The host withheld six cores on average during it, so it cannot tell the signers' part from the host's. It was not repeated.

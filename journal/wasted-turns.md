@@ -118,3 +118,22 @@ The third, after complaints, climbed from 2.2 to 20.1 s above the ideal in 664 g
 No search has yet climbed on the liars' share of blocks, which is how false complaints would show.
 
 60 real nodes on one core saved all 182 posts at the eager pace, with two lost rounds and a p99 of 37 s (`barge bench --validators 50 --followers 10 --duration 60s --retention 60s --seed 1`, one run).
+
+## A frozen proposer among real nodes
+
+The two builds ran in turn with seeds 1, 2 and 3, each with its own driver, on one quiet VM with 32 threads whose memory had been touched. Times are in seconds.
+
+```
+barge bench --pace eager --signed --wan --validators 30 --followers 10 --proposer-fault freeze --fault-every 10s --duration 45s --retention 60s --dir /dev/shm/sg --seed SEED
+```
+
+| | `b930fe78` | `eb700bd9` | Target |
+|---|---|---|---|
+| Mean wait | 0.555, 0.619, 0.575 | 0.554, 0.573, 0.545 | |
+| Median wait | 0.512, 0.556, 0.548 | 0.513, 0.536, 0.522 | |
+| Longest wait | 1.433, **1.814**, **1.733** | 1.314, 1.019, 0.858 | A p99 of 1.5 |
+| Longest gap | 1.167, **2.402**, **1.956** | 1.267, 1.121, 1.025 | 1.5 |
+| Lost rounds | 1, 2, 2 | 2, 3, 1 | |
+
+The runs had 131, 127 and 140 posts, and all were saved. `eb700bd9` stayed within both limits in all three, and `b930fe78` in one, where its gap was the shorter.
+These 398 posts are too few for a p99, and the new build's freezes cost only six rounds in all, so a longer run may find a longer gap.
