@@ -52,6 +52,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [refusals.md](refusals.md) | When is a refusal final? |
 | **One node** | |
 | [layout.md](layout.md) | How was the replica split into parts, with no change of behaviour? |
+| [runs-before-the-release.md](runs-before-the-release.md) | What were the published figures at `9768bd4b`? |
 | [names.md](names.md) | Which words got the field's names, and what do the older entries call them? |
 | [node.md](node.md) | How is its one loop kept free? |
 | [store.md](store.md) | How are 66 GB a day written? |

@@ -52,3 +52,7 @@ All 86 are caught as before. One had added a method, and we first planted a shor
 
 Ten of the 39 seeds that patches named no longer caught their bugs, and nothing had said so. With their searches the run took 2,038 CPU seconds. The test now reports such a seed, and `-update` renews it.
 A named test is no longer run a second time without its bug, since its package's lane does that. A seed still is. A failure of `TestSeeds` that names no seed used to count as a catch, and no longer does.
+
+## Whole runs
+
+On 32 cores, `make test` took 21:05 on one commit, and 16:20 at `9768bd4b`. On a slower Intel Xeon it took 25:28 at `6b2f6f6e`, with other work beside its last nine minutes. There the lanes' cores were only about 55% busy, and `raced-store` and `scripts` took 16 minutes each.

@@ -105,3 +105,16 @@ The product has a share in this: followers on a sound machine stayed for about 1
 That was a collapse of the tree: a follower two blocks behind dropped what its upstream brought, and fed nobody. With a draft of its fix, and three followers on each of 15 machines of four cores, no follower was over 2.1 s behind.
 Small posts took 1.29 s in the first healthy window and 0.89 to 0.93 in the others, and 2.74 in the worst burst. Both the build and the machines changed, so this does not say what the fix gained. Three to a machine is what the full size will use.
 With the reader in the node's own region, a payload's read took at most 1.6 s.
+
+## The answers for version 1.0
+
+[BENCHMARKS.md](../BENCHMARKS.md) has the runs.
+
+**Most of Tidewater's runs were lost.** After one run of each build in three scenarios, we queued 24 more. The machines were released before their records had been collected, which was our mistake. So W1, W2 with loss and W4 have one run beside `b930fe78` where three were planned, and W2 without loss and W5 have none.
+Both builds were slower than `46252a48` had been on other machines. The hosts withheld up to a third of a VM's processor time.
+
+**400 followers miss A1 and A2.** No round was lost, and the longest gap was 0.82 s. The slowest 2% of the small posts spent 2.2 to 2.4 s between a validator's commit and their follower's, against 0.05 s with 20 followers.
+In the first run, eight of 135 machines had a follower over 3 s behind. Four of those had been denied 44 to 61% of the processor time that they wanted, where the median machine was denied 3%. Two had been denied under 10%, so the machines do not explain all of it.
+The longest wait of all, 10.1 s, was in a warm-up. Before the first burst, the small posts' p99 was 2.52, 1.40 and 1.08 s.
+
+**With 20 followers, small posts missed their second in three runs of six,** at 1.02 to 1.16 s. `7aae1f08` had missed it in one of five, on other machines. They did not run in turn, so we do not know whether the code became slower.
