@@ -100,3 +100,8 @@ A further limit on slow networks passed that seed and failed three others, so it
 
 Bulk was paced to 84% of the uplink in the long run, and posts to 60%, while bursts still left at full speed. On four crowded cores a cruder form of that had taken the rate with six validators dead from under 13 blobs a second to about 30, in two runs.
 On 32 cores it gave 35, 33 and 35 at 100 Mbit/s, against 40, 45 and 43 without it. With six dead it gave 22, 22 and 9, against 31, 9 and 15. It is commit `e42d9592`, and was left out.
+
+## 8 MiB on a rested chain
+
+We started `barge devnet --wan --pace eager --validators 20 --followers 5`, let it rest for 18 s, and sent 8 MiB with `curl` to `/v1/namespaces/demo/payloads` at `f000`. The saturated networks of 100 Mbit/s ran beside it.
+`f7519648` took 5.87, 5.12 and 5.23 s, and `b930fe78` in turn with it 5.06, 5.72 and 4.86. The target is 4.5. The 65 blobs need 11 heights, one after another.

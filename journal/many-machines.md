@@ -115,6 +115,6 @@ Both builds were slower than `46252a48` had been on other machines. The hosts wi
 
 **400 followers miss A1 and A2.** No round was lost, and the longest gap was 0.82 s. The slowest 2% of the small posts spent 2.2 to 2.4 s between a validator's commit and their follower's, against 0.05 s with 20 followers.
 In the first run, eight of 135 machines had a follower over 3 s behind. Four of those had been denied 44 to 61% of the processor time that they wanted, where the median machine was denied 3%. Two had been denied under 10%, so the machines do not explain all of it.
-The longest wait of all, 10.1 s, was in a warm-up. Before the first burst, the small posts' p99 was 2.52, 1.40 and 1.08 s.
+The longest wait of all was 10.1 s. Before the first burst, the small posts' p99 was 2.52, 1.40 and 1.08 s.
 
 **With 20 followers, small posts missed their second in three runs of six,** at 1.02 to 1.16 s. `7aae1f08` had missed it in one of five, on other machines. They did not run in turn, so we do not know whether the code became slower.
