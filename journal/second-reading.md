@@ -51,16 +51,19 @@ That includes every section of [changed-tests.md](changed-tests.md) that awaited
 
 ## From `0afe5bef` to 1.0
 
-A model that wrote none of the product read each changed or removed line of the tests, the lab and the Makefile. **Each change is as strict as before, or stricter, except as the table says.** Most follow a type that was split, or move repeated steps into a helper unchanged.
+A model that wrote none of the product read each changed or removed line of the tests, the lab and the Makefile, up to `57314f05`. **Each change is as strict as before, or stricter, except as the table says.** Most follow a type that was split, or move repeated steps into a helper unchanged.
 
 | Test | Verdict |
 |---|---|
 | `TestABatchPosterCannotMakeADisputeThatNobodyCanSettle` | **It follows a weaker promise.** From the scope's first batch on it wants a true pointer called invalid, where it wanted the bytes. That is now [bug 1010](bugs/a-poster-without-the-scope-has-its-batches-skipped.md) |
 | `TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob` | It no longer checks that a skipped blob has no author. It gains the case of two signatures |
 | `TestAHeaderCountsAThrottledValidatorAsHeardOnlyIfItHasSignedTheCommit`, `TestAKeyIsErasedAWindowAfterItWasRetired`, `TestANamespaceIsListedNewestFirstAndOldBlocksHaveExpired` | Each states a changed rule as exactly |
-| The simulator's bound on work | **Weaker.** Seed 5004447 went 1.3% over it, and the bound gained a term: the stripes that a validator relays, up to a block for each round that named no blob. The product is unchanged. The term is narrow and follows the design, but it is a limit that was raised after a failure |
+| The simulator's bound on work | It was raised after seed 5004447 had gone 1.3% over it. That was taken back, and the seed is open bug 1065 |
 | The calm of `TestSeeds` | It excuses an unsaved payload only where the pieces fill a block, and the retry window is no longer than those blocks take. The old demand was wrong there. The estimate of that time is generous, so a few such seeds could have met it |
 | The simulator's check of a failed write | As strict: it excuses only a block that was durable before the write failed |
+| `TestARegionReturnsOverLossyLinks` | It fails its 9 s, and is marked as open bug 1162. The mark excuses only that limit, up to 15 s, and all others still bind. It is a regression that is admitted, and not fixed |
+| `TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts` | The old test was wrong to want no 503 from a node that was syncing. The posts still begin before the announcement |
+| `TestAnIngressGivesLessAfterATurnHasLeftOutWhatItAskedFor` | The same checks, for pieces that have waited a second. New pieces follow a changed rule, which has its own test |
 | The simulator's check of a lock that was left | The same: it passes over only rounds with no honest prevote, where liars alone are no quorum |
 
 ## The second reader's own changes
