@@ -190,3 +190,29 @@ A whole run takes 30 to 40 minutes and about one core, so two to four runs share
 2. `GetAll` returns one of Celestia's namespaces after another, and the box wanted the order of the Submit across them. And the second process had a port of the first.
 3. In `recount` a keeper with 356 MB of segments, and neither index nor catalog, refused to start until an operator moves those. That is deliberate, and less than S7 and D3 promise. So `recount` cannot pass with `-large`.
    The run was then ended in its last reading, in which a restored keeper took a second for each attestation from before the chain's window.
+
+#### After the last fixes
+
+`eb700bd9` has the last fix. Its six whole runs shared 16 cores, and the large ones had eight. The same seeds had begun on `65cf3c8b`, and were ended within a minute, with no verdict.
+
+| Commit | Seed | Chain | Phases | Verdict |
+|---|---|---|---|---|
+| `6b2f6f6e` | 4027 | eager, expiry | Whole | None broken. 298 reads fell short of B5 (1) |
+| `eb700bd9` | 4033, 4037 | eager | Whole | Held |
+| `eb700bd9` | 4036 | steady | Whole | Held |
+| `eb700bd9` | 4039 | eager, expiry | Whole | None broken. 468 reads fell short of B5 (1) |
+| `eb700bd9` | 4035 | eager, expiry | Whole | **B2, B3, B5, U1 and U2 broken, by one read** (2). 316 fell short (1) |
+| `eb700bd9` | 4032 | steady | Whole | **X1 and U3 broken, by one read** (3) |
+| `eb700bd9` | 4041 | eager, large | `reseal` to `celestia` | Held |
+| `eb700bd9` | 4045 | eager, large | `revoke` to `unlink` | Held |
+| `eb700bd9` | 4043 | eager, expiry, large | `squall`, and `expired` to `moves` without `recount` | None broken. 5,378 reads fell short of B5 (1) |
+
+1. Nodes that could not know a blob's age served its right bytes after it had expired. The reads that were shown came after wrong clocks.
+2. A wiped node that was syncing said 503 to a read by hash, 0.3 s before it was live. It had reached a block with an older copy. That block was six minutes old, and wrong clocks had dated it 35 minutes ahead, so W4 wants it served. We have not found the cause.
+3. The box had flipped a bit in two frames of one block in the proxy's archive. A read of each got 200, but the proxy logged only the first as damaged. With all its nodes down, the second then got 503. It was served again once they were back.
+   Our guess is that the first repair closed the block's gap without checking its other frame. X1 allows a 503 from a damaged archive, so the box may ask too much here.
+
+**Neither of those two is fixed, or has a test of its own.** No byte was wrong or lost. The checks are unchanged, and the seeds were not run again.
+
+**Not judged:** a whole run at the steady pace with expiry; with `-large`, all phases on one chain, `recount`, shares, and Harbor's full rate; the contracts; a change of version; and nodes that lie.
+The self-test ran only on the records of seeds 4011 and 4013. It planted 78 of 136 lies, and missed one, in a line that already showed bug 1006.
