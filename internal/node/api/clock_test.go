@@ -121,6 +121,43 @@ func TestAFastClockAloneDoesNotMakeANodeRefuseABlob(t *testing.T) {
 	})
 }
 
+// A read by hash finds the newest copy, whose own date has passed.
+func TestASyncingNodeServesABlobWhileAnOlderReceiptForItHolds(t *testing.T) {
+	retain := func(d time.Duration) func(*apitest.Network) {
+		return func(n *apitest.Network) { n.Amend(func(m *chain.Motion) { m.Retention.Duration = d }) }
+	}
+	ahead := func(d time.Duration) func(*apitest.Network) {
+		return func(n *apitest.Network) { n.SetClocks(d) }
+	}
+	for name, c := range map[string]struct{ before, after func(*apitest.Network) }{
+		"wrong clocks dated it":    {ahead(35 * time.Minute), ahead(0)},
+		"its retention was longer": {retain(time.Hour), retain(retention)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, n *apitest.Network) {
+				node := n.Add()
+				c.before(n)
+				time.Sleep(retention)
+				old := must(node.Post(t.Context(), "a", []byte("x")))
+				c.after(n)
+				time.Sleep(retention)
+				again := must(node.Post(t.Context(), "b", []byte("x")))
+				time.Sleep(5 * retention)
+				if now := chain.TimeOf(time.Now()); again.ExpiresAt >= now || old.ExpiresAt <= now {
+					t.Fatalf("at %v the receipts are %+v and %+v", now, old, again)
+				}
+				node.CutOff(client.Syncing)
+				node.Restart()
+				if _, err := node.Blob(t.Context(), old.Commitment); err != nil {
+					t.Errorf("while the older receipt holds: %v", err)
+				}
+				time.Sleep(time.Until(old.ExpiresAt.Std()) + 10*time.Minute)
+				wantCode(t, "afterwards", errOf(node.Blob(t.Context(), old.Commitment)), client.ErrUnavailable)
+			})
+		})
+	}
+}
+
 func (onlyAClock) IsOnChosenBranch() bool { return true }
 
 func (onlyAClock) FirstInWindow() uint64 { return 0 }
