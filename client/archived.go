@@ -46,12 +46,54 @@ func (c *Client) IsProvedBy(block chain.Certified, stored func(chain.Ancestor) *
 // Nothing is verified, so look in that block.
 func (c *Client) ClaimedHeight(ctx context.Context, ns chain.Namespace, commitment chain.Hash) (uint64, error) {
 	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (uint64, error) {
-		receipt, err := n.ReceiptIn(ctx, ns, commitment)
-		if p, ok := errors.AsType[*Problem](err); ok && p.Code == ErrExpired && p.Height > 0 {
-			return p.Height, nil
-		}
-		return receipt.Height, err
+		return n.claimedHeight(ctx, ns, commitment)
 	})
+}
+
+func (n Node) claimedHeight(ctx context.Context, ns chain.Namespace, commitment chain.Hash) (uint64, error) {
+	receipt, err := n.ReceiptIn(ctx, ns, commitment)
+	if p, ok := errors.AsType[*Problem](err); ok && p.Code == ErrExpired && p.Height > 0 {
+		return p.Height, nil
+	}
+	return receipt.Height, err
+}
+
+// CheckCommitted returns nil once a node has proved that a namespace has had a blob, even one that has expired, and [ErrNotFound] if most deny it.
+func (c *Client) CheckCommitted(ctx context.Context, ns chain.Namespace, commitment chain.Hash) error {
+	_, err := ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (uint64, error) {
+		height, err := n.claimedHeight(ctx, ns, commitment)
+		if err != nil {
+			return 0, err
+		}
+		if traces, err := c.tracesAt(ctx, n, height); err != nil {
+			return 0, fmt.Errorf("cannot prove what its block %d has: %v", height, err)
+		} else if !slices.Contains(traces, chain.TraceOf(chain.BlobRef{Namespace: ns, Commitment: commitment})) {
+			return 0, fmt.Errorf("it names block %d, which has no such blob", height)
+		}
+		return height, nil
+	})
+	return err
+}
+
+// tracesAt proves them by the headers below a node's last block.
+func (c *Client) tracesAt(ctx context.Context, n Node, height uint64) ([]chain.Trace, error) {
+	last, _, err := c.lastFrom(ctx, n)
+	if err != nil {
+		return nil, err
+	}
+	at := chain.Ancestor{Height: last.Header().Height, Hash: last.Hash()}
+	for at.Height > height {
+		if _, at, err = n.descend(ctx, at, height); err != nil {
+			return nil, err
+		}
+	}
+	headers, err := n.headers(ctx, height, height)
+	if err != nil {
+		return nil, err
+	} else if headers[0].Hash() != at.Hash {
+		return nil, errors.New("that header is not on its chain")
+	}
+	return n.traces(ctx, headers[0])
 }
 
 // Ancestors returns the blocks from a height up to the parent of a block, in order, each proved by hashes. Their headers are [chain.Brief].
@@ -77,14 +119,16 @@ func (c *Client) Ancestors(ctx context.Context, block chain.Certified, from uint
 
 // Traces returns what nodes keep for good of each of a block's blobs, verified. It works for a block that has expired.
 func (c *Client) Traces(ctx context.Context, block chain.Certified) ([]chain.Trace, error) {
-	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (traces []chain.Trace, _ error) {
-		data, err := readAll(n.get(ctx, fmt.Sprintf("/v1/blocks/%d/traces", block.Header().Height)))
-		if err != nil {
-			return nil, err
-		}
-		for size := len(chain.Trace{}); len(data) >= size; data = data[size:] {
-			traces = append(traces, chain.Trace(data))
-		}
-		return traces, (*chain.Brief)(block.Header()).CheckTraces(traces)
-	})
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) ([]chain.Trace, error) { return n.traces(ctx, block.Header()) })
+}
+
+func (n Node) traces(ctx context.Context, h *chain.Header) (traces []chain.Trace, _ error) {
+	data, err := readAll(n.get(ctx, fmt.Sprintf("/v1/blocks/%d/traces", h.Height)))
+	if err != nil {
+		return nil, err
+	}
+	for size := len(chain.Trace{}); len(data) >= size; data = data[size:] {
+		traces = append(traces, chain.Trace(data))
+	}
+	return traces, (*chain.Brief)(h).CheckTraces(traces)
 }

@@ -157,18 +157,23 @@ func (c *Client) requireCurrentTip(ctx context.Context, n Node) error {
 
 // extendLine leads a line from one of its blocks toward a height, by one answer of a node's headers.
 func (c *Client) extendLine(ctx context.Context, n Node, l *line, from chain.Ancestor, height uint64) error {
-	headers, err := n.briefs(ctx, fmt.Sprintf("/v1/blocks/%d/headers?toward=%d", from.Height, height))
-	if err != nil {
-		return err
+	headers, _, err := n.descend(ctx, from, height)
+	if err == nil {
+		c.calendar.extend(l, headers...)
 	}
+	return err
+}
+
+// descend returns one answer of headers that lead from a block toward a height, and where they end.
+func (n Node) descend(ctx context.Context, from chain.Ancestor, height uint64) ([]*chain.Header, chain.Ancestor, error) {
+	headers, err := n.briefs(ctx, fmt.Sprintf("/v1/blocks/%d/headers?toward=%d", from.Height, height))
 	for _, h := range headers {
 		if from.Height <= height || h.Hash() != from.Hash {
-			return errors.New("its headers do not lead to the latest era and charter")
+			return nil, from, errors.New("its headers do not lead to the latest era and charter")
 		}
 		from = (*chain.Brief)(h).Toward(height)
 	}
-	c.calendar.extend(l, headers...)
-	return nil
+	return headers, from, err
 }
 
 func (c *calendar) extend(l *line, headers ...*chain.Header) {

@@ -28,6 +28,7 @@ contract BargeNitroValidator is ICustomDAProofValidator {
     uint256 private constant PIECE_SIZE = 96 * 1024;
     uint256 private constant MAX_PIECES = 128;
     uint256 private constant MAX_CERTIFICATE_SIZE = 8192;
+    bytes private constant DECLARATION = "barge/1/nitro/attested";
 
     BargeVerifier public immutable VERIFIER;
     /// @notice From the batch of this number on, the rollup takes only attested certificates, and its nodes skip any other.
@@ -40,7 +41,10 @@ contract BargeNitroValidator is ICustomDAProofValidator {
     error Undecided();
     error FalseProof();
 
-    constructor(BargeVerifier verifier, string memory namespace_, uint64 firstBatch) {
+    /// @param declared The proof that the namespace has the declaration. No node then issues a pointer there, which this would call invalid.
+    constructor(BargeVerifier verifier, string memory namespace_, uint64 firstBatch, bytes memory declared) {
+        BlobRef memory declaration = BlobRef(namespace_, sha256(DECLARATION), uint32(DECLARATION.length), false);
+        require(verifier.judge(declaration, declared) == Verdict.Valid, FalseProof());
         (VERIFIER, namespace, FIRST_BATCH) = (verifier, namespace_, firstBatch);
     }
 

@@ -62,6 +62,9 @@ func TestARollupComesBackAfterBlocksWereGivenUp(t *testing.T) {
 	for i, pointer := range lost {
 		get(reader, pointer, http.StatusServiceUnavailable)
 		putFrame(n, entry, frames[i])
+		restored, err := http.Post(fmt.Sprintf("%s/altda/a/restore/%#x", entry.API, pointer), "", nil)
+		n.Must(err)
+		n.Must(restored.Body.Close())
 		n.WaitBlocks(2, reader)
 		if !bytes.Equal(get(reader, pointer, http.StatusOK), frames[i]) {
 			t.Errorf("other bytes came back for frame %d", i)

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -294,6 +295,8 @@ func TestAProxyThatNeverHadAGivenUpBlockServesItsFramesOnceTheyArePutAgain(t *te
 		p.wantUnavailable("given blocks up", lost...)
 		for _, f := range lost {
 			p.want(200, "", p.do("POST", "/altda/a/put", f.data))
+			p.wantUnavailable("restore its pointer", f)
+			p.want(200, "", p.do("POST", fmt.Sprintf("/altda/a/restore/%#x", f.pointer), nil))
 		}
 		time.Sleep(3 * time.Second)
 		p.wantFrames(time.Second, lost...)

@@ -47,12 +47,12 @@ type link struct {
 
 type fault func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error)
 
-func run(t *testing.T, test func(w *world)) {
+func run(t *testing.T, test func(w *world), adjust ...func(*chain.Params)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{t: t, disk: vfs.NewCrashableMem(), store: &faultyStore{}}
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for attempts that outlive their calls
-		w.Network = w.newChain()
+		w.Network = w.newChain(adjust...)
 		w.connect(w.Network)
 		w.store.Store = must(objects.OpenFolder(w.disk, "archive"))
 		test(w)
@@ -60,8 +60,8 @@ func run(t *testing.T, test func(w *world)) {
 }
 
 // newChain gives chains that are made at the same moment the same genesis.
-func (w *world) newChain() *apitest.Network {
-	n := apitest.New(func(p *chain.Params) { p.Retention.Duration = retention })
+func (w *world) newChain(adjust ...func(*chain.Params)) *apitest.Network {
+	n := apitest.New(append(adjust, func(p *chain.Params) { p.Retention.Duration = retention })...)
 	w.t.Cleanup(n.Close)
 	return n
 }

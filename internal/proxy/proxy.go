@@ -56,6 +56,7 @@ type Proxy struct {
 	metrics  *metrics
 	// The frames in memory are at most these two budgets, or twice that for posts while they are masked.
 	posts, reads *budget
+	sought       sync.Map // a [*finding] for each [chain.BlobRef] that Seek has been given
 
 	mu     sync.Mutex
 	warned map[string]time.Time
@@ -182,7 +183,7 @@ func unknownRoute(http.ResponseWriter, *http.Request) error {
 }
 
 func getLive(w http.ResponseWriter, _ *http.Request) error {
-	return reply.Bytes(w, "text/plain; charset=utf-8", []byte("ok\n"))
+	return reply.Bytes(w, reply.TypeText, []byte("ok\n"))
 }
 
 // getReady does not count gaps, since one from before the proxy's first start is there for good.

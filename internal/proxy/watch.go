@@ -69,6 +69,12 @@ func (w *watch) noteCommitted(height uint64) {
 	w.posted = height
 }
 
+func (w *watch) lastPosted() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.posted
+}
+
 // fresh returns a block that was the latest at most two intervals ago. It looks again if that is before the last post's.
 func (w *watch) fresh(ctx context.Context) (chain.Certified, error) {
 	w.mu.Lock()

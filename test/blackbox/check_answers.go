@@ -81,6 +81,8 @@ func (v *verdict) posts() {
 			v.answer(l.T1 > v.windowEnd(at), "R3", "a committed registry got 409 before its receipt expired", l, v.served[at])
 		case l.Code != 200:
 			v.refusal(l)
+		case l.What == "restore": // Its answer has no receipt.
+			v.answer(newest(v.heights(l.NS, l.Blobs[0]), v.possible(l.T1)) > 0, "B2 L4", "a restore was confirmed, and is not in the chain", l)
 		case l.Sum != "":
 			oldest := v.oldestPiece(l)
 			whole := len(l.Receipts) == 1 && v.inChain(l.Receipts[0], l) && oldest > 0
@@ -162,7 +164,7 @@ func (v *verdict) slots() {
 	}
 	explained := func(key string, height uint64) bool {
 		return slices.ContainsFunc(tries[key], func(l *Line) bool {
-			return l.Bad == "" && !l.refused() && l.T0 <= v.seen[height] && (l.Code != 200 || height <= l.reports()) &&
+			return l.Bad == "" && !l.refused() && l.T0 <= v.seen[height] && (l.Code != 200 || height <= l.reports() || l.What == "restore" && height <= v.possible(l.T1)) &&
 				(l.CommitsBy.IsZero() || !v.chain[height].Time.After(l.CommitsBy))
 		})
 	}

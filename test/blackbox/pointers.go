@@ -81,7 +81,11 @@ func (r *run) putHidden(nodes []*node, b *branch) {
 	}
 }
 
-// mendPointers asks every node for frames that were given up, puts them again, and waits until each serves the old pointers.
+// restoredPrefix and a pointer make the blob that a restore commits.
+const restoredPrefix = "barge/1/restored\x00"
+
+// mendPointers asks every node for frames that were given up, before and after they are put again. It then restores
+// the old pointers, and waits until each node serves those, but none that names yet another block.
 func (r *run) mendPointers(frames []frame) {
 	var mending sync.WaitGroup
 	for _, f := range frames {
@@ -94,12 +98,16 @@ func (r *run) mendPointers(frames []frame) {
 			all.Wait()
 		}
 		mending.Go(func() {
-			everywhere("givenup", func(n *node, l Line) { r.read(n, &l) })
-			p := &post{route: "altda", ns: f.Namespace, blobs: [][]byte{f.data}, client: int(r.clients.Add(1))}
-			until(deadline*time.Second, func() bool { return r.try(p, r.pick(), 8*time.Second).Code == 200 })
+			for _, p := range []*post{{route: "altda", blobs: [][]byte{f.data}}, {route: "restore", blobs: [][]byte{encode(restoredPrefix, unhex(f.Pointer))}}} {
+				everywhere("givenup", func(n *node, l Line) { r.read(n, &l) })
+				p.ns, p.client = f.Namespace, int(r.clients.Add(1))
+				until(deadline*time.Second, func() bool { return r.try(p, r.pick(), 8*time.Second).Code == 200 })
+			}
 			everywhere("mending", func(n *node, l Line) {
 				until(deadline*time.Second, func() bool { sleep(0.2); return r.read(n, new(l)).Code == 200 })
 				l.Tag = "mended"
+				r.read(n, new(l))
+				l.Tag, l.Pointer = "madeup", fmt.Sprintf("%s%x%s", l.Pointer[:blockFrom], fresh(8), l.Pointer[blockTo:])
 				r.read(n, &l)
 			})
 		})
@@ -109,7 +117,10 @@ func (r *run) mendPointers(frames []frame) {
 
 func (v *verdict) pointers() {
 	for _, l := range filter(v.of["pointer"], func(l *Line) bool { return l.Code != 0 && l.Code != 429 }) {
-		v.form(l)
+		if v.form(l); l.Tag == "madeup" {
+			v.answer(l.Code != 200, "L4", "a pointer to a block that never existed was served (like bug 1004)", l)
+			continue
+		}
 		v.answer(l.Code != 404, "L5", "404 for a pointer that was issued, and is "+l.Tag, l)
 		switch l.Tag {
 		case "mistyped", "foreign":
@@ -123,8 +134,10 @@ func (v *verdict) pointers() {
 	}
 }
 
+// blockFrom and blockTo bound the block's hash in a long pointer, in hex.
+const blockFrom, blockTo = 2 * 7, 2 * 15
+
 // namesBlock reports whether the pointer of a read has the hash of the chain's block at its height.
 func (h *history) namesBlock(l *Line) bool {
-	const from, to = 2 * 7, 2 * 15
-	return len(l.Pointer) >= 2*55 && l.Height <= h.top() && strings.HasPrefix(h.chain[l.Height].Hash, l.Pointer[from:to])
+	return len(l.Pointer) >= 2*55 && l.Height <= h.top() && strings.HasPrefix(h.chain[l.Height].Hash, l.Pointer[blockFrom:blockTo])
 }

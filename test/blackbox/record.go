@@ -16,10 +16,10 @@ import (
 //
 //	Kind       What
 //	run        the first line, with the Setup
-//	post       one try of a post: blob, batch, payload, altda, nitro or registry
+//	post       one try of a post: blob, batch, payload, altda, nitro, restore or registry
 //	read       hash, place, receipt, payload, altda, nitro, block, latest, list, events, registry or malformed
 //	probe      ready, rest, all, name, writer, receipt, registry, follow, resume or foreign
-//	pointer    a read by altda or nitro of a pointer that was issued: mistyped, foreign, givenup, mending or mended, as its Tag says
+//	pointer    a read by altda or nitro of a pointer that was issued: mistyped, foreign, givenup, mending or mended, as its Tag says; or of one that is madeup
 //	height     a read of a block's date through Celestia's protocol
 //	submit     a Submit of that protocol, with the hashes of its Blobs and the Height that it got
 //	getall     a GetAll at that height, with those hashes as its Key, and the Blobs that came

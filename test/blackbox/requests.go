@@ -145,6 +145,8 @@ func (r *run) try(p *post, n *node, patience time.Duration) *Line {
 		json.Unmarshal(r.ask(l, n, path+"/batches", body.Bytes(), header, patience), &struct{ Receipts *[]Receipt }{&l.Receipts})
 	case "altda":
 		l.Receipts = parsePointer(r.ask(l, n, "/altda/"+p.ns+"/put", p.blobs[0], header, patience), p.ns)
+	case "restore":
+		r.ask(l, n, fmt.Sprintf("/altda/%s/restore/0x%x", p.ns, p.blobs[0][len(restoredPrefix):]), []byte{}, header, patience)
 	case "nitro":
 		if path = "/nitro/" + p.ns; p.fallback > 0 {
 			path += "?fallback_after=" + p.fallback.String()

@@ -358,6 +358,7 @@ var plants = []plant{
 	{"L5", "a short pointer gets 404 at another chain", func(v *verdict, l *Line) bool { return l.Tag == "foreign" && l.Code == 503 && l.fails(404) }},
 	{"L5", "a pointer that was given up gets 404", func(v *verdict, l *Line) bool { return l.Tag == "givenup" && l.Code == 503 && l.fails(404) }},
 	{"L4", "a repost does not mend a pointer", func(v *verdict, l *Line) bool { return l.Tag == "mended" && l.Code == 200 && l.fails(503) }},
+	{"L4", "a made-up pointer is served", func(v *verdict, l *Line) bool { return l.Tag == "madeup" && l.Code == 503 && to(&l.Code, 200) }},
 	{"L4", "a copy serves a pointer to another height", func(v *verdict, l *Line) bool {
 		return l.is("read", "altda", 200) && l.Pointer == "" && v.young(l) && to(&l.Height, l.Height+1)
 	}},

@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math/big"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -22,6 +24,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/connector/nitro"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
@@ -31,6 +34,7 @@ type rollup struct {
 	*harness.Network
 	t                   *testing.T
 	node                *devnet.Process
+	namespace           chain.Namespace
 	verifier, validator *contract
 	era                 chain.Era // of an order that is not signed
 }
@@ -38,7 +42,7 @@ type rollup struct {
 func launch(t *testing.T) *rollup {
 	compiled()
 	n := harness.Start(t, harness.Size(4, 1), func(o *devnet.Options) { o.BlockInterval = 50 * time.Millisecond })
-	r := &rollup{Network: n, t: t, node: n.Validators[0]}
+	r := &rollup{Network: n, t: t, node: n.Validators[0], namespace: "rollup"}
 	r.deploy()
 	return r
 }
@@ -48,7 +52,8 @@ const firstBatch = 7
 
 func (r *rollup) deploy() {
 	r.verifier = deploy(r.t, newEVM(), "BargeVerifier", unhex(r.barge("contract", "start")))
-	r.validator = deploy(r.t, r.verifier.evm, "BargeNitroValidator", r.verifier.address, "rollup", uint64(firstBatch))
+	declared := unhex(r.barge("contract", "proof", r.Post(r.node, r.namespace, []byte(nitro.Declaration))[0].Commitment.String()))
+	r.validator = deploy(r.t, r.verifier.evm, "BargeNitroValidator", r.verifier.address, string(r.namespace), uint64(firstBatch), declared)
 }
 
 func (r *rollup) barge(args ...string) string {
@@ -104,7 +109,7 @@ type provider struct {
 }
 
 func (r *rollup) dial(p *devnet.Process, query string) provider {
-	return provider{r, must(rpc.Dial(p.API + "/nitro/rollup" + query))}
+	return provider{r, must(rpc.Dial(p.API + "/nitro/" + string(r.namespace) + query))}
 }
 
 func (r *rollup) scoped(p *devnet.Process) provider {
@@ -180,6 +185,8 @@ func TestTheContractsFollowANetworkThroughACharterAndAnOrder(t *testing.T) {
 	hosts, keeper, batch := r.hosts(), r.Followers[0], []byte("a batch")
 	kept, keptCertificate := r.save(), hosts[0].store(batch)
 	kept("under the genesis", true)
+	late := &rollup{Network: r.Network, t: t, node: r.node, namespace: "late"}
+	earlyCertificate := late.dial(r.node, "?scope="+nitro.Scope(r.Genesis, late.namespace, 1, firstBatch).String()).store(batch)
 	r.WaitBlocks(2, r.node, keeper)
 	r.Must(keeper.Stop())
 
@@ -216,10 +223,13 @@ func TestTheContractsFollowANetworkThroughACharterAndAnOrder(t *testing.T) {
 		host.expect("the new branch", host.store([]byte{byte(i)}), []byte{byte(i)})
 	}
 
-	r.deploy()
+	late.deploy()
+	r.verifier = late.verifier
 	r.save()("at a contract that starts late", true)
 	kept("before its start", false)
-	r.scoped(r.node).expect("before its start", keptCertificate, nil)
+	host := late.scoped(r.node)
+	host.expect("before its start", earlyCertificate, nil)
+	host.expect("after it", host.store([]byte("later")), []byte("later"))
 }
 
 func TestTheVerifierTakesAnOrderThatWasGivenWithoutTheOperatorsKey(t *testing.T) {
@@ -328,7 +338,9 @@ func TestABatchPosterCannotMakeADisputeThatNobodyCanSettle(t *testing.T) {
 	r.validator.expect("another's dating", "Undecided", "validateCertificate", enhanced(another, dating))
 	r.validator.expect("a dating of a true certificate", true, "validateCertificate", enhanced(genuine, dating))
 
-	pointer := plain.store([]byte("old"))
+	put := must(http.Post(r.node.API+"/altda/rollup/put", "", strings.NewReader("old"))) // Nitro's route issues no pointer here.
+	defer put.Body.Close()
+	pointer := must(io.ReadAll(put.Body))
 	if batch, err := host.recover(firstBatch-1, pointer); string(batch) != "old" {
 		t.Errorf("a pointer gives %q: %v", batch, err)
 	}

@@ -3,18 +3,30 @@ package contracts
 import (
 	"testing"
 
-	"github.com/barge-chain/barge/internal/known"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm/runtime"
+
+	"github.com/barge-chain/barge/internal/node/connector/nitro"
 )
 
 // Promise L5.
 func TestAPosterWithoutTheScopeHasNoSavedBatchSkipped(t *testing.T) {
 	t.Parallel()
-	if known.Open(t, 1010, "Nitro is told to skip") {
-		return
-	}
 	r := launch(t)
-	pointer := r.dial(r.node, "").store([]byte("batch"))
-	if batch, err := r.scoped(r.node).recover(firstBatch, pointer); batch == nil && err == nil {
-		t.Error("Nitro is told to skip a batch that was saved")
+	r.scoped(r.node).expect("a batch that was saved", r.dial(r.node, "").store([]byte("batch")), []byte("batch"))
+}
+
+func TestNoContractIsDeployedForANamespaceThatStillGetsPointers(t *testing.T) {
+	t.Parallel()
+	r := launch(t)
+	for what, commitment := range map[string]string{
+		"another namespace's declaration": r.Post(r.node, "rollup", []byte(nitro.Declaration))[0].Commitment.String(),
+		"another blob":                    r.Post(r.node, "other", []byte("batch"))[0].Commitment.String(),
+	} {
+		made := compiled()["BargeNitroValidator.sol"]["BargeNitroValidator"]
+		args := must(made.ABI.Pack("", r.verifier.address, "other", uint64(firstBatch), unhex(r.barge("contract", "proof", commitment))))
+		if _, _, _, err := runtime.Create(append(common.FromHex(made.EVM.Bytecode.Object), args...), r.verifier.evm); err == nil {
+			t.Errorf("%s will do", what)
+		}
 	}
 }

@@ -208,6 +208,15 @@ func (b connectorBackend) Reposted(_ context.Context, ns chain.Namespace, commit
 	return page.Receipts, err
 }
 
+func (b connectorBackend) Seek(_ context.Context, ns chain.Namespace, commitment chain.Hash) (bool, func() (bool, error)) {
+	look := func() (bool, error) {
+		_, found, err := b.s.Store.NewestIn(ns, commitment)
+		return found, err
+	}
+	isKnown, _ := look() // The second look reports the error.
+	return isKnown, look
+}
+
 // StalledFor does not count the age of the last block: that may be the age of the node's disk, or the error of its clock.
 func (b connectorBackend) StalledFor() time.Duration {
 	if b.s.Backend.Status().CannotCommit == "" {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -81,6 +82,7 @@ func TestAFrameThatIsPostedAgainServesThePointerOfItsGivenUpBlock(t *testing.T) 
 				entry, other := chosen.Add(), chosen.Add()
 				time.Sleep(5 * time.Second)
 				for _, f := range lost {
+					ask(entry, "POST /altda/a/restore/"+f.pointer, nil).want(t, http.StatusOK)
 					ask(entry, "POST /altda/b/put", f.data).want(t, http.StatusOK)
 					wantMeaning(t, other, "a", f.pointer, nil, client.ErrUnavailable)
 					ask(entry, "POST /altda/a/put", f.data).want(t, http.StatusOK)
@@ -111,6 +113,7 @@ func TestNoOtherPayloadServesThePointerOfAGivenUpOne(t *testing.T) {
 		chosen := branch(n)
 		defer chosen.Close()
 		node := chosen.Add()
+		ask(node, "POST /altda/a/restore/"+pointer, nil).want(t, http.StatusOK)
 
 		// A true manifest with the same first piece and mask, and another end.
 		pieces := must(node.PostBatch(t.Context(), "a", masked(data)[0].Bytes(), bytes.Repeat([]byte{1}, 100)))
@@ -135,6 +138,58 @@ func TestAnOrderGivesNoFalsePointerAMeaning(t *testing.T) {
 		wantMeaning(t, node, "a", shortPointer(r.Height+1, r.Commitment), nil, client.ErrUnavailable)
 		wantMeaning(t, behind, "a", pointer, nil, client.ErrUnavailable)
 		wantMeaning(t, node, "a", pointerTo(n, "a", r.Height+100, r.Commitment), nil, client.ErrUnavailable)
+	})
+}
+
+// Promise L4. No block of that height, kept or given up, ever had these bytes.
+func TestAPointerThatNamesNoBlockNeverMeansBytes(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		n.Enter(1)
+		node := n.Add()
+		r := must(node.Post(t.Context(), "a", []byte("x")))
+		madeUp := pointerTo(n, "a", r.Height+2, r.Commitment)
+		time.Sleep(5 * time.Second)
+		if a := ask(node, "GET /altda/a/get/"+madeUp, nil); a.StatusCode == http.StatusOK {
+			t.Errorf("a made-up pointer gets the bytes of another height: %q", a.body)
+		}
+	})
+}
+
+func TestOnlyAWriterRestoresAPointerAndOnlyThatOne(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		lost := putFrames(t, n.Add())
+		chosen := branch(n)
+		defer chosen.Close()
+		node, closed := chosen.Add(), chosen.Add(func(c *api.Config) { c.OpenPosts = false })
+		time.Sleep(5 * time.Second) // A copy at the pointer's own height needs no restoring.
+		for _, f := range lost {
+			ask(node, "POST /altda/a/put", f.data).want(t, http.StatusOK)
+			ask(closed, "POST /altda/a/restore/"+f.pointer, nil).want(t, http.StatusUnauthorized)
+			ask(node, "POST /altda/b/restore/"+f.pointer, nil).want(t, http.StatusBadRequest)
+			ask(node, "POST /altda/a/restore/"+f.short, nil).want(t, http.StatusBadRequest)
+			wantMeaning(t, closed, "a", f.pointer, nil, client.ErrUnavailable)
+
+			ask(node, "POST /altda/a/restore/"+f.pointer, nil).want(t, http.StatusOK)
+			wantMeaning(t, closed, "a", f.pointer, f.data, "")
+			ofAnotherBlock := f.pointer[:16] + strings.Repeat("0", 16) + f.pointer[32:]
+			wantMeaning(t, closed, "a", ofAnotherBlock, nil, client.ErrUnavailable)
+		}
+	})
+}
+
+// The limit in the fault model. One pointer is of a block that every node has lost, and the other is made up. The chosen branch
+// has nothing of either, so it must take a writer's word for both or for neither. Both then get the frame whose hash they hold.
+func TestNoNodeCanTellARestoredPointerFromAMadeUpOne(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		chosen := branch(n)
+		defer chosen.Close()
+		node, f := chosen.Add(), putFrames(t, n.Add())[0]
+		time.Sleep(5 * time.Second)
+		ask(node, "POST /altda/a/put", f.data).want(t, http.StatusOK)
+		for _, pointer := range []string{f.pointer, f.pointer[:16] + strings.Repeat("0", 16) + f.pointer[32:]} {
+			ask(node, "POST /altda/a/restore/"+pointer, nil).want(t, http.StatusOK)
+			wantMeaning(t, node, "a", pointer, f.data, "")
+		}
 	})
 }
 

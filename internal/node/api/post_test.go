@@ -165,6 +165,7 @@ func TestNoRouteTakesAPostWithoutTheRightToken(t *testing.T) {
 		delete(doc.Paths, "/v1/namespaces/{namespace}/manifests") // See TestAManifestNeedsTheRightTokenAndHasAShareOfItsOwn.
 		delete(doc.Paths, "/v1/charter")                          // See TestOnlySignaturesPutAChangeOfTheCharterOnRecord.
 		delete(doc.Paths, "/v1/resume")                           // See TestOnlyTheOperatorsSignatureResumes.
+		delete(doc.Paths, "/altda/{namespace}/restore/{pointer}") // See TestOnlyAWriterRestoresAPointerAndOnlyThatOne.
 		for path, methods := range doc.Paths {
 			if methods["post"] != nil && postingRoutes()["POST "+strings.Replace(path, "{namespace}", "a", 1)] == nil {
 				t.Errorf("this test does not cover %s", path)

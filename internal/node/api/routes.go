@@ -176,6 +176,10 @@ func (s *server) routes() []route {
 		id:      "altDAGet", summary: "OP Stack Alt-DA: read a frame by its generic commitment",
 		returns: blob, refusals: blobs,
 	}, {
+		pattern: "POST /altda/{namespace}/restore/{pointer}",
+		id:      "restorePointer", summary: "Have a pointer whose block was rolled back mean the frame that you have put again",
+		returns: text, refusals: posts,
+	}, {
 		pattern: "POST /nitro/{namespace}",
 		id:      "nitro", summary: "Arbitrum Nitro: the daprovider_* JSON-RPC methods for posting, syncing and disputes",
 		query: []string{"fallback_after", "scope", "notes"}, takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},

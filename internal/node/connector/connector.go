@@ -4,6 +4,7 @@
 package connector
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"log/slog"
@@ -41,6 +42,10 @@ type Backend interface {
 	// It returns none if there is no copy, and always none unless the operator has ever given blocks up.
 	Reposted(ctx context.Context, ns chain.Namespace, commitment chain.Hash) ([]chain.Receipt, error)
 
+	// Seek begins to find out whether a namespace has ever had a blob, and says whether that is known already. Once a post has been
+	// committed since, settle gives an answer that covers all blocks from before the call. A yes need not be verified.
+	Seek(ctx context.Context, ns chain.Namespace, commitment chain.Hash) (isKnown bool, settle func() (bool, error))
+
 	// Confirm returns the chain's last commit, on a quorum's word from after the call. The genesis then knows every charter that had begun.
 	Confirm(ctx context.Context) (chain.Proof, error)
 
@@ -74,6 +79,11 @@ type Upload struct {
 	Buffers bool
 	// Narrow has the frame cut into blobs of at most [chain.NarrowPieceSize].
 	Narrow bool
+}
+
+// UploadOf posts a blob that the host has made, in place of the request's body.
+func UploadOf(blob []byte) Upload {
+	return Upload{Limit: chain.MaxPayloadSize, Decode: func(io.Reader, int) (io.Reader, int) { return bytes.NewReader(blob), len(blob) }}
 }
 
 // Step is an empty reader that does something, and fails if that does. A Decode can so work before or after the frame's bytes.

@@ -2,7 +2,6 @@ package connector
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"net/http"
 
@@ -46,12 +45,10 @@ func (h *Host) Committed(ctx context.Context, ns chain.Namespace, posted Posted)
 // names by hash lacks the frame. This needs no fresh view of the chain. Any other miss may be a stale node or a block that was
 // given up, and a short pointer may also be of another chain or namespace. Those are never final.
 func (h *Host) Follow(ctx context.Context, ns chain.Namespace, encoded []byte) (Frame, error) {
-	p, err := parsePointer(encoded)
+	p, err := h.ownPointer(ns, encoded)
 	switch {
 	case err != nil:
 		return Frame{}, err
-	case !p.short && p.scope != scopeOf(h.Genesis, ns):
-		return Frame{}, reply.Refuse(client.ErrInvalid, "This commitment was issued for another chain or namespace than %s and %s. Check the URL.", h.Genesis.ChainID, ns)
 	case p.height == 0:
 		return Frame{}, reply.Refuse(client.ErrNotFound, "There is no block 0, and there never will be.")
 	}
@@ -73,9 +70,17 @@ func (h *Host) Follow(ctx context.Context, ns chain.Namespace, encoded []byte) (
 	}
 	if errors.Is(err, client.ErrNotFound) {
 		err = reply.Refuse(client.ErrUnavailable, "Block %d here does not have this frame. Check that the URL names the chain and the namespace that it was posted to. "+
-			"If the operator has given blocks up, ask another node, or post the frame again.", p.height)
+			"If the operator has given blocks up, ask another node, or post the frame again and restore its pointer.", p.height)
 	}
 	return frame, err
+}
+
+func (h *Host) ownPointer(ns chain.Namespace, encoded []byte) (pointer, error) {
+	p, err := parsePointer(encoded)
+	if err == nil && !p.short && p.scope != scopeOf(h.Genesis, ns) {
+		err = reply.Refuse(client.ErrInvalid, "This commitment was issued for another chain or namespace than %s and %s. Check the URL.", h.Genesis.ChainID, ns)
+	}
+	return p, err
 }
 
 func (h *Host) known(ctx context.Context, height uint64) []Block {
@@ -112,40 +117,4 @@ func (h *Host) frameAt(ctx context.Context, blob chain.Receipt, p pointer) (Fram
 		return Frame{}, errNoSuchFrame
 	}
 	return h.Locate(ctx, m, blob)
-}
-
-// repostOf finds a frame that was posted again after its block had been given up.
-//
-// The new manifest may differ, and does if the old one named blocks. But the first piece is the same, and commits to the whole
-// payload, whose hash is mixed into it. So any manifest will do that has this piece, and the hash of its payload as its mask.
-func (h *Host) repostOf(ctx context.Context, ns chain.Namespace, p pointer) (Frame, error) {
-	sought := p.commitment
-	if p.payload {
-		sought = p.firstPiece
-	}
-	later, err := h.Reposted(ctx, ns, sought)
-	if err != nil {
-		return Frame{}, h.Failure(err)
-	}
-	for _, blob := range later {
-		if blob.Commitment != p.commitment && !(p.payload && blob.MayBeManifest()) {
-			continue
-		}
-		frame, err := h.frameAt(ctx, blob, p)
-		if err == nil && p.payload {
-			err = h.checkMask(ctx, frame)
-		}
-		if !errors.Is(err, client.ErrNotFound) {
-			return frame, err
-		}
-	}
-	return Frame{}, errNoSuchFrame
-}
-
-func (h *Host) checkMask(ctx context.Context, f Frame) error {
-	sum := sha256.New()
-	if err := h.Copy(ctx, sum, f); err != nil || chain.Hash(sum.Sum(nil)) == f.Layout.Mask {
-		return err
-	}
-	return errNoSuchFrame
 }

@@ -21,6 +21,7 @@ const (
 	TypeJSON    = "application/json"
 	TypeProblem = "application/problem+json"
 	TypeBytes   = "application/octet-stream"
+	TypeText    = "text/plain; charset=utf-8"
 )
 
 // SendTimeout is how long a client may take to read one write of an answer.

@@ -98,6 +98,9 @@ func (a *Archive) Offers(height uint64) bool {
 	return a.failure == nil && a.progress.Held.has(height)
 }
 
+// Holds reports whether some heights are complete.
+func (a *Archive) Holds(r Range) bool { return r.From > r.To || a.snapshot().Held.hasAll(r) }
+
 // Blocks returns at least one block that was once committed at a height, the latest era's first. Any of them may have been given up since.
 func (a *Archive) Blocks(ctx context.Context, height uint64) ([]Block, error) {
 	blocks, err := a.unresolved(ctx, height)

@@ -21,6 +21,7 @@ func Routes(h *connector.Host) connector.Routes {
 		routes["POST "+base+"/put/{$}"] = s.put // as older batchers spell it
 		routes["POST "+base+"/put/{keccak}"] = putKeccak
 		routes["GET "+base+"/get/{pointer}"] = s.get
+		routes["POST "+base+"/restore/{pointer}"] = s.restore
 	}
 	return routes
 }
@@ -63,12 +64,16 @@ func putKeccak(http.ResponseWriter, *http.Request) error {
 	return reply.Refuse(client.ErrInvalid, "Barge issues generic commitments, not Keccak ones. Start the batcher with --altda.da-service=true.")
 }
 
-func (s server) get(w http.ResponseWriter, r *http.Request) error {
-	pointer, err := hex.DecodeString(strings.TrimPrefix(r.PathValue("pointer"), "0x"))
-	if err != nil {
-		return reply.Refuse(client.ErrInvalid, "Give the commitment in hex, as put returned it.")
+func parsePath(r *http.Request) (ns chain.Namespace, pointer []byte, err error) {
+	if pointer, err = hex.DecodeString(strings.TrimPrefix(r.PathValue("pointer"), "0x")); err != nil {
+		return "", nil, reply.Refuse(client.ErrInvalid, "Give the commitment in hex, as put returned it.")
 	}
-	ns, err := reply.ParseNamespace(r.PathValue("namespace"))
+	ns, err = reply.ParseNamespace(r.PathValue("namespace"))
+	return ns, pointer, err
+}
+
+func (s server) get(w http.ResponseWriter, r *http.Request) error {
+	ns, pointer, err := parsePath(r)
 	if err != nil {
 		return err
 	}
@@ -77,4 +82,16 @@ func (s server) get(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return s.Send(w, r, frame)
+}
+
+// restore is Barge's own, and is for Nitro's pointers too.
+func (s server) restore(w http.ResponseWriter, r *http.Request) error {
+	ns, pointer, err := parsePath(r)
+	if err == nil {
+		err = s.Restore(w, r, ns, pointer)
+	}
+	if err != nil {
+		return err
+	}
+	return reply.Bytes(w, reply.TypeText, []byte("ok\n"))
 }

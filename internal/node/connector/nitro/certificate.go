@@ -73,6 +73,10 @@ func parseCertificate(b []byte, ns chain.Namespace) (c certificate, err error) {
 	return c, c.Shows(c.blob)
 }
 
+// Declaration is the blob that a namespace must have before a contract can be deployed for it. From then on every store there gets
+// an attested certificate, whatever its URL. The index knows the blob for good, also once it has expired.
+const Declaration = "barge/1/nitro/attested"
+
 // Scope binds a rollup's nodes to the chain, the namespace, the first height and the first batch of its contract. Only a URL that has it is ever told
 // that a certificate is invalid, since a node with a wrong URL would otherwise skip every batch. The contract's scope() returns the same.
 func Scope(g *chain.Genesis, ns chain.Namespace, firstHeight, firstBatch uint64) chain.Hash {

@@ -209,7 +209,7 @@ func (e *exchange) date(encoded []byte, tip uint64) ([]byte, error) {
 	note := append(keccak(encoded), salt...)
 	post := e.R.Clone(e.R.Context())
 	post.SetPathValue("namespace", string(e.notes))
-	posted, err := e.Host.Commit(e.W, post, connector.Upload{Limit: maxReadCall, Decode: func(io.Reader, int) (io.Reader, int) { return bytes.NewReader(note), len(note) }})
+	posted, err := e.Host.Commit(e.W, post, connector.UploadOf(note))
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 // Package nitro speaks the daprovider JSON-RPC of Arbitrum Nitro.
 //
-// A rollup whose URL has a [Scope] gets attested certificates (certificate.go), and proofs for its disputes (disputes.go). Any other gets pointers.
+// A rollup whose URL has a [Scope] gets attested certificates (certificate.go), and proofs for its disputes (disputes.go).
+// Any other gets pointers, until its namespace has the [Declaration].
 package nitro
 
 import (
@@ -148,11 +149,25 @@ func (e *exchange) call() error {
 	return e.Send(map[string]hexBytes{"serialized-da-cert": certificate})
 }
 
+// store gives a pointer only where no contract can exist, since a rollup that has one would skip it.
 func (e *exchange) store(u connector.Upload) ([]byte, error) {
-	if e.scope.IsZero() {
+	if !e.scope.IsZero() {
+		return e.storeAttested(u)
+	} else if !e.Host.Genesis.NewestCharter().Attests() {
 		return e.Host.Put(e.W, e.R, u)
 	}
-	return e.storeAttested(u)
+	isDeclared, settle := e.Host.Seek(e.R.Context(), e.namespace, chain.Sum([]byte(Declaration)))
+	if isDeclared {
+		return e.storeAttested(u)
+	}
+	pointer, err := e.Host.Put(e.W, e.R, u)
+	if err != nil {
+		return nil, err
+	}
+	if isDeclared, err = settle(); isDeclared {
+		return nil, reply.Refuse(client.ErrUnavailable, "The namespace %s takes attested certificates. Store the batch again, and add the contract's scope to the URL.", e.namespace)
+	}
+	return pointer, e.Host.Failure(err)
 }
 
 var takesCertificate = regexp.MustCompile(`"method"\s*:\s*"daprovider_(recover|collect|generate)`)

@@ -1,0 +1,95 @@
+package proxy
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/connector/nitro"
+)
+
+const aPointer, anAttestedCertificate = `"0x0162`, `"0x014241`
+
+func (p *running) storeWithoutAScope() answer {
+	return p.do("POST", "/nitro/a", []byte(`{"id":1,"method":"daprovider_store","params":["0x01","0x0"]}`))
+}
+
+func declare(w *world) {
+	must(w.links[0].node.Load().Post(w.t.Context(), "a", []byte(nitro.Declaration)))
+}
+
+func atLookups(f fault) fault {
+	return func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+		if r.URL.Query().Has("namespace") && strings.Contains(r.URL.Path, "receipt") {
+			return f(r, honest)
+		}
+		return honest()
+	}
+}
+
+func TestNitroGetsNoPointerWhileNothingRulesTheDeclarationOut(t *testing.T) {
+	run(t, func(w *world) {
+		declare(w)
+		w.prune()
+		w.fail(atLookups(refusing(client.ErrOverloaded)), 0, 1, 2)
+		p := w.start()
+		p.want(200, "Too few nodes", p.storeWithoutAScope())
+		w.fail(atLookups(refusing(client.ErrNotFound)), 0)
+		p.want(200, "Too few nodes", p.storeWithoutAScope())
+	}, chaintest.WithBLSKeys)
+}
+
+func TestNoNodeCanMakeUpTheDeclaration(t *testing.T) {
+	run(t, func(w *world) {
+		w.fail(atLookups(func(*http.Request, func() (*http.Response, error)) (*http.Response, error) {
+			return &http.Response{StatusCode: 410, Body: io.NopCloser(strings.NewReader(`{"status":410,"code":"expired","height":1}`))}, nil
+		}), 0)
+		p := w.start()
+		p.want(200, aPointer, p.storeWithoutAScope())
+	}, chaintest.WithBLSKeys)
+}
+
+func TestNitroGetsNoPointerOnceItsNamespaceHasTheDeclaration(t *testing.T) {
+	denying := atLookups(refusing(client.ErrNotFound))
+	for name, prepare := range map[string]func(w *world) *running{
+		"it expired before the proxy began, and two nodes deny it": func(w *world) *running {
+			declare(w)
+			w.prune()
+			w.fail(denying, 0, 1)
+			return w.start()
+		},
+		"it is archived, and all nodes deny it": func(w *world) *running {
+			p := w.start()
+			p.want(200, aPointer, p.storeWithoutAScope())
+			declare(w)
+			time.Sleep(3 * time.Second)
+			w.fail(denying, 0, 1, 2)
+			return p
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(w *world) {
+				p := prepare(w)
+				p.want(200, "Store the batch again", p.storeWithoutAScope())
+				p.want(200, anAttestedCertificate, p.storeWithoutAScope())
+			}, chaintest.WithBLSKeys)
+		})
+	}
+}
+
+func TestNitroGetsItsPointerWhileNodesAreDown(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		w.fail(frozen, 0)
+		a := p.storeWithoutAScope()
+		if p.want(200, aPointer, a); a.took >= time.Second+3*time.Second {
+			w.t.Errorf("with one frozen: %v", a)
+		}
+		w.fail(dead, 0, 1)
+		p.want(200, aPointer, p.storeWithoutAScope())
+	}, chaintest.WithBLSKeys)
+}
