@@ -14,6 +14,7 @@ var (
 	floodedValidators = flag.Int("flooded", 31, "how many validators TestAFloodByAThirdOfTheValidatorsDelaysNoRegisteredPost has")
 	floodedVolleys    = flag.Float64("flooded-volleys", 20, "a second from each liar in that test")
 	crowdedValidators = flag.Int("crowded", 50, "how many validators TestNodesThatShareACoreSaveEveryPost has")
+	crowdedSeed       = flag.Uint64("crowded-seed", 1, "the seed of that test")
 	crowdedSlowness   = flag.Float64("crowded-slowness", 0.8, "how many times slower than a VM's the core of that test is")
 )
 
@@ -122,7 +123,7 @@ func shareACore(t *testing.T, pace chain.Pace) {
 	t.Parallel()
 	const seconds, grace, mostCopies = 60, 60 * time.Second, 2.5
 	s := onLimitedMachines(*crowdedValidators, *crowdedValidators/5)
-	s.pace = pace
+	s.seed, s.pace = *crowdedSeed, pace
 	s.latency, s.bandwidth = time.Millisecond, 1_250_000_000
 	s.retention = time.Hour
 	stage(t, s, func(w *world) {
