@@ -243,6 +243,10 @@ func (a *assembly) edit(m *chain.Motion, reform string) {
 		m.Validators = slices.Replace(m.Validators, one, one+1, newcomer...)
 	case "all replaced":
 		m.Validators = outsiders
+	case "halved": // This one and the next are for scripts.
+		m.Validators = m.Validators[:len(m.Validators)/2]
+	case "doubled":
+		m.Validators = append(m.Validators, outsiders[:len(m.Validators)]...)
 	case "powers":
 		m.Validators[one].Power = oneOf[uint64](a.dice, 1, 2, 3)
 	case "limits": // Never below the first, which the clients' batches go by.

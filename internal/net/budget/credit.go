@@ -65,7 +65,7 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, stripeBytes).times(float64(max(furtherStripes, m.Stripes))))
 			fallthrough
 		default:
-			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, b.limits.Size(wire.KindPiece)*pieceShare/max(n, pieceShare/2)).times(a.fragments))
+			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, (wire.LargestFragment(b.charter)+2*pieceOverhead)*pieceShare/max(n, pieceShare/2)).times(a.fragments))
 		}
 	case *wire.WantRow:
 		if m.Pieces == nil {
