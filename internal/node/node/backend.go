@@ -60,7 +60,7 @@ func (n *node) post(ctx context.Context, submit submission) ([]chain.Receipt, er
 	case errors.Is(err, replica.ErrNoRoom):
 		outcome = "unavailable"
 		err = api.ErrNoRoom
-	case errors.Is(err, replica.ErrForbidden), errors.Is(err, replica.ErrMisdated):
+	case errors.Is(err, replica.ErrForbidden), errors.Is(err, replica.ErrMisdated), errors.Is(err, chain.ErrFalseManifest):
 		outcome = "refused"
 	case errors.Is(err, replica.ErrOverloaded):
 		outcome = "overloaded"

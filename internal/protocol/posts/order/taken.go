@@ -6,8 +6,8 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// Taken is the blobs of a block, for asking about many posts. No block may hold a blob twice in one namespace.
-type Taken map[takenBlob]bool
+// Taken is the blobs of a block with their sizes, for asking about many posts. No block may hold a blob twice in one namespace.
+type Taken map[takenBlob]int
 
 type takenBlob struct {
 	namespace  chain.Namespace
@@ -25,7 +25,7 @@ func NewTaken(refs []chain.BlobRef) Taken {
 // Add takes more blobs.
 func (t Taken) Add(refs []chain.BlobRef) {
 	for _, ref := range refs {
-		t[takenBlob{ref.Namespace, ref.Commitment, ref.Manifest}] = true
+		t[takenBlob{ref.Namespace, ref.Commitment, ref.Manifest}] = ref.Size
 	}
 }
 
@@ -34,5 +34,11 @@ func (t Taken) Overlaps(refs []chain.BlobRef) bool { return slices.ContainsFunc(
 
 // Has reports whether a blob is taken.
 func (t Taken) Has(ref chain.BlobRef) bool {
+	_, isTaken := t[takenBlob{ref.Namespace, ref.Commitment, ref.Manifest}]
+	return isTaken
+}
+
+// SizeOf returns the size of the taken blob that ref repeats, whatever size ref states, or zero if there is none.
+func (t Taken) SizeOf(ref chain.BlobRef) int {
 	return t[takenBlob{ref.Namespace, ref.Commitment, ref.Manifest}]
 }

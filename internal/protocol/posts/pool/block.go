@@ -34,6 +34,14 @@ func (b *block) find(ref chain.BlobRef) (index int, found bool) {
 	return index, found
 }
 
+// sizeOf returns the size of the blob that ref repeats, or zero if the block has none.
+func (b *block) sizeOf(ref chain.BlobRef) int {
+	if index, found := b.find(ref); found {
+		return b.header.Blobs[index].Size
+	}
+	return 0
+}
+
 func (b *block) overlaps(refs []chain.BlobRef) bool {
 	for _, ref := range refs {
 		if _, found := b.find(ref); found {

@@ -107,6 +107,16 @@ func (w *World) Earlier(ref chain.BlobRef, signed time.Duration) (receipt chain.
 	return receipt, repeats
 }
 
+// CommittedSize goes by the Headers too.
+func (w *World) CommittedSize(ref chain.BlobRef, asOf time.Duration) int {
+	for _, h := range w.Headers {
+		if index := slices.IndexFunc(h.Blobs, ref.Repeats); index >= 0 && w.Net.IsRepeat(asOf, h.Elapsed) {
+			return h.Blobs[index].Size
+		}
+	}
+	return 0
+}
+
 // NoRoom is false: the disks always have room.
 func (*World) NoRoom() bool { return false }
 

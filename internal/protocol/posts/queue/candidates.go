@@ -1,11 +1,13 @@
 package queue
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -94,17 +96,18 @@ func (p *candidates) ageOf(offers []*offer) time.Duration {
 
 // isComplete reports whether all the pieces of a manifest are committed, or will be before it.
 func (p *candidates) isComplete(post *order.Post) bool {
-	manifest := p.carried[post.Refs[0].Commitment]
-	return chain.CheckManifest(post.Refs[0], manifest.Bytes(), func(piece chain.BlobRef) bool {
-		if p.taken.Has(piece) || p.queue.committed[piece] {
-			return true
+	ready, _ := pool.CheckPieces(post.Refs[0], p.carried[post.Refs[0].Commitment], func(piece chain.BlobRef) int {
+		if size := cmp.Or(p.taken.SizeOf(piece), p.queue.committed[piece]); size > 0 {
+			return size
 		}
 		// The block may be sealed a little later than it is planned. The allowance for that must leave most of a short window.
-		if _, isRecent := p.world.Earlier(piece, p.elapsed+min(p.charter.LongestGap(), p.charter.RetryWindow()/4)); isRecent {
-			p.queue.committed[piece] = true
+		size := p.world.CommittedSize(piece, p.elapsed+min(p.charter.LongestGap(), p.charter.RetryWindow()/4))
+		if size > 0 {
+			p.queue.committed[piece] = size
 		}
-		return p.queue.committed[piece]
-	}) == nil
+		return size
+	})
+	return ready
 }
 
 func (p *candidates) isGiven(post *order.Post) bool {

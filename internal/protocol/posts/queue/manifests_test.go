@@ -44,6 +44,26 @@ func TestAManifestIsNamedWithItsLastPieceOrAfterIt(t *testing.T) {
 	}
 }
 
+func TestAManifestWithAWrongSizeIsNeverNamed(t *testing.T) {
+	f := newFixture(t)
+	payload := chain.MaskPayload([]chain.Blob{chaintest.Blob(make([]byte, 100))})
+	m, piece := payload.ManifestIn("a"), pool.Refs("a", payload.Pieces)
+	m.Size++
+	blobs := []chain.Blob{m.Blob()}
+	f.bytes[piece[0]] = payload.Pieces[0]
+	f.add(0, wire.Offered{Signed: f.sign(0, pool.Refs("a", blobs)), Blobs: blobs})
+	if got := f.pickedRefs(piece...); got != nil {
+		t.Errorf("once the piece is named it picks %v", got)
+	}
+	f.add(1, wire.Offered{Signed: f.sign(1, piece)})
+	if got := f.pickedRefs(); !slices.Equal(got, piece) {
+		t.Errorf("beside the piece it picks %v", got)
+	}
+	if f.Commit(f.Append(f.Header(piece...))); f.pickedRefs() != nil {
+		t.Errorf("after the piece's block it picks %v", f.pickedRefs())
+	}
+}
+
 func TestManifestsThatWaitHoldNoPostBack(t *testing.T) {
 	f := newFixture(t)
 	for range 10 * net.MaxBlobs {
