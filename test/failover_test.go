@@ -134,7 +134,7 @@ func send(n *harness.Network, p *devnet.Process, version, data string) *net.TCPC
 
 func TestAClientThatStopsSendingGetsItsReceiptAndOneThatLeavesIsForgotten(t *testing.T) {
 	t.Parallel()
-	n := harness.Start(t, harness.Size(1, 0), func(o *devnet.Options) { o.BlockInterval = 2 * time.Second })
+	n := harness.Start(t, harness.Size(1, 0), func(o *devnet.Options) { o.BlockInterval, o.OpenPosts = 2*time.Second, true })
 	node := n.All[0]
 	for _, version := range []string{"HTTP/1.1", "HTTP/1.0"} {
 		conn := send(n, node, version, "posted with "+version)

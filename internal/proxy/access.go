@@ -23,8 +23,8 @@ func (p *Proxy) authorize(r *http.Request) error {
 		}
 		return nil
 	}
-	if address, ok := r.Context().Value(listenerKey{}).(*net.TCPAddr); !ok || !address.IP.IsLoopback() || !api.IsLoopbackHost(r.Host) {
-		return reply.Refuse(client.ErrForbidden, "Without --post-token-file, a proxy takes posts only if it listens on a loopback address and is addressed by one.")
+	if address, ok := r.Context().Value(listenerKey{}).(*net.TCPAddr); !ok || !address.IP.IsLoopback() || !api.IsLocal(r) {
+		return reply.Refuse(client.ErrForbidden, "Without --post-token-file, a proxy takes posts only if it listens on a loopback address and is addressed by one, by HTTP/1.1 or later, and through no reverse proxy.")
 	}
 	return nil
 }

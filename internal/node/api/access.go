@@ -5,8 +5,6 @@ import (
 	"errors"
 	"math"
 	"net/http"
-	"net/netip"
-	"net/url"
 	"strings"
 
 	"github.com/barge-chain/barge/chain"
@@ -41,20 +39,12 @@ func (s *server) authorize(r *http.Request) (permit, error) {
 		return permit{}, refuse(client.ErrForbidden, "This node takes no token over plain HTTP at a public address. Its operator must set api.tls_cert and api.tls_key, or api.plain_tokens behind a proxy that ends TLS.")
 	case hasTokens:
 		return s.checkToken(SecretOf(r), ns)
-	case s.OpenPosts, s.loopback && IsLoopbackHost(r.Host):
+	case s.OpenPosts, s.loopback && IsLocal(r):
 		return permit{namespace: ns, share: math.MaxInt}, nil
 	case s.loopback:
-		return permit{}, refuse(client.ErrForbidden, "This node has no tokens, so it takes only posts that are addressed to localhost or a loopback address. To post under another name, add a token with 'barge token add'.")
+		return permit{}, refuse(client.ErrForbidden, "This node has no tokens, so it takes only posts from its own machine: addressed to localhost or a loopback address, by HTTP/1.1 or later, and through no reverse proxy. For any other, add a token with 'barge token add'.")
 	}
 	return permit{}, refuse(client.ErrUnauthorized, "This node is on a public address and takes only posts that a writer has signed, until its operator adds a token with 'barge token add'.")
-}
-
-// IsLoopbackHost reports whether a Host header can only mean this machine. A web page can
-// point any other name at 127.0.0.1 (DNS rebinding), and the browser then sees no foreign origin.
-func IsLoopbackHost(host string) bool {
-	name := (&url.URL{Host: host}).Hostname()
-	addr, err := netip.ParseAddr(name)
-	return err == nil && addr.IsLoopback() || strings.EqualFold(name, "localhost")
 }
 
 // callerOf says who is charged for a request: its token if that is valid, and otherwise its address.

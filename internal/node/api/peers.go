@@ -22,11 +22,6 @@ func (s *server) getPeers(w http.ResponseWriter, r *http.Request) error {
 
 // isLocalProgram reports whether a request comes from this machine, and neither through a proxy nor from another site's page.
 func isLocalProgram(r *http.Request) bool {
-	for _, header := range []string{"Origin", "Forwarded", "X-Forwarded-For"} {
-		if r.Header.Get(header) != "" {
-			return false
-		}
-	}
 	from, err := netip.ParseAddrPort(r.RemoteAddr)
-	return err == nil && from.Addr().IsLoopback() && IsLoopbackHost(r.Host)
+	return err == nil && from.Addr().IsLoopback() && IsLocal(r) && r.Header.Get("Origin") == ""
 }

@@ -65,11 +65,11 @@ func (n *node) serveAdmin(ctx context.Context) error {
 	return nil
 }
 
-// localOnly keeps out web pages, which can point a name of their own at a loopback address.
+// localOnly keeps out web pages, and the clients of a reverse proxy.
 func localOnly(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !api.IsLoopbackHost(r.Host) {
-			http.Error(w, "Address this port as localhost or by a loopback address.", http.StatusForbidden)
+		if !api.IsLocal(r) {
+			http.Error(w, "Address this port as localhost or by a loopback address, and through no reverse proxy.", http.StatusForbidden)
 			return
 		}
 		next.ServeHTTP(w, r)
