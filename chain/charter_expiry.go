@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -60,10 +61,20 @@ func (g *Genesis) expiry() expiry {
 // keeps this too, and gives it to [Genesis.CertifyCommit] after them.
 func (g *Genesis) LastExpiry() Certified { return g.expiry().commit }
 
+// ValidateBranch fails with [ErrOrderTooDeep] if the branch of an order's last block parts from the charters that count at one that has expired.
+func (g *Genesis) ValidateBranch(o Order, named Succession) error {
+	lineage, err := g.lineageNamed(o.Height, named)
+	if err != nil {
+		return err
+	}
+	shared := slices.DeleteFunc(lineage, func(ch *Charter) bool { return g.CharterNumbered(ch.Number) != ch })
+	return g.checkDepth(o, shared[len(shared)-1])
+}
+
 // checkDepth refuses an order after which an expired charter would govern again. That would halt the chain
 // for want of its keys, or hand it to whoever has got hold of them.
-func (g *Genesis) checkDepth(o Order) error {
-	if ch, known := g.CharterAt(o.Height+1), g.expiry(); ch.Number < known.charters && known.commit.Certificate().Era < o.Era {
+func (g *Genesis) checkDepth(o Order, ch *Charter) error {
+	if known := g.expiry(); ch.Number < known.charters && known.commit.Certificate().Era < o.Era {
 		return fmt.Errorf("the order returns to charter %d, which had ended over a window before block %d, and whose keys may be gone: %w",
 			ch.Number, known.commit.Header().Height, ErrOrderTooDeep)
 	}

@@ -19,10 +19,12 @@ var ErrUnknownCharter = errors.New("charter is not known")
 // history is the charters that have been verified, each by a quorum of the one before it.
 type history struct {
 	mu        sync.RWMutex
-	charters  []*Charter    // by number
+	charters  []*Charter    // that count, by number
+	tree      []*Charter    // all but the first, also those that were given up; see charter_tree.go
 	reached   atomic.Uint64 // the highest height that is known to be committed
 	beginning Certified     // see [Genesis.Beginning]
 	order     Order         // the last that was obeyed
+	kept      *Header       // of that order's last block, if it has been shown and the tree has its charters
 	expiry    expiry
 
 	proofs memo[Readiness, struct{}] // of possession, for charters that are yet to come
@@ -165,43 +167,58 @@ func (g *Genesis) LinksAfter(number uint64, most, bytes int) (links []Link) {
 //
 // It does not count approvals. The quorum that committed the announcement has, and could have forged them all anyway.
 func (g *Genesis) Learn(l Link) (*Charter, error) {
-	h, certificate := l.Header, l.Certificate
-	if err := (Proof{(*Header)(h), certificate}).checkShape(); err != nil {
+	if err := l.checkShape(); err != nil {
 		return nil, err
 	}
-	id, announces := h.Charter.Announced()
-	if !announces || id != l.Change.Commitment() || certificate.Step != Precommit {
-		return nil, fmt.Errorf("block %d is not committed with the announcement that comes with it", h.Height)
-	}
-	if known := g.CharterAt(h.Height + CharterDelay); known.ID == id && known.From == h.Height+CharterDelay {
+	h, newest := l.Header, g.NewestCharter()
+	if known := g.CharterAt(h.Height + CharterDelay); known.ID == h.Charter.Next && known.From == h.Height+CharterDelay {
 		return known, nil
 	}
-	newest := g.NewestCharter()
-	if h.Charter.InForce != newest.ID || h.Height < newest.From {
+	if !newest.isNamedBy(h.Height, h.Charter.InForce) {
 		return nil, fmt.Errorf("block %d announces a charter, and its own %w: the newest is number %d", h.Height, ErrUnknownCharter, newest.Number)
 	}
-	if err := newest.VerifyCertificate(certificate); err != nil {
+	next, err := newest.grow(l)
+	if err != nil {
+		return nil, err
+	}
+
+	g.history.mu.Lock()
+	defer g.history.mu.Unlock()
+	switch all := g.history.charters; {
+	case uint64(len(all)) > next.Number && all[next.Number].ID == next.ID: // Another goroutine was faster.
+		return all[next.Number], nil
+	case all[len(all)-1] != newest || g.history.voids(next):
+		return nil, fmt.Errorf("block %d has been given up, and so its %w", h.Height, ErrUnknownCharter)
+	}
+	next = g.history.plant(next)
+	g.history.charters, g.history.beginning = append(slices.Clip(g.history.charters), next), Certified{}
+	return next, nil
+}
+
+func (l Link) checkShape() error {
+	if err := (Proof{(*Header)(l.Header), l.Certificate}).checkShape(); err != nil {
+		return err
+	}
+	if id, announces := l.Header.Charter.Announced(); !announces || id != l.Change.Commitment() || l.Certificate.Step != Precommit {
+		return fmt.Errorf("block %d is not committed with the announcement that comes with it", l.Header.Height)
+	}
+	return nil
+}
+
+// grow verifies a link of the right shape by ch, and returns the charter that it makes.
+func (ch *Charter) grow(l Link) (*Charter, error) {
+	if err := ch.VerifyCertificate(l.Certificate); err != nil {
 		return nil, err
 	}
 	change, err := DecodeChange(l.Change.Bytes())
 	if err != nil {
 		return nil, err
 	}
-	next, err := newest.apply(change, h.Height)
+	next, err := ch.apply(change, l.Header.Height)
 	if err != nil {
 		return nil, err
 	}
-	next.ID, next.link = id, l
-
-	g.history.mu.Lock()
-	defer g.history.mu.Unlock()
-	switch all := g.history.charters; {
-	case uint64(len(all)) > next.Number && all[next.Number].ID == id: // Another goroutine was faster.
-		return all[next.Number], nil
-	case all[len(all)-1] != newest || next.isVoidedBy(g.history.order):
-		return nil, fmt.Errorf("block %d has been given up, and so its %w", h.Height, ErrUnknownCharter)
-	}
-	g.history.charters, g.history.beginning = append(slices.Clip(g.history.charters), next), Certified{}
+	next.ID, next.link = l.Header.Charter.Next, l
 	return next, nil
 }
 
@@ -211,29 +228,6 @@ func (ch *Charter) era() Era {
 		return 0
 	}
 	return ch.link.Certificate.Era
-}
-
-func (ch *Charter) isVoidedBy(o Order) bool {
-	return ch.Number > 0 && o.givesUp(ch.era(), ch.From-CharterDelay)
-}
-
-// Obey takes the charters that were announced above an order's last block out of the history, and keeps them out.
-// Nothing else ever shortens the history. The caller must have checked the order.
-func (g *Genesis) Obey(o Order) {
-	g.history.mu.Lock()
-	defer g.history.mu.Unlock()
-	all := g.history.charters
-	// A charter of the order's era descends from the kept block, and so do all before it.
-	if o.Era <= g.history.order.Era || all[len(all)-1].era() >= o.Era {
-		return
-	}
-	g.history.order = o
-	g.history.reached.Store(min(g.history.reached.Load(), o.Height))
-	if i := slices.IndexFunc(all, func(ch *Charter) bool { return ch.isVoidedBy(o) }); i >= 0 {
-		g.history.charters, g.history.beginning = all[:i], Certified{}
-	} else if b := g.history.beginning; !b.IsZero() && o.givesUp(b.Certificate().Era, all[len(all)-1].From) {
-		g.history.beginning = Certified{}
-	}
 }
 
 // NewestEra returns the later of the last order's and the newest charter's.

@@ -70,7 +70,7 @@ func (g *Genesis) ValidateOrder(o Order) error {
 	case (o.Height == 0) != (o.Hash == g.Hash()):
 		return errors.New("the order keeps neither a block nor this chain's genesis")
 	}
-	return g.checkDepth(o)
+	return g.checkDepth(o, g.CharterAt(o.Height+1))
 }
 
 // VerifyOrder checks that an order is valid, and that this chain's operator has signed it.

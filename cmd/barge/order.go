@@ -12,7 +12,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
-	"github.com/barge-chain/barge/internal/node/node"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -80,7 +79,7 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 		} else if key.Public() != g.NewestCharter().Operator {
 			return usageErrorf("%s is not the key of this chain's operator", f.keyFile)
 		}
-		if g.CharterAt(order.Height+chain.CharterDelay).Operator != key.Public() {
+		if kept, err := order.Charters(g); err == nil && kept.NewestCharter().Operator != key.Public() {
 			return usageErrorf("the order gives up the block that made this key the operator's, so nodes could not check its signature afterwards: give the unsigned order to every node")
 		}
 		order.Order, remark = g.SignOrder(key, order.Order), "It takes effect once a node starts with it as "+home.OrderFile+" in its home."
@@ -88,10 +87,14 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 	if err := order.Check(g.NewestCharter()); err != nil {
 		return err
 	}
+	data, err := home.EncodeOrder(g, order)
+	if err != nil {
+		return err
+	}
 	if f.output == "" {
-		_, err = cmd.OutOrStdout().Write(node.EncodeOrder(g, order))
+		_, err = cmd.OutOrStdout().Write(data)
 	} else {
-		err = os.WriteFile(f.output, node.EncodeOrder(g, order), 0o644)
+		err = os.WriteFile(f.output, data, 0o644)
 	}
 	if err == nil {
 		cmd.PrintErrf("Order %d keeps the blocks through %d (%s), and gives up all others.\n%s\n", order.Era, order.Height, order.Hash, remark)
@@ -113,6 +116,9 @@ func (f *orderFlags) gather() (g *chain.Genesis, drafts []forks.Order, err error
 			return nil, nil, usageErrorf("%s and %s are of different chains", f.homes[0], dir)
 		}
 		draft, err := f.draftOf(h)
+		if err == nil {
+			err = learnChartersOf(draft, h.Genesis, g)
+		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", dir, err)
 		}
@@ -126,7 +132,10 @@ func (f *orderFlags) gather() (g *chain.Genesis, drafts []forks.Order, err error
 		}
 	}
 	for _, path := range f.drafts {
-		draft, err := node.ReadOrder(g, path)
+		draft, err := home.ReadOrder(g, path)
+		if err == nil {
+			err = learnChartersOf(draft, g, g)
+		}
 		if err != nil {
 			return nil, nil, err
 		}
@@ -135,9 +144,18 @@ func (f *orderFlags) gather() (g *chain.Genesis, drafts []forks.Order, err error
 	return g, drafts, nil
 }
 
+// learnChartersOf has g know a draft's charters, which a source has. They count in g as far as they follow its own.
+func learnChartersOf(draft forks.Order, source, g *chain.Genesis) error {
+	branch, err := draft.Charters(source)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(g.Remember(branch.Links()...), g.Recall(chain.Checkpoint{Genesis: g.Hash(), Links: branch.Links()}))
+}
+
 // draftOf returns an order that keeps all of a stopped node's blocks.
 func (f *orderFlags) draftOf(h *home.Home) (draft forks.Order, _ error) {
-	earlier, err := node.LastOrder(h)
+	earlier, err := h.ObeyLastOrder()
 	switch {
 	case err != nil:
 		return draft, err
@@ -156,7 +174,7 @@ func (f *orderFlags) draftOf(h *home.Home) (draft forks.Order, _ error) {
 		if draft = forks.NewOrder(h.Charter(), era, chain.Certified{}, 0, nil); last == nil {
 			return err
 		}
-		chosen, err := h.Genesis.CertifyCommit(*last)
+		chosen, err := h.Genesis.CertifyOnItsBranch(*last)
 		if err != nil {
 			return err
 		}

@@ -18,6 +18,19 @@ func (h *Home) OpenCharters(fs vfs.FS) (*charterdir.Dir, error) {
 	return charterdir.Open(fs, h.Genesis, h.charterFolders()...)
 }
 
+// loadCharters has the genesis go by the charters that count under the home's last order. The folders may have those of a branch that it gives up.
+func (h *Home) loadCharters() error {
+	if _, err := h.OpenCharters(vfs.Default); err != nil {
+		return err
+	}
+	stored := h.Charter()
+	_, err := h.ObeyLastOrder()
+	if err == nil && h.Charter() != stored {
+		_, err = h.OpenCharters(vfs.Default) // The commits of the kept branch can be checked only now.
+	}
+	return err
+}
+
 // OpenCheckpoint is [Home.OpenCharters] for the folder beside a genesis file.
 func OpenCheckpoint(genesisFile string, g *chain.Genesis) (*charterdir.Dir, error) {
 	return charterdir.Open(vfs.Default, g, filepath.Join(filepath.Dir(genesisFile), ChartersDir))

@@ -146,7 +146,7 @@ func Load(dir Dir) (*Home, error) {
 	if h.Genesis, err = ReadGenesis(dir.Path(GenesisFile)); err != nil {
 		return nil, err
 	}
-	if _, err := h.OpenCharters(vfs.Default); err != nil {
+	if err := h.loadCharters(); err != nil {
 		return nil, err
 	}
 	if h.Key, err = ReadKey(dir.Path(KeyFile)); errors.Is(err, fs.ErrNotExist) && h.Charter().Number > 0 && h.Charter().IndexOfName(h.Config.Name) < 0 {

@@ -66,29 +66,6 @@ func ReadFork(path string) (fork Fork, err error) {
 	return fork, nil
 }
 
-// readChosen returns the verified commit of fork.chosen_block, or zero if there is no order or it names the genesis.
-func readChosen(h *home.Home) (chosen chain.Certified, err error) {
-	if !h.Config.Fork.NamesBlock() {
-		return chosen, nil
-	}
-	path := h.Dir.Path(h.Config.Fork.ChosenBlock)
-	data, err := text.ReadFile(path)
-	if err != nil {
-		return chosen, fmt.Errorf("fork.chosen_block: %w", err)
-	}
-	var block client.Block
-	if err = json.Unmarshal(data, &block); err == nil {
-		chosen, err = block.Verify(h.Genesis)
-	}
-	if err != nil {
-		return chosen, fmt.Errorf("fork.chosen_block: %s is not a committed block of this chain: %w", path, err)
-	}
-	if earliest, last := h.Config.Fork.EarliestHeight, chosen.Header().Height; earliest > last {
-		return chosen, fmt.Errorf("fork.earliest_height is %d, above the chosen block %d: use the earliest_height of the node that has that block", earliest, last)
-	}
-	return chosen, nil
-}
-
 // keepIfFork makes the evidence durable if the replica has stopped for a fork. It returns any other error as it is.
 func (n *node) keepIfFork(stopped error) error {
 	e, ok := errors.AsType[*forks.Evidence](stopped)

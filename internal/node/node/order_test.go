@@ -24,6 +24,13 @@ func TestAHomeGoesByTheLatestOfItsOrders(t *testing.T) {
 		o.Order = n.SignOrder(n.OperatorKey, o.Order)
 		return o
 	}
+	encode := func(era chain.Era) []byte {
+		data, err := home.EncodeOrder(n.Genesis, order(era))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return data
+	}
 	install := func(data []byte) error { return os.WriteFile(h.Dir.Path(home.OrderFile), data, 0o600) }
 	expect := func(era chain.Era, err error) {
 		t.Helper()
@@ -33,9 +40,9 @@ func TestAHomeGoesByTheLatestOfItsOrders(t *testing.T) {
 	}
 	expect(0, nil)
 	h.Config.Fork = home.Fork{SettledThrough: 10, ChosenBlock: home.GenesisFile}
-	expect(10, install(EncodeOrder(n.Genesis, order(9))))
+	expect(10, install(encode(9)))
 	expect(11, keepOrder(h, order(11), slog.New(slog.DiscardHandler)))
-	file := EncodeOrder(n.Genesis, order(12))
+	file := encode(12)
 	expect(12, install(file))
 
 	ancestor := []byte(`"ancestors":["` + first.Hash().String())

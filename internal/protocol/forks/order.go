@@ -1,6 +1,7 @@
 package forks
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -14,24 +15,46 @@ type Order struct {
 	Chosen chain.Certified // the last commit that is kept, or zero if only the genesis is
 	// Ancestors are the hashes of blocks below that one, its parent first. An order's file has them, and a peer sends none.
 	Ancestors []chain.Hash
+	// Drafted is when the kept block was read from a store. It is zero in an order that is in force already, as one from a peer is.
+	Drafted chain.Time
 }
 
 // NewOrder returns an unsigned order that keeps a commit, or only the genesis if that is zero.
 func NewOrder(charter *chain.Charter, era chain.Era, chosen chain.Certified, earliest uint64, ancestors []chain.Hash) Order {
-	o := Order{chain.Order{Era: era, Hash: charter.Genesis.Hash(), Earliest: earliest, Ancestry: chain.Ancestry(ancestors)}, chosen, ancestors}
+	o := Order{Order: chain.Order{Era: era, Hash: charter.Genesis.Hash(), Earliest: earliest, Ancestry: chain.Ancestry(ancestors)}, Chosen: chosen, Ancestors: ancestors}
 	if !chosen.IsZero() {
 		o.Height, o.Hash, o.Branch = chosen.Header().Height, chosen.Hash(), chosen.Certificate().Era
 	}
 	return o
 }
 
-// Check fails unless the parts of an order fit each other, and any signature is the operator's.
-func (o Order) Check(charter *chain.Charter) error {
-	check := charter.ValidateOrder
-	if o.IsSigned() {
-		check = charter.VerifyOrder
+// named returns what the kept block says of the charters.
+func (o Order) named() chain.Succession {
+	if o.Chosen.IsZero() {
+		return chain.Succession{}
 	}
-	switch err := check(o.Order); {
+	return o.Chosen.Header().Charter
+}
+
+// Charters returns the [chain.Genesis.Branch] of the kept block.
+func (o Order) Charters(g *chain.Genesis) (*chain.Genesis, error) {
+	return g.Branch(o.Height, o.named())
+}
+
+// Impose has g go by the charters that count under an order which has been checked.
+func (o Order) Impose(g *chain.Genesis) {
+	if g.ObeyKeeping(o.Order, o.Chosen.Header()); !o.Chosen.IsZero() {
+		_, _ = g.CertifyCommit(o.Chosen.Proof()) // It shows how far the chain is, unless a later order has given it up.
+	}
+}
+
+// Check fails unless the parts of an order fit each other, and any signature is by the operator of the branch that it keeps.
+func (o Order) Check(charter *chain.Charter) error {
+	branch, err := o.Charters(charter.Genesis)
+	if err == nil && o.IsSigned() {
+		err = branch.VerifyOrder(o.Order)
+	}
+	switch err := cmp.Or(err, charter.ValidateOrder(o.Order), charter.ValidateBranch(o.Order, o.named())); {
 	case err != nil:
 		return err
 	case o.Chosen.IsZero() != (o.Height == 0), o.Height > 0 && (o.Chosen.Hash() != o.Hash || o.Chosen.Header().Height != o.Height):
@@ -63,13 +86,20 @@ func (o Order) Message() *wire.Order {
 	return &wire.Order{Order: o.Order, Kept: new(o.Chosen.Proof())}
 }
 
-// VerifyOrder returns the order that a peer has passed on.
+// VerifyOrder returns the order that a peer has passed on. Its block may be of any branch, so it must first have the signature of the present operator.
 func VerifyOrder(charter *chain.Charter, m *wire.Order) (o Order, err error) {
 	if o.Order = m.Order; !o.IsSigned() {
 		return Order{}, errors.New("an order lacks its signature")
 	}
+	if err := charter.VerifyOrder(o.Order); err != nil {
+		if m.Kept != nil { // A charter that is not known may have another operator.
+			_, unknown := charter.CharterNamed(m.Kept.Header.Height, m.Kept.Header.Charter)
+			err = errors.Join(err, unknown)
+		}
+		return Order{}, err
+	}
 	if m.Kept != nil {
-		if o.Chosen, err = charter.CertifyCommit(*m.Kept); err != nil {
+		if o.Chosen, err = charter.CertifyOnItsBranch(*m.Kept); err != nil {
 			return Order{}, err
 		}
 	}

@@ -7,6 +7,7 @@
 //	handover.go  when one replica ends and the next begins
 //	sessions.go  which charter each peer is under, and so what may pass between them
 //	links.go     fetching and serving the charters themselves
+//	orders.go    fetching those of the branch that an order keeps
 //	waiting.go   the clients that outlast a replica
 package handover
 
@@ -45,6 +46,7 @@ type Replica struct {
 	host     *tenure
 	sessions *sessions
 	links    *links
+	orders   *orders
 	waiting  *waiting
 
 	next     *chain.Charter // of the replica that takes over once this one's work in the background has ended
@@ -57,10 +59,10 @@ type Replica struct {
 func New(c Config) (*Replica, error) {
 	g := c.Charter.Genesis
 	c.Charters = cmp.Or(c.Charters, new(charterdir.Dir))
-	g.Obey(c.Fork.Order)
+	c.Fork.Impose(g)
 	r := &Replica{config: c}
 	r.sessions, r.waiting = newSessions(r), &waiting{r: r}
-	r.links = &links{r: r}
+	r.links, r.orders = &links{r: r}, &orders{r: r}
 	if err := r.links.keep(); err != nil {
 		return nil, err
 	}
@@ -154,6 +156,7 @@ func (r *Replica) Advance() (wake time.Time, err error) {
 		}
 		if r.err == nil {
 			r.sessions.dropRevoked()
+			r.orders.tend(alarm)
 			r.err = r.links.tend(alarm)
 		}
 		if alarm.WakeAt(wake); r.err == nil {
@@ -198,7 +201,11 @@ func (r *Replica) Receive(from chain.PublicKey, m wire.Message) (canWait bool) {
 		r.links.onQuery(s, m)
 	case *wire.Charters:
 		r.links.onCharters(s, m)
+		r.orders.onCharters(s, m)
 	default:
+		if order, ok := m.(*wire.Order); ok {
+			r.orders.onOrder(s, order)
+		}
 		return r.next == nil && r.sessions.takes(s, m) && r.Replica.Receive(from, m)
 	}
 	return false

@@ -18,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/charterdir"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
@@ -32,6 +33,11 @@ type follower struct {
 }
 
 func start(t *testing.T, n *chaintest.Network, blocks ...chain.Block) *follower {
+	return startUnder(t, n, forks.Order{}, vfs.NewMem(), blocks...)
+}
+
+// startUnder is start for a follower that goes by an order, and has its charters on some disk.
+func startUnder(t *testing.T, n *chaintest.Network, order forks.Order, disk vfs.FS, blocks ...chain.Block) *follower {
 	own, key := &chaintest.Network{Charter: n.Copy().CharterAt(1)}, chaintest.Key("follower")
 	for _, b := range blocks {
 		if link, announces := b.Link(); announces {
@@ -42,10 +48,14 @@ func start(t *testing.T, n *chaintest.Network, blocks ...chain.Block) *follower 
 	}
 	env, h := hosttest.New(t, own, key.Public(), blocks...)
 	f := &follower{Host: h, t: t, genesis: own.Genesis, honest: chaintest.Key("honest").Public(), liar: chaintest.Key("liar").Public()}
-	var err error
+	charters, err := charterdir.Open(disk, own.Genesis, "charters")
+	if err != nil {
+		t.Fatal(err)
+	}
 	f.Replica, err = handover.New(handover.Config{Config: replica.Config{
 		Charter: own.Charter, Key: key, Ticket: n.Ticket("follower"), Self: env.Self, Contacts: []wire.Contact{{Key: f.honest}},
 		Store: env.Store, Vault: signer.Keep(nil, nil), Host: hangups{h, &f.hungUp}, Logger: env.Logger, Rand: env.Rand,
+		Fork: order, Tenure: replica.Tenure{Charters: charters},
 	}})
 	if err != nil {
 		t.Fatal(err)

@@ -1,6 +1,7 @@
 // Package charterdir keeps a chain's charters for good, and the notes that prepare the next one:
 //
 //	1.link, 2.link…  each charter's [chain.Link]
+//	HASH.given-up    the link of one that an order has voided, by its header's hash
 //	expiry           a commit that shows which have expired: [chain.Genesis.LastExpiry]
 //	beginning        a commit of the last of them, once it has one: [chain.Genesis.Beginning]
 //	notes            for each note: length u32 | [chain.Change]
@@ -24,13 +25,14 @@ import (
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
-const notesFile = "notes"
+const notesFile, linkName = "notes", "%d.link"
 
 // Dir is all the folders of one node. The zero Dir keeps everything in memory. It is not safe for concurrent use.
 type Dir struct {
 	fs      vfs.FS
 	folders []string
-	kept    []chain.Hash // the IDs of the charters after the first that all folders have
+	kept    []*chain.Charter // those after the first that all folders have
+	last    uint64           // the highest number whose file may have a genuine link
 	notes   []*chain.Change
 
 	commits [len(commitFiles)]*chain.Certificate // that all folders have; nil if none has the file, and empty if they are to be written anew
@@ -39,6 +41,11 @@ type Dir struct {
 // Open has g learn the charters in some folders, which need not exist. It writes nothing.
 func Open(fs vfs.FS, g *chain.Genesis, folders ...string) (*Dir, error) {
 	d := &Dir{fs: fs, folders: folders}
+	numbers, err := d.rememberAll(g)
+	if err != nil {
+		return nil, err
+	}
+	d.last = slices.Max(append(numbers, 0))
 	for number := uint64(1); ; number++ {
 		copies, err := d.read(linkFile(number))
 		if err != nil {
@@ -49,7 +56,7 @@ func Open(fs vfs.FS, g *chain.Genesis, folders ...string) (*Dir, error) {
 			break
 		}
 		if areAlike(copies) && uint64(len(d.kept)) == number-1 {
-			d.kept = append(d.kept, ch.ID)
+			d.kept = append(d.kept, ch)
 		}
 	}
 	if err := d.learnCommits(g); err != nil {
@@ -116,7 +123,7 @@ func (d *Dir) keepCommits(commits []chain.Certified) (err error) {
 	return nil
 }
 
-func linkFile(number uint64) string { return fmt.Sprint(number, ".link") }
+func linkFile(number uint64) string { return fmt.Sprintf(linkName, number) }
 
 // read returns a file's content in each folder, or nil where it is missing.
 func (d *Dir) read(name string) (copies [][]byte, _ error) {
@@ -130,14 +137,18 @@ func (d *Dir) read(name string) (copies [][]byte, _ error) {
 	return copies, nil
 }
 
-// learnOneOf prefers the later era, since one folder may still have a charter that an order has voided.
-func learnOneOf(g *chain.Genesis, copies [][]byte) *chain.Charter {
-	var links []chain.Link
+func decodeLinks(copies [][]byte) (links []chain.Link) {
 	for _, data := range copies {
 		if link, err := chain.DecodeLink(data); err == nil {
 			links = append(links, link)
 		}
 	}
+	return links
+}
+
+// learnOneOf prefers the later era, since one folder may still have a charter that an order has voided.
+func learnOneOf(g *chain.Genesis, copies [][]byte) *chain.Charter {
+	links := decodeLinks(copies)
 	slices.SortStableFunc(links, func(a, b chain.Link) int { return cmp.Compare(b.Certificate.Era, a.Certificate.Era) })
 	for _, link := range links {
 		if ch, err := g.Learn(link); err == nil {
@@ -164,22 +175,34 @@ func (d *Dir) Keep(g *chain.Genesis) error {
 	for i, file := range commitFiles {
 		commits[i] = file.wanted(g)
 	}
-	for n := len(d.kept); n > 0; n-- {
-		if ch := g.CharterNumbered(uint64(n)); ch != nil && ch.ID == d.kept[n-1] {
-			break
-		}
-		if err := d.remove(linkFile(uint64(n))); err != nil { // An order has voided it.
-			return err
-		}
+	for n := len(d.kept); n > 0 && !counts(g, d.kept[n-1]); n-- {
 		d.kept = d.kept[:n-1]
 	}
+	for ; d.last > g.NewestCharter().Number; d.last-- { // An order has voided it.
+		if err := d.setAside(g, d.last); err != nil {
+			return err
+		}
+		if err := d.remove(linkFile(d.last)); err != nil {
+			return err
+		}
+	}
 	for ch := g.CharterNumbered(uint64(len(d.kept)) + 1); ch != nil; ch = ch.Successor() {
+		if err := d.setAside(g, ch.Number); err != nil {
+			return err
+		}
+		d.last = max(d.last, ch.Number)
 		if err := d.write(linkFile(ch.Number), ch.Link().Append(nil)); err != nil {
 			return err
 		}
-		d.kept = append(d.kept, ch.ID)
+		d.kept = append(d.kept, ch)
 	}
 	return d.keepCommits(commits[:])
+}
+
+// counts also compares the first height, since two branches can announce one charter.
+func counts(g *chain.Genesis, ch *chain.Charter) bool {
+	now := g.CharterNumbered(ch.Number)
+	return now != nil && now.ID == ch.ID && now.From == ch.From
 }
 
 func areAlike(copies [][]byte) bool {

@@ -1,0 +1,150 @@
+package home
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/protocol/forks"
+	"github.com/barge-chain/barge/internal/text"
+)
+
+// orderFile is the content of an [OrderFile].
+type orderFile struct {
+	chain.Order
+	Drafted   chain.Time    `json:"drafted_at,omitzero"`
+	Block     *client.Block `json:"block,omitempty"`
+	Links     [][]byte      `json:"links,omitempty"` // of the charters that the block names, so that the genesis suffices to check it
+	Ancestors []chain.Hash  `json:"ancestors,omitempty"`
+
+	path string
+}
+
+// EncodeOrder returns the file of an order.
+func EncodeOrder(g *chain.Genesis, o forks.Order) ([]byte, error) {
+	branch, err := o.Charters(g)
+	if err != nil {
+		return nil, err
+	}
+	file := orderFile{Order: o.Order, Drafted: o.Drafted, Ancestors: o.Ancestors}
+	if !o.Chosen.IsZero() {
+		file.Block = new(client.NewBlock(branch, o.Chosen.Proof()))
+	}
+	for _, link := range branch.Links() {
+		file.Links = append(file.Links, link.Append(nil))
+	}
+	data, err := json.Marshal(file)
+	return append(data, '\n'), err
+}
+
+// ReadOrder reads and checks the file of an order, signed or not. It has g remember the order's charters, but not obey it.
+func ReadOrder(g *chain.Genesis, path string) (forks.Order, error) {
+	file, err := readOrderFile(path)
+	if err != nil {
+		return forks.Order{}, err
+	}
+	return file.check(g)
+}
+
+func readOrderFile(path string) (orderFile, error) {
+	file := orderFile{path: path}
+	data, err := text.ReadFile(path)
+	if err != nil {
+		return file, err
+	}
+	if err := json.Unmarshal(data, &file); err != nil {
+		return file, file.refuse(err)
+	} else if file.Era == 0 {
+		return file, file.refuse(errors.New("the order has no era"))
+	}
+	return file, nil
+}
+
+func (f orderFile) refuse(why error) error {
+	return fmt.Errorf("%s is not an order for this chain, as 'barge order' writes one: %w", f.path, why)
+}
+
+func (f orderFile) check(g *chain.Genesis) (_ forks.Order, err error) {
+	o := forks.Order{Order: f.Order, Drafted: f.Drafted, Ancestors: f.Ancestors}
+	for _, data := range f.Links {
+		if link, err := chain.DecodeLink(data); err == nil {
+			_ = g.Remember(link) // If the block needs it, that is refused.
+		}
+	}
+	if f.Block != nil {
+		o.Chosen, err = VerifyOnItsBranch(g, *f.Block)
+	}
+	if err == nil {
+		err = o.Check(g.NewestCharter())
+	}
+	if err != nil {
+		return forks.Order{}, f.refuse(err)
+	}
+	return o, nil
+}
+
+// VerifyOnItsBranch checks a block by the charters that it names, whether or not those count.
+func VerifyOnItsBranch(g *chain.Genesis, b client.Block) (chain.Certified, error) {
+	branch, err := g.Branch(b.Height, b.Charter)
+	if err != nil {
+		return chain.Certified{}, err
+	}
+	return b.Verify(branch)
+}
+
+// ObeyLastOrder has the home's genesis go by the charters of its last order, and returns that.
+func (h *Home) ObeyLastOrder() (forks.Order, error) {
+	order, err := h.lastOrder()
+	if err == nil {
+		order.Impose(h.Genesis)
+	}
+	return order, err
+}
+
+// lastOrder returns the order that a home goes by, or zero. It is the latest of those in its own folder, its state folder and its [fork] settings.
+// The others are not checked, since the chain may have left them too far behind.
+func (h *Home) lastOrder() (forks.Order, error) {
+	var last orderFile
+	for _, path := range slices.Compact([]string{h.Dir.Path(OrderFile), filepath.Join(h.StateDir(), OrderFile)}) {
+		if file, err := readOrderFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return forks.Order{}, err
+		} else if file.Era > last.Era {
+			last = file
+		}
+	}
+	if settings := h.Config.Fork; chain.Era(settings.SettledThrough) > last.Era {
+		chosen, err := h.readChosen()
+		return forks.NewOrder(h.Charter(), chain.Era(settings.SettledThrough), chosen, settings.EarliestHeight, nil), err
+	} else if last.Era == 0 {
+		return forks.Order{}, nil
+	}
+	return last.check(h.Genesis)
+}
+
+// readChosen returns the verified commit of fork.chosen_block, or zero if there is no order or it names the genesis.
+func (h *Home) readChosen() (chosen chain.Certified, err error) {
+	if !h.Config.Fork.NamesBlock() {
+		return chosen, nil
+	}
+	path := h.Dir.Path(h.Config.Fork.ChosenBlock)
+	data, err := text.ReadFile(path)
+	if err != nil {
+		return chosen, fmt.Errorf("fork.chosen_block: %w", err)
+	}
+	var block client.Block
+	if err = json.Unmarshal(data, &block); err == nil {
+		chosen, err = VerifyOnItsBranch(h.Genesis, block)
+	}
+	if err != nil {
+		return chosen, fmt.Errorf("fork.chosen_block: %s is not a committed block of this chain: %w", path, err)
+	}
+	if earliest, last := h.Config.Fork.EarliestHeight, chosen.Header().Height; earliest > last {
+		return chosen, fmt.Errorf("fork.earliest_height is %d, above the chosen block %d: use the earliest_height of the node that has that block", earliest, last)
+	}
+	return chosen, nil
+}
