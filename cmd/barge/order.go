@@ -25,6 +25,7 @@ type orderFlags struct {
 	homes, drafts            []string
 	genesis, keyFile, output string
 	keepNothing, inForce     bool
+	maxAge                   time.Duration
 }
 
 func orderCommand() *cobra.Command {
@@ -40,7 +41,10 @@ from their stores. Read "A fork" or "Giving up blocks" in docs/recovery.md first
 Copy the result to one node's home as order.json, and start that node. Nodes
 pass a signed order on, and store it. Without --operator-key the result is a
 draft: sign it on another machine with --draft or, if the key is lost, copy it
-to every node.`,
+to every node.
+
+The order that is made last wins, whichever draft is older. Signing the same
+drafts again gives the same order, which is noted in a file beside the key.`,
 		Example: `  barge order --home devnet/v000 --home devnet/v001 --operator-key devnet/operator.key --output devnet/v000/order.json
   barge order --home /var/lib/barge --output draft.json
   barge order --draft draft.json --genesis genesis.json --operator-key operator.key --output order.json`,
@@ -54,6 +58,7 @@ to every node.`,
 	cmd.Flags().StringVarP(&f.output, "output", "o", "", "write the order to this `file`, and not to standard output")
 	cmd.Flags().BoolVar(&f.keepNothing, "keep-nothing", false, "if none of those nodes has a block, give up all")
 	cmd.Flags().BoolVar(&f.inForce, "in-force", false, "make no new order, but write the one that --home goes by, to sign it")
+	cmd.Flags().DurationVar(&f.maxAge, "max-age", time.Hour, "refuse a draft that is older, since the chain may have moved")
 	cmd.MarkFlagsOneRequired("home", "draft")
 	cmd.MarkFlagsMutuallyExclusive("in-force", "draft")
 	return cmd
@@ -71,35 +76,70 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 	if order.Height == 0 && !f.keepNothing && !f.inForce {
 		return errors.New("none of these nodes has a block: name one that has or, to give up the whole chain, add --keep-nothing")
 	}
-	remark := "It is not signed, so no node passes it on."
-	if f.keyFile != "" {
-		key, err := home.ReadKey(f.keyFile)
-		if err != nil {
-			return usageErrorf("--operator-key: %v", err)
-		} else if key.Public() != g.NewestCharter().Operator {
-			return usageErrorf("%s is not the key of this chain's operator", f.keyFile)
-		}
-		if kept, err := order.Charters(g); err == nil && kept.NewestCharter().Operator != key.Public() {
-			return usageErrorf("the order gives up the block that made this key the operator's, so nodes could not check its signature afterwards: give the unsigned order to every node")
-		}
-		order.Order, remark = g.SignOrder(key, order.Order), "It takes effect once a node starts with it as "+home.OrderFile+" in its home."
-	}
-	if err := order.Check(g.NewestCharter()); err != nil {
+	if order, err = f.finish(cmd, g, order); err != nil {
 		return err
 	}
 	data, err := home.EncodeOrder(g, order)
 	if err != nil {
 		return err
 	}
-	if f.output == "" {
+	if outlast(order.Era); f.output == "" {
 		_, err = cmd.OutOrStdout().Write(data)
 	} else {
 		err = os.WriteFile(f.output, data, 0o644)
+	}
+	remark := "It is not signed, so no node passes it on."
+	if order.IsSigned() {
+		remark = "It takes effect once a node starts with it as " + home.OrderFile + " in its home."
 	}
 	if err == nil {
 		cmd.PrintErrf("Order %d keeps the blocks through %d (%s), and gives up all others.\n%s\n", order.Era, order.Height, order.Hash, remark)
 	}
 	return err
+}
+
+// finish gives merged drafts their era, and any signature.
+func (f *orderFlags) finish(cmd *cobra.Command, g *chain.Genesis, order forks.Order) (_ forks.Order, err error) {
+	if f.keyFile == "" {
+		order.Era, err = f.eraOf(order, signing{})
+		return order, cmp.Or(err, order.Check(g.NewestCharter()))
+	}
+	key, err := f.operatorKey(g, order)
+	if err != nil {
+		return order, err
+	}
+	last, err := readSigning(g, key, f.keyFile+signedSuffix)
+	if err != nil {
+		return order, err
+	}
+	if order.Era, err = f.eraOf(order, last); err != nil {
+		return order, err
+	}
+	order.Order = g.SignOrder(key, order.Order)
+	if err := order.Check(g.NewestCharter()); err != nil {
+		return order, err
+	}
+	if order.Drafted == 0 || order.Era == last.Era {
+		cmd.PrintErrln("This is no new order, and a node that has it gives up nothing more. For a new one, write new drafts with this release.")
+	} else if err := home.WriteJSON(f.keyFile+signedSuffix, signing{order.Order, order.Drafted}); err != nil {
+		cmd.PrintErrf("Do not repeat this command, which would make another order: it cannot note this one beside the key (%v).\n", err)
+	}
+	return order, nil
+}
+
+// operatorKey returns the key, if nodes would take its signature both before and after an order.
+func (f *orderFlags) operatorKey(g *chain.Genesis, order forks.Order) (chain.PrivateKey, error) {
+	key, err := home.ReadKey(f.keyFile)
+	if err != nil {
+		return key, usageErrorf("--operator-key: %v", err)
+	} else if key.Public() != g.NewestCharter().Operator {
+		return key, usageErrorf("%s is not the key of this chain's operator", f.keyFile)
+	}
+	kept, err := order.Charters(g)
+	if err == nil && kept.NewestCharter().Operator != key.Public() {
+		err = usageErrorf("the order gives up the block that made this key the operator's, so nodes could not check its signature afterwards: give the unsigned order to every node")
+	}
+	return key, err
 }
 
 // gather returns the chain, and a draft for each home and file.
@@ -162,10 +202,11 @@ func (f *orderFlags) draftOf(h *home.Home) (draft forks.Order, _ error) {
 	case f.inForce && earlier.Era == 0:
 		return draft, errors.New("this node has no order")
 	case f.inForce:
+		earlier.Drafted = 0
 		return earlier, nil
 	}
 	// The date makes the era later than that of any order which this node has missed.
-	era := max(earlier.Era+1, chain.Era(time.Now().Unix()))
+	era := max(earlier.Era+1, presentEra())
 	err = withStore(h, func(s *store.Store) error {
 		if _, rebuilding := s.Rebuilding(); rebuilding {
 			return errRebuilding
@@ -182,6 +223,7 @@ func (f *orderFlags) draftOf(h *home.Home) (draft forks.Order, _ error) {
 		draft = forks.NewOrder(h.Charter(), max(era, last.Certificate.Era+1), chosen, earliest, ancestorsOf(s, chosen))
 		return nil
 	})
+	draft.Drafted = now()
 	return draft, err
 }
 
@@ -200,15 +242,19 @@ func ancestorsOf(s *store.Store, block chain.Certified) (ancestors []chain.Hash)
 
 // mergeDrafts returns an unsigned order that keeps the blocks of all drafts. It fails if they are seen to be of different branches.
 func mergeDrafts(drafts []forks.Order) (forks.Order, error) {
-	order := slices.MaxFunc(drafts, func(a, b forks.Order) int { return cmp.Compare(a.Height, b.Height) })
+	order := slices.MaxFunc(drafts, func(a, b forks.Order) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Drafted, b.Drafted))
+	})
 	for _, d := range drafts {
 		if kept, known := order.KeptAt(d.Height); known && kept != d.Hash {
 			return forks.Order{}, fmt.Errorf("these nodes have different blocks at height %d: name only nodes of the branch that you keep", d.Height)
 		}
 		order.Era, order.Earliest = max(order.Era, d.Era), max(order.Earliest, d.Earliest)
 	}
-	if len(drafts) > 1 { // An order may have been made from some of them, and nodes ignore a second one of its era.
-		order.Era = max(order.Era, chain.Era(time.Now().Unix()))
+	if len(drafts) == 1 && order.IsSigned() { // It is an order already, and keeps its era.
+		order.Drafted = 0
+	} else if len(drafts) > 1 && order.Drafted == 0 { // Earlier releases dated a draft only by its era.
+		order.Drafted = chain.TimeOf(time.Unix(int64(order.Era)+1, 0))
 	}
 	order.Signature = chain.Signature{}
 	return order, nil

@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // LastOrder returns the order that a home goes by, and has its genesis obey that.
@@ -30,4 +33,25 @@ func keepOrder(h *home.Home, o forks.Order, log *slog.Logger) error {
 		return fmt.Errorf("cannot store the operator's order %d: %w", o.Era, err)
 	}
 	return file.Close()
+}
+
+// refuseStaleOrder keeps a node from obeying and spreading an order whose draft is older than a block that it gives up.
+// Its operator cannot have meant that block. One whose time has yet to come says nothing, and no new draft could be later.
+func refuseStaleOrder(h *home.Home, o forks.Order, s *store.Store) error {
+	if o.Drafted == 0 {
+		return nil
+	}
+	last, err := s.LastCommit()
+	if err != nil || last == nil || last.Certificate.Era >= o.Era {
+		return err
+	}
+	tip := last.Header
+	if kept, known := o.KeptAt(tip.Height); kept == last.Certificate.Digest || !known && tip.Height < o.Height && last.Certificate.Era <= o.Branch {
+		return nil
+	}
+	if made := tip.Time.Add(-h.Genesis.ClockBound.Duration); made <= o.Drafted || made > chain.TimeOf(time.Now().UTC()) {
+		return nil
+	}
+	return fmt.Errorf("order %d would give up block %d, which was committed %s after the order's draft: put back the %s that this node had before, or remove it if it had none. "+
+		"To give that block up, make the order from a new draft", o.Era, tip.Height, tip.Time.Sub(o.Drafted), h.Dir.Path(home.OrderFile))
 }

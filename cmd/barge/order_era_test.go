@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/forks"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// signingDesk is the operator's machine, for a chain with two blocks.
+type signingDesk struct {
+	*chaintest.Network
+	t             *testing.T
+	genesis, key  string
+	first, second chain.Block
+}
+
+func newSigningDesk(t *testing.T) *signingDesk {
+	dir, n := t.TempDir(), chaintest.New(1, func(p *chain.Params) { p.Time = now().Add(-10 * time.Minute) })
+	d := &signingDesk{Network: n, t: t, genesis: filepath.Join(dir, home.GenesisFile), key: filepath.Join(dir, "operator.key")}
+	d.first = n.Block(n.Anchor(), "a")
+	d.second = n.Block(d.first.Header().Anchor(), "a")
+	d.check(home.WriteJSON(d.genesis, n.Genesis), home.WriteKey(d.key, n.OperatorKey))
+	return d
+}
+
+func (d *signingDesk) check(errs ...error) {
+	d.t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		d.t.Fatal(err)
+	}
+}
+
+// draft returns the file of one that was written some time ago.
+func (d *signingDesk) draft(kept chain.Block, age time.Duration) string {
+	path, at := filepath.Join(d.t.TempDir(), "draft.json"), time.Now().Add(-age)
+	o := forks.NewOrder(d.Charter, chain.Era(at.Unix()), kept.Certified, 0, nil)
+	o.Drafted = chain.TimeOf(at)
+	data, err := home.EncodeOrder(d.Genesis, o)
+	d.check(err, os.WriteFile(path, data, 0o600))
+	return path
+}
+
+func (d *signingDesk) signTo(output, draft string, flags ...string) error {
+	return execute(d.t.Context(), append([]string{"order", "--genesis", d.genesis, "--operator-key", d.key, "--output", output, "--draft", draft}, flags...)...)
+}
+
+func (d *signingDesk) sign(draft string, flags ...string) (o chain.Order) {
+	path := filepath.Join(d.t.TempDir(), home.OrderFile)
+	d.check(d.signTo(path, draft, flags...), home.ReadJSON(path, &o))
+	return o
+}
+
+func TestTheOrderThatIsSignedLastWins(t *testing.T) {
+	d := newSigningDesk(t)
+	for _, age := range []time.Duration{time.Minute, -time.Hour} { // The nodes' clocks may be ahead of the operator's.
+		long, short := d.draft(d.second, age+time.Minute), d.draft(d.first, age)
+		var last chain.Order
+		for _, draft := range []string{short, long, short} {
+			order := d.sign(draft)
+			if order.Era <= last.Era {
+				t.Fatalf("order %d is followed by order %d", last.Era, order.Era)
+			}
+			last = order
+		}
+	}
+}
+
+func TestSigningTheSameDraftsAgainMakesNoNewOrder(t *testing.T) {
+	d := newSigningDesk(t)
+	long, short := d.draft(d.second, time.Minute), d.draft(d.first, time.Minute)
+	order := d.sign(long, "--draft", short)
+	if again := d.sign(long, "--draft", short, "--max-age", "1s"); again != order {
+		t.Errorf("order %d is repeated as order %d", order.Era, again.Era)
+	}
+	if next := d.sign(d.draft(d.second, 0)); next.Era <= order.Era {
+		t.Errorf("a new draft of the same block gives order %d after order %d", next.Era, order.Era)
+	}
+}
+
+func TestAnOldDraftIsSignedOnlyOnRequest(t *testing.T) {
+	d := newSigningDesk(t)
+	old := d.draft(d.second, 24*time.Hour)
+	if err := d.signTo(filepath.Join(t.TempDir(), home.OrderFile), old); err == nil || !strings.Contains(err.Error(), "write the draft again") {
+		t.Errorf("a draft of yesterday: %v", err)
+	}
+	d.sign(old, "--max-age", "48h")
+}
+
+func TestANodeDoesNotStartWithAnOrderThatGivesUpBlocksFromAfterItsDraft(t *testing.T) {
+	d := newSigningDesk(t)
+	h := &home.Home{Dir: home.Dir(t.TempDir()), Config: home.DefaultConfig(), Genesis: d.Genesis, Key: d.Keys[0]}
+	h.Config.Name, h.Config.P2P.Advertise = "v000", "node.example:7000"
+	h.Config.Signer.Address = "127.0.0.1:1" // It lacks that signer's key, which ends a start that gets past the order.
+	d.check(h.Create())
+	s, err := store.Open(vfs.Default, h.Dir.Store(), d.Genesis, store.Options{})
+	d.check(err)
+	d.check(s.Commit(d.first, d.second), s.Close())
+	for _, c := range []struct {
+		kept chain.Block
+		age  time.Duration
+		want string
+	}{{d.first, 20 * time.Minute, "after the order's draft"}, {d.second, 20 * time.Minute, home.LinkKeyFile}, {d.first, 0, home.LinkKeyFile}} {
+		d.check(d.signTo(h.Dir.Path(home.OrderFile), d.draft(c.kept, c.age)))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		if err := execute(ctx, "node", "--home", string(h.Dir)); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("with a draft of block %d that is %s old: %v", c.kept.Header().Height, c.age, err)
+		}
+		cancel()
+	}
+}
