@@ -14,6 +14,7 @@
 //	collect.go  signing, and judging what peers have sent
 //	sample.go   who verifies a proposer's sum
 //	retired.go  the signatures of members that have left
+//	durable.go  which must be on disk
 //	sweep.go    the pages
 //	service.go  the goroutine, and what the API may ask of it
 //	signer.go   who has the key
@@ -175,6 +176,7 @@ func (a *Attester) Receive(from chain.PublicKey, m wire.Message) {
 
 // Tick takes note of new blocks and charters, and does what has become due.
 func (a *Attester) Tick() {
+	a.secureOrWarn(a.tip)
 	if a.now, a.standing = a.now.Add(tick), a.Standing(); a.standing.Unsure {
 		return
 	}
@@ -296,6 +298,9 @@ func (a *Attester) fulfil(w *want, e attestdir.Entry) {
 			a.warn("cannot store the hand-over to a charter", err)
 			a.newest = nil // It is wanted again.
 		}
+	}
+	if !a.secureOrWarn(e.Height) {
+		w.clients = nil // Peers get it all the same, since their disks may work.
 	}
 	a.tell(e, w.askers...)
 	for _, client := range w.clients {

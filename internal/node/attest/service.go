@@ -94,6 +94,9 @@ func (c *Config) verified(height uint64) (_ chain.Attestation, found bool) {
 		e.Checked = true
 		_ = c.Slots.Put(e)
 	}
+	if mayServe, _ := c.secure(height); !mayServe {
+		return chain.Attestation{}, false
+	}
 	return e.Attestation, true
 }
 

@@ -74,4 +74,5 @@ func (a *Attester) onPage(p *peer, page []chain.Attestation) {
 			a.warn("cannot store an attestation", a.Slots.Put(attestdir.Entry{Attestation: copied}))
 		}
 	}
+	a.secureOrWarn(from)
 }

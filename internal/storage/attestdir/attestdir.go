@@ -2,7 +2,7 @@
 //
 //	checksum u32 | checked u8 | length u16 | [chain.Attestation] | zeros
 //
-// Slots are written late, and never synced. An attestation proves itself and can be copied or signed again, so a damaged slot is only an empty one.
+// Slots wait in memory until there are many, or until they are flushed. An attestation proves itself, so a damaged slot is only an empty one.
 // A hand-over, which is the attestation of the block that announces a charter, cannot be signed again once its keys
 // are erased. So it has a durable file of its own beside that charter's link, for good.
 package attestdir
@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
 const (
@@ -31,7 +32,9 @@ const (
 	slotsPerFile = 256
 	// slotsPerWrite wait in memory. Written one by one, each would cost a whole page.
 	slotsPerWrite = 128
-	fileName      = "%012d.att" // by its first height
+	// maxWaiting bounds those that a failing disk leaves in memory.
+	maxWaiting = 64 * slotsPerWrite
+	fileName   = "%012d.att" // by its first height
 )
 
 // Entry is the content of a slot.
@@ -131,43 +134,69 @@ func (s *Slots) Clear(height uint64) error { return s.set(height, make([]byte, s
 func (s *Slots) set(height uint64, slot []byte) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.waiting) == slotsPerWrite {
+	if len(s.waiting)%slotsPerWrite == 0 {
 		err = s.flush()
 	}
-	s.waiting[height] = slot
+	if len(s.waiting) < maxWaiting || s.waiting[height] != nil {
+		s.waiting[height] = slot
+	}
 	return err
 }
 
-// Flush writes the slots that are only in memory. Those that cannot be written are lost.
+// Flush durably writes the slots that are only in memory. Those that cannot be written stay there.
 func (s *Slots) Flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.flush()
 }
 
-func (s *Slots) flush() (err error) {
-	var run []byte
-	for _, height := range slices.Sorted(maps.Keys(s.waiting)) {
-		if run = append(run, s.waiting[height]...); s.waiting[height+1] == nil || (height+1)%slotsPerFile == 0 {
-			err, run = cmp.Or(err, s.writeRun(height+1-uint64(len(run)/slotSize), run)), nil
+// FlushBelow is [Slots.Flush] if a slot below a height is only in memory.
+func (s *Slots) FlushBelow(height uint64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for waiting := range s.waiting {
+		if waiting < height {
+			return s.flush()
 		}
 	}
-	clear(s.waiting)
+	return nil
+}
+
+// IsWaiting reports whether a height's slot is only in memory.
+func (s *Slots) IsWaiting(height uint64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.waiting[height] != nil
+}
+
+func (s *Slots) flush() (failure error) {
+	var run []byte
+	for _, last := range slices.Sorted(maps.Keys(s.waiting)) {
+		if run = append(run, s.waiting[last]...); s.waiting[last+1] != nil && (last+1)%slotsPerFile != 0 {
+			continue
+		}
+		first := last + 1 - uint64(len(run)/slotSize)
+		err := s.writeRun(first, run)
+		for height := first; err == nil && height <= last; height++ {
+			delete(s.waiting, height)
+		}
+		failure, run = cmp.Or(failure, err), nil
+	}
 	s.unwritten.Store(0)
-	return err
+	return failure
 }
 
 func (s *Slots) writeRun(from uint64, run []byte) error {
 	path, offset := s.place(from)
 	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if errors.Is(err, os.ErrNotExist) && s.fs.MkdirAll(s.folder, 0o755) == nil {
+	if errors.Is(err, os.ErrNotExist) && durable.MkdirAll(s.fs, s.folder) == nil {
 		file, err = s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
 	if err != nil {
 		return err
 	}
 	_, err = file.WriteAt(run, offset)
-	return cmp.Or(err, file.Close())
+	return cmp.Or(err, file.Sync(), file.Close(), durable.SyncDir(s.fs, s.folder))
 }
 
 // Prune removes the files that lie wholly below a height. It costs nothing if it has done so before.
