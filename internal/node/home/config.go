@@ -98,6 +98,9 @@ type Fork struct {
 	EarliestHeight uint64 `toml:"earliest_height,omitempty" comment:"After blocks were given up: the first block that the node with the chosen block had."`
 }
 
+// IsOrder is false for SettledThrough alone, which is from before the eras and gives up no block of the chain.
+func (f Fork) IsOrder() bool { return f.ChosenBlock != "" }
+
 // NamesBlock reports whether there is an order, and it keeps more than the genesis.
 func (f Fork) NamesBlock() bool { return f.ChosenBlock != "" && f.ChosenBlock != GenesisFile }
 
@@ -233,8 +236,8 @@ func (c Config) Validate() error {
 	if c.Storage.Keep.Duration < 0 {
 		problems = append(problems, errors.New("storage.keep is negative: use a duration such as \"720h\""))
 	}
-	if (c.Fork.SettledThrough == 0) != (c.Fork.ChosenBlock == "") {
-		problems = append(problems, errors.New(`fork.settled_through and fork.chosen_block go together: set both or neither; if no block is kept, name "genesis.json"`))
+	if c.Fork.SettledThrough == 0 && c.Fork.IsOrder() {
+		problems = append(problems, errors.New("fork.chosen_block needs fork.settled_through: set both, or use barge order"))
 	}
 	if c.Log.Format != "text" && c.Log.Format != "json" {
 		problems = append(problems, fmt.Errorf("log.format is %q: use \"text\" or \"json\"", c.Log.Format))

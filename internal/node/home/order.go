@@ -103,6 +103,9 @@ func (h *Home) ObeyLastOrder() (forks.Order, error) {
 	if err == nil {
 		order.Impose(h.Genesis)
 	}
+	if !h.Config.Fork.IsOrder() {
+		order.SettledThrough = h.Config.Fork.SettledThrough
+	}
 	return order, err
 }
 
@@ -117,7 +120,7 @@ func (h *Home) lastOrder() (forks.Order, error) {
 			last = file
 		}
 	}
-	if settings := h.Config.Fork; chain.Era(settings.SettledThrough) > last.Era {
+	if settings := h.Config.Fork; settings.IsOrder() && chain.Era(settings.SettledThrough) > last.Era {
 		chosen, err := h.readChosen()
 		return forks.NewOrder(h.Charter(), chain.Era(settings.SettledThrough), chosen, settings.EarliestHeight, nil), err
 	} else if last.Era == 0 {

@@ -137,7 +137,7 @@ func refuseIfForked(h *home.Home, order forks.Order, log *slog.Logger) error {
 		fork, err := ReadFork(path)
 		if err != nil {
 			unreadable = fmt.Errorf("fork: this node has seen a fork, but cannot read the evidence (%v), so no order settles it: move %s out of data/ once the node has the order; %w", err, path, ErrFork)
-		} else if !fork.isSettledBy(era) {
+		} else if !fork.isSettledBy(order) {
 			if err := spreadAgain(h, order, fork, log); errors.As(err, new(*forks.Superseded)) {
 				return err
 			} else if err != nil {
@@ -149,7 +149,8 @@ func refuseIfForked(h *home.Home, order forks.Order, log *slog.Logger) error {
 	return cmp.Or(unreadable, err)
 }
 
-// isSettledBy reports whether a branch is from before an order.
-func (f Fork) isSettledBy(era chain.Era) bool {
-	return min(f.Known.Commit.Certificate.Era, f.Other.Commit.Certificate.Era) < era
+// isSettledBy reports whether a branch is from before an order, or was abandoned before there were eras.
+func (f Fork) isSettledBy(order forks.Order) bool {
+	era := min(f.Known.Commit.Certificate.Era, f.Other.Commit.Certificate.Era)
+	return era < order.Era || era == 0 && f.Height <= order.SettledThrough && max(f.Known.Commit.Version, f.Other.Commit.Version) == 0
 }

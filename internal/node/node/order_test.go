@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"os"
 	"testing"
@@ -66,5 +67,25 @@ func TestAChosenBlockMayBeginWithAByteOrderMark(t *testing.T) {
 	}
 	if order, err := LastOrder(h); err != nil || order.Hash != block.Hash() {
 		t.Errorf("it goes by %+v: %v", order.Order, err)
+	}
+}
+
+// Release 6dca25a had that setting alone, and left the evidence in data/.
+func TestAHomeThatSettledAForkBeforeTheErasStartsWithoutAnOrder(t *testing.T) {
+	for _, c := range []struct {
+		height  uint64
+		version chain.Version
+		refused bool
+	}{{39, 0, false}, {40, 0, false}, {41, 0, true}, {40, 1, true}} {
+		h := &home.Home{Genesis: chaintest.New(1).Genesis, Dir: home.Dir(t.TempDir()), Config: home.Config{Fork: home.Fork{SettledThrough: 40}}}
+		commit := client.Block{Height: c.height, Version: c.version}
+		fork := Fork{Height: c.height, Known: ForkBranch{Commit: commit}, Other: ForkBranch{Commit: commit}}
+		order, err := LastOrder(h)
+		if err = errors.Join(err, os.MkdirAll(h.Dir.Data(), 0o755), home.WriteJSON(h.Dir.Fork(c.height), fork)); err != nil || order.Era != 0 {
+			t.Fatalf("it goes by order %d: %v", order.Era, err)
+		}
+		if err := refuseIfForked(h, order, slog.New(slog.DiscardHandler)); errors.Is(err, ErrFork) != c.refused {
+			t.Errorf("%+v: %v", c, err)
+		}
 	}
 }

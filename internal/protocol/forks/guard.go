@@ -38,7 +38,7 @@ type Guard struct {
 // NewGuard returns the Guard of a replica that starts now. If the order keeps a block, [Guard.Choose] must follow.
 func NewGuard(env *host.Env, table *peers.Table, order Order) *Guard {
 	g := &Guard{
-		env: env, peers: table, watch: &watch{ledger: storeLedger{env.Store}, era: order.Era}, order: order, believed: order.Era,
+		env: env, peers: table, watch: &watch{ledger: storeLedger{env.Store}, era: order.Era, settled: order.SettledThrough}, order: order, believed: order.Era,
 		showAt: env.Now().Add(timing.ShowCommitEvery), signsFrom: env.Now().Add(timing.OrderWait),
 	}
 	if !env.IsAtLaunch() { // There is then no block to hear of.

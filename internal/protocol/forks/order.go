@@ -17,6 +17,8 @@ type Order struct {
 	Ancestors []chain.Hash
 	// Drafted is when the kept block was read from a store. It is zero in an order that is in force already, as one from a peer is.
 	Drafted chain.Time
+	// SettledThrough is the highest height of a branch that was abandoned before there were eras. It needs no order.
+	SettledThrough uint64
 }
 
 // NewOrder returns an unsigned order that keeps a commit, or only the genesis if that is zero.

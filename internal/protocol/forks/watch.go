@@ -45,8 +45,9 @@ func (l storeLedger) Ancestor(of *chain.Header, height uint64) (*chain.Header, e
 // watch compares commits with the ledger and with each other. It finds a fork
 // only in verified commits, so less than a third of the power cannot make it find one.
 type watch struct {
-	ledger ledger
-	era    chain.Era // of the operator's last order
+	ledger  ledger
+	era     chain.Era // of the operator's last order
+	settled uint64    // see [Order.SettledThrough]
 	// chosen is a commit of the chosen branch. Of the commits that the order has overruled, only its ancestors are believed.
 	// It is the first one seen that is not overruled. Until then it is the one that the operator has named, or nil for the genesis.
 	chosen *chain.Proof
@@ -62,11 +63,14 @@ type watch struct {
 }
 
 // isOverruled reports whether a commit is from before the order. It may then be of either branch, and any other is of the chosen one.
-func (w *watch) isOverruled(commit chain.Proof) bool { return commit.Certificate.Era < w.era }
+func (w *watch) isOverruled(commit chain.Proof) bool {
+	era := commit.Certificate.Era
+	return era < w.era || era == 0 && commit.Header.Version == 0 && commit.Header.Height <= w.settled
+}
 
 // settles reports whether a commit says more of the chosen branch than is known.
 func (w *watch) settles(commit chain.Proof) bool {
-	return w.era > 0 && !w.isOverruled(commit) && (w.chosen == nil || w.isOverruled(*w.chosen) && commit.Header.Height >= w.chosen.Header.Height)
+	return (w.era > 0 || w.settled > 0) && !w.isOverruled(commit) && (w.chosen == nil || w.isOverruled(*w.chosen) && commit.Header.Height >= w.chosen.Header.Height)
 }
 
 // disputes reports whether a commit would show a fork.
@@ -82,9 +86,9 @@ func (w *watch) doubts(commit chain.Proof) bool {
 	switch {
 	case !w.isOverruled(commit):
 		return false
-	case w.chosen == nil:
+	case w.chosen == nil && w.era > 0:
 		return true
-	case h.Height <= w.ledger.Bounds().Tip.Height:
+	case w.chosen == nil || h.Height <= w.ledger.Bounds().Tip.Height:
 		rival, _ := w.rival(h, hash)
 		return rival != nil
 	case h.Height >= w.chosen.Header.Height:
