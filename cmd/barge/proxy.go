@@ -58,6 +58,7 @@ file that $AWS_SHARED_CREDENTIALS_FILE names.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.genesis, "genesis", os.Getenv("BARGE_GENESIS"), "the `file` to check every answer against ($BARGE_GENESIS)")
 	flags.StringSliceVar(&f.nodes, "node", text.List(os.Getenv("BARGE_NODE")), "a node's `URL`, or its name in the test network of --genesis; give several, nearest first ($BARGE_NODE)")
+	flags.Uint64Var(&f.era, "settled-through", 0, "the `number` of the operator's last order to give up blocks, if that is not signed")
 	flags.StringSliceVar(&f.namespaces, "namespace", nil, "a `namespace` to serve and to keep; repeat it for more")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:3100", "the `address` to serve at")
 	flags.StringVar(&f.keyFile, "key", "", "sign posts with the writer's key in this `file`")
@@ -108,7 +109,7 @@ func (f *proxyFlags) config(log *slog.Logger) (cfg proxy.Config, err error) {
 	if err := f.resolveNodes(); err != nil {
 		return cfg, err
 	}
-	cfg.Logger, cfg.Client = log, client.Config{Nodes: f.nodes, Token: f.secret()}
+	cfg.Logger, cfg.Client = log, client.Config{Nodes: f.nodes, Token: f.secret(), Era: chain.Era(f.era)}
 	if cfg.Client.Genesis, err = home.ReadGenesis(f.genesis); err != nil {
 		return cfg, err
 	}
