@@ -36,6 +36,15 @@ func (g *Genesis) Remember(links ...Link) error {
 	return nil
 }
 
+// RememberBranch remembers the charters of a header's branch, which another history of the same chain has.
+func (g *Genesis) RememberBranch(source *Genesis, h *Header) error {
+	lineage, err := source.lineageNamed(h.Height, h.Charter)
+	for i := 1; i < len(lineage) && err == nil; i++ {
+		err = g.Remember(lineage[i].link)
+	}
+	return err
+}
+
 // plant adds a charter to the tree and returns it, or returns its equal from there.
 func (h *history) plant(ch *Charter) *Charter {
 	if i := slices.IndexFunc(h.tree, func(known *Charter) bool {

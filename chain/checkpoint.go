@@ -2,7 +2,6 @@ package chain
 
 import (
 	"errors"
-	"math"
 	"slices"
 )
 
@@ -21,7 +20,7 @@ func (g *Genesis) Checkpoint() Checkpoint {
 			c.Commits = append(c.Commits, commit)
 		}
 	}
-	c.Links = g.LinksAfter(0, math.MaxInt, math.MaxInt) // last, so that they cover the commits
+	c.Links = g.Links() // last, so that they cover the commits
 	return c
 }
 

@@ -150,13 +150,17 @@ func (n Node) Links(ctx context.Context, after uint64) (links []chain.Link, _ er
 // learnFrom has the genesis learn all the charters that a node can prove.
 func (c *Client) learnFrom(ctx context.Context, n Node) error {
 	defer c.checkpoint.keep()
+	return n.teach(ctx, c.genesis)
+}
+
+func (n Node) teach(ctx context.Context, g *chain.Genesis) error {
 	for {
-		after := c.genesis.NewestCharter().Number
+		after := g.NewestCharter().Number
 		links, err := n.Links(ctx, after)
 		for i := 0; i < len(links) && err == nil; i++ {
-			_, err = c.genesis.Learn(links[i])
+			_, err = g.Learn(links[i])
 		}
-		if err != nil || c.genesis.NewestCharter().Number <= after {
+		if err != nil || g.NewestCharter().Number <= after {
 			return err
 		}
 	}
@@ -200,11 +204,11 @@ func (c *Client) prepareFor(ctx context.Context, n Node, b Block) error {
 		}
 	case c.calendar.isOnlyTold(era) && c.genesis.CharterBefore(era) == c.genesis.NewestCharter() && (!isKnown() || c.genesis.IsRetired(b.Height)):
 		_ = c.obeyOrderOf(ctx, n, b) // It may have voided a charter that was kept.
-	default:
-		return nil
 	}
-	if !isKnown() {
-		_ = c.learnFrom(ctx, n)
+	if order, _ := c.genesis.Obeyed(); order.Era > 0 && !isKnown() {
+		if _ = c.learnFrom(ctx, n); !isKnown() {
+			_ = c.followKeptBranch(ctx, n)
+		}
 	}
 	return nil
 }

@@ -76,7 +76,7 @@ func (o *orders) onCharters(s *session, m *wire.Charters) {
 			return
 		}
 	}
-	if branch, err := p.shown.Branch(kept.Height, kept.Charter); err == nil && o.r.charter.Remember(branch.Links()...) == nil {
+	if o.r.charter.RememberBranch(p.shown, kept) == nil {
 		o.pending = slices.Delete(o.pending, i, i+1)
 		o.r.Receive(s.Key, p.Order)
 	} else if p.shown.NewestCharter() != known {

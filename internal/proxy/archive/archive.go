@@ -237,10 +237,10 @@ func (a *Archive) loadSegment(ctx context.Context, height uint64) (segment, erro
 		err = a.loadCharters(ctx, false)
 	}
 	g := a.client.Genesis()
-	known, s := g.NewestCharter(), decodeSegment(g, a.namespace, data)
+	known, s := g.NewestCharter(), decodeSegment(a.client.CertifyStored, a.namespace, data)
 	if err == nil && len(data) > 0 && len(s.at(height)) == 0 { // Another proxy may have written it under a later charter.
 		if err = a.loadCharters(ctx, true); g.NewestCharter() != known {
-			s = decodeSegment(g, a.namespace, data)
+			s = decodeSegment(a.client.CertifyStored, a.namespace, data)
 		}
 	}
 	return s, err

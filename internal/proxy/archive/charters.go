@@ -1,14 +1,21 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"path"
+	"slices"
 	"sync"
 
 	"github.com/barge-chain/barge/chain"
 )
 
-// An archive keeps the link of each charter beside its segments, whose certificates prove nothing without them.
+// An archive keeps the link of each charter beside its segments, whose certificates prove nothing without them:
+//
+//	charters/NUMBER         a link, which may be of a branch that was given up
+//	charters/given-up/HASH  one whose number another charter has taken, named by its SHA-256
+//	charters/order          the operator's last signed order, and the brief header of its block if that was needed
 
 // maxLink is more than any link takes.
 const maxLink = 2 * chain.MaxBlobSize
@@ -17,56 +24,157 @@ const maxLink = 2 * chain.MaxBlobSize
 type links struct {
 	mu     sync.Mutex
 	loaded bool
-	stored map[chain.Hash]bool // by the charter's ID
+	// These have been written in this run.
+	stored map[uint64]*chain.Charter // by number
+	order  chain.Order
+	kept   *chain.Header
 }
 
 func (a *Archive) linkKey(number uint64) string {
 	return fmt.Sprintf("%s/charters/%07d", a.root, number)
 }
 
-// loadCharters has the genesis learn the archive's links, unless that has been done and need not be done again. One that is damaged comes from the nodes.
+func (a *Archive) givenUpFolder() string { return a.root + "/charters/given-up" }
+
+func (a *Archive) orderKey() string { return a.root + "/charters/order" }
+
+// loadCharters has the client learn the archive's links and order, unless that has been done and need not be done again.
 func (a *Archive) loadCharters(ctx context.Context, again bool) error {
-	l, g := &a.links, a.client.Genesis()
+	l := &a.links
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.loaded && !again {
 		return nil
+	} else if l.loaded {
+		return a.loadLinks(ctx, a.client.Genesis().NewestCharter().Number+1, nil)
 	}
-	for {
-		after := g.NewestCharter().Number
-		data, err := a.get(ctx, a.linkKey(after+1), maxLink)
+	givenUp, err := a.readGivenUp(ctx)
+	if err == nil {
+		err = a.loadLinks(ctx, 1, givenUp)
+	}
+	if err == nil {
+		err = a.loadOrder(ctx)
+	}
+	l.loaded = err == nil
+	return err
+}
+
+// loadLinks reads the links from a number on. One that is damaged comes from the nodes.
+func (a *Archive) loadLinks(ctx context.Context, from uint64, givenUp []chain.Link) error {
+	g := a.client.Genesis()
+	var links []chain.Link
+	for number := from; ; number++ {
+		data, err := a.get(ctx, a.linkKey(number), maxLink)
 		if err != nil {
 			return err
 		}
 		if link, err := chain.DecodeLink(data); err == nil {
-			_, _ = g.Learn(link) // If it fails, the loop ends.
+			if links = append(links, link); a.client.RecallLink(link) == nil {
+				continue
+			}
 		}
-		if g.NewestCharter().Number <= after && len(data) > 0 {
+		if len(data) > 0 && number == g.NewestCharter().Number+1 {
 			_ = a.client.SyncCharters(ctx) // Without it, the later blocks count as lost until they are fetched again.
-		}
-		if g.NewestCharter().Number <= after {
-			l.loaded = true
-			return nil
+		} else if len(data) == 0 && number > g.NewestCharter().Number {
+			break
 		}
 	}
+	// A link that is still under its number may follow one that has been replaced.
+	links = append(links, givenUp...)
+	slices.SortStableFunc(links, func(a, b chain.Link) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
+	for _, link := range links {
+		_ = g.Remember(link) // One that is damaged is a missing one.
+	}
+	return nil
 }
 
-// saveCharters must come before a block is saved. It writes each link once in a run, which also repairs it.
+func (a *Archive) readGivenUp(ctx context.Context) (links []chain.Link, _ error) {
+	var keys []string
+	err := a.request(ctx, func(ctx context.Context) error {
+		for key, err := range a.store.List(ctx, a.givenUpFolder(), "") {
+			if err != nil {
+				return err
+			}
+			keys = append(keys, key)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		data, err := a.get(ctx, key, maxLink)
+		if err != nil {
+			return nil, err
+		}
+		if link, err := chain.DecodeLink(data); err == nil {
+			links = append(links, link)
+		}
+	}
+	return links, nil
+}
+
+// loadOrder passes over one that is damaged, since the nodes have it too.
+func (a *Archive) loadOrder(ctx context.Context) error {
+	data, err := a.get(ctx, a.orderKey(), maxLink)
+	size := min(len(data), len(chain.Order{}.Append(nil)))
+	if order, damage := chain.DecodeOrder(data[:size]); damage == nil {
+		var kept *chain.Header
+		if brief, damage := chain.DecodeBrief(data[size:]); damage == nil {
+			kept = brief.Header()
+		}
+		_ = a.client.RecallOrder(order, kept)
+	}
+	return err
+}
+
+// saveCharters must come before a block is saved. It writes each link and the order once in a run, which also repairs them.
 func (a *Archive) saveCharters(ctx context.Context) error {
+	if err := a.loadCharters(ctx, false); err != nil {
+		return err
+	}
 	l := &a.links
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for ch := a.client.Genesis().CharterNumbered(1); ch != nil; ch = ch.Successor() {
-		if l.stored[ch.ID] {
+		if l.stored[ch.Number] == ch {
 			continue
 		}
-		if err := a.put(ctx, a.linkKey(ch.Number), ch.Link().Append(nil)); err != nil {
+		if err := a.saveLink(ctx, ch); err != nil {
 			return err
 		}
 		if l.stored == nil {
-			l.stored = map[chain.Hash]bool{}
+			l.stored = map[uint64]*chain.Charter{}
 		}
-		l.stored[ch.ID] = true
+		l.stored[ch.Number] = ch
 	}
-	return nil
+	return a.saveOrder(ctx)
+}
+
+// saveLink first sets aside any other branch's link of the same number.
+func (a *Archive) saveLink(ctx context.Context, ch *chain.Charter) error {
+	data, err := a.get(ctx, a.linkKey(ch.Number), maxLink)
+	if old, damage := chain.DecodeLink(data); damage == nil && old.Header.Hash() != ch.Link().Header.Hash() {
+		err = a.put(ctx, path.Join(a.givenUpFolder(), chain.Sum(data).String()), data)
+	}
+	if err != nil {
+		return err
+	}
+	return a.put(ctx, a.linkKey(ch.Number), ch.Link().Append(nil))
+}
+
+func (a *Archive) saveOrder(ctx context.Context) error {
+	order, kept := a.client.Genesis().Obeyed()
+	if order == a.links.order && kept == a.links.kept {
+		return nil
+	}
+	data := order.Append(nil)
+	if kept != nil {
+		data = kept.Brief().Append(data)
+	}
+	err := a.put(ctx, a.orderKey(), data)
+	if err == nil {
+		a.links.order, a.links.kept = order, kept
+	}
+	return err
 }

@@ -40,7 +40,7 @@ const (
 )
 
 // decodeSegment returns the blocks that data proves. It leaves out whatever is damaged.
-func decodeSegment(g *chain.Genesis, ns chain.Namespace, data []byte) segment {
+func decodeSegment(certify func(chain.Proof) (chain.Certified, error), ns chain.Namespace, data []byte) segment {
 	headers, certificates := map[chain.Hash]*stored{}, []*chain.Certificate{}
 	last := &stored{}
 	for len(data) >= 5 && uint64(binary.BigEndian.Uint32(data[1:])) <= uint64(len(data)-5) {
@@ -75,7 +75,7 @@ func decodeSegment(g *chain.Genesis, ns chain.Namespace, data []byte) segment {
 		if headers[c.Digest] == nil {
 			continue
 		}
-		header, err := g.CertifyCommit(chain.Proof{Header: headers[c.Digest].header, Certificate: c})
+		header, err := certify(chain.Proof{Header: headers[c.Digest].header, Certificate: c})
 		for hash := c.Digest; err == nil; header, err = header.Parent(headers[hash].header) {
 			block, ok := headers[hash].prove(header, ns)
 			if !ok {

@@ -29,7 +29,7 @@ func forked() (*chaintest.Network, segment) {
 
 func TestASegmentKeepsBothBranches(t *testing.T) {
 	n, s := forked()
-	read := decodeSegment(n.Genesis, "a", s.encode())
+	read := decodeSegment(n.CertifyCommit, "a", s.encode())
 	for height, eras := range map[uint64][]chain.Era{1: {5}, 3: {5}, 4: {5, 0}, 5: {0}, 6: nil} {
 		blocks := read.at(height)
 		if len(blocks) != len(eras) {
@@ -41,7 +41,7 @@ func TestASegmentKeepsBothBranches(t *testing.T) {
 			}
 		}
 	}
-	if again := decodeSegment(n.Genesis, "a", read.encode()); len(again) != len(s) {
+	if again := decodeSegment(n.CertifyCommit, "a", read.encode()); len(again) != len(s) {
 		t.Errorf("written again, it has %d blocks of %d", len(again), len(s))
 	}
 }
@@ -51,7 +51,7 @@ func TestNoChangedByteMakesASegmentProveAnotherBlock(t *testing.T) {
 	data := s.encode()
 	for i := range data {
 		data[i] ^= 1 << (i % 8)
-		read := decodeSegment(n.Genesis, "a", data)
+		read := decodeSegment(n.CertifyCommit, "a", data)
 		for _, block := range read {
 			if s[block.Header().Hash()].IsZero() {
 				t.Fatalf("with byte %d changed it proves %+v", i, block.Header())
@@ -62,7 +62,7 @@ func TestNoChangedByteMakesASegmentProveAnotherBlock(t *testing.T) {
 		}
 		data[i] ^= 1 << (i % 8)
 	}
-	if other := chaintest.New(4, func(p *chain.Params) { p.ChainID = "other" }); len(decodeSegment(other.Genesis, "a", data)) > 0 {
+	if other := chaintest.New(4, func(p *chain.Params) { p.ChainID = "other" }); len(decodeSegment(other.CertifyCommit, "a", data)) > 0 {
 		t.Error("it proves blocks of another chain")
 	}
 }

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// followKeptBranch has the genesis go by the header of the last order's block. Without that, it may
+// hold a charter which an earlier order has voided. The order has the header's hash, and the header names its charters.
+func (c *Client) followKeptBranch(ctx context.Context, n Node) error {
+	order, kept := c.genesis.Obeyed()
+	if order.Height == 0 || kept != nil {
+		return nil
+	}
+	headers, err := n.headers(ctx, order.Height, order.Height)
+	if err != nil {
+		return err
+	} else if kept = headers[0]; kept.Hash() != order.Hash {
+		return errors.New("it lacks the block that the operator's order keeps")
+	}
+	shown := c.genesis.Copy()
+	if err := n.teach(ctx, shown); err != nil {
+		return err
+	}
+	if err := c.genesis.RememberBranch(shown, kept); err != nil {
+		return err
+	}
+	c.genesis.ObeyKeeping(order, kept)
+	return c.learnFrom(ctx, n)
+}
+
+// RecallLink has the genesis learn a link that the caller has stored. It makes no request.
+// One from before [Config.Era] is only remembered, since that order may have voided it.
+func (c *Client) RecallLink(link chain.Link) error {
+	err := c.genesis.Remember(link)
+	if err == nil && link.Certificate.Era >= c.calendar.ordered() {
+		_, _ = c.genesis.Learn(link) // It may be of another branch.
+	}
+	return err
+}
+
+// RecallOrder has the client go by a signed order that the caller has stored, as [chain.Genesis.Obeyed] returned it. It makes no request.
+func (c *Client) RecallOrder(order chain.Order, kept *chain.Header) error {
+	if order.Era < c.calendar.ordered() { // A later one has replaced it.
+		return nil
+	} else if err := c.genesis.VerifyOrder(order); err != nil {
+		return err
+	}
+	c.genesis.ObeyKeeping(order, kept)
+	c.calendar.order(order.Era)
+	c.calendar.mu.Lock()
+	defer c.calendar.mu.Unlock()
+	c.calendar.told = max(c.calendar.told, order.Era)
+	return nil
+}
+
+// CertifyStored is [chain.Genesis.CertifyCommit] for a commit that the caller has stored. It makes no request.
+// It also takes one whose charters an order has voided, and [Client.IsOverruled] then holds for the result.
+func (c *Client) CertifyStored(commit chain.Proof) (chain.Certified, error) {
+	certified, err := c.genesis.CertifyCommit(commit)
+	if !errors.Is(err, chain.ErrUnknownCharter) {
+		return certified, err
+	}
+	if commit.Certificate.Era < c.calendar.era() {
+		return c.genesis.CertifyOnItsBranch(commit)
+	}
+	// A commit of the last era shows that the charters which it names were kept.
+	branch, err := c.genesis.Branch(commit.Header.Height, commit.Header.Charter)
+	if err == nil {
+		_, err = branch.CertifyCommit(commit)
+	}
+	if err == nil {
+		err = c.genesis.Recall(branch.Checkpoint())
+	}
+	if err != nil {
+		return chain.Certified{}, err
+	}
+	return c.genesis.CertifyCommit(commit)
+}
