@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -123,11 +122,15 @@ func (h *Home) SpareNetworkKey() (_ chain.PrivateKey, found bool) {
 // EraseRetiredKeys deletes the keys whose last charter had ended a window before some block, and returns them.
 // Whoever stole a quorum of those could show another history to anybody who has been away since.
 // It keeps one whose hand-over is not stored, and the node's network key unless that has voted. If the [KeyFile] is retired, the network key takes its place.
-func (h *Home) EraseRetiredKeys(height uint64, uptime time.Duration) (erased []chain.PublicKey, _ error) {
-	if h.Charter().Number == 0 {
+//
+// It erases nothing unless the block names the charters that the home knows. Under any others a key that still votes could seem retired.
+func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ error) {
+	height, uptime := tip.Height, tip.Uptime
+	inForce, unknown := h.Genesis.CharterNamed(height, tip.Charter)
+	if unknown != nil || inForce.Number == 0 {
 		return nil, nil
 	}
-	current := h.NetworkKeyUnder(h.Genesis.CharterAt(height)).Public()
+	current := h.NetworkKeyUnder(inForce).Public()
 	for _, path := range append(h.Dir.keyFiles(anyUse), h.Dir.Path(KeyFile)) {
 		key, err := ReadKey(path)
 		if errors.Is(err, fs.ErrNotExist) {

@@ -12,6 +12,29 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 )
 
+// tipAt returns a header of a chain that has had g's charters, and a block every second.
+func tipAt(g *chain.Genesis, height uint64) *chain.Brief {
+	return &chain.Brief{Height: height, Uptime: time.Duration(height) * time.Second, Charter: chain.Succession{InForce: g.CharterAt(height).ID}}
+}
+
+// The home knows a rotation that an order has undone, and the chain has gone on under the first charter.
+func TestAVoidCharterRetiresNoKey(t *testing.T) {
+	n := chaintest.New(4)
+	h := &Home{Dir: Dir(t.TempDir()), Config: Config{Name: "v000"}, Genesis: n.Genesis, Key: n.Keys[0]}
+	network, errNetwork := h.Dir.AddKey(Network)
+	voting, errVoting := h.Dir.AddKey(Voting)
+	if err := errors.Join(errNetwork, errVoting, WriteKey(h.Dir.Path(KeyFile), h.Key)); err != nil {
+		t.Fatal(err)
+	}
+	n.Announce(n.Anchor(), &chain.Change{Announces: true, Rotations: []chain.Rotation{n.SignRotation(h.Key, n.SignReadiness("v000", network, voting, n.Anchor()))}}, voting)
+	if erased, err := h.EraseRetiredKeys(tipAt(n.Copy(), 1<<30)); err != nil || len(erased) > 0 {
+		t.Errorf("it erases %v: %v", erased, err)
+	}
+	if _, err := h.VotingKey(h.Key.Public()); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAKeyIsErasedAWindowAfterItWasRetired(t *testing.T) {
 	n := chaintest.New(4)
 	h := &Home{Dir: Dir(t.TempDir()), Config: Config{Name: "v000"}, Genesis: n.Genesis, Key: n.Keys[0]}
@@ -37,7 +60,7 @@ func TestAKeyIsErasedAWindowAfterItWasRetired(t *testing.T) {
 	const window = 432 * 3600 * 100 / 99 // with the margin of expiry
 	expect := func(height uint64, kept ...chain.PrivateKey) {
 		t.Helper()
-		_, err := h.EraseRetiredKeys(height, time.Duration(height)*time.Second)
+		_, err := h.EraseRetiredKeys(tipAt(n.Genesis, height))
 		check(err)
 		for _, key := range append(kept, unused) {
 			_, err := h.VotingKey(key.Public())
@@ -73,7 +96,7 @@ func TestALeaversOnlyKeyIsErasedAWindowLater(t *testing.T) {
 		}
 		const window = 432 * 3600
 		for _, height := range []uint64{window, 2 * window, 3 * window} {
-			if _, err := h.EraseRetiredKeys(height, time.Duration(height)*time.Second); err != nil {
+			if _, err := h.EraseRetiredKeys(tipAt(n.Genesis, height)); err != nil {
 				t.Fatal(err)
 			}
 			if _, err := h.VotingKey(h.Key.Public()); (err != nil) != (leaves && height > window) {
@@ -93,13 +116,13 @@ func TestNoKeyIsErasedBeforeItsHandoverIsStored(t *testing.T) {
 	}
 	change := &chain.Change{Announces: true, Rotations: []chain.Rotation{n.SignRotation(h.Key, n.SignReadiness("v000", network, voting, n.Anchor()))}}
 	block, next := n.Announce(n.Anchor(), change, voting)
-	if erased, err := h.EraseRetiredKeys(1<<30, 1<<30*time.Second); err != nil || len(erased) > 0 {
+	if erased, err := h.EraseRetiredKeys(tipAt(n.Genesis, 1<<30)); err != nil || len(erased) > 0 {
 		t.Fatalf("without the hand-over it erases %v: %v", erased, err)
 	}
 	if err := h.Handovers(vfs.Default).Keep(next.Charter, n.Attest(block.Header()).Attestation()); err != nil {
 		t.Fatal(err)
 	}
-	if erased, err := h.EraseRetiredKeys(1<<30, 1<<30*time.Second); err != nil || len(erased) != 1 {
+	if erased, err := h.EraseRetiredKeys(tipAt(n.Genesis, 1<<30)); err != nil || len(erased) != 1 {
 		t.Fatalf("with it, it erases %v: %v", erased, err)
 	}
 }

@@ -77,9 +77,10 @@ func (n *node) eraseKeys(ctx context.Context) error {
 	})
 	remote := n.remoteAttester(ctx, n.home.Handovers(vfs.Default))
 	for eraser := (keyEraser{home: n.home, log: n.log}); sleep(ctx, eraseEvery); {
-		tip := n.store.Bounds().Tip
-		eraser.erase(tip.Height, tip.Uptime)
-		if n.home.HasRetired(n.key(), tip.Height) {
+		if tip, proves := n.provingTip(); proves {
+			eraser.erase(tip)
+		}
+		if n.home.HasRetired(n.key(), n.store.Bounds().Tip.Height) {
 			warn()
 		}
 		if n.signer == nil || n.role() == home.Validator {
@@ -92,6 +93,16 @@ func (n *node) eraseKeys(ctx context.Context) error {
 	return nil
 }
 
+// provingTip returns the tip, if it can show a key to be retired. One that an order may have given up cannot.
+// Nor can that of a node which is behind, since a later charter may have the key again.
+func (n *node) provingTip() (_ *chain.Brief, proves bool) {
+	if s := n.view.status(); !s.OnChosenBranch || s.State == replica.Syncing {
+		return nil, false
+	}
+	tip, err := n.store.Brief(n.store.Bounds().Tip.Height)
+	return tip, err == nil
+}
+
 // keyEraser logs what it erases. A failure stops nothing, and is logged once.
 type keyEraser struct {
 	home      *home.Home
@@ -99,8 +110,8 @@ type keyEraser struct {
 	hasWarned bool
 }
 
-func (e *keyEraser) erase(height uint64, uptime time.Duration) {
-	erased, err := e.home.EraseRetiredKeys(height, uptime)
+func (e *keyEraser) erase(tip *chain.Brief) {
+	erased, err := e.home.EraseRetiredKeys(tip)
 	for _, key := range erased {
 		e.log.Info("erased a retired key; delete it from the backups too", "key", key)
 	}

@@ -73,14 +73,14 @@ func RunSigner(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 			if err := charters.Keep(h.Genesis); err != nil {
 				return err
 			}
-			eraser.erase(tip.Height, tip.Uptime)
+			eraser.erase(tip.Brief())
 			return nil
 		},
 	})
 	log.Info("started the signer", "name", h.Config.Name, "version", version.String(), "chain", h.Genesis.ChainID, "listen", h.Config.Signer.Listen)
 	attester := &attest.Server{Genesis: h.Genesis, Name: h.Config.Name, Keys: h.VotingKey, Handovers: h.Handovers(vfs.Default)}
 	leaver := keyEraser{home: h, log: log}
-	attester.Outlived = func(tip *chain.Brief) { leaver.erase(tip.Height, tip.Uptime) }
+	attester.Outlived = leaver.erase
 	return signerlink.Serve(ctx, listener, key, server, attester, log)
 }
 
