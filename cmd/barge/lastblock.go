@@ -22,7 +22,7 @@ func lastBlockCommand() *cobra.Command {
 		GroupID: groupRun,
 		Short:   "Print a stopped node's last block",
 		Long: `Last-block prints the highest block that a stopped node has committed, with its
-certificate. Use it to see how far a branch goes.`,
+certificate. Use it to see how far a branch goes. It prunes and repairs nothing.`,
 		Example: "  barge last-block --home devnet/f000",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -34,6 +34,10 @@ certificate. Use it to see how far a branch goes.`,
 				last, err := s.LastCommit()
 				if last == nil {
 					return cmp.Or(err, errors.New("this node has no block"))
+				}
+				if _, err := h.Genesis.CharterNamed(last.Header.Height, last.Header.Charter); err != nil {
+					return fmt.Errorf("the last block is %d (%s), but its signers cannot be named, since this home lacks its charter: start the node, which fetches it",
+						last.Header.Height, last.Header.Hash())
 				}
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(client.NewBlock(h.Genesis, *last))
 			})

@@ -42,7 +42,7 @@ If the node has skipped that block, it goes back to the last one that it holds.`
 			if err != nil {
 				return err
 			}
-			return withStore(h, func(s *store.Store) error {
+			return withStoreFrom(store.Open, h, func(s *store.Store) error {
 				last, err := s.LastCommit()
 				if err != nil {
 					return err

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -21,11 +22,17 @@ func onStoppedNode(dir *home.Dir, work func(*cobra.Command, *home.Home) error) f
 	}
 }
 
-// withStore gives work the store of a stopped node.
+// withStore lets work read the store of a stopped node.
 func withStore(h *home.Home, work func(*store.Store) error) error {
+	return withStoreFrom(store.OpenToRead, h, work)
+}
+
+func withStoreFrom(open func(vfs.FS, string, *chain.Genesis, store.Options) (*store.Store, error), h *home.Home, work func(*store.Store) error) error {
 	return whileLocked(h, func() error {
-		s, err := store.Open(vfs.Default, h.Dir.Store(), h.Genesis, storeOptions(h))
-		if err != nil {
+		s, err := open(vfs.Default, h.Dir.Store(), h.Genesis, storeOptions(h))
+		if errors.Is(err, store.ErrRebuilding) {
+			return errRebuilding
+		} else if err != nil {
 			return err
 		}
 		return errors.Join(work(s), s.Close())

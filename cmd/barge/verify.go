@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
@@ -32,7 +33,8 @@ func verifyCommand() *cobra.Command {
 		Long: `Verify checks every header against its parent, every certificate against the
 genesis, every blob against its commitment, and a validator's signing log against
 its checksums. It changes nothing, and exits with 1 if it finds damage or cannot
-read something. It says which of the two, and what to do.`,
+read something. It says which of the two, and what to do. It exits with 5 if it
+finds no damage, but the home lacks the charters to check some certificates.`,
 		Example: "  barge verify --home devnet/v000\n  barge verify --home devnet/v000 --json | jq .damage",
 		Args:    cobra.NoArgs,
 		RunE: onStoppedNode(&dir, func(cmd *cobra.Command, h *home.Home) error {
@@ -63,6 +65,7 @@ type diskReport struct {
 	Damaged    int      `json:"damaged"`
 	Damage     []string `json:"damage,omitempty"`
 	Unreadable int      `json:"unreadable"`  // blocks that the disk would not give, which may be sound
+	Unchecked  int      `json:"unchecked"`   // blocks that are sound, but for certificates whose charter the home lacks
 	SigningLog string   `json:"signing_log"` // sound, absent, unused, damaged or unreadable
 	Error      string   `json:"error,omitempty"`
 }
@@ -71,6 +74,10 @@ func verifyDisk(out io.Writer, h *home.Home, asJSON bool) error {
 	var r diskReport
 	errStore := r.checkStore(h)
 	err := errors.Join(errStore, r.checkLog(h))
+	if err == nil && r.Unchecked > 0 {
+		err = exitError{exitTryAgain, fmt.Errorf("all headers and blobs are sound, but the certificates of %d blocks cannot be checked, since this home lacks their charter: "+
+			"start the node, which fetches it, or says that an order has given those blocks up", r.Unchecked)}
+	}
 	if r.Sound = err == nil; !r.Sound {
 		r.Error = err.Error()
 	}
@@ -82,7 +89,7 @@ func verifyDisk(out io.Writer, h *home.Home, asJSON bool) error {
 	}
 	if errStore == nil && r.Headers == 0 {
 		fmt.Fprintln(out, "There are no blocks: the disk is empty.")
-	} else if errStore == nil {
+	} else if errStore == nil && r.Unchecked == 0 {
 		fmt.Fprintf(out, "All %d headers are sound, and so are the certificates and blobs of the last %d.\n", r.Headers, r.Blocks)
 	}
 	fmt.Fprintf(out, "The signing log is %s.\n", r.SigningLog)
@@ -105,6 +112,10 @@ func (r *diskReport) checkStore(h *home.Home) error {
 		}
 		_ = bar.Add(1)
 		if damage == nil {
+			return
+		}
+		if errors.Is(damage, chain.ErrUnknownCharter) {
+			r.Unchecked++
 			return
 		}
 		if errors.Is(damage, diskerr.ErrDevice) {

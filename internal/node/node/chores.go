@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/validator"
@@ -188,6 +189,9 @@ func (n *node) scrubBlock(height uint64) error {
 	if store.Repairable(err) {
 		n.log.Warn("the scrub cannot read a block, which will be fetched again", "height", height, "error", err)
 		n.Repair(height)
+		return nil
+	}
+	if errors.Is(err, chain.ErrUnknownCharter) { // All else of the block is sound, and a later pass may have the charter.
 		return nil
 	}
 	if diskerr.Is(err) && n.store.Err() == nil {

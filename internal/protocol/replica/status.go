@@ -9,6 +9,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/protocol/charters"
+	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -93,6 +94,10 @@ func (r *Replica) Status() Status {
 	}
 	if !s.OnChosenBranch {
 		s.addReasons("it serves no block until it knows that its own are on the chosen branch")
+	}
+	if !pending.KnowsCharters(r.env.Charter.Genesis, r.heights.TipProof()) { // It would misstate their receipts and signers.
+		s.OnChosenBranch = false
+		s.addReasons("it serves no block until it has the charters of its own")
 	}
 	if era, lacks := r.guard.LacksOrder(); lacks {
 		s.addReasons(fmt.Sprintf("the chain runs under order %d, which this node lacks: if you gave it, copy order.json or the [fork] settings from a validator", era))

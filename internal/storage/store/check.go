@@ -11,6 +11,8 @@ import (
 // Check reads and checks all that is held of one committed block: its place in
 // the hash chain, its hints and, unless pruned, its certificate and blobs. A
 // scrub calls it for height after height, and fetches the block again on [ErrDamaged].
+//
+// [chain.ErrUnknownCharter] is no damage. It means that all is sound but for what only the block's charter can show: its signatures, and that its header is valid.
 func (s *Store) Check(height uint64) error {
 	_, err := read(s, func() (struct{}, error) { return struct{}{}, s.check(height) })
 	if errors.Is(err, ErrPruned) {
@@ -50,8 +52,13 @@ func (s *Store) checkHeld(b *chain.Brief) error {
 		return err
 	}
 	// To validate a header is also to check its references against its roots.
-	_, err = s.genesis.CertifyCommit(chain.Proof{Header: h, Certificate: c})
-	if err = cmp.Or(err, s.genesis.ValidateHeader(parent, h)); err != nil {
+	_, uncertified := s.genesis.CertifyCommit(chain.Proof{Header: h, Certificate: c})
+	if errors.Is(uncertified, chain.ErrUnknownCharter) {
+		_, err = b.Complete(h.Listed())
+	} else {
+		err = cmp.Or(uncertified, s.genesis.ValidateHeader(parent, h))
+	}
+	if err != nil {
 		return s.fuse.corrupt(fmt.Errorf("header %d: %w", h.Height, err))
 	}
 	for span := range b.RowSpans() {
@@ -59,7 +66,7 @@ func (s *Store) checkHeld(b *chain.Brief) error {
 			return err
 		}
 	}
-	return s.checkEntry(h.Height)
+	return cmp.Or(s.checkEntry(h.Height), uncertified)
 }
 
 // checkLink checks a header's place in the hash chain, which ends with the tip.

@@ -30,7 +30,7 @@ func (s *Store) Commit(blocks ...chain.Block) error {
 			}
 			next.Tip = b.Header().Anchor()
 		}
-		if err := s.expire(&next.Bounds, s.headersWith(blocks)); err != nil {
+		if err := awaitingCharters(s.expire(&next.Bounds, s.headersWith(blocks))); err != nil {
 			return err
 		}
 		return s.persist(Span{}, blocks, next)

@@ -199,7 +199,7 @@ func (s *Store) cross(first uint64, end chain.Block, jumps bool) error {
 			next.Bounds = Bounds{h.Anchor(), first, next.Kept, Span{next.Oldest(), first - 1}}
 		}
 		blocks := []chain.Block{end}
-		if err := s.expire(&next.Bounds, s.headersWith(blocks)); err != nil {
+		if err := awaitingCharters(s.expire(&next.Bounds, s.headersWith(blocks))); err != nil {
 			return err
 		}
 		// The draft goes first, since a rebuild that finds the new tip needs the headers below it.

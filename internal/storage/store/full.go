@@ -54,7 +54,7 @@ func (s *Store) spendSpare() bool {
 // without waiting for a commit, for which a full disk would have no room.
 func (s *Store) pruneAtStart() error {
 	next := *s.current.Load()
-	if err := s.expire(&next.Bounds, s.index.brief); err != nil {
+	if err := awaitingCharters(s.expire(&next.Bounds, s.index.brief)); err != nil {
 		return err
 	}
 	if next.Bounds != s.Bounds() {
@@ -92,7 +92,7 @@ func (s *Store) pruneByIndex(fs vfs.FS, dir string) (freed bool, err error) {
 	defer func() { err = errors.Join(err, s.Close()) }()
 	bounds := s.Bounds()
 	if err := s.expire(&bounds, s.index.brief); err != nil || bounds.Tip.Height == 0 {
-		return false, err
+		return false, awaitingCharters(err)
 	}
 	l, err := s.firstLayout(bounds.Kept)
 	if err != nil {
@@ -105,7 +105,7 @@ func (s *Store) pruneByIndex(fs vfs.FS, dir string) (freed bool, err error) {
 func (s *Store) pruneByCatalog() (freed bool, err error) {
 	_, bounds, err := s.boundsByCatalog()
 	if err != nil || bounds.Tip.Height == 0 {
-		return false, err
+		return false, awaitingCharters(err)
 	}
 	first, err := s.catalog.read(bounds.Kept)
 	if err != nil {

@@ -163,10 +163,15 @@ func (s *Store) admit(fs vfs.FS, dir string) error {
 		return s.admitUnlabelled(fs, dir)
 	case l.Genesis != s.genesis.Hash():
 		return s.otherChain(l.Genesis)
-	case !s.outlasts(l.Window, s.ownLabel().Window) || s.options.Shorten:
+	case l.Window <= s.ownLabel().Window || s.options.Shorten:
 		return nil
 	case l.Window == forGood:
 		return shorter("storage.archive")
+	case !s.outlasts(l.Window, s.ownLabel().Window):
+		// The old window has kept no more than the chain does, unless a charter that is not known has a shorter retention.
+		if _, _, err := s.boundsByCatalog(); !errors.Is(err, chain.ErrUnknownCharter) {
+			return err
+		}
 	}
 	return shorter(fmt.Sprintf("storage.keep = %q", l.Window))
 }
@@ -210,6 +215,9 @@ func (s *Store) admitUnlabelled(fs vfs.FS, dir string) error {
 		}
 		held, left = s.Bounds(), s.Bounds()
 		err = errors.Join(s.expire(&left, s.index.brief), s.Close())
+	}
+	if errors.Is(err, chain.ErrUnknownCharter) { // Under those charters, all blocks but the tip may have left the window.
+		left, err = Bounds{Earliest: held.Tip.Height}, nil
 	}
 	return cmp.Or(err, s.checkWindow(held, left))
 }

@@ -143,14 +143,10 @@ func (s *Store) SettleReserve() error {
 	})
 }
 
-// settleReserved leaves a file that cannot be read for the next start.
+// settleReserved leaves a file of which something cannot be read or judged for the next start.
 func (s *Store) settleReserved(f *reserveFile, bounds Bounds) error {
 	if f.rest.Low <= bounds.Older.High {
-		blocks, readable := s.readReserved(f.name)
-		if !readable {
-			f.rest.Low = f.rest.High + 1
-			return nil
-		}
+		blocks, judged := s.readReserved(f.name)
 		var skipped []WholeBlock
 		for _, b := range blocks {
 			if height := b.Proof.Header.Height; height <= bounds.Older.High {
@@ -163,6 +159,10 @@ func (s *Store) settleReserved(f *reserveFile, bounds Bounds) error {
 		}
 		if err := s.fill(skipped); err != nil {
 			return err
+		}
+		if !judged {
+			f.rest.Low = f.rest.High + 1
+			return nil
 		}
 	}
 	if f.rest.Low = bounds.Tip.Height + 1; f.rest.Low <= f.rest.High {
@@ -214,19 +214,19 @@ func (s *Store) appendReserved(data []byte, b chain.Block) []byte {
 }
 
 // readReserved passes over damage a byte at a time, so that it costs no other block. A client's blob may look
-// like a record, so from there on a block also needs a valid certificate.
-func (s *Store) readReserved(name string) (blocks []WholeBlock, readable bool) {
+// like a record, so from there on a block also needs a valid certificate. That cannot be judged without its charter.
+func (s *Store) readReserved(name string) (blocks []WholeBlock, judged bool) {
 	data, err := durable.ReadFile(s.fuse.fs, s.reservePath(name))
 	if err != nil {
 		s.options.Logger.Warn("cannot read some blocks of the reserve", "error", s.fuse.readFailed(err))
 		return nil, false
 	}
-	damaged := false
+	damaged, judged := false, true
 	for len(data) > 0 {
 		b, rest, intact := s.cutReserved(data)
 		if intact && damaged {
 			_, err := s.genesis.CertifyCommit(b.Proof)
-			intact = err == nil
+			intact, judged = err == nil, judged && !errors.Is(err, chain.ErrUnknownCharter)
 		}
 		if intact {
 			blocks, data = append(blocks, b), rest

@@ -20,7 +20,7 @@ import (
 
 // Verify checks every height of a store that is not open, as [Store.Check] does,
 // and changes nothing. It calls report for each height in order, with nil or
-// what is wrong there: [ErrDamaged], [ErrCorrupt] or [diskerr.ErrDevice]. Its
+// what is wrong there: [ErrDamaged], [ErrCorrupt], [diskerr.ErrDevice] or, if nothing else is, [chain.ErrUnknownCharter]. Its
 // own error says why it could not check them all.
 //
 // Looking up each hint would take hours for a year of them. So Verify reads the hints once and the headers once, both in the order
@@ -63,8 +63,8 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 	height := uint64(0)
 	for result := range results {
 		for _, damage := range <-result {
-			if height++; damage == nil && height == bounds.Tip.Height {
-				damage = cmp.Or(s.checkDocuments(bounds.Tip), s.checkLabel(), s.checkReserve())
+			if height++; awaitingCharters(damage) == nil && height == bounds.Tip.Height {
+				damage = cmp.Or(s.checkDocuments(bounds.Tip), s.checkLabel(), s.checkReserve(), damage)
 			}
 			if diskerr.Is(damage) && !errors.Is(damage, diskerr.ErrDevice) {
 				return endedEarly(damage)
@@ -86,8 +86,11 @@ func (s *Store) verifyRun(from, to uint64, sums *hintSums) (damage []error) {
 		} else if height >= held {
 			err = s.checkHeld(briefs[height-from])
 		}
-		if err == nil || errors.Is(err, ErrPruned) {
-			err = s.checkHeaders(height)
+		if errors.Is(err, ErrPruned) {
+			err = nil
+		}
+		if awaitingCharters(err) == nil {
+			err = cmp.Or(s.checkHeaders(height), err)
 		}
 		damage = append(damage, err)
 	}

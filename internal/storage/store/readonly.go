@@ -1,0 +1,45 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+var errReadOnly = errors.New("the store was opened only to be read")
+
+// OpenToRead opens the store in dir without creating, repairing or pruning anything. Every write to it fails.
+// Only a store of format 4 changes, since it cannot be read before its migration. That needs the options, and deletes no blob.
+func OpenToRead(fs vfs.FS, dir string, g *chain.Genesis, options Options) (*Store, error) {
+	if err := newStore(fs, dir, g, options).migrate4(); err != nil {
+		return nil, err
+	}
+	s := newStore(fs, dir, g, options)
+	blank, err := s.isBlank()
+	if blank {
+		s, err = Open(vfs.NewMem(), "store", g, Options{})
+	} else if err == nil {
+		err = s.load(fs, dir, true)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.readOnly = true
+	return s, nil
+}
+
+// isBlank reports whether the store has no file of blobs, of headers or of an index.
+func (s *Store) isBlank() (bool, error) {
+	for _, folder := range Folders(s.fuse.fs, s.fuse.dir) {
+		if names, err := s.fuse.fs.List(folder); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return false, s.fuse.readFailed(err)
+		} else if slices.ContainsFunc(names, isNumbered) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
