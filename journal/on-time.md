@@ -24,7 +24,7 @@ The argument needs the machines to be off. A process that dies, a stall and a sl
 | **The API hides blocks whose window this machine has seen pass** | Built |
 
 A node notes its tip 256 times in a window, with its age. A block's window is over when the age of a later noted block, plus the uptime between the two less its margin, exceeds the window. With the tip and no age that is the chain's own rule.
-The headers must also allow it by promise W3, and the chain's date must be past the receipts'. Notes are dropped during a pause, since a second jump could otherwise make a misdated receipt seem over.
+The headers must also allow it by promise W3, and the chain's date must be past the receipts'. A second jump must not make a misdated receipt seem over. For that, notes were at first dropped during a pause, and now keep the date that it showed ([bug 1202](bugs/a-pause-erased-every-age.md)).
 
 The notes name blocks by hash, and are facts about the chain. So they are kept outside `data/`, and hold after an empty or old disk. Between processes the kernel's time since boot carries them on; across a reboot they stand still.
 The start of the window is in the same file, and is durable before it is shown, so it never goes back.
@@ -40,4 +40,5 @@ The review first ran on a timer alone. A node that became live again then served
 ## What is left
 
 A node goes by the headers for a block that it has no note near: on a new machine, or across an outage that it slept through with its machine off. Nodes with `storage.keep` do too. No blob leaves a disk sooner.
+The two runs above show that such a node cannot do better by itself. While a third of the power has stayed up, their signed word could tell it. That is not built: it needs a new message that followers pass on, and gains only that right bytes are refused 1% of a window sooner.
 The record's checker for real nodes now allows a 410 by W3 once the window has really passed. The simulator's still demands the headers' rule, which is all that a replica applies.

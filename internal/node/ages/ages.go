@@ -6,6 +6,7 @@
 package ages
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -35,6 +36,17 @@ type block struct {
 type sighting struct {
 	block
 	Age time.Duration `json:"age_ns"`
+	// Date is when it was noted, by the earliest reckoning of the paused tips since then. It is zero if there was none.
+	// A pause shows that some receipts are from the future, and another jump of the clocks must not make those seem over.
+	Date chain.Time `json:"date,omitzero"`
+}
+
+// dated returns the tip with the date that it would have if no clock had jumped since the pauses that s has been through.
+func (s sighting) dated(tip chain.Anchor) chain.Anchor {
+	if s.Date != 0 {
+		tip.Time, tip.Doubt = s.Date.Add(s.Age), chain.Doubt{}
+	}
+	return tip
 }
 
 // edge is the start of the window. It holds only on a chain that has the tip by which it was judged, since blocks can be given up.
@@ -120,11 +132,7 @@ func (w *Watch) Tend(tip chain.Anchor, earliest uint64, now Reading) error {
 		return nil
 	}
 	w.sightings, w.reviewed = aged(w.sightings, passed), now.Monotonic
-	if tip.Pause > 0 { // Some of those blocks have receipts from the future.
-		w.sightings = nil
-	} else if last := len(w.sightings) - 1; last < 0 || w.sightings[last].Age >= window/sightingsPerWindow {
-		w.sightings = append(w.sightings, sighting{block: block{tip.Height, tip.Hash}})
-	}
+	w.note(tip, window)
 	from := max(earliest, w.Earliest())
 	w.sightings = slices.DeleteFunc(w.sightings, func(s sighting) bool { return s.Height <= from })
 
@@ -143,16 +151,30 @@ func (w *Watch) Tend(tip chain.Anchor, earliest uint64, now Reading) error {
 	return nil
 }
 
+// note adds a sighting if one is due. A pause needs only one, since none of its blocks can expire until a window after its end.
+func (w *Watch) note(tip chain.Anchor, window time.Duration) {
+	last := len(w.sightings) - 1
+	if last < 0 || w.sightings[last].Age >= window/sightingsPerWindow && (tip.Pause == 0 || w.sightings[last].Date == 0) {
+		w.sightings = append(w.sightings, sighting{block: block{tip.Height, tip.Hash}})
+	}
+	for i, s := range w.sightings {
+		if date := cmp.Or(tip.Doubt.Date, tip.Time).Add(-s.Age); tip.Pause > 0 && (s.Date == 0 || date < s.Date) {
+			w.sightings[i].Date = date
+		}
+	}
+}
+
 // firstInWindow returns the first height from some on whose block is not known to have outlived its window.
 func (w *Watch) firstInWindow(from uint64, tip chain.Anchor) uint64 {
 	type seen struct {
 		chain.Anchor
 		age time.Duration
+		tip chain.Anchor
 	}
 	var held []seen
 	for _, s := range w.sightings {
 		if anchor, ok := w.find(s.block); ok {
-			held = append(held, seen{anchor, s.Age})
+			held = append(held, seen{anchor, s.Age, s.dated(tip)})
 		}
 	}
 	return from + uint64(sort.Search(int(tip.Height-from), func(i int) bool {
@@ -161,6 +183,8 @@ func (w *Watch) firstInWindow(from uint64, tip chain.Anchor) uint64 {
 			return true
 		}
 		next := h.Anchor()
-		return !w.genesis.IsPastDate(next, tip) || !slices.ContainsFunc(held, func(s seen) bool { return w.genesis.HasLasted(next, s.Anchor, s.age) })
+		return !w.genesis.IsPastDate(next, tip) || !slices.ContainsFunc(held, func(s seen) bool {
+			return w.genesis.HasLasted(next, s.Anchor, s.age) && w.genesis.IsPastDate(next, s.tip)
+		})
 	}))
 }

@@ -150,6 +150,45 @@ func TestABlockFromTheFutureIsNotRefusedBeforeItsDate(t *testing.T) {
 	}
 }
 
+// The pause begins just before the block's window ends, and lasts far longer.
+func TestAPauseKeepsNoBlockWhoseOwnDateIsRight(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.run(window - 3*time.Minute)
+	m.stepClocks(4 * time.Minute)
+	m.run(time.Minute)
+	m.stepClocks(-4 * time.Minute)
+	m.restart()
+	if held := m.heldFor(10); held <= window || held > window+lateness {
+		t.Errorf("the block was held for %s", held)
+	}
+}
+
+func TestProposersThatDateBlocksBackDelayNoRefusal(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	for range 58 {
+		m.stepClocks(-1500 * time.Millisecond)
+		m.run(time.Second)
+		m.stepClocks(1500 * time.Millisecond)
+		m.run(time.Minute)
+	}
+	if held := m.heldFor(10); held <= window || held > window+lateness {
+		t.Errorf("the block was held for %s", held)
+	}
+}
+
+func TestALongPauseDoesNotGrowTheRecord(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.stepClocks(-10 * window)
+	m.run(time.Minute)
+	before := len(m.sightings)
+	if m.run(window); len(m.sightings) > before || m.tip().Pause == 0 {
+		t.Errorf("%d sightings have become %d, in a pause of %v", before, len(m.sightings), m.tip().Pause)
+	}
+}
+
 // It is cut off, and then syncs past the pause. So it keeps its note of the block.
 func TestANodeThatMissesThePauseRefusesNoBlockBeforeItsDate(t *testing.T) {
 	t.Parallel()
