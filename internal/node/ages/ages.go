@@ -83,7 +83,7 @@ func New(g *chain.Genesis, headers Headers, tip chain.Anchor, kept []byte, keep 
 		r = record{}
 	}
 	w := &Watch{genesis: g, headers: headers, keep: keep, sightings: aged(r.Sightings, now.since(r.Written)), reviewed: now.Monotonic, lastTip: tip.Hash}
-	if w.earliest.Store(&r.Earliest); r.Earliest.Height > 0 && w.Earliest() == 0 && tip.Height > 0 {
+	if w.earliest.Store(&r.Earliest); r.Earliest.Height > 0 && w.Earliest() == 0 && w.canJudgeBy(tip) {
 		// The store is an older one, or has given blocks up. It starts with what its own tip allows, as it did then.
 		w.earliest.Store(&edge{w.firstInWindow(1, tip), block{tip.Height, tip.Hash}})
 	}
@@ -102,7 +102,7 @@ func aged(sightings []sighting, by time.Duration) []sighting {
 func (w *Watch) Earliest() uint64 {
 	earliest := w.earliest.Load()
 	if earliest != w.checked.Load() {
-		if _, ok := w.find(earliest.AsOf); !ok {
+		if !w.holds(*earliest) {
 			return 0
 		}
 		w.checked.Store(earliest)
@@ -110,7 +110,23 @@ func (w *Watch) Earliest() uint64 {
 	return earliest.Height
 }
 
+// holds reports whether the headers bear an edge out. The file that it came from may be damaged, or written under other charters.
+func (w *Watch) holds(e edge) bool {
+	asOf, ok := w.find(e.AsOf)
+	if !ok || e.Height <= 1 {
+		return ok
+	}
+	first, err := w.headers(e.Height)
+	return err == nil && e.Height <= asOf.Height && w.genesis.IsPastDate(first.Anchor(), asOf)
+}
+
+func (w *Watch) canJudgeBy(tip chain.Anchor) bool {
+	_, ok := w.find(block{tip.Height, tip.Hash})
+	return ok
+}
+
 // find reports whether the store has a block. It may be behind, or have another at that height.
+// A block whose charters are not known does not count, since they have the retentions.
 func (w *Watch) find(b block) (chain.Anchor, bool) {
 	if b.Height == 0 {
 		return chain.Anchor{}, false
@@ -120,7 +136,8 @@ func (w *Watch) find(b block) (chain.Anchor, bool) {
 		return chain.Anchor{}, false
 	}
 	anchor := h.Anchor()
-	return anchor, anchor.Hash == b.Hash
+	_, unknown := w.genesis.CharterNamed(h.Height, h.Charter)
+	return anchor, anchor.Hash == b.Hash && unknown == nil
 }
 
 // Tend must be called at least once a second, with the store's tip and earliest height, which were read before now.
@@ -128,7 +145,7 @@ func (w *Watch) find(b block) (chain.Anchor, bool) {
 func (w *Watch) Tend(tip chain.Anchor, earliest uint64, now Reading) error {
 	window, passed := w.genesis.CharterAt(tip.Height).Retention.Duration, now.Monotonic.Sub(w.reviewed)
 	moved := w.lastTip != tip.Hash && tip.Height > 0
-	if w.lastTip = tip.Hash; !moved || passed < window/reviewsPerWindow {
+	if w.lastTip = tip.Hash; !moved || passed < window/reviewsPerWindow || !w.canJudgeBy(tip) {
 		return nil
 	}
 	w.sightings, w.reviewed = aged(w.sightings, passed), now.Monotonic

@@ -2,6 +2,7 @@ package ages
 
 import (
 	"errors"
+	"regexp"
 	"testing"
 	"time"
 
@@ -282,5 +283,39 @@ func TestGivingBlocksUpTakesBackWhatOnlyTheyHadEnded(t *testing.T) {
 	m.headers = m.headers[:len(m.headers)/2]
 	if m.restart(); m.Earliest() > 1 {
 		t.Errorf("a chain of half a window starts at %d", m.Earliest())
+	}
+}
+
+// The store is an older copy, so the start judges its blocks anew.
+func TestAStartWithoutTheChartersRefusesNoBlock(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.run(window + time.Minute)
+	blocks, next := m.Amend(m.tip(), func(motion *chain.Motion) { motion.Retention.Duration = 100 * window })
+	for _, b := range blocks {
+		m.pass(time.Second)
+		m.headers = append(m.headers, b.Header())
+	}
+	m.Network = next
+	m.run(2 * window)
+	m.disk = regexp.MustCompile(`"as_of":{"height":\d+`).ReplaceAll(m.disk, []byte(`"as_of":{"height":999999`))
+	for _, knowing := range []*chaintest.Network{{Charter: next.Copy().CharterAt(1)}, next} {
+		m.Network = knowing
+		if m.restart(); m.Earliest() > next.From {
+			t.Errorf("with charter %d, it refuses the blocks below %d", knowing.Number, m.Earliest())
+		}
+	}
+}
+
+func TestAnEdgeThatTheHeadersDoNotBearOutIsJudgedAnew(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.run(window + time.Minute)
+	right, sound := m.Earliest(), m.disk
+	for _, wrong := range []string{"3000", "900000"} {
+		m.disk = regexp.MustCompile(`"earliest":{"height":\d+`).ReplaceAll(sound, []byte(`"earliest":{"height":`+wrong))
+		if m.restart(); m.Earliest() != right {
+			t.Errorf("the window starts at %d, and not at %d", m.Earliest(), right)
+		}
 	}
 }
