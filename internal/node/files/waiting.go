@@ -70,6 +70,10 @@ func (fs *waitingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, 
 
 // ReuseForWrite renames and opens in two steps, so that only the second is repeated.
 func (fs *waitingFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return renameAndOpen(fs, from, to, category)
+}
+
+func renameAndOpen(fs vfs.FS, from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := fs.Rename(from, to); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -53,6 +54,16 @@ func (n *node) watchDisk(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// watchFolders ends a node whose files are no longer where their paths lead, also while it has nothing to write.
+func (n *node) watchFolders(ctx context.Context) error {
+	for sleep(ctx, monotonic.UntilBeat(choreInterval)) {
+		if err := n.folders.Replaced(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fullestDisk measures the file systems that grow with the chain, each of which may be a volume of its own, and returns the one that is nearest to its reserve.

@@ -119,7 +119,7 @@ func (s *segments) append(records []record) error {
 	}
 	created := s.file == nil
 	if created {
-		file, err := s.fs.Create(s.path(s.end.Segment), vfs.WriteCategoryUnspecified)
+		file, err := s.begin(s.path(s.end.Segment))
 		if err != nil {
 			return s.fuse.writeFailed(err)
 		}
@@ -134,6 +134,22 @@ func (s *segments) append(records []record) error {
 	s.file, s.size, s.dirty, s.unnamed = s.writer.file, int64(s.end.Offset), true, s.unnamed || created
 	s.number = s.end.Segment
 	return s.fuse.writeFailed(err)
+}
+
+// begin creates a segment. Its number is above all that the store has known, so a file that is there has the blobs of another.
+func (s *segments) begin(path string) (vfs.File, error) {
+	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && info.Size() > 0 {
+		err = fmt.Errorf("%s has blobs that were not there when the store was opened: %w", path, os.ErrExist)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // sync makes all that was appended durable. The caller holds s.syncing.
