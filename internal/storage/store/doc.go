@@ -21,6 +21,7 @@
 //	label                     the format, the chain and the retention; see label.go
 //	reserve/FIRST-LAST-HASH   blocks above the tip that an archive expects to skip
 //	spare, tally/             room, and empty files, with which a full disk records a shorter retention
+//	unclaimed/HASH.tar        blobs that a rebuild found after the catalog's last entry; see unclaimed.go
 //	witness                   the index's sequence number, which shows when that has lost its last batches
 //
 // Numbers are big-endian. A segment is a run of records:
@@ -49,6 +50,8 @@
 //
 // Earliest follows the chain's rule of expiry. Kept follows it after a grace of a tenth of the retention, from ten block intervals
 // to an hour, so that a peer which is syncing can finish. Both move in the commit's own batch, and pruning unlinks files afterwards.
+//
+// Neither moves unless the tip names the charters that are known, since only those have the retentions.
 //
 // A node that keeps blobs for longer than the chain gives none up in a fast-forward. The rest of its window becomes its older
 // blocks, each of which is held or skipped. A skipped block can be filled in at any time. Its blobs then go on a shelf,

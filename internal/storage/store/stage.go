@@ -342,13 +342,8 @@ func (s *Store) restage(blobs []chain.Hash, tables []chain.RowRef) error {
 // recoverStaged finds the records after the last commit, in the segments that exist.
 func (s *Store) recoverStaged(staging location, segments []uint64) error {
 	s.staged.reset(staging)
-	for _, n := range segments {
-		from := location{Segment: n}
-		if n < staging.Segment {
-			continue
-		} else if n == staging.Segment {
-			from = staging
-		}
+	for _, from := range startsFrom(staging, segments) {
+		n := from.Segment
 		// A record may exist only in the page cache, where after a failed fsync
 		// another fsync would not save it. So it is written again.
 		again := s.segments.rewriter()
@@ -365,4 +360,16 @@ func (s *Store) recoverStaged(staging location, segments []uint64) error {
 		}
 	}
 	return nil
+}
+
+// startsFrom returns where to begin in each of some segments, to read all that lies from a location on.
+func startsFrom(from location, segments []uint64) (starts []location) {
+	for _, n := range segments {
+		if n == from.Segment {
+			starts = append(starts, from)
+		} else if n > from.Segment {
+			starts = append(starts, location{Segment: n})
+		}
+	}
+	return starts
 }

@@ -1,0 +1,59 @@
+package store
+
+import (
+	"archive/tar"
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+func TestAnArchiveKeepsTheBlobsThatNoCatalogDescribes(t *testing.T) {
+	for _, lostFile := range []uint64{0, 1} {
+		c, fs := newHistory(1), vfs.NewCrashableMem()
+		first := lostFile * entriesPerFile
+		s := c.open(t, fs, Options{Archive: true})
+		ok(t, s.Commit(c.span(1, max(first, 1)-1)...))
+		c.commitTo(t, s, first+20)
+		ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.path(lostFile)), DiscardIndex(fs, testDir)))
+
+		c.open(t, fs, Options{Archive: true})
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		saved := map[string][]byte{}
+		for path := range files(t, fs, testDir, ".tar") {
+			data, err := durable.ReadFile(fs, path)
+			ok(t, err)
+			packed := tar.NewReader(bytes.NewReader(data))
+			for entry, err := packed.Next(); !errors.Is(err, io.EOF); entry, err = packed.Next() {
+				ok(t, err)
+				saved[entry.Name], err = io.ReadAll(packed)
+				ok(t, err)
+			}
+		}
+		for _, b := range c.span(max(first, 1), first+20) {
+			for _, blob := range b.Blobs() {
+				if !bytes.Equal(saved[blob.Commitment().String()], blob.Bytes()) {
+					t.Fatalf("a blob of block %d has not been saved", b.Header().Height)
+				}
+			}
+		}
+	}
+}
+
+// Another store's disk has been mounted over this one.
+func TestANewSegmentReplacesNoFile(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, Options{})
+	only := []byte("the only copy")
+	file, err := durable.Replace(fs, s.segments.path(1), only)
+	ok(t, errors.Join(err, file.Close()))
+	fails(t, s.Commit(c.add(0, c.blob(100))), os.ErrExist)
+	if data, err := durable.ReadFile(fs, s.segments.path(1)); !bytes.Equal(data, only) {
+		t.Errorf("the file has %q: %v", data, err)
+	}
+}
