@@ -48,10 +48,10 @@ order that the node has not taken yet.
 			if err != nil {
 				return err
 			}
-			if h.Role() != home.Validator {
+			if !h.MayValidate() {
 				return fmt.Errorf("%s is a follower, which signs nothing and needs no recovery: just start it", h.Config.Name)
 			}
-			if _, err := h.Others(lost); err != nil {
+			if _, err := h.Others(h.Genesis.CharterBegun(), lost); err != nil { // The node looks them up again, in the charter in force.
 				return fmt.Errorf("--lost: %w", err)
 			}
 			if err := dir.OrderRecovery(time.Now(), lost...); err != nil {

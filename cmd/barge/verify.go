@@ -139,7 +139,7 @@ func (r *diskReport) checkStore(h *home.Home) error {
 }
 
 func (r *diskReport) checkLog(h *home.Home) error {
-	if h.Role() != home.Validator { // It signs nothing, so it would never repair its log either.
+	if !h.MayValidate() { // It signs nothing, so it would never repair its log either.
 		r.SigningLog = "unused"
 		return nil
 	}

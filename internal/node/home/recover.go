@@ -94,10 +94,25 @@ func (d Dir) TakeRecovery(now time.Time) (stands bool, lost []string, err error)
 	return true, lines[1:], nil
 }
 
-// Others returns the validators that have some names. None may be this node's own.
-func (h *Home) Others(names []string) (validators chain.Set, err error) {
+// Others returns the validators of a charter that have some names. None may be this node's own.
+// A name that only a later charter has is allowed, and has no place in the set.
+func (h *Home) Others(ch *chain.Charter, names []string) (validators chain.Set, err error) {
 	if slices.Contains(names, h.Config.Name) {
 		return nil, fmt.Errorf("%s is this validator itself", h.Config.Name)
 	}
-	return h.Charter().Named(names...)
+	names = slices.Clone(names)
+	for later := ch.Successor(); later != nil; later = later.Successor() {
+		names = slices.DeleteFunc(names, func(name string) bool { return ch.IndexOfName(name) < 0 && later.IndexOfName(name) >= 0 })
+	}
+	return ch.Named(names...)
+}
+
+// MayValidate reports whether the node is a validator of any charter that may be in force. Only its replica knows which one is.
+func (h *Home) MayValidate() bool {
+	for ch := h.Genesis.CharterBegun(); ch != nil; ch = ch.Successor() {
+		if RoleUnder(ch, h.NetworkKeyUnder(ch).Public()) == Validator {
+			return true
+		}
+	}
+	return false
 }

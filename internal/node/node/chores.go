@@ -79,16 +79,23 @@ func (n *node) obeyRecovery(ctx context.Context, patience time.Duration) error {
 // recoverAndWait returns why the order has had no effect, or "" once the validator votes again.
 // An order that fails is withdrawn, since the operator goes on to the next validator.
 func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience time.Duration) (failure string) {
-	lost, err := n.home.Others(lostNames)
-	if err != nil {
-		return err.Error()
-	}
 	isSound := func() bool { s := n.Status(); return s.Voting && !strings.Contains(s.Reason, "barge recover") }
-	needed := make(chan bool, 1)
-	n.call(func() { needed <- n.replica.Recover(lost) })
+	needed, refused := make(chan bool, 1), make(chan string, 1)
+	n.call(func() {
+		// A validator's index holds under one charter only, so the names are looked up on the loop, in the replica's own.
+		if lost, err := n.home.Others(n.replica.Charter(), lostNames); err != nil {
+			refused <- "--lost: " + err.Error()
+		} else if n.role() != home.Validator {
+			refused <- "it is a follower under the charter in force, and signs nothing"
+		} else {
+			needed <- n.replica.Recover(lost)
+		}
+	})
 	select {
 	case <-ctx.Done():
 		return "the node is stopping"
+	case why := <-refused:
+		return why
 	case isNeeded := <-needed:
 		if s := n.Status(); !isNeeded && s.Voting {
 			return "it votes, and has nothing to recover from"
