@@ -7,12 +7,14 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -41,6 +43,54 @@ func followRunbook(t *testing.T, n *harness.Network, p *devnet.Process, heading,
 			}
 		}
 	}
+}
+
+func TestTheRunbooksStepsLoseAndLeakNothing(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 1))
+	validator, p, backups := n.Validators[0], n.Followers[0], t.TempDir()
+	save := func() []byte {
+		blob := harness.RandomBytes(100)
+		height := n.Post(validator, "a", blob)[0].Height
+		n.WaitStatus(p, "has the blob", func(s client.Status) bool { return s.Height >= height })
+		return blob
+	}
+	has := func(stores string, blob []byte) bool {
+		segments, _ := filepath.Glob(filepath.Join(stores, "blobs", "*.seg"))
+		return slices.ContainsFunc(segments, func(path string) bool {
+			data, _ := os.ReadFile(path)
+			return bytes.Contains(data, blob)
+		})
+	}
+	leaked, err := harness.Barge(t, "token", "add", "acme", "--home", string(p.Dir), "--namespace", "a")
+	n.Must(err)
+	earlier := save()
+	followRunbook(t, n, p, "Backups", backups)
+	if info, err := os.Stat(filepath.Join(backups, "home.tar.gz")); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("others can read the backup of the key: %v", err)
+	}
+	later := save()
+	n.Must(n.All.Stop()) // No peer can make up for a loss from here on.
+
+	n.Must(os.RemoveAll(string(p.Dir.Tokens())))
+	followRunbook(t, n, p, "Restoring a node", backups)
+	if !has(p.Dir.Store(), later) {
+		t.Error("the restore has replaced a store that had more")
+	}
+	tokens, err := p.Dir.Tokens().List()
+	if closed, _ := p.Dir.Tokens().InUse(); err != nil || len(tokens) > 0 || !closed {
+		t.Errorf("the restored node takes posts with %s or with no token: %v", leaked, err)
+	}
+
+	n.Must(p.WaitServing(n.Context()))
+	n.Must(errors.Join(p.Stop(), p.Wipe()))
+	n.Start(p)
+	n.Must(p.WaitServing(n.Context()))
+	followRunbook(t, n, p, "Backups", backups)
+	if !has(filepath.Join(backups, "*"), earlier) {
+		t.Error("the backup of an empty disk has spoiled the last good one")
+	}
+	n.Must(p.WaitServing(n.Context()))
 }
 
 func TestTheRunbooksBackupRestoresAValidatorAndSeedsAFollower(t *testing.T) {
