@@ -95,14 +95,17 @@ func (d Dir) TakeRecovery(now time.Time) (stands bool, lost []string, err error)
 }
 
 // Others returns the validators of a charter that have some names. None may be this node's own.
-// A name that only a later charter has is allowed, and has no place in the set.
+// It passes over a name for which only a later charter has an index.
 func (h *Home) Others(ch *chain.Charter, names []string) (validators chain.Set, err error) {
 	if slices.Contains(names, h.Config.Name) {
 		return nil, fmt.Errorf("%s is this validator itself", h.Config.Name)
 	}
 	names = slices.Clone(names)
 	for later := ch.Successor(); later != nil; later = later.Successor() {
-		names = slices.DeleteFunc(names, func(name string) bool { return ch.IndexOfName(name) < 0 && later.IndexOfName(name) >= 0 })
+		names = slices.DeleteFunc(names, func(name string) bool {
+			_, unknown := ch.Named(name)
+			return unknown != nil && later.IndexOfName(name) >= 0
+		})
 	}
 	return ch.Named(names...)
 }

@@ -1,7 +1,6 @@
 package home
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/barge-chain/barge/chain"
@@ -14,7 +13,7 @@ func TestARecoveryGoesByTheCharterInForce(t *testing.T) {
 	blocks, next := n.Amend(n.Anchor(), func(m *chain.Motion) { m.Validators = append(m.Validators[1:], chaintest.Newcomer("new")) })
 	h := &Home{Dir: Dir(t.TempDir()), Config: Config{Name: "v001"}, Genesis: n.Genesis, Key: n.Keys[1]}
 	for _, names := range [][]string{{"v000", "v003"}, {"v000", "new", "v003"}} {
-		if lost, err := h.Others(n.Charter, names); err != nil || !slices.Equal(lost, chain.Set{0b1001}) {
+		if lost, err := h.Others(n.Charter, names); err != nil || !lost.Has(0) || lost.Has(1) || lost.Has(2) || !lost.Has(3) {
 			t.Errorf("%v are taken for %b: %v", names, lost, err)
 		}
 	}
