@@ -64,9 +64,9 @@ type diskReport struct {
 	Blocks     uint64   `json:"blocks"` // with certificate and blobs
 	Damaged    int      `json:"damaged"`
 	Damage     []string `json:"damage,omitempty"`
-	Unreadable int      `json:"unreadable"`  // blocks that the disk would not give, which may be sound
-	Unchecked  int      `json:"unchecked"`   // blocks that are sound, but for certificates whose charter the home lacks
-	SigningLog string   `json:"signing_log"` // sound, absent, unused, damaged or unreadable
+	Unreadable int      `json:"unreadable"`          // blocks that the disk would not give, which may be sound
+	Unchecked  int      `json:"unchecked,omitempty"` // blocks that are sound, but for certificates whose charter the home lacks
+	SigningLog string   `json:"signing_log"`         // sound, absent, unused, damaged or unreadable
 	Error      string   `json:"error,omitempty"`
 }
 

@@ -42,13 +42,13 @@ func Pin(folders ...string) *Pinned {
 
 // check passes a folder that is gone. Nothing can be overwritten there, and its owner finds out what is lost.
 func (p *pin) check() error {
+	held := p.held.Load()
 	named, err := os.Stat(p.path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	held := p.held.Load()
 	if held == nil {
 		if held, err = os.Open(p.path); err == nil && !p.held.CompareAndSwap(nil, held) {
 			err = held.Close()
@@ -86,6 +86,15 @@ func (fs *Pinned) Replaced() error {
 func (fs *Pinned) Release() {
 	for i := range fs.pins {
 		fs.pins[i].release()
+	}
+}
+
+// unpin is for a folder that the node itself moves, removes or makes again. The next check pins whatever is there.
+func (fs *Pinned) unpin(path string) {
+	for i := range fs.pins {
+		if fs.pins[i].path == path {
+			fs.pins[i].release()
+		}
 	}
 }
 
@@ -134,7 +143,9 @@ func (fs *Pinned) Rename(from, to string) error {
 	if err := cmp.Or(fs.check(from), fs.check(to)); err != nil {
 		return err
 	}
-	return fs.FS.Rename(from, to)
+	fs.unpin(from)
+	fs.unpin(to)
+	return cmp.Or(fs.FS.Rename(from, to), fs.check(to))
 }
 
 // Remove implements [vfs.FS].
@@ -150,19 +161,17 @@ func (fs *Pinned) RemoveAll(name string) error {
 	if err := fs.check(name); err != nil {
 		return err
 	}
+	fs.unpin(name)
 	return fs.FS.RemoveAll(name)
 }
 
-// MkdirAll pins a folder anew that was gone, and that the node makes again itself.
+// MkdirAll implements [vfs.FS].
 func (fs *Pinned) MkdirAll(dir string, perm os.FileMode) error {
 	if err := fs.check(dir); err != nil {
 		return err
 	}
-	_, absence := os.Stat(dir)
-	for i := range fs.pins {
-		if fs.pins[i].path == dir && errors.Is(absence, os.ErrNotExist) {
-			fs.pins[i].release()
-		}
+	if _, err := os.Stat(dir); errors.Is(err, os.ErrNotExist) {
+		fs.unpin(dir)
 	}
 	return cmp.Or(fs.FS.MkdirAll(dir, perm), fs.check(dir))
 }

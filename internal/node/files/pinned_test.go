@@ -14,8 +14,9 @@ func TestNothingChangesInAFolderThatHasTakenAnothersPlace(t *testing.T) {
 	data, path := filepath.Join(root, "data"), filepath.Join(root, "data", "file")
 	fs := Pin(data)
 	defer fs.Release()
-	// The node may make its own folder, and make it again.
-	if err := errors.Join(fs.MkdirAll(data, 0o700), os.Remove(data), fs.MkdirAll(data, 0o700), fs.Replaced()); err != nil {
+	// The node may make its own folder, make it again, and put a copy in its place.
+	if err := errors.Join(fs.MkdirAll(data, 0o700), os.Remove(data), fs.MkdirAll(data, 0o700),
+		fs.MkdirAll(data+".copy", 0o700), fs.Rename(data, data+".old"), fs.Rename(data+".copy", data), fs.Replaced()); err != nil {
 		t.Fatal(err)
 	}
 	if err := errors.Join(os.Rename(data, data+".hidden"), os.Mkdir(data, 0o700), os.WriteFile(path, []byte("only"), 0o600)); err != nil {
