@@ -35,11 +35,12 @@ certificate. Use it to see how far a branch goes. It prunes and repairs nothing.
 				if last == nil {
 					return cmp.Or(err, errors.New("this node has no block"))
 				}
-				if _, err := h.Genesis.CharterNamed(last.Header.Height, last.Header.Charter); err != nil {
+				branch, err := h.Genesis.Branch(last.Header.Height, last.Header.Charter)
+				if err != nil {
 					return fmt.Errorf("the last block is %d (%s), but its signers cannot be named, since this home lacks its charter: start the node, which fetches it",
 						last.Header.Height, last.Header.Hash())
 				}
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(client.NewBlock(h.Genesis, *last))
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(client.NewBlock(branch, *last))
 			})
 		},
 	}

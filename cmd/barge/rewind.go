@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/node"
 	"github.com/barge-chain/barge/internal/protocol/forks"
@@ -65,7 +64,7 @@ If the node has skipped that block, it goes back to the last one that it holds.`
 					return err
 				}
 				if !expired {
-					if err := refuseExpired(s, h.Genesis, height); err != nil {
+					if err := refuseExpired(s, height); err != nil {
 						return err
 					}
 				}
@@ -126,10 +125,14 @@ func lastToKeep(s *store.Store, height uint64) (uint64, error) {
 }
 
 // refuseExpired fails if the block after a height has left the chain's window, since no other node need have it.
-func refuseExpired(s *store.Store, g *chain.Genesis, height uint64) error {
+func refuseExpired(s *store.Store, height uint64) error {
 	tip := s.Bounds().Tip
 	if height+1 >= tip.Height {
 		return nil
+	}
+	g, err := store.BranchOf(s)
+	if err != nil {
+		return fmt.Errorf("cannot tell whether block %d has left the chain's window; to give it up in any case, add --expired: %w", height+1, err)
 	}
 	next, err := s.Brief(height + 2) // A block expires by its child's time.
 	if err != nil || !g.Expired(next.Anchor(), tip) {

@@ -134,3 +134,11 @@ func TestReadingAStoreChangesNoByte(t *testing.T) {
 		t.Error("the disk has changed")
 	}
 }
+
+func TestAGivenUpStoreIsVerifiedByItsOwnBranch(t *testing.T) {
+	c, _ := raisedRetention()
+	fs, _ := c.stored(t, Options{})
+	g := c.Copy()
+	ok(t, g.Remember(c.Links()...))
+	ok(t, Verify(fs, testDir, g, func(_ uint64, _ Bounds, damage error) { ok(t, damage) }))
+}
