@@ -22,12 +22,13 @@ func TestAStoreWithoutItsChartersWaitsForThem(t *testing.T) {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	n := harness.Start(t, harness.Size(1, 1), func(o *devnet.Options) { o.BlockInterval = 100 * time.Millisecond })
+	n := harness.Start(t, harness.Size(1, 1), func(o *devnet.Options) { o.BlockInterval, o.Retention = 100*time.Millisecond, 3*time.Second })
 	a, founder, follower := convene(t, n), n.Validators[0], n.Followers[0]
 	newcomer := a.enrol("newcomer")
 	n.Start(newcomer)
-	a.approve(a.propose(founder, "--add", contactOf(newcomer)), founder)
-	a.awaitCharter(1, n.All...)
+	a.approve(a.propose(founder, "--add", contactOf(newcomer), "--set", "retention=1h"), founder)
+	from := a.awaitCharter(1, n.All...).FromHeight
+	n.WaitStatus(follower, "has pruned the announcement", func(s client.Status) bool { return s.EarliestHeight >= from })
 	blob := harness.RandomBytes(100)
 	saved := n.Post(follower, "a", blob)[0]
 	n.Must(n.All.Stop())

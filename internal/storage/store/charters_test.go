@@ -142,3 +142,23 @@ func TestAGivenUpStoreIsVerifiedByItsOwnBranch(t *testing.T) {
 	ok(t, g.Remember(c.Links()...))
 	ok(t, Verify(fs, testDir, g, func(_ uint64, _ Bounds, damage error) { ok(t, damage) }))
 }
+
+func TestAStoreRecallsTheChartersWhoseBlocksItHolds(t *testing.T) {
+	c, _ := raisedRetention()
+	c.setRetention(2 * time.Hour)
+	c.grow(c.height() + 3)
+	fs, _ := c.stored(t, Options{Archive: true})
+	ok(t, Verify(fs, testDir, c.Copy(), func(_ uint64, _ Bounds, damage error) { ok(t, damage) }))
+	for _, open := range []func(vfs.FS, string, *chain.Genesis, Options) (*Store, error){Open, OpenToRead} {
+		plain, ordered := c.Copy(), c.Copy()
+		ordered.Obey(chain.Order{Era: 1, Height: 100, Hash: c.anchor(100).Hash})
+		for g, counting := range map[*chain.Genesis]uint64{plain: 2, ordered: 1} {
+			s, err := open(fs, testDir, g, Options{Archive: true})
+			ok(t, err)
+			_, err = BranchOf(s)
+			if ok(t, errors.Join(err, s.Close())); g.NewestCharter().Number != counting {
+				t.Errorf("%d charters count, and not %d", g.NewestCharter().Number, counting)
+			}
+		}
+	}
+}

@@ -29,6 +29,7 @@ func OpenToRead(fs vfs.FS, dir string, g *chain.Genesis, options Options) (*Stor
 		return nil, err
 	}
 	s.readOnly = true
+	s.recallCharters()
 	return s, nil
 }
 
@@ -42,16 +43,4 @@ func (s *Store) isBlank() (bool, error) {
 		}
 	}
 	return true, nil
-}
-
-// BranchOf returns a genesis with the charters of a store's own tip, even if an order has given those up. It fails with [chain.ErrUnknownCharter] if one is lacking.
-func BranchOf(s *Store) (*chain.Genesis, error) {
-	if s.Bounds().Tip.Height == 0 {
-		return s.genesis, nil
-	}
-	tip, err := s.Brief(s.Bounds().Tip.Height)
-	if err != nil {
-		return nil, err
-	}
-	return s.genesis.Branch(tip.Height, tip.Charter)
 }

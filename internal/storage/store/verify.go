@@ -37,7 +37,8 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 	if err := s.load(fs, dir, true); err != nil {
 		return err
 	}
-	defer s.Close()                             // It can only repeat damage that has been reported.
+	defer s.Close() // It can only repeat damage that has been reported.
+	s.recallCharters()
 	if branch, err := BranchOf(s); err == nil { // Otherwise the blocks say what is wrong.
 		s.genesis = branch
 	}
