@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"iter"
@@ -46,8 +47,12 @@ func openBucket(location string) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	core, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: endpoint.Scheme == "https", MaxRetries: 2,
+		Creds: keys, Secure: endpoint.Scheme == "https", MaxRetries: 2, Transport: onlyS3{transport},
 		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), "us-east-1"),
 	})
 	if err != nil {
@@ -89,9 +94,18 @@ func (b *bucket) Get(ctx context.Context, key string, limit int) ([]byte, error)
 	return readUpTo(body, info.Size, limit)
 }
 
+// Put needs more than a status of 200, which any web page gives. Most servers name the bytes' MD5 as their ETag.
+// If one does not, as with some kinds of encryption, the object is read back.
 func (b *bucket) Put(ctx context.Context, key string, data []byte) error {
-	_, err := b.core.Client.PutObject(ctx, b.name, b.prefix+key, bytes.NewReader(data), int64(len(data)),
+	info, err := b.core.Client.PutObject(ctx, b.name, b.prefix+key, bytes.NewReader(data), int64(len(data)),
 		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true})
+	if err != nil || strings.EqualFold(info.ETag, fmt.Sprintf("%x", md5.Sum(data))) {
+		return err
+	}
+	stored, err := b.Get(ctx, key, len(data)+1)
+	if errors.Is(err, ErrMissing) || err == nil && !bytes.Equal(stored, data) {
+		return fmt.Errorf("the server has accepted the object %s, and does not give it back", key)
+	}
 	return err
 }
 

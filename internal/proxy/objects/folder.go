@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/crc32"
@@ -19,22 +20,28 @@ import (
 type folder struct {
 	fs      vfs.FS
 	root    string
+	mark    mark
 	made    sync.Map        // the folders whose names are durable
 	writing [256]sync.Mutex // by a hash of the key, since two writes of one key would share a temporary file
 }
 
 // OpenFolder returns a store with a file for each object. It creates the folder if that is missing.
+// The store fails for as long as the path leads to another folder, as when its disk is not mounted.
 func OpenFolder(fs vfs.FS, root string) (Store, error) {
 	if root == "" {
 		return nil, errors.New("name a folder or an s3:// URL")
 	}
-	return &folder{fs: fs, root: root}, durable.MkdirAll(fs, root)
+	if err := durable.MkdirAll(fs, root); err != nil {
+		return nil, err
+	}
+	f := &folder{fs: fs, root: root}
+	return f, f.findMark()
 }
 
 func (f *folder) Get(_ context.Context, key string, limit int) ([]byte, error) {
 	file, err := f.fs.Open(f.fs.PathJoin(f.root, key))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrMissing
+		return nil, cmp.Or(f.requireSame(), ErrMissing)
 	} else if err != nil {
 		return nil, err
 	}
@@ -47,6 +54,9 @@ func (f *folder) Get(_ context.Context, key string, limit int) ([]byte, error) {
 }
 
 func (f *folder) Put(_ context.Context, key string, data []byte) error {
+	if err := cmp.Or(f.makeMark(), f.requireSame()); err != nil {
+		return err
+	}
 	name := f.fs.PathJoin(f.root, key)
 	dir := f.fs.PathDir(name)
 	if _, made := f.made.Load(dir); !made {
@@ -63,11 +73,17 @@ func (f *folder) Put(_ context.Context, key string, data []byte) error {
 		f.made.Clear() // Somebody may have removed folders.
 		return err
 	}
-	return file.Close()
+	return cmp.Or(file.Close(), f.requireSame())
 }
 
 func (f *folder) List(_ context.Context, folder, after string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) { f.walk(folder, after, yield) }
+	return func(yield func(string, error) bool) {
+		if f.walk(folder, after, yield) {
+			if err := f.requireSame(); err != nil {
+				yield("", err)
+			}
+		}
+	}
 }
 
 // walk reports whether to go on.

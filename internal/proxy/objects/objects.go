@@ -33,8 +33,12 @@ func Open(location string) (Store, error) {
 	return OpenFolder(vfs.Default, location)
 }
 
+// readUpTo takes a negative size for an unknown one.
 func readUpTo(r io.Reader, size int64, limit int) ([]byte, error) {
-	data := make([]byte, min(max(size, 0), int64(limit)))
+	if size < 0 {
+		return io.ReadAll(io.LimitReader(r, int64(limit)))
+	}
+	data := make([]byte, min(size, int64(limit)))
 	_, err := io.ReadFull(r, data)
 	return data, err
 }
