@@ -88,8 +88,7 @@ func (c *calendar) moveLine(b chain.Certified) {
 	case l == nil, eraOf(b) > eraOf(l.root), eraOf(b) == eraOf(l.root) && c.isRetired(l.root):
 		c.line = lineBelow(b)
 	case eraOf(b) == eraOf(l.root) && b.Header().Height < l.root.Header().Height:
-		l.root = b
-		l.add(b.Header())
+		l.moveTo(b)
 	}
 }
 
