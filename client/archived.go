@@ -65,7 +65,7 @@ func (c *Client) CheckCommitted(ctx context.Context, ns chain.Namespace, commitm
 		if err != nil {
 			return 0, err
 		}
-		if traces, err := c.tracesAt(ctx, n, height); err != nil {
+		if _, traces, err := c.tracesAt(ctx, n, height); err != nil {
 			return 0, fmt.Errorf("cannot prove what its block %d has: %v", height, err)
 		} else if !slices.Contains(traces, chain.TraceOf(chain.BlobRef{Namespace: ns, Commitment: commitment})) {
 			return 0, fmt.Errorf("it names block %d, which has no such blob", height)
@@ -75,25 +75,41 @@ func (c *Client) CheckCommitted(ctx context.Context, ns chain.Namespace, commitm
 	return err
 }
 
+// TracesAt returns the brief header at a height, and its [Client.Traces]. It works for a block that has expired.
+func (c *Client) TracesAt(ctx context.Context, height uint64) (*chain.Header, []chain.Trace, error) {
+	type traced struct {
+		header *chain.Header
+		traces []chain.Trace
+	}
+	found, err := ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (traced, error) {
+		header, traces, err := c.tracesAt(ctx, n, height)
+		return traced{header, traces}, err
+	})
+	return found.header, found.traces, err
+}
+
 // tracesAt proves them by the headers below a node's last block.
-func (c *Client) tracesAt(ctx context.Context, n Node, height uint64) ([]chain.Trace, error) {
+func (c *Client) tracesAt(ctx context.Context, n Node, height uint64) (*chain.Header, []chain.Trace, error) {
 	last, _, err := c.lastFrom(ctx, n)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
+	} else if c.calendar.isOverruled(last) {
+		return nil, nil, errOverruled
 	}
 	at := chain.Ancestor{Height: last.Header().Height, Hash: last.Hash()}
 	for at.Height > height {
 		if _, at, err = n.descend(ctx, at, height); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	headers, err := n.headers(ctx, height, height)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	} else if headers[0].Hash() != at.Hash {
-		return nil, errors.New("that header is not on its chain")
+		return nil, nil, errors.New("that header is not on its chain")
 	}
-	return n.traces(ctx, headers[0])
+	traces, err := n.traces(ctx, headers[0])
+	return headers[0], traces, err
 }
 
 // Ancestors returns the blocks from a height up to the parent of a block, in order, each proved by hashes. Their headers are [chain.Brief].

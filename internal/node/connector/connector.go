@@ -56,14 +56,19 @@ type Backend interface {
 	StalledFor() time.Duration
 }
 
-// Block is a committed block, as far as one namespace goes.
-type Block interface {
+// Outline is as much of a committed block as it takes to judge a manifest that names it.
+type Outline interface {
 	// Header may be a [chain.Brief].
 	Header() *chain.Header
-	// Era returns the one in which it was committed, unless its own certificate is gone.
-	Era() (_ chain.Era, isKnown bool)
 	// Find returns the receipt of the blob that [chain.BlobRef.Repeats] a reference. That there is none is final.
 	Find(chain.BlobRef) (_ chain.Receipt, found bool, _ error)
+}
+
+// Block is a committed block, as far as one namespace goes.
+type Block interface {
+	Outline
+	// Era returns the one in which it was committed, unless its own certificate is gone.
+	Era() (_ chain.Era, isKnown bool)
 	// Receipts returns all of the namespace's, in order.
 	Receipts() ([]chain.Receipt, error)
 }
@@ -117,6 +122,8 @@ type Host struct {
 	// Known, if not nil, returns the certified blocks that the host has stored at a height, of any branch. It must be quick, and may return none.
 	// They are tried first, so a host that has kept a block which was given up still serves its pointers.
 	Known func(ctx context.Context, height uint64) []Block
+	// Expired, if not nil, is asked for a block that a manifest names and Block cannot give. Anybody can name any block, also one that the host never had.
+	Expired func(ctx context.Context, height uint64) (Outline, error)
 	// BeginRead, if not nil, is called when a JSON-RPC call has turned out to be a read. An error refuses the call.
 	BeginRead func(r *http.Request) error
 	// Unreadable, if not nil, gives the refusal for a body that could not be read outside of Post.

@@ -90,10 +90,10 @@ func (h *Host) Locate(ctx context.Context, m chain.Manifest, at chain.Receipt) (
 		pieces, err := h.Pieces(ctx, m, at)
 		return Frame{at.Commitment, m, pieces}, h.Failure(err)
 	}
-	if pieces, err := locateIn(m, at, h.knownWithPieces(ctx, m)); err == nil {
+	if pieces, err := locateIn(m, at, h.knownAncestors(ctx, at)); err == nil {
 		return Frame{at.Commitment, m, pieces}, nil
 	}
-	pieces, err := locateIn(m, at, func(height uint64) (Block, error) { return h.Block(ctx, at.Namespace, height) })
+	pieces, err := locateIn(m, at, func(height uint64) (Outline, error) { return h.Outline(ctx, at.Namespace, height) })
 	if !errors.Is(err, chain.ErrFalseManifest) {
 		return Frame{at.Commitment, m, pieces}, h.Failure(err)
 	}
@@ -106,8 +106,8 @@ func (h *Host) Locate(ctx context.Context, m chain.Manifest, at chain.Receipt) (
 }
 
 // locateIn looks for the pieces of an older manifest in the blocks that it names.
-func locateIn(m chain.Manifest, at chain.Receipt, blockAt func(height uint64) (Block, error)) ([]chain.Receipt, error) {
-	blocks := map[uint64]Block{}
+func locateIn(m chain.Manifest, at chain.Receipt, blockAt func(height uint64) (Outline, error)) ([]chain.Receipt, error) {
+	blocks := map[uint64]Outline{}
 	return m.Locate(at.Height, func(i int) (_ chain.Receipt, found bool, err error) {
 		height := m.Pieces[i].Height
 		if blocks[height] == nil {
@@ -119,20 +119,31 @@ func locateIn(m chain.Manifest, at chain.Receipt, blockAt func(height uint64) (B
 	})
 }
 
-// knownWithPieces picks among the [Host.Known] blocks at a height the one that has a manifest's pieces of that height.
-func (h *Host) knownWithPieces(ctx context.Context, m chain.Manifest) func(uint64) (Block, error) {
-	return func(height uint64) (Block, error) {
-		blocks := slices.DeleteFunc(h.known(ctx, height), func(block Block) bool {
-			return slices.ContainsFunc(m.Pieces, func(p chain.Piece) bool {
-				_, found, _ := block.Find(chain.BlobRef{Namespace: m.Namespace, Commitment: p.Commitment})
-				return p.Height == height && !found
-			})
-		})
-		if len(blocks) == 0 {
-			return nil, errNoSuchFrame
+// knownAncestors picks among the [Host.Known] blocks at a height the one to which hashes lead from a receipt's block.
+// A piece on any other branch does not count, since a host that never had that branch would find the manifest false.
+func (h *Host) knownAncestors(ctx context.Context, of chain.Receipt) func(uint64) (Outline, error) {
+	return func(height uint64) (Outline, error) {
+		for next := (chain.Ancestor{Height: of.Height, Hash: of.BlockHash}); ctx.Err() == nil; {
+			blocks := h.known(ctx, next.Height)
+			i := slices.IndexFunc(blocks, func(block Block) bool { return block.Header().Hash() == next.Hash })
+			if i < 0 {
+				break
+			} else if next.Height == height {
+				return blocks[i], nil
+			}
+			next = (*chain.Brief)(blocks[i].Header()).Toward(height)
 		}
-		return blocks[max(0, slices.IndexFunc(blocks, func(block Block) bool { return block.Header().Hash() == m.LastBlock }))], nil
+		return nil, errNoSuchFrame
 	}
+}
+
+// Outline returns that of the committed block at a height.
+func (h *Host) Outline(ctx context.Context, ns chain.Namespace, height uint64) (Outline, error) {
+	block, err := h.Block(ctx, ns, height)
+	if err != nil && h.Expired != nil {
+		return h.Expired(ctx, height)
+	}
+	return block, err
 }
 
 // Copy writes a frame's bytes one blob at a time.

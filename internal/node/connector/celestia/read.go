@@ -94,31 +94,50 @@ func (e *exchange) framesAt(height uint64) (frames []connector.Frame, _ error) {
 // frameOf returns a blob's frame, or its payload's if it is a true manifest.
 //
 // A payload with a piece that is far older does not count. Any writer can post such a manifest, and once that piece had expired no reader could pass the block.
-func (e *exchange) frameOf(block connector.Block, receipt chain.Receipt) (_ connector.Frame, counts bool, _ error) {
-	frame, err := e.Host.Payload(e.R.Context(), receipt)
-	if errors.Is(err, client.ErrNotFound) {
+func (e *exchange) frameOf(block connector.Block, receipt chain.Receipt) (frame connector.Frame, counts bool, _ error) {
+	if !receipt.MayBeManifest() {
 		return connector.BlobFrame(receipt), true, nil
-	} else if err != nil {
-		return frame, false, err
 	}
 	g := e.Host.Genesis
 	maxAge := min(2*g.RetryWindow(), g.Retention.Duration/2, g.CharterAt(receipt.Height).Retention.Duration/2) // A retry may reuse pieces for one retry window.
-	if receipt.Manifest {
-		if maxAge >= g.RetryWindow() { // The validators allow no more.
-			return frame, true, nil
+	m, err := e.Host.Manifest(e.R.Context(), receipt)
+	if err == nil && !m.Marked { // Its age comes first, because it can name any block, also one that this host lacks.
+		oldest := slices.MinFunc(m.Pieces, func(a, b chain.Piece) int { return cmp.Compare(a.Height, b.Height) })
+		if counts, err = e.isWithin(oldest.Height, block.Header(), maxAge); !counts {
+			return frame, false, e.Host.Failure(err)
 		}
-		counts, err = e.areWithin(frame.Blobs, block, maxAge)
-		return frame, counts, e.Host.Failure(err)
 	}
-	oldest, err := e.Host.Block(e.R.Context(), e.namespace, slices.MinFunc(frame.Blobs, func(a, b chain.Receipt) int { return cmp.Compare(a.Height, b.Height) }).Height)
-	if err != nil {
-		return frame, false, e.Host.Failure(err)
+	if err == nil {
+		frame, err = e.Host.Locate(e.R.Context(), m, receipt)
 	}
-	return frame, block.Header().Elapsed-oldest.Header().Elapsed <= maxAge, nil
+	if errors.Is(err, client.ErrNotFound) {
+		return connector.BlobFrame(receipt), true, nil
+	} else if err != nil || !m.Marked || maxAge >= g.RetryWindow() { // The validators allow no more.
+		return frame, err == nil, err
+	}
+	counts, err = e.areWithin(frame.Blobs, block, maxAge)
+	return frame, counts, e.Host.Failure(err)
+}
+
+// isWithin reports whether a height is that of a block, or of one up to some time before it.
+// It looks back in doubling steps, and so needs no header from long before that time.
+func (e *exchange) isWithin(height uint64, block *chain.Header, age time.Duration) (bool, error) {
+	if height == 0 || height > block.Height {
+		return false, nil
+	}
+	for step := uint64(1); ; step *= 2 {
+		at := block.Height - min(step, block.Height-height)
+		earlier, err := e.Host.Outline(e.R.Context(), e.namespace, at)
+		if err == nil && block.Elapsed-earlier.Header().Elapsed > age {
+			return false, nil
+		} else if at == height {
+			return err == nil, err
+		}
+	}
 }
 
 // areWithin reports whether some blobs are all in a block, or in those up to some time before it.
-func (e *exchange) areWithin(blobs []chain.Receipt, block connector.Block, age time.Duration) (_ bool, err error) {
+func (e *exchange) areWithin(blobs []chain.Receipt, block connector.Outline, age time.Duration) (_ bool, err error) {
 	blobs = slices.Clone(blobs)
 	for oldest := block.Header().Elapsed - age; block.Header().Elapsed >= oldest; {
 		blobs = slices.DeleteFunc(blobs, func(blob chain.Receipt) bool {
@@ -129,7 +148,7 @@ func (e *exchange) areWithin(blobs []chain.Receipt, block connector.Block, age t
 		if len(blobs) == 0 || err != nil || block.Header().Height == 1 {
 			break
 		}
-		if block, err = e.Host.Block(e.R.Context(), e.namespace, block.Header().Height-1); err != nil {
+		if block, err = e.Host.Outline(e.R.Context(), e.namespace, block.Header().Height-1); err != nil {
 			break
 		}
 	}
