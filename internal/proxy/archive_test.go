@@ -219,6 +219,9 @@ func TestAfterAPowerCutAtAnyWriteTheArchiveHasWhatItClaims(t *testing.T) {
 		for _, disk := range disks {
 			p := w.start(func(c *Config) { c.Archive = must(objects.OpenFolder(disk, "archive")) })
 			a := p.archives["a"]
+			if r := a.Report(); r.Damaged > 0 { // The check at its start has then taken a false claim back.
+				t.Errorf("the archive reports %+v", r)
+			}
 			for _, block := range blocks {
 				if h := block.Header(); a.Offers(h.Height) {
 					must(a.Blocks(w.t.Context(), h.Height))
@@ -333,11 +336,11 @@ func TestDamagedHeadersAreFetchedAgainAfterTheirBlocksHaveExpired(t *testing.T) 
 		w.prune()
 		w.prune()
 		p.stop()
-		for _, key := range w.objects("/a/headers/")[:2] {
-			damages["a flipped bit"](w, key)
-		}
 		w.fail(garbling, 0)
 		p = w.start()
+		for _, key := range w.objects("/a/headers/")[:2] { // The start would have found and mended it.
+			damages["a flipped bit"](w, key)
+		}
 		p.wantUnavailable("gap", frames[0])
 		time.Sleep(time.Minute)
 		p.wantWhole(w.Network)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,7 +36,7 @@ type backend struct {
 }
 
 func (b backend) host() *connector.Host {
-	return &connector.Host{Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Known: b.known}
+	return &connector.Host{Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Known: b.known, Expired: b.outline}
 }
 
 // known does not wait for a slow archive. The read goes on, so the next finds it cached.
@@ -75,8 +76,10 @@ type section struct {
 func (s section) Find(ref chain.BlobRef) (chain.Receipt, bool, error) {
 	if i := slices.IndexFunc(s.Proof.Blobs, func(e chain.Entry) bool { return e.Repeats(ref) }); i >= 0 {
 		return s.of.client.Genesis().ReceiptsOf(s.Header(), s.Proof.Blobs[i])[0], true, nil
+	} else if s.MayOmit(ref) {
+		return chain.Receipt{}, false, s.requireWhole()
 	}
-	return chain.Receipt{}, false, s.requireWhole()
+	return chain.Receipt{}, false, nil
 }
 
 func (s section) Receipts() ([]chain.Receipt, error) {
@@ -135,9 +138,7 @@ func (b backend) Read(ctx context.Context, blobs []chain.Receipt, use func(int, 
 	reads.SetLimit(parallelReads)
 	for i, blob := range blobs {
 		reads.Go(func() (err error) {
-			data[i], err = read(ctx, b, blob.Height,
-				func(ctx context.Context) ([]byte, error) { return b.archive.Blob(ctx, blob.Height, blob.Commitment) },
-				func(ctx context.Context) ([]byte, error) { return b.client.Get(ctx, blob.Commitment) })
+			data[i], err = b.blob(ctx, blob)
 			return err
 		})
 	}
@@ -150,6 +151,21 @@ func (b backend) Read(ctx context.Context, blobs []chain.Receipt, use func(int, 
 		}
 	}
 	return nil
+}
+
+// blob has the archive look at its copy also if the nodes have answered first, so that no read passes damage over.
+func (b backend) blob(ctx context.Context, blob chain.Receipt) ([]byte, error) {
+	var hasLooked atomic.Bool
+	data, err := read(ctx, b, blob.Height,
+		func(ctx context.Context) ([]byte, error) {
+			hasLooked.Store(true)
+			return b.archive.Blob(ctx, blob.Height, blob.Commitment)
+		},
+		func(ctx context.Context) ([]byte, error) { return b.client.Get(ctx, blob.Commitment) })
+	if err == nil && !hasLooked.Load() {
+		b.archive.Check(ctx, blob.Height, blob.Commitment)
+	}
+	return data, err
 }
 
 // read returns the first answer of the archive or the nodes, each of which verifies it. It begins with the one that is likelier to have the height.

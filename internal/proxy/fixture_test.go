@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -61,7 +62,7 @@ func run(t *testing.T, test func(w *world), adjust ...func(*chain.Params)) {
 
 // newChain gives chains that are made at the same moment the same genesis.
 func (w *world) newChain(adjust ...func(*chain.Params)) *apitest.Network {
-	n := apitest.New(append(adjust, func(p *chain.Params) { p.Retention.Duration = retention })...)
+	n := apitest.New(slices.Insert(adjust, 0, func(p *chain.Params) { p.Retention.Duration = retention })...)
 	w.t.Cleanup(n.Close)
 	return n
 }
@@ -192,7 +193,7 @@ func (s *faultyStore) List(ctx context.Context, folder, after string) iter.Seq2[
 
 // objects returns the keys in the store that contain a word.
 func (w *world) objects(word string) (keys []string) {
-	for key, err := range w.store.Store.List(w.t.Context(), must(w.disk.List("archive"))[0], "") {
+	for key, err := range w.store.Store.List(w.t.Context(), slices.Max(must(w.disk.List("archive"))), "") {
 		if must(0, err); strings.Contains(key, word) {
 			keys = append(keys, key)
 		}

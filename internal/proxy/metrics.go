@@ -33,13 +33,14 @@ func newMetrics(p *Proxy) *metrics {
 		labels := prometheus.Labels{"namespace": string(ns)}
 		gauge("barge_proxy_archive_height", "The last height that the archive has stored.", labels, func() float64 { return float64(a.Report().Through) })
 		gauge("barge_proxy_archive_missing_heights", "The heights in the archive's gaps.", labels, func() float64 { return missing(a.Report()) })
+		gauge("barge_proxy_archive_unchecked_heights", "The stored heights that have yet to be read back.", labels, func() float64 { return float64(a.Report().Unchecked) })
 		gauge("barge_proxy_archive_up", "1 while the archive's folder or bucket works.", labels, func() float64 {
 			if a.Report().Failure != "" {
 				return 0
 			}
 			return 1
 		})
-		add.NewCounterFunc(prometheus.CounterOpts{Name: "barge_proxy_archive_damaged_total", Help: "Reads that found a stored object missing or damaged.", ConstLabels: labels},
+		add.NewCounterFunc(prometheus.CounterOpts{Name: "barge_proxy_archive_damaged_total", Help: "Reads and checks that found a stored object missing or damaged.", ConstLabels: labels},
 			func() float64 { return float64(a.Report().Damaged) })
 	}
 	return &metrics{

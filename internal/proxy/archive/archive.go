@@ -7,7 +7,8 @@
 //	CHAIN/NAMESPACE/progress.json     the heights that are complete
 //
 // They are written in that order, so a crash costs only work. Nothing is ever deleted, not even a block that the operator has given up.
-// No read depends on the progress. It tells which heights to fetch, and where the gaps are.
+// No read depends on the progress. It tells which heights to fetch, and where the gaps are. It is only a cache:
+// each start checks all that it claims, in the background.
 package archive
 
 import (
@@ -37,6 +38,7 @@ var ErrLacks = errors.New("the archive lacks it")
 
 // Archive is safe for concurrent use. Only one at a time may run on a namespace's objects.
 type Archive struct {
+	*ledger
 	links links
 
 	client    *client.Client
@@ -46,13 +48,10 @@ type Archive struct {
 	root      string
 	log       *slog.Logger
 
-	writing sync.Mutex // is held while a segment or the progress is rewritten
+	writer chan *written // has its one value taken while a segment or the progress is rewritten
 
 	mu       sync.Mutex
-	progress progress
-	newGap   chan struct{} // is closed and replaced when one appears
-	failure  error         // of the store, since the progress was last saved
-	damaged  int
+	failure  error           // of the store, since the progress was last saved
 	cache    []cachedSegment // the newest last
 	rewrites int             // of segments, so that none is cached that was read before one
 }
@@ -64,9 +63,10 @@ type cachedSegment struct {
 
 // New makes no request. The nodes are those of c, and are asked only how far back they reach.
 func New(c *client.Client, nodes []client.Node, ns chain.Namespace, store objects.Store, log *slog.Logger) *Archive {
-	g := c.Genesis()
+	g, writer := c.Genesis(), make(chan *written, 1)
+	writer <- &written{}
 	return &Archive{
-		client: c, nodes: nodes, namespace: ns, store: store, log: log.With("namespace", ns), newGap: make(chan struct{}),
+		client: c, nodes: nodes, namespace: ns, store: store, log: log.With("namespace", ns), ledger: newLedger(), writer: writer,
 		root:    path.Join(fmt.Sprintf("%s-%.16s", g.ChainID, g.Hash().String()), string(ns)),
 		failure: errors.New("nothing has been written to it yet"),
 	}
@@ -74,17 +74,18 @@ func New(c *client.Client, nodes []client.Node, ns chain.Namespace, store object
 
 // Report says how complete an archive is.
 type Report struct {
-	Through uint64  `json:"through"`           // the last height that it has stored
-	Gaps    []Range `json:"gaps"`              // the heights up to that which it lacks, wholly or in part
-	Damaged int     `json:"damaged"`           // how often a read has found a stored height missing or damaged, since the start
-	Failure string  `json:"failure,omitempty"` // why the store cannot be used
+	Through   uint64  `json:"through"`           // the last height that it has stored
+	Gaps      []Range `json:"gaps"`              // the heights up to that which it lacks, wholly or in part
+	Damaged   int     `json:"damaged"`           // how often a stored height was found missing or damaged, since the start
+	Unchecked uint64  `json:"unchecked"`         // how many heights outside the gaps have yet to be read back from the store
+	Failure   string  `json:"failure,omitempty"` // why the store cannot be used
 }
 
 // Report makes no request.
 func (a *Archive) Report() Report {
+	r := a.report()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r := Report{Through: a.progress.Through, Gaps: a.progress.gaps(), Damaged: a.damaged}
 	if a.failure != nil {
 		r.Failure = a.failure.Error()
 	}
@@ -95,11 +96,8 @@ func (a *Archive) Report() Report {
 func (a *Archive) Offers(height uint64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.failure == nil && a.progress.Held.has(height)
+	return a.failure == nil && a.snapshot().Held.has(height)
 }
-
-// Holds reports whether some heights are complete.
-func (a *Archive) Holds(r Range) bool { return r.From > r.To || a.snapshot().Held.hasAll(r) }
 
 // Blocks returns at least one block that was once committed at a height, the latest era's first. Any of them may have been given up since.
 func (a *Archive) Blocks(ctx context.Context, height uint64) ([]Block, error) {
@@ -118,7 +116,7 @@ func (a *Archive) unresolved(ctx context.Context, height uint64) ([]Block, error
 		return blocks, nil
 	}
 	a.mu.Lock()
-	wasHeld, rewrites := a.progress.Held.has(height), a.rewrites
+	wasHeld, rewrites := a.snapshot().Held.has(height), a.rewrites
 	a.mu.Unlock()
 	s, err := a.loadSegment(ctx, height)
 	if err != nil {
@@ -194,12 +192,23 @@ func (a *Archive) cached(height uint64) []Block {
 
 // Blob returns the bytes that have a commitment, which the block at a height names, itself or in a manifest.
 func (a *Archive) Blob(ctx context.Context, height uint64, commitment chain.Hash) ([]byte, error) {
-	wasHeld := a.snapshot().Held.has(height)
+	wasStored := height <= a.snapshot().Through
 	data, err := a.loadBlob(ctx, commitment)
-	if errors.Is(err, ErrLacks) && wasHeld {
+	if err != nil && height > 0 {
+		a.doubt(Range{height, height}) // Its header may still be on its way to the store.
+	}
+	if errors.Is(err, ErrLacks) && wasStored {
 		a.noteLoss(context.WithoutCancel(ctx), height, commitment)
 	}
 	return data, err
+}
+
+// Check has the store's copy of a blob verified soon. It is for a read that the nodes have answered in place of [Archive.Blob].
+func (a *Archive) Check(ctx context.Context, height uint64, commitment chain.Hash) {
+	a.doubt(Range{height, height})
+	if r := a.Report(); height <= r.Through && r.Failure == "" {
+		go func() { _, _ = a.Blob(context.WithoutCancel(ctx), height, commitment) }() // A payload's piece may be in an earlier block.
+	}
 }
 
 // noteLoss makes a gap of the last block through a height that lists a blob. A payload's piece may be a retry window before its manifest.
@@ -220,6 +229,11 @@ func (a *Archive) noteLoss(ctx context.Context, height uint64, commitment chain.
 	}
 }
 
+func (a *Archive) checkBlob(ctx context.Context, commitment chain.Hash) error {
+	_, err := a.loadBlob(ctx, commitment)
+	return err
+}
+
 func (a *Archive) loadBlob(ctx context.Context, commitment chain.Hash) ([]byte, error) {
 	data, err := a.get(ctx, a.blobKey(commitment), chain.MaxBlobSize+1)
 	if err != nil {
@@ -232,6 +246,12 @@ func (a *Archive) loadBlob(ctx context.Context, commitment chain.Hash) ([]byte, 
 }
 
 func (a *Archive) loadSegment(ctx context.Context, height uint64) (segment, error) {
+	s, _, err := a.readSegment(ctx, height)
+	return s, err
+}
+
+// readSegment also returns the object's bytes.
+func (a *Archive) readSegment(ctx context.Context, height uint64) (segment, []byte, error) {
 	data, err := a.get(ctx, a.segmentKey(height), maxSegment)
 	if err == nil {
 		err = a.loadCharters(ctx, false)
@@ -243,35 +263,55 @@ func (a *Archive) loadSegment(ctx context.Context, height uint64) (segment, erro
 			s = decodeSegment(a.client.CertifyStored, a.namespace, data)
 		}
 	}
-	return s, err
+	return s, data, err
 }
 
-// saveBlocks adds a block with its own certificate, and its ancestors, to their segments. It needs the mutex for writing.
+// saveBlocks adds a block with its own certificate, and its ancestors, to their segments. It is a part of an [Archive.update].
 func (a *Archive) saveBlocks(ctx context.Context, blocks []Block) error {
 	if err := a.saveCharters(ctx); err != nil {
 		return err
 	}
 	for len(blocks) > 0 {
 		first := blocks[0].Header().Height
-		s, err := a.loadSegment(ctx, first)
+		s, before, err := a.readSegment(ctx, first)
 		if err != nil {
+			return err
+		}
+		if err := a.requireHeld(s, first); err != nil {
 			return err
 		}
 		// A segment whose last block has lost its certificate also takes the later blocks that prove it.
 		inside := min(len(blocks), int(segmentOf(first).To-first+1))
 		proved := inside + max(0, slices.IndexFunc(blocks[inside-1:], func(b Block) bool { return !b.IsIndirect() }))
 		if s.add(blocks[:proved]) {
-			if err := a.put(ctx, a.segmentKey(first), s.encode()); err != nil {
+			if err := a.put(ctx, a.segmentKey(first), append(s.encode(), s.strays(before)...)); err != nil {
 				return err
 			}
-			a.mu.Lock()
-			a.rewrites++
-			a.cache = slices.DeleteFunc(a.cache, func(c cachedSegment) bool { return c.heights == segmentOf(first) })
-			a.mu.Unlock()
+			a.uncache(first)
 		}
 		blocks = blocks[inside:]
 	}
 	return nil
+}
+
+// requireHeld makes gaps of the held heights that the segment of a height lacks, and then fails.
+// So one false answer of the store does not have the segment replaced by a shorter one.
+func (a *Archive) requireHeld(s segment, height uint64) (err error) {
+	for held := range a.snapshot().Held.within(heights{segmentOf(height)}).each() {
+		if len(s.at(held)) == 0 && a.lose(s.lostAround(held)) {
+			a.uncache(held)
+			err = fmt.Errorf("the object %s has lost the heights %s", a.segmentKey(held), s.lostAround(held))
+		}
+	}
+	return err
+}
+
+// uncache is for the segment of a height that has changed in the store.
+func (a *Archive) uncache(height uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.rewrites++
+	a.cache = slices.DeleteFunc(a.cache, func(c cachedSegment) bool { return c.heights == segmentOf(height) })
 }
 
 func (a *Archive) blobKey(commitment chain.Hash) string {

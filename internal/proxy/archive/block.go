@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/barge-chain/barge/chain"
@@ -18,6 +19,11 @@ type Block struct {
 	traces []chain.Trace
 	// IsPartial says that some of those were not found, and so are not listed.
 	IsPartial bool
+}
+
+// MayOmit reports whether the block may have a blob that it does not list.
+func (b Block) MayOmit(ref chain.BlobRef) bool {
+	return b.IsPartial && slices.Contains(b.traces, chain.TraceOf(ref))
 }
 
 // resolve lists the blobs of a block that has only traces.

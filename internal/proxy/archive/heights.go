@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 )
 
@@ -58,6 +59,44 @@ func (s heights) without(cut Range) (rest heights) {
 		}
 	}
 	return rest
+}
+
+// within returns the heights that both sets have.
+func (s heights) within(other heights) (both heights) {
+	for len(s) > 0 && len(other) > 0 {
+		if r := (Range{max(s[0].From, other[0].From), min(s[0].To, other[0].To)}); r.From <= r.To {
+			both = append(both, r)
+		}
+		if s[0].To < other[0].To {
+			s = s[1:]
+		} else {
+			other = other[1:]
+		}
+	}
+	return both
+}
+
+// firstFrom returns the lowest run of heights that are not below one.
+func (s heights) firstFrom(height uint64) (_ Range, found bool) {
+	for _, r := range s {
+		if r.To >= height {
+			return Range{max(r.From, height), r.To}, true
+		}
+	}
+	return Range{}, false
+}
+
+// each yields the heights in rising order.
+func (s heights) each() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for _, r := range s {
+			for height := r.From; height <= r.To; height++ {
+				if !yield(height) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // gaps returns the heights from 1 through last that are not in s, which has none above last.

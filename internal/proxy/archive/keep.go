@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// saveAfter is how long a block waits for others to be saved with. Each save costs three requests to the store.
+	// saveAfter is how long a block waits for others to be saved with. Each save costs four requests to the store.
 	saveAfter = time.Second
 	// parallelBlobs is how many blobs one worker moves at once.
 	parallelBlobs = 32
@@ -33,8 +34,6 @@ type source struct {
 	blocks func(context.Context) iter.Seq2[Block, error]
 	// blob returns nil once the store has a blob, and [ErrLacks] if the source has not.
 	blob func(context.Context, chain.Hash) error
-	// isStored says that the blocks come from the store.
-	isStored bool
 }
 
 // patience is how long the nodes get for a block or a blob. What they do not give becomes a gap, and is asked for again later.
@@ -44,9 +43,9 @@ func (a *Archive) patience() time.Duration {
 }
 
 // keep stores what a source has, until that ends or fails.
-func (a *Archive) keep(ctx context.Context, from source) error {
+func (f filler) keep(ctx context.Context, from source) error {
 	ctx, cancel := context.WithCancel(ctx)
-	era, b := a.snapshot().Era, newBatch(ctx)
+	era, b := f.snapshot().Era, f.newBatch(ctx, parallelBlobs)
 	defer func() { cancel(); _ = b.blobs.Wait() }()
 	blocks, ended := make(chan Block), make(chan error, 1)
 	go func() { ended <- send(ctx, from.blocks(ctx), blocks) }()
@@ -56,24 +55,24 @@ func (a *Archive) keep(ctx context.Context, from source) error {
 		select {
 		case block := <-blocks:
 			if later := block.Certificate().Era; later > era {
-				return errors.Join(errNewEra, a.enter(ctx, later))
+				return errors.Join(errNewEra, f.enter(ctx, later))
 			}
-			if b.add(block, from); due == nil {
+			if b.add(block, from.blob); due == nil {
 				due = time.After(saveAfter)
 			}
 			isDue = isDue || block.Header().Height == segmentOf(block.Header().Height).To
 		case <-due:
 			isDue = true
-		case <-time.After(a.patience()):
-			return errors.Join(errNoBlock, a.save(ctx, b, era, from))
+		case <-time.After(f.patience()):
+			return errors.Join(errNoBlock, f.save(ctx, b, era))
 		case err := <-ended:
-			return errors.Join(err, a.save(ctx, b, era, from))
+			return errors.Join(err, f.save(ctx, b, era))
 		}
-		if isDue && (from.isStored || !b.blocks[len(b.blocks)-1].IsIndirect()) {
-			if err := a.save(ctx, b, era, from); err != nil {
+		if isDue && !b.blocks[len(b.blocks)-1].IsIndirect() {
+			if err := f.save(ctx, b, era); err != nil {
 				return err
 			}
-			b, due, isDue = newBatch(ctx), nil, false
+			b, due, isDue = f.newBatch(ctx, parallelBlobs), nil, false
 		} else if len(b.blocks) > maxUnproved {
 			return errUnproved
 		}
@@ -94,30 +93,33 @@ func send(ctx context.Context, blocks iter.Seq2[Block, error], to chan<- Block) 
 	return nil
 }
 
-// batch is blocks whose blobs are on their way to the store.
+// batch is blocks whose blobs are being stored or checked.
 type batch struct {
+	since  *news
 	blocks []Block
-	lacks  []*atomic.Bool // by block, whether a blob could not be had
+	left   []*atomic.Int64 // by block, how many blobs the store is not known to have
 	blobs  *errgroup.Group
 	ctx    context.Context // ends when the store fails
 }
 
-func newBatch(ctx context.Context) *batch {
-	b := &batch{}
+func (l *ledger) newBatch(ctx context.Context, parallel int) *batch {
+	b := &batch{since: l.begin()}
 	b.blobs, b.ctx = errgroup.WithContext(ctx)
-	b.blobs.SetLimit(parallelBlobs)
+	b.blobs.SetLimit(parallel)
 	return b
 }
 
-func (b *batch) add(block Block, from source) {
-	lacks := new(atomic.Bool)
-	b.blocks, b.lacks = append(b.blocks, block), append(b.lacks, lacks)
-	lacks.Store(block.IsPartial)
+// add takes a function like that of a [source].
+func (b *batch) add(block Block, blob func(context.Context, chain.Hash) error) {
+	left := new(atomic.Int64)
+	b.blocks, b.left = append(b.blocks, block), append(b.left, left)
+	left.Store(int64(len(block.Proof.Blobs)))
 	for _, ref := range block.Proof.Blobs {
 		b.blobs.Go(func() error {
-			err := from.blob(b.ctx, ref.Commitment)
-			if errors.Is(err, ErrLacks) {
-				lacks.Store(true)
+			err := blob(b.ctx, ref.Commitment)
+			if err == nil {
+				left.Add(-1)
+			} else if errors.Is(err, ErrLacks) {
 				return nil
 			}
 			return err
@@ -125,35 +127,69 @@ func (b *batch) add(block Block, from source) {
 	}
 }
 
+// complete returns the heights, among those of the first so many blocks, whose blobs the store has.
+func (b *batch) complete(count int) (whole heights) {
+	for i, block := range b.blocks[:count] {
+		if height := block.Header().Height; !block.IsPartial && b.left[i].Load() == 0 {
+			whole = whole.with(Range{height, height})
+		}
+	}
+	return whole
+}
+
 // save waits for a batch's blobs, stores its blocks, and counts the complete ones as held, unless the era has changed since they were read.
-func (a *Archive) save(ctx context.Context, b *batch, era chain.Era, from source) error {
+func (f filler) save(ctx context.Context, b *batch, era chain.Era) error {
 	if err := b.blobs.Wait(); err != nil {
 		return err
 	}
 	blocks := b.blocks
-	for !from.isStored && len(blocks) > 0 && blocks[len(blocks)-1].IsIndirect() {
+	for len(blocks) > 0 && blocks[len(blocks)-1].IsIndirect() {
 		blocks = blocks[:len(blocks)-1]
 	}
 	if len(blocks) == 0 {
 		return nil
 	}
-	a.writing.Lock()
-	defer a.writing.Unlock()
-	if !from.isStored {
-		if err := a.saveBlocks(ctx, blocks); err != nil {
+	return f.update(ctx, func() error {
+		if err := f.saveBlocks(ctx, blocks); err != nil {
+			return err
+		} else if f.snapshot().Era != era {
+			return errNewEra
+		}
+		f.hold(b.since, b.complete(len(blocks)), blocks[len(blocks)-1].Header().Height)
+		return nil
+	})
+}
+
+// enter moves the progress to a later era, in which the heights above the last kept block are no longer complete. Their objects stay.
+// Those below it are checked again, since an order can return to a branch of which the archive has only a part.
+func (f filler) enter(ctx context.Context, era chain.Era) error {
+	return f.update(ctx, func() error {
+		before := f.snapshot()
+		if era <= before.Era {
+			return nil
+		}
+		last, err := f.lastKept(ctx, before.Held)
+		if err != nil {
 			return err
 		}
-	}
-	if a.snapshot().Era != era {
-		return errNewEra
-	}
-	a.change(func(p *progress) {
-		for i, block := range blocks {
-			height := block.Header().Height
-			if p.Through = max(p.Through, height); !b.lacks[i].Load() {
-				p.Held = p.Held.with(Range{height, height})
+		if last < before.Held.top() {
+			f.log.Warn("the operator has given up blocks, which the archive keeps beside the new ones", "heights", Range{last + 1, before.Held.top()})
+		}
+		f.assume(func(p *progress) {
+			p.Era, p.Through, p.Held = era, last, p.Held.without(Range{last + 1, everyHeight.To})
+		})
+		return nil
+	})
+}
+
+// lastKept returns the highest of some heights whose stored block is still on the chain, or zero.
+func (f filler) lastKept(ctx context.Context, held heights) (uint64, error) {
+	for _, r := range slices.Backward(held) {
+		for height := r.To; height >= r.From; height-- {
+			if _, err := f.Block(ctx, height); !errors.Is(err, ErrLacks) {
+				return height, err
 			}
 		}
-	})
-	return a.saveProgress(ctx)
+	}
+	return 0, nil
 }

@@ -1,12 +1,11 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -27,99 +26,108 @@ func (p progress) checksum() chain.Hash {
 	return chain.Sum(fmt.Appendf(nil, "%d %d %v", p.Era, p.Through, p.Held))
 }
 
+func (p progress) encode() []byte {
+	p.Sum = p.checksum()
+	data, _ := json.Marshal(p) // Numbers always encode.
+	return append(data, '\n')
+}
+
+// written is what the store's progress can be, if it is the same store and only this process writes to it.
+type written struct {
+	stored      []byte // as last read or put
+	attempted   []byte // by the last put, which may have landed although it failed
+	wasReplaced bool   // by anything else, since the store was last usable
+}
+
+var errOtherStore = errors.New("it has none of the objects that this proxy put there, so it is not the store that was opened; bring that back, or restart the proxy")
+
 func (a *Archive) progressKey() string { return a.root + "/progress.json" }
 
-func (a *Archive) snapshot() progress {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.progress
-}
-
-// watchGaps also returns a channel that is closed when another appears.
-func (a *Archive) watchGaps() (heights, <-chan struct{}) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.progress.gaps(), a.newGap
-}
-
-// change wakes the workers that fill gaps, if it makes one.
-func (a *Archive) change(change func(*progress)) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	before := a.progress.gaps()
-	change(&a.progress)
-	if slices.ContainsFunc(a.progress.gaps(), func(gap Range) bool { return !before.hasAll(gap) }) {
-		close(a.newGap)
-		a.newGap = make(chan struct{})
-	}
-}
-
+// noteDamage makes a gap, which no repair that is under way will close.
 func (a *Archive) noteDamage(lost Range, key string) {
-	a.log.Error("an object of the archive is missing or damaged", "object", key, "heights", lost)
-	a.change(func(p *progress) {
-		p.Held = p.Held.without(lost)
-		a.damaged++
-	})
+	if a.lose(lost) {
+		a.log.Error("an object of the archive is missing or damaged", "object", key, "heights", lost)
+	}
 }
 
 // loadProgress starts from nothing if the object is missing or damaged. All that the store has is then a gap, until it has been rechecked.
-func (a *Archive) loadProgress(ctx context.Context) error {
-	data, err := a.get(ctx, a.progressKey(), maxProgress)
+func (a *Archive) loadProgress(ctx context.Context) (err error) {
+	w := <-a.writer
+	defer func() { a.writer <- w }()
+	if w.stored, err = a.get(ctx, a.progressKey(), maxProgress); err != nil {
+		return err
+	}
+	w.attempted = w.stored
+	var saved progress
+	if json.Unmarshal(w.stored, &saved) == nil && saved.Sum == saved.checksum() {
+		a.assume(func(p *progress) { *p = saved })
+	} else if w.stored != nil {
+		a.log.Error("the archive's progress is damaged, so all of it is checked again", "object", a.progressKey())
+	}
+	return nil
+}
+
+// update makes sure of the store, makes a change unless that is nil, and saves the progress. Only one runs at a time.
+func (a *Archive) update(ctx context.Context, change func() error) error {
+	w := <-a.writer
+	defer func() { a.writer <- w }()
+	err := a.recognize(ctx, w)
+	if err == nil && change != nil {
+		err = change()
+	}
 	if err != nil {
 		return err
 	}
-	var saved progress
-	if json.Unmarshal(data, &saved) == nil && saved.Sum == saved.checksum() {
-		a.change(func(p *progress) { *p = saved })
-	} else if data != nil {
-		a.log.Error("the archive's progress is damaged, so all of it is checked again", "object", a.progressKey())
-	}
-	return a.saveProgress(ctx)
-}
-
-// saveProgress needs the mutex for writing, once workers run.
-func (a *Archive) saveProgress(ctx context.Context) error {
-	p := a.snapshot()
-	p.Sum = p.checksum()
-	data, _ := json.Marshal(p) // Numbers always encode.
-	if err := a.put(ctx, a.progressKey(), append(data, '\n')); err != nil {
+	w.attempted = a.snapshot().encode()
+	if err := a.put(ctx, a.progressKey(), w.attempted); err != nil {
 		return err
 	}
+	w.stored = w.attempted
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.failure = nil
 	return nil
 }
 
-// enter moves the progress to a later era, in which the heights above the last kept block are no longer complete. Their objects stay.
-func (a *Archive) enter(ctx context.Context, era chain.Era) error {
-	a.writing.Lock()
-	defer a.writing.Unlock()
-	before := a.snapshot()
-	if era <= before.Era {
-		return nil
-	}
-	last, err := a.lastKept(ctx, before.Held)
+// recognize compares the store's progress with what was last written. If they differ, an older copy may have been
+// put in the store's place, so all of it is doubted. A store that has no segment either is another one, and is not used.
+func (a *Archive) recognize(ctx context.Context, w *written) error {
+	found, err := a.get(ctx, a.progressKey(), maxProgress)
 	if err != nil {
 		return err
 	}
-	if last < before.Held.top() {
-		a.log.Warn("the operator has given up blocks, which the archive keeps beside the new ones", "heights", Range{last + 1, before.Held.top()})
-	}
-	a.change(func(p *progress) {
-		p.Era, p.Through, p.Held = era, last, p.Held.without(Range{last + 1, math.MaxUint64})
-	})
-	return a.saveProgress(ctx)
-}
-
-// lastKept returns the highest of some heights whose stored block is still on the chain, or zero.
-func (a *Archive) lastKept(ctx context.Context, held heights) (uint64, error) {
-	for _, r := range slices.Backward(held) {
-		for height := r.To; height >= r.From; height-- {
-			if _, err := a.Block(ctx, height); !errors.Is(err, ErrLacks) {
-				return height, err
-			}
+	if !bytes.Equal(found, w.stored) && !bytes.Equal(found, w.attempted) {
+		w.wasReplaced = true
+		if a.snapshot().Through > 0 {
+			err = a.request(ctx, func(ctx context.Context) error {
+				for _, err := range a.store.List(ctx, a.root+"/headers", "") {
+					return err
+				}
+				return errOtherStore
+			})
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return 0, nil
+	if w.wasReplaced {
+		a.log.Error("the archive's progress was not what this proxy wrote, so all of it is checked again", "object", a.progressKey())
+		a.doubt(everyHeight)
+	}
+	w.stored, w.wasReplaced = found, false
+	return nil
+}
+
+// saveChanges saves the progress whenever it has changed outside an update, until ctx ends: a new gap at once, and anything else soon.
+// So damage is remembered although no block comes.
+func (a *Archive) saveChanges(ctx context.Context) {
+	for ctx.Err() == nil {
+		_, newGap := a.watchGaps()
+		w := <-a.writer
+		isSaved := bytes.Equal(w.stored, a.snapshot().encode())
+		if a.writer <- w; !isSaved {
+			_ = a.update(ctx, nil) // A failure shows in the report.
+		}
+		sleep(ctx, firstPause, newGap)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
@@ -39,13 +40,51 @@ const (
 	certificateRecord = 'c'
 )
 
+// recordHead is the size of a record's kind and length.
+const recordHead = 5
+
+// records yields each with its head, up to the first that is cut short.
+func records(data []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := data; len(rest) >= recordHead; {
+			end := recordHead + uint64(binary.BigEndian.Uint32(rest[1:]))
+			if end > uint64(len(rest)) || !yield(rest[:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}
+
+// strays returns the records in data of blocks that s lacks. A rewrite keeps them, since a charter or a certificate that proves them may yet come.
+func (s segment) strays(data []byte) (kept []byte) {
+	isStray := false // the last header
+	for record := range records(data) {
+		keeps := false
+		switch body := record[recordHead:]; record[0] {
+		case headerRecord:
+			b, err := chain.DecodeBrief(body)
+			isStray = err == nil && s[b.Hash()].IsZero()
+			keeps = isStray
+		case sectionRecord, tracesRecord:
+			keeps = isStray
+		case certificateRecord:
+			c, err := chain.DecodeCertificate(body)
+			keeps = err == nil && s[c.Digest].IsZero()
+		}
+		if keeps {
+			kept = append(kept, record...)
+		}
+	}
+	return kept
+}
+
 // decodeSegment returns the blocks that data proves. It leaves out whatever is damaged.
 func decodeSegment(certify func(chain.Proof) (chain.Certified, error), ns chain.Namespace, data []byte) segment {
 	headers, certificates := map[chain.Hash]*stored{}, []*chain.Certificate{}
 	last := &stored{}
-	for len(data) >= 5 && uint64(binary.BigEndian.Uint32(data[1:])) <= uint64(len(data)-5) {
-		end := 5 + int(binary.BigEndian.Uint32(data[1:]))
-		switch body := data[5:end]; data[0] {
+	for record := range records(data) {
+		switch body := record[recordHead:]; record[0] {
 		case headerRecord:
 			if b, err := chain.DecodeBrief(body); err == nil {
 				last = cmp.Or(headers[b.Hash()], &stored{header: (*chain.Header)(b)})
@@ -66,7 +105,6 @@ func decodeSegment(certify func(chain.Proof) (chain.Certified, error), ns chain.
 				certificates = append(certificates, c)
 			}
 		}
-		data = data[end:]
 	}
 	// A common ancestor of two branches gets the later era's certificate, which shows that it was kept.
 	slices.SortFunc(certificates, func(a, b *chain.Certificate) int { return cmp.Compare(a.Era, b.Era) })

@@ -1,12 +1,17 @@
 package archive
 
 import (
+	"cmp"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
 func branch(n *chaintest.Network, parent chain.Anchor, word string, length int) (blocks []Block) {
@@ -64,6 +69,24 @@ func TestNoChangedByteMakesASegmentProveAnotherBlock(t *testing.T) {
 	}
 	if other := chaintest.New(4, func(p *chain.Params) { p.ChainID = "other" }); len(decodeSegment(other.CertifyCommit, "a", data)) > 0 {
 		t.Error("it proves blocks of another chain")
+	}
+}
+
+func TestARewriteKeepsTheRecordsThatItCannotProve(t *testing.T) {
+	n, other := chaintest.New(4), chaintest.New(5)
+	c, err := client.New(client.Config{Genesis: n.Genesis, Nodes: []string{"http://node.test"}})
+	store, notOpened := objects.OpenFolder(vfs.NewMem(), "archive")
+	if err := cmp.Or(err, notOpened); err != nil {
+		t.Fatal(err)
+	}
+	a, unproved := New(c, nil, "a", store, slog.Default()), segment{}
+	unproved.add(branch(other, other.Anchor(), "old", 3))
+	if err := cmp.Or(a.put(t.Context(), a.segmentKey(1), unproved.encode()), a.saveBlocks(t.Context(), branch(n, n.Anchor(), "new", 2))); err != nil {
+		t.Fatal(err)
+	}
+	s, data, err := a.readSegment(t.Context(), 1)
+	if kept := decodeSegment(other.Genesis.CertifyCommit, "a", data); len(s) != 2 || len(kept) != 3 {
+		t.Errorf("it has %d new blocks and %d old ones: %v", len(s), len(kept), err)
 	}
 }
 

@@ -1,0 +1,146 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strconv"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
+)
+
+const (
+	// parallelChecks is how many blobs a check reads at once. It leaves most of a slow link to the rollup.
+	parallelChecks = 8
+	// sweptAtOnce is how many segments a sweep checks before it looks for newer doubts, so that a stream of those cannot starve the older ones.
+	sweptAtOnce = 8
+	// sweepsPerWindow is how often a height is checked while the nodes can still replace it.
+	sweepsPerWindow = 3
+)
+
+// checker makes the progress agree with the store, by reading and verifying every object of a height.
+type checker struct{ *Archive }
+
+// sweep checks the unchecked heights until ctx ends. It begins with the newest, which a copy of a running archive lacks,
+// and which the nodes still have. A segment that it cannot judge stays unchecked, and holds up no other.
+func (c checker) sweep(ctx context.Context) {
+	var postponed heights
+	var pauses limit.Backoff
+	var retryAt time.Time
+	for ctx.Err() == nil {
+		if !time.Now().Before(retryAt) {
+			postponed = nil
+		}
+		due := c.toCheck().within(postponed.gaps(everyHeight.To))
+		if len(due) == 0 {
+			if len(postponed) == 0 {
+				pauses = limit.Backoff{}
+			}
+			sleep(ctx, firstPause, nil)
+		}
+		for i := 0; i < sweptAtOnce && len(due) > 0 && ctx.Err() == nil; i++ {
+			segment := segmentOf(due.top())
+			if err := c.check(ctx, due.within(heights{segment})); err != nil && ctx.Err() == nil {
+				if len(postponed) == 0 {
+					retryAt = time.Now().Add(pauses.Next(firstPause, longestPause))
+					c.log.Warn("a part of the archive cannot be checked now", "heights", segment, "err", err)
+				}
+				postponed = postponed.with(segment)
+			}
+			due = due.without(segment)
+		}
+	}
+}
+
+// doubtWindow has the heights that the nodes still have checked from time to time, until ctx ends.
+func (c checker) doubtWindow(ctx context.Context) {
+	for ctx.Err() == nil {
+		sleep(ctx, c.client.Genesis().CharterInForce().Retention.Duration/sweepsPerWindow, nil)
+		if claims := c.askEdges(ctx); len(claims) > 0 {
+			if window := (Range{claims.choice(0), c.snapshot().Through}); window.From <= window.To {
+				c.doubt(window)
+			}
+		}
+	}
+}
+
+// recheckGaps finds the heights that the store has after all: the progress was lost, or an operator has copied objects from another archive.
+func (c checker) recheckGaps(ctx context.Context) {
+	for _, gap := range c.snapshot().gaps() {
+		after := ""
+		if from := segmentOf(gap.From).From; from > 0 {
+			after = c.segmentKey(from - 1)
+		}
+		for key, err := range c.store.List(ctx, c.root+"/headers", after) {
+			from, notSegment := strconv.ParseUint(path.Base(key), 10, 64)
+			if err != nil || ctx.Err() != nil || notSegment == nil && from > gap.To {
+				break
+			}
+			if some := (heights{gap}).within(heights{segmentOf(from)}); notSegment == nil && len(some) > 0 {
+				_ = c.check(ctx, some) // What fails stays a gap.
+			}
+		}
+	}
+}
+
+// check judges some heights of one segment. Those that the store has whole are then held, and those that it lacks are gaps.
+// A height of which it cannot tell stays as it was, and the error says why.
+func (c checker) check(ctx context.Context, some heights) error {
+	b := c.newBatch(ctx, parallelChecks)
+	before := c.snapshot()
+	s, err := c.loadSegment(ctx, some.top())
+	if err != nil {
+		return err
+	}
+	asking, cancel := context.WithTimeout(ctx, c.patience())
+	defer cancel()
+	var blocks []Block
+	var headless heights
+	var unknown error
+	for height := range some.each() {
+		block, err := c.onChain(asking, s.at(height), before.Era)
+		if err == nil {
+			block, err = c.resolve(ctx, block)
+		}
+		if err == nil {
+			blocks = append(blocks, block)
+		} else if errors.Is(err, ErrLacks) {
+			headless = headless.with(Range{height, height})
+		} else {
+			unknown = err
+		}
+	}
+	for _, lost := range headless.within(before.Held) {
+		c.uncache(lost.From)
+		c.noteDamage(lost, c.segmentKey(lost.From))
+	}
+	for _, block := range blocks {
+		at := Range{block.Header().Height, block.Header().Height}
+		if block.IsPartial && before.Held.hasAll(at) {
+			c.noteDamage(at, c.root+"/blobs")
+		}
+		b.add(block, func(ctx context.Context, commitment chain.Hash) error {
+			err := c.checkBlob(ctx, commitment)
+			if errors.Is(err, ErrLacks) && before.Held.hasAll(at) {
+				c.noteDamage(at, c.blobKey(commitment))
+			}
+			return err
+		})
+	}
+	unread := b.blobs.Wait()
+	c.hold(b.since, b.complete(len(blocks)), 0)
+	return errors.Join(unknown, unread)
+}
+
+// onChain returns the one of a height's stored blocks that the chain of an era has. It asks the nodes only if the archive's own headers do not tell.
+func (c checker) onChain(ctx context.Context, blocks []Block, era chain.Era) (Block, error) {
+	if len(blocks) == 1 {
+		knowsEra := blocks[0].Certificate().Era >= era || c.client.IsOverruled(blocks[0].Certified)
+		if knowsEra && c.Proves(ctx, blocks[0]) {
+			return blocks[0], nil
+		}
+	}
+	return c.keptAmong(ctx, blocks)
+}

@@ -1,0 +1,47 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// statusTimeout is how long a node gets to say how far back it reaches, once most of the others have.
+const statusTimeout = time.Second
+
+// edges are the heights at which the nodes say that their blocks begin, in rising order. Any may be false.
+type edges []uint64
+
+// askEdges leaves out the nodes that do not answer.
+func (a *Archive) askEdges(ctx context.Context) (claims edges) {
+	ctx, cancel := context.WithTimeout(ctx, a.patience())
+	defer cancel()
+	answers := make(chan edges)
+	for _, node := range a.nodes {
+		go func() {
+			if status, err := node.Status(ctx); err == nil {
+				answers <- edges{min(max(status.EarliestHeight, everyHeight.From), everyHeight.To)}
+			} else {
+				answers <- nil
+			}
+		}()
+	}
+	var rest *time.Timer
+	for i := range a.nodes {
+		if claims = append(claims, <-answers...); rest == nil && len(claims) > 0 && 2*(i+1) >= len(a.nodes) {
+			rest = time.AfterFunc(statusTimeout, cancel)
+			defer rest.Stop()
+		}
+	}
+	slices.Sort(claims)
+	return claims
+}
+
+// choice returns the claim to try in some turn. The first is the median, which a minority cannot move far.
+// The lower ones follow, which may be those of archive nodes, and then the higher ones.
+func (e edges) choice(turn int) uint64 {
+	if median := len(e) / 2; turn <= median {
+		return e[median-turn]
+	}
+	return e[min(turn, len(e)-1)]
+}

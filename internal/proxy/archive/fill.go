@@ -1,0 +1,180 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync/atomic"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+)
+
+// maxRelinked is the longest gap whose headers are fetched after they have expired. Each of its segments must hold all of them up to a certificate.
+const maxRelinked = 8 * segmentHeights
+
+var errExpired = fmt.Errorf("%w, and it has expired at the nodes", ErrLacks)
+
+// filler brings blocks and blobs from the nodes to the store.
+type filler struct{ *Archive }
+
+func (f filler) follow(ctx context.Context) error {
+	return f.keep(ctx, source{
+		blocks: func(ctx context.Context) iter.Seq2[Block, error] { return f.fromNodes(ctx, 0) },
+		blob:   f.fetchBlob,
+	})
+}
+
+func (f filler) fromNodes(ctx context.Context, height uint64) iter.Seq2[Block, error] {
+	return func(yield func(Block, error) bool) {
+		for s, err := range f.client.Sections(ctx, f.namespace, height) {
+			if !yield(Block{Section: s}, err) {
+				return
+			}
+		}
+	}
+}
+
+func (f filler) fetchBlob(ctx context.Context, commitment chain.Hash) error {
+	bounded, cancel := context.WithTimeout(ctx, f.patience())
+	defer cancel()
+	data, err := f.client.Get(bounded, commitment)
+	if _, isElsewhere := errors.AsType[*client.ExpiredElsewhere](err); isElsewhere || errors.Is(err, client.ErrExpired) {
+		return errExpired
+	} else if err != nil {
+		return ErrLacks
+	}
+	return f.put(ctx, f.blobKey(commitment), data)
+}
+
+// fetchGaps fills gaps from the nodes, oldest blocks first, since those expire first. A gap may begin before the window, so it
+// starts where each node says that its blocks do, and at last from the gap's own start.
+func (f filler) fetchGaps(ctx context.Context) {
+	_, newGap := f.watchGaps()
+	claims := f.askEdges(ctx)
+	for turn := 0; turn < len(claims); turn++ {
+		if turn == 0 || claims.choice(turn) != claims.choice(turn-1) {
+			claims = f.fetchWindow(ctx, claims, turn)
+		}
+	}
+	for _, gap := range f.snapshot().gaps() {
+		select {
+		case <-newGap: // It can still be filled, and these have most likely expired.
+			return
+		default:
+			_ = f.fetchRange(ctx, gap) // What fails stays a gap.
+			f.relink(ctx, gap)
+		}
+	}
+	if gaps := f.snapshot().gaps(); len(gaps) > 0 && ctx.Err() == nil {
+		f.log.Warn("the archive has gaps that no node has filled so far", "gaps", len(gaps), "first", gaps[0], "last", gaps[len(gaps)-1])
+	}
+}
+
+// fetchWindow fills the gaps above one choice of the window's edge, and returns the nodes' latest claims.
+//
+// The edge moves. If it overtakes an attempt, the next begins ahead of it by twice as much as it has moved meanwhile.
+// So that lead doubles until a fill gets away. What it has skipped is a gap of its own for the next round.
+func (f filler) fetchWindow(ctx context.Context, claims edges, turn int) edges {
+	for from := claims.choice(turn); ctx.Err() == nil; {
+		gap, found := f.snapshot().gaps().firstFrom(from)
+		if !found {
+			break
+		}
+		if from = gap.To + 1; f.fetchRange(ctx, gap) == nil {
+			continue
+		}
+		before := claims.choice(turn)
+		if claims = f.askEdges(ctx); len(claims) == 0 {
+			break
+		}
+		edge := max(before, claims.choice(turn))
+		switch left := f.snapshot().gaps().within(heights{gap}); {
+		case len(left) == 0 || edge > gap.To:
+			from = max(from, edge)
+		case edge > left[0].From && edge > before:
+			from = edge + min(2*(edge-before), (gap.To-edge+1)/2)
+		case f.split(ctx, left[len(left)-1]):
+			from = gap.From
+		}
+	}
+	return claims
+}
+
+// split is for a gap whose first segment fails. It tries later ones at doubling distances, and reports whether it has got one.
+// The heights above that are then a gap of their own, which no failure below holds up.
+func (f filler) split(ctx context.Context, gap Range) bool {
+	for step := uint64(segmentHeights); segmentOf(gap.From+step).From <= gap.To && ctx.Err() == nil; step *= 2 {
+		probe := heights{segmentOf(gap.From + step)}.within(heights{gap})
+		if f.fetchRange(ctx, probe[0]) == nil && len(f.snapshot().Held.within(probe)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// fetchRange ends at the first blob that has expired. Such an answer takes far longer than a blob, so a fill that went on would never catch the edge up.
+func (f filler) fetchRange(ctx context.Context, r Range) error {
+	var isOvertaken atomic.Bool
+	blocks := func(ctx context.Context) iter.Seq2[Block, error] {
+		return func(yield func(Block, error) bool) {
+			for block, err := range f.fromNodes(ctx, r.From) {
+				if isOvertaken.Load() || !yield(block, err) || err != nil || block.Header().Height >= r.To && !block.IsIndirect() {
+					return
+				}
+			}
+		}
+	}
+	blob := func(ctx context.Context, commitment chain.Hash) error {
+		if f.checkBlob(ctx, commitment) == nil { // One that cannot be read is replaced too, which loses nothing.
+			return nil
+		} else if isOvertaken.Load() {
+			return ErrLacks
+		}
+		err := f.fetchBlob(ctx, commitment)
+		if errors.Is(err, errExpired) {
+			isOvertaken.Store(true)
+		}
+		return err
+	}
+	if err := f.keep(ctx, source{blocks: blocks, blob: blob}); err != nil || !isOvertaken.Load() {
+		return err
+	}
+	return errExpired
+}
+
+// relink fetches the headers and traces of a short gap that has expired, and proves them by the stored block above it.
+// So a damaged segment does not cost the blobs of its heights.
+func (f filler) relink(ctx context.Context, gap Range) {
+	if gap.Len() > maxRelinked || !f.lacksHeader(ctx, gap) {
+		return
+	}
+	blocks := func(ctx context.Context) iter.Seq2[Block, error] {
+		return func(yield func(Block, error) bool) {
+			block, err := f.Block(ctx, gap.To+1)
+			var below []chain.Certified
+			if err == nil {
+				below, err = f.client.Ancestors(ctx, block.Certified, gap.From)
+			}
+			for _, header := range below {
+				if ancestor, err := f.ancestor(ctx, header); !yield(ancestor, err) || err != nil {
+					return
+				}
+			}
+			for yield(block, err) && err == nil && block.IsIndirect() {
+				block, err = f.Block(ctx, block.Header().Height+1)
+			}
+		}
+	}
+	_ = f.keep(ctx, source{blocks: blocks, blob: f.checkBlob}) // What fails stays a gap.
+}
+
+func (f filler) lacksHeader(ctx context.Context, r Range) bool {
+	for height := r.From; height <= r.To; height++ {
+		if _, err := f.Blocks(ctx, height); err != nil {
+			return errors.Is(err, ErrLacks)
+		}
+	}
+	return false
+}

@@ -1,0 +1,68 @@
+package proxy
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+func (w *world) post(data []byte) chain.Receipt {
+	return must(w.links[0].node.Load().PostBatch(w.t.Context(), "a", data))[0]
+}
+
+// postManifest posts a plain blob that reads as a manifest of the oldest format, and returns its height.
+func (w *world) postManifest(piece chain.Receipt) int {
+	defer time.Sleep(3 * time.Second)
+	return int(w.post(chain.NewManifest([]chain.Receipt{piece}).Blob().Bytes()).Height)
+}
+
+func TestAManifestThatNamesAGapDoesNotStopACelestiaReader(t *testing.T) {
+	for name, age := range map[string]time.Duration{"without headers": 6 * retention, "with headers": 2 * retention} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(w *world) {
+				piece := w.post([]byte("expired"))
+				madeUp := piece
+				madeUp.Commitment = chain.Hash{}
+				time.Sleep(age)
+				p := w.start()
+				p.want(200, `"result":null`, p.getAll(w.postManifest(piece)))
+				p.want(200, `"result":null`, p.getAll(w.postManifest(madeUp)))
+			})
+		})
+	}
+}
+
+func TestAFalseManifestJustAboveAGapDoesNotStopACelestiaReader(t *testing.T) {
+	run(t, func(w *world) {
+		time.Sleep(5 * retention)
+		madeUp := w.post([]byte("expired"))
+		madeUp.Commitment = chain.Hash{}
+		time.Sleep(retention / 3)
+		height := w.postManifest(madeUp)
+		time.Sleep(retention * 3 / 4)
+		p := w.start()
+		if gaps := p.report().Gaps; len(gaps) != 1 || gaps[0].To < madeUp.Height || int(gaps[0].To) >= height {
+			w.t.Fatalf("the gaps are %v", gaps)
+		}
+		p.want(200, `"result":null`, p.getAll(height))
+	})
+}
+
+func TestAManifestCountsNoPieceOfAnotherBranch(t *testing.T) {
+	run(t, func(w *world) {
+		kept := w.newChain()
+		kept.Enter(1000)
+		p := w.start()
+		call := map[string]any{"jsonrpc": "2.0", "id": 1, "method": "blob.Submit", "params": []any{[]any{map[string]any{"namespace": make([]byte, 29), "data": "AAAB"}}, nil}}
+		var submitted struct{ Result uint64 }
+		must(0, json.Unmarshal(p.do("POST", "/celestia/a", must(json.Marshal(call))).body, &submitted))
+		piece := w.Genesis.Receipt(w.Blocks()[submitted.Result-1].Header(), 0)
+		p.want(200, `"data":"AAAB"`, p.getAll(w.postManifest(piece)))
+		w.Network = kept
+		w.connect(kept)
+		time.Sleep(15 * time.Second) // The piece is not yet too old.
+		p.want(200, `"result":null`, p.getAll(w.postManifest(piece)))
+	})
+}

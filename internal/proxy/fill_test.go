@@ -1,0 +1,99 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/proxy/objects"
+)
+
+// postFor fills every block for some time.
+func (w *world) postFor(d time.Duration) (receipts []chain.Receipt) {
+	for end := time.Now().Add(d); time.Now().Before(end); {
+		blobs := make([][]byte, w.Genesis.MaxBlobs)
+		for i := range blobs {
+			blobs[i] = randomBytes(20)
+		}
+		receipts = append(receipts, must(w.links[0].node.Load().PostBatch(w.t.Context(), "a", blobs...))...)
+	}
+	return receipts
+}
+
+func (p *running) wantArchived(receipts []chain.Receipt) {
+	p.t.Helper()
+	lost := 0
+	for _, r := range receipts {
+		if _, err := p.archives["a"].Blob(p.t.Context(), r.Height, r.Commitment); err != nil || !p.archives["a"].Offers(r.Height) {
+			lost++
+		}
+	}
+	if lost > 0 {
+		p.t.Errorf("%d of %d blobs are lost, and the archive reports %+v", lost, len(receipts), p.report())
+	}
+}
+
+func TestAFillOutrunsTheEdgeOfTheWindow(t *testing.T) {
+	for name, f := range map[string]fault{
+		"a round trip takes longer than a block": func(_ *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			time.Sleep(450 * time.Millisecond)
+			defer time.Sleep(450 * time.Millisecond)
+			return honest()
+		},
+		"a refusal takes longer than a blob": func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			if !strings.HasPrefix(r.URL.Path, "/v1/blobs/") {
+				return honest()
+			}
+			time.Sleep(1500 * time.Millisecond)
+			response, err := honest()
+			if err == nil && response.StatusCode == http.StatusGone {
+				time.Sleep(3 * time.Second)
+			}
+			return response, err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(w *world) {
+				w.postFor(retention)
+				young := w.postFor(retention / 4)
+				w.fail(f, 0, 1, 2)
+				p := w.start()
+				w.prune()
+				p.wantArchived(young)
+			}, func(p *chain.Params) { p.BlockInterval.Duration = 500 * time.Millisecond })
+		})
+	}
+}
+
+// unreadable fails to get one object.
+type unreadable struct {
+	objects.Store
+	key string
+}
+
+func (s unreadable) Get(ctx context.Context, key string, limit int) ([]byte, error) {
+	if key == s.key {
+		return nil, errors.New("input/output error")
+	}
+	return s.Store.Get(ctx, key, limit)
+}
+
+func TestAnUnreadableSegmentKeepsNoLaterOneFromBeingFilled(t *testing.T) {
+	run(t, func(w *world) {
+		w.start().stop()
+		time.Sleep(28 * time.Second)
+		later := w.postFor(5 * time.Second)
+		time.Sleep(2 * time.Second)
+		p := w.start(func(c *Config) { c.Archive = unreadable{w.store, w.objects("/a/headers/")[0]} })
+		for range 100 { // Each attempt at the unreadable one marks the store as failed for a moment.
+			if p.report().Failure != "" {
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		p.wantArchived(later)
+	})
+}
