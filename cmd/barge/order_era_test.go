@@ -62,6 +62,17 @@ func (d *signingDesk) sign(draft string, flags ...string) (o chain.Order) {
 	return o
 }
 
+func (d *signingDesk) homeWith(blocks ...chain.Block) *home.Home {
+	h := &home.Home{Dir: home.Dir(d.t.TempDir()), Config: home.DefaultConfig(), Genesis: d.Genesis, Key: d.Keys[0]}
+	h.Config.Name, h.Config.P2P.Advertise = "v000", "node.example:7000"
+	h.Config.Signer.Address = "127.0.0.1:1" // It lacks that signer's key, which ends a start that gets past the order.
+	d.check(h.Create())
+	s, err := store.Open(vfs.Default, h.Dir.Store(), d.Genesis, store.Options{})
+	d.check(err)
+	d.check(s.Commit(blocks...), s.Close())
+	return h
+}
+
 func TestTheOrderThatIsSignedLastWins(t *testing.T) {
 	d := newSigningDesk(t)
 	for _, age := range []time.Duration{time.Minute, -time.Hour} { // The nodes' clocks may be ahead of the operator's.
@@ -100,13 +111,7 @@ func TestAnOldDraftIsSignedOnlyOnRequest(t *testing.T) {
 
 func TestANodeDoesNotStartWithAnOrderThatGivesUpBlocksFromAfterItsDraft(t *testing.T) {
 	d := newSigningDesk(t)
-	h := &home.Home{Dir: home.Dir(t.TempDir()), Config: home.DefaultConfig(), Genesis: d.Genesis, Key: d.Keys[0]}
-	h.Config.Name, h.Config.P2P.Advertise = "v000", "node.example:7000"
-	h.Config.Signer.Address = "127.0.0.1:1" // It lacks that signer's key, which ends a start that gets past the order.
-	d.check(h.Create())
-	s, err := store.Open(vfs.Default, h.Dir.Store(), d.Genesis, store.Options{})
-	d.check(err)
-	d.check(s.Commit(d.first, d.second), s.Close())
+	h := d.homeWith(d.first, d.second)
 	for _, c := range []struct {
 		kept chain.Block
 		age  time.Duration
@@ -118,5 +123,22 @@ func TestANodeDoesNotStartWithAnOrderThatGivesUpBlocksFromAfterItsDraft(t *testi
 			t.Errorf("with a draft of block %d that is %s old: %v", c.kept.Header().Height, c.age, err)
 		}
 		cancel()
+	}
+	d.check(d.signTo(h.Dir.Path(home.OrderFile), d.draft(d.first, 20*time.Minute)))
+	if err := execute(t.Context(), "rewind", "--home", string(h.Dir)); err == nil || !strings.Contains(err.Error(), "after the order's draft") {
+		t.Errorf("a rewind by such an order: %v", err)
+	}
+}
+
+func TestAnOrderFromTwoHomesGoesByTheChartersOfItsBlock(t *testing.T) {
+	d := newSigningDesk(t)
+	behind := d.homeWith(d.first)
+	blocks, next := d.Amend(d.first.Header().Anchor(), chaintest.ReplaceAll("heir"))
+	tip := next.Block(blocks[len(blocks)-1].Header().Anchor(), "a")
+	ahead := d.homeWith(append(append([]chain.Block{d.first}, blocks...), tip)...)
+	file := behind.Dir.Path(home.OrderFile)
+	d.check(execute(t.Context(), "order", "--home", string(behind.Dir), "--home", string(ahead.Dir), "--operator-key", d.key, "--output", file))
+	if order, err := home.ReadOrder(d.Copy(), file); err != nil || order.Hash != tip.Hash() {
+		t.Errorf("it keeps block %d: %v", order.Height, err)
 	}
 }

@@ -43,6 +43,9 @@ If the node has skipped that block, it goes back to the last one that it holds.`
 			}
 			return withStoreFrom(store.Open, h, func(s *store.Store) error {
 				last, err := s.LastCommit()
+				if err == nil {
+					err = node.RefuseStaleOrder(h, order, s)
+				}
 				if err != nil {
 					return err
 				}

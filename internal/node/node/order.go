@@ -35,9 +35,9 @@ func keepOrder(h *home.Home, o forks.Order, log *slog.Logger) error {
 	return file.Close()
 }
 
-// refuseStaleOrder keeps a node from obeying and spreading an order whose draft is older than a block that it gives up.
+// RefuseStaleOrder keeps a node from obeying and spreading an order whose draft is older than a block that it gives up.
 // Its operator cannot have meant that block. One whose time has yet to come says nothing, and no new draft could be later.
-func refuseStaleOrder(h *home.Home, o forks.Order, s *store.Store) error {
+func RefuseStaleOrder(h *home.Home, o forks.Order, s *store.Store) error {
 	if o.Drafted == 0 {
 		return nil
 	}
