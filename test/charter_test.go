@@ -355,3 +355,34 @@ func TestAStaleFollowerJoinsThroughAContactWithALaterOperatorsTicket(t *testing.
 	n.WaitReady(middle, stale)
 	a.awaitCharter(1, stale)
 }
+
+// The 64 heights between the announcement and the boundary take about a second here.
+func TestNoPostIsRefusedWhenAFastChainReplacesAllItsValidators(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 2), func(o *devnet.Options) { o.BlockInterval = 10 * time.Millisecond })
+	a, old, entry, away := convene(t, n), n.Validators, n.Followers[0], n.Followers[1]
+	var heirs devnet.Fleet
+	var changes []string
+	for i, p := range old {
+		heirs = append(heirs, a.enrol(fmt.Sprint("heir-", i)))
+		changes = append(changes, "--remove", p.Name, "--add", contactOf(heirs[i]))
+	}
+	n.Must(away.Stop())
+	n.Start(heirs...)
+	n.WaitReady(heirs...)
+	stop := postWithoutRetries(t, entry)
+	a.approve(a.propose(entry, changes...), old[:3]...)
+	a.awaitCharter(1, slices.Concat(heirs, old, devnet.Fleet{entry})...)
+	n.Start(away) // It is under the new charter before it has any new address.
+	a.awaitCharter(1, away)
+	n.Eventually("the follower that was away has reached a new validator", func() error {
+		peers, err := harness.Client(away).Peers(n.Context())
+		if err == nil && !slices.ContainsFunc(peers.Validators, func(v client.Peer) bool { return v.Version != "" }) {
+			err = fmt.Errorf("its peers are %+v", peers.Validators)
+		}
+		return err
+	})
+	n.Kill(old...)
+	n.WaitBlocks(300, entry, away)
+	stop()
+}

@@ -14,36 +14,73 @@ import (
 
 var (
 	turnoverValidators = flag.Int("turnover", 10, "how many validators TestAWhollyNewSetTakesFewSlotsAndLeavesNoLongGap replaces")
+	turnoverBystanders = flag.Int("turnover-bystanders", 0, "how many followers stay followers there")
 	turnoverSeed       = flag.Uint64("turnover-seed", 1, "of its network and traffic")
 )
 
-func TestAWhollyNewSetTakesFewSlotsAndLeavesNoLongGap(t *testing.T) {
+// inATurnover has so many validators approve that followers replace them all. The last few followers stay what they are.
+func inATurnover(t *testing.T, seed uint64, count, bystanders int, script func(w *world, old *chain.Charter)) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	count := *turnoverValidators
-	s := onLimitedMachines(count, count)
-	s.seed, s.pace, s.clockBound, s.retention, s.reforms = *turnoverSeed, chain.Eager, 500*time.Millisecond, 20*time.Second, []string{"all replaced"}
+	s := onLimitedMachines(count, count+bystanders)
+	s.seed, s.pace, s.clockBound, s.retention, s.reforms = seed, chain.Eager, 500*time.Millisecond, 20*time.Second, []string{"all replaced"}
 	stage(t, s, func(w *world) {
 		w.clients.quiet = true
 		w.inFiveRegions()
 		for _, n := range w.nodes {
 			n.skew = 0
-			for _, heir := range w.nodes[count:] { // The simulator passes no addresses on.
+			for _, heir := range w.nodes[count : 2*count] { // The simulator passes no addresses on.
 				n.contacts = append(n.contacts, heir.contact)
 			}
 		}
 		w.run(5 * time.Second)
 		old, draft := w.charter(), w.charter().Propose(0)
 		w.assembly.edit(&draft, "all replaced")
+		draft.Validators = slices.DeleteFunc(draft.Validators, func(m chain.Member) bool { return w.byKey[m.Key].id >= 2*count })
 		note := &chain.Change{Proposal: w.chain.SignMotion(w.chain.OperatorKey, draft)}
 		for _, v := range old.Validators {
 			note.Approvals = append(note.Approvals, old.Approve(w.votingKeyOf(v), note.Proposal))
 		}
 		w.assembly.record(old, note)
+		script(w, old)
+	})
+}
+
+// The follower still takes the old validators for its sources while they look for the new ones.
+func TestAFollowerThatIsLateAtABoundaryRefusesNoPost(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { inATurnover(t, 8**turnoverSeed+seed, 4, 6, crossLate) })
+	}
+}
+
+func crossLate(w *world, old *chain.Charter) {
+	w.until("a charter is announced", func() bool { return old.Successor() != nil })
+	w.awaitHeight(old.Successor().From - 6)
+	for _, n := range w.nodes[8:] { // A blob takes half a second to reach it, and heartbeats overtake that.
+		n.link.bandwidth = 2 * chain.MaxBlobSize
+	}
+	w.every(w.fate, 600*time.Millisecond, func() bool {
+		w.clients.sendTo(w.nodes[0], &post{namespace: "load", blobs: w.clients.randomBlobs(1, chain.MaxBlobSize)})
+		return w.witness.height < old.Successor().From
+	})
+	w.until("the new validators have made some blocks", func() bool {
+		for _, n := range w.nodes {
+			if reason := n.process.replica.Status().CannotCommit; reason != "" {
+				w.fail("%s refuses posts under charter %d: %s", n, n.process.replica.Charter().Number, reason)
+				return true
+			}
+		}
+		return w.witness.height > old.Successor().From+5
+	})
+}
+
+func TestAWhollyNewSetTakesFewSlotsAndLeavesNoLongGap(t *testing.T) {
+	count := *turnoverValidators
+	inATurnover(t, *turnoverSeed, count, *turnoverBystanders, func(w *world, old *chain.Charter) {
 		course := w.courseOfBoundary(old)
-		posts := w.postAsTidewater(s.seed, 3, time.Duration(45+count/3)*time.Second)
+		posts := w.postAsTidewater(w.seed, 3, time.Duration(45+count/3)*time.Second)
 		w.until("a charter is announced", func() bool { return old.Successor() != nil })
 		first := old.Successor().From
 		w.awaitHeight(first + 3)

@@ -228,6 +228,7 @@ func (l *locator) keep() {
 	if changed == nil {
 		return
 	}
+	l.node.call(l.node.replica.Locate)
 	if err := l.node.home.KeepAddresses(changed); err != nil {
 		l.node.log.Warn("cannot keep where nodes have moved to, so this node would forget that at a restart", "error", err.Error())
 	}

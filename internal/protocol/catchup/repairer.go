@@ -23,6 +23,7 @@ type Repairer struct {
 	syncer  *Syncer
 	started bool
 
+	settled bool      // The replica before this one had done refilling. The survey then only tells the new syncer what is damaged.
 	looking bool      // The survey has yet to reach the tip.
 	lost    heights   // what it has found, and has not come back since
 	hopeful time.Time // when it last found some, peers last completed a quota, or there was no peer to ask
@@ -44,6 +45,11 @@ func NewRepairer(env *host.Env, syncer *Syncer) *Repairer {
 	m := &Repairer{env: env, syncer: syncer}
 	syncer.Collector.own = m.readOwn
 	return m
+}
+
+// Succeed goes on where the repairer of the last replica has ended.
+func (m *Repairer) Succeed(last *Repairer) {
+	m.settled = last.settled || last.started && !last.Refilling()
 }
 
 // readOwn reads what is intact of a block in the background.
@@ -119,7 +125,7 @@ func (m *Repairer) searchSpares() {
 // Refilling reports whether the node may have come back without blocks that its peers can give it. It has then not caught up,
 // whatever its tip. That ends with a trial in which too few come back, since every honest node may have lost them, and a Byzantine node may drip them.
 func (m *Repairer) Refilling() bool {
-	return m.looking || len(m.lost) > 0 && len(m.syncer.peers) > 0 && m.env.Now().Sub(m.hopeful) < timing.SyncTrial
+	return !m.settled && (m.looking || len(m.lost) > 0 && len(m.syncer.peers) > 0 && m.env.Now().Sub(m.hopeful) < timing.SyncTrial)
 }
 
 // regained begins a new trial once the lost blocks that have come back make a [goodPace] for one, or fill a window.

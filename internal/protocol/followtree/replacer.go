@@ -1,11 +1,13 @@
 package followtree
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/limit"
+	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -20,6 +22,18 @@ const (
 type Replacer struct {
 	links   *linkSet
 	redraws limit.Bucket
+}
+
+// Offer adds the contacts that are new, in a random order, and takes the addresses and regions of the others.
+func (r *Replacer) Offer(contacts []wire.Contact, random *rand.Rand) {
+	for _, i := range random.Perm(len(contacts)) {
+		l := r.links.linkTo(contacts[i])
+		if !slices.Contains(r.links.known, l) {
+			r.links.dismiss(l)
+			r.links.known = append(r.links.known, l)
+		}
+		l.Contact, l.far = contacts[i], contacts[i].Region != r.links.self.Region
+	}
 }
 
 // Redraw is for a follower none of whose gateways has got a post to a proposer that had room for it. It dials a new set at once.

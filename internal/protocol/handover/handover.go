@@ -2,7 +2,8 @@
 //
 // A replica that has committed its charter's last block, or has seen a commit of a later one, gives way to a new
 // replica, perhaps in another role. That starts as after a restart, so no index, answer or reputation crosses a boundary.
-// The store, the signing record and the sessions stay, and the new replica is given the clients that were waiting.
+// The store, the signing record and the sessions stay, and the new replica is given the clients that were waiting,
+// and what the last one knew of the chain's pace and of its own health.
 //
 //	handover.go  when one replica ends and the next begins
 //	sessions.go  which charter each peer is under, and so what may pass between them

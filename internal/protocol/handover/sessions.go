@@ -126,6 +126,13 @@ func hasOtherKey(ch, knowing *chain.Charter, key chain.PublicKey) bool {
 	return ch.IndexOf(key) < 0 && ch.IndexOfName(name) >= 0
 }
 
+// Locate is called when the node has learned addresses.
+func (r *Replica) Locate() {
+	if r.next == nil && r.charter.Number > 0 {
+		r.Replica.Locate(r.sessions.contactsUnder(r.charter))
+	}
+}
+
 // contactsUnder returns the node's contacts, and besides those the members of a charter that are connected.
 func (t *sessions) contactsUnder(ch *chain.Charter) []wire.Contact {
 	contacts := t.r.config.Contacts

@@ -30,11 +30,23 @@ type Tenure struct {
 
 // succeed goes on where another replica, if any, has ended.
 func (r *Replica) succeed(last *Replica) {
-	if last == nil || !r.intake.Shares().Inherit(last.intake.Shares(), r.heights.Tip()) {
+	if last == nil {
 		r.intake.RecallOutages()
+		return
 	}
-	if last != nil && last.heights.Rebuilding() && !r.heights.Rebuilding() { // Its worker has finished that after its end.
+	r.heights.Succeed(last.heights)
+	r.intake.Succeed(last.intake)
+	r.sync.repairer.Succeed(last.sync.repairer)
+	r.stall.wasInTouch = !last.feeder.Heartbeat().CutOff
+	if last.heights.Rebuilding() && !r.heights.Rebuilding() { // Its worker has finished that after its end.
 		r.committer.notifyAtTip(Rebuilt)
+	}
+}
+
+// Locate gives a follower its contacts again, since it may learn a new validator's address only after the boundary.
+func (r *Replica) Locate(contacts []wire.Contact) {
+	if r.follower != nil {
+		r.follower.seeker.Replacer.Offer(contacts, r.env.Rand)
 	}
 }
 

@@ -15,6 +15,8 @@ type stallWatch struct {
 	startedAt time.Time
 	reason    string // why it cannot, or ""
 	room      roomWatch
+	// wasInTouch says that the replica before this one heard a quorum to its end. That lasts for the time that a start is given.
+	wasInTouch bool
 
 	round     chain.Position // the height and round that a validator last saw
 	excusedAt time.Time      // when a round of that height last failed that may have been a Byzantine node's
@@ -40,7 +42,7 @@ func (w *stallWatch) tend() {
 		r.follower.seeker.SetCutOff(w.reason != "", r.env.Now())
 	}
 	// A node that has just started gives its own clients time, but tells no follower that it hears what it does not.
-	cutOff := w.reason != "" || servedAt.IsZero() && w.missingQuorum() != ""
+	cutOff := w.reason != "" || servedAt.IsZero() && !w.wasInTouch && w.missingQuorum() != ""
 	losingQuorum := !cutOff && r.env.DueOrWake(servedAt.Add(timing.KeepaliveEvery)) && r.env.DueOrWake(w.sureAt().Add(timing.KeepaliveEvery))
 	r.feeder.SetCutOff(cutOff, losingQuorum)
 	r.feeder.SetEnd(w.end(losingQuorum))
