@@ -10,7 +10,7 @@ MODULES := $(patsubst %/go.mod,%,$(shell $(FILES) '*/go.mod'))
 # Those that are most sensitive to load come first, while the machine is quiet, and then the longest.
 LANES := prepare:0 \
 	chaos:6 flood:3 sieges:4 serial:4 soak:3 processes:8 scripts:4 \
-	raced-processes:6 raced-sieges:4 store:4 raced-store:6 regions:2 raced-seeds:6 $(MODULES:%=module/%:4) tagged:4 raced:6 \
+	raced-processes:6 open:4 raced-sieges:4 store:4 raced-store:6 regions:2 raced-seeds:6 $(MODULES:%=module/%:4) tagged:4 raced:6 \
 	seeds:6 checker:4 sockets:6 short:2 lint:4 planted:8 attacks-120:4 smaller:2 attacks:2
 
 .PHONY: build release test rollup blackbox mutants install $(filter-out module/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
@@ -101,6 +101,8 @@ serial:
 	$(LONG) ./test -run '^($(SERIAL))$$'
 processes:
 	$(LONG) ./test -skip '^(TestChaos|TestSoak|$(SERIAL))$$'
+open:
+	$(LONG) ./test/open
 # The nodes that these tests start have the race detector too.
 raced-processes:
 	$(RACED) ./test
@@ -118,7 +120,7 @@ module/%:
 	go -C $* test $(JSON) -vet=off -count=1 -tags long ./...
 
 # The packages that no other lane names. The second lane has those whose tests the tag changes.
-OWN_LANES := ./test ./internal/net/p2p ./internal/storage/store ./internal/lab/sim
+OWN_LANES := ./test ./test/open ./internal/net/p2p ./internal/storage/store ./internal/lab/sim
 LIST := go list -f '{{.ImportPath}} {{.TestGoFiles}} {{.XTestGoFiles}}'
 sockets:
 	$(RACED) -p 3 $$(go list ./... | grep -vxFf <(go list $(OWN_LANES) $(CLOCKLESS) ./internal/lab/{adversary,checker,hostile}))
