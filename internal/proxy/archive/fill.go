@@ -17,7 +17,19 @@ const maxRelinked = 8 * segmentHeights
 var errExpired = fmt.Errorf("%w, and it has expired at the nodes", ErrLacks)
 
 // filler brings blocks and blobs from the nodes to the store.
-type filler struct{ *Archive }
+type filler struct {
+	*Archive
+	urgent <-chan struct{} // If not nil, it is closed when other work comes first.
+}
+
+func (f filler) mustYield() bool {
+	select {
+	case <-f.urgent:
+		return true
+	default:
+		return false
+	}
+}
 
 func (f filler) follow(ctx context.Context) error {
 	return f.keep(ctx, source{
@@ -57,15 +69,14 @@ func (f filler) fetchGaps(ctx context.Context) {
 		if turn == 0 || claims.choice(turn) != claims.choice(turn-1) {
 			claims = f.fetchWindow(ctx, claims, turn)
 		}
+		f.urgent = newGap // That can still be filled, and what is left has most likely expired.
 	}
 	for _, gap := range f.snapshot().gaps() {
-		select {
-		case <-newGap: // It can still be filled, and these have most likely expired.
+		if f.mustYield() {
 			return
-		default:
-			_ = f.fetchRange(ctx, gap) // What fails stays a gap.
-			f.relink(ctx, gap)
 		}
+		_ = f.fetchRange(ctx, gap) // What fails stays a gap.
+		f.relink(ctx, gap)
 	}
 	if gaps := f.snapshot().gaps(); len(gaps) > 0 && ctx.Err() == nil {
 		f.log.Warn("the archive has gaps that no node has filled so far", "gaps", len(gaps), "first", gaps[0], "last", gaps[len(gaps)-1])
@@ -77,7 +88,7 @@ func (f filler) fetchGaps(ctx context.Context) {
 // The edge moves. If it overtakes an attempt, the next begins ahead of it by twice as much as it has moved meanwhile.
 // So that lead doubles until a fill gets away. What it has skipped is a gap of its own for the next round.
 func (f filler) fetchWindow(ctx context.Context, claims edges, turn int) edges {
-	for from := claims.choice(turn); ctx.Err() == nil; {
+	for from := claims.choice(turn); ctx.Err() == nil && !f.mustYield(); {
 		gap, found := f.snapshot().gaps().firstFrom(from)
 		if !found {
 			break
@@ -105,7 +116,7 @@ func (f filler) fetchWindow(ctx context.Context, claims edges, turn int) edges {
 // split is for a gap whose first segment fails. It tries later ones at doubling distances, and reports whether it has got one.
 // The heights above that are then a gap of their own, which no failure below holds up.
 func (f filler) split(ctx context.Context, gap Range) bool {
-	for step := uint64(segmentHeights); segmentOf(gap.From+step).From <= gap.To && ctx.Err() == nil; step *= 2 {
+	for step := uint64(segmentHeights); segmentOf(gap.From+step).From <= gap.To && ctx.Err() == nil && !f.mustYield(); step *= 2 {
 		probe := heights{segmentOf(gap.From + step)}.within(heights{gap})
 		if f.fetchRange(ctx, probe[0]) == nil && len(f.snapshot().Held.within(probe)) > 0 {
 			return true
@@ -120,7 +131,7 @@ func (f filler) fetchRange(ctx context.Context, r Range) error {
 	blocks := func(ctx context.Context) iter.Seq2[Block, error] {
 		return func(yield func(Block, error) bool) {
 			for block, err := range f.fromNodes(ctx, r.From) {
-				if isOvertaken.Load() || !yield(block, err) || err != nil || block.Header().Height >= r.To && !block.IsIndirect() {
+				if isOvertaken.Load() || !yield(block, err) || err != nil || (block.Header().Height >= r.To || f.mustYield()) && !block.IsIndirect() {
 					return
 				}
 			}

@@ -17,7 +17,7 @@ const firstPause, longestPause = time.Second, 10 * time.Minute
 // The others find the gaps that the progress does not know of, and save them.
 func (a *Archive) Run(ctx context.Context) {
 	a.persist(ctx, a.loadProgress)
-	f, c := filler{a}, checker{a}
+	f, c := filler{Archive: a}, checker{a}
 	var workers sync.WaitGroup
 	workers.Go(func() {
 		a.persist(ctx, func(ctx context.Context) error { return a.update(ctx, nil) }) // shows that the store takes writes
