@@ -1,10 +1,14 @@
 package proxy
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
+	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -67,6 +71,57 @@ func TestAFillOutrunsTheEdgeOfTheWindow(t *testing.T) {
 			}, func(p *chain.Params) { p.BlockInterval.Duration = 500 * time.Millisecond })
 		})
 	}
+}
+
+// Each attempt at the heights that the liar claims takes all of the archive's patience.
+func TestAFalseClaimOfOldBlocksDoesNotHoldUpANewGap(t *testing.T) {
+	run(t, func(w *world) {
+		time.Sleep(6 * retention)
+		old := regexp.MustCompile(`^/v1/blocks/[12]?\d?\d$`)
+		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			if old.MatchString(r.URL.Path) {
+				return frozen(r, honest)
+			}
+			response, err := honest()
+			if err == nil && r.URL.Host == "0" && r.URL.Path == "/v1/status" {
+				defer response.Body.Close()
+				changed := *response
+				status := regexp.MustCompile(`"earliest_height": ?\d+`).ReplaceAll(must(io.ReadAll(response.Body)), []byte(`"earliest_height":1`))
+				changed.Body, changed.ContentLength = io.NopCloser(bytes.NewReader(status)), int64(len(status))
+				return &changed, nil
+			}
+			return response, err
+		}, 0, 1, 2)
+		p := w.start()
+		f := p.putPair()[0]
+		damages["removed"](w, w.keyOf(f))
+		p.wantFrames(time.Second, f)
+		time.Sleep(15 * time.Second)
+		w.wantInStore(p, f)
+	})
+}
+
+func TestAnArchiveThatFallsBehindSaysSo(t *testing.T) {
+	run(t, func(w *world) {
+		var hangs atomic.Bool
+		w.store.beforePut = func() { // as a disk does, which heeds no context
+			for hangs.Load() {
+				time.Sleep(time.Second)
+			}
+		}
+		p := w.start()
+		hangs.Store(true)
+		f := p.put(100)
+		time.Sleep(30 * time.Second)
+		p.want(503, "behind", p.do("GET", "/readyz", nil))
+		if page := p.do("GET", "/metrics", nil); bytes.Contains(page.body, []byte(`missing_heights{namespace="a"} 0`)) {
+			t.Error("no height counts as missing")
+		}
+		hangs.Store(false)
+		time.Sleep(15 * time.Second)
+		p.want(200, "ok", p.do("GET", "/readyz", nil))
+		w.wantInStore(p, f)
+	})
 }
 
 // unreadable fails to get one object.

@@ -7,8 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"github.com/barge-chain/barge/internal/proxy/archive"
 )
 
 type metrics struct {
@@ -32,7 +30,7 @@ func newMetrics(p *Proxy) *metrics {
 	for ns, a := range p.archives {
 		labels := prometheus.Labels{"namespace": string(ns)}
 		gauge("barge_proxy_archive_height", "The last height that the archive has stored.", labels, func() float64 { return float64(a.Report().Through) })
-		gauge("barge_proxy_archive_missing_heights", "The heights in the archive's gaps.", labels, func() float64 { return missing(a.Report()) })
+		gauge("barge_proxy_archive_missing_heights", "The heights in the archive's gaps, and those by which it is behind.", labels, func() float64 { return float64(p.reportOn(a).missing()) })
 		gauge("barge_proxy_archive_unchecked_heights", "The stored heights that have yet to be read back.", labels, func() float64 { return float64(a.Report().Unchecked) })
 		gauge("barge_proxy_archive_up", "1 while the archive's folder or bucket works.", labels, func() float64 {
 			if a.Report().Failure != "" {
@@ -50,13 +48,6 @@ func newMetrics(p *Proxy) *metrics {
 			Name: "barge_proxy_request_seconds", Help: "How long requests took, by route.", Buckets: []float64{0.01, 0.1, 0.5, 1, 2, 3, 5, 10, 30},
 		}, []string{"route"}),
 	}
-}
-
-func missing(r archive.Report) (heights float64) {
-	for _, gap := range r.Gaps {
-		heights += float64(gap.Len())
-	}
-	return heights
 }
 
 func (m *metrics) count(pattern string, next http.Handler) http.Handler {

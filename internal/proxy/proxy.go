@@ -102,6 +102,7 @@ func (p *Proxy) Serve(ctx context.Context, l net.Listener) error {
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	workers.Go(func() { p.watch.run(working, p.warn) })
+	workers.Go(func() { p.warnOfLag(working) })
 	for _, a := range p.archives {
 		workers.Go(func() { a.Run(working) })
 	}
@@ -192,17 +193,19 @@ func (p *Proxy) getReady(w http.ResponseWriter, r *http.Request) error {
 		return reply.Refuse(client.ErrUnavailable, "No node has shown this proxy a new block lately. Its log says why.")
 	}
 	for ns, a := range p.archives {
-		if report := a.Report(); report.Failure != "" {
+		if report := p.reportOn(a); report.Failure != "" {
 			return reply.Refuse(client.ErrUnavailable, "The archive of %s cannot be used: %s.", ns, report.Failure)
+		} else if report.Behind > 0 {
+			return reply.Refuse(client.ErrUnavailable, "The archive of %s has fallen behind the chain, and ends at block %d.", ns, report.Through)
 		}
 	}
 	return getLive(w, r)
 }
 
 func (p *Proxy) getArchive(w http.ResponseWriter, _ *http.Request) error {
-	reports := map[chain.Namespace]archive.Report{}
+	reports := map[chain.Namespace]report{}
 	for ns, a := range p.archives {
-		reports[ns] = a.Report()
+		reports[ns] = p.reportOn(a)
 	}
 	return reply.JSON(w, reports)
 }

@@ -12,6 +12,9 @@ import (
 // lookTimeout bounds one look at the chain. It covers a move to another node.
 const lookTimeout = 3 * time.Second
 
+// An archive is behind if it lacks a block that was seen dueAfter and dueLooks ago. That covers a stream that it gives up and opens again.
+const dueAfter, dueLooks = 10 * time.Second, 10
+
 // watch asks for the chain's latest block once in each block interval.
 type watch struct {
 	client   *client.Client
@@ -21,11 +24,13 @@ type watch struct {
 	latest chain.Certified
 	asOf   time.Time     // when the last look that succeeded began
 	posted uint64        // the height of the last post that was answered
+	seen   []uint64      // the heights after the last looks, of which the first is due
 	still  time.Duration // for how long looks have shown no new block
 }
 
 func newWatch(c *client.Client) *watch {
-	return &watch{client: c, interval: c.Genesis().BlockInterval.Duration}
+	interval := c.Genesis().BlockInterval.Duration
+	return &watch{client: c, interval: interval, seen: make([]uint64, dueLooks+dueAfter/interval)}
 }
 
 func (w *watch) run(ctx context.Context, warn func(string, error)) {
@@ -38,7 +43,9 @@ func (w *watch) run(ctx context.Context, warn func(string, error)) {
 		case <-tick:
 		case <-ctx.Done():
 		}
+		height, _ := w.last()
 		w.mu.Lock()
+		w.seen = append(w.seen[1:], height)
 		w.still += min(time.Since(began), max(lookTimeout, w.interval)) // Time in which this process was frozen does not count.
 		w.mu.Unlock()
 	}
@@ -94,6 +101,14 @@ func (w *watch) last() (uint64, chain.Era) {
 		return 0, 0
 	}
 	return w.latest.Header().Height, eraOf(w.latest)
+}
+
+// behind returns how many heights above one an archive should have by now.
+func (w *watch) behind(through uint64) uint64 {
+	height, _ := w.last() // An order may have lowered it.
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return max(min(w.seen[0], height), through) - through
 }
 
 // stalledFor is zero until more time has passed than a lost round and a slow look explain.
