@@ -77,7 +77,7 @@ func TestAFillOutrunsTheEdgeOfTheWindow(t *testing.T) {
 func TestAFalseClaimOfOldBlocksDoesNotHoldUpANewGap(t *testing.T) {
 	run(t, func(w *world) {
 		time.Sleep(6 * retention)
-		old := regexp.MustCompile(`^/v1/blocks/[12]?\d?\d$`)
+		old := regexp.MustCompile(`^/v1/blocks/(1?\d?\d|2[0-8]\d)$`)
 		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
 			if old.MatchString(r.URL.Path) {
 				return frozen(r, honest)

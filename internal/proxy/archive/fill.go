@@ -63,13 +63,18 @@ func (f filler) fetchBlob(ctx context.Context, commitment chain.Hash) error {
 // fetchGaps fills gaps from the nodes, oldest blocks first, since those expire first. A gap may begin before the window, so it
 // starts where each node says that its blocks do, and at last from the gap's own start.
 func (f filler) fetchGaps(ctx context.Context) {
-	_, newGap := f.watchGaps()
+	before, newGap := f.watchGaps()
 	claims := f.askEdges(ctx)
-	for turn := 0; turn < len(claims); turn++ {
-		if turn == 0 || claims.choice(turn) != claims.choice(turn-1) {
+	if len(claims) > 0 {
+		if claims = f.fetchWindow(ctx, claims, 0); len(f.snapshot().Held.within(before)) > 0 {
+			return // The next round begins with what this one has skipped.
+		}
+	}
+	f.urgent = newGap // That can still be filled, and what is left has most likely expired.
+	for turn := 1; turn < len(claims); turn++ {
+		if claims.choice(turn) != claims.choice(turn-1) {
 			claims = f.fetchWindow(ctx, claims, turn)
 		}
-		f.urgent = newGap // That can still be filled, and what is left has most likely expired.
 	}
 	for _, gap := range f.snapshot().gaps() {
 		if f.mustYield() {
