@@ -222,6 +222,31 @@ func TestWhatWentToAnotherStoreIsFetchedAgain(t *testing.T) {
 	}
 }
 
+func TestAStoreThatIsSwappedInTheMiddleOfASaveIsChecked(t *testing.T) {
+	run(t, func(w *world) {
+		var store swappable
+		var older atomic.Pointer[objects.Store]
+		w.store.beforePut = func() {
+			if next := older.Load(); next != nil {
+				store.swap(*next)
+			}
+		}
+		store.swap(w.store)
+		inStore := func(c *Config) { c.Archive, c.Namespaces = &store, c.Namespaces[:1] }
+		p := w.start(inStore)
+		copied := must(objects.OpenFolder(w.disk.CrashClone(vfs.CrashCloneCfg{}), "archive"))
+		frames := p.putSome()
+		for p.report().Through < 30 { // The next save ends the segment, which so does not give the swap away.
+			time.Sleep(10 * time.Millisecond)
+		}
+		older.Store(&copied)
+		time.Sleep(20 * time.Second)
+		p.stop()
+		w.fail(dead, 0, 1, 2)
+		w.start(inStore).wantFrames(0, frames...)
+	}, longWindow)
+}
+
 func TestAnOrderThatReturnsToABranchFindsTheGapThatItHad(t *testing.T) {
 	run(t, func(w *world) {
 		first, second := w.Network, w.newChain(longWindow)

@@ -5,6 +5,7 @@
 //	CHAIN/NAMESPACE/blobs/abc/abc…    a blob, named by its SHA-256
 //	CHAIN/NAMESPACE/headers/…/HEIGHT  a [segment], named by its first height
 //	CHAIN/NAMESPACE/progress.json     the heights that are complete
+//	CHAIN/NAMESPACE/stamp             random text, by which the running process knows its store
 //
 // They are written in that order, so a crash costs only work. Nothing is ever deleted, not even a block that the operator has given up.
 // No read depends on the progress. It tells which heights to fetch, and where the gaps are. It is only a cache:
@@ -48,7 +49,7 @@ type Archive struct {
 	root      string
 	log       *slog.Logger
 
-	writer chan *written // has its one value taken while a segment or the progress is rewritten
+	writer chan *signs // has its one value taken while a segment or the progress is rewritten
 
 	mu       sync.Mutex
 	failure  error           // of the store, since the progress was last saved
@@ -63,11 +64,12 @@ type cachedSegment struct {
 
 // New makes no request. The nodes are those of c, and are asked only how far back they reach.
 func New(c *client.Client, nodes []client.Node, ns chain.Namespace, store objects.Store, log *slog.Logger) *Archive {
-	g, writer := c.Genesis(), make(chan *written, 1)
-	writer <- &written{}
+	g, writer := c.Genesis(), make(chan *signs, 1)
+	root := path.Join(fmt.Sprintf("%s-%.16s", g.ChainID, g.Hash().String()), string(ns))
+	writer <- &signs{progress: sign{key: root + "/progress.json"}, stamp: sign{key: root + "/stamp"}}
 	return &Archive{
 		client: c, nodes: nodes, namespace: ns, store: store, log: log.With("namespace", ns), ledger: newLedger(), writer: writer,
-		root:    path.Join(fmt.Sprintf("%s-%.16s", g.ChainID, g.Hash().String()), string(ns)),
+		root:    root,
 		failure: errors.New("nothing has been written to it yet"),
 	}
 }

@@ -3,9 +3,10 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -32,17 +33,6 @@ func (p progress) encode() []byte {
 	return append(data, '\n')
 }
 
-// written is what the store's progress can be, if it is the same store and only this process writes to it.
-type written struct {
-	stored      []byte // as last read or put
-	attempted   []byte // by the last put, which may have landed although it failed
-	wasReplaced bool   // by anything else, since the store was last usable
-}
-
-var errOtherStore = errors.New("it has none of the objects that this proxy put there, so it is not the store that was opened; bring that back, or restart the proxy")
-
-func (a *Archive) progressKey() string { return a.root + "/progress.json" }
-
 // noteDamage makes a gap, which no repair that is under way will close.
 func (a *Archive) noteDamage(lost Range, key string) {
 	if a.lose(lost) {
@@ -51,18 +41,17 @@ func (a *Archive) noteDamage(lost Range, key string) {
 }
 
 // loadProgress starts from nothing if the object is missing or damaged. All that the store has is then a gap, until it has been rechecked.
-func (a *Archive) loadProgress(ctx context.Context) (err error) {
+func (a *Archive) loadProgress(ctx context.Context) error {
 	w := <-a.writer
 	defer func() { a.writer <- w }()
-	if w.stored, err = a.get(ctx, a.progressKey(), maxProgress); err != nil {
+	if err := a.recognize(ctx, &w.progress); err != nil {
 		return err
 	}
-	w.attempted = w.stored
 	var saved progress
-	if json.Unmarshal(w.stored, &saved) == nil && saved.Sum == saved.checksum() {
+	if data := w.progress.stored; json.Unmarshal(data, &saved) == nil && saved.Sum == saved.checksum() {
 		a.assume(func(p *progress) { *p = saved })
-	} else if w.stored != nil {
-		a.log.Error("the archive's progress is damaged, so all of it is checked again", "object", a.progressKey())
+	} else if data != nil {
+		a.log.Error("the archive's progress is damaged, so all of it is checked again", "object", w.progress.key)
 	}
 	return nil
 }
@@ -71,50 +60,21 @@ func (a *Archive) loadProgress(ctx context.Context) (err error) {
 func (a *Archive) update(ctx context.Context, change func() error) error {
 	w := <-a.writer
 	defer func() { a.writer <- w }()
-	err := a.recognize(ctx, w)
-	if err == nil && change != nil {
-		err = change()
+	err := a.rewrite(ctx, &w.progress, func() (_ []byte, err error) {
+		if change != nil {
+			err = change()
+		}
+		return a.snapshot().encode(), err
+	})
+	if err == nil && time.Since(w.stamp.putAt) >= stampEvery {
+		err = a.rewrite(ctx, &w.stamp, func() ([]byte, error) { return []byte(rand.Text()), nil })
 	}
 	if err != nil {
 		return err
 	}
-	w.attempted = a.snapshot().encode()
-	if err := a.put(ctx, a.progressKey(), w.attempted); err != nil {
-		return err
-	}
-	w.stored = w.attempted
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.failure = nil
-	return nil
-}
-
-// recognize compares the store's progress with what was last written. If they differ, an older copy may have been
-// put in the store's place, so all of it is doubted. A store that has no segment either is another one, and is not used.
-func (a *Archive) recognize(ctx context.Context, w *written) error {
-	found, err := a.get(ctx, a.progressKey(), maxProgress)
-	if err != nil {
-		return err
-	}
-	if !bytes.Equal(found, w.stored) && !bytes.Equal(found, w.attempted) {
-		w.wasReplaced = true
-		if a.snapshot().Through > 0 {
-			err = a.request(ctx, func(ctx context.Context) error {
-				for _, err := range a.store.List(ctx, a.root+"/headers", "") {
-					return err
-				}
-				return errOtherStore
-			})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if w.wasReplaced {
-		a.log.Error("the archive's progress was not what this proxy wrote, so all of it is checked again", "object", a.progressKey())
-		a.doubt(everyHeight)
-	}
-	w.stored, w.wasReplaced = found, false
 	return nil
 }
 
@@ -124,7 +84,7 @@ func (a *Archive) saveChanges(ctx context.Context) {
 	for ctx.Err() == nil {
 		_, newGap := a.watchGaps()
 		w := <-a.writer
-		isSaved := bytes.Equal(w.stored, a.snapshot().encode())
+		isSaved := bytes.Equal(w.progress.stored, a.snapshot().encode())
 		if a.writer <- w; !isSaved {
 			_ = a.update(ctx, nil) // A failure shows in the report.
 		}

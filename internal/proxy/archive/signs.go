@@ -1,0 +1,79 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+)
+
+// stampEvery is how often the stamp is rewritten, at most.
+const stampEvery = 10 * time.Second
+
+var errOtherStore = errors.New("it has none of the objects that this proxy put there, so it is not the store that was opened; bring that back, or restart the proxy")
+
+// signs are the objects by which a running archive knows that its store has not been swapped. Each is read before it is put.
+// A swap between the two hides from that sign, since the put covers the difference. So there are two, which are never rewritten at once.
+type signs struct{ progress, stamp sign }
+
+// sign is what an object can be, if the store is the same and only this process writes to it.
+type sign struct {
+	key         string
+	isKnown     bool   // It has been read in this run.
+	stored      []byte // as last read or put
+	attempted   []byte // by the last put, which may have landed although it failed
+	putAt       time.Time
+	wasReplaced bool // by anything else, since the store was last usable
+}
+
+// rewrite makes sure of the store by a sign, and then gives that the contents that next returns.
+func (a *Archive) rewrite(ctx context.Context, s *sign, next func() ([]byte, error)) error {
+	if err := a.recognize(ctx, s); err != nil {
+		return err
+	}
+	data, err := next()
+	if err != nil {
+		return err
+	}
+	s.attempted = data
+	if err := a.put(ctx, s.key, data); err != nil {
+		return err
+	}
+	s.stored, s.putAt = data, time.Now()
+	return nil
+}
+
+// recognize compares a sign in the store with what was last written. If they differ, an older copy may have been
+// put in the store's place, so all of it is doubted. A store that has no segment either is another one, and is not used.
+func (a *Archive) recognize(ctx context.Context, s *sign) error {
+	found, err := a.get(ctx, s.key, maxProgress)
+	if err != nil {
+		return err
+	}
+	isOwn := bytes.Equal(found, s.stored) || s.attempted != nil && bytes.Equal(found, s.attempted)
+	if s.isKnown && !isOwn {
+		s.wasReplaced = true
+		if err := a.requireSegments(ctx); err != nil {
+			return err
+		}
+	}
+	if s.wasReplaced {
+		a.log.Error("an object of the archive was not what this proxy wrote, so all of it is checked again", "object", s.key)
+		a.doubt(everyHeight)
+	}
+	s.stored, s.isKnown, s.wasReplaced = found, true, false
+	return nil
+}
+
+// requireSegments fails if the store has none, although it had.
+func (a *Archive) requireSegments(ctx context.Context) error {
+	if a.snapshot().Through == 0 {
+		return nil
+	}
+	return a.request(ctx, func(ctx context.Context) error {
+		for _, err := range a.store.List(ctx, a.root+"/headers", "") {
+			return err
+		}
+		return errOtherStore
+	})
+}
