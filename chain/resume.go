@@ -3,6 +3,7 @@ package chain
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -10,7 +11,7 @@ import (
 // records current, go on without the answers of others. It names their starts, so it works once.
 type Resume struct {
 	Starts    []Start
-	Without   Set
+	Without   Set // by their places in [Charter.Lineup]
 	Signature Signature
 }
 
@@ -52,13 +53,13 @@ func (r Resume) appendContent(b []byte) []byte {
 
 // MaxResumeSize bounds the encoding of an order that names each of some validators once.
 func MaxResumeSize(validators int) int {
-	return 2 + 10*validators + 1 + MaxValidators/8 + len(Signature{})
+	return 2 + 10*validators + 1 + math.MaxUint8 + len(Signature{})
 }
 
 // DecodeResume is the inverse of [Resume.Append]. It does not check the signature.
 func DecodeResume(data []byte) (Resume, error) {
 	return decode(data, "order to resume", func(r *reader) Resume {
 		starts := readList(r, int(r.uint16()), func(r *reader) Start { return Start{r.validator(), r.uint64()} })
-		return Resume{starts, r.set(), r.signature()}
+		return Resume{starts, r.setWithin(math.MaxUint8), r.signature()}
 	})
 }

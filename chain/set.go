@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // Set is a set of validators, one bit for each index. The zero Set is empty.
@@ -74,15 +75,31 @@ func (s Set) isBelow(n int) bool {
 
 func (s Set) append(b []byte) []byte { return append(append(b, byte(len(s))), s...) }
 
-func (r *reader) set() Set {
+func (r *reader) set() Set { return r.setWithin(MaxValidators / 8) }
+
+func (r *reader) setWithin(size int) Set {
 	s := append(Set(nil), r.bytes(int(r.uint8()))...)
-	r.require(len(s) <= MaxValidators/8 && (len(s) == 0 || s[len(s)-1] != 0))
+	r.require(len(s) <= size && (len(s) == 0 || s[len(s)-1] != 0))
 	return s
 }
 
-// Names returns the names of some validators, in the genesis's order. It leaves out any that the chain does not have.
+// Lineup returns the charter's validators, and after them those that its successor adds, if one is known.
+// These are all who may have signed since the charter began. The caller must not change the list.
+func (ch *Charter) Lineup() []Member {
+	lineup := slices.Clip(ch.Validators)
+	if next := ch.Successor(); next != nil {
+		for _, v := range next.Validators {
+			if ch.IndexOf(v.Key) < 0 && ch.IndexOfName(v.Name) < 0 {
+				lineup = append(lineup, v)
+			}
+		}
+	}
+	return lineup
+}
+
+// Names returns the names of some members of [Charter.Lineup], in its order. It leaves out any that the chain does not have.
 func (ch *Charter) Names(validators Set) (names []string) {
-	for i, v := range ch.Validators {
+	for i, v := range ch.Lineup() {
 		if validators.Has(i) {
 			names = append(names, v.Name)
 		}
@@ -92,8 +109,9 @@ func (ch *Charter) Names(validators Set) (names []string) {
 
 // Named is the inverse of [Charter.Names].
 func (ch *Charter) Named(names ...string) (validators Set, err error) {
+	lineup := ch.Lineup()
 	for _, name := range names {
-		i := ch.IndexOfName(name)
+		i := slices.IndexFunc(lineup, func(v Member) bool { return v.Name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("no validator has the name %q", name)
 		}

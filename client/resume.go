@@ -24,7 +24,7 @@ type WaitingStart struct {
 
 // NewWait describes the wait that an order would end.
 func NewWait(g *chain.Genesis, order chain.Resume) *Wait {
-	w := &Wait{Missing: g.CharterInForce().Names(order.Without)}
+	w := &Wait{Missing: append([]string{}, g.CharterInForce().Names(order.Without)...)}
 	for _, s := range order.Starts {
 		var one chain.Set
 		one.Add(s.Validator)

@@ -86,7 +86,10 @@ func localNodes(network *devnet.Network, host string) ([]devnet.Node, error) {
 
 func attendDevnet(ctx context.Context, out io.Writer, network *devnet.Network, fleet devnet.Fleet) error {
 	fmt.Fprintf(out, "Starting %d nodes of %s, with logs in %s\n", len(fleet), network.Genesis.ChainID, filepath.Dir(fleet[0].LogPath))
-	if err := waitAloud(ctx, out, fleet); ctx.Err() != nil {
+	starting, started := context.WithCancel(ctx)
+	go network.ResumeLoneValidator(starting, fleet)
+	err := waitAloud(ctx, out, fleet)
+	if started(); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err

@@ -27,9 +27,9 @@ func resumeCommand() *cobra.Command {
 put back from a backup. They then wait until every validator has answered, and
 'barge status' names those that are missing. Resume lets them go on without those.
 Give it a validator as --node. The order is for the starts that wait now, so it
-works once.
+works once. A validator that is a quorum by itself needs it after each reboot.
 
-The risk: if the machines were restored, and only a missing validator has the later
+The risk: if the machines were restored, and only a missing node has the later
 blocks, the chain forks. After a mere reboot or power cut there is no risk.
 
 It returns once the chain has made a block. Exit codes: 0 done, 1 failed, 2 refused
@@ -59,6 +59,9 @@ with no effect, 5 no block in time (see barge status; running it again is safe).
 				return err
 			}
 			return printEffect(func() error {
+				if len(before.Wait.Missing) == 0 {
+					return flags.printLine(cmd, before.Wait, "The chain goes on.")
+				}
 				return flags.printLine(cmd, before.Wait, fmt.Sprintf("The chain goes on without %s.", strings.Join(before.Wait.Missing, ", ")))
 			})
 		})

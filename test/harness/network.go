@@ -162,6 +162,15 @@ func (n *Network) WaitReady(nodes ...*devnet.Process) {
 	n.Must(devnet.Fleet(nodes).WaitReady(n.Context()))
 }
 
+// Resume waits until so many validators wait for just those that are missing, as the first of them knows, and gives the order of barge resume.
+func (n *Network) Resume(waiting devnet.Fleet, missing ...*devnet.Process) {
+	n.t.Helper()
+	status := n.WaitStatus(waiting[0], "waits", func(s client.Status) bool {
+		return s.Wait != nil && len(s.Wait.Starts) == len(waiting) && len(s.Wait.Missing) == len(missing)
+	})
+	n.Must(n.Network.Resume(n.Context(), waiting[0].Node, status))
+}
+
 // Client returns a client that makes one request at one node, and does not retry.
 func Client(p *devnet.Process) client.Node { return client.Node{URL: p.API, HTTP: httpClient} }
 

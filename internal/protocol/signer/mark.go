@@ -22,49 +22,87 @@ type MarkedLog interface {
 	SetNote([]byte)
 }
 
-// mark keeps the last signed positions in the note of a log's mark, where they outlast a restore of the whole home.
-// The note is a run of statements without signatures, each after its length.
+// mark keeps how far the validator has signed in the note of a log's mark, where that outlasts a restore of the whole home.
+// The note is a run of statements without signatures, each after its length: the last positions, and then the
+// latest lock, which alone has a digest. That one is there even if nothing is locked or signed, so the note always shows the era.
 type mark struct {
-	log   MarkedLog
-	found []chain.Statement // in the note that the log was opened with
+	log MarkedLog
+
+	// These are from the note that the log was opened with.
+	era    chain.Era
+	last   []chain.Position
+	locked chain.Position
 }
+
+var (
+	lockDigest = chain.Hash{1}
+	noLock     = chain.Position{Height: 1, Step: chain.Open}
+)
 
 func readMark(log MarkedLog) *mark {
 	m := &mark{log: log}
 	for note := log.Note(); len(note) > 0 && int(note[0]) < len(note); note = note[1+int(note[0]):] {
-		if s, err := chain.DecodeStatement(note[1:][:note[0]]); err == nil {
-			m.found = append(m.found, s)
+		s, err := chain.DecodeStatement(note[1:][:note[0]])
+		if err != nil {
+			continue
+		}
+		switch m.era = s.Era; {
+		case s.Digest.IsZero():
+			// Earlier releases name no lock, so any precommit may have been for a block.
+			if m.last = append(m.last, s.Position); s.Step == chain.Precommit && s.Compare(m.locked) > 0 {
+				m.locked = s.Position
+			}
+		case s.Position == noLock:
+			m.locked = chain.Position{}
+		default:
+			m.locked = s.Position
 		}
 	}
 	return m
 }
 
-// positions returns those that were found. Those of another era bind nobody.
-func (m *mark) positions(era chain.Era) (positions []chain.Position) {
-	for _, s := range m.found {
-		if s.Era == era {
-			positions = append(positions, s.Position)
-		}
+// found returns what the note shows to a record of an era. What was signed in an earlier one binds nobody.
+func (m *mark) found(era chain.Era) Start {
+	switch {
+	case m.era > era:
+		return Start{LaterEra: m.era}
+	case m.era < era:
+		return Start{}
 	}
-	return positions
+	return Start{Marked: slices.Clone(m.last), Locked: m.locked}
 }
 
-// note has the next write mark the last position at each of the two latest heights.
+// note has the next write mark the last position at each of the two latest heights, and the latest lock.
 func (m *mark) note(r *record) {
-	all := append(m.positions(r.era), r.own[0].last.Position, r.own[1].last.Position)
-	all = slices.DeleteFunc(all, func(at chain.Position) bool { return at.Step == 0 })
+	found := m.found(r.era)
+	all, locked := found.Marked, cmp.Or(found.Locked, noLock)
+	for _, own := range r.own {
+		if own.last.Step != 0 {
+			all = append(all, own.last.Position)
+		}
+		if own.lock != nil && own.lock.At.Compare(locked) > 0 {
+			locked = own.lock.At
+		}
+	}
 	slices.SortFunc(all, func(a, b chain.Position) int { return cmp.Or(cmp.Compare(b.Height, a.Height), b.Compare(a)) })
 	all = slices.CompactFunc(all, func(a, b chain.Position) bool { return a.Height == b.Height })
 	var note []byte
-	for _, at := range all[:min(len(all), 2)] {
-		statement := chain.Statement{Position: at, Era: r.era}.Append(nil)
+	add := func(at chain.Position, digest chain.Hash) {
+		statement := chain.Statement{Position: at, Era: r.era, Digest: digest}.Append(nil)
 		note = append(append(note, byte(len(statement))), statement...)
 	}
+	for _, at := range all[:min(len(all), 2)] {
+		add(at, chain.Hash{})
+	}
+	add(locked, lockDigest)
 	m.log.SetNote(note)
 }
 
-// prove ends the wait of a start at a height. Positions beyond the next are of blocks that the operator has given up.
-func (m *mark) prove(height uint64) error {
-	m.found = slices.DeleteFunc(m.found, func(s chain.Statement) bool { return s.Height > height+1 })
+// prove ends the wait of a start at a height. The record now has any lock that counts.
+// Positions beyond the next height, or of a later era, are of blocks that the operator has given up.
+func (m *mark) prove(r *record, height uint64) error {
+	m.last = slices.DeleteFunc(m.found(r.era).Marked, func(at chain.Position) bool { return at.Height > height+1 })
+	m.era, m.locked = r.era, chain.Position{}
+	m.note(r)
 	return m.log.Prove()
 }

@@ -27,6 +27,15 @@ type Start struct {
 	PutBack bool // it is known not to be
 	// Marked is the last position that was signed at each of two heights, unless the machine has been rebooted.
 	Marked []chain.Position
+	// Locked is the position of the latest lock that was held there, or zero.
+	Locked chain.Position
+	// LaterEra takes the place of both if the validator has run there under a later order than it has now.
+	LaterEra chain.Era
+}
+
+// Reaches reports whether the machine may have signed at a height or above, by its mark.
+func (s Start) Reaches(height uint64) bool {
+	return s.LaterEra > 0 || slices.ContainsFunc(s.Marked, func(at chain.Position) bool { return at.Height >= height })
 }
 
 // Keys finds the private key for a public one.
@@ -88,7 +97,9 @@ func (k *Keeper) Open(charter *chain.Charter, member int, order chain.Order) (_ 
 		return s, start, nil
 	}
 	k.frames, k.signer = nil, s
-	return s, Start{Created: isFirst && log.Created(), Proved: log.Proved(), PutBack: log.WasPutBack(), Marked: k.mark.positions(s.era)}, nil
+	start = k.mark.found(s.era)
+	start.Created, start.Proved, start.PutBack = isFirst && log.Created(), log.Proved(), log.WasPutBack()
+	return s, start, nil
 }
 
 // Prove implements [Vault]. The log first names the charter, since nothing has been proved for an earlier one.
@@ -102,7 +113,7 @@ func (k *Keeper) Prove(height uint64) error {
 			return err
 		}
 	}
-	return k.mark.prove(height)
+	return k.mark.prove(&s.record, height)
 }
 
 // SignReadiness implements [Vault].

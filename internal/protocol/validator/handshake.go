@@ -50,6 +50,8 @@ type retry struct {
 	at       time.Time
 	silences map[int]int // for how many retries each validator has sent no answer in its session
 	hurried  limit.Bucket
+
+	newcomers *newcomers // are asked only then
 }
 
 func (h *handshake) begin() {
@@ -95,6 +97,7 @@ func (h *handshake) advance() {
 				h.ask(p)
 			}
 		}
+		h.retry.newcomers.ask()
 	}
 }
 

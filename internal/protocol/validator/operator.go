@@ -1,7 +1,9 @@
 package validator
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,7 +52,10 @@ func (o *Operator) others() (starts []chain.Start) {
 // One that does not wait itself speaks for the others only in a stall, and takes those for missing that it has no session with.
 func (o *Operator) draft(stalled bool) *chain.Resume {
 	own := o.voter.Handshake().Waiting()
-	if own != nil && own.Missing != nil {
+	if own != nil && mayResume(own) {
+		if own.Lacks == (voter.Lack{}) { // Otherwise they lack what it does, and the order excuses each of them.
+			own.Missing.Join(own.Knowing)
+		}
 		return &chain.Resume{Starts: append(o.others(), chain.Start{Validator: o.env.Index, Nonce: own.Nonce}), Without: own.Missing}
 	}
 	if own != nil || !stalled {
@@ -72,25 +77,51 @@ func (o *Operator) draft(stalled bool) *chain.Resume {
 	return nil
 }
 
+// mayResume is false if everybody has answered, and the validator's own traces show that blocks are lost. Only an order gives those up.
+func mayResume(w *voter.Waiting) bool { return w.Missing != nil || w.Lacks == voter.Lack{} }
+
 // reason says why this validator's start holds it back, if it does.
 func (o *Operator) reason(stalled bool) string {
 	own := o.voter.Handshake().Waiting()
 	if own == nil {
 		return ""
 	}
-	if own.Missing == nil {
-		return fmt.Sprintf("this validator's home was put back after it had committed block %d, and no peer shows that block; "+
-			"start a node that has it, or if none has, see 'Giving up blocks' in docs/recovery.md", own.Lacks)
+	if !mayResume(own) {
+		return describe(own.Lacks) + ", and no peer shows that; start a node that has it, or if none has, see 'Giving up blocks' in docs/recovery.md"
 	}
-	reason := fmt.Sprintf("nothing proves this validator's signing record current, as after a reboot, so it waits for the answers of %s",
-		strings.Join(o.env.Charter.Names(own.Missing), ","))
-	if own.Lacks > 0 {
-		reason += fmt.Sprintf("; its home was put back after it had committed block %d, so to go on without that block would fork the chain", own.Lacks)
+	var reasons []string
+	awaited, advice := o.env.Charter.Names(own.Missing), "start them, or if that cannot be done, run barge resume"
+	for _, c := range own.Contacts {
+		awaited = append(awaited, cmp.Or(c.Name, c.Address))
+	}
+	if awaited != nil {
+		reasons = append(reasons, "so it waits for the answers of "+strings.Join(awaited, ","))
+	}
+	if own.IsAlone {
+		reasons = append(reasons, "and as a quorum by itself it waits for the operator")
+		advice = "if no node has later blocks, run barge resume"
+	}
+	reason := strings.Join(slices.Insert(reasons, 0, "nothing proves this validator's signing record current, as after a reboot"), ", ")
+	if own.Lacks != (voter.Lack{}) {
+		reason += "; " + describe(own.Lacks) + ", so to go on without that would fork the chain"
+	} else if own.Knowing != nil {
+		reason += fmt.Sprintf("; by the word of %s there are later blocks, which no peer shows, so to go on may fork the chain", strings.Join(o.env.Charter.Names(own.Knowing), ","))
+		advice = "start a node that has them, or see 'Giving up blocks' in docs/recovery.md; only if that word is false, run barge resume"
 	}
 	if stalled {
-		reason += "; start them, or if that cannot be done, run barge resume"
+		reason += "; " + advice
 	}
 	return reason
+}
+
+func describe(l voter.Lack) string {
+	switch {
+	case l.Order > 0:
+		return fmt.Sprintf("this validator's home was put back after it had run under order %d", l.Order)
+	case l.Block > 0:
+		return fmt.Sprintf("this validator's home was put back after it had committed or precommitted block %d", l.Block)
+	}
+	return fmt.Sprintf("this validator knows a charter that was announced in block %d", l.Announces)
 }
 
 // WithdrawRecovery takes back an order to recover that has not been carried out.

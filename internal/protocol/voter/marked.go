@@ -6,14 +6,6 @@ import "github.com/barge-chain/barge/chain"
 // They are beyond the record if the home was put back without a reboot.
 type marked []chain.Position
 
-// committed returns a height that the validator must have committed to sign there, less one that it may have been alone in committing.
-func (m marked) committed() (height uint64) {
-	for _, at := range m {
-		height = max(height, max(at.Height, 2)-2)
-	}
-	return height
-}
-
 // owedPass returns the pass that takes the record as far as the mark at the current height, if it falls short.
 func (m marked) owedPass(s *seat) (pass chain.Position, owed bool) {
 	for _, at := range m {

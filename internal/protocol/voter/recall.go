@@ -22,7 +22,7 @@ func (v *Handshake) Asking() bool {
 	return v.handshake.purpose != settled || v.signer.Loss().Unbounded || v.handshake.fence.mayHaveBegun(&v.seat) || v.handshake.lacksAnswers(&v.seat)
 }
 
-// Question returns what to ask a validator, or nil if it has answered.
+// Question returns what to ask a member of [chain.Charter.Lineup], or nil if it has answered.
 func (v *Handshake) Question(validator int) *wire.RecoveryRequest {
 	if v.signer.Mute() != nil {
 		return nil
@@ -44,6 +44,10 @@ func (v *Handshake) Answer(validator int, question *wire.RecoveryRequest, tip *c
 	if question.Start != 0 {
 		answer.Run, answer.Sweep = v.handshake.run, question.Sweep
 		answer.Polka, answer.Proved = latestPolka(&v.seat), v.handshake.vouch(&v.seat, highest)
+		// A record that is only one block ahead of the highest commit has the lock with which that can be decided again.
+		if v.handshake.lack(&v.seat) != (Lack{}) || v.signer.Height() > highest+2 {
+			answer.Sweep = wire.KnowsOfMore
+		}
 	}
 	if question.Lacks != nil {
 		shorten(answer, *question.Lacks)
@@ -54,6 +58,12 @@ func (v *Handshake) Answer(validator int, question *wire.RecoveryRequest, tip *c
 // TakeResponse takes a validator's answer. It returns the answer's commit if that
 // is higher than any so far, and otherwise zero. An error means that the answer is forged.
 func (v *Handshake) TakeResponse(from int, answer *wire.RecoveryResponse) (tip chain.Certified, err error) {
+	if from >= len(v.charter.Validators) { // A newcomer is part of no quorum yet, and the caller has taken its commit.
+		if v.handshake.awaits(from, answer) {
+			v.handshake.wait.hear(from, &wire.RecoveryResponse{Run: answer.Run, Sweep: answer.Sweep})
+		}
+		return tip, nil
+	}
 	// No quorum comes before the first round of a chain, but an earlier run of ours needed one of answers to sign there.
 	// So they can show that this start is not the launch, where our clock cannot.
 	v.Launched = v.Launched || answer.Again
@@ -148,7 +158,7 @@ func (v *Handshake) Recover(w World, lost chain.Set) bool {
 // Unheard returns the validators for whose answers a recovery waits, or nil.
 func (v *Handshake) Unheard() chain.Set {
 	if h := &v.handshake; h.purpose == recovering || h.purpose == relocking {
-		return everybodyBut(v.charter, h.answered, h.lost)
+		return everybodyBut(v.charter.Validators, h.answered, h.lost)
 	}
 	return nil
 }

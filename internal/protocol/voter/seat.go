@@ -33,9 +33,9 @@ func unlessMute(err error) error {
 	return err
 }
 
-// everybodyBut returns the validators that are in neither set, or nil.
-func everybodyBut(charter *chain.Charter, some, others chain.Set) (rest chain.Set) {
-	for validator := range charter.Validators {
+// everybodyBut returns the members that are in neither set, or nil.
+func everybodyBut(members []chain.Member, some, others chain.Set) (rest chain.Set) {
+	for validator := range members {
 		if !some.Has(validator) && !others.Has(validator) {
 			rest.Add(validator)
 		}

@@ -6,7 +6,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
-	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
 // Start is what a validator knows of itself when it starts.
@@ -19,6 +18,11 @@ type Start struct {
 	NearLaunch bool
 	// Marked is the last positions that were signed on this machine, unless that has been rebooted.
 	Marked []chain.Position
+	// Locked and LaterEra are from the same mark: see [signer.Start].
+	Locked   chain.Position
+	LaterEra chain.Era
+	// Contacts are the nodes that it is set to dial.
+	Contacts []wire.Contact
 	// Fresh says that the charter had not begun when this run did, so that no earlier run has signed under it.
 	Fresh bool
 }
@@ -30,8 +34,13 @@ type wait struct {
 	nonce      uint64 // of the start; zero if nothing is awaited
 	nearLaunch bool
 	excused    chain.Set // by the operator
-	owes       uint64    // the height of a block that this validator has had, by its mark, unless the operator has excused that too
+	traces     traces
 	vouchers   []voucher
+
+	// A validator that is a quorum by itself needs nobody's answer, and its backup cannot name those who have joined since.
+	// So only the operator lets it go on. If nothing shows that it has run before, it is enough to hear its contacts.
+	isAlone  bool
+	contacts []wire.Contact // that are no validators, and that it has yet to hear
 
 	// To hear everybody once is not enough. Between two answers a block may pass from a validator that is
 	// then put back to one that has already answered. So all must answer again, each from the run that it was first heard in.
@@ -42,8 +51,9 @@ type wait struct {
 
 // run is the start from which a validator last answered.
 type run struct {
-	nonce    uint64
-	restless int // for how many more answers it is blamed for having changed
+	nonce       uint64
+	restless    int  // for how many more answers it is blamed for having changed
+	knowsOfMore bool // by its latest answer; see [wire.KnowsOfMore]
 }
 
 // restlessAnswers is how long a validator that has changed its run is blamed. It matters only to whom the status names.
@@ -55,34 +65,45 @@ type voucher struct {
 	first, latest wire.Reach // from its answers: it had not prevoted after the first, and will not precommit before the latest
 }
 
-func newWait(start Start, record *signer.Signer) wait {
+func newWait(start Start, s *seat) wait {
 	if start.Proved || start.Fresh {
 		return wait{}
 	}
-	return wait{nonce: max(start.Nonce, 1), nearLaunch: start.NearLaunch && record.Height() == 0, runs: map[int]run{}, owes: marked(start.Marked).committed()}
+	u := wait{nonce: max(start.Nonce, 1), nearLaunch: start.NearLaunch && s.signer.Height() == 0, runs: map[int]run{}, traces: tracesOf(start, s.signer)}
+	if s.charter.IsQuorum(s.charter.Validators[s.signer.Self()].Power) {
+		u.isAlone = s.signer.Height() > 0 || s.current.Height() > max(s.charter.From, 1)
+		u.contacts = slices.DeleteFunc(slices.Clone(start.Contacts), func(c wire.Contact) bool { return s.charter.IndexOf(c.Key) >= 0 })
+	}
+	return u
 }
 
 func (u *wait) isOn() bool { return u.nonce != 0 }
 
 // excuse takes the operator's word to go on without some validators, and without any blocks that nobody else shows.
-func (u *wait) excuse(validators chain.Set) {
+// It reports whether that is news.
+func (u *wait) excuse(validators chain.Set) bool {
+	excused, isFirst := u.excused.Len(), !u.traces.excused
 	u.excused.Join(validators)
-	u.owes = 0
+	u.traces.excused, u.isAlone, u.contacts = true, false, nil
+	return isFirst || u.excused.Len() > excused
 }
 
 func (u *wait) hear(from int, answer *wire.RecoveryResponse) {
 	if !u.isOn() {
 		return
 	}
+	knowsOfMore := answer.Sweep == wire.KnowsOfMore
 	switch last, heard := u.runs[from]; {
 	case u.excused.Has(from):
 	case !heard:
-		u.runs[from], u.sweep, u.steady = run{nonce: answer.Run}, u.sweep+1, nil
+		u.runs[from], u.sweep, u.steady = run{answer.Run, 0, knowsOfMore}, u.sweep+1, nil
 	case last.nonce != answer.Run:
-		u.runs[from], u.sweep, u.steady = run{answer.Run, restlessAnswers}, u.sweep+1, nil
+		u.runs[from], u.sweep, u.steady = run{answer.Run, restlessAnswers, knowsOfMore}, u.sweep+1, nil
 	default:
-		if u.runs[from] = (run{last.nonce, max(0, last.restless-1)}); answer.Sweep == u.sweep {
+		if u.runs[from] = (run{last.nonce, max(0, last.restless-1), knowsOfMore}); answer.Sweep == u.sweep {
 			u.steady.Add(from)
+		} else if knowsOfMore {
+			u.steady.Remove(from)
 		}
 	}
 	if answer.Proved == nil {
@@ -103,10 +124,20 @@ func (u *wait) unheard(s *seat) chain.Set {
 	for validator := range u.runs {
 		heard.Add(validator)
 	}
-	return everybodyBut(s.charter, heard, u.excused)
+	return everybodyBut(s.charter.Lineup(), heard, u.excused)
 }
 
-// missing returns those that hold the wait up. One that keeps changing its run, as a key in two places does, leaves nobody steady.
+// knowing returns those whose answers do not count because they know of more than they can show, and that are not excused.
+func (u *wait) knowing() (validators chain.Set) {
+	for validator, r := range u.runs {
+		if r.knowsOfMore && !u.excused.Has(validator) {
+			validators.Add(validator)
+		}
+	}
+	return validators
+}
+
+// missing returns the others that hold the wait up. One that keeps changing its run, as a key in two places does, leaves nobody steady.
 func (u *wait) missing(s *seat) chain.Set {
 	missing := u.unheard(s)
 	for validator, r := range u.runs {
@@ -115,7 +146,11 @@ func (u *wait) missing(s *seat) chain.Set {
 		}
 	}
 	if missing == nil {
-		return u.unsteady(s)
+		for validator := range u.unsteady(s).All() {
+			if !u.runs[validator].knowsOfMore {
+				missing.Add(validator)
+			}
+		}
 	}
 	return missing
 }
@@ -124,7 +159,7 @@ func (u *wait) missing(s *seat) chain.Set {
 func (u *wait) unsteady(s *seat) chain.Set {
 	steady := slices.Clone(u.steady)
 	steady.Add(s.signer.Self())
-	return everybodyBut(s.charter, steady, u.excused)
+	return everybodyBut(s.charter.Lineup(), steady, u.excused)
 }
 
 // areThird reports whether the vouchers that meet a condition share a member with every quorum.
@@ -164,13 +199,23 @@ func (u *wait) firstNewRound(s *seat) (round int, found bool) {
 	return 0, false
 }
 
+// lack returns what the validator's own traces hold it back for. An echo shows that the chain is no further on.
+func (h *handshake) lack(s *seat) Lack {
+	if !h.wait.isOn() || h.echoed {
+		return Lack{}
+	}
+	return h.wait.traces.lack(s, h.tip)
+}
+
 // lacksAnswers reports whether the wait is on, and what has been heard does not allow it to end.
 func (h *handshake) lacksAnswers(s *seat) bool {
 	u := &h.wait
-	if u.isOn() && !h.echoed && u.owes > max(h.tip, s.current.Height()-1) {
+	switch {
+	case !u.isOn() || h.echoed:
+		return false
+	case h.lack(s) != Lack{} || u.isAlone || len(u.contacts) > 0:
 		return true
-	}
-	if !u.isOn() || h.echoed || u.unsteady(s) == nil || u.nearLaunch && h.tip == 0 && s.current.Height() == 1 {
+	case u.unsteady(s) == nil || u.nearLaunch && h.tip == 0 && s.current.Height() == 1:
 		return false
 	}
 	_, found := u.firstNewRound(s)
@@ -180,7 +225,7 @@ func (h *handshake) lacksAnswers(s *seat) bool {
 // repeatedQuestion returns what a wait asks a validator. One that has answered before need not send the same certificates again.
 func (h *handshake) repeatedQuestion(s *seat, validator int) *wire.RecoveryRequest {
 	question := &wire.RecoveryRequest{Nonce: h.nonce, Echo: true, Start: h.wait.nonce, Sweep: h.wait.sweep}
-	if h.fence.told.Has(validator) {
+	if _, isHeard := h.wait.runs[validator]; isHeard || h.fence.told.Has(validator) {
 		question.Lacks = &wire.Reach{Height: h.tip + 1}
 		if shown := s.current.Reports().Distinct(); len(shown) > 0 && s.current.Height() == h.tip+1 {
 			question.Lacks.Round = min(shown[0].Round()+1, chain.MaxRound)
@@ -271,8 +316,12 @@ func (v *Handshake) IsProved() bool { return !v.handshake.wait.isOn() }
 // Waiting describes a validator whose start is not proved, and that only more answers or the operator can help.
 type Waiting struct {
 	Nonce   uint64    // of the start
-	Missing chain.Set // whose answers it lacks
-	Lacks   uint64    // a block that it has had before its home was put back, and that nobody shows; or zero
+	Missing chain.Set // whose answers it lacks, by their places in [chain.Charter.Lineup]
+	Knowing chain.Set // who has answered that the chain went further than anybody shows
+	Lacks   Lack
+
+	IsAlone  bool           // It is a quorum by itself, and has run before.
+	Contacts []wire.Contact // that such a validator has yet to hear, even at its first run
 }
 
 // Waiting returns what a validator waits for, or nil. One that lacks even a quorum's answers, or is catching up, cannot tell yet.
@@ -281,20 +330,18 @@ func (v *Handshake) Waiting() *Waiting {
 	if !h.confirmed(&v.seat) || h.tip >= height || !h.lacksAnswers(&v.seat) {
 		return nil
 	}
-	waiting := &Waiting{Nonce: h.wait.nonce, Missing: h.wait.missing(&v.seat)}
-	if h.wait.owes >= height {
-		waiting.Lacks = h.wait.owes
-	}
-	return waiting
+	u := &h.wait
+	return &Waiting{Nonce: u.nonce, Missing: u.missing(&v.seat), Knowing: u.knowing(), Lacks: h.lack(&v.seat), IsAlone: u.isAlone, Contacts: u.contacts}
+}
+
+// NoteContact takes the news that a node has shown its highest commit.
+func (v *Handshake) NoteContact(key chain.PublicKey) {
+	u := &v.handshake.wait
+	u.contacts = slices.DeleteFunc(u.contacts, func(c wire.Contact) bool { return c.Key == key })
 }
 
 // Resume takes an order that the operator has signed, and reports whether it changes anything for this start.
 func (v *Handshake) Resume(order chain.Resume) bool {
 	u := &v.handshake.wait
-	if !u.isOn() || !order.Names(chain.Start{Validator: v.signer.Self(), Nonce: u.nonce}) {
-		return false
-	}
-	excused, owed := u.excused.Len(), u.owes
-	u.excuse(order.Without)
-	return u.excused.Len() > excused || owed > 0
+	return u.isOn() && order.Names(chain.Start{Validator: v.signer.Self(), Nonce: u.nonce}) && u.excuse(order.Without)
 }

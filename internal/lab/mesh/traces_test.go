@@ -1,0 +1,149 @@
+package mesh
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+// In these tests every validator answers, and only a mark shows that the chain went further.
+
+func (w *mesh) backUpAll() (backups []*vfs.MemFS) {
+	for id := range w.machines {
+		backups = append(backups, w.backup(id))
+	}
+	return backups
+}
+
+func (w *mesh) restoreAll(backups []*vfs.MemFS) {
+	for id, backup := range backups {
+		w.restore(id, backup)
+	}
+	w.connect(0, 1, 2, 3)
+}
+
+// expectAStall fails the test unless some validators make no block, confirm no read, and give a reason.
+func (w *mesh) expectAStall(reason string, ids ...int) {
+	w.t.Helper()
+	height := w.tip(ids[0])
+	w.machines[ids[0]].do(func(r *replica.Replica) {
+		r.Confirm(chain.Hash{1}, 20*time.Second, func(chain.Testimony) { w.t.Error("a read was confirmed") })
+	})
+	w.run(30 * time.Second)
+	for _, id := range ids {
+		if s := w.machines[id].Status(); s.Height > height || s.Voting || !strings.Contains(s.Reason, reason) {
+			w.t.Fatalf("validator %d does not wait at height %d with %q: %+v", id, height, reason, s)
+		}
+	}
+}
+
+func TestHomesThatArePutBackByABlockOrTwoWaitForThose(t *testing.T) {
+	for lost := uint64(1); lost <= 2; lost++ {
+		for _, after := range []time.Duration{0, 500 * time.Millisecond} {
+			t.Run(fmt.Sprint(lost, " and ", after), func(t *testing.T) {
+				w := running(t)
+				backups := w.backUpAll()
+				w.await("more blocks", func() bool { return w.tip(0) == 3+lost })
+				w.run(after)
+				w.restoreAll(backups)
+				w.expectAStall(fmt.Sprint("block ", 3+lost), 0, 1, 2, 3)
+			})
+		}
+	}
+}
+
+// Nobody has a commit, but the others show the polka that the validator has forgotten.
+func TestAMarkedPrecommitHoldsNobodyBackOnceItsPolkaIsShown(t *testing.T) {
+	w := running(t)
+	backup := w.backup(3)
+	w.tap = func(_, _ int, m wire.Message) wire.Message {
+		if carries(m, func(s chain.Statement) bool { return s.Step == chain.Precommit }) {
+			return nil
+		}
+		return m
+	}
+	w.await("a precommit", func() bool { return w.hasSigned(3, 4, 0, chain.Precommit) })
+	w.run(100 * time.Millisecond)
+	w.reboot(0, 1, 2)
+	w.restore(3, backup)
+	w.tap = passAll
+	w.connect(0, 1, 2, 3)
+	w.expectBlock(3, 8)
+}
+
+func TestHomesFromBeforeAnOrderWaitForIt(t *testing.T) {
+	for _, blocksSince := range []uint64{0, 3} {
+		t.Run(fmt.Sprint(blocksSince), func(t *testing.T) {
+			w := running(t)
+			backups := w.backUpAll()
+			w.await("more blocks", func() bool { return w.tip(0) == 6 })
+			w.blackout(0)
+			w.settled = 10
+			w.nameTheLastBlockOf(0, 1, 2, 3)
+			w.blackout(0, 0, 1, 2, 3)
+			w.expectBlock(0, 6+blocksSince)
+			w.settled, w.chosen = 0, chain.Certified{}
+			w.restoreAll(backups)
+			w.expectAStall("under order 10", 0, 1, 2, 3)
+			w.blackout(0, 0, 1, 2, 3)
+			w.expectAStall("under order 10", 0, 1, 2, 3)
+
+			w.blackout(0)
+			w.settled = 20
+			w.nameTheLastBlockOf(0, 1, 2, 3)
+			w.blackout(0, 0, 1, 2, 3)
+			w.expectBlock(0, 6)
+		})
+	}
+}
+
+func TestRebootedValidatorsWaitForTheBlocksThatAnotherKnowsOf(t *testing.T) {
+	w := running(t)
+	backups := w.backUpAll()
+	w.await("more blocks", func() bool { return w.tip(0) == 9 })
+	w.powerOff(0, 1, 2)
+	w.restoreAll(backups)
+	w.expectAStall("by the word of "+w.Validators[3].Name, 0, 1, 2)
+}
+
+// It costs what silence would: nothing beside a proved third, and otherwise barge resume.
+func TestALiarThatClaimsLaterBlocksGainsNothing(t *testing.T) {
+	w := running(t)
+	w.tap = func(from, _ int, m wire.Message) wire.Message {
+		if answer, ok := m.(*wire.RecoveryResponse); ok && from == 3 {
+			answer.Sweep, answer.Proved = wire.KnowsOfMore, nil
+		}
+		if from == 3 && len(wire.Statements(m)) > 0 {
+			return nil
+		}
+		return m
+	}
+	w.reboot(0)
+	w.connect(0, 1, 2, 3)
+	w.expectBlock(0, 6)
+	w.reboot(0, 1, 2)
+	w.connect(0, 1, 2, 3)
+	w.expectAWaitFor(3, 0, 1, 2)
+	w.resume(0)
+	w.expectBlock(0, 9)
+}
+
+func TestAQuorumOfOneWaitsForTheOperatorOnlyAfterAReboot(t *testing.T) {
+	w := newMesh(t, chaintest.New(1))
+	w.start(0)
+	w.expectBlock(0, 3)
+	w.blackout(0, 0)
+	w.expectBlock(0, 6)
+	w.reboot(0)
+	w.expectAStall("run barge resume", 0)
+	w.resume(0)
+	w.expectBlock(0, 9)
+}

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/forks"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+)
+
+// newcomer answers for a follower that a pending charter adds. Validators that may have
+// been restored ask it too, since it may be the only node that knows that charter to have begun.
+type newcomer struct {
+	env   *host.Env
+	guard *forks.Guard
+	vault signer.Vault
+	order chain.Order
+
+	run       uint64 // tells this replica's answers from another's; zero until the first question
+	hasSigned bool   // under the pending charter, or it cannot rule that out
+}
+
+// onQuestion ignores one that it has no part in. The asker may know a charter that this node has yet to fetch.
+func (n *newcomer) onQuestion(p *peers.Peer, m *wire.RecoveryRequest) {
+	next := n.env.Charter.Successor()
+	if next == nil || next.IndexOf(n.env.Self.Key) < 0 || !p.TakeAnswer(n.env.Now()) || n.run == 0 && !n.readRecord(next) {
+		return
+	}
+	answer := &wire.RecoveryResponse{Nonce: m.Nonce, Run: n.run, Sweep: m.Sweep}
+	if n.hasSigned {
+		answer.Sweep = wire.KnowsOfMore
+	}
+	if m.Lacks == nil || n.guard.Height() >= m.Lacks.Height {
+		answer.Tip = n.guard.Highest()
+	}
+	n.env.Send(answer, p.Key)
+}
+
+// readRecord is needed once: a follower signs nothing, and a signer that comes back brings a new replica.
+func (n *newcomer) readRecord(next *chain.Charter) bool {
+	record, start, err := n.vault.Open(next, next.IndexOf(n.env.Self.Key), n.order)
+	if !errors.Is(err, signer.ErrLacksOrder) && !n.env.Check(err) {
+		return false
+	}
+	n.run = max(n.env.Rand.Uint64(), 1)
+	n.hasSigned = err != nil || record.Mute() != nil || record.Height() >= next.From || start.Reaches(next.From)
+	return true
+}

@@ -1,0 +1,61 @@
+package voter
+
+import (
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+)
+
+// Lack is something that the chain has had, by what a validator itself holds, and that nobody has shown it. The zero value is none.
+type Lack struct {
+	Order     chain.Era // under which it has run, by its mark
+	Block     uint64    // that it has committed or precommitted, by its mark
+	Announces uint64    // the block that announces a charter which it knows
+}
+
+// traces is what outlasts a restore, and shows that the chain went further than the store and the record.
+// It holds an unproved validator back whatever the others answer.
+type traces struct {
+	era       chain.Era      // of an order that the validator lacks, or zero
+	committed uint64         // it has signed at the height above
+	locked    chain.Position // a block that it precommitted there may have been decided
+	excused   bool           // by the operator
+}
+
+func tracesOf(start Start, record *signer.Signer) traces {
+	t := traces{era: start.LaterEra, locked: start.Locked}
+	for _, at := range start.Marked {
+		if at.Height > record.Height() { // Otherwise the record itself guards the heights below.
+			t.committed = max(t.committed, at.Height-1)
+		}
+	}
+	return t
+}
+
+// lack returns what is still missing, given the highest commit that is known.
+func (t traces) lack(s *seat, highest uint64) Lack {
+	// Through the heights of a recovery the operator has chosen the peers' memory, and that outlasts a restart.
+	highest = max(highest, s.current.Height()-1, s.signer.Loss().Recovered)
+	isMissing := func(at chain.Position) bool { return at.Height > highest && !s.knowsPolkaSince(at) }
+	switch next := s.charter.Successor(); {
+	case t.excused:
+	case t.era > 0:
+		return Lack{Order: t.era}
+	case isMissing(t.locked) && t.locked.Height > t.committed:
+		return Lack{Block: t.locked.Height}
+	case t.committed > highest:
+		return Lack{Block: t.committed}
+	case next != nil && isMissing(next.Link().Certificate.Position):
+		return Lack{Announces: next.Link().Header.Height}
+	}
+	return Lack{}
+}
+
+// knowsPolkaSince reports whether the record has a lock of a position's height, from its round or a later one, or the end
+// of the wait will take one. If a block was decided in that round, every such lock is on that block.
+func (s *seat) knowsPolkaSince(at chain.Position) bool {
+	if lock := s.signer.Lock(at.Height); lock != nil && lock.At.Round >= at.Round {
+		return true
+	}
+	shown := s.current.Reports().Distinct()
+	return at.Height == s.current.Height() && len(shown) > 0 && shown[0].Round() >= at.Round
+}
