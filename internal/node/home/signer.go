@@ -43,7 +43,7 @@ func (h *Home) SplitOffSigner(dir Dir, address string) error {
 		return errors.Join(err, h.Config.Write(h.Dir))
 	}
 	logs := h.SigningLogs()
-	return removeAll(append(h.Dir.keyFiles(Voting), logs[0], logs[1], h.MarkPath()))
+	return errors.Join(removeAll(append(h.Dir.keyFiles(Voting), logs[0], logs[1])), h.VoidNodeMarks())
 }
 
 // addKeysForSigner makes those that both homes need. If the network key votes too, the first rotation will replace it.

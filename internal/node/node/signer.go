@@ -102,6 +102,9 @@ func (n *node) openVault(ctx context.Context, disk vfs.FS) (vault, error) {
 	if h.Config.Signer.Address == "" {
 		return newLocalVault(h, disk, n.log), nil
 	}
+	if err := h.VoidNodeMarks(); err != nil {
+		return nil, err
+	}
 	key, err := home.ReadKey(h.Dir.Path(home.LinkKeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("signer.address is set, so the node needs the %s of its signer: %w", home.LinkKeyFile, err)

@@ -53,6 +53,15 @@ func (m Mark) read() (_ []digest, note []byte, _ error) {
 	return []digest{digest(data[:sha256.Size]), digest(data[sha256.Size:])}, data[2*sha256.Size : min(len(data), 2*sha256.Size+MaxNote)], nil
 }
 
+// Void has the mark, if there is one, match no log. Its note stays.
+func (m Mark) Void() error {
+	digests, note, err := m.read()
+	if digests == nil {
+		return err
+	}
+	return m.write(void, void, note)
+}
+
 // write changes the mark, or else removes it. A missing mark only costs time at the next start, but a stale one would prove an old log.
 func (m Mark) write(before, after digest, note []byte) error {
 	if m.FS == nil {
