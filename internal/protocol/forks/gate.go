@@ -30,3 +30,10 @@ func (g *gate) pass(now time.Time, tip, highest uint64) (passed bool, wake time.
 	}
 	return g.passed, wake
 }
+
+// BeginListening starts the time for listening, and that of a new order, afresh. No peer is heard while a replica reads its disk, however long that takes.
+func (g *Guard) BeginListening(now time.Time) {
+	if g.signsFrom = now.Add(timing.OrderWait); !g.gate.listenUntil.IsZero() {
+		g.gate = newGate(now)
+	}
+}
