@@ -84,6 +84,7 @@ func TestANewNetworkStartsInAnyOrder(t *testing.T) {
 			continue
 		}
 		if started = append(started, p); len(started) == 3 {
+			n.Resume(started, harness.Without(n.Validators, started...)...)
 			n.WaitReady(started...)
 		}
 		if len(started) < len(n.Validators) {

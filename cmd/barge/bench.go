@@ -259,8 +259,9 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 		}
 		defer func() { err = errors.Join(err, stopFlooders()) }()
 		ready, cancel := context.WithTimeout(cmd.Context(), 5*time.Minute)
-		defer cancel()
-		if err := fleet.WaitReady(ready); err != nil {
+		go network.ResumeWithout(ready, fleet, flooders)
+		err = fleet.WaitReady(ready)
+		if cancel(); err != nil {
 			return err
 		}
 		if len(ordinary) > 0 { // A host of flooders alone has nothing to record.

@@ -36,7 +36,7 @@ func (r *run) holderAway(dice *rand.Rand, whole bool) {
 			r.alterData(loss, n)
 		case i < quorum-1:
 			r.alter(loss, n)
-		default: // By the fault model, a quorum of empty homes on a chain's first day is a launch.
+		default:
 			r.alter("restore", n)
 		}
 		if whole || dice.IntN(3) == 0 {

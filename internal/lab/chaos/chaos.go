@@ -90,8 +90,9 @@ func Run(ctx context.Context, cfg Config) (_ Outcome, err error) {
 		m.revive()
 	}
 	ready, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	if err = fleet.WaitReady(ready); err == nil {
+	go cfg.Network.ResumeWithout(ready, fleet, validators[voters:])
+	err = fleet.WaitReady(ready)
+	if cancel(); err == nil {
 		r.storms(ctx)
 	}
 	r.each(r.members, (*member).retire)

@@ -54,6 +54,19 @@ func (n *Network) ResumeLoneValidator(ctx context.Context, fleet Fleet) {
 	}
 }
 
+// ResumeWithout plays the operator, until ctx ends, for a network that is launched with some nodes set aside.
+func (n *Network) ResumeWithout(ctx context.Context, fleet Fleet, absent []Node) {
+	i := slices.IndexFunc(fleet, func(p *Process) bool { return p.Role == home.Validator })
+	isExpected := func(name string) bool {
+		return !slices.ContainsFunc(absent, func(node Node) bool { return node.Name == name })
+	}
+	for ; i >= 0 && ctx.Err() == nil; time.Sleep(5 * pollInterval) {
+		if s, err := fleet[i].client().Status(ctx); err == nil && s.Wait != nil && !slices.ContainsFunc(s.Wait.Missing, isExpected) {
+			_ = n.Resume(ctx, fleet[i].Node, s) // If it keeps failing, the network does not get ready, and its status says why.
+		}
+	}
+}
+
 // endsBy reports whether every node answers, and none has a block above a height.
 func (n *Network) endsBy(ctx context.Context, height uint64) bool {
 	return !slices.ContainsFunc(n.Nodes, func(node Node) bool {

@@ -85,14 +85,3 @@ func TestAHomeThatWasLeftBehindCountsAsFaulty(t *testing.T) {
 	w.connect(0, 1, 2)
 	w.expectAForkAt(6, 3, 0)
 }
-
-// They see what a quorum sees at a launch.
-func TestMachinesThatAreRebuiltOnTheFirstDayCountAsFaulty(t *testing.T) {
-	w := running(t)
-	for id := range 3 {
-		w.powerOff(id)
-		w.restore(id, vfs.NewCrashableMem())
-	}
-	w.connect(0, 1, 2)
-	w.expectAForkAt(3, 3, 0)
-}

@@ -14,7 +14,6 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
-	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // reboot starts some validators again without their marks. They have no sessions.
@@ -157,17 +156,21 @@ func TestAValidatorThatDoesNotWaitTakesTheOrderForThoseThatDo(t *testing.T) {
 	w.expectBlock(0, 6)
 }
 
-func TestAQuorumLaunchesAChainAloneOnlyWhileThatIsYoung(t *testing.T) {
-	for _, age := range []time.Duration{0, timing.LaunchLasts - time.Second, timing.LaunchLasts} {
-		w := newMesh(t, chaintest.New(4))
-		w.lag = -age
-		w.start(0, 1, 2)
-		if w.connect(0, 1, 2); age == timing.LaunchLasts {
-			w.expectAWaitFor(3, 0, 1, 2)
-			w.start(3)
-			w.connect(0, 1, 2, 3)
+func TestALaunchWaitsForEveryValidatorOrTheOperator(t *testing.T) {
+	for _, age := range []time.Duration{0, time.Hour, 48 * time.Hour} {
+		for _, resumes := range []bool{false, true} {
+			w := newMesh(t, chaintest.New(4))
+			w.lag = -age
+			w.start(0, 1, 2)
+			w.connect(0, 1, 2)
+			if w.expectAWaitFor(3, 0, 1, 2); resumes {
+				w.resume(0)
+			} else {
+				w.start(3)
+				w.connect(0, 1, 2, 3)
+			}
+			w.expectBlock(0, 2)
 		}
-		w.expectBlock(0, 2)
 	}
 }
 
@@ -275,4 +278,16 @@ func TestAValidatorThatHasHeardNoQuorumSignsNothing(t *testing.T) {
 	}
 	w.connect(0, 1, 2, 3)
 	w.expectBlock(proposer, 20)
+}
+
+// They see what a quorum sees at a launch.
+func TestMachinesThatAreRebuiltOnTheFirstDayForkNothing(t *testing.T) {
+	w := running(t)
+	for id := range 3 {
+		w.powerOff(id)
+		w.restore(id, vfs.NewCrashableMem())
+	}
+	w.connect(0, 1, 2)
+	w.expectAWaitFor(3, 0, 1, 2)
+	w.recoverAndReach(6)
 }

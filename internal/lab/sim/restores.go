@@ -4,11 +4,13 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
@@ -116,12 +118,29 @@ func (w *world) loseData(n *node) {
 }
 
 func (w *world) restoreMachine(n *node) {
-	if n.backup == nil || n.backupHeight == 0 { // A quorum that is rebuilt without a block on the chain's first day counts as faulty.
+	if n.backup == nil || n.backupHeight == 0 {
 		w.loseData(n)
 		return
 	}
 	n.disk, n.found = synced(n.backup), audit.OldDisk
 	n.forgot, w.restoredMachines = true, true
+}
+
+// launch has the operator run barge resume if a validator is missing when the first block is due, unless a disk has been lost by then.
+func (w *world) launch() {
+	w.every(newDice(w.seed, 45), 20*time.Millisecond, func() bool {
+		if w.witness.height > 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.forgot }) {
+			return false
+		}
+		for _, n := range w.validators() {
+			if w.now > timing.Launch/2 && n.up() && !n.process.log.Proved() {
+				if order := n.process.replica.Status().Resume; order != nil {
+					n.process.resume(*order)
+				}
+			}
+		}
+		return true
+	})
 }
 
 // resumeIfNeeded runs barge resume if a status says so, and all that are missing lie or have left.
@@ -133,12 +152,12 @@ func (w *world) resumeIfNeeded(p *process) {
 	}
 	var proved chain.Set
 	ch := p.replica.Charter()
-	for i, v := range ch.Validators {
+	for i, v := range ch.Lineup() {
 		n := w.byKey[v.Key]
 		if s.Resume.Without.Has(i) && !n.isFaulty() {
 			return
 		}
-		if !n.isFaulty() && n.up() && n.process.log.Proved() && !n.forgot && !n.lostData {
+		if i < len(ch.Validators) && !n.isFaulty() && n.up() && n.process.log.Proved() && !n.forgot && !n.lostData {
 			proved.Add(i)
 		}
 	}

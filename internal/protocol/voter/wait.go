@@ -14,8 +14,8 @@ type Start struct {
 	Nonce uint64
 	// Proved says that the record is the one that this machine last wrote. After a reboot nothing shows that.
 	Proved bool
-	// NearLaunch says that the chain is so young that it may have no block, and that nothing shows this home to have been put back.
-	NearLaunch bool
+	// PutBack says that this machine has had another record.
+	PutBack bool
 	// Marked is the last positions that were signed on this machine, unless that has been rebooted.
 	Marked []chain.Position
 	// Locked and LaterEra are from the same mark: see [signer.Start].
@@ -31,11 +31,10 @@ type Start struct {
 // number of others, so a quorum's answers are not enough. Until the wait ends it signs only opens and passes.
 // docs/signing.md has the argument.
 type wait struct {
-	nonce      uint64 // of the start; zero if nothing is awaited
-	nearLaunch bool
-	excused    chain.Set // by the operator
-	traces     traces
-	vouchers   []voucher
+	nonce    uint64    // of the start; zero if nothing is awaited
+	excused  chain.Set // by the operator
+	traces   traces
+	vouchers []voucher
 
 	// A validator that is a quorum by itself needs nobody's answer, and its backup cannot name those who have joined since.
 	// So only the operator lets it go on. If nothing shows that it has run before, it is enough to hear its contacts.
@@ -69,9 +68,9 @@ func newWait(start Start, s *seat) wait {
 	if start.Proved || start.Fresh {
 		return wait{}
 	}
-	u := wait{nonce: max(start.Nonce, 1), nearLaunch: start.NearLaunch && s.signer.Height() == 0, runs: map[int]run{}, traces: tracesOf(start, s.signer)}
+	u := wait{nonce: max(start.Nonce, 1), runs: map[int]run{}, traces: tracesOf(start, s.signer)}
 	if s.charter.IsQuorum(s.charter.Validators[s.signer.Self()].Power) {
-		u.isAlone = s.signer.Height() > 0 || s.current.Height() > max(s.charter.From, 1)
+		u.isAlone = start.PutBack || s.signer.Height() > 0 || s.current.Height() > max(s.charter.From, 1)
 		u.contacts = slices.DeleteFunc(slices.Clone(start.Contacts), func(c wire.Contact) bool { return s.charter.IndexOf(c.Key) >= 0 })
 	}
 	return u
@@ -215,7 +214,7 @@ func (h *handshake) lacksAnswers(s *seat) bool {
 		return false
 	case h.lack(s) != Lack{} || u.isAlone || len(u.contacts) > 0:
 		return true
-	case u.unsteady(s) == nil || u.nearLaunch && h.tip == 0 && s.current.Height() == 1:
+	case u.unsteady(s) == nil:
 		return false
 	}
 	_, found := u.firstNewRound(s)
