@@ -59,7 +59,7 @@ type Replica struct {
 // New starts the replica of the latest charter that is known to have begun.
 func New(c Config) (*Replica, error) {
 	g := c.Charter.Genesis
-	c.Charters = cmp.Or(c.Charters, new(charterdir.Dir))
+	c.Charters, c.DrawNonce = cmp.Or(c.Charters, new(charterdir.Dir)), c.Nonce
 	c.Fork.Impose(g)
 	r := &Replica{config: c}
 	r.sessions, r.waiting = newSessions(r), &waiting{r: r}

@@ -24,6 +24,8 @@ type Tenure struct {
 	Fresh bool
 	// Stopwatch has timed every block since the process began. Without it a validator starts with no time in hand, and its first prevotes are late.
 	Stopwatch *validator.Stopwatch
+	// DrawNonce returns one that nobody can guess.
+	DrawNonce func() chain.Hash
 	// Predecessor is the replica that has just ended, or nil at the start of the process.
 	Predecessor *Replica
 }
@@ -71,7 +73,8 @@ type clerk struct {
 	key     chain.PrivateKey
 	vault   signer.Vault
 	// upward returns the peers that are validators or lead to them. overdue says that those have failed.
-	upward func(overdue bool) []chain.PublicKey
+	upward   func(overdue bool) []chain.PublicKey
+	newcomer *newcomer // nil on a validator
 
 	lookedAt uint64 // the tip
 	readyAt  uint64 // the tip from which this node sends its readiness, or zero while it owes none
@@ -94,6 +97,9 @@ func (c *clerk) tend() {
 		return
 	}
 	c.lookedAt = tip
+	if next := c.env.Charter.Successor(); c.newcomer != nil && next != nil && next.IndexOf(c.env.Self.Key) >= 0 {
+		c.newcomer.enrol() // It may have been rebooted since it showed its readiness.
+	}
 	if c.showReadiness(); len(desk.Agenda()) == 0 || !c.heights.IsProposer() {
 		return
 	}
@@ -118,7 +124,7 @@ func (c *clerk) showReadiness() {
 		c.readyAt, c.wasReady = 0, false
 		return
 	}
-	if c.readyAt = cmp.Or(c.readyAt, tip.Height+wait); tip.Height < c.readyAt {
+	if c.readyAt = cmp.Or(c.readyAt, tip.Height+wait); c.newcomer != nil && !c.newcomer.enrol() || tip.Height < c.readyAt {
 		return
 	}
 	to := c.upward(c.wasReady)

@@ -8,10 +8,13 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/pending"
+	"github.com/barge-chain/barge/internal/protocol/readindex"
 	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// newcomer answers for a follower that a pending charter adds. Validators that may have
+// newcomer is the part of a follower that a charter is about to add. Validators that may have
 // been restored ask it too, since it may be the only node that knows that charter to have begun.
 type newcomer struct {
 	env   *host.Env
@@ -19,8 +22,29 @@ type newcomer struct {
 	vault signer.Vault
 	order chain.Order
 
+	heights    *pending.Heights
+	requester  *readindex.Requester
+	nonce      func() chain.Hash // nil if no replica will follow this one
+	isEnrolled bool
+
 	run       uint64 // tells this replica's answers from another's; zero until the first question
 	hasSigned bool   // under the pending charter, or it cannot rule that out
+}
+
+// enrol has the signing record proved while the node signs nothing, and reports whether that has been seen to.
+// Without a mark, its first start as a validator would count as a reboot.
+func (n *newcomer) enrol() bool {
+	name, wasMember := n.env.Charter.NameOf(n.env.Self.Key)
+	if n.isEnrolled || n.nonce == nil || wasMember && n.env.Charter.IndexOfName(name) >= 0 { // The last validates under a later key.
+		return true
+	}
+	n.requester.Confirm(n.nonce(), timing.TestimonyPatience, func(chain.Testimony) {
+		if !n.isEnrolled && n.heights.IsGoverned() {
+			err := n.vault.Enrol(n.env.Charter.Genesis, n.order, n.heights.Tip().Height)
+			n.isEnrolled = !errors.Is(err, signer.ErrMute) && n.env.Check(err)
+		}
+	})
+	return false
 }
 
 // onQuestion ignores one that it has no part in. The asker may know a charter that this node has yet to fetch.

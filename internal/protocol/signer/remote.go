@@ -68,20 +68,34 @@ func (r *Remote) Open(charter *chain.Charter, member int, order chain.Order) (*S
 	return s, reply.Start, nil
 }
 
-// open first tells the server the charters that it lacks. It does so on both sides of the order, which may need some and void others.
 func (r *Remote) open(charter *chain.Charter, order chain.Order) (*Reply, error) {
+	if err := r.inform(charter.Genesis, order); err != nil {
+		return nil, err
+	}
+	return r.call(&Request{Open: &OpenRequest{charter.Number, charter.ID}}, 0)
+}
+
+// inform tells the server the charters that it lacks. It does so on both sides of the order, which may need some and void others.
+func (r *Remote) inform(g *chain.Genesis, order chain.Order) error {
 	for _, request := range []*Request{{}, {Order: &order}} {
 		if _, err := r.call(request, 0); err != nil {
-			return nil, err
+			return err
 		}
-		for known := uint64(math.MaxUint64); r.newest != known && r.newest < charter.NewestCharter().Number; {
+		for known := uint64(math.MaxUint64); r.newest != known && r.newest < g.NewestCharter().Number; {
 			known = r.newest
-			if _, err := r.call(&Request{Links: r.links(charter.Genesis)}, 0); err != nil {
-				return nil, err
+			if _, err := r.call(&Request{Links: r.links(g)}, 0); err != nil {
+				return err
 			}
 		}
 	}
-	return r.call(&Request{Open: &OpenRequest{charter.Number, charter.ID}}, 0)
+	return nil
+}
+
+// addCommit has a request show the node's highest commit.
+func (r *Remote) addCommit(request *Request) {
+	if tip := r.tip(); tip != nil {
+		request.Header, request.Certificate = tip.Header.Brief().Append(nil), tip.Certificate.Append(nil)
+	}
 }
 
 // links returns the next few of the charters that the server lacks.
@@ -146,9 +160,7 @@ func (d *distant) keep(r *record, entries []entry) error {
 		}
 	}
 	if needsCommit {
-		if tip := d.remote.tip(); tip != nil {
-			request.Header, request.Certificate = tip.Header.Brief().Append(nil), tip.Certificate.Append(nil)
-		}
+		d.remote.addCommit(request)
 	}
 	signatures, err := d.remote.ask(request, len(unsigned))
 	if err != nil {

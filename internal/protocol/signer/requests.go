@@ -15,6 +15,8 @@ type Request struct {
 	// Header, a [chain.Brief], and Certificate are a commit, which lets the heights just above it be signed.
 	Header, Certificate []byte
 
+	// Enrol, if not zero, is the height for [Vault.Enrol].
+	Enrol uint64
 	// Open asks for the record under the charter with this number. Those below need it to have been opened in the same session.
 	Open *OpenRequest
 	// Frame is entries for the record. The statements among them that have no signature are to be signed.

@@ -50,6 +50,9 @@ func (v *Server) EndSession() { v.signer = nil }
 func (v *Server) Serve(r *Request) (*Reply, error) {
 	reply := &Reply{}
 	err := v.learn(r)
+	if err == nil && r.Enrol > 0 {
+		err = v.enrol(r.Enrol)
+	}
 	if err == nil && r.Open != nil {
 		err = v.open(r.Open, reply)
 	}

@@ -14,6 +14,9 @@ type Vault interface {
 	Open(charter *chain.Charter, member int, order chain.Order) (*Signer, Start, error)
 	// Prove has the record marked as current from now on, since the wait of the start has ended at a height.
 	Prove(height uint64) error
+	// Enrol has the record of a node that is no validator marked as current, so that a restart is no reboot once it is one.
+	// A quorum must have shown this process that the chain ends at the height. Any error but an [ErrMute] must stop the node.
+	Enrol(g *chain.Genesis, order chain.Order, height uint64) error
 	// SignReadiness signs its claim with the voting key and the BLS key that it names, which need not be in any charter yet.
 	SignReadiness(*chain.Genesis, chain.Readiness) (chain.Readiness, error)
 }
@@ -68,20 +71,14 @@ func Keep(log MarkedLog, frames [][]byte, keys ...chain.PrivateKey) *Keeper {
 
 // Open implements [Vault]. The caller has checked the order.
 func (k *Keeper) Open(charter *chain.Charter, member int, order chain.Order) (_ *Signer, start Start, err error) {
-	if s := k.signer; s != nil {
-		k.frames, k.signer, s.mute = [][]byte{encodeFrame(s.summary())}, nil, errReopened
-	}
+	k.takeBack()
 	key, err := k.keys(charter.Validators[member].VotingKey)
 	if err != nil {
 		return muted(charter, member, err), start, nil
 	}
 	isFirst := k.mark == nil
-	if isFirst {
-		log, frames, err := k.openLog()
-		if err != nil {
-			return nil, start, err
-		}
-		k.mark, k.frames = readMark(log), frames
+	if err := k.load(); err != nil {
+		return nil, start, err
 	}
 	log := k.mark.log
 	s, err := open(charter, member, &local{charter: charter, key: key, log: log, mark: k.mark}, k.frames)
@@ -100,6 +97,25 @@ func (k *Keeper) Open(charter *chain.Charter, member int, order chain.Order) (_ 
 	start = k.mark.found(s.era)
 	start.Created, start.Proved, start.PutBack = isFirst && log.Created(), log.Proved(), log.WasPutBack()
 	return s, start, nil
+}
+
+// takeBack takes the record from the Signer that has it, if any.
+func (k *Keeper) takeBack() {
+	if s := k.signer; s != nil {
+		k.frames, k.signer, s.mute = [][]byte{encodeFrame(s.summary())}, nil, errReopened
+	}
+}
+
+// load opens the log, unless that is open.
+func (k *Keeper) load() error {
+	if k.mark != nil {
+		return nil
+	}
+	log, frames, err := k.openLog()
+	if err == nil {
+		k.mark, k.frames = readMark(log), frames
+	}
+	return err
 }
 
 // Prove implements [Vault]. The log first names the charter, since nothing has been proved for an earlier one.
