@@ -140,7 +140,9 @@ func TestADiskThatIsEmptiedBeforeTheFirstBlockMakesNoSecondProposal(t *testing.T
 		}
 		return m
 	}
+	w.resumesAtOnce = true // Only for the launch.
 	w.run(3 * time.Second)
+	w.resumesAtOnce = false
 	w.restore(order[0], vfs.NewCrashableMem())
 	w.tap = passAll
 	w.connect(order...)
@@ -182,6 +184,7 @@ func TestADiskThatIsEmptiedAtTheLaunchSignsNothingAgain(t *testing.T) {
 			}
 			w.start(emptied, witness, down)
 			w.connect(emptied, witness, down)
+			w.resumesAtOnce = true // One validator is missing at each first start.
 			w.await("its prevote", func() bool { return w.hasSigned(emptied, 1, 0, chain.Prevote) })
 			w.stop(down)
 			w.wipe(emptied)

@@ -78,10 +78,12 @@ func recoverBesideLiarsThatHoldUpAPull(t *testing.T, losesPieces bool) {
 	w.start(honest...)
 	w.connect(order...)
 	w.send(liars[0], &wire.Open{Statement: w.sign(liars[0], 1, 0, chain.Open, chain.Hash{})}, honest...)
+	w.resumesAtOnce = true // Only for the launch.
 	w.run(time.Second)
 	w.await("every honest validator votes", func() bool {
 		return !slices.ContainsFunc(honest, func(id int) bool { return !w.machines[id].Status().Voting })
 	})
+	w.resumesAtOnce = false
 
 	// Round 0. f+1 honest validators lock. With their own precommits the liars have a commit, which they keep to themselves.
 	for _, a := range lockers {
