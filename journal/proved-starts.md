@@ -37,7 +37,7 @@ Our first rules were wrong five times.
 | A quorum of answers fixes the floor | Seed 1367: the quorum had been restored too, and the floor was a height too low | A floor is final only when the wait has its answers |
 | A validator that sits out does not vouch | One lost home, one reboot and one cut link stalled four validators | It takes the lock that it is shown, and vouches |
 
-A day is a compromise. Without any limit, a quorum that is rebuilt from its keys would begin an old chain again. With none of this rule, a launch would need every validator.
+A day is a compromise. Without any limit, a quorum that is rebuilt from its keys would begin an old chain again. With none of this rule, a launch would need every validator. We later chose that, after [the first day forked a chain](bugs/a-wiped-quorum-began-a-second-chain.md).
 
 The second round of answers had two faults of its own. Asking again in every round, with whole certificates, broke the simulator's bound on work in 18 seeds of 2,000, by up to 2.3 MB in 7 s. A repeated question now says which certificates it needs, and the immediate repeats are rationed.
 And a key that ran twice changed its run with each answer, so the status blamed every validator. It now names the one that changes.
