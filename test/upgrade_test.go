@@ -79,11 +79,8 @@ func oldNetwork(t *testing.T, release string, stop oldhomes.Stop) (*harness.Netw
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = os.RemoveAll(memory) })
-	n := harness.Adopt(t, network)
-	for _, p := range n.All {
-		p.Env = append(p.Env, "RUNTIME_DIRECTORY="+memory)
-	}
-	return n, record
+	network.Env = []string{"RUNTIME_DIRECTORY=" + memory}
+	return harness.Adopt(t, network), record
 }
 
 // cutItsMigration leaves a node's store as two power cuts during its first starts would.

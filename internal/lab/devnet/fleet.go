@@ -30,7 +30,7 @@ func (n *Network) Fleet(binary string, nodes []Node) Fleet {
 	for i, node := range nodes {
 		fleet[i] = &Process{
 			Node: node, Dir: n.Home(node), LogPath: filepath.Join(n.Dir, "logs", node.Name+".log"),
-			Command: slices.Concat(launcher, []string{binary, "node", "--home", string(n.Home(node))}), Env: threadLimit(len(nodes), n.Threads),
+			Command: slices.Concat(launcher, []string{binary, "node", "--home", string(n.Home(node))}), Env: append(threadLimit(len(nodes), n.Threads), n.Env...),
 		}
 	}
 	return fleet

@@ -36,6 +36,8 @@ type Network struct {
 	MbitOf map[string]float64 `json:"-"`
 	// Threads, if not zero, is how many threads each node may run at once, in place of its part of the machine's cores.
 	Threads int `json:"-"`
+	// Env is added to the environment of each node.
+	Env []string `json:"-"`
 
 	emulator *wan.Emulator // while Run has one
 }
