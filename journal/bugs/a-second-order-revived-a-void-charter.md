@@ -3,7 +3,7 @@
 - **Bug:** 2502
 - **State:** fixed
 - **Found by:** a model that tested the operator's tools
-- **Tests:** `TestTheChartersThatCountAreThoseOfTheKeptBranch`, `TestASecondOrderRevivesNoVoidCharterAndItsLinkIsNotLost`, `TestARivalLinkMovesNothingAndNoOrderKeepsOneOfExpiredKeys`
+- **Tests:** `TestTheChartersThatCountAreThoseOfTheKeptBranch`, `TestASecondOrderRevivesNoVoidCharterAndItsLinkIsNotLost`, `TestARivalLinkMovesNothingAndNoOrderKeepsOneOfExpiredKeys`, `TestASignerDropsACharterThatAnOrderWhichItMissedHasVoided`
 
 **How it showed.** An order undid a rotation, and the chain went on. After any second order, every validator exited with "order.json is not an order for this chain".
 
@@ -12,6 +12,7 @@
 **Fix.** The history keeps every link. The charters that count are those which the order's kept header names, their ancestors, and those of the order's era.
 A home obeys its order when it is loaded, so homes that still have the stale link start. A void link is copied to `HASH.given-up` before its number is freed.
 An order's block is checked on its own branch, so an order can return to a charter that an earlier one voided. That branch may not part from the present one at a charter that has expired.
+A node shows its remote signer the kept header too.
 
 **Rejected.** Deleting void links, as the finder suggested: a corrected order needs them, and so does a store with given-up blocks. Obeying every earlier order in turn: in a model it was wrong on as many seeds as the old rule, 104 of 500.
 

@@ -78,7 +78,11 @@ func (r *Remote) open(charter *chain.Charter, order chain.Order) (*Reply, error)
 // inform tells the server the charters that it lacks. It does so on both sides of the order, which may need some and void others.
 func (r *Remote) inform(g *chain.Genesis, order chain.Order) error {
 	for _, request := range []*Request{{}, {Order: &order}} {
-		if _, err := r.call(request, 0); err != nil {
+		_, err := r.call(request, 0)
+		if err == nil && request.Order != nil {
+			err = r.showKept(g)
+		}
+		if err != nil {
 			return err
 		}
 		for known := uint64(math.MaxUint64); r.newest != known && r.newest < g.NewestCharter().Number; {
@@ -89,6 +93,20 @@ func (r *Remote) inform(g *chain.Genesis, order chain.Order) error {
 		}
 	}
 	return nil
+}
+
+// showKept sends the header that the order keeps, and as many links as the server needs to go by it.
+func (r *Remote) showKept(g *chain.Genesis) error {
+	_, kept := g.Obeyed()
+	if kept == nil {
+		return nil
+	}
+	encoded := kept.Brief().Append(nil)
+	reply, err := r.call(&Request{Kept: encoded}, 0)
+	for links := g.Links(); err == nil && reply.LacksKept && len(links) > 0; links = links[1:] {
+		reply, err = r.call(&Request{Kept: encoded, Links: [][]byte{links[0].Append(nil)}}, 0)
+	}
+	return err
 }
 
 // addCommit has a request show the node's highest commit.

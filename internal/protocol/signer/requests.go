@@ -12,6 +12,8 @@ type Request struct {
 	Links [][]byte
 	// Order is the node's last one.
 	Order *chain.Order
+	// Kept is the [chain.Brief] of that order's block. Any Links are then of that block's branch, which may not be the server's yet.
+	Kept []byte
 	// Header, a [chain.Brief], and Certificate are a commit, which lets the heights just above it be signed.
 	Header, Certificate []byte
 
@@ -53,6 +55,8 @@ type Reply struct {
 	Certified uint64
 	// Newest is the number of the newest charter that it knows.
 	Newest uint64
+	// LacksKept says that it needs the links of the charters that [Request.Kept] names.
+	LacksKept bool
 }
 
 // uncertifiedHeights is how far a record may go, one height after another, beyond the last commit that a [Server] has checked.

@@ -50,6 +50,9 @@ func (v *Server) EndSession() { v.signer = nil }
 func (v *Server) Serve(r *Request) (*Reply, error) {
 	reply := &Reply{}
 	err := v.learn(r)
+	if err == nil && r.Kept != nil {
+		reply.LacksKept = !v.goByKept(r.Kept)
+	}
 	if err == nil && r.Enrol > 0 {
 		err = v.enrol(r.Enrol)
 	}
@@ -74,7 +77,9 @@ func (v *Server) learn(r *Request) error {
 	g := v.config.Genesis
 	for _, encoded := range r.Links {
 		link, err := chain.DecodeLink(encoded)
-		if err == nil {
+		if err == nil && r.Kept != nil {
+			err = g.Remember(link)
+		} else if err == nil {
 			_, err = g.Learn(link)
 		}
 		if err != nil && !errors.Is(err, chain.ErrUnknownCharter) {
@@ -104,6 +109,19 @@ func (v *Server) learn(r *Request) error {
 		return nil
 	}
 	return v.config.Certified(header)
+}
+
+// goByKept has the charters follow the header that the order keeps, and reports whether they do. An order that the server has missed may have voided one.
+func (v *Server) goByKept(encoded []byte) bool {
+	g := v.config.Genesis
+	if brief, err := chain.DecodeBrief(encoded); err == nil {
+		before := g.NewestCharter()
+		if g.ObeyKeeping(v.config.Order, brief.Header()); g.NewestCharter() != before {
+			v.signer = nil
+		}
+	}
+	_, kept := g.Obeyed()
+	return kept != nil
 }
 
 func (v *Server) open(r *OpenRequest, reply *Reply) error {
