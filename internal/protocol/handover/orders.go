@@ -15,8 +15,9 @@ import (
 // Those may be of another branch than the node's own: it may hold a charter that an order which it has missed has voided.
 // So they are learned apart from its history, and are remembered only if they lead to the header that the operator has signed for.
 type orders struct {
-	r       *Replica
-	pending []*pendingOrder // at most one of each session
+	r         *Replica
+	pending   []*pendingOrder // at most one of each session
+	corrected []*session      // that have been sent this node's order in answer to their own
 }
 
 // pendingOrder has the operator's signature, and keeps a block of unknown charters.
@@ -32,6 +33,7 @@ func (o *orders) indexOf(s *session) int {
 }
 
 func (o *orders) onOrder(s *session, m *wire.Order) {
+	o.correct(s, m)
 	g, i := o.r.charter.Genesis, o.indexOf(s)
 	if m.Order.Era <= o.r.config.Fork.Era || m.Kept == nil || i >= 0 && m.Order.Era <= o.pending[i].Order.Order.Era {
 		return
@@ -49,8 +51,21 @@ func (o *orders) onOrder(s *session, m *wire.Order) {
 	o.pending = append(o.pending, &pendingOrder{Order: m, from: s, shown: g.Copy()})
 }
 
+// correct sends this node's order to a peer whose earlier one gives up a charter that counts here.
+// Any other peer gets the order once it has fetched the charters, but this one refuses them until it has the order.
+func (o *orders) correct(s *session, m *wire.Order) {
+	own, ch := o.r.config.Fork, o.r.charter.CharterBefore(m.Order.Era)
+	keeps := ch.Number == 0 || m.Kept != nil && slices.Contains(m.Kept.Header.Charter.Hashes(), ch.ID)
+	if !keeps && m.Order.Era < own.Era && own.IsSigned() && !slices.Contains(o.corrected, s) {
+		o.corrected = append(o.corrected, s)
+		o.r.config.Host.Send(own.Message(), s.Key)
+	}
+}
+
 func (o *orders) tend(alarm *timing.Alarm) {
-	o.pending = slices.DeleteFunc(o.pending, func(p *pendingOrder) bool { return o.r.sessions.byKey[p.from.Key] != p.from })
+	hasEnded := func(s *session) bool { return o.r.sessions.byKey[s.Key] != s }
+	o.corrected = slices.DeleteFunc(o.corrected, hasEnded)
+	o.pending = slices.DeleteFunc(o.pending, func(p *pendingOrder) bool { return hasEnded(p.from) })
 	for _, p := range o.pending {
 		if host := o.r.config.Host; alarm.DueOrWake(p.askAt) {
 			p.askAt = host.Now().Add(timing.LastRetry)
