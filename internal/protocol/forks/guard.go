@@ -60,6 +60,9 @@ func (g *Guard) SkipListening() { g.gate.listenUntil = time.Time{} }
 func (g *Guard) Choose() bool {
 	g.named = new(g.order.Chosen.Proof())
 	g.watch.name(g.named)
+	if !g.hasRoot() { // No later commit may come until this node has caught up.
+		g.watch.root = g.named
+	}
 	return g.compareNamed()
 }
 
