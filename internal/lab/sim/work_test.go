@@ -7,10 +7,11 @@ import (
 )
 
 func TestRepeatedQuestionsStayWithinTheBoundOnWork(t *testing.T) {
-	if known.Sometimes(t, 1062, "the bound on work") {
-		return
+	if testing.Short() {
+		t.Skip("slow")
 	}
-	runSeeds(t, 2, func(i uint64) uint64 { return []uint64{5000231, 5002748}[i] })
+	seeds := []uint64{5000231, 5002748, 7001459, 7001756, 7003834, 7005143}
+	runSeeds(t, uint64(len(seeds)), func(i uint64) uint64 { return seeds[i] })
 }
 
 func TestFetchingInLostRoundsStaysWithinTheBoundOnWork(t *testing.T) {

@@ -25,9 +25,9 @@ type repair struct {
 	deadline   *deadline
 	heartbeat  func() *wire.Heartbeat
 
-	asking asking
-	shared *wire.Seal        // the last that we have passed on to neighbours
-	seals  map[int]*sentSeal // by validator, at this height
+	asking  asking
+	shared  *wire.Seal // the last that we have passed on to neighbours
+	answers answers    // at this height
 	// The validators that have come to the next height, and so can show this one's commit.
 	ahead   chain.Set
 	unasked []aheadPeer
@@ -39,14 +39,6 @@ type repair struct {
 type aheadPeer struct {
 	*peers.Peer
 	askAt time.Time
-}
-
-// sentSeal is the seal with which a session's questions were last answered.
-type sentSeal struct {
-	to     *peers.Peer
-	seal   *wire.Seal
-	again  time.Time
-	pauses limit.Backoff
 }
 
 // lack is what a validator is waiting for.
@@ -69,7 +61,7 @@ type asking struct {
 	poll    poll
 }
 
-func (r *repair) beginHeight() { r.ahead, r.unasked, r.seals = nil, nil, map[int]*sentSeal{} }
+func (r *repair) beginHeight() { r.ahead, r.unasked, r.answers = nil, nil, answers{} }
 
 func (r *repair) beginRound() { r.asking = asking{} }
 
@@ -222,31 +214,13 @@ func (r *repair) onProgress(p *peers.Peer, theirs *wire.Progress) {
 	if !p.TakeAnswer(r.env.Now()) {
 		return
 	}
-	help := slices.DeleteFunc(r.help(theirs), func(m wire.Message) bool { return r.isOnItsWay(p, m) })
+	help := slices.DeleteFunc(r.help(theirs), func(m wire.Message) bool { return r.answers.isOnItsWay(r.env, p, m) })
 	for _, m := range help {
 		r.env.Send(m, p.Key)
 	}
 	if len(help) > 0 {
 		r.heights.Notify(host.Helped, chain.Hash{})
 	}
-}
-
-// isOnItsWay reports whether an answer is a seal that a peer has lately been sent, and otherwise counts it as sent.
-// A seal is large, and a session loses nothing, so a peer that asks again has most likely not read it yet.
-func (r *repair) isOnItsWay(p *peers.Peer, answer wire.Message) bool {
-	seal, ok := answer.(*wire.Seal)
-	if !ok {
-		return false
-	}
-	sent := r.seals[p.Index()]
-	if sent == nil || sent.to != p || sent.seal != seal {
-		sent = &sentSeal{to: p, seal: seal}
-		r.seals[p.Index()] = sent
-	} else if r.env.Now().Before(sent.again) {
-		return true
-	}
-	sent.again = r.deadline.after(r.env.Now(), sent.pauses.Next(timing.LastRetry, 4*timing.LastRetry))
-	return false
 }
 
 // help returns what we have that another validator lacks.

@@ -158,3 +158,32 @@ func TestAValidatorThatHasJustHelpedIsAskedEachTime(t *testing.T) {
 		}
 	}
 }
+
+func TestQuestionsThatArriveTogetherGetTheSameVotesOrCommitOnce(t *testing.T) {
+	r := newRig(t, bystander())
+	r.commit(r.header())
+	r.vote(0, chain.Prevote, chain.Hash{}, r.others[1])
+	asker := r.others[0]
+	ask := func() (votes, commits int) {
+		clear(r.host.Sent)
+		for range 3 {
+			r.hear(asker, &wire.Progress{Height: 1, LockRound: chain.NoRound})
+		}
+		commits = len(sentTo[*wire.Quorum](r, asker))
+		for range 3 {
+			r.hear(asker, &wire.Progress{Height: 2, LockRound: chain.NoRound})
+		}
+		return len(sentTo[*wire.Votes](r, asker)), commits
+	}
+	if votes, commits := ask(); votes != 1 || commits != 1 {
+		t.Errorf("it was sent the votes %d times, and the commit %d times", votes, commits)
+	}
+	r.vote(0, chain.Prevote, chain.Hash{}, r.others[2])
+	if votes, commits := ask(); votes != 1 || commits != 0 {
+		t.Errorf("after a new vote it was sent the votes %d times, and the commit %d times", votes, commits)
+	}
+	r.wait(timing.FirstRetry)
+	if votes, commits := ask(); votes != 1 || commits != 1 {
+		t.Errorf("after a pause it was sent the votes %d times, and the commit %d times", votes, commits)
+	}
+}
