@@ -361,3 +361,18 @@ func TestABlockThatIsDueTakesNoMorePostsWhileItWaitsForTheDisk(t *testing.T) {
 		t.Errorf("it signed %s", story)
 	}
 }
+
+func TestAFarValidatorIsHeardWhileItsVoteOnAYoungBlockMayBeOnItsWay(t *testing.T) {
+	useNetwork(t, func(p *chain.Params) { p.Pace, p.MaxBlobs = chain.Eager, 256 })
+	r := newRig(t, proposerOf(3, 0))
+	far := r.others[5] // It signs no commit.
+	r.moveFar(far)
+	r.vote(0, chain.Open, chain.Hash{}, far)
+	r.commit(r.header())
+	if r.commit(r.header()); !r.proposer.heard().Has(far) {
+		t.Error("its vote on the block before does not count")
+	}
+	if r.commit(r.header()); r.proposer.heard().Has(far) {
+		t.Error("it is heard after two blocks without its vote")
+	}
+}
