@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
@@ -144,16 +143,8 @@ func TestARegionReturnsOverLossyLinks(t *testing.T) {
 	if regionValidators < 24 {
 		t.Skip("needs the tag long")
 	}
-	const symptom = "only the validators are late"
-	if known.Open(t, 1162, symptom) {
-		return
-	}
 	// The other regions have their full size. Twelve validators have too few such links to carry the chain, even without a heal.
-	h := cutOffRegion(t, 96, 0.01, nil)
-	h.check(t, 15*time.Second, 15*time.Second, healthyWait+2*time.Second, 4)
-	if !t.Failed() && h.validators > 9*time.Second {
-		t.Errorf("%s: they vote after %v, and not within 9 s", symptom, h.validators)
-	}
+	cutOffRegion(t, 96, 0.01, nil).check(t, 9*time.Second, 15*time.Second, healthyWait+2*time.Second, 4)
 }
 
 // A frozen validator keeps its sessions, so its partners wait for the blocks that are its to fetch.

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -14,18 +15,15 @@ import (
 //
 // Within the region each asks every peer for one block, so that all uplinks are in use. From other regions
 // each block is fetched once: the region's validators take the heights in turn, in the order of the charter.
-// Nobody promises anything. A block that has not appeared in the region after three quarters of a
-// timeout is fetched by the next validator too, after twice as long by several, and then by whoever lacks it.
+// Nobody promises anything. A block that has not appeared in the region after three quarters of a timeout is fetched
+// by the next validator too, and by twice as many after each further such wait. On lossy links the fastest of several copies comes much sooner than one.
 const (
 	// crossingDepth is how many blocks a node has coming from other regions at once, each on a connection of its own.
 	crossingDepth = 6
-	// mostInLine is at how many peers of its region a validator waits for the one block that it lacks.
+	// mostInLine is at how many peers of its region a validator waits for its next block.
 	mostInLine = 3
-	// helperShare is the part of a region, one in so many, that has the second turn at the block for which everybody waits.
-	// On lossy links the fastest of several copies comes much sooner than one.
-	helperShare = 6
-	// lateTurn is that of followers, and of so many validators after the first. All others have the one after it.
-	lateTurn, lateValidators = 2, 8
+	// lateTurn is after how many waits a follower fetches a block from another region.
+	lateTurn = 2
 	// Only blocks of a mean size between these are shared. Smaller ones are not worth
 	// a request each, and of larger ones the window holds too few to keep many peers busy.
 	minSharedBytes, maxSharedBytes = replyBytes / 8, replyBytes
@@ -106,7 +104,9 @@ func (h *Sharer) needs() []need {
 	missing, shared := s.fetcher.missing(span{s.tip + 1, min(s.target.height+overshoot, s.tip+maxAnnounced)}), terms{shared: true, window: s.fastForward.askedWindow()}
 
 	near := need{heights: h.nearby(missing), terms: shared, pick: h.pickNear, urgent: s.tip + 1}
-	near.remove(span{lookahead + 1, endless})
+	if near.remove(span{lookahead + 1, endless}); h.isStuckInLine(near.heights) {
+		near.add(span{s.tip + 1, s.tip + 1})
+	}
 	near.room = func() bool { return l.chunks.bytes() < window && l.count((*request).isUnderWay) < most }
 
 	// An overdue request may still be taking its link. To ask again for all of those would only add to the bytes on links that are slow.
@@ -120,11 +120,9 @@ func (h *Sharer) needs() []need {
 }
 
 // nearby adds to the missing heights those that are awaited from other regions alone, since a lossy link may take seconds more.
-// It adds the next if a validator has been waiting for nothing else, since the whole region asks the first holder of a block that was stuck abroad.
 func (h *Sharer) nearby(missing heights) heights {
 	s, all := h.syncer, slices.Clone(missing)
 	var asked heights
-	inLine := 0
 	for _, r := range s.pipeline.requests {
 		switch {
 		case !r.shared || r.needless:
@@ -132,19 +130,32 @@ func (h *Sharer) nearby(missing heights) heights {
 			all.add(r.span)
 		case r.isUnderWay():
 			asked.add(r.span)
-			if inLine++; r.answered || !r.has(s.tip+1) || !s.clock.due(r.sent.Add(4*timing.SyncBeat)) {
-				inLine = mostInLine
-			}
 		}
-	}
-	if !h.isFollower && inLine > 0 && inLine < mostInLine {
-		all.add(asked[0])
-		asked = nil
 	}
 	for _, c := range s.pipeline.chunks {
 		all.remove(c.span)
 	}
 	return all.without(asked)
+}
+
+// isStuckInLine reports whether a validator should ask one more peer for its next block, having nothing else to ask its region for.
+// The whole region asks the first holder of a block that came late, and those whom that has served are soon quicker than its line.
+func (h *Sharer) isStuckInLine(unasked heights) bool {
+	s := h.syncer
+	lines := 0
+	for _, r := range s.pipeline.requests {
+		if r.has(s.tip+1) && (r.answered || !r.peer.isFar()) {
+			if lines++; h.isFollower || !r.isAwaited() || !s.clock.due(r.sent.Add(4*timing.SyncBeat)) {
+				return false
+			}
+		}
+	}
+	for height := unasked.from(1); height > 0 && lines > 0; height = unasked.from(height + 1) {
+		if h.isInRegion(height, true) {
+			return false
+		}
+	}
+	return lines > 0 && lines < mostInLine
 }
 
 // pickNear gives each free peer of this region the lowest missing block that it has. One that has lately declined may have been busy, so it still
@@ -192,26 +203,15 @@ func (h *Sharer) abroad(missing heights, lookahead uint64, depth int) (own, late
 	place, members := h.place()
 	wait := min(max(timing.SyncTimeout*3/4, 2*s.pipeline.sharedTime), timing.SyncTrial-timing.SyncTimeout)
 	for height := missing.from(1); height > 0 && height <= max(lookahead, s.tip+uint64(depth)*members); height = missing.from(height + 1) {
-		turn := (place + members - height%members) % members
-		switch {
-		case h.isInRegion(height, true):
-			continue
-		case h.isFollower && members > 1:
+		turn := bits.Len64((place + members - height%members) % members)
+		if h.isFollower && members > 1 {
 			turn = lateTurn
-		case turn == 0:
+		}
+		if h.isInRegion(height, true) || turn > 0 && (height > s.target.height || h.isFollower && height > lookahead) {
+			continue
+		} else if turn == 0 {
 			own.add(span{height, height})
 			continue
-		case height == s.tip+1 && turn <= members/helperShare:
-			turn = 1
-		case turn > lateValidators:
-			turn = lateTurn + 1
-		default:
-			turn = min(turn, lateTurn)
-		}
-		if height > s.target.height || height > lookahead && turn > 1 {
-			continue
-		} else if height > lookahead { // A block that is stuck on a lossy link gets its second try before the window has come to wait for it.
-			turn = lateTurn
 		}
 		if h.wanted[height].IsZero() {
 			h.wanted[height] = s.clock.now

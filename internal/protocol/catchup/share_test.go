@@ -221,7 +221,7 @@ func TestABlockBeyondTheWindowThatNoPartnerBringsIsFetchedByTheNext(t *testing.T
 	}
 	s.asks(0, "A:1-1")
 	s.arrive("A:1-1")
-	s.asks(lateTurn*shareWait-instant, "")
+	s.asks(shareWait-instant, "")
 	s.asks(instant, "A:20-20")
 }
 
@@ -233,4 +233,40 @@ func TestTheOneBlockThatAValidatorWaitsForIsAskedOfFurtherPartners(t *testing.T)
 	s.holds("b", 1)
 	s.asks(4*timing.SyncBeat-instant, "")
 	s.asks(instant, "b:1-1")
+}
+
+func TestAValidatorLeavesTheLineForItsNextBlockOnceItHasNothingElseToAskFor(t *testing.T) {
+	s := returning(t, false)
+	s.asks(0, "A:1-1 B:5-5 C:9-9")
+	s.holds("a", 1)
+	s.holds("b", 2, 3)
+	s.asks(0, "a:1-1 b:2-2")
+	s.holds("c", 1)
+	s.asks(4*timing.SyncBeat, "")
+	s.answer("b:2-2", func(r *wire.SyncReply) { r.Height = 0 })
+	s.asks(0, "b:3-3")
+	s.holds("c", 1)
+	s.asks(0, "c:1-1")
+}
+
+func TestTheValidatorsThatFetchALateBlockDoubleWithEachWait(t *testing.T) {
+	for own, waits := range []time.Duration{1: 1, 2, 2, 3, 3, 3, 3, 4} {
+		s := newScript(t, heavy)
+		for index := range 9 {
+			if name := fmt.Sprint("v", index); index != own {
+				key := s.peer(name, 0).key()
+				s.AddPeer(key, 1)
+				s.Sharer.AddPartner(key, index, own)
+				s.holds(name)
+			}
+		}
+		s.AddPeer(s.peer("A", 9).key(), peers.FarCost)
+		s.certify(9)
+		s.pipeline.requests = []*request{{span: span{1, 8}, peer: s.peers[0], answered: true}}
+		if waits > 0 {
+			s.asks(0, "")
+			s.asks(waits*shareWait-instant, "")
+		}
+		s.asks(instant, "A:9-9")
+	}
 }
