@@ -401,3 +401,21 @@ func TestOneHonestHolderIsEnoughOnceTheHoldersArePressed(t *testing.T) {
 		}
 	}
 }
+
+func TestNoWholeRowIsAskedForWhileAQuorumsPiecesKeepComing(t *testing.T) {
+	n := newNode(t, 0)
+	n.pull(rowsOf(blob), 1, 2, 3, 4, 5)
+	for holder := 1; holder <= 3; holder++ {
+		n.Host.Time = n.Host.Time.Add(timing.Crossing * 3 / 2)
+		if _, wholes := n.pull(rowsOf(blob), 1, 2, 3, 4, 5); wholes != nil {
+			t.Fatalf("before the piece of %d it asks %v for the whole row", holder, wholes)
+		}
+		if holder < 3 {
+			n.puller.OnPiece(holder, pieceFrom(t, holder, row))
+		}
+	}
+	n.Host.Time = n.Host.Time.Add(timing.Crossing)
+	if _, wholes := n.pull(rowsOf(blob), 1, 2, 3, 4, 5); len(wholes) != 1 {
+		t.Errorf("once they have stopped it asks %v for the whole row", wholes)
+	}
+}

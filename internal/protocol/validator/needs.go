@@ -20,23 +20,27 @@ type needs struct {
 	deadline  *deadline
 	rows      *builder
 
-	keep, fetch []chain.Polka // whose blobs the voter last wanted kept, and fetched
+	keep, fetch []chain.Polka  // whose blobs the voter last wanted kept, and fetched
+	sought      chain.Position // the last round whose rows were overdue
 }
 
 func (n *needs) beginHeight() { n.keep, n.fetch = nil, nil }
 
 // searches returns the rows that should have been here by now, and who has signed for them.
+// A search goes on even if a late shard comes. To end it would drop its pieces, and they would all be asked for again.
 func (n *needs) searches() (searches []blobs.Search) {
 	h, m := n.heights.Current(), n.voter.Current()
 	if n.heights.Behind() {
 		return nil
 	}
-	s, d := h.Stream(), h.Decision()
+	s, d, at := h.Stream(), h.Decision(), chain.Position{Height: h.Number(), Round: h.Round()}
 	switch {
 	case d == nil && s.Seal == nil || n.inventory.Holds(h.Header()):
-	case d != nil && (n.spreader.HasStoppedOrWake() || n.env.DueOrWake(n.deadline.forShards(1))): // The next height will soon need us.
+	case d != nil && (n.sought == at || n.spreader.HasStoppedOrWake() || n.env.DueOrWake(n.deadline.forShards(1))): // The next height will soon need us.
+		n.sought = at
 		return []blobs.Search{{Rows: h.Rows(), Holders: d.Certificate().Signers}}
-	case d == nil && n.env.DueOrWake(n.deadline.forShards(slowLinks)):
+	case d == nil && (n.sought == at || n.env.DueOrWake(n.deadline.forShards(slowLinks))):
+		n.sought = at
 		var holders chain.Set
 		for _, vote := range m.Votes().Missing(m.Round(), nil, nil, nil) { // All the votes of the round.
 			if vote.Digest == s.Proposal.Hash() {
