@@ -1,10 +1,25 @@
 # Payloads clog a chain with a short retry window
 
 - **Bug:** 1163
-- **State:** open
+- **State:** fixed
 - **Found by:** the simulator, in the longer storms of seeds 7000797, 7001117 and 7002897 at `eb700bd9`
 - **Tests:** `TestABacklogOfPayloadsDrainsWithAShortWindow`
 
 **How it shows.** Posts were still waiting 90 to 155 s after the storm, while blocks came at the full rate. All three chains had one blob a block, payloads, and a retry window of three to five intervals.
 
-**Likely cause.** In a backlog a piece leaves the window before its manifest has a turn. Its client posts it again, which keeps up the backlog. We saw the same blobs posted again and again, and traced no further.
+**Cause.** In a crowded commons a manifest waited for a turn of its own, a lap of all the authors after its last piece. By then that piece had left the window. Its client posted it again, which kept up the backlog.
+A manifest's signature was also not replaced early in a backlog, as other posts' are, so it could miss the only blocks that might take it.
+
+The simulator's client added to that in two ways in which package `client` does not. It gave a manifest up after 10 s while the pieces still waited, and posted those again at another node.
+And it never gave up a payload that has more blobs than the window has slots, as in seed 7001117.
+
+**Fix.** One manifest of a name goes first, among the posts of the commons or those beyond their shares, if one of the last four blocks had a blob of that name and no manifest has followed. It is charged as before, so its author's next turn comes later. It overtakes no post within a registered share that the commons would not.
+Full blocks now count for a manifest's signature too.
+
+| Longer storms with one blob a block, payloads and a window of at most six intervals | Failed, of 120 |
+|---|---|
+| With only the simulator's client corrected | 14 |
+| With the new order, and a client that still gave manifests up early | 2 |
+| With both | 0 |
+
+A payload of several pieces can still be spread over more than the window by other authors' turns. Its client then gets an error after five tries.

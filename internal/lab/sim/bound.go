@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -12,6 +13,9 @@ import (
 // maxHonestRounds is how many rounds of honest proposers one height may take on a
 // timely network. Package consensus argues for two, and the coverage counts each third.
 const maxHonestRounds = 3
+
+// maxSkips is how often such a height may skip rounds: for the loss notices of the height below, and for its own.
+const maxSkips = 2
 
 // bound holds every height to [maxHonestRounds].
 type bound struct {
@@ -45,19 +49,42 @@ func (b *bound) committed(height uint64, decided int) {
 	if height != b.height || len(b.timely) == 0 {
 		return
 	}
-	honest := []int{decided}
+	honest, skips := []int{decided}, []int(nil)
 	if decided > 0 {
 		w.coverage["heights held to it past round 0"]++
 		order := w.witness.order(height)
-		honest = slices.DeleteFunc(b.timely, func(round int) bool { return round > decided || w.member(height, order.Proposer(round)).isFaulty() })
+		played := slices.DeleteFunc(b.timely, func(round int) bool { return round > decided })
+		honest, skips = countRounds(w.charter(), played, func(round int) bool { return !w.member(height, order.Proposer(round)).isFaulty() })
 	}
 	w.coverage["heights held to the bound"]++
 	if len(honest) > 1 {
 		w.note(fmt.Sprintf("heights of %d honest rounds", len(honest)), "%d", height)
 	}
-	if len(honest) > maxHonestRounds {
-		w.fail("height %d took rounds %v of honest proposers on a timely network", height, honest)
+	if len(skips) > 1 {
+		w.note(fmt.Sprintf("heights of %d skips", len(skips)), "%d", height)
 	}
+	if exceedsBound(honest, skips) {
+		w.fail("height %d took rounds %v of honest proposers on a timely network, and the skip rounds %v", height, honest, skips)
+	}
+}
+
+func exceedsBound(honest, skips []int) bool {
+	return len(honest) > maxHonestRounds || len(skips) > maxSkips
+}
+
+// countRounds returns which of a height's rounds count as honest proposers', and which are skip rounds.
+// Nobody proposes in those, so it does not matter whom the order names. The first counts as an honest round all the same.
+func countRounds(charter *chain.Charter, rounds []int, hasHonestProposer func(round int) bool) (honest, skips []int) {
+	for _, round := range rounds {
+		isSkip := consensus.IsSkipRound(charter, round)
+		if isSkip {
+			skips = append(skips, round)
+		}
+		if isSkip && len(skips) == 1 || !isSkip && hasHonestProposer(round) {
+			honest = append(honest, round)
+		}
+	}
+	return honest, skips
 }
 
 func (n *node) isFaulty() bool { return n.liar != nil || n.left }

@@ -77,6 +77,9 @@ func (c *clients) postPayload() {
 	}
 	var try func()
 	try = func() {
+		if c.quiet && !w.canFollowItsPieces() {
+			return // Package client gives up too.
+		}
 		c.postBesidePieces(payload, m, func(entry *process, r chain.Receipt) {
 			c.manifests, c.unsavedPayloads = append(c.manifests, manifest{Receipt: r}), c.unsavedPayloads-1
 			w.coverage["manifest beside its pieces"]++
@@ -91,7 +94,7 @@ func (c *clients) postPayload() {
 }
 
 // postBesidePieces makes one attempt at one node. Nothing need answer a manifest whose pieces do not come, so its client gives up after a while.
-// In the calm it waits on for one that is saved or can be, so a node that never answers that fails the run.
+// In the calm it waits on for its pieces, and for a manifest that is saved or can be, so a node that never answers that fails the run.
 func (c *clients) postBesidePieces(payload chain.Payload, m chain.Manifest, saved func(*process, chain.Receipt), failed func()) {
 	w, entries := c.world, c.entries()
 	if len(entries) == 0 {
@@ -100,8 +103,10 @@ func (c *clients) postBesidePieces(payload chain.Payload, m chain.Manifest, save
 	}
 	entry, isOver, forget := oneOf(c.dice, entries...).process, false, func() {}
 	since, isAnswered := w.witness.height, false
+	var batches []*post
 	for pieces := range slices.Chunk(payload.Pieces, min(4, w.maxBlobs)) {
-		c.sendTo(entry.node, &post{namespace: payloadNamespace, blobs: pieces, pieces: true})
+		batches = append(batches, &post{namespace: payloadNamespace, blobs: pieces, pieces: true})
+		c.sendTo(entry.node, batches[len(batches)-1])
 	}
 	entry.do(func() {
 		forget = entry.replica.Post(payloadNamespace, []chain.Blob{m.Blob()}, func(receipts []chain.Receipt, err error) {
@@ -113,7 +118,8 @@ func (c *clients) postBesidePieces(payload chain.Payload, m chain.Manifest, save
 	})
 	var giveUp func()
 	giveUp = func() {
-		if w.healed && !entry.dead && !isAnswered && w.witness.owesAnswer(m, since) {
+		piecesWait := slices.ContainsFunc(batches, func(p *post) bool { return !p.saved })
+		if w.healed && !entry.dead && !isAnswered && (piecesWait || w.witness.owesAnswer(m, since)) {
 			w.after(w.interval, giveUp)
 		} else if !isOver {
 			isOver = true

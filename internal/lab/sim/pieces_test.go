@@ -269,3 +269,29 @@ func TestSeedsOnAWideChain(t *testing.T) {
 		return fmt.Sprint("seed ", wide[i].seed, " on a wide chain"), play(wide[i], nil, (*world).stormAndCalm)
 	})
 }
+
+// Seven authors take turns at one blob a block, so a piece has left a window of three blocks long before its author's next turn.
+func TestABacklogOfPayloadsDrainsWithAShortWindow(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 7, 0)
+	s.load, s.maxBlobs, s.retention = 0.001, 1, 3*s.interval
+	stage(t, s, func(w *world) {
+		c, saved := w.clients, 0
+		c.quiet = true
+		w.run(5 * time.Second)
+		for _, n := range w.nodes {
+			c.sendTo(n, &post{namespace: "other", blobs: c.randomBlobs(1, 100)})
+		}
+		w.run(w.interval)
+		for _, n := range w.nodes {
+			payload := chain.MaskPayload(c.randomBlobs(1, 100))
+			c.sendTo(n, &post{namespace: "large", blobs: payload.Pieces, pieces: true})
+			w.after(w.interval, func() {
+				c.sendTo(n, &post{namespace: "large", blobs: []chain.Blob{payload.ManifestIn("large").Blob()}, then: func(*process, chain.Receipt) { saved++ }})
+			})
+		}
+		if w.run(time.Duration(3*len(w.nodes)+2) * w.interval); saved < len(w.nodes) {
+			w.fail("%d of %d payloads are saved after a block for each blob", saved, len(w.nodes))
+		}
+	})
+}
