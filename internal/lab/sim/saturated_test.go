@@ -12,7 +12,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
@@ -75,10 +74,10 @@ func TestSaturatedLinksCarryFewCopies(t *testing.T) {
 }
 
 func TestSaturatedLinksCarryFewCopiesOnOtherSeeds(t *testing.T) {
-	t.Parallel()
-	if known.Open(t, 1063, "copies as shards") {
-		return
+	if testing.Short() {
+		t.Skip("slow")
 	}
+	t.Parallel()
 	for seed := uint64(2); seed < 12 && !t.Failed(); seed++ {
 		expectFewCopies(t, seed)
 	}

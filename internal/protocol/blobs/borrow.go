@@ -1,9 +1,11 @@
 package blobs
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -13,8 +15,9 @@ import (
 // Under a bare quorum they are asked sooner, when they may lack them too, and so more often.
 const mostLoans, mostBareLoans = 3, 24
 
-// While its downlink is fuller than busyLoad, that is where a validator's shards wait. To ask for more would only add to it.
-const busyLoad = 0.7
+// BusyLoad is how full a validator's downlink must be for its shards to wait there. To ask for more would only add to it.
+// Above activeLoad they may be half read, since a slow connection takes long over one.
+const BusyLoad, activeLoad = 0.7, 0.25
 
 // loans is what has been borrowed and lent of one row's shards.
 //
@@ -22,6 +25,8 @@ const busyLoad = 0.7
 type loans struct {
 	lenders    map[int]time.Time // when each was last asked
 	asks, owed int
+	asked      chain.Set // since the block was decided, if it is
+	isDecided  bool
 	askedAt    time.Time // the latest
 	askedSpare bool      // the relays that were spared
 
@@ -65,18 +70,21 @@ func (sp *Spreader) borrowFor(s *spread, d *deal) {
 	if !d.isThin || isDecided || hasPassed(s.lastShard, 3*delay) || isHalf && hasPassed(d.halfAt, 2*delay+timing.Spreading(sp.env.Charter, sp.env.Charter.BlockBytes)) {
 		load = 0
 	}
-	if load > busyLoad/2 {
+	if load > BusyLoad/2 {
 		sp.env.WakeAt(sp.env.Now().Add(timing.Jitter))
 	}
-	if load > busyLoad {
+	if load > BusyLoad {
 		return
 	}
-	isQuiet := load <= busyLoad/2 && (isHalf && hasPassed(s.lastShard, delay) || hasPassed(s.lastShard, 2*delay))
+	isQuiet := load <= BusyLoad/2 && (isHalf && hasPassed(s.lastShard, delay) || hasPassed(s.lastShard, 2*delay))
 	isOverdue, pause, most := isQuiet || isDecided || isHalf && hasPassed(d.halfAt, 2*delay), delay, mostLoans
 	if !d.isThin && 4*d.assembly.Short() <= d.layout.Needed { // Everybody waits for the unluckiest validator.
 		isOverdue, pause, most = isOverdue || hasPassed(s.lastShard, timing.Jitter), timing.Jitter, mostBareLoans
 	}
-	if isOverdue && d.asks < most && !sp.env.IsSevere() && hasPassed(d.askedAt, pause) {
+	if isDecided && d.isThin && !d.isDecided { // Those who lacked shards when they were asked have them now.
+		d.isDecided, d.asks, d.asked = true, 0, nil
+	}
+	if isOverdue && d.asks < most && (d.isThin || !sp.env.IsSevere()) && hasPassed(d.askedAt, pause) {
 		if d.askedAt.IsZero() && d.isThin && isHalf {
 			for relay := range sp.sendersTo(sp.env.Index, s, d).All() {
 				if relay != s.proposer && !d.relays.Has(relay) {
@@ -86,10 +94,12 @@ func (sp *Spreader) borrowFor(s *spread, d *deal) {
 		}
 		d.askedAt, d.asks = sp.env.Now(), d.asks+1
 		sp.env.WakeAt(d.askedAt.Add(pause))
-		if p := sp.validators.Pick(func(p *peers.Peer) bool {
-			return p.Near() && p.Index() != s.proposer && (!d.isThin || d.lenders[p.Index()].IsZero())
-		}); p != nil {
+		if p := sp.lenderOf(s, d); p != nil {
+			if isDecided && d.isThin {
+				sp.lastShard = d.askedAt
+			}
 			d.lenders[p.Index()] = d.askedAt
+			d.asked.Add(p.Index())
 			d.owed += d.assembly.Short()
 			sp.env.Send(&wire.WantRow{Row: d.label.Row, Pieces: d.assembly.Lacking(), Shards: d.assembly.Short()}, p.Key)
 		}
@@ -102,6 +112,19 @@ func (sp *Spreader) borrowFor(s *spread, d *deal) {
 			}
 		}
 	}
+}
+
+// lenderOf returns whom to ask: a neighbour, or for a thin row of a decided block anybody who has voted for that. To pull the row would cost ten times the bytes.
+func (sp *Spreader) lenderOf(s *spread, d *deal) *peers.Peer {
+	mayLend := func(p *peers.Peer) bool { return p.Index() != s.proposer && !(d.isThin && d.asked.Has(p.Index())) }
+	near := sp.validators.Pick(func(p *peers.Peer) bool { return p.Near() && mayLend(p) })
+	if !d.isDecided {
+		return near
+	}
+	holds := func(p *peers.Peer) bool {
+		return mayLend(p) && sp.heights.Current().Decision().Certificate().Signers.Has(p.Index())
+	}
+	return cmp.Or(sp.validators.Pick(func(p *peers.Peer) bool { return p.Near() && holds(p) }), near, sp.validators.Pick(holds))
 }
 
 // Lend answers a request for shards. Everybody gets ours once, now or when they come. Of the others' all askers together get one row's worth.

@@ -113,12 +113,10 @@ func (p *prefetcher) fetchFor(height uint64) {
 	if !t.isOurs {
 		return
 	}
-	// A whole turn from all ingress validators at once would overflow this validator's link, above all while that brings the shards of full blocks.
-	window := p.shares.Capacity() / 3
-	if p.shares.HasBacklog() {
-		window = p.shares.Capacity() / 8
+	turn := queue.Turn{Height: height, Room: charter.MaxBlockBytes(), Spent: charter.MaxBlockBytes() - p.shares.AheadBytes(), Taken: h.Refs(), Patient: true, Stage: queue.Ahead}
+	if gathers {
+		turn.Stage = queue.Gathering
 	}
-	turn := queue.Turn{Height: height, Room: charter.MaxBlockBytes(), Spent: charter.MaxBlockBytes() - p.shares.AheadBytes(), Taken: h.Refs(), Patient: true, Window: window, Gathers: gathers}
 	t.review.againAt(p.env, p.asker.plan(t.queue, turn).Overdue)
 	t.review.end(p.env)
 }
@@ -147,9 +145,29 @@ type asker struct {
 	main     func() *queue.Queue
 }
 
+// farWindow is what half of a gigabit link brings in a round trip between regions.
+const farWindow = 8 << 20
+
+// window returns how many bytes of given posts may be on their way. A whole turn from all ingress
+// validators at once would overflow this validator's link, above all while that brings the shards of full blocks.
+func (a *asker) window() int {
+	least := 0
+	if order.HasFastLinks(a.env.Charter) { // There a smaller window could not fill a turn from afar in two heights.
+		least = min(a.shares.Capacity()/8, farWindow)
+	}
+	switch {
+	case a.env.DownlinkLoad() > blobs.BusyLoad:
+		return max(least, a.shares.Capacity()/64)
+	case a.shares.HasBacklog():
+		return max(least, a.shares.Capacity()/16)
+	}
+	return a.shares.Capacity() / 3
+}
+
 func (a *asker) plan(q *queue.Queue, t queue.Turn) queue.Plan {
 	env, version := a.env, q.Version()
 	t.Lot, t.Slowness, t.ChangesOnly = env.Rand.Uint64(), env.Slowness, a.noRoom
+	t.Window = a.window()
 	neighbours := a.detours.Neighbours()
 	t.HasDetours = len(neighbours) > 0 && t.Height <= a.Tip().Height+givenHeights
 	plan := q.Plan(a.queueWorld, t)

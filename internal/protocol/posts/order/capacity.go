@@ -16,10 +16,12 @@ const (
 	lateBlocks = 3
 )
 
-// firstCapacity is assumed until blocks have shown otherwise. Blocks of over 32 MiB are chosen only for gigabit
-// links, and for bursts that could not wait for the capacity to grow.
+// HasFastLinks reports whether a chain's blocks have over 32 MiB, which is chosen only for gigabit links.
+func HasFastLinks(charter *chain.Charter) bool { return charter.MaxBlockBytes() > fastCapacity/4 }
+
+// firstCapacity is assumed until blocks have shown otherwise. On fast links a burst could not wait for the capacity to grow.
 func firstCapacity(charter *chain.Charter) int {
-	if charter.MaxBlockBytes() > fastCapacity/4 {
+	if HasFastLinks(charter) {
 		return min(charter.MaxBlockBytes(), fastCapacity)
 	}
 	return slowCapacity

@@ -55,12 +55,12 @@ func IsLight(charter *chain.Charter, p *Post) bool {
 	return !p.Spare && SealsAtOnce(charter) && IsCarried(charter, p.Refs)
 }
 
-// MostStriped returns how many blobs an ingress validator sends one turn in stripes.
-func MostStriped(charter *chain.Charter) int {
-	if IsWide(charter) {
-		return wideStriped
+// MostStriped returns how many blobs an ingress validator sends one turn in stripes. Those of all ingress validators must fit through one region.
+func (s *Shares) MostStriped() int {
+	if IsWide(s.charter) {
+		return min(wideStriped, s.Capacity()/chain.MaxBlobSize/wideStriped)
 	}
-	return charter.MaxBlobs
+	return s.charter.MaxBlobs
 }
 
 // TurnBytes returns how many bytes an honest proposer puts in a block, besides the post that reaches that size.

@@ -13,6 +13,9 @@ import (
 // withheldAfter is how many blocks one gateway has for pieces. An honest one needs three, or four if it is a block ahead.
 const withheldAfter = 4
 
+// A post of a backlog goes to the other gateways once idleBlocks have had nothing from its own, or queuedBlocks have gone by.
+const idleBlocks, queuedBlocks = withheldAfter + 2, 4 * handedBlocks
+
 // MarkPieces says that a client's post is pieces of a payload. On a chain with large blocks a follower then hands
 // it to one gateway only, for as long as that one serves. A post that another client waits for too keeps its backups.
 func (p *Pool) MarkPieces(client Client) {
@@ -22,7 +25,7 @@ func (p *Pool) MarkPieces(client Client) {
 }
 
 // goesOnce reports whether the post is to have no backups.
-func (p *Post) goesOnce() bool { return p.pieces && !p.letDown }
+func (p *Post) goesOnce() bool { return (p.pieces || p.queued) && !p.letDown }
 
 // isStranded reports whether such a post has lost its one gateway.
 func (p *Post) isStranded(gateways []chain.PublicKey) bool {
@@ -32,6 +35,7 @@ func (p *Post) isStranded(gateways []chain.PublicKey) bool {
 // conduct is what has become of the pieces that one gateway alone was handed.
 type conduct struct {
 	served    time.Time // when a block last had some
+	height    uint64    // of that block
 	failing   time.Time // since when it has only withheld them, or zero
 	withholds bool      // for so long that it is to be replaced
 }
@@ -47,13 +51,16 @@ func (cs conducts) judge(posts []*Post, b *block, now time.Time) {
 	served := map[chain.PublicKey]int{}
 	for i, post := range alone {
 		if key := post.gateways[0].key; b.overlaps(post.Pending()) {
-			lastServed, cs[key], served[key] = i, conduct{served: now}, served[key]+post.weight
+			lastServed, cs[key], served[key] = i, conduct{served: now, height: b.header.Height}, served[key]+post.weight
 		}
 	}
 	isServed := slices.ContainsFunc(posts, func(post *Post) bool { return post.pieces && b.overlaps(post.Pending()) })
 	for i, post := range alone {
 		isPassedOver := b.hadRoomFor(post) && served[post.gateways[0].key] < order.LeastGiven || !isServed || post.overtaken
 		post.passes, post.overtaken = post.passes+1, post.overtaken || i < lastServed
+		if post.queued { // It waits its turn at the gateway, and others overtake it there.
+			isPassedOver = post.passes >= queuedBlocks || post.passes >= idleBlocks && cs[post.gateways[0].key].height+idleBlocks <= b.header.Height
+		}
 		if !isPassedOver || post.passes < withheldAfter || now.Sub(post.began) < 2*timing.Crossing || b.overlaps(post.Pending()) {
 			continue
 		}

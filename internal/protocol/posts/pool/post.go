@@ -90,7 +90,7 @@ func (r request) collect(receipts []chain.Receipt) (answered bool) {
 // IsBackup reports whether another ingress validator is the one to push its bytes.
 func (p *Post) IsBackup() bool { return p.backup }
 
-// IsPieces reports whether it is pieces of a payload, which no other ingress validator need have.
+// IsPieces reports whether it is pieces of a payload or of a follower's backlog, which no other ingress validator need have.
 func (p *Post) IsPieces() bool { return p.pieces }
 
 // IsShared reports whether other ingress validators are likely to have it too.

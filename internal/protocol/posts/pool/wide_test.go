@@ -3,6 +3,7 @@ package pool_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -218,5 +219,74 @@ func BenchmarkABacklog(b *testing.B) {
 				p.Answers()
 			}
 		})
+	}
+}
+
+// handAll returns what some gateways are handed within the time for backups, and how many blobs that has.
+func (h *harborPool) handAll(to ...chain.PublicKey) (all []pool.Handover, blobs int) {
+	for range 2 {
+		handovers, _ := h.HandOver(h.w, to, 1, 0)
+		h.w.Wait(timing.BackupAfter)
+		for _, m := range handovers {
+			all, blobs = append(all, m), blobs+len(m.Message.Blobs)
+		}
+	}
+	return all, blobs
+}
+
+// addBacklog posts four full blobs to each of 40 names.
+func (h *harborPool) addBacklog() (refs []chain.BlobRef) {
+	for i := range 160 {
+		ns := chain.Namespace(fmt.Sprint("n", i%40))
+		h.client++
+		h.Submit(h.w, h.client, ns, h.blobs[i/40:][:1])
+		refs = append(refs, h.blobs[i/40].Ref(ns))
+	}
+	return refs
+}
+
+func TestABacklogIsUploadedOnceAndItsNeighboursKeepTheirBackups(t *testing.T) {
+	h := newHarborPool()
+	h.Submit(h.w, 1001, "alone", h.blobs[:1])
+	h.Submit(h.w, 1002, "rollup", h.blobs[:1])
+	h.Submit(h.w, 1003, "rollup", h.blobs[1:2])
+	refs := h.addBacklog()
+	handovers, _ := h.handAll(gateways...)
+	copies := map[chain.BlobRef]int{}
+	for _, m := range handovers {
+		copies[m.Message.Signed.Refs[0]]++
+	}
+	for ref, count := range copies {
+		if isBacklog := slices.Contains(refs, ref); isBacklog && count != 1 || !isBacklog && count != 3 {
+			t.Errorf("a post of %s is uploaded %d times", ref.Namespace, count)
+		}
+	}
+	if _, blobs := h.handAll(gateways[0], gateways[1], chain.PublicKey{9}); blobs != 3 {
+		t.Errorf("a further gateway gets %d blobs", blobs)
+	}
+	if _, blobs := h.handAll(chain.PublicKey{10}); blobs != len(copies) {
+		t.Errorf("the only gateway gets %d blobs", blobs)
+	}
+}
+
+func TestAGatewayThatWithholdsABacklogOnlyDelaysIt(t *testing.T) {
+	for trickles, want := range map[bool]int{false: 6, true: 16} {
+		h := newHarborPool()
+		refs := h.addBacklog()
+		handovers, _ := h.handAll(gateways...)
+		blocks := 0
+		for ; !slices.ContainsFunc(handovers, func(m pool.Handover) bool { return m.To != gateways[0] }) && blocks < 100; blocks++ {
+			taken := pool.Refs("other", h.w.NewBlobs(1))
+			if trickles {
+				taken = append(taken, refs[blocks])
+			}
+			h.w.Wait(300 * ms)
+			header := h.w.Append(h.w.Header(taken...))
+			h.w.Shares().Commit(header, h.Commit(h.w, header))
+			handovers, _ = h.handAll(gateways...)
+		}
+		if blocks != want {
+			t.Errorf("it lets a few through: %t; the others get the rest after %d blocks", trickles, blocks)
+		}
 	}
 }

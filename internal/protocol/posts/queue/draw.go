@@ -18,8 +18,12 @@ const honestDrawn = 6
 //
 // A turn that is fetched ahead is over before any request is overdue. So without a backlog it does not wait to be let down.
 func (p *requester) draw(lacking []*order.Post) {
-	if !p.queue.letDown && (p.turn.Window == 0 || p.world.Shares().HasBacklog()) {
+	if !p.queue.letDown && (p.turn.Stage == Near || p.world.Shares().HasBacklog()) {
 		return
+	}
+	spare := 0
+	if p.turn.Stage != Near {
+		spare = p.turn.Window / 2
 	}
 	for _, reserved := range []bool{true, false} {
 		ingresses, choices := p.choicesAmong(lacking, reserved)
@@ -33,7 +37,7 @@ func (p *requester) draw(lacking []*order.Post) {
 		places := size - owing.Len()
 		slices.SortFunc(ingresses, func(a, b int) int { return cmp.Compare(placeBy(p.turn.Lot, a), placeBy(p.turn.Lot, b)) })
 		for _, ingress := range ingresses {
-			if places > 0 && p.window.owed[ingress] == 0 && p.askDrawn(choices[ingress], max(chain.MaxBlobSize, p.turn.Window/2/size)) {
+			if places > 0 && p.window.owed[ingress] == 0 && p.askDrawn(choices[ingress], max(chain.MaxBlobSize, spare/size)) {
 				places--
 			}
 		}

@@ -36,17 +36,28 @@ type Turn struct {
 	Patient bool
 	// AtOnce means that few such posts are waited for, once the block has a small post.
 	AtOnce bool
-	// Window, unless zero, means that its parent is not sealed yet, and is how much may be on its way at a time.
+	Stage  Stage
+	// Window, unless zero, is how much may be on its way when a given post is asked for.
 	Window int
 	// HasDetours means that the proposer's neighbours can fetch for it.
 	HasDetours bool
-	// Gathers means that other ingress validators may be about to give older posts, so none is declined yet.
-	Gathers bool
 	// Lot is a random number that no ingress validator knows.
 	Lot uint64
 	// Slowness stretches the time that an ingress validator has to answer, and decides the form that it is asked for.
 	Slowness timing.Slowness
 }
+
+// Stage is how far off a turn is.
+type Stage int
+
+const (
+	// Near means that its parent is sealed.
+	Near Stage = iota
+	// Ahead means that it is not.
+	Ahead
+	// Gathering also means that other ingress validators may be about to give older posts, so none is declined yet.
+	Gathering
+)
 
 // roomFor returns how much weight the block may still take, if it is to take the foremost of some posts.
 func (t Turn) roomFor(charter *chain.Charter, arranged []*order.Post) (room int) {
@@ -131,7 +142,7 @@ func (q *Queue) Plan(w World, t Turn) Plan {
 		if manifests = slices.DeleteFunc(manifests, func(post *order.Post) bool { return !p.isComplete(post) }); len(manifests) > 0 {
 			p.pick(w.Shares().InTurns(manifests, len(manifests)), t)
 		}
-		if !t.Gathers {
+		if t.Stage != Gathering {
 			p.decline(posts)
 		}
 	}
