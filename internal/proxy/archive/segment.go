@@ -43,17 +43,32 @@ const (
 // recordHead is the size of a record's kind and length.
 const recordHead = 5
 
-// records yields each with its head, up to the first that is cut short.
+// records yields, each with its head, whatever may be a header or a certificate, and the section or traces after such a header.
+// It looks at every offset, since a record that was cut short or has a damaged length would hide all that follow it.
 func records(data []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for rest := data; len(rest) >= recordHead; {
-			end := recordHead + uint64(binary.BigEndian.Uint32(rest[1:]))
-			if end > uint64(len(rest)) || !yield(rest[:end]) {
+		for at, kind := range data {
+			record := firstRecord(data[at:], headerRecord, certificateRecord)
+			if record == nil {
+				continue
+			} else if !yield(record) {
 				return
 			}
-			rest = rest[end:]
+			if next := firstRecord(data[at+len(record):], sectionRecord, tracesRecord); kind == headerRecord && next != nil && !yield(next) {
+				return
+			}
 		}
 	}
+}
+
+// firstRecord returns nil unless data begins with all of a record of one of two kinds.
+func firstRecord(data []byte, kind, otherKind byte) []byte {
+	if len(data) < recordHead || data[0] != kind && data[0] != otherKind {
+		return nil
+	} else if end := recordHead + uint64(binary.BigEndian.Uint32(data[1:])); end <= uint64(len(data)) {
+		return data[:end]
+	}
+	return nil
 }
 
 // strays returns the records in data of blocks that s lacks. A rewrite keeps them, since a charter or a certificate that proves them may yet come.

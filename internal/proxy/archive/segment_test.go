@@ -72,6 +72,16 @@ func TestNoChangedByteMakesASegmentProveAnotherBlock(t *testing.T) {
 	}
 }
 
+func TestASegmentThatIsJoinedToOneCutShortIsWhole(t *testing.T) {
+	n, s := forked()
+	data := s.encode()
+	for cut := 0; cut < len(data); cut += 7 {
+		if read := decodeSegment(n.Genesis.CertifyCommit, "a", append(data[:cut:cut], data...)); len(read) != len(s) {
+			t.Fatalf("after %d bytes, it has %d blocks of %d", cut, len(read), len(s))
+		}
+	}
+}
+
 func TestARewriteKeepsTheRecordsThatItCannotProve(t *testing.T) {
 	n, other := chaintest.New(4), chaintest.New(5)
 	c, err := client.New(client.Config{Genesis: n.Genesis, Nodes: []string{"http://node.test"}})
