@@ -22,6 +22,9 @@ const (
 	readTimeout = 4 * time.Second
 	// otherAfter is how long the archive or the nodes are waited for before the other is asked too.
 	otherAfter = 250 * time.Millisecond
+	// archiveWait is how long the answer to a post waits for the archive to have its block. A proxy that is stopped for longer than
+	// the window cannot fetch that later. A slow store or a frozen node must not hold the rollup up, so the answer then goes without.
+	archiveWait = time.Second
 	// parallelReads is how many blobs of one frame are read at once.
 	parallelReads = 32
 	// repostedBlocks is how many blocks after a frame's first piece its manifest is looked for.

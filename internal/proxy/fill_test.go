@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"regexp"
@@ -12,7 +13,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
@@ -121,6 +127,46 @@ func TestAnArchiveThatFallsBehindSaysSo(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		p.want(200, "ok", p.do("GET", "/readyz", nil))
 		w.wantInStore(p, f)
+	})
+}
+
+func TestAFrameIsInTheArchiveWhenItsPutIsAnswered(t *testing.T) {
+	for _, size := range []int{100, 7 * chain.MaxBlobSize} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			run(t, func(w *world) {
+				p := w.start(func(c *Config) { c.Archive = slowBlobs{w.store} })
+				f := p.put(size)
+				disk := w.disk.CrashClone(vfs.CrashCloneCfg{})
+				p.stop()
+				w.fail(dead, 0, 1, 2)
+				w.start(func(c *Config) { c.Archive = must(objects.OpenFolder(disk, "archive")) }).wantFrames(0, f)
+			})
+		})
+	}
+}
+
+func TestAFillFindsTheBlocksBetweenAnArchiveNodesAbsences(t *testing.T) {
+	run(t, func(w *world) {
+		keeper := w.Add(func(c *api.Config) { c.Archive = true })
+		var kept []chain.Receipt
+		for range 3 {
+			kept = append(kept, w.postFor(3*time.Second)...)
+			time.Sleep(time.Second / 2)
+			keeper.CutOff(client.Syncing)
+			time.Sleep(5 * retention)
+			skipped := w.Blocks()[keeper.Store.Bounds().Tip.Height:]
+			last := skipped[len(skipped)-1]
+			for _, b := range skipped[:len(skipped)-1] {
+				must(0, keeper.Store.Backfill(chaintest.Outlines([]*chain.Header{b.Header()})))
+			}
+			must(0, keeper.Store.FastForward(last))
+			keeper.SetOlder(&client.Older{Through: last.Header().Height - 1, Newest: last.Header().Height - 1})
+			keeper.Heal()
+		}
+		w.links[2].node.Store(keeper)
+		p := w.start()
+		time.Sleep(time.Minute)
+		p.wantArchived(kept)
 	})
 }
 

@@ -39,6 +39,9 @@ func (b backend) Post(w http.ResponseWriter, r *http.Request, u connector.Upload
 		return connector.Posted{}, b.postFailure(err)
 	}
 	b.watch.noteCommitted(posted.Height)
+	saving, stop := context.WithTimeout(r.Context(), archiveWait)
+	defer stop()
+	b.archive.Await(saving, posted.Height)
 	return posted, nil
 }
 

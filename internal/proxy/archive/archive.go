@@ -49,6 +49,7 @@ type Archive struct {
 	root      string
 	log       *slog.Logger
 
+	wanted chan uint64 // to the worker that follows the chain
 	writer chan *signs // has its one value taken while a segment or the progress is rewritten
 
 	mu       sync.Mutex
@@ -68,7 +69,7 @@ func New(c *client.Client, nodes []client.Node, ns chain.Namespace, store object
 	root := path.Join(fmt.Sprintf("%s-%.16s", g.ChainID, g.Hash().String()), string(ns))
 	writer <- &signs{progress: sign{key: root + "/progress.json"}, stamp: sign{key: root + "/stamp"}}
 	return &Archive{
-		client: c, nodes: nodes, namespace: ns, store: store, log: log.With("namespace", ns), ledger: newLedger(), writer: writer,
+		client: c, nodes: nodes, namespace: ns, store: store, log: log.With("namespace", ns), ledger: newLedger(), writer: writer, wanted: make(chan uint64),
 		root:    root,
 		failure: errors.New("nothing has been written to it yet"),
 	}
@@ -99,6 +100,22 @@ func (a *Archive) Offers(height uint64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.failure == nil && a.snapshot().Held.has(height)
+}
+
+// Await has a new height saved at once, and returns when the store has it, when the store fails, or when ctx ends.
+func (a *Archive) Await(ctx context.Context, height uint64) {
+	for wanted := a.wanted; ctx.Err() == nil; {
+		changed := a.nextChange()
+		if a.snapshot().Held.has(height) || a.Report().Failure != "" {
+			return
+		}
+		select {
+		case wanted <- height:
+			wanted = nil
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // Blocks returns at least one block that was once committed at a height, the latest era's first. Any of them may have been given up since.

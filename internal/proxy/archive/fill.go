@@ -35,6 +35,7 @@ func (f filler) follow(ctx context.Context) error {
 	return f.keep(ctx, source{
 		blocks: func(ctx context.Context) iter.Seq2[Block, error] { return f.fromNodes(ctx, 0) },
 		blob:   f.fetchBlob,
+		wanted: f.wanted,
 	})
 }
 
@@ -83,6 +84,9 @@ func (f filler) fetchGaps(ctx context.Context) {
 		_ = f.fetchRange(ctx, gap) // What fails stays a gap.
 		f.relink(ctx, gap)
 	}
+	for _, node := range f.nodes {
+		f.fetchIslands(ctx, node)
+	}
 	if gaps := f.snapshot().gaps(); len(gaps) > 0 && ctx.Err() == nil {
 		f.log.Warn("the archive has gaps that no node has filled so far", "gaps", len(gaps), "first", gaps[0], "last", gaps[len(gaps)-1])
 	}
@@ -128,6 +132,32 @@ func (f filler) split(ctx context.Context, gap Range) bool {
 		}
 	}
 	return false
+}
+
+// fetchIslands gets the first run of blocks that a node has inside each gap. An archive node that was away has
+// such runs below the edge that it claims. A false word costs one attempt.
+func (f filler) fetchIslands(ctx context.Context, node client.Node) {
+	for from := everyHeight.From; !f.mustYield(); {
+		gap, found := f.snapshot().gaps().firstFrom(from)
+		if !found {
+			return
+		}
+		bounded, cancel := context.WithTimeout(ctx, f.patience()/2)
+		_, err := node.Block(bounded, gap.From)
+		cancel()
+		if refusal, ok := errors.AsType[*client.Problem](err); ok && refusal.NextHeight > gap.From {
+			gap.From = refusal.NextHeight
+		} else if err != nil && !ok {
+			return
+		} else { // It names no later block, and the gap's own start has been tried.
+			gap.From = gap.To + 1
+		}
+		if from = max(gap.From, gap.To+1); gap.From <= gap.To {
+			if _ = f.fetchRange(ctx, gap); len(f.snapshot().Held.within(heights{gap})) == 0 { // It fails at the run's end.
+				return
+			}
+		}
+	}
 }
 
 // fetchRange ends at the first blob that has expired. Such an answer takes far longer than a blob, so a fill that went on would never catch the edge up.

@@ -34,6 +34,8 @@ type source struct {
 	blocks func(context.Context) iter.Seq2[Block, error]
 	// blob returns nil once the store has a blob, and [ErrLacks] if the source has not.
 	blob func(context.Context, chain.Hash) error
+	// wanted, if not nil, gives heights that are to be saved as soon as they have come.
+	wanted <-chan uint64
 }
 
 // patience is how long the nodes get for a block or a blob. What they do not give becomes a gap, and is asked for again later.
@@ -51,6 +53,8 @@ func (f filler) keep(ctx context.Context, from source) error {
 	go func() { ended <- send(ctx, from.blocks(ctx), blocks) }()
 
 	var due <-chan time.Time
+	var wanted uint64
+	silence := time.NewTimer(f.patience())
 	for isDue := false; ; {
 		select {
 		case block := <-blocks:
@@ -63,12 +67,16 @@ func (f filler) keep(ctx context.Context, from source) error {
 			isDue = isDue || block.Header().Height == segmentOf(block.Header().Height).To
 		case <-due:
 			isDue = true
-		case <-time.After(f.patience()):
+		case height := <-from.wanted:
+			if wanted = max(wanted, height); len(b.blocks) == 0 {
+				continue
+			}
+		case <-silence.C:
 			return errors.Join(errNoBlock, f.save(ctx, b, era))
 		case err := <-ended:
 			return errors.Join(err, f.save(ctx, b, era))
 		}
-		if isDue && !b.blocks[len(b.blocks)-1].IsIndirect() {
+		if isDue = isDue || b.blocks[0].Header().Height <= wanted; isDue && !b.blocks[len(b.blocks)-1].IsIndirect() {
 			if err := f.save(ctx, b, era); err != nil {
 				return err
 			}
@@ -76,6 +84,7 @@ func (f filler) keep(ctx context.Context, from source) error {
 		} else if len(b.blocks) > maxUnproved {
 			return errUnproved
 		}
+		silence.Reset(f.patience())
 	}
 }
 

@@ -17,6 +17,7 @@ type ledger struct {
 	unchecked heights       // It may have gaps too, which are checked if they are closed by work that began before the doubt.
 	news      *news         // the next, which is still empty
 	newGap    chan struct{} // is closed and replaced when one appears
+	changed   chan struct{} // likewise, when the progress may have
 	damaged   int
 }
 
@@ -27,7 +28,9 @@ type news struct {
 	next    *news
 }
 
-func newLedger() *ledger { return &ledger{news: &news{}, newGap: make(chan struct{})} }
+func newLedger() *ledger {
+	return &ledger{news: &news{}, newGap: make(chan struct{}), changed: make(chan struct{})}
+}
 
 func (l *ledger) snapshot() progress {
 	l.mu.Lock()
@@ -40,6 +43,12 @@ func (l *ledger) watchGaps() (heights, <-chan struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.progress.gaps(), l.newGap
+}
+
+func (l *ledger) nextChange() <-chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.changed
 }
 
 // toCheck returns the held heights that are unchecked.
@@ -129,6 +138,8 @@ func (l *ledger) change(change func(*progress)) {
 	defer l.mu.Unlock()
 	before := l.progress.gaps()
 	change(&l.progress)
+	close(l.changed)
+	l.changed = make(chan struct{})
 	if slices.ContainsFunc(l.progress.gaps(), func(gap Range) bool { return !before.hasAll(gap) }) {
 		l.wake()
 	}
