@@ -20,6 +20,7 @@ Package `client` already verified and moved among nodes. So the proxy is that cl
 Only the third was built. A segment is a set of headers and the certificates of its childless ones. That one rule covers appending, filling a gap inside a segment, and a second branch, where a first sketch with runs of heights needed a case for each.
 
 No read consults the progress, so a wrong or lost `progress.json` costs a false report and never a wrong answer. It has a checksum, and is rebuilt by checking every object.
+A false report turned out to cost data too, since nothing fetches a hole that is not known. So [each start now checks it](bugs/a-live-backup-of-an-archive-had-a-hidden-hole.md).
 
 ## Following without getting stuck
 

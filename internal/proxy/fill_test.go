@@ -18,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
@@ -130,19 +131,35 @@ func TestAnArchiveThatFallsBehindSaysSo(t *testing.T) {
 	})
 }
 
+// wantSavedWhenAnswered puts a frame through a proxy with a store that leads to the world's disk, and cuts the power.
+func (w *world) wantSavedWhenAnswered(store objects.Store, size int) {
+	p := w.start(func(c *Config) { c.Archive = store })
+	f := p.put(size)
+	disk := w.disk.CrashClone(vfs.CrashCloneCfg{})
+	p.stop()
+	w.fail(dead, 0, 1, 2)
+	w.start(func(c *Config) { c.Archive = must(objects.OpenFolder(disk, "archive")) }).wantFrames(0, f)
+}
+
 func TestAFrameIsInTheArchiveWhenItsPutIsAnswered(t *testing.T) {
 	for _, size := range []int{100, 7 * chain.MaxBlobSize} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			run(t, func(w *world) {
-				p := w.start(func(c *Config) { c.Archive = slowBlobs{w.store} })
-				f := p.put(size)
-				disk := w.disk.CrashClone(vfs.CrashCloneCfg{})
-				p.stop()
-				w.fail(dead, 0, 1, 2)
-				w.start(func(c *Config) { c.Archive = must(objects.OpenFolder(disk, "archive")) }).wantFrames(0, f)
-			})
+			run(t, func(w *world) { w.wantSavedWhenAnswered(slowBlobs{w.store}, size) })
 		})
 	}
+}
+
+func TestAFrameIsInASlowArchiveWhenItsPutIsAnswered(t *testing.T) {
+	if known.Open(t, 4201, "a frame of 100 bytes gets") {
+		return
+	}
+	run(t, func(w *world) {
+		var store objects.Store = w.store
+		for range 2 * archiveWait / slowPut {
+			store = slowBlobs{store}
+		}
+		w.wantSavedWhenAnswered(store, 100)
+	})
 }
 
 func TestAFillFindsTheBlocksBetweenAnArchiveNodesAbsences(t *testing.T) {

@@ -1,0 +1,14 @@
+# One unreadable file kept the rest of a gap open
+
+- **Bug:** 2604
+- **State:** fixed
+- **Found by:** a model that tested the proxy
+- **Tests:** `TestAnUnreadableSegmentKeepsNoLaterOneFromBeingFilled`
+
+**How it showed.** With one file of headers unreadable, 19 of 20 frames in other files were never fetched.
+
+**Cause.** Every attempt began at the gap's first height, and ended at its first failure.
+
+**Fix.** After a failure, later segments are tried at doubling distances. One that is stored splits the gap. A blob that cannot be read is replaced.
+
+**Cost.** The unreadable file is not replaced, since it may hold a given-up branch. Its own heights stay a gap, or unchecked.
