@@ -13,9 +13,7 @@ import (
 
 // Promise C3.
 func TestAnExpiredBlobIsCalledExpiredThoughANodeIsFrozen(t *testing.T) {
-	if known.Open(t, 161, "its window is over") {
-		return
-	}
+	bug := known.Open(t, 161, "its window is over")
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		c := newTrio(n)
 		r := must(c.Post(ctx, "a", []byte("x")))
@@ -23,7 +21,7 @@ func TestAnExpiredBlobIsCalledExpiredThoughANodeIsFrozen(t *testing.T) {
 		c.replaceFirst(frozen)
 		began := time.Now()
 		if _, err := c.Get(ctx, r.Commitment); !errors.Is(err, client.ErrExpired) || time.Since(began) >= 3*time.Second {
-			t.Errorf("after %v: %v", time.Since(began), err)
+			bug.Errorf("after %v: %v", time.Since(began), err)
 		}
 	})
 }

@@ -145,23 +145,21 @@ func (b slowReadIndexRequests) Testify(ctx context.Context, nonce chain.Hash) (c
 }
 
 func TestAPostEndsThoughAReadIndexRequestTakesLongerThanARead(t *testing.T) {
-	postWithReadIndexRequestsOf(t, 6*time.Second)
+	postWithReadIndexRequestsOf(t, t, 6*time.Second)
 }
 
 func TestAPostEndsThoughAReadIndexRequestTakesOverTenSeconds(t *testing.T) {
-	if known.Open(t, 438, "a quorum's word") {
-		return
-	}
-	postWithReadIndexRequestsOf(t, 11*time.Second)
+	bug := known.Open(t, 438, "a quorum's word")
+	postWithReadIndexRequestsOf(t, bug, 11*time.Second)
 }
 
-func postWithReadIndexRequestsOf(t *testing.T, take time.Duration) {
+func postWithReadIndexRequestsOf(t *testing.T, judge testing.TB, take time.Duration) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		node := n.Add(func(c *api.Config) { c.Backend = slowReadIndexRequests{c.Backend, take} })
 		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 		defer cancel()
 		if _, err := connect(n, nil, node).Post(ctx, "a", []byte("x")); err != nil {
-			t.Errorf("the post ends with: %v", err)
+			judge.Errorf("the post ends with: %v", err)
 		}
 	})
 }

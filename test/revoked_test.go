@@ -16,15 +16,13 @@ import (
 
 func TestANodeThatIsCatchingUpAdmitsNoRevokedFollower(t *testing.T) {
 	t.Parallel()
-	expectNoSessionWithTheRevoked(t, (*devnet.Process).Wipe)
+	expectNoSessionWithTheRevoked(t, t, (*devnet.Process).Wipe)
 }
 
 func TestANodeThatHasOnlyItsKeyAdmitsNoRevokedFollower(t *testing.T) {
 	t.Parallel()
-	if known.Sometimes(t, 78, "a session with the revoked follower") {
-		return
-	}
-	expectNoSessionWithTheRevoked(t, wipeToTheKey)
+	bug := known.Sometimes(t, 78, "a session with the revoked follower")
+	expectNoSessionWithTheRevoked(t, bug, wipeToTheKey)
 }
 
 func TestARevocationOnGivenUpBlocksKeepsNoLaterOneOut(t *testing.T) {
@@ -51,20 +49,20 @@ func wipeToTheKey(p *devnet.Process) error {
 	return errors.Join(p.WipeHome(), os.RemoveAll(p.Dir.Path(home.RevokedFile)))
 }
 
-func expectNoSessionWithTheRevoked(t *testing.T, wipe func(*devnet.Process) error) {
+func expectNoSessionWithTheRevoked(t *testing.T, judge testing.TB, wipe func(*devnet.Process) error) {
 	n := harness.Start(t, harness.Size(2, 1))
 	wiped, revoked := n.Validators[0], n.Followers[0]
 	revoke(t, n, revoked, wiped)
 	n.Kill(n.Validators...)
 	n.Must(wipe(wiped))
 	n.Start(wiped)
-	expectNoSession(t, n, wiped, 15*time.Second)
+	expectNoSession(judge, n, wiped, 15*time.Second)
 
 	// A follower that has the registry can give itself away between two looks. One on an empty disk keeps its session.
 	n.Kill(wiped, revoked)
 	n.Must(errors.Join(wipe(wiped), wipeToTheKey(revoked)))
 	n.Start(wiped, revoked)
-	expectNoSession(t, n, wiped, 5*time.Second)
+	expectNoSession(judge, n, wiped, 5*time.Second)
 }
 
 func revoke(t *testing.T, n *harness.Network, follower, at *devnet.Process) {
@@ -72,11 +70,12 @@ func revoke(t *testing.T, n *harness.Network, follower, at *devnet.Process) {
 	n.Must(err)
 }
 
-func expectNoSession(t *testing.T, n *harness.Network, p *devnet.Process, period time.Duration) {
+func expectNoSession(t testing.TB, n *harness.Network, p *devnet.Process, period time.Duration) {
 	t.Helper()
 	for began := time.Now(); time.Since(began) < period; time.Sleep(100 * time.Millisecond) {
 		if s := n.Status(p); s.Peers > 0 {
-			t.Fatalf("at height %d it has a session with the revoked follower", s.Height)
+			t.Errorf("at height %d it has a session with the revoked follower", s.Height)
+			return
 		}
 	}
 }

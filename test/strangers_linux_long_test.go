@@ -19,9 +19,7 @@ import (
 
 // Five validators share one core. It is not parallel, since its strangers would slow the other tests.
 func TestStrangersDelayNoTokenHolderAtNodesWithLittleCPU(t *testing.T) {
-	if known.Sometimes(t, 54, "strangers delayed the posts") {
-		return
-	}
+	bug := known.Sometimes(t, 54, "strangers delayed the posts")
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		t.Fatal(err)
@@ -41,7 +39,10 @@ func TestStrangersDelayNoTokenHolderAtNodesWithLittleCPU(t *testing.T) {
 	if err := json.Unmarshal(text, &r); err != nil {
 		t.Fatalf("%v\n%s", err, text)
 	}
-	if r.AboveIdeal > 2 || r.Unsaved > 0 {
-		t.Errorf("strangers delayed the posts: the p99 is %.1f s above the ideal, and %d are unsaved", r.AboveIdeal, r.Unsaved)
+	if r.Unsaved > 0 {
+		t.Errorf("%d posts are unsaved", r.Unsaved)
+	}
+	if r.AboveIdeal > 2 {
+		bug.Errorf("strangers delayed the posts: the p99 is %.1f s above the ideal", r.AboveIdeal)
 	}
 }

@@ -1,88 +1,78 @@
-// Package known marks the tests that show a bug which is still open. Such a test runs, and is expected to fail.
+// Package known marks the tests that show a bug which is still open. Such a test runs, and is expected to report the bug's symptom.
 // docs/known-issues.md describes each bug, under the same number.
 //
-// A failure cannot be taken back, so the test runs once more in a process of its own, and this one judges how that ended:
-//
 //	func TestASlowChainSendsNoClientAway(t *testing.T) {
-//		if known.Open(t, 50, "sent away") {
-//			return
+//		bug := known.Open(t, 50, "sent away")
+//		...
+//		if err != nil {
+//			bug.Errorf("the client was sent away: %v", err)
 //		}
+//	}
 //
-// With BARGE_SHOW_BUGS=1 in the environment the marks have no effect, and the tests fail as any other would.
+// Only what is reported to the mark, and says the symptom, is excused. Every other failure fails the test as usual.
+// With BARGE_SHOW_BUGS=1 in the environment nothing is excused.
 package known
 
 import (
-	"flag"
 	"fmt"
 	"os"
-	"os/exec"
-	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 )
 
 const showBugs = "BARGE_SHOW_BUGS"
 
-// Open runs a deterministic test apart, and fails unless that fails, so that a bug cannot stay on the list once it is fixed.
-// The failure must say symptom, so that the mark excuses no other. It reports whether it has run the test. The test must then return.
-func Open(t *testing.T, bug int, symptom string) (judged bool) {
-	t.Helper()
-	return judge(t, bug, symptom, t.Errorf)
+// Bug is a test whose Error and Errorf excuse one symptom.
+type Bug struct {
+	testing.TB
+	number  int
+	symptom string
+	shown   atomic.Bool
 }
 
-// Sometimes is Open for a test that depends on timing. It only reports whether the bug showed.
-func Sometimes(t *testing.T, bug int, symptom string) (judged bool) {
-	t.Helper()
-	return judge(t, bug, symptom, t.Logf)
+// Open marks a test that shows its bug at every run. The test fails if it does not, so that a bug cannot stay on the list once it is fixed.
+func Open(t testing.TB, number int, symptom string) *Bug {
+	b := Sometimes(t, number, symptom)
+	t.Cleanup(func() {
+		if !b.shown.Load() && !t.Failed() && !t.Skipped() {
+			t.Errorf("bug %d did not show. If it is fixed, take this mark away, and its line from docs/known-issues.md", number)
+		}
+	})
+	return b
 }
 
-func judge(t *testing.T, bug int, symptom string, passed func(format string, args ...any)) bool {
-	t.Helper()
-	if os.Getenv(showBugs) != "" {
-		return false
-	}
-	if testing.Short() {
-		t.Skip("runs in a process of its own")
-	}
-	output := runApart(t)
-	switch ended := func(verdict string) bool {
-		return strings.Contains(output, fmt.Sprintf("--- %s: %s (", verdict, t.Name()))
-	}; {
-	case strings.Contains(output, "\npanic: ") || strings.Contains(output, "WARNING: DATA RACE"):
-		t.Errorf("the test of bug %d broke down, which shows nothing:\n%s", bug, output)
-	case ended("FAIL") && !strings.Contains(output, symptom):
-		t.Errorf("the test of bug %d failed without saying %q:\n%s", bug, symptom, output)
-	case ended("FAIL"):
-		t.Logf("bug %d is open, as expected:\n%s", bug, quoted(output))
-	case ended("PASS"):
-		passed("bug %d did not show. If it is fixed, take this mark away, and its line from docs/known-issues.md", bug)
-	default:
-		t.Errorf("the test of bug %d neither passed nor failed:\n%s", bug, output)
-	}
-	return true
+// Sometimes is Open for a test that depends on timing, and so may not show its bug.
+func Sometimes(t testing.TB, number int, symptom string) *Bug {
+	return &Bug{TB: t, number: number, symptom: symptom}
 }
 
-// runApart runs only this test, in a new process with the marks turned off, and returns what that printed.
-func runApart(t *testing.T) string {
-	t.Helper()
-	program, err := os.Executable()
-	if err != nil {
-		t.Fatal(err)
+// Errorf logs the symptom, and fails the test for anything else.
+func (b *Bug) Errorf(format string, args ...any) {
+	b.Helper()
+	message := fmt.Sprintf(format, args...)
+	if !strings.Contains(message, b.symptom) || os.Getenv(showBugs) != "" {
+		b.TB.Error(message)
+		return
 	}
-	var pattern []string
-	for name := range strings.SplitSeq(t.Name(), "/") {
-		pattern = append(pattern, "^"+regexp.QuoteMeta(name)+"$")
-	}
-	cmd := exec.CommandContext(t.Context(), program, "-test.v", "-test.run", strings.Join(pattern, "/"), "-test.timeout", flag.Lookup("test.timeout").Value.String())
-	cmd.Env = append(os.Environ(), showBugs+"=1")
-	output, err := cmd.CombinedOutput()
-	if cmd.ProcessState == nil {
-		t.Fatal(err)
-	}
-	return string(output)
+	b.shown.Store(true)
+	b.Logf("bug %d is open, as expected: %s", b.number, message)
 }
 
-// quoted keeps an expected failure from being read as one of this run.
-func quoted(output string) string {
-	return "| " + strings.ReplaceAll(strings.ReplaceAll(strings.TrimSpace(output), "FAIL", "shown"), "\n", "\n| ")
+// Error is [Bug.Errorf] without a format.
+func (b *Bug) Error(args ...any) {
+	b.Helper()
+	b.Errorf("%s", fmt.Sprint(args...))
+}
+
+// Check reports an error, if there is one. Joined errors are judged one by one.
+func (b *Bug) Check(err error) {
+	b.Helper()
+	if joined, ok := err.(interface{ Unwrap() []error }); ok && strings.Contains(err.Error(), "\n") {
+		for _, one := range joined.Unwrap() {
+			b.Check(one)
+		}
+	} else if err != nil {
+		b.Error(err)
+	}
 }

@@ -1,6 +1,7 @@
 package known
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"testing"
@@ -12,33 +13,34 @@ func TestMarked(t *testing.T) {
 	if os.Getenv("MARK") == "sometimes" {
 		mark = Sometimes
 	}
-	if mark(t, 1, "the symptom") {
-		return
-	}
+	bug := mark(t, 1, "the symptom")
 	switch os.Getenv("ENDING") {
 	case "pass":
+		bug.Check(nil)
 	case "another failure":
-		t.Error("a broken setup")
-	case "exit":
-		os.Exit(1)
-	case "panic":
-		panic("no verdict")
+		bug.Error("a broken setup")
+	case "another beside it":
+		bug.Error("the symptom")
+		t.Error("a lost blob")
+	case "another joined to it":
+		bug.Check(errors.Join(errors.New("the symptom"), errors.New("a lost blob")))
 	default:
-		t.Error("the symptom")
+		bug.Error("the symptom")
 	}
 }
 
 func TestAMarkExcusesOnlyItsOwnFailure(t *testing.T) {
 	for _, c := range []struct {
-		mark, ending string
-		isExcused    bool
+		mark, ending, show string
+		isExcused          bool
 	}{
-		{"open", "fail", true}, {"open", "pass", false}, {"open", "exit", false}, {"open", "panic", false},
-		{"sometimes", "fail", true}, {"sometimes", "pass", true}, {"sometimes", "panic", false},
-		{"open", "another failure", false}, {"sometimes", "another failure", false},
+		{"open", "fail", "", true}, {"open", "fail", "1", false}, {"open", "pass", "", false},
+		{"sometimes", "fail", "", true}, {"sometimes", "pass", "", true},
+		{"open", "another failure", "", false}, {"sometimes", "another failure", "", false},
+		{"open", "another beside it", "", false}, {"sometimes", "another joined to it", "", false},
 	} {
 		cmd := exec.Command(os.Args[0], "-test.run", "^TestMarked$")
-		cmd.Env = append(os.Environ(), showBugs+"=", "MARK="+c.mark, "ENDING="+c.ending)
+		cmd.Env = append(os.Environ(), showBugs+"="+c.show, "MARK="+c.mark, "ENDING="+c.ending)
 		if output, err := cmd.CombinedOutput(); (err == nil) != c.isExcused {
 			t.Errorf("%+v: %v\n%s", c, err, output)
 		}

@@ -288,15 +288,16 @@ func TestNoOrderOfAReplacedOperatorsKeyTakesItsReplacementBack(t *testing.T) {
 
 func TestTheVerifierLeavesAVoidCharterWhoseOperatorsKeyIsLost(t *testing.T) {
 	t.Parallel()
-	if known.Open(t, 1105, "NotTheNextCharter") {
-		return
-	}
+	bug := known.Open(t, 1105, "NotTheNextCharter")
 	n, heir, order := chaintest.New(4, chaintest.WithBLSKeys), chaintest.Key("heir"), chain.Order{Era: 1, Height: 10}
 	v := deployVerifier(t, n.Genesis)
 	_, voided := n.Amend(n.AnchorAt(10), replaceAll("a"))
 	v.expect("before the order", nil, "handOver", handover(n, voided.Charter))
 	n.Obey(order)
-	v.expect("the charter of the new operator", nil, "handOver", appoint(n, 1, 20, heir))
+	if got := v.try("handOver", appoint(n, 1, 20, heir)); got != nil {
+		bug.Errorf("the charter of the new operator gives %v", got)
+		return
+	}
 	v.expect("the order", nil, "obey", n.SignOrder(heir, order).Append(nil))
 }
 

@@ -24,15 +24,13 @@ func TestLiarsThatFillTheirOwnBlocksGetNoSecondPartOfTheCommons(t *testing.T) {
 // Four liars leave each node less of the commons than the busiest sequencer asks for.
 func TestAFloodOfTheCommonsLeavesNoSequencerBehind(t *testing.T) {
 	t.Parallel()
-	if known.Open(t, 1060, "posts waited for over a minute") {
-		return
-	}
+	bug := known.Open(t, 1060, "posts waited for over a minute")
 	trial := small(13, 1)
 	trial.Seed, trial.Posts, trial.Eager = 3, 600, true
 	o := Play(load(t, "testdata/open/late-junk.json"), trial)
 	if t.Log(o); o.Err != nil {
 		t.Fatal(o.Err)
 	} else if o.Waits.P99 > time.Minute {
-		t.Error("posts waited for over a minute")
+		bug.Error("posts waited for over a minute")
 	}
 }

@@ -22,9 +22,7 @@ func TestLiarsThatNeverWaitCostNoMoreThanTheirBudgets(t *testing.T) {
 		trickle(t, address)
 		return
 	}
-	if known.Sometimes(t, 477, "of a core in each second") {
-		return
-	}
+	bug := known.Sometimes(t, 477, "of a core in each second")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const warmUp, measured = 5, 10 // seconds
 	n := onRealChain(t, 0)
@@ -38,7 +36,7 @@ func TestLiarsThatNeverWaitCostNoMoreThanTheirBudgets(t *testing.T) {
 	cpu := cpuTime()
 	n.serve(warmUp, measured)
 	if cpu = (cpuTime() - cpu) / measured; cpu > 55*time.Millisecond {
-		t.Errorf("they cost %v of a core in each second", cpu.Round(time.Millisecond))
+		bug.Errorf("they cost %v of a core in each second", cpu.Round(time.Millisecond))
 	}
 }
 

@@ -11,9 +11,7 @@ import (
 
 // Promise W8.
 func TestAPageHasAtMostAThousandReceiptsHoweverWideABlockIs(t *testing.T) {
-	if known.Open(t, 1002, "a page has 1001 receipts") {
-		return
-	}
+	bug := known.Open(t, 1002, "a page has 1001 receipts")
 	run(t, func(t *testing.T, n *apitest.Network) {
 		var blobs [][]byte
 		for i := range 1001 {
@@ -22,7 +20,7 @@ func TestAPageHasAtMostAThousandReceiptsHoweverWideABlockIs(t *testing.T) {
 		node := n.Add()
 		must(node.PostBatch(t.Context(), "a", blobs...))
 		if page := must(node.List(t.Context(), "a", 0, 0)); len(page.Receipts) > 1000 {
-			t.Errorf("a page has %d receipts", len(page.Receipts))
+			bug.Errorf("a page has %d receipts", len(page.Receipts))
 		}
 	}, func(p *chain.Params) { p.MaxBlobs = 4096 })
 }

@@ -785,14 +785,12 @@ func TestANewArchiveCatchesUpThoughNoContactIsAnArchive(t *testing.T) {
 }
 
 func TestANewArchiveCatchesUpWithinAMinuteThoughNoContactIsAnArchive(t *testing.T) {
-	if known.Open(t, 449, "an archive waits for it") {
-		return
-	}
+	bug := known.Open(t, 449, "an archive waits for it")
 	contacts := honest(2)
 	w := newWorld(t, old(), contacts...)
 	w.Syncer.fastForward.archive = true
 	w.list(contacts...)
-	w.reach(oldTip, time.Minute)
+	bug.Check(w.await(oldTip, time.Minute))
 }
 
 // One validator has said that it lacks the block. The other has it, and is reached only after the cut.

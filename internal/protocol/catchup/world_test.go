@@ -209,11 +209,18 @@ func (w *world) startAt(height uint64) {
 // reach runs until the tip is at a height, which must take no longer than limit.
 func (w *world) reach(height uint64, limit time.Duration) {
 	w.t.Helper()
+	if err := w.await(height, limit); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) await(height uint64, limit time.Duration) error {
 	for end := w.clock.Add(limit); w.anchor.Height < height; w.run(tick) {
 		if w.clock.After(end) {
-			w.t.Fatalf("at %d of %d after %s: %+v", w.anchor.Height, height, limit, w.Progress())
+			return fmt.Errorf("at %d of %d after %s: %+v", w.anchor.Height, height, limit, w.Progress())
 		}
 	}
+	return nil
 }
 
 func (w *world) run(d time.Duration) {

@@ -283,15 +283,13 @@ func TestAFloodIsProvedAfterOutagesOfOverTwentyMinutes(t *testing.T) {
 }
 
 func TestAFloodIsProvedAfterOutagesOfAnyLength(t *testing.T) {
-	if known.Open(t, 237, "is void") {
-		return
-	}
+	bug := known.Open(t, 237, "is void")
 	n := newOldNode(t, bystander)
 	for range 200 {
 		n.commit(190*time.Second, "a")
 	}
 	if n.Shares().NoteFlood("rollup"); !n.Shares().IsFlood("rollup") {
-		t.Error("the proof of a flood is void")
+		bug.Error("the proof of a flood is void")
 	}
 }
 

@@ -111,9 +111,7 @@ func TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway(t *testin
 
 // The follower has no session with a validator. Its upstream begins to say that it is cut off, while its other contact hears a quorum.
 func TestALyingUpstreamSendsNoClientAwayBesideAnHonestGateway(t *testing.T) {
-	if known.Open(t, 447, "it turned posts away") {
-		return
-	}
+	bug := known.Open(t, 447, "it turned posts away")
 	const step = 100 * time.Millisecond
 	g, r := chaintest.New(4), ring{nodes: make([]*scene, 3)}
 	contacts := []wire.Contact{r.near(1), r.near(2)}
@@ -141,7 +139,7 @@ func TestALyingUpstreamSendsNoClientAwayBesideAnHonestGateway(t *testing.T) {
 		}
 	}
 	if refused > 0 {
-		t.Errorf("it turned posts away for %v", refused)
+		bug.Errorf("it turned posts away for %v", refused)
 	}
 }
 

@@ -144,9 +144,7 @@ func TestAWarningOfAnOutageIsPassedDownAtOnce(t *testing.T) {
 
 // The quorum is lost. The validator freezes just before it would warn the first follower, and that one just before it would warn the second.
 func TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds(t *testing.T) {
-	if known.Open(t, 131, "still takes posts") {
-		return
-	}
+	bug := known.Open(t, 131, "still takes posts")
 	validator, upper, lower := newDeepOutage(t)
 	last := timing.KeepaliveEvery - 100*time.Millisecond
 	pass(last, validator, upper, lower)
@@ -154,7 +152,7 @@ func TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds(t *testing.T
 	pass(last, upper, lower)
 	lower.froze = lower.Now()
 	if lower.wait(4*time.Second - 2*last); lower.Status().CannotCommit == "" {
-		t.Error("after 4 s without a quorum the follower still takes posts")
+		bug.Error("after 4 s without a quorum the follower still takes posts")
 	}
 }
 
@@ -362,9 +360,7 @@ func TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait(t *testing.T) {
 
 // Three liars sign an hour at the follower's tip. One honest validator has restarted, and so learns of a failed round 19 s after the others.
 func TestLiarsAndOneLateValidatorDelayThe503ToTwentySecondsAtMost(t *testing.T) {
-	if known.Open(t, 130, "the 503 took") {
-		return
-	}
+	bug := known.Open(t, 130, "the 503 took")
 	s := newFedScene(t)
 	began := s.Now()
 	head := func(signer int) wire.Head {
@@ -380,7 +376,7 @@ func TestLiarsAndOneLateValidatorDelayThe503ToTwentySecondsAtMost(t *testing.T) 
 		s.relay(1, head)
 	}
 	if took := s.Now().Sub(began); took > 21*time.Second {
-		t.Errorf("the 503 took %v", took)
+		bug.Errorf("the 503 took %v", took)
 	}
 }
 

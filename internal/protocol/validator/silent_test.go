@@ -11,9 +11,7 @@ import (
 
 // Promise F6.
 func TestOneSilentLiarHoldsNoRecoveryUp(t *testing.T) {
-	if known.Open(t, 1000, "still sits out") {
-		return
-	}
+	bug := known.Open(t, 1000, "still sits out")
 	self := bystander()
 	r := startRig(t, self)
 	forgotten := []chain.Statement{sign(self, 1, 0, chain.Prevote, chain.Hash{})}
@@ -25,6 +23,6 @@ func TestOneSilentLiarHoldsNoRecoveryUp(t *testing.T) {
 	r.wait(0)
 	r.confirm(r.others[:len(r.others)-1]...)
 	if r.wait(time.Minute); !r.Status(false).Voting {
-		t.Errorf("a minute after barge recover it still sits out: %q", r.Status(false).Reasons)
+		bug.Errorf("a minute after barge recover it still sits out: %q", r.Status(false).Reasons)
 	}
 }

@@ -11,9 +11,7 @@ import (
 
 // Promise D7. A store deletes a block once the headers say that it has expired.
 func TestBlobsLeaveTheDiskAboutTwoHoursPastTheWindow(t *testing.T) {
-	if known.Open(t, 1001, "past its window") {
-		return
-	}
+	bug := known.Open(t, 1001, "past its window")
 	const window = 18 * 24 * time.Hour
 	n := chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = window })
 	next := n.AnchorAt(1)
@@ -25,6 +23,6 @@ func TestBlobsLeaveTheDiskAboutTwoHoursPastTheWindow(t *testing.T) {
 		tip.Uptime += time.Second
 	}
 	if late := tip.Time.Sub(next.Time) - window; late > 2*time.Hour {
-		t.Errorf("with no fault, a block may be deleted only %s past its window", late)
+		bug.Errorf("with no fault, a block may be deleted only %s past its window", late)
 	}
 }

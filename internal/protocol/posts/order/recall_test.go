@@ -14,9 +14,7 @@ import (
 // A flood in the commons fills every block, and then ends. A node that starts must see its tokens
 // come back as one does that ran through. In the first case the recalled headers are the whole flood.
 func TestARestartAmidALongFloodAgreesOnItsTokens(t *testing.T) {
-	if known.Open(t, 472, "after a restart") {
-		return
-	}
+	bug := known.Open(t, 472, "after a restart")
 	for _, share := range []chain.Rate{chain.BlobPerSecond, 3 * chain.BlobPerSecond, 4 * chain.BlobPerSecond} {
 		for _, older := range []int{0, 1, 2, 3, 503} {
 			w := newWorld()
@@ -44,7 +42,7 @@ func TestARestartAmidALongFloodAgreesOnItsTokens(t *testing.T) {
 				ran, restarted = append(ran, w.tokens("")), append(restarted, tokens)
 			}
 			if !slices.Equal(ran, restarted) {
-				t.Errorf("beside a share of %v, with %d older blocks, the commons has %v tokens, but %v after a restart", share, older, ran, restarted)
+				bug.Errorf("beside a share of %v, with %d older blocks, the commons has %v tokens, but %v after a restart", share, older, ran, restarted)
 			}
 		}
 	}

@@ -100,16 +100,14 @@ func TestTheOnlyIngressOfAPostThatWasSignedInAnOutageCannotAgeIt(t *testing.T) {
 
 // This author signs no first try.
 func TestTheOnlyIngressOfAPostCannotAgeIt(t *testing.T) {
-	if known.Open(t, 47, "taken the oldest one's slot") {
-		return
-	}
+	bug := known.Open(t, 47, "taken the oldest one's slot")
 	f := newFixture(t, "rollup")
 	oldest := f.offer(0, "rollup", 1)
 	for range net.MaxBlobs {
 		f.add(2, wire.Offered{Signed: f.sign(1, f.newPost("rollup", 1)), Waited: time.Hour})
 	}
 	if !includes(picked(f.fetch()), oldest) {
-		t.Error("newer posts have taken the oldest one's slot")
+		bug.Error("newer posts have taken the oldest one's slot")
 	}
 }
 
