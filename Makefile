@@ -47,7 +47,8 @@ mutants:
 # The runner sets JSON to -json.
 TEST = go test $(JSON) -vet=off -count=1 -timeout 60m
 LONG = $(TEST) -tags long
-RACED = $(TEST) -race
+# By default the race detector maps fresh pages for each allocation over 64 KiB, which can take most of a test's time.
+RACED = GORACE=clear_shadow_mmap_threshold=16777216 $(TEST) -race
 # These tests make garbage faster than a small machine could hold it.
 BOUNDED := GOMEMLIMIT=16GiB
 
