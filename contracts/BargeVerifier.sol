@@ -97,12 +97,16 @@ contract BargeVerifier {
 
     /// @notice Takes the next charter, on the word of a quorum of the newest. That may be of an era whose order
     /// it lacks, since the charter may appoint the only operator that can sign that order.
+    /// Such a charter also replaces others from its number on, if validators of the newest show that they have left those.
     /// @param handover What `barge contract handover` prints: attested | roll
     function handOver(bytes calldata handover) external {
         uint256 size = handover.attestedSize();
         require(size > 0, Malformed());
         Claim memory c = handover.claim();
         require(sha256(handover[size:]) == c.nextRoll, Malformed());
+        if (_hasLeftNewest(c, handover[:size])) {
+            while (nextCharter() > c.charter + 1) _charters.pop();
+        }
         require(uint256(c.charter) + 1 == nextCharter(), NotTheNextCharter(nextCharter()));
         Verdict verdict = _judge(handover[:size], 0, type(uint64).max);
         require(verdict == Verdict.Valid, NotAttested(verdict));
@@ -138,6 +142,36 @@ contract BargeVerifier {
         while (left < _charters.length && _isKept(left)) ++left;
         while (_charters.length > left) _charters.pop();
         emit OrderObeyed(o.era, o.kept, nextCharter());
+    }
+
+    /// @dev Says whether a hand-over of a later era gives an earlier charter another successor, and names signers that have
+    /// over a third of the newest charter's power. One of those is honest, and its key is not retired. The caller checks the signature.
+    function _hasLeftNewest(Claim memory c, bytes calldata attested) private view returns (bool) {
+        if (c.charter < FIRST_CHARTER || uint256(c.charter) + 1 >= nextCharter()) return false;
+        uint256 index = c.charter - FIRST_CHARTER;
+        Charter storage newest = _charters[_charters.length - 1];
+        if (c.era <= newest.era || c.nextRoll == _charters[index + 1].roll) return false;
+
+        bytes32[] memory earlier = _keyHashes(_charters[index].members.code);
+        bytes memory code = newest.members.code;
+        bytes32[] memory keys = _keyHashes(code);
+        uint256 power = 0;
+        for (uint256 i = 0; i < keys.length; ++i) {
+            for (uint256 signer = 0; signer < earlier.length; ++signer) {
+                if (earlier[signer] != keys[i]) continue;
+                if (Proofs.has(attested[Proofs.SIGNERS_AT:], signer)) power += uint64(uint256(_word(code, 1 + MEMBERS_AT + (i + 1) * MEMBER_SIZE - 32)));
+                break;
+            }
+        }
+        return 3 * power > newest.power;
+    }
+
+    function _keyHashes(bytes memory code) private pure returns (bytes32[] memory hashes) {
+        hashes = new bytes32[]((code.length - 1 - MEMBERS_AT) / MEMBER_SIZE);
+        for (uint256 i = 0; i < hashes.length; ++i) {
+            uint256 key = 1 + MEMBERS_AT + i * MEMBER_SIZE;
+            hashes[i] = keccak256(abi.encode(_word(code, key), _word(code, key + 32), _word(code, key + 64)));
+        }
     }
 
     /// @dev Says whether a charter or an order that stands shows that an era has begun.

@@ -51,8 +51,8 @@ library Proofs {
         return ok && root == claim(proof).rows;
     }
 
-    /// @dev Says whether a set, with one bit for each number, has one.
-    function _has(bytes calldata set, uint256 number) private pure returns (bool) {
+    /// @notice Says whether a set, with one bit for each number, has one.
+    function has(bytes calldata set, uint256 number) internal pure returns (bool) {
         return number >> 3 < set.length && (uint8(set[number >> 3]) >> (number & 7)) & 1 == 1;
     }
 
@@ -65,7 +65,7 @@ library Proofs {
 
         (hash, ok) = _climb(leaf, _u16(path, 0), _u16(path, 2), path[inRow + 1:above]);
         // A skipped blob has a true path, and is not in its block.
-        if (!ok || _has(path[10:inRow], _u16(path, 0))) return (0, false);
+        if (!ok || has(path[10:inRow], _u16(path, 0))) return (0, false);
         hash = sha256(bytes.concat(hex"00", hash, path[2:4], path[10:inRow]));
         return _climb(hash, _u16(path, 4), _u16(path, 6), path[above + 1:]);
     }

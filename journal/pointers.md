@@ -48,6 +48,8 @@ That is allowed only once the chain has had an order, so on any other chain the 
 
 The first version did that after any miss, also for pointers of the old form, and so gave bytes for false pointers ([bug 553](bugs/after-an-order-a-false-pointer-got-bytes.md)).
 
+The second still took any copy for a restoration, so a writer must now name the pointer ([bug 1004](bugs/after-an-order-a-made-up-pointer-gets-bytes.md)).
+
 A blob is found by its hash. A payload is harder: its manifest names blocks, so the new one has another hash.
 
 | Option | What is wrong with it |

@@ -18,6 +18,6 @@ The bytes always match the pointer's hash, and such a pointer never gets 404. So
 | Have each pointer carry a quorum's signature | About 500 bytes on the parent chain for each frame, and a wait for the attestation |
 | Demand the lost block's certificate | The usual reason for an order is that no node has those blocks. A rollup that still had its frames would then halt for good |
 
-**What cannot be decided.** A writer can restore a pointer that was never issued. That is in the fault model. The same writer could have had a true pointer for those bytes.
+**What cannot be decided.** A writer can restore a pointer that was never issued. The same writer could have had a true pointer for those bytes.
 
-**Cost.** One more request and slot for each lost frame, and one more lookup for each read of it.
+**Cost.** One more request and slot for each lost frame, and one more lookup for each read of it. A pointer that a copy alone had mended gets 503 after the upgrade, until it is restored. It never gets other bytes.

@@ -12,3 +12,12 @@
 **Fix.** The guide says 786,432, and names the cap.
 
 **Cost.** None. That size derived 384 kB a second, and 1,000,000 only 285.
+
+**An attempt to break the fix,** by a model that did not write it, found nothing. A whole OP chain took 7.2 MB of transactions during 45 s without a quorum.
+
+| Frame size | Throttling | Largest put | All derived after |
+|---|---|---|---|
+| The guide's | On | 704,532 | 11 s |
+| The guide's, with four frames a channel | Off | 786,432 | 14 s |
+| 1,000,000, the most that the guide allows | Off | 966,183 | 11 s |
+| 8,388,608, as a control | Off | Over 7.2 MB | Never |

@@ -286,6 +286,49 @@ func TestNoOrderOfAReplacedOperatorsKeyTakesItsReplacementBack(t *testing.T) {
 	v.expect("afterwards", 3, "nextCharter")
 }
 
+func TestTheVerifierLeavesAVoidCharterThatItsOwnValidatorsHaveLeft(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{4, 120} {
+		n, heir, order := chaintest.New(size, chaintest.WithBLSKeys), chaintest.Key("heir"), chain.Order{Era: 1, Height: 10}
+		v, blob := deployVerifier(t, n.Genesis), chaintest.Blob([]byte("blob"))
+		_, voided := n.Amend(n.AnchorAt(10), func(m *chain.Motion) {
+			m.Validators = append(m.Validators[:size/2], chaintest.Attester("a"), chaintest.Attester("b"), chaintest.Attester("c"))
+			m.Appoint(n.SignConsent(chaintest.Key("lost"), n.Anchor()))
+		})
+		toVoided, lost := handover(n, voided.Charter), voided.BlobProof(voided.Header(voided.AnchorAt(199), "a", blob), 0)
+		v.expect("before the order", nil, "handOver", toVoided)
+		v.expect("a rival of the same era", "NotTheNextCharter", "handOver", appoint(chaintest.New(size, chaintest.WithBLSKeys), 0, 20, heir))
+		n.Obey(order)
+		toHeir := appoint(n, 1, 200, heir)
+		forged := slices.Clone(toHeir)
+		forged[7]++
+		v.expect("a forgery", "NotAttested", "handOver", forged)
+		if v.expect("the charter of the new operator", nil, "handOver", toHeir); v.gas > maxTransactionGas/2 {
+			t.Errorf("that takes %d gas", v.gas)
+		}
+		t.Logf("%d validators: %d gas", size, v.gas)
+		v.expect("the void one again", "NotTheNextCharter", "handOver", toVoided)
+		v.expect("the order", nil, "obey", n.SignOrder(heir, order).Append(nil))
+		v.expectVerdict("a block that was given up", invalid, blob.Ref("a"), lost)
+	}
+}
+
+// What is left of bug 1105. The verifier gets the same calls if the chain has returned to the first charter, and if thieves have its keys.
+func TestRetiredKeysAloneTakeNoCharterBack(t *testing.T) {
+	t.Parallel()
+	keepAThird := func(m *chain.Motion) {
+		m.Validators = append(m.Validators[:1], chaintest.Attester("a"), chaintest.Attester("b"))
+	}
+	for _, replace := range []func(*chain.Motion){replaceAll("a"), keepAThird} {
+		n := chaintest.New(4, chaintest.WithBLSKeys)
+		v := deployVerifier(t, n.Genesis)
+		_, second := n.Amend(n.AnchorAt(10), replace)
+		v.expect("the second charter", nil, "handOver", handover(n, second.Charter))
+		n.Obey(chain.Order{Era: 1, Height: 10})
+		v.expect("another in its place", "NotTheNextCharter", "handOver", appoint(n, 1, 20, chaintest.Key("heir or thief")))
+	}
+}
+
 func TestTheVerifierLeavesAVoidCharterWhoseOperatorsKeyIsLost(t *testing.T) {
 	t.Parallel()
 	bug := known.Open(t, 1105, "NotTheNextCharter")

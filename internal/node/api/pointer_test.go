@@ -177,7 +177,7 @@ func TestOnlyAWriterRestoresAPointerAndOnlyThatOne(t *testing.T) {
 	})
 }
 
-// The limit in the fault model. One pointer is of a block that every node has lost, and the other is made up. The chosen branch
+// One pointer is of a block that every node has lost, and the other is made up. The chosen branch
 // has nothing of either, so it must take a writer's word for both or for neither. Both then get the frame whose hash they hold.
 func TestNoNodeCanTellARestoredPointerFromAMadeUpOne(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
