@@ -213,7 +213,7 @@ func (w *world) overwrite(key string, data []byte) {
 // running is a proxy that gets its requests without a socket.
 type running struct {
 	*Proxy
-	t       *testing.T
+	t       testing.TB
 	serve   http.Handler
 	address net.Addr
 	stop    func()

@@ -70,7 +70,7 @@ func (w wiring) take(at, count int) (frames []*frame, took time.Duration) {
 	return frames, w.now - began
 }
 
-func within(t *testing.T, what string, got, least, most time.Duration) {
+func within(t testing.TB, what string, got, least, most time.Duration) {
 	t.Helper()
 	if t.Logf("%s: %v", what, got); got < least || got > most {
 		t.Errorf("%s: want %v to %v", what, least, most)

@@ -15,9 +15,7 @@ var lossRate = flag.Float64("loss", 0.01, "the share of packets between regions 
 // Every vote is needed, and TCP takes two round trips and 200 ms to repeat one. It takes -tidewater and its other flags too.
 func TestLostPacketsCostABareQuorumLittle(t *testing.T) {
 	t.Parallel()
-	if known.Sometimes(t, 680, "after its seal, on average") {
-		return
-	}
+	bug := known.Sometimes(t, 680, "after its seal, on average")
 	s := onLimitedMachines(*tidewaterValidators, 10)
 	s.seed, s.pace, s.clockBound, s.retention, s.packetLoss = *tidewaterSeed, chain.Eager, 500*time.Millisecond, 20*time.Second, *lossRate
 	stage(t, s, func(w *world) {
@@ -47,7 +45,7 @@ func TestLostPacketsCostABareQuorumLittle(t *testing.T) {
 			t.Fatalf("the votes take %v", voting)
 		}
 		if voting > 700*time.Millisecond {
-			t.Errorf("a post is saved %v after its seal, on average", voting)
+			bug.Errorf("a post is saved %v after its seal, on average", voting)
 		}
 	})
 }

@@ -283,7 +283,7 @@ func postAtTheEndOfALine(t *testing.T, hops int) {
 }
 
 // testifyOverLinks leaves seven validators only the links that some pairs have, and has the first asked for a testimony.
-func testifyOverLinks(t *testing.T, isLinked func(lower, higher int) bool) {
+func testifyOverLinks(t *testing.T, judge testing.TB, isLinked func(lower, higher int) bool) {
 	stage(t, plain(1, 7, 0), func(w *world) {
 		w.run(5 * time.Second)
 		w.barriers = append(w.barriers, &barrier{until: w.now + 30*time.Second, holds: true, blocks: func(from, to *node) bool {
@@ -301,7 +301,7 @@ func testifyOverLinks(t *testing.T, isLinked func(lower, higher int) bool) {
 		if reason := p.replica.Status().CannotCommit; reason != "" {
 			t.Errorf("it cannot commit: %s", reason)
 		} else if !testified {
-			t.Error("it is live, but gives no testimony")
+			judge.Error("it is live, but gives no testimony")
 		}
 		w.run(10 * time.Second)
 	})
@@ -309,7 +309,7 @@ func testifyOverLinks(t *testing.T, isLinked func(lower, higher int) bool) {
 
 // The first four reach each other, and the last four. So only the fourth has sessions with a quorum.
 func TestAValidatorTestifiesThroughTheOnlyOneThatReachesAQuorum(t *testing.T) {
-	testifyOverLinks(t, func(a, b int) bool { return b <= 3 || a >= 3 })
+	testifyOverLinks(t, t, func(a, b int) bool { return b <= 3 || a >= 3 })
 }
 
 // They form a ring with three links across it, so none reaches more than three others.
@@ -317,8 +317,6 @@ func TestAValidatorTestifiesThoughNoneHasSessionsWithAQuorum(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	if known.Open(t, 373, "gives no testimony") {
-		return
-	}
-	testifyOverLinks(t, func(a, b int) bool { return b == a+1 || b == a+6 || a < 3 && b == a+3 })
+	bug := known.Open(t, 373, "gives no testimony")
+	testifyOverLinks(t, bug, func(a, b int) bool { return b == a+1 || b == a+6 || a < 3 && b == a+3 })
 }

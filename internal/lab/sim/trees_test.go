@@ -14,7 +14,7 @@ import (
 // tree is a region's followers at Harbor's load, with links and load a fifth as large.
 type tree struct {
 	*world
-	t         *testing.T
+	t         testing.TB
 	followers []*node
 	sent      int
 	received  copies
@@ -127,10 +127,8 @@ func TestATreeLeavesASlowRoot(t *testing.T) {
 }
 
 func TestTheOnlyTreeOfARegionLeavesASlowRoot(t *testing.T) {
-	if known.Sometimes(t, 1081, "the time behind: want") {
-		return
-	}
-	inATree(t, 1, func(y *tree) { y.slowDown(y.root()) })
+	bug := known.Sometimes(t, 1081, "the time behind: want")
+	inATree(t, 1, func(y *tree) { y.t = bug; y.slowDown(y.root()) })
 }
 
 // withhold has the root pass on commits and no blocks. If it repeats, it fills half of each child's link with one row of the block that the child awaits.

@@ -15,15 +15,11 @@ func TestRepeatedQuestionsStayWithinTheBoundOnWork(t *testing.T) {
 }
 
 func TestFetchingInLostRoundsStaysWithinTheBoundOnWork(t *testing.T) {
-	if known.Sometimes(t, 1064, "the bound on work") {
-		return
-	}
-	runSeeds(t, 1, func(uint64) uint64 { return 5011570 })
+	bug := known.Sometimes(t, 1064, "the bound on work")
+	bug.Check(Run(5011570, nil).Err)
 }
 
 func TestStripesForFailedRoundsStayWithinTheBoundOnWork(t *testing.T) {
-	if known.Sometimes(t, 1065, "the bound on work") {
-		return
-	}
-	runSeeds(t, 1, func(uint64) uint64 { return 5004447 })
+	bug := known.Sometimes(t, 1065, "the bound on work")
+	bug.Check(Run(5004447, nil).Err)
 }
