@@ -152,8 +152,9 @@ func TestAFrameIsInTheArchiveWhenItsPutIsAnswered(t *testing.T) {
 }
 
 func TestAFrameIsInASlowArchiveWhenItsPutIsAnswered(t *testing.T) {
-	bug := known.Open(t, 4201, "a frame of 100 bytes gets")
 	run(t, func(w *world) {
+		t := w.t
+		bug := known.Open(t, 4201, "a frame of 100 bytes gets")
 		var store objects.Store = w.store
 		for range 2 * archiveWait / slowPut {
 			store = slowBlobs{store}
