@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/audit"
 )
 
@@ -128,5 +129,24 @@ func TestValidatorsWaitForTheBlockThatAnnouncesACharterWhichTheyKnow(t *testing.
 		check(must(keeper.backup.OpenDir("home")).Sync())
 		w.putBack(true, w.nodes...)
 		w.expectAWait("knows a charter", w.nodes...)
+	})
+}
+
+// No backup names the newcomer, and no mark is left. They see what they would after a power cut.
+func TestValidatorsRestoredFromBeforeAnAnnouncementWaitForItsNewcomer(t *testing.T) {
+	t.Parallel()
+	bug := known.Open(t, 2001, "votes again")
+	stage(t, reforming(1, "one added", 1), func(w *world) {
+		old, newcomer := w.nodes[:4], w.nodes[4]
+		w.awaitHeight(5)
+		w.backUpAll()
+		w.awaitHeight(w.announce().From + 5)
+		w.isolate(newcomer)
+		w.putBack(true, old...)
+		w.run(1100 * time.Millisecond)
+		end, votes := w.now+20*time.Second, func() bool { return old[0].process.replica.Status().Voting }
+		if w.until("it votes, or has waited", func() bool { return votes() || w.now > end }); votes() {
+			bug.Errorf("%s votes again above block %d, and the chain has %d", old[0], old[0].tip(), newcomer.tip())
+		}
 	})
 }
