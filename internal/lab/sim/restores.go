@@ -126,17 +126,24 @@ func (w *world) restoreMachine(n *node) {
 	n.forgot, w.restoredMachines = true, true
 }
 
-// launch has the operator run barge resume if a validator is missing when the first block is due, unless a disk has been lost by then.
+// launch has the operator run barge resume if a validator is missing before the first block, unless a disk has been lost by then.
+// As a real one would, it gives one order at a time, and some time to validators that are honest and run.
 func (w *world) launch() {
+	const patience = 2 * time.Second
+	var due time.Duration
 	w.every(newDice(w.seed, 45), 20*time.Millisecond, func() bool {
 		if w.witness.height > 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.forgot }) {
 			return false
 		}
 		for _, n := range w.validators() {
-			if w.now > timing.Launch/2 && n.up() && !n.process.log.Proved() {
-				if order := n.process.replica.Status().Resume; order != nil {
-					n.process.resume(*order)
-				}
+			if w.now < due || n.liar != nil || !n.up() || n.process.log.Proved() {
+				continue
+			}
+			order := n.process.replica.Status().Resume
+			mayYetAnswer := func(v *node) bool { return order.Without.Has(v.id) && v.liar == nil && v.up() }
+			if order != nil && w.now > timing.Launch/2 && (w.now > patience || !slices.ContainsFunc(w.validators(), mayYetAnswer)) {
+				n.process.resume(*order)
+				due = w.now + patience
 			}
 		}
 		return true
