@@ -18,6 +18,9 @@ const charterSeeds = 1 << 31
 // reforms are the ways in which a charter can differ from the last.
 var reforms = []string{"unchanged", "reordered", "one added", "one removed", "one replaced", "all replaced", "powers", "limits", "operator", "retention"}
 
+// largestGrowth is how many times as large as at first a reform may make the blocks.
+const largestGrowth = 8
+
 // hardCharterSeeds is the first of those that have the faults which the others leave out.
 const hardCharterSeeds = charterSeeds + 1<<29
 
@@ -250,7 +253,7 @@ func (a *assembly) edit(m *chain.Motion, reform string) {
 	case "powers":
 		m.Validators[one].Power = oneOf[uint64](a.dice, 1, 2, 3)
 	case "limits": // Never below the first, which the clients' batches go by.
-		m.MaxBlobs = w.maxBlobs * oneOf(a.dice, 1, 2, 8)
+		m.MaxBlobs = w.maxBlobs * oneOf(a.dice, 1, 2, largestGrowth)
 		m.BlockBytes = m.MaxBlobs * chain.MaxBlobSize
 	case "retention":
 		m.Retention.Duration *= oneOf[time.Duration](a.dice, 2, 10)

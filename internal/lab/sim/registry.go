@@ -147,7 +147,11 @@ func (l *liar) badRegistry() *chain.Registry {
 	case lot == 2:
 		current.Sequence += 1000 + l.Uint64N(1000)
 	case lot == 3:
-		current.Commons = chain.Commons(w.chain.Rate() + 1)
+		rate := w.chain.Rate()
+		if slices.Contains(w.reforms, "limits") { // It must be a mistake under every charter.
+			rate *= largestGrowth
+		}
+		current.Commons = chain.Commons(rate + 1)
 	default:
 		return w.chain.SignRegistry(l.node.key, current.Revoking(chain.PublicKey(l.bytes(32))))
 	}
