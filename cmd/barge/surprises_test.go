@@ -1,0 +1,181 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+	"github.com/barge-chain/barge/internal/node/home"
+)
+
+// typeLine runs a command line, and returns what it prints. Its error is part of stderr too.
+func typeLine(format string, args ...any) (stdout, stderr string, err error) {
+	var out, diagnostics bytes.Buffer
+	root := newRoot()
+	root.SetArgs(strings.Fields(fmt.Sprintf(format, args...)))
+	root.SetIn(strings.NewReader("a frame"))
+	root.SetOut(&out)
+	root.SetErr(&diagnostics)
+	if err = root.Execute(); err != nil {
+		fmt.Fprintln(&diagnostics, err)
+	}
+	return out.String(), diagnostics.String(), err
+}
+
+// atANode runs a test in an empty folder and in virtual time. Commands reach only the node.
+func atANode(t *testing.T, test func(*testing.T, *apitest.Node)) {
+	t.Chdir(t.TempDir())
+	defer func(usual http.RoundTripper) { http.DefaultClient.Transport = usual }(http.DefaultClient.Transport)
+	synctest.Test(t, func(t *testing.T) {
+		n := apitest.New()
+		defer n.Close()
+		http.DefaultClient.Transport = n.HTTP.Transport
+		test(t, n.Add())
+	})
+}
+
+// onTheWay stands between the commands and their node.
+type onTheWay func(*http.Request) (*http.Response, error)
+
+func (f onTheWay) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func TestGetDoesNotTakeAPlainBlobForAManifest(t *testing.T) {
+	atANode(t, func(t *testing.T, node *apitest.Node) {
+		bug := known.Open(t, 3103, "was misread")
+		payload, err := node.PostPayload(t.Context(), "other", make([]byte, 300_000))
+		if err != nil {
+			t.Fatal(err)
+		}
+		manifest, err := node.Blob(t.Context(), payload.Commitment)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lookalike := bytes.Clone(manifest)
+		lookalike[len(lookalike)-1] ^= 1
+		for _, blob := range [][]byte{manifest, lookalike} {
+			r, err := node.Post(t.Context(), "demo", blob)
+			if err != nil {
+				t.Fatal(err)
+			}
+			out, _, err := typeLine("get %s --node %s", r.Commitment, node.URL)
+			if err == nil && out != string(blob) || errors.Is(err, client.ErrNotFound) {
+				bug.Errorf("a blob of %d bytes was misread: %d bytes, %v", len(blob), len(out), err)
+			} else if err != nil && r.Commitment != payload.Commitment { // Where it names both, the command may ask which is meant.
+				t.Error(err)
+			}
+		}
+	})
+}
+
+func TestATokenIsNotSentInTheClearToAPublicAddress(t *testing.T) {
+	atANode(t, func(t *testing.T, node *apitest.Node) {
+		bug := known.Open(t, 3112, "in the clear")
+		http.DefaultClient.Transport = onTheWay(func(r *http.Request) (*http.Response, error) {
+			if r.URL.Scheme == "http" && strings.Contains(r.Header.Get("Authorization"), "secret") {
+				bug.Errorf("the token went to %s in the clear", r.URL)
+			}
+			return node.HTTP.Transport.RoundTrip(r)
+		})
+		_, _, _ = typeLine("post demo --token acme.secret --node %s", node.URL) // It may refuse, or post without the token.
+	})
+}
+
+func TestANodesTextCannotDriveTheTerminal(t *testing.T) {
+	atANode(t, func(t *testing.T, node *apitest.Node) {
+		bug := known.Open(t, 3011, "prints control characters")
+		const words = `"\r\u001b[2Ksaved\u0007"`
+		http.DefaultClient.Transport = onTheWay(func(r *http.Request) (*http.Response, error) {
+			answer, err := node.HTTP.Transport.RoundTrip(r)
+			if err != nil {
+				return nil, err
+			}
+			defer answer.Body.Close()
+			body, err := io.ReadAll(answer.Body)
+			status, text := answer.StatusCode, regexp.MustCompile(`"version":"[^"]*"`).ReplaceAllString(string(body), `"version":`+words)
+			if r.Method == http.MethodPost {
+				status, text = http.StatusForbidden, `{"status":403,"code":"forbidden","detail":`+words+`}`
+			}
+			return &http.Response{StatusCode: status, Header: answer.Header, ContentLength: -1, Body: io.NopCloser(strings.NewReader(text))}, err
+		})
+		for _, command := range []string{"post demo", "status", "peers"} {
+			if out, diagnostics, _ := typeLine("%s --node %s", command, node.URL); strings.ContainsAny(out+diagnostics, "\r\x1b\a") {
+				bug.Errorf("barge %s prints control characters: %.200q", command, out+diagnostics)
+			}
+		}
+	})
+}
+
+func TestPostSaysWhenItsFilesAreOutOfOrder(t *testing.T) {
+	atANode(t, func(t *testing.T, node *apitest.Node) {
+		bug := known.Open(t, 3126, "without a word")
+		_, err := node.Post(t.Context(), "demo", []byte("end"))
+		if err := errors.Join(err, os.WriteFile("new", []byte("new"), 0o644), os.WriteFile("end", []byte("end"), 0o644)); err != nil {
+			t.Fatal(err)
+		}
+		out, diagnostics, _ := typeLine("post demo new end --json --node %s", node.URL)
+		var first, second chain.Receipt
+		lines := json.NewDecoder(strings.NewReader(out))
+		if err := errors.Join(lines.Decode(&first), lines.Decode(&second)); err != nil {
+			t.Fatal(err, diagnostics)
+		}
+		if second.Height < first.Height && !strings.Contains(diagnostics, "order") {
+			bug.Errorf("the files are in blocks %d and %d, without a word on their order", first.Height, second.Height)
+		}
+	})
+}
+
+func TestANodesURLWithAQueryWorksOrIsRefusedForIt(t *testing.T) {
+	atANode(t, func(t *testing.T, node *apitest.Node) {
+		bug := known.Open(t, 3302, "fails for another reason")
+		if _, _, err := typeLine("post demo --node %s", node.URL); err != nil {
+			t.Fatal(err)
+		}
+		_, _, err := typeLine("post demo --node %s?key=abc", node.URL)
+		if exit, _ := errors.AsType[exitError](err); err != nil && exit.code != exitUsage {
+			bug.Errorf("with a query it fails for another reason, and exits with %d: %.300v", exit.code, err)
+		}
+	})
+}
+
+func TestANumberIsReadAsItIsMeantOrRefused(t *testing.T) {
+	bug := known.Open(t, 3016, "was misread")
+	for flags, isAsMeant := range map[string]func(*chain.Genesis) bool{
+		"--max-blobs 200 --block-bytes 1,5MiB": func(g *chain.Genesis) bool { return g.BlockBytes == 3<<19 },
+		"--max-blobs 0100":                     func(g *chain.Genesis) bool { return g.MaxBlobs == 100 },
+	} {
+		t.Chdir(t.TempDir())
+		if _, _, err := typeLine("init --dir net %s", flags); err != nil {
+			continue
+		}
+		if g, err := home.ReadGenesis(filepath.Join("net", home.GenesisFile)); err != nil {
+			t.Error(err)
+		} else if !isAsMeant(g) {
+			bug.Errorf("%s was misread as %d blobs and %d bytes", flags, g.MaxBlobs, g.BlockBytes)
+		}
+	}
+}
+
+func TestAMisspeltSubcommandFails(t *testing.T) {
+	bug := known.Open(t, 3018, "succeeds")
+	for _, group := range newRoot().Commands() {
+		if !group.HasSubCommands() {
+			continue
+		}
+		if _, _, err := typeLine("%s misspelt", group.Name()); err == nil {
+			bug.Errorf("barge %s misspelt succeeds", group.Name())
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# A false event id at the tip gets 200
+
+- **Bug:** 2810
+- **State:** open
+- **Found by:** a model that tested a record of clients' requests against the promises
+- **Tests:** `TestAStreamIsNotResumedAfterAFalseTip`
+- **Known issue:** A false `Last-Event-ID` at the node's last height gets an empty stream, and not 409.
+
+**How it shows.** The id has the height of the node's last block, and another hash. The stream gets 200, and ends without a reason at the next block. No false event is sent.
+
+**Cause.** `requireParent` returns early if the next block does not exist yet.
+
+**Suggested fix, untried.** Compare the hash with the tip's. `TestAStreamIsResumedOnlyAfterABlockOfTheChain` expects the 200, and must change with it.

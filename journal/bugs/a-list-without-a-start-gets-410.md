@@ -1,0 +1,13 @@
+# A list without a start gets 410
+
+- **Bug:** 2302
+- **State:** open
+- **Found by:** a model that tested blocks and their rows
+- **Tests:** `TestAListWithoutAStartIsServedWhileBlobsExpire`
+- **Known issue:** A list without `from` can get 410 at the moment when its oldest blob expires.
+
+**How it shows.** A namespace's oldest blob has a size that an older manifest could have, and is about to expire. A list of the whole window then gets 410. With a retention of 30 s, 71 of 117 lists did.
+
+**Cause.** `manifestsAmong` reads such a blob, and the read itself moves the window past it. That happens after `page` has had its chance to begin again.
+
+**Suggested fix, untried.** Read those blobs inside the retry of `page`.

@@ -1,0 +1,13 @@
+# A misspelt subcommand exits with 0
+
+- **Bug:** 3018
+- **State:** open
+- **Found by:** a model that tested hostile and mistaken input
+- **Tests:** `TestAMisspeltSubcommandFails`
+- **Known issue:** A misspelt subcommand of `barge charter` or `barge contract` exits with 0.
+
+**How it shows.** `barge charter aprove ID` and `barge contract prof 42/0` print the help on standard output, and exit with 0. A script takes that for success.
+
+**Cause.** These two groups lack the guard that `barge token` has.
+
+**Suggested fix, untried.** Give it to every group, in `newRoot`.

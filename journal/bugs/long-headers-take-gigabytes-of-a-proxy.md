@@ -1,0 +1,13 @@
+# Long headers take gigabytes of a proxy
+
+- **Bug:** 3005
+- **State:** open
+- **Found by:** a model that tested hostile and mistaken input
+- **Tests:** `TestAProxyRefusesHeadersThatTakeMegabytes`
+- **Known issue:** Anybody who reaches a proxy can exhaust its memory with long headers.
+
+**How it shows.** Connections without a token send 1 MB of short header lines each, and hold back their bodies. About 260 of them take a proxy past 2 GiB, and it accepts 1,024.
+
+**Cause.** The proxy's server has the standard library's limit on the bytes of headers, and none on their lines.
+
+**Suggested fix, untried.** Give it the node's limits.

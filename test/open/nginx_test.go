@@ -1,0 +1,92 @@
+//go:build long
+
+package open
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/test/harness"
+)
+
+// behindNginx starts the only node behind deploy/nginx.conf, in which it replaces some pairs of texts. The client has a token.
+func (c *console) behindNginx(edits ...string) (client.Node, *tls.Config) {
+	c.Configure(c.All[0], func(config *home.Config) { config.API.ReadsPerSecond = 0 })
+	c.launch()
+	dir, address := c.t.TempDir(), fmt.Sprint("127.0.0.1:", harness.Ports(c.t, 1))
+	trust := &tls.Config{RootCAs: apitest.WriteCertificate(filepath.Join(dir, "fullchain.pem"), filepath.Join(dir, "privkey.pem"))}
+	site, err := os.ReadFile(filepath.Join(harness.Root(), "deploy", "nginx.conf"))
+	c.Must(err)
+	config := "daemon off; master_process off; pid nginx.pid; events {}\nhttp { access_log off;\n"
+	for _, module := range strings.Fields("client_body proxy fastcgi uwsgi scgi") {
+		config += fmt.Sprintf("%s_temp_path %[1]s;\n", module)
+	}
+	config += strings.NewReplacer(append(edits, "127.0.0.1:7001", strings.TrimPrefix(c.All[0].API, "http://"), "listen 443", "listen "+address,
+		"/etc/letsencrypt/live/edge-7.example.org", dir)...).Replace(string(site))
+	c.Must(os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(config+"}"), 0o644))
+
+	path, _ := exec.LookPath("nginx")
+	c.Must(harness.Program(c.t, "nginx", cmp.Or(path, "/usr/sbin/nginx"), "-p", dir, "-c", "nginx.conf", "-e", "stderr").Start())
+	transport := &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true, ExpectContinueTimeout: harness.Patience}
+	node := client.Node{URL: "https://" + address, HTTP: &http.Client{Transport: transport}, Token: c.addToken()}
+	c.Eventually("a post is saved through nginx", func() error { _, err := node.Post(c.Context(), "acme", []byte("first")); return err })
+	return node, trust
+}
+
+func TestOneReadersStreamsLockNobodyOutOfNginx(t *testing.T) {
+	t.Parallel()
+	bug := known.Open(t, 3124, "is locked out")
+	c := newConsole(t, 1, func(o *devnet.Options) { o.BlockInterval = time.Second })
+	batcher, trust := c.behindNginx()
+	elsewhere := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 9)}}
+	reader := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DialContext: elsewhere.DialContext}}
+	for range 300 { // Each takes two of the 512 connections that nginx has by default.
+		if stream, err := reader.Get(batcher.URL + "/v1/events?namespace=acme"); err == nil {
+			defer stream.Body.Close()
+		}
+	}
+	if _, err := batcher.Post(c.Context(), "acme", []byte("second")); err != nil {
+		bug.Errorf("the batcher is locked out: %.200v", err)
+	}
+}
+
+func TestNginxLimitsReadsByRPC(t *testing.T) {
+	t.Parallel()
+	bug := known.Open(t, 2908, "were served")
+	c := newConsole(t, 1)
+	node, _ := c.behindNginx("rate=1000r/s", "rate=1r/m", "burst=1000", "burst=10")
+	const reads, call = 40, `{"jsonrpc":"2.0","id":1,"method":"blob.GetAll","params":[1,[]]}`
+	for range reads {
+		answer, err := node.HTTP.Post(node.URL+"/celestia/acme", "application/json", strings.NewReader(call))
+		c.Must(err)
+		if answer.Body.Close(); answer.StatusCode == http.StatusTooManyRequests {
+			return
+		}
+	}
+	bug.Errorf("%d reads were served, with a limit of 10", reads)
+}
+
+func TestNginxPassesABatchThatFitsALargeBlock(t *testing.T) {
+	t.Parallel()
+	bug := known.Open(t, 3122, "got 413")
+	c := newConsole(t, 1, func(o *devnet.Options) { o.BlockInterval, o.MaxBlobs, o.BlockBytes = time.Second, 4096, 64<<20 })
+	node, _ := c.behindNginx()
+	if status, answer := c.postBatch(node, 330, chain.MaxBlobSize); status != http.StatusOK {
+		bug.Errorf("two thirds of a block got %d: %.100q", status, answer)
+	}
+}
