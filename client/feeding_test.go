@@ -1,0 +1,80 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+// runWithSlots is [run] for a chain whose blocks take so many blobs.
+func runWithSlots(t *testing.T, slots int, test func(context.Context, *apitest.Network)) {
+	synctest.Test(t, func(t *testing.T) {
+		defer awaitRenewals()
+		n := apitest.New(func(p *chain.Params) { p.MaxBlobs = slots })
+		defer n.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		test(ctx, n)
+	})
+}
+
+func TestAFreshClientPostsASignedPayloadAfterBlocksHaveShrunk(t *testing.T) {
+	bug := known.Open(t, 4204, "one block's worth")
+	runWithSlots(t, 12, func(ctx context.Context, n *apitest.Network) {
+		node, key := n.Add(), chaintest.Key("writer")
+		node.Enforce(&chain.Registry{Namespaces: []chain.Registration{{Name: "a", Writers: []chain.PublicKey{key.Public()}}}})
+		n.Amend(func(m *chain.Motion) { m.MaxBlobs, m.BlockBytes = 3, 3*chain.MaxBlobSize })
+		time.Sleep(3500 * time.Millisecond)
+		_, err := must(startWith("", n, node, func(cfg *client.Config) { cfg.Key = &key })).PostPayload(ctx, "a", randomBytes(1<<20))
+		bug.Check(err)
+	})
+}
+
+// sharedUplink is a connection that shares 1 Mbit/s with all that have the same link.
+type sharedUplink struct {
+	net.Conn
+	link chan struct{}
+}
+
+func (c sharedUplink) Write(data []byte) (sent int, _ error) {
+	for packet := range slices.Chunk(data, 4096) {
+		c.link <- struct{}{}
+		time.Sleep(time.Duration(len(packet)) * 8 * time.Microsecond)
+		<-c.link
+		count, err := c.Conn.Write(packet)
+		if sent += count; err != nil {
+			return sent, err
+		}
+	}
+	return sent, nil
+}
+
+// The link needs 67 s for the payload, which gets two minutes.
+func TestAPayloadGetsThroughANarrowUplinkAlthoughBlocksAreLarge(t *testing.T) {
+	bug := known.Open(t, 4205, "not saved in time")
+	runWithSlots(t, 64, func(ctx context.Context, n *apitest.Network) {
+		node, link := n.Add(), make(chan struct{}, 1)
+		narrow := &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+			conn, err := node.Dial("198.51.100.1")
+			return sharedUplink{conn, link}, err
+		}}}
+		defer narrow.CloseIdleConnections()
+		_, err := must(startWith("", n, node, func(cfg *client.Config) { cfg.HTTP = narrow })).PostPayload(ctx, "a", randomBytes(8<<20))
+		if errors.Is(err, client.ErrPending) {
+			bug.Errorf("the payload was not saved in time: %v", err)
+		} else if err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package api_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+// These tests are of payloads whose pieces are much older than their manifest.
+
+func TestAPayloadThatWasOnceInterruptedGetsOneReceiptAWindowLater(t *testing.T) {
+	bug := known.Open(t, 2306, "another receipt")
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, began := n.Add(), time.Now()
+		postAt := func(since time.Duration) (receipt chain.PayloadReceipt) {
+			time.Sleep(time.Until(began.Add(since)))
+			must(0, json.Unmarshal(ask(node, "POST /v1/namespaces/a/payloads", append(full(1), full(2)...)).want(t, 200).body, &receipt))
+			return receipt
+		}
+		pieces := chain.NewPayload([][]byte{full(1), full(2)}).Pieces
+		must(node.PostBatch(t.Context(), "a", pieces[0].Bytes(), pieces[1].Bytes()))
+		postAt(8 * time.Second)
+		if first, again := postAt(n.RetryWindow()+4*time.Second), postAt(n.RetryWindow()+11*time.Second); first.Commitment != again.Commitment || first.Height != again.Height {
+			bug.Errorf("a retry got another receipt: %s in block %d, and then %s in block %d", first.Commitment, first.Height, again.Commitment, again.Height)
+		}
+	})
+}
+
+func TestAnotherWritersManifestDoesNotMakeACelestiaHeightExpireEarly(t *testing.T) {
+	bug := known.Open(t, 3210, "expired early")
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, blob := n.Add(), celestiaBlobOf(1, 10)
+		pieces := must(node.PostBatch(t.Context(), "a", []byte("old")))
+		time.Sleep(retention/2 - 1500*time.Millisecond)
+		var other sync.WaitGroup
+		other.Go(func() { must(node.Post(t.Context(), "a", chain.NewManifest(pieces).Blob().Bytes())) })
+		synctest.Wait() // The manifest comes first in the block.
+		height := must(submit(node, blob))
+		other.Wait()
+		time.Sleep(retention - 2*time.Second)
+		if _, err := celestia[[]celestiaBlob](node, "blob.GetAll", height, [][]byte{blob.Namespace}); errors.Is(err, client.ErrExpired) {
+			bug.Errorf("block %d has expired early: %v", height, err)
+		} else {
+			wantBlobs(t, node, height, []byte{1}, blob)
+		}
+	})
+}
+
+func TestASubmitThatWasCutOffSucceedsWhenItIsRepeatedLate(t *testing.T) {
+	bug := known.Open(t, 3127, "too far apart")
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, blob := n.Add(), celestiaBlobOf(1, 4*chain.MaxBlobSize)
+		impatient := http.Client{Transport: n.HTTP.Transport, Timeout: time.Second}
+		if _, err := impatient.Post(node.URL+"/celestia/a", "", bytes.NewReader(celestiaCall("blob.Submit", []celestiaBlob{blob}, nil))); err == nil {
+			t.Fatal("the first try was not cut off")
+		}
+		time.Sleep(retention/2 + time.Second)
+		_, err := submit(node, blob)
+		for retries := 0; err != nil && retries < 3; retries++ {
+			time.Sleep(time.Second)
+			_, err = submit(node, blob)
+		}
+		bug.Check(err)
+	}, func(p *chain.Params) { p.MaxBlobs = 1 })
+}

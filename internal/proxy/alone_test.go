@@ -1,0 +1,98 @@
+package proxy
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+// These tests are of what a proxy serves while its nodes are down, stalled or lying.
+
+// serves fails unless a get gives a frame's bytes.
+func (p *running) serves(f frame) error {
+	if a := p.get(f); a.code == http.StatusServiceUnavailable || a.code == http.StatusTooManyRequests {
+		return fmt.Errorf("the frame is refused: %v", a)
+	} else if a.code != http.StatusOK || !bytes.Equal(a.body, f.data) {
+		return fmt.Errorf("a wrong answer: %v", a)
+	}
+	return nil
+}
+
+// has fails unless an answer has some words.
+func (a answer) has(words string) error {
+	if !bytes.Contains(a.body, []byte(words)) {
+		return fmt.Errorf("want %s, got %d: %.500s", words, a.code, a.body)
+	}
+	return nil
+}
+
+// restartAlone stops a proxy and all nodes, and starts another.
+func (w *world) restartAlone(p *running, adjust ...func(*Config)) *running {
+	p.stop()
+	w.fail(dead, 0, 1, 2)
+	return w.start(adjust...)
+}
+
+// moveTo has the nodes follow another branch.
+func (w *world) moveTo(branch *apitest.Network) {
+	w.Network = branch
+	w.connect(branch)
+}
+
+func TestAnArchivedCelestiaHeightIsServedWithEveryNodeDead(t *testing.T) {
+	bug := known.Open(t, 2610, "the chain's latest block")
+	run(t, func(w *world) { bug.Check(w.restartAlone(w.start()).getAll(2).has(`"result":null`)) })
+}
+
+func TestAProxyThatStartsInAStallServesWhatItsNodesServe(t *testing.T) {
+	bug := known.Open(t, 2611, "is refused")
+	run(t, func(w *world) {
+		f := w.putElsewhere()[0]
+		w.Halt(time.Hour)
+		for i := range w.links {
+			w.links[i].node.Load().Stall()
+		}
+		bug.Check(w.start().serves(f))
+	})
+}
+
+// restored returns a frame whose block was given up, and a proxy that has archived only its copy.
+func (w *world) restored() (*running, frame) {
+	kept := w.newChain()
+	kept.Enter(1000)
+	f := w.putElsewhere()[0]
+	w.moveTo(kept)
+	p := w.start()
+	p.want(200, "", p.do("POST", "/altda/a/put", f.data))
+	p.want(200, "", p.do("POST", fmt.Sprintf("/altda/a/restore/%#x", f.pointer), nil))
+	time.Sleep(3 * time.Second)
+	p.wantFrames(time.Second, f)
+	return p, f
+}
+
+func TestARestoredFrameIsServedWithEveryNodeDead(t *testing.T) {
+	bug := known.Open(t, 2614, "is refused")
+	run(t, func(w *world) {
+		p, f := w.restored()
+		bug.Check(w.restartAlone(p).serves(f))
+	})
+}
+
+func TestOneLiarDoesNotHideARestoredFrame(t *testing.T) {
+	bug := known.Open(t, 2614, "is refused")
+	run(t, func(w *world) {
+		p, f := w.restored()
+		p.stop()
+		w.fail(atLookups(func(*http.Request, func() (*http.Response, error)) (*http.Response, error) {
+			return &http.Response{StatusCode: 410, Body: io.NopCloser(strings.NewReader(`{"status":410,"code":"expired","height":9999}`))}, nil
+		}), 0)
+		bug.Check(w.start().serves(f))
+	})
+}

@@ -1,0 +1,115 @@
+package proxy
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/proxy/objects"
+)
+
+// slowReader takes an answer at 2 Mbit/s.
+type slowReader struct{ http.ResponseWriter }
+
+func (slowReader) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(len(data)) * 4 * time.Microsecond)
+	return len(data), nil
+}
+
+func TestTwoSlowReadersFailNoOtherRequest(t *testing.T) {
+	reads, stores := known.Open(t, 3007, "memory is taken"), known.Open(t, 3216, "a committed batch")
+	run(t, func(w *world) {
+		p := w.start()
+		small, large := p.put(7), p.put(chain.MaxPayloadSize)
+		certificateOf(w.nitroAt(p))
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for range 2 {
+			readers.Go(func() {
+				p.serve.ServeHTTP(slowReader{httptest.NewRecorder()}, httptest.NewRequest("GET", fmt.Sprintf("/altda/a/get/%#x", large.pointer), nil))
+			})
+			time.Sleep(time.Second)
+		}
+		reads.Check(p.serves(small))
+		before := len(w.Blocks())
+		a := w.nitroAt(p)("store", fmt.Sprintf("%#x", randomBytes(200_001)), "0x0")
+		isCommitted := slices.ContainsFunc(w.Blocks()[before:], func(b chain.Block) bool { return len(b.Header().Blobs) > 0 })
+		if isCommitted && a.has(`"overloaded"`) == nil {
+			stores.Errorf("a committed batch is refused: %v", a)
+		}
+	}, chaintest.WithBLSKeys)
+}
+
+func TestALateUploadMayBeTriedAgain(t *testing.T) {
+	bug := known.Open(t, 4206, "gets 400")
+	run(t, func(w *world) {
+		late := func(r *http.Request) { r.Body = io.NopCloser(iotest.ErrReader(os.ErrDeadlineExceeded)) }
+		if a := w.start().do("POST", "/altda/a/put", []byte("x"), late); a.code != http.StatusTooManyRequests {
+			bug.Errorf("a late upload gets %v", a)
+		}
+	})
+}
+
+func TestAHeightThatANodeHasJustConfirmedIsNotFromTheFuture(t *testing.T) {
+	bug := known.Open(t, 2808, "from the future")
+	run(t, func(w *world) {
+		time.Sleep(time.Second / 2) // The proxy then looks at the chain between two blocks.
+		p := w.start()
+		bug.Check(p.getAll(int(w.post([]byte("x")).Height)).has(`"result":null`))
+	})
+}
+
+// An operator has no way yet to say that a node is only read from. Once there is one, this test must use it.
+func TestAnArchiveNodeThatFillsAGapGetsNoToken(t *testing.T) {
+	bug := known.Open(t, 3123, "was sent the token")
+	run(t, func(w *world) {
+		const token = "the-rollups-token"
+		var hasLeaked atomic.Bool
+		w.links[2].node.Store(w.Add(func(c *api.Config) { c.Archive = true }))
+		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			hasLeaked.CompareAndSwap(false, strings.Contains(r.Header.Get("Authorization"), token))
+			return honest()
+		}, 2)
+		w.fail(dead, 0, 1)
+		w.start(func(c *Config) { c.Client.Token = token }).do("POST", "/altda/a/put", []byte("x"))
+		if hasLeaked.Load() {
+			bug.Error("the archive node was sent the token")
+		}
+	})
+}
+
+func TestANodeCannotRedirectAPostToAnotherServer(t *testing.T) {
+	bug := known.Open(t, 2615, "followed a redirect")
+	var reached atomic.Bool
+	other := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached.Store(true) }))
+	defer other.Close()
+	liar := httptest.NewServer(http.RedirectHandler(other.URL, http.StatusTemporaryRedirect))
+	defer liar.Close()
+	p := must(New(Config{
+		Client:     client.Config{Genesis: chaintest.New(1).Genesis, Nodes: []string{liar.URL}},
+		Namespaces: []chain.Namespace{"a"}, Archive: must(objects.Open(t.TempDir())), Logger: slog.New(slog.DiscardHandler),
+	}))
+	for who, via := range map[string]*http.Client{"a client": nil, "a proxy": p.cfg.Client.HTTP} {
+		if _, err := (client.Node{URL: liar.URL, HTTP: via}).Post(t.Context(), "a", []byte("x")); err == nil {
+			t.Errorf("%s got a receipt", who)
+		}
+		if reached.Swap(false) {
+			bug.Errorf("%s followed a redirect to another server", who)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package objects_test
+
+import (
+	"crypto/md5"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/internal/known"
+)
+
+// Cloudflare R2 and Google Cloud Storage document this limit.
+func TestAPutWaitsForABucketThatTakesOneWriteASecondToAKey(t *testing.T) {
+	bug := known.Sometimes(t, 2907, "too many writes")
+	clearEnvironment(t)
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	var written atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if now := time.Now().UnixMilli(); now-written.Load() >= 1000 {
+			written.Store(now)
+			w.Header().Set("ETag", fmt.Sprintf(`"%x"`, md5.Sum([]byte("x"))))
+			return
+		}
+		http.Error(w, "<Error><Code>SlowDown</Code><Message>too many writes</Message></Error>", http.StatusTooManyRequests)
+	}))
+	defer server.Close()
+	s := open(t, "s3://blobs?endpoint="+server.URL)
+	for range 2 {
+		bug.Check(s.Put(t.Context(), "a/progress.json", []byte("x")))
+	}
+}
