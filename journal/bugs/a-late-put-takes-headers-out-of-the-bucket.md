@@ -1,0 +1,12 @@
+# A late put takes headers out of a proxy's bucket
+
+- **Bug:** 2608
+- **State:** open
+- **Found by:** a model that tested the proxy
+- **Tests:** `TestALatePutTakesNoHeadersOutOfTheStore`
+
+**How it shows.** Packets to the bucket were dropped for 15 s. The proxy gave a put up, and later completed that file of headers. The old, shorter file then arrived and replaced it. No gap was reported, and with the nodes down 10 of 10 frames got 503. A later check or read finds the hole, and needs a node to mend it.
+
+**Cause.** A segment is rewritten under one key with no condition, and a put that timed out counts as not done.
+
+**Suggested fix, untried.** Write each complete segment once, under a key of its own.
