@@ -1,7 +1,9 @@
 package proxy
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -88,7 +90,11 @@ func TestReadersOfANewFrameDoNotEachAskTheStoreForACharter(t *testing.T) {
 		const readers = 20
 		store := &charterCounter{Store: w.store}
 		p := w.start(func(c *Config) { c.Archive = slowBlobs{store} })
-		f, before := p.put(100), store.gets.Load()
+		node, f := w.links[0].node.Load(), frame{data: []byte("not yet archived")}
+		response := must(node.HTTP.Post(node.URL+"/altda/a/put", "", bytes.NewReader(f.data)))
+		defer response.Body.Close()
+		f.pointer = must(io.ReadAll(response.Body))
+		before := store.gets.Load()
 		for range readers {
 			p.wantFrames(time.Second, f)
 		}
