@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,7 +21,7 @@ import (
 //
 //  1. Read the whole index. A store that is refused has not changed.
 //  2. Delete the catalog, which makes room, and copy the index under today's name. That release can still use the store.
-//  3. Write a label that says leaving4. From here on a start goes on with step 4.
+//  3. Write a label that says leaving4. That release ignores it, so a start begins again for as long as the old index is in its place.
 //  4. Put the copy in the index's place, write the catalog and the files of headers from it, and then today's label.
 const (
 	format4   = "barge.store.4"
@@ -42,9 +41,12 @@ func (s *Store) migrate4() error {
 	}
 	m := &migration4{Store: s, fs: s.fuse.fs, logged: monotonic.Now()}
 	if l == nil {
-		if l, err = m.copyIndex(); l == nil {
-			return err
-		}
+		l, err = m.copyIndex()
+	} else {
+		l, err = m.renewCopy(l)
+	}
+	if l == nil || err != nil {
+		return err
 	}
 	if l.Genesis != s.genesis.Hash() {
 		return s.otherChain(l.Genesis)
@@ -79,7 +81,7 @@ func (m *migration4) report(stage string, done, total uint64) {
 // copyIndex is steps 1 to 3. It returns no label if the store is not of format 4.
 func (m *migration4) copyIndex() (*label, error) {
 	old := newStore(m.fs, m.fuse.dir, m.genesis, m.options)
-	if err := old.checkIndexFormat(m.fs, m.fuse.dir); err == nil || !old.openIndex4() {
+	if !old.openIndex4() {
 		return nil, nil
 	}
 	defer old.index.close() // It has only read.
@@ -88,9 +90,12 @@ func (m *migration4) copyIndex() (*label, error) {
 		err = m.scan(old.index, "checking the index", func(_, _ []byte) error { return nil })
 	}
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrRebuilding) { // The usual advice, to rebuild, would lose the expired headers.
-		return nil, fmt.Errorf("the store in %s has format 4, and its index is not whole: run the release that wrote it until it has rebuilt the index, and then upgrade", m.fuse.dir)
+		return nil, m.notWhole()
 	} else if err != nil {
 		return nil, err
+	}
+	if err := cmp.Or(removeIfExists(m.fs, m.path(labelFile)), durable.SyncDir(m.fs, m.fuse.dir)); err != nil { // It would vouch for half a copy.
+		return nil, m.fuse.writeFailed(err)
 	}
 	if err := m.removeCatalog(); err != nil {
 		return nil, m.fuse.writeFailed(err)
@@ -103,6 +108,9 @@ func (m *migration4) copyIndex() (*label, error) {
 }
 
 func (s *Store) openIndex4() bool {
+	if s.checkIndexFormat(s.fuse.fs, s.fuse.dir) == nil {
+		return false
+	}
 	s.index = newIndex(s.fuse.fs, s.fuse.dir, s.fuse, s.genesis)
 	o, named := s.index.options(s.fuse.fs, true), *comparer
 	named.Name, o.Comparer, s.index.decodeState = format4, &named, decodeState4
@@ -202,22 +210,6 @@ func (m *migration4) writeIndexCopy(old *index, st *state) (err error) {
 		err = cmp.Or(flush(), x.explain(x.db.Flush()))
 	}
 	return cmp.Or(err, x.explain(x.close()), m.fuse.err())
-}
-
-func (m *migration4) swapIndex() error {
-	if _, err := m.fs.Stat(m.path(indexCopy)); errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return m.fuse.readFailed(err)
-	}
-	err := m.fs.RemoveAll(m.path("index"))
-	if err == nil {
-		err = m.fs.Rename(m.path(indexCopy), m.path("index"))
-	}
-	if err == nil {
-		err = durable.SyncDir(m.fs, m.fuse.dir)
-	}
-	return m.fuse.writeFailed(err)
 }
 
 // writeCopies gives every header a copy outside the index. After a power cut it goes on with the file that it was at.

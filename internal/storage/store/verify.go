@@ -35,6 +35,9 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 		return err
 	}
 	if err := s.load(fs, dir, true); err != nil {
+		if old := newStore(fs, dir, g, Options{}); old.openIndex4() {
+			return errors.Join(errors.New("the store has format 4, which can be checked only after its migration: start the node, which migrates it"), old.index.close())
+		}
 		return err
 	}
 	defer s.Close() // It can only repeat damage that has been reported.
