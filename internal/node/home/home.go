@@ -149,7 +149,7 @@ func Load(dir Dir) (*Home, error) {
 	if err := h.loadCharters(); err != nil {
 		return nil, err
 	}
-	if h.Key, err = ReadKey(dir.Path(KeyFile)); errors.Is(err, fs.ErrNotExist) && h.Charter().Number > 0 && h.Charter().IndexOfName(h.Config.Name) < 0 {
+	if h.Key, err = h.readOwnKey(); errors.Is(err, fs.ErrNotExist) && h.Charter().Number > 0 && h.Charter().IndexOfName(h.Config.Name) < 0 {
 		return nil, fmt.Errorf("%w: if it was the key of a validator that has left, it has been erased; %s", err, HowToRejoin)
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: restore the key from your backup. Without one, start a new node, and if this was a validator have the operator replace it with 'barge charter propose'", err)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,6 +73,13 @@ func (h *Home) VotingKey(public chain.PublicKey) (chain.PrivateKey, error) {
 
 // NetworkKeyUnder returns the key by which a charter knows this node: the last that the home has of those that its name has had until then.
 func (h *Home) NetworkKeyUnder(charter *chain.Charter) chain.PrivateKey {
+	if key, found := h.memberKeyUnder(charter); found {
+		return key
+	}
+	return h.Key
+}
+
+func (h *Home) memberKeyUnder(charter *chain.Charter) (_ chain.PrivateKey, found bool) {
 	var tried chain.PublicKey
 	for number := charter.Number + 1; number > 0; number-- {
 		ch := charter.CharterNumbered(number - 1)
@@ -81,11 +89,34 @@ func (h *Home) NetworkKeyUnder(charter *chain.Charter) chain.PrivateKey {
 		if i := ch.IndexOfName(h.Config.Name); i >= 0 && ch.Validators[i].Key != tried {
 			tried = ch.Validators[i].Key
 			if key, err := h.Dir.findKey(Network, tried); err == nil {
-				return key
+				return key, true
 			}
 		}
 	}
-	return h.Key
+	return chain.PrivateKey{}, false
+}
+
+// readOwnKey reads the [KeyFile]. A validator that has rotated can do without, since that is the file to delete from its backups.
+func (h *Home) readOwnKey() (chain.PrivateKey, error) {
+	key, err := ReadKey(h.Dir.Path(KeyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		if later, found := h.memberKeyUnder(h.Charter()); found {
+			return later, nil
+		}
+	}
+	return key, err
+}
+
+// replaceKey durably puts a key in a file, in place of any other.
+func replaceKey(path string, key chain.PrivateKey) error {
+	draft := path + ".new"
+	if err := removeAll([]string{draft}); err != nil {
+		return err
+	}
+	if err := WriteKey(draft, key); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(draft, path), durable.SyncDir(vfs.Default, filepath.Dir(path)))
 }
 
 // CheckNetworkKey fails if a charter lists this node's name with a network key that the home lacks,
@@ -121,7 +152,8 @@ func (h *Home) SpareNetworkKey() (_ chain.PrivateKey, found bool) {
 
 // EraseRetiredKeys deletes the keys whose last charter had ended a window before some block, and returns them.
 // Whoever stole a quorum of those could show another history to anybody who has been away since.
-// It keeps one whose hand-over is not stored, and the node's network key unless that has voted. If the [KeyFile] is retired, the network key takes its place.
+// It keeps one whose hand-over is not stored, and the node's network key unless that has voted and its validator has left.
+// If the [KeyFile] is retired, a copy of the network key takes its place.
 //
 // It erases nothing unless the block names the charters that the home knows. Under any others a key that still votes could seem retired.
 func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ error) {
@@ -130,7 +162,8 @@ func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ e
 	if unknown != nil || inForce.Number == 0 {
 		return nil, nil
 	}
-	current := h.NetworkKeyUnder(inForce).Public()
+	network := h.NetworkKeyUnder(inForce)
+	current, hasLeft := network.Public(), inForce.IndexOfName(h.Config.Name) < 0
 	for _, path := range append(h.Dir.keyFiles(anyUse), h.Dir.Path(KeyFile)) {
 		key, err := ReadKey(path)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -139,23 +172,31 @@ func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ e
 			return erased, err
 		}
 		last, isCurrent := h.lastUse(key.Public()), key.Public() == current
-		if last == nil || !last.HasExpiredBy(height, uptime) || h.owesHandover(key.Public()) || isCurrent && !h.HasRetired(current, height) {
+		if last == nil || !last.HasExpiredBy(height, uptime) || h.owesHandover(key.Public()) || isCurrent && !(hasLeft && h.HasRetired(current, height)) {
 			continue
 		}
 		if path == h.Dir.Path(KeyFile) && !isCurrent {
-			err = os.Rename(h.Dir.KeyPath(Network, current), path)
+			err = replaceKey(path, network)
 		} else {
-			err = os.Remove(path)
-		}
-		if err == nil {
-			err = durable.SyncDir(vfs.Default, filepath.Dir(path))
+			err = removeAll([]string{path})
 		}
 		if err != nil {
 			return erased, err
 		}
-		erased = append(erased, key.Public())
+		if !slices.Contains(erased, key.Public()) {
+			erased = append(erased, key.Public())
+		}
 	}
-	return erased, nil
+	return erased, h.completeKeysFolder(inForce, network)
+}
+
+// completeKeysFolder puts back a network key that an earlier release has moved to the [KeyFile], so that a backup of the [KeysFolder] has both keys.
+func (h *Home) completeKeysFolder(ch *chain.Charter, network chain.PrivateKey) error {
+	path := h.Dir.KeyPath(Network, network.Public())
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) || ch.IndexOf(network.Public()) < 0 || ch.IndexOfVoter(network.Public()) >= 0 {
+		return nil
+	}
+	return errors.Join(durable.MkdirAll(vfs.Default, filepath.Dir(path)), replaceKey(path, network))
 }
 
 // HowToRejoin is for a validator that has left, and whose network key was its voting key too.
@@ -192,7 +233,9 @@ func (h *Home) Forwards(present chain.PublicKey) (forwards []chain.Forward, _ er
 	kept, current := len(forwards), h.lastUse(present)
 	for _, file := range append(h.Dir.keyFiles(Network), h.Dir.Path(KeyFile)) {
 		old, err := ReadKey(file)
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
 			return forwards, err
 		}
 		if last := h.lastUse(old.Public()); last != nil && current != nil && last.Number < current.Number && h.Genesis.Follow(old.Public(), forwards) != present {

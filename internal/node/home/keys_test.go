@@ -17,8 +17,8 @@ func tipAt(g *chain.Genesis, height uint64) *chain.Brief {
 	return &chain.Brief{Height: height, Uptime: time.Duration(height) * time.Second, Charter: chain.Succession{InForce: g.CharterAt(height).ID}}
 }
 
-// The home knows a rotation that an order has undone, and the chain has gone on under the first charter.
-func TestAVoidCharterRetiresNoKey(t *testing.T) {
+// rotatedHome returns the home of a validator that has replaced its first key, and its new network key.
+func rotatedHome(t *testing.T) (*Home, chain.PublicKey) {
 	n := chaintest.New(4)
 	h := &Home{Dir: Dir(t.TempDir()), Config: Config{Name: "v000"}, Genesis: n.Genesis, Key: n.Keys[0]}
 	network, errNetwork := h.Dir.AddKey(Network)
@@ -27,7 +27,40 @@ func TestAVoidCharterRetiresNoKey(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.Announce(n.Anchor(), &chain.Change{Announces: true, Rotations: []chain.Rotation{n.SignRotation(h.Key, n.SignReadiness("v000", network, voting, n.Anchor()))}}, voting)
-	if erased, err := h.EraseRetiredKeys(tipAt(n.Copy(), 1<<30)); err != nil || len(erased) > 0 {
+	return h, network.Public()
+}
+
+func TestTheKeysFolderSufficesAfterARotation(t *testing.T) {
+	for _, movedByAnEarlierRelease := range []bool{false, true} {
+		h, network := rotatedHome(t)
+		var err error
+		if movedByAnEarlierRelease {
+			err = os.Rename(h.Dir.KeyPath(Network, network), h.Dir.Path(KeyFile))
+		}
+		_, errErase := h.EraseRetiredKeys(tipAt(h.Genesis, 1<<30))
+		if err := errors.Join(err, errErase, os.Remove(h.Dir.Path(KeyFile))); err != nil {
+			t.Fatal(err)
+		}
+		if key, err := h.readOwnKey(); err != nil || key.Public() != network {
+			t.Errorf("without node.key it lacks its network key: %v", err)
+		}
+	}
+}
+
+func TestAMemberKeepsTheOnlyKeyWithWhichItCanStart(t *testing.T) {
+	h, network := rotatedHome(t)
+	if err := os.Remove(h.Dir.KeyPath(Network, network)); err != nil {
+		t.Fatal(err)
+	}
+	if erased, err := h.EraseRetiredKeys(tipAt(h.Genesis, 1<<30)); err != nil || len(erased) > 0 {
+		t.Errorf("it erases %v: %v", erased, err)
+	}
+}
+
+// The home knows a rotation that an order has undone, and the chain has gone on under the first charter.
+func TestAVoidCharterRetiresNoKey(t *testing.T) {
+	h, _ := rotatedHome(t)
+	if erased, err := h.EraseRetiredKeys(tipAt(h.Genesis.Copy(), 1<<30)); err != nil || len(erased) > 0 {
 		t.Errorf("it erases %v: %v", erased, err)
 	}
 	if _, err := h.VotingKey(h.Key.Public()); err != nil {
@@ -66,7 +99,13 @@ func TestAKeyIsErasedAWindowAfterItWasRetired(t *testing.T) {
 			_, err := h.VotingKey(key.Public())
 			check(err)
 		}
-		if files := len(h.Dir.keyFiles(anyUse)) + 1; files != len(kept)+2 || h.NetworkKeyUnder(h.Charter()).Public() != network.Public() {
+		held := map[chain.PublicKey]bool{}
+		for _, path := range append(h.Dir.keyFiles(anyUse), h.Dir.Path(KeyFile)) {
+			key, err := ReadKey(path)
+			check(err)
+			held[key.Public()] = true
+		}
+		if files := len(held); files != len(kept)+2 || h.NetworkKeyUnder(h.Charter()).Public() != network.Public() {
 			t.Errorf("at height %d it has %d keys", height, files)
 		}
 	}

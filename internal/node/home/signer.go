@@ -87,6 +87,9 @@ func (h *Home) copyForSigner(dir Dir) error {
 	for _, from := range append(h.Dir.keyFiles(anyUse), h.Dir.Path(KeyFile), h.Dir.Path(LinkKeyFile)) {
 		name, _ := filepath.Rel(string(h.Dir), from)
 		key, err := ReadKey(from)
+		if name == KeyFile {
+			key, err = h.readOwnKey()
+		}
 		if err == nil {
 			err = durable.MkdirAll(vfs.Default, filepath.Dir(dir.Path(name)))
 		}
