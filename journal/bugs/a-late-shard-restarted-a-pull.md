@@ -1,6 +1,6 @@
 # A late shard made a pull begin again
 
-- **Bug:** 4001
+- **Bug:** 4002
 - **State:** fixed
 - **Found by:** playing `TestNodesThatShareACoreSaveEveryPost` on other seeds, after it had failed CI
 - **Tests:** `TestALateShardDoesNotMakeAPullBeginAgain`, `TestNoWholeRowIsAskedForWhileAQuorumsPiecesKeepComing`, `TestNodesThatShareACoreSaveEveryPost`
