@@ -11,8 +11,8 @@
 Votes overtake shards, so it learnt of each decision first, and pulled the row. But a row counted as overdue only while no shard had lately come. So the next late shard ended the pull, and dropped its pieces.
 A moment later all 34 holders were asked again. Those four copies delayed the next height's shards, which kept it going.
 
-**Fix.** Rows that have once been overdue in a round stay so. And no whole row is asked for while the pieces of a quorum keep coming.
+**Fix.** Rows that have once been overdue in a round stay so. And no whole row is asked for, nor any holder pressed, while the pieces of a quorum keep coming.
 
 **A failed attempt.** We first asked no holder for a piece while it owed one of an earlier height. Whole rows took the place of those pieces, and four seeds had 90 to 108%. Beside the first half of the fix it still did harm: 76 to 95%, against 74 to 86% without it.
 
-**Cost.** Byzantine holders can put off the request for a whole row by 0.34 s each. That is only while the honest ones' pieces are enough, and the holders are pressed as soon as before.
+**Cost.** Byzantine holders can put off the request for a whole row by 0.34 s each. That is only while the honest ones' pieces are enough, and never for a proposer that fetches a lock.
