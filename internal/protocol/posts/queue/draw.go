@@ -37,7 +37,7 @@ func (p *requester) draw(lacking []*order.Post) {
 		places := size - owing.Len()
 		slices.SortFunc(ingresses, func(a, b int) int { return cmp.Compare(placeBy(p.turn.Lot, a), placeBy(p.turn.Lot, b)) })
 		for _, ingress := range ingresses {
-			if places > 0 && p.window.owed[ingress] == 0 && p.askDrawn(choices[ingress], max(chain.MaxBlobSize, spare/size)) {
+			if places > 0 && p.window.owed[ingress] == 0 && !p.awaitsEnough() && p.askDrawn(choices[ingress], max(chain.MaxBlobSize, spare/size)) {
 				places--
 			}
 		}
@@ -69,21 +69,43 @@ func (p *requester) choicesAmong(posts []*order.Post, reserved bool) (ingresses 
 	return ingresses, choices
 }
 
-// drawSize returns how many of some ingress validators to ask at once. The most that can lie are those with the least power.
+// drawSize returns how many of some ingress validators to ask at once.
 func drawSize(charter *chain.Charter, ingresses []int) int {
+	if honest := len(ingresses) - mostLiars(charter, ingresses); honest > 0 {
+		return (honestDrawn*len(ingresses) + honest - 1) / honest
+	}
+	return len(ingresses)
+}
+
+// mostLiars returns how many of some validators can lie, which are those with the least power.
+func mostLiars(charter *chain.Charter, validators []int) int {
 	var powers []uint64
-	for _, ingress := range ingresses {
-		powers = append(powers, charter.Validators[ingress].Power)
+	for _, validator := range validators {
+		powers = append(powers, charter.Validators[validator].Power)
 	}
 	slices.Sort(powers)
 	var power uint64
 	for liars := range powers {
 		if power += powers[liars]; charter.IncludesHonest(power) {
-			honest := len(ingresses) - liars
-			return (honestDrawn*len(ingresses) + honest - 1) / honest
+			return liars
 		}
 	}
-	return len(ingresses)
+	return len(validators)
+}
+
+// awaitsEnough reports whether honestDrawn of those that owe bytes must be honest. If nothing comes, it is then the network
+// or this validator that is slow. To ask still more of them for the same posts would only make it slower.
+func (p *requester) awaitsEnough() bool {
+	if p.window.late+p.window.debtors != p.window.judged {
+		var owing []int
+		for i, o := range p.queue.ingresses {
+			if o.late || p.window.owed[i] > 0 {
+				owing = append(owing, i)
+			}
+		}
+		p.window.judged, p.window.isEnough = len(owing), len(owing)-mostLiars(p.charter, owing) >= honestDrawn
+	}
+	return p.window.isEnough
 }
 
 // askDrawn asks one ingress validator for a post, and for more up to so many bytes. It reports whether there was any.
