@@ -135,9 +135,6 @@ func (w *world) launch() {
 		if w.witness.height > 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.forgot }) {
 			return false
 		}
-		if len(w.faults) == 0 && w.limited && !slices.ContainsFunc(w.validators(), func(n *node) bool { return !n.up() || n.isFaulty() }) {
-			return true // The machines are only slow. An order at each of them would be a load that no script has asked for.
-		}
 		for _, n := range w.validators() {
 			if w.now < due || n.liar != nil || !n.up() || n.process.log.Proved() {
 				continue
