@@ -187,12 +187,15 @@ func TestAFullDiskStopsTheNodeUntilThereIsRoom(t *testing.T) {
 	compareDisks(t, n, load, n.All...)
 }
 
-// mountVolume mounts a file system of some size on a folder. It returns nil without the right to.
-func mountVolume(t *testing.T, folder, size string) (makeRoom func() error) {
+// mountVolume mounts a file system of some size on a node's folder. It returns nil without the right to.
+func mountVolume(t *testing.T, p *devnet.Process, folder, size string) (makeRoom func() error) {
 	if exec.Command("mount", "-t", "tmpfs", "-o", "size="+size, "tmpfs", folder).Run() != nil {
 		return nil
 	}
 	t.Cleanup(func() {
+		if err := p.Stop(); err != nil { // It would fail once its volume is gone.
+			t.Error(err)
+		}
 		if out, err := exec.Command("umount", "--lazy", folder).CombinedOutput(); err != nil {
 			t.Errorf("umount: %v: %s", err, out)
 		}
@@ -203,7 +206,7 @@ func mountVolume(t *testing.T, folder, size string) (makeRoom func() error) {
 // limitDisk gives a node a tiny file system or, without the right to mount one,
 // a limit on the size of its files.
 func limitDisk(t *testing.T, p *devnet.Process) (makeRoom func() error) {
-	if makeRoom := mountVolume(t, p.Dir.Data(), "12m"); makeRoom != nil {
+	if makeRoom := mountVolume(t, p, p.Dir.Data(), "12m"); makeRoom != nil {
 		return makeRoom
 	}
 	t.Log("cannot mount a tmpfs; limiting the size of files instead")

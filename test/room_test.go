@@ -28,7 +28,7 @@ func TestPostsAreRefusedBeforeTheDisksFill(t *testing.T) {
 	for _, p := range small { // Only the blobs are on the small volume.
 		blobs := filepath.Join(p.Dir.Store(), "blobs")
 		n.Must(os.MkdirAll(blobs, 0o755))
-		makeRoom := mountVolume(t, blobs, "40m")
+		makeRoom := mountVolume(t, p, blobs, "40m")
 		if makeRoom == nil {
 			t.Skip("it needs the right to mount a tmpfs")
 		}
