@@ -13,4 +13,4 @@
 
 **What is left.** A frame that the archive has not taken within that second is answered as before. It is lost if the proxy then stops and stays down for the window. Mending that, and the gaps that this bug has left, takes segments that prove a header by landmarks.
 
-**Cost.** A post takes one save longer. There is a save for each block with a post, where there was one a second.
+**Cost.** A post takes one save longer. There is up to one save for each block with a post, where there was one a second.

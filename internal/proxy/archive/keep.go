@@ -53,9 +53,13 @@ func (f filler) keep(ctx context.Context, from source) error {
 	go func() { ended <- send(ctx, from.blocks(ctx), blocks) }()
 
 	var due <-chan time.Time
-	var wanted uint64
+	var wanted uint64 // one height at a time, so that later ones cannot put its save off
 	silence := time.NewTimer(f.patience())
 	for isDue := false; ; {
+		wishes := from.wanted
+		if wanted > 0 {
+			wishes = nil
+		}
 		select {
 		case block := <-blocks:
 			if later := block.Certificate().Era; later > era {
@@ -67,8 +71,8 @@ func (f filler) keep(ctx context.Context, from source) error {
 			isDue = isDue || block.Header().Height == segmentOf(block.Header().Height).To
 		case <-due:
 			isDue = true
-		case height := <-from.wanted:
-			if wanted = max(wanted, height); len(b.blocks) == 0 {
+		case wanted = <-wishes:
+			if len(b.blocks) == 0 {
 				continue
 			}
 		case <-silence.C:
@@ -76,7 +80,11 @@ func (f filler) keep(ctx context.Context, from source) error {
 		case err := <-ended:
 			return errors.Join(err, f.save(ctx, b, era))
 		}
-		if isDue = isDue || b.blocks[0].Header().Height <= wanted; isDue && !b.blocks[len(b.blocks)-1].IsIndirect() {
+		last := b.blocks[len(b.blocks)-1]
+		if wanted > 0 && last.Header().Height >= wanted { // The blocks below it go into the same save, or an archive that lags would never catch up.
+			isDue, wanted = true, 0
+		}
+		if isDue && !last.IsIndirect() {
 			if err := f.save(ctx, b, era); err != nil {
 				return err
 			}
