@@ -14,3 +14,5 @@
 **Cost.** A quick restart signs 1.2 s later.
 
 **What was left, and its fix.** A restored quorum that no holder reached within 1.2 s built a second chain. With an old `data/` it now has [the second copy of its record](../signing-copies.md), and waits for its blocks. With whole homes put back its [starts are not proved](../proved-starts.md), and it waits for the holder.
+
+**An attempt to break the fix,** by a model that did not write it, found nothing in [1,800 random storms of restores](../unlanded/runs.md). Their snapshots are often milliseconds old, and the holder is away. Without the wait of a start, 4 of 72 fork.

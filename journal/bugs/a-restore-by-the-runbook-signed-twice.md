@@ -31,3 +31,5 @@ A validator whose clock is ahead lapses at one more height after a start. If it 
 `Recollection` has one more field, and `Lapses` is a new message. The order of proposers after a skip has changed, in protocol `/barge/4`.
 
 **What was left, and its fix.** A third that lost its disks could sign twice just after a skip, or with wrong clocks. With [the second copy of the record](../signing-copies.md) a lost `data/` forgets nothing, so no clock has a part in it. Whole machines [wait for those who can say how far the rounds have come](../proved-starts.md). A home that is put back on a running machine passes through the last position in its mark. If the machines are rebooted too, and every trace of the first signature is lost, only the skip is left, and that case is in the [fault model](../../docs/promises.md#the-fault-model).
+
+**An attempt to break the fix,** by a model that did not write it, found nothing in [1,800 random storms of restores](../unlanded/runs.md). They restore three or four validators of four again and again, from snapshots of different ages, and recover whoever asks. Without passes and loss notices, one of 72 signs twice.

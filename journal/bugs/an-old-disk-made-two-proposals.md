@@ -14,3 +14,5 @@
 **Cost.** A restart loses a round or two, of about a second each, if the quorum needs that validator or it had not yet sealed in its own turn. A failed round ends at a quorum of precommits and no longer at a third. Neither was measured on real machines. Statements have a sixth step, and `Recollection` one more field.
 
 **What was left, and its fix.** A validator whose loss nobody could show had forgotten its lock, and beside f liars helped a fork. [The second copy of its record](../signing-copies.md) now outlasts `data/`. A whole machine that is put back beside liars is in the [fault model](../../docs/promises.md#the-fault-model).
+
+**An attempt to break the fix,** by a model that did not write it, found nothing in [1,800 random storms of restores](../unlanded/runs.md). They restore a validator just after a signature that only one other has seen, and take that one away. The defences overlap, so they fail only once two of those are removed.

@@ -14,3 +14,5 @@
 **Cost.** Up to one copy of a blob from each holder, in a recovery only. Each liar can put a release off by 2 s for each blob of the block, once.
 
 **What was left, and its fix.** A recovery still went on 2 s after a quorum had answered, so beside f liars it forked the chain if every honest holder was silent. It now [waits for everybody](../signing-copies.md#barge-recover) whom the operator has not named as lost. To name the holder is in the [fault model](../../docs/promises.md#the-fault-model).
+
+**An attempt to break the fix,** by a model that did not write it, found nothing in [1,800 random storms of restores](../unlanded/runs.md). They recover at random moments, also beside a liar. But their blocks have no blobs, and they also pass if a recovery waits only for a quorum, so they say less of this fix than its own tests do.
