@@ -28,9 +28,17 @@ func compareDisks(t *testing.T, n *harness.Network, load *harness.Load, nodes ..
 	load.WaitSaved(8)
 	receipts := load.Stop()
 	top := slices.MaxFunc(receipts, func(a, b chain.Receipt) int { return int(a.Height) - int(b.Height) }).Height
-	for _, p := range nodes {
-		n.WaitStatus(p, fmt.Sprint("reaches height ", top), func(s client.Status) bool { return s.Height >= top })
+	reach := func(height uint64) {
+		for _, p := range nodes {
+			n.WaitStatus(p, fmt.Sprint("reaches height ", height), func(s client.Status) bool { return s.Height >= height })
+		}
 	}
+	reach(top)
+	var highest uint64
+	for _, p := range nodes {
+		highest = max(highest, n.Status(p).Height)
+	}
+	reach(highest) // A node that has only just skipped ahead may still lack the block which proved that it could.
 	n.Kill(nodes...)
 	var verifiers errgroup.Group
 	for _, p := range nodes {
