@@ -1,0 +1,134 @@
+package signer
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
+)
+
+// showing returns a request that only shows a commit.
+func showing(commit *chain.Proof) *Request {
+	return &Request{Header: commit.Header.Brief().Append(nil), Certificate: commit.Certificate.Append(nil)}
+}
+
+// obey passes on the order that keeps every block through a commit, and asks for the record under the first charter.
+func (b *booth) obey(kept *chain.Proof) {
+	order := b.SignOrder(b.OperatorKey, chain.Order{Era: 1, Height: kept.Header.Height, Hash: kept.Header.Hash()})
+	b.ObeyKeeping(order, kept.Header)
+	if err := NewRemote(b, func() *chain.Proof { return kept }).inform(b.Genesis, order); err != nil {
+		b.Fatal(err)
+	}
+	b.ask(&Request{Open: &OpenRequest{ID: b.ID}})
+}
+
+func (b *booth) mustSign(vote entry) chain.Statement {
+	reply := b.ask(frameOf(vote))
+	if len(reply.Signatures) != 1 {
+		b.Fatal(reply.Refusal)
+	}
+	signed := *statementIn(vote.message)
+	signed.Signature = reply.Signatures[0]
+	return signed
+}
+
+func (b *booth) signsHead(era chain.Era, height uint64) bool {
+	request := headAt(height)
+	request.Head.Era = era
+	return b.ask(request).Signatures != nil
+}
+
+func TestANodeThatLacksItsSignersOrderGoesOnMute(t *testing.T) {
+	bug, b := known.Open(t, 2105, "now lacks it"), newBooth(t)
+	restored := b.Copy().CharterAt(1)
+	b.obey(b.CommitAt(32))
+	s, _, err := NewRemote(b, func() *chain.Proof { return nil }).Open(restored, 0, chain.Order{})
+	if bug.Check(err); err == nil && s.Mute() == nil {
+		t.Error("it may sign without the order")
+	}
+}
+
+func TestASignerSignsNothingAgainstTheBlocksThatAnOrderKeeps(t *testing.T) {
+	bug, b := known.Open(t, 2106, "it signs"), newBooth(t)
+	b.mustSign(unsigned(2, 0, chain.Precommit, 1))
+	b.obey(b.CommitAt(32))
+	if b.signsHead(1, 0) {
+		bug.Error("it signs that the chain is empty")
+	}
+	rival := unsigned(2, 0, chain.Precommit, 2)
+	statementIn(rival.message).Era = 1
+	if b.ask(frameOf(rival)).Signatures != nil {
+		bug.Error("it signs a rival of a block that is kept")
+	}
+}
+
+func TestAnOrderBringsNoRetiredKeyBackIntoUse(t *testing.T) {
+	bug, b := known.Open(t, 2107, "the retired key signs"), newBooth(t)
+	motion := b.Propose(0)
+	motion.Validators[0].Key, motion.Validators[0].VotingKey = b.Keys[0].Public(), nextKey.Public()
+	_, next := b.Announce(b.Anchor(), b.Approved(motion, b.Anchor()), nextKey)
+	kept := next.CommitAt(next.From + 40)
+	s, _, _ := NewRemote(b, func() *chain.Proof { return kept }).Open(next.Charter, 0, chain.Order{})
+	if _, err := s.Vote(chain.Position{Height: next.From + 41, Step: chain.Prevote}, chain.Hash{}); err != nil {
+		t.Fatal(err)
+	}
+	b.obey(kept)
+	if b.signsHead(1, next.From+40) {
+		bug.Error("the retired key signs a head")
+	}
+}
+
+func TestNoNodeMakesARestoredSignerForgetItsMark(t *testing.T) {
+	bug, b := known.Open(t, 2108, "signs twice"), newBooth(t)
+	b.ask(&Request{Prove: 1})
+	backup, commit := b.disk.CrashClone(vfs.CrashCloneCfg{}), showing(b.CommitAt(9))
+	b.ask(commit)
+	b.mustSign(unsigned(10, 0, chain.Precommit, 1))
+	b.disk = backup
+	b.restart()
+	b.ask(commit)
+	b.ask(&Request{Prove: 1})
+	if b.ask(frameOf(unsigned(10, 0, chain.Precommit, 2))).Signatures != nil {
+		bug.Error("it signs twice in one round")
+	}
+}
+
+func TestASignerSignsNoHeadBelowACommitThatItHasVerified(t *testing.T) {
+	bug, b := known.Open(t, 2109, "it signs"), newBooth(t)
+	if reply := b.ask(showing(b.CommitAt(53))); reply.Certified != 53 {
+		t.Fatal(reply.Refusal)
+	}
+	if b.signsHead(0, 3) {
+		bug.Error("it signs that the chain ends at height 3")
+	}
+}
+
+func TestASignerSignsNoHeadInAnEraThatNobodyHasOrdered(t *testing.T) {
+	bug := known.Open(t, 2110, "it signs")
+	if newBooth(t).signsHead(7, 1) {
+		bug.Error("it signs a head of era 7")
+	}
+}
+
+func TestARepeatedStatementDoesNotGrowASignersRecord(t *testing.T) {
+	bug, b := known.Open(t, 2111, "has grown"), newBooth(t)
+	repeat := frameOf(bare(b.mustSign(unsigned(1, 0, chain.Prevote, 1))))
+	size := func() int { return len(b.ask(&Request{Open: &OpenRequest{ID: b.ID}}).Record) }
+	before := size()
+	for range 100 {
+		b.ask(repeat)
+	}
+	if after := size(); after > 2*before {
+		bug.Errorf("the record has grown from %d to %d bytes", before, after)
+	}
+}
+
+func TestNoNodeRaisesItsSignersFloorFarBeyondTheChain(t *testing.T) {
+	bug, b := known.Open(t, 2112, "signs nothing through"), newBooth(t)
+	b.ask(frameOf(entry{floor: new(uint64(1 << 60))}))
+	if _, s := b.node(nil); s.Floor() > 1000 {
+		bug.Errorf("it signs nothing through height %d", s.Floor())
+	}
+}

@@ -1,0 +1,13 @@
+# A signer's first rotation installs a key from the node
+
+- **Bug:** 4306
+- **State:** open
+- **Found by:** a model that tested the operator's tools
+- **Tests:** `TestANetworkKeyThatASignerRotatesInWasNotAtTheNodeBefore`
+- **Known issue:** A signer's first `rotate --network-key` installs a key that was already stored at the node.
+
+**How it shows.** An intruder copies a node's home between `barge signer init` and the first rotation. The operator runs `barge charter rotate --network-key` at the signer, as is advised after a break-in. The network key that comes into force is in the intruder's copy.
+
+**Cause.** The first rotation takes the spare key that `signer init` made at the node, with or without the flag.
+
+**Suggested fix, untried.** With the flag, always make a fresh key.
