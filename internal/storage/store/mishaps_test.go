@@ -1,0 +1,73 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/internal/known"
+)
+
+func TestAnIndexOnItsOwnVolumeIsRebuilt(t *testing.T) {
+	bug, c := known.Open(t, 2405, "busy"), newHistory(1)
+	disk, _ := c.filled(t, archive, 10)
+	fs := fixedIndex{disk, syscall.EBUSY}
+	err := DiscardIndex(fs, testDir)
+	if bug.Check(err); err == nil {
+		s, _ := c.rebuilt(t, fs, archive)
+		ok(t, s.Check(10))
+		c.agrees(t, s)
+	}
+}
+
+func TestVerifyFindsADestroyedDraftOfHeaders(t *testing.T) {
+	bug := known.Open(t, 2409, "finds nothing")
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, Options{})
+	c.jumpTo(t, s, 40)
+	ok(t, s.Close())
+	path := s.headerFilePath(0, draftSuffix)
+	rewrite(t, fs, path, make([]byte, len(contents(t, fs, path))))
+	if damaged, err := c.verify(fs); err == nil && len(damaged) == 0 {
+		bug.Error("verify finds nothing")
+	}
+}
+
+func TestAnArchiveServesTheBlobsThatNoCatalogDescribed(t *testing.T) {
+	bug := known.Open(t, 3205, "is not served")
+	c, fs := newHistory(1), vfs.NewMem()
+	s, blob := c.open(t, fs, archive), c.blob(1000)
+	ok(t, errors.Join(s.Commit(c.add(0, blob)), s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+
+	s, _ = c.rebuilt(t, fs, archive)
+	c.jumpTo(t, s, 60) // Its peers have pruned the rest.
+	ok(t, s.SettleReserve())
+	if got, err := s.Blob(1, 0); err != nil {
+		bug.Errorf("a blob that is on its disk is not served: %v", err)
+	} else if !bytes.Equal(got.Bytes(), blob.Bytes()) {
+		t.Error("it serves other bytes")
+	}
+}
+
+func TestAFlippedBitInTheReserveCostsAnArchiveNoBlock(t *testing.T) {
+	bug := known.Open(t, 3206, "it has lost")
+	c, fs := newHistory(1), vfs.NewMem()
+	s, blob := c.open(t, fs, archive), c.blob(1000)
+	c.grow(1)
+	ok(t, s.Reserve(c.add(0, blob)))
+	path := s.reservePath(s.reserve.files[0].name)
+	data := contents(t, fs, path)
+	data[bytes.Index(data, blob.Bytes())] ^= 1
+	rewrite(t, fs, path, data)
+	ok(t, s.Close())
+
+	s = c.open(t, fs, archive)
+	c.jumpTo(t, s, 60)
+	ok(t, s.SettleReserve())
+	if _, err := s.Blob(2, 0); err != nil {
+		bug.Errorf("it has lost block 2: %v", err)
+	}
+}
