@@ -1,0 +1,84 @@
+package p2p
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// rotated has a member replace both its keys, and returns the network after that and the member's settings.
+func rotated(n *chaintest.Network, name string, old chain.PrivateKey) (*chaintest.Network, Config) {
+	key, voting, tip := chaintest.Key("network"), chaintest.Key("voting"), n.AnchorAt(n.From)
+	rotation := n.SignRotation(old, n.SignReadiness(name, key, voting, tip))
+	_, next := n.Announce(tip, &chain.Change{Announces: true, Rotations: []chain.Rotation{rotation}}, voting)
+	return next, Config{Charter: next.Charter, Key: key, Forwards: []chain.Forward{n.SignForward(old, key.Public())}}
+}
+
+func (n *node) hasConnected() bool {
+	e, ok := n.Next()
+	return ok && e.Kind == Connected
+}
+
+// getsPast waits until a dial has led to something, or until a second after the log has shown a refusal.
+func (n *node) getsPast(why refusal, done func() bool) (passed bool) {
+	n.t.Helper()
+	unrefused := time.Now()
+	eventually(n.t, "the dial has an outcome", func() bool {
+		if !strings.Contains(n.logs.String(), string(why)) {
+			unrefused = time.Now()
+		}
+		passed = done()
+		return passed || time.Since(unrefused) > time.Second
+	})
+	return passed
+}
+
+func TestARevokedValidatorDoesNotGetInWithItsRetiredKey(t *testing.T) {
+	bug, n := known.Open(t, 2004, "more than charters"), chaintest.New(4)
+	thief := start(t, Config{Charter: n.Copy().NewestCharter(), Key: n.Keys[3]})
+	next, leaver := rotated(n, "v003", n.Keys[3])
+	_, next = next.Amend(next.AnchorAt(next.From), func(m *chain.Motion) { m.Validators = m.Validators[:3] })
+	member := start(t, Config{Charter: next.Charter, Key: n.Keys[0]})
+	member.SetRegistry(new(n.FirstRegistry.Revoking(leaver.Key.Public())))
+
+	if thief.Dial(member.Self()); !thief.getsPast(revoked, thief.hasConnected) {
+		return
+	}
+	member.expect(Connected, thief)
+	thief.Send(&wire.RecoveryRequest{}, member.key)
+	thief.Send(&wire.Standing{}, member.key)
+	if _, isGuest := member.expect(Message, thief).Message.(*wire.Standing); !isGuest {
+		bug.Error("the retired key gets a session that carries more than charters")
+	}
+}
+
+func TestAReturningValidatorLetsInANewcomerThatHasRotated(t *testing.T) {
+	bug, n := known.Open(t, 2005, "as a stranger"), chaintest.New(4)
+	returning := start(t, Config{Charter: n.Copy().NewestCharter(), Key: n.Keys[3]})
+	_, next := n.Amend(n.Anchor(), func(m *chain.Motion) { m.Validators[0] = chaintest.Newcomer("heir") })
+	_, config := rotated(next, "heir", chaintest.Key("heir"))
+	config.Ticket = n.Ticket("heir")
+	heir := start(t, config)
+	if heir.Dial(returning.Self()); !heir.getsPast(stranger, heir.hasConnected) {
+		bug.Error("a member is refused as a stranger")
+	}
+}
+
+func TestAFollowerThatStoppedDuringARotationFindsItsContact(t *testing.T) {
+	bug, n := known.Open(t, 2509, "keeps to the old key"), chaintest.New(4)
+	_, config := rotated(n, "v000", n.Keys[0])
+	contact := start(t, config)
+	old := contact.Self()
+	old.Key = n.Keys[0].Public()
+	// It knows the rotation, which is not in force for it yet.
+	stopped := start(t, Config{Charter: n.Charter, Key: chaintest.Key("edge"), Ticket: n.Ticket("edge"), Contacts: []chain.PublicKey{old.Key}})
+	stopped.Dial(old)
+	if !stopped.getsPast(otherKey, func() bool { return stopped.Successor(old.Key) == contact.key || stopped.hasConnected() }) {
+		bug.Error("it keeps to the old key")
+	}
+}

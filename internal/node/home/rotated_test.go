@@ -1,0 +1,99 @@
+package home
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
+)
+
+// firstHome writes the home of a network's first validator.
+func firstHome(t *testing.T, n *chaintest.Network, stateDir string) *Home {
+	h := &Home{Dir: Dir(t.TempDir()), Config: DefaultConfig(), Genesis: n.Genesis, Key: n.Keys[0]}
+	h.Config.Name, h.Config.P2P.Advertise, h.Config.Storage.StateDir = "v000", "node.example:7000", stateDir
+	h.Config.Contacts = []Contact{{Key: n.Keys[1].Public(), Name: "v001", Region: "europe", Address: "other.example:7000"}}
+	succeed(t, h.Create())
+	return h
+}
+
+func succeed(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// rotateOn replaces the home's first key on some network, and returns the new network key.
+func rotateOn(t *testing.T, n *chaintest.Network, h *Home) chain.PublicKey {
+	network, errNetwork := h.Dir.AddKey(Network)
+	voting, errVoting := h.Dir.AddKey(Voting)
+	succeed(t, errNetwork, errVoting)
+	rotation := n.SignRotation(h.Key, n.SignReadiness("v000", network, voting, n.Anchor()))
+	n.Announce(n.Anchor(), &chain.Change{Announces: true, Rotations: []chain.Rotation{rotation}}, voting)
+	h.Genesis = n.Genesis
+	return network.Public()
+}
+
+// passWindow does what a node has done a window after its last charter.
+func passWindow(t *testing.T, h *Home) (erased []chain.PublicKey) {
+	charters, err := h.OpenCharters(vfs.Default)
+	succeed(t, err)
+	succeed(t, charters.Keep(h.Genesis))
+	erased, err = h.EraseRetiredKeys(tipAt(h.Genesis, 1<<30))
+	succeed(t, err)
+	return erased
+}
+
+func TestARotatedValidatorStartsWithoutItsStateFolder(t *testing.T) {
+	bug, n := known.Open(t, 2512, "the key is not a validator's"), chaintest.New(2)
+	h := firstHome(t, n, t.TempDir())
+	rotateOn(t, n, h)
+	passWindow(t, h)
+	_, err := Load(h.Dir)
+	succeed(t, err, os.RemoveAll(h.StateDir()), os.RemoveAll(h.Dir.Data()))
+	_, err = Load(h.Dir)
+	bug.Check(err)
+}
+
+func TestForwardsLeadPastARotationThatAnOrderHasUndone(t *testing.T) {
+	bug := known.Open(t, 2513, "the void key")
+	givenUp, kept := chaintest.New(2), chaintest.New(2)
+	h := firstHome(t, givenUp, "")
+	void := rotateOn(t, givenUp, h)
+	_, errVoid := h.Forwards(void)
+	present := rotateOn(t, kept, h)
+	forwards, err := h.Forwards(present)
+	succeed(t, errVoid, err)
+	if found := kept.Follow(h.Key.Public(), forwards); found == void {
+		bug.Error("its forwards lead to the void key")
+	} else if found != present {
+		t.Errorf("its forwards lead to %s", found)
+	}
+}
+
+func TestALinkedKeyIsNotCalledErasedWhileItStays(t *testing.T) {
+	bug, n := known.Open(t, 3013, "is still in"), chaintest.New(2)
+	h, target := firstHome(t, n, ""), filepath.Join(t.TempDir(), KeyFile)
+	succeed(t, os.Rename(h.Dir.Path(KeyFile), target), os.Symlink(target, h.Dir.Path(KeyFile)))
+	rotateOn(t, n, h)
+	erased, _ := h.EraseRetiredKeys(tipAt(h.Genesis, 1<<30)) // It may refuse.
+	if key, err := ReadKey(target); err == nil && slices.Contains(erased, key.Public()) {
+		bug.Errorf("the erased key is still in %s", target)
+	}
+}
+
+func TestARemovedValidatorStillStartsAWindowLater(t *testing.T) {
+	bug, n := known.Open(t, 3214, "it has been erased"), chaintest.New(2)
+	h := firstHome(t, n, "")
+	n.Amend(n.Anchor(), func(m *chain.Motion) { m.Validators = m.Validators[1:] })
+	passWindow(t, h)
+	_, err := Load(h.Dir)
+	bug.Check(err)
+}

@@ -1,0 +1,13 @@
+# A node that missed a rotation denies an open proposal
+
+- **Bug:** 2006
+- **State:** open
+- **Found by:** a model that tested charters
+- **Tests:** `TestANodeThatWasDownDuringARotationListsAnOpenProposal`
+- **Known issue:** A node that was down during a proposal and a rotation denies that the proposal exists.
+
+**How it shows.** While a validator is down, a proposal is put on record and another validator rotates its keys. The first returns and fetches every block. It lists no proposal, and `barge charter approve` there says that none has the id.
+
+**Cause.** A node learns charters before blocks. `Desk` then skips all notes from before the newest announcement, though a rotation cancels no proposal.
+
+**Suggested fix, untried.** Go by the announcement of the last approved charter, both at a start and at a commit.
