@@ -1,0 +1,13 @@
+# A peer that refuses to feed has no budget
+
+- **Bug:** 2202
+- **State:** open
+- **Found by:** a model that tested peers
+- **Tests:** `TestAPeerThatHasRefusedToFeedIsHeldToItsBudget`
+- **Known issue:** A faulty peer that refuses to feed a follower can send it data without limit.
+
+**How it shows.** A follower asks a faulty gateway to feed it. That refuses, and then sends blobs that nobody wants. The follower reads all 105 Mbit/s of them, where the budget would allow 14. The peer is no upstream, so nothing replaces it.
+
+**Cause.** The request makes a peer's rows, blobs and certificates free. Only taking it back or the session's end undoes that, and a refusal leads to neither.
+
+**Suggested fix, untried.** End the exemption in `Budgets.Decoded`, at a reply that does not accept.

@@ -1,0 +1,13 @@
+# One validator's addresses take the others' processor time
+
+- **Bug:** 2203
+- **State:** open
+- **Found by:** a model that tested peers
+- **Tests:** `TestAListWithManyAddressesOfOneKeyCostsOneCheck`
+- **Known issue:** One faulty validator's lists of addresses cost each other validator a twentieth of a core.
+
+**How it shows.** A faulty validator answers each question for addresses with 2,048 of its own, each newer than the last. Every other validator spends about 50 ms a second on them, which is what all faulty peers together may cost. Nothing stalls.
+
+**Cause.** `Book.Learn` checks the signature of every entry that is newer than the one before, and the budget prices no such check.
+
+**Suggested fix, untried.** Refuse a list whose keys do not strictly rise, as those of an honest one do.
