@@ -1,0 +1,13 @@
+# A large batch is never saved after late blocks
+
+- **Bug:** 2305
+- **State:** open
+- **Found by:** a model that tested rows and shares
+- **Tests:** `TestALargeBatchIsSavedAfterSomeLateBlocks`
+- **Known issue:** After several late blocks, a batch of about 50 MiB or more is never saved.
+
+**How it shows.** On a chain with blocks of 64 MiB, the validators are paused for 2.3 s after each of 18 blocks. The chain is then healthy and idle, but a batch of 60 MiB gets 504 at every node.
+
+**Cause.** Late blocks halve the capacity, and only large ones raise it. Rows shrink with it to 768 KiB, but a block may have only 64. So every proposer drops the batch.
+
+**Suggested fix, untried.** Never cut rows smaller than the posts' bytes divided by the rows that are left.
