@@ -13,7 +13,7 @@ import (
 var (
 	journalState = regexp.MustCompile(`(?m)^- \*\*Bug:\*\* (\d+)\n- \*\*State:\*\* (fixed|partly fixed|open)$`)
 	knownIssue   = regexp.MustCompile(`(?m)^\| \[(\d+)\]\(\.\./journal/bugs/`)
-	knownMark    = regexp.MustCompile(`\bknown\.(?:Open|Sometimes)\(t, (\d+),`)
+	knownMark    = regexp.MustCompile(`\bknown\.(?:Open|Sometimes)\([\w.]+, (\d+),`)
 )
 
 func TestEveryOpenBugIsInTheJournalTheReadmeAndATest(t *testing.T) {

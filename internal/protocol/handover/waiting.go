@@ -42,8 +42,8 @@ func (r *Replica) PostSigned(signed chain.VerifiedPost, batch []chain.Blob, done
 	return r.waiting.add(done, func(done func([]chain.Receipt, error)) func() {
 		// Whoever has verified it may have gone by another charter's limits and tickets, and peers ban a node that passes on too much.
 		verified, err := r.charter.Reverify(signed)
-		if err != nil {
-			done(nil, fmt.Errorf("%w: %w", replica.ErrForbidden, err))
+		if err != nil { // The next try is verified under this charter, and is told what is wrong.
+			done(nil, fmt.Errorf("%w, at a change of the charter: %v", replica.ErrUnavailable, err))
 			return func() {}
 		}
 		return r.Replica.PostSigned(verified, batch, done)
