@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested rows and shares
 - **Tests:** `TestAPostThatNoBlockCanTakeSpinsOutNoEmptyBlocks`
-- **Known issue:** A post that must wait makes the chain produce dozens of empty blocks a second.
 
 **How it shows.** A share is registered and the commons has a backlog, or one manifest lacks a piece. On loopback the chain then makes about 90 blocks a second, nearly all empty. Disks grow, and all that is counted in blocks passes sooner.
 

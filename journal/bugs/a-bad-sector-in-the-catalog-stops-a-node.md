@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested what the code assumes of its machine
 - **Tests:** `TestACatalogWithABadSectorIsRepaired`
-- **Known issue:** One unreadable sector in the catalog stops a node, though the catalog is only a copy.
 
 **How it shows.** One sector among the slots of a catalog file is unreadable. The node exits when the scrub gets there, and the sector stays bad. If it is in the newest file, the node does not start.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested what the code assumes of its machine
 - **Tests:** `TestASmallBlobOnABadSectorIsRepaired`
-- **Known issue:** One unreadable sector under a small blob stops a node at every start.
 
 **How it shows.** One sector is unreadable, and its blob does not cover the whole page. A peer supplies the blob, and the node exits with "cannot write to the store". So does every start. On btrfs one flipped bit is enough.
 

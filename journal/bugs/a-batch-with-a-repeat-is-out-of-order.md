@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestPostSaysWhenItsFilesAreOutOfOrder`
-- **Known issue:** A batch with a recently saved blob is out of order, and `barge post` stays silent.
 
 **How it shows.** The file `end` was posted within the hour. `barge post demo two end` exits with 0, and `end` lies in an earlier block than `two`. The manual says that a batch fixes the order.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestACheckpointLeavesThePublicFolderReadable`
-- **Known issue:** After a checkpoint, only the public folder's owner can run `barge join` on it.
 
 **How it shows.** After the first charter the operator runs `barge charter show --checkpoint` on the public folder. A follower then joins as another user, and gets "cannot read the charters: permission denied".
 

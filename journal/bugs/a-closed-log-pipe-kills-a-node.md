@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the design's assumptions
 - **Tests:** `TestANodeOutlivesTheReaderOfItsLog`
-- **Known issue:** A node that logs into a pipe dies when the pipe's reader ends.
 
 **How it shows.** A node logs into a pipe, and the reader ends. The node dies of SIGPIPE at its next line, though it survives a log on a full disk. By reading, the proxy and the signer do the same.
 

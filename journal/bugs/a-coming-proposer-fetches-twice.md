@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** the simulator's bound on work, on seed 5011570
 - **Tests:** `TestFetchingInLostRoundsStaysWithinTheBoundOnWork`
-- **Known issue:** In a height that loses rounds, a coming proposer can fetch the same posts twice.
 
 **How it shows.** In four rounds of one height, a validator that had no turn yet fetched 40 of 102 blobs twice. It received 1% more than the bound allows.
 

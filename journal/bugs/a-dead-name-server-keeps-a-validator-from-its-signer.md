@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested what the code assumes of its machine
 - **Tests:** `TestASlowLookUpKeepsNoValidatorFromItsSigner`
-- **Known issue:** A validator cannot reach its signer by host name while the first name server is silent.
 
 **How it shows.** `signer.address` is a host name, and the first of two name servers is silent. Other programs look the name up in 5 s, but the validator never connects, and does not vote. Validators that share the name server halt the chain.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested a record of clients' requests against the promises
 - **Tests:** `TestAStreamIsNotResumedAfterAFalseTip`
-- **Known issue:** A false `Last-Event-ID` at the node's last height gets an empty stream, and not 409.
 
 **How it shows.** The id has the height of the node's last block, and another hash. The stream gets 200, and ends without a reason at the next block. No false event is sent.
 

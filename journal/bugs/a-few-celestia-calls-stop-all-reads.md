@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested hostile and mistaken input
 - **Tests:** `TestAStrangersSearchesOfALargeBlockLeaveOthersTheirReads`
-- **Known issue:** With large blocks, a stranger's few `blob.GetAll` calls stop all reads at a node.
 
 **How it shows.** A block has 8,000 blobs. A stranger sends one `blob.GetAll` for each core, with 90 namespaces. Every other read gets 429 for over 30 s, also with a token.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that followed up leads
 - **Tests:** `TestAFlippedBitInTheReserveCostsAnArchiveNoBlock`
-- **Known issue:** Damage to a stalled archive's reserve loses a block if peers prune it before a restart.
 
 **How it shows.** An archive waits before a block that is rotten everywhere, and keeps the later ones in its reserve. A bit flips there. The archive is then down while its peers prune. That block is gone, though they served it after the flip.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the operator's tools
 - **Tests:** `TestAFollowerThatStoppedDuringARotationFindsItsContact`
-- **Known issue:** A follower that stops while all its contacts' new keys are pending never connects again.
 
 **How it shows.** A follower is stopped between the announcement of a rotation and its beginning, and all its contacts are in that rotation. When it returns, it reports for good that the node at the address has another key. Stopped before the announcement, it comes back.
 

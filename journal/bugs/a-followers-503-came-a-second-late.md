@@ -4,7 +4,6 @@
 - **State:** partly fixed
 - **Found by:** a comparison of the documents with the list of promises
 - **Tests:** `TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds`, `TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort`, `TestAFollowerWhoseSourcesFreezeInAnOutageSaysSoWithinFourSeconds`, `TestAWarningOfAnOutageIsPassedDownAtOnce`, `TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds`, `TestAFollowerWhoseLineIsKilledNodeByNodeSaysSoWithinFourSeconds`, `TestALineThatPausesNodeByNodeSendsNoClientAway`, `TestNoTwoKillsInALineDelayThe503`, `TestAFollowerWhoseWitnessIsCutOffAndKilledSaysSoWithinFourSeconds`, `TestAKillAndThenAFreezeInALineDelayNo503`, `TestAnUpstreamThatFindsANewSourceTakesBackTheEndOfItsWord`
-- **Known issue:** If the quorum is lost, and a follower's upstream is another follower of whose own sources one or more freeze, and a second or two later that upstream and the follower's standbys freeze too, its 503 takes up to 5.5 s and not 4. Each further node of the line that freezes in its turn adds up to 1.5 s. No fix is possible that sends no client away on an overloaded chain.
 
 **How it showed.** In a scripted test the follower's only source ended 2.4 s into an outage. At 4 s the follower still took posts.
 

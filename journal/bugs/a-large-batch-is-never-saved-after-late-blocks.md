@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested rows and shares
 - **Tests:** `TestALargeBatchIsSavedAfterSomeLateBlocks`
-- **Known issue:** After several late blocks, a batch of about 50 MiB or more is never saved.
 
 **How it shows.** On a chain with blocks of 64 MiB, the validators are paused for 2.3 s after each of 18 blocks. The chain is then healthy and idle, but a batch of 60 MiB gets 504 at every node.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the leads of earlier testers
 - **Tests:** `TestALeaverIsNotProposedAgainWithTheKeyThatItRetired`
-- **Known issue:** A validator that has rotated and left is proposed again under its retired key.
 
 **How it shows.** A validator rotates its keys, and is later removed. Its `contact.json` is proposed again. The proposal names the retired key, and waits for a readiness that never comes, while the node is live.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested what a node reports
 - **Tests:** `TestALinkedKeyIsNotCalledErasedWhileItStays`
-- **Known issue:** A retired key behind a symbolic link is logged as erased, but stays on disk.
 
 **How it shows.** `node.key` is a symbolic link, and the validator rotates its keys. A window later it logs "erased a retired key". Only the link is gone, and the key is still in the file that it pointed to.
 

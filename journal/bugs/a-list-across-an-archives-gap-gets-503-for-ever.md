@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the store
 - **Tests:** `TestAListThatReachesAKeepersGapGetsAFinalAnswer`
-- **Known issue:** At an archive with a lasting gap, a list across that gap always gets 503.
 
 **How it shows.** The only archive was down for longer than the retention, and missed a blob. Its search has ended. A list from an older block gets "This node has a fault", with neither the held receipts nor a height to resume at.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested blocks and their rows
 - **Tests:** `TestAListWithoutAStartIsServedWhileBlobsExpire`
-- **Known issue:** A list without `from` can get 410 at the moment when its oldest blob expires.
 
 **How it shows.** A namespace's oldest blob has a size that an older manifest could have, and is about to expire. A list of the whole window then gets 410. With a retention of 30 s, 71 of 117 lists did.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested hostile and mistaken input
 - **Tests:** `TestTheIDOfACallDoesNotGrowInItsAnswer`
-- **Known issue:** Ten calls with a huge JSON-RPC id let a token's holder exhaust a node's memory.
 
 **How it shows.** A token's holder sends `blob.Submit` with an id of 23 MB of `<`, and reads no answer. Ten such calls take a validator past 2 GiB. The test shows the growth of one smaller call.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that checked a record of clients' requests
 - **Tests:** `TestALongerRetentionLengthensTheRetryWindow`
-- **Known issue:** Raising a retention of under an hour keeps the short retry window, so retries get duplicated.
 
 **How it shows.** A chain begins with a retention of 20 s, and a charter raises it to 18 days. A blob that is posted again after 25 s gets a second slot and another pointer. A rollup that reads by height sees it twice.
 

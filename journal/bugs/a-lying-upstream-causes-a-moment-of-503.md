@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a comparison of the documents with the list of promises
 - **Tests:** `TestALyingUpstreamSendsNoClientAwayBesideAnHonestGateway`
-- **Known issue:** A follower that no validator has room for believes its upstream alone. If that lies that it is cut off, the follower answers posts with 503 on a healthy chain until it has left the liar: 1.7 s in a test, for each such liar that it joins.
 
 **How it showed.** It is what the fix of [bug 293](a-lying-upstream-sent-a-late-followers-clients-away.md) left, and was recorded only as a cost. That 503 is meant for a node that is cut off or whose chain has lost its quorum (T1, T2). In a scripted test the follower gave it for 1.7 s, while its other contact said throughout that it heard a quorum.
 

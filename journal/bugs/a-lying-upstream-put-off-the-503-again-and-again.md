@@ -4,7 +4,6 @@
 - **State:** partly fixed
 - **Found by:** a comparison of the documents with the list of promises
 - **Tests:** `TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost`, `TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait`, `TestAValidatorSignsHowLongItWillWait`, `TestFollowersLearnTheValidatorsPatienceFromHeadsThatAreNotCommitted`, `TestASecondTestimonyLengthensThePatienceOnlyIfItIsSigned`, `TestAValidatorThatHasJustStartedCountsAmongThoseThatWaitOutALiarsRound`, `TestLiarsAndOneLateValidatorDelayThe503ToTwentySecondsAtMost`
-- **Known issue:** If no block comes though a quorum answers, liars with just under a third of the power can make a follower wait as long as the most patient honest validator. If that one learns late of a failed round, as after a restart, the follower's 503 takes up to 20 s from then: 39 s in a test, where 20 are promised. Where the follower gets only a bare quorum's heads, no fix is possible that sends no client away in a liar's round. Where all honest validators are heard, one was tried and did just that, and another is untried.
 
 **How it showed.** In a scripted test with ten validators, the upstream said that it heard a quorum, and passed on the next round's open every 19 s. After 57 s the follower still took posts.
 

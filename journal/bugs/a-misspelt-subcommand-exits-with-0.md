@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested hostile and mistaken input
 - **Tests:** `TestAMisspeltSubcommandFails`
-- **Known issue:** A misspelt subcommand of `barge charter` or `barge contract` exits with 0.
 
 **How it shows.** `barge charter aprove ID` and `barge contract prof 42/0` print the help on standard output, and exit with 0. A script takes that for success.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested signing
 - **Tests:** `TestNoNodeMakesARestoredSignerForgetItsMark`
-- **Known issue:** A compromised node can make a signer that was restored from a backup sign twice.
 
 **How it shows.** A signer precommits a block, and its home is put back without a reboot. A node that was taken over says that its wait ended at height 1. It then gets a precommit for another block in the same round. Without that request the mark prevents it.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested signing
 - **Tests:** `TestNoNodeRaisesItsSignersFloorFarBeyondTheChain`
-- **Known issue:** A compromised node can stop its signer from voting until the operator runs `barge recover`.
 
 **How it shows.** A node that was taken over sends its signer a floor of 2^60. When the true node returns, it reports that its record was lost, and that it signs nothing through that height. Only `barge recover` ends it.
 

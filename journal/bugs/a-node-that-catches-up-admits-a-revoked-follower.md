@@ -4,7 +4,6 @@
 - **State:** partly fixed
 - **Found by:** an independent review of the project's history, in what the journal admits
 - **Tests:** `TestANodeThatIsBehindDropsThoseWhomTheRegistryOfAKnownCommitRevokes`, `TestANodeThatIsCatchingUpAdmitsNoRevokedFollower`, `TestANodeThatHasSkippedARevocationSendsFollowersNoLaterBlockUntilItHasTheRegistry`, `TestBlocksThatAreFetchedTogetherWithARevocationAreNotPassedOnToThatFollower`, `TestEarlierRegistriesAreFoundWhileTheOneInForceIsLost`, `TestANodeThatHasOnlyItsKeyAdmitsNoRevokedFollower`
-- **Known issue:** A node that has never seen a revocation, or has lost its whole home and not just `data/`, keeps a session with that follower until an honest peer has shown it a later commit and sent it the registry. It sends it no blobs from after the revocation, but the follower can meanwhile do what any lying follower can. For a validator no fix is possible, nor for a follower that has it as its only contact. That a follower refuses its calls is untried.
 
 **How it showed.** A validator on an empty disk took a session from a follower that had been revoked.
 

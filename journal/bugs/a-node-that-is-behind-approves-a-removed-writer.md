@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested a record of clients' requests against the promises
 - **Tests:** `TestANodeThatIsBehindDoesNotApproveARemovedWriter`
-- **Known issue:** A node that is behind says that a removed writer may post.
 
 **How it shows.** A writer is replaced while a node is down. Until it has caught up, `/v1/namespaces/NAME/writers/OLD` gets 200 there. The client then signs in vain. No post gets in, since validators judge it again.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the store
 - **Tests:** `TestANodeThatIsBehindDoesNotCallARenewedPayloadExpired`
-- **Known issue:** A node that is behind can say 410 for a payload that was posted again.
 
 **How it shows.** A node falls behind after a payload's first piece has expired, and before its manifest has. The payload is posted again elsewhere, under the same commitment. The node says 410 while the new receipt holds.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested signing
 - **Tests:** `TestANodeThatLacksItsSignersOrderGoesOnMute`
-- **Known issue:** A node restored from before an order exits at every start while its signer keeps running.
 
 **How it shows.** After a signed order, a node with a remote signer is restored from an older backup. Every start ends with "has run under order 1, and now lacks it". If the signer is restarted, the same node gets the order from its peers, and votes.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested a record of clients' requests against the promises
 - **Tests:** `TestANodeThatMissedACharterDoesNotRefuseABatchForGood`
-- **Known issue:** A node that missed a raise of the limits gives a good batch a final 413.
 
 **How it shows.** A charter raises `max_blobs` while a follower is down. Before it has caught up, a batch that validators take gets 413 there, which tells the client not to try again.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested charters
 - **Tests:** `TestANodeThatWasDownDuringARotationListsAnOpenProposal`
-- **Known issue:** A node that was down during a proposal and a rotation denies that the proposal exists.
 
 **How it shows.** While a validator is down, a proposal is put on record and another validator rotates its keys. The first returns and fetches every block. It lists no proposal, and `barge charter approve` there says that none has the id.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested rows and shares
 - **Tests:** `TestQuickEmptyBlocksDoNotEraseWhatAnAuthorHasHadOfTheCommons`
-- **Known issue:** Once a share is registered, a node that posts batches takes most of a crowded commons.
 
 **How it shows.** A share is registered. Three followers each keep 12 blobs waiting in the commons, and one of them posts batches of six. In 30 s they got 21, 21 and 126 blobs. It does not show in every run.
 

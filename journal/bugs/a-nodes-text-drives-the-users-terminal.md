@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested hostile and mistaken input
 - **Tests:** `TestANodesTextCannotDriveTheTerminal`
-- **Known issue:** The commands print a lying node's escape sequences, which can fake a receipt on screen.
 
 **How it shows.** A node puts escape sequences into a refusal, or into its version. `post`, `status` and `peers` print them as they are. They can erase the error, draw a receipt and set the clipboard. The exit code stays right.
 

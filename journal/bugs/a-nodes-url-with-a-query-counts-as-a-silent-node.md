@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that wrote none of the code
 - **Tests:** `TestANodesURLWithAQueryWorksOrIsRefusedForIt`
-- **Known issue:** A `--node` with a query, such as `?key=`, is reported as a node that is down.
 
 **How it shows.** A provider's URL ends with `?key=abc`. Without `--genesis`, `barge post` says that no node answers and that this is not the URL of a node. It exits with 5, which means to try again.
 

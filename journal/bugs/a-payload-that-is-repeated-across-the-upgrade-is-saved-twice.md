@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the operator's tools
 - **Tests:** `TestAPayloadWithAnOlderManifestIsNotSavedAgainByARepeat`
-- **Known issue:** A payload that is repeated across the upgrade from b930fe78 gets a second commitment.
 
 **How it shows.** The same payload is posted just before and after the upgrade, as when the stop cost its answer. It gets another height and commitment. A repeated blob gets its old receipt.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested a record of clients' requests against the promises
 - **Tests:** `TestAPayloadHasNoReceiptInAnotherNamespace`
-- **Known issue:** Asked for a payload's receipt in one namespace, a node returns one from another.
 
 **How it shows.** A payload is saved in `theirs`. Its receipt with `?namespace=mine` gets 200, where a blob's gets 404. A rollup that looks only at the status takes a stranger's payload for its own.
 

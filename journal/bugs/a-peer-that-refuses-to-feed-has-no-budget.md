@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested peers
 - **Tests:** `TestAPeerThatHasRefusedToFeedIsHeldToItsBudget`
-- **Known issue:** A faulty peer that refuses to feed a follower can send it data without limit.
 
 **How it shows.** A follower asks a faulty gateway to feed it. That refuses, and then sends blobs that nobody wants. The follower reads all 105 Mbit/s of them, where the budget would allow 14. The peer is no upstream, so nothing replaces it.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested what the code assumes of its machine
 - **Tests:** `TestAPeersSecondAddressIsTried`
-- **Known issue:** If a peer's name has two addresses and the first is silent, it is never reached.
 
 **How it shows.** A contact's host name has two IPv4 addresses in a fixed order, and packets to the first are dropped. A follower with that contact gets no block. Its log can even blame the address that works.
 

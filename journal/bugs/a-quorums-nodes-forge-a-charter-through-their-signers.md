@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the operator's tools
 - **Tests:** `TestACharterThatNobodyHasApprovedIsNotLearned`
-- **Known issue:** Whoever controls a quorum's nodes can install any charter without approvals, despite remote signers.
 
 **How it shows.** Three nodes of four are taken over, and their signers are not. The signers precommit a header that announces a stranger as the only validator, with no approval and no signature of the operator. An untouched validator accepts that link.
 

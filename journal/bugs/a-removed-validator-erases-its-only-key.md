@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that followed up leads
 - **Tests:** `TestARemovedValidatorStillStartsAWindowLater`
-- **Known issue:** A removed validator that never rotated erases its only key a window later, and cannot restart.
 
 **How it shows.** A validator that has never rotated is removed, and goes on as a follower. A window later it erases `node.key`, and its next start fails. It warns of this beforehand.
 

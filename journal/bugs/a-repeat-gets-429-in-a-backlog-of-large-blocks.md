@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested blocks and their rows
 - **Tests:** `TestASavedBlobGetsItsReceiptAgainInABacklogOfLargeBlocks`
-- **Known issue:** With large blocks, a repeat of a saved blob gets 429 during its namespace's backlog.
 
 **How it shows.** Blocks hold more than six full blobs, and a namespace posts more than the chain carries. It repeats a blob that is saved. Of 40 repeats, 39 got 429 in place of the receipt.
 

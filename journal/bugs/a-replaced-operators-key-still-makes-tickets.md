@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestAReplacedOperatorsKeyMakesNoNewTicketsByDefault`
-- **Known issue:** A replaced operator's key can still admit new followers, unless the charter set `tickets=void`.
 
 **How it shows.** The operator's key is replaced with the default flags. Its holder then signs a ticket for a new follower, which goes live and posts to the commons. So a revoked follower can return under another key.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a tester who attacked the fixes of bugs 470 and 471
 - **Tests:** `TestARestartAmidALongFloodAgreesOnItsTokens`
-- **Known issue:** A node that starts amid a flood of over 2,000 blocks can count up to four tokens more or fewer for it than the others, where a block has six slots. One that starts just after a change to the registry can count more. Its blocks may then give the flood slots that a rollup's backlog should have had.
 
 **How it shows.** Only in a test of the buckets, in 10 of 12 cases. No rollup has been shown to wait longer for it, but the 12 tokens of [bug 470](a-restart-refilled-the-buckets.md) did that.
 

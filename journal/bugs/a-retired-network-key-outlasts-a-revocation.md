@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested charters
 - **Tests:** `TestARevokedValidatorDoesNotGetInWithItsRetiredKey`
-- **Known issue:** A removed and revoked validator still gets in with a network key that it had retired.
 
 **How it shows.** A validator replaces its network key. Later it is removed, and revoked with the command that `barge charter propose` prints. A copy of its first home still goes live, reads new blobs, and has a post committed.
 

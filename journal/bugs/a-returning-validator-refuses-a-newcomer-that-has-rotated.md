@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested charters
 - **Tests:** `TestAReturningValidatorLetsInANewcomerThatHasRotated`
-- **Known issue:** A returning validator never catches up if all reachable members joined and rotated in its absence.
 
 **How it shows.** While a validator is down, a newcomer replaces the others and then rotates its keys. The validator returns, refuses the newcomer as a stranger, and stays at its old height. Without the rotation it catches up.
 

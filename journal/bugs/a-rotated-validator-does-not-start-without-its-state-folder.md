@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the operator's tools
 - **Tests:** `TestARotatedValidatorStartsWithoutItsStateFolder`
-- **Known issue:** A rotated validator with `storage.state_dir` cannot start from a backup of its home alone.
 
 **How it shows.** A validator with `storage.state_dir` is backed up a window after its rotation, when the new network key has become `node.key`. Restored from that home alone, it exits with "the key is not a validator's in genesis.json". The runbook's optional backup of blocks has the charters that it lacks.
 

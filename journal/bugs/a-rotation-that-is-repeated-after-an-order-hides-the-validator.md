@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the operator's tools
 - **Tests:** `TestForwardsLeadPastARotationThatAnOrderHasUndone`
-- **Known issue:** If an order undoes a rotation and it is repeated, new followers cannot find that validator.
 
 **How it shows.** An order undoes a rotation, and the validator rotates again. A new follower whose only contact is that validator never connects.
 

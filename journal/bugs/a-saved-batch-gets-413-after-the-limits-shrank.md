@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested charters
 - **Tests:** `TestASavedBatchGetsItsReceiptsAgainAfterTheLimitsShrank`
-- **Known issue:** A saved batch gets 413 if it is repeated after a charter lowered the limits.
 
 **How it shows.** Six blobs are saved as a batch, and `max_blobs=2` begins. A repeat within the retry window gets a final 413. A client that missed the first answer takes the batch for unsaved.
 

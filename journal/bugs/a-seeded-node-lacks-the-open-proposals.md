@@ -4,7 +4,6 @@
 - **State:** partly fixed
 - **Found by:** a model that tested the operator's tools
 - **Tests:** `TestANodeThatIsSeededWithAStoreListsAnOpenProposal`
-- **Known issue:** A node seeded with a store but no `charters/` denies open proposals, and never joins.
 
 **How it shows.** A newcomer is seeded with a store that was copied after the approvals. It is live, lists no proposal, and never shows its readiness. So the charter is never announced. Proposing and approving again change nothing.
 

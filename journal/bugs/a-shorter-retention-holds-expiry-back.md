@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that checked a record of clients' requests
 - **Tests:** `TestAShorterRetentionHoldsNoBlockOnceAllEarlierOnesHaveExpired`
-- **Known issue:** After the retention is lowered, expired blobs are served for up to 128 more block intervals.
 
 **How it shows.** A charter lowers the retention of a busy chain. Every node still serves a blob 30 s after it and all earlier blocks have expired. With outages it was over three minutes. Nothing is lost.
 

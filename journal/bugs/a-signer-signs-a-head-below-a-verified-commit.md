@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested signing
 - **Tests:** `TestASignerSignsNoHeadBelowACommitThatItHasVerified`
-- **Known issue:** A compromised node can have its signer deny blocks whose commits that signer has verified.
 
 **How it shows.** A signer verifies the commit of block 53. A node that was taken over then asks it to sign that the chain ends at height 3, and it does.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested signing
 - **Tests:** `TestASignerSignsNoHeadInAnEraThatNobodyHasOrdered`
-- **Known issue:** A compromised node can have its signer sign heads for an era that nobody has ordered.
 
 **How it shows.** On a chain that has had no order, a node that was taken over gets a valid head of era 7 from its signer. A vote of that era is refused. The head counts nowhere until such an era exists.
 

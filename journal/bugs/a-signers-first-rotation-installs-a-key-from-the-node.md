@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the operator's tools
 - **Tests:** `TestANetworkKeyThatASignerRotatesInWasNotAtTheNodeBefore`
-- **Known issue:** A signer's first `rotate --network-key` installs a key that was already stored at the node.
 
 **How it shows.** An intruder copies a node's home between `barge signer init` and the first rotation. The operator runs `barge charter rotate --network-key` at the signer, as is advised after a break-in. The network key that comes into force is in the intruder's copy.
 

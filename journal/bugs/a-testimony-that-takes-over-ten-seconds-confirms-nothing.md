@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a tester who attacked the fixes of bugs 416 to 419, with real processes
 - **Tests:** `TestAPostEndsThoughAReadIndexRequestTakesOverTenSeconds`
-- **Known issue:** If a round trip from each of a client's nodes to a quorum of validators takes over 10 s, every testimony is too old when it arrives. Posts and changes to the registry through package `client` are then committed but end as pending (`barge` exits with 5), and it can look no receipt up, and reads by height only if stale reads are allowed. A plain HTTP post gets its receipt. No answer is false. An older testimony could be one that a liar has held back through an order to give up blocks.
 
 **How it showed.** With 4.5 and 5.2 s of delay each way on its links, a client's only node gave testimonies in 11 and 13 s. `barge post` exited with 5 after 30 s, though the blob was saved. Before the fix of [bug 417](an-old-testimony-served-a-long-post.md) it took 26 and 12 s. At those delays the node is not live. With 3.5 s a post still succeeds.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestATokensDefaultQuotaGrowsWithTheBlocks`
-- **Known issue:** A token's default quota does not grow with the blocks, so large batches get 413.
 
 **How it shows.** A token is made without `--share`, and a charter later raises `max_blobs`. A batch of 200 blobs fits a block, but gets a final 413: "This token may have 24 blobs waiting".
 

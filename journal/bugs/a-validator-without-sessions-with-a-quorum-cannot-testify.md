@@ -4,7 +4,6 @@
 - **State:** partly fixed
 - **Found by:** an independent attack on the fix of [bugs 242](a-slow-clock-let-a-liar-pass-off-an-old-registry.md) and 311, with real processes
 - **Tests:** `TestAValidatorThatReachesAQuorumOnlyThroughAnotherIsConfirmed`, `TestAClientPostsAtAValidatorThatReachesAQuorumOnlyThroughAnother`, `TestAValidatorTestifiesThroughTheOnlyOneThatReachesAQuorum`, `TestAProxyLetsNoValidatorOrItsFollowersPassForCurrentWithoutABlock`, `TestAValidatorAsksProxiesOnceItsOwnReadIndexRequestIsOverdue`, `TestEveryValidatorHasItsTurnAsAProxy`, `TestNoQuestionGoesRoundAmongValidatorsForEver`, `TestAValidatorTakesOnlyTheAnswersThatItHasAskedFor`, `TestAValidatorPaysForAQuorumsHeadsWhenItAsksForThem`, `TestAValidatorTestifiesThoughNoneHasSessionsWithAQuorum`
-- **Known issue:** If no honest validator has sessions with a quorum, as when each of seven reaches only three others, the chain can go on, but no node gives a testimony. Posts of package `client` are then saved but end as pending (`barge post` exits with 5), and it can look no receipt up, and reads by height only if stale reads are allowed. A plain HTTP post gets its receipt. A testimony whose heads have different paths is untried.
 
 **How it showed.** One of four validators lost its links to two others. It stayed live and saved posts, but `barge post` with that node alone exited with 5 at its timeout, and named no reason. Before that fix it succeeded. No answer is wrong.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested charters
 - **Tests:** `TestAVoidTicketCanBeRenewed`
-- **Known issue:** After `tickets=void`, `barge ticket` refuses to renew a ticket whose old file is still there.
 
 **How it shows.** A charter has voided the tickets. The new operator runs `barge ticket` on the same contact, in the folder that has the old ones. It says that "another key has a ticket" with that name, though the key is the same.
 

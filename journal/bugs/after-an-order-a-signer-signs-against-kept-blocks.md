@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested signing
 - **Tests:** `TestASignerSignsNothingAgainstTheBlocksThatAnOrderKeeps`
-- **Known issue:** After an order, a compromised node can have its signer precommit rivals of kept blocks.
 
 **How it shows.** An order keeps all 32 blocks. A node that was taken over shows it to its signer. The signer then signs that the chain is empty, and precommits a rival of block 2, both in the new era.
 

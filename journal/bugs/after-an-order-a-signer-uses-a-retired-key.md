@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested signing
 - **Tests:** `TestAnOrderBringsNoRetiredKeyBackIntoUse`
-- **Known issue:** After an order, a compromised node can have its signer sign with a retired key.
 
 **How it shows.** A validator rotates its voting key, and an order later keeps blocks well beyond that. A node that was taken over shows the order, and opens the record under the first charter. It gets a head and a precommit by the retired key.
 

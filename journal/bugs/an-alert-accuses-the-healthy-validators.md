@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestASiteThatIsCutOffGetsNoHealthyValidatorAccused`
-- **Known issue:** When a site with many followers is cut off, `BargeValidatorDown` names the healthy validators.
 
 **How it shows.** A site with one validator and three followers is cut off, and the chain goes on. `BargeValidatorDown` names the other three validators, and not that one.
 

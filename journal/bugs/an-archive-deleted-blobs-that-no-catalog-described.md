@@ -4,7 +4,6 @@
 - **State:** partly fixed
 - **Found by:** a model that followed up leads
 - **Tests:** `TestAnArchiveKeepsTheBlobsThatNoCatalogDescribes`, `TestAnArchiveServesTheBlobsThatNoCatalogDescribed`
-- **Known issue:** An archive that loses its index and newest catalog keeps those blobs, but cannot serve them.
 
 **How it showed.** An archive lost both, after its peers had pruned. It started at an earlier block, jumped, and ten of ten blobs were on no disk.
 

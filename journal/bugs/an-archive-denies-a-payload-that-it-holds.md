@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the store
 - **Tests:** `TestAKeeperServesAPayloadWhosePiecesWerePostedAgainInBlocksThatItSkipped`
-- **Known issue:** An archive that skipped part of a payload's second copy says 410 for the first.
 
 **How it shows.** An archive holds a payload, and is down for longer than the retention. Meanwhile the payload is posted again. If the archive then skips to a block between that copy's first piece and its manifest, it says 410 for good.
 

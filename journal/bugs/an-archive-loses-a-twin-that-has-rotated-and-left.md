@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the operator's tools
 - **Tests:** `TestATwinThatHasRotatedAndLeftIsDialedByItsLastKey`
-- **Known issue:** An archive cannot dial a twin that has rotated its keys and then ceased to validate.
 
 **How it shows.** A validator with an archive rotates its keys and leaves, to go on as a follower. Its twin, on a new disk, dials the old key and is refused. In the end it skips ahead, and answers 503 for blobs that the other serves.
 

@@ -4,7 +4,6 @@
 - **State:** partly fixed
 - **Found by:** a comparison of the documents with the list of promises
 - **Tests:** `TestAnArchiveWhoseTwinIsDownCatchesUpWithinAMinute`, and for the rest `TestANewArchiveCatchesUpWithinAMinuteThoughNoContactIsAnArchive`
-- **Known issue:** An archive whose next block has expired waits four minutes for a follower or twin that it has reached since its start and that then gives no answer, and an empty one waits as long if no contact is an archive. It is promised to catch up within a minute. Start that contact, or add an archive.
 
 **How it showed.** S7 gives a node a minute to catch up. The [fix that ended an endless wait](a-keeper-took-the-window-of-a-stale-contact.md) left four, and [the limits](../limits.md) excused that because no rule meets both S7 and W12. That is true, but this wait meets neither.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the store
 - **Tests:** `TestAnIndexOnItsOwnVolumeIsRebuilt`
-- **Known issue:** A node whose index is on its own volume cannot start once that index is damaged.
 
 **How it shows.** `data/store/index` is a mount point, and the index is damaged or its disk replaced. Every start ends with "device or resource busy", and blames the disk. Emptying the volume does not help.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested what the code assumes of its machine
 - **Tests:** `TestAnIndexWithABadSectorIsRebuilt`
-- **Known issue:** An index with one unreadable sector is never rebuilt: reads fail, and the node may stop.
 
 **How it shows.** One sector of one table is unreadable. Reads that need it get 503 while the node is ready, and it exits once its own work needs the sector. On btrfs or ZFS all rot shows in this way.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested hostile and mistaken input
 - **Tests:** `TestGetLeavesItsOutputWholeOrAsItWas`
-- **Known issue:** On a full disk, `barge get --output` replaces the old file with part of the data.
 
 **How it shows.** The disk fills while `barge get --output FILE` writes. The command exits with 1. What the file held before is gone, and a third of the payload stands in its place.
 

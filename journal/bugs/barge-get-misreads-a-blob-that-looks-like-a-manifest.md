@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestGetDoesNotTakeAPlainBlobForAManifest`
-- **Known issue:** Without `--blob`, `barge get` misreads or denies a plain blob that looks like a manifest.
 
 **How it shows.** A manifest is saved to a file, and posted as a plain blob of 163 bytes. `barge get` prints 300,000 other bytes, and exits with 0. With one byte changed, the saved blob is "not found".
 

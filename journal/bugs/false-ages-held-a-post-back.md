@@ -4,7 +4,6 @@
 - **State:** partly fixed
 - **Found by:** a long run of the simulator on other seeds, and a tester who attacked the fixes of the way of a post
 - **Tests:** `TestFalseAgesOnCopiesHoldNoOlderPostBack`, `TestAForgedTimeOnACopyHoldsNoOlderPostBack`, `TestAPostIsAsOldAsItsOldestOfferSaysIfItsAuthorOrItsSignatureBearsThatOut`, `TestTheOnlyIngressOfAPostCannotAgeIt`, `TestPostsThatWereSignedAnewAfterAnOutageKeepTheAgeThatTheirOnlyIngressGives`, `TestTheOnlyIngressOfAPostCannotAgeItBeyondItsSignedFirstTry`, `TestTheOnlyIngressOfAPostThatWasSignedInAnOutageCannotAgeIt`, `TestACopyCannotMakeAPostYoungerThanItsSignedFirstTry`, `TestANodeSignsTheFirstTryOfItsClientsPosts`, `TestANodeSignsThatAPostWasMadeAfterTheBlockByWhichItIsDated`, `TestAClientSignsTheFirstTryOnceNoEarlierProcessCanHaveMadeIt`
-- **Known issue:** A lying validator that is the only one to offer some of a rollup's posts can give them a false age, if the rollup signs them itself and without `Barge-First-Try`, as package `client` does until a minute after its first receipt. During a backlog they then go before that rollup's older posts. No fix is possible for such posts. With that header it can still add about a second, and the age that the block by which the post is dated had when its author first saw it.
 
 **How it showed.** A validator copied the offers of a rollup's newer posts and said that they were an hour old. The oldest post then waited for as long as the backlog lasted.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested hostile and mistaken input
 - **Tests:** `TestAHomeLeadsToItsNodeThatHasTLS`
-- **Known issue:** Commands with `--home` cannot reach a node that has TLS, unless `--node` names it.
 
 **How it shows.** A node has a trusted certificate for its public name. `status --home` and `charter approve --home` exit with 5. With `--node` and that name they work.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested hostile and mistaken input
 - **Tests:** `TestIdleConnectionsLockNobodyOutOfAProxy`
-- **Known issue:** About a thousand idle connections lock the batcher out of its proxy.
 
 **How it shows.** One reader forgets to close 1,100 connections. A put with the token, a read and `/livez` then get no answer in 30 s. Twenty idle connections do the same to a node's admin port.
 

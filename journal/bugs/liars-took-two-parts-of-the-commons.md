@@ -4,7 +4,6 @@
 - **State:** partly fixed
 - **Found by:** the adversary's search, as `late-junk`
 - **Tests:** `TestLiarsThatFillTheirOwnBlocksGetNoSecondPartOfTheCommons`, `TestALightUsersBurstGoesAheadOfManyThatFloodTheCommons`, `TestAFloodOfTheCommonsLeavesNoSequencerBehind`
-- **Known issue:** While many members flood the commons, a node whose unregistered posts exceed an equal part falls behind for as long as the flood lasts. Register the namespace with a share.
 
 **How it showed.** 13 liars of 40 filled their own blocks with junk, and flooded the commons. Of 400 honest posts, 35 and 12 were unsaved after five minutes, in two seeds. `b930fe78` left 21 and 31.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested hostile and mistaken input
 - **Tests:** `TestAProxyRefusesHeadersThatTakeMegabytes`
-- **Known issue:** Anybody who reaches a proxy can exhaust its memory with long headers.
 
 **How it shows.** Connections without a token send 1 MB of short header lines each, and hold back their bodies. About 260 of them take a proxy past 2 GiB, and it accepts 1,024.
 

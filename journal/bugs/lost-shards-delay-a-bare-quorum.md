@@ -4,7 +4,6 @@
 - **State:** partly fixed
 - **Found by:** a simulation of five regions
 - **Tests:** `TestLostPacketsCostABareQuorumLittle`
-- **Known issue:** With a third of the validators down and 1% of the packets between regions lost, a post waits about one and a half times as long as without loss, and the slowest for 2 to 3 s. Too many shards are late for any region to rebuild a row before TCP has repeated them. No answer is false.
 
 **How it showed.** Among 60 simulated validators, 19 of them dead, the mean wait was 0.86 s without loss and 1.49 s with it.
 

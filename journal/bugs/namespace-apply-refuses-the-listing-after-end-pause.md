@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestApplyTakesTheListingAfterAPauseWasEnded`
-- **Known issue:** After `barge end-pause`, `namespace apply` refuses the output of `namespace list --json`.
 
 **How it shows.** The operator has ended a pause, and later lists the registry as JSON in order to edit it. `namespace apply` exits with 2: "a registry has no field /ends_pause". By reading, `genesis --registry` does the same.
 

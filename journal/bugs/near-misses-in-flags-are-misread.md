@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested hostile and mistaken input
 - **Tests:** `TestANumberIsReadAsItIsMeantOrRefused`, `TestABucketsURLThatLacksASlashIsNoFolder`
-- **Known issue:** `1,5MiB` is read as 15 MiB, `0100` as 64, and `s3:/x` as a local folder.
 
 **How it shows.** `--block-bytes 1,5MiB` gives 15 MiB, and `--max-blobs 0100` gives 64. With `--archive s3:/blobs/archive` a proxy is ready, and writes to a local folder named `s3:`.
 

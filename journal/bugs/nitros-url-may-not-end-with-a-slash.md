@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that wrote none of the code
 - **Tests:** `TestNitrosURLMayEndWithASlash`
-- **Known issue:** `/nitro/demo/` gets 400, where `/nitro/demo` works.
 
 **How it shows.** A rollup is given its provider's URL with a slash at the end. Every call then gets 400, "There is no route POST /nitro/demo/". The same call without the slash is served.
 

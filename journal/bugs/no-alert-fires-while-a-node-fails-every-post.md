@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestANodeThatFailsEveryPostRaisesAnAlert`
-- **Known issue:** Posts that fail for their token raise no alert, even if all do.
 
 **How it shows.** A token's file is cut short, or unreadable after a copy. Every post gets 503, `barge_posts_total` counts no failure, and `BargePostsFailing` is not pending.
 

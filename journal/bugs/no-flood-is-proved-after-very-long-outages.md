@@ -4,7 +4,6 @@
 - **State:** partly fixed
 - **Found by:** the fix of [bug 235](no-flood-was-proved-after-outages-in-a-row.md)
 - **Tests:** `TestAFloodIsProvedAfterOutagesOfOverTwentyMinutes`, `TestNoOutageMakesAProofTakeMoreMemoryOrABacklogAFlood`, `TestAFloodIsProvedAfterOutagesOfAnyLength`
-- **Known issue:** For ten minutes or more after outages in which all shares together have earned over 32,768 blobs, counting up to two minutes after each, a registered flood of any size can spend what its share has left unused. That takes an hour and a half if all of six blobs a second are reserved. A lawful rollup's backlog then takes turns with the flood, and can be passed over by more than three honest blocks.
 
 **How it showed.** After seven outages of 190 s, 2,000 unsaved posts at a share of one a second proved no flood.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestOneReadersStreamsLockNobodyOutOfNginx`
-- **Known issue:** Behind the sample nginx, one reader's event streams can lock everybody else out.
 
 **How it shows.** One address opens a few hundred streams of `/v1/events` through `deploy/nginx.conf`. Posts with a token then fail. The same streams at the node itself do no harm.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the store
 - **Tests:** `TestAnArchiveCopiesTheSoundBlobsOfABlockWithARottenOne`
-- **Known issue:** An archive copies no blob of an old block if one is damaged at its twin.
 
 **How it shows.** One of the 500 blobs of an expired block is damaged at the only archive. A second archive fills in from it. The first serves the other 499, and the second answers 503 for all of them. They are lost once the first one's disk goes.
 

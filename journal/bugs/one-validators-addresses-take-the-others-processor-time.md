@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested peers
 - **Tests:** `TestAListWithManyAddressesOfOneKeyCostsOneCheck`
-- **Known issue:** One faulty validator's lists of addresses cost each other validator a twentieth of a core.
 
 **How it shows.** A faulty validator answers each question for addresses with 2,048 of its own, each newer than the last. Every other validator spends about 50 ms a second on them, which is what all faulty peers together may cost. Nothing stalls.
 

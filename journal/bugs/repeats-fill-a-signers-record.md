@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested signing
 - **Tests:** `TestARepeatedStatementDoesNotGrowASignersRecord`
-- **Known issue:** A compromised node can fill its signer's record until the signer is unusable, even after restarts.
 
 **How it shows.** A node that was taken over tells its signer of one of its own statements 640,000 times. The record grows to 73 MiB. The true node then cannot open it, also after a restart, and `barge recover` calls it intact.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested hostile and mistaken input
 - **Tests:** `TestWaitingRequestsForTotalsHoldNoMoreMemoryThanOthers`
-- **Known issue:** With very many namespaces in recent blocks, strangers' requests for totals exhaust a node's memory.
 
 **How it shows.** Sixty large blocks have blobs under 56,000 names. Strangers ask for `/v1/blocks?totals=true` on 2,500 connections, and the node passes 2 GiB. Without totals it stays at 275 MiB.
 

@@ -4,7 +4,6 @@
 - **State:** partly fixed
 - **Found by:** a model that tested charters
 - **Tests:** `TestRestoredValidatorsWaitForTheNewcomerOfAPendingCharter`, `TestANewcomerThatIsPutBackTooAnswersByItsMark`, `TestValidatorsWaitForTheBlockThatAnnouncesACharterWhichTheyKnow`, `TestABlackoutWhileACharterIsPendingNeedsNoOperator`, `TestARestoredFounderThatIsCutOffWaits`, `TestAQuorumOfOneWaitsForTheOperatorOnlyAfterAReboot`, `TestAfterARebootALoneValidatorNeedsResumeExceptInADevnet`, `TestValidatorsRestoredFromBeforeAnAnnouncementWaitForItsNewcomer`
-- **Known issue:** If every validator of an earlier charter is restored from before the next was announced, and rebooted, they fork the chain unless a node with later blocks reaches them first. Renew all backups after each charter.
 
 **How it showed.** Four validators were backed up while a charter that added a fifth was pending, and were later restored while the fifth was paused. They forked the chain. So did the only founder of a chain that had grown to four, when it was restored and cut off.
 

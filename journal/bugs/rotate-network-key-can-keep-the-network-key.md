@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested charters
 - **Tests:** `TestRotateSucceedsOnlyOnceTheNetworkKeyIsReplaced`
-- **Known issue:** While a routine rotation waits, `rotate --network-key` reports success and keeps that key.
 
 **How it shows.** A routine rotation waits for its turn, which can take 17 minutes. After a break-in the operator runs `barge charter rotate --network-key`. It exits with 0, and the network key is the same.
 

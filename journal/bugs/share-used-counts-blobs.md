@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestSmallBlobsUseAShareByTheirWeight`
-- **Known issue:** With large blocks, "share used" is too high for small blobs.
 
 **How it shows.** Blocks take 4,096 blobs or 64 MiB. A rollup posts blobs of 16 KiB, at half of its share. The metric and `barge namespace list` say over 300%.
 

@@ -4,7 +4,6 @@
 - **State:** partly fixed
 - **Found by:** an independent review of the API
 - **Tests:** `TestACrowdOfConnectionsWaitsInTheKernelAndNotForTheProcessor`, `TestStrangersDelayNoTokenHolderAtNodesWithLittleCPU`
-- **Known issue:** While strangers at many addresses flood both ports of nodes that have about a fifth of a core each, some token holders' posts wait 10 s or more instead of under 2.
 
 **How it showed.** With five validators on one core and strangers at 64 addresses, the 99th percentile of the wait was 17 to 29 s, against 1.4 s alone.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** the simulator's bound on work, on seed 5004447
 - **Tests:** `TestStripesForFailedRoundsStayWithinTheBoundOnWork`
-- **Known issue:** While rounds fail before any blob is named, a proposer's neighbours can be sent more stripes than the bound on work allows.
 
 **How it shows.** Amid power cuts, four rounds failed before any blob was named. A validator that had no turn was sent four blobs in stripes for its neighbours, one of them three times, and received 1.3% more than the bound.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestATokenIsNotSentInTheClearToAPublicAddress`
-- **Known issue:** Given a public `http://` URL, the commands and the proxy send their token unencrypted.
 
 **How it shows.** A user still has the `http://` URL of a node that has since got TLS. `barge post` and `barge proxy` put the secret on the wire, and a post with a copy of it is saved. Nothing tells the user.
 

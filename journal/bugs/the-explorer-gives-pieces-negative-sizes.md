@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestNarrowPiecesAreShownWithTheirSizes`
-- **Known issue:** The explorer shows wrong, even negative, sizes for the pieces of some Nitro batches.
 
 **How it shows.** A Nitro batch is stored with a scope, so its pieces have 96 KiB. The payload's page says "128 KiB" for the first, and "-310719 B" for the last.
 

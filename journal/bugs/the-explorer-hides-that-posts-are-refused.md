@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestALiveNodeThatRefusesEveryPostSaysWhy`
-- **Known issue:** The explorer shows a healthy chain while full disks make it refuse every post.
 
 **How it shows.** The disks of two of four validators are nearly full, so every post gets 503. The explorer says "live", and "no post here lately", as of a chain that is merely idle.
 

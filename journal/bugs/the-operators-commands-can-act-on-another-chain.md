@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestARevocationDoesNotGoToAnUnnamedChainInSilence`
-- **Known issue:** Without `--genesis`, the operator's commands act on whichever chain runs locally, and report success.
 
 **How it shows.** A rehearsal with the same operator's key still runs on the operator's machine. Without `--genesis`, `ticket revoke` says "Registry 1 is in force", and the real follower stays in. `contract start` prints the rehearsal's validators.
 

@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestTheQuorumsAlertGoesByVotingPower`
-- **Known issue:** `BargeQuorumAtRisk` counts validators and not their power, so it can miss a heavy one's absence.
 
 **How it shows.** Of eight validators, one with power 3 is down. Only 70% of the power votes, and the alert is not pending. The next stop stalls the chain.
 

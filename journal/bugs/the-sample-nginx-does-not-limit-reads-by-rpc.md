@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the design's assumptions
 - **Tests:** `TestNginxLimitsReadsByRPC`
-- **Known issue:** Behind the sample nginx, reads by JSON-RPC have no rate limit.
 
 **How it shows.** With the rate at 10 a second, 300 of 300 calls of `blob.GetAll` were served in 0.4 s. Nitro's reads are made in the same way.
 

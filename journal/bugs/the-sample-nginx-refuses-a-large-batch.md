@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestNginxPassesABatchThatFitsALargeBlock`
-- **Known issue:** The sample nginx refuses a batch of over 40 MiB, though large blocks hold it.
 
 **How it shows.** With blocks of 64 MiB, a batch of 400 full blobs gets nginx's 413. `barge post` retries until its timeout, and says that the batch may still be committed.
 

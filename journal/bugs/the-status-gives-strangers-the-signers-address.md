@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested hostile and mistaken input
 - **Tests:** `TestTheStatusKeepsTheSignersAddressFromStrangers`
-- **Known issue:** While a validator's signer is away, its public status shows the signer's address.
 
 **How it shows.** A validator's signer is away. A caller from whom `/v1/peers` hides all addresses reads the signer's host and port in the `reason` of `/v1/status`.
 

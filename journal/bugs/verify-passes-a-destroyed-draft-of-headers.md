@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested the store
 - **Tests:** `TestVerifyFindsADestroyedDraftOfHeaders`
-- **Known issue:** `barge verify` overlooks damage to the unfinished file of headers.
 
 **How it shows.** After a fast-forward or a rebuild, `headers/N.draft` is damaged. `barge verify` says that all headers are sound. No start repairs the file, so a later rebuild of the index needs a peer for those headers.
 

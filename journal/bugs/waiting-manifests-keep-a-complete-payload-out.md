@@ -4,7 +4,6 @@
 - **State:** open
 - **Found by:** a model that tested rows and shares
 - **Tests:** `TestManifestsThatLackTheirPiecesKeepNoCompleteOneBack`
-- **Known issue:** Six manifests that wait for their pieces delay another rollup's complete payload, even within its share.
 
 **How it shows.** Six other accounts each have a manifest waiting for its pieces. A rollup's piece is saved at once, but its manifest waits 16 s beside a flood, or gets 504 if those pieces never come. With five it is saved at once.
 
