@@ -1,6 +1,6 @@
 # The numbered bugs
 
-Independent reviews of `6dca25a` found bugs 1 to 91, and testers found the rest while those were being fixed. Each file says how the bug showed, who found it, its cause, its fix, its tests and what the fix cost.
+Independent reviews of `6dca25a` found bugs 1 to 91. Models that tested `18e90a58` found those from 2001 to 3302, and the rest turned up while others were being fixed. Each file says how the bug showed, who found it, its cause, its fix, its tests and what the fix cost.
 Those that are not fixed are also in the [known issues](../../docs/known-issues.md). [bugs.md](../bugs.md) has the earlier ones.
 
 | Bug | What went wrong | State |
