@@ -11,21 +11,22 @@ import (
 // errSecret does not show the value.
 var errSecret = errors.New("a key is not an Ed25519 public key, and may be a private one: give the key that 'barge namespace key FILE' prints, and never a file's contents")
 
-// CheckNewKeys is for whoever is about to sign a change from one registry to the next. A private key is written just like a public one,
-// and what a registry names is public for good. So it refuses a new value that no private key has as its public key, or that is the private key
+// CheckNewKeys is for whoever is about to publish a change from one registry to the next. A private key is written just like a public one,
+// and what a registry names is public for good. So it refuses an unknown value that no private key has as its public key, or that is the private key
 // of one that the chain or the caller knows. It also refuses a new writer whose private key the registry has published.
 //
 // It is no rule of the chain, which has taken such registries.
 func (g *Genesis) CheckNewKeys(current, next *Registry, known ...PublicKey) error {
-	known = slices.Concat(known, current.keys(), next.keys())
+	known = slices.Concat(known, current.keys())
 	for ch := g.NewestCharter(); ch != nil; ch = ch.previous {
 		known = append(known, ch.Operator)
 		for _, m := range ch.Validators {
 			known = append(known, m.Key, m.VotingKey)
 		}
 	}
-	for _, key := range next.KeysNewSince(current) {
-		if !key.hasPrivateKey() || slices.Contains(known, NewPrivateKey(key).Public()) {
+	inUse := slices.Concat(known, next.keys())
+	for _, key := range without(next.keys(), known) {
+		if !key.HasPrivateKey() || slices.Contains(inUse, NewPrivateKey(key).Public()) {
 			return errSecret
 		}
 	}
@@ -38,8 +39,8 @@ func (g *Genesis) CheckNewKeys(current, next *Registry, known ...PublicKey) erro
 	return nil
 }
 
-// hasPrivateKey reports whether k is a point of the prime-order group, as every true public key is. Of random values, one in 16 is.
-func (k PublicKey) hasPrivateKey() bool {
+// HasPrivateKey reports whether k is a point of the prime-order group, as every true public key is. Of random values, one in 16 is.
+func (k PublicKey) HasPrivateKey() bool {
 	var point curve.EdwardsPoint
 	return point.UnmarshalBinary(k[:]) == nil && !point.IsSmallOrder() && point.IsTorsionFree()
 }

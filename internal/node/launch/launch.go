@@ -113,7 +113,7 @@ func Assemble(chainID string, r Rules, operator chain.PublicKey, validators []ho
 	if err != nil {
 		return Kit{}, err
 	}
-	return Kit{g, validators}, validateKeys(g)
+	return Kit{g, validators}, cmp.Or(validateKeys(g), g.CheckNewKeys(&chain.Registry{}, &r.Registry))
 }
 
 func validateKeys(g *chain.Genesis) error {
@@ -210,6 +210,9 @@ func (c Kit) Admit(folder string, operator chain.PrivateKey, follower home.Conta
 	ticket := g.IssueTicket(operator, follower.Name, follower.Key)
 	if err := g.NewestCharter().VerifyTicket(ticket); err != nil {
 		return "", fmt.Errorf("%w: have the follower choose another", err)
+	}
+	if !follower.Key.HasPrivateKey() { // Its revocation could be refused as the publishing of a secret.
+		return "", fmt.Errorf("the key of %s is not one that 'barge keygen' makes", follower.Name)
 	}
 	path = ticketPath(folder, follower.Name)
 	var earlier chain.Ticket

@@ -1,0 +1,42 @@
+package launch_test
+
+import (
+	"testing"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/launch"
+)
+
+// ofMixedOrder is a point of the curve that no seed has as its public key.
+var ofMixedOrder = chain.PublicKey{4}
+
+func assemble(writers ...chain.PublicKey) (launch.Kit, error) {
+	rules := launch.DefaultRules()
+	rules.Registry = rules.Registry.With(chain.Registration{Name: "acme", Writers: writers})
+	return launch.Assemble("test", rules, chaintest.Key("operator").Public(), []home.Contact{{Key: chaintest.Key("v").Public(), Name: "v", Region: "a", Address: "a.example:7000"}})
+}
+
+func TestNoGenesisPublishesAWritersPrivateKey(t *testing.T) {
+	key := chain.NewPrivateKey(chaintest.Key("its seed is a public key too").Public())
+	for _, writers := range [][]chain.PublicKey{{ofMixedOrder}, {key.Seed(), key.Public()}} {
+		if _, err := assemble(writers...); err == nil {
+			t.Errorf("it takes the writers %v", writers)
+		}
+	}
+}
+
+func TestNoFollowerIsBeyondRevocation(t *testing.T) {
+	kit, err := assemble(chaintest.Key("writer").Public())
+	if err != nil || ofMixedOrder.Validate() != nil {
+		t.Fatal(err, ofMixedOrder.Validate())
+	}
+	if _, err := kit.Admit(t.TempDir(), chaintest.Key("operator"), home.Contact{Key: ofMixedOrder, Name: "f", Region: "a", Address: "b.example:7000"}); err == nil {
+		t.Error("a key that would be taken for a secret gets a ticket")
+	}
+	first := kit.Genesis.FirstRegistry
+	if err := kit.Genesis.CheckNewKeys(&first, new(first.Revoking(ofMixedOrder)), ofMixedOrder); err != nil {
+		t.Errorf("a connected follower that has such a ticket cannot be revoked: %v", err)
+	}
+}
