@@ -43,8 +43,11 @@ pass a signed order on, and store it. Without --operator-key the result is a
 draft: sign it on another machine with --draft or, if the key is lost, copy it
 to every node.
 
-The order that is made last wins, whichever draft is older. Signing the same
-drafts again gives the same order, which is noted in a file beside the key.`,
+Each order is noted beside the key and the --genesis file. So the same drafts
+give the same order again, and the order that is made last wins, whichever
+draft is older. Otherwise a single draft keeps its era, so signing one that is
+in force gives up nothing more. To replace an order that was made elsewhere,
+write new drafts.`,
 		Example: `  barge order --home devnet/v000 --home devnet/v001 --operator-key devnet/operator.key --output devnet/v000/order.json
   barge order --home /var/lib/barge --output draft.json
   barge order --draft draft.json --genesis genesis.json --operator-key operator.key --output order.json`,
@@ -100,29 +103,32 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 
 // finish gives merged drafts their era, and any signature.
 func (f *orderFlags) finish(cmd *cobra.Command, g *chain.Genesis, order forks.Order) (_ forks.Order, err error) {
-	if f.keyFile == "" {
-		order.Era, err = f.eraOf(order, signing{})
-		return order, cmp.Or(err, order.Check(g.NewestCharter()))
+	var key chain.PrivateKey
+	if f.keyFile != "" {
+		if key, err = f.operatorKey(g, order); err != nil {
+			return order, err
+		}
 	}
-	key, err := f.operatorKey(g, order)
-	if err != nil {
-		return order, err
-	}
-	last, err := readSigning(g, key, f.keyFile+signedSuffix)
+	last, err := readSigning(g, f.notes())
 	if err != nil {
 		return order, err
 	}
 	if order.Era, err = f.eraOf(order, last); err != nil {
 		return order, err
 	}
-	order.Order = g.SignOrder(key, order.Order)
+	if f.keyFile != "" {
+		order.Order = g.SignOrder(key, order.Order)
+	}
 	if err := order.Check(g.NewestCharter()); err != nil {
 		return order, err
 	}
 	if order.Drafted == 0 || order.Era == last.Era {
 		cmd.PrintErrln("This is no new order, and a node that has it gives up nothing more. For a new one, write new drafts with this release.")
-	} else if err := home.WriteJSON(f.keyFile+signedSuffix, signing{order.Order, order.Drafted}); err != nil {
-		cmd.PrintErrf("Do not repeat this command, which would make another order: it cannot note this one beside the key (%v).\n", err)
+	}
+	if order.Era > last.Era {
+		if err := (signing{order.Order, order.Drafted, g.Hash()}).write(f.notes()); err != nil {
+			cmd.PrintErrf("This order cannot be noted (%v). So do not repeat this command, and write new drafts for any other order.\n", err)
+		}
 	}
 	return order, nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -11,29 +12,57 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/forks"
 )
 
-// Of two orders the one with the later era wins. An era is the second in which the order was made, whenever its drafts were.
+// Of two orders the one with the later era wins. A draft is also an unsigned order, which may be in force, and with a later era
+// it would be a second rollback. So it keeps its era, unless it is merged with others or must beat an order that was made since.
 
-// signedSuffix names the file beside the operator's key that has its last [signing].
+// signedSuffix names the files, beside the operator's key and the genesis, that have the last [signing].
 const signedSuffix = ".last-order"
 
-// signing is what is remembered of the last order that a key has signed. It is zero if there was none.
+// signing is what is remembered of the last order that was made, with a key or without. It is zero if there was none.
 type signing struct {
 	chain.Order
-	Drafted chain.Time `json:"drafted_at"`
+	Drafted chain.Time `json:"drafted_at,omitzero"`
+	Genesis chain.Hash `json:"genesis"`
 }
 
-func readSigning(g *chain.Genesis, key chain.PrivateKey, path string) (last signing, _ error) {
-	if err := home.ReadJSON(path, &last); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return signing{}, fmt.Errorf("%w: it tells which order this key has signed last; remove it if this is to be a new one", err)
-	} else if g.SignOrder(key, last.Order) != last.Order { // It is another chain's.
-		return signing{}, nil
+// notes returns the files in which the order is noted. A new draft has none.
+func (f *orderFlags) notes() (paths []string) {
+	if f.keyFile != "" {
+		paths = append(paths, f.keyFile+signedSuffix)
+	}
+	if len(f.homes) == 0 {
+		paths = append(paths, f.genesis+signedSuffix)
+	}
+	return paths
+}
+
+func readSigning(g *chain.Genesis, paths []string) (last signing, _ error) {
+	for _, path := range paths {
+		var s signing
+		if err := home.ReadJSON(path, &s); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return signing{}, fmt.Errorf("%w: it tells which order was made last; remove it, and write new drafts, if this is to be a new one", err)
+		} else if s.Genesis == g.Hash() && s.Era > last.Era {
+			last = s
+		}
 	}
 	return last, nil
 }
 
-// isRepeatedBy reports whether merged drafts are those from which the order was made.
+// write fails only if no file takes it.
+func (s signing) write(paths []string) error {
+	failures := make([]error, len(paths))
+	for i, path := range paths {
+		failures[i] = home.WriteJSON(path, s)
+	}
+	if slices.Contains(failures, nil) {
+		return nil
+	}
+	return errors.Join(failures...)
+}
+
+// isRepeatedBy reports whether merged drafts are the order itself, or those from which it was made.
 func (s signing) isRepeatedBy(draft forks.Order) bool {
-	return s.Drafted == draft.Drafted && s.Hash == draft.Hash && s.Earliest == draft.Earliest && s.Era >= draft.Era
+	return s.Hash == draft.Hash && s.Earliest == draft.Earliest && (s.Era == draft.Era || s.Era > draft.Era && s.Drafted == draft.Drafted)
 }
 
 // eraOf returns that of the order which merged drafts become.
@@ -46,6 +75,8 @@ func (f *orderFlags) eraOf(draft forks.Order, last signing) (chain.Era, error) {
 	case age > f.maxAge:
 		return 0, fmt.Errorf("the draft of block %d is %s old, and the order would give up all that was committed since: "+
 			"write the draft again or, if the chain has not moved, raise --max-age", draft.Height, age.Round(time.Second))
+	case len(f.drafts) == 1 && len(f.homes) == 0 && draft.Era > last.Era:
+		return draft.Era, nil
 	}
 	return max(draft.Era, last.Era+1, presentEra()), nil
 }

@@ -142,3 +142,27 @@ func TestAnOrderFromTwoHomesGoesByTheChartersOfItsBlock(t *testing.T) {
 		t.Errorf("it keeps block %d: %v", order.Height, err)
 	}
 }
+
+func TestSigningAnUnsignedOrderKeepsItsEra(t *testing.T) {
+	d := newSigningDesk(t)
+	for _, age := range []time.Duration{2 * time.Minute, time.Minute} { // The second time, the key has signed an earlier order.
+		path := d.draft(d.second, age)
+		unsigned, err := home.ReadOrder(d.Genesis, path)
+		d.check(err)
+		if signed := d.sign(path); signed.Era != unsigned.Era {
+			t.Errorf("order %d is signed as order %d", unsigned.Era, signed.Era)
+		}
+	}
+}
+
+func TestWithoutTheKeyTheSameDraftsGiveTheSameOrderAndOthersALaterOne(t *testing.T) {
+	d := newSigningDesk(t)
+	long, short := d.draft(d.second, 2*time.Minute), d.draft(d.first, time.Minute)
+	const noKey = "--operator-key="
+	wrong := d.sign(short, noKey)
+	order := d.sign(long, "--draft", short, noKey)
+	again, signed := d.sign(long, "--draft", short, noKey), d.sign(long, "--draft", short)
+	if order.IsSigned() || order.Era <= wrong.Era || again != order || signed.Era != order.Era {
+		t.Errorf("order %d is corrected by %d, which is repeated as %d and signed as %d", wrong.Era, order.Era, again.Era, signed.Era)
+	}
+}
