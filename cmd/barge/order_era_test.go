@@ -166,3 +166,19 @@ func TestWithoutTheKeyTheSameDraftsGiveTheSameOrderAndOthersALaterOne(t *testing
 		t.Errorf("order %d is corrected by %d, which is repeated as %d and signed as %d", wrong.Era, order.Era, again.Era, signed.Era)
 	}
 }
+
+func TestARewindToANamedBlockGivesUpBlocksFromAfterTheDraft(t *testing.T) {
+	d := newSigningDesk(t)
+	h := d.homeWith(d.first, d.second)
+	d.check(d.signTo(h.Dir.Path(home.OrderFile), d.draft(d.first, 20*time.Minute)))
+	if err := execute(t.Context(), "rewind", "--home", string(h.Dir)); err == nil || !strings.Contains(err.Error(), "rewind --to") {
+		t.Errorf("without a block: %v", err)
+	}
+	d.check(execute(t.Context(), "rewind", "--home", string(h.Dir), "--to", "1"))
+	d.check(withStore(h, func(s *store.Store) error {
+		if tip := s.Bounds().Tip.Height; tip != 1 {
+			t.Errorf("the node is at block %d", tip)
+		}
+		return nil
+	}))
+}

@@ -29,7 +29,8 @@ func rewindCommand() *cobra.Command {
 		Long: `Rewind gives up the blocks above a height that both branches share, and keeps
 all older ones. So an archive keeps its history. The blobs of the blocks that
 it gives up are saved in data/abandoned. The node must have the order.
-If the node has skipped that block, it goes back to the last one that it holds.`,
+If the node has skipped that block, it goes back to the last one that it holds.
+Blocks from after the order's draft are given up only with --to.`,
 		Example: "  barge rewind --home devnet/f000",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -43,7 +44,7 @@ If the node has skipped that block, it goes back to the last one that it holds.`
 			}
 			return withStoreFrom(store.Open, h, func(s *store.Store) error {
 				last, err := s.LastCommit()
-				if err == nil {
+				if err == nil && !cmd.Flags().Changed("to") { // A stopped node cannot tell that the order is in force, but its operator can.
 					err = node.RefuseStaleOrder(h, order, s)
 				}
 				if err != nil {

@@ -52,6 +52,8 @@ func RefuseStaleOrder(h *home.Home, o forks.Order, s *store.Store) error {
 	if made := tip.Time.Add(-h.Genesis.ClockBound.Duration); made <= o.Drafted || made > chain.TimeOf(time.Now().UTC()) {
 		return nil
 	}
-	return fmt.Errorf("order %d would give up block %d, which was committed %s after the order's draft: put back the %s that this node had before, or remove it if it had none. "+
-		"To give that block up, make the order from a new draft", o.Era, tip.Height, tip.Time.Sub(o.Drafted), h.Dir.Path(home.OrderFile))
+	return fmt.Errorf("order %d would give up block %d, which was committed %s after the order's draft. "+
+		"If the chain runs under that order already, move this node's store away, or name the last block that both branches share in 'barge rewind --to'. "+
+		"If not, put back the %s that this node had before, or remove it if it had none, and make the order from a new draft",
+		o.Era, tip.Height, tip.Time.Sub(o.Drafted), h.Dir.Path(home.OrderFile))
 }
