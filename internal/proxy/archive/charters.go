@@ -46,22 +46,29 @@ func (a *Archive) loadCharters(ctx context.Context, again bool) error {
 	if l.loaded && !again {
 		return nil
 	} else if l.loaded {
-		return a.loadLinks(ctx, a.client.Genesis().NewestCharter().Number+1, nil)
+		return a.loadLinks(ctx, a.client.Genesis().NewestCharter().Number+1, nil, chain.Order{})
 	}
 	givenUp, err := a.readGivenUp(ctx)
-	if err == nil {
-		err = a.loadLinks(ctx, 1, givenUp)
+	if err != nil {
+		return err
 	}
+	order, kept, err := a.readOrder(ctx)
 	if err == nil {
-		err = a.loadOrder(ctx)
+		err = a.loadLinks(ctx, 1, givenUp, order)
 	}
-	l.loaded = err == nil
+	if l.loaded = err == nil; l.loaded && order.IsSigned() {
+		_ = a.client.RecallOrder(order, kept) // The nodes have it too.
+	}
 	return err
 }
 
 // loadLinks reads the links from a number on. One that is damaged comes from the nodes.
-func (a *Archive) loadLinks(ctx context.Context, from uint64, givenUp []chain.Link) error {
+//
+// If an operator has signed an order after the link that replaced its key, that link is void, and must not decide who may sign.
+// So the client gets the order first. A store gains nothing by that which it would not by hiding the link.
+func (a *Archive) loadLinks(ctx context.Context, from uint64, givenUp []chain.Link, order chain.Order) error {
 	g := a.client.Genesis()
+	ahead := g.Copy()
 	var links []chain.Link
 	for number := from; ; number++ {
 		data, err := a.get(ctx, a.linkKey(number), maxLink)
@@ -69,6 +76,11 @@ func (a *Archive) loadLinks(ctx context.Context, from uint64, givenUp []chain.Li
 			return err
 		}
 		if link, err := chain.DecodeLink(data); err == nil {
+			if link.Certificate.Era < order.Era {
+				if _, err := ahead.Learn(link); err == nil && ahead.VerifyOrder(order) != nil {
+					_ = a.client.RecallOrder(order, nil) // It may be a later operator's.
+				}
+			}
 			if links = append(links, link); a.client.RecallLink(link) == nil {
 				continue
 			}
@@ -114,18 +126,18 @@ func (a *Archive) readGivenUp(ctx context.Context) (links []chain.Link, _ error)
 	return links, nil
 }
 
-// loadOrder passes over one that is damaged, since the nodes have it too.
-func (a *Archive) loadOrder(ctx context.Context) error {
+// readOrder returns zero for a part that is missing or damaged. It verifies nothing.
+func (a *Archive) readOrder(ctx context.Context) (_ chain.Order, kept *chain.Header, _ error) {
 	data, err := a.get(ctx, a.orderKey(), maxLink)
 	size := min(len(data), len(chain.Order{}.Append(nil)))
-	if order, damage := chain.DecodeOrder(data[:size]); damage == nil {
-		var kept *chain.Header
-		if brief, damage := chain.DecodeBrief(data[size:]); damage == nil {
-			kept = brief.Header()
-		}
-		_ = a.client.RecallOrder(order, kept)
+	order, damage := chain.DecodeOrder(data[:size])
+	if damage != nil {
+		return chain.Order{}, nil, err
 	}
-	return err
+	if brief, damage := chain.DecodeBrief(data[size:]); damage == nil {
+		kept = brief.Header()
+	}
+	return order, kept, err
 }
 
 // saveCharters must come before a block is saved. It writes each link and the order once in a run, which also repairs them.

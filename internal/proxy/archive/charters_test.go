@@ -80,3 +80,45 @@ func TestBlocksOfAVoidCharterStayReadable(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoidOperatorDoesNotJudgeTheStoredOrder(t *testing.T) {
+	check := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	old, n := chaintest.New(1), chaintest.New(1)
+	store, err := objects.OpenFolder(vfs.NewMem(), "archive")
+	check(nil, err)
+	start := func(g *chain.Genesis, told chain.Era) *Archive {
+		reader, err := client.New(client.Config{Genesis: g, Era: told, Nodes: []string{"http://node"}, HTTP: &http.Client{Transport: noNodes{}}})
+		check(nil, err)
+		return New(reader, nil, "a", store, slog.New(slog.DiscardHandler))
+	}
+	tip := n.Block(n.Anchor(), "")
+	at := tip.Header().Anchor()
+	old.Amend(at, func(m *chain.Motion) { m.Appoint(old.SignConsent(chaintest.Key("heir"), at)) })
+	check(nil, start(old.Genesis, 0).saveCharters(t.Context()))
+
+	n.Era = 5 // An unsigned order has undone that.
+	tip = n.Block(n.Block(at, "").Header().Anchor(), "")
+	n.Era = 6
+	order := n.SignOrder(n.OperatorKey, chain.Order{Era: n.Era, Height: tip.Header().Height, Hash: tip.Hash(), Branch: 5})
+	tip = n.Block(tip.Header().Anchor(), "")
+	a := start(n.Copy(), 5)
+	a.client.Genesis().Obey(order)
+	block, _ := withSection(tip.Certified, "a", chain.NewSections(tip.Header().Blobs).Of("a"))
+	check(nil, a.saveBlocks(t.Context(), []Block{block}))
+
+	a = start(n.Copy(), 0)
+	check(a.Blocks(t.Context(), tip.Header().Height))
+	if obeyed, _ := a.client.Genesis().Obeyed(); obeyed != order {
+		t.Errorf("it goes by order %d", obeyed.Era)
+	}
+
+	check(nil, start(old.Genesis, 0).loadCharters(t.Context(), false))
+	if obeyed, _ := old.Obeyed(); obeyed.Era != 0 {
+		t.Error("a store has made a client that knows the heir obey the replaced key")
+	}
+}
