@@ -221,9 +221,12 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 		Elapsed: h.Elapsed.Milliseconds(), Uptime: h.Uptime.Milliseconds(), Pause: h.Pause.Milliseconds(),
 		Doubt:   Doubt{h.Doubt.Date, h.Doubt.Left.Milliseconds()},
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Charter: h.Charter, Registry: h.Registry,
-		Proposer: g.CharterAt(h.Height).Validators[h.Proposer].Name, Round: h.Round, Echo: h.Echo,
+		Round: h.Round, Echo: h.Echo,
 		Heard: members(h.Heard), Missed: members(h.Missed), Complaints: members(h.Complaints), Slowest: members(h.Slowest), Blobs: make([]Entry, len(h.Blobs)),
 		Rows: h.Rows, Sections: h.Sections, Traces: h.Traces,
+	}
+	if validators := g.CharterAt(h.Height).Validators; h.Proposer < len(validators) { // g may lack the block's charter.
+		b.Proposer = validators[h.Proposer].Name
 	}
 	if c != nil && c.Height == h.Height {
 		b.Certificate = Certificate{c.Round, c.Era, members(c.Signers), c.Signatures}

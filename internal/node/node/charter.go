@@ -52,10 +52,7 @@ func (n *node) observeCharter(event replica.Event) {
 // keepRetiredRival keeps the proof that retired keys are in the wrong hands. Clients that know no later charter could be misled by them.
 func (n *node) keepRetiredRival(commit chain.Proof) {
 	path, ch := filepath.Join(n.home.Dir.Data(), "retired-rival.json"), n.home.Genesis.CharterAt(commit.Header.Height)
-	var err error
-	if commit.Header.Proposer < len(ch.Validators) { // Otherwise it has no name to be described by.
-		err = home.WriteJSON(path, client.NewBlock(n.home.Genesis, commit))
-	}
+	err := home.WriteJSON(path, client.NewBlock(n.home.Genesis, commit))
 	n.log.Error("the retired keys of an old charter have signed a block that is not the chain's: give clients and new nodes a checkpoint",
 		"charter", ch.Number, "height", commit.Header.Height, "evidence", path, "error", err)
 }

@@ -76,7 +76,7 @@ func (n *node) keepIfFork(stopped error) error {
 	fork := Fork{Height: e.Height(), LacksOrder: e.Lacks}
 	remedy := fork.remedy(n.order.Era)
 	fork.Known.Hash, fork.Other.Hash = e.Hashes()
-	fork.Known.Commit, fork.Other.Commit = client.NewBlock(g, e.Known.Commit), client.NewBlock(g, e.Other.Commit)
+	fork.Known.Commit, fork.Other.Commit = describeOnItsBranch(g, e.Known.Commit), describeOnItsBranch(g, e.Other.Commit)
 	data, _ := json.Marshal(fork) // Numbers and strings cannot fail.
 	file, err := durable.Replace(vfs.Default, path, append(data, '\n'))
 	if err != nil {
@@ -84,6 +84,14 @@ func (n *node) keepIfFork(stopped error) error {
 		return fmt.Errorf("%w; %w", e, remedy)
 	}
 	return errors.Join(fmt.Errorf("%w; the evidence is in %s; %w", e, path, remedy), file.Close())
+}
+
+// describeOnItsBranch goes by the charters that a block names, which an order may have voided.
+func describeOnItsBranch(g *chain.Genesis, commit chain.Proof) client.Block {
+	if branch, err := g.Branch(commit.Header.Height, commit.Header.Charter); err == nil {
+		g = branch
+	}
+	return client.NewBlock(g, commit)
 }
 
 // spread keeps the network open for a moment after the replica has stopped. The replica has shown

@@ -138,3 +138,24 @@ func TestANodeThatHasStoppedForAForkSaysWhichOrderItLacks(t *testing.T) {
 		t.Errorf("with the order: %v", err)
 	}
 }
+
+func TestEvidenceIsKeptOfABlockWhoseCharterDoesNotCount(t *testing.T) {
+	for _, want := range []string{"", "c"} { // The proposer has a name only if the link is known.
+		g := chaintest.New(1)
+		blocks, void := g.Amend(g.Anchor(), chaintest.ReplaceAll("a", "b", "c"))
+		header := void.Header(blocks[len(blocks)-1].Header().Anchor(), "a")
+		header.Proposer = 2
+		own := forks.Branch{Header: header, Commit: chain.Proof{Header: header, Certificate: void.Certificate(header, 0, chain.Precommit)}}
+		h := &home.Home{Genesis: g.Copy(), Dir: home.Dir(t.TempDir())}
+		if err := errors.Join(os.MkdirAll(h.Dir.Data(), 0o755), h.Genesis.Remember(g.Links()[:len(want)]...)); err != nil {
+			t.Fatal(err)
+		}
+		n := &node{home: h, log: slog.New(slog.DiscardHandler)}
+		if err := n.keepIfFork(&forks.Evidence{Known: own, Other: own}); !errors.Is(err, ErrFork) {
+			t.Fatal(err)
+		}
+		if fork, err := ReadFork(h.Dir.Fork(header.Height)); err != nil || fork.Known.Commit.Proposer != want {
+			t.Errorf("its proposer is %q, not %q: %v", fork.Known.Commit.Proposer, want, err)
+		}
+	}
+}
