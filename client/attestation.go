@@ -104,7 +104,8 @@ func (c *Client) Handover(ctx context.Context, to *chain.Charter) (chain.Atteste
 
 // Testified returns the chain's last block, which is brief, on a quorum's word from after the call. The genesis then knows every charter that had begun.
 func (c *Client) Testified(ctx context.Context) (chain.Certified, error) {
-	began := time.Now().Add(time.Nanosecond) // A testimony of this very instant may be an earlier call's.
+	time.Sleep(time.Nanosecond) // A testimony of this very instant may be an earlier call's.
+	began := time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.calendar.demand(began)

@@ -93,3 +93,52 @@ func TestNitroGetsItsPointerWhileNodesAreDown(t *testing.T) {
 		p.want(200, aPointer, p.storeWithoutAScope())
 	}, chaintest.WithBLSKeys)
 }
+
+func TestNitroWaitsForNoLookupThatTheArchiveSettles(t *testing.T) {
+	run(t, func(w *world) {
+		w.fail(atLookups(frozen), 0, 1, 2)
+		p := w.start()
+		a := p.storeWithoutAScope()
+		if p.want(200, aPointer, a); a.took >= readTimeout {
+			w.t.Errorf("it waited: %v", a)
+		}
+	}, chaintest.WithBLSKeys)
+}
+
+func TestARepeatedStoreGetsNoPointerJustAfterTheDeclaration(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		p.want(200, aPointer, p.storeWithoutAScope())
+		w.fail(atLookups(frozen), 0, 1, 2)
+		declare(w) // The archive does not have it yet.
+		p.want(200, `"error"`, p.storeWithoutAScope())
+	}, chaintest.WithBLSKeys)
+}
+
+func TestTheNodesDenialOfTheDeclarationOutlastsARestart(t *testing.T) {
+	for want, meanwhile := range map[string]func(*world){
+		aPointer:                func(*world) {},
+		"Store the batch again": declare,
+		"Too few nodes": func(w *world) {
+			for _, key := range w.objects("absent") {
+				w.overwrite(key, []byte(strings.Replace(string(w.load(key)), " ", " 9", 1)))
+			}
+		},
+		"whether a has": func(w *world) { declare(w); w.prune() },
+	} {
+		t.Run(want, func(t *testing.T) {
+			run(t, func(w *world) {
+				must(w.links[0].node.Load().Post(w.t.Context(), "a", []byte("It leaves a gap.")))
+				w.prune()
+				p := w.start()
+				p.want(200, aPointer, p.storeWithoutAScope())
+				time.Sleep(time.Second)
+				p.stop()
+				meanwhile(w)
+				w.fail(atLookups(frozen), 0, 1, 2)
+				p = w.start()
+				p.want(200, want, p.storeWithoutAScope())
+			}, chaintest.WithBLSKeys)
+		})
+	}
+}

@@ -10,6 +10,8 @@
 // They are written in that order, so a crash costs only work. Nothing is ever deleted, not even a block that the operator has given up.
 // No read depends on the progress. It tells which heights to fetch, and where the gaps are. It is only a cache:
 // each start checks all that it claims, in the background.
+//
+// CHAIN/NAMESPACE/absent/COMMITMENT has an [Absence], which the genesis cannot bear out.
 package archive
 
 import (
