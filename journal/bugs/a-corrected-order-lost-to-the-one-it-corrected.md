@@ -20,3 +20,5 @@
 **Cost.** `barge order` takes up to two seconds longer, and writes a file beside the key. If it cannot, it says so, and a repeated command makes a new order.
 
 **Limit.** A single draft of an earlier release has no time, and looks like an order in force. It keeps its era, and the command says so.
+
+**Later.** This fix caused [4402](signing-the-order-in-force-was-a-second-rollback.md) and [4404](an-archive-could-not-follow-the-order-in-force.md), whose fixes narrow two of its rules.
