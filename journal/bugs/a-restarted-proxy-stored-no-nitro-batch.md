@@ -15,4 +15,4 @@
 - The archive must reach the height that a quorum testifies to. The post's own height would not do, since a repeated post gets its first receipt.
 - A saved denial has a checksum, and counts only after the nodes have had their time to answer.
 
-**Cost.** A testimony and a small put for each store. With most nodes down and a gap, the first store after a restart takes 4 s, and a proxy without a denial of the present era still refuses. A hostile store can forge a denial, which counts until a node proves the declaration.
+**Cost.** A testimony and a small put for each store. Stores that follow each other at once still take about 1 s each, and up to 2 s with a node down. With most nodes down and a gap, the first store after a restart takes 4 s, and a proxy without a denial of the present era still refuses. A hostile store can forge a denial, which counts until a node proves the declaration.
