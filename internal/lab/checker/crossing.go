@@ -24,6 +24,15 @@ const (
 	restarts stride = "restarts"
 )
 
+// help is what a wait under the old charter gets besides the answers of that charter's members.
+type help string
+
+const (
+	noHelp          help = "the newcomers are silent"
+	newcomersAnswer help = "the newcomers answer, and show nothing"
+	roundsPass      help = "the newcomers are silent, and the old members finish rounds"
+)
+
 // crossing is the facts of a search. One validator stays, and the other three are replaced. Its whole machine has been put back to
 // below the boundary. Each charter's members know as little as they can: the old ones never learn of their own last commit.
 type crossing struct {
@@ -32,6 +41,10 @@ type crossing struct {
 	signed    uint64 // the height of its last forgotten statement
 	isBlank   bool   // the backup has no record
 	recalled  bool   // the others remember a forgotten statement
+	help      help
+
+	// Without runs that do both under the old charter, the search would say nothing of the boundary.
+	endedWait, fixedFloor bool
 }
 
 // CheckCrossing tries every order of a restored validator's commits, of up to three handshakes and of one restart, with the real record and Voter.
@@ -59,10 +72,16 @@ func CheckCrossing() (runs int, failure string) {
 			}
 		}
 	}
-	for c.signed = c.next.From - 1; c.signed <= c.next.From+3; c.signed += 2 {
-		for variant := range 4 {
-			c.isBlank, c.recalled = variant&1 != 0, variant&2 != 0
-			explore(nil)
+	for _, c.help = range []help{roundsPass, newcomersAnswer, noHelp} {
+		c.endedWait, c.fixedFloor = false, false
+		for c.signed = c.next.From - 1; c.signed <= c.next.From+3; c.signed += 2 {
+			for variant := range 4 {
+				c.isBlank, c.recalled = variant&1 != 0, variant&2 != 0
+				explore(nil)
+			}
+		}
+		if failure == "" && c.help != noHelp && !(c.endedWait && c.fixedFloor) {
+			failure = fmt.Sprintf("the search proves nothing if %s (a wait ended at the last height: %t, a floor was fixed beyond it: %t)", c.help, c.endedWait, c.fixedFloor)
 		}
 	}
 	return runs, failure
@@ -89,6 +108,7 @@ type traveller struct {
 
 	height    uint64 // that it is deciding
 	shown     uint64 // the highest commit that it has been shown
+	round     int    // that the old members have reached
 	starts    uint64
 	heardNext bool
 	knowsLoss bool
@@ -123,8 +143,8 @@ func (c *crossing) play(path []stride) (failure string) {
 	if t.fault == "" {
 		return ""
 	}
-	return fmt.Sprintf("%s\nThe next charter begins at %d. It has signed at %d, and is put back to %d (blank: %t, recalled: %t). Then it %q",
-		t.fault, c.next.From, c.signed, c.first(), c.isBlank, c.recalled, path)
+	return fmt.Sprintf("%s\nThe next charter begins at %d. It has signed at %d, and is put back to %d (blank: %t, recalled: %t; %s). Then it %q",
+		t.fault, c.next.From, c.signed, c.first(), c.isBlank, c.recalled, c.help, path)
 }
 
 func (t *traveller) fail(format string, args ...any) {
@@ -146,7 +166,9 @@ func (t *traveller) open() {
 	charter := t.networkAt(t.height).Charter
 	record, start, err := t.keeper.Open(charter, charter.IndexOf(t.old.Keys[0].Public()), chain.Order{})
 	t.starts += 1 << 32
-	t.record, t.voter = must(record, err), voter.New(charter, record, t.height, voter.Start{Nonce: t.starts, Proved: start.Proved, Marked: start.Marked})
+	t.record, t.voter = must(record, err), voter.New(charter, record, t.height, voter.Start{
+		Nonce: t.starts, Proved: start.Proved, PutBack: start.PutBack, Marked: start.Marked, Locked: start.Locked, LaterEra: start.LaterEra,
+	})
 	t.run()
 }
 
@@ -178,12 +200,29 @@ func (t *traveller) hear(tip uint64) {
 				continue
 			}
 			answer := &wire.RecoveryResponse{Nonce: question.Nonce, Sweep: question.Sweep, Tip: t.commits[tip], Proved: &wire.Reach{Height: tip + 1}}
+			if n == t.old {
+				answer.Proved.Round = t.round
+			}
 			if forgotten := max(t.first(), n.From); t.recalled && forgotten <= t.signed {
 				answer.Own = []chain.Statement{n.SignStatement(t.old.Keys[0], chain.Position{Height: forgotten, Step: chain.Precommit}, chain.Hash{1})}
 			}
 			must(t.voter.Handshake().TakeResponse(peer, answer))
 		}
+		switch t.help {
+		case newcomersAnswer:
+			t.hearNewcomers(n.Charter)
+		case roundsPass:
+			t.round++
+		}
 		t.run()
+	}
+}
+
+func (t *traveller) hearNewcomers(charter *chain.Charter) {
+	for peer := validators; peer < len(charter.Lineup()); peer++ {
+		if question := t.voter.Handshake().Question(peer); question != nil {
+			must(t.voter.Handshake().TakeResponse(peer, &wire.RecoveryResponse{Nonce: question.Nonce, Sweep: question.Sweep}))
+		}
 	}
 }
 
@@ -197,6 +236,10 @@ func (t *traveller) run() {
 		case voter.FloorRaised:
 			t.knowsLoss = true
 		}
+	}
+	if t.height == t.next.From-1 {
+		t.endedWait = t.endedWait || t.voter.Handshake().IsProved()
+		t.fixedFloor = t.fixedFloor || t.record.Floor() >= t.next.From && !t.record.Loss().Unbounded
 	}
 	if t.knowsLoss && t.height <= t.signed && t.record.Covers(t.height) {
 		t.fail("the floor is broken: it may sign at height %d again", t.height)
