@@ -12,16 +12,21 @@ func (c *contents) hasBacklog(charter *chain.Charter, w World) bool {
 	if !order.IsWide(charter) || c.memory <= left {
 		return false
 	}
+	count := 0
 	for _, post := range c.posts {
 		if !post.pieces && post.isLarge(charter) {
-			left -= post.weight
+			left, count = left-post.weight, count+1
 		}
 	}
-	return left < 0
+	return left < 0 && count > 1
 }
 
-// isLarge reports whether a post's bytes cost enough to be kept track of.
+// isLarge reports whether a post's bytes cost enough to be kept track of. Those of a batch of many tiny blobs do not.
+// It must be offered to every proposer, or it would miss the heights at which a batch has its turn.
 func (p *Post) isLarge(charter *chain.Charter) bool {
+	if p.weight > modestMemory && !order.IsBulk(charter, p.refs, false) {
+		return false
+	}
 	return order.HasBulk(charter) && !order.IsCarried(charter, p.refs) && !p.refs[0].IsDocument()
 }
 

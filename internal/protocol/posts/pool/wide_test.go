@@ -290,3 +290,15 @@ func TestAGatewayThatWithholdsABacklogOnlyDelaysIt(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchesOfTinyBlobsAreNoBacklog(t *testing.T) {
+	h := newHarborPool()
+	for range 2 {
+		h.client++
+		h.Submit(h.w, h.client, "a", h.w.NewBlobs(h.w.Net.MaxBlobs/4))
+	}
+	handovers, _ := h.handAll(gateways...)
+	if len(handovers) != 2*len(gateways) || slices.ContainsFunc(handovers, func(m pool.Handover) bool { return m.Message.Pieces }) {
+		t.Errorf("they go as pieces do, in %d messages", len(handovers))
+	}
+}
