@@ -167,7 +167,7 @@ func (a *asker) window() int {
 func (a *asker) plan(q *queue.Queue, t queue.Turn) queue.Plan {
 	env, version := a.env, q.Version()
 	t.Lot, t.Slowness, t.ChangesOnly = env.Rand.Uint64(), env.Slowness, a.noRoom
-	t.Window = a.window()
+	t.Window, t.LinkIsFull = a.window(), !order.HasBulk(env.Charter) && env.DownlinkLoad() > blobs.BusyLoad
 	neighbours := a.detours.Neighbours()
 	t.HasDetours = len(neighbours) > 0 && t.Height <= a.Tip().Height+givenHeights
 	plan := q.Plan(a.queueWorld, t)

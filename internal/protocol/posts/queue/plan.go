@@ -39,6 +39,8 @@ type Turn struct {
 	Stage  Stage
 	// Window, unless zero, is how much may be on its way when a given post is asked for.
 	Window int
+	// LinkIsFull means that the downlink has no room for the parity of stripes.
+	LinkIsFull bool
 	// HasDetours means that the proposer's neighbours can fetch for it.
 	HasDetours bool
 	// Lot is a random number that no ingress validator knows.
