@@ -16,3 +16,8 @@ A moment later all 34 holders were asked again. Those four copies delayed the ne
 **A failed attempt.** We first asked no holder for a piece while it owed one of an earlier height. Whole rows took the place of those pieces, and four seeds had 90 to 108%. Beside the first half of the fix it still did harm: 76 to 95%, against 74 to 86% without it.
 
 **Cost.** Byzantine holders can put off the request for a whole row by 0.34 s each. That is only while the honest ones' pieces are enough, and never for a proposer that fetches a lock.
+
+**Afterwards,** with [bug 4003](a-slow-proposer-asked-everybody.md) fixed too, seeds 1 to 20 all pass, at 63 to 90% of the bound.
+
+**What is left.** Seed 6 had failed in another way, which did not recur and has no fix. Followers that are each other's gateways pass the same backlog around, and one waited 80 ms for its budget.
+And while the simulator's operator still gave all 50 validators an order at the launch, the first block took 16 s. Seed 18 then lost 18 rounds, and had 36 posts unsaved after two minutes. That is not traced.

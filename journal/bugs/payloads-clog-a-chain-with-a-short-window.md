@@ -1,9 +1,9 @@
 # Payloads clog a chain with a short retry window
 
 - **Bug:** 1163
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** the simulator, in the longer storms of seeds 7000797, 7001117 and 7002897 at `eb700bd9`
-- **Tests:** `TestABacklogOfPayloadsDrainsWithAShortWindow`
+- **Tests:** `TestABacklogOfPayloadsDrainsWithAShortWindow`, `TestLongerStormsWithAShortWindowLeaveNoPostWaiting`
 
 **How it shows.** Posts were still waiting 90 to 155 s after the storm, while blocks came at the full rate. All three chains had one blob a block, payloads, and a retry window of three to five intervals.
 
@@ -22,4 +22,5 @@ Full blocks now count for a manifest's signature too.
 | With the new order, and a client that still gave manifests up early | 2 |
 | With both | 0 |
 
+**What is left.** Of seven longer storms that have failed so, two still did in the last run: 7000797 and 9201157. The second has a backlog that shrinks steadily, but outlasts the calm. The first is not traced, nor is the payload of seed 9009947, which is never saved.
 A payload of several pieces can still be spread over more than the window by other authors' turns. Its client then gets an error after five tries.

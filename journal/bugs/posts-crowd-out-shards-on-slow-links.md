@@ -17,4 +17,6 @@ Each post went to three gateways, again to each new gateway, and again with each
 
 **Cost.** A Byzantine gateway can hold its part of a backlog for 6 blocks, or for 16 if it lets some through. Bursts within a share keep their backups. With large blocks, a Byzantine proposer that keeps shards coming can hold its round for up to 3 s longer before it opens. [The figures](../full-links.md) are in the journal.
 
-**What is left.** No seed has failed since, but single ones came to 1.48 and 1.49 of the 1.5 copies allowed in the last drafts. Their rate was under 14 blobs a second, which is still a third of the links'.
+**A slip.** At first a single batch of 256 tiny blobs counted as a backlog. It then missed the heights at which a batch goes first, and waited 8.3 s. `TestBatchesOfTinyBlobsAreNoBacklog` covers that.
+
+**What is left.** Seeds 1 to 40 pass, at a mean of 19 blobs a second where it was 9. But the worst came to 1.45 of the 1.5 copies allowed, and each of two close drafts failed one seed of 40.

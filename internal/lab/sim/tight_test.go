@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/barge-chain/barge/internal/known"
 )
 
 // Blocks are full. A follower keeps up on a link with little room to spare, and is then frozen for three seconds.
@@ -41,13 +43,23 @@ func TestAFollowerOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
 }
 
 // Blocks are full. One of four validators keeps up on a link of two and a half times the chain's rate, and is then frozen for twenty seconds.
-func TestAValidatorOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
+func TestAValidatorOnATightLinkIsLiveAgainAfterAPause(t *testing.T) { pauseATightValidator(t, 1, t) }
+
+func TestAValidatorOnATightLinkKeepsUpOnOtherSeeds(t *testing.T) {
+	bug := known.Sometimes(t, 4005, ": it has ")
+	for seed := uint64(2); seed <= 14; seed++ {
+		pauseATightValidator(t, seed, bug)
+	}
+}
+
+// pauseATightValidator tells judge if the validator is behind.
+func pauseATightValidator(t *testing.T, seed uint64, judge testing.TB) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
 	const allowed, steady = 60, 10 // seconds
 	s := onLimitedMachines(4, 0)
-	s.retention = 2 * time.Minute
+	s.seed, s.retention = seed, 2*time.Minute
 	stage(t, s, func(w *world) {
 		w.clients.quiet = true
 		tight := w.nodes[3]
@@ -56,7 +68,8 @@ func TestAValidatorOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
 		var load stopwatch
 		load.sendSteadily(w.nodes[0], time.Second/6, (allowed+steady+40)*time.Second, nil, "load")
 		if w.run(20 * time.Second); tight.tip()+2 < w.witness.height {
-			t.Fatalf("the link is too tight even without a pause: it has %d of %d blocks", tight.tip(), w.witness.height)
+			judge.Errorf("the link is too tight even without a pause: it has %d of %d blocks", tight.tip(), w.witness.height)
+			return
 		}
 		tight.process.pause(20 * time.Second)
 		w.run(20 * time.Second)
@@ -64,7 +77,8 @@ func TestAValidatorOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
 			if w.run(time.Second); tight.tip()+2 >= w.witness.height {
 				live++
 			} else if live = 0; second >= allowed {
-				t.Fatalf("it has not caught up after %d s: it has %d of %d blocks", second, tight.tip(), w.witness.height)
+				judge.Errorf("it has not caught up after %d s: it has %d of %d blocks", second, tight.tip(), w.witness.height)
+				return
 			}
 		}
 		t.Logf("it has kept up since %v", w.now-steady*time.Second)

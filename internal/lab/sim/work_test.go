@@ -23,3 +23,11 @@ func TestStripesForFailedRoundsStayWithinTheBoundOnWork(t *testing.T) {
 	bug := known.Sometimes(t, 1065, "the bound on work")
 	bug.Check(Run(5004447, nil).Err)
 }
+
+func TestLongerStormsWithAShortWindowLeaveNoPostWaiting(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	bug := known.Sometimes(t, 1163, "has not answered the post")
+	bug.Check(play(lengthen(draw(7000797)), nil, (*world).stormAndCalm).Err)
+}

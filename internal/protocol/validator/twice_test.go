@@ -12,15 +12,17 @@ import (
 
 func TestAProposerOfTwoHeightsAsksOnceWhileItFillsTheLastGap(t *testing.T) {
 	useNetwork(t, func(p *chain.Params) {
-		p.MaxBlobs, p.BlockBytes, p.Validators[0].Power = 40, 2*chain.MaxBlobSize, 1000
+		p.MaxBlobs, p.BlockBytes = 40, 2*chain.MaxBlobSize
 	})
 	r := newRig(t, 0)
-	if !r.heights.IsProposer() || r.heights.Next().Proposer() != 0 {
-		t.Fatal("it does not have both turns")
+	for !r.heights.IsProposer() || r.heights.Next().Proposer() != 0 {
+		if r.commit(r.header()); r.heights.Tip().Height > 1000 {
+			t.Fatal("it never has two turns in a row")
+		}
 	}
 	ingress := r.others[0]
 	offer := func(blobs ...chain.Blob) {
-		r.hear(ingress, &wire.Offer{Posts: []wire.Offered{{Signed: network.SignPost(network.Keys[ingress], nil, pool.Refs("a", blobs), 0)}}})
+		r.hear(ingress, &wire.Offer{Posts: []wire.Offered{{Signed: network.SignPost(network.Keys[ingress], nil, pool.Refs("a", blobs), r.heights.Tip().Elapsed)}}})
 	}
 	large := []chain.Blob{chaintest.Blob(bytes.Repeat([]byte{1}, 100_000)), chaintest.Blob(bytes.Repeat([]byte{2}, 100_000))}
 	offer(large...)
