@@ -39,14 +39,19 @@ type Turn struct {
 	Stage  Stage
 	// Window, unless zero, is how much may be on its way when a given post is asked for.
 	Window int
-	// LinkIsFull means that the downlink has no room for the parity of stripes.
-	LinkIsFull bool
-	// HasDetours means that the proposer's neighbours can fetch for it.
-	HasDetours bool
+	Routes
 	// Lot is a random number that no ingress validator knows.
 	Lot uint64
 	// Slowness stretches the time that an ingress validator has to answer, and decides the form that it is asked for.
 	Slowness timing.Slowness
+}
+
+// Routes is what decides by which way a far post is fetched.
+type Routes struct {
+	// LinkIsFull means that the downlink has no room for the parity of stripes.
+	LinkIsFull bool
+	// HasDetours means that the proposer's neighbours can fetch for it.
+	HasDetours bool
 }
 
 // Stage is how far off a turn is.
