@@ -54,7 +54,7 @@ func (f *folder) Get(_ context.Context, key string, limit int) ([]byte, error) {
 }
 
 func (f *folder) Put(_ context.Context, key string, data []byte) error {
-	if err := cmp.Or(f.makeMark(), f.requireSame()); err != nil {
+	if err := cmp.Or(f.makeMark(key), f.requireSame()); err != nil {
 		return err
 	}
 	name := f.fs.PathJoin(f.root, key)

@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,42 +22,79 @@ const markPrefix = ".barge-archive-"
 // mark is an empty file with a random name, by which a folder is known again.
 // The numbers of its device and inode would not do, since they can change when the same disk is mounted again.
 type mark struct {
-	path   string
 	making sync.Mutex
-	isMade atomic.Bool
+	path   atomic.Pointer[string] // nil until it is found or made
 }
 
-// findMark takes the folder's mark, or else chooses one. That is made by the first put, so a folder that cannot be written still opens.
+// findMark takes the mark in the top folder, if it can see one. Otherwise the first put sees to it, so a folder that cannot be written still opens.
 func (f *folder) findMark() error {
-	names, err := f.fs.List(f.root)
-	name := markPrefix + rand.Text()
-	if i := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, markPrefix) }); i >= 0 {
-		name = names[i]
-		f.mark.isMade.Store(true)
-	}
-	f.mark.path = f.fs.PathJoin(f.root, name)
-	return err
-}
-
-func (f *folder) makeMark() error {
-	f.mark.making.Lock()
-	defer f.mark.making.Unlock()
-	if f.mark.isMade.Load() {
+	path, err := f.markIn(f.root)
+	if path != "" {
+		f.mark.path.Store(&path)
+	} else if isForbidden(err) {
 		return nil
 	}
-	file, err := f.fs.Create(f.mark.path, vfs.WriteCategoryUnspecified)
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close(), durable.SyncDir(f.fs, f.root))
-	}
-	f.mark.isMade.Store(err == nil)
 	return err
+}
+
+// markIn returns the path of a folder's mark, or "".
+func (f *folder) markIn(dir string) (string, error) {
+	names, err := f.fs.List(dir)
+	if i := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, markPrefix) }); i >= 0 {
+		return f.fs.PathJoin(dir, names[i]), nil
+	}
+	return "", err
+}
+
+// makeMark marks the highest folder on the way to a key that allows it. So it needs no right that a put does not.
+func (f *folder) makeMark(key string) error {
+	f.mark.making.Lock()
+	defer f.mark.making.Unlock()
+	if f.mark.path.Load() != nil {
+		return nil
+	}
+	var refusal error
+	dir := f.root
+	for name := range strings.SplitSeq(key, "/") {
+		err := f.makeMarkIn(dir)
+		if errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or(refusal, err)
+		} else if !isForbidden(err) {
+			return err
+		}
+		refusal, dir = err, f.fs.PathJoin(dir, name)
+	}
+	return refusal
+}
+
+// makeMarkIn takes the folder's own mark, if it has one.
+func (f *folder) makeMarkIn(dir string) error {
+	path, err := f.markIn(dir)
+	if err == nil && path == "" {
+		path = f.fs.PathJoin(dir, markPrefix+rand.Text())
+		var file vfs.File
+		if file, err = f.fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+	}
+	if err == nil {
+		err = durable.SyncDir(f.fs, dir)
+	}
+	if err == nil {
+		f.mark.path.Store(&path)
+	}
+	return err
+}
+
+func isForbidden(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
 }
 
 // requireSame fails unless the path still leads to the folder that was opened.
 func (f *folder) requireSame() error {
 	sign := f.root
-	if f.mark.isMade.Load() {
-		sign = f.mark.path
+	if path := f.mark.path.Load(); path != nil {
+		sign = *path
 	}
 	_, err := f.fs.Stat(sign)
 	if errors.Is(err, fs.ErrNotExist) {
