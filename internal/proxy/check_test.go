@@ -107,7 +107,8 @@ func TestDamageIsSavedAlthoughNoBlockComes(t *testing.T) {
 		damages["a flipped bit"](w, w.keyOf(f))
 		p.wantUnavailable("gap", f)
 		p.stop()
-		p = w.start(func(c *Config) { c.Archive = unreadable{w.store, w.keyOf(f)} }) // so that it cannot find the damage anew
+		slow := &badSector{Store: w.store, key: w.keyOf(f), err: context.DeadlineExceeded} // so that it cannot find the damage anew
+		p = w.start(func(c *Config) { c.Archive = slow })
 		if r := p.report(); len(r.Gaps) != 1 {
 			t.Errorf("the archive reports %+v", r)
 		}

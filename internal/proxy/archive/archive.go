@@ -29,12 +29,8 @@ import (
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
-const (
-	// storeTimeout bounds one request to the store.
-	storeTimeout = 10 * time.Second
-	// cachedSegments is enough for a few readers that scan, each of which also looks back for a payload's pieces.
-	cachedSegments = 8
-)
+// cachedSegments is enough for a few readers that scan, each of which also looks back for a payload's pieces.
+const cachedSegments = 8
 
 // ErrLacks says that the store works, and that the thing is absent from it or damaged.
 var ErrLacks = errors.New("the archive lacks it")
@@ -69,7 +65,7 @@ type cachedSegment struct {
 func New(c *client.Client, nodes []client.Node, ns chain.Namespace, store objects.Store, log *slog.Logger) *Archive {
 	g, writer := c.Genesis(), make(chan *signs, 1)
 	root := path.Join(fmt.Sprintf("%s-%.16s", g.ChainID, g.Hash().String()), string(ns))
-	writer <- &signs{progress: sign{key: root + "/progress.json"}, stamp: sign{key: root + "/stamp"}}
+	writer <- &signs{progress: sign{key: root + progressName}, stamp: sign{key: root + "/stamp"}}
 	return &Archive{
 		client: c, nodes: nodes, namespace: ns, store: store, log: log.With("namespace", ns), ledger: newLedger(), writer: writer, wanted: make(chan uint64),
 		root:    root,
@@ -218,7 +214,7 @@ func (a *Archive) Blob(ctx context.Context, height uint64, commitment chain.Hash
 	if err != nil && height > 0 {
 		a.doubt(Range{height, height}) // Its header may still be on its way to the store.
 	}
-	if errors.Is(err, ErrLacks) && wasStored {
+	if needsRepair(err) && wasStored {
 		a.noteLoss(context.WithoutCancel(ctx), height, commitment)
 	}
 	return data, err
@@ -250,8 +246,16 @@ func (a *Archive) noteLoss(ctx context.Context, height uint64, commitment chain.
 	}
 }
 
+// needsRepair takes an error of [Archive.loadBlob]. A blob's name fixes its bytes, so replacing an unreadable one loses nothing.
+// That is not so for a segment.
+func needsRepair(err error) bool { return errors.Is(err, ErrLacks) || errors.Is(err, errUnreadable) }
+
+// checkBlob returns [ErrLacks] for a blob that needs repair. Readers do not get that for an unreadable one, since they may take it for absent.
 func (a *Archive) checkBlob(ctx context.Context, commitment chain.Hash) error {
 	_, err := a.loadBlob(ctx, commitment)
+	if needsRepair(err) {
+		return errors.Join(ErrLacks, err)
+	}
 	return err
 }
 
@@ -342,38 +346,4 @@ func (a *Archive) blobKey(commitment chain.Hash) string {
 func (a *Archive) segmentKey(height uint64) string {
 	from := segmentOf(height).From
 	return fmt.Sprintf("%s/headers/%07d/%012d", a.root, from/100_000, from)
-}
-
-// get returns no bytes for an object that is missing.
-func (a *Archive) get(ctx context.Context, key string, limit int) (data []byte, err error) {
-	err = a.request(ctx, func(ctx context.Context) (err error) {
-		if data, err = a.store.Get(ctx, key, limit); errors.Is(err, objects.ErrMissing) {
-			return nil
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return data, nil
-}
-
-func (a *Archive) put(ctx context.Context, key string, data []byte) error {
-	return a.request(ctx, func(ctx context.Context) error { return a.store.Put(ctx, key, data) })
-}
-
-// request bounds a request to the store, and notes a failure unless the caller has cancelled it.
-func (a *Archive) request(ctx context.Context, do func(context.Context) error) error {
-	bounded, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	err := do(bounded)
-	if err == nil {
-		return nil
-	}
-	if !errors.Is(ctx.Err(), context.Canceled) {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.failure = err
-	}
-	return fmt.Errorf("the archive cannot be used: %w", err)
 }

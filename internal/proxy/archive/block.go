@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -39,7 +38,7 @@ func (a *Archive) resolve(ctx context.Context, b Block) (Block, error) {
 				continue
 			}
 			data, err := a.loadByTrace(ctx, trace)
-			if errors.Is(err, ErrLacks) {
+			if needsRepair(err) {
 				b.IsPartial = true
 				continue
 			} else if err != nil {

@@ -173,7 +173,8 @@ func (f filler) fetchRange(ctx context.Context, r Range) error {
 		}
 	}
 	blob := func(ctx context.Context, commitment chain.Hash) error {
-		if f.checkBlob(ctx, commitment) == nil { // One that cannot be read is replaced too, which loses nothing.
+		stored := f.checkBlob(ctx, commitment)
+		if stored == nil {
 			return nil
 		} else if isOvertaken.Load() {
 			return ErrLacks
@@ -181,6 +182,8 @@ func (f filler) fetchRange(ctx context.Context, r Range) error {
 		err := f.fetchBlob(ctx, commitment)
 		if errors.Is(err, errExpired) {
 			isOvertaken.Store(true)
+		} else if err == nil && errors.Is(stored, errUnreadable) {
+			return f.checkBlob(ctx, commitment) // The fault may not have been in the old copy.
 		}
 		return err
 	}

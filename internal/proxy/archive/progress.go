@@ -5,13 +5,17 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 )
 
-const maxProgress = 16 << 20
+const (
+	progressName = "/progress.json"
+	maxProgress  = 16 << 20
+)
 
 // progress says which heights are complete: the store has the block that the chain of an era has there, and its blobs of the namespace.
 type progress struct {
@@ -69,13 +73,10 @@ func (a *Archive) update(ctx context.Context, change func() error) error {
 	if err == nil && time.Since(w.stamp.putAt) >= stampEvery {
 		err = a.rewrite(ctx, &w.stamp, func() ([]byte, error) { return []byte(rand.Text()), nil })
 	}
-	if err != nil {
-		return err
+	if err == nil || errors.Is(err, errUnreadable) { // One object makes the archive unusable if it stands in the way of a save.
+		a.setFailure(err)
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.failure = nil
-	return nil
+	return err
 }
 
 // saveChanges saves the progress whenever it has changed outside an update, until ctx ends: a new gap at once, and anything else soon.

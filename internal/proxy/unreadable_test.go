@@ -1,0 +1,122 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/proxy/archive"
+	"github.com/barge-chain/barge/internal/proxy/objects"
+)
+
+// badSector fails to get one object, until that is put again.
+type badSector struct {
+	objects.Store
+	key      string
+	err      error
+	isMended atomic.Bool
+}
+
+func (s *badSector) Get(ctx context.Context, key string, limit int) ([]byte, error) {
+	if key == s.key && !s.isMended.Load() {
+		return nil, s.err
+	}
+	return s.Store.Get(ctx, key, limit)
+}
+
+func (s *badSector) Put(ctx context.Context, key string, data []byte) error {
+	if key == s.key {
+		s.isMended.Store(true)
+	}
+	return s.Store.Put(ctx, key, data)
+}
+
+func (w *world) startWithBadSector(key string) (*running, *badSector) {
+	store := &badSector{Store: w.store, key: key, err: errors.New("input/output error")}
+	return w.start(func(c *Config) { c.Archive = store }), store
+}
+
+func (p *running) wantReadyFor(d time.Duration) {
+	p.t.Helper()
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if a := p.do("GET", "/readyz", nil); a.code != 200 {
+			p.t.Errorf("the proxy is not ready: %v", a)
+			return
+		}
+	}
+}
+
+func TestAnUnreadableBlobIsReplaced(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		frames := p.putPair()
+		p.stop()
+		p, _ = w.startWithBadSector(w.keyOf(frames[0]))
+		p.wantReadyFor(20 * time.Second)
+		if p.wantWhole(w.Network); p.report().Damaged != 1 {
+			t.Errorf("the archive reports %+v", p.report())
+		}
+		w.prune()
+		p.wantFrames(time.Minute, frames...)
+	})
+}
+
+func TestAnUnreadableBlobThatHasExpiredIsAGapUntilItCanBeRead(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		f := p.put(100)
+		w.prune()
+		p.stop()
+		p, store := w.startWithBadSector(w.keyOf(f))
+		p.wantReadyFor(20 * time.Second)
+		p.wantUnavailable("gap", f)
+		if _, err := p.archives["a"].Blob(w.t.Context(), 0, chain.Sum(f.data)); err == nil || errors.Is(err, archive.ErrLacks) {
+			t.Errorf("a search for the blob, which must not take it for absent, gets %v", err)
+		}
+		store.isMended.Store(true)
+		time.Sleep(time.Minute)
+		p.wantWhole(w.Network)
+		p.wantFrames(time.Minute, f)
+	})
+}
+
+func TestABlobWhoseReplacementIsUnreadableStaysAGap(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		f := p.putPair()[0]
+		p.stop()
+		p = w.start(func(c *Config) { c.Archive = unreadable{w.store, w.keyOf(f)} })
+		if r := p.report(); len(r.Gaps) != 1 || r.Gaps[0].Len() != 1 {
+			t.Errorf("the archive reports %+v", r)
+		}
+	}, longWindow)
+}
+
+func TestTheCheckOfAnUnreadableSegmentLeavesTheProxyReady(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		w.prune()
+		p.stop()
+		p, _ = w.startWithBadSector(w.objects("/a/headers/")[0])
+		if p.wantReadyFor(20 * time.Second); p.report().Unchecked == 0 {
+			t.Errorf("the archive reports %+v", p.report())
+		}
+	})
+}
+
+func TestAStoreThatIsDownIsNotTakenForDamaged(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		f := p.put(100)
+		w.prune()
+		p.wantFrames(time.Minute, f) // Its header is then in memory, so the next read gets as far as the blob.
+		w.store.isDown.Store(true)
+		p.wantUnavailable("", f)
+		if r := p.report(); r.Failure == "" || r.Damaged > 0 {
+			t.Errorf("the archive reports %+v", r)
+		}
+	})
+}
