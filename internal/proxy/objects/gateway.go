@@ -16,6 +16,10 @@ const maxRefusal = 64 << 10
 type onlyS3 struct{ http.RoundTripper }
 
 func (t onlyS3) RoundTrip(r *http.Request) (*http.Response, error) {
+	r, err := withOwnBody(r)
+	if err != nil {
+		return nil, err
+	}
 	answer, err := t.RoundTripper.RoundTrip(r)
 	if err != nil {
 		return nil, err
@@ -34,4 +38,17 @@ func (t onlyS3) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, fmt.Errorf("the answer, with the status %d, is not that of an S3 server", answer.StatusCode)
 	}
 	return answer, nil
+}
+
+// withOwnBody copies a request and its body. The library rewinds that for a retry, while a transport that got an early answer may still be reading it.
+func withOwnBody(r *http.Request) (*http.Request, error) {
+	if r.Body == nil || r.Body == http.NoBody {
+		return r, nil
+	}
+	defer r.Body.Close()
+	body, err := io.ReadAll(r.Body)
+	own := *r
+	own.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	own.Body, _ = own.GetBody()
+	return &own, err
 }
