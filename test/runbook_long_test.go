@@ -26,11 +26,19 @@ import (
 	"github.com/barge-chain/barge/test/harness"
 )
 
-// followRunbook runs a section's commands on a node. It stands in for sudo and systemd, and has folders of its own.
-func followRunbook(t *testing.T, n *harness.Network, p *devnet.Process, heading, backups string) {
-	t.Helper()
+// runStep runs a line of the runbook on a node. It stands in for sudo, and has folders of its own.
+func runStep(t *testing.T, p *devnet.Process, line, backups string) ([]byte, error) {
 	local := strings.NewReplacer("sudo -u barge barge", harness.Binary(t), "sudo ", "", "/var/lib/barge", string(p.Dir), "/backup", backups,
 		"barge:barge", fmt.Sprint(os.Getuid(), ":", os.Getgid()))
+	return exec.CommandContext(t.Context(), "sh", "-ec", local.Replace(line)).CombinedOutput()
+}
+
+// followRunbook runs a section's commands, and stands in for systemd. Only a line that has one of the refusals fails, and it must.
+func followRunbook(t *testing.T, n *harness.Network, p *devnet.Process, heading, backups string, refusals ...string) {
+	t.Helper()
+	refuses := func(text string) bool {
+		return slices.ContainsFunc(refusals, func(words string) bool { return strings.Contains(text, words) })
+	}
 	for line := range strings.Lines(strings.Join(codeUnder(t, "docs/runbook.md", heading), "")) {
 		switch line {
 		case "sudo systemctl stop barge\n":
@@ -38,7 +46,7 @@ func followRunbook(t *testing.T, n *harness.Network, p *devnet.Process, heading,
 		case "sudo systemctl start barge\n", "sudo systemctl enable --now barge\n":
 			n.Start(p)
 		default:
-			if out, err := exec.CommandContext(n.Context(), "sh", "-ec", local.Replace(line)).CombinedOutput(); err != nil {
+			if out, err := runStep(t, p, line, backups); (err != nil) != refuses(line) || refuses(string(out)) != refuses(line) {
 				t.Fatalf("%s%v\n%s", line, err, out)
 			}
 		}
@@ -73,7 +81,7 @@ func TestTheRunbooksStepsLoseAndLeakNothing(t *testing.T) {
 	n.Must(n.All.Stop()) // No peer can make up for a loss from here on.
 
 	n.Must(os.RemoveAll(string(p.Dir.Tokens())))
-	followRunbook(t, n, p, "Restoring a node", backups)
+	followRunbook(t, n, p, "Restoring a node", backups, "a store is there")
 	if !has(p.Dir.Store(), later) {
 		t.Error("the restore has replaced a store that had more")
 	}

@@ -113,10 +113,17 @@ func (d Dir) Forks() (paths []string, err error) {
 	return paths, err
 }
 
+// restoringFile is in the store for as long as the runbook's steps copy into it.
+const restoringFile = "blobs/restoring"
+
 // Lock claims the home until unlock is called or the process ends. The lock is
 // on the folder itself, so emptying data/ under a running node does not let a
-// second one start with the same key.
+// second one start with the same key. It refuses a home whose store is half restored,
+// since the next try overwrites whatever a node would add to that.
 func (d Dir) Lock() (unlock func(), err error) {
+	if _, err := os.Stat(filepath.Join(d.Store(), restoringFile)); err == nil {
+		return nil, fmt.Errorf("the copy of a store into %s is unfinished: repeat that step of the restore, or empty the folder to do without", d.Store())
+	}
 	folder, err := os.Open(string(d))
 	if err != nil {
 		return nil, err

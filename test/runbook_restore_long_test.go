@@ -1,0 +1,58 @@
+//go:build long
+
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/test/harness"
+)
+
+// noRoom lets the rest of a line create files, and write nothing into them.
+const noRoom = "ulimit -f 0; "
+
+// lostNode backs a node up, and empties its home. It also returns the lines that restore it.
+func lostNode(t *testing.T) (n *harness.Network, p *devnet.Process, backups string, steps []string) {
+	n = harness.Start(t, harness.Size(1, 0))
+	p, backups = n.Validators[0], t.TempDir()
+	n.Post(p, "a", harness.RandomBytes(100))
+	followRunbook(t, n, p, "Backups", backups)
+	n.Must(p.WaitServing(n.Context()))
+	n.Must(p.Stop())
+	n.Must(os.RemoveAll(string(p.Dir)))
+	n.Must(os.Mkdir(string(p.Dir), 0o700))
+	return n, p, backups, strings.Split(codeUnder(t, "docs/runbook.md", "Restoring a node")[0], "\n")
+}
+
+func TestTheRunbookRestoresAStoreInPlaceOrFails(t *testing.T) {
+	t.Parallel()
+	n, p, backups, steps := lostNode(t)
+	step := func(line, from string, succeeds bool) {
+		t.Helper()
+		if out, err := runStep(t, p, line, from); (err == nil) != succeeds {
+			t.Fatalf("%s\nends with %v\n%s", line, err, out)
+		}
+	}
+	for _, volume := range []string{"blobs", "index"} {
+		n.Must(os.MkdirAll(filepath.Join(p.Dir.Store(), volume, "lost+found"), 0o700))
+	}
+	step(steps[0], backups, true)
+	step(steps[1], t.TempDir(), false)
+	step(noRoom+steps[1], backups, false)
+	if _, err := p.Dir.Lock(); err == nil {
+		t.Fatal("a node can start on half a copy")
+	}
+	step(steps[1], backups, true)
+	if out, err := exec.Command("diff", "-r", "-x", "lost+found", filepath.Join(backups, "store"), p.Dir.Store()).CombinedOutput(); err != nil {
+		t.Fatalf("the store is not the backup's: %v\n%s", err, out)
+	}
+
+	n.Must(os.RemoveAll(p.Dir.Store()))
+	step("sudo -u barge barge prune --home /var/lib/barge", backups, true) // Like a start, it makes an empty store.
+	step(steps[1], backups, false)
+}
