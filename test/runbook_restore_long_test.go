@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
 
@@ -55,4 +56,19 @@ func TestTheRunbookRestoresAStoreInPlaceOrFails(t *testing.T) {
 	n.Must(os.RemoveAll(p.Dir.Store()))
 	step("sudo -u barge barge prune --home /var/lib/barge", backups, true) // Like a start, it makes an empty store.
 	step(steps[1], backups, false)
+}
+
+func TestTheRunbooksRestoreOfAHomeCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	n, p, backups, steps := lostNode(t)
+	if _, err := runStep(t, p, noRoom+steps[0], backups); err == nil {
+		t.Fatal("it succeeds without room")
+	}
+	for _, line := range []string{steps[0], "tar -C /var/lib/barge --compare -zf /backup/home.tar.gz"} {
+		if out, err := runStep(t, p, line, backups); err != nil {
+			t.Fatalf("%s: %v\n%s", line, err, out)
+		}
+	}
+	_, err := home.Load(p.Dir)
+	n.Must(err)
 }
