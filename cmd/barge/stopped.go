@@ -50,5 +50,5 @@ func whileLocked(h *home.Home, work func() error) error {
 }
 
 func storeOptions(h *home.Home) store.Options {
-	return store.Options{Keep: h.Config.Storage.Keep.Duration, Archive: h.Config.Storage.Archive}
+	return h.StoreOptions(vfs.Default, nil)
 }

@@ -1,12 +1,14 @@
 package home
 
 import (
+	"log/slog"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/charterdir"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // ChartersDir has the charters that follow from a genesis. One such folder is in data/ and one in [Home.StateDir].
@@ -16,6 +18,17 @@ const ChartersDir = "charters"
 // OpenCharters has the home's genesis learn the charters that the node has kept, and returns where it keeps them.
 func (h *Home) OpenCharters(fs vfs.FS) (*charterdir.Dir, error) {
 	return charterdir.Open(fs, h.Genesis, h.charterFolders()...)
+}
+
+// StoreOptions returns those of the home's store, which keeps in the home any charter that it recalls. The logger may be nil.
+func (h *Home) StoreOptions(fs vfs.FS, log *slog.Logger) store.Options {
+	return store.Options{Keep: h.Config.Storage.Keep.Duration, Archive: h.Config.Storage.Archive, Logger: log, KeepCharters: func() error {
+		dir, err := h.OpenCharters(fs)
+		if err != nil {
+			return err
+		}
+		return dir.KeepIfLacking(h.Genesis)
+	}}
 }
 
 // loadCharters has the genesis go by the charters that count under the home's last order. The folders may have those of a branch that it gives up.

@@ -97,3 +97,14 @@ func TestARemovedValidatorStillStartsAWindowLater(t *testing.T) {
 	_, err := Load(h.Dir)
 	bug.Check(err)
 }
+
+func TestAHomeKeepsTheChartersThatItsStoreRecalls(t *testing.T) {
+	n := chaintest.New(2)
+	h := firstHome(t, n, "")
+	rotateOn(t, n, h)
+	succeed(t, h.StoreOptions(vfs.Default, nil).KeepCharters())
+	loaded, err := Load(h.Dir)
+	if succeed(t, err); loaded.Charter().Number != 1 {
+		t.Error("the charter is lost")
+	}
+}

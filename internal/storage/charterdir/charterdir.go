@@ -33,6 +33,7 @@ type Dir struct {
 	folders []string
 	kept    []*chain.Charter // those after the first that all folders have
 	last    uint64           // the highest number whose file may have a genuine link
+	found   uint64           // how many charters some folder had at the start
 	notes   []*chain.Change
 
 	commits [len(commitFiles)]*chain.Certificate // that all folders have; nil if none has the file, and empty if they are to be written anew
@@ -55,6 +56,7 @@ func Open(fs vfs.FS, g *chain.Genesis, folders ...string) (*Dir, error) {
 		if ch == nil || ch.Number != number {
 			break
 		}
+		d.found = number
 		if areAlike(copies) && uint64(len(d.kept)) == number-1 {
 			d.kept = append(d.kept, ch)
 		}
@@ -197,6 +199,14 @@ func (d *Dir) Keep(g *chain.Genesis) error {
 		d.kept = append(d.kept, ch)
 	}
 	return d.keepCommits(commits[:])
+}
+
+// KeepIfLacking is [Dir.Keep] if g has a charter that [Open] found in no folder. Otherwise it needs no room.
+func (d *Dir) KeepIfLacking(g *chain.Genesis) error {
+	if d.found >= g.NewestCharter().Number {
+		return nil
+	}
+	return d.Keep(g)
 }
 
 // counts also compares the first height, since two branches can announce one charter.

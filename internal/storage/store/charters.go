@@ -75,6 +75,22 @@ func (s *Store) recallCharters() {
 	}
 }
 
+// recallAndKeepCharters comes before pruning, since the blocks that announced them may be their only copy.
+func (s *Store) recallAndKeepCharters() error {
+	known := s.genesis.NewestCharter()
+	if s.recallCharters(); s.genesis.NewestCharter() == known {
+		return nil
+	}
+	return s.options.keepCharters()
+}
+
+func (o Options) keepCharters() error {
+	if o.KeepCharters == nil {
+		return nil
+	}
+	return o.KeepCharters()
+}
+
 // linkAt returns that of the charter which a block announces.
 func (s *Store) linkAt(height uint64) (_ chain.Link, found bool) {
 	p, err := s.proof(height)
