@@ -30,11 +30,12 @@ func (m *migration4) hasCopy() (bool, error) {
 // renewCopy replaces the copy that an interrupted migration has left, since the old release may have run meanwhile.
 // That copy is used only if the old index is gone, and no catalog shows that a block has been committed since.
 func (m *migration4) renewCopy(left *label) (*label, error) {
-	if has, err := m.hasCopy(); !has {
-		return left, err
+	l, unusable := m.copyIndex()
+	if l != nil || unusable != nil && !errors.Is(unusable, errNotWhole4) {
+		return l, unusable
 	}
-	if l, err := m.copyIndex(); l != nil || err != nil && !errors.Is(err, errNotWhole4) {
-		return l, err
+	if has, err := m.hasCopy(); !has { // The swap is done, unless the index still has format 4.
+		return left, cmp.Or(err, unusable)
 	}
 	if numbers, err := m.catalog.list(); err != nil {
 		return nil, m.fuse.readFailed(err)

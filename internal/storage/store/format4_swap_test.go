@@ -43,6 +43,17 @@ func TestAnInterruptedMigrationCopiesTheIndexAgain(t *testing.T) {
 	}
 }
 
+func TestAnInterruptedMigrationResumesWithoutItsCopy(t *testing.T) {
+	t.Parallel()
+	o := loadOld(t, "6dca25a", "f000")
+	want, fs := o.holdings(t, o.copy()), o.copy()
+	fails(t, o.use(fixedIndex{fs, syscall.EIO}), syscall.EIO)
+	ok(t, fs.RemoveAll(testDir+"/"+indexCopy))
+	if o.holdings(t, fs) != want {
+		t.Error("the store has changed")
+	}
+}
+
 func TestAnIndexOnItsOwnVolumeIsMigrated(t *testing.T) {
 	t.Parallel()
 	o := loadOld(t, "6dca25a", "v001")
