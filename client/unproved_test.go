@@ -1,0 +1,93 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+func TestAPayloadsPlaceIsNoBlockThatWasGivenUp(t *testing.T) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		bug := known.Open(t, 5015, "was given up")
+		b.kept.Halt(time.Minute)
+		lost := must(b.nodes["a"][0].PostPayload(ctx, "a", make([]byte, chain.MaxBlobSize+1)))
+		b.overlookMost(ctx)
+		b.down.Store(true)
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		if got, err := b.connect(nil).GetPayload(ctx, lost.Commitment); err == nil && got.Height == lost.Height {
+			bug.Errorf("it names block %d, which was given up", got.Height)
+		}
+	})
+}
+
+func TestNoNodeCanPassOffAnEarlierReceiptOfTheRetryWindowAsTheNewest(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		bug := known.Open(t, 5019, "the liar's")
+		liar, honest, other := n.Add(), n.Add(), n.Add()
+		old := must(honest.Post(ctx, "a", []byte("x")))
+		var first atomic.Pointer[string]
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			resp, err := n.HTTP.Transport.RoundTrip(r)
+			if err != nil || !strings.HasSuffix(r.URL.Path, "/receipt") {
+				return resp, err
+			}
+			defer resp.Body.Close()
+			body, _ := io.ReadAll(resp.Body)
+			first.CompareAndSwap(nil, new(string(body)))
+			return reply(r, http.StatusOK, *first.Load())
+		}, liar, honest, other)
+		must(c.Receipt(ctx, old.Commitment))
+		time.Sleep(3 * time.Second)
+		newest := must(honest.Post(ctx, "b", []byte("x")))
+		if got := must(c.Receipt(ctx, old.Commitment)); got == old {
+			bug.Errorf("it gives the liar's height %d, and the newest is %d", got.Height, newest.Height)
+		} else if got != newest {
+			t.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestOneLiarDoesNotLowerTheEarliestHeightOfARefusal(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		bug := known.Open(t, 5019, "the liar's")
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			return reply(r, http.StatusGone, `{"code":"`+string(client.ErrExpired)+`","earliest_height":2}`)
+		}, n.Add(), n.Add(), n.Add())
+		time.Sleep(2 * n.Retention.Duration)
+		_, err := c.Block(ctx, 1)
+		if p, ok := errors.AsType[*client.Problem](err); !ok || p.Code != client.ErrExpired {
+			t.Errorf("got %v", err)
+		} else if p.EarliestHeight == 2 {
+			bug.Error("the refusal has the liar's earliest height")
+		}
+	})
+}
+
+// The old branch stands for what the retired keys sign. Only the node at c is honest.
+func TestARetiredQuorumMisleadsNoClientThatHasOnlyTheGenesis(t *testing.T) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		bug := known.Open(t, 5037, "retired keys")
+		b.kept.Amend(chaintest.ReplaceAll("heir"))
+		time.Sleep(5 * time.Second)
+		forged := must(b.nodes["a"][0].Post(ctx, "a", []byte("never posted")))
+		b.hosts = []string{"http://a", "http://c"}
+		b.ordered["c"].Store(true)
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		if got, err := b.connect(nil).Block(ctx, forged.Height); err == nil && got.Hash() == forged.BlockHash {
+			bug.Errorf("it believes the block %d that retired keys have signed", forged.Height)
+		}
+	})
+}

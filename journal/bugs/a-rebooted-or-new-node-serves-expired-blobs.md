@@ -1,0 +1,12 @@
+# A rebooted or new node serves expired blobs
+
+- **Bug:** 5012
+- **State:** open
+- **Found by:** a model that read the documents and the journal
+- **Tests:** `TestANodeThatHasNotSeenAStallRefusesABlockOnTime`
+
+**How it shows.** The chain stalls for five minutes. A node that rebooted meanwhile, or whose machine is new, serves the earlier blobs for five minutes past their window. The bytes are right.
+
+**Cause.** A node refuses a block only once its own monotonic clock, or the chain's uptime, shows that the window has passed. Neither covers a stall that it has not seen.
+
+**Suggested fix, untried.** Take the start of the window from a third of the validators. The test then needs such peers. After a reboot of all machines [no rule is on time](../on-time.md) and also never early.
