@@ -22,5 +22,6 @@ Full blocks now count for a manifest's signature too.
 | With the new order, and a client that still gave manifests up early | 2 |
 | With both | 0 |
 
-**What is left.** Of seven longer storms that have failed so, two still did in the last run: 7000797 and 9201157. The second has a backlog that shrinks steadily, but outlasts the calm. The first is not traced, nor is the payload of seed 9009947, which is never saved.
+**What is left.** Of seven longer storms that have failed so, two still did in the last run: 7000797 and 9201157. The second has a backlog that shrinks steadily, but outlasts the calm. The first is not traced.
+In seed 9009947 and the longer storm of seed 417 the check was wrong. A manifest was in a block that had been sealed before an outage, and whose window had ended before the request. Such a block gives no receipt, but the simulator's client waited for one, where package `client` posts again.
 A payload of several pieces can still be spread over more than the window by other authors' turns. Its client then gets an error after five tries.

@@ -102,7 +102,7 @@ func (c *clients) postBesidePieces(payload chain.Payload, m chain.Manifest, save
 		return
 	}
 	entry, isOver, forget := oneOf(c.dice, entries...).process, false, func() {}
-	since, isAnswered := w.witness.height, false
+	since, asked, isAnswered := w.witness.height, w.clock(), false
 	var batches []*post
 	for pieces := range slices.Chunk(payload.Pieces, min(4, w.maxBlobs)) {
 		batches = append(batches, &post{namespace: payloadNamespace, blobs: pieces, pieces: true})
@@ -119,7 +119,7 @@ func (c *clients) postBesidePieces(payload chain.Payload, m chain.Manifest, save
 	var giveUp func()
 	giveUp = func() {
 		piecesWait := slices.ContainsFunc(batches, func(p *post) bool { return !p.saved })
-		if w.healed && !entry.dead && !isAnswered && (piecesWait || w.witness.owesAnswer(m, since)) {
+		if w.healed && !entry.dead && !isAnswered && (piecesWait || w.witness.owesAnswer(m, since, asked)) {
 			w.after(w.interval, giveUp)
 		} else if !isOver {
 			isOver = true
@@ -131,9 +131,10 @@ func (c *clients) postBesidePieces(payload chain.Payload, m chain.Manifest, save
 }
 
 // owesAnswer reports whether a block above a height has a manifest, or the retry window has all its pieces.
-func (v *witness) owesAnswer(m chain.Manifest, since uint64) bool {
+// A block that was sealed before an outage is no answer if, by the node's clock, its window may have ended before the request.
+func (v *witness) owesAnswer(m chain.Manifest, since uint64, asked time.Time) bool {
 	for h := v.headers[v.height]; h != nil && h.Height > since; h = v.headers[h.Height-1] {
-		if slices.Contains(h.Blobs, m.Blob().Ref(payloadNamespace)) {
+		if slices.Contains(h.Blobs, m.Blob().Ref(payloadNamespace)) && asked.Sub(h.Time.Std()) < v.world.chain.RetryWindow()-v.world.clockBound {
 			return true
 		}
 	}
