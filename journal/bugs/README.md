@@ -451,7 +451,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1160](a-short-window-left-a-manifest-no-time.md) | A short retry window left a manifest no time | fixed |
 | [1161](a-late-liar-stood-in.md) | A late Byzantine proposer got another turn as a stand-in | fixed |
 | [1162](a-lossy-return-can-take-ten-seconds.md) | A return over lossy links can take ten seconds | fixed |
-| [1163](payloads-clog-a-chain-with-a-short-window.md) | Payloads clog a chain with a short retry window | fixed |
+| [1163](payloads-clog-a-chain-with-a-short-window.md) | Payloads clog a chain with a short retry window | partly fixed |
 | [1164](a-height-skipped-rounds-twice.md) | A height skipped rounds twice | fixed |
 | [1200](a-newer-copy-hid-a-receipt-that-held.md) | A newer copy hid a receipt that still held | fixed |
 | [1201](a-read-during-a-repair-missed-new-damage.md) | A read during a repair missed new damage in the archive | fixed |
@@ -636,6 +636,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [4001](a-node-behind-a-charter-did-not-believe-the-kept-block.md) | After an order, a node that was behind a charter waited for a later block | fixed |
 | [4002](a-late-shard-restarted-a-pull.md) | A late shard made a pull begin again | fixed |
 | [4003](a-slow-proposer-asked-everybody.md) | A slow proposer asked everybody for the same posts | fixed |
+| [4004](a-proposer-of-two-heights-fetched-without-end.md) | A proposer of two heights fetched without end | fixed |
+| [4005](a-tight-link-drowned-in-its-own-requests.md) | A validator on a tight link falls behind by its own requests | partly fixed |
+| [4010](evidence-under-a-void-charter-crashed-the-node.md) | Evidence of a fork under a void charter crashed the node | fixed |
 | [4020](waiting-posts-kept-an-archive-behind.md) | Posts that waited for the archive kept it behind | fixed |
 | [4021](a-test-judged-a-jump-by-too-early-a-tip.md) | A test judged a jump by too early a tip | fixed |
 | [4100](a-writer-got-403-when-the-limits-shrank.md) | A writer got 403 when the limits shrank | fixed |
@@ -659,3 +662,28 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [4308](the-erasure-took-the-network-key-out-of-its-folder.md) | The erasure took the network key out of `keys/` | fixed |
 | [4309](verify-sent-a-backup-to-the-old-release.md) | `barge verify` sent a backup of format 4 back to the old release | fixed |
 | [4310](resume-denies-the-wait-at-a-validator-without-its-signer.md) | `barge resume` denies the wait at a validator without its signer | open |
+| [4400](a-restarted-proxy-stored-no-nitro-batch.md) | With one of its two nodes down, a restarted proxy stored no Nitro batch | fixed |
+| [4402](signing-the-order-in-force-was-a-second-rollback.md) | Signing the unsigned order in force was a second rollback | fixed |
+| [4403](a-void-operator-judged-a-proxys-order.md) | A void change of the operator's key ended a proxy that started before its nodes | fixed |
+| [4404](an-archive-could-not-follow-the-order-in-force.md) | An archive could not be rewound by the order in force | fixed |
+| [4601](an-unreadable-blob-was-never-replaced.md) | An unreadable blob was never replaced | fixed |
+| [4602](an-archive-stopped-if-its-top-folder-was-not-writable.md) | An archive stopped if its top folder was not writable | fixed |
+| [4610](two-attempts-at-a-put-shared-one-reader.md) | Two attempts at a put to a bucket shared one reader | fixed |
+| [4700](a-restore-onto-a-volume-restored-nothing.md) | A restore onto a volume restored nothing | fixed |
+| [4702](a-repeated-restore-kept-its-own-torn-files.md) | A repeated restore kept its own torn files | fixed |
+| [4703](a-ticket-could-not-be-revoked.md) | A ticket for a hand-made key could not be revoked | fixed |
+| [4704](prune-deleted-the-charters-that-it-recalled.md) | Pruning deleted the charters that it had just recalled | fixed |
+| [4705](a-genesis-published-an-older-private-key.md) | A genesis published an older private key | fixed |
+| [4707](a-called-off-migration-never-resumed.md) | A migration that was called off never resumed | fixed |
+| [5006](a-keeper-that-loses-its-index-and-a-catalog-entry-loses-that-block.md) | A keeper that loses its index and a catalog entry loses that block | open |
+| [5011](clocks-that-stay-ahead-end-a-blob-before-its-receipts-date.md) | Clocks that stay ahead end a blob before its receipt's date | open |
+| [5012](a-rebooted-or-new-node-serves-expired-blobs.md) | A rebooted or new node serves expired blobs | open |
+| [5015](a-payloads-place-can-be-a-block-that-was-given-up.md) | A payload's place can be a block that was given up | open |
+| [5018](a-jump-of-the-clocks-ends-the-retry-window.md) | A jump of the clocks ends the retry window | open |
+| [5019](a-liar-passes-off-a-recent-receipt-as-the-newest.md) | A liar passes off a recent receipt as the newest | open |
+| [5025](many-blobs-that-no-catalog-describes-keep-a-node-down.md) | Many blobs that no catalog describes keep a node down | open |
+| [5029](after-an-order-the-client-reads-nothing-until-a-new-block-exists.md) | After an order the client reads nothing until a new block exists | open |
+| [5031](damaged-evidence-of-a-settled-fork-keeps-a-node-down.md) | Damaged evidence of a settled fork keeps a node down | open |
+| [5035](one-node-holds-a-refusal-up-until-the-timeout.md) | One node holds a refusal up until the timeout | open |
+| [5036](a-contact-that-is-down-keeps-a-keepers-search-open.md) | A contact that is down keeps a keeper's search open | open |
+| [5037](retired-keys-mislead-a-client-that-has-only-the-genesis.md) | Retired keys mislead a client that has only the genesis | open |

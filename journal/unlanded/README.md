@@ -7,7 +7,7 @@ The patches are cut by package from one series. So they depend on each other, an
 | Patch | What it does | Figures |
 |---|---|---|
 | [slow-followers.patch](slow-followers.patch) | Slow followers move to the leaves of their trees | [slow-followers.md](slow-followers.md) |
-| [last-rows.patch](last-rows.patch) | A block's last row is coded to arrive with its header, and many deaths at once cost less | [last-rows.md](last-rows.md), [many-deaths.md](many-deaths.md) |
+| [last-rows.patch](last-rows.patch) | A block's last row is coded to arrive with its header, many deaths at once cost less, and a follower renews a signature without sending its bytes again | [last-rows.md](last-rows.md), [many-deaths.md](many-deaths.md) |
 | [quicker-boundary.patch](quicker-boundary.patch) | Followers dial a new set ahead, and a new replica sends less. It also skips a newcomer's recovery request, which was never judged against restores | [runs.md](runs.md) |
 | [shared-lanes.patch](shared-lanes.patch) | Lanes of tests without a real clock share their cores | [runs.md](runs.md) |
 | [small-gains.patch](small-gains.patch) | A read takes its fingerprint in one pass, and a signed benchmark starts sooner | [runs.md](runs.md) |
