@@ -81,3 +81,54 @@ This section is model-written, by a model that wrote none of these tests. It com
 | The box's phase `turnover` | The same checks. The leaver then gets a new home, so no later phase has a retired validator among its followers, and the box sees no erasure. `TestALeaverAndItsSignerEraseItsOnlyKeyWhileItFollows` has both |
 | The box's windows by charter | The same numbers until a phase changes the retention |
 | The box's V1, G5, G6, G8 and L8 | Stricter, or new. V1 still passes over a miss while the machine was short of CPU |
+
+## With the fixes after `18e90a58`
+
+Each change since `18e90a58` to an existing test or test tool was read by a model that did not make it. The verdicts come from reading, unless a row says that something was run. Tests that were only added are not listed.
+
+| Test | Change and why | Verdict |
+|---|---|---|
+| **`TestANewNetworkStartsInAnyOrder`** | It gives `barge resume` once three of four validators run, since a launch now waits for all of them. | **Weaker, as the promise is.** A quorum no longer has to begin by itself. That is the cost of the fix for a second chain. The other assertions stand. |
+| **`TestABacklogOfPayloadsDrainsWithAShortWindow`** | It played the longer storm of seed 7001117, marked as open. It is now a script of seven payloads of one piece each, since that seed's payload could never fit its window. | **Narrower.** The script has a tight limit, but no faults and no payload of several pieces, and no test plays that storm any more. We ran the storm once, and it passes, with the client of the next row. `TestLongerStormsWithAShortWindowLeaveNoPostWaiting` plays another such storm, marked as open. |
+| **The simulator's payload client** (`payloads.go`) | In the calm it stops retrying a payload that cannot fit the retry window, and it keeps a manifest waiting while its pieces wait, as package `client` does. | **A lighter load.** No check is looser: such a payload was never required, and more manifests must now be answered. But a client that retries a hopeless payload for ever is no longer played, and part of bug 1163 went away by that. |
+| **`owesAnswer` in the simulator** | A manifest is no longer owed a receipt from a block whose retry window may have ended before the request. | **Slightly looser.** It matches the pool's own rule, and the client must then still get its payload saved by a retry. |
+| **The simulator's bound on rounds** (`bound.go`) | Only a height's first skip round counts as an honest round, whoever the order names, and a third skip fails the run. Nobody proposes in those rounds (bug 1164). Seed 7000111 has moved from a marked test to `TestSeedsThatOnceFailed`. | **Looser in one case, and stricter in two.** A second skip is free. A first skip at a faulty validator's number, and any third, used to be free. The reason is sound, but it is the check that changed, and not the protocol. |
+| **`TestDamagedHeadersAreFetchedAgainAfterTheirBlocksHaveExpired`** | The bits are flipped after the proxy's start, whose new check would mend them before the read that expects 503. | **Slightly narrower.** The assertions are the same, but expired headers that were damaged while the proxy was down are no longer played. `TestAStartFindsWhatACopyOfARunningArchiveLacks` has only missing ones, inside the window. |
+| **`TestAFrameThatIsPostedAgainServesThePointerOfItsGivenUpBlock`, `TestAProxyThatNeverHadAGivenUpBlockServesItsFramesOnceTheyArePutAgain`, `TestARollupComesBackAfterBlocksWereGivenUp`** | They also restore the pointer, since a put alone gave made-up pointers bytes (bug 1004). | **They ask for less, as the promise does:** a put alone no longer mends a pointer. The proxy's test now also requires a refusal before the restore. |
+| `TestALaunchWaitsForEveryValidatorOrTheOperator` | It replaces the test of the old rule for a launch. | As strict, for the new rule. It has three ages, and both ways out of the wait. |
+| `TestMachinesThatAreRebuiltOnTheFirstDayForkNothing` | The same scene used to expect a fork. | Stricter. |
+| `TestBadPeersAreTurnedAwayAndTheChainGoesOn`, `TestDoubleSigningIsLoggedCountedAndKept`, `underEachUpstream`, `TestADiskThatIsEmptiedBeforeTheFirstBlockMakesNoSecondProposal`, `TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer`, `barge chaos` | They launch without one or more validators, and so give `barge resume`. | As strict. The order is given only in the set-up. |
+| `TestADiskThatIsEmptiedAtTheLaunchSignsNothingAgain` | It resumes throughout, since a validator is missing at each first start. | As strict about signing twice: no wait shields the emptied disk. Its progress now has an operator's help. |
+| The simulator's operator (`restores.go`) | It resumes a launch that lacks a validator, and counts newcomers among the missing. | As strict from block 1 on, or once a disk is lost. Before that it would also end a needless wait of over 2 s, which `TestALaunchWaitsForEveryValidatorOrTheOperator` covers. |
+| The simulator's liars (`liar.go`) | They see three more fields of a recovery's answer, so that their launch ends. | As strict. They lie from the first block again. |
+| The simulator's mistaken registry (`registry.go`) | Where limits may grow, its commons is above the largest rate, since it was valid under a larger charter. | As strict. The old check was wrong there, and other runs still exceed the rate by one. |
+| The simulator's codec (`network.go`), `failed-seeds.txt` | Frames are also held to the limits on size. There are three more seeds. | Stricter. |
+| `TestARegionReturnsOverLossyLinks`, `TestSaturatedLinksCarryFewCopiesOnOtherSeeds`, `TestRepeatedQuestionsStayWithinTheBoundOnWork` | Their marks are gone, and the last has four more seeds. | Stricter. The limits are the same. The marks already skipped them under `-short`. |
+| `TestAPointerThatNamesNoBlockNeverMeansBytes`, `TestAPosterWithoutTheScopeHasNoSavedBatchSkipped` | Their marks are gone. The second now requires the batch's bytes. | Stricter. |
+| Package `known`, `TestAMarkExcusesOnlyItsOwnFailure`, and the tests that are marked with bugs 47, 78, 130, 131, 161, 237, 373, 438, 447, 449, 472, 477, 680, 1000, 1001, 1002, 1060, 1064, 1065, 1081 and 1105 | A mark excuses only the message that has its symptom, and the test runs in the same process. | Stricter. A second failure used to be excused with the first. Symptoms, limits and seeds are the same. The cases of a panic and an exit are gone, since those now end the test's own process. |
+| `TestStrangersDelayNoTokenHolderAtNodesWithLittleCPU` | An unsaved post is no longer excused. | Stricter. |
+| The pattern for marks in `internal/lint` | It follows their new form. | As strict. |
+| `TestNoRouteTakesAPostWithoutTheRightToken` | It leaves out the new route for restores. | As strict for the old routes. For the new one, `TestOnlyAWriterRestoresAPointerAndOnlyThatOne` tries no token, but not another namespace's token. |
+| `TestNoOtherPayloadServesThePointerOfAGivenUpOne` | It restores the pointer first. | As strict. Without that it would refuse for the wrong reason. |
+| The black box's pointers | It restores them, reads after each step, and asks for a made-up one. A confirmed restore must be in the chain. | Stricter about wrong answers, and a planted fault tests the new check. |
+| `TestAnOrderMustNameABlock` | `settled_through` alone is now valid, as it was in `6dca25a`. | As strict. The old row asserted a bug. `TestAHomeThatSettledAForkBeforeTheErasStartsWithoutAnOrder` checks that it excuses no newer fork. |
+| `TestABlockBeyondTheWindowThatNoPartnerBringsIsFetchedByTheNext` | The request comes after one wait, where it was two (bug 1162). | As strict. The moment is still exact. |
+| `TestAKeyIsErasedAWindowAfterItWasRetired` | It counts keys in place of files, since the network key now has two. | As strict. A retired key in any file still fails it. |
+| `TestAfterAPowerCutAtAnyWriteTheArchiveHasWhatItClaims` | It also requires no damage, or the start's check would hide a false claim. | As strict. |
+| `TestAClientThatStopsSendingGetsItsReceiptAndOneThatLeavesIsForgotten` | Its node has open posts, since its HTTP/1.0 request no longer counts as local (bug 3108). | As strict about half-closed connections. Such a local caller now needs a token or that setting. |
+| `TestTheContractsFollowANetworkThroughACharterAndAnOrder`, `TestABatchPosterCannotMakeADisputeThatNobodyCanSettle` | A deployment needs the namespace's declaration. The late contract has a namespace of its own, and the old pointer comes from the Alt-DA route. | As strict. The first also checks a batch after the late start. |
+| `TestAFullDiskStopsTheNodeUntilThereIsRoom`, `TestPostsAreRefusedBeforeTheDisksFill` | The node is stopped before its volume is unmounted. | As strict. Only the clean-up changes. |
+| `oldNetwork` | Nodes that join later get the run's own folder for marks. | As strict, and no longer affected by earlier runs. |
+| `TestAnOrderThatIsMadeAgainWithAForgottenDraftIsALaterOne`, `TestAHomeGoesByTheLatestOfItsOrders`, `TestALeaversOnlyKeyIsErasedAWindowLater`, `TestNoKeyIsErasedBeforeItsHandoverIsStored`, `TestASegmentKeepsBothBranches`, `TestNoChangedByteMakesASegmentProveAnotherBlock`, the fixtures of `handover`, `catchup` and `proxy` | They follow changed signatures and files. | As strict. |
+| `TestNodesThatShareACoreSaveEveryPost`, `TestAWhollyNewSetTakesFewSlotsAndLeavesNoLongGap` | They have new flags for a seed and for bystanders. | As strict. The defaults are the old values. |
+| `Makefile` | There is a lane for `test/open`, and the race detector clears its shadow memory in place. | As strict. No test or check is left out. |
+| `TestEveryCrossing` | It also searches with newcomers that answer and with rounds that pass, and fails if no wait then ends under the old charter. | Stricter. The old search is one of the three, and the voter gets more of its real start. |
+| The planted bugs `charter-not-kept` and `newcomer-doubts-its-blank-record` | New mechanisms masked them, so they now name `TestACharterOutlastsItsBlockAndABlackout` and `TestAQuorumThatIsRebootedAtTheLastHeightBeginsTheNextCharter`. | As strict. The planted code is the same and must still be caught, and the old tests stay. |
+| The planted bug `expired-signature-accepted` | It has a new seed, since the protocol's changes moved the runs. | As strict. That seed must fail with the same planted code, so it excuses nothing. |
+| `compareDisks` | It also waits until every node has the highest block that any had, since one that has just skipped ahead may lack the block which proved that it could. | As strict in what it compares. It no longer catches a disk in that moment, which it did only by chance. |
+| The planted bugs `lock-lost-in-a-restart` and `lock-yields-to-an-old-polka` | They have new seeds too. | As strict. The planted code is the same. |
+| `TestAValidatorOnATightLinkIsLiveAgainAfterAPause` | Its body is shared with a marked test of other seeds. | As strict. Its seed and limits are the same, and it has no mark. |
+| `TestDamageIsSavedAlthoughNoBlockComes` | The object's read now times out, since an unreadable one is replaced. | As strict. The start still cannot find the damage anew. |
+| `followRunbook`, `TestTheRunbooksStepsLoseAndLeakNothing` | A restore over a store must now refuse, in given words. | As strict. Every other line must still succeed. |
+
+After that reading, two scenes came back: the storm of seed 7001117 in `TestTheStormThatCloggedAShortWindowLeavesNoPostWaiting`, and the damage of a stopped proxy in `TestAStartMendsExpiredHeadersThatWereDamagedMeanwhile`.

@@ -349,3 +349,23 @@ func TestDamagedHeadersAreFetchedAgainAfterTheirBlocksHaveExpired(t *testing.T) 
 		w.start().wantFrames(0, frames...)
 	})
 }
+
+func TestAStartMendsExpiredHeadersThatWereDamagedMeanwhile(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		frames := p.putSome()
+		w.prune()
+		w.prune()
+		p.stop()
+		for _, key := range w.objects("/a/headers/")[:2] {
+			damages["a flipped bit"](w, key)
+		}
+		w.fail(garbling, 0)
+		p = w.start()
+		time.Sleep(time.Minute)
+		p.wantWhole(w.Network)
+		p.stop()
+		w.fail(dead, 0, 1, 2)
+		w.start().wantFrames(0, frames...)
+	})
+}
