@@ -2,7 +2,6 @@ package home
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -70,25 +69,29 @@ func checkMarkDir(dir string) error {
 	return nil
 }
 
-// VoidOtherMarks must precede any signing with the record of this home. A mark that is not kept up would prove a backup of it current.
-func (h *Home) VoidOtherMarks() error {
+// otherMarks returns the validator's marks on this machine, but for that of [Home.MarkPath].
+func (h *Home) otherMarks() []wal.Mark {
 	own, _ := os.Stat(h.MarkPath())
-	return errors.Join(voidMarks(h.markName(false), own), voidMarks(h.markName(true), own))
+	return append(findMarks(h.markName(false), own), findMarks(h.markName(true), own)...)
 }
 
-// VoidNodeMarks does the same for a node whose record is with a signer.
-func (h *Home) VoidNodeMarks() error { return voidMarks(h.markName(false), nil) }
-
-// voidMarks voids those of a name, except one, which may be nil. It leaves out the folders that this process cannot write.
-func voidMarks(name string, except os.FileInfo) error {
-	for _, dir := range markDirs() {
-		path := filepath.Join(dir, name)
-		if found, err := os.Stat(path); err != nil || os.SameFile(found, except) || checkMarkDir(dir) != nil || unix.Access(dir, unix.W_OK) != nil {
-			continue
-		}
-		if err := (wal.Mark{FS: vfs.Default, Path: path}).Void(); err != nil {
+// VoidNodeMarks must precede any signing by a node's signer. A mark that is not kept up would prove a backup of the node's record current.
+func (h *Home) VoidNodeMarks() error {
+	for _, mark := range findMarks(h.markName(false), nil) {
+		if err := mark.Void(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// findMarks returns those of a name, except one, which may be nil. It leaves out the folders that this process cannot write.
+func findMarks(name string, except os.FileInfo) (marks []wal.Mark) {
+	for _, dir := range markDirs() {
+		path := filepath.Join(dir, name)
+		if found, err := os.Stat(path); err == nil && !os.SameFile(found, except) && checkMarkDir(dir) == nil && unix.Access(dir, unix.W_OK) == nil {
+			marks = append(marks, wal.Mark{FS: vfs.Default, Path: path})
+		}
+	}
+	return marks
 }

@@ -28,7 +28,10 @@ func (h *Home) SigningLogs() [2]string {
 
 // OpenSigningLog opens a validator's signing record, and returns the frames of its newer copy.
 func (h *Home) OpenSigningLog(disk vfs.FS, mark wal.Mark) (*wal.Mirror, [][]byte, error) {
-	return wal.OpenMirror(wal.MirrorConfig{FS: disk, Paths: h.SigningLogs(), Choose: signer.Newer(h.Genesis, h.Config.Name), Mark: mark})
+	return wal.OpenMirror(wal.MirrorConfig{
+		FS: disk, Paths: h.SigningLogs(), Choose: signer.Newer(h.Genesis, h.Config.Name),
+		Mark: mark, Others: h.otherMarks(), IsFurther: signer.IsFurther,
+	})
 }
 
 // AgesPath returns the file in which the node notes when it had which block.

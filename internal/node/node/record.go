@@ -57,9 +57,6 @@ func openRecord(h *home.Home, disk vfs.FS, log *slog.Logger) (*wal.Mirror, [][]b
 	} else {
 		mark.FS = disk
 	}
-	if err := h.VoidOtherMarks(); err != nil {
-		return nil, nil, err
-	}
 	record, frames, err := h.OpenSigningLog(disk, mark)
 	if err == nil && !record.Proved() && !record.Created() {
 		log.Info("nothing proves the signing record current, as after a reboot: this validator first hears a third of the others that can prove theirs, or else all")

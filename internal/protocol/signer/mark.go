@@ -40,8 +40,27 @@ var (
 )
 
 func readMark(log MarkedLog) *mark {
-	m := &mark{log: log}
-	for note := log.Note(); len(note) > 0 && int(note[0]) < len(note); note = note[1+int(note[0]):] {
+	m := decodeNote(log.Note())
+	m.log = log
+	return m
+}
+
+// IsFurther reports whether the note of one mark shows a later era than another, or a later position in the same.
+func IsFurther(a, b []byte) bool {
+	x, y := decodeNote(a), decodeNote(b)
+	return cmp.Or(cmp.Compare(x.era, y.era), x.furthest().Compare(y.furthest())) > 0
+}
+
+func (m *mark) furthest() chain.Position {
+	if len(m.last) == 0 {
+		return chain.Position{}
+	}
+	return slices.MaxFunc(m.last, chain.Position.Compare)
+}
+
+func decodeNote(note []byte) *mark {
+	m := &mark{}
+	for ; len(note) > 0 && int(note[0]) < len(note); note = note[1+int(note[0]):] {
 		s, err := chain.DecodeStatement(note[1:][:note[0]])
 		if err != nil {
 			continue

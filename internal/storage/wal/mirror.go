@@ -23,6 +23,10 @@ type MirrorConfig struct {
 	// Choose returns the index of the copy to go on from. Only the log's owner can tell which is newer.
 	Choose func([2]Copy) (int, error)
 	Mark   Mark
+	// Others are marks that other runs have kept for this log. They are voided, since they would prove a backup of it.
+	Others []Mark
+	// IsFurther reports whether one note shows more than another. It is needed if there are Others.
+	IsFurther func(a, b []byte) bool
 	// Serial writes one copy after the other, so that a simulation can be replayed. It doubles the wait for the disk.
 	Serial bool
 }
@@ -35,6 +39,7 @@ type Mirror struct {
 	damaged bool
 
 	mark            Mark
+	others          []Mark
 	digest          digest // of the frames
 	note            []byte
 	proved, putBack bool
@@ -43,7 +48,7 @@ type Mirror struct {
 // OpenMirror returns the log and the frames of the chosen copy, which replace those of the other.
 // If the chosen copy is damaged, neither is replaced until [Mirror.Rewrite].
 func OpenMirror(c MirrorConfig) (_ *Mirror, frames [][]byte, err error) {
-	m := &Mirror{serial: c.Serial, mark: c.Mark}
+	m := &Mirror{serial: c.Serial, mark: c.Mark, others: c.Others}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, m.Close())
@@ -60,7 +65,7 @@ func OpenMirror(c MirrorConfig) (_ *Mirror, frames [][]byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	marked, note, err := c.Mark.read()
+	marked, note, err := c.readMarks()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -73,11 +78,28 @@ func OpenMirror(c MirrorConfig) (_ *Mirror, frames [][]byte, err error) {
 		}
 	}
 	if m.digest = m.digest.with(chosen.Frames...); matches(chosen) {
-		err = m.Prove()
+		err = m.keepMark()
 	} else if m.putBack = marked != nil; m.putBack {
 		err = c.Mark.write(void, void, note) // The log that it matched would lack what is written from now on.
 	}
 	return m, chosen.Frames, err
+}
+
+// readMarks returns the furthest note of any mark, and the digests that prove the log. A mark that another has overtaken proves none.
+func (c MirrorConfig) readMarks() (marked []digest, note []byte, err error) {
+	if marked, note, err = c.Mark.read(); err != nil {
+		return nil, nil, err
+	}
+	for _, other := range c.Others {
+		_, found, err := other.read()
+		if err := cmp.Or(err, other.Void()); err != nil {
+			return nil, nil, err
+		}
+		if c.IsFurther(found, note) {
+			marked, note = []digest{void}, found
+		}
+	}
+	return marked, note, nil
 }
 
 // Proved reports whether the log is known to have all that was ever written to it: it has matched its [Mark], or [Mirror.Prove] was called.
@@ -86,14 +108,24 @@ func (m *Mirror) Proved() bool { return m.proved }
 // WasPutBack reports whether there was a [Mark], and the log did not match it.
 func (m *Mirror) WasPutBack() bool { return m.putBack }
 
-// Note returns the note of the [Mark], whether or not the log has matched it.
+// Note returns the furthest note of any [Mark], whether or not the log has matched it.
 func (m *Mirror) Note() []byte { return m.note }
 
 // SetNote replaces the note, of at most [MaxNote] bytes. It is written before the next frame, once the log is proved.
 func (m *Mirror) SetNote(note []byte) { m.note = note }
 
 // Prove keeps the mark from now on. Until then no log matches it.
+// The other marks get its note too, so that they do not bring back what the owner has dropped from it.
 func (m *Mirror) Prove() error {
+	for _, other := range m.others {
+		if err := other.write(void, void, m.note); err != nil {
+			return err
+		}
+	}
+	return m.keepMark()
+}
+
+func (m *Mirror) keepMark() error {
 	m.proved = true
 	return m.mark.write(m.digest, m.digest, m.note)
 }
@@ -133,7 +165,7 @@ func (m *Mirror) write(do func(*Log, []byte) error, frame []byte, after digest) 
 		return err
 	}
 	if m.digest = after; m.proved {
-		return m.Prove()
+		return m.keepMark()
 	}
 	return nil
 }

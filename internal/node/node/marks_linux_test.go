@@ -1,0 +1,105 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+)
+
+// markedMachine runs the record of one validator in several ways, each of which has its own mark.
+type markedMachine struct {
+	*testing.T
+	home   *home.Home
+	folder string // that only some runs are told of
+}
+
+type wayToRun struct{ asSigner, inFolder bool }
+
+func newMarkedMachine(t *testing.T) *markedMachine {
+	folder, err := os.MkdirTemp("/dev/shm", "mark")
+	m := &markedMachine{t, &home.Home{Dir: home.Dir(t.TempDir()), Genesis: chaintest.New(1).Genesis}, folder}
+	m.check(err)
+	t.Cleanup(func() { os.RemoveAll(folder) })
+	m.home.Config.Name = home.NewKey().Public().String() // No other run has its marks.
+	m.home.Genesis.CharterAt(1).Validators[0].Name = m.home.Config.Name
+	m.check(os.Mkdir(m.home.Dir.Data(), 0o700))
+	key := chaintest.New(1).Keys[0]
+	m.check(os.Mkdir(m.home.Dir.Path("keys"), 0o700))
+	m.check(home.WriteKey(m.home.Dir.Path("keys/voting-"+key.Public().String()[:16]+".key"), key))
+	return m
+}
+
+func (m *markedMachine) check(err error) {
+	if m.Helper(); err != nil {
+		m.Fatal(err)
+	}
+}
+
+func (m *markedMachine) backUp() (restore func()) {
+	paths := m.home.SigningLogs()
+	record, err := os.ReadFile(paths[0])
+	m.check(err)
+	return func() {
+		for _, path := range paths {
+			m.check(os.WriteFile(path, record, 0o600))
+		}
+	}
+}
+
+func (m *markedMachine) vault(way wayToRun) *localVault {
+	h := &home.Home{Dir: m.home.Dir, Genesis: m.home.Genesis, Config: m.home.Config}
+	if way.asSigner {
+		h.Config.Signer.Listen = "127.0.0.1:0"
+	}
+	if m.Setenv("RUNTIME_DIRECTORY", ""); way.inFolder {
+		m.Setenv("RUNTIME_DIRECTORY", m.folder)
+	}
+	path := h.MarkPath()
+	m.Cleanup(func() { os.Remove(path) })
+	return newLocalVault(h, vfs.Default, slog.New(slog.DiscardHandler))
+}
+
+// run returns what a start finds. Unless the height is zero, it then ends its wait and signs there.
+func (m *markedMachine) run(way wayToRun, height uint64) signer.Start {
+	v := m.vault(way)
+	defer v.Close()
+	s, start, err := v.Open(m.home.Genesis.CharterAt(1), 0, chain.Order{})
+	if m.check(err); height > 0 {
+		m.check(v.Prove(height))
+		_, err = s.Vote(chain.Position{Height: height, Step: chain.Pass}, chain.Hash{})
+		m.check(err)
+	}
+	return start
+}
+
+func TestAStartKnowsTheFurthestOfItsMachinesMarks(t *testing.T) {
+	for name, ways := range map[string][2]wayToRun{
+		"a signer between two runs of the node": {{}, {asSigner: true}},
+		"the node between two runs of a signer": {{asSigner: true}, {}},
+		"a run that cannot see the first mark":  {{inFolder: true}, {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, usual, other := newMarkedMachine(t), ways[0], ways[1]
+			m.run(usual, 10)
+			restore := m.backUp()
+			m.run(other, 40)
+			restore()
+			for range 2 {
+				if start := m.run(usual, 0); start.Proved || !start.PutBack || !start.Reaches(40) {
+					t.Fatalf("a home that was put back from height 40 starts with %+v", start)
+				}
+			}
+			m.run(usual, 11)
+			if !m.run(usual, 0).Proved || m.run(other, 0).Reaches(12) {
+				t.Error("heights that the operator has given up still count")
+			}
+		})
+	}
+}
