@@ -147,3 +147,24 @@ func TestAQuorumOfOneWaitsForTheOperatorOnlyAfterAReboot(t *testing.T) {
 	w.resume(0)
 	w.expectBlock(0, 9)
 }
+
+// The backup of the one validator that keeps its mark has no signing record.
+func TestARecoveryGivesUpNoBlockThatAMarkShows(t *testing.T) {
+	for _, lost := range []uint64{1, 2, 6} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			w := running(t)
+			backups := w.backUpAll()
+			w.must(backups[3].Remove("signing.log"))
+			w.must(backups[3].Remove(copyFile))
+			w.await("more blocks", func() bool { return w.tip(3) == 3+lost })
+			w.powerOff(0, 1, 2)
+			w.restoreAll(backups)
+			w.expectAStall("home was put back", 3)
+			if reason := w.machines[3].Status().Reason; strings.Contains(reason, "barge recover") {
+				t.Errorf("its status asks for a recovery: %s", reason)
+			}
+			w.recover(3)
+			w.expectAStall("by the word of "+w.Validators[3].Name, 0, 1, 2)
+		})
+	}
+}

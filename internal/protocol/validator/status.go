@@ -40,6 +40,7 @@ func (v *Validator) Status(stalled bool) Status {
 	if reason := v.Operator().reason(stalled); reason != "" {
 		s.Reasons = append(s.Reasons, reason)
 	}
+	mayRecover := stalled && !v.voter.Handshake().IsBeyondRecovery()
 	switch unheard := v.voter.Handshake().Unheard(); {
 	case !v.voter.Handshake().Confirmed():
 		s.Reasons = append(s.Reasons, "not voting until a quorum has confirmed this validator's signing record")
@@ -48,17 +49,17 @@ func (v *Validator) Status(stalled bool) Status {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("its recovery waits for the answers of %s: start them, or if they are lost for good, run barge recover --lost %[1]s", names))
 	case s.Floor > 0:
 		s.Reasons = append(s.Reasons, fmt.Sprintf("this validator's signing record was lost, so it signs nothing through height %d", s.Floor))
-		if stalled {
+		if mayRecover {
 			s.Reasons = append(s.Reasons, "if the quorum needs it, run barge recover")
 		}
 	case v.handshake.signer.Loss().Unbounded:
 		s.Reasons = append(s.Reasons, "this validator's signing record was lost, so it signs nothing until a quorum of the others has answered it or made a block for it")
-		if stalled {
+		if mayRecover {
 			s.Reasons = append(s.Reasons, "if the quorum needs it, run barge recover")
 		}
 	case !s.Voting && v.env.IsAtLaunch():
 		s.Reasons = append(s.Reasons, "not voting until this validator's clock is past the genesis time")
-	case stalled && v.voter.LacksLockedBlobs(v.world()):
+	case mayRecover && v.voter.LacksLockedBlobs(v.world()):
 		s.Reasons = append(s.Reasons, "the disk has lost blobs of the block on which this validator is locked; if no peer supplies them, run barge recover")
 	}
 	if signed := v.handshake.signer.Height(); stalled && signed > v.heights.Current().Number()+1 {

@@ -155,6 +155,9 @@ func (v *Handshake) Recover(w World, lost chain.Set) bool {
 	return v.signer.Mute() == nil && v.handshake.beginRecovery(&v.seat, w, lost)
 }
 
+// IsBeyondRecovery reports whether a recovery would be refused, since the validator knows of blocks that nobody shows.
+func (v *Handshake) IsBeyondRecovery() bool { return v.handshake.isBeyondRecovery(&v.seat) }
+
 // Unheard returns the validators for whose answers a recovery waits, or nil.
 func (v *Handshake) Unheard() chain.Set {
 	if h := &v.handshake; h.purpose == recovering || h.purpose == relocking {

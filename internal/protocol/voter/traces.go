@@ -50,6 +50,19 @@ func (t traces) lack(s *seat, highest uint64) Lack {
 	return Lack{}
 }
 
+// isBeyondRecovery reports whether the traces show something that the peers' memory lacks, so that a recovery would give it up.
+// They do not if all that is missing is the current block's commit, and a polka is known with which it will be decided again.
+func (h *handshake) isBeyondRecovery(s *seat) bool {
+	lack, since := h.lack(s), chain.Position{Height: s.current.Height()}
+	if locked := h.wait.traces.locked; locked.Height == since.Height {
+		since = locked
+	}
+	if lack == (Lack{Block: since.Height}) && s.knowsPolkaSince(since) {
+		lack = h.wait.traces.lack(s, since.Height)
+	}
+	return lack != Lack{}
+}
+
 // knowsPolkaSince reports whether the record has a lock of a position's height, from its round or a later one, or the end
 // of the wait will take one. If a block was decided in that round, every such lock is on that block.
 func (s *seat) knowsPolkaSince(at chain.Position) bool {
