@@ -103,3 +103,47 @@ func TestAStartKnowsTheFurthestOfItsMachinesMarks(t *testing.T) {
 		})
 	}
 }
+
+// A signer of 1.0.0 kept its mark under the node's name.
+func TestANodeLeavesAnEarlierSignersMarkToThatSigner(t *testing.T) {
+	m := newMarkedMachine(t)
+	m.run(wayToRun{}, 10)
+	m.openRemotely(nil)
+	if start := m.openRemotely(m.vault(wayToRun{asSigner: true})); !start.Proved {
+		t.Errorf("the upgraded signer starts with %+v", start)
+	}
+}
+
+func TestANodeVoidsItsMarkBeforeItsSignerCanSign(t *testing.T) {
+	m := newMarkedMachine(t)
+	m.run(wayToRun{}, 10)
+	m.openRemotely(newMarkedMachine(t).vault(wayToRun{asSigner: true}))
+	if m.run(wayToRun{}, 0).Proved {
+		t.Error("the old mark proves the record")
+	}
+}
+
+// openRemotely starts a node whose signer has a vault, or is away if that is nil.
+func (m *markedMachine) openRemotely(theirs *localVault) signer.Start {
+	h := &home.Home{Dir: home.Dir(m.TempDir()), Genesis: m.home.Genesis, Config: m.home.Config}
+	h.Config.Signer.Address = "127.0.0.1:0"
+	m.check(home.WriteKey(h.Dir.Path(home.LinkKeyFile), home.NewKey()))
+	v, err := (&node{home: h, log: slog.New(slog.DiscardHandler)}).openVault(m.Context(), vfs.Default)
+	m.check(err)
+	defer v.Close()
+	if theirs != nil {
+		defer theirs.Close()
+		server := signer.NewServer(signer.ServerConfig{Genesis: h.Genesis, Name: h.Genesis.CharterAt(1).Validators[0].Name, Keeper: theirs.Keeper})
+		*v.(remoteVault).Remote = *signer.NewRemote(directLink{server}, func() *chain.Proof { return nil })
+	}
+	s, start, err := v.Open(h.Genesis.CharterAt(1), 0, chain.Order{})
+	if m.check(err); theirs != nil {
+		m.check(s.Mute())
+	}
+	return start
+}
+
+type directLink struct{ *signer.Server }
+
+func (l directLink) Call(r *signer.Request) (*signer.Reply, error) { return l.Serve(r) }
+func (l directLink) Reset(error)                                   { l.EndSession() }

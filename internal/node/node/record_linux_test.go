@@ -14,8 +14,7 @@ import (
 // Each lets the validator sign while one of its marks is not kept up. That mark must then prove no backup.
 func TestAMarkThatIsLeftBehindProvesNothing(t *testing.T) {
 	for name, change := range map[string]func(*testing.T, *home.Home){
-		"a node with a signer": func(_ *testing.T, h *home.Home) { h.Config.Signer.Address = "127.0.0.1:0" },
-		"a signer beside it":   func(_ *testing.T, h *home.Home) { h.Config.Signer.Listen = "127.0.0.1:0" },
+		"a signer beside it": func(_ *testing.T, h *home.Home) { h.Config.Signer.Listen = "127.0.0.1:0" },
 		"another folder": func(t *testing.T, _ *home.Home) {
 			dir, err := os.MkdirTemp("/dev/shm", "mark")
 			if err != nil {
@@ -45,19 +44,13 @@ func TestAMarkThatIsLeftBehindProvesNothing(t *testing.T) {
 			h.Config.Name = home.NewKey().Public().String() // No other run has its marks.
 			defer os.Remove(h.MarkPath())
 			check(os.Mkdir(h.Dir.Data(), 0o700))
-			check(home.WriteKey(h.Dir.Path(home.LinkKeyFile), home.NewKey()))
 			if wasProved(h) || !wasProved(h) {
 				t.Fatal("only the second start should be proved")
 			}
 
 			moved := &home.Home{Dir: h.Dir, Genesis: h.Genesis, Config: h.Config}
-			if change(t, moved); moved.Config.Signer.Address == "" {
-				wasProved(moved)
-			} else {
-				vault, err := (&node{home: moved, log: log}).openVault(t.Context(), vfs.Default)
-				check(err)
-				check(vault.Close())
-			}
+			change(t, moved)
+			wasProved(moved)
 			if t.Setenv("RUNTIME_DIRECTORY", ""); wasProved(h) {
 				t.Error("the old mark proves the record")
 			}

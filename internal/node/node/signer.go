@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -94,6 +95,17 @@ type vault interface {
 type remoteVault struct {
 	*signer.Remote
 	*signerlink.Client
+	voidMarks func() error
+}
+
+// Open voids the node's own marks before anything can be signed, and no sooner. A signer
+// on this machine has by then taken over the one that an earlier release kept under the node's name.
+func (v remoteVault) Open(charter *chain.Charter, member int, order chain.Order) (*signer.Signer, signer.Start, error) {
+	s, start, err := v.Remote.Open(charter, member, order)
+	if err == nil && s.Mute() == nil {
+		err = v.voidMarks()
+	}
+	return s, start, err
 }
 
 // openVault returns where the node's voting keys and signing record are.
@@ -102,9 +114,6 @@ func (n *node) openVault(ctx context.Context, disk vfs.FS) (vault, error) {
 	if h.Config.Signer.Address == "" {
 		return newLocalVault(h, disk, n.log), nil
 	}
-	if err := h.VoidNodeMarks(); err != nil {
-		return nil, err
-	}
 	key, err := home.ReadKey(h.Dir.Path(home.LinkKeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("signer.address is set, so the node needs the %s of its signer: %w", home.LinkKeyFile, err)
@@ -112,7 +121,7 @@ func (n *node) openVault(ctx context.Context, disk vfs.FS) (vault, error) {
 	if n.signer, err = signerlink.Dial(ctx, h.Config.Signer.Address, key, n.log); err != nil {
 		return nil, err
 	}
-	return remoteVault{signer.NewRemote(n.signer, n.lastCommit), n.signer}, nil
+	return remoteVault{signer.NewRemote(n.signer, n.lastCommit), n.signer, sync.OnceValue(h.VoidNodeMarks)}, nil
 }
 
 func (n *node) lastCommit() *chain.Proof {
