@@ -57,6 +57,7 @@ func (p *process) vault(frames [][]byte) signer.Vault {
 	link := &signerLink{process: p, server: signer.NewServer(signer.ServerConfig{
 		Genesis: p.genesis.Copy(), Name: p.String(), Keeper: keeper, Order: p.order.Order, TakeRecovery: func() bool { return p.node.wasRecovered },
 	})}
+	p.signerLink = link
 	if d := newDice(w.net.Uint64(), 0); slices.Contains(w.faults, "kill") {
 		w.every(d, 20*w.interval, func() bool {
 			if w.stormy && !link.isCut {

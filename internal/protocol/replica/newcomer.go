@@ -28,7 +28,8 @@ type newcomer struct {
 	isEnrolled bool
 
 	run       uint64 // tells this replica's answers from another's; zero until the first question
-	hasSigned bool   // under the pending charter, or it cannot rule that out
+	hasSigned bool   // under the pending charter, or under a charter or an order that it lacks
+	unread    error  // why it cannot read its record, and so gives no answer
 }
 
 // enrol has the signing record proved while the node signs nothing, and reports whether that has been seen to.
@@ -67,6 +68,10 @@ func (n *newcomer) onQuestion(p *peers.Peer, m *wire.RecoveryRequest) {
 func (n *newcomer) readRecord(next *chain.Charter) bool {
 	record, start, err := n.vault.Open(next, next.IndexOf(n.env.Self.Key), n.order)
 	if !errors.Is(err, signer.ErrLacksOrder) && !n.env.Check(err) {
+		return false
+	}
+	if n.unread = nil; err == nil && record.IsOutOfReach() {
+		n.unread = record.Mute()
 		return false
 	}
 	n.run = max(n.env.Rand.Uint64(), 1)

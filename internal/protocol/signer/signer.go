@@ -56,6 +56,9 @@ var ErrMute = errors.New("not voting")
 // Mute returns why nothing can be signed, or nil. Once there is a reason, it stays.
 func (s *Signer) Mute() error { return s.mute }
 
+// IsOutOfReach reports whether the Signer is mute because its key or its record could not be had, so that it shows nothing of the past.
+func (s *Signer) IsOutOfReach() bool { return s.custody == nil }
+
 // CheckFormat returns the error with which [Open] would refuse the frames of another release.
 func CheckFormat(frames [][]byte) error {
 	_, err := decodeFrames(frames)
