@@ -9,7 +9,7 @@ import (
 
 // Enrol implements [Vault]. The floor stands for whatever the key has signed under earlier charters, which the record
 // may have lost. A record that is known to be lost, or that shows more than the chain, stays unproved.
-func (k *Keeper) Enrol(_ *chain.Genesis, _ chain.Order, height uint64) error {
+func (k *Keeper) Enrol(_ *chain.Genesis, order chain.Order, height uint64) error {
 	k.takeBack()
 	if err := k.load(); err != nil {
 		return err
@@ -19,15 +19,22 @@ func (k *Keeper) Enrol(_ *chain.Genesis, _ chain.Order, height uint64) error {
 	for _, e := range entries {
 		r.apply(e)
 	}
-	log := k.mark.log
-	if err != nil || log.Proved() || log.Damaged() || r.loss.Unbounded || r.Height() > height || k.mark.found(r.era).Reaches(height+1) {
+	log, isNewEra := k.mark.log, order.Era > r.era
+	if isNewEra { // As in [Signer.Enter], what was signed before binds nobody.
+		r = record{era: order.Era, loss: Loss{Unbounded: r.loss.Unbounded}}
+	}
+	if err != nil || log.Proved() || log.Damaged() || r.era > order.Era || r.loss.Unbounded || r.Height() > height || k.mark.found(r.era).Reaches(height+1) {
 		return err
 	}
-	frame := encodeFrame([]entry{{floor: new(max(r.floor, height))}})
-	if err := log.Append(frame); err != nil {
+	r.floor = max(r.floor, height)
+	write, kept, frame := log.Append, k.frames, encodeFrame([]entry{{floor: &r.floor}})
+	if isNewEra {
+		write, kept, frame = log.Rewrite, nil, encodeFrame(r.summary())
+	}
+	if err := write(frame); err != nil {
 		return err
 	}
-	k.frames = append(k.frames, frame)
+	k.frames = append(kept, frame)
 	return k.mark.prove(&r, height)
 }
 
