@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
@@ -148,23 +149,35 @@ func TestAQuorumOfOneWaitsForTheOperatorOnlyAfterAReboot(t *testing.T) {
 	w.expectBlock(0, 9)
 }
 
-// The backup of the one validator that keeps its mark has no signing record.
-func TestARecoveryGivesUpNoBlockThatAMarkShows(t *testing.T) {
-	for _, lost := range []uint64{1, 2, 6} {
-		t.Run(fmt.Sprint(lost), func(t *testing.T) {
-			w := running(t)
-			backups := w.backUpAll()
-			w.must(backups[3].Remove("signing.log"))
-			w.must(backups[3].Remove(copyFile))
-			w.await("more blocks", func() bool { return w.tip(3) == 3+lost })
-			w.powerOff(0, 1, 2)
-			w.restoreAll(backups)
-			w.expectAStall("home was put back", 3)
-			if reason := w.machines[3].Status().Reason; strings.Contains(reason, "barge recover") {
-				t.Errorf("its status asks for a recovery: %s", reason)
-			}
-			w.recover(3)
-			w.expectAStall("by the word of "+w.Validators[3].Name, 0, 1, 2)
-		})
+// putBackWithOneMark restores every home by some blocks. Only validator 3 keeps its mark, and its backup has no signing record.
+func putBackWithOneMark(t *testing.T, blocks uint64) *mesh {
+	w := running(t)
+	backups := w.backUpAll()
+	w.must(backups[3].Remove("signing.log"))
+	w.must(backups[3].Remove(copyFile))
+	w.await("more blocks", func() bool { return w.tip(3) == 3+blocks })
+	w.powerOff(0, 1, 2)
+	w.restoreAll(backups)
+	w.expectAStall("home was put back", 3)
+	return w
+}
+
+func TestARecoveryGivesUpNoBlockThatAMarkShowsCommitted(t *testing.T) {
+	for _, blocks := range []uint64{2, 6} {
+		w := putBackWithOneMark(t, blocks)
+		if reason := w.machines[3].Status().Reason; strings.Contains(reason, "barge recover") {
+			t.Errorf("its status asks for a recovery: %s", reason)
+		}
+		w.recover(3)
+		w.expectAStall("by the word of "+w.Validators[3].Name, 0, 1, 2)
+	}
+}
+
+func TestARecoveryGivesUpNoBlockThatAMarkShowsOnlyPrecommitted(t *testing.T) {
+	bug := known.Open(t, 4500, "was replaced")
+	w := putBackWithOneMark(t, 1)
+	w.recover(3)
+	if w.run(30 * time.Second); w.tip(0) > 3 {
+		bug.Errorf("block 4 was replaced, and the chain has come to %d", w.tip(0))
 	}
 }

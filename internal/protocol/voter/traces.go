@@ -50,17 +50,18 @@ func (t traces) lack(s *seat, highest uint64) Lack {
 	return Lack{}
 }
 
-// isBeyondRecovery reports whether the traces show something that the peers' memory lacks, so that a recovery would give it up.
-// They do not if all that is missing is the current block's commit, and a polka is known with which it will be decided again.
+// isBeyondRecovery reports whether the traces show a committed block or an order that a recovery would give up.
+// The current block is not given up if a polka is known with which it will be decided again.
 func (h *handshake) isBeyondRecovery(s *seat) bool {
-	lack, since := h.lack(s), chain.Position{Height: s.current.Height()}
-	if locked := h.wait.traces.locked; locked.Height == since.Height {
-		since = locked
+	t, since := h.wait.traces, chain.Position{Height: s.current.Height()}
+	if t.locked.Height == since.Height {
+		since = t.locked
 	}
-	if lack == (Lack{Block: since.Height}) && s.knowsPolkaSince(since) {
-		lack = h.wait.traces.lack(s, since.Height)
+	if t.committed == since.Height && s.knowsPolkaSince(since) {
+		t.committed = 0
 	}
-	return lack != Lack{}
+	t.locked = chain.Position{} // To give up a lock that nobody remembers is what a recovery is for.
+	return h.lack(s) != Lack{} && t.lack(s, h.tip) != Lack{}
 }
 
 // knowsPolkaSince reports whether the record has a lock of a position's height, from its round or a later one, or the end
