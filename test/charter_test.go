@@ -142,14 +142,14 @@ func TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts(t *testing.T) {
 	var heirs devnet.Fleet
 	var changes []string
 	for i, p := range old {
-		heirs = append(heirs, a.enrol(fmt.Sprint("heir-", i)))
+		heirs = append(heirs, a.enrol(fmt.Sprint("heir-", os.Getpid(), "-", i))) // Every run has this genesis, and marks go by name.
 		changes = append(changes, "--remove", p.Name, "--add", contactOf(heirs[i]))
 	}
 	n.Start(heirs[1:]...)
 	id := a.propose(entry, changes...)
 	a.approve(id, old[:3]...)
 	n.Eventually("the proposal waits for the newcomer that is not running", func() error {
-		if out := a.run(entry, "charter", "show"); !strings.Contains(out, "heir-0 has not shown") || !strings.Contains(out, "yet to approve: "+lost.Name) {
+		if out := a.run(entry, "charter", "show"); !strings.Contains(out, heirs[0].Name+" has not shown") || !strings.Contains(out, "yet to approve: "+lost.Name) {
 			return errors.New(out)
 		}
 		return nil
