@@ -11,4 +11,4 @@
 
 **Fix.** Without it, the home goes by the network key that its charters name.
 
-**Cost.** None. Such a backup needs `charters/`.
+**Cost.** None. At first such a backup [needed `charters/`](keys-without-charters-restored-nothing.md).

@@ -156,7 +156,13 @@ func Load(dir Dir) (*Home, error) {
 	if err := h.loadCharters(); err != nil {
 		return nil, err
 	}
-	if h.Key, err = h.readOwnKey(); errors.Is(err, fs.ErrNotExist) && h.Charter().Number > 0 && h.Charter().IndexOfName(h.Config.Name) < 0 {
+	if h.Key, err = h.readOwnKey(); errors.Is(err, fs.ErrNotExist) {
+		if key, found := h.keyOfALaterCharter(); found {
+			h.Key = key
+			return h, nil // Only its peers can check that key, until they have sent it the charter.
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) && h.Charter().Number > 0 && h.Charter().IndexOfName(h.Config.Name) < 0 {
 		return nil, fmt.Errorf("%w: if it was the key of a validator that has left, it has been erased; %s", err, HowToRejoin)
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: restore the key from your backup. Without one, start a new node, and if this was a validator have the operator replace it with 'barge charter propose'", err)

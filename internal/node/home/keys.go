@@ -107,6 +107,19 @@ func (h *Home) readOwnKey() (chain.PrivateKey, error) {
 	return key, err
 }
 
+// keyOfALaterCharter is for a home whose keys are newer than its charters, as after a restore. A validator that has left has none.
+func (h *Home) keyOfALaterCharter() (_ chain.PrivateKey, found bool) {
+	for ch := h.Genesis.CharterAt(1); ch != nil; ch = ch.Successor() {
+		if ch.IndexOfName(h.Config.Name) >= 0 && h.Charter().IndexOfName(h.Config.Name) < 0 {
+			return chain.PrivateKey{}, false
+		}
+	}
+	return h.SpareNetworkKey()
+}
+
+// KeyIsAhead reports whether the home goes by a key for which it has neither a ticket nor, so far, a charter.
+func (h *Home) KeyIsAhead() bool { return h.Ticket == nil && h.lastUse(h.Key.Public()) == nil }
+
 // replaceKey durably puts a key in a file, in place of any other.
 func replaceKey(path string, key chain.PrivateKey) error {
 	draft := path + ".new"

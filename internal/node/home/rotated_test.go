@@ -108,3 +108,14 @@ func TestAHomeKeepsTheChartersThatItsStoreRecalls(t *testing.T) {
 		t.Error("the charter is lost")
 	}
 }
+
+func TestAHomeWhoseKeysAreNewerThanItsChartersNeedsNoFirstKey(t *testing.T) {
+	n := chaintest.New(2)
+	h := firstHome(t, n, "")
+	network := rotateOn(t, n, h)
+	succeed(t, os.Remove(h.Dir.Path(KeyFile)))
+	loaded, err := Load(h.Dir)
+	if succeed(t, err); loaded.Key.Public() != network || loaded.Role() != Follower || !loaded.KeyIsAhead() {
+		t.Errorf("it starts as a %s with key %s", loaded.Role(), loaded.Key.Public())
+	}
+}
