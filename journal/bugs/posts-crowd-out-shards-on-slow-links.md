@@ -15,7 +15,7 @@ Each post went to three gateways, again to each new gateway, and again with each
 
 **Tried, and left out.** A draft sent a new signature without the bytes. Over 40 seeds that gave 20.7 blobs a second against 19.3, and one seed failed either way. A gateway of 1.0.0 would ban a follower for such a message.
 
-**Cost.** A Byzantine gateway can hold its part of a backlog for 6 blocks, or for 16 if it lets some through. Bursts within a share keep their backups. With large blocks, a Byzantine proposer that keeps shards coming can hold its round for up to 3 s longer before it opens. [The figures](../full-links.md) are in the journal.
+**Cost.** A Byzantine gateway can hold its part of a backlog for 6 blocks, or for 16 if it lets some through. Bursts within a share keep their backups, unless they have over 12 full blobs while blocks are full. With large blocks, a Byzantine proposer that keeps shards coming can hold its round for up to 3 s longer before it opens. [The figures](../full-links.md) are in the journal.
 
 **A slip.** At first a single batch of 256 tiny blobs counted as a backlog. It then missed the heights at which a batch goes first, and waited 8.3 s. `TestBatchesOfTinyBlobsAreNoBacklog` covers that.
 

@@ -30,10 +30,10 @@ func (p *Post) isLarge(charter *chain.Charter) bool {
 	return order.HasBulk(charter) && !order.IsCarried(charter, p.refs) && !p.refs[0].IsDocument()
 }
 
-// isBacklog reports whether a post is part of that backlog. A modest burst within a share is not.
+// isBacklog reports whether a post is part of that backlog. A burst within a share is not, unless it is large and blocks are full.
 // Nor is the only post of a namespace, if the others have far more waiting.
-func (c *contents) isBacklog(charter *chain.Charter, r Ranked) bool {
+func (c *contents) isBacklog(charter *chain.Charter, w World, r Ranked) bool {
 	waiting := c.namespaces[r.Pooled.source.namespace]
 	isAlone := waiting == r.Pooled.weight && 2*waiting*len(c.namespaces) <= c.weight
-	return r.Pooled.isLarge(charter) && !r.Pooled.pieces && !isAlone && (!r.Reserved() || waiting > modestMemory)
+	return r.Pooled.isLarge(charter) && !r.Pooled.pieces && !isAlone && (!r.Reserved() || waiting > modestMemory && w.Shares().HasBacklog())
 }

@@ -302,3 +302,18 @@ func TestBatchesOfTinyBlobsAreNoBacklog(t *testing.T) {
 		t.Errorf("they go as pieces do, in %d messages", len(handovers))
 	}
 }
+
+func TestALargeBurstWithinAShareKeepsItsBackupsWhileBlocksHaveRoom(t *testing.T) {
+	h := newHarborPool()
+	const burst = 20
+	for i := range burst {
+		h.client++
+		h.Submit(h.w, h.client, "rollup", []chain.Blob{chaintest.Blob(append(make([]byte, chain.MaxBlobSize-1), byte(i)))})
+	}
+	h.addBacklog()
+	handovers, _ := h.handAll(gateways...)
+	handovers = slices.DeleteFunc(handovers, func(m pool.Handover) bool { return m.Message.Signed.Refs[0].Namespace != "rollup" })
+	if len(handovers) != burst*len(gateways) {
+		t.Errorf("its %d posts are uploaded %d times", burst, len(handovers))
+	}
+}
