@@ -666,6 +666,11 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [4402](signing-the-order-in-force-was-a-second-rollback.md) | Signing the unsigned order in force was a second rollback | fixed |
 | [4403](a-void-operator-judged-a-proxys-order.md) | A void change of the operator's key ended a proxy that started before its nodes | fixed |
 | [4404](an-archive-could-not-follow-the-order-in-force.md) | An archive could not be rewound by the order in force | fixed |
+| [4500](one-recovery-discarded-the-mark.md) | One `barge recover` discarded the mark, and the chain forked | partly fixed |
+| [4501](a-start-voided-the-latest-mark-unread.md) | A start voided the machine's latest mark without reading it | fixed |
+| [4502](a-newcomer-without-its-signer-claimed-lost-blocks.md) | A newcomer whose signer was down claimed that blocks were lost | fixed |
+| [4503](an-upgrade-voided-a-signers-mark.md) | An upgrade voided the mark of a signer on its node's machine | fixed |
+| [4504](a-former-member-was-enrolled-in-an-old-era.md) | A former member's record was enrolled in the era before an order | fixed |
 | [4601](an-unreadable-blob-was-never-replaced.md) | An unreadable blob was never replaced | fixed |
 | [4602](an-archive-stopped-if-its-top-folder-was-not-writable.md) | An archive stopped if its top folder was not writable | fixed |
 | [4610](two-attempts-at-a-put-shared-one-reader.md) | Two attempts at a put to a bucket shared one reader | fixed |
@@ -674,7 +679,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [4703](a-ticket-could-not-be-revoked.md) | A ticket for a hand-made key could not be revoked | fixed |
 | [4704](prune-deleted-the-charters-that-it-recalled.md) | Pruning deleted the charters that it had just recalled | fixed |
 | [4705](a-genesis-published-an-older-private-key.md) | A genesis published an older private key | fixed |
+| [4706](keys-without-charters-restored-nothing.md) | Keys without their charters restored nothing | fixed |
 | [4707](a-called-off-migration-never-resumed.md) | A migration that was called off never resumed | fixed |
+| [4800](a-slow-gateway-held-a-burst-within-its-share.md) | One slow gateway held back a burst within its share | fixed |
 | [5006](a-keeper-that-loses-its-index-and-a-catalog-entry-loses-that-block.md) | A keeper that loses its index and a catalog entry loses that block | open |
 | [5011](clocks-that-stay-ahead-end-a-blob-before-its-receipts-date.md) | Clocks that stay ahead end a blob before its receipt's date | open |
 | [5012](a-rebooted-or-new-node-serves-expired-blobs.md) | A rebooted or new node serves expired blobs | open |
