@@ -1,4 +1,4 @@
-package chain_test
+package charters_test
 
 import (
 	"testing"

@@ -1,4 +1,4 @@
-package chain_test
+package pool_test
 
 import (
 	"testing"
