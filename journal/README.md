@@ -97,6 +97,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [late-trees.md](late-trees.md) | How does a tree of followers get over being late? |
 | [lost-packets.md](lost-packets.md) | What does loss cost when every vote is needed? |
 | [uplink.md](uplink.md) | How is sync kept from filling the link that votes need? |
+| [cost-of-fixes.md](cost-of-fixes.md) | What do the fixes of bugs cost a healthy chain? |
 | [unlanded/](unlanded/README.md) | Which work for speed was built and measured, but not released? |
 | **Operating** | |
 | [attestations.md](attestations.md) | How can a contract on Ethereum check that a blob was saved, and settle a dispute of Nitro? |
