@@ -72,3 +72,62 @@ func TestTheRunbooksRestoreOfAHomeCanBeRepeated(t *testing.T) {
 	_, err := home.Load(p.Dir)
 	n.Must(err)
 }
+
+// expectStep runs a line, which must fail with the refusal's words, or succeed if there are none.
+func expectStep(t *testing.T, p *devnet.Process, line, backups, refusal string) {
+	t.Helper()
+	if out, err := runStep(t, p, line, backups); (err == nil) != (refusal == "") || !strings.Contains(string(out), refusal) {
+		t.Fatalf("%s\nends with %v, want the refusal %q\n%s", line, err, refusal, out)
+	}
+}
+
+const compareStores = "diff -r /backup/store /var/lib/barge/data/store"
+
+// storeBackup returns the line that replaces the backup's store.
+func storeBackup(t *testing.T) string {
+	return strings.Split(codeUnder(t, "docs/runbook.md", "Backups")[1], "\n")[3]
+}
+
+func TestTheRunbookCopiesAStoreThroughLinks(t *testing.T) {
+	t.Parallel()
+	n, p, backups, steps := lostNode(t)
+	n.Must(os.MkdirAll(p.Dir.Store(), 0o700))
+	for _, name := range []string{"blobs", "index"} {
+		n.Must(os.Symlink(t.TempDir(), filepath.Join(p.Dir.Store(), name)))
+	}
+	for _, line := range []string{
+		steps[1], compareStores, "cd /var/lib/barge/data/store; test -L blobs; test -L index",
+		storeBackup(t), compareStores, "cd /backup/store; test ! -L blobs; test ! -L index",
+	} {
+		expectStep(t, p, line, backups, "")
+	}
+}
+
+func TestTheRunbookTellsAStoreWithoutBlobsFromOneThatSurvived(t *testing.T) {
+	t.Parallel()
+	_, p, backups, steps := lostNode(t)
+	expectStep(t, p, steps[1], backups, "")
+	if out, err := runStep(t, p, steps[1], backups); err == nil || strings.Contains(string(out), "aside") {
+		t.Fatalf("a whole store is not left alone: %v\n%s", err, out)
+	}
+	expectStep(t, p, "cd /var/lib/barge/data; rm -r store/blobs/*; echo newer >store/index/newer; cp -a store before", backups, "")
+	expectStep(t, p, steps[1], backups, "move the rest aside and repeat")
+	for _, line := range []string{"cd /var/lib/barge/data; diff -r before store; mv store aside", steps[1], compareStores} {
+		expectStep(t, p, line, backups, "")
+	}
+}
+
+func TestTheRunbookNeverCopiesAnUnfinishedStore(t *testing.T) {
+	t.Parallel()
+	_, p, backups, steps := lostNode(t)
+	if _, err := runStep(t, p, noRoom+steps[1], backups); err == nil {
+		t.Fatal("it succeeds without room")
+	}
+	expectStep(t, p, "cp -a /backup/store /backup/before", backups, "")
+	expectStep(t, p, storeBackup(t), backups, "finish the restore first")
+	for _, line := range []string{"diff -r /backup/before /backup/store", steps[1], compareStores} {
+		expectStep(t, p, line, backups, "")
+	}
+	expectStep(t, p, "rm -r /var/lib/barge/data; touch /backup/store/blobs/restoring", backups, "")
+	expectStep(t, p, steps[1], backups, "the copy is unfinished")
+}
