@@ -11,4 +11,4 @@
 
 **Fix.** Restoring and seeding copy `blobs` and `index` each as a destination of its own. The backup had the opposite mistake, and copied the link without the blobs. It now follows links to folders.
 
-**Cost.** A longer line. The store's other folders get no such care.
+**Cost.** A longer line. The store's other folders get no such care. Where the last backup still holds the link, and lies on the disk that it points to, the next one shares its blobs with the live store as hard links. Moving the old backup aside first avoids that.
