@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -218,14 +219,17 @@ func restoreHomes(n *harness.Network, backups map[*devnet.Process]string) {
 // recoverUntil follows the runbook's last step: it recovers each validator whose status says so, until all nodes have reached a height.
 func recoverUntil(t *testing.T, n *harness.Network, height uint64) { recoverAt(t, n, height, n.All) }
 
-// recoverAt is recoverUntil for a network in which only some nodes can reach that height.
-func recoverAt(t *testing.T, n *harness.Network, height uint64, nodes devnet.Fleet) {
+// recoverAt is recoverUntil for a network in which only some nodes can reach that height, or whose operator takes further steps.
+func recoverAt(t *testing.T, n *harness.Network, height uint64, nodes devnet.Fleet, further ...func(*testing.T, *harness.Network)) {
 	n.Eventually("the chain goes on", func() error {
 		for _, p := range n.Validators {
 			if strings.Contains(n.Status(p).Reason, "barge recover") {
 				out, err := harness.Barge(t, "recover", "--home", string(p.Dir))
 				t.Log(out, err) // The chain may have moved meanwhile.
 			}
+		}
+		for _, step := range further {
+			step(t, n)
 		}
 		for _, p := range nodes {
 			if s := n.Status(p); s.Height < height {
@@ -234,6 +238,29 @@ func recoverAt(t *testing.T, n *harness.Network, height uint64, nodes devnet.Fle
 		}
 		return nil
 	})
+}
+
+// giveUpPrecommit runs barge resume if every validator has answered, and only marks of the block above every node's tip hold the chain back.
+// The validators were then stopped while they voted on that.
+func giveUpPrecommit(t *testing.T, n *harness.Network) {
+	var tip uint64
+	statuses := map[string]client.Status{}
+	for _, p := range n.All {
+		s := n.Status(p)
+		if strings.Contains(s.Reason, "barge recover") || strings.Contains(s.Reason, "waits for the answers") {
+			return
+		}
+		statuses[p.Name], tip = s, max(tip, s.Height)
+	}
+	hasOtherReason := func(name string) bool {
+		return !strings.Contains(statuses[name].Reason, fmt.Sprintf("precommitted block %d, and no peer shows that", tip+1))
+	}
+	for _, p := range n.Validators {
+		if s := statuses[p.Name]; s.Height == tip && s.Wait != nil && strings.Contains(s.Reason, "run barge resume") && !slices.ContainsFunc(s.Wait.Missing, hasOtherReason) {
+			t.Log("resuming without block", tip+1, n.Network.Resume(n.Context(), p.Node, s))
+			return
+		}
+	}
 }
 
 // This follows "A fork" too, but keeps the original branch.
@@ -326,6 +353,10 @@ func TestOneDamagedBlobInTheOnlyCopyCostsNoOther(t *testing.T) {
 			n.Post(survivor, "a", rotten)
 			later := n.Post(survivor, "a", intact)[0]
 
+			n.Kill(n.Validators[2:]...) // The chain ends first, so that the survivor does have its last block.
+			n.WaitStatus(survivor, "has the last block", func(s client.Status) bool {
+				return s.CannotCommit != "" && s.Height >= max(n.Status(archives[0]).Height, n.Status(archives[1]).Height)
+			})
 			n.Kill(running...) // Step 1
 			for _, path := range filesOf(n, survivor, segments) {
 				data, err := os.ReadFile(path)
@@ -347,7 +378,7 @@ func TestOneDamagedBlobInTheOnlyCopyCostsNoOther(t *testing.T) {
 				n.Configure(p, func(c *home.Config) { c.Contacts = append(c.Contacts, home.ContactOf(h.Self())) })
 			}
 			n.Start(n.All...) // Step 4
-			recoverAt(t, n, later.Height+5, running)
+			recoverAt(t, n, later.Height+5, running, giveUpPrecommit)
 			for _, p := range holders {
 				n.Eventually(p.Name+" has both intact blobs", func() error {
 					for commitment, want := range map[chain.Hash][]byte{earlier.Commitment: older, later.Commitment: intact} {

@@ -78,6 +78,6 @@ func TestRestoredHomesWaitForTheValidatorThatHasTheChain(t *testing.T) {
 	n.Start(restored...)
 	expectAWaitFor(t, n, n.Validators[3], restored...)
 	n.Start(n.Validators[3])
-	recoverUntil(t, n, n.Status(n.Validators[3]).Height+3)
+	recoverAt(t, n, n.Status(n.Validators[3]).Height+3, n.All, giveUpPrecommit)
 	n.Check([]chain.Receipt{saved}, n.All...)
 }
