@@ -33,13 +33,7 @@ func TestAValidatorThatIsRecoveredWithoutTheHolderCountsAsFaulty(t *testing.T) {
 	holder.Add(0)
 	w := running(t)
 	w.recoverBesideALiar(holder)
-	if w.run(30 * time.Second); w.tip(1) > 4 {
-		t.Fatal("a recovery has given up blocks that the mark shows")
-	}
-	w.reboot(2)
-	w.connect(1, 2, 3)
-	w.run(10 * time.Second)
-	w.recoverWithout(2, holder)
+	w.recoverAgainWithoutTheMark(holder)
 	w.expectAForkAt(5, 0, 1)
 }
 

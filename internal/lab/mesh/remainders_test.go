@@ -66,7 +66,19 @@ func (w *mesh) restoreBesideALiar(restore func(int, *vfs.MemFS)) {
 func TestARecoveryWhileEveryHonestHolderIsSilentHelpsNoLiarToFork(t *testing.T) {
 	w := running(t)
 	w.recoverBesideALiar(nil)
+	w.recoverAgainWithoutTheMark(nil)
 	w.expectOneBlockAt(5, 0, 1)
+}
+
+// recoverAgainWithoutTheMark follows [mesh.recoverBesideALiar], whose recovery the mark must have refused.
+func (w *mesh) recoverAgainWithoutTheMark(lost chain.Set) {
+	if w.run(30 * time.Second); w.tip(1) > 4 {
+		w.t.Fatal("a recovery has given up blocks that the mark shows")
+	}
+	w.reboot(2)
+	w.connect(1, 2, 3)
+	w.run(10 * time.Second)
+	w.recoverWithout(2, lost)
 }
 
 func (w *mesh) recoverBesideALiar(lost chain.Set) {
