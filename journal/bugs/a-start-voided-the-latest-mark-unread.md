@@ -13,3 +13,5 @@
 A mark that belongs to another user, or is in a folder that only another run was told of, stays out of reach.
 
 **Cost.** An older copy of a test network is held back by marks in the usual folders, even if it is given a folder of its own.
+
+A tester also ran an order on a copy of a network, with its own folder of marks. The untouched original on that machine then waited. It cannot tell that from a restore.

@@ -14,3 +14,4 @@
 **What failed.** A bare lock from the mark would be released once nobody has its polka, which is just this case, so we did not build that. Our first version forgot a `barge recover` at the next restart, and stalled an existing test. The heights of a recovery now stay excused.
 
 **Cost.** A precommit that decided nothing, and whose polka every node has lost, looks like a lost block. If the quorum needs that validator, the chain waits for the operator.
+That stopped one run of `TestOneDamagedBlobInTheOnlyCopyCostsNoOther`. A validator whose vote was not in the last certificate saw no lost record, and so had nothing to recover from. The way out is `barge resume` or an order.

@@ -108,7 +108,11 @@ func (h *Home) readOwnKey() (chain.PrivateKey, error) {
 }
 
 // keyOfALaterCharter is for a home whose keys are newer than its charters, as after a restore. A validator that has left has none.
+// A node with a signer has a spare key before any rotation, so there such a key shows nothing.
 func (h *Home) keyOfALaterCharter() (_ chain.PrivateKey, found bool) {
+	if h.Config.Signer.Address != "" {
+		return chain.PrivateKey{}, false
+	}
 	for ch := h.Genesis.CharterAt(1); ch != nil; ch = ch.Successor() {
 		if ch.IndexOfName(h.Config.Name) >= 0 && h.Charter().IndexOfName(h.Config.Name) < 0 {
 			return chain.PrivateKey{}, false

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -117,5 +118,14 @@ func TestAHomeWhoseKeysAreNewerThanItsChartersNeedsNoFirstKey(t *testing.T) {
 	loaded, err := Load(h.Dir)
 	if succeed(t, err); loaded.Key.Public() != network || loaded.Role() != Follower || !loaded.KeyIsAhead() {
 		t.Errorf("it starts as a %s with key %s", loaded.Role(), loaded.Key.Public())
+	}
+}
+
+func TestANodeWithASignerTakesNoSpareKeyForTheOneThatItHasLost(t *testing.T) {
+	h := firstHome(t, chaintest.New(2), "")
+	succeed(t, h.SplitOffSigner(Dir(t.TempDir()+"/signer"), "127.0.0.1:7100"))
+	succeed(t, os.Remove(h.Dir.Path(KeyFile)))
+	if _, err := Load(h.Dir); err == nil || !strings.Contains(err.Error(), KeyFile) {
+		t.Errorf("it loads with: %v", err)
 	}
 }
