@@ -682,6 +682,10 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [4706](keys-without-charters-restored-nothing.md) | Keys without their charters restored nothing | fixed |
 | [4707](a-called-off-migration-never-resumed.md) | A migration that was called off never resumed | fixed |
 | [4800](a-slow-gateway-held-a-burst-within-its-share.md) | One slow gateway held back a burst within its share | fixed |
+| [4903](a-restore-failed-at-a-linked-folder.md) | A restore failed at a linked folder | fixed |
+| [4904](the-runbook-took-an-index-for-a-surviving-store.md) | The runbook took an index for a surviving store | fixed |
+| [4905](a-backup-passed-off-half-a-restore.md) | A backup passed off half a restore | fixed |
+| [4950](a-node-with-a-signer-started-under-its-spare-key.md) | A node with a signer started under its spare key | fixed |
 | [5006](a-keeper-that-loses-its-index-and-a-catalog-entry-loses-that-block.md) | A keeper that loses its index and a catalog entry loses that block | open |
 | [5011](clocks-that-stay-ahead-end-a-blob-before-its-receipts-date.md) | Clocks that stay ahead end a blob before its receipt's date | open |
 | [5012](a-rebooted-or-new-node-serves-expired-blobs.md) | A rebooted or new node serves expired blobs | open |
