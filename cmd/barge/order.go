@@ -44,10 +44,9 @@ draft: sign it on another machine with --draft or, if the key is lost, copy it
 to every node.
 
 Each order is noted beside the key and the --genesis file. So the same drafts
-give the same order again, and the order that is made last wins, whichever
-draft is older. Otherwise a single draft keeps its era, so signing one that is
-in force gives up nothing more. To replace an order that was made elsewhere,
-write new drafts.`,
+give the same order again. A single draft keeps its era, so signing one that is
+in force gives up nothing more. It is refused if an order for another block was
+made since. To replace an order, write new drafts.`,
 		Example: `  barge order --home devnet/v000 --home devnet/v001 --operator-key devnet/operator.key --output devnet/v000/order.json
   barge order --home /var/lib/barge --output draft.json
   barge order --draft draft.json --genesis genesis.json --operator-key operator.key --output order.json`,
@@ -122,11 +121,11 @@ func (f *orderFlags) finish(cmd *cobra.Command, g *chain.Genesis, order forks.Or
 	if err := order.Check(g.NewestCharter()); err != nil {
 		return order, err
 	}
-	if order.Drafted == 0 || order.Era == last.Era {
+	if order.Drafted == 0 || order.Era <= last.Era {
 		cmd.PrintErrln("This is no new order, and a node that has it gives up nothing more. For a new one, write new drafts with this release.")
 	}
-	if order.Era > last.Era {
-		if err := (signing{order.Order, order.Drafted, g.Hash()}).write(f.notes()); err != nil {
+	if order.Era > last.Era || order.Era == last.Era && order.Drafted != 0 && order.IsSigned() && !last.IsSigned() {
+		if err := (signing{order.Order, order.Drafted, g.Hash(), last.history()}).write(f.notes()); err != nil {
 			cmd.PrintErrf("This order cannot be noted (%v). So do not repeat this command, and write new drafts for any other order.\n", err)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // Of two orders the one with the later era wins. A draft is also an unsigned order, which may be in force, and with a later era
-// it would be a second rollback. So it keeps its era, unless it is merged with others or must beat an order that was made since.
+// it would be a second rollback. So it keeps its era unless it is merged with others, and is refused if another order beats it.
 
 // signedSuffix names the files, beside the operator's key and the genesis, that have the last [signing].
 const signedSuffix = ".last-order"
@@ -23,6 +23,7 @@ type signing struct {
 	chain.Order
 	Drafted chain.Time `json:"drafted_at,omitzero"`
 	Genesis chain.Hash `json:"genesis"`
+	Earlier []signing  `json:"earlier,omitempty"` // Any of them may be the one in force.
 }
 
 // notes returns the files in which the order is noted. A new draft has none.
@@ -48,6 +49,16 @@ func readSigning(g *chain.Genesis, paths []string) (last signing, _ error) {
 	return last, nil
 }
 
+// history returns all orders that were noted, this one last.
+func (s signing) history() []signing {
+	if s.Era == 0 {
+		return nil
+	}
+	earlier := s.Earlier
+	s.Earlier = nil
+	return append(earlier, s)
+}
+
 // write fails only if no file takes it.
 func (s signing) write(paths []string) error {
 	failures := make([]error, len(paths))
@@ -65,18 +76,27 @@ func (s signing) isRepeatedBy(draft forks.Order) bool {
 	return s.Hash == draft.Hash && s.Earliest == draft.Earliest && (s.Era == draft.Era || s.Era > draft.Era && s.Drafted == draft.Drafted)
 }
 
+const signInForce = "To sign an order that is in force, take its draft from a node with --in-force"
+
 // eraOf returns that of the order which merged drafts become.
 func (f *orderFlags) eraOf(draft forks.Order, last signing) (chain.Era, error) {
+	isSingle := len(f.drafts) == 1 && len(f.homes) == 0
+	isRepeat := last.isRepeatedBy(draft) && (!isSingle || draft.Era == last.Era)
 	switch age := now().Sub(draft.Drafted); {
 	case draft.Drafted == 0:
 		return draft.Era, nil
-	case last.isRepeatedBy(draft):
+	case isRepeat && (last.IsSigned() || f.keyFile == ""): // A first signature lets an order spread, so its age counts.
 		return last.Era, nil
 	case age > f.maxAge:
 		return 0, fmt.Errorf("the draft of block %d is %s old, and the order would give up all that was committed since: "+
-			"write the draft again or, if the chain has not moved, raise --max-age", draft.Height, age.Round(time.Second))
-	case len(f.drafts) == 1 && len(f.homes) == 0 && draft.Era > last.Era:
+			"write the draft again or, if the chain has not moved, raise --max-age. %s", draft.Height, age.Round(time.Second), signInForce)
+	case isRepeat:
+		return last.Era, nil
+	case isSingle && (draft.Era > last.Era || draft.Era < last.Era && draft.Hash == last.Hash):
 		return draft.Era, nil
+	case isSingle || slices.ContainsFunc(last.Earlier, func(s signing) bool { return s.isRepeatedBy(draft) }):
+		return 0, fmt.Errorf("this order may be in force, or be meant to replace order %d, which was made since: "+
+			"to replace that, write new drafts, or add its file as another --draft. %s", last.Era, signInForce)
 	}
 	return max(draft.Era, last.Era+1, presentEra()), nil
 }

@@ -18,6 +18,8 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
+const noKey = "--operator-key="
+
 // signingDesk is the operator's machine, for a chain with two blocks.
 type signingDesk struct {
 	*chaintest.Network
@@ -62,6 +64,17 @@ func (d *signingDesk) sign(draft string, flags ...string) (o chain.Order) {
 	return o
 }
 
+func (d *signingDesk) wantRefusal(words, draft string, flags ...string) {
+	d.t.Helper()
+	if err := d.signTo(filepath.Join(d.t.TempDir(), home.OrderFile), draft, flags...); err == nil || !strings.Contains(err.Error(), words) {
+		d.t.Errorf("want a refusal with %q: %v", words, err)
+	}
+}
+
+func (d *signingDesk) forgetOrders() {
+	d.check(os.RemoveAll(d.key+signedSuffix), os.RemoveAll(d.genesis+signedSuffix))
+}
+
 func (d *signingDesk) homeWith(blocks ...chain.Block) *home.Home {
 	h := &home.Home{Dir: home.Dir(d.t.TempDir()), Config: home.DefaultConfig(), Genesis: d.Genesis, Key: d.Keys[0]}
 	h.Config.Name, h.Config.P2P.Advertise = "v000", "node.example:7000"
@@ -74,16 +87,17 @@ func (d *signingDesk) homeWith(blocks ...chain.Block) *home.Home {
 }
 
 func TestTheOrderThatIsSignedLastWins(t *testing.T) {
-	d := newSigningDesk(t)
 	for _, age := range []time.Duration{time.Minute, -time.Hour} { // The nodes' clocks may be ahead of the operator's.
+		d := newSigningDesk(t)
 		long, short := d.draft(d.second, age+time.Minute), d.draft(d.first, age)
-		var last chain.Order
-		for _, draft := range []string{short, long, short} {
-			order := d.sign(draft)
-			if order.Era <= last.Era {
-				t.Fatalf("order %d is followed by order %d", last.Era, order.Era)
-			}
-			last = order
+		var wrong chain.Order
+		file := filepath.Join(t.TempDir(), home.OrderFile)
+		d.check(d.signTo(file, short), home.ReadJSON(file, &wrong))
+		d.wantRefusal("another --draft", long)
+		right := d.sign(long, "--draft", file)
+		d.wantRefusal("write new drafts", short)
+		if last := d.sign(d.draft(d.first, age-time.Second), "--draft", short); right.Era <= wrong.Era || right.Hash != d.second.Hash() || last.Era <= right.Era {
+			t.Fatalf("order %d is followed by %+v and order %d", wrong.Era, right, last.Era)
 		}
 	}
 }
@@ -123,6 +137,7 @@ func TestANodeDoesNotStartWithAnOrderThatGivesUpBlocksFromAfterItsDraft(t *testi
 			t.Errorf("with a draft of block %d that is %s old: %v", c.kept.Header().Height, c.age, err)
 		}
 		cancel()
+		d.forgetOrders()
 	}
 	d.check(d.signTo(h.Dir.Path(home.OrderFile), d.draft(d.first, 20*time.Minute)))
 	if err := execute(t.Context(), "rewind", "--home", string(h.Dir)); err == nil || !strings.Contains(err.Error(), "after the order's draft") {
@@ -158,12 +173,38 @@ func TestSigningAnUnsignedOrderKeepsItsEra(t *testing.T) {
 func TestWithoutTheKeyTheSameDraftsGiveTheSameOrderAndOthersALaterOne(t *testing.T) {
 	d := newSigningDesk(t)
 	long, short := d.draft(d.second, 2*time.Minute), d.draft(d.first, time.Minute)
-	const noKey = "--operator-key="
 	wrong := d.sign(short, noKey)
 	order := d.sign(long, "--draft", short, noKey)
 	again, signed := d.sign(long, "--draft", short, noKey), d.sign(long, "--draft", short)
 	if order.IsSigned() || order.Era <= wrong.Era || again != order || signed.Era != order.Era {
 		t.Errorf("order %d is corrected by %d, which is repeated as %d and signed as %d", wrong.Era, order.Era, again.Era, signed.Era)
+	}
+}
+
+func TestAnUnusedOrderGivesNoEarlierOneANewEra(t *testing.T) {
+	d := newSigningDesk(t)
+	a, b, short := d.draft(d.second, 3*time.Minute), d.draft(d.second, 2*time.Minute), d.draft(d.first, time.Minute)
+	d.sign(a, "--draft", b, noKey)
+	for _, path := range []string{a, b} {
+		unsigned, err := home.ReadOrder(d.Genesis, path)
+		d.check(err)
+		if signed := d.sign(path); signed.Era != unsigned.Era {
+			t.Errorf("order %d is signed as order %d", unsigned.Era, signed.Era)
+		}
+	}
+	d.wantRefusal("may be in force", short)
+	d.sign(a, "--draft", short, noKey)
+	d.wantRefusal("may be in force", a, "--draft", b)
+}
+
+func TestARunWithoutTheKeyLetsNoOldDraftBeSigned(t *testing.T) {
+	d := newSigningDesk(t)
+	long, short := d.draft(d.second, time.Minute), d.draft(d.first, time.Minute)
+	unsigned := d.sign(long, "--draft", short, noKey)
+	d.wantRefusal("write the draft again", long, "--draft", short, "--max-age", "1s")
+	signed := d.sign(long, "--draft", short)
+	if again := d.sign(long, "--draft", short, "--max-age", "1s"); signed.Era != unsigned.Era || again != signed {
+		t.Errorf("order %d is signed as %d, and repeated as %d", unsigned.Era, signed.Era, again.Era)
 	}
 }
 
