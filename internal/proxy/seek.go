@@ -13,13 +13,16 @@ import (
 	"github.com/barge-chain/barge/internal/proxy/archive"
 )
 
+// searchTimeout bounds one search of the archive's blocks. The next goes on where it ended.
+const searchTimeout = time.Second
+
 // finding is what is known of whether a namespace has a blob.
 type finding struct {
 	commitment chain.Hash
 	isFound    atomic.Bool
 
 	mu     sync.Mutex
-	absent archive.Absence // by the last no of most nodes
+	absent archive.Absence // by the last no of most nodes, and the archive's blocks since
 }
 
 // note takes an absence if it is the later one, and reports that.
@@ -39,7 +42,7 @@ func (f *finding) absence() archive.Absence {
 }
 
 // Seek believes a yes that is proved, and a no from most nodes. That takes a second to get, so it asks them beside the post,
-// and does not wait for them if the archive has every height since their last no.
+// and does not wait for them if the archive rules the blob out since their last no.
 func (b backend) Seek(ctx context.Context, ns chain.Namespace, commitment chain.Hash) (bool, func() (bool, error)) {
 	entry, _ := b.sought.LoadOrStore(chain.BlobRef{Namespace: ns, Commitment: commitment}, &finding{commitment: commitment})
 	f := entry.(*finding)
@@ -66,7 +69,7 @@ func (b backend) Seek(ctx context.Context, ns chain.Namespace, commitment chain.
 		outlive() // A late answer serves the next store.
 		time.AfterFunc(readTimeout, end)
 		last := testified()
-		isArchived := func() bool { return b.settleByArchive(ctx, f, !last.IsZero() && b.covers(ctx, f, last)) }
+		isArchived := func() bool { return b.settleByArchive(ctx, f, !last.IsZero() && b.covers(ctx, ns, f, last)) }
 		if !isArchived() && !isAnswered() {
 			if b.recall(ctx, f); !isArchived() {
 				return false, reply.Refuse(client.ErrUnavailable, "Too few nodes have told this proxy whether %s has the blob %s, on which its answer depends. Send the same bytes again.", ns, commitment)
@@ -96,10 +99,16 @@ func (b backend) askNodes(ctx context.Context, ns chain.Namespace, f *finding) b
 		f.isFound.Store(true)
 	case !errors.Is(err, client.ErrNotFound):
 		return false
-	case f.note(absent):
-		go func() { _ = b.archive.SaveAbsence(context.WithoutCancel(ctx), f.commitment, absent) }() // An older one is true too.
+	default:
+		b.remember(ctx, f, absent)
 	}
 	return true
+}
+
+func (b backend) remember(ctx context.Context, f *finding, absent archive.Absence) {
+	if f.note(absent) {
+		go func() { _ = b.archive.SaveAbsence(context.WithoutCancel(ctx), f.commitment, absent) }() // An older one is true too.
+	}
 }
 
 // recall takes the no that an earlier run has stored. The store could make one up, so the nodes must have been heard first.
@@ -109,13 +118,25 @@ func (b backend) recall(ctx context.Context, f *finding) {
 	}
 }
 
-// covers reports whether the archive has every height since the nodes' last no, through a block and the last post.
-func (b backend) covers(ctx context.Context, f *finding, last chain.Certified) bool {
-	ctx, cancel := context.WithTimeout(ctx, otherAfter)
+// covers reports whether the archive's blocks rule the blob out at every height since the nodes' last no, through a block and the last post.
+func (b backend) covers(ctx context.Context, ns chain.Namespace, f *finding, last chain.Certified) bool {
+	wait, cancel := context.WithTimeout(ctx, otherAfter)
 	defer cancel()
 	through := max(last.Header().Height, b.watch.lastPosted())
-	b.archive.Await(ctx, through)
-	return !b.client.IsOverruled(last) && b.archive.HoldsSince(f.absence(), eraOf(last), through)
+	b.archive.Await(wait, through)
+	known := f.absence()
+	if b.client.IsOverruled(last) || !b.archive.HoldsSince(known, eraOf(last), through) {
+		return false
+	}
+	search, end := context.WithTimeout(ctx, searchTimeout)
+	defer end()
+	known, isFound := b.archive.Search(search, chain.BlobRef{Namespace: ns, Commitment: f.commitment}, known, eraOf(last), through)
+	if isFound {
+		f.isFound.Store(true)
+		return false
+	}
+	b.remember(ctx, f, known)
+	return known.Through >= through
 }
 
 // settleByArchive reports whether the blob is found, or is ruled out by an archive that covers all heights in question.

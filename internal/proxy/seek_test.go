@@ -142,3 +142,15 @@ func TestTheNodesDenialOfTheDeclarationOutlastsARestart(t *testing.T) {
 		})
 	}
 }
+
+func TestNitroGetsNoPointerFromAnArchiveThatLostTheDeclaration(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		declare(w)
+		time.Sleep(10 * time.Second)
+		w.fail(atLookups(frozen), 0, 1, 2)
+		must(0, w.disk.Remove("archive/"+w.keyOf(frame{data: []byte(nitro.Declaration)})))
+		p.want(200, "Store the batch again", p.storeWithoutAScope())
+		p.want(200, anAttestedCertificate, p.storeWithoutAScope())
+	}, chaintest.WithBLSKeys)
+}

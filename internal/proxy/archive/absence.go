@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -40,6 +41,25 @@ func (a *Archive) LoadAbsence(ctx context.Context, commitment chain.Hash) (known
 		return Absence{}, err
 	}
 	return known, nil
+}
+
+// Search extends an absence up to a height, for which [Archive.HoldsSince] must hold. It ends early at a block that
+// names the blob or cannot be read. It goes by the blocks, since the store may have lost the blob's own object.
+func (a *Archive) Search(ctx context.Context, ref chain.BlobRef, known Absence, era chain.Era, through uint64) (_ Absence, isFound bool) {
+	if known.Era != era {
+		known = Absence{Era: era}
+	}
+	trace := chain.TraceOf(ref)
+	namesIt := func(b Block) bool {
+		return slices.Contains(b.traces, trace) || slices.ContainsFunc(b.Proof.Blobs, func(e chain.Entry) bool { return e.Commitment == ref.Commitment })
+	}
+	for ; known.Through < through && ctx.Err() == nil; known.Through++ {
+		blocks, err := a.unresolved(ctx, known.Through+1)
+		if err != nil || slices.ContainsFunc(blocks, namesIt) {
+			return known, err == nil
+		}
+	}
+	return known, false
 }
 
 // HoldsSince reports whether the archive has every height of an era's chain, up to one, that an absence leaves open.
