@@ -682,6 +682,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [4706](keys-without-charters-restored-nothing.md) | Keys without their charters restored nothing | fixed |
 | [4707](a-called-off-migration-never-resumed.md) | A migration that was called off never resumed | fixed |
 | [4800](a-slow-gateway-held-a-burst-within-its-share.md) | One slow gateway held back a burst within its share | fixed |
+| [4900](an-unused-order-made-signing-a-rollback.md) | After an unused order, signing the one in force was a second rollback | fixed |
+| [4901](a-run-without-the-key-lifted-the-age-limit.md) | A run without the key let drafts of any age be signed | fixed |
+| [4902](an-archive-that-lost-the-declaration-gave-pointers.md) | A proxy whose archive had lost the declaration gave pointers | fixed |
 | [4903](a-restore-failed-at-a-linked-folder.md) | A restore failed at a linked folder | fixed |
 | [4904](the-runbook-took-an-index-for-a-surviving-store.md) | The runbook took an index for a surviving store | fixed |
 | [4905](a-backup-passed-off-half-a-restore.md) | A backup passed off half a restore | fixed |
