@@ -141,7 +141,7 @@ Another model read the later changes. The weaker test now has that reboot.
 | `TestARecoveryWhileEveryHonestHolderIsSilentHelpsNoLiarToFork` | Its text is unchanged, but it shares that scene and got no reboot. So the mark now refuses the recovery, whoever has answered. | **Weaker.** It passes with the wait for every validator removed from `hasHeardEnough`, as does all of `mesh`. It fails only if the refusal of 4500 is removed too. Unit tests in `voter` and `validator` still catch that change. Reboot the wiped validator in this scene too. |
 | `TestAMarkThatIsLeftBehindProvesNothing` | The case "a node with a signer" is gone, since a node now voids its mark when its signer hands over the record, and not before it dials (4503). | As strict for what is promised. `TestANodeVoidsItsMarkBeforeItsSignerCanSign` makes the same check at the later moment. The other two cases are unchanged. |
 | `TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts` | The heirs' names include the process id, since every run has the same genesis and marks go by name. The expected message takes the heir's name. | As strict. Runs within one process, as with `-count`, still share names. |
-| `traces_test.go`, `rotated_test.go`, `wide_test.go` | Only new tests and their helpers. | No existing test is changed. |
+| `traces_test.go`, `rotated_test.go`, `wide_test.go` | Only new tests and their set-up. | No existing test is changed. |
 
 `TestOneDamagedBlobInTheOnlyCopyCostsNoOther` failed once, since its validators were killed while they voted on the block above the survivor's. Their marks now hold the chain for that block. It and `TestRestoredHomesWaitForTheValidatorThatHasTheChain` give `barge resume` in that case alone, and the first ends the chain before it stops the survivor.
 A model that read the first version found it too lax: it asked for no mark, and would have rescued seven tests of orders. Both were mended, and the result was not read again.

@@ -253,7 +253,10 @@ func keepersBehindRot(t *testing.T, retention time.Duration) (n *harness.Network
 	n.WaitBlocks(2, running...)
 	n.Kill(keepers...)
 	rotten := harness.RandomBytes(999)
-	n.Post(n.Validators[0], "a", rotten)
+	height := n.Post(n.Validators[0], "a", rotten)[0].Height
+	for _, p := range n.Validators { // One that has yet to commit the block never could without its blob.
+		n.WaitStatus(p, "has the block", func(s client.Status) bool { return s.Height >= height })
+	}
 	n.Kill(n.Validators...)
 	for _, p := range n.Validators {
 		for _, path := range filesOf(n, p, segments) {

@@ -641,6 +641,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [4010](evidence-under-a-void-charter-crashed-the-node.md) | Evidence of a fork under a void charter crashed the node | fixed |
 | [4020](waiting-posts-kept-an-archive-behind.md) | Posts that waited for the archive kept it behind | fixed |
 | [4021](a-test-judged-a-jump-by-too-early-a-tip.md) | A test judged a jump by too early a tip | fixed |
+| [4022](a-test-damaged-a-block-before-all-had-committed-it.md) | A test damaged a block before all validators had committed it | fixed |
 | [4100](a-writer-got-403-when-the-limits-shrank.md) | A writer got 403 when the limits shrank | fixed |
 | [4200](a-proxy-skipped-what-its-archive-node-had.md) | A proxy skipped blocks that its archive node had | fixed |
 | [4201](a-proxy-loses-the-last-frames-that-it-confirmed.md) | A proxy loses the last frames that it confirmed | partly fixed |
