@@ -337,6 +337,7 @@ func TestDamagedHeadersAreFetchedAgainAfterTheirBlocksHaveExpired(t *testing.T) 
 		w.prune()
 		p.stop()
 		w.fail(garbling, 0)
+		w.store.beforePut = func() { time.Sleep(time.Millisecond) } // Or the repair may end in the instant of the read.
 		p = w.start()
 		for _, key := range w.objects("/a/headers/")[:2] { // The start would have found and mended it.
 			damages["a flipped bit"](w, key)

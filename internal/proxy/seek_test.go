@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/connector/nitro"
@@ -147,10 +148,10 @@ func TestNitroGetsNoPointerFromAnArchiveThatLostTheDeclaration(t *testing.T) {
 	run(t, func(w *world) {
 		p := w.start()
 		declare(w)
+		name := chain.Sum([]byte(nitro.Declaration)).String()
 		time.Sleep(10 * time.Second)
 		w.fail(atLookups(frozen), 0, 1, 2)
-		must(0, w.disk.Remove("archive/"+w.keyOf(frame{data: []byte(nitro.Declaration)})))
-		p.want(200, "Store the batch again", p.storeWithoutAScope())
-		p.want(200, anAttestedCertificate, p.storeWithoutAScope())
+		must(0, w.disk.Remove("archive/"+w.objects(name)[0]))
+		p.want(200, `"error"`, p.storeWithoutAScope())
 	}, chaintest.WithBLSKeys)
 }

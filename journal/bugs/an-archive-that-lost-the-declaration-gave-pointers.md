@@ -14,3 +14,5 @@
 **Rejected.** Trusting the missing object after one denial by the nodes. The declaration may be posted, and lost, after that.
 
 **Cost.** A store after a long pause searches for up to a second, and then waits for the nodes. If they do not answer either, it is refused, and the next one searches on.
+
+**The test is weak.** Without the fix, its first version showed the pointer in one run of 20.
