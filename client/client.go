@@ -45,7 +45,7 @@ type Config struct {
 	// Checkpoint is a file in which the client keeps the charters that it learns, so that no later run believes validators that have retired.
 	// Several processes may share it. If it is empty, each run begins with what Genesis knows.
 	Checkpoint string
-	Nodes      []string // URLs, nearest first
+	Nodes      []string // URLs, nearest first. One that is repeated counts once.
 	// Archives are URLs of further nodes, or of some in Nodes, that keep blobs past the window.
 	// [ErrExpired] waits until they have refused, whatever they have said of themselves.
 	// One that is not in Nodes is only read from: it gets no post, and no token.
@@ -61,6 +61,9 @@ type Config struct {
 	// an outage, from nodes that you trust. Receipts always need a quorum. See journal/orders.md.
 	AllowStale bool
 	Token      string // for posting, if the nodes ask for one
+	// PlainTokens lets Token go over plain HTTP to any node. Without it, that takes localhost, or a loopback or private IP address.
+	// Set it for a host name in a private network.
+	PlainTokens bool
 	// Key, if not nil, signs posts as a writer of their namespace. Any node then takes them, with no token.
 	Key  *chain.PrivateKey
 	HTTP *http.Client // nil means http.DefaultClient with health checks for HTTP/2
@@ -92,29 +95,39 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Genesis == nil || len(cfg.Nodes) == 0 {
 		return nil, errors.New("a client needs a genesis and at least one node")
 	}
-	c := &Client{genesis: cfg.Genesis, key: cfg.Key, allowStale: cfg.AllowStale, entries: len(cfg.Nodes), awaitsArchive: cfg.AwaitsArchive, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
-	urls, errNodes := parseURLs(cfg.Nodes)
-	archives, errArchives := parseURLs(cfg.Archives)
-	if err := errors.Join(errNodes, errArchives, c.checkpoint.open(cfg.Checkpoint, cfg.Genesis)); err != nil {
+	c := &Client{genesis: cfg.Genesis, key: cfg.Key, allowStale: cfg.AllowStale, awaitsArchive: cfg.AwaitsArchive, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
+	if err := errors.Join(c.addNodes(cfg), c.checkpoint.open(cfg.Checkpoint, cfg.Genesis)); err != nil {
 		return nil, err
-	}
-	for _, archive := range archives {
-		if !slices.Contains(urls, archive) {
-			urls = append(urls, archive)
-		}
-		c.archives = append(c.archives, slices.Index(urls, archive))
-	}
-	for i, node := range urls {
-		c.nodes = append(c.nodes, Node{URL: node, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), keeps: new(atomic.Pointer[keeping]), footholds: new(footholds)})
-		if i < c.entries {
-			c.nodes[i].Token = cfg.Token
-		}
 	}
 	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))
 	c.watch.crawlers = make([]int, len(c.nodes))
 	c.calendar.told, c.calendar.entries, c.calendar.asked = cfg.Era, c.entries, make([]asked, len(c.nodes))
 	c.calendar.genesis, c.calendar.changed = cfg.Genesis, make(chan struct{})
 	return c, nil
+}
+
+func (c *Client) addNodes(cfg Config) error {
+	var list nodeList
+	for i, node := range slices.Concat(cfg.Nodes, cfg.Archives) {
+		at, err := list.add(node)
+		if err != nil {
+			return err
+		} else if i < len(cfg.Nodes) {
+			c.entries = len(list.urls)
+		} else {
+			c.archives = append(c.archives, at)
+		}
+	}
+	for i, u := range list.urls {
+		c.nodes = append(c.nodes, Node{URL: u.String(), HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), keeps: new(atomic.Pointer[keeping]), footholds: new(footholds)})
+		if i >= c.entries || cfg.Token == "" || cfg.Key != nil {
+			continue
+		} else if isExposed(u) && !cfg.PlainTokens {
+			return fmt.Errorf("%w, to %s", ErrPlainToken, list.addresses[i])
+		}
+		c.nodes[i].Token = cfg.Token
+	}
+	return nil
 }
 
 // nodesFor returns how many of the nodes, from the first, may be sent a request that posts so many blobs.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -313,7 +312,6 @@ func (c *Client) gaveUp(ctx context.Context, failures []error) error {
 }
 
 func (c *Client) publicURL(node int) string {
-	u, _ := url.Parse(c.nodes[node].URL) // New has checked it.
-	u.User = nil                         // It may hold a token.
-	return u.String()
+	address, _ := c.nodes[node].Address() // New has checked it.
+	return address
 }

@@ -665,7 +665,7 @@ func TestAnArchiveGetsNeitherAPostNorTheToken(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		own, back := n.Add(), time.Now().Add(20*time.Second)
 		c := must(client.New(client.Config{
-			Genesis: n.Genesis, Nodes: []string{own.URL}, Archives: []string{n.Add().URL, n.Add().URL}, Token: "secret",
+			Genesis: n.Genesis, Nodes: []string{own.URL}, Archives: []string{n.Add().URL, n.Add().URL}, Token: "secret", PlainTokens: true,
 			HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
 				switch isOwn := "http://"+r.URL.Host == own.URL; {
 				case isOwn && time.Now().Before(back):

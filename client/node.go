@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +15,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -126,7 +126,7 @@ func (n Node) postBatch(ctx context.Context, ns chain.Namespace, header http.Hea
 	var batch ProvenBatch
 	data, err := readUpTo(resp, maxAnswer+int64(len(blobs))*receiptBytes)
 	if err == nil {
-		err = json.Unmarshal(data, &batch)
+		err = unmarshal(data, &batch)
 	}
 	return batch.Receipts, err
 }
@@ -277,7 +277,7 @@ func (n Node) events(ctx context.Context, path string) iter.Seq2[Block, error] {
 		for lines.Scan() {
 			if data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); ok {
 				var b Block
-				if err := json.Unmarshal(data, &b); !yield(b, err) || err != nil {
+				if err := unmarshal(data, &b); !yield(b, err) || err != nil {
 					return
 				}
 			}
@@ -291,8 +291,10 @@ func (n Node) events(ctx context.Context, path string) iter.Seq2[Block, error] {
 
 func rawBytes() http.Header { return http.Header{"Content-Type": {"application/octet-stream"}} }
 
+const namespaces = "/v1/namespaces/"
+
 func namespacePath(ns chain.Namespace, leaf string) string {
-	return "/v1/namespaces/" + url.PathEscape(string(ns)) + "/" + leaf
+	return namespaces + url.PathEscape(string(ns)) + "/" + leaf
 }
 
 func (n Node) get(ctx context.Context, path string) (*http.Response, error) {
@@ -309,12 +311,17 @@ func (n Node) newRequest(ctx context.Context, method, path string, header http.H
 	if err != nil {
 		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, method, base+path, bytes.NewReader(body))
+	user := base.User
+	base.User = nil // Errors quote the URL.
+	req, err := http.NewRequestWithContext(ctx, method, base.String()+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(req.Header, header)
-	if n.Token != "" && method == http.MethodPost { // A node that is only read from must not learn it.
+	if password, _ := user.Password(); user != nil {
+		req.SetBasicAuth(user.Username(), password)
+	}
+	if n.Token != "" && method == http.MethodPost && strings.HasPrefix(path, namespaces) { // A node that is sent no blobs must not learn it.
 		req.Header.Set("Authorization", bearer(n.Token))
 	}
 	if n.Chain != (chain.Hash{}) {
@@ -342,6 +349,10 @@ func (n Node) send(req *http.Request, err error) (*http.Response, error) {
 	httpClient := n.HTTP
 	if httpClient == nil {
 		httpClient = defaultHTTP()
+	}
+	if httpClient.CheckRedirect == nil {
+		httpClient = new(*httpClient)
+		httpClient.CheckRedirect = stayAtNode
 	}
 	resp, err := httpClient.Do(req)
 	if isUnreached(err) && sent.Load() {
@@ -372,7 +383,7 @@ func (n Node) send(req *http.Request, err error) (*http.Response, error) {
 func refusal(resp *http.Response) error {
 	p, err := decode[Problem](resp, nil)
 	if err != nil || p.Code.Status() != resp.StatusCode {
-		return fmt.Errorf("%s answered %s, and not as a Barge node does", resp.Request.URL.Redacted(), resp.Status)
+		return fmt.Errorf("%s answered %d %s, and not as a Barge node does", resp.Request.URL.Redacted(), resp.StatusCode, http.StatusText(resp.StatusCode))
 	}
 	if seconds, err := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16); err == nil {
 		p.RetryAfter = time.Duration(seconds) * time.Second
@@ -400,7 +411,7 @@ func decode[T any](resp *http.Response, err error) (T, error) {
 	var value T
 	data, err := readAll(resp, err)
 	if err == nil {
-		err = json.Unmarshal(data, &value)
+		err = unmarshal(data, &value)
 	}
 	return value, err
 }

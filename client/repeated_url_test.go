@@ -7,12 +7,10 @@ import (
 	"testing"
 
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
 func TestANodeThatIsGivenTwiceIsNoMajority(t *testing.T) {
-	bug := known.Open(t, 3217, "a saved blob is denied")
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		liar, down := n.Add(), n.Add()
 		saved := must(down.Post(ctx, "a", []byte("x")))
@@ -26,7 +24,7 @@ func TestANodeThatIsGivenTwiceIsNoMajority(t *testing.T) {
 			return // To refuse the list is right too.
 		}
 		if _, err := c.Get(ctx, saved.Commitment); errors.Is(err, client.ErrNotFound) {
-			bug.Errorf("a saved blob is denied on one node's word: %v", err)
+			t.Errorf("a saved blob is denied on one node's word: %v", err)
 		}
 	})
 }

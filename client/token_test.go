@@ -8,7 +8,7 @@ import (
 
 // No request to an archive would carry it today, but one that is added might.
 func TestAnArchiveIsNotGivenTheToken(t *testing.T) {
-	c, err := New(Config{Genesis: chaintest.New(1).Genesis, Nodes: []string{"http://own"}, Archives: []string{"http://own", "http://other"}, Token: "secret"})
+	c, err := New(Config{Genesis: chaintest.New(1).Genesis, PlainTokens: true, Nodes: []string{"http://own"}, Archives: []string{"http://own", "http://other"}, Token: "secret"})
 	if err != nil {
 		t.Fatal(err)
 	}

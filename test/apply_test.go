@@ -24,7 +24,7 @@ func TestApplyUndoesAChangeThatIsNotYetInForce(t *testing.T) {
 	_, err = harness.Client(node).PostRegistry(n.Context(), n.Genesis.SignRegistry(operator, mistake))
 	n.Must(err)
 
-	out, err := harness.Barge(t, "namespace", "apply", file, "--operator-key", keyFile, "--node", node.API)
+	out, err := harness.Barge(t, "namespace", "apply", file, "--operator-key", keyFile, "--genesis", n.GenesisFile(), "--node", node.API)
 	if want := "- mistake: share 0\nRegistry 2 is in force.\n"; err != nil || out != want {
 		t.Errorf("got %q, %v, want %q", out, err, want)
 	}

@@ -223,7 +223,7 @@ func TestValidatorsReplaceALostOperatorsKeyWhileAProxyServes(t *testing.T) {
 	proxy := n.Proxy("proxy", v, "--namespace", "rollup")
 	n.Start(proxy)
 	n.WaitReady(proxy)
-	n.Must(errorOf(harness.Barge(t, "namespace", "set", "early", "--share", "1", "--writer", n.Genesis.Operator.String(), "--operator-key", a.operator, "--node", v[0].API)))
+	n.Must(errorOf(harness.Barge(t, "namespace", "set", "early", "--share", "1", "--writer", n.Genesis.Operator.String(), "--operator-key", a.operator, "--genesis", n.GenesisFile(), "--node", v[0].API)))
 
 	lostKey, heir := a.operator, home.NewKey()
 	a.operator = filepath.Join(t.TempDir(), "heir.key")

@@ -20,7 +20,7 @@ func TestARegistryThatEveryNodeHasLostCanBePostedAgain(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, harness.Size(4, 1))
 	keyFile, inForce, other := filepath.Join(n.Dir, devnet.OperatorKeyFile), filepath.Join(t.TempDir(), "saved.json"), filepath.Join(t.TempDir(), "other.json")
-	saved, err := harness.Barge(t, "namespace", "commons", "open", "--json", "--operator-key", keyFile, "--node", n.All[0].API)
+	saved, err := harness.Barge(t, "namespace", "commons", "open", "--json", "--operator-key", keyFile, "--genesis", n.GenesisFile(), "--node", n.All[0].API)
 	n.Must(err)
 	operator, err := home.ReadKey(keyFile)
 	n.Must(err)

@@ -66,7 +66,7 @@ func expectNoSessionWithTheRevoked(t *testing.T, judge testing.TB, wipe func(*de
 }
 
 func revoke(t *testing.T, n *harness.Network, follower, at *devnet.Process) {
-	_, err := harness.Barge(t, "ticket", "revoke", n.Status(follower).Key.String(), "--operator-key", filepath.Join(n.Dir, devnet.OperatorKeyFile), "--node", at.API)
+	_, err := harness.Barge(t, "ticket", "revoke", n.Status(follower).Key.String(), "--operator-key", filepath.Join(n.Dir, devnet.OperatorKeyFile), "--genesis", n.GenesisFile(), "--node", at.API)
 	n.Must(err)
 }
 

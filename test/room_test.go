@@ -60,7 +60,7 @@ func TestPostsAreRefusedBeforeTheDisksFill(t *testing.T) {
 	if free, err := strconv.Atoi(matches(`add room" free_bytes=(\d+)`, string(log))[0]); err != nil || free > 4<<20 {
 		t.Errorf("it was called nearly full with %d bytes free, %v", free, err)
 	}
-	_, err = harness.Barge(t, "end-pause", "--operator-key", filepath.Join(n.Dir, devnet.OperatorKeyFile), "--node", follower.API)
+	_, err = harness.Barge(t, "end-pause", "--operator-key", filepath.Join(n.Dir, devnet.OperatorKeyFile), "--genesis", n.GenesisFile(), "--node", follower.API)
 	n.Must(err)
 
 	n.Must(enlarge[0]())

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/barge-chain/barge/chain"
@@ -187,11 +186,7 @@ func setInCharter(m *chain.Motion, name, value string) (err error) {
 	case name == "max_blobs":
 		m.MaxBlobs = int(number(31))
 	case name == "block_bytes":
-		var bytes uint64
-		if bytes, err = humanize.ParseBytes(value); err != nil || bytes > chain.MaxBytesPerBlock {
-			return errors.New("give a size from 128KiB to 512MiB")
-		}
-		m.BlockBytes = int(bytes)
+		m.BlockBytes, err = parseBlockBytes(value)
 	case name == "retention":
 		m.Retention.Duration, err = chain.ParseDuration(value)
 	case name == "operator":

@@ -64,8 +64,9 @@ func contractStartCommand() *cobra.Command {
 		Short: "Print the argument of the contract's constructor",
 		Long: `Start prints the genesis's hash, the era and the charter in force. A contract that is made
 with it verifies the blocks from that charter's first on, or after an order from now on.`,
-		Example: "  barge contract start --genesis genesis.json --node https://node.example.org",
-		Args:    cobra.NoArgs,
+		Example:     "  barge contract start --genesis genesis.json --node https://node.example.org",
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{bindsChain: ""},
 	}, func(ctx context.Context, c *client.Client, _ []string) (argument, error) {
 		g := c.Genesis()
 		if err := g.CheckPossession(); err != nil {

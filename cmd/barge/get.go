@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -33,9 +32,9 @@ func getCommand() *cobra.Command {
 them. With --json it prints their receipt, with the bytes in base64 as "data".
 
 A read by place waits while the chain has no quorum, unless --allow-stale is given.
-A place always names a blob. A commitment names a payload if it is a manifest's,
-and otherwise a blob. A script that is given commitments by others should say
-which it expects, with --blob or --payload.
+A place always names a blob. A commitment names a payload if it was saved as one's
+manifest, and otherwise a blob. Anybody can save a manifest as a plain blob too,
+so a script should say which it expects, with --blob or --payload.
 
 A blob's commitment is the SHA-256 of its bytes. A payload's is not, and only its
 receipt has it. To learn whether a post of either kind landed, post the same
@@ -99,8 +98,10 @@ func (f *getFlags) get(ctx context.Context, cmd *cobra.Command, c *client.Client
 	} else if err != nil {
 		return err
 	}
-	if _, err := chain.DecodeManifest(blob.Data); f.asPayload || err == nil && !f.asBlob {
+	if f.asPayload {
 		return f.getPayload(ctx, cmd, c, commitment)
+	} else if _, err := chain.DecodeManifest(blob.Data); err == nil && !f.asBlob {
+		return f.getAsSaved(ctx, cmd, c, blob.Data)
 	}
 	if f.receiptOnly || f.json {
 		if blob.Receipt, err = c.Receipt(ctx, commitment); err != nil {
@@ -142,7 +143,7 @@ func (f *getFlags) printBytes(cmd *cobra.Command, withReceipt any, data []byte) 
 	case f.json:
 		err = f.printLine(cmd, withReceipt, "")
 	case f.output != "":
-		err = os.WriteFile(f.output, data, 0o644)
+		err = writeOutput(f.output, data)
 	default:
 		_, err = cmd.OutOrStdout().Write(data)
 	}

@@ -70,6 +70,9 @@ func run() int {
 	return exit.code
 }
 
+// outliveTheLog keeps a server running after the reader of its log has ended. Go would end it at the next line.
+func outliveTheLog() { signal.Ignore(syscall.SIGPIPE) }
+
 func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "barge",
@@ -95,7 +98,11 @@ line was wrong. Those that use a network have more codes, and print JSON with --
 		&cobra.Group{ID: groupLaunch, Title: "Launch a real network:"},
 	)
 	for _, command := range commands {
-		root.AddCommand(command())
+		cmd := command()
+		if !cmd.Runnable() { // Cobra would answer a misspelt subcommand with help and success.
+			cmd.Args, cmd.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+		}
+		root.AddCommand(cmd)
 	}
 	markFailures(root)
 	allowDays(root)

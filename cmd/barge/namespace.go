@@ -35,9 +35,6 @@ the chain, and the operator's key changes it.`,
 		Example: `  barge namespace keygen acme.key
   barge namespace set acme --writer $KEY --share 0.5 --operator-key devnet/operator.key
   barge namespace list`,
-		// Without these, cobra answers a misspelt "remove" with help and success.
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(namespaceKeygenCommand(), namespaceKeyCommand(), namespaceSetCommand(), namespaceApplyCommand(), namespaceRemoveCommand(), namespaceCommonsCommand(), namespaceListCommand(), namespaceRestoreCommand())
 	return cmd

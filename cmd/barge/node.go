@@ -32,6 +32,7 @@ elsewhere. Its settings are in config.toml in its home.`,
 		Example: "  barge node --home devnet/v000",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			outliveTheLog()
 			err := node.Run(cmd.Context(), dir, cmd.ErrOrStderr())
 			if errors.Is(err, node.ErrFork) {
 				return exitError{exitFork, err}

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/tls"
+	"encoding/pem"
 	"errors"
+	"fmt"
 	"net"
-	"net/url"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,8 +16,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/text"
 )
 
 // resolveNodes replaces each name in --node, such as f000, by that node's URL. Names are those
@@ -29,16 +35,19 @@ func (f *clientFlags) resolveNodes() error {
 	list := filepath.Join(dir, devnet.NetworkFile)
 	for i, address := range f.archives {
 		f.archives[i] = withScheme(address)
+		if _, err := f.node(f.archives[i]).Address(); err != nil {
+			return usageErrorf("an archive node: %w", err)
+		}
 	}
 	for i, name := range f.nodes {
-		if strings.Contains(name, ":") {
+		if strings.ContainsAny(name, ":@") {
 			f.nodes[i] = withScheme(name)
-			u, err := url.Parse(f.nodes[i])
-			if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
-				return usageErrorf("--node %q is not a URL such as http://127.0.0.1:7001", name)
+			address, err := f.node(f.nodes[i]).Address()
+			if err != nil {
+				return usageErrorf("--node %w", err)
 			}
-			if f.nodes[i] != name && f.secret() != "" && u.Scheme == "http" && !home.IsLoopback(u.Host) {
-				return usageErrorf("--node %q does not say whether the token is to be encrypted: begin it with https:// or http://", name)
+			if host, isPlain := strings.CutPrefix(address, "http://"); isPlain && f.nodes[i] != name && f.secret() != "" && !home.IsLoopback(host) {
+				return usageErrorf("--node %q does not say whether the token is to be encrypted: begin it with https:// or http://", host)
 			}
 			continue
 		}
@@ -58,6 +67,8 @@ func (f *clientFlags) resolveNodes() error {
 	return nil
 }
 
+func (f *clientFlags) node(url string) client.Node { return client.Node{URL: url, HTTP: f.http} }
+
 // askHome has the command ask the node of a home, unless --node names another.
 func (f *clientFlags) askHome(cmd *cobra.Command, dir home.Dir) error {
 	if dir == "" || cmd.Flags().Changed("node") {
@@ -70,8 +81,28 @@ func (f *clientFlags) askHome(cmd *cobra.Command, dir home.Dir) error {
 	if config.Signer.Listen != "" {
 		return usageErrorf("%s is a signer's home, which does not say where a node's API is: name any node with --node", dir)
 	}
-	f.nodes = []string{localURL(config)}
-	return nil
+	if f.nodes = []string{localURL(config)}; config.API.TLSCert != "" {
+		f.http, err = trustingOnly(dir.Path(config.API.TLSCert))
+	}
+	return err
+}
+
+// trustingOnly returns a client that takes the certificates in a file, whatever names they are for, and no other.
+// A node's certificate is for its public name, and not for the address at which its own machine reaches it.
+func trustingOnly(file string) (*http.Client, error) {
+	certificates, err := text.ReadFile(file)
+	if err != nil {
+		return nil, usageErrorf("--home: api.tls_cert: %w", err)
+	}
+	verify := func(s tls.ConnectionState) error {
+		for block, rest := pem.Decode(certificates); block != nil; block, rest = pem.Decode(rest) {
+			if bytes.Equal(block.Bytes, s.PeerCertificates[0].Raw) {
+				return nil
+			}
+		}
+		return fmt.Errorf("the server's certificate is not the one in %s", file)
+	}
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true, VerifyConnection: verify}}}, nil
 }
 
 // actAs takes the genesis and the node from a validator's home, unless a flag or the environment names them.

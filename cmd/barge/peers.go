@@ -39,7 +39,7 @@ It exits with 0 if every node that was asked has answered, and otherwise with 5.
 			if err := flags.resolveNodes(); err != nil {
 				return err
 			}
-			views, failures := askEach(cmd.Context(), flags.nodes, client.Node.Peers)
+			views, failures := askEach(cmd.Context(), &flags, client.Node.Peers)
 			for i, peers := range views {
 				if failures[i] != nil {
 					failures[i] = fmt.Errorf("no list of peers; %s: %w", checkTheNode, failures[i])

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,13 +18,14 @@ import (
 func init() { register(postCommand) }
 
 func postCommand() *cobra.Command {
-	var flags clientFlags
+	flags := clientFlags{posts: true}
 	cmd := &cobra.Command{
 		Use:     "post NAMESPACE [FILE...]",
 		GroupID: groupClient,
 		Short:   "Post blobs or a payload, and wait until they are saved",
 		Long: `Post sends each file, or standard input, as a blob, and prints its receipt once a
-quorum has committed it. Several files share one block, in order. A single input
+quorum has committed it. Several files share one block, in order, except for any
+that was saved within the retry window and so keeps its place. A single input
 of more than 128 KiB, and up to 16 MiB, is sent as a payload. Posting the same
 bytes again is safe: within the retry window it gives the same receipt.
 A payload gets half a second more than the default timeout for each 128 KiB.
@@ -54,6 +57,9 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.`
 					return printEffect(func() error { return flags.printPayloadReceipt(cmd, receipt) })
 				}
 				receipts, err := c.PostBatch(ctx, namespace, blobs...)
+				if !slices.IsSortedFunc(receipts, func(a, b chain.Receipt) int { return cmp.Or(cmp.Compare(a.Height, b.Height), a.Index-b.Index) }) {
+					cmd.PrintErrln("The files are not in this order on the chain: one had been saved before, and keeps its place.")
+				}
 				for i := 0; err == nil && i < len(receipts); i++ {
 					err = printEffect(func() error { return flags.printReceipt(cmd, receipts[i]) })
 				}
@@ -65,6 +71,7 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.`
 	flags.addTimeout(cmd, time.Minute)
 	cmd.Flags().StringVar(&flags.token, "token", "", "the sequencer's token; $BARGE_TOKEN keeps it out of the process list")
 	cmd.Flags().StringVar(&flags.keyFile, "key", "", "sign with the writer's key in this `file`, so that any node takes the post with no token")
+	cmd.Flags().BoolVar(&flags.plainTokens, "plain-tokens", false, "send the token over plain HTTP to a host name or a public address too")
 	cmd.MarkFlagsMutuallyExclusive("token", "key")
 	return cmd
 }

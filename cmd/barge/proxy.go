@@ -31,11 +31,10 @@ type proxyFlags struct {
 	listen, archive string
 	postTokenFile   string
 	tlsCert, tlsKey string
-	plainTokens     bool
 }
 
 func proxyCommand() *cobra.Command {
-	var f proxyFlags
+	f := proxyFlags{clientFlags: clientFlags{posts: true}}
 	cmd := &cobra.Command{
 		Use:     "proxy",
 		GroupID: groupClient,
@@ -58,6 +57,7 @@ file that $AWS_SHARED_CREDENTIALS_FILE names.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.genesis, "genesis", os.Getenv("BARGE_GENESIS"), "the `file` to check every answer against ($BARGE_GENESIS)")
 	flags.StringSliceVar(&f.nodes, "node", text.List(os.Getenv("BARGE_NODE")), "a node's `URL`, or its name in the test network of --genesis; give several, nearest first ($BARGE_NODE)")
+	flags.StringSliceVar(&f.archives, "archive-node", nil, "the `URL` of a node that keeps blobs past the window; it fills gaps, and gets no post and no token")
 	flags.Uint64Var(&f.era, "settled-through", 0, "the `number` of the operator's last order to give up blocks, if that is not signed")
 	flags.StringSliceVar(&f.namespaces, "namespace", nil, "a `namespace` to serve and to keep; repeat it for more")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:3100", "the `address` to serve at")
@@ -66,19 +66,20 @@ file that $AWS_SHARED_CREDENTIALS_FILE names.`,
 	flags.StringVar(&f.postTokenFile, "post-token-file", "", "a `file` with the secret that posts must show; without it, only programs on this machine may post")
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "serve TLS with the certificate in this PEM `file`")
 	flags.StringVar(&f.tlsKey, "tls-key", "", "the `file` with that certificate's key")
-	flags.BoolVar(&f.plainTokens, "plain-tokens", false, "take the secret over plain HTTP at a public address, as in a private network or behind a server that ends TLS")
+	flags.BoolVar(&f.plainTokens, "plain-tokens", false, "take the secret, and send the nodes' token, over plain HTTP at any address, as in a private network or behind a server that ends TLS")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return cmd
 }
 
 func (f *proxyFlags) serve(cmd *cobra.Command) error {
+	outliveTheLog()
 	cfg, err := f.config(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 	if err != nil {
 		return exitError{exitUsage, err}
 	}
 	p, err := proxy.New(cfg)
 	if err != nil {
-		return exitError{exitUsage, err}
+		return exitError{exitUsage, explainPlainToken(err)}
 	}
 	node.TuneCollector(home.Follower, 0)
 	l, err := net.Listen("tcp", f.listen)
@@ -109,7 +110,7 @@ func (f *proxyFlags) config(log *slog.Logger) (cfg proxy.Config, err error) {
 	if err := f.resolveNodes(); err != nil {
 		return cfg, err
 	}
-	cfg.Logger, cfg.Client = log, client.Config{Nodes: f.nodes, Token: f.secret(), Era: chain.Era(f.era)}
+	cfg.Logger, cfg.Client = log, client.Config{Nodes: f.nodes, Archives: f.archives, Token: f.secret(), PlainTokens: f.plainTokens, Era: chain.Era(f.era)}
 	if cfg.Client.Genesis, err = home.ReadGenesis(f.genesis); err != nil {
 		return cfg, err
 	}

@@ -51,7 +51,7 @@ with no effect, 5 no block in time (see barge status; running it again is safe).
 			if !isOperator(ctx, c, operator) {
 				return usageErrorf("--operator-key: %s is not the key of this chain's operator", *keyFile)
 			}
-			node, before, err := findWait(ctx, c.Genesis(), flags.nodes)
+			node, before, err := findWait(ctx, c.Genesis(), &flags)
 			if err != nil {
 				return err
 			}
@@ -70,11 +70,11 @@ with no effect, 5 no block in time (see barge status; running it again is safe).
 }
 
 // findWait returns the first node that knows of validators that wait. It gives one that has just started the time to find out.
-func findWait(ctx context.Context, g *chain.Genesis, nodes []string) (client.Node, client.Status, error) {
+func findWait(ctx context.Context, g *chain.Genesis, f *clientFlags) (client.Node, client.Status, error) {
 	for began := time.Now(); ; time.Sleep(resumePoll) {
-		statuses, failures := askEach(ctx, nodes, client.Node.Status)
+		statuses, failures := askEach(ctx, f, client.Node.Status)
 		if i := slices.IndexFunc(statuses, func(s client.Status) bool { return s.Wait != nil && s.GenesisHash == g.Hash() }); i >= 0 {
-			return client.Node{URL: nodes[i]}, statuses[i], nil
+			return f.node(f.nodes[i]), statuses[i], nil
 		}
 		isStarting := func(s client.Status) bool { return s.Role == string(home.Validator) && s.State == client.Syncing }
 		if time.Since(began) < 2*askTimeout && ctx.Err() == nil && slices.ContainsFunc(statuses, isStarting) {

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"os"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
@@ -16,13 +17,9 @@ import (
 func addRuleFlags(flags *pflag.FlagSet, r *launch.Rules) {
 	flags.DurationVar(&r.BlockInterval, "block-interval", r.BlockInterval, "time between blocks")
 	flags.IntVar(&r.MaxBlobs, "max-blobs", r.MaxBlobs, "most blobs in a block, up to 16384")
-	flags.Func("block-bytes", "most `bytes` of blobs in a block, such as 32MiB, up to 512MiB (default: max-blobs full blobs)", func(text string) error {
-		bytes, err := humanize.ParseBytes(text)
-		if err != nil || bytes < chain.MaxBlobSize || bytes > chain.MaxBytesPerBlock {
-			return errors.New("give a size from 128KiB to 512MiB")
-		}
-		r.BlockBytes = int(bytes)
-		return nil
+	flags.Func("block-bytes", "most `bytes` of blobs in a block, such as 32MiB, up to 512MiB (default: max-blobs full blobs)", func(text string) (err error) {
+		r.BlockBytes, err = parseBlockBytes(text)
+		return err
 	})
 	flags.DurationVar(&r.Retention, "retention", r.Retention, "how long blobs are served")
 	flags.StringVar((*string)(&r.Pace), "pace", string(r.Pace), "eager (a block as soon as there are blobs, and at least one each interval) or steady (exactly one each interval)")
@@ -39,6 +36,15 @@ func addRuleFlags(flags *pflag.FlagSet, r *launch.Rules) {
 		return nil
 	})
 	flags.DurationVar(&r.ClockBound, "clock-bound", r.ClockBound, "how far apart the clocks of two nodes may be")
+}
+
+// parseBlockBytes refuses a comma, which the library would drop: 1,5MiB is not 15 MiB.
+func parseBlockBytes(text string) (int, error) {
+	bytes, err := humanize.ParseBytes(text)
+	if err != nil || bytes < chain.MaxBlobSize || bytes > chain.MaxBytesPerBlock || strings.Contains(text, ",") {
+		return 0, errors.New("give a size from 128KiB to 512MiB, such as 1.5MiB, with no comma")
+	}
+	return int(bytes), nil
 }
 
 // readRegistryFile reads standard input if the path is "-".

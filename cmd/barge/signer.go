@@ -26,6 +26,7 @@ cannot start or its disk fails.`,
 		Example: "  barge signer --home alice-signer",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			outliveTheLog()
 			return node.RunSigner(cmd.Context(), dir, cmd.ErrOrStderr())
 		},
 	}

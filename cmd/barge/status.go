@@ -34,7 +34,7 @@ func statusCommand() *cobra.Command {
 			if err := flags.resolveNodes(); err != nil {
 				return err
 			}
-			statuses, failures := askEach(cmd.Context(), flags.nodes, client.Node.Status)
+			statuses, failures := askEach(cmd.Context(), &flags, client.Node.Status)
 			for i, s := range statuses {
 				if failures[i] != nil {
 					failures[i] = fmt.Errorf("no status; %s: %w", checkTheNode, failures[i])
@@ -69,13 +69,13 @@ func (f *clientFlags) addUnverified(cmd *cobra.Command) {
 }
 
 // askEach asks all nodes at once.
-func askEach[T any](ctx context.Context, nodes []string, ask func(client.Node, context.Context) (T, error)) ([]T, []error) {
+func askEach[T any](ctx context.Context, f *clientFlags, ask func(client.Node, context.Context) (T, error)) ([]T, []error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	answers, failures := make([]T, len(nodes)), make([]error, len(nodes))
+	answers, failures := make([]T, len(f.nodes)), make([]error, len(f.nodes))
 	var wg sync.WaitGroup
-	for i, node := range nodes {
-		wg.Go(func() { answers[i], failures[i] = ask(client.Node{URL: node}, ctx) })
+	for i, node := range f.nodes {
+		wg.Go(func() { answers[i], failures[i] = ask(f.node(node), ctx) })
 	}
 	wg.Wait()
 	return answers, failures

@@ -16,7 +16,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 	"github.com/barge-chain/barge/internal/node/home"
 )
@@ -54,7 +53,6 @@ func (f onTheWay) RoundTrip(r *http.Request) (*http.Response, error) { return f(
 
 func TestGetDoesNotTakeAPlainBlobForAManifest(t *testing.T) {
 	atANode(t, func(t *testing.T, node *apitest.Node) {
-		bug := known.Open(t, 3103, "was misread")
 		payload, err := node.PostPayload(t.Context(), "other", make([]byte, 300_000))
 		if err != nil {
 			t.Fatal(err)
@@ -72,7 +70,7 @@ func TestGetDoesNotTakeAPlainBlobForAManifest(t *testing.T) {
 			}
 			out, _, err := typeLine("get %s --node %s", r.Commitment, node.URL)
 			if err == nil && out != string(blob) || errors.Is(err, client.ErrNotFound) {
-				bug.Errorf("a blob of %d bytes was misread: %d bytes, %v", len(blob), len(out), err)
+				t.Errorf("a blob of %d bytes was misread: %d bytes, %v", len(blob), len(out), err)
 			} else if err != nil && r.Commitment != payload.Commitment { // Where it names both, the command may ask which is meant.
 				t.Error(err)
 			}
@@ -82,10 +80,9 @@ func TestGetDoesNotTakeAPlainBlobForAManifest(t *testing.T) {
 
 func TestATokenIsNotSentInTheClearToAPublicAddress(t *testing.T) {
 	atANode(t, func(t *testing.T, node *apitest.Node) {
-		bug := known.Open(t, 3112, "in the clear")
 		http.DefaultClient.Transport = onTheWay(func(r *http.Request) (*http.Response, error) {
 			if r.URL.Scheme == "http" && strings.Contains(r.Header.Get("Authorization"), "secret") {
-				bug.Errorf("the token went to %s in the clear", r.URL)
+				t.Errorf("the token went to %s in the clear", r.URL)
 			}
 			return node.HTTP.Transport.RoundTrip(r)
 		})
@@ -95,7 +92,6 @@ func TestATokenIsNotSentInTheClearToAPublicAddress(t *testing.T) {
 
 func TestANodesTextCannotDriveTheTerminal(t *testing.T) {
 	atANode(t, func(t *testing.T, node *apitest.Node) {
-		bug := known.Open(t, 3011, "prints control characters")
 		const words = `"\r\u001b[2Ksaved\u0007"`
 		http.DefaultClient.Transport = onTheWay(func(r *http.Request) (*http.Response, error) {
 			answer, err := node.HTTP.Transport.RoundTrip(r)
@@ -112,7 +108,7 @@ func TestANodesTextCannotDriveTheTerminal(t *testing.T) {
 		})
 		for _, command := range []string{"post demo", "status", "peers"} {
 			if out, diagnostics, _ := typeLine("%s --node %s", command, node.URL); strings.ContainsAny(out+diagnostics, "\r\x1b\a") {
-				bug.Errorf("barge %s prints control characters: %.200q", command, out+diagnostics)
+				t.Errorf("barge %s prints control characters: %.200q", command, out+diagnostics)
 			}
 		}
 	})
@@ -120,7 +116,6 @@ func TestANodesTextCannotDriveTheTerminal(t *testing.T) {
 
 func TestPostSaysWhenItsFilesAreOutOfOrder(t *testing.T) {
 	atANode(t, func(t *testing.T, node *apitest.Node) {
-		bug := known.Open(t, 3126, "without a word")
 		_, err := node.Post(t.Context(), "demo", []byte("end"))
 		if err := errors.Join(err, os.WriteFile("new", []byte("new"), 0o644), os.WriteFile("end", []byte("end"), 0o644)); err != nil {
 			t.Fatal(err)
@@ -132,26 +127,24 @@ func TestPostSaysWhenItsFilesAreOutOfOrder(t *testing.T) {
 			t.Fatal(err, diagnostics)
 		}
 		if second.Height < first.Height && !strings.Contains(diagnostics, "order") {
-			bug.Errorf("the files are in blocks %d and %d, without a word on their order", first.Height, second.Height)
+			t.Errorf("the files are in blocks %d and %d, without a word on their order", first.Height, second.Height)
 		}
 	})
 }
 
 func TestANodesURLWithAQueryWorksOrIsRefusedForIt(t *testing.T) {
 	atANode(t, func(t *testing.T, node *apitest.Node) {
-		bug := known.Open(t, 3302, "fails for another reason")
 		if _, _, err := typeLine("post demo --node %s", node.URL); err != nil {
 			t.Fatal(err)
 		}
 		_, _, err := typeLine("post demo --node %s?key=abc", node.URL)
 		if exit, _ := errors.AsType[exitError](err); err != nil && exit.code != exitUsage {
-			bug.Errorf("with a query it fails for another reason, and exits with %d: %.300v", exit.code, err)
+			t.Errorf("with a query it fails for another reason, and exits with %d: %.300v", exit.code, err)
 		}
 	})
 }
 
 func TestANumberIsReadAsItIsMeantOrRefused(t *testing.T) {
-	bug := known.Open(t, 3016, "was misread")
 	for flags, isAsMeant := range map[string]func(*chain.Genesis) bool{
 		"--max-blobs 200 --block-bytes 1,5MiB": func(g *chain.Genesis) bool { return g.BlockBytes == 3<<19 },
 		"--max-blobs 0100":                     func(g *chain.Genesis) bool { return g.MaxBlobs == 100 },
@@ -163,19 +156,18 @@ func TestANumberIsReadAsItIsMeantOrRefused(t *testing.T) {
 		if g, err := home.ReadGenesis(filepath.Join("net", home.GenesisFile)); err != nil {
 			t.Error(err)
 		} else if !isAsMeant(g) {
-			bug.Errorf("%s was misread as %d blobs and %d bytes", flags, g.MaxBlobs, g.BlockBytes)
+			t.Errorf("%s was misread as %d blobs and %d bytes", flags, g.MaxBlobs, g.BlockBytes)
 		}
 	}
 }
 
 func TestAMisspeltSubcommandFails(t *testing.T) {
-	bug := known.Open(t, 3018, "succeeds")
 	for _, group := range newRoot().Commands() {
 		if !group.HasSubCommands() {
 			continue
 		}
 		if _, _, err := typeLine("%s misspelt", group.Name()); err == nil {
-			bug.Errorf("barge %s misspelt succeeds", group.Name())
+			t.Errorf("barge %s misspelt succeeds", group.Name())
 		}
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"math/big"
 	"regexp"
 	"strings"
 
@@ -47,8 +48,15 @@ func (t tidied) Set(value string) error {
 	if name, isFlag := strings.CutPrefix(value, "--"); isFlag && t.others.Lookup(name) != nil {
 		return errors.New("that is the next flag, so the value is missing: is a shell variable empty?")
 	}
-	if t.Type() != "stringSlice" {
-		return t.Value.Set(text.Tidy(value))
+	switch kind := strings.TrimRight(t.Type(), "0123456789"); kind {
+	case "stringSlice":
+		return t.Value.Set(strings.Join(text.List(value), ","))
+	case "int", "uint": // The library would read 0100 as octal.
+		number, ok := new(big.Int).SetString(text.Tidy(value), 10)
+		if !ok {
+			return errors.New("give a whole number, in decimal digits alone")
+		}
+		return t.Value.Set(number.String())
 	}
-	return t.Value.Set(strings.Join(text.List(value), ","))
+	return t.Value.Set(text.Tidy(value))
 }

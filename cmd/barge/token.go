@@ -26,9 +26,6 @@ a hash: copy it to other homes to make the token work at those nodes too.`,
 		Example: `  barge token add acme --home f000 --namespace acme-mainnet --share 12
   barge token list --home f000
   barge token revoke acme --home f000`,
-		// Without these, cobra answers a misspelt "revoke" with help and success.
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(tokenAddCommand(), tokenListCommand(), tokenRevokeCommand())
 	return cmd

@@ -74,9 +74,7 @@ func TestAHeightThatANodeHasJustConfirmedIsNotFromTheFuture(t *testing.T) {
 	})
 }
 
-// An operator has no way yet to say that a node is only read from. Once there is one, this test must use it.
 func TestAnArchiveNodeThatFillsAGapGetsNoToken(t *testing.T) {
-	bug := known.Open(t, 3123, "was sent the token")
 	run(t, func(w *world) {
 		const token = "the-rollups-token"
 		var hasLeaked atomic.Bool
@@ -86,15 +84,17 @@ func TestAnArchiveNodeThatFillsAGapGetsNoToken(t *testing.T) {
 			return honest()
 		}, 2)
 		w.fail(dead, 0, 1)
-		w.start(func(c *Config) { c.Client.Token = token }).do("POST", "/altda/a/put", []byte("x"))
+		w.start(func(c *Config) {
+			c.Client.Token, c.Client.PlainTokens = token, true
+			c.Client.Nodes, c.Client.Archives = c.Client.Nodes[:2], c.Client.Nodes[2:]
+		}).do("POST", "/altda/a/put", []byte("x"))
 		if hasLeaked.Load() {
-			bug.Error("the archive node was sent the token")
+			t.Error("the archive node was sent the token")
 		}
 	})
 }
 
 func TestANodeCannotRedirectAPostToAnotherServer(t *testing.T) {
-	bug := known.Open(t, 2615, "followed a redirect")
 	var reached atomic.Bool
 	other := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached.Store(true) }))
 	defer other.Close()
@@ -109,7 +109,7 @@ func TestANodeCannotRedirectAPostToAnotherServer(t *testing.T) {
 			t.Errorf("%s got a receipt", who)
 		}
 		if reached.Swap(false) {
-			bug.Errorf("%s followed a redirect to another server", who)
+			t.Errorf("%s followed a redirect to another server", who)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,7 +80,7 @@ func New(cfg Config) (*Proxy, error) {
 		posts: newBudget(c.Genesis()), reads: newBudget(c.Genesis()), warned: map[string]time.Time{},
 	}
 	var nodes []client.Node
-	for _, address := range cfg.Client.Nodes {
+	for _, address := range slices.Concat(cfg.Client.Nodes, cfg.Client.Archives) {
 		nodes = append(nodes, client.Node{URL: address, HTTP: cfg.Client.HTTP})
 	}
 	for _, ns := range cfg.Namespaces {

@@ -1,12 +1,14 @@
 # A node's URL with a query counts as a silent node
 
 - **Bug:** 3302
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that wrote none of the code
 - **Tests:** `TestANodesURLWithAQueryWorksOrIsRefusedForIt`
 
-**How it shows.** A provider's URL ends with `?key=abc`. Without `--genesis`, `barge post` says that no node answers and that this is not the URL of a node. It exits with 5, which means to try again.
+**How it showed.** A provider's URL ends with `?key=abc`. Without `--genesis`, `barge post` says that no node answers and that this is not the URL of a node. It exits with 5, which means to try again.
 
 **Cause.** `resolveNodes` lets the URL pass. The client refuses it at each request, and `loadGenesis` takes that for silence.
 
-**Suggested fix, untried.** Refuse it in `resolveNodes`, with exit code 2, and name the query as the reason.
+**Fix.** The commands check each URL with the client's own parser, which names the query as the reason. They exit with 2.
+
+**Cost.** None.

@@ -277,6 +277,9 @@ func Barge(t testing.TB, args ...string) (string, error) {
 	return Run(t, Binary(t), args...)
 }
 
+// GenesisFile returns the value of --genesis for this network.
+func (n *Network) GenesisFile() string { return filepath.Join(n.Dir, home.GenesisFile) }
+
 // Run is [Barge] for another build.
 func Run(t testing.TB, binary string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)

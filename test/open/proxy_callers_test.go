@@ -45,12 +45,12 @@ func TestAProxyAnswersAPutWhoseClientHasClosedItsSendingHalf(t *testing.T) {
 func TestNoSecretInAURLIsPrinted(t *testing.T) {
 	t.Parallel()
 	const secret = "the-secret-in-the-url"
-	bug, n := known.Open(t, 3009, "prints the secret"), harness.New(t, harness.Size(1, 0))
+	n := harness.New(t, harness.Size(1, 0))
 	broken := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	defer broken.Close()
 	withSecret := secret + "@" + broken.Listener.Addr().String()
 	if out, _ := harness.Barge(t, "status", "--node", "http://"+withSecret); strings.Contains(out, secret) {
-		bug.Errorf("barge status prints the secret: %s", out)
+		t.Errorf("barge status prints the secret: %s", out)
 	}
 
 	proxy := exec.CommandContext(n.Context(), harness.Binary(t), "proxy", "--genesis", filepath.Join(n.Dir, home.GenesisFile), "--namespace", "a",
@@ -62,6 +62,6 @@ func TestNoSecretInAURLIsPrinted(t *testing.T) {
 	defer proxy.Process.Kill()
 	line, err := bufio.NewReader(log).ReadString('\n')
 	if n.Must(err); strings.Contains(line, secret) {
-		bug.Errorf("barge proxy prints the secret: %s", line)
+		t.Errorf("barge proxy prints the secret: %s", line)
 	}
 }

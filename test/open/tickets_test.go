@@ -16,13 +16,12 @@ import (
 
 func TestARevocationDoesNotGoToAnUnnamedChainInSilence(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3104, "names no chain")
 	rehearsal := newConsole(t, 1).launch()
 	follower := chaintest.Key("a follower of the real chain").Public().String()
 	for _, args := range [][]string{{"ticket", "revoke", follower, "--operator-key", rehearsal.operator}, {"contract", "start"}} {
 		out, err := harness.Barge(t, append(args, "--node", rehearsal.All[0].API)...)
 		if err == nil && !strings.Contains(out, rehearsal.Genesis.ChainID) {
-			bug.Errorf("without --genesis, %s succeeds and names no chain: %.80s", args[:2], out)
+			t.Errorf("without --genesis, %s succeeds and names no chain: %.80s", args[:2], out)
 		}
 	}
 }

@@ -39,7 +39,6 @@ func TestATokensDefaultQuotaGrowsWithTheBlocks(t *testing.T) {
 
 func TestGetLeavesItsOutputWholeOrAsItWas(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3017, "left a part")
 	c, data, file := newConsole(t, 1).launch(), harness.RandomBytes(chain.MaxBlobSize), filepath.Join(t.TempDir(), "frame")
 	commitment := c.Post(c.All[0], "demo", data)[0].Commitment.String()
 	c.Must(os.WriteFile(file, []byte("as before"), 0o644))
@@ -49,7 +48,7 @@ func TestGetLeavesItsOutputWholeOrAsItWas(t *testing.T) {
 		t.Fatal("it succeeded beyond the limit")
 	}
 	if left, _ := os.ReadFile(file); string(left) != "as before" {
-		bug.Errorf("it left a part, %d of %d bytes: %s", len(left), len(data), out)
+		t.Errorf("it left a part, %d of %d bytes: %s", len(left), len(data), out)
 	}
 }
 
@@ -73,7 +72,6 @@ func TestRotateSucceedsOnlyOnceTheNetworkKeyIsReplaced(t *testing.T) {
 
 func TestAHomeLeadsToItsNodeThatHasTLS(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3014, "certificate")
 	c := newConsole(t, 1)
 	p := c.All[0]
 	cert, key := p.Dir.Path("tls.crt"), p.Dir.Path("tls.key")
@@ -89,7 +87,9 @@ func TestAHomeLeadsToItsNodeThatHasTLS(t *testing.T) {
 	c.Eventually("the node is live, or is not trusted", func() error {
 		out, err := harness.Run(t, "env", "SSL_CERT_FILE="+cert, harness.Binary(t), "status", "--home", string(p.Dir))
 		if strings.Contains(out, "x509") {
-			bug.Check(err)
+			if err != nil {
+				t.Error(err)
+			}
 			return nil
 		}
 		return err
@@ -98,12 +98,13 @@ func TestAHomeLeadsToItsNodeThatHasTLS(t *testing.T) {
 
 func TestApplyTakesTheListingAfterAPauseWasEnded(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3121, "ends_pause")
 	c, file := newConsole(t, 1).launch(), filepath.Join(t.TempDir(), "registry.json")
 	c.run(c.online("end-pause", "--operator-key", c.operator)...)
 	c.Must(os.WriteFile(file, []byte(c.output(c.online("namespace", "list", "--json")...)), 0o644))
 	_, err := harness.Barge(t, c.online("namespace", "apply", file, "--dry-run")...)
-	bug.Check(err)
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 func TestACheckpointLeavesThePublicFolderReadable(t *testing.T) {
@@ -125,7 +126,6 @@ func TestACheckpointLeavesThePublicFolderReadable(t *testing.T) {
 
 func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 2910, "broken pipe")
 	c := newConsole(t, 1)
 	p := c.All[0]
 	reader, log, err := os.Pipe()
@@ -143,5 +143,7 @@ func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
 		return nil
 	})
 	_ = node.Process.Signal(syscall.SIGTERM) // It may have ended.
-	bug.Check(<-ended)
+	if err := <-ended; err != nil {
+		t.Error(err)
+	}
 }

@@ -43,7 +43,7 @@ func (r *run) clientOf(post traffic.Post) (_ *client.Client, err error) {
 	if r.clients[key] == nil {
 		entry := r.entries[r.entryOf[post.Sequencer]]
 		counter := attemptCounter{entry.HTTP.Transport, map[string]string{entry.URL: entry.log.Name}}
-		config := client.Config{Genesis: r.Genesis, Nodes: []string{entry.URL}, Token: r.Token, HTTP: &http.Client{Transport: counter}}
+		config := client.Config{Genesis: r.Genesis, Nodes: []string{entry.URL}, Token: r.Token, PlainTokens: true, HTTP: &http.Client{Transport: counter}}
 		for _, node := range r.fallbacks(r.seats[post.Sequencer]) {
 			config.Nodes, counter.names[node.API] = append(config.Nodes, node.API), node.Name
 		}

@@ -76,7 +76,7 @@ func (s *PayloadSeries) measure(ctx context.Context, site Site, entry, other str
 	ctx, cancel := context.WithTimeout(ctx, s.Ideal.Duration()+payloadTimeout)
 	defer cancel()
 	name := traffic.Namespaces()[traffic.Sequencers-1]
-	config := client.Config{Genesis: site.Genesis, Nodes: []string{entry}, Token: site.Token}
+	config := client.Config{Genesis: site.Genesis, Nodes: []string{entry}, Token: site.Token, PlainTokens: true}
 	if key, ok := site.Writers[name]; ok {
 		config.Key = &key
 	}

@@ -74,7 +74,7 @@ func TestAClientTakesPastedURLsAndTokens(t *testing.T) {
 			node.URL + "/#/blocks/7":                     "Bearer " + secret,
 			strings.Replace(node.URL, "http", "HTTP", 1): `"` + secret + `"`,
 		} {
-			c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{url}, Token: token, HTTP: n.HTTP}))
+			c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{url}, Token: token, PlainTokens: true, HTTP: n.HTTP}))
 			if _, err := c.Post(t.Context(), "a", []byte(url)); err != nil {
 				t.Errorf("%q with %q: %v", url, token, err)
 			}

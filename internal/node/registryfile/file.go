@@ -45,6 +45,7 @@ type document struct {
 	// A listing also has these, which describe the registry and ask for nothing.
 	Sequence     jsontext.Value `json:"sequence"`
 	Era          jsontext.Value `json:"era"`
+	EndsPause    jsontext.Value `json:"ends_pause"`
 	Hash         jsontext.Value `json:"hash"`
 	Signature    jsontext.Value `json:"signature"`
 	CommonsShare jsontext.Value `json:"commons_share"`

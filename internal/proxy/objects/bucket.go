@@ -43,6 +43,9 @@ func openBucket(location string) (Store, error) {
 	if err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("name the bucket's server with ?endpoint=https://HOST or $AWS_ENDPOINT_URL")
 	}
+	if endpoint.User != nil || endpoint.RawQuery != "" { // The URL is logged.
+		return nil, errors.New("the endpoint takes no credentials and no query: give the keys in $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY")
+	}
 	keys, err := readKeys()
 	if err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ type Store interface {
 
 // Open returns the store at a folder's path, or at an s3:// URL. It does not contact a bucket.
 func Open(location string) (Store, error) {
-	if strings.Contains(location, "://") {
+	if strings.Contains(location, "://") || strings.HasPrefix(strings.ToLower(location), "s3:") {
 		return openBucket(location)
 	}
 	return OpenFolder(vfs.Default, location)
