@@ -237,7 +237,7 @@ func (s *Store) readReserved(name string) (blocks []WholeBlock, judged bool) {
 	if damaged {
 		s.options.Logger.Warn("some blocks of the reserve are damaged", "file", s.reservePath(name), "intact", len(blocks))
 	}
-	return blocks, true
+	return blocks, judged
 }
 
 // cutReserved returns the block with whose record some data begins, and what follows that.

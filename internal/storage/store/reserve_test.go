@@ -3,12 +3,14 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -191,4 +193,23 @@ func TestVerifyFindsDamageToTheReserveUntilAStartHasMetIt(t *testing.T) {
 	s = c.open(t, fs, archive)
 	c.jumpTo(t, s, 10)
 	wantSettled(t, s, Span{5, 6})
+}
+
+func TestADamagedFileOfTheReserveWaitsForTheCharterOfItsBlocks(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	c.grow(4)
+	c.setRetention(time.Hour)
+	first := c.height() + 2
+	s := c.open(t, fs, archive)
+	c.commitTo(t, s, 2)
+	ok(t, s.Reserve(c.span(first, first+3)...))
+	path := s.reservePath(s.reserve.files[0].name)
+	rewrite(t, fs, path, contents(t, fs, path)[1:])
+	c.jumpTo(t, s, first+4)
+	ok(t, s.Close())
+
+	s, err := Open(fs, testDir, c.Copy(), archive)
+	ok(t, err)
+	ok(t, errors.Join(s.SettleReserve(), s.Close()))
+	wantSettled(t, c.open(t, fs, archive), Span{3, first})
 }
