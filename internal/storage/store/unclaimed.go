@@ -6,7 +6,10 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,7 +24,7 @@ const unclaimedDir = "unclaimed"
 
 // saveUnclaimed durably copies the intact blobs from a location on. The file is named after them, so it replaces none that has others.
 func (s *Store) saveUnclaimed(from location) error {
-	if s.ownLabel().Window <= s.genesis.RetryWindow() { // Under any charters, its peers keep all that it does.
+	if !s.mayHaveOnlyCopies() {
 		return nil
 	}
 	count, sum := 0, sha256.New()
@@ -43,7 +46,31 @@ func (s *Store) saveUnclaimed(from location) error {
 		return s.fuse.writeFailed(err)
 	}
 	s.options.Logger.Warn("saved the blobs that no catalog file describes: keep them until this node has caught up and lacks no older block", "file", path, "blobs", count)
-	return s.fuse.writeFailed(file.Close())
+	return cmp.Or(s.fuse.writeFailed(file.Close()), s.saveDiscardedIndex())
+}
+
+// mayHaveOnlyCopies is false if, under any charters, the store's peers keep all that it does.
+func (s *Store) mayHaveOnlyCopies() bool { return s.ownLabel().Window > s.genesis.RetryWindow() }
+
+// saveDiscardedIndex is for a rebuild that lacks entries of the catalog. The index that was set aside may have the only copy of their certificates.
+func (s *Store) saveDiscardedIndex() error {
+	fs := s.fuse.fs
+	discarded, folder := fs.PathJoin(s.fuse.dir, damagedIndex), fs.PathJoin(s.fuse.dir, unclaimedDir)
+	if _, err := fs.Stat(discarded); errors.Is(err, os.ErrNotExist) || !s.mayHaveOnlyCopies() {
+		return nil
+	}
+	if err := durable.MkdirAll(fs, folder); err != nil {
+		return s.fuse.writeFailed(err)
+	}
+	taken, err := fs.List(folder)
+	if err != nil {
+		return s.fuse.readFailed(err)
+	}
+	name := damagedIndex
+	for n := 2; slices.Contains(taken, name); n++ {
+		name = fmt.Sprint(damagedIndex, n)
+	}
+	return s.fuse.writeFailed(cmp.Or(fs.Rename(discarded, fs.PathJoin(folder, name)), durable.SyncDir(fs, folder), durable.SyncDir(fs, s.fuse.dir)))
 }
 
 // pack writes the blobs from a location on as a tar file.

@@ -57,3 +57,21 @@ func TestANewSegmentReplacesNoFile(t *testing.T) {
 		t.Errorf("the file has %q: %v", data, err)
 	}
 }
+
+func TestAnArchiveKeepsADiscardedIndexUnlessItsCatalogWasWhole(t *testing.T) {
+	for spoiled, keeps := range map[uint64]bool{0: false, 7: true, 20: true} {
+		c := newHistory(1)
+		c.grow(19)
+		c.add(0, c.blob(100))
+		fs, _ := c.stored(t, archive)
+		if spoiled > 0 {
+			spoilEntries(t, c, fs, spoiled)
+		}
+		ok(t, DiscardIndex(fs, testDir))
+		discarded := len(files(t, fs, testDir+"/"+damagedIndex, ""))
+		c.rebuilt(t, fs, archive)
+		if saved, _ := fs.List(testDir + "/" + unclaimedDir + "/" + damagedIndex); (len(saved) == discarded) != keeps {
+			t.Errorf("without entry %d it keeps %d of the index's %d files", spoiled, len(saved), discarded)
+		}
+	}
+}
