@@ -120,7 +120,9 @@ func TestReadingAStoreChangesNoByte(t *testing.T) {
 		}
 		return all
 	}
+	ok(t, fs.Remove(testDir+"/index/LOCK"))
 	before := contents()
+	ok(t, Verify(fs, testDir, c.Genesis, func(_ uint64, _ Bounds, damage error) { ok(t, damage) }))
 	for dir, tip := range map[string]uint64{testDir: held.Tip.Height, "data/none": 0} {
 		s, err := OpenToRead(fs, dir, c.Genesis, Options{Shorten: true})
 		ok(t, err)

@@ -105,6 +105,9 @@ func (x *index) options(fs vfs.FS, readOnly bool) *pebble.Options {
 			},
 		},
 	}
+	if readOnly {
+		o.FS = lockless{o.FS}
+	}
 	o.Experimental.FileCacheShards = 1
 	// A filter is read whole. Those of the deeper levels would not stay in the
 	// cache, and cost more to read than the lookup that they save.

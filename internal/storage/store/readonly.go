@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io"
 	"os"
 	"slices"
 
@@ -43,4 +44,18 @@ func (s *Store) isBlank() (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+// lockless keeps Pebble from writing its lock file when it only reads. A reader holds the lock of the home.
+type lockless struct{ vfs.FS }
+
+func (lockless) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// LastCataloged returns the commit at which a closed store would end if its index were rebuilt, or nil. It changes nothing.
+func LastCataloged(fs vfs.FS, dir string, g *chain.Genesis) (*chain.Proof, error) {
+	top, err := newStore(fs, dir, g, Options{}).catalog.last(0)
+	if top == nil {
+		return nil, err
+	}
+	return &top.Proof, nil
 }
