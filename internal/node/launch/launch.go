@@ -71,6 +71,11 @@ func Enrol(dir home.Dir, self home.Contact) (home.Contact, error) {
 				dir, earlier.Name, dir.Path(ContactFile))
 		}
 	}
+	for _, name := range []string{home.KeysFolder, home.ConfigFile} { // A home that has rotated needs no key file.
+		if _, err := os.Lstat(dir.Path(name)); err == nil {
+			return home.Contact{}, fmt.Errorf("%s is already a node's home, for it has %s, and a key is never overwritten: choose another folder", dir, name)
+		}
+	}
 	if err := os.MkdirAll(string(dir), 0o755); err != nil {
 		return home.Contact{}, err
 	}

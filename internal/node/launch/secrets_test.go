@@ -1,6 +1,8 @@
 package launch_test
 
 import (
+	"errors"
+	"os"
 	"testing"
 
 	"github.com/barge-chain/barge/chain"
@@ -38,5 +40,18 @@ func TestNoFollowerIsBeyondRevocation(t *testing.T) {
 	first := kit.Genesis.FirstRegistry
 	if err := kit.Genesis.CheckNewKeys(&first, new(first.Revoking(ofMixedOrder)), ofMixedOrder); err != nil {
 		t.Errorf("a connected follower that has such a ticket cannot be revoked: %v", err)
+	}
+}
+
+func TestEnrollingLeavesARotatedHomeAlone(t *testing.T) {
+	dir, self := home.Dir(t.TempDir()), home.Contact{Name: "v", Region: "a", Address: "a.example:7000"}
+	first, errEnrol := launch.Enrol(dir, self)
+	_, errAdd := dir.AddKey(home.Network)
+	if err := errors.Join(errEnrol, errAdd, os.Remove(dir.Path(home.KeyFile))); err != nil {
+		t.Fatal(err)
+	}
+	_, refusal := launch.Enrol(dir, self)
+	if now, err := launch.ReadContact(dir.Path(launch.ContactFile)); refusal == nil || err != nil || now.Key != first.Key {
+		t.Errorf("it ends with %v, and the contact has the key %s: %v", refusal, now.Key, err)
 	}
 }
