@@ -33,7 +33,7 @@ func TestAStoreWithoutItsChartersWaitsForThem(t *testing.T) {
 	saved := n.Post(follower, "a", blob)[0]
 	n.Must(n.All.Stop())
 
-	n.Must(errors.Join(os.RemoveAll(follower.Dir.Path(home.ChartersDir)), os.RemoveAll(filepath.Join(follower.Dir.Data(), home.ChartersDir))))
+	n.Must(errors.Join(os.RemoveAll(follower.Dir.Path(home.ChartersDir)), os.RemoveAll(filepath.Join(follower.Dir.Store(), home.ChartersDir))))
 	for _, command := range []string{"verify", "last-block"} {
 		if out, err := harness.Barge(t, command, "--home", string(follower.Dir)); !strings.Contains(fmt.Sprint(out, err), "this home lacks") {
 			t.Errorf("%s says %s: %v", command, out, err)
@@ -51,5 +51,20 @@ func TestAStoreWithoutItsChartersWaitsForThem(t *testing.T) {
 	n.WaitReady(follower)
 	if !bytes.Equal(n.Read(follower, saved.Commitment), blob) {
 		t.Error("it serves other bytes")
+	}
+}
+
+func TestLastBlockReadsAStoreWithoutItsIndex(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0))
+	p := n.All[0]
+	n.Post(p, "a", harness.RandomBytes(100))
+	n.Must(p.Stop())
+	want, err := harness.Barge(t, "last-block", "--home", string(p.Dir))
+	index := filepath.Join(p.Dir.Store(), "index")
+	n.Must(errors.Join(err, os.RemoveAll(index)))
+	got, err := harness.Barge(t, "last-block", "--home", string(p.Dir))
+	if _, absent := os.Stat(index); err != nil || !strings.HasSuffix(got, want) || absent == nil {
+		t.Errorf("it says %s: %v, and of the index: %v", got, err, absent)
 	}
 }

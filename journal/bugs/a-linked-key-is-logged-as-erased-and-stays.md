@@ -1,12 +1,15 @@
 # A linked key is logged as erased and stays
 
 - **Bug:** 3013
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested what a node reports
-- **Tests:** `TestALinkedKeyIsNotCalledErasedWhileItStays`
+- **Tests:** `TestALinkedKeyIsNotCalledErasedWhileItStays`, `TestARetiredKeyIsErasedBehindALinkAndBesideADamagedOne`
 
-**How it shows.** `node.key` is a symbolic link, and the validator rotates its keys. A window later it logs "erased a retired key". Only the link is gone, and the key is still in the file that it pointed to.
+**How it showed.** `node.key` is a symbolic link, and the validator rotates its keys. A window later it logs "erased a retired key". Only the link is gone, and the key is still in the file that it pointed to.
 
 **Cause.** `EraseRetiredKeys` removes or replaces the name in the home, and does not ask whether that is a link.
 
-**Suggested fix, untried.** Erase the link's target too. If that fails, say so and name the file.
+**Fix.** The file behind the link is erased first. If that fails the link stays, the warning names the file, and the node tries again. A key is logged as erased only if none of its files is left.
+One key file that could not be read or erased also kept all later ones from being erased. It no longer does.
+
+**Cost.** The node deletes a file outside its home. Hard links are copies to it, like backups.

@@ -1,14 +1,15 @@
 # A seeded node lacks the open proposals
 
 - **Bug:** 4303
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model that tested the operator's tools
-- **Tests:** `TestANodeThatIsSeededWithAStoreListsAnOpenProposal`
+- **Tests:** `TestANodeThatIsSeededWithAStoreListsAnOpenProposal`, `TestAStartCopiesTheOldFoldersIntoTheStore`
 
-**How it shows.** A newcomer is seeded with a store that was copied after the approvals. It is live, lists no proposal, and never shows its readiness. So the charter is never announced. Proposing and approving again change nothing.
+**How it showed.** A newcomer is seeded with a store that was copied after the approvals. It is live, lists no proposal, and never shows its readiness. So the charter is never announced. Proposing and approving again change nothing.
 
 **Cause.** Notes are gathered only as blocks are committed, and kept in `charters/`, outside the store.
 
-**What is fixed.** The runbook's backup and seeding copy `data/charters` too, and a node that gets both lists the proposal. One that gets only the store still denies it.
+**Fix.** The first copy of `charters/`, with the notes and the hand-overs, is now inside the store. So any copy of a store has them. Each start gives every folder what only the others have. A `data/charters` of an earlier release is still read, and kept up.
+An earlier fix only added that folder to the runbook's copies. Reading the notes from the blocks again was not tried, since a proposal can outlast its block.
 
-**Suggested fix, untried.** Keep the height that the notes cover, and read later ones from the store at a start.
+**Cost.** An upgraded home has three copies of a few small files. A store that an earlier release last opened has no notes, so seed from one that this release has opened.

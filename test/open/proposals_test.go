@@ -52,20 +52,21 @@ func TestANodeThatWasDownDuringARotationListsAnOpenProposal(t *testing.T) {
 
 func TestANodeThatIsSeededWithAStoreListsAnOpenProposal(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 4303, "with [store] it denies")
 	c := newConsole(t, 1, harness.Size(1, 2))
 	source := c.All[0]
 	c.Start(source)
 	c.WaitReady(source)
 	id := c.openProposal()
-	for i, folders := range [][]string{{"store", home.ChartersDir}, {"store"}} {
+	for i, isOld := range []bool{true, false} {
 		seeded := c.Followers[i]
 		c.Must(source.Stop())
-		for _, folder := range folders {
-			c.Must(os.CopyFS(filepath.Join(seeded.Dir.Data(), folder), os.DirFS(filepath.Join(source.Dir.Data(), folder))))
+		c.Must(os.CopyFS(seeded.Dir.Store(), os.DirFS(source.Dir.Store())))
+		if isOld { // Earlier releases kept the charters beside the store.
+			c.Must(os.Rename(filepath.Join(seeded.Dir.Store(), home.ChartersDir), filepath.Join(seeded.Dir.Data(), home.ChartersDir)))
 		}
 		if c.Start(source, seeded); !c.listsAProposal(seeded) {
-			bug.Errorf("with %v it denies the proposal %s", folders, id)
+			t.Errorf("%s denies the proposal %s", seeded.Name, id)
 		}
+		source = seeded
 	}
 }

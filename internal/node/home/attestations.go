@@ -2,7 +2,6 @@ package home
 
 import (
 	"path/filepath"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,10 +11,6 @@ import (
 
 // Attestations returns the folder that has those of the window.
 func (d Dir) Attestations() string { return filepath.Join(d.Data(), "attestations") }
-
-func (h *Home) charterFolders() []string {
-	return slices.Compact([]string{filepath.Join(h.Dir.Data(), ChartersDir), filepath.Join(h.StateDir(), ChartersDir)})
-}
 
 // Handovers returns where the attestations of the charters are.
 func (h *Home) Handovers(fs vfs.FS) attestdir.Handovers {

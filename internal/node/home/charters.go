@@ -11,7 +11,7 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// ChartersDir has the charters that follow from a genesis. One such folder is in data/ and one in [Home.StateDir].
+// ChartersDir has the charters that follow from a genesis. One such folder is in the store and one in [Home.StateDir].
 // Any genesis file may have one beside it, as a checkpoint.
 const ChartersDir = "charters"
 

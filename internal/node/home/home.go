@@ -91,28 +91,6 @@ func (d Dir) SigningLog() string { return filepath.Join(d.Data(), "signing.log")
 // Evidence returns the file in which the node keeps proofs of double signing.
 func (d Dir) Evidence() string { return filepath.Join(d.Data(), "evidence.jsonl") }
 
-const forkFile = "fork-%d.json"
-
-// Fork returns the file in which the node keeps the evidence of a fork at a height.
-func (d Dir) Fork(height uint64) string {
-	return filepath.Join(d.Data(), fmt.Sprintf(forkFile, height))
-}
-
-// Forks returns the paths of all files whose names begin like such a file's. The draft of a write that failed also shows that the node has seen a fork.
-func (d Dir) Forks() (paths []string, err error) {
-	entries, err := os.ReadDir(d.Data())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for _, entry := range entries {
-		var height uint64
-		if _, err := fmt.Sscanf(entry.Name(), forkFile, &height); err == nil {
-			paths = append(paths, filepath.Join(d.Data(), entry.Name()))
-		}
-	}
-	return paths, err
-}
-
 // restoringFile is in the store for as long as the runbook's steps copy into it.
 const restoringFile = "blobs/restoring"
 
@@ -138,7 +116,8 @@ func (d Dir) Lock() (unlock func(), err error) {
 	return func() { folder.Close() }, nil
 }
 
-// Load reads a home and checks that its files belong together.
+// Load reads a home and checks that its files belong together. It does not judge whether the node
+// belongs to the network, since a charter that the home lacks may say so: see [Home.CheckAdmission].
 func Load(dir Dir) (*Home, error) {
 	h := &Home{Dir: dir}
 	var err error
@@ -156,12 +135,7 @@ func Load(dir Dir) (*Home, error) {
 	if err := h.loadCharters(); err != nil {
 		return nil, err
 	}
-	if h.Key, err = h.readOwnKey(); errors.Is(err, fs.ErrNotExist) {
-		if key, found := h.keyOfALaterCharter(); found {
-			h.Key = key
-			return h, nil // Only its peers can check that key, until they have sent it the charter.
-		}
-	}
+	h.Key, err = h.readOwnKey()
 	if errors.Is(err, fs.ErrNotExist) && h.Charter().Number > 0 && h.Charter().IndexOfName(h.Config.Name) < 0 {
 		return nil, fmt.Errorf("%w: if it was the key of a validator that has left, it has been erased; %s", err, HowToRejoin)
 	} else if errors.Is(err, fs.ErrNotExist) {
@@ -170,17 +144,8 @@ func Load(dir Dir) (*Home, error) {
 		return nil, err
 	}
 	h.Key = h.NetworkKeyUnder(h.Charter())
-	// A validator that has joined later keeps its ticket, for the nodes that know only earlier charters.
-	if h.Genesis.CharterAt(1).IndexOf(h.Key.Public()) < 0 {
-		h.Ticket = new(chain.Ticket)
-		_, isMember := h.Charter().NameOf(h.Key.Public())
-		if err := ReadJSON(dir.Path(TicketFile), h.Ticket); errors.Is(err, fs.ErrNotExist) && isMember {
-			h.Ticket = nil
-		} else if errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("%s: the key is not a validator's in %s, and there is no %s for a follower: check that the genesis is this network's", dir, GenesisFile, TicketFile)
-		} else if err != nil {
-			return nil, err
-		}
+	if err := h.readTicket(); err != nil {
+		return nil, err
 	}
 	if err := h.check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", dir, err)
@@ -191,15 +156,12 @@ func Load(dir Dir) (*Home, error) {
 // Charter returns the newest that the node knows. A running node goes by the one before it while it is pending.
 func (h *Home) Charter() *chain.Charter { return h.Genesis.NewestCharter() }
 
-// check compares the name, the key and the contacts with the genesis and the ticket.
+// check compares the name and the contacts with the charters and the ticket, if one of those knows the key.
 func (h *Home) check() error {
 	name, isMember := h.Charter().NameOf(h.Key.Public())
 	if !isMember {
-		if err := h.Charter().VerifyTicket(*h.Ticket); err != nil {
-			return fmt.Errorf("%w: check that %s is this network's, or ask the operator for a new ticket", err, GenesisFile)
-		}
-		if h.Ticket.Key != h.Key.Public() {
-			return fmt.Errorf("%s is for another key than %s: ask the operator for a new ticket", TicketFile, KeyFile)
+		if h.Ticket == nil || h.Ticket.Key != h.Key.Public() {
+			return nil
 		}
 		name = h.Ticket.Name
 	}
@@ -233,7 +195,7 @@ func (h *Home) checkContacts() error {
 
 // Create writes a new home. A key that is already there stays, if it is h's.
 func (h *Home) Create() error {
-	if err := errors.Join(h.Config.Validate(), h.check()); err != nil {
+	if err := errors.Join(h.Config.Validate(), h.CheckAdmission(), h.check()); err != nil {
 		return fmt.Errorf("%s: %w", h.Dir, err)
 	}
 	if _, err := os.Stat(h.Dir.Path(ConfigFile)); err == nil {

@@ -82,7 +82,11 @@ func TestLoadExplainsWhatIsWrong(t *testing.T) {
 		if err := c.spoil(dir); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := home.Load(dir); err == nil || !strings.Contains(err.Error(), c.want) {
+		h, err := home.Load(dir)
+		if err == nil && c.node == "f000" { // A later operator may have signed its ticket, so the running node reports this.
+			err = h.CheckAdmission()
+		}
+		if err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want an error with %q", err, c.want)
 		}
 	}

@@ -102,6 +102,8 @@ func (h *Home) readOwnKey() (chain.PrivateKey, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		if later, found := h.memberKeyUnder(h.Charter()); found {
 			return later, nil
+		} else if later, found := h.keyOfALaterCharter(); found {
+			return later, nil
 		}
 	}
 	return key, err
@@ -120,9 +122,6 @@ func (h *Home) keyOfALaterCharter() (_ chain.PrivateKey, found bool) {
 	}
 	return h.SpareNetworkKey()
 }
-
-// KeyIsAhead reports whether the home goes by a key for which it has neither a ticket nor, so far, a charter.
-func (h *Home) KeyIsAhead() bool { return h.Ticket == nil && h.lastUse(h.Key.Public()) == nil }
 
 // replaceKey durably puts a key in a file, in place of any other.
 func replaceKey(path string, key chain.PrivateKey) error {
@@ -181,30 +180,45 @@ func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ e
 	}
 	network := h.NetworkKeyUnder(inForce)
 	current, hasLeft := network.Public(), inForce.IndexOfName(h.Config.Name) < 0
+	var failures []error // One file that cannot be read or erased keeps no other key on the disk.
+	var staying []chain.PublicKey
 	for _, path := range append(h.Dir.keyFiles(anyUse), h.Dir.Path(KeyFile)) {
 		key, err := ReadKey(path)
-		if errors.Is(err, fs.ErrNotExist) {
+		if err != nil {
+			if !errors.Is(err, fs.ErrNotExist) {
+				failures = append(failures, err)
+			}
 			continue
-		} else if err != nil {
-			return erased, err
 		}
 		last, isCurrent := h.lastUse(key.Public()), key.Public() == current
 		if last == nil || !last.HasExpiredBy(height, uptime) || h.owesHandover(key.Public()) || isCurrent && !(hasLeft && h.HasRetired(current, height)) {
 			continue
 		}
-		if path == h.Dir.Path(KeyFile) && !isCurrent {
+		if err = eraseTarget(path); err == nil && path == h.Dir.Path(KeyFile) && !isCurrent {
 			err = replaceKey(path, network)
-		} else {
+		} else if err == nil {
 			err = removeAll([]string{path})
 		}
 		if err != nil {
-			return erased, err
-		}
-		if !slices.Contains(erased, key.Public()) {
+			failures, staying = append(failures, err), append(staying, key.Public())
+		} else if !slices.Contains(erased, key.Public()) {
 			erased = append(erased, key.Public())
 		}
 	}
-	return erased, h.completeKeysFolder(inForce, network)
+	erased = slices.DeleteFunc(erased, func(key chain.PublicKey) bool { return slices.Contains(staying, key) })
+	return erased, errors.Join(append(failures, h.completeKeysFolder(inForce, network))...)
+}
+
+// eraseTarget removes the file that holds a key, if its path is only a symbolic link to that.
+func eraseTarget(path string) error {
+	if info, err := os.Lstat(path); err != nil || info.Mode()&fs.ModeSymlink == 0 {
+		return err
+	}
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	return removeAll([]string{target})
 }
 
 // completeKeysFolder puts back a network key that an earlier release has moved to the [KeyFile], so that a backup of the [KeysFolder] has both keys.
@@ -243,8 +257,7 @@ const ForwardsFile = "forwards.json"
 
 // Forwards returns those, after adding one from each earlier key that the home still has. It returns them even if they cannot be kept.
 func (h *Home) Forwards(present chain.PublicKey) (forwards []chain.Forward, _ error) {
-	path := filepath.Join(h.StateDir(), ForwardsFile)
-	if err := ReadJSON(path, &forwards); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := ReadJSON(h.findStateFile(ForwardsFile), &forwards); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	kept, current := len(forwards), h.lastUse(present)
@@ -265,5 +278,5 @@ func (h *Home) Forwards(present chain.PublicKey) (forwards []chain.Forward, _ er
 	if err := durable.MkdirAll(vfs.Default, h.StateDir()); err != nil {
 		return forwards, err
 	}
-	return forwards, WriteJSON(path, forwards)
+	return forwards, WriteJSON(filepath.Join(h.StateDir(), ForwardsFile), forwards)
 }

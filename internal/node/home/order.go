@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
-	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -113,7 +111,7 @@ func (h *Home) ObeyLastOrder() (forks.Order, error) {
 // The others are not checked, since the chain may have left them too far behind.
 func (h *Home) lastOrder() (forks.Order, error) {
 	var last orderFile
-	for _, path := range slices.Compact([]string{h.Dir.Path(OrderFile), filepath.Join(h.StateDir(), OrderFile)}) {
+	for _, path := range append([]string{h.Dir.Path(OrderFile)}, h.stateFiles(OrderFile)...) {
 		if file, err := readOrderFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return forks.Order{}, err
 		} else if file.Era > last.Era {

@@ -23,12 +23,8 @@ func (h *Home) KeepRevocations(r *chain.Registry) error {
 
 // Revocations returns the registry that was last kept, or nil if there is none.
 func (h *Home) Revocations() (*chain.Registry, error) {
-	path := filepath.Join(h.StateDir(), RevokedFile)
+	path := h.findStateFile(RevokedFile)
 	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) { // It may have been kept before the folder was set, or the home made read-only.
-		path = h.Dir.Path(RevokedFile)
-		data, err = os.ReadFile(path)
-	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

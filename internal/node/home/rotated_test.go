@@ -53,14 +53,14 @@ func passWindow(t *testing.T, h *Home) (erased []chain.PublicKey) {
 }
 
 func TestARotatedValidatorStartsWithoutItsStateFolder(t *testing.T) {
-	bug, n := known.Open(t, 2512, "the key is not a validator's"), chaintest.New(2)
+	n := chaintest.New(2)
 	h := firstHome(t, n, t.TempDir())
 	rotateOn(t, n, h)
 	passWindow(t, h)
 	_, err := Load(h.Dir)
 	succeed(t, err, os.RemoveAll(h.StateDir()), os.RemoveAll(h.Dir.Data()))
 	_, err = Load(h.Dir)
-	bug.Check(err)
+	succeed(t, err)
 }
 
 func TestForwardsLeadPastARotationThatAnOrderHasUndone(t *testing.T) {
@@ -80,13 +80,13 @@ func TestForwardsLeadPastARotationThatAnOrderHasUndone(t *testing.T) {
 }
 
 func TestALinkedKeyIsNotCalledErasedWhileItStays(t *testing.T) {
-	bug, n := known.Open(t, 3013, "is still in"), chaintest.New(2)
+	n := chaintest.New(2)
 	h, target := firstHome(t, n, ""), filepath.Join(t.TempDir(), KeyFile)
 	succeed(t, os.Rename(h.Dir.Path(KeyFile), target), os.Symlink(target, h.Dir.Path(KeyFile)))
 	rotateOn(t, n, h)
 	erased, _ := h.EraseRetiredKeys(tipAt(h.Genesis, 1<<30)) // It may refuse.
 	if key, err := ReadKey(target); err == nil && slices.Contains(erased, key.Public()) {
-		bug.Errorf("the erased key is still in %s", target)
+		t.Errorf("the erased key is still in %s", target)
 	}
 }
 

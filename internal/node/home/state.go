@@ -2,6 +2,8 @@ package home
 
 import (
 	"cmp"
+	"errors"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +21,23 @@ func (h *Home) StateDir() string {
 		return h.Dir.Data()
 	}
 	return h.Dir.Path(cmp.Or(h.Config.Storage.StateDir, "."))
+}
+
+// stateFiles returns where a file of [Home.StateDir] may be, that folder's first. It may have been written before
+// the setting was made, or while the home was read-only.
+func (h *Home) stateFiles(name string) []string {
+	return []string{filepath.Join(h.StateDir(), name), h.Dir.Path(name), filepath.Join(h.Dir.Data(), name)}
+}
+
+// findStateFile returns the first of those that is not known to be missing, or else the first.
+func (h *Home) findStateFile(name string) string {
+	paths := h.stateFiles(name)
+	for _, path := range paths {
+		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+			return path
+		}
+	}
+	return paths[0]
 }
 
 // SigningLogs returns the paths of the two copies of a validator's signing record.

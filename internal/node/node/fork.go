@@ -143,7 +143,9 @@ func refuseIfForked(h *home.Home, order forks.Order, log *slog.Logger) error {
 	var unreadable error
 	for _, path := range paths {
 		fork, err := ReadFork(path)
-		if err != nil {
+		if by, isSettled := home.ForkSettledBy(path); err != nil && isSettled && by <= era {
+			log.Warn("cannot read the evidence of a fork that is settled", "error", err)
+		} else if err != nil {
 			unreadable = fmt.Errorf("fork: this node has seen a fork, but cannot read the evidence (%v), so no order settles it: move %s out of data/ once the node has the order; %w", err, path, ErrFork)
 		} else if !fork.isSettledBy(order) {
 			if err := spreadAgain(h, order, fork, log); errors.As(err, new(*forks.Superseded)) {
@@ -152,6 +154,8 @@ func refuseIfForked(h *home.Home, order forks.Order, log *slog.Logger) error {
 				log.Warn("cannot show peers the evidence of a fork", "error", err)
 			}
 			return fmt.Errorf("fork: quorums have committed two blocks at height %d; the evidence is in %s; %w", fork.Height, path, fork.remedy(era))
+		} else if err := h.Dir.SettleFork(path, fork.Height, era); err != nil {
+			log.Warn("cannot record that a fork is settled", "error", err)
 		}
 	}
 	return cmp.Or(unreadable, err)

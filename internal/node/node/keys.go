@@ -39,10 +39,13 @@ func (n *node) key() chain.PublicKey {
 	return n.network.Self().Key
 }
 
-// keyFault says why a node with a validator's name only follows, or is empty.
+// keyFault says why a node may not be admitted, or why one with a validator's name only follows. Otherwise it is empty.
 func (n *node) keyFault() string {
 	if n.role() == home.Validator {
 		return ""
+	}
+	if err := n.home.CheckAdmission(); err != nil && n.view.status().State != replica.Live {
+		return "waiting for a peer with a charter that admits this node; by those that it has, " + err.Error()
 	}
 	if err := n.home.CheckNetworkKey(n.charter()); err != nil {
 		return "not voting: " + err.Error()
@@ -117,6 +120,6 @@ func (e *keyEraser) erase(tip *chain.Brief) {
 	}
 	if err != nil && !e.hasWarned {
 		e.hasWarned = true
-		e.log.Warn("cannot erase a retired key: make the home writable for a while", "error", err.Error())
+		e.log.Warn("cannot erase a retired key: make its folder writable for a while", "error", err.Error())
 	}
 }

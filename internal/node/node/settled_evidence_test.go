@@ -8,12 +8,10 @@ import (
 	"testing"
 
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/home"
 )
 
 func TestDamageToTheEvidenceOfASettledForkKeepsNoNodeDown(t *testing.T) {
-	bug := known.Open(t, 5031, "stays down")
 	h, log := &home.Home{Genesis: chaintest.New(1).Genesis, Dir: home.Dir(t.TempDir())}, slog.New(slog.DiscardHandler)
 	fork := Fork{Height: 76}
 	fork.Known.Commit.Height = 76
@@ -31,5 +29,10 @@ func TestDamageToTheEvidenceOfASettledForkKeepsNoNodeDown(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	bug.Check(refuseIfForked(h, orderOf(80), log))
+	if err := refuseIfForked(h, orderOf(80), log); err != nil || len(paths) != 1 {
+		t.Errorf("with %v damaged: %v", paths, err)
+	}
+	if err := refuseIfForked(h, orderOf(0), log); !errors.Is(err, ErrFork) {
+		t.Errorf("once it has lost the order: %v", err)
+	}
 }

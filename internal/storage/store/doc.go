@@ -14,6 +14,7 @@
 //	blobs/0000000001.seg      segments
 //	blobs/0000000000-256.cat  the catalog
 //	blobs/0000000000.old      shelves, for blocks that were fetched out of order
+//	charters/                 the charters by which the blocks are checked, and the open proposals; package charterdir keeps it
 //	documents/HASH            each registry, which is durable before its block and is never removed
 //	headers/0000000000.hdr    a second copy of every brief header and trace
 //	headers/0000000000.refs   the same heights' whole headers, while their blocks are held
@@ -22,6 +23,7 @@
 //	reserve/FIRST-LAST-HASH   blocks above the tip that an archive expects to skip
 //	spare, tally/             room, and empty files, with which a full disk records a shorter retention
 //	unclaimed/HASH.tar        blobs that a rebuild found after the catalog's last entry; see unclaimed.go
+//	unclaimed/index.damaged   a discarded index that may have more than the catalog had
 //	witness                   the index's sequence number, which shows when that has lost its last batches
 //
 // Numbers are big-endian. A segment is a run of records:

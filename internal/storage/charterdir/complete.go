@@ -1,0 +1,60 @@
+package charterdir
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Complete makes each folder suffice by itself, as after one was lost or restored. It also copies the files that other packages keep there.
+// It writes nothing if the folders agree.
+func (d *Dir) Complete(g *chain.Genesis) error {
+	if err := d.Keep(g); err != nil {
+		return err
+	}
+	for _, folder := range d.folders {
+		names, err := d.fs.List(folder)
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("cannot read the charters: %w", err)
+		}
+		slices.Sort(names)
+		for _, name := range names {
+			if err := d.completeFile(name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *Dir) completeFile(name string) error {
+	if strings.HasSuffix(name, ".new") { // A write was interrupted.
+		return nil
+	}
+	copies, err := d.read(name)
+	if err != nil || areAlike(copies) {
+		return err
+	}
+	if name == notesFile {
+		return d.KeepNotes(distinct(d.notes))
+	}
+	// Only its owner can tell which of two different copies is right.
+	if held := slices.DeleteFunc(copies, func(data []byte) bool { return data == nil }); len(held) > 0 && areAlike(held) {
+		return d.write(name, held[0])
+	}
+	return nil
+}
+
+func distinct(notes []*chain.Change) (each []*chain.Change) {
+	for _, note := range notes {
+		if !slices.ContainsFunc(each, func(other *chain.Change) bool { return bytes.Equal(other.Append(nil), note.Append(nil)) }) {
+			each = append(each, note)
+		}
+	}
+	return each
+}
