@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
 )
 
 func TestQuickEmptyBlocksDoNotEraseWhatAnAuthorHasHadOfTheCommons(t *testing.T) {
-	bug := known.Open(t, 2307, "after 90 blocks")
 	for _, blocks := range []int{1, 90} {
 		w := newWorld("idle")
 		w.commit(time.Second, w.post(1, "batches", 6, 0))
@@ -18,7 +16,7 @@ func TestQuickEmptyBlocksDoNotEraseWhatAnAuthorHasHadOfTheCommons(t *testing.T) 
 		}
 		batch, single := w.post(1, "batches", 6, 10*time.Second), w.post(2, "singles", 1, 9*time.Second)
 		if w.Shares().Arrange([]*order.Post{batch, single})[0] != single {
-			bug.Errorf("after %d blocks in one second, an author that has had six blobs goes before one that has had none", blocks)
+			t.Errorf("after %d blocks in one second, an author that has had six blobs goes before one that has had none", blocks)
 		}
 	}
 }
