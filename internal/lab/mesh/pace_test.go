@@ -7,11 +7,9 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 func TestAPostThatNoBlockCanTakeSpinsOutNoEmptyBlocks(t *testing.T) {
-	bug := known.Open(t, 2304, "empty blocks")
 	w := newMesh(t, chaintest.New(4, func(p *chain.Params) { p.Pace = chain.Eager }))
 	w.start(0, 1, 2, 3)
 	w.connect(0, 1, 2, 3)
@@ -23,7 +21,7 @@ func TestAPostThatNoBlockCanTakeSpinsOutNoEmptyBlocks(t *testing.T) {
 	}
 	before := w.tip(0)
 	if w.run(5 * time.Second); w.tip(0) > before+15 {
-		bug.Errorf("%d empty blocks were made in five intervals", w.tip(0)-before)
+		t.Errorf("%d empty blocks were made in five intervals", w.tip(0)-before)
 	}
 }
 
@@ -31,7 +29,6 @@ func TestALargeBatchIsSavedAfterSomeLateBlocks(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	bug := known.Open(t, 2305, "is not saved")
 	w := newMesh(t, chaintest.New(1, func(p *chain.Params) { p.MaxBlobs, p.BlockBytes = 4096, 64<<20 }))
 	w.start(0)
 	for height := range uint64(24) {
@@ -48,6 +45,6 @@ func TestALargeBatchIsSavedAfterSomeLateBlocks(t *testing.T) {
 		isSaved = true
 	})
 	if !w.until(20*time.Second, func() bool { return isSaved }) {
-		bug.Errorf("a batch of 50 MiB is not saved on an idle chain, by height %d", w.tip(0))
+		t.Errorf("a batch of 50 MiB is not saved on an idle chain, by height %d", w.tip(0))
 	}
 }

@@ -86,7 +86,7 @@ func (b *builder) deal(h *pending.Height, turn *load, picks []queue.Pick, rowByt
 		for i, pick := range picks {
 			cargo[i], verified[i] = chain.Cargo{Refs: pick.Refs, Blobs: pick.Blobs, Post: new(pick.Signed.Signed())}, pick.Signed
 		}
-		rows, grown := charter.CutRows(rowBytes, cargo...), *turn
+		rows, grown := charter.CutRows(max(rowBytes, turn.leastRowBytes(charter, picks)), cargo...), *turn
 		if grown.add(rows...); !charter.AllowsRows(grown.refs...) || !charter.Fits(grown.blobs) || chain.SignedBlobs(grown.rows) > charter.MaxSignedBlobs() {
 			continue
 		}
@@ -110,6 +110,18 @@ func (b *builder) signDurable() bool {
 		b.env.Check(b.voter.AddParts(b.own.refs[first:end]))
 	}
 	return end == len(b.own.refs)
+}
+
+// leastRowBytes returns a size of rows with which some posts fit in those that a turn has left. A row may end up to a blob short of it.
+func (l *load) leastRowBytes(charter *chain.Charter, picks []queue.Pick) int {
+	return sizeOf(picks)/max(1, charter.MaxRows()-len(l.rows)) + chain.MaxBlobSize
+}
+
+func sizeOf(picks []queue.Pick) (size int) {
+	for _, pick := range picks {
+		size += chain.SizeOf(pick.Refs)
+	}
+	return size
 }
 
 // hasRowsToSpare reports whether a turn may deal a row that is not full, and still have enough for the rest of a block.

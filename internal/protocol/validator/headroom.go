@@ -32,7 +32,7 @@ func (p *proposer) affordable(named []chain.BlobRef, picks []queue.Pick) []queue
 			return isCut && pick.Refs[0].Manifest // Its pieces may be among those that are left out.
 		}
 		weight += pick.Weight
-		isCut = isCut || p.paidAt(p.heights.Tip(), weight) > p.env.Clock()
+		isCut = isCut || !p.env.ClockDueOrWake(p.paidAt(p.heights.Tip(), weight))
 		return isCut
 	})
 }

@@ -14,11 +14,16 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
+// hastyBlocks is how many empty blocks in a row may be hurried. A post that is given to a later turn waits for two.
+const hastyBlocks = 2
+
 // hurry limits how long the proposer of an eager block can keep posts waiting.
 //
 // Such a block is due as soon as its proposer has a post, which the others cannot see. So a validator that holds
 // a post and sees no seal tells everybody, and the block is then due whatever its proposer has. The claim needs no
 // proof: each validator passes it to the proposer before it shortens its own wait, so a false one only makes a block early.
+//
+// An empty block costs nothing of the schedule. So after [hastyBlocks] every validator ignores the calls, until a block has a post or has taken its time.
 //
 // While nobody hurries it, a proposer shows with heartbeats that it is waiting, and has not frozen.
 type hurry struct {
@@ -31,7 +36,8 @@ type hurry struct {
 
 	heard        map[uint64]time.Time // when the first call came, for this height and the next
 	called       uint64               // the last height for which we have told everybody
-	holdingSince time.Time            // a post, without a break; the coming proposers have been offered it meanwhile
+	holdingSince time.Time            // a ready post, without a break; the coming proposers have been offered it meanwhile
+	isDeaf       bool                 // to calls for this height
 	round        hurryTimes
 }
 
@@ -45,13 +51,37 @@ type hurryTimes struct {
 func (u *hurry) beginHeight() {
 	number := u.heights.Current().Number()
 	u.heard = map[uint64]time.Time{number: u.heard[number]}
+	if u.isDeaf = u.env.Charter.Pace == chain.Eager && u.followsHastyBlocks(); u.isDeaf {
+		clear(u.heard)
+	}
+}
+
+// followsHastyBlocks reports whether the last [hastyBlocks] are empty, and each came within half an interval.
+// It goes by the chain alone, so no validator shortens its wait for a proposer that ignores the call.
+func (u *hurry) followsHastyBlocks() bool {
+	tip := u.heights.TipProof()
+	if tip == nil || tip.Header.Height <= hastyBlocks {
+		return false
+	}
+	blobs, date := len(tip.Header.Blobs), tip.Header.Time
+	for i := range uint64(hastyBlocks) {
+		if blobs > 0 {
+			return false
+		}
+		parent, err := u.env.Store.Brief(tip.Header.Height - 1 - i)
+		if err != nil || date.Sub(parent.Time) >= u.env.Charter.BlockInterval.Duration/2 { // A fast-forward leaves no parent.
+			return false
+		}
+		blobs, date = parent.Count(), parent.Time
+	}
+	return true
 }
 
 func (u *hurry) beginRound() { u.round = hurryTimes{began: u.env.Now(), beat: u.env.Now()} }
 
 // note takes a call to hurry.
 func (u *hurry) note(height uint64) {
-	isOpen := height == u.heights.Current().Number() || height == u.heights.Next().Number()
+	isOpen := height == u.heights.Current().Number() && !u.isDeaf || height == u.heights.Next().Number()
 	if isOpen && u.env.Charter.Pace == chain.Eager && u.heard[height].IsZero() {
 		u.heard[height] = u.env.Now()
 	}
@@ -59,7 +89,7 @@ func (u *hurry) note(height uint64) {
 
 // isSettled reports whether a further call can change nothing in this round.
 func (u *hurry) isSettled() bool {
-	return !u.round.passedOn.IsZero() || u.heights.Current().Stream().Seal != nil
+	return u.isDeaf || !u.round.passedOn.IsZero() || u.heights.Current().Stream().Seal != nil
 }
 
 // since returns when the current height was first hurried, or zero.
@@ -82,7 +112,7 @@ func (u *hurry) tellAgain(proposer *peers.Peer) {
 
 // tend sends what is due while the round waits for its seal.
 func (u *hurry) tend() {
-	if u.holdingSince = earliest(u.holdingSince, u.env.Now()); u.intake.Blobs() == 0 {
+	if u.holdingSince = earliest(u.holdingSince, u.env.Now()); !u.intake.HasReady() {
 		u.holdingSince = time.Time{}
 	}
 	h := u.heights.Current()
@@ -99,7 +129,7 @@ func (u *hurry) tend() {
 
 // call tells everybody of a post that waits here, or else the proposer of one that waits elsewhere.
 func (u *hurry) call(h *pending.Height) {
-	call, isCalling := &wire.Hurry{Height: h.Number()}, u.called < h.Number() && u.hasWaitedOrWake()
+	call, isCalling := &wire.Hurry{Height: h.Number()}, u.called < h.Number() && !u.isDeaf && u.hasWaitedOrWake()
 	if isCalling {
 		u.called = h.Number()
 		u.validators.Broadcast(call)

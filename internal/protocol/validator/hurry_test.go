@@ -161,3 +161,28 @@ func TestAPostThatABlockHasLeftOutHurriesTheNextAtOnce(t *testing.T) {
 		t.Errorf("it has sent %v", calls)
 	}
 }
+
+// The others must ignore a call whenever the proposer does, or a liar's would cost that one its round.
+func TestAfterTwoHastyEmptyBlocksEverybodyIgnoresACall(t *testing.T) {
+	useNetwork(t, func(p *chain.Params) { p.Pace = chain.Eager })
+	for _, self := range []int{proposerOf(5, 0), proposerOf(5, 6)} {
+		for gaps, isHeeded := range map[[4]time.Duration]bool{
+			{time.Second, time.Second, 10 * ms, 10 * ms}:     false,
+			{time.Second, time.Second, time.Second, 10 * ms}: true,
+			{time.Second, 10 * ms, 10 * ms, 500 * ms}:        true,
+		} {
+			r := newRig(t, self)
+			for _, gap := range gaps {
+				h := r.header()
+				h.Time = r.heights.Tip().Time.Add(gap)
+				r.host.Time = h.Time.Add(5 * ms)
+				r.commitNow(network.Extend(r.heights.Tip(), *h))
+			}
+			clear(r.host.Sent)
+			r.hear(proposerOf(5, 1), &wire.Hurry{Height: 5})
+			if sent := len(sentTo[*wire.Seal](r, proposerOf(5, 1))) + len(sentTo[*wire.Hurry](r, proposerOf(5, 0))); (sent > 0) != isHeeded {
+				t.Errorf("after gaps of %v validator %d has sent %d seals and calls", gaps, self, sent)
+			}
+		}
+	}
+}

@@ -42,10 +42,16 @@ type Post struct {
 	delivery
 	hold
 	firstTry
+	setbacks
 
-	request    // the latest, which needs the most
-	waiters    []waiter
+	request // the latest, which needs the most
+	waiters []waiter
+}
+
+// setbacks is what has kept a post from being committed.
+type setbacks struct {
 	fullBlocks int // that have gone by without it
+	readiness      // if it is a manifest
 }
 
 // adoption is how a post has come to this node.

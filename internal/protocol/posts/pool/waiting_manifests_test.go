@@ -7,12 +7,11 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
 
 func TestManifestsThatLackTheirPiecesKeepNoCompleteOneBack(t *testing.T) {
-	bug, n := known.Open(t, 2303, "is not passed on"), newNode(t)
+	n := newNode(t)
 	payload := chain.MaskPayload([]chain.Blob{chaintest.Blob(make([]byte, 100))})
 	for i := range pool.MostManifests(net.Charter) {
 		other := chain.Namespace(fmt.Sprint("other-", i))
@@ -22,6 +21,6 @@ func TestManifestsThatLackTheirPiecesKeepNoCompleteOneBack(t *testing.T) {
 	n.block(pool.Refs("rollup", payload.Pieces)...)
 	n.expect(n.postSigned(writer, 0, "rollup", payload.ManifestIn("rollup").Blob()))
 	if !slices.ContainsFunc(n.Foremost(n, 1), func(post pool.Ranked) bool { return post.Refs[0].Namespace == "rollup" }) {
-		bug.Error("the only manifest that a block could take is not passed on")
+		t.Error("the only manifest that a block could take is not passed on")
 	}
 }

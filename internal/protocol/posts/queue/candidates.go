@@ -100,8 +100,7 @@ func (p *candidates) isComplete(post *order.Post) bool {
 		if size := cmp.Or(p.taken.SizeOf(piece), p.queue.committed[piece]); size > 0 {
 			return size
 		}
-		// The block may be sealed a little later than it is planned. The allowance for that must leave most of a short window.
-		size := p.world.CommittedSize(piece, p.elapsed+min(p.charter.LongestGap(), p.charter.RetryWindow()/4))
+		size := pool.PieceSize(p.charter, p.world, piece)
 		if size > 0 {
 			p.queue.committed[piece] = size
 		}

@@ -147,7 +147,7 @@ func (q *Queue) Plan(w World, t Turn) Plan {
 	used := p.pick(arranged, t)
 	if t.Room, t.Taken = room-used, nil; !t.ReservedOnly {
 		if manifests = slices.DeleteFunc(manifests, func(post *order.Post) bool { return !p.isComplete(post) }); len(manifests) > 0 {
-			p.pick(w.Shares().InTurns(manifests, len(manifests)), t)
+			p.pick(w.Shares().InTurns(manifests), t)
 		}
 		if t.Stage != Gathering {
 			p.decline(posts)
