@@ -39,6 +39,7 @@ type Charter struct {
 	former    map[PublicKey]string // the names of all earlier members, by network key
 
 	shortestRetention time.Duration // of this one and all before it
+	earlierWindow     time.Duration // the longest retry window of those before it
 
 	validatorsHash Hash
 	totalPower     uint64

@@ -67,7 +67,7 @@ func (ch *Charter) apply(c *Change, height uint64) (*Charter, error) {
 	if err != nil {
 		return nil, err
 	}
-	next.shortestRetention = min(ch.shortestRetention, next.Retention.Duration)
+	next.shortestRetention, next.earlierWindow = min(ch.shortestRetention, next.Retention.Duration), ch.LongestRetryWindow()
 	if slices.ContainsFunc(ch.Validators, func(v Member) bool { return next.IndexOf(v.Key) < 0 }) {
 		next.former = map[PublicKey]string{}
 		maps.Copy(next.former, ch.former)
@@ -82,8 +82,8 @@ func (ch *Charter) adopt(m *Motion) error {
 	switch old := ch.previous; {
 	case len(m.Validators) < 1 || len(m.Validators) > max(MaxChosenValidators, len(old.Validators)):
 		return fmt.Errorf("there must be 1 to %d validators", MaxChosenValidators)
-	case m.Retention.Duration < max(ch.RetryWindow(), ch.BlockInterval.Duration): // A repeated post must not get the receipt of an expired blob.
-		return fmt.Errorf("retention cannot fall below the retry window of %s, or the block interval", ch.RetryWindow())
+	case m.Retention.Duration < max(ch.Genesis.RetryWindow(), ch.BlockInterval.Duration): // A repeated post must not get the receipt of an expired blob.
+		return fmt.Errorf("retention cannot fall below the first retry window of %s, or the block interval", ch.Genesis.RetryWindow())
 	case m.Retention.Duration%time.Millisecond != 0 || m.Retention.Duration > latestPostTime:
 		return errors.New("retention must be whole milliseconds, and at most 200 years")
 	case m.Version < old.Version:

@@ -47,7 +47,7 @@ func (p SignedPost) SignedAge(elapsed time.Duration) time.Duration {
 	return elapsed - p.Time + time.Duration(p.FirstTry.Millis)*time.Millisecond
 }
 
-// PostLifetime is for how long after its time a post may be committed: a minute, or half the retry window
+// PostLifetime is for how long after its time a post may be committed: a minute, or half the first retry window
 // if that is less. Only on a test chain could it be too short for a post to reach a block, so it has a floor.
 func (g *Genesis) PostLifetime() time.Duration {
 	return max(min(time.Minute, g.RetryWindow()/2), 10*time.Second, 4*g.BlockInterval.Duration)

@@ -13,7 +13,10 @@ import (
 type Version uint8
 
 // CurrentVersion is the latest that this release knows. Version 0 is in unversioned.go.
-const CurrentVersion Version = 1
+const CurrentVersion Version = 2
+
+// MovingWindowVersion is the first under which the retry window follows the charter's retention. That is all that it changes.
+const MovingWindowVersion Version = 2
 
 // firstChartersVersion also covers the headers of version 0 with which a migrated chain begins.
 const firstChartersVersion Version = 1

@@ -49,7 +49,7 @@ func TestVersionsOnlyRise(t *testing.T) {
 		parent := chaintest.InVersion(parentVersion, net.Header(net.Anchor(), "a")).Anchor()
 		for version := range chain.CurrentVersion + 2 {
 			err := net.ValidateHeader(parent, chaintest.InVersion(version, net.Header(parent, "a")))
-			if (err == nil) != (parentVersion <= version && version <= chain.CurrentVersion) {
+			if (err == nil) != (parentVersion <= version && version <= net.Version) {
 				t.Errorf("version %d after %d: %v", version, parentVersion, err)
 			}
 		}

@@ -9,13 +9,32 @@ import (
 // of it gets the first receipt. Neither is measured between two dates, because
 // a quorum whose clocks are wrong can give a block any date.
 
-// RetryWindow is the span of elapsed time in which a repeated post gets its
-// first receipt back, and in which a block may not repeat a blob. It goes by the first retention, and so never changes.
-func (g *Genesis) RetryWindow() time.Duration { return min(time.Hour, g.Retention.Duration) }
+// MaxRetryWindow is that of a chain whose retention is no shorter.
+const MaxRetryWindow = time.Hour
 
-// IsRepeat reports whether a blob repeats a commit of it, as of a time. Both are on the scale of [Header.Elapsed].
+// RetryWindow is the span of elapsed time after one of ch's blocks in which a repeated post gets its
+// first receipt back, and in which no block may repeat the blob. So a commit's window never changes.
+func (ch *Charter) RetryWindow() time.Duration {
+	if ch.Version < MovingWindowVersion {
+		return ch.Genesis.RetryWindow()
+	}
+	return min(MaxRetryWindow, ch.Retention.Duration)
+}
+
+// RetryWindow is that of the first charter. No other has a shorter one.
+func (g *Genesis) RetryWindow() time.Duration { return min(MaxRetryWindow, g.Retention.Duration) }
+
+// LongestRetryWindow is that of ch and all charters before it.
+func (ch *Charter) LongestRetryWindow() time.Duration { return max(ch.earlierWindow, ch.RetryWindow()) }
+
+// IsRepeat reports whether a blob repeats a commit of it in one of ch's blocks, as of a time. Both are on the scale of [Header.Elapsed].
+func (ch *Charter) IsRepeat(asOf, committed time.Duration) bool {
+	return asOf-committed < ch.RetryWindow()
+}
+
+// IsRepeat is [Charter.IsRepeat] for the first charter.
 func (g *Genesis) IsRepeat(asOf, committed time.Duration) bool {
-	return asOf-committed < g.RetryWindow()
+	return g.CharterAt(0).IsRepeat(asOf, committed)
 }
 
 // ElapsedAt returns [Header.Elapsed] for a child of parent that is dated at.
@@ -25,7 +44,7 @@ func (g *Genesis) IsRepeat(asOf, committed time.Duration) bool {
 // window and every signed post. So a long stall still ends those, but a jump of the
 // validators' clocks takes at most an hour from the retention, however far it goes.
 func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
-	return parent.Elapsed + min(max(0, at.Sub(parent.Time)), max(g.RetryWindow(), 2*g.PostLifetime()))
+	return parent.Elapsed + min(max(0, at.Sub(parent.Time)), max(g.CharterAt(parent.Height).LongestRetryWindow(), 2*g.PostLifetime()))
 }
 
 // credited returns how much time a child of parent, dated at and built in a round, counts as having passed.

@@ -231,7 +231,8 @@ func (c *Client) isRecent(r chain.Receipt, began time.Time) bool {
 }
 
 func (c *Client) isRecentAt(r chain.Receipt, date chain.Time) bool {
-	return r.WindowEnd() >= date.Add(max(c.genesis.CharterAt(r.Height).Retention.Duration-c.genesis.RetryWindow()-time.Minute, -c.genesis.ClockBound.Duration))
+	ch := c.genesis.CharterAt(r.Height)
+	return r.WindowEnd() >= date.Add(max(ch.Retention.Duration-ch.RetryWindow()-time.Minute, -c.genesis.ClockBound.Duration))
 }
 
 // requireRecent refuses a receipt that is not recent. If only the testimony speaks against it, it gets a new one: the chain's date may have been set back.

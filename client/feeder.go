@@ -114,7 +114,7 @@ func (f *feeding) post(ctx context.Context, payload chain.Payload) (chain.Payloa
 			return m.Receipt(own, pieces), nil
 		}
 	}
-	return chain.PayloadReceipt{}, fmt.Errorf("its first pieces are too old by the time that its last are committed: this chain allows %v between them", f.Genesis.RetryWindow())
+	return chain.PayloadReceipt{}, fmt.Errorf("its first pieces are too old by the time that its last are committed: this chain allows %v between them", f.Genesis.CharterInForce().RetryWindow())
 }
 
 // errPiecesAged means that a piece may have left the retry window or the chain, so that the manifest would wait for it in vain.
@@ -194,8 +194,9 @@ func (f *feeding) patienceAfter(pieces []chain.Receipt, err error) time.Duration
 	least := 2 * f.Genesis.BlockInterval.Duration
 	switch {
 	case err == nil:
-		spread := f.dateOf(slices.MaxFunc(pieces, byHeight)).Sub(f.dateOf(slices.MinFunc(pieces, byHeight)))
-		return max(least, min(f.Genesis.RetryWindow()-spread, postTimeout))
+		first := slices.MinFunc(pieces, byHeight)
+		spread := f.dateOf(slices.MaxFunc(pieces, byHeight)).Sub(f.dateOf(first))
+		return max(least, min(f.Genesis.CharterAt(first.Height).RetryWindow()-spread, postTimeout))
 	case hasLeft(err):
 		return 0
 	}

@@ -176,13 +176,13 @@ func (c *Client) confirmPayload(ctx context.Context, n Node, commitment chain.Ha
 	if err != nil {
 		return none, err
 	}
-	oldest := blocks[own.Height].Header().Elapsed - c.genesis.RetryWindow() - c.genesis.PostLifetime()
+	signed := blocks[own.Height].Header().Elapsed - c.genesis.PostLifetime()
 	pieces, err := manifest.Locate(own.Height, func(i int) (chain.Receipt, bool, error) {
 		if i >= len(claimed.Pieces) {
 			return chain.Receipt{}, false, nil
 		}
 		piece := claimed.Pieces[i].Receipt
-		return piece, !manifest.Marked || blocks[piece.Height].Header().Elapsed >= oldest, nil
+		return piece, !manifest.Marked || blocks[piece.Height].Header().Elapsed >= signed-c.genesis.CharterAt(piece.Height).RetryWindow(), nil
 	})
 	return locatedPayload{blocks[own.Height], own, manifest.Receipt(own, pieces), manifest, pieces}, err
 }

@@ -160,7 +160,7 @@ func theClientGoesOn(t *testing.T, n *harness.Network, p *devnet.Process, r oldh
 	for block, err := range c.Blocks(ctx, first.Height) {
 		n.Must(err)
 		h := block.Header()
-		if (h.Version == chain.CurrentVersion) != (h.Height > r.LastHeight) {
+		if (h.Version == 1) != (h.Height > r.LastHeight) {
 			t.Errorf("block %d has version %d, and block %d was under way", h.Height, h.Version, r.LastHeight)
 		}
 		if isLocked := slices.Contains(h.Blobs, chain.BlobRef{Namespace: oldhomes.Namespace, Commitment: chain.Sum(r.LastBlob), Size: len(r.LastBlob)}); isLocked != (h.Height == r.LastHeight) {

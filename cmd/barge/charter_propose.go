@@ -16,6 +16,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/version"
 )
 
 type proposeFlags struct {
@@ -43,6 +44,9 @@ a key that is lost, remove the validator and add the new contact.
   operator=CONSENT                as 'barge charter consent' prints it for the new key
   tickets=void                    ends the tickets of earlier operators' keys
   version=N  release=NAME         needs five sixths of the power
+
+Raising a retention of under an hour also goes to version 2, under which the retry window
+follows it. Upgrade all nodes and clients first, or keep the short window with version=1.
 
 If the operator's key is lost, a validator can propose another with --home in place of
 --operator-key. That also approves it, and nothing else can be changed that way.` + charterExitHelp,
@@ -80,6 +84,7 @@ func (f *proposeFlags) propose(ctx context.Context, cmd *cobra.Command, c *clien
 	if err := f.edit(&draft); err != nil {
 		return exitError{exitUsage, err}
 	}
+	f.moveRetryWindow(ch, &draft)
 	note, err := f.sign(ch, draft)
 	if err != nil {
 		return err
@@ -99,6 +104,16 @@ func (f *proposeFlags) propose(ctx context.Context, cmd *cobra.Command, c *clien
 		}
 	}
 	return printEffect(func() error { return f.printLine(cmd, map[string]any{"id": id}, id.String()) })
+}
+
+// moveRetryWindow raises a proposal's version, unless that was set, if the retry window would otherwise not follow a new retention.
+func (f *proposeFlags) moveRetryWindow(ch *chain.Charter, m *chain.Motion) {
+	isSet := slices.ContainsFunc(f.set, func(setting string) bool { return strings.HasPrefix(setting, "version=") })
+	if !isSet && m.Version < chain.MovingWindowVersion && m.Retention != ch.Retention && ch.RetryWindow() < min(chain.MaxRetryWindow, m.Retention.Duration) {
+		if m.Version = chain.MovingWindowVersion; m.Release == ch.Release {
+			m.Release = version.String()
+		}
+	}
 }
 
 // refusedChange gives a stale change the exit code of any other that has had no effect.

@@ -49,7 +49,10 @@ func (v *verdict) inChain(receipt Receipt, l *Line) bool {
 		(v.at(receipt.ExpiresAt) > v.windowEnd(b.Height)-0.002 || b.Doubt.Left > 0 && v.misdated(b.Height) > 0)
 }
 
-func (v *verdict) retryWindow() int64 { return int64(1000 * min(3600, v.Retention)) }
+// retryWindow returns that of a block, in milliseconds.
+func (v *verdict) retryWindow(height uint64) int64 {
+	return int64(1000 * min(3600, v.retention(height)))
+}
 
 func (v *verdict) posts() {
 	alone := map[string]map[string]bool{} // for each blob, the company in which it was posted
@@ -87,7 +90,7 @@ func (v *verdict) posts() {
 			oldest := v.oldestPiece(l)
 			whole := len(l.Receipts) == 1 && v.inChain(l.Receipts[0], l) && oldest > 0
 			v.answer(whole, "B2 L1 U3", "a payload's receipt is not borne out by the chain", l)
-			if first := payloads[l.NS+l.Sum]; whole && first != nil && v.chain[v.possible(l.T1)].Elapsed-v.chain[v.oldestPiece(first)].Elapsed < v.retryWindow() {
+			if first := payloads[l.NS+l.Sum]; whole && first != nil && v.chain[v.possible(l.T1)].Elapsed-v.chain[v.oldestPiece(first)].Elapsed < v.retryWindow(v.oldestPiece(first)) {
 				v.answer(first.Receipts[0].Commitment == l.Receipts[0].Commitment, "L1", "a payload got another receipt within its retry window", l, first)
 			} else if whole {
 				payloads[l.NS+l.Sum] = l
@@ -102,7 +105,7 @@ func (v *verdict) posts() {
 func (v *verdict) refusal(l *Line) {
 	final := l.refused() && l.Code != 429 && l.Code != 500 || l.Code == 404 || l.Code == 410
 	if l.Code == 400 { // A signature may have ended.
-		lifetime := min(60_000, v.retryWindow()/2)
+		lifetime := min(60_000, v.retryWindow(0)/2)
 		final = l.SignedAt == nil || v.chain[v.possible(l.T1)].Elapsed-*l.SignedAt < lifetime
 	}
 	change := slices.IndexFunc(v.of["change"], func(c *Line) bool { return c.NS == l.NS && l.T0 < c.T1+2 })
@@ -142,7 +145,7 @@ func (v *verdict) receipts(l *Line, alone func(blob string) bool) {
 	}
 	for _, receipt := range l.Receipts {
 		age := v.chain[v.known(l.T0-stale)].Elapsed - v.chain[receipt.Height].Elapsed
-		v.answer(age <= v.retryWindow() || l.What == "registry" || v.amidWrongClocks(l), "P2", "a post after the retry window got the old receipt", l)
+		v.answer(age <= v.retryWindow(receipt.Height) || l.What == "registry" || v.amidWrongClocks(l), "P2", "a post after the retry window got the old receipt", l)
 	}
 	if batch := filter(l.Receipts, func(r Receipt) bool { return alone(r.Commitment) }); len(batch) > 1 {
 		together := slices.IsSortedFunc(batch, func(a, b Receipt) int { return a.Index - b.Index }) && !slices.ContainsFunc(batch, func(r Receipt) bool { return r.Height != batch[0].Height })
@@ -199,7 +202,7 @@ func (v *verdict) slots() {
 			}
 			all := v.heights(ref.Namespace, ref.Commitment)
 			before := newest(all, b.Height-1)
-			once := len(slices.Compact(slices.Clone(all))) == len(all) && (before == 0 || b.Elapsed-v.chain[before].Elapsed >= v.retryWindow())
+			once := len(slices.Compact(slices.Clone(all))) == len(all) && (before == 0 || b.Elapsed-v.chain[before].Elapsed >= v.retryWindow(before))
 			v.expect(once, "P2", "a blob took a second slot within the retry window", v.served[before], v.served[height])
 		}
 	}
@@ -209,7 +212,7 @@ func (v *verdict) slots() {
 func (v *verdict) hasPieces(b *Block, l *Line) bool {
 	return !slices.ContainsFunc(l.Blobs, func(piece string) bool {
 		at := newest(v.heights(l.NS, piece), b.Height)
-		return at == 0 || b.Elapsed-v.chain[at].Elapsed > v.retryWindow()
+		return at == 0 || b.Elapsed-v.chain[at].Elapsed > v.retryWindow(at)
 	})
 }
 

@@ -44,7 +44,7 @@ func (j *judge) authorship() {
 				}
 			case watched[ref.Namespace]:
 				allows := func(post Authored) bool {
-					unused := before == nil || post.Time-before.Elapsed >= j.genesis.RetryWindow()
+					unused := before == nil || post.Time-before.Elapsed >= j.genesis.CharterAt(before.Height).RetryWindow()
 					age := e.header.Elapsed - post.Time
 					return slices.Contains(registration.Writers, post.Author) && unused && age >= 0 && age <= j.genesis.PostLifetime()
 				}

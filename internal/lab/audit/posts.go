@@ -67,7 +67,7 @@ func (j *judge) retryWindow(n *node, s span, wrongClock bool, r chain.Receipt) {
 	if tip := j.ledger.header(n.shown(s).height); tip != nil {
 		age = max(age, tip.Elapsed-h.Elapsed)
 	}
-	if !j.holds(TrueReceipts, age <= j.genesis.RetryWindow()) {
+	if !j.holds(TrueReceipts, age <= j.genesis.CharterAt(h.Height).RetryWindow()) {
 		j.breach(TrueReceipts, "at %s, %s answered a post of %s with a receipt from before the retry window: block %d was at least %s old",
 			s.ended, n.name, r.Commitment, r.Height, age)
 	}
@@ -86,7 +86,7 @@ func (j *judge) singleSlots() {
 		}
 		for _, ref := range e.header.Blobs {
 			before := last[ref]
-			if !j.holds(SingleSlot, before == nil || e.header.Elapsed-before.Elapsed >= j.genesis.RetryWindow()) {
+			if !j.holds(SingleSlot, before == nil || e.header.Elapsed-before.Elapsed >= j.genesis.CharterAt(before.Height).RetryWindow()) {
 				j.breach(SingleSlot, "blob %s of %s is in blocks %d and %d, only %s apart",
 					ref.Commitment, ref.Namespace, before.Height, e.height, e.header.Elapsed-before.Elapsed)
 			}

@@ -258,7 +258,7 @@ func (a *assembly) edit(m *chain.Motion, reform string) {
 	case "retention":
 		m.Retention.Duration *= oneOf[time.Duration](a.dice, 2, 10)
 	case "less retention":
-		m.Retention.Duration = w.chain.RetryWindow()
+		m.Retention.Duration = w.chain.Genesis.RetryWindow()
 	case "operator":
 		a.operator = chaintest.Key(fmt.Sprint("operator after ", m.Seen))
 		a.heirs = append(a.heirs, a.operator)

@@ -134,7 +134,7 @@ func (s *shares) queue(p permit, blobs []chain.Blob) (release func(blocks uint64
 // isRepeat reports whether a blob will get its old receipt, and so needs no room in the queue.
 func (s *shares) isRepeat(ref chain.BlobRef) bool {
 	place, found, err := s.store.NewestOf(ref, s.store.Bounds().Tip.Height)
-	return err == nil && found && s.genesis.IsRepeat(s.store.Bounds().Tip.Elapsed, place.Elapsed)
+	return err == nil && found && s.genesis.CharterAt(place.Height).IsRepeat(s.store.Bounds().Tip.Elapsed, place.Elapsed)
 }
 
 // hasLeft reports whether a blob no longer counts.

@@ -133,7 +133,7 @@ func (s *server) refuseSignature(err error) error {
 func (s *server) isCommitted(post chain.VerifiedPost) bool {
 	return !slices.ContainsFunc(post.Refs(), func(ref chain.BlobRef) bool {
 		place, found, err := s.Store.NewestOf(ref, s.Store.Bounds().Tip.Height)
-		return err == nil && !(found && s.Genesis.IsRepeat(post.Time(), place.Elapsed))
+		return err == nil && !(found && s.Genesis.CharterAt(place.Height).IsRepeat(post.Time(), place.Elapsed))
 	})
 }
 

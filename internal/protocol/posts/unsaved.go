@@ -48,7 +48,7 @@ type exhibited struct {
 func isRecent(w *world, post chain.SignedPost) bool {
 	charter := w.env.Charter
 	age := charter.ElapsedAt(w.Tip(), w.Clock()) - post.Time
-	return age >= -charter.PostLead() && age <= min(timing.LongestBacklog, charter.RetryWindow())
+	return age >= -charter.PostLead() && age <= min(timing.LongestBacklog, charter.Genesis.RetryWindow())
 }
 
 // counts reports whether a post is recent, and by a writer of a namespace with a share.

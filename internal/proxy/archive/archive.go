@@ -236,7 +236,7 @@ func (a *Archive) noteLoss(ctx context.Context, height uint64, commitment chain.
 		if err != nil || blocks[0].Header().Elapsed < oldest {
 			return
 		}
-		oldest = max(oldest, blocks[0].Header().Elapsed-g.RetryWindow())
+		oldest = max(oldest, blocks[0].Header().Elapsed-g.CharterAt(height).LongestRetryWindow())
 		for _, b := range blocks {
 			if b.IsPartial || slices.ContainsFunc(b.Proof.Blobs, func(e chain.Entry) bool { return e.Commitment == commitment }) {
 				a.noteDamage(Range{height, height}, a.blobKey(commitment))

@@ -70,7 +70,9 @@ func (r *recent) reset(tip chain.Anchor) {
 }
 
 // reach is how far before the tip the filters go back. A post is judged as of its signed time.
-func reach(g *chain.Genesis) time.Duration { return g.RetryWindow() + 2*g.PostLifetime() }
+func reach(g *chain.Genesis) time.Duration {
+	return g.NewestCharter().LongestRetryWindow() + 2*g.PostLifetime()
+}
 
 // add takes the tip's child. It must come before any reader sees that block.
 func (r *recent) add(g *chain.Genesis, h *chain.Header) {
@@ -101,11 +103,11 @@ func (r *recent) excludes(g *chain.Genesis, t chain.Trace, asOf time.Duration) b
 	hash, mask := filterHash(t)
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return (r.below.Height == 0 || !g.IsRepeat(asOf, r.below.Elapsed)) &&
+	return (r.below.Height == 0 || asOf-r.below.Elapsed >= g.CharterAt(r.below.Height).LongestRetryWindow()) &&
 		!slices.ContainsFunc(r.filters, func(f *filter) bool { return *f.word(hash)&mask == mask })
 }
 
-// Repeat finds the commit that a blob repeats as of a time on the scale of [chain.Header.Elapsed]: see [chain.Genesis.IsRepeat].
+// Repeat finds the commit that a blob repeats as of a time on the scale of [chain.Header.Elapsed]: see [chain.Charter.IsRepeat].
 // For a new blob it seldom needs the index.
 func (s *Store) Repeat(ref chain.BlobRef, asOf time.Duration) (Placement, bool, error) {
 	q := byPost(ref, true)
@@ -113,7 +115,7 @@ func (s *Store) Repeat(ref chain.BlobRef, asOf time.Duration) (Placement, bool, 
 		return Placement{}, false, nil
 	}
 	place, found, err := s.newest(q, anyHeight)
-	if !found || !s.genesis.IsRepeat(asOf, place.Elapsed) {
+	if !found || !s.genesis.CharterAt(place.Height).IsRepeat(asOf, place.Elapsed) {
 		return Placement{}, false, err
 	}
 	return place, true, nil

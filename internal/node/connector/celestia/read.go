@@ -98,8 +98,11 @@ func (e *exchange) frameOf(block connector.Block, receipt chain.Receipt) (frame 
 	if !receipt.MayBeManifest() {
 		return connector.BlobFrame(receipt), true, nil
 	}
-	g := e.Host.Genesis
-	maxAge := min(2*g.RetryWindow(), g.Retention.Duration/2, g.CharterAt(receipt.Height).Retention.Duration/2) // A retry may reuse pieces for one retry window.
+	ch := e.Host.Genesis.CharterAt(receipt.Height)
+	maxAge := min(2*ch.RetryWindow(), ch.Retention.Duration/2) // A retry may reuse pieces for one retry window.
+	if ch.Version < chain.MovingWindowVersion {
+		maxAge = min(maxAge, ch.Genesis.Retention.Duration/2)
+	}
 	m, err := e.Host.Manifest(e.R.Context(), receipt)
 	if err == nil && !m.Marked { // Its age comes first, because it can name any block, also one that this host lacks.
 		oldest := slices.MinFunc(m.Pieces, func(a, b chain.Piece) int { return cmp.Compare(a.Height, b.Height) })
@@ -112,7 +115,7 @@ func (e *exchange) frameOf(block connector.Block, receipt chain.Receipt) (frame 
 	}
 	if errors.Is(err, client.ErrNotFound) {
 		return connector.BlobFrame(receipt), true, nil
-	} else if err != nil || !m.Marked || maxAge >= g.RetryWindow() { // The validators allow no more.
+	} else if err != nil || !m.Marked || maxAge >= ch.LongestRetryWindow() { // The validators allow no more.
 		return frame, err == nil, err
 	}
 	counts, err = e.areWithin(frame.Blobs, block, maxAge)

@@ -41,7 +41,7 @@ func checkManifest(refs []chain.BlobRef, blobs []chain.Blob, sizeOf func(piece c
 // PieceSize returns the size of a committed piece that the next block can count on, or zero.
 // That block may be sealed a little later than now. The allowance for that must leave most of a short window.
 func PieceSize(charter *chain.Charter, w World, piece chain.BlobRef) int {
-	return w.CommittedSize(piece, charter.ElapsedAt(w.Tip(), w.Clock())+min(charter.LongestGap(), charter.RetryWindow()/4))
+	return w.CommittedSize(piece, charter.ElapsedAt(w.Tip(), w.Clock())+min(charter.LongestGap(), charter.Genesis.RetryWindow()/4))
 }
 
 // readiness is what [CheckPieces] last said of a manifest in a pool.
