@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"fmt"
 	"math"
 	"time"
 )
@@ -35,6 +36,25 @@ func (ch *Charter) IsRepeat(asOf, committed time.Duration) bool {
 // IsRepeat is [Charter.IsRepeat] for the first charter.
 func (g *Genesis) IsRepeat(asOf, committed time.Duration) bool {
 	return g.CharterAt(0).IsRepeat(asOf, committed)
+}
+
+// CheckCarries fails unless a payload can be committed within one retry window, as its manifest needs. It assumes
+// the best: the payload has the blocks to itself, and the schedule has all the credit that it can have.
+func (ch *Charter) CheckCarries(p Payload) error {
+	distinct := map[Hash]bool{}
+	weight := ch.Weight(1) - ch.BlockBytes // The manifest, and no time passes before the first block.
+	for _, piece := range p.Pieces {
+		if !distinct[piece.Commitment()] {
+			distinct[piece.Commitment()], weight = true, weight+ch.Weight(piece.Size())
+		}
+	}
+	interval := ch.BlockInterval.Duration
+	takes := time.Duration(float64(interval)*float64(weight)/float64(ch.BlockBytes)) - min(ch.tenth(), creditIntervals*interval)
+	if takes >= ch.RetryWindow() {
+		return fmt.Errorf("this chain needs at least %s for a payload of %d bytes, but all its pieces must lie within the retry window of %s",
+			takes.Round(time.Millisecond), p.Size, ch.RetryWindow())
+	}
+	return nil
 }
 
 // ElapsedAt returns [Header.Elapsed] for a child of parent that is dated at.

@@ -32,6 +32,13 @@ func (c *Client) PostMasked(ctx context.Context, ns chain.Namespace, payload cha
 	if _, err := describe(ns, nil); err != nil {
 		return chain.PayloadReceipt{}, err
 	}
+	if c.genesis.CharterInForce().CheckCarries(payload) != nil {
+		if _, err := c.Charters(ctx); err != nil { // A later one may carry it.
+			return chain.PayloadReceipt{}, err
+		} else if err := c.genesis.CharterInForce().CheckCarries(payload); err != nil {
+			return chain.PayloadReceipt{}, fmt.Errorf("%w: %v", ErrTooLarge, err)
+		}
+	}
 	send := func(ctx context.Context, batch []chain.Blob) ([]chain.Receipt, error) {
 		return c.postBlobs(context.WithValue(ctx, splitsKey{}, true), ns, batch)
 	}
