@@ -1,7 +1,7 @@
 # A large batch is never saved after late blocks
 
 - **Bug:** 2305
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested rows and shares
 - **Tests:** `TestALargeBatchIsSavedAfterSomeLateBlocks`
 
@@ -9,4 +9,6 @@
 
 **Cause.** Late blocks halve the capacity, and only large ones raise it. Rows shrink with it to 768 KiB, but a block may have only 64. So every proposer drops the batch.
 
-**Suggested fix, untried.** Never cut rows smaller than the posts' bytes divided by the rows that are left.
+**Fix.** Rows are never cut smaller than the posts' bytes divided by the rows that the turn has left, plus one blob.
+
+**Cost.** None for other posts. Such a batch travels in rows of up to 2 MiB, as on a healthy network.

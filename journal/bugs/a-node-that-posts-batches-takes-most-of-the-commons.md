@@ -1,7 +1,7 @@
 # A node that posts batches takes most of the commons
 
 - **Bug:** 2307
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested rows and shares
 - **Tests:** `TestQuickEmptyBlocksDoNotEraseWhatAnAuthorHasHadOfTheCommons`
 
@@ -9,4 +9,6 @@
 
 **Cause.** What an author has had fades by blocks, each of which counts as a second. [Quick empty blocks](a-backlog-spins-out-empty-blocks.md) erase it before the next turn, so authors get equal numbers of posts, and not of blobs.
 
-**Suggested fix, untried.** Let it fade by the time of the schedule.
+**Fix.** A block counts for its part of an interval, by its time or by its slots, whichever is more. The same goes for the slots that a namespace has had beyond its share.
+
+**Cost.** None known. The rations by which an entry node refuses a flood still count blocks, since they predict blocks.

@@ -22,6 +22,6 @@ Full blocks now count for a manifest's signature too.
 | With the new order, and a client that still gave manifests up early | 2 |
 | With both | 0 |
 
-**What is left.** Of seven longer storms that have failed so, two still did in the last run: 7000797 and 9201157. The second has a backlog that shrinks steadily, but outlasts the calm. The first is not traced.
+**What is left.** Of seven longer storms that have failed so, 9201157 still does. It has no payloads: its clients post several times what the chain carries, and that backlog shrinks steadily, but outlasts the calm. Seed 7000797 was never traced. It passes now, and its test excuses nothing.
 In seed 9009947 and the longer storm of seed 417 the check was wrong. A manifest was in a block that had been sealed before an outage, and whose window had ended before the request. Such a block gives no receipt, but the simulator's client waited for one, where package `client` posts again.
 A payload of several pieces can still be spread over more than the window by other authors' turns. Its client then gets an error after five tries.

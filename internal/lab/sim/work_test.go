@@ -28,6 +28,7 @@ func TestLongerStormsWithAShortWindowLeaveNoPostWaiting(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	bug := known.Sometimes(t, 1163, "has not answered the post")
-	bug.Check(play(lengthen(draw(7000797)), nil, (*world).stormAndCalm).Err)
+	if err := play(lengthen(draw(7000797)), nil, (*world).stormAndCalm).Err; err != nil {
+		t.Error(err)
+	}
 }

@@ -28,7 +28,7 @@ A client may close its sending half after the request. It may then get a 100 Con
 
 A count above 255 is a zero byte and a u16. A manifest's size has its top bit set, though not in Barge-Blobs.
 Take Barge-Time from a block that you have verified, or a Byzantine node could have you sign a post that is valid much later.
-A signature lasts a minute, or half the retry window if that is less, but at least 10 s and four block intervals.
+A signature lasts a minute, or half the chain's first retry window if that is less, but at least 10 s and four block intervals.
 One that has expired, or is over half that long ahead, gets 400 with the chain's elapsed_ms. One that is about to expire while
 the post waits gets 503. In both cases, sign again.
 
@@ -48,6 +48,7 @@ also if another post got them in first. A batch that is larger than the token's 
 	"postPayload": `The node cuts the body into pieces, and posts them and a manifest. The commitment and the height are the manifest's, and the payload expires with its oldest piece.
 Nothing leaves the node until the whole body has arrived, and it stops if the client hangs up. It answers 503 if it has no room for a piece in 30 s, and 504 if a piece is not committed in 30 s.
 
+A payload that the chain cannot carry within one retry window gets 413.
 A retry gets the same answer while the oldest piece is inside the retry window. After that the piece is committed again, and the payload can get a second commitment. Both stay valid.`,
 
 	"postManifest": `Cut the payload into pieces of 128 KiB. Fill a piece of under 32 bytes with zeros, and XOR the mask, which is the payload's SHA-256, into the first 32 bytes of each.
