@@ -3,7 +3,7 @@
 - **Bug:** 1163
 - **State:** partly fixed
 - **Found by:** the simulator, in the longer storms of seeds 7000797, 7001117 and 7002897 at `eb700bd9`
-- **Tests:** `TestABacklogOfPayloadsDrainsWithAShortWindow`, `TestLongerStormsWithAShortWindowLeaveNoPostWaiting`
+- **Tests:** `TestABacklogOfPayloadsDrainsWithAShortWindow`, `TestLongerStormsWithAShortWindowLeaveNoPostWaiting`, `TestOtherAuthorsTurnsLeaveAPayloadsPiecesWithinAShortWindow`
 
 **How it shows.** Posts were still waiting 90 to 155 s after the storm, while blocks came at the full rate. All three chains had one blob a block, payloads, and a retry window of three to five intervals.
 
@@ -24,4 +24,4 @@ Full blocks now count for a manifest's signature too.
 
 **What is left.** Of seven longer storms that have failed so, 9201157 still does. It has no payloads: its clients post several times what the chain carries, and that backlog shrinks steadily, but outlasts the calm. Seed 7000797 was never traced. It passes now, and its test excuses nothing.
 In seed 9009947 and the longer storm of seed 417 the check was wrong. A manifest was in a block that had been sealed before an outage, and whose window had ended before the request. Such a block gives no receipt, but the simulator's client waited for one, where package `client` posts again.
-A payload of several pieces can still be spread over more than the window by other authors' turns. Its client then gets an error after five tries.
+A payload of several pieces can still be spread over more than the window by other authors' turns. Its client then gets an error after five tries. Giving a begun payload the next slots would let a flood of payloads keep a light author waiting for a whole window.
