@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -26,11 +27,22 @@ import (
 	"github.com/barge-chain/barge/test/harness"
 )
 
-// runStep runs a line of the runbook on a node. It stands in for sudo, and has folders of its own.
+// stepsUnder returns a section's commands. A script counts as one.
+func stepsUnder(t *testing.T, heading string) []string {
+	return regexp.MustCompile(`.*<<'END'\n(?s:.*?)\nEND\n|.+\n`).FindAllString(strings.Join(codeUnder(t, "docs/runbook.md", heading), ""), -1)
+}
+
+// lastLine is the one at which a script has stopped.
+func lastLine(out []byte) string {
+	out = bytes.TrimSpace(out)
+	return string(out[bytes.LastIndexByte(out, '\n')+1:])
+}
+
+// runStep runs a command of the runbook on a node. It stands in for sudo, and has folders of its own.
 func runStep(t *testing.T, p *devnet.Process, line, backups string) ([]byte, error) {
 	local := strings.NewReplacer("sudo -u barge barge", harness.Binary(t), "sudo ", "", "/var/lib/barge", string(p.Dir), "/backup", backups,
 		"barge:barge", fmt.Sprint(os.Getuid(), ":", os.Getgid()))
-	return exec.CommandContext(t.Context(), "sh", "-ec", local.Replace(line)).CombinedOutput()
+	return exec.CommandContext(t.Context(), "bash", "-ec", local.Replace(line)).CombinedOutput()
 }
 
 // followRunbook runs a section's commands, and stands in for systemd. Only a line that has one of the refusals fails, and it must.
@@ -39,14 +51,14 @@ func followRunbook(t *testing.T, n *harness.Network, p *devnet.Process, heading,
 	refuses := func(text string) bool {
 		return slices.ContainsFunc(refusals, func(words string) bool { return strings.Contains(text, words) })
 	}
-	for line := range strings.Lines(strings.Join(codeUnder(t, "docs/runbook.md", heading), "")) {
+	for _, line := range stepsUnder(t, heading) {
 		switch line {
 		case "sudo systemctl stop barge\n":
 			n.Must(p.Stop())
 		case "sudo systemctl start barge\n", "sudo systemctl enable --now barge\n":
 			n.Start(p)
 		default:
-			if out, err := runStep(t, p, line, backups); (err != nil) != refuses(line) || refuses(string(out)) != refuses(line) {
+			if out, err := runStep(t, p, line, backups); (err != nil) != refuses(line) || refuses(lastLine(out)) != refuses(line) {
 				t.Fatalf("%s%v\n%s", line, err, out)
 			}
 		}
@@ -117,6 +129,7 @@ func TestTheRunbooksBackupRestoresAValidatorAndSeedsAFollower(t *testing.T) {
 	n.Must(os.RemoveAll(string(validator.Dir)))
 	n.Must(os.Mkdir(string(validator.Dir), 0o700))
 	followRunbook(t, n, validator, "Restoring a node", backups)
+	expectStep(t, follower, stepsUnder(t, "Restoring a node")[1], backups, "")
 	followRunbook(t, n, follower, "Seeding a new node from a copy", backups)
 	n.WaitStatus(validator, "votes again", func(s client.Status) bool { return s.State == client.Live && s.Voting })
 	n.WaitReady(follower)

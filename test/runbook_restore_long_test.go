@@ -27,7 +27,7 @@ func lostNode(t *testing.T) (n *harness.Network, p *devnet.Process, backups stri
 	n.Must(p.Stop())
 	n.Must(os.RemoveAll(string(p.Dir)))
 	n.Must(os.Mkdir(string(p.Dir), 0o700))
-	return n, p, backups, strings.Split(codeUnder(t, "docs/runbook.md", "Restoring a node")[0], "\n")
+	return n, p, backups, stepsUnder(t, "Restoring a node")
 }
 
 func TestTheRunbookRestoresAStoreInPlaceOrFails(t *testing.T) {
@@ -76,7 +76,7 @@ func TestTheRunbooksRestoreOfAHomeCanBeRepeated(t *testing.T) {
 // expectStep runs a line, which must fail with the refusal's words, or succeed if there are none.
 func expectStep(t *testing.T, p *devnet.Process, line, backups, refusal string) {
 	t.Helper()
-	if out, err := runStep(t, p, line, backups); (err == nil) != (refusal == "") || !strings.Contains(string(out), refusal) {
+	if out, err := runStep(t, p, line, backups); (err == nil) != (refusal == "") || !strings.Contains(lastLine(out), refusal) {
 		t.Fatalf("%s\nends with %v, want the refusal %q\n%s", line, err, refusal, out)
 	}
 }
@@ -85,7 +85,7 @@ const compareStores = "diff -r /backup/store /var/lib/barge/data/store"
 
 // storeBackup returns the line that replaces the backup's store.
 func storeBackup(t *testing.T) string {
-	return strings.Split(codeUnder(t, "docs/runbook.md", "Backups")[1], "\n")[3]
+	return stepsUnder(t, "Backups")[3]
 }
 
 func TestTheRunbookCopiesAStoreThroughLinks(t *testing.T) {
@@ -107,9 +107,7 @@ func TestTheRunbookTellsAStoreWithoutBlobsFromOneThatSurvived(t *testing.T) {
 	t.Parallel()
 	_, p, backups, steps := lostNode(t)
 	expectStep(t, p, steps[1], backups, "")
-	if out, err := runStep(t, p, steps[1], backups); err == nil || strings.Contains(string(out), "aside") {
-		t.Fatalf("a whole store is not left alone: %v\n%s", err, out)
-	}
+	expectStep(t, p, steps[1], backups, "a store is there")
 	expectStep(t, p, "cd /var/lib/barge/data; rm -r store/blobs/*; echo newer >store/index/newer; cp -a store before", backups, "")
 	expectStep(t, p, steps[1], backups, "move the rest aside and repeat")
 	for _, line := range []string{"cd /var/lib/barge/data; diff -r before store; mv store aside", steps[1], compareStores} {
