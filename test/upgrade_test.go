@@ -69,6 +69,10 @@ func oldNetwork(t *testing.T, release string, stop oldhomes.Stop) (*harness.Netw
 	if err != nil {
 		t.Fatal(err)
 	}
+	return adoptUnpacked(t, dir), record
+}
+
+func adoptUnpacked(t *testing.T, dir string) *harness.Network {
 	network, err := devnet.Load(dir)
 	if err != nil {
 		t.Fatal(err)
@@ -80,7 +84,7 @@ func oldNetwork(t *testing.T, release string, stop oldhomes.Stop) (*harness.Netw
 	}
 	t.Cleanup(func() { _ = os.RemoveAll(memory) })
 	network.Env = []string{"RUNTIME_DIRECTORY=" + memory}
-	return harness.Adopt(t, network), record
+	return harness.Adopt(t, network)
 }
 
 // cutItsMigration leaves a node's store as two power cuts during its first starts would.

@@ -1,9 +1,9 @@
 // Package oldhomes has small networks that earlier releases wrote, for the tests of upgrades.
 // The command in record/ makes them. They must never be made again with a later release.
 //
-// Each has four validators, the archive f000 and the follower f001, which has never run. Its chain has
+// That of each of the [Releases] has four validators, the archive f000 and the follower f001, which has never run. Its chain has
 // had a restart and a change of the registry, and its first thousand blocks have expired.
-// All nodes were killed in the middle of a height.
+// All nodes were killed in the middle of a height. Those of a later release are each a [State].
 package oldhomes
 
 import (
@@ -89,6 +89,10 @@ func Unpack(release string, stop Stop, dir string, basePort int) (r Record, err 
 			return r, err
 		}
 	}
+	return readRecord(dir)
+}
+
+func readRecord(dir string) (r Record, _ error) {
 	data, err := os.ReadFile(filepath.Join(dir, RecordFile))
 	if err != nil {
 		return r, err

@@ -30,12 +30,16 @@ import (
 var (
 	barge    = flag.String("barge", "", "the earlier release's binary")
 	stop     = flag.String("stop", string(oldhomes.Locked), "locked or alone")
+	state    = flag.String("state", "", "one of oldhomes.States, in place of -stop")
 	out      = flag.String("out", "", "how the paths of the two files begin")
 	basePort = flag.Int("base-port", 7000, "the first of 24 ports, a multiple of 100")
 )
 
 func main() {
-	flag.Parse()
+	if flag.Parse(); *state != "" {
+		recordState(oldhomes.State(*state))
+		return
+	}
 	n := newNetwork()
 	defer os.RemoveAll(n.dir)
 	defer n.signal(syscall.SIGKILL, running...)

@@ -66,12 +66,16 @@ func (n *network) command(args ...string) *exec.Cmd {
 
 func (n *network) run(args ...string) string { return string(must(n.command(args...).Output())) }
 
-func (n *network) start() {
-	for _, node := range running {
+// start starts some nodes, or else all that run, and waits until they are ready.
+func (n *network) start(nodes ...int) {
+	if nodes == nil {
+		nodes = running
+	}
+	for _, node := range nodes {
 		n.processes[node] = n.command("node", "--home", names[node])
 		check(n.processes[node].Start())
 	}
-	for _, node := range running {
+	for _, node := range nodes {
 		await(func() bool {
 			answer, err := oldhomes.Answer{Path: "/readyz"}.Ask(api(node))
 			return err == nil && answer.Status == http.StatusOK
