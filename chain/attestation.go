@@ -148,6 +148,3 @@ func readAttested(r *reader) Attested {
 	signature := bls.SignatureAt([bls.SignaturePointSize]byte(r.bytes(bls.SignaturePointSize)))
 	return Attested{c, r.set(), signature}
 }
-
-// GivesUp reports whether the order voids what was committed in an era at a height.
-func (o Order) GivesUp(era Era, height uint64) bool { return era < o.Era && height > o.Height }

@@ -46,7 +46,7 @@ func (g *Genesis) NoteCommit(commit Certified) {
 	}
 	g.history.mu.Lock()
 	defer g.history.mu.Unlock()
-	if expired > g.history.expiry.charters && !g.history.order.givesUp(commit.Certificate().Era, h.Height) {
+	if expired > g.history.expiry.charters && g.history.orders.Fate(commit.Certificate().Era, h.Height) != GivenUp {
 		g.history.expiry = expiry{expired, Certified{Proof{h.Brief().Header(), commit.Certificate()}}}
 	}
 }

@@ -24,6 +24,7 @@ type history struct {
 	reached   atomic.Uint64 // the highest height that is known to be committed
 	beginning Certified     // see [Genesis.Beginning]
 	order     Order         // the last that was obeyed
+	orders    Orders        // that one, after the earlier ones that are known
 	kept      *Header       // of that order's last block, if it has been shown and the tree has its charters
 	expiry    expiry
 

@@ -148,8 +148,8 @@ func (g *Genesis) Links() (links []Link) {
 	return links
 }
 
-// Obey is [Genesis.ObeyKeeping] for a caller that lacks the header. It can tell only that the
-// charters which were announced above the order's last block are void, and not those of another branch below it.
+// Obey is [Genesis.ObeyKeeping] for a caller that lacks the header. It voids only the
+// charters whose announcements are [GivenUp] by the orders that g knows.
 func (g *Genesis) Obey(o Order) { g.ObeyKeeping(o, nil) }
 
 // ObeyKeeping makes the charters of an order's branch count, and no others from before it. The caller must have checked the order.
@@ -159,8 +159,12 @@ func (g *Genesis) ObeyKeeping(o Order, kept *Header) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	old := h.charters[len(h.charters)-1]
-	if o.Era > h.order.Era {
-		h.order, h.kept = o, nil
+	isLater := o.Era > h.order.Era
+	if o.Replaces(h.order) {
+		h.order, h.orders = o, h.orders.with(o)
+	}
+	if isLater {
+		h.kept = nil
 		if old.era() < o.Era {
 			h.reached.Store(min(h.reached.Load(), o.Height))
 		}
@@ -184,7 +188,7 @@ func (g *Genesis) ObeyKeeping(o Order, kept *Header) {
 			newest = ch
 		}
 	}
-	if b := h.beginning; newest != old || !b.IsZero() && o.givesUp(b.Certificate().Era, newest.From) {
+	if b := h.beginning; newest != old || !b.IsZero() && h.orders.Fate(b.Certificate().Era, newest.From) == GivenUp {
 		h.charters, h.beginning = newest.lineage(), Certified{}
 	}
 }
@@ -197,7 +201,7 @@ func (h *history) voids(ch *Charter) bool {
 	case h.kept != nil: // The path has all that were announced below it.
 		return ch.link.Header.Hash() != h.order.Hash
 	}
-	return ch.link.Header.Height > h.order.Height
+	return h.orders.Fate(ch.era(), ch.link.Header.Height) == GivenUp
 }
 
 // Obeyed returns the last order that g has obeyed, or zero, and the brief header of its last block, if g goes by that.

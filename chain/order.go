@@ -76,8 +76,17 @@ func (g *Genesis) ValidateOrder(o Order) error {
 // VerifyOrder checks that an order is valid, and that this chain's operator has signed it.
 // That is the operator of the newest charter, unless that was announced under the order already.
 func (g *Genesis) VerifyOrder(o Order) error {
-	if !g.signedBy(g.CharterBefore(o.Era).Operator, orderPurpose, o.appendClaim(nil), o.Signature) {
+	if !g.isByOperator(o) {
 		return errors.New("the order was not signed by this chain's operator")
 	}
 	return g.ValidateOrder(o)
+}
+
+func (g *Genesis) isByOperator(o Order) bool {
+	return g.signedBy(g.CharterBefore(o.Era).Operator, orderPurpose, o.appendClaim(nil), o.Signature)
+}
+
+// Replaces reports whether o is of a later era than another order, or is a signed copy of it where that has no signature.
+func (o Order) Replaces(other Order) bool {
+	return o.Era > other.Era || o.Era == other.Era && o.Hash == other.Hash && o.IsSigned() && !other.IsSigned()
 }

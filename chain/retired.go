@@ -42,16 +42,13 @@ func (ch *Charter) noteReach(c Certified) {
 	h := ch.history
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.order.givesUp(c.Certificate().Era, c.Header().Height) {
+	if h.orders.Fate(c.Certificate().Era, c.Header().Height) == GivenUp {
 		return
 	}
 	if ch.Reach(c.Header().Height); ch == h.charters[len(h.charters)-1] && ch != h.begun() {
 		h.beginning = Certified{Proof{c.Header().Brief().Header(), c.Certificate()}}
 	}
 }
-
-// givesUp reports whether no block of an era is kept at a height.
-func (o Order) givesUp(era Era, height uint64) bool { return era < o.Era && height > o.Height }
 
 // AppendBrief adds the encoding of p to b, without its lists of blobs:
 //

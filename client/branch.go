@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -43,17 +44,18 @@ func (c *Client) RecallLink(link chain.Link) error {
 
 // RecallOrder has the client go by a signed order that the caller has stored, as [chain.Genesis.Obeyed] returned it. It makes no request.
 func (c *Client) RecallOrder(order chain.Order, kept *chain.Header) error {
-	if order.Era < c.calendar.ordered() { // A later one has replaced it.
-		return nil
-	} else if err := c.genesis.VerifyOrder(order); err != nil {
-		return err
+	return c.Recall(chain.Checkpoint{Genesis: c.genesis.Hash(), Orders: chain.Orders{order}, Kept: kept})
+}
+
+// Recall is [chain.Genesis.Recall] for what the caller has stored. It makes no request.
+// If [Config.Era] is later than any order that is known, a link from before it is only remembered, since it may be void.
+func (c *Client) Recall(stored chain.Checkpoint) error {
+	told := c.calendar.told
+	if c.calendar.isOnlyTold(told) && !slices.ContainsFunc(stored.Orders, func(o chain.Order) bool { return o.Era >= told }) {
+		stored.Orders, stored.Void = nil, slices.Concat(stored.Void, stored.Links)
+		stored.Links = slices.DeleteFunc(slices.Clone(stored.Links), func(l chain.Link) bool { return l.Certificate.Era < told })
 	}
-	c.genesis.ObeyKeeping(order, kept)
-	c.calendar.order(order.Era)
-	c.calendar.mu.Lock()
-	defer c.calendar.mu.Unlock()
-	c.calendar.told = max(c.calendar.told, order.Era)
-	return nil
+	return c.genesis.Recall(stored)
 }
 
 // CertifyStored is [chain.Genesis.CertifyCommit] for a commit that the caller has stored. It makes no request.

@@ -227,28 +227,24 @@ func (c *Client) obeyOrderOf(ctx context.Context, n Node, b Block) error {
 			"if the operator has settled a fork without signing, name the order in Config.Era (--settled-through)", b.Height, b.Certificate.Era)
 	}
 	c.genesis.Obey(status.Order)
-	c.calendar.order(status.Order.Era)
-	return nil
+	// A key that has been replaced since may have been stolen.
+	earlier := slices.DeleteFunc(status.EarlierOrders, func(o chain.Order) bool {
+		return o.Era >= status.Order.Era || c.genesis.CharterBefore(o.Era).Operator != c.genesis.NewestCharter().Operator
+	})
+	defer c.checkpoint.keep()
+	return c.genesis.Recall(chain.Checkpoint{Genesis: c.genesis.Hash(), Orders: earlier})
 }
 
 // ordered returns the latest era whose blocks may be believed.
 func (c *calendar) ordered() chain.Era {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return max(c.told, c.signed)
+	order, _ := c.genesis.Obeyed()
+	return max(c.told, order.Era)
 }
 
 // isOnlyTold reports whether no order of an era has been verified.
 func (c *calendar) isOnlyTold(era chain.Era) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return era > c.signed
-}
-
-func (c *calendar) order(era chain.Era) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.signed = max(c.signed, era)
+	order, _ := c.genesis.Obeyed()
+	return era > order.Era
 }
 
 // Charters returns the charter in force and any pending one, as of the latest block, and the proposals that the nodes have on record.

@@ -26,10 +26,13 @@ type checkpoint struct {
 type knowledge struct {
 	newest, begun *chain.Charter
 	expiry        chain.Proof
+	orders        int
+	kept          *chain.Header
 }
 
 func knowledgeOf(g *chain.Genesis) knowledge {
-	return knowledge{g.NewestCharter(), g.CharterBegun(), g.LastExpiry().Proof()}
+	_, kept := g.Obeyed()
+	return knowledge{g.NewestCharter(), g.CharterBegun(), g.LastExpiry().Proof(), len(g.Orders()), kept}
 }
 
 // open has the genesis learn what the file holds, if there is one.

@@ -26,7 +26,6 @@ type calendar struct {
 	entries int       // how many of the nodes, from the first, are [Config.Nodes]
 
 	mu        sync.Mutex
-	signed    chain.Era       // of the latest order that has been verified
 	highest   chain.Certified // of the latest era
 	line      *line
 	mark      dated

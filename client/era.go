@@ -40,7 +40,7 @@ func (c *calendar) isOverruled(b chain.Certified) bool {
 
 // overrules is the same for one who holds the mutex.
 func (c *calendar) overrules(b chain.Certified) bool {
-	return eraOf(b) < c.told || !c.highest.IsZero() && eraOf(b) < eraOf(c.highest) || c.isRetired(b)
+	return eraOf(b) < c.ordered() || !c.highest.IsZero() && eraOf(b) < eraOf(c.highest) || c.isRetired(b)
 }
 
 func (c *calendar) isRetired(b chain.Certified) bool {
@@ -52,9 +52,9 @@ func (c *calendar) era() chain.Era {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.highest.IsZero() {
-		return c.told
+		return c.ordered()
 	}
-	return max(c.told, eraOf(c.highest))
+	return max(c.ordered(), eraOf(c.highest))
 }
 
 // blockFrom returns a node's block at a height, unless that has been given up. The node may not know, or not say, so the others are heard first.

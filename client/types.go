@@ -52,7 +52,8 @@ type Status struct {
 	PendingBlobs int    `json:"pending_blobs" doc:"Posted here and not yet committed"`
 	Offers       int    `json:"offers" doc:"Offers of posts that this validator keeps for its turns to propose, one for each post and origin; 0 on a follower"`
 
-	Order chain.Order `json:"order,omitzero" doc:"The operator's last order to settle a fork or give up blocks, if this node has one"`
+	Order         chain.Order   `json:"order,omitzero" doc:"The operator's last order to settle a fork or give up blocks, if this node has one"`
+	EarlierOrders []chain.Order `json:"earlier_orders,omitempty" doc:"The signed ones before it that this node has gone by, oldest first"`
 
 	Sync    *Sync    `json:"sync,omitempty" doc:"Present while the node is catching up"`
 	Wait    *Wait    `json:"wait,omitempty" doc:"Present on a validator while rebooted validators wait for others that are missing"`

@@ -195,7 +195,7 @@ func learnChartersOf(draft forks.Order, source, g *chain.Genesis) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(g.Remember(branch.Links()...), g.Recall(chain.Checkpoint{Genesis: g.Hash(), Links: branch.Links()}))
+	return g.Recall(branch.Checkpoint())
 }
 
 // draftOf returns an order that keeps all of a stopped node's blocks.

@@ -69,7 +69,7 @@ type Standing struct {
 // Config is what an [Attester] is made from.
 type Config struct {
 	Genesis   *chain.Genesis
-	Order     chain.Order     // the last
+	Orders    chain.Orders
 	Key       chain.PublicKey // any network key that this node has had
 	Secret    chain.Hash      // random; it decides which sums this validator verifies
 	Blocks    Blocks
@@ -285,7 +285,7 @@ func (c *Config) held(height uint64) (_ attestdir.Entry, found bool) {
 }
 
 func (c *Config) read(from, count uint64) []attestdir.Entry {
-	return slices.DeleteFunc(c.Slots.Read(from, count), func(e attestdir.Entry) bool { return c.Order.GivesUp(e.Era, e.Height) })
+	return slices.DeleteFunc(c.Slots.Read(from, count), func(e attestdir.Entry) bool { return c.Orders.Fate(e.Era, e.Height) == chain.GivenUp })
 }
 
 // fulfil ends a want.

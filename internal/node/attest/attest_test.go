@@ -201,7 +201,7 @@ func TestNothingIsSignedBeforeItsCommitOrOnABranchThatIsGivenUp(t *testing.T) {
 		w.run(8)
 	}
 	ask()
-	n.Order = chain.Order{Era: 1}
+	n.Orders = chain.Orders{{Era: 1}}
 	w.commit(1)
 	if ask(); n.signed > 0 {
 		t.Error("it has signed")

@@ -66,7 +66,7 @@ func (a *Attester) sumOf(w *want) *sum {
 	if ch := a.Genesis.HandoverAt(w.height); ch != nil {
 		commit, err = chain.Proof{Header: ch.Link().Header.Header(), Certificate: ch.Link().Certificate}, nil
 	}
-	if err != nil || a.Order.GivesUp(commit.Certificate.Era, w.height) {
+	if err != nil || a.Orders.Fate(commit.Certificate.Era, w.height) == chain.GivenUp {
 		return nil
 	}
 	if claim, ch, err := a.Genesis.Claim(commit.Header.Brief(), commit.Certificate.Era); err == nil {
@@ -198,7 +198,7 @@ func (a *Attester) judgeOffers(w *want) (_ attestdir.Entry, found bool) {
 	w.offers = nil
 	for _, o := range offers {
 		switch {
-		case o.from.hasLied || a.Order.GivesUp(o.Era, o.Height):
+		case o.from.hasLied || a.Orders.Fate(o.Era, o.Height) == chain.GivenUp:
 		case !isStrict:
 			return attestdir.Entry{Attestation: o.Attestation}, true
 		case a.trusts(w, o):

@@ -36,10 +36,9 @@ func (h *Home) loadCharters() error {
 	if _, err := h.OpenCharters(vfs.Default); err != nil {
 		return err
 	}
-	stored := h.Charter()
-	_, err := h.ObeyLastOrder()
-	if err == nil && h.Charter() != stored {
-		_, err = h.OpenCharters(vfs.Default) // The commits of the kept branch can be checked only now.
+	order, err := h.ObeyLastOrder()
+	if err == nil && order.Era > 0 {
+		_, err = h.OpenCharters(vfs.Default) // The earlier orders, and the commits of the kept branch, can be checked only now.
 	}
 	return err
 }

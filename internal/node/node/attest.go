@@ -14,7 +14,7 @@ import (
 func (n *node) newAttester(ctx context.Context, disk vfs.FS) *attest.Service {
 	h := n.home
 	config := attest.Config{
-		Genesis: h.Genesis, Order: n.order.Order, Key: h.Key.Public(), Secret: drawNonce(), Blocks: n.store, Signer: attest.Keys(h.VotingKey),
+		Genesis: h.Genesis, Orders: h.Genesis.Orders(), Key: h.Key.Public(), Secret: drawNonce(), Blocks: n.store, Signer: attest.Keys(h.VotingKey),
 		Slots: attestdir.NewSlots(disk, h.Dir.Attestations()), Handovers: h.Handovers(disk), Send: n.network.Send, Logger: n.log,
 		Standing: func() attest.Standing {
 			s := n.view.status()

@@ -164,7 +164,8 @@ func (n *node) Status() client.Status {
 		Round: s.Round, Proposer: cmp.Or(s.Charters.Charter, n.charter()).Validators[s.Proposer].Name, Voting: s.Voting, Floor: s.Floor,
 		GenesisHash: n.home.Genesis.Hash(), Peers: s.Peers, Upstream: s.Upstream, Streams: s.Streams, StreamBytes: s.StreamBytes,
 		PendingBlobs: s.PendingBlobs, Offers: s.Offers, Rebuild: n.rebuildProgress(), CannotCommit: s.CannotCommit, NoRoom: s.NoRoom, Order: n.order.Order,
-		Version: version.String(), Down: n.roster.Down(), RoundsPerSkip: consensus.UsualRounds(n.charter()),
+		EarlierOrders: n.earlierOrders(),
+		Version:       version.String(), Down: n.roster.Down(), RoundsPerSkip: consensus.UsualRounds(n.charter()),
 	}
 	for _, fault := range []string{n.clockFault(), n.keyFault()} {
 		if fault != "" {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,11 @@ import (
 
 // LastOrder returns the order that a home goes by, and has its genesis obey that.
 func LastOrder(h *home.Home) (forks.Order, error) { return h.ObeyLastOrder() }
+
+// earlierOrders returns the signed ones that the node has gone by before its last.
+func (n *node) earlierOrders() []chain.Order {
+	return slices.DeleteFunc(slices.Clone(n.home.Genesis.Orders()), func(o chain.Order) bool { return o.Era >= n.order.Era || !o.IsSigned() })
+}
 
 // keepOrder stores an order that a peer has passed on. It lies where it outlasts an empty or restored data/.
 func keepOrder(h *home.Home, o forks.Order, log *slog.Logger) error {

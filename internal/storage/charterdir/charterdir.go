@@ -2,6 +2,7 @@
 //
 //	1.link, 2.link…  each charter's [chain.Link]
 //	HASH.given-up    the link of one that an order has voided, by its header's hash
+//	ERA.order        each signed order that the node has gone by
 //	expiry           a commit that shows which have expired: [chain.Genesis.LastExpiry]
 //	beginning        a commit of the last of them, once it has one: [chain.Genesis.Beginning]
 //	notes            for each note: length u32 | [chain.Change]
@@ -34,6 +35,7 @@ type Dir struct {
 	kept    []*chain.Charter // those after the first that all folders have
 	last    uint64           // the highest number whose file may have a genuine link
 	found   uint64           // how many charters some folder had at the start
+	orders  []chain.Order    // that all folders have
 	notes   []*chain.Change
 
 	commits [len(commitFiles)]*chain.Certificate // that all folders have; nil if none has the file, and empty if they are to be written anew
@@ -42,26 +44,7 @@ type Dir struct {
 // Open has g learn the charters in some folders, which need not exist. It writes nothing.
 func Open(fs vfs.FS, g *chain.Genesis, folders ...string) (*Dir, error) {
 	d := &Dir{fs: fs, folders: folders}
-	numbers, err := d.rememberAll(g)
-	if err != nil {
-		return nil, err
-	}
-	d.last = slices.Max(append(numbers, 0))
-	for number := uint64(1); ; number++ {
-		copies, err := d.read(linkFile(number))
-		if err != nil {
-			return nil, err
-		}
-		ch := learnOneOf(g, copies)
-		if ch == nil || ch.Number != number {
-			break
-		}
-		d.found = number
-		if areAlike(copies) && uint64(len(d.kept)) == number-1 {
-			d.kept = append(d.kept, ch)
-		}
-	}
-	if err := d.learnCommits(g); err != nil {
+	if err := d.recall(g); err != nil {
 		return nil, err
 	}
 	copies, err := d.read(notesFile)
@@ -78,27 +61,6 @@ type commitFile struct {
 }
 
 var commitFiles = [...]commitFile{{"expiry", (*chain.Genesis).LastExpiry}, {"beginning", (*chain.Genesis).Beginning}}
-
-func (d *Dir) learnCommits(g *chain.Genesis) (err error) {
-	var copies [len(commitFiles)][][]byte
-	for i, file := range commitFiles {
-		if copies[i], err = d.read(file.name); err != nil {
-			return err
-		}
-	}
-	for _, data := range slices.Backward(slices.Concat(copies[:]...)) { // Any commit of a charter could pass for its beginning.
-		if proof, err := chain.DecodeBriefProof(data); err == nil {
-			_, _ = g.CertifyCommit(proof) // If it fails, the file counts as missing.
-		}
-	}
-	for i, file := range commitFiles {
-		want := encodeCommit(file.wanted(g))
-		if d.commits[i] = file.wanted(g).Certificate(); slices.ContainsFunc(copies[i], func(data []byte) bool { return !slices.Equal(data, want) }) {
-			d.commits[i] = new(chain.Certificate)
-		}
-	}
-	return nil
-}
 
 func encodeCommit(c chain.Certified) []byte {
 	if c.IsZero() {
@@ -139,27 +101,6 @@ func (d *Dir) read(name string) (copies [][]byte, _ error) {
 	return copies, nil
 }
 
-func decodeLinks(copies [][]byte) (links []chain.Link) {
-	for _, data := range copies {
-		if link, err := chain.DecodeLink(data); err == nil {
-			links = append(links, link)
-		}
-	}
-	return links
-}
-
-// learnOneOf prefers the later era, since one folder may still have a charter that an order has voided.
-func learnOneOf(g *chain.Genesis, copies [][]byte) *chain.Charter {
-	links := decodeLinks(copies)
-	slices.SortStableFunc(links, func(a, b chain.Link) int { return cmp.Compare(b.Certificate.Era, a.Certificate.Era) })
-	for _, link := range links {
-		if ch, err := g.Learn(link); err == nil {
-			return ch
-		}
-	}
-	return nil
-}
-
 func decodeNotes(data []byte) (notes []*chain.Change) {
 	for len(data) >= 4 {
 		end := min(4+int(binary.BigEndian.Uint32(data)), len(data))
@@ -198,7 +139,7 @@ func (d *Dir) Keep(g *chain.Genesis) error {
 		}
 		d.kept = append(d.kept, ch)
 	}
-	return d.keepCommits(commits[:])
+	return cmp.Or(d.keepCommits(commits[:]), d.keepOrders(g))
 }
 
 // KeepIfLacking is [Dir.Keep] if g has a charter that [Open] found in no folder. Otherwise it needs no room.
