@@ -309,14 +309,3 @@ func (c *Client) SubmitChange(ctx context.Context, note *chain.Change) error {
 	_, err := askAround(ctx, c, 1, postTimeout, func(ctx context.Context, n Node) (Charters, error) { return n.PostChange(ctx, note) })
 	return err
 }
-
-// checkPost refuses only what the newest charter that the nodes know would. They refuse what is too early for that one.
-func (c *Client) checkPost(ctx context.Context, refs []chain.BlobRef) error {
-	if !c.genesis.NewestCharter().Fits(refs) && len(refs) <= chain.MaxBlobsPerBlock {
-		_ = c.SyncCharters(ctx) // If no node answers, the limit that is known stands.
-	}
-	if c.genesis.CharterInForce().CheckPost(refs) == nil {
-		return nil
-	}
-	return c.genesis.NewestCharter().CheckPost(refs)
-}

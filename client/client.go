@@ -197,7 +197,7 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs []chain.Blo
 	var taken atomic.Int32 // attempts that are under way, or that a node may have taken
 	if c.key != nil {
 		if err := c.checkPost(ctx, refs); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+			return nil, err
 		} else if len(refs) > MaxSignedBlobs {
 			return nil, fmt.Errorf("%w: a signed batch has at most %d blobs", ErrTooLarge, MaxSignedBlobs)
 		}

@@ -30,14 +30,15 @@ func runWithSlots(t *testing.T, slots int, test func(context.Context, *apitest.N
 }
 
 func TestAFreshClientPostsASignedPayloadAfterBlocksHaveShrunk(t *testing.T) {
-	bug := known.Open(t, 4204, "one block's worth")
 	runWithSlots(t, 12, func(ctx context.Context, n *apitest.Network) {
 		node, key := n.Add(), chaintest.Key("writer")
 		node.Enforce(&chain.Registry{Namespaces: []chain.Registration{{Name: "a", Writers: []chain.PublicKey{key.Public()}}}})
 		n.Amend(func(m *chain.Motion) { m.MaxBlobs, m.BlockBytes = 3, 3*chain.MaxBlobSize })
 		time.Sleep(3500 * time.Millisecond)
 		_, err := must(startWith("", n, node, func(cfg *client.Config) { cfg.Key = &key })).PostPayload(ctx, "a", randomBytes(1<<20))
-		bug.Check(err)
+		if err != nil {
+			t.Error(err)
+		}
 	})
 }
 
@@ -75,6 +76,33 @@ func TestAPayloadGetsThroughANarrowUplinkAlthoughBlocksAreLarge(t *testing.T) {
 			bug.Errorf("the payload was not saved in time: %v", err)
 		} else if err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestASavedSignedBatchGetsItsReceiptsAgainAfterTheLimitsShrank(t *testing.T) {
+	runWithSlots(t, 12, func(ctx context.Context, n *apitest.Network) {
+		node, key := n.Add(), chaintest.Key("writer")
+		node.Enforce(&chain.Registry{Namespaces: []chain.Registration{{Name: "a", Writers: []chain.PublicKey{key.Public()}}}})
+		post := func() ([]chain.Receipt, error) {
+			c := must(startWith("", n, node, func(cfg *client.Config) { cfg.Key = &key }))
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
+			defer cancel()
+			must(c.Testified(ctx))
+			return c.PostBatch(ctx, "a", []byte("1"), []byte("2"), []byte("3"), []byte("4"))
+		}
+		saved := must(post())
+		n.Amend(func(m *chain.Motion) { m.MaxBlobs, m.BlockBytes = 3, 3*chain.MaxBlobSize })
+		for n.CharterInForce().MaxBlobs != 3 {
+			time.Sleep(time.Second)
+		}
+		time.Sleep(time.Second)
+		if again, err := post(); !slices.Equal(again, saved) {
+			t.Errorf("the repeat got %v, %v", again, err)
+		}
+		time.Sleep(n.RetryWindow())
+		if _, err := post(); !errors.Is(err, client.ErrTooLarge) {
+			t.Errorf("after the retry window: %v", err)
 		}
 	})
 }

@@ -57,6 +57,7 @@ type Problem struct {
 	ChainTime      *int64     `json:"elapsed_ms,omitempty" doc:"With invalid, for a signed post that is dated too far ahead or behind: the chain's time"`
 	Genesis        chain.Hash `json:"genesis,omitzero" doc:"With invalid, for a request whose Barge-Genesis names another chain: the hash of this node's genesis"`
 	CommitsBy      chain.Time `json:"commits_by,omitzero" doc:"With pending or unavailable, for a post: no block that is dated later has it through this request"`
+	WasWriter      bool       `json:"was_writer,omitempty" doc:"With unavailable, for the check of a writer: the last registry that this node knows allows the key"`
 
 	// RetryAfter is the value of the Retry-After header, or zero.
 	RetryAfter time.Duration `json:"-"`

@@ -178,7 +178,10 @@ func (c *Client) checkWriter(ctx context.Context, n Node, ns chain.Namespace) er
 	if _, known := c.writes.Load(ns); known {
 		return nil
 	}
-	if err := n.checkWriter(ctx, ns, c.key.Public()); err != nil {
+	err := n.checkWriter(ctx, ns, c.key.Public())
+	if p, ok := errors.AsType[*Problem](err); ok && p.WasWriter {
+		return nil // The post must reach the node during an outage, to have a place after it.
+	} else if err != nil {
 		return err
 	}
 	c.writes.Store(ns, nil)

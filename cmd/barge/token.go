@@ -60,12 +60,8 @@ func tokenAddCommand() *cobra.Command {
 				config.API.Listen, dir.Path(home.ConfigFile))
 		}
 		grant := token.Grant{Name: args[0], Share: *share}
-		if !cmd.Flags().Changed("share") {
-			g, err := home.ReadGenesis(dir.Path(home.GenesisFile))
-			if err != nil {
-				return err
-			}
-			grant.Share = 4 * g.NewestCharter().MaxBlobs
+		if cmd.Flags().Changed("share") && *share == 0 {
+			return errors.New("a token's share is at least one blob")
 		}
 		for _, ns := range *namespaces {
 			grant.Namespaces = append(grant.Namespaces, chain.Namespace(ns))
@@ -90,6 +86,15 @@ func tokenListCommand() *cobra.Command {
 		grants, err := dir.Tokens().List()
 		if err != nil {
 			return err
+		}
+		for i, grant := range grants {
+			if grant.Share == 0 {
+				g, err := home.ReadGenesis(dir.Path(home.GenesisFile))
+				if err != nil {
+					return err
+				}
+				grants[i].Share = grant.ShareUnder(g.NewestCharter())
+			}
 		}
 		if *asJSON {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(grants)

@@ -1,12 +1,14 @@
 # A false event id at the tip gets 200
 
 - **Bug:** 2810
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested a record of clients' requests against the promises
 - **Tests:** `TestAStreamIsNotResumedAfterAFalseTip`
 
-**How it shows.** The id has the height of the node's last block, and another hash. The stream gets 200, and ends without a reason at the next block. No false event is sent.
+**How it showed.** The id has the height of the node's last block, and another hash. The stream gets 200, and ends without a reason at the next block. No false event is sent.
 
 **Cause.** `requireParent` returns early if the next block does not exist yet.
 
-**Suggested fix, untried.** Compare the hash with the tip's. `TestAStreamIsResumedOnlyAfterABlockOfTheChain` expects the 200, and must change with it.
+**Fix.** An id at the tip's height is compared with the tip's hash.
+
+**Cost.** None.

@@ -1,12 +1,14 @@
 # A saved batch gets 413 after the limits shrank
 
 - **Bug:** 2009
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested charters
-- **Tests:** `TestASavedBatchGetsItsReceiptsAgainAfterTheLimitsShrank`
+- **Tests:** `TestASavedBatchGetsItsReceiptsAgainAfterTheLimitsShrank`, `TestASavedSignedBatchGetsItsReceiptsAgainAfterTheLimitsShrank`
 
-**How it shows.** Six blobs are saved as a batch, and `max_blobs=2` begins. A repeat within the retry window gets a final 413. A client that missed the first answer takes the batch for unsaved.
+**How it showed.** Six blobs are saved as a batch, and `max_blobs=2` begins. A repeat within the retry window gets a final 413. A client that missed the first answer takes the batch for unsaved.
 
 **Cause.** `readBatch` checks the count and the bytes before any receipt is looked up.
 
-**Suggested fix, untried.** Read up to the largest limit of the retry window, and refuse only if the blobs have no receipts.
+**Fix.** A node reads a batch up to the largest limit of the retry window. If it exceeds the limit in force or the token's share, and all its blobs are saved, it gets their receipts. The same holds for a signed batch, which the client therefore signs during that window.
+
+**Cost.** For one retry window after the limits shrank, a batch that is too large is read before it is refused. A signed one then ends as pending, since its signature has left.

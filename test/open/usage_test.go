@@ -27,13 +27,12 @@ import (
 
 func TestATokensDefaultQuotaGrowsWithTheBlocks(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3105, "This token may have")
 	c := newConsole(t, 1).launch()
 	node := harness.Client(c.All[0])
 	node.Token = c.addToken()
 	c.enact(c.propose("--set", "max_blobs=256"))
 	if status, answer := c.postBatch(node, 200, 32); status != http.StatusOK {
-		bug.Errorf("a batch that fits a block got %s", answer)
+		t.Errorf("a batch that fits a block got %s", answer)
 	}
 }
 

@@ -67,7 +67,7 @@ func (s *server) checkToken(secret string, ns chain.Namespace) (permit, error) {
 	case !grant.Allows(ns):
 		return permit{}, refuse(client.ErrForbidden, "This token is not for the namespace %s. Ask the node's operator for one that is.", ns)
 	}
-	return permit{namespace: ns, holder: grant.Name, share: grant.Share}, nil
+	return permit{namespace: ns, holder: grant.Name, share: grant.ShareUnder(s.Genesis.CharterInForce())}, nil
 }
 
 // SecretOf returns the token that a request shows. It takes Basic too, because credentials in the URL are all that OP's client can send.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -23,7 +22,6 @@ func keepingAnHour(c *api.Config) { c.Keep = time.Hour }
 
 func TestAKeeperServesAPayloadWhosePiecesWerePostedAgainInBlocksThatItSkipped(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 2403, "was denied")
 		ctx, node, keeper, data := t.Context(), n.Add(), n.Add(keepingAnHour), slices.Concat(full(1), full(2), full(3))
 		held := must(keeper.PostPayload(ctx, "a", data))
 		keeper.CutOff(client.Syncing)
@@ -36,7 +34,7 @@ func TestAKeeperServesAPayloadWhosePiecesWerePostedAgainInBlocksThatItSkipped(t 
 		jump(n, keeper, edge)
 		keeper.SetOlder(&client.Older{Through: edge - 1, Newest: edge - 1})
 		if got, err := keeper.Payload(ctx, held.Commitment); errors.Is(err, client.ErrExpired) {
-			bug.Errorf("a payload that the keeper holds whole was denied: %v", err)
+			t.Errorf("a payload that the keeper holds whole was denied: %v", err)
 		} else if !bytes.Equal(got, data) {
 			t.Errorf("got %d other bytes, %v", len(got), err)
 		}
@@ -45,7 +43,6 @@ func TestAKeeperServesAPayloadWhosePiecesWerePostedAgainInBlocksThatItSkipped(t 
 
 func TestANodeThatIsBehindDoesNotCallARenewedPayloadExpired(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 2407, "was called expired")
 		ctx, node, behind, data := t.Context(), n.Add(), n.Add(), randomBytes(16*chain.MaxBlobSize)
 		n.Amend(func(m *chain.Motion) { m.Retention.Duration = 3 * retention }) // A copy now outlasts the retry window.
 		first := must(node.PostPayload(ctx, "a", data))
@@ -57,7 +54,7 @@ func TestANodeThatIsBehindDoesNotCallARenewedPayloadExpired(t *testing.T) {
 			t.Fatalf("the receipts are %+v and %+v", first, again)
 		}
 		if _, err := behind.Payload(ctx, again.Commitment); errors.Is(err, client.ErrExpired) {
-			bug.Errorf("with %v left, a payload was called expired", time.Until(again.ExpiresAt.Std()))
+			t.Errorf("with %v left, a payload was called expired", time.Until(again.ExpiresAt.Std()))
 		} else {
 			wantCode(t, "a payload that it cannot know of", err, client.ErrUnavailable)
 		}
@@ -66,7 +63,6 @@ func TestANodeThatIsBehindDoesNotCallARenewedPayloadExpired(t *testing.T) {
 
 func TestAListWithoutAStartIsServedWhileBlobsExpire(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 2302, "got 410")
 		var backend aging
 		node := n.Add(func(c *api.Config) { backend.Backend, c.Backend = c.Backend, &backend })
 		backend.follow(n.Genesis, node.Store)
@@ -80,7 +76,7 @@ func TestAListWithoutAStartIsServedWhileBlobsExpire(t *testing.T) {
 		for range 4 * 2 * retention / time.Second {
 			time.Sleep(time.Second / 4)
 			if _, err := node.List(t.Context(), "a", 0, 0); errors.Is(err, client.ErrExpired) {
-				bug.Errorf("a list of the window got 410: %v", err)
+				t.Errorf("a list of the window got 410: %v", err)
 			} else if err != nil {
 				t.Fatal(err)
 			}
@@ -91,7 +87,6 @@ func TestAListWithoutAStartIsServedWhileBlobsExpire(t *testing.T) {
 
 func TestAListThatReachesAKeepersGapGetsAFinalAnswer(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 2404, "still gets 503")
 		ctx, node, keeper := t.Context(), n.Add(), n.Add(keepingAnHour)
 		held := must(keeper.Post(ctx, "a", []byte("held")))
 		keeper.CutOff(client.Syncing)
@@ -105,7 +100,7 @@ func TestAListThatReachesAKeepersGapGetsAFinalAnswer(t *testing.T) {
 		keeper.SetOlder(&client.Older{Through: lost.Height + 1, Newest: lost.Height + 1})
 		switch page, err := keeper.List(ctx, "a", held.Height, 0); {
 		case errors.Is(err, client.ErrUnavailable):
-			bug.Errorf("the search has ended, and the list still gets 503: %v", err)
+			t.Errorf("the search has ended, and the list still gets 503: %v", err)
 		case err != nil:
 			wantCode(t, "a list across the gap", err, client.ErrExpired)
 		case !slices.Contains(page.Receipts, held) || page.Through >= lost.Height && !slices.Contains(page.Receipts, lost):

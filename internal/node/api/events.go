@@ -61,7 +61,7 @@ func parseEventID(id string) (height uint64, hash chain.Hash, err error) {
 }
 
 // requireParent refuses a listener whose last block is not the one below a height. The operator may have given that block up,
-// and the listener would miss all that has been saved in its place. The block at that height shows it, and so does a current tip below the listener's.
+// and the listener would miss all that has been saved in its place. The block at that height shows it, and so does the tip, or a current one below the listener's.
 func (s *server) requireParent(ctx context.Context, height uint64, parent chain.Hash) error {
 	if parent == (chain.Hash{}) {
 		return nil
@@ -69,6 +69,9 @@ func (s *server) requireParent(ctx context.Context, height uint64, parent chain.
 	err := s.await(ctx, s.Backend.Confirm, func(b store.Bounds, current bool) (bool, error) {
 		isAhead := height-1 > b.Tip.Height
 		if isAhead && current {
+			return false, staleListener(height - 1)
+		}
+		if height-1 == b.Tip.Height && b.Tip.Hash != parent {
 			return false, staleListener(height - 1)
 		}
 		return !isAhead, nil

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"net/http"
 	"net/url"
 
@@ -219,10 +220,16 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	page, err := s.page(ns, from, to)
+	if gap, ok := errors.AsType[skipped](err); ok && gap.height > cmp.Or(from, s.start()) {
+		page, err = s.page(ns, from, gap.height-1)
+		page.Next = page.Through + 1 // There the client is told whether that block may yet come.
+	} else if ok {
+		err = stillSought(gap.height)
+	}
 	if err != nil {
 		return err
 	}
-	if page.Manifests, err = s.manifestsAmong(r.Context(), page.Receipts); err != nil {
+	if err := s.noteManifests(r.Context(), &page, from == 0); err != nil {
 		return err
 	}
 	return writeJSON(w, page)

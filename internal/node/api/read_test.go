@@ -511,8 +511,8 @@ func TestAStreamIsResumedOnlyAfterABlockOfTheChain(t *testing.T) {
 			want int
 		}{
 			{"1-" + unknown.String(), http.StatusConflict},
-			{"6-" + unknown.String(), http.StatusOK}, // The next block will tell, and the stream then ends.
-			{"6-" + unknown.String(), http.StatusConflict},
+			{"5-" + unknown.String(), http.StatusConflict},
+			{"6-" + unknown.String(), http.StatusConflict}, // the tip
 			{"9-" + unknown.String(), http.StatusConflict},
 			{"1-x", http.StatusBadRequest},
 			{"-" + unknown.String(), http.StatusBadRequest},

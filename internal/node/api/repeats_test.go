@@ -14,7 +14,6 @@ import (
 
 func TestASavedBatchGetsItsReceiptsAgainAfterTheLimitsShrank(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 2009, "got 413")
 		node := n.Add()
 		post := func() answer {
 			return ask(node, "POST /v1/namespaces/a/batches", form("1", "2", "3", "4", "5", "6"), "Content-Type", formType)
@@ -22,9 +21,10 @@ func TestASavedBatchGetsItsReceiptsAgainAfterTheLimitsShrank(t *testing.T) {
 		post().want(t, http.StatusOK)
 		n.Amend(func(m *chain.Motion) { m.MaxBlobs, m.BlockBytes = 2, 2*chain.MaxBlobSize })
 		time.Sleep(margin)
+		before := slots(n)
 		if again := post(); again.StatusCode == http.StatusRequestEntityTooLarge {
-			bug.Errorf("a batch that is saved got 413: %s", again.body)
-		} else if again.want(t, http.StatusOK); slots(n) != "6" {
+			t.Errorf("a batch that is saved got 413: %s", again.body)
+		} else if again.want(t, http.StatusOK); slots(n) != before {
 			t.Errorf("the blocks have %s blobs", slots(n))
 		}
 	}, longRetention)

@@ -133,8 +133,15 @@ func (s *shares) queue(p permit, blobs []chain.Blob) (release func(blocks uint64
 
 // isRepeat reports whether a blob will get its old receipt, and so needs no room in the queue.
 func (s *shares) isRepeat(ref chain.BlobRef) bool {
-	place, found, err := s.store.NewestOf(ref, s.store.Bounds().Tip.Height)
-	return err == nil && found && s.genesis.CharterAt(place.Height).IsRepeat(s.store.Bounds().Tip.Elapsed, place.Elapsed)
+	_, isRepeat, _ := repeated(s.genesis, s.store, ref)
+	return isRepeat
+}
+
+// repeated returns where a blob was saved, if that is within the retry window.
+func repeated(g *chain.Genesis, s *store.Store, ref chain.BlobRef) (store.Placement, bool, error) {
+	tip := s.Bounds().Tip
+	place, found, err := s.NewestOf(ref, tip.Height)
+	return place, err == nil && found && g.CharterAt(place.Height).IsRepeat(tip.Elapsed, place.Elapsed), err
 }
 
 // hasLeft reports whether a blob no longer counts.

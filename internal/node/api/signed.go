@@ -16,6 +16,7 @@ import (
 type signature struct {
 	post    chain.VerifiedPost // zero if the request is not signed, or is refused
 	refusal error
+	judge   *chain.Charter // that was in force before the check
 }
 
 type signatureKey struct{}
@@ -28,7 +29,7 @@ func signatureOf(r *http.Request) signature {
 // serveSigned checks a request's signature, and has the request charged to its author if that is deserved.
 // The headers name the blobs, so all of this happens before any of the body is read.
 func (s *server) serveSigned(r *http.Request, serve func(*http.Request, caller)) {
-	var sig signature
+	sig := signature{judge: s.Genesis.CharterInForce()}
 	sig.post, sig.refusal = s.checkSignature(r)
 	r = r.WithContext(context.WithValue(r.Context(), signatureKey{}, sig))
 	c := connectionOf(r.Context())
@@ -59,7 +60,12 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 		return chain.VerifiedPost{}, refuse(client.ErrInvalid, "Correct the headers of the signature: %v.", err)
 	}
 	signed.Refs[0].Manifest = route == "manifests"
-	post, err := s.Genesis.CharterInForce().VerifyPost(signed)
+	recent := s.recentCharters()
+	fitting := slices.IndexFunc(recent, func(ch *chain.Charter) bool { return ch.Fits(signed.Refs) })
+	if fitting < 0 && route == "batches" {
+		return chain.VerifiedPost{}, errBeyondABlock
+	}
+	post, err := recent[max(0, fitting)].VerifyPost(signed)
 	switch {
 	case errors.Is(err, chain.ErrSignature):
 		return post, refuse(client.ErrUnauthorized, "The signature does not verify. Check that it is by %s, and for the chain whose genesis has the hash %s.", signed.Author, s.Genesis.Hash())
@@ -84,7 +90,6 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 }
 
 // getWriter says what a post that a key has signed would be told, so that a client need not give away a signature to learn it.
-// As with a post, only the refusal waits until the node is current.
 func (s *server) getWriter(w http.ResponseWriter, r *http.Request) error {
 	ns, err := parseNamespace(r.PathValue("namespace"))
 	if err != nil {
@@ -94,21 +99,16 @@ func (s *server) getWriter(w http.ResponseWriter, r *http.Request) error {
 	if key.UnmarshalText([]byte(r.PathValue("key"))) != nil {
 		return refuse(client.ErrInvalid, "Give a public key as 64 hex digits.")
 	}
-	if err := s.requireChosenBranch(); err != nil {
+	registry, err := s.registryInForce(r.Context())
+	_, isMember := s.Genesis.CharterInForce().NameOf(key)
+	refusal := registry.AuthoriseKey(ns, key, isMember)
+	if unknown, ok := errors.AsType[*client.Problem](err); ok {
+		unknown.WasWriter = refusal == nil && s.Backend.IsOnChosenBranch()
+	}
+	if err != nil {
 		return err
-	}
-	authorise := func(registry *chain.Registry) error {
-		_, isMember := s.Genesis.CharterInForce().NameOf(key)
-		return registry.AuthoriseKey(ns, key, isMember)
-	}
-	if authorise(s.Backend.Registry()) != nil {
-		registry, err := s.registryInForce(r.Context())
-		if err != nil {
-			return err
-		}
-		if err := authorise(registry); err != nil {
-			return s.refuseSignature(err)
-		}
+	} else if refusal != nil {
+		return s.refuseSignature(refusal)
 	}
 	return write(w, typeText, []byte("ok\n"))
 }

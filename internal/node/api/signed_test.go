@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -183,11 +184,17 @@ func TestAKeyIsCalledNoWriterOnlyByANodeThatIsCurrent(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node, own, other := n.Add(closed), writer.Public().String(), chaintest.Key("other").Public().String()
 		ask(node, "GET /v1/namespaces/a/writers/"+other, nil).want(t, http.StatusForbidden)
+		ask(node, "GET /v1/namespaces/a/writers/"+own, nil).want(t, http.StatusOK)
 		ask(node, "GET /v1/namespaces/a/writers/x", nil).want(t, http.StatusBadRequest)
 		node.CutOff(client.Live)
 		time.Sleep(time.Second)
 		ask(node, "GET /v1/namespaces/a/writers/"+other, nil).want(t, http.StatusServiceUnavailable)
 		node.Stall() // A post must still reach the node, to have a place after the outage.
-		ask(node, "GET /v1/namespaces/a/writers/"+own, nil).want(t, http.StatusOK)
+		for _, key := range []string{own, other} {
+			got := ask(node, "GET /v1/namespaces/a/writers/"+key, nil).want(t, http.StatusServiceUnavailable)
+			if strings.Contains(string(got.body), `"was_writer":true`) != (key == own) {
+				t.Errorf("for the writer %t: %s", key == own, got.body)
+			}
+		}
 	}, ownedByWriter)
 }

@@ -21,7 +21,6 @@ import (
 
 func TestANodeThatMissedACharterDoesNotRefuseABatchForGood(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 2803, "got 413")
 		node := n.Add()
 		uninformed := must(node.Genesis(t.Context()))
 		behind := n.Add(func(c *api.Config) { c.Genesis = uninformed })
@@ -33,7 +32,7 @@ func TestANodeThatMissedACharterDoesNotRefuseABatchForGood(t *testing.T) {
 		}
 		post(node).want(t, http.StatusOK)
 		if got := post(behind); got.StatusCode == http.StatusRequestEntityTooLarge {
-			bug.Errorf("a batch that the chain takes got 413: %s", got.body)
+			t.Errorf("a batch that the chain takes got 413: %s", got.body)
 		} else {
 			got.want(t, http.StatusServiceUnavailable)
 		}
@@ -42,14 +41,13 @@ func TestANodeThatMissedACharterDoesNotRefuseABatchForGood(t *testing.T) {
 
 func TestANodeThatIsBehindDoesNotApproveARemovedWriter(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 2804, "was approved")
 		node, behind, request := n.Add(), n.Add(), fmt.Sprint("GET /v1/namespaces/a/writers/", writer.Public())
 		behind.CutOff(client.Syncing)
 		node.Enforce(new(n.FirstRegistry.With(chain.Registration{Name: "a", Writers: []chain.PublicKey{chaintest.Key("successor").Public()}})))
 		time.Sleep(time.Minute)
 		ask(node, request, nil).want(t, http.StatusForbidden)
 		if got := ask(behind, request, nil); got.StatusCode == http.StatusOK {
-			bug.Errorf("a removed writer was approved: %s", got.body)
+			t.Errorf("a removed writer was approved: %s", got.body)
 		} else {
 			got.want(t, http.StatusServiceUnavailable)
 		}
@@ -58,13 +56,12 @@ func TestANodeThatIsBehindDoesNotApproveARemovedWriter(t *testing.T) {
 
 func TestAPayloadHasNoReceiptInAnotherNamespace(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 2809, "another namespace's receipt")
 		node := n.Add()
 		r := must(node.PostPayload(t.Context(), "theirs", slices.Concat(full(1), full(2))))
 		request := fmt.Sprintf("GET /v1/payloads/%s/receipt?namespace=", r.Commitment)
 		ask(node, request+"theirs", nil).want(t, http.StatusOK)
 		if got := ask(node, request+"mine", nil); got.StatusCode == http.StatusOK {
-			bug.Errorf("got another namespace's receipt: %.80s", got.body)
+			t.Errorf("got another namespace's receipt: %.80s", got.body)
 		} else {
 			got.want(t, http.StatusNotFound)
 		}
@@ -73,14 +70,13 @@ func TestAPayloadHasNoReceiptInAnotherNamespace(t *testing.T) {
 
 func TestAStreamIsNotResumedAfterAFalseTip(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 2810, "got 200")
 		node := n.Add()
 		time.Sleep(margin)
 		req := must(http.NewRequest("GET", node.URL+"/v1/events", nil))
 		req.Header.Set("Last-Event-ID", fmt.Sprint(node.Store.Bounds().Tip.Height, "-", unknown))
 		resp := must(node.HTTP.Do(req))
 		if resp.Body.Close(); resp.StatusCode != http.StatusConflict {
-			bug.Errorf("another hash at the tip's height got %d", resp.StatusCode)
+			t.Errorf("another hash at the tip's height got %d", resp.StatusCode)
 		}
 	})
 }

@@ -6,6 +6,7 @@
 package token
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/json"
@@ -35,9 +36,15 @@ const extension = ".json"
 type Grant struct {
 	Name       string            `json:"name"`
 	Namespaces []chain.Namespace `json:"namespaces"`
-	// Share is how many of its blobs may wait at one node at a time.
-	Share int `json:"share"`
+	// Share is how many of its blobs may wait at one node at a time. If it is zero, that follows the size of the blocks.
+	Share int `json:"share,omitempty"`
 }
+
+// defaultBlocks is how many blocks' worth may wait, unless a grant has a share.
+const defaultBlocks = 4
+
+// ShareUnder returns how many blobs may wait while a charter is in force.
+func (g Grant) ShareUnder(ch *chain.Charter) int { return cmp.Or(g.Share, defaultBlocks*ch.MaxBlobs) }
 
 // Allows reports whether g covers a namespace.
 func (g Grant) Allows(ns chain.Namespace) bool { return slices.Contains(g.Namespaces, ns) }
@@ -48,7 +55,7 @@ func (g Grant) validate() error {
 		return fmt.Errorf("the name %q is not 1 to 32 characters of a-z, 0-9 and -", g.Name)
 	case len(g.Namespaces) == 0:
 		return errors.New("a token needs at least one namespace")
-	case g.Share < 1:
+	case g.Share < 0:
 		return errors.New("a token's share is at least one blob")
 	}
 	for _, ns := range g.Namespaces {

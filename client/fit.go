@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// checkPost refuses what no node would take, so that it is not signed in vain.
+func (c *Client) checkPost(ctx context.Context, refs []chain.BlobRef) error {
+	if !c.genesis.NewestCharter().Fits(refs) && len(refs) <= chain.MaxBlobsPerBlock {
+		_ = c.SyncCharters(ctx) // If no node answers, the limit that is known stands.
+	}
+	ch, err := c.charterFor(ctx, refs)
+	if err != nil {
+		return err
+	} else if ch == nil {
+		return fmt.Errorf("%w: %w", ErrTooLarge, chain.ErrNotAPost)
+	} else if err := ch.CheckPost(refs); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return nil
+}
+
+// charterFor returns the newest charter that some blobs fit, unless it has ended before the retry window. Until then the post may be a repeat.
+func (c *Client) charterFor(ctx context.Context, refs []chain.BlobRef) (*chain.Charter, error) {
+	ch, end := c.genesis.NewestCharter(), uint64(0)
+	for ; !ch.Fits(refs); ch = c.genesis.CharterAt(end) {
+		if ch.From <= 1 {
+			return nil, nil
+		}
+		end = ch.From - 1
+	}
+	if ch.Number >= c.genesis.CharterInForce().Number {
+		return ch, nil
+	} else if ArePieces(ctx) { // They are sent in halves, which are repeats too.
+		return nil, nil
+	}
+	last, err := c.block(ctx, brief, end)
+	if err != nil {
+		return nil, err
+	}
+	if tip, err := c.Testified(ctx); err != nil || !ch.IsRepeat(tip.Header().Elapsed, last.Header().Elapsed) {
+		return nil, err
+	}
+	return ch, nil
+}
