@@ -175,3 +175,6 @@ func (b Blob) AsManifest() Blob {
 	b.manifest = true
 	return b
 }
+
+// SaltAfter returns the salt for a manifest whose last piece is in a block, if an earlier copy of it means older pieces. No earlier block can have that one.
+func SaltAfter(block Hash) uint64 { return binary.BigEndian.Uint64(block[:]) | 1 }

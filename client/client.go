@@ -80,6 +80,7 @@ type Client struct {
 	tries         tries
 	briefs        briefs
 	payloads      Line
+	uplink        uplink
 	writes        sync.Map      // the namespaces in which a node has said that the key may write
 	nodes         []Node        // those of Config.Nodes, and then the other archives
 	entries       int           // how many of them are sent posts

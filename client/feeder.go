@@ -3,15 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -49,6 +46,7 @@ type Feeder struct {
 	// givenUp, if not nil, reports whether the operator has given blocks up since a receipt. It says so once.
 	// A node needs none, since it is stopped for that.
 	givenUp func() bool
+	uplink  *uplink
 }
 
 // Post returns once a payload's pieces and their manifest are committed.
@@ -144,12 +142,16 @@ func (f *feeding) pass(ctx context.Context, payload chain.Payload) (m chain.Mani
 		if m.Salt != 0 {
 			return m, own, nil, errPiecesAged
 		} else if own.Height > 0 { // It is a repeat of an earlier try's, and means that try's pieces.
-			m.Salt = binary.BigEndian.Uint64(last.BlockHash[:]) | 1 // No earlier block can have a manifest with this one.
+			m.Salt = chain.SaltAfter(last.BlockHash)
 		}
 		receipts, err := f.send(ctx, ctx, []chain.Blob{m.Blob()})
 		if errors.Is(context.Cause(ctx), errPiecesAged) {
 			return m, own, nil, errPiecesAged
-		} else if err != nil {
+		} else if errors.Is(refusalIn(err), ErrStale) && m.Salt == 0 { // An earlier try has salted it.
+			m.Salt = chain.SaltAfter(last.BlockHash)
+			receipts, err = f.send(ctx, ctx, []chain.Blob{m.Blob()})
+		}
+		if err != nil {
 			return m, own, nil, err
 		}
 		own = receipts[0]
@@ -221,18 +223,30 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob, lastSent 
 	size := min(max(1, min(perBlock, waiting)/batchesPerBlock), maxBatch)
 
 	committed := make([]chain.Receipt, len(distinct))
-	batches, wanted := errgroup.WithContext(ctx)
-	batches.SetLimit(waiting / size)
+	var batches sync.WaitGroup
+	wanted, stop := context.WithCancel(ctx)
+	defer stop()
+	var failure atomic.Pointer[error]
+	underWay, ended := 0, make(chan struct{}, len(distinct))
 	for i, batch := range slices.Collect(slices.Chunk(distinct, size)) {
-		batches.Go(func() error {
+		for underWay += size; underWay > f.uplink.limit(waiting); underWay -= size {
+			<-ended
+		}
+		beside, began := min(f.uplink.limit(waiting), len(distinct)), time.Now()
+		batches.Go(func() {
+			defer func() { ended <- struct{}{} }()
 			receipts, err := f.sendPieces(AsPieces(ctx), wanted, batch)
-			copy(committed[i*size:], receipts)
-			return err
+			if copy(committed[i*size:], receipts); err == nil {
+				f.uplink.note(beside, time.Since(began))
+			} else {
+				failure.CompareAndSwap(nil, &err)
+				stop()
+			}
 		})
 	}
 	go lastSent(wanted)
-	if err := batches.Wait(); err != nil {
-		return nil, err
+	if batches.Wait(); failure.Load() != nil {
+		return nil, *failure.Load()
 	}
 	receipts := make([]chain.Receipt, len(pieces))
 	for i, piece := range pieces {
@@ -244,11 +258,7 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob, lastSent 
 // sendPieces sends a batch, in halves if it is too large. A client does not know its token's share, which bounds a batch.
 func (f *feeding) sendPieces(ctx, wanted context.Context, batch []chain.Blob) ([]chain.Receipt, error) {
 	receipts, err := f.send(ctx, wanted, batch)
-	refusal := err
-	if most, ok := errors.AsType[*outvoted](err); ok {
-		refusal = most.refusal
-	}
-	if len(batch) == 1 || !errors.Is(refusal, ErrTooLarge) {
+	if len(batch) == 1 || !errors.Is(refusalIn(err), ErrTooLarge) {
 		return receipts, err
 	}
 	first, err := f.sendPieces(ctx, wanted, batch[:len(batch)/2])
@@ -257,6 +267,14 @@ func (f *feeding) sendPieces(ctx, wanted context.Context, batch []chain.Blob) ([
 	}
 	second, err := f.sendPieces(ctx, wanted, batch[len(batch)/2:])
 	return append(first, second...), err
+}
+
+// refusalIn returns what most nodes have said, even if one may have taken the post.
+func refusalIn(err error) error {
+	if most, ok := errors.AsType[*outvoted](err); ok {
+		return most.refusal
+	}
+	return err
 }
 
 // send waits for room in the queue once the payload has begun to leave. Until then a refusal stands.

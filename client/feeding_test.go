@@ -13,7 +13,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -63,7 +62,6 @@ func (c sharedUplink) Write(data []byte) (sent int, _ error) {
 
 // The link needs 67 s for the payload, which gets two minutes.
 func TestAPayloadGetsThroughANarrowUplinkAlthoughBlocksAreLarge(t *testing.T) {
-	bug := known.Open(t, 4205, "not saved in time")
 	runWithSlots(t, 64, func(ctx context.Context, n *apitest.Network) {
 		node, link := n.Add(), make(chan struct{}, 1)
 		narrow := &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
@@ -73,7 +71,7 @@ func TestAPayloadGetsThroughANarrowUplinkAlthoughBlocksAreLarge(t *testing.T) {
 		defer narrow.CloseIdleConnections()
 		_, err := must(startWith("", n, node, func(cfg *client.Config) { cfg.HTTP = narrow })).PostPayload(ctx, "a", randomBytes(8<<20))
 		if errors.Is(err, client.ErrPending) {
-			bug.Errorf("the payload was not saved in time: %v", err)
+			t.Errorf("the payload was not saved in time: %v", err)
 		} else if err != nil {
 			t.Error(err)
 		}

@@ -43,7 +43,7 @@ func (c *Client) PostMasked(ctx context.Context, ns chain.Namespace, payload cha
 		return c.postBlobs(context.WithValue(ctx, splitsKey{}, true), ns, batch)
 	}
 	var confirmed eras
-	return Feeder{Genesis: c.genesis, Namespace: ns, Send: send, Line: &c.payloads, givenUp: func() bool { return confirmed.endedBefore(c.calendar.era) }}.Post(context.WithValue(ctx, erasKey{}, &confirmed), payload)
+	return Feeder{Genesis: c.genesis, Namespace: ns, Send: send, Line: &c.payloads, uplink: &c.uplink, givenUp: func() bool { return confirmed.endedBefore(c.calendar.era) }}.Post(context.WithValue(ctx, erasKey{}, &confirmed), payload)
 }
 
 // erasKey has the [eras] of a payload, in the context of its batches.

@@ -57,7 +57,8 @@ Post the pieces in batches of up to four, and the manifest together with the las
     "barge/3/manifest" 0x00 | length u8 | namespace | size u32 | salt u64 | mask 32 | for each piece: commitment 32
 
 Validators commit it only if every piece is in its namespace, in the same block or in the retry window before it. Blocks and lists then mark it as a manifest.
-The salt is 0, unless an earlier copy of the manifest refers to pieces that have since been committed again.`,
+The salt is 0, unless an earlier copy of the manifest refers to pieces that have since been committed again.
+It is then the first 8 bytes of the hash of the last piece's block, with the lowest bit set. While that one is a repeat, the one without gets 409.`,
 
 	"listBlobs": `Both heights are included. A page holds whole blocks: at most 1,000 receipts, without their paths, or one block that has more. Nothing is left out up to "through".
 If the answer has "next", ask again from there. A "to" that the node has not reached gets 503, and never a shorter list. "manifests" has the commitments of the payloads on the page.`,

@@ -19,7 +19,6 @@ import (
 // These tests are of payloads whose pieces are much older than their manifest.
 
 func TestAPayloadThatWasOnceInterruptedGetsOneReceiptAWindowLater(t *testing.T) {
-	bug := known.Open(t, 2306, "another receipt")
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node, began := n.Add(), time.Now()
 		postAt := func(since time.Duration) (receipt chain.PayloadReceipt) {
@@ -31,7 +30,7 @@ func TestAPayloadThatWasOnceInterruptedGetsOneReceiptAWindowLater(t *testing.T) 
 		must(node.PostBatch(t.Context(), "a", pieces[0].Bytes(), pieces[1].Bytes()))
 		postAt(8 * time.Second)
 		if first, again := postAt(n.RetryWindow()+4*time.Second), postAt(n.RetryWindow()+11*time.Second); first.Commitment != again.Commitment || first.Height != again.Height {
-			bug.Errorf("a retry got another receipt: %s in block %d, and then %s in block %d", first.Commitment, first.Height, again.Commitment, again.Height)
+			t.Errorf("a retry got another receipt: %s in block %d, and then %s in block %d", first.Commitment, first.Height, again.Commitment, again.Height)
 		}
 	})
 }
@@ -57,7 +56,6 @@ func TestAnotherWritersManifestDoesNotMakeACelestiaHeightExpireEarly(t *testing.
 }
 
 func TestASubmitThatWasCutOffSucceedsWhenItIsRepeatedLate(t *testing.T) {
-	bug := known.Open(t, 3127, "too far apart")
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node, blob := n.Add(), celestiaBlobOf(1, 4*chain.MaxBlobSize)
 		impatient := http.Client{Transport: n.HTTP.Transport, Timeout: time.Second}
@@ -70,6 +68,8 @@ func TestASubmitThatWasCutOffSucceedsWhenItIsRepeatedLate(t *testing.T) {
 			time.Sleep(time.Second)
 			_, err = submit(node, blob)
 		}
-		bug.Check(err)
+		if err != nil {
+			t.Error(err)
+		}
 	}, func(p *chain.Params) { p.MaxBlobs = 1 })
 }

@@ -52,7 +52,7 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "POST /v1/namespaces/{namespace}/manifests", serve: s.postManifest, signable: true,
 		id: "postManifest", summary: "Post the manifest of a payload that you have cut, beside its pieces, and wait until all of it is committed",
-		takes: blob, returns: content{typeJSON, client.Proven{}}, refusals: posts,
+		takes: blob, returns: content{typeJSON, client.Proven{}}, refusals: append(slices.Clip(posts), client.ErrStale),
 	}, {
 		pattern: "GET /v1/namespaces/{namespace}/blobs", serve: s.listBlobs,
 		id: "listBlobs", summary: "List a namespace's receipts in chain order",

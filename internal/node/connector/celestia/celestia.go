@@ -33,14 +33,16 @@ var (
 
 // Routes serves readers and posters at one URL.
 func Routes(h *connector.Host) connector.Routes {
+	spoilt := new(spoilt)
 	return connector.Routes{"POST /celestia/{namespace}": func(w http.ResponseWriter, r *http.Request) error {
-		return (&exchange{Exchange: connector.Exchange{Dialect: dialect, Host: h, W: w, R: r}}).serve()
+		return (&exchange{Exchange: connector.Exchange{Dialect: dialect, Host: h, W: w, R: r}, spoilt: spoilt}).serve()
 	}}
 }
 
 type exchange struct {
 	connector.Exchange
 	namespace chain.Namespace
+	spoilt    *spoilt
 }
 
 func (e *exchange) serve() (err error) {

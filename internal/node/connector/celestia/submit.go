@@ -23,10 +23,12 @@ var errSubmitCall = reply.Refuse(client.ErrInvalid, "Only blob.Submit may be lon
 
 // submit commits all blobs of a call as one frame, so they get one height and share one slot or one payload.
 func (e *exchange) submit() error {
+	var name chain.Hash
 	posted, err := e.Host.Commit(e.W, e.R, connector.Upload{Limit: maxSubmitCall, Buffers: true, Decode: func(body io.Reader, atMost int) (io.Reader, int) {
 		var pack bytes.Buffer
 		decode := func() error {
 			data, err := e.decodeSubmit(body)
+			data, name = e.spoilt.avoid(e.namespace, data)
 			pack = *bytes.NewBuffer(data)
 			return err
 		}
@@ -35,20 +37,25 @@ func (e *exchange) submit() error {
 	if err != nil {
 		return err
 	}
-	if posted.FirstPiece != (chain.Hash{}) && !e.willBeRead(posted) {
-		return reply.Refuse(client.ErrUnavailable, "The blobs were committed, but too far apart for readers to count them, or their block cannot be read now. Submit them again.")
+	if posted.FirstPiece == (chain.Hash{}) {
+		return e.Send(posted.Height)
+	} else if counts, err := e.willBeRead(posted); err != nil {
+		return reply.Refuse(client.ErrUnavailable, "The blobs were committed, but their block cannot be read now. Submit them again.")
+	} else if !counts {
+		e.spoilt.add(name)
+		return reply.Refuse(client.ErrUnavailable, "The blobs were committed, but too far apart for readers to count them. Submit them again.")
 	}
 	return e.Send(posted.Height)
 }
 
 // willBeRead reports whether GetAll counts a payload.
-func (e *exchange) willBeRead(posted connector.Posted) bool {
+func (e *exchange) willBeRead(posted connector.Posted) (bool, error) {
 	block, receipt, err := e.Host.Committed(e.R.Context(), e.namespace, posted)
 	if err != nil {
-		return false
+		return false, err
 	}
-	frame, counts, _ := e.frameOf(block, receipt)
-	return counts && len(frame.Blobs) > 1
+	frame, counts, err := e.frameOf(block, receipt)
+	return counts && len(frame.Blobs) > 1, err
 }
 
 // decodeSubmit returns a pack. It ignores the call's options, which are about Celestia's fees and accounts.
