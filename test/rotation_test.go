@@ -187,3 +187,21 @@ func TestALeaverAndItsSignerEraseItsOnlyKeyWhileItFollows(t *testing.T) {
 	n.Start(heir)
 	n.WaitReady(heir)
 }
+
+func TestAnOrderReachesAValidatorWhoseNetworkKeyItVoids(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 1), quickly)
+	a, keeper, rotated := convene(t, n), n.Followers[0], n.Validators[0]
+	n.Must(keeper.Stop())
+	a.run(rotated, "charter", "rotate", "--home", string(rotated.Dir))
+	a.awaitCharter(1, n.Validators...)
+	n.Must(n.Validators.Stop())
+	_, err := harness.Barge(t, "order", "--home", string(keeper.Dir), "--operator-key", a.operator, "--output", keeper.Dir.Path(home.OrderFile))
+	for _, p := range n.Validators {
+		n.Must(errors.Join(err, os.RemoveAll(p.Dir.Store())))
+	}
+	n.Start(n.All[1:]...)
+	n.WaitReady(n.All[1:]...)
+	n.Start(rotated)
+	n.WaitReady(n.All...)
+}
