@@ -22,6 +22,7 @@ import (
 
 type bucket struct {
 	core   minio.Core
+	writer *minio.Client // repeats no request, since the first try might land after a later put
 	name   string
 	prefix string // empty, or ends with a slash
 }
@@ -54,14 +55,20 @@ func openBucket(location string) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	core, err := minio.NewCore(endpoint.Host, &minio.Options{
+	options := minio.Options{
 		Creds: keys, Secure: endpoint.Scheme == "https", MaxRetries: 2, Transport: onlyS3{transport},
 		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), "us-east-1"),
-	})
+	}
+	core, err := minio.NewCore(endpoint.Host, &options)
 	if err != nil {
 		return nil, err
 	}
-	return &bucket{*core, u.Host, strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, nil
+	options.MaxRetries = 1
+	writer, err := minio.New(endpoint.Host, &options)
+	if err != nil {
+		return nil, err
+	}
+	return &bucket{*core, writer, u.Host, strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, nil
 }
 
 // readKeys takes static keys from the environment, or else from the file that it names.
@@ -73,7 +80,7 @@ func readKeys() (*credentials.Credentials, error) {
 		if err != nil {
 			return nil, err
 		}
-		file, err := ini.Load(data)
+		file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true, IgnoreContinuation: true}, data)
 		if err != nil { // Its message quotes the line, which may be a secret.
 			return nil, fmt.Errorf("%s is not a credentials file", name)
 		}
@@ -86,7 +93,15 @@ func readKeys() (*credentials.Credentials, error) {
 	return credentials.NewStaticV4(id, secret, token), nil
 }
 
-func (b *bucket) Get(ctx context.Context, key string, limit int) ([]byte, error) {
+func (b *bucket) Get(ctx context.Context, key string, limit int) (data []byte, err error) {
+	err = patiently(ctx, func() (err error) {
+		data, err = b.get(ctx, key, limit)
+		return err
+	})
+	return data, err
+}
+
+func (b *bucket) get(ctx context.Context, key string, limit int) ([]byte, error) {
 	body, info, _, err := b.core.GetObject(ctx, b.name, b.prefix+key, minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, ErrMissing
@@ -100,8 +115,12 @@ func (b *bucket) Get(ctx context.Context, key string, limit int) ([]byte, error)
 // Put needs more than a status of 200, which any web page gives. Most servers name the bytes' MD5 as their ETag.
 // If one does not, as with some kinds of encryption, the object is read back.
 func (b *bucket) Put(ctx context.Context, key string, data []byte) error {
-	info, err := b.core.Client.PutObject(ctx, b.name, b.prefix+key, bytes.NewReader(data), int64(len(data)),
-		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true})
+	var info minio.UploadInfo
+	err := patiently(ctx, func() (err error) {
+		info, err = b.writer.PutObject(ctx, b.name, b.prefix+key, bytes.NewReader(data), int64(len(data)),
+			minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true})
+		return err
+	})
 	if err != nil || strings.EqualFold(info.ETag, fmt.Sprintf("%x", md5.Sum(data))) {
 		return err
 	}
@@ -122,6 +141,9 @@ func (b *bucket) List(ctx context.Context, folder, after string) iter.Seq2[strin
 			if !yield(strings.TrimPrefix(object.Key, b.prefix), object.Err) || object.Err != nil {
 				return
 			}
+		}
+		if ctx.Err() != nil { // The library then ends the list as if it were whole.
+			yield("", ctx.Err())
 		}
 	}
 }

@@ -4,12 +4,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/barge-chain/barge/internal/known"
 )
 
 func TestASecretInTheCredentialsFileIsReadWhole(t *testing.T) {
-	bug, file := known.Open(t, 2909, `is read as "pass"`), filepath.Join(t.TempDir(), "credentials")
+	file := filepath.Join(t.TempDir(), "credentials")
 	t.Setenv("AWS_ACCESS_KEY_ID", "")
 	t.Setenv("AWS_PROFILE", "")
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
@@ -22,7 +20,7 @@ func TestASecretInTheCredentialsFileIsReadWhole(t *testing.T) {
 			t.Fatal(err)
 		}
 		if got, err := keys.GetWithContext(nil); got.SecretAccessKey != secret {
-			bug.Errorf("%q is read as %q: %v", secret, got.SecretAccessKey, err)
+			t.Errorf("%q is read as %q: %v", secret, got.SecretAccessKey, err)
 		}
 	}
 }

@@ -18,7 +18,7 @@ var ErrMissing = errors.New("no such object")
 type Store interface {
 	// Get returns an object's first limit bytes.
 	Get(ctx context.Context, key string, limit int) ([]byte, error)
-	// Put replaces an object atomically, and returns once that is durable.
+	// Put replaces an object atomically, and returns once that is durable. One that has failed may take effect at any later time.
 	Put(ctx context.Context, key string, data []byte) error
 	// List yields in order the keys in a folder and below it that sort after a key of that folder, which need not exist, or after "".
 	// It is for folders whose names have the same length at each depth.

@@ -8,13 +8,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/barge-chain/barge/internal/known"
 )
 
 // Cloudflare R2 and Google Cloud Storage document this limit.
 func TestAPutWaitsForABucketThatTakesOneWriteASecondToAKey(t *testing.T) {
-	bug := known.Sometimes(t, 2907, "too many writes")
 	clearEnvironment(t)
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
@@ -30,6 +27,8 @@ func TestAPutWaitsForABucketThatTakesOneWriteASecondToAKey(t *testing.T) {
 	defer server.Close()
 	s := open(t, "s3://blobs?endpoint="+server.URL)
 	for range 2 {
-		bug.Check(s.Put(t.Context(), "a/progress.json", []byte("x")))
+		if err := s.Put(t.Context(), "a/progress.json", []byte("x")); err != nil {
+			t.Error(err)
+		}
 	}
 }

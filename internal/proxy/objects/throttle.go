@@ -1,0 +1,41 @@
+package objects
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// ErrBusy says that a request has not got through to its object, so the failure says nothing of that.
+var ErrBusy = errors.New("the store is busy or out of reach")
+
+// A throttled request is repeated after firstPause, and then ever less often. Some providers take only one write a second to a key.
+const firstPause, lastPause = 150 * time.Millisecond, 3 * time.Second
+
+// patiently repeats a request while the server throttles it. Such a request has had no effect, and will have none.
+func patiently(ctx context.Context, request func() error) error {
+	for pause := firstPause; ; pause *= 2 {
+		err := request()
+		if answer := minio.ToErrorResponse(err); pause > lastPause || answer.StatusCode != http.StatusTooManyRequests && answer.Code != "SlowDown" {
+			return markBusy(err)
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return markBusy(err)
+		}
+	}
+}
+
+func markBusy(err error) error {
+	_, isCut := errors.AsType[net.Error](err)
+	if status := minio.ToErrorResponse(err).StatusCode; isCut || status == http.StatusTooManyRequests || status > http.StatusInternalServerError {
+		return fmt.Errorf("%w: %w", ErrBusy, err)
+	}
+	return err
+}
