@@ -133,6 +133,35 @@ func (c *Client) Ancestors(ctx context.Context, block chain.Certified, from uint
 	})
 }
 
+// longestPath is more than a path of landmarks takes besides the far ones. Headers of version 0 have none.
+const longestPath = 1024
+
+// Path returns a block, and then the shortest path of brief headers from it down to a lower height. It works for blocks that have expired.
+func (c *Client) Path(ctx context.Context, from chain.Certified, height uint64) ([]chain.Certified, error) {
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) ([]chain.Certified, error) {
+		path := []chain.Certified{from}
+		for last := from; last.Header().Height > height; {
+			var headers []*chain.Header
+			var err error
+			if next := (*chain.Brief)(last.Header()).Toward(height); len(path) > longestPath+int(from.Header().Height/chain.FarStride) {
+				err = &Problem{Code: ErrTooLarge, Detail: "No landmarks lead to that block."}
+			} else if next.Height == height {
+				headers, err = n.headers(ctx, height, height)
+			} else {
+				headers, _, err = n.descend(ctx, next, height)
+			}
+			for i := 0; i < len(headers) && err == nil; i++ {
+				last, err = last.Ancestor(headers[i])
+				path = append(path, last)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		return path, nil
+	})
+}
+
 // Traces returns what nodes keep for good of each of a block's blobs, verified. It works for a block that has expired.
 func (c *Client) Traces(ctx context.Context, block chain.Certified) ([]chain.Trace, error) {
 	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) ([]chain.Trace, error) { return n.traces(ctx, block.Header()) })

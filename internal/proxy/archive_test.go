@@ -339,7 +339,7 @@ func TestDamagedHeadersAreFetchedAgainAfterTheirBlocksHaveExpired(t *testing.T) 
 		w.fail(garbling, 0)
 		w.store.beforePut = func() { time.Sleep(time.Millisecond) } // Or the repair may end in the instant of the read.
 		p = w.start()
-		for _, key := range w.objects("/a/headers/")[:2] { // The start would have found and mended it.
+		for _, key := range append(w.objects(firstSegment), w.objects("/a/headers/0000000/000000000032")...) { // The start would have found and mended it.
 			damages["a flipped bit"](w, key)
 		}
 		p.wantUnavailable("gap", frames[0])
@@ -358,7 +358,7 @@ func TestAStartMendsExpiredHeadersThatWereDamagedMeanwhile(t *testing.T) {
 		w.prune()
 		w.prune()
 		p.stop()
-		for _, key := range w.objects("/a/headers/")[:2] {
+		for _, key := range append(w.objects(firstSegment), w.objects("/a/headers/0000000/000000000032")...) {
 			damages["a flipped bit"](w, key)
 		}
 		w.fail(garbling, 0)

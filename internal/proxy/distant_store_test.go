@@ -29,7 +29,6 @@ func (s *latePut) Put(ctx context.Context, key string, data []byte) error {
 }
 
 func TestALatePutTakesNoHeadersOutOfTheStore(t *testing.T) {
-	bug := known.Open(t, 2608, "is refused")
 	run(t, func(w *world) {
 		store := &latePut{Store: w.store}
 		p := w.start(func(c *Config) { c.Archive = store })
@@ -37,7 +36,7 @@ func TestALatePutTakesNoHeadersOutOfTheStore(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		f := p.put(100)
 		time.Sleep(3 * time.Minute)
-		bug.Check(w.restartAlone(p).serves(f))
+		check(t, w.restartAlone(p).serves(f))
 	}, longWindow)
 }
 
@@ -85,7 +84,6 @@ func (s *charterCounter) Get(ctx context.Context, key string, limit int) ([]byte
 // Such gets go one at a time, and every save and every uncached read waits behind them.
 // They are counted and not timed, because virtual time stands still while a goroutine waits for a mutex.
 func TestReadersOfANewFrameDoNotEachAskTheStoreForACharter(t *testing.T) {
-	bug := known.Open(t, 2620, "gets of a charter")
 	run(t, func(w *world) {
 		const readers = 20
 		store := &charterCounter{Store: w.store}
@@ -99,7 +97,7 @@ func TestReadersOfANewFrameDoNotEachAskTheStoreForACharter(t *testing.T) {
 			p.wantFrames(time.Second, f)
 		}
 		if gets := store.gets.Load() - before; gets >= readers/2 {
-			bug.Errorf("%d reads made %d gets of a charter", readers, gets)
+			t.Errorf("%d reads made %d gets of a charter", readers, gets)
 		}
 	})
 }

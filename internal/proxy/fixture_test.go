@@ -191,6 +191,9 @@ func (s *faultyStore) List(ctx context.Context, folder, after string) iter.Seq2[
 	return s.Store.List(ctx, folder, after)
 }
 
+// firstSegment is in the keys of the first heights of the namespace a.
+const firstSegment = "/a/headers/0000000/000000000000"
+
 // objects returns the keys in the store that contain a word.
 func (w *world) objects(word string) (keys []string) {
 	for key, err := range w.store.Store.List(w.t.Context(), slices.Max(must(w.disk.List("archive"))), "") {
@@ -346,4 +349,11 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Error(err)
+	}
 }

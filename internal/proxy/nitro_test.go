@@ -133,13 +133,12 @@ func (w *world) retireAfter(absence time.Duration) (certificate string) {
 }
 
 func TestAGapHidesNoBatchFromBeforeACharter(t *testing.T) {
-	bug := known.Open(t, 2622, "a quorum's word")
 	runAttested(t, func(w *world) {
 		certificate := w.retireAfter(6 * retention)
 		p := w.start(withOnlyTheGenesis)
 		time.Sleep(30 * time.Second)
 		p.want(200, batchAsRead, w.nitroAt(p).recover(certificate))
-		bug.Check(w.nitroAt(w.restartAlone(p, withOnlyTheGenesis)).recover(certificate).has(batchAsRead))
+		check(t, w.nitroAt(w.restartAlone(p, withOnlyTheGenesis)).recover(certificate).has(batchAsRead))
 	})
 }
 

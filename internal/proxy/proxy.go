@@ -195,7 +195,7 @@ func (p *Proxy) getReady(w http.ResponseWriter, r *http.Request) error {
 	}
 	for ns, a := range p.archives {
 		if report := p.reportOn(a); report.Failure != "" {
-			return reply.Refuse(client.ErrUnavailable, "The archive of %s cannot be used: %s.", ns, report.Failure)
+			return reply.Refuse(client.ErrUnavailable, "The archive of %s cannot be used, and is %d blocks behind: %s.", ns, report.Behind, report.Failure)
 		} else if report.Behind > 0 {
 			return reply.Refuse(client.ErrUnavailable, "The archive of %s has fallen behind the chain, and ends at block %d.", ns, report.Through)
 		}

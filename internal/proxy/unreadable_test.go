@@ -95,15 +95,22 @@ func TestABlobWhoseReplacementIsUnreadableStaysAGap(t *testing.T) {
 	}, longWindow)
 }
 
-func TestTheCheckOfAnUnreadableSegmentLeavesTheProxyReady(t *testing.T) {
+func TestAnUnreadableSegmentIsReplacedAndLeavesTheProxyReady(t *testing.T) {
 	run(t, func(w *world) {
 		p := w.start()
+		f := p.put(100)
 		w.prune()
 		p.stop()
-		p, _ = w.startWithBadSector(w.objects("/a/headers/")[0])
-		if p.wantReadyFor(20 * time.Second); p.report().Unchecked == 0 {
+		var store objects.Store = w.store
+		for _, key := range w.objects(firstSegment) {
+			store = unreadable{store, key}
+		}
+		p = w.start(func(c *Config) { c.Archive = store })
+		p.wantReadyFor(20 * time.Second)
+		if p.wantWhole(w.Network); p.report().Unchecked > 0 || p.report().Damaged == 0 {
 			t.Errorf("the archive reports %+v", p.report())
 		}
+		w.restartAlone(p, func(c *Config) { c.Archive = store }).wantFrames(0, f)
 	})
 }
 

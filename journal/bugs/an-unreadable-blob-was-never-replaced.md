@@ -3,7 +3,7 @@
 - **Bug:** 4601
 - **State:** fixed
 - **Found by:** a model that tested the proxy
-- **Tests:** `TestAnUnreadableBlobIsReplaced`, `TestAnUnreadableBlobThatHasExpiredIsAGapUntilItCanBeRead`, `TestABlobWhoseReplacementIsUnreadableStaysAGap`, `TestTheCheckOfAnUnreadableSegmentLeavesTheProxyReady`, `TestAStoreThatIsDownIsNotTakenForDamaged`
+- **Tests:** `TestAnUnreadableBlobIsReplaced`, `TestAnUnreadableBlobThatHasExpiredIsAGapUntilItCanBeRead`, `TestABlobWhoseReplacementIsUnreadableStaysAGap`, `TestAnUnreadableSegmentIsReplacedAndLeavesTheProxyReady`, `TestAStoreThatIsDownIsNotTakenForDamaged`
 
 **How it showed.** One blob's file gave an error when read. The proxy reported no gap, and after the window the frame got 503. `/readyz` failed in 10 of 150 polls, although nobody read.
 

@@ -3,7 +3,7 @@
 // The store is not trusted: everything is checked against the genesis each time that it is read from there. Its objects are
 //
 //	CHAIN/NAMESPACE/blobs/abc/abc…    a blob, named by its SHA-256
-//	CHAIN/NAMESPACE/headers/…/HEIGHT  a [segment], named by its first height
+//	CHAIN/NAMESPACE/headers/…/HEIGHT… the [parts] of a [segment], named by its first height
 //	CHAIN/NAMESPACE/progress.json     the heights that are complete
 //	CHAIN/NAMESPACE/stamp             random text, by which the running process knows its store
 //
@@ -38,26 +38,24 @@ var ErrLacks = errors.New("the archive lacks it")
 // Archive is safe for concurrent use. Only one at a time may run on a namespace's objects.
 type Archive struct {
 	*ledger
+	*shelf
 	links links
 
 	client    *client.Client
 	nodes     []client.Node
 	namespace chain.Namespace
-	store     objects.Store
-	root      string
 	log       *slog.Logger
 
 	wanted chan uint64 // to the worker that follows the chain
-	writer chan *signs // has its one value taken while a segment or the progress is rewritten
+	writer chan *signs // has its one value taken while the progress is rewritten
 
 	mu       sync.Mutex
-	failure  error           // of the store, since the progress was last saved
 	cache    []cachedSegment // the newest last
 	rewrites int             // of segments, so that none is cached that was read before one
 }
 
 type cachedSegment struct {
-	heights Range
+	key string
 	segment
 }
 
@@ -66,10 +64,11 @@ func New(c *client.Client, nodes []client.Node, ns chain.Namespace, store object
 	g, writer := c.Genesis(), make(chan *signs, 1)
 	root := path.Join(fmt.Sprintf("%s-%.16s", g.ChainID, g.Hash().String()), string(ns))
 	writer <- &signs{progress: sign{key: root + progressName}, stamp: sign{key: root + "/stamp"}}
+	s := &shelf{store: store, root: root}
+	s.setFailure(errors.New("nothing has been written to it yet"))
 	return &Archive{
-		client: c, nodes: nodes, namespace: ns, store: store, log: log.With("namespace", ns), ledger: newLedger(), writer: writer, wanted: make(chan uint64),
-		root:    root,
-		failure: errors.New("nothing has been written to it yet"),
+		client: c, nodes: nodes, namespace: ns, shelf: s, log: log.With("namespace", ns), ledger: newLedger(), writer: writer, wanted: make(chan uint64),
+		links: links{turn: make(chan struct{}, 1)},
 	}
 }
 
@@ -85,19 +84,15 @@ type Report struct {
 // Report makes no request.
 func (a *Archive) Report() Report {
 	r := a.report()
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.failure != nil {
-		r.Failure = a.failure.Error()
+	if err := a.failed(); err != nil {
+		r.Failure = err.Error()
 	}
 	return r
 }
 
 // Offers reports whether a read at a height is likely to succeed.
 func (a *Archive) Offers(height uint64) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.failure == nil && a.snapshot().Held.has(height)
+	return a.failed() == nil && a.snapshot().Held.has(height)
 }
 
 // Await has a new height saved at once, and returns when the store has it, when the store fails, or when ctx ends.
@@ -135,7 +130,7 @@ func (a *Archive) unresolved(ctx context.Context, height uint64) ([]Block, error
 	a.mu.Lock()
 	wasHeld, rewrites := a.snapshot().Held.has(height), a.rewrites
 	a.mu.Unlock()
-	s, err := a.loadSegment(ctx, height)
+	s, err := a.partsOf(height).load(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +144,7 @@ func (a *Archive) unresolved(ctx context.Context, height uint64) ([]Block, error
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.rewrites == rewrites {
-		a.cache = append(a.cache[max(0, len(a.cache)+1-cachedSegments):], cachedSegment{segmentOf(height), s})
+		a.cache = append(a.cache[max(0, len(a.cache)+1-cachedSegments):], cachedSegment{a.segmentKey(height), s})
 	}
 	return blocks, nil
 }
@@ -197,10 +192,11 @@ func (a *Archive) keptAmong(ctx context.Context, blocks []Block) (Block, error) 
 }
 
 func (a *Archive) cached(height uint64) []Block {
+	key := a.segmentKey(height)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, c := range slices.Backward(a.cache) {
-		if c.heights == segmentOf(height) {
+		if c.key == key {
 			return c.at(height)
 		}
 	}
@@ -270,80 +266,14 @@ func (a *Archive) loadBlob(ctx context.Context, commitment chain.Hash) ([]byte, 
 	return data, nil
 }
 
-func (a *Archive) loadSegment(ctx context.Context, height uint64) (segment, error) {
-	s, _, err := a.readSegment(ctx, height)
-	return s, err
-}
-
-// readSegment also returns the object's bytes.
-func (a *Archive) readSegment(ctx context.Context, height uint64) (segment, []byte, error) {
-	data, err := a.get(ctx, a.segmentKey(height), maxSegment)
-	if err == nil {
-		err = a.loadCharters(ctx, false)
-	}
-	g := a.client.Genesis()
-	known, s := g.NewestCharter(), decodeSegment(a.client.CertifyStored, a.namespace, data)
-	if err == nil && len(data) > 0 && len(s.at(height)) == 0 { // Another proxy may have written it under a later charter.
-		if err = a.loadCharters(ctx, true); g.NewestCharter() != known {
-			s = decodeSegment(a.client.CertifyStored, a.namespace, data)
-		}
-	}
-	return s, data, err
-}
-
-// saveBlocks adds a block with its own certificate, and its ancestors, to their segments. It is a part of an [Archive.update].
-func (a *Archive) saveBlocks(ctx context.Context, blocks []Block) error {
-	if err := a.saveCharters(ctx); err != nil {
-		return err
-	}
-	for len(blocks) > 0 {
-		first := blocks[0].Header().Height
-		s, before, err := a.readSegment(ctx, first)
-		if err != nil {
-			return err
-		}
-		if err := a.requireHeld(s, first); err != nil {
-			return err
-		}
-		// A segment whose last block has lost its certificate also takes the later blocks that prove it.
-		inside := min(len(blocks), int(segmentOf(first).To-first+1))
-		proved := inside + max(0, slices.IndexFunc(blocks[inside-1:], func(b Block) bool { return !b.IsIndirect() }))
-		if s.add(blocks[:proved]) {
-			if err := a.put(ctx, a.segmentKey(first), append(s.encode(), s.strays(before)...)); err != nil {
-				return err
-			}
-			a.uncache(first)
-		}
-		blocks = blocks[inside:]
-	}
-	return nil
-}
-
-// requireHeld makes gaps of the held heights that the segment of a height lacks, and then fails.
-// So one false answer of the store does not have the segment replaced by a shorter one.
-func (a *Archive) requireHeld(s segment, height uint64) (err error) {
-	for held := range a.snapshot().Held.within(heights{segmentOf(height)}).each() {
-		if len(s.at(held)) == 0 && a.lose(s.lostAround(held)) {
-			a.uncache(held)
-			err = fmt.Errorf("the object %s has lost the heights %s", a.segmentKey(held), s.lostAround(held))
-		}
-	}
-	return err
-}
-
-// uncache is for the segment of a height that has changed in the store.
-func (a *Archive) uncache(height uint64) {
+// uncache is for a segment that has changed in the store.
+func (a *Archive) uncache(key string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.rewrites++
-	a.cache = slices.DeleteFunc(a.cache, func(c cachedSegment) bool { return c.heights == segmentOf(height) })
+	a.cache = slices.DeleteFunc(a.cache, func(c cachedSegment) bool { return c.key == key })
 }
 
 func (a *Archive) blobKey(commitment chain.Hash) string {
 	return path.Join(a.root, "blobs", commitment.String()[:3], commitment.String())
-}
-
-func (a *Archive) segmentKey(height uint64) string {
-	from := segmentOf(height).From
-	return fmt.Sprintf("%s/headers/%07d/%012d", a.root, from/100_000, from)
 }

@@ -56,7 +56,9 @@ func (a *Archive) loadByTrace(ctx context.Context, trace chain.Trace) ([]byte, e
 	var least chain.Hash
 	copy(least[:], trace[:chain.TraceKeySize])
 	folder, start := path.Dir(a.blobKey(least)), fmt.Sprintf("%x", trace[:chain.TraceKeySize])
-	for key, err := range a.store.List(ctx, folder, a.blobKey(least)) {
+	listing, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	for key, err := range a.store.List(listing, folder, a.blobKey(least)) {
 		if err != nil {
 			return nil, fmt.Errorf("the archive cannot be used: %w", err)
 		} else if !strings.HasPrefix(path.Base(key), start) {
@@ -74,11 +76,10 @@ func (a *Archive) ancestor(ctx context.Context, header chain.Certified) (Block, 
 	if b, ok := withSection(header, a.namespace, chain.Section{}); ok {
 		return b, nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, a.patience())
+	defer cancel()
 	traces, err := a.client.Traces(ctx, header)
-	if err != nil {
-		return Block{}, err
-	}
-	return a.resolve(ctx, Block{Section: client.Section{Certified: header}, traces: traces})
+	return Block{Section: client.Section{Certified: header}, traces: traces}, err
 }
 
 // withSection reports whether a header bears a section out. One of version 0 lists its blobs itself.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -22,8 +22,8 @@ const maxLink = 2 * chain.MaxBlobSize
 
 // links is what is known of the archive's links.
 type links struct {
-	mu     sync.Mutex
-	loaded bool
+	turn   chan struct{} // has a value while one worker reads or writes them
+	loaded atomic.Bool
 	// These have been written in this run.
 	stored map[uint64]*chain.Charter // by number
 	order  chain.Order
@@ -41,11 +41,14 @@ func (a *Archive) orderKey() string { return a.root + "/charters/order" }
 // loadCharters has the client learn the archive's links and order, unless that has been done and need not be done again.
 func (a *Archive) loadCharters(ctx context.Context, again bool) error {
 	l := &a.links
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.loaded && !again {
+	if l.loaded.Load() && !again {
 		return nil
-	} else if l.loaded {
+	}
+	l.turn <- struct{}{}
+	defer func() { <-l.turn }()
+	if l.loaded.Load() && !again {
+		return nil
+	} else if l.loaded.Load() {
 		return a.loadLinks(ctx, a.client.Genesis().NewestCharter().Number+1, nil, chain.Order{})
 	}
 	givenUp, err := a.readGivenUp(ctx)
@@ -56,9 +59,10 @@ func (a *Archive) loadCharters(ctx context.Context, again bool) error {
 	if err == nil {
 		err = a.loadLinks(ctx, 1, givenUp, order)
 	}
-	if l.loaded = err == nil; l.loaded && order.IsSigned() {
+	if err == nil && order.IsSigned() {
 		_ = a.client.RecallOrder(order, kept) // The nodes have it too.
 	}
+	l.loaded.Store(err == nil)
 	return err
 }
 
@@ -101,16 +105,7 @@ func (a *Archive) loadLinks(ctx context.Context, from uint64, givenUp []chain.Li
 }
 
 func (a *Archive) readGivenUp(ctx context.Context) (links []chain.Link, _ error) {
-	var keys []string
-	err := a.request(ctx, func(ctx context.Context) error {
-		for key, err := range a.store.List(ctx, a.givenUpFolder(), "") {
-			if err != nil {
-				return err
-			}
-			keys = append(keys, key)
-		}
-		return nil
-	})
+	keys, err := a.list(ctx, a.givenUpFolder())
 	if err != nil {
 		return nil, err
 	}
@@ -146,8 +141,8 @@ func (a *Archive) saveCharters(ctx context.Context) error {
 		return err
 	}
 	l := &a.links
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.turn <- struct{}{}
+	defer func() { <-l.turn }()
 	for ch := a.client.Genesis().CharterNumbered(1); ch != nil; ch = ch.Successor() {
 		if l.stored[ch.Number] == ch {
 			continue

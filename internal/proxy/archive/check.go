@@ -3,8 +3,6 @@ package archive
 import (
 	"context"
 	"errors"
-	"path"
-	"strconv"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -68,20 +66,40 @@ func (c checker) doubtWindow(ctx context.Context) {
 
 // recheckGaps finds the heights that the store has after all: the progress was lost, or an operator has copied objects from another archive.
 func (c checker) recheckGaps(ctx context.Context) {
-	for _, gap := range c.snapshot().gaps() {
-		after := ""
-		if from := segmentOf(gap.From).From; from > 0 {
-			after = c.segmentKey(from - 1)
+	gaps, checked := c.snapshot().gaps(), uint64(0) // below which height
+	for _, gap := range gaps {
+		if gap.To < checked {
+			continue
+		}
+		after, next := "", segmentOf(gap.From).From
+		if next > 0 {
+			after = c.segmentKey(next - 1)
 		}
 		for key, err := range c.store.List(ctx, c.root+"/headers", after) {
-			from, notSegment := strconv.ParseUint(path.Base(key), 10, 64)
-			if err != nil || ctx.Err() != nil || notSegment == nil && from > gap.To {
+			from, isSegment := heightOf(key)
+			if err != nil || ctx.Err() != nil || isSegment && from > gap.To {
 				break
-			}
-			if some := (heights{gap}).within(heights{segmentOf(from)}); notSegment == nil && len(some) > 0 {
-				_ = c.check(ctx, some) // What fails stays a gap.
+			} else if isSegment && from >= max(next, checked) {
+				_ = c.check(ctx, gaps.within(heights{segmentOf(from)})) // What fails stays a gap.
+				checked = segmentOf(from).To + 1
 			}
 		}
+	}
+}
+
+// findTip takes in the blocks that were saved after the progress last was.
+func (c checker) findTip(ctx context.Context) {
+	for range 2 {
+		p := c.snapshot()
+		s, _ := c.partsOf(p.Through + 1).load(ctx) // Without it they become a gap when the next block comes.
+		tip := p.Through
+		for tip < segmentOf(p.Through+1).To && len(s.at(tip+1)) > 0 && s.at(tip + 1)[0].Certificate().Era == p.Era {
+			tip++
+		}
+		if tip == p.Through {
+			return
+		}
+		c.change(func(p *progress) { p.Through = tip })
 	}
 }
 
@@ -90,30 +108,23 @@ func (c checker) recheckGaps(ctx context.Context) {
 func (c checker) check(ctx context.Context, some heights) error {
 	b := c.newBatch(ctx, parallelChecks)
 	before := c.snapshot()
-	s, err := c.loadSegment(ctx, some.top())
+	s, err := c.partsOf(some.top()).load(ctx)
 	if err != nil {
 		return err
 	}
 	asking, cancel := context.WithTimeout(ctx, c.patience())
 	defer cancel()
+	found, headless, unknown := c.sort(asking, s, some)
 	var blocks []Block
-	var headless heights
-	var unknown error
-	for height := range some.each() {
-		block, err := c.onChain(asking, s.at(height), before.Era)
-		if err == nil {
-			block, err = c.resolve(ctx, block)
-		}
-		if err == nil {
+	for _, block := range found {
+		if block, err := c.resolve(ctx, block); err == nil {
 			blocks = append(blocks, block)
-		} else if errors.Is(err, ErrLacks) {
-			headless = headless.with(Range{height, height})
 		} else {
 			unknown = err
 		}
 	}
 	for _, lost := range headless.within(before.Held) {
-		c.uncache(lost.From)
+		c.uncache(c.segmentKey(lost.From))
 		c.noteDamage(lost, c.segmentKey(lost.From))
 	}
 	for _, block := range blocks {
@@ -132,6 +143,21 @@ func (c checker) check(ctx context.Context, some heights) error {
 	unread := b.blobs.Wait()
 	c.hold(b.since, b.complete(len(blocks)), 0)
 	return errors.Join(unknown, unread)
+}
+
+// sort returns the chain's blocks that a segment has at some heights, and the heights at which it has none. The error is that of any others.
+func (c checker) sort(ctx context.Context, s segment, some heights) (blocks []Block, headless heights, unknown error) {
+	era := c.snapshot().Era
+	for height := range some.each() {
+		if block, err := c.onChain(ctx, s.at(height), era); err == nil {
+			blocks = append(blocks, block)
+		} else if errors.Is(err, ErrLacks) {
+			headless = headless.with(Range{height, height})
+		} else {
+			unknown = err
+		}
+	}
+	return blocks, headless, unknown
 }
 
 // onChain returns the one of a height's stored blocks that the chain of an era has. It asks the nodes only if the archive's own headers do not tell.

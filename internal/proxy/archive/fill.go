@@ -11,9 +11,6 @@ import (
 	"github.com/barge-chain/barge/client"
 )
 
-// maxRelinked is the longest gap whose headers are fetched after they have expired. Each of its segments must hold all of them up to a certificate.
-const maxRelinked = 8 * segmentHeights
-
 var errExpired = fmt.Errorf("%w, and it has expired at the nodes", ErrLacks)
 
 // filler brings blocks and blobs from the nodes to the store.
@@ -36,6 +33,7 @@ func (f filler) follow(ctx context.Context) error {
 		blocks: func(ctx context.Context) iter.Seq2[Block, error] { return f.fromNodes(ctx, 0) },
 		blob:   f.fetchBlob,
 		wanted: f.wanted,
+		open:   &draft{},
 	})
 }
 
@@ -82,11 +80,11 @@ func (f filler) fetchGaps(ctx context.Context) {
 			return
 		}
 		_ = f.fetchRange(ctx, gap) // What fails stays a gap.
-		f.relink(ctx, gap)
 	}
 	for _, node := range f.nodes {
 		f.fetchIslands(ctx, node)
 	}
+	f.relink(ctx)
 	if gaps := f.snapshot().gaps(); len(gaps) > 0 && ctx.Err() == nil {
 		f.log.Warn("the archive has gaps that no node has filled so far", "gaps", len(gaps), "first", gaps[0], "last", gaps[len(gaps)-1])
 	}
@@ -191,39 +189,4 @@ func (f filler) fetchRange(ctx context.Context, r Range) error {
 		return err
 	}
 	return errExpired
-}
-
-// relink fetches the headers and traces of a short gap that has expired, and proves them by the stored block above it.
-// So a damaged segment does not cost the blobs of its heights.
-func (f filler) relink(ctx context.Context, gap Range) {
-	if gap.Len() > maxRelinked || !f.lacksHeader(ctx, gap) {
-		return
-	}
-	blocks := func(ctx context.Context) iter.Seq2[Block, error] {
-		return func(yield func(Block, error) bool) {
-			block, err := f.Block(ctx, gap.To+1)
-			var below []chain.Certified
-			if err == nil {
-				below, err = f.client.Ancestors(ctx, block.Certified, gap.From)
-			}
-			for _, header := range below {
-				if ancestor, err := f.ancestor(ctx, header); !yield(ancestor, err) || err != nil {
-					return
-				}
-			}
-			for yield(block, err) && err == nil && block.IsIndirect() {
-				block, err = f.Block(ctx, block.Header().Height+1)
-			}
-		}
-	}
-	_ = f.keep(ctx, source{blocks: blocks, blob: f.checkBlob}) // What fails stays a gap.
-}
-
-func (f filler) lacksHeader(ctx context.Context, r Range) bool {
-	for height := r.From; height <= r.To; height++ {
-		if _, err := f.Blocks(ctx, height); err != nil {
-			return errors.Is(err, ErrLacks)
-		}
-	}
-	return false
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// saveAfter is how long a block waits for others to be saved with. Each save costs four requests to the store.
+	// saveAfter is how long a block waits for others to be saved with. Each save costs three requests to the store.
 	saveAfter = time.Second
 	// parallelBlobs is how many blobs one worker moves at once.
 	parallelBlobs = 32
@@ -36,6 +36,8 @@ type source struct {
 	blob func(context.Context, chain.Hash) error
 	// wanted, if not nil, gives heights that are to be saved as soon as they have come.
 	wanted <-chan uint64
+	// open, if not nil, takes the blocks, which then come a few at a time.
+	open *draft
 }
 
 // patience is how long the nodes get for a block or a blob. What they do not give becomes a gap, and is asked for again later.
@@ -76,16 +78,16 @@ func (f filler) keep(ctx context.Context, from source) error {
 				continue
 			}
 		case <-silence.C:
-			return errors.Join(errNoBlock, f.save(ctx, b, era))
+			return errors.Join(errNoBlock, f.save(ctx, b, era, from.open))
 		case err := <-ended:
-			return errors.Join(err, f.save(ctx, b, era))
+			return errors.Join(err, f.save(ctx, b, era, from.open))
 		}
 		last := b.blocks[len(b.blocks)-1]
 		if wanted > 0 && last.Header().Height >= wanted { // The blocks below it go into the same save, or an archive that lags would never catch up.
 			isDue, wanted = true, 0
 		}
 		if isDue && !last.IsIndirect() {
-			if err := f.save(ctx, b, era); err != nil {
+			if err := f.save(ctx, b, era, from.open); err != nil {
 				return err
 			}
 			b, due, isDue = f.newBatch(ctx, parallelBlobs), nil, false
@@ -155,8 +157,10 @@ func (b *batch) complete(count int) (whole heights) {
 }
 
 // save waits for a batch's blobs, stores its blocks, and counts the complete ones as held, unless the era has changed since they were read.
-func (f filler) save(ctx context.Context, b *batch, era chain.Era) error {
-	if err := b.blobs.Wait(); err != nil {
+func (f filler) save(ctx context.Context, b *batch, era chain.Era, open *draft) error {
+	if err := f.verify(ctx); err != nil {
+		return err
+	} else if err := b.blobs.Wait(); err != nil {
 		return err
 	}
 	blocks := b.blocks
@@ -166,10 +170,11 @@ func (f filler) save(ctx context.Context, b *batch, era chain.Era) error {
 	if len(blocks) == 0 {
 		return nil
 	}
+	if err := f.saveBlocks(ctx, blocks, open); err != nil {
+		return err
+	}
 	return f.update(ctx, func() error {
-		if err := f.saveBlocks(ctx, blocks); err != nil {
-			return err
-		} else if f.snapshot().Era != era {
+		if f.snapshot().Era != era {
 			return errNewEra
 		}
 		f.hold(b.since, b.complete(len(blocks)), blocks[len(blocks)-1].Header().Height)
@@ -180,6 +185,9 @@ func (f filler) save(ctx context.Context, b *batch, era chain.Era) error {
 // enter moves the progress to a later era, in which the heights above the last kept block are no longer complete. Their objects stay.
 // Those below it are checked again, since an order can return to a branch of which the archive has only a part.
 func (f filler) enter(ctx context.Context, era chain.Era) error {
+	if err := f.verify(ctx); err != nil {
+		return err
+	}
 	return f.update(ctx, func() error {
 		before := f.snapshot()
 		if era <= before.Era {

@@ -138,6 +138,9 @@ func (l *ledger) change(change func(*progress)) {
 	defer l.mu.Unlock()
 	before := l.progress.gaps()
 	change(&l.progress)
+	if p := &l.progress; len(p.Held) > 0 && (p.First == 0 || p.Held[0].From < p.First) {
+		p.First = p.Held[0].From
+	}
 	close(l.changed)
 	l.changed = make(chan struct{})
 	if slices.ContainsFunc(l.progress.gaps(), func(gap Range) bool { return !before.hasAll(gap) }) {

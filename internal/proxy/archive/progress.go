@@ -22,6 +22,7 @@ type progress struct {
 	Era     chain.Era  `json:"era"`
 	Through uint64     `json:"through"` // the last height that was stored, whether or not it is complete
 	Held    heights    `json:"held"`
+	First   uint64     `json:"first"` // the lowest height that was ever held. The checksum leaves it out, as in earlier releases
 	Sum     chain.Hash `json:"checksum"`
 }
 
@@ -60,18 +61,26 @@ func (a *Archive) loadProgress(ctx context.Context) error {
 	return nil
 }
 
-// update makes sure of the store, makes a change unless that is nil, and saves the progress. Only one runs at a time.
-func (a *Archive) update(ctx context.Context, change func() error) error {
+// verify makes sure of the store. It comes before a part is written, since a store that has none is known by that.
+func (a *Archive) verify(ctx context.Context) error {
 	w := <-a.writer
 	defer func() { a.writer <- w }()
-	err := a.rewrite(ctx, &w.progress, func() (_ []byte, err error) {
-		if change != nil {
-			err = change()
-		}
-		return a.snapshot().encode(), err
-	})
+	return a.recognize(ctx, &w.progress)
+}
+
+// update makes a change unless that is nil, and saves the progress. Only one runs at a time.
+// Some buckets refuse two puts of a key in a second, so it may leave the saving of a change to [Archive.saveChanges].
+func (a *Archive) update(ctx context.Context, change func() error) (err error) {
+	w := <-a.writer
+	defer func() { a.writer <- w }()
+	if change != nil {
+		err = change()
+	}
+	if err == nil && (change == nil || time.Since(w.progress.putAt) >= saveAfter) {
+		err = a.rewrite(ctx, &w.progress, a.snapshot().encode())
+	}
 	if err == nil && time.Since(w.stamp.putAt) >= stampEvery {
-		err = a.rewrite(ctx, &w.stamp, func() ([]byte, error) { return []byte(rand.Text()), nil })
+		err = a.rewrite(ctx, &w.stamp, []byte(rand.Text()))
 	}
 	if err == nil || errors.Is(err, errUnreadable) { // One object makes the archive unusable if it stands in the way of a save.
 		a.setFailure(err)
@@ -82,13 +91,13 @@ func (a *Archive) update(ctx context.Context, change func() error) error {
 // saveChanges saves the progress whenever it has changed outside an update, until ctx ends: a new gap at once, and anything else soon.
 // So damage is remembered although no block comes.
 func (a *Archive) saveChanges(ctx context.Context) {
-	for ctx.Err() == nil {
+	for isUrgent := false; ctx.Err() == nil; {
 		_, newGap := a.watchGaps()
 		w := <-a.writer
-		isSaved := bytes.Equal(w.progress.stored, a.snapshot().encode())
-		if a.writer <- w; !isSaved {
+		isDue := (isUrgent || time.Since(w.progress.putAt) >= saveAfter) && !bytes.Equal(w.progress.stored, a.snapshot().encode())
+		if a.writer <- w; isDue {
 			_ = a.update(ctx, nil) // A failure shows in the report.
 		}
-		sleep(ctx, firstPause, newGap)
+		isUrgent = sleep(ctx, firstPause, newGap)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/internal/proxy/objects"
@@ -16,24 +17,33 @@ const storeTimeout = 10 * time.Second
 // errUnreadable says that the store works, and fails to give one object.
 var errUnreadable = errors.New("an object of the archive cannot be read")
 
+var errUnusable = errors.New("the archive cannot be used")
+
+// shelf is one namespace's part of the store. It bounds each request, and remembers a failure.
+type shelf struct {
+	store   objects.Store
+	root    string
+	failure atomic.Pointer[error] // since the last update that succeeded
+}
+
 // get returns no bytes for an object that is missing.
 //
 // A failure is the object's own if the store then gives the progress, and fails at the object again.
 // Any other is the store's, and so is a timeout, which a slow link explains.
-func (a *Archive) get(ctx context.Context, key string, limit int) (data []byte, err error) {
+func (s *shelf) get(ctx context.Context, key string, limit int) (data []byte, err error) {
 	var unreadable error
-	err = a.request(ctx, func(ctx context.Context) error {
+	err = s.request(ctx, func(ctx context.Context) error {
 		read := func() (err error) {
-			if data, err = a.store.Get(ctx, key, limit); errors.Is(err, objects.ErrMissing) {
+			if data, err = s.store.Get(ctx, key, limit); errors.Is(err, objects.ErrMissing) {
 				return nil
 			}
 			return err
 		}
 		isRefusal := func(err error) bool {
-			return err != nil && ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded)
+			return err != nil && ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, objects.ErrBusy)
 		}
 		err := read()
-		if isRefusal(err) && a.givesProgress(ctx) {
+		if isRefusal(err) && s.givesProgress(ctx) {
 			if err = read(); isRefusal(err) {
 				unreadable, err = fmt.Errorf("%w: %w", errUnreadable, err), nil
 			}
@@ -46,31 +56,56 @@ func (a *Archive) get(ctx context.Context, key string, limit int) (data []byte, 
 	return data, nil
 }
 
-func (a *Archive) givesProgress(ctx context.Context) bool {
-	_, err := a.store.Get(ctx, a.root+progressName, maxProgress)
+func (s *shelf) givesProgress(ctx context.Context) bool {
+	_, err := s.store.Get(ctx, s.root+progressName, maxProgress)
 	return err == nil
 }
 
-func (a *Archive) put(ctx context.Context, key string, data []byte) error {
-	return a.request(ctx, func(ctx context.Context) error { return a.store.Put(ctx, key, data) })
+// put is for an object that may as well get the bytes of an earlier put.
+func (s *shelf) put(ctx context.Context, key string, data []byte) error {
+	return s.twice(ctx, func(ctx context.Context) error { return s.store.Put(ctx, key, data) })
 }
 
-// request bounds a request to the store, and notes a failure unless the caller has cancelled it.
-func (a *Archive) request(ctx context.Context, do func(context.Context) error) error {
+// list returns the keys in a small folder.
+func (s *shelf) list(ctx context.Context, folder string) (keys []string, err error) {
+	err = s.request(ctx, func(ctx context.Context) error {
+		for key, err := range s.store.List(ctx, folder, "") {
+			if err != nil {
+				return err
+			}
+			keys = append(keys, key)
+		}
+		return nil
+	})
+	return keys, err
+}
+
+// twice is [shelf.request] with a second try.
+func (s *shelf) twice(ctx context.Context, do func(context.Context) error) error {
+	return s.request(ctx, func(ctx context.Context) error {
+		if err := do(ctx); err == nil || ctx.Err() != nil {
+			return err
+		}
+		return do(ctx)
+	})
+}
+
+// request bounds a request to the store, and notes a failure unless the caller has given up first.
+func (s *shelf) request(ctx context.Context, do func(context.Context) error) error {
 	bounded, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
+	defer time.AfterFunc(storeTimeout, func() { s.setFailure(context.DeadlineExceeded) }).Stop() // A disk that hangs heeds no context.
 	err := do(bounded)
 	if err == nil {
 		return nil
 	}
-	if !errors.Is(ctx.Err(), context.Canceled) {
-		a.setFailure(err)
+	if ctx.Err() == nil {
+		s.setFailure(err)
 	}
-	return fmt.Errorf("the archive cannot be used: %w", err)
+	return fmt.Errorf("%w: %w", errUnusable, err)
 }
 
-func (a *Archive) setFailure(err error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.failure = err
-}
+func (s *shelf) setFailure(err error) { s.failure.Store(&err) }
+
+// failed returns why the store cannot be used, or nil.
+func (s *shelf) failed() error { return *s.failure.Load() }

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"iter"
@@ -12,7 +11,7 @@ import (
 )
 
 const (
-	// segmentHeights is how many heights share an object, and so a certificate. The object is rewritten as it fills.
+	// segmentHeights is how many heights are stored together, and so share a certificate.
 	segmentHeights = 32
 	// maxSegment bounds what is read of a damaged object.
 	maxSegment = 64 << 20
@@ -30,7 +29,7 @@ func segmentOf(height uint64) Range {
 //
 //	kind u8 | length u32 | the encoding of package chain
 //
-// Only a block that has no child in the segment keeps its certificate. That proves its ancestors through their hashes.
+// A part has one certificate. That proves the other headers through the hashes of parents and landmarks.
 type segment map[chain.Hash]Block
 
 const (
@@ -71,29 +70,6 @@ func firstRecord(data []byte, kind, otherKind byte) []byte {
 	return nil
 }
 
-// strays returns the records in data of blocks that s lacks. A rewrite keeps them, since a charter or a certificate that proves them may yet come.
-func (s segment) strays(data []byte) (kept []byte) {
-	isStray := false // the last header
-	for record := range records(data) {
-		keeps := false
-		switch body := record[recordHead:]; record[0] {
-		case headerRecord:
-			b, err := chain.DecodeBrief(body)
-			isStray = err == nil && s[b.Hash()].IsZero()
-			keeps = isStray
-		case sectionRecord, tracesRecord:
-			keeps = isStray
-		case certificateRecord:
-			c, err := chain.DecodeCertificate(body)
-			keeps = err == nil && s[c.Digest].IsZero()
-		}
-		if keeps {
-			kept = append(kept, record...)
-		}
-	}
-	return kept
-}
-
 // decodeSegment returns the blocks that data proves. It leaves out whatever is damaged.
 func decodeSegment(certify func(chain.Proof) (chain.Certified, error), ns chain.Namespace, data []byte) segment {
 	headers, certificates := map[chain.Hash]*stored{}, []*chain.Certificate{}
@@ -122,24 +98,34 @@ func decodeSegment(certify func(chain.Proof) (chain.Certified, error), ns chain.
 		}
 	}
 	// A common ancestor of two branches gets the later era's certificate, which shows that it was kept.
-	slices.SortFunc(certificates, func(a, b *chain.Certificate) int { return cmp.Compare(a.Era, b.Era) })
+	slices.SortFunc(certificates, func(a, b *chain.Certificate) int {
+		return cmp.Or(cmp.Compare(b.Era, a.Era), cmp.Compare(b.Height, a.Height))
+	})
 	s := segment{}
 	for _, c := range certificates {
-		if headers[c.Digest] == nil {
-			continue
-		}
-		header, err := certify(chain.Proof{Header: headers[c.Digest].header, Certificate: c})
-		for hash := c.Digest; err == nil; header, err = header.Parent(headers[hash].header) {
-			block, ok := headers[hash].prove(header, ns)
-			if !ok {
-				break
-			}
-			if s[hash], hash = block, header.Header().Parent; headers[hash] == nil {
-				break
+		if top := headers[c.Digest]; top != nil {
+			if header, err := certify(chain.Proof{Header: top.header, Certificate: c}); err == nil {
+				s.take(header, ns, headers)
 			}
 		}
 	}
 	return s
+}
+
+// take moves a proved block into s, and all that it leads to.
+func (s segment) take(header chain.Certified, ns chain.Namespace, from map[chain.Hash]*stored) {
+	hash := header.Hash()
+	if block, ok := from[hash].prove(header, ns); ok {
+		s[hash] = block
+	}
+	delete(from, hash)
+	for named := range (*chain.Brief)(header.Header()).Ancestors() {
+		if next := from[named.Hash]; next != nil {
+			if ancestor, err := header.Ancestor(next.header); err == nil {
+				s.take(ancestor, ns, from)
+			}
+		}
+	}
 }
 
 // stored is the records of one block, unchecked. Two objects that were joined may each have some.
@@ -163,20 +149,12 @@ func (s *stored) prove(header chain.Certified, ns chain.Namespace) (_ Block, ok 
 	return Block{}, false
 }
 
-// encode needs each block that has no child in s to have its own certificate.
-func (s segment) encode() (data []byte) {
+// encodePart takes consecutive blocks, and the headers that lead from the last one's certificate to it.
+func encodePart(blocks []Block, path []*chain.Header) (data []byte) {
 	record := func(kind byte, body []byte) {
 		data = append(binary.BigEndian.AppendUint32(append(data, kind), uint32(len(body))), body...)
 	}
-	hashes, hasChild := []chain.Hash{}, map[chain.Hash]bool{}
-	for hash, block := range s {
-		hashes, hasChild[block.Header().Parent] = append(hashes, hash), true
-	}
-	slices.SortFunc(hashes, func(a, b chain.Hash) int {
-		return cmp.Or(cmp.Compare(s[a].Header().Height, s[b].Header().Height), bytes.Compare(a[:], b[:]))
-	})
-	for _, hash := range hashes {
-		b := s[hash]
+	for _, b := range blocks {
 		record(headerRecord, b.Header().Brief().Append(nil))
 		if b.traces != nil {
 			var joined []byte
@@ -187,10 +165,11 @@ func (s segment) encode() (data []byte) {
 		} else if b.Header().Version > 0 && !b.Header().Sections.IsZero() {
 			record(sectionRecord, b.Proof.Append(nil))
 		}
-		if !hasChild[hash] {
-			record(certificateRecord, s[hash].Certificate().Append(nil))
-		}
 	}
+	for _, h := range path {
+		record(headerRecord, h.Brief().Append(nil))
+	}
+	record(certificateRecord, blocks[len(blocks)-1].Certificate().Append(nil))
 	return data
 }
 

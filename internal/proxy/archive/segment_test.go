@@ -23,18 +23,19 @@ func branch(n *chaintest.Network, parent chain.Anchor, word string, length int) 
 }
 
 // forked has three blocks, two more that were given up, and one of a later era.
-func forked() (*chaintest.Network, segment) {
+func forked() (_ *chaintest.Network, _ segment, joined []byte) {
 	n, s := chaintest.New(4), segment{}
 	old := branch(n, n.Anchor(), "old", 5)
 	n.Era = 5
 	s.add(old)
-	s.add(branch(n, old[2].Header().Anchor(), "new", 1))
-	return n, s
+	later := branch(n, old[2].Header().Anchor(), "new", 1)
+	s.add(later)
+	return n, s, append(encodePart(old, nil), encodePart(later, nil)...)
 }
 
 func TestASegmentKeepsBothBranches(t *testing.T) {
-	n, s := forked()
-	read := decodeSegment(n.CertifyCommit, "a", s.encode())
+	n, s, data := forked()
+	read := decodeSegment(n.CertifyCommit, "a", data)
 	for height, eras := range map[uint64][]chain.Era{1: {5}, 3: {5}, 4: {5, 0}, 5: {0}, 6: nil} {
 		blocks := read.at(height)
 		if len(blocks) != len(eras) {
@@ -46,14 +47,10 @@ func TestASegmentKeepsBothBranches(t *testing.T) {
 			}
 		}
 	}
-	if again := decodeSegment(n.CertifyCommit, "a", read.encode()); len(again) != len(s) {
-		t.Errorf("written again, it has %d blocks of %d", len(again), len(s))
-	}
 }
 
 func TestNoChangedByteMakesASegmentProveAnotherBlock(t *testing.T) {
-	n, s := forked()
-	data := s.encode()
+	n, s, data := forked()
 	for i := range data {
 		data[i] ^= 1 << (i % 8)
 		read := decodeSegment(n.CertifyCommit, "a", data)
@@ -73,8 +70,7 @@ func TestNoChangedByteMakesASegmentProveAnotherBlock(t *testing.T) {
 }
 
 func TestASegmentThatIsJoinedToOneCutShortIsWhole(t *testing.T) {
-	n, s := forked()
-	data := s.encode()
+	n, s, data := forked()
 	for cut := 0; cut < len(data); cut += 7 {
 		if read := decodeSegment(n.Genesis.CertifyCommit, "a", append(data[:cut:cut], data...)); len(read) != len(s) {
 			t.Fatalf("after %d bytes, it has %d blocks of %d", cut, len(read), len(s))
@@ -89,12 +85,12 @@ func TestARewriteKeepsTheRecordsThatItCannotProve(t *testing.T) {
 	if err := cmp.Or(err, notOpened); err != nil {
 		t.Fatal(err)
 	}
-	a, unproved := New(c, nil, "a", store, slog.Default()), segment{}
-	unproved.add(branch(other, other.Anchor(), "old", 3))
-	if err := cmp.Or(a.put(t.Context(), a.segmentKey(1), unproved.encode()), a.saveBlocks(t.Context(), branch(n, n.Anchor(), "new", 2))); err != nil {
+	a, unproved := New(c, nil, "a", store, slog.Default()), encodePart(branch(other, other.Anchor(), "old", 3), nil)
+	if err := cmp.Or(a.put(t.Context(), a.segmentKey(1), unproved), a.saveBlocks(t.Context(), branch(n, n.Anchor(), "new", 2), nil)); err != nil {
 		t.Fatal(err)
 	}
-	s, data, err := a.readSegment(t.Context(), 1)
+	s, err := a.partsOf(1).load(t.Context())
+	data, _ := a.get(t.Context(), a.segmentKey(1), maxSegment)
 	if kept := decodeSegment(other.Genesis.CertifyCommit, "a", data); len(s) != 2 || len(kept) != 3 {
 		t.Errorf("it has %d new blocks and %d old ones: %v", len(s), len(kept), err)
 	}

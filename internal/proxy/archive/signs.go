@@ -26,13 +26,9 @@ type sign struct {
 	wasReplaced bool // by anything else, since the store was last usable
 }
 
-// rewrite makes sure of the store by a sign, and then gives that the contents that next returns.
-func (a *Archive) rewrite(ctx context.Context, s *sign, next func() ([]byte, error)) error {
+// rewrite makes sure of the store by a sign, and then gives that new contents.
+func (a *Archive) rewrite(ctx context.Context, s *sign, data []byte) error {
 	if err := a.recognize(ctx, s); err != nil {
-		return err
-	}
-	data, err := next()
-	if err != nil {
 		return err
 	}
 	s.attempted = data

@@ -18,6 +18,7 @@ const firstPause, longestPause = time.Second, 10 * time.Minute
 func (a *Archive) Run(ctx context.Context) {
 	a.persist(ctx, a.loadProgress)
 	f, c := filler{Archive: a}, checker{a}
+	c.findTip(ctx)
 	var workers sync.WaitGroup
 	workers.Go(func() {
 		a.persist(ctx, func(ctx context.Context) error { return a.update(ctx, nil) }) // shows that the store takes writes

@@ -1,0 +1,148 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// A segment is stored in parts, each of which proves its own blocks. A read joins them all.
+//
+//	headers/…/HEIGHT.parts/RANDOM  a part
+//	headers/…/HEIGHT               the only part that an earlier release had, which is never written
+//
+// What is put never depends on what the store has answered, so no false answer and no late put can take a record away.
+// A part is written once, unless it is a [draft].
+
+const partsSuffix = ".parts"
+
+func (a *Archive) segmentKey(height uint64) string {
+	from := segmentOf(height).From
+	return fmt.Sprintf("%s/headers/%07d/%012d", a.root, from/100_000, from)
+}
+
+// heightOf returns the first height of the segment that an object belongs to.
+func heightOf(key string) (_ uint64, ok bool) {
+	if i := strings.LastIndex(key, partsSuffix+"/"); i > strings.LastIndex(key, "/headers/") {
+		key = key[:i]
+	}
+	height, err := strconv.ParseUint(key[strings.LastIndex(key, "/")+1:], 10, 64)
+	return height, err == nil
+}
+
+// parts are the objects of one segment.
+type parts struct {
+	*Archive
+	key string
+}
+
+func (a *Archive) partsOf(height uint64) parts { return parts{a, a.segmentKey(height)} }
+
+// load leaves out a part that cannot be read. Its heights are then fetched again, into another.
+func (p parts) load(ctx context.Context) (segment, error) {
+	keys, err := p.list(ctx, p.key+partsSuffix)
+	if err != nil {
+		return nil, err
+	}
+	contents := make([][]byte, len(keys)+1)
+	var reads errgroup.Group
+	reads.SetLimit(parallelChecks)
+	for i, key := range append(keys, p.key) {
+		reads.Go(func() (err error) {
+			if contents[i], err = p.get(ctx, key, maxSegment); errors.Is(err, errUnreadable) {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	} else if err := p.loadCharters(ctx, false); err != nil {
+		return nil, err
+	}
+	lacksCharter := false
+	certify := func(proof chain.Proof) (chain.Certified, error) {
+		block, err := p.client.CertifyStored(proof)
+		lacksCharter = lacksCharter || errors.Is(err, chain.ErrUnknownCharter)
+		return block, err
+	}
+	data := slices.Concat(contents...)
+	if s := decodeSegment(certify, p.namespace, data); !lacksCharter {
+		return s, nil
+	}
+	err = p.loadCharters(ctx, true) // Another proxy's objects may have been copied here.
+	return decodeSegment(certify, p.namespace, data), err
+}
+
+// write puts a part under a key, or under a new one if that is empty or fails. It returns the key that has it.
+func (p parts) write(ctx context.Context, key string, data []byte) (string, error) {
+	if err := p.saveCharters(ctx); err != nil {
+		return "", err
+	}
+	err := p.twice(ctx, func(ctx context.Context) error {
+		if key == "" {
+			key = p.key + partsSuffix + "/" + rand.Text()
+		}
+		err := p.store.Put(ctx, key, data)
+		if err != nil {
+			key = "" // The put may yet land, on top of any later one.
+		}
+		return err
+	})
+	p.uncache(p.key)
+	return key, err
+}
+
+// add writes a part unless the store has all of its blocks. The path proves the last of them, if that has no certificate of its own.
+func (p parts) add(ctx context.Context, blocks []Block, path []*chain.Header) error {
+	s, err := p.load(ctx)
+	if err == nil && s.add(blocks) {
+		_, err = p.write(ctx, "", encodePart(blocks, path))
+	}
+	return err
+}
+
+// draft is what the worker that follows the chain has saved of the newest segment. Its object is replaced as it grows, but only after
+// a put that is known to have ended, and by more blocks. The full segment gets a new key. No other worker or process has the draft's.
+type draft struct {
+	key    string
+	blocks []Block
+}
+
+// extend takes the blocks that follow the draft's.
+func (d *draft) extend(ctx context.Context, p parts, blocks []Block) (err error) {
+	d.blocks = append(d.blocks, blocks...)
+	data := encodePart(d.blocks, nil)
+	if blocks[len(blocks)-1].Header().Height < segmentOf(blocks[0].Header().Height).To {
+		d.key, err = p.write(ctx, d.key, data)
+		return err
+	}
+	*d = draft{}
+	_, err = p.write(ctx, "", data)
+	return err
+}
+
+// saveBlocks stores consecutive blocks, of which the last has its own certificate. The draft may be nil.
+func (a *Archive) saveBlocks(ctx context.Context, blocks []Block, open *draft) (err error) {
+	for len(blocks) > 0 && err == nil {
+		first := blocks[0].Header().Height
+		inside := min(len(blocks), int(segmentOf(first).To-first+1))
+		// A segment whose last block has lost its certificate also takes the later blocks that prove it.
+		proved := inside + slices.IndexFunc(blocks[inside-1:], func(b Block) bool { return !b.IsIndirect() })
+		if open != nil {
+			err = open.extend(ctx, a.partsOf(first), blocks[:proved])
+		} else {
+			err = a.partsOf(first).add(ctx, blocks[:proved], nil)
+		}
+		blocks = blocks[inside:]
+	}
+	return err
+}
