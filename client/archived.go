@@ -177,3 +177,19 @@ func (n Node) traces(ctx context.Context, h *chain.Header) (traces []chain.Trace
 	}
 	return traces, (*chain.Brief)(h).CheckTraces(traces)
 }
+
+// Era returns the latest that the client knows of. It makes no request.
+func (c *Client) Era() chain.Era { return c.calendar.era() }
+
+// Certify returns a block that is [chain.Certified.IsIndirect] with its own certificate, or [ErrNotFound] if no node has that.
+func (c *Client) Certify(ctx context.Context, block chain.Certified) (chain.Certified, error) {
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Certified, error) {
+		own, err := c.ownCertified(ctx, n, block.Header().Height)
+		if err != nil {
+			return own, err
+		} else if own.IsZero() {
+			return own, &Problem{Code: ErrNotFound, Detail: "It has lost the block's certificate."}
+		}
+		return own.With(block.Header())
+	})
+}

@@ -392,7 +392,7 @@ func (c *Client) Block(ctx context.Context, height uint64) (chain.Certified, err
 func (c *Client) block(ctx context.Context, v view, height uint64) (Section, error) {
 	ctx, stop := c.hearNodes(ctx)
 	defer stop()
-	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (Section, error) { return c.blockFrom(ctx, n, v, height) })
+	return ask(c.calendar.readOf(ctx, height), c, c.readTimeout(), func(ctx context.Context, n Node) (Section, error) { return c.blockFrom(ctx, n, v, height) })
 }
 
 // latestFrom returns the latest block of a live node, unless a later era is known.

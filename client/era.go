@@ -153,7 +153,7 @@ func errGivenUp(block chain.Certified) error {
 
 // blockAfter returns the child of a block, or [ErrGivenUp]. It does not wait for the new branch to become as long as the old.
 func (c *Client) blockAfter(ctx context.Context, v view, last chain.Certified) (Section, error) {
-	block, err := askUnlessGivenUp(ctx, c, last, func(ctx context.Context, n Node) (Section, error) {
+	block, err := askUnlessGivenUp(c.calendar.readOf(ctx, last.Header().Height+1), c, last, func(ctx context.Context, n Node) (Section, error) {
 		return c.blockFrom(ctx, n, v, last.Header().Height+1)
 	})
 	if err == nil && block.Header().Parent != last.Hash() {

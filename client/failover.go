@@ -63,17 +63,17 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 	looking, _ := c.watch.looking.join(context.Background())
 	defer c.watch.looking.leave()
 	call := &call{
-		client: c, looking: looking, blobs: blobs, began: time.Now(), next: int(c.preferred.Load()),
+		client: c, looking: looking, blobs: blobs, began: time.Now(), mayRace: blobs == 0 && ctx.Value(awaitsKey{}) == nil, next: int(c.preferred.Load()),
 		candidates: make([]candidate, c.nodesFor(blobs)), failures: make([]error, c.nodesFor(blobs)),
 	}
 	if call.next >= len(call.candidates) {
 		call.next = 0
 	}
-	attempts, lacks := 0, make([]atomic.Pointer[error], len(call.candidates))
+	attempts := 0
 	for tick := time.Tick(minPause); ; {
 		for _, node := range call.due() {
-			lacks[node].Store(nil)
-			ctx := context.WithValue(ctx, lackKey{}, &lacks[node])
+			call.candidates[node].lack.Store(nil)
+			ctx := context.WithValue(ctx, lackKey{}, &call.candidates[node].lack)
 			if attempts++; attempts > 1 && blobs > 0 {
 				ctx = context.WithValue(ctx, beganKey{}, call.began)
 			}
@@ -108,8 +108,8 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 			return value, err
 		}
 		if ctx.Err() != nil {
-			for node := range lacks {
-				if lack := lacks[node].Load(); lack != nil {
+			for node := range call.candidates {
+				if lack := call.candidates[node].lack.Load(); lack != nil {
 					call.failures[node] = *lack
 				}
 			}
@@ -125,6 +125,7 @@ type call struct {
 	looking context.Context // for requests of the nodes' statuses
 	blobs   int
 	began   time.Time
+	mayRace bool // It is a read that a node can answer at once.
 
 	candidates []candidate // by node
 	failures   []error     // the latest, by node
@@ -138,6 +139,7 @@ type call struct {
 type candidate struct {
 	wait    *wait // nil unless an attempt is running
 	doubted bool
+	lack    atomic.Pointer[error] // what the attempt awaits of all nodes
 	pause   time.Duration
 	retryAt time.Time
 }
@@ -157,7 +159,7 @@ func (c *call) due() (nodes []int) {
 		}
 		relies = relies || !candidate.doubted
 	}
-	wanted := !relies && running <= maxHedges
+	wanted := !relies && running <= maxHedges || running == 1 && c.races()
 	for i, first := 0, c.next; i < len(c.candidates); i++ {
 		node := (first + i) % len(c.candidates)
 		if c.candidates[node].wait == nil && (wanted || c.refused) && c.mayTry(node) {

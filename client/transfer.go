@@ -108,7 +108,7 @@ func (c *Client) mayHedge(w *wait, memory time.Duration) bool {
 	switch won := alike.winner; {
 	case slowNodes == 0 && w.began.Sub(c.watch.crawledAt) >= memory:
 		return true
-	case won.ended.After(w.began) && won.node != w.preferred && time.Since(w.began) >= 2*won.ended.Sub(won.began):
+	case won.hasOutrun(w):
 		return true
 	case time.Since(alike.triedAt) < every:
 		return false
@@ -117,10 +117,10 @@ func (c *Client) mayHedge(w *wait, memory time.Duration) bool {
 	return true
 }
 
-// prefer moves the client to the node of an attempt that has got a good answer.
+// prefer moves the client to the node of an attempt that has got a good answer. A late one from a node that it has left does not bring it back.
 func (c *Client) prefer(w *wait) {
 	c.watch.mu.Lock()
 	defer c.watch.mu.Unlock()
 	c.watch.copies[w.transfer.load].winner = winner{w.node, w.began, time.Now()}
-	c.preferred.Store(int32(w.node))
+	c.preferred.CompareAndSwap(int32(w.preferred), int32(w.node))
 }

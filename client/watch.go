@@ -43,6 +43,8 @@ type watch struct {
 	crawlers  []int      // by node, how many attempts have crawled and are not over
 	crawledAt time.Time  // when a transfer last moved that had been going on for crawlsAfter
 	copies    [loads]copies
+	racedAt   time.Time
+	races     int
 }
 
 // saving is a post that a node has given receipts for.

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/connector"
@@ -22,11 +20,6 @@ const (
 	readTimeout = 4 * time.Second
 	// otherAfter is how long the archive or the nodes are waited for before the other is asked too.
 	otherAfter = 250 * time.Millisecond
-	// archiveWait is how long the answer to a post waits for the archive to have its block. A proxy that is stopped for longer than
-	// the window cannot fetch that later. A slow store or a frozen node must not hold the rollup up, so the answer then goes without.
-	archiveWait = time.Second
-	// parallelReads is how many blobs of one frame are read at once.
-	parallelReads = 32
 	// repostedBlocks is how many blocks after a frame's first piece its manifest is looked for.
 	repostedBlocks = 256
 )
@@ -137,15 +130,11 @@ func (b backend) Read(ctx context.Context, blobs []chain.Receipt, use func(int, 
 	}
 	defer release()
 	data := make([][]byte, len(blobs))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(parallelReads)
-	for i, blob := range blobs {
-		reads.Go(func() (err error) {
-			data[i], err = b.blob(ctx, blob)
-			return err
-		})
-	}
-	if err := reads.Wait(); err != nil {
+	err = paced(ctx, len(blobs), func(ctx context.Context, i int) (err error) {
+		data[i], err = b.blob(ctx, blobs[i])
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	for i := range data {

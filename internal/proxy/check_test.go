@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
@@ -126,6 +127,8 @@ func TestARepairDoesNotCloseAGapThatHasNewDamage(t *testing.T) {
 		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
 			if strings.Contains(r.URL.Path, chain.Sum(frames[1].data).String()) {
 				return dead(r, honest)
+			} else if r.URL.Query().Has("indexes") { // That would give the second frame too.
+				return refusing(client.ErrNotFound)(r, honest)
 			} else if strings.HasPrefix(r.URL.Path, "/v1/blobs/") {
 				time.Sleep(2 * time.Second)
 			}

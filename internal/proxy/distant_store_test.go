@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
@@ -59,12 +58,11 @@ func (s narrowStore) Get(ctx context.Context, key string, limit int) ([]byte, er
 }
 
 func TestALargePayloadIsServedOverASlowLinkToTheStore(t *testing.T) {
-	bug := known.Open(t, 2613, "is refused")
 	run(t, func(w *world) {
 		p := w.start(func(c *Config) { c.Archive = narrowStore{w.store, make(chan struct{}, 1)} })
 		f := p.put(5 << 20)
 		w.prune()
-		bug.Check(p.serves(f))
+		check(t, p.serves(f))
 	})
 }
 

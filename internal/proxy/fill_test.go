@@ -18,7 +18,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
@@ -132,34 +131,31 @@ func TestAnArchiveThatFallsBehindSaysSo(t *testing.T) {
 }
 
 // wantSavedWhenAnswered puts a frame through a proxy with a store that leads to the world's disk, and cuts the power.
-func (w *world) wantSavedWhenAnswered(judge testing.TB, store objects.Store, size int) {
+func (w *world) wantSavedWhenAnswered(store objects.Store, size int) {
 	p := w.start(func(c *Config) { c.Archive = store })
 	f := p.put(size)
 	disk := w.disk.CrashClone(vfs.CrashCloneCfg{})
 	p.stop()
 	w.fail(dead, 0, 1, 2)
 	p = w.start(func(c *Config) { c.Archive = must(objects.OpenFolder(disk, "archive")) })
-	p.t = judge
 	p.wantFrames(0, f)
 }
 
 func TestAFrameIsInTheArchiveWhenItsPutIsAnswered(t *testing.T) {
 	for _, size := range []int{100, 7 * chain.MaxBlobSize} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			run(t, func(w *world) { w.wantSavedWhenAnswered(w.t, slowBlobs{w.store}, size) })
+			run(t, func(w *world) { w.wantSavedWhenAnswered(slowBlobs{w.store}, size) })
 		})
 	}
 }
 
 func TestAFrameIsInASlowArchiveWhenItsPutIsAnswered(t *testing.T) {
 	run(t, func(w *world) {
-		t := w.t
-		bug := known.Open(t, 4201, "a frame of 100 bytes gets")
 		var store objects.Store = w.store
-		for range 2 * archiveWait / slowPut {
+		for range 2 * time.Second / slowPut {
 			store = slowBlobs{store}
 		}
-		w.wantSavedWhenAnswered(bug, store, 100)
+		w.wantSavedWhenAnswered(store, 100)
 	})
 }
 

@@ -47,20 +47,17 @@ func (w *world) keepsUp(p *running) error {
 }
 
 func TestAnArchiveKeepsUpWithMoreBlobsThanItsNodeAllowsReads(t *testing.T) {
-	bug := known.Open(t, 3221, "expired unarchived")
-	run(t, func(w *world) { bug.Check(w.keepsUp(w.start(w.limitReads(10)))) }, busy)
+	run(t, func(w *world) { check(t, w.keepsUp(w.start(w.limitReads(10)))) }, busy)
 }
 
 func TestAnArchiveKeepsUpBesideOneSlowNode(t *testing.T) {
-	bug := known.Open(t, 2605, "expired unarchived")
 	run(t, func(w *world) {
 		w.fail(slowAt("/v1/blobs/"), 0)
-		bug.Check(w.keepsUp(w.start()))
+		check(t, w.keepsUp(w.start()))
 	}, busy)
 }
 
 func TestOneSlowNodeCostsAReadUnderThreeSeconds(t *testing.T) {
-	bug := known.Open(t, 2616, "the read took")
 	run(t, func(w *world) {
 		w.store.isDown.Store(true)
 		p := w.start()
@@ -68,7 +65,7 @@ func TestOneSlowNodeCostsAReadUnderThreeSeconds(t *testing.T) {
 		w.fail(slowAt("/v1/blobs/", "/v1/blocks/"), 0)
 		a := p.get(payload)
 		if p.want(200, "", a); a.took >= 3*time.Second {
-			bug.Errorf("the read took %v", a.took)
+			t.Errorf("the read took %v", a.took)
 		}
 	})
 }
@@ -113,13 +110,12 @@ func (w *world) withoutCertificates(r *http.Request, honest func() (*http.Respon
 }
 
 func TestANodeThatLeavesCertificatesOutDoesNotStopTheArchive(t *testing.T) {
-	bug := known.Open(t, 2603, "is refused")
 	run(t, func(w *world) {
 		w.fail(w.withoutCertificates, 0)
 		p := w.start()
 		f := p.put(100)
 		w.prune()
-		bug.Check(w.restartAlone(p).serves(f))
+		check(t, w.restartAlone(p).serves(f))
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/node/reply"
+	"github.com/barge-chain/barge/internal/proxy/archive"
 )
 
 const (
@@ -34,14 +35,20 @@ func (b backend) Post(w http.ResponseWriter, r *http.Request, u connector.Upload
 	ctx, cancel := context.WithTimeout(r.Context(), postTimeout+time.Duration(len(pieces))*b.watch.interval)
 	defer cancel()
 	go b.cancelInStall(ctx, cancel)
-	posted, err := b.commit(ctx, chain.Namespace(r.PathValue("namespace")), pieces)
+	posted, blobs, err := b.commit(ctx, chain.Namespace(r.PathValue("namespace")), pieces)
 	if err != nil {
 		return connector.Posted{}, b.postFailure(err)
 	}
 	b.watch.noteCommitted(posted.Height)
-	saving, stop := context.WithTimeout(r.Context(), archiveWait)
+	saving, stop := context.WithTimeout(r.Context(), postTimeout)
 	defer stop()
-	b.archive.Await(saving, posted.Height)
+	// The rollup goes on without the store. The height then counts as missing until it has been fetched.
+	if err := b.archive.Secure(saving, archive.Post{Height: posted.Height, Commitment: posted.Commitment, Blobs: blobs}); errors.Is(err, archive.ErrUnusable) {
+		b.watch.noteUnsaved(posted.Height)
+	} else if err != nil {
+		b.warn("a post is not archived", err)
+		return connector.Posted{}, reply.Refuse(client.ErrUnavailable, "The frame was committed, but is not in this proxy's archive yet. Send the same bytes again.")
+	}
 	return posted, nil
 }
 
@@ -83,14 +90,16 @@ func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upl
 	return pieces, release, nil
 }
 
-func (b backend) commit(ctx context.Context, ns chain.Namespace, pieces [][]byte) (connector.Posted, error) {
+// commit also returns the frame's blob, or its pieces as they were posted.
+func (b backend) commit(ctx context.Context, ns chain.Namespace, pieces [][]byte) (connector.Posted, []chain.Blob, error) {
 	if len(pieces) == 1 {
 		r, err := b.client.Post(ctx, ns, pieces[0])
-		return connector.Posted{Height: r.Height, Commitment: r.Commitment}, err
+		blob, _ := chain.NewBlob(pieces[0]) // Post has checked it.
+		return connector.Posted{Height: r.Height, Commitment: r.Commitment}, []chain.Blob{blob}, err
 	}
 	payload := chain.NewPayload(pieces)
 	r, err := b.client.PostMasked(ctx, ns, payload)
-	return connector.Posted{Height: r.Height, Commitment: r.Commitment, FirstPiece: payload.Pieces[0].Commitment()}, err
+	return connector.Posted{Height: r.Height, Commitment: r.Commitment, FirstPiece: payload.Pieces[0].Commitment()}, payload.Pieces, err
 }
 
 func (p *Proxy) cancelInStall(ctx context.Context, cancel context.CancelFunc) {

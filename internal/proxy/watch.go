@@ -20,12 +20,13 @@ type watch struct {
 	client   *client.Client
 	interval time.Duration
 
-	mu     sync.Mutex
-	latest chain.Certified
-	asOf   time.Time     // when the last look that succeeded began
-	posted uint64        // the height of the last post that was answered
-	seen   []uint64      // the heights after the last looks, of which the first is due
-	still  time.Duration // for how long looks have shown no new block
+	mu      sync.Mutex
+	latest  chain.Certified
+	asOf    time.Time     // when the last look that succeeded began
+	posted  uint64        // the height of the last post that was answered
+	unsaved uint64        // the highest that was answered without the store
+	seen    []uint64      // the heights after the last looks, of which the first is due
+	still   time.Duration // for how long looks have shown no new block
 }
 
 func newWatch(c *client.Client) *watch {
@@ -61,6 +62,9 @@ func (w *watch) look(ctx context.Context) (chain.Certified, error) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if !w.latest.IsZero() && eraOf(block) > eraOf(w.latest) {
+		w.unsaved = 0
+	}
 	if w.latest.IsZero() || eraOf(block) > eraOf(w.latest) || eraOf(block) == eraOf(w.latest) && block.Header().Height > w.latest.Header().Height {
 		w.latest, w.still = block, 0
 	}
@@ -74,6 +78,12 @@ func (w *watch) noteCommitted(height uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.posted = height
+}
+
+func (w *watch) noteUnsaved(height uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.unsaved = max(w.unsaved, height)
 }
 
 func (w *watch) lastPosted() uint64 {
@@ -108,7 +118,7 @@ func (w *watch) behind(through uint64) uint64 {
 	height, _ := w.last() // An order may have lowered it.
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return max(min(w.seen[0], height), through) - through
+	return max(min(w.seen[0], height), w.unsaved, through) - through
 }
 
 // stalledFor is zero until more time has passed than a lost round and a slow look explain.

@@ -32,6 +32,7 @@ var (
 		"after":      {Schema: numberSchema, Description: "The number of the newest charter that the reader has. If absent, 0: that of the genesis"},
 		"to":         {Schema: numberSchema, Description: "The last height. If absent or 0, the latest"},
 		"start":      {Schema: numberSchema, Description: "The first index. If absent, 0"},
+		"indexes":    {Schema: &huma.Schema{Type: huma.TypeString}, Description: "The indexes of blobs in the block, separated by commas. If absent, 0"},
 		"before":     {Schema: numberSchema, Description: "In the block at the last height, only blobs below this index count"},
 		"totals":     {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"true"}}, Description: "With true, the answer also adds up each namespace's blobs in its blocks"},
 		"toward":     {Schema: &huma.Schema{Type: huma.TypeInteger}, Description: "Gives only the headers on the shortest path to this lower height. Each names the next as its parent or a landmark, and the last names that height's block"},

@@ -100,6 +100,10 @@ func (s *server) routes() []route {
 		id: "getBlob", summary: "Read a blob by its commitment",
 		returns: blob, refusals: blobs,
 	}, {
+		pattern: "GET /v1/blobs/of/block/{height}", serve: s.getSeveral,
+		id: "getSeveral", summary: "Read up to 512 small blobs of one block, joined, with up to 128 KiB in all",
+		query: []string{"height", "indexes"}, returns: blob, refusals: blobs,
+	}, {
 		pattern: "GET /v1/blobs/{commitment}/receipt", serve: s.getReceipt,
 		id: "getReceipt", summary: "Get a blob's newest receipt, to settle a post that timed out",
 		query: []string{"namespace"}, returns: content{typeJSON, client.Proven{}}, refusals: blobs,

@@ -39,7 +39,8 @@ var ErrLacks = errors.New("the archive lacks it")
 type Archive struct {
 	*ledger
 	*shelf
-	links links
+	links   links
+	written recent
 
 	client    *client.Client
 	nodes     []client.Node
@@ -65,7 +66,7 @@ func New(c *client.Client, nodes []client.Node, ns chain.Namespace, store object
 	root := path.Join(fmt.Sprintf("%s-%.16s", g.ChainID, g.Hash().String()), string(ns))
 	writer <- &signs{progress: sign{key: root + progressName}, stamp: sign{key: root + "/stamp"}}
 	s := &shelf{store: store, root: root}
-	s.setFailure(errors.New("nothing has been written to it yet"))
+	s.setFailure(errUntried)
 	return &Archive{
 		client: c, nodes: nodes, namespace: ns, shelf: s, log: log.With("namespace", ns), ledger: newLedger(), writer: writer, wanted: make(chan uint64),
 		links: links{turn: make(chan struct{}, 1)},
@@ -99,7 +100,7 @@ func (a *Archive) Offers(height uint64) bool {
 func (a *Archive) Await(ctx context.Context, height uint64) {
 	for wanted := a.wanted; ctx.Err() == nil; {
 		changed := a.nextChange()
-		if a.snapshot().Held.has(height) || a.Report().Failure != "" {
+		if a.snapshot().Held.has(height) || a.failed() != nil && a.failed() != errUntried {
 			return
 		}
 		select {

@@ -132,7 +132,7 @@ func (c checker) check(ctx context.Context, some heights) error {
 		if block.IsPartial && before.Held.hasAll(at) {
 			c.noteDamage(at, c.root+"/blobs")
 		}
-		b.add(block, func(ctx context.Context, commitment chain.Hash) error {
+		b.add(block, func(ctx context.Context, _ *run, commitment chain.Hash) error {
 			err := c.checkBlob(ctx, commitment)
 			if errors.Is(err, ErrLacks) && before.Held.hasAll(at) {
 				c.noteDamage(at, c.blobKey(commitment))

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -30,16 +32,27 @@ func (f filler) mustYield() bool {
 
 func (f filler) follow(ctx context.Context) error {
 	return f.keep(ctx, source{
-		blocks: func(ctx context.Context) iter.Seq2[Block, error] { return f.fromNodes(ctx, 0) },
+		blocks: func(ctx context.Context) iter.Seq2[Block, error] { return f.fromNodes(ctx, Range{}) },
 		blob:   f.fetchBlob,
 		wanted: f.wanted,
 		open:   &draft{},
 	})
 }
 
-func (f filler) fromNodes(ctx context.Context, height uint64) iter.Seq2[Block, error] {
+// fromNodes yields the blocks from the start of a range on, or from the latest if that is zero.
+// Only a block with its own certificate ends a save. So if one that could comes without, the other nodes are asked for that.
+func (f filler) fromNodes(ctx context.Context, r Range) iter.Seq2[Block, error] {
 	return func(yield func(Block, error) bool) {
-		for s, err := range f.client.Sections(ctx, f.namespace, height) {
+		var askedAt time.Time
+		for s, err := range f.client.Sections(ctx, f.namespace, r.From) {
+			if h := s.Header(); err == nil && s.IsIndirect() && (h.Height == r.To || h.Height == segmentOf(h.Height).To || time.Since(askedAt) >= saveAfter) {
+				bounded, cancel := context.WithTimeout(ctx, f.patience()/2)
+				if own, err := f.client.Certify(bounded, s.Certified); err == nil {
+					s.Certified = own
+				}
+				cancel()
+				askedAt = time.Now()
+			}
 			if !yield(Block{Section: s}, err) {
 				return
 			}
@@ -47,7 +60,41 @@ func (f filler) fromNodes(ctx context.Context, height uint64) iter.Seq2[Block, e
 	}
 }
 
-func (f filler) fetchBlob(ctx context.Context, commitment chain.Hash) error {
+// run is some blobs of one block that a node gives in one read. So a node's limit on reads bounds the bytes, and not the number of blobs.
+type run struct {
+	height uint64
+	blobs  []chain.Entry
+	begin  sync.Once
+	done   chan struct{}
+	found  map[chain.Hash][]byte
+}
+
+// read returns nil if a blob must be read alone.
+func (r *run) read(ctx context.Context, f filler, commitment chain.Hash) []byte {
+	if len(r.blobs) < 2 {
+		return nil
+	}
+	r.begin.Do(func() {
+		r.done = make(chan struct{})
+		go func() {
+			defer close(r.done)
+			ctx, cancel := context.WithTimeout(ctx, f.patience()/2)
+			defer cancel()
+			r.found, _ = f.client.GetSeveral(ctx, r.height, r.blobs)
+		}()
+	})
+	<-r.done
+	return r.found[commitment]
+}
+
+func (f filler) putBlob(ctx context.Context, commitment chain.Hash, data []byte) error {
+	return f.written.once(ctx, commitment, func() error { return f.put(ctx, f.blobKey(commitment), data) })
+}
+
+func (f filler) fetchBlob(ctx context.Context, among *run, commitment chain.Hash) error {
+	if data := among.read(ctx, f, commitment); data != nil {
+		return f.putBlob(ctx, commitment, data)
+	}
 	bounded, cancel := context.WithTimeout(ctx, f.patience())
 	defer cancel()
 	data, err := f.client.Get(bounded, commitment)
@@ -56,7 +103,7 @@ func (f filler) fetchBlob(ctx context.Context, commitment chain.Hash) error {
 	} else if err != nil {
 		return ErrLacks
 	}
-	return f.put(ctx, f.blobKey(commitment), data)
+	return f.putBlob(ctx, commitment, data)
 }
 
 // fetchGaps fills gaps from the nodes, oldest blocks first, since those expire first. A gap may begin before the window, so it
@@ -163,21 +210,22 @@ func (f filler) fetchRange(ctx context.Context, r Range) error {
 	var isOvertaken atomic.Bool
 	blocks := func(ctx context.Context) iter.Seq2[Block, error] {
 		return func(yield func(Block, error) bool) {
-			for block, err := range f.fromNodes(ctx, r.From) {
+			for block, err := range f.fromNodes(ctx, r) {
 				if isOvertaken.Load() || !yield(block, err) || err != nil || (block.Header().Height >= r.To || f.mustYield()) && !block.IsIndirect() {
 					return
 				}
 			}
 		}
 	}
-	blob := func(ctx context.Context, commitment chain.Hash) error {
+	blob := func(ctx context.Context, among *run, commitment chain.Hash) error {
 		stored := f.checkBlob(ctx, commitment)
 		if stored == nil {
 			return nil
 		} else if isOvertaken.Load() {
 			return ErrLacks
 		}
-		err := f.fetchBlob(ctx, commitment)
+		f.written.forget(commitment)
+		err := f.fetchBlob(ctx, among, commitment)
 		if errors.Is(err, errExpired) {
 			isOvertaken.Store(true)
 		} else if err == nil && errors.Is(stored, errUnreadable) {

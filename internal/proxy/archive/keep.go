@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
 )
 
 const (
@@ -33,7 +34,7 @@ type source struct {
 	// blocks yields blocks that have not been given up. Those of the nodes are consecutive.
 	blocks func(context.Context) iter.Seq2[Block, error]
 	// blob returns nil once the store has a blob, and [ErrLacks] if the source has not.
-	blob func(context.Context, chain.Hash) error
+	blob func(context.Context, *run, chain.Hash) error
 	// wanted, if not nil, gives heights that are to be saved as soon as they have come.
 	wanted <-chan uint64
 	// open, if not nil, takes the blocks, which then come a few at a time.
@@ -129,20 +130,23 @@ func (l *ledger) newBatch(ctx context.Context, parallel int) *batch {
 }
 
 // add takes a function like that of a [source].
-func (b *batch) add(block Block, blob func(context.Context, chain.Hash) error) {
+func (b *batch) add(block Block, blob func(context.Context, *run, chain.Hash) error) {
 	left := new(atomic.Int64)
 	b.blocks, b.left = append(b.blocks, block), append(b.left, left)
 	left.Store(int64(len(block.Proof.Blobs)))
-	for _, ref := range block.Proof.Blobs {
-		b.blobs.Go(func() error {
-			err := blob(b.ctx, ref.Commitment)
-			if err == nil {
-				left.Add(-1)
-			} else if errors.Is(err, ErrLacks) {
-				return nil
-			}
-			return err
-		})
+	for blobs := range client.Several(block.Proof.Blobs) {
+		among := &run{height: block.Header().Height, blobs: blobs}
+		for _, ref := range blobs {
+			b.blobs.Go(func() error {
+				err := blob(b.ctx, among, ref.Commitment)
+				if err == nil {
+					left.Add(-1)
+				} else if errors.Is(err, ErrLacks) {
+					return nil
+				}
+				return err
+			})
+		}
 	}
 }
 

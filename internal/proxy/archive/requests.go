@@ -17,7 +17,10 @@ const storeTimeout = 10 * time.Second
 // errUnreadable says that the store works, and fails to give one object.
 var errUnreadable = errors.New("an object of the archive cannot be read")
 
-var errUnusable = errors.New("the archive cannot be used")
+var errUntried = errors.New("nothing has been written to it yet")
+
+// ErrUnusable says that the store has failed.
+var ErrUnusable = errors.New("the archive cannot be used")
 
 // shelf is one namespace's part of the store. It bounds each request, and remembers a failure.
 type shelf struct {
@@ -102,7 +105,7 @@ func (s *shelf) request(ctx context.Context, do func(context.Context) error) err
 	if ctx.Err() == nil {
 		s.setFailure(err)
 	}
-	return fmt.Errorf("%w: %w", errUnusable, err)
+	return fmt.Errorf("%w: %w", ErrUnusable, err)
 }
 
 func (s *shelf) setFailure(err error) { s.failure.Store(&err) }

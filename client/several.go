@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// MaxSeveral is how many blobs one read can have.
+const MaxSeveral = 512
+
+// Several cuts some blobs of one block into runs that [Client.GetSeveral] takes.
+func Several(blobs []chain.Entry) iter.Seq[[]chain.Entry] {
+	return func(yield func([]chain.Entry) bool) {
+		for rest := blobs; len(rest) > 0; {
+			count, size := 1, rest[0].Size
+			for ; count < min(len(rest), MaxSeveral) && size+rest[count].Size <= chain.MaxBlobSize; count++ {
+				size += rest[count].Size
+			}
+			if !yield(rest[:count]) {
+				return
+			}
+			rest = rest[count:]
+		}
+	}
+}
+
+// GetSeveral is [Client.Get] for small blobs of the block at a height. A node counts it as one read. Nodes of earlier releases refuse it.
+func (c *Client) GetSeveral(ctx context.Context, height uint64, blobs []chain.Entry) (map[chain.Hash][]byte, error) {
+	var indexes []string
+	for _, blob := range blobs {
+		indexes = append(indexes, strconv.Itoa(blob.Index))
+	}
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (map[chain.Hash][]byte, error) {
+		rest, err := readAll(n.get(ctx, fmt.Sprintf("/v1/blobs/of/block/%d?indexes=%s", height, strings.Join(indexes, ","))))
+		if err != nil {
+			return nil, err
+		}
+		found := map[chain.Hash][]byte{}
+		for _, blob := range blobs {
+			if blob.Size < 0 || len(rest) < blob.Size || chain.Sum(rest[:blob.Size]) != blob.Commitment {
+				return nil, errors.New("the bytes do not match the commitments")
+			}
+			found[blob.Commitment], rest = rest[:blob.Size:blob.Size], rest[blob.Size:]
+		}
+		return found, nil
+	})
+}
