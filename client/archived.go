@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
@@ -49,6 +50,29 @@ func (c *Client) ClaimedHeight(ctx context.Context, ns chain.Namespace, commitme
 		return n.claimedHeight(ctx, ns, commitment)
 	})
 }
+
+// ClaimedHeights yields each node's [Client.ClaimedHeight] as it comes, so that one liar hides nothing. It asks each once.
+func (c *Client) ClaimedHeights(ctx context.Context, ns chain.Namespace, commitment chain.Hash) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		ctx, cancel := context.WithTimeout(ctx, c.readTimeout())
+		defer cancel()
+		claims := make(chan uint64, len(c.nodes))
+		for _, n := range c.nodes {
+			go func() {
+				height, _ := n.claimedHeight(ctx, ns, commitment) // It is then zero.
+				claims <- height
+			}()
+		}
+		for range c.nodes {
+			if height := <-claims; height > 0 && !yield(height) {
+				return
+			}
+		}
+	}
+}
+
+// Unvouched returns a context whose reads of blocks are as with [Config.AllowStale]. It is for a caller that knows the block's hash.
+func Unvouched(ctx context.Context) context.Context { return byCommitment(ctx) }
 
 func (n Node) claimedHeight(ctx context.Context, ns chain.Namespace, commitment chain.Hash) (uint64, error) {
 	receipt, err := n.ReceiptIn(ctx, ns, commitment)

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -47,19 +46,22 @@ func (w *world) moveTo(branch *apitest.Network) {
 }
 
 func TestAnArchivedCelestiaHeightIsServedWithEveryNodeDead(t *testing.T) {
-	bug := known.Open(t, 2610, "the chain's latest block")
-	run(t, func(w *world) { bug.Check(w.restartAlone(w.start()).getAll(2).has(`"result":null`)) })
+	run(t, func(w *world) { check(t, w.restartAlone(w.start()).getAll(2).has(`"result":null`)) })
 }
 
 func TestAProxyThatStartsInAStallServesWhatItsNodesServe(t *testing.T) {
-	bug := known.Open(t, 2611, "is refused")
 	run(t, func(w *world) {
 		f := w.putElsewhere()[0]
 		w.Halt(time.Hour)
 		for i := range w.links {
 			w.links[i].node.Load().Stall()
 		}
-		bug.Check(w.start().serves(f))
+		p := w.start()
+		check(t, p.serves(f))
+		time.Sleep(time.Minute)
+		p = w.restartAlone(p)
+		check(t, p.serves(f))
+		check(t, p.getAll(2).has("the chain's latest block")) // No quorum has vouched for that height.
 	})
 }
 
@@ -78,21 +80,19 @@ func (w *world) restored() (*running, frame) {
 }
 
 func TestARestoredFrameIsServedWithEveryNodeDead(t *testing.T) {
-	bug := known.Open(t, 2614, "is refused")
 	run(t, func(w *world) {
 		p, f := w.restored()
-		bug.Check(w.restartAlone(p).serves(f))
+		check(t, w.restartAlone(p).serves(f))
 	})
 }
 
 func TestOneLiarDoesNotHideARestoredFrame(t *testing.T) {
-	bug := known.Open(t, 2614, "is refused")
 	run(t, func(w *world) {
 		p, f := w.restored()
 		p.stop()
 		w.fail(atLookups(func(*http.Request, func() (*http.Response, error)) (*http.Response, error) {
 			return &http.Response{StatusCode: 410, Body: io.NopCloser(strings.NewReader(`{"status":410,"code":"expired","height":9999}`))}, nil
 		}), 0)
-		bug.Check(w.start().serves(f))
+		check(t, w.start().serves(f))
 	})
 }

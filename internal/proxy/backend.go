@@ -20,8 +20,6 @@ const (
 	readTimeout = 4 * time.Second
 	// otherAfter is how long the archive or the nodes are waited for before the other is asked too.
 	otherAfter = 250 * time.Millisecond
-	// repostedBlocks is how many blocks after a frame's first piece its manifest is looked for.
-	repostedBlocks = 256
 )
 
 // backend is the [connector.Backend] of one namespace.
@@ -32,7 +30,7 @@ type backend struct {
 }
 
 func (b backend) host() *connector.Host {
-	return &connector.Host{Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Known: b.known, Expired: b.outline}
+	return &connector.Host{Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Known: b.known, Once: b.once, Expired: b.outline}
 }
 
 // known does not wait for a slow archive. The read goes on, so the next finds it cached.
@@ -56,11 +54,29 @@ func (b backend) known(ctx context.Context, height uint64) (known []connector.Bl
 func (b backend) Block(ctx context.Context, _ chain.Namespace, height uint64) (connector.Block, error) {
 	block, err := read(ctx, b, height,
 		func(ctx context.Context) (archive.Block, error) { return b.archivedBlock(ctx, height) },
-		func(ctx context.Context) (archive.Block, error) {
-			s, err := b.client.Section(ctx, b.namespace, height)
-			return archive.Block{Section: s}, err
-		})
+		func(ctx context.Context) (archive.Block, error) { return b.fromNodes(ctx, height) })
 	return section{block, b}, err
+}
+
+// once needs no quorum.
+func (b backend) once(ctx context.Context, _ chain.Namespace, height uint64) (connector.Block, error) {
+	block, err := read(ctx, b, height,
+		func(ctx context.Context) (archive.Block, error) {
+			block, err := b.archivedBlock(ctx, height)
+			if errors.Is(err, archive.ErrLacks) && !b.watch.isMoving() {
+				if blocks, _ := b.archive.Unvouched(ctx, height); len(blocks) > 0 {
+					return blocks[0], nil
+				}
+			}
+			return block, err
+		},
+		func(ctx context.Context) (archive.Block, error) { return b.fromNodes(client.Unvouched(ctx), height) })
+	return section{block, b}, err
+}
+
+func (b backend) fromNodes(ctx context.Context, height uint64) (archive.Block, error) {
+	s, err := b.client.Section(ctx, b.namespace, height)
+	return archive.Block{Section: s}, err
 }
 
 // section is a [connector.Block].
@@ -213,29 +229,4 @@ func (b backend) readFailure(height uint64) error {
 		why = "neither has its archive"
 	}
 	return reply.Refuse(client.ErrUnavailable, "No node has given this proxy what it needs of block %d, and %s. Ask again, or ask another proxy.", height, why)
-}
-
-// Reposted takes the nodes' word for where the copy is, and reads the headers from there for as long as a read may take.
-// It gives what it has by then, since a miss is never final.
-func (b backend) Reposted(ctx context.Context, ns chain.Namespace, commitment chain.Hash) (receipts []chain.Receipt, _ error) {
-	tip, era := b.watch.last()
-	if era == 0 {
-		return nil, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	from, err := b.client.ClaimedHeight(ctx, ns, commitment)
-	for height := from; err == nil && height > 0 && height <= min(tip, from+repostedBlocks); height++ {
-		var block connector.Block
-		if block, err = b.Block(ctx, ns, height); err != nil {
-			break
-		}
-		listed, _ := block.Receipts()
-		for _, r := range listed {
-			if receipts = append(receipts, r); r.Commitment == commitment && r.Size < chain.MaxBlobSize {
-				return receipts, nil // It is no first piece of several, so no manifest is sought.
-			}
-		}
-	}
-	return receipts, nil
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -122,8 +123,8 @@ func TestABatchThatASecondOrderBroughtBackIsServedWithEveryNodeDead(t *testing.T
 }
 
 // retireAfter archives a batch, and has a charter begin once the proxy has been down for some time.
-func (w *world) retireAfter(absence time.Duration) (certificate string) {
-	p := w.start(withOnlyTheGenesis)
+func (w *world) retireAfter(absence time.Duration, adjust ...func(*Config)) (certificate string) {
+	p := w.start(append(adjust, withOnlyTheGenesis)...)
 	certificate = certificateOf(w.nitroAt(p))
 	p.stop()
 	time.Sleep(absence)
@@ -143,14 +144,18 @@ func TestAGapHidesNoBatchFromBeforeACharter(t *testing.T) {
 }
 
 func TestANewerCheckpointHidesNoArchivedBatch(t *testing.T) {
-	bug, checkpoint := known.Open(t, 4203, "a quorum's word"), filepath.Join(t.TempDir(), "checkpoint")
+	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
 	runAttested(t, func(w *world) {
-		certificate := w.retireAfter(0)
+		shared := func(c *Config) { c.Client.Checkpoint = checkpoint }
+		certificate := w.retireAfter(0, shared)
 		command := must(client.New(client.Config{Genesis: w.Genesis.Copy(), Checkpoint: checkpoint, Nodes: []string{"http://0"}, HTTP: &http.Client{Transport: w}}))
 		must(command.Latest(w.t.Context()))
 		w.fail(dead, 0, 1, 2)
-		p := w.start(withOnlyTheGenesis, func(c *Config) { c.Client.Checkpoint = checkpoint })
-		bug.Check(w.nitroAt(p).recover(certificate).has(batchAsRead))
+		p := w.start(withOnlyTheGenesis, shared)
+		check(t, w.nitroAt(p).recover(certificate).has(batchAsRead))
+
+		must(0, os.Remove(checkpoint+".a.tip")) // The store alone could have forged the block with the retired keys.
+		check(t, w.nitroAt(w.restartAlone(p, withOnlyTheGenesis, shared)).recover(certificate).has("a quorum's word"))
 	})
 }
 

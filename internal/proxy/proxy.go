@@ -88,6 +88,9 @@ func New(cfg Config) (*Proxy, error) {
 			return nil, err
 		}
 		p.archives[ns] = archive.New(c, nodes, ns, cfg.Archive, cfg.Logger)
+		if cfg.Client.Checkpoint != "" {
+			p.archives[ns].KeepTipIn(cfg.Client.Checkpoint + "." + string(ns) + ".tip")
+		}
 	}
 	if len(p.archives) == 0 {
 		return nil, errors.New("a proxy needs at least one namespace")
@@ -105,7 +108,7 @@ func (p *Proxy) Serve(ctx context.Context, l net.Listener) error {
 	workers.Go(func() { p.watch.run(working, p.warn) })
 	workers.Go(func() { p.warnOfLag(working) })
 	for _, a := range p.archives {
-		workers.Go(func() { a.Run(working) })
+		workers.Go(func() { a.Run(working, p.watch.isMoving) })
 	}
 	server := &http.Server{
 		Handler:           p.handler(),

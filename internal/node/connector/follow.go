@@ -57,7 +57,11 @@ func (h *Host) Follow(ctx context.Context, ns chain.Namespace, encoded []byte) (
 			return frame, err
 		}
 	}
-	block, err := h.Block(ctx, ns, p.height)
+	blockAt := h.Block
+	if h.Once != nil {
+		blockAt = h.Once
+	}
+	block, err := blockAt(ctx, ns, p.height)
 	if err != nil {
 		return Frame{}, h.Failure(err)
 	}

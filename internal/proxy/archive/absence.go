@@ -49,10 +49,7 @@ func (a *Archive) Search(ctx context.Context, ref chain.BlobRef, known Absence, 
 	if known.Era != era {
 		known = Absence{Era: era}
 	}
-	trace := chain.TraceOf(ref)
-	namesIt := func(b Block) bool {
-		return slices.Contains(b.traces, trace) || slices.ContainsFunc(b.Proof.Blobs, func(e chain.Entry) bool { return e.Commitment == ref.Commitment })
-	}
+	namesIt := func(b Block) bool { return b.names(ref) }
 	for ; known.Through < through && ctx.Err() == nil; known.Through++ {
 		blocks, err := a.unresolved(ctx, known.Through+1)
 		if err != nil || slices.ContainsFunc(blocks, namesIt) {

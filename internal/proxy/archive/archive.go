@@ -41,6 +41,8 @@ type Archive struct {
 	*shelf
 	links   links
 	written recent
+	tip     tip
+	scans   sync.Map // a [*scan] by its [scanKey]
 
 	client    *client.Client
 	nodes     []client.Node
@@ -171,13 +173,14 @@ func (a *Archive) Proves(ctx context.Context, block Block) bool {
 	if last, err := a.unresolved(ctx, a.snapshot().Through); err == nil {
 		a.client.IsOverruled(last[0].Certified) // The path can then begin there.
 	}
-	return a.client.IsProvedBy(block.Certified, func(want chain.Ancestor) *chain.Header {
+	stored := func(want chain.Ancestor) *chain.Header {
 		blocks, _ := a.unresolved(ctx, want.Height) // The nodes have it too.
 		if i := slices.IndexFunc(blocks, func(b Block) bool { return b.Hash() == want.Hash }); i >= 0 {
 			return blocks[i].Header()
 		}
 		return nil
-	})
+	}
+	return a.client.IsProvedBy(block.Certified, stored) || a.tip.leadsTo(ctx, block, a.client.Era(), stored)
 }
 
 // keptAmong tries each block, since both branches of a fork have one era, and an order can go back to an earlier era's.

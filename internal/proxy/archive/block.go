@@ -25,6 +25,10 @@ func (b Block) MayOmit(ref chain.BlobRef) bool {
 	return b.IsPartial && slices.Contains(b.traces, chain.TraceOf(ref))
 }
 
+func (b Block) names(ref chain.BlobRef) bool {
+	return slices.Contains(b.traces, chain.TraceOf(ref)) || slices.ContainsFunc(b.Proof.Blobs, func(e chain.Entry) bool { return e.Commitment == ref.Commitment })
+}
+
 // resolve lists the blobs of a block that has only traces.
 func (a *Archive) resolve(ctx context.Context, b Block) (Block, error) {
 	if b.traces == nil {

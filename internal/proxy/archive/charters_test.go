@@ -42,7 +42,7 @@ func TestBlocksOfAVoidCharterStayReadable(t *testing.T) {
 				}
 				block, _ := withSection(b.Certified, "a", chain.NewSections(b.Header().Blobs).Of("a"))
 				a.client.IsOverruled(b.Certified)
-				check(a.saveBlocks(t.Context(), []Block{block}, nil))
+				check(a.saveBlocks(t.Context(), []Block{block}, source{}))
 			}
 		}
 
@@ -109,7 +109,7 @@ func TestAVoidOperatorDoesNotJudgeTheStoredOrder(t *testing.T) {
 	a := start(n.Copy(), 5)
 	a.client.Genesis().Obey(order)
 	block, _ := withSection(tip.Certified, "a", chain.NewSections(tip.Header().Blobs).Of("a"))
-	check(nil, a.saveBlocks(t.Context(), []Block{block}, nil))
+	check(nil, a.saveBlocks(t.Context(), []Block{block}, source{}))
 
 	a = start(n.Copy(), 0)
 	check(a.Blocks(t.Context(), tip.Header().Height))

@@ -39,7 +39,7 @@ func (f filler) follow(ctx context.Context) error {
 	})
 }
 
-// fromNodes yields the blocks from the start of a range on, or from the latest if that is zero.
+// fromNodes yields the blocks of a range, and on to one with its own certificate. The zero range begins at the latest block, and has no end.
 // Only a block with its own certificate ends a save. So if one that could comes without, the other nodes are asked for that.
 func (f filler) fromNodes(ctx context.Context, r Range) iter.Seq2[Block, error] {
 	return func(yield func(Block, error) bool) {
@@ -53,7 +53,7 @@ func (f filler) fromNodes(ctx context.Context, r Range) iter.Seq2[Block, error] 
 				cancel()
 				askedAt = time.Now()
 			}
-			if !yield(Block{Section: s}, err) {
+			if !yield(Block{Section: s}, err) || err == nil && r.To > 0 && s.Header().Height >= r.To && !s.IsIndirect() {
 				return
 			}
 		}
@@ -211,7 +211,7 @@ func (f filler) fetchRange(ctx context.Context, r Range) error {
 	blocks := func(ctx context.Context) iter.Seq2[Block, error] {
 		return func(yield func(Block, error) bool) {
 			for block, err := range f.fromNodes(ctx, r) {
-				if isOvertaken.Load() || !yield(block, err) || err != nil || (block.Header().Height >= r.To || f.mustYield()) && !block.IsIndirect() {
+				if isOvertaken.Load() || !yield(block, err) || err != nil || f.mustYield() && !block.IsIndirect() {
 					return
 				}
 			}

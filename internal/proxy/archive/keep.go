@@ -39,6 +39,8 @@ type source struct {
 	wanted <-chan uint64
 	// open, if not nil, takes the blocks, which then come a few at a time.
 	open *draft
+	// aside, if not nil, gets the complete heights in place of the progress. Their blocks are stored as unvouched.
+	aside *heights
 }
 
 // patience is how long the nodes get for a block or a blob. What they do not give becomes a gap, and is asked for again later.
@@ -65,7 +67,7 @@ func (f filler) keep(ctx context.Context, from source) error {
 		}
 		select {
 		case block := <-blocks:
-			if later := block.Certificate().Era; later > era {
+			if later := block.Certificate().Era; later > era && from.aside == nil {
 				return errors.Join(errNewEra, f.enter(ctx, later))
 			}
 			if b.add(block, from.blob); due == nil {
@@ -79,16 +81,16 @@ func (f filler) keep(ctx context.Context, from source) error {
 				continue
 			}
 		case <-silence.C:
-			return errors.Join(errNoBlock, f.save(ctx, b, era, from.open))
+			return errors.Join(errNoBlock, f.save(ctx, b, era, from))
 		case err := <-ended:
-			return errors.Join(err, f.save(ctx, b, era, from.open))
+			return errors.Join(err, f.save(ctx, b, era, from))
 		}
 		last := b.blocks[len(b.blocks)-1]
 		if wanted > 0 && last.Header().Height >= wanted { // The blocks below it go into the same save, or an archive that lags would never catch up.
 			isDue, wanted = true, 0
 		}
 		if isDue && !last.IsIndirect() {
-			if err := f.save(ctx, b, era, from.open); err != nil {
+			if err := f.save(ctx, b, era, from); err != nil {
 				return err
 			}
 			b, due, isDue = f.newBatch(ctx, parallelBlobs), nil, false
@@ -161,7 +163,7 @@ func (b *batch) complete(count int) (whole heights) {
 }
 
 // save waits for a batch's blobs, stores its blocks, and counts the complete ones as held, unless the era has changed since they were read.
-func (f filler) save(ctx context.Context, b *batch, era chain.Era, open *draft) error {
+func (f filler) save(ctx context.Context, b *batch, era chain.Era, from source) error {
 	if err := f.verify(ctx); err != nil {
 		return err
 	} else if err := b.blobs.Wait(); err != nil {
@@ -174,8 +176,15 @@ func (f filler) save(ctx context.Context, b *batch, era chain.Era, open *draft) 
 	if len(blocks) == 0 {
 		return nil
 	}
-	if err := f.saveBlocks(ctx, blocks, open); err != nil {
+	if err := f.saveBlocks(ctx, blocks, from); err != nil {
 		return err
+	} else if from.open != nil {
+		f.tip.save(f.root, blocks[len(blocks)-1])
+	} else if from.aside != nil {
+		for _, r := range b.complete(len(blocks)) {
+			*from.aside = from.aside.with(r)
+		}
+		return nil
 	}
 	return f.update(ctx, func() error {
 		if f.snapshot().Era != era {

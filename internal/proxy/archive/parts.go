@@ -130,15 +130,17 @@ func (d *draft) extend(ctx context.Context, p parts, blocks []Block) (err error)
 	return err
 }
 
-// saveBlocks stores consecutive blocks, of which the last has its own certificate. The draft may be nil.
-func (a *Archive) saveBlocks(ctx context.Context, blocks []Block, open *draft) (err error) {
+// saveBlocks stores consecutive blocks, of which the last has its own certificate.
+func (a *Archive) saveBlocks(ctx context.Context, blocks []Block, from source) (err error) {
 	for len(blocks) > 0 && err == nil {
 		first := blocks[0].Header().Height
 		inside := min(len(blocks), int(segmentOf(first).To-first+1))
 		// A segment whose last block has lost its certificate also takes the later blocks that prove it.
 		proved := inside + slices.IndexFunc(blocks[inside-1:], func(b Block) bool { return !b.IsIndirect() })
-		if open != nil {
-			err = open.extend(ctx, a.partsOf(first), blocks[:proved])
+		if from.aside != nil {
+			err = a.unvouchedOf(first).add(ctx, blocks[:proved], nil)
+		} else if from.open != nil {
+			err = from.open.extend(ctx, a.partsOf(first), blocks[:proved])
 		} else {
 			err = a.partsOf(first).add(ctx, blocks[:proved], nil)
 		}

@@ -69,9 +69,8 @@ func (f filler) secureBlock(ctx context.Context, p Post) error {
 	for block, err := range f.fromNodes(ctx, Range{p.Height, p.Height}) {
 		if err != nil {
 			return err
-		} else if blocks = append(blocks, block); !block.IsIndirect() {
-			break
 		}
+		blocks = append(blocks, block)
 	}
 	if !slices.ContainsFunc(blocks[0].Proof.Blobs, func(e chain.Entry) bool { return e.Commitment == p.Commitment }) {
 		return errNewEra

@@ -86,7 +86,7 @@ func TestARewriteKeepsTheRecordsThatItCannotProve(t *testing.T) {
 		t.Fatal(err)
 	}
 	a, unproved := New(c, nil, "a", store, slog.Default()), encodePart(branch(other, other.Anchor(), "old", 3), nil)
-	if err := cmp.Or(a.put(t.Context(), a.segmentKey(1), unproved), a.saveBlocks(t.Context(), branch(n, n.Anchor(), "new", 2), nil)); err != nil {
+	if err := cmp.Or(a.put(t.Context(), a.segmentKey(1), unproved), a.saveBlocks(t.Context(), branch(n, n.Anchor(), "new", 2), source{})); err != nil {
 		t.Fatal(err)
 	}
 	s, err := a.partsOf(1).load(t.Context())

@@ -15,7 +15,7 @@ const firstPause, longestPause = time.Second, 10 * time.Minute
 // Run keeps the archive up to date until ctx ends. One worker follows the chain from its latest block, so no failure ever holds
 // up new blobs: it leaves a gap instead. A second fills gaps from the nodes, and a third from objects that the store turns out to have.
 // The others find the gaps that the progress does not know of, and save them.
-func (a *Archive) Run(ctx context.Context) {
+func (a *Archive) Run(ctx context.Context, isMoving func() bool) {
 	a.persist(ctx, a.loadProgress)
 	f, c := filler{Archive: a}, checker{a}
 	c.findTip(ctx)
@@ -29,6 +29,7 @@ func (a *Archive) Run(ctx context.Context) {
 	workers.Go(func() { c.sweep(ctx) })
 	workers.Go(func() { c.doubtWindow(ctx) })
 	workers.Go(func() { a.saveChanges(ctx) })
+	workers.Go(func() { (&rescuer{filler: f}).run(ctx, isMoving) })
 	workers.Wait()
 }
 

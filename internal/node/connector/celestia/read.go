@@ -24,9 +24,9 @@ func (e *exchange) block(height uint64) (connector.Block, error) {
 	if height == 0 {
 		return nil, nil
 	}
-	if latest, err := e.Host.Latest(e.R.Context()); err != nil {
-		return nil, e.Host.Failure(err)
-	} else if height > latest.Height {
+	if isThere, err := e.Host.HasReached(e.R.Context(), height); err != nil {
+		return nil, err
+	} else if !isThere {
 		return nil, errFromFuture
 	}
 	block, err := e.Host.Block(e.R.Context(), e.namespace, height)

@@ -1,0 +1,17 @@
+package connector
+
+import "context"
+
+// HasReached reports whether the chain has a block at a height. While no new block can be had, a host's stored blocks tell.
+func (h *Host) HasReached(ctx context.Context, height uint64) (bool, error) {
+	if h.StalledFor() > 0 && len(h.known(ctx, height)) > 0 {
+		return true, nil
+	}
+	latest, err := h.Latest(ctx)
+	if err == nil {
+		return height <= latest.Height, nil
+	} else if len(h.known(ctx, height)) > 0 {
+		return true, nil
+	}
+	return false, h.Failure(err)
+}
