@@ -2,8 +2,11 @@ package proxy
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -368,5 +371,41 @@ func TestAStartMendsExpiredHeadersThatWereDamagedMeanwhile(t *testing.T) {
 		p.stop()
 		w.fail(dead, 0, 1, 2)
 		w.start().wantFrames(0, frames...)
+	})
+}
+
+func TestALongGapOfExpiredHeadersIsFetchedAgain(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		frames := p.putSome()
+		time.Sleep(8 * retention)
+		p.stop()
+		for _, key := range w.objects("/a/headers/") {
+			damages["removed"](w, key)
+		}
+		p = w.start()
+		time.Sleep(time.Minute)
+		p.wantWhole(w.Network)
+		w.wantInStore(p, frames...)
+	})
+}
+
+// The proxy has begun an archive in the bare mount point, which the disk then covers.
+func TestAProxyThatStartsBeforeItsDiskIsMountedLosesNothingInSilence(t *testing.T) {
+	run(t, func(w *world) {
+		folder := filepath.Join(w.t.TempDir(), "archive")
+		inFolder := func(c *Config) { c.Archive, c.Namespaces = must(objects.Open(folder)), c.Namespaces[:1] }
+		p := w.start(inFolder)
+		frames := []frame{p.put(100)}
+		p.stop()
+		must(0, os.Rename(folder, folder+".disk"))
+		p = w.start(inFolder)
+		frames = append(frames, p.put(100))
+		time.Sleep(time.Second / 3) // between two saves
+		must(0, errors.Join(os.Rename(folder, folder+".covered"), os.Rename(folder+".disk", folder)))
+		frames = append(frames, p.put(100))
+		p.want(503, "not the folder that was opened", p.do("GET", "/readyz", nil))
+		p.stop()
+		w.restartAlone(w.start(inFolder), inFolder).wantFrames(0, frames...)
 	})
 }

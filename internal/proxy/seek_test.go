@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/connector/nitro"
@@ -144,14 +143,15 @@ func TestTheNodesDenialOfTheDeclarationOutlastsARestart(t *testing.T) {
 	}
 }
 
+// Only the archive's blocks can tell: no node answers, and the window is too long for a check to find the loss first.
 func TestNitroGetsNoPointerFromAnArchiveThatLostTheDeclaration(t *testing.T) {
 	run(t, func(w *world) {
 		p := w.start()
 		declare(w)
-		name := chain.Sum([]byte(nitro.Declaration)).String()
-		time.Sleep(10 * time.Second)
+		time.Sleep(10*time.Second + time.Second/2) // between two blocks
 		w.fail(atLookups(frozen), 0, 1, 2)
-		must(0, w.disk.Remove("archive/"+w.objects(name)[0]))
-		p.want(200, `"error"`, p.storeWithoutAScope())
-	}, chaintest.WithBLSKeys)
+		time.Sleep(10 * time.Second) // That has cut the archive's stream of blocks, and one that is behind rules nothing out.
+		damages["removed"](w, w.keyOf(frame{data: []byte(nitro.Declaration)}))
+		p.want(200, "Store the batch again", p.storeWithoutAScope())
+	}, chaintest.WithBLSKeys, longWindow)
 }

@@ -127,3 +127,16 @@ func TestAStoreThatIsDownIsNotTakenForDamaged(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreThatThrottlesGivesNoGap(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		f := p.put(100)
+		w.prune()
+		p.stop()
+		p = w.start(func(c *Config) { c.Archive = &badSector{Store: w.store, key: w.keyOf(f), err: objects.ErrBusy} })
+		if r := p.report(); len(r.Gaps) > 0 || r.Unchecked == 0 {
+			t.Errorf("the archive reports %+v", r)
+		}
+	})
+}

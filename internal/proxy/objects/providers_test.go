@@ -2,12 +2,15 @@ package objects_test
 
 import (
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
 // Cloudflare R2 and Google Cloud Storage document this limit.
@@ -30,5 +33,19 @@ func TestAPutWaitsForABucketThatTakesOneWriteASecondToAKey(t *testing.T) {
 		if err := s.Put(t.Context(), "a/progress.json", []byte("x")); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// The archive would take any other failure for damage of that object.
+func TestAThrottledGetSaysNothingOfItsObject(t *testing.T) {
+	clearEnvironment(t)
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<Error><Code>ServiceUnavailable</Code></Error>", http.StatusServiceUnavailable)
+	}))
+	defer server.Close()
+	if _, err := open(t, "s3://blobs?endpoint="+server.URL).Get(t.Context(), "a/b", 1); !errors.Is(err, objects.ErrBusy) {
+		t.Error(err)
 	}
 }
