@@ -205,8 +205,8 @@ func (c *call) verdict(ctx context.Context) error {
 		return nil
 	}
 	failures := slices.Clone(c.failures)
-	for node, candidate := range c.candidates {
-		if failures[node] == nil && candidate.wait != nil && (c.blobs == 0 && candidate.wait.lagging || c.client.isFrozen(c.looking, candidate.wait)) {
+	for node := range c.candidates {
+		if candidate := &c.candidates[node]; failures[node] == nil && candidate.wait != nil && (c.blobs == 0 && candidate.wait.lagging || c.client.isFrozen(c.looking, candidate.wait)) {
 			failures[node] = errors.New("it does not answer")
 		}
 	}
