@@ -10,7 +10,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
@@ -174,10 +173,44 @@ func TestARecoveryGivesUpNoBlockThatAMarkShowsCommitted(t *testing.T) {
 }
 
 func TestARecoveryGivesUpNoBlockThatAMarkShowsOnlyPrecommitted(t *testing.T) {
-	bug := known.Open(t, 4500, "was replaced")
 	w := putBackWithOneMark(t, 1)
 	w.recover(3)
 	if w.run(30 * time.Second); w.tip(0) > 3 {
-		bug.Errorf("block 4 was replaced, and the chain has come to %d", w.tip(0))
+		t.Errorf("block 4 was replaced, and the chain has come to %d", w.tip(0))
+	}
+}
+
+// The records that are left have the block's polka, and nobody has its blob.
+func TestNoRecoveryReleasesTheLockOnABlockThatAMarkShowsCommitted(t *testing.T) {
+	for _, homes := range []int{0, 1, 3} {
+		t.Run(fmt.Sprint(homes, " whole homes"), func(t *testing.T) {
+			w := running(t)
+			backups := w.backUpAll()
+			w.machines[0].do(func(r *replica.Replica) {
+				r.Post("rollup", []chain.Blob{chaintest.Blob([]byte("saved"))}, func([]chain.Receipt, error) {})
+			})
+			w.await("a block", func() bool { return min(w.tip(0), w.tip(1), w.tip(2), w.tip(3)) == 4 })
+			if h, _ := w.machines[0].store.Header(4); len(h.Blobs) == 0 {
+				t.Fatal("the block has no blob")
+			}
+			for id, backup := range backups {
+				if id < homes {
+					w.restore(id, backup)
+				} else {
+					w.restoreData(id, backup)
+				}
+			}
+			w.connect(0, 1, 2, 3)
+			for id := range 8 {
+				w.run(10 * time.Second)
+				w.recover(id % 4)
+			}
+			w.run(30 * time.Second)
+			for id, n := range w.machines {
+				if s := n.Status(); s.Height > 3 || !strings.Contains(s.Reason, "Giving up blocks") || strings.Contains(s.Reason, "barge recover") {
+					t.Errorf("validator %d is at height %d, and says %q", id, s.Height, s.Reason)
+				}
+			}
+		})
 	}
 }

@@ -11,6 +11,8 @@ type custody interface {
 	sign(chain.Statement) chain.Statement
 	// keep applies entries to a record, and returns once they are signed and durable.
 	keep(*record, []entry) error
+	// noteCommit has the mark show the position of a commit.
+	noteCommit(*record, chain.Position) error
 	// damaged reports whether the log has lost entries, and has not been written since.
 	damaged() bool
 
@@ -59,6 +61,13 @@ func (l *local) keep(r *record, entries []entry) error {
 	}
 	frame := padFrame(packFrame(entries), l.log.Size())
 	return l.log.Append(frame)
+}
+
+func (l *local) noteCommit(r *record, at chain.Position) error {
+	if l.mark == nil {
+		return nil
+	}
+	return l.mark.noteCommit(r, at)
 }
 
 func (l *local) damaged() bool { return l.log.Damaged() }

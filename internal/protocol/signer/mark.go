@@ -2,6 +2,7 @@ package signer
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
@@ -20,11 +21,14 @@ type MarkedLog interface {
 	// Note returns what SetNote was given before the last write on this machine, even if the record has been put back since.
 	Note() []byte
 	SetNote([]byte)
+	// KeepNote has the note kept without a write.
+	KeepNote() error
 }
 
 // mark keeps how far the validator has signed in the note of a log's mark, where that outlasts a restore of the whole home.
 // The note is a run of statements without signatures, each after its length: the last positions, and then the
 // latest lock, which alone has a digest. That one is there even if nothing is locked or signed, so the note always shows the era.
+// The last commit may follow, after its length: height u64 | round u32.
 type mark struct {
 	log MarkedLog
 
@@ -32,7 +36,11 @@ type mark struct {
 	era    chain.Era
 	last   []chain.Position
 	locked chain.Position
+
+	committed chain.Position // of the last commit of that era
 }
+
+const commitBytes = 12
 
 var (
 	lockDigest = chain.Hash{1}
@@ -48,7 +56,7 @@ func readMark(log MarkedLog) *mark {
 // IsFurther reports whether the note of one mark shows a later era than another, or a later position in the same.
 func IsFurther(a, b []byte) bool {
 	x, y := decodeNote(a), decodeNote(b)
-	return cmp.Or(cmp.Compare(x.era, y.era), x.furthest().Compare(y.furthest())) > 0
+	return cmp.Or(cmp.Compare(x.era, y.era), x.furthest().Compare(y.furthest()), x.committed.Compare(y.committed)) > 0
 }
 
 func (m *mark) furthest() chain.Position {
@@ -61,7 +69,11 @@ func (m *mark) furthest() chain.Position {
 func decodeNote(note []byte) *mark {
 	m := &mark{}
 	for ; len(note) > 0 && int(note[0]) < len(note); note = note[1+int(note[0]):] {
-		s, err := chain.DecodeStatement(note[1:][:note[0]])
+		item := note[1:][:note[0]]
+		if len(item) == commitBytes {
+			m.committed = chain.Position{Height: binary.BigEndian.Uint64(item), Round: int(binary.BigEndian.Uint32(item[8:])), Step: chain.Precommit}
+		}
+		s, err := chain.DecodeStatement(item)
 		if err != nil {
 			continue
 		}
@@ -88,11 +100,17 @@ func (m *mark) found(era chain.Era) Start {
 	case m.era < era:
 		return Start{}
 	}
-	return Start{Marked: slices.Clone(m.last), Locked: m.locked}
+	return Start{Marked: slices.Clone(m.last), Locked: m.locked, Committed: m.committed}
 }
 
-// note has the next write mark the last position at each of the two latest heights, and the latest lock.
+// note has the next write mark the last position at each of the two latest heights, the latest lock and the last commit.
+// The note of a later era stays as it is.
 func (m *mark) note(r *record) {
+	if m.era > r.era {
+		return
+	} else if m.era < r.era {
+		*m = mark{log: m.log, era: r.era}
+	}
 	found := m.found(r.era)
 	all, locked := found.Marked, cmp.Or(found.Locked, noLock)
 	for _, own := range r.own {
@@ -114,13 +132,30 @@ func (m *mark) note(r *record) {
 		add(at, chain.Hash{})
 	}
 	add(locked, lockDigest)
+	if at := m.committed; at.Height > 0 {
+		note = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(note, commitBytes), at.Height), uint32(at.Round))
+	}
 	m.log.SetNote(note)
+}
+
+// noteCommit marks the position of a commit of the record's era.
+func (m *mark) noteCommit(r *record, at chain.Position) error {
+	if m.note(r); m.era > r.era || at.Height <= m.committed.Height {
+		return nil
+	}
+	m.committed = at
+	m.note(r)
+	return m.log.KeepNote()
 }
 
 // prove ends the wait of a start at a height. The record now has any lock that counts.
 // Positions beyond the next height, or of a later era, are of blocks that the operator has given up.
+// So is a commit that the chain lacks, unless the record has the lock with which it is decided again.
 func (m *mark) prove(r *record, height uint64) error {
 	m.last = slices.DeleteFunc(m.found(r.era).Marked, func(at chain.Position) bool { return at.Height > height+1 })
+	if lock := r.at(m.committed.Height).lock; m.era != r.era || m.committed.Height >= height && (lock == nil || lock.At.Round < m.committed.Round) {
+		m.committed = chain.Position{}
+	}
 	m.era, m.locked = r.era, chain.Position{}
 	m.note(r)
 	return m.log.Prove()

@@ -194,6 +194,13 @@ func (d *distant) keep(r *record, entries []entry) error {
 	return nil
 }
 
+func (d *distant) noteCommit(r *record, at chain.Position) (err error) {
+	if reaches(at.Height, r.Height(), d.remote.certified) {
+		_, err = d.remote.ask(&Request{Committed: &at}, 0)
+	}
+	return err
+}
+
 func (d *distant) signLossNotice(l wire.LossNotice) (chain.Signature, error) {
 	signatures, err := d.remote.ask(&Request{LossNotice: &l}, 1)
 	if err != nil {

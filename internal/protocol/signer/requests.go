@@ -31,6 +31,8 @@ type Request struct {
 	Readiness *chain.Readiness
 	// Prove, if not zero, is the height for [Vault.Prove].
 	Prove uint64
+	// Committed is for [Signer.NoteCommit]. It needs no proof, since it can only hold the node itself back after a restore.
+	Committed *chain.Position
 }
 
 // OpenRequest names a charter.

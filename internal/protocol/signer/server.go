@@ -59,7 +59,7 @@ func (v *Server) Serve(r *Request) (*Reply, error) {
 	if err == nil && r.Open != nil {
 		err = v.open(r.Open, reply)
 	}
-	if err == nil && (r.Frame != nil || r.LossNotice != nil || r.Digests != nil || r.Prove > 0) {
+	if err == nil && (r.Frame != nil || r.LossNotice != nil || r.Digests != nil || r.Prove > 0 || r.Committed != nil) {
 		reply.Signatures, err = v.sign(r)
 	}
 	if err == nil && r.Readiness != nil {
@@ -163,6 +163,11 @@ func (v *Server) sign(r *Request) ([]chain.Signature, error) {
 	case r.Prove > 0:
 		v.marked = slices.DeleteFunc(v.marked, func(at chain.Position) bool { return at.Height > r.Prove+1 })
 		return nil, v.config.Keeper.Prove(r.Prove)
+	case r.Committed != nil:
+		if !reaches(r.Committed.Height, s.Height(), v.certified) {
+			return nil, refuse("it has seen no commit that leads to height %d", r.Committed.Height)
+		}
+		return nil, s.NoteCommit(*r.Committed)
 	case s.Damaged() || s.loss.Unbounded:
 		return nil, refuse("it signs no head while its record is lost")
 	case r.Head.Era < s.era || r.Head.Height < max(s.Head(), s.floor):
@@ -227,7 +232,7 @@ func (v *Server) countersign(trial *Signer, asked chain.Statement) (chain.Statem
 		return asked, fmt.Errorf("it is validator %d in era %d, and not %d in era %d", trial.self, trial.era, asked.Signer, asked.Era)
 	case !asked.Digest.IsZero() && (asked.Step == chain.Open || asked.Step == chain.Pass):
 		return asked, errors.New("an open or a pass has no digest")
-	case asked.Step != chain.Open && asked.Step != chain.Pass && slices.ContainsFunc(v.marked, isUsed):
+	case asked.Step != chain.Open && asked.Step != chain.Pass && trial.Allows(asked.Position) && slices.ContainsFunc(v.marked, isUsed):
 		return asked, fmt.Errorf("it had signed as far as %s before its home was put back", asked.Position)
 	}
 	return trial.sign(asked.Position, asked.Digest)

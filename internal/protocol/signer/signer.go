@@ -204,6 +204,18 @@ func (s *Signer) SaveObserved() error {
 	return nil
 }
 
+// NoteCommit has the mark show a commit of the record's era. A precommit alone does not say whether its block was decided.
+func (s *Signer) NoteCommit(at chain.Position) error {
+	if s.mute != nil {
+		return nil
+	}
+	err := s.custody.noteCommit(&s.record, at)
+	if errors.Is(err, ErrMute) {
+		s.mute, err = err, nil
+	}
+	return err
+}
+
 // Explains reports whether the record accounts for a verified statement by its
 // own key. If not, the disk has forgotten something.
 func (s *Signer) Explains(own chain.Statement) bool {

@@ -32,7 +32,9 @@ type Start struct {
 	Marked []chain.Position
 	// Locked is the position of the latest lock that was held there, or zero.
 	Locked chain.Position
-	// LaterEra takes the place of both if the validator has run there under a later order than it has now.
+	// Committed is that of the last commit that its node had, or zero.
+	Committed chain.Position
+	// LaterEra takes the place of those if the validator has run there under a later order than it has now.
 	LaterEra chain.Era
 }
 

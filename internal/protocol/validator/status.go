@@ -40,11 +40,12 @@ func (v *Validator) Status(stalled bool) Status {
 	if reason := v.Operator().reason(stalled); reason != "" {
 		s.Reasons = append(s.Reasons, reason)
 	}
-	mayRecover := stalled && !v.voter.Handshake().IsBeyondRecovery()
+	mayRecover := stalled && !v.voter.Handshake().IsBeyondRecovery(v.world())
+	lost, hasLost := v.voter.Handshake().LostCommit()
 	switch unheard := v.voter.Handshake().Unheard(); {
 	case !v.voter.Handshake().Confirmed():
 		s.Reasons = append(s.Reasons, "not voting until a quorum has confirmed this validator's signing record")
-	case unheard != nil && (stalled || !s.Voting):
+	case unheard != nil && !hasLost && (stalled || !s.Voting):
 		names := strings.Join(v.env.Charter.Names(unheard), ",")
 		s.Reasons = append(s.Reasons, fmt.Sprintf("its recovery waits for the answers of %s: start them, or if they are lost for good, run barge recover --lost %[1]s", names))
 	case s.Floor > 0:
@@ -65,6 +66,8 @@ func (v *Validator) Status(stalled bool) Status {
 	if signed := v.handshake.signer.Height(); stalled && signed > v.heights.Current().Number()+1 {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("this validator has signed at height %d, above its chain, and waits for those blocks; "+
 			"if no node has them, see 'Giving up blocks' in docs/recovery.md", signed))
+	} else if stalled && hasLost && v.voter.Handshake().Waiting() == nil {
+		s.Reasons = append(s.Reasons, fmt.Sprintf("this validator has committed block %d, and waits for it; if no node has it, see 'Giving up blocks' in docs/recovery.md", lost))
 	}
 	return s
 }

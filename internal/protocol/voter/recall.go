@@ -156,7 +156,12 @@ func (v *Handshake) Recover(w World, lost chain.Set) bool {
 }
 
 // IsBeyondRecovery reports whether a recovery would be refused, since the validator knows of blocks that nobody shows.
-func (v *Handshake) IsBeyondRecovery() bool { return v.handshake.isBeyondRecovery(&v.seat) }
+func (v *Handshake) IsBeyondRecovery(w World) bool { return v.handshake.isBeyondRecovery(&v.seat, w) }
+
+// LostCommit returns the height of a block that the validator has committed and that nobody shows any more, if there is one.
+func (v *Handshake) LostCommit() (uint64, bool) {
+	return v.handshake.marked.committed, v.handshake.hasLostACommit(&v.seat)
+}
 
 // Unheard returns the validators for whose answers a recovery waits, or nil.
 func (v *Handshake) Unheard() chain.Set {

@@ -18,11 +18,12 @@ type traces struct {
 	era       chain.Era      // of an order that the validator lacks, or zero
 	committed uint64         // it has signed at the height above
 	locked    chain.Position // a block that it precommitted there may have been decided
+	decided   chain.Position // of its last commit
 	excused   bool           // by the operator
 }
 
 func tracesOf(start Start, record *signer.Signer) traces {
-	t := traces{era: start.LaterEra, locked: start.Locked}
+	t := traces{era: start.LaterEra, locked: start.Locked, decided: start.Committed}
 	for _, at := range start.Marked {
 		if at.Height > record.Height() { // Otherwise the record itself guards the heights below.
 			t.committed = max(t.committed, at.Height-1)
@@ -33,6 +34,7 @@ func tracesOf(start Start, record *signer.Signer) traces {
 
 // lack returns what is still missing, given the highest commit that is known.
 func (t traces) lack(s *seat, highest uint64) Lack {
+	isUndone := t.decided.Height > max(highest, s.current.Height()-1) && !s.knowsPolkaSince(t.decided)
 	// Through the heights of a recovery the operator has chosen the peers' memory, and that outlasts a restart.
 	highest = max(highest, s.current.Height()-1, s.signer.Loss().Recovered)
 	isMissing := func(at chain.Position) bool { return at.Height > highest && !s.knowsPolkaSince(at) }
@@ -44,6 +46,8 @@ func (t traces) lack(s *seat, highest uint64) Lack {
 		return Lack{Block: t.locked.Height}
 	case t.committed > highest:
 		return Lack{Block: t.committed}
+	case isUndone:
+		return Lack{Block: t.decided.Height}
 	case next != nil && isMissing(next.Link().Certificate.Position):
 		return Lack{Announces: next.Link().Header.Height}
 	}
@@ -52,7 +56,10 @@ func (t traces) lack(s *seat, highest uint64) Lack {
 
 // isBeyondRecovery reports whether the traces show a committed block or an order that a recovery would give up.
 // The current block is not given up if a polka is known with which it will be decided again.
-func (h *handshake) isBeyondRecovery(s *seat) bool {
+func (h *handshake) isBeyondRecovery(s *seat, w World) bool {
+	if h.hasLostACommit(s) && s.LacksLockedBlobs(w) {
+		return true
+	}
 	t, since := h.wait.traces, chain.Position{Height: s.current.Height()}
 	if t.locked.Height == since.Height {
 		since = t.locked
@@ -62,6 +69,11 @@ func (h *handshake) isBeyondRecovery(s *seat) bool {
 	}
 	t.locked = chain.Position{} // To give up a lock that nobody remembers is what a recovery is for.
 	return h.lack(s) != Lack{} && t.lack(s, h.tip) != Lack{}
+}
+
+// hasLostACommit reports whether the validator has committed a block that it lacks now, and that nobody shows.
+func (h *handshake) hasLostACommit(s *seat) bool {
+	return h.marked.committed > max(h.tip, s.current.Height()-1)
 }
 
 // knowsPolkaSince reports whether the record has a lock of a position's height, from its round or a later one, or the end

@@ -18,9 +18,9 @@ type Start struct {
 	PutBack bool
 	// Marked is the last positions that were signed on this machine, unless that has been rebooted.
 	Marked []chain.Position
-	// Locked and LaterEra are from the same mark: see [signer.Start].
-	Locked   chain.Position
-	LaterEra chain.Era
+	// Locked, Committed and LaterEra are from the same mark: see [signer.Start].
+	Locked, Committed chain.Position
+	LaterEra          chain.Era
 	// Contacts are the nodes that it is set to dial.
 	Contacts []wire.Contact
 	// Fresh says that the charter had not begun when this run did, so that no earlier run has signed under it.
@@ -274,8 +274,11 @@ func (v *Voter) endWait(w World) (bool, error) {
 			return false, err
 		}
 	}
+	if !s.knowsPolkaSince(h.wait.traces.decided) {
+		h.marked.committed = 0
+	}
 	h.wait = wait{}
-	h.marked = slices.DeleteFunc(h.marked, func(at chain.Position) bool { return at.Height > s.current.Height()+1 }) // The operator has given those up.
+	h.marked.last = slices.DeleteFunc(h.marked.last, func(at chain.Position) bool { return at.Height > s.current.Height()+1 }) // The operator has given those up.
 	// At a charter's last height, its members cannot say how far the next have come. The next replica must then wait too.
 	if h.echoed || s.charter.CharterAt(s.current.Height()+1) == s.charter {
 		s.emit(Proved{})

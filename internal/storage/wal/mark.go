@@ -23,12 +23,15 @@ type Mark struct {
 }
 
 // MaxNote is the size of the longest note.
-const MaxNote = 448
+const MaxNote = 512
 
 type digest [sha256.Size]byte
 
 // void is the digest of no log.
 var void = digest{1}
+
+// unproved returns what a mark has in the place of d until its log is proved. That proves nothing, but shows if the log is put back.
+func (d digest) unproved() digest { return sha256.Sum256(d[:]) }
 
 // with returns the digest of a log that has some more frames.
 func (d digest) with(frames ...[]byte) digest {

@@ -70,17 +70,17 @@ func OpenMirror(c MirrorConfig) (_ *Mirror, frames [][]byte, err error) {
 		return nil, nil, err
 	}
 	m.note = note
-	matches := func(c Copy) bool { return !c.Damaged && slices.Contains(marked, digest{}.with(c.Frames...)) }
+	matches := func(d digest) bool { return !m.damaged && slices.Contains(marked, d) }
 	chosen, other := copies[i], copies[1-i]
 	if m.damaged = chosen.Damaged; !m.damaged && (other.Damaged || !slices.EqualFunc(chosen.Frames, other.Frames, slices.Equal)) {
 		if err := m.logs[1-i].replace(chosen.Frames); err != nil {
 			return nil, nil, err
 		}
 	}
-	if m.digest = m.digest.with(chosen.Frames...); matches(chosen) {
-		err = m.keepMark()
-	} else if m.putBack = marked != nil; m.putBack {
-		err = c.Mark.write(void, void, note) // The log that it matched would lack what is written from now on.
+	if m.digest = m.digest.with(chosen.Frames...); marked != nil {
+		m.proved = matches(m.digest)
+		m.putBack = !m.proved && !matches(m.digest.unproved())
+		err = m.KeepNote()
 	}
 	return m, chosen.Frames, err
 }
@@ -111,10 +111,10 @@ func (m *Mirror) WasPutBack() bool { return m.putBack }
 // Note returns the furthest note of any [Mark], whether or not the log has matched it.
 func (m *Mirror) Note() []byte { return m.note }
 
-// SetNote replaces the note, of at most [MaxNote] bytes. It is written before the next frame, once the log is proved.
+// SetNote replaces the note, of at most [MaxNote] bytes. It is written before the next frame.
 func (m *Mirror) SetNote(note []byte) { m.note = note }
 
-// Prove keeps the mark from now on. Until then no log matches it.
+// Prove has the mark prove the log from now on.
 // The other marks get its note too, so that they do not bring back what the owner has dropped from it.
 func (m *Mirror) Prove() error {
 	for _, other := range m.others {
@@ -122,12 +122,22 @@ func (m *Mirror) Prove() error {
 			return err
 		}
 	}
-	return m.keepMark()
+	m.proved = true
+	return m.KeepNote()
 }
 
-func (m *Mirror) keepMark() error {
-	m.proved = true
-	return m.mark.write(m.digest, m.digest, m.note)
+// KeepNote writes the note now. That touches no disk.
+func (m *Mirror) KeepNote() error { return m.keepMark(m.digest) }
+
+// keepMark has the mark know the log as it is, and as a write will leave it.
+func (m *Mirror) keepMark(after digest) error {
+	switch {
+	case m.proved:
+		return m.mark.write(m.digest, after, m.note)
+	case m.putBack: // The log that it matched would lack what is written from now on.
+		return m.mark.write(void, void, m.note)
+	}
+	return m.mark.write(m.digest.unproved(), after.unproved(), m.note)
 }
 
 // Damaged reports whether the chosen copy has lost frames that were once durable.
@@ -156,18 +166,14 @@ func (m *Mirror) Rewrite(frame []byte) error {
 
 // write changes the log, and the mark before and after. So the mark matches at every moment, and no older log does once the frame is relied on.
 func (m *Mirror) write(do func(*Log, []byte) error, frame []byte, after digest) error {
-	if m.proved {
-		if err := m.mark.write(m.digest, after, m.note); err != nil {
-			return err
-		}
+	if err := m.keepMark(after); err != nil {
+		return err
 	}
 	if err := m.writeBoth(do, frame); err != nil {
 		return err
 	}
-	if m.digest = after; m.proved {
-		return m.keepMark()
-	}
-	return nil
+	m.digest = after
+	return m.KeepNote()
 }
 
 func (m *Mirror) writeBoth(do func(*Log, []byte) error, frame []byte) error {

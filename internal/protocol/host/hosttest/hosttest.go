@@ -125,6 +125,9 @@ func (ProvedLog) Proved() bool { return true }
 // Prove does nothing.
 func (ProvedLog) Prove() error { return nil }
 
+// KeepNote does nothing.
+func (ProvedLog) KeepNote() error { return nil }
+
 // WasPutBack reports false.
 func (ProvedLog) WasPutBack() bool { return false }
 
