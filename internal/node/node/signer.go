@@ -66,17 +66,12 @@ func RunSigner(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 			if err != nil {
 				log.Warn(err.Error())
 			} else if ordered {
-				log.Warn("the operator lets this signer give up its lock")
+				log.Warn("the operator lets this signer give up its lock or its floor")
 			}
 			return ordered
 		},
-		Certified: func(tip *chain.Header) error {
-			if err := charters.Keep(h.Genesis); err != nil {
-				return err
-			}
-			eraser.erase(tip.Brief())
-			return nil
-		},
+		KeepHistory: func() error { return charters.Keep(h.Genesis) },
+		Certified:   func(tip *chain.Header) { eraser.erase(tip.Brief()) },
 	})
 	log.Info("started the signer", "name", h.Config.Name, "version", version.String(), "chain", h.Genesis.ChainID, "listen", h.Config.Signer.Listen)
 	attester := &attest.Server{Genesis: h.Genesis, Name: h.Config.Name, Keys: h.VotingKey, Handovers: h.Handovers(vfs.Default)}

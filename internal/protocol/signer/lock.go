@@ -30,7 +30,7 @@ func (r *lockRule) admit(e entry) ([]entry, error) {
 			r.shown = e.lock.Polka.Certificate
 		}
 		if err := r.check(e.lock.At, e.lock.Digest); err != nil && !r.server.isRecovering(e.lock.At.Height) {
-			return nil, fmt.Errorf("%w: to give that up, run 'barge recover' on the signer's home, and then on the node's", err)
+			return nil, fmt.Errorf("%w: to give that up, %s", err, askTheOperator)
 		}
 	case vote != nil && vote.Signature == chain.Signature{} && vote.Step.IsVote() && !vote.Digest.IsZero():
 		if err := r.check(vote.Position, vote.Digest); err != nil {
@@ -46,20 +46,15 @@ func (r *lockRule) admit(e entry) ([]entry, error) {
 // check fails unless the lock allows a vote for a digest, or a lock on it, at a position.
 func (r *lockRule) check(at chain.Position, digest chain.Hash) error {
 	held, polka := r.trial.Lock(at.Height), r.shown
-	if held == nil || held.Digest == digest && held.At.Round <= at.Round {
-		return nil
+	hasPolkaSince := func(round int) bool {
+		return polka != nil && polka.Height == at.Height && polka.Step == chain.Prevote && polka.Era == r.trial.era && polka.Digest == digest && !digest.IsZero() &&
+			round <= polka.Round && polka.Round <= at.Round && r.trial.charter.VerifyCertificate(polka) == nil
 	}
-	if polka != nil && polka.Height == at.Height && polka.Step == chain.Prevote && polka.Era == r.trial.era && polka.Digest == digest && !digest.IsZero() &&
-		held.At.Round < polka.Round && polka.Round <= at.Round && r.trial.charter.VerifyCertificate(polka) == nil {
+	if marked := r.server.start.Locked; marked.Height == at.Height && marked.Round <= at.Round && r.server.lacksMarkedLock(r.trial) && !hasPolkaSince(marked.Round) {
+		return fmt.Errorf("%w since %s, from before its home was put back, and has been shown no polka as late", errLocked, marked)
+	}
+	if held == nil || held.Digest == digest && held.At.Round <= at.Round || hasPolkaSince(held.At.Round+1) {
 		return nil
 	}
 	return fmt.Errorf("%w on block %s since %s, and has been shown no later polka", errLocked, held.Digest, held.At)
-}
-
-// isRecovering reports whether the signer's own operator lets the lock of a height be given up. One order serves for one height.
-func (v *Server) isRecovering(height uint64) bool {
-	if v.recovering != height && v.config.TakeRecovery != nil && v.config.TakeRecovery() {
-		v.recovering = height
-	}
-	return v.recovering == height
 }

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -135,8 +136,11 @@ func (r *record) apply(e entry) {
 		if signed.Round < s.last.Round { // A summary of the record would begin there.
 			return
 		}
+		isRepeat := func(m wire.Message) bool { return statementIn(m).Position == signed.Position }
 		if signed.Round > s.last.Round {
 			s.round = nil
+		} else if signed.Compare(s.last.Position) <= 0 && slices.ContainsFunc(s.round, isRepeat) {
+			return
 		}
 		if s.round = append(s.round, e.message); signed.Compare(s.last.Position) > 0 { // What is adopted may come before a pass.
 			s.last = signed

@@ -24,6 +24,7 @@ type Remote struct {
 	tip       func() *chain.Proof
 	certified uint64
 	newest    uint64
+	floor     uint64
 	signer    *Signer
 }
 
@@ -38,12 +39,17 @@ func (r *Remote) call(request *Request, signatures int) (*Reply, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case reply.IsBehind:
+		return nil, errors.New("its signer says that " + reply.Refusal)
 	case reply.Refusal != "":
 		return nil, fmt.Errorf("%w: %s", errRefused, reply.Refusal)
 	case len(reply.Signatures) != signatures:
 		return nil, fmt.Errorf("%w: it has sent %d signatures for %d", errRefused, len(reply.Signatures), signatures)
 	}
-	r.certified, r.newest = reply.Certified, reply.Newest
+	r.certified, r.newest, r.floor = reply.Certified, reply.Newest, reply.Floor
+	if request.Prove > 0 {
+		r.signer.floor = max(r.signer.floor, reply.Floor)
+	}
 	return reply, nil
 }
 
@@ -57,12 +63,12 @@ func (r *Remote) Open(charter *chain.Charter, member int, order chain.Order) (*S
 	if err != nil {
 		return muted(charter, member, err), Start{}, nil
 	}
-	s, err := open(charter, member, &distant{r, charter.Genesis, reply.Damaged}, [][]byte{reply.Record})
+	s, err := open(charter, member, &distant{remote: r, genesis: charter.Genesis, order: order, isDamaged: reply.Damaged}, [][]byte{reply.Record})
 	if err != nil {
 		return muted(charter, member, fmt.Errorf("the record of its signer: %w", err)), Start{}, nil
 	}
 	if s.era > order.Era {
-		return nil, Start{}, LacksOrder(s.era)
+		return muted(charter, member, fmt.Errorf("its signer has run under order %d: if no peer passes that on, put order.json or the [fork] settings back", s.era)), Start{}, nil
 	}
 	r.signer = s
 	return s, reply.Start, nil
@@ -158,7 +164,9 @@ func (r *Remote) ask(request *Request, signatures int) ([]chain.Signature, error
 type distant struct {
 	remote    *Remote
 	genesis   *chain.Genesis
+	order     chain.Order
 	isDamaged bool
+	owesFloor bool // see [distant.deferFloor]
 }
 
 func (*distant) sign(s chain.Statement) chain.Statement { return s }
@@ -169,7 +177,8 @@ func (d *distant) keep(r *record, entries []entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	request, needsCommit := &Request{Links: d.remote.links(d.genesis), Frame: encodeFrame(entries)}, false
+	sent, needsCommit := d.deferFloor(r, entries)
+	request := &Request{Links: d.remote.links(d.genesis), Frame: encodeFrame(sent)}
 	var unsigned []*chain.Statement
 	for _, e := range entries {
 		needsCommit = needsCommit || !reaches(e.height(), r.Height(), d.remote.certified)
@@ -194,6 +203,34 @@ func (d *distant) keep(r *record, entries []entry) error {
 	return nil
 }
 
+// deferFloor returns the entries as the server can take them, and whether it needs the node's highest commit for their floor.
+//
+// A node that is catching up sets its floor by its peers' commits, and the server takes none that is far above the node's own.
+// Until the node has those blocks, the server is only told that no floor is high enough yet.
+func (d *distant) deferFloor(r *record, entries []entry) (sent []entry, needsCommit bool) {
+	want, theirs := &record{floor: r.floor, loss: r.loss}, record{own: r.own, floor: d.remote.floor}
+	for _, e := range entries {
+		if e.floor != nil || e.loss != nil {
+			want.apply(e)
+		} else {
+			sent = append(sent, e)
+		}
+	}
+	if !d.owesFloor && len(sent) == len(entries) {
+		return sent, false
+	}
+	certified := d.remote.certified
+	if needsCommit = !theirs.allowsFloor(want.floor, certified); needsCommit {
+		if tip := d.remote.tip(); tip != nil && outlasts(tip.Certificate, d.order) {
+			certified = tip.Header.Height
+		}
+	}
+	if d.owesFloor = !theirs.allowsFloor(want.floor, certified); d.owesFloor {
+		return append(sent, entry{loss: &Loss{Unbounded: true}}), false
+	}
+	return append([]entry{{floor: &want.floor}, {loss: &want.loss}}, sent...), needsCommit
+}
+
 func (d *distant) noteCommit(r *record, at chain.Position) (err error) {
 	if reaches(at.Height, r.Height(), d.remote.certified) {
 		_, err = d.remote.ask(&Request{Committed: &at}, 0)
@@ -210,5 +247,8 @@ func (d *distant) signLossNotice(l wire.LossNotice) (chain.Signature, error) {
 }
 
 func (d *distant) signHeads(head chain.Head, digests []chain.Hash) ([]chain.Signature, error) {
+	if head.Era != d.order.Era || head.Height < max(d.remote.certified, d.order.Height) || d.owesFloor {
+		return nil, nil // The server would refuse.
+	}
 	return d.remote.ask(&Request{Head: head, Digests: digests}, len(digests))
 }

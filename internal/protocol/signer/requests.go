@@ -44,7 +44,9 @@ type OpenRequest struct {
 // Reply answers a [Request].
 type Reply struct {
 	// Refusal says why nothing was signed.
-	Refusal    string
+	Refusal string
+	// IsBehind says that the refusal ends once the node has reached a later charter.
+	IsBehind   bool
 	Signatures []chain.Signature
 	ByBLSKey   bls.Signature
 
@@ -55,6 +57,8 @@ type Reply struct {
 
 	// Certified is the height of the highest commit that the server has been shown.
 	Certified uint64
+	// Floor is that of the record, which [Request.Prove] may have raised.
+	Floor uint64
 	// Newest is the number of the newest charter that it knows.
 	Newest uint64
 	// LacksKept says that it needs the links of the charters that [Request.Kept] names.

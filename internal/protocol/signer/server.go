@@ -13,28 +13,32 @@ type ServerConfig struct {
 	Genesis *chain.Genesis
 	Name    string // of the validator
 	Keeper  *Keeper
-	// Order is the one in the signer's own home, if any. Any later one needs the operator's signature.
+	// Order is the one in the signer's own home, if any. The Genesis may have a later one. Any other needs the operator's signature.
 	Order chain.Order
-	// Certified, if not nil, is shown each commit that has been checked. An error stops the signer.
-	Certified func(*chain.Header) error
+	// KeepHistory, if not nil, makes the orders and charters of the Genesis durable. An error stops the signer.
+	KeepHistory func() error
+	// Certified, if not nil, is shown each commit that has been checked, once its charters are durable.
+	Certified func(*chain.Header)
 	// TakeRecovery, if not nil, uses up an order to recover that the operator has given at the signer, and reports whether there was one.
 	TakeRecovery func() bool
 }
 
 // Server signs for a node that it does not trust. Whatever it is asked, it signs no two statements for one position,
-// no vote against its lock, nothing at a height that no commit shows to have been reached, and no head below its last precommit for a block.
+// no vote against its lock, nothing at a height that no commit shows to have been reached, nothing against the blocks that an order keeps,
+// nothing with a retired key, and no head below a block that it has precommitted or seen committed.
 // It serves one session at a time, and is not safe for concurrent use.
 type Server struct {
 	config     ServerConfig
 	certified  uint64
 	signer     *Signer // nil until the session has opened the record
-	marked     []chain.Position
-	recovering uint64 // the height whose lock may be given up
+	start      Start
+	recovering uint64 // see [Server.isRecovering]
 }
 
 // NewServer returns a Server that has no session yet.
 func NewServer(c ServerConfig) *Server {
 	c.Genesis.Obey(c.Order)
+	c.Order, _ = c.Genesis.Obeyed()
 	return &Server{config: c}
 }
 
@@ -49,10 +53,7 @@ func (v *Server) EndSession() { v.signer = nil }
 // Serve answers a request. An error means that the disk has failed, and the signer must stop.
 func (v *Server) Serve(r *Request) (*Reply, error) {
 	reply := &Reply{}
-	err := v.learn(r)
-	if err == nil && r.Kept != nil {
-		reply.LacksKept = !v.goByKept(r.Kept)
-	}
+	err := v.learn(r, reply)
 	if err == nil && r.Enrol > 0 {
 		err = v.enrol(r.Enrol)
 	}
@@ -66,62 +67,13 @@ func (v *Server) Serve(r *Request) (*Reply, error) {
 		err = v.signReadiness(*r.Readiness, reply)
 	}
 	if refused, ok := errors.AsType[refusal](err); ok {
-		reply, err = &Reply{Refusal: refused.Error()}, nil
+		reply, err = &Reply{Refusal: refused.Error(), IsBehind: errors.Is(refused.error, errBehind)}, nil
+	}
+	if v.signer != nil {
+		reply.Floor = v.signer.floor
 	}
 	reply.Certified, reply.Newest = v.certified, v.config.Genesis.NewestCharter().Number
 	return reply, err
-}
-
-// learn takes what a request proves of the chain.
-func (v *Server) learn(r *Request) error {
-	g := v.config.Genesis
-	for _, encoded := range r.Links {
-		link, err := chain.DecodeLink(encoded)
-		if err == nil && r.Kept != nil {
-			err = g.Remember(link)
-		} else if err == nil {
-			_, err = g.Learn(link)
-		}
-		if err != nil && !errors.Is(err, chain.ErrUnknownCharter) {
-			return refuse("a charter that it was shown is false: %w", err)
-		}
-	}
-	if o := r.Order; o != nil && o.Era > v.config.Order.Era {
-		if err := g.VerifyOrder(*o); err != nil {
-			return refuse("order %d is not in its own home, and %w: copy the node's order.json or [fork] settings there", o.Era, err)
-		}
-		v.config.Order, v.signer = *o, nil
-		g.Obey(*o)
-	}
-	if r.Header == nil {
-		return nil
-	}
-	brief, errHeader := chain.DecodeBrief(r.Header)
-	header := brief.Header()
-	certificate, err := chain.DecodeCertificate(r.Certificate)
-	if err = errors.Join(errHeader, err); err == nil {
-		_, err = g.CertifyCommit(chain.Proof{Header: header, Certificate: certificate})
-	}
-	if err != nil {
-		return refuse("the commit that it was shown is false: %w", err)
-	}
-	if v.certified = max(v.certified, header.Height); v.config.Certified == nil {
-		return nil
-	}
-	return v.config.Certified(header)
-}
-
-// goByKept has the charters follow the header that the order keeps, and reports whether they do. An order that the server has missed may have voided one.
-func (v *Server) goByKept(encoded []byte) bool {
-	g := v.config.Genesis
-	if brief, err := chain.DecodeBrief(encoded); err == nil {
-		before := g.NewestCharter()
-		if g.ObeyKeeping(v.config.Order, brief.Header()); g.NewestCharter() != before {
-			v.signer = nil
-		}
-	}
-	_, kept := g.Obeyed()
-	return kept != nil
 }
 
 func (v *Server) open(r *OpenRequest, reply *Reply) error {
@@ -132,6 +84,9 @@ func (v *Server) open(r *OpenRequest, reply *Reply) error {
 	}
 	if err := charter.CheckVersion(); err != nil {
 		return refusal{err}
+	}
+	if err := v.checkInForce(charter); err != nil {
+		return err
 	}
 	member := charter.IndexOfName(v.config.Name)
 	if member < 0 {
@@ -146,34 +101,45 @@ func (v *Server) open(r *OpenRequest, reply *Reply) error {
 	if s.mute != nil {
 		return refusal{s.mute}
 	}
-	v.signer, v.marked = s, start.Marked
+	s.dropForgeries()
+	v.signer, v.start = s, v.config.Keeper.start()
 	reply.Record, reply.Damaged, reply.Start = encodeFrame(s.summary()), s.Damaged(), start
 	return nil
 }
 
 func (v *Server) sign(r *Request) ([]chain.Signature, error) {
 	s := v.signer
-	switch {
-	case s == nil:
+	if s == nil {
 		return nil, refuse("the record has not been opened in this session")
+	}
+	if err := v.checkInForce(s.charter); err != nil {
+		return nil, err
+	}
+	switch {
 	case r.Frame != nil:
 		return v.keep(r.Frame)
 	case r.LossNotice != nil:
 		return []chain.Signature{s.SignLossNotice(r.LossNotice.Height, r.LossNotice.Spans).Signature}, nil
 	case r.Prove > 0:
-		v.marked = slices.DeleteFunc(v.marked, func(at chain.Position) bool { return at.Height > r.Prove+1 })
-		return nil, v.config.Keeper.Prove(r.Prove)
+		return nil, v.prove(r.Prove)
 	case r.Committed != nil:
 		if !reaches(r.Committed.Height, s.Height(), v.certified) {
 			return nil, refuse("it has seen no commit that leads to height %d", r.Committed.Height)
 		}
 		return nil, s.NoteCommit(*r.Committed)
+	}
+	return v.signHeads(r.Head, r.Digests)
+}
+
+func (v *Server) signHeads(head chain.Head, digests []chain.Hash) ([]chain.Signature, error) {
+	s := v.signer
+	switch least := max(s.Head(), s.floor, v.certified, v.config.Order.Height, v.forgotten(s, head.Height+1)); {
 	case s.Damaged() || s.loss.Unbounded:
 		return nil, refuse("it signs no head while its record is lost")
-	case r.Head.Era < s.era || r.Head.Height < max(s.Head(), s.floor):
-		return nil, refuse("it signs no head at height %d of era %d, since it may have precommitted block %d of era %d", r.Head.Height, r.Head.Era, max(s.Head(), s.floor), s.era)
+	case head.Era != s.era || head.Height < least:
+		return nil, refuse("it signs no head at height %d of era %d, since the chain may have block %d of era %d", head.Height, head.Era, least, s.era)
 	}
-	return s.custody.signHeads(r.Head, r.Digests)
+	return s.custody.signHeads(head, digests)
 }
 
 func (v *Server) signReadiness(r chain.Readiness, reply *Reply) error {
@@ -199,11 +165,8 @@ func (v *Server) keep(frame []byte) (signatures []chain.Signature, _ error) {
 	trial := &Signer{charter: s.charter, self: s.self, custody: s.custody, record: record{own: s.own, floor: s.floor, loss: s.loss, era: s.era}}
 	locks, kept := lockRule{server: v, trial: trial}, make([]entry, 0, len(entries))
 	for _, e := range entries {
-		if e.era != nil || e.under != nil {
-			return nil, refuse("only an order changes its era, and only the chain its charter")
-		}
-		if !reaches(e.height(), trial.Height(), v.certified) {
-			return nil, refuse("it has been at height %d, and has seen no commit that leads to height %d", trial.Height(), e.height())
+		if err := v.checkBounds(&trial.record, e); err != nil {
+			return nil, err
 		}
 		admitted, errLock := locks.admit(e)
 		if statement := statementIn(e.message); statement != nil && statement.Signature == (chain.Signature{}) {
@@ -222,7 +185,11 @@ func (v *Server) keep(frame []byte) (signatures []chain.Signature, _ error) {
 		}
 		kept = append(kept, admitted...)
 	}
-	return signatures, s.save(kept...)
+	hasRecovered := trial.floor < s.floor
+	if err := s.save(kept...); err != nil || !hasRecovered || !v.start.Proved {
+		return signatures, err
+	}
+	return signatures, v.proveMark(v.recovering)
 }
 
 func (v *Server) countersign(trial *Signer, asked chain.Statement) (chain.Statement, error) {
@@ -232,7 +199,10 @@ func (v *Server) countersign(trial *Signer, asked chain.Statement) (chain.Statem
 		return asked, fmt.Errorf("it is validator %d in era %d, and not %d in era %d", trial.self, trial.era, asked.Signer, asked.Era)
 	case !asked.Digest.IsZero() && (asked.Step == chain.Open || asked.Step == chain.Pass):
 		return asked, errors.New("an open or a pass has no digest")
-	case asked.Step != chain.Open && asked.Step != chain.Pass && trial.Allows(asked.Position) && slices.ContainsFunc(v.marked, isUsed):
+	case asked.Height <= v.config.Order.Height:
+		return asked, fmt.Errorf("order %d keeps the blocks through %d", v.config.Order.Era, v.config.Order.Height)
+	case asked.Step == chain.Open || asked.Step == chain.Pass || !trial.Allows(asked.Position):
+	case slices.ContainsFunc(v.start.Marked, isUsed) || asked.Height <= v.forgotten(trial, asked.Height):
 		return asked, fmt.Errorf("it had signed as far as %s before its home was put back", asked.Position)
 	}
 	return trial.sign(asked.Position, asked.Digest)

@@ -11,10 +11,11 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
-var nextKey = chaintest.Key("next")
+var nextKey, thirdKey = chaintest.Key("next"), chaintest.Key("third")
 
 // booth is the signer of validator 0, and a link to it.
 type booth struct {
@@ -23,6 +24,7 @@ type booth struct {
 	disk, memory *vfs.MemFS
 	server       *Server
 	isAway       bool
+	recovers     bool // The operator has run barge recover on its home.
 }
 
 func newBooth(t *testing.T) *booth {
@@ -34,12 +36,31 @@ func newBooth(t *testing.T) *booth {
 // restart keeps only what is durable.
 func (b *booth) restart() {
 	b.disk = b.disk.CrashClone(vfs.CrashCloneCfg{})
-	name := b.Validators[0].Name
-	log, frames, err := wal.OpenMirror(wal.MirrorConfig{FS: b.disk, Paths: [2]string{"a", "b"}, Choose: Newer(b.Genesis, name), Mark: wal.Mark{FS: b.memory, Path: "mark"}, Serial: true})
+	name, g := b.Validators[0].Name, b.Genesis.Copy()
+	if data, err := durable.ReadFile(b.disk, "history"); err == nil {
+		history, err := chain.DecodeCheckpoint(data)
+		if err = errors.Join(err, g.Recall(history)); err != nil {
+			b.Fatal(err)
+		}
+	}
+	log, frames, err := wal.OpenMirror(wal.MirrorConfig{FS: b.disk, Paths: [2]string{"a", "b"}, Choose: Newer(g, name), Mark: wal.Mark{FS: b.memory, Path: "mark"}, Serial: true})
 	if err != nil {
 		b.Fatal(err)
 	}
-	b.server = NewServer(ServerConfig{Genesis: b.Genesis.Copy(), Name: name, Keeper: Keep(log, frames, b.Keys[0], nextKey)})
+	b.server = NewServer(ServerConfig{
+		Genesis: g, Name: name, Keeper: Keep(log, frames, b.Keys[0], nextKey, thirdKey),
+		TakeRecovery: func() (ordered bool) {
+			ordered, b.recovers = b.recovers, false
+			return ordered
+		},
+		KeepHistory: func() error {
+			file, err := durable.Replace(b.disk, "history", g.Checkpoint().Append(nil))
+			if err != nil {
+				return err
+			}
+			return file.Close()
+		},
+	})
 	b.ask(&Request{Open: &OpenRequest{ID: b.ID}})
 }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 // showing returns a request that only shows a commit.
@@ -41,31 +40,33 @@ func (b *booth) signsHead(era chain.Era, height uint64) bool {
 }
 
 func TestANodeThatLacksItsSignersOrderGoesOnMute(t *testing.T) {
-	bug, b := known.Open(t, 2105, "now lacks it"), newBooth(t)
+	b := newBooth(t)
 	restored := b.Copy().CharterAt(1)
 	b.obey(b.CommitAt(32))
 	s, _, err := NewRemote(b, func() *chain.Proof { return nil }).Open(restored, 0, chain.Order{})
-	if bug.Check(err); err == nil && s.Mute() == nil {
+	if err != nil {
+		t.Error(err)
+	} else if s.Mute() == nil {
 		t.Error("it may sign without the order")
 	}
 }
 
 func TestASignerSignsNothingAgainstTheBlocksThatAnOrderKeeps(t *testing.T) {
-	bug, b := known.Open(t, 2106, "it signs"), newBooth(t)
+	b := newBooth(t)
 	b.mustSign(unsigned(2, 0, chain.Precommit, 1))
 	b.obey(b.CommitAt(32))
 	if b.signsHead(1, 0) {
-		bug.Error("it signs that the chain is empty")
+		t.Error("it signs that the chain is empty")
 	}
 	rival := unsigned(2, 0, chain.Precommit, 2)
 	statementIn(rival.message).Era = 1
 	if b.ask(frameOf(rival)).Signatures != nil {
-		bug.Error("it signs a rival of a block that is kept")
+		t.Error("it signs a rival of a block that is kept")
 	}
 }
 
 func TestAnOrderBringsNoRetiredKeyBackIntoUse(t *testing.T) {
-	bug, b := known.Open(t, 2107, "the retired key signs"), newBooth(t)
+	b := newBooth(t)
 	motion := b.Propose(0)
 	motion.Validators[0].Key, motion.Validators[0].VotingKey = b.Keys[0].Public(), nextKey.Public()
 	_, next := b.Announce(b.Anchor(), b.Approved(motion, b.Anchor()), nextKey)
@@ -76,12 +77,12 @@ func TestAnOrderBringsNoRetiredKeyBackIntoUse(t *testing.T) {
 	}
 	b.obey(kept)
 	if b.signsHead(1, next.From+40) {
-		bug.Error("the retired key signs a head")
+		t.Error("the retired key signs a head")
 	}
 }
 
 func TestNoNodeMakesARestoredSignerForgetItsMark(t *testing.T) {
-	bug, b := known.Open(t, 2108, "signs twice"), newBooth(t)
+	b := newBooth(t)
 	b.ask(&Request{Prove: 1})
 	backup, commit := b.disk.CrashClone(vfs.CrashCloneCfg{}), showing(b.CommitAt(9))
 	b.ask(commit)
@@ -91,29 +92,28 @@ func TestNoNodeMakesARestoredSignerForgetItsMark(t *testing.T) {
 	b.ask(commit)
 	b.ask(&Request{Prove: 1})
 	if b.ask(frameOf(unsigned(10, 0, chain.Precommit, 2))).Signatures != nil {
-		bug.Error("it signs twice in one round")
+		t.Error("it signs twice in one round")
 	}
 }
 
 func TestASignerSignsNoHeadBelowACommitThatItHasVerified(t *testing.T) {
-	bug, b := known.Open(t, 2109, "it signs"), newBooth(t)
+	b := newBooth(t)
 	if reply := b.ask(showing(b.CommitAt(53))); reply.Certified != 53 {
 		t.Fatal(reply.Refusal)
 	}
 	if b.signsHead(0, 3) {
-		bug.Error("it signs that the chain ends at height 3")
+		t.Error("it signs that the chain ends at height 3")
 	}
 }
 
 func TestASignerSignsNoHeadInAnEraThatNobodyHasOrdered(t *testing.T) {
-	bug := known.Open(t, 2110, "it signs")
 	if newBooth(t).signsHead(7, 1) {
-		bug.Error("it signs a head of era 7")
+		t.Error("it signs a head of era 7")
 	}
 }
 
 func TestARepeatedStatementDoesNotGrowASignersRecord(t *testing.T) {
-	bug, b := known.Open(t, 2111, "has grown"), newBooth(t)
+	b := newBooth(t)
 	repeat := frameOf(bare(b.mustSign(unsigned(1, 0, chain.Prevote, 1))))
 	size := func() int { return len(b.ask(&Request{Open: &OpenRequest{ID: b.ID}}).Record) }
 	before := size()
@@ -121,14 +121,73 @@ func TestARepeatedStatementDoesNotGrowASignersRecord(t *testing.T) {
 		b.ask(repeat)
 	}
 	if after := size(); after > 2*before {
-		bug.Errorf("the record has grown from %d to %d bytes", before, after)
+		t.Errorf("the record has grown from %d to %d bytes", before, after)
 	}
 }
 
 func TestNoNodeRaisesItsSignersFloorFarBeyondTheChain(t *testing.T) {
-	bug, b := known.Open(t, 2112, "signs nothing through"), newBooth(t)
+	b := newBooth(t)
 	b.ask(frameOf(entry{floor: new(uint64(1 << 60))}))
 	if _, s := b.node(nil); s.Floor() > 1000 {
-		bug.Errorf("it signs nothing through height %d", s.Floor())
+		t.Errorf("it signs nothing through height %d", s.Floor())
+	}
+}
+
+func TestOnlyItsOwnOperatorLowersASignersFloor(t *testing.T) {
+	b := newBooth(t)
+	b.ask(frameOf(entry{floor: new(uint64(2))}))
+	for _, b.recovers = range []bool{false, true} {
+		want := b.recovers
+		_, s := b.node(nil)
+		if _, err := s.Recovery().Adopt(&Memory{}, chain.Polka{}, 0); (err == nil) != want {
+			t.Errorf("with the operator's word %v, a recovery gets %v", want, err)
+		}
+	}
+}
+
+func TestANodeThatIsFarBehindSetsItsFloorOnceItHasCaughtUp(t *testing.T) {
+	b, tip := newBooth(t), (*chain.Proof)(nil)
+	s, _, _ := NewRemote(b, func() *chain.Proof { return tip }).Open(b.Charter, 0, chain.Order{})
+	if err := s.Recovery().RaiseFloor(5000); err != nil || s.Floor() != 5000 || b.ask(frameOf(unsigned(1, 0, chain.Prevote, 1))).Signatures != nil {
+		t.Fatalf("its signer signs below the floor, or else: %v", err)
+	}
+	tip = b.CommitAt(5000)
+	if _, err := s.Vote(chain.Position{Height: 5001, Step: chain.Prevote}, chain.Hash{}); err != nil {
+		t.Fatal(err)
+	}
+	b.restart()
+	if _, s := b.node(nil); s.Floor() != 5000 || s.Loss().Unbounded {
+		t.Errorf("the floor is at %d, with %+v", s.Floor(), s.Loss())
+	}
+}
+
+func TestTheNextNodeIsHandedNoForgery(t *testing.T) {
+	b := newBooth(t)
+	h := b.CommitAt(1).Header
+	polka := chain.Proof{Header: h, Certificate: b.Certificate(h, 0, chain.Prevote)}
+	genuine, forged := polka.Certificate.Votes()[1], polka.Certificate.Votes()[1]
+	forged.Height = 1 << 40
+	polka.Certificate.Signatures[2][0]++
+	if reply := b.ask(frameOf(entry{observed: &genuine}, entry{observed: &forged}, entry{lock: lockOn(polka)})); reply.Refusal != "" {
+		t.Fatal(reply.Refusal)
+	}
+	_, s := b.node(nil)
+	if latest := s.Observations.Of(1).Latest(); latest != genuine {
+		t.Errorf("it remembers that another has signed %s", latest.Position)
+	}
+	if lock := s.Lock(1); lock == nil || lock.Polka != nil {
+		t.Errorf("its lock is %+v", lock)
+	}
+}
+
+func TestASignersMarkShowsItsNodesLastCommit(t *testing.T) {
+	b, commit := newBooth(t), chain.Position{Height: 1, Round: 3, Step: chain.Precommit}
+	if _, s := b.node(nil); s.NoteCommit(commit) != nil || s.Mute() != nil {
+		t.Fatal(s.Mute())
+	}
+	b.disk = vfs.NewCrashableMem()
+	b.restart()
+	if start := b.ask(&Request{Open: &OpenRequest{ID: b.ID}}).Start; start.Committed != commit {
+		t.Errorf("it starts with %+v", start)
 	}
 }

@@ -96,9 +96,16 @@ func (k *Keeper) Open(charter *chain.Charter, member int, order chain.Order) (_ 
 		return s, start, nil
 	}
 	k.frames, k.signer = nil, s
-	start = k.mark.found(s.era)
-	start.Created, start.Proved, start.PutBack = isFirst && log.Created(), log.Proved(), log.WasPutBack()
+	start = k.start()
+	start.Created = isFirst && log.Created()
 	return s, start, nil
+}
+
+// start returns what the mark says of the record that is open.
+func (k *Keeper) start() Start {
+	start := k.mark.found(k.signer.era)
+	start.Proved, start.PutBack = k.mark.log.Proved(), k.mark.log.WasPutBack()
+	return start
 }
 
 // takeBack takes the record from the Signer that has it, if any.
@@ -120,18 +127,23 @@ func (k *Keeper) load() error {
 	return err
 }
 
-// Prove implements [Vault]. The log first names the charter, since nothing has been proved for an earlier one.
+// Prove implements [Vault].
 func (k *Keeper) Prove(height uint64) error {
-	s := k.signer
-	if s == nil {
+	if k.signer == nil {
 		return nil
 	}
-	if s.replacesLog && !s.Damaged() {
-		if err := s.save(); err != nil {
-			return err
-		}
+	if err := k.nameCharter(); err != nil {
+		return err
 	}
-	return k.mark.prove(&s.record, height)
+	return k.mark.prove(&k.signer.record, height)
+}
+
+// nameCharter has the log name the charter before it is proved, since nothing has been proved for an earlier one.
+func (k *Keeper) nameCharter() error {
+	if s := k.signer; s.replacesLog && !s.Damaged() {
+		return s.save()
+	}
+	return nil
 }
 
 // SignReadiness implements [Vault].
