@@ -166,7 +166,7 @@ func (g *Genesis) LinksAfter(number uint64, most, bytes int) (links []Link) {
 // Learn adds the successor of the newest charter to the history, and returns it. A link that is known changes nothing.
 // The error wraps [ErrUnknownCharter] unless the link is forged.
 //
-// It does not count approvals. The quorum that committed the announcement has, and could have forged them all anyway.
+// It checks the approvals too, since a remote signer votes for a header without seeing the announcement.
 func (g *Genesis) Learn(l Link) (*Charter, error) {
 	if err := l.checkShape(); err != nil {
 		return nil, err
@@ -216,6 +216,9 @@ func (ch *Charter) grow(l Link) (*Charter, error) {
 		return nil, err
 	}
 	next, err := ch.apply(change, l.Header.Height)
+	if err == nil {
+		err = ch.checkAuthority(change, l.Certificate.Era)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -149,15 +149,9 @@ func (v Member) validateKeys() error {
 // Preview returns the charter that a proposal would make of ch, after checking all of it that no approval could repair.
 // The result has no ID and no first height.
 func (ch *Charter) Preview(m *Motion, at Occasion) (*Charter, error) {
-	switch {
-	case m.Era != at.Era:
-		return nil, fmt.Errorf("%w: it was proposed in era %d, and the chain is in era %d", ErrStaleChange, m.Era, at.Era)
-	case m.Follows != ch.approved.ID || m.Seen < ch.approved.Number || m.Seen > ch.Number:
-		return nil, fmt.Errorf("%w: it does not follow charter %d, which was the last to be approved", ErrStaleChange, ch.approved.Number)
-	case m.IsSigned() && !ch.signedBy(ch.Operator, proposalPurpose, m.appendContent(nil), m.Signature):
-		return nil, fmt.Errorf("%w: the proposal was not signed by this chain's operator", ErrSignature)
-	case !m.IsSigned() && !ch.replacesOnlyOperator(m):
-		return nil, fmt.Errorf("%w: without the operator's signature only the operator's key can be replaced", ErrSignature)
+	switch err := ch.checkProposer(m, at.Era); {
+	case err != nil:
+		return nil, err
 	case !m.IsSigned() && ch.CharterNumbered(m.Seen).HasExpiredBy(at.Height, at.Uptime):
 		return nil, fmt.Errorf("%w: keys that were retired over a window ago could have approved it", ErrStaleChange)
 	}
@@ -288,18 +282,8 @@ func (ch *Charter) judgeProposal(c *Change, at Occasion) error {
 	if err := ch.CheckConsentIsRecent(c.Proposal, at); err != nil {
 		return err
 	}
-	var approvers Set
-	for i, id := 0, c.Proposal.ID(); i < len(c.Approvals); i++ {
-		if i > 0 && c.Approvals[i-1].Validator >= c.Approvals[i].Validator {
-			return errors.New("the approvals must be listed in order, each once")
-		}
-		if err := ch.VerifyApproval(c.Proposal, id, c.Approvals[i]); err != nil {
-			return err
-		}
-		approvers.Add(c.Approvals[i].Validator)
-	}
-	if !ch.IsApproved(c.Proposal, approvers) {
-		return ErrLacksApprovals
+	if err := ch.checkApprovals(c); err != nil {
+		return err
 	}
 	newcomers := c.Proposal.Newcomers()
 	for i, v := range newcomers {

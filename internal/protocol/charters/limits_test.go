@@ -11,7 +11,7 @@ import (
 
 // Signers see only a header, so a quorum's nodes can have any announcement certified without a voting key.
 func TestACharterThatNobodyHasApprovedIsNotLearned(t *testing.T) {
-	bug, n := known.Open(t, 4302, "is learned"), chaintest.New(4)
+	n := chaintest.New(4)
 	draft := n.Propose(0)
 	chaintest.ReplaceAll("stranger")(&draft)
 	change := n.Approved(draft, n.Anchor())
@@ -22,7 +22,7 @@ func TestACharterThatNobodyHasApprovedIsNotLearned(t *testing.T) {
 	}
 	link, _ := n.Commit(n.Header(n.Anchor(), chain.CharterNamespace, blob).Announcing(blob.Commitment()), blob).Link()
 	if _, err := n.Learn(link); err == nil {
-		bug.Error("a charter is learned without any approval, and without the operator's signature")
+		t.Error("a charter is learned without any approval, and without the operator's signature")
 	}
 }
 
