@@ -172,12 +172,14 @@ func (r *rotator) networkKey(member chain.Member) (chain.PrivateKey, error) {
 		}
 		return key, nil
 	}
-	isSigner := h.Config.Signer.Listen != ""
-	if spare, found := h.SpareNetworkKey(); found && isSigner {
+	if h.Config.Signer.Listen == "" {
+		return h.Dir.AddKey(home.Network)
+	}
+	if spare, found := h.SpareNetworkKey(); found && !r.replacesBoth {
 		return spare, nil
 	}
-	key, err := h.Dir.AddKey(home.Network)
-	if err == nil && isSigner {
+	key, isNew, err := h.FreshNetworkKey()
+	if err == nil && isNew {
 		err = usageErrorf("the node needs the new network key first: copy %s into its %s/, and run this again", h.Dir.KeyPath(home.Network, key.Public()), home.KeysFolder)
 	}
 	return key, err

@@ -59,7 +59,7 @@ order that the node has not taken yet.
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n", recoveryRisk)
 			if h.Config.Signer.Listen != "" {
-				fmt.Fprintf(cmd.OutOrStdout(), "The signer of %s may give up one lock in the next %.0f minutes. Now run this on its node's home.\n", h.Config.Name, home.RecoveryLifetime.Minutes())
+				fmt.Fprintf(cmd.OutOrStdout(), "The signer of %s may sign at one height again, and give up its lock there, in the next %.0f minutes. Now run this on its node's home.\n", h.Config.Name, home.RecoveryLifetime.Minutes())
 				return nil
 			}
 			result, err := awaitRecovery(cmd.Context(), dir)

@@ -4,17 +4,17 @@ package open
 
 import (
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/test/harness"
 )
 
 func TestANetworkKeyThatASignerRotatesInWasNotAtTheNodeBefore(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 4306, "was at the node")
 	c := newConsole(t, 2)
 	p := c.All[1]
 	signer := c.splitOffSigner(p)
@@ -27,9 +27,19 @@ func TestANetworkKeyThatASignerRotatesInWasNotAtTheNodeBefore(t *testing.T) {
 		stolen = append(stolen, key.Public())
 	}
 	c.Must(signer.Start())
-	c.launch().run("charter", "rotate", "--network-key", "--home", string(signer.Dir), "--node", c.All[0].API)
+	c.launch()
+	rotate := []string{"charter", "rotate", "--network-key", "--home", string(signer.Dir), "--node", c.All[0].API}
+	out, _ := harness.Barge(t, rotate...)
+	if asked := regexp.MustCompile(`copy (\S+) into`).FindStringSubmatch(out); asked != nil {
+		key, err := home.ReadKey(asked[1])
+		c.Must(err)
+		c.Must(home.WriteKey(p.Dir.KeyPath(home.Network, key.Public()), key))
+		c.run(rotate...)
+	} else {
+		t.Errorf("it asks for no new key to be copied: %s", out)
+	}
 	c.WaitBlocks(2, c.All[0])
 	if key := c.charters().InForce.Validators[1].Key; slices.Contains(stolen, key) {
-		bug.Errorf("the new network key %s was at the node before the rotation", key)
+		t.Errorf("the new network key %s was at the node before the rotation", key)
 	}
 }
