@@ -57,7 +57,6 @@ func TestTheStatusKeepsTheSignersAddressFromStrangers(t *testing.T) {
 
 func TestResumeDoesNotDenyTheWaitAtAValidatorWithoutItsSigner(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 4310, "nothing to resume")
 	c := newConsole(t, 4, func(o *devnet.Options) { o.BlockInterval = 250 * time.Millisecond })
 	var signers devnet.Fleet
 	for _, p := range c.All {
@@ -75,6 +74,7 @@ func TestResumeDoesNotDenyTheWaitAtAValidatorWithoutItsSigner(t *testing.T) {
 	}
 	out, _ := harness.Barge(t, "resume", "--operator-key", c.operator, "--node", c.All[3].API, "--genesis", filepath.Join(c.Dir, home.GenesisFile))
 	if strings.Contains(out, "nothing to resume") { // It may also send the operator to another validator.
-		bug.Errorf("three validators wait, and it says: %s", out)
+		t.Fatalf("three validators wait, and it says: %s", out)
 	}
+	c.WaitBlocks(2, c.All...)
 }

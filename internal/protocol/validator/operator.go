@@ -50,7 +50,8 @@ func (o *Operator) others() (starts []chain.Start) {
 
 // draft returns the order that would end the waits of which this validator knows, or nil if none would.
 // One that does not wait itself speaks for the others only in a stall, and takes those for missing that it has no session with.
-func (o *Operator) draft(stalled bool) *chain.Resume {
+// A mute one gives no answers, and so is missing itself.
+func (o *Operator) draft(stalled, isMute bool) *chain.Resume {
 	own := o.voter.Handshake().Waiting()
 	if own != nil && mayResume(own) {
 		if own.Lacks == (voter.Lack{}) { // Otherwise they lack what it does, and the order excuses each of them.
@@ -62,7 +63,9 @@ func (o *Operator) draft(stalled bool) *chain.Resume {
 		return nil
 	}
 	var connected, missing chain.Set
-	connected.Add(o.env.Index)
+	if !isMute {
+		connected.Add(o.env.Index)
+	}
 	for _, p := range o.validators.All() {
 		connected.Add(p.Index())
 	}

@@ -29,6 +29,7 @@ func (v *Validator) Status(stalled bool) Status {
 			s.Reasons = append(s.Reasons, reason)
 		}
 	}
+	s.Resume = v.Operator().draft(stalled, v.handshake.signer.Mute() != nil)
 	if reason := v.handshake.signer.Mute(); reason != nil {
 		s.Reasons = append(s.Reasons, reason.Error())
 		return s
@@ -36,7 +37,6 @@ func (v *Validator) Status(stalled bool) Status {
 	if floor := v.handshake.signer.Floor(); floor >= v.heights.Current().Number() {
 		s.Floor = floor
 	}
-	s.Resume = v.Operator().draft(stalled)
 	if reason := v.Operator().reason(stalled); reason != "" {
 		s.Reasons = append(s.Reasons, reason)
 	}
