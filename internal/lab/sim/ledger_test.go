@@ -1,7 +1,11 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -68,6 +72,7 @@ func (l *ledger) noteSent(from *node, m wire.Message) {
 // watch lets time pass, and then reads the new blocks of every node.
 func (l *ledger) watch(d time.Duration) {
 	l.run(d)
+	l.failures = slices.DeleteFunc(l.failures, l.repairs)
 	for _, n := range l.running() {
 		for p := n.process; l.read[p] < n.tip() && !l.isOver(); l.read[p]++ {
 			l.noteBlock(p, must(p.store.Proof(l.read[p]+1)))
@@ -115,4 +120,25 @@ func (l *ledger) giveUpAbove(height uint64) {
 	l.last = forks.NewOrder(l.chain.Charter, l.last.Era+1, kept, 0, nil)
 	l.last.Order = l.chain.SignOrder(l.chain.OperatorKey, l.last.Order)
 	l.last.Impose(l.chain.Genesis)
+}
+
+func (l *ledger) moveStoreAway(n *node) {
+	l.note("store moved away", "%s", n)
+	n.disk, n.forgot = n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newDice(l.seed, 47).Rand}), true
+	check(n.disk.RemoveAll(storeDir))
+}
+
+// repairs moves a store away whose node has stopped for a block that an order gave up, and reports whether a failure is that.
+func (l *ledger) repairs(failure error) bool {
+	known := 0
+	for hash := range l.seen {
+		known += strings.Count(failure.Error(), hash.String())
+	}
+	for _, n := range l.nodes {
+		if known == 2 && strings.Contains(failure.Error(), n.String()+" stopped: fork: ") {
+			l.moveStoreAway(n)
+			return true
+		}
+	}
+	return false
 }

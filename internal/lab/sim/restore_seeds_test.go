@@ -69,6 +69,7 @@ func (r *restorer) play() {
 		r.restore()
 		r.revive()
 	}
+	r.witness.audit = audit.New(r.chain.Genesis) // The clients have shown it blocks that were given up.
 }
 
 func (r *restorer) grow(blocks uint64) {
@@ -169,12 +170,6 @@ func (r *restorer) followRunbook() {
 			n.process.recoverWithout(nil)
 		}
 	}
-}
-
-func (r *restorer) moveStoreAway(n *node) {
-	r.note("store moved away", "%s", n)
-	n.disk, n.forgot = n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newDice(r.seed, 47).Rand}), true
-	check(n.disk.RemoveAll(storeDir))
 }
 
 // revive has every node commit a new block. It gives an order only if no validator holds a block that one of them waits for.

@@ -21,6 +21,7 @@ func TestAfterTwoChangesOfOperatorOldRegistriesKeepTheirReceiptsAndOldKeysChange
 			time.Sleep(5 * time.Second)
 			node.Enforce(last)
 			n.Amend(func(m *chain.Motion) { m.Operator = chaintest.Key(successor).Public() })
+			n.OperatorKey = chaintest.Key(successor)
 			time.Sleep(3 * time.Second)
 		}
 		for registry, receipt := range receipts {
