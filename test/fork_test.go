@@ -41,8 +41,11 @@ func restoreAQuorum(t *testing.T, n *harness.Network) (restored devnet.Fleet, sa
 	return restored, saved
 }
 
-// startWithoutTheFourth has the operator order the restored validators on, although v003 has later blocks.
+// startWithoutTheFourth has the operator order the restored validators on, although v003 has later blocks. Their marks would refuse.
 func startWithoutTheFourth(t *testing.T, n *harness.Network, restored devnet.Fleet) {
+	for _, p := range restored {
+		n.Must(p.Reboot())
+	}
 	n.Start(restored...)
 	expectAWaitFor(t, n, n.Validators[3], restored...)
 	_, err := resume(t, n, restored[0])

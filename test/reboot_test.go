@@ -76,7 +76,12 @@ func TestRestoredHomesWaitForTheValidatorThatHasTheChain(t *testing.T) {
 	n := harness.Start(t, harness.Size(4, 0))
 	restored, saved := restoreAQuorum(t, n)
 	n.Start(restored...)
-	expectAWaitFor(t, n, n.Validators[3], restored...)
+	for _, p := range restored {
+		s := n.WaitStatus(p, "waits", func(s client.Status) bool { return strings.Contains(s.Reason, "the answers of v003;") })
+		if s.Voting || s.Wait != nil {
+			t.Fatalf("%s votes, or offers to go on without blocks that its mark shows: %+v", p.Name, s)
+		}
+	}
 	n.Start(n.Validators[3])
 	recoverAt(t, n, n.Status(n.Validators[3]).Height+3, n.All, giveUpPrecommit)
 	n.Check([]chain.Receipt{saved}, n.All...)

@@ -31,6 +31,7 @@ works once. A validator that is a quorum by itself needs it after each reboot.
 
 The risk: if the machines were restored, and only a missing node has the later
 blocks, the chain forks. After a mere reboot or power cut there is no risk.
+A validator that knows of committed blocks which it lacks does not go on.
 
 It returns once the chain has made a block. Exit codes: 0 done, 1 failed, 2 refused
 with no effect, 5 no block in time (see barge status; running it again is safe).`,

@@ -357,6 +357,7 @@ func (r *run) fork(dice *rand.Rand) {
 	meet := r.failAll("apart", holders...)
 	for _, n := range astray {
 		r.alter("restore", n)
+		r.reboot(n) // Its mark would show the later blocks, and refuse barge resume.
 	}
 	staged.T0 = r.now()
 	b := r.branchOff(astray, 2+dice.IntN(10))

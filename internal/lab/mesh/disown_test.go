@@ -24,7 +24,7 @@ func forked(t *testing.T, original, other uint64) *mesh {
 	w.await("the original branch", func() bool { return w.tip(3) == original })
 	w.stop(3)
 	for id, backup := range backups {
-		w.restore(id, backup)
+		w.restoreMachine(id, backup)
 	}
 	w.tap = func(_, _ int, m wire.Message) wire.Message { // The branch makes up lost time in a burst, which must end where it is meant to.
 		if carries(m, func(s chain.Statement) bool { return s.Height > other && s.Step == chain.Seal }) {

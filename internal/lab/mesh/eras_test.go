@@ -109,7 +109,7 @@ func TestAForkSinceTheOrderIsNoticed(t *testing.T) {
 	w.await("more blocks", func() bool { return w.tip(3) == 12 })
 	w.stop(3)
 	for id, backup := range backups {
-		w.restore(id, backup)
+		w.restoreMachine(id, backup)
 	}
 	w.connect(0, 1, 2)
 	w.await("the other branch", func() bool { return w.tip(0) == 15 })

@@ -46,7 +46,7 @@ func TestRestoredMachinesCountAsFaultyIfTheyAreResumedWithoutTheHolderOrKeepThei
 			if keepMemory {
 				w.restoreWithMemory(id, backup)
 			} else {
-				w.restore(id, backup)
+				w.restoreMachine(id, backup)
 			}
 		}
 		if w.connect(0, 1, 2); !keepMemory {

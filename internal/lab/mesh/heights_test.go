@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -28,7 +29,7 @@ func bringsCommits(m wire.Message) bool {
 func TestAValidatorThatBeginsToVoteBelowAnotherThatWasRestoredSignsNothingAgain(t *testing.T) {
 	w := running(t)
 	w.resumesAtOnce = true
-	w.restoreBelowAnother(0, w.restore)
+	w.restoreBelowAnother(0, w.restoreMachine)
 }
 
 // By its clock block 5 was made after its start.
@@ -67,7 +68,10 @@ func (w *mesh) restoreBelowAnother(lead time.Duration, restore func(int, *vfs.Me
 		return m
 	}
 	w.connect(a, v, behind)
-	w.await("it votes", func() bool { return w.machines[v].Status().Voting })
+	w.await("it votes, or its mark holds it back", func() bool {
+		s := w.machines[v].Status()
+		return s.Voting || strings.Contains(s.Reason, "home was put back")
+	})
 	w.tap = func(_, to int, m wire.Message) wire.Message {
 		if _, answer := m.(*wire.RecoveryResponse); to == v && (answer || carries(m, func(s chain.Statement) bool { return s.Signer == v })) {
 			return nil

@@ -22,8 +22,11 @@ func TestTwoDisksThatAreEmptiedAtTheLaunchSignNothingAgain(t *testing.T) {
 			w.start(order[1:]...)
 			w.connect(order[1:]...)
 			w.run(5*time.Second + after)
+			hasBlock := w.tip(witness) > 0
 			w.stop(witness)
-			w.wipe(emptied...)
+			if w.wipe(emptied...); hasBlock { // Their marks would have them wait for it.
+				w.powerOff(emptied...)
+			}
 			w.start(order[:3]...)
 			w.connect(order[:3]...)
 			w.expectBlock(order[0], 1)

@@ -204,9 +204,9 @@ func TestHomesThatArePutBackEmptyOnTheFirstDayForkNothing(t *testing.T) {
 		w.restore(id, vfs.NewCrashableMem())
 	}
 	w.connect(0, 1, 2)
-	w.expectAWaitFor(3, 0, 1, 2)
+	w.expectAStall("the answers of "+w.Validators[3].Name, 0, 1, 2)
 	w.blackout(0, 0, 1, 2)
-	w.expectAWaitFor(3, 0, 1, 2)
+	w.expectAStall("the answers of "+w.Validators[3].Name, 0, 1, 2)
 }
 
 // All answer, and none has the later blocks. But the machines were not rebooted, so their marks show that there were some.

@@ -50,7 +50,7 @@ func TestARestoreInTwoGroupsForksOnlyIfTheFirstHoldsUnderAThird(t *testing.T) {
 		}
 		w.await("more blocks", func() bool { return w.tip(0) == 8 })
 		for _, id := range all[first:] {
-			w.restore(id, backups[id])
+			w.restoreMachine(id, backups[id])
 		}
 		w.connect(all[first:]...)
 		w.run(5 * time.Second)

@@ -214,3 +214,39 @@ func TestNoRecoveryReleasesTheLockOnABlockThatAMarkShowsCommitted(t *testing.T) 
 		})
 	}
 }
+
+// The rebooted validator drafts the order for all three.
+func TestResumeGivesUpNoBlockThatAMarkShowsCommitted(t *testing.T) {
+	w := running(t)
+	backups := w.backUpAll()
+	w.await("more blocks", func() bool { return w.tip(0) == 6 })
+	w.powerOff(0, 3)
+	for id := range 3 {
+		w.restore(id, backups[id])
+	}
+	w.connect(0, 1, 2)
+	w.run(time.Second)
+	w.resume(0)
+	w.expectAStall("Giving up blocks", 1, 2)
+
+	w.blackout(0)
+	w.settled = 10
+	w.nameTheLastBlockOf(0, 1, 2)
+	w.blackout(0, 0, 1, 2)
+	w.run(time.Second)
+	w.resume(0)
+	w.expectBlock(0, 6)
+}
+
+func TestAMarkShowsAnOrderThatWasEnteredBeforeTheStartWasProved(t *testing.T) {
+	w := running(t)
+	backups := w.backUpAll()
+	w.powerOff(0, 1, 2, 3)
+	w.settled = 10
+	w.nameTheLastBlockOf(0, 1, 2, 3)
+	w.start(0, 1)
+	w.run(time.Second)
+	w.settled, w.chosen = 0, chain.Certified{}
+	w.restoreAll(backups)
+	w.expectAStall("under order 10", 0, 1)
+}

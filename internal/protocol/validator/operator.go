@@ -80,8 +80,10 @@ func (o *Operator) draft(stalled, isMute bool) *chain.Resume {
 	return nil
 }
 
-// mayResume is false if everybody has answered, and the validator's own traces show that blocks are lost. Only an order gives those up.
-func mayResume(w *voter.Waiting) bool { return w.Missing != nil || w.Lacks == voter.Lack{} }
+// mayResume is false if the validator's own traces show that blocks are lost, or that one may be although everybody has answered. Only an order gives those up.
+func mayResume(w *voter.Waiting) bool {
+	return w.Missing != nil && !w.Lacks.IsCertain() || w.Lacks == voter.Lack{}
+}
 
 // reason says why this validator's start holds it back, if it does.
 func (o *Operator) reason(stalled bool) string {
@@ -90,7 +92,11 @@ func (o *Operator) reason(stalled bool) string {
 		return ""
 	}
 	if !mayResume(own) {
-		return describe(own.Lacks) + ", and no peer shows that; start a node that has it, or if none has, see 'Giving up blocks' in docs/recovery.md"
+		reason := describe(own.Lacks) + ", and no peer shows that"
+		if own.Missing != nil {
+			reason += ", so it waits for the answers of " + strings.Join(o.env.Charter.Names(own.Missing), ",")
+		}
+		return reason + "; start a node that has it, or if none has, see 'Giving up blocks' in docs/recovery.md"
 	}
 	var reasons []string
 	awaited, advice := o.env.Charter.Names(own.Missing), "start them, or if that cannot be done, run barge resume"

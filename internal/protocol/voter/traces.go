@@ -7,10 +7,14 @@ import (
 
 // Lack is something that the chain has had, by what a validator itself holds, and that nobody has shown it. The zero value is none.
 type Lack struct {
-	Order     chain.Era // under which it has run, by its mark
-	Block     uint64    // that it has committed or precommitted, by its mark
-	Announces uint64    // the block that announces a charter which it knows
+	Order          chain.Era // under which it has run, by its mark
+	Block          uint64    // that it has committed or precommitted, by its mark
+	MayBeUndecided bool      // The mark shows only a precommit of that block.
+	Announces      uint64    // the block that announces a charter which it knows
 }
+
+// IsCertain reports whether the chain is known to have had something, so that to go on without it would be a fork.
+func (l Lack) IsCertain() bool { return l != Lack{} && !l.MayBeUndecided }
 
 // traces is what outlasts a restore, and shows that the chain went further than the store and the record.
 // It holds an unproved validator back whatever the others answer.
@@ -19,7 +23,7 @@ type traces struct {
 	committed uint64         // it has signed at the height above
 	locked    chain.Position // a block that it precommitted there may have been decided
 	decided   chain.Position // of its last commit
-	excused   bool           // by the operator
+	excused   bool           // The operator has given that lock up. Only an order gives up a block that is known to be committed.
 }
 
 func tracesOf(start Start, record *signer.Signer) traces {
@@ -39,17 +43,14 @@ func (t traces) lack(s *seat, highest uint64) Lack {
 	highest = max(highest, s.current.Height()-1, s.signer.Loss().Recovered)
 	isMissing := func(at chain.Position) bool { return at.Height > highest && !s.knowsPolkaSince(at) }
 	switch next := s.charter.Successor(); {
-	case t.excused:
 	case t.era > 0:
 		return Lack{Order: t.era}
-	case isMissing(t.locked) && t.locked.Height > t.committed:
-		return Lack{Block: t.locked.Height}
-	case t.committed > highest:
-		return Lack{Block: t.committed}
-	case isUndone:
-		return Lack{Block: t.decided.Height}
+	case isUndone || t.committed > highest:
+		return Lack{Block: max(t.committed, t.decided.Height)}
 	case next != nil && isMissing(next.Link().Certificate.Position):
 		return Lack{Announces: next.Link().Header.Height}
+	case isMissing(t.locked) && !t.excused:
+		return Lack{Block: t.locked.Height, MayBeUndecided: true}
 	}
 	return Lack{}
 }
@@ -67,8 +68,7 @@ func (h *handshake) isBeyondRecovery(s *seat, w World) bool {
 	if t.committed == since.Height && s.knowsPolkaSince(since) {
 		t.committed = 0
 	}
-	t.locked = chain.Position{} // To give up a lock that nobody remembers is what a recovery is for.
-	return h.lack(s) != Lack{} && t.lack(s, h.tip) != Lack{}
+	return h.lack(s) != Lack{} && t.lack(s, h.tip).IsCertain() // To give up a lock that nobody remembers is what a recovery is for.
 }
 
 // hasLostACommit reports whether the validator has committed a block that it lacks now, and that nobody shows.

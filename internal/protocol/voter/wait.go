@@ -78,7 +78,7 @@ func newWait(start Start, s *seat) wait {
 
 func (u *wait) isOn() bool { return u.nonce != 0 }
 
-// excuse takes the operator's word to go on without some validators, and without any blocks that nobody else shows.
+// excuse takes the operator's word to go on without some validators, and without a lock that nobody else shows.
 // It reports whether that is news.
 func (u *wait) excuse(validators chain.Set) bool {
 	excused, isFirst := u.excused.Len(), !u.traces.excused
@@ -273,9 +273,6 @@ func (v *Voter) endWait(w World) (bool, error) {
 		if err := v.publish(s.signer.Vote(last, chain.Hash{})); err != nil {
 			return false, err
 		}
-	}
-	if !s.knowsPolkaSince(h.wait.traces.decided) {
-		h.marked.committed = 0
 	}
 	h.wait = wait{}
 	h.marked.last = slices.DeleteFunc(h.marked.last, func(at chain.Position) bool { return at.Height > s.current.Height()+1 }) // The operator has given those up.
