@@ -1,0 +1,40 @@
+# Two histories that no node can tell apart
+
+## The problem
+
+The [fault model](../docs/promises.md#the-fault-model) counts some honest validators as faulty, and gives as its reason that no software can recognise their case. That was only argued, and in four cases it was wrong: the machine had a trace, or could have kept one.
+
+| Trace | What overlooked it |
+|---|---|
+| The last commit | The mark did not note it, so [one recovery](bugs/one-recovery-discarded-the-mark.md) replaced that block |
+| The same, beside an intact record | [Recoveries released its locks](bugs/recoveries-released-the-locks-on-a-committed-block.md) |
+| What happened before a start was proved | [No mark was kept](bugs/an-unproved-validator-kept-no-mark.md) |
+| Any commit or era in the mark | [`barge resume` excused it](bugs/resume-gave-up-blocks-that-a-mark-showed.md) |
+
+## What is left
+
+`internal/lab/mesh/histories_test.go` plays each of these twice with four validators, A to D. All stop at block 3. In the first history nothing happens, and in the second a quorum commits more blocks and is put back. The test hashes every message among those that return, and the hashes are equal. So any rule either stalls in the first history or forks in the second.
+
+| Who returns | First history | Second history | Barge |
+|---|---|---|---|
+| All, rebooted | A power cut | All machines were restored | [Goes on](bugs/restoring-every-machine-leaves-no-trace.md) |
+| B, C rebooted, D | A is dead | A is cut off, B was down, C was restored and D lies | [Goes on](bugs/one-restored-machine-beside-a-liar-forks-the-chain.md) |
+| A, B, C, with matching marks | Their processes restarted, and D is dead | Memory snapshots, or homes that ran elsewhere | [Goes on](bugs/an-old-home-with-its-old-mark-signs-again.md) |
+| A, B, C, rebooted | A power cut, and D is dead | They were restored, and D is cut off | [Stalls](bugs/a-rebooted-quorum-waits-for-the-operator.md) |
+| The same, with `barge resume` | | | [Goes on](bugs/the-operator-can-leave-out-the-only-holder.md) |
+
+Three more are argued in the same way, without a test that compares the bytes.
+
+| Case | First history | Second history |
+|---|---|---|
+| [Backups from before a charter](bugs/restored-validators-did-not-wait-for-newcomers.md) | A power cut of all | The first row's, with a charter among the later blocks. No disk names its newcomers |
+| [A silent validator in a recovery](bugs/a-silent-validator-holds-a-recovery-up.md) | It is a liar, and the recovery should go on | It is slow, and alone remembers a vote |
+| A node that reaches no holder of a fork's proof | A partition | A partition, and a fork behind it. No promise covers a node that has not seen both branches |
+
+## The rule of two thirds
+
+We changed the wait of a start so that it ends on proved validators with over two thirds of the power, in place of one third. The second row then stalls in both histories. That is one dead and one rebooted validator of four, which is an ordinary day, while the fork needs a liar, a restore and a partition at once. So the rule stays as it was.
+
+## Looking for further traces
+
+`TestSeedsThatRestoreAnyHomes` puts any homes back by any number of blocks, with and without reboots, across charters and orders. It keeps only the condition that the tables leave: one validator that all backups name has the last block on its disk or in its mark. Its operator runs `barge recover` wherever a status asks, and never `barge resume`.
