@@ -16,7 +16,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/forks"
 )
 
-var restoreSeeds = flag.Uint64("restores", 40, "how many seeds TestSeedsThatRestoreAnyHomes runs; it prints the trace of a single one")
+var restoreSeeds = flag.Uint64("restores", 60, "how many seeds TestSeedsThatRestoreAnyHomes runs; it prints the trace of a single one")
 
 // Any homes go back by any number of blocks, with and without reboots, across charters and orders. One validator
 // that they all know keeps a trace of the last block, on its disk or only in its mark. The operator does what the statuses ask for.
