@@ -134,12 +134,14 @@ func (m *model) step() {
 	case kind < 9:
 		m.backUp()
 	case kind < 16:
-		if kind < 13 {
-			m.Log("its home is put back")
+		knows := func() [2]uint64 { return [2]uint64{uint64(m.server.config.Order.Era), m.ask(&Request{}).Newest} }
+		before, isPutBack := knows(), kind < 13
+		if m.Log("it restarts, and is put back:", isPutBack); isPutBack {
 			recent(m, m.backups)()
 		}
-		m.Log("it restarts")
-		m.restart()
+		if m.restart(); !isPutBack && knows() != before {
+			m.Fatalf("its last order and charter were %v, and are %v", before, knows())
+		}
 		clear(m.shown)
 		m.open(recent(m, m.charters))
 	case kind < 28:
