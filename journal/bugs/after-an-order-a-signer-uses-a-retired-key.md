@@ -3,7 +3,7 @@
 - **Bug:** 2107
 - **State:** fixed
 - **Found by:** a model that tested signing
-- **Tests:** `TestAnOrderBringsNoRetiredKeyBackIntoUse`, `TestNoRequestsBreakASignersPromises`
+- **Tests:** `TestAnOrderBringsNoRetiredKeyBackIntoUse`, `TestASignersHomeKeepsTheOrderThatItsNodeHasPassedOn`, `TestNoRequestsBreakASignersPromises`
 
 **How it showed.** A validator rotates its voting key, and an order later keeps blocks well beyond that. A node that was taken over shows the order, and opens the record under the first charter. It gets a head and a precommit by the retired key.
 

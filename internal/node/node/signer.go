@@ -48,7 +48,7 @@ func RunSigner(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 	if err := checkRecordFormat(h, vfs.Default); err != nil {
 		return err
 	}
-	charters, err := h.OpenCharters(vfs.Default)
+	keepHistory, err := h.OpenSignerHistory(log)
 	if err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func RunSigner(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 			}
 			return ordered
 		},
-		KeepHistory: func() error { return charters.Keep(h.Genesis) },
+		KeepHistory: keepHistory,
 		Certified:   func(tip *chain.Header) { eraser.erase(tip.Brief()) },
 	})
 	log.Info("started the signer", "name", h.Config.Name, "version", version.String(), "chain", h.Genesis.ChainID, "listen", h.Config.Signer.Listen)
