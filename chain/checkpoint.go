@@ -61,6 +61,9 @@ func (g *Genesis) Recall(c Checkpoint) (forged error) {
 	orders := slices.SortedStableFunc(slices.Values(c.Orders), func(a, b Order) int { return cmp.Compare(b.Era, a.Era) })
 	for _, o := range orders {
 		if g.recallOrder(o, c) {
+			if obeyed, kept := g.Obeyed(); obeyed == o && kept == nil {
+				c.Links = g.withoutVoidOperator(o, c.Links)
+			}
 			break
 		}
 	}
@@ -92,12 +95,27 @@ func (g *Genesis) recallOrder(o Order, c Checkpoint) bool {
 				return false
 			}
 		}
+	} else {
+		kept = g.withoutVoidOperator(o, kept)
 	}
 	if g.follow(kept); g.VerifyOrder(o) != nil {
 		return false
 	}
 	g.ObeyKeeping(o, c.Kept)
 	return true
+}
+
+// withoutVoidOperator leaves out the last of some links while they deny an order's signature, and an earlier order may have voided them.
+func (g *Genesis) withoutVoidOperator(o Order, links []Link) []Link {
+	for {
+		ahead := g.Copy()
+		ahead.follow(links)
+		last := ahead.NewestCharter()
+		if last.Number == g.NewestCharter().Number || ahead.VerifyOrder(o) == nil || (Orders{o}).Fate(last.link.Certificate.Era, last.link.Header.Height) != FateUnknown {
+			return links
+		}
+		links = ahead.Links()[:last.Number-1]
+	}
 }
 
 // follow adds to the charters that count, for as long as one of some links leads on.

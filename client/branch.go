@@ -32,21 +32,6 @@ func (c *Client) followKeptBranch(ctx context.Context, n Node) error {
 	return c.learnFrom(ctx, n)
 }
 
-// RecallLink has the genesis learn a link that the caller has stored. It makes no request.
-// One from before [Config.Era] is only remembered, since that order may have voided it.
-func (c *Client) RecallLink(link chain.Link) error {
-	err := c.genesis.Remember(link)
-	if err == nil && link.Certificate.Era >= c.calendar.ordered() {
-		_, _ = c.genesis.Learn(link) // It may be of another branch.
-	}
-	return err
-}
-
-// RecallOrder has the client go by a signed order that the caller has stored, as [chain.Genesis.Obeyed] returned it. It makes no request.
-func (c *Client) RecallOrder(order chain.Order, kept *chain.Header) error {
-	return c.Recall(chain.Checkpoint{Genesis: c.genesis.Hash(), Orders: chain.Orders{order}, Kept: kept})
-}
-
 // Recall is [chain.Genesis.Recall] for what the caller has stored. It makes no request.
 // If [Config.Era] is later than any order that is known, a link from before it is only remembered, since it may be void.
 func (c *Client) Recall(stored chain.Checkpoint) error {

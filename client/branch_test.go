@@ -52,8 +52,8 @@ func TestAClientDropsACharterThatAnOrderWhichItMissedHasVoided(t *testing.T) {
 func TestAStoredOrderDoesNotUndoALaterUnsignedOne(t *testing.T) {
 	run(t, func(_ context.Context, t *testing.T, n *apitest.Network) {
 		c := must(startWith("", n, n.Add(), func(cfg *client.Config) { cfg.Era = 2 }))
-		must(0, c.RecallLink(voidCharterOf(n).Link()))
-		must(0, c.RecallOrder(n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Hash: n.Genesis.Hash()}), nil))
+		must(0, c.Recall(chain.Checkpoint{Genesis: n.Genesis.Hash(), Links: []chain.Link{voidCharterOf(n).Link()}}))
+		must(0, c.Recall(chain.Checkpoint{Genesis: n.Genesis.Hash(), Orders: chain.Orders{n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Hash: n.Genesis.Hash()})}}))
 		if c.Genesis().NewestCharter().Number > 0 {
 			t.Error("it goes by a charter of the earlier order's era")
 		}

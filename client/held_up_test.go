@@ -59,7 +59,7 @@ func TestTheBlockThatAnOrderKeepsIsReadBeforeANewOneExists(t *testing.T) {
 		kept, c := must(node.Post(ctx, "a", []byte("x"))), must(startWith("", n, node, allowStale))
 		n.Halt(time.Hour)
 		must(c.Block(ctx, kept.Height))
-		must(0, c.RecallOrder(n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: kept.Height, Hash: kept.BlockHash}), nil))
+		must(0, c.Recall(chain.Checkpoint{Genesis: n.Genesis.Hash(), Orders: chain.Orders{n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: kept.Height, Hash: kept.BlockHash})}}))
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
 		if _, err := c.Block(ctx, kept.Height); err != nil {

@@ -120,8 +120,8 @@ func (b backend) archivedBlock(ctx context.Context, height uint64) (archive.Bloc
 	if err != nil {
 		return archive.Block{}, err
 	}
-	if b.archive.Proves(ctx, blocks[0]) {
-		return blocks[0], nil
+	if i := slices.IndexFunc(blocks, func(block archive.Block) bool { return b.archive.Proves(ctx, block) }); i >= 0 {
+		return blocks[i], nil
 	}
 	return b.archive.Block(ctx, height)
 }

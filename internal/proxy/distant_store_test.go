@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"iter"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -77,6 +78,13 @@ func (s *charterCounter) Get(ctx context.Context, key string, limit int) ([]byte
 		s.gets.Add(1)
 	}
 	return s.Store.Get(ctx, key, limit)
+}
+
+func (s *charterCounter) List(ctx context.Context, folder, after string) iter.Seq2[string, error] {
+	if strings.Contains(folder, "/charters") {
+		s.gets.Add(1)
+	}
+	return s.Store.List(ctx, folder, after)
 }
 
 // Such gets go one at a time, and every save and every uncached read waits behind them.

@@ -107,7 +107,6 @@ func TestANodeCallsACertificateOfAVoidEraInvalid(t *testing.T) {
 }
 
 func TestABatchThatASecondOrderBroughtBackIsServedWithEveryNodeDead(t *testing.T) {
-	bug := known.Open(t, 2709, "a quorum's word")
 	runAttested(t, func(w *world) {
 		first, second := w.Network, w.rival()
 		p := w.start()
@@ -118,7 +117,7 @@ func TestABatchThatASecondOrderBroughtBackIsServedWithEveryNodeDead(t *testing.T
 		w.moveTo(first)
 		time.Sleep(30 * time.Second)
 		p.want(200, batchAsRead, w.nitroAt(p).recover(certificate))
-		bug.Check(w.nitroAt(w.restartAlone(p)).recover(certificate).has(batchAsRead))
+		check(t, w.nitroAt(w.restartAlone(p)).recover(certificate).has(batchAsRead))
 	})
 }
 

@@ -71,7 +71,7 @@ func New(c *client.Client, nodes []client.Node, ns chain.Namespace, store object
 	s.setFailure(errUntried)
 	return &Archive{
 		client: c, nodes: nodes, namespace: ns, shelf: s, log: log.With("namespace", ns), ledger: newLedger(), writer: writer, wanted: make(chan uint64),
-		links: links{turn: make(chan struct{}, 1)},
+		links: links{turn: make(chan struct{}, 1), read: map[string]chain.Checkpoint{}},
 	}
 }
 
