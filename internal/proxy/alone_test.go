@@ -96,3 +96,14 @@ func TestOneLiarDoesNotHideARestoredFrame(t *testing.T) {
 		check(t, w.start().serves(f))
 	})
 }
+
+func TestNothingIsSavedApartOnceAStallHasEnded(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		w.Halt(20 * time.Second)
+		time.Sleep(2 * time.Minute)
+		if p.wantWhole(w.Network); strings.Count(fmt.Sprint(w.objects("/a/headers/")), "unvouched") > 2 {
+			t.Errorf("the archive has %d objects of headers", len(w.objects("/a/headers/")))
+		}
+	})
+}

@@ -409,3 +409,19 @@ func TestAProxyThatStartsBeforeItsDiskIsMountedLosesNothingInSilence(t *testing.
 		w.restartAlone(w.start(inFolder), inFolder).wantFrames(0, frames...)
 	})
 }
+
+// The progress lists every gap, and is put once a second.
+func TestALongGapIsNotSplitWithoutBound(t *testing.T) {
+	run(t, func(w *world) {
+		w.start().stop()
+		for range 400 {
+			must(w.links[0].node.Load().Post(w.t.Context(), "a", randomBytes(10)))
+			time.Sleep(1500 * time.Millisecond)
+		}
+		p := w.start(func(c *Config) { c.Namespaces = c.Namespaces[:1] })
+		time.Sleep(time.Minute)
+		if gaps := len(p.report().Gaps); gaps < 100 || gaps > 300 {
+			t.Errorf("there are %d gaps", gaps)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -16,6 +17,8 @@ const (
 	sweptAtOnce = 8
 	// sweepsPerWindow is how often a height is checked while the nodes can still replace it.
 	sweepsPerWindow = 3
+	// mostGaps is how many there may be before a check stops splitting them, since the progress lists each. The heights inside are still served.
+	mostGaps = 256
 )
 
 // checker makes the progress agree with the store, by reading and verifying every object of a height.
@@ -141,7 +144,11 @@ func (c checker) check(ctx context.Context, some heights) error {
 		})
 	}
 	unread := b.blobs.Wait()
-	c.hold(b.since, b.complete(len(blocks)), 0)
+	complete := b.complete(len(blocks))
+	if held := c.snapshot().Held; len(held) > mostGaps {
+		complete = slices.DeleteFunc(complete, func(r Range) bool { return len(held.within(heights{{r.From - 1, r.To + 1}})) == 0 })
+	}
+	c.hold(b.since, complete, 0)
 	return errors.Join(unknown, unread)
 }
 

@@ -25,13 +25,14 @@ func (a *Archive) Unvouched(ctx context.Context, height uint64) ([]Block, error)
 // rescuer saves the blocks that the archive lacks in a stall.
 type rescuer struct {
 	filler
-	saved heights
+	isMoving func() bool // the chain
+	saved    heights
 }
 
 // run looks from time to time whether the chain moves, until ctx ends.
-func (r *rescuer) run(ctx context.Context, isMoving func() bool) {
+func (r *rescuer) run(ctx context.Context) {
 	for sleep(ctx, r.patience(), nil); ctx.Err() == nil; sleep(ctx, r.patience(), nil) {
-		if isMoving() {
+		if r.isMoving() {
 			r.saved = nil
 		} else if claims := r.askEdges(ctx); len(claims) > 0 {
 			r.rescue(ctx, claims.choice(0))
@@ -42,7 +43,11 @@ func (r *rescuer) run(ctx context.Context, isMoving func() bool) {
 func (r *rescuer) rescue(ctx context.Context, edge uint64) {
 	for _, gap := range r.snapshot().Held.gaps(everyHeight.To).within(r.saved.gaps(everyHeight.To)).within(heights{{edge, everyHeight.To}}) {
 		_ = r.keep(client.Unvouched(ctx), source{ // It fails at the chain's end.
-			blocks: func(ctx context.Context) iter.Seq2[Block, error] { return r.fromNodes(ctx, gap) },
+			blocks: func(ctx context.Context) iter.Seq2[Block, error] {
+				return func(yield func(Block, error) bool) {
+					r.fromNodes(ctx, gap)(func(b Block, err error) bool { return !r.isMoving() && yield(b, err) })
+				}
+			},
 			blob: func(ctx context.Context, among *run, commitment chain.Hash) error {
 				if err := r.checkBlob(ctx, commitment); !errors.Is(err, ErrLacks) {
 					return err

@@ -12,6 +12,9 @@ import (
 // What has failed is tried again after firstPause, and then ever less often.
 const firstPause, longestPause = time.Second, 10 * time.Minute
 
+// restsPerAttempt is how many times its own duration passes after a long attempt that achieved nothing.
+const restsPerAttempt = 20
+
 // Run keeps the archive up to date until ctx ends. One worker follows the chain from its latest block, so no failure ever holds
 // up new blobs: it leaves a gap instead. A second fills gaps from the nodes, and a third from objects that the store turns out to have.
 // The others find the gaps that the progress does not know of, and save them.
@@ -29,7 +32,7 @@ func (a *Archive) Run(ctx context.Context, isMoving func() bool) {
 	workers.Go(func() { c.sweep(ctx) })
 	workers.Go(func() { c.doubtWindow(ctx) })
 	workers.Go(func() { a.saveChanges(ctx) })
-	workers.Go(func() { (&rescuer{filler: f}).run(ctx, isMoving) })
+	workers.Go(func() { (&rescuer{filler: f, isMoving: isMoving}).run(ctx) })
 	workers.Wait()
 }
 
@@ -53,13 +56,17 @@ func (a *Archive) whileGaps(ctx context.Context, attempt func(context.Context)) 
 	var pauses limit.Backoff
 	for ctx.Err() == nil {
 		before, newGap := a.watchGaps()
+		began := time.Now()
 		if len(before) > 0 {
 			attempt(ctx)
 		}
+		var rest time.Duration
 		if !slices.Equal(before, a.snapshot().gaps()) {
 			pauses = limit.Backoff{}
+		} else if took := time.Since(began); took > longestPause/2 { // A vast gap that is there for good must not keep the store busy.
+			rest = min(restsPerAttempt*took, a.client.Genesis().CharterInForce().Retention.Duration/restsPerAttempt)
 		}
-		if sleep(ctx, pauses.Next(firstPause, longestPause), newGap) {
+		if sleep(ctx, max(rest, pauses.Next(firstPause, longestPause)), newGap) {
 			pauses = limit.Backoff{}
 		}
 	}
