@@ -104,3 +104,26 @@ func TestASavedSignedBatchGetsItsReceiptsAgainAfterTheLimitsShrank(t *testing.T)
 		}
 	})
 }
+
+func TestASignedBatchIsNotCalledTooLargeWhileNoNodeAnswers(t *testing.T) {
+	runWithSlots(t, 2, func(ctx context.Context, n *apitest.Network) {
+		node, key := n.Add(), chaintest.Key("writer")
+		node.Enforce(&chain.Registry{Namespaces: []chain.Registration{{Name: "a", Writers: []chain.PublicKey{key.Public()}}}})
+		n.Amend(func(m *chain.Motion) { m.MaxBlobs = 12 })
+		for n.CharterInForce().MaxBlobs != 12 {
+			time.Sleep(time.Second)
+		}
+		back := time.Now().Add(20 * time.Second)
+		c := must(startWith("", n, node, func(cfg *client.Config) {
+			cfg.Key, cfg.HTTP = &key, &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+				if time.Now().Before(back) {
+					return nil, errors.New("connection refused")
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			})}
+		}))
+		if _, err := c.PostBatch(ctx, "a", []byte("1"), []byte("2"), []byte("3")); err != nil {
+			t.Error(err)
+		}
+	})
+}

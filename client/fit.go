@@ -9,8 +9,10 @@ import (
 
 // checkPost refuses what no node would take, so that it is not signed in vain.
 func (c *Client) checkPost(ctx context.Context, refs []chain.BlobRef) error {
-	if !c.genesis.NewestCharter().Fits(refs) && len(refs) <= chain.MaxBlobsPerBlock {
-		_ = c.SyncCharters(ctx) // If no node answers, the limit that is known stands.
+	if !c.genesis.NewestCharter().Fits(refs) && !c.genesis.CharterInForce().Fits(refs) && len(refs) <= chain.MaxBlobsPerBlock {
+		if _, err := c.Testified(ctx); err != nil { // Only a quorum can say that no later charter is in force.
+			return err
+		}
 	}
 	ch, err := c.charterFor(ctx, refs)
 	if err != nil {

@@ -141,7 +141,9 @@ var errNotSent = errors.New("the post was not sent")
 func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, blobs [][]byte, taken *atomic.Int32) ([]Proven, error) {
 	ns := refs[0].Namespace
 	send := func() ([]Proven, error) {
-		if err := c.checkWriter(ctx, n, ns); err != nil {
+		if err := c.checkWriter(ctx, n, ns); errors.Is(err, ErrForbidden) {
+			return c.savedOrElse(ctx, n, refs, err)
+		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", errNotSent, err)
 		}
 		elapsed, known := c.time.read()
@@ -186,6 +188,26 @@ func (c *Client) checkWriter(ctx context.Context, n Node, ns chain.Namespace) er
 	}
 	c.writes.Store(ns, nil)
 	return nil
+}
+
+// savedOrElse returns the receipts of blobs that are all saved within the retry window, as by a writer that has since been replaced.
+func (c *Client) savedOrElse(ctx context.Context, n Node, refs []chain.BlobRef, refusal error) (receipts []Proven, _ error) {
+	for _, ref := range refs {
+		r, err := n.ReceiptIn(ctx, ref.Namespace, ref.Commitment)
+		var latest chain.Certified
+		if err == nil {
+			latest, err = c.latestFrom(ctx, n, brief)
+		}
+		if err != nil && !isFinal(err) {
+			refusal = err
+		}
+		ch := c.genesis.CharterAt(r.Height)
+		if err != nil || r.BlobRef != ref || r.WindowEnd() <= latest.Header().Time.Add(ch.Retention.Duration-ch.RetryWindow()) {
+			return nil, fmt.Errorf("%w: %w", errNotSent, refusal)
+		}
+		receipts = append(receipts, Proven{Receipt: r})
+	}
+	return receipts, nil
 }
 
 // learnTime gets the latest block from a node. From one that cannot commit it gets the last

@@ -68,11 +68,16 @@ func (s *server) unlessBehind(r *http.Request, judge *chain.Charter, err error) 
 	return err
 }
 
-// receiptsOrElse returns those of blobs that are all saved within the retry window, and otherwise a refusal.
-func (s *server) receiptsOrElse(ctx context.Context, ns chain.Namespace, blobs []chain.Blob, refusal error) ([]chain.Receipt, error) {
+// unlessSaved is receiptsOrElse for a node that is not yet known to be current.
+func (s *server) unlessSaved(ctx context.Context, ns chain.Namespace, blobs []chain.Blob, refusal error) ([]chain.Receipt, error) {
 	if err := s.requireCurrent(ctx); err != nil {
 		return nil, err
 	}
+	return s.receiptsOrElse(ns, blobs, refusal)
+}
+
+// receiptsOrElse returns those of blobs that are all saved within the retry window, and otherwise a refusal.
+func (s *server) receiptsOrElse(ns chain.Namespace, blobs []chain.Blob, refusal error) ([]chain.Receipt, error) {
 	var receipts []chain.Receipt
 	for _, blob := range blobs {
 		place, isRepeat, err := repeated(s.Genesis, s.Store, blob.Ref(ns))

@@ -83,7 +83,7 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 		}
 		err = s.Genesis.AdmitPost(s.Store.Bounds().Tip, s.Backend.Registry(), post)
 	}
-	if err != nil {
+	if err != nil && !(errors.Is(err, chain.ErrNotAuthorised) && s.isCommitted(post)) { // A former writer's repeat gets its receipts.
 		return chain.VerifiedPost{}, s.refuseSignature(err)
 	}
 	return post, nil

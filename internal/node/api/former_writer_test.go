@@ -1,0 +1,53 @@
+package api_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+func TestASavedPostGetsItsReceiptAgainAfterItsWriterWasReplaced(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node := t.Context(), n.Add()
+		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{node.URL}, Key: &writer, HTTP: n.HTTP}))
+		defer time.Sleep(time.Minute) // The client renews its testimony for a while.
+		saved := must(c.Post(ctx, "a", []byte("saved")))
+		node.Enforce(new(n.FirstRegistry.With(chain.Registration{Name: "a", Writers: []chain.PublicKey{chaintest.Key("successor").Public()}})))
+		for how, post := range map[string]func([]byte) (chain.Receipt, error){
+			"unsigned": func(data []byte) (chain.Receipt, error) { return node.Post(ctx, "a", data) },
+			"signed": func(data []byte) (chain.Receipt, error) {
+				signed := n.SignPost(writer, nil, []chain.BlobRef{must(chain.NewBlob(data)).Ref("a")}, node.Store.Bounds().Tip.Elapsed)
+				receipts, err := node.PostSigned(ctx, signed, data)
+				return append(receipts, chain.Receipt{})[0], err
+			},
+			"by a new client": func(data []byte) (chain.Receipt, error) {
+				return must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{node.URL}, Key: &writer, HTTP: n.HTTP})).Post(ctx, "a", data)
+			},
+		} {
+			if again, err := post([]byte("saved")); again != saved {
+				t.Errorf("%s, the repeat got %v", how, err)
+			}
+			wantCode(t, how+", a new blob", errOf(post([]byte("new"))), client.ErrForbidden)
+		}
+	}, ownedByWriter)
+}
+
+func TestAMistypedCommitmentIsNotCalledExpired(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		bug := known.Open(t, 6106, "got 410")
+		node := n.Add()
+		mistyped := must(node.Post(t.Context(), "a", []byte("x"))).Commitment
+		mistyped[len(mistyped)-1] ^= 1
+		time.Sleep(3 * retention)
+		if got := ask(node, fmt.Sprint("GET /v1/blobs/", mistyped), nil); got.StatusCode != http.StatusNotFound {
+			bug.Errorf("a commitment that nobody posted got %d", got.StatusCode)
+		}
+	})
+}
