@@ -391,7 +391,7 @@ func TestALongGapOfExpiredHeadersIsFetchedAgain(t *testing.T) {
 }
 
 // The proxy has begun an archive in the bare mount point, which the disk then covers.
-func TestAProxyThatStartsBeforeItsDiskIsMountedLosesNothingInSilence(t *testing.T) {
+func TestAProxyThatStartsBeforeItsDiskIsMountedMovesToIt(t *testing.T) {
 	run(t, func(w *world) {
 		folder := filepath.Join(w.t.TempDir(), "archive")
 		inFolder := func(c *Config) { c.Archive, c.Namespaces = must(objects.Open(folder)), c.Namespaces[:1] }
@@ -404,9 +404,9 @@ func TestAProxyThatStartsBeforeItsDiskIsMountedLosesNothingInSilence(t *testing.
 		time.Sleep(time.Second / 3) // between two saves
 		must(0, errors.Join(os.Rename(folder, folder+".covered"), os.Rename(folder+".disk", folder)))
 		frames = append(frames, p.put(100))
-		p.want(503, "not the folder that was opened", p.do("GET", "/readyz", nil))
-		p.stop()
-		w.restartAlone(w.start(inFolder), inFolder).wantFrames(0, frames...)
+		w.prune()
+		p.wantWhole(w.Network)
+		w.restartAlone(p, inFolder).wantFrames(0, frames...)
 	})
 }
 

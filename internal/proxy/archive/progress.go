@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
 const (
-	progressName = "/progress.json"
+	progressName = "/" + objects.ProgressName
 	maxProgress  = 16 << 20
 )
 

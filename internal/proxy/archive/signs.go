@@ -55,6 +55,8 @@ func (a *Archive) recognize(ctx context.Context, s *sign) error {
 	}
 	if s.wasReplaced {
 		a.log.Error("an object of the archive was not what this proxy wrote, so all of it is checked again", "object", s.key)
+		a.links.written.Clear()
+		a.links.loaded.Store(false)
 		a.doubt(everyHeight)
 	}
 	s.stored, s.isKnown, s.wasReplaced = found, true, false

@@ -26,7 +26,7 @@ type folder struct {
 }
 
 // OpenFolder returns a store with a file for each object. It creates the folder if that is missing.
-// The store fails for as long as the path leads to another folder, as when its disk is not mounted.
+// The store fails for as long as the path leads to a folder with no archive, as when its disk is not mounted.
 func OpenFolder(fs vfs.FS, root string) (Store, error) {
 	if root == "" {
 		return nil, errors.New("name a folder or an s3:// URL")

@@ -91,14 +91,31 @@ func isForbidden(err error) bool {
 }
 
 // requireSame fails unless the path still leads to the folder that was opened.
+// If it leads to another archive, as when the disk was mounted late, later requests go there. The caller finds out what that one lacks.
 func (f *folder) requireSame() error {
-	sign := f.root
-	if path := f.mark.path.Load(); path != nil {
+	sign, path := f.root, f.mark.path.Load()
+	if path != nil {
 		sign = *path
 	}
 	_, err := f.fs.Stat(sign)
 	if errors.Is(err, fs.ErrNotExist) {
+		if path != nil && f.hasArchive() && f.mark.path.CompareAndSwap(path, nil) {
+			f.made.Clear()
+			_ = f.findMark() // Or the next put makes one.
+		}
 		return fmt.Errorf("%s is gone, so this is not the folder that was opened; mount its disk again, or restart the proxy", sign)
 	}
 	return err
+}
+
+// hasArchive reports whether the folder has the progress of any chain's namespace. One of an earlier release has no mark.
+func (f *folder) hasArchive() bool {
+	var has func(dir string, depth int) bool
+	has = func(dir string, depth int) bool {
+		names, _ := f.fs.List(dir) // It may be a file.
+		return slices.ContainsFunc(names, func(name string) bool {
+			return depth == 0 && name == ProgressName || depth > 0 && has(f.fs.PathJoin(dir, name), depth-1)
+		})
+	}
+	return has(f.root, 2)
 }

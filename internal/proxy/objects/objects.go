@@ -14,6 +14,9 @@ import (
 // ErrMissing says that the store works, and has no such object.
 var ErrMissing = errors.New("no such object")
 
+// ProgressName is that of the object which each archive has, in the folder CHAIN/NAMESPACE.
+const ProgressName = "progress.json"
+
 // Store is safe for concurrent use. Keys are paths with slashes.
 type Store interface {
 	// Get returns an object's first limit bytes.
