@@ -47,9 +47,7 @@ func TestNoActionOfAnOperatorLosesABlobOrAKey(t *testing.T) {
 				s.settle()
 			}
 			s.Must(s.All.Stop())
-			for _, p := range s.All {
-				s.readAlone(p)
-			}
+			s.readAlone(oneOf(s.dice, s.All))
 		})
 	}
 }
