@@ -10,6 +10,5 @@
 **Cause.** The command opened the store as a node does, which prunes, and went by the void charter.
 
 **Fix.** `last-block` and `order` open the store read-only. Besides, [nothing expires](a-start-without-charters-deleted-blobs.md) under a charter that the tip does not name.
-They still migrate a store of format 4, which cannot be read otherwise. That deletes no blob.
 
 **Cost.** They no longer begin to rebuild a lost index. They could not use such a store before either.

@@ -119,8 +119,34 @@ func (s *Store) openIndex4() bool {
 	return err == nil
 }
 
-// admit4 is [Store.admit] and [Store.load] for that format.
+// admit4 is [Store.admit] for that format.
 func (s *Store) admit4() (*state, error) {
+	st, err := s.loadState4()
+	if err != nil {
+		return nil, err
+	}
+	left := st.Bounds
+	if err := s.expire(&left, s.index.brief); err != nil {
+		return nil, err
+	}
+	return st, s.checkWindow(st.Bounds, left)
+}
+
+// read4 makes a store whose index [Store.openIndex4] has opened ready for reading.
+func (s *Store) read4() error {
+	st, err := s.loadState4()
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrRebuilding) {
+		err = (&migration4{Store: s}).notWhole()
+	}
+	if err != nil {
+		return errors.Join(err, s.index.close())
+	}
+	s.current.Store(st)
+	s.recent.reset(st.Tip)
+	return nil
+}
+
+func (s *Store) loadState4() (*state, error) {
 	st, err := s.index.loadState()
 	switch {
 	case err != nil:
@@ -145,11 +171,7 @@ func (s *Store) admit4() (*state, error) {
 			return nil, ErrCorrupt
 		}
 	}
-	left := st.Bounds
-	if err := s.expire(&left, s.index.brief); err != nil {
-		return nil, err
-	}
-	return st, s.checkWindow(st.Bounds, left)
+	return st, nil
 }
 
 // scan visits all records but the states.

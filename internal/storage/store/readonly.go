@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -13,17 +14,20 @@ import (
 
 var errReadOnly = errors.New("the store was opened only to be read")
 
-// OpenToRead opens the store in dir without creating, repairing or pruning anything. Every write to it fails.
-// Only a store of format 4 changes, since it cannot be read before its migration. That needs the options, and deletes no blob.
+// OpenToRead opens the store in dir without creating, migrating, repairing or pruning anything. Every write to it fails.
 func OpenToRead(fs vfs.FS, dir string, g *chain.Genesis, options Options) (*Store, error) {
-	if err := newStore(fs, dir, g, options).migrate4(); err != nil {
-		return nil, err
-	}
 	s := newStore(fs, dir, g, options)
+	l, itsFormat, errLabel := s.readLabelAndFormat()
 	blank, err := s.isBlank()
-	if blank {
+	switch err = cmp.Or(errLabel, err); {
+	case err != nil:
+	case (l == nil || itsFormat == leaving4) && !blank && s.openIndex4():
+		err = s.read4()
+	case itsFormat == leaving4:
+		err = errLeaving4
+	case blank:
 		s, err = Open(vfs.NewMem(), "store", g, Options{})
-	} else if err == nil {
+	default:
 		err = s.load(fs, dir, true)
 	}
 	if err != nil {
