@@ -231,8 +231,9 @@ func (d *distant) deferFloor(r *record, entries []entry) (sent []entry, needsCom
 	return append([]entry{{floor: &want.floor}, {loss: &want.loss}}, sent...), needsCommit
 }
 
+// noteCommit leaves out the blocks that are far from the record, so that catching up takes no round trips.
 func (d *distant) noteCommit(r *record, at chain.Position) (err error) {
-	if reaches(at.Height, r.Height(), d.remote.certified) {
+	if at.Height+1 >= r.Height() && reaches(at.Height, r.Height(), d.remote.certified) {
 		_, err = d.remote.ask(&Request{Committed: &at}, 0)
 	}
 	return err

@@ -191,3 +191,17 @@ func TestASignersMarkShowsItsNodesLastCommit(t *testing.T) {
 		t.Errorf("it starts with %+v", start)
 	}
 }
+
+func TestCatchingUpTakesNoRoundTrips(t *testing.T) {
+	b := newBooth(t)
+	_, s := b.node(b.CommitAt(5000))
+	if _, err := s.Vote(chain.Position{Height: 5001, Step: chain.Prevote}, chain.Hash{}); err != nil {
+		t.Fatal(err)
+	}
+	b.isAway = true
+	for _, height := range []uint64{7, 9000} {
+		if err := s.NoteCommit(chain.Position{Height: height, Step: chain.Precommit}); err != nil || s.Mute() != nil {
+			t.Errorf("block %d needs the signer: %v, %v", height, err, s.Mute())
+		}
+	}
+}
