@@ -22,6 +22,7 @@ contract BargeVerifier {
         uint64 from; // its first height
         uint64 era; // in which it was handed over
         uint64 power; // of all its members
+        bytes32 announcement; // the hash of the block that announced it, or zero if a later one handed it over
     }
 
     /// @dev It gives up what earlier eras have committed above a height, and voids the eras between its branch and its own.
@@ -46,6 +47,8 @@ contract BargeVerifier {
 
     Charter[] private _charters;
     Order[] private _orders; // by rising era
+    /// @dev The blocks that each order is known to keep. Those of a fork's other branch have the same era and heights.
+    mapping(uint64 order => mapping(uint64 height => bytes32 hash)) private _kept;
     /// @notice The latest era that it has been given.
     uint64 public era;
 
@@ -57,6 +60,7 @@ contract BargeVerifier {
     error NotAttested(Verdict verdict);
     error NotByTheOperator();
     error OrderIsKnown();
+    error NotKept(uint64 height);
     error CannotStoreRoll();
     error StartWasGivenUp();
 
@@ -71,7 +75,7 @@ contract BargeVerifier {
         (GENESIS, era, FIRST_HEIGHT, FIRST_CHARTER) = (bytes32(start), _u64(start, 32), _u64(start, 40), _u64(roll, 0));
         require(FIRST_HEIGHT > 0 && FIRST_HEIGHT >= _u64(roll, 8), Malformed());
         FIRST_ERA = era;
-        _add(roll, era);
+        _add(roll, era, 0);
     }
 
     /// @notice Says whether these very bytes were saved as a blob in a namespace at a height.
@@ -110,7 +114,7 @@ contract BargeVerifier {
         require(uint256(c.charter) + 1 == nextCharter(), NotTheNextCharter(nextCharter()));
         Verdict verdict = _judge(handover[:size], 0, type(uint64).max);
         require(verdict == Verdict.Valid, NotAttested(verdict));
-        _add(handover[size:], c.era);
+        _add(handover[size:], c.era, c.height + CHARTER_DELAY == uint64(bytes8(handover[size + 8:])) ? c.hash : bytes32(0));
     }
 
     /// @notice Takes an order to give up blocks, which the operator of the newest charter has signed, and drops the charters that it voids.
@@ -120,7 +124,7 @@ contract BargeVerifier {
         require(order.length >= BRANCH_AT + 8 + 64, Malformed());
         require(_charters.length > 0, StartWasGivenUp());
         Order memory o = Order(uint64(bytes8(order)), uint64(bytes8(order[8:])), uint64(bytes8(order[BRANCH_AT:])));
-        require(o.era > FIRST_ERA, OrderIsKnown());
+        require(o.era > FIRST_ERA || (o.era > 0 && o.era < FIRST_ERA && _hasBegun(o.era)), OrderIsKnown());
         for (uint256 i = 0; i < _orders.length; ++i) {
             require(_orders[i].era != o.era, OrderIsKnown());
         }
@@ -132,16 +136,37 @@ contract BargeVerifier {
         bool isLacking = before < newest && _hasBegun(o.era);
         require(_isSignedByOperator(order, newest) || (isLacking && _isSignedByOperator(order, before)), NotByTheOperator());
 
+        _kept[o.era][o.kept] = bytes32(order[16:]);
         _orders.push(o);
         for (uint256 i = _orders.length - 1; i > 0 && _orders[i - 1].era > o.era; --i) {
             _orders[i] = _orders[i - 1];
             _orders[i - 1] = o;
         }
         if (o.era > era) era = o.era;
-        uint256 left = before < newest ? _charters.length : 0; // A charter of its era descends from them all.
+        if (before == newest) _dropVoidCharters(); // A charter of its era descends from them all.
+        emit OrderObeyed(o.era, o.kept, nextCharter());
+    }
+
+    /// @notice Takes headers that lead down from a block which an order keeps. No other block from before the order counts at their parents' heights.
+    /// @param headers A line of `barge contract trace`: order's era u64 | first header's height u64 | (length u32 | brief header)...
+    function trace(bytes calldata headers) external {
+        require(headers.length > 16, Malformed());
+        mapping(uint64 height => bytes32 hash) storage kept = _kept[uint64(bytes8(headers))];
+        uint64 height = uint64(bytes8(headers[8:]));
+        for (bytes calldata rest = headers[16:]; rest.length > 0; --height) {
+            uint256 end = 4 + uint256(uint32(bytes4(rest)));
+            require(sha256(bytes.concat("barge/1/header\x00", rest[4:end])) == kept[height], NotKept(height));
+            require(rest[4] == 0, Malformed()); // Version 0 has another layout, and no attestations.
+            kept[height - 1] = Proofs.parent(rest[4:end]);
+            rest = rest[end:];
+        }
+        if (_charters.length > 1 && _charters[_charters.length - 1].era < uint64(bytes8(headers))) _dropVoidCharters();
+    }
+
+    function _dropVoidCharters() private {
+        uint256 left = 0;
         while (left < _charters.length && _isKept(left)) ++left;
         while (_charters.length > left) _charters.pop();
-        emit OrderObeyed(o.era, o.kept, nextCharter());
     }
 
     /// @dev Says whether a hand-over of a later era gives an earlier charter another successor, and names signers that have
@@ -182,7 +207,7 @@ contract BargeVerifier {
         for (uint256 i = 0; i < _orders.length; ++i) {
             shown = shown || _orders[i].branch == ofEra;
         }
-        return shown && !_isGivenUp(ofEra, 0);
+        return shown && !_isGivenUp(ofEra, 0, 0, true);
     }
 
     function _isSignedByOperator(bytes calldata order, uint256 index) private view returns (bool) {
@@ -193,7 +218,7 @@ contract BargeVerifier {
 
     function _judge(bytes calldata attested, uint64 lowest, uint64 latestEra) private view returns (Verdict) {
         Claim memory c = attested.claim();
-        if (c.height < lowest || c.era < FIRST_ERA || c.charter < FIRST_CHARTER || _isGivenUp(c.era, c.height)) return Verdict.Invalid;
+        if (c.height < lowest || c.charter < FIRST_CHARTER || _isGivenUp(c.era, c.height, c.hash, true)) return Verdict.Invalid;
         uint256 index = c.charter - FIRST_CHARTER;
         if (index >= _charters.length) return Verdict.Unknown;
 
@@ -209,19 +234,23 @@ contract BargeVerifier {
     /// @dev All orders count, since the newest may return to the branch of one that had been replaced. The first charter's era is not known.
     function _isKept(uint256 index) private view returns (bool) {
         Charter storage charter = _charters[index];
-        return charter.from <= CHARTER_DELAY || !_isGivenUp(index == 0 ? 0 : charter.era, uint64(charter.from - CHARTER_DELAY));
+        return charter.from <= CHARTER_DELAY || !_isGivenUp(index == 0 ? 0 : charter.era, uint64(charter.from - CHARTER_DELAY), charter.announcement, index > 0);
     }
 
-    /// @dev Follows the orders back from the newest, each to the era of its kept block.
-    function _isGivenUp(uint64 inEra, uint64 height) private view returns (bool) {
+    /// @dev Follows the orders back from the newest, each to the era of its kept block, as chain/fate.go does. The hash may be zero.
+    /// @param beforeStart The answer for an earlier era than the first, if the orders lead through that. Its own order is not known.
+    function _isGivenUp(uint64 inEra, uint64 height, bytes32 hash, bool beforeStart) private view returns (bool) {
         uint64 branch = type(uint64).max;
         for (uint256 i = _orders.length; i > 0 && _orders[i - 1].era > inEra; --i) {
             Order memory o = _orders[i - 1];
             if (o.era > branch) continue;
+            if (o.era < FIRST_ERA && branch >= FIRST_ERA) break;
             if (height > o.kept || inEra > o.branch) return true;
+            bytes32 kept = _kept[o.era][height];
+            if (hash != 0 && kept != 0 && hash != kept) return true;
             branch = o.branch;
         }
-        return false;
+        return beforeStart && inEra < FIRST_ERA && branch >= FIRST_ERA;
     }
 
     /// @dev Says whether the signers have over two thirds of the power, and have all signed.
@@ -246,7 +275,7 @@ contract BargeVerifier {
     }
 
     /// @dev Keeps a roll as code, which costs a third as much as storage to write, and a hundredth to read. That holds 235 members.
-    function _add(bytes memory roll, uint64 inEra) private {
+    function _add(bytes memory roll, uint64 inEra, bytes32 announcement) private {
         // PUSH2 size, DUP1, PUSH1 10, PUSH0, CODECOPY, PUSH0, RETURN, and then the code to be returned.
         bytes memory creation = abi.encodePacked(hex"61", uint16(roll.length + 1), hex"80600a5f395ff3", hex"00", roll);
         address members;
@@ -259,7 +288,7 @@ contract BargeVerifier {
             power += uint64(uint256(_word(roll, end - 32)));
         }
         emit CharterAdded(nextCharter(), _u64(roll, 8));
-        _charters.push(Charter(sha256(roll), members, _u64(roll, 8), inEra, power));
+        _charters.push(Charter(sha256(roll), members, _u64(roll, 8), inEra, power, announcement));
     }
 
     function _u64(bytes memory data, uint256 offset) private pure returns (uint64) {

@@ -6,6 +6,7 @@ struct Claim {
     uint64 era;
     uint64 height;
     uint64 charter; // the number of the one that governs the block
+    bytes32 hash;
     bytes32 roll; // the SHA-256 of that charter's roll
     bytes32 nextRoll; // likewise for the one that is pending, or zero
     bytes32 rows; // the root above all the block's blobs
@@ -38,7 +39,13 @@ library Proofs {
     /// @dev era u64 | height u64 | hash 32 | charter u64 | roll 32 | next from u64 | next roll 32 | rows 32
     function claim(bytes calldata proof) internal pure returns (Claim memory c) {
         (c.era, c.height, c.charter) = (uint64(bytes8(proof)), uint64(bytes8(proof[8:])), uint64(bytes8(proof[48:])));
-        (c.roll, c.nextRoll, c.rows) = (bytes32(proof[56:]), bytes32(proof[96:]), bytes32(proof[128:]));
+        (c.hash, c.roll, c.nextRoll, c.rows) = (bytes32(proof[16:]), bytes32(proof[56:]), bytes32(proof[96:]), bytes32(proof[128:]));
+    }
+
+    /// @dev A brief header begins: 0 u8 | version u8 | length u8 | chain id | validators 32 | charter 32 | wait u8 | if that is not 0, next 32 | height u64 | parent 32
+    function parent(bytes calldata header) internal pure returns (bytes32) {
+        uint256 waitAt = 3 + uint256(uint8(header[2])) + 64;
+        return bytes32(header[waitAt + (header[waitAt] == 0 ? 9 : 41):]);
     }
 
     /// @notice Says whether a proof is well formed, and leads from a blob that is not skipped to its claim. It never reverts.

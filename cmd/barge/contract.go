@@ -26,7 +26,7 @@ func contractCommand() *cobra.Command {
 None of them sends a transaction.`,
 		Example: "  barge contract proof 42/0",
 	}
-	cmd.AddCommand(contractStartCommand(), contractProofCommand(), contractHandoverCommand(), contractOrderCommand())
+	cmd.AddCommand(contractStartCommand(), contractProofCommand(), contractHandoverCommand(), contractOrderCommand(), contractTraceCommand())
 	return cmd
 }
 
@@ -58,6 +58,9 @@ func printsArgument(cmd *cobra.Command, find func(context.Context, *client.Clien
 	return cmd
 }
 
+// maxContractMembers is how many fit in the 24,576 bytes of code in which the contract keeps a roll.
+const maxContractMembers = 235
+
 func contractStartCommand() *cobra.Command {
 	return printsArgument(&cobra.Command{
 		Use:   "start",
@@ -72,13 +75,16 @@ with it verifies the blocks from that charter's first on, or after an order from
 		if err := g.CheckPossession(); err != nil {
 			return argument{}, err
 		}
-		last, err := c.Testified(ctx)
+		last, err := blockToStartAt(ctx, c)
 		if err != nil {
 			return argument{}, err
 		}
 		ch, era := g.CharterAt(last.Header().Height), last.Certificate().Era
 		if !ch.Attests() {
 			return argument{}, fmt.Errorf("%w: the chain has no attestations until a quorum has run 'barge charter rotate'", client.ErrNotFound)
+		}
+		if len(ch.Validators) > maxContractMembers {
+			return argument{}, fmt.Errorf("the chain has %d validators, and the contract can hold %d", len(ch.Validators), maxContractMembers)
 		}
 		first := max(1, ch.From)
 		if era > 0 && (ch.Number == 0 || ch.Link().Certificate.Era < era) { // Some of this charter's blocks may have been given up.
@@ -89,6 +95,25 @@ with it verifies the blocks from that charter's first on, or after an order from
 		start.Height = first
 		return start, nil
 	})
+}
+
+// blockToStartAt waits while a charter from before the last order is pending, since a contract takes no hand-over from before its first era.
+func blockToStartAt(ctx context.Context, c *client.Client) (chain.Certified, error) {
+	for {
+		last, err := c.Testified(ctx)
+		if err != nil {
+			return last, err
+		}
+		next := c.Genesis().CharterAt(last.Header().Height).Successor()
+		if next == nil || next.Link().Certificate.Era >= last.Certificate().Era {
+			return last, nil
+		}
+		select {
+		case <-time.After(next.BlockInterval.Duration):
+		case <-ctx.Done():
+			return last, fmt.Errorf("no contract can start until charter %d begins, at height %d: %w", next.Number, next.From, ctx.Err())
+		}
+	}
 }
 
 func contractProofCommand() *cobra.Command {
@@ -129,10 +154,13 @@ contract's nextCharter returns. If no such charter has been announced, that is "
 		if err != nil {
 			return argument{}, usageErrorf("%q is not the number of a charter", args[0])
 		}
-		if c.Genesis().CharterNumbered(number) == nil {
-			if err := c.SyncCharters(ctx); err != nil {
-				return argument{}, err
-			}
+		// Neither the checkpoint nor one node will do. An order may have voided their charter of that number, or they may lack it.
+		last, err := c.Testified(ctx)
+		if err == nil && last.Header().Charter.IsPending() {
+			_, err = c.Block(ctx, last.Header().Height+1) // That cannot be read without a charter that was only just announced.
+		}
+		if err != nil {
+			return argument{}, err
 		}
 		ch := c.Genesis().CharterNumbered(number)
 		if ch == nil {

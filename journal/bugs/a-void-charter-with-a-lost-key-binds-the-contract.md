@@ -13,5 +13,6 @@
 A window of time in which the retired quorum alone counts was rejected, since keys are often replaced because they were stolen.
 
 **What is left.** If the void charter replaced two thirds of the keys too, nobody whom the verifier trusts has signed anything about the order. The verifier gets the same calls if thieves have the retired keys. A quorum of the void charter could sign the order, each on its own machine, which is untried.
+Nothing less can work: the marked test wants the very call that `TestRetiredKeysAloneTakeNoCharterBack` must refuse.
 
 **Cost.** Such a hand-over compares two rolls. The test prints its gas.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/connector/nitro"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -42,10 +41,10 @@ func withKeepers(t *testing.T, count int, interval time.Duration) *rollup {
 	return &rollup{Network: n, t: t, node: n.Validators[0], namespace: "rollup"}
 }
 
-// It shows the bug only if the verifier is deployed before the charter begins.
+// It tests something only if the verifier is deployed before the charter begins.
 func TestANewVerifierTakesACharterThatWasAnnouncedBeforeAnOrder(t *testing.T) {
 	t.Parallel()
-	bug, r := known.Sometimes(t, 2706, "NotAttested"), withKeepers(t, 1, 150*time.Millisecond)
+	r := withKeepers(t, 1, 150*time.Millisecond)
 	id := regexp.MustCompile(`(?m)^[0-9a-f]{64}$`).FindString(r.barge("charter", "propose", "--set", "max_blobs=8", "--operator-key", r.operator()))
 	for _, p := range r.Validators[1:] {
 		r.barge("charter", "approve", id, "--home", string(p.Dir), "--yes")
@@ -71,13 +70,13 @@ func TestANewVerifierTakesACharterThatWasAnnouncedBeforeAnOrder(t *testing.T) {
 	}
 	r.WaitBlocks(chain.CharterDelay, r.node)
 	if refusal := verifier.try("handOver", unhex(r.barge("contract", "handover", "1"))); refusal != nil {
-		bug.Errorf("the true hand-over gets %v", refusal)
+		t.Errorf("the true hand-over gets %v", refusal)
 	}
 }
 
 func TestTheHandoverCommandDropsAVoidCharterFromItsCheckpoint(t *testing.T) {
 	t.Parallel()
-	bug, r := known.Open(t, 2707, "is not about header"), withKeepers(t, 1, 50*time.Millisecond)
+	r := withKeepers(t, 1, 50*time.Millisecond)
 	genesis := filepath.Join(t.TempDir(), home.GenesisFile) // No other command then shares the checkpoint.
 	r.Must(os.WriteFile(genesis, must(os.ReadFile(filepath.Join(r.Dir, home.GenesisFile))), 0o644))
 	handover := func(timeout string) (string, error) {
@@ -100,14 +99,14 @@ func TestTheHandoverCommandDropsAVoidCharterFromItsCheckpoint(t *testing.T) {
 		return err
 	})
 	if got != want {
-		bug.Errorf("the command prints %.300s", got)
+		t.Errorf("the command prints %.300s", got)
 	}
 }
 
-// It shows the bug only if the contracts start below the batch's height.
+// It tests something only if the contracts start below the batch's height.
 func TestTheContractAndANodeAgreeOnABatchThatASecondOrderBroughtBack(t *testing.T) {
 	t.Parallel()
-	bug, r := known.Sometimes(t, 2711, "the node serves the batch: true"), withKeepers(t, 2, 50*time.Millisecond)
+	r := withKeepers(t, 2, 50*time.Millisecond)
 	short, long := r.Followers[0], r.Followers[1]
 	r.Must(short.Stop())
 	r.WaitBlocks(120, r.node)
@@ -127,6 +126,6 @@ func TestTheContractAndANodeAgreeOnABatchThatASecondOrderBroughtBack(t *testing.
 	})
 	proof := enhanced(certificate, host.prove("CertificateValidity", hexutil.Bytes(certificate)))
 	if verdict := r.validator.try("validateCertificate", proof); verdict != (batch != nil) {
-		bug.Errorf("the contract says %v, and the node serves the batch: %t", verdict, batch != nil)
+		t.Errorf("the contract says %v, and the node serves the batch: %t", verdict, batch != nil)
 	}
 }

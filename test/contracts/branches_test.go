@@ -1,0 +1,128 @@
+package contracts
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/test/harness"
+)
+
+func proofIn(n chaintest.Network, era chain.Era, height uint64) chain.BlobProof {
+	n.Era = era
+	return n.BlobProof(n.Header(n.AnchorAt(height-1), "a", treeBlob), 0)
+}
+
+func TestAnEarlierEraThanTheVerifiersFirstCountsOnlyWhileAnOrderReturnsToIt(t *testing.T) {
+	t.Parallel()
+	n := chaintest.New(1, chaintest.WithBLSKeys)
+	genesis, ref := n.Genesis.Hash(), treeBlob.Ref("a")
+	v := deploy(t, newEVM(), "BargeVerifier", append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(genesis[:], 2), 6), n.Roll()...))
+	obey := func(want any, o chain.Order) {
+		t.Helper()
+		v.expect(fmt.Sprint("order ", o.Era), want, "obey", n.SignOrder(n.OperatorKey, o).Append(nil))
+	}
+	obey("OrderIsKnown", chain.Order{Era: 1, Height: 20})
+	obey(nil, chain.Order{Era: 3, Height: 50, Branch: 2})
+	v.expectVerdict("what the first era's order gave up", invalid, ref, proofIn(*n, 1, 30))
+
+	obey(nil, chain.Order{Era: 4, Height: 40, Branch: 1})
+	obey(nil, chain.Order{Era: 1, Height: 20})
+	v.expectVerdict("what has been brought back", valid, ref, proofIn(*n, 1, 30))
+	v.expectVerdict("its ancestor", valid, ref, proofIn(*n, 0, 20))
+	v.expectVerdict("what that branch had given up", invalid, ref, proofIn(*n, 0, 21))
+	v.expectVerdict("the first era", invalid, ref, proofIn(*n, 2, 30))
+
+	obey(nil, chain.Order{Era: 5, Height: 50, Branch: 2})
+	v.expectVerdict("what is given up again", invalid, ref, proofIn(*n, 0, 20))
+	v.expectVerdict("the first era again", valid, ref, proofIn(*n, 2, 30))
+}
+
+func TestTheVerifierTakesTheHeadersThatTheCommandPrints(t *testing.T) {
+	t.Parallel()
+	r := withKeepers(t, 1, 50*time.Millisecond)
+	r.deploy()
+	r.WaitBlocks(130, r.All...)
+	r.Must(r.Followers[0].Stop())
+	r.verifier.expect("the order", nil, "obey", unhex(must(harness.Barge(t, "contract", "order", r.rollBackTo(r.Followers[0])))))
+	lines := strings.Fields(r.barge("contract", "trace", "1"))
+	r.verifier.expect("the second line first", "NotKept", "trace", unhex(lines[1]))
+	for _, line := range lines {
+		r.verifier.expect("in turn", nil, "trace", unhex(line))
+		t.Log("trace:", r.verifier.gas)
+	}
+}
+
+// Its caller has seen a block of the new era, but nobody has given it the order.
+func TestTheVerifierRefusesAGivenUpBlockBeforeItGetsTheOrder(t *testing.T) {
+	t.Parallel()
+	bug, n := known.Open(t, 5016, "was given up"), chaintest.New(1, chaintest.WithBLSKeys)
+	v, lost := deployVerifier(t, n.Genesis), proofIn(*n, 0, 11)
+	n.Obey(chain.Order{Era: 1, Height: 10})
+	v.expectVerdict("the new branch", unknown, treeBlob.Ref("a"), proofIn(*n, 1, 11))
+	if v.try("verify", refOf(treeBlob.Ref("a")), lost.Height, lost.Append(nil)) == true {
+		bug.Error("it accepts a block that was given up")
+	}
+}
+
+func TestAnOrderThatEveryNodeRefusesVoidsNothingInTheVerifier(t *testing.T) {
+	t.Parallel()
+	bug := known.Open(t, 5038, "has voided")
+	n := chaintest.New(1, chaintest.WithBLSKeys, func(p *chain.Params) { p.Retention = p.BlockInterval })
+	v, old := deployVerifier(t, n.Genesis), proofIn(*n, 0, 1)
+	blocks, next := n.Amend(n.Anchor(), func(*chain.Motion) {})
+	v.expect("a hand-over", nil, "handOver", handover(n, next.Charter))
+	for tip := blocks[len(blocks)-1]; next.LastExpiry().IsZero(); {
+		tip = next.Block(tip.Header().Anchor(), "")
+	}
+	order := n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Hash: n.Genesis.Hash()})
+	if n.VerifyOrder(order) == nil {
+		t.Fatal("nodes take the order")
+	}
+	if v.try("obey", order.Append(nil)); v.try("verify", refOf(treeBlob.Ref("a")), old.Height, old.Append(nil)) != true {
+		bug.Error("the operator's key alone has voided a block of an expired charter")
+	}
+}
+
+func TestTheVerifierTakesACharterOf236Validators(t *testing.T) {
+	t.Parallel()
+	bug, n := known.Open(t, 6107, "cannot hold"), chaintest.New(1, chaintest.WithBLSKeys)
+	v, roll := deployVerifier(t, n.Genesis), chaintest.New(236, chaintest.WithBLSKeys).Roll()
+	claim := proofIn(*n, 0, 1).Claim
+	claim.NextRoll = chain.Sum(roll)
+	if refusal := v.try("handOver", append(n.SignClaim(claim, first(1)).Append(nil), roll...)); refusal != nil {
+		bug.Errorf("it cannot hold the roll: %v", refusal)
+	}
+}
+
+func TestOneStaleNodeDeniesNoHandover(t *testing.T) {
+	t.Parallel()
+	r := withKeepers(t, 0, 50*time.Millisecond)
+	genesis := filepath.Join(t.TempDir(), "genesis.json") // It has no checkpoint beside it.
+	r.Must(os.WriteFile(genesis, must(os.ReadFile(r.GenesisFile())), 0o644))
+	r.amend("--set", "max_blobs=8", "--operator-key", r.operator())
+	stale := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})) // It has no links.
+	defer stale.Close()
+	slow := httptest.NewServer(&httputil.ReverseProxy{ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(request *httputil.ProxyRequest) {
+		time.Sleep(700 * time.Millisecond)
+		request.SetURL(must(url.Parse(r.node.API)))
+	}})
+	defer slow.Close()
+	got, err := harness.Barge(t, "contract", "handover", "1", "--node", stale.URL, "--node", slow.URL, "--genesis", genesis, "--timeout", "90s")
+	if err != nil || got != r.barge("contract", "handover", "1") {
+		t.Errorf("the command prints %.300s: %v", got, err)
+	}
+}
