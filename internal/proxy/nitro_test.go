@@ -81,7 +81,6 @@ func (w *world) rival() *apitest.Network {
 }
 
 func TestAProxyCallsAGivenUpCertificateInvalid(t *testing.T) {
-	bug := known.Open(t, 2609, "is another here")
 	runAttested(t, func(w *world) {
 		kept := w.rival()
 		p := w.start()
@@ -89,12 +88,11 @@ func TestAProxyCallsAGivenUpCertificateInvalid(t *testing.T) {
 		w.moveTo(kept)
 		time.Sleep(40 * time.Second)
 		p.want(200, "certificate validation failed", w.nitroAtNode().recover(certificate))
-		bug.Check(w.nitroAt(p).recover(certificate).has("certificate validation failed"))
+		p.want(200, "certificate validation failed", w.nitroAt(p).recover(certificate))
 	})
 }
 
 func TestANodeCallsACertificateOfAVoidEraInvalid(t *testing.T) {
-	bug := known.Open(t, 2705, `"proof":"0x01"`)
 	runAttested(t, func(w *world) {
 		first := w.Network
 		w.moveTo(w.rival())
@@ -102,7 +100,9 @@ func TestANodeCallsACertificateOfAVoidEraInvalid(t *testing.T) {
 		first.Enter(2000)
 		w.moveTo(first)
 		time.Sleep(3 * time.Second)
-		bug.Check(w.nitroAtNode()("generateCertificateValidityProof", certificate).has(`"proof":"0x00`))
+		if err := w.nitroAtNode()("generateCertificateValidityProof", certificate).has(`"proof":"0x00`); err != nil {
+			w.t.Error(err)
+		}
 	})
 }
 

@@ -38,6 +38,7 @@ type Network struct {
 	mu       sync.Mutex
 	nodes    []*Node
 	blocks   []chain.Block
+	order    chain.Order // that began the era
 	resumes  time.Time
 	ahead    time.Duration // of the bubble's clock, which is the client's
 	setBack  bool          // since the last block
@@ -99,7 +100,11 @@ func (n *Network) Halt(d time.Duration) {
 func (n *Network) Enter(era chain.Era) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.Era = era
+	n.Era, n.order = era, chain.Order{Era: era, Hash: n.Genesis.Hash()}
+	if len(n.blocks) > 0 {
+		kept := n.blocks[len(n.blocks)-1]
+		n.order.Height, n.order.Hash, n.order.Branch = kept.Header().Height, kept.Hash(), kept.Certificate().Era
+	}
 }
 
 // Amend has a charter approved, and returns once the chain has reached the last block before it. The nodes get all those blocks at once.
@@ -380,7 +385,7 @@ func (b backend) Status() client.Status {
 	defer b.network.mu.Unlock()
 	status := client.Status{Name: "f000", Role: "follower", State: b.state, CannotCommit: b.stall, Older: b.older}
 	if n := b.network; n.Era > 0 {
-		status.Order = n.SignOrder(n.OperatorKey, chain.Order{Era: n.Era, Hash: n.Genesis.Hash()})
+		status.Order = n.SignOrder(n.OperatorKey, n.order)
 	}
 	return status
 }

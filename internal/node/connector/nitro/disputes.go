@@ -28,9 +28,9 @@ type invalid struct {
 func (i *invalid) Error() string { return i.why.Error() }
 
 // judge returns a certificate that is valid, with its block. An error other than an [*invalid] is no verdict.
-func (e *exchange) judge(encoded []byte) (certificate, connector.Block, error) {
+func (e *exchange) judge(encoded []byte, firstHeight uint64) (certificate, connector.Block, error) {
 	c, err := parseCertificate(encoded, e.namespace)
-	if err == nil && c.Height < max(1, e.firstHeight()) {
+	if err == nil && c.Height < max(1, firstHeight) {
 		err = errors.New("its block is from before the contract's first")
 	}
 	if err != nil {
@@ -41,7 +41,7 @@ func (e *exchange) judge(encoded []byte) (certificate, connector.Block, error) {
 	}
 	switch err := e.Host.Genesis.VerifyAttested(c.Attested); {
 	case err == nil:
-		if block, err := e.blockOf(c); err == nil {
+		if block, err := e.blockOf(c, c.Era); err == nil {
 			return c, block, nil
 		}
 	case !errors.Is(err, chain.ErrUnknownCharter):
@@ -68,7 +68,7 @@ func (e *exchange) judgeAfresh(c certificate) (connector.Block, error) {
 	case c.Era < era && c.Height > tip:
 		return nil, errGivenUp
 	}
-	return e.blockOf(c)
+	return e.blockOf(c, era)
 }
 
 var (
@@ -76,41 +76,44 @@ var (
 	errRival   = reply.Refuse(client.ErrUnavailable, "A quorum has attested this certificate's block, and no order voids it, but the chain has another at that height. Tell the operator.")
 )
 
-// blockOf takes a certificate that a quorum has signed.
-func (e *exchange) blockOf(c certificate) (connector.Block, error) {
+// blockOf takes a certificate that a quorum has signed, and the latest era that is known to have begun.
+// An order keeps one block at each height, so the chain's own block settles what the orders at hand leave open.
+func (e *exchange) blockOf(c certificate, latest chain.Era) (connector.Block, error) {
 	block, err := e.Host.Block(e.R.Context(), e.namespace, c.Height)
 	if err != nil {
 		return nil, e.Host.Failure(err)
 	}
+	isSame := block.Header().Hash() == c.Hash
 	switch era, isKnown := block.Era(); {
-	case isKnown && era > c.Era:
-		return nil, errGivenUp
-	case block.Header().Hash() == c.Hash && (!isKnown || era == c.Era):
+	case isSame && isKnown && era == c.Era, isSame && !isKnown && e.Host.Genesis.Orders().Fate(c.Era, c.Height) != chain.GivenUp:
 		return block, nil
-	case !isKnown:
-		return nil, reply.Refuse(client.ErrUnavailable, "Block %d is another here, and without its certificate nothing shows that an order has replaced it. Ask an archive.", c.Height)
+	case c.Era < latest:
+		return nil, errGivenUp
 	}
 	return nil, errRival
 }
 
 // follow returns the batch of a certificate of either kind. The call says which of the rollup's batches it is.
 func (e *exchange) follow(call connector.RPCCall, encoded []byte) (connector.Frame, error) {
-	isOld := !bytes.HasPrefix(encoded, certificateTag)
+	isOld, firstHeight := !bytes.HasPrefix(encoded, certificateTag), e.firstHeight()
 	if !e.scope.IsZero() {
 		number, err := numberParam(call)
 		if err != nil {
 			return connector.Frame{}, err
 		}
 		isOld = number < e.firstBatch() && connector.IsPointer(encoded)
+		if number < e.firstBatch() { // The contract has no say in it.
+			firstHeight = 0
+		}
 	}
 	if isOld {
 		return e.Host.Follow(e.R.Context(), e.namespace, encoded)
 	}
-	return e.followAttested(encoded)
+	return e.followAttested(encoded, firstHeight)
 }
 
-func (e *exchange) followAttested(encoded []byte) (connector.Frame, error) {
-	c, block, err := e.judge(encoded)
+func (e *exchange) followAttested(encoded []byte, firstHeight uint64) (connector.Frame, error) {
+	c, block, err := e.judge(encoded, firstHeight)
 	if err != nil {
 		return connector.Frame{}, err
 	}
@@ -188,7 +191,7 @@ func (e *exchange) proveValidity(call connector.RPCCall) error {
 		return err
 	}
 	proof := hexBytes{1}
-	_, _, err = e.judge(encoded)
+	_, _, err = e.judge(encoded, e.firstHeight())
 	if verdict, isInvalid := errors.AsType[*invalid](err); isInvalid && verdict.datedAt > 0 {
 		proof, err = e.date(encoded, verdict.datedAt)
 	} else if isInvalid {
@@ -230,7 +233,7 @@ func (e *exchange) proveRead(call connector.RPCCall) error {
 	if err != nil {
 		return err
 	}
-	batch, err := e.followAttested(encoded)
+	batch, err := e.followAttested(encoded, e.firstHeight())
 	if err != nil {
 		return err
 	}

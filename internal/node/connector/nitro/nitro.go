@@ -153,10 +153,8 @@ func (e *exchange) call() error {
 func (e *exchange) store(u connector.Upload) ([]byte, error) {
 	if !e.scope.IsZero() {
 		return e.storeAttested(u)
-	} else if !e.Host.Genesis.NewestCharter().Attests() {
-		return e.Host.Put(e.W, e.R, u)
 	}
-	isDeclared, settle := e.Host.Seek(e.R.Context(), e.namespace, chain.Sum([]byte(Declaration)))
+	isDeclared, settle := e.seekDeclaration()
 	if isDeclared {
 		return e.storeAttested(u)
 	}
@@ -168,6 +166,29 @@ func (e *exchange) store(u connector.Upload) ([]byte, error) {
 		return nil, reply.Refuse(client.ErrUnavailable, "The namespace %s takes attested certificates. Store the batch again, and add the contract's scope to the URL.", e.namespace)
 	}
 	return pointer, e.Host.Failure(err)
+}
+
+// seekDeclaration is [connector.Backend.Seek] for the declaration, which counts only on a chain that has attestations.
+// A proxy may learn that it has them only by the post that comes before settle.
+func (e *exchange) seekDeclaration() (isKnown bool, settle func() (bool, error)) {
+	attests := func() bool { return e.Host.Genesis.NewestCharter().Attests() }
+	isKnown, ask := e.Host.Seek(e.R.Context(), e.namespace, chain.Sum([]byte(Declaration)))
+	return isKnown && attests(), func() (bool, error) {
+		if !attests() {
+			return false, nil
+		}
+		return ask()
+	}
+}
+
+// maxBatchSize goes by the kind of certificate that [exchange.store] would give.
+func (e *exchange) maxBatchSize() int {
+	if e.scope.IsZero() {
+		if isDeclared, _ := e.seekDeclaration(); !isDeclared {
+			return chain.MaxPayloadSize
+		}
+	}
+	return chain.MaxPieces*chain.NarrowPieceSize - 1 // One more would get a zero added.
 }
 
 var takesCertificate = regexp.MustCompile(`"method"\s*:\s*"daprovider_(recover|collect|generate)`)
@@ -280,10 +301,7 @@ func (e *exchange) read(call connector.RPCCall) error {
 	case "daprovider_getSupportedHeaderBytes":
 		return e.Send(map[string]hexBytes{"headerBytes": {connector.PointerKind}})
 	case "daprovider_getMaxMessageSize":
-		if !e.scope.IsZero() {
-			return e.Send(map[string]int{"maxSize": chain.MaxPieces*chain.NarrowPieceSize - 1}) // One more would get a zero added.
-		}
-		return e.Send(map[string]int{"maxSize": chain.MaxPayloadSize})
+		return e.Send(map[string]int{"maxSize": e.maxBatchSize()})
 	case "daprovider_generateCertificateValidityProof":
 		return e.proveValidity(call)
 	case "daprovider_generateReadPreimageProof":

@@ -1,0 +1,48 @@
+package proxy
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/node/connector/nitro"
+)
+
+func TestAScopeSparesTheBatchesBeforeItsFirst(t *testing.T) {
+	runAttested(t, func(w *world) {
+		p := w.start()
+		certificate, scope := certificateOf(w.nitroAt(p)), nitro.Scope(w.Genesis, "a", 100, 8)
+		for batch, want := range map[int]string{7: batchAsRead, 8: "certificate validation failed"} {
+			call := fmt.Appendf(nil, `{"id":1,"method":"daprovider_recoverPayload","params":["%#x","0x","0x%080d%s"]}`, batch, 0, certificate[2:])
+			p.want(200, want, p.do("POST", "/nitro/a?scope="+scope.String(), call))
+		}
+	})
+}
+
+func TestAHostThatLearnsOfAttestationsByThePostIssuesNoPointer(t *testing.T) {
+	run(t, func(w *world) {
+		w.Amend(func(m *chain.Motion) { m.Validators = []chain.Member{chaintest.Attester("heir")} })
+		declare(w)
+		answers := time.Now().Add(2 * time.Second)
+		w.fail(func(_ *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			time.Sleep(max(time.Microsecond, time.Until(answers)))
+			return honest()
+		}, 0, 1, 2)
+		p := w.start(withOnlyTheGenesis)
+		p.want(200, "takes attested certificates", p.storeWithoutAScope())
+		p.want(200, anAttestedCertificate, p.storeWithoutAScope())
+	})
+}
+
+func TestADeclaredNamespaceNamesTheSizeOfAttestedBatches(t *testing.T) {
+	runAttested(t, func(w *world) {
+		p, call := w.start(), []byte(`{"id":1,"method":"daprovider_getMaxMessageSize","params":[]}`)
+		p.want(200, fmt.Sprint(chain.MaxPayloadSize), p.do("POST", "/nitro/a", call))
+		declare(w)
+		p.storeWithoutAScope()
+		p.want(200, fmt.Sprint(chain.MaxPieces*chain.NarrowPieceSize-1), p.do("POST", "/nitro/a", call))
+	})
+}
