@@ -27,6 +27,7 @@ type history struct {
 	orders    Orders        // that one, after the earlier ones that are known
 	kept      *Header       // of that order's last block, if it has been shown and the tree has its charters
 	expiry    expiry
+	revoked   []PublicKey // see revoked.go
 
 	proofs memo[Readiness, struct{}] // of possession, for charters that are yet to come
 }

@@ -245,7 +245,7 @@ var ErrMisdated = errors.New("the post is dated too far from the chain's time")
 
 // AdmitPost returns why a node with some tip and registry must refuse a post for its signature, or nil.
 func (g *Genesis) AdmitPost(tip Anchor, r *Registry, p VerifiedPost) error {
-	if err := r.Authorise(p); err != nil {
+	if err := g.AdmitKey(r, p.Namespace(), p.Author(), p.ByMember()); err != nil {
 		return err
 	}
 	if p.End() < tip.Elapsed || p.Time() > tip.Elapsed+g.PostLead() {

@@ -17,7 +17,18 @@ import (
 
 func TestARevokedKeyStaysOutAfterTheRevocationsBlockIsGivenUp(t *testing.T) {
 	t.Parallel()
-	bug, n := known.Open(t, 3110, "the revoked key has posted"), harness.Start(t, harness.Size(2, 1))
+	expectRevokedAfterRollback(t, t, func(home.Dir) error { return nil })
+}
+
+func TestARevokedKeyStaysOutAtAValidatorThatHasLostTheGivenUpRevocation(t *testing.T) {
+	t.Parallel()
+	bug := known.Open(t, 3110, "the revoked key has posted")
+	expectRevokedAfterRollback(t, bug, func(dir home.Dir) error { return os.Remove(dir.Path(home.RevokedFile)) })
+}
+
+// expectRevokedAfterRollback posts at a validator to whose home something has happened meanwhile.
+func expectRevokedAfterRollback(t *testing.T, verdict interface{ Error(...any) }, befall func(home.Dir) error) {
+	n := harness.Start(t, harness.Size(2, 1))
 	keeper, operator, keyFile, key := n.Followers[0], filepath.Join(n.Dir, devnet.OperatorKeyFile), filepath.Join(t.TempDir(), "writer.key"), home.NewKey()
 	barge := func(args ...string) error {
 		_, err := harness.Barge(t, append(args, "--node", n.Validators[0].API, "--genesis", filepath.Join(n.Dir, home.GenesisFile))...)
@@ -34,13 +45,14 @@ func TestARevokedKeyStaysOutAfterTheRevocationsBlockIsGivenUp(t *testing.T) {
 	for _, p := range n.Validators {
 		n.Must(errors.Join(err, os.RemoveAll(p.Dir.Store())))
 	}
+	n.Must(befall(n.Validators[0].Dir))
 	n.Start(n.All...)
 	n.WaitBlocks(4, n.All...)
 	n.WaitReady(n.All...)
 	writer, err := client.New(client.Config{Genesis: n.Genesis.Copy(), Nodes: []string{n.Validators[0].API}, Key: &key})
 	n.Must(err)
 	if _, err := writer.Post(n.Context(), "acme", []byte("x")); err == nil {
-		bug.Error("the revoked key has posted")
+		verdict.Error("the revoked key has posted")
 	} else if !errors.Is(err, client.ErrForbidden) {
 		t.Error(err)
 	}

@@ -101,7 +101,7 @@ func (s *server) getWriter(w http.ResponseWriter, r *http.Request) error {
 	}
 	registry, err := s.registryInForce(r.Context())
 	_, isMember := s.Genesis.CharterInForce().NameOf(key)
-	refusal := registry.AuthoriseKey(ns, key, isMember)
+	refusal := s.Genesis.AdmitKey(registry, ns, key, isMember)
 	if unknown, ok := errors.AsType[*client.Problem](err); ok {
 		unknown.WasWriter = refusal == nil && s.Backend.IsOnChosenBranch()
 	}

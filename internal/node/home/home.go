@@ -10,7 +10,7 @@
 //
 //	signing-copy.log  the second copy of a validator's signing record
 //	charters/         the second copy of the charters that have followed the genesis
-//	revoked.bin       the last registry that it has seen change whose tickets are void
+//	revoked.bin       the last registry that has shown it a new revocation; revoked-HASH.bin has any that this lacks
 //
 // A home names nothing outside itself, so it can be copied to another machine.
 package home

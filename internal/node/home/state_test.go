@@ -21,7 +21,7 @@ func TestRevocationsAreKeptInTheStateFolder(t *testing.T) {
 	}
 	want := func(sequence uint64) {
 		t.Helper()
-		if kept, err := h.Revocations(); err != nil || kept == nil || kept.Sequence != sequence {
+		if kept, err := h.Revocations(); err != nil || kept == nil || kept[0].Sequence != sequence {
 			t.Fatalf("got %+v and %v, want registry %d", kept, err, sequence)
 		}
 	}

@@ -38,6 +38,7 @@ func (n *node) observeCharter(event replica.Event) {
 	ch := n.home.Genesis.CharterAt(event.Height)
 	if event.Kind == replica.CharterLearned {
 		n.network.SetCharter(n.charter())
+		n.refuseRevoked()
 		n.log.Info("knows a charter", "number", ch.Number, "id", ch.ID, "from_height", ch.From, "role", home.RoleUnder(ch, n.home.NetworkKeyUnder(ch).Public()))
 		return
 	}

@@ -115,7 +115,7 @@ func (c *checker) verify(o *offer) bool {
 	if !o.isJudged {
 		o.isJudged, o.void = true, !slices.Equal(pool.Uncommitted(c.world, o.verified), o.refs)
 	}
-	if o.void = o.void || c.world.Registry().Authorise(o.verified) != nil; o.void {
+	if o.void = o.void || c.world.Registry().Authorise(o.verified) != nil || c.queue.charter.WasRevoked(o.verified.Author()); o.void {
 		c.queue.version++ // It has held a place in the order.
 	}
 	return !o.void
