@@ -111,6 +111,12 @@ func (c *Client) Testified(ctx context.Context) (chain.Certified, error) {
 	c.calendar.demand(began)
 	go c.keepCalendar(ctx)
 	err := c.awaitTestimony(ctx, began)
+	if err == nil {
+		err = c.awaitIntroduction(ctx, began)
+	}
 	block, _ := c.calendar.testifiedSince(began)
+	if err == nil && c.calendar.isRetired(block) {
+		return c.Testified(ctx)
+	}
 	return block, err
 }

@@ -78,8 +78,10 @@ func (c *checkpoint) keep() {
 	err := c.recall() // Another process may know more. A damaged file is replaced.
 	if c.saved = knowledgeOf(c.genesis); errors.Is(err, chain.ErrNewerVersion) {
 		return
+	} else if !errors.As(err, new(*fs.PathError)) { // A file that cannot be read is not known to be damaged.
+		err = replaceFile(c.path, c.genesis.Checkpoint().Append(nil))
 	}
-	if err := replaceFile(c.path, c.genesis.Checkpoint().Append(nil)); err != nil {
+	if err != nil {
 		slog.Warn("cannot keep the newest charter, so retired validators could mislead the next run", "checkpoint", c.path, "error", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -25,17 +26,19 @@ type calendar struct {
 	told    chain.Era // [Config.Era]
 	entries int       // how many of the nodes, from the first, are [Config.Nodes]
 
-	mu        sync.Mutex
-	highest   chain.Certified // of the latest era
-	line      *line
-	mark      dated
-	setAt     time.Time     // since when more than half of the nodes have shown their latest block
-	wantedAt  time.Time     // when the last call began that waits for the nodes
-	asked     []asked       // by node
-	testified testified     // the newest
-	demanded  time.Time     // as of when one is wanted
-	renewedAt time.Time     // when [Client.freshen] last asked one node for the next
-	changed   chan struct{} // is closed and replaced when setAt, wantedAt, asked, testified or demanded changes
+	mu           sync.Mutex
+	highest      chain.Certified // of the latest era
+	line         *line
+	belowOrder   *line       // see [calendar.orderedLine]
+	isIntroduced atomic.Bool // see [Client.awaitIntroduction]
+	mark         dated
+	setAt        time.Time     // since when more than half of the nodes have shown their latest block
+	wantedAt     time.Time     // when the last call began that waits for the nodes
+	asked        []asked       // by node
+	testified    testified     // the newest
+	demanded     time.Time     // as of when one is wanted
+	renewedAt    time.Time     // when [Client.freshen] last asked one node for the next
+	changed      chan struct{} // is closed and replaced when setAt, wantedAt, asked, testified or demanded changes
 
 	keepers errand // the calls in [Client.keepCalendar]
 }

@@ -43,8 +43,10 @@ func (c *calendar) overrules(b chain.Certified) bool {
 	return eraOf(b) < c.ordered() || !c.highest.IsZero() && eraOf(b) < eraOf(c.highest) || c.isRetired(b)
 }
 
+// isRetired also holds for a block that was verified before a charter was learned which it contradicts.
 func (c *calendar) isRetired(b chain.Certified) bool {
-	return c.genesis.IsRetired(b.Certificate().Height)
+	_, err := c.genesis.CharterNamed(b.Header().Height, b.Header().Charter)
+	return err != nil || c.genesis.IsRetired(b.Certificate().Height)
 }
 
 // era returns the latest that is known.

@@ -54,7 +54,6 @@ func TestAReadOfAnExpiredBlobEndsThoughAnArchiveStaysSilent(t *testing.T) {
 // The client allows stale reads, so that it needs no testimony of the halted chain.
 func TestTheBlockThatAnOrderKeepsIsReadBeforeANewOneExists(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 5029, "cannot prove that its block")
 		node := n.Add()
 		kept, c := must(node.Post(ctx, "a", []byte("x"))), must(startWith("", n, node, allowStale))
 		n.Halt(time.Hour)
@@ -63,7 +62,7 @@ func TestTheBlockThatAnOrderKeepsIsReadBeforeANewOneExists(t *testing.T) {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
 		if _, err := c.Block(ctx, kept.Height); err != nil {
-			bug.Error(err)
+			t.Error(err)
 		}
 	})
 }

@@ -27,7 +27,7 @@ const (
 
 // line is the known ancestors of the blocks of one era and one charter.
 type line struct {
-	root    chain.Certified  // the lowest of those blocks that has been seen
+	root    chain.Certified  // the lowest of those blocks that has been seen; zero if the line begins at an order
 	known   []chain.Ancestor // in falling order
 	headers int              // added since it was last pruned
 }
@@ -46,7 +46,12 @@ func (l *line) moveTo(root chain.Certified) {
 }
 
 // top returns a height that the line's own era and charter have decided.
-func (l *line) top() uint64 { return l.root.Certificate().Height }
+func (l *line) top() uint64 {
+	if l.root.IsZero() {
+		return l.known[0].Height
+	}
+	return l.root.Certificate().Height
+}
 
 func (l *line) insert(a chain.Ancestor) {
 	if i, found := l.search(a.Height); !found {
@@ -70,8 +75,9 @@ func (l *line) nearest(height uint64) chain.Ancestor {
 // add takes headers that are on the line.
 func (l *line) add(headers ...*chain.Header) {
 	if l.headers += len(headers); l.headers > pruneEvery {
+		top := l.top()
 		l.known = slices.DeleteFunc(l.known, func(a chain.Ancestor) bool {
-			return a.Height%chain.NearStride != 0 && a.Height+1 != l.root.Header().Height && a.Height != l.top()
+			return a.Height%chain.NearStride != 0 && a.Height != top && (l.root.IsZero() || a.Height+1 != l.root.Header().Height)
 		})
 		l.headers = 0
 	}
@@ -100,6 +106,19 @@ func (c *calendar) currentLine() *line {
 	return c.line
 }
 
+// orderedLine returns the ancestors of the block that the last order keeps, for as long as no block has been seen since.
+// It is nil for a height above that block, and if a later era or charter is known to have begun. It needs the mutex.
+func (c *calendar) orderedLine(height uint64) *line {
+	o, _ := c.genesis.Obeyed()
+	if height > o.Height || o.Era < max(1, c.told) || !c.highest.IsZero() && o.Era < eraOf(c.highest) || c.genesis.IsRetired(o.Height+1) {
+		return nil
+	}
+	if top := (chain.Ancestor{Height: o.Height, Hash: o.Hash}); c.belowOrder == nil || c.belowOrder.known[0] != top {
+		c.belowOrder = &line{known: []chain.Ancestor{top}}
+	}
+	return c.belowOrder
+}
+
 func (c *calendar) fateOf(b chain.Certified) fate {
 	f, _, _ := c.locate(b)
 	return f
@@ -113,10 +132,10 @@ func (c *calendar) locate(b chain.Certified) (_ fate, l *line, from chain.Ancest
 		return kept, nil, from
 	}
 	height := b.Header().Height
-	if l = c.currentLine(); l == nil {
-		return unproved, nil, from
-	} else if height >= l.top() {
+	if l = c.currentLine(); l != nil && height >= l.top() {
 		return givenUp, l, from
+	} else if l = cmp.Or(l, c.orderedLine(height)); l == nil {
+		return unproved, nil, from
 	}
 	if from = l.nearest(height); from.Height > height {
 		return unproved, l, from

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -83,8 +84,10 @@ type Payload struct {
 // GetPayload returns a whole payload or an error. Its manifest and each
 // of its pieces are borne out by a certified block, and may come from different nodes.
 // The receipt is that of the copy of the manifest that was read, which need not be the newest.
-// No testimony vouches for its block, so that a payload can be read while the chain has no quorum. To rely on its place, ask for the [Client.PayloadReceipt].
+// A payload can be read while the chain has no quorum. No testimony then vouches for its block, so the receipt's
+// Height and ExpiresAt are zero, unless [Config.AllowStale] is set. [Client.PayloadReceipt] waits for them.
 func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload, error) {
+	call, began := ctx, time.Now()
 	ctx = byCommitment(ctx)
 	located, err := c.locatePayload(ctx, commitment)
 	if err != nil {
@@ -100,14 +103,14 @@ func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload
 	data := make([]byte, 0, located.receipt.Size)
 	for piece, err := range inOrder(ctx, new(window(firstPieces)), len(located.pieces), read) {
 		if errors.Is(err, ErrGivenUp) { // The chain may have another copy.
-			return c.GetPayload(ctx, commitment)
+			return c.GetPayload(call, commitment)
 		} else if err != nil {
 			return Payload{}, err
 		}
 		head, rest := located.manifest.Unmask(len(data)/chain.FullPiece(located.manifest.Narrow), piece)
 		data = append(append(data, head...), rest...)
 	}
-	return Payload{located.receipt, data}, nil
+	return Payload{c.vouched(call, began, located), data}, nil
 }
 
 // PayloadReceipt is [Client.Receipt] for a payload: it returns where the manifest was last committed in its own namespace.

@@ -153,7 +153,9 @@ func (c *Client) awaitValidators(ctx context.Context) (chain.Era, error) {
 	for {
 		since := time.Now().Add(-goodFor)
 		if block, _ := c.calendar.testifiedSince(since); !block.IsZero() {
-			return c.calendar.era(), nil
+			began, _ := ctx.Value(hearingKey{}).(time.Time)
+			err := c.awaitIntroduction(ctx, began)
+			return c.calendar.era(), err
 		}
 		if err := c.awaitTestimony(ctx, since); err != nil {
 			return 0, err

@@ -19,7 +19,6 @@ import (
 
 func TestAPayloadsPlaceIsNoBlockThatWasGivenUp(t *testing.T) {
 	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
-		bug := known.Open(t, 5015, "was given up")
 		b.kept.Halt(time.Minute)
 		lost := must(b.nodes["a"][0].PostPayload(ctx, "a", make([]byte, chain.MaxBlobSize+1)))
 		b.overlookMost(ctx)
@@ -27,7 +26,7 @@ func TestAPayloadsPlaceIsNoBlockThatWasGivenUp(t *testing.T) {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
 		if got, err := b.connect(nil).GetPayload(ctx, lost.Commitment); err == nil && got.Height == lost.Height {
-			bug.Errorf("it names block %d, which was given up", got.Height)
+			t.Errorf("it names block %d, which was given up", got.Height)
 		}
 	})
 }
@@ -78,7 +77,6 @@ func TestOneLiarDoesNotLowerTheEarliestHeightOfARefusal(t *testing.T) {
 // The old branch stands for what the retired keys sign. Only the node at c is honest.
 func TestARetiredQuorumMisleadsNoClientThatHasOnlyTheGenesis(t *testing.T) {
 	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
-		bug := known.Open(t, 5037, "retired keys")
 		b.kept.Amend(chaintest.ReplaceAll("heir"))
 		time.Sleep(5 * time.Second)
 		forged := must(b.nodes["a"][0].Post(ctx, "a", []byte("never posted")))
@@ -87,7 +85,28 @@ func TestARetiredQuorumMisleadsNoClientThatHasOnlyTheGenesis(t *testing.T) {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
 		if got, err := b.connect(nil).Block(ctx, forged.Height); err == nil && got.Hash() == forged.BlockHash {
+			t.Errorf("it believes the block %d that retired keys have signed", forged.Height)
+		}
+	})
+}
+
+func TestARetiredQuorumMisleadsNoClientThatHearsNobodyElse(t *testing.T) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		bug := known.Open(t, 5037, "retired keys")
+		b.kept.Amend(chaintest.ReplaceAll("heir"))
+		forged := must(b.nodes["a"][0].Post(ctx, "a", []byte("never posted")))
+		if got, err := b.connect(nil).Block(ctx, forged.Height); err == nil && got.Hash() == forged.BlockHash {
 			bug.Errorf("it believes the block %d that retired keys have signed", forged.Height)
+		}
+	})
+}
+
+func TestAStaleReadGivesNoBlockThatWasGivenUp(t *testing.T) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		bug, lost := known.Open(t, 5015, "was given up"), b.giveUp(ctx, 5*time.Second)
+		b.stale = true
+		if got, err := b.connect(nil).Block(ctx, lost.Height); err == nil && got.Hash() == lost.BlockHash {
+			bug.Errorf("it gives block %d, which was given up", lost.Height)
 		}
 	})
 }
