@@ -88,7 +88,7 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 	if outlast(order.Era); f.output == "" {
 		_, err = cmd.OutOrStdout().Write(data)
 	} else {
-		err = os.WriteFile(f.output, data, 0o644)
+		err = writeOutput(f.output, data)
 	}
 	remark := "It is not signed, so no node passes it on."
 	if order.IsSigned() {
@@ -254,8 +254,9 @@ func mergeDrafts(drafts []forks.Order) (forks.Order, error) {
 		if kept, known := order.KeptAt(d.Height); known && kept != d.Hash {
 			return forks.Order{}, fmt.Errorf("these nodes have different blocks at height %d: name only nodes of the branch that you keep", d.Height)
 		}
-		order.Era, order.Earliest = max(order.Era, d.Era), max(order.Earliest, d.Earliest)
+		order.Era = max(order.Era, d.Era)
 	}
+	order.Earliest = earliestOf(drafts)
 	if len(drafts) == 1 && order.IsSigned() { // It is an order already, and keeps its era.
 		order.Drafted = 0
 	} else if len(drafts) > 1 && order.Drafted == 0 { // Earlier releases dated a draft only by its era.
@@ -263,4 +264,16 @@ func mergeDrafts(drafts []forks.Order) (forks.Order, error) {
 	}
 	order.Signature = chain.Signature{}
 	return order, nil
+}
+
+// earliestOf returns the lowest height from which the drafts' nodes have every block between them. That one of them lacks a block does not prove it expired.
+func earliestOf(drafts []forks.Order) uint64 {
+	drafts = slices.SortedFunc(slices.Values(drafts), func(a, b forks.Order) int { return cmp.Compare(b.Earliest, a.Earliest) })
+	earliest := drafts[0].Earliest
+	for _, d := range drafts {
+		if !d.IsSigned() && d.Height > 0 && d.Height+1 >= earliest { // A signed order says nothing of what a node has now.
+			earliest = d.Earliest
+		}
+	}
+	return earliest
 }

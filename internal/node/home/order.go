@@ -114,7 +114,7 @@ func (h *Home) lastOrder() (forks.Order, error) {
 	for _, path := range append([]string{h.Dir.Path(OrderFile)}, h.stateFiles(OrderFile)...) {
 		if file, err := readOrderFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return forks.Order{}, err
-		} else if file.Era > last.Era {
+		} else if file.Replaces(last.Order) {
 			last = file
 		}
 	}

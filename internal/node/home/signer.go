@@ -69,6 +69,7 @@ func (h *Home) copyForSigner(dir Dir) error {
 			sources[dir.Path(file)] = h.Dir.Path(file)
 		}
 	}
+	sources[filepath.Join(dir.Data(), OrderFile)] = h.findStateFile(OrderFile) // A peer may have passed on a later one.
 	if err := errors.Join(os.MkdirAll(string(dir), 0o700), durable.MkdirAll(vfs.Default, dir.Data())); err != nil {
 		return err
 	}

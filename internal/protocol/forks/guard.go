@@ -102,9 +102,9 @@ func (g *Guard) Heeded() chain.Era {
 // Believed returns the latest era whose commits this node takes. No peer's word moves it, and no quorum's.
 func (g *Guard) Believed() chain.Era { return g.believed }
 
-// OnOrder stops the replica with [Superseded] if a peer passes on a later order. An error means that it is forged.
+// OnOrder stops the replica with [Superseded] if a peer passes on a later order, or a signed copy of its unsigned one. An error means that it is forged.
 func (g *Guard) OnOrder(m *wire.Order) error {
-	if m.Order.Era <= g.order.Era || m.Order.Era < g.believed {
+	if !m.Order.Replaces(g.order.Order) || m.Order.Era < g.believed {
 		return nil
 	}
 	later, err := VerifyOrder(g.env.Charter, m)
@@ -171,7 +171,9 @@ func (g *Guard) hasRoot() bool {
 // IsNews reports whether a commit, if it is genuine, would show a fork, an order, or which branch was chosen.
 // It spares verifying the many certificates that tell nothing new.
 func (g *Guard) IsNews(commit chain.Proof) bool {
-	if g.watch.retired != nil && g.isOfRetiredKeys(commit) {
+	if g.isUnderRefusedOrder(commit) {
+		return commit.Certificate.Era > g.claimed
+	} else if g.watch.retired != nil && g.isOfRetiredKeys(commit) {
 		return false
 	}
 	if era := commit.Certificate.Era; era > g.believed {
@@ -184,6 +186,10 @@ func (g *Guard) IsNews(commit chain.Proof) bool {
 // replica may act on it. It may not if [Guard.Doubts] the commit,
 // or if the replica has stopped, as it does with an [*Evidence] if the commit shows a fork.
 func (g *Guard) Accept(c chain.Certified) bool {
+	if g.isUnderRefusedOrder(c.Proof()) {
+		g.claimed = max(g.claimed, g.watch.refused)
+		return false
+	}
 	if g.env.Err() != nil || g.watch.doubts(c.Proof()) || g.mayBeForged(c.Proof()) {
 		return false
 	}

@@ -179,7 +179,7 @@ func TestOnlyALaterOrderOfTheOperatorIsTaken(t *testing.T) {
 		return m
 	}
 	env, _ := hosttest.New(t, n, chain.PublicKey{1}, blocks[1:6]...)
-	g := NewGuard(env, peers.NewTable(env), NewOrder(n.Charter, 40, blocks[5].Certified, 0, nil))
+	g := NewGuard(env, peers.NewTable(env), Order{Order: signed(n.OperatorKey, 40).Order, Chosen: blocks[5].Certified})
 	for name, forge := range map[string]func(*wire.Order){
 		"no signature":              func(m *wire.Order) { m.Order.Signature = chain.Signature{} },
 		"a validator's signature":   func(m *wire.Order) { *m = *signed(n.Keys[0], 41) },

@@ -74,7 +74,7 @@ func (hs *Heights) OnCommit(p *peers.Peer, proof chain.Proof) error {
 	if !highest && (h == nil || h.decision != nil) && !hs.lacksEarly(number) && !hs.guard.IsNews(proof) {
 		return nil
 	}
-	c, err := hs.env.Charter.CertifyCommit(proof)
+	c, err := hs.guard.Certify(proof)
 	if err != nil {
 		return err
 	}

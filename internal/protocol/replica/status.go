@@ -99,7 +99,9 @@ func (r *Replica) Status() Status {
 		s.OnChosenBranch = false
 		s.addReasons("it serves no block until it has the charters of its own")
 	}
-	if era, lacks := r.guard.LacksOrder(); lacks {
+	if era, lacks := r.guard.LacksOrder(); lacks && era == r.guard.Refused() {
+		s.addReasons(fmt.Sprintf("the chain runs under order %d, which goes back too far for this node: if you gave it, remove data/ and charters/", era))
+	} else if lacks {
 		s.addReasons(fmt.Sprintf("the chain runs under order %d, which this node lacks: if you gave it, copy order.json or the [fork] settings from a validator", era))
 	}
 	if named, holds := r.guard.HoldsGivenUp(); holds {
