@@ -26,7 +26,7 @@ func TestAHostThatLearnsOfAttestationsByThePostIssuesNoPointer(t *testing.T) {
 	run(t, func(w *world) {
 		w.Amend(func(m *chain.Motion) { m.Validators = []chain.Member{chaintest.Attester("heir")} })
 		declare(w)
-		answers := time.Now().Add(2 * time.Second)
+		answers := time.Now().Add(7 * time.Second) // The start takes five.
 		w.fail(func(_ *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
 			time.Sleep(max(time.Microsecond, time.Until(answers)))
 			return honest()

@@ -118,6 +118,9 @@ func TestTheContractAndANodeAgreeOnABatchThatASecondOrderBroughtBack(t *testing.
 	r.deploy()
 	r.Must(short.Stop())
 	r.verifier.expect("the second order", nil, "obey", unhex(must(harness.Barge(t, "contract", "order", r.rollBackTo(long)))))
+	if earlier := r.Status(r.node).EarlierOrders; len(earlier) != 1 || r.Genesis.VerifyOrder(earlier[0]) != nil {
+		t.Errorf("after its restart the node shows the earlier orders %+v", earlier)
+	}
 	host := r.scoped(r.node)
 	var batch []byte
 	r.Eventually("the node gives a verdict", func() (err error) {
