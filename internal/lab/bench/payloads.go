@@ -103,6 +103,9 @@ func (s *PayloadSeries) measure(ctx context.Context, site Site, entry, other str
 	}
 	s.Waits, s.Reads = append(s.Waits, secondsOf(saved.Sub(began))), append(s.Reads, secondsOf(time.Since(saved)))
 	proved, err := verifier.GetPayload(ctx, receipt.Commitment)
+	if err == nil && proved.Height == 0 { // The testimony was late.
+		proved.PayloadReceipt, err = verifier.PayloadReceipt(ctx, receipt.Commitment)
+	}
 	if err == nil && (proved.PayloadReceipt != receipt || !bytes.Equal(proved.Data, data) || !bytes.Equal(got, data)) {
 		err = fmt.Errorf("the chain does not bear out the receipt %+v, or other bytes came back", receipt)
 	}
