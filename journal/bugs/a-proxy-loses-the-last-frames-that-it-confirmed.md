@@ -1,16 +1,18 @@
 # A proxy loses the last frames that it confirmed
 
 - **Bug:** 4201
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model that tested the proxy
-- **Tests:** `TestAFrameIsInTheArchiveWhenItsPutIsAnswered`, `TestAFrameIsInASlowArchiveWhenItsPutIsAnswered`
+- **Tests:** `TestAFrameIsInTheArchiveWhenItsPutIsAnswered`, `TestAFrameIsInASlowArchiveWhenItsPutIsAnswered`, `TestAnArchiveKeepsUpWithPostsInEveryBlock`
 
 **How it showed.** A proxy was stopped within a second of some puts, and stayed down for the window and 256 blocks more. 7 to 13 of 24 confirmed frames got 503. The gap was reported.
 
 **Cause.** A put was answered up to a second before its block was saved, and the headers of a long gap are not fetched after they have expired.
 
-**Fix.** The answer waits until the archive has the block, which is then saved at once. It waits for a second at most, and not for a store that has failed, since the proxy must go on posting without its store.
+**Fix.** A post is answered once the store has its blobs and its block. If the archive has not taken them within a second, the post writes them itself, from the bytes that it holds. If no node gives the block, it gets 504.
 
-**What is left.** A frame that the archive has not taken within that second is answered as before. It is lost if the proxy then stops and stays down for the window. Mending that, and the gaps that this bug has left, takes segments that prove a header by landmarks.
+The proxy must go on posting while its store is down. Such a post is answered as soon as a request to the store has failed, and its height counts as missing at once. That frame is lost if it expires before the store is back.
 
-**Cost.** A post takes one save longer. There is up to one save for each block with a post, where there was one a second.
+**First attempt.** The answer waited for a second at most, which left the loss to any slower store.
+
+**Cost.** A post takes as long as the store does. When a store begins to hang, posts wait up to 10 s until it counts as failed.

@@ -1,12 +1,16 @@
 # In a stall a proxy refuses frames that its nodes serve
 
 - **Bug:** 2611
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the proxy
-- **Tests:** `TestAProxyThatStartsInAStallServesWhatItsNodesServe`
+- **Tests:** `TestAProxyThatStartsInAStallServesWhatItsNodesServe`, `TestNothingIsSavedApartOnceAStallHasEnded`
 
-**How it shows.** A proxy started while two of four validators were down. Each of its nodes served five pointers. The proxy answered 503 for all, and archived nothing. So it cannot save the data of a chain that has halted for good.
+**How it showed.** A proxy started while two of four validators were down. Each of its nodes served five pointers. The proxy answered 503 for all, and archived nothing. So it cannot save the data of a chain that has halted for good.
 
 **Cause.** It reads a pointer's block with `Client.Section`, which waits for a testimony.
 
-**Suggested fix, untried.** Read that block without a testimony, as `GetPayload` does, once the client has obeyed the archive's stored order (bug 2618).
+**Fix.** A pointer names its block by hash, so its block is read without a testimony. In a stall the archive also saves what the nodes have. It keeps those headers apart, and they serve only pointers.
+
+**Rejected.** Archiving them as usual. A node that has missed an order would then decide a Celestia height or Nitro's verdict.
+
+**Cost.** Those heights count as missing until a quorum is back, and their headers are then stored again.

@@ -15,4 +15,4 @@
 
 **Cost.** A store after a long pause searches for up to a second, and then waits for the nodes. If they do not answer either, it is refused, and the next one searches on.
 
-**The test is weak.** Without the fix, its first version showed the pointer in one run of 20.
+**The first test was weak.** Its fault also cut the archive's stream of blocks, and an archive that is behind rules nothing out. It now lets the archive catch up, and fails in 20 runs of 20 without the search.

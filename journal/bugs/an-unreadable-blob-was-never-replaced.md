@@ -12,4 +12,4 @@
 **Fix.** A failure is the object's own if the store then gives the progress, and fails at the object again. Such a blob makes a gap, and its replacement is read back. One object makes the archive unusable only if it stops a save.
 A first version gave readers the error for an absent blob. It was dropped, since the search for an earlier post would have believed that.
 
-**Cost.** Up to two more requests for a read that fails. A store that fails at random can show a false gap, until the blob is next read back. A timeout still counts against the whole store. An unreadable file of headers is [still not replaced](one-unreadable-file-kept-a-gap-open.md).
+**Cost.** Up to two more requests for a read that fails. A store that fails at random can show a false gap, until the blob is next read back. A timeout still counts against the whole store. An unreadable file of headers is [another bug](an-unreadable-file-of-headers-was-never-replaced.md).

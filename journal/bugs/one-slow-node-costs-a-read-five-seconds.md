@@ -1,12 +1,14 @@
 # One slow node of three costs a read 5 s
 
 - **Bug:** 2616
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the proxy
 - **Tests:** `TestOneSlowNodeCostsAReadUnderThreeSeconds`
 
-**How it shows.** The first node gave its status at once, and each read after 2.5 s. A payload of 1 MB took 5.0 s at the proxy and 5.5 s with `barge get`. Without the slow node it took 0.1 s.
+**How it showed.** The first node gave its status at once, and each read after 2.5 s. A payload of 1 MB took 5.0 s at the proxy and 5.5 s with `barge get`. Without the slow node it took 0.1 s.
 
 **Cause.** Each step of a read gets its own 3 s, and a node that answers within that stays preferred.
 
-**Suggested fix, untried.** Ask a second node sooner, and prefer the faster. That also covers bug 2605.
+**Fix.** That of [2605](one-slow-node-costs-the-archive-its-blobs.md): a slow read is raced at a second node.
+
+**Cost.** The same.

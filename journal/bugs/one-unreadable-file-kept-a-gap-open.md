@@ -11,4 +11,4 @@
 
 **Fix.** After a failure, later segments are tried at doubling distances. One that is stored splits the gap. A blob that cannot be read is replaced.
 
-**Cost.** The unreadable file is not replaced, since it may hold a given-up branch. Its own heights stay a gap, or unchecked.
+**Cost.** None. The unreadable file itself is [another bug](an-unreadable-file-of-headers-was-never-replaced.md).
