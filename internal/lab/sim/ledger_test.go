@@ -20,6 +20,7 @@ type ledger struct {
 	blocks []chain.Proof
 	seen   map[chain.Hash]bool // those that were given up too
 	read   map[*process]uint64
+	moved  map[*node]time.Duration // when its store was last moved away
 	last   forks.Order
 	signed map[*node]map[eraPosition]chain.Hash
 }
@@ -30,7 +31,7 @@ type eraPosition struct {
 }
 
 func newLedger(w *world, bans *known.Bug) *ledger {
-	l := &ledger{world: w, bans: bans, seen: map[chain.Hash]bool{}, read: map[*process]uint64{}, signed: map[*node]map[eraPosition]chain.Hash{}}
+	l := &ledger{world: w, bans: bans, moved: map[*node]time.Duration{}, seen: map[chain.Hash]bool{}, read: map[*process]uint64{}, signed: map[*node]map[eraPosition]chain.Hash{}}
 	for _, n := range w.nodes {
 		l.excuse(n)
 	}
@@ -126,6 +127,7 @@ func (l *ledger) giveUpAbove(height uint64) {
 
 func (l *ledger) moveStoreAway(n *node) {
 	l.note("store moved away", "%s", n)
+	l.moved[n] = l.now
 	n.disk, n.forgot = n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newDice(l.seed, 47).Rand}), true
 	check(n.disk.RemoveAll(storeDir))
 }
@@ -148,7 +150,7 @@ func (l *ledger) repairs(failure error) bool {
 // reportsBan passes a failure on to its mark, if a node was banned for a header that an order gave up.
 func (l *ledger) reportsBan(failure error) bool {
 	for _, n := range l.nodes {
-		if l.last.Era > 0 && strings.Contains(failure.Error(), "banned "+n.String()+", which is honest: its header") && (!n.up() || !l.isOnBranch(n)) {
+		if l.last.Era > 0 && strings.Contains(failure.Error(), "banned "+n.String()+", which is honest: its header") && (l.now < l.moved[n]+time.Second || n.up() && !l.isOnBranch(n)) {
 			l.bans.Error(failure)
 			return true
 		}
