@@ -39,3 +39,4 @@ We changed the wait of a start so that it ends on proved validators with over tw
 
 `TestSeedsThatRestoreAnyHomes` puts any homes back by any number of blocks, with and without reboots, across charters and orders. It keeps only the condition that the tables leave: one validator that all backups name has the last block on its disk or in its mark. Its operator runs `barge recover` wherever a status asks, and never `barge resume`.
 We took the fixes of bugs 2001, 2102, 2103, 2104 and 4500 out, one at a time. It first failed at seeds 15, 7, 17, 4 and 46.
+Seeds 1001 to 3000 show no fork, second signature, false read or stall. One shows [a needless ban](bugs/a-node-with-given-up-headers-is-banned.md).
