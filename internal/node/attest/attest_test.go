@@ -460,3 +460,23 @@ func BenchmarkABlockAmong120(b *testing.B) {
 		})
 	}
 }
+
+func TestAPageIsNotGivenUpWhileAPeerHasYetToAnswer(t *testing.T) {
+	w := newWorld(t, 1)
+	for w.run(1); len(w.blocks) < 600; w.run(1) {
+		w.commit(50)
+	}
+	peers := []*node{w.nodes[0]}
+	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g"} {
+		peers = append(peers, w.add(name))
+	}
+	late := w.add("late", peers...)
+	for ticks := 0; !late.sweeper.isThrough; ticks++ {
+		if w.run(1); ticks > 100 {
+			t.Fatal("the sweep does not end")
+		}
+	}
+	if old := late.firstRecent() - 1; uint64(len(late.read(1, old))) != old {
+		t.Errorf("it has copied %d of %d", len(late.read(1, old)), old)
+	}
+}

@@ -22,10 +22,11 @@ const (
 
 // Service runs an [Attester]. It is safe for concurrent use.
 type Service struct {
-	attester *Attester
-	queue    chan func()
-	sessions sessions
-	attested atomic.Uint64
+	attester  *Attester
+	queue     chan func()
+	sessions  sessions
+	attested  atomic.Uint64
+	isThrough atomic.Bool
 }
 
 // NewService returns one that has yet to be run.
@@ -50,12 +51,16 @@ func (s *Service) Run(ctx context.Context) error {
 		s.sessions.show(s.attester)
 		work()
 		s.attested.Store(s.attester.attested)
+		s.isThrough.Store(s.attester.sweeper.isThrough)
 		runtime.Gosched() // On one core, the replica goes first.
 	}
 }
 
 // Attested returns the highest height for which this node has had an attestation since its start.
 func (s *Service) Attested() uint64 { return s.attested.Load() }
+
+// IsCopying reports whether the node has yet to ask its peers for some of the window's attestations.
+func (s *Service) IsCopying() bool { return !s.isThrough.Load() }
 
 // Observe sees each event of the network, and reports whether it is a message for this package alone. It never waits.
 func (s *Service) Observe(e p2p.Event) (taken bool) {

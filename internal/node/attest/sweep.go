@@ -1,19 +1,24 @@
 package attest
 
 import (
+	"slices"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/storage/attestdir"
 )
 
-// A page is left as it is once so many peers have answered for it. What is still missing then waits for a client to ask.
-const answersPerPage = 3
+// A page is left as it is once every peer has answered for it, or else after so many ticks. What is still missing then waits for a client to ask.
+// It always takes several answers, since one does not name its page.
+const answersPerPage, ticksPerPage = 3, 32
 
 // sweeper goes once through the window, from its oldest block, and then trails the recent ones.
 type sweeper struct {
-	next    uint64 // the first height of the page at hand
-	answers int    // for it
-	turn    int    // among the peers
+	next           uint64  // the first height of the page at hand
+	answers, ticks int     // for it
+	answered       []*peer // likewise
+	isThrough      bool    // It has reached the recent blocks since the node last synced.
+	turn           int     // among the peers
 	// asked has the first height of the page that each peer owes.
 	asked map[*peer]uint64
 }
@@ -21,6 +26,7 @@ type sweeper struct {
 func (a *Attester) sweep() {
 	s := &a.sweeper
 	if a.standing.Syncing {
+		s.isThrough = false
 		return
 	}
 	const pagesPerTick = 4
@@ -28,19 +34,29 @@ func (a *Attester) sweep() {
 		s.next = max(s.next, a.Blocks.Bounds().Oldest(), 1)
 		for ch := a.Genesis.CharterAt(s.next); !ch.Attests(); s.next = ch.From {
 			if ch = ch.Successor(); ch == nil {
+				s.isThrough = true
 				return
 			}
 		}
 		end := min(s.next+wire.PageOfAttestations, a.firstRecent())
 		if end <= s.next {
+			s.isThrough = true
 			return
 		}
-		if s.answers < answersPerPage && uint64(len(a.read(s.next, end-s.next))) < end-s.next {
+		if !a.hasAskedEnough() && uint64(len(a.read(s.next, end-s.next))) < end-s.next {
+			s.ticks++
 			a.askPage(s.next)
 			return
 		}
-		s.next, s.answers = end, 0
+		s.next, s.answers, s.ticks, s.answered = end, 0, 0, nil
 	}
+}
+
+// hasAskedEnough is not content with the first few answers, which may all be those of other new nodes.
+func (a *Attester) hasAskedEnough() bool {
+	s := &a.sweeper
+	owesAnswer := func(p *peer) bool { return !p.hasLied && !slices.Contains(s.answered, p) }
+	return s.answers >= answersPerPage && (!slices.ContainsFunc(a.peers, owesAnswer) || s.ticks >= max(ticksPerPage, len(a.peers)))
 }
 
 func (a *Attester) askPage(from uint64) {
@@ -62,7 +78,7 @@ func (a *Attester) onPage(p *peer, page []chain.Attestation) {
 		return
 	}
 	if delete(a.sweeper.asked, p); from == a.sweeper.next {
-		a.sweeper.answers++
+		a.sweeper.answers, a.sweeper.answered = a.sweeper.answers+1, including(a.sweeper.answered, p)
 	}
 	isHeld := map[uint64]bool{}
 	for _, e := range a.read(from, wire.PageOfAttestations) {

@@ -26,6 +26,8 @@ type Tenure struct {
 	Stopwatch *validator.Stopwatch
 	// DrawNonce returns one that nobody can guess.
 	DrawNonce func() chain.Hash
+	// IsInheriting, if not nil, reports whether the node is still copying what only earlier validators could sign. A newcomer is not ready until then.
+	IsInheriting func() bool
 	// Predecessor is the replica that has just ended, or nil at the start of the process.
 	Predecessor *Replica
 }
@@ -73,8 +75,9 @@ type clerk struct {
 	key     chain.PrivateKey
 	vault   signer.Vault
 	// upward returns the peers that are validators or lead to them. overdue says that those have failed.
-	upward   func(overdue bool) []chain.PublicKey
-	newcomer *newcomer // nil on a validator
+	upward       func(overdue bool) []chain.PublicKey
+	newcomer     *newcomer   // nil on a validator
+	isInheriting func() bool // of the [Tenure]
 
 	lookedAt uint64 // the tip
 	readyAt  uint64 // the tip from which this node sends its readiness, or zero while it owes none
@@ -125,6 +128,12 @@ func (c *clerk) showReadiness() {
 		return
 	}
 	if c.readyAt = cmp.Or(c.readyAt, tip.Height+wait); c.newcomer != nil && !c.newcomer.enrol() || tip.Height < c.readyAt {
+		return
+	}
+	if c.isInheriting != nil && c.isInheriting() {
+		if tip.Height%chain.CharterDelay == 0 {
+			c.env.Logger.Info("this newcomer is not ready until it has copied the attestations of earlier blocks")
+		}
 		return
 	}
 	to := c.upward(c.wasReady)
