@@ -6,7 +6,7 @@ import "github.com/barge-chain/barge/chain"
 type Summaries struct {
 	Blocks     []Summary `json:"blocks" doc:"In chain order, ending with the last height asked for"`
 	Older      uint64    `json:"older,omitempty" doc:"Pass it as to for the blocks before these; absent if the first height asked for is here"`
-	Namespaces []Volume  `json:"namespaces,omitempty" doc:"Only with totals=true: the 1,000 namespaces with the most bytes in these blocks, largest first"`
+	Namespaces []Volume  `json:"namespaces,omitempty" doc:"Only with totals=true: the 1,000 namespaces with the most bytes in these blocks, largest first. The page then ends early once its blocks have 16,000 namespaces"`
 }
 
 // Summary describes a block in a size that does not grow with its blobs. Validators are named as in a [Block].

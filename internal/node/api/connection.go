@@ -37,6 +37,7 @@ type connection struct {
 	purpose   purpose
 	turn      *fair.Turn // the current request's
 	answer    *fair.Claim
+	lists     lists
 	handshake handshake
 	late      bool // a request's body has not arrived in time, so the connection takes no other
 }
@@ -73,6 +74,9 @@ func (c *connection) chargeTo(who caller, why purpose) {
 // [answerWriter]. The room can be evicted, so it is held until [connection.rest].
 func (c *connection) work() error {
 	c.rest()
+	if !c.claimLists() {
+		return overShare()
+	}
 	for deadline := monotonic.Now().Add(turnTimeout); c.takeTurn(deadline); {
 		if c.answer = c.limits.answers.Take(c.client(), 1, c.evict); c.answer != nil {
 			return nil
@@ -83,8 +87,28 @@ func (c *connection) work() error {
 		}
 	}
 	if c.ctx.Err() != nil {
-		return refuse(client.ErrUnavailable, "This node is stopping. Ask another node.")
+		return stopping()
 	}
+	return overShare()
+}
+
+// goOn is work between the steps of a request that may have thousands. It keeps a turn that is not spent, and stops if the client has gone.
+func (c *connection) goOn() error {
+	switch {
+	case c.turn == nil:
+	case !c.turn.IsSpent():
+		return nil
+	case c.ctx.Err() != nil:
+		return stopping()
+	}
+	return c.work()
+}
+
+func stopping() error {
+	return refuse(client.ErrUnavailable, "This node is stopping. Ask another node.")
+}
+
+func overShare() error {
 	return refuse(client.ErrOverloaded, "You are asking for more than your share of this node. Slow down, or ask another node.")
 }
 

@@ -89,12 +89,13 @@ func (b connectorBackend) Block(ctx context.Context, ns chain.Namespace, height 
 		return nil, err
 	}
 	header, err := b.s.brief(height)
-	return storedBlock{b.s, ns, header}, err
+	return storedBlock{b.s, connectionOf(ctx), ns, header}, err
 }
 
 // storedBlock answers from the index, which also knows the blobs that have expired.
 type storedBlock struct {
 	s         *server
+	reader    *connection
 	namespace chain.Namespace
 	header    *chain.Header
 }
@@ -121,6 +122,7 @@ func (b storedBlock) Receipts() ([]chain.Receipt, error) {
 	if err := b.s.requireHeld(b.header.Height); err != nil {
 		return nil, err
 	}
+	b.reader.carry(len(places))
 	return b.s.receiptsAt(places)
 }
 
@@ -162,10 +164,11 @@ func (b connectorBackend) Read(ctx context.Context, blobs []chain.Receipt, use f
 	}
 	c := connectionOf(ctx)
 	for i, place := range places {
-		if i > 0 || c.turn == nil {
-			if err := c.work(); err != nil {
-				return err
-			}
+		if i > 0 {
+			c.endTurn()
+		}
+		if err := c.goOn(); err != nil {
+			return err
 		}
 		if err := b.s.withBlob(ctx, place, func(data []byte, _ chain.Hash, _ chain.Time) error { return use(i, data) }); err != nil {
 			return err
@@ -192,7 +195,7 @@ func (s *server) requireAllKept(ctx context.Context, blobs []chain.Receipt) ([]s
 }
 
 // Reposted learns of an order from the last block's certificate, since whatever was posted after an order was committed under it.
-func (b connectorBackend) Reposted(_ context.Context, ns chain.Namespace, commitment chain.Hash) ([]chain.Receipt, error) {
+func (b connectorBackend) Reposted(ctx context.Context, ns chain.Namespace, commitment chain.Hash) ([]chain.Receipt, error) {
 	if err := b.s.requireIndex(); err != nil {
 		return nil, err
 	}
@@ -205,6 +208,7 @@ func (b connectorBackend) Reposted(_ context.Context, ns chain.Namespace, commit
 		return nil, err
 	}
 	page, err := b.s.page(ns, place.Height, tip)
+	connectionOf(ctx).carry(len(page.Receipts))
 	return page.Receipts, err
 }
 

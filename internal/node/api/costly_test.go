@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 	"github.com/barge-chain/barge/internal/protocol/clock"
@@ -21,17 +20,15 @@ import (
 
 func TestTheIDOfACallDoesNotGrowInItsAnswer(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 3003, "has an answer of")
 		request := celestiaCall("blob.Submit", []celestiaBlob{celestiaBlobOf(1, 2)}, struct{}{})
 		request = bytes.Replace(request, []byte(`"id":7`), fmt.Appendf(nil, `"id":%q`, strings.Repeat("<", 200_000)), 1)
 		if got := ask(n.Add(), "POST /celestia/a", request); len(got.body) > len(request) {
-			bug.Errorf("a call of %d bytes has an answer of %d, which no budget covers", len(request), len(got.body))
+			t.Errorf("a call of %d bytes has an answer of %d, which no budget covers", len(request), len(got.body))
 		}
 	})
 }
 
 func TestWaitingRequestsForTotalsHoldNoMoreMemoryThanOthers(t *testing.T) {
-	bug := known.Open(t, 3019, "for its totals")
 	const names, crowd = 500, 150 // A node computes fewer answers at once.
 	perRequest := func(query string) (held int64) {
 		run(t, func(t *testing.T, n *apitest.Network) {
@@ -56,7 +53,7 @@ func TestWaitingRequestsForTotalsHoldNoMoreMemoryThanOthers(t *testing.T) {
 		return held
 	}
 	if more := perRequest("?totals=true") - perRequest(""); more > 32*names {
-		bug.Errorf("each further request holds %d bytes for its totals of %d names", more, names)
+		t.Errorf("each further request holds %d bytes for its totals of %d names", more, names)
 	}
 }
 
@@ -71,7 +68,6 @@ func (l laborious) Clock() clock.Reading {
 func TestAStrangersSearchesOfALargeBlockLeaveOthersTheirReads(t *testing.T) {
 	const blobs = 300
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 3004, "got 429")
 		node := n.Add(func(c *api.Config) { c.Backend = laborious{c.Backend} })
 		var parts []string
 		for i := range blobs {
@@ -84,7 +80,7 @@ func TestAStrangersSearchesOfALargeBlockLeaveOthersTheirReads(t *testing.T) {
 		hold(node, runtime.GOMAXPROCS(0), request, func(int) string { return attacker })
 		time.Sleep(time.Second)
 		if got := ask(node, "GET /v1/blobs/"+r.Commitment.String(), nil); got.StatusCode != http.StatusOK {
-			bug.Errorf("another client's only read got %d", got.StatusCode)
+			t.Errorf("another client's only read got %d", got.StatusCode)
 		}
 		time.Sleep(time.Minute) // The searches end.
 	}, longRetention, func(p *chain.Params) { p.MaxBlobs, p.BlockBytes = blobs, 4<<20 })

@@ -8,14 +8,12 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
 // Allocated bytes stand for the work, since they do not depend on the machine's load.
 func TestListingOneFullBlockCostsAboutAsMuchAsItsBlobsInMany(t *testing.T) {
 	const blobs = 1024
-	bug := known.Open(t, 4202, "in one block")
 	cost := func(perBlock int) uint64 {
 		var before, after runtime.MemStats
 		run(t, func(t *testing.T, n *apitest.Network) {
@@ -45,6 +43,6 @@ func TestListingOneFullBlockCostsAboutAsMuchAsItsBlobsInMany(t *testing.T) {
 		return after.TotalAlloc - before.TotalAlloc
 	}
 	if many, one := cost(32), cost(blobs); one > 3*many {
-		bug.Errorf("listing %d blobs allocates %d kB in one block, and %d kB in 32", blobs, one>>10, many>>10)
+		t.Errorf("listing %d blobs allocates %d kB in one block, and %d kB in 32", blobs, one>>10, many>>10)
 	}
 }

@@ -229,6 +229,7 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	connectionOf(r.Context()).carry(len(page.Receipts))
 	if err := s.noteManifests(r.Context(), &page, from == 0); err != nil {
 		return err
 	}

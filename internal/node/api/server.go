@@ -174,7 +174,7 @@ func (s *server) metered(mux http.Handler) http.Handler {
 
 		serve := func(r *http.Request, who caller) {
 			c := connectionOf(r.Context())
-			defer c.rest() // Also if the handler aborts, since hanging up can wait for the client.
+			defer c.finish() // Also if the handler aborts, since hanging up can wait for the client.
 			c.chargeTo(who, purposeOf(r))
 			if err := c.work(); err != nil {
 				writeProblem(w, s.problemOf(err))

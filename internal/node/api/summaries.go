@@ -22,6 +22,7 @@ const (
 	summariesPerPage = 60
 	largestPerBlock  = 6
 	totalsPerPage    = 1000
+	namesPerPage     = 16_000 // end a page with totals, which are exact only while every name is kept
 	receiptsPerPage  = 100
 )
 
@@ -38,8 +39,8 @@ func (s *server) listBlocks(w http.ResponseWriter, r *http.Request) error {
 	}
 	from = cmp.Or(from, min(s.start(), to))
 	var page client.Summaries
-	totals := volumes{}
-	for height := to; height >= from && len(page.Blocks) < summariesPerPage; height-- {
+	c, totals := connectionOf(r.Context()), volumes{}
+	for height := to; height >= from && len(page.Blocks) < summariesPerPage && len(totals) < namesPerPage; height-- {
 		summary, own, err := s.summarize(r.Context(), height)
 		if err != nil && height == to {
 			return err
@@ -48,11 +49,13 @@ func (s *server) listBlocks(w http.ResponseWriter, r *http.Request) error {
 		}
 		page.Blocks = append(page.Blocks, summary)
 		if wantsTotals {
+			before := len(totals)
 			for _, v := range own {
 				totals.add(v)
 			}
+			c.carry(len(totals) - before)
 		}
-		if err := connectionOf(r.Context()).work(); err != nil { // Each block is charged like a read of it.
+		if err := c.work(); err != nil { // Each block is charged like a read of it.
 			return err
 		}
 	}
@@ -155,8 +158,11 @@ func (s *server) listLatest(w http.ResponseWriter, r *http.Request) error {
 func (s *server) lastPlaces(ctx context.Context, ns chain.Namespace, from, to, before uint64) (last []store.Placement, _ error) {
 	for end, stride := to, uint64(1); end >= from && len(last) < receiptsPerPage; {
 		stride = min(stride, end+1-from)
+		if err := connectionOf(ctx).work(); err != nil {
+			return nil, err
+		}
 		places, err := s.Store.List(ns, end+1-stride, 0, end, chain.MaxBlobsPerBlock+1)
-		if err := cmp.Or(err, connectionOf(ctx).work()); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		if len(places) > chain.MaxBlobsPerBlock {

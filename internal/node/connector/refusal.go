@@ -30,6 +30,15 @@ func (h *Host) Failure(err error) error {
 	return reply.Refuse(code, "%v", err)
 }
 
+// AfterCommit is [Host.Failure] for a request whose frame has been committed. Any other code than "unavailable" would deny that.
+func (h *Host) AfterCommit(err error) error {
+	err = h.Failure(err)
+	if p, ok := errors.AsType[*client.Problem](err); ok && p.Code != client.ErrUnavailable {
+		return reply.Refuse(client.ErrUnavailable, "The frame was committed, but its answer cannot be made now. Post the same bytes again, which is safe.")
+	}
+	return err
+}
+
 // Problem returns the refusal for an error of a handler or of the [Backend].
 func (h *Host) Problem(err error) *client.Problem { return reply.ProblemOf(err, h.Logger) }
 

@@ -86,8 +86,19 @@ func (e *Exchange) Decode(body []byte) (RPCCall, error) {
 	if json.Unmarshal(body, &call) != nil {
 		return call, reply.Refuse(client.ErrInvalid, "Send one JSON-RPC 2.0 call, with its parameters in a list.")
 	}
-	e.ID = call.ID
-	return call, nil
+	return call, e.NoteID(call.ID)
+}
+
+// maxID bounds the id of a call, which its answer repeats at up to six times the size.
+const maxID = 1 << 10
+
+// NoteID keeps the call's id for the answer, unless it is too long.
+func (e *Exchange) NoteID(id []byte) error {
+	if len(id) > maxID {
+		return reply.Refuse(client.ErrInvalid, "The id of a call may have at most %d bytes.", maxID)
+	}
+	e.ID = id
+	return nil
 }
 
 // BeginRead must be called before a call that posts nothing is served.

@@ -18,6 +18,8 @@ const (
 	overhead = 20 * time.Microsecond
 	// standardTurn is the most that counts as one turn against the limit. A longer turn counts as several.
 	standardTurn = 500 * time.Microsecond
+	// longestTurn is when a request that can stop should let others work.
+	longestTurn = 10 * standardTurn
 )
 
 // Turns lets a fixed number of requests work at once. The next turn goes to the
@@ -93,6 +95,9 @@ func (ts *Turns) Take(ctx context.Context, client Client, deadline time.Time) *T
 	}
 	return nil
 }
+
+// IsSpent reports whether the holder should end the turn, and wait for another.
+func (t *Turn) IsSpent() bool { return time.Since(t.resumedAt) >= longestTurn }
 
 // End charges the client for the turn, and starts the next. Call it once.
 //

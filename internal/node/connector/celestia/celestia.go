@@ -74,7 +74,9 @@ func (e *exchange) call() error {
 			ID jsontext.Value `json:"id"`
 		}
 		if _ = json.Unmarshal(body, &start); start.ID.IsValid() { // If the id comes before the blobs, as it usually does, a refusal can carry it.
-			e.ID = []byte(start.ID)
+			if err := e.NoteID(start.ID); err != nil {
+				return err
+			}
 		}
 		return e.submit()
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"math/big"
 	"slices"
 	"time"
 
@@ -169,10 +170,26 @@ func (e *exchange) getAll(call connector.RPCCall) error {
 		return err
 	}
 	out := &blobWriter{Stream: e.Stream(), before: "["}
-	for _, ns := range namespaces {
-		out.wants = func(l label) bool { return bytes.Equal(l.Namespace, ns) }
-		if err := e.unpack(frames, out); err != nil {
-			return out.End(err)
+	numbers := map[string]int{}
+	for i, ns := range namespaces {
+		numbers[string(ns)] = i
+	}
+	// The first pass notes which of the namespaces each frame has, so the others read no frame in vain.
+	has := make([]big.Int, len(frames))
+	for pass, ns := range namespaces {
+		for i := range frames {
+			if pass > 0 && has[i].Bit(numbers[string(ns)]) == 0 {
+				continue
+			}
+			out.wants = func(l label) bool {
+				if number, isAsked := numbers[string(l.Namespace)]; isAsked {
+					has[i].SetBit(&has[i], number, 1)
+				}
+				return bytes.Equal(l.Namespace, ns)
+			}
+			if err := e.unpack(frames[i:i+1], out); err != nil {
+				return out.End(err)
+			}
 		}
 	}
 	if out.count == 0 {

@@ -66,9 +66,11 @@ func (e *exchange) decodeSubmit(body io.Reader) ([]byte, error) {
 		Params packer         `json:"params"`
 	}
 	source := &watchedReader{from: body}
-	err := json.UnmarshalRead(source, &call)
+	err := json.UnmarshalRead(source, &call, jsontext.AllowDuplicateNames(true)) // To find duplicates, it would keep every name of the options.
 	if call.ID.IsValid() {
-		e.ID = []byte(call.ID)
+		if err := e.NoteID(call.ID); err != nil {
+			return nil, err
+		}
 	}
 	switch {
 	case source.failure != nil:

@@ -150,7 +150,7 @@ func (e *exchange) storeAttested(u connector.Upload) ([]byte, error) {
 		c.manifest, err = e.Host.Manifest(e.R.Context(), receipt)
 	}
 	if err != nil {
-		return nil, e.Host.Failure(err)
+		return nil, e.Host.AfterCommit(err)
 	}
 	if first := e.firstHeight(); c.Height < first {
 		return nil, reply.Refuse(client.ErrUnavailable, "The batch is in block %d, and the contract takes none below %d. Store it again later.", c.Height, first)

@@ -165,7 +165,7 @@ func (e *exchange) store(u connector.Upload) ([]byte, error) {
 	if isDeclared, err = settle(); isDeclared {
 		return nil, reply.Refuse(client.ErrUnavailable, "The namespace %s takes attested certificates. Store the batch again, and add the contract's scope to the URL.", e.namespace)
 	}
-	return pointer, e.Host.Failure(err)
+	return pointer, e.Host.AfterCommit(err)
 }
 
 // seekDeclaration is [connector.Backend.Seek] for the declaration, which counts only on a chain that has attestations.
