@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/api/fair"
 	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/node/reply"
 	"github.com/barge-chain/barge/internal/proxy/archive"
@@ -20,6 +23,8 @@ const (
 	readTimeout = 4 * time.Second
 	// otherAfter is how long the archive or the nodes are waited for before the other is asked too.
 	otherAfter = 250 * time.Millisecond
+	// maxAttempts is how many reads for callers are under way at the nodes, and how many at the archives. Posts and the archives' own work need none of them.
+	maxAttempts = 128
 )
 
 // backend is the [connector.Backend] of one namespace.
@@ -30,13 +35,22 @@ type backend struct {
 }
 
 func (b backend) host() *connector.Host {
-	return &connector.Host{Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Known: b.known, Once: b.once, Expired: b.outline}
+	return &connector.Host{
+		Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Known: b.known, Once: b.once, Expired: b.outline,
+		BeginRead: func(r *http.Request) error { api.ChargeAsRead(r); return nil },
+	}
 }
 
 // known does not wait for a slow archive. The read goes on, so the next finds it cached.
 func (b backend) known(ctx context.Context, height uint64) (known []connector.Block) {
-	found := make(chan []archive.Block, 1)
+	found, late := make(chan []archive.Block, 1), time.After(otherAfter)
+	payer, _ := api.Payer(ctx)
+	turn := b.atArchives.Take(ctx, payer, time.Now().Add(otherAfter))
+	if turn == nil {
+		return nil
+	}
 	go func() {
+		defer turn.End()
 		blocks, _ := b.archive.Blocks(context.WithoutCancel(ctx), height) // Block tries again, and says why it fails.
 		found <- blocks
 	}()
@@ -46,7 +60,7 @@ func (b backend) known(ctx context.Context, height uint64) (known []connector.Bl
 			b.client.IsOverruled(block.Certified) // The client learns its era, so Block gives none of an earlier branch after it.
 			known = append(known, section{block, b})
 		}
-	case <-time.After(otherAfter):
+	case <-late:
 	}
 	return known
 }
@@ -75,6 +89,9 @@ func (b backend) once(ctx context.Context, _ chain.Namespace, height uint64) (co
 }
 
 func (b backend) fromNodes(ctx context.Context, height uint64) (archive.Block, error) {
+	if b.watch.isFarBelow(height) {
+		return archive.Block{}, errors.New("the chain is far below that height")
+	}
 	s, err := b.client.Section(ctx, b.namespace, height)
 	return archive.Block{Section: s}, err
 }
@@ -134,33 +151,6 @@ func (b backend) Latest(ctx context.Context) (*chain.Header, error) {
 	return block.Header(), nil
 }
 
-// Read has all the blobs before it gives any, so a failure is a refusal and not a broken answer.
-func (b backend) Read(ctx context.Context, blobs []chain.Receipt, use func(int, []byte) error) error {
-	size := 0
-	for _, blob := range blobs {
-		size += blob.Size
-	}
-	release, err := b.reads.take(ctx, size)
-	if err != nil {
-		return err
-	}
-	defer release()
-	data := make([][]byte, len(blobs))
-	err = paced(ctx, len(blobs), func(ctx context.Context, i int) (err error) {
-		data[i], err = b.blob(ctx, blobs[i])
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	for i := range data {
-		if err := use(i, data[i]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // blob has the archive look at its copy also if the nodes have answered first, so that no read passes damage over.
 func (b backend) blob(ctx context.Context, blob chain.Receipt) ([]byte, error) {
 	var hasLooked atomic.Bool
@@ -179,13 +169,20 @@ func (b backend) blob(ctx context.Context, blob chain.Receipt) ([]byte, error) {
 // read returns the first answer of the archive or the nodes, each of which verifies it. It begins with the one that is likelier to have the height.
 // Neither can prove that there is no answer, so any failure is "unavailable".
 //
-// An attempt goes on if the caller leaves. Otherwise a rollup whose timeout is shorter than a move to another node would never let the client move.
+// An attempt that has begun goes on if the caller leaves. Otherwise a rollup whose timeout is shorter than a move to another node would never let the client move.
 func read[T any](ctx context.Context, b backend, height uint64, fromArchive, fromNodes func(context.Context) (T, error)) (none T, _ error) {
 	type outcome struct {
 		value T
 		err   error
 	}
-	sources, outcomes := []func(context.Context) (T, error){fromNodes, fromArchive}, make(chan outcome, 2)
+	type source struct {
+		turns *fair.Turns
+		read  func(context.Context) (T, error)
+	}
+	payer, _ := api.Payer(ctx)
+	ctx, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
+	sources, outcomes := []source{{b.atNodes, fromNodes}, {b.atArchives, fromArchive}}, make(chan outcome, 2)
 	if b.archive.Offers(height) {
 		slices.Reverse(sources)
 	}
@@ -193,10 +190,16 @@ func read[T any](ctx context.Context, b backend, height uint64, fromArchive, fro
 	for late := time.After(readTimeout); len(failures) < 2 && ctx.Err() == nil; {
 		var other <-chan time.Time
 		if len(sources) > 0 {
-			go func(source func(context.Context) (T, error)) {
+			go func(from source) {
+				turn := from.turns.Take(ctx, payer, deadline.Add(-otherAfter))
+				if turn == nil {
+					outcomes <- outcome{err: errors.New("too many reads are under way")}
+					return
+				}
+				defer turn.End()
 				ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline.Add(-otherAfter)) // in time to say why it failed
 				defer cancel()
-				value, err := source(ctx)
+				value, err := from.read(ctx)
 				outcomes <- outcome{value, err}
 			}(sources[0])
 			sources, other = sources[1:], time.After(otherAfter)

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"io"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -13,6 +14,8 @@ import (
 
 // roomTimeout is how long a request waits for memory.
 const roomTimeout = 5 * time.Second
+
+var errNoMemory = reply.Refuse(client.ErrOverloaded, "This proxy's memory is taken by other requests. Try again.")
 
 // budget bounds the bytes of frames that requests hold in memory. They get it in the order in which they came.
 type budget struct {
@@ -32,7 +35,53 @@ func (b *budget) take(ctx context.Context, bytes int) (release func(), _ error) 
 	defer cancel()
 	weight := int64(min(max(bytes, chain.MaxBlobSize), b.size))
 	if b.bytes.Acquire(ctx, weight) != nil {
-		return nil, reply.Refuse(client.ErrOverloaded, "This proxy's memory is taken by other requests. Try again.")
+		return nil, errNoMemory
 	}
 	return func() { b.bytes.Release(weight) }, nil
+}
+
+// chargedBody sets memory aside for a post. One of unknown length gets it while it arrives, so it takes little from others if it stalls.
+type chargedBody struct {
+	from    io.Reader
+	proxy   *Proxy
+	ctx     context.Context
+	step    int // bytes of the body
+	cost    int // of a step, in memory
+	left    int // of the steps so far, and not yet read
+	held    int
+	returns []func()
+}
+
+func (b *chargedBody) Read(p []byte) (int, error) {
+	if b.left == 0 {
+		if err := b.reserve(); err != nil {
+			return 0, err
+		}
+	}
+	n, err := b.from.Read(p[:min(len(p), b.left)])
+	b.left -= n
+	return n, err
+}
+
+// reserve pays for a step. Posts of up to a blob have a budget of their own, which large ones cannot fill.
+func (b *chargedBody) reserve() error {
+	budget := b.proxy.posts
+	if b.held == 0 && b.cost <= chain.MaxBlobSize {
+		budget = b.proxy.smallPosts
+	}
+	if b.held == 0 || b.held+b.cost <= budget.size { // Or it would wait for itself.
+		release, err := budget.take(b.ctx, b.cost)
+		if err != nil {
+			return err
+		}
+		b.returns = append(b.returns, release)
+	}
+	b.held, b.left = b.held+b.cost, b.step
+	return nil
+}
+
+func (b *chargedBody) release() {
+	for _, release := range b.returns {
+		release()
+	}
 }

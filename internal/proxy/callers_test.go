@@ -32,7 +32,6 @@ func (slowReader) Write(data []byte) (int, error) {
 }
 
 func TestTwoSlowReadersFailNoOtherRequest(t *testing.T) {
-	reads, stores := known.Open(t, 3007, "memory is taken"), known.Open(t, 3216, "a committed batch")
 	run(t, func(w *world) {
 		p := w.start()
 		small, large := p.put(7), p.put(chain.MaxPayloadSize)
@@ -45,22 +44,21 @@ func TestTwoSlowReadersFailNoOtherRequest(t *testing.T) {
 			})
 			time.Sleep(time.Second)
 		}
-		reads.Check(p.serves(small))
+		check(t, p.serves(small))
 		before := len(w.Blocks())
 		a := w.nitroAt(p)("store", fmt.Sprintf("%#x", randomBytes(200_001)), "0x0")
 		isCommitted := slices.ContainsFunc(w.Blocks()[before:], func(b chain.Block) bool { return len(b.Header().Blobs) > 0 })
 		if isCommitted && a.has(`"overloaded"`) == nil {
-			stores.Errorf("a committed batch is refused: %v", a)
+			t.Errorf("a committed batch is refused: %v", a)
 		}
 	}, chaintest.WithBLSKeys)
 }
 
 func TestALateUploadMayBeTriedAgain(t *testing.T) {
-	bug := known.Open(t, 4206, "gets 400")
 	run(t, func(w *world) {
 		late := func(r *http.Request) { r.Body = io.NopCloser(iotest.ErrReader(os.ErrDeadlineExceeded)) }
 		if a := w.start().do("POST", "/altda/a/put", []byte("x"), late); a.code != http.StatusTooManyRequests {
-			bug.Errorf("a late upload gets %v", a)
+			t.Errorf("a late upload gets %v", a)
 		}
 	})
 }

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/barge-chain/barge/internal/known"
 )
 
 // backlog is a listener whose connections wait to be accepted, as in a kernel's queue.
@@ -57,7 +55,6 @@ const livenessProbe = "GET /livez HTTP/1.1\r\nHost: localhost\r\n"
 
 func TestAProxyRefusesHeadersThatTakeMegabytes(t *testing.T) {
 	run(t, func(w *world) {
-		bug := known.Open(w.t, 3005, "were taken")
 		statusOf, request := w.servePipes(), []byte(livenessProbe)
 		if status := statusOf(livenessProbe+"\r\n", time.Second); status != http.StatusOK {
 			w.t.Fatalf("a plain request got %d", status)
@@ -67,20 +64,19 @@ func TestAProxyRefusesHeadersThatTakeMegabytes(t *testing.T) {
 			request = fmt.Appendf(request, "%x:\r\n", i)
 		}
 		if statusOf(string(request)+"\r\n", time.Second) == http.StatusOK {
-			bug.Errorf("%d lines of headers were taken, and each of %d connections may hold as many", lines, maxConnections)
+			w.t.Errorf("%d lines of headers were taken, and each of %d connections may hold as many", lines, maxConnections)
 		}
 	})
 }
 
 func TestIdleConnectionsLockNobodyOutOfAProxy(t *testing.T) {
 	run(t, func(w *world) {
-		bug := known.Open(w.t, 3006, "got no answer")
 		statusOf := w.servePipes()
 		for range maxConnections + 10 {
 			statusOf(livenessProbe+"\r\n", time.Millisecond)
 		}
 		if status := statusOf(livenessProbe+"\r\n", 30*time.Second); status == 0 {
-			bug.Error("a new client got no answer in 30 s")
+			w.t.Error("a new client got no answer in 30 s")
 		} else if status != http.StatusOK {
 			w.t.Errorf("a new client got %d", status)
 		}

@@ -18,6 +18,9 @@ type outline struct {
 func (b backend) outline(ctx context.Context, height uint64) (connector.Outline, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
 	defer cancel()
+	if b.watch.isFarBelow(height) {
+		return nil, b.readFailure(height)
+	}
 	header, traces, err := b.client.TracesAt(ctx, height)
 	if err != nil {
 		b.warn("a read of an expired header has failed", err)

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 )
 
@@ -120,7 +119,6 @@ func TestANodeThatLeavesCertificatesOutDoesNotStopTheArchive(t *testing.T) {
 }
 
 func TestAbandonedReadsDoNotHoldUpAPut(t *testing.T) {
-	bug := known.Open(t, 3008, "a put is held up")
 	run(t, func(w *world) {
 		p := w.start(w.limitReads(20))
 		future := p.put(100).pointer
@@ -137,7 +135,7 @@ func TestAbandonedReadsDoNotHoldUpAPut(t *testing.T) {
 		}()
 		for range 30 {
 			if a := p.do("POST", "/altda/a/put", randomBytes(100)); a.took > 3*time.Second {
-				bug.Errorf("a put is held up: %v", a)
+				t.Errorf("a put is held up: %v", a)
 				return
 			} else {
 				p.want(200, "", a)

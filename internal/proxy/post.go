@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"time"
 
@@ -30,8 +31,6 @@ func (b backend) Post(w http.ResponseWriter, r *http.Request, u connector.Upload
 		return connector.Posted{}, err
 	}
 	defer release()
-	// The server's deadline for the body would otherwise end the request.
-	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
 	ctx, cancel := context.WithTimeout(r.Context(), postTimeout+time.Duration(len(pieces))*b.watch.interval)
 	defer cancel()
 	go b.cancelInStall(ctx, cancel)
@@ -66,12 +65,15 @@ func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upl
 	} else if r.ContentLength >= 0 {
 		length = int(r.ContentLength)
 	}
-	frame, atMost := u.Decode(http.MaxBytesReader(w, r.Body, int64(u.Limit)), length)
-	if u.Buffers {
-		atMost += length
+	body := &chargedBody{from: http.MaxBytesReader(w, r.Body, int64(u.Limit)), proxy: b.Proxy, ctx: r.Context(), step: math.MaxInt}
+	frame, atMost := u.Decode(body, length)
+	if body.cost = atMost; u.Buffers {
+		body.cost += length
 	}
-	release, err := b.posts.take(r.Context(), atMost)
-	if err != nil {
+	if r.ContentLength < 0 && body.cost > chain.MaxBlobSize {
+		body.step, body.cost = int(int64(length)*chain.MaxBlobSize/int64(body.cost)), chain.MaxBlobSize
+	}
+	if err := body.reserve(); err != nil {
 		return nil, nil, err
 	}
 	for piece, err := range connector.Cut(chain.FullPiece(u.Narrow), frame, atMost) {
@@ -79,15 +81,16 @@ func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upl
 			pieces = append(pieces, piece)
 			continue
 		}
-		release()
+		body.release()
+		err = api.UnlessLate(r, err)
 		if _, isLarge := errors.AsType[*http.MaxBytesError](err); isLarge {
 			return nil, nil, tooLarge
 		} else if _, refused := errors.AsType[*client.Problem](err); refused {
 			return nil, nil, err
 		}
-		return nil, nil, reply.Refuse(client.ErrInvalid, "The body is malformed or cut short, or took over %v.", bodyTimeout)
+		return nil, nil, reply.Refuse(client.ErrInvalid, "The body is malformed or cut short.")
 	}
-	return pieces, release, nil
+	return pieces, body.release, nil
 }
 
 // commit also returns the frame's blob, or its pieces as they were posted.

@@ -16,10 +16,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/api/fair"
 	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/node/connector/rollups"
 	"github.com/barge-chain/barge/internal/node/reply"
@@ -29,9 +29,8 @@ import (
 
 const (
 	maxConnections = 1024
-	headerTimeout  = 10 * time.Second
+	maxBody        = 4 * chain.MaxPayloadSize // twice the largest call, so that the sender of a larger one sees its refusal
 	bodyTimeout    = time.Minute
-	idleTimeout    = 2 * time.Minute
 	shutdownGrace  = 3 * time.Second
 )
 
@@ -55,9 +54,12 @@ type Proxy struct {
 	watch    *watch
 	archives map[chain.Namespace]*archive.Archive
 	metrics  *metrics
-	// The frames in memory are at most these two budgets, or twice that for posts while they are masked.
-	posts, reads *budget
-	sought       sync.Map // a [*finding] for each [chain.BlobRef] that Seek has been given
+	// The frames in memory are at most these budgets and the answers, or twice that for posts while they are masked.
+	smallPosts, posts, wholeFrames *budget
+	answers                        *fair.Pool
+	// Each attempt to read holds a turn, also after its caller has left.
+	atNodes, atArchives *fair.Turns
+	sought              sync.Map // a [*finding] for each [chain.BlobRef] that Seek has been given
 
 	mu     sync.Mutex
 	warned map[string]time.Time
@@ -77,7 +79,8 @@ func New(cfg Config) (*Proxy, error) {
 	}
 	p := &Proxy{
 		cfg: cfg, client: c, watch: newWatch(c), archives: map[chain.Namespace]*archive.Archive{},
-		posts: newBudget(c.Genesis()), reads: newBudget(c.Genesis()), warned: map[string]time.Time{},
+		smallPosts: newBudget(c.Genesis()), posts: newBudget(c.Genesis()), wholeFrames: newBudget(c.Genesis()), answers: fair.NewPool(answerBytes),
+		atNodes: fair.NewTurns(maxAttempts, 0), atArchives: fair.NewTurns(maxAttempts, 0), warned: map[string]time.Time{},
 	}
 	var nodes []client.Node
 	for _, address := range slices.Concat(cfg.Client.Nodes, cfg.Client.Archives) {
@@ -110,27 +113,11 @@ func (p *Proxy) Serve(ctx context.Context, l net.Listener) error {
 	for _, a := range p.archives {
 		workers.Go(func() { a.Run(working, p.watch.isMoving) })
 	}
-	server := &http.Server{
-		Handler:           p.handler(),
-		BaseContext:       func(net.Listener) context.Context { return context.WithValue(working, listenerKey{}, l.Addr()) },
-		ErrorLog:          slog.NewLogLogger(p.cfg.Logger.Handler(), slog.LevelDebug),
-		ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, IdleTimeout: idleTimeout,
-	}
-	defer server.Close()
-	bounded, ended := netutil.LimitListener(l, maxConnections), make(chan error, 1)
-	if p.cfg.TLS != nil {
-		bounded = tls.NewListener(bounded, p.cfg.TLS)
-	}
-	go func() { ended <- server.Serve(bounded) }()
-	select {
-	case err := <-ended:
-		return err
-	case <-ctx.Done():
-	}
-	grace, cancel := context.WithTimeout(working, shutdownGrace)
-	defer cancel()
-	_ = server.Shutdown(grace) // What is left is closed.
-	return nil
+	return api.Door{
+		Logger: p.cfg.Logger, TLS: p.cfg.TLS, MaxConnections: maxConnections, MaxBody: maxBody,
+		IsTrusted:      func(r *http.Request) bool { return p.authorize(r) == nil },
+		RequestTimeout: bodyTimeout, Grace: shutdownGrace, Working: context.WithValue(working, listenerKey{}, l.Addr()),
+	}.Serve(ctx, l, p.handler())
 }
 
 func (p *Proxy) handler() http.Handler {

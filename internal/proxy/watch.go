@@ -15,6 +15,9 @@ const lookTimeout = 3 * time.Second
 // An archive is behind if it lacks a block that was seen dueAfter and dueLooks ago. That covers a stream that it gives up and opens again.
 const dueAfter, dueLooks = 10 * time.Second, 10
 
+// farBlocks, and a minute's more, is far more than a node that calls itself live is behind.
+const farBlocks = 1000
+
 // watch asks for the chain's latest block once in each block interval.
 type watch struct {
 	client   *client.Client
@@ -134,4 +137,12 @@ func (w *watch) stalledFor() time.Duration {
 func (w *watch) isMoving() bool {
 	height, _ := w.last()
 	return height > 0 && w.stalledFor() == 0
+}
+
+// isFarBelow reports whether a recent look has shown the chain so far below a height that no node need be asked for it.
+func (w *watch) isFarBelow(height uint64) bool {
+	last, _ := w.last()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return last > 0 && time.Since(w.asOf) < lookTimeout+2*w.interval && height > last+farBlocks+uint64(time.Minute/w.interval)
 }

@@ -45,7 +45,10 @@ type connection struct {
 type connectionKey struct{}
 
 // connectionOf takes a request's context.
-func connectionOf(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
+func connectionOf(ctx context.Context) *connection {
+	c, _ := ctx.Value(connectionKey{}).(*connection)
+	return c
+}
 
 // contextOf is an [http.Server.ConnContext].
 func contextOf(_ context.Context, conn net.Conn) context.Context {

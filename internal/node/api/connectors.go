@@ -22,11 +22,10 @@ func (s *server) newHost() *connector.Host {
 	return &connector.Host{
 		Backend: connectorBackend{s}, Genesis: s.Genesis, Logger: s.Logger,
 		BeginRead: func(r *http.Request) error {
-			c := connectionOf(r.Context())
-			c.chargeTo(c.caller, reading)
-			return c.work()
+			ChargeAsRead(r)
+			return connectionOf(r.Context()).work()
 		},
-		Unreadable: func(r *http.Request, err error) error { return unlessLate(r, unreadable(err)) },
+		Unreadable: func(r *http.Request, err error) error { return UnlessLate(r, unreadable(err)) },
 		AllowCaching: func(w http.ResponseWriter, r *http.Request, expiresAt chain.Time) {
 			s.cacheUntilExpiry(w, r, expiresAt.Add(-s.Genesis.ShortestRetention()))
 		},

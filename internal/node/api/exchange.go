@@ -54,11 +54,11 @@ func (r bodyReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// unlessLate replaces what a parser has made of a body that did not arrive in time. That says
+// UnlessLate replaces what a parser has made of a body that did not arrive in time. That says
 // nothing about the body, since a link may have been cut or this node paused, so the refusal must not be final.
-func unlessLate(r *http.Request, err error) error {
-	if connectionOf(r.Context()).late {
-		return refuse(client.ErrOverloaded, "The body took over %v to arrive, and nothing of it was taken. Send it again.", requestTimeout)
+func UnlessLate(r *http.Request, err error) error {
+	if c := connectionOf(r.Context()); c != nil && c.late || errors.Is(err, os.ErrDeadlineExceeded) {
+		return refuse(client.ErrOverloaded, "The body took too long to arrive, and nothing of it was taken. Send it again.")
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ type listener struct {
 	net.Listener
 	limits   *limits
 	stopping context.Context
+	working  context.Context // see [Door]
 
 	served sync.WaitGroup // the connections whose handlers may still run
 	open   sync.Map       // the same, as keys
@@ -29,7 +31,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		limitUnsent(tcp)
 	}
 	c := &connection{Conn: socket, limits: l.limits, stranger: strangerAt(socket.RemoteAddr())}
-	c.ctx, c.cancel = context.WithCancel(context.WithValue(l.stopping, connectionKey{}, c))
+	c.ctx, c.cancel = context.WithCancel(context.WithValue(cmp.Or(l.working, l.stopping), connectionKey{}, c))
 	c.caller, c.purpose = l.limits.known.classify(c.stranger), connecting
 	c.claim = l.limits.connections.Displace(c.client(), 1, c.evict) // An older one can always make way.
 	return c, nil
@@ -59,18 +61,19 @@ func (l *listener) track(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// drain closes idle connections at once, and the others after their answers or the [shutdownGrace]. It returns when no handler runs.
+// drain closes idle connections at once, and the others after their answers or the grace. It returns when no handler runs.
 //
 // It closes the sockets themselves. [http.Server.Shutdown] would close their TLS, one after another, and a client can make that block.
-func (l *listener) drain() {
+func (l *listener) drain(grace time.Duration) {
 	closeSockets := func(evenIfBusy bool) {
 		for key := range l.open.Range {
 			if c := key.(*connection); evenIfBusy || !c.busy.Load() {
 				_ = c.Close()
+				c.cancel()
 			}
 		}
 	}
 	closeSockets(false)
-	defer time.AfterFunc(shutdownGrace, func() { closeSockets(true) }).Stop()
+	defer time.AfterFunc(grace, func() { closeSockets(true) }).Stop()
 	l.served.Wait()
 }

@@ -19,7 +19,7 @@ func (s *server) postResume(w http.ResponseWriter, r *http.Request) error {
 		err = connectionOf(r.Context()).work()
 	}
 	if err != nil {
-		return unlessLate(r, err)
+		return UnlessLate(r, err)
 	}
 	order, err := chain.DecodeResume(body)
 	if err == nil {

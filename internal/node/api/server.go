@@ -5,7 +5,7 @@
 // routes.go lists the routes, and both the router and the OpenAPI document are
 // built from that list. lookup.go holds the rules for what a node may claim to
 // know, post.go the one way in for blobs, signed.go who their author is, payload.go what spans several, and
-// limits.go every bound and who is charged for what. connection.go applies those bounds to one request, lines.go to its header,
+// limits.go every bound and who is charged for what. door.go is the server that a proxy has too. connection.go applies those bounds to one request, lines.go to its header,
 // exchange.go keeps a slow client from holding what others wait for, and hangup.go finds out whether a client has gone.
 package api
 
@@ -89,35 +89,8 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 	} else if hasTokens && cfg.ExposesTokens {
 		cfg.Logger.Error("refusing tokens over plain HTTP on a public address until api.tls_cert or api.plain_tokens is set", "address", l.Addr())
 	}
-	conns := &listener{Listener: l, limits: s.limits, stopping: ctx}
-	lines := linesListener{listener: conns}
-	if cfg.TLS != nil {
-		lines.tls = takingTurns(cfg.TLS)
-	}
-	var protocols http.Protocols
-	protocols.SetHTTP1(true) // Without HTTP/2, a bound on connections is one on requests.
-	httpServer := &http.Server{
-		Protocols:         &protocols,
-		Handler:           s.handler(),
-		ConnContext:       contextOf,
-		ConnState:         conns.track,
-		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
-		MaxHeaderBytes:    headerLimit,
-		ReadHeaderTimeout: headerTimeout,
-		ReadTimeout:       requestTimeout,
-		WriteTimeout:      requestTimeout + postTimeout + sendTimeout,
-		IdleTimeout:       idleTimeout,
-
-		DisableGeneralOptionsHandler: true, // It would answer without taking a turn.
-	}
-	context.AfterFunc(ctx, func() { l.Close() })
-	err := httpServer.Serve(lines)
-	if ctx.Err() != nil {
-		err = nil
-	}
-	stop()
-	conns.drain()
-	return err
+	door := Door{Logger: cfg.Logger, TLS: cfg.TLS, RequestTimeout: requestTimeout, AnswerTimeout: requestTimeout + postTimeout + sendTimeout, Grace: shutdownGrace}
+	return door.serve(ctx, l, s.limits, s.handler())
 }
 
 func newServer(stopping context.Context, address net.Addr, cfg Config) *server {

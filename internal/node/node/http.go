@@ -8,9 +8,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"syscall"
-	"time"
-
-	"golang.org/x/net/netutil"
 
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/files"
@@ -57,12 +54,7 @@ func (n *node) serveAdmin(ctx context.Context) error {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	mux.Handle("/debug/trace", &n.trace)
-	server := &http.Server{Handler: localOnly(mux), ReadHeaderTimeout: 10 * time.Second}
-	context.AfterFunc(ctx, func() { server.Close() })
-	if err := server.Serve(netutil.LimitListener(listener, files.AdminConnections)); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return api.Door{Logger: n.log, MaxConnections: files.AdminConnections}.Serve(ctx, listener, localOnly(mux))
 }
 
 // localOnly keeps out web pages, and the clients of a reverse proxy.

@@ -1,0 +1,62 @@
+package proxy
+
+import (
+	"context"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/monotonic"
+	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/api/fair"
+)
+
+const (
+	// answerBytes is what the reads that hold no whole frame have together.
+	answerBytes = 32 << 20
+	// roomPoll is the pause between tries for a part of that.
+	roomPoll = 50 * time.Millisecond
+)
+
+// Read has all the blobs before it gives any, so that a failure is a refusal and not a broken answer. If the
+// memory for that is taken, it holds a few at a time, as a node does. So slow readers make nobody wait.
+func (b backend) Read(ctx context.Context, blobs []chain.Receipt, use func(int, []byte) error) error {
+	atOnce := len(blobs)
+	if size := int64(atOnce * chain.MaxBlobSize); b.wholeFrames.bytes.TryAcquire(size) {
+		defer b.wholeFrames.bytes.Release(size)
+	} else {
+		claim, count := b.claimAnswer(ctx, min(atOnce, firstReads))
+		if claim == nil {
+			return errNoMemory
+		}
+		defer claim.Release()
+		atOnce = count
+	}
+	for first := 0; first < len(blobs); first += atOnce {
+		data := make([][]byte, min(atOnce, len(blobs)-first))
+		err := paced(ctx, len(data), func(ctx context.Context, i int) (err error) {
+			data[i], err = b.blob(ctx, blobs[first+i])
+			return err
+		})
+		for i := 0; i < len(data) && err == nil; i++ {
+			err = use(first+i, data[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// claimAnswer returns room for as many blobs as are wanted while half of all room is free, and otherwise for one. It returns nil if there is none in time.
+func (p *Proxy) claimAnswer(ctx context.Context, wanted int) (_ *fair.Claim, blobs int) {
+	payer, evict := api.Payer(ctx)
+	if !p.answers.Admits(payer, wanted*chain.MaxBlobSize+answerBytes/2) {
+		wanted = 1
+	}
+	for began := time.Now(); ctx.Err() == nil && time.Since(began) < roomTimeout; monotonic.Sleep(ctx, roomPoll) {
+		if claim := p.answers.Take(payer, wanted*chain.MaxBlobSize, evict); claim != nil {
+			return claim, wanted
+		}
+	}
+	return nil, 0
+}
