@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
@@ -8,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,6 +23,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/api/fair"
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
@@ -110,4 +114,72 @@ func TestANodeCannotRedirectAPostToAnotherServer(t *testing.T) {
 			t.Errorf("%s followed a redirect to another server", who)
 		}
 	}
+}
+
+func TestAStalledUploadLeavesOthersTheirMemory(t *testing.T) {
+	for declared, other := range map[int64]int{-1: 3 * chain.MaxBlobSize, chain.MaxPayloadSize: 100} {
+		t.Run(fmt.Sprint(declared), func(t *testing.T) {
+			run(t, func(w *world) {
+				p := w.start()
+				rest, sender := io.Pipe()
+				var upload sync.WaitGroup
+				defer upload.Wait()
+				defer sender.Close()
+				upload.Go(func() {
+					p.do("POST", "/celestia/a", nil, func(r *http.Request) {
+						r.ContentLength, r.Body = declared, io.NopCloser(io.MultiReader(strings.NewReader(strings.Repeat(" ", 1<<20)), rest))
+					})
+				})
+				time.Sleep(time.Second)
+				p.put(other)
+			})
+		})
+	}
+}
+
+func TestAFrameIsServedInPartsWhileThereIsNoRoomForAllOfIt(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		f := p.put((2*firstReads+1)*chain.MaxBlobSize + 5)
+		must(p.wholeFrames.take(w.t.Context(), p.wholeFrames.size))
+		check(t, p.serves(f))
+		p.answers.Take(fair.Client{}, answerBytes-chain.MaxBlobSize, nil)
+		check(t, p.serves(f))
+	})
+}
+
+func TestABatchThatWasCommittedIsNeverCalledOverloaded(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		certificateOf(w.nitroAt(p))
+		must(p.wholeFrames.take(w.t.Context(), p.wholeFrames.size))
+		p.answers.Take(fair.Client{}, answerBytes, nil)
+		check(t, w.nitroAt(p)("store", fmt.Sprintf("%#x", randomBytes(200_001)), "0x0").has(`"unavailable"`))
+	}, chaintest.WithBLSKeys)
+}
+
+func TestAbandonedReadsOfNearHeightsAreBoundedAtTheNodes(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		pointer := p.put(100).pointer
+		var waiting atomic.Int32
+		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			if height, _ := strconv.Atoi(strings.TrimPrefix(r.URL.Path, "/v1/blocks/")); height < 256 {
+				return honest()
+			}
+			waiting.Add(1)
+			<-r.Context().Done()
+			return nil, r.Context().Err()
+		}, 0, 1, 2)
+		for i := range uint16(4 * maxAttempts) {
+			binary.BigEndian.PutUint16(pointer[len(pointer)-34:], 256+i) // The height comes before the commitment.
+			ctx, hangUp := context.WithTimeout(w.t.Context(), 100*time.Microsecond)
+			p.do("GET", fmt.Sprintf("/altda/a/get/%#x", pointer), nil, func(r *http.Request) { *r = *r.WithContext(ctx) })
+			hangUp()
+		}
+		if n := waiting.Load(); n == 0 || n > maxAttempts {
+			t.Errorf("%d reads wait at the nodes", n)
+		}
+		time.Sleep(time.Minute)
+	})
 }

@@ -15,14 +15,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
 
 func TestAProxyAnswersAPutWhoseClientHasClosedItsSendingHalf(t *testing.T) {
 	t.Parallel()
-	bug := known.Sometimes(t, 4208, "a half-closed put gets")
 	n := harness.Start(t, harness.Size(1, 0))
 	proxy := n.Proxy("proxy", n.All, "--namespace", "a")
 	n.Must(proxy.Start())
@@ -35,9 +33,13 @@ func TestAProxyAnswersAPutWhoseClientHasClosedItsSendingHalf(t *testing.T) {
 	defer conn.Close()
 	_, err = io.WriteString(conn, "POST /altda/a/put HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 1\r\n\r\nx")
 	n.Must(errors.Join(err, conn.(*net.TCPConn).CloseWrite(), conn.SetDeadline(time.Now().Add(harness.Patience))))
-	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	answers := bufio.NewReader(conn)
+	response, err := http.ReadResponse(answers, nil)
+	if err == nil && response.StatusCode == http.StatusContinue { // That is how a server finds out whether the client has gone.
+		response, err = http.ReadResponse(answers, nil)
+	}
 	if n.Must(err); response.StatusCode != http.StatusOK {
-		bug.Errorf("a half-closed put gets %s", response.Status)
+		t.Errorf("a half-closed put gets %s", response.Status)
 	}
 }
 

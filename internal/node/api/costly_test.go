@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -84,4 +85,24 @@ func TestAStrangersSearchesOfALargeBlockLeaveOthersTheirReads(t *testing.T) {
 		}
 		time.Sleep(time.Minute) // The searches end.
 	}, longRetention, func(p *chain.Params) { p.MaxBlobs, p.BlockBytes = blobs, 4<<20 })
+}
+
+func TestTheNamesOfASubmitsOptionsAreNotKept(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, names := n.Add(), map[int]int{}
+		for i := range 200_000 {
+			names[i] = 0
+		}
+		cost := func(options any) uint64 {
+			var before, after runtime.MemStats
+			request := celestiaCall("blob.Submit", []celestiaBlob{celestiaBlobOf(1, 2)}, options)
+			runtime.ReadMemStats(&before)
+			ask(node, "POST /celestia/a", request).want(t, http.StatusOK)
+			runtime.ReadMemStats(&after)
+			return after.TotalAlloc - before.TotalAlloc
+		}
+		if many, one := cost(names), cost(strings.Repeat("x", len(must(json.Marshal(names))))); many > 2*one {
+			t.Errorf("many names allocate %d kB, and one string of their size %d kB", many>>10, one>>10)
+		}
+	})
 }
