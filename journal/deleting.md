@@ -19,8 +19,7 @@ A node does not judge whether it belongs to the network, since the charter that 
 | A fork's evidence | None is needed, for it is renamed once it is settled |
 | A contact, by `keygen` | The folder has no key and no settings |
 | A store, by the runbook | The folder has no file, or is marked as an unfinished copy |
-
-`revoked.bin` still goes by sequence numbers across an order: see [bug 3110](bugs/a-rollback-undoes-a-revocation.md).
+| `revoked.bin` | The next registry has all its keys. Otherwise it [stays beside that](bugs/a-rollback-undoes-a-revocation.md) |
 
 ## The test
 
