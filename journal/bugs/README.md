@@ -470,37 +470,37 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [2006](a-node-that-missed-a-rotation-denies-an-open-proposal.md) | A node that missed a rotation denies an open proposal | open |
 | [2007](rotate-network-key-can-keep-the-network-key.md) | `rotate --network-key` can keep the network key | open |
 | [2008](a-void-ticket-cannot-be-renewed.md) | A void ticket cannot be renewed | open |
-| [2009](a-saved-batch-gets-413-after-the-limits-shrank.md) | A saved batch gets 413 after the limits shrank | open |
+| [2009](a-saved-batch-gets-413-after-the-limits-shrank.md) | A saved batch gets 413 after the limits shrank | fixed |
 | [2101](signer-init-left-a-mark-that-proved-an-old-record.md) | `barge signer init` left a mark that later proved an old record | fixed |
 | [2102](homes-put-back-by-a-block-replaced-it.md) | Homes that were put back by one or two blocks replaced those blocks | fixed |
 | [2103](homes-from-before-an-order-dropped-its-blocks.md) | Homes from before an order dropped every block since | fixed |
 | [2104](a-validator-that-knew-of-lost-blocks-released-the-others.md) | A validator that knew of lost blocks let the rebooted ones replace them | fixed |
-| [2105](a-node-that-lacks-its-signers-order-cannot-start.md) | A node that lacks its signer's order cannot start | open |
-| [2106](after-an-order-a-signer-signs-against-kept-blocks.md) | After an order a signer signs against kept blocks | open |
-| [2107](after-an-order-a-signer-uses-a-retired-key.md) | After an order a signer uses a retired key | open |
-| [2108](a-node-makes-a-restored-signer-forget-its-mark.md) | A node makes a restored signer forget its mark | open |
-| [2109](a-signer-signs-a-head-below-a-verified-commit.md) | A signer signs a head below a verified commit | open |
-| [2110](a-signer-signs-heads-in-an-era-that-nobody-ordered.md) | A signer signs heads in an era that nobody ordered | open |
-| [2111](repeats-fill-a-signers-record.md) | Repeats fill a signer's record | open |
-| [2112](a-node-sets-its-signers-floor-to-any-height.md) | A node sets its signer's floor to any height | open |
+| [2105](a-node-that-lacks-its-signers-order-cannot-start.md) | A node that lacks its signer's order cannot start | fixed |
+| [2106](after-an-order-a-signer-signs-against-kept-blocks.md) | After an order a signer signs against kept blocks | fixed |
+| [2107](after-an-order-a-signer-uses-a-retired-key.md) | After an order a signer uses a retired key | fixed |
+| [2108](a-node-makes-a-restored-signer-forget-its-mark.md) | A node makes a restored signer forget its mark | fixed |
+| [2109](a-signer-signs-a-head-below-a-verified-commit.md) | A signer signs a head below a verified commit | fixed |
+| [2110](a-signer-signs-heads-in-an-era-that-nobody-ordered.md) | A signer signs heads in an era that nobody ordered | fixed |
+| [2111](repeats-fill-a-signers-record.md) | Repeats fill a signer's record | fixed |
+| [2112](a-node-sets-its-signers-floor-to-any-height.md) | A node sets its signer's floor to any height | fixed |
 | [2113](a-slow-start-used-up-the-time-for-listening.md) | A slow start used up the time for listening | fixed |
 | [2201](a-smaller-set-banned-its-own-proposers.md) | After a change in their number, validators banned each other for a full block | fixed |
 | [2202](a-peer-that-refuses-to-feed-has-no-budget.md) | A peer that refuses to feed has no budget | open |
 | [2203](one-validators-addresses-take-the-others-processor-time.md) | One validator's addresses take the others' processor time | open |
 | [2301](manifests-with-a-wrong-size-stopped-all-posts.md) | Manifests with a wrong size stopped all posts | fixed |
-| [2302](a-list-without-a-start-gets-410.md) | A list without a start gets 410 | open |
-| [2303](waiting-manifests-keep-a-complete-payload-out.md) | Waiting manifests keep a complete payload out | open |
-| [2304](a-backlog-spins-out-empty-blocks.md) | A backlog spins out empty blocks | open |
-| [2305](a-large-batch-is-never-saved-after-late-blocks.md) | A large batch is never saved after late blocks | open |
-| [2306](a-retried-payload-gets-another-commitment.md) | A retried payload gets another commitment and a second slot | open |
-| [2307](a-node-that-posts-batches-takes-most-of-the-commons.md) | A node that posts batches takes most of the commons | open |
+| [2302](a-list-without-a-start-gets-410.md) | A list without a start gets 410 | fixed |
+| [2303](waiting-manifests-keep-a-complete-payload-out.md) | Waiting manifests keep a complete payload out | fixed |
+| [2304](a-backlog-spins-out-empty-blocks.md) | A backlog spins out empty blocks | fixed |
+| [2305](a-large-batch-is-never-saved-after-late-blocks.md) | A large batch is never saved after late blocks | fixed |
+| [2306](a-retried-payload-gets-another-commitment.md) | A retried payload gets another commitment and a second slot | fixed |
+| [2307](a-node-that-posts-batches-takes-most-of-the-commons.md) | A node that posts batches takes most of the commons | fixed |
 | [2308](a-repeat-gets-429-in-a-backlog-of-large-blocks.md) | A repeat gets 429 in a backlog of large blocks | open |
 | [2401](a-start-without-charters-deleted-blobs.md) | A start without the charters deleted blobs inside their retention | fixed |
-| [2403](an-archive-denies-a-payload-that-it-holds.md) | An archive denies a payload that it holds | open |
-| [2404](a-list-across-an-archives-gap-gets-503-for-ever.md) | A list across an archive's gap gets 503 for ever | open |
+| [2403](an-archive-denies-a-payload-that-it-holds.md) | An archive denies a payload that it holds | fixed |
+| [2404](a-list-across-an-archives-gap-gets-503-for-ever.md) | A list across an archive's gap gets 503 for ever | fixed |
 | [2405](an-index-on-its-own-volume-is-never-rebuilt.md) | An index on its own volume is never rebuilt | open |
 | [2406](a-flipped-bit-in-the-ages-expired-every-blob.md) | One flipped bit in `ages.json` made a node say 410 for every blob | fixed |
-| [2407](a-node-that-is-behind-calls-a-renewed-payload-expired.md) | A node that is behind calls a renewed payload expired | open |
+| [2407](a-node-that-is-behind-calls-a-renewed-payload-expired.md) | A node that is behind calls a renewed payload expired | fixed |
 | [2408](one-rotten-blob-keeps-an-archive-from-its-whole-block.md) | One rotten blob keeps an archive from its whole block | open |
 | [2409](verify-passes-a-destroyed-draft-of-headers.md) | Verify passes a destroyed draft of headers | open |
 | [2410](a-late-mount-overwrote-segments.md) | A disk that was mounted under a running node had its segments overwritten | fixed |
@@ -512,52 +512,52 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [2506](a-restored-node-threw-its-index-away.md) | A restored node threw a sound index away, and never started | fixed |
 | [2508](a-node-that-missed-a-charter-refused-the-order.md) | A node that had missed a charter could not start with the order | fixed |
 | [2509](a-follower-that-stops-during-a-rotation-stays-out.md) | A follower that stops during a rotation stays out | open |
-| [2510](the-signed-old-order-does-not-spread.md) | After the upgrade, the signed `[fork]` order does not spread | open |
+| [2510](the-signed-old-order-does-not-spread.md) | After the upgrade, the signed `[fork]` order does not spread | fixed |
 | [2511](a-chain-that-had-settled-a-fork-could-not-upgrade.md) | A chain of 6dca25a that had settled a fork could not be upgraded | fixed |
-| [2512](a-rotated-validator-does-not-start-without-its-state-folder.md) | A rotated validator does not start without its state folder | open |
+| [2512](a-rotated-validator-does-not-start-without-its-state-folder.md) | A rotated validator does not start without its state folder | fixed |
 | [2513](a-rotation-that-is-repeated-after-an-order-hides-the-validator.md) | A rotation that is repeated after an order hides the validator | open |
 | [2514](an-order-from-two-homes-was-unreadable.md) | An order from two homes could not be read | fixed |
 | [2515](a-payload-that-is-repeated-across-the-upgrade-is-saved-twice.md) | A payload that is repeated across the upgrade is saved twice | open |
 | [2601](a-far-proxy-never-filled-its-gap.md) | A far proxy never filled its gap | fixed |
 | [2602](a-live-backup-of-an-archive-had-a-hidden-hole.md) | A backup of a running proxy had a hole that nothing reported | fixed |
-| [2603](a-node-without-certificates-stops-the-archive.md) | One node that leaves certificates out stops a proxy's archive | open |
+| [2603](a-node-without-certificates-stops-the-archive.md) | One node that leaves certificates out stops a proxy's archive | fixed |
 | [2604](one-unreadable-file-kept-a-gap-open.md) | One unreadable file kept the rest of a gap open | fixed |
-| [2605](one-slow-node-costs-the-archive-its-blobs.md) | One slow node of three costs a proxy's archive its blobs | open |
+| [2605](one-slow-node-costs-the-archive-its-blobs.md) | One slow node of three costs a proxy's archive its blobs | fixed |
 | [2606](given-up-frames-went-with-a-void-charter.md) | An order that undid a charter took frames out of a proxy's archive | fixed |
 | [2607](no-proxy-worked-after-an-unsigned-order.md) | No proxy worked after an unsigned order | fixed |
-| [2608](a-late-put-takes-headers-out-of-the-bucket.md) | A late put takes headers out of a proxy's bucket | open |
-| [2609](a-proxy-never-judges-a-given-up-certificate.md) | A proxy never judges a given-up Nitro certificate | open |
-| [2610](celestia-reads-fail-with-the-nodes-down.md) | A proxy serves no archived Celestia height with its nodes down | open |
-| [2611](a-proxy-refuses-in-a-stall-what-its-nodes-serve.md) | In a stall a proxy refuses frames that its nodes serve | open |
+| [2608](a-late-put-takes-headers-out-of-the-bucket.md) | A late put takes headers out of a proxy's bucket | fixed |
+| [2609](a-proxy-never-judges-a-given-up-certificate.md) | A proxy never judges a given-up Nitro certificate | fixed |
+| [2610](celestia-reads-fail-with-the-nodes-down.md) | A proxy serves no archived Celestia height with its nodes down | fixed |
+| [2611](a-proxy-refuses-in-a-stall-what-its-nodes-serve.md) | In a stall a proxy refuses frames that its nodes serve | fixed |
 | [2612](a-void-charter-in-the-archive-hid-later-frames.md) | A void charter in a proxy's archive hid all later frames | fixed |
-| [2613](a-slow-bucket-never-gives-a-payload.md) | Over a slow link to its bucket, a proxy never serves a large payload | open |
-| [2614](a-restored-frame-is-found-only-on-one-nodes-word.md) | A proxy finds a restored frame only on one node's word | open |
-| [2615](a-node-can-redirect-a-clients-requests.md) | A node can redirect a client's requests to any address | open |
-| [2616](one-slow-node-costs-a-read-five-seconds.md) | One slow node of three costs a read 5 s | open |
+| [2613](a-slow-bucket-never-gives-a-payload.md) | Over a slow link to its bucket, a proxy never serves a large payload | fixed |
+| [2614](a-restored-frame-is-found-only-on-one-nodes-word.md) | A proxy finds a restored frame only on one node's word | fixed |
+| [2615](a-node-can-redirect-a-clients-requests.md) | A node can redirect a client's requests to any address | fixed |
+| [2616](one-slow-node-costs-a-read-five-seconds.md) | One slow node of three costs a read 5 s | fixed |
 | [2617](a-stored-block-made-the-client-panic.md) | A stored block made the client panic | fixed |
 | [2618](a-restarted-proxy-forgot-an-order.md) | A restarted proxy forgot an order, and called a void certificate valid | fixed |
 | [2619](a-hung-disk-left-the-proxy-ready.md) | A hung disk left the proxy ready and silent | fixed |
-| [2620](readers-of-new-frames-lock-the-bucket.md) | Readers of new frames lock a proxy out of its bucket | open |
+| [2620](readers-of-new-frames-lock-the-bucket.md) | Readers of new frames lock a proxy out of its bucket | fixed |
 | [2621](an-answer-without-a-length-took-headers-out-of-the-bucket.md) | An answer without a length took headers out of the bucket | fixed |
-| [2622](a-gap-hides-nitro-batches-from-before-a-charter.md) | A gap hides a proxy's Nitro batches from before a charter | open |
+| [2622](a-gap-hides-nitro-batches-from-before-a-charter.md) | A gap hides a proxy's Nitro batches from before a charter | fixed |
 | [2701](one-small-post-stopped-a-proxys-celestia-readers.md) | One small post stopped a proxy's Celestia readers | fixed |
 | [2702](a-crash-lost-attestations-for-good.md) | A crash lost attestations for good after validators were replaced | fixed |
 | [2703](a-proxy-and-a-node-listed-different-celestia-blobs.md) | A proxy and a node listed different Celestia blobs | fixed |
-| [2705](a-certificate-of-a-void-era-is-claimed-valid.md) | A node claims that a certificate of a void era is valid | open |
-| [2706](a-new-verifier-refuses-the-true-handover.md) | A new verifier refuses the true hand-over | open |
-| [2707](the-handover-command-sticks-to-a-void-charter.md) | `barge contract handover` sticks to a void charter | open |
-| [2709](a-proxy-withholds-kept-batches-after-a-second-order.md) | After a second order, a proxy without nodes withholds kept batches | open |
+| [2705](a-certificate-of-a-void-era-is-claimed-valid.md) | A node claims that a certificate of a void era is valid | fixed |
+| [2706](a-new-verifier-refuses-the-true-handover.md) | A new verifier refuses the true hand-over | fixed |
+| [2707](the-handover-command-sticks-to-a-void-charter.md) | `barge contract handover` sticks to a void charter | fixed |
+| [2709](a-proxy-withholds-kept-batches-after-a-second-order.md) | After a second order, a proxy without nodes withholds kept batches | fixed |
 | [2710](nitro-3-9-gets-no-proof-of-a-read.md) | Nitro 3.9 gets no proof of a read | open |
-| [2711](nodes-serve-a-batch-that-the-contract-calls-invalid.md) | Nodes serve a batch that the contract calls invalid | open |
+| [2711](nodes-serve-a-batch-that-the-contract-calls-invalid.md) | Nodes serve a batch that the contract calls invalid | fixed |
 | [2801](a-restarted-proxy-forgot-damage.md) | A restarted proxy forgot the damage that it had found | fixed |
 | [2802](a-repair-closed-a-gap-that-had-new-damage.md) | A repair closed a gap that had new damage | fixed |
-| [2803](a-node-that-missed-a-charter-refuses-a-good-batch.md) | A node that missed a charter refuses a good batch | open |
-| [2804](a-node-that-is-behind-approves-a-removed-writer.md) | A node that is behind approves a removed writer | open |
-| [2806](a-longer-retention-keeps-the-short-retry-window.md) | A longer retention keeps the short retry window | open |
+| [2803](a-node-that-missed-a-charter-refuses-a-good-batch.md) | A node that missed a charter refuses a good batch | fixed |
+| [2804](a-node-that-is-behind-approves-a-removed-writer.md) | A node that is behind approves a removed writer | fixed |
+| [2806](a-longer-retention-keeps-the-short-retry-window.md) | A longer retention keeps the short retry window | fixed |
 | [2807](every-node-was-unready-at-a-boundary.md) | Every node was unready at a charter's boundary | fixed |
 | [2808](a-fresh-celestia-height-is-called-future.md) | A Celestia height that was just confirmed is "from the future" | open |
-| [2809](a-payloads-receipt-ignores-the-namespace.md) | A payload's receipt ignores the namespace | open |
-| [2810](a-false-event-id-at-the-tip-gets-200.md) | A false event id at the tip gets 200 | open |
+| [2809](a-payloads-receipt-ignores-the-namespace.md) | A payload's receipt ignores the namespace | fixed |
+| [2810](a-false-event-id-at-the-tip-gets-200.md) | A false event id at the tip gets 200 | fixed |
 | [2811](a-shorter-retention-holds-expiry-back.md) | A shorter retention holds expiry back | open |
 | [2901](an-unmounted-disk-left-a-hidden-hole-in-the-archive.md) | An unmounted disk left a hidden hole in the archive | fixed |
 | [2902](a-bad-sector-under-a-blob-keeps-a-node-down.md) | A bad sector under a blob keeps a node down | open |
@@ -565,39 +565,39 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [2904](an-index-with-a-bad-sector-is-never-rebuilt.md) | An index with a bad sector is never rebuilt | open |
 | [2905](a-dead-name-server-keeps-a-validator-from-its-signer.md) | A dead name server keeps a validator from its signer | open |
 | [2906](a-peers-second-address-is-never-tried.md) | A peer's second address is never tried | open |
-| [2907](a-bucket-that-limits-rewrites-keeps-a-proxy-unready.md) | A bucket that limits rewrites keeps a proxy unready | open |
+| [2907](a-bucket-that-limits-rewrites-keeps-a-proxy-unready.md) | A bucket that limits rewrites keeps a proxy unready | fixed |
 | [2908](the-sample-nginx-does-not-limit-reads-by-rpc.md) | The sample nginx does not limit reads by RPC | open |
-| [2909](a-secret-in-the-credentials-file-is-cut-short.md) | A secret in the credentials file is cut at `#` or `;` | open |
-| [2910](a-closed-log-pipe-kills-a-node.md) | A closed log pipe kills a node | open |
+| [2909](a-secret-in-the-credentials-file-is-cut-short.md) | A secret in the credentials file is cut at `#` or `;` | fixed |
+| [2910](a-closed-log-pipe-kills-a-node.md) | A closed log pipe kills a node | fixed |
 | [3001](a-web-page-passed-for-a-bucket.md) | A web page passed for a bucket | fixed |
 | [3002](a-gateways-404-took-headers-out-of-the-bucket.md) | A gateway's 404 took headers out of the bucket | fixed |
-| [3003](a-long-rpc-id-takes-gigabytes.md) | A long RPC id takes gigabytes | open |
-| [3004](a-few-celestia-calls-stop-all-reads.md) | A few Celestia calls stop all reads | open |
-| [3005](long-headers-take-gigabytes-of-a-proxy.md) | Long headers take gigabytes of a proxy | open |
-| [3006](idle-connections-lock-a-batcher-out-of-its-proxy.md) | Idle connections lock a batcher out of its proxy | open |
-| [3007](two-slow-readers-stop-all-reads-of-a-proxy.md) | Two slow readers stop all reads of a proxy | open |
-| [3008](abandoned-reads-starve-a-proxy.md) | Abandoned reads use up a proxy's allowance at its nodes | open |
-| [3009](secrets-in-urls-reach-a-proxys-log.md) | Secrets in URLs reach a proxy's log | open |
+| [3003](a-long-rpc-id-takes-gigabytes.md) | A long RPC id takes gigabytes | fixed |
+| [3004](a-few-celestia-calls-stop-all-reads.md) | A few Celestia calls stop all reads | fixed |
+| [3005](long-headers-take-gigabytes-of-a-proxy.md) | Long headers take gigabytes of a proxy | fixed |
+| [3006](idle-connections-lock-a-batcher-out-of-its-proxy.md) | Idle connections lock a batcher out of its proxy | fixed |
+| [3007](two-slow-readers-stop-all-reads-of-a-proxy.md) | Two slow readers stop all reads of a proxy | fixed |
+| [3008](abandoned-reads-starve-a-proxy.md) | Abandoned reads use up a proxy's allowance at its nodes | fixed |
+| [3009](secrets-in-urls-reach-a-proxys-log.md) | Secrets in URLs reach a proxy's log | fixed |
 | [3010](revoking-published-a-private-key.md) | `barge ticket revoke` published a private key | fixed |
-| [3011](a-nodes-text-drives-the-users-terminal.md) | A node's text drives the user's terminal | open |
+| [3011](a-nodes-text-drives-the-users-terminal.md) | A node's text drives the user's terminal | fixed |
 | [3012](the-status-gives-strangers-the-signers-address.md) | The status gives strangers the signer's address | open |
-| [3013](a-linked-key-is-logged-as-erased-and-stays.md) | A linked key is logged as erased and stays | open |
-| [3014](home-cannot-ask-a-node-that-has-tls.md) | `--home` cannot ask a node that has TLS | open |
-| [3016](near-misses-in-flags-are-misread.md) | Near misses in flags are misread | open |
-| [3017](barge-get-leaves-part-of-a-payload-in-place-of-a-file.md) | `barge get` leaves part of a payload in place of a file | open |
-| [3018](a-misspelt-subcommand-exits-with-0.md) | A misspelt subcommand exits with 0 | open |
-| [3019](requests-for-totals-take-gigabytes.md) | Requests for totals take gigabytes | open |
+| [3013](a-linked-key-is-logged-as-erased-and-stays.md) | A linked key is logged as erased and stays | fixed |
+| [3014](home-cannot-ask-a-node-that-has-tls.md) | `--home` cannot ask a node that has TLS | fixed |
+| [3016](near-misses-in-flags-are-misread.md) | Near misses in flags are misread | fixed |
+| [3017](barge-get-leaves-part-of-a-payload-in-place-of-a-file.md) | `barge get` leaves part of a payload in place of a file | fixed |
+| [3018](a-misspelt-subcommand-exits-with-0.md) | A misspelt subcommand exits with 0 | fixed |
+| [3019](requests-for-totals-take-gigabytes.md) | Requests for totals take gigabytes | fixed |
 | [3101](the-runbooks-restore-deleted-only-copies.md) | The runbook's restore deleted an archive's only copies | fixed |
 | [3102](an-old-barge-post-saves-nothing-after-the-upgrade.md) | An old `barge post` saves nothing after the upgrade | fixed |
-| [3103](barge-get-misreads-a-blob-that-looks-like-a-manifest.md) | `barge get` misreads a blob that looks like a manifest | open |
-| [3104](the-operators-commands-can-act-on-another-chain.md) | The operator's commands can act on another chain | open |
-| [3105](a-token-keeps-the-quota-of-small-blocks.md) | A token keeps the quota of small blocks | open |
+| [3103](barge-get-misreads-a-blob-that-looks-like-a-manifest.md) | `barge get` misreads a blob that looks like a manifest | fixed |
+| [3104](the-operators-commands-can-act-on-another-chain.md) | The operator's commands can act on another chain | fixed |
+| [3105](a-token-keeps-the-quota-of-small-blocks.md) | A token keeps the quota of small blocks | fixed |
 | [3107](the-runbooks-backup-leaked-the-key.md) | The runbook's backup let every local user read the key | fixed |
 | [3108](a-forwarded-post-counted-as-local.md) | Behind a reverse proxy, strangers posted with the rollup's key | fixed |
 | [3109](a-replaced-operators-key-still-makes-tickets.md) | A replaced operator's key still makes tickets | open |
-| [3110](a-rollback-undoes-a-revocation.md) | A rollback undoes a revocation | open |
+| [3110](a-rollback-undoes-a-revocation.md) | A rollback undoes a revocation | partly fixed |
 | [3111](a-restore-revived-a-revoked-token.md) | A restore revived a revoked token | fixed |
-| [3112](the-commands-send-a-token-in-the-clear.md) | The commands send a token in the clear | open |
+| [3112](the-commands-send-a-token-in-the-clear.md) | The commands send a token in the clear | fixed |
 | [3113](an-older-private-key-was-published.md) | A private key of an earlier release was published as a writer | fixed |
 | [3115](an-alert-accuses-the-healthy-validators.md) | An alert accuses the healthy validators | open |
 | [3116](no-alert-fires-while-a-node-fails-every-post.md) | No alert fires while a node fails every post | open |
@@ -605,13 +605,13 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [3118](share-used-counts-blobs.md) | "Share used" counts blobs | open |
 | [3119](the-explorer-hides-that-posts-are-refused.md) | The explorer hides that posts are refused | open |
 | [3120](the-explorer-gives-pieces-negative-sizes.md) | The explorer gives pieces negative sizes | open |
-| [3121](namespace-apply-refuses-the-listing-after-end-pause.md) | `namespace apply` refuses the listing after `end-pause` | open |
+| [3121](namespace-apply-refuses-the-listing-after-end-pause.md) | `namespace apply` refuses the listing after `end-pause` | fixed |
 | [3122](the-sample-nginx-refuses-a-large-batch.md) | The sample nginx refuses a large batch | open |
-| [3123](a-proxy-gives-its-token-to-an-archive-node.md) | A proxy gives the rollup's token to somebody else's archive node | open |
+| [3123](a-proxy-gives-its-token-to-an-archive-node.md) | A proxy gives the rollup's token to somebody else's archive node | fixed |
 | [3124](one-readers-streams-lock-a-batcher-out-of-nginx.md) | One reader's streams lock a batcher out of nginx | open |
 | [3125](a-checkpoint-makes-the-public-folder-unreadable.md) | A checkpoint makes the public folder unreadable | open |
-| [3126](a-batch-with-a-repeat-is-out-of-order.md) | A batch with a repeat is out of order | open |
-| [3127](a-retried-submit-is-refused-again-and-again.md) | With a short retention, a `blob.Submit` that was cut off is refused again and again | open |
+| [3126](a-batch-with-a-repeat-is-out-of-order.md) | A batch with a repeat is out of order | fixed |
+| [3127](a-retried-submit-is-refused-again-and-again.md) | With a short retention, a `blob.Submit` that was cut off is refused again and again | fixed |
 | [3201](a-light-client-was-refused-at-a-boundary.md) | A light client got 429 at a charter's boundary | fixed |
 | [3202](a-follower-said-503-at-a-boundary.md) | A follower said 503 at a charter's boundary | fixed |
 | [3204](a-second-order-hid-a-proxys-gap.md) | A second order hid a proxy's gap | fixed |
@@ -621,17 +621,17 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [3208](a-read-from-the-nodes-passed-damage-over.md) | A read from the nodes passed damage in the archive over | fixed |
 | [3209](a-stalled-node-hid-a-blob-that-was-dated-ahead.md) | A stalled node hid a blob that was dated ahead | fixed |
 | [3210](a-celestia-height-expires-early.md) | Another writer's manifest makes a Celestia height expire early | open |
-| [3211](a-node-refuses-a-deep-order-and-serves-on.md) | A connected node refuses a deep order, and serves given-up blocks | open |
+| [3211](a-node-refuses-a-deep-order-and-serves-on.md) | A connected node refuses a deep order, and serves given-up blocks | fixed |
 | [3212](a-void-link-stopped-an-empty-node.md) | After two orders, one old link stopped an empty node | fixed |
 | [3213](a-void-checkpoint-stopped-the-commands.md) | After two orders a void charter in the checkpoint stopped the commands | fixed |
 | [3214](a-removed-validator-erases-its-only-key.md) | A removed validator erases its only key | open |
-| [3216](a-committed-nitro-batch-is-refused-as-overloaded.md) | A committed Nitro batch is refused as overloaded | open |
-| [3217](one-url-given-twice-is-a-majority.md) | One URL that is given twice is a majority | open |
+| [3216](a-committed-nitro-batch-is-refused-as-overloaded.md) | A committed Nitro batch is refused as overloaded | fixed |
+| [3217](one-url-given-twice-is-a-majority.md) | One URL that is given twice is a majority | fixed |
 | [3219](a-leaver-that-has-rotated-cannot-be-added-again.md) | A leaver that has rotated cannot be added again | open |
 | [3220](a-near-proxy-never-filled-its-gap-on-a-fast-chain.md) | A near proxy never filled its gap on a fast chain | fixed |
-| [3221](the-limit-on-reads-costs-a-proxy-its-blobs.md) | A node's limit on reads costs a busy proxy its blobs | open |
+| [3221](the-limit-on-reads-costs-a-proxy-its-blobs.md) | A node's limit on reads costs a busy proxy its blobs | fixed |
 | [3301](nitros-url-may-not-end-with-a-slash.md) | Nitro's URL may not end with a slash | open |
-| [3302](a-nodes-url-with-a-query-counts-as-a-silent-node.md) | A node's URL with a query counts as a silent node | open |
+| [3302](a-nodes-url-with-a-query-counts-as-a-silent-node.md) | A node's URL with a query counts as a silent node | fixed |
 | [4000](a-void-charter-erased-the-voting-key.md) | Under a void charter, the only voting key was erased | fixed |
 | [4001](a-node-behind-a-charter-did-not-believe-the-kept-block.md) | After an order, a node that was behind a charter waited for a later block | fixed |
 | [4002](a-late-shard-restarted-a-pull.md) | A late shard made a pull begin again | fixed |
@@ -644,30 +644,30 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [4022](a-test-damaged-a-block-before-all-had-committed-it.md) | A test damaged a block before all validators had committed it | fixed |
 | [4100](a-writer-got-403-when-the-limits-shrank.md) | A writer got 403 when the limits shrank | fixed |
 | [4200](a-proxy-skipped-what-its-archive-node-had.md) | A proxy skipped blocks that its archive node had | fixed |
-| [4201](a-proxy-loses-the-last-frames-that-it-confirmed.md) | A proxy loses the last frames that it confirmed | partly fixed |
-| [4202](listing-a-full-block-stops-a-nodes-reads.md) | Listing a very full block stops a node's other reads | open |
-| [4203](a-newer-checkpoint-hides-archived-nitro-batches.md) | A newer checkpoint hides archived Nitro batches while the nodes are down | open |
-| [4204](a-signed-payload-fails-after-blocks-shrank.md) | A fresh client cannot post a signed payload after blocks have shrunk | open |
-| [4205](a-payload-chokes-itself-on-a-narrow-uplink.md) | With large blocks, a payload chokes itself on a narrow uplink | open |
-| [4206](a-proxy-gives-a-late-upload-a-final-400.md) | A proxy gives a late upload a final 400 | open |
+| [4201](a-proxy-loses-the-last-frames-that-it-confirmed.md) | A proxy loses the last frames that it confirmed | fixed |
+| [4202](listing-a-full-block-stops-a-nodes-reads.md) | Listing a very full block stops a node's other reads | fixed |
+| [4203](a-newer-checkpoint-hides-archived-nitro-batches.md) | A newer checkpoint hides archived Nitro batches while the nodes are down | fixed |
+| [4204](a-signed-payload-fails-after-blocks-shrank.md) | A fresh client cannot post a signed payload after blocks have shrunk | fixed |
+| [4205](a-payload-chokes-itself-on-a-narrow-uplink.md) | With large blocks, a payload chokes itself on a narrow uplink | fixed |
+| [4206](a-proxy-gives-a-late-upload-a-final-400.md) | A proxy gives a late upload a final 400 | fixed |
 | [4207](joining-a-cut-header-file-mended-nothing.md) | Joining a header file to one that was cut short mended nothing | fixed |
-| [4208](a-proxy-drops-a-half-closed-request.md) | A proxy fails requests whose client has closed its sending half | open |
+| [4208](a-proxy-drops-a-half-closed-request.md) | A proxy fails requests whose client has closed its sending half | fixed |
 | [4300](a-migration-went-on-with-a-stale-copy.md) | An interrupted migration went on with a stale copy of the index | fixed |
 | [4301](the-migration-destroyed-a-mounted-index.md) | The migration destroyed an index that was a volume of its own | fixed |
-| [4302](a-quorums-nodes-forge-a-charter-through-their-signers.md) | A quorum's nodes forge a charter through their signers | open |
-| [4303](a-seeded-node-lacks-the-open-proposals.md) | A seeded node lacks the open proposals | partly fixed |
+| [4302](a-quorums-nodes-forge-a-charter-through-their-signers.md) | A quorum's nodes forge a charter through their signers | fixed |
+| [4303](a-seeded-node-lacks-the-open-proposals.md) | A seeded node lacks the open proposals | fixed |
 | [4304](a-backup-without-the-retired-key-restored-nothing.md) | A backup without the retired key restored nothing | fixed |
 | [4305](the-printed-revocation-misses-a-leaver-that-rotated.md) | The printed revocation misses a leaver that has rotated | open |
-| [4306](a-signers-first-rotation-installs-a-key-from-the-node.md) | A signer's first rotation installs a key from the node | open |
+| [4306](a-signers-first-rotation-installs-a-key-from-the-node.md) | A signer's first rotation installs a key from the node | fixed |
 | [4307](an-archive-loses-a-twin-that-has-rotated-and-left.md) | An archive loses a twin that has rotated and left | open |
 | [4308](the-erasure-took-the-network-key-out-of-its-folder.md) | The erasure took the network key out of `keys/` | fixed |
 | [4309](verify-sent-a-backup-to-the-old-release.md) | `barge verify` sent a backup of format 4 back to the old release | fixed |
-| [4310](resume-denies-the-wait-at-a-validator-without-its-signer.md) | `barge resume` denies the wait at a validator without its signer | open |
+| [4310](resume-denies-the-wait-at-a-validator-without-its-signer.md) | `barge resume` denies the wait at a validator without its signer | fixed |
 | [4400](a-restarted-proxy-stored-no-nitro-batch.md) | With one of its two nodes down, a restarted proxy stored no Nitro batch | fixed |
 | [4402](signing-the-order-in-force-was-a-second-rollback.md) | Signing the unsigned order in force was a second rollback | fixed |
 | [4403](a-void-operator-judged-a-proxys-order.md) | A void change of the operator's key ended a proxy that started before its nodes | fixed |
 | [4404](an-archive-could-not-follow-the-order-in-force.md) | An archive could not be rewound by the order in force | fixed |
-| [4500](one-recovery-discarded-the-mark.md) | One `barge recover` discarded the mark, and the chain forked | partly fixed |
+| [4500](one-recovery-discarded-the-mark.md) | One `barge recover` discarded the mark, and the chain forked | fixed |
 | [4501](a-start-voided-the-latest-mark-unread.md) | A start voided the machine's latest mark without reading it | fixed |
 | [4502](a-newcomer-without-its-signer-claimed-lost-blocks.md) | A newcomer whose signer was down claimed that blocks were lost | fixed |
 | [4503](an-upgrade-voided-a-signers-mark.md) | An upgrade voided the mark of a signer on its node's machine | fixed |
@@ -690,15 +690,55 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [4904](the-runbook-took-an-index-for-a-surviving-store.md) | The runbook took an index for a surviving store | fixed |
 | [4905](a-backup-passed-off-half-a-restore.md) | A backup passed off half a restore | fixed |
 | [4950](a-node-with-a-signer-started-under-its-spare-key.md) | A node with a signer started under its spare key | fixed |
+| [5002](restoring-every-machine-leaves-no-trace.md) | Restoring every machine leaves no trace | open |
+| [5003](one-restored-machine-beside-a-liar-forks-the-chain.md) | One restored machine beside a liar forks the chain | open |
+| [5004](the-operator-can-leave-out-the-only-holder.md) | The operator can leave out the only holder of a block | open |
+| [5005](an-old-home-with-its-old-mark-signs-again.md) | An old home with its old mark signs again | open |
 | [5006](a-keeper-that-loses-its-index-and-a-catalog-entry-loses-that-block.md) | A keeper that loses its index and a catalog entry loses that block | open |
+| [5010](a-long-gap-of-headers-was-never-mended.md) | A proxy never mended a long gap of expired headers | fixed |
 | [5011](clocks-that-stay-ahead-end-a-blob-before-its-receipts-date.md) | Clocks that stay ahead end a blob before its receipt's date | open |
 | [5012](a-rebooted-or-new-node-serves-expired-blobs.md) | A rebooted or new node serves expired blobs | open |
-| [5015](a-payloads-place-can-be-a-block-that-was-given-up.md) | A payload's place can be a block that was given up | open |
+| [5015](a-payloads-place-can-be-a-block-that-was-given-up.md) | A payload's place can be a block that was given up | partly fixed |
+| [5016](the-verifier-accepts-given-up-blocks-until-it-gets-the-order.md) | The verifier accepts given-up blocks until it gets the order | open |
+| [5017](a-repeat-gets-a-receipt-that-has-expired.md) | A repeat got a receipt that had expired | fixed |
 | [5018](a-jump-of-the-clocks-ends-the-retry-window.md) | A jump of the clocks ends the retry window | open |
 | [5019](a-liar-passes-off-a-recent-receipt-as-the-newest.md) | A liar passes off a recent receipt as the newest | open |
+| [5023](a-rebooted-quorum-waits-for-the-operator.md) | A rebooted quorum waits for the operator | open |
+| [5024](a-payload-that-outlasts-the-retry-window.md) | A payload that outlasts the retry window was tried in vain | fixed |
 | [5025](many-blobs-that-no-catalog-describes-keep-a-node-down.md) | Many blobs that no catalog describes keep a node down | open |
-| [5029](after-an-order-the-client-reads-nothing-until-a-new-block-exists.md) | After an order the client reads nothing until a new block exists | open |
-| [5031](damaged-evidence-of-a-settled-fork-keeps-a-node-down.md) | Damaged evidence of a settled fork keeps a node down | open |
+| [5029](after-an-order-the-client-reads-nothing-until-a-new-block-exists.md) | After an order the client reads nothing until a new block exists | fixed |
+| [5030](after-an-unsigned-order-an-overlooked-node-stops-followers.md) | After an unsigned order, an overlooked node stops followers that lack it | open |
+| [5031](damaged-evidence-of-a-settled-fork-keeps-a-node-down.md) | Damaged evidence of a settled fork keeps a node down | fixed |
 | [5035](one-node-holds-a-refusal-up-until-the-timeout.md) | One node holds a refusal up until the timeout | open |
 | [5036](a-contact-that-is-down-keeps-a-keepers-search-open.md) | A contact that is down keeps a keeper's search open | open |
-| [5037](retired-keys-mislead-a-client-that-has-only-the-genesis.md) | Retired keys mislead a client that has only the genesis | open |
+| [5037](retired-keys-mislead-a-client-that-has-only-the-genesis.md) | Retired keys mislead a client that has only the genesis | partly fixed |
+| [5038](the-operators-key-alone-voids-any-block-in-the-verifier.md) | The operator's key alone voids any block in the verifier | open |
+| [5050](a-cut-off-node-with-a-peers-order-withholds-sound-blocks.md) | A cut-off node with a peer's order withholds sound blocks | open |
+| [5078](commands-that-read-wrote-a-lock-file.md) | Commands that read wrote a lock file, and `last-block` needed the index | fixed |
+| [6000](newcomers-took-over-without-the-old-attestations.md) | Newcomers took over before they had the old attestations | fixed |
+| [6050](one-clock-ahead-within-a-wide-bound-stalls-the-chain.md) | One clock that was ahead, within a wide bound, stalled the chain | fixed |
+| [6100](a-scope-called-earlier-attested-batches-invalid.md) | A scope called earlier attested batches invalid | fixed |
+| [6101](a-proxy-that-started-before-its-disk-never-archived.md) | A proxy that started before its disk was mounted never archived again | fixed |
+| [6102](one-stale-node-denied-a-handover.md) | One stale node denied a hand-over | fixed |
+| [6103](a-good-batch-was-invalid-while-the-node-restarted.md) | The client called a good batch invalid while its node restarted | fixed |
+| [6104](a-saved-post-got-403-after-its-writer-changed.md) | A repeat of a saved post got 403 once its writer was replaced | fixed |
+| [6105](nitro-was-told-a-size-that-was-then-refused.md) | Nitro was told a size that was then refused | fixed |
+| [6106](a-mistyped-commitment-is-called-expired.md) | A mistyped commitment is called expired | open |
+| [6107](the-verifier-holds-at-most-235-validators.md) | The verifier holds at most 235 validators | open |
+| [6108](a-new-proxy-issued-a-pointer-in-a-declared-namespace.md) | A new proxy issued a pointer in a declared namespace | fixed |
+| [6200](recoveries-released-the-locks-on-a-committed-block.md) | Recoveries released the locks on a committed block | fixed |
+| [6201](an-unproved-validator-kept-no-mark.md) | An unproved validator kept no mark | fixed |
+| [6202](a-node-left-forgeries-in-its-signers-record.md) | A node left forgeries in its signer's record | fixed |
+| [6203](resume-gave-up-blocks-that-a-mark-showed.md) | `barge resume` gave up blocks that a mark showed | fixed |
+| [6204](a-node-with-given-up-headers-is-banned.md) | A node with given-up headers is banned | open |
+| [6250](a-damaged-reserve-was-deleted-before-it-could-be-judged.md) | A damaged file of the reserve was deleted before it could be judged | fixed |
+| [6251](keygen-overwrote-a-rotated-homes-contact.md) | `barge keygen` overwrote a rotated home's contact | fixed |
+| [6252](a-rebuild-deleted-an-index-that-had-more.md) | A rebuild deleted an index that had more than the catalog | fixed |
+| [6253](a-node-forgot-the-files-of-its-earlier-state-folder.md) | A node forgot the files of its earlier state folder | fixed |
+| [6254](an-order-never-reached-a-validator-whose-key-it-voided.md) | An order never reached a validator whose key it had voided | fixed |
+| [6300](the-verifier-accepted-a-forks-losing-branch.md) | The verifier accepted a fork's losing branch | fixed |
+| [6301](one-pruned-draft-made-an-order-call-blocks-expired.md) | One pruned draft made an order call blocks expired | fixed |
+| [6302](a-new-signer-lacked-the-order-in-the-state-folder.md) | A new signer lacked the order in the state folder | fixed |
+| [6303](checkpoints-forgot-orders-and-only-the-last-judged.md) | Checkpoints forgot orders, and only the last order judged blocks | fixed |
+| [6350](an-unreadable-file-of-headers-was-never-replaced.md) | An unreadable file of headers was never replaced | fixed |
+| [6351](a-throttling-bucket-gave-false-gaps.md) | A bucket that throttled gave false gaps | fixed |
