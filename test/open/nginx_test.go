@@ -17,7 +17,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -50,7 +49,6 @@ func (c *console) behindNginx(edits ...string) (client.Node, *tls.Config) {
 
 func TestOneReadersStreamsLockNobodyOutOfNginx(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3124, "is locked out")
 	c := newConsole(t, 1, func(o *devnet.Options) { o.BlockInterval = time.Second })
 	batcher, trust := c.behindNginx()
 	elsewhere := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 9)}}
@@ -61,13 +59,12 @@ func TestOneReadersStreamsLockNobodyOutOfNginx(t *testing.T) {
 		}
 	}
 	if _, err := batcher.Post(c.Context(), "acme", []byte("second")); err != nil {
-		bug.Errorf("the batcher is locked out: %.200v", err)
+		t.Errorf("the batcher is locked out: %.200v", err)
 	}
 }
 
 func TestNginxLimitsReadsByRPC(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 2908, "were served")
 	c := newConsole(t, 1)
 	node, _ := c.behindNginx("rate=1000r/s", "rate=1r/m", "burst=1000", "burst=10")
 	const reads, call = 40, `{"jsonrpc":"2.0","id":1,"method":"blob.GetAll","params":[1,[]]}`
@@ -78,15 +75,14 @@ func TestNginxLimitsReadsByRPC(t *testing.T) {
 			return
 		}
 	}
-	bug.Errorf("%d reads were served, with a limit of 10", reads)
+	t.Errorf("%d reads were served, with a limit of 10", reads)
 }
 
 func TestNginxPassesABatchThatFitsALargeBlock(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3122, "got 413")
 	c := newConsole(t, 1, func(o *devnet.Options) { o.BlockInterval, o.MaxBlobs, o.BlockBytes = time.Second, 4096, 64<<20 })
 	node, _ := c.behindNginx()
 	if status, answer := c.postBatch(node, 330, chain.MaxBlobSize); status != http.StatusOK {
-		bug.Errorf("two thirds of a block got %d: %.100q", status, answer)
+		t.Errorf("two thirds of a block got %d: %.100q", status, answer)
 	}
 }
