@@ -15,7 +15,7 @@ type Usage struct {
 	Blobs          uint64   `json:"blobs" doc:"Committed, through any node"`
 	Bytes          uint64   `json:"bytes" doc:"Of those blobs"`
 	BlobsPerSecond float64  `json:"blobs_per_second" doc:"Over the chain's last minute"`
-	ShareUsed      *float64 `json:"share_used,omitempty" doc:"That rate over the share: above 1 with spare slots, and absent if the share is 0"`
+	ShareUsed      *float64 `json:"share_used,omitempty" doc:"The weight of those blobs, in full blobs a second, over the share: above 1 with spare slots, and absent if the share is 0"`
 
 	Saved    uint64          `json:"saved" doc:"Posts that entered at this node and got a receipt"`
 	WaitP50  float64         `json:"wait_p50_seconds" doc:"Of the last 256 of those"`

@@ -1,12 +1,12 @@
 # The explorer hides that posts are refused
 
 - **Bug:** 3119
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestALiveNodeThatRefusesEveryPostSaysWhy`
 
-**How it shows.** The disks of two of four validators are nearly full, so every post gets 503. The explorer says "live", and "no post here lately", as of a chain that is merely idle.
+**How it showed.** The disks of two of four validators are nearly full, so every post gets 503. The explorer says "live", and "no post here lately", as of a chain that is merely idle.
 
 **Cause.** For a live node its notice shows only the status's `reason`.
 
-**Suggested fix, untried.** Show `no_room` and `cannot_commit` too.
+**Fix.** The notice of a live node shows `cannot_commit` or `no_room`.

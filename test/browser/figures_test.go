@@ -15,7 +15,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/test/harness"
 )
@@ -32,7 +31,6 @@ func (b tab) text(selector string) string {
 
 func TestALiveNodeThatRefusesEveryPostSaysWhy(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3119, "does not say")
 	n := harness.Start(t, harness.Size(1, 0))
 	node, err := url.Parse(n.All[0].API)
 	n.Must(err)
@@ -51,13 +49,12 @@ func TestALiveNodeThatRefusesEveryPostSaysWhy(t *testing.T) {
 	b := open(t, &devnet.Process{Node: devnet.Node{API: relay.URL}})
 	b.sees("#state", "live")
 	if !strings.Contains(b.text("body"), "nearly full") {
-		bug.Error("the page does not say that the disks are nearly full")
+		t.Error("the page does not say that the disks are nearly full")
 	}
 }
 
 func TestNarrowPiecesAreShownWithTheirSizes(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3120, "have the sizes")
 	n := harness.Start(t, harness.Size(1, 0))
 	node := n.All[0]
 	m := chain.Manifest{Namespace: "demo", Mask: chain.Sum(nil), Narrow: true, Marked: true}
@@ -74,6 +71,6 @@ func TestNarrowPiecesAreShownWithTheirSizes(t *testing.T) {
 	b.search(chain.Sum(m.Blob().Bytes()))
 	b.sees("#page", "piece 2")
 	if page := b.text("#page .rows"); !regexp.MustCompile(`piece 1 \w+ 96(\.0)? KiB .*piece 2 \w+ 100 B`).MatchString(page) {
-		bug.Errorf("pieces of 96 KiB and 100 B have the sizes: %s", page)
+		t.Errorf("pieces of 96 KiB and 100 B have the sizes: %s", page)
 	}
 }

@@ -6,6 +6,8 @@ interface Status {
   version: string;
   state: 'live' | 'syncing' | 'stalled';
   reason?: string;
+  cannot_commit?: string;
+  no_room?: string;
   down?: string[];
   genesis_hash: string;
   height: number;

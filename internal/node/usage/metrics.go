@@ -42,7 +42,7 @@ var (
 	blobsSeries     = series("blobs_total", "Blobs committed.")
 	bytesSeries     = series("bytes_total", "Bytes of the blobs committed.")
 	shareSeries     = series("share", "Blobs a second that the registry reserves.")
-	shareUsedSeries = series("share_used_ratio", "Blobs committed in the chain's last minute, over what the share allows.")
+	shareUsedSeries = series("share_used_ratio", "The weight of the blobs committed in the chain's last minute, over what the share allows.")
 	waitSeries      = series("post_wait_seconds", "From the end of a post's upload to its receipt, for posts that entered at this node.")
 	refusalsSeries  = series("refusals_total", "Posts that entered at this node and got no receipt.", "code")
 )

@@ -27,6 +27,7 @@ type Meter struct {
 	inForce  func() *chain.Registry
 	mu       sync.Mutex
 	registry *chain.Registry // that the accounts are for
+	charter  *chain.Charter  // likewise
 	accounts map[chain.Namespace]*account
 	// first and last are the Elapsed of the first and the latest block that was counted.
 	first, last time.Duration
@@ -36,10 +37,16 @@ type Meter struct {
 type account struct {
 	share        chain.Rate
 	blobs, bytes uint64
-	committed    []time.Duration // the Elapsed of each blob within rateWindow
+	committed    []volume // of each block within rateWindow
 	refusals     map[client.Code]uint64
 	waits        histogram
 	latestWaits  []time.Duration
+}
+
+// volume is what a namespace has in one block.
+type volume struct {
+	elapsed       time.Duration
+	blobs, weight int
 }
 
 // New returns a Meter that asks inForce which names are registered.
@@ -47,13 +54,13 @@ func New(g *chain.Genesis, inForce func() *chain.Registry) *Meter {
 	return &Meter{genesis: g, inForce: inForce}
 }
 
-// lock brings the accounts in line with the registry. A name that has left it is forgotten.
+// lock brings the accounts in line with the registry and the charter. A name that has left it is forgotten.
 func (m *Meter) lock() (unlock func()) {
 	m.mu.Lock()
-	if r := m.inForce(); r != m.registry {
+	if r, ch := m.inForce(), m.genesis.CharterInForce(); r != m.registry || ch != m.charter {
 		old := m.accounts
-		m.registry, m.accounts = r, map[chain.Namespace]*account{}
-		for _, n := range append(slices.Clip(r.Namespaces), chain.Registration{Name: client.Commons, Share: m.genesis.CharterInForce().CommonsShare(r)}) {
+		m.registry, m.charter, m.accounts = r, ch, map[chain.Namespace]*account{}
+		for _, n := range append(slices.Clip(r.Namespaces), chain.Registration{Name: client.Commons, Share: ch.CommonsShare(r)}) {
 			a := old[n.Name]
 			if a == nil {
 				a = &account{refusals: map[client.Code]uint64{}}
@@ -77,18 +84,25 @@ func (m *Meter) Committed(h *chain.Header) {
 	if m.last = h.Elapsed; !m.counting {
 		m.first, m.counting = max(0, h.Elapsed-m.genesis.BlockInterval.Duration), true
 	}
+	ch := m.genesis.CharterAt(h.Height)
 	for _, ref := range h.Blobs {
 		if !ref.IsDocument() {
 			a := m.accounts[m.nameOf(ref.Namespace)]
 			a.blobs, a.bytes = a.blobs+1, a.bytes+uint64(ref.Size)
-			a.committed = append(m.withinWindow(a.committed), h.Elapsed)
+			if len(a.committed) == 0 || a.committed[len(a.committed)-1].elapsed != h.Elapsed {
+				a.committed = append(m.withinWindow(a.committed), volume{elapsed: h.Elapsed})
+			}
+			v := &a.committed[len(a.committed)-1]
+			v.blobs, v.weight = v.blobs+1, v.weight+ch.Weight(ref.Size)
 		}
 	}
 }
 
-func (m *Meter) withinWindow(times []time.Duration) []time.Duration {
-	i, _ := slices.BinarySearch(times, m.last-rateWindow+1)
-	return times[i:]
+func (m *Meter) withinWindow(volumes []volume) []volume {
+	for len(volumes) > 0 && volumes[0].elapsed <= m.last-rateWindow {
+		volumes = volumes[1:]
+	}
+	return volumes
 }
 
 // Saved counts a post that entered at this node and got its receipt.
@@ -123,7 +137,7 @@ func (m *Meter) All() (all []client.Usage) {
 func (m *Meter) describe(name chain.Namespace) client.Usage {
 	a := m.accounts[name]
 	u := client.Usage{
-		Name: string(name), Blobs: a.blobs, Bytes: a.bytes, BlobsPerSecond: m.rate(a), ShareUsed: m.shareUsed(a),
+		Name: string(name), Blobs: a.blobs, Bytes: a.bytes, BlobsPerSecond: m.rate(a, func(v volume) int { return v.blobs }), ShareUsed: m.shareUsed(a),
 		Saved: a.waits.count, Refusals: maps.Clone(a.refusals),
 	}
 	if waits := slices.Sorted(slices.Values(a.latestWaits)); len(waits) > 0 {
@@ -132,8 +146,12 @@ func (m *Meter) describe(name chain.Namespace) client.Usage {
 	return u
 }
 
-func (m *Meter) rate(a *account) float64 {
-	return float64(len(m.withinWindow(a.committed))) / min(max(m.last-m.first, m.genesis.BlockInterval.Duration), rateWindow).Seconds()
+func (m *Meter) rate(a *account, of func(volume) int) float64 {
+	var sum float64
+	for _, v := range m.withinWindow(a.committed) {
+		sum += float64(of(v))
+	}
+	return sum / min(max(m.last-m.first, m.genesis.BlockInterval.Duration), rateWindow).Seconds()
 }
 
 // shareUsed returns nil if there is no share to compare with.
@@ -141,7 +159,7 @@ func (m *Meter) shareUsed(a *account) *float64 {
 	if a.share == 0 {
 		return nil
 	}
-	return new(m.rate(a) / perSecond(a.share))
+	return new(m.rate(a, func(v volume) int { return v.weight }) / chain.MaxBlobSize / perSecond(a.share))
 }
 
 func perSecond(r chain.Rate) float64 { return float64(r) / float64(chain.BlobPerSecond) }

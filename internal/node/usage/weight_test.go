@@ -7,11 +7,9 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 func TestSmallBlobsUseAShareByTheirWeight(t *testing.T) {
-	bug := known.Open(t, 3118, "is said to be 400%")
 	g := chaintest.New(1, func(p *chain.Params) { p.BlockInterval.Duration, p.MaxBlobs, p.BlockBytes = time.Second, 4096, 64<<20 }).Genesis
 	r := g.FirstRegistry.With(chain.Registration{Name: "acme", Share: chain.BlobPerSecond})
 	m := New(g, func() *chain.Registry { return &r })
@@ -20,6 +18,6 @@ func TestSmallBlobsUseAShareByTheirWeight(t *testing.T) {
 		m.Committed(&chain.Header{Elapsed: (second + 1) * time.Second, Blobs: halfABlob})
 	}
 	if used := *m.Of("acme").ShareUsed; used != 0.5 {
-		bug.Errorf("half of the share is said to be %.0f%%", 100*used)
+		t.Errorf("half of the share is said to be %.0f%%", 100*used)
 	}
 }

@@ -106,7 +106,7 @@ const payloadPage = payload => [
     h('span.place', count(piece.height)),
     h('span.tag', {'--colour': colour(payload.namespace)}, `piece ${i + 1}`),
     h('code', piece.commitment),
-    h('span.size', size(Math.min(MAX_BLOB, payload.size - i * MAX_BLOB))))))),
+    h('span.size', size(piece.size)))))),
 ];
 
 /** @type {(path: string, receipt: Saved) => HTMLElement} */

@@ -72,7 +72,11 @@ const sentence = (text = '') => text && `${text[0].toUpperCase()}${text.slice(1)
 /** @type {Record<typeof node.state, () => import('./dom.js').Content>} */
 const notices = {
   connecting: () => null,
-  live: () => status.reason && h('p', sentence(status.reason)),
+  live: () => {
+    const refusal = status.cannot_commit ?? status.no_room;
+    if (refusal) return [h('b', 'This node saves no posts now'), h('p', sentence(refusal), status.reason !== refusal && sentence(status.reason))];
+    return status.reason && h('p', sentence(status.reason));
+  },
   stalled: () => [
     h('b', status.height ? `This node has seen no new block since ${count(status.height)}, sealed ${since(status.time)} ago` : 'This node has seen no block yet'),
     h('p', sentence(status.reason), 'Other nodes may be further on.'),
