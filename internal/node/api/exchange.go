@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/barge-chain/barge/client"
@@ -66,6 +67,10 @@ func UnlessLate(r *http.Request, err error) error {
 // exchange returns what a handler gets in place of the server's own writer and request, whose
 // context would end as soon as the client stops sending. end must be called when the handler has returned.
 func exchange(w http.ResponseWriter, r *http.Request) (_ http.ResponseWriter, _ *http.Request, end func()) {
+	// The mux would redirect a path with a doubled slash, such as one with an empty namespace.
+	for strings.Contains(r.URL.Path, "//") {
+		r.URL.Path = strings.ReplaceAll(r.URL.Path, "//", "/")
+	}
 	watch, end := watchHangup(r)
 	c := connectionOf(r.Context())
 	r.Trailer = nil                // The names that the header has announced.

@@ -131,10 +131,6 @@ func (s *server) metered(mux http.Handler) http.Handler {
 		if s.Archive || s.Keep > s.Genesis.ShortestRetention() {
 			keeps = client.KeepsMore
 		}
-		// The mux would redirect a path with a doubled slash, such as one with an empty namespace.
-		for strings.Contains(r.URL.Path, "//") {
-			r.URL.Path = strings.ReplaceAll(r.URL.Path, "//", "/")
-		}
 		s.limits.follow(s.Genesis)
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")

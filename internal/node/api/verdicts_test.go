@@ -12,7 +12,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -83,11 +82,10 @@ func TestAStreamIsNotResumedAfterAFalseTip(t *testing.T) {
 
 func TestNitrosURLMayEndWithASlash(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 3301, "got 400")
 		node, store := n.Add(), call("store", "0x01", "0x0")
 		want := ask(node, "POST /nitro/a", store).want(t, http.StatusOK)
 		if got := ask(node, "POST /nitro/a/", store); !bytes.Equal(got.body, want.body) {
-			bug.Errorf("with a slash it got %d %s, and without %s", got.StatusCode, got.body, want.body)
+			t.Errorf("with a slash it got %d %s, and without %s", got.StatusCode, got.body, want.body)
 		}
 	}, longRetention)
 }

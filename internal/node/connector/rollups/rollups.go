@@ -2,8 +2,6 @@
 package rollups
 
 import (
-	"maps"
-
 	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/node/connector/altda"
 	"github.com/barge-chain/barge/internal/node/connector/celestia"
@@ -13,7 +11,10 @@ import (
 // Routes returns all that a host serves to rollups.
 func Routes(h *connector.Host) connector.Routes {
 	routes := altda.Routes(h)
-	maps.Copy(routes, nitro.Routes(h))
-	maps.Copy(routes, celestia.Routes(h))
+	for _, byRPC := range []connector.Routes{nitro.Routes(h), celestia.Routes(h)} {
+		for pattern, serve := range byRPC {
+			routes[pattern], routes[pattern+"/{$}"] = serve, serve // A URL may be given with a slash at its end.
+		}
+	}
 	return routes
 }
