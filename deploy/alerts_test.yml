@@ -79,7 +79,8 @@ tests:
   - name: one clock is wrong from its start, and later another steps
     interval: 30s
     input_series:
-      - {series: 'barge_validators{instance="a"}', values: 4x20}
+      - {series: 'barge_power_ratio{instance="a"}', values: 0.25x20}
+      - {series: 'barge_power_ratio{instance="b"}', values: 0.25x20}
       - {series: 'barge_info{instance="a",role="validator"}', values: 1x20}
       - {series: 'barge_info{instance="b",role="validator"}', values: 1x20}
       - {series: 'barge_clock_seconds{instance="a"}', values: 7200+30x20}
@@ -104,7 +105,7 @@ tests:
         alertname: BargeManyClocksWrong
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: The clocks of 50% of the validators are wrong}
+            exp_annotations: {summary: The clocks of 50% of the power are wrong}
 
   - name: many witnesses of one liar raise one alert
     interval: 1m
@@ -123,7 +124,8 @@ tests:
   - name: a validator that is cut off does not count, though it may sign
     interval: 1m
     input_series:
-      - {series: 'barge_validators{instance="a"}', values: 2x20}
+      - {series: 'barge_power_ratio{instance="a"}', values: 0.5x20}
+      - {series: 'barge_power_ratio{instance="b"}', values: 0.5x20}
       - {series: 'barge_voting{instance="a"}', values: 1x20}
       - {series: 'barge_voting{instance="b"}', values: 1x20}
       - {series: 'barge_state{instance="a",state="live"}', values: 1x20}
@@ -134,7 +136,7 @@ tests:
         alertname: BargeQuorumAtRisk
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: Only 50% of the validators vote}
+            exp_annotations: {summary: Only 50% of the power votes}
 
   - name: a follower need not vote
     interval: 1m

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
@@ -44,23 +43,17 @@ func withUnhurriedBlocks(o *devnet.Options) { o.BlockInterval = 500 * time.Milli
 
 func TestASiteThatIsCutOffGetsNoHealthyValidatorAccused(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3115, "names the healthy")
 	c := newConsole(t, 4, withUnhurriedBlocks, func(o *devnet.Options) { o.Followers, o.Proxied = 3, true }).launch()
 	holds := c.watchAlerts()
 	c.Links.Partition([]string{"v000", "v001", "v002"}, []string{"v003", "f000", "f001", "f002"})
 	const accused = `ALERTS{alertname="BargeValidatorDown",validator`
-	if harness.Retry(func() error {
-		return holds(`count(` + accused + `!="v003"}) == 3 unless on () ` + accused + `="v003"}`)
-	}) == nil {
-		bug.Error("the alert names the healthy validators, and not the one that is cut off")
-	} else {
-		c.Eventually("v003 is named", func() error { return holds(accused + `="v003"}`) })
-	}
+	c.Eventually("v003 is named, and nobody else, although its whole site sees the others as down", func() error {
+		return holds(accused + `="v003"} and on () count(barge_validator_up{validator!="v003"} == 0) == 12 unless on () ` + accused + `!="v003"}`)
+	})
 }
 
 func TestANodeThatFailsEveryPostRaisesAnAlert(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3116, "no alert")
 	c := newConsole(t, 1, withUnhurriedBlocks)
 	node := harness.Client(c.All[0])
 	node.Token = c.addToken()
@@ -74,13 +67,12 @@ func TestANodeThatFailsEveryPostRaisesAnAlert(t *testing.T) {
 		return holds(alert + ` or sum_over_time(up[5m]) >= 10`)
 	})
 	if holds(alert) != nil {
-		bug.Error("every post gets 503, and no alert is pending")
+		t.Error("every post gets 503, and no alert is pending")
 	}
 }
 
 func TestTheQuorumsAlertGoesByVotingPower(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3117, "no alert")
 	c := newConsole(t, 5, withUnhurriedBlocks)
 	params := c.Genesis.Params
 	params.Validators = slices.Clone(params.Validators)
@@ -95,9 +87,5 @@ func TestTheQuorumsAlertGoesByVotingPower(t *testing.T) {
 	holds := c.watchAlerts()
 	const alert = `ALERTS{alertname="BargeQuorumAtRisk"}`
 	const steady = `count(min_over_time(barge_voting[5s]) == 1 and on (instance) min_over_time(barge_state{state="live"}[5s]) == 1 and on (instance) up offset 5s) == 4`
-	if harness.Retry(func() error { return holds(steady + " unless on () " + alert) }) == nil {
-		bug.Error("8 of 11 votes are left, so the next stop stalls the chain, and no alert is pending")
-	} else {
-		c.Eventually("the alert is raised", func() error { return holds(alert) })
-	}
+	c.Eventually("the alert is raised while 8 of 11 votes are steady", func() error { return holds(steady + " and on () " + alert) })
 }

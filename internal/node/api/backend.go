@@ -75,8 +75,8 @@ type Backend interface {
 	// Repair asks for a damaged block to be fetched again.
 	Repair(height uint64)
 
-	// CountNoRoom adds to the metrics a post that the API had no room for, and so never passed on, by its answer.
-	CountNoRoom(client.Code)
+	// CountPost adds a request to the metrics, once, by how it has ended. Only one that was "saved" has a wait.
+	CountPost(outcome string, wait time.Duration)
 
 	// Metrics serves the node's Prometheus metrics.
 	Metrics() http.Handler

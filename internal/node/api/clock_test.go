@@ -170,12 +170,7 @@ type counting struct {
 	posts *atomic.Int32
 }
 
-func (c counting) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
-	if !api.IsRepeat(ctx) {
-		c.posts.Add(1)
-	}
-	return c.Backend.Post(ctx, ns, blobs)
-}
+func (c counting) CountPost(string, time.Duration) { c.posts.Add(1) }
 
 func TestAPostThatIsHandedInAgainIsCountedOnce(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {

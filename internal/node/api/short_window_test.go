@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,19 +17,20 @@ import (
 type slowBatches struct {
 	api.Backend
 	wait time.Duration
+	once *sync.Once
 }
 
 func (b slowBatches) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
 	receipts, err := b.Backend.Post(ctx, ns, blobs)
-	if len(blobs) > 1 && !api.IsRepeat(ctx) {
-		time.Sleep(b.wait)
+	if len(blobs) > 1 {
+		b.once.Do(func() { time.Sleep(b.wait) })
 	}
 	return receipts, err
 }
 
 func TestARepeatThatExpiresWhileItsBatchWaitsIsSavedAnew(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		node := n.Add(func(c *api.Config) { c.Backend = slowBatches{c.Backend, 5 * time.Second} })
+		node := n.Add(func(c *api.Config) { c.Backend = slowBatches{c.Backend, 5 * time.Second, new(sync.Once)} })
 		must(node.Post(t.Context(), "a", []byte("old")))
 		time.Sleep(retention - 3*time.Second)
 		for _, r := range must(node.PostBatch(t.Context(), "a", []byte("old"), []byte("new"))) {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/version"
@@ -41,41 +40,23 @@ func (n *node) PostSigned(ctx context.Context, post chain.VerifiedPost, blobs []
 type submission func(done func([]chain.Receipt, error)) (forget func())
 
 func (n *node) post(ctx context.Context, submit submission) ([]chain.Receipt, error) {
-	began := monotonic.Now()
 	receipts, err := n.await(ctx, func(done func([]chain.Receipt, error)) func() {
 		forget := submit(done)
 		n.replica.Annotate(api.Waited(ctx), client.ArePieces(ctx))
 		return forget
 	})
-	var outcome string
 	switch {
-	case err == nil:
-		outcome = "saved"
 	case errors.Is(err, replica.ErrTurnedAway): // It has left this node, so the refusal is not final.
-		outcome = "overloaded"
 		err = fmt.Errorf("%w: %w", client.ErrUnavailable, err)
 	case errors.Is(err, replica.ErrStalled):
-		outcome = "unavailable"
 		err = api.ErrStalled
 	case errors.Is(err, replica.ErrNoRoom):
-		outcome = "unavailable"
 		err = api.ErrNoRoom
-	case errors.Is(err, replica.ErrForbidden), errors.Is(err, replica.ErrMisdated), errors.Is(err, chain.ErrFalseManifest):
-		outcome = "refused"
+	case err == nil, errors.Is(err, replica.ErrForbidden), errors.Is(err, replica.ErrMisdated), errors.Is(err, chain.ErrFalseManifest):
 	case errors.Is(err, replica.ErrOverloaded):
-		outcome = "overloaded"
 		err = fmt.Errorf("%w: %w", client.ErrOverloaded, err)
-	case errors.Is(err, ctx.Err()):
-		outcome = "pending"
-	default:
-		outcome = "unavailable"
+	case !errors.Is(err, ctx.Err()):
 		err = fmt.Errorf("%w: %w", client.ErrUnavailable, err)
-	}
-	if !api.IsRepeat(ctx) {
-		n.metrics.posts.WithLabelValues(outcome).Inc()
-		if err == nil {
-			n.metrics.postWait.Observe(time.Since(began).Seconds())
-		}
 	}
 	return receipts, err
 }
@@ -235,6 +216,10 @@ func (n *node) Repair(height uint64) {
 	}
 }
 
-func (n *node) CountNoRoom(answer client.Code) { n.metrics.posts.WithLabelValues(string(answer)).Inc() }
+func (n *node) CountPost(outcome string, wait time.Duration) {
+	if n.metrics.posts.WithLabelValues(outcome).Inc(); outcome == "saved" {
+		n.metrics.postWait.Observe(wait.Seconds())
+	}
+}
 
 func (n *node) Metrics() http.Handler { return n.metrics.handler }

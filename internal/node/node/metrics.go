@@ -48,7 +48,7 @@ func newMetrics(n *node) *metrics {
 		usage:   meter,
 
 		events:        r.counters("events_total", "Things that the replica did.", "kind"),
-		posts:         r.counters("posts_total", "Posts and batches that entered at this node.", "outcome", "saved", "pending", "overloaded", "unavailable", "refused"),
+		posts:         r.counters("posts_total", "Posts, batches and payloads that entered at this node.", "outcome", "saved", "pending", "overloaded", "unavailable", "refused"),
 		equivocations: r.counters("equivocations_total", "Pairs of conflicting signatures seen.", "validator", validators...),
 		blobs:         r.counter("committed_blobs_total", "Blobs committed."),
 		blobBytes:     r.counter("committed_bytes_total", "Bytes of the blobs committed."),
@@ -79,6 +79,12 @@ type registry struct{ promauto.Factory }
 
 func (r registry) addChain(n *node) {
 	r.gauge("validators", "Validators in the charter that is in force.", func() int { return len(n.charter().Validators) })
+	r.NewGaugeFunc(prometheus.GaugeOpts{Name: "power_ratio", Help: "This node's share of the voting power under that charter."}, func() float64 {
+		if ch, key := n.charter(), n.key(); ch.IndexOf(key) >= 0 {
+			return ch.PowerShare(ch.IndexOf(key))
+		}
+		return 0
+	})
 	r.gauge("charter", "The number of that charter; 0 for that of the genesis.", func() int { return int(n.charter().Number) })
 	r.gauge("height", "The last committed height.", func() int { return int(n.store.Bounds().Tip.Height) })
 	r.gauge("attested_height", "The highest height whose attestation this node has.", func() int { return int(n.attester.Attested()) })

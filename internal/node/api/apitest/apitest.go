@@ -176,7 +176,7 @@ type Node struct {
 	client.Node
 	Store *store.Store
 	FS    vfs.FS
-	// Overloads counts the posts that the API itself has had no room for.
+	// Overloads counts the posts that have ended as overloaded or unavailable.
 	Overloads atomic.Int64
 
 	network  *Network
@@ -466,7 +466,11 @@ func (b backend) Repair(height uint64) {
 
 func (backend) Resume(chain.Resume) error { return nil }
 
-func (b backend) CountNoRoom(client.Code) { b.Overloads.Add(1) }
+func (b backend) CountPost(outcome string, _ time.Duration) {
+	if outcome == "overloaded" || outcome == "unavailable" {
+		b.Overloads.Add(1)
+	}
+}
 
 func (b backend) Metrics() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
