@@ -17,7 +17,6 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/p2p"
 	"github.com/barge-chain/barge/internal/node/signerlink"
 	"github.com/barge-chain/barge/test/harness"
@@ -76,7 +75,6 @@ func dropPacketsAt(t *testing.T, address [4]byte, port int) {
 
 // A dead first name server costs each look-up 5 s. The delay here is shorter, since the resolver would give up on this one too.
 func TestASlowLookUpKeepsNoValidatorFromItsSigner(t *testing.T) {
-	bug := known.Open(t, 2905, "is never called")
 	resolveAllTo(t, 3*time.Second, [4]byte{127, 0, 0, 1})
 	port := harness.Ports(t, 1)
 	signer, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
@@ -98,12 +96,12 @@ func TestASlowLookUpKeepsNoValidatorFromItsSigner(t *testing.T) {
 	}
 	defer link.Close()
 	if link.Run(ctx, func() {}); errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		bug.Error("the signer is never called")
+		t.Error("the signer is never called")
 	}
 }
 
 func TestAPeersSecondAddressIsTried(t *testing.T) {
-	bug, n := known.Open(t, 2906, "no session"), chaintest.New(2)
+	n := chaintest.New(2)
 	dead, port := [4]byte{127, 0, 0, 2}, harness.Ports(t, 1)
 	resolveAllTo(t, 0, dead, [4]byte{127, 0, 0, 1})
 	dropPacketsAt(t, dead, port)
@@ -121,6 +119,6 @@ func TestAPeersSecondAddressIsTried(t *testing.T) {
 	select {
 	case <-caller.Ready():
 	case <-time.After(8 * time.Second):
-		bug.Error("there is no session with a peer whose second address works")
+		t.Error("there is no session with a peer whose second address works")
 	}
 }

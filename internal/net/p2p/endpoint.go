@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"golang.org/x/net/proxy"
+
+	"github.com/barge-chain/barge/internal/net/dial"
 )
 
 // endpoint makes TCP sockets, on which TLS runs directly. With only two lanes, a
@@ -20,7 +22,7 @@ type endpoint struct {
 func newEndpoint(cfg Config) (e *endpoint, err error) {
 	control := func(_, _ string, socket syscall.RawConn) error { return socket.Control(tune) }
 	// Go sets TCP_NODELAY itself. Sessions have a keepalive of their own.
-	direct := &net.Dialer{Control: control, KeepAlive: -1}
+	direct := &dial.Dialer{Socket: net.Dialer{Control: control, KeepAlive: -1}}
 	e = &endpoint{ContextDialer: direct}
 	if cfg.Proxy != "" {
 		socks, err := proxy.SOCKS5("tcp", cfg.Proxy, nil, nil)
@@ -40,7 +42,7 @@ func newEndpoint(cfg Config) (e *endpoint, err error) {
 
 // proxied dials through a SOCKS5 proxy. Unlike the library's dialer, it returns the socket itself, which is cheaper to use.
 type proxied struct {
-	direct *net.Dialer
+	direct *dial.Dialer
 	proxy  string
 	socks  socksClient
 }

@@ -45,7 +45,7 @@ func (c *Client) Attest(ctx context.Context, request *attest.Request) (*attest.R
 	config := c.config.Clone()
 	config.NextProtos = []string{attestProtocol}
 	var err error
-	if l.session, err = dialStream(ctx, c.address, config); err != nil {
+	if l.session, err = c.dialStream(ctx, config); err != nil {
 		return nil, err
 	}
 	return l.call(request)

@@ -12,12 +12,14 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/monotonic"
+	"github.com/barge-chain/barge/internal/net/dial"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
 // Client is a node's end of the connection. It is a [signer.Link], and is safe for concurrent use.
 type Client struct {
 	address string
+	dialer  dial.Dialer
 	config  *tls.Config
 	log     *slog.Logger
 	trouble atomic.Pointer[string] // why the last session has ended, or none has begun
@@ -34,7 +36,9 @@ func Dial(ctx context.Context, address string, key chain.PrivateKey, log *slog.L
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{address: address, config: config, log: log}
+	c := &Client{address: address, dialer: dial.Dialer{Socket: net.Dialer{Timeout: patience}}, config: config, log: log}
+	ctx, cancel := context.WithTimeout(ctx, patience) // A slow look-up must not keep the node from starting.
+	defer cancel()
 	c.connect(ctx)
 	return c, nil
 }
@@ -75,17 +79,23 @@ func (c *Client) connect(ctx context.Context) (ok bool) {
 	return true
 }
 
-func dialStream(ctx context.Context, address string, config *tls.Config) (*stream, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: patience}, Config: config}
-	secured, err := dialer.DialContext(ctx, "tcp", address)
+func (c *Client) dialStream(ctx context.Context, config *tls.Config) (*stream, error) {
+	socket, err := c.dialer.DialContext(ctx, "tcp", c.address)
 	if err != nil {
 		return nil, err
 	}
-	return newStream(secured.(*tls.Conn)), nil
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	secured := tls.Client(socket, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return newStream(secured), nil
 }
 
 func (c *Client) dial(ctx context.Context) (*stream, error) {
-	session, err := dialStream(ctx, c.address, c.config)
+	session, err := c.dialStream(ctx, c.config)
 	if err != nil {
 		return nil, err
 	}

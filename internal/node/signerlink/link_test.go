@@ -54,7 +54,7 @@ func serve(t testing.TB) string {
 	return listener.Addr().String()
 }
 
-func dial(t testing.TB, address string, key chain.PrivateKey) *Client {
+func dialSigner(t testing.TB, address string, key chain.PrivateKey) *Client {
 	c := must(Dial(t.Context(), address, key, quiet))
 	t.Cleanup(func() { c.Close() })
 	return c
@@ -69,12 +69,12 @@ func expectTrouble(t *testing.T, c *Client, want string) {
 
 func TestASignerServesOneNodeAtATimeAndNoStranger(t *testing.T) {
 	address := serve(t)
-	expectTrouble(t, dial(t, address, chaintest.Key("stranger")), "another signer.key")
+	expectTrouble(t, dialSigner(t, address, chaintest.Key("stranger")), "another signer.key")
 	for range 2 * maxCallers {
 		silent := must(net.Dial("tcp", address))
 		defer silent.Close()
 	}
-	first, second := dial(t, address, secret), dial(t, address, secret)
+	first, second := dialSigner(t, address, secret), dialSigner(t, address, secret)
 	expectTrouble(t, first, "<nil>")
 	expectTrouble(t, second, "serving another node")
 
@@ -90,7 +90,7 @@ func TestANodeThatIsFrozenLosesItsPlace(t *testing.T) {
 		t.Skip("slow")
 	}
 	address := serve(t)
-	frozen, next := dial(t, address, secret), dial(t, address, secret)
+	frozen, next := dialSigner(t, address, secret), dialSigner(t, address, secret)
 	ctx, stop := context.WithTimeout(t.Context(), 4*silence)
 	defer stop()
 	next.Run(ctx, stop)
@@ -111,7 +111,7 @@ func BenchmarkASignature(b *testing.B) {
 		open := func(b *testing.B) *signer.Signer {
 			var vault signer.Vault = newKeeper(b)
 			if where == "signer" {
-				vault = signer.NewRemote(dial(b, serve(b), secret), nil)
+				vault = signer.NewRemote(dialSigner(b, serve(b), secret), nil)
 			}
 			s, _, err := vault.Open(network.Charter, 0, chain.Order{})
 			return must(s, err)
