@@ -27,7 +27,7 @@ const (
 // claims is what a key may send without paying, and what that follows from.
 type claims struct {
 	credit   map[wire.Kind]*[resources]limit.Usage
-	feeds    bool         // This node has asked it for the stream of blocks.
+	feeds    bool         // This node has asked it for the stream of blocks, and it has not refused.
 	signedAt uint64       // the highest height of any statement that it has sent as its own
 	posted   []chain.Hash // the blobs for which it is in Budgets.posters, oldest first
 }
@@ -120,6 +120,10 @@ func (b *Budgets) Decoded(now time.Time, key chain.PublicKey, m wire.Message) {
 	// A quorum's heads are far larger than the question, and may be sent twice. A validator pays for them before they are gathered.
 	if q, ok := m.(*wire.ReadIndexRequest); ok && q.Waits > 0 && b.charter.IndexOf(key) >= 0 {
 		a.charge(now, amount{link: 2 * float64(b.limits.Size(wire.KindTestimony))})
+	}
+	// A refused request is not taken back. Only another request, and no later reply, frees the key again.
+	if reply, ok := m.(*wire.FollowReply); ok && !reply.Accepted {
+		a.feeds = false
 	}
 	if offer, ok := m.(*wire.Offer); ok {
 		for _, post := range offer.Posts {
