@@ -88,9 +88,10 @@ func TestAValidatorRestoredFromBeforeItsRotationSaysWhichKeyItLacks(t *testing.T
 
 	n.Kill(p)
 	n.Must(os.Rename(p.Dir.Path(home.KeysFolder), p.Dir.Path("lost")))
+	n.WaitBlocks(chain.CharterDelay+1, n.Validators[0], n.Validators[2], n.Validators[3]) // Its old key is then a guest's.
 	n.Start(p)
 	file := home.Dir("").KeyPath(home.Network, rotated.Key)
-	n.WaitStatus(p, "names "+file, func(s client.Status) bool { return s.State == client.Live && strings.Contains(s.Reason, file) })
+	n.WaitStatus(p, "names "+file, func(s client.Status) bool { return s.State != client.Live && strings.Contains(s.Reason, file) })
 
 	a, other := convene(t, n), n.Validators[0]
 	if out := a.run(other, "charter", "show"); !strings.Contains(out, rotated.Key.String()) {
@@ -104,6 +105,18 @@ func TestAValidatorRestoredFromBeforeItsRotationSaysWhichKeyItLacks(t *testing.T
 	n.Must(os.Rename(p.Dir.Path("lost"), p.Dir.Path(home.KeysFolder)))
 	n.Start(p)
 	n.WaitStatus(p, "votes again", func(s client.Status) bool { return isVoting(s) && s.Reason == "" })
+}
+
+// It calls with its old key, and so is a guest until it has seen that the new one is in force.
+func TestAValidatorThatMissesItsOwnRotationVotesAgain(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 0), withFastBlocks)
+	p, others := n.Validators[0], n.Validators[1:]
+	n.Kill(p)
+	convene(t, n).run(others[0], "charter", "rotate", "--home", string(p.Dir))
+	n.WaitBlocks(chain.CharterDelay+1, others...)
+	n.Start(p)
+	n.WaitStatus(p, "votes under another key", func(s client.Status) bool { return isVoting(s) && s.Key != n.Genesis.Validators[0].Key })
 }
 
 func TestARotationThatIsNotWaitedForStillAsksForABackup(t *testing.T) {

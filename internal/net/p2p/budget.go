@@ -28,11 +28,12 @@ func (n *Network) Reached(height uint64, round int) {
 	n.budgets.use(func(all *budget.Budgets, _ time.Time) { all.Reached(height, round) })
 }
 
-// Committed refunds the followers whose posts are in a block, and tells the pacing of sync how fast the chain grows.
+// Committed refunds the followers whose posts are in a block, tells the pacing of sync how fast the chain grows, and lets keys retire.
 func (n *Network) Committed(h *chain.Header) {
 	n.budgets.use(func(all *budget.Budgets, now time.Time) { all.Committed(now, h.Blobs) })
 	n.pacer.noteCommitted(h.Blobs)
 	n.pacer.tip.Store(h.Height)
+	n.dismissRetired()
 }
 
 // IsThrottled reports whether a peer's messages are being read late. See [budget.Budgets.IsThrottled].

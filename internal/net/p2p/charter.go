@@ -1,7 +1,6 @@
 package p2p
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -26,8 +25,11 @@ func (r *rules) isValidator(key chain.PublicKey) bool {
 	return r.charter.IndexOf(key) >= 0 || r.newest.IndexOf(key) >= 0
 }
 
-// admits reports whether the holder of a ticket's key belongs to the network. One that is or has been a validator needs only the key.
-func (r *rules) admits(t chain.Ticket) bool {
+// admits reports whether the holder of a ticket's key belongs to the network. One that is or has been a validator needs only its last key.
+func (r *rules) admits(t chain.Ticket) bool { return r.knows(t) && !r.charter.HasRetired(t.Key) }
+
+// knows is [rules.admits], but also holds for a retired key.
+func (r *rules) knows(t chain.Ticket) bool {
 	_, isMember := r.newest.NameOf(t.Key)
 	return isMember || r.charter.VerifyTicket(t) == nil || r.newest != r.charter && r.newest.VerifyTicket(t) == nil
 }
@@ -57,21 +59,4 @@ func (n *Network) SetCharter(charter *chain.Charter) {
 			n.end(s, stranger)
 		}
 	}
-}
-
-var errAdmitted = errors.New("the guest has turned out to belong to the network, and gets a new session")
-
-// carries reports whether a message passes, either way. With a guest that is only what can show that it belongs to the network.
-func (s *session) carries(m wire.Message) bool {
-	switch m.(type) {
-	case *wire.Standing, *wire.CharterQuery, *wire.Charters, *wire.Order:
-		return true
-	}
-	return !s.isGuest
-}
-
-// vouches reports whether a peer may be a guest, on the word of this node's own configuration. A node that has
-// been away may know neither the operator of its contact's ticket nor a charter with its key, and has nobody else to ask.
-func (n *Network) vouches(key chain.PublicKey, inbound bool) bool {
-	return !inbound && (slices.Contains(n.contacts, key) || n.succession.includes(key))
 }

@@ -14,7 +14,8 @@
 //
 // The proof is HMAC-SHA256(secret, "barge/1/knock" | 0 | dialer's key | acceptor's key), where the secret is the X25519 result of the
 // two keys. The acceptor answers with one byte, which is 0 or the number of a refusal. If it has replaced the key that was
-// dialed, it adds up to 16 forwards, each an old key's signature on the next.
+// dialed, it adds up to 16 forwards, each an old key's signature on the next. If the dialer has replaced its own key and is
+// refused as a stranger, it knocks again with its forwards: see [wire.Introduction] and guests.go.
 //
 // An inbound connection passes up to three stages: waiting for the knock, checking a new ticket, and the handshake, in which
 // validators and followers have separate places. limits.go has the numbers. A full stage evicts from the site (a /24 or /48) and

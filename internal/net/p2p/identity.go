@@ -103,7 +103,7 @@ func (id *identity) secure(ctx context.Context, conn net.Conn, peer chain.Public
 	}
 	secured := side(conn, config)
 	err := secured.HandshakeContext(ctx)
-	if _, ofSocket := errors.AsType[net.Error](err); err == nil || ofSocket || errors.Is(err, io.EOF) || errors.Is(err, errRefused) || ctx.Err() != nil {
+	if _, ofSocket := errors.AsType[net.Error](err); err == nil || ofSocket || errors.Is(err, io.EOF) || errors.Is(err, errRefused) || errors.Is(err, errUnintroduced) || ctx.Err() != nil {
 		return secured, err
 	}
 	return nil, errNotProven // TLS's own errors quote what the other side sent, which must not reach the log.

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -21,12 +22,20 @@ func (n *Network) knock(socket net.Conn, peer chain.PublicKey) (net.Conn, error)
 		return nil, err
 	}
 	hello := n.hello
-	_, err = socket.Write(wire.EncodeKnock(wire.Knock{
+	knock := wire.Knock{
 		Protocol: hello.Protocol, Genesis: hello.Genesis, Proof: proof,
 		Ticket: chain.Ticket{Name: hello.Contact.Name, Key: identity.public, Signature: hello.Ticket},
-	}))
-	return &knocked{Conn: socket, network: n, peer: peer}, err
+	}
+	// Not every knock has an introduction, since an earlier release that knows the key would take that for the start of TLS.
+	_, introduces := n.succession.unaware.LoadAndDelete(peer)
+	if introduces {
+		knock.Introduction = wire.Introduction{Ticket: n.ticket, Forwards: identity.lastForwards()}
+	}
+	_, err = socket.Write(wire.EncodeKnock(knock))
+	return &knocked{Conn: socket, network: n, peer: peer, canSayMore: !introduces && len(identity.forwards) > 0}, err
 }
+
+var errUnintroduced = errors.New("the peer does not know this node's present key")
 
 // knocked is a dialer's socket. Its first read takes the answer to the knock off the stream.
 type knocked struct {
@@ -34,6 +43,8 @@ type knocked struct {
 	network  *Network
 	peer     chain.PublicKey
 	answered bool
+	// canSayMore says that the knock has left out an introduction.
+	canSayMore bool
 }
 
 func (k *knocked) Read(p []byte) (int, error) {
@@ -44,6 +55,10 @@ func (k *knocked) Read(p []byte) (int, error) {
 		}
 		if int(answer[0])-1 == slices.Index(refusals, otherKey) {
 			k.network.hearForwards(k.peer, k.Conn)
+		}
+		if int(answer[0])-1 == slices.Index(refusals, stranger) && k.canSayMore {
+			k.network.succession.unaware.Store(k.peer, true)
+			return 0, errUnintroduced
 		}
 		if answer[0] != accepted {
 			return 0, k.network.refusedBy(k.peer, int(answer[0])-1)

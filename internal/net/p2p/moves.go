@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
 )
 
 var errNoAddress = errors.New("no address is known for it")
@@ -24,20 +25,26 @@ func (d *dialer) nextAddress() string {
 	return d.peer.Address
 }
 
-// maxForwards is how many of its earlier network keys a node can be found by.
-const maxForwards = 16
-
 // succession lets a node that has been away reach a contact that has replaced its network key. A knock at
 // the old key is refused, and the refusal comes with that key's own word for the new one.
+//
+// It works the other way too: a caller that is refused as a stranger knocks again with a [wire.Introduction].
+// A key can name one successor in each way, so that forwards make no more identities than tickets do.
 type succession struct {
-	changed func()
+	heard   func(successor chain.PublicKey)
 	keys    sync.Map // chain.PublicKey to chain.PublicKey: the successors of contacts
+	callers sync.Map // the same for those that have called
+	unaware sync.Map // has the keys of the peers at which the next knock is to have an introduction
+}
+
+func (id *identity) lastForwards() []chain.Forward {
+	return id.forwards[max(0, len(id.forwards)-wire.MaxForwards):]
 }
 
 // explain returns what follows the byte of a knock's refusal.
 func (id *identity) explain(reason refusal) (data []byte) {
 	if reason == otherKey {
-		for _, f := range id.forwards[max(0, len(id.forwards)-maxForwards):] {
+		for _, f := range id.lastForwards() {
 			data = f.Append(data)
 		}
 	}
@@ -50,17 +57,17 @@ func (n *Network) hearForwards(key chain.PublicKey, from io.Reader) {
 	if _, isMember := newest.NameOf(key); !isMember && !slices.Contains(n.contacts, key) {
 		return
 	}
-	data, _ := io.ReadAll(io.LimitReader(from, int64(maxForwards*chain.ForwardSize))) // The other side resets the connection.
+	data, _ := io.ReadAll(io.LimitReader(from, int64(wire.MaxForwards*chain.ForwardSize))) // The other side resets the connection.
 	forwards, _ := chain.DecodeForwards(data)
 	successor := newest.Follow(key, forwards)
-	if _, isKnown := newest.NameOf(successor); successor == key || isKnown {
+	if _, isKnown := newest.NameOf(successor); successor == key || isKnown && newest.LastKey(successor) != newest.LastKey(key) {
 		return
 	}
-	if _, had := n.succession.keys.LoadOrStore(key, successor); !had && n.succession.changed != nil {
+	if named, _ := n.succession.keys.LoadOrStore(key, successor); named == successor && n.succession.heard != nil {
 		if address, known := n.moves.Load(key); known {
 			n.moves.LoadOrStore(successor, address)
 		}
-		n.succession.changed()
+		n.succession.heard(successor)
 	}
 }
 
@@ -72,11 +79,11 @@ func (n *Network) Successor(key chain.PublicKey) chain.PublicKey {
 	return key
 }
 
-func (s *succession) includes(key chain.PublicKey) bool {
-	for _, successor := range s.keys.Range {
+func predecessorIn(successors *sync.Map, key chain.PublicKey) (_ chain.PublicKey, found bool) {
+	for old, successor := range successors.Range {
 		if successor == key {
-			return true
+			return old.(chain.PublicKey), true
 		}
 	}
-	return false
+	return chain.PublicKey{}, false
 }

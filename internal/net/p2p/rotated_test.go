@@ -7,7 +7,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -39,7 +38,7 @@ func (n *node) getsPast(why refusal, done func() bool) (passed bool) {
 }
 
 func TestARevokedValidatorDoesNotGetInWithItsRetiredKey(t *testing.T) {
-	bug, n := known.Open(t, 2004, "more than charters"), chaintest.New(4)
+	n := chaintest.New(4)
 	thief := start(t, Config{Charter: n.Copy().NewestCharter(), Key: n.Keys[3]})
 	next, leaver := rotated(n, "v003", n.Keys[3])
 	_, next = next.Amend(next.AnchorAt(next.From), func(m *chain.Motion) { m.Validators = m.Validators[:3] })
@@ -53,24 +52,24 @@ func TestARevokedValidatorDoesNotGetInWithItsRetiredKey(t *testing.T) {
 	thief.Send(&wire.RecoveryRequest{}, member.key)
 	thief.Send(&wire.Standing{}, member.key)
 	if _, isGuest := member.expect(Message, thief).Message.(*wire.Standing); !isGuest {
-		bug.Error("the retired key gets a session that carries more than charters")
+		t.Error("the retired key gets a session that carries more than charters")
 	}
 }
 
 func TestAReturningValidatorLetsInANewcomerThatHasRotated(t *testing.T) {
-	bug, n := known.Open(t, 2005, "as a stranger"), chaintest.New(4)
+	n := chaintest.New(4)
 	returning := start(t, Config{Charter: n.Copy().NewestCharter(), Key: n.Keys[3]})
 	_, next := n.Amend(n.Anchor(), func(m *chain.Motion) { m.Validators[0] = chaintest.Newcomer("heir") })
 	_, config := rotated(next, "heir", chaintest.Key("heir"))
 	config.Ticket = n.Ticket("heir")
 	heir := start(t, config)
 	if heir.Dial(returning.Self()); !heir.getsPast(stranger, heir.hasConnected) {
-		bug.Error("a member is refused as a stranger")
+		t.Error("a member is refused as a stranger")
 	}
 }
 
 func TestAFollowerThatStoppedDuringARotationFindsItsContact(t *testing.T) {
-	bug, n := known.Open(t, 2509, "keeps to the old key"), chaintest.New(4)
+	n := chaintest.New(4)
 	_, config := rotated(n, "v000", n.Keys[0])
 	contact := start(t, config)
 	old := contact.Self()
@@ -79,6 +78,6 @@ func TestAFollowerThatStoppedDuringARotationFindsItsContact(t *testing.T) {
 	stopped := start(t, Config{Charter: n.Charter, Key: chaintest.Key("edge"), Ticket: n.Ticket("edge"), Contacts: []chain.PublicKey{old.Key}})
 	stopped.Dial(old)
 	if !stopped.getsPast(otherKey, func() bool { return stopped.Successor(old.Key) == contact.key || stopped.hasConnected() }) {
-		bug.Error("it keeps to the old key")
+		t.Error("it keeps to the old key")
 	}
 }

@@ -8,6 +8,7 @@ package addresses
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -94,7 +95,7 @@ func (b *Book) Learn(addresses ...chain.Address) error {
 }
 
 func (b *Book) wants(key chain.PublicKey) bool {
-	return key == b.config.Key.Public() || b.config.IsMember(key) || slices.Contains(b.config.Contacts, key)
+	return key == b.config.Key.Public() || b.config.IsMember(key) || leadsTo(b.config.Genesis.NewestCharter(), b.config.Contacts, key)
 }
 
 // list returns the addresses of some keys, in the order of the keys.
@@ -146,6 +147,11 @@ func (b *Book) Receive(from chain.PublicKey, m *wire.Addresses) error {
 			return nil
 		}
 		delete(b.awaited, from)
+		for i := 1; i < len(m.List); i++ { // Each address of a key could cost a check.
+			if bytes.Compare(m.List[i-1].Key[:], m.List[i].Key[:]) >= 0 {
+				return errors.New("its list of addresses is not in the order of the keys, each once")
+			}
+		}
 		if err := b.Learn(m.List...); err != nil {
 			return err
 		}

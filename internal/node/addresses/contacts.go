@@ -11,15 +11,21 @@ import (
 // leaversKept is how many of the validators that have left a validator goes on dialing, in case it knows no member's address.
 const leaversKept = 2
 
-// ContactsUnder fits the configured contacts, which it may change, to a charter. A member that has replaced its key is known by its name.
+// ContactsUnder fits the configured contacts, which it may change, to a charter. Each goes by its last key, also if it has left,
+// and a member that has taken the name of one takes its place.
 //
 // A validator dials every member, also one whose address it has yet to hear of. A follower does so only in the place of contacts that
 // have ceased to validate, so that one which is set to reach the chain through other followers dials nobody else.
 func (b *Book) ContactsUnder(charter *chain.Charter, contacts []wire.Contact, twins []chain.PublicKey) []wire.Contact {
 	self := b.config.Key.Public()
+	for i, c := range contacts {
+		if last := charter.LastKey(c.Key); !slices.ContainsFunc(contacts, func(c wire.Contact) bool { return c.Key == last }) {
+			contacts[i].Key = last
+		}
+	}
 	hasLeft := func(c wire.Contact) bool {
 		name, wasMember := charter.NameOf(c.Key)
-		return wasMember && charter.IndexOfName(name) < 0 && !slices.Contains(twins, c.Key)
+		return wasMember && charter.IndexOfName(name) < 0 && !leadsTo(charter, twins, c.Key)
 	}
 	isValidator, configured := charter.IndexOf(self) >= 0, len(contacts)
 	needsHeirs := slices.ContainsFunc(contacts, hasLeft)
@@ -47,4 +53,10 @@ func (b *Book) ContactsUnder(charter *chain.Charter, contacts []wire.Contact, tw
 		}
 	}
 	return contacts
+}
+
+// leadsTo reports whether a key is one of some that the configuration names, or has taken the place of one.
+func leadsTo(charter *chain.Charter, configured []chain.PublicKey, key chain.PublicKey) bool {
+	_, wasMember := charter.NameOf(key)
+	return slices.ContainsFunc(configured, func(c chain.PublicKey) bool { return c == key || wasMember && charter.LastKey(c) == key })
 }

@@ -6,12 +6,10 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
 func TestAListWithManyAddressesOfOneKeyCostsOneCheck(t *testing.T) {
-	bug := known.Open(t, 2203, "checks and takes")
 	liar, taken := network.Keys[1], 0
 	book := NewBook(Config{
 		Genesis: network.Genesis, Key: network.Keys[0], Advertise: "own:1",
@@ -28,12 +26,12 @@ func TestAListWithManyAddressesOfOneKeyCostsOneCheck(t *testing.T) {
 	taken = 0
 	_ = book.Receive(liar.Public(), &wire.Addresses{List: list}) // It may refuse the list.
 	if taken > 1 {
-		bug.Errorf("it checks and takes %d addresses of one key", taken)
+		t.Errorf("it checks and takes %d addresses of one key", taken)
 	}
 }
 
 func TestATwinThatHasRotatedAndLeftIsDialedByItsLastKey(t *testing.T) {
-	bug, n := known.Open(t, 4307, "its retired key"), chaintest.New(4)
+	n := chaintest.New(4)
 	first, last, voting := n.Keys[0], chaintest.Key("network"), chaintest.Key("voting")
 	rotation := n.SignRotation(first, n.SignReadiness("v000", last, voting, n.Anchor()))
 	_, n = n.Announce(n.Anchor(), &chain.Change{Announces: true, Rotations: []chain.Rotation{rotation}}, voting)
@@ -47,6 +45,6 @@ func TestATwinThatHasRotatedAndLeftIsDialedByItsLastKey(t *testing.T) {
 	}, nil)
 	contacts := book.ContactsUnder(n.Charter, []wire.Contact{{Key: first.Public(), Name: "v000", Address: "twin:1"}}, twins)
 	if !slices.ContainsFunc(contacts, func(c wire.Contact) bool { return c.Key == last.Public() }) {
-		bug.Errorf("the twin is known only by its retired key: %v", contacts)
+		t.Errorf("the twin is known only by its retired key: %v", contacts)
 	}
 }

@@ -255,8 +255,25 @@ func (d Dir) giveToOwner(paths ...string) error {
 // ForwardsFile, in [Home.StateDir], leads from the node's earlier network keys to its present one. It outlasts those keys.
 const ForwardsFile = "forwards.json"
 
-// Forwards returns those, after adding one from each earlier key that the home still has. It returns them even if they cannot be kept.
-func (h *Home) Forwards(present chain.PublicKey) (forwards []chain.Forward, _ error) {
+// Forwards returns those that lead to a key, after adding one from each earlier key that the home still has. It returns them even if they cannot be kept.
+func (h *Home) Forwards(present chain.PublicKey) ([]chain.Forward, error) {
+	all, err := h.extendForwards(present)
+	return leadingTo(present, all), err
+}
+
+// leadingTo leaves out the forwards of rotations that an order has undone. They stay in the file, since another order may return to them.
+func leadingTo(key chain.PublicKey, all []chain.Forward) (forwards []chain.Forward) {
+	leads := map[chain.PublicKey]bool{key: true}
+	for _, f := range slices.Backward(all) {
+		if leads[f.New] && !leads[f.Old] {
+			leads[f.Old], forwards = true, append(forwards, f)
+		}
+	}
+	slices.Reverse(forwards)
+	return forwards
+}
+
+func (h *Home) extendForwards(present chain.PublicKey) (forwards []chain.Forward, _ error) {
 	if err := ReadJSON(h.findStateFile(ForwardsFile), &forwards); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -268,7 +285,7 @@ func (h *Home) Forwards(present chain.PublicKey) (forwards []chain.Forward, _ er
 		} else if err != nil {
 			return forwards, err
 		}
-		if last := h.lastUse(old.Public()); last != nil && current != nil && last.Number < current.Number && h.Genesis.Follow(old.Public(), forwards) != present {
+		if last := h.lastUse(old.Public()); last != nil && current != nil && last.Number < current.Number && h.Genesis.Follow(old.Public(), leadingTo(present, forwards)) != present {
 			forwards = append(forwards, h.Genesis.SignForward(old, present))
 		}
 	}

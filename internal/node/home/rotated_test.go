@@ -64,7 +64,6 @@ func TestARotatedValidatorStartsWithoutItsStateFolder(t *testing.T) {
 }
 
 func TestForwardsLeadPastARotationThatAnOrderHasUndone(t *testing.T) {
-	bug := known.Open(t, 2513, "the void key")
 	givenUp, kept := chaintest.New(2), chaintest.New(2)
 	h := firstHome(t, givenUp, "")
 	void := rotateOn(t, givenUp, h)
@@ -73,7 +72,7 @@ func TestForwardsLeadPastARotationThatAnOrderHasUndone(t *testing.T) {
 	forwards, err := h.Forwards(present)
 	succeed(t, errVoid, err)
 	if found := kept.Follow(h.Key.Public(), forwards); found == void {
-		bug.Error("its forwards lead to the void key")
+		t.Error("its forwards lead to the void key")
 	} else if found != present {
 		t.Errorf("its forwards lead to %s", found)
 	}

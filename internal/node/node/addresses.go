@@ -25,6 +25,8 @@ var processStart = sync.OnceValue(monotonic.Now)
 type locator struct {
 	node *node
 	twin chan error // gets why this node must stop
+	// successors are those for which a replica has been rebuilt. Only the node's loop uses them.
+	successors []chain.PublicKey
 
 	mu    sync.Mutex
 	book  *addresses.Book

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,13 +63,15 @@ func (n *node) forwards(key chain.PrivateKey) []chain.Forward {
 	return forwards
 }
 
-// onSuccessor has a new replica dial a contact by the key that it has named. A node that is live learns of that from the chain.
-func (n *node) onSuccessor() {
+// onSuccessor has a new replica dial a contact by the key that it has named. A node that is live learns of that from the chain,
+// or else ceases to be live, and is told again at its next dial.
+func (n *node) onSuccessor(successor chain.PublicKey) {
 	if n.calls == nil { // It only shows its peers a fork.
 		return
 	}
 	n.call(func() {
-		if n.replica.Status().State != replica.Live {
+		if l := n.locator; n.replica.Status().State != replica.Live && !slices.Contains(l.successors, successor) {
+			l.successors = append(l.successors, successor)
 			n.replica.Rebuild()
 		}
 	})

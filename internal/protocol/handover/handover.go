@@ -15,6 +15,7 @@ package handover
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -86,6 +87,9 @@ func (r *Replica) start(ch *chain.Charter) error {
 	if ch.Number > 0 {
 		ch.Reach(ch.From - 1)
 		r.config.Host.Notify(host.Event{Kind: host.CharterBegun, Height: ch.From, Hash: ch.ID})
+	}
+	for _, twin := range r.config.Twins { // A contact may go by a key of this charter, or by one that it has named since.
+		c.Twins = append(slices.Clip(c.Twins), ch.LastKey(twin), ch.NewestCharter().LastKey(twin))
 	}
 	c.Contacts = r.sessions.contactsUnder(ch)
 	r.sessions.beginTenure()

@@ -1,0 +1,62 @@
+package p2p
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// A guest is a key that this node does not admit, but might if one of the two knew the other's charters and order. It is one of these:
+//
+//   - a contact that this node dials, or the key that such a contact has named as its successor;
+//   - a caller to which the forwards of an admitted key lead;
+//   - a key that a rotation has retired. Its validator may have missed the change, or an order may have undone it.
+
+var errAdmitted = errors.New("the guest has turned out to belong to the network, and gets a new session")
+
+// carries reports whether a message passes, either way. With a guest that is only what shows which charter is in force.
+func (s *session) carries(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Standing, *wire.CharterQuery, *wire.Charters, *wire.Order, *wire.Quorum:
+		return true
+	}
+	return !s.isGuest
+}
+
+// hosts reports whether a key that no known charter has had, and that has no good ticket, may be a guest. A node that has
+// been away may know neither the operator of its contact's ticket nor a charter with its key, and has nobody else to ask.
+func (n *Network) hosts(hello wire.Greeting, inbound bool) bool {
+	key := hello.Contact.Key
+	if inbound {
+		sponsor, found := predecessorIn(&n.succession.callers, key)
+		return found && !n.isRevoked(sponsor)
+	}
+	_, isSuccessor := predecessorIn(&n.succession.keys, key)
+	return (isSuccessor || slices.Contains(n.contacts, key)) && n.rules.Load().isBehind(hello)
+}
+
+// sponsorOf returns the admitted key from which a knock's forwards claim to lead to the caller.
+func (n *Network) sponsorOf(in wire.Introduction) (_ chain.PublicKey, found bool) {
+	r := n.rules.Load()
+	for _, f := range slices.Backward(in.Forwards) {
+		if _, isMember := r.newest.NameOf(f.Old); isMember {
+			in.Ticket = chain.Ticket{Key: f.Old}
+			break
+		}
+	}
+	return in.Ticket.Key, len(in.Forwards) > 0 && !n.isRevoked(in.Ticket.Key) && r.admits(in.Ticket)
+}
+
+// dismissRetired ends the full sessions of keys that have come to be retired. They may call again, as guests.
+func (n *Network) dismissRetired() {
+	charter := n.rules.Load().charter
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for key, s := range n.sessions {
+		if !s.isGuest && charter.HasRetired(key) {
+			n.end(s, errors.New("its key is retired"))
+		}
+	}
+}
