@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
@@ -35,7 +34,6 @@ func (c *console) listsAProposal(p *devnet.Process) bool {
 
 func TestANodeThatWasDownDuringARotationListsAnOpenProposal(t *testing.T) {
 	t.Parallel()
-	bug := known.Sometimes(t, 2006, "denies the proposal") // It must learn the charter before it has the proposal's block.
 	c := newConsole(t, 1, harness.Size(1, 1)).launch()
 	away := c.Followers[0]
 	c.Must(away.Stop())
@@ -46,7 +44,7 @@ func TestANodeThatWasDownDuringARotationListsAnOpenProposal(t *testing.T) {
 		t.Fatal("the rotation has cancelled the proposal")
 	}
 	if c.Start(away); !c.listsAProposal(away) {
-		bug.Errorf("it denies the proposal %s", id)
+		t.Errorf("it denies the proposal %s", id)
 	}
 }
 

@@ -50,7 +50,7 @@ func (d *Desk) occasion(ledger Ledger, tip chain.Anchor) chain.Occasion {
 // Agenda returns what is on record, less what the chain has passed by.
 func (d *Desk) Agenda() Agenda {
 	newest := d.env.Charter.NewestCharter()
-	if len(d.agenda) > 0 && d.tip.Height+chain.CharterDelay < newest.From {
+	if len(d.agenda) > 0 && d.tip.Height+chain.CharterDelay < newest.Approved().From {
 		return nil // The notes may be of blocks that this node has yet to fetch again.
 	}
 	if len(d.agenda) > 0 && (newest != d.reviewed || d.tip.Height >= d.reviewAt) {
@@ -127,7 +127,7 @@ func (d *Desk) Commit(blocks []chain.Block) error {
 			if _, err := g.Learn(link); err != nil {
 				return fmt.Errorf("a quorum has announced a charter in block %d that no honest validator would: %w", h.Height, err)
 			}
-		} else if ref, ok := h.Document(); ok && ref.Namespace == chain.CharterNamespace && h.Height+chain.CharterDelay >= g.NewestCharter().From {
+		} else if ref, ok := h.Document(); ok && ref.Namespace == chain.CharterNamespace && h.Height+chain.CharterDelay >= g.NewestCharter().Approved().From {
 			note, err := chain.DecodeChange(b.Blobs()[slices.Index(h.Blobs, ref)].Bytes())
 			if err == nil && blocks[0].Header().Parent == d.tip.Hash { // After a jump the blocks below are not here to check it by.
 				agenda, err = agenda.With(g.NewestCharter(), note, d.occasion(extended{d.env.Store, blocks}, chain.Anchor{Height: h.Height - 1, Uptime: h.Uptime}))
