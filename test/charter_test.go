@@ -342,7 +342,7 @@ func TestAStaleFollowerJoinsThroughAContactWithALaterOperatorsTicket(t *testing.
 	a, v := convene(t, n), n.Validators[0]
 	stale, heir := a.enrol("stale"), filepath.Join(t.TempDir(), "heir.key")
 	n.Must(home.WriteKey(heir, home.NewKey()))
-	a.approve(a.propose(v, "--set", "operator="+strings.TrimSpace(a.run(v, "charter", "consent", "--operator-key", heir))), v)
+	a.approve(a.propose(v, "--set", "operator="+strings.TrimSpace(a.run(v, "charter", "consent", "--operator-key", heir)), "--set", "tickets=keep"), v)
 	a.awaitCharter(1, v)
 	a.operator = heir
 	a.run(v, "charter", "show", "--checkpoint")

@@ -42,11 +42,14 @@ a key that is lost, remove the validator and add the new contact.
   retention=DURATION              for new blocks; older ones keep theirs, and expire first
   power.NAME=N                    1 for a newcomer
   operator=CONSENT                as 'barge charter consent' prints it for the new key
-  tickets=void                    ends the tickets of earlier operators' keys
+  tickets=void or keep            for those of earlier operators' keys; operator= needs one
   version=N  release=NAME         needs five sixths of the power
 
 Raising a retention of under an hour also goes to version 2, under which the retry window
 follows it. Upgrade all nodes and clients first, or keep the short window with version=1.
+
+A ticket has no date, so an old key whose tickets are kept can still make new ones. Keep them
+only if nobody else can have that key, or until the followers have new ones. Then void them.
 
 If the operator's key is lost, a validator can propose another with --home in place of
 --operator-key. That also approves it, and nothing else can be changed that way.` + charterExitHelp,
@@ -81,7 +84,7 @@ func (f *proposeFlags) propose(ctx context.Context, cmd *cobra.Command, c *clien
 	}
 	ch := c.Genesis().NewestCharter()
 	draft := ch.Propose(shown.Era)
-	if err := f.edit(&draft); err != nil {
+	if err := f.edit(ch, &draft); err != nil {
 		return exitError{exitUsage, err}
 	}
 	f.moveRetryWindow(ch, &draft)
@@ -146,7 +149,7 @@ func indexOfMember(m *chain.Motion, name string) int {
 	return slices.IndexFunc(m.Validators, func(v chain.Member) bool { return v.Name == name })
 }
 
-func (f *proposeFlags) edit(m *chain.Motion) error {
+func (f *proposeFlags) edit(ch *chain.Charter, m *chain.Motion) error {
 	if len(f.add)+len(f.remove)+len(f.set) == 0 {
 		return errors.New("say what is to change, with --add, --remove or --set")
 	}
@@ -161,6 +164,9 @@ func (f *proposeFlags) edit(m *chain.Motion) error {
 		member, err := readNewcomer(file)
 		if err != nil {
 			return fmt.Errorf("--add: %w", err)
+		}
+		if ch.LastKey(member.Key) != member.Key {
+			return fmt.Errorf("--add: a rotation has retired the key in %s: use the contact.json that 'barge charter rotate' has written in that home, or make a new home", file)
 		}
 		m.Validators = append(m.Validators, member)
 	}
@@ -177,6 +183,9 @@ func (f *proposeFlags) edit(m *chain.Motion) error {
 		if err := setInCharter(m, name, settings[name]); err != nil {
 			return fmt.Errorf("--set %s=%s: %w", name, settings[name], err)
 		}
+	}
+	if m.Operator != ch.Operator && settings["tickets"] == "" {
+		return errors.New("say what becomes of the old key's tickets: --set tickets=void shuts their followers out until they have new ones, and --set tickets=keep also lets whoever has the old key admit more")
 	}
 	if followsBlobs {
 		m.BlockBytes = min(m.MaxBlobs*chain.MaxBlobSize, chain.MaxBytesPerBlock)
@@ -210,8 +219,10 @@ func setInCharter(m *chain.Motion, name, value string) (err error) {
 			return errors.New("give what 'barge charter consent --operator-key NEW.key' prints, which shows that somebody holds the key")
 		}
 		m.Appoint(consent)
-	case name == "tickets" && value == "void":
-		m.VoidsTickets = true
+	case name == "tickets" && (value == "void" || value == "keep"):
+		m.VoidsTickets = value == "void"
+	case name == "tickets":
+		return errors.New("give void or keep")
 	case name == "version":
 		m.Version = chain.Version(number(8))
 	case name == "release":

@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/launch"
 )
 
 func charterRotateCommand() *cobra.Command {
@@ -25,7 +26,8 @@ the signer's home and --node. A network key that votes too, as a genesis has it,
 
 It returns once the new keys are in force, which takes 64 heights. Rotations are announced
 together, once in 1,024 heights at most, so it may first wait for that. Run again, it only
-waits for a rotation that is under way. Back up keys/ afterwards.` + charterExitHelp,
+waits for a rotation that is under way. If that keeps the network key, --network-key then
+makes another. Back up keys/ afterwards.` + charterExitHelp,
 		Example: "  barge charter rotate --home /var/lib/barge --node http://127.0.0.1:7001",
 		Args:    cobra.NoArgs,
 	}
@@ -56,6 +58,9 @@ waits for a rotation that is under way. Back up keys/ afterwards.` + charterExit
 			} else if err != nil {
 				return err
 			}
+			if err := launch.RenewContact(h); err != nil {
+				cmd.PrintErrf("Warning: %s still has the old keys: %v\n", dir.Path(launch.ContactFile), err)
+			}
 			return printEffect(func() error {
 				return flags.printLine(cmd, member, fmt.Sprintf("%s now votes with the key %s. Back up %s.", member.Name, member.VotingKey, dir.Path(home.KeysFolder)))
 			})
@@ -77,9 +82,9 @@ type rotator struct {
 
 const rotationPoll = 250 * time.Millisecond
 
-// run returns the validator once its voting key is another than it was.
+// run returns the validator once its voting key is another than it was, and its network key too if that is to be replaced.
 func (r *rotator) run(ctx context.Context) (client.CharterMember, error) {
-	var old chain.PublicKey
+	var old, oldNetwork chain.PublicKey
 	for name := r.home.Config.Name; ; time.Sleep(rotationPoll) {
 		shown, err := r.client.Charters(ctx)
 		if err != nil {
@@ -95,9 +100,12 @@ func (r *rotator) run(ctx context.Context) (client.CharterMember, error) {
 			return now, usageErrorf("charter %d: %w", newest.Number, err)
 		}
 		if old == (chain.PublicKey{}) {
-			old = now.VotingKey
+			old, oldNetwork = now.VotingKey, now.Key
 		}
 		switch {
+		case now.VotingKey != old && r.replacesBoth && now.Key == oldNetwork:
+			r.say("An earlier rotation has replaced only the voting key, so another follows.")
+			old, r.note = now.VotingKey, nil
 		case now.VotingKey != old:
 			return now, nil
 		case next.VotingKey != old:

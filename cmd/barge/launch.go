@@ -171,7 +171,11 @@ needs a change or a restart.`,
 				return err
 			}
 			// The followers that 'barge init' made have their tickets only in their homes.
-			if network, err := devnet.Load(folder); err == nil && slices.ContainsFunc(network.Nodes, func(n devnet.Node) bool { return n.Name == follower.Name }) {
+			isNamesake := func(n devnet.Node) bool {
+				var held chain.Ticket
+				return n.Name == follower.Name && (home.ReadJSON(filepath.Join(folder, n.Home, home.TicketFile), &held) != nil || held.Key != follower.Key)
+			}
+			if network, err := devnet.Load(folder); err == nil && slices.ContainsFunc(network.Nodes, isNamesake) {
 				return fmt.Errorf("%s already has a node named %s: choose another name", folder, follower.Name)
 			}
 			operator, err := home.ReadKey(cmp.Or(keyFile, filepath.Join(folder, devnet.OperatorKeyFile)))

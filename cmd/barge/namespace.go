@@ -84,6 +84,16 @@ type edit = func(chain.Registry) (chain.Registry, error)
 
 // onRegistry completes a command that changes the registry. parse turns its arguments into the change.
 func onRegistry(cmd *cobra.Command, parse func(args []string) (edit, error)) *cobra.Command {
+	return onRegistryByCharter(cmd, func(args []string) (editByCharter, error) {
+		change, err := parse(args)
+		return func(_ *chain.Charter, r chain.Registry) (chain.Registry, error) { return change(r) }, err
+	})
+}
+
+// editByCharter is an edit that depends on the newest charter.
+type editByCharter = func(*chain.Charter, chain.Registry) (chain.Registry, error)
+
+func onRegistryByCharter(cmd *cobra.Command, parse func(args []string) (editByCharter, error)) *cobra.Command {
 	var flags clientFlags
 	flags.add(cmd)
 	flags.addTimeout(cmd, 2*time.Minute)
@@ -103,7 +113,7 @@ func onRegistry(cmd *cobra.Command, parse func(args []string) (edit, error)) *co
 			// An edit that does not apply still takes the next number. A change that has timed out could otherwise take it, and make the refusal false.
 			var refusal error
 			r, err := c.ChangeRegistry(ctx, operator, func(r chain.Registry) (chain.Registry, error) {
-				edited, err := change(r)
+				edited, err := change(c.Genesis().NewestCharter(), r)
 				if refusal = err; refusal != nil {
 					return r, nil
 				}
@@ -183,7 +193,7 @@ share, which namespaces cannot take. A closed one refuses every post.`,
 }
 
 func ticketRevokeCommand() *cobra.Command {
-	return onRegistry(&cobra.Command{
+	return onRegistryByCharter(&cobra.Command{
 		Use:   "revoke KEY",
 		Short: "Have every node drop a follower",
 		Long: `Revoke voids the ticket of the follower that has a public key, which is in its ticket and
@@ -191,17 +201,37 @@ its status. Every node ends its session with it and refuses it from then on, als
 writer. To come back, the follower needs a new key and a new ticket.
 
 A validator that a charter has removed is a follower too. 'barge charter propose --remove'
-prints its key, and so does 'barge charter show' until it has left.`,
+prints its key, and so does 'barge charter show' until it has left. Any of its network
+keys revokes them all, also those that it has rotated to since.`,
 		Example: "  barge ticket revoke $KEY --operator-key operator.key",
 		Args:    cobra.ExactArgs(1),
-	}, func(args []string) (edit, error) {
+	}, func(args []string) (editByCharter, error) {
 		var key chain.PublicKey
 		err := key.UnmarshalText([]byte(args[0]))
 		if err == nil && key == (chain.PublicKey{}) {
 			err = errors.New("all zeros is no key") // It would be listed for good, and a registry's file may not have it.
 		}
-		return func(r chain.Registry) (chain.Registry, error) { return r.Revoking(key), nil }, err
+		return func(ch *chain.Charter, r chain.Registry) (chain.Registry, error) { return revokeHolder(ch, r, key) }, err
 	})
+}
+
+// revokeHolder revokes a key, and every other network key of a leaver that has had it.
+func revokeHolder(ch *chain.Charter, r chain.Registry, key chain.PublicKey) (chain.Registry, error) {
+	keys, holder := []chain.PublicKey{key}, ""
+	for _, line := range ch.LinesWith(key) {
+		if i := ch.IndexOf(line[len(line)-1]); i >= 0 {
+			holder = ch.Validators[i].Name
+		} else {
+			keys = append(keys, line...)
+		}
+	}
+	if holder != "" && len(keys) == 1 && ch.IndexOf(key) < 0 { // The chain itself refuses a validator's present key.
+		return r, usageErrorf("%s is a retired key of %s, which is still a validator: repeat this once a charter has removed it", key, holder)
+	}
+	for _, key := range keys {
+		r = r.Revoking(key)
+	}
+	return r, nil
 }
 
 func namespaceListCommand() *cobra.Command {

@@ -285,7 +285,7 @@ func (r *run) keys(dice *rand.Rand) {
 	c.Operator = strings.TrimSpace(r.mustRun("namespace", "keygen", r.file("heir.key")))
 	consent := strings.TrimSpace(string(r.govern("", "consent", "--operator-key", r.file("heir.key"))))
 	approvers := shuffled(dice, r.members(true))
-	r.approve(r.propose("", "--home", approvers[0].keyHome(), "--set", "operator="+consent), approvers)
+	r.approve(r.propose("", "--home", approvers[0].keyHome(), "--set", "operator="+consent, "--set", "tickets=keep"), approvers)
 	if !r.announced(c, nil) {
 		return
 	}

@@ -257,7 +257,7 @@ func TestTheVerifierTakesAnOrderThatWasGivenWithoutTheOperatorsKey(t *testing.T)
 
 	key := filepath.Join(t.TempDir(), "new.key")
 	r.Must(home.WriteKey(key, home.NewKey()))
-	r.amend("--home", string(r.Validators[3].Dir), "--set", "operator="+strings.TrimSpace(r.barge("charter", "consent", "--operator-key", key)))
+	r.amend("--home", string(r.Validators[3].Dir), "--set", "operator="+strings.TrimSpace(r.barge("charter", "consent", "--operator-key", key)), "--set", "tickets=keep")
 	r.verifier.expect("the charter of the new operator", nil, "handOver", unhex(r.barge("contract", "handover", "1")))
 	since("an era without its order", false)
 	signed := must(harness.Barge(t, "contract", "order", keeper.Dir.Path(home.OrderFile), "--operator-key", key, "--genesis", filepath.Join(r.Dir, home.GenesisFile)))

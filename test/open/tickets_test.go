@@ -9,7 +9,6 @@ import (
 
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
@@ -28,7 +27,6 @@ func TestARevocationDoesNotGoToAnUnnamedChainInSilence(t *testing.T) {
 
 func TestAReplacedOperatorsKeyMakesNoNewTicketsByDefault(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3109, "was admitted")
 	c := newConsole(t, 1).launch()
 	public, thief := c.publicFolder(), c.applicant()
 	_, setting := c.successor()
@@ -41,13 +39,12 @@ func TestAReplacedOperatorsKeyMakesNoNewTicketsByDefault(t *testing.T) {
 	c.run("join", "--home", string(thief.Dir), "--dir", public, "--api", strings.TrimPrefix(thief.API, "http://"))
 	c.Configure(thief, func(config *home.Config) { config.Admin.Listen = "" })
 	if c.Must(thief.Start()); thief.WaitReady(c.Context()) == nil {
-		bug.Error("a follower was admitted by a ticket that the old key signed after its replacement")
+		t.Error("a follower was admitted by a ticket that the old key signed after its replacement")
 	}
 }
 
 func TestAVoidTicketCanBeRenewed(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 2008, "another key has a ticket")
 	c := newConsole(t, 1).launch()
 	contact := c.applicant().Dir.Path("contact.json")
 	c.run("ticket", "--dir", c.Dir, "--operator-key", c.operator, contact)
@@ -55,12 +52,11 @@ func TestAVoidTicketCanBeRenewed(t *testing.T) {
 	c.enact(c.propose("--set", setting, "--set", "tickets=void"))
 	c.run(c.online("charter", "show", "--checkpoint")...)
 	_, err := harness.Barge(t, "ticket", "--dir", c.Dir, "--operator-key", key, contact)
-	bug.Check(err)
+	c.Must(err)
 }
 
 func TestThePrintedRevocationShutsOutALeaverThatHasRotatedSince(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 4305, "still saves posts")
 	c := newConsole(t, 2).launch()
 	thief := c.All[1]
 	proposed, err := c.propose("--remove", thief.Name)
@@ -70,21 +66,24 @@ func TestThePrintedRevocationShutsOutALeaverThatHasRotatedSince(t *testing.T) {
 	printed := regexp.MustCompile(`ticket revoke \S+`).FindString(proposed)
 	c.run(c.online(append(strings.Fields(printed), "--operator-key", c.operator)...)...)
 	c.WaitBlocks(25, c.All[0])
-	if harness.Retry(func() error { _, err := harness.Client(thief).Post(c.Context(), "demo", []byte("x")); return err }) == nil {
-		bug.Errorf("after %s, the thief's node still saves posts", printed)
+	status, err := harness.Client(thief).Status(c.Context())
+	if c.Must(err); !strings.Contains(c.run(c.online("namespace", "list")...), status.Key.String()) {
+		t.Errorf("after %s, the thief's key %s is not revoked", printed, status.Key)
+	}
+	if _, err := harness.Client(thief).Post(c.Context(), "demo", []byte("x")); err == nil {
+		t.Errorf("after %s, the thief's node still saves posts", printed)
 	}
 }
 
 func TestALeaverIsNotProposedAgainWithTheKeyThatItRetired(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3219, "with its retired key")
 	c := newConsole(t, 2).launch()
 	leaver, retired := c.All[1], c.Genesis.Validators[1].Key.String()
 	c.run(c.online("charter", "rotate", "--home", string(leaver.Dir))...)
 	c.enact(c.propose("--remove", leaver.Name))
 	proposed, err := c.propose("--add", leaver.Dir.Path("contact.json"))
 	if c.Must(err); strings.Contains(proposed, retired) {
-		bug.Errorf("it is proposed with its retired key: %s", proposed)
+		t.Errorf("it is proposed with its retired key: %s", proposed)
 		return
 	}
 	c.enact(proposed, nil)

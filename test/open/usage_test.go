@@ -53,7 +53,6 @@ func TestGetLeavesItsOutputWholeOrAsItWas(t *testing.T) {
 
 func TestRotateSucceedsOnlyOnceTheNetworkKeyIsReplaced(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 2007, "kept the network key")
 	c := newConsole(t, 1, func(o *devnet.Options) { o.BlockInterval = 20 * time.Millisecond }).launch()
 	rotate := func(flags ...string) *devnet.Process {
 		p := harness.Program(t, "rotate", append(c.online(harness.Binary(t), "charter", "rotate", "--home", string(c.All[0].Dir), "--timeout", "0"), flags...)...)
@@ -65,7 +64,7 @@ func TestRotateSucceedsOnlyOnceTheNetworkKeyIsReplaced(t *testing.T) {
 	c.WaitLog(routine, "are on record")
 	routine.Kill()
 	if urgent := rotate("--network-key"); urgent.Wait() == nil && c.charters().InForce.Validators[0].Key == before {
-		bug.Errorf("it succeeded, and kept the network key: %s", urgent.LogTail(1))
+		t.Errorf("it succeeded, and kept the network key: %s", urgent.LogTail(1))
 	}
 }
 

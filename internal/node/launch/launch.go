@@ -96,6 +96,28 @@ func ReadContact(path string) (contact home.Contact, _ error) {
 	return contact, nil
 }
 
+// RenewContact puts a validator's present keys in its [ContactFile], if it has one, so that it can be proposed again after it has left.
+func RenewContact(h *home.Home) error {
+	contact, err := ReadContact(h.Dir.Path(ContactFile))
+	i := h.Charter().IndexOfName(h.Config.Name)
+	if errors.Is(err, fs.ErrNotExist) || i < 0 {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	member := h.Charter().Validators[i]
+	voting, err := h.VotingKey(member.VotingKey)
+	if err != nil {
+		return err
+	}
+	contact = contact.WithKey(voting)
+	contact.Key = member.Key
+	return home.WriteJSON(h.Dir.Path(ContactFile), struct {
+		home.Contact
+		VotingKey chain.PublicKey `json:"voting_key"`
+	}{contact, member.VotingKey})
+}
+
 // Assemble makes the charter of a chain whose validators have equal power.
 func Assemble(chainID string, r Rules, operator chain.PublicKey, validators []home.Contact) (Kit, error) {
 	if r.GenesisTime.IsZero() {
@@ -199,7 +221,7 @@ func checkOwnBLSKey(g *chain.Genesis, key chain.PrivateKey) error {
 }
 
 // Admit signs a ticket for a follower that has enrolled, and returns its path in
-// the charter's folder. A name that has a ticket there gets no second one. The
+// the charter's folder. A name that has a ticket there goes to no other key. The
 // ticket is all that other nodes need, so none of them has to be told.
 func (c Kit) Admit(folder string, operator chain.PrivateKey, follower home.Contact) (path string, err error) {
 	g := c.Genesis
@@ -222,7 +244,7 @@ func (c Kit) Admit(folder string, operator chain.PrivateKey, follower home.Conta
 	path = ticketPath(folder, follower.Name)
 	var earlier chain.Ticket
 	switch err := home.ReadJSON(path, &earlier); {
-	case err == nil && earlier != ticket:
+	case err == nil && earlier.Key != ticket.Key:
 		return "", fmt.Errorf("another key has a ticket with the name %s, in %s: have the follower choose another", follower.Name, path)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return "", err
