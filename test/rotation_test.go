@@ -94,6 +94,9 @@ func TestAValidatorRestoredFromBeforeItsRotationSaysWhichKeyItLacks(t *testing.T
 	n.WaitStatus(p, "names "+file, func(s client.Status) bool { return s.State != client.Live && strings.Contains(s.Reason, file) })
 
 	a, other := convene(t, n), n.Validators[0]
+	if out, err := a.try(other, "post", "demo", "--key", p.Dir.Path(home.KeyFile), n.GenesisFile()); err == nil || !strings.Contains(out, "only a node's key") {
+		t.Errorf("a post that the retired key has signed: %s", out)
+	}
 	if out := a.run(other, "charter", "show"); !strings.Contains(out, rotated.Key.String()) {
 		t.Errorf("the charter does not show the network key: %s", out)
 	}

@@ -73,7 +73,7 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 		return post, refuse(client.ErrInvalid, "Correct %s: %v.", client.HeaderBlobs, err)
 	}
 	tip := s.Store.Bounds().Tip
-	err = s.Genesis.AdmitPost(tip, s.Backend.Registry(), post)
+	err = s.admitSigned(tip, post)
 	// Blocks that this node lacks could have made the author a writer, or reached the signature's time. None can revive one that has ended.
 	if errors.Is(err, chain.ErrNotAuthorised) || err != nil && post.Time() > tip.Elapsed {
 		c := connectionOf(r.Context())
@@ -81,12 +81,25 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 		if err := s.requireCurrent(r.Context()); err != nil {
 			return chain.VerifiedPost{}, err
 		}
-		err = s.Genesis.AdmitPost(s.Store.Bounds().Tip, s.Backend.Registry(), post)
+		err = s.admitSigned(s.Store.Bounds().Tip, post)
 	}
 	if err != nil && !(errors.Is(err, chain.ErrNotAuthorised) && s.isCommitted(post)) { // A former writer's repeat gets its receipts.
 		return chain.VerifiedPost{}, s.refuseSignature(err)
 	}
 	return post, nil
+}
+
+func (s *server) admitSigned(tip chain.Anchor, post chain.VerifiedPost) error {
+	registry := s.Backend.Registry()
+	if err := s.admitKey(registry, post.Namespace(), post.Author(), post.ByMember()); err != nil {
+		return err
+	}
+	return s.Genesis.AdmitPost(tip, registry, post)
+}
+
+// admitKey takes a retired key for no node's. Blocks may still carry its posts, so this door must be shut like that of the peers.
+func (s *server) admitKey(registry *chain.Registry, ns chain.Namespace, key chain.PublicKey, isMember bool) error {
+	return s.Genesis.AdmitKey(registry, ns, key, isMember && !s.Genesis.CharterInForce().HasRetired(key))
 }
 
 // getWriter says what a post that a key has signed would be told, so that a client need not give away a signature to learn it.
@@ -101,7 +114,7 @@ func (s *server) getWriter(w http.ResponseWriter, r *http.Request) error {
 	}
 	registry, err := s.registryInForce(r.Context())
 	_, isMember := s.Genesis.CharterInForce().NameOf(key)
-	refusal := s.Genesis.AdmitKey(registry, ns, key, isMember)
+	refusal := s.admitKey(registry, ns, key, isMember)
 	if unknown, ok := errors.AsType[*client.Problem](err); ok {
 		unknown.WasWriter = refusal == nil && s.Backend.IsOnChosenBranch()
 	}
