@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
@@ -66,5 +67,24 @@ func TestANodeThatIsSeededWithAStoreListsAnOpenProposal(t *testing.T) {
 			t.Errorf("%s denies the proposal %s", seeded.Name, id)
 		}
 		source = seeded
+	}
+}
+
+func TestANodeThatHasMissedTheBlockOfAProposalListsIt(t *testing.T) {
+	t.Parallel()
+	c := newConsole(t, 1, harness.Size(1, 2), func(o *devnet.Options) { o.Retention = 2 * time.Second })
+	source, empty, seeded := c.All[0], c.Followers[0], c.Followers[1]
+	c.Start(source)
+	c.WaitReady(source)
+	id, height := c.openProposal(), c.charters().Height
+	c.WaitStatus(source, "has let that block expire", func(s client.Status) bool { return s.EarliestHeight > height+100 })
+	c.Must(source.Stop())
+	c.Must(os.CopyFS(seeded.Dir.Store(), os.DirFS(source.Dir.Store())))
+	c.Must(os.RemoveAll(filepath.Join(seeded.Dir.Store(), home.ChartersDir))) // A store of an earlier release has none.
+	c.Start(c.All...)
+	for _, p := range []*devnet.Process{empty, seeded} {
+		if !c.listsAProposal(p) {
+			t.Errorf("%s denies the proposal %s", p.Name, id)
+		}
 	}
 }

@@ -34,13 +34,23 @@ type (
 		Version uint64 // counts the changes of the fields above
 		Heard   uint64 // the latest Version that the sender has had from the receiver
 		Asks    bool   // The sender repeats this until the receiver has answered with a standing.
+
+		// Proposals counts the open ones that the sender has, and their approvals. A change of it alone is not announced.
+		Proposals uint64
 	}
 
 	// CharterQuery asks for the links of the charters that follow the one with some number.
-	CharterQuery struct{ After uint64 }
+	CharterQuery struct {
+		After uint64
+		// Proposals asks for the open ones instead, of a peer whose standing has counted any. So no earlier release is asked, or gets the answer.
+		Proposals bool
+	}
 
-	// Charters answers it, with at least one link, in order.
-	Charters struct{ Links []chain.Link }
+	// Charters answers it, with at least one link, in order, or else with at least one proposal.
+	Charters struct {
+		Links     []chain.Link
+		Proposals []*chain.Change
+	}
 
 	// Ready takes a newcomer's readiness to the validators, who put many on record with one note.
 	Ready struct{ Readiness chain.Readiness }
@@ -63,11 +73,18 @@ func IsNeutral(m Message) bool {
 }
 
 func encodeStanding(m *Standing) *pb.Standing {
-	return &pb.Standing{Charter: m.Charter[:], Newest: m.Newest, NewestId: m.NewestID[:], Replica: m.Replica, Version: m.Version, Heard: m.Heard, Asks: m.Asks}
+	return &pb.Standing{Charter: m.Charter[:], Newest: m.Newest, NewestId: m.NewestID[:], Replica: m.Replica, Version: m.Version, Heard: m.Heard, Asks: m.Asks, Proposals: m.Proposals}
 }
 
 func (d *decoder) standing(m *pb.Standing) *Standing {
-	return &Standing{Charter: d.hash(m.Charter), Newest: m.Newest, NewestID: d.hash(m.NewestId), Replica: m.Replica, Version: m.Version, Heard: m.Heard, Asks: m.Asks}
+	return &Standing{Charter: d.hash(m.Charter), Newest: m.Newest, NewestID: d.hash(m.NewestId), Replica: m.Replica, Version: m.Version, Heard: m.Heard, Asks: m.Asks, Proposals: m.Proposals}
 }
 
 func (d *decoder) link(data []byte) chain.Link { return parse(d, data, "link", chain.DecodeLink) }
+
+func (d *decoder) charters(m *pb.Charters) *Charters {
+	if len(m.Proposals) == 0 {
+		return &Charters{Links: list(d, m.Links, 1, MaxLinks, d.link)}
+	}
+	return &Charters{Proposals: list(d, m.Proposals, 1, MaxLinks, func(data []byte) *chain.Change { return parse(d, data, "proposal", chain.DecodeChange) })}
+}

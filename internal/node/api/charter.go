@@ -24,7 +24,11 @@ func (s *server) getCharter(w http.ResponseWriter, _ *http.Request) error {
 	if err := s.requireLive(); err != nil {
 		return err
 	}
-	return writeJSON(w, s.describeCharters(s.Backend.Charters()))
+	state := s.Backend.Charters()
+	if state.IsIncomplete {
+		return refuse(client.ErrUnavailable, "This node is fetching the open proposals from its peers. Ask again, or another node.")
+	}
+	return writeJSON(w, s.describeCharters(state))
 }
 
 func (s *server) describeCharters(state charters.State) client.Charters {

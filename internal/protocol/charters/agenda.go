@@ -35,6 +35,27 @@ func (a Agenda) Find(id chain.Hash) *chain.Change {
 	return nil
 }
 
+// Proposals returns a note for each, with its approvals and nothing else. Those with the most come first.
+func (a Agenda) Proposals() (notes []*chain.Change) {
+	for _, n := range a {
+		if n.Proposal != nil {
+			notes = append(notes, &chain.Change{Era: n.Era, Proposal: n.Proposal, Approvals: n.Approvals})
+		}
+	}
+	slices.SortStableFunc(notes, func(x, y *chain.Change) int { return len(y.Approvals) - len(x.Approvals) })
+	return notes
+}
+
+// Weight counts the proposals and their approvals.
+func (a Agenda) Weight() (weight uint64) {
+	for _, n := range a {
+		if n.Proposal != nil {
+			weight += 1 + uint64(len(n.Approvals))
+		}
+	}
+	return weight
+}
+
 // Rotations returns the note of the rotations, or nil.
 func (a Agenda) Rotations() *chain.Change {
 	if i := slices.IndexFunc(a, func(n *chain.Change) bool { return n.Proposal == nil }); i >= 0 {

@@ -18,6 +18,9 @@ func (r refusal) Unwrap() []error { return []error{r.error, registry.ErrRefused}
 
 // Desk is a replica's agenda, and its verdict on the changes that the current height could carry.
 type Desk struct {
+	// IsIncomplete is set while a peer that claims more proposals is being asked for them.
+	IsIncomplete bool
+
 	env        *host.Env
 	registries *registry.Keeper
 	era        func() chain.Era
@@ -75,10 +78,14 @@ type State struct {
 	Agenda     Agenda
 	Registries []*chain.Registry // that a new charter must fit
 	Era        chain.Era
+
+	IsIncomplete bool // as in the Desk
 }
 
 // State returns that as of now.
-func (d *Desk) State() State { return State{d.env.Charter, d.Agenda(), d.registries.Held(), d.era()} }
+func (d *Desk) State() State {
+	return State{d.env.Charter, d.Agenda(), d.registries.Held(), d.era(), d.IsIncomplete}
+}
 
 // Check returns nil if a blob is worth a place in the block of the current height, and otherwise an error that wraps [registry.ErrRefused].
 func (d *Desk) Check(blob chain.Blob) error {
@@ -142,6 +149,20 @@ func (d *Desk) Commit(blocks []chain.Block) error {
 	}
 	d.agenda = agenda
 	return d.env.Charters.KeepNotes(agenda)
+}
+
+// Learn durably takes what is genuine and still open of a peer's proposals, and reports whether any of it was news.
+func (d *Desk) Learn(notes Agenda) bool {
+	before := d.Agenda()
+	agenda, at := before, OccasionAbove(d.env.Charter.Genesis, d.env.Store, d.tip, d.era(), d.registries.Held(), func(error) {}) // A block that cannot be read makes a note stale.
+	for _, note := range notes.Proposals() {
+		agenda, _ = agenda.With(d.env.Charter.NewestCharter(), note, at)
+	}
+	if slices.Equal(agenda, before) {
+		return false
+	}
+	d.agenda = agenda
+	return d.env.Check(d.env.Charters.KeepNotes(agenda))
 }
 
 // extended is a ledger with the blocks that it is about to commit.

@@ -9,6 +9,7 @@
 //	sessions.go  which charter each peer is under, and so what may pass between them
 //	links.go     fetching and serving the charters themselves
 //	orders.go    fetching those of the branch that an order keeps
+//	proposals.go fetching the open proposals that the node has missed
 //	waiting.go   the clients that outlast a replica
 package handover
 
@@ -51,6 +52,8 @@ type Replica struct {
 	orders   *orders
 	waiting  *waiting
 
+	proposals *proposals
+
 	next     *chain.Charter // of the replica that takes over once this one's work in the background has ended
 	askedAt  uint64         // the tip at the last read-index request for a pending charter
 	precedes *chain.Charter // A quorum has testified that this charter had not begun when the process was running.
@@ -64,7 +67,7 @@ func New(c Config) (*Replica, error) {
 	c.Fork.Impose(g)
 	r := &Replica{config: c}
 	r.sessions, r.waiting = newSessions(r), &waiting{r: r}
-	r.links, r.orders = &links{r: r}, &orders{r: r}
+	r.links, r.orders, r.proposals = &links{r: r}, &orders{r: r}, &proposals{r: r}
 	if err := r.links.keep(); err != nil {
 		return nil, err
 	}
@@ -162,6 +165,7 @@ func (r *Replica) Advance() (wake time.Time, err error) {
 		if r.err == nil {
 			r.sessions.dropRevoked()
 			r.orders.tend(alarm)
+			r.proposals.tend(alarm)
 			r.err = r.links.tend(alarm)
 		}
 		if alarm.WakeAt(wake); r.err == nil {
@@ -202,9 +206,14 @@ func (r *Replica) Receive(from chain.PublicKey, m wire.Message) (canWait bool) {
 	switch m := m.(type) {
 	case *wire.Standing:
 		r.sessions.onStanding(s, m)
+		r.proposals.onStanding(s, m)
 	case *wire.CharterQuery:
 		r.links.onQuery(s, m)
 	case *wire.Charters:
+		if len(m.Proposals) > 0 {
+			r.proposals.onCharters(s, m)
+			break
+		}
 		r.links.onCharters(s, m)
 		r.orders.onCharters(s, m)
 	default:

@@ -78,10 +78,17 @@ func (l *links) onQuery(s *session, m *wire.CharterQuery) {
 		l.budgets[s.Key] = new(limit.Bucket)
 	}
 	now, budget := l.r.config.Host.Now(), l.budgets[s.Key]
-	if m.After >= l.reported.Number || budget.Spent(now) > 8*servedEvery {
+	var answer *wire.Charters
+	switch {
+	case budget.Spent(now) > 8*servedEvery:
+		return
+	case m.Proposals && l.r.proposals.claim() > 0:
+		answer = l.r.proposals.answer()
+	case !m.Proposals && m.After < l.reported.Number:
+		answer = &wire.Charters{Links: l.r.charter.LinksAfter(m.After, wire.MaxLinks, wire.MaxLinkBytes)}
+	default:
 		return
 	}
-	answer := &wire.Charters{Links: l.r.charter.LinksAfter(m.After, wire.MaxLinks, wire.MaxLinkBytes)}
 	budget.Charge(now, servedEvery)
 	l.r.config.Host.Send(answer, s.Key)
 }

@@ -27,6 +27,8 @@ type session struct {
 	heard    uint64    // the version of our standing that it has confirmed
 	tellAt   time.Time // when that is repeated, unless it is the latest
 
+	proposals uint64 // by its last standing, whatever the version of that
+
 	// The replica is told of a session once it may send on it. It is told again, as of a new one, when a replica of the peer has come to be
 	// under our charter. So each side sends what the other has missed. A follower takes that for a failure of the peer, so it must not happen otherwise.
 	isAttached bool
@@ -71,6 +73,7 @@ func (t *sessions) announce(change func(*wire.Standing)) {
 
 func (t *sessions) tell(s *session) {
 	m := t.own
+	m.Proposals = t.r.proposals.claim()
 	m.Heard, m.Asks, s.tellAt = s.standing.Version, s.heard < m.Version, t.r.config.Host.Now().Add(timing.LastRetry)
 	t.r.config.Host.Send(&m, s.Key)
 }
@@ -78,7 +81,7 @@ func (t *sessions) tell(s *session) {
 func (t *sessions) begin(c wire.Contact) {
 	t.end(c.Key)
 	s := &session{Contact: c, standing: firstStanding(t.r.charter.Genesis)}
-	if t.byKey[c.Key], t.all = s, append(t.all, s); t.own.Version > 0 {
+	if t.byKey[c.Key], t.all = s, append(t.all, s); t.own.Version > 0 || t.r.proposals.claim() > 0 {
 		t.tell(s)
 	}
 	t.attach(s)

@@ -164,3 +164,6 @@ func (c *clerk) sign(member chain.Member, tip chain.Anchor) (ready chain.Readine
 	}
 	return ready, err == nil
 }
+
+// Desk returns what has the open proposals.
+func (r *Replica) Desk() *charters.Desk { return r.heights.Charters() }
