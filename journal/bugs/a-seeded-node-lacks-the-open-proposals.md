@@ -12,4 +12,4 @@
 **Fix.** The first copy of `charters/`, with the notes and the hand-overs, is now inside the store. So any copy of a store has them. Each start gives every folder what only the others have. A `data/charters` of an earlier release is still read, and kept up.
 An earlier fix only added that folder to the runbook's copies. Reading the notes from the blocks again was not tried, since a proposal can outlast its block.
 
-**Cost.** An upgraded home has three copies of a few small files. A store that an earlier release last opened has no notes, so seed from one that this release has opened.
+**Cost.** An upgraded home has three copies of a few small files. A store that an earlier release last opened has no notes, so a node that is seeded with it [asks its peers](a-node-that-skipped-a-proposals-block-denied-it.md).

@@ -9,7 +9,7 @@
 
 **Cause.** It went by the void network key, so its peers refused its calls, and it refused theirs to the old key. Its forwards told them the new key, but only a node that was not live dialed such a key.
 
-**Fix.** A node that has a signed order also dials it when live, until the old key is back. The validator is a guest in that session, which carries only charters and orders.
+**Fix.** It [knocks with its forwards](a-returning-validator-refuses-a-newcomer-that-has-rotated.md), and gets the order as a guest. That has replaced a first fix, in which every node with an order dialed such keys.
 Having the validator fall back on its earlier key was not tried. Any peer's refusal could then make it give up its identity.
 
-**Cost.** Whoever holds a contact's key and address can keep one guest's session open.
+**Cost.** Whoever holds an admitted key can keep one guest's session open.
