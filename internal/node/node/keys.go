@@ -70,7 +70,8 @@ func (n *node) onSuccessor(successor chain.PublicKey) {
 		return
 	}
 	n.call(func() {
-		if l := n.locator; n.replica.Status().State != replica.Live && !slices.Contains(l.successors, successor) {
+		_, isDialed := n.charter().NameOf(successor)
+		if l := n.locator; !isDialed && n.replica.Status().State != replica.Live && !slices.Contains(l.successors, successor) {
 			l.successors = append(l.successors, successor)
 			n.replica.Rebuild()
 		}
