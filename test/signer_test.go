@@ -34,7 +34,7 @@ func TestAValidatorVotesThroughItsSignerAndReadsWithoutIt(t *testing.T) {
 	}
 	n.Must(os.CopyFS(backup, os.DirFS(p.Dir.Data())))
 	onlyReads := func(s client.Status) bool {
-		return s.State == client.Live && !s.Voting && strings.Contains(s.Reason, "cannot use its signer at")
+		return s.State == client.Live && !s.Voting && strings.Contains(s.Reason, "cannot use its signer")
 	}
 	n.Start(p)
 	n.WaitStatus(p, "only reads", onlyReads)

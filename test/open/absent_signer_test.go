@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
@@ -29,7 +28,6 @@ func (c *console) splitOffSigner(p *devnet.Process) *devnet.Process {
 
 func TestTheStatusKeepsTheSignersAddressFromStrangers(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3012, "a stranger reads")
 	c := newConsole(t, 4).launch()
 	p := c.All[0]
 	c.Must(p.Stop())
@@ -49,7 +47,7 @@ func TestTheStatusKeepsTheSignersAddressFromStrangers(t *testing.T) {
 			return fmt.Errorf("its reason is %q, %v", status.Reason, err)
 		}
 		if strings.Contains(status.Reason, signer.P2P) {
-			bug.Errorf("a stranger reads: %s", status.Reason)
+			t.Errorf("a stranger reads: %s", status.Reason)
 		}
 		return nil
 	})

@@ -22,7 +22,7 @@ type Client struct {
 	dialer  dial.Dialer
 	config  *tls.Config
 	log     *slog.Logger
-	trouble atomic.Pointer[string] // why the last session has ended, or none has begun
+	trouble atomic.Pointer[error] // why the last session has ended, or none has begun
 
 	mu      sync.Mutex
 	session *stream // nil if there is none
@@ -96,12 +96,16 @@ func (c *Client) dialStream(ctx context.Context, config *tls.Config) (*stream, e
 
 func (c *Client) dial(ctx context.Context) (*stream, error) {
 	session, err := c.dialStream(ctx, c.config)
-	if err != nil {
-		return nil, err
+	if errors.Is(err, errOtherKey) {
+		return nil, errOtherKey
+	} else if err != nil {
+		return nil, failure("no connection can be made", err)
 	}
 	welcome := new(signer.Reply)
 	session.allow(patience)
-	if err = session.read(welcome); err == nil && welcome.Refusal != "" {
+	if err = session.read(welcome); err != nil {
+		err = failure("the connection has ended", err)
+	} else if welcome.Refusal != "" {
 		err = errors.New(welcome.Refusal)
 	}
 	if err != nil {
@@ -111,21 +115,35 @@ func (c *Client) dial(ctx context.Context) (*stream, error) {
 	return session, nil
 }
 
+// networkError keeps its cause apart, because that may name the signer's address.
+type networkError struct{ what, cause string }
+
+func failure(what string, cause error) error {
+	if op, ok := errors.AsType[*net.OpError](cause); ok {
+		cause = op.Err // The rest has a port that changes each time.
+	}
+	return networkError{what, cause.Error()}
+}
+
+func (e networkError) Error() string { return e.what + ": " + e.cause }
+
 // note keeps why there is no session, and logs that unless it is the same as before.
 func (c *Client) note(reason error) {
-	if failure, ok := errors.AsType[*net.OpError](reason); ok {
-		reason = failure.Err // The rest has a port that changes each time.
-	}
-	if old := c.trouble.Swap(new(reason.Error())); old == nil || *old != reason.Error() {
+	if old := c.trouble.Swap(&reason); old == nil || (*old).Error() != reason.Error() {
 		c.log.Warn("this validator cannot use its signer, and only reads until it can", "address", c.address, "reason", reason.Error())
 	}
 }
 
 // absence is the error of a Client without a session. It gives the latest reason whenever it is read.
+// Anybody can read it in the status, so it has no address.
 type absence struct{ client *Client }
 
 func (a absence) Error() string {
-	return fmt.Sprintf("it cannot use its signer at %s: %s", a.client.address, *a.client.trouble.Load())
+	reason := *a.client.trouble.Load()
+	if e, ok := errors.AsType[networkError](reason); ok {
+		return fmt.Sprintf("it cannot use its signer: %s, and the log says why", e.what)
+	}
+	return fmt.Sprintf("it cannot use its signer: %v", reason)
 }
 
 // Call implements [signer.Link].
@@ -142,7 +160,7 @@ func (c *Client) Call(request *signer.Request) (*signer.Reply, error) {
 		err = c.session.read(reply)
 	}
 	if err != nil {
-		c.end(fmt.Errorf("the connection has ended: %v", err))
+		c.end(failure("the connection has ended", err))
 		return nil, absence{c}
 	}
 	return reply, nil
