@@ -101,6 +101,9 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [unlanded/](unlanded/README.md) | Which work for speed was built and measured, but not released? |
 | **Operating** | |
 | [attestations.md](attestations.md) | How can a contract on Ethereum check that a blob was saved, and settle a dispute of Nitro? |
+| [deleting.md](deleting.md) | What does each place that deletes or overwrites rely on? |
+| [two-histories.md](two-histories.md) | Which restores can no node tell from a harmless fault? |
+| [parts.md](parts.md) | How does a proxy's archive lose no record to a late or false answer? |
 | [charter.md](charter.md) | How do validators and limits change while the chain runs, and how does everybody follow? |
 | [moves.md](moves.md) | How is a node found that has moved, and how does a key notice that it runs twice? |
 | [who-is-down.md](who-is-down.md) | How does a node, a follower too, know who is down, and whom does it tell? |
