@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -174,7 +175,12 @@ func (d *Dir) KeepNotes(notes []*chain.Change) error {
 	return d.write(notesFile, data)
 }
 
+// writing lets one file be written at a time. A store's rebuild has a Dir of its own beside the replica's, and both use the same temporary names.
+var writing sync.Mutex
+
 func (d *Dir) write(name string, data []byte) error {
+	writing.Lock()
+	defer writing.Unlock()
 	for _, folder := range d.folders {
 		var file vfs.File
 		err := durable.MkdirAll(d.fs, folder)

@@ -95,3 +95,26 @@ func TestACheckpointShowsThatItsCharterHasBegunUntilAnOrderTakesThatBack(t *test
 		t.Error("the order has not brought the first charter back")
 	}
 }
+
+// A store's rebuild and the replica each keep a charter that has just been learned.
+func TestTwoWritersKeepOneCharterAtOnce(t *testing.T) {
+	n := chaintest.New(4)
+	n.Amend(n.Anchor(), chaintest.ReplaceAll("a"))
+	for range 20 {
+		folder, failures := t.TempDir(), make(chan error)
+		var dirs [4]*charterdir.Dir
+		for i := range dirs {
+			var err error
+			dirs[i], err = charterdir.Open(vfs.Default, n.Genesis, folder)
+			check(t, err)
+		}
+		for _, dir := range dirs {
+			go func() { failures <- dir.Keep(n.Genesis) }()
+		}
+		for range dirs {
+			if err := <-failures; err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
