@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
@@ -18,7 +17,6 @@ import (
 
 func TestAnArchiveCopiesTheSoundBlobsOfABlockWithARottenOne(t *testing.T) {
 	t.Parallel()
-	bug := known.Sometimes(t, 2408, "lacks the sound blob") // Pruning goes by real time.
 	n := harness.New(t, harness.Size(1, 1), func(o *devnet.Options) {
 		o.BlockInterval, o.Retention = 100*time.Millisecond, 5*time.Second
 	})
@@ -46,7 +44,8 @@ func TestAnArchiveCopiesTheSoundBlobsOfABlockWithARottenOne(t *testing.T) {
 		_, err := harness.Client(twin).Blob(n.Context(), sound.Commitment)
 		return err
 	})
-	if _, err := harness.Client(archive).Blob(n.Context(), sound.Commitment); err != nil {
-		bug.Errorf("the new archive lacks the sound blob: %v", err)
-	}
+	n.Eventually("the new archive serves it too", func() error {
+		_, err := harness.Client(archive).Blob(n.Context(), sound.Commitment)
+		return err
+	})
 }

@@ -22,11 +22,13 @@ type shelvedRun struct {
 // Shelve durably stores a block that comes without its certificate, and reports whether it took it. It does not if
 // the header is not its own, if the blobs are not that header's, or if the block is held or has been pruned.
 //
-// An older block is held from then on. One above the tip must be linked down to it, and is held only after [Store.Bridge].
+// An older block is held from then on, even if only some of its blobs have come: the others read as damaged.
+// One above the tip must be whole and linked down to the tip, and is held only after [Store.Bridge].
 func (s *Store) Shelve(h *chain.Header, blobs []chain.Blob) (taken bool, err error) {
 	err = s.write(&s.writing, func() error {
 		own, err := s.lacking(h.Height)
-		if own == nil || own.Hash() != h.Hash() || !slices.EqualFunc(h.Blobs, blobs, chain.BlobRef.Matches) {
+		isOlder := h.Height <= s.Bounds().Tip.Height
+		if own == nil || own.Hash() != h.Hash() || !isOlder && !slices.EqualFunc(h.Blobs, blobs, chain.BlobRef.Matches) {
 			return err
 		}
 		var shelf shelver
@@ -34,12 +36,16 @@ func (s *Store) Shelve(h *chain.Header, blobs []chain.Blob) (taken bool, err err
 		if err != nil {
 			return err
 		}
-		if err := s.putRecords(shelf.withRefs(h, places, recordsOf(blobs...))); err != nil {
+		filled, matching := matchBlobs(h, places, blobs)
+		if len(matching) == 0 && len(h.Blobs)+len(blobs) > 0 {
+			return nil
+		}
+		if err := s.putRecords(shelf.withRefs(h, filled, recordsOf(matching...))); err != nil {
 			return err
 		}
 		changes := s.index.newBatch()
 		changes.setRefs(h)
-		if taken = true; h.Height <= s.Bounds().Tip.Height {
+		if taken = true; isOlder {
 			return s.holdOlder(changes, h, places)
 		}
 		if h.Parent != s.shelved.last {
