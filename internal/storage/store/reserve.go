@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/barge-chain/barge/chain"
@@ -16,12 +17,13 @@ import (
 )
 
 // The reserve is certified blocks above the tip, which a node expects to skip and is to keep. They may soon be
-// the only copies. Each batch is a file beside the index, which says nothing of them until they are filled in.
+// the only copies. So each batch is two equal files. The index says nothing of them until they are filled in.
 const (
 	reserveDir = "reserve"
 	// reserveName has a file's first and last heights, and the start of the hash of its bytes.
 	// Two batches with the same ends may be of two branches or have other blocks in between, and neither may replace the other.
 	reserveName = "%d-%d-%x"
+	twinSuffix  = ".twin"
 )
 
 // WholeBlock is a block that was verified before it came to the store.
@@ -60,14 +62,36 @@ func (s *Store) Reserve(blocks ...chain.Block) error {
 				return s.fuse.writeFailed(err)
 			}
 		}
-		file, err := durable.Replace(s.fuse.fs, s.reservePath(name), data)
-		if err != nil {
-			return s.fuse.writeFailed(err)
+		for _, name := range []string{name, name + twinSuffix} {
+			if err := s.writeReserved(name, data); err != nil {
+				return s.fuse.writeFailed(err)
+			}
+			s.reserve.files = append(slices.DeleteFunc(s.reserve.files, func(f reserveFile) bool { return f.name == name }), reserveFile{name, heights})
 		}
-		s.reserve.files = append(slices.DeleteFunc(s.reserve.files, func(f reserveFile) bool { return f.name == name }), reserveFile{name, heights})
 		s.reserve.empty.Store(false)
-		return s.fuse.writeFailed(file.Close())
+		return nil
 	})
+}
+
+func (s *Store) writeReserved(name string, data []byte) error {
+	file, err := durable.Replace(s.fuse.fs, s.reservePath(name), data)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// copyTwin reports whether it has given a file the bytes of its twin, which were sound.
+func (s *Store) copyTwin(name string) bool {
+	twin, isSecond := strings.CutSuffix(name, twinSuffix)
+	if !isSecond {
+		twin += twinSuffix
+	}
+	if own, err := s.trueName(twin); err != nil || own != twin {
+		return false
+	}
+	data, err := durable.ReadFile(s.fuse.fs, s.reservePath(twin))
+	return err == nil && s.writeReserved(name, data) == nil
 }
 
 func nameReserved(heights Span, data []byte) string {
@@ -76,15 +100,20 @@ func nameReserved(heights Span, data []byte) string {
 }
 
 // Reserved returns the intact blocks of the reserve, in no order. They may be of any branch, and the tip may have passed them.
-// The caller fetches the others again, so a damaged file is renamed for the bytes that it has now, and [Verify] reports it no more.
+// A damaged file is written again from its twin. Failing that, the caller fetches the lost blocks again,
+// so the file is renamed for the bytes that it has now, and [Verify] reports it no more.
 func (s *Store) Reserved() (blocks []WholeBlock, err error) {
 	err = s.write(&s.writing, func() error {
-		err := s.listReserve()
+		seen, err := map[string]bool{}, s.listReserve()
 		for i, f := range s.reserve.files {
 			intact, _ := s.readReserved(f.name)
-			blocks = append(blocks, intact...)
-			// If that fails, the next start tries again.
-			if name, _ := s.trueName(f.name); name != f.name && s.fuse.fs.Rename(s.reservePath(f.name), s.reservePath(name)) == nil {
+			for _, b := range intact {
+				if commit := string(b.Proof.Certificate.Append(nil)); !seen[commit] {
+					blocks, seen[commit] = append(blocks, b), true
+				}
+			}
+			// If both fail, the next start tries again.
+			if name, _ := s.trueName(f.name); name != f.name && !s.copyTwin(f.name) && s.fuse.fs.Rename(s.reservePath(f.name), s.reservePath(name)) == nil {
 				s.reserve.files[i].name = name
 			}
 		}
@@ -96,14 +125,15 @@ func (s *Store) Reserved() (blocks []WholeBlock, err error) {
 // trueName returns the name that a file of the reserve has unless it is damaged. A draft, or one that cannot be read, keeps its own.
 func (s *Store) trueName(name string) (string, error) {
 	var heights Span
-	if _, err := fmt.Sscanf(name+"\n", reserveName+"\n", &heights.Low, &heights.High, new([]byte)); err != nil {
+	first := strings.TrimSuffix(name, twinSuffix)
+	if _, err := fmt.Sscanf(first+"\n", reserveName+"\n", &heights.Low, &heights.High, new([]byte)); err != nil {
 		return name, nil
 	}
 	data, err := durable.ReadFile(s.fuse.fs, s.reservePath(name))
 	if err != nil {
 		return name, s.fuse.readFailed(err)
 	}
-	return nameReserved(heights, data), nil
+	return nameReserved(heights, data) + name[len(first):], nil
 }
 
 // checkReserve reports a file whose bytes have changed since the node last read it.

@@ -42,6 +42,24 @@ func wantReserved(t *testing.T, s *Store, want int) {
 	}
 }
 
+func rewriteTwins(t *testing.T, fs vfs.FS, path string, data []byte) {
+	t.Helper()
+	rewrite(t, fs, path, bytes.Clone(data))
+	rewrite(t, fs, path+twinSuffix, data)
+}
+
+func TestEitherFileOfABatchRepairsTheOther(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, archive)
+	ok(t, s.Reserve(c.span(2, 9)...))
+	for _, f := range s.reserve.files {
+		rewrite(t, fs, s.reservePath(f.name), nil)
+		fails(t, s.checkReserve(), ErrDamaged)
+		wantReserved(t, s, 8)
+		ok(t, s.checkReserve())
+	}
+}
+
 func TestTheReserveOutlastsAPowerCutAtEveryStep(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, fs, archive)
@@ -125,7 +143,7 @@ func TestNoDamageGetsFromTheReserveIntoTheStore(t *testing.T) {
 	for i := range len(whole) / 2 {
 		damaged := bytes.Clone(whole)
 		damaged[i] ^= 0x80
-		rewrite(t, fs, path, damaged)
+		rewriteTwins(t, fs, s.reservePath(s.reserve.files[0].name), damaged)
 		wantReserved(t, s, 1) // Damage costs no other block.
 	}
 	c.jumpTo(t, s, 4)
@@ -143,7 +161,7 @@ func TestNoBlobPassesForARecordOfADamagedReserve(t *testing.T) {
 	ok(t, err)
 	ok(t, s.Reserve(c.add(0, chaintest.Blob(append(head, proof...))), c.add(0, c.blob(20))))
 	path := s.reservePath(s.reserve.files[0].name)
-	rewrite(t, fs, path, contents(t, fs, path)[1:])
+	rewriteTwins(t, fs, path, contents(t, fs, path)[1:])
 	c.jumpTo(t, s, 4)
 	wantSettled(t, s, Span{1, 2})
 }
@@ -183,7 +201,7 @@ func TestVerifyFindsDamageToTheReserveUntilAStartHasMetIt(t *testing.T) {
 	rewrite(t, fs, path+".new", data[:9]) // as a crash leaves it
 	wantDamaged(0)
 	data[0] ^= 1
-	rewrite(t, fs, path, data)
+	rewriteTwins(t, fs, path, data)
 	wantDamaged(1)
 
 	s = c.open(t, fs, archive)
@@ -204,7 +222,7 @@ func TestADamagedFileOfTheReserveWaitsForTheCharterOfItsBlocks(t *testing.T) {
 	c.commitTo(t, s, 2)
 	ok(t, s.Reserve(c.span(first, first+3)...))
 	path := s.reservePath(s.reserve.files[0].name)
-	rewrite(t, fs, path, contents(t, fs, path)[1:])
+	rewriteTwins(t, fs, path, contents(t, fs, path)[1:])
 	c.jumpTo(t, s, first+4)
 	ok(t, s.Close())
 
