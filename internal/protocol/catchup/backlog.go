@@ -24,6 +24,8 @@ type backlog struct {
 	listed bool
 	stale  bool      // The node has jumped, and the store has not been asked since.
 	gaveAt time.Time // when a peer last filled a gap
+
+	adoptions int // that are under way; see [store.Adoption]
 }
 
 // sweep is how far a peer has been asked for the backlog, from the oldest height upward, since those are pruned first.

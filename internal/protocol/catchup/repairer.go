@@ -143,6 +143,10 @@ func (m *Repairer) regained(h *chain.Header) {
 func (m *Repairer) listGaps(rest store.Span, found []store.Span) {
 	m.env.Background(func() func() {
 		gaps, next, err := m.env.Store.Gaps(rest.Low)
+		var adoption *store.Adoption
+		if err == nil && next == 0 && len(found)+len(gaps) > 0 {
+			adoption, err = m.env.Store.Adoption()
+		}
 		return func() {
 			switch found = append(found, gaps...); {
 			case !m.env.Check(err):
@@ -150,7 +154,29 @@ func (m *Repairer) listGaps(rest store.Span, found []store.Span) {
 				m.listGaps(store.Span{Low: next, High: rest.High}, found)
 			default:
 				m.syncer.backlog.list(rest.High, found)
+				m.adopt(adoption)
 			}
+		}
+	})
+}
+
+// adopt fills gaps from what a rebuild has set aside, while peers are asked too.
+func (m *Repairer) adopt(a *store.Adoption) {
+	if a.Done() {
+		return
+	}
+	m.syncer.backlog.adoptions++
+	m.env.Background(func() func() {
+		held, err := a.Step()
+		return func() {
+			if err != nil { // If the store has failed, the replica learns that from the store itself.
+				m.env.Logger.Warn("cannot use some blobs that were set aside, and tries again at the next start", "error", err)
+			}
+			for _, height := range held {
+				m.syncer.shelved(height, true)
+			}
+			m.syncer.backlog.adoptions--
+			m.adopt(a)
 		}
 	})
 }

@@ -64,7 +64,7 @@ func (b *backlog) search(asker chain.PublicKey, from uint64) uint32 {
 		return 0
 	case from > s.tip && slices.ContainsFunc(s.fastForward.scout.contacts, func(c *contact) bool { return c.Key != asker && (s.fastForward.mayJump() || c.lacks <= s.tip) }):
 		return 1 // It has yet to fetch those blocks, or to jump and begin its search.
-	case b.stale || s.clock.now.Sub(b.gaveAt) < timing.Probe:
+	case b.stale || b.adoptions > 0 || s.clock.now.Sub(b.gaveAt) < timing.Probe:
 		return 1 // The gaps may not be those of the store.
 	}
 	if _, hops := b.awaited(asker); b.gaps.from(from) > 0 && hops <= maxHops {
@@ -81,6 +81,8 @@ func (b *backlog) progress() Older {
 	switch c, hops := b.awaited(chain.PublicKey{}); {
 	case !b.listed:
 		o.Search = "it is still counting those that it holds"
+	case b.adoptions > 0:
+		o.Search = "it is reading the blobs that it has set aside"
 	case b.syncer.clock.now.Sub(b.gaveAt) < timing.Probe:
 		o.Search = "a peer is sending them"
 	case hops == 1:

@@ -48,6 +48,9 @@ func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
 	if err != nil {
 		return err
 	}
+	if err := s.keepTables(blocks); err != nil {
+		return err
+	}
 	if err := s.segments.settle(); err != nil {
 		return err
 	}
@@ -98,6 +101,7 @@ func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
 		s.lastHeaders.add(b.Header())
 	}
 	s.current.Store(&next)
+	s.spareTables(blocks)
 	_ = s.reclaim(places) // The blocks are committed all the same, and the fuse fails the next call.
 	s.staged.reset(next.Staging)
 	return nil

@@ -14,13 +14,14 @@
 //	blobs/0000000001.seg      segments
 //	blobs/0000000000-256.cat  the catalog
 //	blobs/0000000000.old      shelves, for blocks that were fetched out of order
+//	blobs/unclaimed/*.seg     segments that a rebuild found long after the catalog's last entry
 //	charters/                 the charters by which the blocks are checked, and the open proposals; package charterdir keeps it
 //	documents/HASH            each registry, which is durable before its block and is never removed
 //	headers/0000000000.hdr    a second copy of every brief header and trace
 //	headers/0000000000.refs   the same heights' whole headers, while their blocks are held
 //	index/                    Pebble; format.go lists its keys
 //	label                     the format, the chain and the retention; see label.go
-//	reserve/FIRST-LAST-HASH   blocks above the tip that an archive expects to skip
+//	reserve/FIRST-LAST-HASH   blocks above the tip that an archive expects to skip, and again as .twin
 //	spare, tally/             room, and empty files, with which a full disk records a shorter retention
 //	unclaimed/HASH.tar        blobs that a rebuild found after the catalog's last entry; see unclaimed.go
 //	unclaimed/index.damaged   a discarded index that may have more than the catalog had
@@ -68,6 +69,6 @@
 // # What a rebuild cannot restore
 //
 // If a block's entry in the catalog is damaged too, its certificate must come from a peer. So must its blobs if they follow a damaged
-// length in their segment, and its references if it is among the last 1,024. A rebuild waits if an expired header is damaged and no peer has it.
-// It refuses to start if more follows the catalog's last entry than failed rounds can leave, since files of the catalog are then lost.
+// length in their segment, and its references if it is among the last 1,024 and the segments lack its tables: see tables.go.
+// A rebuild waits if an expired header is damaged and no peer has it.
 package store

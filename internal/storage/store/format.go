@@ -26,7 +26,7 @@ const (
 	tagLayout      = 'l' // | height → layout
 	tagNamespace   = 'n' // | topic | height
 	tagPost        = 'p' // | topic | ^height → index
-	tagRecord      = 'r' // | commitment | taken u8 → note; only during a rebuild
+	tagRecord      = 'r' // | commitment | taken u8 → note, or | root | 2 → table; only during a rebuild
 	tagState       = 's' // | sequence → state
 	tagCommitment  = 'x' // | topic | ^height → index
 
@@ -41,6 +41,8 @@ func recordKey(c chain.Hash, taken bool) []byte {
 	b, _ := binary.Append(append([]byte{tagRecord}, c[:]...), binary.BigEndian, taken) // It fails only for types of no fixed size.
 	return b
 }
+
+func tableKey(root chain.Hash) []byte { return append(append([]byte{tagRecord}, root[:]...), 2) }
 
 // note says where a rebuild has seen a record, and the last height of the gap that it was filling.
 type note struct {

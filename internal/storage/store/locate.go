@@ -103,7 +103,9 @@ func (l *locator) readSegment(next state) error {
 	s := l.store
 	changes, notes := s.index.newBatch(), 0
 	err := s.segments.scan(location{Segment: l.unread[0]}, func(at location, r record) error {
-		if b := r.blob; at.before(l.end) && !r.isTable() {
+		if r.isTable() {
+			changes.set(tableKey(r.row.Root), r.table())
+		} else if b := r.blob; at.before(l.end) {
 			taken, err := l.isTaken(next.Rebuild, at, b.Commitment())
 			if err != nil {
 				return err
@@ -185,7 +187,7 @@ func (l *locator) fill(next state) error {
 	return s.apply(changes, next)
 }
 
-// header returns a block's whole header. If the index lacks the references, it takes them from the block's shelf.
+// header returns a block's whole header. If the index lacks the references, it takes them from the block's shelf, or from the tables in the segments.
 func (l *locator) header(changes *batch, height uint64) (*chain.Header, error) {
 	x := l.store.index
 	b, err := x.brief(height)
@@ -194,11 +196,18 @@ func (l *locator) header(changes *batch, height uint64) (*chain.Header, error) {
 	}
 	h, err := x.complete(b)
 	if errors.Is(err, errNoRefs) {
-		if h, err = l.shelf.header(l.store, b); err == nil {
+		if h, err = l.shelf.header(l.store, b); errors.Is(err, errNoRefs) {
+			h, err = completeByTables(b, l.table)
+		}
+		if err == nil {
 			changes.setRefs(h)
 		}
 	}
 	return h, err
+}
+
+func (l *locator) table(root chain.Hash) ([]byte, error) {
+	return get(l.store.index, tableKey(root), func(data []byte) ([]byte, error) { return slices.Clone(data), nil }, func() error { return errNoRefs })
 }
 
 // place returns where the blobs of a block are, and whether any of them shows that the block was held.

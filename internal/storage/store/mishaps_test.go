@@ -37,23 +37,21 @@ func TestVerifyFindsADestroyedDraftOfHeaders(t *testing.T) {
 }
 
 func TestAnArchiveServesTheBlobsThatNoCatalogDescribed(t *testing.T) {
-	bug := known.Open(t, 3205, "is not served")
 	c, fs := newHistory(1), vfs.NewMem()
 	s, blob := c.open(t, fs, archive), c.blob(1000)
 	ok(t, errors.Join(s.Commit(c.add(0, blob)), s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
 
 	s, _ = c.rebuilt(t, fs, archive)
 	c.jumpTo(t, s, 60) // Its peers have pruned the rest.
-	ok(t, s.SettleReserve())
+	adopt(t, s)
 	if got, err := s.Blob(1, 0); err != nil {
-		bug.Errorf("a blob that is on its disk is not served: %v", err)
+		t.Errorf("a blob that is on its disk is not served: %v", err)
 	} else if !bytes.Equal(got.Bytes(), blob.Bytes()) {
 		t.Error("it serves other bytes")
 	}
 }
 
 func TestAFlippedBitInTheReserveCostsAnArchiveNoBlock(t *testing.T) {
-	bug := known.Open(t, 3206, "it has lost")
 	c, fs := newHistory(1), vfs.NewMem()
 	s, blob := c.open(t, fs, archive), c.blob(1000)
 	c.grow(1)
@@ -68,6 +66,6 @@ func TestAFlippedBitInTheReserveCostsAnArchiveNoBlock(t *testing.T) {
 	c.jumpTo(t, s, 60)
 	ok(t, s.SettleReserve())
 	if _, err := s.Blob(2, 0); err != nil {
-		bug.Errorf("it has lost block 2: %v", err)
+		t.Errorf("it has lost block 2: %v", err)
 	}
 }

@@ -230,12 +230,12 @@ func TestShelvesThatNoCatalogDescribesAreLeftAlone(t *testing.T) {
 	c.jump(t, s, 30)
 	ok(t, errors.Join(s.Fill(c.span(1, 29)...), s.Close(), DiscardIndex(vfs.Default, dir)))
 	ok(t, errors.Join(os.Remove(s.catalog.path(0)), os.Truncate(s.segments.path(firstShelf), maxUndescribed+1)))
-	if s, err = Open(vfs.Default, dir, c.Genesis, smallKeeper); err == nil {
-		defer s.Close()
-	}
-	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), shelfSuffix) {
-		t.Fatalf("Open says %v", err)
-	}
+	s, err = Open(vfs.Default, dir, c.Genesis, smallKeeper)
+	ok(t, err)
+	defer s.Close()
+	c.jumpTo(t, s, 60)
+	adopt(t, s)
+	c.servesBlobs(t, s, 1, 29)
 }
 
 func TestAFilledBlockHidesNoLostEntryFromTheSurvey(t *testing.T) {

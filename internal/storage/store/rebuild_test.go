@@ -236,19 +236,32 @@ func TestTheCatalogIsRepairedFromTheIndex(t *testing.T) {
 	}
 }
 
-func TestBlobsThatNoCatalogDescribesAreLeftAlone(t *testing.T) {
-	c, dir := newHistory(1), t.TempDir()
-	s, err := Open(vfs.Default, dir, c.Genesis, Options{})
+func TestBlobsThatNoCatalogDescribesAreSetAside(t *testing.T) {
+	c, dir, options := newHistory(1), t.TempDir(), Options{SegmentBytes: 1}
+	s, err := Open(vfs.Default, dir, c.Genesis, options)
 	ok(t, err)
-	ok(t, errors.Join(s.Commit(c.add(0, c.blob(100))), s.Close(), DiscardIndex(vfs.Default, dir)))
-	ok(t, errors.Join(os.Remove(s.catalog.path(0)), os.Truncate(s.segments.path(1), maxUndescribed+1)))
-	for range 2 {
-		if _, err = Open(vfs.Default, dir, c.Genesis, Options{}); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "catalog") {
-			t.Fatalf("Open says %v", err)
-		}
+	ok(t, errors.Join(s.Commit(c.add(0, c.blob(100))), s.Commit(c.add(0, c.blob(100)))))
+	locked := c.blob(100)
+	ok(t, errors.Join(s.Stage(locked), s.Close(), DiscardIndex(vfs.Default, dir)))
+	ok(t, errors.Join(os.Remove(s.catalog.path(0)), os.Truncate(s.segments.path(2), maxUndescribed+1)))
+	s, err = Open(vfs.Default, dir, c.Genesis, options)
+	ok(t, err)
+	defer s.Close()
+	if _, staged := s.Staged(locked.Commitment()); !staged {
+		t.Error("the staged blob is gone")
 	}
-	if got := bytesIn(t, vfs.Default, dir, segmentSuffix); got != maxUndescribed+1 {
-		t.Errorf("the segments have %d bytes", got)
+	c.jumpTo(t, s, 60)
+	c.commitTo(t, s, 120)
+	a, err := s.Adoption()
+	ok(t, errors.Join(err, s.Prune()))
+	var saved []chain.Blob
+	for _, path := range a.files {
+		ok(t, s.segments.scanAside(path, func(r record) error { saved = append(saved, r.blob); return nil }))
+	}
+	for _, h := range c.headers(1, 2) {
+		if !slices.ContainsFunc(saved, h.Blobs[0].Matches) {
+			t.Errorf("the blob of block %d is not in %v", h.Height, a.files)
+		}
 	}
 }
 
@@ -260,14 +273,14 @@ func TestWhatAStallHasStagedDoesNotKeepARebuildFromStarting(t *testing.T) {
 		maxBlobs int
 		bytes    int64
 		options  Options
-		starts   bool
+		saves    bool
 	}{
-		{255, 2*stalled + block + vouched, Options{}, true},
-		{255, 1 << 30, Options{}, false},
-		{6, maxUndescribed + 1, Options{}, false},
-		// These may have the only copy, so they take no more for staged than they must.
-		{255, maxUndescribed + 1, Options{Archive: true}, false},
-		{255, maxUndescribed + 1, Options{Keep: 1000 * time.Hour}, false},
+		{255, 2*stalled + block + vouched, Options{}, false},
+		{255, 1 << 30, Options{}, true},
+		{6, maxUndescribed + 1, Options{}, true},
+		// These may have the only copy, so they take nothing for merely staged.
+		{255, maxUndescribed + 1, Options{Archive: true}, true},
+		{255, maxUndescribed + 1, Options{Keep: 1000 * time.Hour}, true},
 	} {
 		c, dir := newHistory(1), t.TempDir()
 		c.Network = chaintest.New(1, func(p *chain.Params) { p.MaxBlobs = run.maxBlobs })
@@ -275,12 +288,12 @@ func TestWhatAStallHasStagedDoesNotKeepARebuildFromStarting(t *testing.T) {
 		ok(t, err)
 		ok(t, s.Commit(c.add(0, c.blob(100))))
 		committed := int64(s.segments.end.Offset)
-		ok(t, errors.Join(s.Close(), DiscardIndex(vfs.Default, dir), os.Truncate(s.segments.path(1), committed+run.bytes)))
-		if s, err = Open(vfs.Default, dir, c.Genesis, run.options); err == nil {
-			ok(t, s.Close())
-		}
-		if (err == nil) != run.starts {
-			t.Errorf("with %d blobs a block and %d MiB after the last, Open says %v", run.maxBlobs, run.bytes>>20, err)
+		ok(t, errors.Join(s.Stage(c.blob(100)), s.Close(), DiscardIndex(vfs.Default, dir), os.Truncate(s.segments.path(1), committed+run.bytes)))
+		s, err = Open(vfs.Default, dir, c.Genesis, run.options)
+		ok(t, err)
+		ok(t, s.Close())
+		if saved := files(t, vfs.Default, dir, packSuffix); (len(saved) > 0) != run.saves {
+			t.Errorf("with %d blobs a block and %d MiB after the last, it saves %v", run.maxBlobs, run.bytes>>20, saved)
 		}
 	}
 }

@@ -43,9 +43,11 @@ func recordsOf(blobs ...chain.Blob) []record {
 	return records
 }
 
-func tableRecord(row *chain.Row) record {
-	body := append(row.Ref().Append(nil), row.Table()...)
-	return record{head: recordHead(tableMark|uint32(len(body)), chain.Sum(body)), body: body, row: row.Ref()}
+func tableRecord(row *chain.Row) record { return namedTable(row.Ref(), row.Table()) }
+
+func namedTable(ref chain.RowRef, table []byte) record {
+	body := append(ref.Append(nil), table...)
+	return record{head: recordHead(tableMark|uint32(len(body)), chain.Sum(body)), body: body, row: ref}
 }
 
 func (r record) size() int     { return recordHeadSize + len(r.body) }

@@ -215,7 +215,7 @@ func TestAnEmptyBlockCostsTheCatalogTheSameUnderAnyLimit(t *testing.T) {
 	}
 }
 
-// The entry and the index are lost together. Only a peer or a file of whole headers can then say which blobs the block has.
+// The entry, the row's table and the index are lost together. Only a peer or a file of whole headers can then say which blobs the block has.
 func TestABlockWhoseReferencesAreLostIsFoundByItsTracesAndRepaired(t *testing.T) {
 	t.Parallel()
 	for _, filed := range []bool{false, true} {
@@ -229,6 +229,7 @@ func TestABlockWhoseReferencesAreLostIsFoundByItsTracesAndRepaired(t *testing.T)
 			s := c.open(t, fs, smallArchive)
 			ok(t, errors.Join(s.Commit(c.blocks[1:]...), s.Prune(), s.Close(), DiscardIndex(fs, testDir)))
 			spoilEntries(t, c, fs, 2)
+			rewrite(t, fs, s.segments.path(1), contents(t, fs, s.segments.path(1))[:2*(recordHeadSize+100)])
 			s = c.open(t, fs, smallArchive)
 			for progress, rebuilding := s.Rebuilding(); rebuilding; progress, rebuilding = s.Rebuilding() {
 				if progress.Missing.Height > 0 {

@@ -69,25 +69,6 @@ func (s *segments) list() ([]uint64, error) {
 	return numbers, nil
 }
 
-// bytesFrom returns how many bytes the segments have from a location on.
-func (s *segments) bytesFrom(from location) (int64, error) {
-	numbers, err := s.list()
-	var bytes int64
-	for _, n := range numbers {
-		if n < from.Segment {
-			continue
-		}
-		info, err := s.fs.Stat(s.path(n))
-		if err != nil {
-			return 0, s.fuse.readFailed(err)
-		}
-		if bytes += info.Size(); n == from.Segment {
-			bytes -= min(info.Size(), int64(from.Offset))
-		}
-	}
-	return bytes, err
-}
-
 // isNumbered reports whether a name is that of a store's file, of any format. A volume may hold others, such as lost+found.
 func isNumbered(name string) bool {
 	digits, _, _ := strings.Cut(name, ".")
@@ -264,7 +245,11 @@ func (s *segments) readAt(data []byte, at location, options ...vfs.OpenOption) e
 
 // scan visits the intact records of one segment, from a record's start on.
 func (s *segments) scan(from location, visit func(location, record) error) error {
-	file, err := s.fs.Open(s.path(from.Segment))
+	return s.scanFile(s.path(from.Segment), from, visit)
+}
+
+func (s *segments) scanFile(path string, from location, visit func(location, record) error) error {
+	file, err := s.fs.Open(path)
 	if err != nil {
 		return s.fuse.readFailed(err)
 	}

@@ -169,7 +169,7 @@ func TestARestartRemovesASegmentThatHoldsNothing(t *testing.T) {
 }
 
 func TestASegmentEndsWhenItIsFullOrOlderThanTheGrace(t *testing.T) {
-	const record = recordHeadSize + 8
+	const record = recordHeadSize + 8 + 120 // with its row's table
 	for name, c := range map[string]struct {
 		segmentBytes int64
 		late         time.Duration
@@ -210,15 +210,17 @@ func TestTheBytesAfterAPlaceAreCounted(t *testing.T) {
 		ok(t, s.Commit(c.add(0, c.blob(100-recordHeadSize))))
 	}
 	from := location{Segment: 2, Offset: 30}
-	if got, err := s.segments.bytesFrom(from); got != 1870 || err != nil {
-		t.Errorf("%d bytes: %v", got, err)
+	for bytes, want := range map[int64]bool{1869: true, 1870: false} {
+		if _, more, err := s.segments.beforeNewest(from, bytes); more != want || err != nil {
+			t.Errorf("more than %d bytes follow: %v, %v", bytes, more, err)
+		}
 	}
 	if numbers, err := s.segments.list(); !slices.IsSorted(numbers) || err != nil {
 		t.Errorf("the segments are listed as %v: %v", numbers, err)
 	}
 	for failing := range int32(2) {
 		fs.countdown.Store(failing + 1)
-		_, err := s.segments.bytesFrom(from)
+		_, _, err := s.segments.beforeNewest(from, 0)
 		fails(t, err, syscall.EIO)
 	}
 }

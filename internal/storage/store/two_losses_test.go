@@ -11,11 +11,9 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 func TestAKeeperFindsABlockWithoutItsEntryAfterItsPeersHavePrunedIt(t *testing.T) {
-	bug := known.Open(t, 5006, "is not served")
 	c, keeper := newHistory(1), Options{Keep: time.Hour}
 	c.grow(6)
 	block := c.add(0, c.blob(100), c.blob(200))
@@ -33,7 +31,7 @@ func TestAKeeperFindsABlockWithoutItsEntryAfterItsPeersHavePrunedIt(t *testing.T
 	_, err := s.Blobs(height - 1)
 	ok(t, err)
 	if blobs, err := s.Blobs(height); err != nil {
-		bug.Errorf("a block whose blobs are on the disk is not served: %v", err)
+		t.Errorf("a block whose blobs are on the disk is not served: %v", err)
 	} else if len(blobs) != len(block.Blobs()) {
 		t.Errorf("it has %d blobs", len(blobs))
 	}
@@ -49,7 +47,6 @@ func TestAStoreStartsHoweverManyBlobsNoCatalogDescribes(t *testing.T) {
 		"a keeper without its index, after a stall": {255, Options{Keep: 1000 * time.Hour}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			bug := known.Open(t, 5025, "refuses to start")
 			c, dir := newHistory(1), t.TempDir()
 			c.Network = chaintest.New(1, func(p *chain.Params) { p.MaxBlobs = run.maxBlobs })
 			s, err := Open(vfs.Default, dir, c.Genesis, run.options)
@@ -60,7 +57,7 @@ func TestAStoreStartsHoweverManyBlobsNoCatalogDescribes(t *testing.T) {
 				ok(t, os.Remove(s.catalog.path(0)))
 			}
 			if s, err = Open(vfs.Default, dir, c.Genesis, run.options); err != nil && strings.Contains(err.Error(), "move those segments away") {
-				bug.Errorf("the store refuses to start: %v", err)
+				t.Errorf("the store refuses to start: %v", err)
 				return
 			}
 			ok(t, err)

@@ -3,7 +3,6 @@ package store
 import (
 	"archive/tar"
 	"bufio"
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
@@ -13,31 +12,88 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
 // Once the index is lost, nothing shows whether the blobs after the catalog's last entry were only staged, or were
 // committed and have lost their entries too. They count as staged, and the next commit frees them. So a store that
-// may have the only copies first saves them in a tar file, each under its commitment. Only the operator removes one.
-const unclaimedDir = "unclaimed"
+// may have the only copies first saves them in a tar file, each under its commitment. So does any store that finds more
+// than can have been staged. Only the operator removes what has been set aside, and an [Adoption] takes the committed blobs from it.
+const (
+	unclaimedDir = "unclaimed"
+	packSuffix   = ".tar"
+	tableSuffix  = ".table" // of an entry that has a table's whole record
+)
 
-// saveUnclaimed durably copies the intact blobs from a location on. The file is named after them, so it replaces none that has others.
-func (s *Store) saveUnclaimed(from location) error {
-	if !s.mayHaveOnlyCopies() {
+// setAside saves what lies after the catalog's last entry, which ends at a location and has a height.
+func (s *Store) setAside(described location, height uint64) error {
+	if bytes, err := s.segments.shelvedAbove(height); err != nil {
+		return err
+	} else if bytes > 0 && s.mayHaveOnlyCopies() { // Shelves stay where they are. The folder has an adoption look at them.
+		if err := durable.MkdirAll(s.fuse.fs, s.fuse.fs.PathJoin(s.fuse.dir, unclaimedDir)); err != nil {
+			return s.fuse.writeFailed(err)
+		}
+	}
+	committed, tooMany, err := s.segments.beforeNewest(described, max(maxUndescribed, mostStaged(s.genesis.NewestCharter())))
+	if err != nil || !tooMany && !s.mayHaveOnlyCopies() {
+		return err
+	}
+	if err := s.moveAside(committed); err != nil {
+		return s.fuse.writeFailed(err)
+	}
+	return s.saveUnclaimed(described)
+}
+
+// beforeNewest reports whether more than some bytes follow a location, and returns the whole segments between it and those bytes.
+func (s *segments) beforeNewest(from location, bytes int64) (older []uint64, more bool, err error) {
+	numbers, err := s.list()
+	for _, start := range slices.Backward(startsFrom(from, numbers)) {
+		info, err := s.fs.Stat(s.path(start.Segment))
+		if err != nil {
+			return nil, false, s.fuse.readFailed(err)
+		}
+		if bytes < 0 && start.Offset == 0 {
+			older = append(older, start.Segment)
+		}
+		bytes -= max(0, info.Size()-int64(start.Offset))
+	}
+	return older, bytes < 0, err
+}
+
+// moveAside takes segments out of use that are too old to have staged blobs, and may be too many to copy. They stay on their volume.
+func (s *Store) moveAside(numbers []uint64) error {
+	if len(numbers) == 0 {
 		return nil
 	}
+	fs, folder := s.fuse.fs, s.fuse.fs.PathJoin(s.segments.dir, unclaimedDir)
+	if err := durable.MkdirAll(fs, folder); err != nil {
+		return err
+	}
+	earlier, err := listNumbered(fs, folder, segmentSuffix)
+	above := slices.Max(append(earlier, 0)) // None is replaced.
+	for i := 0; i < len(numbers) && err == nil; i++ {
+		n := numbers[len(numbers)-1-i]
+		err = fs.Rename(s.segments.path(n), numberedPath(fs, folder, above+n, segmentSuffix))
+	}
+	s.options.Logger.Warn("moved aside segments that no catalog file describes: keep them until this node has caught up and has ended any search for older blocks", "folder", folder, "segments", len(numbers))
+	return cmp.Or(err, durable.SyncDir(fs, folder), durable.SyncDir(fs, s.segments.dir))
+}
+
+// saveUnclaimed durably copies the intact records from a location on. The file is named after them, so it replaces none that has others.
+func (s *Store) saveUnclaimed(from location) error {
 	count, sum := 0, sha256.New()
-	err := s.segments.blobsFrom(from, func(b chain.Blob) error {
-		count++
-		_, err := fmt.Fprint(sum, b.Commitment())
+	err := s.segments.recordsFrom(from, func(r record) error {
+		if !r.isTable() {
+			count++
+		}
+		_, err := fmt.Fprint(sum, r.packedName())
 		return err
 	})
 	if err != nil || count == 0 {
 		return err
 	}
 	fs := s.fuse.fs
-	path := fs.PathJoin(s.fuse.dir, unclaimedDir, fmt.Sprintf("%.8x.tar", sum.Sum(nil)))
+	path := fs.PathJoin(s.fuse.dir, unclaimedDir, fmt.Sprintf("%.8x%s", sum.Sum(nil), packSuffix))
 	if err := durable.MkdirAll(fs, fs.PathDir(path)); err != nil {
 		return s.fuse.writeFailed(err)
 	}
@@ -45,7 +101,7 @@ func (s *Store) saveUnclaimed(from location) error {
 	if err != nil {
 		return s.fuse.writeFailed(err)
 	}
-	s.options.Logger.Warn("saved the blobs that no catalog file describes: keep them until this node has caught up and lacks no older block", "file", path, "blobs", count)
+	s.options.Logger.Warn("saved the blobs that no catalog file describes: keep them until this node has caught up and has ended any search for older blocks", "file", path, "blobs", count)
 	return cmp.Or(s.fuse.writeFailed(file.Close()), s.saveDiscardedIndex())
 }
 
@@ -56,7 +112,7 @@ func (s *Store) mayHaveOnlyCopies() bool { return s.ownLabel().Window > s.genesi
 func (s *Store) saveDiscardedIndex() error {
 	fs := s.fuse.fs
 	discarded, folder := fs.PathJoin(s.fuse.dir, damagedIndex), fs.PathJoin(s.fuse.dir, unclaimedDir)
-	if _, err := fs.Stat(discarded); errors.Is(err, os.ErrNotExist) || !s.mayHaveOnlyCopies() {
+	if _, err := fs.Stat(discarded); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
 	if err := durable.MkdirAll(fs, folder); err != nil {
@@ -73,34 +129,40 @@ func (s *Store) saveDiscardedIndex() error {
 	return s.fuse.writeFailed(cmp.Or(fs.Rename(discarded, fs.PathJoin(folder, name)), durable.SyncDir(fs, folder), durable.SyncDir(fs, s.fuse.dir)))
 }
 
-// pack writes the blobs from a location on as a tar file.
+func (r record) packedName() string {
+	if r.isTable() {
+		return r.row.Root.String() + tableSuffix
+	}
+	return r.blob.Commitment().String()
+}
+
+// pack writes the records from a location on as a tar file.
 func (s *segments) pack(from location, file vfs.File) error {
 	buffered := bufio.NewWriterSize(file, gatherBuffered)
 	out := tar.NewWriter(buffered)
-	err := s.blobsFrom(from, func(b chain.Blob) error {
-		err := out.WriteHeader(&tar.Header{Name: b.Commitment().String(), Mode: 0o644, Size: int64(len(b.Bytes()))})
+	err := s.recordsFrom(from, func(r record) error {
+		var data []byte // A vfs.File may change what it is given.
+		if r.isTable() {
+			data = r.head[:]
+		}
+		data = append(data, r.body...)
+		err := out.WriteHeader(&tar.Header{Name: r.packedName(), Mode: 0o644, Size: int64(len(data))})
 		if err == nil {
-			_, err = out.Write(bytes.Clone(b.Bytes())) // A vfs.File may change what it is given.
+			_, err = out.Write(data)
 		}
 		return err
 	})
 	return cmp.Or(err, out.Close(), buffered.Flush())
 }
 
-// blobsFrom visits the intact blobs of all segments, from a location on.
-func (s *segments) blobsFrom(from location, visit func(chain.Blob) error) error {
+// recordsFrom visits the intact records of all segments, from a location on.
+func (s *segments) recordsFrom(from location, visit func(record) error) error {
 	numbers, err := s.list()
 	if err != nil {
 		return err
 	}
 	for _, start := range startsFrom(from, numbers) {
-		err := s.scan(start, func(_ location, r record) error {
-			if r.isTable() {
-				return nil
-			}
-			return visit(r.blob)
-		})
-		if err != nil {
+		if err := s.scan(start, func(_ location, r record) error { return visit(r) }); err != nil {
 			return err
 		}
 	}

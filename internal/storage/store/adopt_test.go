@@ -1,0 +1,103 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// adopt makes a whole pass, as a node does after a jump.
+func adopt(t *testing.T, s *Store) {
+	t.Helper()
+	a, err := s.Adoption()
+	for ok(t, err); !a.Done(); {
+		ok(t, errorOf(a.Step()))
+	}
+}
+
+func (c *history) servesBlobs(t *testing.T, s *Store, from, to uint64) {
+	t.Helper()
+	for _, b := range c.span(from, to) {
+		if got, err := s.Blobs(b.Header().Height); !slices.EqualFunc(b.Header().Blobs, got, chain.BlobRef.Matches) {
+			t.Fatalf("block %d is not served: %v", b.Header().Height, err)
+		}
+	}
+}
+
+// Blocks come by sync or as staged rows, among failed rounds and restarts. Any of the segments may have been moved aside.
+func TestAnArchiveWithoutIndexAndCatalogServesEveryBlobAgain(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c, fs, options := newHistory(seed), vfs.NewCrashableMem(), Options{Archive: true, SegmentBytes: 30_000}
+			s := c.open(t, fs, options)
+			c.jumpTo(t, s, 6)
+			ok(t, s.Fill(c.span(1, 5)...))
+			for _, b := range c.span(7, 40) {
+				if h := b.Header(); len(h.Blobs) > 0 && c.rand.IntN(2) == 0 {
+					ok(t, errors.Join(s.StageRows(h.Height, chain.NewRow(h.Blobs, b.Blobs(), nil)), s.Stage(c.blob(2*leastVoid))))
+				} else if c.rand.IntN(2) == 0 {
+					ok(t, s.Stage(b.Blobs()[:len(h.Blobs)/2]...))
+				}
+				if c.rand.IntN(6) == 0 {
+					ok(t, s.Close())
+					s = c.open(t, fs, options)
+				}
+				ok(t, s.Commit(b))
+			}
+			ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+			older, _, err := s.segments.beforeNewest(location{}, c.rand.Int64N(bytesIn(t, fs, testDir, segmentSuffix)))
+			ok(t, errors.Join(err, s.moveAside(older)))
+
+			s, _ = c.rebuilt(t, fs, options)
+			c.jumpTo(t, s, 100)
+			adopt(t, s)
+			for range 2 {
+				fs = fs.CrashClone(vfs.CrashCloneCfg{})
+				s, _ = c.rebuilt(t, fs, options)
+				c.servesBlobs(t, s, 1, 40)
+				c.agrees(t, s, ErrSkipped, ErrDamaged)
+				ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir), fs.RemoveAll(testDir+"/"+unclaimedDir), fs.RemoveAll(testDir+"/blobs/"+unclaimedDir)))
+			}
+		})
+	}
+}
+
+func TestDamageToWhatWasSetAsideCostsNoLaterBlock(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, archive)
+	ok(t, errors.Join(s.Commit(c.add(0, c.blob(2000))), s.Commit(c.add(0, c.blob(2000))), s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+	s, _ = c.rebuilt(t, fs, archive)
+	for path := range files(t, fs, testDir, packSuffix) {
+		data := contents(t, fs, path)
+		data[0] ^= 1
+		rewrite(t, fs, path, data)
+	}
+	c.jumpTo(t, s, 60)
+	adopt(t, s)
+	c.servesBlobs(t, s, 2, 2)
+}
+
+func TestAnOlderBlockIsHeldWithThoseOfItsBlobsThatHaveCome(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewCrashableMem()
+	s, b := c.open(t, fs, archive), c.add(0, c.blob(100), c.blob(200), c.blob(300))
+	c.jumpTo(t, s, 60)
+	for _, blobs := range [][]chain.Blob{nil, b.Blobs()[1:2]} {
+		if taken, err := s.Shelve(b.Header(), blobs); taken != (blobs != nil) || err != nil {
+			t.Fatalf("with %d blobs: %v, %v", len(blobs), taken, err)
+		}
+	}
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	ok(t, DiscardIndex(fs, testDir))
+	s, _ = c.rebuilt(t, fs, archive)
+	fails(t, errorOf(s.Blob(1, 0)), ErrDamaged)
+	ok(t, errorOf(s.Blob(1, 1)))
+	fails(t, errorOf(s.Blob(1, 2)), ErrDamaged)
+	ok(t, s.Repair(b))
+	c.agrees(t, s, ErrSkipped)
+}
