@@ -110,8 +110,13 @@ func (s *Store) mayHaveOnlyCopies() bool { return s.ownLabel().Window > s.genesi
 
 // saveDiscardedIndex is for a rebuild that lacks entries of the catalog. The index that was set aside may have the only copy of their certificates.
 func (s *Store) saveDiscardedIndex() error {
+	parents := besideAndInIndex(s.fuse.fs, s.fuse.dir)
+	return cmp.Or(s.saveDiscardedIn(parents[0]), s.saveDiscardedIn(parents[1]))
+}
+
+func (s *Store) saveDiscardedIn(parent string) error {
 	fs := s.fuse.fs
-	discarded, folder := fs.PathJoin(s.fuse.dir, damagedIndex), fs.PathJoin(s.fuse.dir, unclaimedDir)
+	discarded, folder := fs.PathJoin(parent, damagedIndex), fs.PathJoin(parent, unclaimedDir)
 	if _, err := fs.Stat(discarded); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
@@ -126,7 +131,7 @@ func (s *Store) saveDiscardedIndex() error {
 	for n := 2; slices.Contains(taken, name); n++ {
 		name = fmt.Sprint(damagedIndex, n)
 	}
-	return s.fuse.writeFailed(cmp.Or(fs.Rename(discarded, fs.PathJoin(folder, name)), durable.SyncDir(fs, folder), durable.SyncDir(fs, s.fuse.dir)))
+	return s.fuse.writeFailed(cmp.Or(fs.Rename(discarded, fs.PathJoin(folder, name)), durable.SyncDir(fs, folder), durable.SyncDir(fs, parent)))
 }
 
 func (r record) packedName() string {
