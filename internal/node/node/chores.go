@@ -163,8 +163,8 @@ func (n *node) scrubNewest(ctx context.Context, blocks uint64) error {
 // scrubHeaders makes pass after pass over the files of headers, which outlast their blocks.
 func (n *node) scrubHeaders(ctx context.Context) error {
 	for {
-		count := n.store.HeaderFiles()
-		start := rand.Uint64N(max(count, 1))
+		count := n.store.HeaderFiles() + 1 // with the draft
+		start := rand.Uint64N(count)
 		for i := range count {
 			began, file := monotonic.Now(), (start+i)%count
 			switch repaired, err := n.store.RepairHeaders(file); {

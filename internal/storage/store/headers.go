@@ -238,7 +238,11 @@ func (s *Store) checkHeaderFile(last *chain.Brief, suffix string) error {
 func (s *Store) HeaderFiles() uint64 { return (s.Bounds().Tip.Height + 1) / entriesPerFile }
 
 // RepairHeaders checks one of those files, and writes it again from the index if it is damaged or cannot be read.
+// The number after the last stands for the draft.
 func (s *Store) RepairHeaders(number uint64) (repaired bool, err error) {
+	if number == s.HeaderFiles() {
+		return s.repairDraft()
+	}
 	err = s.write(&s.pruning, func() error {
 		if s.rebuild.Load() != nil || number >= s.HeaderFiles() {
 			return nil

@@ -3,28 +3,44 @@ package store
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/lab/oldhomes"
 )
 
 func TestAnIndexOnItsOwnVolumeIsRebuilt(t *testing.T) {
-	bug, c := known.Open(t, 2405, "busy"), newHistory(1)
+	c := newHistory(1)
 	disk, _ := c.filled(t, archive, 10)
 	fs := fixedIndex{disk, syscall.EBUSY}
-	err := DiscardIndex(fs, testDir)
-	if bug.Check(err); err == nil {
-		s, _ := c.rebuilt(t, fs, archive)
-		ok(t, s.Check(10))
-		c.agrees(t, s)
-	}
+	ok(t, DiscardIndex(fs, testDir))
+	s, _ := c.rebuilt(t, fs, archive)
+	ok(t, s.Check(10))
+	c.agrees(t, s)
+}
+
+func TestAPowerCutWhileAVolumesIndexIsSetAsideLosesNothing(t *testing.T) {
+	c := newHistory(1)
+	disk, bounds := c.filled(t, archive, 10)
+	_, err := oldhomes.PowerCuts(disk, 1, func(fs vfs.FS) error { return DiscardIndex(fixedIndex{fs, syscall.EBUSY}, testDir) }, func(cut *vfs.MemFS) {
+		s, _ := c.rebuilt(t, fixedIndex{cut, syscall.EBUSY}, archive)
+		if c.agrees(t, s); s.Bounds() != bounds {
+			t.Fatalf("its bounds are %+v", s.Bounds())
+		}
+		for path := range files(t, cut, testDir, "") {
+			if strings.Contains(path, "/index/index.") {
+				t.Fatalf("%s is left", path)
+			}
+		}
+		ok(t, s.Close())
+	})
+	ok(t, err)
 }
 
 func TestVerifyFindsADestroyedDraftOfHeaders(t *testing.T) {
-	bug := known.Open(t, 2409, "finds nothing")
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, Options{})
 	c.jumpTo(t, s, 40)
@@ -32,7 +48,17 @@ func TestVerifyFindsADestroyedDraftOfHeaders(t *testing.T) {
 	path := s.headerFilePath(0, draftSuffix)
 	rewrite(t, fs, path, make([]byte, len(contents(t, fs, path))))
 	if damaged, err := c.verify(fs); err == nil && len(damaged) == 0 {
-		bug.Error("verify finds nothing")
+		t.Error("verify finds nothing")
+	}
+	s = c.open(t, fs, Options{})
+	for _, want := range []bool{true, false} {
+		if repaired, err := s.RepairHeaders(0); repaired != want || err != nil {
+			t.Fatalf("the scrub repairs it: %v, %v", repaired, err)
+		}
+	}
+	ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
+	if _, fetched := c.rebuilt(t, fs, Options{}); fetched > 0 {
+		t.Errorf("a rebuild then needs %d headers", fetched)
 	}
 }
 

@@ -34,7 +34,7 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 	if _, err := s.readLabel(); errors.Is(err, diskerr.ErrFormat) || errors.Is(err, errLeaving4) {
 		return err
 	}
-	if err := s.load(fs, dir, true); err != nil {
+	if err := s.load(true); err != nil {
 		if old := newStore(fs, dir, g, Options{}); old.openIndex4() {
 			return errors.Join(errors.New("the store has format 4, which can be checked only after its migration: start the node, which migrates it"), old.index.close())
 		}
@@ -71,7 +71,7 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 	for result := range results {
 		for _, damage := range <-result {
 			if height++; awaitingCharters(damage) == nil && height == bounds.Tip.Height {
-				damage = cmp.Or(s.checkDocuments(bounds.Tip), s.checkLabel(), s.checkReserve(), damage)
+				damage = cmp.Or(s.checkDocuments(bounds.Tip), s.checkLabel(), s.checkReserve(), s.checkDraft(), damage)
 			}
 			if diskerr.Is(damage) && !errors.Is(damage, diskerr.ErrDevice) {
 				return endedEarly(damage)
