@@ -54,7 +54,7 @@ func (s *Store) migrate4() error {
 	if err := m.swapIndex(); err != nil {
 		return err
 	}
-	if err := s.load(m.fs, s.fuse.dir, false); err != nil {
+	if err := s.load(false); err != nil {
 		return err
 	}
 	if err := cmp.Or(m.writeCopies(), s.Close()); err != nil {
@@ -108,7 +108,7 @@ func (m *migration4) copyIndex() (*label, error) {
 }
 
 func (s *Store) openIndex4() bool {
-	if s.checkIndexFormat(s.fuse.fs, s.fuse.dir) == nil {
+	if s.checkIndexFormat() == nil {
 		return false
 	}
 	s.index = newIndex(s.fuse.fs, s.fuse.dir, s.fuse, s.genesis)

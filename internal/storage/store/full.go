@@ -78,15 +78,15 @@ func (s *Store) pruneAtStart() error {
 //
 // Only here and in a rebuild are blobs removed before the index says so, and the label or the tally says it meanwhile: see [cut].
 func makeRoom(fs vfs.FS, dir string, g *chain.Genesis, options Options) (freed bool, err error) {
-	freed, err = newStore(fs, dir, g, options).pruneByIndex(fs, dir)
+	freed, err = newStore(fs, dir, g, options).pruneByIndex()
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrRebuilding) {
 		return newStore(fs, dir, g, options).pruneByCatalog()
 	}
 	return freed, err
 }
 
-func (s *Store) pruneByIndex(fs vfs.FS, dir string) (freed bool, err error) {
-	if err := s.load(fs, dir, true); err != nil {
+func (s *Store) pruneByIndex() (freed bool, err error) {
+	if err := s.load(true); err != nil {
 		return false, err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()

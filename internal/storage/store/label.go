@@ -143,24 +143,24 @@ func (s *Store) noteCut(tip chain.Hash) error {
 
 // admit refuses a store that is another chain's or another release's, or that these options would
 // cut short. It only reads. A store without a blob or a block has nothing to lose, and is anybody's.
-func (s *Store) admit(fs vfs.FS, dir string) error {
+func (s *Store) admit() error {
 	l, err := s.readLabel()
 	if err != nil {
 		return err
 	}
 	if l == nil {
-		if err := s.checkIndexFormat(fs, dir); err != nil {
+		if err := s.checkIndexFormat(); err != nil {
 			return err
 		}
 	}
-	names, err := fs.List(s.segments.dir)
+	names, err := s.fuse.fs.List(s.segments.dir)
 	switch {
 	case err != nil && !errors.Is(err, os.ErrNotExist):
 		return s.fuse.readFailed(err)
-	case !slices.ContainsFunc(names, isNumbered) && !s.mayBeUnmounted(fs, dir, l):
+	case !slices.ContainsFunc(names, isNumbered) && !s.mayBeUnmounted(l):
 		return nil
 	case l == nil:
-		return s.admitUnlabelled(fs, dir)
+		return s.admitUnlabelled()
 	case l.Genesis != s.genesis.Hash():
 		return s.otherChain(l.Genesis)
 	case l.Window <= s.ownLabel().Window || s.options.Shorten:
@@ -177,9 +177,9 @@ func (s *Store) admit(fs vfs.FS, dir string) error {
 }
 
 // checkIndexFormat fails only if there is an index in a format that this release does not know.
-func (s *Store) checkIndexFormat(fs vfs.FS, dir string) error {
-	probe := newStore(fs, dir, s.genesis, Options{}) // It logs nothing.
-	switch err := probe.load(fs, dir, true); {
+func (s *Store) checkIndexFormat() error {
+	probe := newStore(s.fuse.fs, s.fuse.dir, s.genesis, Options{}) // It logs nothing.
+	switch err := probe.load(true); {
 	case err == nil:
 		return probe.Close()
 	case errors.Is(err, diskerr.ErrFormat):
@@ -190,12 +190,12 @@ func (s *Store) checkIndexFormat(fs vfs.FS, dir string) error {
 
 // mayBeUnmounted reports whether a store without files of blobs would get a shorter window
 // although its index does not show it to be empty. Its blobs may be on a disk that comes back.
-func (s *Store) mayBeUnmounted(fs vfs.FS, dir string, l *label) bool {
+func (s *Store) mayBeUnmounted(l *label) bool {
 	if l == nil || l.Genesis != s.genesis.Hash() || !s.outlasts(l.Window, s.ownLabel().Window) {
 		return false
 	}
-	probe := newStore(fs, dir, s.genesis, s.options)
-	if probe.load(fs, dir, true) != nil {
+	probe := newStore(s.fuse.fs, s.fuse.dir, s.genesis, s.options)
+	if probe.load(true) != nil {
 		return true
 	}
 	defer probe.Close() // It has only read.
@@ -204,12 +204,12 @@ func (s *Store) mayBeUnmounted(fs vfs.FS, dir string, l *label) bool {
 
 // admitUnlabelled asks the catalog, or else the index, what the label would have said. Every commit gives
 // up all that has left the window, so if more has left this start's window, then that is a shorter one.
-func (s *Store) admitUnlabelled(fs vfs.FS, dir string) error {
+func (s *Store) admitUnlabelled() error {
 	held, left, err := s.boundsByCatalog()
 	if err == nil && held.Tip.Height == 0 {
-		if err = s.load(fs, dir, true); errors.Is(err, ErrCorrupt) || errors.Is(err, ErrRebuilding) {
+		if err = s.load(true); errors.Is(err, ErrCorrupt) || errors.Is(err, ErrRebuilding) {
 			return fmt.Errorf("the store in %s has no label, no index and no catalog that is of this chain and this release: "+
-				"check the genesis file and the release, or else move the store away", dir)
+				"check the genesis file and the release, or else move the store away", s.fuse.dir)
 		} else if err != nil {
 			return err
 		}

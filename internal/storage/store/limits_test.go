@@ -160,7 +160,7 @@ func TestMakingRoomSaysWhetherItDidAndReportsEveryRefusal(t *testing.T) {
 	ok(t, s.Close())
 	for name, prune := range map[string]func(vfs.FS, Options) (bool, error){
 		"by the index": func(fs vfs.FS, o Options) (bool, error) {
-			return newStore(fs, testDir, c.Genesis, o).pruneByIndex(fs, testDir)
+			return newStore(fs, testDir, c.Genesis, o).pruneByIndex()
 		},
 		"by the catalog": func(fs vfs.FS, o Options) (bool, error) { return newStore(fs, testDir, c.Genesis, o).pruneByCatalog() },
 	} {

@@ -28,7 +28,7 @@ func OpenToRead(fs vfs.FS, dir string, g *chain.Genesis, options Options) (*Stor
 	case blank:
 		s, err = Open(vfs.NewMem(), "store", g, Options{})
 	default:
-		err = s.load(fs, dir, true)
+		err = s.load(true)
 	}
 	if err != nil {
 		return nil, err

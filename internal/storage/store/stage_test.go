@@ -248,7 +248,7 @@ func TestACallThatMeetsARefusalSaysSoItself(t *testing.T) {
 func TestNoBlocksOrBoundsThatCannotBeWorkedOutCommitNothing(t *testing.T) {
 	var unreadable atomic.Bool
 	c, fs := newHistory(1), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && unreadable.Load() {
+		if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/index/") && unreadable.Load() {
 			return syscall.EIO
 		}
 		return nil

@@ -90,7 +90,7 @@ func (c *history) useAll(fs vfs.FS) (errs []error) {
 func TestADiskThatIsUnmountedHasLostNothing(t *testing.T) {
 	c, fs := expiredStore(t, 20)
 	s := newStore(fs, testDir, c.Genesis, Options{})
-	ok(t, s.load(fs, testDir, true)) // Nothing in the background opens its tables.
+	ok(t, s.load(true)) // Nothing in the background opens its tables.
 	defer s.Close()
 	ok(t, fs.Rename(testDir, "elsewhere"))
 	err := s.Check(c.placements(20, func(chain.BlobRef) bool { return true })[0].Height)

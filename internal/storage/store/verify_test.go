@@ -19,7 +19,7 @@ import (
 // slow check that Verify must be as strict as.
 func (c *history) checkEach(fs vfs.FS) (damaged []uint64, err error) {
 	s := newStore(fs, testDir, c.Genesis, Options{})
-	if err := s.load(fs, testDir, true); err != nil {
+	if err := s.load(true); err != nil {
 		return nil, err
 	}
 	defer s.Close()
