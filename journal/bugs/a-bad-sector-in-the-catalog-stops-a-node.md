@@ -1,7 +1,7 @@
 # A bad sector in the catalog stops a node
 
 - **Bug:** 2903
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested what the code assumes of its machine
 - **Tests:** `TestACatalogWithABadSectorIsRepaired`
 
@@ -9,4 +9,6 @@
 
 **Cause.** `repairEntry` writes one slot of 256 bytes. The kernel must first read the rest of that page, so the write fails, and a failed write stops the store.
 
-**Suggested fix, untried.** Write the whole file anew from the index, and rename it.
+**Fix.** [A bad sector now reads as zeros](a-bad-sector-under-a-blob-keeps-a-node-down.md), and a write replaces its whole page. The 16 entries of that page count as missing, and are written again from the index.
+
+**Cost.** None beyond that of the common fix.

@@ -1,7 +1,7 @@
 # An index with a bad sector is never rebuilt
 
 - **Bug:** 2904
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested what the code assumes of its machine
 - **Tests:** `TestAnIndexWithABadSectorIsRebuilt`
 
@@ -9,4 +9,6 @@
 
 **Cause.** `fuse.corrupt` never takes an error of the system for damage, so that a failing disk costs no data.
 
-**Suggested fix, untried.** If one range of the index keeps failing while the other files work, set the index aside and rebuild it. That deletes nothing.
+**Fix.** [A bad sector now reads as zeros](a-bad-sector-under-a-blob-keeps-a-node-down.md), if the device answers other reads. Pebble's checksum then fails, and the index is set aside and rebuilt.
+
+**Cost.** A sector that would have become readable again costs a rebuild.
