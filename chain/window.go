@@ -153,21 +153,28 @@ func (g *Genesis) WindowLeft(window time.Duration, next, tip Anchor) time.Durati
 // WindowLeftBy is [Genesis.WindowLeft] for a window that grows with a block's retention.
 func (g *Genesis) WindowLeftBy(window func(retention time.Duration) time.Duration, next, tip Anchor) time.Duration {
 	ch := g.CharterAt(max(next.Height, 1) - 1)
-	return max(g.timeLeft(window(ch.Retention.Duration), next, tip), ch.heldFor(window, tip))
+	return max(g.timeLeft(window(ch.Retention.Duration), next, tip), ch.heldFor(window, tip, noBlocks))
 }
 
 // heldFor returns for how long after tip the blocks of earlier charters, whose retention has since fallen, keep ch's from expiring.
-func (ch *Charter) heldFor(window func(retention time.Duration) time.Duration, tip Anchor) time.Duration {
+// It goes by a charter's first block where find has that, and otherwise by a bound.
+func (ch *Charter) heldFor(window func(retention time.Duration) time.Duration, tip Anchor, find func(height uint64) (Anchor, bool)) time.Duration {
 	left := time.Duration(math.MinInt64)
 	for shortest := ch.Retention.Duration; ch.previous != nil; ch = ch.previous {
 		if earlier := ch.previous.Retention.Duration; earlier > shortest {
-			left = max(left, ch.windowLeftBefore(window(earlier), tip.Height, tip.Uptime))
+			held := ch.windowLeftBefore(window(earlier), tip.Height, tip.Uptime)
+			if first, found := find(ch.From); found {
+				held = min(held, ch.timeLeft(window(earlier), first, tip))
+			}
+			left = max(left, held)
 		} else {
 			shortest = earlier
 		}
 	}
 	return left
 }
+
+func noBlocks(uint64) (Anchor, bool) { return Anchor{}, false }
 
 // ShortestRetention returns that of all the charters that are known. A node that is set to keep more than this may have blocks that others lack.
 func (g *Genesis) ShortestRetention() time.Duration { return g.NewestCharter().shortestRetention }
@@ -189,9 +196,12 @@ func (g *Genesis) BlocksLeft(window time.Duration, next, tip uint64) time.Durati
 
 // IsPastDate reports whether the headers allow a node to refuse a block that has not yet [Genesis.Expired]. That rule must hold
 // with nine tenths of the window in uptime, and the chain's date must be past the receipts'. The node must also know that the block [Genesis.HasLasted].
-func (g *Genesis) IsPastDate(next, tip Anchor) bool {
+func (g *Genesis) IsPastDate(next, tip Anchor) bool { return g.IsPastDateAmong(next, tip, noBlocks) }
+
+// IsPastDateAmong is [Genesis.IsPastDate] for one who has earlier headers. After the retention has fallen, they show when the last block with the longer one expires.
+func (g *Genesis) IsPastDateAmong(next, tip Anchor, find func(height uint64) (Anchor, bool)) bool {
 	ch := g.CharterAt(next.Height - 1)
-	window, isHeld := ch.Retention.Duration, ch.heldFor(func(retention time.Duration) time.Duration { return retention }, tip) >= 0
+	window, isHeld := ch.Retention.Duration, ch.heldFor(func(retention time.Duration) time.Duration { return retention }, tip, find) >= 0
 	return !isHeld && tip.Elapsed-next.Elapsed > window && tip.Uptime-next.Uptime > window-window/10 && g.BlocksLeft(window, next.Height, tip.Height) < 0 &&
 		tip.receiptDate().Sub(next.receiptDate().Add(next.Pause)) > window
 }

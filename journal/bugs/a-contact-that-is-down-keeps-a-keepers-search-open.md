@@ -9,4 +9,5 @@
 
 **Cause.** The search ends only when every contact has said that it lacks the blocks.
 
-**Suggested fix, untried.** Stop waiting for a contact that has long been down, but go on asking it. That has a price: the node may then say 410 for a block that it later gets.
+**Failed attempt.** The search stopped waiting for an unreached contact after half an hour. The test then passed. But a node whose twin is down for longer then answers 410, which is final, for a blob inside its own window that the twin holds, and that it later serves. That trades a delay for a wrong answer, at any limit, so it was taken back.
+Only the operator knows that a contact is gone for good, and says so by taking it off the list.

@@ -9,4 +9,6 @@
 
 **Cause.** A node refuses a block only once its own monotonic clock, or the chain's uptime, shows that the window has passed. Neither covers a stall that it has not seen.
 
-**Suggested fix, untried.** Take the start of the window from a third of the validators. The test then needs such peers. After a reboot of all machines [no rule is on time](../on-time.md) and also never early.
+**Failed attempt.** A rebooted node counted the time since its last record by the wall clock. It was then on time, but `TestNoFaultOfTheClocksHasABlockRefusedEarly` saw a block refused after 54 minutes of its hour, when the clock had stepped. A new machine gained nothing. To serve right bytes late is the smaller harm, so it was taken back.
+
+**Suggested fix, untried.** Take the start of the window from a third of the validators. A follower is not connected to so many, so that needs a new signed statement, and a new version. After a reboot of all machines [no rule is on time](../on-time.md) and also never early.

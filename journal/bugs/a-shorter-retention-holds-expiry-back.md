@@ -1,7 +1,7 @@
 # A shorter retention holds expiry back
 
 - **Bug:** 2811
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that checked a record of clients' requests
 - **Tests:** `TestAShorterRetentionHoldsNoBlockOnceAllEarlierOnesHaveExpired`
 
@@ -9,4 +9,6 @@
 
 **Cause.** `windowLeftBefore` takes the boundary to be 128 intervals after the announcement, and eager blocks reach it in seconds. `IsPastDate` applies that bound to readers too.
 
-**Suggested fix, untried.** For readers, go by the real header at the boundary, which the node has.
+**Fix.** A node judges reads by the real header at the boundary, with `IsPastDateAmong`. It applies the chain's own rule of expiry to that header, so no block is refused before all earlier ones have expired.
+
+**Cost.** The bytes stay on disk as long as before. Deleting still goes by the bound, which a peer can check without that header.

@@ -9,4 +9,4 @@
 
 **Cause.** The receipt is dated by the wrong clocks, and no node knows the true date.
 
-**No fix is known.** It would take a source of time beyond the validators' clocks, which the test would then have to supply.
+**No fix is possible without another source of time.** Take a run in which all clocks are five minutes ahead, and the same run five minutes later with right clocks. Every node sees the same in both. The second must refuse the blob when its clock shows the receipt's date, so the first does too.

@@ -179,7 +179,13 @@ func (l *ledger) live(height uint64, at moment) bool {
 
 // isPastDate reports whether a node may refuse the block before next by its own clock: the headers allow it, and a whole window has really passed.
 func (l *ledger) isPastDate(next, tip *chain.Header, at moment) bool {
-	return l.genesis.IsPastDate(standing(next), standing(tip)) && at.clock().Sub(next.Time) > l.genesis.CharterAt(next.Height-1).Retention.Duration
+	find := func(height uint64) (chain.Anchor, bool) {
+		if h := l.header(height); h != nil {
+			return standing(h), true
+		}
+		return chain.Anchor{}, false
+	}
+	return l.genesis.IsPastDateAmong(standing(next), standing(tip), find) && at.clock().Sub(next.Time) > l.genesis.CharterAt(next.Height-1).Retention.Duration
 }
 
 // standing returns what expiry needs of a header. Computing two hashes for each read would take most of a run with large blocks.

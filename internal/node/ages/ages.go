@@ -117,7 +117,17 @@ func (w *Watch) holds(e edge) bool {
 		return ok
 	}
 	first, err := w.headers(e.Height)
-	return err == nil && e.Height <= asOf.Height && w.genesis.IsPastDate(first.Anchor(), asOf)
+	return err == nil && e.Height <= asOf.Height && w.isPastDate(first.Anchor(), asOf)
+}
+
+func (w *Watch) isPastDate(next, tip chain.Anchor) bool {
+	return w.genesis.IsPastDateAmong(next, tip, func(height uint64) (chain.Anchor, bool) {
+		h, err := w.headers(height)
+		if err != nil {
+			return chain.Anchor{}, false
+		}
+		return h.Anchor(), true
+	})
 }
 
 func (w *Watch) canJudgeBy(tip chain.Anchor) bool {
@@ -200,8 +210,8 @@ func (w *Watch) firstInWindow(from uint64, tip chain.Anchor) uint64 {
 			return true
 		}
 		next := h.Anchor()
-		return !w.genesis.IsPastDate(next, tip) || !slices.ContainsFunc(held, func(s seen) bool {
-			return w.genesis.HasLasted(next, s.Anchor, s.age) && w.genesis.IsPastDate(next, s.tip)
+		return !w.isPastDate(next, tip) || !slices.ContainsFunc(held, func(s seen) bool {
+			return w.genesis.HasLasted(next, s.Anchor, s.age) && w.isPastDate(next, s.tip)
 		})
 	}))
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 // Signers see only a header, so a quorum's nodes can have any announcement certified without a voting key.
@@ -27,7 +26,6 @@ func TestACharterThatNobodyHasApprovedIsNotLearned(t *testing.T) {
 }
 
 func TestAShorterRetentionHoldsNoBlockOnceAllEarlierOnesHaveExpired(t *testing.T) {
-	bug := known.Open(t, 2811, "still served")
 	n := chaintest.New(4, func(p *chain.Params) { p.Pace, p.Retention.Duration = chain.Eager, 2*time.Hour })
 	draft := n.Propose(0)
 	draft.Retention.Duration = time.Hour
@@ -40,7 +38,11 @@ func TestAShorterRetentionHoldsNoBlockOnceAllEarlierOnesHaveExpired(t *testing.T
 	if !n.Expired(first, tip) {
 		t.Fatal("the old charter's last block has not expired")
 	}
-	if !n.Expired(second, tip) && !n.IsPastDate(second, tip) {
-		bug.Error("the new charter's first block is still served, an hour after its window")
+	find := func(height uint64) (chain.Anchor, bool) { return first, height == first.Height }
+	if !n.Expired(second, tip) && !n.IsPastDateAmong(second, tip, find) {
+		t.Error("the new charter's first block is still served, an hour after its window")
+	}
+	if early := at(next.From+7200, 7200*time.Second); n.IsPastDateAmong(second, early, find) {
+		t.Error("it is refused before the old charter's last block has had its window")
 	}
 }
