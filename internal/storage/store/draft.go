@@ -1,35 +1,34 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 )
 
 // checkDraft checks that each header after the last whole file has a copy outside the index.
-// That of a block with a certificate is its entry, which [Store.Check] looks after.
+// That of a block with a certificate is its entry. [Store.Check] looks after those, and after the index's own headers.
 func (s *Store) checkDraft() error {
-	tip := s.Bounds().Tip.Height
-	number := (tip + 1) / entriesPerFile
+	tip := s.Bounds().Tip
+	number := (tip.Height + 1) / entriesPerFile
 	copies, err := s.openHeaders(number, draftSuffix)
 	if err != nil {
 		return err
 	}
 	defer copies.close()
-	for height := copies.first; height <= tip; height++ {
-		if _, err := s.certificate(height); err == nil {
-			continue
-		} else if !errors.Is(err, ErrPruned) && !errors.Is(err, ErrDamaged) {
+	for want := (Link{tip.Height, tip.Hash}); want.Height >= copies.first; {
+		b, err := s.index.brief(want.Height)
+		if errors.Is(err, ErrCorrupt) || err == nil && b.Hash() != want.Hash {
+			return nil
+		} else if err != nil {
 			return err
 		}
-		b, err := s.index.brief(height)
-		if err != nil {
-			return err
+		if _, err := s.certificate(want.Height); errors.Is(err, ErrPruned) || errors.Is(err, ErrDamaged) {
+			if _, found, err := s.ownHeader([]*headerFile{copies}, want); !found {
+				return cmp.Or(err, fmt.Errorf("the copy of header %d in %s: %w", want.Height, s.headerFilePath(number, draftSuffix), ErrDamaged))
+			}
 		}
-		if _, found, err := s.ownHeader([]*headerFile{copies}, Link{height, b.Hash()}); err != nil {
-			return err
-		} else if !found {
-			return fmt.Errorf("the copy of header %d in %s: %w", height, s.headerFilePath(number, draftSuffix), ErrDamaged)
-		}
+		want = Link{want.Height - 1, b.Parent}
 	}
 	return nil
 }

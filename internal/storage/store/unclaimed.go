@@ -75,7 +75,7 @@ func (s *Store) moveAside(numbers []uint64) error {
 		n := numbers[len(numbers)-1-i]
 		err = fs.Rename(s.segments.path(n), numberedPath(fs, folder, above+n, segmentSuffix))
 	}
-	s.options.Logger.Warn("moved aside segments that no catalog file describes: keep them until this node has caught up and has ended any search for older blocks", "folder", folder, "segments", len(numbers))
+	s.options.Logger.Warn("moved aside segments that no catalog file describes: keep them until this node has caught up and lacks no older block", "folder", folder, "segments", len(numbers))
 	return cmp.Or(err, durable.SyncDir(fs, folder), durable.SyncDir(fs, s.segments.dir))
 }
 
@@ -101,7 +101,7 @@ func (s *Store) saveUnclaimed(from location) error {
 	if err != nil {
 		return s.fuse.writeFailed(err)
 	}
-	s.options.Logger.Warn("saved the blobs that no catalog file describes: keep them until this node has caught up and has ended any search for older blocks", "file", path, "blobs", count)
+	s.options.Logger.Warn("saved the blobs that no catalog file describes: keep them until this node has caught up and lacks no older block", "file", path, "blobs", count)
 	return cmp.Or(s.fuse.writeFailed(file.Close()), s.saveDiscardedIndex())
 }
 
