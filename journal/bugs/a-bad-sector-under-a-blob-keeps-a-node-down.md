@@ -9,7 +9,7 @@
 
 **Cause.** The repair writes only the record's bytes. The kernel must first read the rest of the page, so the write fails without reaching the drive.
 
-**Fix.** One layer under all of the store's files, `sectorFS`, turns a bad sector into ordinary damage. The sector reads as zeros, which fail the checksum or hash that all data has. A write into it first replaces the whole page, which cures it, and the page's other blobs are then repaired in their turn.
+**Fix.** One layer under all of the store's files, package `sectors`, turns a bad sector into ordinary damage. The sector reads as zeros, which fail the checksum or hash that all data has. A write into it first replaces the whole page, which cures it, and the page's other blobs are then repaired in their turn.
 
 A sector counts as bad only if it fails four times, lies in a run of at most 64 KiB, and the device answers other reads before and after the last failure. Those reads pass the page cache by, and must bring something other than zeros, since a cache or a hole would answer for a dead device too. Any other failure is reported as before.
 

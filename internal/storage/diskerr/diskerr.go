@@ -3,7 +3,7 @@
 // None of its errors is damage. Damage is known only from bytes that were read
 // and are wrong, or from a file that is gone, and the owner of the file reports
 // it. A call that the system refused says nothing about the bytes, so no advice
-// here ever gives up any data.
+// here ever gives up any data. Package sectors tells a single bad sector from such a refusal.
 package diskerr
 
 import (

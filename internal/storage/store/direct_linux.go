@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"syscall"
@@ -23,24 +22,5 @@ func openDirect(file vfs.File) *os.File {
 func punchHole(file vfs.File, offset, size int64) {
 	if file.Fd() != vfs.InvalidFd {
 		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size)
-	}
-}
-
-// openUncached is [openDirect] for reads. It returns nil, and no error, if the file system has no such reads.
-func openUncached(file vfs.File) (*os.File, error) {
-	if file.Fd() == vfs.InvalidFd {
-		return nil, nil
-	}
-	direct, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", file.Fd()), os.O_RDONLY|syscall.O_DIRECT, 0)
-	if errors.Is(err, syscall.EINVAL) {
-		return nil, nil
-	}
-	return direct, err
-}
-
-// truncate cuts off zeros, which do little harm if they stay.
-func truncate(file vfs.File, size int64) {
-	if file.Fd() != vfs.InvalidFd {
-		_ = unix.Ftruncate(int(file.Fd()), size)
 	}
 }

@@ -248,7 +248,7 @@ func TestALongRunThatCannotBeReadIsNeitherDamageNorOverwritten(t *testing.T) {
 	disk := sectorAt(fs, newStore(fs, testDir, c.Genesis, Options{}).segments.path(1), 0)
 	s, small := c.open(t, disk, Options{}), c.add(0, c.blob(100))
 	ok(t, s.Commit(small, c.add(0, c.blob(100_000))))
-	disk.bytes = (maxBadPages + 1) * sectorBytes
+	disk.bytes = 17 * sectorBytes
 	disk.isBad.Store(true)
 	fails(t, errorOf(s.Blob(1, 0)), diskerr.ErrDevice)
 	fails(t, s.Repair(small), diskerr.ErrDevice)

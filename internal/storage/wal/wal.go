@@ -14,6 +14,7 @@ import (
 
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/sectors"
 )
 
 // ErrDamaged is returned by [Log.Append] until a damaged log has been rewritten.
@@ -38,11 +39,11 @@ type Log struct {
 func Open(fs vfs.FS, path string) (*Log, [][]byte, error) {
 	l := &Log{fs: fs, path: path}
 	var frames [][]byte
-	data, err := readLog(fs, path)
+	data, hasBadSector, err := readLog(fs, path)
 	switch {
 	case err == nil:
 		frames, l.damaged = decodeLog(data)
-		l.size = len(data)
+		l.size, l.damaged = len(data), l.damaged || hasBadSector
 	case errors.Is(err, os.ErrNotExist):
 		l.created = true
 	default:
@@ -65,11 +66,11 @@ func Open(fs vfs.FS, path string) (*Log, [][]byte, error) {
 // Verify reads a log that is not open and changes nothing. It returns
 // [ErrDamaged] if [Open] would find damage.
 func Verify(fs vfs.FS, path string) error {
-	data, err := readLog(fs, path)
+	data, hasBadSector, err := readLog(fs, path)
 	if err != nil {
 		return err
 	}
-	if _, damaged := decodeLog(data); damaged {
+	if _, damaged := decodeLog(data); damaged || hasBadSector {
 		return ErrDamaged
 	}
 	return nil
@@ -77,7 +78,7 @@ func Verify(fs vfs.FS, path string) error {
 
 // Read returns the frames that [Open] would, and changes nothing.
 func Read(fs vfs.FS, path string) ([][]byte, error) {
-	data, err := readLog(fs, path)
+	data, _, err := readLog(fs, path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	}
@@ -86,16 +87,17 @@ func Read(fs vfs.FS, path string) ([][]byte, error) {
 }
 
 // readLog returns a log's bytes. One that cannot be read, or is in another
-// release's format, is not damaged: it must not be rewritten.
-func readLog(fs vfs.FS, path string) ([]byte, error) {
-	data, err := durable.ReadFile(fs, path)
+// release's format, is not damaged: it must not be rewritten. One with a bad sector
+// is damaged wherever that lies, though zeros at its end look like a torn frame.
+func readLog(fs vfs.FS, path string) (data []byte, hasBadSector bool, err error) {
+	data, hasBadSector, err = sectors.ReadFile(fs, path)
 	if name, ok := formatOf(data); err == nil && ok && name != magic {
 		err = fmt.Errorf("%w %q", diskerr.ErrFormat, name)
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("cannot read %s: %w", path, diskerr.Explain(err))
+		return nil, false, fmt.Errorf("cannot read %s: %w", path, diskerr.Explain(err))
 	}
-	return data, err
+	return data, hasBadSector, err
 }
 
 // Damaged reports whether frames that were once durable have been lost.

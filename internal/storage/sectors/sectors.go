@@ -1,4 +1,9 @@
-package store
+// Package sectors makes a bad sector ordinary damage: it reads as zeros, which fail the owner's checksum or hash.
+// On a file system with checksums, every flipped bit is such a sector.
+//
+// A sector is bad only if it fails again and again, while the device, and not its cache, answers other reads before and after.
+// Every other failure is reported as it came, since the bytes may be sound.
+package sectors
 
 import (
 	"bytes"
@@ -7,28 +12,44 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
 const (
+	pageSize = 4096
 	// maxBadPages is the longest run of a file that counts as bad sectors. A longer one may lie on a device that has dropped out of a volume.
 	maxBadPages = 16
 	// maxWitnesses is how many other files may fail to be read before their device counts as failing.
 	maxWitnesses = 3
 )
 
-// sectorFS makes a bad sector ordinary damage: it reads as zeros, which fail the checksum or hash that all of the store's data has.
-// On a file system with checksums, every flipped bit is such a sector.
-//
-// A sector is bad only if it fails again and again, while the device, and not its cache, answers other reads before and after.
-// Every other failure is reported as it came, since the bytes may be sound.
+// Wrap returns a file system whose bad sectors read as zeros. It warns once for each file that has one.
+// It opens other files, to see whether the device answers, with some options.
+func Wrap(fs vfs.FS, logger *slog.Logger, probing ...vfs.OpenOption) vfs.FS {
+	if wrapped, twice := fs.(sectorFS); twice {
+		fs = wrapped.FS
+	}
+	return sectorFS{fs, logger, new(sync.Map), probing}
+}
+
+// ReadFile is [durable.ReadFile] for an owner that could take the zeros for a torn write, and so must be told of them.
+func ReadFile(fs vfs.FS, path string) (data []byte, hasBadSector bool, err error) {
+	wrapped := sectorFS{fs, slog.New(slog.DiscardHandler), new(sync.Map), nil}
+	data, err = durable.ReadFile(wrapped, path)
+	_, hasBadSector = wrapped.reported.Load(path)
+	return data, hasBadSector, err
+}
+
 type sectorFS struct {
 	vfs.FS
 	logger   *slog.Logger
 	reported *sync.Map // paths
+	probing  []vfs.OpenOption
 }
 
 func (fs sectorFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -163,7 +184,9 @@ func (f *sectorFile) uncached() *uncachedFile {
 
 // read returns zeros with any error.
 func (u *uncachedFile) read(number int64) ([]byte, error) {
-	page, size := new(appender).buffer(0, pageSize)[:pageSize], max(0, min(pageSize, u.size-number*pageSize))
+	memory := make([]byte, 2*pageSize)
+	aligned := -uintptr(unsafe.Pointer(unsafe.SliceData(memory))) % pageSize
+	page, size := memory[aligned:][:pageSize], max(0, min(pageSize, u.size-number*pageSize))
 	if n, err := u.reader.ReadAt(page, number*pageSize); int64(n) < size {
 		return make([]byte, size), err
 	}
@@ -225,7 +248,7 @@ func (fs sectorFS) answersBeside(path string) bool {
 }
 
 func (fs sectorFS) answers(path string) bool {
-	file, err := fs.FS.Open(path, NoWait)
+	file, err := fs.FS.Open(path, fs.probing...)
 	if err != nil {
 		return false
 	}
