@@ -25,6 +25,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/sectors"
 )
 
 const notesFile, linkName = "notes", "%d.link"
@@ -93,7 +94,7 @@ func linkFile(number uint64) string { return fmt.Sprintf(linkName, number) }
 // read returns a file's content in each folder, or nil where it is missing.
 func (d *Dir) read(name string) (copies [][]byte, _ error) {
 	for _, folder := range d.folders {
-		data, err := durable.ReadFile(d.fs, d.fs.PathJoin(folder, name))
+		data, _, err := sectors.ReadFile(d.fs, d.fs.PathJoin(folder, name))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return nil, fmt.Errorf("cannot read the charters: %w", err)
 		}

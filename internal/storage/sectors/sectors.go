@@ -150,13 +150,10 @@ func (f *sectorFile) readAround(p []byte, offset int64, failure error) (n int, e
 		}
 		n += copy(p[n:], page[at%pageSize:])
 	}
-	switch n {
-	case 0:
-		return 0, failure
-	case len(p):
-		return n, nil
+	if n < len(p) {
+		return n, io.EOF
 	}
-	return n, io.EOF
+	return n, nil
 }
 
 // uncachedFile reads single pages, from the device itself where the system allows that.
