@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -56,7 +57,9 @@ func (l *nodeList) add(node string) (int, error) {
 	if !slices.Contains(l.addresses, address) {
 		l.urls, l.addresses = append(l.urls, u), append(l.addresses, address)
 	}
-	return slices.Index(l.addresses, address), nil
+	at := slices.Index(l.addresses, address)
+	l.urls[at].User = cmp.Or(l.urls[at].User, u.User)
+	return at, nil
 }
 
 // ErrPlainToken is [New]'s refusal to send a token where others may read it. See [Config.PlainTokens].

@@ -237,7 +237,7 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob, lastSent 
 			defer func() { ended <- struct{}{} }()
 			receipts, err := f.sendPieces(AsPieces(ctx), wanted, batch)
 			if copy(committed[i*size:], receipts); err == nil {
-				f.uplink.note(beside, time.Since(began))
+				f.uplink.note(beside, time.Since(began), f.Genesis.BlockInterval.Duration)
 			} else {
 				failure.CompareAndSwap(nil, &err)
 				stop()

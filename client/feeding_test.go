@@ -17,10 +17,10 @@ import (
 )
 
 // runWithSlots is [run] for a chain whose blocks take so many blobs.
-func runWithSlots(t *testing.T, slots int, test func(context.Context, *apitest.Network)) {
+func runWithSlots(t *testing.T, slots int, test func(context.Context, *apitest.Network), adjust ...func(*chain.Params)) {
 	synctest.Test(t, func(t *testing.T) {
 		defer awaitRenewals()
-		n := apitest.New(func(p *chain.Params) { p.MaxBlobs = slots })
+		n := apitest.New(append(adjust, func(p *chain.Params) { p.MaxBlobs = slots })...)
 		defer n.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
@@ -102,7 +102,11 @@ func TestASavedSignedBatchGetsItsReceiptsAgainAfterTheLimitsShrank(t *testing.T)
 		if _, err := post(); !errors.Is(err, client.ErrTooLarge) {
 			t.Errorf("after the retry window: %v", err)
 		}
-	})
+		time.Sleep(2 * n.Retention.Duration)
+		if _, err := post(); !errors.Is(err, client.ErrTooLarge) {
+			t.Errorf("after the retention: %v", err)
+		}
+	}, func(p *chain.Params) { p.Retention.Duration = 5 * time.Minute })
 }
 
 func TestASignedBatchIsNotCalledTooLargeWhileNoNodeAnswers(t *testing.T) {
@@ -124,6 +128,21 @@ func TestASignedBatchIsNotCalledTooLargeWhileNoNodeAnswers(t *testing.T) {
 		}))
 		if _, err := c.PostBatch(ctx, "a", []byte("1"), []byte("2"), []byte("3")); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestWaitingForSlowBlocksIsNotTakenForANarrowUplink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer awaitRenewals()
+		const interval = 12 * time.Second
+		n := apitest.New(func(p *chain.Params) {
+			p.MaxBlobs, p.BlockInterval.Duration, p.Retention.Duration = 128, interval, time.Hour
+		})
+		defer n.Close()
+		began := time.Now()
+		if _, err := must(startWith("", n, n.Add())).PostPayload(t.Context(), "a", randomBytes(8<<20)); err != nil || time.Since(began) > 4*interval {
+			t.Errorf("the payload took %v: %v", time.Since(began), err)
 		}
 	})
 }

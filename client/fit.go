@@ -39,11 +39,11 @@ func (c *Client) charterFor(ctx context.Context, refs []chain.BlobRef) (*chain.C
 	} else if ArePieces(ctx) { // They are sent in halves, which are repeats too.
 		return nil, nil
 	}
-	last, err := c.block(ctx, brief, end)
+	last, _, err := c.TracesAt(ctx, end) // The block may have expired.
 	if err != nil {
 		return nil, err
 	}
-	if tip, err := c.Testified(ctx); err != nil || !ch.IsRepeat(tip.Header().Elapsed, last.Header().Elapsed) {
+	if tip, err := c.Testified(ctx); err != nil || !ch.IsRepeat(tip.Header().Elapsed, last.Elapsed) {
 		return nil, err
 	}
 	return ch, nil

@@ -141,9 +141,11 @@ var errNotSent = errors.New("the post was not sent")
 func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, blobs [][]byte, taken *atomic.Int32) ([]Proven, error) {
 	ns := refs[0].Namespace
 	send := func() ([]Proven, error) {
-		if err := c.checkWriter(ctx, n, ns); errors.Is(err, ErrForbidden) {
-			return c.savedOrElse(ctx, n, refs, err)
-		} else if err != nil {
+		err := c.checkWriter(ctx, n, ns)
+		if errors.Is(err, ErrForbidden) {
+			err = c.unlessRepeat(ctx, n, refs[0], err)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errNotSent, err)
 		}
 		elapsed, known := c.time.read()
@@ -190,24 +192,21 @@ func (c *Client) checkWriter(ctx context.Context, n Node, ns chain.Namespace) er
 	return nil
 }
 
-// savedOrElse returns the receipts of blobs that are all saved within the retry window, as by a writer that has since been replaced.
-func (c *Client) savedOrElse(ctx context.Context, n Node, refs []chain.BlobRef, refusal error) (receipts []Proven, _ error) {
-	for _, ref := range refs {
-		r, err := n.ReceiptIn(ctx, ref.Namespace, ref.Commitment)
-		var latest chain.Certified
-		if err == nil {
-			latest, err = c.latestFrom(ctx, n, brief)
-		}
-		if err != nil && !isFinal(err) {
-			refusal = err
-		}
-		ch := c.genesis.CharterAt(r.Height)
-		if err != nil || r.BlobRef != ref || r.WindowEnd() <= latest.Header().Time.Add(ch.Retention.Duration-ch.RetryWindow()) {
-			return nil, fmt.Errorf("%w: %w", errNotSent, refusal)
-		}
-		receipts = append(receipts, Proven{Receipt: r})
+// unlessRepeat drops the refusal of a writer whose post begins with a blob that is saved within the retry window. The node then gives the post's receipts, if it has all.
+func (c *Client) unlessRepeat(ctx context.Context, n Node, ref chain.BlobRef, refusal error) error {
+	r, err := n.ReceiptIn(ctx, ref.Namespace, ref.Commitment)
+	var latest chain.Certified
+	if err == nil {
+		latest, err = c.latestFrom(ctx, n, brief)
 	}
-	return receipts, nil
+	ch := c.genesis.CharterAt(r.Height)
+	switch {
+	case err != nil && !isFinal(err):
+		return err
+	case err != nil || r.BlobRef != ref || r.WindowEnd() <= latest.Header().Time.Add(ch.Retention.Duration-ch.RetryWindow()):
+		return refusal
+	}
+	return nil
 }
 
 // learnTime gets the latest block from a node. From one that cannot commit it gets the last

@@ -29,10 +29,11 @@ func (u *uplink) limit(wanted int) int {
 }
 
 // note takes how long a batch took beside so many pieces in all. A quick one may have left the link idle, so only a slow one lowers the limit.
-func (u *uplink) note(pieces int, took time.Duration) {
+func (u *uplink) note(pieces int, took, interval time.Duration) {
 	if u == nil {
 		return
 	}
+	took -= 2 * max(0, interval-time.Second) // That much may have been the wait for a slow block.
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if carried := int(time.Duration(pieces) * batchTime / max(took, time.Millisecond)); carried > u.pieces || took > batchTime {

@@ -129,3 +129,11 @@ func TestTheRunbookNeverCopiesAnUnfinishedStore(t *testing.T) {
 	expectStep(t, p, "rm -r /var/lib/barge/data; touch /backup/store/blobs/restoring", backups, "")
 	expectStep(t, p, steps[1], backups, "the copy is unfinished")
 }
+
+// A small stack stands for many files, since it lowers the limit on a command's arguments.
+func TestTheRunbookFindsTheBlocksOfAVeryLargeBackup(t *testing.T) {
+	t.Parallel()
+	_, p, backups, steps := lostNode(t)
+	expectStep(t, p, "cd /backup/store/blobs; seq -f '9%0199.0f' 2000 | xargs touch", backups, "")
+	expectStep(t, p, "ulimit -s 1024\n"+steps[1], backups, "")
+}

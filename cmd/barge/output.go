@@ -1,19 +1,39 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
 
 // writeOutput leaves the file that the user has named whole, or as it was. A device or a pipe cannot be replaced, and is written to.
 func writeOutput(path string, data []byte) error {
-	if info, err := os.Stat(path); err == nil && (!info.Mode().IsRegular() || filepath.Dir(path) == "/dev" || filepath.Dir(path) == "/dev/fd") {
+	old, err := os.Stat(path)
+	if err == nil && (!old.Mode().IsRegular() || filepath.Dir(path) == "/dev" || filepath.Dir(path) == "/dev/fd") {
 		return os.WriteFile(path, data, 0o644)
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
+	folder, _ := filepath.Split(path)
+	if target, err := os.Readlink(path); err == nil && filepath.IsAbs(target) {
+		return writeOutput(target, data)
+	} else if err == nil {
+		return writeOutput(folder+target, data)
 	}
-	return renameio.WriteFile(path, data, 0o644, renameio.WithTempDir(filepath.Dir(path)))
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o644), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup()
+	if old != nil {
+		owner := old.Sys().(*syscall.Stat_t)
+		_ = file.Chown(int(owner.Uid), int(owner.Gid)) // Only root may give a file away.
+	}
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
 }

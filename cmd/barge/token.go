@@ -59,9 +59,9 @@ func tokenAddCommand() *cobra.Command {
 			return fmt.Errorf("this node serves plain HTTP on %s, where others could read a token: in %s set api.tls_cert and api.tls_key, or api.plain_tokens behind a proxy that ends TLS",
 				config.API.Listen, dir.Path(home.ConfigFile))
 		}
-		grant := token.Grant{Name: args[0], Share: *share}
-		if cmd.Flags().Changed("share") && *share == 0 {
-			return errors.New("a token's share is at least one blob")
+		grant := token.Grant{Name: args[0], Share: *share, Grows: !cmd.Flags().Changed("share")}
+		if err := updateShare(dir, &grant); err != nil {
+			return err
 		}
 		for _, ns := range *namespaces {
 			grant.Namespaces = append(grant.Namespaces, chain.Namespace(ns))
@@ -72,6 +72,18 @@ func tokenAddCommand() *cobra.Command {
 		}
 		return err
 	})
+}
+
+// updateShare gives a grant the share that it has now.
+func updateShare(dir home.Dir, grant *token.Grant) error {
+	if !grant.Grows {
+		return nil
+	}
+	g, err := home.ReadGenesis(dir.Path(home.GenesisFile))
+	if err == nil {
+		grant.Share = grant.ShareUnder(g.NewestCharter())
+	}
+	return err
 }
 
 func tokenListCommand() *cobra.Command {
@@ -87,13 +99,9 @@ func tokenListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		for i, grant := range grants {
-			if grant.Share == 0 {
-				g, err := home.ReadGenesis(dir.Path(home.GenesisFile))
-				if err != nil {
-					return err
-				}
-				grants[i].Share = grant.ShareUnder(g.NewestCharter())
+		for i := range grants {
+			if err := updateShare(dir, &grants[i]); err != nil {
+				return err
 			}
 		}
 		if *asJSON {

@@ -9,6 +9,6 @@
 
 **Cause.** The node and the client checked the writer before they looked for a repeat.
 
-**Fix.** Both look for the receipts of all blobs before they let that refusal stand. The client does so without signing.
+**Fix.** The node looks for the receipts of all blobs before it lets that refusal stand. The client signs if the first blob is a repeat.
 
 **Cost.** A key that was never a writer also gets 200 for bytes that are saved already. That takes no slot, and the receipt is public.

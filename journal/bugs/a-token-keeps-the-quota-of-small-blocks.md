@@ -9,6 +9,6 @@
 
 **Cause.** `barge token add` writes the default, four blocks, into the token's file as a number.
 
-**Fix.** A token without `--share` has none in its file, and gets four blocks of the charter in force.
+**Fix.** A token without `--share` is marked so in its file, and gets four blocks of the charter in force.
 
-**Cost.** An older token keeps its number, since the file does not say whether that was asked for. Deleting `share` from the file frees it.
+**Cost.** An older token keeps its number, since the file does not say whether that was asked for. Adding `"grows": true` to the file frees it.

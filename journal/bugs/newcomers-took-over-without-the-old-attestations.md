@@ -9,7 +9,7 @@
 
 **Cause.** A node copies old attestations only after it has synced, and a newcomer showed its readiness meanwhile. Besides, it gave a page up after any three answers, which could all be those of other newcomers.
 
-**Fix.** A newcomer is not ready until it has gone through the window. It leaves a page incomplete only once every peer has answered, or after 8 s.
+**Fix.** A newcomer is not ready until it has gone through the window. It leaves a page incomplete only once every peer has answered, or after 32 ticks that brought a block.
 
 **Failed attempt.** One answer of a lone peer is not enough. An answer does not name its page, so that for the recent blocks passed for the first page's.
 

@@ -30,6 +30,10 @@ func TestATokensDefaultQuotaGrowsWithTheBlocks(t *testing.T) {
 	c := newConsole(t, 1).launch()
 	node := harness.Client(c.All[0])
 	node.Token = c.addToken()
+	files, _ := filepath.Glob(filepath.Join(string(c.All[0].Dir.Tokens()), "*.json"))
+	if data, err := os.ReadFile(files[0]); !strings.Contains(string(data), `"share": 24`) {
+		t.Errorf("a node of 1.0.0 needs a share in the file: %s, %v", data, err)
+	}
 	c.enact(c.propose("--set", "max_blobs=256"))
 	if status, answer := c.postBatch(node, 200, 32); status != http.StatusOK {
 		t.Errorf("a batch that fits a block got %s", answer)

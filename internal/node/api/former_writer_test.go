@@ -1,8 +1,11 @@
 package api_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
+	"path"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,12 +16,26 @@ import (
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
+type countingReceipts struct {
+	http.RoundTripper
+	count *atomic.Int32
+}
+
+func (c countingReceipts) RoundTrip(r *http.Request) (*http.Response, error) {
+	if path.Base(r.URL.Path) == "receipt" {
+		c.count.Add(1)
+	}
+	return c.RoundTripper.RoundTrip(r)
+}
+
 func TestASavedPostGetsItsReceiptAgainAfterItsWriterWasReplaced(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		ctx, node := t.Context(), n.Add()
 		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{node.URL}, Key: &writer, HTTP: n.HTTP}))
 		defer time.Sleep(time.Minute) // The client renews its testimony for a while.
 		saved := must(c.Post(ctx, "a", []byte("saved")))
+		batch := bytes.Fields([]byte("1 2 3 4 5 6"))
+		must(c.PostBatch(ctx, "a", batch...))
 		node.Enforce(new(n.FirstRegistry.With(chain.Registration{Name: "a", Writers: []chain.PublicKey{chaintest.Key("successor").Public()}})))
 		for how, post := range map[string]func([]byte) (chain.Receipt, error){
 			"unsigned": func(data []byte) (chain.Receipt, error) { return node.Post(ctx, "a", data) },
@@ -35,6 +52,12 @@ func TestASavedPostGetsItsReceiptAgainAfterItsWriterWasReplaced(t *testing.T) {
 				t.Errorf("%s, the repeat got %v", how, err)
 			}
 			wantCode(t, how+", a new blob", errOf(post([]byte("new"))), client.ErrForbidden)
+		}
+		var lookups atomic.Int32
+		counting := &http.Client{Transport: countingReceipts{n.HTTP.Transport, &lookups}}
+		c = must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{node.URL}, Key: &writer, HTTP: counting}))
+		if _, err := c.PostBatch(ctx, "a", batch...); err != nil || lookups.Load() > 1 {
+			t.Errorf("a saved batch took %d lookups: %v", lookups.Load(), err)
 		}
 	}, ownedByWriter)
 }

@@ -80,5 +80,7 @@ func (a *Attester) servePage(p *peer, from uint64) {
 	for _, e := range a.read(from, wire.PageOfAttestations) {
 		m.List = append(m.List, e.Attestation)
 	}
-	a.send(m, p)
+	if len(m.List) == wire.PageOfAttestations || from >= a.firstRecent() || !a.sweeper.isYetToCopy(from) {
+		a.send(m, p)
+	}
 }

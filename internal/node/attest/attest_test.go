@@ -480,3 +480,34 @@ func TestAPageIsNotGivenUpWhileAPeerHasYetToAnswer(t *testing.T) {
 		t.Errorf("it has copied %d of %d", len(late.read(1, old)), old)
 	}
 }
+
+func TestNewNodesThatAreCutOffTogetherGiveNoPageUp(t *testing.T) {
+	w := newWorld(t, 1)
+	for w.run(1); len(w.blocks) < 600; w.run(1) {
+		w.commit(50)
+	}
+	first := w.add("first")
+	second := w.add("second", first)
+	w.run(200)
+	first.Connected(wire.Contact{Key: w.nodes[0].Key})
+	w.nodes[0].Connected(wire.Contact{Key: first.Key})
+	w.run(200)
+	for _, n := range []*node{first, second} {
+		if old := n.firstRecent() - 1; uint64(len(n.read(1, old))) != old || !n.sweeper.isThrough {
+			t.Errorf("%s has copied %d of %d", n.name, len(n.read(1, old)), old)
+		}
+	}
+}
+
+func TestAPageThatNobodyHasHoldsNoSweepUpWhileTheChainRuns(t *testing.T) {
+	w := newWorld(t, 1)
+	w.commit(600)
+	first := w.add("first", w.nodes[0])
+	second := w.add("second", first)
+	for ticks := 0; !second.sweeper.isThrough; ticks++ {
+		w.commit(1)
+		if w.run(1); ticks > 400 {
+			t.Fatalf("the sweep is at height %d", second.sweeper.next)
+		}
+	}
+}

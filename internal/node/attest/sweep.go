@@ -1,6 +1,7 @@
 package attest
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
@@ -8,7 +9,7 @@ import (
 	"github.com/barge-chain/barge/internal/storage/attestdir"
 )
 
-// A page is left as it is once every peer has answered for it, or else after so many ticks. What is still missing then waits for a client to ask.
+// A page is left as it is once every peer has answered for it, or else after so many ticks that have brought a block. What is still missing then waits for a client to ask.
 // It always takes several answers, since one does not name its page.
 const answersPerPage, ticksPerPage = 3, 32
 
@@ -18,6 +19,8 @@ type sweeper struct {
 	answers, ticks int     // for it
 	answered       []*peer // likewise
 	isThrough      bool    // It has reached the recent blocks since the node last synced.
+	tip            uint64  // at the last tick
+	enoughAt       uint64  // the tip since which it has been asked for enough, or zero
 	turn           int     // among the peers
 	// asked has the first height of the page that each peer owes.
 	asked map[*peer]uint64
@@ -28,6 +31,9 @@ func (a *Attester) sweep() {
 	if a.standing.Syncing {
 		s.isThrough = false
 		return
+	}
+	if tip := a.Blocks.Bounds().Tip.Height; tip != s.tip {
+		s.tip, s.ticks = tip, s.ticks+1
 	}
 	const pagesPerTick = 4
 	for range pagesPerTick {
@@ -44,20 +50,29 @@ func (a *Attester) sweep() {
 			return
 		}
 		if !a.hasAskedEnough() && uint64(len(a.read(s.next, end-s.next))) < end-s.next {
-			s.ticks++
 			a.askPage(s.next)
 			return
 		}
-		s.next, s.answers, s.ticks, s.answered = end, 0, 0, nil
+		s.isThrough = s.isThrough || end == a.firstRecent()
+		s.next, s.answers, s.ticks, s.answered, s.enoughAt = end, 0, 0, nil, 0
 	}
 }
 
 // hasAskedEnough is not content with the first few answers, which may all be those of other new nodes.
+// The chain must also have gone on since, or those may be all that are in reach.
 func (a *Attester) hasAskedEnough() bool {
 	s := &a.sweeper
 	owesAnswer := func(p *peer) bool { return !p.hasLied && !slices.Contains(s.answered, p) }
-	return s.answers >= answersPerPage && (!slices.ContainsFunc(a.peers, owesAnswer) || s.ticks >= max(ticksPerPage, len(a.peers)))
+	if s.answers < answersPerPage || slices.ContainsFunc(a.peers, owesAnswer) && s.ticks < max(ticksPerPage, len(a.peers)) {
+		s.enoughAt = 0
+		return false
+	}
+	s.enoughAt = cmp.Or(s.enoughAt, s.tip)
+	return s.tip > s.enoughAt+1
 }
+
+// isYetToCopy reports whether a page that this node lacks says nothing of what its peers have.
+func (s *sweeper) isYetToCopy(from uint64) bool { return !s.isThrough && from > s.next }
 
 func (a *Attester) askPage(from uint64) {
 	s := &a.sweeper

@@ -6,7 +6,6 @@
 package token
 
 import (
-	"cmp"
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/json"
@@ -36,15 +35,22 @@ const extension = ".json"
 type Grant struct {
 	Name       string            `json:"name"`
 	Namespaces []chain.Namespace `json:"namespaces"`
-	// Share is how many of its blobs may wait at one node at a time. If it is zero, that follows the size of the blocks.
-	Share int `json:"share,omitempty"`
+	// Share is how many of its blobs may wait at one node at a time.
+	Share int `json:"share"`
+	// Grows says that the share is the default, which follows the size of the blocks. Nodes of 1.0.0 go by Share alone.
+	Grows bool `json:"grows,omitempty"`
 }
 
-// defaultBlocks is how many blocks' worth may wait, unless a grant has a share.
+// defaultBlocks is how many blocks' worth may wait by default.
 const defaultBlocks = 4
 
 // ShareUnder returns how many blobs may wait while a charter is in force.
-func (g Grant) ShareUnder(ch *chain.Charter) int { return cmp.Or(g.Share, defaultBlocks*ch.MaxBlobs) }
+func (g Grant) ShareUnder(ch *chain.Charter) int {
+	if g.Grows {
+		return defaultBlocks * ch.MaxBlobs
+	}
+	return g.Share
+}
 
 // Allows reports whether g covers a namespace.
 func (g Grant) Allows(ns chain.Namespace) bool { return slices.Contains(g.Namespaces, ns) }
@@ -55,7 +61,7 @@ func (g Grant) validate() error {
 		return fmt.Errorf("the name %q is not 1 to 32 characters of a-z, 0-9 and -", g.Name)
 	case len(g.Namespaces) == 0:
 		return errors.New("a token needs at least one namespace")
-	case g.Share < 0:
+	case g.Share < 1:
 		return errors.New("a token's share is at least one blob")
 	}
 	for _, ns := range g.Namespaces {

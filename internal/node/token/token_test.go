@@ -66,7 +66,7 @@ func TestBadGrantsTurnNothingOn(t *testing.T) {
 		{Name: "../acme", Namespaces: acme.Namespaces, Share: 1},
 		{Name: "acme", Share: 1},
 		{Name: "acme", Namespaces: []chain.Namespace{"A"}, Share: 1},
-		{Name: "acme", Namespaces: acme.Namespaces, Share: -1},
+		{Name: "acme", Namespaces: acme.Namespaces},
 	} {
 		if _, err := folder.Add(g); err == nil || isInUse(t, folder) {
 			t.Errorf("%+v: %v", g, err)

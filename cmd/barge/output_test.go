@@ -1,0 +1,23 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+)
+
+func TestAnOutputKeepsItsLinkAndItsOwner(t *testing.T) {
+	t.Chdir(t.TempDir())
+	owner := os.Getuid()
+	if owner == 0 {
+		owner = 1234
+	}
+	if err := errors.Join(os.Symlink("file", "link"), writeOutput("link", []byte("first")), os.Chown("file", owner, -1), writeOutput("link", []byte("second"))); err != nil {
+		t.Fatal(err)
+	}
+	data, _ := os.ReadFile("file")
+	if info, err := os.Stat("file"); err != nil || string(data) != "second" || int(info.Sys().(*syscall.Stat_t).Uid) != owner {
+		t.Errorf("the file has %q, or another owner: %v", data, err)
+	}
+}
