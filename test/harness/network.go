@@ -200,7 +200,8 @@ func (n *Network) WaitBlocks(blocks uint64, nodes ...*devnet.Process) {
 	n.t.Helper()
 	var target uint64
 	for _, p := range nodes {
-		target = max(target, n.Status(p).Height+blocks)
+		// A node closes its API for a moment when a peer passes an order on.
+		target = max(target, n.WaitStatus(p, "answers", func(client.Status) bool { return true }).Height+blocks)
 	}
 	for _, p := range nodes {
 		n.WaitStatus(p, fmt.Sprint("reaches height ", target), func(s client.Status) bool { return s.Height >= target })

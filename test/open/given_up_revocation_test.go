@@ -47,7 +47,6 @@ func expectRevokedAfterRollback(t *testing.T, verdict interface{ Error(...any) }
 	}
 	n.Must(befall(n.Validators[0].Dir))
 	n.Start(n.All...)
-	n.WaitReady(n.All...) // A node closes its API for a moment when it gets the order.
 	n.WaitBlocks(4, n.All...)
 	n.WaitReady(n.All...)
 	writer, err := client.New(client.Config{Genesis: n.Genesis.Copy(), Nodes: []string{n.Validators[0].API}, Key: &key})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -17,7 +18,9 @@ func (h *Home) readTicket() error {
 	}
 	var ticket chain.Ticket
 	if err := ReadJSON(h.Dir.Path(TicketFile), &ticket); !errors.Is(err, fs.ErrNotExist) {
-		h.Ticket = &ticket
+		if h.Ticket = &ticket; err == nil && !h.mayBeOfThisNetwork() {
+			return h.CheckAdmission()
+		}
 		return err
 	}
 	_, isMember := h.Charter().NameOf(h.Key.Public())
@@ -25,6 +28,15 @@ func (h *Home) readTicket() error {
 		return nil
 	}
 	return fmt.Errorf("%s: the key is not a validator's in %s, and there is no %s for a follower: check that the genesis is this network's", h.Dir, GenesisFile, TicketFile)
+}
+
+// mayBeOfThisNetwork is false if nothing but its ticket could tie a follower to the genesis. A wrong genesis is then far likelier than a lacking charter.
+func (h *Home) mayBeOfThisNetwork() bool {
+	_, err := os.Stat(h.Dir.Path(KeysFolder))
+	return err == nil || slices.ContainsFunc(h.Config.Contacts, func(c Contact) bool {
+		_, isKnown := h.Charter().NameOf(c.Key)
+		return isKnown
+	})
 }
 
 // CheckAdmission fails unless the known charters let the node in, as a validator or by its ticket. A later charter may do so,
