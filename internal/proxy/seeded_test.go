@@ -24,7 +24,7 @@ import (
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
-var seeds = flag.Uint64("seeds", 6, "how many histories of faults the archive is put through")
+var seeds = flag.Uint64("seeds", defaultSeeds, "how many histories of faults the archive is put through")
 
 // The seed fixes the faults, and not the order of goroutines. One history in three has an order, and one an outage that outlasts the window.
 func TestEveryConfirmedFrameIsServedOrWasReportedMissing(t *testing.T) {

@@ -1,0 +1,6 @@
+//go:build race
+
+package proxy
+
+// With the race detector a history takes half a minute.
+const defaultSeeds = 2
