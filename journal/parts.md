@@ -16,6 +16,8 @@ The archive read a file of 32 headers, added some, and put it back. A false answ
 
 Only the last was built. What it puts comes from memory, and never from the store. The library's own retry of a put is off, since the first try could land after a later put.
 
+At first a post that saved its own block wrote a part for it. At a slow bucket every post does, which [starved the archive](bugs/posts-starve-the-archive-at-a-distant-bucket.md) and [made reads too slow](bugs/a-slow-bucket-gives-no-expired-frame.md). Posts now share a second draft.
+
 ## What it does not merge
 
 One function judges a segment, and one adds to it. But blocks inside the window still come as a stream, and expired headers one segment at a time. A fill must outrun the window's edge, and a new stream for each segment would cost a distant proxy too many round trips.

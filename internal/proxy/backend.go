@@ -72,20 +72,39 @@ func (b backend) Block(ctx context.Context, _ chain.Namespace, height uint64) (c
 	return section{block, b}, err
 }
 
-// once needs no quorum.
-func (b backend) once(ctx context.Context, _ chain.Namespace, height uint64) (connector.Block, error) {
+// once needs no quorum. If the nodes' block does not fit, it waits for the archive, which alone has those that were given up.
+func (b backend) once(ctx context.Context, _ chain.Namespace, height uint64, fits func(connector.Block) bool) (connector.Block, error) {
+	isSought := func(block archive.Block) bool { return fits(section{block, b}) }
+	var other atomic.Pointer[archive.Block]
 	block, err := read(ctx, b, height,
+		func(ctx context.Context) (archive.Block, error) { return b.soughtBlock(ctx, height, isSought) },
 		func(ctx context.Context) (archive.Block, error) {
-			block, err := b.archivedBlock(ctx, height)
-			if errors.Is(err, archive.ErrLacks) && !b.watch.isMoving() {
-				if blocks, _ := b.archive.Unvouched(ctx, height); len(blocks) > 0 {
-					return blocks[0], nil
-				}
+			block, err := b.fromNodes(client.Unvouched(ctx), height)
+			if err == nil && !isSought(block) && b.archive.Report().Failure == "" {
+				other.Store(&block)
+				err = errors.New("the nodes have another block there")
 			}
 			return block, err
-		},
-		func(ctx context.Context) (archive.Block, error) { return b.fromNodes(client.Unvouched(ctx), height) })
+		})
+	if err != nil && other.Load() != nil {
+		block, err = *other.Load(), nil
+	}
 	return section{block, b}, err
+}
+
+// soughtBlock looks among all that the archive has at a height. Failing that, it returns the chain's.
+func (b backend) soughtBlock(ctx context.Context, height uint64, isSought func(archive.Block) bool) (archive.Block, error) {
+	blocks, err := b.archive.Blocks(ctx, height)
+	if i := slices.IndexFunc(blocks, isSought); i >= 0 {
+		return blocks[i], nil
+	}
+	aside, _ := b.archive.Unvouched(ctx, height) // A miss is never final.
+	if i := slices.IndexFunc(aside, isSought); i >= 0 {
+		return aside[i], nil
+	} else if err != nil {
+		return archive.Block{}, err
+	}
+	return b.archivedBlock(ctx, height)
 }
 
 func (b backend) fromNodes(ctx context.Context, height uint64) (archive.Block, error) {
@@ -133,7 +152,7 @@ func (backend) Pieces(_ context.Context, m chain.Manifest, at chain.Receipt) ([]
 
 // archivedBlock needs the nodes only for a block from before the last order or charter that the proxy knows of, if the archive has no path to it.
 func (b backend) archivedBlock(ctx context.Context, height uint64) (archive.Block, error) {
-	blocks, err := b.archive.Blocks(ctx, height)
+	blocks, err := b.archive.Blocks(context.WithoutCancel(ctx), height) // If it is too slow for this read, the next finds it cached.
 	if err != nil {
 		return archive.Block{}, err
 	}

@@ -123,7 +123,8 @@ type Host struct {
 	// They are tried first, so a host that has kept a block which was given up still serves its pointers.
 	Known func(ctx context.Context, height uint64) []Block
 	// Once, if not nil, stands in for Block when a pointer is followed. It may give a block that has been given up, and so needs no quorum.
-	Once func(ctx context.Context, ns chain.Namespace, height uint64) (Block, error)
+	// It prefers one that fits.
+	Once func(ctx context.Context, ns chain.Namespace, height uint64, fits func(Block) bool) (Block, error)
 	// Expired, if not nil, is asked for a block that a manifest names and Block cannot give. Anybody can name any block, also one that the host never had.
 	Expired func(ctx context.Context, height uint64) (Outline, error)
 	// BeginRead, if not nil, is called when a JSON-RPC call has turned out to be a read. An error refuses the call.

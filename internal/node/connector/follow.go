@@ -57,11 +57,7 @@ func (h *Host) Follow(ctx context.Context, ns chain.Namespace, encoded []byte) (
 			return frame, err
 		}
 	}
-	blockAt := h.Block
-	if h.Once != nil {
-		blockAt = h.Once
-	}
-	block, err := blockAt(ctx, ns, p.height)
+	block, err := h.blockFor(ctx, ns, p)
 	if err != nil {
 		return Frame{}, h.Failure(err)
 	}
@@ -77,6 +73,20 @@ func (h *Host) Follow(ctx context.Context, ns chain.Namespace, encoded []byte) (
 			"If the operator has given blocks up, ask another node, or post the frame again and restore its pointer.", p.height)
 	}
 	return frame, err
+}
+
+// blockFor returns a block at a pointer's height: if the host can choose, one that the pointer names or that has its blob.
+func (h *Host) blockFor(ctx context.Context, ns chain.Namespace, p pointer) (Block, error) {
+	if h.Once == nil {
+		return h.Block(ctx, ns, p.height)
+	}
+	return h.Once(ctx, ns, p.height, func(block Block) bool {
+		has := func(marked bool) bool {
+			_, found, _ := block.Find(chain.BlobRef{Namespace: ns, Commitment: p.commitment, Manifest: marked})
+			return found
+		}
+		return p.names(block.Header()) || has(false) || has(true)
+	})
 }
 
 func (h *Host) ownPointer(ns chain.Namespace, encoded []byte) (pointer, error) {

@@ -29,9 +29,6 @@ import (
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
-// cachedSegments is enough for a few readers that scan, each of which also looks back for a payload's pieces.
-const cachedSegments = 8
-
 // ErrLacks says that the store works, and that the thing is absent from it or damaged.
 var ErrLacks = errors.New("the archive lacks it")
 
@@ -52,14 +49,10 @@ type Archive struct {
 	wanted chan uint64 // to the worker that follows the chain
 	writer chan *signs // has its one value taken while the progress is rewritten
 
-	mu       sync.Mutex
-	cache    []cachedSegment // the newest last
-	rewrites int             // of segments, so that none is cached that was read before one
-}
-
-type cachedSegment struct {
-	key string
-	segment
+	mu      sync.Mutex
+	cache   []cachedSegment     // the newest last
+	loading map[string]*loading // by key, unless the segment has changed since the load began
+	posted  [2]*posted          // of neighbouring segments
 }
 
 // New makes no request. The nodes are those of c, and are asked only how far back they reach.
@@ -71,7 +64,8 @@ func New(c *client.Client, nodes []client.Node, ns chain.Namespace, store object
 	s.setFailure(errUntried)
 	return &Archive{
 		client: c, nodes: nodes, namespace: ns, shelf: s, log: log.With("namespace", ns), ledger: newLedger(), writer: writer, wanted: make(chan uint64),
-		links: links{turn: make(chan struct{}, 1), read: map[string]chain.Checkpoint{}},
+		loading: map[string]*loading{},
+		links:   links{turn: make(chan struct{}, 1), read: map[string]chain.Checkpoint{}},
 	}
 }
 
@@ -130,10 +124,8 @@ func (a *Archive) unresolved(ctx context.Context, height uint64) ([]Block, error
 	if blocks := a.cached(height); len(blocks) > 0 {
 		return blocks, nil
 	}
-	a.mu.Lock()
-	wasHeld, rewrites := a.snapshot().Held.has(height), a.rewrites
-	a.mu.Unlock()
-	s, err := a.partsOf(height).load(ctx)
+	wasHeld := a.snapshot().Held.has(height)
+	s, err := a.loadShared(ctx, height)
 	if err != nil {
 		return nil, err
 	}
@@ -143,11 +135,6 @@ func (a *Archive) unresolved(ctx context.Context, height uint64) ([]Block, error
 			a.noteDamage(s.lostAround(height), a.segmentKey(height))
 		}
 		return nil, ErrLacks
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.rewrites == rewrites {
-		a.cache = append(a.cache[max(0, len(a.cache)+1-cachedSegments):], cachedSegment{a.segmentKey(height), s})
 	}
 	return blocks, nil
 }
@@ -193,18 +180,6 @@ func (a *Archive) keptAmong(ctx context.Context, blocks []Block) (Block, error) 
 		}
 	}
 	return Block{}, ErrLacks
-}
-
-func (a *Archive) cached(height uint64) []Block {
-	key := a.segmentKey(height)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, c := range slices.Backward(a.cache) {
-		if c.key == key {
-			return c.at(height)
-		}
-	}
-	return nil
 }
 
 // Blob returns the bytes that have a commitment, which the block at a height names, itself or in a manifest.
@@ -268,14 +243,6 @@ func (a *Archive) loadBlob(ctx context.Context, commitment chain.Hash) ([]byte, 
 		return nil, ErrLacks
 	}
 	return data, nil
-}
-
-// uncache is for a segment that has changed in the store.
-func (a *Archive) uncache(key string) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.rewrites++
-	a.cache = slices.DeleteFunc(a.cache, func(c cachedSegment) bool { return c.key == key })
 }
 
 func (a *Archive) blobKey(commitment chain.Hash) string {

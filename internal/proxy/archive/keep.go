@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -183,6 +184,7 @@ func (f filler) save(ctx context.Context, b *batch, era chain.Era, from source) 
 	} else if from.aside != nil {
 		for _, r := range b.complete(len(blocks)) {
 			*from.aside = from.aside.with(r)
+			f.change(func(p *progress) { p.First = min(cmp.Or(p.First, r.From), r.From) }) // Their headers are then fetched, should they expire.
 		}
 		return nil
 	}

@@ -23,7 +23,7 @@ type progress struct {
 	Era     chain.Era  `json:"era"`
 	Through uint64     `json:"through"` // the last height that was stored, whether or not it is complete
 	Held    heights    `json:"held"`
-	First   uint64     `json:"first"` // the lowest height that was ever held. The checksum leaves it out, as in earlier releases
+	First   uint64     `json:"first"` // the lowest height that was ever held, or saved in a stall. The checksum leaves it out, as in earlier releases
 	Sum     chain.Hash `json:"checksum"`
 }
 
@@ -63,9 +63,14 @@ func (a *Archive) loadProgress(ctx context.Context) error {
 }
 
 // verify makes sure of the store. It comes before a part is written, since a store that has none is known by that.
+// A look that has ended while it waited will do, so callers do not queue for a request each.
 func (a *Archive) verify(ctx context.Context) error {
+	began := time.Now()
 	w := <-a.writer
 	defer func() { a.writer <- w }()
+	if w.progress.seenAt.After(began) && !w.progress.wasReplaced && !w.stamp.wasReplaced {
+		return nil
+	}
 	return a.recognize(ctx, &w.progress)
 }
 

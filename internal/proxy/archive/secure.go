@@ -80,13 +80,54 @@ func (f filler) secureBlock(ctx context.Context, p Post) error {
 			return err
 		}
 	}
-	return f.written.once(ctx, blocks[0].Hash(), func() error {
-		err := f.verify(ctx)
-		if err == nil && !f.isHeld(p.Height) {
-			_, err = f.partsOf(p.Height).write(ctx, "", encodePart(blocks, nil))
-		}
+	return f.written.once(ctx, blocks[0].Hash(), func() error { return f.savePosted(ctx, blocks) })
+}
+
+// posted is a [draft] of the blocks that posts have saved in one segment. They take turns, and each put has all that have come by then.
+// So however many posts there are, they make one request at a time, and leave one part.
+type posted struct {
+	heights Range
+	data    []byte // under the archive's mutex
+
+	turn  chan struct{} // has a value while a post uses the rest
+	key   string
+	saved int // how much of the data
+}
+
+// enlist adds a part to the draft for a height, and returns how long that is then.
+func (a *Archive) enlist(height uint64, part []byte) (*posted, int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	d := &a.posted[height/segmentHeights%uint64(len(a.posted))]
+	if *d == nil || (*d).heights != segmentOf(height) || len((*d).data) > maxSegment/2 {
+		*d = &posted{heights: segmentOf(height), turn: make(chan struct{}, 1)}
+	}
+	(*d).data = append((*d).data, part...)
+	return *d, len((*d).data)
+}
+
+// savePosted takes a post's block, and any that prove it.
+func (f filler) savePosted(ctx context.Context, blocks []Block) (err error) {
+	height := blocks[0].Header().Height
+	d, end := f.enlist(height, encodePart(blocks, nil))
+	select {
+	case d.turn <- struct{}{}:
+		defer func() { <-d.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if d.saved >= end || f.isHeld(height) {
+		return nil
+	} else if err := f.verify(ctx); err != nil || f.isHeld(height) {
 		return err
-	})
+	}
+	f.mu.Lock()
+	data := d.data
+	f.mu.Unlock()
+	if d.key, err = f.partsOf(height).write(ctx, d.key, data); err == nil {
+		d.saved = len(data)
+	}
+	return err
 }
 
 // isHeld is false while the progress is that of a branch which may have been given up.

@@ -23,6 +23,7 @@ type sign struct {
 	stored      []byte // as last read or put
 	attempted   []byte // by the last put, which may have landed although it failed
 	putAt       time.Time
+	seenAt      time.Time
 	wasReplaced bool // by anything else, since the store was last usable
 }
 
@@ -59,7 +60,7 @@ func (a *Archive) recognize(ctx context.Context, s *sign) error {
 		a.links.loaded.Store(false)
 		a.doubt(everyHeight)
 	}
-	s.stored, s.isKnown, s.wasReplaced = found, true, false
+	s.stored, s.isKnown, s.wasReplaced, s.seenAt = found, true, false, time.Now()
 	return nil
 }
 
