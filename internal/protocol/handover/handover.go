@@ -220,7 +220,7 @@ func (r *Replica) Receive(from chain.PublicKey, m wire.Message) (canWait bool) {
 		if order, ok := m.(*wire.Order); ok {
 			r.orders.onOrder(s, order)
 		}
-		return r.next == nil && r.sessions.takes(s, m) && r.Replica.Receive(from, m)
+		return r.next == nil && r.sessions.takes(s, m) && r.sessions.pass(s, m)
 	}
 	return false
 }
@@ -250,7 +250,7 @@ func (t *tenure) Hangup(key chain.PublicKey) {
 }
 
 func (t *tenure) Ban(key chain.PublicKey, reason error) {
-	if !errors.Is(reason, chain.ErrUnknownCharter) && !t.sessions.isSettling() && !t.sessions.mayBeAhead(key) {
+	if !t.sessions.excuses(key, reason) {
 		t.Host.Ban(key, reason)
 	}
 }

@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ type session struct {
 	standing wire.Standing
 	heard    uint64    // the version of our standing that it has confirmed
 	tellAt   time.Time // when that is repeated, unless it is the latest
+	movedAt  time.Time // when the peer last came under another charter
 
 	proposals uint64 // by its last standing, whatever the version of that
 
@@ -43,6 +45,8 @@ type sessions struct {
 	r     *Replica
 	byKey map[chain.PublicKey]*session
 	all   []*session // oldest first
+
+	straggler *session // whose message is being handled, if that may be of its last charter
 
 	strangers int // how many are not together
 	own       wire.Standing
@@ -205,6 +209,9 @@ func (t *sessions) dropRevoked() {
 
 func (t *sessions) onStanding(s *session, m *wire.Standing) {
 	if s.heard = max(s.heard, m.Heard); m.Version > s.standing.Version {
+		if m.Charter != s.standing.Charter && m.Replica > s.standing.Replica {
+			s.movedAt = t.r.config.Host.Now()
+		}
 		s.standing, s.changed = *m, true
 	}
 	if m.Asks {
@@ -257,6 +264,24 @@ func (t *sessions) thatTake(m wire.Message, keys []chain.PublicKey) []chain.Publ
 // overtakes the bulk that was sent before it. What is wrong is then dropped as ever, but its sender is not banned.
 func (t *sessions) isSettling() bool {
 	return t.r.charter.Number > 0 && t.tip() < t.r.charter.From+chain.CharterDelay
+}
+
+// overtakenFor is how long bulk may take to follow a standing that has overtaken it: a full outbox on a slow link.
+const overtakenFor = 30 * time.Second
+
+// pass gives the replica a message. A peer that was behind comes under our charter long after that has settled, and its standing overtakes just the same.
+func (t *sessions) pass(s *session, m wire.Message) (canWait bool) {
+	if t.r.charter.Number > 0 && !s.movedAt.IsZero() && !wire.IsNeutral(m) && t.r.config.Host.Now().Sub(s.movedAt) < overtakenFor {
+		t.straggler = s
+		defer func() { t.straggler = nil }()
+	}
+	return t.r.Replica.Receive(s.Key, m)
+}
+
+// excuses reports whether a difference of charters can explain why the replica would ban a peer.
+func (t *sessions) excuses(key chain.PublicKey, reason error) bool {
+	return errors.Is(reason, chain.ErrUnknownCharter) || t.isSettling() || t.mayBeAhead(key) ||
+		t.straggler != nil && t.straggler.Key == key && !errors.Is(reason, chain.ErrSignature)
 }
 
 // mayBeAhead reports whether a peer that has stated no charter may be under a later one. Its first messages can have been meant for our last run.

@@ -1,0 +1,30 @@
+package handover_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+func TestBulkThatAStragglersStandingHasOvertakenBansNobody(t *testing.T) {
+	first := chaintest.New(4)
+	blocks, n := first.Amend(first.Anchor(), chaintest.ReplaceAll("a"))
+	for range 2 * chain.CharterDelay {
+		blocks = append(blocks, n.Block(tipOf(blocks), ""))
+	}
+	f := start(t, first, blocks...)
+	f.mustHear(f.honest, &wire.Standing{Charter: first.ID, Newest: 1, NewestID: n.ID, Version: 1})
+	moved := standingOf(n.Charter, 2)
+	moved.Replica = 1
+	f.mustHear(f.honest, moved)
+	if f.mustHear(f.honest, &wire.Stripe{}); len(f.Banned) > 0 {
+		t.Fatal("it is banned for what it has sent as a validator of the last charter")
+	}
+	f.Time = f.Time.Add(time.Minute)
+	if f.mustHear(f.honest, &wire.Stripe{}); len(f.Banned) == 0 {
+		t.Error("it is excused for ever")
+	}
+}
