@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -12,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/protocol/validator"
 	"github.com/barge-chain/barge/internal/storage/charterdir"
 )
@@ -136,6 +138,12 @@ func (c *clerk) showReadiness() {
 		}
 		return
 	}
+	if !c.isOnTime(tip) {
+		if tip.Height%chain.CharterDelay == 0 {
+			c.env.Logger.Warn("this newcomer is not ready until its clock agrees with the chain", "block", tip.Time, "clock", c.env.Clock())
+		}
+		return
+	}
 	to := c.upward(c.wasReady)
 	for _, member := range members {
 		if ready, signed := c.sign(member, tip); signed {
@@ -144,6 +152,13 @@ func (c *clerk) showReadiness() {
 			c.readyAt, c.wasReady = tip.Height+charters.RepeatAfter, true
 		}
 	}
+}
+
+// isOnTime reports whether a block that has just come is as old as it should be by our clock. Otherwise we could not vote for the like.
+func (c *clerk) isOnTime(tip chain.Anchor) bool {
+	charter, age := c.env.Charter, c.env.Clock().Sub(tip.Time)
+	travel := timing.StaleAfter(min(charter.BlockInterval.Duration, time.Second)) + timing.Spreading(charter, charter.BlockBytes)
+	return -charter.ClockBound.Duration <= age && age <= charter.ClockBound.Duration+travel
 }
 
 // onReady passes a follower's news on. A validator's has gone to all the others.

@@ -250,3 +250,12 @@ func TestAHeaderBlamesAParentThatWasCommittedLateAndProvesIt(t *testing.T) {
 		t.Errorf("the seal is %+v, with the header %+v", seal, seal.Header)
 	}
 }
+
+func TestAHeaderDoesNotListAsHeardAValidatorThatOnlyPasses(t *testing.T) {
+	seal, waiting := secondSeal(t, 0, func(s *scene, waiting int) {
+		s.hear(waiting, votesOf(signAt(waiting, 1, 0, chain.Pass, chain.Hash{})))
+	})
+	if set := seal.Header.Heard; set.Has(waiting) || set.Len() < 3 {
+		t.Errorf("the header is %+v", seal.Header)
+	}
+}

@@ -41,7 +41,7 @@ func (w *roomWatch) tend() {
 	}
 }
 
-// askValidators returns a reason if some disks are nearly full, and the other validators that are heard are no quorum.
+// askValidators returns a reason if some disks are nearly full, and the other validators that are heard and can vote are no quorum.
 // A false claim of a full disk does no more harm than silence would.
 func (w *roomWatch) askValidators(ownLowDisk bool) string {
 	env, all := w.r.env, w.r.peers.All()
@@ -53,7 +53,7 @@ func (w *roomWatch) askValidators(ownLowDisk bool) string {
 	count := func(index int, lowDisk bool) {
 		if lowDisk {
 			low = append(low, env.Charter.Validators[index].Name)
-		} else {
+		} else if w.r.validator.CountsOn(index) {
 			roomy.Add(index)
 		}
 	}
