@@ -22,6 +22,12 @@ func TestFetchingInLostRoundsStaysWithinTheBoundOnWork(t *testing.T) {
 func TestStripesForFailedRoundsStayWithinTheBoundOnWork(t *testing.T) {
 	bug := known.Sometimes(t, 1065, "the bound on work")
 	bug.Check(Run(5004447, nil).Err)
+	bug.Check(Run(7007220, nil).Err)
+}
+
+func TestFetchingWhatIsBeingSpreadStaysWithinTheBoundOnWork(t *testing.T) {
+	bug := known.Sometimes(t, 6421, "the bound on work")
+	bug.Check(Run(8009037, nil).Err)
 }
 
 func TestLongerStormsWithAShortWindowLeaveNoPostWaiting(t *testing.T) {
