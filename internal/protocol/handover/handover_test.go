@@ -249,14 +249,9 @@ func TestAnOrderBackToRetiredKeysStopsANodeOnlyWithinTheirWindow(t *testing.T) {
 	}
 }
 
-func TestAVoteThatOvertakesItsSendersCharterBansNobody(t *testing.T) {
-	first := chaintest.New(4)
-	blocks, n := first.Amend(first.Anchor(), chaintest.ReplaceAll("a", "b"))
-	own := &chaintest.Network{Charter: first.Copy().CharterAt(1)}
-	if _, err := own.Learn(n.Link()); err != nil {
-		t.Fatal(err)
-	}
-	env, h := hosttest.New(t, own, first.Keys[0].Public(), blocks[0])
+// startValidator starts the first validator of a network, which knows the charters of own.
+func startValidator(t *testing.T, first, own *chaintest.Network, blocks ...chain.Block) *follower {
+	env, h := hosttest.New(t, own, first.Keys[0].Public(), blocks...)
 	log, frames, err := wal.OpenMirror(wal.MirrorConfig{FS: vfs.NewMem(), Paths: [2]string{"a", "b"}, Choose: signer.Newer(own.Genesis, "v000"), Serial: true})
 	if err != nil {
 		t.Fatal(err)
@@ -267,14 +262,38 @@ func TestAVoteThatOvertakesItsSendersCharterBansNobody(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	v, peer := &follower{Replica: validator, Host: h, t: t}, first.Keys[1].Public()
+	return &follower{Replica: validator, Host: h, t: t}
+}
+
+func TestAVoteThatOvertakesItsSendersCharterBansNobody(t *testing.T) {
+	first := chaintest.New(4)
+	blocks, n := first.Amend(first.Anchor(), chaintest.ReplaceAll("a", "b"))
+	own := &chaintest.Network{Charter: first.Copy().CharterAt(1)}
+	if _, err := own.Learn(n.Link()); err != nil {
+		t.Fatal(err)
+	}
+	v, peer := startValidator(t, first, own, blocks[0]), first.Keys[1].Public()
 	vote := &wire.Votes{Votes: []chain.Statement{n.SignStatement(n.Keys[1], chain.Position{Height: n.From, Step: chain.Pass}, chain.Hash{})}}
 	v.Connected(wire.Contact{Key: peer})
-	if v.mustHear(peer, vote); len(h.Banned) > 0 {
+	if v.mustHear(peer, vote); len(v.Banned) > 0 {
 		t.Error("its sender is banned")
 	}
 	v.mustHear(peer, &wire.Standing{Charter: first.ID, Newest: 1, NewestID: n.ID, Version: 1})
-	if v.mustHear(peer, vote); len(h.Banned) == 0 {
+	if v.mustHear(peer, vote); len(v.Banned) == 0 {
 		t.Error("one that has stated the first charter is not banned for it")
+	}
+}
+
+func TestAnEmptiedValidatorBansNobodyForAVoteOfACharterThatItHasLost(t *testing.T) {
+	first := chaintest.New(4)
+	own := &chaintest.Network{Charter: first.Copy().CharterAt(1)}
+	_, n := first.Amend(first.Anchor(), chaintest.ReplaceAll("a", "b"))
+	for height, bans := range map[uint64]bool{1: true, n.From: false} {
+		v, peer := startValidator(t, first, own), first.Keys[1].Public()
+		v.Connected(wire.Contact{Key: peer})
+		v.mustHear(peer, &wire.Votes{Votes: []chain.Statement{n.SignStatement(n.Keys[1], chain.Position{Height: height, Step: chain.Pass}, chain.Hash{})}})
+		if len(v.Banned) > 0 != bans {
+			t.Errorf("after a vote of height %d it has banned %v", height, v.Banned)
+		}
 	}
 }

@@ -28,6 +28,7 @@ type session struct {
 	heard    uint64    // the version of our standing that it has confirmed
 	tellAt   time.Time // when that is repeated, unless it is the latest
 	movedAt  time.Time // when the peer last came under another charter
+	votesAt  uint64    // the highest height of the votes that it has sent before any standing
 
 	proposals uint64 // by its last standing, whatever the version of that
 
@@ -51,11 +52,12 @@ type sessions struct {
 	strangers int // how many are not together
 	own       wire.Standing
 	dials     map[chain.PublicKey]bool // true for the present replica's, false for an earlier one's
+	firstTip  uint64                   // at the start of the process
 	dialedAt  uint64                   // the tip when the dials were last tended
 }
 
 func newSessions(r *Replica) *sessions {
-	return &sessions{r: r, own: firstStanding(r.config.Charter.Genesis), byKey: map[chain.PublicKey]*session{}, dials: map[chain.PublicKey]bool{}}
+	return &sessions{r: r, firstTip: r.config.Store.Bounds().Tip.Height, own: firstStanding(r.config.Charter.Genesis), byKey: map[chain.PublicKey]*session{}, dials: map[chain.PublicKey]bool{}}
 }
 
 func (t *sessions) tip() uint64 { return t.r.config.Store.Bounds().Tip.Height }
@@ -275,6 +277,9 @@ func (t *sessions) pass(s *session, m wire.Message) (canWait bool) {
 		t.straggler = s
 		defer func() { t.straggler = nil }()
 	}
+	if votes, ok := m.(*wire.Votes); ok && s.standing.Version == 0 && len(votes.Votes) > 0 {
+		s.votesAt = max(s.votesAt, votes.Votes[0].Height)
+	}
 	return t.r.Replica.Receive(s.Key, m)
 }
 
@@ -285,9 +290,11 @@ func (t *sessions) excuses(key chain.PublicKey, reason error) bool {
 }
 
 // mayBeAhead reports whether a peer that has stated no charter may be under a later one. Its first messages can have been meant for our last run.
+// That may have known a charter which this disk lacks. Such a one begins no sooner than [chain.CharterDelay] above the tip.
 func (t *sessions) mayBeAhead(key chain.PublicKey) bool {
 	s := t.byKey[key]
-	return s != nil && s.standing.Version == 0 && t.r.charter.Successor() != nil
+	return s != nil && s.standing.Version == 0 &&
+		(t.r.charter.Successor() != nil || t.tip() == t.firstTip && s.votesAt >= t.firstTip+chain.CharterDelay)
 }
 
 func (t *sessions) tend(alarm *timing.Alarm) {
