@@ -13,7 +13,7 @@ func TestItSaysWhoHasYetToApproveAndWhatIsPending(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, harness.Size(2, 0), secondBlocks)
 	charter := func(args ...string) string {
-		out, err := harness.Barge(t, append([]string{"charter", args[0], "--node", n.All[0].API}, args[1:]...)...)
+		out, err := harness.Barge(t, append([]string{"charter", args[0], "--genesis", n.GenesisFile(), "--node", n.All[0].API}, args[1:]...)...)
 		n.Must(err)
 		return out
 	}
