@@ -465,11 +465,11 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [2001](restored-validators-did-not-wait-for-newcomers.md) | Restored validators did not wait for members that had joined since | partly fixed |
 | [2002](recover-went-by-a-pending-charter.md) | `barge recover` went by a pending charter | fixed |
 | [2003](restarted-newcomers-halted-the-chain.md) | Newcomers that had only restarted halted the chain | fixed |
-| [2004](a-retired-network-key-outlasts-a-revocation.md) | A retired network key outlasts a revocation | open |
-| [2005](a-returning-validator-refuses-a-newcomer-that-has-rotated.md) | A returning validator refuses a newcomer that has rotated | open |
-| [2006](a-node-that-missed-a-rotation-denies-an-open-proposal.md) | A node that missed a rotation denies an open proposal | open |
-| [2007](rotate-network-key-can-keep-the-network-key.md) | `rotate --network-key` can keep the network key | open |
-| [2008](a-void-ticket-cannot-be-renewed.md) | A void ticket cannot be renewed | open |
+| [2004](a-retired-network-key-outlasts-a-revocation.md) | A retired network key outlasts a revocation | fixed |
+| [2005](a-returning-validator-refuses-a-newcomer-that-has-rotated.md) | A returning validator refuses a newcomer that has rotated | fixed |
+| [2006](a-node-that-missed-a-rotation-denies-an-open-proposal.md) | A node that missed a rotation denies an open proposal | fixed |
+| [2007](rotate-network-key-can-keep-the-network-key.md) | `rotate --network-key` can keep the network key | fixed |
+| [2008](a-void-ticket-cannot-be-renewed.md) | A void ticket cannot be renewed | fixed |
 | [2009](a-saved-batch-gets-413-after-the-limits-shrank.md) | A saved batch gets 413 after the limits shrank | fixed |
 | [2101](signer-init-left-a-mark-that-proved-an-old-record.md) | `barge signer init` left a mark that later proved an old record | fixed |
 | [2102](homes-put-back-by-a-block-replaced-it.md) | Homes that were put back by one or two blocks replaced those blocks | fixed |
@@ -485,8 +485,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [2112](a-node-sets-its-signers-floor-to-any-height.md) | A node sets its signer's floor to any height | fixed |
 | [2113](a-slow-start-used-up-the-time-for-listening.md) | A slow start used up the time for listening | fixed |
 | [2201](a-smaller-set-banned-its-own-proposers.md) | After a change in their number, validators banned each other for a full block | fixed |
-| [2202](a-peer-that-refuses-to-feed-has-no-budget.md) | A peer that refuses to feed has no budget | open |
-| [2203](one-validators-addresses-take-the-others-processor-time.md) | One validator's addresses take the others' processor time | open |
+| [2202](a-peer-that-refuses-to-feed-has-no-budget.md) | A peer that refuses to feed has no budget | fixed |
+| [2203](one-validators-addresses-take-the-others-processor-time.md) | One validator's addresses take the others' processor time | fixed |
 | [2301](manifests-with-a-wrong-size-stopped-all-posts.md) | Manifests with a wrong size stopped all posts | fixed |
 | [2302](a-list-without-a-start-gets-410.md) | A list without a start gets 410 | fixed |
 | [2303](waiting-manifests-keep-a-complete-payload-out.md) | Waiting manifests keep a complete payload out | fixed |
@@ -498,11 +498,11 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [2401](a-start-without-charters-deleted-blobs.md) | A start without the charters deleted blobs inside their retention | fixed |
 | [2403](an-archive-denies-a-payload-that-it-holds.md) | An archive denies a payload that it holds | fixed |
 | [2404](a-list-across-an-archives-gap-gets-503-for-ever.md) | A list across an archive's gap gets 503 for ever | fixed |
-| [2405](an-index-on-its-own-volume-is-never-rebuilt.md) | An index on its own volume is never rebuilt | open |
+| [2405](an-index-on-its-own-volume-is-never-rebuilt.md) | An index on its own volume is never rebuilt | fixed |
 | [2406](a-flipped-bit-in-the-ages-expired-every-blob.md) | One flipped bit in `ages.json` made a node say 410 for every blob | fixed |
 | [2407](a-node-that-is-behind-calls-a-renewed-payload-expired.md) | A node that is behind calls a renewed payload expired | fixed |
-| [2408](one-rotten-blob-keeps-an-archive-from-its-whole-block.md) | One rotten blob keeps an archive from its whole block | open |
-| [2409](verify-passes-a-destroyed-draft-of-headers.md) | Verify passes a destroyed draft of headers | open |
+| [2408](one-rotten-blob-keeps-an-archive-from-its-whole-block.md) | One rotten blob keeps an archive from its whole block | fixed |
+| [2409](verify-passes-a-destroyed-draft-of-headers.md) | Verify passes a destroyed draft of headers | fixed |
 | [2410](a-late-mount-overwrote-segments.md) | A disk that was mounted under a running node had its segments overwritten | fixed |
 | [2501](last-block-deleted-blobs.md) | After a rollback, `barge last-block` deleted blobs inside their retention | fixed |
 | [2502](a-second-order-revived-a-void-charter.md) | A second order revived a void charter, and no validator started | fixed |
@@ -511,11 +511,11 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [2505](a-corrected-order-lost-to-the-one-it-corrected.md) | A corrected order lost to the one that it corrected | fixed |
 | [2506](a-restored-node-threw-its-index-away.md) | A restored node threw a sound index away, and never started | fixed |
 | [2508](a-node-that-missed-a-charter-refused-the-order.md) | A node that had missed a charter could not start with the order | fixed |
-| [2509](a-follower-that-stops-during-a-rotation-stays-out.md) | A follower that stops during a rotation stays out | open |
+| [2509](a-follower-that-stops-during-a-rotation-stays-out.md) | A follower that stops during a rotation stays out | fixed |
 | [2510](the-signed-old-order-does-not-spread.md) | After the upgrade, the signed `[fork]` order does not spread | fixed |
 | [2511](a-chain-that-had-settled-a-fork-could-not-upgrade.md) | A chain of 6dca25a that had settled a fork could not be upgraded | fixed |
 | [2512](a-rotated-validator-does-not-start-without-its-state-folder.md) | A rotated validator does not start without its state folder | fixed |
-| [2513](a-rotation-that-is-repeated-after-an-order-hides-the-validator.md) | A rotation that is repeated after an order hides the validator | open |
+| [2513](a-rotation-that-is-repeated-after-an-order-hides-the-validator.md) | A rotation that is repeated after an order hides the validator | fixed |
 | [2514](an-order-from-two-homes-was-unreadable.md) | An order from two homes could not be read | fixed |
 | [2515](a-payload-that-is-repeated-across-the-upgrade-is-saved-twice.md) | A payload that is repeated across the upgrade is saved twice | open |
 | [2601](a-far-proxy-never-filled-its-gap.md) | A far proxy never filled its gap | fixed |
@@ -558,15 +558,15 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [2808](a-fresh-celestia-height-is-called-future.md) | A Celestia height that was just confirmed is "from the future" | open |
 | [2809](a-payloads-receipt-ignores-the-namespace.md) | A payload's receipt ignores the namespace | fixed |
 | [2810](a-false-event-id-at-the-tip-gets-200.md) | A false event id at the tip gets 200 | fixed |
-| [2811](a-shorter-retention-holds-expiry-back.md) | A shorter retention holds expiry back | open |
+| [2811](a-shorter-retention-holds-expiry-back.md) | A shorter retention holds expiry back | fixed |
 | [2901](an-unmounted-disk-left-a-hidden-hole-in-the-archive.md) | An unmounted disk left a hidden hole in the archive | fixed |
-| [2902](a-bad-sector-under-a-blob-keeps-a-node-down.md) | A bad sector under a blob keeps a node down | open |
-| [2903](a-bad-sector-in-the-catalog-stops-a-node.md) | A bad sector in the catalog stops a node | open |
-| [2904](an-index-with-a-bad-sector-is-never-rebuilt.md) | An index with a bad sector is never rebuilt | open |
-| [2905](a-dead-name-server-keeps-a-validator-from-its-signer.md) | A dead name server keeps a validator from its signer | open |
-| [2906](a-peers-second-address-is-never-tried.md) | A peer's second address is never tried | open |
+| [2902](a-bad-sector-under-a-blob-keeps-a-node-down.md) | A bad sector under a blob keeps a node down | fixed |
+| [2903](a-bad-sector-in-the-catalog-stops-a-node.md) | A bad sector in the catalog stops a node | fixed |
+| [2904](an-index-with-a-bad-sector-is-never-rebuilt.md) | An index with a bad sector is never rebuilt | fixed |
+| [2905](a-dead-name-server-keeps-a-validator-from-its-signer.md) | A dead name server keeps a validator from its signer | fixed |
+| [2906](a-peers-second-address-is-never-tried.md) | A peer's second address is never tried | fixed |
 | [2907](a-bucket-that-limits-rewrites-keeps-a-proxy-unready.md) | A bucket that limits rewrites keeps a proxy unready | fixed |
-| [2908](the-sample-nginx-does-not-limit-reads-by-rpc.md) | The sample nginx does not limit reads by RPC | open |
+| [2908](the-sample-nginx-does-not-limit-reads-by-rpc.md) | The sample nginx does not limit reads by RPC | fixed |
 | [2909](a-secret-in-the-credentials-file-is-cut-short.md) | A secret in the credentials file is cut at `#` or `;` | fixed |
 | [2910](a-closed-log-pipe-kills-a-node.md) | A closed log pipe kills a node | fixed |
 | [3001](a-web-page-passed-for-a-bucket.md) | A web page passed for a bucket | fixed |
@@ -580,7 +580,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [3009](secrets-in-urls-reach-a-proxys-log.md) | Secrets in URLs reach a proxy's log | fixed |
 | [3010](revoking-published-a-private-key.md) | `barge ticket revoke` published a private key | fixed |
 | [3011](a-nodes-text-drives-the-users-terminal.md) | A node's text drives the user's terminal | fixed |
-| [3012](the-status-gives-strangers-the-signers-address.md) | The status gives strangers the signer's address | open |
+| [3012](the-status-gives-strangers-the-signers-address.md) | The status gives strangers the signer's address | fixed |
 | [3013](a-linked-key-is-logged-as-erased-and-stays.md) | A linked key is logged as erased and stays | fixed |
 | [3014](home-cannot-ask-a-node-that-has-tls.md) | `--home` cannot ask a node that has TLS | fixed |
 | [3016](near-misses-in-flags-are-misread.md) | Near misses in flags are misread | fixed |
@@ -594,29 +594,29 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [3105](a-token-keeps-the-quota-of-small-blocks.md) | A token keeps the quota of small blocks | fixed |
 | [3107](the-runbooks-backup-leaked-the-key.md) | The runbook's backup let every local user read the key | fixed |
 | [3108](a-forwarded-post-counted-as-local.md) | Behind a reverse proxy, strangers posted with the rollup's key | fixed |
-| [3109](a-replaced-operators-key-still-makes-tickets.md) | A replaced operator's key still makes tickets | open |
+| [3109](a-replaced-operators-key-still-makes-tickets.md) | A replaced operator's key still makes tickets | fixed |
 | [3110](a-rollback-undoes-a-revocation.md) | A rollback undoes a revocation | partly fixed |
 | [3111](a-restore-revived-a-revoked-token.md) | A restore revived a revoked token | fixed |
 | [3112](the-commands-send-a-token-in-the-clear.md) | The commands send a token in the clear | fixed |
 | [3113](an-older-private-key-was-published.md) | A private key of an earlier release was published as a writer | fixed |
-| [3115](an-alert-accuses-the-healthy-validators.md) | An alert accuses the healthy validators | open |
-| [3116](no-alert-fires-while-a-node-fails-every-post.md) | No alert fires while a node fails every post | open |
-| [3117](the-quorums-alert-ignores-voting-power.md) | The quorum's alert ignores voting power | open |
-| [3118](share-used-counts-blobs.md) | "Share used" counts blobs | open |
-| [3119](the-explorer-hides-that-posts-are-refused.md) | The explorer hides that posts are refused | open |
-| [3120](the-explorer-gives-pieces-negative-sizes.md) | The explorer gives pieces negative sizes | open |
+| [3115](an-alert-accuses-the-healthy-validators.md) | An alert accuses the healthy validators | fixed |
+| [3116](no-alert-fires-while-a-node-fails-every-post.md) | No alert fires while a node fails every post | fixed |
+| [3117](the-quorums-alert-ignores-voting-power.md) | The quorum's alert ignores voting power | fixed |
+| [3118](share-used-counts-blobs.md) | "Share used" counts blobs | fixed |
+| [3119](the-explorer-hides-that-posts-are-refused.md) | The explorer hides that posts are refused | fixed |
+| [3120](the-explorer-gives-pieces-negative-sizes.md) | The explorer gives pieces negative sizes | fixed |
 | [3121](namespace-apply-refuses-the-listing-after-end-pause.md) | `namespace apply` refuses the listing after `end-pause` | fixed |
-| [3122](the-sample-nginx-refuses-a-large-batch.md) | The sample nginx refuses a large batch | open |
+| [3122](the-sample-nginx-refuses-a-large-batch.md) | The sample nginx refuses a large batch | fixed |
 | [3123](a-proxy-gives-its-token-to-an-archive-node.md) | A proxy gives the rollup's token to somebody else's archive node | fixed |
-| [3124](one-readers-streams-lock-a-batcher-out-of-nginx.md) | One reader's streams lock a batcher out of nginx | open |
+| [3124](one-readers-streams-lock-a-batcher-out-of-nginx.md) | One reader's streams lock a batcher out of nginx | fixed |
 | [3125](a-checkpoint-makes-the-public-folder-unreadable.md) | A checkpoint makes the public folder unreadable | open |
 | [3126](a-batch-with-a-repeat-is-out-of-order.md) | A batch with a repeat is out of order | fixed |
 | [3127](a-retried-submit-is-refused-again-and-again.md) | With a short retention, a `blob.Submit` that was cut off is refused again and again | fixed |
 | [3201](a-light-client-was-refused-at-a-boundary.md) | A light client got 429 at a charter's boundary | fixed |
 | [3202](a-follower-said-503-at-a-boundary.md) | A follower said 503 at a charter's boundary | fixed |
 | [3204](a-second-order-hid-a-proxys-gap.md) | A second order hid a proxy's gap | fixed |
-| [3205](an-archive-deleted-blobs-that-no-catalog-described.md) | An archive without its index and last catalog file deleted sound blobs | partly fixed |
-| [3206](a-flipped-bit-in-the-reserve-costs-an-archive-a-block.md) | A flipped bit in the reserve costs an archive a block | open |
+| [3205](an-archive-deleted-blobs-that-no-catalog-described.md) | An archive without its index and last catalog file deleted sound blobs | fixed |
+| [3206](a-flipped-bit-in-the-reserve-costs-an-archive-a-block.md) | A flipped bit in the reserve costs an archive a block | fixed |
 | [3207](a-wiped-quorum-began-a-second-chain.md) | A wiped quorum began a second chain on the first day | fixed |
 | [3208](a-read-from-the-nodes-passed-damage-over.md) | A read from the nodes passed damage in the archive over | fixed |
 | [3209](a-stalled-node-hid-a-blob-that-was-dated-ahead.md) | A stalled node hid a blob that was dated ahead | fixed |
@@ -627,10 +627,10 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [3214](a-removed-validator-erases-its-only-key.md) | A removed validator erases its only key | open |
 | [3216](a-committed-nitro-batch-is-refused-as-overloaded.md) | A committed Nitro batch is refused as overloaded | fixed |
 | [3217](one-url-given-twice-is-a-majority.md) | One URL that is given twice is a majority | fixed |
-| [3219](a-leaver-that-has-rotated-cannot-be-added-again.md) | A leaver that has rotated cannot be added again | open |
+| [3219](a-leaver-that-has-rotated-cannot-be-added-again.md) | A leaver that has rotated cannot be added again | fixed |
 | [3220](a-near-proxy-never-filled-its-gap-on-a-fast-chain.md) | A near proxy never filled its gap on a fast chain | fixed |
 | [3221](the-limit-on-reads-costs-a-proxy-its-blobs.md) | A node's limit on reads costs a busy proxy its blobs | fixed |
-| [3301](nitros-url-may-not-end-with-a-slash.md) | Nitro's URL may not end with a slash | open |
+| [3301](nitros-url-may-not-end-with-a-slash.md) | Nitro's URL may not end with a slash | fixed |
 | [3302](a-nodes-url-with-a-query-counts-as-a-silent-node.md) | A node's URL with a query counts as a silent node | fixed |
 | [4000](a-void-charter-erased-the-voting-key.md) | Under a void charter, the only voting key was erased | fixed |
 | [4001](a-node-behind-a-charter-did-not-believe-the-kept-block.md) | After an order, a node that was behind a charter waited for a later block | fixed |
@@ -657,9 +657,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [4302](a-quorums-nodes-forge-a-charter-through-their-signers.md) | A quorum's nodes forge a charter through their signers | fixed |
 | [4303](a-seeded-node-lacks-the-open-proposals.md) | A seeded node lacks the open proposals | fixed |
 | [4304](a-backup-without-the-retired-key-restored-nothing.md) | A backup without the retired key restored nothing | fixed |
-| [4305](the-printed-revocation-misses-a-leaver-that-rotated.md) | The printed revocation misses a leaver that has rotated | open |
+| [4305](the-printed-revocation-misses-a-leaver-that-rotated.md) | The printed revocation misses a leaver that has rotated | fixed |
 | [4306](a-signers-first-rotation-installs-a-key-from-the-node.md) | A signer's first rotation installs a key from the node | fixed |
-| [4307](an-archive-loses-a-twin-that-has-rotated-and-left.md) | An archive loses a twin that has rotated and left | open |
+| [4307](an-archive-loses-a-twin-that-has-rotated-and-left.md) | An archive loses a twin that has rotated and left | fixed |
 | [4308](the-erasure-took-the-network-key-out-of-its-folder.md) | The erasure took the network key out of `keys/` | fixed |
 | [4309](verify-sent-a-backup-to-the-old-release.md) | `barge verify` sent a backup of format 4 back to the old release | fixed |
 | [4310](resume-denies-the-wait-at-a-validator-without-its-signer.md) | `barge resume` denies the wait at a validator without its signer | fixed |
@@ -694,7 +694,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [5003](one-restored-machine-beside-a-liar-forks-the-chain.md) | One restored machine beside a liar forks the chain | open |
 | [5004](the-operator-can-leave-out-the-only-holder.md) | The operator can leave out the only holder of a block | open |
 | [5005](an-old-home-with-its-old-mark-signs-again.md) | An old home with its old mark signs again | open |
-| [5006](a-keeper-that-loses-its-index-and-a-catalog-entry-loses-that-block.md) | A keeper that loses its index and a catalog entry loses that block | open |
+| [5006](a-keeper-that-loses-its-index-and-a-catalog-entry-loses-that-block.md) | A keeper that loses its index and a catalog entry loses that block | fixed |
 | [5010](a-long-gap-of-headers-was-never-mended.md) | A proxy never mended a long gap of expired headers | fixed |
 | [5011](clocks-that-stay-ahead-end-a-blob-before-its-receipts-date.md) | Clocks that stay ahead end a blob before its receipt's date | open |
 | [5012](a-rebooted-or-new-node-serves-expired-blobs.md) | A rebooted or new node serves expired blobs | open |
@@ -705,7 +705,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [5019](a-liar-passes-off-a-recent-receipt-as-the-newest.md) | A liar passes off a recent receipt as the newest | open |
 | [5023](a-rebooted-quorum-waits-for-the-operator.md) | A rebooted quorum waits for the operator | open |
 | [5024](a-payload-that-outlasts-the-retry-window.md) | A payload that outlasts the retry window was tried in vain | fixed |
-| [5025](many-blobs-that-no-catalog-describes-keep-a-node-down.md) | Many blobs that no catalog describes keep a node down | open |
+| [5025](many-blobs-that-no-catalog-describes-keep-a-node-down.md) | Many blobs that no catalog describes keep a node down | fixed |
 | [5029](after-an-order-the-client-reads-nothing-until-a-new-block-exists.md) | After an order the client reads nothing until a new block exists | fixed |
 | [5030](after-an-unsigned-order-an-overlooked-node-stops-followers.md) | After an unsigned order, an overlooked node stops followers that lack it | open |
 | [5031](damaged-evidence-of-a-settled-fork-keeps-a-node-down.md) | Damaged evidence of a settled fork keeps a node down | fixed |
@@ -717,6 +717,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [5078](commands-that-read-wrote-a-lock-file.md) | Commands that read wrote a lock file, and `last-block` needed the index | fixed |
 | [6000](newcomers-took-over-without-the-old-attestations.md) | Newcomers took over before they had the old attestations | fixed |
 | [6050](one-clock-ahead-within-a-wide-bound-stalls-the-chain.md) | One clock that was ahead, within a wide bound, stalled the chain | fixed |
+| [6051](a-charter-counted-on-a-validator-that-cannot-vote.md) | A charter counted on a validator that cannot vote, and halted the chain | fixed |
+| [6052](a-validator-that-cannot-vote-counted-as-room.md) | A validator that cannot vote counted as room, and a full disk halted the chain | fixed |
 | [6100](a-scope-called-earlier-attested-batches-invalid.md) | A scope called earlier attested batches invalid | fixed |
 | [6101](a-proxy-that-started-before-its-disk-never-archived.md) | A proxy that started before its disk was mounted never archived again | fixed |
 | [6102](one-stale-node-denied-a-handover.md) | One stale node denied a hand-over | fixed |
@@ -742,3 +744,22 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6303](checkpoints-forgot-orders-and-only-the-last-judged.md) | Checkpoints forgot orders, and only the last order judged blocks | fixed |
 | [6350](an-unreadable-file-of-headers-was-never-replaced.md) | An unreadable file of headers was never replaced | fixed |
 | [6351](a-throttling-bucket-gave-false-gaps.md) | A bucket that throttled gave false gaps | fixed |
+| [6420](a-straggler-was-banned-for-a-message-of-its-last-charter.md) | A node that was behind was banned for a message of its last charter | fixed |
+| [6421](a-coming-proposer-fetches-what-is-being-spread.md) | A coming proposer fetches blobs that are just being spread | open |
+| [6422](an-emptied-validator-banned-a-peer-for-its-new-key.md) | A validator with an empty disk banned a peer for voting with its new key | fixed |
+| [6450](a-node-that-skipped-a-proposals-block-denied-it.md) | A node that had skipped a proposal's block denied it | fixed |
+| [6500](a-bad-sector-in-one-copy-of-the-signing-record.md) | A bad sector in one copy of the signing record kept a validator down | fixed |
+| [6600](a-payload-crawled-on-a-chain-of-slow-blocks.md) | A payload crawled on a chain of slow blocks | fixed |
+| [6601](newcomers-that-were-cut-off-gave-attestations-up.md) | Newcomers that were cut off gave attestations up | fixed |
+| [6602](a-batch-that-was-too-large-was-called-expired.md) | A batch that was too large was called expired | fixed |
+| [6603](a-new-token-failed-at-an-older-node.md) | A new token failed at a node that was not upgraded | fixed |
+| [6604](an-output-lost-its-owner-and-its-link.md) | An output file lost its owner and its link | fixed |
+| [6605](the-runbook-could-not-restore-a-large-store.md) | The runbook could not restore a large store | fixed |
+| [6606](a-former-writers-batch-timed-out.md) | A former writer's saved batch timed out | fixed |
+| [6630](posts-starve-the-archive-at-a-distant-bucket.md) | Posts starve the archive at a distant bucket | fixed |
+| [6631](a-slow-bucket-gives-no-expired-frame.md) | A slow bucket gives no expired frame | fixed |
+| [6632](a-distant-bucket-hides-given-up-frames.md) | A distant bucket hides the frames of given-up blocks | fixed |
+| [6633](old-nodes-and-a-frozen-one-cost-the-archive-its-blobs.md) | Old nodes and a frozen one cost the archive its blobs | fixed |
+| [6634](frames-saved-in-a-stall-vanish-when-it-ends.md) | Frames that were saved in a stall vanish when it ends | fixed |
+| [6900](two-writers-of-a-charter-stopped-a-node.md) | Two writers of one charter stopped a node | fixed |
+| [6901](a-follower-with-another-genesis-waited.md) | A follower with another network's genesis waited for ever | fixed |
