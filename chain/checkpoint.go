@@ -111,7 +111,7 @@ func (g *Genesis) withoutVoidOperator(o Order, links []Link) []Link {
 		ahead := g.Copy()
 		ahead.follow(links)
 		last := ahead.NewestCharter()
-		if last.Number == g.NewestCharter().Number || ahead.VerifyOrder(o) == nil || (Orders{o}).Fate(last.link.Certificate.Era, last.link.Header.Height) != FateUnknown {
+		if last.Number <= g.NewestCharter().Number || ahead.VerifyOrder(o) == nil || (Orders{o}).Fate(last.link.Certificate.Era, last.link.Header.Height) != FateUnknown {
 			return links
 		}
 		links = ahead.Links()[:last.Number-1]

@@ -32,15 +32,34 @@ func (c *Client) followKeptBranch(ctx context.Context, n Node) error {
 	return c.learnFrom(ctx, n)
 }
 
+// isByReturnedOperator reports whether an order is signed by the operator of a void charter which it has brought back. Neither that
+// key nor that charter's quorum is believed alone: a quorum of the charter that counts must have committed a block on that branch since.
+func (c *Client) isByReturnedOperator(ctx context.Context, n Node, o chain.Order, b Block) bool {
+	shown := c.genesis.Copy()
+	if last, _ := c.genesis.Obeyed(); last.Era == 0 || o.Era <= last.Era || o.Era != b.Certificate.Era || n.teach(ctx, shown) != nil {
+		return false
+	}
+	block, err := b.verifyAs(shown, brief)
+	if err != nil || c.genesis.NewestCharter().VerifyCertificate(block.Certificate()) != nil {
+		return false
+	}
+	branch, err := shown.Branch(b.Height, b.Charter)
+	return err == nil && branch.VerifyOrder(o) == nil && c.genesis.ValidateOrder(o) == nil
+}
+
 // Recall is [chain.Genesis.Recall] for what the caller has stored. It makes no request.
 // If [Config.Era] is later than any order that is known, a link from before it is only remembered, since it may be void.
 func (c *Client) Recall(stored chain.Checkpoint) error {
 	told := c.calendar.told
-	if c.calendar.isOnlyTold(told) && !slices.ContainsFunc(stored.Orders, func(o chain.Order) bool { return o.Era >= told }) {
+	if c.calendar.isOnlyTold(told) && areAllBefore(stored.Orders, told) {
 		stored.Orders, stored.Void = nil, slices.Concat(stored.Void, stored.Links)
 		stored.Links = slices.DeleteFunc(slices.Clone(stored.Links), func(l chain.Link) bool { return l.Certificate.Era < told })
 	}
 	return c.genesis.Recall(stored)
+}
+
+func areAllBefore(orders chain.Orders, era chain.Era) bool {
+	return !slices.ContainsFunc(orders, func(o chain.Order) bool { return o.Era >= era })
 }
 
 // CertifyStored is [chain.Genesis.CertifyCommit] for a commit that the caller has stored. It makes no request.

@@ -59,3 +59,31 @@ func TestAStoredOrderDoesNotUndoALaterUnsignedOne(t *testing.T) {
 		}
 	})
 }
+
+func TestACheckpointsOrderYieldsToOneThatBringsAnOperatorBack(t *testing.T) {
+	for _, c := range []struct {
+		hasOwnQuorum, isBelieved bool
+		told                     chain.Era
+	}{{false, true, 0}, {true, false, 0}, {true, true, 2}} {
+		file := filepath.Join(t.TempDir(), "checkpoint")
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			node, heir := n.Add(), chaintest.Key("heir")
+			first := n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Hash: n.Genesis.Hash()})
+			must(0, os.WriteFile(file, chain.Checkpoint{Genesis: n.Genesis.Hash(), Orders: chain.Orders{first}}.Append(nil), 0o600))
+			n.Amend(func(m *chain.Motion) {
+				if m.Appoint(n.SignConsent(heir, n.Anchor())); c.hasOwnQuorum {
+					chaintest.ReplaceAll("other")(m)
+				}
+			})
+			n.OperatorKey = heir
+			n.Enter(2)
+			time.Sleep(3 * time.Second)
+			bounded, cancel := context.WithTimeout(ctx, 20*time.Second)
+			defer cancel()
+			_, err := must(startWith(file, n, node, func(cfg *client.Config) { cfg.Era = c.told })).Latest(bounded)
+			if kept := must(startWith(file, n, node)).Genesis().NewestCharter(); (err == nil) != c.isBelieved || (kept.ID == n.ID) != c.isBelieved {
+				t.Errorf("%+v: it keeps charter %d: %v", c, kept.Number, err)
+			}
+		})
+	}
+}

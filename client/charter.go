@@ -222,7 +222,7 @@ func (c *Client) obeyOrderOf(ctx context.Context, n Node, b Block) error {
 	if c.genesis.VerifyOrder(status.Order) != nil {
 		_ = c.learnFrom(ctx, n) // A later charter may have another operator.
 	}
-	if status.Order.Era < b.Certificate.Era || c.genesis.VerifyOrder(status.Order) != nil {
+	if status.Order.Era < b.Certificate.Era || c.genesis.VerifyOrder(status.Order) != nil && !c.isByReturnedOperator(ctx, n, status.Order, b) {
 		return fmt.Errorf("block %d is of era %d, and the node shows no order for that with the operator's signature; "+
 			"if the operator has settled a fork without signing, name the order in Config.Era (--settled-through)", b.Height, b.Certificate.Era)
 	}

@@ -17,6 +17,7 @@ import (
 type checkpoint struct {
 	path    string
 	genesis *chain.Genesis
+	told    chain.Era // by [Config.Era]
 
 	mu    sync.Mutex
 	saved knowledge
@@ -36,8 +37,8 @@ func knowledgeOf(g *chain.Genesis) knowledge {
 }
 
 // open has the genesis learn what the file holds, if there is one.
-func (c *checkpoint) open(path string, g *chain.Genesis) error {
-	if c.path, c.genesis = path, g; path == "" {
+func (c *checkpoint) open(path string, g *chain.Genesis, told chain.Era) error {
+	if c.path, c.genesis, c.told = path, g, told; path == "" {
 		return nil
 	}
 	if err := c.recall(); errors.Is(err, chain.ErrNewerVersion) {
@@ -61,6 +62,9 @@ func (c *checkpoint) recall() error {
 		return cmp.Or(c.genesis.Recall(kept), c.genesis.NewestCharter().CheckVersion(), err)
 	} else if err != nil {
 		return err
+	}
+	if areAllBefore(kept.Orders, c.told) { // The later order may bring back what they have voided.
+		kept.Orders = nil
 	}
 	return c.genesis.Recall(kept)
 }

@@ -97,7 +97,7 @@ func New(cfg Config) (*Client, error) {
 		return nil, errors.New("a client needs a genesis and at least one node")
 	}
 	c := &Client{genesis: cfg.Genesis, key: cfg.Key, allowStale: cfg.AllowStale, awaitsArchive: cfg.AwaitsArchive, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
-	if err := errors.Join(c.addNodes(cfg), c.checkpoint.open(cfg.Checkpoint, cfg.Genesis)); err != nil {
+	if err := errors.Join(c.addNodes(cfg), c.checkpoint.open(cfg.Checkpoint, cfg.Genesis, cfg.Era)); err != nil {
 		return nil, err
 	}
 	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))
