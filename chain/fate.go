@@ -21,7 +21,7 @@ const (
 type Orders []Order
 
 // Fate follows the orders back from the last, each to the era of its kept block.
-// It must say [GivenUp] only where _isGivenUp of contracts/BargeVerifier.sol does, once that has all orders.
+// It must say [GivenUp] only where _fate of contracts/BargeVerifier.sol does, once that has all orders.
 func (orders Orders) Fate(era Era, height uint64) Fate {
 	if len(orders) == 0 || era >= orders[len(orders)-1].Era {
 		return Stands

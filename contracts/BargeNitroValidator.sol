@@ -62,6 +62,7 @@ contract BargeNitroValidator is ICustomDAProofValidator {
         Batch memory batch = _parse(certificate);
         if (batch.size == 0) return false;
         Verdict verdict = VERIFIER.judge(batch.blob, certificate[PROOF_AT:batch.proofEnd]);
+        require(verdict != Verdict.LacksOrder, Undecided());
         require(verdict != Verdict.Unknown || (rest.length > 9 && _isDated(keccak256(certificate), rest[1:])), Undecided());
         return verdict == Verdict.Valid;
     }

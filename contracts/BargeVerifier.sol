@@ -8,7 +8,8 @@ import {BlobRef, Claim, Proofs} from "./Proofs.sol";
 enum Verdict {
     Invalid,
     Valid,
-    Unknown // The proof names a charter or an era that the verifier has not been given.
+    Unknown, // The proof names a charter or an era that the verifier has not been given.
+    LacksOrder // The block is from before the verifier's first era, and an order that it has not been given says whether it is kept.
 }
 
 /// @title Checks that a Barge chain has saved a blob. See docs/attestations.md. It has had no audit.
@@ -207,7 +208,7 @@ contract BargeVerifier {
         for (uint256 i = 0; i < _orders.length; ++i) {
             shown = shown || _orders[i].branch == ofEra;
         }
-        return shown && !_isGivenUp(ofEra, 0, 0, true);
+        return shown && _fate(ofEra, 0, 0) == Verdict.Valid;
     }
 
     function _isSignedByOperator(bytes calldata order, uint256 index) private view returns (bool) {
@@ -218,7 +219,8 @@ contract BargeVerifier {
 
     function _judge(bytes calldata attested, uint64 lowest, uint64 latestEra) private view returns (Verdict) {
         Claim memory c = attested.claim();
-        if (c.height < lowest || c.charter < FIRST_CHARTER || _isGivenUp(c.era, c.height, c.hash, true)) return Verdict.Invalid;
+        Verdict fate = _fate(c.era, c.height, c.hash);
+        if (c.height < lowest || c.charter < FIRST_CHARTER || fate == Verdict.Invalid) return Verdict.Invalid;
         uint256 index = c.charter - FIRST_CHARTER;
         if (index >= _charters.length) return Verdict.Unknown;
 
@@ -228,29 +230,41 @@ contract BargeVerifier {
             return c.era > _charters[_charters.length - 1].era ? Verdict.Unknown : Verdict.Invalid;
         }
         if (!_isSigned(attested, charter)) return Verdict.Invalid;
-        return c.era > latestEra ? Verdict.Unknown : Verdict.Valid;
+        return c.era > latestEra ? Verdict.Unknown : fate;
     }
 
-    /// @dev All orders count, since the newest may return to the branch of one that had been replaced. The first charter's era is not known.
+    /// @dev All orders count, since the newest may return to the branch of one that had been replaced.
     function _isKept(uint256 index) private view returns (bool) {
         Charter storage charter = _charters[index];
-        return charter.from <= CHARTER_DELAY || !_isGivenUp(index == 0 ? 0 : charter.era, uint64(charter.from - CHARTER_DELAY), charter.announcement, index > 0);
+        if (charter.from <= CHARTER_DELAY) return true;
+        uint64 announced = uint64(charter.from - CHARTER_DELAY);
+        if (index > 0) return _fate(charter.era, announced, charter.announcement) != Verdict.Invalid;
+
+        // Nothing brings the first charter back, and its era is not known. So only a later order that surely stands can void it.
+        uint64 branch = era;
+        for (uint256 i = _orders.length; i > 0 && branch > FIRST_ERA; --i) {
+            if (_orders[i - 1].era != branch) continue;
+            if (announced > _orders[i - 1].kept) return false;
+            branch = _orders[i - 1].branch;
+        }
+        return true;
     }
 
     /// @dev Follows the orders back from the newest, each to the era of its kept block, as chain/fate.go does. The hash may be zero.
-    /// @param beforeStart The answer for an earlier era than the first, if the orders lead through that. Its own order is not known.
-    function _isGivenUp(uint64 inEra, uint64 height, bytes32 hash, bool beforeStart) private view returns (bool) {
-        uint64 branch = type(uint64).max;
+    /// An earlier era than the first needs every order on the way. That of the first era keeps no block from FIRST_HEIGHT on.
+    function _fate(uint64 inEra, uint64 height, bytes32 hash) private view returns (Verdict) {
+        uint64 branch = era;
         for (uint256 i = _orders.length; i > 0 && _orders[i - 1].era > inEra; --i) {
             Order memory o = _orders[i - 1];
             if (o.era > branch) continue;
-            if (o.era < FIRST_ERA && branch >= FIRST_ERA) break;
-            if (height > o.kept || inEra > o.branch) return true;
+            if (o.era < branch && inEra < FIRST_ERA) break;
+            if (height > o.kept || inEra > o.branch) return Verdict.Invalid;
             bytes32 kept = _kept[o.era][height];
-            if (hash != 0 && kept != 0 && hash != kept) return true;
+            if (hash != 0 && kept != 0 && hash != kept) return Verdict.Invalid;
             branch = o.branch;
         }
-        return beforeStart && inEra < FIRST_ERA && branch >= FIRST_ERA;
+        if (inEra >= FIRST_ERA || inEra == branch) return Verdict.Valid;
+        return branch == FIRST_ERA ? Verdict.Invalid : Verdict.LacksOrder;
     }
 
     /// @dev Says whether the signers have over two thirds of the power, and have all signed.

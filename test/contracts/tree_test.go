@@ -52,6 +52,8 @@ type tree struct {
 	running  *chain.Genesis
 	dir      home.Dir
 	verifier *contract
+	late     []*lateVerifier
+	saved    []chain.Checkpoint // one from just after each order
 }
 
 var treeBlob = chaintest.Blob([]byte("blob"))
@@ -127,15 +129,21 @@ func (m *tree) order(kept *twig) {
 	m.last.Impose(m.running)
 	must(0, os.WriteFile(m.dir.Path(home.OrderFile), must(home.EncodeOrder(branch.Genesis, m.last)), 0o600))
 	m.verifier.expect("an order", nil, "obey", signed.Append(nil))
-	for w := kept; m.forked && w != nil; {
-		data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(signed.Era)), w.Header().Height)
+	m.trace(m.verifier)
+	m.saved = append(m.saved, m.running.Checkpoint())
+}
+
+// trace gives a verifier the headers that the last order keeps, if there has been a fork.
+func (m *tree) trace(verifier *contract) {
+	for w := m.tip.ancestorAt(m.last.Height); m.forked && w != nil; {
+		data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(m.last.Era)), w.Header().Height)
 		for i := 0; i < 128 && w != nil; i, w = i+1, w.parent {
 			header := w.Header().Brief().Append(nil)
 			data = append(binary.BigEndian.AppendUint32(data, uint32(len(header))), header...)
 		}
-		m.verifier.expect("the kept headers", nil, "trace", data)
+		verifier.expect("the kept headers", nil, "trace", data)
 		data[len(data)-1]++
-		m.verifier.expect("other headers", "NotKept", "trace", data)
+		verifier.expect("other headers", "NotKept", "trace", data)
 	}
 }
 
@@ -201,15 +209,19 @@ func (m *tree) checkLoaders() {
 	}
 }
 
-func (m *tree) checkContract() {
+func (m *tree) handOver(verifier *contract) {
 	for i, link := range m.tip.links {
-		if fmt.Sprint(m.verifier.try("nextCharter")) == fmt.Sprint(i+1) {
+		if fmt.Sprint(verifier.try("nextCharter")) == fmt.Sprint(i+1) {
 			n := m.network(m.tip, link.Certificate.Era)
 			n.Charter = n.CharterNumbered(uint64(i))
-			m.verifier.expect("a hand-over", nil, "handOver", handover(n, n.Successor()))
+			verifier.expect("a hand-over", nil, "handOver", handover(n, n.Successor()))
 		}
 	}
-	m.verifier.expect("the charters that count", len(m.tip.links)+1, "nextCharter")
+	verifier.expect("the charters that count", len(m.tip.links)+1, "nextCharter")
+}
+
+func (m *tree) checkContract() {
+	m.handOver(m.verifier)
 	for _, w := range m.blocks {
 		if height := w.Header().Height; w.proof != nil {
 			what := fmt.Sprintf("block %d of era %d", height, w.Certificate().Era)
@@ -239,6 +251,8 @@ func TestEveryLoaderAndTheContractAgreeWithTheTreeOfBlocks(t *testing.T) {
 				}
 				m.checkLoaders()
 				m.checkContract()
+				m.checkSavedCheckpoints()
+				m.checkLateVerifiers(rand.New(rand.NewPCG(seed, uint64(step)+1)))
 			}
 		})
 	}

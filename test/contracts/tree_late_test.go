@@ -1,0 +1,150 @@
+package contracts
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+)
+
+// lateVerifier was deployed after an order. It is left alone for some steps, and then gets all orders in any order.
+type lateVerifier struct {
+	*contract
+	height uint64
+	links  []chain.Link // up to its first charter
+	era    chain.Era    // when it was last updated
+}
+
+func deployLate(t testing.TB, ch *chain.Charter, era chain.Era, height uint64) *contract {
+	genesis := ch.Genesis.Hash()
+	start := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(genesis[:], uint64(era)), height)
+	return deploy(t, newEVM(), "BargeVerifier", append(start, ch.Roll()...))
+}
+
+func (m *tree) keeps(links []chain.Link) bool {
+	return strings.HasPrefix(announcements(m.tip.links), announcements(links))
+}
+
+func (m *tree) checkLateVerifiers(dice *rand.Rand) {
+	// One whose first charter is void must be replaced.
+	m.late = slices.DeleteFunc(m.late, func(v *lateVerifier) bool { return !m.keeps(v.links) })
+	for _, v := range m.late {
+		if v.era < m.last.Era && dice.IntN(3) > 0 {
+			m.update(v, dice)
+		}
+	}
+	height, era := m.tip.Header().Height, m.last.Era
+	ch := m.network(m.tip, era).CharterAt(height)
+	if era > 0 && m.tip.Certificate().Era == era && ch.Successor() == nil && len(m.late) < 3 {
+		m.late = append(m.late, &lateVerifier{deployLate(m.t, ch, era, height), height, m.tip.links, era})
+	}
+}
+
+func (m *tree) update(v *lateVerifier, dice *rand.Rand) {
+	since := m.orders[v.era:] // The eras count from 1.
+	for _, i := range dice.Perm(len(since)) {
+		if !m.offer(v, since[i]) {
+			m.t.Fatalf("a late verifier refuses order %d", since[i].Era)
+		}
+	}
+	v.era = m.last.Era
+	m.trace(v.contract)
+	m.checkLate(v, false)
+	for tookOne := true; tookOne; {
+		tookOne = slices.ContainsFunc(dice.Perm(len(m.orders)), func(i int) bool { return m.offer(v, m.orders[i]) })
+	}
+	m.handOver(v.contract)
+	m.checkLate(v, true)
+}
+
+// offer has an order signed by whichever operator the verifier goes by, and reports whether it is taken.
+func (m *tree) offer(v *lateVerifier, o chain.Order) bool {
+	tried := map[chain.PublicKey]bool{}
+	for _, w := range m.blocks {
+		if key := w.operator.Public(); !tried[key] {
+			tried[key] = true
+			if answer := v.try("obey", m.first.SignOrder(w.operator, o).Append(nil)); answer != "NotByTheOperator" {
+				return answer == nil
+			}
+		}
+	}
+	return false
+}
+
+// checkLate allows no wrong verdict, and no open one once the verifier has all that it takes.
+func (m *tree) checkLate(v *lateVerifier, hasAll bool) {
+	for _, w := range m.blocks {
+		if height := w.Header().Height; w.proof != nil && height >= v.height {
+			want := uint8(invalid)
+			if m.tip.ancestorAt(height) == w {
+				want = valid
+			}
+			got := v.try("judge", refOf(treeBlob.Ref("a")), w.proof.Append(nil)).(uint8)
+			if hasAll && got == unknown { // A dating makes that of it.
+				got = invalid
+			}
+			if got != want && (hasAll || got < unknown) {
+				m.t.Fatalf("a late verifier gives block %d of era %d the verdict %d", height, w.Certificate().Era, got)
+			}
+		}
+	}
+}
+
+// checkSavedCheckpoints opens those of earlier eras in a client that is told the last. Only a signed order takes a charter from one.
+func (m *tree) checkSavedCheckpoints() {
+	path := filepath.Join(m.t.TempDir(), "checkpoint")
+	for i, saved := range m.saved[:max(1, len(m.saved))-1] {
+		if !m.keeps(saved.Links) {
+			continue
+		}
+		must(0, os.WriteFile(path, saved.Append(nil), 0o600))
+		g := must(client.New(client.Config{Genesis: m.first.Copy(), Nodes: []string{"http://unused"}, Checkpoint: path, Era: m.last.Era})).Genesis()
+		for _, link := range m.tip.links {
+			if _, err := g.Learn(link); err != nil {
+				m.t.Fatalf("the checkpoint of era %d bars a charter: %v", i+1, err)
+			}
+		}
+	}
+}
+
+func obeyAll(v *contract, n *chaintest.Network, orders ...chain.Order) {
+	v.t.Helper()
+	for _, o := range orders {
+		v.expect(fmt.Sprint("order ", o.Era), nil, "obey", n.SignOrder(n.OperatorKey, o).Append(nil))
+	}
+}
+
+func TestNoOrderEndsAVerifierWhoseFirstCharterStands(t *testing.T) {
+	t.Parallel()
+	n := chaintest.New(1, chaintest.WithBLSKeys)
+	_, next := n.Amend(n.Anchor(), func(*chain.Motion) {})
+	for what, orders := range map[string]chain.Orders{
+		"one from before the charter":     {{Era: 3, Height: 90, Branch: 1}, {Era: 1}},
+		"a void one, while another lacks": {{Era: 5, Height: 95, Branch: 4}, {Era: 3}, {Era: 4, Height: 90, Branch: 1}},
+	} {
+		v := deployLate(t, next.Charter, 2, 80)
+		obeyAll(v, n, orders...)
+		v.expectVerdict(what, valid, treeBlob.Ref("a"), proofIn(*next, 1, 85))
+	}
+}
+
+func TestAVerifierWaitsForTheOrderThatEndedAnEraBeforeItsFirst(t *testing.T) {
+	t.Parallel()
+	const lacksOrder = 3
+	n, ref := chaintest.New(1, chaintest.WithBLSKeys), treeBlob.Ref("a")
+	v, kept, lost := deployLate(t, n.Charter, 2, 6), proofIn(*n, 0, 20), proofIn(*n, 0, 21)
+	obeyAll(v, n, chain.Order{Era: 3, Height: 40, Branch: 1})
+	v.expectVerdict("a kept block", lacksOrder, ref, kept)
+	v.expectVerdict("one that was given up", lacksOrder, ref, lost)
+	obeyAll(v, n, chain.Order{Era: 1, Height: 20})
+	v.expectVerdict("a kept block", valid, ref, kept)
+	v.expectVerdict("one that was given up", invalid, ref, lost)
+}
