@@ -120,3 +120,17 @@ func (c *Client) Testified(ctx context.Context) (chain.Certified, error) {
 	}
 	return block, err
 }
+
+// ClaimedOrder returns the order that began an era. Unless the client obeys that order, it is one node's word.
+func (c *Client) ClaimedOrder(ctx context.Context, era chain.Era) (chain.Order, error) {
+	if order, _ := c.genesis.Obeyed(); order.Era == era {
+		return order, nil
+	}
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Order, error) {
+		status, err := n.Status(ctx)
+		if err == nil && status.Order.Era != era {
+			err = fmt.Errorf("it goes by the order of era %d, and not %d", status.Order.Era, era)
+		}
+		return status.Order, err
+	})
+}

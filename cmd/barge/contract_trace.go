@@ -30,12 +30,16 @@ The contract then refuses every other block at those heights.`,
 		if err != nil || height == 0 {
 			return argument{}, usageErrorf("%q is not the height of a block", args[0])
 		}
-		if _, err := c.Testified(ctx); err != nil {
+		last, err := c.Testified(ctx)
+		if err != nil {
 			return argument{}, err
 		}
-		order, _ := c.Genesis().Obeyed()
+		order, err := c.ClaimedOrder(ctx, last.Certificate().Era) // The contract refuses the headers below any other block.
+		if err != nil {
+			return argument{}, err
+		}
 		if height > order.Height {
-			return argument{}, fmt.Errorf("%w: no signed order keeps a block at that height", client.ErrNotFound)
+			return argument{}, fmt.Errorf("%w: the last order keeps no block at that height", client.ErrNotFound)
 		}
 		kept, err := c.Block(ctx, order.Height)
 		if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
 
@@ -63,6 +64,31 @@ func TestTheVerifierTakesTheHeadersThatTheCommandPrints(t *testing.T) {
 	for _, line := range lines {
 		r.verifier.expect("in turn", nil, "trace", unhex(line))
 		t.Log("trace:", r.verifier.gas)
+	}
+}
+
+func TestTheCommandTracesAnUnsignedOrder(t *testing.T) {
+	t.Parallel()
+	r := withKeepers(t, 0, 50*time.Millisecond)
+	r.deploy()
+	r.WaitBlocks(2, r.All...)
+	r.Must(r.Validators.Stop())
+	order := r.node.Dir.Path(home.OrderFile)
+	args := []string{"order", "--output", order}
+	for _, p := range r.Validators {
+		args = append(args, "--home", string(p.Dir))
+	}
+	must(harness.Barge(t, args...))
+	for _, p := range r.Validators[1:] {
+		r.Must(os.WriteFile(p.Dir.Path(home.OrderFile), must(os.ReadFile(order)), 0o600))
+	}
+	r.Start(r.All...)
+	r.WaitReady(r.All...)
+	r.era = r.Status(r.node).Order.Era
+	signed := must(harness.Barge(t, "contract", "order", order, "--operator-key", r.operator(), "--genesis", r.GenesisFile()))
+	r.verifier.expect("the order", nil, "obey", unhex(signed))
+	for line := range strings.FieldsSeq(r.barge("contract", "trace", "1")) {
+		r.verifier.expect("its headers", nil, "trace", unhex(line))
 	}
 }
 
