@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/connector/nitro"
 )
 
@@ -44,5 +45,30 @@ func TestADeclaredNamespaceNamesTheSizeOfAttestedBatches(t *testing.T) {
 		declare(w)
 		p.storeWithoutAScope()
 		p.want(200, fmt.Sprint(chain.MaxPieces*chain.NarrowPieceSize-1), p.do("POST", "/nitro/a", call))
+	})
+}
+
+func TestAProxyNamesTheSizeOfAttestedBatchesBeforeItsFirstStore(t *testing.T) {
+	for _, silent := range [][]int{nil, {0, 1, 2}} {
+		t.Run(fmt.Sprint(silent), func(t *testing.T) {
+			runAttested(t, func(w *world) {
+				declare(w)
+				w.fail(atLookups(frozen), silent...)
+				p, call := w.start(), []byte(`{"id":1,"method":"daprovider_getMaxMessageSize","params":[]}`)
+				p.want(200, fmt.Sprint(chain.MaxPieces*chain.NarrowPieceSize-1), p.do("POST", "/nitro/a", call))
+			})
+		})
+	}
+}
+
+func TestABatchThatOneScopeSkippedIsSkippedUnderTheNext(t *testing.T) {
+	bug := known.Open(t, 6310, "the next scope serves")
+	runAttested(t, func(w *world) {
+		p := w.start()
+		call := fmt.Appendf(nil, `{"id":1,"method":"daprovider_recoverPayload","params":["0x7","0x","0x%080d%s"]}`, 0, certificateOf(w.nitroAt(p))[2:])
+		p.want(200, "certificate validation failed", p.do("POST", "/nitro/a?scope="+nitro.Scope(w.Genesis, "a", 100, 0).String(), call))
+		if p.do("POST", "/nitro/a?scope="+nitro.Scope(w.Genesis, "a", 200, 8).String(), call).has(batchAsRead) == nil {
+			bug.Error("the next scope serves the batch")
+		}
 	})
 }

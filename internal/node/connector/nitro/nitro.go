@@ -18,6 +18,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -181,14 +182,30 @@ func (e *exchange) seekDeclaration() (isKnown bool, settle func() (bool, error))
 	}
 }
 
-// maxBatchSize goes by the kind of certificate that [exchange.store] would give.
+// maxBatchSize goes by the kind of certificate that [exchange.store] would give. In doubt it names the size that both kinds take.
 func (e *exchange) maxBatchSize() int {
-	if e.scope.IsZero() {
-		if isDeclared, _ := e.seekDeclaration(); !isDeclared {
-			return chain.MaxPayloadSize
-		}
+	if e.scope.IsZero() && e.isSurelyUndeclared() {
+		return chain.MaxPayloadSize
 	}
 	return chain.MaxPieces*chain.NarrowPieceSize - 1 // One more would get a zero added.
+}
+
+// sizeWithin keeps a chain that is down from holding up a poster, which asks for the size before it can fall back.
+const sizeWithin = 3 * time.Second
+
+func (e *exchange) isSurelyUndeclared() bool {
+	_, settle := e.seekDeclaration()
+	answer := make(chan bool, 1)
+	go func() {
+		isDeclared, err := settle()
+		answer <- !isDeclared && err == nil
+	}()
+	select {
+	case isUndeclared := <-answer:
+		return isUndeclared
+	case <-time.After(sizeWithin):
+		return false
+	}
 }
 
 var takesCertificate = regexp.MustCompile(`"method"\s*:\s*"daprovider_(recover|collect|generate)`)
