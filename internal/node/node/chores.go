@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/protocol/validator"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -79,7 +80,11 @@ func (n *node) obeyRecovery(ctx context.Context, patience time.Duration) error {
 // recoverAndWait returns why the order has had no effect, or "" once the validator votes again.
 // An order that fails is withdrawn, since the operator goes on to the next validator.
 func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience time.Duration) (failure string) {
-	isSound := func() bool { s := n.Status(); return s.Voting && !strings.Contains(s.Reason, "barge recover") }
+	isSound := func() bool {
+		s := n.Status()
+		return s.Voting && !strings.Contains(s.Reason, "barge recover") && !n.isBeyondRecovery(ctx) && ctx.Err() == nil
+	}
+	_ = n.takeSignersRefusal() // An earlier one is not about this order.
 	needed, refused := make(chan bool, 1), make(chan string, 1)
 	n.call(func() {
 		// A validator's index holds under one charter only, so the names are looked up on the loop, in the replica's own.
@@ -99,6 +104,8 @@ func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience 
 	case isNeeded := <-needed:
 		if s := n.Status(); !isNeeded && s.Voting {
 			return "it votes, and has nothing to recover from"
+		} else if !isNeeded && strings.Contains(s.Reason, signer.ErrMute.Error()+": ") {
+			return "it cannot use its signing record now: " + s.Reason
 		} else if !isNeeded {
 			return "its signing record is intact, so it has nothing to recover from: " + s.Reason + ". " + givingUp
 		}
@@ -112,8 +119,32 @@ func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience 
 	if n.operate((*validator.Operator).WithdrawRecovery); isSound() || sleep(ctx, choreInterval/2) && isSound() {
 		return ""
 	}
+	if refusal := n.takeSignersRefusal(); refusal != nil {
+		return refusal.Error()
+	} else if n.isBeyondRecovery(ctx) {
+		return "it knows that the chain went further than any peer shows, and no recovery gives that up: " + reason + ". " + givingUp
+	}
 	return "it still does not vote, and the order is withdrawn: " + reason +
 		". It needs the answers of a quorum and of every validator that is not named as lost, and every block that was committed. " + givingUp
+}
+
+func (n *node) takeSignersRefusal() error {
+	if n.signer == nil {
+		return nil
+	}
+	return n.signer.TakeRefusal()
+}
+
+// isBeyondRecovery asks the loop. The status cannot tell, since such a validator may take part in the rounds.
+func (n *node) isBeyondRecovery(ctx context.Context) bool {
+	answer := make(chan bool, 1)
+	n.call(func() { answer <- n.role() == home.Validator && n.replica.Operator().IsBeyondRecovery() })
+	select {
+	case <-ctx.Done():
+		return false
+	case isBeyond := <-answer:
+		return isBeyond
+	}
 }
 
 const givingUp = `If it waits for blocks that no node has any more, see "Giving up blocks" in docs/recovery.md`

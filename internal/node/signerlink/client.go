@@ -23,6 +23,7 @@ type Client struct {
 	config  *tls.Config
 	log     *slog.Logger
 	trouble atomic.Pointer[error] // why the last session has ended, or none has begun
+	refusal atomic.Pointer[error] // see [Client.TakeRefusal]
 
 	mu      sync.Mutex
 	session *stream // nil if there is none
@@ -170,7 +171,16 @@ func (c *Client) Call(request *signer.Request) (*signer.Reply, error) {
 func (c *Client) Reset(reason error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.refusal.Store(&reason)
 	c.end(reason)
+}
+
+// TakeRefusal returns the signer's latest refusal since the last call, or nil. The status shows one only until the next session begins.
+func (c *Client) TakeRefusal() error {
+	if reason := c.refusal.Swap(nil); reason != nil {
+		return *reason
+	}
+	return nil
 }
 
 func (c *Client) end(reason error) {

@@ -34,6 +34,9 @@ type askedStart struct {
 // The recovery waits for the answer of every validator but those that are lost for good.
 func (o *Operator) Recover(lost chain.Set) bool { return o.voter.Handshake().Recover(o.world, lost) }
 
+// IsBeyondRecovery reports whether a recovery is refused, since it would give up a committed block or an order.
+func (o *Operator) IsBeyondRecovery() bool { return o.voter.Handshake().IsBeyondRecovery(o.world) }
+
 func (o *Operator) onRecoveryRequest(p *peers.Peer, m *wire.RecoveryRequest) {
 	o.starts[p.Index()] = askedStart{m.Start, o.env.Now()}
 }
