@@ -38,7 +38,7 @@ func (m *tree) checkLateVerifiers(dice *rand.Rand) {
 	m.late = slices.DeleteFunc(m.late, func(v *lateVerifier) bool { return !m.keeps(v.links) })
 	for _, v := range m.late {
 		if v.era < m.last.Era && dice.IntN(3) > 0 {
-			m.update(v, dice)
+			m.update(v, m.orders[v.era:], dice) // The eras count from 1.
 		}
 	}
 	height, era := m.tip.Header().Height, m.last.Era
@@ -48,8 +48,34 @@ func (m *tree) checkLateVerifiers(dice *rand.Rand) {
 	}
 }
 
-func (m *tree) update(v *lateVerifier, dice *rand.Rand) {
-	since := m.orders[v.era:] // The eras count from 1.
+// detour goes back to one block twice, and then returns to the first attempt. The dice alone seldom do that.
+func (m *tree) detour() {
+	backup := m.tip
+	m.grow(5)
+	m.order(backup)
+	m.grow(10)
+	attempt := m.tip
+	m.order(backup)
+	m.grow(1)
+	m.order(attempt)
+}
+
+// checkForgottenVerifiers has one deployed at the first block of each era. The last order comes first, since another may void its charter.
+func (m *tree) checkForgottenVerifiers() {
+	for _, w := range m.blocks[1:] {
+		height, era := w.Header().Height, w.Certificate().Era
+		if era == w.parent.Certificate().Era || era == m.last.Era || !m.keeps(w.links) {
+			continue
+		}
+		if ch := m.network(w, era).CharterAt(height); ch.Successor() == nil {
+			v := &lateVerifier{contract: deployLate(m.t, ch, era, height), height: height}
+			m.offer(v, m.last.Order)
+			m.update(v, m.orders[era:len(m.orders)-1], m.dice)
+		}
+	}
+}
+
+func (m *tree) update(v *lateVerifier, since chain.Orders, dice *rand.Rand) {
 	for _, i := range dice.Perm(len(since)) {
 		if !m.offer(v, since[i]) {
 			m.t.Fatalf("a late verifier refuses order %d", since[i].Era)

@@ -254,6 +254,8 @@ func TestEveryLoaderAndTheContractAgreeWithTheTreeOfBlocks(t *testing.T) {
 				m.checkSavedCheckpoints()
 				m.checkLateVerifiers(rand.New(rand.NewPCG(seed, uint64(step)+1)))
 			}
+			m.detour()
+			m.checkForgottenVerifiers()
 		})
 	}
 }
