@@ -186,8 +186,10 @@ func (n *Network) Status(p *devnet.Process) client.Status {
 // WaitStatus waits until a node's status shows something, and returns that status.
 func (n *Network) WaitStatus(p *devnet.Process, what string, shows func(client.Status) bool) (status client.Status) {
 	n.t.Helper()
-	Eventually(n.t, p.Name+" "+what, func() error {
-		if status = n.Status(p); !shows(status) {
+	Eventually(n.t, p.Name+" "+what, func() (err error) {
+		if status, err = Client(p).Status(n.t.Context()); err != nil {
+			return err
+		} else if !shows(status) {
 			return fmt.Errorf("its status is %+v", status)
 		}
 		return nil
