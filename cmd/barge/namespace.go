@@ -86,12 +86,15 @@ type edit = func(chain.Registry) (chain.Registry, error)
 func onRegistry(cmd *cobra.Command, parse func(args []string) (edit, error)) *cobra.Command {
 	return onRegistryByCharter(cmd, func(args []string) (editByCharter, error) {
 		change, err := parse(args)
-		return func(_ *chain.Charter, r chain.Registry) (chain.Registry, error) { return change(r) }, err
+		return func(_ *chain.Charter, r chain.Registry) (chain.Registry, string, error) {
+			edited, err := change(r)
+			return edited, "", err
+		}, err
 	})
 }
 
-// editByCharter is an edit that depends on the newest charter.
-type editByCharter = func(*chain.Charter, chain.Registry) (chain.Registry, error)
+// editByCharter is an edit that depends on the newest charter. Its warning, if any, is printed once it is in force.
+type editByCharter = func(*chain.Charter, chain.Registry) (_ chain.Registry, warning string, _ error)
 
 func onRegistryByCharter(cmd *cobra.Command, parse func(args []string) (editByCharter, error)) *cobra.Command {
 	var flags clientFlags
@@ -112,15 +115,19 @@ func onRegistryByCharter(cmd *cobra.Command, parse func(args []string) (editByCh
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 			// An edit that does not apply still takes the next number. A change that has timed out could otherwise take it, and make the refusal false.
 			var refusal error
+			var warning string
 			r, err := c.ChangeRegistry(ctx, operator, func(r chain.Registry) (chain.Registry, error) {
-				edited, err := change(c.Genesis().NewestCharter(), r)
-				if refusal = err; refusal != nil {
+				var edited chain.Registry
+				if edited, warning, refusal = change(c.Genesis().NewestCharter(), r); refusal != nil {
 					return r, nil
 				}
 				return edited, nil
 			})
 			if err = cmp.Or(err, refusal); err != nil {
 				return err
+			}
+			if warning != "" {
+				cmd.PrintErrln("Warning:", warning)
 			}
 			return printEffect(func() error {
 				return flags.printLine(cmd, client.NewNamespaces(c.Genesis(), r), fmt.Sprintf("Registry %d is in force.", r.Sequence))
@@ -202,7 +209,8 @@ writer. To come back, the follower needs a new key and a new ticket.
 
 A validator that a charter has removed is a follower too. 'barge charter propose --remove'
 prints its key, and so does 'barge charter show' until it has left. Any of its network
-keys revokes them all, also those that it has rotated to since.`,
+keys revokes them all, also those that it has rotated to since. A retired key of a
+validator that has not left is revoked alone, and the validator stays.`,
 		Example: "  barge ticket revoke $KEY --operator-key operator.key",
 		Args:    cobra.ExactArgs(1),
 	}, func(args []string) (editByCharter, error) {
@@ -211,27 +219,28 @@ keys revokes them all, also those that it has rotated to since.`,
 		if err == nil && key == (chain.PublicKey{}) {
 			err = errors.New("all zeros is no key") // It would be listed for good, and a registry's file may not have it.
 		}
-		return func(ch *chain.Charter, r chain.Registry) (chain.Registry, error) { return revokeHolder(ch, r, key) }, err
+		return func(ch *chain.Charter, r chain.Registry) (chain.Registry, string, error) {
+			edited, warning := revokeHolder(ch, r, key)
+			return edited, warning, nil
+		}, err
 	})
 }
 
 // revokeHolder revokes a key, and every other network key of a leaver that has had it.
-func revokeHolder(ch *chain.Charter, r chain.Registry, key chain.PublicKey) (chain.Registry, error) {
-	keys, holder := []chain.PublicKey{key}, ""
+// A validator's retired key is revoked too, since nodes of earlier releases admit it until then. The chain itself refuses its present key.
+func revokeHolder(ch *chain.Charter, r chain.Registry, key chain.PublicKey) (_ chain.Registry, warning string) {
+	keys := []chain.PublicKey{key}
 	for _, line := range ch.LinesWith(key) {
 		if i := ch.IndexOf(line[len(line)-1]); i >= 0 {
-			holder = ch.Validators[i].Name
+			warning = ch.Validators[i].Name + " stays a validator, with a newer key. To shut it out too, repeat this once a charter has removed it."
 		} else {
 			keys = append(keys, line...)
 		}
 	}
-	if holder != "" && len(keys) == 1 && ch.IndexOf(key) < 0 { // The chain itself refuses a validator's present key.
-		return r, usageErrorf("%s is a retired key of %s, which is still a validator: repeat this once a charter has removed it", key, holder)
-	}
 	for _, key := range keys {
 		r = r.Revoking(key)
 	}
-	return r, nil
+	return r, warning
 }
 
 func namespaceListCommand() *cobra.Command {

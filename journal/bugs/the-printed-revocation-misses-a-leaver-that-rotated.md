@@ -9,7 +9,7 @@
 
 **Cause.** A revocation names one key, and a former member is admitted by any that its name has had.
 
-**Fix.** `barge ticket revoke` lists the leaver's whole [line of keys](a-retired-network-key-outlasts-a-revocation.md) in the registry, so nodes of earlier releases refuse them too. While the line ends in a validator's key, it fails and says so.
+**Fix.** `barge ticket revoke` lists the leaver's whole [line of keys](a-retired-network-key-outlasts-a-revocation.md) in the registry, so nodes of earlier releases refuse them too. While the line ends in a validator's key, it [revokes only the named key](a-retired-key-could-not-be-revoked.md), and says so.
 Having nodes extend each revocation along the line was rejected. An honest validator whose stolen key had once been revoked would be shut out on leaving.
 
 **Cost.** 32 bytes of the registry for each key. A revocation that an earlier release made must be repeated. `namespace apply` revokes only the keys that its file lists.

@@ -89,3 +89,17 @@ func TestALeaverIsNotProposedAgainWithTheKeyThatItRetired(t *testing.T) {
 	c.enact(proposed, nil)
 	c.WaitStatus(leaver, "votes", func(s client.Status) bool { return s.Voting })
 }
+
+func TestARetiredKeyIsRevokedWhileItsValidatorStays(t *testing.T) {
+	t.Parallel()
+	c := newConsole(t, 2).launch()
+	rotated, retired := c.All[1], c.Genesis.Validators[1].Key.String()
+	c.run(c.online("charter", "rotate", "--home", string(rotated.Dir))...)
+	if said := c.run(c.online("ticket", "revoke", retired, "--operator-key", c.operator)...); !strings.Contains(said, rotated.Name+" stays a validator") {
+		t.Errorf("the command does not say that the validator stays: %s", said)
+	}
+	if listed := c.run(c.online("namespace", "list")...); !strings.Contains(listed, "revoked: "+retired) || strings.Count(listed, "revoked: ") != 1 {
+		t.Errorf("want only %s revoked: %s", retired, listed)
+	}
+	c.Post(rotated, "demo", []byte("x")) // The block needs both votes.
+}
