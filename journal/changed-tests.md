@@ -308,3 +308,18 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 | Test | Change | Why |
 |---|---|---|
 | `TestAnIngressGivesLessAfterATurnHasLeftOutWhatItAskedFor` | Its pieces have waited a second when they are posted. It expects the same gifts | New pieces are now divided between two turns, which `TestALargePayloadIsDividedBetweenTwoTurns` checks |
+
+## With the fixes of the common causes
+
+Models that tested those fixes, and wrote none of them, read the changed tests. They found these to be less strict, or different in kind.
+
+| Test | Change | Why |
+|---|---|---|
+| Those that stage a fork by a restore and `barge resume`, and the black box's `fork` | They reboot the restored machines first. Two in package `mesh` also accept that the mark holds a validator back | Since bug 6203 a mark prevents that fork |
+| `TestAStreamIsResumedOnlyAfterABlockOfTheChain` | A false id at the tip gets 409. No case is left of a stream that ends at a false parent | Bug 2810 |
+| `TestANewerCheckpointHidesNoArchivedBatch` | The first proxy shares the checkpoint, and so writes the file that names its tip | The fix of bug 4203 needs that file, which earlier releases never wrote |
+| `TestASegmentKeepsBothBranches` | It no longer encodes a segment again | Segments are written once |
+| `TestAProxyAnswersAPutWhoseClientHasClosedItsSendingHalf` | It skips an interim 100 | The proxy now has the node's server |
+| `TestAValidatorRestoredFromBeforeItsRotationSaysWhichKeyItLacks` | The node must not become live | That it did was bug 2004 |
+
+Nobody else has read these two. `harness.WaitStatus` retries a refused connection, since a node closes its API for a moment when it gets an order. `forgetMidHeight` sets its scene up to three times, since a validator without a quorum need not prevote. That had failed 2 of 33 runs on a loaded machine.

@@ -38,22 +38,37 @@ func signedThrough(n *harness.Network, p *devnet.Process, height uint64) bool {
 	})
 }
 
+// stallAfterAVote kills v000 and v001, and returns the open height once a survivor has prevoted in it.
+// Without a quorum it need not, as when a dead proposer had begun its block. The scene is then set again.
+func stallAfterAVote(n *harness.Network, p *devnet.Process) (height uint64, killed chain.Time) {
+	for tries := 1; ; tries++ {
+		anyInstant(n)
+		n.Kill(n.Validators[:2]...)
+		killed = chain.TimeOf(time.Now())
+		height = n.WaitStatus(p, "stalls", func(s client.Status) bool { return s.State == client.Stalled }).Height + 1
+		stalled, hasVoted := time.Now(), false
+		n.Eventually("it has voted in the open height", func() error {
+			hasVoted = slices.ContainsFunc(events(n, p), func(e trace.Event) bool { return e.Kind == replica.Prevoted.String() && e.Height == height })
+			if !hasVoted && (tries == 3 || time.Since(stalled) < 20*time.Second) {
+				return fmt.Errorf("no prevote at height %d", height)
+			}
+			return nil
+		})
+		if hasVoted {
+			return height, killed
+		}
+		n.Start(n.Validators[:2]...)
+		n.WaitBlocks(4, n.Validators...)
+	}
+}
+
 // forgetMidHeight holds the chain at a height in which v003 has voted, changes
 // its disk, and starts it and v000 again. That leaves v001 down, so the quorum
 // needs a validator that must not sign. It returns v003's floor.
 func forgetMidHeight(t *testing.T, n *harness.Network, changeDisk func() error) (floor uint64) {
 	t.Helper()
 	p := n.Validators[3]
-	anyInstant(n)
-	n.Kill(n.Validators[:2]...)
-	killed := chain.TimeOf(time.Now())
-	height := n.WaitStatus(p, "stalls", func(s client.Status) bool { return s.State == client.Stalled }).Height + 1
-	n.Eventually("it has voted in the open height", func() error {
-		if !slices.ContainsFunc(events(n, p), func(e trace.Event) bool { return e.Kind == replica.Prevoted.String() && e.Height == height }) {
-			return fmt.Errorf("no prevote at height %d", height)
-		}
-		return nil
-	})
+	height, killed := stallAfterAVote(n, p)
 	n.Kill(p)
 	n.Must(changeDisk())
 	n.Start(p, n.Validators[0])

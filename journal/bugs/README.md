@@ -742,6 +742,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6301](one-pruned-draft-made-an-order-call-blocks-expired.md) | One pruned draft made an order call blocks expired | fixed |
 | [6302](a-new-signer-lacked-the-order-in-the-state-folder.md) | A new signer lacked the order in the state folder | fixed |
 | [6303](checkpoints-forgot-orders-and-only-the-last-judged.md) | Checkpoints forgot orders, and only the last order judged blocks | fixed |
+| [6310](a-batch-that-one-scope-skipped-is-served-under-the-next.md) | A batch that one scope skipped is served under the next | open |
 | [6350](an-unreadable-file-of-headers-was-never-replaced.md) | An unreadable file of headers was never replaced | fixed |
 | [6351](a-throttling-bucket-gave-false-gaps.md) | A bucket that throttled gave false gaps | fixed |
 | [6420](a-straggler-was-banned-for-a-message-of-its-last-charter.md) | A node that was behind was banned for a message of its last charter | fixed |
@@ -761,5 +762,13 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6632](a-distant-bucket-hides-given-up-frames.md) | A distant bucket hides the frames of given-up blocks | fixed |
 | [6633](old-nodes-and-a-frozen-one-cost-the-archive-its-blobs.md) | Old nodes and a frozen one cost the archive its blobs | fixed |
 | [6634](frames-saved-in-a-stall-vanish-when-it-ends.md) | Frames that were saved in a stall vanish when it ends | fixed |
+| [6660](an-old-order-ended-a-verifier.md) | An old order ended a verifier | fixed |
+| [6661](a-verifier-revived-blocks-that-were-given-up-before-it.md) | A verifier revived blocks that were given up before it | fixed |
+| [6662](a-checkpoints-order-barred-a-charter-that-came-back.md) | A checkpoint's order barred a charter that came back | fixed |
+| [6663](no-trace-could-be-printed-after-an-unsigned-order.md) | No trace could be printed after an unsigned order | fixed |
+| [6664](a-new-proxy-told-nitro-a-size-that-it-then-refused.md) | A new proxy told Nitro a size that it then refused | fixed |
+| [6700](an-older-node-never-votes-with-a-signer-that-lost-its-record.md) | An older node never votes with a signer that lost its record | fixed |
+| [6701](recover-hid-the-signers-refusal.md) | `barge recover` hid the signer's refusal | fixed |
+| [6702](recover-reported-a-refused-recovery-as-done.md) | `barge recover` reported a refused recovery as done | fixed |
 | [6900](two-writers-of-a-charter-stopped-a-node.md) | Two writers of one charter stopped a node | fixed |
 | [6901](a-follower-with-another-genesis-waited.md) | A follower with another network's genesis waited for ever | fixed |

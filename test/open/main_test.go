@@ -1,5 +1,5 @@
-// Package open has the tests of open bugs that need real processes. They are behind the build tag "long".
-// Each is marked with package known, and moves to the package test with its bug's fix.
+// Package open has the tests of single bugs that need real processes. They are behind the build tag "long".
+// Each is marked with package known for as long as its bug is open.
 package open
 
 import (
