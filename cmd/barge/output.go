@@ -23,7 +23,11 @@ func writeOutput(path string, data []byte) error {
 	} else if err == nil {
 		return writeOutput(folder+target, data)
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o644), renameio.WithExistingPermissions())
+	real, err := filepath.EvalSymlinks(folder + ".")
+	if err != nil {
+		return err
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(real), renameio.WithPermissions(0o644), renameio.WithExistingPermissions())
 	if err != nil {
 		return err
 	}

@@ -21,3 +21,14 @@ func TestAnOutputKeepsItsLinkAndItsOwner(t *testing.T) {
 		t.Errorf("the file has %q, or another owner: %v", data, err)
 	}
 }
+
+func TestAnOutputFollowsALinkUpFromALinkedFolder(t *testing.T) {
+	t.Chdir(t.TempDir())
+	err := errors.Join(os.MkdirAll("far/inner", 0o755), os.Mkdir("far/other", 0o755), os.Symlink("far/inner", "near"), os.Symlink("../other/file", "near/link"))
+	if err := errors.Join(err, writeOutput("near/link", []byte("x"))); err != nil {
+		t.Fatal(err)
+	}
+	if data, err := os.ReadFile("far/other/file"); string(data) != "x" {
+		t.Errorf("the file has %q: %v", data, err)
+	}
+}
