@@ -76,3 +76,20 @@ func TestAValidatorThatCannotVoteIsNoRoomForPosts(t *testing.T) {
 		w.save(w.nodes[2], chaintest.Blob([]byte("afterwards")))
 	})
 }
+
+// A distant validator misses a few quick blocks in the same way.
+func TestAValidatorThatMissesAFewBlocksIsStillRoomForPosts(t *testing.T) {
+	t.Parallel()
+	stage(t, reforming(1, "one added", 1), func(w *world) {
+		w.awaitHeight(5)
+		setLowDisk(true, w.nodes[1])
+		w.run(2 * time.Second)
+		w.nodes[0].process.pause(1200 * time.Millisecond)
+		for range 100 {
+			w.run(50 * time.Millisecond)
+			if reason := w.nodes[2].process.replica.Status().NoRoom; reason != "" {
+				w.fail("posts are refused: %s", reason)
+			}
+		}
+	})
+}

@@ -1,6 +1,8 @@
 package validator
 
 import (
+	"time"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
@@ -24,6 +26,8 @@ type abstainers struct {
 
 	refused chain.Hash // the last fresh header that our own clock or store has kept us from prevoting for
 	excuses int        // that are left; this validator abstains if it is negative
+
+	silentSince map[int]time.Time // of those whom the last few blocks have not heard
 }
 
 func (a *abstainers) noteRefusal(h *chain.Header) { a.refused = h.Hash() }
@@ -36,6 +40,13 @@ func (a *abstainers) noteCommit(c chain.Certified) {
 		a.excuses = max(a.excuses-1, -1)
 	case age <= bound+timing.MaxLateness(0) || c.Certificate().Round == c.Header().Round && a.voter.Current().Lock().Digest == c.Hash():
 		a.excuses = excusedRefusals
+	}
+	for i, v := range a.env.Charter.Validators {
+		if _, was := a.silentSince[i]; !a.heights.IsSilent(v.Key) {
+			delete(a.silentSince, i)
+		} else if !was {
+			a.silentSince[i] = a.env.Now()
+		}
 	}
 }
 
@@ -52,6 +63,10 @@ func (a *abstainers) has(index int) bool {
 func (v *Validator) Abstains() bool { return v.judge.abstainers.has(v.env.Index) }
 
 // CountsOn reports whether a validator could help to make a block, as far as the last few headers and its own word show.
+// Its silence must have lasted a while, since a few quick blocks outrun the votes of a distant one.
 func (v *Validator) CountsOn(index int) bool {
-	return !v.heights.IsSilent(v.env.Charter.Validators[index].Key) && !v.judge.abstainers.has(index)
+	ch := v.env.Charter
+	since, wasSilent := v.judge.abstainers.silentSince[index]
+	isGone := wasSilent && v.heights.IsSilent(ch.Validators[index].Key) && v.env.Now().Sub(since) >= timing.StaleAfter(ch.BlockInterval.Duration)
+	return !isGone && !v.judge.abstainers.has(index)
 }
