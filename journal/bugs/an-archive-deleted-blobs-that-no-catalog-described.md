@@ -1,9 +1,9 @@
 # An archive without its index and last catalog file deleted sound blobs
 
 - **Bug:** 3205
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a model that followed up leads
-- **Tests:** `TestAnArchiveKeepsTheBlobsThatNoCatalogDescribes`, `TestAnArchiveServesTheBlobsThatNoCatalogDescribed`, `TestAnArchiveWithoutIndexAndCatalogServesEveryBlobAgain`, `TestDamageToWhatWasSetAsideCostsNoLaterBlock`
+- **Tests:** `TestAnArchiveKeepsTheBlobsThatNoCatalogDescribes`, `TestAnArchiveServesTheBlobsThatNoCatalogDescribed`, `TestAnArchiveWithoutIndexAndCatalogServesEveryBlobAgain`, `TestDamageToWhatWasSetAsideCostsNoLaterBlock`, `TestAnArchiveServesTheUndescribedBlobsThatItGotWithoutTables`
 
 **How it showed.** An archive lost both, after its peers had pruned. It started at an earlier block, jumped, and ten of ten blobs were on no disk.
 
@@ -16,3 +16,5 @@ The file also has [the rows' tables](a-keeper-that-loses-its-index-and-a-catalog
 
 **Cost.** Such a rebuild needs room for the copy, and for a second one on the shelves. The certificates stay lost unless a peer has them, so those blocks count as damaged. While older blocks are missing, every start reads the folder again.
 A file that was saved before the tables were added serves only blocks whose references the node has.
+
+**What is left.** A follower of 1.0.0 wrote no tables. All 58 blobs of such an archive stayed in `unclaimed/`, and got 410. The status also keeps its line `older` after every blob is served, apparently for the empty blocks, so the operator is never told that the folder may go. Neither has had a fix tried.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/host"
@@ -374,5 +375,18 @@ func TestAFarValidatorIsHeardWhileItsVoteOnAYoungBlockMayBeOnItsWay(t *testing.T
 	}
 	if r.commit(r.header()); r.proposer.heard().Has(far) {
 		t.Error("it is heard after two blocks without its vote")
+	}
+}
+
+func TestAFarValidatorIsHeardOnAQuickChainOfSmallBlocks(t *testing.T) {
+	bug := known.Open(t, 6851, "does not count")
+	useNetwork(t, func(p *chain.Params) { p.Pace, p.MaxBlobs = chain.Eager, 48 })
+	r := newRig(t, proposerOf(3, 0))
+	far := r.others[5]
+	r.moveFar(far)
+	r.vote(0, chain.Open, chain.Hash{}, far)
+	r.commit(r.header())
+	if r.commit(r.header()); !r.proposer.heard().Has(far) {
+		bug.Error("its vote on the block before does not count")
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/oldhomes"
 )
 
@@ -93,5 +94,22 @@ func TestAFlippedBitInTheReserveCostsAnArchiveNoBlock(t *testing.T) {
 	ok(t, s.SettleReserve())
 	if _, err := s.Blob(2, 0); err != nil {
 		t.Errorf("it has lost block 2: %v", err)
+	}
+}
+
+// A store that keeps only the retry window writes no tables, like every store of 1.0.0.
+func TestAnArchiveServesTheUndescribedBlobsThatItGotWithoutTables(t *testing.T) {
+	bug := known.Open(t, 3205, "is not served")
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, Options{})
+	ok(t, errors.Join(s.Commit(c.add(0, c.blob(1000))), s.Close()))
+	s = c.open(t, fs, archive)
+	ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+
+	s, _ = c.rebuilt(t, fs, archive)
+	c.jumpTo(t, s, 60)
+	adopt(t, s)
+	if _, err := s.Blob(1, 0); err != nil {
+		bug.Errorf("a blob that is on its disk is not served: %v", err)
 	}
 }
