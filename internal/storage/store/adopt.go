@@ -38,6 +38,8 @@ func (s *Store) Adoption() (*Adoption, error) {
 		for _, name := range slices.Sorted(slices.Values(names)) {
 			if strings.HasSuffix(name, segmentSuffix) || strings.HasSuffix(name, packSuffix) {
 				a.files = append(a.files, fs.PathJoin(parent, unclaimedDir, name))
+			} else if strings.HasSuffix(name, unreadSuffix) { // It may read better by now. It must not come between neighbours.
+				a.files = slices.Insert(a.files, 0, fs.PathJoin(parent, unclaimedDir, name))
 			}
 		}
 	}
@@ -179,7 +181,7 @@ func (a *Adoption) adoptShelf(number uint64) (held []uint64, err error) {
 
 // scanAside visits the records of a file that has been set aside, as far as they can be told apart.
 func (s *segments) scanAside(path string, visit func(record) error) error {
-	if strings.HasSuffix(path, segmentSuffix) {
+	if !strings.HasSuffix(path, packSuffix) {
 		return s.scanFile(path, location{}, func(_ location, r record) error { return visit(r) })
 	}
 	file, err := s.fs.Open(path)

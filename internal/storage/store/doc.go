@@ -15,6 +15,7 @@
 //	blobs/0000000000-256.cat  the catalog
 //	blobs/0000000000.old      shelves, for blocks that were fetched out of order
 //	blobs/unclaimed/*.seg     segments that a rebuild found long after the catalog's last entry
+//	blobs/unclaimed/*.unread  segments after that entry which it could not read in full
 //	charters/                 the charters by which the blocks are checked, and the open proposals; package charterdir keeps it
 //	documents/HASH            each registry, which is durable before its block and is never removed
 //	headers/0000000000.hdr    a second copy of every brief header and trace

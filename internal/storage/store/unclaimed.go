@@ -7,6 +7,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
+	"math"
 	"os"
 	"slices"
 
@@ -22,7 +25,8 @@ import (
 const (
 	unclaimedDir = "unclaimed"
 	packSuffix   = ".tar"
-	tableSuffix  = ".table" // of an entry that has a table's whole record
+	tableSuffix  = ".table"  // of an entry that has a table's whole record
+	unreadSuffix = ".unread" // of a segment that has bytes outside its intact records
 )
 
 // setAside saves what lies after the catalog's last entry, which ends at a location and has a height.
@@ -41,7 +45,50 @@ func (s *Store) setAside(described location, height uint64) error {
 	if err := s.moveAside(committed); err != nil {
 		return s.fuse.writeFailed(err)
 	}
-	return s.saveUnclaimed(described)
+	unread := map[uint64]bool{}
+	if err := s.saveUnclaimed(described, unread); err != nil || len(unread) == 0 {
+		return err
+	}
+	if err := s.keepWhole(slices.Sorted(maps.Keys(unread))); err != nil {
+		return s.fuse.writeFailed(err)
+	}
+	return s.saveDiscardedIndex()
+}
+
+// keepWhole sets aside segments in which damage may hide sound blobs from a scan. They also stay in use, for their described and staged blobs.
+func (s *Store) keepWhole(numbers []uint64) error {
+	fs, folder := s.fuse.fs, s.fuse.fs.PathJoin(s.segments.dir, unclaimedDir)
+	if err := durable.MkdirAll(fs, folder); err != nil {
+		return err
+	}
+	earlier, err := listNumbered(fs, folder, unreadSuffix)
+	above := slices.Max(append(earlier, 0)) // None is replaced.
+	for i := 0; i < len(numbers) && err == nil; i++ {
+		above++
+		err = linkOrCopy(fs, s.segments.path(numbers[i]), numberedPath(fs, folder, above, unreadSuffix))
+	}
+	s.options.Logger.Warn("kept segments that no catalog file describes and that could not be read in full: they may have the only copies of some blobs", "folder", folder, "segments", len(numbers))
+	return cmp.Or(err, durable.SyncDir(fs, folder))
+}
+
+// linkOrCopy prefers a link, which needs no room and keeps the sectors that cannot be read just now.
+func linkOrCopy(fs vfs.FS, from, to string) error {
+	if fs.Link(from, to) == nil {
+		return nil
+	}
+	source, err := fs.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	file, err := durable.ReplaceWith(fs, to, func(file vfs.File) error {
+		_, err := io.Copy(file, io.NewSectionReader(source, 0, math.MaxInt64))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // beforeNewest reports whether more than some bytes follow a location, and returns the whole segments between it and those bytes.
@@ -80,9 +127,9 @@ func (s *Store) moveAside(numbers []uint64) error {
 }
 
 // saveUnclaimed durably copies the intact records from a location on. The file is named after them, so it replaces none that has others.
-func (s *Store) saveUnclaimed(from location) error {
+func (s *Store) saveUnclaimed(from location, unread map[uint64]bool) error {
 	count, sum := 0, sha256.New()
-	err := s.segments.recordsFrom(from, func(r record) error {
+	err := s.segments.recordsFrom(from, unread, func(r record) error {
 		if !r.isTable() {
 			count++
 		}
@@ -97,7 +144,7 @@ func (s *Store) saveUnclaimed(from location) error {
 	if err := durable.MkdirAll(fs, fs.PathDir(path)); err != nil {
 		return s.fuse.writeFailed(err)
 	}
-	file, err := durable.ReplaceWith(fs, path, func(file vfs.File) error { return s.segments.pack(from, file) })
+	file, err := durable.ReplaceWith(fs, path, func(file vfs.File) error { return s.segments.pack(from, unread, file) })
 	if err != nil {
 		return s.fuse.writeFailed(err)
 	}
@@ -142,10 +189,10 @@ func (r record) packedName() string {
 }
 
 // pack writes the records from a location on as a tar file.
-func (s *segments) pack(from location, file vfs.File) error {
+func (s *segments) pack(from location, unread map[uint64]bool, file vfs.File) error {
 	buffered := bufio.NewWriterSize(file, gatherBuffered)
 	out := tar.NewWriter(buffered)
-	err := s.recordsFrom(from, func(r record) error {
+	err := s.recordsFrom(from, unread, func(r record) error {
 		var data []byte // A vfs.File may change what it is given.
 		if r.isTable() {
 			data = r.head[:]
@@ -160,15 +207,26 @@ func (s *segments) pack(from location, file vfs.File) error {
 	return cmp.Or(err, out.Close(), buffered.Flush())
 }
 
-// recordsFrom visits the intact records of all segments, from a location on.
-func (s *segments) recordsFrom(from location, visit func(record) error) error {
+// recordsFrom visits the intact records of all segments, from a location on. It adds to unread the segments that have any other bytes there.
+func (s *segments) recordsFrom(from location, unread map[uint64]bool, visit func(record) error) error {
 	numbers, err := s.list()
 	if err != nil {
 		return err
 	}
 	for _, start := range startsFrom(from, numbers) {
-		if err := s.scan(start, func(_ location, r record) error { return visit(r) }); err != nil {
+		info, err := s.fs.Stat(s.path(start.Segment))
+		if err != nil {
+			return s.fuse.readFailed(err)
+		}
+		left := info.Size() - int64(start.Offset)
+		err = s.scan(start, func(_ location, r record) error {
+			left -= int64(r.size())
+			return visit(r)
+		})
+		if err != nil {
 			return err
+		} else if left > 0 {
+			unread[start.Segment] = true
 		}
 	}
 	return nil
