@@ -615,7 +615,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [3201](a-light-client-was-refused-at-a-boundary.md) | A light client got 429 at a charter's boundary | fixed |
 | [3202](a-follower-said-503-at-a-boundary.md) | A follower said 503 at a charter's boundary | fixed |
 | [3204](a-second-order-hid-a-proxys-gap.md) | A second order hid a proxy's gap | fixed |
-| [3205](an-archive-deleted-blobs-that-no-catalog-described.md) | An archive without its index and last catalog file deleted sound blobs | fixed |
+| [3205](an-archive-deleted-blobs-that-no-catalog-described.md) | An archive without its index and last catalog file deleted sound blobs | partly fixed |
 | [3206](a-flipped-bit-in-the-reserve-costs-an-archive-a-block.md) | A flipped bit in the reserve costs an archive a block | fixed |
 | [3207](a-wiped-quorum-began-a-second-chain.md) | A wiped quorum began a second chain on the first day | fixed |
 | [3208](a-read-from-the-nodes-passed-damage-over.md) | A read from the nodes passed damage in the archive over | fixed |
@@ -770,5 +770,14 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6700](an-older-node-never-votes-with-a-signer-that-lost-its-record.md) | An older node never votes with a signer that lost its record | fixed |
 | [6701](recover-hid-the-signers-refusal.md) | `barge recover` hid the signer's refusal | fixed |
 | [6702](recover-reported-a-refused-recovery-as-done.md) | `barge recover` reported a refused recovery as done | fixed |
+| [6730](an-order-misses-a-late-validator-after-all-have-rotated.md) | An order misses a late validator after all have rotated | open |
+| [6731](a-follower-dials-its-contacts-void-key.md) | A follower dials its contact's void key | open |
+| [6732](a-follower-keeps-to-a-void-successor.md) | A follower keeps to its contact's void successor | open |
+| [6733](a-retired-key-could-not-be-revoked.md) | A sitting validator's retired key could not be revoked | fixed |
+| [6790](a-rebuild-deleted-a-segment-that-it-could-not-read.md) | A rebuild deleted a segment that it could not read | fixed |
+| [6791](a-damaged-length-hides-later-blobs-from-a-rebuild.md) | A damaged length hides later blobs from a rebuild | open |
+| [6792](an-output-failed-in-a-linked-folder.md) | An output failed behind a link in a linked folder | fixed |
+| [6850](a-distant-validator-counted-as-no-room.md) | One nearly full disk and a distant validator made the chain refuse posts | fixed |
+| [6851](a-busy-chain-refuses-a-sound-charter.md) | A busy chain refuses a charter that needs a distant validator | open |
 | [6900](two-writers-of-a-charter-stopped-a-node.md) | Two writers of one charter stopped a node | fixed |
 | [6901](a-follower-with-another-genesis-waited.md) | A follower with another network's genesis waited for ever | fixed |
