@@ -47,6 +47,20 @@ func (c *Client) isByReturnedOperator(ctx context.Context, n Node, o chain.Order
 	return err == nil && branch.VerifyOrder(o) == nil && c.genesis.ValidateOrder(o) == nil
 }
 
+// hasComeBack reports whether a node proves that the chain has gone on from a link in the era of [Config.Era].
+func (c *Client) hasComeBack(ctx context.Context, n Node, l chain.Link) bool {
+	shown := c.genesis.Copy()
+	if _, err := shown.Learn(l); err != nil || n.teach(ctx, shown) != nil {
+		return false
+	}
+	b, err := n.Latest(ctx)
+	if err != nil {
+		return false
+	}
+	block, err := b.verifyAs(shown, brief)
+	return err == nil && block.Header().Height >= l.Header.Height && block.Certificate().Era >= c.calendar.told
+}
+
 // Recall is [chain.Genesis.Recall] for what the caller has stored. It makes no request.
 // If [Config.Era] is later than any order that is known, a link from before it is only remembered, since it may be void.
 func (c *Client) Recall(stored chain.Checkpoint) error {

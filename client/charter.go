@@ -148,16 +148,24 @@ func (n Node) Links(ctx context.Context, after uint64) (links []chain.Link, _ er
 }
 
 // learnFrom has the genesis learn all the charters that a node can prove.
+// One that the checkpoint's orders have voided also needs a block of the era of [Config.Era] on its branch.
 func (c *Client) learnFrom(ctx context.Context, n Node) error {
 	defer c.checkpoint.keep()
-	return n.teach(ctx, c.genesis)
+	return n.teachExcept(ctx, c.genesis, func(l chain.Link) bool { return c.checkpoint.wasVoided(l) && !c.hasComeBack(ctx, n, l) })
 }
 
 func (n Node) teach(ctx context.Context, g *chain.Genesis) error {
+	return n.teachExcept(ctx, g, func(chain.Link) bool { return false })
+}
+
+func (n Node) teachExcept(ctx context.Context, g *chain.Genesis, isVoid func(chain.Link) bool) error {
 	for {
 		after := g.NewestCharter().Number
 		links, err := n.Links(ctx, after)
 		for i := 0; i < len(links) && err == nil; i++ {
+			if isVoid(links[i]) {
+				return fmt.Errorf("block %d has been given up, and so its %w", links[i].Header.Height, chain.ErrUnknownCharter)
+			}
 			_, err = g.Learn(links[i])
 		}
 		if err != nil || g.NewestCharter().Number <= after {

@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -18,6 +20,8 @@ type checkpoint struct {
 	path    string
 	genesis *chain.Genesis
 	told    chain.Era // by [Config.Era]
+
+	earlier atomic.Pointer[chain.Checkpoint] // has the file's orders, if they are from before that era
 
 	mu    sync.Mutex
 	saved knowledge
@@ -64,9 +68,27 @@ func (c *checkpoint) recall() error {
 		return err
 	}
 	if areAllBefore(kept.Orders, c.told) { // The later order may bring back what they have voided.
+		if len(kept.Orders) > 0 && kept.Genesis == c.genesis.Hash() {
+			c.earlier.Store(&chain.Checkpoint{Orders: kept.Orders, Kept: kept.Kept})
+		}
 		kept.Orders = nil
 	}
 	return c.genesis.Recall(kept)
+}
+
+// wasVoided reports whether one of the earlier orders has given up a link's block.
+func (c *checkpoint) wasVoided(l chain.Link) bool {
+	earlier := c.earlier.Load()
+	return earlier != nil && earlier.Orders.Fate(l.Certificate.Era, l.Header.Height) == chain.GivenUp
+}
+
+// contents keeps the earlier orders until there is a later one, or a charter has come back.
+func (c *checkpoint) contents() []byte {
+	now := c.genesis.Checkpoint()
+	if earlier := c.earlier.Load(); earlier != nil && len(now.Orders) == 0 && !slices.ContainsFunc(now.Links, c.wasVoided) {
+		now.Orders, now.Kept = earlier.Orders, earlier.Kept
+	}
+	return now.Append(nil)
 }
 
 // keep writes the file if the genesis has learned something. A failure makes no answer of this run wrong, so it is only logged.
@@ -83,7 +105,7 @@ func (c *checkpoint) keep() {
 	if c.saved = knowledgeOf(c.genesis); errors.Is(err, chain.ErrNewerVersion) {
 		return
 	} else if !errors.As(err, new(*fs.PathError)) { // A file that cannot be read is not known to be damaged.
-		err = replaceFile(c.path, c.genesis.Checkpoint().Append(nil))
+		err = replaceFile(c.path, c.contents())
 	}
 	if err != nil {
 		slog.Warn("cannot keep the newest charter, so retired validators could mislead the next run", "checkpoint", c.path, "error", err)

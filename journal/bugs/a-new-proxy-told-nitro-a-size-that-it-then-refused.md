@@ -11,4 +11,4 @@
 
 **Fix.** It waits, and in doubt names the smaller size, which both kinds of certificate take.
 
-**Cost.** Without a scope, the call can take three seconds. A proxy that has yet to learn that an old chain has attestations still names 16 MiB.
+**Cost.** Without a scope, the call takes a second if it is repeated at once, and three in a stall, where it took 0.01 s (bug 6824). A proxy that has yet to learn that an old chain has attestations still names 16 MiB.

@@ -1,0 +1,57 @@
+package client_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+// checkpointWithOrder returns a file whose signed order gives up every block of the first era.
+func checkpointWithOrder(t *testing.T, n *apitest.Network) string {
+	file, order := filepath.Join(t.TempDir(), "checkpoint"), n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Hash: n.Genesis.Hash()})
+	must(0, os.WriteFile(file, chain.Checkpoint{Genesis: n.Genesis.Hash(), Orders: chain.Orders{order}}.Append(nil), 0o600))
+	return file
+}
+
+func TestAnUnsignedOrderLetsNoStaleNodeTeachAVoidCharter(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		stale, file, later := n.Add(), checkpointWithOrder(t, n), voidCharterOf(n).Link()
+		n.Amend(chaintest.ReplaceAll("void"))
+		time.Sleep(3 * time.Second)
+		c := must(startWith(file, n, stale, func(cfg *client.Config) { cfg.Era = 2 }))
+		if err := c.SyncCharters(ctx); c.Genesis().NewestCharter().Number > 0 {
+			t.Fatalf("it has learned the void charter: %v", err)
+		}
+		must(c.Genesis().Learn(later))
+		_ = c.SyncCharters(ctx) // It rewrites the file.
+		if kept := must(chain.DecodeCheckpoint(must(os.ReadFile(file)))); len(kept.Links) != 1 || len(kept.Orders) != 1 {
+			t.Errorf("the file has %d links and %d orders", len(kept.Links), len(kept.Orders))
+		}
+	})
+}
+
+func TestAReturnedOperatorIsBelievedAfterOneValidatorHasLeft(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		bug := known.Open(t, 6820, "no order for that with the operator's signature")
+		node, file, heir := n.Add(), checkpointWithOrder(t, n), chaintest.Key("heir")
+		n.Amend(func(m *chain.Motion) {
+			m.Appoint(n.SignConsent(heir, n.Anchor()))
+			m.Validators = m.Validators[1:]
+		})
+		n.OperatorKey = heir
+		n.Enter(2)
+		time.Sleep(3 * time.Second)
+		bounded, cancel := context.WithTimeout(ctx, 20*time.Second)
+		defer cancel()
+		_, err := must(startWith(file, n, node)).Latest(bounded)
+		bug.Check(err)
+	})
+}
