@@ -321,5 +321,10 @@ Models that tested those fixes, and wrote none of them, read the changed tests. 
 | `TestASegmentKeepsBothBranches` | It no longer encodes a segment again | Segments are written once |
 | `TestAProxyAnswersAPutWhoseClientHasClosedItsSendingHalf` | It skips an interim 100 | The proxy now has the node's server |
 | `TestAValidatorRestoredFromBeforeItsRotationSaysWhichKeyItLacks` | The node must not become live | That it did was bug 2004 |
+| `TestBlobsThatNoCatalogDescribesAreLeftAlone` | It became `TestBlobsThatNoCatalogDescribesAreSetAside`, which checks their bytes after two starts, a jump and a prune | The store no longer refuses to start (bug 3205) |
+| `TestTheCheckOfAnUnreadableSegmentLeavesTheProxyReady` | It became `TestAnUnreadableSegmentIsReplacedAndLeavesTheProxyReady`, which also demands a whole archive | The segment is now repaired |
 
-Nobody else has read these two. `harness.WaitStatus` retries a refused connection, since a node closes its API for a moment when it gets an order. `forgetMidHeight` sets its scene up to three times, since a validator without a quorum need not prevote. That had failed 2 of 33 runs on a loaded machine.
+A second reader found two more changes too forgiving, and they were narrowed:
+
+- `harness.WaitStatus` had come to retry every error, since a node closes its API for a moment when it gets an order. It now retries only a closed connection to a running node, in a network that has an order.
+- `forgetMidHeight` sets its scene up to three times, since a validator without a quorum need not prevote. That had failed 2 of 33 runs on a loaded machine. A new scene could have hidden a validator that was stuck, so it must first make blocks with only two others.

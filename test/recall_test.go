@@ -39,7 +39,7 @@ func signedThrough(n *harness.Network, p *devnet.Process, height uint64) bool {
 }
 
 // stallAfterAVote kills v000 and v001, and returns the open height once a survivor has prevoted in it.
-// Without a quorum it need not, as when a dead proposer had begun its block. The scene is then set again.
+// Without a quorum it need not, as when the proposer died before this round began. It must then vote once it has one, and the scene is set again.
 func stallAfterAVote(n *harness.Network, p *devnet.Process) (height uint64, killed chain.Time) {
 	for tries := 1; ; tries++ {
 		anyInstant(n)
@@ -57,7 +57,9 @@ func stallAfterAVote(n *harness.Network, p *devnet.Process) (height uint64, kill
 		if hasVoted {
 			return height, killed
 		}
-		n.Start(n.Validators[:2]...)
+		n.Start(n.Validators[0])
+		n.WaitBlocks(4, harness.Without(n.Validators, n.Validators[1])...)
+		n.Start(n.Validators[1])
 		n.WaitBlocks(4, n.Validators...)
 	}
 }

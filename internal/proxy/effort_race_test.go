@@ -3,4 +3,4 @@
 package proxy
 
 // With the race detector a history takes half a minute.
-const defaultSeeds = 2
+const defaultSeeds = 3

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -183,13 +184,21 @@ func (n *Network) Status(p *devnet.Process) client.Status {
 	return status
 }
 
+// mayBeTakingAnOrder reports whether an error can come from a node that closes its API for a moment, as a peer passes an order on.
+func (n *Network) mayBeTakingAnOrder(p *devnet.Process, err error) bool {
+	closed, isClosed := errors.AsType[*url.Error](err)
+	return isClosed && !closed.Timeout() && p.Running() &&
+		slices.ContainsFunc(n.All, func(peer *devnet.Process) bool { return n.Logged(peer, "going by the operator's order") == nil })
+}
+
 // WaitStatus waits until a node's status shows something, and returns that status.
 func (n *Network) WaitStatus(p *devnet.Process, what string, shows func(client.Status) bool) (status client.Status) {
 	n.t.Helper()
 	Eventually(n.t, p.Name+" "+what, func() (err error) {
-		if status, err = Client(p).Status(n.t.Context()); err != nil {
+		if status, err = Client(p).Status(n.t.Context()); n.mayBeTakingAnOrder(p, err) {
 			return err
-		} else if !shows(status) {
+		}
+		if n.Must(err); !shows(status) {
 			return fmt.Errorf("its status is %+v", status)
 		}
 		return nil
@@ -202,7 +211,6 @@ func (n *Network) WaitBlocks(blocks uint64, nodes ...*devnet.Process) {
 	n.t.Helper()
 	var target uint64
 	for _, p := range nodes {
-		// A node closes its API for a moment when a peer passes an order on.
 		target = max(target, n.WaitStatus(p, "answers", func(client.Status) bool { return true }).Height+blocks)
 	}
 	for _, p := range nodes {

@@ -246,6 +246,9 @@ func TestBlobsThatNoCatalogDescribesAreSetAside(t *testing.T) {
 	ok(t, errors.Join(os.Remove(s.catalog.path(0)), os.Truncate(s.segments.path(2), maxUndescribed+1)))
 	s, err = Open(vfs.Default, dir, c.Genesis, options)
 	ok(t, err)
+	ok(t, s.Close()) // A second start must keep what the first has set aside.
+	s, err = Open(vfs.Default, dir, c.Genesis, options)
+	ok(t, err)
 	defer s.Close()
 	if _, staged := s.Staged(locked.Commitment()); !staged {
 		t.Error("the staged blob is gone")
