@@ -3,12 +3,14 @@ package proxy
 import (
 	"context"
 	"io"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/reply"
 )
 
@@ -21,12 +23,14 @@ var errNoMemory = reply.Refuse(client.ErrOverloaded, "This proxy's memory is tak
 type budget struct {
 	size  int
 	bytes *semaphore.Weighted
+
+	overdraft sync.Mutex // see [chargedBody.extend]
 }
 
 // newBudget has room for two of the largest payloads, or for four full blocks if that is more, up to a bound.
 func newBudget(g *chain.Genesis) *budget {
 	size := max(2*chain.MaxPayloadSize, min(4*g.NewestCharter().BlockBytes, 256<<20))
-	return &budget{size, semaphore.NewWeighted(int64(size))}
+	return &budget{size: size, bytes: semaphore.NewWeighted(int64(size))}
 }
 
 // take counts a small frame as a full blob, for the buffers that any request needs.
@@ -50,6 +54,8 @@ type chargedBody struct {
 	left    int // of the steps so far, and not yet read
 	held    int
 	returns []func()
+
+	isOverdrawn bool
 }
 
 func (b *chargedBody) Read(p []byte) (int, error) {
@@ -69,15 +75,34 @@ func (b *chargedBody) reserve() error {
 	if b.held == 0 && b.cost <= chain.MaxBlobSize {
 		budget = b.proxy.smallPosts
 	}
-	if b.held == 0 || b.held+b.cost <= budget.size { // Or it would wait for itself.
+	if b.held == 0 {
 		release, err := budget.take(b.ctx, b.cost)
 		if err != nil {
 			return err
 		}
 		b.returns = append(b.returns, release)
 	}
+	for began := time.Now(); b.held > 0 && !b.extend(); monotonic.Sleep(b.ctx, roomPoll) {
+		if b.ctx.Err() != nil || time.Since(began) >= roomTimeout {
+			return errNoMemory
+		}
+	}
 	b.held, b.left = b.held+b.cost, b.step
 	return nil
+}
+
+// extend pays for a later step. One upload at a time may go on beyond the budget, or several would wait for each other's memory.
+func (b *chargedBody) extend() bool {
+	switch budget, cost := b.proxy.posts, int64(b.cost); {
+	case b.isOverdrawn:
+	case budget.bytes.TryAcquire(cost):
+		b.returns = append(b.returns, func() { budget.bytes.Release(cost) })
+	case budget.overdraft.TryLock():
+		b.isOverdrawn, b.returns = true, append(b.returns, budget.overdraft.Unlock)
+	default:
+		return false
+	}
+	return true
 }
 
 func (b *chargedBody) release() {

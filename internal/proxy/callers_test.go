@@ -183,3 +183,23 @@ func TestAbandonedReadsOfNearHeightsAreBoundedAtTheNodes(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestLargeUploadsOfUnknownLengthDoNotWaitForEachOther(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		for range 3 {
+			uploads.Go(func() {
+				body := &chargedBody{proxy: p.Proxy, ctx: w.t.Context(), cost: chain.MaxBlobSize}
+				defer body.release()
+				for ; body.held < p.posts.size/2; time.Sleep(time.Millisecond) {
+					if err := body.reserve(); err != nil {
+						w.t.Errorf("after %d bytes: %v", body.held, err)
+						return
+					}
+				}
+			})
+		}
+	})
+}
