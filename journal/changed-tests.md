@@ -328,3 +328,5 @@ A second reader found two more changes too forgiving, and they were narrowed:
 
 - `harness.WaitStatus` had come to retry every error, since a node closes its API for a moment when it gets an order. It now retries only a closed connection to a running node, in a network that has an order.
 - `forgetMidHeight` sets its scene up to three times, since a validator without a quorum need not prevote. That had failed 2 of 33 runs on a loaded machine. A new scene could have hidden a validator that was stuck, so it must first make blocks with only two others.
+
+`TestTheHomesOfTheLastReleaseOpenWhole` began to fail on the machine that had recorded its homes, and was not changed. The recorder had left its marks there. One run noted a commit in them, so the next rightly found its home put back, and waited. The recorder now removes its marks.

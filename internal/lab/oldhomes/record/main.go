@@ -36,6 +36,10 @@ var (
 )
 
 func main() {
+	// Marks that stayed on this machine would link the runs of the tests, whose homes would then look put back.
+	memory := must(os.MkdirTemp("/dev/shm", "barge-record-"))
+	defer os.RemoveAll(memory)
+	check(os.Setenv("RUNTIME_DIRECTORY", memory))
 	if flag.Parse(); *state != "" {
 		recordState(oldhomes.State(*state))
 		return
