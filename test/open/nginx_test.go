@@ -3,6 +3,7 @@
 package open
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"fmt"
@@ -17,15 +18,17 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
 
-// behindNginx starts the only node behind deploy/nginx.conf, in which it replaces some pairs of texts. The client has a token.
+// behindNginx starts the only node behind deploy/nginx.conf, in which it replaces some pairs of texts. The client has a token, unless posts are open.
 func (c *console) behindNginx(edits ...string) (client.Node, *tls.Config) {
-	c.Configure(c.All[0], func(config *home.Config) { config.API.ReadsPerSecond = 0 })
+	isOpen := false
+	c.Configure(c.All[0], func(config *home.Config) { config.API.ReadsPerSecond, isOpen = 0, config.API.OpenPosts })
 	c.launch()
 	dir, address := c.t.TempDir(), fmt.Sprint("127.0.0.1:", harness.Ports(c.t, 1))
 	trust := &tls.Config{RootCAs: apitest.WriteCertificate(filepath.Join(dir, "fullchain.pem"), filepath.Join(dir, "privkey.pem"))}
@@ -42,7 +45,10 @@ func (c *console) behindNginx(edits ...string) (client.Node, *tls.Config) {
 	path, _ := exec.LookPath("nginx")
 	c.Must(harness.Program(c.t, "nginx", cmp.Or(path, "/usr/sbin/nginx"), "-p", dir, "-c", "nginx.conf", "-e", "stderr").Start())
 	transport := &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true, ExpectContinueTimeout: harness.Patience}
-	node := client.Node{URL: "https://" + address, HTTP: &http.Client{Transport: transport}, Token: c.addToken()}
+	node := client.Node{URL: "https://" + address, HTTP: &http.Client{Transport: transport}}
+	if !isOpen {
+		node.Token = c.addToken()
+	}
 	c.Eventually("a post is saved through nginx", func() error { _, err := node.Post(c.Context(), "acme", []byte("first")); return err })
 	return node, trust
 }
@@ -84,5 +90,27 @@ func TestNginxPassesABatchThatFitsALargeBlock(t *testing.T) {
 	node, _ := c.behindNginx()
 	if status, answer := c.postBatch(node, 330, chain.MaxBlobSize); status != http.StatusOK {
 		t.Errorf("two thirds of a block got %d: %.100q", status, answer)
+	}
+}
+
+func TestStalledBatchesLockNobodyOutOfNginx(t *testing.T) {
+	t.Parallel()
+	bug, c := known.Sometimes(t, 6763, "got 429"), newConsole(t, 1)
+	c.Configure(c.All[0], func(config *home.Config) { config.API.OpenPosts = true })
+	node, trust := c.behindNginx()
+	elsewhere := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 9)}}
+	for range 60 {
+		stalled, err := tls.DialWithDialer(elsewhere, "tcp", strings.TrimPrefix(node.URL, "https://"), trust)
+		c.Must(err)
+		defer stalled.Close()
+		_, err = fmt.Fprintf(stalled, "POST /v1/namespaces/slow/batches HTTP/1.1\r\nHost: 127.0.0.1\r\n"+
+			"Content-Type: multipart/form-data; boundary=b\r\nContent-Length: %d\r\n\r\n--b\r\n\r\n%20000s", 6*chain.MaxBlobSize, "")
+		c.Must(err)
+	}
+	time.Sleep(time.Second)
+	answer, err := node.HTTP.Post(node.URL+"/altda/acme/put", "application/octet-stream", bytes.NewReader(harness.RandomBytes(1<<20)))
+	c.Must(err)
+	if answer.Body.Close(); answer.StatusCode != http.StatusOK {
+		bug.Errorf("another address's frame got %d", answer.StatusCode)
 	}
 }

@@ -1,0 +1,53 @@
+package proxy
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/proxy/objects"
+)
+
+// sharedLink divides 25 Mbit/s among the reads of a store.
+type sharedLink struct {
+	objects.Store
+	readers atomic.Int64
+}
+
+func (s *sharedLink) Get(ctx context.Context, key string, limit int) ([]byte, error) {
+	data, err := s.Store.Get(ctx, key, limit)
+	s.readers.Add(1)
+	defer s.readers.Add(-1)
+	for left := int64(len(data)); left > 0; left -= 25e6 / 8 / 100 / s.readers.Load() {
+		if time.Sleep(10 * time.Millisecond); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	return data, err
+}
+
+func TestReadersOfLargeFramesShareASlowBucket(t *testing.T) {
+	run(t, func(w *world) {
+		bug, p := known.Open(w.t, 6762, "a reader fails"), w.start()
+		f := p.put(firstReads * chain.MaxBlobSize)
+		w.prune()
+		p.stop()
+		p = w.start(func(c *Config) { c.Archive = &sharedLink{Store: w.store} })
+		time.Sleep(time.Minute)
+		must(p.wholeFrames.take(w.t.Context(), p.wholeFrames.size))
+		check(t, p.serves(f))
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for range 16 {
+			readers.Go(func() {
+				if err := p.serves(f); err != nil {
+					bug.Errorf("a reader fails: %.200v", err)
+				}
+			})
+		}
+	})
+}
