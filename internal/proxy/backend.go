@@ -66,7 +66,7 @@ func (b backend) known(ctx context.Context, height uint64) (known []connector.Bl
 }
 
 func (b backend) Block(ctx context.Context, _ chain.Namespace, height uint64) (connector.Block, error) {
-	block, err := read(ctx, b, height,
+	block, err := read(ctx, b, height, 0,
 		func(ctx context.Context) (archive.Block, error) { return b.archivedBlock(ctx, height) },
 		func(ctx context.Context) (archive.Block, error) { return b.fromNodes(ctx, height) })
 	return section{block, b}, err
@@ -76,7 +76,7 @@ func (b backend) Block(ctx context.Context, _ chain.Namespace, height uint64) (c
 func (b backend) once(ctx context.Context, _ chain.Namespace, height uint64, fits func(connector.Block) bool) (connector.Block, error) {
 	isSought := func(block archive.Block) bool { return fits(section{block, b}) }
 	var other atomic.Pointer[archive.Block]
-	block, err := read(ctx, b, height,
+	block, err := read(ctx, b, height, 0,
 		func(ctx context.Context) (archive.Block, error) { return b.soughtBlock(ctx, height, isSought) },
 		func(ctx context.Context) (archive.Block, error) {
 			block, err := b.fromNodes(client.Unvouched(ctx), height)
@@ -94,11 +94,18 @@ func (b backend) once(ctx context.Context, _ chain.Namespace, height uint64, fit
 
 // soughtBlock looks among all that the archive has at a height. Failing that, it returns the chain's.
 func (b backend) soughtBlock(ctx context.Context, height uint64, isSought func(archive.Block) bool) (archive.Block, error) {
+	unvouched := func() []archive.Block {
+		blocks, _ := b.archive.Unvouched(context.WithoutCancel(ctx), height) // A miss is never final. If it is too slow for this read, the next finds it cached.
+		return blocks
+	}
+	if !b.archive.Offers(height) { // It is then as likely in one place as in the other.
+		unvouched = begin(unvouched)
+	}
 	blocks, err := b.archive.Blocks(ctx, height)
 	if i := slices.IndexFunc(blocks, isSought); i >= 0 {
 		return blocks[i], nil
 	}
-	aside, _ := b.archive.Unvouched(ctx, height) // A miss is never final.
+	aside := unvouched()
 	if i := slices.IndexFunc(aside, isSought); i >= 0 {
 		return aside[i], nil
 	} else if err != nil {
@@ -173,72 +180,20 @@ func (b backend) Latest(ctx context.Context) (*chain.Header, error) {
 // blob has the archive look at its copy also if the nodes have answered first, so that no read passes damage over.
 func (b backend) blob(ctx context.Context, blob chain.Receipt) ([]byte, error) {
 	var hasLooked atomic.Bool
-	data, err := read(ctx, b, blob.Height,
-		func(ctx context.Context) ([]byte, error) {
-			hasLooked.Store(true)
-			return b.archive.Blob(ctx, blob.Height, blob.Commitment)
-		},
+	look := func(ctx context.Context) ([]byte, error) {
+		hasLooked.Store(true)
+		return b.archive.Blob(ctx, blob.Height, blob.Commitment)
+	}
+	data, err := read(ctx, b, blob.Height, blob.Size, look,
 		func(ctx context.Context) ([]byte, error) { return b.client.Get(ctx, blob.Commitment) })
-	if err == nil && !hasLooked.Load() {
-		b.archive.Check(ctx, blob.Height, blob.Commitment)
+	if err == nil && !hasLooked.Load() && b.archive.Doubt(blob.Height) {
+		go func() { // A payload's piece may be in an earlier block than the doubted one.
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
+			defer cancel()
+			attemptPaced(ctx, b.Proxy, fair.Client{}, blob.Size, look)
+		}()
 	}
 	return data, err
-}
-
-// read returns the first answer of the archive or the nodes, each of which verifies it. It begins with the one that is likelier to have the height.
-// Neither can prove that there is no answer, so any failure is "unavailable".
-//
-// An attempt that has begun goes on if the caller leaves. Otherwise a rollup whose timeout is shorter than a move to another node would never let the client move.
-func read[T any](ctx context.Context, b backend, height uint64, fromArchive, fromNodes func(context.Context) (T, error)) (none T, _ error) {
-	type outcome struct {
-		value T
-		err   error
-	}
-	type source struct {
-		turns *fair.Turns
-		read  func(context.Context) (T, error)
-	}
-	payer, _ := api.Payer(ctx)
-	ctx, stopWaiting := context.WithCancel(ctx)
-	defer stopWaiting()
-	sources, outcomes := []source{{b.atNodes, fromNodes}, {b.atArchives, fromArchive}}, make(chan outcome, 2)
-	if b.archive.Offers(height) {
-		slices.Reverse(sources)
-	}
-	deadline, failures := time.Now().Add(readTimeout), []error{}
-	for late := time.After(readTimeout); len(failures) < 2 && ctx.Err() == nil; {
-		var other <-chan time.Time
-		if len(sources) > 0 {
-			go func(from source) {
-				turn := from.turns.Take(ctx, payer, deadline.Add(-otherAfter))
-				if turn == nil {
-					outcomes <- outcome{err: errors.New("too many reads are under way")}
-					return
-				}
-				defer turn.End()
-				ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline.Add(-otherAfter)) // in time to say why it failed
-				defer cancel()
-				value, err := from.read(ctx)
-				outcomes <- outcome{value, err}
-			}(sources[0])
-			sources, other = sources[1:], time.After(otherAfter)
-		}
-		select {
-		case o := <-outcomes:
-			if o.err == nil {
-				return o.value, nil
-			}
-			failures = append(failures, o.err)
-		case <-late: // A disk that hangs heeds no context.
-			failures = append(failures, context.DeadlineExceeded, nil)
-		case <-other:
-		case <-ctx.Done():
-		}
-	}
-	if ctx.Err() == nil {
-		b.warn("a read has failed", fmt.Errorf("at height %d: %w", height, errors.Join(failures...)))
-	}
-	return none, b.readFailure(height)
 }
 
 func (b backend) readFailure(height uint64) error {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
@@ -32,7 +31,7 @@ func (s *sharedLink) Get(ctx context.Context, key string, limit int) ([]byte, er
 
 func TestReadersOfLargeFramesShareASlowBucket(t *testing.T) {
 	run(t, func(w *world) {
-		bug, p := known.Open(w.t, 6762, "a reader fails"), w.start()
+		p := w.start()
 		f := p.put(firstReads * chain.MaxBlobSize)
 		w.prune()
 		p.stop()
@@ -45,9 +44,33 @@ func TestReadersOfLargeFramesShareASlowBucket(t *testing.T) {
 		for range 16 {
 			readers.Go(func() {
 				if err := p.serves(f); err != nil {
-					bug.Errorf("a reader fails: %.200v", err)
+					t.Errorf("a reader fails: %.200v", err)
 				}
 			})
+		}
+	})
+}
+
+func TestThePaceOfReadsNeitherSlowsADistantStoreNorWaitsForOneThatHangs(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		f := p.put(firstReads * chain.MaxBlobSize)
+		w.prune()
+		p.stop()
+		p = w.start((&farStore{Store: w.store, delay: 200 * time.Millisecond}).use)
+		time.Sleep(time.Minute)
+		check(t, p.serves(f))
+		for _, want := range []answer{{code: 200, took: 1500 * time.Millisecond}, {code: 503, took: 2 * readTimeout}} { // A pointer is tried twice.
+			var readers sync.WaitGroup
+			for range 16 {
+				readers.Go(func() {
+					if a := p.get(f); a.code != want.code || a.took > want.took {
+						t.Errorf("got %d after %v, want %d within %v", a.code, a.took, want.code, want.took)
+					}
+				})
+			}
+			readers.Wait()
+			w.store.hangs.Store(true)
 		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
@@ -52,7 +51,6 @@ func TestOneLostRequestFailsNoReadOfItsSegment(t *testing.T) {
 		p = w.start(func(c *Config) { c.Archive = store })
 		time.Sleep(time.Minute)
 		store.losesNext.Store(true)
-		p.t = known.Open(w.t, 6822, "503 after")
 		if p.wantFrames(2*time.Second, f, f); store.losesNext.Load() {
 			t.Error("no request was lost")
 		}
@@ -70,7 +68,6 @@ func TestAFrameThatWasSavedInAStallIsServedFromASlowStore(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.fail(dead, 0, 1, 2)
 		store.isSlow.Store(true)
-		p.t = known.Open(w.t, 6823, "503 after")
 		p.wantFrames(readTimeout, f)
 	})
 }

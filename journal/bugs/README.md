@@ -776,15 +776,15 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6733](a-retired-key-could-not-be-revoked.md) | A sitting validator's retired key could not be revoked | fixed |
 | [6760](readers-of-a-full-block-evicted-each-other.md) | Readers of a full block evicted each other | fixed |
 | [6761](chunked-puts-waited-for-each-other.md) | Chunked puts waited for each other | fixed |
-| [6762](readers-starve-each-other-at-a-slow-bucket.md) | Readers starve each other at a slow bucket | open |
+| [6762](readers-starve-each-other-at-a-slow-bucket.md) | Readers starve each other at a slow bucket | fixed |
 | [6763](stalled-batches-pass-through-nginx.md) | Stalled batches pass through nginx | open |
 | [6790](a-rebuild-deleted-a-segment-that-it-could-not-read.md) | A rebuild deleted a segment that it could not read | fixed |
 | [6791](a-damaged-length-hides-later-blobs-from-a-rebuild.md) | A damaged length hides later blobs from a rebuild | open |
 | [6792](an-output-failed-in-a-linked-folder.md) | An output failed behind a link in a linked folder | fixed |
 | [6820](one-removed-validator-bars-a-returned-operator.md) | One removed validator bars a returned operator | open |
 | [6821](a-stale-node-taught-a-void-charter-after-an-unsigned-order.md) | A stale node taught a void charter after an unsigned order | fixed |
-| [6822](one-lost-request-failed-the-reads-of-a-segment.md) | One lost request failed the reads of a segment | open |
-| [6823](a-slow-bucket-hid-the-frames-of-a-stall.md) | A slow bucket hid the frames of a stall | open |
+| [6822](one-lost-request-failed-the-reads-of-a-segment.md) | One lost request failed the reads of a segment | fixed |
+| [6823](a-slow-bucket-hid-the-frames-of-a-stall.md) | A slow bucket hid the frames of a stall | fixed |
 | [6850](a-distant-validator-counted-as-no-room.md) | One nearly full disk and a distant validator made the chain refuse posts | fixed |
 | [6851](a-busy-chain-refuses-a-sound-charter.md) | A busy chain refuses a charter that needs a distant validator | open |
 | [6900](two-writers-of-a-charter-stopped-a-node.md) | Two writers of one charter stopped a node | fixed |

@@ -1,7 +1,7 @@
 # A slow bucket hid the frames of a stall
 
 - **Bug:** 6823
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the proxy and checkpoints
 - **Tests:** `TestAFrameThatWasSavedInAStallIsServedFromASlowStore`
 
@@ -12,3 +12,7 @@
 **Failed attempt.** The second begins after at most 250 ms.
 
 That cured it, but made more loads at a slow store than `TestASlowStoreGivesExpiredFramesWhilePostsGoOn` allows.
+
+**Fix.** If the archive's progress does not list the height, both loads begin at once. The headers of a stall are now shared and cached like the others, and their load outlives the read, so at a slower bucket a retry succeeds.
+
+**Cost.** Two more requests for a read of a stored height that the progress does not list yet.

@@ -1,9 +1,9 @@
 # Readers starve each other at a slow bucket
 
 - **Bug:** 6762
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the fixes of the API's limits
-- **Tests:** `TestReadersOfLargeFramesShareASlowBucket`
+- **Tests:** `TestReadersOfLargeFramesShareASlowBucket`, `TestThePaceOfReadsNeitherSlowsADistantStoreNorWaitsForOneThatHangs`
 
 **How it shows.** Only a bucket behind 25 Mbit/s has the frames, and 16 readers want 16 MiB each. None is served in a minute. Two readers are.
 
@@ -11,4 +11,6 @@
 
 **Why that fix stays.** Without it, two slow readers stop every read, on any link.
 
-**Suggested fix, untried.** Pace the reads of all readers together, and not those of each frame.
+**Fix.** All readers share one pace. As many bytes may be on their way from the store as have arrived in the last 1.5 s, and at least eight blobs. Callers take turns fairly. A read's deadline does not run while it waits and the store delivers to others.
+
+**Cost.** A store that takes over 1.5 s for every request gives eight full blobs at a time to all readers together. Each reader had at least four before.

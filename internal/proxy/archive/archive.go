@@ -121,11 +121,11 @@ func (a *Archive) Blocks(ctx context.Context, height uint64) ([]Block, error) {
 }
 
 func (a *Archive) unresolved(ctx context.Context, height uint64) ([]Block, error) {
-	if blocks := a.cached(height); len(blocks) > 0 {
+	if blocks := a.partsOf(height).cached(height); len(blocks) > 0 {
 		return blocks, nil
 	}
 	wasHeld := a.snapshot().Held.has(height)
-	s, err := a.loadShared(ctx, height)
+	s, err := a.partsOf(height).loadShared(ctx, height)
 	if err != nil {
 		return nil, err
 	}
@@ -195,12 +195,10 @@ func (a *Archive) Blob(ctx context.Context, height uint64, commitment chain.Hash
 	return data, err
 }
 
-// Check has the store's copy of a blob verified soon. It is for a read that the nodes have answered in place of [Archive.Blob].
-func (a *Archive) Check(ctx context.Context, height uint64, commitment chain.Hash) {
+// Doubt has a height verified soon, and reports whether its blobs can be looked for now. It is for a read that the nodes have answered in place of [Archive.Blob].
+func (a *Archive) Doubt(height uint64) (isStored bool) {
 	a.doubt(Range{height, height})
-	if r := a.Report(); height <= r.Through && r.Failure == "" {
-		go func() { _, _ = a.Blob(context.WithoutCancel(ctx), height, commitment) }() // A payload's piece may be in an earlier block.
-	}
+	return height <= a.snapshot().Through && a.failed() == nil
 }
 
 // noteLoss makes a gap of the last block through a height that lists a blob. A payload's piece may be a retry window before its manifest.

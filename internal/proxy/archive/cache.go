@@ -21,28 +21,26 @@ type loading struct {
 	isAbandoned bool // by the one who began it
 }
 
-func (a *Archive) cached(height uint64) []Block {
-	key := a.segmentKey(height)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, c := range slices.Backward(a.cache) {
-		if c.key == key {
+func (p parts) cached(height uint64) []Block {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range slices.Backward(p.cache) {
+		if c.key == p.key {
 			return c.at(height)
 		}
 	}
 	return nil
 }
 
-// loadShared reads a height's segment, and caches it if it has the height.
-func (a *Archive) loadShared(ctx context.Context, height uint64) (segment, error) {
-	key := a.segmentKey(height)
-	a.mu.Lock()
-	l, hasBegun := a.loading[key]
+// loadShared reads the segment, and caches it if it has a height.
+func (p parts) loadShared(ctx context.Context, height uint64) (segment, error) {
+	p.mu.Lock()
+	l, hasBegun := p.loading[p.key]
 	if !hasBegun {
 		l = &loading{done: make(chan struct{})}
-		a.loading[key] = l
+		p.loading[p.key] = l
 	}
-	a.mu.Unlock()
+	p.mu.Unlock()
 	if hasBegun {
 		select {
 		case <-l.done:
@@ -50,18 +48,18 @@ func (a *Archive) loadShared(ctx context.Context, height uint64) (segment, error
 			return nil, ctx.Err()
 		}
 		if l.isAbandoned {
-			return a.loadShared(ctx, height)
+			return p.loadShared(ctx, height)
 		}
 		return l.segment, l.err
 	}
 	defer close(l.done)
-	l.segment, l.err = a.partsOf(height).load(ctx)
+	l.segment, l.err = p.load(ctx)
 	l.isAbandoned = l.err != nil && ctx.Err() != nil
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.loading[key] == l {
-		if delete(a.loading, key); l.err == nil && len(l.at(height)) > 0 {
-			a.cache = append(a.cache[max(0, len(a.cache)+1-cachedSegments):], cachedSegment{key, l.segment})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.loading[p.key] == l {
+		if delete(p.loading, p.key); l.err == nil && len(l.at(height)) > 0 {
+			p.cache = append(p.cache[max(0, len(p.cache)+1-cachedSegments):], cachedSegment{p.key, l.segment})
 		}
 	}
 	return l.segment, l.err

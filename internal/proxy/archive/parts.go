@@ -48,7 +48,7 @@ func (a *Archive) partsOf(height uint64) parts { return parts{a, a.segmentKey(he
 
 // load leaves out a part that cannot be read. Its heights are then fetched again, into another.
 func (p parts) load(ctx context.Context) (segment, error) {
-	keys, err := p.list(ctx, p.key+partsSuffix)
+	keys, err := hedged(ctx, p.shelf, func(ctx context.Context) ([]string, error) { return p.list(ctx, p.key+partsSuffix) })
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +57,8 @@ func (p parts) load(ctx context.Context) (segment, error) {
 	reads.SetLimit(parallelChecks)
 	for i, key := range append(keys, p.key) {
 		reads.Go(func() (err error) {
-			if contents[i], err = p.get(ctx, key, maxSegment); errors.Is(err, errUnreadable) {
+			contents[i], err = hedged(ctx, p.shelf, func(ctx context.Context) ([]byte, error) { return p.get(ctx, key, maxSegment) })
+			if errors.Is(err, errUnreadable) {
 				return nil
 			}
 			return err

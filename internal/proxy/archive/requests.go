@@ -27,6 +27,7 @@ type shelf struct {
 	store   objects.Store
 	root    string
 	failure atomic.Pointer[error] // since the last update that succeeded
+	latency atomic.Int64          // the duration of the last request of [hedged] that succeeded
 }
 
 // get returns no bytes for an object that is missing.

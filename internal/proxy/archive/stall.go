@@ -18,7 +18,10 @@ func (a *Archive) unvouchedOf(height uint64) parts {
 
 // Unvouched returns the blocks at a height that were saved in a stall.
 func (a *Archive) Unvouched(ctx context.Context, height uint64) ([]Block, error) {
-	s, err := a.unvouchedOf(height).load(ctx)
+	if blocks := a.unvouchedOf(height).cached(height); len(blocks) > 0 {
+		return blocks, nil
+	}
+	s, err := a.unvouchedOf(height).loadShared(ctx, height)
 	return s.at(height), err
 }
 
