@@ -779,7 +779,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6762](readers-starve-each-other-at-a-slow-bucket.md) | Readers starve each other at a slow bucket | fixed |
 | [6763](stalled-batches-pass-through-nginx.md) | Stalled batches pass through nginx | open |
 | [6790](a-rebuild-deleted-a-segment-that-it-could-not-read.md) | A rebuild deleted a segment that it could not read | fixed |
-| [6791](a-damaged-length-hides-later-blobs-from-a-rebuild.md) | A damaged length hides later blobs from a rebuild | open |
+| [6791](a-damaged-length-hides-later-blobs-from-a-rebuild.md) | A damaged length hides later blobs from a rebuild | fixed |
 | [6792](an-output-failed-in-a-linked-folder.md) | An output failed behind a link in a linked folder | fixed |
 | [6820](one-removed-validator-bars-a-returned-operator.md) | One removed validator bars a returned operator | open |
 | [6821](a-stale-node-taught-a-void-charter-after-an-unsigned-order.md) | A stale node taught a void charter after an unsigned order | fixed |

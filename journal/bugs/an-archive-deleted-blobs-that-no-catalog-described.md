@@ -3,7 +3,7 @@
 - **Bug:** 3205
 - **State:** partly fixed
 - **Found by:** a model that followed up leads
-- **Tests:** `TestAnArchiveKeepsTheBlobsThatNoCatalogDescribes`, `TestAnArchiveServesTheBlobsThatNoCatalogDescribed`, `TestAnArchiveWithoutIndexAndCatalogServesEveryBlobAgain`, `TestDamageToWhatWasSetAsideCostsNoLaterBlock`, `TestAnArchiveServesTheUndescribedBlobsThatItGotWithoutTables`
+- **Tests:** `TestAnArchiveKeepsTheBlobsThatNoCatalogDescribes`, `TestAnArchiveServesTheBlobsThatNoCatalogDescribed`, `TestAnArchiveWithoutIndexAndCatalogServesEveryBlobAgain`, `TestDamageToWhatWasSetAsideCostsNoLaterBlock`, `TestAnArchiveServesTheUndescribedBlobsThatItGotWithoutTables`, `TestAnArchiveWithoutTablesLacksNoBlockAfterAnAdoption`, `TestAnAdoptionNamesTheBlocksThatItCannotPlace`, `TestABlockWhoseBlobsAreSetAsideIsNotCalledGone`, `TestAnArchiveServesAnUndescribedBlobWhoseNamespaceIsForgotten`
 
 **How it showed.** An archive lost both, after its peers had pruned. It started at an earlier block, jumped, and ten of ten blobs were on no disk.
 
@@ -15,6 +15,10 @@ Moving the segments aside would have taken the blobs of a locked block from a va
 The file also has [the rows' tables](a-keeper-that-loses-its-index-and-a-catalog-entry-loses-that-block.md). After its jump the node has the brief headers, which show which of those blobs were committed. It copies them to their shelves in the background and serves them. It also takes back the blocks that were on shelves already. Until then it answers 503.
 
 **Cost.** Such a rebuild needs room for the copy, and for a second one on the shelves. The certificates stay lost unless a peer has them, so those blocks count as damaged. While older blocks are missing, every start reads the folder again.
-A file that was saved before the tables were added serves only blocks whose references the node has.
 
-**What is left.** A follower of 1.0.0 wrote no tables. All 58 blobs of such an archive stayed in `unclaimed/`, and got 410. The status also keeps its line `older` after every blob is served, apparently for the empty blocks, so the operator is never told that the folder may go. Neither has had a fix tried.
+**Without tables.** A follower of 1.0.0 wrote none. All 58 blobs of such an archive stayed in `unclaimed/`, and got 410. The node now makes the references again from the block's traces and the blobs, and checks them against the brief.
+A trace has only a hash of its namespace, so the name comes from the registry or from any block that is held. Gaps of empty blocks are taken too, so the status loses its line `older`.
+
+**What is left.** Without a table, that fails if no name fits, if a blob of the block is damaged, or if the block skips a blob, which leaves no trace. The references are then behind a hash, and no receipt or proof can be made.
+Serving the bare bytes without them has not been tried. Such a block now gets 503 and not 410, and the status says to keep the folder. So it does if a file there cannot be read. The other skipped blocks get 503 as well, until the folder is removed.
+A post to the forgotten namespace and a restart bring its blocks back.

@@ -25,7 +25,8 @@ type backlog struct {
 	stale  bool      // The node has jumped, and the store has not been asked since.
 	gaveAt time.Time // when a peer last filled a gap
 
-	adoptions int // that are under way; see [store.Adoption]
+	adoptions int     // that are under way; see [store.Adoption]
+	unplaced  heights // of which an adoption has, or may have, left blobs in the files that are set aside
 }
 
 // sweep is how far a peer has been asked for the backlog, from the oldest height upward, since those are pruned first.

@@ -171,6 +171,12 @@ func (m *Repairer) adopt(a *store.Adoption) {
 		return func() {
 			if err != nil { // If the store has failed, the replica learns that from the store itself.
 				m.env.Logger.Warn("cannot use some blobs that were set aside, and tries again at the next start", "error", err)
+				m.syncer.backlog.unplaced.add(m.syncer.backlog.older)
+			}
+			if a.Done() {
+				for _, height := range a.Unplaced() {
+					m.syncer.backlog.unplaced.add(span{height, height})
+				}
 			}
 			for _, height := range held {
 				m.syncer.shelved(height, true)

@@ -224,3 +224,35 @@ func TestAListedBlockThatHasBecomeWholeIsTakenOffTheList(t *testing.T) {
 	}
 	wantListed(t, m.syncer, span{2, 2})
 }
+
+// The store wrote no table for the block, and no other has its namespace.
+func TestABlockWhoseBlobsAreSetAsideIsNotCalledGone(t *testing.T) {
+	h, disk := newHistory(0, time.Second, 0, 0), vfs.NewMem()
+	env, host := hosttest.New(t, h.Network, chain.PublicKey{1})
+	must := func(errs ...error) {
+		t.Helper()
+		if err := errors.Join(errs...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s, err := store.Open(disk, "store", h.Genesis, store.Options{})
+	must(err, disk.MkdirAll("store/blobs/unclaimed", 0o700))
+	must(s.Commit(h.Block(s.Bounds().Tip, "rare", chaintest.Blob([]byte("only")))), vfs.Copy(disk, "store/blobs/0000000001.seg", "store/blobs/unclaimed/0000000001.seg"))
+	for s.Bounds().Kept < 100 {
+		must(s.Commit(h.Block(s.Bounds().Tip, "demo")))
+	}
+	must(s.Close())
+	for _, searches := range []bool{true, false} {
+		env.Store, err = store.Open(disk, "store", h.Genesis, store.Options{Archive: true})
+		must(err)
+		m := NewRepairer(env, New(h.Charter, true, 0, 0))
+		NewScout(m.syncer, chain.PublicKey{}, nil, nil)
+		for m.Tend(); host.RunBackground(); {
+		}
+		m.syncer.clock.now = host.Now()
+		if older := m.syncer.Progress().Older; older.Missing == 0 || (older.Search != "") != searches {
+			t.Errorf("with the folder %t, its older blocks are %+v", searches, older)
+		}
+		must(env.Store.Close(), disk.RemoveAll("store/blobs/unclaimed"))
+	}
+}

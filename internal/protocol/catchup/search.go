@@ -26,6 +26,14 @@ func (b *backlog) filled() uint64 {
 	return b.older.last
 }
 
+// hasUnplaced reports whether a missing block from a height on has blobs on this node's own disk, so that it must not be called gone.
+func (b *backlog) hasUnplaced(from uint64) bool {
+	return slices.ContainsFunc(b.unplaced, func(run span) bool {
+		first := b.gaps.from(max(from, run.first))
+		return first > 0 && first <= run.last
+	})
+}
+
 func (b *backlog) sweepOf(c *contact) sweep {
 	if p := b.syncer.byKey[c.Key]; p != nil {
 		return p.sweep
@@ -64,7 +72,7 @@ func (b *backlog) search(asker chain.PublicKey, from uint64) uint32 {
 		return 0
 	case from > s.tip && slices.ContainsFunc(s.fastForward.scout.contacts, func(c *contact) bool { return c.Key != asker && (s.fastForward.mayJump() || c.lacks <= s.tip) }):
 		return 1 // It has yet to fetch those blocks, or to jump and begin its search.
-	case b.stale || b.adoptions > 0 || s.clock.now.Sub(b.gaveAt) < timing.Probe:
+	case b.stale || b.adoptions > 0 || b.hasUnplaced(from) || s.clock.now.Sub(b.gaveAt) < timing.Probe:
 		return 1 // The gaps may not be those of the store.
 	}
 	if _, hops := b.awaited(asker); b.gaps.from(from) > 0 && hops <= maxHops {
@@ -85,6 +93,8 @@ func (b *backlog) progress() Older {
 		o.Search = "it is reading the blobs that it has set aside"
 	case b.syncer.clock.now.Sub(b.gaveAt) < timing.Probe:
 		o.Search = "a peer is sending them"
+	case b.hasUnplaced(1):
+		o.Search = "it has set aside blobs that it cannot place yet, so keep the folders named unclaimed"
 	case hops == 1:
 		o.Search = "its contact " + c.Name + " may have them"
 	case hops > 1:

@@ -1,11 +1,8 @@
 package store
 
 import (
-	"archive/tar"
-	"bufio"
 	"cmp"
 	"errors"
-	"io"
 	"maps"
 	"os"
 	"slices"
@@ -20,16 +17,19 @@ const adoptedAtOnce = 16 << 20
 // Adoption is one pass over what a rebuild has set aside: see unclaimed.go. Once the node has jumped, it has
 // the headers that say which of those blobs were committed. Their blocks are then held, without certificates.
 type Adoption struct {
-	store   *Store
-	files   []string
-	next    int                           // of the files
-	tables  map[int]map[chain.Hash][]byte // of the files around that one, by root; a restart may have divided a block
-	shelves []uint64                      // that are still to be looked at
+	aside
+	next      int      // of the files
+	shelves   []uint64 // that are still to be looked at
+	emptyFrom uint64   // where the search for empty blocks goes on, or zero
+	empty     []Span   // what it has found
+	unplaced  map[uint64]bool
 }
 
 // Adoption returns nil if nothing has been set aside.
 func (s *Store) Adoption() (*Adoption, error) {
-	a, fs, found := &Adoption{store: s, tables: map[int]map[chain.Hash][]byte{}}, s.fuse.fs, false
+	a := &Adoption{aside: aside{store: s, inventory: map[int]*inventory{}, names: namespaces{}}, emptyFrom: 1, unplaced: map[uint64]bool{}}
+	fs, found := s.fuse.fs, false
+	var unread []string
 	for _, parent := range []string{s.segments.dir, s.fuse.dir} {
 		names, err := fs.List(fs.PathJoin(parent, unclaimedDir))
 		if found = found || err == nil; err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -38,14 +38,15 @@ func (s *Store) Adoption() (*Adoption, error) {
 		for _, name := range slices.Sorted(slices.Values(names)) {
 			if strings.HasSuffix(name, segmentSuffix) || strings.HasSuffix(name, packSuffix) {
 				a.files = append(a.files, fs.PathJoin(parent, unclaimedDir, name))
-			} else if strings.HasSuffix(name, unreadSuffix) { // It may read better by now. It must not come between neighbours.
-				a.files = slices.Insert(a.files, 0, fs.PathJoin(parent, unclaimedDir, name))
+			} else if strings.HasSuffix(name, unreadSuffix) {
+				unread = append(unread, fs.PathJoin(parent, unclaimedDir, name))
 			}
 		}
 	}
 	if !found {
 		return nil, nil
 	}
+	a.files = append(a.files, unread...) // They must not come between neighbours.
 	var err error
 	if a.shelves, err = listNumbered(fs, s.segments.dir, shelfSuffix); err != nil {
 		return nil, s.fuse.readFailed(err)
@@ -54,13 +55,22 @@ func (s *Store) Adoption() (*Adoption, error) {
 }
 
 // Done reports whether no step is left.
-func (a *Adoption) Done() bool { return a == nil || a.next == len(a.files) && len(a.shelves) == 0 }
+func (a *Adoption) Done() bool {
+	return a == nil || a.next == len(a.files) && len(a.shelves)+len(a.empty) == 0 && a.emptyFrom == 0
+}
+
+// Unplaced returns the blocks, in order, of which it has found blobs but not the references. Those blobs are still only in the files.
+func (a *Adoption) Unplaced() []uint64 { return slices.Sorted(maps.Keys(a.unplaced)) }
 
 // Step reads one file, and returns the skipped blocks that are now held, wholly or in part. If it fails, the next goes on with another file.
 func (a *Adoption) Step() (held []uint64, err error) {
 	if a.next < len(a.files) {
 		a.next++
 		return a.adoptFile(a.next - 1)
+	} else if len(a.empty) > 0 {
+		return a.adoptEmpty()
+	} else if len(a.shelves) == 0 {
+		return nil, a.findEmpty()
 	}
 	number := a.shelves[0]
 	a.shelves = a.shelves[1:]
@@ -81,7 +91,6 @@ func (a *Adoption) adoptFile(i int) (held []uint64, err error) {
 		size = 0
 		return nil
 	}
-	delete(a.tables, i-2)
 	err = s.segments.scanAside(a.files[i], func(r record) error {
 		if r.isTable() {
 			return nil
@@ -115,11 +124,12 @@ func (s *Store) wanting(c chain.Hash) (heights []uint64, err error) {
 func (a *Adoption) offer(i int, height uint64, blobs []chain.Blob) (taken bool, err error) {
 	s := a.store
 	o, err := s.Outline(height, true)
-	h := o.Whole()
-	if err == nil && h == nil {
-		h, err = completeByTables(o.Brief, func(root chain.Hash) ([]byte, error) { return a.table(i, root) })
+	if err != nil {
+		return false, err
 	}
+	h, err := a.complete(i, o)
 	if errors.Is(err, errNoRefs) {
+		a.unplaced[height] = true
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -128,29 +138,6 @@ func (a *Adoption) offer(i int, height uint64, blobs []chain.Blob) (taken bool, 
 		_, err = s.RepairBlobs(height, blobs)
 	}
 	return taken, err
-}
-
-// table looks in the i-th file and its neighbours.
-func (a *Adoption) table(i int, root chain.Hash) ([]byte, error) {
-	for _, i := range []int{i, max(i-1, 0), min(i+1, len(a.files)-1)} {
-		if a.tables[i] == nil {
-			tables := map[chain.Hash][]byte{}
-			err := a.store.segments.scanAside(a.files[i], func(r record) error {
-				if r.isTable() {
-					tables[r.row.Root] = r.table()
-				}
-				return nil
-			})
-			if err != nil {
-				return nil, err
-			}
-			a.tables[i] = tables
-		}
-		if table := a.tables[i][root]; table != nil {
-			return table, nil
-		}
-	}
-	return nil, nil
 }
 
 // adoptShelf takes the skipped blocks whose blobs are still in their places.
@@ -179,46 +166,59 @@ func (a *Adoption) adoptShelf(number uint64) (held []uint64, err error) {
 	return held, err
 }
 
-// scanAside visits the records of a file that has been set aside, as far as they can be told apart.
-func (s *segments) scanAside(path string, visit func(record) error) error {
-	if !strings.HasSuffix(path, packSuffix) {
-		return s.scanFile(path, location{}, func(_ location, r record) error { return visit(r) })
+// findEmpty looks for gaps that have no blob at all. Nothing could be set aside of those, and they would count as missing for good.
+func (a *Adoption) findEmpty() error {
+	gaps, next, err := a.store.Gaps(a.emptyFrom)
+	if a.emptyFrom = 0; err != nil {
+		return err
 	}
-	file, err := s.fs.Open(path)
-	if err != nil {
-		return s.fuse.readFailed(err)
-	}
-	defer file.Close()
-	buffered := bufio.NewReaderSize(file, gatherBuffered)
-	for packed := tar.NewReader(buffered); ; {
-		entry, err := packed.Next()
-		var data []byte
-		if err == nil {
-			data, err = io.ReadAll(io.LimitReader(packed, 2*chain.MaxRowSize))
-		}
-		switch {
-		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, tar.ErrHeader):
-			if _, err := buffered.Peek(1); errors.Is(err, io.EOF) {
-				return nil
-			}
-			packed = tar.NewReader(buffered) // It goes on after the damage.
-		case err != nil:
-			return s.fuse.readFailed(err)
-		default:
-			if r, intact := unpack(entry.Name, data); intact {
-				if err := visit(r); err != nil {
-					return err
-				}
-			}
+	for _, gap := range gaps {
+		if empty, err := a.store.isEmpty(gap); err != nil {
+			return err
+		} else if empty {
+			a.empty = append(a.empty, gap)
 		}
 	}
+	a.emptyFrom = next
+	return nil
 }
 
-// unpack is the inverse of [segments.pack] for one entry.
-func unpack(name string, data []byte) (r record, intact bool) {
-	if strings.HasSuffix(name, tableSuffix) {
-		return decodeRecord(data)
+// adoptEmpty takes the next blocks of those gaps.
+func (a *Adoption) adoptEmpty() (held []uint64, err error) {
+	s, blocks := a.store, a.empty[0]
+	if a.empty[0].Low += heightsPerShelf; a.empty[0].Low > blocks.High {
+		a.empty = a.empty[1:]
+	} else {
+		blocks.High = a.empty[0].Low - 1
 	}
-	b, err := chain.NewBlob(data)
-	return recordsOf(b)[0], err == nil
+	err = s.write(&s.writing, func() error {
+		changes := s.index.newBatch()
+		for height := blocks.Low; height <= min(blocks.High, s.Bounds().Older.High); height++ {
+			if own, err := s.lacking(height); err != nil {
+				return err
+			} else if own == nil || len(own.Rows) > 0 {
+				continue
+			}
+			l, err := s.firstLayout(height) // As in [Store.Fill].
+			if l.Runs = nil; err != nil {
+				return err
+			}
+			changes.setUncertified(height, l)
+			held = append(held, height)
+		}
+		return s.apply(changes, *s.current.Load())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return held, nil
+}
+
+func (s *Store) isEmpty(blocks Span) (bool, error) {
+	for height := blocks.Low; height <= blocks.High; height++ {
+		if b, err := s.Brief(height); err != nil || len(b.Rows) > 0 {
+			return false, err
+		}
+	}
+	return true, nil
 }

@@ -9,15 +9,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 )
 
 // adopt makes a whole pass, as a node does after a jump.
-func adopt(t *testing.T, s *Store) {
+func adopt(t *testing.T, s *Store) *Adoption {
 	t.Helper()
 	a, err := s.Adoption()
 	for ok(t, err); !a.Done(); {
 		ok(t, errorOf(a.Step()))
 	}
+	return a
 }
 
 func (c *history) servesBlobs(t *testing.T, s *Store, from, to uint64) {
@@ -100,4 +102,55 @@ func TestAnOlderBlockIsHeldWithThoseOfItsBlobsThatHaveCome(t *testing.T) {
 	fails(t, errorOf(s.Blob(1, 2)), ErrDamaged)
 	ok(t, s.Repair(b))
 	c.agrees(t, s, ErrSkipped)
+}
+
+// A store that keeps only the retry window writes no tables, like every store of 1.0.0.
+func TestAnArchiveWithoutTablesLacksNoBlockAfterAnAdoption(t *testing.T) {
+	for seed := range uint64(4) {
+		c, fs := newHistory(seed), vfs.NewMem()
+		s := c.open(t, fs, Options{})
+		ok(t, s.Commit(c.add(0)))
+		c.commitTo(t, s, 8)
+		ok(t, errors.Join(s.Close(), c.open(t, fs, archive).Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+
+		s, _ = c.rebuilt(t, fs, archive)
+		c.jumpTo(t, s, 60)
+		ok(t, s.Fill(c.span(9, 59)...))
+		adopt(t, s)
+		c.servesBlobs(t, s, 1, 8)
+		if gaps, _, err := s.Gaps(1); len(gaps) > 0 || err != nil {
+			t.Errorf("seed %d: it lacks %v, %v", seed, gaps, err)
+		}
+	}
+}
+
+func withForgottenNamespace(t *testing.T) (*history, *Store) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, Options{})
+	ok(t, errors.Join(s.Commit(c.add(0, c.blob(100), c.blob(200))), s.Close(), c.open(t, fs, archive).Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+	for range 59 { // None has the second blob's namespace.
+		c.add(0, c.blob(100))
+	}
+	s, _ = c.rebuilt(t, fs, archive)
+	c.jumpTo(t, s, 60)
+	return c, s
+}
+
+func TestAnArchiveServesAnUndescribedBlobWhoseNamespaceIsForgotten(t *testing.T) {
+	bug := known.Open(t, 3205, "is not served")
+	_, s := withForgottenNamespace(t)
+	adopt(t, s)
+	if _, err := s.Blob(1, 1); err != nil {
+		bug.Errorf("a blob that is on its disk is not served: %v", err)
+	}
+}
+
+func TestAnAdoptionNamesTheBlocksThatItCannotPlace(t *testing.T) {
+	c, s := withForgottenNamespace(t)
+	if unplaced := adopt(t, s).Unplaced(); !slices.Equal(unplaced, []uint64{1}) {
+		t.Errorf("it has not placed %v", unplaced)
+	}
+	ok(t, s.Commit(c.add(0, c.blob(100), c.blob(200))))
+	adopt(t, s)
+	c.servesBlobs(t, s, 1, 1)
 }

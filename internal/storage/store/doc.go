@@ -69,7 +69,7 @@
 //
 // # What a rebuild cannot restore
 //
-// If a block's entry in the catalog is damaged too, its certificate must come from a peer. So must its blobs if they follow a damaged
-// length in their segment, and its references if it is among the last 1,024 and the segments lack its tables: see tables.go.
+// If a block's entry in the catalog is damaged too, its certificate must come from a peer. So must its references
+// if it is among the last 1,024 and the segments lack its tables: see tables.go.
 // A rebuild waits if an expired header is damaged and no peer has it.
 package store

@@ -102,8 +102,8 @@ func (l *locator) readSegment(next state) error {
 	const notesPerBatch = 8 << 10
 	s := l.store
 	changes, notes := s.index.newBatch(), 0
-	err := s.segments.scan(location{Segment: l.unread[0]}, func(at location, r record) error {
-		if r.isTable() {
+	err := s.segments.comb(s.segments.path(l.unread[0]), func(offset uint64, r record) error {
+		if at := (location{l.unread[0], offset}); r.isTable() {
 			changes.set(tableKey(r.row.Root), r.table())
 		} else if b := r.blob; at.before(l.end) {
 			taken, err := l.isTaken(next.Rebuild, at, b.Commitment())

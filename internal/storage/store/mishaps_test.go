@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/oldhomes"
 )
 
@@ -99,7 +98,6 @@ func TestAFlippedBitInTheReserveCostsAnArchiveNoBlock(t *testing.T) {
 
 // A store that keeps only the retry window writes no tables, like every store of 1.0.0.
 func TestAnArchiveServesTheUndescribedBlobsThatItGotWithoutTables(t *testing.T) {
-	bug := known.Open(t, 3205, "is not served")
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, Options{})
 	ok(t, errors.Join(s.Commit(c.add(0, c.blob(1000))), s.Close()))
@@ -110,6 +108,6 @@ func TestAnArchiveServesTheUndescribedBlobsThatItGotWithoutTables(t *testing.T) 
 	c.jumpTo(t, s, 60)
 	adopt(t, s)
 	if _, err := s.Blob(1, 0); err != nil {
-		bug.Errorf("a blob that is on its disk is not served: %v", err)
+		t.Errorf("a blob that is on its disk is not served: %v", err)
 	}
 }

@@ -70,16 +70,25 @@ func decodeRecord(data []byte) (r record, intact bool) {
 	return r, err == nil && bytes.HasPrefix(data, r.head[:])
 }
 
+// bodySize returns what a head says, or zero if no record can have that size.
+func bodySize(head []byte) int {
+	size, most := binary.BigEndian.Uint32(head), uint32(chain.MaxBlobSize)
+	if size&tableMark != 0 {
+		size, most = size&^tableMark, chain.MaxRowSize
+	}
+	if size > most {
+		return 0
+	}
+	return int(size)
+}
+
 // nextRecord returns nil where the records end, cleanly or torn. A failed read
 // is an error and not the end, or the records after it would be given up.
 func nextRecord(r *bufio.Reader) (data []byte, err error) {
 	head, err := r.Peek(recordHeadSize)
 	if err == nil {
-		size, most := binary.BigEndian.Uint32(head), uint32(chain.MaxBlobSize)
-		if size&tableMark != 0 {
-			size, most = size&^tableMark, chain.MaxRowSize
-		}
-		if size == 0 || size > most {
+		size := bodySize(head)
+		if size == 0 {
 			return nil, nil
 		}
 		data = make([]byte, recordHeadSize+size)

@@ -243,13 +243,9 @@ func (s *segments) readAt(data []byte, at location, options ...vfs.OpenOption) e
 	return errors.Join(err, file.Close())
 }
 
-// scan visits the intact records of one segment, from a record's start on.
+// scan visits the intact records of one segment, from a record's start on. A damaged length ends it: see [segments.comb].
 func (s *segments) scan(from location, visit func(location, record) error) error {
-	return s.scanFile(s.path(from.Segment), from, visit)
-}
-
-func (s *segments) scanFile(path string, from location, visit func(location, record) error) error {
-	file, err := s.fs.Open(path)
+	file, err := s.fs.Open(s.path(from.Segment))
 	if err != nil {
 		return s.fuse.readFailed(err)
 	}

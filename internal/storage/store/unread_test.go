@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/chain"
 )
 
 type withoutLinks struct{ vfs.FS }
@@ -71,7 +71,6 @@ func TestARebuildKeepsASegmentThatItCannotReadInFull(t *testing.T) {
 }
 
 func TestADamagedLengthHidesNoLaterBlobFromARebuild(t *testing.T) {
-	bug := known.Open(t, 6791, "is hidden")
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, archive)
 	for range 6 {
@@ -86,6 +85,68 @@ func TestADamagedLengthHidesNoLaterBlobFromARebuild(t *testing.T) {
 
 	s, _ = c.rebuilt(t, fs, archive)
 	if _, err := s.Blob(4, 0); err != nil {
-		bug.Errorf("a sound blob is hidden: %v", err)
+		t.Errorf("a sound blob is hidden: %v", err)
+	}
+}
+
+func TestBlobsThatWereSetAsideBehindLastingDamageAreServed(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, archive)
+	for range 6 {
+		ok(t, s.Commit(c.add(0, c.blob(1000), c.blob(chain.MaxBlobSize))))
+	}
+	at := placesOf(t, s, 3)[0]
+	ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+	data := contents(t, fs, s.segments.path(at.Segment))
+	clear(data[at.Offset:][:512])
+	rewrite(t, fs, s.segments.path(at.Segment), data)
+
+	s, _ = c.rebuilt(t, fs, archive)
+	c.jumpTo(t, s, 60)
+	adopt(t, s)
+	c.servesBlobs(t, s, 1, 2)
+	c.servesBlobs(t, s, 4, 6)
+	fails(t, errorOf(s.Blob(3, 0)), ErrDamaged)
+	ok(t, errorOf(s.Blob(3, 1)))
+}
+
+// The blob whose head is lost ends with a false head, whose checksum covers the true records after it.
+// A later blob has a false table under the root of a true one.
+func TestRecordsInsideBlobsHideAndReplaceNoTrueOnes(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s, b := c.open(t, fs, archive), c.add(0, c.blob(500), c.blob(600))
+	encode := func(records ...record) (data []byte) {
+		for _, r := range records {
+			data = append(append(data, r.head[:]...), r.body...)
+		}
+		return data
+	}
+	wrap := func(data []byte) record {
+		blob, err := chain.NewBlob(data)
+		ok(t, err)
+		return recordsOf(blob)[0]
+	}
+	other := c.add(0, c.blob(1), c.blob(2))
+	row := chain.NewRow(b.Header().Blobs, b.Blobs(), nil)
+	forged := namedTable(row.Ref(), chain.NewRow(other.Header().Blobs, other.Blobs(), nil).Table())
+	sound := append(recordsOfRows(row), wrap(encode(forged)))
+	reaching := wrap(encode(sound...))
+	sound = append(sound, recordsOf(c.blob(chain.MaxBlobSize), c.blob(chain.MaxBlobSize), c.blob(9))...)
+	data := append(encode(wrap(append(make([]byte, 100), reaching.head[:]...))), encode(sound...)...)
+	data[0] ^= 0x40
+	rewrite(t, fs, s.segments.path(7), data)
+
+	found := map[string]bool{}
+	ok(t, s.segments.comb(s.segments.path(7), func(at uint64, r record) error {
+		found[string(r.body)] = bytes.HasPrefix(data[at:], encode(r))
+		return nil
+	}))
+	for i, r := range sound {
+		if !found[string(r.body)] {
+			t.Errorf("record %d is hidden", i)
+		}
+	}
+	if found[string(forged.body)] {
+		t.Error("the false table is taken")
 	}
 }
