@@ -32,19 +32,34 @@ func (c *Client) followKeptBranch(ctx context.Context, n Node) error {
 	return c.learnFrom(ctx, n)
 }
 
-// isByReturnedOperator reports whether an order is signed by the operator of a void charter which it has brought back. Neither that
-// key nor that charter's quorum is believed alone: a quorum of the charter that counts must have committed a block on that branch since.
-func (c *Client) isByReturnedOperator(ctx context.Context, n Node, o chain.Order, b Block) bool {
+// verifyOnItsBranch checks a block by the charters that its node shows, and returns those that it names. They may be void, and their keys anybody's.
+func (c *Client) verifyOnItsBranch(ctx context.Context, n Node, b Block) (branch *chain.Genesis, none chain.Certified, _ error) {
 	shown := c.genesis.Copy()
-	if last, _ := c.genesis.Obeyed(); last.Era == 0 || o.Era <= last.Era || o.Era != b.Certificate.Era || n.teach(ctx, shown) != nil {
-		return false
+	if err := n.teach(ctx, shown); err != nil {
+		return nil, none, err
 	}
 	block, err := b.verifyAs(shown, brief)
-	if err != nil || c.genesis.NewestCharter().VerifyCertificate(block.Certificate()) != nil {
+	if err != nil {
+		return nil, none, err
+	}
+	branch, err = shown.Branch(b.Height, b.Charter)
+	return branch, block.Certified, err
+}
+
+// isByReturnedOperator reports whether an order is signed by the operator of a void charter which it has brought back. Neither that key nor
+// that charter's quorum is believed alone: an honest member of the charter that counts must have signed a block on that branch since.
+func (c *Client) isByReturnedOperator(o chain.Order, branch *chain.Genesis, block chain.Certified) bool {
+	if last, _ := c.genesis.Obeyed(); last.Era == 0 || o.Era <= last.Era || o.Era != eraOf(block) {
 		return false
 	}
-	branch, err := shown.Branch(b.Height, b.Charter)
-	return err == nil && branch.VerifyOrder(o) == nil && c.genesis.ValidateOrder(o) == nil
+	counting, own := c.genesis.NewestCharter(), branch.CharterAt(block.Header().Height)
+	var known chain.Set
+	for signer := range block.Certificate().Signers.All() { // Each charter numbers its members anew.
+		if i := counting.IndexOfVoter(own.Validators[signer].VotingKey); i >= 0 {
+			known.Add(i)
+		}
+	}
+	return counting.IncludesHonest(counting.Power(known)) && branch.VerifyOrder(o) == nil && c.genesis.ValidateOrder(o) == nil
 }
 
 // hasComeBack reports whether a node proves that the chain has gone on from a link in the era of [Config.Era].

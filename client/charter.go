@@ -221,40 +221,6 @@ func (c *Client) prepareFor(ctx context.Context, n Node, b Block) error {
 	return nil
 }
 
-// obeyOrderOf gets the signed order that began a block's era, or a later one.
-func (c *Client) obeyOrderOf(ctx context.Context, n Node, b Block) error {
-	status, err := n.Status(ctx)
-	if err != nil {
-		return err
-	}
-	if c.genesis.VerifyOrder(status.Order) != nil {
-		_ = c.learnFrom(ctx, n) // A later charter may have another operator.
-	}
-	if status.Order.Era < b.Certificate.Era || c.genesis.VerifyOrder(status.Order) != nil && !c.isByReturnedOperator(ctx, n, status.Order, b) {
-		return fmt.Errorf("block %d is of era %d, and the node shows no order for that with the operator's signature; "+
-			"if the operator has settled a fork without signing, name the order in Config.Era (--settled-through)", b.Height, b.Certificate.Era)
-	}
-	c.genesis.Obey(status.Order)
-	// A key that has been replaced since may have been stolen.
-	earlier := slices.DeleteFunc(status.EarlierOrders, func(o chain.Order) bool {
-		return o.Era >= status.Order.Era || c.genesis.CharterBefore(o.Era).Operator != c.genesis.NewestCharter().Operator
-	})
-	defer c.checkpoint.keep()
-	return c.genesis.Recall(chain.Checkpoint{Genesis: c.genesis.Hash(), Orders: earlier})
-}
-
-// ordered returns the latest era whose blocks may be believed.
-func (c *calendar) ordered() chain.Era {
-	order, _ := c.genesis.Obeyed()
-	return max(c.told, order.Era)
-}
-
-// isOnlyTold reports whether no order of an era has been verified.
-func (c *calendar) isOnlyTold(era chain.Era) bool {
-	order, _ := c.genesis.Obeyed()
-	return era > order.Era
-}
-
 // Charters returns the charter in force and any pending one, as of the latest block, and the proposals that the nodes have on record.
 // The charters are proved, and so is each proposal and approval. That there are no others, and what a proposal waits for, is the nodes' word.
 func (c *Client) Charters(ctx context.Context) (Charters, error) {

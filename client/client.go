@@ -424,7 +424,7 @@ func (c *Client) tipFrom(ctx context.Context, n Node, willDo func(Status) bool) 
 	if !errors.Is(refusal, ErrUnavailable) {
 		return block, refusal == nil, refusal
 	}
-	status, err := n.Status(ctx)
+	status, err := c.statusFrom(ctx, n)
 	if err != nil || !willDo(status) {
 		return block, false, refusal
 	}

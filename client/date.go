@@ -38,6 +38,7 @@ type calendar struct {
 	testified    testified     // the newest
 	demanded     time.Time     // as of when one is wanted
 	renewedAt    time.Time     // when [Client.freshen] last asked one node for the next
+	lackedOrder  time.Time     // when a node last showed a block whose order could not be verified
 	changed      chan struct{} // is closed and replaced when setAt, wantedAt, asked, testified or demanded changes
 
 	keepers errand // the calls in [Client.keepCalendar]

@@ -31,7 +31,13 @@ func (c *Client) latest(ctx context.Context, v view) (chain.Certified, error) {
 		}
 	}()
 	return newest(ctx, c, survey[chain.Certified]{
-		try:     func(ctx context.Context, n Node) (chain.Certified, error) { return c.latestFrom(ctx, n, v) },
+		try: func(ctx context.Context, n Node) (chain.Certified, error) {
+			block, err := c.latestFrom(ctx, n, v)
+			if errors.Is(err, ErrUnavailable) {
+				_, _ = c.statusFrom(ctx, n) // An order may be why.
+			}
+			return block, err
+		},
 		compare: compareBlocks,
 		suffices: func(b chain.Certified) bool {
 			testified, _ := c.calendar.testifiedSince(began)

@@ -10,7 +10,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -38,20 +37,38 @@ func TestAnUnsignedOrderLetsNoStaleNodeTeachAVoidCharter(t *testing.T) {
 	})
 }
 
-func TestAReturnedOperatorIsBelievedAfterOneValidatorHasLeft(t *testing.T) {
+// returnTo has a second order bring back a charter with another operator, and says how a client fares that knows the first.
+func returnTo(t *testing.T, edit func(*chain.Motion)) (err error) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 6820, "no order for that with the operator's signature")
 		node, file, heir := n.Add(), checkpointWithOrder(t, n), chaintest.Key("heir")
 		n.Amend(func(m *chain.Motion) {
 			m.Appoint(n.SignConsent(heir, n.Anchor()))
-			m.Validators = m.Validators[1:]
+			edit(m)
 		})
 		n.OperatorKey = heir
 		n.Enter(2)
 		time.Sleep(3 * time.Second)
 		bounded, cancel := context.WithTimeout(ctx, 20*time.Second)
 		defer cancel()
-		_, err := must(startWith(file, n, node)).Latest(bounded)
-		bug.Check(err)
+		_, err = must(startWith(file, n, node)).Latest(bounded)
 	})
+	return err
+}
+
+func TestAReturnedOperatorIsBelievedAfterOneValidatorHasLeft(t *testing.T) {
+	if err := returnTo(t, func(m *chain.Motion) { m.Validators = m.Validators[1:] }); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAReturnedOperatorIsBelievedIfHalfOfTheValidatorsRemain(t *testing.T) {
+	if err := returnTo(t, func(m *chain.Motion) { m.Validators = m.Validators[2:] }); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAVoidChartersKeysAndOneFaultyValidatorBringNothingBack(t *testing.T) {
+	if returnTo(t, func(m *chain.Motion) { m.Validators = append(m.Validators[:1:1], chaintest.Newcomer("a")) }) == nil {
+		t.Error("it believes them")
+	}
 }

@@ -158,12 +158,16 @@ func (backend) Pieces(_ context.Context, m chain.Manifest, at chain.Receipt) ([]
 }
 
 // archivedBlock needs the nodes only for a block from before the last order or charter that the proxy knows of, if the archive has no path to it.
+// But a node that can be reached may know of a later order, so they are asked first.
 func (b backend) archivedBlock(ctx context.Context, height uint64) (archive.Block, error) {
 	blocks, err := b.archive.Blocks(context.WithoutCancel(ctx), height) // If it is too slow for this read, the next finds it cached.
 	if err != nil {
 		return archive.Block{}, err
 	}
-	if i := slices.IndexFunc(blocks, func(block archive.Block) bool { return b.archive.Proves(ctx, block) }); i >= 0 {
+	if err := b.watch.awaitLook(ctx); err != nil {
+		return archive.Block{}, err
+	}
+	if i := slices.IndexFunc(blocks, func(block archive.Block) bool { return b.archive.Proves(ctx, block) }); i >= 0 && !b.client.MayLackOrder() {
 		return blocks[i], nil
 	}
 	return b.archive.Block(ctx, height)

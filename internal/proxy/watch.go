@@ -5,12 +5,17 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 )
 
 // lookTimeout bounds one look at the chain. It covers a move to another node.
 const lookTimeout = 3 * time.Second
+
+// lookLasts is how long a look stands for what the nodes know of orders. Validators wait longer before they sign in a new era.
+const lookLasts = 10 * time.Second
 
 // An archive is behind if it lacks a block that was seen dueAfter and dueLooks ago. That covers a stream that it gives up and opens again.
 const dueAfter, dueLooks = 10 * time.Second, 10
@@ -22,10 +27,12 @@ const farBlocks = 1000
 type watch struct {
 	client   *client.Client
 	interval time.Duration
+	looks    singleflight.Group
 
 	mu      sync.Mutex
 	latest  chain.Certified
 	asOf    time.Time     // when the last look that succeeded began
+	triedAt time.Time     // when the last look began that succeeded or had all its time
 	posted  uint64        // the height of the last post that was answered
 	unsaved uint64        // the highest that was answered without the store
 	seen    []uint64      // the heights after the last looks, of which the first is due
@@ -40,7 +47,7 @@ func newWatch(c *client.Client) *watch {
 func (w *watch) run(ctx context.Context, warn func(string, error)) {
 	for tick := time.Tick(w.interval); ctx.Err() == nil; {
 		began := time.Now()
-		if _, err := w.look(ctx); err != nil && ctx.Err() == nil {
+		if err := (<-w.joinLook(ctx)).Err; err != nil && ctx.Err() == nil {
 			warn("cannot get the chain's latest block", err)
 		}
 		select {
@@ -56,15 +63,18 @@ func (w *watch) run(ctx context.Context, warn func(string, error)) {
 }
 
 func (w *watch) look(ctx context.Context) (chain.Certified, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
-	defer cancel()
 	began := time.Now()
-	block, err := w.client.LatestBrief(ctx)
+	bounded, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	block, err := w.client.LatestBrief(bounded)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if ctx.Err() == nil && began.After(w.triedAt) {
+		w.triedAt = began
+	}
 	if err != nil {
 		return block, err
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	if !w.latest.IsZero() && eraOf(block) > eraOf(w.latest) {
 		w.unsaved = 0
 	}
@@ -73,6 +83,29 @@ func (w *watch) look(ctx context.Context) (chain.Certified, error) {
 	}
 	w.asOf = began
 	return w.latest, nil
+}
+
+// awaitLook returns once the nodes have lately had their chance to answer. That is not so after a start or a pause.
+func (w *watch) awaitLook(ctx context.Context) error {
+	for !w.hasTriedLately() {
+		select {
+		case <-w.joinLook(context.WithoutCancel(ctx)): // It may fail, since the archive serves with every node down.
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (w *watch) hasTriedLately() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Since(w.triedAt) < lookLasts
+}
+
+// joinLook begins a look unless one is under way.
+func (w *watch) joinLook(ctx context.Context) <-chan singleflight.Result {
+	return w.looks.DoChan("", func() (any, error) { return w.look(ctx) })
 }
 
 func eraOf(b chain.Certified) chain.Era { return b.Certificate().Era }

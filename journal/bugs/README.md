@@ -781,7 +781,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6790](a-rebuild-deleted-a-segment-that-it-could-not-read.md) | A rebuild deleted a segment that it could not read | fixed |
 | [6791](a-damaged-length-hides-later-blobs-from-a-rebuild.md) | A damaged length hides later blobs from a rebuild | fixed |
 | [6792](an-output-failed-in-a-linked-folder.md) | An output failed behind a link in a linked folder | fixed |
-| [6820](one-removed-validator-bars-a-returned-operator.md) | One removed validator bars a returned operator | open |
+| [6820](one-removed-validator-bars-a-returned-operator.md) | One removed validator bars a returned operator | fixed |
 | [6821](a-stale-node-taught-a-void-charter-after-an-unsigned-order.md) | A stale node taught a void charter after an unsigned order | fixed |
 | [6822](one-lost-request-failed-the-reads-of-a-segment.md) | One lost request failed the reads of a segment | fixed |
 | [6823](a-slow-bucket-hid-the-frames-of-a-stall.md) | A slow bucket hid the frames of a stall | fixed |
@@ -789,3 +789,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6851](a-busy-chain-refuses-a-sound-charter.md) | A busy chain refuses a charter that needs a distant validator | open |
 | [6900](two-writers-of-a-charter-stopped-a-node.md) | Two writers of one charter stopped a node | fixed |
 | [6901](a-follower-with-another-genesis-waited.md) | A follower with another network's genesis waited for ever | fixed |
+| [7100](a-proxy-served-given-up-batches-though-its-nodes-had-the-order.md) | A proxy served given-up batches though its nodes had the order | fixed |

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// obeyOrderOf gets the signed order that began a block's era, or a later one.
+func (c *Client) obeyOrderOf(ctx context.Context, n Node, b Block) error {
+	status, err := n.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if c.isByOperator(ctx, n, status.Order) && status.Order.Era >= b.Certificate.Era {
+		return c.obey(status)
+	}
+	if branch, block, err := c.verifyOnItsBranch(ctx, n, b); err == nil && c.isByReturnedOperator(status.Order, branch, block) {
+		return c.obey(status)
+	} else if err == nil && eraOf(block) > c.calendar.ordered() {
+		c.calendar.noteLackOfOrder()
+	}
+	return fmt.Errorf("block %d is of era %d, and the node shows no order for that with the operator's signature; "+
+		"if the operator has settled a fork without signing, name the order in Config.Era (--settled-through)", b.Height, b.Certificate.Era)
+}
+
+// statusFrom returns the status of a node that is not live, and obeys any signed order in it. No block may exist yet that shows the new era.
+func (c *Client) statusFrom(ctx context.Context, n Node) (Status, error) {
+	status, err := n.Status(ctx)
+	if o := status.Order; err == nil && o.Era > c.calendar.ordered() && o.IsSigned() && c.isByOperator(ctx, n, o) {
+		err = c.obey(status)
+	}
+	return status, err
+}
+
+func (c *Client) isByOperator(ctx context.Context, n Node, o chain.Order) bool {
+	if c.genesis.VerifyOrder(o) == nil {
+		return true
+	}
+	_ = c.learnFrom(ctx, n) // A later charter may have another operator.
+	return c.genesis.VerifyOrder(o) == nil
+}
+
+// obey takes a status whose last order has been verified.
+func (c *Client) obey(status Status) error {
+	c.genesis.Obey(status.Order)
+	// A key that has been replaced since may have been stolen.
+	earlier := slices.DeleteFunc(status.EarlierOrders, func(o chain.Order) bool {
+		return o.Era >= status.Order.Era || c.genesis.CharterBefore(o.Era).Operator != c.genesis.NewestCharter().Operator
+	})
+	defer c.checkpoint.keep()
+	return c.genesis.Recall(chain.Checkpoint{Genesis: c.genesis.Hash(), Orders: earlier})
+}
+
+// MayLackOrder reports whether some quorum has signed a block of an era whose order the client cannot verify, and no testimony speaks against it.
+// Any stored block may then have been given up, whatever [Client.IsOverruled] says. It makes no request.
+func (c *Client) MayLackOrder() bool {
+	c.calendar.mu.Lock()
+	defer c.calendar.mu.Unlock()
+	return c.calendar.lackedOrder.Sub(c.calendar.testified.asOf) > goodFor
+}
+
+func (c *calendar) noteLackOfOrder() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lackedOrder = time.Now()
+}
+
+// ordered returns the latest era whose blocks may be believed.
+func (c *calendar) ordered() chain.Era {
+	order, _ := c.genesis.Obeyed()
+	return max(c.told, order.Era)
+}
+
+// isOnlyTold reports whether no order of an era has been verified.
+func (c *calendar) isOnlyTold(era chain.Era) bool {
+	order, _ := c.genesis.Obeyed()
+	return era > order.Era
+}

@@ -1,0 +1,65 @@
+package proxy
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain/chaintest"
+)
+
+func (w *world) wantNoBatch(p *running, certificate string) {
+	w.t.Helper()
+	if a := w.nitroAt(p).recover(certificate); a.has(batchAsRead) == nil {
+		w.t.Errorf("it serves a batch that was given up: %v", a)
+	}
+}
+
+func TestAProxyServesNoGivenUpBatchBeforeTheNewErasFirstBlock(t *testing.T) {
+	runAttested(t, func(w *world) {
+		kept := w.rival()
+		kept.Halt(time.Hour)
+		p := w.start()
+		certificate := certificateOf(w.nitroAt(p))
+		w.moveTo(kept)
+		for i := range w.links {
+			w.links[i].node.Load().Stall()
+		}
+		time.Sleep(5 * time.Second)
+		w.wantNoBatch(p, certificate)
+	})
+}
+
+func TestAProxyThatCannotVerifyAnOrderServesNoGivenUpBatch(t *testing.T) {
+	runAttested(t, func(w *world) {
+		first, kept := w.Network, w.rival()
+		kept.OperatorKey = chaintest.Key("unknown")
+		p := w.start()
+		certificate := certificateOf(w.nitroAt(p))
+		w.moveTo(kept)
+		time.Sleep(15 * time.Second)
+		w.wantNoBatch(p, certificate)
+
+		w.moveTo(first) // So it was a forgery.
+		time.Sleep(15 * time.Second)
+		w.fail(dead, 0, 1, 2)
+		time.Sleep(15 * time.Second)
+		p.want(200, batchAsRead, w.nitroAt(p).recover(certificate))
+	})
+}
+
+func TestAProxyThatWasDownDuringAnOrderAsksItsNodesFirst(t *testing.T) {
+	runAttested(t, func(w *world) {
+		kept := w.rival()
+		p := w.start()
+		certificate := certificateOf(w.nitroAt(p))
+		p.stop()
+		w.moveTo(kept)
+		time.Sleep(15 * time.Second)
+		w.fail(func(_ *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			time.Sleep(100 * time.Millisecond)
+			return honest()
+		}, 0, 1, 2)
+		w.wantNoBatch(p, certificate) // Its watch has stood still, as in a pause or before a start.
+	})
+}
