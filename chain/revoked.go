@@ -1,6 +1,9 @@
 package chain
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
 
 // An order can give up the block of a revocation, and the registry in force then lacks that key. A node that has seen
 // the revocation goes on refusing the key: it admits none of its posts, and proposes none. Whether a block is valid
@@ -41,13 +44,15 @@ func (g *Genesis) AdmitKey(r *Registry, ns Namespace, author PublicKey, isMember
 }
 
 // VerifyRevocations checks that a registry was signed by the operator of any charter, also of one that an order has voided.
-func (g *Genesis) VerifyRevocations(r *Registry) error {
+// Its content need fit none of them, since it may be of a void charter that is not known.
+func (g *Genesis) VerifyRevocations(r *Registry) (err error) {
 	g.history.mu.RLock()
-	tree := g.history.tree
+	charters := slices.Concat(g.history.charters, g.history.tree)
 	g.history.mu.RUnlock()
-	err := g.VerifyPastRegistry(r)
-	if err != nil && slices.ContainsFunc(tree, func(ch *Charter) bool { return ch.VerifyRegistry(r) == nil }) {
-		return nil
+	for _, ch := range charters {
+		if err = ch.VerifyRegistry(r); !errors.Is(err, ErrSignature) {
+			return nil
+		}
 	}
 	return err
 }

@@ -595,7 +595,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [3107](the-runbooks-backup-leaked-the-key.md) | The runbook's backup let every local user read the key | fixed |
 | [3108](a-forwarded-post-counted-as-local.md) | Behind a reverse proxy, strangers posted with the rollup's key | fixed |
 | [3109](a-replaced-operators-key-still-makes-tickets.md) | A replaced operator's key still makes tickets | fixed |
-| [3110](a-rollback-undoes-a-revocation.md) | A rollback undoes a revocation | partly fixed |
+| [3110](a-rollback-undoes-a-revocation.md) | A rollback undoes a revocation | fixed |
 | [3111](a-restore-revived-a-revoked-token.md) | A restore revived a revoked token | fixed |
 | [3112](the-commands-send-a-token-in-the-clear.md) | The commands send a token in the clear | fixed |
 | [3113](an-older-private-key-was-published.md) | A private key of an earlier release was published as a writer | fixed |

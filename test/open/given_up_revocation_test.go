@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
@@ -17,17 +16,16 @@ import (
 
 func TestARevokedKeyStaysOutAfterTheRevocationsBlockIsGivenUp(t *testing.T) {
 	t.Parallel()
-	expectRevokedAfterRollback(t, t, func(home.Dir) error { return nil })
+	expectRevokedAfterRollback(t, func(home.Dir) error { return nil })
 }
 
 func TestARevokedKeyStaysOutAtAValidatorThatHasLostTheGivenUpRevocation(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3110, "the revoked key has posted")
-	expectRevokedAfterRollback(t, bug, func(dir home.Dir) error { return os.Remove(dir.Path(home.RevokedFile)) })
+	expectRevokedAfterRollback(t, func(dir home.Dir) error { return os.Remove(dir.Path(home.RevokedFile)) })
 }
 
 // expectRevokedAfterRollback posts at a validator to whose home something has happened meanwhile.
-func expectRevokedAfterRollback(t *testing.T, verdict interface{ Error(...any) }, befall func(home.Dir) error) {
+func expectRevokedAfterRollback(t *testing.T, befall func(home.Dir) error) {
 	n := harness.Start(t, harness.Size(2, 1))
 	keeper, operator, keyFile, key := n.Followers[0], filepath.Join(n.Dir, devnet.OperatorKeyFile), filepath.Join(t.TempDir(), "writer.key"), home.NewKey()
 	barge := func(args ...string) error {
@@ -52,7 +50,7 @@ func expectRevokedAfterRollback(t *testing.T, verdict interface{ Error(...any) }
 	writer, err := client.New(client.Config{Genesis: n.Genesis.Copy(), Nodes: []string{n.Validators[0].API}, Key: &key})
 	n.Must(err)
 	if _, err := writer.Post(n.Context(), "acme", []byte("x")); err == nil {
-		verdict.Error("the revoked key has posted")
+		t.Error("the revoked key has posted")
 	} else if !errors.Is(err, client.ErrForbidden) {
 		t.Error(err)
 	}

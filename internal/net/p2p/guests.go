@@ -21,6 +21,8 @@ func (s *session) carries(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Standing, *wire.CharterQuery, *wire.Charters, *wire.Order, *wire.Quorum:
 		return true
+	case *wire.Revocations:
+		return s.takesRevocations && !s.isGuest
 	}
 	return !s.isGuest
 }

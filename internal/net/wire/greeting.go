@@ -34,6 +34,8 @@ type Greeting struct {
 	NewestCharter uint64
 	// Era is the sender's [chain.Genesis.NewestEra].
 	Era chain.Era
+	// TakesRevocations says that the sender knows [Revocations]. 1.0.0 would ban a peer for one.
+	TakesRevocations bool
 	// Version is the sender's release, to show to operators. It is cut to [maxVersion] characters.
 	Version string
 	// Refusal, if set, says why the sender hangs up. The fields above are then unset.
@@ -53,7 +55,7 @@ func EncodeGreeting(g Greeting) []byte {
 	}
 	return marshal(&pb.Greeting{
 		Protocol: g.Protocol, Genesis: g.Genesis[:], Contact: encodeContact(g.Contact), Ticket: g.Ticket[:], Epoch: g.Epoch, NewestCharter: g.NewestCharter,
-		Era: uint64(g.Era), Version: g.Version[:min(len(g.Version), maxVersion)],
+		Era: uint64(g.Era), TakesRevocations: g.TakesRevocations, Version: g.Version[:min(len(g.Version), maxVersion)],
 	})
 }
 
@@ -69,7 +71,7 @@ func DecodeGreeting(data []byte) (Greeting, error) {
 	case m.Refusal == "":
 		g = Greeting{
 			Protocol: m.Protocol, Genesis: d.hash(m.Genesis), Contact: d.contact(m.Contact), Ticket: d.signature(m.Ticket), Epoch: m.Epoch, NewestCharter: m.NewestCharter,
-			Era: chain.Era(m.Era), Version: m.Version,
+			Era: chain.Era(m.Era), TakesRevocations: m.TakesRevocations, Version: m.Version,
 		}
 		if !isShowable(m.Version, maxVersion) {
 			d.fault = "version"
