@@ -61,8 +61,8 @@ func (ch *Charter) CheckCarries(p Payload) error {
 //
 // Elapsed time advances as block time does, except that one block adds nothing
 // if it is dated before its parent, and otherwise at most enough to end every retry
-// window and every signed post. So a long stall still ends those, but a jump of the
-// validators' clocks takes at most an hour from the retention, however far it goes.
+// window and every signed post. So a long stall still ends those, and so does a jump of the
+// validators' clocks. Neither shortens the retention, which must also pass in [Header.Uptime].
 func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
 	return parent.Elapsed + min(max(0, at.Sub(parent.Time)), max(g.CharterAt(parent.Height).LongestRetryWindow(), 2*g.PostLifetime()))
 }

@@ -20,7 +20,7 @@ const (
 type Peers struct {
 	Name       string `json:"name" doc:"Of the node that answers"`
 	ReportedBy string `json:"reported_by,omitempty" doc:"On a follower, the peer whose word it takes for the validators with which it has no session"`
-	Validators []Peer `json:"validators" doc:"All of them, in the order of the genesis"`
+	Validators []Peer `json:"validators" doc:"All of them, in the order of the charter"`
 	Followers  []Peer `json:"followers" doc:"Those that have a session with this node, by name"`
 }
 

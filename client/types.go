@@ -107,7 +107,7 @@ type Page struct {
 }
 
 // Block is a committed header and its certificate, in JSON. Validators are
-// named by their index in the genesis, except for the proposer.
+// named by their index in the block's charter, except for the proposer.
 type Block struct {
 	Version        chain.Version    `json:"version,omitempty" doc:"Of the header's encoding; absent if it is 0"`
 	Height         uint64           `json:"height"`

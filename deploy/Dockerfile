@@ -1,6 +1,7 @@
 # From the top of the repository:
 #   docker build -f deploy/Dockerfile -t barge .
-#   docker run -d --restart always --network host --user "$(id -u)" -v "$PWD/alice:/barge" barge
+#   docker run --rm --network host --user "$(id -u)" -v "$PWD/alice:/barge" barge
+# Run that from a systemd unit with Restart=always and RestartPreventExitStatus=8. Docker's own policies would also restart a node whose key is running elsewhere.
 # For a validator, make /run/barge, owned by that user, and add: -v /run/barge:/run/barge -e RUNTIME_DIRECTORY=/run/barge
 
 FROM golang:1.26 AS build

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/barge-chain/barge/test/harness"
@@ -47,6 +48,31 @@ func TestEveryAlertIsTestedAndExplained(t *testing.T) {
 	} {
 		if covered := matches(pattern, checkedIn(t, file)); !slices.Equal(covered, alerts) {
 			t.Errorf("the alerts are\n%s\nbut %s covers\n%s", alerts, file, covered)
+		}
+	}
+}
+
+func TestTheManualSaysWhichAlertsPage(t *testing.T) {
+	t.Parallel()
+	var paging []string
+	for _, rule := range strings.Split(checkedIn(t, "deploy/alerts.yml"), "- alert: ")[1:] {
+		if strings.Contains(rule, "severity: page") {
+			paging = append(paging, strings.Fields(rule)[0])
+		}
+	}
+	slices.Sort(paging)
+	if listed := matches("(?m)^\\| `(Barge\\w+)` \\| page ", checkedIn(t, "docs/metrics.md")); !slices.Equal(listed, paging) {
+		t.Errorf("these alerts page:\n%s\nbut the manual names\n%s", paging, listed)
+	}
+}
+
+// A container engine's own policies restart a node after any failure, also one whose key is running elsewhere.
+func TestNoRecipeRestartsANodeWhoseKeyRunsElsewhere(t *testing.T) {
+	t.Parallel()
+	for _, file := range []string{"deploy/barge.service", "deploy/Dockerfile"} {
+		text := checkedIn(t, file)
+		if !strings.Contains(text, "RestartPreventExitStatus=8") || len(matches(`docker run .*(--restart)`, text)) > 0 {
+			t.Errorf("%s restarts a node that has exited with 8", file)
 		}
 	}
 }

@@ -125,7 +125,7 @@ func joinCommand() *cobra.Command {
 		Short:   "Step 3, each node: complete the home",
 		Long: `Join adds the genesis, a configuration and a follower's ticket to the home that
 'barge keygen' began. Compare the hash that it prints with the operator's. The
-chain starts once more than two thirds of the validators run.`,
+chain starts once all validators run, or a quorum of them after 'barge resume'.`,
 		Example: "  barge join --home alice --dir charter",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

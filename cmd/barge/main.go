@@ -83,7 +83,8 @@ wait until it is saved; then any node returns the exact bytes.
 Start with 'barge devnet', which runs a small network on this machine.
 
 Every command exits with 0 if it succeeded, 1 if it failed, and 2 if its command
-line was wrong. Those that use a network have more codes, and print JSON with --json.`,
+line was wrong or asked for a change that was refused. Those that use a network
+have more codes, and most print JSON with --json.`,
 		Example: `  barge devnet
   echo hello | barge post demo
   barge watch demo --from 1`,

@@ -33,7 +33,7 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.`
 		Example: `  echo hello | barge post demo
   barge post my-rollup frame-1.bin frame-2.bin --json
   barge post my-rollup frame.bin --key writer.key --node https://any.example
-  BARGE_TOKEN=... barge post my-rollup frame.bin --genesis genesis.json --node https://a.example --node https://b.example`,
+  BARGE_TOKEN=... barge post my-rollup frame.bin --genesis genesis.json --node https://a.example,https://b.example,https://c.example`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			// Before reading, or a file's name in its place would wait on the terminal.

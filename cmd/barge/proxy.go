@@ -48,8 +48,8 @@ It keeps the chain's charters in a file beside the genesis, or in $BARGE_CHECKPO
 Without --key it posts with the nodes' token in $BARGE_TOKEN, if that is set.
 A bucket's keys are $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, or are in the
 file that $AWS_SHARED_CREDENTIALS_FILE names.`,
-		Example: `  barge proxy --genesis devnet/genesis.json --node f000 --node f001 --namespace my-rollup
-  barge proxy --genesis genesis.json --node https://a.example --node https://b.example \
+		Example: `  barge proxy --genesis devnet/genesis.json --node f000 --node f001 --node v000 --namespace my-rollup
+  barge proxy --genesis genesis.json --node https://a.example --node https://b.example --node https://c.example \
       --namespace my-rollup --key writer.key --archive 's3://blobs/barge?endpoint=https://s3.example'`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.serve(cmd) },

@@ -20,9 +20,12 @@ func tokenCommand() *cobra.Command {
 		Use:     "token",
 		GroupID: groupRun,
 		Short:   "Say which sequencers may post to a node",
-		Long: `From the first token on, a node takes no post without one. Changes apply to a
-running node at once. Each token is a file in the home's tokens/ that holds only
-a hash: copy it to other homes to make the token work at those nodes too.`,
+		Long: `From the first token on, a node signs no post without one. A post that its
+writer has signed needs none.
+
+Changes apply to a running node at once. Each token is a file in the home's
+tokens/ that holds only a hash: copy it to other homes to make the token work at
+those nodes too.`,
 		Example: `  barge token add acme --home f000 --namespace acme-mainnet --share 12
   barge token list --home f000
   barge token revoke acme --home f000`,

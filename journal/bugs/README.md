@@ -789,4 +789,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6851](a-busy-chain-refuses-a-sound-charter.md) | A busy chain refuses a charter that needs a distant validator | open |
 | [6900](two-writers-of-a-charter-stopped-a-node.md) | Two writers of one charter stopped a node | fixed |
 | [6901](a-follower-with-another-genesis-waited.md) | A follower with another network's genesis waited for ever | fixed |
+| [7300](a-container-restarted-a-twin.md) | The container's command restarted a node whose key ran elsewhere | fixed |
+| [7301](the-manual-left-out-two-alerts-that-page.md) | The manual left out two alerts that page | fixed |
 | [7100](a-proxy-served-given-up-batches-though-its-nodes-had-the-order.md) | A proxy served given-up batches though its nodes had the order | fixed |
