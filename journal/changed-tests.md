@@ -330,3 +330,7 @@ A second reader found two more changes too forgiving, and they were narrowed:
 - `forgetMidHeight` sets its scene up to three times, since a validator without a quorum need not prevote. That had failed 2 of 33 runs on a loaded machine. A new scene could have hidden a validator that was stuck, so it must first make blocks with only two others.
 
 `TestTheHomesOfTheLastReleaseOpenWhole` began to fail on the machine that had recorded its homes, and was not changed. The recorder had left its marks there. One run noted a commit in them, so the next rightly found its home put back, and waited. The recorder now removes its marks.
+
+`TestAnotherWritersManifestDoesNotMakeACelestiaHeightExpireEarly` became stricter with its fix. The other writer's payload is now a pack that must come back too, the read is 2 s later, and the height must expire afterwards.
+
+`TestACelestiaReaderIsNeverToldThatAHeightIsEmptyWhenItIsNot` wanted a node that lags to call a confirmed height future at once, which is bug 2808. That node must now say "unavailable", after its wait, and a current node must call a later height future.

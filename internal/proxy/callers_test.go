@@ -21,7 +21,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/fair"
 	"github.com/barge-chain/barge/internal/proxy/objects"
@@ -68,11 +67,10 @@ func TestALateUploadMayBeTriedAgain(t *testing.T) {
 }
 
 func TestAHeightThatANodeHasJustConfirmedIsNotFromTheFuture(t *testing.T) {
-	bug := known.Open(t, 2808, "from the future")
 	run(t, func(w *world) {
 		time.Sleep(time.Second / 2) // The proxy then looks at the chain between two blocks.
 		p := w.start()
-		bug.Check(p.getAll(int(w.post([]byte("x")).Height)).has(`"result":null`))
+		p.want(200, `"result":null`, p.getAll(int(w.post([]byte("x")).Height)))
 	})
 }
 

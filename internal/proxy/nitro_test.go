@@ -18,7 +18,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 	"github.com/barge-chain/barge/internal/node/connector/nitro"
 )
@@ -160,11 +159,10 @@ func TestANewerCheckpointHidesNoArchivedBatch(t *testing.T) {
 
 // Nitro 3.9 sends the certificate's hash before the offset.
 func TestAReadIsProvedForACallThatAlsoNamesTheCertificatesHash(t *testing.T) {
-	bug := known.Open(t, 2710, "takes 2 parameters")
 	runAttested(t, func(w *world) {
 		call := w.nitroAtNode()
 		certificate, hash := certificateOf(call), sha3.NewLegacyKeccak256()
 		hash.Write(must(hex.DecodeString(certificate[2:])))
-		bug.Check(call("generateReadPreimageProof", fmt.Sprintf("%#x", hash.Sum(nil)), "0x0", certificate).has(`"proof":"0x010203"`))
+		must(0, call("generateReadPreimageProof", fmt.Sprintf("%#x", hash.Sum(nil)), "0x0", certificate).has(`"proof":"0x010203"`))
 	})
 }

@@ -547,7 +547,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [2706](a-new-verifier-refuses-the-true-handover.md) | A new verifier refuses the true hand-over | fixed |
 | [2707](the-handover-command-sticks-to-a-void-charter.md) | `barge contract handover` sticks to a void charter | fixed |
 | [2709](a-proxy-withholds-kept-batches-after-a-second-order.md) | After a second order, a proxy without nodes withholds kept batches | fixed |
-| [2710](nitro-3-9-gets-no-proof-of-a-read.md) | Nitro 3.9 gets no proof of a read | open |
+| [2710](nitro-3-9-gets-no-proof-of-a-read.md) | Nitro 3.9 gets no proof of a read | fixed |
 | [2711](nodes-serve-a-batch-that-the-contract-calls-invalid.md) | Nodes serve a batch that the contract calls invalid | fixed |
 | [2801](a-restarted-proxy-forgot-damage.md) | A restarted proxy forgot the damage that it had found | fixed |
 | [2802](a-repair-closed-a-gap-that-had-new-damage.md) | A repair closed a gap that had new damage | fixed |
@@ -555,7 +555,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [2804](a-node-that-is-behind-approves-a-removed-writer.md) | A node that is behind approves a removed writer | fixed |
 | [2806](a-longer-retention-keeps-the-short-retry-window.md) | A longer retention keeps the short retry window | fixed |
 | [2807](every-node-was-unready-at-a-boundary.md) | Every node was unready at a charter's boundary | fixed |
-| [2808](a-fresh-celestia-height-is-called-future.md) | A Celestia height that was just confirmed is "from the future" | open |
+| [2808](a-fresh-celestia-height-is-called-future.md) | A Celestia height that was just confirmed is "from the future" | fixed |
 | [2809](a-payloads-receipt-ignores-the-namespace.md) | A payload's receipt ignores the namespace | fixed |
 | [2810](a-false-event-id-at-the-tip-gets-200.md) | A false event id at the tip gets 200 | fixed |
 | [2811](a-shorter-retention-holds-expiry-back.md) | A shorter retention holds expiry back | fixed |
@@ -620,7 +620,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [3207](a-wiped-quorum-began-a-second-chain.md) | A wiped quorum began a second chain on the first day | fixed |
 | [3208](a-read-from-the-nodes-passed-damage-over.md) | A read from the nodes passed damage in the archive over | fixed |
 | [3209](a-stalled-node-hid-a-blob-that-was-dated-ahead.md) | A stalled node hid a blob that was dated ahead | fixed |
-| [3210](a-celestia-height-expires-early.md) | Another writer's manifest makes a Celestia height expire early | open |
+| [3210](a-celestia-height-expires-early.md) | Another writer's manifest makes a Celestia height expire early | fixed |
 | [3211](a-node-refuses-a-deep-order-and-serves-on.md) | A connected node refuses a deep order, and serves given-up blocks | fixed |
 | [3212](a-void-link-stopped-an-empty-node.md) | After two orders, one old link stopped an empty node | fixed |
 | [3213](a-void-checkpoint-stopped-the-commands.md) | After two orders a void charter in the checkpoint stopped the commands | fixed |
@@ -789,6 +789,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6851](a-busy-chain-refuses-a-sound-charter.md) | A busy chain refuses a charter that needs a distant validator | open |
 | [6900](two-writers-of-a-charter-stopped-a-node.md) | Two writers of one charter stopped a node | fixed |
 | [6901](a-follower-with-another-genesis-waited.md) | A follower with another network's genesis waited for ever | fixed |
+| [7260](a-node-can-lack-the-pieces-of-a-celestia-height.md) | A node can lack the pieces of a Celestia height | open |
 | [7300](a-container-restarted-a-twin.md) | The container's command restarted a node whose key ran elsewhere | fixed |
 | [7301](the-manual-left-out-two-alerts-that-page.md) | The manual left out two alerts that page | fixed |
 | [7100](a-proxy-served-given-up-batches-though-its-nodes-had-the-order.md) | A proxy served given-up batches though its nodes had the order | fixed |

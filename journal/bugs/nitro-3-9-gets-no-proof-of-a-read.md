@@ -1,7 +1,7 @@
 # Nitro 3.9 gets no proof of a read
 
 - **Bug:** 2710
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the connectors and contracts
 - **Tests:** `TestAReadIsProvedForACallThatAlsoNamesTheCertificatesHash`
 
@@ -9,4 +9,6 @@
 
 **Cause.** `proveRead` knows only the form of Nitro 3.10, which dropped the hash. The guide covers earlier releases too.
 
-**Suggested fix, untried.** Take both forms.
+**Fix.** It takes both forms. The proof does not depend on the hash, which the contract checks against the certificate.
+
+**Cost.** None.

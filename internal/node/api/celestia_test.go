@@ -165,21 +165,26 @@ func TestACelestiaReaderIsNeverToldThatAHeightIsEmptyWhenItIsNot(t *testing.T) {
 		time.Sleep(time.Second)
 		behind.CutOff(client.Live)
 		height := must(submit(node, b))
-		want := func(node *apitest.Node, code client.Code, future bool) {
+		want := func(node *apitest.Node, code client.Code) {
 			t.Helper()
 			began := time.Now()
 			_, err := celestia[any](node, "blob.GetAll", height, [][]byte{b.Namespace})
 			wantCode(t, "GetAll", err, code)
-			if text := fmt.Sprint(err); strings.Contains(text, "blob: not found") || strings.Contains(text, "given height is from the future") != future || time.Since(began) > 0 {
+			if text := fmt.Sprint(err); strings.Contains(text, "blob: not found") || strings.Contains(text, "given height is from the future") || time.Since(began) > 0 {
 				t.Errorf("got %s after %v", text, time.Since(began))
 			}
 		}
-		want(behind, client.ErrUnavailable, true)
+		for asked, height := range map[*apitest.Node]uint64{behind: height, node: height + 100} {
+			_, err := celestia[any](asked, "blob.GetAll", height, [][]byte{b.Namespace})
+			if wantCode(t, "a block that it lacks", err, client.ErrUnavailable); strings.Contains(fmt.Sprint(err), "blob: not found") || strings.Contains(fmt.Sprint(err), "from the future") != (asked == node) {
+				t.Errorf("height %d gets %v", height, err)
+			}
+		}
 		behind.Stall()
-		want(behind, client.ErrUnavailable, false)
+		want(behind, client.ErrUnavailable)
 		wantCode(t, "a stalled node's head", errOf(celestia[any](behind, "header.NetworkHead")), client.ErrUnavailable)
 		time.Sleep(2 * retention)
-		want(node, client.ErrExpired, false)
+		want(node, client.ErrExpired)
 		wantBlobs(t, archive, height, []byte{1}, b)
 
 		// A rollup that starts late must be able to pass the empty blocks before its first.
@@ -252,5 +257,16 @@ func TestAListMarksTrueManifests(t *testing.T) {
 		if got := must(node.List(ctx, "b", 1, 0)).Manifests; got != nil {
 			t.Errorf("a copy in another namespace is marked: %v", got)
 		}
+	})
+}
+
+func TestANodeThatLagsCallsNoConfirmedHeightFuture(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, behind, b := n.Add(), n.Add(), celestiaBlobOf(1, 10)
+		time.Sleep(3 * time.Second / 2)
+		behind.CutOff(client.Live)
+		height := must(submit(node, b))
+		time.AfterFunc(time.Second/4, behind.Heal)
+		wantBlobs(t, behind, height, []byte{1}, b)
 	})
 }

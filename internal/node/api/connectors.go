@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -20,7 +21,7 @@ type connectorBackend struct{ s *server }
 
 func (s *server) newHost() *connector.Host {
 	return &connector.Host{
-		Backend: connectorBackend{s}, Genesis: s.Genesis, Logger: s.Logger,
+		Backend: connectorBackend{s}, Genesis: s.Genesis, Logger: s.Logger, ReadWith: s.readWith,
 		BeginRead: func(r *http.Request) error {
 			ChargeAsRead(r)
 			return connectionOf(r.Context()).work()
@@ -161,15 +162,50 @@ func (b connectorBackend) Read(ctx context.Context, blobs []chain.Receipt, use f
 	if err != nil {
 		return err
 	}
+	return inTurns(ctx, len(places), func(i int) error {
+		return b.s.withBlob(ctx, places[i], func(data []byte, _ chain.Hash, _ chain.Time) error { return use(i, data) })
+	})
+}
+
+// readWith goes by the window of one block alone. Older blobs stay on the disk for a while after their own.
+func (s *server) readWith(ctx context.Context, height uint64, blobs []chain.Receipt, use func(int, []byte) error) error {
+	header, err := s.brief(height)
+	if err != nil {
+		return err
+	}
+	if err := s.requireKept(ctx, store.PlacementIn(header, 0)); err != nil {
+		return err
+	}
+	lacking := refuse(client.ErrUnavailable, "A payload of block %d has older pieces that this node does not hold. Ask another node, or a proxy.", height)
+	if slices.ContainsFunc(blobs, func(blob chain.Receipt) bool { return blob.Height < s.Store.Bounds().Kept }) {
+		return lacking
+	}
+	return inTurns(ctx, len(blobs), func(i int) error {
+		_, err := loadHeld(ctx, s, blobs[i].Height, func(height uint64) (none struct{}, _ error) {
+			buf := buffers.Get().(*store.Buffer)
+			defer buffers.Put(buf)
+			data, _, err := s.Store.Peek(height, blobs[i].Index, buf)
+			if errors.Is(err, store.ErrPruned) {
+				return none, lacking
+			} else if err != nil {
+				return none, err
+			}
+			return none, use(i, data)
+		})
+		return err
+	})
+}
+
+func inTurns(ctx context.Context, count int, read func(i int) error) error {
 	c := connectionOf(ctx)
-	for i, place := range places {
+	for i := range count {
 		if i > 0 {
 			c.endTurn()
 		}
 		if err := c.goOn(); err != nil {
 			return err
 		}
-		if err := b.s.withBlob(ctx, place, func(data []byte, _ chain.Hash, _ chain.Time) error { return use(i, data) }); err != nil {
+		if err := read(i); err != nil {
 			return err
 		}
 	}

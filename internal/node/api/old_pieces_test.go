@@ -3,7 +3,6 @@ package api_test
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"sync"
 	"testing"
@@ -35,24 +34,38 @@ func TestAPayloadThatWasOnceInterruptedGetsOneReceiptAWindowLater(t *testing.T) 
 	})
 }
 
+// submitBesideOldPieces has a blob share its block with another writer's pack, whose piece is nearly half a window old. It returns both.
+func submitBesideOldPieces(t *testing.T, node *apitest.Node, window time.Duration) (uint64, []celestiaBlob) {
+	old, blob := celestiaBlobOf(1, 20), celestiaBlobOf(1, 10)
+	pieces := must(node.PostBatch(t.Context(), "a", must(node.BlobAt(t.Context(), must(submit(node, old)), 0))))
+	time.Sleep(window/2 - 1500*time.Millisecond)
+	var other sync.WaitGroup
+	defer other.Wait()
+	other.Go(func() { must(node.Post(t.Context(), "a", chain.NewManifest(pieces).Blob().Bytes())) })
+	synctest.Wait() // The manifest comes first in the block.
+	return must(submit(node, blob)), []celestiaBlob{old, blob}
+}
+
 func TestAnotherWritersManifestDoesNotMakeACelestiaHeightExpireEarly(t *testing.T) {
-	bug := known.Open(t, 3210, "expired early")
 	run(t, func(t *testing.T, n *apitest.Network) {
-		node, blob := n.Add(), celestiaBlobOf(1, 10)
-		pieces := must(node.PostBatch(t.Context(), "a", []byte("old")))
-		time.Sleep(retention/2 - 1500*time.Millisecond)
-		var other sync.WaitGroup
-		other.Go(func() { must(node.Post(t.Context(), "a", chain.NewManifest(pieces).Blob().Bytes())) })
-		synctest.Wait() // The manifest comes first in the block.
-		height := must(submit(node, blob))
-		other.Wait()
-		time.Sleep(retention - 2*time.Second)
-		if _, err := celestia[[]celestiaBlob](node, "blob.GetAll", height, [][]byte{blob.Namespace}); errors.Is(err, client.ErrExpired) {
-			bug.Errorf("block %d has expired early: %v", height, err)
-		} else {
-			wantBlobs(t, node, height, []byte{1}, blob)
-		}
+		node := n.Add()
+		height, blobs := submitBesideOldPieces(t, node, retention)
+		time.Sleep(retention)
+		wantBlobs(t, node, height, []byte{1}, blobs...)
+		time.Sleep(2 * margin)
+		wantCode(t, "after its own window", errOf(celestia[[]celestiaBlob](node, "blob.GetAll", height, [][]byte{blobs[0].Namespace})), client.ErrExpired)
 	})
+}
+
+func TestANodeHoldsThePiecesOfEveryCelestiaHeightInItsWindow(t *testing.T) {
+	const window = 2 * time.Minute
+	bug := known.Open(t, 7260, "does not hold")
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		height, blobs := submitBesideOldPieces(t, node, window)
+		time.Sleep(window)
+		bug.Check(errOf(celestia[[]celestiaBlob](node, "blob.GetAll", height, [][]byte{blobs[0].Namespace})))
+	}, func(p *chain.Params) { p.Retention.Duration = window })
 }
 
 func TestASubmitThatWasCutOffSucceedsWhenItIsRepeatedLate(t *testing.T) {

@@ -127,6 +127,8 @@ type Host struct {
 	Once func(ctx context.Context, ns chain.Namespace, height uint64, fits func(Block) bool) (Block, error)
 	// Expired, if not nil, is asked for a block that a manifest names and Block cannot give. Anybody can name any block, also one that the host never had.
 	Expired func(ctx context.Context, height uint64) (Outline, error)
+	// ReadWith is Read for blobs that last as long as the block at a later height. It is nil at a host where nothing expires.
+	ReadWith func(ctx context.Context, height uint64, blobs []chain.Receipt, use func(i int, data []byte) error) error
 	// BeginRead, if not nil, is called when a JSON-RPC call has turned out to be a read. An error refuses the call.
 	BeginRead func(r *http.Request) error
 	// Unreadable, if not nil, gives the refusal for a body that could not be read outside of Post.

@@ -20,11 +20,13 @@ type Frame struct {
 	Commitment chain.Hash     // of the blob, or of the manifest
 	Layout     chain.Manifest // gives the size and the mask
 	Blobs      []chain.Receipt
+	// LastsWith, if not zero, is the height of the block in whose window the frame is read. Otherwise it expires with its oldest blob.
+	LastsWith uint64
 }
 
 // BlobFrame returns the frame that is one blob.
 func BlobFrame(blob chain.Receipt) Frame {
-	return Frame{blob.Commitment, chain.Manifest{Size: blob.Size}, []chain.Receipt{blob}}
+	return Frame{Commitment: blob.Commitment, Layout: chain.Manifest{Size: blob.Size}, Blobs: []chain.Receipt{blob}}
 }
 
 // Cut is [chain.CutInto] with refusals for a frame that is empty or too large. It passes on the reader's errors.
@@ -88,14 +90,14 @@ func noPayload(why error) error {
 func (h *Host) Locate(ctx context.Context, m chain.Manifest, at chain.Receipt) (Frame, error) {
 	if m.Marked { // The validators have checked it.
 		pieces, err := h.Pieces(ctx, m, at)
-		return Frame{at.Commitment, m, pieces}, h.Failure(err)
+		return Frame{Commitment: at.Commitment, Layout: m, Blobs: pieces}, h.Failure(err)
 	}
 	if pieces, err := locateIn(m, at, h.knownAncestors(ctx, at)); err == nil {
-		return Frame{at.Commitment, m, pieces}, nil
+		return Frame{Commitment: at.Commitment, Layout: m, Blobs: pieces}, nil
 	}
 	pieces, err := locateIn(m, at, func(height uint64) (Outline, error) { return h.Outline(ctx, at.Namespace, height) })
 	if !errors.Is(err, chain.ErrFalseManifest) {
-		return Frame{at.Commitment, m, pieces}, h.Failure(err)
+		return Frame{Commitment: at.Commitment, Layout: m, Blobs: pieces}, h.Failure(err)
 	}
 	if own, err := h.Block(ctx, at.Namespace, at.Height); err != nil {
 		return Frame{}, h.Failure(err)
@@ -148,7 +150,7 @@ func (h *Host) Outline(ctx context.Context, ns chain.Namespace, height uint64) (
 
 // Copy writes a frame's bytes one blob at a time.
 func (h *Host) Copy(ctx context.Context, out io.Writer, f Frame) error {
-	return h.Failure(h.Read(ctx, f.Blobs, func(i int, data []byte) (err error) {
+	write := func(i int, data []byte) (err error) {
 		if f.Layout.Mask != (chain.Hash{}) {
 			var head []byte
 			head, data = f.Layout.Unmask(i, data)
@@ -158,7 +160,11 @@ func (h *Host) Copy(ctx context.Context, out io.Writer, f Frame) error {
 			_, err = out.Write(data)
 		}
 		return err
-	}))
+	}
+	if f.LastsWith != 0 && h.ReadWith != nil {
+		return h.Failure(h.ReadWith(ctx, f.LastsWith, f.Blobs, write))
+	}
+	return h.Failure(h.Read(ctx, f.Blobs, write))
 }
 
 // Send answers with a frame's bytes, in a way that caches understand.

@@ -68,7 +68,7 @@ func (e *exchange) sendHeader(h *chain.Header) error {
 	}{h.Height, inner{h.ChainID, h.Time}})
 }
 
-// framesAt returns what may be packs in a block. A payload counts at the height of its manifest.
+// framesAt returns what may be packs in a block. A payload counts at the height of its manifest, and lasts as long as that.
 func (e *exchange) framesAt(height uint64) (frames []connector.Frame, _ error) {
 	block, err := e.block(height)
 	if err != nil || block == nil {
@@ -86,6 +86,7 @@ func (e *exchange) framesAt(height uint64) (frames []connector.Frame, _ error) {
 		if err != nil {
 			return nil, err
 		} else if counts {
+			frame.LastsWith = height
 			frames = append(frames, frame)
 		}
 	}

@@ -225,6 +225,9 @@ func (e *exchange) date(encoded []byte, tip uint64) ([]byte, error) {
 
 // proveRead answers with the piece that has an offset, as it was posted.
 func (e *exchange) proveRead(call connector.RPCCall) error {
+	if len(call.Params) == 3 { // Nitro 3.9 begins with the certificate's hash, which the contract checks.
+		call.Params = call.Params[1:]
+	}
 	encoded, err := e.disputed(call, 2)
 	if err != nil {
 		return err

@@ -1,0 +1,12 @@
+# A node can lack the pieces of a Celestia height
+
+- **Bug:** 7260
+- **State:** open
+- **Found by:** the fix of bug 3210
+- **Tests:** `TestANodeHoldsThePiecesOfEveryCelestiaHeightInItsWindow`
+
+**How it shows.** A Celestia height has a manifest of much older pieces, and gets 503 for the last part of its window. That takes a retention of under about four days, or a node that has jumped to the window's edge in the last two hours.
+
+**Cause.** Pieces count if they are up to two hours, or half the retention, older than their manifest. A store holds a block for a tenth of the window longer, an hour at most, plus 1%. A node that jumps fetches nothing from before the window.
+
+**Suggested fix, untried.** Hold and fetch blocks for that long. With a short retention that takes up to a third more disk, and adds to [bug 1001](blobs-leave-the-disk-late.md).
