@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -104,6 +106,49 @@ func TestNothingIsSavedApartOnceAStallHasEnded(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		if p.wantWhole(w.Network); strings.Count(fmt.Sprint(w.objects("/a/headers/")), "unvouched") > 2 {
 			t.Errorf("the archive has %d objects of headers", len(w.objects("/a/headers/")))
+		}
+	})
+}
+
+func TestARestoredPayloadIsServedHoweverLateItsManifestComes(t *testing.T) {
+	run(t, func(w *world) {
+		kept := w.newChain(longWindow)
+		kept.Enter(1000)
+		node, f := w.links[0].node.Load(), frame{data: randomBytes(2 * chain.MaxBlobSize)}
+		response := must(node.HTTP.Post(node.URL+"/altda/a/put", "", bytes.NewReader(f.data)))
+		defer response.Body.Close()
+		f.pointer = must(io.ReadAll(response.Body))
+		firstPiece := must(node.Blob(w.t.Context(), chain.Hash(f.pointer[15:])))
+		w.moveTo(kept)
+		w.post(firstPiece)
+		for range repostedBlocks + 1 { // These also fill a node's page.
+			must(w.links[0].node.Load().PostBatch(w.t.Context(), "a", randomBytes(9), randomBytes(9), randomBytes(9), randomBytes(9)))
+		}
+		p := w.start()
+		p.want(200, "", p.do("POST", "/altda/a/put", f.data))
+		p.want(200, "", p.do("POST", fmt.Sprintf("/altda/a/restore/%#x", f.pointer), nil))
+		check(t, p.serves(f))
+		node = w.links[0].node.Load()
+		response = must(node.HTTP.Get(fmt.Sprintf("%s/altda/a/get/%#x", node.URL, f.pointer)))
+		defer response.Body.Close()
+		if !bytes.Equal(must(io.ReadAll(response.Body)), f.data) {
+			t.Errorf("a node says %d", response.StatusCode)
+		}
+	}, longWindow)
+}
+
+func TestACutOffProxyServesNoCelestiaHeightThatWasGivenUp(t *testing.T) {
+	run(t, func(w *world) {
+		bug, kept := known.Open(w.t, 5015, "a given-up height is served"), w.newChain()
+		kept.Enter(1000)
+		p := w.start()
+		f := p.put(100)
+		w.fail(dead, 0, 1, 2)
+		time.Sleep(time.Minute)
+		w.moveTo(kept)
+		check(t, p.serves(f))
+		if a := p.getAll(2); a.has(`"error"`) != nil {
+			bug.Errorf("a given-up height is served: %v", a)
 		}
 	})
 }

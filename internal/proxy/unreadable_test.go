@@ -140,3 +140,44 @@ func TestAStoreThatThrottlesGivesNoGap(t *testing.T) {
 		}
 	})
 }
+
+func TestAServersErrorsAreDamageOnlyIfTheyLast(t *testing.T) {
+	for lasts, damaged := range map[time.Duration]int{20 * time.Second: 0, time.Hour: 1} {
+		t.Run(lasts.String(), func(t *testing.T) {
+			run(t, func(w *world) {
+				p := w.start()
+				f := p.putPair()[0]
+				p.stop()
+				store := &badSector{Store: w.store, key: w.keyOf(f), err: objects.ErrInternal}
+				defer time.AfterFunc(lasts, func() { store.isMended.Store(true) }).Stop()
+				p = w.start(func(c *Config) { c.Archive = store })
+				p.wantReadyFor(90 * time.Second)
+				if p.wantWhole(w.Network); p.report().Damaged != damaged || !store.isMended.Load() {
+					t.Errorf("the archive reports %+v", p.report())
+				}
+			}, longWindow)
+		})
+	}
+}
+
+func TestBlocksThatWereGivenUpAreNotCountedAsDamage(t *testing.T) {
+	run(t, func(w *world) {
+		kept := w.newChain()
+		kept.Enter(1000)
+		p := w.start()
+		p.putSome()
+		p.stop()
+		w.moveTo(kept)
+		var hasWritten atomic.Bool
+		w.store.beforePut = func() { // The check of a start then meets the order before the archive follows it.
+			if !hasWritten.Swap(true) {
+				time.Sleep(3 * time.Second)
+			}
+		}
+		p = w.start((&farStore{Store: w.store, delay: 50 * time.Millisecond}).use)
+		time.Sleep(30 * time.Second)
+		if p.wantWhole(kept); p.report().Damaged > 0 {
+			t.Errorf("the archive reports %+v", p.report())
+		}
+	})
+}

@@ -789,6 +789,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6851](a-busy-chain-refuses-a-sound-charter.md) | A busy chain refuses a charter that needs a distant validator | open |
 | [6900](two-writers-of-a-charter-stopped-a-node.md) | Two writers of one charter stopped a node | fixed |
 | [6901](a-follower-with-another-genesis-waited.md) | A follower with another network's genesis waited for ever | fixed |
+| [7140](a-buckets-passing-errors-counted-as-damage.md) | A bucket's passing errors counted as damage | fixed |
+| [7141](given-up-blocks-counted-as-damage.md) | Given-up blocks counted as damage | fixed |
+| [7142](a-restored-payload-with-a-late-manifest-got-503.md) | A restored payload with a late manifest got 503 | fixed |
 | [7260](a-node-can-lack-the-pieces-of-a-celestia-height.md) | A node can lack the pieces of a Celestia height | open |
 | [7300](a-container-restarted-a-twin.md) | The container's command restarted a node whose key ran elsewhere | fixed |
 | [7301](the-manual-left-out-two-alerts-that-page.md) | The manual left out two alerts that page | fixed |

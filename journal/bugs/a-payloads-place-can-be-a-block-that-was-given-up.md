@@ -3,7 +3,7 @@
 - **Bug:** 5015
 - **State:** partly fixed
 - **Found by:** a model that read the documents and the journal
-- **Tests:** `TestAPayloadsPlaceIsNoBlockThatWasGivenUp`, `TestAStaleReadGivesNoBlockThatWasGivenUp`
+- **Tests:** `TestAPayloadsPlaceIsNoBlockThatWasGivenUp`, `TestAStaleReadGivesNoBlockThatWasGivenUp`, `TestACutOffProxyServesNoCelestiaHeightThatWasGivenUp`
 
 **How it showed.** A client reaches only nodes that have missed an order. `GetPayload` returns the right bytes, with the receipt of a block that the order gave up. Such nodes also serve those blocks over plain HTTP, and to a client that allows stale reads.
 
@@ -15,3 +15,6 @@ A first version waited 3 s for the testimony in a stall too, which `TestInAStall
 **What is left.** Plain HTTP and stale reads. A cut-off node gets the same messages whether or not there has been an order, and is promised to serve its blocks in a stall.
 
 **Cost.** A client that has no fresh testimony waits for one, at most two block intervals and a second.
+
+**Why the rest has no fix.** Take a node or a proxy that hears nobody. In one history the others are down, and in the other they have obeyed an order. It sees the same in both. In the first, W4 has a node serve its blocks, and X1 has a proxy serve its archive, also by Celestia height. So each does that in the second too.
+Refusing Celestia heights without a quorum's fresh word was built for the proxy, and passed its test. It was dropped, since it breaks X1 and brings [bug 2610](celestia-reads-fail-with-the-nodes-down.md) back.

@@ -32,7 +32,7 @@ func (h *Host) Restore(w http.ResponseWriter, r *http.Request, ns chain.Namespac
 
 // repostOf finds a frame that was posted again, if its pointer has been restored.
 //
-// The new manifest may differ, and does if the old one named blocks. But the first piece is the same, and commits to the whole
+// The new manifest is the same, unless the old one named blocks. But the first piece is the same even then, and commits to the whole
 // payload, whose hash is mixed into it. So any manifest will do that has this piece, and the hash of its payload as its mask.
 func (h *Host) repostOf(ctx context.Context, ns chain.Namespace, p pointer) (Frame, error) {
 	word := chain.Sum(p.restoration())
@@ -41,10 +41,18 @@ func (h *Host) repostOf(ctx context.Context, ns chain.Namespace, p pointer) (Fra
 	} else if !slices.ContainsFunc(listed, func(r chain.Receipt) bool { return r.Commitment == word }) {
 		return Frame{}, errNoSuchFrame
 	}
-	sought := p.commitment
-	if p.payload {
-		sought = p.firstPiece
+	frame, err := h.copyFrom(ctx, ns, p.commitment, p)
+	if err == nil || !p.payload {
+		return frame, err
 	}
+	if frame, err := h.copyFrom(ctx, ns, p.firstPiece, p); !errors.Is(err, client.ErrNotFound) {
+		return frame, err
+	}
+	return Frame{}, err
+}
+
+// copyFrom looks for a pointer's frame at the newest copy of a blob, and in the page after it.
+func (h *Host) copyFrom(ctx context.Context, ns chain.Namespace, sought chain.Hash, p pointer) (Frame, error) {
 	later, err := h.Reposted(ctx, ns, sought)
 	if err != nil {
 		return Frame{}, h.Failure(err)

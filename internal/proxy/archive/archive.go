@@ -147,7 +147,7 @@ func (a *Archive) Block(ctx context.Context, height uint64) (Block, error) {
 	}
 	block, err := a.keptAmong(ctx, blocks)
 	if errors.Is(err, ErrLacks) {
-		a.change(func(p *progress) { p.Held = p.Held.without(Range{height, height}) })
+		a.drop(Range{height, height})
 	}
 	return block, err
 }

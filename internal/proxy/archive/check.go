@@ -126,6 +126,13 @@ func (c checker) check(ctx context.Context, some heights) error {
 			unknown = err
 		}
 	}
+	for height := range headless.within(before.Held).each() {
+		if at := (Range{height, height}); len(s.at(height)) > 0 { // Its blocks are sound, and have been given up.
+			c.uncache(c.segmentKey(height))
+			c.drop(at)
+			headless = headless.without(at)
+		}
+	}
 	for _, lost := range headless.within(before.Held) {
 		c.uncache(c.segmentKey(lost.From))
 		c.noteDamage(lost, c.segmentKey(lost.From))

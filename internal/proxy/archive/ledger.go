@@ -115,6 +115,9 @@ func (l *ledger) lose(r Range) (wasHeld bool) {
 	return wasHeld
 }
 
+// drop makes a gap that is no damage.
+func (l *ledger) drop(r Range) { l.change(func(p *progress) { p.Held = p.Held.without(r) }) }
+
 // doubt has some heights checked, once they are held.
 func (l *ledger) doubt(r Range) {
 	l.mu.Lock()

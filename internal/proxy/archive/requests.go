@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // storeTimeout bounds one request to the store.
 const storeTimeout = 10 * time.Second
+
+// lastingAfter is for how long a server must fail at an object before that counts as damage.
+const lastingAfter = 30 * time.Second
 
 // errUnreadable says that the store works, and fails to give one object.
 var errUnreadable = errors.New("an object of the archive cannot be read")
@@ -28,12 +32,13 @@ type shelf struct {
 	root    string
 	failure atomic.Pointer[error] // since the last update that succeeded
 	latency atomic.Int64          // the duration of the last request of [hedged] that succeeded
+	failing sync.Map              // by key, since when every read has ended with [objects.ErrInternal]
 }
 
 // get returns no bytes for an object that is missing.
 //
 // A failure is the object's own if the store then gives the progress, and fails at the object again.
-// Any other is the store's, and so is a timeout, which a slow link explains.
+// Any other is the store's, and so is a timeout, which a slow link explains. A server's errors come in bursts, so they must also last.
 func (s *shelf) get(ctx context.Context, key string, limit int) (data []byte, err error) {
 	var unreadable error
 	err = s.request(ctx, func(ctx context.Context) error {
@@ -49,7 +54,7 @@ func (s *shelf) get(ctx context.Context, key string, limit int) (data []byte, er
 		err := read()
 		if isRefusal(err) && s.givesProgress(ctx) {
 			if err = read(); isRefusal(err) {
-				unreadable, err = fmt.Errorf("%w: %w", errUnreadable, err), nil
+				unreadable, err = s.judge(key, err), nil
 			}
 		}
 		return err
@@ -57,7 +62,18 @@ func (s *shelf) get(ctx context.Context, key string, limit int) (data []byte, er
 	if err = cmp.Or(err, unreadable); err != nil {
 		return nil, err
 	}
+	s.failing.Delete(key)
 	return data, nil
+}
+
+// judge takes a failure at one object. It adds [errUnreadable] unless that may still pass.
+func (s *shelf) judge(key string, failure error) error {
+	if errors.Is(failure, objects.ErrInternal) {
+		if since, _ := s.failing.LoadOrStore(key, time.Now()); time.Since(since.(time.Time)) < lastingAfter {
+			return failure
+		}
+	}
+	return fmt.Errorf("%w: %w", errUnreadable, failure)
 }
 
 func (s *shelf) givesProgress(ctx context.Context) bool {

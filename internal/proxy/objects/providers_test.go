@@ -41,11 +41,13 @@ func TestAThrottledGetSaysNothingOfItsObject(t *testing.T) {
 	clearEnvironment(t)
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		http.Error(w, "<Error><Code>ServiceUnavailable</Code></Error>", http.StatusServiceUnavailable)
-	}))
-	defer server.Close()
-	if _, err := open(t, "s3://blobs?endpoint="+server.URL).Get(t.Context(), "a/b", 1); !errors.Is(err, objects.ErrBusy) {
-		t.Error(err)
+	for status, want := range map[int]error{http.StatusServiceUnavailable: objects.ErrBusy, http.StatusInternalServerError: objects.ErrInternal} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, "<Error><Code>ServiceUnavailable</Code></Error>", status)
+		}))
+		defer server.Close()
+		if _, err := open(t, "s3://blobs?endpoint="+server.URL).Get(t.Context(), "a/b", 1); !errors.Is(err, want) {
+			t.Error(status, err)
+		}
 	}
 }

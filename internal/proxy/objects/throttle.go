@@ -14,6 +14,9 @@ import (
 // ErrBusy says that a request has not got through to its object, so the failure says nothing of that.
 var ErrBusy = errors.New("the store is busy or out of reach")
 
+// ErrInternal says that the server has failed. That may pass, or may be its answer for a damaged object.
+var ErrInternal = errors.New("the store's server has failed")
+
 // A throttled request is repeated after firstPause, and then ever less often. Some providers take only one write a second to a key.
 const firstPause, lastPause = 150 * time.Millisecond, 3 * time.Second
 
@@ -22,20 +25,22 @@ func patiently(ctx context.Context, request func() error) error {
 	for pause := firstPause; ; pause *= 2 {
 		err := request()
 		if answer := minio.ToErrorResponse(err); pause > lastPause || answer.StatusCode != http.StatusTooManyRequests && answer.Code != "SlowDown" {
-			return markBusy(err)
+			return classify(err)
 		}
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():
-			return markBusy(err)
+			return classify(err)
 		}
 	}
 }
 
-func markBusy(err error) error {
+func classify(err error) error {
 	_, isCut := errors.AsType[net.Error](err)
 	if status := minio.ToErrorResponse(err).StatusCode; isCut || status == http.StatusTooManyRequests || status > http.StatusInternalServerError {
 		return fmt.Errorf("%w: %w", ErrBusy, err)
+	} else if status == http.StatusInternalServerError {
+		return fmt.Errorf("%w: %w", ErrInternal, err)
 	}
 	return err
 }
