@@ -770,9 +770,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6700](an-older-node-never-votes-with-a-signer-that-lost-its-record.md) | An older node never votes with a signer that lost its record | fixed |
 | [6701](recover-hid-the-signers-refusal.md) | `barge recover` hid the signer's refusal | fixed |
 | [6702](recover-reported-a-refused-recovery-as-done.md) | `barge recover` reported a refused recovery as done | fixed |
-| [6730](an-order-misses-a-late-validator-after-all-have-rotated.md) | An order misses a late validator after all have rotated | open |
-| [6731](a-follower-dials-its-contacts-void-key.md) | A follower dials its contact's void key | open |
-| [6732](a-follower-keeps-to-a-void-successor.md) | A follower keeps to its contact's void successor | open |
+| [6730](an-order-misses-a-late-validator-after-all-have-rotated.md) | An order misses a late validator after all have rotated | fixed |
+| [6731](a-follower-dials-its-contacts-void-key.md) | A follower dials its contact's void key | fixed |
+| [6732](a-follower-keeps-to-a-void-successor.md) | A follower keeps to its contact's void successor | fixed |
 | [6733](a-retired-key-could-not-be-revoked.md) | A sitting validator's retired key could not be revoked | fixed |
 | [6760](readers-of-a-full-block-evicted-each-other.md) | Readers of a full block evicted each other | fixed |
 | [6761](chunked-puts-waited-for-each-other.md) | Chunked puts waited for each other | fixed |

@@ -1,7 +1,7 @@
 # A follower dials its contact's void key
 
 - **Bug:** 6731
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the fixes of network keys
 - **Tests:** `TestAnOrderReachesAFollowerThatSawItsOnlyContactRotate`
 
@@ -9,4 +9,6 @@
 
 **Cause.** `ContactsUnder` puts a contact's last known key in the place of the configured one, which is never tried again. No forward leads from a void key.
 
-**Why it is open.** No fix has been tried. It needs the same as [a late validator](an-order-misses-a-late-validator-after-all-have-rotated.md). Until then, copy `order.json` into the follower's home and restart it.
+**Fix.** That of [a late validator](an-order-misses-a-late-validator-after-all-have-rotated.md): the dialer tries the contact's earlier keys, and gets the order as from a guest.
+
+**Cost.** No further one.

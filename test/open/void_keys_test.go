@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
@@ -18,30 +17,27 @@ import (
 
 func TestAnOrderReachesALateValidatorAfterAllHaveRotated(t *testing.T) {
 	t.Parallel()
-	bug := known.Sometimes(t, 6730, "stays out") // A peer that is not live for a moment dials it.
 	c := newConsole(t, 4, harness.Size(4, 1), func(o *devnet.Options) { o.BlockInterval = 20 * time.Millisecond }).launch()
 	late, keeper := c.All[0], c.Followers[0]
 	c.undoRotations(keeper, c.Validators...)
 	c.Start(c.All[1:]...)
 	c.WaitReady(c.All[1:]...)
-	c.expectOrderToReach(bug, late, keeper)
+	c.expectOrderToReach(late, keeper)
 }
 
 func TestAnOrderReachesAFollowerThatSawItsOnlyContactRotate(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 6731, "stays out")
 	c := newConsole(t, 4, harness.Size(4, 2)).launch()
 	contact, keeper, late := c.All[0], c.Followers[0], c.Followers[1]
 	c.undoRotations(keeper, contact)
 	c.keepOneContact(late, contact)
 	c.Start(harness.Without(c.All, late)...)
 	c.WaitReady(harness.Without(c.All, late)...)
-	c.expectOrderToReach(bug, late, keeper)
+	c.expectOrderToReach(late, keeper)
 }
 
 func TestAFollowerThatHeardOfAVoidKeyFollowsTheRepeatedRotation(t *testing.T) {
 	t.Parallel()
-	bug := known.Sometimes(t, 6732, "stalls")
 	c := newConsole(t, 4, harness.Size(4, 1)).launch()
 	contact, follower := c.All[0], c.Followers[0]
 	c.undoRotations(follower, contact)
@@ -55,7 +51,7 @@ func TestAFollowerThatHeardOfAVoidKeyFollowsTheRepeatedRotation(t *testing.T) {
 	c.WaitReady(c.All...)
 	c.run("charter", "rotate", "--home", string(contact.Dir))
 	if !c.keepsUp(follower, contact) {
-		bug.Error("the follower stalls at its contact's second rotation")
+		t.Error("the follower stalls at its contact's second rotation")
 		c.Must(follower.Stop())
 		c.Start(follower)
 	}
@@ -99,9 +95,9 @@ func (c *console) keepOneContact(p, contact *devnet.Process) {
 }
 
 // expectOrderToReach starts a node without the order. If it stays out, the file must cure that.
-func (c *console) expectOrderToReach(verdict testing.TB, late, keeper *devnet.Process) {
+func (c *console) expectOrderToReach(late, keeper *devnet.Process) {
 	if c.Start(late); !c.keepsUp(late, keeper) {
-		verdict.Error("a node without the order's file stays out")
+		c.t.Error("a node without the order's file stays out")
 		c.Must(late.Stop())
 		c.copyOrder(keeper, late)
 		c.Start(late)

@@ -152,7 +152,7 @@ func TestADialerWaitsForNoTick(t *testing.T) {
 			n.bans = map[chain.PublicKey]time.Time{key: began.Add(time.Hour)}
 		})
 		d := dialer{network: n, peer: wire.Contact{Key: key}}
-		if err := d.call(t.Context()); err != nil || time.Since(began) != budget.SessionEvery {
+		if err := d.call(t.Context(), d.peer.Key); err != nil || time.Since(began) != budget.SessionEvery {
 			t.Errorf("it would dial %v after the last session, with error %v", time.Since(began), err)
 		}
 	})

@@ -10,8 +10,8 @@ import (
 
 // A guest is a key that this node does not admit, but might if one of the two knew the other's charters and order. It is one of these:
 //
-//   - a contact that this node dials, or the key that such a contact has named as its successor;
-//   - a caller to which the forwards of an admitted key lead;
+//   - a contact that this node dials;
+//   - a key to which the forwards of a member, a contact or a ticket's holder lead: see succession.go;
 //   - a key that a rotation has retired. Its validator may have missed the change, or an order may have undone it.
 
 var errAdmitted = errors.New("the guest has turned out to belong to the network, and gets a new session")
@@ -31,12 +31,7 @@ func (s *session) carries(m wire.Message) bool {
 // been away may know neither the operator of its contact's ticket nor a charter with its key, and has nobody else to ask.
 func (n *Network) hosts(hello wire.Greeting, inbound bool) bool {
 	key := hello.Contact.Key
-	if inbound {
-		sponsor, found := predecessorIn(&n.succession.callers, key)
-		return found && !n.isRevoked(sponsor)
-	}
-	_, isSuccessor := predecessorIn(&n.succession.keys, key)
-	return (isSuccessor || slices.Contains(n.contacts, key)) && n.rules.Load().isBehind(hello)
+	return n.isSuccessor(key) || !inbound && slices.Contains(n.contacts, key) && n.rules.Load().isBehind(hello)
 }
 
 // sponsorOf returns the admitted key from which a knock's forwards claim to lead to the caller.

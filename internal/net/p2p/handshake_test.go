@@ -120,7 +120,7 @@ func TestARestartedPeerReplacesItsSession(t *testing.T) {
 		stays, old := start(t, validator(i)), start(t, validator(1-i))
 		old.impersonate(stays)
 		restarted := start(t, validator(1-i))
-		if err := (&dialer{network: restarted.Network, peer: stays.Self()}).call(t.Context()); err != nil {
+		if err := (&dialer{network: restarted.Network, peer: stays.Self()}).call(t.Context(), stays.Self().Key); err != nil {
 			t.Fatalf("the first call failed: %v", err)
 		}
 		stays.expect(Disconnected, old)
@@ -181,7 +181,7 @@ func TestIdleSocketsCannotLockValidatorsOut(t *testing.T) {
 		defer socket.Close()
 		idle = append(idle, socket)
 	}
-	if err := (&dialer{network: a.Network, peer: b.Self()}).call(t.Context()); err != nil {
+	if err := (&dialer{network: a.Network, peer: b.Self()}).call(t.Context(), b.Self().Key); err != nil {
 		t.Fatal(err)
 	}
 	b.expect(Connected, a)

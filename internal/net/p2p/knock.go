@@ -54,7 +54,7 @@ func (k *knocked) Read(p []byte) (int, error) {
 			return 0, err
 		}
 		if int(answer[0])-1 == slices.Index(refusals, otherKey) {
-			k.network.hearForwards(k.peer, k.Conn)
+			return 0, &hasOtherKey{k.network.refusedBy(k.peer, int(answer[0])-1), readForwards(k.Conn)}
 		}
 		if int(answer[0])-1 == slices.Index(refusals, stranger) && k.canSayMore {
 			k.network.succession.unaware.Store(k.peer, true)

@@ -77,7 +77,43 @@ func TestAFollowerThatStoppedDuringARotationFindsItsContact(t *testing.T) {
 	// It knows the rotation, which is not in force for it yet.
 	stopped := start(t, Config{Charter: n.Charter, Key: chaintest.Key("edge"), Ticket: n.Ticket("edge"), Contacts: []chain.PublicKey{old.Key}})
 	stopped.Dial(old)
-	if !stopped.getsPast(otherKey, func() bool { return stopped.Successor(old.Key) == contact.key || stopped.hasConnected() }) {
+	if !stopped.getsPast(otherKey, stopped.hasConnected) {
 		t.Error("it keeps to the old key")
+	}
+}
+
+func TestADialerCallsARetiredKeyAndExchangesOnlyChartersWithIt(t *testing.T) {
+	n := chaintest.New(4)
+	contact := start(t, Config{Charter: n.Copy().NewestCharter(), Key: n.Keys[0]})
+	next, void := rotated(n, "v000", n.Keys[0])
+	next.Reach(next.From + chain.CharterDelay)
+	late, dialed := start(t, Config{Charter: next.Charter, Key: n.Keys[1]}), contact.Self()
+	dialed.Key = void.Key.Public()
+	if late.Dial(dialed); !late.getsPast(otherKey, late.hasConnected) {
+		t.Fatal("it keeps to the void key")
+	}
+	contact.expect(Connected, late)
+	for from, to := range map[*node]*node{late: contact, contact: late} {
+		from.Send(&wire.RecoveryRequest{}, to.key)
+		from.Send(&wire.Standing{}, to.key)
+		if _, isGuest := to.expect(Message, from).Message.(*wire.Standing); !isGuest {
+			t.Error("the retired key gets a session that carries more than charters")
+		}
+	}
+	late.Hangup(dialed.Key)
+	late.expect(Disconnected, contact)
+}
+
+func TestAKeyHasOneSuccessorAndSeldomAnother(t *testing.T) {
+	n := chaintest.New(4)
+	member, old, taken := start(t, Config{Charter: n.Charter, Key: n.Keys[0]}), n.Keys[1].Public(), 0
+	for i := range byte(20) {
+		if member.nameSuccessor(old, chain.PublicKey{1, i}) {
+			taken++
+		}
+	}
+	last := chain.PublicKey{1, successorBurst - 1}
+	if taken != successorBurst || member.isSuccessor(chain.PublicKey{1, 0}) || !member.isSuccessor(last) || !member.nameSuccessor(old, last) {
+		t.Errorf("it has taken %d successors, or not only the last counts", taken)
 	}
 }

@@ -25,8 +25,6 @@ var processStart = sync.OnceValue(monotonic.Now)
 type locator struct {
 	node *node
 	twin chan error // gets why this node must stop
-	// successors are those for which a replica has been rebuilt. Only the node's loop uses them.
-	successors []chain.PublicKey
 
 	mu    sync.Mutex
 	book  *addresses.Book
@@ -74,11 +72,6 @@ func (n *node) contacts(charter *chain.Charter) []wire.Contact {
 	n.locator.mu.Lock()
 	contacts := n.locator.book.ContactsUnder(charter, n.home.Contacts(), n.home.Twins())
 	n.locator.mu.Unlock()
-	for i, c := range contacts {
-		if successor := n.network.Successor(c.Key); !slices.ContainsFunc(contacts, func(c wire.Contact) bool { return c.Key == successor }) {
-			contacts[i].Key = successor
-		}
-	}
 	n.locator.followKeys(charter)
 	return contacts
 }

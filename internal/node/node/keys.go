@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -61,21 +60,6 @@ func (n *node) forwards(key chain.PrivateKey) []chain.Forward {
 		n.log.Warn("nodes that know only an earlier key of this one may not find it", "error", err.Error())
 	}
 	return forwards
-}
-
-// onSuccessor has a new replica dial a contact by the key that it has named. A node that is live learns of that from the chain,
-// or else ceases to be live, and is told again at its next dial.
-func (n *node) onSuccessor(successor chain.PublicKey) {
-	if n.calls == nil { // It only shows its peers a fork.
-		return
-	}
-	n.call(func() {
-		_, isDialed := n.charter().NameOf(successor)
-		if l := n.locator; !isDialed && n.replica.Status().State != replica.Live && !slices.Contains(l.successors, successor) {
-			l.successors = append(l.successors, successor)
-			n.replica.Rebuild()
-		}
-	})
 }
 
 func (n *node) eraseKeys(ctx context.Context) error {
