@@ -71,6 +71,16 @@ func isExposed(u *url.URL) bool {
 	return u.Scheme != "https" && u.Hostname() != "localhost" && !ip.IsLoopback() && !ip.IsPrivate()
 }
 
+// CheckPrivate returns [ErrPlainToken] if the node's Token, or one in its URL, may cross a public network unencrypted.
+func (n Node) CheckPrivate() error {
+	u, err := parseURL(n.URL)
+	if err != nil || n.Token == "" && u.User == nil || !isExposed(u) {
+		return err
+	}
+	u.User = nil
+	return fmt.Errorf("%w, to %s", ErrPlainToken, u)
+}
+
 // stayAtNode is the rule for redirects. A node could otherwise aim its caller's requests, with their trust and credentials, at any server.
 func stayAtNode(next *http.Request, via []*http.Request) error {
 	from, to := via[0].URL, next.URL

@@ -60,3 +60,20 @@ func TestNoControlCharacterSurvivesDecoding(t *testing.T) {
 		}
 	}
 }
+
+func TestATokenInAURLGoesUnencryptedOnlyWhereThatIsPrivateOrAskedFor(t *testing.T) {
+	g := chaintest.New(1).Genesis
+	for node, isRefused := range map[string]bool{
+		"http://secret@node.example": true, "http://a:secret@192.0.2.1": true, "https://secret@node.example": false, "http://secret@10.0.0.1": false,
+	} {
+		for _, cfg := range []Config{{Genesis: g, Nodes: []string{node}}, {Genesis: g, Nodes: []string{"http://node.example"}, Archives: []string{node}}} {
+			if _, err := New(cfg); errors.Is(err, ErrPlainToken) != isRefused || strings.Contains(fmt.Sprint(err), "secret") {
+				t.Errorf("%s: %v", node, err)
+			}
+			cfg.PlainTokens = true
+			if _, err := New(cfg); err != nil {
+				t.Errorf("%s with PlainTokens: %v", node, err)
+			}
+		}
+	}
+}

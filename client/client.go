@@ -61,7 +61,7 @@ type Config struct {
 	// an outage, from nodes that you trust. Receipts always need a quorum. See journal/orders.md.
 	AllowStale bool
 	Token      string // for posting, if the nodes ask for one
-	// PlainTokens lets Token go over plain HTTP to any node. Without it, that takes localhost, or a loopback or private IP address.
+	// PlainTokens lets Token, or one in a URL, go over plain HTTP to any node. Without it, that takes localhost, or a loopback or private IP address.
 	// Set it for a host name in a private network.
 	PlainTokens bool
 	// Key, if not nil, signs posts as a writer of their namespace. Any node then takes them, with no token.
@@ -121,12 +121,12 @@ func (c *Client) addNodes(cfg Config) error {
 	}
 	for i, u := range list.urls {
 		c.nodes = append(c.nodes, Node{URL: u.String(), HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), keeps: new(atomic.Pointer[keeping]), footholds: new(footholds)})
-		if i >= c.entries || cfg.Token == "" || cfg.Key != nil {
-			continue
-		} else if isExposed(u) && !cfg.PlainTokens {
-			return fmt.Errorf("%w, to %s", ErrPlainToken, list.addresses[i])
+		if i < c.entries && cfg.Key == nil {
+			c.nodes[i].Token = cfg.Token
 		}
-		c.nodes[i].Token = cfg.Token
+		if err := c.nodes[i].CheckPrivate(); err != nil && !cfg.PlainTokens {
+			return err
+		}
 	}
 	return nil
 }

@@ -212,7 +212,7 @@ func TestAReadDoesNotShowTheToken(t *testing.T) {
 func TestAnErrorDoesNotQuoteATokenInAURL(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		c := must(client.New(client.Config{
-			Genesis: n.Genesis, Nodes: []string{"http://batcher:secret@a"}, HTTP: &http.Client{Transport: refusing(client.ErrUnavailable)},
+			Genesis: n.Genesis, Nodes: []string{"https://batcher:secret@a"}, HTTP: &http.Client{Transport: refusing(client.ErrUnavailable)},
 		}))
 		if _, err := c.Post(ctx, "a", []byte("x")); strings.Contains(err.Error(), "secret") {
 			t.Error(err)

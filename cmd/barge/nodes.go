@@ -64,6 +64,11 @@ func (f *clientFlags) resolveNodes() error {
 		}
 		f.nodes[i] = network.Nodes[at].API
 	}
+	for _, url := range slices.Concat(f.nodes, f.archives) { // A token in a URL goes with every request, also before there is a client.
+		if err := f.node(url).CheckPrivate(); err != nil && !f.plainTokens {
+			return explainPlainToken(err)
+		}
+	}
 	return nil
 }
 

@@ -71,7 +71,6 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.`
 	flags.addTimeout(cmd, time.Minute)
 	cmd.Flags().StringVar(&flags.token, "token", "", "the sequencer's token; $BARGE_TOKEN keeps it out of the process list")
 	cmd.Flags().StringVar(&flags.keyFile, "key", "", "sign with the writer's key in this `file`, so that any node takes the post with no token")
-	cmd.Flags().BoolVar(&flags.plainTokens, "plain-tokens", false, "send the token over plain HTTP to a host name or a public address too")
 	cmd.MarkFlagsMutuallyExclusive("token", "key")
 	return cmd
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -170,4 +171,25 @@ func TestAMisspeltSubcommandFails(t *testing.T) {
 			t.Errorf("barge %s misspelt succeeds", group.Name())
 		}
 	}
+}
+
+func TestATokenInAURLIsNotSentInTheClearToAPublicAddress(t *testing.T) {
+	atANode(t, func(t *testing.T, node *apitest.Node) {
+		var isSent atomic.Bool
+		http.DefaultClient.Transport = onTheWay(func(r *http.Request) (*http.Response, error) {
+			if user, _, _ := r.BasicAuth(); user != "" {
+				isSent.Store(true)
+			}
+			return node.HTTP.Transport.RoundTrip(r)
+		})
+		secret := strings.Replace(node.URL, "//", "//acme.secret@", 1)
+		for _, command := range []string{"post demo --node", "status --node", "peers --node", "get 1/0 --node " + node.URL + " --archive"} {
+			if _, _, _ = typeLine("%s %s", command, secret); isSent.Swap(false) {
+				t.Errorf("barge %s sends the token in the clear", command)
+			}
+		}
+		if _, _, _ = typeLine("status --plain-tokens --node %s", secret); !isSent.Load() {
+			t.Error("--plain-tokens does not allow it")
+		}
+	})
 }

@@ -796,3 +796,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7300](a-container-restarted-a-twin.md) | The container's command restarted a node whose key ran elsewhere | fixed |
 | [7301](the-manual-left-out-two-alerts-that-page.md) | The manual left out two alerts that page | fixed |
 | [7100](a-proxy-served-given-up-batches-though-its-nodes-had-the-order.md) | A proxy served given-up batches though its nodes had the order | fixed |
+| [7101](a-token-in-a-url-went-in-the-clear.md) | A token in a URL went in the clear | fixed |
