@@ -13,7 +13,7 @@
 // is the newest, and that there is no answer. A refusal such as [ErrNotFound] is
 // returned only when every node was asked, none did better, and more than half agree.
 // [ErrExpired] also waits for each node that is known as an archive. While any other node is silent, the error is an [ExpiredElsewhere].
-// The latest block, the registry and a receipt from before the retry window are as new as the newest among more than half of the nodes.
+// The latest block, the registry and a receipt are as new as the newest among more than half of the nodes.
 //
 // A block, a blob by its place, a receipt and the registry also need a [Testimony] from the last ten seconds: a quorum of validators
 // signs a nonce with how far the chain is. So those calls wait while the chain has no quorum, unless [Config.AllowStale] is set.

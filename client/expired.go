@@ -29,6 +29,12 @@ type keeping struct {
 	at     time.Time
 }
 
+// isArchive reports whether the caller or the node itself has said that it keeps more than the window.
+func (c *Client) isArchive(node int) bool {
+	said := c.nodes[node].keeps.Load()
+	return said != nil && said.isMore || slices.Contains(c.archives, node)
+}
+
 // judgeExpiry returns how a call ends that most nodes have refused with [ErrExpired], or else the URL of an archive to wait for.
 // What a node keeps is its own setting. So only its word since the call began shows that it is no archive.
 func (c *Client) judgeExpiry(refusal error, began time.Time, hasAnswered func(node int) bool) (awaited string, _ error) {
@@ -36,7 +42,7 @@ func (c *Client) judgeExpiry(refusal error, began time.Time, hasAnswered func(no
 	for i, n := range c.nodes {
 		switch said := cmp.Or(n.keeps.Load(), &keeping{}); {
 		case hasAnswered(i):
-		case said.isMore || slices.Contains(c.archives, i):
+		case c.isArchive(i):
 			return c.publicURL(i), nil
 		case said.at.Before(began):
 			silent = append(silent, c.publicURL(i))

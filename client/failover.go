@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,7 +104,7 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 			}
 		}
 		if err := call.verdict(ctx); err != nil {
-			return value, err
+			return value, c.checkEarliest(ctx, err, call.failures)
 		}
 		if ctx.Err() != nil {
 			for node := range call.candidates {
@@ -283,20 +282,6 @@ func verdict(failures []error) error {
 		return fmt.Errorf("the nodes refuse for different reasons: %v", errors.Join(failures...))
 	}
 	return nil
-}
-
-// merge makes one refusal of several of a kind. A reader may resume at the
-// earliest height, so no node may raise it, neither in the field nor in the sentence.
-func merge(alike []*Problem) *Problem {
-	if alike[0].Code != ErrExpired {
-		return alike[0]
-	}
-	// One that names no height comes last.
-	p := *slices.MinFunc(alike, func(a, b *Problem) int { return cmp.Compare(a.EarliestHeight-1, b.EarliestHeight-1) })
-	if p.EarliestHeight > 0 && slices.ContainsFunc(alike, func(other *Problem) bool { return other.Detail != p.Detail }) {
-		p.Detail = fmt.Sprintf("It has left the retention window, which starts at height %d or later. Only an archive node may still have it.", p.EarliestHeight)
-	}
-	return &p
 }
 
 // gaveUp quotes the nodes without wrapping their errors, since none of those stood.

@@ -46,14 +46,14 @@ func (c *Client) latest(ctx context.Context, v view) (chain.Certified, error) {
 	}, func(b chain.Certified) chain.Certified { return b })
 }
 
-// Receipt returns where a commitment was last committed. Any node could give the receipt of an earlier copy, with little or none
-// of its window left. So one from before the retry window stands only once more than half of the nodes know of no later one.
+// Receipt returns where a commitment was last committed. Any node could give the receipt of an earlier copy, so one stands only once more than
+// half of the nodes know of no later one. If so many do not answer within half a second, the blocks since can show that for a copy of the retry window.
 // A node knows of every copy, also of one that it no longer has. If the last has expired at all of them, the error is [ErrExpired].
 func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
 	try := func(ctx context.Context, n Node) (found[chain.Receipt], error) {
 		return c.receiptFrom(ctx, n, commitment)
 	}
-	return lastCopy(ctx, c, c.readTimeout(), func(*chain.Receipt) attempt[found[chain.Receipt]] { return try })
+	return lastCopy(ctx, c, c.readTimeout(), inAnyNamespace, func(*chain.Receipt) attempt[found[chain.Receipt]] { return try })
 }
 
 // found is an answer about one copy of some bytes.
@@ -67,24 +67,24 @@ type found[T any] struct {
 //
 // It begins again unless the era of the first answer still holds at the end. A survey keeps its answers for as long as it waits,
 // and the operator may give their blocks up meanwhile.
-func lastCopy[T any](ctx context.Context, c *Client, timeout time.Duration, tryAfter func(first *T) attempt[found[T]]) (none T, _ error) {
+func lastCopy[T any](ctx context.Context, c *Client, timeout time.Duration, areCopies sameness, tryAfter func(first *T) attempt[found[T]]) (none T, _ error) {
 	ctx, stop := c.hearValidators(ctx)
 	defer stop()
 	began := time.Now()
-	isRecent := func(f found[T]) bool { return c.isRecent(f.copy, began) }
 	for {
 		first, err := ask(ctx, c, timeout, tryAfter(nil))
-		if err != nil || isRecent(first) {
-			return first.answer, err
+		if err != nil {
+			return none, err
 		}
+		isLast, stopSearch := c.searchCopies(ctx, began, areCopies)
 		last, err := survey[found[T]]{
-			try: tryAfter(&first.answer), suffices: isRecent, known: &first,
+			try: tryAfter(&first.answer), suffices: func(f found[T]) bool { return isLast(f.copy) }, known: &first,
 			compare: func(a, b found[T]) int { return cmp.Compare(a.copy.Height, b.copy.Height) },
 			concedes: func(p *Problem, f found[T]) bool {
 				return p.Code == ErrExpired && p.Height > 0 && p.Height <= f.copy.Height
 			},
 		}.run(ctx, c)
-		if err != nil {
+		if stopSearch(); err != nil {
 			return none, err
 		}
 		if era, err := c.awaitValidators(ctx); err != nil {
@@ -136,7 +136,7 @@ func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 			return *highest, nil
 		}
 		if err := c.surveyVerdict(began, answered, failures); err != nil {
-			return none, err
+			return none, c.checkEarliest(ctx, err, failures)
 		}
 	}
 }

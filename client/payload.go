@@ -115,7 +115,7 @@ func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload
 
 // PayloadReceipt is [Client.Receipt] for a payload: it returns where the manifest was last committed in its own namespace.
 func (c *Client) PayloadReceipt(ctx context.Context, commitment chain.Hash) (chain.PayloadReceipt, error) {
-	return lastCopy(ctx, c, postTimeout, func(first *chain.PayloadReceipt) attempt[found[chain.PayloadReceipt]] {
+	return lastCopy(ctx, c, postTimeout, inOwnNamespace, func(first *chain.PayloadReceipt) attempt[found[chain.PayloadReceipt]] {
 		query := "?pieces=true"
 		if first != nil { // A node that no longer has the manifest cannot tell which of its copies count.
 			query += "&namespace=" + string(first.Namespace)

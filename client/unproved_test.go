@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -33,7 +35,6 @@ func TestAPayloadsPlaceIsNoBlockThatWasGivenUp(t *testing.T) {
 
 func TestNoNodeCanPassOffAnEarlierReceiptOfTheRetryWindowAsTheNewest(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 5019, "the liar's")
 		liar, honest, other := n.Add(), n.Add(), n.Add()
 		old := must(honest.Post(ctx, "a", []byte("x")))
 		var first atomic.Pointer[string]
@@ -51,7 +52,7 @@ func TestNoNodeCanPassOffAnEarlierReceiptOfTheRetryWindowAsTheNewest(t *testing.
 		time.Sleep(3 * time.Second)
 		newest := must(honest.Post(ctx, "b", []byte("x")))
 		if got := must(c.Receipt(ctx, old.Commitment)); got == old {
-			bug.Errorf("it gives the liar's height %d, and the newest is %d", got.Height, newest.Height)
+			t.Errorf("it gives the liar's height %d, and the newest is %d", got.Height, newest.Height)
 		} else if got != newest {
 			t.Errorf("got %+v", got)
 		}
@@ -60,7 +61,6 @@ func TestNoNodeCanPassOffAnEarlierReceiptOfTheRetryWindowAsTheNewest(t *testing.
 
 func TestOneLiarDoesNotLowerTheEarliestHeightOfARefusal(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 5019, "the liar's")
 		c := connect(n, func(r *http.Request) (*http.Response, error) {
 			return reply(r, http.StatusGone, `{"code":"`+string(client.ErrExpired)+`","earliest_height":2}`)
 		}, n.Add(), n.Add(), n.Add())
@@ -69,7 +69,7 @@ func TestOneLiarDoesNotLowerTheEarliestHeightOfARefusal(t *testing.T) {
 		if p, ok := errors.AsType[*client.Problem](err); !ok || p.Code != client.ErrExpired {
 			t.Errorf("got %v", err)
 		} else if p.EarliestHeight == 2 {
-			bug.Error("the refusal has the liar's earliest height")
+			t.Error("the refusal has the liar's earliest height")
 		}
 	})
 }
@@ -107,6 +107,57 @@ func TestAStaleReadGivesNoBlockThatWasGivenUp(t *testing.T) {
 		b.stale = true
 		if got, err := b.connect(nil).Block(ctx, lost.Height); err == nil && got.Hash() == lost.BlockHash {
 			bug.Errorf("it gives block %d, which was given up", lost.Height)
+		}
+	})
+}
+
+func TestARecentReceiptNeedsOnlyOneNodeOfTwo(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		silent, node := n.Add(), n.Add()
+		want := must(node.Post(ctx, "a", []byte("x")))
+		time.Sleep(20 * time.Second)
+		began := time.Now()
+		if got := must(connect(n, frozen, silent, node).Receipt(ctx, want.Commitment)); got != want || time.Since(began) >= 3*time.Second {
+			t.Errorf("got %+v after %v", got, time.Since(began))
+		}
+	})
+}
+
+func TestALiarPassesOffNoRecentReceiptWhileTheOtherNodeIsSilent(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		liar := n.Add()
+		old := must(liar.Post(ctx, "a", []byte("x")))
+		must(liar.Post(ctx, "b", []byte("x")))
+		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{liar.URL, "http://silent"}, HTTP: &http.Client{
+			Transport: transport(func(r *http.Request) (*http.Response, error) {
+				if r.URL.Host == "silent" {
+					return frozen(r)
+				} else if r.URL.Path == "/v1/blobs/"+old.Commitment.String()+"/receipt" {
+					return reply(r, http.StatusOK, string(must(json.Marshal(old))))
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			}),
+		}}))
+		ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+		defer cancel()
+		if got, err := c.Receipt(ctx, old.Commitment); err == nil && got == old {
+			t.Error("it gives the liar's receipt")
+		}
+	})
+}
+
+func TestALowerEarliestHeightStandsIfItsNodeHasThoseBlocks(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			if r.URL.Path != "/v1/blocks/1" {
+				return n.HTTP.Transport.RoundTrip(r)
+			}
+			return reply(r, http.StatusGone, `{"code":"expired","earliest_height":2}`)
+		}, n.Add(func(c *api.Config) { c.Archive = true }), n.Add(), n.Add())
+		time.Sleep(2 * n.Retention.Duration)
+		_, err := c.Block(ctx, 1)
+		if p, ok := errors.AsType[*client.Problem](err); !ok || p.EarliestHeight != 2 {
+			t.Errorf("got %#v", err)
 		}
 	})
 }

@@ -11,6 +11,7 @@ Most of these had the same text as before. They damaged `data/signing.log`, and 
 
 | Test | How | Now |
 |---|---|---|
+| `TestAnErrorDoesNotQuoteATokenInAURL` | Its URL had a token over plain HTTP, which `client.New` now refuses (7101) | The same URL with `https`. It asserts the same |
 | `TestBlocksThatWereGivenUpSetNoFloor`, `TestATornSigningLogNeedsNoFloor` | They damaged one copy | Both |
 | `TestAPowerCutInARecoveryLosesNoLock` | Its cut write reached one copy, so the start could choose the other | Both |
 | `TestChaos` | Half of its wipes and restores kept the record, and so did all damage to it. The coin also shifted the seed's later draws | As before. Damage to the record takes the copy away |

@@ -702,7 +702,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [5016](the-verifier-accepts-given-up-blocks-until-it-gets-the-order.md) | The verifier accepts given-up blocks until it gets the order | open |
 | [5017](a-repeat-gets-a-receipt-that-has-expired.md) | A repeat got a receipt that had expired | fixed |
 | [5018](a-jump-of-the-clocks-ends-the-retry-window.md) | A jump of the clocks ends the retry window | open |
-| [5019](a-liar-passes-off-a-recent-receipt-as-the-newest.md) | A liar passes off a recent receipt as the newest | open |
+| [5019](a-liar-passes-off-a-recent-receipt-as-the-newest.md) | A liar passes off a recent receipt as the newest | fixed |
 | [5023](a-rebooted-quorum-waits-for-the-operator.md) | A rebooted quorum waits for the operator | open |
 | [5024](a-payload-that-outlasts-the-retry-window.md) | A payload that outlasts the retry window was tried in vain | fixed |
 | [5025](many-blobs-that-no-catalog-describes-keep-a-node-down.md) | Many blobs that no catalog describes keep a node down | fixed |
