@@ -12,7 +12,8 @@
 // Two things cannot be proved, and are taken on the nodes' word: that an answer
 // is the newest, and that there is no answer. A refusal such as [ErrNotFound] is
 // returned only when every node was asked, none did better, and more than half agree.
-// [ErrExpired] also waits for each node that is known as an archive. While any other node is silent, the error is an [ExpiredElsewhere].
+// [ErrExpired] also waits for each node that is known as an archive, but for 15 s only if that is its own word and the call is no stream.
+// While any other node is silent, the error is an [ExpiredElsewhere].
 // The latest block, the registry and a receipt are as new as the newest among more than half of the nodes.
 //
 // A block, a blob by its place, a receipt and the registry also need a [Testimony] from the last ten seconds: a quorum of validators
@@ -255,6 +256,11 @@ func (o *outvoted) Error() string {
 }
 
 func (o *outvoted) Unwrap() error { return ErrPending }
+
+// Is lets through the one refusal that says nothing of whether a node has the post.
+func (o *outvoted) Is(target error) bool {
+	return target == ErrUnavailable && errors.Is(o.refusal, target)
+}
 
 // mayBeTaken reports whether a node may have a post after an attempt that ended so.
 // Only its own refusal, or a failure to reach it, rules that out.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -52,4 +53,17 @@ func (c *Client) judgeExpiry(refusal error, began time.Time, hasAnswered func(no
 		return "", &ExpiredElsewhere{refusal, silent}
 	}
 	return "", refusal
+}
+
+// streamKey is in the context of the reads of a stream, which its caller cannot simply repeat.
+type streamKey struct{}
+
+// awaitsForEver reports whether a call waits for an archive until its context ends. A stream does, and any call for one that the caller has named.
+func (c *Client) awaitsForEver(ctx context.Context, hasAnswered func(node int) bool) bool {
+	return ctx.Value(streamKey{}) != nil || slices.ContainsFunc(c.archives, func(node int) bool { return !hasAnswered(node) })
+}
+
+// errNoArchive is no [ExpiredElsewhere], since this node may well have it.
+func errNoArchive(url string, refusal error) error {
+	return fmt.Errorf("%w: %s calls itself an archive and gives no answer, so ask again later; the others say: %v", ErrUnavailable, url, refusal)
 }

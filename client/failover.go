@@ -18,6 +18,8 @@ const (
 	maxHedges   = 2                // attempts that may run beside the first
 	minPause    = 100 * time.Millisecond
 	maxPause    = 2 * time.Second
+	// holdsUpFor is how long a node may keep the others' refusal from ending a call, if only its own word says that it may do better. It covers a restart.
+	holdsUpFor = 15 * time.Second
 )
 
 // readTimeout leaves a node time to make sure before it says "not found".
@@ -131,6 +133,7 @@ type call struct {
 	next       int         // whose turn it is
 	retryAt    time.Time   // until when no node is asked again, since one has asked for a pause
 	refused    bool        // a node has just given a final refusal, which needs the word of all the others
+	heldSince  time.Time   // since when a node has held up the others' refusal; see [call.hasOutwaited]
 	hasTold    bool        // that it awaits an archive
 }
 
@@ -216,12 +219,33 @@ func (c *call) verdict(ctx context.Context) error {
 	if !errors.Is(err, ErrExpired) {
 		return err
 	}
-	awaited, err := c.client.judgeExpiry(err, c.began, func(node int) bool { return isFinal(c.failures[node]) })
+	hasRefused, refusal := func(node int) bool { return isFinal(c.failures[node]) }, err
+	awaited, err := c.client.judgeExpiry(refusal, c.began, hasRefused)
+	if err == nil && !c.isTransferring() && !c.client.awaitsForEver(ctx, hasRefused) && c.hasOutwaited() {
+		return errNoArchive(awaited, refusal)
+	}
 	if tell := c.client.awaitsArchive; err == nil && tell != nil && !c.hasTold {
 		c.hasTold = true
 		tell(awaited)
 	}
 	return err
+}
+
+// hasOutwaited is called while a node holds up the others' refusal, and reports whether that has lasted for [holdsUpFor].
+func (c *call) hasOutwaited() bool {
+	if c.heldSince.IsZero() {
+		c.heldSince = time.Now()
+	}
+	return time.Since(c.heldSince) >= holdsUpFor
+}
+
+func (c *call) isTransferring() bool {
+	for i := range c.candidates {
+		if w := c.candidates[i].wait; w != nil && w.transfer.isCrawling() {
+			return true
+		}
+	}
+	return false
 }
 
 // isAboutToken reports whether a refusal may rest on a node's own tokens or key. A batch that fits a block is too large only for a token's share.
@@ -231,19 +255,30 @@ func (c *call) isAboutToken(ctx context.Context, refusal error) bool {
 }
 
 // unlessAnotherMayTake lets a refusal of a post that the nodes would sign stand only if all have refused. Each has its own tokens and key,
-// so none speaks for another. One that answers, or has saved an earlier post, is waited for. Any other may be gone for good, so the call ends.
+// so none speaks for another. One that has taken the token is waited for, and one that is unavailable for a while. Any other may be gone for good, so the call ends.
 func (c *call) unlessAnotherMayTake(refusal error) error {
 	verdict := refusal
 	for node, failure := range c.failures {
 		if isFinal(failure) {
 			continue
 		}
-		if _, answers := errors.AsType[*Problem](failure); answers || c.client.hasSaved(node) {
+		if p, answers := errors.AsType[*Problem](failure); c.client.hasSaved(node) || answers && (p.Code != ErrUnavailable || !c.staysUnavailable(node)) {
 			return nil
 		}
 		verdict = fmt.Errorf("%w: %s does not answer, and may take the post although the others say: %v", ErrUnavailable, c.client.publicURL(node), refusal)
 	}
 	return verdict
+}
+
+// staysUnavailable reports whether a node has had its time to come back. An outage of the whole chain does not count against it.
+func (c *call) staysUnavailable(node int) bool {
+	for other, failure := range c.failures {
+		if isFinal(failure) && c.client.look(c.looking, other, lastLookEvery).status.State == Live {
+			return c.hasOutwaited() && c.candidates[node].wait == nil
+		}
+	}
+	c.heldSince = time.Time{}
+	return false
 }
 
 // isFinal reports whether asking the same node again would get the same refusal.

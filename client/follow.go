@@ -25,7 +25,7 @@ func (c *Client) Blocks(ctx context.Context, from uint64) iter.Seq2[chain.Certif
 
 func (c *Client) blocksFrom(ctx context.Context, v view, first func(context.Context) (Section, error)) iter.Seq2[Section, error] {
 	return func(yield func(Section, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
+		ctx, cancel := context.WithCancel(context.WithValue(ctx, streamKey{}, true))
 		defer cancel()
 		go c.keepCalendar(ctx)
 		if !c.allowStale { // The stream renews the testimony for all of its reads.
@@ -92,6 +92,7 @@ func (c *Client) stream(ctx context.Context, n Node, v view, last Section) iter.
 // does. It checks every header on the way, so no node can hide a blob from it.
 func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[Blob, error] {
 	return func(yield func(Blob, error) bool) {
+		ctx := context.WithValue(ctx, streamKey{}, true)
 		f := &following{Client: c, window: 1, lost: make([]time.Duration, len(c.nodes))}
 		for block, err := range c.Sections(ctx, ns, from) {
 			if err != nil {

@@ -9,20 +9,18 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
 func TestAPostWithAWrongTokenEndsThoughANodeIsUnavailable(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 5035, "until its timeout")
 		private := func(c *api.Config) { c.OpenPosts = false }
 		c := connect(n, refusing(client.ErrUnavailable), n.Add(private), n.Add(private), n.Add(private))
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
 		if _, err := c.Post(ctx, "a", []byte("x")); ctx.Err() != nil {
-			bug.Errorf("the post waits until its timeout: %v", err)
+			t.Errorf("the post waits until its timeout: %v", err)
 		} else if !errors.Is(err, client.ErrUnauthorized) && !errors.Is(err, client.ErrUnavailable) {
 			t.Errorf("got %v", err)
 		}
@@ -31,7 +29,6 @@ func TestAPostWithAWrongTokenEndsThoughANodeIsUnavailable(t *testing.T) {
 
 func TestAReadOfAnExpiredBlobEndsThoughAnArchiveStaysSilent(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 5035, "until its timeout")
 		freezes := time.Now().Add(2 * n.Retention.Duration)
 		c := connect(n, func(r *http.Request) (*http.Response, error) {
 			if time.Since(freezes) >= 0 {
@@ -44,7 +41,7 @@ func TestAReadOfAnExpiredBlobEndsThoughAnArchiveStaysSilent(t *testing.T) {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
 		if _, err := c.Get(ctx, r.Commitment); ctx.Err() != nil {
-			bug.Errorf("the read waits until its timeout: %v", err)
+			t.Errorf("the read waits until its timeout: %v", err)
 		} else if !errors.Is(err, client.ErrExpired) && !errors.Is(err, client.ErrUnavailable) {
 			t.Errorf("got %v", err)
 		}
@@ -62,6 +59,26 @@ func TestTheBlockThatAnOrderKeepsIsReadBeforeANewOneExists(t *testing.T) {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
 		if _, err := c.Block(ctx, kept.Height); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAPostOutwaitsAnOutageAtTheOnlyNodeThatTakesIt(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		private := func(c *api.Config) { c.OpenPosts = false }
+		nodes, ends := []*apitest.Node{n.Add(), n.Add(private), n.Add(private)}, time.Now().Add(time.Minute)
+		for _, node := range nodes {
+			node.Stall()
+			time.AfterFunc(time.Until(ends), node.Heal)
+		}
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			if time.Now().Before(ends) {
+				return refusing(client.ErrUnavailable)(r)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}, nodes...)
+		if _, err := c.Post(ctx, "a", []byte("x")); err != nil {
 			t.Error(err)
 		}
 	})

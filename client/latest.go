@@ -135,7 +135,7 @@ func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 		if 2*agree > len(c.nodes) || o.err == nil && s.suffices != nil && s.suffices(*highest) {
 			return *highest, nil
 		}
-		if err := c.surveyVerdict(began, answered, failures); err != nil {
+		if err := c.surveyVerdict(ctx, began, answered, failures); err != nil {
 			return none, c.checkEarliest(ctx, err, failures)
 		}
 	}
@@ -143,7 +143,7 @@ func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 
 // surveyVerdict is [verdict] for a survey. "Expired" stands against a node that has answered, since it tells of a later
 // copy than that node's. But any other node may be an archive, and have that copy.
-func (c *Client) surveyVerdict(began time.Time, answered []bool, failures []error) error {
+func (c *Client) surveyVerdict(ctx context.Context, began time.Time, answered []bool, failures []error) error {
 	if !slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, ErrExpired) }) {
 		return verdict(failures)
 	}
@@ -153,9 +153,14 @@ func (c *Client) surveyVerdict(began time.Time, answered []bool, failures []erro
 			failures[node] = errors.New("its answer is not the last")
 		}
 	}
-	err := verdict(failures)
-	if errors.Is(err, ErrExpired) {
-		_, err = c.judgeExpiry(err, began, func(node int) bool { return answered[node] || isFinal(failures[node]) })
+	refusal := verdict(failures)
+	if !errors.Is(refusal, ErrExpired) {
+		return refusal
+	}
+	hasAnswered := func(node int) bool { return answered[node] || isFinal(failures[node]) }
+	awaited, err := c.judgeExpiry(refusal, began, hasAnswered)
+	if err == nil && time.Since(began) >= holdsUpFor && !c.awaitsForEver(ctx, hasAnswered) {
+		return errNoArchive(awaited, refusal)
 	}
 	return err
 }

@@ -11,7 +11,6 @@ Most of these had the same text as before. They damaged `data/signing.log`, and 
 
 | Test | How | Now |
 |---|---|---|
-| `TestAnErrorDoesNotQuoteATokenInAURL` | Its URL had a token over plain HTTP, which `client.New` now refuses (7101) | The same URL with `https`. It asserts the same |
 | `TestBlocksThatWereGivenUpSetNoFloor`, `TestATornSigningLogNeedsNoFloor` | They damaged one copy | Both |
 | `TestAPowerCutInARecoveryLosesNoLock` | Its cut write reached one copy, so the start could choose the other | Both |
 | `TestChaos` | Half of its wipes and restores kept the record, and so did all damage to it. The coin also shifted the seed's later draws | As before. Damage to the record takes the copy away |
@@ -331,6 +330,8 @@ A second reader found two more changes too forgiving, and they were narrowed:
 - `forgetMidHeight` sets its scene up to three times, since a validator without a quorum need not prevote. That had failed 2 of 33 runs on a loaded machine. A new scene could have hidden a validator that was stuck, so it must first make blocks with only two others.
 
 `TestTheHomesOfTheLastReleaseOpenWhole` began to fail on the machine that had recorded its homes, and was not changed. The recorder had left its marks there. One run noted a commit in them, so the next rightly found its home put back, and waited. The recorder now removes its marks.
+
+`TestAnErrorDoesNotQuoteATokenInAURL` had a token in a plain HTTP URL, which `client.New` now refuses (7101). Its URL has `https`, and it asserts the same.
 
 `TestAnotherWritersManifestDoesNotMakeACelestiaHeightExpireEarly` became stricter with its fix. The other writer's payload is now a pack that must come back too, the read is 2 s later, and the height must expire afterwards.
 

@@ -709,7 +709,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [5029](after-an-order-the-client-reads-nothing-until-a-new-block-exists.md) | After an order the client reads nothing until a new block exists | fixed |
 | [5030](after-an-unsigned-order-an-overlooked-node-stops-followers.md) | After an unsigned order, an overlooked node stops followers that lack it | open |
 | [5031](damaged-evidence-of-a-settled-fork-keeps-a-node-down.md) | Damaged evidence of a settled fork keeps a node down | fixed |
-| [5035](one-node-holds-a-refusal-up-until-the-timeout.md) | One node holds a refusal up until the timeout | open |
+| [5035](one-node-holds-a-refusal-up-until-the-timeout.md) | One node holds a refusal up until the timeout | fixed |
 | [5036](a-contact-that-is-down-keeps-a-keepers-search-open.md) | A contact that is down keeps a keeper's search open | open |
 | [5037](retired-keys-mislead-a-client-that-has-only-the-genesis.md) | Retired keys mislead a client that has only the genesis | partly fixed |
 | [5038](the-operators-key-alone-voids-any-block-in-the-verifier.md) | The operator's key alone voids any block in the verifier | open |
