@@ -116,3 +116,15 @@ func (ch *Charter) encodeRoll(keys []*bls.Key) []byte {
 	}
 	return b
 }
+
+// ContractStart returns the argument of the constructor of contracts/BargeVerifier.sol, for a verifier that begins under ch, in an era and at a height.
+func (ch *Charter) ContractStart(era Era, firstHeight uint64) []byte {
+	genesis := ch.Genesis.Hash()
+	var announcedIn Era
+	var announcement Hash
+	if ch.Number > 0 {
+		announcedIn, announcement = ch.link.Certificate.Era, ch.link.Header.Hash()
+	}
+	b := append(appendInt64s(genesis[:], int64(era), int64(firstHeight)), ch.Roll()...)
+	return appendInt64s(append(appendInt64s(b, int64(announcedIn)), announcement[:]...), int64(ch.Retention.Seconds()))
+}

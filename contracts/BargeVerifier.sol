@@ -9,7 +9,7 @@ enum Verdict {
     Invalid,
     Valid,
     Unknown, // The proof names a charter or an era that the verifier has not been given.
-    LacksOrder // The block is from before the verifier's first era, and an order that it has not been given says whether it is kept.
+    LacksOrder // An order that the verifier has not been given says whether the block is kept.
 }
 
 /// @title Checks that a Barge chain has saved a blob. See docs/attestations.md. It has had no audit.
@@ -23,6 +23,7 @@ contract BargeVerifier {
         uint64 from; // its first height
         uint64 era; // in which it was handed over
         uint64 power; // of all its members
+        uint64 addedAt; // by Ethereum's clock
         bytes32 announcement; // the hash of the block that announced it, or zero if a later one handed it over
     }
 
@@ -36,6 +37,8 @@ contract BargeVerifier {
     /// @dev A roll is: number u64 | from u64 | id 32 | operator 32 | for each member: BLS key 96, or zeros | power u64
     uint256 private constant MEMBERS_AT = 80;
     uint256 private constant MEMBER_SIZE = 104;
+    /// @dev The constructor's argument has so many bytes on each side of its roll.
+    uint256 private constant AROUND_ROLL = 48;
     uint256 private constant BRANCH_AT = 88;
     /// @dev So many heights lie between a charter's announcement and its first block.
     uint256 private constant CHARTER_DELAY = 64;
@@ -45,13 +48,19 @@ contract BargeVerifier {
     uint64 public immutable FIRST_HEIGHT;
     uint64 private immutable FIRST_CHARTER;
     uint64 private immutable FIRST_ERA;
+    uint64 private immutable FIRST_ANNOUNCED_IN; // the era of the block that announced the first charter
+    uint64 private immutable RETENTION; // in seconds
 
     Charter[] private _charters;
     Order[] private _orders; // by rising era
     /// @dev The blocks that each order is known to keep. Those of a fork's other branch have the same era and heights.
     mapping(uint64 order => mapping(uint64 height => bytes32 hash)) private _kept;
-    /// @notice The latest era that it has been given.
+    /// @dev The eras of which it has been shown a block.
+    mapping(uint64 era => bool shown) private _isShown;
+    /// @notice The latest era whose order it has been given.
     uint64 public era;
+    /// @dev The latest that a quorum of the newest charter has attested.
+    uint64 private _attestedEra;
 
     event CharterAdded(uint64 indexed number, uint64 from);
     event OrderObeyed(uint64 indexed era, uint64 kept, uint64 nextCharter);
@@ -61,22 +70,25 @@ contract BargeVerifier {
     error NotAttested(Verdict verdict);
     error NotByTheOperator();
     error OrderIsKnown();
+    error OrderTooDeep();
     error NotKept(uint64 height);
     error CannotStoreRoll();
     error StartWasGivenUp();
 
-    /// @param start What `barge contract start` prints: genesis 32 | era u64 | first height u64 | roll
+    /// @param start What `barge contract start` prints:
+    /// genesis 32 | era u64 | first height u64 | roll | its announcement's era u64 | that block's hash 32 | retention in seconds u64
     /// It is all that the verifier trusts, so whoever relies on it must check this against their own genesis.
     constructor(bytes memory start) {
-        require(start.length > 48 + MEMBERS_AT && (start.length - 48 - MEMBERS_AT) % MEMBER_SIZE == 0, Malformed());
-        bytes memory roll = new bytes(start.length - 48);
+        require(start.length > 2 * AROUND_ROLL + MEMBERS_AT && (start.length - 2 * AROUND_ROLL - MEMBERS_AT) % MEMBER_SIZE == 0, Malformed());
+        uint256 end = start.length - AROUND_ROLL;
+        bytes memory roll = new bytes(end - AROUND_ROLL);
         assembly ("memory-safe") {
-            mcopy(add(roll, 32), add(start, 80), mload(roll))
+            mcopy(add(roll, 32), add(add(start, 32), AROUND_ROLL), mload(roll))
         }
         (GENESIS, era, FIRST_HEIGHT, FIRST_CHARTER) = (bytes32(start), _u64(start, 32), _u64(start, 40), _u64(roll, 0));
         require(FIRST_HEIGHT > 0 && FIRST_HEIGHT >= _u64(roll, 8), Malformed());
-        FIRST_ERA = era;
-        _add(roll, era, 0);
+        (FIRST_ERA, FIRST_ANNOUNCED_IN, RETENTION) = (era, _u64(start, end), uint64(uint256(_word(start, end + 16))));
+        _add(roll, era, _word(start, end + 8));
     }
 
     /// @notice Says whether these very bytes were saved as a blob in a namespace at a height.
@@ -92,7 +104,11 @@ contract BargeVerifier {
 
     /// @notice The same for any height. It tells a false proof from one that cannot be judged yet, and reverts only for lack of gas.
     function judge(BlobRef memory blob, bytes calldata proof) public view returns (Verdict) {
-        return proof.shows(blob) ? _judge(proof[:proof.attestedSize()], FIRST_HEIGHT, era) : Verdict.Invalid;
+        if (!proof.shows(blob)) return Verdict.Invalid;
+        Claim memory c = proof.claim();
+        if (c.height < FIRST_HEIGHT) return Verdict.Invalid;
+        Verdict fate = c.era > era ? Verdict.Unknown : _attestedEra > era ? Verdict.LacksOrder : _fate(c.era, c.height, c.hash, true);
+        return _judge(proof[:proof.attestedSize()], c, fate);
     }
 
     /// @notice The number of the charter that `handOver` takes next.
@@ -113,9 +129,23 @@ contract BargeVerifier {
             while (nextCharter() > c.charter + 1) _charters.pop();
         }
         require(uint256(c.charter) + 1 == nextCharter(), NotTheNextCharter(nextCharter()));
-        Verdict verdict = _judge(handover[:size], 0, type(uint64).max);
+        Verdict verdict = _judge(handover[:size], c, _fate(c.era, c.height, c.hash, false));
         require(verdict == Verdict.Valid, NotAttested(verdict));
+        _noteEra(c);
         _add(handover[size:], c.era, c.height + CHARTER_DELAY == uint64(bytes8(handover[size + 8:])) ? c.hash : bytes32(0));
+    }
+
+    /// @notice Takes a quorum's word that an era has begun, without which `obey` and `trace` go back to no charter that has expired.
+    /// If that quorum is of the newest charter, no earlier era's block counts until the order comes.
+    /// @param proof What `barge contract proof` or `barge contract handover` prints for any block of that era.
+    function showEra(bytes calldata proof) external {
+        uint256 size = proof.attestedSize();
+        require(size > 0, Malformed());
+        Claim memory c = proof.claim();
+        require(c.charter >= FIRST_CHARTER && c.charter < nextCharter(), NotAttested(Verdict.Unknown));
+        Charter storage charter = _charters[c.charter - FIRST_CHARTER];
+        require(c.roll == charter.roll && _isSigned(proof[:size], charter), NotAttested(Verdict.Invalid));
+        _noteEra(c);
     }
 
     /// @notice Takes an order to give up blocks, which the operator of the newest charter has signed, and drops the charters that it voids.
@@ -144,6 +174,7 @@ contract BargeVerifier {
             _orders[i - 1] = o;
         }
         if (o.era > era) era = o.era;
+        _checkDepth(o.era, o.kept);
         if (before == newest) _dropVoidCharters(); // A charter of its era descends from them all.
         emit OrderObeyed(o.era, o.kept, nextCharter());
     }
@@ -161,7 +192,24 @@ contract BargeVerifier {
             kept[height - 1] = Proofs.parent(rest[4:end]);
             rest = rest[end:];
         }
-        if (_charters.length > 1 && _charters[_charters.length - 1].era < uint64(bytes8(headers))) _dropVoidCharters();
+        uint64 ofOrder = uint64(bytes8(headers));
+        _checkDepth(ofOrder, height);
+        if (_charters.length == 1 || (_charters.length > 1 && _charters[_charters.length - 1].era < ofOrder)) _dropVoidCharters();
+    }
+
+    function _noteEra(Claim memory c) private {
+        _isShown[c.era] = true;
+        if (c.era > _attestedEra && c.charter + 1 == nextCharter()) _attestedEra = c.era;
+    }
+
+    /// @dev Nodes refuse an order that returns to a charter which ended over a window ago, as in chain/charter_expiry.go. They do not
+    /// count a stall, and may have lost the blocks that show it, so their word that they have taken the order overrules this.
+    function _checkDepth(uint64 ofOrder, uint256 kept) private view {
+        if (_isShown[ofOrder]) return;
+        // solhint-disable-next-line not-rely-on-time
+        for (uint256 i = 1; i < _charters.length && _charters[i].era < ofOrder && block.timestamp - _charters[i].addedAt > RETENTION; ++i) {
+            require(kept + 1 >= _charters[i].from && _isKept(i), OrderTooDeep());
+        }
     }
 
     function _dropVoidCharters() private {
@@ -208,7 +256,7 @@ contract BargeVerifier {
         for (uint256 i = 0; i < _orders.length; ++i) {
             shown = shown || _orders[i].branch == ofEra;
         }
-        return shown && _fate(ofEra, 0, 0) == Verdict.Valid;
+        return shown && _fate(ofEra, 0, 0, false) == Verdict.Valid;
     }
 
     function _isSignedByOperator(bytes calldata order, uint256 index) private view returns (bool) {
@@ -217,54 +265,64 @@ contract BargeVerifier {
         return Ed25519.verify(_word(_charters[index].members.code, 1 + 48), signed, bytes32(signature), bytes32(signature[32:]));
     }
 
-    function _judge(bytes calldata attested, uint64 lowest, uint64 latestEra) private view returns (Verdict) {
-        Claim memory c = attested.claim();
-        Verdict fate = _fate(c.era, c.height, c.hash);
-        if (c.height < lowest || c.charter < FIRST_CHARTER || fate == Verdict.Invalid) return Verdict.Invalid;
-        uint256 index = c.charter - FIRST_CHARTER;
-        if (index >= _charters.length) return Verdict.Unknown;
+    /// @dev Returns a block's fate if a quorum of its charter has attested it.
+    function _judge(bytes calldata attested, Claim memory c, Verdict fate) private view returns (Verdict) {
+        if (fate == Verdict.Invalid) return fate;
+        if (_charters.length == 0 || c.charter >= nextCharter()) return Verdict.Unknown;
+        if (c.charter < FIRST_CHARTER) return _contradicted(fate);
 
+        uint256 index = c.charter - FIRST_CHARTER;
         Charter storage charter = _charters[index];
         if (c.roll != charter.roll || c.height < charter.from || (index + 1 < _charters.length && c.height >= _charters[index + 1].from)) {
             // An order that was left out could void the charters that say otherwise.
-            return c.era > _charters[_charters.length - 1].era ? Verdict.Unknown : Verdict.Invalid;
+            return c.era > _charters[_charters.length - 1].era ? Verdict.Unknown : _contradicted(fate);
         }
-        if (!_isSigned(attested, charter)) return Verdict.Invalid;
-        return c.era > latestEra ? Verdict.Unknown : fate;
+        return _isSigned(attested, charter) ? fate : Verdict.Invalid;
+    }
+
+    /// @dev A block that does not fit the charters is invalid, unless a lacking order may have voided those.
+    function _contradicted(Verdict fate) private view returns (Verdict) {
+        if (fate != Verdict.Valid) return fate;
+        return _startsFate() == Verdict.Valid ? Verdict.Invalid : Verdict.LacksOrder;
     }
 
     /// @dev All orders count, since the newest may return to the branch of one that had been replaced.
     function _isKept(uint256 index) private view returns (bool) {
+        if (index == 0) return _startsFate() != Verdict.Invalid;
         Charter storage charter = _charters[index];
-        if (charter.from <= CHARTER_DELAY) return true;
-        uint64 announced = uint64(charter.from - CHARTER_DELAY);
-        if (index > 0) return _fate(charter.era, announced, charter.announcement) != Verdict.Invalid;
+        return charter.from <= CHARTER_DELAY || _fate(charter.era, uint64(charter.from - CHARTER_DELAY), charter.announcement, false) != Verdict.Invalid;
+    }
 
-        // Nothing brings the first charter back, and its era is not known. So only a later order that surely stands can void it.
-        uint64 branch = era;
-        for (uint256 i = _orders.length; i > 0 && branch > FIRST_ERA; --i) {
-            if (_orders[i - 1].era != branch) continue;
-            if (announced > _orders[i - 1].kept) return false;
-            branch = _orders[i - 1].branch;
-        }
-        return true;
+    /// @dev That of the first charter's announcement. Nothing brings that charter back, so only an order that surely stands can void it.
+    function _startsFate() private view returns (Verdict) {
+        Charter storage charter = _charters[0];
+        if (charter.from <= CHARTER_DELAY) return Verdict.Valid;
+        (bool isGivenUp, uint64 branch) = _follow(FIRST_ANNOUNCED_IN, uint64(charter.from - CHARTER_DELAY), charter.announcement, true);
+        if (isGivenUp) return Verdict.Invalid;
+        return branch == FIRST_ANNOUNCED_IN || branch == FIRST_ERA ? Verdict.Valid : Verdict.LacksOrder;
+    }
+
+    /// @dev Unless it must be sure, it passes over the lacking orders since its first era. A hand-over cannot wait for those,
+    /// since it may appoint the only operator that can sign them. The first era's order keeps no block from FIRST_HEIGHT on.
+    function _fate(uint64 inEra, uint64 height, bytes32 hash, bool mustBeSure) private view returns (Verdict) {
+        mustBeSure = mustBeSure || inEra < FIRST_ERA;
+        (bool isGivenUp, uint64 branch) = _follow(inEra, height, hash, mustBeSure);
+        if (isGivenUp) return Verdict.Invalid;
+        if (inEra >= branch || !mustBeSure) return Verdict.Valid;
+        return branch == FIRST_ERA ? Verdict.Invalid : Verdict.LacksOrder;
     }
 
     /// @dev Follows the orders back from the newest, each to the era of its kept block, as chain/fate.go does. The hash may be zero.
-    /// An earlier era than the first needs every order on the way. That of the first era keeps no block from FIRST_HEIGHT on.
-    function _fate(uint64 inEra, uint64 height, bytes32 hash) private view returns (Verdict) {
-        uint64 branch = era;
+    function _follow(uint64 inEra, uint64 height, bytes32 hash, bool stopsAtGap) private view returns (bool isGivenUp, uint64 branch) {
+        branch = era;
         for (uint256 i = _orders.length; i > 0 && _orders[i - 1].era > inEra; --i) {
             Order memory o = _orders[i - 1];
             if (o.era > branch) continue;
-            if (o.era < branch && inEra < FIRST_ERA) break;
-            if (height > o.kept || inEra > o.branch) return Verdict.Invalid;
+            if (o.era < branch && stopsAtGap) break;
             bytes32 kept = _kept[o.era][height];
-            if (hash != 0 && kept != 0 && hash != kept) return Verdict.Invalid;
+            if (height > o.kept || inEra > o.branch || (hash != 0 && kept != 0 && hash != kept)) return (true, branch);
             branch = o.branch;
         }
-        if (inEra >= FIRST_ERA || inEra == branch) return Verdict.Valid;
-        return branch == FIRST_ERA ? Verdict.Invalid : Verdict.LacksOrder;
     }
 
     /// @dev Says whether the signers have over two thirds of the power, and have all signed.
@@ -302,7 +360,8 @@ contract BargeVerifier {
             power += uint64(uint256(_word(roll, end - 32)));
         }
         emit CharterAdded(nextCharter(), _u64(roll, 8));
-        _charters.push(Charter(sha256(roll), members, _u64(roll, 8), inEra, power, announcement));
+        // solhint-disable-next-line not-rely-on-time
+        _charters.push(Charter(sha256(roll), members, _u64(roll, 8), inEra, power, uint64(block.timestamp), announcement));
     }
 
     function _u64(bytes memory data, uint256 offset) private pure returns (uint64) {

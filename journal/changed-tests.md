@@ -336,3 +336,11 @@ A second reader found two more changes too forgiving, and they were narrowed:
 `TestAnotherWritersManifestDoesNotMakeACelestiaHeightExpireEarly` became stricter with its fix. The other writer's payload is now a pack that must come back too, the read is 2 s later, and the height must expire afterwards.
 
 `TestACelestiaReaderIsNeverToldThatAHeightIsEmptyWhenItIsNot` wanted a node that lags to call a confirmed height future at once, which is bug 2808. That node must now say "unavailable", after its wait, and a current node must call a later height future.
+
+Three tests of the verifier changed with it:
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAnOrderThatEveryNodeRefusesVoidsNothingInTheVerifier` | Ethereum's clock advances with the chain. It also tries a shallower order, made-up headers and the way out | With no time passed, the verifier must obey, as nodes would (bug 5038) |
+| `TestAReplacedOperatorsKeyCountsOnlyForItsOrdersThatAreLacking` | A given-up block gets `LacksOrder`, not `Valid`, while its order is left out | That was bug 5016 |
+| `TestNoOrderEndsAVerifierWhoseFirstCharterStands` | The charter is announced in era 1 | It was of era 0, so the order "from before the charter" did void it (bug 7261) |

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"os"
 	"strconv"
@@ -90,8 +89,7 @@ with it verifies the blocks from that charter's first on, or after an order from
 		if era > 0 && (ch.Number == 0 || ch.Link().Certificate.Era < era) { // Some of this charter's blocks may have been given up.
 			first = last.Header().Height
 		}
-		genesis := g.Hash()
-		start := hexArgument(append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(genesis[:], uint64(era)), first), ch.Roll()...))
+		start := hexArgument(ch.ContractStart(era, first))
 		start.Height = first
 		return start, nil
 	})

@@ -699,7 +699,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [5011](clocks-that-stay-ahead-end-a-blob-before-its-receipts-date.md) | Clocks that stay ahead end a blob before its receipt's date | open |
 | [5012](a-rebooted-or-new-node-serves-expired-blobs.md) | A rebooted or new node serves expired blobs | open |
 | [5015](a-payloads-place-can-be-a-block-that-was-given-up.md) | A payload's place can be a block that was given up | partly fixed |
-| [5016](the-verifier-accepts-given-up-blocks-until-it-gets-the-order.md) | The verifier accepts given-up blocks until it gets the order | open |
+| [5016](the-verifier-accepts-given-up-blocks-until-it-gets-the-order.md) | The verifier accepts given-up blocks until it gets the order | partly fixed |
 | [5017](a-repeat-gets-a-receipt-that-has-expired.md) | A repeat got a receipt that had expired | fixed |
 | [5018](a-jump-of-the-clocks-ends-the-retry-window.md) | A jump of the clocks ends the retry window | open |
 | [5019](a-liar-passes-off-a-recent-receipt-as-the-newest.md) | A liar passes off a recent receipt as the newest | fixed |
@@ -712,7 +712,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [5035](one-node-holds-a-refusal-up-until-the-timeout.md) | One node holds a refusal up until the timeout | fixed |
 | [5036](a-contact-that-is-down-keeps-a-keepers-search-open.md) | A contact that is down keeps a keeper's search open | open |
 | [5037](retired-keys-mislead-a-client-that-has-only-the-genesis.md) | Retired keys mislead a client that has only the genesis | partly fixed |
-| [5038](the-operators-key-alone-voids-any-block-in-the-verifier.md) | The operator's key alone voids any block in the verifier | open |
+| [5038](the-operators-key-alone-voids-any-block-in-the-verifier.md) | The operator's key alone voids any block in the verifier | fixed |
 | [5050](a-cut-off-node-with-a-peers-order-withholds-sound-blocks.md) | A cut-off node with a peer's order withholds sound blocks | open |
 | [5078](commands-that-read-wrote-a-lock-file.md) | Commands that read wrote a lock file, and `last-block` needed the index | fixed |
 | [6000](newcomers-took-over-without-the-old-attestations.md) | Newcomers took over before they had the old attestations | fixed |
@@ -796,4 +796,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7300](a-container-restarted-a-twin.md) | The container's command restarted a node whose key ran elsewhere | fixed |
 | [7301](the-manual-left-out-two-alerts-that-page.md) | The manual left out two alerts that page | fixed |
 | [7100](a-proxy-served-given-up-batches-though-its-nodes-had-the-order.md) | A proxy served given-up batches though its nodes had the order | fixed |
+| [7261](the-verifier-kept-a-void-first-charter.md) | The verifier kept a void first charter | fixed |
 | [7101](a-token-in-a-url-went-in-the-clear.md) | A token in a URL went in the clear | fixed |

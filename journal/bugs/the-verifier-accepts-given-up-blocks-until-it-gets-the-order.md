@@ -1,12 +1,16 @@
 # The verifier accepts given-up blocks until it gets the order
 
 - **Bug:** 5016
-- **State:** open
+- **State:** partly fixed
 - **Found by:** a model that read the documents and the journal
-- **Tests:** `TestTheVerifierRefusesAGivenUpBlockBeforeItGetsTheOrder`
+- **Tests:** `TestTheVerifierRefusesAGivenUpBlockBeforeItGetsTheOrder`, `TestTheVerifierAcceptsNoOlderBlockOnceItKnowsThatItLacksAnOrder`, `TestOnlyTheNewestQuorumSuspendsTheVerifier`
 
 **How it shows.** Between an order and the call of `obey`, a proof of a block that was given up still verifies.
 
 **Cause.** A contract knows only what it is sent.
 
-**Why there is no fix.** Until that call it has had the same transactions as on a chain without the order, where it must accept the proof. Refusing old blocks once a later era is attested would still need a call, and would let a quorum void them without the operator. The operator can call `obey` before giving the order to any node.
+**Fix.** It went on accepting them even when a later order or a hand-over showed that it lacked an order, where `Orders.Fate` says "unknown". It now says `LacksOrder` then. Anybody can bring that about with `showEra` and any attestation of the new era, so an unsigned order or an absent operator no longer keeps the gap open.
+
+**Cost.** Kept blocks wait too, until the order is given.
+
+**Why the rest has no fix.** Until one of those calls it has had the same transactions as on a chain without the order, where it must accept the proof. The operator can call `obey` before giving the order to any node.

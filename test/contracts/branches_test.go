@@ -1,7 +1,6 @@
 package contracts
 
 import (
-	"encoding/binary"
 	"fmt"
 	"io"
 	"log"
@@ -30,8 +29,7 @@ func proofIn(n chaintest.Network, era chain.Era, height uint64) chain.BlobProof 
 func TestAnEarlierEraThanTheVerifiersFirstCountsOnlyWhileAnOrderReturnsToIt(t *testing.T) {
 	t.Parallel()
 	n := chaintest.New(1, chaintest.WithBLSKeys)
-	genesis, ref := n.Genesis.Hash(), treeBlob.Ref("a")
-	v := deploy(t, newEVM(), "BargeVerifier", append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(genesis[:], 2), 6), n.Roll()...))
+	v, ref := deployLate(t, n.Charter, 2, 6), treeBlob.Ref("a")
 	obey := func(want any, o chain.Order) {
 		t.Helper()
 		v.expect(fmt.Sprint("order ", o.Era), want, "obey", n.SignOrder(n.OperatorKey, o).Append(nil))
@@ -104,23 +102,62 @@ func TestTheVerifierRefusesAGivenUpBlockBeforeItGetsTheOrder(t *testing.T) {
 	}
 }
 
+func TestTheVerifierAcceptsNoOlderBlockOnceItKnowsThatItLacksAnOrder(t *testing.T) {
+	t.Parallel()
+	first, second := chain.Order{Era: 1, Height: 10}, chain.Order{Era: 2, Height: 50, Branch: 1}
+	for method, argument := range map[string]func(*chaintest.Network) []byte{
+		"obey":     func(n *chaintest.Network) []byte { return n.SignOrder(n.OperatorKey, second).Append(nil) },
+		"handOver": func(n *chaintest.Network) []byte { return appoint(n, 1, 20, chaintest.Key("heir")) },
+		"showEra":  func(n *chaintest.Network) []byte { return proofIn(*n, 1, 11).Append(nil) },
+	} {
+		n, ref := chaintest.New(1, chaintest.WithBLSKeys), treeBlob.Ref("a")
+		v, kept, lost := deployVerifier(t, n.Genesis), proofIn(*n, 0, 10), proofIn(*n, 0, 11)
+		v.expect("a sign of the era", nil, method, argument(n))
+		v.expectVerdict("after "+method, lacksOrder, ref, lost)
+		obeyAll(v, n, first)
+		v.expectVerdict("with the order", invalid, ref, lost)
+		v.expectVerdict("with the order", valid, ref, kept)
+	}
+}
+
+func TestOnlyTheNewestQuorumSuspendsTheVerifier(t *testing.T) {
+	t.Parallel()
+	n := chaintest.New(1, chaintest.WithBLSKeys)
+	v, old, byRetired := deployVerifier(t, n.Genesis), proofIn(*n, 0, 1), proofIn(*n, 1, 1)
+	_, next := n.Amend(n.AnchorAt(10), replaceAll("a"))
+	v.expect("a hand-over", nil, "handOver", handover(n, next.Charter))
+	forged := proofIn(*next, 0, 100)
+	forged.Era++
+	v.expect("a forgery", "NotAttested", "showEra", forged.Append(nil))
+	v.expect("retired keys", nil, "showEra", byRetired.Append(nil))
+	v.expectVerdict("afterwards", valid, treeBlob.Ref("a"), old)
+}
+
 func TestAnOrderThatEveryNodeRefusesVoidsNothingInTheVerifier(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 5038, "has voided")
 	n := chaintest.New(1, chaintest.WithBLSKeys, func(p *chain.Params) { p.Retention = p.BlockInterval })
-	v, old := deployVerifier(t, n.Genesis), proofIn(*n, 0, 1)
+	v, old, restored := deployVerifier(t, n.Genesis), proofIn(*n, 0, 1), proofIn(*n, 3, 1)
+	rivals := []*chain.Header{n.Header(n.AnchorAt(62), "a", treeBlob)}
+	rivals = append(rivals, n.Header(rivals[0].Anchor(), "a", treeBlob))
 	blocks, next := n.Amend(n.Anchor(), func(*chain.Motion) {})
 	v.expect("a hand-over", nil, "handOver", handover(n, next.Charter))
-	for tip := blocks[len(blocks)-1]; next.LastExpiry().IsZero(); {
+	for tip := blocks[len(blocks)-1]; next.LastExpiry().IsZero(); v.evm.Time += uint64(n.BlockInterval.Seconds()) {
 		tip = next.Block(tip.Header().Anchor(), "")
 	}
-	order := n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Hash: n.Genesis.Hash()})
+	signed := func(o chain.Order) []byte { return n.SignOrder(n.OperatorKey, o).Append(nil) }
+	order := n.SignOrder(n.OperatorKey, chain.Order{Era: 3, Hash: n.Genesis.Hash()})
 	if n.VerifyOrder(order) == nil {
 		t.Fatal("nodes take the order")
 	}
-	if v.try("obey", order.Append(nil)); v.try("verify", refOf(treeBlob.Ref("a")), old.Height, old.Append(nil)) != true {
-		bug.Error("the operator's key alone has voided a block of an expired charter")
-	}
+	v.expect("the order", "OrderTooDeep", "obey", order.Append(nil))
+	v.expect("one that gives up the charter's last block", "OrderTooDeep", "obey", signed(chain.Order{Era: 2, Height: 63}))
+	v.expect("one that keeps it", nil, "obey", signed(chain.Order{Era: 2, Height: 64, Hash: rivals[1].Hash()}))
+	v.expect("made-up headers below that", "OrderTooDeep", "trace", traceOf(2, rivals[1], rivals[0]))
+	v.expectVerdict("a block of the expired charter", valid, treeBlob.Ref("a"), old)
+
+	v.expect("validators that have lost all later blocks", nil, "showEra", restored.Append(nil))
+	v.expect("the order that they have taken", nil, "obey", order.Append(nil))
+	v.expectVerdict("what it gives up", invalid, treeBlob.Ref("a"), old)
 }
 
 func TestTheVerifierTakesACharterOf236Validators(t *testing.T) {

@@ -3,7 +3,6 @@ package contracts
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -121,7 +120,7 @@ func (c *contract) expect(what string, want any, method string, args ...any) {
 }
 
 // The verdicts.
-const invalid, valid, unknown = 0, 1, 2
+const invalid, valid, unknown, lacksOrder = 0, 1, 2, 3
 
 func refOf(ref chain.BlobRef) any {
 	return struct {
@@ -139,9 +138,7 @@ func (c *contract) expectVerdict(what string, want int, ref chain.BlobRef, proof
 
 // deployVerifier starts one at a genesis.
 func deployVerifier(t testing.TB, g *chain.Genesis) *contract {
-	genesis := g.Hash()
-	start := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(genesis[:], 0), 1)
-	return deploy(t, newEVM(), "BargeVerifier", append(start, g.CharterAt(1).Roll()...))
+	return deployLate(t, g.CharterAt(1), 0, 1)
 }
 
 func unhex(text string) []byte { return common.FromHex(strings.TrimSpace(text)) }

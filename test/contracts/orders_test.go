@@ -1,7 +1,6 @@
 package contracts
 
 import (
-	"encoding/binary"
 	"fmt"
 	"testing"
 
@@ -41,13 +40,11 @@ func TestAnOrderThatReturnsToABranchVoidsTheStartToo(t *testing.T) {
 	t.Parallel()
 	n, blob := chaintest.New(4, chaintest.WithBLSKeys), chaintest.Blob([]byte("blob"))
 	_, voided := n.Amend(n.AnchorAt(10), replaceAll("a"))
-	genesis := n.Genesis.Hash()
-	start := append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(genesis[:], 0), voided.From), voided.Charter.Roll()...)
 	voided.Era = 3
 	forged := voided.BlobProof(voided.Header(voided.AnchorAt(199), "a", blob), 0)
 	orders := []chain.Order{1: {Era: 1, Height: 5}, {Era: 2, Height: 100}, {Era: 3, Height: 40, Branch: 1}}
 	for _, eras := range [][]int{{2, 1, 3}, {2, 3, 1}} {
-		v := deploy(t, newEVM(), "BargeVerifier", start)
+		v := deployLate(t, voided.Charter, 0, voided.From)
 		for _, era := range eras {
 			v.expect("an order", nil, "obey", n.SignOrder(n.OperatorKey, orders[era]).Append(nil))
 		}

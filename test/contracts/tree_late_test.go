@@ -1,7 +1,6 @@
 package contracts
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -24,9 +23,7 @@ type lateVerifier struct {
 }
 
 func deployLate(t testing.TB, ch *chain.Charter, era chain.Era, height uint64) *contract {
-	genesis := ch.Genesis.Hash()
-	start := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(genesis[:], uint64(era)), height)
-	return deploy(t, newEVM(), "BargeVerifier", append(start, ch.Roll()...))
+	return deploy(t, newEVM(), "BargeVerifier", ch.ContractStart(era, height))
 }
 
 func (m *tree) keeps(links []chain.Link) bool {
@@ -34,7 +31,11 @@ func (m *tree) keeps(links []chain.Link) bool {
 }
 
 func (m *tree) checkLateVerifiers(dice *rand.Rand) {
-	// One whose first charter is void must be replaced.
+	for _, v := range m.late {
+		if !m.keeps(v.links) {
+			m.checkEnded(v)
+		}
+	}
 	m.late = slices.DeleteFunc(m.late, func(v *lateVerifier) bool { return !m.keeps(v.links) })
 	for _, v := range m.late {
 		if v.era < m.last.Era && dice.IntN(3) > 0 {
@@ -46,6 +47,16 @@ func (m *tree) checkLateVerifiers(dice *rand.Rand) {
 	if era > 0 && m.tip.Certificate().Era == era && ch.Successor() == nil && len(m.late) < 3 {
 		m.late = append(m.late, &lateVerifier{deployLate(m.t, ch, era, height), height, m.tip.links, era})
 	}
+}
+
+// checkEnded gives all orders to a verifier whose first charter is void. It must then accept nothing, and call no kept block invalid.
+func (m *tree) checkEnded(v *lateVerifier) {
+	for _, o := range slices.Backward(m.orders) {
+		m.offer(v, o)
+	}
+	m.trace(v.contract)
+	m.checkLate(v, false)
+	v.expect("a verifier whose first charter is void", len(v.links), "nextCharter")
 }
 
 // detour goes back to one block twice, and then returns to the first attempt. The dice alone seldom do that.
@@ -151,6 +162,7 @@ func obeyAll(v *contract, n *chaintest.Network, orders ...chain.Order) {
 func TestNoOrderEndsAVerifierWhoseFirstCharterStands(t *testing.T) {
 	t.Parallel()
 	n := chaintest.New(1, chaintest.WithBLSKeys)
+	n.Era = 1
 	_, next := n.Amend(n.Anchor(), func(*chain.Motion) {})
 	for what, orders := range map[string]chain.Orders{
 		"one from before the charter":     {{Era: 3, Height: 90, Branch: 1}, {Era: 1}},
@@ -164,7 +176,6 @@ func TestNoOrderEndsAVerifierWhoseFirstCharterStands(t *testing.T) {
 
 func TestAVerifierWaitsForTheOrderThatEndedAnEraBeforeItsFirst(t *testing.T) {
 	t.Parallel()
-	const lacksOrder = 3
 	n, ref := chaintest.New(1, chaintest.WithBLSKeys), treeBlob.Ref("a")
 	v, kept, lost := deployLate(t, n.Charter, 2, 6), proofIn(*n, 0, 20), proofIn(*n, 0, 21)
 	obeyAll(v, n, chain.Order{Era: 3, Height: 40, Branch: 1})
@@ -173,4 +184,19 @@ func TestAVerifierWaitsForTheOrderThatEndedAnEraBeforeItsFirst(t *testing.T) {
 	obeyAll(v, n, chain.Order{Era: 1, Height: 20})
 	v.expectVerdict("a kept block", valid, ref, kept)
 	v.expectVerdict("one that was given up", invalid, ref, lost)
+}
+
+// The first charter is announced in era 1, at a height that the last order keeps on a branch without it.
+func TestAnOrderThatReturnsToAnOlderBranchVoidsTheFirstCharter(t *testing.T) {
+	t.Parallel()
+	n, other, ref := chaintest.New(1, chaintest.WithBLSKeys), chaintest.New(1, chaintest.WithBLSKeys), treeBlob.Ref("a")
+	other.Era = 1
+	_, voided := other.Amend(other.AnchorAt(10), replaceAll("a"))
+	for _, firstEra := range []chain.Era{1, 2} {
+		v := deployLate(t, voided.Charter, firstEra, 80)
+		v.expectVerdict("a true block, before its order", unknown, ref, proofIn(*n, 3, 101))
+		obeyAll(v, n, chain.Order{Era: 3, Height: 100})
+		v.expectVerdict("one that the void charter's keys have forged", unknown, ref, proofIn(*voided, 3, 101))
+		v.expectVerdict("a true one", unknown, ref, proofIn(*n, 3, 101))
+	}
 }

@@ -136,15 +136,24 @@ func (m *tree) order(kept *twig) {
 // trace gives a verifier the headers that the last order keeps, if there has been a fork.
 func (m *tree) trace(verifier *contract) {
 	for w := m.tip.ancestorAt(m.last.Height); m.forked && w != nil; {
-		data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(m.last.Era)), w.Header().Height)
-		for i := 0; i < 128 && w != nil; i, w = i+1, w.parent {
-			header := w.Header().Brief().Append(nil)
-			data = append(binary.BigEndian.AppendUint32(data, uint32(len(header))), header...)
+		var headers []*chain.Header
+		for ; len(headers) < 128 && w != nil; w = w.parent {
+			headers = append(headers, w.Header())
 		}
+		data := traceOf(m.last.Era, headers...)
 		verifier.expect("the kept headers", nil, "trace", data)
 		data[len(data)-1]++
 		verifier.expect("other headers", "NotKept", "trace", data)
 	}
+}
+
+func traceOf(order chain.Era, headers ...*chain.Header) []byte {
+	data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(order)), headers[0].Height)
+	for _, h := range headers {
+		header := h.Brief().Append(nil)
+		data = append(binary.BigEndian.AppendUint32(data, uint32(len(header))), header...)
+	}
+	return data
 }
 
 // meet shows g the links of the chain, as its peers would.

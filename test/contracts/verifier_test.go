@@ -266,7 +266,7 @@ func TestAReplacedOperatorsKeyCountsOnlyForItsOrdersThatAreLacking(t *testing.T)
 	v.expect("the change of the key", nil, "handOver", appoint(n, 20, 300, chaintest.Key("heir")))
 	obey("an era that nothing names", "NotByTheOperator", chain.Order{Era: 15})
 	obey("the second order", nil, chain.Order{Era: 20, Height: 200, Branch: 10})
-	v.expectVerdict("while the first is left out", valid, blob.Ref("a"), lost)
+	v.expectVerdict("while the first is left out", lacksOrder, blob.Ref("a"), lost)
 	obey("the first", nil, chain.Order{Era: 10, Height: 10})
 	v.expectVerdict("what the first gives up", invalid, blob.Ref("a"), lost)
 	for _, era := range []chain.Era{5, 15, 25} {
