@@ -35,6 +35,8 @@ contract BargeNitroValidator is ICustomDAProofValidator {
     /// @dev Nitro does not say which batch is disputed. So this must become the rollup's validator only when every earlier
     /// batch that is a pointer has been confirmed, and can be disputed no more.
     uint64 public immutable FIRST_BATCH;
+    /// @notice The scope of the rollup's previous validator, which still says which earlier batches are skipped. Zero if it had none.
+    bytes32 public immutable EARLIER_SCOPE;
     string public namespace;
 
     /// @notice The verifier lacks a charter or an order. Give it those, and ask the node for a new proof.
@@ -42,16 +44,17 @@ contract BargeNitroValidator is ICustomDAProofValidator {
     error FalseProof();
 
     /// @param declared The proof that the namespace has the declaration. No node then issues a pointer there, which this would call invalid.
-    constructor(BargeVerifier verifier, string memory namespace_, uint64 firstBatch, bytes memory declared) {
+    constructor(BargeVerifier verifier, string memory namespace_, uint64 firstBatch, bytes memory declared, bytes32 earlierScope) {
         BlobRef memory declaration = BlobRef(namespace_, sha256(DECLARATION), uint32(DECLARATION.length), false);
         require(verifier.judge(declaration, declared) == Verdict.Valid, FalseProof());
-        (VERIFIER, namespace, FIRST_BATCH) = (verifier, namespace_, firstBatch);
+        (VERIFIER, namespace, FIRST_BATCH, EARLIER_SCOPE) = (verifier, namespace_, firstBatch, earlierScope);
     }
 
-    /// @notice What the rollup's nodes must have in their URL. It binds them to this chain, namespace, first height and first batch.
+    /// @notice What the rollup's nodes must have in their URL. It binds them to this chain, namespace, first height, first batch and earlier scope.
     function scope() external view returns (bytes32) {
         bytes memory first = abi.encodePacked(VERIFIER.FIRST_HEIGHT(), FIRST_BATCH);
-        return bytes32(bytes.concat(first, sha256(bytes.concat("barge/1/nitro\x00", VERIFIER.GENESIS(), first, bytes(namespace)))));
+        bytes32 sum = sha256(bytes.concat("barge/1/nitro\x00", VERIFIER.GENESIS(), first, bytes(namespace)));
+        return bytes32(bytes.concat(first, EARLIER_SCOPE == 0 ? sum : sha256(bytes.concat(sum, EARLIER_SCOPE))));
     }
 
     /// @notice Says whether a certificate is valid. The rest of the proof can make that known, and can never change it.

@@ -344,3 +344,5 @@ Three tests of the verifier changed with it:
 | `TestAnOrderThatEveryNodeRefusesVoidsNothingInTheVerifier` | Ethereum's clock advances with the chain. It also tries a shallower order, made-up headers and the way out | With no time passed, the verifier must obey, as nodes would (bug 5038) |
 | `TestAReplacedOperatorsKeyCountsOnlyForItsOrdersThatAreLacking` | A given-up block gets `LacksOrder`, not `Valid`, while its order is left out | That was bug 5016 |
 | `TestNoOrderEndsAVerifierWhoseFirstCharterStands` | The charter is announced in era 1 | It was of era 0, so the order "from before the charter" did void it (bug 7261) |
+
+In `TestABatchThatOneScopeSkippedIsSkippedUnderTheNext` the second scope now names the first, and must be refused without it. As marked, it wanted the opposite of `TestAScopeSparesTheBatchesBeforeItsFirst` for the same request.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/connector/nitro"
 )
 
@@ -62,13 +61,16 @@ func TestAProxyNamesTheSizeOfAttestedBatchesBeforeItsFirstStore(t *testing.T) {
 }
 
 func TestABatchThatOneScopeSkippedIsSkippedUnderTheNext(t *testing.T) {
-	bug := known.Open(t, 6310, "the next scope serves")
 	runAttested(t, func(w *world) {
 		p := w.start()
 		call := fmt.Appendf(nil, `{"id":1,"method":"daprovider_recoverPayload","params":["0x7","0x","0x%080d%s"]}`, 0, certificateOf(w.nitroAt(p))[2:])
-		p.want(200, "certificate validation failed", p.do("POST", "/nitro/a?scope="+nitro.Scope(w.Genesis, "a", 100, 0).String(), call))
-		if p.do("POST", "/nitro/a?scope="+nitro.Scope(w.Genesis, "a", 200, 8).String(), call).has(batchAsRead) == nil {
-			bug.Error("the next scope serves the batch")
+		for firstHeight, want := range map[uint64]string{100: "certificate validation failed", 1: batchAsRead} {
+			first := nitro.Scope(w.Genesis, "a", firstHeight, 0)
+			next := nitro.ScopeAfter(first, w.Genesis, "a", 200, 8)
+			p.want(200, want, p.do("POST", fmt.Sprintf("/nitro/a?scope=%s", first), call))
+			p.want(200, want, p.do("POST", fmt.Sprintf("/nitro/a?scope=%s&scope=%s", first, next), call))
+			p.want(400, "the oldest first", p.do("POST", fmt.Sprintf("/nitro/a?scope=%s", next), call))
+			p.want(400, "the oldest first", p.do("POST", fmt.Sprintf("/nitro/a?scope=%s&scope=%s", next, first), call))
 		}
 	})
 }

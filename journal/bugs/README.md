@@ -742,7 +742,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6301](one-pruned-draft-made-an-order-call-blocks-expired.md) | One pruned draft made an order call blocks expired | fixed |
 | [6302](a-new-signer-lacked-the-order-in-the-state-folder.md) | A new signer lacked the order in the state folder | fixed |
 | [6303](checkpoints-forgot-orders-and-only-the-last-judged.md) | Checkpoints forgot orders, and only the last order judged blocks | fixed |
-| [6310](a-batch-that-one-scope-skipped-is-served-under-the-next.md) | A batch that one scope skipped is served under the next | open |
+| [6310](a-batch-that-one-scope-skipped-is-served-under-the-next.md) | A batch that one scope skipped is served under the next | fixed |
 | [6350](an-unreadable-file-of-headers-was-never-replaced.md) | An unreadable file of headers was never replaced | fixed |
 | [6351](a-throttling-bucket-gave-false-gaps.md) | A bucket that throttled gave false gaps | fixed |
 | [6420](a-straggler-was-banned-for-a-message-of-its-last-charter.md) | A node that was behind was banned for a message of its last charter | fixed |

@@ -53,7 +53,7 @@ const firstBatch = 7
 func (r *rollup) deploy() {
 	r.verifier = deploy(r.t, newEVM(), "BargeVerifier", unhex(r.barge("contract", "start")))
 	declared := unhex(r.barge("contract", "proof", r.Post(r.node, r.namespace, []byte(nitro.Declaration))[0].Commitment.String()))
-	r.validator = deploy(r.t, r.verifier.evm, "BargeNitroValidator", r.verifier.address, string(r.namespace), uint64(firstBatch), declared)
+	r.validator = deploy(r.t, r.verifier.evm, "BargeNitroValidator", r.verifier.address, string(r.namespace), uint64(firstBatch), declared, [32]byte{})
 }
 
 func (r *rollup) barge(args ...string) string {

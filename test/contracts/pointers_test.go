@@ -1,11 +1,14 @@
 package contracts
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm/runtime"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/connector/nitro"
 )
 
@@ -24,9 +27,24 @@ func TestNoContractIsDeployedForANamespaceThatStillGetsPointers(t *testing.T) {
 		"another blob":                    r.Post(r.node, "other", []byte("batch"))[0].Commitment.String(),
 	} {
 		made := compiled()["BargeNitroValidator.sol"]["BargeNitroValidator"]
-		args := must(made.ABI.Pack("", r.verifier.address, "other", uint64(firstBatch), unhex(r.barge("contract", "proof", commitment))))
+		args := must(made.ABI.Pack("", r.verifier.address, "other", uint64(firstBatch), unhex(r.barge("contract", "proof", commitment)), [32]byte{}))
 		if _, _, _, err := runtime.Create(append(common.FromHex(made.EVM.Bytecode.Object), args...), r.verifier.evm); err == nil {
 			t.Errorf("%s will do", what)
+		}
+	}
+}
+
+func TestARollupKeepsItsHistoryWhenItMovesToANewContract(t *testing.T) {
+	t.Parallel()
+	r := withKeepers(t, 0, 50*time.Millisecond)
+	pointer := r.dial(r.node, "").store([]byte("batch"))
+	r.deploy()
+	earlier, declared := r.validator.try("scope"), unhex(r.barge("contract", "proof", chain.Sum([]byte(nitro.Declaration)).String()))
+	next := deploy(t, r.verifier.evm, "BargeNitroValidator", r.verifier.address, string(r.namespace), uint64(firstBatch+1), declared, earlier)
+	host := r.dial(r.node, fmt.Sprintf("?scope=%#x&scope=%#x", earlier, next.try("scope")))
+	for number, want := range map[uint64]string{firstBatch - 1: "batch", firstBatch: "", firstBatch + 1: ""} {
+		if got, err := host.recover(number, pointer); err != nil || string(got) != want {
+			t.Errorf("as batch %d, a pointer gives %q: %v", number, got, err)
 		}
 	}
 }

@@ -76,11 +76,3 @@ func parseCertificate(b []byte, ns chain.Namespace) (c certificate, err error) {
 // Declaration is the blob that a namespace must have before a contract can be deployed for it. From then on every store there gets
 // an attested certificate, whatever its URL. The index knows the blob for good, also once it has expired.
 const Declaration = "barge/1/nitro/attested"
-
-// Scope binds a rollup's nodes to the chain, the namespace, the first height and the first batch of its contract. Only a URL that has it is ever told
-// that a certificate is invalid, since a node with a wrong URL would otherwise skip every batch. The contract's scope() returns the same.
-func Scope(g *chain.Genesis, ns chain.Namespace, firstHeight, firstBatch uint64) chain.Hash {
-	genesis, first := g.Hash(), binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, firstHeight), firstBatch)
-	sum := chain.Sum(slices.Concat([]byte("barge/1/nitro\x00"), genesis[:], first, []byte(ns)))
-	return chain.Hash(append(first, sum[:]...))
-}

@@ -95,16 +95,14 @@ func (e *exchange) blockOf(c certificate, latest chain.Era) (connector.Block, er
 
 // follow returns the batch of a certificate of either kind. The call says which of the rollup's batches it is.
 func (e *exchange) follow(call connector.RPCCall, encoded []byte) (connector.Frame, error) {
-	isOld, firstHeight := !bytes.HasPrefix(encoded, certificateTag), e.firstHeight()
-	if !e.scope.IsZero() {
+	isOld, firstHeight := !bytes.HasPrefix(encoded, certificateTag), uint64(0)
+	if e.scopes != nil {
 		number, err := numberParam(call)
 		if err != nil {
 			return connector.Frame{}, err
 		}
-		isOld = number < e.firstBatch() && connector.IsPointer(encoded)
-		if number < e.firstBatch() { // The contract has no say in it.
-			firstHeight = 0
-		}
+		s, isScoped := e.scopes.of(number)
+		isOld, firstHeight = !isScoped && connector.IsPointer(encoded), s.firstHeight
 	}
 	if isOld {
 		return e.Host.Follow(e.R.Context(), e.namespace, encoded)
@@ -152,7 +150,7 @@ func (e *exchange) storeAttested(u connector.Upload) ([]byte, error) {
 	if err != nil {
 		return nil, e.Host.AfterCommit(err)
 	}
-	if first := e.firstHeight(); c.Height < first {
+	if first := e.scopes.firstHeight(); c.Height < first {
 		return nil, reply.Refuse(client.ErrUnavailable, "The batch is in block %d, and the contract takes none below %d. Store it again later.", c.Height, first)
 	}
 	return c.bytes(), nil
@@ -178,7 +176,7 @@ func (e *exchange) disputed(call connector.RPCCall, count int) (hexBytes, error)
 	switch {
 	case err != nil:
 		return nil, err
-	case e.scope.IsZero():
+	case e.scopes == nil:
 		return nil, reply.Refuse(client.ErrInvalid, "Proofs are for a rollup that has a BargeNitroValidator. Add its scope() to the URL, as ?scope=.")
 	}
 	return encoded, nil
@@ -191,7 +189,7 @@ func (e *exchange) proveValidity(call connector.RPCCall) error {
 		return err
 	}
 	proof := hexBytes{1}
-	_, _, err = e.judge(encoded, e.firstHeight())
+	_, _, err = e.judge(encoded, e.scopes.firstHeight())
 	if verdict, isInvalid := errors.AsType[*invalid](err); isInvalid && verdict.datedAt > 0 {
 		proof, err = e.date(encoded, verdict.datedAt)
 	} else if isInvalid {
@@ -236,7 +234,7 @@ func (e *exchange) proveRead(call connector.RPCCall) error {
 	if err != nil {
 		return err
 	}
-	batch, err := e.followAttested(encoded, e.firstHeight())
+	batch, err := e.followAttested(encoded, e.scopes.firstHeight())
 	if err != nil {
 		return err
 	}

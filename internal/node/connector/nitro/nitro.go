@@ -8,7 +8,6 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -59,7 +58,7 @@ func Routes(h *connector.Host) connector.Routes {
 type exchange struct {
 	connector.Exchange
 	namespace chain.Namespace
-	scope     chain.Hash      // zero if the URL has none
+	scopes    scopes          // nil if the URL has none
 	notes     chain.Namespace // in which a false certificate is dated
 	isStore   bool
 }
@@ -68,18 +67,12 @@ func (e *exchange) parseScope(query url.Values) (err error) {
 	if !query.Has("scope") {
 		return nil
 	}
-	if e.scope, err = chain.ParseHash(query.Get("scope")); err != nil || e.scope != Scope(e.Host.Genesis, e.namespace, e.firstHeight(), e.firstBatch()) {
-		return reply.Refuse(client.ErrInvalid, "That scope is not one of the chain %s and the namespace %s. Check the URL against the contract's scope().", e.Host.Genesis.ChainID, e.namespace)
+	if e.scopes, err = parseScopes(e.Host.Genesis, e.namespace, query["scope"]); err != nil {
+		return err
 	}
 	e.notes, err = reply.ParseNamespace(cmp.Or(query.Get("notes"), string(e.namespace)))
 	return err
 }
-
-// firstHeight returns that of the rollup's contract.
-func (e *exchange) firstHeight() uint64 { return binary.BigEndian.Uint64(e.scope[:]) }
-
-// firstBatch returns the number of the batch from which the rollup takes only attested certificates.
-func (e *exchange) firstBatch() uint64 { return binary.BigEndian.Uint64(e.scope[8:]) }
 
 func (e *exchange) serve() (err error) {
 	if e.namespace, err = reply.ParseNamespace(e.R.PathValue("namespace")); err != nil {
@@ -102,7 +95,7 @@ func (e *exchange) serve() (err error) {
 		err = reply.Refuse(client.ErrInvalid, "The certificate is invalid for the chain %s and the namespace %s: %v.", e.Host.Genesis.ChainID, e.namespace, verdict)
 	}
 	switch p := e.Host.Problem(err); {
-	case isInvalid && !e.scope.IsZero():
+	case isInvalid && e.scopes != nil:
 		return e.Refuse(p, isEmpty)
 	case p.Code == client.ErrTooLarge:
 		return e.Refuse(p, tooLarge)
@@ -152,7 +145,7 @@ func (e *exchange) call() error {
 
 // store gives a pointer only where no contract can exist, since a rollup that has one would skip it.
 func (e *exchange) store(u connector.Upload) ([]byte, error) {
-	if !e.scope.IsZero() {
+	if e.scopes != nil {
 		return e.storeAttested(u)
 	}
 	isDeclared, settle := e.seekDeclaration()
@@ -184,7 +177,7 @@ func (e *exchange) seekDeclaration() (isKnown bool, settle func() (bool, error))
 
 // maxBatchSize goes by the kind of certificate that [exchange.store] would give. In doubt it names the size that both kinds take.
 func (e *exchange) maxBatchSize() int {
-	if e.scope.IsZero() && e.isSurelyUndeclared() {
+	if e.scopes == nil && e.isSurelyUndeclared() {
 		return chain.MaxPayloadSize
 	}
 	return chain.MaxPieces*chain.NarrowPieceSize - 1 // One more would get a zero added.
