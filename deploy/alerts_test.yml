@@ -138,6 +138,29 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: Only 50% of the power votes}
 
+  - name: validators of 1.0.0, which export no power, divide what the others leave
+    interval: 1m
+    input_series:
+      - {series: 'barge_power_ratio{instance="new"}', values: 0.5x20}
+      - {series: 'barge_power_ratio{instance="follower"}', values: 0x20}
+      - {series: 'barge_info{instance="new",role="validator"}', values: 1x20}
+      - {series: 'barge_voting{instance="new"}', values: 1x20}
+      - {series: 'barge_state{instance="new",state="live"}', values: 1x20}
+      - {series: 'barge_info{instance="a",role="validator"}', values: 1x20}
+      - {series: 'barge_voting{instance="a"}', values: 1x20}
+      - {series: 'barge_state{instance="a",state="live"}', values: 1x20}
+      - {series: 'barge_info{instance="b",role="validator"}', values: 1x20}
+      - {series: 'barge_voting{instance="b"}', values: 1x9 0x10}
+      - {series: 'barge_state{instance="b",state="live"}', values: 1x20}
+      - {series: 'barge_validators{instance="a"}', values: 3x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: BargeQuorumAtRisk}
+      - eval_time: 16m
+        alertname: BargeQuorumAtRisk
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Only 75% of the power votes}
+
   - name: a follower need not vote
     interval: 1m
     input_series:

@@ -132,7 +132,7 @@ A process that starts at such a date has no reading to count from. We considered
 - *Refuse to start.* The chain would then need an operator or a supervisor after the correction.
 - *Wait until the date is usable,* and say so in the log. Such a node could not have voted anyway, but it serves no reads meanwhile.
 
-What is left is in the standard library. An HTTP request whose header is arriving just as the clock steps back from such a date has no deadline for its body. It can still be evicted, like any other.
+The standard library's HTTP server still takes a body's deadline from `time.Now`, so [the connection corrects that](bugs/a-body-had-no-deadline-after-the-clock-stepped-back.md).
 
 ## How it is checked
 

@@ -35,7 +35,7 @@ The list keeps its words. Two comparisons with it found these rows, and a third 
 | C5 | `Blocks` and `Follow` go on whichever nodes fail | They end with `ErrGivenUp` if a block that they have yielded was given up | 312, 410. To go on would hide that from the caller |
 | R3 | 409 only if another has taken its number, or its receipt has expired | Also for a registry of an earlier era, whose number nobody has taken | 320. A stranger could replay one that was given up |
 | P7 | A signature is valid for a minute | In a backlog the post gets 503 up to 6 s before its signature ends, and the next try gets the receipt | 256. No proof |
-| W9 | A stream can be resumed at another node | One that is below the listener's block and cannot show that it is current says 503, which closes an `EventSource`. It used to wait | 414. No proof |
+| W9 | A stream can be resumed at another node | One that is below the listener's block and cannot show that it is current says 503, so that its client asks another. An `EventSource` is told to retry instead | 414, 7145 |
 | E3 | Sync gets what is left of 85% of the uplink | It gets a quarter more than the chain's blobs, up to 105% of the setting. For 10 s after the node has sent more than the setting, it gets as much as the other messages | 102. A setting that was too low kept a node behind for good. No proof |
 | D3 | A lost index is rebuilt with no operator | The node refuses to start until the files that it names are moved away, if over 192 MiB wait on shelves, or if it is a keeper and a validator, after a long stall with `max_blobs` over 38 | 232, 331, 406. It cannot tell those files from the only copy of committed blobs. No proof that it could not record that |
 | D5 | A start prunes what has expired even on a full disk | With a lowered window, on a disk that copies on write and has no free tally, the operator must first free some room | 158. No proof |

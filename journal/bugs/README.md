@@ -494,7 +494,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [2305](a-large-batch-is-never-saved-after-late-blocks.md) | A large batch is never saved after late blocks | fixed |
 | [2306](a-retried-payload-gets-another-commitment.md) | A retried payload gets another commitment and a second slot | fixed |
 | [2307](a-node-that-posts-batches-takes-most-of-the-commons.md) | A node that posts batches takes most of the commons | fixed |
-| [2308](a-repeat-gets-429-in-a-backlog-of-large-blocks.md) | A repeat gets 429 in a backlog of large blocks | open |
+| [2308](a-repeat-gets-429-in-a-backlog-of-large-blocks.md) | A repeat gets 429 in a backlog of large blocks | partly fixed |
 | [2401](a-start-without-charters-deleted-blobs.md) | A start without the charters deleted blobs inside their retention | fixed |
 | [2403](an-archive-denies-a-payload-that-it-holds.md) | An archive denies a payload that it holds | fixed |
 | [2404](a-list-across-an-archives-gap-gets-503-for-ever.md) | A list across an archive's gap gets 503 for ever | fixed |
@@ -777,7 +777,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6760](readers-of-a-full-block-evicted-each-other.md) | Readers of a full block evicted each other | fixed |
 | [6761](chunked-puts-waited-for-each-other.md) | Chunked puts waited for each other | fixed |
 | [6762](readers-starve-each-other-at-a-slow-bucket.md) | Readers starve each other at a slow bucket | fixed |
-| [6763](stalled-batches-pass-through-nginx.md) | Stalled batches pass through nginx | open |
+| [6763](stalled-batches-pass-through-nginx.md) | Stalled batches pass through nginx | fixed |
 | [6790](a-rebuild-deleted-a-segment-that-it-could-not-read.md) | A rebuild deleted a segment that it could not read | fixed |
 | [6791](a-damaged-length-hides-later-blobs-from-a-rebuild.md) | A damaged length hides later blobs from a rebuild | fixed |
 | [6792](an-output-failed-in-a-linked-folder.md) | An output failed behind a link in a linked folder | fixed |
@@ -796,5 +796,13 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7300](a-container-restarted-a-twin.md) | The container's command restarted a node whose key ran elsewhere | fixed |
 | [7301](the-manual-left-out-two-alerts-that-page.md) | The manual left out two alerts that page | fixed |
 | [7100](a-proxy-served-given-up-batches-though-its-nodes-had-the-order.md) | A proxy served given-up batches though its nodes had the order | fixed |
+| [7143](equal-readers-that-came-at-once-evicted-each-other.md) | Equal readers that came at once evicted each other | fixed |
+| [7144](the-alert-of-the-quorum-fired-during-an-upgrade.md) | The alert of the quorum fired during an upgrade | fixed |
+| [7145](a-node-that-was-behind-closed-an-eventsource-for-good.md) | A node that was behind closed an EventSource for good | fixed |
+| [7146](a-body-had-no-deadline-after-the-clock-stepped-back.md) | A body had no deadline after the clock stepped back | fixed |
+| [7150](a-repeat-gets-no-receipt-in-an-outage.md) | A repeat gets no receipt in an outage | open |
+| [7151](a-cut-off-node-with-its-clock-ahead-withholds-its-blobs.md) | A cut-off node with its clock ahead withholds its blobs | open |
+| [7152](a-writer-in-a-backlog-is-sent-away-early.md) | A writer in a backlog is sent away early | open |
+| [7153](a-replay-that-comes-first-makes-a-writer-a-stranger.md) | A replay that comes first makes a writer a stranger | open |
 | [7261](the-verifier-kept-a-void-first-charter.md) | The verifier kept a void first charter | fixed |
 | [7101](a-token-in-a-url-went-in-the-clear.md) | A token in a URL went in the clear | fixed |

@@ -1,12 +1,16 @@
 # A repeat gets 429 in a backlog of large blocks
 
 - **Bug:** 2308
-- **State:** open
+- **State:** partly fixed
 - **Found by:** a model that tested blocks and their rows
-- **Tests:** `TestASavedBlobGetsItsReceiptAgainInABacklogOfLargeBlocks`
+- **Tests:** `TestASavedBlobGetsItsReceiptAgainInABacklogOfLargeBlocks`, `TestALargeUnsignedPostGetsItsReceiptAgainInABacklogOfLargeBlocks`
 
 **How it shows.** Blocks hold more than six full blobs, and a namespace posts more than the chain carries. It repeats a blob that is saved. Of 40 repeats, 39 got 429 in place of the receipt.
 
 **Cause.** `admit` refuses by the body's length, before it knows the blob. That spares the node the hashing of a flood.
 
-**Suggested fix, untried.** Let a signed post pass if its blobs are committed, and hash a single unsigned blob before refusing it.
+**Fix.** A signed post of any size passes if its blobs are committed. An unsigned one of up to 1 MiB is read and hashed, and passes if all of its blobs are repeats. The node reads such a body after a refusal anyway.
+
+**What is left.** A longer unsigned body, or a payload without a length, still gets 429 until there is room. Its headers are the same for a repeat and for a new post. So a node that gave it its receipts would have to take in every long post of a flood, which `TestASenderWhomThePoolHasRefusedIsRefusedUnreadUntilTheNextBlock` forbids.
+
+**Cost.** In a backlog the node hashes the unsigned posts of up to 1 MiB that it refuses.

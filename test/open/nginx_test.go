@@ -18,7 +18,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -95,7 +94,7 @@ func TestNginxPassesABatchThatFitsALargeBlock(t *testing.T) {
 
 func TestStalledBatchesLockNobodyOutOfNginx(t *testing.T) {
 	t.Parallel()
-	bug, c := known.Sometimes(t, 6763, "got 429"), newConsole(t, 1)
+	c := newConsole(t, 1)
 	c.Configure(c.All[0], func(config *home.Config) { config.API.OpenPosts = true })
 	node, trust := c.behindNginx()
 	elsewhere := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 9)}}
@@ -111,6 +110,6 @@ func TestStalledBatchesLockNobodyOutOfNginx(t *testing.T) {
 	answer, err := node.HTTP.Post(node.URL+"/altda/acme/put", "application/octet-stream", bytes.NewReader(harness.RandomBytes(1<<20)))
 	c.Must(err)
 	if answer.Body.Close(); answer.StatusCode != http.StatusOK {
-		bug.Errorf("another address's frame got %d", answer.StatusCode)
+		t.Errorf("another address's frame got %d", answer.StatusCode)
 	}
 }

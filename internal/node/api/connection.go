@@ -183,6 +183,15 @@ func (c *connection) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
+// SetReadDeadline corrects one that lies years ahead. [net/http] takes a body's from the wall clock
+// while that is past 2157, as package [monotonic] explains, and the clock may be set right before the header ends.
+func (c *connection) SetReadDeadline(deadline time.Time) error {
+	if time.Until(deadline) > idleTimeout+time.Minute { // No timeout is so long.
+		deadline = monotonic.Now().Add(requestTimeout)
+	}
+	return c.Conn.SetReadDeadline(deadline)
+}
+
 // CloseWrite lets [net/http] end its own refusals, such as of a long header, without a reset.
 func (c *connection) CloseWrite() error {
 	if tcp, ok := c.Conn.(*net.TCPConn); ok {

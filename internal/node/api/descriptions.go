@@ -90,7 +90,7 @@ and the last of those blocks has the hash that it names. Any other blob gets 404
 
 	"getEvents": `An event's id is HEIGHT-HASH, and its data is the block. Last-Event-ID overrides "from", also at another node, and gets 409 if the chain has no such block.
 With a namespace, every block is still sent, but lists only that namespace's blobs. A stream ends rather than skip a block.
-A browser's EventSource does not retry after an error status, so open it again after 429 or 503.`,
+A browser's EventSource does not retry after an error status, so open it again after 429 or 503. When it resumes by itself, with Last-Event-ID and Accept: text/event-stream, it gets an empty stream in place of 503, and tries again.`,
 
 	"getStatus": `"state" is live, syncing or stalled, and "reason" says why. cannot_commit and no_room say why posts get 503. "down" names the validators that are down.
 "rebuild", "repair" and "older" show the progress of an index rebuild, of repairs, and of an archive's search for older blocks.`,

@@ -30,16 +30,22 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	height, err := s.firstEvent(r, last)
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.requireParent(r.Context(), height, parent)
 	}
-	if err := s.requireParent(r.Context(), height, parent); err != nil {
+	// An EventSource gives up for good at an error status, and resumes by itself if a stream ends.
+	isEventSource := r.Header.Get("Accept") == typeEvents && r.Header.Get("Last-Event-ID") != ""
+	if err != nil && !(isEventSource && errors.Is(err, client.ErrUnavailable)) {
 		return err
 	}
 
 	w.Header().Set("Content-Type", typeEvents)
 	w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds events back.
-	unproven := false                         // The last block had no certificate.
+	if err != nil {
+		push(w, fmt.Appendf(nil, ": %q\nretry: 1000\n\n", s.problemOf(err).Detail))
+		return nil
+	}
+	unproven := false // The last block had no certificate.
 	for ok := push(w, nil) && r.Method != http.MethodHead; ok && s.awaitEvent(r.Context(), w, height); height++ {
 		block, err := s.eventBlock(r.Context(), height, v, unproven)
 		ok, unproven = err == nil && s.requireParent(r.Context(), height, parent) == nil && pushEvent(w, block), len(block.Certificate.Signers) == 0

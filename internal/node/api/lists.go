@@ -17,10 +17,7 @@ func (c *connection) claimLists() bool {
 	if c.lists.unclaimed <= freeListBytes {
 		return true
 	}
-	if !c.limits.listBytes.Admits(c.client(), c.lists.unclaimed) { // Equals that evicted each other would never finish.
-		return false
-	}
-	claim := c.limits.listBytes.Take(c.client(), c.lists.unclaimed, c.evict)
+	claim := c.limits.listBytes.TakeFromLarger(c.client(), c.lists.unclaimed, c.evict)
 	if claim != nil {
 		c.lists = lists{claims: append(c.lists.claims, claim)}
 	}

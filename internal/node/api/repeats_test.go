@@ -3,6 +3,7 @@ package api_test
 import (
 	"errors"
 	"net/http"
+	"reflect"
 	"testing"
 	"time"
 
@@ -30,20 +31,54 @@ func TestASavedBatchGetsItsReceiptsAgainAfterTheLimitsShrank(t *testing.T) {
 	}, longRetention)
 }
 
+// repeatInABacklog posts the same again after the pool has refused a new blob. It returns the error if that is 429.
+func repeatInABacklog(t *testing.T, node *apitest.Node, post func(data []byte) (any, error), data []byte) error {
+	t.Helper()
+	saved := must(post(data))
+	node.RefusePosts(client.ErrOverloaded)
+	wantCode(t, "a new blob", errOf(node.Post(t.Context(), "a", full(2))), client.ErrOverloaded)
+	if len(data) == chain.MaxBlobSize {
+		wantCode(t, "a new blob by the same route", errOf(post(full(2))), client.ErrOverloaded)
+	}
+	node.RefusePosts(nil)
+	wantCode(t, "new data before the next block", errOf(post(randomBytes(len(data)))), client.ErrOverloaded)
+	again, err := post(data)
+	if errors.Is(err, client.ErrOverloaded) {
+		return err
+	} else if !reflect.DeepEqual(again, saved) {
+		t.Errorf("got %+v, %v", again, err)
+	}
+	return nil
+}
+
 func TestASavedBlobGetsItsReceiptAgainInABacklogOfLargeBlocks(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 2308, "got 429")
-		ctx, node := t.Context(), n.Add()
-		saved := must(node.Post(ctx, "a", full(1)))
-		node.RefusePosts(client.ErrOverloaded)
-		wantCode(t, "a new blob", errOf(node.Post(ctx, "a", full(2))), client.ErrOverloaded)
-		node.RefusePosts(nil)
-		if again, err := node.Post(ctx, "a", full(1)); errors.Is(err, client.ErrOverloaded) {
-			bug.Errorf("a blob that is saved got 429: %v", err)
-		} else if again != saved {
-			t.Errorf("got %+v, %v", again, err)
+		ctx, nodes := t.Context(), []*apitest.Node{n.Add(), n.Add(), n.Add(), n.Add()}
+		err := errors.Join(
+			repeatInABacklog(t, nodes[0], func(data []byte) (any, error) { return nodes[0].Post(ctx, "a", data) }, full(1)),
+			repeatInABacklog(t, nodes[1], func(data []byte) (any, error) { return nodes[1].PostBatch(ctx, "a", data, data[1:]) }, full(3)),
+			repeatInABacklog(t, nodes[2], func(data []byte) (any, error) { return nodes[2].PostPayload(ctx, "a", data) }, randomBytes(1<<20)),
+			repeatInABacklog(t, nodes[3], func(data []byte) (any, error) {
+				a := ask(nodes[3], "POST /v1/namespaces/a/blobs", data, pairs(signNow(n, nodes[3], n.Keys[1], "a", data))...)
+				if a.StatusCode != http.StatusOK {
+					return nil, problemIn(a).Code
+				}
+				return a.body, nil
+			}, full(4)),
+		)
+		if err != nil {
+			t.Errorf("a post that is saved got 429: %v", err)
 		}
-	}, withManyBlobs)
+	}, withManyBlobs, longRetention)
+}
+
+func TestALargeUnsignedPostGetsItsReceiptAgainInABacklogOfLargeBlocks(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		bug, node := known.Open(t, 2308, "got 429"), n.Add()
+		if err := repeatInABacklog(t, node, func(data []byte) (any, error) { return node.PostPayload(t.Context(), "a", data) }, randomBytes(2<<20)); err != nil {
+			bug.Errorf("a payload that is saved got 429: %v", err)
+		}
+	}, withManyBlobs, longRetention)
 }
 
 func TestAPayloadWithAnOlderManifestIsNotSavedAgainByARepeat(t *testing.T) {

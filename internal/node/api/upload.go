@@ -21,8 +21,11 @@ type upload struct {
 	atMost  int           // the body's length, or the limit if that is unknown
 	// noPayload means that the pool has no room for one to begin.
 	noPayload bool
+	// onlyRepeat means that the pool has no room for it, so it is read only to see whether it is saved already.
+	onlyRepeat bool
 
 	conn         *connection
+	payer        fair.Client // for its memory
 	memory       []*fair.Claim
 	prepaid      int // how much of that was for an encoded body, and is not yet used for its pieces
 	releaseShare func()
@@ -40,6 +43,7 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 	bounded := *r // What is beyond the limit must stay readable, to be discarded.
 	bounded.Body = http.MaxBytesReader(w, r.Body, int64(limit))
 	u := &upload{permit: p, request: &bounded, atMost: limit, conn: connectionOf(r.Context())}
+	u.payer = u.conn.caller.sender(r)
 	if r.ContentLength <= withFraming(limit) { // A body that is a little too long is read too, so that its sender sees the refusal.
 		u.conn.allowBody(limit)
 	}
@@ -52,9 +56,9 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 		w.Header().Set("Accept-Encoding", "identity")
 		return nil, err
 	}
-	// With small blocks a flood has few bytes, and a repeat in its midst can have its receipt.
+	// With small blocks a flood has few bytes, so the pool can judge each post.
 	if tip := s.Store.Bounds().Tip.Height; timing.HasLargeBlocks(s.Genesis.CharterInForce()) {
-		if s.full.refuses(p, tip, int(r.ContentLength)) {
+		if s.full.refuses(p, tip, int(r.ContentLength)) && !s.mayRepeat(u) {
 			return nil, queueFull()
 		}
 		u.noPayload = s.full.refusesPayload(p, tip)
@@ -65,6 +69,20 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 	}
 	u.releaseShare, err = s.shares.open(p)
 	return u, err
+}
+
+// mayRepeat reports whether a post is read although the pool has no room for it. A signature names its blobs, and so tells in advance.
+func (s *server) mayRepeat(u *upload) bool {
+	if !u.signed.IsZero() {
+		return s.isCommitted(u.signed)
+	}
+	return u.readAsRepeat()
+}
+
+// readAsRepeat sets onlyRepeat, unless the body is so long that it would not be read after a refusal either.
+func (u *upload) readAsRepeat() bool {
+	u.onlyRepeat = 0 <= u.request.ContentLength && u.request.ContentLength <= keptAliveBytes
+	return u.onlyRepeat
 }
 
 // RefuseWrapped refuses a post whose headers say that its body is not the bytes which the sender means. Only a batch is a form.
@@ -91,11 +109,13 @@ func refuseEncoded(header map[string][]string) error {
 
 // reserve sets aside memory for bytes that are about to be read. The upload loses
 // all its memory, with its connection, to another sender who holds less.
-func (u *upload) reserve(bytes int) error {
+func (u *upload) reserve(bytes int) error { return u.reserveBy(u.conn.limits.postBytes.Take, bytes) }
+
+func (u *upload) reserveBy(take func(fair.Client, int, func()) *fair.Claim, bytes int) error {
 	if len(u.memory) == 0 {
 		bytes += postOverhead
 	}
-	claim := u.conn.limits.postBytes.Take(u.conn.client(), bytes, u.conn.evict)
+	claim := take(u.payer, bytes, u.conn.evict)
 	if claim == nil {
 		return queueFull()
 	}
@@ -106,10 +126,11 @@ func (u *upload) reserve(bytes int) error {
 // reserveOfLarge is reserve for a part of a post of more than a blob, of which so many more bytes are known to follow.
 // It refuses at once what would be refused later, so that no upload takes memory and time in vain.
 func (u *upload) reserveOfLarge(bytes, more int) error {
-	if l := u.conn.limits; !l.postBytes.Admits(u.conn.client(), bytes+more+l.reserved()) {
+	l := u.conn.limits
+	if !l.postBytes.Admits(u.payer, bytes+more+l.reserved()) {
 		return queueFull()
 	}
-	return u.reserve(bytes)
+	return u.reserveBy(l.postBytes.TakeFromLarger, bytes)
 }
 
 func (u *upload) release() {
@@ -126,7 +147,7 @@ func (u *upload) readPieces(body io.Reader, atMost, full int) (pieces [][]byte, 
 		next := min(atMost, full)
 		mayBeOneBlob := len(pieces) == 0 && (atMost == next || u.request.ContentLength < 0)
 		switch {
-		case u.noPayload && !mayBeOneBlob:
+		case u.noPayload && !mayBeOneBlob && !u.readAsRepeat():
 			return queueFull()
 		case u.prepaid >= next && len(u.memory) > 0:
 			u.prepaid -= next

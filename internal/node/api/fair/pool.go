@@ -3,6 +3,7 @@ package fair
 import (
 	"cmp"
 	"container/list"
+	"math"
 	"sync"
 )
 
@@ -43,7 +44,12 @@ func (p *Pool) Grow(by int64) {
 // crowd with one claim each could keep everybody else out. If the claim is
 // evicted later, evict is called, and must make the holder let go promptly.
 func (p *Pool) Take(client Client, amount int, evict func()) *Claim {
-	return p.take(client, amount, evict, false)
+	return p.take(client, amount, evict, 1)
+}
+
+// TakeFromLarger is [Pool.Take], except that it wins no tie. It suits long work, which equals that evicted each other would never finish.
+func (p *Pool) TakeFromLarger(client Client, amount int, evict func()) *Claim {
+	return p.take(client, amount, evict, 0)
 }
 
 // Admits reports whether a client could claim an amount now without holding the most of a full pool. It claims nothing.
@@ -71,10 +77,11 @@ func (p *Pool) IsCrowdedBy(client Client) bool {
 // own oldest claim and keeps the new one. It suits claims that are made before
 // it is known who is really asking.
 func (p *Pool) Displace(client Client, amount int, evict func()) *Claim {
-	return p.take(client, amount, evict, true)
+	return p.take(client, amount, evict, math.MaxInt)
 }
 
-func (p *Pool) take(client Client, amount int, evict func(), displaceOwn bool) *Claim {
+// take lets the claim win a tie if its client then has at most so many.
+func (p *Pool) take(client Client, amount int, evict func(), tieClaims int) *Claim {
 	var evicted []*Claim
 	defer func() { // After the unlock, since a holder lets go by calling the pool.
 		for _, c := range evicted {
@@ -85,7 +92,7 @@ func (p *Pool) take(client Client, amount int, evict func(), displaceOwn bool) *
 	defer p.mu.Unlock()
 	claim := &Claim{pool: p, amount: int64(amount), evict: evict}
 	claim.enter(client)
-	winsTies := displaceOwn || claim.owner.queue.Len() == 1
+	winsTies := claim.owner.queue.Len() <= tieClaims
 	for p.free < 0 {
 		victim := p.oldestOfLargest()
 		if victim == claim || !winsTies && victim.owner.compare(claim.owner) <= 0 {
