@@ -346,3 +346,5 @@ Three tests of the verifier changed with it:
 | `TestNoOrderEndsAVerifierWhoseFirstCharterStands` | The charter is announced in era 1 | It was of era 0, so the order "from before the charter" did void it (bug 7261) |
 
 In `TestABatchThatOneScopeSkippedIsSkippedUnderTheNext` the second scope now names the first, and must be refused without it. As marked, it wanted the opposite of `TestAScopeSparesTheBatchesBeforeItsFirst` for the same request.
+
+`TestOnlyAWriterRestoresAPointerAndOnlyThatOne` wanted 400 for restoring a short pointer, which was bug 7262. It now wants 401 for a stranger who tries that.

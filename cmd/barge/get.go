@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -88,6 +89,9 @@ func parsePlace(text string) (height uint64, index int, _ error) {
 	return height, index, nil
 }
 
+// anyManifestTag also matches the formats of later releases.
+var anyManifestTag = regexp.MustCompile(`^barge/\d+/manifest\x00`)
+
 // get asks for a blob's receipt only if it must, since that takes a block or two.
 func (f *getFlags) get(ctx context.Context, cmd *cobra.Command, c *client.Client, commitment chain.Hash) (err error) {
 	ctx, done := c.AsOneCall(ctx)
@@ -103,9 +107,11 @@ func (f *getFlags) get(ctx context.Context, cmd *cobra.Command, c *client.Client
 	} else if _, err := chain.DecodeManifest(blob.Data); err == nil && !f.asBlob {
 		return f.getAsSaved(ctx, cmd, c, blob.Data)
 	}
-	if f.receiptOnly || f.json {
+	if mayBeNewer := !f.asBlob && anyManifestTag.Match(blob.Data); f.receiptOnly || f.json || mayBeNewer {
 		if blob.Receipt, err = c.Receipt(ctx, commitment); err != nil {
 			return err
+		} else if mayBeNewer && blob.Manifest {
+			return errors.New("that payload's manifest needs a newer release of Barge")
 		}
 	}
 	return f.printBlob(cmd, blob)

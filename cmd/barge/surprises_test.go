@@ -193,3 +193,23 @@ func TestATokenInAURLIsNotSentInTheClearToAPublicAddress(t *testing.T) {
 		}
 	})
 }
+
+// This release can verify no block of a later version, so it gets the bytes of such a manifest and no receipt.
+func TestGetPrintsWhatMayBeANewerManifestOnlyIfItIsProvedPlain(t *testing.T) {
+	atANode(t, func(t *testing.T, node *apitest.Node) {
+		const blob = "barge/9/manifest\x00pieces"
+		r, err := node.Post(t.Context(), "demo", []byte(blob))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if out, _, err := typeLine("get %s --node %s", r.Commitment, node.URL); out != blob {
+			t.Errorf("with its receipt it prints %q: %v", out, err)
+		}
+		node.CutOff(client.Stalled)
+		for flag, want := range map[string]string{"": "", "--blob": blob} {
+			if out, _, err := typeLine("get %s --node %s %s", r.Commitment, node.URL, flag); out != want || (err == nil) != (want != "") {
+				t.Errorf("without its receipt, get %s prints %q: %v", flag, out, err)
+			}
+		}
+	})
+}

@@ -517,7 +517,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [2512](a-rotated-validator-does-not-start-without-its-state-folder.md) | A rotated validator does not start without its state folder | fixed |
 | [2513](a-rotation-that-is-repeated-after-an-order-hides-the-validator.md) | A rotation that is repeated after an order hides the validator | fixed |
 | [2514](an-order-from-two-homes-was-unreadable.md) | An order from two homes could not be read | fixed |
-| [2515](a-payload-that-is-repeated-across-the-upgrade-is-saved-twice.md) | A payload that is repeated across the upgrade is saved twice | open |
+| [2515](a-payload-that-is-repeated-across-the-upgrade-is-saved-twice.md) | A payload that is repeated across the upgrade is saved twice | partly fixed |
 | [2601](a-far-proxy-never-filled-its-gap.md) | A far proxy never filled its gap | fixed |
 | [2602](a-live-backup-of-an-archive-had-a-hidden-hole.md) | A backup of a running proxy had a hole that nothing reported | fixed |
 | [2603](a-node-without-certificates-stops-the-archive.md) | One node that leaves certificates out stops a proxy's archive | fixed |
@@ -806,3 +806,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7153](a-replay-that-comes-first-makes-a-writer-a-stranger.md) | A replay that comes first makes a writer a stranger | open |
 | [7261](the-verifier-kept-a-void-first-charter.md) | The verifier kept a void first charter | fixed |
 | [7101](a-token-in-a-url-went-in-the-clear.md) | A token in a URL went in the clear | fixed |
+| [7262](a-short-pointer-could-not-be-restored.md) | A short pointer could not be restored | fixed |
+| [7263](celestias-get-served-another-writers-blob.md) | Celestia's `blob.Get` served another writer's blob | fixed |
+| [7264](get-would-print-a-newer-manifest.md) | `barge get` would print a newer manifest as the data | fixed |

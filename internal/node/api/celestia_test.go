@@ -270,3 +270,26 @@ func TestANodeThatLagsCallsNoConfirmedHeightFuture(t *testing.T) {
 		wantBlobs(t, behind, height, []byte{1}, b)
 	})
 }
+
+func TestAnotherWritersBlobIsNotServedUnderMyCommitment(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		for _, isSum := range []bool{false, true} {
+			mine, forged := celestiaBlobOf(1, 10), celestiaBlobOf(1, 20)
+			if sum := chain.Sum(mine.Data); isSum {
+				mine.Commitment = sum[:]
+			}
+			forged.Commitment = mine.Commitment
+			go submit(node, forged)
+			time.Sleep(time.Millisecond)
+			height := must(submit(node, mine))
+			wantBlobs(t, node, height, []byte{1}, forged, mine)
+			got, err := celestia[celestiaBlob](node, "blob.Get", height, mine.Namespace, mine.Commitment)
+			if !isSum {
+				wantCode(t, "a commitment that cannot be checked", err, client.ErrInvalid)
+			} else if !reflect.DeepEqual(got, mine) {
+				t.Errorf("got %+v and %v", got, err)
+			}
+		}
+	})
+}

@@ -166,7 +166,7 @@ func TestOnlyAWriterRestoresAPointerAndOnlyThatOne(t *testing.T) {
 			ask(node, "POST /altda/a/put", f.data).want(t, http.StatusOK)
 			ask(closed, "POST /altda/a/restore/"+f.pointer, nil).want(t, http.StatusUnauthorized)
 			ask(node, "POST /altda/b/restore/"+f.pointer, nil).want(t, http.StatusBadRequest)
-			ask(node, "POST /altda/a/restore/"+f.short, nil).want(t, http.StatusBadRequest)
+			ask(closed, "POST /altda/a/restore/"+f.short, nil).want(t, http.StatusUnauthorized)
 			wantMeaning(t, closed, "a", f.pointer, nil, client.ErrUnavailable)
 
 			ask(node, "POST /altda/a/restore/"+f.pointer, nil).want(t, http.StatusOK)
@@ -223,5 +223,29 @@ func TestAReceiptCanBeSoughtInOneNamespace(t *testing.T) {
 		}
 		wantCode(t, "another namespace", errOf(node.ReceiptIn(ctx, "c", first.Commitment)), client.ErrNotFound)
 		wantCode(t, "a malformed one", errOf(node.ReceiptIn(ctx, "A", first.Commitment)), client.ErrInvalid)
+	})
+}
+
+func TestAShortPointerIsRestored(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		old, data := n.Add(), randomBytes(chain.MaxBlobSize+100)
+		pieces := must(old.PostBatch(t.Context(), "a", masked(data)[0].Bytes(), masked(data)[1].Bytes()))
+		manifest := chain.Payload{Size: len(data), Mask: chain.Sum(data)}.Manifest(pieces).Blob().Bytes()
+		r := must(old.Post(t.Context(), "a", manifest))
+		lost := map[string][]byte{shortPointer(r.Height, r.Commitment): manifest, fmt.Sprintf("0x016270%016x%s", r.Height, r.Commitment): data}
+		chosen := branch(n)
+		defer chosen.Close()
+		node := chosen.Add()
+		time.Sleep(5 * time.Second)
+		for pointer, frame := range lost {
+			wantMeaning(t, old, "a", pointer, frame, "")
+			ask(node, "POST /altda/a/put", frame).want(t, http.StatusOK)
+		}
+		for pointer, frame := range lost {
+			wantMeaning(t, node, "a", pointer, nil, client.ErrUnavailable)
+			ask(node, "POST /altda/a/restore/"+pointer, nil).want(t, http.StatusOK)
+			wantMeaning(t, node, "a", pointer, frame, "")
+			wantMeaning(t, node, "b", pointer, nil, client.ErrUnavailable)
+		}
 	})
 }

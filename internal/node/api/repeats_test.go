@@ -83,7 +83,6 @@ func TestALargeUnsignedPostGetsItsReceiptAgainInABacklogOfLargeBlocks(t *testing
 
 func TestAPayloadWithAnOlderManifestIsNotSavedAgainByARepeat(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 2515, "was saved twice")
 		ctx, node := t.Context(), n.Add()
 		// This is how release b930fe78 saved a payload.
 		payload := chain.NewPayload([][]byte{full(1), full(2)})
@@ -94,6 +93,23 @@ func TestAPayloadWithAnOlderManifestIsNotSavedAgainByARepeat(t *testing.T) {
 		manifest := must(node.Post(ctx, "a", payload.Manifest(pieces).Blob().Bytes()))
 		saved := must(node.PayloadReceipt(ctx, manifest.Commitment))
 		if again := must(node.PostPayload(ctx, "a", must(node.Payload(ctx, saved.Commitment)))); again != saved {
+			t.Errorf("the payload was saved twice: %+v and %+v", saved, again)
+		}
+		data := append(full(1), full(2)...)
+		if pointer := ask(node, "POST /altda/a/put", data).want(t, 200).body; chain.Hash(pointer[len(pointer)-32:]) != saved.Commitment {
+			t.Errorf("the frame was saved twice: %x", pointer)
+		}
+	}, longRetention)
+}
+
+func TestAPayloadWithAnOlderManifestIsNotSavedAgainByTheGoClient(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		bug, node := known.Open(t, 2515, "was saved twice"), n.Add()
+		payload := chain.NewPayload([][]byte{full(1), full(2)})
+		pieces := must(node.PostBatch(t.Context(), "a", payload.Pieces[0].Bytes(), payload.Pieces[1].Bytes()))
+		saved := must(node.Post(t.Context(), "a", payload.Manifest(pieces).Blob().Bytes()))
+		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{node.URL}, HTTP: n.HTTP}))
+		if again := must(c.PostMasked(t.Context(), "a", payload)); again.Commitment != saved.Commitment {
 			bug.Errorf("the payload was saved twice: %+v and %+v", saved, again)
 		}
 	}, longRetention)

@@ -31,7 +31,7 @@ func (h *Host) Put(w http.ResponseWriter, r *http.Request, u Upload) ([]byte, er
 // Committed returns the block of a frame that has just been posted, and the receipt of its blob or its manifest.
 func (h *Host) Committed(ctx context.Context, ns chain.Namespace, posted Posted) (Block, chain.Receipt, error) {
 	if block, err := h.Block(ctx, ns, posted.Height); err == nil {
-		if receipt, found, _ := block.Find(chain.BlobRef{Namespace: ns, Commitment: posted.Commitment, Manifest: !posted.FirstPiece.IsZero()}); found {
+		if receipt, found, _ := findIn(block, ns, posted.Commitment, !posted.FirstPiece.IsZero()); found {
 			return block, receipt, nil
 		}
 	}
@@ -65,7 +65,7 @@ func (h *Host) Follow(ctx context.Context, ns chain.Namespace, encoded []byte) (
 	if p.names(block.Header()) {
 		return frame, err
 	}
-	if errors.Is(err, client.ErrNotFound) && !p.short { // Nothing tells a short pointer whose block was given up from a false one.
+	if errors.Is(err, client.ErrNotFound) {
 		frame, err = h.repostOf(ctx, ns, p)
 	}
 	if errors.Is(err, client.ErrNotFound) {
@@ -106,16 +106,22 @@ func (h *Host) known(ctx context.Context, height uint64) []Block {
 
 var errNoSuchFrame = reply.Refuse(client.ErrNotFound, "The block that this commitment names has no such frame, so Barge did not issue it.")
 
-// frameIn tries the mark that the pointer's kind has today, and then the other: an older manifest is a plain blob.
-func (h *Host) frameIn(ctx context.Context, block Block, ns chain.Namespace, p pointer) (Frame, error) {
-	for _, marked := range []bool{p.payload, !p.payload} {
-		if receipt, found, err := block.Find(chain.BlobRef{Namespace: ns, Commitment: p.commitment, Manifest: marked}); err != nil {
-			return Frame{}, h.Failure(err)
-		} else if found {
-			return h.frameAt(ctx, receipt, p)
-		}
+// findIn tries the mark that a frame's kind has today, and then the other: an older manifest is a plain blob.
+func findIn(block Block, ns chain.Namespace, commitment chain.Hash, isPayload bool) (chain.Receipt, bool, error) {
+	if receipt, found, err := block.Find(chain.BlobRef{Namespace: ns, Commitment: commitment, Manifest: isPayload}); found || err != nil {
+		return receipt, found, err
 	}
-	return Frame{}, errNoSuchFrame
+	return block.Find(chain.BlobRef{Namespace: ns, Commitment: commitment, Manifest: !isPayload})
+}
+
+func (h *Host) frameIn(ctx context.Context, block Block, ns chain.Namespace, p pointer) (Frame, error) {
+	receipt, found, err := findIn(block, ns, p.commitment, p.payload)
+	if err != nil {
+		return Frame{}, h.Failure(err)
+	} else if !found {
+		return Frame{}, errNoSuchFrame
+	}
+	return h.frameAt(ctx, receipt, p)
 }
 
 // frameAt returns the frame of a blob, if that is of the kind that p says.

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/node/reply"
 )
 
 // This file gives a pointer whose block was given up its frame back. No node need have kept any trace of that block, so none can
@@ -23,8 +23,6 @@ func (h *Host) Restore(w http.ResponseWriter, r *http.Request, ns chain.Namespac
 	p, err := h.ownPointer(ns, encoded)
 	if err != nil {
 		return err
-	} else if p.short {
-		return reply.Refuse(client.ErrInvalid, "A pointer of %d bytes names no block, and cannot be restored.", len(encoded))
 	}
 	_, err = h.Commit(w, r, UploadOf(p.restoration()))
 	return err
@@ -35,11 +33,10 @@ func (h *Host) Restore(w http.ResponseWriter, r *http.Request, ns chain.Namespac
 // The new manifest is the same, unless the old one named blocks. But the first piece is the same even then, and commits to the whole
 // payload, whose hash is mixed into it. So any manifest will do that has this piece, and the hash of its payload as its mask.
 func (h *Host) repostOf(ctx context.Context, ns chain.Namespace, p pointer) (Frame, error) {
-	word := chain.Sum(p.restoration())
-	if listed, err := h.Reposted(ctx, ns, word); err != nil {
-		return Frame{}, h.Failure(err)
-	} else if !slices.ContainsFunc(listed, func(r chain.Receipt) bool { return r.Commitment == word }) {
-		return Frame{}, errNoSuchFrame
+	if _, err := h.newestCopy(ctx, ns, chain.Sum(p.restoration())); err != nil {
+		return Frame{}, err
+	} else if p.short && p.payload {
+		return h.reassemble(ctx, ns, p.commitment)
 	}
 	frame, err := h.copyFrom(ctx, ns, p.commitment, p)
 	if err == nil || !p.payload {
@@ -49,6 +46,41 @@ func (h *Host) repostOf(ctx context.Context, ns chain.Namespace, p pointer) (Fra
 		return frame, err
 	}
 	return Frame{}, err
+}
+
+func (h *Host) newestCopy(ctx context.Context, ns chain.Namespace, commitment chain.Hash) (chain.Receipt, error) {
+	listed, err := h.Reposted(ctx, ns, commitment)
+	if err != nil {
+		return chain.Receipt{}, h.Failure(err)
+	} else if i := slices.IndexFunc(listed, func(r chain.Receipt) bool { return r.Commitment == commitment }); i >= 0 {
+		return listed[i], nil
+	}
+	return chain.Receipt{}, errNoSuchFrame
+}
+
+// reassemble finds a payload by copies of its old manifest and of each piece. A short pointer commits to it only through that manifest.
+func (h *Host) reassemble(ctx context.Context, ns chain.Namespace, manifest chain.Hash) (f Frame, _ error) {
+	own, err := h.newestCopy(ctx, ns, manifest)
+	if err != nil {
+		return f, err
+	}
+	var malformed error
+	err = h.Read(ctx, []chain.Receipt{own}, func(_ int, data []byte) error {
+		f.Layout, malformed = DecodeManifest(data)
+		return nil
+	})
+	if err := cmp.Or(h.Failure(err), malformed); err != nil {
+		return Frame{}, err
+	}
+	for i, piece := range f.Layout.Pieces {
+		blob, err := h.newestCopy(ctx, ns, piece.Commitment)
+		if err != nil || blob.BlobRef != f.Layout.PieceRef(i) {
+			return Frame{}, cmp.Or(err, error(errNoSuchFrame))
+		}
+		f.Blobs = append(f.Blobs, blob)
+	}
+	f.Commitment = manifest
+	return f, nil
 }
 
 // copyFrom looks for a pointer's frame at the newest copy of a blob, and in the page after it.
