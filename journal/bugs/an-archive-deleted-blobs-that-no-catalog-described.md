@@ -3,7 +3,7 @@
 - **Bug:** 3205
 - **State:** partly fixed
 - **Found by:** a model that followed up leads
-- **Tests:** `TestAnArchiveKeepsTheBlobsThatNoCatalogDescribes`, `TestAnArchiveServesTheBlobsThatNoCatalogDescribed`, `TestAnArchiveWithoutIndexAndCatalogServesEveryBlobAgain`, `TestDamageToWhatWasSetAsideCostsNoLaterBlock`, `TestAnArchiveServesTheUndescribedBlobsThatItGotWithoutTables`, `TestAnArchiveWithoutTablesLacksNoBlockAfterAnAdoption`, `TestAnAdoptionNamesTheBlocksThatItCannotPlace`, `TestABlockWhoseBlobsAreSetAsideIsNotCalledGone`, `TestAnArchiveServesAnUndescribedBlobWhoseNamespaceIsForgotten`
+- **Tests:** `TestAnArchiveKeepsTheBlobsThatNoCatalogDescribes`, `TestAnArchiveServesTheBlobsThatNoCatalogDescribed`, `TestAnArchiveWithoutIndexAndCatalogServesEveryBlobAgain`, `TestDamageToWhatWasSetAsideCostsNoLaterBlock`, `TestAnArchiveServesTheUndescribedBlobsThatItGotWithoutTables`, `TestAnArchiveWithoutTablesLacksNoBlockAfterAnAdoption`, `TestAnAdoptionNamesTheBlocksThatItCannotPlace`, `TestABlockWhoseBlobsAreSetAsideIsNotCalledGone`, `TestAnArchiveServesAnUndescribedBlobWhoseNamespaceIsForgotten`, `TestAnAdoptionDamagesNoEmptyBlockThatWasNeverHeld`
 
 **How it showed.** An archive lost both, after its peers had pruned. It started at an earlier block, jumped, and ten of ten blobs were on no disk.
 
@@ -17,7 +17,8 @@ The file also has [the rows' tables](a-keeper-that-loses-its-index-and-a-catalog
 **Cost.** Such a rebuild needs room for the copy, and for a second one on the shelves. The certificates stay lost unless a peer has them, so those blocks count as damaged. While older blocks are missing, every start reads the folder again.
 
 **Without tables.** A follower of 1.0.0 wrote none. All 58 blobs of such an archive stayed in `unclaimed/`, and got 410. The node now makes the references again from the block's traces and the blobs, and checks them against the brief.
-A trace has only a hash of its namespace, so the name comes from the registry or from any block that is held. Gaps of empty blocks are taken too, so the status loses its line `older`.
+A trace has only a hash of its namespace, so the name comes from the registry or from any block that is held. Gaps of empty blocks beside those are taken too, so the status loses its line `older`.
+Taking every such gap, as a first version did, brought [bug 1009](empty-blocks-were-shelved-without-certificates.md) back.
 
 **What is left.** Without a table, that fails if no name fits, if a blob of the block is damaged, or if the block skips a blob, which leaves no trace. The references are then behind a hash, and no receipt or proof can be made.
 Serving the bare bytes without them has not been tried. Such a block now gets 503 and not 410, and the status says to keep the folder. So it does if a file there cannot be read. The other skipped blocks get 503 as well, until the folder is removed.

@@ -167,12 +167,16 @@ func (a *Adoption) adoptShelf(number uint64) (held []uint64, err error) {
 }
 
 // findEmpty looks for gaps that have no blob at all. Nothing could be set aside of those, and they would count as missing for good.
+// It takes only those beside a block without a certificate, since any other was never held, and would make a sound store seem damaged.
 func (a *Adoption) findEmpty() error {
 	gaps, next, err := a.store.Gaps(a.emptyFrom)
 	if a.emptyFrom = 0; err != nil {
 		return err
 	}
 	for _, gap := range gaps {
+		if !a.store.isUncertified(gap.Low-1) && !a.store.isUncertified(gap.High+1) {
+			continue
+		}
 		if empty, err := a.store.isEmpty(gap); err != nil {
 			return err
 		} else if empty {
@@ -221,4 +225,9 @@ func (s *Store) isEmpty(blocks Span) (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+func (s *Store) isUncertified(height uint64) bool {
+	_, err := s.BriefProof(height)
+	return errors.Is(err, ErrDamaged)
 }

@@ -154,3 +154,16 @@ func TestAnAdoptionNamesTheBlocksThatItCannotPlace(t *testing.T) {
 	adopt(t, s)
 	c.servesBlobs(t, s, 1, 1)
 }
+
+func TestAnAdoptionDamagesNoEmptyBlockThatWasNeverHeld(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, archive)
+	ok(t, errors.Join(s.Commit(c.add(0, c.blob(100))), s.Stage(c.blob(100)), s.Close(), DiscardIndex(fs, testDir)))
+	for range 59 {
+		c.add(0)
+	}
+	s, _ = c.rebuilt(t, fs, archive)
+	c.jumpTo(t, s, 60)
+	adopt(t, s)
+	fails(t, errorOf(s.Proof(2)), ErrSkipped)
+}
