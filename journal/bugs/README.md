@@ -609,7 +609,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [3122](the-sample-nginx-refuses-a-large-batch.md) | The sample nginx refuses a large batch | fixed |
 | [3123](a-proxy-gives-its-token-to-an-archive-node.md) | A proxy gives the rollup's token to somebody else's archive node | fixed |
 | [3124](one-readers-streams-lock-a-batcher-out-of-nginx.md) | One reader's streams lock a batcher out of nginx | fixed |
-| [3125](a-checkpoint-makes-the-public-folder-unreadable.md) | A checkpoint makes the public folder unreadable | open |
+| [3125](a-checkpoint-makes-the-public-folder-unreadable.md) | A checkpoint makes the public folder unreadable | fixed |
 | [3126](a-batch-with-a-repeat-is-out-of-order.md) | A batch with a repeat is out of order | fixed |
 | [3127](a-retried-submit-is-refused-again-and-again.md) | With a short retention, a `blob.Submit` that was cut off is refused again and again | fixed |
 | [3201](a-light-client-was-refused-at-a-boundary.md) | A light client got 429 at a charter's boundary | fixed |

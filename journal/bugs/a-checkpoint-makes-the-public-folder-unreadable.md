@@ -1,7 +1,7 @@
 # A checkpoint makes the public folder unreadable
 
 - **Bug:** 3125
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the guides as a user
 - **Tests:** `TestACheckpointLeavesThePublicFolderReadable`
 
@@ -9,4 +9,6 @@
 
 **Cause.** `KeepCheckpoint` makes `charters/` with mode 700, like the folders of a home.
 
-**Suggested fix, untried.** Make it with 755, since charters are public.
+**Fix.** The folder is opened to whoever can read the genesis beside it. Running the command again also mends a folder that 1.0.0 made.
+
+**Cost.** None. Charters are public.

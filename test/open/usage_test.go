@@ -18,7 +18,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -111,7 +110,6 @@ func TestApplyTakesTheListingAfterAPauseWasEnded(t *testing.T) {
 
 func TestACheckpointLeavesThePublicFolderReadable(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 3125, "others cannot read")
 	c := newConsole(t, 1).launch()
 	public := c.publicFolder()
 	c.enact(c.propose("--set", "max_blobs=8"))
@@ -120,7 +118,7 @@ func TestACheckpointLeavesThePublicFolderReadable(t *testing.T) {
 	c.Must(err)
 	c.Must(filepath.Walk(filepath.Join(public, "charters"), func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode()&0o004 == 0 {
-			bug.Errorf("others cannot read %s, which is %v", filepath.Base(path), info.Mode())
+			t.Errorf("others cannot read %s, which is %v", filepath.Base(path), info.Mode())
 		}
 		return err
 	}))

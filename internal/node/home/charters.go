@@ -1,7 +1,9 @@
 package home
 
 import (
+	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,13 +50,28 @@ func OpenCheckpoint(genesisFile string, g *chain.Genesis) (*charterdir.Dir, erro
 	return charterdir.Open(vfs.Default, g, filepath.Join(filepath.Dir(genesisFile), ChartersDir))
 }
 
-// KeepCheckpoint writes the charters that a genesis knows into that folder.
+// KeepCheckpoint writes the charters that a genesis knows into that folder, which whoever can read the genesis can then read too.
 func KeepCheckpoint(genesisFile string, g *chain.Genesis) error {
 	dir, err := OpenCheckpoint(genesisFile, g)
 	if err != nil {
 		return err
 	}
-	return dir.Keep(g)
+	return errors.Join(dir.Keep(g), openLike(filepath.Join(filepath.Dir(genesisFile), ChartersDir), genesisFile))
+}
+
+// openLike lets the readers of a file into a folder, if that exists and is the caller's own.
+func openLike(folder, file string) error {
+	model, errModel := os.Stat(file)
+	info, err := os.Stat(folder)
+	if err = errors.Join(errModel, err); err == nil {
+		if readers := model.Mode() & 0o044; info.Mode()&readers != readers {
+			err = os.Chmod(folder, info.Mode()|readers|readers>>2)
+		}
+	}
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) {
+		return nil
+	}
+	return err
 }
 
 // RoleUnder returns that of the node with a key.
