@@ -732,7 +732,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6201](an-unproved-validator-kept-no-mark.md) | An unproved validator kept no mark | fixed |
 | [6202](a-node-left-forgeries-in-its-signers-record.md) | A node left forgeries in its signer's record | fixed |
 | [6203](resume-gave-up-blocks-that-a-mark-showed.md) | `barge resume` gave up blocks that a mark showed | fixed |
-| [6204](a-node-with-given-up-headers-is-banned.md) | A node with given-up headers is banned | open |
+| [6204](a-node-with-given-up-headers-is-banned.md) | A node with given-up headers is banned | fixed |
 | [6250](a-damaged-reserve-was-deleted-before-it-could-be-judged.md) | A damaged file of the reserve was deleted before it could be judged | fixed |
 | [6251](keygen-overwrote-a-rotated-homes-contact.md) | `barge keygen` overwrote a rotated home's contact | fixed |
 | [6252](a-rebuild-deleted-an-index-that-had-more.md) | A rebuild deleted an index that had more than the catalog | fixed |

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 )
@@ -16,11 +15,9 @@ import (
 // ledger judges a run that has orders, in the place of the witness. The chain is one list of blocks, which only an order shortens.
 type ledger struct {
 	*world
-	bans   *known.Bug
 	blocks []chain.Proof
 	seen   map[chain.Hash]bool // those that were given up too
 	read   map[*process]uint64
-	moved  map[*node]time.Duration // when its store was last moved away
 	last   forks.Order
 	signed map[*node]map[eraPosition]chain.Hash
 }
@@ -30,8 +27,8 @@ type eraPosition struct {
 	chain.Position
 }
 
-func newLedger(w *world, bans *known.Bug) *ledger {
-	l := &ledger{world: w, bans: bans, moved: map[*node]time.Duration{}, seen: map[chain.Hash]bool{}, read: map[*process]uint64{}, signed: map[*node]map[eraPosition]chain.Hash{}}
+func newLedger(w *world) *ledger {
+	l := &ledger{world: w, seen: map[chain.Hash]bool{}, read: map[*process]uint64{}, signed: map[*node]map[eraPosition]chain.Hash{}}
 	for _, n := range w.nodes {
 		l.excuse(n)
 	}
@@ -75,7 +72,7 @@ func (l *ledger) noteSent(from *node, m wire.Message) {
 // watch lets time pass, and then reads the new blocks of every node.
 func (l *ledger) watch(d time.Duration) {
 	l.run(d)
-	l.failures = slices.DeleteFunc(slices.DeleteFunc(l.failures, l.repairs), l.reportsBan)
+	l.failures = slices.DeleteFunc(l.failures, l.repairs)
 	for _, n := range l.running() {
 		for p := n.process; l.read[p] < n.tip() && !l.isOver(); l.read[p]++ {
 			l.noteBlock(p, must(p.store.Proof(l.read[p]+1)))
@@ -127,7 +124,6 @@ func (l *ledger) giveUpAbove(height uint64) {
 
 func (l *ledger) moveStoreAway(n *node) {
 	l.note("store moved away", "%s", n)
-	l.moved[n] = l.now
 	n.disk, n.forgot = n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newDice(l.seed, 47).Rand}), true
 	check(n.disk.RemoveAll(storeDir))
 }
@@ -141,17 +137,6 @@ func (l *ledger) repairs(failure error) bool {
 	for _, n := range l.nodes {
 		if named == 2 && strings.Contains(failure.Error(), n.String()+" stopped: fork: ") {
 			l.moveStoreAway(n)
-			return true
-		}
-	}
-	return false
-}
-
-// reportsBan passes a failure on to its mark, if a node was banned for a header that an order gave up.
-func (l *ledger) reportsBan(failure error) bool {
-	for _, n := range l.nodes {
-		if l.last.Era > 0 && strings.Contains(failure.Error(), "banned "+n.String()+", which is honest: its header") && (l.now < l.moved[n]+time.Second || n.up() && !l.isOnBranch(n)) {
-			l.bans.Error(failure)
 			return true
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 )
@@ -22,7 +21,7 @@ var restoreSeeds = flag.Uint64("restores", 60, "how many seeds TestSeedsThatRest
 // Any homes go back by any number of blocks, with and without reboots, across charters and orders. One validator
 // that they all know keeps a trace of the last block, on its disk or only in its mark. The operator does what the statuses ask for.
 func TestSeedsThatRestoreAnyHomes(t *testing.T) {
-	count, bans := *restoreSeeds, known.Sometimes(t, 6204, "is not the chain's")
+	count := *restoreSeeds
 	if testing.Short() {
 		count = 2
 	}
@@ -30,7 +29,7 @@ func TestSeedsThatRestoreAnyHomes(t *testing.T) {
 		seed := *firstSeed + i
 		s, d := reforming(seed, "one added", 2), newDice(seed, 46)
 		s.signers, s.load, s.latency = d.chance(0.3), oneOf(d, 0.02, 0.3), oneOf(d, 2*time.Millisecond, 20*time.Millisecond)
-		script := func(w *world) { (&restorer{ledger: newLedger(w, bans), dice: d}).play() }
+		script := func(w *world) { (&restorer{ledger: newLedger(w), dice: d}).play() }
 		if count == 1 {
 			return fmt.Sprint("seed ", seed), play(s, os.Stdout, script)
 		}

@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -253,7 +252,7 @@ func (j *fastForward) link() {
 		}
 		headers := c.headers[max(c.first, s.tip+1)-c.first : d.next-c.first+1]
 		if headers[len(headers)-1].Hash() != d.hash {
-			s.ban(c.peer, fmt.Errorf("its header %d is not the chain's", d.next))
+			s.refuseHeaders(c.peer, d.next)
 			continue
 		}
 		s.out.Backfill = slices.Concat(headers, s.out.Backfill)
@@ -269,7 +268,7 @@ func (j *fastForward) headers() need {
 	n := need{heights: s.pipeline.unasked(d.chunks.absent(span{s.tip + 1, d.next}), asHeaders), terms: terms{form: asHeaders, partial: d.whole}, urgent: d.next}
 	n.room = func() bool { return s.pipeline.hasRoom(asHeaders, d.chunks.bytes()) }
 	n.pick = func(p *peer, h heights) uint64 {
-		if last := h[len(h)-1].last; p.claims(last) || last == d.next && last <= s.target.height {
+		if last := h[len(h)-1].last; (p.claims(last) || last == d.next && last <= s.target.height) && s.clock.due(p.strayUntil) {
 			return last
 		}
 		return 0
