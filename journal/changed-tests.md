@@ -337,6 +337,10 @@ A second reader found two more changes too forgiving, and they were narrowed:
 
 `TestACelestiaReaderIsNeverToldThatAHeightIsEmptyWhenItIsNot` wanted a node that lags to call a confirmed height future at once, which is bug 2808. That node must now say "unavailable", after its wait, and a current node must call a later height future.
 
+`TestALeaverAndItsSignerEraseItsOnlyKeyWhileItFollows` wanted the leaver's home not to load, which is bug 3214, and moved its data to a new one. The home must now load and ask for a ticket, and with one it must become ready and take a post. The erasure is checked as before.
+
+`TestSeedsThatRestoreAnyHomes` no longer excuses the ban of a node with given-up headers (bug 6204).
+
 Three tests of the verifier changed with it:
 
 | Test | Change | Why |

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -194,14 +195,16 @@ func TestALeaverAndItsSignerEraseItsOnlyKeyWhileItFollows(t *testing.T) {
 	}
 	n.Post(leaver, "a", []byte("it still follows"))
 	n.Must(errors.Join(leaver.Stop(), signer.Stop()))
-	if _, err := home.Load(leaver.Dir); err == nil || !strings.Contains(err.Error(), home.HowToRejoin) {
-		t.Errorf("its next start says: %v", err)
+	if h, err := home.Load(leaver.Dir); err != nil || !strings.Contains(fmt.Sprint(h.CheckAdmission()), home.HowToFollow) {
+		t.Fatalf("its next start does not ask for a ticket: %v", err)
 	}
 
-	heir := a.enrol("heir")
-	n.Must(errors.Join(os.RemoveAll(heir.Dir.Data()), os.Rename(leaver.Dir.Data(), heir.Dir.Data())))
-	n.Start(heir)
-	n.WaitReady(heir)
+	a.run(stayer, "charter", "show", "--checkpoint")
+	_, err := harness.Barge(t, "ticket", "--dir", n.Dir, "--operator-key", a.operator, leaver.Dir.Path(home.FollowerContactFile))
+	n.Must(errors.Join(err, os.Link(filepath.Join(n.Dir, "tickets", leaver.Name+".json"), leaver.Dir.Path(home.TicketFile))))
+	n.Start(leaver)
+	n.WaitReady(leaver)
+	n.Post(leaver, "a", []byte("it follows with its new key"))
 }
 
 func TestAnOrderReachesAValidatorWhoseNetworkKeyItVoids(t *testing.T) {

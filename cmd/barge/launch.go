@@ -173,7 +173,8 @@ needs a change or a restart.`,
 			// The followers that 'barge init' made have their tickets only in their homes.
 			isNamesake := func(n devnet.Node) bool {
 				var held chain.Ticket
-				return n.Name == follower.Name && (home.ReadJSON(filepath.Join(folder, n.Home, home.TicketFile), &held) != nil || held.Key != follower.Key)
+				hasLeft := n.Role == home.Validator && home.HasLeft(charter.Genesis, n.Name)
+				return n.Name == follower.Name && !hasLeft && (home.ReadJSON(filepath.Join(folder, n.Home, home.TicketFile), &held) != nil || held.Key != follower.Key)
 			}
 			if network, err := devnet.Load(folder); err == nil && slices.ContainsFunc(network.Nodes, isNamesake) {
 				return fmt.Errorf("%s already has a node named %s: choose another name", folder, follower.Name)

@@ -624,7 +624,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [3211](a-node-refuses-a-deep-order-and-serves-on.md) | A connected node refuses a deep order, and serves given-up blocks | fixed |
 | [3212](a-void-link-stopped-an-empty-node.md) | After two orders, one old link stopped an empty node | fixed |
 | [3213](a-void-checkpoint-stopped-the-commands.md) | After two orders a void charter in the checkpoint stopped the commands | fixed |
-| [3214](a-removed-validator-erases-its-only-key.md) | A removed validator erases its only key | open |
+| [3214](a-removed-validator-erases-its-only-key.md) | A removed validator erases its only key | partly fixed |
 | [3216](a-committed-nitro-batch-is-refused-as-overloaded.md) | A committed Nitro batch is refused as overloaded | fixed |
 | [3217](one-url-given-twice-is-a-majority.md) | One URL that is given twice is a majority | fixed |
 | [3219](a-leaver-that-has-rotated-cannot-be-added-again.md) | A leaver that has rotated cannot be added again | fixed |

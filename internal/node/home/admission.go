@@ -45,6 +45,9 @@ func (h *Home) CheckAdmission() error {
 	if _, isMember := h.Charter().NameOf(h.Key.Public()); isMember {
 		return nil
 	}
+	if HasLeft(h.Genesis, h.Config.Name) && (h.Ticket == nil || h.Ticket.Key != h.Key.Public()) {
+		return errors.New("this validator has left, and its new key has no ticket: " + HowToFollow)
+	}
 	if h.Ticket == nil {
 		return fmt.Errorf("the key %s is not a validator's, and there is no %s: check that %s is this network's", h.Key.Public(), TicketFile, GenesisFile)
 	}

@@ -109,16 +109,11 @@ func (h *Home) readOwnKey() (chain.PrivateKey, error) {
 	return key, err
 }
 
-// keyOfALaterCharter is for a home whose keys are newer than its charters, as after a restore. A validator that has left has none.
-// A node with a signer has a spare key before any rotation, so there such a key shows nothing.
+// keyOfALaterCharter is for a home whose keys are newer than its charters, as after a restore, and for a validator that has left: see leaver.go.
+// A node with a signer has a spare key before any rotation, so there such a key shows no later charter.
 func (h *Home) keyOfALaterCharter() (_ chain.PrivateKey, found bool) {
-	if h.Config.Signer.Address != "" {
+	if h.Config.Signer.Address != "" && !HasLeft(h.Genesis, h.Config.Name) {
 		return chain.PrivateKey{}, false
-	}
-	for ch := h.Genesis.CharterAt(1); ch != nil; ch = ch.Successor() {
-		if ch.IndexOfName(h.Config.Name) >= 0 && h.Charter().IndexOfName(h.Config.Name) < 0 {
-			return chain.PrivateKey{}, false
-		}
 	}
 	return h.SpareNetworkKey()
 }
@@ -182,6 +177,9 @@ func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ e
 	current, hasLeft := network.Public(), inForce.IndexOfName(h.Config.Name) < 0
 	var failures []error // One file that cannot be read or erased keeps no other key on the disk.
 	var staying []chain.PublicKey
+	if hasLeft && h.HasRetired(current, height) {
+		failures = append(failures, h.prepareToFollow())
+	}
 	for _, path := range append(h.Dir.keyFiles(anyUse), h.Dir.Path(KeyFile)) {
 		key, err := ReadKey(path)
 		if err != nil {
@@ -230,7 +228,7 @@ func (h *Home) completeKeysFolder(ch *chain.Charter, network chain.PrivateKey) e
 	return errors.Join(durable.MkdirAll(vfs.Default, filepath.Dir(path)), replaceKey(path, network))
 }
 
-// HowToRejoin is for a validator that has left, and whose network key was its voting key too.
+// HowToRejoin is for a validator that has left, and whose only key an earlier release has erased.
 const HowToRejoin = "to go on as a follower, make a new home with barge keygen, ticket and join, and move data/ there"
 
 // HasRetired reports whether a key voted under its last charter, and that had ended before some height.

@@ -89,13 +89,30 @@ func TestALinkedKeyIsNotCalledErasedWhileItStays(t *testing.T) {
 	}
 }
 
-func TestARemovedValidatorStillStartsAWindowLater(t *testing.T) {
-	bug, n := known.Open(t, 3214, "it has been erased"), chaintest.New(2)
+func leaverAWindowLater(t *testing.T, n *chaintest.Network) *Home {
 	h := firstHome(t, n, "")
 	n.Amend(n.Anchor(), func(m *chain.Motion) { m.Validators = m.Validators[1:] })
 	passWindow(t, h)
-	_, err := Load(h.Dir)
-	bug.Check(err)
+	loaded, err := Load(h.Dir)
+	succeed(t, err)
+	return loaded
+}
+
+func TestARemovedValidatorStillStartsAWindowLater(t *testing.T) {
+	n := chaintest.New(2)
+	h := leaverAWindowLater(t, n)
+	var contact Contact
+	if succeed(t, ReadJSON(h.Dir.Path(FollowerContactFile), &contact)); contact.Key != h.Key.Public() || contact.Key == n.Keys[0].Public() {
+		t.Errorf("it starts with key %s, and asks for a ticket for %s", h.Key.Public(), contact.Key)
+	}
+	succeed(t, WriteJSON(h.Dir.Path(TicketFile), n.IssueTicket(n.OperatorKey, contact.Name, contact.Key)))
+	h, err := Load(h.Dir)
+	succeed(t, err)
+	succeed(t, h.CheckAdmission())
+}
+
+func TestARemovedValidatorFollowsAWindowLaterWithoutTheOperator(t *testing.T) {
+	known.Open(t, 3214, "has no ticket").Check(leaverAWindowLater(t, chaintest.New(2)).CheckAdmission())
 }
 
 func TestAHomeKeepsTheChartersThatItsStoreRecalls(t *testing.T) {

@@ -236,15 +236,16 @@ func (c Kit) Admit(folder string, operator chain.PrivateKey, follower home.Conta
 	}
 	ticket := g.IssueTicket(operator, follower.Name, follower.Key)
 	if err := g.NewestCharter().VerifyTicket(ticket); err != nil {
-		return "", fmt.Errorf("%w: have the follower choose another", err)
+		return "", fmt.Errorf("%w: have the follower choose another, or if that validator has left, first run barge charter show --checkpoint", err)
 	}
 	if !follower.Key.HasPrivateKey() { // Its revocation could be refused as the publishing of a secret.
 		return "", fmt.Errorf("the key of %s is not one that 'barge keygen' makes", follower.Name)
 	}
 	path = ticketPath(folder, follower.Name)
 	var earlier chain.Ticket
-	switch err := home.ReadJSON(path, &earlier); {
-	case err == nil && earlier.Key != ticket.Key:
+	err = home.ReadJSON(path, &earlier)
+	switch _, hasValidated := g.NewestCharter().NameOf(earlier.Key); {
+	case err == nil && earlier.Key != ticket.Key && !(hasValidated && home.HasLeft(g, follower.Name)):
 		return "", fmt.Errorf("another key has a ticket with the name %s, in %s: have the follower choose another", follower.Name, path)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return "", err

@@ -64,7 +64,7 @@ func (n *node) forwards(key chain.PrivateKey) []chain.Forward {
 
 func (n *node) eraseKeys(ctx context.Context) error {
 	warn := sync.OnceFunc(func() {
-		n.log.Warn("this node's only key has voted, and is erased a window after its last block; the node cannot start again then: "+home.HowToRejoin, "key", n.key())
+		n.log.Warn("this node's only key has voted, and is erased a window after its last block; to follow the chain after a later restart, "+home.HowToFollow, "key", n.key())
 	})
 	remote := n.remoteAttester(ctx, n.home.Handovers(vfs.Default))
 	for eraser := (keyEraser{home: n.home, log: n.log}); sleep(ctx, eraseEvery); {
