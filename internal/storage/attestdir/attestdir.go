@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"log/slog"
 	"maps"
 	"os"
 	"slices"
@@ -24,6 +25,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/sectors"
 )
 
 const (
@@ -73,9 +75,9 @@ type Slots struct {
 	unwritten atomic.Uint64
 }
 
-// NewSlots does not touch the disk.
+// NewSlots does not touch the disk. The slots of a bad sector count as empty, and can be filled again.
 func NewSlots(fs vfs.FS, folder string) *Slots {
-	return &Slots{fs: fs, folder: folder, waiting: map[uint64][]byte{}}
+	return &Slots{fs: sectors.Wrap(fs, slog.New(slog.DiscardHandler)), folder: folder, waiting: map[uint64][]byte{}}
 }
 
 func (s *Slots) place(height uint64) (path string, offset int64) {
