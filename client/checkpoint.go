@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -23,8 +24,9 @@ type checkpoint struct {
 
 	earlier atomic.Pointer[chain.Checkpoint] // has the file's orders, if they are from before that era
 
-	mu    sync.Mutex
-	saved knowledge
+	mu       sync.Mutex
+	saved    knowledge // at the last try
+	failedAt time.Time // if that has failed
 }
 
 // knowledge changes whenever a [chain.Checkpoint] would.
@@ -91,23 +93,29 @@ func (c *checkpoint) contents() []byte {
 	return now.Append(nil)
 }
 
-// keep writes the file if the genesis has learned something. A failure makes no answer of this run wrong, so it is only logged.
+// keep writes the file if the genesis has learned something. A failure makes no answer of this run wrong, so it is logged once, and later calls try again.
 func (c *checkpoint) keep() {
 	if c.path == "" {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if knowledgeOf(c.genesis) == c.saved {
+	const pause = time.Second
+	isRetry := knowledgeOf(c.genesis) == c.saved
+	if isRetry && (c.failedAt.IsZero() || time.Since(c.failedAt) < pause) {
 		return
 	}
+	c.failedAt = time.Time{}
 	err := c.recall() // Another process may know more. A damaged file is replaced.
 	if c.saved = knowledgeOf(c.genesis); errors.Is(err, chain.ErrNewerVersion) {
 		return
 	} else if !errors.As(err, new(*fs.PathError)) { // A file that cannot be read is not known to be damaged.
 		err = replaceFile(c.path, c.contents())
 	}
-	if err != nil {
+	if err == nil {
+		return
+	}
+	if c.failedAt = time.Now(); !isRetry {
 		slog.Warn("cannot keep the newest charter, so retired validators could mislead the next run", "checkpoint", c.path, "error", err)
 	}
 }

@@ -114,3 +114,19 @@ func TestAScanFromTheGenesisCrossesManyChartersWithOnePathForEachRun(t *testing.
 		}
 	})
 }
+
+func TestACheckpointThatCouldNotBeWrittenIsWrittenLater(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "late", "checkpoint")
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		c := must(startWith(file, n, node))
+		n.Amend(chaintest.ReplaceAll("a"))
+		must(c.Post(ctx, "a", []byte("x")))
+		must(0, os.Mkdir(filepath.Dir(file), 0o700))
+		time.Sleep(time.Second)
+		must(c.Post(ctx, "a", []byte("y")))
+		if begun := must(startWith(file, n, node)).Genesis().CharterBegun(); begun.ID != n.ID {
+			t.Errorf("before any request, its next run goes by charter %d", begun.Number)
+		}
+	})
+}

@@ -797,6 +797,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7301](the-manual-left-out-two-alerts-that-page.md) | The manual left out two alerts that page | fixed |
 | [7100](a-proxy-served-given-up-batches-though-its-nodes-had-the-order.md) | A proxy served given-up batches though its nodes had the order | fixed |
 | [7180](a-bad-sector-of-attestations-stayed-unseen.md) | A bad sector among the attestations stayed, and verify passed it | fixed |
+| [7181](a-failed-write-of-the-checkpoint-was-final.md) | A failed write of the checkpoint was not tried again | fixed |
 | [7143](equal-readers-that-came-at-once-evicted-each-other.md) | Equal readers that came at once evicted each other | fixed |
 | [7144](the-alert-of-the-quorum-fired-during-an-upgrade.md) | The alert of the quorum fired during an upgrade | fixed |
 | [7145](a-node-that-was-behind-closed-an-eventsource-for-good.md) | A node that was behind closed an EventSource for good | fixed |
