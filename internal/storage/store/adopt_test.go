@@ -167,3 +167,24 @@ func TestAnAdoptionDamagesNoEmptyBlockThatWasNeverHeld(t *testing.T) {
 	adopt(t, s)
 	fails(t, errorOf(s.Proof(2)), ErrSkipped)
 }
+
+func TestASkippedRepeatStaysSkippedThoughTwoEntriesAreLost(t *testing.T) {
+	bug, c, fs := known.Open(t, 7185, "damaged on disk"), newHistory(1), vfs.NewMem()
+	for height := 1; height <= 103; height++ {
+		if height == 5 {
+			c.add(0, c.blocks[2].Blobs()...)
+		} else {
+			c.add(0, c.blob(20))
+		}
+	}
+	s := c.open(t, fs, archive)
+	c.commitTo(t, s, 4)
+	c.jump(t, s, 100)
+	c.commitTo(t, s, 103)
+	ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
+	spoilEntries(t, c, fs, 2, 100)
+	s, _ = c.rebuilt(t, fs, archive)
+	if _, err := s.Proof(5); !errors.Is(err, ErrSkipped) {
+		bug.Errorf("a block that it never held gets: %v", err)
+	}
+}

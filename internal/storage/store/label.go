@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -159,6 +160,8 @@ func (s *Store) admit() error {
 		return s.fuse.readFailed(err)
 	case !slices.ContainsFunc(names, isNumbered) && !s.mayBeUnmounted(l):
 		return nil
+	case l == nil && s.hasOnlyBlobs(names):
+		return nil
 	case l == nil:
 		return s.admitUnlabelled()
 	case l.Genesis != s.genesis.Hash():
@@ -174,6 +177,17 @@ func (s *Store) admit() error {
 		}
 	}
 	return shorter(fmt.Sprintf("storage.keep = %q", l.Window))
+}
+
+// hasOnlyBlobs reports whether no index or catalog is left that another chain or release could use, and [Store.setAside] would keep every blob.
+func (s *Store) hasOnlyBlobs(names []string) bool {
+	index, err := s.fuse.fs.List(s.fuse.fs.PathJoin(s.fuse.dir, "index"))
+	if err != nil && !errors.Is(err, os.ErrNotExist) || slices.ContainsFunc(index, isNumbered) {
+		return false
+	}
+	return !slices.ContainsFunc(names, func(name string) bool {
+		return strings.HasSuffix(name, catalogSuffix) || isNumbered(name) && !strings.HasSuffix(name, segmentSuffix) && !(strings.HasSuffix(name, shelfSuffix) && s.options.Archive)
+	})
 }
 
 // checkIndexFormat fails only if there is an index in a format that this release does not know.

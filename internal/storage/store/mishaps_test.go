@@ -111,3 +111,22 @@ func TestAnArchiveServesTheUndescribedBlobsThatItGotWithoutTables(t *testing.T) 
 		t.Errorf("a blob that is on its disk is not served: %v", err)
 	}
 }
+
+func TestAStoreThatHasOnlyItsBlobsLeftStartsAndLosesNone(t *testing.T) {
+	for name, options := range map[string]Options{"as an archive": archive, "without that setting": {}} {
+		t.Run(name, func(t *testing.T) {
+			c, fs := newHistory(1), vfs.NewMem()
+			s := c.open(t, fs, archive)
+			ok(t, errors.Join(s.Commit(c.add(0, c.blob(3*leastVoid))), s.Close()))
+			ok(t, errors.Join(fs.Remove(s.catalog.path(0)), fs.RemoveAll(testDir+"/index"), fs.Remove(testDir+"/"+labelFile), fs.RemoveAll(testDir+"/witness")))
+
+			s, _ = c.rebuilt(t, fs, options)
+			c.jumpTo(t, s, 200)
+			ok(t, errors.Join(s.Prune(), s.Close()))
+			s = c.open(t, fs, archive)
+			ok(t, s.Widen())
+			adopt(t, s)
+			c.servesBlobs(t, s, 1, 1)
+		})
+	}
+}

@@ -39,7 +39,8 @@ func (s *Store) setAside(described location, height uint64) error {
 		}
 	}
 	committed, tooMany, err := s.segments.beforeNewest(described, max(maxUndescribed, mostStaged(s.genesis.NewestCharter())))
-	if err != nil || !tooMany && !s.mayHaveOnlyCopies() {
+	l, errLabel := s.readLabel() // Without it, nothing says that the store was no archive.
+	if err = cmp.Or(err, errLabel); err != nil || !tooMany && !s.mayHaveOnlyCopies() && l != nil {
 		return err
 	}
 	if err := s.moveAside(committed); err != nil {
