@@ -1,7 +1,9 @@
 package proxy
 
 import (
+	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
@@ -64,5 +66,18 @@ func TestAManifestCountsNoPieceOfAnotherBranch(t *testing.T) {
 		w.connect(kept)
 		time.Sleep(15 * time.Second) // The piece is not yet too old.
 		p.want(200, `"result":null`, p.getAll(w.postManifest(piece)))
+	})
+}
+
+func TestARepeatDoesNotHideAHeightThatTheProxyHasConfirmed(t *testing.T) {
+	run(t, func(w *world) {
+		time.Sleep(time.Second / 2) // The proxy then looks at the chain between two blocks.
+		p := w.start()
+		p.do("POST", "/altda/a/put", []byte("old"))
+		pointer := p.do("POST", "/altda/a/put", []byte("new")).body
+		p.want(200, "", p.do("POST", "/altda/a/put", []byte("old")))
+		height := binary.BigEndian.Uint64(pointer[len(pointer)-40:])
+		p.want(200, fmt.Sprintf(`"height":"%d"`, height), p.do("POST", "/celestia/a", []byte(`{"id":1,"method":"header.NetworkHead"}`)))
+		p.want(200, `"result":null`, p.getAll(int(height)))
 	})
 }

@@ -31,9 +31,10 @@ type watch struct {
 
 	mu      sync.Mutex
 	latest  chain.Certified
-	asOf    time.Time     // when the last look that succeeded began
-	triedAt time.Time     // when the last look began that succeeded or had all its time
-	posted  uint64        // the height of the last post that was answered
+	asOf    time.Time // when the last look that succeeded began
+	triedAt time.Time // when the last look began that succeeded or had all its time
+	posted  uint64    // the greatest height of a post that was answered in postEra
+	postEra chain.Era
 	unsaved uint64        // the highest that was answered without the store
 	seen    []uint64      // the heights after the last looks, of which the first is due
 	still   time.Duration // for how long looks have shown no new block
@@ -110,10 +111,14 @@ func (w *watch) joinLook(ctx context.Context) <-chan singleflight.Result {
 
 func eraOf(b chain.Certified) chain.Era { return b.Certificate().Era }
 
+// noteCommitted takes a repeat's height too, which may be old.
 func (w *watch) noteCommitted(height uint64) {
+	era := w.client.Era()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.posted = height
+	if era > w.postEra || height > w.posted {
+		w.posted, w.postEra = height, era
+	}
 }
 
 func (w *watch) noteUnsaved(height uint64) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -248,4 +249,21 @@ func TestAShortPointerIsRestored(t *testing.T) {
 			wantMeaning(t, node, "b", pointer, nil, client.ErrUnavailable)
 		}
 	})
+}
+
+func TestARestoredPayloadIsServedInABusyNamespace(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		data := randomBytes(chain.MaxBlobSize + 100)
+		pointer := fmt.Sprintf("%#x", ask(n.Add(), "POST /altda/a/put", data).want(t, http.StatusOK).body)
+		chosen := branch(n)
+		defer chosen.Close()
+		node := chosen.Add()
+		must(node.Post(t.Context(), "a", masked(data)[0].Bytes()))
+		for range 9 {
+			must(node.PostBatch(t.Context(), "a", slices.Collect(slices.Chunk(randomBytes(128*16), 16))...))
+		}
+		ask(node, "POST /altda/a/put", data).want(t, http.StatusOK)
+		ask(node, "POST /altda/a/restore/"+pointer, nil).want(t, http.StatusOK)
+		wantMeaning(t, node, "a", pointer, data, "")
+	}, func(p *chain.Params) { p.MaxBlobs = 2048 })
 }
