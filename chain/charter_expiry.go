@@ -19,6 +19,17 @@ func (ch *Charter) HasExpiredBy(height uint64, uptime time.Duration) bool {
 	return next != nil && height > next.From && next.windowLeftBefore(ch.Retention.Duration, height, uptime) < 0
 }
 
+// IsBeyondOrdersBy is [Charter.HasExpiredBy] for ch and all before it, which may have had longer retentions.
+// Only then have its blocks expired, and no order can return to it.
+func (ch *Charter) IsBeyondOrdersBy(height uint64, uptime time.Duration) bool {
+	for ; ch != nil; ch = ch.previous {
+		if !ch.HasExpiredBy(height, uptime) {
+			return false
+		}
+	}
+	return true
+}
+
 // windowLeftBefore is [Genesis.WindowLeft] for the last block before ch, or a little more. It needs only ch's link, which everybody has.
 //
 // It goes by the uptime, to which each block since the announcement has added two intervals at most.

@@ -173,6 +173,12 @@ func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ e
 	if unknown != nil || inForce.Number == 0 {
 		return nil, nil
 	}
+	erasing.Lock()
+	defer erasing.Unlock()
+	readyAt, err := h.readiness()
+	if err != nil {
+		return nil, err
+	}
 	network := h.NetworkKeyUnder(inForce)
 	current, hasLeft := network.Public(), inForce.IndexOfName(h.Config.Name) < 0
 	var failures []error // One file that cannot be read or erased keeps no other key on the disk.
@@ -188,8 +194,11 @@ func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ e
 			}
 			continue
 		}
+		if at, wasReady := readyAt[key.Public()]; wasReady && height <= at+longestReadiness {
+			continue
+		}
 		last, isCurrent := h.lastUse(key.Public()), key.Public() == current
-		if last == nil || !last.HasExpiredBy(height, uptime) || h.owesHandover(key.Public()) || isCurrent && !(hasLeft && h.HasRetired(current, height)) {
+		if last == nil || !last.IsBeyondOrdersBy(height, uptime) || h.owesHandover(key.Public()) || isCurrent && !(hasLeft && h.HasRetired(current, height)) {
 			continue
 		}
 		if err = eraseTarget(path); err == nil && path == h.Dir.Path(KeyFile) && !isCurrent {

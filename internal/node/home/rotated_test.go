@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -143,5 +144,37 @@ func TestANodeWithASignerTakesNoSpareKeyForTheOneThatItHasLost(t *testing.T) {
 	succeed(t, os.Remove(h.Dir.Path(KeyFile)))
 	if _, err := Load(h.Dir); err == nil || !strings.Contains(err.Error(), KeyFile) {
 		t.Errorf("it loads with: %v", err)
+	}
+}
+
+func TestNoKeyIsErasedWhileAnOrderCanReturnToItsCharter(t *testing.T) {
+	n := chaintest.New(2)
+	h := firstHome(t, n, "")
+	tip := n.Anchor()
+	for _, edit := range []func(*chain.Motion){
+		func(m *chain.Motion) { m.Retention.Duration = 2 * time.Hour },
+		func(m *chain.Motion) { m.Validators = m.Validators[1:] },
+	} {
+		var blocks []chain.Block
+		blocks, n = n.Amend(tip, edit)
+		tip = blocks[len(blocks)-1].Header().Anchor()
+	}
+	if erased, err := h.EraseRetiredKeys(tipAt(h.Genesis, 24*3600)); len(erased) > 0 || err != nil {
+		t.Errorf("after one day of the first charter's 18 it erases %v: %v", erased, err)
+	} else if len(passWindow(t, h)) != 1 {
+		t.Error("it never erases the key")
+	}
+}
+
+func TestNoKeyIsErasedWhileItsReadinessCounts(t *testing.T) {
+	n := chaintest.New(2)
+	h := firstHome(t, n, "")
+	n.Amend(n.Anchor(), func(m *chain.Motion) { m.Validators = m.Validators[1:] })
+	const height = 1 << 29
+	succeed(t, h.NoteReadiness(n.SignReadiness("v000", h.Key, h.Key, chain.Anchor{Height: height})))
+	if erased, err := h.EraseRetiredKeys(tipAt(h.Genesis, height+chain.CharterDelay+8)); len(erased) > 0 || err != nil {
+		t.Errorf("it erases %v: %v", erased, err)
+	} else if len(passWindow(t, h)) != 1 {
+		t.Error("it never erases the key")
 	}
 }

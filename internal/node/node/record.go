@@ -36,6 +36,7 @@ func newLocalVault(h *home.Home, disk vfs.FS, log *slog.Logger) *localVault {
 		v.record, frames, err = openRecord(h, disk, log)
 		return v.record, frames, err
 	})
+	v.NoteReadiness = h.NoteReadiness
 	return v
 }
 

@@ -91,6 +91,15 @@ type remoteVault struct {
 	*signer.Remote
 	*signerlink.Client
 	voidMarks func() error
+	home      *home.Home
+}
+
+// SignReadiness has the node keep its network key, as the signer keeps the voting key.
+func (v remoteVault) SignReadiness(g *chain.Genesis, r chain.Readiness) (chain.Readiness, error) {
+	if err := v.home.NoteReadiness(r); err != nil {
+		return r, err
+	}
+	return v.Remote.SignReadiness(g, r)
 }
 
 // Open voids the node's own marks before anything can be signed, and no sooner. A signer
@@ -116,7 +125,7 @@ func (n *node) openVault(ctx context.Context, disk vfs.FS) (vault, error) {
 	if n.signer, err = signerlink.Dial(ctx, h.Config.Signer.Address, key, n.log); err != nil {
 		return nil, err
 	}
-	return remoteVault{signer.NewRemote(n.signer, n.lastCommit), n.signer, sync.OnceValue(h.VoidNodeMarks)}, nil
+	return remoteVault{signer.NewRemote(n.signer, n.lastCommit), n.signer, sync.OnceValue(h.VoidNodeMarks), h}, nil
 }
 
 func (n *node) lastCommit() *chain.Proof {

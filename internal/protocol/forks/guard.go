@@ -220,7 +220,7 @@ func (g *Guard) Accept(c chain.Certified) bool {
 // and no order goes back so far. So a rival or an era that they sign proves nothing about the chain, and stops nobody.
 func (g *Guard) isOfRetiredKeys(commit chain.Proof) bool {
 	h := g.watch.highest.Header
-	return h != nil && g.env.Charter.CharterAt(commit.Header.Height).HasExpiredBy(h.Height, h.Uptime)
+	return h != nil && g.env.Charter.CharterAt(commit.Header.Height).IsBeyondOrdersBy(h.Height, h.Uptime)
 }
 
 // HoldsGivenUp returns the height of the named block, if this node has blocks above it that the order gives up.

@@ -48,6 +48,9 @@ type Keys func(chain.PublicKey) (chain.PrivateKey, error)
 
 // Keeper is a [Vault] in this process.
 type Keeper struct {
+	// NoteReadiness, unless it is nil, must succeed before one is signed.
+	NoteReadiness func(chain.Readiness) error
+
 	keys    Keys
 	openLog func() (MarkedLog, [][]byte, error)
 
@@ -148,6 +151,11 @@ func (k *Keeper) nameCharter() error {
 
 // SignReadiness implements [Vault].
 func (k *Keeper) SignReadiness(g *chain.Genesis, r chain.Readiness) (chain.Readiness, error) {
+	if k.NoteReadiness != nil {
+		if err := k.NoteReadiness(r); err != nil {
+			return r, err
+		}
+	}
 	key, err := k.keys(r.Member.VotingKey)
 	if err != nil {
 		return r, err
