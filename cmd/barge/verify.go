@@ -32,11 +32,10 @@ func verifyCommand() *cobra.Command {
 		GroupID: groupRun,
 		Short:   "Check a stopped node's whole disk",
 		Long: `Verify checks every header against its parent, every certificate against the
-genesis, every blob against its commitment, and the attestations and a validator's
-signing log against their checksums. It changes nothing, and exits with 1 if it
-finds damage or cannot read something. It says which of the two, and what to do.
-It exits with 5 if it finds no damage, but the home lacks the charters to check
-some certificates.`,
+genesis, every blob against its commitment, the charters, the attestations and a
+validator's signing log. It changes nothing, and exits with 1 if it finds damage
+or cannot read something. It says which of the two, and what to do. It exits with
+5 if it finds no damage, but the home lacks the charters to check some certificates.`,
 		Example: "  barge verify --home devnet/v000\n  barge verify --home devnet/v000 --json | jq .damage",
 		Args:    cobra.NoArgs,
 		RunE: onStoppedNode(&dir, func(cmd *cobra.Command, h *home.Home) error {
@@ -75,7 +74,7 @@ type diskReport struct {
 func verifyDisk(out io.Writer, h *home.Home, asJSON bool) error {
 	var r diskReport
 	errStore := r.checkStore(h)
-	err := errors.Join(errStore, r.checkLog(h), checkAttestations(h))
+	err := errors.Join(errStore, r.checkLog(h), checkCharters(h), checkAttestations(h))
 	if err == nil && r.Unchecked > 0 {
 		err = exitError{exitTryAgain, fmt.Errorf("all headers and blobs are sound, but the certificates of %d blocks cannot be checked, since this home lacks their charter: "+
 			"start the node, which fetches it, or says that an order has given those blocks up", r.Unchecked)}
@@ -173,4 +172,12 @@ func checkAttestations(h *home.Home) error {
 		return fmt.Errorf("attestations are damaged in %d files, such as %s: start the node, and it fetches those that its peers have", len(paths), paths[0])
 	}
 	return nil
+}
+
+func checkCharters(h *home.Home) error {
+	paths, err := h.DamagedCharters()
+	if err == nil && len(paths) > 0 {
+		return fmt.Errorf("%d files of the charters are damaged, such as %s: start the node, and it mends them from its other copy or its peers", len(paths), paths[0])
+	}
+	return err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/storage/attestdir"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
@@ -50,5 +51,29 @@ func TestVerifyFindsDamagedAttestations(t *testing.T) {
 	data[len(data)-1]++
 	if err := errors.Join(os.WriteFile(path, data, 0o600), verifyDisk(io.Discard, h, false)); err == nil || !strings.Contains(err.Error(), "attestations are damaged") {
 		t.Errorf("it ends with %v", err)
+	}
+}
+
+func TestVerifyFindsADamagedCopyOfALinkOrAHandoverUntilItIsMended(t *testing.T) {
+	for _, name := range []string{"1.link", "1.handover"} {
+		n := chaintest.New(2, chaintest.WithBLSKeys)
+		h := &home.Home{Dir: home.Dir(t.TempDir()), Genesis: n.Genesis, Key: n.Keys[0]}
+		if err := store.Shorten(vfs.Default, h.Dir.Store(), h.Genesis, store.Options{}); err != nil { // It makes an empty one.
+			t.Fatal(err)
+		}
+		_, next := n.Amend(n.Anchor(), func(m *chain.Motion) { m.Validators = m.Validators[:1] })
+		charters, err := h.OpenCharters(vfs.Default)
+		handovers := h.Handovers(vfs.Default)
+		if err := errors.Join(err, charters.Keep(h.Genesis), handovers.Keep(next.Charter, n.Attest(next.Link().Header.Header()).Attestation()), verifyDisk(io.Discard, h, false)); err != nil {
+			t.Fatal(err)
+		}
+		err = os.WriteFile(filepath.Join(h.Dir.Store(), home.ChartersDir, name), make([]byte, 300), 0o600)
+		if err := errors.Join(err, verifyDisk(io.Discard, h, false)); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("with %s damaged it ends with %v", name, err)
+		}
+		charters, err = h.OpenCharters(vfs.Default)
+		if err := errors.Join(err, charters.Complete(h.Genesis), handovers.Mend(h.Genesis), verifyDisk(io.Discard, h, false)); err != nil {
+			t.Errorf("after a start: %v", err)
+		}
 	}
 }

@@ -790,6 +790,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6900](two-writers-of-a-charter-stopped-a-node.md) | Two writers of one charter stopped a node | fixed |
 | [6901](a-follower-with-another-genesis-waited.md) | A follower with another network's genesis waited for ever | fixed |
 | [7001](a-returning-validator-erased-its-ready-key.md) | A validator that was being added again erased the key that it had called ready | fixed |
+| [7063](verify-passed-destroyed-charters.md) | Verify passed destroyed charters, and no node mended a hand-over | fixed |
 | [7064](a-shorter-retention-erased-a-key-early.md) | After the retention had fallen, a key was erased while an order could need it | fixed |
 | [7065](a-new-index-destroyed-a-volume-that-came-back.md) | A new index destroyed the blobs of a volume that came back | fixed |
 | [7033](a-repeat-hid-a-height-that-the-proxy-had-confirmed.md) | A repeat hid a height that the proxy had confirmed | fixed |

@@ -81,3 +81,12 @@ func RoleUnder(ch *chain.Charter, key chain.PublicKey) Role {
 	}
 	return Follower
 }
+
+// DamagedCharters returns the files of links, orders and hand-overs that are.
+func (h *Home) DamagedCharters() ([]string, error) {
+	paths, err := charterdir.Damaged(vfs.Default, h.Genesis, h.charterFolders()...)
+	for ch := h.Genesis.CharterNumbered(1); ch != nil; ch = ch.Successor() {
+		paths = append(paths, h.Handovers(vfs.Default).Damaged(ch)...)
+	}
+	return paths, err
+}

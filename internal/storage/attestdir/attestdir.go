@@ -56,8 +56,12 @@ func (e Entry) encode() []byte {
 	return slot
 }
 
+func isIntact(slot []byte) bool {
+	return len(slot) == slotSize && binary.BigEndian.Uint32(slot) == crc32.ChecksumIEEE(slot[4:])
+}
+
 func decode(slot []byte, height uint64) (_ Entry, ok bool) {
-	if len(slot) != slotSize || binary.BigEndian.Uint32(slot) != crc32.ChecksumIEEE(slot[4:]) {
+	if !isIntact(slot) {
 		return Entry{}, false
 	}
 	a, err := chain.DecodeAttestation(slot[headSize:min(slotSize, headSize+int(binary.BigEndian.Uint16(slot[5:])))])

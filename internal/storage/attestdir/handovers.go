@@ -1,7 +1,9 @@
 package attestdir
 
 import (
+	"errors"
 	"fmt"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -53,4 +55,25 @@ func (h Handovers) Lacks(to *chain.Charter) bool {
 	}
 	_, found := h.Get(to)
 	return !found
+}
+
+// Damaged returns the copies of a charter's hand-over that are there, and cannot be read or fail their checksum.
+func (h Handovers) Damaged(to *chain.Charter) (paths []string) {
+	for _, folder := range h.Folders {
+		path := h.FS.PathJoin(folder, handoverFile(to))
+		if data, err := durable.ReadFile(h.FS, path); !errors.Is(err, os.ErrNotExist) && !isIntact(data) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// Mend replaces each damaged copy of which there is a sound one.
+func (h Handovers) Mend(g *chain.Genesis) (err error) {
+	for to := g.CharterNumbered(1); to != nil; to = to.Successor() {
+		if a, found := h.Get(to); found && len(h.Damaged(to)) > 0 {
+			err = errors.Join(err, h.Keep(to, a))
+		}
+	}
+	return err
 }

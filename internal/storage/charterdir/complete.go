@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
 )
 
@@ -57,4 +59,37 @@ func distinct(notes []*chain.Change) (each []*chain.Change) {
 		}
 	}
 	return each
+}
+
+// Damaged returns the copies of links and orders in some folders that are there, and prove nothing. [Dir.Complete] writes them again.
+func Damaged(fs vfs.FS, g *chain.Genesis, folders ...string) (paths []string, _ error) {
+	check := func(name string, isSound func([]byte) bool) error {
+		copies, err := (&Dir{fs: fs, folders: folders}).read(name)
+		for i, data := range copies {
+			if data != nil && !isSound(data) {
+				paths = append(paths, fs.PathJoin(folders[i], name))
+			}
+		}
+		return err
+	}
+	var err error
+	var earlier []chain.Link
+	for ch := g.CharterNumbered(0); ch != nil && err == nil; ch = ch.Successor() { // The newest may have a link whose every copy is damaged.
+		if ch.Number > 0 {
+			earlier = append(earlier, ch.Link())
+		}
+		err = check(linkFile(ch.Number+1), func(data []byte) bool {
+			l, err := chain.DecodeLink(data)
+			if next := ch.Successor(); err == nil && (next == nil || !bytes.Equal(data, next.Link().Append(nil))) {
+				err = g.Copy().Remember(append(earlier, l)...)
+			}
+			return err == nil || errors.Is(err, chain.ErrNewerVersion) || errors.Is(err, chain.ErrUnknownCharter)
+		})
+	}
+	for _, o := range g.Orders() {
+		if o.IsSigned() && err == nil {
+			err = check(orderFile(o), func(data []byte) bool { return bytes.Equal(data, o.Append(nil)) })
+		}
+	}
+	return paths, err
 }
