@@ -818,6 +818,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7153](a-replay-that-comes-first-makes-a-writer-a-stranger.md) | A replay that comes first makes a writer a stranger | open |
 | [7261](the-verifier-kept-a-void-first-charter.md) | The verifier kept a void first charter | fixed |
 | [7101](a-token-in-a-url-went-in-the-clear.md) | A token in a URL went in the clear | fixed |
+| [7147](a-validator-with-a-wrong-clock-said-that-it-votes.md) | A validator with a wrong clock said that it votes | fixed |
 | [7262](a-short-pointer-could-not-be-restored.md) | A short pointer could not be restored | fixed |
 | [7263](celestias-get-served-another-writers-blob.md) | Celestia's `blob.Get` served another writer's blob | fixed |
 | [7264](get-would-print-a-newer-manifest.md) | `barge get` would print a newer manifest as the data | fixed |

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
 // disablements keep a node that runs from voting for a fresh block, for a while.
@@ -91,5 +92,17 @@ func TestAValidatorThatMissesAFewBlocksIsStillRoomForPosts(t *testing.T) {
 				w.fail("posts are refused: %s", reason)
 			}
 		}
+	})
+}
+
+func TestAValidatorThatCannotVoteDoesNotSayThatItVotes(t *testing.T) {
+	whileDisabled(t, 0, func(w *world) {
+		for id, n := range w.nodes[:4] {
+			if s := n.process.replica.Status(); (s.State == replica.Live && s.Counts()) != (id > 0) {
+				w.fail("validator %d is %s, and voting is %t: %s", id, s.State, s.Counts(), s.Reason)
+			}
+		}
+		w.run(25 * time.Second)
+		w.until("it votes again", func() bool { return w.nodes[0].process.replica.Status().Counts() })
 	})
 }

@@ -142,7 +142,7 @@ func (n *node) Status() client.Status {
 	s := n.view.status()
 	status := client.Status{
 		Name: n.home.Config.Name, Role: string(n.role()), Key: n.key(), State: client.State(s.State), Reason: s.Reason,
-		Round: s.Round, Proposer: cmp.Or(s.Charters.Charter, n.charter()).Validators[s.Proposer].Name, Voting: s.Voting, Floor: s.Floor,
+		Round: s.Round, Proposer: cmp.Or(s.Charters.Charter, n.charter()).Validators[s.Proposer].Name, Voting: s.Counts(), Floor: s.Floor,
 		GenesisHash: n.home.Genesis.Hash(), Peers: s.Peers, Upstream: s.Upstream, Streams: s.Streams, StreamBytes: s.StreamBytes,
 		PendingBlobs: s.PendingBlobs, Offers: s.Offers, Rebuild: n.rebuildProgress(), CannotCommit: s.CannotCommit, NoRoom: s.NoRoom, Order: n.order.Order,
 		EarlierOrders: n.earlierOrders(),

@@ -81,7 +81,7 @@ func (n *node) obeyRecovery(ctx context.Context, patience time.Duration) error {
 // An order that fails is withdrawn, since the operator goes on to the next validator.
 func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience time.Duration) (failure string) {
 	isSound := func() bool {
-		s := n.Status()
+		s := n.view.status()
 		return s.Voting && !strings.Contains(s.Reason, "barge recover") && !n.isBeyondRecovery(ctx) && ctx.Err() == nil
 	}
 	_ = n.takeSignersRefusal() // An earlier one is not about this order.
@@ -102,7 +102,7 @@ func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience 
 	case why := <-refused:
 		return why
 	case isNeeded := <-needed:
-		if s := n.Status(); !isNeeded && s.Voting {
+		if s := n.Status(); !isNeeded && n.view.status().Voting {
 			return "it votes, and has nothing to recover from"
 		} else if !isNeeded && strings.Contains(s.Reason, signer.ErrMute.Error()+": ") {
 			return "it cannot use its signing record now: " + s.Reason

@@ -105,7 +105,7 @@ func (r registry) addStatus(n *node) {
 	}
 	status := n.view.status
 	r.gauge("round", "The round of the height being decided.", func() int { return status().Round })
-	r.gauge("voting", "1 if this node is a validator that may sign.", func() int { return one(status().Voting) })
+	r.gauge("voting", "1 if this node is a validator that votes for new blocks.", func() int { return one(status().Counts()) })
 	for _, v := range n.home.Charter().Validators {
 		r.gauge("awaited", "1 while validators whose starts are not proved wait for this one's answer, or for barge resume.", func() int {
 			s := status()

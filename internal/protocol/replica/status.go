@@ -50,11 +50,15 @@ type Status struct {
 // Signing says whether a validator signs, and what holds it back.
 type Signing struct {
 	Voting   bool
+	Abstains bool          // from the blocks that the others commit, although it may sign
 	HasTurn  bool          // at this height or the next two, and the others could go on without it
 	Floor    uint64        // if it is still ahead: the height through which nothing is signed
 	Resume   *chain.Resume // the order that would end the wait of starts that are not proved, if it knows of any
 	Slowness float64       // see [timing.Slowness.Factor]
 }
+
+// Counts reports whether a quorum can count on the validator. Operators see this as "voting".
+func (s Signing) Counts() bool { return s.Voting && !s.Abstains }
 
 // Refusals says why posts are refused at once, if they are.
 type Refusals struct {
@@ -115,7 +119,11 @@ func (r *Replica) Status() Status {
 		s.addReasons(fmt.Sprintf("not voting until %s after its start under a new order", timing.OrderWait))
 	}
 	v := r.validator.Status(s.State == Stalled)
-	s.Signing, s.Offers = Signing{v.Voting, v.Voting && hasTurn(r.env, r.heights, r.peers), v.Floor, v.Resume, r.env.Slowness.Factor()}, v.Offers
+	abstains := v.Voting && s.State == Live && r.validator.Abstains()
+	if abstains {
+		s.addReasons("not voting for new blocks, since its clock is wrong or its store cannot check them")
+	}
+	s.Signing, s.Offers = Signing{v.Voting, abstains, v.Voting && hasTurn(r.env, r.heights, r.peers), v.Floor, v.Resume, r.env.Slowness.Factor()}, v.Offers
 	s.StreamBytes += v.Bytes
 	s.addReasons(v.Reasons...)
 	return s
