@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"iter"
 	"net/http"
@@ -138,5 +139,21 @@ func TestAFrameThatWasSavedInAStallIsServedAfterIt(t *testing.T) {
 		if height := (confirmed{frame: f}).height(); !p.archives["a"].Offers(height) {
 			t.Errorf("height %d is not held: %+v", height, p.report())
 		}
+	})
+}
+
+func TestADistantStoreGivesARestoredPayloadWithinASecond(t *testing.T) {
+	run(t, func(w *world) {
+		kept := w.newChain()
+		kept.Enter(1000)
+		lost := w.start(func(c *Config) { c.Archive = must(objects.OpenFolder(w.disk, "lost")) })
+		f := lost.put(2 * chain.MaxBlobSize)
+		lost.stop()
+		w.moveTo(kept)
+		p := w.start((&farStore{Store: w.store, delay: 50 * time.Millisecond}).use)
+		p.want(200, "", p.do("POST", "/altda/a/put", f.data))
+		p.want(200, "", p.do("POST", fmt.Sprintf("/altda/a/restore/%#x", f.pointer), nil))
+		time.Sleep(5 * time.Minute)
+		p.wantFrames(time.Second, f, f)
 	})
 }

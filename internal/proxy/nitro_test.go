@@ -166,3 +166,14 @@ func TestAReadIsProvedForACallThatAlsoNamesTheCertificatesHash(t *testing.T) {
 		must(0, call("generateReadPreimageProof", fmt.Sprintf("%#x", hash.Sum(nil)), "0x0", certificate).has(`"proof":"0x010203"`))
 	})
 }
+
+func TestAProxyWithASlowStoreRefutesACertificateByANoteInAnotherNamespace(t *testing.T) {
+	runAttested(t, func(w *world) {
+		p := w.start((&farStore{Store: w.store, delay: 900 * time.Millisecond}).use)
+		certificate := certificateOf(w.nitroAtNode())
+		const charterAt = 2 + 2*53
+		madeUp := fmt.Sprintf("%s%016x%s", certificate[:charterAt], 7, certificate[charterAt+16:])
+		call := w.scopedBy(func(path string, body []byte) answer { return p.do("POST", path+"&notes=notes", body) })
+		check(t, call("generateCertificateValidityProof", madeUp).has(`"proof":"0x00`))
+	})
+}

@@ -34,11 +34,15 @@ func (b backend) Post(w http.ResponseWriter, r *http.Request, u connector.Upload
 	ctx, cancel := context.WithTimeout(r.Context(), postTimeout+time.Duration(len(pieces))*b.watch.interval)
 	defer cancel()
 	go b.cancelInStall(ctx, cancel)
-	posted, blobs, err := b.commit(ctx, chain.Namespace(r.PathValue("namespace")), pieces)
+	ns := chain.Namespace(r.PathValue("namespace"))
+	posted, blobs, err := b.commit(ctx, ns, pieces)
 	if err != nil {
-		return connector.Posted{}, b.postFailure(err)
+		return connector.Posted{}, b.postFailure(ns, err)
 	}
 	b.watch.noteCommitted(posted.Height)
+	if ns != b.namespace { // It is a challenger's note, which is no part of the rollup's archive.
+		return posted, nil
+	}
 	saving, stop := context.WithTimeout(r.Context(), postTimeout)
 	defer stop()
 	// The rollup goes on without the store. The height then counts as missing until it has been fetched.
@@ -119,13 +123,13 @@ func (p *Proxy) cancelInStall(ctx context.Context, cancel context.CancelFunc) {
 }
 
 // postFailure says "unavailable" of all but a refusal of the proxy's own key or token, since that code allows that the frame may yet be committed.
-func (b backend) postFailure(err error) error {
+func (b backend) postFailure(ns chain.Namespace, err error) error {
 	b.warn("a post has failed", err)
 	switch isRefused := errors.Is(err, client.ErrUnauthorized) || errors.Is(err, client.ErrForbidden); {
 	case isRefused && b.cfg.Client.Key != nil:
-		return reply.Refuse(client.ErrForbidden, "The nodes refuse this proxy's key. Have %s registered as a writer of %s.", b.cfg.Client.Key.Public(), b.namespace)
+		return reply.Refuse(client.ErrForbidden, "The nodes refuse this proxy's key. Have %s registered as a writer of %s.", b.cfg.Client.Key.Public(), ns)
 	case isRefused:
-		return reply.Refuse(client.ErrForbidden, "The nodes refuse this proxy's posts to %s. Start it with a writer's --key, or with their token in $BARGE_TOKEN.", b.namespace)
+		return reply.Refuse(client.ErrForbidden, "The nodes refuse this proxy's posts to %s. Start it with a writer's --key, or with their token in $BARGE_TOKEN.", ns)
 	}
 	return reply.Refuse(client.ErrUnavailable, "The frame is not known to be committed, but it may yet be. Send the same bytes again. The proxy's log says what the nodes answered.")
 }

@@ -789,15 +789,17 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6851](a-busy-chain-refuses-a-sound-charter.md) | A busy chain refuses a charter that needs a distant validator | open |
 | [6900](two-writers-of-a-charter-stopped-a-node.md) | Two writers of one charter stopped a node | fixed |
 | [6901](a-follower-with-another-genesis-waited.md) | A follower with another network's genesis waited for ever | fixed |
+| [7030](a-proxy-looked-for-a-note-in-the-rollups-archive.md) | A proxy looked for a note in the rollup's archive | fixed |
+| [7032](a-restored-payload-with-a-late-manifest-got-503.md) | A restored payload with a late manifest got 503 | fixed |
 | [7001](a-returning-validator-erased-its-ready-key.md) | A validator that was being added again erased the key that it had called ready | fixed |
 | [7063](verify-passed-destroyed-charters.md) | Verify passed destroyed charters, and no node mended a hand-over | fixed |
 | [7064](a-shorter-retention-erased-a-key-early.md) | After the retention had fallen, a key was erased while an order could need it | fixed |
 | [7065](a-new-index-destroyed-a-volume-that-came-back.md) | A new index destroyed the blobs of a volume that came back | fixed |
 | [7033](a-repeat-hid-a-height-that-the-proxy-had-confirmed.md) | A repeat hid a height that the proxy had confirmed | fixed |
+| [7034](a-restored-payload-came-too-late-from-a-bucket.md) | A restored payload came too late from a bucket | fixed |
 | [7035](a-restored-payload-got-503-in-a-busy-namespace.md) | A restored payload got 503 in a busy namespace | fixed |
 | [7140](a-buckets-passing-errors-counted-as-damage.md) | A bucket's passing errors counted as damage | fixed |
 | [7141](given-up-blocks-counted-as-damage.md) | Given-up blocks counted as damage | fixed |
-| [7142](a-restored-payload-with-a-late-manifest-got-503.md) | A restored payload with a late manifest got 503 | fixed |
 | [7260](a-node-can-lack-the-pieces-of-a-celestia-height.md) | A node can lack the pieces of a Celestia height | open |
 | [7300](a-container-restarted-a-twin.md) | The container's command restarted a node whose key ran elsewhere | fixed |
 | [7301](the-manual-left-out-two-alerts-that-page.md) | The manual left out two alerts that page | fixed |
