@@ -31,6 +31,9 @@ func (b backend) Reposted(ctx context.Context, ns chain.Namespace, commitment ch
 			mu.Lock()
 			defer mu.Unlock()
 			receipts = append(receipts, found...)
+			if found[0].Commitment == commitment && found[0].Size < chain.MaxBlobSize { // Any copy of it will do.
+				cancel()
+			}
 			time.AfterFunc(otherAfter, cancel) // A liar may have named a first piece that no manifest follows.
 		}
 	}

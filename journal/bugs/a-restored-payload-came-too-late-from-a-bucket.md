@@ -9,6 +9,6 @@
 
 **Cause.** The proxy read all 257 blocks after the first piece before it looked for the manifest among them.
 
-**Fix.** That of [bug 7032](a-restored-payload-with-a-late-manifest-got-503.md): it looks the manifest up directly.
+**Fix.** That of [bug 7032](a-restored-payload-with-a-late-manifest-got-503.md): it looks the manifest up directly. It also stops at the first copy that it finds, and no longer reads the payload twice if the manifest is the pointer's own.
 
 **Cost.** None.

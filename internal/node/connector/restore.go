@@ -94,7 +94,7 @@ func (h *Host) copyFrom(ctx context.Context, ns chain.Namespace, sought chain.Ha
 			continue
 		}
 		frame, err := h.frameAt(ctx, blob, p)
-		if err == nil && p.payload {
+		if err == nil && blob.Commitment != p.commitment {
 			err = h.checkMask(ctx, frame)
 		}
 		if !errors.Is(err, client.ErrNotFound) {
