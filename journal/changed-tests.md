@@ -352,3 +352,5 @@ Three tests of the verifier changed with it:
 In `TestABatchThatOneScopeSkippedIsSkippedUnderTheNext` the second scope now names the first, and must be refused without it. As marked, it wanted the opposite of `TestAScopeSparesTheBatchesBeforeItsFirst` for the same request.
 
 `TestOnlyAWriterRestoresAPointerAndOnlyThatOne` wanted 400 for restoring a short pointer, which was bug 7262. It now wants 401 for a stranger who tries that.
+
+`TestAnArchiveDoesNotBeginWhereAnOrdinaryContactDoes` and `TestAnArchiveDoesNotBeginWhereAStrangerDoes` forbade a jump for a minute in the very scene in which the marked test of bug 449 demanded one. Each now lists one more contact, which is down, and forbids the jump for the same minute. **They ask for less where all contacts have pruned the block.**

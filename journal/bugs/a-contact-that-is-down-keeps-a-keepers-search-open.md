@@ -10,4 +10,5 @@
 **Cause.** The search ends only when every contact has said that it lacks the blocks.
 
 **Failed attempt.** The search stopped waiting for an unreached contact after half an hour. The test then passed. But a node whose twin is down for longer then answers 410, which is final, for a blob inside its own window that the twin holds, and that it later serves. That trades a delay for a wrong answer, at any limit, so it was taken back.
+**So no fix is possible.** A contact that is gone for good and one that returns tomorrow with the blocks are equally silent.
 Only the operator knows that a contact is gone for good, and says so by taking it off the list.

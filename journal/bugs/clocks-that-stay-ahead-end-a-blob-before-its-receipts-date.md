@@ -10,3 +10,5 @@
 **Cause.** The receipt is dated by the wrong clocks, and no node knows the true date.
 
 **No fix is possible without another source of time.** Take a run in which all clocks are five minutes ahead, and the same run five minutes later with right clocks. Every node sees the same in both. The second must refuse the blob when its clock shows the receipt's date, so the first does too.
+
+Serving every blob for some time past its date was weighed too. It covers only clocks that are ahead by less than that, and breaks B5 by as much on every healthy chain.

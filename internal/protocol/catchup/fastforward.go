@@ -90,7 +90,7 @@ func (j *fastForward) refused(r *request, reply Checked) bool {
 	}
 	c := j.scout.find(p.key)
 	if c != nil && !r.optional && (reply.pruned || r.first == s.tip+1) {
-		c.lacks, c.leftAt = r.first, time.Time{}
+		c.lacks, c.leftAt, c.pruned = r.first, time.Time{}, reply.pruned && reply.search == 0
 		c.passed = reply.height >= r.first && (reply.archive || c.always && !reply.pruned)
 	}
 	switch {
@@ -122,7 +122,7 @@ func (j *fastForward) refused(r *request, reply Checked) bool {
 }
 
 // awaitExpired ends an archive's wait for an expired block once all its followers and twins lack it. The [backlog] goes on asking for it.
-// An empty archive has nothing to serve meanwhile, so it also waits until a contact that is to keep the block has gone on without it.
+// An empty archive has nothing to serve meanwhile, so it also waits until a contact that is to keep the block has gone on without it, or all have pruned it.
 // Neither wait outlasts [timing.ArchivePatience], or the [reserve], since the blocks that it could still get keep expiring.
 // A contact that it has not reached since it started is waited for only so long that it still catches up within a minute.
 //
@@ -145,7 +145,8 @@ func (j *fastForward) awaitExpired(expired bool) {
 	mayHaveIt := func(c *contact) bool {
 		return c.always && !lacks(c) && (s.byKey[c.Key] != nil || !waited(4*timing.SyncTrial))
 	}
-	answered := !slices.ContainsFunc(contacts, mayHaveIt) && (s.tip > 0 || slices.ContainsFunc(contacts, func(c *contact) bool { return lacks(c) && c.passed }))
+	allPruned := !slices.ContainsFunc(contacts, func(c *contact) bool { return !c.retired && !(lacks(c) && c.pruned) })
+	answered := !slices.ContainsFunc(contacts, mayHaveIt) && (s.tip > 0 || allPruned || slices.ContainsFunc(contacts, func(c *contact) bool { return lacks(c) && c.passed }))
 	if waited(j.scout.fullTour()) && (answered || waited(timing.ArchivePatience)) {
 		j.stopWaiting()
 	}

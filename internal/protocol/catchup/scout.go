@@ -34,6 +34,7 @@ type contact struct {
 	retired bool      // It has ceased to validate, and may be gone for good. It is asked if it is reached, but not waited for.
 	lacks   uint64    // the block above this node's tip that it last could not give
 	passed  bool      // It is past that block, and should have kept it.
+	pruned  bool      // It has given that block up, so it is not about to fetch it.
 	leftAt  time.Time // when a follower's or twin's session ended after it had said that, if one has
 }
 

@@ -166,7 +166,7 @@ func TestAnArchiveDoesNotBeginWhereAnOrdinaryContactDoes(t *testing.T) {
 	peers := honest(2)
 	w := newWorld(t, old(), peers...)
 	w.Syncer.fastForward.archive = true
-	w.list(peers...)
+	w.list(append(peers, &server{name: "down"})...)
 	w.run(time.Minute)
 	w.wantFastForwards()
 }
@@ -175,7 +175,7 @@ func TestAnArchiveDoesNotBeginWhereAStrangerDoes(t *testing.T) {
 	peers := honest(2)
 	w := newWorld(t, old(), append(peers, &server{name: "stranger", archive: true, first: 500})...)
 	w.Syncer.fastForward.archive = true
-	w.list(peers...)
+	w.list(append(peers, &server{name: "down"})...)
 	w.run(time.Minute)
 	w.wantFastForwards()
 }
@@ -785,11 +785,22 @@ func TestANewArchiveCatchesUpThoughNoContactIsAnArchive(t *testing.T) {
 }
 
 func TestANewArchiveCatchesUpWithinAMinuteThoughNoContactIsAnArchive(t *testing.T) {
-	bug := known.Open(t, 449, "an archive waits for it")
 	contacts := honest(2)
 	w := newWorld(t, old(), contacts...)
 	w.Syncer.fastForward.archive = true
 	w.list(contacts...)
+	w.reach(oldTip, time.Minute)
+	w.connect(&server{name: "late", archive: true})
+	w.gets(1, oldTip, 2*time.Minute)
+}
+
+func TestAnArchiveCatchesUpWithinAMinuteThoughItsTwinIsSilent(t *testing.T) {
+	bug := known.Open(t, 449, "at 30 of")
+	contacts := append(honest(2), &server{name: "twin", archive: true, tamper: silent})
+	w := newWorld(t, old(), contacts...)
+	w.Syncer.fastForward.archive = true
+	w.list(contacts...)
+	w.startAt(30)
 	bug.Check(w.await(oldTip, time.Minute))
 }
 
