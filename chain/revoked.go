@@ -6,7 +6,7 @@ import (
 )
 
 // An order can give up the block of a revocation, and the registry in force then lacks that key. A node that has seen
-// the revocation goes on refusing the key: it admits none of its posts, and proposes none. Whether a block is valid
+// the revocation goes on refusing the key: it admits none of its posts, proposes none and prevotes for none. Whether a block is valid
 // depends on the registry in force alone, since validators that have seen different revocations would otherwise split.
 
 // NoteRevocations adds those of a registry that the operator has signed, of any branch, and reports whether one was new.

@@ -47,6 +47,27 @@ func TestABlobWithoutItsWritersSignatureIsRefusedInEveryKindOfFreshHeader(t *tes
 	}
 }
 
+func TestAPostWhoseKeysRevocationWasGivenUpGetsNoPrevoteWithoutAPolka(t *testing.T) {
+	useNetwork(t, func(p *chain.Params) {
+		p.FirstRegistry = p.FirstRegistry.With(chain.Registration{Name: "rollup", Writers: []chain.PublicKey{writer.Public()}})
+	})
+	r, blobs := newRig(t, bystander()), []chain.Blob{chaintest.Blob([]byte("a batch"))}
+	r.env.Charter.NoteRevocations(&chain.Registry{Revoked: []chain.PublicKey{writer.Public()}})
+	refs := []chain.BlobRef{blobs[0].Ref("rollup")}
+	row := chain.NewRow(refs, blobs, []chain.SignedPost{network.SignPost(writer, nil, refs, 0)})
+	h := r.headerOf(nil, row)
+	r.seal(h, nil)
+	if r.hear(h.Proposer, &wire.Row{Row: row}); r.judge.verdict != consensus.Invalid {
+		t.Errorf("without a polka the verdict is %d", r.judge.verdict)
+	}
+	r.vote(1, chain.Open, chain.Hash{}, r.others[:3]...)
+	proposer, polka := r.heights.Current().Proposer(), r.proof(h, 0, chain.Prevote).Certificate
+	r.hear(proposer, &wire.Seal{Statement: sign(proposer, h.Height, 1, chain.Seal, chain.SealDigest(h, polka)), Header: h, Polka: polka})
+	if r.judge.verdict != consensus.Valid {
+		t.Errorf("with its polka the verdict is %d", r.judge.verdict)
+	}
+}
+
 // Such a header is checked by its links alone, so a fresh one could claim any time and uptime.
 func TestAHeaderOfAnEarlierVersionIsPrevotedOnlyWithItsPolka(t *testing.T) {
 	r := newRig(t, bystander())
