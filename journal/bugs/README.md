@@ -786,7 +786,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6822](one-lost-request-failed-the-reads-of-a-segment.md) | One lost request failed the reads of a segment | fixed |
 | [6823](a-slow-bucket-hid-the-frames-of-a-stall.md) | A slow bucket hid the frames of a stall | fixed |
 | [6850](a-distant-validator-counted-as-no-room.md) | One nearly full disk and a distant validator made the chain refuse posts | fixed |
-| [6851](a-busy-chain-refuses-a-sound-charter.md) | A busy chain refuses a charter that needs a distant validator | open |
+| [6851](a-busy-chain-refuses-a-sound-charter.md) | A busy chain refuses a charter that needs a distant validator | fixed |
 | [6900](two-writers-of-a-charter-stopped-a-node.md) | Two writers of one charter stopped a node | fixed |
 | [6901](a-follower-with-another-genesis-waited.md) | A follower with another network's genesis waited for ever | fixed |
 | [7030](a-proxy-looked-for-a-note-in-the-rollups-archive.md) | A proxy looked for a note in the rollup's archive | fixed |

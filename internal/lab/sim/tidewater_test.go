@@ -38,6 +38,10 @@ func (w *world) inFiveRegions() {
 	for _, n := range w.nodes {
 		n.contact.Region = wan.Regions[RegionOf(n.id)]
 	}
+	w.renewContacts()
+}
+
+func (w *world) renewContacts() {
 	for _, n := range w.nodes {
 		n.contacts = nil
 		for _, v := range shuffled(w.fate, w.validators()) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/host"
@@ -379,7 +378,6 @@ func TestAFarValidatorIsHeardWhileItsVoteOnAYoungBlockMayBeOnItsWay(t *testing.T
 }
 
 func TestAFarValidatorIsHeardOnAQuickChainOfSmallBlocks(t *testing.T) {
-	bug := known.Open(t, 6851, "does not count")
 	useNetwork(t, func(p *chain.Params) { p.Pace, p.MaxBlobs = chain.Eager, 48 })
 	r := newRig(t, proposerOf(3, 0))
 	far := r.others[5]
@@ -387,6 +385,6 @@ func TestAFarValidatorIsHeardOnAQuickChainOfSmallBlocks(t *testing.T) {
 	r.vote(0, chain.Open, chain.Hash{}, far)
 	r.commit(r.header())
 	if r.commit(r.header()); !r.proposer.heard().Has(far) {
-		bug.Error("its vote on the block before does not count")
+		t.Error("its vote on the block before does not count")
 	}
 }
