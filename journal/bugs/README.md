@@ -324,7 +324,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [438](a-testimony-that-takes-over-ten-seconds-confirms-nothing.md) | A testimony that takes over 10 s confirms nothing | open |
 | [439](a-change-that-had-lost-waited-for-the-new-branch.md) | A change to the registry that had lost before an order waited until the new branch was as long | fixed |
 | [446](a-slow-round-sends-a-followers-clients-away.md) | A slow round could send a follower's clients away | fixed |
-| [447](a-lying-upstream-causes-a-moment-of-503.md) | A lying upstream causes a moment of 503 at a late follower | open |
+| [447](a-lying-upstream-causes-a-moment-of-503.md) | A lying upstream causes a moment of 503 at a late follower | fixed |
 | [448](a-node-with-an-order-withholds-sound-blocks.md) | A node with an order withholds sound blocks while it is cut off | fixed |
 | [449](an-archive-waits-four-minutes-for-its-twin.md) | An archive stands still for four minutes while its twin is down | partly fixed |
 | [450](a-node-that-had-jumped-withheld-its-blocks.md) | A node that had jumped withheld its blocks until it reached the newest registry | fixed |

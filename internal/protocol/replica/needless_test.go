@@ -9,7 +9,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
@@ -109,9 +108,21 @@ func TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway(t *testin
 	}
 }
 
-// The follower has no session with a validator. Its upstream begins to say that it is cut off, while its other contact hears a quorum.
 func TestALyingUpstreamSendsNoClientAwayBesideAnHonestGateway(t *testing.T) {
-	bug := known.Open(t, 447, "it turned posts away")
+	if refused := refusedInADispute(t, true); refused > 0 {
+		t.Errorf("it turned posts away for %v", refused)
+	}
+}
+
+func TestAGatewayThatOnlyContradictsTheUpstreamDelaysThe503ForUnderSevenSeconds(t *testing.T) {
+	if refusedInADispute(t, false) == 0 {
+		t.Error("it still takes posts")
+	}
+}
+
+// refusedInADispute returns for how long a follower turns posts away that has no session with a validator.
+// For 7 s its upstream says that it is cut off, while its other contact says that it hears a quorum.
+func refusedInADispute(t *testing.T, otherFeeds bool) (refused time.Duration) {
 	const step = 100 * time.Millisecond
 	g, r := chaintest.New(4), ring{nodes: make([]*scene, 3)}
 	contacts := []wire.Contact{r.near(1), r.near(2)}
@@ -123,11 +134,10 @@ func TestALyingUpstreamSendsNoClientAwayBesideAnHonestGateway(t *testing.T) {
 	s.Connected(contacts[0])
 	s.Connected(contacts[1])
 	var liar string
-	var refused time.Duration
 	for at := time.Duration(0); at < 12*time.Second; at += step {
 		for _, p := range contacts {
 			for _, m := range take[*wire.Follow](s, p.Key) {
-				if m.Feed {
+				if m.Feed && (otherFeeds || liar == "" || p.Name == liar) {
 					s.Receive(p.Key, &wire.FollowReply{Accepted: true})
 				}
 			}
@@ -138,9 +148,7 @@ func TestALyingUpstreamSendsNoClientAwayBesideAnHonestGateway(t *testing.T) {
 			refused += step
 		}
 	}
-	if refused > 0 {
-		bug.Errorf("it turned posts away for %v", refused)
-	}
+	return refused
 }
 
 // The node has 15 blocks of the chosen branch, the order names the 20th, and no peer answers. The API serves no block unless the status says so.

@@ -17,6 +17,7 @@ type stallWatch struct {
 	room      roomWatch
 	// wasInTouch says that the replica before this one heard a quorum to its end. That lasts for the time that a start is given.
 	wasInTouch bool
+	deniedAt   time.Time // since when a follower has been cut off on its source's word, or zero
 
 	round     chain.Position // the height and round that a validator last saw
 	excusedAt time.Time      // when a round of that height last failed that may have been a Byzantine node's
@@ -46,6 +47,9 @@ func (w *stallWatch) tend() {
 	losingQuorum := !cutOff && r.env.DueOrWake(servedAt.Add(timing.KeepaliveEvery)) && r.env.DueOrWake(w.sureAt().Add(timing.KeepaliveEvery))
 	r.feeder.SetCutOff(cutOff, losingQuorum)
 	r.feeder.SetEnd(w.end(losingQuorum))
+	if r.follower != nil && w.isDisputed() {
+		w.reason = ""
+	}
 	r.requester.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.givesUpAt().Add(-2*timing.NextAnswer))) // That leaves time to ask the upstream too.
 	if w.reason == "" && r.env.DueOrWake(w.givesUpAt()) {
 		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", timing.LongestHeight(r.env.Charter.BlockInterval.Duration))
@@ -53,6 +57,18 @@ func (w *stallWatch) tend() {
 	if w.reason != "" {
 		r.intake.Dismiss()
 	}
+}
+
+// isDisputed reports whether a gateway contradicts the source that has cut a follower off. That follower goes on taking posts for as long as
+// it needs to find another upstream. It does not pass a gateway's word on, so no ring of followers can keep one alive.
+func (w *stallWatch) isDisputed() bool {
+	env, f := w.r.env, w.r.follower
+	if w.reason == "" {
+		w.deniedAt = time.Time{}
+	} else if w.deniedAt.IsZero() && f.sources.areCutOff() {
+		w.deniedAt = env.Now()
+	}
+	return !w.deniedAt.IsZero() && f.seeker.HasSureGateway(env.Now()) && !env.DueOrWake(w.deniedAt.Add(timing.HeartbeatOverdue+timing.RoamEvery))
 }
 
 // end returns when a follower that is losing its quorum will be cut off, if only a new session can avert that, and otherwise zero.
