@@ -72,10 +72,35 @@ func (ch *Charter) headPayload(digest Hash, h Head) []byte {
 type Testimony struct {
 	Path  []Hash // from the nonce to the digest that they are signed with; see [Tree]
 	Heads []Head
+	// More has further parts, if no single validator has reached a quorum. Each has its own path from the nonce, and no More.
+	More []Testimony
+}
+
+// AllHeads returns those of all the parts.
+func (t Testimony) AllHeads() []Head {
+	heads := slices.Clip(t.Heads)
+	for _, part := range t.More {
+		heads = append(heads, part.Heads...)
+	}
+	return heads
+}
+
+// Behind returns the testimony for a nonce from which a path leads to t's own.
+func (t Testimony) Behind(path []Hash) Testimony {
+	longer := Testimony{Path: slices.Concat(path, t.Path), Heads: t.Heads}
+	for _, part := range t.More {
+		longer.More = append(longer.More, part.Behind(path))
+	}
+	return longer
 }
 
 // VerifyHeads checks the signatures of a testimony, however few.
 func (ch *Charter) VerifyHeads(nonce Hash, t Testimony) error {
+	for _, part := range t.More {
+		if err := ch.VerifyHeads(nonce, part); err != nil {
+			return err
+		}
+	}
 	root := nonce
 	for _, sibling := range t.Path {
 		root = Join(root, sibling)
@@ -116,10 +141,11 @@ func (g *Genesis) VerifyLatest(b Certified, nonce Hash, t Testimony) error {
 	if ch.Number < g.CharterInForce().Number {
 		return errors.New("the testimony is of validators that are known to have retired")
 	}
-	if !ch.AreQuorum(t.Heads) {
+	heads := t.AllHeads()
+	if !ch.AreQuorum(heads) {
 		return errors.New("the testimony lacks a quorum")
 	}
-	if slices.ContainsFunc(t.Heads, func(h Head) bool { return !h.IsReachedAt(b.Certificate().Era, b.Header().Height) }) {
+	if slices.ContainsFunc(heads, func(h Head) bool { return !h.IsReachedAt(b.Certificate().Era, b.Header().Height) }) {
 		return errors.New("the validators are beyond that block")
 	}
 	return ch.VerifyHeads(nonce, t)

@@ -162,9 +162,34 @@ type Certificate struct {
 
 // Testimony is a node's latest block, with a quorum's word that there was no later one when a nonce was drawn.
 type Testimony struct {
-	Block Block        `json:"block"`
-	Path  []chain.Hash `json:"path" doc:"From the nonce to the digest that the heads are signed with"`
+	Block Block           `json:"block"`
+	Path  []chain.Hash    `json:"path" doc:"From the nonce to the digest that the heads are signed with"`
+	Heads []Head          `json:"heads"`
+	More  []TestimonyPart `json:"more,omitempty" doc:"Further heads that the quorum needs. Only if no single validator has reached one"`
+}
+
+// TestimonyPart is heads that are signed with one digest.
+type TestimonyPart struct {
+	Path  []chain.Hash `json:"path" doc:"From the nonce to that digest"`
 	Heads []Head       `json:"heads"`
+}
+
+func newTestimonyPart(t chain.Testimony) TestimonyPart {
+	part := TestimonyPart{Path: append([]chain.Hash{}, t.Path...)}
+	for _, h := range t.Heads {
+		part.Heads = append(part.Heads, Head{h.Signer, h.Height, h.Tip, h.PatienceField(), h.Era, h.Signature})
+	}
+	return part
+}
+
+func (p TestimonyPart) signed() chain.Testimony {
+	signed := chain.Testimony{Path: p.Path}
+	for _, h := range p.Heads {
+		signed.Heads = append(signed.Heads, chain.Head{
+			Signer: h.Signer, Height: h.Height, Tip: h.Tip, Era: h.Era, Signature: h.Signature,
+		}.WithPatienceField(h.Patience))
+	}
+	return signed
 }
 
 // Head is a [chain.Head] in JSON.
@@ -179,9 +204,10 @@ type Head struct {
 
 // NewTestimony describes a testimony for a block. [Testimony.Verify] checks it.
 func NewTestimony(b Block, t chain.Testimony) Testimony {
-	described := Testimony{Block: b, Path: append([]chain.Hash{}, t.Path...)}
-	for _, h := range t.Heads {
-		described.Heads = append(described.Heads, Head{h.Signer, h.Height, h.Tip, h.PatienceField(), h.Era, h.Signature})
+	first := newTestimonyPart(t)
+	described := Testimony{Block: b, Path: first.Path, Heads: first.Heads}
+	for _, part := range t.More {
+		described.More = append(described.More, newTestimonyPart(part))
 	}
 	return described
 }
@@ -202,11 +228,9 @@ func (t Testimony) verifyAs(g *chain.Genesis, v view, nonce chain.Hash) (chain.C
 	if err != nil {
 		return chain.Certified{}, err
 	}
-	signed := chain.Testimony{Path: t.Path}
-	for _, h := range t.Heads {
-		signed.Heads = append(signed.Heads, chain.Head{
-			Signer: h.Signer, Height: h.Height, Tip: h.Tip, Era: h.Era, Signature: h.Signature,
-		}.WithPatienceField(h.Patience))
+	signed := TestimonyPart{t.Path, t.Heads}.signed()
+	for _, part := range t.More {
+		signed.More = append(signed.More, part.signed())
 	}
 	if err := g.VerifyLatest(block, nonce, signed); err != nil {
 		return chain.Certified{}, err

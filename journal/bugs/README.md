@@ -287,7 +287,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [370](an-outages-last-block-stayed-fresh.md) | After an outage a signed post was uploaded with the time from before it | fixed |
 | [371](a-payloads-receipt-took-one-nodes-word.md) | A payload's receipt was taken on one node's word | fixed |
 | [372](a-slow-inquiry-leaves-a-saved-post-pending.md) | On a very slow network a saved post stays pending | fixed |
-| [373](a-validator-without-sessions-with-a-quorum-cannot-testify.md) | At a validator with two broken links a saved post stays pending | partly fixed |
+| [373](a-validator-without-sessions-with-a-quorum-cannot-testify.md) | At a validator with two broken links a saved post stays pending | fixed |
 | [376](a-dead-archive-stopped-reads-in-a-stall.md) | In a stall, a dead archive counted against a client's majority | fixed |
 | [377](a-call-without-a-testimony-named-no-reason.md) | A call that got no testimony named no reason | fixed |
 | [378](a-post-is-uploaded-again-as-an-outage-ends.md) | A signed post is sometimes uploaded once more as an outage ends | fixed |

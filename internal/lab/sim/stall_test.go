@@ -9,7 +9,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -283,7 +282,7 @@ func postAtTheEndOfALine(t *testing.T, hops int) {
 }
 
 // testifyOverLinks leaves seven validators only the links that some pairs have, and has the first asked for a testimony.
-func testifyOverLinks(t *testing.T, judge testing.TB, isLinked func(lower, higher int) bool) {
+func testifyOverLinks(t *testing.T, isLinked func(lower, higher int) bool) {
 	stage(t, plain(1, 7, 0), func(w *world) {
 		w.run(5 * time.Second)
 		w.barriers = append(w.barriers, &barrier{until: w.now + 30*time.Second, holds: true, blocks: func(from, to *node) bool {
@@ -294,14 +293,14 @@ func testifyOverLinks(t *testing.T, judge testing.TB, isLinked func(lower, highe
 		p, nonce, testified := w.nodes[0].process, chain.Hash{1}, false
 		p.do(func() {
 			p.replica.Confirm(nonce, timing.TestimonyPatience, func(got chain.Testimony) {
-				testified = w.chain.AreQuorum(got.Heads) && w.chain.VerifyHeads(nonce, got) == nil
+				testified = w.chain.AreQuorum(got.AllHeads()) && w.chain.VerifyHeads(nonce, got) == nil
 			})
 		})
 		w.run(15 * time.Second)
 		if reason := p.replica.Status().CannotCommit; reason != "" {
 			t.Errorf("it cannot commit: %s", reason)
 		} else if !testified {
-			judge.Error("it is live, but gives no testimony")
+			t.Error("it is live, but gives no testimony")
 		}
 		w.run(10 * time.Second)
 	})
@@ -309,7 +308,7 @@ func testifyOverLinks(t *testing.T, judge testing.TB, isLinked func(lower, highe
 
 // The first four reach each other, and the last four. So only the fourth has sessions with a quorum.
 func TestAValidatorTestifiesThroughTheOnlyOneThatReachesAQuorum(t *testing.T) {
-	testifyOverLinks(t, t, func(a, b int) bool { return b <= 3 || a >= 3 })
+	testifyOverLinks(t, func(a, b int) bool { return b <= 3 || a >= 3 })
 }
 
 // They form a ring with three links across it, so none reaches more than three others.
@@ -317,6 +316,5 @@ func TestAValidatorTestifiesThoughNoneHasSessionsWithAQuorum(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	bug := known.Open(t, 373, "gives no testimony")
-	testifyOverLinks(t, bug, func(a, b int) bool { return b == a+1 || b == a+6 || a < 3 && b == a+3 })
+	testifyOverLinks(t, func(a, b int) bool { return b == a+1 || b == a+6 || a < 3 && b == a+3 })
 }

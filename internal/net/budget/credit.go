@@ -88,6 +88,9 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 	case *wire.ReadIndexRequest:
 		expect(wire.KindTestimony, wire.KindTestimony)                                // before and after the heads are committed
 		a.grant(now, wire.KindTestimony, priceOf(wire.KindTestimony, statementBytes)) // a validator's own head, beside those
+		if m.TakesParts {
+			a.grant(now, wire.KindTestimony, priceOf(wire.KindTestimony, b.limits.Size(wire.KindTestimony)/4).times(wire.MaxTestimonyParts))
+		}
 	case *wire.Post:
 		expect(wire.KindRefusal)
 	case *wire.Floods:

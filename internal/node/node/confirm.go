@@ -65,7 +65,7 @@ func (n *node) Testify(ctx context.Context, nonce chain.Hash) (chain.Testimony, 
 	}
 	select {
 	case <-g.done:
-		return chain.Testimony{Path: append(g.tree.Path(leaf), g.testimony.Path...), Heads: g.testimony.Heads}, true
+		return g.testimony.Behind(g.tree.Path(leaf)), true
 	case <-ctx.Done():
 		return chain.Testimony{}, false
 	}

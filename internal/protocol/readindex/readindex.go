@@ -10,6 +10,7 @@
 // that it is sent into its own, and returns the signatures with the path that leads to it. So it can withhold, but not lie.
 // A validator asks a few others in the same way, beside its own read-index request, if it lacks those sessions too or they fail it.
 // A question says how long its asker waits. That shrinks at each node, so none goes round among validators for ever.
+// If no single validator reaches a quorum, the heads that several have gathered are joined: see parts.go.
 //
 // A client can check the heads for itself, if the nonce is made from its own. They name their era, since a branch that was given up may be the higher one.
 //
@@ -91,6 +92,8 @@ type question struct {
 	digest chain.Hash
 	waits  time.Duration // for a quorum's heads
 	path   []chain.Hash  // from the digest to that of the read-index request that covers it
+
+	takesParts bool
 }
 
 type readIndexRequest struct {
@@ -113,6 +116,7 @@ type readIndexRequest struct {
 
 	direct  []wire.Head     // signed with the digest itself
 	byProxy chain.Testimony // the one that is soonest reached
+	parts   parts
 }
 
 // New returns a Requester that nobody waits for.
@@ -137,7 +141,7 @@ func (in *Requester) readPatience() time.Duration {
 
 // OnReadIndexRequest notes a peer's question. It replaces the peer's last one, since a later answer serves for that too.
 func (in *Requester) OnReadIndexRequest(p *peers.Peer, m *wire.ReadIndexRequest) {
-	q := question{from: p.Key, digest: m.Digest, waits: min(m.Waits, timing.TestimonyPatience) - timing.ReadIndexEvery}
+	q := question{from: p.Key, digest: m.Digest, waits: min(m.Waits, timing.TestimonyPatience) - timing.ReadIndexEvery, takesParts: m.TakesParts}
 	switch {
 	case !p.IsValidator():
 		q.waits = max(q.waits, in.readPatience())
@@ -181,6 +185,12 @@ func (in *Requester) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 			q.direct = append(q.direct, m.Heads[0])
 		}
 		return err
+	}
+	if q.parts.from != nil && !charter.AreQuorum(m.Heads) {
+		if !strikeOff(&q.parts.from, p.Key) {
+			return nil
+		}
+		return q.parts.take(charter, m)
 	}
 	if !strikeOff(&q.proxies, p.Key) {
 		return nil // One answer too many may be a copy of an honest one.
@@ -249,10 +259,14 @@ func (in *Requester) begin() {
 		}
 	}
 	q.proxies = slices.Repeat(proxies, 3) // They may answer before the heads are committed, after that, and with more heads.
+	takesParts := len(proxies) > 0 && (overdue || in.env.IsValidator())
+	if takesParts {
+		q.parts.from = slices.Repeat(proxies, wire.MaxTestimonyParts)
+	}
 	q.tip, _, _ = in.node.Patience()
 	q.asksPatience, in.relayed = in.asksPatience, nil
 	in.env.Send(&wire.ReadIndexRequest{Digest: q.digest}, others...)
-	in.env.Send(&wire.ReadIndexRequest{Digest: q.digest, Waits: waits}, proxies...)
+	in.env.Send(&wire.ReadIndexRequest{Digest: q.digest, Waits: waits, TakesParts: takesParts}, proxies...)
 	if !in.settle(q) {
 		in.open = append(in.open, q)
 		in.env.WakeAt(in.nextAt)
@@ -323,26 +337,38 @@ func (in *Requester) settle(q *readIndexRequest) bool {
 		q.direct = append(q.direct, in.sign(head, q.digest)...)
 	}
 	q.settled = q.settled || in.settleBy(q, chain.Testimony{Heads: q.direct}) || in.settleBy(q, q.byProxy)
+	if !q.settled {
+		in.settleByParts(q)
+	}
 	return in.passOnAll(q) && q.settled && !q.asksPatience // A further answer may show more patience.
 }
 
-// settleBy is [Requester.settle] for one set of heads. Two cannot be mixed, since they are signed with different digests.
+// settleBy is [Requester.settle] for one set of heads.
 func (in *Requester) settleBy(q *readIndexRequest, t chain.Testimony) bool {
 	if !in.env.Charter.AreQuorum(t.Heads) {
 		return false
 	}
-	era, tip := in.node.Era(), in.node.Reached()
-	reached := slices.DeleteFunc(slices.Clone(t.Heads), func(h wire.Head) bool { return !h.IsReachedAt(era, tip) })
+	reached := in.reachedOf(t.Heads)
 	if !in.env.Charter.AreQuorum(reached) {
 		return false
 	}
 	in.passOn(q, t.Path, reached)
+	in.answerClients(q, chain.Testimony{Path: t.Path, Heads: reached})
+	return true
+}
+
+func (in *Requester) reachedOf(heads []wire.Head) []wire.Head {
+	era, tip := in.node.Era(), in.node.Reached()
+	return slices.DeleteFunc(slices.Clone(heads), func(h wire.Head) bool { return !h.IsReachedAt(era, tip) })
+}
+
+// answerClients gives a testimony for a read-index request's digest to the clients that came before it.
+func (in *Requester) answerClients(q *readIndexRequest, t chain.Testimony) {
 	for len(in.clients) > 0 && in.clients[0].after < q.number {
 		c := in.clients[0]
 		in.clients = in.clients[1:]
-		c.done(chain.Testimony{Path: slices.Concat(q.nonces.Path(slices.Index(q.nonces[0], c.nonce)), q.toDigest, t.Path), Heads: reached})
+		c.done(t.Behind(slices.Concat(q.nonces.Path(slices.Index(q.nonces[0], c.nonce)), q.toDigest)))
 	}
-	return true
 }
 
 // passOn sends some heads to the peers that a read-index request was for. toSigned leads from its digest to theirs.
@@ -351,9 +377,13 @@ func (in *Requester) passOn(q *readIndexRequest, toSigned []chain.Hash, heads []
 		q.passed.until = until
 	}
 	for _, covered := range q.covers {
-		if path := slices.Concat(covered.path, toSigned); len(path) <= wire.MaxReadIndexPath {
-			in.env.Send(&wire.Testimony{Digest: covered.digest, Path: path, Heads: heads}, covered.from)
-		}
+		in.answer(covered, toSigned, heads)
+	}
+}
+
+func (in *Requester) answer(covered question, toSigned []chain.Hash, heads []wire.Head) {
+	if path := slices.Concat(covered.path, toSigned); len(path) <= wire.MaxReadIndexPath {
+		in.env.Send(&wire.Testimony{Digest: covered.digest, Path: path, Heads: heads}, covered.from)
 	}
 }
 
