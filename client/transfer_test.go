@@ -76,6 +76,7 @@ func TestBodiesThatDrainUnseenAreNotAllSentAgain(t *testing.T) {
 		"statuses pass":         {0, 14 * time.Second, 14 * time.Second},
 		"statuses queue":        {time.Second, 14 * time.Second, 14 * time.Second},
 		"a copy wins by chance": {time.Second, 8500 * time.Millisecond, 6 * time.Second},
+		"statuses time out":     {3 * time.Second, 14 * time.Second, 14 * time.Second}, // as behind the bodies on one HTTP/2 connection
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {

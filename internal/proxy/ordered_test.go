@@ -27,6 +27,9 @@ func TestAProxyServesNoGivenUpBatchBeforeTheNewErasFirstBlock(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		w.wantNoBatch(p, certificate)
+		if a := p.getAll(2); a.has(`"result"`) == nil {
+			w.t.Errorf("it serves a Celestia height that was given up: %v", a)
+		}
 	})
 }
 

@@ -820,6 +820,11 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7153](a-replay-that-comes-first-makes-a-writer-a-stranger.md) | A replay that comes first makes a writer a stranger | open |
 | [7261](the-verifier-kept-a-void-first-charter.md) | The verifier kept a void first charter | fixed |
 | [7101](a-token-in-a-url-went-in-the-clear.md) | A token in a URL went in the clear | fixed |
+| [7102](a-block-of-version-0-needs-every-header-above-it.md) | After an order, a block of version 0 needs every header above it | open |
+| [7103](failover-is-slow-during-slow-uploads.md) | Failover is slow during slow uploads | open |
+| [7104](failing-rounds-delay-the-503.md) | Failing rounds delay the 503 | open |
+| [7031](a-restarted-proxy-served-a-given-up-batch.md) | A restarted or paused proxy served a given-up batch | fixed |
+| [7002](after-an-order-a-proxy-called-a-confirmed-height-empty.md) | After an order a proxy called a confirmed height empty | fixed |
 | [7147](a-validator-with-a-wrong-clock-said-that-it-votes.md) | A validator with a wrong clock said that it votes | fixed |
 | [7262](a-short-pointer-could-not-be-restored.md) | A short pointer could not be restored | fixed |
 | [7263](celestias-get-served-another-writers-blob.md) | Celestia's `blob.Get` served another writer's blob | fixed |

@@ -14,6 +14,8 @@ A first version waited 3 s for the testimony in a stall too, which `TestInAStall
 
 **What is left.** Plain HTTP and stale reads. A cut-off node gets the same messages whether or not there has been an order, and is promised to serve its blocks in a stall.
 
+A stale read now also goes by a signed order that any of its nodes shows, before the new era has a block ([bug 7100](a-proxy-served-given-up-batches-though-its-nodes-had-the-order.md)). If none shows one, the client sees what it would in a plain stall.
+
 **Cost.** A client that has no fresh testimony waits for one, at most two block intervals and a second.
 
 **Why the rest has no fix.** Take a node or a proxy that hears nobody. In one history the others are down, and in the other they have obeyed an order. It sees the same in both. In the first, W4 has a node serve its blocks, and X1 has a proxy serve its archive, also by Celestia height. So each does that in the second too.

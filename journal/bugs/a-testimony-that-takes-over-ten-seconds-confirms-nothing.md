@@ -9,6 +9,8 @@
 
 **Cause.** That fix counts a testimony's 10 s from when its nonce was drawn until the receipt is believed. So [bug 372](a-slow-inquiry-leaves-a-saved-post-pending.md) is back for slower ones.
 
-**Fix.** None was tried. A client cannot tell a slow testimony from one that was held back, so it may accept only an age in which no operator can stop the chain, give blocks up and restart it. The runbook has the operator wait 15 s. A higher bound needs a longer wait in every such outage, and only moves the limit. Bug 417 was a wrong answer, so its fix stays.
+**No fix is possible.** Take a testimony that arrives some time D after its nonce was drawn. In one run the links are slow. In the other the validators sign at once, the operator gives the block up, the chain goes on in a new era, and the client's only node holds everything back until D.
+The client gets the same bytes at the same times, since heads have no date and no clock is trusted. More testimonies do not help, since each can be held back for as long. So it may accept only a D in which no new era can have a block.
+Validators wait 15 s after an order, and 5 s of that is slack. A longer wait moves the limit, and lengthens every such outage. Bug 417 was a wrong answer, so its fix stays. Nothing else was tried.
 
-**Cost.** None yet.
+**Cost.** None.

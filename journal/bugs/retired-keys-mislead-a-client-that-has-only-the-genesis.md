@@ -14,4 +14,7 @@ That alone failed. The false block had been verified before the charter was lear
 
 **What is left.** A client that hears from no honest node in time gets the same answers as on a chain that never had the charter. Only a checkpoint protects it, or a node. The contract also takes a retired quorum's word for its own heights.
 
+**Why the rest has no fix.** The retired keys can sign all that the first validators would have, and a client must believe that on a chain which never changed its charter. To wait longer for the other nodes only moves the limit.
+To wait for most of them without a limit would cover a slow honest majority. But one node of three must be enough for a read, which `TestOneNodeOfThreeIsEnoughForAReadWhileTheValidatorsAnswer` checks, and the client cannot tell two dead nodes from two slow ones.
+
 **Cost.** Up to a second, once, if half of a client's nodes are silent.

@@ -425,3 +425,14 @@ func TestAValidatorThatHasJustStartedCountsAmongThoseThatWaitOutALiarsRound(t *t
 		t.Errorf("7 s into a round the follower says: %s", s.Status().CannotCommit)
 	}
 }
+
+// Promise T2. The first round fails after 10 s, as it does if half of the clocks are wrong, and no later one will do better.
+func TestFailingRoundsDoNotDelayThe503(t *testing.T) {
+	bug, s := known.Open(t, 7104, "still takes posts"), newScene(t, 0)
+	s.confirm(s.others...)
+	s.wait(10 * time.Second)
+	s.everybody(0, chain.Precommit)
+	if s.wait(12 * time.Second); s.Status().CannotCommit == "" {
+		bug.Error("after 22 s without a block it still takes posts")
+	}
+}
