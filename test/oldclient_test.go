@@ -21,7 +21,7 @@ func oldBinary(t *testing.T, commit string) string {
 		t.Skipf("this checkout lacks commit %s", commit)
 	}
 	build := exec.CommandContext(t.Context(), "nice", "bash", "-euo", "pipefail", "-c",
-		`git -C "$0" archive "$1" | tar -x && go build -trimpath -buildvcs=false ./cmd/barge`, harness.Root(), commit)
+		`git -C "$0" archive "$1" | tar -x && go build -buildvcs=false ./cmd/barge`, harness.Root(), commit)
 	build.Dir = t.TempDir()
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building %s: %v\n%s", commit, err, out)
