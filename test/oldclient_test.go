@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/lab/oldhomes"
 	"github.com/barge-chain/barge/test/harness"
 )
 
@@ -31,7 +32,10 @@ func oldBinary(t *testing.T, commit string) string {
 
 func TestAnOldBargePostSavesWhatTheChangelogSays(t *testing.T) {
 	t.Parallel()
-	old, n := oldBinary(t, "b930fe78"), harness.Start(t, harness.Size(4, 0))
+	old := oldBinary(t, "b930fe78")
+	n, _ := oldNetwork(t, "b930fe78", oldhomes.Locked)
+	n.Start(n.All...)
+	n.WaitReady(n.All...)
 	a, node := convene(t, n), n.Validators[0]
 	changelog, err := os.ReadFile(filepath.Join(harness.Root(), "CHANGELOG.md"))
 	if n.Must(err); !strings.Contains(string(changelog), "exits with 5, and saves neither signed posts nor large payloads") {
