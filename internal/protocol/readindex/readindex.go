@@ -97,13 +97,12 @@ type question struct {
 }
 
 type readIndexRequest struct {
-	number   uint64
-	began    time.Time
-	lasts    time.Duration // as long as the most patient of those waits whom it is for, and a read's patience at least
-	digest   chain.Hash
-	covers   []question
-	nonces   chain.Tree   // of the clients that were waiting, and the secret
-	toDigest []chain.Hash // from the root of that
+	number uint64
+	began  time.Time
+	lasts  time.Duration // as long as the most patient of those waits whom it is for, and a read's patience at least
+	digest chain.Hash
+	covers []question
+	pathOf func(nonce chain.Hash) []chain.Hash // to the digest, for a client that was waiting
 
 	// A peer is listed once for each answer that it may give, so none can have signatures checked unasked.
 	signers []chain.PublicKey // asked for their own head
@@ -322,12 +321,14 @@ func (q *readIndexRequest) gather(clients []client, secret chain.Hash) {
 	for _, covered := range q.covers {
 		leaves = append(leaves, covered.digest)
 	}
-	q.nonces = chain.NewTree(append(nonces, secret))
-	tree := chain.NewTree(append(leaves, q.nonces.Root()))
+	own := chain.NewTree(append(nonces, secret))
+	tree := chain.NewTree(append(leaves, own.Root()))
 	for i := range q.covers {
 		q.covers[i].path = tree.Path(i)
 	}
-	q.digest, q.toDigest = tree.Root(), tree.Path(len(leaves))
+	q.digest, q.pathOf = tree.Root(), func(nonce chain.Hash) []chain.Hash {
+		return slices.Concat(own.Path(slices.Index(nonces, nonce)), tree.Path(len(leaves)))
+	}
 }
 
 // settle tells all whom the read-index request was for once the tip has reached a quorum's heads, and reports whether nothing is left to do.
@@ -367,7 +368,7 @@ func (in *Requester) answerClients(q *readIndexRequest, t chain.Testimony) {
 	for len(in.clients) > 0 && in.clients[0].after < q.number {
 		c := in.clients[0]
 		in.clients = in.clients[1:]
-		c.done(t.Behind(slices.Concat(q.nonces.Path(slices.Index(q.nonces[0], c.nonce)), q.toDigest)))
+		c.done(t.Behind(q.pathOf(c.nonce)))
 	}
 }
 
