@@ -60,6 +60,7 @@ type Status struct {
 	Rebuild *Rebuild `json:"rebuild,omitempty" doc:"Present while the node rebuilds its index; until it has, height is 0"`
 	Repair  *Repair  `json:"repair,omitempty" doc:"Present while the node knows of committed blocks that lack their certificate or a blob"`
 	Older   *Older   `json:"older,omitempty" doc:"Present while the node lacks blocks before earliest_height that storage.keep or storage.archive has it keep"`
+	Copying string   `json:"copying,omitempty" doc:"Present while such a node may lack attestations that its peers or contacts have"`
 }
 
 // Sync is the progress of a node that is catching up.

@@ -137,3 +137,21 @@ func TestTheRunbookFindsTheBlocksOfAVeryLargeBackup(t *testing.T) {
 	expectStep(t, p, "cd /backup/store/blobs; seq -f '9%0199.0f' 2000 | xargs touch", backups, "")
 	expectStep(t, p, "ulimit -s 1024\n"+steps[1], backups, "")
 }
+
+func TestTheRunbooksBackupHasLinkedKeysAndAttestations(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0))
+	p, backups := n.Validators[0], t.TempDir()
+	n.WaitBlocks(3, p)
+	n.Must(p.Stop())
+	backup, restore := stepsUnder(t, "Backups"), stepsUnder(t, "Restoring a node")
+	for _, line := range []string{
+		"cd /var/lib/barge; echo proof >data/fork-1.json; cp -a . /backup/before; mv node.key /backup/vault; ln -s /backup/vault node.key",
+		backup[0], storeBackup(t), "rm -r /var/lib/barge/* /backup/vault", restore[0], restore[1],
+		"cmp {/backup/before,/var/lib/barge}/node.key",
+		"diff -r {/backup/before,/var/lib/barge}/data/attestations",
+		"cmp /backup/{before/data,proofs}/fork-1.json",
+	} {
+		expectStep(t, p, line, backups, "")
+	}
+}

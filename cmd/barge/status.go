@@ -115,6 +115,9 @@ func describeStatus(s client.Status) string {
 	if o := s.Older; o != nil {
 		line("older", "lacks %d of the blocks from %d to %d; %s", o.Missing, o.From, o.Through, cmp.Or(o.Search, "no contact has them"))
 	}
+	if s.Copying != "" {
+		line("copying", "%s", s.Copying)
+	}
 	if s.Wait != nil {
 		line("missing", "%s, for whom %d validators wait", strings.Join(s.Wait.Missing, ", "), len(s.Wait.Starts))
 	}

@@ -798,6 +798,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7033](a-repeat-hid-a-height-that-the-proxy-had-confirmed.md) | A repeat hid a height that the proxy had confirmed | fixed |
 | [7034](a-restored-payload-came-too-late-from-a-bucket.md) | A restored payload came too late from a bucket | fixed |
 | [7035](a-restored-payload-got-503-in-a-busy-namespace.md) | A restored payload got 503 in a busy namespace | fixed |
+| [7060](a-backup-lacked-the-attestations.md) | The runbook's backup lacked the attestations | fixed |
+| [7061](a-twins-attestations-were-not-waited-for.md) | A keeper's disk counted as complete without its twin's attestations | fixed |
+| [7062](a-backup-held-only-the-link-to-a-key.md) | The runbook's backup held only the link to a key | fixed |
 | [7140](a-buckets-passing-errors-counted-as-damage.md) | A bucket's passing errors counted as damage | fixed |
 | [7141](given-up-blocks-counted-as-damage.md) | Given-up blocks counted as damage | fixed |
 | [7260](a-node-can-lack-the-pieces-of-a-celestia-height.md) | A node can lack the pieces of a Celestia height | open |

@@ -331,7 +331,7 @@ func (r *run) window(dice *rand.Rand) {
 	defer r.mix()()
 	c := r.draft()
 	c.Window = 2 * r.Retention
-	r.approve(r.propose("", "--set", fmt.Sprintf("retention=%.0fs", c.Window)), shuffled(dice, r.members(true)))
+	r.approve(r.propose("", "--set", fmt.Sprintf("retention=%.0fs", c.Window), "--set", "version=1"), shuffled(dice, r.members(true)))
 	if !r.announced(c, nil) {
 		return
 	}

@@ -398,6 +398,6 @@ func (v *verdict) sequence(l *Line) {
 		}
 	}
 	if l.What == "list" {
-		v.answer((l.Through == l.To || l.Through < l.To && v.isFullPage(l)) && l.To <= v.possible(l.T1) && v.lists(l.Receipts, l.NS, min(l.Height, v.top()), l.Through), "W8", "a list differs from the chain, or ends early", l)
+		v.answer((l.Through == l.To || l.Through < l.To && (v.isFullPage(l) || v.endsAtGap(l))) && l.To <= v.possible(l.T1) && v.lists(l.Receipts, l.NS, min(l.Height, v.top()), l.Through), "W8", "a list differs from the chain, or ends early", l)
 	}
 }

@@ -16,6 +16,7 @@
 //	retired.go  the signatures of members that have left
 //	durable.go  which must be on disk
 //	sweep.go    the pages
+//	twins.go    the pages that only another keeper may have
 //	service.go  the goroutine, and what the API may ask of it
 //	signer.go   who has the key
 package attest
@@ -72,6 +73,7 @@ type Config struct {
 	Orders    chain.Orders
 	Key       chain.PublicKey // any network key that this node has had
 	Secret    chain.Hash      // random; it decides which sums this validator verifies
+	Twins     []wire.Contact  // that may keep what this node keeps past the window
 	Blocks    Blocks
 	Slots     *attestdir.Slots
 	Handovers attestdir.Handovers
@@ -143,10 +145,14 @@ type want struct {
 
 // New returns an Attester that has no peers yet.
 func New(c Config) *Attester {
-	return &Attester{
+	a := &Attester{
 		Config: c, now: time.Unix(0, 0), standing: Standing{Unsure: true},
 		known: map[chain.PublicKey]*peer{}, wants: map[uint64]*want{}, warned: map[string]time.Time{},
 	}
+	for _, contact := range c.Twins {
+		a.sweeper.twins = append(a.sweeper.twins, &twin{Contact: contact})
+	}
+	return a
 }
 
 // Connected starts a session.

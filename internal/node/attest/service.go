@@ -27,11 +27,14 @@ type Service struct {
 	sessions  sessions
 	attested  atomic.Uint64
 	isThrough atomic.Bool
+	progress  atomic.Value // a string
 }
 
 // NewService returns one that has yet to be run.
 func NewService(c Config) *Service {
-	return &Service{attester: New(c), queue: make(chan func(), queueLength)}
+	s := &Service{attester: New(c), queue: make(chan func(), queueLength)}
+	s.progress.Store(s.attester.sweeper.progress())
+	return s
 }
 
 // Run returns when ctx ends.
@@ -52,6 +55,7 @@ func (s *Service) Run(ctx context.Context) error {
 		work()
 		s.attested.Store(s.attester.attested)
 		s.isThrough.Store(s.attester.sweeper.isThrough)
+		s.progress.Store(s.attester.sweeper.progress())
 		runtime.Gosched() // On one core, the replica goes first.
 	}
 }
@@ -61,6 +65,9 @@ func (s *Service) Attested() uint64 { return s.attested.Load() }
 
 // IsCopying reports whether the node has yet to ask its peers for some of the window's attestations.
 func (s *Service) IsCopying() bool { return !s.isThrough.Load() }
+
+// Progress says which attestations the node has yet to ask its peers or twins for, or nothing.
+func (s *Service) Progress() string { return s.progress.Load().(string) }
 
 // Observe sees each event of the network, and reports whether it is a message for this package alone. It never waits.
 func (s *Service) Observe(e p2p.Event) (taken bool) {

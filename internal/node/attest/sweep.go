@@ -19,9 +19,11 @@ type sweeper struct {
 	answers, ticks int     // for it
 	answered       []*peer // likewise
 	isThrough      bool    // It has reached the recent blocks since the node last synced.
-	tip            uint64  // at the last tick
-	enoughAt       uint64  // the tip since which it has been asked for enough, or zero
-	turn           int     // among the peers
+	isSettled      bool    // It has not gone back since, and has written what it copied.
+	twins          []*twin
+	tip            uint64 // at the last tick
+	enoughAt       uint64 // the tip since which it has been asked for enough, or zero
+	turn           int    // among the peers
 	// asked has the first height of the page that each peer owes.
 	asked map[*peer]uint64
 }
@@ -29,7 +31,7 @@ type sweeper struct {
 func (a *Attester) sweep() {
 	s := &a.sweeper
 	if a.standing.Syncing {
-		s.isThrough = false
+		s.isThrough, s.isSettled = false, false
 		return
 	}
 	if tip := a.Blocks.Bounds().Tip.Height; tip != s.tip {
@@ -40,22 +42,30 @@ func (a *Attester) sweep() {
 		s.next = max(s.next, a.Blocks.Bounds().Oldest(), 1)
 		for ch := a.Genesis.CharterAt(s.next); !ch.Attests(); s.next = ch.From {
 			if ch = ch.Successor(); ch == nil {
-				s.isThrough = true
+				a.endSweep()
 				return
 			}
 		}
 		end := min(s.next+wire.PageOfAttestations, a.firstRecent())
 		if end <= s.next {
-			s.isThrough = true
+			a.endSweep()
 			return
 		}
-		if !a.hasAskedEnough() && uint64(len(a.read(s.next, end-s.next))) < end-s.next {
-			a.askPage(s.next)
-			return
+		if uint64(len(a.read(s.next, end-s.next))) < end-s.next {
+			if !a.hasAskedEnough() {
+				a.askPage(s.next)
+				return
+			}
+			s.leaveIncomplete()
 		}
-		s.isThrough = s.isThrough || end == a.firstRecent()
-		s.next, s.answers, s.ticks, s.answered, s.enoughAt = end, 0, 0, nil, 0
+		if s.turnTo(end); end == a.firstRecent() {
+			a.endSweep()
+		}
 	}
+}
+
+func (s *sweeper) turnTo(page uint64) {
+	s.next, s.answers, s.ticks, s.answered, s.enoughAt = page, 0, 0, nil, 0
 }
 
 // hasAskedEnough is not content with the first few answers, which may all be those of other new nodes.

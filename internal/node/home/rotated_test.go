@@ -178,3 +178,18 @@ func TestNoKeyIsErasedWhileItsReadinessCounts(t *testing.T) {
 		t.Error("it never erases the key")
 	}
 }
+
+func TestASignerTakesAVotingKeyFromBehindItsLink(t *testing.T) {
+	n := chaintest.New(2)
+	h := firstHome(t, n, "")
+	rotateOn(t, n, h)
+	link, target := h.Dir.keyFiles(Voting)[0], filepath.Join(t.TempDir(), "voting.key")
+	succeed(t, errors.Join(os.Rename(link, target), os.Symlink(target, link)))
+	signer := Dir(t.TempDir() + "/signer")
+	succeed(t, h.SplitOffSigner(signer, "127.0.0.1:7100"))
+	if _, err := os.Stat(target); err == nil {
+		t.Error("the voting key is still on the node's machine")
+	}
+	_, err := os.ReadFile(signer.keyFiles(Voting)[0])
+	succeed(t, err)
+}

@@ -42,8 +42,12 @@ func (h *Home) SplitOffSigner(dir Dir, address string) error {
 	if err := signer.Write(dir); err != nil {
 		return errors.Join(err, h.Config.Write(h.Dir))
 	}
-	logs := h.SigningLogs()
-	return errors.Join(removeAll(append(h.Dir.keyFiles(Voting), logs[0], logs[1])), h.VoidNodeMarks())
+	var err error
+	logs, keys := h.SigningLogs(), h.Dir.keyFiles(Voting)
+	for _, path := range keys {
+		err = errors.Join(err, eraseTarget(path))
+	}
+	return errors.Join(err, removeAll(append(keys, logs[0], logs[1])), h.VoidNodeMarks())
 }
 
 // addKeysForSigner makes those that both homes need. If the network key votes too, the first rotation will replace it.

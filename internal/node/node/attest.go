@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/internal/node/attest"
+	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/attestdir"
 )
@@ -21,10 +22,27 @@ func (n *node) newAttester(ctx context.Context, disk vfs.FS) *attest.Service {
 			return attest.Standing{Unsure: !s.OnChosenBranch || s.Rebuilding, Syncing: s.State == replica.Syncing && s.Sync.Target > s.Height, Upstream: s.Upstream, Slowness: s.Slowness}
 		},
 	}
+	for _, c := range h.Contacts() {
+		if n.isKeeper() && c.Name != h.Config.Name && catchup.MayBeTwin(h.Genesis.NewestCharter(), c.Key, h.Twins()) {
+			config.Twins = append(config.Twins, c)
+		}
+	}
 	if n.signer != nil {
 		config.Signer = n.remoteAttester(ctx, config.Handovers)
 	}
 	return attest.NewService(config)
+}
+
+func (n *node) isKeeper() bool {
+	return n.home.Config.Storage.Archive || n.home.Config.Storage.Keep.Duration > 0
+}
+
+// copying says which attestations a keeper may still lack. Another node's are at all of its peers too.
+func (n *node) copying() string {
+	if !n.isKeeper() {
+		return ""
+	}
+	return n.attester.Progress()
 }
 
 func (n *node) remoteAttester(ctx context.Context, handovers attestdir.Handovers) *attest.Remote {

@@ -19,6 +19,9 @@ const probesAtOnce = 16
 // The operator lists a follower or names a twin for a reason, so those are all dialed for as long as
 // the search lasts. The other validators are many, and are probed on tours, a few at a time.
 type Scout struct {
+	// NeedsTwins, if not nil, keeps the followers and twins dialed although no block is sought.
+	NeedsTwins func() bool
+
 	contacts   []*contact
 	validators []*contact // those of them that are toured
 
@@ -44,14 +47,19 @@ func (c *contact) lacksNext(tip uint64, now time.Time) bool {
 	return c.lacks > tip && (c.leftAt.IsZero() || now.Sub(c.leftAt) < timing.Probe)
 }
 
+// MayBeTwin reports whether a contact is a follower, or is named as a twin.
+func MayBeTwin(charter *chain.Charter, key chain.PublicKey, twins []chain.PublicKey) bool {
+	_, hasValidated := charter.NameOf(key)
+	return !hasValidated || slices.Contains(twins, key)
+}
+
 // NewScout gives a Syncer the node's contacts, among which a validator may find itself. Twins are those that keep what it is to keep.
 func NewScout(s *Syncer, self chain.PublicKey, contacts []wire.Contact, twins []chain.PublicKey) *Scout {
 	for _, listed := range contacts {
 		if listed.Key == self {
 			continue
 		}
-		_, hasValidated := s.charter.NameOf(listed.Key)
-		c := &contact{Contact: listed, always: !hasValidated || slices.Contains(twins, listed.Key)}
+		c := &contact{Contact: listed, always: MayBeTwin(s.charter, listed.Key, twins)}
 		c.retired = !c.always && s.charter.IndexOf(listed.Key) < 0
 		if s.fastForward.scout.contacts = append(s.fastForward.scout.contacts, c); !c.always {
 			s.fastForward.scout.validators = append(s.fastForward.scout.validators, c)
@@ -82,8 +90,9 @@ func (s *Scout) restart() { s.began, s.rest = time.Time{}, limit.Backoff{} }
 
 // step chooses the probes. A contact that has sent blocks is kept for as long as it does.
 func (s *Scout) step(clock *alarm, seeking bool) {
+	needsTwins := seeking || s.NeedsTwins != nil && s.NeedsTwins()
 	if !seeking {
-		if s.restart(); len(s.probes) == 0 {
+		if s.restart(); len(s.probes) == 0 && !needsTwins {
 			return
 		}
 	}
@@ -92,7 +101,7 @@ func (s *Scout) step(clock *alarm, seeking bool) {
 		due = s.tour(clock)
 	}
 	for _, c := range s.contacts {
-		if !clock.due(c.gaveAt.Add(timing.Probe)) || seeking && c.always || slices.Contains(due, c) {
+		if !clock.due(c.gaveAt.Add(timing.Probe)) || needsTwins && c.always || slices.Contains(due, c) {
 			s.probes = append(s.probes, c.Key)
 			clock.wakeAt(clock.now.Add(timing.Probe)) // This very Step may bring the last block that is sought.
 		}

@@ -30,6 +30,8 @@ type Tenure struct {
 	DrawNonce func() chain.Hash
 	// IsInheriting, if not nil, reports whether the node is still copying what only earlier validators could sign. A newcomer is not ready until then.
 	IsInheriting func() bool
+	// NeedsTwins, if not nil, reports whether it is copying what only its twins may have.
+	NeedsTwins func() bool
 	// Predecessor is the replica that has just ended, or nil at the start of the process.
 	Predecessor *Replica
 }
