@@ -356,3 +356,5 @@ In `TestABatchThatOneScopeSkippedIsSkippedUnderTheNext` the second scope now nam
 Seed 7102 of the black box showed two places where it still went by `18e90a58`. A keeper's page may now end before a block that it has skipped (bug 2404). The box allows that only if the block has blobs of the namespace, and lies below the node's `earliest_height`. The phase `window` now adds `--set version=1`, since a bare quorum approves its charter (bug 2806). So the box still tries no change of version.
 
 `TestAnArchiveDoesNotBeginWhereAnOrdinaryContactDoes` and `TestAnArchiveDoesNotBeginWhereAStrangerDoes` forbade a jump for a minute in the very scene in which the marked test of bug 449 demanded one. Each now lists one more contact, which is down, and forbids the jump for the same minute. **They ask for less where all contacts have pruned the block.**
+
+`TestAnEmptyNodeFindsAContactThatHasReplacedItsNetworkKey` and the black box rotate a writer's key before the new one is registered. Since bug 7220 that takes `--stop-writing`, which they now give. They assert the same.

@@ -163,7 +163,7 @@ func TestAnEmptyNodeFindsAContactThatHasReplacedItsNetworkKey(t *testing.T) {
 	n.WaitReady(validator)
 	a := convene(t, n)
 	a.run(validator, "namespace", "set", "acme", "--share", "1", "--writer", n.Genesis.Validators[0].Key.String(), "--operator-key", a.operator)
-	out, err := harness.Barge(t, "charter", "rotate", "--home", string(validator.Dir), "--node", validator.API)
+	out, err := harness.Barge(t, "charter", "rotate", "--home", string(validator.Dir), "--node", validator.API, "--stop-writing")
 	if n.Must(err); !strings.Contains(out, "a writer of acme") {
 		t.Errorf("it does not say that a writer's key is replaced: %s", out)
 	}
@@ -171,6 +171,35 @@ func TestAnEmptyNodeFindsAContactThatHasReplacedItsNetworkKey(t *testing.T) {
 	n.Start(follower)
 	n.WaitReady(follower)
 	n.WaitBlocks(3, follower)
+}
+
+func TestARotationWaitsUntilTheNewKeyMayWriteWhereTheOldOneDid(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0), func(o *devnet.Options) { o.BlockInterval = 30 * time.Millisecond })
+	validator, old, a := n.Validators[0], n.Genesis.Validators[0].Key, convene(t, n)
+	register := []string{"namespace", "set", "acme", "--share", "1", "--operator-key", a.operator, "--writer", old.String()}
+	a.run(validator, register...)
+	rotated := make(chan error, 1)
+	go func() {
+		_, err := harness.Barge(t, "charter", "rotate", "--home", string(validator.Dir), "--node", validator.API)
+		rotated <- err
+	}()
+	h, err := home.Load(validator.Dir)
+	n.Must(err)
+	var next chain.PrivateKey
+	n.WaitStatus(validator, "has a new key", func(client.Status) (found bool) {
+		next, found = h.SpareNetworkKey()
+		return found
+	})
+	n.WaitBlocks(3*chain.CharterDelay, validator)
+	_, err = harness.Client(validator).Post(n.Context(), "acme", []byte("before"))
+	n.Must(err)
+
+	a.run(validator, append(register, "--writer", next.Public().String())...)
+	n.Must(<-rotated)
+	n.WaitStatus(validator, "goes by the new key", func(s client.Status) bool { return isVoting(s) && s.Key == next.Public() })
+	_, err = harness.Client(validator).Post(n.Context(), "acme", []byte("after"))
+	n.Must(err)
 }
 
 func TestALeaverAndItsSignerEraseItsOnlyKeyWhileItFollows(t *testing.T) {

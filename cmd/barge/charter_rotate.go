@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,7 @@ func charterRotateCommand() *cobra.Command {
 		Long: `Rotate makes a new voting key in the home's keys/, and has the old one sign the change.
 It needs no approval, and the node may be running. If the validator has a signer, give it
 the signer's home and --node. A network key that votes too, as a genesis has it, is replaced as well.
+If that key is a registered writer, it first waits until the operator has registered the new one.
 
 It returns once the new keys are in force, which takes 64 heights. Rotations are announced
 together, once in 1,024 heights at most, so it may first wait for that. Run again, it only
@@ -35,6 +37,7 @@ makes another. Back up keys/ afterwards.` + charterExitHelp,
 	flags.addTimeout(cmd, 30*time.Minute)
 	addHomeFlag(cmd, &dir)
 	both := cmd.Flags().Bool("network-key", false, "replace the network key too, as after a break-in at the node")
+	stopsWriting := cmd.Flags().Bool("stop-writing", false, "do not wait until the new network key is a writer; --network-key does not either")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		h, err := home.Load(dir)
 		if err != nil {
@@ -51,7 +54,7 @@ makes another. Back up keys/ afterwards.` + charterExitHelp,
 				return usageErrorf("%s is a home of another chain than that of --genesis", dir)
 			}
 			h.Genesis = c.Genesis()
-			r := rotator{cmd: cmd, client: c, home: h, replacesBoth: *both}
+			r := rotator{cmd: cmd, client: c, home: h, replacesBoth: *both, keepsWriting: !*both && !*stopsWriting}
 			member, err := r.run(ctx)
 			if err != nil && ctx.Err() != nil && (r.note != nil || r.said != "") {
 				return exitError{exitTryAgain, fmt.Errorf("stopped waiting, but the new keys may still come into force: back up %s now, and run this again to see it through", dir.Path(home.KeysFolder))}
@@ -75,6 +78,7 @@ type rotator struct {
 	client       *client.Client
 	home         *home.Home
 	replacesBoth bool
+	keepsWriting bool
 
 	note *chain.Change // nil until this run has made keys
 	said string
@@ -131,15 +135,15 @@ func (r *rotator) say(format string, args ...any) {
 func (r *rotator) submit(ctx context.Context, member chain.Member, old chain.PrivateKey, era chain.Era) error {
 	isRepeat := r.note != nil
 	if !isRepeat {
+		network, err := r.networkKey(ctx, member)
+		if err != nil {
+			return err
+		}
+		if err := r.awaitWriter(ctx, member.Key, network.Public()); err != nil {
+			return err
+		}
 		tip, err := r.client.LatestBrief(ctx)
 		if err != nil {
-			return err
-		}
-		network, err := r.networkKey(member)
-		if err != nil {
-			return err
-		}
-		if err := r.warnIfWriter(ctx, member.Key, network.Public()); err != nil {
 			return err
 		}
 		voting, err := r.home.Dir.AddKey(home.Voting)
@@ -156,22 +160,36 @@ func (r *rotator) submit(ctx context.Context, member chain.Member, old chain.Pri
 	return refusedChange(err)
 }
 
-// warnIfWriter names the namespaces that the node could no longer sign for with another network key.
-func (r *rotator) warnIfWriter(ctx context.Context, old, next chain.PublicKey) error {
-	registry, err := r.client.Registry(ctx)
-	if err != nil {
-		return err
-	}
-	for _, namespace := range registry.Namespaces {
-		if slices.Contains(namespace.Writers, old) && !slices.Contains(namespace.Writers, next) {
-			r.cmd.PrintErrf("Warning: this node's key is a writer of %s. Have the operator add %s now, or the node will refuse its unsigned posts.\n", namespace.Name, next)
+// awaitWriter returns once the node could sign for all its namespaces with another network key. If it is not to wait, it names those that the node loses.
+func (r *rotator) awaitWriter(ctx context.Context, old, next chain.PublicKey) error {
+	for said := ""; ; time.Sleep(rotationPoll) {
+		registry, err := r.client.Registry(ctx)
+		if err != nil && said != "" {
+			return exitError{exitTryAgain, fmt.Errorf("no key is replaced yet: have the operator add %s as a writer of %s, and run this again (%w)", next, said, err)}
+		} else if err != nil {
+			return err
+		}
+		var lost []string
+		for _, namespace := range registry.Namespaces {
+			if namespace.HasWriter(old) && !namespace.HasWriter(next) {
+				lost = append(lost, string(namespace.Name))
+			}
+		}
+		switch names := strings.Join(lost, ", "); {
+		case names == "":
+			return nil
+		case !r.keepsWriting:
+			r.cmd.PrintErrf("Warning: this node's key is a writer of %s. Have the operator add %s now, or the node will refuse its unsigned posts.\n", names, next)
+			return nil
+		case names != said:
+			said = names
+			r.cmd.PrintErrf("This node's key is a writer of %s. Waiting until the operator has added %s there. To rotate without that, use --stop-writing.\n", names, next)
 		}
 	}
-	return nil
 }
 
 // networkKey returns the one that the validator is to have. A signer's node must have been given it beforehand.
-func (r *rotator) networkKey(member chain.Member) (chain.PrivateKey, error) {
+func (r *rotator) networkKey(ctx context.Context, member chain.Member) (chain.PrivateKey, error) {
 	h := r.home
 	if !r.replacesBoth && member.Key != member.VotingKey {
 		key := h.NetworkKeyUnder(h.Charter())
@@ -181,6 +199,9 @@ func (r *rotator) networkKey(member chain.Member) (chain.PrivateKey, error) {
 		return key, nil
 	}
 	if h.Config.Signer.Listen == "" {
+		if key, found := r.awaitedKey(ctx); found {
+			return key, nil
+		}
 		return h.Dir.AddKey(home.Network)
 	}
 	if spare, found := h.SpareNetworkKey(); found && !r.replacesBoth {
@@ -191,4 +212,21 @@ func (r *rotator) networkKey(member chain.Member) (chain.PrivateKey, error) {
 		err = usageErrorf("the node needs the new network key first: copy %s into its %s/, and run this again", h.Dir.KeyPath(home.Network, key.Public()), home.KeysFolder)
 	}
 	return key, err
+}
+
+// awaitedKey returns the one that an earlier run has made, if the operator has registered it since.
+func (r *rotator) awaitedKey(ctx context.Context) (_ chain.PrivateKey, found bool) {
+	registry, err := r.client.Registry(ctx)
+	if err != nil || r.replacesBoth { // After a break-in, no key of the home will do.
+		return chain.PrivateKey{}, false
+	}
+	for _, namespace := range registry.Namespaces {
+		for _, writer := range namespace.Writers {
+			key, err := home.ReadKey(r.home.Dir.KeyPath(home.Network, writer))
+			if _, wasUsed := r.home.Charter().NameOf(writer); err == nil && !wasUsed {
+				return key, true
+			}
+		}
+	}
+	return chain.PrivateKey{}, false
 }

@@ -292,7 +292,7 @@ func (r *run) keys(dice *rand.Rand) {
 	var rotations sync.WaitGroup
 	defer rotations.Wait()
 	for _, n := range rotating {
-		rotations.Go(func() { r.govern("", "rotate", "--home", n.keyHome(), "--timeout", "5m") })
+		rotations.Go(func() { r.govern("", "rotate", "--home", n.keyHome(), "--timeout", "5m", "--stop-writing") })
 	}
 	r.near(c, 0)
 	must(os.Rename(r.file("operator.key"), r.file("lost.key")))
