@@ -23,6 +23,8 @@ const (
 	stallTimeout = 5 * time.Second
 )
 
+var errNeverCarried = reply.Refuse(client.ErrTooLarge, "This chain cannot carry so much within its retry window. Send smaller frames, or have the operator raise the retention or the block size.")
+
 func (b backend) Post(w http.ResponseWriter, r *http.Request, u connector.Upload) (connector.Posted, error) {
 	pieces, release, err := b.receive(w, r, u)
 	if err != nil {
@@ -106,6 +108,9 @@ func (b backend) commit(ctx context.Context, ns chain.Namespace, pieces [][]byte
 	}
 	payload := chain.NewPayload(pieces)
 	r, err := b.client.PostMasked(ctx, ns, payload)
+	if errors.Is(err, client.ErrTooLarge) && b.client.Genesis().CharterInForce().CheckCarries(payload) != nil { // The nodes' word alone may be false.
+		err = errNeverCarried
+	}
 	return connector.Posted{Height: r.Height, Commitment: r.Commitment, FirstPiece: payload.Pieces[0].Commitment()}, payload.Pieces, err
 }
 
@@ -126,6 +131,8 @@ func (p *Proxy) cancelInStall(ctx context.Context, cancel context.CancelFunc) {
 func (b backend) postFailure(ns chain.Namespace, err error) error {
 	b.warn("a post has failed", err)
 	switch isRefused := errors.Is(err, client.ErrUnauthorized) || errors.Is(err, client.ErrForbidden); {
+	case err == errNeverCarried:
+		return err
 	case isRefused && b.cfg.Client.Key != nil:
 		return reply.Refuse(client.ErrForbidden, "The nodes refuse this proxy's key. Have %s registered as a writer of %s.", b.cfg.Client.Key.Public(), ns)
 	case isRefused:

@@ -802,7 +802,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7061](a-twins-attestations-were-not-waited-for.md) | A keeper's disk counted as complete without its twin's attestations | fixed |
 | [7062](a-backup-held-only-the-link-to-a-key.md) | The runbook's backup held only the link to a key | fixed |
 | [7140](a-buckets-passing-errors-counted-as-damage.md) | A bucket's passing errors counted as damage | fixed |
-| [7141](given-up-blocks-counted-as-damage.md) | Given-up blocks counted as damage | fixed |
 | [7260](a-node-can-lack-the-pieces-of-a-celestia-height.md) | A node can lack the pieces of a Celestia height | open |
 | [7300](a-container-restarted-a-twin.md) | The container's command restarted a node whose key ran elsewhere | fixed |
 | [7301](the-manual-left-out-two-alerts-that-page.md) | The manual left out two alerts that page | fixed |
@@ -828,7 +827,11 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7104](failing-rounds-delay-the-503.md) | Failing rounds delay the 503 | open |
 | [7031](a-restarted-proxy-served-a-given-up-batch.md) | A restarted or paused proxy served a given-up batch | fixed |
 | [7002](after-an-order-a-proxy-called-a-confirmed-height-empty.md) | After an order a proxy called a confirmed height empty | fixed |
+| [7004](given-up-blocks-counted-as-damage.md) | Given-up blocks counted as damage | fixed |
+| [7037](a-proxy-never-called-a-frame-too-large-for-the-chain.md) | A proxy never called a frame too large for the chain | fixed |
 | [7147](a-validator-with-a-wrong-clock-said-that-it-votes.md) | A validator with a wrong clock said that it votes | fixed |
+| [7148](a-deep-rollback-held-a-proxys-posts-up.md) | A deep rollback held a proxy's posts up | fixed |
+| [7149](a-damaged-charter-in-an-archive-was-mended-only-by-a-restart.md) | A damaged charter in an archive was mended only by a restart | fixed |
 | [7262](a-short-pointer-could-not-be-restored.md) | A short pointer could not be restored | fixed |
 | [7263](celestias-get-served-another-writers-blob.md) | Celestia's `blob.Get` served another writer's blob | fixed |
 | [7264](get-would-print-a-newer-manifest.md) | `barge get` would print a newer manifest as the data | fixed |

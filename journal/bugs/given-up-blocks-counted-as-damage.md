@@ -1,8 +1,8 @@
 # Given-up blocks counted as damage
 
-- **Bug:** 7141
+- **Bug:** 7004
 - **State:** fixed
-- **Found by:** a model that tested the proxy
+- **Found by:** a model that tested orders and charters
 - **Tests:** `TestBlocksThatWereGivenUpAreNotCountedAsDamage`
 
 **How it showed.** A proxy started after an order, and reported a sound file of headers as missing or damaged. Nothing was lost.

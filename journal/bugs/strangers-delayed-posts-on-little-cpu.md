@@ -40,4 +40,8 @@ In the last, a validator that returns would wait longer in the kernel's queue th
 The last is the only attempt that has been within the limit, and is the one to go on from. It was not kept. An address that is not known yet waits behind the kernel's whole queue of 4,096, however many cores the node has: by arithmetic 41 s at the first pace, which fits its run, and 8 s at the second.
 That would hit probes, and every token holder and validator after a restart, so the pace must apply only while the node is short of CPU. The prototype also knew only IPv4, forgot no address, and would let a second node take a port that is in use. There was no time to mend and test those.
 
+**Dropping the busiest addresses in the kernel** was the next prototype. A filter on each listening socket dropped the first packet from any address that had opened over ten connections, and more than one a second, for up to 30 s. An unknown address that is quiet loses nothing by that.
+The strangers made an eighth as many connections. In two runs of the test's workload the 99th percentile was 2.1 and 0.8 s above the ideal, against 2.2 s in one run without it. The mean was 0.15 and 0 s above, against 0.86 s. The machine was busy, most of all in the first run.
+It was not kept. It spared the token holders' and members' address by a constant, knew only IPv4, and would shut out a reverse proxy or a member that shares a flooder's address.
+
 **Cost.** A new connection waits in the kernel behind the strangers', at both ports. What that costs a validator that returns amid an attack was not measured.

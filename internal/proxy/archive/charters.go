@@ -128,7 +128,7 @@ func decodeCharters(key string, data []byte) (c chain.Checkpoint, _ error) {
 	return chain.Checkpoint{Links: []chain.Link{link}}, err
 }
 
-// saveCharters must come before a block is saved. It writes each link and the order once in a run, which also repairs them.
+// saveCharters must come before a block is saved. It writes each link and the order once in a run and once for each sweep of the window, which also repairs them.
 func (a *Archive) saveCharters(ctx context.Context) error {
 	err, g := a.loadCharters(ctx, false), a.client.Genesis()
 	save := func(what any, c chain.Checkpoint) {

@@ -59,6 +59,7 @@ func (c checker) sweep(ctx context.Context) {
 func (c checker) doubtWindow(ctx context.Context) {
 	for ctx.Err() == nil {
 		sleep(ctx, c.client.Genesis().CharterInForce().Retention.Duration/sweepsPerWindow, nil)
+		c.links.written.Clear() // The next save then mends the charters, which every later block needs.
 		if claims := c.askEdges(ctx); len(claims) > 0 {
 			if window := (Range{claims.choice(0), c.snapshot().Through}); window.From <= window.To {
 				c.doubt(window)

@@ -200,17 +200,17 @@ func (f filler) save(ctx context.Context, b *batch, era chain.Era, from source) 
 // enter moves the progress to a later era, in which the heights above the last kept block are no longer complete. Their objects stay.
 // Those below it are checked again, since an order can return to a branch of which the archive has only a part.
 func (f filler) enter(ctx context.Context, era chain.Era) error {
-	if err := f.verify(ctx); err != nil {
+	if err := f.verify(ctx); err != nil || era <= f.snapshot().Era {
+		return err
+	}
+	last, err := f.lastKept(ctx, f.snapshot().Held) // That can take long, and posts wait for an update.
+	if err != nil {
 		return err
 	}
 	return f.update(ctx, func() error {
 		before := f.snapshot()
 		if era <= before.Era {
 			return nil
-		}
-		last, err := f.lastKept(ctx, before.Held)
-		if err != nil {
-			return err
 		}
 		if last < before.Held.top() {
 			f.log.Warn("the operator has given up blocks, which the archive keeps beside the new ones", "heights", Range{last + 1, before.Held.top()})
