@@ -7,7 +7,7 @@
 
 **How it showed.** `node.key` was a symbolic link. The backup and the restore succeeded, and the key was gone with the machine.
 
-**Cause.** `tar` stores links as links. `barge signer init` made the same mistake: it removed the link, and left the voting key on the node's machine.
+**Cause.** `tar` stores links as links. `barge signer init` made the same mistake, which the tester reported as 7069: it removed the link, and left the voting key on the node's machine.
 
 **Fix.** The backup follows links, and the command erases the file behind one.
 

@@ -222,6 +222,8 @@ func (v *verdict) operators() {
 // endsAtGap reports whether a keeper's page ends before a block of the namespace that lies below the range which that node has reported.
 func (v *verdict) endsAtGap(l *Line) bool {
 	isListed := func(ref Ref) bool { return ref.Namespace == l.NS }
-	isBelow := func(s *Line) bool { return s.Node == l.Node && math.Abs(s.T0-l.T0) < stale && s.Earliest > l.Next }
+	isBelow := func(s *Line) bool {
+		return s.Node == l.Node && math.Abs(s.T0-l.T0) < stale && s.Status != nil && s.Status.Earliest > l.Next
+	}
 	return l.Next == l.Through+1 && v.keeps(l.Node, l.T0) && slices.ContainsFunc(v.chain[min(l.Next, v.top())].Blobs, isListed) && slices.ContainsFunc(v.of["status"], isBelow)
 }
