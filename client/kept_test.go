@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -36,6 +37,7 @@ func TestNoNodeThatLacksTheOrderGivesTheLatestBlockOrTheRegistry(t *testing.T) {
 		if block := must(b.connect(nil).Latest(ctx)); !b.isKept(block.Header().Height, block.Hash()) {
 			t.Errorf("its latest block is the old %d", block.Header().Height)
 		}
+		synctest.Wait()
 		b.dead = []string{"c"}
 		ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 		defer cancel()
@@ -69,6 +71,7 @@ func TestOneNodeProvesAKeptBlockOfAnyAge(t *testing.T) {
 			t.Errorf("it gives the old block %d", lost.Height)
 		}
 
+		synctest.Wait()
 		b.dead = []string{"a", "b"}
 		c := b.connect(nil)
 		b.streams.Store(0)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ func (c *Client) obeyOrderOf(ctx context.Context, n Node, b Block) error {
 	if err != nil {
 		return err
 	}
-	if c.isByOperator(ctx, n, status.Order) && status.Order.Era >= b.Certificate.Era {
+	if c.hasSignedOrder(ctx, n, status) && status.Order.Era >= b.Certificate.Era {
 		return c.obey(status)
 	}
 	if branch, block, err := c.verifyOnItsBranch(ctx, n, b); err == nil && c.isByReturnedOperator(status.Order, branch, block) {
@@ -30,10 +31,29 @@ func (c *Client) obeyOrderOf(ctx context.Context, n Node, b Block) error {
 // statusFrom returns the status of a node that is not live, and obeys any signed order in it. No block may exist yet that shows the new era.
 func (c *Client) statusFrom(ctx context.Context, n Node) (Status, error) {
 	status, err := n.Status(ctx)
-	if o := status.Order; err == nil && o.Era > c.calendar.ordered() && o.IsSigned() && c.isByOperator(ctx, n, o) {
+	if o := status.Order; err == nil && o.Era > c.calendar.ordered() && o.IsSigned() && c.hasSignedOrder(ctx, n, status) {
 		err = c.obey(status)
 	}
 	return status, err
+}
+
+// hasSignedOrder reports whether the operator has signed a node's last order. If need be it obeys those that the client has missed,
+// as it would have in their time: a charter that one of them has voided hides the one that names the next operator.
+func (c *Client) hasSignedOrder(ctx context.Context, n Node, status Status) bool {
+	last := status.Order
+	isSigned := c.isByOperator(ctx, n, last)
+	for _, o := range slices.SortedFunc(slices.Values(status.EarlierOrders), func(a, b chain.Order) int { return cmp.Compare(a.Era, b.Era) }) {
+		if isSigned || !last.IsSigned() || o.Era >= last.Era || ctx.Err() != nil {
+			break
+		} else if o.Era <= c.calendar.ordered() {
+			continue
+		} else if c.genesis.VerifyOrder(o) != nil {
+			break
+		}
+		c.genesis.Obey(o)
+		isSigned = c.isByOperator(ctx, n, last)
+	}
+	return isSigned
 }
 
 func (c *Client) isByOperator(ctx context.Context, n Node, o chain.Order) bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -71,4 +72,37 @@ func TestAVoidChartersKeysAndOneFaultyValidatorBringNothingBack(t *testing.T) {
 	if returnTo(t, func(m *chain.Motion) { m.Validators = append(m.Validators[:1:1], chaintest.Newcomer("a")) }) == nil {
 		t.Error("it believes them")
 	}
+}
+
+// The first order undoes a charter that the client knows. A new operator signs the second.
+func TestAClientThatMissedTwoOrdersLearnsTheOperatorBetweenThem(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		void, heir := voidCharterOf(n).Link(), chaintest.Key("heir")
+		first := n.SignOrder(n.OperatorKey, chain.Order{Era: 2, Hash: n.Genesis.Hash()})
+		n.Enter(2)
+		n.Amend(func(m *chain.Motion) { m.Appoint(n.SignConsent(heir, n.Anchor())) })
+		n.OperatorKey = heir
+		n.Enter(3)
+		time.Sleep(3 * time.Second)
+		for shown, holds := range map[chain.Order]bool{first: true, n.SignOrder(heir, first): false} {
+			c := must(startWith("", n, n.Add(func(cfg *api.Config) { cfg.Backend = withEarlierOrder{cfg.Backend, shown} })))
+			must(c.Genesis().Learn(void))
+			bounded, cancel := context.WithTimeout(ctx, 10*time.Second)
+			defer cancel()
+			if _, err := c.Latest(bounded); (err == nil) != holds {
+				t.Errorf("the first order is the first operator's: %v, and the error is %v", holds, err)
+			}
+		}
+	})
+}
+
+type withEarlierOrder struct {
+	api.Backend
+	order chain.Order
+}
+
+func (b withEarlierOrder) Status() client.Status {
+	status := b.Backend.Status()
+	status.EarlierOrders = chain.Orders{b.order}
+	return status
 }

@@ -835,4 +835,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7262](a-short-pointer-could-not-be-restored.md) | A short pointer could not be restored | fixed |
 | [7263](celestias-get-served-another-writers-blob.md) | Celestia's `blob.Get` served another writer's blob | fixed |
 | [7264](get-would-print-a-newer-manifest.md) | `barge get` would print a newer manifest as the data | fixed |
+| [7038](a-client-that-missed-two-orders-never-learned-the-new-operator.md) | A client that missed two orders never learned the new operator | fixed |
 | [7220](a-rotation-ended-a-nodes-right-to-write.md) | A rotation ended a node's right to write | fixed |
