@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -30,6 +31,8 @@ type line struct {
 	root    chain.Certified  // the lowest of those blocks that has been seen; zero if the line begins at an order
 	known   []chain.Ancestor // in falling order
 	headers int              // added since it was last pruned
+
+	crossedFrom uint64 // the end of its highest stretch of version 0, if any
 }
 
 func lineBelow(root chain.Certified) *line {
@@ -175,19 +178,27 @@ func (c *Client) requireCurrentTip(ctx context.Context, n Node) error {
 
 // extendLine leads a line from one of its blocks toward a height, by one answer of a node's headers.
 func (c *Client) extendLine(ctx context.Context, n Node, l *line, from chain.Ancestor, height uint64) error {
-	headers, _, err := n.descend(ctx, from, height)
-	if err == nil {
-		c.calendar.extend(l, headers...)
+	began := time.Now()
+	headers, next, err := n.descend(ctx, from, height)
+	if err != nil {
+		return err
 	}
-	return err
+	c.calendar.extend(l, headers...)
+	if headers[len(headers)-1].Version == 0 && next.Height > height+stretchBlocks {
+		pagesInASecond := int(time.Second / max(time.Since(began), 1)) // On a slow link, none of many stretches would arrive in time.
+		return c.crossUnversioned(ctx, n, l, next, height, window(min(firstPieces, 1+pagesInASecond)))
+	}
+	return nil
 }
+
+var errAstray = errors.New("its headers do not lead to the latest era and charter")
 
 // descend returns one answer of headers that lead from a block toward a height, and where they end.
 func (n Node) descend(ctx context.Context, from chain.Ancestor, height uint64) ([]*chain.Header, chain.Ancestor, error) {
 	headers, err := n.briefs(ctx, fmt.Sprintf("/v1/blocks/%d/headers?toward=%d", from.Height, height))
 	for _, h := range headers {
 		if from.Height <= height || h.Hash() != from.Hash {
-			return nil, from, errors.New("its headers do not lead to the latest era and charter")
+			return nil, from, errAstray
 		}
 		from = (*chain.Brief)(h).Toward(height)
 	}

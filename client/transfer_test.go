@@ -12,6 +12,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -196,5 +197,24 @@ func TestANodeThatCrawlsAndThenHoldsEveryPostIsSoonLeft(t *testing.T) {
 				t.Errorf("with statuses that take %v, the posts took %v", status, took)
 			}
 		})
+	}
+}
+
+// Promise C3.
+func TestANodeThatFreezesDuringSlowUploadsCostsUnderThreeSeconds(t *testing.T) {
+	bug := known.Open(t, 7103, "the frozen node costs")
+	took := map[time.Duration]time.Duration{}
+	for _, frozenFor := range []time.Duration{0, time.Hour} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			_, took[frozenFor] = postThroughSockets(ctx, t, n, frozenFor, 0, func(isFirstNode bool) time.Duration {
+				if isFirstNode {
+					return frozenFor + 5*time.Second
+				}
+				return 5 * time.Second
+			})
+		})
+	}
+	if cost := took[time.Hour] - took[0]; cost >= 3*time.Second {
+		bug.Errorf("the frozen node costs %v", cost)
 	}
 }

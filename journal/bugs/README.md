@@ -837,3 +837,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7264](get-would-print-a-newer-manifest.md) | `barge get` would print a newer manifest as the data | fixed |
 | [7038](a-client-that-missed-two-orders-never-learned-the-new-operator.md) | A client that missed two orders never learned the new operator | fixed |
 | [7220](a-rotation-ended-a-nodes-right-to-write.md) | A rotation ended a node's right to write | fixed |
+| [7036](an-old-block-timed-out-at-every-try-after-a-rotation.md) | After a rotation, a read of an old block timed out at every try | fixed |

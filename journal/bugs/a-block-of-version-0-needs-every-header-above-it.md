@@ -5,7 +5,7 @@
 - **Found by:** a comparison of the documents with the list of promises
 - **Tests:** `TestAfterAnOrderAnOldBlockTakesFewHeaders`
 
-**How it shows.** After an order or a new charter, a client believes an earlier block only if hashes link it to a later one. For the first of 2,000 blocks that takes under 256 headers. If they are from before 1.0.0 it takes 1,999, so a month of them takes minutes. The client keeps what it has proved.
+**How it shows.** After an order or a new charter, a client believes an earlier block only if hashes link it to a later one. For the first of 2,000 blocks that takes under 256 headers. If they are from before 1.0.0 it takes 1,999, so a month of them takes minutes. The client keeps what it has proved, [also across runs](an-old-block-timed-out-at-every-try-after-a-rotation.md).
 
 **Cause.** A header of version 0 names only its parent, and has no landmarks.
 
