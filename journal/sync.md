@@ -80,5 +80,5 @@ The target is serving within 2 s. A cold read is by commitment, at random, over 
 ## Left open
 
 - A follower syncs from the peers that it has, which are mostly validators. It does not go looking for a follower to spare them.
-- A stuck follower tries only its nearest eight or so contacts. An archive that needs another archive should list few contacts besides it.
+- A stuck follower then tried only its nearest eight or so contacts. `catchup.Scout` now tours them all for expired and damaged blocks.
 - A node had no limit in bytes for sync. It [has one now](uplink.md).

@@ -343,7 +343,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [474](an-answer-during-a-rebuild-came-without-a-lapse.md) | An answer during a rebuild came without a lapse, and another validator signed twice | fixed |
 | [475](verify-passed-over-the-reserve.md) | `barge verify` passed over the reserve | fixed |
 | [476](a-lapse-of-another-era-was-dropped.md) | A lapse of another era was dropped, and a validator signed twice | fixed |
-| [477](liars-that-never-wait-cost-more-than-their-budgets.md) | Liars that never wait cost more than their budgets | open |
+| [477](liars-that-never-wait-cost-more-than-their-budgets.md) | Liars that never wait cost more than their budgets | partly fixed |
 | [478](skipped-headers-were-lost-with-every-index.md) | Skipped headers were lost with every index, and the chain halted | fixed |
 | [479](an-overlooked-validators-answer-stood-for-good.md) | An overlooked validator's answer stood for good, and the chain stayed halted | fixed |
 | [480](a-crowd-kept-a-stage-from-giving-turns.md) | A crowd kept a stage from giving its turns | fixed |
@@ -802,6 +802,10 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7061](a-twins-attestations-were-not-waited-for.md) | A keeper's disk counted as complete without its twin's attestations | fixed |
 | [7062](a-backup-held-only-the-link-to-a-key.md) | The runbook's backup held only the link to a key | fixed |
 | [7140](a-buckets-passing-errors-counted-as-damage.md) | A bucket's passing errors counted as damage | fixed |
+| [7220](a-rotation-ended-a-nodes-right-to-write.md) | A rotation ended a node's right to write | fixed |
+| [7221](liars-escape-bans-around-a-change-of-charter.md) | Liars escape bans around a change of charter | open |
+| [7222](a-lagging-validators-lying-child-starves-its-followers.md) | A lagging validator's lying child starves its followers | open |
+| [7223](a-record-that-came-byte-by-byte-was-free.md) | A record of TLS that came byte by byte was free | fixed |
 | [7260](a-node-can-lack-the-pieces-of-a-celestia-height.md) | A node can lack the pieces of a Celestia height | open |
 | [7300](a-container-restarted-a-twin.md) | The container's command restarted a node whose key ran elsewhere | fixed |
 | [7301](the-manual-left-out-two-alerts-that-page.md) | The manual left out two alerts that page | fixed |
@@ -836,5 +840,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7263](celestias-get-served-another-writers-blob.md) | Celestia's `blob.Get` served another writer's blob | fixed |
 | [7264](get-would-print-a-newer-manifest.md) | `barge get` would print a newer manifest as the data | fixed |
 | [7038](a-client-that-missed-two-orders-never-learned-the-new-operator.md) | A client that missed two orders never learned the new operator | fixed |
-| [7220](a-rotation-ended-a-nodes-right-to-write.md) | A rotation ended a node's right to write | fixed |
 | [7036](an-old-block-timed-out-at-every-try-after-a-rotation.md) | After a rotation, a read of an old block timed out at every try | fixed |

@@ -26,6 +26,9 @@ While the operator made one change after another, a node that was behind never h
 A node that catches up block by block always holds it, since each registry comes in an earlier block, so no run of changes can starve a follower. It lacks it only after a jump over expired blocks or damage to the file, and for blocks that it holds above its tip.
 Its reply then says that it withholds, so no archive takes the block for lost. Validators are always served, and so are headers, certificates and registries, which nodes need to get that far.
 
+**A fourth fix failed.** A node might listen to every follower, but give none a block until it has committed one since its start. Four tests of `catchup` then failed, among them `TestAValidatorThatWaitsForABlockThatNoPeerCanSendServesThoseThatItHas`.
+A node that stands still may have the only copy of its blocks, and lawful followers and archives would never get them. It sees the same whether the chain has halted, or has gone on and revoked the asker. The rule also leaves the session open, and guards only blocks that the follower was entitled to when they were made.
+
 **A follower must call it if it is the only contact.** On an empty home it has the same disk whether or not that contact is revoked, and learns nothing unless it calls.
 
 **Untried: a follower could refuse its calls** until a contact has answered. That would not help if the contacts are behind or lie, and while they are down the follower could no longer get the chain from an honest one that calls.

@@ -1,7 +1,7 @@
 # Liars that never wait cost more than their budgets
 
 - **Bug:** 477
-- **State:** open
+- **State:** partly fixed
 - **Found by:** a tester who attacked the fix of bug 473
 - **Tests:** `TestLiarsThatNeverWaitCostNoMoreThanTheirBudgets`
 
@@ -10,6 +10,10 @@ A real node that was in no rounds went from 106 ms to about 230, with liars that
 
 **Cause.** That of [bug 473](waking-for-each-flooder-cost-more-than-its-budget.md): no price covers waking up. Its fix gathers only keys that must wait.
 
-**Fix.** None was tried. A read that had to sleep could have a price, but honest validators send their votes alone too. Their guarantee would have to grow by as much, and liars have the same one.
+**Fix.** Wake-ups that bring no frame are [now gathered on the tick](a-record-that-came-byte-by-byte-was-free.md). In one run each on a busy machine, the keepalives of the test fell from 131 ms to 63. Its limit is 55, so it stays marked.
+More than doubling the price of a keepalive was tried too, and showed no gain: 80 ms.
 
-**Cost.** None yet.
+**What is left.** Each small frame still wakes the node. Paced `Want`s cost 54 and 77 ms in two runs after the fix.
+A price for that is untried. Honest validators send their votes alone too, so their guarantee would have to grow by as much, and liars have the same one. Honest peers with many small posts would get less from the surplus.
+
+**Cost.** That of the other bug.

@@ -100,6 +100,20 @@ func (r *reader) payForRead() error {
 	return r.pay(func(all *budget.Budgets, now time.Time) { all.ChargeOverhead(now, r.peer.Key) })
 }
 
+// awaitWake has a peer that sends its bytes in more packets than its frames need read on the shared [tick].
+// It works beneath TLS, since a record can come a byte at a time, and no frame shows until its end.
+func (r *reader) awaitWake() error {
+	if now := monotonic.Now(); !r.wakes.Take(now, wakeEvery, wakeBurst*wakeEvery) {
+		sleep(r.ctx, now.Add(tick).Truncate(tick).Sub(now))
+		return r.ctx.Err()
+	}
+	return nil
+}
+
+func (r *reader) earnWakes(count int) {
+	r.wakes.Charge(monotonic.Now(), -time.Duration(count)*wakeEvery)
+}
+
 func (r *reader) pay(charge func(*budget.Budgets, time.Time)) error {
 	return r.network.await(r.ctx, r.peer.Key, func(all *budget.Budgets, now time.Time, key chain.PublicKey) time.Duration {
 		if charge != nil {

@@ -2,6 +2,9 @@ package p2p
 
 import (
 	"bytes"
+	"context"
+	"io"
+	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -163,4 +166,40 @@ func budgetsOnly() *Network {
 	n := &Network{budgets: budgets{all: budget.New(realChain.Charter)}, log: newQuietLogger(nil)}
 	n.registry.Store(&chain.Registry{})
 	return n
+}
+
+// trickler is a connection that brings one byte each millisecond, and ends after a thousand.
+type trickler struct {
+	net.Conn
+	reads int
+}
+
+func (c *trickler) Read(into []byte) (int, error) {
+	time.Sleep(time.Millisecond)
+	if c.reads++; c.reads > 1000 {
+		return 0, io.EOF
+	}
+	into[0] = 0
+	return 1, nil
+}
+
+func TestAPeerThatWakesANodeWithoutAFrameIsReadOnTheTick(t *testing.T) {
+	n := onRealChain(t, 0)
+	conn := &trickler{}
+	socket := newSocket(conn)
+	s := n.newSession(link{Conn: wholeRecords{socket}, socket: socket}, wire.Greeting{}, true)
+	ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second)
+	defer cancel()
+	s.ctx = ctx
+	if _ = newReader(s).run(); conn.reads > 200 {
+		t.Errorf("it has woken the node %d times in three seconds", conn.reads)
+	}
+}
+
+// wholeRecords gives nothing, like TLS, until 16 KiB have arrived.
+type wholeRecords struct{ net.Conn }
+
+func (c wholeRecords) Read([]byte) (int, error) {
+	_, err := io.ReadFull(c.Conn, make([]byte, batchBytes))
+	return 0, err
 }

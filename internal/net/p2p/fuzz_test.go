@@ -16,7 +16,9 @@ type replay struct {
 	rest *bytes.Reader
 }
 
-func replaying(stream []byte) link { return link{Conn: replay{rest: bytes.NewReader(stream)}} }
+func replaying(stream []byte) link {
+	return link{Conn: replay{rest: bytes.NewReader(stream)}, socket: &socket{}}
+}
 
 func (r replay) Read(p []byte) (int, error) { return r.rest.Read(p) }
 

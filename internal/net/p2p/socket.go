@@ -20,6 +20,8 @@ var errUnwritten = errors.New("the peer asks for more than it reads")
 type socket struct {
 	net.Conn
 	direct directIO
+	// awaitRead, if not nil, comes before each read.
+	awaitRead func() error
 
 	mu         sync.Mutex
 	neverWaits bool
@@ -42,7 +44,14 @@ func (plainIO) writeSome([]byte) (int, error) { return 0, nil }
 
 func newSocket(conn net.Conn) *socket { return &socket{Conn: conn, direct: directOf(conn)} }
 
-func (s *socket) Read(into []byte) (int, error) { return s.direct.Read(into) }
+func (s *socket) Read(into []byte) (int, error) {
+	if s.awaitRead != nil {
+		if err := s.awaitRead(); err != nil {
+			return 0, err
+		}
+	}
+	return s.direct.Read(into)
+}
 
 func (s *socket) stopWaiting() {
 	s.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
@@ -125,6 +126,23 @@ func TestAValidatorThatWasFarBehindLeavesOldBlocksToTheTree(t *testing.T) {
 			t.Errorf("%s: got %+v", name, got)
 		}
 	}
+}
+
+func TestAValidatorThatStaysFarBehindServesAFollowerThatItsTreeDoesNot(t *testing.T) {
+	bug, s := known.Open(t, 7222, "has got no block"), newServing(t, tiny.Validators[0].Key)
+	s.syncer.Certified(tiny.blocks[2].Certified)
+	asker := s.follower(2)
+	for range 120 {
+		s.host.Time = s.host.Time.Add(time.Second)
+		s.farBehindAt = s.host.Now()
+		s.OnRequest(asker, &wire.SyncRequest{From: 1, Count: 1})
+		for _, reply := range s.replies(asker) {
+			if len(reply.Blocks) > 0 {
+				return
+			}
+		}
+	}
+	bug.Error("the follower has got no block in two minutes")
 }
 
 func TestAValidatorThatRebuildsGivesItsHeadersToAnyFollower(t *testing.T) {

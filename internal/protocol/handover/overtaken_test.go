@@ -6,6 +6,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -26,5 +27,16 @@ func TestBulkThatAStragglersStandingHasOvertakenBansNobody(t *testing.T) {
 	f.Time = f.Time.Add(time.Minute)
 	if f.mustHear(f.honest, &wire.Stripe{}); len(f.Banned) == 0 {
 		t.Error("it is excused for ever")
+	}
+}
+
+func TestAForgerIsBannedAtTheStartOfACharter(t *testing.T) {
+	bug, first := known.Open(t, 7221, "is not banned"), chaintest.New(4)
+	blocks, n := first.Amend(first.Anchor(), chaintest.ReplaceAll("a"))
+	f := start(t, first, append(blocks, n.Block(tipOf(blocks), ""))...)
+	f.mustHear(f.honest, standingOf(n.Charter, 1))
+	f.Time = f.Time.Add(time.Minute)
+	if f.mustHear(f.honest, &wire.Stripe{}); len(f.Banned) == 0 {
+		bug.Error("a peer that was never under the last charter is not banned for a validator's message")
 	}
 }

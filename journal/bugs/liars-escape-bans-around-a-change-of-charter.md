@@ -1,0 +1,12 @@
+# Liars escape bans around a change of charter
+
+- **Bug:** 7221
+- **State:** open
+- **Found by:** a model that read the documents and the journal
+- **Tests:** `TestAForgerIsBannedAtTheStartOfACharter`
+
+**How it shows.** No peer is banned in a charter's first 64 heights. One that states no charter is not banned in the 64 before either. What it forges is still dropped, and its budgets hold.
+
+**Cause.** An honest peer's standing overtakes the bulk that it sent under the last charter, and nothing in that bulk says so. `sessions.excuses` therefore excuses everybody for a while.
+
+**Why it is open.** No fix has been tried. A shorter excuse would risk banning honest peers, which is worse. An exact one needs a mark in each class of frames, and nodes of 1.0.0 send none, so a liar could pose as one of those.
