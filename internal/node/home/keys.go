@@ -68,7 +68,13 @@ func (d Dir) findKey(use KeyUse, public chain.PublicKey) (chain.PrivateKey, erro
 
 // VotingKey finds a voting key.
 func (h *Home) VotingKey(public chain.PublicKey) (chain.PrivateKey, error) {
-	return h.Dir.findKey(Voting, public)
+	key, err := h.Dir.findKey(Voting, public)
+	if err != nil { // The second key of a validator that has left serves for all uses, like any follower's.
+		if key, err := h.Dir.findKey(Network, public); err == nil {
+			return key, nil
+		}
+	}
+	return key, err
 }
 
 // NetworkKeyUnder returns the key by which a charter knows this node: the last that the home has of those that its name has had until then.
@@ -238,7 +244,7 @@ func (h *Home) completeKeysFolder(ch *chain.Charter, network chain.PrivateKey) e
 }
 
 // HowToRejoin is for a validator that has left, and whose only key an earlier release has erased.
-const HowToRejoin = "to go on as a follower, make a new home with barge keygen, ticket and join, and move data/ there"
+const HowToRejoin = "to go on as a follower, make a new home with barge keygen, ticket and join, and move data/store there, but not the signing log"
 
 // HasRetired reports whether a key voted under its last charter, and that had ended before some height.
 func (h *Home) HasRetired(key chain.PublicKey, height uint64) bool {

@@ -35,5 +35,8 @@ func (h *Home) prepareToFollow() (err error) {
 	if contact.Key = key.Public(); ReadJSON(path, &written) == nil && written.Key == contact.Key {
 		return nil
 	}
+	if h.Config.Signer.Address == "" && h.Config.Signer.Listen == "" { // With a signer, no key that the node has may vote.
+		contact = contact.WithKey(key)
+	}
 	return WriteJSON(path, contact)
 }

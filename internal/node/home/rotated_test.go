@@ -110,6 +110,9 @@ func TestARemovedValidatorStillStartsAWindowLater(t *testing.T) {
 	h, err := Load(h.Dir)
 	succeed(t, err)
 	succeed(t, h.CheckAdmission())
+	if voting, err := h.VotingKey(contact.Key); err != nil || voting.BLS().Public() != contact.BLSKey {
+		t.Errorf("its contact cannot make it a validator again: %v", err)
+	}
 }
 
 func TestARemovedValidatorFollowsAWindowLaterWithoutTheOperator(t *testing.T) {
@@ -192,4 +195,18 @@ func TestASignerTakesAVotingKeyFromBehindItsLink(t *testing.T) {
 	}
 	_, err := os.ReadFile(signer.keyFiles(Voting)[0])
 	succeed(t, err)
+}
+
+func TestALeaverWithoutAKeyIsNotToldToMoveItsSigningRecord(t *testing.T) {
+	h := leaverAWindowLater(t, chaintest.New(2))
+	succeed(t, os.RemoveAll(h.Dir.Path(KeysFolder))) // 1.0.0 made no second key.
+	_, err := Load(h.Dir)
+	if err == nil {
+		t.Fatal("it loads")
+	}
+	_, advice, _ := strings.Cut(err.Error(), " move ")
+	name, _, _ := strings.Cut(advice, " ")
+	if moved := h.Dir.Path(name); !strings.HasPrefix(h.Dir.Store(), moved) || strings.HasPrefix(h.Dir.SigningLog(), moved) {
+		t.Errorf("it says: %v", err)
+	}
 }
