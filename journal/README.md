@@ -118,6 +118,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [audit.md](audit.md) | How are the promises checked, in the simulator and on real networks, and what did each run show? |
 | [promise-checks.md](promise-checks.md) | Do the promises hold through restores, reboots, wrong clocks and orders, and at the proxy? |
 | [limits.md](limits.md) | Which limits did the documents admit, which promises were narrowed, and what became of each? |
+| [caveats.md](caveats.md) | Which warnings admitted a wrong result, a loss or a leak, and what became of each? |
 | [contradictions.md](contradictions.md) | Where did the documents contradict each other, and which statement stands? |
 | [price-of-the-fixes.md](price-of-the-fixes.md) | What do the fixes of the numbered bugs cost a healthy chain, all together? |
 | [inputs.md](inputs.md) | Which files and values are tidied, and which are refused? |

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -209,6 +210,45 @@ func TestGetPrintsWhatMayBeANewerManifestOnlyIfItIsProvedPlain(t *testing.T) {
 		for flag, want := range map[string]string{"": "", "--blob": blob} {
 			if out, _, err := typeLine("get %s --node %s %s", r.Commitment, node.URL, flag); out != want || (err == nil) != (want != "") {
 				t.Errorf("without its receipt, get %s prints %q: %v", flag, out, err)
+			}
+		}
+	})
+}
+
+// besideAStranger sends the requests for one host to a node of another chain.
+type besideAStranger struct {
+	usual, other http.RoundTripper
+	host         string // of that node, on its own chain
+}
+
+func (b besideAStranger) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host != "stranger" {
+		time.Sleep(50 * time.Millisecond)
+		return b.usual.RoundTrip(r)
+	}
+	r = r.Clone(r.Context())
+	r.URL.Host = b.host
+	return b.other.RoundTrip(r)
+}
+
+func TestWithoutAGenesisOneNodeOfSeveralDoesNotChooseTheChain(t *testing.T) {
+	defer func(usual http.RoundTripper) { http.DefaultClient.Transport = usual }(http.DefaultClient.Transport)
+	synctest.Test(t, func(t *testing.T) {
+		n, other := apitest.New(), apitest.New(func(p *chain.Params) { p.ChainID = "other" })
+		defer n.Close()
+		defer other.Close()
+		defer time.Sleep(time.Second) // for requests that are still delayed
+		first, second, stranger := n.Add(), n.Add(), other.Add()
+		go stranger.Post(t.Context(), "demo", []byte("false"))
+		r, err := first.Post(t.Context(), "demo", []byte("true"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		http.DefaultClient.Transport = besideAStranger{n.HTTP.Transport, other.HTTP.Transport, strings.TrimPrefix(stranger.URL, "http://")}
+		for honest, want := range map[string]string{first.URL + "," + second.URL: "true", first.URL: ""} {
+			out, _, err := typeLine("get %d/0 --node http://stranger,%s", r.Height, honest)
+			if out != want || want == "" && !strings.Contains(fmt.Sprint(err), "--genesis") {
+				t.Errorf("beside %s it prints %q: %v", honest, out, err)
 			}
 		}
 	})

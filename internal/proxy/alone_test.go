@@ -152,3 +152,19 @@ func TestACutOffProxyServesNoCelestiaHeightThatWasGivenUp(t *testing.T) {
 		}
 	})
 }
+
+// Two that are started in one folder do that by default.
+func TestTwoProxiesThatShareAnArchiveLoseNoFrame(t *testing.T) {
+	run(t, func(w *world) {
+		p, other := w.start(), w.start()
+		var frames []frame
+		for range 5 {
+			frames = append(frames, p.put(100), other.put(2*chain.MaxBlobSize))
+			time.Sleep(20 * time.Second)
+		}
+		other.stop()
+		frames = append(frames, p.put(100))
+		w.prune()
+		w.restartAlone(p).wantFrames(0, frames...)
+	})
+}
