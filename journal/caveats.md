@@ -26,7 +26,7 @@ At `18e90a58` the documents had 67 warnings that admit a wrong result, lost data
 | WR18 | A hanging read or a false pointer halts op-node | No wrong result: Barge ends each read after some seconds, and its 404 for a false pointer is true |
 | WR19 | A node can feed a rollup anything | Only a node that its owner has chosen to trust. The guide's first step is the proxy, which verifies |
 | WR20 | A 404 by commitment can turn into bytes | No wrong result: it is true when it is given, and the blob is committed later |
-| WR21 | `blob.Get` goes by the commitment that a writer sent | Fixed by [7263](bugs/celestias-get-served-another-writers-blob.md) |
+| WR21 | `blob.Get` goes by the commitment that a writer sent | Open: [7263](bugs/celestias-get-served-another-writers-blob.md) |
 | WR22 | A quorum's wrong clocks give wrong dates | Open where that breaks a promise: [5011](bugs/clocks-that-stay-ahead-end-a-blob-before-its-receipts-date.md) and [5018](bugs/a-jump-of-the-clocks-ends-the-retry-window.md) |
 | WR23 | A repeat gets an old or expired receipt | The expired one is fixed by [5017](bugs/a-repeat-gets-a-receipt-that-has-expired.md). An old one is true |
 | WR24 | Expired blobs are served after a reboot | Open: [5012](bugs/a-rebooted-or-new-node-serves-expired-blobs.md) |
@@ -80,6 +80,6 @@ At `18e90a58` the documents had 67 warnings that admit a wrong result, lost data
 | WK11 | A revoked follower gets in | Open for a node that missed it: [78](bugs/a-node-that-catches-up-admits-a-revoked-follower.md). Fixed by [3110](bugs/a-rollback-undoes-a-revocation.md) for a rollback |
 | WK12 | A removed validator and old tickets keep access | Tickets are fixed by [3109](bugs/a-replaced-operators-key-still-makes-tickets.md): the proposal must choose. A leaver is meant to follow, and the command prints its revocation ([4305](bugs/the-printed-revocation-misses-a-leaver-that-rotated.md)) |
 | WK13 | Anybody can post in an open commons | Not by default: it is closed except on test networks |
-| WK14 | A writer can post to every Celestia namespace | As on Celestia, and only the rollup's own writers can. What that did to reads is fixed by [2701](bugs/one-small-post-stopped-a-proxys-celestia-readers.md), [3210](bugs/a-celestia-height-expires-early.md) and [7263](bugs/celestias-get-served-another-writers-blob.md), but for [7260](bugs/a-node-can-lack-the-pieces-of-a-celestia-height.md) |
+| WK14 | A writer can post to every Celestia namespace | As on Celestia, and only the rollup's own writers can. What that did to reads is fixed by [2701](bugs/one-small-post-stopped-a-proxys-celestia-readers.md) and [3210](bugs/a-celestia-height-expires-early.md). Open: [7263](bugs/celestias-get-served-another-writers-blob.md) and [7260](bugs/a-node-can-lack-the-pieces-of-a-celestia-height.md) |
 | WK15 | A reader cannot check who posted | No leak: a quorum has checked the writer, and nothing more is promised |
 | WK16 | A token is revoked node by node | A token is one node's file, which the operator has copied. Deleting `tokens/` is the documented way to do without. Restores are fixed by [3111](bugs/a-restore-revived-a-revoked-token.md) |

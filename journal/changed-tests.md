@@ -358,3 +358,5 @@ Seed 7102 of the black box showed two places where it still went by `18e90a58`. 
 `TestAnArchiveDoesNotBeginWhereAnOrdinaryContactDoes` and `TestAnArchiveDoesNotBeginWhereAStrangerDoes` forbade a jump for a minute in the very scene in which the marked test of bug 449 demanded one. Each now lists one more contact, which is down, and forbids the jump for the same minute. **They ask for less where all contacts have pruned the block.**
 
 `TestAnEmptyNodeFindsAContactThatHasReplacedItsNetworkKey` and the black box rotate a writer's key before the new one is registered. Since bug 7220 that takes `--stop-writing`, which they now give. They assert the same.
+
+`TestAnotherWritersBlobIsNotServedUnderMyCommitment` is now marked, and no longer wants an error where the commitment cannot be checked. That error was bug 7460.

@@ -837,9 +837,10 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7148](a-deep-rollback-held-a-proxys-posts-up.md) | A deep rollback held a proxy's posts up | fixed |
 | [7149](a-damaged-charter-in-an-archive-was-mended-only-by-a-restart.md) | A damaged charter in an archive was mended only by a restart | fixed |
 | [7262](a-short-pointer-could-not-be-restored.md) | A short pointer could not be restored | fixed |
-| [7263](celestias-get-served-another-writers-blob.md) | Celestia's `blob.Get` served another writer's blob | fixed |
+| [7263](celestias-get-served-another-writers-blob.md) | Celestia's `blob.Get` served another writer's blob | open |
 | [7264](get-would-print-a-newer-manifest.md) | `barge get` would print a newer manifest as the data | fixed |
 | [7265](one-node-of-several-chose-the-chain.md) | Without a genesis, one node of several chose the chain | fixed |
 | [7038](a-client-that-missed-two-orders-never-learned-the-new-operator.md) | A client that missed two orders never learned the new operator | fixed |
 | [7036](an-old-block-timed-out-at-every-try-after-a-rotation.md) | After a rotation, a read of an old block timed out at every try | fixed |
 | [7067](a-leaver-took-its-signing-record-to-a-new-name.md) | A removed validator took its signing record to a new name | fixed |
+| [7460](a-later-blob-changed-celestias-get.md) | A later blob changed Celestia's `blob.Get` | fixed |

@@ -1,7 +1,7 @@
 # Celestia's `blob.Get` served another writer's blob
 
 - **Bug:** 7263
-- **State:** fixed
+- **State:** open
 - **Found by:** a model that read the documents and the journal
 - **Tests:** `TestAnotherWritersBlobIsNotServedUnderMyCommitment`
 
@@ -9,7 +9,6 @@
 
 **Cause.** Barge keeps the commitment that a writer sends, and served the first blob that had it.
 
-**Fix.** The read compares all that have it. If they differ, it serves the one whose SHA-256 it is, and otherwise fails and names `blob.GetAll`.
-Computing Celestia's commitment would settle every case. That is untried, since its library was not available to build or to check against.
+**Failed attempt.** Comparing all that have it, serving the one whose SHA-256 it is, and otherwise failing. That let a later blob change or stop the read too ([bug 7460](a-later-blob-changed-celestias-get.md)), and was undone.
 
-**Cost.** `blob.Get` reads the block's frames up to twice. Another writer of the namespace can still make it fail, though not lie.
+**Suggested fix, untried.** Compute Celestia's commitment, and prefer the first blob for which it is true. Its library was not available to build or to check against.

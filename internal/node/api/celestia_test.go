@@ -13,6 +13,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -271,25 +272,38 @@ func TestANodeThatLagsCallsNoConfirmedHeightFuture(t *testing.T) {
 	})
 }
 
-func TestAnotherWritersBlobIsNotServedUnderMyCommitment(t *testing.T) {
+// getAmong has two writers give one commitment to blobs of one block, and reads by that.
+func getAmong(t *testing.T, node *apitest.Node, commitment chain.Hash, first, second celestiaBlob) []byte {
+	first.Commitment, second.Commitment = commitment[:], commitment[:]
+	go submit(node, first)
+	time.Sleep(time.Millisecond)
+	height := must(submit(node, second))
+	wantBlobs(t, node, height, []byte{1}, first, second)
+	got, err := celestia[celestiaBlob](node, "blob.Get", height, first.Namespace, first.Commitment)
+	if err != nil {
+		t.Error(err)
+	}
+	return got.Data
+}
+
+// Celestia's commitment is a Merkle root, so anybody can find other data whose SHA-256 it is.
+func TestNoLaterBlobChangesWhatACommitmentMeans(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		node := n.Add()
-		for _, isSum := range []bool{false, true} {
-			mine, forged := celestiaBlobOf(1, 10), celestiaBlobOf(1, 20)
-			if sum := chain.Sum(mine.Data); isSum {
-				mine.Commitment = sum[:]
+		node, mine, later := n.Add(), celestiaBlobOf(1, 10), celestiaBlobOf(1, 91)
+		for _, commitment := range []chain.Hash{{1}, chain.Sum(later.Data)} {
+			if got := getAmong(t, node, commitment, mine, later); !reflect.DeepEqual(got, mine.Data) {
+				t.Errorf("it gives %d other bytes", len(got))
 			}
-			forged.Commitment = mine.Commitment
-			go submit(node, forged)
-			time.Sleep(time.Millisecond)
-			height := must(submit(node, mine))
-			wantBlobs(t, node, height, []byte{1}, forged, mine)
-			got, err := celestia[celestiaBlob](node, "blob.Get", height, mine.Namespace, mine.Commitment)
-			if !isSum {
-				wantCode(t, "a commitment that cannot be checked", err, client.ErrInvalid)
-			} else if !reflect.DeepEqual(got, mine) {
-				t.Errorf("got %+v and %v", got, err)
-			}
+		}
+	})
+}
+
+func TestAnotherWritersBlobIsNotServedUnderMyCommitment(t *testing.T) {
+	bug := known.Open(t, 7263, "other bytes")
+	run(t, func(t *testing.T, n *apitest.Network) {
+		mine, earlier := celestiaBlobOf(1, 10), celestiaBlobOf(1, 20)
+		if got := getAmong(t, n.Add(), chain.Sum(mine.Data), earlier, mine); !reflect.DeepEqual(got, mine.Data) {
+			bug.Errorf("it gives %d other bytes", len(got))
 		}
 	})
 }

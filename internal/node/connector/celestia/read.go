@@ -211,24 +211,12 @@ func (e *exchange) get(call connector.RPCCall) error {
 	if err != nil {
 		return err
 	}
-	found := &claimants{namespace: ns, commitment: commitment}
-	if err := e.unpack(frames, found); err != nil {
-		return err
-	}
-	before, err := found.choose()
-	if err != nil {
-		return err
-	}
 	out := &blobWriter{Stream: e.Stream()}
 	out.wants = func(l label) bool {
-		if !found.claims(l) {
-			return false
-		}
-		before--
-		return before == -1
+		return out.count == 0 && bytes.Equal(l.Namespace, ns) && bytes.Equal(l.Commitment, commitment)
 	}
-	for i := 0; i < len(frames) && out.count == 0 && err == nil; i++ {
-		err = e.unpack(frames[i:i+1], out)
+	if err = e.unpack(frames, out); err == nil && out.count == 0 {
+		err = errNoSuchBlob
 	}
 	return out.End(err)
 }
