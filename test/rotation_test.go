@@ -253,3 +253,25 @@ func TestAnOrderReachesAValidatorWhoseNetworkKeyItVoids(t *testing.T) {
 	n.Start(rotated)
 	n.WaitReady(n.All...)
 }
+
+func TestAWaitingRotationTakesAnEarlierRunsKeyOnceThatIsRegistered(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0), func(o *devnet.Options) { o.BlockInterval = 30 * time.Millisecond })
+	validator, a := n.Validators[0], convene(t, n)
+	register := []string{"namespace", "set", "acme", "--share", "1", "--operator-key", a.operator, "--writer", n.Genesis.Validators[0].Key.String()}
+	a.run(validator, register...)
+	earlier, err := validator.Dir.AddKey(home.Network)
+	n.Must(err)
+	rotated := make(chan error, 1)
+	go func() {
+		_, err := harness.Barge(t, "charter", "rotate", "--home", string(validator.Dir), "--node", validator.API)
+		rotated <- err
+	}()
+	n.WaitStatus(validator, "has another new key", func(client.Status) bool {
+		keys, _ := os.ReadDir(validator.Dir.Path(home.KeysFolder))
+		return len(keys) > 1
+	})
+	a.run(validator, append(register, "--writer", earlier.Public().String())...)
+	n.WaitStatus(validator, "goes by the earlier run's key", func(s client.Status) bool { return isVoting(s) && s.Key == earlier.Public() })
+	n.Must(<-rotated)
+}

@@ -155,3 +155,11 @@ func TestTheRunbooksBackupHasLinkedKeysAndAttestations(t *testing.T) {
 		expectStep(t, p, line, backups, "")
 	}
 }
+
+func TestTheRunbookRestoresABackupWithoutProofs(t *testing.T) {
+	t.Parallel()
+	_, p, backups, steps := lostNode(t)
+	for _, line := range []string{"rm -r /backup/proofs", steps[1], compareStores} {
+		expectStep(t, p, line, backups, "")
+	}
+}

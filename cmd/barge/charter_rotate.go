@@ -139,7 +139,7 @@ func (r *rotator) submit(ctx context.Context, member chain.Member, old chain.Pri
 		if err != nil {
 			return err
 		}
-		if err := r.awaitWriter(ctx, member.Key, network.Public()); err != nil {
+		if network, err = r.awaitWriter(ctx, member.Key, network); err != nil {
 			return err
 		}
 		tip, err := r.client.LatestBrief(ctx)
@@ -160,14 +160,19 @@ func (r *rotator) submit(ctx context.Context, member chain.Member, old chain.Pri
 	return refusedChange(err)
 }
 
-// awaitWriter returns once the node could sign for all its namespaces with another network key. If it is not to wait, it names those that the node loses.
-func (r *rotator) awaitWriter(ctx context.Context, old, next chain.PublicKey) error {
+// awaitWriter returns a network key with which the node could sign for all its namespaces: the given one, or an earlier run's.
+// If it is not to wait, it names those that the node loses.
+func (r *rotator) awaitWriter(ctx context.Context, old chain.PublicKey, key chain.PrivateKey) (chain.PrivateKey, error) {
 	for said := ""; ; time.Sleep(rotationPoll) {
+		if earlier, found := r.awaitedKey(ctx); found && said != "" {
+			key = earlier
+		}
+		next := key.Public()
 		registry, err := r.client.Registry(ctx)
 		if err != nil && said != "" {
-			return exitError{exitTryAgain, fmt.Errorf("no key is replaced yet: have the operator add %s as a writer of %s, and run this again (%w)", next, said, err)}
+			return key, exitError{exitTryAgain, fmt.Errorf("no key is replaced yet: have the operator add %s as a writer of %s, and run this again (%w)", next, said, err)}
 		} else if err != nil {
-			return err
+			return key, err
 		}
 		var lost []string
 		for _, namespace := range registry.Namespaces {
@@ -177,10 +182,10 @@ func (r *rotator) awaitWriter(ctx context.Context, old, next chain.PublicKey) er
 		}
 		switch names := strings.Join(lost, ", "); {
 		case names == "":
-			return nil
+			return key, nil
 		case !r.keepsWriting:
 			r.cmd.PrintErrf("Warning: this node's key is a writer of %s. Have the operator add %s now, or the node will refuse its unsigned posts.\n", names, next)
-			return nil
+			return key, nil
 		case names != said:
 			said = names
 			r.cmd.PrintErrf("This node's key is a writer of %s. Waiting until the operator has added %s there. To rotate without that, use --stop-writing.\n", names, next)
@@ -217,7 +222,7 @@ func (r *rotator) networkKey(ctx context.Context, member chain.Member) (chain.Pr
 // awaitedKey returns the one that an earlier run has made, if the operator has registered it since.
 func (r *rotator) awaitedKey(ctx context.Context) (_ chain.PrivateKey, found bool) {
 	registry, err := r.client.Registry(ctx)
-	if err != nil || r.replacesBoth { // After a break-in, no key of the home will do.
+	if err != nil || r.replacesBoth || r.home.Config.Signer.Listen != "" { // After a break-in no key of the home will do, and a signer's node may lack it.
 		return chain.PrivateKey{}, false
 	}
 	for _, namespace := range registry.Namespaces {
