@@ -843,6 +843,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7038](a-client-that-missed-two-orders-never-learned-the-new-operator.md) | A client that missed two orders never learned the new operator | fixed |
 | [7036](an-old-block-timed-out-at-every-try-after-a-rotation.md) | After a rotation, a read of an old block timed out at every try | fixed |
 | [7067](a-leaver-took-its-signing-record-to-a-new-name.md) | A removed validator took its signing record to a new name | fixed |
+| [7400](an-empty-last-block-hid-another-volumes-index.md) | An empty last block hid that the index was not that of the volume | fixed |
+| [7401](a-new-index-of-the-same-blobs-passed-for-the-volumes.md) | A new index of the same blobs passed for that of the volume | fixed |
 | [7440](an-older-backup-could-not-be-restored.md) | A backup without proofs could not be restored | fixed |
 | [7441](a-repeated-rotation-waited-for-another-key.md) | A repeated rotation waited for another key | fixed |
 | [7460](a-later-blob-changed-celestias-get.md) | A later blob changed Celestia's `blob.Get` | fixed |

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"os"
 	"slices"
 	"sync"
@@ -169,27 +170,37 @@ func (c *catalog) readFrom(first, last uint64, most int) ([]*entry, error) {
 	return entries, nil
 }
 
-// first returns the lowest intact entry from a height on, or nil if there is none. It goes by the files, since years of blocks may have been skipped.
-func (c *catalog) first(from uint64) (*entry, error) {
-	numbers, err := c.list()
-	if err != nil {
-		return nil, c.fuse.readFailed(err)
-	}
-	for _, n := range numbers {
-		if n < from/entriesPerFile {
-			continue
-		}
-		present, err := c.present(n, true)
+// entries yields the intact entries from a height on, and each read that fails. It goes by the files, since years of blocks may have been skipped.
+func (c *catalog) entries(from uint64) iter.Seq2[*entry, error] {
+	return func(yield func(*entry, error) bool) {
+		numbers, err := c.list()
 		if err != nil {
-			return nil, err
+			yield(nil, c.fuse.readFailed(err))
+			return
 		}
-		for height := max(from, n*entriesPerFile); height < (n+1)*entriesPerFile; height++ {
-			if !present[height%entriesPerFile] {
+		for _, n := range numbers {
+			if n < from/entriesPerFile {
 				continue
-			} else if e, err := c.read(height); e != nil || err != nil {
-				return e, err
+			}
+			present, err := c.present(n, true)
+			if err != nil && !yield(nil, err) {
+				return
+			}
+			for height := max(from, n*entriesPerFile); err == nil && height < (n+1)*entriesPerFile; height++ {
+				if !present[height%entriesPerFile] {
+					continue
+				} else if e, err := c.read(height); (e != nil || err != nil) && !yield(e, err) {
+					return
+				}
 			}
 		}
+	}
+}
+
+// first returns the lowest intact entry from a height on, or nil if there is none.
+func (c *catalog) first(from uint64) (*entry, error) {
+	for e, err := range c.entries(from) {
+		return e, err
 	}
 	return nil, nil
 }

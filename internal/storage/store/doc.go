@@ -23,6 +23,7 @@
 //	index/                    Pebble; format.go lists its keys
 //	label                     the format, the chain and the retention; see label.go
 //	reserve/FIRST-LAST-HASH   blocks above the tip that an archive expects to skip, and again as .twin
+//	run, blobs/run            a random name of the last start; see volumes.go
 //	spare, tally/             room, and empty files, with which a full disk records a shorter retention
 //	unclaimed/HASH.tar        blobs that a rebuild found after the catalog's last entry; see unclaimed.go
 //	unclaimed/index.damaged   a discarded index that may have more than the catalog had

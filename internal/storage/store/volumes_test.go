@@ -45,17 +45,79 @@ func TestAnIndexOfOtherSegmentsDestroysNoBlob(t *testing.T) {
 			if ok(t, s.Close()); test.restarts {
 				restarting(t, c, fs, 91, 120)
 			}
-			ok(t, fs.RemoveAll(testDir+"/blobs"))
-			ok(t, errorOf(vfs.Clone(own, fs, testDir+"/blobs", testDir+"/blobs")))
-
-			s, err := Open(fs, testDir, c.Genesis, archive)
-			if errors.Is(err, ErrCorrupt) {
-				err = DiscardIndex(fs, testDir)
-				s, _ = c.rebuilt(t, fs, archive)
-			}
-			ok(t, err)
+			s = c.withVolume(t, fs, own)
 			c.commitTo(t, s, 122)
 			c.servesBlobs(t, s, 1, held)
 		})
 	}
+}
+
+// Both runs end a segment after the same blocks, so they agree on all the later ones.
+func TestAnIndexOfOtherSegmentsIsNoticedThoughItsLastBlocksAgree(t *testing.T) {
+	for name, test := range map[string]struct{ backup, jumps bool }{
+		"it jumps":                                  {jumps: true},
+		"it has the blobs in another order":         {},
+		"all is restored, and it jumps":             {backup: true, jumps: true},
+		"all is restored, and it has another order": {backup: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, own, fs := newHistory(1), vfs.NewCrashableMem(), vfs.NewMem()
+			for range 10 {
+				c.add(0, c.blob(100))
+			}
+			run := func(fs vfs.FS, to uint64) {
+				s := c.open(t, fs, archive)
+				c.commitTo(t, s, to)
+				ok(t, s.Close())
+			}
+			if run(own, 1); test.backup {
+				fs = own.CrashClone(vfs.CrashCloneCfg{})
+			} else {
+				run(fs, 1)
+			}
+			run(own, 5)
+			run(own, 10)
+
+			s := c.open(t, fs, archive)
+			if test.jumps {
+				c.jumpTo(t, s, 5)
+			} else {
+				ok(t, errors.Join(s.Stage(c.blocks[5].Blobs()...), s.Commit(c.span(2, 5)...)))
+			}
+			ok(t, s.Close())
+			run(fs, 12)
+			c.servesBlobs(t, c.withVolume(t, fs, own), 1, 10)
+		})
+	}
+}
+
+func TestAnIndexThatHasRunWithoutItsOwnVolumeStays(t *testing.T) {
+	c, own := newHistory(1), vfs.NewCrashableMem()
+	s := c.open(t, own, archive)
+	c.commitTo(t, s, 10)
+	c.jumpTo(t, s, 90)
+	ok(t, s.Close())
+	fs := own.CrashClone(vfs.CrashCloneCfg{})
+	ok(t, fs.RemoveAll(testDir+"/blobs"))
+	s = c.open(t, fs, archive)
+	c.commitTo(t, s, 95)
+	ok(t, s.Close())
+	if s = c.withVolume(t, fs, own); s.Bounds().Tip.Height != 95 {
+		t.Errorf("it has gone back to block %d", s.Bounds().Tip.Height)
+	}
+	c.servesBlobs(t, s, 1, 10)
+}
+
+// withVolume starts an archive once the blobs of another disk are mounted over its own.
+func (c *history) withVolume(t *testing.T, fs, volume *vfs.MemFS) *Store {
+	t.Helper()
+	ok(t, fs.RemoveAll(testDir+"/blobs"))
+	ok(t, errorOf(vfs.Clone(volume, fs, testDir+"/blobs", testDir+"/blobs")))
+	s, err := Open(fs, testDir, c.Genesis, archive)
+	if errors.Is(err, ErrCorrupt) {
+		err = DiscardIndex(fs, testDir)
+		s, _ = c.rebuilt(t, fs, archive)
+	}
+	ok(t, err)
+	return s
 }
