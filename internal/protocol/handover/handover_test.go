@@ -199,6 +199,29 @@ func TestARivalOfRetiredKeysStopsANodeOnlyWithinTheirWindow(t *testing.T) {
 	}
 }
 
+// Blocks expire in order, so those of the short charter last as long as those of the long one before it.
+func TestARivalOfRetiredKeysStopsANodeWhileAnEarlierAndLongerWindowLasts(t *testing.T) {
+	first := chaintest.New(4, func(p *chain.Params) { p.Retention.Duration = 10 * time.Second })
+	blocks, long := first.Amend(first.Anchor(), func(m *chain.Motion) { m.Retention.Duration = 24 * time.Hour })
+	more, short := long.Amend(tipOf(blocks), func(m *chain.Motion) { m.Retention = first.Retention })
+	blocks = append(blocks, more...)
+	rival := short.Block(tipOf(blocks), "rival", chaintest.Blob([]byte("x")))
+	later, n := short.Amend(tipOf(blocks), chaintest.ReplaceAll("a"))
+	blocks = append(blocks, later...)
+	for range 3 * chain.CharterDelay {
+		blocks = append(blocks, n.Block(tipOf(blocks), ""))
+	}
+	if tip := tipOf(blocks); !short.HasExpiredBy(tip.Height, tip.Uptime) {
+		t.Fatal("the short window has not passed")
+	}
+	f := start(t, first, blocks...)
+	f.mustHear(f.liar, standingOf(n.Charter, 1))
+	err := f.hears(f.liar, &wire.Quorum{Proof: rival.Proof()})
+	if _, stops := errors.AsType[*forks.Evidence](err); !stops {
+		t.Errorf("it goes on past a fork inside its window: %v", err)
+	}
+}
+
 // The other branch's later commits name a charter that this node does not know, so only the link can show the fork.
 func TestACharterOfAnotherBranchIsEvidenceOfAFork(t *testing.T) {
 	first := chaintest.New(4)
