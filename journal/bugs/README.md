@@ -843,6 +843,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7038](a-client-that-missed-two-orders-never-learned-the-new-operator.md) | A client that missed two orders never learned the new operator | fixed |
 | [7036](an-old-block-timed-out-at-every-try-after-a-rotation.md) | After a rotation, a read of an old block timed out at every try | fixed |
 | [7067](a-leaver-took-its-signing-record-to-a-new-name.md) | A removed validator took its signing record to a new name | fixed |
+| [7340](a-node-that-had-jumped-lacked-a-registry-after-a-rollback.md) | A node that had jumped lacked its tip's registry after a rollback | fixed |
 | [7400](an-empty-last-block-hid-another-volumes-index.md) | An empty last block hid that the index was not that of the volume | fixed |
 | [7401](a-new-index-of-the-same-blobs-passed-for-the-volumes.md) | A new index of the same blobs passed for that of the volume | fixed |
 | [7440](an-older-backup-could-not-be-restored.md) | A backup without proofs could not be restored | fixed |

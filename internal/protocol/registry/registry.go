@@ -53,12 +53,13 @@ type Keeper struct {
 	taken    *chain.Registry // by TakeLatest
 	looked   version         // the last that Named has read from the disk
 
+	replaced    replaced
 	toFollowers limit.Bucket // of registries, for all of them together
 }
 
 // NewKeeper returns a Keeper that must be given the tip before any other use.
 func NewKeeper(env *host.Env, era func() chain.Era) *Keeper {
-	return &Keeper{env: env, era: era, inForce: &env.Charter.FirstRegistry}
+	return &Keeper{env: env, era: era, inForce: &env.Charter.FirstRegistry, replaced: replaced{env: env}}
 }
 
 // Follow turns to the height above a new tip.
@@ -68,6 +69,7 @@ func (k *Keeper) Follow(tip chain.Anchor) {
 		return
 	}
 	k.named = named
+	k.replaced.trace(named.InForce)
 	k.held = slices.DeleteFunc(k.held, func(v version) bool { return !slices.Contains(k.named.Hashes(), v.blob.Commitment()) })
 	for _, hash := range k.missing() {
 		if first := &k.env.Charter.FirstRegistry; hash == first.Hash() {
@@ -233,30 +235,41 @@ func (k *Keeper) Check(blob chain.Blob) error {
 	return nil
 }
 
-// Fetch asks for the registries that are named and not here. Each time it draws one of all
-// peers, and one of the validators among them, so that no number of followers can starve it.
+// Fetch asks for the registries that are named and not here, and then for any that an order could bring back.
 func (k *Keeper) Fetch(all []*peers.Peer) {
-	if k.HoldsAll() && !k.lacksAhead() || len(all) == 0 || !k.env.DueOrWake(k.askAt) {
+	switch {
+	case len(all) == 0:
+	case k.HoldsAll() && !k.lacksAhead():
+		k.ask(all, k.replaced.takeDue())
+	case k.env.DueOrWake(k.askAt):
+		k.askAt = k.env.Now().Add(timing.LastRetry)
+		k.env.WakeAt(k.askAt)
+		hashes := k.missing()
+		if k.lacksAhead() {
+			hashes = slices.Insert(hashes, 0, k.ahead) // It has the revocations, and a peer gives only two at a time.
+		}
+		k.ask(all, hashes)
+	}
+}
+
+// ask draws one of all peers, and one of the validators among them, so that no number of followers can starve it.
+func (k *Keeper) ask(all []*peers.Peer, hashes []chain.Hash) {
+	if len(hashes) == 0 {
 		return
 	}
-	k.askAt = k.env.Now().Add(timing.LastRetry)
-	k.env.WakeAt(k.askAt)
 	asked := []chain.PublicKey{all[k.env.Rand.IntN(len(all))].Key}
 	if validators := slices.DeleteFunc(slices.Clone(all), func(p *peers.Peer) bool { return !p.IsValidator() }); len(validators) > 0 {
 		asked = slices.Compact(append(asked, validators[k.env.Rand.IntN(len(validators))].Key))
 	}
-	for _, hash := range k.missing() {
+	for _, hash := range hashes {
 		k.env.Send(&wire.Want{Commitment: hash}, asked...)
-	}
-	if k.lacksAhead() {
-		k.env.Send(&wire.Want{Commitment: k.ahead}, asked...)
 	}
 }
 
-// OnWant answers a peer that asks for a registry which is here, and reports whether it did.
+// OnWant answers a peer that asks for a registry which is here and which some block of the window needs, and reports whether it did.
 func (k *Keeper) OnWant(p *peers.Peer, m *wire.Want) bool {
 	v := k.find(m.Commitment)
-	if v.Registry == nil {
+	if v.Registry == nil && !k.replaced.has(m.Commitment) {
 		return false
 	}
 	// Neither budget is charged unless both can pay.
@@ -264,13 +277,19 @@ func (k *Keeper) OnWant(p *peers.Peer, m *wire.Want) bool {
 	if !p.IsValidator() && !shared.Take(now, timing.AnswerEvery, 8*timing.AnswerEvery) || !p.TakeDocument(now) {
 		return false
 	}
-	k.toFollowers = shared
+	if k.toFollowers = shared; v.Registry == nil {
+		var found bool
+		if v.blob, found = k.env.Store.Document(m.Commitment); !found {
+			return false
+		}
+	}
 	k.env.Send(&wire.Blob{Blob: v.blob}, p.Key)
 	return true
 }
 
 // OnBlob keeps a blob from any peer or client if it is a registry that is missing. Its hash is all the proof that it needs.
 func (k *Keeper) OnBlob(blob chain.Blob) {
+	k.replaced.onBlob(blob)
 	if slices.Contains(k.missing(), blob.Commitment()) && k.env.Check(k.env.Store.KeepDocument(blob)) {
 		k.hold(blob)
 		k.enforce()
