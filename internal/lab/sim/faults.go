@@ -248,7 +248,10 @@ func (w *world) loseDisk(p *process, kind audit.Disk) {
 // damageBlob flips a bit under a running store. A validator that may have lost
 // the only copy of a block counts among the f for good.
 func (w *world) damageBlob(p *process) {
-	if w.tolerates(p.node) && rot(w.fate, p.disk, segmentDir) {
+	var all []string
+	walk(p.disk, segmentDir, func(_ string, files []string) { all = append(all, files...) })
+	all = slices.DeleteFunc(all, func(name string) bool { return path.Base(name) == "run" }) // It holds nothing of any block.
+	if w.tolerates(p.node) && flipBit(w.fate, p.disk, all) {
 		p.rotted, p.suspectBelow = true, math.MaxUint64
 	}
 }

@@ -383,7 +383,7 @@ func TestAReadThatFailsOnTheWayNeverEndsCleanly(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node, data := n.Add(), randomBytes(4*chain.MaxBlobSize)
 		r := must(node.PostPayload(t.Context(), "a", data))
-		segments := slices.DeleteFunc(must(node.FS.List("store/blobs")), func(name string) bool { return strings.HasSuffix(name, ".cat") })
+		segments := slices.DeleteFunc(must(node.FS.List("store/blobs")), func(name string) bool { return !strings.HasSuffix(name, ".seg") })
 		file := must(node.FS.OpenReadWrite("store/blobs/"+segments[0], vfs.WriteCategoryUnspecified))
 		defer file.Close()
 		must(file.WriteAt([]byte("rot"), int64(bytes.Index(must(io.ReadAll(file)), data[len(data)-100:]))))

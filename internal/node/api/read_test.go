@@ -407,7 +407,7 @@ func TestDamagedBytesAreRepairedAndNeverServed(t *testing.T) {
 		ctx, node := t.Context(), n.Add()
 		r := must(node.Post(ctx, "a", full(1)))
 		must(node.Blob(ctx, r.Commitment)) // Having been right once must not vouch for them.
-		segments := slices.DeleteFunc(must(node.FS.List("store/blobs")), func(name string) bool { return strings.HasSuffix(name, ".cat") })
+		segments := slices.DeleteFunc(must(node.FS.List("store/blobs")), func(name string) bool { return !strings.HasSuffix(name, ".seg") })
 		file := must(node.FS.OpenReadWrite("store/blobs/"+segments[0], vfs.WriteCategoryUnspecified))
 		must(file.WriteAt([]byte("rot"), 1000))
 		file.Close()

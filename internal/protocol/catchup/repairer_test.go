@@ -40,7 +40,7 @@ func newRepairingWith(t *testing.T, picture string, options store.Options) (*Rep
 		blocks = append(blocks, tiny.Block(s.Bounds().Tip, "demo", blobs...))
 		if err = s.Commit(blocks[i]); err == nil && kind == 'x' {
 			names, _ := disk.List("store/blobs")
-			err = disk.Remove("store/blobs/" + slices.Max(slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".cat") })))
+			err = disk.Remove("store/blobs/" + slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".seg") })))
 		}
 		if err != nil {
 			t.Fatal(err)
