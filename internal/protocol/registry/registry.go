@@ -51,7 +51,6 @@ type Keeper struct {
 	foreseen version         // the last of those that has come
 	governs  uint64          // the last height at which foreseen is known to be in force
 	taken    *chain.Registry // by TakeLatest
-	looked   version         // the last that Named has read from the disk
 
 	replaced    replaced
 	toFollowers limit.Bucket // of registries, for all of them together
@@ -148,7 +147,7 @@ func (k *Keeper) Latest() *chain.Registry {
 
 // Named returns the registry that a certified header names, or nil if it is not here.
 func (k *Keeper) Named(hash chain.Hash) *chain.Registry {
-	for _, v := range []version{k.find(hash), k.foreseen, k.looked} {
+	for _, v := range []version{k.find(hash), k.foreseen} {
 		if v.Registry != nil && v.blob.Commitment() == hash {
 			return v.Registry
 		}
@@ -156,13 +155,7 @@ func (k *Keeper) Named(hash chain.Hash) *chain.Registry {
 	if first := &k.env.Charter.FirstRegistry; hash == first.Hash() {
 		return first
 	}
-	blob, found := k.env.Store.Document(hash)
-	if !found {
-		return nil
-	}
-	r, _ := chain.DecodeRegistry(blob.Bytes()) // If it is none, [Keeper.hold] stops the node once it needs it.
-	k.looked = version{r, blob}
-	return r
+	return k.replaced.read(hash).Registry
 }
 
 // TakeLatest reports whether [Keeper.Latest] has changed since the last call.
@@ -278,8 +271,7 @@ func (k *Keeper) OnWant(p *peers.Peer, m *wire.Want) bool {
 		return false
 	}
 	if k.toFollowers = shared; v.Registry == nil {
-		var found bool
-		if v.blob, found = k.env.Store.Document(m.Commitment); !found {
+		if v = k.replaced.read(m.Commitment); v.Registry == nil {
 			return false
 		}
 	}

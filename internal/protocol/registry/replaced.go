@@ -18,7 +18,8 @@ const slowestRetry = time.Minute
 type replaced struct {
 	env    *host.Env
 	terms  []term
-	traced uint64 // the headers below this height have been read
+	traced uint64  // the headers below this height have been read
+	looked version // the last that was read from the disk
 
 	askAt time.Time
 	pause time.Duration
@@ -57,6 +58,19 @@ func (r *replaced) above(height uint64) chain.Hash {
 
 func (r *replaced) has(hash chain.Hash) bool {
 	return slices.ContainsFunc(r.terms, func(t term) bool { return t.hash == hash })
+}
+
+// read returns any registry that the store has, or none.
+func (r *replaced) read(hash chain.Hash) version {
+	if r.looked.Registry == nil || r.looked.blob.Commitment() != hash {
+		blob, found := r.env.Store.Document(hash)
+		if !found {
+			return version{}
+		}
+		decoded, _ := chain.DecodeRegistry(blob.Bytes()) // If it is none, [Keeper.hold] stops the node once it needs it.
+		r.looked = version{decoded, blob}
+	}
+	return r.looked
 }
 
 // takeDue returns those that are to be asked for now.
