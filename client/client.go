@@ -104,7 +104,7 @@ func New(cfg Config) (*Client, error) {
 	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))
 	c.watch.crawlers = make([]int, len(c.nodes))
 	c.calendar.told, c.calendar.entries, c.calendar.asked = cfg.Era, c.entries, make([]asked, len(c.nodes))
-	c.calendar.genesis, c.calendar.changed = cfg.Genesis, make(chan struct{})
+	c.calendar.genesis, c.calendar.changed, c.calendar.shown = cfg.Genesis, make(chan struct{}), map[string]shownOrder{}
 	return c, nil
 }
 

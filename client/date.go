@@ -41,6 +41,9 @@ type calendar struct {
 	lackedOrder  time.Time     // when a node last showed a block whose order could not be verified
 	changed      chan struct{} // is closed and replaced when setAt, wantedAt, asked, testified or demanded changes
 
+	shown      map[string]shownOrder // by the node's URL
+	lastSigned chain.Era             // the latest of those orders that the operator has signed
+
 	keepers errand // the calls in [Client.keepCalendar]
 }
 

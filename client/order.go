@@ -28,15 +28,6 @@ func (c *Client) obeyOrderOf(ctx context.Context, n Node, b Block) error {
 		"if the operator has settled a fork without signing, name the order in Config.Era (--settled-through)", b.Height, b.Certificate.Era)
 }
 
-// statusFrom returns the status of a node that is not live, and obeys any signed order in it. No block may exist yet that shows the new era.
-func (c *Client) statusFrom(ctx context.Context, n Node) (Status, error) {
-	status, err := n.Status(ctx)
-	if o := status.Order; err == nil && o.Era > c.calendar.ordered() && o.IsSigned() && c.hasSignedOrder(ctx, n, status) {
-		err = c.obey(status)
-	}
-	return status, err
-}
-
 // hasSignedOrder reports whether the operator has signed a node's last order. If need be it obeys those that the client has missed,
 // as it would have in their time: a charter that one of them has voided hides the one that names the next operator.
 func (c *Client) hasSignedOrder(ctx context.Context, n Node, status Status) bool {
