@@ -66,7 +66,7 @@ func (b backend) known(ctx context.Context, height uint64) (known []connector.Bl
 }
 
 func (b backend) Block(ctx context.Context, _ chain.Namespace, height uint64) (connector.Block, error) {
-	block, err := read(ctx, b, height, 0,
+	block, err := read(ctx, b, height, chain.BlobRef{},
 		func(ctx context.Context) (archive.Block, error) { return b.archivedBlock(ctx, height) },
 		func(ctx context.Context) (archive.Block, error) { return b.fromNodes(ctx, height) })
 	return section{block, b}, err
@@ -76,7 +76,7 @@ func (b backend) Block(ctx context.Context, _ chain.Namespace, height uint64) (c
 func (b backend) once(ctx context.Context, _ chain.Namespace, height uint64, fits func(connector.Block) bool) (connector.Block, error) {
 	isSought := func(block archive.Block) bool { return fits(section{block, b}) }
 	var other atomic.Pointer[archive.Block]
-	block, err := read(ctx, b, height, 0,
+	block, err := read(ctx, b, height, chain.BlobRef{},
 		func(ctx context.Context) (archive.Block, error) { return b.soughtBlock(ctx, height, isSought) },
 		func(ctx context.Context) (archive.Block, error) {
 			block, err := b.fromNodes(client.Unvouched(ctx), height)
@@ -188,13 +188,13 @@ func (b backend) blob(ctx context.Context, blob chain.Receipt) ([]byte, error) {
 		hasLooked.Store(true)
 		return b.archive.Blob(ctx, blob.Height, blob.Commitment)
 	}
-	data, err := read(ctx, b, blob.Height, blob.Size, look,
+	data, err := read(ctx, b, blob.Height, blob.BlobRef, look,
 		func(ctx context.Context) ([]byte, error) { return b.client.Get(ctx, blob.Commitment) })
 	if err == nil && !hasLooked.Load() && b.archive.Doubt(blob.Height) {
 		go func() { // A payload's piece may be in an earlier block than the doubted one.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
 			defer cancel()
-			attemptPaced(ctx, b.Proxy, fair.Client{}, blob.Size, look)
+			attemptPaced(ctx, b.Proxy, fair.Client{}, blob.BlobRef, look)
 		}()
 	}
 	return data, err

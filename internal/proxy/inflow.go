@@ -15,6 +15,8 @@ const (
 	inflowSpan = 1500 * time.Millisecond
 	// leastInflow is how many bytes may be on their way whatever the speed.
 	leastInflow = firstReads * chain.MaxBlobSize
+	// smallBlob needs no pace, like a header: as many as can be read at once fit into leastInflow.
+	smallBlob = leastInflow / maxAttempts
 )
 
 // inflow paces the blobs that all readers get from the store. It lets as many bytes be on their way as have arrived in the last
@@ -38,8 +40,7 @@ func newInflow() *inflow { return &inflow{line: fair.NewTurns(1, 0), freed: make
 
 // enter waits until a blob may be read, for as long as the store gives others theirs. It returns the deadline
 // of the read, against which only the time without any arrival has counted. If ok, leave must be called once.
-func (f *inflow) enter(ctx context.Context, payer fair.Client, bytes int) (deadline time.Time, ok bool) {
-	began := time.Now()
+func (f *inflow) enter(ctx context.Context, payer fair.Client, bytes int, began time.Time) (deadline time.Time, ok bool) {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	go func() {

@@ -60,6 +60,7 @@ type Proxy struct {
 	// Each attempt to read holds a turn, also after its caller has left.
 	atNodes, atArchives *fair.Turns
 	inflow              *inflow
+	hanging             *hangingBlobs
 	sought              sync.Map // a [*finding] for each [chain.BlobRef] that Seek has been given
 
 	mu     sync.Mutex
@@ -81,7 +82,8 @@ func New(cfg Config) (*Proxy, error) {
 	p := &Proxy{
 		cfg: cfg, client: c, watch: newWatch(c), archives: map[chain.Namespace]*archive.Archive{},
 		smallPosts: newBudget(c.Genesis()), posts: newBudget(c.Genesis()), wholeFrames: newBudget(c.Genesis()), answers: fair.NewPool(answerBytes),
-		atNodes: fair.NewTurns(maxAttempts, 0), atArchives: fair.NewTurns(maxAttempts, 0), inflow: newInflow(), warned: map[string]time.Time{},
+		atNodes: fair.NewTurns(maxAttempts, 0), atArchives: fair.NewTurns(maxAttempts, 0), inflow: newInflow(), hanging: newHanging(),
+		warned: map[string]time.Time{},
 	}
 	var nodes []client.Node
 	for _, address := range slices.Concat(cfg.Client.Nodes, cfg.Client.Archives) {

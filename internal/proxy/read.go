@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/fair"
 )
@@ -17,8 +18,8 @@ const attemptTimeout = readTimeout - otherAfter
 var errNoTurn = errors.New("too many reads are under way")
 
 // read returns the first answer of the archive or the nodes, each of which verifies it. It begins with the one that is likelier to have the height.
-// Neither can prove that there is no answer, so any failure is "unavailable". The size is a blob's, and zero for a header.
-func read[T any](ctx context.Context, b backend, height uint64, size int, fromArchive, fromNodes func(context.Context) (T, error)) (none T, _ error) {
+// Neither can prove that there is no answer, so any failure is "unavailable". The blob is zero for a header.
+func read[T any](ctx context.Context, b backend, height uint64, blob chain.BlobRef, fromArchive, fromNodes func(context.Context) (T, error)) (none T, _ error) {
 	payer, _ := api.Payer(ctx)
 	ctx, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
@@ -26,10 +27,10 @@ func read[T any](ctx context.Context, b backend, height uint64, size int, fromAr
 	sources := []func() outcome[T]{
 		func() outcome[T] { return attempt(ctx, b.atNodes, payer, deadline, fromNodes) },
 		func() outcome[T] {
-			if size == 0 {
+			if blob.Size <= smallBlob {
 				return attempt(ctx, b.atArchives, payer, deadline, fromArchive)
 			}
-			return attemptPaced(ctx, b.Proxy, payer, size, fromArchive)
+			return attemptPaced(ctx, b.Proxy, payer, blob, fromArchive)
 		},
 	}
 	if b.archive.Offers(height) {
@@ -64,14 +65,33 @@ type outcome[T any] struct {
 }
 
 // attemptPaced is [attempt] for a blob in the store.
-func attemptPaced[T any](ctx context.Context, p *Proxy, payer fair.Client, size int, ask func(context.Context) (T, error)) outcome[T] {
-	deadline, ok := p.inflow.enter(ctx, payer, size)
+func attemptPaced[T any](ctx context.Context, p *Proxy, payer fair.Client, blob chain.BlobRef, ask func(context.Context) (T, error)) outcome[T] {
+	flow := p.inflowOf(blob)
+	deadline, ok := flow.enter(ctx, payer, blob.Size, time.Now())
+	if ok && flow == p.inflow && p.inflowOf(blob) != flow { // Another read of it has failed meanwhile.
+		flow.leave(blob.Size, false)
+		flow = p.hanging.inflow
+		deadline, ok = flow.enter(ctx, payer, blob.Size, deadline.Add(-attemptTimeout))
+	}
 	if !ok {
 		return outcome[T]{err: errNoTurn}
 	}
+	began := time.Now()
 	o := attempt(ctx, p.atArchives, payer, deadline, ask)
-	p.inflow.leave(size, o.err == nil)
+	if o.err == nil {
+		p.hanging.remove(blob.Commitment)
+	} else if !errors.Is(o.err, errNoTurn) && time.Since(began) > inflowSpan {
+		p.hanging.add(blob.Commitment)
+	}
+	flow.leave(blob.Size, o.err == nil)
 	return o
+}
+
+func (p *Proxy) inflowOf(blob chain.BlobRef) *inflow {
+	if p.hanging.has(blob.Commitment) {
+		return p.hanging.inflow
+	}
+	return p.inflow
 }
 
 // attempt waits for a turn, and asks one source. From then it goes on if the caller leaves.
