@@ -19,38 +19,68 @@ func inOwnNamespace(a, b chain.BlobRef) bool {
 	return inAnyNamespace(a, b) && a.Namespace == b.Namespace
 }
 
-// searchCopies returns a function that reports whether the blocks show no later copy than some confirmed one, as of a call's start.
-// The first recent copy that it is given starts the search, once the nodes have had [lookAfter] to make that needless.
-func (c *Client) searchCopies(ctx context.Context, began time.Time, areCopies sameness) (isLast func(chain.Receipt) bool, stop func()) {
-	ctx, stop = context.WithCancel(ctx)
-	var once sync.Once
-	var last atomic.Uint64
-	return func(r chain.Receipt) bool {
-		if c.isRecent(r, began) {
-			once.Do(func() { go func() { last.Store(c.lastHeightOf(ctx, r, areCopies)) }() })
-		}
-		height := last.Load()
-		return height > 0 && r.Height >= height
-	}, stop
+// searchLasts is how long a recent copy waits for nodes that may have failed, and for a [search], which can take minutes.
+const searchLasts = 1500 * time.Millisecond
+
+// search reads the blocks after a recent copy, to tell whether that was the last as of a call's start.
+type search struct {
+	begin           func(chain.Receipt) (isRecent bool)
+	highest         atomic.Uint64 // of the later copies that it has seen
+	isWhole, isLate atomic.Bool
+	changed         chan struct{} // gets a value when either is set
 }
 
-// lastHeightOf reads every block after a copy's, and returns the height of the last copy, or zero if it fails.
-func (c *Client) lastHeightOf(ctx context.Context, r chain.Receipt, areCopies sameness) uint64 {
+// searchCopies returns a search that starts at the first recent copy that it is given, once the nodes have had [lookAfter] to make that needless.
+func (c *Client) searchCopies(ctx context.Context, began time.Time, areCopies sameness) *search {
+	s := &search{changed: make(chan struct{}, 2)}
+	var once sync.Once
+	s.begin = func(r chain.Receipt) bool {
+		if !c.isRecent(r, began) {
+			return false
+		}
+		once.Do(func() {
+			go func() {
+				s.isWhole.Store(c.readCopies(ctx, r, areCopies, s.highest.Store))
+				s.changed <- struct{}{}
+			}()
+			go func() {
+				sleep(ctx, searchLasts)
+				s.isLate.Store(ctx.Err() == nil)
+				s.changed <- struct{}{}
+			}()
+		})
+		return true
+	}
+	return s
+}
+
+// proves reports whether a confirmed copy is the last.
+func (s *search) proves(r chain.Receipt) bool {
+	return s.begin(r) && s.isWhole.Load() && r.Height >= s.highest.Load()
+}
+
+// allows reports whether a confirmed copy is recent, and the search has had its time without finding a later one.
+func (s *search) allows(r chain.Receipt) bool {
+	return s.begin(r) && s.isLate.Load() && r.Height >= s.highest.Load()
+}
+
+// readCopies notes the height of each copy after one, in order, and reports whether it has read every block.
+func (c *Client) readCopies(ctx context.Context, r chain.Receipt, areCopies sameness, note func(height uint64)) bool {
 	if sleep(ctx, lookAfter); ctx.Err() != nil {
-		return 0
+		return false
 	}
 	tip, err := c.Testified(ctx)
 	if err != nil {
-		return 0
+		return false
 	}
-	last, later := r.Height, max(tip.Header().Height, r.Height)-r.Height
+	later := max(tip.Header().Height, r.Height) - r.Height
 	read := func(ctx context.Context, i int) (chain.Certified, error) { return c.Block(ctx, r.Height+1+uint64(i)) }
 	for block, err := range inOrder(ctx, new(window(firstPieces)), int(later), read) {
 		if err != nil {
-			return 0
+			return false
 		} else if slices.ContainsFunc(block.Header().Blobs, func(ref chain.BlobRef) bool { return areCopies(ref, r.BlobRef) }) {
-			last = block.Header().Height
+			note(block.Header().Height)
 		}
 	}
-	return last
+	return true
 }

@@ -48,6 +48,7 @@ func (c *Client) latest(ctx context.Context, v view) (chain.Certified, error) {
 
 // Receipt returns where a commitment was last committed. Any node could give the receipt of an earlier copy, so one stands only once more than
 // half of the nodes know of no later one. If so many do not answer within half a second, the blocks since can show that for a copy of the retry window.
+// If that takes over a second, such a copy stands once half of the nodes have answered or failed.
 // A node knows of every copy, also of one that it no longer has. If the last has expired at all of them, the error is [ErrExpired].
 func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
 	try := func(ctx context.Context, n Node) (found[chain.Receipt], error) {
@@ -72,27 +73,69 @@ func lastCopy[T any](ctx context.Context, c *Client, timeout time.Duration, areC
 	defer stop()
 	began := time.Now()
 	for {
-		first, err := ask(ctx, c, timeout, tryAfter(nil))
+		last, firstEra, err := surveyCopies(ctx, c, began, timeout, areCopies, tryAfter)
 		if err != nil {
-			return none, err
-		}
-		isLast, stopSearch := c.searchCopies(ctx, began, areCopies)
-		last, err := survey[found[T]]{
-			try: tryAfter(&first.answer), suffices: func(f found[T]) bool { return isLast(f.copy) }, known: &first,
-			compare: func(a, b found[T]) int { return cmp.Compare(a.copy.Height, b.copy.Height) },
-			concedes: func(p *Problem, f found[T]) bool {
-				return p.Code == ErrExpired && p.Height > 0 && p.Height <= f.copy.Height
-			},
-		}.run(ctx, c)
-		if stopSearch(); err != nil {
 			return none, err
 		}
 		if era, err := c.awaitValidators(ctx); err != nil {
 			return none, err
-		} else if era == first.era {
+		} else if era == firstEra {
 			return last.answer, nil
 		}
 	}
+}
+
+// surveyCopies is one round of [lastCopy]. It also returns the era of the first answer.
+func surveyCopies[T any](ctx context.Context, c *Client, began time.Time, timeout time.Duration, areCopies sameness,
+	tryAfter func(first *T) attempt[found[T]],
+) (found[T], chain.Era, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if len(c.nodes) == 1 {
+		only, err := ask(ctx, c, timeout, tryAfter(nil))
+		return only, only.era, err
+	}
+	early := askEach(ctx, c, tryAfter(nil)) // A node may wait for a block before it answers, so all do that together.
+	first, err := ask(ctx, c, timeout, tryAfter(nil))
+	if err != nil {
+		return first, 0, err
+	}
+	search := c.searchCopies(ctx, began, areCopies)
+	search.begin(first.copy)
+	last, err := survey[found[T]]{
+		try: func(ctx context.Context, n Node) (found[T], error) {
+			if f, ok := <-early[n.URL]; ok && f.era == first.era {
+				return f, nil
+			}
+			return tryAfter(&first.answer)(ctx, n)
+		},
+		known: &first, changed: search.changed,
+		suffices: func(f found[T]) bool { return search.proves(f.copy) },
+		willDo:   func(f found[T]) bool { return search.allows(f.copy) },
+		compare:  func(a, b found[T]) int { return cmp.Compare(a.copy.Height, b.copy.Height) },
+		concedes: func(p *Problem, f found[T]) bool {
+			return p.Code == ErrExpired && p.Height > 0 && p.Height <= f.copy.Height
+		},
+	}.run(ctx, c)
+	return last, first.era, err
+}
+
+// askEach asks every node once. The channel for its URL gets the answer, if there is one, and is then closed.
+func askEach[T any](ctx context.Context, c *Client, try attempt[T]) map[string]chan T {
+	answers := map[string]chan T{}
+	for _, n := range c.nodes {
+		answer := make(chan T, 1)
+		answers[n.URL] = answer
+		go func() {
+			defer close(answer)
+			ctx, cancel := context.WithTimeout(ctx, c.readTimeout())
+			defer cancel()
+			if value, err := try(ctx, n); err == nil {
+				answer <- value
+			}
+		}()
+	}
+	return answers
 }
 
 // survey is a question to all nodes, whose answers are each true as of some height.
@@ -103,6 +146,9 @@ type survey[T any] struct {
 	known    *T               // if not nil, an answer that is at hand
 	// concedes, if not nil, reports whether a node's refusal says that there is no higher answer. It needs known.
 	concedes func(*Problem, T) bool
+	// willDo, if not nil, is like suffices, but counts only once half of the nodes have answered or failed. It needs known.
+	willDo  func(T) bool
+	changed <-chan struct{} // gets a value when suffices or willDo may say otherwise. It needs known.
 }
 
 // run returns the highest answer, once more than half of the nodes know of no higher one, or once it suffices.
@@ -118,19 +164,25 @@ func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 		var o outcome[T]
 		select {
 		case o = <-outcomes:
+			if failures[o.node] = o.err; o.err == nil {
+				if answered[o.node] = true; highest == nil || s.compare(o.value, *highest) > 0 {
+					highest = &o.value
+				}
+			}
+		case <-s.changed:
 		case <-ctx.Done():
 			return none, c.gaveUp(ctx, failures)
 		}
-		if failures[o.node] = o.err; o.err == nil {
-			if answered[o.node] = true; highest == nil || s.compare(o.value, *highest) > 0 {
-				highest = &o.value
-			}
-		}
-		agree := 0
+		agree, failed := 0, 0
 		for node, failure := range failures {
 			if p, refused := errors.AsType[*Problem](failure); answered[node] || refused && s.concedes != nil && s.concedes(p, *highest) {
 				agree++
+			} else if failure != nil && !errors.Is(failure, ErrExpired) { // That tells of a later copy.
+				failed++
 			}
+		}
+		if s.willDo != nil && 2*(agree+failed) >= len(c.nodes) && s.willDo(*highest) {
+			return *highest, nil
 		}
 		if 2*agree > len(c.nodes) || o.err == nil && s.suffices != nil && s.suffices(*highest) {
 			return *highest, nil

@@ -843,6 +843,11 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7038](a-client-that-missed-two-orders-never-learned-the-new-operator.md) | A client that missed two orders never learned the new operator | fixed |
 | [7036](an-old-block-timed-out-at-every-try-after-a-rotation.md) | After a rotation, a read of an old block timed out at every try | fixed |
 | [7067](a-leaver-took-its-signing-record-to-a-new-name.md) | A removed validator took its signing record to a new name | fixed |
+| [7422](a-client-obeyed-an-order-that-the-chain-refused.md) | A client obeyed an order that the chain refused | fixed |
+| [7110](a-proxy-served-given-up-batches-after-an-unsigned-order.md) | A proxy served given-up batches after an unsigned order | fixed |
+| [7421](objects-that-hung-held-up-every-reader-of-a-proxy.md) | Objects that hung held up every reader of a proxy | fixed |
+| [7420](a-receipt-was-slow-with-one-of-two-nodes-dead.md) | A receipt was slow with one of two nodes dead | fixed |
+| [7111](a-liar-passes-off-a-recent-receipt-while-half-of-the-nodes-are-silent.md) | A liar passes off a recent receipt while half of the nodes are silent | open |
 | [7340](a-node-that-had-jumped-lacked-a-registry-after-a-rollback.md) | A node that had jumped lacked its tip's registry after a rollback | fixed |
 | [7400](an-empty-last-block-hid-another-volumes-index.md) | An empty last block hid that the index was not that of the volume | fixed |
 | [7401](a-new-index-of-the-same-blobs-passed-for-the-volumes.md) | A new index of the same blobs passed for that of the volume | fixed |
