@@ -11,7 +11,22 @@
 
 **Failed attempt.** A rebooted node counted the time since its last record by the wall clock. It was then on time, but `TestNoFaultOfTheClocksHasABlockRefusedEarly` saw a block refused after 54 minutes of its hour, when the clock had stepped. A new machine gained nothing. To serve right bytes late is the smaller harm, so it was taken back.
 
-**Suggested fix, untried.** Take the start of the window from a third of the validators. A follower is not connected to so many, so that needs a new signed statement, and a new version. After a reboot of all machines [no rule is on time](../on-time.md) and also never early.
+**Second attempt: the validators' word.** Each validator states the ages of the blocks that it has noted, and a node takes the highest age that enough of them state.
+The rule was built and run in virtual time, with four validators and a window of an hour, but no message carried it. The table says when a rebooted node then refused a block. A new one did the same.
+
+| What happened | With over a third | With a quorum |
+|---|---|---|
+| A stall of five minutes, and a liar overstates | 5 s late | 5 s late |
+| Two validators reboot in that stall | 5 s late | 305 s late |
+| Two reboot, and a third is silent or reboots too | 305 s late | 305 s late |
+| All wall clocks step five minutes ahead, and a liar overstates | 5 s late | 5 s late |
+| The same, and one honest validator's monotonic clock steps too | **295 s early** | 5 s late |
+
+With a third, one machine's wrong monotonic clock beside a liar gives every node an early 410, where today it misleads only that machine.
+A quorum was never early, but is late whenever over a third of the validators have rebooted, which is itself a cause of stalls. After a reboot of all machines [no rule is on time](../on-time.md) and also never early.
+
+**Left to build.** A quorum's word would cure the other cases. A follower is not connected to so many, so it needs a new signed statement that peers pass on, and so a new version.
+The node would still serve late until that word has come. Ages that were learnt in this way should not be stated again.
 
 **Weighed, and not built.** Such a node could answer 503 for a block that is past its date and whose age it cannot prove. But those blocks are always the first of its range. A reader that starts at `earliest_height` would wait until that block
 is deleted, resume at the next, and never get further. To move `earliest_height` past them is to call them expired, which is the failed attempt again.

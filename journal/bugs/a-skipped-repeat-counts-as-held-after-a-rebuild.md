@@ -10,4 +10,9 @@ Its blob is served, but its certificate gets 503 and `barge verify` fails until 
 
 **Cause.** What is left of [bug 422](a-second-rebuild-gives-up-a-block-whose-record-was-taken.md). Only those two entries say which block a record was written for.
 
-**No new fix has been tried.** The record does not say which of the two blocks was held. To give the record to one of the two was bug 422, which lost a block.
+**Failed attempt.** Each layout says where the segments ended at its commit. So a record counted as the older block's if it lay before an end that was earlier than that of the block just below the gap.
+That cured the marked test. But an earlier rebuild may have guessed those ends, and a repair writes the guess into an entry, where nothing marks it as one.
+`TestASecondRebuildKeepsARepeatWhoseRecordSeemsTooEarly` then saw a block that was held count as skipped. To give up a block is worse than a 503, so it was taken back, and that test stays.
+The rule would also not have helped where the older block is the last before the jump.
+
+**Left to try.** Mark guessed layouts, or name the height in each record. Either changes the store's format, and cannot help with what is stored already.
