@@ -210,3 +210,20 @@ func (g *Genesis) Obeyed() (_ Order, kept *Header) {
 	defer g.history.mu.RUnlock()
 	return g.history.order, g.history.kept
 }
+
+// Outrunning returns the known charters under which the blocks that an order gives up may go on, without a quorum of the
+// charter that it returns to. These are the ones that it voids, and one that is still pending after its last block.
+func (g *Genesis) Outrunning(o Order) (charters []*Charter) {
+	h := g.history
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	// Those from before the kept block's era were void when that began, unless a later order has gone back to them.
+	wentBack := slices.ContainsFunc(h.orders, func(other Order) bool { return other.Era > o.Branch && other.Branch < o.Branch })
+	for _, ch := range h.tree {
+		counts := slices.Contains(h.charters, ch)
+		if ch.era() < o.Era && (counts && ch.From > o.Height+1 || !counts && (ch.era() >= o.Branch || wentBack)) {
+			charters = append(charters, ch)
+		}
+	}
+	return charters
+}

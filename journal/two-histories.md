@@ -31,6 +31,17 @@ Three more are argued in the same way, without a test that compares the bytes.
 | [A silent validator in a recovery](bugs/a-silent-validator-holds-a-recovery-up.md) | It is a liar, and the recovery should go on | It is slow, and alone remembers a vote |
 | A node that reaches no holder of a fork's proof | A partition | A partition, and a fork behind it. No promise covers a node that has not seen both branches |
 
+## An order that undoes a charter
+
+A charter has replaced C and D by E and F. [The fork](bugs/a-validator-that-an-order-missed-can-revive-the-given-up-branch.md) takes two decisions, and each has a harmless twin. This too is argued, without a comparison of the bytes.
+
+| Who decides | First history | Second history | Barge |
+|---|---|---|---|
+| A to D, with an order that returns to them | E and F are destroyed, and the order is the only way on | They are cut off | [Asks the operator](bugs/an-era-began-while-a-void-charter-could-go-on.md) |
+| A rebooted, E, F | B is dead, C and D are switched off, and there was no order | A was restored from before the order, and B, C and D are cut off | Goes on |
+
+In the second row A has the same disk and no mark in both histories, and E and F have heard nothing since before its backup. Its first history is one dead and one rebooted validator of four, which must go on. So the question is put in the first row, where the operator is at work anyway.
+
 ## The rule of two thirds
 
 We changed the wait of a start so that it ends on proved validators with over two thirds of the power, in place of one third. The second row then stalls in both histories. That is one dead and one rebooted validator of four, which is an ordinary day, while the fork needs a liar, a restore and a partition at once. So the rule stays as it was.

@@ -792,6 +792,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7030](a-proxy-looked-for-a-note-in-the-rollups-archive.md) | A proxy looked for a note in the rollup's archive | fixed |
 | [7032](a-restored-payload-with-a-late-manifest-got-503.md) | A restored payload with a late manifest got 503 | fixed |
 | [7001](a-returning-validator-erased-its-ready-key.md) | A validator that was being added again erased the key that it had called ready | fixed |
+| [7003](an-era-began-while-a-void-charter-could-go-on.md) | An era began while a void charter could go on | fixed |
+| [7320](a-validator-that-an-order-missed-can-revive-the-given-up-branch.md) | Validators that an order missed can revive the given-up branch | open |
 | [7063](verify-passed-destroyed-charters.md) | Verify passed destroyed charters, and no node mended a hand-over | fixed |
 | [7064](a-shorter-retention-erased-a-key-early.md) | After the retention had fallen, a key was erased while an order could need it | fixed |
 | [7065](a-new-index-destroyed-a-volume-that-came-back.md) | A new index destroyed the blobs of a volume that came back | fixed |

@@ -246,7 +246,10 @@ func (a *assembly) edit(m *chain.Motion, reform string) {
 		m.Validators = slices.Replace(m.Validators, one, one+1, newcomer...)
 	case "all replaced":
 		m.Validators = outsiders
-	case "halved": // This one and the next are for scripts.
+	case "half replaced": // This one and the next two are for scripts.
+		half := len(m.Validators) / 2
+		m.Validators = append(m.Validators[:half], outsiders[:half]...)
+	case "halved":
 		m.Validators = m.Validators[:len(m.Validators)/2]
 	case "doubled":
 		m.Validators = append(m.Validators, outsiders[:len(m.Validators)]...)

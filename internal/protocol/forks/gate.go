@@ -33,7 +33,7 @@ func (g *gate) pass(now time.Time, tip, highest uint64) (passed bool, wake time.
 
 // BeginListening starts the time for listening, and that of a new order, afresh. No peer is heard while a replica reads its disk, however long that takes.
 func (g *Guard) BeginListening(now time.Time) {
-	if g.signsFrom = now.Add(timing.OrderWait); !g.gate.listenUntil.IsZero() {
+	if g.uptake.signsFrom = now.Add(timing.OrderWait); !g.gate.listenUntil.IsZero() {
 		g.gate = newGate(now)
 	}
 }

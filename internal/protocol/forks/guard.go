@@ -21,9 +21,9 @@ type Guard struct {
 	gate  gate
 	order Order
 
-	believed  chain.Era // the order's era, or a later one in which this node's own store ends
-	claimed   chain.Era // the latest in which a quorum is known to have committed
-	signsFrom time.Time // when the order's waiting time ends
+	believed chain.Era // the order's era, or a later one in which this node's own store ends
+	claimed  chain.Era // the latest in which a quorum is known to have committed
+	uptake   Uptake
 
 	own    *chain.Verified // this validator's vote in the highest commit that has one, until it is taken
 	ownAt  uint64          // the height of that commit
@@ -39,7 +39,7 @@ type Guard struct {
 func NewGuard(env *host.Env, table *peers.Table, order Order) *Guard {
 	g := &Guard{
 		env: env, peers: table, watch: &watch{ledger: storeLedger{env.Store}, era: order.Era, settled: order.SettledThrough}, order: order, believed: order.Era,
-		showAt: env.Now().Add(timing.ShowCommitEvery), signsFrom: env.Now().Add(timing.OrderWait),
+		showAt: env.Now().Add(timing.ShowCommitEvery), uptake: newUptake(env, order.Order),
 	}
 	if !env.IsAtLaunch() { // There is then no block to hear of.
 		g.gate = newGate(env.Now())
@@ -304,12 +304,12 @@ func (g *Guard) TakeOwnVote() (vote *chain.Verified) {
 
 // AwaitsOrder reports whether a validator is still in the waiting time of its order. That begins anew at each start, until the era has a commit.
 func (g *Guard) AwaitsOrder() bool {
-	return g.claimed < g.order.Era && !g.env.DueOrWake(g.signsFrom)
+	return g.claimed < g.order.Era && !g.env.DueOrWake(g.uptake.signsFrom)
 }
 
 // MaySign reports whether a validator that has started may begin to sign. Once true, it stays so.
 func (g *Guard) MaySign() bool {
-	if !g.gate.passed && (g.env.AwaitsEndOfLaunch() || g.AwaitsOrder()) {
+	if !g.gate.passed && (g.env.AwaitsEndOfLaunch() || g.AwaitsOrder() || g.Unreached() != nil) {
 		return false
 	}
 	passed, wake := g.gate.pass(g.env.Now(), g.env.Store.Bounds().Tip.Height, g.watch.height())

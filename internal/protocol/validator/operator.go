@@ -22,6 +22,7 @@ type Operator struct {
 	voter      *voter.Voter
 	world      world
 	starts     map[int]askedStart // by validator
+	unreached  *unreached
 }
 
 // askedStart is what a validator's last question said.
@@ -55,6 +56,9 @@ func (o *Operator) others() (starts []chain.Start) {
 // One that does not wait itself speaks for the others only in a stall, and takes those for missing that it has no session with.
 // A mute one gives no answers, and so is missing itself.
 func (o *Operator) draft(stalled, isMute bool) *chain.Resume {
+	if word := o.unreached.draft(); word != nil {
+		return word
+	}
 	own := o.voter.Handshake().Waiting()
 	if own != nil && mayResume(own) {
 		if own.Lacks == (voter.Lack{}) { // Otherwise they lack what it does, and the order excuses each of them.
@@ -90,6 +94,9 @@ func mayResume(w *voter.Waiting) bool {
 
 // reason says why this validator's start holds it back, if it does.
 func (o *Operator) reason(stalled bool) string {
+	if o.unreached.draft() != nil {
+		return o.unreached.reason()
+	}
 	own := o.voter.Handshake().Waiting()
 	if own == nil {
 		return ""
@@ -157,6 +164,7 @@ func (o *Operator) onResume(m *wire.Resume) error {
 }
 
 func (o *Operator) obey(order chain.Resume) bool {
+	o.unreached.obey(order)
 	if !o.voter.Handshake().Resume(order) {
 		return false
 	}

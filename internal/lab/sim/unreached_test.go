@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/lab/audit"
+)
+
+// undoing is a chain whose second charter has begun. Its newcomers are then cut off, and an order returns the founders to the first.
+type undoing struct {
+	*ledger
+	founders, newcomers []*node
+}
+
+// undo keeps the blocks from before the announcement, or a few more. The backups are from just before the order.
+func undo(w *world, keepsAnnouncement bool) undoing {
+	u := undoing{founders: w.nodes[:4], newcomers: w.nodes[4:]}
+	keeper := u.founders[3]
+	if w.awaitHeight(3); keepsAnnouncement {
+		w.awaitHeight(w.announce().From - 50)
+	}
+	kept, keptDisk := keeper.tip(), keeper.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newDice(w.seed, 47).Rand})
+	if !keepsAnnouncement {
+		w.announce()
+	}
+	w.awaitHeight(w.chain.NewestCharter().From + 5)
+	u.ledger = newLedger(w)
+	u.cutOff(u.newcomers...)
+	u.watch(5 * time.Second)
+	u.backUpAll()
+	u.giveUpAbove(kept)
+	for _, n := range u.founders {
+		n.process.kill(time.Second)
+		u.moveStoreAway(n)
+		n.order = u.last
+	}
+	must(vfs.Clone(keptDisk, keeper.disk, storeDir, storeDir, vfs.CloneSync))
+	return u
+}
+
+func stageUndoing(t *testing.T, s scenario, keepsAnnouncement bool, script func(undoing)) {
+	t.Helper()
+	stage(t, s, func(w *world) {
+		script(undo(w, keepsAnnouncement))
+		w.witness.audit = audit.New(w.chain.Genesis) // It has seen blocks that were given up, so the ledger is the judge.
+	})
+}
+
+func (u undoing) cutOff(side ...*node) {
+	u.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool { return slices.Contains(side, from) != slices.Contains(side, to) }}}
+}
+
+func (u undoing) resume() {
+	if p := u.founders[0].process; !u.isOver() {
+		p.resume(*p.replica.Status().Resume)
+	}
+}
+
+func (u undoing) expectBlocks() { (&restorer{ledger: u.ledger}).grow(3) }
+
+const beforeTheAnnouncement, whilePending = false, true
+
+func TestNoEraBeginsWhileALaterCharterCanGoOnWithoutTheOrder(t *testing.T) {
+	t.Parallel()
+	for _, reform := range []string{"half replaced", "all replaced"} {
+		for _, kept := range []bool{beforeTheAnnouncement, whilePending} {
+			stageUndoing(t, reforming(1, reform, 2), kept, func(u undoing) {
+				u.expectAWait("the order is not known to have reached f000,f001;", u.founders...)
+			})
+		}
+	}
+}
+
+func TestAnEraBeginsByItselfOnceAQuorumOfTheVoidCharterHasTheOrder(t *testing.T) {
+	t.Parallel()
+	for _, reform := range []string{"one replaced", "one added", "reordered"} {
+		stageUndoing(t, reforming(1, reform, 1), beforeTheAnnouncement, undoing.expectBlocks)
+	}
+}
+
+func TestTheOperatorIsAskedAboutAVoidCharterOnce(t *testing.T) {
+	t.Parallel()
+	stageUndoing(t, reforming(1, "half replaced", 2), beforeTheAnnouncement, func(u undoing) {
+		restart := func(nodes ...*node) {
+			for _, n := range nodes {
+				n.process.kill(time.Second)
+				n.order = u.last
+			}
+		}
+		u.expectAWait("run barge resume", u.founders...)
+		restart(u.founders[1:]...)
+		u.resume()
+		u.expectBlocks()
+
+		restart(u.founders...)
+		u.expectBlocks()
+
+		u.giveUpAbove(u.height())
+		restart(u.founders...)
+		u.expectBlocks()
+	})
+}
+
+// The three see what they would if the first had only been rebooted, and the other founders were dead.
+func TestAValidatorRestoredFromBeforeAnOrderRevivesNoGivenUpBranch(t *testing.T) {
+	t.Parallel()
+	bug := known.Open(t, 7320, "goes on")
+	stageUndoing(t, reforming(1, "half replaced", 2), beforeTheAnnouncement, func(u undoing) {
+		u.expectAWait("run barge resume", u.founders...)
+		u.resume()
+		u.expectBlocks()
+
+		restored, last := u.founders[0], u.newcomers[0].tip()
+		u.cutOff(u.founders[1:]...)
+		u.putBack(true, restored)
+		restored.order = u.newcomers[0].order
+		if u.run(20 * time.Second); restored.tip() > last {
+			bug.Errorf("the given-up branch goes on from block %d to %d", last, restored.tip())
+		}
+	})
+}
