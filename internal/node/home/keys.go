@@ -158,13 +158,18 @@ func (h *Home) lastUse(key chain.PublicKey) *chain.Charter {
 }
 
 // SpareNetworkKey returns one that the home has, and no charter has had.
-func (h *Home) SpareNetworkKey() (_ chain.PrivateKey, found bool) {
+// One that was made at a signer comes last, since the node may lack it.
+func (h *Home) SpareNetworkKey() (spare chain.PrivateKey, found bool) {
+	var fresh chain.PublicKey
+	_ = ReadJSON(h.Dir.Path(freshKeyFile), &fresh) // Most homes have none.
 	for _, path := range h.Dir.keyFiles(Network) {
 		if key, err := ReadKey(path); err == nil && h.lastUse(key.Public()) == nil {
-			return key, true
+			if spare, found = key, true; key.Public() != fresh {
+				break
+			}
 		}
 	}
-	return chain.PrivateKey{}, false
+	return spare, found
 }
 
 // EraseRetiredKeys deletes the keys whose last charter had ended a window before some block, and returns them.

@@ -21,6 +21,12 @@ const LinkKeyFile = "signer.key"
 func (h *Home) SplitOffSigner(dir Dir, address string) error {
 	node, signer := h.Config, h.Config
 	node.Signer.Address, signer.Signer.Listen, signer.Storage.StateDir = address, ListenAddress(address), ""
+	if signer.Signer.Address = ""; h.Config.Signer.Address == address && address != "" && h.isHalfSplitInto(dir) {
+		if err := signer.Write(dir); err != nil {
+			return err
+		}
+		return h.dropSignersFiles()
+	}
 	if h.Config.Signer != (Signer{}) {
 		return fmt.Errorf("%s is already a signer's home, or has a signer", h.Dir)
 	}
@@ -42,7 +48,19 @@ func (h *Home) SplitOffSigner(dir Dir, address string) error {
 	if err := signer.Write(dir); err != nil {
 		return errors.Join(err, h.Config.Write(h.Dir))
 	}
-	var err error
+	return h.dropSignersFiles()
+}
+
+// isHalfSplitInto reports whether a folder has this node's link key, which is copied last, and no settings.
+func (h *Home) isHalfSplitInto(dir Dir) bool {
+	_, err := os.Stat(dir.Path(ConfigFile))
+	own, ownErr := ReadKey(h.Dir.Path(LinkKeyFile))
+	copied, copyErr := ReadKey(dir.Path(LinkKeyFile))
+	return errors.Is(err, fs.ErrNotExist) && ownErr == nil && copyErr == nil && own.Public() == copied.Public()
+}
+
+// dropSignersFiles removes from a node's home what its signer now has.
+func (h *Home) dropSignersFiles() (err error) {
 	logs, keys := h.SigningLogs(), h.Dir.keyFiles(Voting)
 	for _, path := range keys {
 		err = errors.Join(err, eraseTarget(path))
