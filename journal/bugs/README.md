@@ -793,6 +793,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7032](a-restored-payload-with-a-late-manifest-got-503.md) | A restored payload with a late manifest got 503 | fixed |
 | [7001](a-returning-validator-erased-its-ready-key.md) | A validator that was being added again erased the key that it had called ready | fixed |
 | [7003](an-era-began-while-a-void-charter-could-go-on.md) | An era began while a void charter could go on | fixed |
+| [7000](a-lock-whose-blobs-all-have-lost-waits-for-the-operator.md) | A lock whose blobs all have lost waits for the operator | open |
+| [7068](an-interrupted-signer-init-could-not-be-repeated.md) | An interrupted signer init could not be repeated | fixed |
+| [7066](a-rotation-took-a-key-that-the-node-never-got.md) | A rotation took a network key that the node never got | fixed |
 | [7320](a-validator-that-an-order-missed-can-revive-the-given-up-branch.md) | Validators that an order missed can revive the given-up branch | open |
 | [7063](verify-passed-destroyed-charters.md) | Verify passed destroyed charters, and no node mended a hand-over | fixed |
 | [7064](a-shorter-retention-erased-a-key-early.md) | After the retention had fallen, a key was erased while an order could need it | fixed |
