@@ -55,8 +55,8 @@ contract BargeVerifier {
     Order[] private _orders; // by rising era
     /// @dev The blocks that each order is known to keep. Those of a fork's other branch have the same era and heights.
     mapping(uint64 order => mapping(uint64 height => bytes32 hash)) private _kept;
-    /// @dev The eras of which it has been shown a block.
-    mapping(uint64 era => bool shown) private _isShown;
+    /// @dev For each era, one more than the index of the earliest charter of which it has been shown a block, or zero.
+    mapping(uint64 era => uint256 charters) private _shown;
     /// @notice The latest era whose order it has been given.
     uint64 public era;
     /// @dev The latest that a quorum of the newest charter has attested.
@@ -198,17 +198,20 @@ contract BargeVerifier {
     }
 
     function _noteEra(Claim memory c) private {
-        _isShown[c.era] = true;
+        uint256 shown = c.charter - FIRST_CHARTER + 1;
+        if (_shown[c.era] == 0 || shown < _shown[c.era]) _shown[c.era] = shown;
         if (c.era > _attestedEra && c.charter + 1 == nextCharter()) _attestedEra = c.era;
     }
 
     /// @dev Nodes refuse an order that returns to a charter which ended over a window ago, as in chain/charter_expiry.go. They do not
-    /// count a stall, and may have lost the blocks that show it, so their word that they have taken the order overrules this.
+    /// count a stall, and may have lost the blocks that show it, so that charter's own block of the new era overrules this.
+    /// The next charter's will do if its announcement is kept, since the few blocks before it may have no blob to prove.
     function _checkDepth(uint64 ofOrder, uint256 kept) private view {
-        if (_isShown[ofOrder]) return;
+        uint256 shown = _shown[ofOrder];
         // solhint-disable-next-line not-rely-on-time
         for (uint256 i = 1; i < _charters.length && _charters[i].era < ofOrder && block.timestamp - _charters[i].addedAt > RETENTION; ++i) {
-            require(kept + 1 >= _charters[i].from && _isKept(i), OrderTooDeep());
+            if (shown > 0 && shown <= i) return;
+            require(kept + (shown > 0 ? CHARTER_DELAY : 1) >= _charters[i].from && _isKept(i), OrderTooDeep());
         }
     }
 

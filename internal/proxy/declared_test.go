@@ -68,9 +68,20 @@ func TestABatchThatOneScopeSkippedIsSkippedUnderTheNext(t *testing.T) {
 			first := nitro.Scope(w.Genesis, "a", firstHeight, 0)
 			next := nitro.ScopeAfter(first, w.Genesis, "a", 200, 8)
 			p.want(200, want, p.do("POST", fmt.Sprintf("/nitro/a?scope=%s", first), call))
-			p.want(200, want, p.do("POST", fmt.Sprintf("/nitro/a?scope=%s&scope=%s", first, next), call))
+			p.want(200, want, p.do("POST", fmt.Sprintf("/nitro/a?scope=%s,%s", first, next), call))
+			p.want(400, "commas", p.do("POST", fmt.Sprintf("/nitro/a?scope=%s&scope=%s", first, next), call))
 			p.want(400, "the oldest first", p.do("POST", fmt.Sprintf("/nitro/a?scope=%s", next), call))
-			p.want(400, "the oldest first", p.do("POST", fmt.Sprintf("/nitro/a?scope=%s&scope=%s", next, first), call))
+			p.want(400, "the oldest first", p.do("POST", fmt.Sprintf("/nitro/a?scope=%s,%s", next, first), call))
+		}
+	})
+}
+
+func TestNoCertificateIsIssuedThatAnEarlierScopeWouldSkip(t *testing.T) {
+	runAttested(t, func(w *world) {
+		p, first := w.start(), nitro.Scope(w.Genesis, "a", 100, 0)
+		for firstBatch, want := range map[uint64]string{8: "takes none below 100", 0: anAttestedCertificate} {
+			url := fmt.Sprintf("/nitro/a?scope=%s,%s", first, nitro.ScopeAfter(first, w.Genesis, "a", 1, firstBatch))
+			p.want(200, want, p.do("POST", url, []byte(`{"id":1,"method":"daprovider_store","params":["0x010203","0x0"]}`)))
 		}
 	})
 }

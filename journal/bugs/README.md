@@ -859,3 +859,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7440](an-older-backup-could-not-be-restored.md) | A backup without proofs could not be restored | fixed |
 | [7441](a-repeated-rotation-waited-for-another-key.md) | A repeated rotation waited for another key | fixed |
 | [7460](a-later-blob-changed-celestias-get.md) | A later blob changed Celestia's `blob.Get` | fixed |
+| [7461](an-older-proxy-read-only-the-first-scope.md) | An older proxy read only the first scope | fixed |
+| [7462](a-harmless-order-opened-the-verifier-to-a-deep-one.md) | A harmless order opened the verifier to a deep one | fixed |
+| [7463](a-certificate-was-issued-that-an-earlier-scope-skips.md) | A certificate was issued that an earlier scope skips | fixed |
+| [7464](the-verifier-waits-for-an-order-that-nobody-kept.md) | The verifier waits for an order that nobody kept | open |
+| [7465](another-writer-chose-a-payloads-format.md) | Another writer chose a payload's format | fixed |

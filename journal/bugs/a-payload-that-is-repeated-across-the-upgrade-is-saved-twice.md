@@ -3,7 +3,7 @@
 - **Bug:** 2515
 - **State:** partly fixed
 - **Found by:** a model that tested the operator's tools
-- **Tests:** `TestAPayloadWithAnOlderManifestIsNotSavedAgainByARepeat`, `TestAPayloadWithAnOlderManifestIsNotSavedAgainByTheGoClient`
+- **Tests:** `TestAPayloadWithAnOlderManifestIsNotSavedAgainByTheGoClient`
 
 **How it shows.** The same payload is posted just before and after the upgrade, as when the stop cost its answer. It gets another height and commitment. A repeated blob gets its old receipt.
 
@@ -14,3 +14,5 @@
 **Cost.** One more lookup for each payload.
 
 **What is left.** The Go client cuts a payload itself, and sends the new manifest before it knows that the pieces are repeats. A node could refuse that manifest, but then a stranger in the commons could make any post of a 1.0.0 client fail. Refusing it only if the older one is in a block of version 0 would be safe, and is untried.
+
+**The tests fall short.** Since [bug 7465](another-writer-chose-a-payloads-format.md) the older manifest counts only in a block of version 0, which the tests of the API cannot make. So the node's part was checked only by a script with both releases. The marked test needs such a block before any right fix can pass it.

@@ -70,18 +70,7 @@ func TestTheCommandTracesAnUnsignedOrder(t *testing.T) {
 	r := withKeepers(t, 0, 50*time.Millisecond)
 	r.deploy()
 	r.WaitBlocks(2, r.All...)
-	r.Must(r.Validators.Stop())
-	order := r.node.Dir.Path(home.OrderFile)
-	args := []string{"order", "--output", order}
-	for _, p := range r.Validators {
-		args = append(args, "--home", string(p.Dir))
-	}
-	must(harness.Barge(t, args...))
-	for _, p := range r.Validators[1:] {
-		r.Must(os.WriteFile(p.Dir.Path(home.OrderFile), must(os.ReadFile(order)), 0o600))
-	}
-	r.Start(r.All...)
-	r.WaitReady(r.All...)
+	order := r.orderAll()
 	r.era = r.Status(r.node).Order.Era
 	signed := must(harness.Barge(t, "contract", "order", order, "--operator-key", r.operator(), "--genesis", r.GenesisFile()))
 	r.verifier.expect("the order", nil, "obey", unhex(signed))
@@ -155,6 +144,8 @@ func TestAnOrderThatEveryNodeRefusesVoidsNothingInTheVerifier(t *testing.T) {
 	v.expect("made-up headers below that", "OrderTooDeep", "trace", traceOf(2, rivals[1], rivals[0]))
 	v.expectVerdict("a block of the expired charter", valid, treeBlob.Ref("a"), old)
 
+	v.expect("a block after another order of that number", nil, "showEra", proofIn(*next, 3, 100).Append(nil))
+	v.expect("the order again", "OrderTooDeep", "obey", order.Append(nil))
 	v.expect("validators that have lost all later blocks", nil, "showEra", restored.Append(nil))
 	v.expect("the order that they have taken", nil, "obey", order.Append(nil))
 	v.expectVerdict("what it gives up", invalid, treeBlob.Ref("a"), old)
@@ -187,5 +178,34 @@ func TestOneStaleNodeDeniesNoHandover(t *testing.T) {
 	got, err := harness.Barge(t, "contract", "handover", "1", "--node", stale.URL, "--node", slow.URL, "--genesis", genesis, "--timeout", "90s")
 	if err != nil || got != r.barge("contract", "handover", "1") {
 		t.Errorf("the command prints %.300s: %v", got, err)
+	}
+}
+
+// orderAll gives every validator an order that keeps all blocks, and returns its file.
+func (r *rollup) orderAll(flags ...string) string {
+	r.Must(r.Validators.Stop())
+	order := r.node.Dir.Path(home.OrderFile)
+	args := append([]string{"order", "--output", order}, flags...)
+	for _, p := range r.Validators {
+		args = append(args, "--home", string(p.Dir))
+	}
+	must(harness.Barge(r.t, args...))
+	for _, p := range r.Validators[1:] {
+		r.Must(os.WriteFile(p.Dir.Path(home.OrderFile), must(os.ReadFile(order)), 0o600))
+	}
+	r.Start(r.All...)
+	r.WaitReady(r.All...)
+	return order
+}
+
+// A verifier judges no block from before an order that it lacks.
+func TestAnUnsignedOrderCanStillBeHadAfterTheNext(t *testing.T) {
+	t.Parallel()
+	bug, r := known.Open(t, 7464, "has forgotten"), withKeepers(t, 0, 50*time.Millisecond)
+	r.WaitBlocks(2, r.All...)
+	r.orderAll()
+	r.WaitBlocks(2, r.All...)
+	if r.orderAll("--operator-key", r.operator()); len(r.Status(r.node).EarlierOrders) == 0 {
+		bug.Error("the node has forgotten it")
 	}
 }

@@ -81,23 +81,13 @@ func TestALargeUnsignedPostGetsItsReceiptAgainInABacklogOfLargeBlocks(t *testing
 	}, withManyBlobs, longRetention)
 }
 
-func TestAPayloadWithAnOlderManifestIsNotSavedAgainByARepeat(t *testing.T) {
+func TestAnotherWriterDoesNotChooseAPayloadsFormat(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		ctx, node := t.Context(), n.Add()
-		// This is how release b930fe78 saved a payload.
-		payload := chain.NewPayload([][]byte{full(1), full(2)})
-		var pieces []chain.Receipt
-		for _, piece := range payload.Pieces {
-			pieces = append(pieces, must(node.Post(ctx, "a", piece.Bytes())))
-		}
-		manifest := must(node.Post(ctx, "a", payload.Manifest(pieces).Blob().Bytes()))
-		saved := must(node.PayloadReceipt(ctx, manifest.Commitment))
-		if again := must(node.PostPayload(ctx, "a", must(node.Payload(ctx, saved.Commitment)))); again != saved {
-			t.Errorf("the payload was saved twice: %+v and %+v", saved, again)
-		}
-		data := append(full(1), full(2)...)
-		if pointer := ask(node, "POST /altda/a/put", data).want(t, 200).body; chain.Hash(pointer[len(pointer)-32:]) != saved.Commitment {
-			t.Errorf("the frame was saved twice: %x", pointer)
+		node, payload := n.Add(), chain.NewPayload([][]byte{full(1), full(2)})
+		pieces := must(node.PostBatch(t.Context(), "a", payload.Pieces[0].Bytes(), payload.Pieces[1].Bytes()))
+		must(node.Post(t.Context(), "a", payload.Manifest(pieces).Blob().Bytes()))
+		if r := must(node.PostPayload(t.Context(), "a", append(full(1), full(2)...))); r.Commitment != payload.ManifestIn("a").Blob().Commitment() {
+			t.Errorf("the receipt is for another manifest: %+v", r)
 		}
 	}, longRetention)
 }

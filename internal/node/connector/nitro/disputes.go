@@ -150,7 +150,7 @@ func (e *exchange) storeAttested(u connector.Upload) ([]byte, error) {
 	if err != nil {
 		return nil, e.Host.AfterCommit(err)
 	}
-	if first := e.scopes.firstHeight(); c.Height < first {
+	if first := e.scopes.safeHeight(); c.Height < first {
 		return nil, reply.Refuse(client.ErrUnavailable, "The batch is in block %d, and the contract takes none below %d. Store it again later.", c.Height, first)
 	}
 	return c.bytes(), nil

@@ -17,6 +17,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -66,8 +67,10 @@ type exchange struct {
 func (e *exchange) parseScope(query url.Values) (err error) {
 	if !query.Has("scope") {
 		return nil
+	} else if len(slices.Compact(query["scope"])) > 1 { // Release 1.0.0 would go by the first alone.
+		return reply.Refuse(client.ErrInvalid, "Give several scopes as one parameter, with commas between them.")
 	}
-	if e.scopes, err = parseScopes(e.Host.Genesis, e.namespace, query["scope"]); err != nil {
+	if e.scopes, err = parseScopes(e.Host.Genesis, e.namespace, strings.Split(query.Get("scope"), ",")); err != nil {
 		return err
 	}
 	e.notes, err = reply.ParseNamespace(cmp.Or(query.Get("notes"), string(e.namespace)))

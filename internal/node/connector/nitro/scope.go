@@ -62,3 +62,12 @@ func (all scopes) firstHeight() uint64 {
 	}
 	return all[len(all)-1].firstHeight
 }
+
+// safeHeight returns the lowest that all of them take. A store is not told its batch's number, and so not which will judge it.
+func (all scopes) safeHeight() (height uint64) {
+	for _, s := range all {
+		judge, _ := all.of(s.firstBatch) // A later one may have taken all its batches.
+		height = max(height, judge.firstHeight)
+	}
+	return height
+}

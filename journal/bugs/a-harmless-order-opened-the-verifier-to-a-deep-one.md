@@ -1,0 +1,14 @@
+# A harmless order opened the verifier to a deep one
+
+- **Bug:** 7462
+- **State:** fixed
+- **Found by:** a model that tested the fixes of the connectors
+- **Tests:** `TestAnOrderThatEveryNodeRefusesVoidsNothingInTheVerifier`
+
+**How it showed.** The nodes took a harmless order. With a block of its era, the verifier took another order of the same number, which voided an expired charter.
+
+**Cause.** In the fix of [bug 5038](the-operators-key-alone-voids-any-block-in-the-verifier.md), any attestation of an era lifted the limit.
+
+**Fix.** Only one by the charter to which the order returns does, or by an earlier one. A later one allows only the 63 blocks after the announcement, where there may be no blob to prove.
+
+**Cost.** None.
