@@ -359,7 +359,7 @@ Seed 7102 of the black box showed two places where it still went by `18e90a58`. 
 
 `TestAnEmptyNodeFindsAContactThatHasReplacedItsNetworkKey` and the black box rotate a writer's key before the new one is registered. Since bug 7220 that takes `--stop-writing`, which they now give. They assert the same.
 
-Since bug 7400 `blobs/` has one more file, `run`, which holds nothing of any block. The simulator's fault `damaged blob` drew among all files there, so `TestDamageThatOnlyASyncingPeerMeetsIsRepaired` had no blob to repair. It now leaves that one out, and draws among the same files as before. A test of the repairer and two of the API took every file but the catalog for a segment, and now go by `.seg`. They assert the same.
+Since bug 7400 `blobs/` has one more file, `run`, which holds nothing of any block. The simulator's fault `damaged blob` drew among all files there, so `TestDamageThatOnlyASyncingPeerMeetsIsRepaired` had no blob to repair. It now leaves that one out, and draws among the same files as before. A test of the repairer and two of the API took every file but the catalog for a segment, and now go by `.seg`. They assert the same. `TestAnIndexIsSetAsideForGoodAndTheFirstIsKept` lists all files of the store, and now expects `run` among them.
 
 `TestAnotherWritersBlobIsNotServedUnderMyCommitment` is now marked, and no longer wants an error where the commitment cannot be checked. That error was bug 7460.
 

@@ -195,11 +195,11 @@ func TestAnIndexIsSetAsideForGoodAndTheFirstIsKept(t *testing.T) {
 			t.Fatalf("after a power cut there are %v: %v", names, err)
 		}
 	}
-	aside("blobs", damagedIndex, labelFile)
-	aside("blobs", damagedIndex, labelFile) // There is none to discard.
+	aside("blobs", damagedIndex, labelFile, runFile)
+	aside("blobs", damagedIndex, labelFile, runFile) // There is none to discard.
 	for range 2 {
 		ok(t, c.open(t, disk, Options{}).Close())
-		aside("blobs", damagedIndex, unusedIndex, labelFile)
+		aside("blobs", damagedIndex, unusedIndex, labelFile, runFile)
 	}
 	c.reportsEachRefusal(t, disk, func(fs vfs.FS) func() error { return func() error { return DiscardIndex(fs, testDir) } })
 }
