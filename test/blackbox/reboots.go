@@ -30,14 +30,11 @@ func (r *run) holderAway(dice *rand.Rand, whole bool) {
 	back := r.failAll(chosen(dice, []string{"kill", "pause", "cut"}), holders...)
 	r.readSigningLogs()
 	losses := chosen(dice, [][]string{{"restore"}, {"wipe"}, {"restore", "wipe"}})
-	for i, n := range victims {
-		switch loss := chosen(dice, losses); {
-		case !whole:
-			r.alterData(loss, n)
-		case i < quorum-1:
+	for _, n := range victims {
+		if loss := chosen(dice, losses); whole {
 			r.alter(loss, n)
-		default:
-			r.alter("restore", n)
+		} else {
+			r.alterData(loss, n)
 		}
 		if whole || dice.IntN(3) == 0 {
 			r.reboot(n)
