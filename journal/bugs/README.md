@@ -859,9 +859,11 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7402](a-killed-start-locked-a-store-of-only-blobs.md) | A killed start locked a store that had only its blobs | fixed |
 | [7440](an-older-backup-could-not-be-restored.md) | A backup without proofs could not be restored | fixed |
 | [7441](a-repeated-rotation-waited-for-another-key.md) | A repeated rotation waited for another key | fixed |
+| [7442](an-order-misses-a-node-that-has-revoked-the-returned-keys.md) | An order misses a node that holds the returned keys as revoked | open |
 | [7460](a-later-blob-changed-celestias-get.md) | A later blob changed Celestia's `blob.Get` | fixed |
 | [7461](an-older-proxy-read-only-the-first-scope.md) | An older proxy read only the first scope | fixed |
 | [7462](a-harmless-order-opened-the-verifier-to-a-deep-one.md) | A harmless order opened the verifier to a deep one | fixed |
 | [7463](a-certificate-was-issued-that-an-earlier-scope-skips.md) | A certificate was issued that an earlier scope skips | fixed |
 | [7464](the-verifier-waits-for-an-order-that-nobody-kept.md) | The verifier waits for an order that nobody kept | open |
 | [7465](another-writer-chose-a-payloads-format.md) | Another writer chose a payload's format | fixed |
+| [7466](the-oldest-pointers-needed-another-step.md) | The guide did not restore a payload's pointer of `6dca25a` | fixed |

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
@@ -61,9 +62,13 @@ func TestAFollowerThatHeardOfAVoidKeyFollowsTheRepeatedRotation(t *testing.T) {
 // undoRotations has some validators rotate while a keeper is down, and stops all nodes. Only the keeper keeps its store.
 // It gets the order that goes back to that, and so do all validators but the first.
 func (c *console) undoRotations(keeper *devnet.Process, rotating ...*devnet.Process) {
+	c.rotateWithout(keeper, rotating...)
+	c.returnTo(keeper)
+}
+
+func (c *console) rotateWithout(keeper *devnet.Process, rotating ...*devnet.Process) {
 	c.WaitBlocks(2, c.All...)
 	c.Must(keeper.Stop())
-	others := harness.Without(c.All, keeper)
 	var rotations sync.WaitGroup
 	failures := make([]error, len(rotating))
 	for i, p := range rotating {
@@ -71,6 +76,10 @@ func (c *console) undoRotations(keeper *devnet.Process, rotating ...*devnet.Proc
 	}
 	rotations.Wait()
 	c.Must(errors.Join(failures...))
+}
+
+func (c *console) returnTo(keeper *devnet.Process) {
+	others := harness.Without(c.All, keeper)
 	c.WaitBlocks(3, others...)
 	c.Must(others.Stop())
 	c.run("order", "--home", string(keeper.Dir), "--operator-key", c.operator, "--output", keeper.Dir.Path(home.OrderFile))
@@ -114,4 +123,22 @@ func (c *console) keepsUp(p, ahead *devnet.Process) bool {
 		}
 	}
 	return false
+}
+
+func TestAnOrderReachesALateValidatorThatHoldsTheOldKeysAsRevoked(t *testing.T) {
+	t.Parallel()
+	bug := known.Open(t, 7442, "stays out")
+	c := newConsole(t, 4, harness.Size(4, 1), func(o *devnet.Options) { o.BlockInterval = 20 * time.Millisecond }).launch()
+	late, keeper := c.All[0], c.Followers[0]
+	c.rotateWithout(keeper, c.Validators...)
+	for _, v := range c.Genesis.Validators {
+		c.run("ticket", "revoke", v.Key.String(), "--operator-key", c.operator, "--genesis", c.GenesisFile(), "--node", late.API)
+	}
+	c.returnTo(keeper)
+	c.Start(c.All[1:]...)
+	c.WaitReady(c.All[1:]...)
+	c.Must(keeper.Stop())
+	if c.Start(late); !c.keepsUp(late, c.Validators[1]) {
+		bug.Error("a node without the order's file stays out")
+	}
 }
