@@ -5,8 +5,8 @@
 - **Found by:** a model that tested the store's fixes
 - **Tests:** `TestAnIndexOfOtherSegmentsIsNoticedThoughItsLastBlocksAgree`, `TestAnIndexThatHasRunWithoutItsOwnVolumeStays`
 
-**How it showed.** As in [bug 7065](a-new-index-destroyed-a-volume-that-came-back.md), an archive with a new disk ran once before the volume of its blobs was mounted. The chain had been idle before it stopped.
-The next start noticed nothing, and went by an index that has other blobs in the archived ones' places. On real nodes that depends on when each run ends a segment.
+**How it showed.** As a lead, which a test of the store confirmed with last blocks that agree. As in [bug 7065](a-new-index-destroyed-a-volume-that-came-back.md), an archive with a new disk ran once before the volume of its blobs was mounted.
+The next start noticed nothing, and went by an index that has other blobs in the archived ones' places. That depends on when each run ends a segment, and four runs of real nodes on an idle chain did not show it.
 
 **Cause.** The fix of that bug compared only the catalog's last entry with the index. That of an empty block says no more than where the segments ended, on which two runs easily agree.
 
