@@ -9,4 +9,6 @@
 
 **Cause.** Such a validator [keeps its link for catching up](../return.md), and leaves its other followers to the tree.
 
-**Why it is open.** No fix has been tried. The validator cannot tell this follower from those that the tree feeds, so it would have to give all of them a share of its link, and would vote later. A second contact avoids it.
+**Why it is open.** The validator cannot tell this follower from those that the tree feeds, so it would have to give all of them a share of its link, and would vote later. A second contact avoids it.
+
+**A draft.** Each refused follower gets an appointment for one reply, at least 10 s away and 2 s after the last. That costs about 5 Mbit/s, and passes the test. It was left out, since the simulator's long tests had not finished with it.

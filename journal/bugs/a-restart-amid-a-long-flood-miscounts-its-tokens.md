@@ -9,6 +9,6 @@
 
 **Cause.** One token pays for a whole block on credit, so a flood's bucket rises and falls. A start begins with a full one at the oldest header that it recalls, and so lands elsewhere in that cycle.
 
-**Fix.** None was tried. The store could keep the buckets with its tip, which changes the format and would not serve a node that has jumped.
+**Fix.** We tried to begin with an empty bucket for the commons if the oldest header is full. It still failed 10 of the test's 15 cases: the recalled blocks are equally full wherever the cycle stands. The store could keep the buckets with its tip, which changes the format and would not serve a node that has jumped.
 
 **Cost.** None yet.

@@ -9,4 +9,6 @@
 
 **Cause.** An honest peer's standing overtakes the bulk that it sent under the last charter, and nothing in that bulk says so. `sessions.excuses` therefore excuses everybody for a while.
 
-**Why it is open.** No fix has been tried. A shorter excuse would risk banning honest peers, which is worse. An exact one needs a mark in each class of frames, and nodes of 1.0.0 send none, so a liar could pose as one of those.
+**Why it is open.** A shorter excuse would risk banning honest peers, which is worse. An exact one needs a mark in each class of frames, and nodes of 1.0.0 send none, so a liar could pose as one of those.
+
+**An attempt.** Without the excuse for the first 64 heights, the test's forger is banned, and the simulator's default seeds with charters pass. We left that out. By our reading a liar could still claim the excuse of bug 6420 for all but a false signature, and so few seeds do not show that no honest peer is banned.
