@@ -856,7 +856,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7340](a-node-that-had-jumped-lacked-a-registry-after-a-rollback.md) | A node that had jumped lacked its tip's registry after a rollback | fixed |
 | [7400](an-empty-last-block-hid-another-volumes-index.md) | An empty last block hid that the index was not that of the volume | fixed |
 | [7401](a-new-index-of-the-same-blobs-passed-for-the-volumes.md) | A new index of the same blobs passed for that of the volume | fixed |
-| [7402](a-killed-start-locked-a-store-of-only-blobs.md) | A killed start locked a store that had only its blobs | fixed |
+| [7402](a-killed-start-locked-a-store-of-only-blobs.md) | A killed start locked a store that had only its blobs | open |
 | [7440](an-older-backup-could-not-be-restored.md) | A backup without proofs could not be restored | fixed |
 | [7441](a-repeated-rotation-waited-for-another-key.md) | A repeated rotation waited for another key | fixed |
 | [7442](an-order-misses-a-node-that-has-revoked-the-returned-keys.md) | An order misses a node that holds the returned keys as revoked | open |

@@ -190,17 +190,6 @@ func (s *Store) hasOnlyBlobs(names []string) bool {
 	})
 }
 
-// labelBareBlobs must come before the first file of the index. With that and no label, [Store.admit] would refuse the store.
-func (s *Store) labelBareBlobs() error {
-	names, err := s.fuse.fs.List(s.segments.dir)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return s.fuse.readFailed(err)
-	} else if slices.ContainsFunc(names, isNumbered) && s.hasOnlyBlobs(names) {
-		return s.writeLabel()
-	}
-	return nil
-}
-
 // checkIndexFormat fails only if there is an index in a format that this release does not know.
 func (s *Store) checkIndexFormat() error {
 	probe := newStore(s.fuse.fs, s.fuse.dir, s.genesis, Options{}) // It logs nothing.
