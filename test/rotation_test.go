@@ -268,7 +268,7 @@ func TestAWaitingRotationTakesAnEarlierRunsKeyOnceThatIsRegistered(t *testing.T)
 		rotated <- err
 	}()
 	n.WaitStatus(validator, "has another new key", func(client.Status) bool {
-		keys, _ := os.ReadDir(validator.Dir.Path(home.KeysFolder))
+		keys, _ := filepath.Glob(filepath.Join(validator.Dir.Path(home.KeysFolder), "*.key"))
 		return len(keys) > 1
 	})
 	a.run(validator, append(register, "--writer", earlier.Public().String())...)
