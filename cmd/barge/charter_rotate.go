@@ -212,7 +212,9 @@ func (r *rotator) networkKey(ctx context.Context, member chain.Member) (chain.Pr
 	if spare, found := h.SpareNetworkKey(); found && !r.replacesBoth {
 		return spare, nil
 	}
-	key, isNew, err := h.FreshNetworkKey()
+	key, isNew, err := h.FreshNetworkKey(func(path string) {
+		r.cmd.PrintErrf("Making %s, which the node needs before you run this again.\n", path)
+	})
 	if err == nil && isNew {
 		err = usageErrorf("the node needs the new network key first: copy %s into its %s/, and run this again", h.Dir.KeyPath(home.Network, key.Public()), home.KeysFolder)
 	}

@@ -11,7 +11,8 @@ import (
 const freshKeyFile = "next-network-key.json"
 
 // FreshNetworkKey returns one that was made in a signer's home and that no charter has had, and whether it has only now been made.
-func (h *Home) FreshNetworkKey() (_ chain.PrivateKey, isNew bool, _ error) {
+// A new key is named and announced before it is stored, so no interruption leaves one of which the operator was not told.
+func (h *Home) FreshNetworkKey(announce func(path string)) (_ chain.PrivateKey, isNew bool, _ error) {
 	var named chain.PublicKey
 	path := h.Dir.Path(freshKeyFile)
 	if err := ReadJSON(path, &named); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -19,13 +20,16 @@ func (h *Home) FreshNetworkKey() (_ chain.PrivateKey, isNew bool, _ error) {
 	}
 	if key, err := h.Dir.findKey(Network, named); err == nil && h.lastUse(named) == nil {
 		return key, false, nil
+	} else if errors.Is(err, fs.ErrPermission) {
+		return key, false, err
 	}
-	key, err := h.Dir.AddKey(Network)
-	if err == nil {
-		err = WriteJSON(path, key.Public())
+	key := NewKey()
+	if err := WriteJSON(path, key.Public()); err != nil {
+		return key, false, err
 	}
-	if err == nil {
-		err = h.Dir.giveToOwner(path)
+	if err := h.Dir.giveToOwner(path); err != nil {
+		return key, false, err
 	}
-	return key, true, err
+	announce(h.Dir.KeyPath(Network, key.Public()))
+	return key, true, h.Dir.putKey(Network, key)
 }

@@ -44,14 +44,18 @@ func (d Dir) keyFiles(use KeyUse) (paths []string) {
 // AddKey makes a key in the [KeysFolder]. If root does that, the key belongs to the home's owner.
 func (d Dir) AddKey(use KeyUse) (chain.PrivateKey, error) {
 	key := NewKey()
+	return key, d.putKey(use, key)
+}
+
+func (d Dir) putKey(use KeyUse, key chain.PrivateKey) error {
 	path := d.KeyPath(use, key.Public())
 	if err := durable.MkdirAll(vfs.Default, filepath.Dir(path)); err != nil {
-		return key, err
+		return err
 	}
 	if err := WriteKey(path, key); err != nil {
-		return key, err
+		return err
 	}
-	return key, d.giveToOwner(filepath.Dir(path), path)
+	return d.giveToOwner(filepath.Dir(path), path)
 }
 
 // findKey reads the files each time, since a key may be added while the node runs. The [KeyFile] may have any use.
