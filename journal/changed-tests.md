@@ -363,4 +363,6 @@ Since bug 7400 `blobs/` has one more file, `run`, which holds nothing of any blo
 
 `TestAnotherWritersBlobIsNotServedUnderMyCommitment` is now marked, and no longer wants an error where the commitment cannot be checked. That error was bug 7460.
 
+`TestALockWhoseBlobsAllHaveLostNeedsNoOperator` excused two symptoms. It now has two precommits, not four, and requires that `barge recover` works. The case of four is in the two tests of bug 7325. This change has had no second reading.
+
 `TestAPayloadWithAnOlderManifestIsNotSavedAgainByARepeat` put the older manifest in a block of this release, and so demanded bug 7465. `TestAnotherWriterDoesNotChooseAPayloadsFormat` replaces it. No test now covers that repeat across a real upgrade.

@@ -794,6 +794,10 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7001](a-returning-validator-erased-its-ready-key.md) | A validator that was being added again erased the key that it had called ready | fixed |
 | [7003](an-era-began-while-a-void-charter-could-go-on.md) | An era began while a void charter could go on | fixed |
 | [7000](a-lock-whose-blobs-all-have-lost-waits-for-the-operator.md) | A lock whose blobs all have lost waits for the operator | open |
+| [7325](a-status-asks-for-a-recovery-that-cannot-end.md) | A status asks for a recovery that cannot end | open |
+| [7326](a-killed-signer-init-left-the-keys-on-the-node.md) | A killed signer init left the keys on the node, or needed another folder | fixed |
+| [7327](an-abandoned-copy-became-a-second-signer.md) | An abandoned copy became a second signer | fixed |
+| [7328](a-killed-rotation-left-a-key-without-a-name.md) | A killed rotation left a network key that passed for the spare | fixed |
 | [7068](an-interrupted-signer-init-could-not-be-repeated.md) | An interrupted signer init could not be repeated | fixed |
 | [7066](a-rotation-took-a-key-that-the-node-never-got.md) | A rotation took a network key that the node never got | fixed |
 | [7320](a-validator-that-an-order-missed-can-revive-the-given-up-branch.md) | Validators that an order missed can revive the given-up branch | open |

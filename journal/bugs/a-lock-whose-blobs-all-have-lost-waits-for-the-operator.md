@@ -9,6 +9,6 @@
 
 **Cause.** The record's second copy keeps the lock, and the block's blobs were in `data/`.
 
-**No fix keeps both agreement and progress.** Suppose that A, B and C have precommitted, and D answers that it has no commit and no blobs. In one history that is true. In the other D is Byzantine, and alone received the three precommits. It has given the commit and the blobs to a follower that is now cut off, and that has issued receipts. The three have the same records, marks and answers in both. So dropping the lock would fork the chain with one faulty validator. This is argued, and we built no release.
+**No fix keeps both agreement and progress.** Suppose that A and B have precommitted, C has not, and D answers that it has no lock, no commit and no blobs. In one history that is true. In the other D is Byzantine, and has added its own precommit to the two. It has given the commit and the blobs to a follower that is now cut off, and that has issued receipts. The three have the same records, marks and answers in both. So dropping the lock would fork the chain with one faulty validator. This is argued, and we built no release.
 
-**Not traced.** `barge recover` ended the finder's stalls. In the test all four have precommitted and are told to recover at once, and no recovery ends within three minutes. They may have decided the block by repeating their precommits, in which case the status should ask for an order. The argument above does not excuse this part.
+**If a quorum had precommitted,** its repeated precommits can decide the block, and then only an order helps. That is [bug 7325](a-status-asks-for-a-recovery-that-cannot-end.md).

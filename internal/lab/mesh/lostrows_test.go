@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -13,8 +14,9 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
-func TestALockWhoseBlobsAllHaveLostNeedsNoOperator(t *testing.T) {
-	bug, w := known.Open(t, 7000, "stalls"), running(t)
+// lostBlobs has some validators precommit block 4, and then all return with a data/ that lacks its blobs.
+func lostBlobs(t *testing.T, lockers int) *mesh {
+	w := running(t)
 	w.blackout(0, everybody...)
 	var backups [4]*vfs.MemFS
 	for id, n := range w.machines {
@@ -24,30 +26,73 @@ func TestALockWhoseBlobsAllHaveLostNeedsNoOperator(t *testing.T) {
 		})
 	}
 	var locked chain.Set
-	w.tap = func(from, _ int, m wire.Message) wire.Message {
+	w.tap = func(from, to int, m wire.Message) wire.Message {
 		for _, s := range wire.Statements(m) {
-			if s.Step == chain.Precommit && s.Height == 4 && !s.Digest.IsZero() {
+			switch {
+			case s.Height != 4 || s.Digest.IsZero():
+			case s.Step == chain.Precommit:
 				locked.Add(from)
+				return nil
+			case s.Step == chain.Prevote && to >= lockers:
 				return nil
 			}
 		}
 		return m
 	}
-	w.await("all are locked", func() bool { return locked.Len() == 4 })
+	w.await("they are locked", func() bool { return locked.Len() == lockers })
 	w.blackout(time.Second)
 	for id, backup := range backups {
 		w.restoreData(id, backup)
 	}
 	w.tap = passAll
 	w.connect(everybody...)
-	goesOn := func() bool { return w.tip(0) > 3 }
-	if !w.until(time.Minute, goesOn) {
-		bug.Error("a quorum has every committed block, and the chain stalls")
-	}
+	return w
+}
+
+func (w *mesh) passesTheLostBlock() bool {
+	return w.until(time.Minute, func() bool { return w.tip(0) > 3 })
+}
+
+func (w *mesh) recoverAll() {
 	for id := range w.machines {
 		w.recover(id)
 	}
-	if !w.until(time.Minute, goesOn) {
-		bug.Error("it still stalls after all are told to recover")
+}
+
+func TestALockWhoseBlobsAllHaveLostNeedsNoOperator(t *testing.T) {
+	bug, w := known.Open(t, 7000, "the chain stalls"), lostBlobs(t, 2)
+	if !w.passesTheLostBlock() {
+		bug.Error("a quorum has every committed block, and the chain stalls")
+	}
+	if w.recoverAll(); !w.passesTheLostBlock() {
+		t.Error("a recovery does not help")
+	}
+}
+
+func TestAStatusAsksForNoRecoveryThatCannotEnd(t *testing.T) {
+	bug := known.Open(t, 7325, "does not help")
+	for lockers := 3; lockers <= 4; lockers++ {
+		w := lostBlobs(t, lockers)
+		asks := !w.passesTheLostBlock() && strings.Contains(w.machines[0].Status().Reason, "run barge recover")
+		if w.recoverAll(); asks && !w.passesTheLostBlock() {
+			bug.Errorf("with %d precommits the status asks for a recovery, which does not help", lockers)
+		}
+	}
+}
+
+func TestOnlyAnOrderGivesUpADecidedBlockWhoseBlobsAreLost(t *testing.T) {
+	for lockers := 3; lockers <= 4; lockers++ {
+		w := lostBlobs(t, lockers)
+		w.run(time.Minute)
+		if w.recoverAll(); w.passesTheLostBlock() {
+			t.Fatalf("a block with %d precommits was replaced without an order", lockers)
+		}
+		w.blackout(time.Second)
+		w.settled = 12
+		w.nameTheLastBlockOf(everybody...)
+		w.start(everybody...)
+		if w.connect(everybody...); !w.passesTheLostBlock() {
+			t.Errorf("with %d precommits an order does not help: %s", lockers, w.machines[0].Status().Reason)
+		}
 	}
 }
