@@ -46,10 +46,14 @@ var compiled = sync.OnceValue(func() map[string]map[string]artifact {
 	settings := `{"optimizer": {"enabled": true, "runs": 10000}, "viaIR": true, "evmVersion": "prague", "outputSelection": {"*": {"*": ["abi", "evm.bytecode.object"]}}}`
 	solc := exec.Command(filepath.Join(harness.Root(), "bin/.solidity/node_modules/.bin/solcjs"), "--standard-json")
 	solc.Stdin = bytes.NewReader(must(json.Marshal(map[string]any{"language": "Solidity", "sources": sources, "settings": json.RawMessage(settings)})))
-	out, err := solc.Output()
-	if err != nil {
+	file := must(os.CreateTemp("", "solc")) // It exits without waiting for a full pipe to drain.
+	defer os.Remove(file.Name())
+	defer file.Close()
+	solc.Stdout = file
+	if err := solc.Run(); err != nil {
 		panic(fmt.Sprint("cannot run solc, which .ci/install installs: ", err))
 	}
+	out := must(os.ReadFile(file.Name()))
 	var result struct {
 		Errors    []struct{ FormattedMessage string }
 		Contracts map[string]map[string]artifact
