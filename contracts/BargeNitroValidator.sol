@@ -42,11 +42,14 @@ contract BargeNitroValidator is ICustomDAProofValidator {
     /// @notice The verifier lacks a charter or an order. Give it those, and ask the node for a new proof.
     error Undecided();
     error FalseProof();
+    /// @notice The first batch must be above that of the earlier scope, whose batches would else be judged anew.
+    error FirstBatchTooLow();
 
     /// @param declared The proof that the namespace has the declaration. No node then issues a pointer there, which this would call invalid.
     constructor(BargeVerifier verifier, string memory namespace_, uint64 firstBatch, bytes memory declared, bytes32 earlierScope) {
         BlobRef memory declaration = BlobRef(namespace_, sha256(DECLARATION), uint32(DECLARATION.length), false);
         require(verifier.judge(declaration, declared) == Verdict.Valid, FalseProof());
+        require(earlierScope == 0 || firstBatch > uint64(bytes8(earlierScope << 64)), FirstBatchTooLow());
         (VERIFIER, namespace, FIRST_BATCH, EARLIER_SCOPE) = (verifier, namespace_, firstBatch, earlierScope);
     }
 

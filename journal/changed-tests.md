@@ -366,3 +366,5 @@ Since bug 7400 `blobs/` has one more file, `run`, which holds nothing of any blo
 `TestALockWhoseBlobsAllHaveLostNeedsNoOperator` excused two symptoms. It now has two precommits, not four, and requires that `barge recover` works. The case of four is in the two tests of bug 7325. This change has had no second reading.
 
 `TestAPayloadWithAnOlderManifestIsNotSavedAgainByARepeat` put the older manifest in a block of this release, and so demanded bug 7465. `TestAnotherWriterDoesNotChooseAPayloadsFormat` replaces it. No test now covers that repeat across a real upgrade.
+
+`TestNoCertificateIsIssuedThatAnEarlierScopeWouldSkip` had as its control two scopes with one first batch, which are now refused. Its control is a low first height instead.

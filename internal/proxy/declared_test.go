@@ -76,12 +76,27 @@ func TestABatchThatOneScopeSkippedIsSkippedUnderTheNext(t *testing.T) {
 	})
 }
 
+// After a rollback, the newest contract's first height may be the lowest.
 func TestNoCertificateIsIssuedThatAnEarlierScopeWouldSkip(t *testing.T) {
 	runAttested(t, func(w *world) {
-		p, first := w.start(), nitro.Scope(w.Genesis, "a", 100, 0)
-		for firstBatch, want := range map[uint64]string{8: "takes none below 100", 0: anAttestedCertificate} {
-			url := fmt.Sprintf("/nitro/a?scope=%s,%s", first, nitro.ScopeAfter(first, w.Genesis, "a", 1, firstBatch))
-			p.want(200, want, p.do("POST", url, []byte(`{"id":1,"method":"daprovider_store","params":["0x010203","0x0"]}`)))
+		p, call := w.start(), []byte(`{"id":1,"method":"daprovider_store","params":["0x01","0x0"]}`)
+		for firstHeight, want := range map[uint64]string{100: "none below 100", 1: anAttestedCertificate} {
+			first := nitro.Scope(w.Genesis, "a", firstHeight, 0)
+			p.want(200, want, p.do("POST", fmt.Sprintf("/nitro/a?scope=%s,%s", first, nitro.ScopeAfter(first, w.Genesis, "a", 1, 10)), call))
 		}
+	})
+}
+
+func TestScopesThatCouldBeMisreadAreRefused(t *testing.T) {
+	runAttested(t, func(w *world) {
+		p, first := w.start(), nitro.Scope(w.Genesis, "a", 1, 8)
+		ask := func(separator string, firstBatch uint64) answer {
+			path := fmt.Sprintf("/nitro/a?scope=%s%s%s", first, separator, nitro.ScopeAfter(first, w.Genesis, "a", 1, firstBatch))
+			return p.do("POST", path, []byte(`{"id":1,"method":"daprovider_getMaxMessageSize","params":[]}`))
+		}
+		p.want(400, "with commas", ask("&scope=", 9))
+		p.want(400, "must rise", ask(",", 0))
+		p.want(400, "must rise", ask(",", 8))
+		p.want(200, "maxSize", ask(",", 9))
 	})
 }

@@ -40,6 +40,9 @@ func parseScopes(g *chain.Genesis, ns chain.Namespace, texts []string) (all scop
 			return nil, reply.Refuse(client.ErrInvalid, "That scope is not one of the chain %s and the namespace %s. Check the URL against the contract's scope(). "+
 				"If the rollup has had other contracts, give the scope of each, the oldest first.", g.ChainID, ns)
 		}
+		if len(all) > 0 && s.firstBatch <= all[len(all)-1].firstBatch {
+			return nil, reply.Refuse(client.ErrInvalid, "FIRST_BATCH must rise from each scope to the next, and %d follows %d.", s.firstBatch, all[len(all)-1].firstBatch)
+		}
 		all, earlier = append(all, s), hash
 	}
 	return all, nil
@@ -66,8 +69,7 @@ func (all scopes) firstHeight() uint64 {
 // safeHeight returns the lowest that all of them take. A store is not told its batch's number, and so not which will judge it.
 func (all scopes) safeHeight() (height uint64) {
 	for _, s := range all {
-		judge, _ := all.of(s.firstBatch) // A later one may have taken all its batches.
-		height = max(height, judge.firstHeight)
+		height = max(height, s.firstHeight)
 	}
 	return height
 }
