@@ -199,6 +199,8 @@ contract BargeVerifier {
 
     function _noteEra(Claim memory c) private {
         uint256 shown = c.charter - FIRST_CHARTER + 1;
+        // A block that has the next charter pending shows that its announcement stands, so it counts as that one's.
+        if (shown < _charters.length && c.nextRoll == _charters[shown].roll && c.height + CHARTER_DELAY > _charters[shown].from) ++shown;
         if (_shown[c.era] == 0 || shown < _shown[c.era]) _shown[c.era] = shown;
         if (c.era > _attestedEra && c.charter + 1 == nextCharter()) _attestedEra = c.era;
     }

@@ -151,6 +151,39 @@ func TestAnOrderThatEveryNodeRefusesVoidsNothingInTheVerifier(t *testing.T) {
 	v.expectVerdict("what it gives up", invalid, treeBlob.Ref("a"), old)
 }
 
+func TestAShownEraLetsNoOrderGoFurtherBackThanItsCharter(t *testing.T) {
+	t.Parallel()
+	n := chaintest.New(1, chaintest.WithBLSKeys)
+	old := proofIn(*n, 0, 5)
+	_, second := n.Amend(n.AnchorAt(10), replaceAll("a"))
+	returned := proofIn(*second, 1, 150)
+	blocks, third := second.Amend(second.AnchorAt(200), replaceAll("b"))
+	inEra := *second
+	inEra.Era = 1
+	pending := inEra.BlobProof(inEra.Header(blocks[5].Header().Anchor(), "a", treeBlob), 0)
+	for what, c := range map[string]struct {
+		shown  chain.BlobProof
+		lowest uint64
+	}{
+		"the newest charter":            {proofIn(*third, 1, 400), third.From - chain.CharterDelay},
+		"one whose successor is void":   {returned, second.From - chain.CharterDelay},
+		"one whose successor is coming": {pending, third.From - chain.CharterDelay},
+	} {
+		v := deployVerifier(t, n.Genesis)
+		v.expect(what, nil, "handOver", handover(n, second.Charter))
+		v.expect(what, nil, "handOver", handover(second, third.Charter))
+		v.evm.Time += uint64(n.Retention.Seconds()) + 1
+		v.expect(what, nil, "showEra", c.shown.Append(nil))
+		keeping := func(height uint64) []byte {
+			return n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: height}).Append(nil)
+		}
+		v.expect(what, "OrderTooDeep", "obey", keeping(0))
+		v.expect(what, "OrderTooDeep", "obey", keeping(c.lowest-1))
+		v.expect(what, nil, "obey", keeping(c.lowest))
+		v.expectVerdict(what, valid, treeBlob.Ref("a"), old)
+	}
+}
+
 func TestTheVerifierTakesACharterOf236Validators(t *testing.T) {
 	t.Parallel()
 	bug, n := known.Open(t, 6107, "cannot hold"), chaintest.New(1, chaintest.WithBLSKeys)
