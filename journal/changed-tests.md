@@ -368,3 +368,5 @@ Since bug 7400 `blobs/` has one more file, `run`, which holds nothing of any blo
 `TestAPayloadWithAnOlderManifestIsNotSavedAgainByARepeat` put the older manifest in a block of this release, and so demanded bug 7465. `TestAnotherWriterDoesNotChooseAPayloadsFormat` replaces it. No test now covers that repeat across a real upgrade.
 
 `TestNoCertificateIsIssuedThatAnEarlierScopeWouldSkip` had as its control two scopes with one first batch, which are now refused. Its control is a low first height instead.
+
+As marked, `TestAnUnsignedOrderCanStillBeHadAfterTheNext` looked for the order in the status. It now takes the node's copy, and wants a verifier to accept a kept block with it.

@@ -868,6 +868,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7461](an-older-proxy-read-only-the-first-scope.md) | An older proxy read only the first scope | fixed |
 | [7462](a-harmless-order-opened-the-verifier-to-a-deep-one.md) | A harmless order opened the verifier to a deep one | fixed |
 | [7463](a-certificate-was-issued-that-an-earlier-scope-skips.md) | A certificate was issued that an earlier scope skips | fixed |
-| [7464](the-verifier-waits-for-an-order-that-nobody-kept.md) | The verifier waits for an order that nobody kept | open |
+| [7464](the-verifier-waits-for-an-order-that-nobody-kept.md) | The verifier waits for an order that nobody kept | fixed |
 | [7465](another-writer-chose-a-payloads-format.md) | Another writer chose a payload's format | fixed |
 | [7466](the-oldest-pointers-needed-another-step.md) | The guide did not restore a payload's pointer of `6dca25a` | fixed |

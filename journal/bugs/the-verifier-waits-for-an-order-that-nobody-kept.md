@@ -1,7 +1,7 @@
 # The verifier waits for an order that nobody kept
 
 - **Bug:** 7464
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the fixes of the connectors
 - **Tests:** `TestAnUnsignedOrderCanStillBeHadAfterTheNext`
 
@@ -9,4 +9,6 @@
 
 **Cause.** Nodes keep only signed orders. Since the fix of [bug 5016](the-verifier-accepts-given-up-blocks-until-it-gets-the-order.md) the verifier waits for a lacking one. It used to accept the given-up blocks with the kept ones, which is worse.
 
-**Suggested fix, untried.** Have nodes keep unsigned orders too.
+**Fix.** A node that starts under an unsigned order copies it to `order-ERA.json` in its state folder. `barge contract order --operator-key` signs that. The guide also says how to remake one that was lost earlier.
+
+**Cost.** One file for each unsigned order. Kept blocks still wait until the operator has signed it, since the verifier cannot tell them from given-up ones.

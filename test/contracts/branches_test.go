@@ -234,11 +234,18 @@ func (r *rollup) orderAll(flags ...string) string {
 // A verifier judges no block from before an order that it lacks.
 func TestAnUnsignedOrderCanStillBeHadAfterTheNext(t *testing.T) {
 	t.Parallel()
-	bug, r := known.Open(t, 7464, "has forgotten"), withKeepers(t, 0, 50*time.Millisecond)
-	r.WaitBlocks(2, r.All...)
+	r := withKeepers(t, 0, 50*time.Millisecond)
+	r.deploy()
+	kept := r.save()
 	r.orderAll()
 	r.WaitBlocks(2, r.All...)
-	if r.orderAll("--operator-key", r.operator()); len(r.Status(r.node).EarlierOrders) == 0 {
-		bug.Error("the node has forgotten it")
-	}
+	file := r.orderAll("--operator-key", r.operator())
+	r.verifier.expect("the second order", nil, "obey", unhex(must(harness.Barge(t, "contract", "order", file))))
+	kept("without the first", false)
+
+	first := r.node.Dir.Path(fmt.Sprintf("order-%d.json", r.Status(r.node).Order.Branch))
+	signed, err := harness.Barge(t, "contract", "order", first, "--operator-key", r.operator(), "--genesis", r.GenesisFile())
+	r.Must(err)
+	r.verifier.expect("the first order", nil, "obey", unhex(signed))
+	kept("with both", true)
 }

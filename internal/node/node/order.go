@@ -27,6 +27,20 @@ func (n *node) earlierOrders() []chain.Order {
 // keepOrder stores an order that a peer has passed on. It lies where it outlasts an empty or restored data/.
 func keepOrder(h *home.Home, o forks.Order, log *slog.Logger) error {
 	log.Warn("a peer has passed on an order of the operator", "era", o.Era, "last_kept_height", o.Height)
+	return writeOrder(h, o, home.OrderFile)
+}
+
+// copyUnsignedOrder keeps one under its number. A verifier needs it also after the next order has replaced its file, and no status shows it then.
+func copyUnsignedOrder(h *home.Home, o forks.Order, log *slog.Logger) {
+	if o.Era == 0 || o.IsSigned() {
+		return
+	}
+	if err := writeOrder(h, o, fmt.Sprintf("order-%d.json", o.Era)); err != nil { // A full disk must not keep the node from serving.
+		log.Warn("cannot keep a copy of the unsigned order, which a verifier may need later", "error", err.Error())
+	}
+}
+
+func writeOrder(h *home.Home, o forks.Order, name string) error {
 	data, err := home.EncodeOrder(h.Genesis, o)
 	if err != nil {
 		return err
@@ -34,7 +48,7 @@ func keepOrder(h *home.Home, o forks.Order, log *slog.Logger) error {
 	if err := durable.MkdirAll(vfs.Default, h.StateDir()); err != nil {
 		return err
 	}
-	file, err := durable.Replace(vfs.Default, filepath.Join(h.StateDir(), home.OrderFile), data)
+	file, err := durable.Replace(vfs.Default, filepath.Join(h.StateDir(), name), data)
 	if err != nil {
 		return fmt.Errorf("cannot store the operator's order %d: %w", o.Era, err)
 	}
