@@ -231,6 +231,57 @@ func (b besideAStranger) RoundTrip(r *http.Request) (*http.Response, error) {
 	return b.other.RoundTrip(r)
 }
 
+// afterHostsDelay holds a request for the time that its host begins with, as in "600ms.node", and sends it to the rest of that name.
+type afterHostsDelay struct{ http.RoundTripper }
+
+func (d afterHostsDelay) RoundTrip(r *http.Request) (*http.Response, error) {
+	prefix, host, _ := strings.Cut(r.URL.Host, ".")
+	delay, err := time.ParseDuration(prefix)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-time.After(delay):
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	}
+	r = r.Clone(r.Context())
+	r.URL.Host = host
+	return d.RoundTripper.RoundTrip(r)
+}
+
+func TestWithoutAGenesisTheLastNodeDoesNotChooseTheChainByBeingNear(t *testing.T) {
+	defer func(usual http.RoundTripper) { http.DefaultClient.Transport = usual }(http.DefaultClient.Transport)
+	synctest.Test(t, func(t *testing.T) {
+		n, other := apitest.New(), apitest.New(func(p *chain.Params) { p.ChainID = "other" })
+		defer n.Close()
+		defer other.Close()
+		defer time.Sleep(time.Second) // for requests that are still delayed
+		honest, stranger := strings.TrimPrefix(n.Add().URL, "http://"), strings.TrimPrefix(other.Add().URL, "http://")
+		http.DefaultClient.Transport = afterHostsDelay{besideAStranger{n.HTTP.Transport, other.HTTP.Transport, stranger}}
+		for nodes, within := range map[string]time.Duration{ // An honest node takes 50 ms more.
+			"900ms.honest 910ms.honest 0s.stranger": time.Second,
+			"1h.honest 10ms.honest 0s.honest":       550 * time.Millisecond,
+			"10ms.honest 1h.honest 0s.honest":       60 * time.Millisecond,
+			"dead 10ms.honest 0s.honest":            60 * time.Millisecond,
+			"dead 1h.honest 0s.honest":              550 * time.Millisecond,
+			"1h.honest 2h.honest 0s.honest":         1050 * time.Millisecond,
+		} {
+			var flags clientFlags
+			for node := range strings.FieldsSeq(nodes) {
+				flags.nodes = append(flags.nodes, "http://"+strings.Replace(node, "honest", honest, 1))
+			}
+			root, began := newRoot(), time.Now()
+			root.SetErr(io.Discard)
+			if genesis, err := flags.loadGenesis(t.Context(), root); err != nil {
+				t.Errorf("%s: %v", nodes, err)
+			} else if took := time.Since(began); genesis.Hash() != n.Genesis.Hash() || took > within {
+				t.Errorf("%s: got %s after %v, want %s within %v", nodes, genesis.Hash(), took, n.Genesis.Hash(), within)
+			}
+		}
+	})
+}
+
 func TestWithoutAGenesisOneNodeOfSeveralDoesNotChooseTheChain(t *testing.T) {
 	defer func(usual http.RoundTripper) { http.DefaultClient.Transport = usual }(http.DefaultClient.Transport)
 	synctest.Test(t, func(t *testing.T) {

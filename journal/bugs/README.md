@@ -871,3 +871,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7464](the-verifier-waits-for-an-order-that-nobody-kept.md) | The verifier waits for an order that nobody kept | fixed |
 | [7465](another-writer-chose-a-payloads-format.md) | Another writer chose a payload's format | fixed |
 | [7466](the-oldest-pointers-needed-another-step.md) | The guide did not restore a payload's pointer of `6dca25a` | fixed |
+| [7502](the-nearest-node-chose-the-chain.md) | Without a genesis, the nearest node chose the chain | fixed |
