@@ -17,6 +17,7 @@ var errInDoubt = errors.New("a node shows an order that would give it up, and no
 type shownOrder struct {
 	chain.Order
 	isByOperator bool
+	isWithdrawn  bool // The rest is kept, so that a liar gains nothing by showing an order on and off.
 	kept         *line
 	first, last  time.Time // when it was shown
 	lackedAt     time.Time // when the node has since shown none
@@ -24,6 +25,7 @@ type shownOrder struct {
 
 // statusFrom returns the status of a node that is not live, and notes any order in it.
 func (c *Client) statusFrom(ctx context.Context, n Node) (Status, error) {
+	askedAt := time.Now()
 	status, err := n.Status(ctx)
 	if err != nil {
 		return status, err
@@ -31,7 +33,7 @@ func (c *Client) statusFrom(ctx context.Context, n Node) (Status, error) {
 	if o := status.Order; o.Era > c.calendar.ordered() && c.genesis.ValidateOrder(o) == nil {
 		c.calendar.noteOrder(n, o, o.IsSigned() && c.isByOperator(ctx, n, o))
 	} else {
-		c.calendar.noteNoOrder(n)
+		c.calendar.noteNoOrder(n, askedAt)
 	}
 	return status, nil
 }
@@ -49,25 +51,28 @@ func (c *calendar) noteOrder(n Node, o chain.Order, isByOperator bool) {
 	if s.Order != o {
 		s.Order, s.kept = o, &line{known: []chain.Ancestor{{Height: o.Height, Hash: o.Hash}}}
 	}
-	s.isByOperator, s.last, s.lackedAt = isByOperator, now, time.Time{}
+	s.isByOperator, s.isWithdrawn, s.last, s.lackedAt = isByOperator, false, now, time.Time{}
 	if c.shown[n.URL] = s; c.mayHold(s) {
 		c.demanded = now
 		c.announce()
 	}
 }
 
-func (c *calendar) noteNoOrder(n Node) {
+func (c *calendar) noteNoOrder(n Node, askedAt time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.shown[n.URL]
 	s.lackedAt = time.Now()
+	if askedAt.After(s.last) { // A slow answer may be older than the order.
+		s.isWithdrawn = true
+	}
 	c.shown[n.URL] = s
 }
 
 // mayHold reports whether the chain may be going by an order. A testimony speaks against it only while it is good, since validators
 // may get the order later. Anybody can make up an unsigned one, so most nodes can speak against that too. It needs the mutex.
 func (c *calendar) mayHold(s shownOrder) bool {
-	if asOf := c.testified.asOf; s.Era <= c.ordered() || !asOf.Before(s.first) && s.last.Sub(asOf) <= goodFor {
+	if asOf := c.testified.asOf; s.isWithdrawn || s.Era <= c.ordered() || !asOf.Before(s.first) && s.last.Sub(asOf) <= goodFor {
 		return false
 	}
 	lacking := 0

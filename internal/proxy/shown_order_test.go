@@ -9,6 +9,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 )
 
 // waitingWith is a node that has an order, and no block of its era.
@@ -87,5 +88,60 @@ func TestAnOrderThatOneNodeMakesUpStopsNoReadInAStall(t *testing.T) {
 		w.fail(waitingWith(order), 0)
 		time.Sleep(30 * time.Second)
 		p.want(200, batchAsRead, w.nitroAt(p).recover(certificate))
+	})
+}
+
+// afterALieInAnOutage reads a batch with every node down. The last to die has shown a made-up order, and then the given one.
+func (w *world) afterALieInAnOutage(then func(lie chain.Order) chain.Order) answer {
+	p := w.start()
+	time.Sleep(3 * time.Second)
+	lie := w.orderAtTip()
+	certificate := certificateOf(w.nitroAt(p))
+	time.Sleep(5 * time.Second)
+	w.fail(dead, 1, 2)
+	for _, shown := range []chain.Order{{}, lie, then(lie)} {
+		w.fail(waitingWith(shown), 0)
+		time.Sleep(15 * time.Second)
+	}
+	w.fail(dead, 0)
+	time.Sleep(20 * time.Second)
+	return w.nitroAt(p).recover(certificate)
+}
+
+func TestAnOrderThatItsNodeNoLongerShowsStopsNoRead(t *testing.T) {
+	runAttested(t, func(w *world) {
+		check(t, w.afterALieInAnOutage(func(chain.Order) chain.Order { return chain.Order{} }).has(batchAsRead))
+	})
+}
+
+func TestAnOrderThatTheLastNodeMakesUpStopsNoRead(t *testing.T) {
+	bug := known.Open(t, 7501, "a quorum's word")
+	runAttested(t, func(w *world) {
+		if a := w.afterALieInAnOutage(func(lie chain.Order) chain.Order { return lie }); a.has(batchAsRead) != nil {
+			bug.Errorf("the batch is withheld: %s", a.body)
+		}
+	})
+}
+
+func TestARefusedSecondOrderDoesNotStopANewProxy(t *testing.T) {
+	bug := known.Open(t, 7500, "the proxy is stuck")
+	runAttested(t, func(w *world) {
+		time.Sleep(3 * time.Second)
+		w.Enter(500)
+		time.Sleep(3 * time.Second)
+		refused := waitingWith(w.SignOrder(w.OperatorKey, w.orderAtTip()))
+		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			if r.URL.Path == "/v1/status" {
+				return refused(r, honest)
+			}
+			return honest()
+		}, 0)
+		w.fail(dead, 1, 2) // So the stale node answers first.
+		p := w.start()
+		w.fail(nil, 0, 1, 2)
+		time.Sleep(30 * time.Second)
+		if a := p.do("POST", "/altda/a/put", randomBytes(100)); a.code != http.StatusOK {
+			bug.Errorf("the proxy is stuck: %v", a)
+		}
 	})
 }
