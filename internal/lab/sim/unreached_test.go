@@ -18,7 +18,7 @@ type undoing struct {
 }
 
 // undo keeps the blocks from before the announcement, or a few more. The backups are from just before the order.
-func undo(w *world, keepsAnnouncement bool) undoing {
+func undo(w *world, keepsAnnouncement bool, further ...func(undoing)) undoing {
 	u := undoing{founders: w.nodes[:4], newcomers: w.nodes[4:]}
 	keeper := u.founders[3]
 	if w.awaitHeight(3); keepsAnnouncement {
@@ -29,8 +29,15 @@ func undo(w *world, keepsAnnouncement bool) undoing {
 		w.announce()
 	}
 	w.awaitHeight(w.chain.NewestCharter().From + 5)
+	for _, step := range further {
+		step(u)
+		w.announce()
+		w.awaitHeight(w.chain.NewestCharter().From + 5)
+	}
 	u.ledger = newLedger(w)
-	u.cutOff(u.newcomers...)
+	if len(further) == 0 {
+		u.cutOff(u.newcomers...)
+	}
 	u.watch(5 * time.Second)
 	u.backUpAll()
 	u.giveUpAbove(kept)
@@ -39,6 +46,7 @@ func undo(w *world, keepsAnnouncement bool) undoing {
 		u.moveStoreAway(n)
 		n.order = u.last
 	}
+	u.cutOff(u.newcomers...)
 	must(vfs.Clone(keptDisk, keeper.disk, storeDir, storeDir, vfs.CloneSync))
 	return u
 }
@@ -122,5 +130,27 @@ func TestAValidatorRestoredFromBeforeAnOrderRevivesNoGivenUpBranch(t *testing.T)
 		if u.run(20 * time.Second); restored.tip() > last {
 			bug.Errorf("the given-up branch goes on from block %d to %d", last, restored.tip())
 		}
+	})
+}
+
+// Three founders retire, and never hear of the charter that brings the newcomers in.
+func TestNoEraBeginsWhileACharterThatItsQuorumMissedCanGoOn(t *testing.T) {
+	t.Parallel()
+	bug := known.Open(t, 7480, "has begun")
+	stage(t, reforming(1, "halved", 2), func(w *world) {
+		u := undo(w, beforeTheAnnouncement, func(undoing) {}, func(u undoing) {
+			w.reforms = []string{"all replaced"}
+			for _, n := range u.founders[1:] {
+				n.left = true
+			}
+			undoing{ledger: &ledger{world: w}}.cutOff(u.founders[1:]...)
+		})
+		for _, n := range u.founders {
+			n.left = false
+		}
+		if w.run(30 * time.Second); u.founders[1].tip() > u.last.Height {
+			bug.Errorf("the era has begun, and the newcomers are at block %d", u.newcomers[0].tip())
+		}
+		w.witness.audit = audit.New(w.chain.Genesis)
 	})
 }
