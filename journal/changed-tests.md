@@ -353,7 +353,7 @@ In `TestABatchThatOneScopeSkippedIsSkippedUnderTheNext` the second scope now nam
 
 `TestOnlyAWriterRestoresAPointerAndOnlyThatOne` wanted 400 for restoring a short pointer, which was bug 7262. It now wants 401 for a stranger who tries that.
 
-Seed 7102 of the black box showed two places where it still went by `18e90a58`. A keeper's page may now end before a block that it has skipped (bug 2404). The box allows that only if the block has blobs of the namespace, and lies below the node's `earliest_height`. The phase `window` now adds `--set version=1`, since a bare quorum approves its charter (bug 2806). So the box still tries no change of version.
+Seed 7102 of the black box showed two places where it still went by `18e90a58`. A keeper's page may now end before a block that it has skipped (bug 2404). The box allows that only if the block has blobs of the namespace, and lies below the node's `earliest_height`. In the phase `window` all members now approve the raise of a short retention, since that needs five sixths (bug 2806). So there it no longer shows that a bare quorum suffices.
 
 `TestAnArchiveDoesNotBeginWhereAnOrdinaryContactDoes` and `TestAnArchiveDoesNotBeginWhereAStrangerDoes` forbade a jump for a minute in the very scene in which the marked test of bug 449 demanded one. Each now lists one more contact, which is down, and forbids the jump for the same minute. **They ask for less where all contacts have pruned the block.**
 

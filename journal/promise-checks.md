@@ -216,3 +216,20 @@ A whole run takes 30 to 40 minutes and about one core, so two to four runs share
 
 **Not judged:** a whole run at the steady pace with expiry; with `-large`, all phases on one chain, `recount`, shares, and Harbor's full rate; the contracts; a change of version; and nodes that lie.
 The self-test ran only on the records of seeds 4011 and 4013. It planted 78 of 136 lies, and missed one, in a line that already showed bug 1006.
+
+### After the fixes of 1.0.0's bugs
+
+These ran beside other work, and by a model that wrote some of the fixes. `homes` empties any number of homes again, and `recount` ran with `-large`.
+
+| Commit | Seed | Chain | Phases | Verdict |
+|---|---|---|---|---|
+| `a5ce67a8` | 7102 | steady, expiry | All but `moves` | W8 and G1 broken, since [the box was out of date](changed-tests.md) |
+| `99416fbd` | 7105 | eager | Whole | **T1 broken** (1) |
+| `99416fbd` | 4032 | steady | Whole | Held |
+| `99416fbd` | 4035 | eager, expiry | Whole | **T1** (1), **B5** (2) and P2 (3) **broken** |
+| `99416fbd` | 7111, 7112 | | `homes`, four times each | Held |
+| `99416fbd` | 7115 | expiry, large | `expired`, `keepers`, `recount` | Held |
+
+1. In four of 40,000 checks a follower's status lacked `cannot_commit`. The two that were shown came 7 s into an outage, and one lasted under 0.2 s. We suspect the fix of bug 447, and have not traced it.
+2. From `recount` on, all six keepers answered 503 for the blocks that none of them had. By reading, that is the fix of bug 3205: a node with blobs that it cannot place never ends its search, and its twins wait for it. Seed 7102 did not show this. No blob was lost. It has no test yet.
+3. The box kept version 1 at a raise of the retention, yet demanded version 2's longer retry window. It now goes to version 2.

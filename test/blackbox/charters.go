@@ -331,7 +331,17 @@ func (r *run) window(dice *rand.Rand) {
 	defer r.mix()()
 	c := r.draft()
 	c.Window = 2 * r.Retention
-	r.approve(r.propose("", "--set", fmt.Sprintf("retention=%.0fs", c.Window), "--set", "version=1"), shuffled(dice, r.members(true)))
+	id, members := r.propose("", "--set", fmt.Sprintf("retention=%.0fs", c.Window)), shuffled(dice, r.members(true))
+	if r.Retention >= 3600 {
+		r.approve(id, members)
+	} else { // That also raises the version, which needs five sixths.
+		var all sync.WaitGroup
+		for _, n := range members {
+			r.add(&Line{Kind: "charter", What: "approver", Node: n.Name, Code: 200})
+			all.Go(func() { r.govern("", "approve", id, "--yes", "--home", n.keyHome()) })
+		}
+		all.Wait()
+	}
 	if !r.announced(c, nil) {
 		return
 	}
