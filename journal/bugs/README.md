@@ -875,3 +875,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7500](a-refused-second-order-stops-a-new-client.md) | A refused second order stops a new client | open |
 | [7501](a-made-up-order-stops-reads-in-an-outage.md) | A made-up order stops reads in an outage | partly fixed |
 | [7502](the-nearest-node-chose-the-chain.md) | Without a genesis, the nearest node chose the chain | fixed |
+| [7504](readers-starve-after-a-slow-bucket-has-hung.md) | Readers starve after a slow bucket has hung | open |
