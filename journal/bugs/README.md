@@ -875,4 +875,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7500](a-refused-second-order-stops-a-new-client.md) | A refused second order stops a new client | open |
 | [7501](a-made-up-order-stops-reads-in-an-outage.md) | A made-up order stops reads in an outage | partly fixed |
 | [7502](the-nearest-node-chose-the-chain.md) | Without a genesis, the nearest node chose the chain | fixed |
+| [7520](a-poster-without-the-scope-posts-below-its-first-height.md) | A poster without the scope posts below its first height | open |
+| [7521](an-early-batch-stays-refused.md) | A batch that came too early stays refused | open |
+| [7522](a-dispute-goes-by-the-newest-scope.md) | A dispute goes by the newest scope | open |
 | [7504](readers-starve-after-a-slow-bucket-has-hung.md) | Readers starve after a slow bucket has hung | open |
