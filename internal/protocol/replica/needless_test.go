@@ -120,10 +120,35 @@ func TestAGatewayThatOnlyContradictsTheUpstreamDelaysThe503ForUnderSevenSeconds(
 	}
 }
 
-// refusedInADispute returns for how long a follower turns posts away that has no session with a validator.
-// For 7 s its upstream says that it is cut off, while its other contact says that it hears a quorum.
-func refusedInADispute(t *testing.T, otherFeeds bool) (refused time.Duration) {
+// The gateway's last heartbeat is from before the outage.
+func TestAGatewayThatReturnsInAnOutageSuspendsNo503(t *testing.T) {
 	const step = 100 * time.Millisecond
+	s, contacts := followerOfTwoFollowers(t)
+	var upstream string
+	for at := time.Duration(0); at < 11*time.Second; at += step {
+		for _, p := range contacts {
+			for _, m := range take[*wire.Follow](s, p.Key) {
+				if m.Feed && (upstream == "" || p.Name == upstream) {
+					s.Receive(p.Key, &wire.FollowReply{Accepted: true})
+				}
+			}
+			switch upstream = cmp.Or(upstream, s.Status().Upstream); {
+			case at < 5*time.Second || p.Name == upstream:
+				s.Receive(p.Key, &wire.Heartbeat{Lineage: []chain.PublicKey{s.g.Validators[0].Key, p.Key}, CutOff: at >= 5*time.Second})
+			case at == 5*time.Second:
+				s.Disconnected(p.Key)
+			case at == 9*time.Second:
+				s.Connected(p)
+			}
+		}
+		if s.wait(step); at >= 8*time.Second && s.Status().CannotCommit == "" {
+			t.Fatalf("%v into the outage it takes posts", at-5*time.Second)
+		}
+	}
+}
+
+// followerOfTwoFollowers returns a follower that has no session with a validator, and its contacts.
+func followerOfTwoFollowers(t *testing.T) (*scene, []wire.Contact) {
 	g, r := chaintest.New(4), ring{nodes: make([]*scene, 3)}
 	contacts := []wire.Contact{r.near(1), r.near(2)}
 	s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) { c.Contacts = contacts })
@@ -133,6 +158,14 @@ func refusedInADispute(t *testing.T, otherFeeds bool) (refused time.Duration) {
 	s.wait(0)
 	s.Connected(contacts[0])
 	s.Connected(contacts[1])
+	return s, contacts
+}
+
+// refusedInADispute returns for how long a follower turns posts away that has no session with a validator.
+// For 7 s its upstream says that it is cut off, while its other contact says that it hears a quorum.
+func refusedInADispute(t *testing.T, otherFeeds bool) (refused time.Duration) {
+	const step = 100 * time.Millisecond
+	s, contacts := followerOfTwoFollowers(t)
 	var liar string
 	for at := time.Duration(0); at < 12*time.Second; at += step {
 		for _, p := range contacts {
@@ -142,7 +175,7 @@ func refusedInADispute(t *testing.T, otherFeeds bool) (refused time.Duration) {
 				}
 			}
 			liar = cmp.Or(liar, s.Status().Upstream)
-			s.Receive(p.Key, &wire.Heartbeat{Lineage: []chain.PublicKey{g.Validators[0].Key, p.Key}, CutOff: p.Name == liar && at >= 5*time.Second})
+			s.Receive(p.Key, &wire.Heartbeat{Lineage: []chain.PublicKey{s.g.Validators[0].Key, p.Key}, CutOff: p.Name == liar && at >= 5*time.Second})
 		}
 		if s.wait(step); s.Status().CannotCommit != "" {
 			refused += step
