@@ -1,9 +1,9 @@
 # A killed start locked a store that had only its blobs
 
 - **Bug:** 7402
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the store's fixes
-- **Tests:** `TestAStoreOfOnlyBlobsStartsAfterItsFirstStartHasEndedEarly`
+- **Tests:** `TestAStoreOfOnlyBlobsStartsAfterItsFirstStartHasEndedEarly`, `TestAStoreOfOnlyBlobsLosesNoneWhereverItsFirstStartIsKilled`
 
 **How it showed.** An archive lost its label, index and catalog, and its next start was killed. Every later start refused the store.
 
@@ -12,4 +12,7 @@
 **Failed attempt.** Such a store got its label first. It then started, but the missing label is what has a start set the blobs aside although it is not told to keep them.
 So an archive that had lost that setting too would have lost its blobs, and it was taken back.
 
-**Left to try.** Set the blobs aside before the label is written, or admit an index that has no batch.
+**Fix.** Before it makes the index, such a start sets the blobs aside and then writes the label. The second test kills it at every write.
+To remove the old `witness` first would have left the kills that come while the index is half made.
+
+**Cost.** An archive copies those blobs twice, to the same file. A store that was locked before this fix stays so until its empty `index/` is removed.

@@ -190,6 +190,21 @@ func (s *Store) hasOnlyBlobs(names []string) bool {
 	})
 }
 
+// labelOnlyBlobs is for a store without a label. If it has only blobs, it needs one before it has an index again, or a start
+// that ends in between would leave it refused. The blobs are set aside first, since only the missing label says that they must be.
+func (s *Store) labelOnlyBlobs() error {
+	names, err := s.fuse.fs.List(s.segments.dir)
+	if err != nil {
+		return s.fuse.readFailed(err)
+	} else if !slices.ContainsFunc(names, isNumbered) || !s.hasOnlyBlobs(names) {
+		return nil
+	}
+	if err := s.setAside(location{}, 0); err != nil {
+		return err
+	}
+	return s.writeLabel()
+}
+
 // checkIndexFormat fails only if there is an index in a format that this release does not know.
 func (s *Store) checkIndexFormat() error {
 	probe := newStore(s.fuse.fs, s.fuse.dir, s.genesis, Options{}) // It logs nothing.
