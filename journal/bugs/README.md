@@ -794,7 +794,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7001](a-returning-validator-erased-its-ready-key.md) | A validator that was being added again erased the key that it had called ready | fixed |
 | [7003](an-era-began-while-a-void-charter-could-go-on.md) | An era began while a void charter could go on | fixed |
 | [7000](a-lock-whose-blobs-all-have-lost-waits-for-the-operator.md) | A lock whose blobs all have lost waits for the operator | open |
-| [7325](a-status-asks-for-a-recovery-that-cannot-end.md) | A status asks for a recovery that cannot end | open |
+| [7325](a-status-asks-for-a-recovery-that-cannot-end.md) | A status asks for a recovery that cannot end | fixed |
 | [7326](a-killed-signer-init-left-the-keys-on-the-node.md) | A killed signer init left the keys on the node, or needed another folder | fixed |
 | [7327](an-abandoned-copy-became-a-second-signer.md) | An abandoned copy became a second signer | fixed |
 | [7328](a-killed-rotation-left-a-key-without-a-name.md) | A killed rotation left a network key that passed for the spare | fixed |
@@ -860,7 +860,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7340](a-node-that-had-jumped-lacked-a-registry-after-a-rollback.md) | A node that had jumped lacked its tip's registry after a rollback | fixed |
 | [7400](an-empty-last-block-hid-another-volumes-index.md) | An empty last block hid that the index was not that of the volume | fixed |
 | [7401](a-new-index-of-the-same-blobs-passed-for-the-volumes.md) | A new index of the same blobs passed for that of the volume | fixed |
-| [7402](a-killed-start-locked-a-store-of-only-blobs.md) | A killed start locked a store that had only its blobs | open |
+| [7402](a-killed-start-locked-a-store-of-only-blobs.md) | A killed start locked a store that had only its blobs | fixed |
 | [7440](an-older-backup-could-not-be-restored.md) | A backup without proofs could not be restored | fixed |
 | [7441](a-repeated-rotation-waited-for-another-key.md) | A repeated rotation waited for another key | fixed |
 | [7442](an-order-misses-a-node-that-has-revoked-the-returned-keys.md) | An order misses a node that holds the returned keys as revoked | open |

@@ -1,7 +1,7 @@
 # A status asks for a recovery that cannot end
 
 - **Bug:** 7325
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that wrote the test of bug 7000
 - **Tests:** `TestAStatusAsksForNoRecoveryThatCannotEnd`, `TestOnlyAnOrderGivesUpADecidedBlockWhoseBlobsAreLost`
 
@@ -19,4 +19,6 @@ This was seen in the mesh test alone, where each store is at the last block, and
 
 **The way out** is to [give the block up](../../docs/recovery.md#giving-up-blocks). The manual says so, and so does the error with which `barge recover` ends.
 
-**No fix has been tried.** `Validator.Status` should name the order, and no recovery, when the current height has a decision whose blobs are missing. `barge recover` could then refuse at once.
+**Fix.** In a stall with a decision whose blobs are missing, the status names the block and the order, and no recovery.
+
+**Cost.** None. `barge recover` still waits for the block until its time is up, since a peer may bring it, and then names the order too.

@@ -63,6 +63,9 @@ func TestALockWhoseBlobsAllHaveLostNeedsNoOperator(t *testing.T) {
 	bug, w := known.Open(t, 7000, "the chain stalls"), lostBlobs(t, 2)
 	if !w.passesTheLostBlock() {
 		bug.Error("a quorum has every committed block, and the chain stalls")
+		if reason := w.machines[0].Status().Reason; !strings.Contains(reason, "run barge recover") {
+			t.Errorf("the status asks for no recovery: %s", reason)
+		}
 	}
 	if w.recoverAll(); !w.passesTheLostBlock() {
 		t.Error("a recovery does not help")
@@ -70,12 +73,16 @@ func TestALockWhoseBlobsAllHaveLostNeedsNoOperator(t *testing.T) {
 }
 
 func TestAStatusAsksForNoRecoveryThatCannotEnd(t *testing.T) {
-	bug := known.Open(t, 7325, "does not help")
 	for lockers := 3; lockers <= 4; lockers++ {
 		w := lostBlobs(t, lockers)
 		asks := !w.passesTheLostBlock() && strings.Contains(w.machines[0].Status().Reason, "run barge recover")
+		for id, n := range w.machines {
+			if reason := n.Status().Reason; strings.Contains(reason, "run barge recover") || !strings.Contains(reason, "Giving up blocks") {
+				t.Errorf("with %d precommits validator %d does not name the way out: %s", lockers, id, reason)
+			}
+		}
 		if w.recoverAll(); asks && !w.passesTheLostBlock() {
-			bug.Errorf("with %d precommits the status asks for a recovery, which does not help", lockers)
+			t.Errorf("with %d precommits the status asks for a recovery, which does not help", lockers)
 		}
 	}
 }

@@ -40,7 +40,9 @@ func (v *Validator) Status(stalled bool) Status {
 	if reason := v.Operator().reason(stalled); reason != "" {
 		s.Reasons = append(s.Reasons, reason)
 	}
-	mayRecover := stalled && !v.voter.Handshake().IsBeyondRecovery(v.world())
+	current := v.heights.Current()
+	lacksDecided := stalled && current.Decision() != nil && !v.world().Holds(current.Header()) // A recovery would wait for that block too.
+	mayRecover := stalled && !lacksDecided && !v.voter.Handshake().IsBeyondRecovery(v.world())
 	lost, hasLost := v.voter.Handshake().LostCommit()
 	switch unheard := v.voter.Handshake().Unheard(); {
 	case !v.voter.Handshake().Confirmed():
@@ -68,6 +70,8 @@ func (v *Validator) Status(stalled bool) Status {
 			"if no node has them, see 'Giving up blocks' in docs/recovery.md", signed))
 	} else if stalled && hasLost && v.voter.Handshake().Waiting() == nil {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("this validator has committed block %d, and waits for it; if no node has it, see 'Giving up blocks' in docs/recovery.md", lost))
+	} else if lacksDecided {
+		s.Reasons = append(s.Reasons, fmt.Sprintf("block %d is decided, and this validator waits for its blobs; if no node has them, see 'Giving up blocks' in docs/recovery.md", current.Number()))
 	}
 	return s
 }
