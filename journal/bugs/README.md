@@ -879,4 +879,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7521](an-early-batch-stays-refused.md) | A batch that came too early stays refused | open |
 | [7522](a-dispute-goes-by-the-newest-scope.md) | A dispute goes by the newest scope | open |
 | [7504](readers-starve-after-a-slow-bucket-has-hung.md) | Readers starve after a slow bucket has hung | open |
+| [7721](damaged-notes-of-readiness-stopped-erasure.md) | Damaged notes of readiness stopped the erasure of keys | fixed |
+| [7722](a-kill-left-an-empty-key.md) | A kill left an empty key | fixed |
 | [7760](an-old-heartbeat-suspended-a-503.md) | An old heartbeat suspended a follower's 503 | fixed |

@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
@@ -32,20 +29,22 @@ func NewKey() chain.PrivateKey {
 // WriteKey writes a key that only its owner can read, and that git ignores. It never
 // replaces a file, because a lost validator key cannot be made again.
 func WriteKey(path string, key chain.PrivateKey) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	return writeKey(path, key, func(...string) error { return nil })
+}
+
+// writeKey calls prepare on the file before that has its name.
+func writeKey(path string, key chain.PrivateKey, prepare func(paths ...string) error) error {
+	err := durable.Create(path, func(file *os.File) error {
+		if err := hideFromGit(path); err != nil {
+			return fmt.Errorf("no key was written, because git could not be told to ignore it: %w", err)
+		}
+		_, err := fmt.Fprintf(file, "%x\n", key.Seed())
+		return errors.Join(err, prepare(file.Name()))
+	})
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s already exists, and a key is never overwritten: choose another path", path)
-	} else if err != nil {
-		return err
 	}
-	if err := hideFromGit(path); err != nil {
-		return errors.Join(fmt.Errorf("no key was written, because git could not be told to ignore it: %w", err), file.Close(), os.Remove(path))
-	}
-	_, err = fmt.Fprintf(file, "%x\n", key.Seed())
-	if err = errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(vfs.Default, filepath.Dir(path))); err != nil {
-		return errors.Join(err, os.Remove(path)) // Nobody knows this key yet, and half of it would keep the next try out.
-	}
-	return nil
+	return err
 }
 
 // ReadKey reads what [WriteKey] wrote, and refuses a key that users outside its group can read.

@@ -52,10 +52,10 @@ func (d Dir) putKey(use KeyUse, key chain.PrivateKey) error {
 	if err := durable.MkdirAll(vfs.Default, filepath.Dir(path)); err != nil {
 		return err
 	}
-	if err := WriteKey(path, key); err != nil {
+	if err := d.giveToOwner(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return d.giveToOwner(filepath.Dir(path), path)
+	return writeKey(path, key, d.giveToOwner)
 }
 
 // findKey reads the files each time, since a key may be added while the node runs. The [KeyFile] may have any use.
@@ -190,7 +190,7 @@ func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ e
 	}
 	erasing.Lock()
 	defer erasing.Unlock()
-	readyAt, err := h.readiness()
+	readyAt, err := h.readiness(height)
 	if err != nil {
 		return nil, err
 	}
@@ -209,7 +209,7 @@ func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ e
 			}
 			continue
 		}
-		if at, wasReady := readyAt[key.Public()]; wasReady && height <= at+longestReadiness {
+		if at := max(readyAt[key.Public()], readyAt[everyKey]); at > 0 && height <= at+longestReadiness {
 			continue
 		}
 		last, isCurrent := h.lastUse(key.Public()), key.Public() == current
@@ -300,22 +300,24 @@ func (h *Home) extendForwards(present chain.PublicKey) (forwards []chain.Forward
 		return nil, err
 	}
 	kept, current := len(forwards), h.lastUse(present)
+	var unread error // It costs no other key its forward.
 	for _, file := range append(h.Dir.keyFiles(Network), h.Dir.Path(KeyFile)) {
 		old, err := ReadKey(file)
-		if errors.Is(err, fs.ErrNotExist) {
+		if err != nil {
+			if !errors.Is(err, fs.ErrNotExist) {
+				unread = errors.Join(unread, err)
+			}
 			continue
-		} else if err != nil {
-			return forwards, err
 		}
 		if last := h.lastUse(old.Public()); last != nil && current != nil && last.Number < current.Number && h.Genesis.Follow(old.Public(), leadingTo(present, forwards)) != present {
 			forwards = append(forwards, h.Genesis.SignForward(old, present))
 		}
 	}
 	if len(forwards) == kept {
-		return forwards, nil
+		return forwards, unread
 	}
 	if err := durable.MkdirAll(vfs.Default, h.StateDir()); err != nil {
 		return forwards, err
 	}
-	return forwards, WriteJSON(filepath.Join(h.StateDir(), ForwardsFile), forwards)
+	return forwards, errors.Join(unread, WriteJSON(filepath.Join(h.StateDir(), ForwardsFile), forwards))
 }

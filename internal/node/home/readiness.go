@@ -18,6 +18,9 @@ import (
 // readinessFile, in [Home.StateDir], has the last height at which each such key has signed.
 const readinessFile = "readiness.json"
 
+// everyKey stands there for the notes that were lost.
+var everyKey chain.PublicKey
+
 // longestReadiness is [chain.Motion.ReadyFor] with the most newcomers. A signer does not know the proposal.
 const longestReadiness = chain.CharterDelay + 4*chain.MaxValidators
 
@@ -28,7 +31,10 @@ var erasing sync.Mutex
 func (h *Home) NoteReadiness(r chain.Readiness) error {
 	erasing.Lock()
 	defer erasing.Unlock()
-	heights, _ := h.readiness() // A damaged file is replaced.
+	heights, err := h.readiness(r.Height)
+	if err != nil {
+		return err
+	}
 	isNews := false
 	for _, key := range []chain.PublicKey{r.Member.Key, r.Member.VotingKey} {
 		if h.lastUse(key) != nil && heights[key] < r.Height {
@@ -38,13 +44,21 @@ func (h *Home) NoteReadiness(r chain.Readiness) error {
 	if !isNews {
 		return nil
 	}
-	return errors.Join(durable.MkdirAll(vfs.Default, h.StateDir()), WriteJSON(filepath.Join(h.StateDir(), readinessFile), heights))
+	return h.writeReadiness(heights)
 }
 
-func (h *Home) readiness() (map[chain.PublicKey]uint64, error) {
-	heights := map[chain.PublicKey]uint64{}
-	if err := ReadJSON(h.findStateFile(readinessFile), &heights); !errors.Is(err, fs.ErrNotExist) {
-		return heights, err
+// readiness returns the notes. If they cannot be read, any key may have signed until now, and it notes that in their place.
+func (h *Home) readiness(now uint64) (heights map[chain.PublicKey]uint64, _ error) {
+	switch err := ReadJSON(h.findStateFile(readinessFile), &heights); {
+	case errors.Is(err, fs.ErrNotExist):
+		return map[chain.PublicKey]uint64{}, nil
+	case err == nil && heights != nil:
+		return heights, nil
 	}
-	return heights, nil
+	heights = map[chain.PublicKey]uint64{everyKey: now}
+	return heights, h.writeReadiness(heights)
+}
+
+func (h *Home) writeReadiness(heights map[chain.PublicKey]uint64) error {
+	return errors.Join(durable.MkdirAll(vfs.Default, h.StateDir()), WriteJSON(filepath.Join(h.StateDir(), readinessFile), heights))
 }

@@ -106,15 +106,13 @@ func (f Folder) Add(g Grant) (secret string, err error) {
 	if err := durable.MkdirAll(vfs.Default, string(f)); err != nil {
 		return "", err
 	}
-	file, err := os.OpenFile(f.path(g.Name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	err = durable.Create(f.path(g.Name), func(file *os.File) error {
+		_, err := file.Write(append(data, '\n'))
+		return errors.Join(err, f.handOver(file))
+	})
 	if errors.Is(err, fs.ErrExist) {
 		return "", fmt.Errorf("there is already a token named %s: revoke it or choose another name", g.Name)
 	} else if err != nil {
-		return "", err
-	}
-	_, err = file.Write(append(data, '\n'))
-	if err = errors.Join(err, f.handOver(file), file.Sync(), file.Close(), f.sync()); err != nil {
-		_ = os.Remove(f.path(g.Name)) // Half a file would be taken for a damaged token, and keep the name.
 		return "", diskerr.Explain(err)
 	}
 	return secret, nil

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package durable
+
+func renameToFree(from, to string) error { return renameOverOwn(from, to) }
