@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -32,15 +33,19 @@ func (c *Client) followKeptBranch(ctx context.Context, n Node) error {
 	return c.learnFrom(ctx, n)
 }
 
-// verifyOnItsBranch checks a block by the charters that its node shows, and returns those that it names. They may be void, and their keys anybody's.
-func (c *Client) verifyOnItsBranch(ctx context.Context, n Node, b Block) (branch *chain.Genesis, none chain.Certified, _ error) {
-	shown := c.genesis.Copy()
-	if err := n.teach(ctx, shown); err != nil {
-		return nil, none, err
+// verifyOnItsBranch checks a block by the charters that it names, and returns those. They may be void, and their keys anybody's.
+// The client's own genesis learns nothing.
+func (c *Client) verifyOnItsBranch(ctx context.Context, n Node, b Block, v view) (branch *chain.Genesis, none chain.Certified, _ error) {
+	if known, err := c.genesis.Branch(b.Height, b.Charter); err == nil { // A long history may take more than one attempt to fetch.
+		if block, err := b.verifyAs(known, v); err == nil {
+			return known, block.Certified, nil
+		}
 	}
-	block, err := b.verifyAs(shown, brief)
+	shown := c.genesis.Copy()
+	errTeach := n.teach(ctx, shown) // The block may need only the first few.
+	block, err := b.verifyAs(shown, v)
 	if err != nil {
-		return nil, none, err
+		return nil, none, cmp.Or(errTeach, err)
 	}
 	branch, err = shown.Branch(b.Height, b.Charter)
 	return branch, block.Certified, err

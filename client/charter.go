@@ -148,10 +148,14 @@ func (n Node) Links(ctx context.Context, after uint64) (links []chain.Link, _ er
 }
 
 // learnFrom has the genesis learn all the charters that a node can prove.
-// One that the checkpoint's orders have voided also needs a block of the era of [Config.Era] on its branch.
 func (c *Client) learnFrom(ctx context.Context, n Node) error {
 	defer c.checkpoint.keep()
-	return n.teachExcept(ctx, c.genesis, func(l chain.Link) bool { return c.checkpoint.wasVoided(l) && !c.hasComeBack(ctx, n, l) })
+	return c.teachFrom(ctx, n, c.genesis)
+}
+
+// teachFrom is the same for any history. A charter that the checkpoint's orders have voided also needs a block of the era of [Config.Era] on its branch.
+func (c *Client) teachFrom(ctx context.Context, n Node, g *chain.Genesis) error {
+	return n.teachExcept(ctx, g, func(l chain.Link) bool { return c.checkpoint.wasVoided(l) && !c.hasComeBack(ctx, n, l) })
 }
 
 func (n Node) teach(ctx context.Context, g *chain.Genesis) error {
@@ -197,7 +201,7 @@ func (c *Client) SyncCharters(ctx context.Context) error {
 
 // prepareFor gets from a node what its block cannot be believed without: the charters that the block names, and the order
 // that began its era. A quorum can sign any era, also one that has retired, so only the operator's word counts for that.
-func (c *Client) prepareFor(ctx context.Context, n Node, b Block) error {
+func (c *Client) prepareFor(ctx context.Context, n Node, b Block, v view) error {
 	isKnown := func() bool { _, err := c.genesis.CharterNamed(b.Height, b.Charter); return err == nil }
 	if !isKnown() {
 		_ = c.learnFrom(ctx, n) // The block's check says what is wrong.
@@ -207,11 +211,11 @@ func (c *Client) prepareFor(ctx context.Context, n Node, b Block) error {
 	}
 	switch era := b.Certificate.Era; {
 	case era > c.calendar.ordered():
-		if err := c.obeyOrderOf(ctx, n, b); err != nil {
+		if err := c.obeyOrderOf(ctx, n, b, v); err != nil {
 			return err
 		}
 	case c.calendar.isOnlyTold(era) && c.genesis.CharterBefore(era) == c.genesis.NewestCharter() && (!isKnown() || c.genesis.IsRetired(b.Height)):
-		_ = c.obeyOrderOf(ctx, n, b) // It may have voided a charter that was kept.
+		_ = c.obeyOrderOf(ctx, n, b, v) // It may have voided a charter that was kept.
 	}
 	if order, _ := c.genesis.Obeyed(); order.Era > 0 && !isKnown() {
 		if _ = c.learnFrom(ctx, n); !isKnown() {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -134,6 +135,31 @@ func TestOnlyAReadersFirstCallWaitsForATestimony(t *testing.T) {
 		}
 		if testimonies.Load() > 17 {
 			t.Errorf("it asked for %d testimonies in 80 s", testimonies.Load())
+		}
+	})
+}
+
+func TestAMadeUpOrderCostsANewClientNoSecondTestimony(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		const testifying = 900 * time.Millisecond
+		liar, honest := n.Add(), n.Add()
+		saved := must(honest.Post(ctx, "a", []byte("kept")))
+		cfg := client.Config{Genesis: n.Genesis, Nodes: []string{honest.URL, n.Add().URL, liar.URL}}
+		cfg.HTTP = &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+			switch isLiar := "http://"+r.URL.Host == liar.URL; {
+			case strings.HasPrefix(r.URL.Path, "/v1/testimony/"):
+				sleep(r.Context(), testifying)
+			case isLiar && r.URL.Path == "/v1/status":
+				sleep(r.Context(), 50*time.Millisecond)
+				return reply(r, http.StatusOK, string(must(json.Marshal(client.Status{Order: chain.Order{Era: 1, Hash: n.Genesis.Hash()}}))))
+			case isLiar:
+				return reply(r, http.StatusServiceUnavailable, `{"status":503,"code":"unavailable"}`)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		})}
+		began := time.Now()
+		if _, err := must(client.New(cfg)).GetAt(ctx, saved.Height, saved.Index); err != nil || time.Since(began) >= 2*testifying {
+			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 	})
 }

@@ -131,7 +131,7 @@ func (c *calendar) fateOf(b chain.Certified) fate {
 func (c *calendar) locate(b chain.Certified) (_ fate, l *line, from chain.Ancestor) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if isInDoubt, l, from := c.doubts(b); isInDoubt {
+	if by, l, from := c.doubts(b); by != nil {
 		return unproved, l, from
 	} else if !c.overrules(b) {
 		return kept, nil, from
@@ -160,10 +160,10 @@ func (c *Client) checkKept(ctx context.Context, n Node, block chain.Certified) (
 			return nil
 		case f == givenUp:
 			return fmt.Errorf("its block %d has been given up, or never was the chain's", height)
-		case l == nil && c.IsInDoubt(block):
-			err = errInDoubt
 		case l == nil:
-			err = c.requireCurrentTip(ctx, n)
+			if err = c.Doubt(block); err == nil {
+				err = c.requireCurrentTip(ctx, n)
+			}
 		default:
 			err = c.extendLine(ctx, n, l, from, height)
 		}

@@ -10,41 +10,65 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// obeyOrderOf gets the signed order that began a block's era, or a later one.
-func (c *Client) obeyOrderOf(ctx context.Context, n Node, b Block) error {
+// obeyOrderOf gets the signed order that began a block's era, or that of the node's last block. Nothing undoes an order,
+// so it takes a verified block of that very era. A later order that the node shows only puts blocks in doubt.
+func (c *Client) obeyOrderOf(ctx context.Context, n Node, b Block, v view) error {
 	status, err := n.Status(ctx)
 	if err != nil {
 		return err
 	}
-	if c.hasSignedOrder(ctx, n, status) && status.Order.Era >= b.Certificate.Era {
-		return c.obey(status)
+	defer c.noteShown(ctx, n, status.Order)
+	if status.Order.Era > b.Certificate.Era {
+		if last, err := n.shown(ctx, brief, status.Height); err == nil && last.Certificate.Era > b.Certificate.Era && c.obeyOrderIn(ctx, n, status, last, brief) == nil {
+			return nil
+		}
 	}
-	if branch, block, err := c.verifyOnItsBranch(ctx, n, b); err == nil && c.isByReturnedOperator(status.Order, branch, block) {
-		return c.obey(status)
-	} else if err == nil && eraOf(block) > c.calendar.ordered() {
+	return c.obeyOrderIn(ctx, n, status, b, v)
+}
+
+// obeyOrderIn obeys that one of a status's orders which began a block's era.
+func (c *Client) obeyOrderIn(ctx context.Context, n Node, status Status, b Block, v view) error {
+	branch, block, err := c.verifyOnItsBranch(ctx, n, b, v)
+	if err != nil {
+		return fmt.Errorf("cannot verify block %d, which is of era %d: %v", b.Height, b.Certificate.Era, err)
+	}
+	o, earlier := status.Order, status.EarlierOrders
+	if i := slices.IndexFunc(earlier, func(o chain.Order) bool { return o.Era == eraOf(block) }); i >= 0 && eraOf(block) > c.calendar.ordered() {
+		o = earlier[i]
+	}
+	if o.Era == eraOf(block) && (c.isByOperator(ctx, n, o) || c.catchUpWith(ctx, n, o, earlier) || c.isByReturnedOperator(o, branch, block)) {
+		return c.obey(o, earlier)
+	}
+	if eraOf(block) > c.calendar.ordered() {
 		c.calendar.noteLackOfOrder()
 	}
 	return fmt.Errorf("block %d is of era %d, and the node shows no order for that with the operator's signature; "+
 		"if the operator has settled a fork without signing, name the order in Config.Era (--settled-through)", b.Height, b.Certificate.Era)
 }
 
-// hasSignedOrder reports whether the operator has signed a node's last order. If need be it obeys those that the client has missed,
-// as it would have in their time: a charter that one of them has voided hides the one that names the next operator.
-func (c *Client) hasSignedOrder(ctx context.Context, n Node, status Status) bool {
-	last := status.Order
-	isSigned := c.isByOperator(ctx, n, last)
-	for _, o := range slices.SortedFunc(slices.Values(status.EarlierOrders), func(a, b chain.Order) int { return cmp.Compare(a.Era, b.Era) }) {
-		if isSigned || !last.IsSigned() || o.Era >= last.Era || ctx.Err() != nil {
-			break
-		} else if o.Era <= c.calendar.ordered() {
-			continue
-		} else if c.genesis.VerifyOrder(o) != nil {
+// catchUpWith obeys the orders that the client has missed, as it would have in their time, if that shows a later one to be the operator's.
+// A charter that one of them has voided hides the one that names the next operator. It tries them on a copy first, since each has been replaced.
+func (c *Client) catchUpWith(ctx context.Context, n Node, last chain.Order, earlier chain.Orders) bool {
+	missed := slices.DeleteFunc(slices.Clone(earlier), func(o chain.Order) bool { return o.Era <= c.calendar.ordered() || o.Era >= last.Era })
+	trial := c.genesis.Copy()
+	if !last.IsSigned() || len(missed) == 0 || trial.Recall(c.genesis.Checkpoint()) != nil {
+		return false
+	}
+	slices.SortFunc(missed, func(a, b chain.Order) int { return cmp.Compare(a.Era, b.Era) })
+	for i, o := range missed {
+		if ctx.Err() != nil || trial.VerifyOrder(o) != nil {
 			break
 		}
-		c.genesis.Obey(o)
-		isSigned = c.isByOperator(ctx, n, last)
+		trial.Obey(o)
+		if _ = c.teachFrom(ctx, n, trial); trial.VerifyOrder(last) == nil {
+			for _, o := range missed[:i+1] {
+				c.genesis.Obey(o)
+			}
+			_ = c.genesis.Recall(chain.Checkpoint{Genesis: c.genesis.Hash(), Links: trial.Links()}) // They have been verified.
+			return true
+		}
 	}
-	return isSigned
+	return false
 }
 
 func (c *Client) isByOperator(ctx context.Context, n Node, o chain.Order) bool {
@@ -55,12 +79,12 @@ func (c *Client) isByOperator(ctx context.Context, n Node, o chain.Order) bool {
 	return c.genesis.VerifyOrder(o) == nil
 }
 
-// obey takes a status whose last order has been verified.
-func (c *Client) obey(status Status) error {
-	c.genesis.Obey(status.Order)
+// obey takes an order that has been verified, and others that have not.
+func (c *Client) obey(last chain.Order, others chain.Orders) error {
+	c.genesis.Obey(last)
 	// A key that has been replaced since may have been stolen.
-	earlier := slices.DeleteFunc(status.EarlierOrders, func(o chain.Order) bool {
-		return o.Era >= status.Order.Era || c.genesis.CharterBefore(o.Era).Operator != c.genesis.NewestCharter().Operator
+	earlier := slices.DeleteFunc(slices.Clone(others), func(o chain.Order) bool {
+		return o.Era >= last.Era || c.genesis.CharterBefore(o.Era).Operator != c.genesis.NewestCharter().Operator
 	})
 	defer c.checkpoint.keep()
 	return c.genesis.Recall(chain.Checkpoint{Genesis: c.genesis.Hash(), Orders: earlier})

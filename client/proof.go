@@ -172,7 +172,7 @@ func (c *Client) verify(ctx context.Context, n Node, block Block, v view, height
 	if block.Height != height {
 		return Section{}, fmt.Errorf("got block %d for height %d", block.Height, height)
 	}
-	if err := c.prepareFor(ctx, n, block); err != nil {
+	if err := c.prepareFor(ctx, n, block, v); err != nil {
 		return Section{}, err
 	}
 	verified, err := block.verifyAs(c.genesis, v)

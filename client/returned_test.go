@@ -2,8 +2,11 @@ package client_test
 
 import (
 	"context"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -105,4 +108,51 @@ func (b withEarlierOrder) Status() client.Status {
 	status := b.Backend.Status()
 	status.EarlierOrders = chain.Orders{b.order}
 	return status
+}
+
+// The first order had no block, and gave up the charter whose operator has signed the second. One fetch of that charter fails.
+func TestAFailedFetchOfChartersLeavesNoReplacedOrderInForce(t *testing.T) {
+	for failing := range int32(6) {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			replaced, heir := n.SignOrder(n.OperatorKey, chain.Order{Era: 2, Hash: n.Genesis.Hash()}), chaintest.Key("heir")
+			n.Amend(func(m *chain.Motion) {
+				m.Appoint(n.SignConsent(heir, n.Anchor()))
+				chaintest.ReplaceAll("new")(m)
+			})
+			n.OperatorKey = heir
+			n.Enter(3)
+			time.Sleep(3 * time.Second)
+			var fetches atomic.Int32
+			node := n.Add(func(cfg *api.Config) { cfg.Backend = withEarlierOrder{cfg.Backend, replaced} })
+			c := must(startWith("", n, node, func(cfg *client.Config) {
+				cfg.HTTP = &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+					if r.URL.Path == "/v1/charter/links" && fetches.Add(1) <= failing {
+						return nil, io.ErrUnexpectedEOF
+					}
+					return n.HTTP.Transport.RoundTrip(r)
+				})}
+			}))
+			bounded, cancel := context.WithTimeout(ctx, 20*time.Second)
+			defer cancel()
+			if _, err := c.Latest(bounded); err != nil {
+				obeyed, _ := c.Genesis().Obeyed()
+				t.Errorf("after %d failures it obeys order %d: %v", failing, obeyed.Era, err)
+			}
+		})
+	}
+}
+
+func TestANewClientReadsABlockOfAnEraWhoseOrderNoNodeShows(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		n.Enter(2)
+		saved := must(node.Post(ctx, "a", []byte("kept")))
+		n.Enter(3)
+		time.Sleep(3 * time.Second)
+		bounded, cancel := context.WithTimeout(ctx, 20*time.Second)
+		defer cancel()
+		if _, err := must(startWith("", n, node, func(cfg *client.Config) { cfg.AllowStale = true })).GetAt(bounded, saved.Height, saved.Index); err != nil {
+			t.Error(err)
+		}
+	})
 }

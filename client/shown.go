@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -11,11 +11,10 @@ import (
 // Until the new era has a block, only a node's status tells of an order. The chain may yet refuse that order, so the client neither
 // obeys nor saves it. It only doubts the blocks that the order would give up, until a testimony shows that the chain goes on without it.
 
-var errInDoubt = errors.New("a node shows an order that would give it up, and no quorum has spoken since")
-
 // shownOrder is the last order that one node has shown before the client could obey it.
 type shownOrder struct {
 	chain.Order
+	node         string // its address
 	isByOperator bool
 	isWithdrawn  bool // The rest is kept, so that a liar gains nothing by showing an order on and off.
 	kept         *line
@@ -30,12 +29,19 @@ func (c *Client) statusFrom(ctx context.Context, n Node) (Status, error) {
 	if err != nil {
 		return status, err
 	}
-	if o := status.Order; o.Era > c.calendar.ordered() && c.genesis.ValidateOrder(o) == nil {
-		c.calendar.noteOrder(n, o, o.IsSigned() && c.isByOperator(ctx, n, o))
-	} else {
+	if !c.noteShown(ctx, n, status.Order) {
 		c.calendar.noteNoOrder(n, askedAt)
 	}
 	return status, nil
+}
+
+// noteShown reports whether a node's order is one that the client may yet have to obey.
+func (c *Client) noteShown(ctx context.Context, n Node, o chain.Order) bool {
+	if o.Era <= c.calendar.ordered() || c.genesis.ValidateOrder(o) != nil {
+		return false
+	}
+	c.calendar.noteOrder(n, o, o.IsSigned() && c.isByOperator(ctx, n, o))
+	return true
 }
 
 func (c *calendar) noteOrder(n Node, o chain.Order, isByOperator bool) {
@@ -43,7 +49,9 @@ func (c *calendar) noteOrder(n Node, o chain.Order, isByOperator bool) {
 	defer c.mu.Unlock()
 	s, now := c.shown[n.URL], time.Now()
 	if s.Era <= c.ordered() || isByOperator && o.Era > c.lastSigned { // A liar cannot outrun every testimony with new orders.
-		s.first = now
+		if s.first = now; c.testified.asOf.IsZero() { // A new client has asked for a testimony and for this status together.
+			s.first = now.Add(-lookAfter)
+		}
 	}
 	if isByOperator {
 		c.lastSigned = max(c.lastSigned, o.Era)
@@ -51,6 +59,7 @@ func (c *calendar) noteOrder(n Node, o chain.Order, isByOperator bool) {
 	if s.Order != o {
 		s.Order, s.kept = o, &line{known: []chain.Ancestor{{Height: o.Height, Hash: o.Hash}}}
 	}
+	s.node, _ = n.Address() // New has checked it.
 	s.isByOperator, s.isWithdrawn, s.last, s.lackedAt = isByOperator, false, now, time.Time{}
 	if c.shown[n.URL] = s; c.mayHold(s) {
 		c.demanded = now
@@ -84,28 +93,36 @@ func (c *calendar) mayHold(s shownOrder) bool {
 	return s.isByOperator || 2*lacking <= len(c.asked)
 }
 
-// doubts reports whether a shown order may have given a block up. If headers could prove otherwise, it says where they must begin. It needs the mutex.
-func (c *calendar) doubts(b chain.Certified) (_ bool, l *line, from chain.Ancestor) {
+// doubts returns a shown order that may have given a block up, or nil. If headers could prove otherwise, it says where they must begin. It needs the mutex.
+func (c *calendar) doubts(b chain.Certified) (by *shownOrder, l *line, from chain.Ancestor) {
 	height := b.Header().Height
 	for _, s := range c.shown {
 		if eraOf(b) >= s.Era || !c.mayHold(s) {
 			continue
 		} else if height > s.Height {
-			return true, nil, from
+			return new(s), nil, from
 		} else if nearest := s.kept.nearest(height); nearest.Height > height {
-			l, from = s.kept, nearest
+			by, l, from = new(s), s.kept, nearest
 		} else if nearest.Hash != b.Hash() {
-			return true, nil, from
+			return new(s), nil, from
 		}
 	}
-	return l != nil, l, from
+	return by, l, from
 }
 
-// IsInDoubt reports whether a node shows an order that is not yet known to be in force, nor to keep a block that the caller has stored.
+// Doubt names a node and its order, if that is not yet known to be in force, nor to keep a block that the caller has stored.
 // [Client.IsProvedBy] or [Client.CheckKept] can end the doubt. It makes no request.
-func (c *Client) IsInDoubt(block chain.Certified) bool {
+func (c *Client) Doubt(block chain.Certified) error {
 	c.calendar.mu.Lock()
 	defer c.calendar.mu.Unlock()
-	isInDoubt, _, _ := c.calendar.doubts(block)
-	return isInDoubt
+	s, _, _ := c.calendar.doubts(block)
+	if s == nil {
+		return nil
+	}
+	signature := "without the operator's signature"
+	if s.isByOperator {
+		signature = "signed"
+	}
+	return fmt.Errorf("%s has shown an order (era %d, last kept block %d, %s) that may give block %d up, and no quorum has spoken since",
+		s.node, s.Era, s.Height, signature, block.Header().Height)
 }

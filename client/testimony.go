@@ -33,7 +33,7 @@ func (c *Client) testify(ctx context.Context, n Node) error {
 	rand.Read(nonce[:])
 	answer, err := decode[Testimony](n.get(ctx, "/v1/testimony/"+nonce.String()+"?blobs=none"))
 	if err == nil {
-		err = c.prepareFor(ctx, n, answer.Block)
+		err = c.prepareFor(ctx, n, answer.Block, brief)
 	}
 	if err != nil {
 		return err

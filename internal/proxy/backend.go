@@ -170,7 +170,13 @@ func (b backend) archivedBlock(ctx context.Context, height uint64) (archive.Bloc
 	if i := slices.IndexFunc(blocks, func(block archive.Block) bool { return b.archive.Proves(ctx, block) }); i >= 0 && !b.client.MayLackOrder() {
 		return blocks[i], nil
 	}
-	return b.archive.Block(ctx, height)
+	block, err := b.archive.Block(ctx, height)
+	for i := 0; err != nil && i < len(blocks); i++ {
+		if doubt := b.client.Doubt(blocks[i].Certified); doubt != nil {
+			b.warn("an order holds reads back; if the operator has not given it, restart the proxy without that node", doubt)
+		}
+	}
+	return block, err
 }
 
 func (b backend) Latest(ctx context.Context) (*chain.Header, error) {

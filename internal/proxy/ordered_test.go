@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 )
 
@@ -64,5 +65,25 @@ func TestAProxyThatWasDownDuringAnOrderAsksItsNodesFirst(t *testing.T) {
 			return honest()
 		}, 0, 1, 2)
 		w.wantNoBatch(p, certificate) // Its watch has stood still, as in a pause or before a start.
+	})
+}
+
+func TestAProxyThatCannotFetchANewErasChartersServesNoGivenUpBatch(t *testing.T) {
+	runAttested(t, func(w *world) {
+		kept, heir := w.rival(), chaintest.Key("heir")
+		kept.Amend(func(m *chain.Motion) { m.Appoint(kept.SignConsent(heir, kept.Anchor())) })
+		kept.OperatorKey = heir
+		kept.Enter(2000)
+		p := w.start()
+		certificate := certificateOf(w.nitroAt(p))
+		w.moveTo(kept)
+		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			if r.URL.Path == "/v1/charter/links" {
+				return dead(r, honest)
+			}
+			return honest()
+		}, 0, 1, 2)
+		time.Sleep(15 * time.Second)
+		w.wantNoBatch(p, certificate)
 	})
 }

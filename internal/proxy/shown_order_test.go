@@ -1,9 +1,13 @@
 package proxy
 
 import (
+	"bytes"
 	"encoding/json"
+	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,8 +96,8 @@ func TestAnOrderThatOneNodeMakesUpStopsNoReadInAStall(t *testing.T) {
 }
 
 // afterALieInAnOutage reads a batch with every node down. The last to die has shown a made-up order, and then the given one.
-func (w *world) afterALieInAnOutage(then func(lie chain.Order) chain.Order) answer {
-	p := w.start()
+func (w *world) afterALieInAnOutage(then func(lie chain.Order) chain.Order, adjust ...func(*Config)) answer {
+	p := w.start(adjust...)
 	time.Sleep(3 * time.Second)
 	lie := w.orderAtTip()
 	certificate := certificateOf(w.nitroAt(p))
@@ -123,25 +127,54 @@ func TestAnOrderThatTheLastNodeMakesUpStopsNoRead(t *testing.T) {
 	})
 }
 
+func TestAProxyLogsTheNodeAndTheOrderThatHoldAReadBack(t *testing.T) {
+	var log bytes.Buffer
+	t.Cleanup(func() { // The proxy has stopped by then.
+		if want := "http://0 has shown an order (era 1000, last kept block"; !strings.Contains(log.String(), want) {
+			t.Errorf("its log lacks %q", want)
+		}
+	})
+	runAttested(t, func(w *world) {
+		w.afterALieInAnOutage(func(lie chain.Order) chain.Order { return lie }, func(c *Config) { c.Logger = slog.New(slog.NewTextHandler(&log, nil)) })
+	})
+}
+
+// wantNewProxyUnharmedBy starts a proxy that hears first from a node with a refused order, and edits the blocks of that node.
+func (w *world) wantNewProxyUnharmedBy(edit func(*client.Block)) {
+	time.Sleep(3 * time.Second)
+	refused := w.SignOrder(w.OperatorKey, w.orderAtTip())
+	w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+		if r.URL.Path == "/v1/status" {
+			return waitingWith(refused)(r, honest)
+		}
+		response, err := honest()
+		if err == nil && r.URL.Path == "/v1/blocks/latest" {
+			var b client.Block
+			check(w.t, json.NewDecoder(response.Body).Decode(&b))
+			edit(&b)
+			response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(must(json.Marshal(b)))), -1
+		}
+		return response, err
+	}, 0)
+	w.fail(dead, 1, 2)
+	p := w.start()
+	w.fail(nil, 0, 1, 2)
+	time.Sleep(30 * time.Second)
+	if a := p.do("POST", "/altda/a/put", randomBytes(100)); a.code != http.StatusOK {
+		w.t.Errorf("the proxy is stuck: %v", a)
+	}
+}
+
 func TestARefusedSecondOrderDoesNotStopANewProxy(t *testing.T) {
-	bug := known.Open(t, 7500, "the proxy is stuck")
 	runAttested(t, func(w *world) {
 		time.Sleep(3 * time.Second)
 		w.Enter(500)
-		time.Sleep(3 * time.Second)
-		refused := waitingWith(w.SignOrder(w.OperatorKey, w.orderAtTip()))
-		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
-			if r.URL.Path == "/v1/status" {
-				return refused(r, honest)
-			}
-			return honest()
-		}, 0)
-		w.fail(dead, 1, 2) // So the stale node answers first.
-		p := w.start()
-		w.fail(nil, 0, 1, 2)
-		time.Sleep(30 * time.Second)
-		if a := p.do("POST", "/altda/a/put", randomBytes(100)); a.code != http.StatusOK {
-			bug.Errorf("the proxy is stuck: %v", a)
-		}
+		w.wantNewProxyUnharmedBy(func(*client.Block) {})
+	})
+}
+
+func TestAFalseCertificateDoesNotBearARefusedOrderOut(t *testing.T) {
+	runAttested(t, func(w *world) {
+		w.wantNewProxyUnharmedBy(func(b *client.Block) { b.Certificate.Era = w.orderAtTip().Era })
 	})
 }

@@ -12,4 +12,4 @@
 **Fix.** The client obeys an order only when a node shows a block of a new era, as before. An order in a status only puts in doubt the blocks that no headers link to its own. Such a block is not served, and is not taken for given up either. A later testimony ends the doubt. It returns if the order is still shown when that testimony is 10 s old, since the validators may have taken the order meanwhile.
 
 **Cost.** While a node shows a refused order that the client cannot fault, and no testimony can be had, blocks above that order are not served by height.
-Such a node, or one that makes an order up, also slows new clients on a live chain (bug 7503). With one of three, `barge post` took 1.4 to 2.2 s and `barge get --json` 2.0 to 3.1 s, against at most 1.1 s before; the worst call took 3.8 s. No call failed, and a running proxy was not slowed. The likely cause is that the first testimony is older than the order's showing, so the client needs a second.
+It also [slowed new clients](a-made-up-order-slowed-new-clients.md).

@@ -154,7 +154,7 @@ func (a *Archive) Block(ctx context.Context, height uint64) (Block, error) {
 
 // Proves reports whether a block is not overruled, or the archive's own headers lead to it from one that is not. It asks no node.
 func (a *Archive) Proves(ctx context.Context, block Block) bool {
-	if !a.client.IsOverruled(block.Certified) && !a.client.IsInDoubt(block.Certified) {
+	if !a.client.IsOverruled(block.Certified) && a.client.Doubt(block.Certified) == nil {
 		return true
 	}
 	if last, err := a.unresolved(ctx, a.snapshot().Through); err == nil {
@@ -167,7 +167,7 @@ func (a *Archive) Proves(ctx context.Context, block Block) bool {
 		}
 		return nil
 	}
-	return a.client.IsProvedBy(block.Certified, stored) || !a.client.IsInDoubt(block.Certified) && a.tip.leadsTo(ctx, block, a.client.Era(), stored)
+	return a.client.IsProvedBy(block.Certified, stored) || a.client.Doubt(block.Certified) == nil && a.tip.leadsTo(ctx, block, a.client.Era(), stored)
 }
 
 // keptAmong tries each block, since both branches of a fork have one era, and an order can go back to an earlier era's.
