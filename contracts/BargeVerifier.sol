@@ -34,6 +34,13 @@ contract BargeVerifier {
         uint64 branch; // the era of the kept block
     }
 
+    /// @dev A block that a quorum has attested.
+    struct Shown {
+        uint64 charters; // one more than the index of its charter
+        uint64 height;
+        bytes32 nextRoll;
+    }
+
     /// @dev A roll is: number u64 | from u64 | id 32 | operator 32 | for each member: BLS key 96, or zeros | power u64
     uint256 private constant MEMBERS_AT = 80;
     uint256 private constant MEMBER_SIZE = 104;
@@ -55,8 +62,8 @@ contract BargeVerifier {
     Order[] private _orders; // by rising era
     /// @dev The blocks that each order is known to keep. Those of a fork's other branch have the same era and heights.
     mapping(uint64 order => mapping(uint64 height => bytes32 hash)) private _kept;
-    /// @dev For each era, one more than the index of the earliest charter of which it has been shown a block, or zero.
-    mapping(uint64 era => uint256 charters) private _shown;
+    /// @dev The earliest block of each era that it has been shown, or zeros.
+    mapping(uint64 era => Shown earliest) private _shown;
     /// @notice The latest era whose order it has been given.
     uint64 public era;
     /// @dev The latest that a quorum of the newest charter has attested.
@@ -193,15 +200,23 @@ contract BargeVerifier {
             rest = rest[end:];
         }
         uint64 ofOrder = uint64(bytes8(headers));
+        // Below an announcement that it has been handed, the headers are no longer the operator's word.
+        for (uint256 i = 1; i < _charters.length; ++i) {
+            Charter storage charter = _charters[i];
+            if (charter.announcement == 0) continue;
+            uint64 announcedAt = uint64(charter.from - CHARTER_DELAY);
+            if (announcedAt > height && kept[announcedAt] == charter.announcement) height = announcedAt;
+        }
         _checkDepth(ofOrder, height);
         if (_charters.length == 1 || (_charters.length > 1 && _charters[_charters.length - 1].era < ofOrder)) _dropVoidCharters();
     }
 
     function _noteEra(Claim memory c) private {
-        uint256 shown = c.charter - FIRST_CHARTER + 1;
-        // A block that has the next charter pending shows that its announcement stands, so it counts as that one's.
-        if (shown < _charters.length && c.nextRoll == _charters[shown].roll && c.height + CHARTER_DELAY > _charters[shown].from) ++shown;
-        if (_shown[c.era] == 0 || shown < _shown[c.era]) _shown[c.era] = shown;
+        uint64 charters = c.charter - FIRST_CHARTER + 1;
+        Shown storage known = _shown[c.era];
+        if (known.charters == 0 || charters < known.charters || (charters == known.charters && c.height < known.height)) {
+            _shown[c.era] = Shown(charters, c.height, c.nextRoll);
+        }
         if (c.era > _attestedEra && c.charter + 1 == nextCharter()) _attestedEra = c.era;
     }
 
@@ -209,11 +224,17 @@ contract BargeVerifier {
     /// count a stall, and may have lost the blocks that show it, so that charter's own block of the new era overrules this.
     /// The next charter's will do if its announcement is kept, since the few blocks before it may have no blob to prove.
     function _checkDepth(uint64 ofOrder, uint256 kept) private view {
-        uint256 shown = _shown[ofOrder];
-        // solhint-disable-next-line not-rely-on-time
-        for (uint256 i = 1; i < _charters.length && _charters[i].era < ofOrder && block.timestamp - _charters[i].addedAt > RETENTION; ++i) {
-            if (shown > 0 && shown <= i) return;
-            require(kept + (shown > 0 ? CHARTER_DELAY : 1) >= _charters[i].from && _isKept(i), OrderTooDeep());
+        Shown storage b = _shown[ofOrder];
+        uint256 shown = b.charters;
+        // A block that has the next charter pending shows that its announcement stands, so it counts as that one's.
+        if (shown < _charters.length && b.nextRoll == _charters[shown].roll && b.height + CHARTER_DELAY > _charters[shown].from) ++shown;
+        for (uint256 i = 1; i < _charters.length; ++i) {
+            Charter storage next = _charters[i];
+            // One that a later block has handed over may have been announced before that block's era.
+            bool followsOrder = next.era > ofOrder || (next.era == ofOrder && next.announcement != 0);
+            // solhint-disable-next-line not-rely-on-time
+            if (followsOrder || block.timestamp - next.addedAt <= RETENTION || (shown > 0 && shown <= i)) return;
+            require(kept + (shown > 0 ? CHARTER_DELAY : 1) >= next.from && _isKept(i), OrderTooDeep());
         }
     }
 

@@ -370,3 +370,5 @@ Since bug 7400 `blobs/` has one more file, `run`, which holds nothing of any blo
 `TestNoCertificateIsIssuedThatAnEarlierScopeWouldSkip` had as its control two scopes with one first batch, which are now refused. Its control is a low first height instead.
 
 As marked, `TestAnUnsignedOrderCanStillBeHadAfterTheNext` looked for the order in the status. It now takes the node's copy, and wants a verifier to accept a kept block with it.
+
+As marked, `TestAPosterWithoutTheScopeGetsNoCertificateBelowItsFirstHeight` gave a contract the first height 100 on a chain with no order and no charter, where it can only be 1. `TestAPosterWithoutTheScopeGetsNoCertificateAfterARollback` replaces it, with an order, and wants the store refused. `TestABatchFromBeforeAMoveIsNotDeniedInADispute` wanted only no claim of 0, and now wants each exact answer.

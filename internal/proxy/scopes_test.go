@@ -5,51 +5,124 @@ import (
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/connector/nitro"
 )
 
-// moved calls a proxy as a rollup that has had two contracts, with these first heights.
-func (w *world) moved(p *running, earlier, later uint64) scoped {
-	first := nitro.Scope(w.Genesis, "a", earlier, 0)
-	path := fmt.Sprintf("/nitro/a?scope=%s,%s", first, nitro.ScopeAfter(first, w.Genesis, "a", later, 10))
-	return w.scopedBy(func(_ string, body []byte) answer { return p.do("POST", path, body) })
+// at calls a proxy with a query.
+func (w *world) at(p *running, query string, args ...any) scoped {
+	return w.scopedBy(func(_ string, body []byte) answer { return p.do("POST", "/nitro/a"+fmt.Sprintf(query, args...), body) })
 }
 
-func TestAPosterWithoutTheScopeGetsNoCertificateBelowItsFirstHeight(t *testing.T) {
-	bug := known.Open(t, 7520, "is skipped")
+// twoScopes are those of a rollup that has had two contracts, with these first heights.
+func (w *world) twoScopes(earlier, later uint64) (first, next chain.Hash) {
+	first = nitro.Scope(w.Genesis, "a", earlier, 0)
+	return first, nitro.ScopeAfter(first, w.Genesis, "a", later, 10)
+}
+
+// moved calls a proxy as such a rollup.
+func (w *world) moved(p *running, earlier, later uint64) scoped {
+	first, next := w.twoScopes(earlier, later)
+	return w.at(p, "?scope=%s,%s", first, next)
+}
+
+func TestAPosterWithoutTheScopeGetsNoCertificateAfterARollback(t *testing.T) {
 	runAttested(t, func(w *world) {
+		w.moveTo(w.rival())
+		declare(w)
 		p := w.start()
-		p.do("POST", "/altda/a/put", []byte(nitro.Declaration))
+		unscoped := w.at(p, "")
+		check(t, unscoped("store", "0x09", "0x0").has(`"error"`)) // The first store finds the declaration.
+		check(t, unscoped("store", "0x01", "0x0").has("Add its scope"))
+		check(t, w.at(p, "?scope=none")("store", "0x02", "0x0").has(anAttestedCertificate))
+
+		time.Sleep(25 * time.Second)
+		check(t, w.moved(p, 20, 20)("store", "0x01", "0x0").has(anAttestedCertificate))
+	})
+}
+
+func TestAPosterWithoutTheScopeGetsNoRepeatFromBeforeTheCharter(t *testing.T) {
+	run(t, func(w *world) {
+		declare(w)
+		p := w.start()
+		p.storeWithoutAScope()
+		p.want(200, anAttestedCertificate, p.storeWithoutAScope())
+		w.Amend(func(m *chain.Motion) { m.MaxBlobs++ })
 		time.Sleep(3 * time.Second)
-		unscoped := w.scopedBy(func(_ string, body []byte) answer { return p.do("POST", "/nitro/a", body) })
-		unscoped("store", "0x09", "0x0") // The first store finds the declaration.
-		certificate := certificateOf(unscoped)
-		if w.moved(p, 100, 100).recover(certificate).has("certificate validation failed") == nil {
-			bug.Error("a stored batch is skipped")
+		p.want(200, "takes none below", p.storeWithoutAScope())
+		check(t, w.at(p, "")("store", "0x02", "0x0").has(anAttestedCertificate))
+	}, chaintest.WithBLSKeys, longWindow)
+}
+
+func TestAPosterWithoutTheScopeGetsNoPointerOnceTheDeclarationIsGivenUp(t *testing.T) {
+	bug := known.Open(t, 7680, "is skipped")
+	runAttested(t, func(w *world) {
+		kept := w.rival()
+		declare(w)
+		w.moveTo(kept)
+		if w.start().storeWithoutAScope().has(aPointer) == nil {
+			bug.Error("it gets a pointer, which is skipped")
 		}
 	})
 }
 
 func TestABatchThatCameTooEarlyIsStoredOnceTheChainIsHighEnough(t *testing.T) {
-	bug := known.Open(t, 7521, "none below 20")
 	runAttested(t, func(w *world) {
 		call := w.moved(w.start(), 20, 1)
 		check(t, call("store", "0x01", "0x0").has("none below 20"))
 		time.Sleep(25 * time.Second)
 		check(t, call("store", "0x02", "0x0").has(anAttestedCertificate))
-		bug.Check(call("store", "0x01", "0x0").has(anAttestedCertificate))
+		check(t, call("store", "0x01", "0x0").has(anAttestedCertificate))
+	})
+}
+
+func TestABatchFromBeforeAMoveCanBeStoredAgainAfterIt(t *testing.T) {
+	bug := known.Open(t, 7681, "none below 20")
+	runAttested(t, func(w *world) {
+		p := w.start()
+		check(t, w.nitroAt(p)("store", "0x01", "0x0").has(anAttestedCertificate))
+		time.Sleep(25 * time.Second)
+		bug.Check(w.moved(p, 1, 20)("store", "0x01", "0x0").has(anAttestedCertificate))
+	})
+}
+
+func TestAPosterDoesNotWaitForAContractThatJudgesNoMoreBatches(t *testing.T) {
+	bug := known.Open(t, 7683, "none below 100")
+	runAttested(t, func(w *world) {
+		bug.Check(w.moved(w.start(), 100, 1)("store", "0x01", "0x0").has(anAttestedCertificate))
 	})
 }
 
 func TestABatchFromBeforeAMoveIsNotDeniedInADispute(t *testing.T) {
-	bug := known.Open(t, 7522, "called invalid")
 	runAttested(t, func(w *world) {
 		p := w.start()
 		certificate, call := certificateOf(w.nitroAt(p)), w.moved(p, 1, 100)
 		check(t, call.recover(certificate).has(batchAsRead))
-		if call("generateCertificateValidityProof", certificate).has(`"proof":"0x00`) == nil {
-			bug.Error("a batch that is served is called invalid")
+		check(t, call("generateReadPreimageProof", "0x0", certificate).has(`"proof":"0x010203"`))
+		check(t, call("generateCertificateValidityProof", certificate).has("prover="))
+		check(t, call("generateCertificateValidityProof", certificate+"00").has(`"proof":"0x00"`))
+		check(t, w.moved(p, 100, 1)("generateCertificateValidityProof", certificate).has("prover="))
+		check(t, w.moved(p, 1, 1)("generateCertificateValidityProof", certificate).has(`"proof":"0x01"`))
+		check(t, w.moved(p, 100, 200)("generateCertificateValidityProof", certificate).has(`"proof":"0x00"`))
+
+		first, next := w.twoScopes(1, 100)
+		for prover, want := range map[chain.Hash]string{first: `"proof":"0x01"`, next: `"proof":"0x00"`, {}: "one of the URL's scopes"} {
+			check(t, w.at(p, "?scope=%s,%s&prover=%s", first, next, prover)("generateCertificateValidityProof", certificate).has(want))
+		}
+	})
+}
+
+// The contracts of 1.0.0 name no earlier scope.
+func TestABatchThatAContractOf100SkippedIsSkippedUnderTheNext(t *testing.T) {
+	bug := known.Open(t, 7682, "is served")
+	runAttested(t, func(w *world) {
+		p := w.start()
+		certificate, first, next := certificateOf(w.nitroAt(p)), nitro.Scope(w.Genesis, "a", 100, 0), nitro.Scope(w.Genesis, "a", 200, 10)
+		check(t, w.at(p, "?scope=%s,%s", first, next).recover(certificate).has("certificate validation failed"))
+		if w.at(p, "?scope=%s", next).recover(certificate).has(batchAsRead) == nil {
+			bug.Error("without the first scope, the batch is served")
 		}
 	})
 }

@@ -877,10 +877,18 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7700](a-failed-fetch-of-charters-left-a-replaced-order-in-force.md) | A failed fetch of charters left a replaced order in force | fixed |
 | [7503](a-made-up-order-slowed-new-clients.md) | A made-up order slowed new clients | fixed |
 | [7502](the-nearest-node-chose-the-chain.md) | Without a genesis, the nearest node chose the chain | fixed |
-| [7520](a-poster-without-the-scope-posts-below-its-first-height.md) | A poster without the scope posts below its first height | open |
-| [7521](an-early-batch-stays-refused.md) | A batch that came too early stays refused | open |
-| [7522](a-dispute-goes-by-the-newest-scope.md) | A dispute goes by the newest scope | open |
 | [7504](readers-starve-after-a-slow-bucket-has-hung.md) | Readers starve after a slow bucket has hung | open |
+| [7520](a-poster-without-the-scope-posts-below-its-first-height.md) | A poster without the scope posts below its first height | fixed |
+| [7521](an-early-batch-stays-refused.md) | A batch that came too early stays refused | fixed |
+| [7522](a-dispute-goes-by-the-newest-scope.md) | A dispute goes by the newest scope | fixed |
+| [7523](a-shown-era-opens-a-charters-last-blocks.md) | A shown era opens an expired charter's last blocks to the operator | open |
+| [7524](an-era-shown-before-a-hand-over-opened-the-verifier.md) | An era that was shown before a hand-over opened the verifier to a deep order | fixed |
+| [7680](a-rollback-hides-a-contract-from-the-posters-host.md) | A rollback hides a contract from the poster's host | open |
+| [7681](a-batch-from-before-a-move-cannot-be-stored-again.md) | A batch from before a move cannot be stored again | open |
+| [7682](a-url-can-lack-a-scope-of-1-0-0.md) | A URL can lack a scope of 1.0.0 | partly fixed |
+| [7683](a-poster-waits-for-a-replaced-contracts-height.md) | A poster waits for a replaced contract's first height | open |
+| [7684](an-old-fork-could-not-be-traced.md) | An old fork could not be traced past an expired charter | fixed |
+| [7685](a-queued-certificate-met-the-next-contract.md) | A queued certificate met the next contract | fixed |
 | [7721](damaged-notes-of-readiness-stopped-erasure.md) | Damaged notes of readiness stopped the erasure of keys | fixed |
 | [7722](a-kill-left-an-empty-key.md) | A kill left an empty key | fixed |
 | [7760](an-old-heartbeat-suspended-a-503.md) | An old heartbeat suspended a follower's 503 | fixed |

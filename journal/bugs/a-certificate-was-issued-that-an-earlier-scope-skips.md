@@ -11,4 +11,4 @@
 
 **Fix.** A store wants the highest first height of all scopes that govern any batch.
 
-**Cost.** Such a rollup cannot store until the chain is that high again.
+**Cost.** Such a rollup cannot store until the chain is that high again ([bug 7683](a-poster-waits-for-a-replaced-contracts-height.md)).

@@ -11,4 +11,4 @@
 
 **Fix.** Only one by the charter to which the order returns does, or by an earlier one. A later one allows only the 63 blocks after the announcement, where there may be no blob to prove. So does one of those 63, since a harmless order may have come while the next charter was pending.
 
-**Cost.** With any shown era whose order the verifier lacks, the operator's key can still void those 63 blocks.
+**Cost.** With any shown era whose order the verifier lacks, the operator's key can still void those 63 blocks ([bug 7523](a-shown-era-opens-a-charters-last-blocks.md)).

@@ -23,4 +23,6 @@ Only the URL said that a rollup has a contract, so the poster's node could not k
 A contract whose verifier starts after the declaration needs a new one, which takes a slot only after the retry window.
 In an unregistered namespace a stranger can declare, which changes the form of the certificates and not their data.
 
+After a rollback it came back as [bug 7520](a-poster-without-the-scope-posts-below-its-first-height.md), and [bug 7680](a-rollback-hides-a-contract-from-the-posters-host.md) remains.
+
 **Checked.** A model-written attack broke the proxy's first version twice: it took silence for a no, and one node's word for a yes. A yes now needs the block's traces. With most nodes down and a gap in its archive, a new proxy refuses such a store.

@@ -1,12 +1,14 @@
 # A batch that came too early stays refused
 
 - **Bug:** 7521
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the fixes of Nitro's scopes
 - **Tests:** `TestABatchThatCameTooEarlyIsStoredOnceTheChainIsHighEnough`
 
-**How it shows.** A batch is refused for lying below a scope's first height. Once the chain is higher, the same bytes are still refused. The fix of bug 7463 extended this from one scope to all.
+**How it showed.** A batch was refused for lying below a scope's first height. Once the chain was higher, the same bytes were still refused. The fix of bug 7463 extended this from one scope to all.
 
-**Cause.** The store commits first, and compares afterwards. A repeat then gets that block for a retry window.
+**Cause.** The store committed first, and compared afterwards. A repeat then got that block for a retry window.
 
-**Fix.** None was tried. It should refuse before it commits.
+**Fix.** It refuses before it commits, unless the chain's next block is high enough. It still compares afterwards, for repeats and orders.
+
+**Cost.** A store needs its host to know the chain's latest block, if a first height is above 1.

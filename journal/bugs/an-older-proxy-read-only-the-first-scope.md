@@ -11,4 +11,4 @@
 
 **Fix.** The scopes go in one parameter, with commas, which 1.0.0 refuses. This release refuses a repeated one. The URL and the constructor also want the first batch to rise, or history would be judged by the new first height.
 
-**Cost.** A rollup upgrades its hosts before it moves. One that moved between two contracts of 1.0.0 can name only the second, so bug 6310 stays for the first one's batches.
+**Cost.** A rollup upgrades its hosts before it moves. For one that moved between two contracts of 1.0.0, see [bug 7682](a-url-can-lack-a-scope-of-1-0-0.md).

@@ -3,7 +3,7 @@
 - **Bug:** 7466
 - **State:** fixed
 - **Found by:** a model that tested the fixes of the connectors
-- **Tests:** None in Go. The finder's script showed that the new step works
+- **Tests:** `TestAShortPointerOfUnmaskedPiecesIsRestored`, which takes the guide's steps without the new one and then with it
 
 **How it showed.** After the guide's steps, a given-up pointer of 43 bytes from `6dca25a` still got 503.
 

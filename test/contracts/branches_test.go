@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -182,6 +183,86 @@ func TestAShownEraLetsNoOrderGoFurtherBackThanItsCharter(t *testing.T) {
 		v.expect(what, nil, "obey", keeping(c.lowest))
 		v.expectVerdict(what, valid, treeBlob.Ref("a"), old)
 	}
+}
+
+func TestAHarmlessOrderOpensNoBlockOfAnExpiredCharterToTheOperator(t *testing.T) {
+	t.Parallel()
+	bug, n := known.Open(t, 7523, "is void"), chaintest.New(1, chaintest.WithBLSKeys)
+	blocks, next := n.Amend(n.AnchorAt(10), replaceAll("a"))
+	v, last := deployVerifier(t, n.Genesis), n.BlobProof(n.Header(blocks[5].Header().Anchor(), "a", treeBlob), 0)
+	v.expect("a hand-over", nil, "handOver", handover(n, next.Charter))
+	v.expectVerdict("one of the charter's last blocks", valid, treeBlob.Ref("a"), last)
+	v.evm.Time += uint64(n.Retention.Seconds()) + 1
+	v.expect("a block after the harmless order", nil, "showEra", proofIn(*next, 1, 400).Append(nil))
+	if v.try("obey", n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: last.Height - 1}).Append(nil)) == nil {
+		bug.Error("it takes another order of that number, and the block is void")
+	}
+}
+
+// A harmless order has come while a charter was pending, and nobody has given it to the verifier.
+func TestAPendingCharterLimitsAnOrderHoweverItWasHandedOver(t *testing.T) {
+	t.Parallel()
+	n := chaintest.New(1, chaintest.WithBLSKeys)
+	old := proofIn(*n, 0, 5)
+	blocks, next := n.Amend(n.AnchorAt(10), replaceAll("a"))
+	inEra := *n
+	inEra.Era = 1
+	pending := inEra.Attest(inEra.Header(blocks[5].Header().Anchor(), "a", treeBlob)).Append(nil)
+	keeping := func(height uint64) []byte {
+		return n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: height}).Append(nil)
+	}
+	for what, calls := range map[string]func(*contract){
+		"after the era was shown": func(v *contract) {
+			v.expect("the era", nil, "showEra", pending)
+			v.expect("the announcement", nil, "handOver", handover(n, next.Charter))
+		},
+		"by a block of the era": func(v *contract) {
+			v.expect("a later block", nil, "handOver", slices.Concat(pending, next.Roll()))
+		},
+	} {
+		v := deployVerifier(t, n.Genesis)
+		calls(v)
+		v.evm.Time += uint64(n.Retention.Seconds()) + 1
+		v.expect(what, "OrderTooDeep", "obey", keeping(0))
+		v.expect(what, "OrderTooDeep", "obey", keeping(next.From-chain.CharterDelay-1))
+		v.expect(what, nil, "obey", keeping(blocks[5].Header().Height))
+		v.expectVerdict(what, valid, treeBlob.Ref("a"), old)
+	}
+}
+
+func TestAnAnnouncementOfAnEraLetsItsOrderReturnToTheCharterBefore(t *testing.T) {
+	t.Parallel()
+	n := chaintest.New(1, chaintest.WithBLSKeys)
+	v := deployVerifier(t, n.Genesis)
+	n.Era = 1
+	blocks, next := n.Amend(n.AnchorAt(10), replaceAll("a"))
+	v.expect("a later block", nil, "handOver", append(n.Attest(blocks[5].Header()).Append(nil), next.Roll()...))
+	v.evm.Time += uint64(n.Retention.Seconds()) + 1
+	v.expect("the announcement", nil, "showEra", handover(n, next.Charter))
+	v.expect("the order", nil, "obey", n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: 3}).Append(nil))
+}
+
+func TestAForkIsTracedBelowAnExpiredChartersAnnouncement(t *testing.T) {
+	t.Parallel()
+	n := chaintest.New(1, chaintest.WithBLSKeys)
+	fork := n.AnchorAt(10)
+	kept, lost := n.Header(fork, "a", treeBlob), n.Header(fork, "b", treeBlob)
+	blocks, next := n.Amend(kept.Anchor(), replaceAll("a"))
+	headers := []*chain.Header{kept}
+	for _, block := range blocks {
+		headers = append(headers, block.Header())
+	}
+	slices.Reverse(headers)
+	v := deployVerifier(t, n.Genesis)
+	v.expect("a hand-over", nil, "handOver", handover(n, next.Charter))
+	v.expect("the order", nil, "obey", n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: headers[0].Height, Hash: headers[0].Hash()}).Append(nil))
+	v.evm.Time += uint64(n.Retention.Seconds()) + 1
+	v.expect("the era", nil, "showEra", proofIn(*next, 1, 100).Append(nil))
+	for some := range slices.Chunk(headers, 13) {
+		v.expect("the true headers", nil, "trace", traceOf(1, some...))
+	}
+	v.expectVerdict("the kept branch", valid, treeBlob.Ref("a"), n.BlobProof(kept, 0))
+	v.expectVerdict("the other", invalid, treeBlob.Ref("b"), n.BlobProof(lost, 0))
 }
 
 func TestTheVerifierTakesACharterOf236Validators(t *testing.T) {

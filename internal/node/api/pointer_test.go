@@ -251,6 +251,34 @@ func TestAShortPointerIsRestored(t *testing.T) {
 	})
 }
 
+// The first release did not mask its pieces, so the guide has them put one by one.
+func TestAShortPointerOfUnmaskedPiecesIsRestored(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		old, data := n.Add(), randomBytes(chain.MaxBlobSize+100)
+		pieces := slices.Collect(slices.Chunk(data, chain.MaxBlobSize))
+		manifest := chain.Payload{Size: len(data)}.Manifest(must(old.PostBatch(t.Context(), "a", pieces...))).Blob().Bytes()
+		if !bytes.HasPrefix(manifest, []byte("barge/1/")) {
+			t.Fatalf("the manifest is %.20q", manifest)
+		}
+		r := must(old.Post(t.Context(), "a", manifest))
+		pointer := fmt.Sprintf("0x016270%016x%s", r.Height, r.Commitment)
+		wantMeaning(t, old, "a", pointer, data, "")
+		chosen := branch(n)
+		defer chosen.Close()
+		node := chosen.Add()
+		time.Sleep(5 * time.Second)
+		for _, frame := range [][]byte{data, manifest} {
+			ask(node, "POST /altda/a/put", frame).want(t, http.StatusOK)
+		}
+		wantMeaning(t, node, "a", pointer, nil, client.ErrUnavailable)
+		for _, piece := range pieces {
+			ask(node, "POST /altda/a/put", piece).want(t, http.StatusOK)
+		}
+		ask(node, "POST /altda/a/restore/"+pointer, nil).want(t, http.StatusOK)
+		wantMeaning(t, node, "a", pointer, data, "")
+	})
+}
+
 func TestARestoredPayloadIsServedInABusyNamespace(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		data := randomBytes(chain.MaxBlobSize + 100)

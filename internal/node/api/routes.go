@@ -186,7 +186,7 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "POST /nitro/{namespace}",
 		id:      "nitro", summary: "Arbitrum Nitro: the daprovider_* JSON-RPC methods for posting, syncing and disputes",
-		query: []string{"fallback_after", "scope", "notes"}, takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},
+		query: []string{"fallback_after", "scope", "prover", "notes"}, takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},
 		refusals: []client.Code{client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden, client.ErrUnavailable},
 	}, {
 		pattern: "POST /celestia/{namespace}",

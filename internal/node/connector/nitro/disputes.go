@@ -130,10 +130,16 @@ func (e *exchange) storeAttested(u connector.Upload) ([]byte, error) {
 	if !e.Host.Genesis.NewestCharter().Attests() {
 		return nil, reply.Refuse(client.ErrUnavailable, "This chain has no attestations until a quorum of its validators has rotated its keys.")
 	}
+	var first uint64
+	// It comes before the commit, since a repeat of the batch would get the same block again.
+	admit := connector.Step(func() (err error) {
+		first, err = e.admit()
+		return err
+	})
 	decode := u.Decode
 	u.Narrow, u.Decode = true, func(body io.Reader, atMost int) (io.Reader, int) {
 		batch, atMost := decode(body, atMost)
-		return &padded{batch: batch}, atMost + 1
+		return io.MultiReader(&padded{batch: batch}, admit), atMost + 1
 	}
 	posted, err := e.Host.Commit(e.W, e.R, u)
 	if err != nil {
@@ -150,10 +156,40 @@ func (e *exchange) storeAttested(u connector.Upload) ([]byte, error) {
 	if err != nil {
 		return nil, e.Host.AfterCommit(err)
 	}
-	if first := e.scopes.safeHeight(); c.Height < first {
-		return nil, reply.Refuse(client.ErrUnavailable, "The batch is in block %d, and the contract takes none below %d. Store it again later.", c.Height, first)
+	if e.lacksScope() && c.Era > 0 {
+		return nil, errNeedsScope
+	} else if c.Height < first {
+		return nil, reply.Refuse(client.ErrUnavailable, "These bytes are in block %d, and a contract takes none below %d. Store another batch, or this one after the retry window.", c.Height, first)
 	}
 	return c.bytes(), nil
+}
+
+var errNeedsScope = reply.Refuse(client.ErrInvalid, "This namespace is declared for a BargeNitroValidator, which may skip the blocks that follow a rollback. "+
+	"Add its scope() to the URL, as ?scope=. If the rollup has no such contract, add ?scope=none.")
+
+// lacksScope reports whether the URL leaves it open which contract a declared namespace has.
+func (e *exchange) lacksScope() bool { return e.scopes == nil && !e.isBare }
+
+// admit returns the lowest height that every contract of the rollup takes. It fails unless the chain's next block is that high.
+func (e *exchange) admit() (first uint64, _ error) {
+	if e.lacksScope() {
+		// Before any order, a contract begins where a charter does. An order can return to below any height, and leaves no trace of what was above.
+		last, err := e.Host.Confirm(e.R.Context())
+		if err != nil {
+			return 0, e.Host.Failure(err)
+		} else if last.Certificate.Era > 0 {
+			return 0, errNeedsScope
+		}
+		return e.Host.Genesis.CharterAt(last.Header.Height).From, nil
+	}
+	if first = e.scopes.safeHeight(); first <= 1 {
+		return first, nil
+	}
+	isReached, err := e.Host.HasReached(e.R.Context(), first-1)
+	if err == nil && !isReached {
+		err = reply.Refuse(client.ErrUnavailable, "The batch would be in too early a block, since the contract takes none below %d. Store it again later.", first)
+	}
+	return first, err
 }
 
 // padded adds a zero to a batch whose size is a multiple of [wordSize].
@@ -182,6 +218,9 @@ func (e *exchange) disputed(call connector.RPCCall, count int) (hexBytes, error)
 	return encoded, nil
 }
 
+// errWhichProver is no verdict. The call names neither its batch nor its contract, and the prover refuses a claim that its contract does not share.
+var errWhichProver = reply.Refuse(client.ErrInvalid, "Only some of the rollup's contracts take this certificate. Add the scope of the one in its prover to the URL, as &prover=.")
+
 // proveValidity answers with the claim, 1 or 0, and any dating.
 func (e *exchange) proveValidity(call connector.RPCCall) error {
 	encoded, err := e.disputed(call, 1)
@@ -189,8 +228,10 @@ func (e *exchange) proveValidity(call connector.RPCCall) error {
 		return err
 	}
 	proof := hexBytes{1}
-	_, _, err = e.judge(encoded, e.scopes.firstHeight())
-	if verdict, isInvalid := errors.AsType[*invalid](err); isInvalid && verdict.datedAt > 0 {
+	c, _, err := e.judge(encoded, e.provers.lowestHeight())
+	if (err == nil || err == errRival) && c.Height < e.provers.safeHeight() {
+		return errWhichProver
+	} else if verdict, isInvalid := errors.AsType[*invalid](err); isInvalid && verdict.datedAt > 0 {
 		proof, err = e.date(encoded, verdict.datedAt)
 	} else if isInvalid {
 		proof, err = hexBytes{0}, nil
@@ -234,7 +275,7 @@ func (e *exchange) proveRead(call connector.RPCCall) error {
 	if err != nil {
 		return err
 	}
-	batch, err := e.followAttested(encoded, e.scopes.firstHeight())
+	batch, err := e.followAttested(encoded, 0) // No contract asks for the height here.
 	if err != nil {
 		return err
 	}

@@ -60,6 +60,8 @@ type exchange struct {
 	connector.Exchange
 	namespace chain.Namespace
 	scopes    scopes          // nil if the URL has none
+	provers   scopes          // those whose contract may be the one in the rollup's prover
+	isBare    bool            // the URL says that the rollup has no contract
 	notes     chain.Namespace // in which a false certificate is dated
 	isStore   bool
 }
@@ -70,8 +72,19 @@ func (e *exchange) parseScope(query url.Values) (err error) {
 	} else if len(slices.Compact(query["scope"])) > 1 { // Release 1.0.0 would go by the first alone.
 		return reply.Refuse(client.ErrInvalid, "Give several scopes as one parameter, with commas between them.")
 	}
-	if e.scopes, err = parseScopes(e.Host.Genesis, e.namespace, strings.Split(query.Get("scope"), ",")); err != nil {
+	if e.isBare = query.Get("scope") == "none"; e.isBare {
+		return nil
+	}
+	texts := strings.Split(query.Get("scope"), ",")
+	if e.scopes, err = parseScopes(e.Host.Genesis, e.namespace, texts); err != nil {
 		return err
+	}
+	if e.provers = e.scopes; query.Has("prover") {
+		i := slices.Index(texts, query.Get("prover"))
+		if i < 0 {
+			return reply.Refuse(client.ErrInvalid, "Give as prover one of the URL's scopes, written alike.")
+		}
+		e.provers = e.scopes[i:][:1]
 	}
 	e.notes, err = reply.ParseNamespace(cmp.Or(query.Get("notes"), string(e.namespace)))
 	return err

@@ -1,6 +1,7 @@
 package nitro
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -36,7 +37,8 @@ func parseScopes(g *chain.Genesis, ns chain.Namespace, texts []string) (all scop
 	for _, text := range texts {
 		hash, err := chain.ParseHash(text)
 		s := scope{binary.BigEndian.Uint64(hash[:]), binary.BigEndian.Uint64(hash[8:])}
-		if err != nil || hash != ScopeAfter(earlier, g, ns, s.firstHeight, s.firstBatch) {
+		isUnbound := hash == Scope(g, ns, s.firstHeight, s.firstBatch) // A contract of 1.0.0 names none before it.
+		if err != nil || !isUnbound && hash != ScopeAfter(earlier, g, ns, s.firstHeight, s.firstBatch) {
 			return nil, reply.Refuse(client.ErrInvalid, "That scope is not one of the chain %s and the namespace %s. Check the URL against the contract's scope(). "+
 				"If the rollup has had other contracts, give the scope of each, the oldest first.", g.ChainID, ns)
 		}
@@ -58,12 +60,9 @@ func (all scopes) of(batch uint64) (_ scope, found bool) {
 	return scope{}, false
 }
 
-// firstHeight returns that of the newest contract, or zero.
-func (all scopes) firstHeight() uint64 {
-	if len(all) == 0 {
-		return 0
-	}
-	return all[len(all)-1].firstHeight
+// lowestHeight returns the lowest that any of them takes. There must be one.
+func (all scopes) lowestHeight() uint64 {
+	return slices.MinFunc(all, func(a, b scope) int { return cmp.Compare(a.firstHeight, b.firstHeight) }).firstHeight
 }
 
 // safeHeight returns the lowest that all of them take. A store is not told its batch's number, and so not which will judge it.

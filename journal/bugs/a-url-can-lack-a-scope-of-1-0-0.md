@@ -1,0 +1,16 @@
+# A URL can lack a scope of 1.0.0
+
+- **Bug:** 7682
+- **State:** partly fixed
+- **Found by:** a model that tested the fixes of the connectors
+- **Tests:** `TestABatchThatAContractOf100SkippedIsSkippedUnderTheNext`
+
+**How it shows.** A rollup moved between two contracts of 1.0.0, and the first had it skip a batch. A URL with only the second scope serves that batch. This is what is left of bugs 6310 and 7461.
+
+**Cause.** The second scope does not commit to the first, and a URL with both was refused for that.
+
+**Fix.** A scope that names no earlier one may follow another, so the rollup can give them all.
+
+**Why the rest has no fix.** If it gives only the second, a host gets the same request as from a rollup whose first contract that is, and which took the batch.
+
+**Cost.** A host cannot tell that the scopes before such a one are the rollup's own.
