@@ -871,7 +871,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7464](the-verifier-waits-for-an-order-that-nobody-kept.md) | The verifier waits for an order that nobody kept | fixed |
 | [7465](another-writer-chose-a-payloads-format.md) | Another writer chose a payload's format | fixed |
 | [7466](the-oldest-pointers-needed-another-step.md) | The guide did not restore a payload's pointer of `6dca25a` | fixed |
-| [7480](an-era-begins-beside-a-charter-that-its-quorum-missed.md) | An era begins beside a charter that its quorum has missed | open |
+| [7480](an-era-begins-beside-a-charter-that-its-quorum-missed.md) | An era begins beside a charter that its quorum has missed | fixed |
 | [7500](a-refused-second-order-stops-a-new-client.md) | A refused second order stops a new client | fixed |
 | [7501](a-made-up-order-stops-reads-in-an-outage.md) | A made-up order stops reads in an outage | partly fixed |
 | [7700](a-failed-fetch-of-charters-left-a-replaced-order-in-force.md) | A failed fetch of charters left a replaced order in force | fixed |

@@ -136,7 +136,6 @@ func TestAValidatorRestoredFromBeforeAnOrderRevivesNoGivenUpBranch(t *testing.T)
 // Three founders retire, and never hear of the charter that brings the newcomers in.
 func TestNoEraBeginsWhileACharterThatItsQuorumMissedCanGoOn(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 7480, "has begun")
 	stage(t, reforming(1, "halved", 2), func(w *world) {
 		u := undo(w, beforeTheAnnouncement, func(undoing) {}, func(u undoing) {
 			w.reforms = []string{"all replaced"}
@@ -148,9 +147,24 @@ func TestNoEraBeginsWhileACharterThatItsQuorumMissedCanGoOn(t *testing.T) {
 		for _, n := range u.founders {
 			n.left = false
 		}
-		if w.run(30 * time.Second); u.founders[1].tip() > u.last.Height {
-			bug.Errorf("the era has begun, and the newcomers are at block %d", u.newcomers[0].tip())
+		for range 2 {
+			if w.run(30 * time.Second); u.founders[1].tip() > u.last.Height {
+				w.fail("the era has begun, and the newcomers are at block %d", u.newcomers[0].tip())
+			}
+			u.expectAWait("the later validators that v000 knows of", u.founders[1:]...)
+			for _, n := range u.founders {
+				n.process.kill(time.Second)
+				n.order = u.last
+			}
 		}
+		u.expectAWait("run barge resume", u.founders...)
+		for _, n := range u.newcomers {
+			n.process.kill(time.Second)
+			u.moveStoreAway(n)
+			n.order = u.last
+		}
+		u.barriers = nil
+		u.expectBlocks()
 		w.witness.audit = audit.New(w.chain.Genesis)
 	})
 }

@@ -20,6 +20,8 @@ const (
 	MaxLinkBytes = 256 << 10
 	// MaxLinks bounds their number.
 	MaxLinks = 16
+	// MaxAwaited bounds the charters of an [Uptake].
+	MaxAwaited = 8
 )
 
 type (
@@ -78,6 +80,14 @@ func encodeStanding(m *Standing) *pb.Standing {
 
 func (d *decoder) standing(m *pb.Standing) *Standing {
 	return &Standing{Charter: d.hash(m.Charter), Newest: m.Newest, NewestID: d.hash(m.NewestId), Replica: m.Replica, Version: m.Version, Heard: m.Heard, Asks: m.Asks, Proposals: m.Proposals}
+}
+
+func encodeUptake(m *Uptake) *pb.Uptake {
+	return &pb.Uptake{Awaited: each(m.Awaited, func(a Awaited) *pb.Awaited { return &pb.Awaited{Number: a.Number, Id: a.ID[:]} })}
+}
+
+func (d *decoder) uptake(m *pb.Uptake) *Uptake {
+	return &Uptake{list(d, m.Awaited, 0, MaxAwaited, func(a *pb.Awaited) Awaited { return Awaited{a.Number, d.hash(a.Id)} })}
 }
 
 func (d *decoder) link(data []byte) chain.Link { return parse(d, data, "link", chain.DecodeLink) }

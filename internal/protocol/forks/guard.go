@@ -266,7 +266,7 @@ func (g *Guard) check(err error) bool {
 // Greet begins a session. The order comes first, since a peer needs it to judge the commit.
 func (g *Guard) Greet(p *peers.Peer) {
 	if g.order.IsSigned() {
-		g.env.Send(g.order.Message(), p.Key)
+		g.env.Send(g.orderMessage(), p.Key)
 	}
 	g.Show(p)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -13,50 +14,108 @@ import (
 // no member with those of a later charter. So a quorum of that charter must have the order too, or the operator must say that the rest have stopped.
 // The rest then have under a third of its power, and cannot vouch for a validator that is restored from before the order.
 //
+// A charter's quorum is sure to have an honest member that knows the next charter, but none that knows the one after. So a peer
+// does not count while it waits for a later charter that this node never saw. By induction the era then waits for all that have begun.
+// A liar can only keep itself from being counted, as it can by silence.
+//
 // An unsigned order waits for no peer: no peer shows it, and no key may be left for the operator's word.
 type Uptake struct {
 	order     chain.Order
-	signsFrom time.Time                    // when the waiting time ends, which every order has
-	holders   map[*chain.Charter]chain.Set // of the order, in each charter in which they are no quorum yet
+	signsFrom time.Time // when the waiting time ends, which every order has
+	known     []*chain.Charter
+	waits     []*wait // for those in which the order's holders are no quorum yet
+	told      int     // how many there were when all peers last heard of them
+}
+
+// wait has the members of a charter that have shown the order.
+type wait struct {
+	*chain.Charter
+	holders chain.Set // that count
+	waiting chain.Set // that may wait for a later charter, unless they are holders by now
 }
 
 func newUptake(env *host.Env, order chain.Order) Uptake {
-	u := Uptake{order: order, signsFrom: env.Now().Add(timing.OrderWait), holders: map[*chain.Charter]chain.Set{}}
+	u := Uptake{order: order, signsFrom: env.Now().Add(timing.OrderWait)}
 	if order.IsSigned() {
-		for _, ch := range env.Charter.Outrunning(order) {
-			u.holders[ch] = nil
-		}
+		u.known = env.Charter.Outrunning(order)
 	}
-	u.Note(env.Self.Key, order)
+	for _, ch := range u.known {
+		u.waits = append(u.waits, &wait{Charter: ch})
+	}
+	u.Note(env.Self.Key, &wire.Order{Order: order, Uptake: new(wire.Uptake)})
+	u.told = len(u.waits)
 	return u
 }
 
 // Note takes the order that a node goes by.
-func (u *Uptake) Note(node chain.PublicKey, order chain.Order) {
-	for ch, holders := range u.holders {
-		if i := ch.IndexOf(ch.LastKey(node)); i >= 0 && order == u.order {
-			holders.Add(i)
+func (u *Uptake) Note(node chain.PublicKey, m *wire.Order) {
+	if m.Order != u.order {
+		return
+	}
+	for _, w := range u.waits {
+		isLater := func(a wire.Awaited) bool {
+			return a.Number > w.Number && !slices.ContainsFunc(u.known, func(ch *chain.Charter) bool { return ch.ID == a.ID })
 		}
-		if u.holders[ch] = holders; ch.IsQuorum(ch.Power(holders)) {
-			delete(u.holders, ch)
+		switch i := w.IndexOf(w.LastKey(node)); {
+		case i < 0:
+		case m.Uptake == nil || slices.ContainsFunc(m.Uptake.Awaited, isLater):
+			w.waiting.Add(i)
+		default:
+			w.holders.Add(i)
 		}
 	}
+	u.waits = slices.DeleteFunc(u.waits, func(w *wait) bool { return w.IsQuorum(w.Power(w.holders)) })
 }
 
 // Excuse takes the operator's word that the others have the order, or will not run again without it.
-func (u *Uptake) Excuse() { clear(u.holders) }
+func (u *Uptake) Excuse() { u.waits = nil }
 
 // Uptake returns that of the last order.
 func (g *Guard) Uptake() *Uptake { return &g.uptake }
 
-// Unreached names the validators that may still go on with the given-up blocks. While there are any, the era does not begin.
-func (g *Guard) Unreached() (names []string) {
+// waits returns none once the era has a commit.
+func (g *Guard) waits() []*wait {
 	if g.claimed >= g.order.Era {
 		return nil
 	}
-	for ch, holders := range g.uptake.holders {
-		for i, v := range ch.Validators {
-			if !holders.Has(i) {
+	return g.uptake.waits
+}
+
+// orderMessage passes on the signed order, and says what this node still waits for.
+func (g *Guard) orderMessage() *wire.Order {
+	var awaited []wire.Awaited
+	for _, w := range g.waits() {
+		if !slices.ContainsFunc(g.waits(), func(next *wait) bool { return next.Number > 0 && next.Link().Header.Charter.InForce == w.ID }) {
+			awaited = append(awaited, wire.Awaited{Number: w.Number, ID: w.ID})
+		}
+	}
+	m := g.order.Message()
+	if len(awaited) <= wire.MaxAwaited {
+		m.Uptake = &wire.Uptake{Awaited: awaited}
+	}
+	return m
+}
+
+// ShowUptake tells the peers when this node waits for fewer charters, since they may count it now.
+func (g *Guard) ShowUptake() {
+	if u := &g.uptake; u.told != len(u.waits) && g.claimed < g.order.Era {
+		u.told = len(u.waits)
+		m := g.orderMessage()
+		for _, p := range g.peers.All() {
+			g.env.Send(m, p.Key)
+		}
+	}
+}
+
+// Unreached names the validators that may still go on with the given-up blocks. While there are any, the era does not begin.
+func (g *Guard) Unreached() (names []string) {
+	for _, w := range g.waits() {
+		for i, v := range w.Validators {
+			if w.holders.Has(i) {
+				continue
+			} else if w.waiting.Has(i) {
+				names = append(names, "the later validators that "+v.Name+" knows of")
+			} else {
 				names = append(names, v.Name)
 			}
 		}

@@ -30,7 +30,7 @@ func (u *unreached) draft() *chain.Resume {
 
 func (u *unreached) reason() string {
 	return "the given-up blocks could go on under a later charter, since the order is not known to have reached " + strings.Join(u.guard.Unreached(), ",") +
-		"; start them, or once each has order.json or is stopped for good, run barge resume"
+		"; start them, or once every validator of a later charter has order.json or is stopped for good, run barge resume"
 }
 
 // obey takes an order whose signature has been checked, and passes it on once if it is that word.
