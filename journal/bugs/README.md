@@ -863,7 +863,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7402](a-killed-start-locked-a-store-of-only-blobs.md) | A killed start locked a store that had only its blobs | fixed |
 | [7440](an-older-backup-could-not-be-restored.md) | A backup without proofs could not be restored | fixed |
 | [7441](a-repeated-rotation-waited-for-another-key.md) | A repeated rotation waited for another key | fixed |
-| [7442](an-order-misses-a-node-that-has-revoked-the-returned-keys.md) | An order misses a node that holds the returned keys as revoked | open |
+| [7442](an-order-misses-a-node-that-has-revoked-the-returned-keys.md) | An order misses a node that holds the returned keys as revoked | fixed |
 | [7460](a-later-blob-changed-celestias-get.md) | A later blob changed Celestia's `blob.Get` | fixed |
 | [7461](an-older-proxy-read-only-the-first-scope.md) | An older proxy read only the first scope | fixed |
 | [7462](a-harmless-order-opened-the-verifier-to-a-deep-one.md) | A harmless order opened the verifier to a deep one | fixed |

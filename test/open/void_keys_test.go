@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
@@ -127,7 +126,6 @@ func (c *console) keepsUp(p, ahead *devnet.Process) bool {
 
 func TestAnOrderReachesALateValidatorThatHoldsTheOldKeysAsRevoked(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 7442, "stays out")
 	c := newConsole(t, 4, harness.Size(4, 1), func(o *devnet.Options) { o.BlockInterval = 20 * time.Millisecond }).launch()
 	late, keeper := c.All[0], c.Followers[0]
 	c.rotateWithout(keeper, c.Validators...)
@@ -139,6 +137,6 @@ func TestAnOrderReachesALateValidatorThatHoldsTheOldKeysAsRevoked(t *testing.T) 
 	c.WaitReady(c.All[1:]...)
 	c.Must(keeper.Stop())
 	if c.Start(late); !c.keepsUp(late, c.Validators[1]) {
-		bug.Error("a node without the order's file stays out")
+		t.Error("a node without the order's file stays out")
 	}
 }

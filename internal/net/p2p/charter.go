@@ -53,7 +53,7 @@ func (n *Network) SetCharter(charter *chain.Charter) {
 	n.budgets.use(func(all *budget.Budgets, _ time.Time) { all.SetCharter(charter) })
 	for _, s := range n.sessions {
 		s.outbox.setLimits(r.limits)
-		if s.isGuest && r.admits(s.ticket) {
+		if s.isGuest && !s.isRevoked && r.admits(s.ticket) {
 			n.end(s, errAdmitted)
 		} else if !s.isGuest && !slices.Equal(charter.Issuers(), old.charter.Issuers()) && !r.admits(s.ticket) {
 			n.end(s, stranger)

@@ -13,14 +13,28 @@ import (
 //   - a contact that this node dials;
 //   - a key to which the forwards of a member, a contact or a ticket's holder lead: see succession.go;
 //   - a key that a rotation has retired. Its validator may have missed the change, or an order may have undone it.
+//
+// A retired key that is also revoked is only ever called, and only asked: an order may have made it its validator's again.
 
 var errAdmitted = errors.New("the guest has turned out to belong to the network, and gets a new session")
 
-// carries reports whether a message passes, either way. With a guest that is only what shows which charter is in force.
-func (s *session) carries(m wire.Message) bool {
+// mayAsk reports whether a key has been replaced by one that is not revoked.
+func (n *Network) mayAsk(key chain.PublicKey) bool {
+	last := n.rules.Load().charter.LastKey(key)
+	return last != key && !n.isRevoked(last)
+}
+
+// carries reports whether a message passes. With a guest that is only what shows which charter is in force.
+func (s *session) carries(m wire.Message, inbound bool) bool {
 	switch m.(type) {
-	case *wire.Standing, *wire.CharterQuery, *wire.Charters, *wire.Order, *wire.Quorum:
+	case *wire.Standing:
 		return true
+	case *wire.CharterQuery:
+		return !s.isRevoked || !inbound
+	case *wire.Charters, *wire.Order:
+		return !s.isRevoked || inbound
+	case *wire.Quorum:
+		return !s.isRevoked
 	case *wire.Revocations:
 		return s.takesRevocations && !s.isGuest
 	}

@@ -117,3 +117,31 @@ func TestAKeyHasOneSuccessorAndSeldomAnother(t *testing.T) {
 		t.Errorf("it has taken %d successors, or not only the last counts", taken)
 	}
 }
+
+func TestARetiredKeyThatIsRevokedIsOnlyAsked(t *testing.T) {
+	n := chaintest.New(4)
+	contact := start(t, Config{Charter: n.Copy().NewestCharter(), Key: n.Keys[0]})
+	next, void := rotated(n, "v000", n.Keys[0])
+	late, dialed := start(t, Config{Charter: next.Charter, Key: n.Keys[1]}), contact.Self()
+	late.SetRegistry(&chain.Registry{Revoked: []chain.PublicKey{contact.key}})
+	dialed.Key = void.Key.Public()
+	if late.Dial(dialed); !late.getsPast(otherKey, late.hasConnected) {
+		t.Fatal("it keeps to the void key")
+	}
+	contact.expect(Connected, late)
+	commit := &wire.Quorum{Proof: n.Block(n.Anchor(), "a").Proof()}
+	for _, m := range []wire.Message{&wire.RecoveryRequest{}, commit, &wire.Order{}, &wire.CharterQuery{}} {
+		late.Send(m, contact.key)
+	}
+	if _, isAsked := contact.expect(Message, late).Message.(*wire.CharterQuery); !isAsked {
+		t.Error("the revoked key is told something")
+	}
+	for _, m := range []wire.Message{&wire.RecoveryRequest{}, commit, &wire.CharterQuery{}, &wire.Order{}} {
+		contact.Send(m, late.key)
+	}
+	if _, isOrder := late.expect(Message, contact).Message.(*wire.Order); !isOrder {
+		t.Error("the revoked key is heard with more than an order")
+	}
+	late.SetRegistry(&chain.Registry{Revoked: chain.SortKeys([]chain.PublicKey{contact.key, dialed.Key})})
+	late.expect(Disconnected, contact)
+}

@@ -27,8 +27,9 @@ func (r *Replica) tendRegistry() {
 }
 
 // DropIfRevoked ends the session with a follower whose ticket is void, and reports whether it is.
+// A validator's earlier key is left to the host, which lets no more through than an order that makes it good again.
 func (r *Replica) DropIfRevoked(key chain.PublicKey) bool {
-	if !r.heights.Registries().Latest().IsRevoked(key) {
+	if !r.heights.Registries().Latest().IsRevoked(key) || r.env.Charter.LastKey(key) != key {
 		return false
 	}
 	r.Disconnected(key)
