@@ -27,9 +27,14 @@ func (g *Genesis) SignResume(operator PrivateKey, r Resume) Resume {
 	return r
 }
 
-// VerifyResume checks that this chain's operator signed r.
+// VerifyResume checks that this chain's operator signed r. If the last order has kept a pending change of the operator,
+// that may also be the new one: only that key could sign the order, and the old one may be lost.
 func (ch *Charter) VerifyResume(r Resume) error {
-	if !ch.signedBy(ch.Operator, "resume", r.appendContent(nil), r.Signature) {
+	order, _ := ch.Obeyed()
+	isBy := func(other *Charter) bool {
+		return other.Number >= ch.Number && ch.signedBy(other.Operator, "resume", r.appendContent(nil), r.Signature)
+	}
+	if !isBy(ch) && !isBy(ch.CharterBefore(order.Era)) {
 		return fmt.Errorf("%w: the order to resume was not signed by this chain's operator", ErrSignature)
 	}
 	return nil
