@@ -266,7 +266,7 @@ func (g *Guard) check(err error) bool {
 // Greet begins a session. The order comes first, since a peer needs it to judge the commit.
 func (g *Guard) Greet(p *peers.Peer) {
 	if g.order.IsSigned() {
-		g.env.Send(g.orderMessage(), p.Key)
+		g.env.Send(g.uptake.message(g.order), p.Key)
 	}
 	g.Show(p)
 }
@@ -279,8 +279,11 @@ func (g *Guard) Show(p *peers.Peer) {
 	}
 }
 
-// ShowInTurn shows it to one more peer now and then, for branches that part while a session lasts.
+// ShowInTurn shows it to one more peer now and then, for branches that part while a session lasts. All hear of the order's uptake.
 func (g *Guard) ShowInTurn() {
+	if g.claimed < g.order.Era {
+		g.uptake.tell(g)
+	}
 	if all := g.peers.All(); len(all) > 0 && !g.env.Now().Before(g.showAt) {
 		g.showAt, g.shown = g.env.Now().Add(timing.ShowCommitEvery), g.shown+1
 		g.Show(all[g.shown%len(all)])

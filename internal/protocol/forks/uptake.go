@@ -29,7 +29,7 @@ type Uptake struct {
 
 // wait has the members of a charter that have shown the order.
 type wait struct {
-	*chain.Charter
+	charter *chain.Charter
 	holders chain.Set // that count
 	waiting chain.Set // that may wait for a later charter, unless they are holders by now
 }
@@ -40,7 +40,7 @@ func newUptake(env *host.Env, order chain.Order) Uptake {
 		u.known = env.Charter.Outrunning(order)
 	}
 	for _, ch := range u.known {
-		u.waits = append(u.waits, &wait{Charter: ch})
+		u.waits = append(u.waits, &wait{charter: ch})
 	}
 	u.Note(env.Self.Key, &wire.Order{Order: order, Uptake: new(wire.Uptake)})
 	u.told = len(u.waits)
@@ -54,9 +54,9 @@ func (u *Uptake) Note(node chain.PublicKey, m *wire.Order) {
 	}
 	for _, w := range u.waits {
 		isLater := func(a wire.Awaited) bool {
-			return a.Number > w.Number && !slices.ContainsFunc(u.known, func(ch *chain.Charter) bool { return ch.ID == a.ID })
+			return a.Number > w.charter.Number && !slices.ContainsFunc(u.known, func(ch *chain.Charter) bool { return ch.ID == a.ID })
 		}
-		switch i := w.IndexOf(w.LastKey(node)); {
+		switch i := w.charter.IndexOf(w.charter.LastKey(node)); {
 		case i < 0:
 		case m.Uptake == nil || slices.ContainsFunc(m.Uptake.Awaited, isLater):
 			w.waiting.Add(i)
@@ -64,7 +64,7 @@ func (u *Uptake) Note(node chain.PublicKey, m *wire.Order) {
 			w.holders.Add(i)
 		}
 	}
-	u.waits = slices.DeleteFunc(u.waits, func(w *wait) bool { return w.IsQuorum(w.Power(w.holders)) })
+	u.waits = slices.DeleteFunc(u.waits, func(w *wait) bool { return w.charter.IsQuorum(w.charter.Power(w.holders)) })
 }
 
 // Excuse takes the operator's word that the others have the order, or will not run again without it.
@@ -73,44 +73,43 @@ func (u *Uptake) Excuse() { u.waits = nil }
 // Uptake returns that of the last order.
 func (g *Guard) Uptake() *Uptake { return &g.uptake }
 
-// waits returns none once the era has a commit.
-func (g *Guard) waits() []*wait {
-	if g.claimed >= g.order.Era {
-		return nil
-	}
-	return g.uptake.waits
-}
-
-// orderMessage passes on the signed order, and says what this node still waits for.
-func (g *Guard) orderMessage() *wire.Order {
+// message passes on the signed order, and says what this node still waits for.
+func (u *Uptake) message(order Order) *wire.Order {
 	var awaited []wire.Awaited
-	for _, w := range g.waits() {
-		if !slices.ContainsFunc(g.waits(), func(next *wait) bool { return next.Number > 0 && next.Link().Header.Charter.InForce == w.ID }) {
-			awaited = append(awaited, wire.Awaited{Number: w.Number, ID: w.ID})
+	for _, w := range u.waits {
+		follows := func(next *wait) bool {
+			return next.charter.Number > 0 && next.charter.Link().Header.Charter.InForce == w.charter.ID
+		}
+		if !slices.ContainsFunc(u.waits, follows) {
+			awaited = append(awaited, wire.Awaited{Number: w.charter.Number, ID: w.charter.ID})
 		}
 	}
-	m := g.order.Message()
+	m := order.Message()
 	if len(awaited) <= wire.MaxAwaited {
 		m.Uptake = &wire.Uptake{Awaited: awaited}
 	}
 	return m
 }
 
-// ShowUptake tells the peers when this node waits for fewer charters, since they may count it now.
-func (g *Guard) ShowUptake() {
-	if u := &g.uptake; u.told != len(u.waits) && g.claimed < g.order.Era {
-		u.told = len(u.waits)
-		m := g.orderMessage()
-		for _, p := range g.peers.All() {
-			g.env.Send(m, p.Key)
-		}
+// tell tells the peers when this node waits for fewer charters, since they may count it now.
+func (u *Uptake) tell(g *Guard) {
+	if u.told == len(u.waits) {
+		return
+	}
+	u.told = len(u.waits)
+	m := u.message(g.order)
+	for _, p := range g.peers.All() {
+		g.env.Send(m, p.Key)
 	}
 }
 
 // Unreached names the validators that may still go on with the given-up blocks. While there are any, the era does not begin.
 func (g *Guard) Unreached() (names []string) {
-	for _, w := range g.waits() {
-		for i, v := range w.Validators {
+	if g.claimed >= g.order.Era {
+		return nil
+	}
+	for _, w := range g.uptake.waits {
+		for i, v := range w.charter.Validators {
 			if w.holders.Has(i) {
 				continue
 			} else if w.waiting.Has(i) {

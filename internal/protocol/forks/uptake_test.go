@@ -49,7 +49,7 @@ func TestAPeerHoldsTheOrderOnlyOnceItAwaitsNoUnknownCharter(t *testing.T) {
 	}
 
 	hears(2, wire.Awaited{Number: 2, ID: chain.Hash{2}}) // This one can follow only the first.
-	g.ShowUptake()
+	g.ShowInTurn()
 	if g.Unreached() != nil {
 		mustHaveTold(wire.Awaited{Number: 1, ID: first.ID})
 	} else {
@@ -57,7 +57,7 @@ func TestAPeerHoldsTheOrderOnlyOnceItAwaitsNoUnknownCharter(t *testing.T) {
 	}
 
 	hears(2)
-	g.ShowUptake()
+	g.ShowInTurn()
 	if mustHaveTold(); g.Unreached() != nil {
 		t.Errorf("one peer of four holds it up: it waits for %q", g.Unreached())
 	}
