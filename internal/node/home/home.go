@@ -63,6 +63,8 @@ type Home struct {
 	Genesis *chain.Genesis
 	Key     chain.PrivateKey
 	Ticket  *chain.Ticket // nil for a validator
+
+	ownKey *chain.PrivateKey // by which it goes if no charter names it; nil until it has been read
 }
 
 // Dir is the path of a home.
@@ -143,7 +145,8 @@ func Load(dir Dir) (*Home, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	h.Key = h.NetworkKeyUnder(h.Charter())
+	h.ownKey = new(h.Key)
+	h.chooseKey()
 	if err := h.readTicket(); err != nil {
 		return nil, err
 	}

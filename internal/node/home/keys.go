@@ -89,6 +89,14 @@ func (h *Home) NetworkKeyUnder(charter *chain.Charter) chain.PrivateKey {
 	return h.Key
 }
 
+// chooseKey must follow each order, which can void the key that the node has gone by.
+func (h *Home) chooseKey() {
+	if h.ownKey != nil {
+		h.Key = *h.ownKey
+		h.Key = h.NetworkKeyUnder(h.Charter())
+	}
+}
+
 func (h *Home) memberKeyUnder(charter *chain.Charter) (_ chain.PrivateKey, found bool) {
 	var tried chain.PublicKey
 	for number := charter.Number + 1; number > 0; number-- {

@@ -100,6 +100,7 @@ func (h *Home) ObeyLastOrder() (forks.Order, error) {
 	order, err := h.lastOrder()
 	if err == nil {
 		order.Impose(h.Genesis)
+		h.chooseKey()
 	}
 	if !h.Config.Fork.IsOrder() {
 		order.SettledThrough = h.Config.Fork.SettledThrough

@@ -69,3 +69,28 @@ func TestASecondOrderRevivesNoVoidCharterAndItsLinkIsNotLost(t *testing.T) {
 		}
 	}
 }
+
+func TestANewcomerGoesBackToItsOwnKeyWhenAnOrderReachesIt(t *testing.T) {
+	h, n, own := newHome(t, "f000"), chaintest.New(2), chaintest.Key("f000")
+	succeed(t, os.Remove(h.Dir.Path(home.KeyFile)))
+	succeed(t, home.WriteKey(h.Dir.Path(home.KeyFile), own))
+	kept := n.Block(n.Anchor(), "")
+	blocks, joined := n.Amend(kept.Header().Anchor(), chaintest.ReplaceAll("f000"))
+	network, err := h.Dir.AddKey(home.Network)
+	succeed(t, err)
+	voting, tip := chaintest.Key("voting"), blocks[len(blocks)-1].Header().Anchor()
+	rotation := joined.SignRotation(own, joined.SignReadiness("f000", network, voting, tip))
+	joined.Announce(tip, &chain.Change{Announces: true, Rotations: []chain.Rotation{rotation}}, voting)
+	h.Genesis = n.Genesis
+	keepCharters(t, h)
+	running, err := home.Load(h.Dir)
+	if succeed(t, err); running.Key.Public() != network.Public() {
+		t.Fatal("it has not rotated")
+	}
+
+	giveOrder(t, h.Dir, n, 2, kept)
+	_, err = running.ObeyLastOrder()
+	if succeed(t, err); running.NetworkKeyUnder(running.Charter()).Public() != own.Public() {
+		t.Error("it keeps the void key")
+	}
+}
