@@ -33,7 +33,7 @@ That overlooked manifests of expired pieces ([bug 554](bugs/a-manifest-of-expire
 ## What was left out, and wrong guesses
 
 - **Decoding a Submit as it arrives,** as Nitro's hex is. An encoder that sorts its keys sends `data` before `namespace`, and the pack needs them the other way round. So the body is held, and the node charges its sender for it while it arrives.
-- **Celestia's share commitment.** It would add its Merkle libraries to the node, and a writer could still post a pack with a false one. The writer's is kept as a label.
+- **Celestia's share commitment.** It would add its Merkle libraries to the node, and a writer could still post a pack with a false one. The writer's is kept as a label. `blob.Get` has since come to compute it, to choose among blobs with one label ([bug 7263](bugs/celestias-get-served-another-writers-blob.md)).
 - **The height inside `header`.** The shim sent a number. ev-node v1.0.0-rc.5 wants a string there and v1.2.3 a number, and neither uses it.
 - **Waiting for the next block,** as reads by height do. ev-node learns that it has caught up only from `given height is from the future`, so that comes at once.
 - **ev-node's own client in CI.** Its module could not be had as a dependency, so the test uses `go-jsonrpc`, on which that client is built.

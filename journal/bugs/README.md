@@ -846,7 +846,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7148](a-deep-rollback-held-a-proxys-posts-up.md) | A deep rollback held a proxy's posts up | fixed |
 | [7149](a-damaged-charter-in-an-archive-was-mended-only-by-a-restart.md) | A damaged charter in an archive was mended only by a restart | fixed |
 | [7262](a-short-pointer-could-not-be-restored.md) | A short pointer could not be restored | fixed |
-| [7263](celestias-get-served-another-writers-blob.md) | Celestia's `blob.Get` served another writer's blob | open |
 | [7264](get-would-print-a-newer-manifest.md) | `barge get` would print a newer manifest as the data | fixed |
 | [7265](one-node-of-several-chose-the-chain.md) | Without a genesis, one node of several chose the chain | fixed |
 | [7038](a-client-that-missed-two-orders-never-learned-the-new-operator.md) | A client that missed two orders never learned the new operator | fixed |
@@ -857,6 +856,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7421](objects-that-hung-held-up-every-reader-of-a-proxy.md) | Objects that hung held up every reader of a proxy | fixed |
 | [7420](a-receipt-was-slow-with-one-of-two-nodes-dead.md) | A receipt was slow with one of two nodes dead | fixed |
 | [7111](a-liar-passes-off-a-recent-receipt-while-half-of-the-nodes-are-silent.md) | A liar passes off a recent receipt while half of the nodes are silent | open |
+| [7263](celestias-get-served-another-writers-blob.md) | Celestia's `blob.Get` served another writer's blob | partly fixed |
 | [7340](a-node-that-had-jumped-lacked-a-registry-after-a-rollback.md) | A node that had jumped lacked its tip's registry after a rollback | fixed |
 | [7400](an-empty-last-block-hid-another-volumes-index.md) | An empty last block hid that the index was not that of the volume | fixed |
 | [7401](a-new-index-of-the-same-blobs-passed-for-the-volumes.md) | A new index of the same blobs passed for that of the volume | fixed |

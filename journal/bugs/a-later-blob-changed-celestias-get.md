@@ -11,4 +11,4 @@
 
 **Fix.** That attempt is undone. The first blob wins again.
 
-**Cost.** Bug 7263 is open.
+**Cost.** Bug 7263 was open again until its own fix.

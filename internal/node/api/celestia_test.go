@@ -299,9 +299,45 @@ func TestNoLaterBlobChangesWhatACommitmentMeans(t *testing.T) {
 }
 
 func TestAnotherWritersBlobIsNotServedUnderMyCommitment(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, mine, earlier := n.Add(), celestiaBlobOf(1, 10), celestiaBlobOf(1, 20)
+		if got := getAmong(t, node, chain.Sum(mine.Data), earlier, mine); !reflect.DeepEqual(got, mine.Data) {
+			t.Errorf("it gives %d other bytes", len(got))
+		}
+
+		for _, isPreimage := range []bool{false, true} {
+			mine = celestiaBlobOf(1, 10)
+			share := append(slices.Concat(mine.Namespace, []byte{1, 0, 0, 0, 10}, mine.Data), make([]byte, 468)...)
+			leaf := chain.Sum(slices.Concat([]byte{0}, mine.Namespace, share))
+			top := slices.Concat([]byte{0}, mine.Namespace, mine.Namespace, leaf[:])
+			if isPreimage {
+				earlier.Data = top
+			}
+			if got := getAmong(t, node, chain.Sum(top), earlier, mine); !reflect.DeepEqual(got, mine.Data) {
+				t.Errorf("under Celestia's commitment it gives %d other bytes", len(got))
+			}
+		}
+	})
+}
+
+func TestGetFindsTheTrueBlobAmongThoseOfOneSubmit(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, blobs := n.Add(), []celestiaBlob{celestiaBlobOf(1, 10), celestiaBlobOf(2, 10), celestiaBlobOf(1, 2*chain.MaxBlobSize), celestiaBlobOf(1, 10)}
+		sum := chain.Sum(blobs[2].Data)
+		for i := range blobs {
+			blobs[i].Commitment = sum[:]
+		}
+		got, err := celestia[celestiaBlob](node, "blob.Get", must(submit(node, blobs...)), blobs[2].Namespace, sum[:])
+		if err != nil || !reflect.DeepEqual(got.Data, blobs[2].Data) {
+			t.Errorf("it gives %d other bytes: %v", len(got.Data), err)
+		}
+	})
+}
+
+func TestAnotherWritersBlobIsNotServedUnderTheSHA256OfAMerkleNodesSize(t *testing.T) {
 	bug := known.Open(t, 7263, "other bytes")
 	run(t, func(t *testing.T, n *apitest.Network) {
-		mine, earlier := celestiaBlobOf(1, 10), celestiaBlobOf(1, 20)
+		mine, earlier := celestiaBlobOf(1, 65), celestiaBlobOf(1, 20)
 		if got := getAmong(t, n.Add(), chain.Sum(mine.Data), earlier, mine); !reflect.DeepEqual(got, mine.Data) {
 			bug.Errorf("it gives %d other bytes", len(got))
 		}

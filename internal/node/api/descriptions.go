@@ -107,7 +107,7 @@ Send one call in each request. A refusal is a JSON-RPC error whose data is the u
 
 	"celestia": `blob.Submit packs its blobs into one post of up to 16 MiB, with 66 bytes for each, ignores its options, and returns the height. The same blobs get the same height for an hour.
 blob.GetAll returns the blobs of every Submit with that height, or null. It ignores other posts, and any payload with a piece that is over two hours, or half the retention, older than its manifest.
-blob.Get returns the first with a commitment, which is the one that its writer sent, or else its SHA-256.
+A blob's commitment is the one that its writer sent, or else its SHA-256. Of several with one commitment, blob.Get returns the first for which it is true, and else the first.
 header.GetByHeight, header.NetworkHead and header.LocalHead give Barge's height, chain id and time.
 
 A node that is not live refuses every read. Errors are as for Nitro.`,

@@ -55,7 +55,7 @@ func finish(pack []byte) []byte {
 
 // sink is given the blobs of packs. Write gets the data of those for which open has returned true.
 type sink interface {
-	open(label) bool
+	open(l label, size int) bool
 	Write(data []byte) (int, error)
 	close()
 }
@@ -131,6 +131,6 @@ func (u *unpacker) takeHead(p []byte) (int, error) {
 	if size == 0 || int64(size) > int64(u.left) || l.ShareVersion > 1 {
 		return n, errEndOfPack
 	}
-	u.data, u.wanted = int(size), u.to.open(l)
+	u.data, u.wanted = int(size), u.to.open(l, int(size))
 	return n, nil
 }

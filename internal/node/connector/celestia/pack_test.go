@@ -8,7 +8,7 @@ import (
 
 type collector struct{ blobs []blob }
 
-func (c *collector) open(l label) bool {
+func (c *collector) open(l label, _ int) bool {
 	c.blobs = append(c.blobs, blob{label: label{bytes.Clone(l.Namespace), l.ShareVersion, bytes.Clone(l.Commitment), bytes.Clone(l.Signer)}})
 	return true
 }

@@ -211,14 +211,27 @@ func (e *exchange) get(call connector.RPCCall) error {
 	if err != nil {
 		return err
 	}
-	out := &blobWriter{Stream: e.Stream()}
-	out.wants = func(l label) bool {
-		return out.count == 0 && bytes.Equal(l.Namespace, ns) && bytes.Equal(l.Commitment, commitment)
+	// It holds no data, so it reads the chosen blob's frame once more.
+	c, at, passed := &claimants{namespace: ns, commitment: commitment}, 0, 0
+	for i := 0; i < len(frames) && c.best < byCelestia; i++ {
+		before := c.seen
+		if err := e.unpack(frames[i:i+1], c); err != nil {
+			return err
+		} else if c.chosen > before {
+			at, passed = i, before
+		}
 	}
-	if err = e.unpack(frames, out); err == nil && out.count == 0 {
-		err = errNoSuchBlob
+	if c.best == absent {
+		return errNoSuchBlob
 	}
-	return out.End(err)
+	out := &blobWriter{Stream: e.Stream(), wants: func(l label) bool {
+		if !c.claims(l) {
+			return false
+		}
+		passed++
+		return passed == c.chosen
+	}}
+	return out.End(e.unpack(frames[at:at+1], out))
 }
 
 func (e *exchange) unpack(frames []connector.Frame, to sink) error {
@@ -238,7 +251,7 @@ type blobWriter struct {
 	count  int
 }
 
-func (w *blobWriter) open(l label) bool {
+func (w *blobWriter) open(l label, _ int) bool {
 	if !w.wants(l) {
 		return false
 	}
