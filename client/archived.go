@@ -83,8 +83,9 @@ func (n Node) claimedHeight(ctx context.Context, ns chain.Namespace, commitment 
 }
 
 // CheckCommitted returns nil once a node has proved that a namespace has had a blob, even one that has expired, and [ErrNotFound] if most deny it.
+// Every node knows that for good, so they are counted with or without the further archives.
 func (c *Client) CheckCommitted(ctx context.Context, ns chain.Namespace, commitment chain.Hash) error {
-	_, err := ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (uint64, error) {
+	_, err := ask(context.WithValue(ctx, entriesDenyKey{}, true), c, c.readTimeout(), func(ctx context.Context, n Node) (uint64, error) {
 		height, err := n.claimedHeight(ctx, ns, commitment)
 		if err != nil {
 			return 0, err

@@ -42,6 +42,9 @@ type beganKey struct{}
 // splitsKey is in the context of a batch whose sender splits it if it is too large, and so need wait for no node with a larger share.
 type splitsKey struct{}
 
+// entriesDenyKey is in the context of a read for which most of [Config.Nodes] can say "not found", if the further archives fail.
+type entriesDenyKey struct{}
+
 // lackKey has the place, in an attempt's context, for what it awaits of all nodes. The call may end first, and should then say so.
 type lackKey struct{}
 
@@ -213,6 +216,11 @@ func (c *call) verdict(ctx context.Context) error {
 		}
 	}
 	err := verdict(failures)
+	if ctx.Value(entriesDenyKey{}) != nil && !slices.Contains(failures, nil) {
+		if denial := verdict(failures[:c.client.entries]); errors.Is(denial, ErrNotFound) {
+			return denial
+		}
+	}
 	if c.isAboutToken(ctx, err) {
 		return c.unlessAnotherMayTake(err)
 	}

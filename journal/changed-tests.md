@@ -371,4 +371,6 @@ Since bug 7400 `blobs/` has one more file, `run`, which holds nothing of any blo
 
 As marked, `TestAnUnsignedOrderCanStillBeHadAfterTheNext` looked for the order in the status. It now takes the node's copy, and wants a verifier to accept a kept block with it.
 
+`TestANewerCheckpointHidesNoArchivedBatch` removes the file that vouches for stored blocks, and wants a refusal. Since bug 7622 there are two such files, and it removes both.
+
 As marked, `TestAPosterWithoutTheScopeGetsNoCertificateBelowItsFirstHeight` gave a contract the first height 100 on a chain with no order and no charter, where it can only be 1. `TestAPosterWithoutTheScopeGetsNoCertificateAfterARollback` replaces it, with an order, and wants the store refused. `TestABatchFromBeforeAMoveIsNotDeniedInADispute` wanted only no claim of 0, and now wants each exact answer.

@@ -153,6 +153,7 @@ func TestANewerCheckpointHidesNoArchivedBatch(t *testing.T) {
 		check(t, w.nitroAt(p).recover(certificate).has(batchAsRead))
 
 		must(0, os.Remove(checkpoint+".a.tip")) // The store alone could have forged the block with the retired keys.
+		must(0, os.Remove(checkpoint+".a.tips"))
 		check(t, w.nitroAt(w.restartAlone(p, withOnlyTheGenesis, shared)).recover(certificate).has("a quorum's word"))
 	})
 }

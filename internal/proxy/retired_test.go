@@ -6,12 +6,17 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
 func (p *running) getAll(height int) answer {
@@ -60,4 +65,60 @@ func TestRetiredKeysCannotHideABlobFromTheProxy(t *testing.T) {
 			t.Errorf("it believes that the block is empty: %v", a)
 		}
 	})
+}
+
+// restoreAcrossACharter leaves the store as it was when a proxy stopped, and the checkpoint as it is after a later charter. It returns the store's last height.
+func (w *world) restoreAcrossACharter(checkpoint func(*Config)) uint64 {
+	p := w.start(withOnlyTheGenesis, checkpoint)
+	time.Sleep(100 * time.Second)
+	p.stop()
+	last, backup := p.archives["a"].Report().Through, w.disk.CrashClone(vfs.CrashCloneCfg{})
+	p = w.start(withOnlyTheGenesis, checkpoint)
+	w.Amend(func(m *chain.Motion) { m.MaxBlobs++ })
+	time.Sleep(20 * time.Second)
+	p.stop()
+	w.disk, w.store = backup, &faultyStore{Store: must(objects.OpenFolder(backup, "archive"))}
+	return last
+}
+
+func withACheckpoint(t *testing.T) func(*Config) {
+	file := filepath.Join(t.TempDir(), "checkpoint")
+	return func(c *Config) { c.Client.Checkpoint = file }
+}
+
+func TestAnArchiveFromBeforeACharterServesItsHeightsWithEveryNodeDown(t *testing.T) {
+	checkpoint := withACheckpoint(t)
+	run(t, func(w *world) {
+		last := w.restoreAcrossACharter(checkpoint)
+		w.fail(dead, 0, 1, 2)
+		p := w.start(withOnlyTheGenesis, checkpoint)
+		for _, height := range []uint64{2, last - 64} {
+			check(t, p.getAll(int(height)).has(`"result"`))
+		}
+	})
+}
+
+func TestAnArchiveFromBeforeACharterServesItsLastHeightWithEveryNodeDown(t *testing.T) {
+	bug, checkpoint := known.Open(t, 7622, "it is withheld"), withACheckpoint(t)
+	run(t, func(w *world) {
+		last := w.restoreAcrossACharter(checkpoint)
+		w.fail(dead, 0, 1, 2)
+		if err := w.start(withOnlyTheGenesis, checkpoint).getAll(int(last)).has(`"result"`); err != nil {
+			bug.Errorf("it is withheld: %v", err)
+		}
+	})
+}
+
+func TestAnArchiveFromBeforeACharterServesItsLastHeightInAStall(t *testing.T) {
+	checkpoint := withACheckpoint(t)
+	run(t, func(w *world) {
+		last := w.restoreAcrossACharter(checkpoint)
+		w.Halt(time.Hour)
+		for i := range w.links {
+			w.links[i].node.Load().Stall()
+		}
+		p := w.start(withOnlyTheGenesis, checkpoint)
+		time.Sleep(time.Minute)
+		check(t, p.getAll(int(last)).has(`"result"`))
+	}, longWindow)
 }

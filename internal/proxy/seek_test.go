@@ -9,6 +9,7 @@ import (
 
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/connector/nitro"
 )
 
@@ -154,4 +155,52 @@ func TestNitroGetsNoPointerFromAnArchiveThatLostTheDeclaration(t *testing.T) {
 		damages["removed"](w, w.keyOf(frame{data: []byte(nitro.Declaration)}))
 		p.want(200, "Store the batch again", p.storeWithoutAScope())
 	}, chaintest.WithBLSKeys, longWindow)
+}
+
+func withAnArchiveNode(c *Config) {
+	c.Client.Nodes, c.Client.Archives = c.Client.Nodes[:1], c.Client.Nodes[1:2]
+}
+
+// startWithAGap starts a proxy whose archive cannot rule the declaration out.
+func (w *world) startWithAGap(adjust func(*Config)) *running {
+	must(w.links[0].node.Load().Post(w.t.Context(), "a", []byte("It leaves a gap.")))
+	w.prune()
+	return w.start(adjust)
+}
+
+func TestNitroGetsItsPointerWhileAnArchiveNodeIsDown(t *testing.T) {
+	for name, down := range map[string]fault{"dead": dead, "frozen": frozen} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(w *world) {
+				w.fail(down, 1)
+				p := w.startWithAGap(withAnArchiveNode)
+				p.want(200, aPointer, p.storeWithoutAScope())
+			}, chaintest.WithBLSKeys)
+		})
+	}
+}
+
+func TestASlowArchiveNodeRefutesADenialOfTheDeclaration(t *testing.T) {
+	run(t, func(w *world) {
+		declare(w)
+		w.fail(atLookups(refusing(client.ErrNotFound)), 0)
+		w.fail(atLookups(func(_ *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			time.Sleep(2 * time.Second)
+			return honest()
+		}), 1)
+		p := w.startWithAGap(withAnArchiveNode)
+		p.want(200, `"error"`, p.storeWithoutAScope())
+		p.want(200, anAttestedCertificate, p.storeWithoutAScope())
+	}, chaintest.WithBLSKeys)
+}
+
+func TestNitroGetsItsFirstPointerWhileOneOfTwoNodesIsDown(t *testing.T) {
+	bug := known.Open(t, 7620, "Too few nodes")
+	run(t, func(w *world) {
+		w.fail(dead, 1)
+		p := w.startWithAGap(func(c *Config) { c.Client.Nodes = c.Client.Nodes[:2] })
+		if a := p.storeWithoutAScope(); a.has(aPointer) != nil {
+			bug.Errorf("it is refused: %s", a.body)
+		}
+	}, chaintest.WithBLSKeys)
 }

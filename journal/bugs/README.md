@@ -876,6 +876,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7501](a-made-up-order-stops-reads-in-an-outage.md) | A made-up order stops reads in an outage | partly fixed |
 | [7700](a-failed-fetch-of-charters-left-a-replaced-order-in-force.md) | A failed fetch of charters left a replaced order in force | fixed |
 | [7503](a-made-up-order-slowed-new-clients.md) | A made-up order slowed new clients | fixed |
+| [7620](nitro-stores-waited-for-a-dead-archive-node.md) | Nitro stores waited for a dead archive node | partly fixed |
+| [7622](a-restored-archive-withheld-its-heights-after-a-charter.md) | A restored archive withheld its heights after a charter | partly fixed |
 | [7502](the-nearest-node-chose-the-chain.md) | Without a genesis, the nearest node chose the chain | fixed |
 | [7504](readers-starve-after-a-slow-bucket-has-hung.md) | Readers starve after a slow bucket has hung | open |
 | [7520](a-poster-without-the-scope-posts-below-its-first-height.md) | A poster without the scope posts below its first height | fixed |

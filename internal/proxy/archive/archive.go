@@ -162,12 +162,15 @@ func (a *Archive) Proves(ctx context.Context, block Block) bool {
 	}
 	stored := func(want chain.Ancestor) *chain.Header {
 		blocks, _ := a.unresolved(ctx, want.Height) // The nodes have it too.
+		if len(blocks) == 0 && a.client.Era() == a.snapshot().Era && want.Height > a.snapshot().Through {
+			blocks, _ = a.Unvouched(ctx, want.Height)
+		}
 		if i := slices.IndexFunc(blocks, func(b Block) bool { return b.Hash() == want.Hash }); i >= 0 {
 			return blocks[i].Header()
 		}
 		return nil
 	}
-	return a.client.IsProvedBy(block.Certified, stored) || a.client.Doubt(block.Certified) == nil && a.tip.leadsTo(ctx, block, a.client.Era(), stored)
+	return a.client.IsProvedBy(block.Certified, stored) || a.client.Doubt(block.Certified) == nil && a.tip.leadsTo(ctx, block, a.client.Era(), a.snapshot().Through, stored)
 }
 
 // keptAmong tries each block, since both branches of a fork have one era, and an order can go back to an earlier era's.

@@ -180,7 +180,7 @@ func (f filler) save(ctx context.Context, b *batch, era chain.Era, from source) 
 	if err := f.saveBlocks(ctx, blocks, from); err != nil {
 		return err
 	} else if from.open != nil {
-		f.tip.save(f.root, blocks[len(blocks)-1])
+		f.tip.save(f.root, blocks)
 	} else if from.aside != nil {
 		for _, r := range b.complete(len(blocks)) {
 			*from.aside = from.aside.with(r)

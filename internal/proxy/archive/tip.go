@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"os"
 	"sync/atomic"
@@ -11,8 +12,16 @@ import (
 
 // The checkpoint may know of a charter that has retired the keys of all stored blocks, and the store alone could have forged those.
 // So a file beside the checkpoint, which is trusted as that is, names the last block that this proxy has seen on the chain and stored.
+// A second file names earlier ones, for a store that has since lost its last blocks or been restored from a backup.
 
-// tip is that file.
+const (
+	// trailStride is how many heights share a place in the second file. It has the last of them that was stored.
+	trailStride = 64
+	// trailBytes is the size of a place, which thus lies within one sector: era u64 | height u64 | hash 32 | zeros
+	trailBytes = 64
+)
+
+// tip is those files.
 type tip struct {
 	path  string // empty if there is no checkpoint
 	block atomic.Pointer[vouched]
@@ -33,28 +42,74 @@ func (a *Archive) KeepTipIn(path string) {
 	a.tip.path = path
 }
 
-// save is not durable, and may fail. Without the file the nodes are asked.
-func (t *tip) save(root string, block Block) {
-	v := &vouched{root, block.Certificate().Era, chain.Ancestor{Height: block.Header().Height, Hash: block.Hash()}}
-	t.block.Store(v)
-	if data, err := json.Marshal(v); t.path != "" && err == nil && os.WriteFile(t.path+".new", data, 0o644) == nil {
+func (t *tip) trailPath() string { return t.path + "s" }
+
+func vouchedFor(root string, block Block) *vouched {
+	return &vouched{root, block.Certificate().Era, chain.Ancestor{Height: block.Header().Height, Hash: block.Hash()}}
+}
+
+// save takes blocks in order. It is not durable, and may fail. Without the files the nodes are asked.
+func (t *tip) save(root string, blocks []Block) {
+	v := vouchedFor(root, blocks[len(blocks)-1])
+	if t.block.Store(v); t.path == "" {
+		return
+	}
+	if data, err := json.Marshal(v); err == nil && os.WriteFile(t.path+".new", data, 0o644) == nil {
 		_ = os.Rename(t.path+".new", t.path)
+	}
+	trail, err := os.OpenFile(t.trailPath(), os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return
+	}
+	defer trail.Close()
+	for i, block := range blocks {
+		if v := vouchedFor(root, block); i == len(blocks)-1 || (v.Height+1)%trailStride == 0 {
+			var place [trailBytes]byte
+			binary.BigEndian.PutUint64(place[:], uint64(v.Era))
+			binary.BigEndian.PutUint64(place[8:], v.Height)
+			copy(place[16:], v.Hash[:])
+			_, _ = trail.WriteAt(place[:], int64(v.Height/trailStride*trailBytes))
+		}
 	}
 }
 
-// leadsTo reports whether stored headers lead from the tip to a block, and no order is known to have come since.
-func (t *tip) leadsTo(ctx context.Context, block Block, era chain.Era, stored func(chain.Ancestor) *chain.Header) bool {
-	v := t.block.Load()
-	if v == nil || v.Era < era {
-		return false
+// trailAt returns the block in a height's place, or nil.
+func (t *tip) trailAt(height uint64) *vouched {
+	if t.path == "" {
+		return nil
 	}
-	at, height := v.Ancestor, block.Header().Height
-	for at.Height > height && ctx.Err() == nil {
-		h := stored(at)
-		if h == nil {
+	trail, err := os.Open(t.trailPath())
+	if err != nil {
+		return nil
+	}
+	defer trail.Close()
+	var place [trailBytes]byte
+	if _, err := trail.ReadAt(place[:], int64(height/trailStride*trailBytes)); err != nil {
+		return nil
+	}
+	return &vouched{Era: chain.Era(binary.BigEndian.Uint64(place[:])), Ancestor: chain.Ancestor{Height: binary.BigEndian.Uint64(place[8:]), Hash: chain.Hash(place[16:])}}
+}
+
+// leadsTo reports whether stored headers lead to a block from one that the files name, and no order is known to have come since.
+// The store ends at some height. The place just below that serves the blocks which were stored late, to fill a gap.
+func (t *tip) leadsTo(ctx context.Context, block Block, era chain.Era, end uint64, stored func(chain.Ancestor) *chain.Header) bool {
+	height, last := block.Header().Height, t.block.Load()
+	if last != nil { // The client may not know of an unsigned order.
+		era = max(era, last.Era)
+	}
+	leads := func(v *vouched) bool {
+		if v == nil || v.Era < era {
 			return false
 		}
-		at = (*chain.Brief)(h).Toward(height)
+		at := v.Ancestor
+		for at.Height > height && ctx.Err() == nil {
+			h := stored(at)
+			if h == nil {
+				return false
+			}
+			at = (*chain.Brief)(h).Toward(height)
+		}
+		return at.Hash == block.Hash()
 	}
-	return at.Hash == block.Hash()
+	return leads(last) || leads(t.trailAt(height)) || leads(t.trailAt(end-min(end, trailStride)))
 }
