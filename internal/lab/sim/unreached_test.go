@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/audit"
 )
@@ -110,6 +111,33 @@ func TestTheOperatorIsAskedAboutAVoidCharterOnce(t *testing.T) {
 
 		u.giveUpAbove(u.height())
 		restart(u.founders...)
+		u.expectBlocks()
+	})
+}
+
+func TestAnUnsignedOrderWaitsForALaterCharterToo(t *testing.T) {
+	t.Parallel()
+	install := func(u undoing, othersStopped bool) {
+		u.last.Signature, u.last.OthersStopped = chain.Signature{}, othersStopped
+		for _, n := range u.founders {
+			n.order = u.last
+		}
+	}
+	stageUndoing(t, reforming(1, "one replaced", 1), beforeTheAnnouncement, func(u undoing) {
+		install(u, false)
+		u.expectBlocks()
+	})
+	stageUndoing(t, reforming(1, "all replaced", 2), beforeTheAnnouncement, func(u undoing) {
+		install(u, false)
+		u.expectAWait("--others-stopped", u.founders...)
+		for _, n := range u.newcomers {
+			n.left = true
+			n.process.kill(time.Hour)
+		}
+		for _, n := range u.founders {
+			n.process.kill(time.Second)
+		}
+		install(u, true)
 		u.expectBlocks()
 	})
 }

@@ -83,11 +83,11 @@ func (d *decoder) standing(m *pb.Standing) *Standing {
 }
 
 func encodeUptake(m *Uptake) *pb.Uptake {
-	return &pb.Uptake{Awaited: each(m.Awaited, func(a Awaited) *pb.Awaited { return &pb.Awaited{Number: a.Number, Id: a.ID[:]} })}
+	return &pb.Uptake{Of: m.Of[:], Awaited: each(m.Awaited, func(a Awaited) *pb.Awaited { return &pb.Awaited{Number: a.Number, Id: a.ID[:]} })}
 }
 
 func (d *decoder) uptake(m *pb.Uptake) *Uptake {
-	return &Uptake{list(d, m.Awaited, 0, MaxAwaited, func(a *pb.Awaited) Awaited { return Awaited{a.Number, d.hash(a.Id)} })}
+	return &Uptake{list(d, m.Awaited, 0, MaxAwaited, func(a *pb.Awaited) Awaited { return Awaited{a.Number, d.hash(a.Id)} }), d.hash(m.Of)}
 }
 
 func (d *decoder) link(data []byte) chain.Link { return parse(d, data, "link", chain.DecodeLink) }

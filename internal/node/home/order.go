@@ -15,10 +15,11 @@ import (
 // orderFile is the content of an [OrderFile].
 type orderFile struct {
 	chain.Order
-	Drafted   chain.Time    `json:"drafted_at,omitzero"`
-	Block     *client.Block `json:"block,omitempty"`
-	Links     [][]byte      `json:"links,omitempty"` // of the charters that the block names, so that the genesis suffices to check it
-	Ancestors []chain.Hash  `json:"ancestors,omitempty"`
+	Drafted       chain.Time    `json:"drafted_at,omitzero"`
+	OthersStopped bool          `json:"others_stopped,omitzero"`
+	Block         *client.Block `json:"block,omitempty"`
+	Links         [][]byte      `json:"links,omitempty"` // of the charters that the block names, so that the genesis suffices to check it
+	Ancestors     []chain.Hash  `json:"ancestors,omitempty"`
 
 	path string
 }
@@ -29,7 +30,7 @@ func EncodeOrder(g *chain.Genesis, o forks.Order) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := orderFile{Order: o.Order, Drafted: o.Drafted, Ancestors: o.Ancestors}
+	file := orderFile{Order: o.Order, Drafted: o.Drafted, OthersStopped: o.OthersStopped, Ancestors: o.Ancestors}
 	if !o.Chosen.IsZero() {
 		file.Block = new(client.NewBlock(branch, o.Chosen.Proof()))
 	}
@@ -68,7 +69,7 @@ func (f orderFile) refuse(why error) error {
 }
 
 func (f orderFile) check(g *chain.Genesis) (_ forks.Order, err error) {
-	o := forks.Order{Order: f.Order, Drafted: f.Drafted, Ancestors: f.Ancestors}
+	o := forks.Order{Order: f.Order, Drafted: f.Drafted, OthersStopped: f.OthersStopped && !f.IsSigned(), Ancestors: f.Ancestors}
 	for _, data := range f.Links {
 		if link, err := chain.DecodeLink(data); err == nil {
 			_ = g.Remember(link) // If the block needs it, that is refused.

@@ -39,7 +39,7 @@ type Guard struct {
 func NewGuard(env *host.Env, table *peers.Table, order Order) *Guard {
 	g := &Guard{
 		env: env, peers: table, watch: &watch{ledger: storeLedger{env.Store}, era: order.Era, settled: order.SettledThrough}, order: order, believed: order.Era,
-		showAt: env.Now().Add(timing.ShowCommitEvery), uptake: newUptake(env, order.Order),
+		showAt: env.Now().Add(timing.ShowCommitEvery), uptake: newUptake(env, order),
 	}
 	if !env.IsAtLaunch() { // There is then no block to hear of.
 		g.gate = newGate(env.Now())
@@ -265,7 +265,7 @@ func (g *Guard) check(err error) bool {
 
 // Greet begins a session. The order comes first, since a peer needs it to judge the commit.
 func (g *Guard) Greet(p *peers.Peer) {
-	if g.order.IsSigned() {
+	if g.order.IsSigned() || g.claimed < g.order.Era {
 		g.env.Send(g.uptake.message(g.order), p.Key)
 	}
 	g.Show(p)

@@ -17,6 +17,8 @@ type Order struct {
 	Ancestors []chain.Hash
 	// Drafted is when the kept block was read from a store. It is zero in an order that is in force already, as one from a peer is.
 	Drafted chain.Time
+	// OthersStopped is the operator's word, in the file of an unsigned order, that no validator of a charter which it undoes runs without it.
+	OthersStopped bool
 	// SettledThrough is the highest height of a branch that was abandoned before there were eras. It needs no order.
 	SettledThrough uint64
 }

@@ -1,6 +1,7 @@
 package forks
 
 import (
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -18,9 +19,10 @@ import (
 // does not count while it waits for a later charter that this node never saw. By induction the era then waits for all that have begun.
 // A liar can only keep itself from being counted, as it can by silence.
 //
-// An unsigned order waits for no peer: no peer shows it, and no key may be left for the operator's word.
+// An unsigned order is shown by its hash. No key may be left for the operator's word, so its file can have that: [Order.OthersStopped].
 type Uptake struct {
 	order     chain.Order
+	hash      chain.Hash
 	signsFrom time.Time // when the waiting time ends, which every order has
 	known     []*chain.Charter
 	waits     []*wait // for those in which the order's holders are no quorum yet
@@ -34,22 +36,22 @@ type wait struct {
 	waiting chain.Set // that may wait for a later charter, unless they are holders by now
 }
 
-func newUptake(env *host.Env, order chain.Order) Uptake {
-	u := Uptake{order: order, signsFrom: env.Now().Add(timing.OrderWait)}
-	if order.IsSigned() {
-		u.known = env.Charter.Outrunning(order)
+func newUptake(env *host.Env, order Order) Uptake {
+	u := Uptake{order: order.Order, hash: sha256.Sum256(order.Append(nil)), signsFrom: env.Now().Add(timing.OrderWait)}
+	if order.Era > 0 && !order.OthersStopped {
+		u.known = env.Charter.Outrunning(order.Order)
 	}
 	for _, ch := range u.known {
 		u.waits = append(u.waits, &wait{charter: ch})
 	}
-	u.Note(env.Self.Key, &wire.Order{Order: order, Uptake: new(wire.Uptake)})
+	u.Note(env.Self.Key, &wire.Order{Order: u.order, Uptake: new(wire.Uptake)})
 	u.told = len(u.waits)
 	return u
 }
 
 // Note takes the order that a node goes by.
 func (u *Uptake) Note(node chain.PublicKey, m *wire.Order) {
-	if m.Order != u.order {
+	if m.Order != u.order && (m.Uptake == nil || m.Uptake.Of != u.hash) {
 		return
 	}
 	for _, w := range u.waits {
@@ -70,10 +72,13 @@ func (u *Uptake) Note(node chain.PublicKey, m *wire.Order) {
 // Excuse takes the operator's word that the others have the order, or will not run again without it.
 func (u *Uptake) Excuse() { u.waits = nil }
 
+// IsSigned reports whether the order is.
+func (u *Uptake) IsSigned() bool { return u.order.IsSigned() }
+
 // Uptake returns that of the last order.
 func (g *Guard) Uptake() *Uptake { return &g.uptake }
 
-// message passes on the signed order, and says what this node still waits for.
+// message shows the order, and says what this node still waits for.
 func (u *Uptake) message(order Order) *wire.Order {
 	var awaited []wire.Awaited
 	for _, w := range u.waits {
@@ -84,9 +89,12 @@ func (u *Uptake) message(order Order) *wire.Order {
 			awaited = append(awaited, wire.Awaited{Number: w.charter.Number, ID: w.charter.ID})
 		}
 	}
-	m := order.Message()
+	m := new(wire.Order)
+	if order.IsSigned() {
+		m = order.Message()
+	}
 	if len(awaited) <= wire.MaxAwaited {
-		m.Uptake = &wire.Uptake{Awaited: awaited}
+		m.Uptake = &wire.Uptake{Awaited: awaited, Of: u.hash}
 	}
 	return m
 }

@@ -29,8 +29,12 @@ func (u *unreached) draft() *chain.Resume {
 }
 
 func (u *unreached) reason() string {
+	word := "run barge resume"
+	if !u.guard.Uptake().IsSigned() {
+		word += ", or without the operator's key install the order again, as barge order --in-force --others-stopped writes it"
+	}
 	return "the given-up blocks could go on under a later charter, since the order is not known to have reached " + strings.Join(u.guard.Unreached(), ",") +
-		"; start them, or once every validator of a later charter has order.json or is stopped for good, run barge resume"
+		"; start them, or once every validator of a later charter has order.json or is stopped for good, " + word
 }
 
 // obey takes an order whose signature has been checked, and passes it on once if it is that word.
