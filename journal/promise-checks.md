@@ -231,5 +231,5 @@ These ran beside other work, and by a model that wrote some of the fixes. `homes
 | `99416fbd` | 7115 | expiry, large | `expired`, `keepers`, `recount` | Held |
 
 1. In four of 40,000 checks a follower's status lacked `cannot_commit`. The two that were shown came 7 s into an outage, and one lasted under 0.2 s. That is [bug 7760](bugs/an-old-heartbeat-suspended-a-503.md).
-2. From `recount` on, all six keepers answered 503 for the blocks that none of them had. By reading, that is the fix of bug 3205: a node with blobs that it cannot place never ends its search, and its twins wait for it. Seed 7102 did not show this. No blob was lost. It has no test yet.
+2. From `recount` on, all six keepers answered 503 for the blocks that none of them had. By reading, that is the fix of bug 3205: a node with blobs that it cannot place never ends its search, and its twins wait for it. Seed 7102 did not show this. No blob was lost. It is [bug 7720](bugs/a-repeat-kept-every-keepers-search-open.md).
 3. The box kept version 1 at a raise of the retention, yet demanded version 2's longer retry window. It now goes to version 2.

@@ -21,5 +21,5 @@ A trace has only a hash of its namespace, so the name comes from the registry or
 Taking every such gap, as a first version did, brought [bug 1009](empty-blocks-were-shelved-without-certificates.md) back.
 
 **What is left.** Without a table, that fails if no name fits, if a blob of the block is damaged, or if the block skips a blob, which leaves no trace. The references are then behind a hash, and no receipt or proof can be made.
-Serving the bare bytes without them has not been tried. Such a block now gets 503 and not 410, and the status says to keep the folder. So it does if a file there cannot be read. The other skipped blocks get 503 as well, until the folder is removed.
+Serving the bare bytes without them has not been tried. Such a block now gets 503 and not 410, and the status says to keep the folder. So it does if a file there cannot be read. The other skipped blocks get 503 as well, also at its twins, until the folder is removed. [Bug 7720](a-repeat-kept-every-keepers-search-open.md) narrowed which blocks count.
 A post to the forgotten namespace and a restart bring its blocks back.

@@ -26,7 +26,8 @@ type backlog struct {
 	gaveAt time.Time // when a peer last filled a gap
 
 	adoptions int     // that are under way; see [store.Adoption]
-	unplaced  heights // of which an adoption has, or may have, left blobs in the files that are set aside
+	unplaced  heights // of which an adoption has left blobs in the files that are set aside
+	unread    heights // of which it may have, since it has failed
 }
 
 // sweep is how far a peer has been asked for the backlog, from the oldest height upward, since those are pruned first.

@@ -22,6 +22,7 @@ type Repairer struct {
 	env     *host.Env
 	syncer  *Syncer
 	started bool
+	adopter adopter
 
 	settled bool      // The replica before this one had done refilling. The survey then only tells the new syncer what is damaged.
 	looking bool      // The survey has yet to reach the tip.
@@ -42,7 +43,7 @@ type quota struct {
 
 // NewRepairer returns a Repairer that has not yet looked at the store.
 func NewRepairer(env *host.Env, syncer *Syncer) *Repairer {
-	m := &Repairer{env: env, syncer: syncer}
+	m := &Repairer{env: env, syncer: syncer, adopter: adopter{env: env, syncer: syncer}}
 	syncer.Collector.own = m.readOwn
 	return m
 }
@@ -84,6 +85,7 @@ func (m *Repairer) Tend() {
 		m.listGaps(held.Older, nil)
 	}
 	m.searchSpares()
+	m.adopter.tend()
 }
 
 // searchSpares repairs blocks from others in this store that have the same bytes, since no peer may have them whole.
@@ -154,35 +156,8 @@ func (m *Repairer) listGaps(rest store.Span, found []store.Span) {
 				m.listGaps(store.Span{Low: next, High: rest.High}, found)
 			default:
 				m.syncer.backlog.list(rest.High, found)
-				m.adopt(adoption)
+				m.adopter.begin(adoption)
 			}
-		}
-	})
-}
-
-// adopt fills gaps from what a rebuild has set aside, while peers are asked too.
-func (m *Repairer) adopt(a *store.Adoption) {
-	if a.Done() {
-		return
-	}
-	m.syncer.backlog.adoptions++
-	m.env.Background(func() func() {
-		held, err := a.Step()
-		return func() {
-			if err != nil { // If the store has failed, the replica learns that from the store itself.
-				m.env.Logger.Warn("cannot use some blobs that were set aside, and tries again at the next start", "error", err)
-				m.syncer.backlog.unplaced.add(m.syncer.backlog.older)
-			}
-			if a.Done() {
-				for _, height := range a.Unplaced() {
-					m.syncer.backlog.unplaced.add(span{height, height})
-				}
-			}
-			for _, height := range held {
-				m.syncer.shelved(height, true)
-			}
-			m.syncer.backlog.adoptions--
-			m.adopt(a)
 		}
 	})
 }

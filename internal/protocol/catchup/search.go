@@ -28,7 +28,11 @@ func (b *backlog) filled() uint64 {
 
 // hasUnplaced reports whether a missing block from a height on has blobs on this node's own disk, so that it must not be called gone.
 func (b *backlog) hasUnplaced(from uint64) bool {
-	return slices.ContainsFunc(b.unplaced, func(run span) bool {
+	return b.hasGapIn(b.unplaced, from) || b.hasGapIn(b.unread, from)
+}
+
+func (b *backlog) hasGapIn(some heights, from uint64) bool {
+	return slices.ContainsFunc(some, func(run span) bool {
 		first := b.gaps.from(max(from, run.first))
 		return first > 0 && first <= run.last
 	})

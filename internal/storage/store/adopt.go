@@ -22,12 +22,12 @@ type Adoption struct {
 	shelves   []uint64 // that are still to be looked at
 	emptyFrom uint64   // where the search for empty blocks goes on, or zero
 	empty     []Span   // what it has found
-	unplaced  map[uint64]bool
+	unplaced  map[uint64]doubt
 }
 
 // Adoption returns nil if nothing has been set aside.
 func (s *Store) Adoption() (*Adoption, error) {
-	a := &Adoption{aside: aside{store: s, inventory: map[int]*inventory{}, names: namespaces{}}, emptyFrom: 1, unplaced: map[uint64]bool{}}
+	a := &Adoption{aside: aside{store: s, inventory: map[int]*inventory{}, names: namespaces{}}, emptyFrom: 1, unplaced: map[uint64]doubt{}}
 	fs, found := s.fuse.fs, false
 	var unread []string
 	for _, parent := range []string{s.segments.dir, s.fuse.dir} {
@@ -58,9 +58,6 @@ func (s *Store) Adoption() (*Adoption, error) {
 func (a *Adoption) Done() bool {
 	return a == nil || a.next == len(a.files) && len(a.shelves)+len(a.empty) == 0 && a.emptyFrom == 0
 }
-
-// Unplaced returns the blocks, in order, of which it has found blobs but not the references. Those blobs are still only in the files.
-func (a *Adoption) Unplaced() []uint64 { return slices.Sorted(maps.Keys(a.unplaced)) }
 
 // Step reads one file, and returns the skipped blocks that are now held, wholly or in part. If it fails, the next goes on with another file.
 func (a *Adoption) Step() (held []uint64, err error) {
@@ -129,7 +126,11 @@ func (a *Adoption) offer(i int, height uint64, blobs []chain.Blob) (taken bool, 
 	}
 	h, err := a.complete(i, o)
 	if errors.Is(err, errNoRefs) {
-		a.unplaced[height] = true
+		d := a.unplaced[height]
+		for _, b := range blobs {
+			d.blobs = append(d.blobs, b.Commitment())
+		}
+		a.unplaced[height] = doubt{d.blobs, d.nameless || errors.Is(err, errNoName)}
 		return false, nil
 	} else if err != nil {
 		return false, err

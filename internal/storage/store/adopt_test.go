@@ -147,9 +147,7 @@ func TestAnArchiveServesAnUndescribedBlobWhoseNamespaceIsForgotten(t *testing.T)
 
 func TestAnAdoptionNamesTheBlocksThatItCannotPlace(t *testing.T) {
 	c, s := withForgottenNamespace(t)
-	if unplaced := adopt(t, s).Unplaced(); !slices.Equal(unplaced, []uint64{1}) {
-		t.Errorf("it has not placed %v", unplaced)
-	}
+	wantUnplaced(t, adopt(t, s), 1)
 	ok(t, s.Commit(c.add(0, c.blob(100), c.blob(200))))
 	adopt(t, s)
 	c.servesBlobs(t, s, 1, 1)

@@ -48,6 +48,7 @@ func (a *aside) complete(i int, o chain.Outline) (*chain.Header, error) {
 // completeByTraces needs no table, but every blob of the block and the name of each namespace. A skipped blob leaves no trace, and defeats it.
 func (a *aside) completeByTraces(o chain.Outline, around []*inventory) (*chain.Header, error) {
 	var listed []chain.BlobRef
+	nameless := false
 	for _, t := range o.BlobTraces() {
 		var ref chain.BlobRef
 		for i := 0; i < len(around) && ref.Size == 0; i++ {
@@ -56,11 +57,15 @@ func (a *aside) completeByTraces(o chain.Outline, around []*inventory) (*chain.H
 		var err error
 		if ref.Namespace, err = a.names.of(a.store, t); err != nil {
 			return nil, err
-		} else if ref.Size == 0 || ref.Namespace == "" {
+		} else if ref.Size == 0 || o.Skips.Len() > 0 {
 			return nil, errNoRefs
 		}
+		nameless = nameless || ref.Namespace == ""
 		ref.Manifest = chain.TraceOf(ref) != t
 		listed = append(listed, ref)
+	}
+	if nameless {
+		return nil, errNoName
 	}
 	h, err := o.Complete(listed)
 	if err != nil {

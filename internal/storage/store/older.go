@@ -61,6 +61,9 @@ func (s *Store) Widen() error {
 		if err != nil || oldest == next.Oldest() {
 			return err
 		}
+		if err := s.noteExpired(next.Kept - 1); err != nil {
+			return err
+		}
 		s.catalog.unprune()
 		if err := s.disownEntries(oldest, next.Kept); err != nil {
 			return err
