@@ -250,7 +250,7 @@ func (w *world) loseDisk(p *process, kind audit.Disk) {
 func (w *world) damageBlob(p *process) {
 	var all []string
 	walk(p.disk, segmentDir, func(_ string, files []string) { all = append(all, files...) })
-	all = slices.DeleteFunc(all, func(name string) bool { return path.Base(name) == "run" }) // It holds nothing of any block.
+	all = slices.DeleteFunc(all, func(name string) bool { return path.Base(name) == "run" || path.Base(name) == "expired" }) // They hold nothing of any block.
 	if w.tolerates(p.node) && flipBit(w.fate, p.disk, all) {
 		p.rotted, p.suspectBelow = true, math.MaxUint64
 	}
