@@ -11,4 +11,4 @@
 
 **Fix.** Reads are also counted at the socket. A peer earns one with each frame, with each 128 bytes of a frame and with each second, and can save up 128. Without one it is read on the shared tick, four times a second.
 
-**Cost.** A path that delivers large frames in pieces of under 128 bytes delays them by up to 250 ms. No budget has changed.
+**Cost.** A path that delivers large frames in pieces of under 128 bytes delays them by up to 250 ms. No budget has changed. In one run of 10 s each, with every packet delivered apart, the median post took as long as before at MTUs of 1,500 and 576. At 256 it took 1.0 s for 0.54, and at 128 it took 1.6 s for 1.1. No post failed.
