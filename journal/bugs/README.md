@@ -897,3 +897,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7720](a-repeat-kept-every-keepers-search-open.md) | A repeated blob kept every keeper's search open | fixed |
 | [7660](the-operator-of-an-order-could-not-resume.md) | The operator who had signed an order could not resume under it | fixed |
 | [7661](a-newcomer-kept-its-void-key.md) | A newcomer kept a key that an order had voided | fixed |
+| [7643](another-branchs-attestations-counted-as-copied.md) | Another branch's attestations counted as copied | fixed |
+| [7761](an-archive-kept-false-attestations.md) | An archive kept a liar's attestations until it was too late | fixed |

@@ -16,6 +16,7 @@
 //	retired.go  the signatures of members that have left
 //	durable.go  which must be on disk
 //	sweep.go    the pages
+//	keeper.go   what a node verifies that keeps blocks past the window
 //	twins.go    the pages that only another keeper may have
 //	service.go  the goroutine, and what the API may ask of it
 //	signer.go   who has the key
@@ -73,6 +74,7 @@ type Config struct {
 	Orders    chain.Orders
 	Key       chain.PublicKey // any network key that this node has had
 	Secret    chain.Hash      // random; it decides which sums this validator verifies
+	IsKeeper  bool            // It keeps blocks past the window.
 	Twins     []wire.Contact  // that may keep what this node keeps past the window
 	Blocks    Blocks
 	Slots     *attestdir.Slots
@@ -291,7 +293,18 @@ func (c *Config) held(height uint64) (_ attestdir.Entry, found bool) {
 }
 
 func (c *Config) read(from, count uint64) []attestdir.Entry {
-	return slices.DeleteFunc(c.Slots.Read(from, count), func(e attestdir.Entry) bool { return c.Orders.Fate(e.Era, e.Height) == chain.GivenUp })
+	return slices.DeleteFunc(c.Slots.Read(from, count), c.isOfAnotherBranch)
+}
+
+// isOfAnotherBranch goes by the header if an order has come since. The orders do not tell a fork's rivals apart, and this node may lack some.
+func (c *Config) isOfAnotherBranch(e attestdir.Entry) bool {
+	if len(c.Orders) == 0 || e.Era >= c.Orders[len(c.Orders)-1].Era {
+		return false
+	} else if c.Orders.Fate(e.Era, e.Height) == chain.GivenUp {
+		return true
+	}
+	header, err := c.header(e.Height)
+	return err == nil && header.Hash() != e.Hash
 }
 
 // fulfil ends a want.

@@ -294,10 +294,7 @@ func TestABlockIsAttestedOnceAQuorumIsBack(t *testing.T) {
 }
 
 func TestALateNodeCopiesTheWindowAndServesNoFalseCopy(t *testing.T) {
-	w := newWorld(t, 1)
-	for w.run(1); len(w.blocks) < 600; w.run(1) {
-		w.commit(50)
-	}
+	w := attestedWorld(t)
 	liar := w.add("liar", w.nodes[0])
 	w.run(20)
 	if got := len(liar.read(1, 600)); got != 600 {

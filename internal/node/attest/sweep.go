@@ -38,6 +38,7 @@ func (a *Attester) sweep() {
 		s.tip, s.ticks = tip, s.ticks+1
 	}
 	const pagesPerTick = 4
+	budget := checksPerTick
 	for range pagesPerTick {
 		s.next = max(s.next, a.Blocks.Bounds().Oldest(), 1)
 		for ch := a.Genesis.CharterAt(s.next); !ch.Attests(); s.next = ch.From {
@@ -51,7 +52,9 @@ func (a *Attester) sweep() {
 			a.endSweep()
 			return
 		}
-		if uint64(len(a.read(s.next, end-s.next))) < end-s.next {
+		if held, isDone := a.countHeld(s.next, end, &budget); !isDone {
+			return
+		} else if held < end-s.next {
 			if !a.hasAskedEnough() {
 				a.askPage(s.next)
 				return
@@ -96,7 +99,7 @@ func (a *Attester) askPage(from uint64) {
 	}
 }
 
-// onPage fills empty slots with a peer's word. Verifying a whole window would take an hour, and most of it is never read.
+// onPage fills empty slots with a peer's word, except at a keeper. Verifying a whole window would take an hour, and most of it is never read.
 func (a *Attester) onPage(p *peer, page []chain.Attestation) {
 	from, isAsked := a.sweeper.asked[p]
 	if !isAsked {
@@ -112,7 +115,13 @@ func (a *Attester) onPage(p *peer, page []chain.Attestation) {
 	for _, copied := range page {
 		if h := copied.Height; h-from < wire.PageOfAttestations && h <= a.tip && !isHeld[h] {
 			isHeld[h] = true
-			a.warn("cannot store an attestation", a.Slots.Put(attestdir.Entry{Attestation: copied}))
+			e, isFalse := attestdir.Entry{Attestation: copied}, false
+			if a.IsKeeper {
+				e, isFalse = a.check(copied)
+			}
+			if !isFalse {
+				a.warn("cannot store an attestation", a.Slots.Put(e))
+			}
 		}
 	}
 	a.secureOrWarn(from)

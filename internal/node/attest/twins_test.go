@@ -8,10 +8,7 @@ import (
 )
 
 func TestAKeeperIsCopyingUntilItsTwinHasAnsweredForEveryPage(t *testing.T) {
-	w := newWorld(t, 1)
-	for w.run(1); len(w.blocks) < 600; w.run(1) {
-		w.commit(50)
-	}
+	w := attestedWorld(t)
 	const old = 300
 	holder := wire.Contact{Key: w.nodes[0].Key, Name: w.nodes[0].name}
 	keeper := w.add("keeper", w.add("empty"))

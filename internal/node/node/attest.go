@@ -15,7 +15,7 @@ import (
 func (n *node) newAttester(ctx context.Context, disk vfs.FS) *attest.Service {
 	h := n.home
 	config := attest.Config{
-		Genesis: h.Genesis, Orders: h.Genesis.Orders(), Key: h.Key.Public(), Secret: drawNonce(), Blocks: n.store, Signer: attest.Keys(h.VotingKey),
+		Genesis: h.Genesis, Orders: h.Genesis.Orders(), Key: h.Key.Public(), Secret: drawNonce(), Blocks: n.store, Signer: attest.Keys(h.VotingKey), IsKeeper: n.isKeeper(),
 		Slots: attestdir.NewSlots(disk, h.Dir.Attestations()), Handovers: h.Handovers(disk), Send: n.network.Send, Logger: n.log,
 		Standing: func() attest.Standing {
 			s := n.view.status()
@@ -23,7 +23,7 @@ func (n *node) newAttester(ctx context.Context, disk vfs.FS) *attest.Service {
 		},
 	}
 	for _, c := range h.Contacts() {
-		if n.isKeeper() && c.Name != h.Config.Name && catchup.MayBeTwin(h.Genesis.NewestCharter(), c.Key, h.Twins()) {
+		if config.IsKeeper && c.Name != h.Config.Name && catchup.MayBeTwin(h.Genesis.NewestCharter(), c.Key, h.Twins()) {
 			config.Twins = append(config.Twins, c)
 		}
 	}
