@@ -22,6 +22,16 @@ func (ch *Charter) LastKey(key PublicKey) PublicKey {
 	return key
 }
 
+// HasReplacedVoter reports whether a rotation up to ch has replaced a voting key, and no charter has had that key since.
+func (ch *Charter) HasReplacedVoter(key PublicKey) bool {
+	for ; ch.previous != nil && ch.IndexOfVoter(key) < 0; ch = ch.previous {
+		if ch.previous.IndexOfVoter(key) >= 0 {
+			return ch.isRotation()
+		}
+	}
+	return false
+}
+
 // HasRetired reports whether a network key was replaced at least [CharterDelay] heights ago, for a node that is under ch.
 // Until then its validator may need it, to fetch the last blocks before the change.
 //

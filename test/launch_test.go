@@ -37,7 +37,7 @@ func TestARealLaunchAndALaterFollower(t *testing.T) {
 	for _, v := range network.Nodes[:4] {
 		barge("keygen", "--home", string(network.Home(v)), "--name", v.Name, "--address", v.P2P)
 		sent := filepath.Join(desk, v.Name+".json")
-		if err := os.Rename(network.Home(v).Path(launch.ContactFile), sent); err != nil {
+		if err := os.Rename(network.Home(v).Path(home.ContactFile), sent); err != nil {
 			t.Fatal(err)
 		}
 		assemble = append(assemble, sent)
@@ -57,7 +57,7 @@ func TestARealLaunchAndALaterFollower(t *testing.T) {
 
 	edge := n.Followers[0]
 	barge("keygen", "--home", string(edge.Dir), "--name", edge.Name, "--region", "tokyo", "--address", edge.P2P)
-	barge("ticket", "--dir", charter, "--operator-key", operatorKey, edge.Dir.Path(launch.ContactFile))
+	barge("ticket", "--dir", charter, "--operator-key", operatorKey, edge.Dir.Path(home.ContactFile))
 	barge("join", "--home", string(edge.Dir), "--dir", charter, "--api", address(4, 1))
 	n.Start(edge)
 	n.WaitReady(edge)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -165,8 +164,8 @@ func (f *proposeFlags) edit(ch *chain.Charter, m *chain.Motion) error {
 		if err != nil {
 			return fmt.Errorf("--add: %w", err)
 		}
-		if ch.LastKey(member.Key) != member.Key {
-			return fmt.Errorf("--add: a rotation has retired the key in %s: use the contact.json that 'barge charter rotate' has written in that home, or make a new home", file)
+		if ch.LastKey(member.Key) != member.Key || ch.HasReplacedVoter(member.VotingKey) {
+			return fmt.Errorf("--add: a rotation has retired a key in %s: use the contact.json that is now in that home, or in its signer's if it has one, or make a new home", file)
 		}
 		m.Validators = append(m.Validators, member)
 	}
@@ -235,11 +234,8 @@ func setInCharter(m *chain.Motion, name, value string) (err error) {
 
 // readNewcomer gives a contact its one key for both uses, as a genesis does, unless the file also has a voting_key.
 func readNewcomer(file string) (chain.Member, error) {
-	var contact home.Contact
-	var extra struct {
-		VotingKey chain.PublicKey `json:"voting_key"`
-	}
-	if err := cmp.Or(home.ReadJSON(file, &contact), home.ReadJSON(file, &extra)); err != nil {
+	var contact home.Candidate
+	if err := home.ReadJSON(file, &contact); err != nil {
 		return chain.Member{}, err
 	}
 	if err := contact.Validate(); err != nil {
@@ -248,5 +244,5 @@ func readNewcomer(file string) (chain.Member, error) {
 	if err := contact.BLSKey.CheckProof(nil, contact.BLSProof); err != nil && !contact.BLSKey.IsZero() {
 		return chain.Member{}, fmt.Errorf("%s: %w", file, err)
 	}
-	return chain.Member{Name: contact.Name, Key: contact.Key, VotingKey: cmp.Or(extra.VotingKey, contact.Key), BLSKey: contact.BLSKey, Power: 1}, nil
+	return chain.Member{Name: contact.Name, Key: contact.Key, VotingKey: contact.Voter(), BLSKey: contact.BLSKey, Power: 1}, nil
 }

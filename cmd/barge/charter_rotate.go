@@ -12,7 +12,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/home"
-	"github.com/barge-chain/barge/internal/node/launch"
 )
 
 func charterRotateCommand() *cobra.Command {
@@ -61,8 +60,8 @@ makes another. Back up keys/ afterwards.` + charterExitHelp,
 			} else if err != nil {
 				return err
 			}
-			if err := launch.RenewContact(h); err != nil {
-				cmd.PrintErrf("Warning: %s still has the old keys: %v\n", dir.Path(launch.ContactFile), err)
+			if err := h.RenewContact(); err != nil {
+				cmd.PrintErrf("Warning: %s still has the old keys: %v\n", dir.Path(home.ContactFile), err)
 			}
 			return printEffect(func() error {
 				return flags.printLine(cmd, member, fmt.Sprintf("%s now votes with the key %s. Back up %s.", member.Name, member.VotingKey, dir.Path(home.KeysFolder)))

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/barge-chain/barge/internal/node/home"
-	"github.com/barge-chain/barge/internal/node/launch"
 )
 
 func TestPastedValuesMeanWhatCleanOnesDo(t *testing.T) {
@@ -23,7 +22,7 @@ func TestPastedValuesMeanWhatCleanOnesDo(t *testing.T) {
 	dir := home.Dir(filepath.Join(t.TempDir(), "a path keeps its end' "))
 	run("keygen", "--home", string(dir), "--name", `"alice"`, "--region", "europe\r", "--address", " alice.example:7000\n")
 	var got home.Contact
-	if err := home.ReadJSON(dir.Path(launch.ContactFile), &got); err != nil || got != (home.Contact{Key: got.Key, BLSKey: got.BLSKey, BLSProof: got.BLSProof, Name: "alice", Region: "europe", Address: "alice.example:7000"}) {
+	if err := home.ReadJSON(dir.Path(home.ContactFile), &got); err != nil || got != (home.Contact{Key: got.Key, BLSKey: got.BLSKey, BLSProof: got.BLSProof, Name: "alice", Region: "europe", Address: "alice.example:7000"}) {
 		t.Errorf("the contact is %+v: %v", got, err)
 	}
 

@@ -899,3 +899,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7661](a-newcomer-kept-its-void-key.md) | A newcomer kept a key that an order had voided | fixed |
 | [7643](another-branchs-attestations-counted-as-copied.md) | Another branch's attestations counted as copied | fixed |
 | [7761](an-archive-kept-false-attestations.md) | An archive kept a liar's attestations until it was too late | fixed |
+| [7640](a-leaver-returned-with-a-retired-voting-key.md) | A leaver returned with a voting key that it had retired | fixed |
+| [7645](a-leavers-signer-made-a-key-of-its-own.md) | A leaver's signer made a network key of its own | fixed |
+| [7641](a-signers-validator-had-no-contact-file.md) | A validator that rotated at its signer had no contact file | fixed |

@@ -76,7 +76,7 @@ func Init(dir string, o Options) (*Network, error) {
 		if err := h.Create(); err != nil {
 			return nil, err
 		}
-		if err := home.WriteJSON(h.Dir.Path(launch.ContactFile), home.ContactOf(h.Self()).WithKey(h.Key)); err != nil { // for a charter to add it by
+		if err := home.WriteJSON(h.Dir.Path(home.ContactFile), home.ContactOf(h.Self()).WithKey(h.Key)); err != nil { // for a charter to add it by
 			return nil, err
 		}
 	}

@@ -206,7 +206,8 @@ func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ e
 	current, hasLeft := network.Public(), inForce.IndexOfName(h.Config.Name) < 0
 	var failures []error // One file that cannot be read or erased keeps no other key on the disk.
 	var staying []chain.PublicKey
-	if hasLeft && h.HasRetired(current, height) {
+	// A signer makes its next key only once it cannot return with this one. Its node lacks that key, so no rotation may take it.
+	if hasLeft && h.HasRetired(current, height) && (h.Config.Signer.Listen == "" || h.lastUse(current).IsBeyondOrdersBy(height, uptime)) {
 		failures = append(failures, h.prepareToFollow())
 	}
 	for _, path := range append(h.Dir.keyFiles(anyUse), h.Dir.Path(KeyFile)) {

@@ -23,8 +23,6 @@ import (
 )
 
 const (
-	// ContactFile is the public half of a home that has not joined yet.
-	ContactFile = "contact.json"
 	// ContactsFile lies beside genesis.json, and says where the validators listen.
 	ContactsFile = "contacts.json"
 	// ticketsDir lies there too, and has every ticket that was issued, under its name.
@@ -65,10 +63,10 @@ func Enrol(dir home.Dir, self home.Contact) (home.Contact, error) {
 	if err := self.Validate(); err != nil {
 		return home.Contact{}, err
 	}
-	if earlier, err := ReadContact(dir.Path(ContactFile)); err == nil {
+	if earlier, err := ReadContact(dir.Path(home.ContactFile)); err == nil {
 		if _, err := os.Stat(dir.Path(home.KeyFile)); err == nil {
 			return home.Contact{}, fmt.Errorf("%s already has the key of %s, and a key is never overwritten: to correct its name, region or address before it joins, edit %s and send that again",
-				dir, earlier.Name, dir.Path(ContactFile))
+				dir, earlier.Name, dir.Path(home.ContactFile))
 		}
 	}
 	for _, name := range []string{home.KeysFolder, home.ConfigFile} { // A home that has rotated needs no key file.
@@ -82,7 +80,7 @@ func Enrol(dir home.Dir, self home.Contact) (home.Contact, error) {
 	if err := home.WriteKey(dir.Path(home.KeyFile), key); err != nil {
 		return home.Contact{}, err
 	}
-	if err := home.WriteJSON(dir.Path(ContactFile), self); err != nil {
+	if err := home.WriteJSON(dir.Path(home.ContactFile), self); err != nil {
 		return home.Contact{}, errors.Join(err, os.Remove(dir.Path(home.KeyFile))) // Nobody knows the key yet, and it would keep the next try out.
 	}
 	return self, nil
@@ -91,31 +89,9 @@ func Enrol(dir home.Dir, self home.Contact) (home.Contact, error) {
 // ReadContact reads the public file that [Enrol] wrote.
 func ReadContact(path string) (contact home.Contact, _ error) {
 	if err := home.ReadJSON(path, &contact); err != nil {
-		return contact, fmt.Errorf("%w: name a copy of the %s that 'barge keygen' wrote", err, ContactFile)
+		return contact, fmt.Errorf("%w: name a copy of the %s that 'barge keygen' wrote", err, home.ContactFile)
 	}
 	return contact, nil
-}
-
-// RenewContact puts a validator's present keys in its [ContactFile], if it has one, so that it can be proposed again after it has left.
-func RenewContact(h *home.Home) error {
-	contact, err := ReadContact(h.Dir.Path(ContactFile))
-	i := h.Charter().IndexOfName(h.Config.Name)
-	if errors.Is(err, fs.ErrNotExist) || i < 0 {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	member := h.Charter().Validators[i]
-	voting, err := h.VotingKey(member.VotingKey)
-	if err != nil {
-		return err
-	}
-	contact = contact.WithKey(voting)
-	contact.Key = member.Key
-	return home.WriteJSON(h.Dir.Path(ContactFile), struct {
-		home.Contact
-		VotingKey chain.PublicKey `json:"voting_key"`
-	}{contact, member.VotingKey})
 }
 
 // Assemble makes the charter of a chain whose validators have equal power.
@@ -196,12 +172,12 @@ func (c Kit) Join(dir home.Dir, folder, api string) (*home.Home, error) {
 	}
 	var self home.Contact
 	var ticket chain.Ticket
-	if err = home.ReadJSON(dir.Path(ContactFile), &self); err == nil {
+	if err = home.ReadJSON(dir.Path(home.ContactFile), &self); err == nil {
 		err = home.ReadJSON(ticketPath(folder, self.Name), &ticket)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("the key in %s is not a validator of %s, and has no ticket (%w): ask the operator whether your %s arrived",
-			dir, c.Genesis.ChainID, err, ContactFile)
+			dir, c.Genesis.ChainID, err, home.ContactFile)
 	} else if err != nil {
 		return nil, err
 	}

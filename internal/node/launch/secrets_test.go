@@ -51,7 +51,7 @@ func TestEnrollingLeavesARotatedHomeAlone(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, refusal := launch.Enrol(dir, self)
-	if now, err := launch.ReadContact(dir.Path(launch.ContactFile)); refusal == nil || err != nil || now.Key != first.Key {
+	if now, err := launch.ReadContact(dir.Path(home.ContactFile)); refusal == nil || err != nil || now.Key != first.Key {
 		t.Errorf("it ends with %v, and the contact has the key %s: %v", refusal, now.Key, err)
 	}
 }

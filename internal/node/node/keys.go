@@ -94,14 +94,19 @@ func (n *node) provingTip() (_ *chain.Brief, proves bool) {
 	return tip, err == nil
 }
 
-// keyEraser logs what it erases. A failure stops nothing, and is logged once.
+// keyEraser keeps retired keys off the disk and out of the contact file, and logs what it erases. A failure stops nothing, and is logged once.
 type keyEraser struct {
 	home      *home.Home
 	log       *slog.Logger
 	hasWarned bool
+	isStale   bool // The contact file could not be renewed.
 }
 
 func (e *keyEraser) erase(tip *chain.Brief) {
+	if err := e.home.RenewContact(); err != nil && !e.isStale {
+		e.isStale = true
+		e.log.Warn("cannot put this validator's present keys in its "+home.ContactFile, "error", err.Error())
+	}
 	erased, err := e.home.EraseRetiredKeys(tip)
 	for _, key := range erased {
 		e.log.Info("erased a retired key; delete it from the backups too", "key", key)

@@ -151,6 +151,9 @@ func (k *Keeper) nameCharter() error {
 
 // SignReadiness implements [Vault].
 func (k *Keeper) SignReadiness(g *chain.Genesis, r chain.Readiness) (chain.Readiness, error) {
+	if g.NewestCharter().HasReplacedVoter(r.Member.VotingKey) {
+		return r, fmt.Errorf("a rotation has retired the voting key %s: have this validator proposed with its present contact.json", r.Member.VotingKey)
+	}
 	if k.NoteReadiness != nil {
 		if err := k.NoteReadiness(r); err != nil {
 			return r, err

@@ -1,0 +1,55 @@
+package home
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io/fs"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// ContactFile is the public half of a home, by which a genesis, a ticket or a charter names it.
+const ContactFile = "contact.json"
+
+// Candidate is what a [ContactFile] holds.
+type Candidate struct {
+	Contact
+	// VotingKey is zero if the network key votes too.
+	VotingKey chain.PublicKey `json:"voting_key,omitzero"`
+}
+
+// UnmarshalJSON is needed because that of [Contact] would skip the voting key.
+func (c *Candidate) UnmarshalJSON(data []byte) error {
+	return cmp.Or(json.Unmarshal(data, &c.Contact), json.Unmarshal(data, &struct {
+		Key *chain.PublicKey `json:"voting_key"`
+	}{&c.VotingKey}))
+}
+
+// Voter returns the key with which it would vote.
+func (c Candidate) Voter() chain.PublicKey { return cmp.Or(c.VotingKey, c.Key) }
+
+// RenewContact puts a validator's present keys in its [ContactFile], so that it can be proposed again after it has left.
+// With a signer that is the signer's file, since only the voting key can prove its BLS key.
+func (h *Home) RenewContact() error {
+	charter, path := h.Charter(), h.Dir.Path(ContactFile)
+	i := charter.IndexOfName(h.Config.Name)
+	if i < 0 || h.Config.Signer.Address != "" {
+		return nil
+	}
+	member, c := charter.Validators[i], Candidate{}
+	if err := ReadJSON(path, &c); errors.Is(err, fs.ErrNotExist) && member.VotingKey != member.Key {
+		c.Contact = ContactOf(h.Self())
+	} else if errors.Is(err, fs.ErrNotExist) || err == nil && c.Key == member.Key && c.Voter() == member.VotingKey {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	voting, err := h.VotingKey(member.VotingKey)
+	if err != nil {
+		return err
+	}
+	c.Contact = c.WithKey(voting)
+	c.Key, c.VotingKey = member.Key, member.VotingKey
+	return WriteJSON(path, c)
+}
