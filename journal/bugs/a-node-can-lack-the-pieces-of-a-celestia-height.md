@@ -9,4 +9,7 @@
 
 **Cause.** Pieces count if they are up to two hours, or half the retention, older than their manifest. A store holds a block for a tenth of the window longer, an hour at most, plus 1%. A node that jumps fetches nothing from before the window.
 
-**Suggested fix, untried.** Hold and fetch blocks for that long. With a short retention that takes up to a third more disk, and adds to [bug 1001](blobs-leave-the-disk-late.md).
+**Failed attempt.** The store's grace was raised to the age that a piece may have. The marked test then passed, but four tests of when blocks leave the disk failed, among them `TestBoundsFollowBlockTime` and `TestOlderBlocksLeaveTheDiskWithTheirWindow`.
+With a short retention it takes up to a third more disk than operators have planned for, and with any it adds to [bug 1001](blobs-leave-the-disk-late.md). It also fetches nothing for a node that has jumped. It was undone.
+
+**Suggested fix, untried.** From a new version of the protocol on, count only pieces that are younger than the grace, as for [bug 7621](a-celestia-height-outlasts-its-pieces-after-a-raise.md).

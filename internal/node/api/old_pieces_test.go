@@ -68,6 +68,21 @@ func TestANodeHoldsThePiecesOfEveryCelestiaHeightInItsWindow(t *testing.T) {
 	}, func(p *chain.Params) { p.Retention.Duration = window })
 }
 
+func TestACelestiaHeightLastsItsWindowThoughItsPiecesHadAShorterOne(t *testing.T) {
+	const before, after = 4 * time.Minute, 20 * time.Minute
+	bug := known.Open(t, 7621, "does not hold")
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, blob := n.Add(), celestiaBlobOf(1, 20)
+		pieces := must(node.PostBatch(t.Context(), "a", must(node.BlobAt(t.Context(), must(submit(node, blob)), 0))))
+		n.Amend(func(m *chain.Motion) { m.Retention.Duration = after })
+		time.Sleep(2 * time.Second)
+		height := must(node.Post(t.Context(), "a", chain.NewManifest(pieces).Blob().Bytes())).Height
+		wantBlobs(t, node, height, []byte{1}, blob)
+		time.Sleep(2 * before)
+		bug.Check(errOf(celestia[[]celestiaBlob](node, "blob.GetAll", height, [][]byte{blob.Namespace})))
+	}, func(p *chain.Params) { p.Retention.Duration = before })
+}
+
 func TestASubmitThatWasCutOffSucceedsWhenItIsRepeatedLate(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node, blob := n.Add(), celestiaBlobOf(1, 4*chain.MaxBlobSize)
