@@ -263,10 +263,7 @@ func (c *Client) hearNodes(ctx context.Context) (context.Context, context.Cancel
 	if ctx.Value(hearingKey{}) != nil {
 		return ctx, func() {}
 	}
-	began := time.Now()
-	if first, ok := ctx.Value(oneCallKey{}).(time.Time); ok && began.Sub(first) <= resetEvery {
-		began = first
-	}
+	began := beginningOf(ctx, time.Now())
 	ctx, cancel := context.WithCancel(context.WithValue(ctx, hearingKey{}, began))
 	isWanted := c.calendar.want(began)
 	if !c.takesStale(ctx) && c.freshen(context.Background()) { // A read-index request takes longer than a read, so it outlives the call.
@@ -283,6 +280,14 @@ func (c *Client) hearNodes(ctx context.Context) (context.Context, context.Cancel
 
 // oneCallKey has the time at which [Client.AsOneCall] was called, in the context that it returns.
 type oneCallKey struct{}
+
+// beginningOf returns since when the nodes' word counts for a read that begins at a time.
+func beginningOf(ctx context.Context, began time.Time) time.Time {
+	if first, ok := ctx.Value(oneCallKey{}).(time.Time); ok && began.Sub(first) <= resetEvery {
+		return first
+	}
+	return began
+}
 
 // AsOneCall returns a context for a few reads in a row, and a function to call after the last. In a stall each read that
 // needs no testimony waits for a silent node, but these share one wait. A read that begins over 5 s later has its own, since the operator may have given blocks up by then.
@@ -314,12 +319,13 @@ func (c *Client) awaitEra(ctx context.Context) error {
 }
 
 // awaitMostNodes takes the word of most nodes for the era, once the others have had their time. The word of fewer never does.
+// A read by commitment is right in any era, so it then goes on without that word.
 func (c *Client) awaitMostNodes(ctx context.Context) error {
 	began := ctx.Value(hearingKey{}).(time.Time)
 	for len(c.nodes) > 1 {
 		s, changed := c.calendar.standingOf(began)
 		waited := time.Since(began)
-		if s.isSettled || s.mostShown && (s.allHeard || waited >= c.othersGet()) {
+		if s.isSettled || (s.mostShown || ctx.Value(byCommitmentKey{}) != nil) && (s.allHeard || waited >= c.othersGet()) {
 			break
 		}
 		var timer <-chan time.Time

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -162,4 +163,30 @@ func TestAMadeUpOrderCostsANewClientNoSecondTestimony(t *testing.T) {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 	})
+}
+
+func TestInAStallOneNodeIsEnoughForAPayload(t *testing.T) {
+	for _, stale := range []bool{false, true} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			node := n.Add()
+			saved := must(node.PostPayload(ctx, "a", []byte("y")))
+			node.Stall()
+			cfg := client.Config{Genesis: n.Genesis, AllowStale: stale, Nodes: []string{node.URL, "http://dead", "http://frozen"}}
+			cfg.HTTP = &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+				switch r.URL.Host {
+				case "frozen":
+					<-r.Context().Done()
+					fallthrough
+				case "dead":
+					return nil, io.ErrUnexpectedEOF
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			})}
+			ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+			defer cancel()
+			if got, err := must(client.New(cfg)).GetPayload(ctx, saved.Commitment); string(got.Data) != "y" || got.Height != 0 {
+				t.Errorf("stale reads are allowed: %v. It gives %q at height %d: %v", stale, got.Data, got.Height, err)
+			}
+		})
+	}
 }

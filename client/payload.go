@@ -85,7 +85,7 @@ type Payload struct {
 // of its pieces are borne out by a certified block, and may come from different nodes.
 // The receipt is that of the copy of the manifest that was read, which need not be the newest.
 // A payload can be read while the chain has no quorum. No testimony then vouches for its block, so the receipt's
-// Height and ExpiresAt are zero, unless [Config.AllowStale] is set. [Client.PayloadReceipt] waits for them.
+// Height and ExpiresAt are zero, unless [Config.AllowStale] is set and most nodes answer. [Client.PayloadReceipt] waits for them.
 func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload, error) {
 	call, began := ctx, time.Now()
 	ctx = byCommitment(ctx)

@@ -168,3 +168,17 @@ func TestTwoProxiesThatShareAnArchiveLoseNoFrame(t *testing.T) {
 		w.restartAlone(p).wantFrames(0, frames...)
 	})
 }
+
+func TestInAStallOneNodeIsEnoughForAPointerAndTheArchive(t *testing.T) {
+	run(t, func(w *world) {
+		f := w.putElsewhere()[0]
+		w.Halt(time.Hour)
+		w.links[0].node.Load().Stall()
+		w.fail(dead, 1, 2)
+		p := w.start()
+		check(t, p.serves(f))
+		time.Sleep(time.Minute)
+		w.fail(dead, 0)
+		check(t, p.serves(f))
+	})
+}

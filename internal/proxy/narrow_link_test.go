@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
@@ -55,7 +54,7 @@ func TestReadersOfLargeFramesShareASlowBucket(t *testing.T) {
 
 func TestReadersWhoKeepAskingAreServedOnceASlowBucketNoLongerHangs(t *testing.T) {
 	run(t, func(w *world) {
-		bug, p := known.Sometimes(w.t, 7504, "frames were served"), w.start()
+		p := w.start()
 		var frames []frame
 		for range 8 {
 			frames = append(frames, p.put(firstReads*chain.MaxBlobSize-999))
@@ -85,7 +84,7 @@ func TestReadersWhoKeepAskingAreServedOnceASlowBucketNoLongerHangs(t *testing.T)
 		served.Store(0)
 		time.Sleep(time.Until(end))
 		if got := served.Load(); got < 8 {
-			bug.Errorf("%d frames were served in the minute after the hang, and the link carries 22", got)
+			w.t.Errorf("%d frames were served in the minute after the hang, and the link carries 22", got)
 		}
 	})
 }

@@ -69,7 +69,7 @@ func attemptPaced[T any](ctx context.Context, p *Proxy, payer fair.Client, blob 
 	flow := p.inflowOf(blob)
 	deadline, ok := flow.enter(ctx, payer, blob.Size, time.Now())
 	if ok && flow == p.inflow && p.inflowOf(blob) != flow { // Another read of it has failed meanwhile.
-		flow.leave(blob.Size, false)
+		flow.leave(blob.Size, false, 0)
 		flow = p.hanging.inflow
 		deadline, ok = flow.enter(ctx, payer, blob.Size, deadline.Add(-attemptTimeout))
 	}
@@ -83,7 +83,7 @@ func attemptPaced[T any](ctx context.Context, p *Proxy, payer fair.Client, blob 
 	} else if !errors.Is(o.err, errNoTurn) && time.Since(began) > inflowSpan {
 		p.hanging.add(blob.Commitment)
 	}
-	flow.leave(blob.Size, o.err == nil)
+	flow.leave(blob.Size, o.err == nil, time.Since(began))
 	return o
 }
 

@@ -878,8 +878,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7503](a-made-up-order-slowed-new-clients.md) | A made-up order slowed new clients | fixed |
 | [7620](nitro-stores-waited-for-a-dead-archive-node.md) | Nitro stores waited for a dead archive node | partly fixed |
 | [7622](a-restored-archive-withheld-its-heights-after-a-charter.md) | A restored archive withheld its heights after a charter | partly fixed |
+| [7623](reads-by-hash-waited-for-most-nodes-in-a-stall.md) | Reads by hash waited for most nodes in a stall | fixed |
 | [7502](the-nearest-node-chose-the-chain.md) | Without a genesis, the nearest node chose the chain | fixed |
-| [7504](readers-starve-after-a-slow-bucket-has-hung.md) | Readers starve after a slow bucket has hung | open |
+| [7504](readers-starve-after-a-slow-bucket-has-hung.md) | Readers starve after a slow bucket has hung | fixed |
 | [7520](a-poster-without-the-scope-posts-below-its-first-height.md) | A poster without the scope posts below its first height | fixed |
 | [7521](an-early-batch-stays-refused.md) | A batch that came too early stays refused | fixed |
 | [7522](a-dispute-goes-by-the-newest-scope.md) | A dispute goes by the newest scope | fixed |
