@@ -215,4 +215,4 @@ The first two rows are matched to those bugs by their bytes alone.
 
 ## Fresh seeds from 11000000
 
-We ran 7,000 seeds with the drafts for bugs 1064, 6421 and 7222, in batches of 1,000. Two failed, both on the bound on work: 11001140 by 0.3%, and 11005420 by 0.05%. Stripes were the largest part of their bytes, as in bug 1065, but we traced neither. None lost data, forked or left a post unsaved. A run of 10,000 without the drafts was cut off before it gave a result.
+We ran 7,000 seeds with the fixes of bugs 1064, 6421 and 7222, in batches of 1,000. Two failed, both on the bound on work: 11001140 by 0.3%, and 11005420 by 0.05%. Stripes were the largest part of their bytes, as in bug 1065, but we traced neither. None lost data, forked or left a post unsaved. A run of 10,000 without them was cut off before it gave a result.

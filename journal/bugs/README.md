@@ -441,7 +441,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1121](a-validator-without-its-new-keys-followed-in-silence.md) | A validator without its new keys followed in silence | fixed |
 | [1062](repeated-questions-got-repeated-answers.md) | Repeated questions for votes got the same answer each time | fixed |
 | [1063](posts-crowd-out-shards-on-slow-links.md) | Followers' posts crowd out the shards on slow links | fixed |
-| [1064](a-coming-proposer-fetches-twice.md) | A coming proposer fetches the same posts twice | open |
+| [1064](a-coming-proposer-fetches-twice.md) | A coming proposer fetches the same posts twice | fixed |
 | [1180](a-spare-prevote-took-evidence-with-it.md) | A prevote that was never verified took evidence with it | fixed |
 | [1181](a-repeated-row-held-sync-off.md) | An upstream that repeated one row held sync off | fixed |
 | [1182](a-revived-order-kept-the-contracts-start.md) | An order that counts again left the contract's first charter standing | fixed |
@@ -746,7 +746,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6350](an-unreadable-file-of-headers-was-never-replaced.md) | An unreadable file of headers was never replaced | fixed |
 | [6351](a-throttling-bucket-gave-false-gaps.md) | A bucket that throttled gave false gaps | fixed |
 | [6420](a-straggler-was-banned-for-a-message-of-its-last-charter.md) | A node that was behind was banned for a message of its last charter | fixed |
-| [6421](a-coming-proposer-fetches-what-is-being-spread.md) | A coming proposer fetches blobs that are just being spread | open |
+| [6421](a-coming-proposer-fetches-what-is-being-spread.md) | A coming proposer fetches blobs that are just being spread | fixed |
 | [6422](an-emptied-validator-banned-a-peer-for-its-new-key.md) | A validator with an empty disk banned a peer for voting with its new key | fixed |
 | [6450](a-node-that-skipped-a-proposals-block-denied-it.md) | A node that had skipped a proposal's block denied it | fixed |
 | [6500](a-bad-sector-in-one-copy-of-the-signing-record.md) | A bad sector in one copy of the signing record kept a validator down | fixed |
@@ -813,7 +813,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7140](a-buckets-passing-errors-counted-as-damage.md) | A bucket's passing errors counted as damage | fixed |
 | [7220](a-rotation-ended-a-nodes-right-to-write.md) | A rotation ended a node's right to write | fixed |
 | [7221](liars-escape-bans-around-a-change-of-charter.md) | Liars escape bans around a change of charter | open |
-| [7222](a-lagging-validators-lying-child-starves-its-followers.md) | A lagging validator's lying child starves its followers | open |
+| [7222](a-lagging-validators-lying-child-starves-its-followers.md) | A lagging validator's lying child starves its followers | fixed |
 | [7223](a-record-that-came-byte-by-byte-was-free.md) | A record of TLS that came byte by byte was free | fixed |
 | [7260](a-node-can-lack-the-pieces-of-a-celestia-height.md) | A node can lack the pieces of a Celestia height | open |
 | [7300](a-container-restarted-a-twin.md) | The container's command restarted a node whose key ran elsewhere | fixed |

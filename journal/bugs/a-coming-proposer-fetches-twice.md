@@ -1,12 +1,14 @@
 # A coming proposer fetches the same posts twice
 
 - **Bug:** 1064
-- **State:** open
+- **State:** fixed
 - **Found by:** the simulator's bound on work, on seed 5011570
-- **Tests:** `TestFetchingInLostRoundsStaysWithinTheBoundOnWork`
+- **Tests:** `TestFetchingInLostRoundsStaysWithinTheBoundOnWork`, `TestWhatWasFetchedOutlastsLostRoundsButNotTheirHeight`
 
-**How it shows.** In four rounds of one height, a validator that had no turn yet fetched 40 of 102 blobs twice. It received 1% more than the bound allows.
+**How it showed.** In four rounds of one height, a validator that had no turn yet fetched 40 of 102 blobs twice. It received 1% more than the bound allows.
 
-**Likely cause.** It drops what it has fetched whenever its coming turn changes. We did not confirm that.
+**Cause.** It dropped what it had fetched whenever its coming turn changed. A direct test shows that. Other changes had meanwhile moved the seed, which no longer failed.
 
-**A draft.** A direct test showed that fetched bytes are dropped at a change of turn, though the seed no longer fails. Keeping them until the height is committed passes that test. It was left out, since the simulator's long tests had not finished with it.
+**Fix.** It keeps those bytes until the height is committed.
+
+**Cost.** It may hold a block's worth of posts for as long as a height lasts.

@@ -13,5 +13,3 @@ The patches are cut by package from one series. So they depend on each other, an
 | [small-gains.patch](small-gains.patch) | A read takes its fingerprint in one pass, and a signed benchmark starts sooner | [runs.md](runs.md) |
 
 That series also closed bugs 161 and 1105 as undecidable, with weaker tests. Both stay open, with their tests as they were.
-
-[three-delays.patch](three-delays.patch) is against `cd7d1d83`, and has drafts for bugs 1064, 6421 and 7222 with their tests. The simulator's long tests have not finished with it.

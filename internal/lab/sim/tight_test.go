@@ -43,20 +43,34 @@ func TestAFollowerOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
 }
 
 // Blocks are full. One of four validators keeps up on a link of two and a half times the chain's rate, and is then frozen for twenty seconds.
-func TestAValidatorOnATightLinkIsLiveAgainAfterAPause(t *testing.T) { pauseATightValidator(t, 1, t) }
-
-func TestAValidatorOnATightLinkKeepsUpOnOtherSeeds(t *testing.T) {
-	bug := known.Sometimes(t, 4005, ": it has ")
-	for seed := uint64(2); seed <= 14; seed++ {
-		pauseATightValidator(t, seed, bug)
-	}
-}
-
-// pauseATightValidator tells judge if the validator is behind.
-func pauseATightValidator(t *testing.T, seed uint64, judge testing.TB) {
+// Any one seed may meet bug 4005, so it takes many to tell that from a validator that falls behind more often.
+func TestAValidatorOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
+	const seeds, mayFail = 40, 12
+	bug, failed, results := known.Sometimes(t, 4005, ": it has "), 0, make([]error, seeds)
+	t.Run("seed", func(t *testing.T) {
+		for i := range results {
+			t.Run(fmt.Sprint(i+1), func(t *testing.T) {
+				t.Parallel()
+				results[i] = pauseATightValidator(t, uint64(i+1))
+			})
+		}
+	})
+	for i, err := range results {
+		if err != nil {
+			bug.Errorf("seed %d: %v", i+1, err)
+			failed++
+		}
+	}
+	if failed > mayFail {
+		t.Errorf("it has fallen behind on %d of %d seeds", failed, seeds)
+	}
+}
+
+// pauseATightValidator fails if the validator is behind.
+func pauseATightValidator(t *testing.T, seed uint64) (behind error) {
 	const allowed, steady = 60, 10 // seconds
 	s := onLimitedMachines(4, 0)
 	s.seed, s.retention = seed, 2*time.Minute
@@ -68,7 +82,7 @@ func pauseATightValidator(t *testing.T, seed uint64, judge testing.TB) {
 		var load stopwatch
 		load.sendSteadily(w.nodes[0], time.Second/6, (allowed+steady+40)*time.Second, nil, "load")
 		if w.run(20 * time.Second); tight.tip()+2 < w.witness.height {
-			judge.Errorf("the link is too tight even without a pause: it has %d of %d blocks", tight.tip(), w.witness.height)
+			behind = fmt.Errorf("the link is too tight even without a pause: it has %d of %d blocks", tight.tip(), w.witness.height)
 			return
 		}
 		tight.process.pause(20 * time.Second)
@@ -77,10 +91,11 @@ func pauseATightValidator(t *testing.T, seed uint64, judge testing.TB) {
 			if w.run(time.Second); tight.tip()+2 >= w.witness.height {
 				live++
 			} else if live = 0; second >= allowed {
-				judge.Errorf("it has not caught up after %d s: it has %d of %d blocks", second, tight.tip(), w.witness.height)
+				behind = fmt.Errorf("it has not caught up after %d s: it has %d of %d blocks", second, tight.tip(), w.witness.height)
 				return
 			}
 		}
 		t.Logf("it has kept up since %v", w.now-steady*time.Second)
 	})
+	return behind
 }

@@ -15,8 +15,9 @@ func TestRepeatedQuestionsStayWithinTheBoundOnWork(t *testing.T) {
 }
 
 func TestFetchingInLostRoundsStaysWithinTheBoundOnWork(t *testing.T) {
-	bug := known.Sometimes(t, 1064, "the bound on work")
-	bug.Check(Run(5011570, nil).Err)
+	if err := Run(5011570, nil).Err; err != nil {
+		t.Error(err)
+	}
 }
 
 func TestStripesForFailedRoundsStayWithinTheBoundOnWork(t *testing.T) {
@@ -26,8 +27,9 @@ func TestStripesForFailedRoundsStayWithinTheBoundOnWork(t *testing.T) {
 }
 
 func TestFetchingWhatIsBeingSpreadStaysWithinTheBoundOnWork(t *testing.T) {
-	bug := known.Sometimes(t, 6421, "the bound on work")
-	bug.Check(Run(8009037, nil).Err)
+	if err := Run(8009037, nil).Err; err != nil {
+		t.Error(err)
+	}
 }
 
 func TestLongerStormsWithAShortWindowLeaveNoPostWaiting(t *testing.T) {

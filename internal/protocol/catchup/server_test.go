@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
@@ -129,7 +128,7 @@ func TestAValidatorThatWasFarBehindLeavesOldBlocksToTheTree(t *testing.T) {
 }
 
 func TestAValidatorThatStaysFarBehindServesAFollowerThatItsTreeDoesNot(t *testing.T) {
-	bug, s := known.Open(t, 7222, "has got no block"), newServing(t, tiny.Validators[0].Key)
+	s := newServing(t, tiny.Validators[0].Key)
 	s.syncer.Certified(tiny.blocks[2].Certified)
 	asker := s.follower(2)
 	for range 120 {
@@ -142,7 +141,34 @@ func TestAValidatorThatStaysFarBehindServesAFollowerThatItsTreeDoesNot(t *testin
 			}
 		}
 	}
-	bug.Error("the follower has got no block in two minutes")
+	t.Error("the follower has got no block in two minutes")
+}
+
+func TestRationsAreFewAndAskingMoreOftenTakesNobodyElses(t *testing.T) {
+	const followers, seconds = 30, 300
+	s := newServing(t, tiny.Validators[0].Key)
+	s.syncer.Certified(tiny.blocks[2].Certified)
+	var askers []*peers.Peer
+	for i := range byte(followers) {
+		askers = append(askers, s.follower(2+i))
+	}
+	served, all := make([]int, followers), 0
+	for second := range seconds {
+		s.host.Time = s.host.Time.Add(time.Second)
+		s.farBehindAt = s.host.Now()
+		for i, asker := range askers {
+			if i == followers-1 && second%5 != 0 {
+				continue
+			}
+			s.OnRequest(asker, &wire.SyncRequest{From: 1, Count: 1})
+			for _, reply := range s.replies(asker) {
+				served[i], all = served[i]+len(reply.Blocks), all+len(reply.Blocks)
+			}
+		}
+	}
+	if slices.Min(served) < 4 || all > seconds/2 {
+		t.Errorf("the followers got %v blocks", served)
+	}
 }
 
 func TestAValidatorThatRebuildsGivesItsHeadersToAnyFollower(t *testing.T) {

@@ -289,3 +289,32 @@ func TestAnIngressThatOffersToEverybodyIsThrottledAndOneThatIsBehindIsNot(t *tes
 		t.Error("it stays throttled")
 	}
 }
+
+func TestWhatWasFetchedOutlastsLostRoundsButNotTheirHeight(t *testing.T) {
+	n := newNode(t, proposerOf(1, 0), oneRegion)
+	blob := n.offered(bystander)
+	n.expectPicks()
+	blobstest.ExpectSent[*wire.Want](n.Node, bystander)
+	n.fetcher.Inbox.OnBlob(bystander, blob)
+	n.Heights.Current().Streams().MoveTo(1)
+	n.fetcher.Prepare()
+	n.expectPicks(blob)
+	blobstest.ExpectSent[*wire.Want](n.Node)
+	n.fetcher.Prepare()
+	if n.commit(0, "a"); n.fetcher.Inbox.Bytes() > 0 {
+		t.Error("it keeps the blob after the height")
+	}
+}
+
+func TestTheNextProposerAsksForNothingUntilItKnowsWhatAFullBlockHolds(t *testing.T) {
+	n := newNode(t, proposerOf(2, 0), oneRegion)
+	taken, left := n.offered(bystander), n.offered(bystander)
+	row := chaintest.Row("a", append(n.newBlobs(5), taken)...)
+	n.SignParts(n.Heights.Current(), row)
+	n.fetcher.Prepare()
+	blobstest.ExpectSent[*wire.Want](n.Node)
+	n.Heights.Current().Stream().Unfold(row)
+	if n.fetcher.Prepare(); blobstest.ExpectSent[*wire.Want](n.Node, bystander)[0].Commitment != left.Commitment() {
+		t.Error("it has asked for a post of that block")
+	}
+}

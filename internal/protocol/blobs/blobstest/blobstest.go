@@ -86,12 +86,19 @@ func (n *Node) Disconnect(validator int) {
 // Name has the proposer of a height's current round add some rows to its stream.
 func (n *Node) Name(h *pending.Height, rows ...*chain.Row) {
 	for _, row := range rows {
+		n.SignParts(h, row)
+		h.Stream().Unfold(row)
+	}
+}
+
+// SignParts is [Node.Name] for rows that have yet to arrive.
+func (n *Node) SignParts(h *pending.Height, rows ...*chain.Row) {
+	for _, row := range rows {
 		ref := row.Ref()
 		at := chain.Position{Height: h.Number(), Round: h.Round(), Step: chain.Part, Index: len(h.Stream().Parts)}
 		part, err := stream.Verify(n.Net.Charter, h.Order(), &wire.Part{Statement: n.Net.SignStatement(n.Net.Keys[h.Proposer()], at, ref.Hash()), Row: ref})
 		n.Must(err)
 		h.Streams().Add(part)
-		h.Stream().Unfold(row)
 	}
 }
 

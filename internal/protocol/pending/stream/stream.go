@@ -10,6 +10,7 @@ package stream
 import (
 	"errors"
 	"maps"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -76,6 +77,11 @@ func (s *Stream) Unfold(row *chain.Row) {
 	if !s.unfolded[row.Ref()] {
 		s.unfolded[row.Ref()], s.listed = true, append(s.listed, row.Refs()...)
 	}
+}
+
+// IsListed reports whether [Stream.Refs] has all the blobs that have been named.
+func (s *Stream) IsListed() bool {
+	return s.Seal != nil || !slices.ContainsFunc(s.named, func(row chain.RowRef) bool { return !s.unfolded[row] })
 }
 
 // Refs returns the blobs that the seal commits, or before that those of the rows that have arrived.
