@@ -6,11 +6,17 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
+
+	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
 // writeOutput leaves the file that the user has named whole, or as it was. A device or a pipe cannot be replaced, and is written to.
-func writeOutput(path string, data []byte) error {
+func writeOutput(path string, data []byte) error { return writeOutputOn(vfs.Default, path, data) }
+
+// writeOutputOn syncs the folder on a disk.
+func writeOutputOn(disk vfs.FS, path string, data []byte) error {
 	old, err := os.Stat(path)
 	if err == nil && (!old.Mode().IsRegular() || filepath.Dir(path) == "/dev" || filepath.Dir(path) == "/dev/fd") {
 		return os.WriteFile(path, data, 0o644)
@@ -19,9 +25,9 @@ func writeOutput(path string, data []byte) error {
 	}
 	folder, _ := filepath.Split(path)
 	if target, err := os.Readlink(path); err == nil && filepath.IsAbs(target) {
-		return writeOutput(target, data)
+		return writeOutputOn(disk, target, data)
 	} else if err == nil {
-		return writeOutput(folder+target, data)
+		return writeOutputOn(disk, folder+target, data)
 	}
 	real, err := filepath.EvalSymlinks(folder + ".")
 	if err != nil {
@@ -39,5 +45,11 @@ func writeOutput(path string, data []byte) error {
 	if _, err := file.Write(data); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	if err := durable.SyncDir(disk, real); !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EINVAL) { // Not every folder can be read, or synced.
+		return err
+	}
+	return nil
 }

@@ -3,8 +3,12 @@ package main
 import (
 	"errors"
 	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestAnOutputKeepsItsLinkAndItsOwner(t *testing.T) {
@@ -30,5 +34,17 @@ func TestAnOutputFollowsALinkUpFromALinkedFolder(t *testing.T) {
 	}
 	if data, err := os.ReadFile("far/other/file"); string(data) != "x" {
 		t.Errorf("the file has %q: %v", data, err)
+	}
+}
+
+func TestAnOutputIsOnDiskWhenItsCommandEnds(t *testing.T) {
+	path, synced := filepath.Join(t.TempDir(), "order.json"), ""
+	disk := vfs.WithLogging(vfs.Default, func(format string, _ ...any) {
+		if data, _ := os.ReadFile(path); strings.HasPrefix(format, "sync") {
+			synced = string(data)
+		}
+	})
+	if err := writeOutputOn(disk, path, []byte("corrected")); err != nil || synced != "corrected" {
+		t.Errorf("its folder was last synced with %q: %v", synced, err)
 	}
 }

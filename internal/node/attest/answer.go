@@ -80,7 +80,7 @@ func (a *Attester) servePage(p *peer, from uint64) {
 	for _, e := range a.read(from, wire.PageOfAttestations) {
 		m.List = append(m.List, e.Attestation)
 	}
-	if len(m.List) == wire.PageOfAttestations || from >= a.firstRecent() || !a.sweeper.isYetToCopy(from) {
+	if len(m.List) == wire.PageOfAttestations || from >= a.firstRecent() || !a.isYetToCopy(from) {
 		a.send(m, p)
 	}
 }

@@ -88,6 +88,7 @@ type Config struct {
 // Attester has no clock and no goroutine, and is not safe for concurrent use. See [Service].
 type Attester struct {
 	Config
+	pager
 	now      time.Time // by the ticks
 	standing Standing
 	peers    []*peer // the oldest first
@@ -100,7 +101,6 @@ type Attester struct {
 	attested  uint64         // the highest height that has been stored
 
 	asking, paging limit.Bucket // what it asks beyond the usual, and the pages that it serves
-	sweeper        sweeper
 	warned         map[string]time.Time
 }
 
@@ -152,7 +152,9 @@ func New(c Config) *Attester {
 		known: map[chain.PublicKey]*peer{}, wants: map[uint64]*want{}, warned: map[string]time.Time{},
 	}
 	for _, contact := range c.Twins {
-		a.sweeper.twins = append(a.sweeper.twins, &twin{Contact: contact})
+		for _, s := range a.sweepers() {
+			s.twins = append(s.twins, &twin{Contact: contact})
+		}
 	}
 	return a
 }

@@ -38,8 +38,8 @@ type node struct {
 	busy   time.Duration
 }
 
-func newWorld(t testing.TB, validators int) *world {
-	w := &world{TB: t, Network: chaintest.New(validators, chaintest.WithBLSKeys), earliest: 1}
+func newWorld(t testing.TB, validators int, adjust ...func(*chain.Params)) *world {
+	w := &world{TB: t, Network: chaintest.New(validators, append(adjust, chaintest.WithBLSKeys)...), earliest: 1}
 	for _, v := range w.Validators {
 		w.add(v.Name, w.nodes...)
 	}
@@ -49,7 +49,7 @@ func newWorld(t testing.TB, validators int) *world {
 func (w *world) Bounds() store.Bounds {
 	b := store.Bounds{Tip: w.Anchor(), Earliest: w.earliest}
 	if len(w.blocks) > 0 {
-		b.Tip.Height = uint64(len(w.blocks))
+		b.Tip = w.tip()
 	}
 	return b
 }

@@ -1,6 +1,8 @@
 package attest
 
 import (
+	"sort"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/attestdir"
 )
@@ -9,6 +11,15 @@ import (
 
 // checksPerTick bounds what the sweep verifies, at about a quarter of a core.
 const checksPerTick = 32
+
+// windowStart returns the first height that every node keeps. It only orders the work, so a header that cannot be read counts as inside.
+func (a *Attester) windowStart() uint64 {
+	tip := a.Blocks.Bounds().Tip
+	return 1 + uint64(sort.Search(int(max(tip.Height, 1)-1), func(i int) bool {
+		next, err := a.Blocks.Brief(uint64(i) + 2)
+		return err != nil || !a.Genesis.Expired(next.Anchor(), tip)
+	}))
+}
 
 // check verifies a copy. One whose header cannot be read stays a peer's word.
 func (a *Attester) check(copied chain.Attestation) (_ attestdir.Entry, isFalse bool) {

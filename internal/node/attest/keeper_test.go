@@ -2,6 +2,7 @@ package attest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -20,10 +21,10 @@ func attestedWorld(t *testing.T) *world {
 // copyOld runs the chain until a node says that it has copied all. It must then have a true attestation of each old block, with nobody left to ask.
 func (w *world) copyOld(n *node) {
 	w.Helper()
-	for ticks := 0; n.sweeper.progress() != ""; ticks++ {
+	for ticks := 0; n.progress() != ""; ticks++ {
 		w.commit(1)
 		if w.run(1); ticks > 400 {
-			w.Fatalf("it is copying %q", n.sweeper.progress())
+			w.Fatalf("it is copying %q", n.progress())
 		}
 	}
 	for height := uint64(1); height <= 300; height++ {
@@ -62,10 +63,35 @@ func TestAKeeperReplacesFalseCopiesUnasked(t *testing.T) {
 			n := w.add("keeper", liar)
 			n.IsKeeper = wasKeeper
 			w.run(20)
-			n.IsKeeper, n.sweeper = true, sweeper{}
+			n.IsKeeper, n.pager = true, pager{}
 			n.Connected(wire.Contact{Key: w.nodes[0].Key})
 			w.nodes[0].Connected(wire.Contact{Key: n.Key})
 			w.copyOld(n)
 		})
+	}
+}
+
+// Nobody has the attestations of the first 4,000 blocks, and the window is about 600.
+func TestANewKeeperOfAnOldChainCopiesTheWindowFirst(t *testing.T) {
+	const gone, first = 4000, 4100
+	w := newWorld(t, 1, func(p *chain.Params) { p.Retention.Duration = 10 * time.Minute })
+	w.commit(gone)
+	w.nodes[0].sweeper.next = gone
+	for w.run(1); len(w.blocks) < gone+600; w.run(1) {
+		w.commit(50)
+	}
+	keeper := w.add("keeper", w.nodes[0])
+	keeper.IsKeeper = true
+	for ticks := 0; keeper.progress() != ""; ticks++ {
+		if _, found := keeper.verified(first); !found && ticks > 20 {
+			t.Fatalf("it has yet to copy the window, and is copying %q", keeper.progress())
+		} else if ticks > 1000 {
+			t.Fatalf("it is still copying %q", keeper.progress())
+		}
+		w.commit(1)
+		w.run(1)
+	}
+	if _, found := keeper.verified(gone - 100); !found {
+		t.Error("it has left out an older attestation that its peer has")
 	}
 }

@@ -33,7 +33,7 @@ type Service struct {
 // NewService returns one that has yet to be run.
 func NewService(c Config) *Service {
 	s := &Service{attester: New(c), queue: make(chan func(), queueLength)}
-	s.progress.Store(s.attester.sweeper.progress())
+	s.progress.Store(s.attester.progress())
 	return s
 }
 
@@ -55,7 +55,7 @@ func (s *Service) Run(ctx context.Context) error {
 		work()
 		s.attested.Store(s.attester.attested)
 		s.isThrough.Store(s.attester.sweeper.isThrough)
-		s.progress.Store(s.attester.sweeper.progress())
+		s.progress.Store(s.attester.progress())
 		runtime.Gosched() // On one core, the replica goes first.
 	}
 }

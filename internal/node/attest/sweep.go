@@ -13,58 +13,86 @@ import (
 // It always takes several answers, since one does not name its page.
 const answersPerPage, ticksPerPage = 3, 32
 
-// sweeper goes once through the window, from its oldest block, and then trails the recent ones.
+// sweeper goes once through some heights, from the oldest.
 type sweeper struct {
 	next           uint64  // the first height of the page at hand
 	answers, ticks int     // for it
 	answered       []*peer // likewise
-	isThrough      bool    // It has reached the recent blocks since the node last synced.
+	isThrough      bool    // It has reached its end since the node last synced.
 	isSettled      bool    // It has not gone back since, and has written what it copied.
 	twins          []*twin
-	tip            uint64 // at the last tick
+	tip            uint64 // at its last turn
 	enoughAt       uint64 // the tip since which it has been asked for enough, or zero
-	turn           int    // among the peers
-	// asked has the first height of the page that each peer owes.
-	asked map[*peer]uint64
 }
 
+// pager asks for one page at a time, since an answer does not name its page.
+type pager struct {
+	// sweeper has the chain's window, and then trails the recent blocks. It goes first, since peers prune those attestations.
+	sweeper sweeper
+	// older has what a keeper keeps below that.
+	older    sweeper
+	olderEnd uint64
+	isSplit  bool // Those heights have been divided since the node last synced.
+	turn     int  // among the peers
+	// pagesOwed has the first height of the page that each peer owes.
+	pagesOwed map[*peer]uint64
+}
+
+func (p *pager) sweepers() []*sweeper { return []*sweeper{&p.sweeper, &p.older} }
+
 func (a *Attester) sweep() {
-	s := &a.sweeper
 	if a.standing.Syncing {
-		s.isThrough, s.isSettled = false, false
+		a.isSplit = false
+		for _, s := range a.sweepers() {
+			s.isThrough, s.isSettled = false, false
+		}
 		return
 	}
+	if !a.isSplit && a.IsKeeper {
+		a.olderEnd = min(a.windowStart(), a.firstRecent())
+		if a.isSplit = true; a.olderEnd > a.sweeper.next {
+			a.sweeper.turnTo(a.olderEnd)
+		}
+	}
+	budget := checksPerTick
+	if a.sweepTo(&a.sweeper, a.firstRecent(), &budget) {
+		a.sweepTo(&a.older, a.olderEnd, &budget)
+	}
+}
+
+// sweepTo does a tick's work below a height, and reports whether it has come to that.
+func (a *Attester) sweepTo(s *sweeper, limit uint64, budget *int) (isAtEnd bool) {
 	if tip := a.Blocks.Bounds().Tip.Height; tip != s.tip {
 		s.tip, s.ticks = tip, s.ticks+1
 	}
 	const pagesPerTick = 4
-	budget := checksPerTick
 	for range pagesPerTick {
 		s.next = max(s.next, a.Blocks.Bounds().Oldest(), 1)
 		for ch := a.Genesis.CharterAt(s.next); !ch.Attests(); s.next = ch.From {
 			if ch = ch.Successor(); ch == nil {
-				a.endSweep()
-				return
+				a.endSweep(s)
+				return true
 			}
 		}
-		end := min(s.next+wire.PageOfAttestations, a.firstRecent())
+		end := min(s.next+wire.PageOfAttestations, limit)
 		if end <= s.next {
-			a.endSweep()
-			return
+			a.endSweep(s)
+			return true
 		}
-		if held, isDone := a.countHeld(s.next, end, &budget); !isDone {
-			return
+		if held, isDone := a.countHeld(s.next, end, budget); !isDone {
+			return false
 		} else if held < end-s.next {
-			if !a.hasAskedEnough() {
+			if !a.hasAskedEnough(s) {
 				a.askPage(s.next)
-				return
+				return false
 			}
 			s.leaveIncomplete()
 		}
-		if s.turnTo(end); end == a.firstRecent() {
-			a.endSweep()
+		if s.turnTo(end); end == limit {
+			a.endSweep(s)
 		}
 	}
+	return s.next >= limit
 }
 
 func (s *sweeper) turnTo(page uint64) {
@@ -73,8 +101,7 @@ func (s *sweeper) turnTo(page uint64) {
 
 // hasAskedEnough is not content with the first few answers, which may all be those of other new nodes.
 // The chain must also have gone on since, or those may be all that are in reach.
-func (a *Attester) hasAskedEnough() bool {
-	s := &a.sweeper
+func (a *Attester) hasAskedEnough(s *sweeper) bool {
 	owesAnswer := func(p *peer) bool { return !p.hasLied && !slices.Contains(s.answered, p) }
 	if s.answers < answersPerPage || slices.ContainsFunc(a.peers, owesAnswer) && s.ticks < max(ticksPerPage, len(a.peers)) {
 		s.enoughAt = 0
@@ -85,28 +112,33 @@ func (a *Attester) hasAskedEnough() bool {
 }
 
 // isYetToCopy reports whether a page that this node lacks says nothing of what its peers have.
-func (s *sweeper) isYetToCopy(from uint64) bool { return !s.isThrough && from > s.next }
+func (p *pager) isYetToCopy(from uint64) bool {
+	isAhead := func(s sweeper) bool { return !s.isThrough && from > s.next }
+	return isAhead(p.sweeper) || from < p.olderEnd && isAhead(p.older)
+}
 
 func (a *Attester) askPage(from uint64) {
-	s := &a.sweeper
-	if s.asked == nil {
-		s.asked = map[*peer]uint64{}
+	if a.pagesOwed == nil {
+		a.pagesOwed = map[*peer]uint64{}
 	}
-	s.turn++
-	if p := a.anyPeer(0, s.turn); p != nil && !p.hasLied {
-		s.asked[p] = from
+	a.turn++
+	if p := a.anyPeer(0, a.turn); p != nil && !p.hasLied {
+		a.pagesOwed[p] = from
 		a.send(&wire.AttestationQuery{Need: wire.NeedPage, Height: from}, p)
 	}
 }
 
 // onPage fills empty slots with a peer's word, except at a keeper. Verifying a whole window would take an hour, and most of it is never read.
 func (a *Attester) onPage(p *peer, page []chain.Attestation) {
-	from, isAsked := a.sweeper.asked[p]
+	from, isAsked := a.pagesOwed[p]
 	if !isAsked {
 		return
 	}
-	if delete(a.sweeper.asked, p); from == a.sweeper.next {
-		a.sweeper.answers, a.sweeper.answered = a.sweeper.answers+1, including(a.sweeper.answered, p)
+	delete(a.pagesOwed, p)
+	for _, s := range a.sweepers() {
+		if from == s.next {
+			s.answers, s.answered = s.answers+1, including(s.answered, p)
+		}
 	}
 	isHeld := map[uint64]bool{}
 	for _, e := range a.read(from, wire.PageOfAttestations) {

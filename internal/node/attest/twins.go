@@ -26,8 +26,7 @@ func (s *sweeper) leaveIncomplete() {
 }
 
 // endSweep goes back for a twin that can now be asked. Otherwise it makes the copies durable.
-func (a *Attester) endSweep() {
-	s := &a.sweeper
+func (a *Attester) endSweep(s *sweeper) {
 	s.isThrough = true
 	isOver := true
 	for _, t := range s.twins {
@@ -40,6 +39,8 @@ func (a *Attester) endSweep() {
 }
 
 // progress says why the node may still lack attestations that a peer or a twin has, or nothing.
+func (p *pager) progress() string { return cmp.Or(p.sweeper.progress(), p.older.progress()) }
+
 func (s *sweeper) progress() string {
 	if !s.isThrough || !s.isSettled {
 		return fmt.Sprintf("attestations, from block %d on", max(s.next, 1))
