@@ -180,9 +180,11 @@ func (e *exchange) admit() (first uint64, _ error) {
 		} else if last.Certificate.Era > 0 {
 			return 0, errNeedsScope
 		}
-		return e.Host.Genesis.CharterAt(last.Header.Height).From, nil
+		if first = e.Host.Genesis.CharterAt(last.Header.Height).From; first >= attestsFrom(e.Host.Genesis) {
+			return first, nil
+		}
 	}
-	if first = e.scopes.safeHeight(); first <= 1 {
+	if first = max(e.scopes.safeHeight(), attestsFrom(e.Host.Genesis)); first <= 1 {
 		return first, nil
 	}
 	isReached, err := e.Host.HasReached(e.R.Context(), first-1)
@@ -190,6 +192,15 @@ func (e *exchange) admit() (first uint64, _ error) {
 		err = reply.Refuse(client.ErrUnavailable, "The batch would be in too early a block, since the contract takes none below %d. Store it again later.", first)
 	}
 	return first, err
+}
+
+// attestsFrom returns the height from which every block gets an attestation, if the newest charter has them. That may still be pending.
+func attestsFrom(g *chain.Genesis) uint64 {
+	ch := g.NewestCharter()
+	for ch.From > 1 && g.CharterAt(ch.From-1).Attests() {
+		ch = g.CharterAt(ch.From - 1)
+	}
+	return ch.From
 }
 
 // padded adds a zero to a batch whose size is a multiple of [wordSize].

@@ -3,6 +3,7 @@ package rollups_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -124,6 +125,49 @@ func TestALyingNodesRefusalMakesNoRollupSkipData(t *testing.T) {
 			}
 			if got := ask(failing{err: lie}, "GET /altda/a/get/0x"+pointer, ""); got.Code == http.StatusNotFound || got.Code < 400 {
 				t.Errorf("for %v OP got %d", lie, got.Code)
+			}
+		}
+	}
+}
+
+// atHeight is a backend that counts the frames which it would commit.
+type atHeight struct {
+	failing
+	tip     *chain.Header
+	commits int
+}
+
+func (b *atHeight) Post(w http.ResponseWriter, r *http.Request, u connector.Upload) (connector.Posted, error) {
+	frame, _ := u.Decode(r.Body, u.Limit)
+	if _, err := io.ReadAll(frame); err != nil {
+		return connector.Posted{}, err
+	}
+	b.commits++
+	return b.failing.Post(w, r, u)
+}
+func (b *atHeight) Latest(context.Context) (*chain.Header, error) { return b.tip, nil }
+func (b *atHeight) Confirm(context.Context) (chain.Proof, error) {
+	return chain.Proof{Header: b.tip, Certificate: &chain.Certificate{}}, nil
+}
+func (b *atHeight) Seek(context.Context, chain.Namespace, chain.Hash) (bool, func() (bool, error)) {
+	return true, nil
+}
+
+// A repeat would get the same block, for a whole retry window.
+func TestNoBatchIsCommittedInABlockThatWillHaveNoAttestation(t *testing.T) {
+	n := chaintest.New(1)
+	blocks, attesting := n.Amend(n.Anchor(), func(m *chain.Motion) { m.Validators = []chain.Member{chaintest.Attester("heir")} })
+	attesting.Amend(attesting.AnchorAt(200), func(m *chain.Motion) { m.MaxBlobs++ })
+	for _, query := range []string{"", "?scope=none"} {
+		for fromEnd, want := range map[int]int{2: 0, 1: 1} {
+			b, mux := &atHeight{failing: failing{err: client.ErrPending}, tip: blocks[len(blocks)-fromEnd].Header()}, http.NewServeMux()
+			for pattern, serve := range rollups.Routes(&connector.Host{Backend: b, Genesis: n.Genesis, Logger: slog.New(slog.DiscardHandler)}) {
+				mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { _ = serve(w, r) })
+			}
+			answer := httptest.NewRecorder()
+			mux.ServeHTTP(answer, httptest.NewRequest("POST", "/nitro/a"+query, strings.NewReader(nitroStore)))
+			if b.commits != want {
+				t.Errorf("at %q, %d heights before the charter, it commits %d frames: %s", query, fromEnd, b.commits, answer.Body)
 			}
 		}
 	}
