@@ -68,8 +68,27 @@ func (b backend) known(ctx context.Context, height uint64) (known []connector.Bl
 func (b backend) Block(ctx context.Context, _ chain.Namespace, height uint64) (connector.Block, error) {
 	block, err := read(ctx, b, height, chain.BlobRef{},
 		func(ctx context.Context) (archive.Block, error) { return b.archivedBlock(ctx, height) },
-		func(ctx context.Context) (archive.Block, error) { return b.fromNodes(ctx, height) })
+		func(ctx context.Context) (archive.Block, error) {
+			block, err := b.fromNodes(ctx, height)
+			if errors.Is(err, client.ErrExpired) {
+				return b.emptyBlock(ctx, height)
+			}
+			return block, err
+		})
 	return section{block, b}, err
+}
+
+// emptyBlock is for the heights from before the archive's first, which a Celestia reader must pass.
+func (b backend) emptyBlock(ctx context.Context, height uint64) (archive.Block, error) {
+	latest, err := b.watch.fresh(ctx)
+	if err != nil {
+		return archive.Block{}, err
+	}
+	block, err := b.archive.Empty(ctx, latest, height)
+	if err == nil {
+		err = b.client.Doubt(latest)
+	}
+	return block, err
 }
 
 // once needs no quorum. If the nodes' block does not fit, it waits for the archive, which alone has those that were given up.

@@ -81,3 +81,19 @@ func TestARepeatDoesNotHideAHeightThatTheProxyHasConfirmed(t *testing.T) {
 		p.want(200, `"result":null`, p.getAll(int(height)))
 	})
 }
+
+func TestAProxyAnswersForEmptyHeightsFromLongBeforeItsFirstBlock(t *testing.T) {
+	run(t, func(w *world) {
+		time.Sleep(3 * time.Second)
+		others := must(w.links[0].node.Load().Post(w.t.Context(), "b", []byte("another rollup's")))
+		own := w.post([]byte("expired"))
+		time.Sleep(400*time.Second + retention)
+		p := w.start()
+		time.Sleep(10 * time.Second)
+		for _, height := range []int{1, int(others.Height)} {
+			p.want(200, `"result":null`, p.getAll(height))
+			p.want(200, fmt.Sprintf(`"height":"%d"`, height), p.do("POST", "/celestia/a", fmt.Appendf(nil, `{"id":1,"method":"header.GetByHeight","params":[%d]}`, height)))
+		}
+		p.want(200, "has a gap", p.getAll(int(own.Height)))
+	})
+}

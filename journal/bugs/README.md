@@ -887,6 +887,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7523](a-shown-era-opens-a-charters-last-blocks.md) | A shown era opens an expired charter's last blocks to the operator | open |
 | [7524](an-era-shown-before-a-hand-over-opened-the-verifier.md) | An era that was shown before a hand-over opened the verifier to a deep order | fixed |
 | [7621](a-celestia-height-outlasts-its-pieces-after-a-raise.md) | A Celestia height outlasts its pieces after a raise of the retention | open |
+| [7624](a-proxy-withheld-the-empty-heights-before-its-first.md) | A proxy withheld the empty heights before its first | fixed |
+| [7625](a-batch-landed-in-a-block-without-an-attestation.md) | A batch landed in a block without an attestation | fixed |
 | [7680](a-rollback-hides-a-contract-from-the-posters-host.md) | A rollback hides a contract from the poster's host | open |
 | [7681](a-batch-from-before-a-move-cannot-be-stored-again.md) | A batch from before a move cannot be stored again | open |
 | [7682](a-url-can-lack-a-scope-of-1-0-0.md) | A URL can lack a scope of 1.0.0 | partly fixed |

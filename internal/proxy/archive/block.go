@@ -86,6 +86,22 @@ func (a *Archive) ancestor(ctx context.Context, header chain.Certified) (Block, 
 	return Block{Section: client.Section{Certified: header}, traces: traces}, err
 }
 
+// Empty returns the ancestor of a block at a height, if that has no blob of the namespace. It asks the nodes, which can prove that also once it has expired.
+func (a *Archive) Empty(ctx context.Context, above chain.Certified, height uint64) (Block, error) {
+	path, err := a.client.Path(ctx, above, height)
+	if err != nil {
+		return Block{}, err
+	}
+	b, err := a.ancestor(ctx, path[len(path)-1])
+	if err == nil {
+		b, err = a.resolve(ctx, b)
+	}
+	if err == nil && (b.Header().Height != height || b.IsPartial || len(b.Proof.Blobs) > 0) {
+		err = fmt.Errorf("block %d has expired, and is not known to be empty", height)
+	}
+	return b, err
+}
+
 // withSection reports whether a header bears a section out. One of version 0 lists its blobs itself.
 func withSection(header chain.Certified, ns chain.Namespace, s chain.Section) (_ Block, ok bool) {
 	h := header.Header()
