@@ -19,20 +19,17 @@ func inOwnNamespace(a, b chain.BlobRef) bool {
 	return inAnyNamespace(a, b) && a.Namespace == b.Namespace
 }
 
-// searchLasts is how long a recent copy waits for nodes that may have failed, and for a [search], which can take minutes.
-const searchLasts = 1500 * time.Millisecond
-
 // search reads the blocks after a recent copy, to tell whether that was the last as of a call's start.
 type search struct {
-	begin           func(chain.Receipt) (isRecent bool)
-	highest         atomic.Uint64 // of the later copies that it has seen
-	isWhole, isLate atomic.Bool
-	changed         chan struct{} // gets a value when either is set
+	begin   func(chain.Receipt) (isRecent bool)
+	highest atomic.Uint64 // of the later copies that it has seen
+	isWhole atomic.Bool
+	changed chan struct{} // gets a value when the search has ended
 }
 
 // searchCopies returns a search that starts at the first recent copy that it is given, once the nodes have had [lookAfter] to make that needless.
 func (c *Client) searchCopies(ctx context.Context, began time.Time, areCopies sameness) *search {
-	s := &search{changed: make(chan struct{}, 2)}
+	s := &search{changed: make(chan struct{}, 1)}
 	var once sync.Once
 	s.begin = func(r chain.Receipt) bool {
 		if !c.isRecent(r, began) {
@@ -41,11 +38,6 @@ func (c *Client) searchCopies(ctx context.Context, began time.Time, areCopies sa
 		once.Do(func() {
 			go func() {
 				s.isWhole.Store(c.readCopies(ctx, r, areCopies, s.highest.Store))
-				s.changed <- struct{}{}
-			}()
-			go func() {
-				sleep(ctx, searchLasts)
-				s.isLate.Store(ctx.Err() == nil)
 				s.changed <- struct{}{}
 			}()
 		})
@@ -59,11 +51,6 @@ func (s *search) proves(r chain.Receipt) bool {
 	return s.begin(r) && s.isWhole.Load() && r.Height >= s.highest.Load()
 }
 
-// allows reports whether a confirmed copy is recent, and the search has had its time without finding a later one.
-func (s *search) allows(r chain.Receipt) bool {
-	return s.begin(r) && s.isLate.Load() && r.Height >= s.highest.Load()
-}
-
 // readCopies notes the height of each copy after one, in order, and reports whether it has read every block.
 func (c *Client) readCopies(ctx context.Context, r chain.Receipt, areCopies sameness, note func(height uint64)) bool {
 	if sleep(ctx, lookAfter); ctx.Err() != nil {
@@ -73,14 +60,18 @@ func (c *Client) readCopies(ctx context.Context, r chain.Receipt, areCopies same
 	if err != nil {
 		return false
 	}
-	later := max(tip.Header().Height, r.Height) - r.Height
-	read := func(ctx context.Context, i int) (chain.Certified, error) { return c.Block(ctx, r.Height+1+uint64(i)) }
-	for block, err := range inOrder(ctx, new(window(firstPieces)), int(later), read) {
+	first := func(ctx context.Context) (Section, error) { return c.block(ctx, brief, r.Height) }
+	for block, err := range c.blocksFrom(ctx, whole, first) { // A request for each would take minutes.
 		if err != nil {
-			return false
-		} else if slices.ContainsFunc(block.Header().Blobs, func(ref chain.BlobRef) bool { return areCopies(ref, r.BlobRef) }) {
-			note(block.Header().Height)
+			break
+		}
+		h := block.Header()
+		if h.Height > r.Height && slices.ContainsFunc(h.Blobs, func(ref chain.BlobRef) bool { return areCopies(ref, r.BlobRef) }) {
+			note(h.Height)
+		}
+		if h.Height >= tip.Header().Height {
+			return true
 		}
 	}
-	return true
+	return false
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -29,7 +28,7 @@ func connectThrough(n *apitest.Network, send transport, urls ...string) *client.
 	}}))
 }
 
-func TestARecentReceiptDoesNotWaitForAllTheBlocksSince(t *testing.T) {
+func TestARecentReceiptTakesNoRequestForEachBlockSince(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		node := n.Add()
 		want := must(node.Post(ctx, "a", []byte("x")))
@@ -73,7 +72,7 @@ func replayFirstCopy(ctx context.Context, n *apitest.Network) (string, chain.Rec
 	liar := n.Add()
 	old, newest := must(liar.Post(ctx, "a", []byte("x"))), must(liar.Post(ctx, "b", []byte("x")))
 	return liar.URL, old, func(r *http.Request) (*http.Response, error) {
-		isLookup, isNewest := strings.HasSuffix(r.URL.Path, old.Commitment.String()+"/receipt"), r.URL.Path == fmt.Sprint("/v1/blocks/", newest.Height)
+		isLookup, isNewest := strings.HasSuffix(r.URL.Path, old.Commitment.String()+"/receipt"), r.URL.Path == fmt.Sprint("/v1/blocks/", newest.Height) || r.URL.Path == "/v1/events"
 		switch {
 		case !isLookup && !isNewest:
 		case "http://"+r.URL.Host != liar.URL:
@@ -98,12 +97,11 @@ func TestALiarDoesNotOutrunTwoSlowNodesWithARecentReceipt(t *testing.T) {
 
 func TestALiarThatWithholdsBlocksPassesOffNoRecentReceiptWhileTheOtherNodeIsSilent(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 7111, "the liar's")
 		liar, old, link := replayFirstCopy(ctx, n)
 		ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 		defer cancel()
 		if got, _ := connectThrough(n, link, liar, silentURL).Receipt(ctx, old.Commitment); got == old {
-			bug.Error("it gives the liar's receipt")
+			t.Error("it gives the liar's receipt")
 		}
 	})
 }

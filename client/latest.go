@@ -48,7 +48,6 @@ func (c *Client) latest(ctx context.Context, v view) (chain.Certified, error) {
 
 // Receipt returns where a commitment was last committed. Any node could give the receipt of an earlier copy, so one stands only once more than
 // half of the nodes know of no later one. If so many do not answer within half a second, the blocks since can show that for a copy of the retry window.
-// If that takes over a second, such a copy stands once half of the nodes have answered or failed.
 // A node knows of every copy, also of one that it no longer has. If the last has expired at all of them, the error is [ErrExpired].
 func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
 	try := func(ctx context.Context, n Node) (found[chain.Receipt], error) {
@@ -111,7 +110,6 @@ func surveyCopies[T any](ctx context.Context, c *Client, began time.Time, timeou
 		},
 		known: &first, changed: search.changed,
 		suffices: func(f found[T]) bool { return search.proves(f.copy) },
-		willDo:   func(f found[T]) bool { return search.allows(f.copy) },
 		compare:  func(a, b found[T]) int { return cmp.Compare(a.copy.Height, b.copy.Height) },
 		concedes: func(p *Problem, f found[T]) bool {
 			return p.Code == ErrExpired && p.Height > 0 && p.Height <= f.copy.Height
@@ -146,9 +144,7 @@ type survey[T any] struct {
 	known    *T               // if not nil, an answer that is at hand
 	// concedes, if not nil, reports whether a node's refusal says that there is no higher answer. It needs known.
 	concedes func(*Problem, T) bool
-	// willDo, if not nil, is like suffices, but counts only once half of the nodes have answered or failed. It needs known.
-	willDo  func(T) bool
-	changed <-chan struct{} // gets a value when suffices or willDo may say otherwise. It needs known.
+	changed  <-chan struct{} // gets a value when suffices may say otherwise. It needs known.
 }
 
 // run returns the highest answer, once more than half of the nodes know of no higher one, or once it suffices.
@@ -173,16 +169,11 @@ func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 		case <-ctx.Done():
 			return none, c.gaveUp(ctx, failures)
 		}
-		agree, failed := 0, 0
+		agree := 0
 		for node, failure := range failures {
 			if p, refused := errors.AsType[*Problem](failure); answered[node] || refused && s.concedes != nil && s.concedes(p, *highest) {
 				agree++
-			} else if failure != nil && !errors.Is(failure, ErrExpired) { // That tells of a later copy.
-				failed++
 			}
-		}
-		if s.willDo != nil && 2*(agree+failed) >= len(c.nodes) && s.willDo(*highest) {
-			return *highest, nil
 		}
 		if 2*agree > len(c.nodes) || o.err == nil && s.suffices != nil && s.suffices(*highest) {
 			return *highest, nil

@@ -375,4 +375,6 @@ As marked, `TestAnUnsignedOrderCanStillBeHadAfterTheNext` looked for the order i
 
 As marked, `TestAPosterWithoutTheScopeGetsNoCertificateBelowItsFirstHeight` gave a contract the first height 100 on a chain with no order and no charter, where it can only be 1. `TestAPosterWithoutTheScopeGetsNoCertificateAfterARollback` replaces it, with an order, and wants the store refused. `TestABatchFromBeforeAMoveIsNotDeniedInADispute` wanted only no claim of 0, and now wants each exact answer.
 
+`TestARecentReceiptDoesNotWaitForAllTheBlocksSince` is now `TestARecentReceiptTakesNoRequestForEachBlockSince`, with the same body. Since the fix of bug 7111 a lookup does wait for those blocks, but in a stream, which that test does not slow. The liar of `replayFirstCopy` now withholds the stream too.
+
 `TestAValidatorOnATightLinkIsLiveAgainAfterAPause` ran seed 1 with no excuse, and a second test ran seeds 2 to 14 and excused all of them. The fix of bug 6421 moved seed 1 onto bug 4005, which it makes no more frequent. One test now runs seeds 1 to 40 with the same limits, and fails if more than 12 fall behind. Before the partial fix of 4005 over half did, which one seed would have noticed only that often.

@@ -855,7 +855,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7110](a-proxy-served-given-up-batches-after-an-unsigned-order.md) | A proxy served given-up batches after an unsigned order | fixed |
 | [7421](objects-that-hung-held-up-every-reader-of-a-proxy.md) | Objects that hung held up every reader of a proxy | fixed |
 | [7420](a-receipt-was-slow-with-one-of-two-nodes-dead.md) | A receipt was slow with one of two nodes dead | fixed |
-| [7111](a-liar-passes-off-a-recent-receipt-while-half-of-the-nodes-are-silent.md) | A liar passes off a recent receipt while half of the nodes are silent | open |
+| [7111](a-liar-passes-off-a-recent-receipt-while-half-of-the-nodes-are-silent.md) | A liar passes off a recent receipt while half of the nodes are silent | fixed |
 | [7263](celestias-get-served-another-writers-blob.md) | Celestia's `blob.Get` served another writer's blob | partly fixed |
 | [7340](a-node-that-had-jumped-lacked-a-registry-after-a-rollback.md) | A node that had jumped lacked its tip's registry after a rollback | fixed |
 | [7400](an-empty-last-block-hid-another-volumes-index.md) | An empty last block hid that the index was not that of the volume | fixed |

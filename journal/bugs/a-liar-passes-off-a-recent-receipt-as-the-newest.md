@@ -14,4 +14,4 @@
 An earliest height that is over 16 blocks below what most nodes name stands only if its node shows a certified block from near there. If a known archive fails to, the read ends as unavailable, since a higher height could make the reader skip what that archive has.
 Honest windows differ by a few blocks as they move, so a liar can lower the height by that much, as a slow node does. One that does keep such a block looks like a node with a longer window.
 
-**Cost.** `Receipt` and `PayloadReceipt` ask every node. Without a majority they read up to a retry window of headers. That was too slow ([bug 7420](a-receipt-was-slow-with-one-of-two-nodes-dead.md)), and its bound leaves [bug 7111](a-liar-passes-off-a-recent-receipt-while-half-of-the-nodes-are-silent.md).
+**Cost.** `Receipt` and `PayloadReceipt` ask every node. Without a majority they read up to a retry window of headers. That was too slow ([bug 7420](a-receipt-was-slow-with-one-of-two-nodes-dead.md)), so they come as one stream.
