@@ -378,3 +378,5 @@ As marked, `TestAPosterWithoutTheScopeGetsNoCertificateBelowItsFirstHeight` gave
 `TestARecentReceiptDoesNotWaitForAllTheBlocksSince` is now `TestARecentReceiptTakesNoRequestForEachBlockSince`, with the same body. Since the fix of bug 7111 a lookup does wait for those blocks, but in a stream, which that test does not slow. The liar of `replayFirstCopy` now withholds the stream too.
 
 `TestAValidatorOnATightLinkIsLiveAgainAfterAPause` ran seed 1 with no excuse, and a second test ran seeds 2 to 14 and excused all of them. The fix of bug 6421 moved seed 1 onto bug 4005, which it makes no more frequent. One test now runs seeds 1 to 40 with the same limits, and fails if more than 12 fall behind. Before the partial fix of 4005 over half did, which one seed would have noticed only that often.
+
+The marked `TestAPayloadWithAnOlderManifestIsNotSavedAgainByTheGoClient` put the older manifest in a new block, where no right fix may repeat it. It now uses blocks of version 0, and still shows the bug.

@@ -92,12 +92,28 @@ func TestAnotherWriterDoesNotChooseAPayloadsFormat(t *testing.T) {
 	}, longRetention)
 }
 
+// savedBeforeTheUpgrade returns a payload, the receipt of its manifest, and a node that has just been upgraded.
+func savedBeforeTheUpgrade(n *apitest.Network) (chain.Payload, chain.Receipt, *apitest.Node) {
+	payload := chain.NewPayload([][]byte{full(1), full(2)})
+	saved := n.SealUnversioned("a", payload.Manifest(n.SealUnversioned("a", payload.Pieces...)).Blob())[0]
+	node := n.Add()
+	time.Sleep(3 * time.Second)
+	return payload, saved, node
+}
+
+func TestAPayloadWithAnOlderManifestIsNotSavedAgainByANode(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		_, saved, node := savedBeforeTheUpgrade(n)
+		if again := must(node.PostPayload(t.Context(), "a", append(full(1), full(2)...))); again.Commitment != saved.Commitment || again.Height != saved.Height {
+			t.Errorf("the payload was saved twice: %+v and %+v", saved, again)
+		}
+	}, longRetention)
+}
+
 func TestAPayloadWithAnOlderManifestIsNotSavedAgainByTheGoClient(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug, node := known.Open(t, 2515, "was saved twice"), n.Add()
-		payload := chain.NewPayload([][]byte{full(1), full(2)})
-		pieces := must(node.PostBatch(t.Context(), "a", payload.Pieces[0].Bytes(), payload.Pieces[1].Bytes()))
-		saved := must(node.Post(t.Context(), "a", payload.Manifest(pieces).Blob().Bytes()))
+		bug := known.Open(t, 2515, "was saved twice")
+		payload, saved, node := savedBeforeTheUpgrade(n)
 		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{node.URL}, HTTP: n.HTTP}))
 		if again := must(c.PostMasked(t.Context(), "a", payload)); again.Commitment != saved.Commitment {
 			bug.Errorf("the payload was saved twice: %+v and %+v", saved, again)

@@ -114,10 +114,7 @@ func (n *Network) Amend(edit func(*chain.Motion)) {
 	time.Sleep(wait)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	parent := n.Anchor()
-	if len(n.blocks) > 0 {
-		parent = n.blocks[len(n.blocks)-1].Header().Anchor()
-	}
+	parent := n.tip()
 	blocks, next := n.Network.Amend(parent, edit)
 	n.blocks, n.Network = append(n.blocks, blocks...), next
 	for _, node := range n.nodes {
@@ -132,6 +129,27 @@ func (n *Network) SetClocks(ahead time.Duration) {
 	n.ahead, n.setBack = ahead, ahead < n.ahead
 }
 
+// SealUnversioned adds a block like those from before 1.0. It must come before any other block, and before any node.
+func (n *Network) SealUnversioned(ns chain.Namespace, blobs ...chain.Blob) (receipts []chain.Receipt) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	header := chaintest.InVersion(0, n.Header(n.tip(), ns, blobs...))
+	n.blocks = append(n.blocks, n.Commit(header, blobs...))
+	for i, ref := range header.Blobs {
+		n.receipts[ref] = n.Receipt(header, i)
+		receipts = append(receipts, n.receipts[ref])
+	}
+	return receipts
+}
+
+// tip needs the mutex.
+func (n *Network) tip() chain.Anchor {
+	if len(n.blocks) == 0 {
+		return n.Anchor()
+	}
+	return n.blocks[len(n.blocks)-1].Header().Anchor()
+}
+
 func (n *Network) now() chain.Time { return chain.TimeOf(time.Now().Add(n.ahead)) }
 
 func (n *Network) seal() {
@@ -140,10 +158,7 @@ func (n *Network) seal() {
 	if time.Now().Before(n.resumes) {
 		return
 	}
-	parent := n.Anchor()
-	if len(n.blocks) > 0 {
-		parent = n.blocks[len(n.blocks)-1].Header().Anchor()
-	}
+	parent := n.tip()
 	draft := *n.Header(parent, "")
 	if draft.Time = max(draft.Time, n.now()); n.setBack {
 		draft.Time, n.setBack = n.now(), false
