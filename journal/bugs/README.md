@@ -898,6 +898,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7721](damaged-notes-of-readiness-stopped-erasure.md) | Damaged notes of readiness stopped the erasure of keys | fixed |
 | [7722](a-kill-left-an-empty-key.md) | A kill left an empty key | fixed |
 | [7760](an-old-heartbeat-suspended-a-503.md) | An old heartbeat suspended a follower's 503 | fixed |
+| [7740](an-adoption-damages-an-empty-block-that-was-never-held.md) | An adoption damages an empty block that was never held | open |
 | [7720](a-repeat-kept-every-keepers-search-open.md) | A repeated blob kept every keeper's search open | fixed |
 | [7660](the-operator-of-an-order-could-not-resume.md) | The operator who had signed an order could not resume under it | fixed |
 | [7661](a-newcomer-kept-its-void-key.md) | A newcomer kept a key that an order had voided | fixed |

@@ -1,0 +1,29 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/internal/known"
+)
+
+// Its twins cannot repair that block, and take it over as damaged.
+func TestAnAdoptionDamagesNoEmptyBlockBelowAnArchivesFirst(t *testing.T) {
+	bug, c, fs := known.Open(t, 7740, "damaged on disk"), newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, archive)
+	c.add(0)
+	c.add(0, c.blob(100))
+	c.jumpTo(t, s, 60)
+	ok(t, s.Fill(c.span(2, 59)...))
+	fails(t, errorOf(s.Proof(1)), ErrSkipped)
+	ok(t, errors.Join(s.Stage(c.blob(100)), s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+
+	s, _ = c.rebuilt(t, fs, archive)
+	c.jumpTo(t, s, 120)
+	adopt(t, s)
+	if _, err := s.Proof(1); !errors.Is(err, ErrSkipped) {
+		bug.Errorf("a block that it never held gives: %v", err)
+	}
+}
