@@ -322,9 +322,10 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 		ordinary := maybe > 0 && !v.keeps(l.Node, l.T1)
 		gone := ordinary && (from < node.earliest || v.overdue(from, v.known(l.T0-lingering)))
 		v.answer(!gone || l.Command, "B5", "a blob was served over 10 s after its window (like bug 19, if the node had restarted)", l, node.line)
-		late := ordinary && v.expired(from, v.known(l.T0-lingering))
+		tip := v.known(l.T0 - lingering)
+		late := ordinary && v.expired(from, tip) && v.date(tip) > v.windowEnd(from) // Wrong clocks make the chain's own time run ahead.
 		if ordinary && v.knowsAge(l, from) {
-			v.expect(!late || l.Command, "B5", "a blob was served over 10 s after it had expired by W3, at a node that knew its age (like bug 157)", l, node.line)
+			v.expect(!late || l.Command, "B5", "a blob was served over 10 s after it had expired by W3, at a node that knew its age (like bug 157 or 1202)", l, node.line)
 		} else {
 			v.expect(!late || l.Command, lateExpiry, "a blob was served over 10 s after it had expired by W3, at a node that could not know its age", l, node.line)
 		}
@@ -359,12 +360,12 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 	}
 }
 
-// knowsAge reports whether a node's machine can vouch for a block's age at a read: it had not lately failed when the
-// next block was made, it has not been rebooted since, and no clock has been wrong.
+// knowsAge reports whether a node has noted a block's age by a read: it had not lately failed when the next block was made,
+// and has kept its home since. The box's reboots leave the kernel's clock running, so they cost no note.
 func (v *verdict) knowsAge(l *Line, height uint64) bool {
-	from, wrong := v.date(height)-lingering, v.wrongClocks()
-	rebooted := slices.ContainsFunc(v.of["reboot"], func(r *Line) bool { return r.Node == l.Node && from <= r.T1 && r.T1 <= l.T1 })
-	return !rebooted && (wrong == nil || l.T1 < wrong.T0) && v.during(l.Node, from, v.date(min(height+1, v.top()))+lingering) == nil
+	from := v.date(height) - lingering
+	renewed := slices.ContainsFunc(v.of["renewal"], func(r *Line) bool { return r.Node == l.Node && from <= r.T1 && r.T1 <= l.T1 })
+	return !renewed && v.during(l.Node, from, v.date(min(height+1, v.top()))+lingering) == nil
 }
 
 // freshness judges the answers that are true only for now.

@@ -46,14 +46,25 @@ func (c *Charter) index(node string) int {
 	return slices.IndexFunc(c.Validators, func(m Member) bool { return m.Node == node })
 }
 
-func (c *Charter) isQuorum(indexes []int) bool {
-	var some, all uint64
+func (c *Charter) power(indexes []int) (some, all uint64) {
 	for i, m := range c.Validators {
 		if all += m.Power; slices.Contains(indexes, i) {
 			some += m.Power
 		}
 	}
+	return some, all
+}
+
+func (c *Charter) isQuorum(indexes []int) bool {
+	some, all := c.power(indexes)
 	return 3*some > 2*all
+}
+
+// approves reports whether some members suffice for the next charter. The box doubles a retention, and if that
+// was under an hour the retry window grows with it. That takes a new version, and so five sixths.
+func (c *Charter) approves(next *Charter, indexes []int) bool {
+	some, all := c.power(indexes)
+	return c.isQuorum(indexes) && (next.Window == c.Window || next.Window/2 >= 3600 || 6*some >= 5*all)
 }
 
 // charters wants each header's charters to follow from its parent's, and just those changes to come into force that a quorum has approved.
@@ -76,7 +87,7 @@ func (v *verdict) charters() {
 					}
 				}
 			}
-			v.expect(c.isQuorum(approvers) || isRotation, "G1", "a charter was announced that no quorum had approved", v.served[height])
+			v.expect(c.approves(v.Charters.at(height+charterWait), approvers) || isRotation, "G1", "a charter was announced that too few had approved", v.served[height])
 			want.Next, want.Wait, last = b.Charter.Next, charterWait, v.seen[height]
 		}
 		v.expect(b.Charter == want && want.InForce == c.ID, "G1", "a header names the wrong charter", v.served[height-1:height+1]...)

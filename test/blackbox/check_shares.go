@@ -25,9 +25,6 @@ type wish struct {
 }
 
 func (v *verdict) shares() {
-	if v.Large { // No flood of the box's fills such blocks.
-		return
-	}
 	wishes := map[string][]wish{}
 	for _, tries := range byClient(filter(v.of["post"], func(l *Line) bool { return l.Bad == "" && !l.Command })) {
 		w := wish{tries[0], tries, math.MaxUint64}
@@ -82,7 +79,7 @@ func (v *verdict) passes(w wish, timely *Line, wishes map[string][]wish) (blocks
 	// A bucket is kept as the time at which it is full again. The deep ones hold the longest lead more, but not at first.
 	full, deep, arrearsEnd := map[string]float64{}, map[string]float64{}, 0.0
 	for height := uint64(1); height <= v.top() && height < w.saved && v.date(height) < timely.T1; height++ {
-		now, spare := v.date(height), maxBlobs-len(v.chain[height].Blobs)
+		now, spare := v.date(height), v.emptySlots(v.chain[height])
 		if now > posted+2 && arrearsEnd == 0 {
 			arrearsEnd = max(posted+2, full[w.NS]) + v.owed(wishes[w.NS], posted)/shares[w.NS]
 		}
@@ -102,7 +99,7 @@ func (v *verdict) passes(w wish, timely *Line, wishes map[string][]wish) (blocks
 			}
 			if next := max(full[ns], now) + period; shares[ns] > 0 && next-until <= depth*period {
 				full[ns] = next
-			} else if !slices.Contains(rollups, ns) && ref.Namespace != "_registry" {
+			} else if !slices.Contains(rollups, ns) && ref.Namespace != "_registry" && !v.Large { // No flood of the box's exceeds the commons of large blocks.
 				spare++
 			}
 		}
@@ -111,6 +108,15 @@ func (v *verdict) passes(w wish, timely *Line, wishes map[string][]wish) (blocks
 		}
 	}
 	return blocks
+}
+
+// emptySlots returns for how many more blobs of any size a block had room.
+func (v *verdict) emptySlots(b *Block) int {
+	blobs, size := v.limits()
+	for _, ref := range b.Blobs {
+		size -= ref.Size
+	}
+	return min(blobs-len(b.Blobs), size/maxBlobSize)
 }
 
 // owed returns how many of the blobs that were posted by some time are unsaved 2 s later, less a burst.

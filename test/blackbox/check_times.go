@@ -113,8 +113,11 @@ func (v *verdict) failover() {
 			} else if l.Kind == "post" {
 				why += " while blocks were full (like bug 51)"
 			}
-			namesSilent := group[i].Code == 410 && l.Code == 504 && strings.Contains(l.Detail, "its window is over") // That node may be an archive.
-			v.timing(l.Code == group[i].Code || namesSilent, l.T0, l.T1, "C3", fmt.Sprintf("a %s cost a %s its answer", fault.What, l.Kind), l, group[i], fault)
+			if group[i].Code == 410 && l.Code == 504 && strings.Contains(l.Detail, "its window is over") {
+				v.expect(false, silentExpiry, `a silent node turned "expired" into "unavailable"`, l, group[i], fault)
+			} else {
+				v.timing(l.Code == group[i].Code, l.T0, l.T1, "C3", fmt.Sprintf("a %s cost a %s its answer", fault.What, l.Kind), l, group[i], fault)
+			}
 			cost := (l.T1 - l.T0) - (group[i].T1 - group[i].T0)
 			v.timing(cost < 3+startupNoise, l.T0, l.T1, "C3", why, l, group[i], fault)
 		}

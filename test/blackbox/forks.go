@@ -240,6 +240,37 @@ func (r *run) replay(dice *rand.Rand) {
 	r.settle(r.nodes...)
 }
 
+// repeal gives up blocks that have announced a charter with larger blocks, and on half of the seeds have gone on under it.
+func (r *run) repeal(dice *rand.Rand) {
+	r.giveUpAfter(dice, func(b *branch) {
+		n, c := r.nodes[0], r.draft()
+		govern := func(args ...string) string {
+			return r.mustRun(slices.Concat([]string{"charter"}, args, []string{"--genesis", r.file("genesis.json"), "--node", n.hiddenAPI()})...)
+		}
+		var proposal struct{ ID string }
+		must(json.Unmarshal([]byte(govern("propose", "--json", "--operator-key", r.file("operator.key"),
+			"--set", fmt.Sprint("max_blobs=", c.MaxBlobs+1), "--set", fmt.Sprint("block_bytes=", c.BlockBytes+maxBlobSize))), &proposal))
+		var all sync.WaitGroup
+		for _, member := range shuffled(dice, r.members(true))[:quorum] {
+			all.Go(func() { govern("approve", proposal.ID, "--yes", "--home", member.keyHome()) })
+		}
+		all.Wait()
+		governs := dice.IntN(2) == 0
+		if !until((charterWait+deadline)*time.Second, func() bool {
+			var tip Block
+			if json.Unmarshal(r.askHidden(n, "/v1/namespaces/alpha/blobs", fresh(1000)), &b.place) != nil ||
+				json.Unmarshal(r.askHidden(n, fmt.Sprint("/v1/blocks/", b.place.Height), nil), &tip) != nil {
+				return false
+			}
+			b.height = tip.Height
+			return tip.Charter.InForce != c.ID || !governs && tip.Charter.Wait > 0
+		}) {
+			must(errors.New("the hidden nodes did not change the charter; see their logs"))
+		}
+		sleep(1) // All have the last of those blocks.
+	})
+}
+
 // straddle gives up blocks while `barge post` is halfway through a payload in them, and `barge watch` has read them.
 func (r *run) straddle(dice *rand.Rand) {
 	var commands sync.WaitGroup
@@ -429,7 +460,7 @@ func (r *run) noticeFork(nodes []*node, settled []string) {
 	}
 }
 
-// staged reports whether a position is one at which a phase had a restored quorum build a second branch.
+// staged reports whether a position is one at which a phase had a restored quorum build a second branch. It then signs twice, which is bug 5004.
 func (v *verdict) staged(at Position) bool {
 	return slices.ContainsFunc(v.of["fork"], func(l *Line) bool {
 		return at.Era == l.Era && at.Height > l.Height && slices.Contains(l.Astray, v.Nodes[at.Signer])

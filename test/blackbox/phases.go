@@ -60,6 +60,7 @@ var phases = []struct {
 	{"fork", 25, (*run).fork},
 	{"power", 26, (*run).power},
 	{"replay", 31, (*run).replay},
+	{"repeal", 51, (*run).repeal},
 	{"straddle", 32, (*run).straddle},
 	{"laggard", 34, (*run).laggard},
 	{"mesh", 33, (*run).mesh},

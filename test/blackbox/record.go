@@ -29,6 +29,7 @@ import (
 //	           After reboots a run of `barge resume`, and a time in which validators must wait for the missing Node
 //	           The exit of a second process with the key of a Node (twin)
 //	reboot     of a node's machine
+//	renewal    of a node's whole home
 //	clocks     a time in which a quorum's clocks were Ahead, and the time after it until a block had the right date (corrected)
 //	fork       a time in which a restored quorum built a second branch, above a height and in an era
 //	order      every node is given the order that keeps the blocks through a height

@@ -82,12 +82,15 @@ var judged = []struct{ id, title string }{
 	{"D4", "barge verify finds damage, and changes nothing"},
 }
 
-// lateExpiry is B5 as the list has it, where blobs go once they have expired by W3. A node that cannot know a blob's real age serves it for longer.
-const lateExpiry = "B5/age-unknown"
+// These are the parts of promises that an open bug breaks in ordinary runs.
+const (
+	lateExpiry   = "B5/bug-5012" // A node that has missed a stall serves blobs for so much longer.
+	neverHeld    = "B5/bug-7740" // After a keeper has lost its index and catalog, all call an empty block damaged that none has held.
+	silentExpiry = "C3/bug-161"  // The client takes a silent node for a possible archive.
+)
 
-// shortfalls names, by promise, the part of it that an open bug breaks in ordinary runs.
-// That part is counted apart and fails no run, so that it hides no other breach. But the promise has then not held.
-var shortfalls = map[string]string{"B5": lateExpiry}
+// shortfalls lists those by promise. Each is counted apart and fails no run, so that it hides no other breach. But the promise has then not held.
+var shortfalls = map[string][]string{"B5": {lateExpiry, neverHeld}, "C3": {silentExpiry}}
 
 // verdict is what the checks have found in a record.
 type verdict struct {
@@ -184,8 +187,11 @@ func (v *verdict) report(out io.Writer) error {
 	shown := map[string]string{}
 	for _, p := range judged {
 		state, count := "HELD", v.count(p.id)
-		short := shortfalls[p.id]
-		for _, b := range slices.Concat(v.breaches[p.id], v.breaches[short]) {
+		short, breaches := filter(shortfalls[p.id], func(id string) bool { return v.count(id) > 0 }), v.breaches[p.id]
+		for _, id := range short {
+			breaches = slices.Concat(breaches, v.breaches[id])
+		}
+		for _, b := range breaches {
 			if fmt.Fprintf(&evidence, "\n%s, %d times: %s\n", p.id, b.count, b.why); shown[b.why] != "" {
 				fmt.Fprintf(&evidence, "  as under %s\n", shown[b.why])
 				continue
@@ -200,13 +206,13 @@ func (v *verdict) report(out io.Writer) error {
 			state, note, broken = "BROKEN", fmt.Sprintf("%d of %s", count, note), append(broken, p.id)
 		} else if v.excused[p.id] > 0 {
 			state, unjudged = "NOT JUDGED", append(unjudged, p.id)
-		} else if v.count(short) > 0 {
+		} else if len(short) > 0 {
 			state = "FALLS SHORT"
 		} else if v.checks[p.id] == 0 {
 			state = "NOT EXERCISED"
 		}
-		if v.count(short) > 0 {
-			note, open = note+fmt.Sprintf("; %d of %d fell short, as %s", v.count(short), v.checks[short], short), append(open, short)
+		for _, id := range short {
+			note, open = note+fmt.Sprintf("; %d of %d fell short, as %s", v.count(id), v.checks[id], id), append(open, id)
 		}
 		if v.excused[p.id] > 0 {
 			note += fmt.Sprintf("; %d more failed while the machine was short of CPU, or after its time had leapt", v.excused[p.id])
