@@ -16,13 +16,10 @@ import (
 	"github.com/barge-chain/barge/test/harness"
 )
 
-// oldBinary builds an earlier release from the repository's history.
+// oldBinary builds an earlier release, with today's modules. Its archive has the files of that commit which cmd/barge needs.
 func oldBinary(t *testing.T, commit string) string {
-	if exec.Command("git", "-C", harness.Root(), "cat-file", "-e", commit).Run() != nil {
-		t.Skipf("this checkout lacks commit %s", commit)
-	}
-	build := exec.CommandContext(t.Context(), "nice", "bash", "-euo", "pipefail", "-c",
-		`git -C "$0" archive "$1" | tar -x && go build -buildvcs=false ./cmd/barge`, harness.Root(), commit)
+	build := exec.CommandContext(t.Context(), "nice", "bash", "-euc",
+		`tar -xzf "$0/test/testdata/$1-source.tar.gz" && cp "$0"/go.{mod,sum} . && go build -buildvcs=false ./cmd/barge`, harness.Root(), commit)
 	build.Dir = t.TempDir()
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building %s: %v\n%s", commit, err, out)

@@ -10,6 +10,6 @@
 **Cause.** The old client needs a verified block to date a signature, and verified receipts to go on with a payload. It cannot verify a new header.
 
 **Fix.** Only the changelog's claim could be mended, since no new node can make that program verify a new header. It now says what is not saved, and to update the clients before the nodes start.
-The test builds that release from the history, and is skipped in a checkout that has none.
+The test builds that release from a copy of its source in `test/testdata`, so it needs no history.
 
 **Cost.** None.
