@@ -69,6 +69,9 @@ func TestAFloodOfConnectionsStopsNeitherPostsNorBlocks(t *testing.T) {
 		_, _ = fmt.Fprint(conn, starts[i%len(starts)]) // The node may have hung up.
 	}
 	load.WaitSaved(12)
-	t.Logf("resident: %.0f MB", n.Metric(p, "process_resident_memory_bytes")/1e6)
+	peak := p.PeakMemory() / 1e6
+	if t.Logf("it has held %.0f MB", peak); peak > 350 && !harness.IsRaced() { // The detector multiplies it.
+		t.Error("that is more than SECURITY.md says")
+	}
 	n.Check(load.Stop(), p)
 }

@@ -48,6 +48,12 @@ func Binary(t testing.TB) string {
 	return path
 }
 
+// IsRaced reports whether the tests, and so barge, have the race detector.
+func IsRaced() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 // Root returns the top folder of this checkout.
 func Root() string {
 	_, file, _, _ := runtime.Caller(0)
@@ -96,10 +102,8 @@ var buildNext = sync.OnceValues(func() (string, error) {
 })
 
 func compile(name string, flags ...string) (string, error) {
-	info, _ := debug.ReadBuildInfo()
-	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	path := filepath.Join(binaryDir, name)
-	out, err := exec.Command("go", slices.Concat([]string{"-C", Root(), "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-o", path}, flags, []string{"./cmd/barge"})...).CombinedOutput()
+	out, err := exec.Command("go", slices.Concat([]string{"-C", Root(), "build", fmt.Sprint("-race=", IsRaced()), "-buildvcs=false", "-o", path}, flags, []string{"./cmd/barge"})...).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build barge: %w\n%s", err, out)
 	}

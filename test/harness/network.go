@@ -40,11 +40,13 @@ func Size(validators, followers int) func(*devnet.Options) {
 	return func(o *devnet.Options) { o.Validators, o.Followers = validators, followers }
 }
 
-// New writes a network with a steady four blocks a second on free ports, and starts nothing.
+// New writes a network with four blocks a second on free ports, and starts nothing. Its pace is steady, except under TestAtTheDefaultPace.
 func New(t testing.TB, adjust ...func(*devnet.Options)) *Network {
 	t.Helper()
 	o := devnet.DefaultOptions()
-	o.Pace, o.BlockInterval = chain.Steady, 250*time.Millisecond
+	if o.BlockInterval = 250 * time.Millisecond; !strings.HasPrefix(t.Name(), "TestAtTheDefaultPace/") {
+		o.Pace = chain.Steady
+	}
 	for _, change := range adjust {
 		change(&o)
 	}

@@ -14,10 +14,14 @@ import (
 // These ask what a fault costs in time, which a simulated clock measures exactly.
 
 // postEvery posts one blob after another at a node, and returns their waits, sorted.
-func (w *world) postEvery(gap time.Duration, count int, entry *node) (waits []time.Duration) {
+func (w *world) postEvery(gap time.Duration, count int, entry *node) []time.Duration {
+	return w.postEveryIn("timed", gap, count, entry)
+}
+
+func (w *world) postEveryIn(ns chain.Namespace, gap time.Duration, count int, entry *node) (waits []time.Duration) {
 	for i := range count {
 		w.after(time.Duration(i)*gap, func() {
-			p, began := &post{namespace: "timed", blobs: []chain.Blob{chaintest.Blob(w.fate.bytes(200))}}, w.now
+			p, began := &post{namespace: ns, blobs: []chain.Blob{chaintest.Blob(w.fate.bytes(200))}}, w.now
 			w.clients.sendTo(entry, p)
 			w.every(w.fate, 5*time.Millisecond, func() bool {
 				if p.saved {
@@ -47,21 +51,26 @@ func TestWhatAFailingIngressCostsAPost(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
+	const cost, replacement = 400 * time.Millisecond, 5 * time.Second // by promise P11
 	for name, c := range map[string]struct {
-		fail func(*process) // or else it accepts posts and drops them
-		load float64
-		cost time.Duration // for each that fails
+		fail    func(*process) // or else it accepts posts and drops them
+		load    float64
+		inShare bool
+		usual   time.Duration
+		one     time.Duration // what the first costs
+		three   time.Duration
 	}{
-		"dead":                      {fail: func(p *process) { p.kill(time.Hour) }},
-		"frozen":                    {fail: func(p *process) { p.pause(time.Hour) }, cost: 400 * time.Millisecond},
-		"swallowing":                {cost: 2 * time.Second},
-		"swallowing during a flood": {load: 3, cost: 5 * time.Second},
+		"dead":                       {fail: func(p *process) { p.kill(time.Hour) }, usual: healthyWait},
+		"frozen":                     {fail: func(p *process) { p.pause(time.Hour) }, usual: healthyWait, one: cost, three: 3 * cost},
+		"swallowing":                 {usual: healthyWait, one: cost, three: replacement},
+		"swallowing beside a flood":  {load: 3, inShare: true, usual: healthyWait + time.Second, one: cost, three: replacement},
+		"swallowing in full commons": {load: 3, usual: floodedWait, one: 5 * time.Second, three: replacement}, // The flood's own delay varies by so much.
 	} {
 		for _, failing := range []int{1, 3} {
 			t.Run(fmt.Sprint(failing, " ", name), func(t *testing.T) {
 				t.Parallel()
 				s := plain(1, 10, 1)
-				s.load = max(c.load, 0.01)
+				s.load, s.shares = max(c.load, 0.01), c.inShare
 				for id := 0; id < failing && c.fail == nil; id++ {
 					s.liars[id] = []string{"swallowed posts"}
 				}
@@ -73,13 +82,16 @@ func TestWhatAFailingIngressCostsAPost(t *testing.T) {
 					for id := 0; id < failing && c.fail != nil; id++ {
 						c.fail(w.nodes[id].process)
 					}
-					waits := w.postEvery(700*time.Millisecond, 12, follower)
-					usual := healthyWait
-					if c.load > 1 {
-						usual = floodedWait
+					ns, extra := chain.Namespace("timed"), c.one
+					if c.inShare {
+						ns = modestNamespace
 					}
-					if t.Log(waits); slices.Max(waits) > usual+time.Duration(failing)*c.cost {
-						t.Errorf("each that failed cost more than %v", c.cost)
+					if failing == 3 {
+						extra = c.three
+					}
+					waits := w.postEveryIn(ns, 700*time.Millisecond, 12, follower)
+					if t.Log(waits); slices.Max(waits) > c.usual+extra {
+						t.Errorf("those that failed cost more than %v", extra)
 					}
 				})
 			})

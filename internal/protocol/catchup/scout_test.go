@@ -180,6 +180,20 @@ func TestAnArchiveDoesNotBeginWhereAStrangerDoes(t *testing.T) {
 	w.wantFastForwards()
 }
 
+func TestAnArchiveWhoseContactsHaveAllPrunedWaitsForATourAndForTheirSearches(t *testing.T) {
+	for _, searches := range []bool{false, true} {
+		peers := honest(2)
+		w := newWorld(t, old(), append(peers, &server{name: "stranger", archive: true, first: 500})...)
+		w.Syncer.fastForward.archive = true
+		wait := w.list(peers...).fullTour() - tick
+		if searches {
+			peers[0].search, wait = func(uint64) uint32 { return 1 }, time.Minute
+		}
+		w.run(wait)
+		w.wantFastForwards()
+	}
+}
+
 func TestEveryContactIsProbedForABlockThatTheUsualPeersCannotRepair(t *testing.T) {
 	for name, damaged := range map[string]uint64{"they have pruned it": 5, "they have it damaged": oldTip} {
 		t.Run(name, func(t *testing.T) {

@@ -6,7 +6,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -58,4 +61,18 @@ func Start(t testing.TB) Bucket {
 	}
 	harness.Eventually(t, "SeaweedFS makes a bucket", func() error { return admin.MakeBucket(t.Context(), "blobs", minio.MakeBucketOptions{}) })
 	return b
+}
+
+// Pause returns once the server has stopped. On a busy machine its threads go on answering for a while after the signal.
+func (b Bucket) Pause() {
+	b.Process.Pause()
+	runs := func(path string) bool {
+		status, err := os.ReadFile(path)
+		return err == nil && !strings.Contains(string(status), "State:\tT")
+	}
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		if threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", b.PID())); !slices.ContainsFunc(threads, runs) {
+			return
+		}
+	}
 }
