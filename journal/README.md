@@ -126,5 +126,6 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [first-use.md](first-use.md) | What tripped a newcomer? |
 | [changed-tests.md](changed-tests.md) | Are the tests that were changed since `b930fe78` as strict as before? |
 | [second-reading.md](second-reading.md) | And those that changed since `7d367a10`? |
+| [loosened-checks.md](loosened-checks.md) | Which checks had been loosened, and which are strict again? |
 | [bugs.md](bugs.md) | What was broken, how was it found, and which test guards it? |
 | [bugs/](bugs/README.md) | The same for each bug that the independent reviews of `6dca25a` and later testers found: which are fixed, and at what cost? |

@@ -363,7 +363,7 @@ Since bug 7400 `blobs/` has one more file, `run`, which holds nothing of any blo
 
 `TestAnotherWritersBlobIsNotServedUnderMyCommitment` is now marked, and no longer wants an error where the commitment cannot be checked. That error was bug 7460.
 
-`TestALockWhoseBlobsAllHaveLostNeedsNoOperator` excused two symptoms. It now has two precommits, not four, and requires that `barge recover` works. The case of four is in the two tests of bug 7325. This change has had no second reading.
+`TestALockWhoseBlobsAllHaveLostNeedsNoOperator` excused two symptoms. It now has two precommits, not four, and requires that `barge recover` works. The case of four is in the two tests of bug 7325.
 
 `TestAPayloadWithAnOlderManifestIsNotSavedAgainByARepeat` put the older manifest in a block of this release, and so demanded bug 7465. `TestAnotherWriterDoesNotChooseAPayloadsFormat` replaces it. No test now covers that repeat across a real upgrade.
 
@@ -374,6 +374,27 @@ As marked, `TestAnUnsignedOrderCanStillBeHadAfterTheNext` looked for the order i
 `TestANewerCheckpointHidesNoArchivedBatch` removes the file that vouches for stored blocks, and wants a refusal. Since bug 7622 there are two such files, and it removes both.
 
 As marked, `TestAPosterWithoutTheScopeGetsNoCertificateBelowItsFirstHeight` gave a contract the first height 100 on a chain with no order and no charter, where it can only be 1. `TestAPosterWithoutTheScopeGetsNoCertificateAfterARollback` replaces it, with an order, and wants the store refused. `TestABatchFromBeforeAMoveIsNotDeniedInADispute` wanted only no claim of 0, and now wants each exact answer.
+
+## A second reading of the last of those
+
+By a model that wrote none of them. "Fails" means that we planted the mistake and ran the test.
+
+| Test | Verdict |
+|---|---|
+| `TestAnArchiveDoesNotBeginWhereAnOrdinaryContactDoes`, `…WhereAStrangerDoes` (449) | Each still fails with the mistake that it names. **But nothing was left of their old scene.** `TestAnArchiveWhoseContactsHaveAllPrunedWaitsForATourAndForTheirSearches` has it again: no jump before a whole tour, and none for the minute while a contact searches. It fails without either rule, and the two old tests do not |
+| The box's `window` | **Weaker without need.** With all members approving, it could not tell how many are needed. Now one short of five sixths approve, and the last 4 s later. G1 is broken if the charter comes before that |
+| Its raise of the version | Stricter: P2 then demands the longer retry window |
+| `TestALockWhoseBlobsAllHaveLostNeedsNoOperator` (7000) | Stricter. It excuses one symptom for two, and the scene with four precommits has tests of its own |
+| `TestNoCertificateIsIssuedThatAnEarlierScopeWouldSkip` (7463) | As strict. Its old control is now refused, which `TestScopesThatCouldBeMisreadAreRefused` demands. It fails if a store goes by the newest scope |
+| `TestAnUnsignedOrderCanStillBeHadAfterTheNext` (7464) | Stricter: a verifier must take the order, and then accept the block. It fails without the copy |
+
+[Making checks strict again](loosened-checks.md) changed these. They have had no second reader.
+
+| Test | Change |
+|---|---|
+| The box's B5 | It no longer excuses wrong clocks or reboots. After wrong clocks a block is late only once its real window is over too. One 503 that broke B5 now falls short of it, as bug 7740 |
+| `TestWhatAFailingIngressCostsAPost` | Lower limits, and one more case |
+| The bucket of the proxy's tests | Its pause returns only once every thread has stopped. On full cores `TestAProxyOutlivesItsNodesAndTheWindow` once got two frames from a bucket that it had just paused. The proxy caches no blob, so by reading the signal had not yet taken effect |
 
 `TestARecentReceiptDoesNotWaitForAllTheBlocksSince` is now `TestARecentReceiptTakesNoRequestForEachBlockSince`, with the same body. Since the fix of bug 7111 a lookup does wait for those blocks, but in a stream, which that test does not slow. The liar of `replayFirstCopy` now withholds the stream too.
 

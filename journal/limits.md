@@ -141,5 +141,4 @@ These stand as they were, and each has been judged. A second reader has checked 
 ## Tests that assert less than their promise
 
 - The checker's *no flood takes a namespace's share* judges no backlog. `TestNoPostOfABacklogIsPassedOver` and the black box do.
-- `TestWhatAFailingIngressCostsAPost` allows 5 s for a standby that drops posts during a flood, where P11 says 0.4 s. On four seeds the longest wait was 8.5 to 10.5 s with no such standby, 8.6 to 11.9 s with one and 5.5 to 7.3 s with two, so the flood hides what they cost. Without a flood `TestAGatewayThatDropsPostsCostsLittleWhileAnotherIsHonest` holds them to 0.4 s.
-- `TestAFloodOfConnectionsStopsNeitherPostsNorBlocks` judges no memory.
+- `TestWhatAFailingIngressCostsAPost` allows 5 s for a standby that drops posts during a flood, where P11 says 0.4 s. On four seeds the longest wait was 8.5 to 10.5 s with no such standby, 8.6 to 11.9 s with one and 5.5 to 7.3 s with two, so the flood hides what they cost. That is in the commons. For a post within its share, and without a flood, it holds them to 0.4 s.

@@ -12,3 +12,5 @@
 **Fix.** With one scope, a node gets the same request from a rollup that skipped the batch and from one that took it. So a contract's constructor now takes the earlier scope, and its own scope commits to that. A URL names them all, and is refused if one is missing. Each batch is judged under the scope of its time. That also keeps a skipped pointer skipped.
 
 **Cost.** One more argument, and a longer URL after each move. A first contract's scope is unchanged.
+
+**Checked.** When a read goes by the newest scope alone, `TestABatchThatOneScopeSkippedIsSkippedUnderTheNext` fails: the skipped batch is served.

@@ -15,3 +15,5 @@ A shallower order still needs only the operator's key, as it does at the nodes.
 **Rejected.** Wanting that attestation for every order: `obey` could then never come before the rollback, which is the only way around [bug 5016](the-verifier-accepts-given-up-blocks-until-it-gets-the-order.md). Proving the expiry by headers: that protects nothing until somebody calls it, and each charter's retention is only in its announcement.
 
 **Cost.** The constructor's argument has 48 more bytes. An order that deep takes one more call, and cannot be given ahead. If it also voids the first charter, no attestation can be checked, so the verifier keeps its blocks and must be replaced. The retention is that of the first charter, and the time counts from the hand-over, so a late one is protected late.
+
+**Checked.** Without the two calls of `_checkDepth` the test fails: `obey` takes the order, and the kept block is invalid.

@@ -14,3 +14,5 @@
 **Cost.** Kept blocks wait too, until the order is given.
 
 **Why the rest has no fix.** Until one of those calls it has had the same transactions as on a chain without the order, where it must accept the proof. The operator can call `obey` before giving the order to any node.
+
+**Checked.** When `judge` passes over a lacking order again, `TestTheVerifierAcceptsNoOlderBlockOnceItKnowsThatItLacksAnOrder` fails in all three cases. `TestOnlyTheNewestQuorumSuspendsTheVerifier` passes then, since it guards against too much: it fails if any charter's quorum can suspend the verifier.

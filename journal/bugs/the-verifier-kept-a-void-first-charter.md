@@ -12,3 +12,5 @@
 **Fix.** The constructor takes both, and that announcement is judged like any block. Without a charter the verdict is `Unknown`. While a lacking order may have voided the charters, a block that contradicts them gets `LacksOrder`. The model of the tree now checks such verifiers, which it used to drop.
 
 **Cost.** The constructor needs the output of this release's `barge contract start`.
+
+**Checked.** With the old rules for the first charter and for lower ones put back, both tests fail. The forged block is then valid, and the true one invalid.
