@@ -135,6 +135,9 @@ func (b *Budgets) Decoded(now time.Time, key chain.PublicKey, m wire.Message) {
 			}
 		}
 	}
+	if revocations, ok := m.(*wire.Revocations); ok {
+		a.charge(now, checkPrice.times(float64(len(revocations.Vouchers))))
+	}
 	if post, ok := m.(*wire.Post); ok {
 		for _, blob := range post.Blobs {
 			b.notePoster(a, blob.Commitment())

@@ -19,7 +19,7 @@ func (n *node) recallRevocations() {
 	for _, r := range kept {
 		n.home.Genesis.NoteRevocations(r)
 	}
-	n.revocations = revocations.NewGossip(n.home.Genesis, n.order.Era, kept, n.network.Send)
+	n.revocations = revocations.NewGossip(n.home.Genesis, n.order.Era, kept, n.home.NetworkKeyUnder, n.network.Send)
 	n.refuseRevoked()
 }
 
@@ -59,7 +59,7 @@ func (n *node) hearRevocations(e p2p.Event) (taken bool) {
 	case *wire.Standing:
 		n.revocations.OnStanding(e.Peer.Key, m)
 	case *wire.Revocations:
-		if n.revocations.Receive(e.Peer.Key, m.Registry) {
+		if n.revocations.Receive(e.Peer.Key, m) {
 			n.log.Warn("a peer has passed on revocations from before the operator's order", "peer", e.Peer.Name, "keys", m.Registry.Revoked)
 			n.revoke(m.Registry)
 		}
