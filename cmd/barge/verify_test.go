@@ -12,6 +12,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/storage/attestdir"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
@@ -75,5 +76,16 @@ func TestVerifyFindsADamagedCopyOfALinkOrAHandoverUntilItIsMended(t *testing.T) 
 		if err := errors.Join(err, charters.Complete(h.Genesis), handovers.Mend(h.Genesis), verifyDisk(io.Discard, h, false)); err != nil {
 			t.Errorf("after a start: %v", err)
 		}
+	}
+}
+
+func TestVerifyFindsDamagedRevocations(t *testing.T) {
+	bug, n := known.Open(t, 7644, "it passes"), chaintest.New(1)
+	h := &home.Home{Dir: home.Dir(t.TempDir()), Genesis: n.Genesis, Key: n.Keys[0]}
+	if err := errors.Join(os.MkdirAll(h.StateDir(), 0o700), os.WriteFile(filepath.Join(h.StateDir(), home.RevokedFile), []byte("rot"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if verifyDisk(io.Discard, h, false) == nil {
+		bug.Error("it passes a file that the node cannot read")
 	}
 }

@@ -907,6 +907,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7640](a-leaver-returned-with-a-retired-voting-key.md) | A leaver returned with a voting key that it had retired | fixed |
 | [7645](a-leavers-signer-made-a-key-of-its-own.md) | A leaver's signer made a network key of its own | fixed |
 | [7641](a-signers-validator-had-no-contact-file.md) | A validator that rotated at its signer had no contact file | fixed |
+| [7644](verify-passed-torn-attestations-and-old-registries.md) | Verify passed torn attestations and old registries | partly fixed |
 | [7648](a-new-archive-copied-the-window-last.md) | A new archive copied the window's attestations last | fixed |
 | [7600](a-power-cut-brought-back-a-corrected-order.md) | A power cut brought back an order that had been corrected | fixed |
 | [7646](a-new-follower-missed-a-replaced-operators-revocation.md) | A new follower missed a replaced operator's revocation | fixed |

@@ -1,6 +1,7 @@
 package attestdir
 
 import (
+	"errors"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
 const sectorBytes = 4096
@@ -81,6 +83,27 @@ func TestABadSectorIsFoundAndCostsOnlyItsOwnSlots(t *testing.T) {
 		}
 		if lost := slotsPerFile - 1 - len(s.Read(1, slotsPerFile-1)); (lost > 0) != bad || lost > sectorBytes/slotSize+2 {
 			t.Errorf("with a bad sector %t, it lacks %d slots", bad, lost)
+		}
+	}
+}
+
+func TestOnlyTheNewestFileMayEndWithinASlot(t *testing.T) {
+	for torn, want := range map[uint64]int{3: 1, slotsPerFile + 3: 0} {
+		disk := vfs.NewMem()
+		s := NewSlots(disk, "slots")
+		for _, height := range []uint64{3, slotsPerFile + 3} {
+			_ = s.Put(Entry{Attestation: chain.Attestation{Height: height, Signers: chain.Set{1}}})
+		}
+		errFlush := s.Flush()
+		path, offset := s.place(torn)
+		data, errRead := durable.ReadFile(disk, path)
+		file, err := durable.Replace(disk, path, data[:offset+20])
+		if err = errors.Join(errFlush, errRead, err); err != nil {
+			t.Fatal(err)
+		}
+		file.Close()
+		if paths, err := Damaged(disk, "slots"); len(paths) != want || err != nil {
+			t.Errorf("with slot %d torn it finds %v, %v", torn, paths, err)
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (s *Store) RepairDocuments() error {
 }
 
 func (s *Store) readDocument(hash chain.Hash) (chain.Blob, error) {
-	path := s.fuse.fs.PathJoin(s.fuse.dir, documentsDir, hash.String())
+	path := s.documentPath(hash)
 	data, err := durable.ReadFile(s.fuse.fs, path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return chain.Blob{}, s.fuse.readFailed(err)
@@ -94,6 +94,41 @@ func (s *Store) checkDocuments(tip chain.Anchor) error {
 		}
 	}
 	return nil
+}
+
+// checkReplacedDocuments checks the files of those that were in force earlier in the window, since an order can bring any back.
+// A node that has jumped may not have fetched one yet, so a missing file is no damage.
+func (s *Store) checkReplacedDocuments(bounds Bounds) error {
+	for height := bounds.Earliest; height <= bounds.Tip.Height; {
+		above := func(height uint64) (chain.Hash, error) {
+			b, err := s.index.brief(height)
+			if err != nil {
+				return chain.Hash{}, err
+			}
+			return b.Registry.Following().InForce, nil
+		}
+		hash, err := above(height)
+		if err != nil {
+			return err
+		}
+		if _, err := s.fuse.fs.Stat(s.documentPath(hash)); !errors.Is(err, os.ErrNotExist) {
+			if _, err := s.readDocument(hash); err != nil {
+				return err
+			}
+		}
+		height, err = firstNot(height+1, bounds.Tip.Height+1, func(height uint64) (bool, error) { // No registry is in force twice.
+			later, err := above(height)
+			return later == hash, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) documentPath(hash chain.Hash) string {
+	return s.fuse.fs.PathJoin(s.fuse.dir, documentsDir, hash.String())
 }
 
 // KeepDocument durably stores a document whose block this store does not have.

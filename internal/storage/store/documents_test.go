@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -103,4 +104,27 @@ func TestADocumentIsASpareForItsDamagedBlob(t *testing.T) {
 	spoilBlob(t, s, fs, 1, 0)
 	rewrite(t, fs, fs.PathJoin(testDir, documentsDir, document.Commitment().String()), []byte("rot"))
 	spares(0)
+}
+
+// An order can bring it back.
+func TestVerifyFindsADamagedRegistryThatHasBeenReplaced(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s, documents := c.open(t, fs, archive), []chain.Blob{c.blob(100), c.blob(100), c.blob(100)}
+	for _, document := range documents {
+		c.blocks = append(c.blocks, c.Block(s.Bounds().Tip, chain.RegistryNamespace, document))
+		for c.commitTo(t, s, uint64(len(c.blocks))); s.Bounds().Tip.Registry.Following().InForce != document.Commitment(); {
+			ok(t, s.Commit(c.add(0)))
+		}
+	}
+	ok(t, s.Close())
+	verify := func() (found error) {
+		ok(t, Verify(fs, testDir, c.Genesis, func(_ uint64, _ Bounds, damage error) { found = cmp.Or(found, damage) }))
+		return found
+	}
+	for _, document := range documents[:2] {
+		ok(t, verify())
+		rewrite(t, fs, s.documentPath(document.Commitment()), []byte("rot"))
+		fails(t, verify(), ErrDamaged)
+		ok(t, fs.Remove(s.documentPath(document.Commitment()))) // As at a node that has jumped over it.
+	}
 }
