@@ -22,6 +22,7 @@ type Adoption struct {
 	shelves   []uint64 // that are still to be looked at
 	emptyFrom uint64   // where the search for empty blocks goes on, or zero
 	empty     []Span   // what it has found
+	expired   uint64   // see [expiredFile]
 	unplaced  map[uint64]doubt
 }
 
@@ -50,6 +51,9 @@ func (s *Store) Adoption() (*Adoption, error) {
 	var err error
 	if a.shelves, err = listNumbered(fs, s.segments.dir, shelfSuffix); err != nil {
 		return nil, s.fuse.readFailed(err)
+	}
+	if a.expired, err = read(s, s.expiredThrough); err != nil {
+		return nil, err
 	}
 	return a, nil
 }
@@ -92,7 +96,7 @@ func (a *Adoption) adoptFile(i int) (held []uint64, err error) {
 		if r.isTable() {
 			return nil
 		}
-		heights, err := read(s, func() ([]uint64, error) { return s.wanting(r.blob.Commitment()) })
+		heights, err := read(s, func() ([]uint64, error) { return s.wanting(r.blob.Commitment(), a.expired) })
 		for _, height := range heights {
 			gathered[height], size = append(gathered[height], r.blob), size+r.size()
 		}
@@ -105,11 +109,11 @@ func (a *Adoption) adoptFile(i int) (held []uint64, err error) {
 	return held, err
 }
 
-// wanting returns the older blocks that have committed some bytes, and are skipped or have no certificate.
-func (s *Store) wanting(c chain.Hash) (heights []uint64, err error) {
+// wanting returns the older blocks that have committed some bytes, and have no certificate, or are skipped and lie above a height.
+func (s *Store) wanting(c chain.Hash, above uint64) (heights []uint64, err error) {
 	bounds := s.Bounds()
 	err = s.copies(byBytes(c), bounds.Older.High, func(height uint64, _ int) (bool, error) {
-		if _, err := s.certificate(height); errors.Is(err, ErrSkipped) || errors.Is(err, ErrDamaged) {
+		if _, err := s.certificate(height); errors.Is(err, ErrSkipped) && height > above || errors.Is(err, ErrDamaged) {
 			heights = append(heights, height)
 		}
 		return height > bounds.Kept, s.fuse.err()
@@ -169,13 +173,14 @@ func (a *Adoption) adoptShelf(number uint64) (held []uint64, err error) {
 
 // findEmpty looks for gaps that have no blob at all. Nothing could be set aside of those, and they would count as missing for good.
 // It takes only those beside a block without a certificate, since any other was never held, and would make a sound store seem damaged.
+// Nor does it take one below the first block that is held, if the segments never had that. To lack those hides no later block from a list.
 func (a *Adoption) findEmpty() error {
 	gaps, next, err := a.store.Gaps(a.emptyFrom)
 	if a.emptyFrom = 0; err != nil {
 		return err
 	}
 	for _, gap := range gaps {
-		if !a.store.isUncertified(gap.Low-1) && !a.store.isUncertified(gap.High+1) {
+		if !a.store.isUncertified(gap.Low-1) && !a.store.isUncertified(gap.High+1) || gap.Low <= a.store.Bounds().Older.Low && gap.High <= a.expired {
 			continue
 		}
 		if empty, err := a.store.isEmpty(gap); err != nil {

@@ -39,6 +39,9 @@ func (s *Store) Commit(blocks ...chain.Block) error {
 
 // persist writes blocks, the records of any shelved ones before them, and the state that has the last as its tip.
 func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
+	if err := s.disownExpired(blocks[0].Header().Height); err != nil {
+		return err
+	}
 	for _, b := range blocks {
 		if err := s.keepDocumentsOf(b.Header(), b.Blobs()); err != nil {
 			return err

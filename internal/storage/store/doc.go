@@ -14,7 +14,7 @@
 //	blobs/0000000001.seg      segments
 //	blobs/0000000000-256.cat  the catalog
 //	blobs/0000000000.old      shelves, for blocks that were fetched out of order
-//	blobs/expired             the last block that had been given up when the window was raised; see unplaced.go
+//	blobs/expired             a block up to which the segments hold none, for a keeper that loses its catalog; see expired.go
 //	blobs/unclaimed/*.seg     segments that a rebuild found long after the catalog's last entry
 //	blobs/unclaimed/*.unread  segments after that entry which it could not read in full
 //	charters/                 the charters by which the blocks are checked, and the open proposals; package charterdir keeps it

@@ -206,7 +206,11 @@ func (s *Store) cross(first uint64, end chain.Block, jumps bool) error {
 		if err := s.writeHeadersBelow(h.Height, h.Height/entriesPerFile, draftSuffix); err != nil {
 			return err
 		}
-		return s.persist(Span{first, h.Height - 1}, blocks, next)
+		wasEmpty := s.Bounds().Tip.Height == 0
+		if err := s.persist(Span{first, h.Height - 1}, blocks, next); err != nil || !wasEmpty || !s.keepsMore() {
+			return err
+		}
+		return s.noteExpired(first - 1)
 	})
 }
 

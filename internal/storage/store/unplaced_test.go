@@ -24,6 +24,7 @@ func TestARepeatPutsNoSkippedBlockInDoubt(t *testing.T) {
 		c.add(0)
 	}
 	s := c.open(t, fs, archive)
+	c.commitTo(t, s, 1)
 	c.jumpTo(t, s, 60)
 	ok(t, errors.Join(s.Commit(c.add(0, repeated)), s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
 
