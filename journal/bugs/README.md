@@ -898,7 +898,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7721](damaged-notes-of-readiness-stopped-erasure.md) | Damaged notes of readiness stopped the erasure of keys | fixed |
 | [7722](a-kill-left-an-empty-key.md) | A kill left an empty key | fixed |
 | [7760](an-old-heartbeat-suspended-a-503.md) | An old heartbeat suspended a follower's 503 | fixed |
-| [7740](an-adoption-damages-an-empty-block-that-was-never-held.md) | An adoption damages an empty block that was never held | open |
 | [7720](a-repeat-kept-every-keepers-search-open.md) | A repeated blob kept every keeper's search open | fixed |
 | [7660](the-operator-of-an-order-could-not-resume.md) | The operator who had signed an order could not resume under it | fixed |
 | [7661](a-newcomer-kept-its-void-key.md) | A newcomer kept a key that an order had voided | fixed |
@@ -910,4 +909,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7644](verify-passed-torn-attestations-and-old-registries.md) | Verify passed torn attestations and old registries | partly fixed |
 | [7648](a-new-archive-copied-the-window-last.md) | A new archive copied the window's attestations last | fixed |
 | [7600](a-power-cut-brought-back-a-corrected-order.md) | A power cut brought back an order that had been corrected | fixed |
+| [7740](an-adoption-damages-an-empty-block-that-was-never-held.md) | An adoption damages an empty block that was never held | partly fixed |
 | [7646](a-new-follower-missed-a-replaced-operators-revocation.md) | A new follower missed a replaced operator's revocation | fixed |

@@ -25,3 +25,5 @@ To answer 503 for the blocks in doubt alone, a reply would have to name them, an
 **Cost.** One small file. A block without a table that skips a blob or has a damaged one now gets 410 if every blob that is left of it is served in another block.
 A keeper of an earlier release has no such note, and a later jump makes none. There an adoption can still take a block that was never held, if all its blobs are repeats, as in [bug 7185](a-skipped-repeat-counts-as-held-after-a-rebuild.md).
 Whoever copies `unclaimed/` into another store that has jumped must remove that store's note.
+
+With both parts, those phases of seed 4035 held every promise. The whole run has not been repeated.

@@ -1,13 +1,18 @@
 # An adoption damages an empty block that was never held
 
 - **Bug:** 7740
-- **State:** open
+- **State:** partly fixed
 - **Found by:** the black box, on seed 7743
-- **Tests:** `TestAnAdoptionDamagesNoEmptyBlockBelowAnArchivesFirst`
+- **Tests:** `TestAnAdoptionDamagesNoEmptyBlockBelowAnArchivesFirst`, `TestAnAdoptionTakesNoEmptyBlockBelowTheFirstOnAShelf`, and for the rest `TestAnAdoptionDamagesNoEmptyBlockOfALaterJump`
 
 **How it shows.** Six keepers held every block but the first, which was empty and had expired. One lost its index and its catalog. Within five seconds its twins were repairing block 1 too, and at the end all six answered 503 for it, as damaged. No blob is lost.
 The box called that not judged, since its cores were full. Seed 4035 may have shown the same.
 
 **Cause.** The fix of [bug 3205](an-archive-deleted-blobs-that-no-catalog-described.md) takes a gap of empty blocks as held if a block beside it has lost its certificate. That also fits a gap which the node never had. Nobody has a certificate for it, and the twins take the header as it is, as in [bug 1009](empty-blocks-were-shelved-without-certificates.md).
 
-**Not tried.** The node itself cannot tell whether it held that block, since only the index and the catalog said so. Its twins could refuse to fill a gap with an empty block that has no certificate.
+**Fix.** A keeper now [notes where its own blocks begin](a-repeat-kept-every-keepers-search-open.md), beside the segments. It takes no empty gap below that which also lies below every block that it holds.
+
+**Cost.** If it had fetched such first blocks from a twin that is gone, they get 410. They have no blobs.
+
+**What is left.** A later jump over empty blocks alone leaves no note, and neither did an earlier release. An empty block leaves no trace in the segments or on a shelf, so it may have been fetched since.
+To leave such gaps would have lists begin after them, and miss the blobs before. A note of every jump and every fill has not been tried.

@@ -11,7 +11,7 @@ import (
 
 // Its twins cannot repair that block, and take it over as damaged.
 func TestAnAdoptionDamagesNoEmptyBlockBelowAnArchivesFirst(t *testing.T) {
-	bug, c, fs := known.Open(t, 7740, "damaged on disk"), newHistory(1), vfs.NewMem()
+	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, archive)
 	c.add(0)
 	c.add(0, c.blob(100))
@@ -24,6 +24,21 @@ func TestAnAdoptionDamagesNoEmptyBlockBelowAnArchivesFirst(t *testing.T) {
 	c.jumpTo(t, s, 120)
 	adopt(t, s)
 	if _, err := s.Proof(1); !errors.Is(err, ErrSkipped) {
+		t.Errorf("a block that it never held gives: %v", err)
+	}
+}
+
+// The archive has jumped over block 2 after it had stored block 1.
+func TestAnAdoptionDamagesNoEmptyBlockOfALaterJump(t *testing.T) {
+	bug, c, fs := known.Open(t, 7740, "damaged on disk"), newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, archive)
+	ok(t, s.Commit(c.add(0, c.blob(100))))
+	for len(c.blocks) < 60 {
+		c.add(0)
+	}
+	c.jumpTo(t, s, 60)
+	ok(t, s.Commit(c.add(0, c.blob(100))))
+	if _, err := c.recounted(t, fs, s, 120).Proof(2); !errors.Is(err, ErrSkipped) {
 		bug.Errorf("a block that it never held gives: %v", err)
 	}
 }
