@@ -213,17 +213,18 @@ func (g *Genesis) Obeyed() (_ Order, kept *Header) {
 
 // Outrunning returns the known charters under which the blocks that an order gives up may go on, without a quorum of the
 // charter that it returns to. These are the ones that it voids, one that is still pending after its last block,
-// and earlier ones to which an order had returned whose era it gives up.
-func (g *Genesis) Outrunning(o Order) (charters []*Charter) {
+// and earlier ones to which an order had returned whose era it gives up. The caller may know of more such orders than g.
+func (g *Genesis) Outrunning(o Order, earlier ...Order) (charters []*Charter) {
 	h := g.history
 	h.mu.RLock()
 	defer h.mu.RUnlock()
+	undone := o.Undoing(slices.Concat(h.orders, earlier))
 	// Those from before the kept block's era were void when that began, unless a later order has gone back to them.
-	wentBack := slices.ContainsFunc(h.orders, func(other Order) bool { return other.Era > o.Branch && other.Branch < o.Branch })
+	wentBack := slices.ContainsFunc(undone, func(other Order) bool { return other.Branch < o.Branch })
 	for i, next := range h.charters[1:] {
 		ch := h.charters[i]
-		if next.From <= o.Height+1 && slices.ContainsFunc(h.orders, func(other Order) bool {
-			return o.Branch < other.Era && other.Era < o.Era && other.Height+1 < next.From && ch.From <= other.Height+CharterDelay
+		if next.From <= o.Height+1 && slices.ContainsFunc(undone, func(other Order) bool {
+			return other.Height+1 < next.From && ch.From <= other.Height+CharterDelay
 		}) {
 			charters = append(charters, ch)
 		}

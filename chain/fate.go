@@ -41,6 +41,16 @@ func (orders Orders) Fate(era Era, height uint64) Fate {
 	return FateUnknown
 }
 
+// Undoing returns those of some orders whose eras o gives up altogether, each once and by rising era.
+func (o Order) Undoing(others []Order) (undone Orders) {
+	for _, other := range others {
+		if i, found := undone.search(other.Era); o.Branch < other.Era && other.Era < o.Era && (!found || !undone[i].IsSigned()) {
+			undone = undone.with(other)
+		}
+	}
+	return undone
+}
+
 // with returns a copy in which o is the order of its era.
 func (orders Orders) with(o Order) Orders {
 	i, found := orders.search(o.Era)

@@ -119,7 +119,10 @@ func (f *orderFlags) finish(cmd *cobra.Command, g *chain.Genesis, order forks.Or
 	if order.Era, err = f.eraOf(order, last); err != nil {
 		return order, err
 	}
-	if f.keyFile != "" {
+	for _, noted := range last.history() {
+		order.Undone = append(order.Undone, noted.Order)
+	}
+	if order.Undone = order.Undoing(order.Undone); f.keyFile != "" {
 		order.Order = g.SignOrder(key, order.Order)
 	}
 	if err := order.Check(g.NewestCharter()); err != nil {

@@ -236,3 +236,12 @@ func TestOnlyAnUnsignedOrderSaysThatTheOthersHaveStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrdersFileNamesTheNotedOrdersThatItUndoes(t *testing.T) {
+	d, path := newSigningDesk(t), filepath.Join(t.TempDir(), home.OrderFile)
+	first := d.sign(d.draft(d.first, 2*time.Minute))
+	d.check(d.signTo(path, d.draft(d.second, time.Minute)))
+	if o, err := home.ReadOrder(d.Genesis, path); err != nil || len(o.Undone) != 1 || o.Undone[0] != first {
+		t.Errorf("it names %v: %v", o.Undone, err)
+	}
+}

@@ -7,7 +7,7 @@
 
 **How it shows.** An order undoes a charter, whose newcomers have a third of the power and keep running behind a partition. The operator runs `barge resume`, although the status asks to stop them first. They go on with the given-up blocks once they have a quorum, which one validator can give them that is restored from before the order and rebooted.
 
-The era also began without that question if the order was unsigned. It still does if a quorum has lost every copy of the charter.
+The era also began without that question if the order was unsigned. It still does if a quorum has lost every copy of the charter, or [hears nothing of an order that is being undone](validators-that-missed-an-order-did-not-wait-for-its-era.md).
 
 **Fix, for an unsigned order.** It had no wait because no peer shows it, and because `barge resume` needs a key that may be lost. Both had a remedy. A peer now shows the order's hash, which passes nothing on. And the operator's word can be in the file, as the order's own authority is: `barge order --in-force --others-stopped`.
 

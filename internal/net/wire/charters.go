@@ -22,6 +22,8 @@ const (
 	MaxLinks = 16
 	// MaxAwaited bounds the charters of an [Uptake].
 	MaxAwaited = 8
+	// MaxUndone bounds [Order.Undone], so that the frame keeps within the limit of 1.0.0.
+	MaxUndone = 2
 )
 
 type (

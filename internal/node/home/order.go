@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -17,6 +20,7 @@ type orderFile struct {
 	chain.Order
 	Drafted       chain.Time    `json:"drafted_at,omitzero"`
 	OthersStopped bool          `json:"others_stopped,omitzero"`
+	Undone        []chain.Order `json:"undone,omitempty"`
 	Block         *client.Block `json:"block,omitempty"`
 	Links         [][]byte      `json:"links,omitempty"` // of the charters that the block names, so that the genesis suffices to check it
 	Ancestors     []chain.Hash  `json:"ancestors,omitempty"`
@@ -30,7 +34,7 @@ func EncodeOrder(g *chain.Genesis, o forks.Order) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := orderFile{Order: o.Order, Drafted: o.Drafted, OthersStopped: o.OthersStopped, Ancestors: o.Ancestors}
+	file := orderFile{Order: o.Order, Drafted: o.Drafted, Undone: o.Undone, OthersStopped: o.OthersStopped, Ancestors: o.Ancestors}
 	if !o.Chosen.IsZero() {
 		file.Block = new(client.NewBlock(branch, o.Chosen.Proof()))
 	}
@@ -69,7 +73,7 @@ func (f orderFile) refuse(why error) error {
 }
 
 func (f orderFile) check(g *chain.Genesis) (_ forks.Order, err error) {
-	o := forks.Order{Order: f.Order, Drafted: f.Drafted, OthersStopped: f.OthersStopped && !f.IsSigned(), Ancestors: f.Ancestors}
+	o := forks.Order{Order: f.Order, Drafted: f.Drafted, Undone: f.Undone, OthersStopped: f.OthersStopped && !f.IsSigned(), Ancestors: f.Ancestors}
 	for _, data := range f.Links {
 		if link, err := chain.DecodeLink(data); err == nil {
 			_ = g.Remember(link) // If the block needs it, that is refused.
@@ -102,11 +106,35 @@ func (h *Home) ObeyLastOrder() (forks.Order, error) {
 	if err == nil {
 		order.Impose(h.Genesis)
 		h.chooseKey()
+		order.Undone = order.Undoing(slices.Concat(order.Undone, h.unsignedOrdersUndoneBy(order.Order)))
 	}
 	if !h.Config.Fork.IsOrder() {
 		order.SettledThrough = h.Config.Fork.SettledThrough
 	}
 	return order, err
+}
+
+// UnsignedOrderFile names the copy, in the state folder, of the unsigned order of some era.
+const UnsignedOrderFile = "order-%d.json"
+
+// unsignedOrdersUndoneBy returns those that the node has gone by since the era of an order's kept block.
+func (h *Home) unsignedOrdersUndoneBy(o chain.Order) (undone []chain.Order) {
+	if o.Era == 0 {
+		return nil
+	}
+	entries, _ := os.ReadDir(h.StateDir()) // It need not exist.
+	for _, entry := range entries {
+		var era chain.Era
+		if _, err := fmt.Sscanf(entry.Name(), UnsignedOrderFile, &era); err != nil || era <= o.Branch || era >= o.Era {
+			continue
+		}
+		file, err := readOrderFile(filepath.Join(h.StateDir(), entry.Name()))
+		if err != nil { // It may have gone back to any height.
+			file.Order = chain.Order{Era: era}
+		}
+		undone = append(undone, file.Order)
+	}
+	return undone
 }
 
 // lastOrder returns the order that a home goes by, or zero. It is the latest of those in its own folder, its state folder and its [fork] settings.

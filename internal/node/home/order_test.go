@@ -1,7 +1,9 @@
 package home_test
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -92,5 +94,19 @@ func TestANewcomerGoesBackToItsOwnKeyWhenAnOrderReachesIt(t *testing.T) {
 	_, err = running.ObeyLastOrder()
 	if succeed(t, err); running.NetworkKeyUnder(running.Charter()).Public() != own.Public() {
 		t.Error("it keeps the void key")
+	}
+}
+
+func TestAHomeRecallsTheUnsignedOrdersThatItsLastUndoes(t *testing.T) {
+	h, n := newHome(t, "v000"), chaintest.New(2)
+	early := n.Block(n.Anchor(), "")
+	unsigned := forks.NewOrder(n.Charter, 1, early.Certified, 0, nil)
+	data, err := home.EncodeOrder(n.Genesis, unsigned)
+	succeed(t, err)
+	succeed(t, os.MkdirAll(h.StateDir(), 0o700))
+	succeed(t, os.WriteFile(filepath.Join(h.StateDir(), fmt.Sprintf(home.UnsignedOrderFile, 1)), data, 0o600))
+	order, err := giveOrder(t, h.Dir, n, 2, n.Block(early.Header().Anchor(), "")).ObeyLastOrder()
+	if succeed(t, err); len(order.Undone) != 1 || order.Undone[0] != unsigned.Order {
+		t.Errorf("it recalls %v", order.Undone)
 	}
 }

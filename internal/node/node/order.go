@@ -35,7 +35,7 @@ func copyUnsignedOrder(h *home.Home, o forks.Order, log *slog.Logger) {
 	if o.Era == 0 || o.IsSigned() {
 		return
 	}
-	if err := writeOrder(h, o, fmt.Sprintf("order-%d.json", o.Era)); err != nil { // A full disk must not keep the node from serving.
+	if err := writeOrder(h, o, fmt.Sprintf(home.UnsignedOrderFile, o.Era)); err != nil { // A full disk must not keep the node from serving.
 		log.Warn("cannot keep a copy of the unsigned order, which a verifier may need later", "error", err.Error())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -19,6 +20,8 @@ type Order struct {
 	Drafted chain.Time
 	// OthersStopped is the operator's word, in the file of an unsigned order, that no validator of a charter which it undoes runs without it.
 	OthersStopped bool
+	// Undone are earlier orders whose eras it gives up, and which this node may never have gone by. They can only add to its [Uptake].
+	Undone []chain.Order
 	// SettledThrough is the highest height of a branch that was abandoned before there were eras. It needs no order.
 	SettledThrough uint64
 }
@@ -84,10 +87,12 @@ func (o Order) KeptAt(height uint64) (_ chain.Hash, known bool) {
 
 // Message returns what passes a signed order on.
 func (o Order) Message() *wire.Order {
-	if o.Chosen.IsZero() {
-		return &wire.Order{Order: o.Order}
+	signed := slices.DeleteFunc(slices.Clone(o.Undone), func(undone chain.Order) bool { return !undone.IsSigned() })
+	m := &wire.Order{Order: o.Order, Undone: signed[max(0, len(signed)-wire.MaxUndone):]}
+	if !o.Chosen.IsZero() {
+		m.Kept = new(o.Chosen.Proof())
 	}
-	return &wire.Order{Order: o.Order, Kept: new(o.Chosen.Proof())}
+	return m
 }
 
 // VerifyOrder returns the order that a peer has passed on. Its block may be of any branch, so it must first have the signature of the present operator.
@@ -107,6 +112,7 @@ func VerifyOrder(charter *chain.Charter, m *wire.Order) (o Order, err error) {
 			return Order{}, err
 		}
 	}
+	o.Undone = o.Undoing(slices.DeleteFunc(slices.Clone(m.Undone), func(undone chain.Order) bool { return charter.VerifyOrder(undone) != nil }))
 	return o, o.Check(charter)
 }
 

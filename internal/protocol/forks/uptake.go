@@ -39,7 +39,7 @@ type wait struct {
 func newUptake(env *host.Env, order Order) Uptake {
 	u := Uptake{order: order.Order, hash: sha256.Sum256(order.Append(nil)), signsFrom: env.Now().Add(timing.OrderWait)}
 	if order.Era > 0 && !order.OthersStopped {
-		u.known = env.Charter.Outrunning(order.Order)
+		u.known = env.Charter.Outrunning(order.Order, order.Undone...)
 	}
 	for _, ch := range u.known {
 		u.waits = append(u.waits, &wait{charter: ch})

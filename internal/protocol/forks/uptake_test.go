@@ -76,3 +76,24 @@ func TestAnOrderThatUndoesAnOrderWaitsForTheCharterOfThatEra(t *testing.T) {
 		t.Errorf("it waits for %d charters, and not for the first alone", len(awaited))
 	}
 }
+
+func TestAnOrderBringsTheOrdersThatItUndoesToANodeThatMissedThem(t *testing.T) {
+	n := chaintest.New(4)
+	early := n.Block(n.Anchor(), "a")
+	blocks, next := n.Amend(early.Header().Anchor(), chaintest.ReplaceAll("a", "b", "c", "d"))
+	late := next.Block(blocks[len(blocks)-1].Header().Anchor(), "a")
+	missed := n.SignOrder(n.OperatorKey, NewOrder(n.Charter, 40, early.Certified, 0, nil).Order)
+	forged := n.SignOrder(n.Keys[0], missed)
+	order := signedOrder(next, 41, late)
+	for undone, awaited := range map[chain.Order]int{missed: 4, forged: 0} {
+		order.Undone = []chain.Order{undone}
+		heard, err := VerifyOrder(next.Charter, order.Message())
+		if err != nil {
+			t.Fatal(err)
+		}
+		env, _ := hosttest.New(t, next, next.Validators[0].Key)
+		if names := NewGuard(env, peers.NewTable(env), heard).Unreached(); len(names) != awaited {
+			t.Errorf("it waits for %q, and should for %d", names, awaited)
+		}
+	}
+}
