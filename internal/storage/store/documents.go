@@ -111,10 +111,12 @@ func (s *Store) checkReplacedDocuments(bounds Bounds) error {
 		if err != nil {
 			return err
 		}
-		if _, err := s.fuse.fs.Stat(s.documentPath(hash)); !errors.Is(err, os.ErrNotExist) {
+		if _, err := s.fuse.fs.Stat(s.documentPath(hash)); err == nil {
 			if _, err := s.readDocument(hash); err != nil {
 				return err
 			}
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return s.fuse.readFailed(err)
 		}
 		height, err = firstNot(height+1, bounds.Tip.Height+1, func(height uint64) (bool, error) { // No registry is in force twice.
 			later, err := above(height)
