@@ -403,3 +403,5 @@ By a model that wrote none of them. "Fails" means that we planted the mistake an
 The simulator's `damageBlob` passes over the new file `blobs/expired`, as it does over `run`, so its flips hit the same files as before. `TestAnAdoptionNamesTheBlocksThatItCannotPlace` demands the same through a helper. These have had no second reading.
 
 The marked `TestAPayloadWithAnOlderManifestIsNotSavedAgainByTheGoClient` put the older manifest in a new block, where no right fix may repeat it. It now uses blocks of version 0, and still shows the bug.
+
+The simulator's client read a payload by the copy of its manifest that it had been confirmed in, and the audit judged it as the API, which reads the newest. On seed 12006272 the first had expired and the second had not, so the audit reported a wrong "expired" that no node gives. The client now reads the newest copy. The audit is unchanged.

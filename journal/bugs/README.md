@@ -911,5 +911,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7600](a-power-cut-brought-back-a-corrected-order.md) | A power cut brought back an order that had been corrected | fixed |
 | [7740](an-adoption-damages-an-empty-block-that-was-never-held.md) | An adoption damages an empty block that was never held | partly fixed |
 | [7646](a-new-follower-missed-a-replaced-operators-revocation.md) | A new follower missed a replaced operator's revocation | fixed |
+| [7762](a-late-loss-notice-costs-a-round.md) | A late loss notice costs a height one round too many | open |
 | [7780](an-order-did-not-wait-for-an-unsigned-orders-era.md) | An order did not wait for the era of an unsigned order | fixed |
 | [7781](validators-that-missed-an-order-did-not-wait-for-its-era.md) | Validators that had missed an order did not wait for its era | fixed |

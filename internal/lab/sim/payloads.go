@@ -199,6 +199,9 @@ func (c *clients) readPayload(p *process, m manifest) {
 	if m.Height > bounds.Tip.Height || m.Height < bounds.Earliest {
 		return
 	}
+	if newest, found, err := p.store.NewestOf(m.BlobRef, bounds.Tip.Height); err == nil && found { // That is the copy which the API reads.
+		m.Height, m.Index = newest.Height, newest.Index
+	}
 	read := audit.PayloadRead{Began: w.clock(), Ended: w.clock(), Node: p.String(), Commitment: m.Commitment, Forged: m.forged, Answer: audit.Unclear}
 	switch data, err := assemble(p.store, w.chain.Charter, m.Receipt); {
 	case err == nil:

@@ -40,3 +40,15 @@ func TestLongerStormsWithAShortWindowLeaveNoPostWaiting(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestALateLossNoticeCostsNoRoundBeyondTheBound(t *testing.T) {
+	bug := known.Sometimes(t, 7762, "of honest proposers on a timely network")
+	bug.Check(Run(12005751, nil).Err)
+	bug.Check(Run(12004953, nil).Err)
+}
+
+func TestTheSimulatorReadsAPayloadsNewestCopy(t *testing.T) {
+	if err := Run(12006272, nil).Err; err != nil {
+		t.Error(err)
+	}
+}
