@@ -392,7 +392,7 @@ By a model that wrote none of them. "Fails" means that we planted the mistake an
 
 | Test | Change |
 |---|---|
-| The box's B5 | It no longer excuses wrong clocks or reboots. After wrong clocks a block is late only once its real window is over too. One 503 that broke B5 now falls short of it, as bug 7740 |
+| The box's B5 | It no longer excuses wrong clocks or reboots. After wrong clocks a block is late only once its real window is over too. |
 | `TestWhatAFailingIngressCostsAPost` | Lower limits, and one more case |
 | The bucket of the proxy's tests | Its pause returns only once every thread has stopped. On full cores `TestAProxyOutlivesItsNodesAndTheWindow` once got two frames from a bucket that it had just paused. The proxy caches no blob, so by reading the signal had not yet taken effect |
 

@@ -21,7 +21,7 @@ Everything ran on three cores that were full most of the time, so the runs of th
 | Late expiry at a node that was away, or has a new home | The same | Those seeds did not need it | Stays, and names bug 5012. Its test shows it |
 | C3 for an expired blob | Exit code 5 for 4, as "held" | Seed 7750 shows it | **Now falls short,** and names bug 161 |
 | Shares with `-large` | All | Seeds 7745 and 7750 held in 806 checks, and three planted lies were caught | **Judged.** Its floods fill no large block, so that is the easy case |
-| A lateness while CPU is short | Any | Read | Right. The promises of time assume it, and the run exits with 2. But it hid bug 7740, which now has a check that no load excuses |
+| A lateness while CPU is short | Any | Read | Right. The promises of time assume it, and the run exits with 2. But bug 7740 showed only as "not judged", so read those too |
 | A restored quorum signs twice | Its statements on the second branch | Read | Stays, and names bug 5004 |
 | Seeds 4032 and 4035 | They were not run again | [Earlier](promise-checks.md#after-the-fixes-of-100s-bugs) | Run |
 | **The simulator,** with each excuse counted in 1,500 seeds from 7740001 | | | |

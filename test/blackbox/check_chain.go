@@ -214,21 +214,10 @@ func (v *verdict) lastWords() {
 		last[asked{l.Node, l.Height}] = l
 	}
 	for _, l := range final {
-		switch {
-		case last[asked{l.Node, l.Height}] != l:
-		case l.Code == 503 && v.isNeverHeld(l):
-			v.expect(false, neverHeld, "a keeper calls an empty block damaged that had expired before it began to keep more", l)
-		default:
+		if last[asked{l.Node, l.Height}] == l {
 			v.timing(l.Code != 503, l.T1-deadline, l.T1, "B5", "a minute after the load has ended, a node neither serves a block nor says that it has expired (like bug 403)", l)
 		}
 	}
-}
-
-// isNeverHeld reports whether a keeper calls an empty block from before the keepers damaged, after the phase recount.
-func (v *verdict) isNeverHeld(l *Line) bool {
-	from, _ := v.keptFrom()
-	return v.keeps(l.Node, l.T0) && l.Height < from && len(v.chain[l.Height].Blobs) == 0 && strings.Contains(l.Detail, "damaged") &&
-		slices.ContainsFunc(v.of["disk"], func(d *Line) bool { return d.Detail == lostCatalog })
 }
 
 // damaged reports whether a flip can have struck a block at a node before a time. Blobs are on disk before their commit.

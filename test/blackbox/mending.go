@@ -266,8 +266,6 @@ func (r *run) raise(dice *rand.Rand) {
 	r.settle(r.nodes...)
 }
 
-const lostCatalog = "lost index and catalog"
-
 // recount takes the index and the catalog from two keepers in turn, each twice. After the second time it returns cut off.
 // It keeps its segments but has no record of a commit, so to the checks it has lost its disk.
 func (r *run) recount(dice *rand.Rand) {
@@ -281,7 +279,7 @@ func (r *run) recount(dice *rand.Rand) {
 				return
 			}
 			restart := r.fail("kill", n)
-			r.add(&Line{Kind: "disk", What: "wipe", Node: n.Name, Detail: lostCatalog})
+			r.add(&Line{Kind: "disk", What: "wipe", Node: n.Name, Detail: "lost index and catalog"})
 			n.eachBlobFile("*.cat", os.Remove)
 			if must(os.RemoveAll(n.data("store", "index"))); cutOff {
 				heal := r.fail("cut", n)

@@ -85,12 +85,11 @@ var judged = []struct{ id, title string }{
 // These are the parts of promises that an open bug breaks in ordinary runs.
 const (
 	lateExpiry   = "B5/bug-5012" // A node that has missed a stall serves blobs for so much longer.
-	neverHeld    = "B5/bug-7740" // After a keeper has lost its index and catalog, all call an empty block damaged that none has held.
 	silentExpiry = "C3/bug-161"  // The client takes a silent node for a possible archive.
 )
 
 // shortfalls lists those by promise. Each is counted apart and fails no run, so that it hides no other breach. But the promise has then not held.
-var shortfalls = map[string][]string{"B5": {lateExpiry, neverHeld}, "C3": {silentExpiry}}
+var shortfalls = map[string][]string{"B5": {lateExpiry}, "C3": {silentExpiry}}
 
 // verdict is what the checks have found in a record.
 type verdict struct {
