@@ -392,7 +392,7 @@ By a model that wrote none of them. "Fails" means that we planted the mistake an
 
 | Test | Change |
 |---|---|
-| The box's B5 | It no longer excuses wrong clocks or reboots. After wrong clocks a block is late only once its real window is over too. |
+| The box's B5 | It no longer excuses wrong clocks or reboots. After wrong clocks a block is late only once its real window is over too |
 | `TestWhatAFailingIngressCostsAPost` | Lower limits, and one more case |
 | The bucket of the proxy's tests | Its pause returns only once every thread has stopped. On full cores `TestAProxyOutlivesItsNodesAndTheWindow` once got two frames from a bucket that it had just paused. The proxy caches no blob, so by reading the signal had not yet taken effect |
 
@@ -400,8 +400,20 @@ By a model that wrote none of them. "Fails" means that we planted the mistake an
 
 `TestAValidatorOnATightLinkIsLiveAgainAfterAPause` ran seed 1 with no excuse, and a second test ran seeds 2 to 14 and excused all of them. The fix of bug 6421 moved seed 1 onto bug 4005, which it makes no more frequent. One test now runs seeds 1 to 40 with the same limits, and fails if more than 12 fall behind. Before the partial fix of 4005 over half did, which one seed would have noticed only that often.
 
-The simulator's `damageBlob` passes over the new file `blobs/expired`, as it does over `run`, so its flips hit the same files as before. `TestAnAdoptionNamesTheBlocksThatItCannotPlace` demands the same through a helper. These have had no second reading.
+The simulator's `damageBlob` passes over the new file `blobs/expired`, as it does over `run`, so its flips hit the same files as before. `TestAnAdoptionNamesTheBlocksThatItCannotPlace` demands the same through a helper.
 
 The marked `TestAPayloadWithAnOlderManifestIsNotSavedAgainByTheGoClient` put the older manifest in a new block, where no right fix may repeat it. It now uses blocks of version 0, and still shows the bug.
+
+A model that wrote none of these last changes read them:
+
+| Test | Verdict |
+|---|---|
+| `TestAValidatorOnATightLinkIsLiveAgainAfterAPause` | **It was too weak.** With the partial fix of 4005 taken out, 12 of its 40 seeds fell behind, and not over half, so it passed. With the fix 4 do. It now allows 10. Seed 1 is still excused where it was not, and is one of those four; the other seeds had no bound at all |
+| `TestARecentReceiptTakesNoRequestForEachBlockSince` | **It shows less,** as its name says. No test bounds the wait for the stream, which is the cost of the fix of 7111. The liar is stronger |
+| `TestANewerCheckpointHidesNoArchivedBatch` | As strict. Nothing that vouches for the block is left, as before |
+| `TestAPosterWithoutTheScopeGetsNoCertificateAfterARollback` | Stricter. It wants the refusal, and a certificate once the URL is right |
+| `TestABatchFromBeforeAMoveIsNotDeniedInADispute` | Stricter. The old check follows from the new answers |
+| `TestAPayloadWithAnOlderManifestIsNotSavedAgainByTheGoClient` | As strict, in a scene that a fix can pass |
+| `damageBlob`, `TestAnAdoptionNamesTheBlocksThatItCannotPlace` | As strict |
 
 The simulator's client read a payload by the copy of its manifest that it had been confirmed in, and the audit judged it as the API, which reads the newest. On seed 12006272 the first had expired and the second had not, so the audit reported a wrong "expired" that no node gives. The client now reads the newest copy. The audit is unchanged.

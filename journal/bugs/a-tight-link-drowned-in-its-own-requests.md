@@ -19,6 +19,6 @@
 | **Pieces wait too, and no stripes** | 16 of 18 |
 | Twenty other mixes: lower thresholds, later retries for posts, no fetching ahead on a full link | 11 of 20 to 17 of 18 |
 
-The better mixes differ by no more than chance, and the test's own seed failed in most of the others. So it had passed partly by luck, and the fix of [bug 6421](a-coming-proposer-fetches-what-is-being-spread.md) ended that: of seeds 1 to 40, eight failed without that fix and four with it, among them the test's own. The test now runs all 40, and allows 12 to fail.
+The better mixes differ by no more than chance, and the test's own seed failed in most of the others. So it had passed partly by luck, and the fix of [bug 6421](a-coming-proposer-fetches-what-is-being-spread.md) ended that: of seeds 1 to 40, eight failed without that fix and four with it, among them the test's own. The test now runs all 40, and allows 10 to fail. Without the partial fix 12 do.
 
 **Cost.** A validator whose link is full, and which really lacks a row, pulls it up to 0.9 s later.

@@ -48,7 +48,7 @@ func TestAValidatorOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	const seeds, mayFail = 40, 12
+	const seeds, mayFail = 40, 10
 	bug, failed, results := known.Sometimes(t, 4005, ": it has "), 0, make([]error, seeds)
 	t.Run("seed", func(t *testing.T) {
 		for i := range results {
