@@ -41,3 +41,18 @@ func TestALeaversSignerMakesNoKeyThatItsNodeLacksWhileItCanReturn(t *testing.T) 
 		t.Errorf("it cannot start once its key is erased: %v", err)
 	}
 }
+
+func TestALeaversSignerMakesNoKeyWhileItsReadinessCounts(t *testing.T) {
+	const height = 1 << 29
+	n := chaintest.New(4)
+	n.Amend(n.Anchor(), func(m *chain.Motion) { m.Validators = m.Validators[1:] })
+	h := &Home{Dir: Dir(t.TempDir()), Config: Config{Name: "v000", Signer: Signer{Listen: ":7100"}}, Genesis: n.Genesis, Key: n.Keys[0]}
+	succeed(t, WriteKey(h.Dir.Path(KeyFile), h.Key))
+	succeed(t, h.NoteReadiness(n.SignReadiness("v000", h.Key, h.Key, chain.Anchor{Height: height})))
+	for after, want := range []int{0, 1} {
+		erased, err := h.EraseRetiredKeys(tipAt(n.Genesis, height+longestReadiness+uint64(after)))
+		if _, hasSpare := h.SpareNetworkKey(); len(erased) != want || hasSpare != (want == 1) || err != nil {
+			t.Errorf("it has erased %d keys, and has a spare one %t: %v", len(erased), hasSpare, err)
+		}
+	}
+}

@@ -206,8 +206,14 @@ func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ e
 	current, hasLeft := network.Public(), inForce.IndexOfName(h.Config.Name) < 0
 	var failures []error // One file that cannot be read or erased keeps no other key on the disk.
 	var staying []chain.PublicKey
+	isNeeded := func(key chain.PublicKey) bool {
+		at, last := max(readyAt[key], readyAt[everyKey]), h.lastUse(key)
+		return at > 0 && height <= at+longestReadiness || last == nil || !last.IsBeyondOrdersBy(height, uptime) || h.owesHandover(key)
+	}
+	hasRetired := hasLeft && h.HasRetired(current, height)
+	erasesCurrent := hasRetired && !isNeeded(current) // It is asked once, since a hand-over may come meanwhile.
 	// A signer makes its next key only once it cannot return with this one. Its node lacks that key, so no rotation may take it.
-	if hasLeft && h.HasRetired(current, height) && (h.Config.Signer.Listen == "" || h.lastUse(current).IsBeyondOrdersBy(height, uptime)) {
+	if erasesCurrent || hasRetired && h.Config.Signer.Listen == "" {
 		failures = append(failures, h.prepareToFollow())
 	}
 	for _, path := range append(h.Dir.keyFiles(anyUse), h.Dir.Path(KeyFile)) {
@@ -218,11 +224,8 @@ func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ e
 			}
 			continue
 		}
-		if at := max(readyAt[key.Public()], readyAt[everyKey]); at > 0 && height <= at+longestReadiness {
-			continue
-		}
-		last, isCurrent := h.lastUse(key.Public()), key.Public() == current
-		if last == nil || !last.IsBeyondOrdersBy(height, uptime) || h.owesHandover(key.Public()) || isCurrent && !(hasLeft && h.HasRetired(current, height)) {
+		isCurrent := key.Public() == current
+		if isNeeded(key.Public()) || isCurrent && !erasesCurrent {
 			continue
 		}
 		if err = eraseTarget(path); err == nil && path == h.Dir.Path(KeyFile) && !isCurrent {
