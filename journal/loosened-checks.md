@@ -58,7 +58,7 @@ The box ran its charters last, so no order or restore had met one. The new phase
 |---|---|---|---|
 | 7741 | eager | `charter`, `giveup`, `restore`, `proxy`, `signers`, `giveup`, `restore` | Held |
 | 7743 | eager, expiry | Eleven from `squall` to `window`, with the keepers' | **[Bug 7740](bugs/an-adoption-damages-an-empty-block-that-was-never-held.md)** |
-| 7743 | eager, expiry | Those up to `recount`, and `repeal`, with the fix of 7740 | Held |
+| 7743 | eager, expiry | Those up to `recount`, and `repeal`, with the fix of 7740 | Held. But its keepers had block 1 this time, so it does not test that fix |
 | 7747 | eager, expiry | Nine, with `repeal`, `clocks` and `window` | Held |
 | 7746 | steady, expiry | Seventeen, with `fork`, `repeal`, `clocks`, and `signers` to `window` | Held |
 | 7745 | eager, large | `flood`, `backlog`, `twice` | **T1 broken** by one status of a follower, 4.2 s into an outage. That was before the fix of bug 7760, and is not traced |
