@@ -98,10 +98,26 @@ func findWait(ctx context.Context, g *chain.Genesis, f *clientFlags) (client.Nod
 
 const resumePoll = 100 * time.Millisecond
 
+// orderToResume looks a wait's names up in the charter that its node goes by. The checkpoint may have
+// later ones that the node's order has voided, since a client obeys an order only once its era has a block.
+func orderToResume(g *chain.Genesis, s client.Status) (chain.Resume, error) {
+	if s.Order.Era > g.NewestEra() && g.VerifyOrder(s.Order) == nil {
+		obeying := g.Copy()
+		for _, link := range g.Links() {
+			if _, err := obeying.Learn(link); err != nil {
+				return chain.Resume{}, err
+			}
+		}
+		obeying.Obey(s.Order)
+		g = obeying
+	}
+	g.Reach(s.Height)
+	return s.Wait.Order(g)
+}
+
 // resume sends the order for a node's wait, and returns once that node has a new block.
 func resume(ctx context.Context, g *chain.Genesis, operator chain.PrivateKey, node client.Node, before client.Status) error {
-	g.Reach(before.Height)
-	order, err := before.Wait.Order(g)
+	order, err := orderToResume(g, before)
 	if err != nil {
 		return err
 	}

@@ -914,4 +914,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7762](a-late-loss-notice-costs-a-round.md) | A late loss notice costs a height one round too many | open |
 | [7780](an-order-did-not-wait-for-an-unsigned-orders-era.md) | An order did not wait for the era of an unsigned order | fixed |
 | [7781](validators-that-missed-an-order-did-not-wait-for-its-era.md) | Validators that had missed an order did not wait for its era | fixed |
+| [7782](an-order-misses-a-node-that-has-revoked-the-returned-validators.md) | An order misses a node that holds the returned validators as revoked | open |
+| [7783](resume-looked-names-up-in-a-void-charter.md) | `barge resume` looked names up in a void charter | fixed |
 | [7820](a-signer-made-a-spare-key-while-its-leaver-could-return.md) | A signer made a spare key while its leaver could still return | fixed |
