@@ -60,18 +60,30 @@ func (c *Client) readCopies(ctx context.Context, r chain.Receipt, areCopies same
 	if err != nil {
 		return false
 	}
-	first := func(ctx context.Context) (Section, error) { return c.block(ctx, brief, r.Height) }
-	for block, err := range c.blocksFrom(ctx, whole, first) { // A request for each would take minutes.
-		if err != nil {
-			break
-		}
-		h := block.Header()
-		if h.Height > r.Height && slices.ContainsFunc(h.Blobs, func(ref chain.BlobRef) bool { return areCopies(ref, r.BlobRef) }) {
-			note(h.Height)
-		}
-		if h.Height >= tip.Header().Height {
-			return true
+	last, err := c.block(ctx, brief, r.Height)
+	if err != nil {
+		return false
+	}
+	height, end := r.Height, tip.Header().Height
+	take := func(block chain.Certified) {
+		if height++; slices.ContainsFunc(block.Header().Blobs, func(ref chain.BlobRef) bool { return areCopies(ref, r.BlobRef) }) {
+			note(height)
 		}
 	}
-	return false
+	if height < end { // A request for each block can take minutes, so that is only for what no stream brings.
+		for block := range c.stream(ctx, c.nodes[c.preferred.Load()], whole, last) {
+			if take(block.Certified); height == end {
+				break
+			}
+		}
+	}
+	next := height + 1
+	read := func(ctx context.Context, i int) (chain.Certified, error) { return c.Block(ctx, next+uint64(i)) }
+	for block, err := range inOrder(ctx, new(window(firstPieces)), int(max(end, height)-height), read) {
+		if err != nil {
+			return false
+		}
+		take(block)
+	}
+	return true
 }

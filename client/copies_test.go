@@ -105,3 +105,24 @@ func TestALiarThatWithholdsBlocksPassesOffNoRecentReceiptWhileTheOtherNodeIsSile
 		}
 	})
 }
+
+func TestARecentReceiptNeedsNoStream(t *testing.T) {
+	for _, events := range []transport{frozen, refusing(client.ErrOverloaded)} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			node := n.Add()
+			want := must(node.Post(ctx, "a", []byte("x")))
+			time.Sleep(20 * time.Second)
+			c := connectThrough(n, func(r *http.Request) (*http.Response, error) {
+				if sleep(r.Context(), 50*time.Millisecond); r.URL.Path == "/v1/events" {
+					return events(r)
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			}, node.URL, silentURL)
+			ctx, cancel := context.WithTimeout(ctx, 8*time.Second)
+			defer cancel()
+			if got, err := c.Receipt(ctx, want.Commitment); got != want {
+				t.Errorf("got block %d: %v", got.Height, err)
+			}
+		})
+	}
+}

@@ -129,7 +129,7 @@ func (f *getFlags) getPayload(ctx context.Context, cmd *cobra.Command, c *client
 	if err != nil {
 		return err
 	}
-	if f.json && !f.stale { // Its place is printed too, and nobody has vouched for that yet.
+	if f.json && (!f.stale || payload.Height == 0) { // Its place is printed too, and nobody has vouched for that yet.
 		if payload.PayloadReceipt, err = c.PayloadReceipt(ctx, commitment); err != nil {
 			return err
 		}

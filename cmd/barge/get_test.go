@@ -41,14 +41,7 @@ func TestInAStallAFrozenNodeCostsAllStepsOfAGetLessThanThreeSeconds(t *testing.T
 			if err != nil {
 				t.Fatal(err)
 			}
-			genesis, err := n.HTTP.Get(nodes[0].URL + "/v1/genesis")
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer genesis.Body.Close()
-			if file, err := io.ReadAll(genesis.Body); err != nil || os.WriteFile("genesis.json", file, 0o644) != nil {
-				t.Fatal("cannot save the genesis")
-			}
+			saveGenesisOf(t, nodes[0])
 			var flags string
 			for _, node := range nodes {
 				node.Stall()
@@ -68,4 +61,39 @@ func TestInAStallAFrozenNodeCostsAllStepsOfAGetLessThanThreeSeconds(t *testing.T
 			}
 		})
 	}
+}
+
+func saveGenesisOf(t *testing.T, node *apitest.Node) {
+	genesis, err := node.HTTP.Get(node.URL + "/v1/genesis")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer genesis.Body.Close()
+	if file, err := io.ReadAll(genesis.Body); err != nil || os.WriteFile("genesis.json", file, 0o644) != nil {
+		t.Fatal("cannot save the genesis")
+	}
+}
+
+func TestGetPrintsNoPayloadsPlaceThatNobodyHasVouchedFor(t *testing.T) {
+	t.Chdir(t.TempDir())
+	defer func(usual http.RoundTripper) { http.DefaultClient.Transport = usual }(http.DefaultClient.Transport)
+	synctest.Test(t, func(t *testing.T) {
+		n := apitest.New()
+		defer n.Close()
+		node, frozen := n.Add(), n.Add()
+		r, err := node.PostPayload(t.Context(), "a", []byte("x"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		saveGenesisOf(t, node)
+		node.Stall()
+		http.DefaultClient.Transport = freezing{n, frozen.URL}
+		root, out := newRoot(), new(bytes.Buffer)
+		root.SetArgs(strings.Fields(fmt.Sprintf("get %s --payload --json --allow-stale --genesis genesis.json --node %s,%s", r.Commitment, node.URL, frozen.URL)))
+		root.SetOut(out)
+		root.SetErr(io.Discard)
+		if err := root.Execute(); out.Len() > 0 || !strings.Contains(fmt.Sprint(err), "stalled") {
+			t.Errorf("it prints %s: %v", out, err)
+		}
+	})
 }
