@@ -920,3 +920,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7782](an-order-misses-a-node-that-has-revoked-the-returned-validators.md) | An order misses a node that holds the returned validators as revoked | open |
 | [7783](resume-looked-names-up-in-a-void-charter.md) | `barge resume` looked names up in a void charter | fixed |
 | [7820](a-signer-made-a-spare-key-while-its-leaver-could-return.md) | A signer made a spare key while its leaver could still return | fixed |
+| [7822](an-archive-called-its-first-empty-blocks-expired.md) | An archive called its first empty blocks expired | fixed |
+| [7823](an-adoption-missed-a-name-that-it-found-later.md) | An adoption missed a name that it found later | fixed |

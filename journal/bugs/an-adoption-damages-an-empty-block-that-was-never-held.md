@@ -10,9 +10,9 @@ The box called that not judged, since its cores were full. Seed 4035 may have sh
 
 **Cause.** The fix of [bug 3205](an-archive-deleted-blobs-that-no-catalog-described.md) takes a gap of empty blocks as held if a block beside it has lost its certificate. That also fits a gap which the node never had. Nobody has a certificate for it, and the twins take the header as it is, as in [bug 1009](empty-blocks-were-shelved-without-certificates.md).
 
-**Fix.** A keeper now [notes where its own blocks begin](a-repeat-kept-every-keepers-search-open.md), beside the segments. It takes no empty gap below that which also lies below every block that it holds.
+**Fix.** A keeper now [notes where its own blocks begin](a-repeat-kept-every-keepers-search-open.md), beside the segments. It takes no empty block below the lowest that it has held.
 
-**Cost.** If it had fetched such first blocks from a twin that is gone, they get 410. They have no blobs.
+**Cost.** That of the note. A first version also left out empty blocks that had been fetched, which was [bug 7822](an-archive-called-its-first-empty-blocks-expired.md).
 
 **What is left.** A later jump over empty blocks alone leaves no note, and neither did an earlier release. An empty block leaves no trace in the segments or on a shelf, so it may have been fetched since.
 To leave such gaps would have lists begin after them, and miss the blobs before. A note of every jump and every fill has not been tried.

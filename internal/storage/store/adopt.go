@@ -22,7 +22,8 @@ type Adoption struct {
 	shelves   []uint64 // that are still to be looked at
 	emptyFrom uint64   // where the search for empty blocks goes on, or zero
 	empty     []Span   // what it has found
-	expired   uint64   // see [expiredFile]
+	expired   expiredNote
+	placed    bool // any block, since the files were begun
 	unplaced  map[uint64]doubt
 }
 
@@ -52,7 +53,7 @@ func (s *Store) Adoption() (*Adoption, error) {
 	if a.shelves, err = listNumbered(fs, s.segments.dir, shelfSuffix); err != nil {
 		return nil, s.fuse.readFailed(err)
 	}
-	if a.expired, err = read(s, s.expiredThrough); err != nil {
+	if a.expired, err = read(s, s.ownExpired); err != nil {
 		return nil, err
 	}
 	return a, nil
@@ -65,17 +66,25 @@ func (a *Adoption) Done() bool {
 
 // Step reads one file, and returns the skipped blocks that are now held, wholly or in part. If it fails, the next goes on with another file.
 func (a *Adoption) Step() (held []uint64, err error) {
-	if a.next < len(a.files) {
+	switch {
+	case a.next < len(a.files):
 		a.next++
-		return a.adoptFile(a.next - 1)
-	} else if len(a.empty) > 0 {
+		held, err = a.adoptFile(a.next - 1)
+	case len(a.empty) > 0:
 		return a.adoptEmpty()
-	} else if len(a.shelves) == 0 {
+	case len(a.shelves) > 0:
+		number := a.shelves[0]
+		a.shelves = a.shelves[1:]
+		held, err = a.adoptShelf(number)
+	case a.placed && a.lacksNames(): // The blocks that it has placed since may have them, so it reads the files again.
+		a.next, a.placed = 0, false
+		clear(a.names)
+		clear(a.unplaced)
+	default:
 		return nil, a.findEmpty()
 	}
-	number := a.shelves[0]
-	a.shelves = a.shelves[1:]
-	return a.adoptShelf(number)
+	a.placed = a.placed || len(held) > 0
+	return held, err
 }
 
 func (a *Adoption) adoptFile(i int) (held []uint64, err error) {
@@ -96,7 +105,7 @@ func (a *Adoption) adoptFile(i int) (held []uint64, err error) {
 		if r.isTable() {
 			return nil
 		}
-		heights, err := read(s, func() ([]uint64, error) { return s.wanting(r.blob.Commitment(), a.expired) })
+		heights, err := read(s, func() ([]uint64, error) { return s.wanting(r.blob.Commitment(), a.expired.Height) })
 		for _, height := range heights {
 			gathered[height], size = append(gathered[height], r.blob), size+r.size()
 		}
@@ -173,19 +182,19 @@ func (a *Adoption) adoptShelf(number uint64) (held []uint64, err error) {
 
 // findEmpty looks for gaps that have no blob at all. Nothing could be set aside of those, and they would count as missing for good.
 // It takes only those beside a block without a certificate, since any other was never held, and would make a sound store seem damaged.
-// Nor does it take one below the first block that is held, if the segments never had that. To lack those hides no later block from a list.
+// Nor does it take a block below the first that the store is known to have held.
 func (a *Adoption) findEmpty() error {
 	gaps, next, err := a.store.Gaps(a.emptyFrom)
 	if a.emptyFrom = 0; err != nil {
 		return err
 	}
 	for _, gap := range gaps {
-		if !a.store.isUncertified(gap.Low-1) && !a.store.isUncertified(gap.High+1) || gap.Low <= a.store.Bounds().Older.Low && gap.High <= a.expired {
+		if !a.store.isUncertified(gap.Low-1) && !a.store.isUncertified(gap.High+1) {
 			continue
 		}
 		if empty, err := a.store.isEmpty(gap); err != nil {
 			return err
-		} else if empty {
+		} else if gap.Low = max(gap.Low, a.expired.Fetched); empty && gap.Low <= gap.High {
 			a.empty = append(a.empty, gap)
 		}
 	}

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"os"
 
 	"github.com/barge-chain/barge/chain"
@@ -11,34 +13,55 @@ import (
 
 // The segments may have the bytes of blocks that a keeper does not hold: those that had expired before it became one, and repeats
 // of those below its first. Once the catalog is lost, an [Adoption] would take them for blocks that have lost their certificates.
-// So a file beside the segments names a block up to which they hold none. Such blocks may be on shelves.
+// So a file beside the segments names a block up to which they hold none. Such blocks may be on shelves,
+// where an empty one leaves no trace, so it also says from which height they have been fetched.
 //
-//	height u64 | hash 32
+//	height u64 | hash 32 | fetched u64 | CRC-32C of all that u32
 const expiredFile = "expired"
+
+type expiredNote struct {
+	Height  uint64
+	Hash    chain.Hash
+	Fetched uint64 // no block below this is held
+}
 
 func (s *Store) expiredPath() string { return s.fuse.fs.PathJoin(s.segments.dir, expiredFile) }
 
-// readExpired returns what the file says, or nothing if it is missing or cut short.
-func (s *Store) readExpired() (Link, error) {
+// readExpired returns the zero note if the file is missing or damaged.
+func (s *Store) readExpired() (note expiredNote, _ error) {
 	data, err := durable.ReadFile(s.fuse.fs, s.expiredPath())
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return Link{}, s.fuse.readFailed(err)
-	} else if len(data) != 8+len(chain.Hash{}) {
-		return Link{}, nil
+		return note, s.fuse.readFailed(err)
 	}
-	return Link{Height: binary.BigEndian.Uint64(data), Hash: chain.Hash(data[8:])}, nil
+	if _, err := binary.Decode(data, binary.BigEndian, &note); err != nil || !bytes.Equal(data, note.encode()) {
+		return expiredNote{}, nil
+	}
+	return note, nil
 }
 
-// expiredThrough returns that height, or zero if the file names no block of this chain.
-func (s *Store) expiredThrough() (uint64, error) {
-	noted, err := s.readExpired()
-	if noted.Height == 0 || noted.Height > s.Bounds().Tip.Height {
-		return 0, err
+func (n expiredNote) encode() []byte {
+	data, _ := binary.Append(nil, binary.BigEndian, n) // It fails only for types of no fixed size.
+	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+}
+
+func (s *Store) writeExpired(note expiredNote) error {
+	file, err := durable.Replace(s.fuse.fs, s.expiredPath(), note.encode())
+	if err == nil {
+		s.expired, err = note, file.Close()
 	}
-	if b, err := s.index.brief(noted.Height); err != nil || b.Hash() != noted.Hash {
-		return 0, err
+	return s.fuse.writeFailed(err)
+}
+
+// ownExpired returns the zero note also if the file names no block of this chain.
+func (s *Store) ownExpired() (expiredNote, error) {
+	note, err := s.readExpired()
+	if note.Height == 0 || note.Height > s.Bounds().Tip.Height {
+		return expiredNote{}, err
 	}
-	return noted.Height, nil
+	if b, err := s.index.brief(note.Height); err != nil || b.Hash() != note.Hash {
+		return expiredNote{}, err
+	}
+	return note, nil
 }
 
 // noteExpired writes the file. It does not if anything has been set aside, since those blocks were lost and not given up.
@@ -50,29 +73,32 @@ func (s *Store) noteExpired(through uint64) error {
 			return s.fuse.readFailed(err)
 		}
 	}
-	if noted, err := s.expiredThrough(); err != nil || noted >= through {
+	if noted, err := s.ownExpired(); err != nil || noted.Height >= through {
 		return err
 	}
 	b, err := s.index.brief(through)
 	if err != nil {
 		return err
 	}
-	hash := b.Hash()
-	file, err := durable.Replace(s.fuse.fs, s.expiredPath(), append(binary.BigEndian.AppendUint64(nil, through), hash[:]...))
-	if err == nil {
-		s.expired, err = through, file.Close()
+	return s.writeExpired(expiredNote{through, b.Hash(), through + 1})
+}
+
+// noteFetched must come before an older block is held.
+func (s *Store) noteFetched(height uint64) error {
+	if height >= s.expired.Fetched {
+		return nil
 	}
-	return s.fuse.writeFailed(err)
+	return s.writeExpired(expiredNote{s.expired.Height, s.expired.Hash, height})
 }
 
 // disownExpired must come before a block goes into the segments. It removes the file if that would no longer be true.
 func (s *Store) disownExpired(height uint64) error {
-	if height > s.expired {
+	if height > s.expired.Height {
 		return nil
 	}
 	if err := errors.Join(removeIfExists(s.fuse.fs, s.expiredPath()), durable.SyncDir(s.fuse.fs, s.segments.dir)); err != nil {
 		return s.fuse.writeFailed(err)
 	}
-	s.expired = 0
+	s.expired = expiredNote{}
 	return nil
 }

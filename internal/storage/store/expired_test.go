@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
 )
 
 // recounted has a store lose its index and its catalog, and then jump to a height.
@@ -66,4 +68,27 @@ func TestAnAdoptionTakesNoEmptyBlockBelowTheFirstOnAShelf(t *testing.T) {
 	fails(t, errorOf(s.Proof(1)), ErrSkipped)
 	fails(t, errorOf(s.Proof(3)), ErrDamaged)
 	c.servesBlobs(t, s, 2, 59)
+}
+
+// A reader that lists from one of those must not hear that it has expired.
+func TestAnAdoptionTakesTheFirstEmptyBlocksThatHadBeenFetched(t *testing.T) {
+	for name, fetch := range map[string]func(*Store, chain.Block) error{
+		"whole":                 func(s *Store, b chain.Block) error { return s.Fill(b) },
+		"without a certificate": func(s *Store, b chain.Block) error { return errorOf(s.Shelve(b.Header(), nil)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, fs := newHistory(1), vfs.NewMem()
+			s := c.open(t, fs, archive)
+			c.add(0)
+			second := c.add(0)
+			c.add(0, c.blob(100))
+			c.jumpTo(t, s, 60)
+			ok(t, errors.Join(s.Fill(c.span(3, 59)...), s.Close()))
+			s = c.open(t, fs, archive)
+			ok(t, fetch(s, second))
+			if first := c.recounted(t, fs, s, 120).FirstHeld(1); first != 2 {
+				t.Errorf("its blocks begin at %d", first)
+			}
+		})
+	}
 }

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -215,6 +217,10 @@ func (s *Store) fill(blocks []WholeBlock) error {
 	var entries []*entry
 	var places []location
 	var records []record
+	lowest := slices.MinFunc(blocks, func(a, b WholeBlock) int { return cmp.Compare(a.Proof.Header.Height, b.Proof.Header.Height) })
+	if err := s.noteFetched(lowest.Proof.Header.Height); err != nil {
+		return err
+	}
 	for _, b := range blocks {
 		l, err := s.firstLayout(b.Proof.Header.Height) // A shelf is pruned by its heights, so the floor is that of the later blocks.
 		if err != nil {

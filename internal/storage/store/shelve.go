@@ -82,6 +82,9 @@ func (s *Store) lacking(height uint64) (*chain.Brief, error) {
 }
 
 func (s *Store) holdOlder(changes *batch, h *chain.Header, places []location) error {
+	if err := s.noteFetched(h.Height); err != nil {
+		return err
+	}
 	l, err := s.firstLayout(h.Height) // As in [Store.Fill].
 	if err != nil {
 		return err

@@ -20,6 +20,15 @@ type doubt struct {
 	nameless bool
 }
 
+func (a *Adoption) lacksNames() bool {
+	for _, d := range a.unplaced {
+		if d.nameless {
+			return true
+		}
+	}
+	return false
+}
+
 // Unplaced returns the blocks, in order, that the store may have held and of which it has blobs only in the files, or that only lack a name.
 // They can become fewer as the store gets more blocks.
 func (a *Adoption) Unplaced() ([]uint64, error) {

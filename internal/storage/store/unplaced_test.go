@@ -68,3 +68,20 @@ func TestOnlyABlockThatHadExpiredIsNotInDoubt(t *testing.T) {
 		})
 	}
 }
+
+// Block 2 has no table. Only block 1 has the name of its namespace, and that lies on a shelf.
+func TestAnAdoptionPlacesABlockByANameThatItFindsAfterwards(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, Options{})
+	c.add(0, c.blob(100), c.blob(200))
+	c.add(0, c.blob(100), c.blob(200))
+	c.jumpTo(t, s, 2)
+	ok(t, s.Close())
+	s = c.open(t, fs, archive)
+	ok(t, s.Widen())
+	ok(t, s.Fill(c.span(1, 1)...))
+	for len(c.blocks) < 60 {
+		c.add(0)
+	}
+	c.servesBlobs(t, c.recounted(t, fs, s, 60), 1, 2)
+}
