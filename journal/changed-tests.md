@@ -417,3 +417,5 @@ A model that wrote none of these last changes read them:
 | `damageBlob`, `TestAnAdoptionNamesTheBlocksThatItCannotPlace` | As strict |
 
 The simulator's client read a payload by the copy of its manifest that it had been confirmed in, and the audit judged it as the API, which reads the newest. On seed 12006272 the first had expired and the second had not, so the audit reported a wrong "expired" that no node gives. The client now reads the newest copy. The audit is unchanged.
+
+`TestOnlyTheNewestFileMayEndWithinASlot` went with the rule that it tested (bug 7824). `TestAnOldFileThatIsCutInHalfIsFound` demands the same of a torn file, and is marked as open.

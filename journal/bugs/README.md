@@ -922,3 +922,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7820](a-signer-made-a-spare-key-while-its-leaver-could-return.md) | A signer made a spare key while its leaver could still return | fixed |
 | [7822](an-archive-called-its-first-empty-blocks-expired.md) | An archive called its first empty blocks expired | fixed |
 | [7823](an-adoption-missed-a-name-that-it-found-later.md) | An adoption missed a name that it found later | fixed |
+| [7824](verify-failed-for-good-after-a-full-disk.md) | Verify failed for good after a full disk | fixed |

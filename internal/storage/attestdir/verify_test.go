@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
@@ -87,23 +88,34 @@ func TestABadSectorIsFoundAndCostsOnlyItsOwnSlots(t *testing.T) {
 	}
 }
 
-func TestOnlyTheNewestFileMayEndWithinASlot(t *testing.T) {
-	for torn, want := range map[uint64]int{3: 1, slotsPerFile + 3: 0} {
-		disk := vfs.NewMem()
-		s := NewSlots(disk, "slots")
-		for _, height := range []uint64{3, slotsPerFile + 3} {
-			_ = s.Put(Entry{Attestation: chain.Attestation{Height: height, Signers: chain.Set{1}}})
-		}
-		errFlush := s.Flush()
-		path, offset := s.place(torn)
-		data, errRead := durable.ReadFile(disk, path)
-		file, err := durable.Replace(disk, path, data[:offset+20])
-		if err = errors.Join(errFlush, errRead, err); err != nil {
-			t.Fatal(err)
-		}
-		file.Close()
-		if paths, err := Damaged(disk, "slots"); len(paths) != want || err != nil {
-			t.Errorf("with slot %d torn it finds %v, %v", torn, paths, err)
-		}
+// cutWithinASlot returns the damage that is found once the first of two files has been cut to a size.
+func cutWithinASlot(t *testing.T, size int) []string {
+	disk := vfs.NewMem()
+	s := NewSlots(disk, "slots")
+	for height := uint64(1); height < slotsPerFile+3; height++ {
+		_ = s.Put(Entry{Attestation: chain.Attestation{Height: height, Signers: chain.Set{1}}})
+	}
+	errFlush := s.Flush()
+	path, _ := s.place(1)
+	data, errRead := durable.ReadFile(disk, path)
+	file, errWrite := durable.Replace(disk, path, data[:size])
+	paths, err := Damaged(disk, "slots")
+	if err = errors.Join(errFlush, errRead, errWrite, err); err != nil {
+		t.Fatal(err)
+	}
+	file.Close()
+	return paths
+}
+
+// No start mends that, if the peers have pruned the slot meanwhile.
+func TestWhatAFullDiskHasCutShortIsNoDamage(t *testing.T) {
+	if paths := cutWithinASlot(t, 10*sectorBytes); len(paths) > 0 {
+		t.Errorf("it finds %v", paths)
+	}
+}
+
+func TestAnOldFileThatIsCutInHalfIsFound(t *testing.T) {
+	if bug := known.Open(t, 7644, "it passes"); len(cutWithinASlot(t, slotsPerFile*slotSize/2+77)) == 0 {
+		bug.Error("it passes a file that has lost half of its slots")
 	}
 }
