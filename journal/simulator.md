@@ -216,3 +216,14 @@ The first two rows are matched to those bugs by their bytes alone.
 ## Fresh seeds from 11000000
 
 We ran 7,000 seeds with the fixes of bugs 1064, 6421 and 7222, in batches of 1,000. Two failed, both on the bound on work: 11001140 by 0.3%, and 11005420 by 0.05%. Stripes were the largest part of their bytes, as in bug 1065, but we traced neither. None lost data, forked or left a post unsaved. A run of 10,000 without them was cut off before it gave a result.
+
+## Fresh seeds from 12000000
+
+At `21c53385` we ran 10,000 seeds and 400 longer storms, in batches of 500 seeds. Five failed. None lost data or forked.
+
+| Failure | Seeds |
+|---|---|
+| One honest round too many ([bug 7762](bugs/a-late-loss-notice-costs-a-round.md)) | 12004953, 12005751 |
+| Over the bound on work, mostly with stripes, as in bug 1065; not traced | 12005045 |
+| A post still waited 97 s after the storm, on a live chain; not traced | The longer 12004005 |
+| A wrong "expired", which was [the simulator's own client](changed-tests.md) | 12006272 |
