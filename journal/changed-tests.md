@@ -400,7 +400,7 @@ By a model that wrote none of them. "Fails" means that we planted the mistake an
 
 `TestAValidatorOnATightLinkIsLiveAgainAfterAPause` ran seed 1 with no excuse, and a second test ran seeds 2 to 14 and excused all of them. The fix of bug 6421 moved seed 1 onto bug 4005, which it makes no more frequent. One test now runs seeds 1 to 40 with the same limits, and fails if more than 12 fall behind. Before the partial fix of 4005 over half did, which one seed would have noticed only that often.
 
-The simulator's `damageBlob` passes over the new file `blobs/expired`, as it does over `run`, so its flips hit the same files as before. `TestAnAdoptionNamesTheBlocksThatItCannotPlace` demands the same through a helper.
+The simulator's `damageBlob` passes over the new file `blobs/expired`, as it does over `run`, so its flips hit the same files as before. `TestAnAdoptionNamesTheBlocksThatItCannotPlace` demands the same through a shared function.
 
 The marked `TestAPayloadWithAnOlderManifestIsNotSavedAgainByTheGoClient` put the older manifest in a new block, where no right fix may repeat it. It now uses blocks of version 0, and still shows the bug.
 
