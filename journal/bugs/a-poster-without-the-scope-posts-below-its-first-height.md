@@ -17,5 +17,5 @@
 | Refusing on every chain | One post by a stranger would stop any poster in an unregistered namespace |
 | Verifiers that take later eras at any height | The scope has no room for an era, and deployed contracts would stay as they are |
 
-**Cost.** Such a store asks a quorum how far the chain is. After any order, it stops until its URL is changed. A rollup without a contract, whose namespace a stranger has declared, adds `?scope=none`. A batch that it repeats across a change of charter meets [bug 7681](a-batch-from-before-a-move-cannot-be-stored-again.md).
+**Cost.** Such a store asks a quorum how far the chain is, so back to back each takes 1.0 s in place of 0.25. After any order, it stops until its URL is changed. A rollup without a contract, whose namespace a stranger has declared, adds `?scope=none`. A batch that it repeats across a change of charter meets [bug 7681](a-batch-from-before-a-move-cannot-be-stored-again.md).
 [Bug 7680](a-rollback-hides-a-contract-from-the-posters-host.md) remains.

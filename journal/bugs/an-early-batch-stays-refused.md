@@ -11,4 +11,4 @@
 
 **Fix.** It refuses before it commits, unless the chain's next block is high enough. It still compares afterwards, for repeats and orders.
 
-**Cost.** A store needs its host to know the chain's latest block, if a first height is above 1.
+**Cost.** A store needs its host to know the chain's latest block, if a first height is above 1. With one of a proxy's two nodes dead, a tester's median of ten stores was 1 to 2 s, against 0.25 s before. Going by the last block that the proxy has seen would avoid that, and bring this bug back just after an order.
