@@ -116,7 +116,25 @@ func expectExitForAFork(t *testing.T, p *devnet.Process) {
 // This follows "A fork" in docs/recovery.md. The follower is down while the restored validators start.
 func TestAForkStopsEveryNodeUntilTheOperatorChoosesABranch(t *testing.T) {
 	t.Parallel()
+	forkAndChoose(t, harness.Start(t, harness.Size(4, 1)))
+}
+
+func TestAnOrderReachesForkedNodesUnderALaterCharter(t *testing.T) {
+	t.Parallel()
 	n := harness.Start(t, harness.Size(4, 1))
+	a := convene(t, n)
+	a.approve(a.propose(n.Validators[0], "--set", "max_blobs=7"), n.Validators[:3]...)
+	n.WaitBlocks(chain.CharterDelay/2, n.All...)
+	n.Eventually("the charter is in force", func() error {
+		if shown, err := harness.Client(n.Followers[0]).Charters(t.Context()); err != nil || shown.InForce.Number == 0 {
+			return errors.Join(errors.New("it is not"), err)
+		}
+		return nil
+	})
+	forkAndChoose(t, n)
+}
+
+func forkAndChoose(t *testing.T, n *harness.Network) {
 	n.ExpectEvidence()
 	follower := n.Followers[0]
 	restored, _ := restoreAQuorum(t, n)

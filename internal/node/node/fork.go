@@ -105,6 +105,9 @@ func (n *node) spread(evidence *forks.Evidence) error {
 		case <-n.network.Ready():
 			event, ok := n.network.Next()
 			if ok && event.Kind == p2p.Connected {
+				if ch := n.home.Charter(); ch.Number > 0 { // A peer under a later charter neither heeds nor greets a node that seems to know only the first.
+					n.network.Send(&wire.Standing{Charter: ch.ID, Newest: ch.Number, NewestID: ch.ID, Version: 1}, event.Peer.Key)
+				}
 				evidence.Show(host{n.network, n}, event.Peer.Key)
 			} else if m, ok := event.Message.(*wire.Order); ok && m.Order.Era > n.order.Era {
 				if later, err := forks.VerifyOrder(n.home.Charter(), m); err == nil {
