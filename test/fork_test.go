@@ -121,17 +121,18 @@ func TestAForkStopsEveryNodeUntilTheOperatorChoosesABranch(t *testing.T) {
 
 func TestAnOrderReachesForkedNodesUnderALaterCharter(t *testing.T) {
 	t.Parallel()
-	n := harness.Start(t, harness.Size(4, 1))
+	forkAndChoose(t, amended(t, harness.Start(t, harness.Size(4, 1))))
+}
+
+// amended returns a network once all its nodes are under a second charter, which its genesis then knows.
+func amended(t *testing.T, n *harness.Network) *harness.Network {
 	a := convene(t, n)
 	a.approve(a.propose(n.Validators[0], "--set", "max_blobs=7"), n.Validators[:3]...)
-	n.WaitBlocks(chain.CharterDelay/2, n.All...)
-	n.Eventually("the charter is in force", func() error {
-		if shown, err := harness.Client(n.Followers[0]).Charters(t.Context()); err != nil || shown.InForce.Number == 0 {
-			return errors.Join(errors.New("it is not"), err)
-		}
-		return nil
-	})
-	forkAndChoose(t, n)
+	a.awaitCharter(1, n.All...)
+	c := a.stranger(n.Validators[0])
+	n.Must(c.SyncCharters(t.Context()))
+	n.Must(n.Genesis.Recall(c.Genesis().Checkpoint()))
+	return n
 }
 
 func forkAndChoose(t *testing.T, n *harness.Network) {
@@ -574,7 +575,15 @@ func jumpBeforeALostBlock(t *testing.T) (n *harness.Network, damaged, lost uint6
 // The second follower is down until all who saw the fork have exited. Then one of those is started again, as its supervisor would do.
 func TestANodeThatMissedAForkIsShownItWhenAStoppedOneIsStartedAgain(t *testing.T) {
 	t.Parallel()
-	n := harness.Start(t, harness.Size(4, 2))
+	missAFork(t, harness.Start(t, harness.Size(4, 2)))
+}
+
+func TestANodeThatMissedAForkIsShownItUnderALaterCharter(t *testing.T) {
+	t.Parallel()
+	missAFork(t, amended(t, harness.Start(t, harness.Size(4, 2))))
+}
+
+func missAFork(t *testing.T, n *harness.Network) {
 	n.ExpectEvidence()
 	restored, _ := restoreAQuorum(t, n)
 	witness, late := n.Followers[0], n.Followers[1]

@@ -3,13 +3,13 @@
 - **Bug:** 7880
 - **State:** fixed
 - **Found by:** a model that tested the fixes of orders
-- **Tests:** `TestAnOrderReachesForkedNodesUnderALaterCharter`
+- **Tests:** `TestAnOrderReachesForkedNodesUnderALaterCharter`, `TestANodeThatMissedAForkIsShownItUnderALaterCharter`
 
-**How it showed.** On a chain that had changed its charter, the operator settled a fork by the manual, and gave the order to one node. The others exited at every start, and the chain stayed halted.
+**How it showed.** On a chain that had changed its charter, the operator settled a fork by the manual, and gave the order to one node. The others exited at every start, and the chain stayed halted. Nor did their restarts tell a returning node of the fork, so it went on serving its branch. The finder reported that as 7881.
 
-**Cause.** A node that has stopped for a fork only shows its evidence, and did not say which charters it knows. A peer under a later charter than the first sends such a node nothing but charters.
+**Cause.** A node that has stopped for a fork only shows its evidence, and did not say which charters it knows. A peer under a later charter than the first sends such a node nothing but charters, and drops its evidence.
 
-**Fix.** It states its newest charter too, and is then sent the order. The finder's script passes with a charter before the split, on either branch, and on both.
+**Fix.** It first states its newest charter, and is then heeded and sent the order. The finder's script passes with a charter before the split, on either branch, and on both.
 
 **Cost.** None.
 
