@@ -11,4 +11,4 @@
 
 **Fix.** The next proposer waits for a full block's rows, seal or decision before it fetches.
 
-**Cost.** It may fetch later. At Harbor's load the median wait was 0.61 s with and without this and the fixes of bugs 1064 and 7222, in three runs each. Those blocks are not full, and we did not time full ones. The change moved a test onto [bug 4005](a-tight-link-drowned-in-its-own-requests.md).
+**Cost.** It may fetch later. At Harbor's load a small post's mean wait was about 0.61 s with and without this and the fixes of bugs 1064 and 7222, in three runs each. Those blocks are not full, and we did not time full ones. The change moved a test onto [bug 4005](a-tight-link-drowned-in-its-own-requests.md).
