@@ -233,3 +233,22 @@ These ran beside other work, and by a model that wrote some of the fixes. `homes
 1. In four of 40,000 checks a follower's status lacked `cannot_commit`. The two that were shown came 7 s into an outage, and one lasted under 0.2 s. That is [bug 7760](bugs/an-old-heartbeat-suspended-a-503.md).
 2. From `recount` on, all six keepers answered 503 for the blocks that none of them had. By reading, that is the fix of bug 3205: a node with blobs that it cannot place never ends its search, and its twins wait for it. Seed 7102 did not show this. No blob was lost. It is [bug 7720](bugs/a-repeat-kept-every-keepers-search-open.md).
 3. The box kept version 1 at a raise of the retention, yet demanded version 2's longer retry window. It now goes to version 2.
+
+Two more whole runs at `617f5aeb` had expiry. Seed 7771 held. Seed 7774 **broke B3, B5 and U1**, which is [bug 7763](bugs/a-long-rollback-brings-expired-blobs-back.md). In both, C3 fell short by bug 161.
+
+### After the last fix
+
+Two models that wrote none of the fixes checked `74967f57`, the last commit that changed the programs. Other tests shared the machine. No check was changed, and no run was repeated. They saw no loss, fork or wrong byte.
+
+| Seed | Chain | Phases | Posts | Faults | Verdict |
+|---|---|---|---|---|---|
+| 9100 | steady | Whole | 13,549 | 1,293 | Held |
+| 9105 | eager | Whole | 12,994 | 1,331 | Held |
+| 9103 | eager, expiry | Whole | 14,408 | 1,365 | **B5 broken.** C3 falls short, by bug 161 |
+| 9106 | steady, expiry, large | 13, from `blackout` to `recount` | 19,800 | 341 | Held. C3 falls short |
+
+On seed 9103, `moves` restarted all nodes. Five keepers then took 61 to 66 s to end their search for blocks that none of them had. The sixth still said 503 in place of 410 after 89 s, and gave 410 for other such blocks at 96 s. The box allows a minute. **That is not traced, and has no test.**
+
+An independent record of 195,900 requests amid 315 faults exercised 231 of the 506 promises that the reviews had listed, many only in part. It called two broken, W6 and HT38, for six refusals by nodes that were syncing. Three were at a validator just back from 97 s away. The others were at followers that fell two or three heights behind for about 0.2 s, amid a flood on busy cores.
+
+The reviews' 177 scripts ran once each. Of those, 161 passed, and one showed [bug 3214](bugs/a-removed-validator-erases-its-only-key.md). The other 15 could not set their scenes, since the release has changed a step on purpose. Three of the passes tested nothing, for the same reason. All 19 pass once their set-up follows the manual, with their controls, and still show their bugs on `18e90a58`.
