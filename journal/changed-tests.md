@@ -419,3 +419,5 @@ A model that wrote none of these last changes read them:
 The simulator's client read a payload by the copy of its manifest that it had been confirmed in, and the audit judged it as the API, which reads the newest. On seed 12006272 the first had expired and the second had not, so the audit reported a wrong "expired" that no node gives. The client now reads the newest copy. The audit is unchanged.
 
 `TestOnlyTheNewestFileMayEndWithinASlot` went with the rule that it tested (bug 7824). `TestAnOldFileThatIsCutInHalfIsFound` demands the same of a torn file, and is marked as open.
+
+A model that wrote none of them read the changes in `93231f4f`, `180c7b72` and `88f87302`, and found them as strict or stricter. The one exception is in the box: a blob now counts as served late only once its window has passed by the date too.

@@ -227,3 +227,5 @@ At `21c53385` we ran 10,000 seeds and 400 longer storms, in batches of 500 seeds
 | Over the bound on work, mostly with stripes, as in bug 1065; not traced | 12005045 |
 | A post still waited 97 s after the storm, on a live chain; not traced | The longer 12004005 |
 | A wrong "expired", which was [the simulator's own client](changed-tests.md) | 12006272 |
+
+With the last fix we ran as many from 13000000. Two failed, and we traced neither. Seed 13007420 was 0.1% over the bound on work, mostly with stripes. In the longer storm of 13004697 a post still waited 92 s after the storm.

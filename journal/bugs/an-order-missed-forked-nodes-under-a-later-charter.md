@@ -13,4 +13,4 @@
 
 **Cost.** None.
 
-**Limit.** By reading, a stopped node learns no charter. If its peers are under one that it lacks, it needs a copy of the order, as the manual now says.
+**Limit.** By reading, a stopped node learns no charter. If its peers are under one that it lacks, it needs a copy of the order, as the manual now says. So does a node of 1.0.0.
