@@ -13,9 +13,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -55,10 +55,16 @@ func IsRaced() bool {
 }
 
 // Root returns the top folder of this checkout.
-func Root() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..")
-}
+func Root() string { return root }
+
+// root is found before any test changes its working folder, and without source paths, which -trimpath removes.
+var root = func() string {
+	dir, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/barge-chain/barge").Output()
+	if err != nil {
+		panic(fmt.Sprint("finding the checkout: ", err))
+	}
+	return strings.TrimSpace(string(dir))
+}()
 
 var build = sync.OnceValues(func() (string, error) {
 	if binaryDir == "" {
