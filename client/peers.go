@@ -33,7 +33,7 @@ type Peer struct {
 	Since   chain.Time      `json:"since" doc:"When this node first saw it in that state. No earlier than this node's start"`
 	Session string          `json:"session" enum:"self,inbound,outbound,none" doc:"Inbound if the peer has dialed this node"`
 	Region  string          `json:"region,omitempty"`
-	Address string          `json:"address,omitempty" doc:"Where it listens for peers. Shown only to programs on the node's own machine"`
+	Address string          `json:"address,omitempty" doc:"Where it listens for peers. Shown only to barge peers --home, or to programs on a test node's own machine"`
 	Height  uint64          `json:"height,omitempty" doc:"Its last committed block"`
 	Version string          `json:"version,omitempty"`
 }

@@ -421,3 +421,5 @@ The simulator's client read a payload by the copy of its manifest that it had be
 `TestOnlyTheNewestFileMayEndWithinASlot` went with the rule that it tested (bug 7824). `TestAnOldFileThatIsCutInHalfIsFound` demands the same of a torn file, and is marked as open.
 
 A model that wrote none of them read the changes in `93231f4f`, `180c7b72` and `88f87302`, and found them as strict or stricter. The one exception is in the box: a blob now counts as served late only once its window has passed by the date too.
+
+Bug 8000 ends signing for local callers outside test networks. `TestALoopbackNodeWithoutTokensTakesNoPostFromAWebPage`, `TestANodeWithoutTokensTakesNoPostThatWasForwarded`, `TestOnlyProgramsOnTheMachineAreShownAddresses` and the proxy's two tests with a key or a token now say that theirs is a test network. The case of HTTP/1.0 has moved from the two tests of forwarded posts to `TestARealNodeSignsForNoLocalCallerWithoutAToken` and `TestARealProxyLendsItsKeyOrTokenOnlyForItsSecret`, which demand the refusal for HTTP/1.1 too. No test demands it on a test network any more. `TestARealLaunchAndALaterFollower` posts with tokens, and checks the same.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/barge-chain/barge/internal/lab/devnet"
@@ -51,6 +52,14 @@ func TestARealLaunchAndALaterFollower(t *testing.T) {
 		t.Fatal(err)
 	}
 	n := harness.Adopt(t, network)
+	addToken := func(p *devnet.Process) {
+		secret, err := harness.Barge(t, "token", "add", "load", "--home", string(p.Dir), "--namespace", "demo,load-0,load-1,load-2,load-3", "--share", "1000")
+		n.Must(err)
+		p.API = strings.Replace(p.API, "http://", "http://load:"+strings.TrimSpace(secret)+"@", 1)
+	}
+	for _, p := range n.Validators {
+		addToken(p)
+	}
 	n.Start(n.Validators...)
 	load := n.Load(n.Validators...)
 	load.WaitSaved(30)
@@ -59,6 +68,7 @@ func TestARealLaunchAndALaterFollower(t *testing.T) {
 	barge("keygen", "--home", string(edge.Dir), "--name", edge.Name, "--region", "tokyo", "--address", edge.P2P)
 	barge("ticket", "--dir", charter, "--operator-key", operatorKey, edge.Dir.Path(home.ContactFile))
 	barge("join", "--home", string(edge.Dir), "--dir", charter, "--api", address(4, 1))
+	addToken(edge)
 	n.Start(edge)
 	n.WaitReady(edge)
 	receipts := n.Post(edge, "demo", []byte("from the newcomer"))

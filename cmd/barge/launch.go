@@ -69,6 +69,9 @@ namespaces. It is made if it does not exist. Unless --commons or the file of
 			if isInside(dir, keyFile) {
 				return usageErrorf("%s is sent to every validator: keep --operator-key outside it", dir)
 			}
+			if home.IsTestChainID(chainID) {
+				return usageErrorf("--chain-id %s has the form of a test network's, whose nodes sign posts without a token: choose another", chainID)
+			}
 			validators := make([]home.Contact, len(files))
 			for i, file := range files {
 				var err error

@@ -25,7 +25,7 @@ func peersCommand() *cobra.Command {
 		Long: `Peers lists every validator, and every follower that has a session with the node:
 whether it is up, since when, where, and at what height and version. Those that
 are down come first. A follower knows the heights and versions only of its own
-peers, and a node shows addresses only to programs on its own machine.
+peers, and addresses are shown only with --home, or on a test network's machine.
 
 A validator that is up may still not vote, as when its signer is down. If the chain
 stalls while enough are up, ask each of them with 'barge status'.

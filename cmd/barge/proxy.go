@@ -46,11 +46,14 @@ namespaces' blobs in an archive after the chain has pruned them.
 It runs in the foreground, logs to standard error, and is safe to kill.
 It keeps the chain's charters in a file beside the genesis, or in $BARGE_CHECKPOINT.
 Without --key it posts with the nodes' token in $BARGE_TOKEN, if that is set.
+With either, it takes only posts that show the secret of --post-token-file. On a
+test network, programs on its own machine need none.
 A bucket's keys are $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, or are in the
 file that $AWS_SHARED_CREDENTIALS_FILE names.`,
 		Example: `  barge proxy --genesis devnet/genesis.json --node f000 --node f001 --node v000 --namespace my-rollup
   barge proxy --genesis genesis.json --node https://a.example --node https://b.example --node https://c.example \
-      --namespace my-rollup --key writer.key --archive 's3://blobs/barge?endpoint=https://s3.example'`,
+      --namespace my-rollup --key writer.key --post-token-file post.secret \
+      --archive 's3://blobs/barge?endpoint=https://s3.example'`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.serve(cmd) },
 	}
@@ -63,7 +66,7 @@ file that $AWS_SHARED_CREDENTIALS_FILE names.`,
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:3100", "the `address` to serve at")
 	flags.StringVar(&f.keyFile, "key", "", "sign posts with the writer's key in this `file`")
 	flags.StringVar(&f.archive, "archive", "barge-archive", "a `folder`, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME; each proxy needs its own")
-	flags.StringVar(&f.postTokenFile, "post-token-file", "", "a `file` with the secret that posts must show; without it, only programs on this machine may post")
+	flags.StringVar(&f.postTokenFile, "post-token-file", "", "a `file` with the secret that posts must show; needed with a key or a token, except on a test network")
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "serve TLS with the certificate in this PEM `file`")
 	flags.StringVar(&f.tlsKey, "tls-key", "", "the `file` with that certificate's key")
 	flags.BoolVar(&f.plainTokens, "plain-tokens", false, "take the secret, and send the nodes' token, over plain HTTP at any address, as in a private network or behind a server that ends TLS")
@@ -114,7 +117,7 @@ func (f *proxyFlags) config(log *slog.Logger) (cfg proxy.Config, err error) {
 	if cfg.Client.Genesis, err = home.ReadGenesis(f.genesis); err != nil {
 		return cfg, err
 	}
-	cfg.Client.Checkpoint = f.checkpoint(cfg.Client.Genesis)
+	cfg.Client.Checkpoint, cfg.TestNetwork = f.checkpoint(cfg.Client.Genesis), home.IsTestChainID(cfg.Client.Genesis.ChainID)
 	if cfg.Client.Key, err = f.loadKey(); err != nil {
 		return cfg, err
 	}

@@ -65,7 +65,13 @@ func (f *clientFlags) addUnverified(cmd *cobra.Command) {
 	cmd.Flag("genesis").Usage = "a test network's genesis `file`, to look up the names of its nodes ($BARGE_GENESIS)"
 	dir := cmd.Flags().String("home", "", "ask the node whose `folder` this is")
 	cmd.MarkFlagsMutuallyExclusive("home", "node")
-	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return f.askHome(cmd, home.Dir(*dir)) }
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := f.askHome(cmd, home.Dir(*dir))
+		if err == nil && *dir != "" {
+			f.askAsOwner(home.Dir(*dir))
+		}
+		return err
+	}
 }
 
 // askEach asks all nodes at once.

@@ -85,7 +85,7 @@ func TestAnArchiveNodeThatFillsAGapGetsNoToken(t *testing.T) {
 		}, 2)
 		w.fail(dead, 0, 1)
 		w.start(func(c *Config) {
-			c.Client.Token, c.Client.PlainTokens = token, true
+			c.Client.Token, c.Client.PlainTokens, c.TestNetwork = token, true, true
 			c.Client.Nodes, c.Client.Archives = c.Client.Nodes[:2], c.Client.Nodes[2:]
 		}).do("POST", "/altda/a/put", []byte("x"))
 		if hasLeaked.Load() {

@@ -41,8 +41,10 @@ type Config struct {
 	Archive    objects.Store
 	Logger     *slog.Logger
 
-	// PostToken, if not empty, is what a post must show. Without it only programs on this machine may post.
-	PostToken string
+	// PostToken, if not empty, is what a post must show. Without it only programs on this machine may post,
+	// and if the client has a key or a token, only with TestNetwork.
+	PostToken   string
+	TestNetwork bool
 	// TLS, if not nil, is served instead of plain HTTP.
 	TLS *tls.Config
 }
@@ -54,6 +56,8 @@ type Proxy struct {
 	watch    *watch
 	archives map[chain.Namespace]*archive.Archive
 	metrics  *metrics
+	// refusesPosts is set if the proxy lacks a secret that it needs. It still reads and archives.
+	refusesPosts bool
 	// The frames in memory are at most these budgets and the answers, or twice that for posts while they are masked.
 	smallPosts, posts, wholeFrames *budget
 	answers                        *fair.Pool
@@ -83,7 +87,7 @@ func New(cfg Config) (*Proxy, error) {
 		cfg: cfg, client: c, watch: newWatch(c), archives: map[chain.Namespace]*archive.Archive{},
 		smallPosts: newBudget(c.Genesis()), posts: newBudget(c.Genesis()), wholeFrames: newBudget(c.Genesis()), answers: fair.NewPool(answerBytes),
 		atNodes: fair.NewTurns(maxAttempts, 0), atArchives: fair.NewTurns(maxAttempts, 0), inflow: newInflow(), hanging: newHanging(),
-		warned: map[string]time.Time{},
+		warned: map[string]time.Time{}, refusesPosts: cfg.lacksSecret(),
 	}
 	var nodes []client.Node
 	for _, address := range slices.Concat(cfg.Client.Nodes, cfg.Client.Archives) {
@@ -107,6 +111,9 @@ func New(cfg Config) (*Proxy, error) {
 
 // Serve answers requests on l and keeps the archives, until ctx ends. Requests that are under way then get a moment to finish.
 func (p *Proxy) Serve(ctx context.Context, l net.Listener) error {
+	if p.refusesPosts {
+		p.cfg.Logger.Error("refusing all posts: with a key or a token, a proxy needs --post-token-file, and the batcher needs that secret in its URL")
+	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))

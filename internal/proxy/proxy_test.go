@@ -46,7 +46,7 @@ func TestAKeySignsTheProxysPosts(t *testing.T) {
 		for i := range w.links {
 			w.links[i].node.Load().Enforce(registry)
 		}
-		p := w.start(func(c *Config) { c.Client.Key = &key })
+		p := w.start(func(c *Config) { c.Client.Key, c.TestNetwork = &key, true })
 		p.wantFrames(time.Second, p.putSome()...)
 		p.want(403, key.Public().String(), p.do("POST", "/altda/b/put", []byte("x")))
 	})

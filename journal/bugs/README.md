@@ -925,3 +925,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7824](verify-failed-for-good-after-a-full-disk.md) | Verify failed for good after a full disk | fixed |
 | [7880](an-order-missed-forked-nodes-under-a-later-charter.md) | An order missed forked nodes under a later charter | fixed |
 | [7763](a-long-rollback-brings-expired-blobs-back.md) | A rollback of more than a window brings expired blobs back | open |
+| [8000](a-current-nginx-lent-strangers-the-key.md) | A current nginx lent strangers the key | fixed |

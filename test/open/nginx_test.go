@@ -24,6 +24,16 @@ import (
 	"github.com/barge-chain/barge/test/harness"
 )
 
+func (c *console) startNginx(dir, site string) {
+	config := "daemon off; master_process off; pid nginx.pid; events {}\nhttp { access_log off;\n"
+	for _, module := range strings.Fields("client_body proxy fastcgi uwsgi scgi") {
+		config += fmt.Sprintf("%s_temp_path %[1]s;\n", module)
+	}
+	c.Must(os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(config+site+"}"), 0o644))
+	path, _ := exec.LookPath("nginx")
+	c.Must(harness.Program(c.t, "nginx", cmp.Or(path, "/usr/sbin/nginx"), "-p", dir, "-c", "nginx.conf", "-e", "stderr").Start())
+}
+
 // behindNginx starts the only node behind deploy/nginx.conf, in which it replaces some pairs of texts. The client has a token, unless posts are open.
 func (c *console) behindNginx(edits ...string) (client.Node, *tls.Config) {
 	isOpen := false
@@ -33,16 +43,8 @@ func (c *console) behindNginx(edits ...string) (client.Node, *tls.Config) {
 	trust := &tls.Config{RootCAs: apitest.WriteCertificate(filepath.Join(dir, "fullchain.pem"), filepath.Join(dir, "privkey.pem"))}
 	site, err := os.ReadFile(filepath.Join(harness.Root(), "deploy", "nginx.conf"))
 	c.Must(err)
-	config := "daemon off; master_process off; pid nginx.pid; events {}\nhttp { access_log off;\n"
-	for _, module := range strings.Fields("client_body proxy fastcgi uwsgi scgi") {
-		config += fmt.Sprintf("%s_temp_path %[1]s;\n", module)
-	}
-	config += strings.NewReplacer(append(edits, "127.0.0.1:7001", strings.TrimPrefix(c.All[0].API, "http://"), "listen 443", "listen "+address,
-		"/etc/letsencrypt/live/edge-7.example.org", dir)...).Replace(string(site))
-	c.Must(os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(config+"}"), 0o644))
-
-	path, _ := exec.LookPath("nginx")
-	c.Must(harness.Program(c.t, "nginx", cmp.Or(path, "/usr/sbin/nginx"), "-p", dir, "-c", "nginx.conf", "-e", "stderr").Start())
+	c.startNginx(dir, strings.NewReplacer(append(edits, "127.0.0.1:7001", strings.TrimPrefix(c.All[0].API, "http://"), "listen 443", "listen "+address,
+		"/etc/letsencrypt/live/edge-7.example.org", dir)...).Replace(string(site)))
 	transport := &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true, ExpectContinueTimeout: harness.Patience}
 	node := client.Node{URL: "https://" + address, HTTP: &http.Client{Transport: transport}}
 	if !isOpen {

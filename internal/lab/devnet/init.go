@@ -1,14 +1,12 @@
 package devnet
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/history"
@@ -128,7 +126,7 @@ func (o Options) plan(dir string, operator chain.PrivateKey) (*Network, []*home.
 			return nil, nil, err
 		}
 	}
-	kit, err := launch.Assemble("devnet-"+strings.ToLower(rand.Text()[:6]), o.Rules, operator.Public(), contacts)
+	kit, err := launch.Assemble(home.NewTestChainID(), o.Rules, operator.Public(), contacts)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -39,12 +39,12 @@ func (s *server) authorize(r *http.Request) (permit, error) {
 		return permit{}, refuse(client.ErrForbidden, "This node takes no token over plain HTTP at a public address. Its operator must set api.tls_cert and api.tls_key, or api.plain_tokens behind a proxy that ends TLS.")
 	case hasTokens:
 		return s.checkToken(SecretOf(r), ns)
-	case s.OpenPosts, s.loopback && IsLocal(r):
+	case s.OpenPosts, s.signsForLocals && IsLocal(r):
 		return permit{namespace: ns, share: math.MaxInt}, nil
-	case s.loopback:
-		return permit{}, refuse(client.ErrForbidden, "This node has no tokens, so it takes only posts from its own machine: addressed to localhost or a loopback address, by HTTP/1.1 or later, and through no reverse proxy. For any other, add a token with 'barge token add'.")
+	case s.signsForLocals:
+		return permit{}, refuse(client.ErrForbidden, "This test node has no tokens, so it takes only posts from its own machine: addressed to localhost or a loopback address, and through no reverse proxy. For any other, add a token with 'barge token add'.")
 	}
-	return permit{}, refuse(client.ErrUnauthorized, "This node is on a public address and takes only posts that a writer has signed, until its operator adds a token with 'barge token add'.")
+	return permit{}, refuse(client.ErrUnauthorized, "This node takes only posts that a writer has signed, until its operator adds a token with 'barge token add'.")
 }
 
 // callerOf says who is charged for a request: its token if that is valid, and otherwise its address.

@@ -13,7 +13,7 @@ import (
 func TestALoopbackNodeWithoutTokensTakesNoPostFromAWebPage(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		tokens, option := withTokens(t)
-		node := n.AddAt(net.IPv4(127, 0, 0, 1), option, func(c *api.Config) { c.OpenPosts = false })
+		node := n.AddAt(net.IPv4(127, 0, 0, 1), option, func(c *api.Config) { c.OpenPosts, c.TestNetwork = false, true })
 		want := func(status int, host string, headers ...string) {
 			t.Helper()
 			for route, body := range postingRoutes() {

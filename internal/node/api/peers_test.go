@@ -4,16 +4,21 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
 func TestOnlyProgramsOnTheMachineAreShownAddresses(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		node := n.Add()
+		node := n.Add(func(c *api.Config) { c.TestNetwork = true })
 		for _, c := range []struct {
 			from, headers string
 			addresses     int
@@ -32,6 +37,35 @@ func TestOnlyProgramsOnTheMachineAreShownAddresses(t *testing.T) {
 				t.Errorf("%+v: %s", c, body)
 			}
 		}
+	})
+}
+
+func TestARealNodeShowsAddressesOnlyForAFreshProofOfItsKey(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		key := chaintest.Key("node")
+		whileStopped := api.OwnerProof(key, time.Now())
+		time.Sleep(time.Second)
+		node := n.AddAt(net.IPv4(127, 0, 0, 1), closed, func(c *api.Config) { c.Key = func() chain.PrivateKey { return key } })
+		want := func(addresses int, what, proof string) {
+			t.Helper()
+			conn := must(node.Dial("127.0.0.1"))
+			defer conn.Close()
+			must(fmt.Fprintf(conn, "GET /v1/peers HTTP/1.1\r\nHost: 127.0.0.1:7001\r\n%s: %s\r\n\r\n", api.HeaderOwner, proof))
+			if body := string(must(io.ReadAll(must(http.ReadResponse(bufio.NewReader(conn), nil)).Body))); strings.Count(body, ":7000") != addresses || !strings.Contains(body, "europe") {
+				t.Errorf("%s: %s", what, body)
+			}
+		}
+		want(0, "no proof", "")
+		fresh := api.OwnerProof(key, time.Now())
+		want(2, "a fresh proof", fresh)
+		want(0, "a proof from before the start", whileStopped)
+		want(0, "another node's proof", api.OwnerProof(chaintest.Key("other"), time.Now()))
+		want(0, "a proof for later", api.OwnerProof(key, time.Now().Add(time.Hour)))
+		ask(node, "POST /altda/a/put", []byte("x"), api.HeaderOwner, fresh).want(t, http.StatusUnauthorized)
+		time.Sleep(11 * time.Second)
+		want(0, "an old proof", fresh)
+		_, mac, _ := strings.Cut(fresh, ".")
+		want(0, "an old proof with a new date", fmt.Sprint(time.Now().UnixNano(), ".", mac))
 	})
 }
 

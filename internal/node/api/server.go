@@ -51,9 +51,12 @@ type Config struct {
 	Archive bool
 
 	// Tokens, once in use, decide who may post. Until then anybody may if OpenPosts
-	// is set, programs on this machine if the listener is on loopback, and otherwise nobody.
-	Tokens    token.Folder
-	OpenPosts bool
+	// is set, programs on this machine if TestNetwork is set and the listener is on loopback, and otherwise nobody.
+	Tokens      token.Folder
+	OpenPosts   bool
+	TestNetwork bool
+	// Key, if not nil, returns the key that the home's owner proves to have: see [HeaderOwner].
+	Key func() chain.PrivateKey
 	// ExposesTokens means that others could read a token on its way here, so none is honoured.
 	ExposesTokens bool
 	// TLS, if not nil, is served instead of plain HTTP.
@@ -68,7 +71,7 @@ type server struct {
 	Config
 	stopping context.Context // ends when the node does
 	openAPI  func() ([]byte, error)
-	loopback bool // whether the listener is
+	started  time.Time
 	limits   *limits
 	shares   *shares
 	full     fullQueues
@@ -76,6 +79,7 @@ type server struct {
 	recent   recent
 	host     *connector.Host
 
+	signsForLocals bool        // until it has a token
 	hasBeenCurrent atomic.Bool // whether [server.confirm] has ever succeeded
 }
 
@@ -84,8 +88,10 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	s := newServer(ctx, l.Addr(), cfg)
-	if hasTokens, err := cfg.Tokens.InUse(); !s.loopback && !cfg.OpenPosts && !hasTokens && err == nil {
+	if hasTokens, err := cfg.Tokens.InUse(); !isLoopback(l.Addr()) && !cfg.OpenPosts && !hasTokens && err == nil {
 		cfg.Logger.Warn("refusing posts on a public address until a token is added with 'barge token add' or api.open_posts is set", "address", l.Addr())
+	} else if !s.signsForLocals && !cfg.OpenPosts && !hasTokens && err == nil {
+		cfg.Logger.Info("taking only posts that a writer has signed, until a token is added with 'barge token add'")
 	} else if hasTokens && cfg.ExposesTokens {
 		cfg.Logger.Error("refusing tokens over plain HTTP on a public address until api.tls_cert or api.plain_tokens is set", "address", l.Addr())
 	}
@@ -94,8 +100,8 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 }
 
 func newServer(stopping context.Context, address net.Addr, cfg Config) *server {
-	tcp, ok := address.(*net.TCPAddr)
-	s := &server{Config: cfg, stopping: stopping, loopback: ok && tcp.IP.IsLoopback(), limits: newLimits(cfg), shares: newShares(cfg.Genesis, cfg.Store)}
+	s := &server{Config: cfg, stopping: stopping, started: time.Now().UTC(), limits: newLimits(cfg), shares: newShares(cfg.Genesis, cfg.Store)}
+	s.signsForLocals = cfg.TestNetwork && isLoopback(address)
 	s.host = s.newHost()
 	s.openAPI = sync.OnceValues(func() ([]byte, error) { return describe(s.routes()) })
 	return s

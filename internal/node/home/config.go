@@ -45,7 +45,7 @@ type API struct {
 	Listen string `toml:"listen"`
 	// OpenPosts spares sequencers their tokens. It gains no speed, and nothing was measured. It is off because any stranger could then
 	// post under this node's key. Turn it on for a test network, or behind a proxy that checks who posts. See journal/api-limits.md.
-	OpenPosts bool `toml:"open_posts" comment:"Take posts without a token even on a public address."`
+	OpenPosts bool `toml:"open_posts" comment:"Sign the posts of anybody who reaches the API, until a token is added."`
 	// TLSCert and TLSKey keep tokens from being read on the way. What TLS alone costs was not measured; with it, the p99 wait stayed at 2.0 s amid
 	// strangers (journal/past-runs.md). It is off because it needs a certificate. Turn it on if tokens cross a network that you do not trust. See journal/api-limits.md.
 	TLSCert string `toml:"tls_cert" comment:"With tls_key, serve HTTPS. PEM files, relative to the home; a renewed pair needs no restart."`

@@ -5,7 +5,7 @@
 //	node.key       its private key
 //	keys/          the keys that have replaced it
 //	ticket.json    a follower's permission to join
-//	tokens/        who may post, if not everybody
+//	tokens/        for whom it signs posts
 //	data/          its blocks, and all else that it writes while running, except:
 //
 //	signing-copy.log  the second copy of a validator's signing record

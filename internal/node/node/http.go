@@ -9,6 +9,7 @@ import (
 	"net/http/pprof"
 	"syscall"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/files"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -25,6 +26,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		Genesis: n.home.Genesis, Store: n.store, Backend: n, Attester: n.attester, Usage: n.metrics.usage, Logger: n.log,
 		Keep: n.home.Config.Storage.Keep.Duration, Archive: n.home.Config.Storage.Archive,
 		Tokens: dir.Tokens(), OpenPosts: settings.OpenPosts, ExposesTokens: settings.ExposesTokens(),
+		TestNetwork: home.IsTestChainID(n.home.Genesis.ChainID), Key: func() chain.PrivateKey { return n.home.NetworkKeyUnder(n.home.Charter()) },
 		MaxConnections: n.files.APIConnections, ReadsPerSecond: settings.ReadsPerSecond,
 	}
 	if settings.TLSCert != "" {
