@@ -423,3 +423,11 @@ The simulator's client read a payload by the copy of its manifest that it had be
 A model that wrote none of them read the changes in `93231f4f`, `180c7b72` and `88f87302`, and found them as strict or stricter. The one exception is in the box: a blob now counts as served late only once its window has passed by the date too.
 
 Bug 8000 ends signing for local callers outside test networks. `TestALoopbackNodeWithoutTokensTakesNoPostFromAWebPage`, `TestANodeWithoutTokensTakesNoPostThatWasForwarded`, `TestOnlyProgramsOnTheMachineAreShownAddresses` and the proxy's two tests with a key or a token now say that theirs is a test network. The case of HTTP/1.0 has moved from the two tests of forwarded posts to `TestARealNodeSignsForNoLocalCallerWithoutAToken` and `TestARealProxyLendsItsKeyOrTokenOnlyForItsSecret`, which demand the refusal for HTTP/1.1 too. No test demands it on a test network any more. `TestARealLaunchAndALaterFollower` posts with tokens, and checks the same.
+
+## No override of the wait for an undone charter (bug 7320)
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestAValidatorRestoredFromBeforeAnOrderRevivesNoGivenUpBranch` | It gave `barge resume`, wanted blocks, and then wanted the old branch to stand still. It now gives the same word, and fails if the era begins | The old branch is the only one then. It fails on the old code, and no longer has a mark |
+| `TestAVoidCharterIsAwaitedOnce`, `TestAnUnsignedOrderWaitsForALaterCharterToo` | The newcomers get the order, where the operator gave a word. The first is renamed, and cuts them off again before the restarts | The same waits and blocks are demanded |
+| The test of `--others-stopped` | Deleted with the flag | |

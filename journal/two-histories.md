@@ -37,10 +37,10 @@ A charter has replaced C and D by E and F. [The fork](bugs/a-validator-that-an-o
 
 | Who decides | First history | Second history | Barge |
 |---|---|---|---|
-| A to D, with an order that returns to them | E and F are destroyed, and the order is the only way on | They are cut off | [Asks the operator](bugs/an-era-began-while-a-void-charter-could-go-on.md) |
+| A to D, with an order that returns to them | E and F are destroyed, and the order is the only way on | They are cut off | [Waits](bugs/an-era-began-while-a-void-charter-could-go-on.md) |
 | A rebooted, E, F | B is dead, C and D are switched off, and there was no order | A was restored from before the order, and B, C and D are cut off | Goes on |
 
-In the second row A has the same disk and no mark in both histories, and E and F have heard nothing since before its backup. Its first history is one dead and one rebooted validator of four, which must go on. So the question is put in the first row, where the operator is at work anyway.
+In the second row A has the same disk and no mark in both histories, and E and F have heard nothing since before its backup. Its first history is one dead and one rebooted validator of four, which must go on. So the first row waits, and its first history must launch anew.
 
 ## The rule of two thirds
 

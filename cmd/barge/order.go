@@ -25,7 +25,6 @@ type orderFlags struct {
 	homes, drafts            []string
 	genesis, keyFile, output string
 	keepNothing, inForce     bool
-	othersStopped            bool
 	maxAge                   time.Duration
 }
 
@@ -61,11 +60,9 @@ made since. To replace an order, write new drafts.`,
 	cmd.Flags().StringVarP(&f.output, "output", "o", "", "write the order to this `file`, and not to standard output")
 	cmd.Flags().BoolVar(&f.keepNothing, "keep-nothing", false, "if none of those nodes has a block, give up all")
 	cmd.Flags().BoolVar(&f.inForce, "in-force", false, "make no new order, but write the one that --home goes by, to sign it")
-	cmd.Flags().BoolVar(&f.othersStopped, "others-stopped", false, "for an unsigned order, in place of barge resume: each validator of a charter that it undoes has it, or is stopped for good")
 	cmd.Flags().DurationVar(&f.maxAge, "max-age", time.Hour, "refuse a draft that is older, since the chain may have moved")
 	cmd.MarkFlagsOneRequired("home", "draft")
 	cmd.MarkFlagsMutuallyExclusive("in-force", "draft")
-	cmd.MarkFlagsMutuallyExclusive("others-stopped", "operator-key")
 	return cmd
 }
 
@@ -84,7 +81,6 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 	if order, err = f.finish(cmd, g, order); err != nil {
 		return err
 	}
-	order.OthersStopped = f.othersStopped
 	data, err := home.EncodeOrder(g, order)
 	if err != nil {
 		return err

@@ -224,19 +224,6 @@ func TestARewindToANamedBlockGivesUpBlocksFromAfterTheDraft(t *testing.T) {
 	}))
 }
 
-func TestOnlyAnUnsignedOrderSaysThatTheOthersHaveStopped(t *testing.T) {
-	d := newSigningDesk(t)
-	draft, dir := d.draft(d.first, time.Minute), t.TempDir()
-	unsigned, signed := filepath.Join(dir, "unsigned.json"), filepath.Join(dir, "signed.json")
-	d.wantRefusal("others-stopped", draft, "--others-stopped")
-	d.check(execute(t.Context(), "order", "--genesis", d.genesis, "--draft", draft, "--others-stopped", "--output", unsigned), d.signTo(signed, unsigned))
-	for path, want := range map[string]bool{draft: false, unsigned: true, signed: false} {
-		if o, err := home.ReadOrder(d.Genesis, path); err != nil || o.OthersStopped != want {
-			t.Errorf("%s has the operator's word: %v, %v", filepath.Base(path), o.OthersStopped, err)
-		}
-	}
-}
-
 func TestAnOrdersFileNamesTheNotedOrdersThatItUndoes(t *testing.T) {
 	d, path := newSigningDesk(t), filepath.Join(t.TempDir(), home.OrderFile)
 	first := d.sign(d.draft(d.first, 2*time.Minute))

@@ -33,10 +33,6 @@ The risk: if the machines were restored, and only a missing node has the later
 blocks, the chain forks. After a mere reboot or power cut there is no risk.
 A validator that knows of committed blocks which it lacks does not go on.
 
-After a rollback that undoes a change of validators, the status may name some that
-the order has not reached. Resume only once each has order.json or is stopped for
-good. Otherwise they can go on with the given-up blocks, which forks the chain.
-
 It returns once the chain has made a block. Exit codes: 0 done, 1 failed, 2 refused
 with no effect, 5 no block in time (see barge status; running it again is safe).`,
 		Example: "  barge resume --operator-key operator.key --node http://10.0.0.1:7001",

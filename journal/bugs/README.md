@@ -800,7 +800,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7328](a-killed-rotation-left-a-key-without-a-name.md) | A killed rotation left a network key that passed for the spare | fixed |
 | [7068](an-interrupted-signer-init-could-not-be-repeated.md) | An interrupted signer init could not be repeated | fixed |
 | [7066](a-rotation-took-a-key-that-the-node-never-got.md) | A rotation took a network key that the node never got | fixed |
-| [7320](a-validator-that-an-order-missed-can-revive-the-given-up-branch.md) | Validators that an order missed can revive the given-up branch | partly fixed |
+| [7320](a-validator-that-an-order-missed-can-revive-the-given-up-branch.md) | Validators that an order missed can revive the given-up branch | fixed |
 | [7063](verify-passed-destroyed-charters.md) | Verify passed destroyed charters, and no node mended a hand-over | fixed |
 | [7064](a-shorter-retention-erased-a-key-early.md) | After the retention had fallen, a key was erased while an order could need it | fixed |
 | [7065](a-new-index-destroyed-a-volume-that-came-back.md) | A new index destroyed the blobs of a volume that came back | fixed |

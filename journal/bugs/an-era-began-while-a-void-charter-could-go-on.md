@@ -3,7 +3,7 @@
 - **Bug:** 7003
 - **State:** fixed
 - **Found by:** a model that tested restores and orders
-- **Tests:** `TestNoEraBeginsWhileALaterCharterCanGoOnWithoutTheOrder`, `TestAnEraBeginsByItselfOnceAQuorumOfTheVoidCharterHasTheOrder`, `TestTheOperatorIsAskedAboutAVoidCharterOnce`
+- **Tests:** `TestNoEraBeginsWhileALaterCharterCanGoOnWithoutTheOrder`, `TestAnEraBeginsByItselfOnceAQuorumOfTheVoidCharterHasTheOrder`, `TestAVoidCharterIsAwaitedOnce`
 
 **How it showed.** A charter replaced C and D by E and F, which were then cut off. A signed order returned to A, B, C and D. Later A was restored from before the order and rebooted, and reached only E and F. The three went on with the given-up branch, denied a saved blob, and gave receipts that were lost.
 
@@ -11,7 +11,7 @@
 
 **Fix.** The validators that take the order know the charter that it voids, and overlooked that trace. They now sign nothing until a quorum of that charter has shown them the order. The rest then have under a third, and can neither commit nor vouch. The same holds for a charter that is pending at the kept block, since it may have begun in the given-up blocks. A commit of the new era ends the wait, and so does `barge resume`.
 
-**What is left.** If the operator resumes while the newcomers still run, the finder's script forks as before. That is [bug 7320](a-validator-that-an-order-missed-can-revive-the-given-up-branch.md).
+**What is left.** If the operator resumes while the newcomers still run, the finder's script forks as before. That is [bug 7320](a-validator-that-an-order-missed-can-revive-the-given-up-branch.md), whose fix removed that override.
 
 **Rejected on paper.** The vouchers could be made to hold a third of each charter to which an order may return. For a window after one validator of four is replaced, one dead and one rebooted validator would then stall the chain. And `barge order` cannot make the check, since a draft's node may never have seen the charter.
 

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/audit"
 )
 
@@ -20,7 +19,7 @@ type undoing struct {
 
 // undo keeps the blocks from before the announcement, or a few more. The backups are from just before the order.
 func undo(w *world, keepsAnnouncement bool, further ...func(undoing)) undoing {
-	u := undoing{founders: w.nodes[:4], newcomers: w.nodes[4:]}
+	u := undoing{founders: w.nodes[:len(w.powers)], newcomers: w.nodes[len(w.powers):]}
 	keeper := u.founders[3]
 	if w.awaitHeight(3); keepsAnnouncement {
 		w.awaitHeight(w.announce().From - 50)
@@ -64,11 +63,30 @@ func (u undoing) cutOff(side ...*node) {
 	u.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool { return slices.Contains(side, from) != slices.Contains(side, to) }}}
 }
 
+// resume gives the word with which the operator of an earlier release ended the wait, and any that a status asks for.
 func (u undoing) resume() {
-	if p := u.founders[0].process; !u.isOver() {
-		p.resume(*p.replica.Status().Resume)
+	for i, n := range u.founders {
+		if u.isOver() {
+			return
+		}
+		n.process.resume(chain.Resume{Starts: []chain.Start{{Validator: i, Nonce: uint64(u.last.Era)}}})
+		if asked := n.process.replica.Status().Resume; asked != nil {
+			n.process.resume(*asked)
+		}
 	}
 }
+
+// reachNewcomers follows the manual.
+func (u undoing) reachNewcomers() {
+	for _, n := range u.newcomers {
+		n.process.kill(time.Second)
+		u.moveStoreAway(n)
+		n.order = u.last
+	}
+	u.barriers = nil
+}
+
+const unreached = "the order is not known to have reached"
 
 func (u undoing) expectBlocks() { (&restorer{ledger: u.ledger}).grow(3) }
 
@@ -92,7 +110,7 @@ func TestAnEraBeginsByItselfOnceAQuorumOfTheVoidCharterHasTheOrder(t *testing.T)
 	}
 }
 
-func TestTheOperatorIsAskedAboutAVoidCharterOnce(t *testing.T) {
+func TestAVoidCharterIsAwaitedOnce(t *testing.T) {
 	t.Parallel()
 	stageUndoing(t, reforming(1, "half replaced", 2), beforeTheAnnouncement, func(u undoing) {
 		restart := func(nodes ...*node) {
@@ -101,11 +119,12 @@ func TestTheOperatorIsAskedAboutAVoidCharterOnce(t *testing.T) {
 				n.order = u.last
 			}
 		}
-		u.expectAWait("run barge resume", u.founders...)
+		u.expectAWait(unreached, u.founders...)
 		restart(u.founders[1:]...)
-		u.resume()
+		u.reachNewcomers()
 		u.expectBlocks()
 
+		u.cutOff(u.newcomers...)
 		restart(u.founders...)
 		u.expectBlocks()
 
@@ -117,47 +136,53 @@ func TestTheOperatorIsAskedAboutAVoidCharterOnce(t *testing.T) {
 
 func TestAnUnsignedOrderWaitsForALaterCharterToo(t *testing.T) {
 	t.Parallel()
-	install := func(u undoing, othersStopped bool) {
-		u.last.Signature, u.last.OthersStopped = chain.Signature{}, othersStopped
+	install := func(u undoing) {
+		u.last.Signature = chain.Signature{}
 		for _, n := range u.founders {
 			n.order = u.last
 		}
 	}
 	stageUndoing(t, reforming(1, "one replaced", 1), beforeTheAnnouncement, func(u undoing) {
-		install(u, false)
+		install(u)
 		u.expectBlocks()
 	})
 	stageUndoing(t, reforming(1, "all replaced", 2), beforeTheAnnouncement, func(u undoing) {
-		install(u, false)
-		u.expectAWait("--others-stopped", u.founders...)
-		for _, n := range u.newcomers {
-			n.left = true
-			n.process.kill(time.Hour)
-		}
-		for _, n := range u.founders {
-			n.process.kill(time.Second)
-		}
-		install(u, true)
+		install(u)
+		u.expectAWait(unreached, u.founders...)
+		u.reachNewcomers()
 		u.expectBlocks()
 	})
 }
 
 // The three see what they would if the first had only been rebooted, and the other founders were dead.
+// So they go on, and that is no fork only because the era cannot have begun.
 func TestAValidatorRestoredFromBeforeAnOrderRevivesNoGivenUpBranch(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 7320, "goes on")
 	stageUndoing(t, reforming(1, "half replaced", 2), beforeTheAnnouncement, func(u undoing) {
-		u.expectAWait("run barge resume", u.founders...)
+		u.expectAWait(unreached, u.founders...)
 		u.resume()
-		u.expectBlocks()
+		u.run(20 * time.Second)
+		hasBegun := u.founders[1].tip() > u.last.Height
 
 		restored, last := u.founders[0], u.newcomers[0].tip()
 		u.cutOff(u.founders[1:]...)
 		u.putBack(true, restored)
 		restored.order = u.newcomers[0].order
-		if u.run(20 * time.Second); restored.tip() > last {
-			bug.Errorf("the given-up branch goes on from block %d to %d", last, restored.tip())
+		if u.run(20 * time.Second); hasBegun {
+			u.fail("the era has begun, and the given-up branch has gone from block %d to %d", last, restored.tip())
 		}
+	})
+}
+
+// Each newcomer has three gateways, and most validators are none.
+func TestEveryValidatorHearsThatTheNewcomersHaveTheOrder(t *testing.T) {
+	t.Parallel()
+	s := reforming(1, "all replaced", 2)
+	s.powers = slices.Repeat(s.powers, 3)
+	stageUndoing(t, s, beforeTheAnnouncement, func(u undoing) {
+		u.expectAWait(unreached, u.founders...)
+		u.reachNewcomers()
+		u.expectBlocks()
 	})
 }
 
@@ -185,13 +210,8 @@ func TestNoEraBeginsWhileACharterThatItsQuorumMissedCanGoOn(t *testing.T) {
 				n.order = u.last
 			}
 		}
-		u.expectAWait("run barge resume", u.founders...)
-		for _, n := range u.newcomers {
-			n.process.kill(time.Second)
-			u.moveStoreAway(n)
-			n.order = u.last
-		}
-		u.barriers = nil
+		u.expectAWait(unreached, u.founders...)
+		u.reachNewcomers()
 		u.expectBlocks()
 		w.witness.audit = audit.New(w.chain.Genesis)
 	})

@@ -18,12 +18,11 @@ import (
 // orderFile is the content of an [OrderFile].
 type orderFile struct {
 	chain.Order
-	Drafted       chain.Time    `json:"drafted_at,omitzero"`
-	OthersStopped bool          `json:"others_stopped,omitzero"`
-	Undone        []chain.Order `json:"undone,omitempty"`
-	Block         *client.Block `json:"block,omitempty"`
-	Links         [][]byte      `json:"links,omitempty"` // of the charters that the block names, so that the genesis suffices to check it
-	Ancestors     []chain.Hash  `json:"ancestors,omitempty"`
+	Drafted   chain.Time    `json:"drafted_at,omitzero"`
+	Undone    []chain.Order `json:"undone,omitempty"`
+	Block     *client.Block `json:"block,omitempty"`
+	Links     [][]byte      `json:"links,omitempty"` // of the charters that the block names, so that the genesis suffices to check it
+	Ancestors []chain.Hash  `json:"ancestors,omitempty"`
 
 	path string
 }
@@ -34,7 +33,7 @@ func EncodeOrder(g *chain.Genesis, o forks.Order) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := orderFile{Order: o.Order, Drafted: o.Drafted, Undone: o.Undone, OthersStopped: o.OthersStopped, Ancestors: o.Ancestors}
+	file := orderFile{Order: o.Order, Drafted: o.Drafted, Undone: o.Undone, Ancestors: o.Ancestors}
 	if !o.Chosen.IsZero() {
 		file.Block = new(client.NewBlock(branch, o.Chosen.Proof()))
 	}
@@ -73,7 +72,7 @@ func (f orderFile) refuse(why error) error {
 }
 
 func (f orderFile) check(g *chain.Genesis) (_ forks.Order, err error) {
-	o := forks.Order{Order: f.Order, Drafted: f.Drafted, Undone: f.Undone, OthersStopped: f.OthersStopped && !f.IsSigned(), Ancestors: f.Ancestors}
+	o := forks.Order{Order: f.Order, Drafted: f.Drafted, Undone: f.Undone, Ancestors: f.Ancestors}
 	for _, data := range f.Links {
 		if link, err := chain.DecodeLink(data); err == nil {
 			_ = g.Remember(link) // If the block needs it, that is refused.

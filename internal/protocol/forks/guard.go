@@ -284,6 +284,9 @@ func (g *Guard) ShowInTurn() {
 	if g.claimed < g.order.Era {
 		g.uptake.tell(g)
 	}
+	if t := g.uptake.tour; t != nil {
+		t.tend(g.env, g.peers, g.claimed < g.order.Era && (!g.env.IsValidator() || len(g.uptake.waits) > 0))
+	}
 	if all := g.peers.All(); len(all) > 0 && !g.env.Now().Before(g.showAt) {
 		g.showAt, g.shown = g.env.Now().Add(timing.ShowCommitEvery), g.shown+1
 		g.Show(all[g.shown%len(all)])

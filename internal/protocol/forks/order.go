@@ -18,8 +18,6 @@ type Order struct {
 	Ancestors []chain.Hash
 	// Drafted is when the kept block was read from a store. It is zero in an order that is in force already, as one from a peer is.
 	Drafted chain.Time
-	// OthersStopped is the operator's word, in the file of an unsigned order, that no validator of a charter which it undoes runs without it.
-	OthersStopped bool
 	// Undone are earlier orders whose eras it gives up, and which this node may never have gone by. They can only add to its [Uptake].
 	Undone []chain.Order
 	// SettledThrough is the highest height of a branch that was abandoned before there were eras. It needs no order.

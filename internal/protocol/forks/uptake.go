@@ -3,6 +3,7 @@ package forks
 import (
 	"crypto/sha256"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -12,14 +13,14 @@ import (
 )
 
 // Uptake keeps an era from beginning while the blocks that its order gives up could still go on. The new era's quorum need share
-// no member with those of a later charter. So a quorum of that charter must have the order too, or the operator must say that the rest have stopped.
+// no member with those of a later charter. So a quorum of that charter must have the order too.
 // The rest then have under a third of its power, and cannot vouch for a validator that is restored from before the order.
 //
 // A charter's quorum is sure to have an honest member that knows the next charter, but none that knows the one after. So a peer
 // does not count while it waits for a later charter that this node never saw. By induction the era then waits for all that have begun.
 // A liar can only keep itself from being counted, as it can by silence.
 //
-// An unsigned order is shown by its hash. No key may be left for the operator's word, so its file can have that: [Order.OthersStopped].
+// An unsigned order is shown by its hash. Nothing overrides the wait, since nobody can tell a destroyed validator from one that is cut off.
 type Uptake struct {
 	order     chain.Order
 	hash      chain.Hash
@@ -27,6 +28,7 @@ type Uptake struct {
 	known     []*chain.Charter
 	waits     []*wait // for those in which the order's holders are no quorum yet
 	told      int     // how many there were when all peers last heard of them
+	tour      *tour   // or nil
 }
 
 // wait has the members of a charter that have shown the order.
@@ -38,7 +40,7 @@ type wait struct {
 
 func newUptake(env *host.Env, order Order) Uptake {
 	u := Uptake{order: order.Order, hash: sha256.Sum256(order.Append(nil)), signsFrom: env.Now().Add(timing.OrderWait)}
-	if order.Era > 0 && !order.OthersStopped {
+	if order.Era > 0 {
 		u.known = env.Charter.Outrunning(order.Order, order.Undone...)
 	}
 	for _, ch := range u.known {
@@ -68,12 +70,6 @@ func (u *Uptake) Note(node chain.PublicKey, m *wire.Order) {
 	}
 	u.waits = slices.DeleteFunc(u.waits, func(w *wait) bool { return w.charter.IsQuorum(w.charter.Power(w.holders)) })
 }
-
-// Excuse takes the operator's word that the others have the order, or will not run again without it.
-func (u *Uptake) Excuse() { u.waits = nil }
-
-// IsSigned reports whether the order is.
-func (u *Uptake) IsSigned() bool { return u.order.IsSigned() }
 
 // Uptake returns that of the last order.
 func (g *Guard) Uptake() *Uptake { return &g.uptake }
@@ -129,4 +125,14 @@ func (g *Guard) Unreached() (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// WhyUnreached tells the operator of [Guard.Unreached], or is empty. The others get the order's waiting time to connect.
+func (g *Guard) WhyUnreached() string {
+	names := g.Unreached()
+	if names == nil || g.AwaitsOrder() {
+		return ""
+	}
+	return "the given-up blocks could go on under a later charter, since the order is not known to have reached " + strings.Join(names, ",") +
+		"; start them with order.json, or if they are destroyed, see 'Making an order' in docs/recovery.md"
 }

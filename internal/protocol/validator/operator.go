@@ -9,6 +9,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -22,7 +23,7 @@ type Operator struct {
 	voter      *voter.Voter
 	world      world
 	starts     map[int]askedStart // by validator
-	unreached  *unreached
+	guard      *forks.Guard
 }
 
 // askedStart is what a validator's last question said.
@@ -56,8 +57,8 @@ func (o *Operator) others() (starts []chain.Start) {
 // One that does not wait itself speaks for the others only in a stall, and takes those for missing that it has no session with.
 // A mute one gives no answers, and so is missing itself.
 func (o *Operator) draft(stalled, isMute bool) *chain.Resume {
-	if word := o.unreached.draft(); word != nil {
-		return word
+	if o.guard.WhyUnreached() != "" { // No word of the operator ends that wait.
+		return nil
 	}
 	own := o.voter.Handshake().Waiting()
 	if own != nil && mayResume(own) {
@@ -94,8 +95,8 @@ func mayResume(w *voter.Waiting) bool {
 
 // reason says why this validator's start holds it back, if it does.
 func (o *Operator) reason(stalled bool) string {
-	if o.unreached.draft() != nil {
-		return o.unreached.reason()
+	if why := o.guard.WhyUnreached(); why != "" {
+		return why
 	}
 	own := o.voter.Handshake().Waiting()
 	if own == nil {
@@ -164,7 +165,6 @@ func (o *Operator) onResume(m *wire.Resume) error {
 }
 
 func (o *Operator) obey(order chain.Resume) bool {
-	o.unreached.obey(order)
 	if !o.voter.Handshake().Resume(order) {
 		return false
 	}
