@@ -13,7 +13,7 @@ The era also began without that question if the order was unsigned. It still doe
 
 **Fix.** Both overrides are gone. Only a quorum of each later charter, or a block of the era, ends the wait.
 
-**What a bare deletion broke.** A validator counts only those that show it the order in a session of their own, and the undone newcomers are followers with a few gateways. So the override was also the ordinary way on for any large chain: with 12 validators, the era did not begin although both newcomers had the order. Now those members and the waiting validators call each other, 16 at a time for 3 s, until the era has a block (`forks/tour.go`). A signed word that any node could relay would need fewer connections, but also a new message and its budget.
+**What a bare deletion broke.** A validator counts only those that show it the order in a session of their own, and the undone newcomers are followers with a few gateways. So the override was also the ordinary way on for any large chain. In the simulator the era began 32 s after both newcomers had the order with 12 validators, and 158 s after with 24, as the followers changed gateways. Our first test missed that, since simulated validators dial every follower. Now those members and the waiting validators call each other, 16 at a time for 3 s, until the era has a block (`forks/tour.go`). It then takes 3 s and 2 s. A signed word that any node could relay would need fewer connections, but also a new message and its budget.
 
 **Cost.** A chain must launch anew if a third of the power of a charter that an order undoes is destroyed. That includes an order that replaces a mistaken one, which had gone back to validators that no longer exist. A lost machine is no loss while its keys are backed up.
 

@@ -180,8 +180,14 @@ func TestEveryValidatorHearsThatTheNewcomersHaveTheOrder(t *testing.T) {
 	s := reforming(1, "all replaced", 2)
 	s.powers = slices.Repeat(s.powers, 3)
 	stageUndoing(t, s, beforeTheAnnouncement, func(u undoing) {
+		for _, n := range u.nodes { // As on a real network, no validator lists a follower.
+			n.contacts = n.contacts[:len(u.founders)]
+		}
 		u.expectAWait(unreached, u.founders...)
 		u.reachNewcomers()
+		if u.run(10 * time.Second); u.founders[0].tip() <= u.last.Height {
+			u.fail("the era has not begun\n%s", u.statuses())
+		}
 		u.expectBlocks()
 	})
 }

@@ -86,8 +86,6 @@ func (t *tour) tend(env *host.Env, sessions *peers.Table, isNeeded bool) {
 }
 
 // Tour has the node call those that must see its order, or show it theirs. It must come before the replica dials anybody.
-func (g *Guard) Tour(contacts []wire.Contact) {
-	if g.claimed < g.order.Era {
-		g.uptake.tour = newTour(g.env, g.uptake.known, contacts)
-	}
+func (u *Uptake) Tour(env *host.Env, contacts []wire.Contact) {
+	u.tour = newTour(env, u.known, contacts)
 }

@@ -3,7 +3,6 @@ package forks
 import (
 	"crypto/sha256"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -125,14 +124,4 @@ func (g *Guard) Unreached() (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
-}
-
-// WhyUnreached tells the operator of [Guard.Unreached], or is empty. The others get the order's waiting time to connect.
-func (g *Guard) WhyUnreached() string {
-	names := g.Unreached()
-	if names == nil || g.AwaitsOrder() {
-		return ""
-	}
-	return "the given-up blocks could go on under a later charter, since the order is not known to have reached " + strings.Join(names, ",") +
-		"; start them with order.json, or if they are destroyed, see 'Making an order' in docs/recovery.md"
 }

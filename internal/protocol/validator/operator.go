@@ -57,7 +57,7 @@ func (o *Operator) others() (starts []chain.Start) {
 // One that does not wait itself speaks for the others only in a stall, and takes those for missing that it has no session with.
 // A mute one gives no answers, and so is missing itself.
 func (o *Operator) draft(stalled, isMute bool) *chain.Resume {
-	if o.guard.WhyUnreached() != "" { // No word of the operator ends that wait.
+	if o.unreached() != nil { // No word of the operator ends that wait.
 		return nil
 	}
 	own := o.voter.Handshake().Waiting()
@@ -88,6 +88,14 @@ func (o *Operator) draft(stalled, isMute bool) *chain.Resume {
 	return nil
 }
 
+// unreached is [forks.Guard.Unreached], once the others have had the order's waiting time to connect.
+func (o *Operator) unreached() []string {
+	if names := o.guard.Unreached(); names != nil && !o.guard.AwaitsOrder() {
+		return names
+	}
+	return nil
+}
+
 // mayResume is false if the validator's own traces show that blocks are lost, or that one may be although everybody has answered. Only an order gives those up.
 func mayResume(w *voter.Waiting) bool {
 	return w.Missing != nil && !w.Lacks.IsCertain() || w.Lacks == voter.Lack{}
@@ -95,8 +103,9 @@ func mayResume(w *voter.Waiting) bool {
 
 // reason says why this validator's start holds it back, if it does.
 func (o *Operator) reason(stalled bool) string {
-	if why := o.guard.WhyUnreached(); why != "" {
-		return why
+	if names := o.unreached(); names != nil {
+		return "the given-up blocks could go on under a later charter, since the order is not known to have reached " + strings.Join(names, ",") +
+			"; start them with order.json, or if they are destroyed, see 'Making an order' in docs/recovery.md"
 	}
 	own := o.voter.Handshake().Waiting()
 	if own == nil {
