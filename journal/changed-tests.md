@@ -431,3 +431,5 @@ Bug 8000 ends signing for local callers outside test networks. `TestALoopbackNod
 | `TestAValidatorRestoredFromBeforeAnOrderRevivesNoGivenUpBranch` | It gave `barge resume`, wanted blocks, and then wanted the old branch to stand still. It now gives the same word, and fails if the era begins | The old branch is the only one then. It fails on the old code, and no longer has a mark |
 | `TestAVoidCharterIsAwaitedOnce`, `TestAnUnsignedOrderWaitsForALaterCharterToo` | The newcomers get the order, where the operator gave a word. The first is renamed, and cuts them off again before the restarts | The same waits and blocks are demanded |
 | The test of `--others-stopped` | Deleted with the flag | |
+
+A full outbox no longer ends a session (bug 8300), so the tests that watched for that end now watch the bytes. `TestOutboxesGrowWithTheBlock` has the same counts, and stops at the first block that is left out. `TestSlowReadersGiveWayToAPeerThatHoldsMoreForAMoment`, `TestANewSessionDoesNotClearAKeysUsage` and `TestNoValidatorGivesWayForBytesThatFollowersHold` demand that the same peer gives way, by the frames that it keeps, and also that no session ends. `TestAFrozenPeerTakesBoundedRoomAndDelaysNobody` still demands that a peer which reads nothing is dropped, now by the write timeout, and adds the bound on its bytes. The simulator's `TestAPeerThatIsNotReadBacksUpAndKeepsItsSession` demands that bound in place of the session's end.

@@ -926,3 +926,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7880](an-order-missed-forked-nodes-under-a-later-charter.md) | An order missed forked nodes under a later charter | fixed |
 | [7763](a-long-rollback-brings-expired-blobs-back.md) | A rollback of more than a window brings expired blobs back | open |
 | [8000](a-current-nginx-lent-strangers-the-key.md) | A current nginx lent strangers the key | fixed |
+| [8300](a-backlog-of-small-posts-halted-the-chain.md) | A backlog of small posts halted the chain | fixed |

@@ -168,13 +168,14 @@ func (n *node) do(f func()) {
 	})
 }
 
-func (n *node) Now() time.Time                        { return n.w.now }
-func (n *node) Clock() chain.Time                     { return chain.TimeOf(n.w.now) }
-func (n *node) SyncRoomAt() time.Time                 { return time.Time{} }
-func (*node) HasLowDisk() bool                        { return false }
-func (n *node) IsThrottled(chain.PublicKey) bool      { return false }
-func (n *node) Silence(chain.PublicKey) time.Duration { return 0 }
-func (n *node) Dial(c wire.Contact)                   { n.dials[c.Key] = true }
+func (n *node) Now() time.Time                          { return n.w.now }
+func (n *node) Clock() chain.Time                       { return chain.TimeOf(n.w.now) }
+func (n *node) CanSend(wire.Kind, chain.PublicKey) bool { return true }
+func (n *node) SyncRoomAt() time.Time                   { return time.Time{} }
+func (*node) HasLowDisk() bool                          { return false }
+func (n *node) IsThrottled(chain.PublicKey) bool        { return false }
+func (n *node) Silence(chain.PublicKey) time.Duration   { return 0 }
+func (n *node) Dial(c wire.Contact)                     { n.dials[c.Key] = true }
 
 func (*node) DownlinkLoad() float64 { return 0 }
 

@@ -331,16 +331,17 @@ func (n *machine) Ban(key chain.PublicKey, err error) {
 	n.banned = append(n.banned, fmt.Sprint(n.mesh.IndexOf(key), ": ", err))
 }
 
-func (n *machine) Now() time.Time                      { return n.mesh.now.Std() }
-func (n *machine) Clock() chain.Time                   { return n.mesh.now.Add(n.lead - n.mesh.lag) }
-func (n *machine) Background(work func() func())       { n.work = append(n.work, work) }
-func (n *machine) Notify(e replica.Event)              { n.events = append(n.events, e) }
-func (*machine) SyncRoomAt() (at time.Time)            { return at }
-func (*machine) HasLowDisk() bool                      { return false }
-func (*machine) IsThrottled(chain.PublicKey) bool      { return false }
-func (*machine) Silence(chain.PublicKey) time.Duration { return 0 }
-func (*machine) Dial(wire.Contact)                     {}
-func (*machine) Hangup(chain.PublicKey)                {}
+func (n *machine) Now() time.Time                        { return n.mesh.now.Std() }
+func (n *machine) Clock() chain.Time                     { return n.mesh.now.Add(n.lead - n.mesh.lag) }
+func (n *machine) Background(work func() func())         { n.work = append(n.work, work) }
+func (n *machine) Notify(e replica.Event)                { n.events = append(n.events, e) }
+func (*machine) CanSend(wire.Kind, chain.PublicKey) bool { return true }
+func (*machine) SyncRoomAt() (at time.Time)              { return at }
+func (*machine) HasLowDisk() bool                        { return false }
+func (*machine) IsThrottled(chain.PublicKey) bool        { return false }
+func (*machine) Silence(chain.PublicKey) time.Duration   { return 0 }
+func (*machine) Dial(wire.Contact)                       {}
+func (*machine) Hangup(chain.PublicKey)                  {}
 
 func (*machine) DownlinkLoad() float64 { return 0 }
 

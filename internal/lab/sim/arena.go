@@ -361,7 +361,8 @@ func (s *seat) Clock() chain.Time { return chain.TimeOf(s.Now()) }
 func (s *seat) Dial(wire.Contact) {} // All are connected from the start.
 
 // SyncRoomAt matters although nobody is far behind, since liars can show a commit to only some.
-func (s *seat) SyncRoomAt() time.Time { return s.Now().Add(s.syncRoom - s.arena.now) }
+func (s *seat) CanSend(wire.Kind, chain.PublicKey) bool { return true }
+func (s *seat) SyncRoomAt() time.Time                   { return s.Now().Add(s.syncRoom - s.arena.now) }
 
 func (*seat) HasLowDisk() bool { return false }
 

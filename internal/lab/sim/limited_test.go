@@ -125,7 +125,7 @@ func TestFlowsShareALink(t *testing.T) {
 	})
 }
 
-func TestAPeerThatIsNotReadBacksUpUntilItsSessionEnds(t *testing.T) {
+func TestAPeerThatIsNotReadBacksUpAndKeepsItsSession(t *testing.T) {
 	w := newWiring(2, time.Millisecond)
 	w.sendBlobs(0, 1, 100)
 	w.run(10 * time.Second)
@@ -140,8 +140,8 @@ func TestAPeerThatIsNotReadBacksUpUntilItsSessionEnds(t *testing.T) {
 		w.sendBlobs(0, 1, 1)
 		w.run(20 * time.Millisecond)
 	}
-	if !s.closed {
-		t.Error("the session has survived 19 MB that nobody read")
+	if queued := s.flow.queued(); s.closed || queued > 16<<20 || w.coverage["outbox overflow"] == 0 {
+		t.Errorf("of 19 MB that nobody read, %d bytes are queued; the session has ended: %t", queued, s.closed)
 	}
 }
 

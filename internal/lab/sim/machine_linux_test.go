@@ -175,15 +175,16 @@ func (m *machine) Background(work func() (then func())) {
 	}})
 }
 
-func (m *machine) Now() time.Time                        { return m.charter.Time.Std().Add(m.now) }
-func (m *machine) Clock() chain.Time                     { return chain.TimeOf(m.Now()) }
-func (m *machine) Notify(e replica.Event)                { m.reports = append(m.reports, e) }
-func (m *machine) Dial(wire.Contact)                     {} // All are connected from the start.
-func (m *machine) SyncRoomAt() (at time.Time)            { return at }
-func (*machine) HasLowDisk() bool                        { return false }
-func (m *machine) IsThrottled(chain.PublicKey) bool      { return false }
-func (m *machine) Silence(chain.PublicKey) time.Duration { return 0 }
-func (m *machine) Hangup(chain.PublicKey)                { panic("a validator hung up on another") }
-func (m *machine) Ban(_ chain.PublicKey, why error)      { panic(why) }
+func (m *machine) Now() time.Time                          { return m.charter.Time.Std().Add(m.now) }
+func (m *machine) Clock() chain.Time                       { return chain.TimeOf(m.Now()) }
+func (m *machine) Notify(e replica.Event)                  { m.reports = append(m.reports, e) }
+func (m *machine) Dial(wire.Contact)                       {} // All are connected from the start.
+func (m *machine) CanSend(wire.Kind, chain.PublicKey) bool { return true }
+func (m *machine) SyncRoomAt() (at time.Time)              { return at }
+func (*machine) HasLowDisk() bool                          { return false }
+func (m *machine) IsThrottled(chain.PublicKey) bool        { return false }
+func (m *machine) Silence(chain.PublicKey) time.Duration   { return 0 }
+func (m *machine) Hangup(chain.PublicKey)                  { panic("a validator hung up on another") }
+func (m *machine) Ban(_ chain.PublicKey, why error)        { panic(why) }
 
 func (*machine) DownlinkLoad() float64 { return 0 }

@@ -28,7 +28,7 @@ func (w *world) judgeOverload(t *testing.T, posts []*post) (copies float64) {
 		}
 	}
 	copies = float64(received) / float64(validators*len(posts)*w.blobSize)
-	t.Logf("after %v: %d blocks in %d rounds, %d of %d posts unsaved, %.1f bytes received for each, %.0f%% of the bound on work, %d sessions overflowed",
+	t.Logf("after %v: %d blocks in %d rounds, %d of %d posts unsaved, %.1f bytes received for each, %.0f%% of the bound on work, %d frames without room",
 		w.now, w.witness.height, len(w.meter.rounds), unsaved(posts), len(posts), copies, 100*w.meter.peak, w.coverage["outbox overflow"])
 	if unsaved(posts) > 0 {
 		t.Error("posts were left unsaved")

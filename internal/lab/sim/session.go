@@ -28,8 +28,8 @@ type socket struct {
 	// What has arrived from a peer that is over its budget, if machines are limited.
 	unread      fifo[*frame]
 	unreadBytes int
-	// When the last message will have arrived, in each of p2p's two lanes.
-	drained [2]time.Duration
+	// When the last message will have arrived, in each of p2p's lanes.
+	drained [lanes]time.Duration
 }
 
 // peering is what a process has to do with one other node.

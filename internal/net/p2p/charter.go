@@ -14,10 +14,12 @@ type rules struct {
 	charter *chain.Charter // in force
 	newest  *chain.Charter
 	limits  wire.Limits
+	room    Room
 }
 
 func rulesOf(charter *chain.Charter) *rules {
-	return &rules{charter, charter.NewestCharter(), wire.LimitsOf(charter)}
+	limits := wire.LimitsOf(charter)
+	return &rules{charter, charter.NewestCharter(), limits, RoomOf(limits)}
 }
 
 // isValidator also holds for the members of a pending charter, which connect before it begins.
@@ -52,7 +54,6 @@ func (n *Network) SetCharter(charter *chain.Charter) {
 	n.largeFrames.grow(r.largeFrameMemory() - old.largeFrameMemory())
 	n.budgets.use(func(all *budget.Budgets, _ time.Time) { all.SetCharter(charter) })
 	for _, s := range n.sessions {
-		s.outbox.setLimits(r.limits)
 		if s.isGuest && !s.isRevoked && r.admits(s.ticket) {
 			n.end(s, errAdmitted)
 		} else if !s.isGuest && !slices.Equal(charter.Issuers(), old.charter.Issuers()) && !r.admits(s.ticket) {

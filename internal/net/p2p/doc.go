@@ -2,9 +2,9 @@
 // messages over it. docs/wire.md gives an overview.
 //
 // Nothing here blocks the caller, and no peer can delay another or take more
-// than a bounded amount of memory. A session that cannot keep its promise, to
-// deliver each [class] of messages in order and soon, is closed. The caller then
-// sees Disconnected, and sends its state again on the next Connected.
+// than a bounded amount of memory. Each [class] of messages arrives in order.
+// A full outbox slows its sender: see [Room]. A session ends if its peer is silent or
+// reads nothing. The caller then sees Disconnected, and sends its state again on the next Connected.
 //
 // # The knock
 //

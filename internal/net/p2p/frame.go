@@ -13,6 +13,7 @@ type class byte
 
 const (
 	passing  class = iota // nothing: votes, and all else that is small
+	offering              // only those: offers, which may carry small posts
 	relaying              // the link: a shard that all validators wait for
 	feeding               // its share of the link: rows for followers, and posts on their way to a proposer
 	dealing               // likewise: a shard for one validator
@@ -22,6 +23,8 @@ const (
 
 func classOf(kind wire.Kind, receivers int) class {
 	switch {
+	case kind == wire.KindOffer:
+		return offering
 	case kind.IsSync():
 		return syncing
 	case kind == wire.KindShard && receivers > 1:
@@ -35,8 +38,11 @@ func classOf(kind wire.Kind, receivers int) class {
 }
 
 func (c class) lane() lane {
-	if c == passing {
+	switch c {
+	case passing:
 		return urgent
+	case offering:
+		return offers
 	}
 	return bulk
 }
@@ -67,6 +73,7 @@ func (s *shares) charge(c class, bytes int) { s[c] += bytes * bytePrices[c] }
 // frame is a message that is shared by the outboxes of all its receivers.
 // It counts toward a total until the last of them lets go.
 type frame struct {
+	kind    wire.Kind
 	class   class
 	size    int
 	height  uint64 // unless it is zero, the frame is not begun once this node has committed that height
@@ -88,7 +95,7 @@ func UsefulUntil(m wire.Message, tip uint64) uint64 {
 // newFrame returns a frame that the caller holds.
 func newFrame(m wire.Message, receivers int, total *atomic.Int64) *frame {
 	draft := wire.NewDraft(m)
-	f := &frame{class: classOf(draft.Kind, receivers), size: draft.Size, draft: draft, total: total}
+	f := &frame{kind: draft.Kind, class: classOf(draft.Kind, receivers), size: draft.Size, draft: draft, total: total}
 	f.holders.Store(1)
 	total.Add(int64(f.cost()))
 	return f
@@ -104,7 +111,7 @@ func (f *frame) bytes() []byte {
 
 func (f *frame) isUseless(tip uint64) bool { return f.height != 0 && f.height <= tip }
 
-func (f *frame) cost() int { return f.size + 64 }
+func (f *frame) cost() int { return QueuedCost(f.size) }
 
 func (f *frame) release() {
 	if f.holders.Add(-1) == 0 {

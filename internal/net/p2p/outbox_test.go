@@ -29,7 +29,7 @@ func TestOutboxesGrowWithTheBlock(t *testing.T) {
 	}
 }
 
-// countWaiting sends m to some peers in turn, and counts how often it can before a session ends.
+// countWaiting sends m to some peers in turn, and counts how often it can before anything is left out.
 func countWaiting(t *testing.T, network *chaintest.Network, peers int, m wire.Message, most int) (sent int) {
 	n := start(t, Config{Charter: network.Charter, Key: network.Keys[0]})
 	defer n.Close()
@@ -39,9 +39,12 @@ func countWaiting(t *testing.T, network *chaintest.Network, peers int, m wire.Me
 	}
 	for ; sent < most; sent++ {
 		n.Send(m, others[sent%peers].Key)
-		if slices.ContainsFunc(others, func(v chain.Member) bool { return n.session(v.Key) == nil }) {
+		if int(n.queued.Load()) != (sent+1)*QueuedCost(len(wire.Encode(m))) {
 			break
 		}
+	}
+	if slices.ContainsFunc(others, func(v chain.Member) bool { return n.session(v.Key) == nil }) {
+		t.Error("a session has ended")
 	}
 	return sent
 }
@@ -53,6 +56,16 @@ func silentSessions(n *node, keys ...chain.PublicKey) {
 	for _, key := range keys {
 		n.begin(n.newSession(link{}, wire.Greeting{Contact: wire.Contact{Key: key}}, true))
 	}
+}
+
+// waitsFor returns how many copies of fullPost wait for a peer, whose session must not have ended.
+func waitsFor(n *node, key chain.PublicKey) int {
+	n.t.Helper()
+	s := n.session(key)
+	if s == nil {
+		n.t.Fatal("a session has ended")
+	}
+	return s.outbox.queued() / QueuedCost(len(wire.Encode(fullPost)))
 }
 
 func followerKeys(count int) (keys []chain.PublicKey) {
@@ -78,8 +91,8 @@ func TestSlowReadersGiveWayToAPeerThatHoldsMoreForAMoment(t *testing.T) {
 			time.Sleep(time.Second)
 			n.Send(fullPost, honest)
 			n.Send(fullPost, honest)
-			if n.session(honest) == nil || n.queued.Load() > outboxTotalBytes {
-				t.Errorf("the honest session is %p, and %d bytes are queued", n.session(honest), n.queued.Load())
+			if waitsFor(n, honest) != 2 || n.queued.Load() > outboxTotalBytes {
+				t.Errorf("%d posts wait for the honest peer, and %d bytes are queued", waitsFor(n, honest), n.queued.Load())
 			}
 		})
 	}
@@ -97,10 +110,10 @@ func TestANewSessionDoesNotClearAKeysUsage(t *testing.T) {
 	}
 	time.Sleep(2 * time.Second)
 	silentSessions(n, slow)
-	for i := 0; !slices.ContainsFunc(keys, func(key chain.PublicKey) bool { return n.session(key) == nil }); i++ {
+	for i := 0; waitsFor(n, keys[0])+waitsFor(n, keys[1])+waitsFor(n, keys[2]) == i; i++ {
 		n.Send(fullPost, keys[i%3])
 	}
-	if n.session(slow) != nil {
+	if waitsFor(n, slow) != 0 {
 		t.Error("another key gave way")
 	}
 }
@@ -114,7 +127,7 @@ func TestNoValidatorGivesWayForBytesThatFollowersHold(t *testing.T) {
 	for _, key := range followers {
 		n.Send(fullPost, key)
 	}
-	if n.session(slow) == nil {
-		t.Error("the validator's session has ended")
+	if waitsFor(n, slow) != 10 {
+		t.Error("the validator has given way")
 	}
 }

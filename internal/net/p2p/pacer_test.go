@@ -30,7 +30,7 @@ func TestASettingThatIsFarTooLowHoldsNoBulkBack(t *testing.T) {
 // The peer never answers a mark, so the setting stands.
 func TestBulkWaitsInsideTheNodeAndAVoteDoesNot(t *testing.T) {
 	p := newPacer(1_000_000)
-	o := newOutbox(wire.LimitsOf(testChain.Charter), p, func() {})
+	o := newOutbox(p, func() {})
 	write := func() (b batch) {
 		b.chunks = make([]byte, 0, largestBatch)
 		o.fill(&b)
@@ -52,12 +52,12 @@ func TestBulkWaitsInsideTheNodeAndAVoteDoesNot(t *testing.T) {
 
 func enqueue(o *outbox, m wire.Message, receivers int) {
 	f := newFrame(m, receivers, &new(Network).queued)
-	o.push(f)
+	o.push(f, rulesOf(testChain.Charter).room)
 	f.release()
 }
 
 func TestRelayingGoesFirstAndTheOtherClassesKeepAMinimum(t *testing.T) {
-	o := newOutbox(wire.LimitsOf(testChain.Charter), newPacer(0), func() {})
+	o := newOutbox(newPacer(0), func() {})
 	shard := &wire.Shard{Fragment: wire.Fragment{Data: fullBlob.Bytes()}}
 	for range 30 {
 		enqueue(o, &wire.SyncReply{Intact: []chain.Blob{fullBlob}}, 1)
@@ -114,13 +114,13 @@ func TestTheGaugeFollowsItsNearestWitnessesAndNeverGoesBelowTheSetting(t *testin
 }
 
 func TestShardsLeaveByTheirHeightsAndNotAfterTheCommit(t *testing.T) {
-	o := newOutbox(wire.LimitsOf(testChain.Charter), newPacer(0), func() {})
+	o := newOutbox(newPacer(0), func() {})
 	var total Network
 	for _, height := range []uint64{5, 7, 5, 6, 7, 5, 4} {
 		m := &wire.Shard{Label: wire.Label{Height: height}, Fragment: wire.Fragment{Data: fullBlob.Bytes()}}
 		f := newFrame(m, 2, &total.queued)
 		f.height = UsefulUntil(m, 4) // The last is lent from the tip.
-		o.push(f)
+		o.push(f, rulesOf(testChain.Charter).room)
 		f.release()
 	}
 	var heights []uint64

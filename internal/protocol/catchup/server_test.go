@@ -349,3 +349,17 @@ func TestAValidatorThatWaitsForABlockThatNoPeerCanSendServesThoseThatItHas(t *te
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestARequestWaitsWhileItsPeersQueueIsFull(t *testing.T) {
+	s := newServing(t, chain.PublicKey{9})
+	slow, prompt := s.follower(1), s.follower(2)
+	s.host.Full = map[chain.PublicKey]bool{slow.Key: true}
+	s.OnRequest(slow, &wire.SyncRequest{From: 1, Count: 1})
+	s.OnRequest(prompt, &wire.SyncRequest{From: 1, Count: 1})
+	if got := []int{len(s.replies(slow)), len(s.replies(prompt))}; !slices.Equal(got, []int{0, 1}) {
+		t.Errorf("they got %v replies", got)
+	}
+	if clear(s.host.Full); len(s.replies(slow)) != 1 {
+		t.Error("the request was not answered once there was room")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -35,14 +36,19 @@ type review[Situation comparable] struct {
 	at        time.Time     // of the last review; zero to have one at once
 	took      time.Duration // that one, on a wide chain
 	wanted    time.Time     // when that one asked for the next, or zero
+	roomAt    time.Time     // when to look whether a queue that was full in that one has room, or zero
 }
 
 // isDueOrWake reports whether to sort the posts now, and then counts that as done. rest is the least time between two reviews.
 func (r *review[Situation]) isDueOrWake(env *host.Env, s Situation, version uint64, rest time.Duration) bool {
 	due := r.at.Add(timing.IdleTick) // A signature that is dated ahead may have become valid by then.
-	if version != r.version {
-		due = r.at.Add(max(rest, min(restFactor*r.took, r.took+timing.IdleTick)))
-	} else if !r.wanted.IsZero() && r.wanted.Before(due) {
+	rested := r.at.Add(max(rest, min(restFactor*r.took, r.took+timing.IdleTick)))
+	switch {
+	case version != r.version || !r.roomAt.IsZero() && r.roomAt.Before(rested):
+		due = rested
+	case !r.roomAt.IsZero():
+		due = r.roomAt
+	case !r.wanted.IsZero() && r.wanted.Before(due):
 		due = r.wanted
 	}
 	if s == r.situation && !env.DueOrWake(due) {
@@ -64,4 +70,14 @@ func (r *review[Situation]) againAt(env *host.Env, t time.Time) {
 	if r.wanted = t; !t.IsZero() {
 		env.WakeAt(t)
 	}
+}
+
+// canSend reports whether a peer's queue has room for a message. If not, the posts are reviewed again in a moment.
+func (r *review[Situation]) canSend(env *host.Env, kind wire.Kind, to chain.PublicKey) bool {
+	if env.CanSend(kind, to) {
+		return true
+	}
+	r.roomAt = env.Now().Add(timing.RoomLook)
+	env.WakeAt(r.roomAt)
+	return false
 }

@@ -19,18 +19,19 @@ import (
 // deafHost is a world in which time stands still and nothing that is sent arrives.
 type deafHost struct{ at chain.Time }
 
-func (h deafHost) Now() time.Time                      { return h.at.Std() }
-func (h deafHost) Clock() chain.Time                   { return h.at }
-func (deafHost) Send(wire.Message, ...chain.PublicKey) {}
-func (deafHost) Dial(wire.Contact)                     {}
-func (deafHost) SyncRoomAt() (at time.Time)            { return at }
-func (deafHost) HasLowDisk() bool                      { return false }
-func (deafHost) IsThrottled(chain.PublicKey) bool      { return false }
-func (deafHost) Silence(chain.PublicKey) time.Duration { return 0 }
-func (deafHost) Hangup(chain.PublicKey)                {}
-func (deafHost) Ban(chain.PublicKey, error)            {}
-func (deafHost) Background(func() func())              {}
-func (deafHost) Notify(replica.Event)                  {}
+func (h deafHost) Now() time.Time                        { return h.at.Std() }
+func (h deafHost) Clock() chain.Time                     { return h.at }
+func (deafHost) Send(wire.Message, ...chain.PublicKey)   {}
+func (deafHost) Dial(wire.Contact)                       {}
+func (deafHost) CanSend(wire.Kind, chain.PublicKey) bool { return true }
+func (deafHost) SyncRoomAt() (at time.Time)              { return at }
+func (deafHost) HasLowDisk() bool                        { return false }
+func (deafHost) IsThrottled(chain.PublicKey) bool        { return false }
+func (deafHost) Silence(chain.PublicKey) time.Duration   { return 0 }
+func (deafHost) Hangup(chain.PublicKey)                  {}
+func (deafHost) Ban(chain.PublicKey, error)              {}
+func (deafHost) Background(func() func())                {}
+func (deafHost) Notify(replica.Event)                    {}
 
 func (deafHost) DownlinkLoad() float64 { return 0 }
 

@@ -26,6 +26,7 @@ type Host struct {
 	Sent      map[chain.PublicKey][]wire.Message
 	Banned    []chain.PublicKey
 	Throttled map[chain.PublicKey]bool // is for the test to set
+	Full      map[chain.PublicKey]bool // likewise: the peers whose queues have no room
 	Events    []host.Event
 	Work      []func() (then func()) // for the background
 }
@@ -60,6 +61,9 @@ func (h *Host) Send(m wire.Message, to ...chain.PublicKey) {
 		h.Sent[key] = append(h.Sent[key], m)
 	}
 }
+
+// CanSend looks in Full.
+func (h *Host) CanSend(_ wire.Kind, to chain.PublicKey) bool { return !h.Full[to] }
 
 // IsThrottled looks in Throttled.
 func (h *Host) IsThrottled(key chain.PublicKey) bool { return h.Throttled[key] }

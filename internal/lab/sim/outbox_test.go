@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Small posts travel inside their offers, and each gateway has more of them for one proposer than its outbox invites. See bug 8300.
+func TestABacklogOfSmallPostsSlowsItsSendersAndIsSaved(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	const split = 8 * time.Second
+	s := onLimitedMachines(4, 0)
+	s.maxBlobs, s.blockBytes, s.blobSize, s.pace, s.retention, s.bandwidth = 4096, 64<<20, 24_000, chain.Eager, time.Hour, 125_000_000
+	stage(t, s, func(w *world) {
+		w.clients.quiet = true
+		w.run(3 * time.Second)
+		w.barriers = append(w.barriers, &barrier{until: w.now + split, blocks: func(from, to *node) bool { return from.id/2 != to.id/2 }})
+		for _, n := range w.nodes[:2] {
+			n.process.drop(w.nodes[2])
+			n.process.drop(w.nodes[3])
+		}
+		posts := w.postSteadily(200, 2, w.nodes)
+		w.run(split + 8*time.Second)
+		if overflows := w.coverage["outbox overflow"]; overflows > 0 || unsaved(posts) > 0 {
+			t.Errorf("%d frames found no room, and %d of %d posts are unsaved", overflows, unsaved(posts), len(posts))
+		}
+	}, "sender waits for room")
+}
