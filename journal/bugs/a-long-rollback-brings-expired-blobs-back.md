@@ -1,7 +1,7 @@
 # A rollback of more than a window brings expired blobs back
 
 - **Bug:** 7763
-- **State:** open
+- **State:** fixed
 - **Found by:** the black box, in the phase `repeal` on seed 7774
 - **Tests:** `TestARollbackOfMoreThanAWindowKeepsWhatHadExpiredBeforeIt`
 
@@ -9,4 +9,6 @@
 
 **Cause.** A node forgets when it saw a block once that has expired. After such a rollback it has no note of any kept block, and goes by the headers alone, as in [bug 5012](a-rebooted-or-new-node-serves-expired-blobs.md). The store's own rule still ends those blobs.
 
-**Suggested fix, untried.** Keep a thinned list of the older notes. It would have to be dense enough for the start of the window never to go back at any kept tip.
+**Fix.** A node keeps one note for each quarter of a window after its block has expired. The headers date the blocks between two notes. The test goes back to three places between two kept notes.
+
+**Cost.** About 80 notes a year at 18 days, in a file that has 256 anyway.

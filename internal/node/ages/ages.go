@@ -23,6 +23,9 @@ const (
 	reviewsPerWindow   = 16 << 10
 )
 
+// expiredSightingsPerWindow outlast their blocks, since a rollback of any length can make them the only ones of the chain.
+const expiredSightingsPerWindow = 4
+
 // Headers returns the header of a block that the node has committed.
 type Headers func(height uint64) (*chain.Header, error)
 
@@ -98,6 +101,16 @@ func aged(sightings []sighting, by time.Duration) []sighting {
 	return sightings
 }
 
+// thinned drops each sighting up to a height that follows the last kept one by less than gap.
+func thinned(sightings []sighting, through uint64, gap time.Duration) (kept []sighting) {
+	for _, s := range sightings {
+		if len(kept) == 0 || s.Height > through || kept[len(kept)-1].Age-s.Age >= gap {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
+
 // Earliest returns the height below which every block has outlived its window, or zero.
 func (w *Watch) Earliest() uint64 {
 	earliest := w.earliest.Load()
@@ -161,7 +174,7 @@ func (w *Watch) Tend(tip chain.Anchor, earliest uint64, now Reading) error {
 	w.sightings, w.reviewed = aged(w.sightings, passed), now.Monotonic
 	w.note(tip, window)
 	from := max(earliest, w.Earliest())
-	w.sightings = slices.DeleteFunc(w.sightings, func(s sighting) bool { return s.Height <= from })
+	w.sightings = thinned(w.sightings, from, window/expiredSightingsPerWindow)
 
 	start := w.earliest.Load()
 	if first := w.firstInWindow(from, tip); first > from {

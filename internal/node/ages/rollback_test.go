@@ -1,19 +1,24 @@
 package ages
 
 import (
+	"maps"
+	"slices"
 	"testing"
-
-	"github.com/barge-chain/barge/internal/known"
 )
 
 func TestARollbackOfMoreThanAWindowKeepsWhatHadExpiredBeforeIt(t *testing.T) {
 	t.Parallel()
-	bug, m := known.Open(t, 7763, "goes back"), newMachine(t)
+	m, starts := newMachine(t), map[int]uint64{} // by the tip
 	m.run(2 * window)
-	kept, earliest := len(m.headers), m.Earliest()
+	for range 3 {
+		starts[len(m.headers)] = m.Earliest()
+		m.run(window / 10)
+	}
 	m.run(2 * window)
-	m.headers, m.real = m.headers[:kept], m.real[:kept]
-	if m.restart(); m.Earliest() < earliest {
-		bug.Errorf("at the same tip, the start of the window goes back from %d to %d", earliest, m.Earliest())
+	for _, kept := range slices.Backward(slices.Sorted(maps.Keys(starts))) {
+		m.headers, m.real = m.headers[:kept], m.real[:kept]
+		if m.restart(); m.Earliest() < starts[kept] {
+			t.Errorf("at the same tip, the start of the window goes back from %d to %d", starts[kept], m.Earliest())
+		}
 	}
 }
