@@ -17,7 +17,7 @@ func TestAScopeSparesTheBatchesBeforeItsFirst(t *testing.T) {
 		certificate, scope := certificateOf(w.nitroAt(p)), nitro.Scope(w.Genesis, "a", 100, 8)
 		for batch, want := range map[int]string{7: batchAsRead, 8: "certificate validation failed"} {
 			call := fmt.Appendf(nil, `{"id":1,"method":"daprovider_recoverPayload","params":["%#x","0x","0x%080d%s"]}`, batch, 0, certificate[2:])
-			p.want(200, want, p.do("POST", "/nitro/a?scope="+scope.String(), call))
+			p.want(200, want, p.do("POST", "/nitro/a?scope=none,"+scope.String(), call))
 		}
 	})
 }

@@ -57,14 +57,23 @@ func TestAPosterWithoutTheScopeGetsNoRepeatFromBeforeTheCharter(t *testing.T) {
 }
 
 func TestAPosterWithoutTheScopeGetsNoPointerOnceTheDeclarationIsGivenUp(t *testing.T) {
-	bug := known.Open(t, 7680, "is skipped")
 	runAttested(t, func(w *world) {
 		kept := w.rival()
 		declare(w)
 		w.moveTo(kept)
-		if w.start().storeWithoutAScope().has(aPointer) == nil {
-			bug.Error("it gets a pointer, which is skipped")
-		}
+		p := w.start()
+		check(t, p.storeWithoutAScope().has("Add its scope"))
+		check(t, w.at(p, "?scope=none")("store", "0x02", "0x0").has(aPointer))
+	})
+}
+
+func TestARepeatFromBeforeARollbackGetsNoPointerWithoutTheScope(t *testing.T) {
+	runAttested(t, func(w *world) {
+		p := w.start()
+		check(t, w.at(p, "")("store", "0x01", "0x0").has(aPointer))
+		w.Enter(1000)
+		time.Sleep(5 * time.Second)
+		check(t, w.at(p, "")("store", "0x01", "0x0").has("Add its scope"))
 	})
 }
 
@@ -116,13 +125,11 @@ func TestABatchFromBeforeAMoveIsNotDeniedInADispute(t *testing.T) {
 
 // The contracts of 1.0.0 name no earlier scope.
 func TestABatchThatAContractOf100SkippedIsSkippedUnderTheNext(t *testing.T) {
-	bug := known.Open(t, 7682, "is served")
 	runAttested(t, func(w *world) {
 		p := w.start()
 		certificate, first, next := certificateOf(w.nitroAt(p)), nitro.Scope(w.Genesis, "a", 100, 0), nitro.Scope(w.Genesis, "a", 200, 10)
 		check(t, w.at(p, "?scope=%s,%s", first, next).recover(certificate).has("certificate validation failed"))
-		if w.at(p, "?scope=%s", next).recover(certificate).has(batchAsRead) == nil {
-			bug.Error("without the first scope, the batch is served")
-		}
+		check(t, w.at(p, "?scope=%s", next).recover(certificate).has("before the URL's first scope"))
+		check(t, w.at(p, "?scope=none,%s", next).recover(certificate).has(batchAsRead))
 	})
 }

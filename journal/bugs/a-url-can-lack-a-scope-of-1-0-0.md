@@ -1,7 +1,7 @@
 # A URL can lack a scope of 1.0.0
 
 - **Bug:** 7682
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model that tested the fixes of the connectors
 - **Tests:** `TestABatchThatAContractOf100SkippedIsSkippedUnderTheNext`
 
@@ -11,6 +11,6 @@
 
 **Fix.** A scope that names no earlier one may follow another, so the rollup can give them all.
 
-**Why the rest has no fix.** If it gives only the second, a host gets the same request as from a rollup whose first contract that is, and which took the batch.
+A batch from before the first scope is refused, unless the list begins with `none`. That was thought to have no fix, since the request looks like that of a rollup whose first contract this is. Now the URL says which.
 
-**Cost.** A host cannot tell that the scopes before such a one are the rollup's own.
+**Cost.** A rollup that began with pointers adds `none,` to its URLs. A host cannot tell that the scopes before one of 1.0.0 are the rollup's own.

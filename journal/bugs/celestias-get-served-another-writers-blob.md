@@ -1,7 +1,7 @@
 # Celestia's `blob.Get` served another writer's blob
 
 - **Bug:** 7263
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model that read the documents and the journal
 - **Tests:** `TestAnotherWritersBlobIsNotServedUnderMyCommitment`, `TestGetFindsTheTrueBlobAmongThoseOfOneSubmit`, `TestTheCommitmentOfOneShareIsCelestias`, `TestACommitmentIsOverSubtreesOfTheRightSizes`, `TestAnotherWritersBlobIsNotServedUnderTheSHA256OfAMerkleNodesSize`
 
@@ -11,10 +11,11 @@
 
 **Failed attempt.** Comparing all that have it, serving the one whose SHA-256 it is, and otherwise failing. That let a later blob change or stop the read too ([bug 7460](a-later-blob-changed-celestias-get.md)), and was undone.
 
-**Fix.** It serves the first blob whose commitment by Celestia's rules it is, or else the first whose SHA-256 it is, or else the first. It never fails for a rival.
+**Fix.** It serves the first blob whose commitment by Celestia's rules it is, or else the first whose SHA-256 it is, or else the one data that all claimants have. If theirs differ, it fails, and names `blob.GetAll`.
 Celestia's library was not available, so Barge computes that commitment itself. It matches one known value, for a blob of one share. For longer blobs and for signers it was checked only against a second model-written computation, and not against Celestia's programs.
 
-**What is left.** Data of 65 or 91 bytes gets no credit for its SHA-256, since a Merkle root is the SHA-256 of such bytes. So if the computation is wrong for some blob, the first one wins as before, and bug 7460 cannot come back. A writer that sends no commitment for a blob of those sizes is still exposed. That rule can go once longer blobs have been checked against Celestia's programs.
-So is a writer that makes up its commitment, which nothing tells from a rival.
+Data of 65 or 91 bytes gets no credit for its SHA-256, since a Merkle root is the SHA-256 of such bytes. So even if the computation is wrong for some blob, no rival's data is served.
 
-**Cost.** `blob.Get` hashes the blob twice, and reads its frame twice. It now stops at a true blob, where it used to read the whole block.
+**A fix that was not enough.** Serving the first of the unproved claimants never failed, but gave a rival's data under a made-up commitment.
+
+**Cost.** A writer of the namespace can block `blob.Get` of a commitment that proves nothing. `blob.Get` hashes the blob twice, and reads its frame twice. It now stops at a true blob, where it used to read the whole block.

@@ -113,7 +113,7 @@ func (r *rollup) dial(p *devnet.Process, query string) provider {
 }
 
 func (r *rollup) scoped(p *devnet.Process) provider {
-	return r.dial(p, fmt.Sprintf("?scope=%#x&notes=disputes", r.validator.try("scope")))
+	return r.dial(p, fmt.Sprintf("?scope=none,%#x&notes=disputes", r.validator.try("scope")))
 }
 
 // hosts returns a node and a proxy.
@@ -361,7 +361,7 @@ func TestABatchPosterCannotMakeADisputeThatNobodyCanSettle(t *testing.T) {
 		certificate []byte
 	}{
 		"a false, old pointer":  {host, pointer},
-		"another first batch":   {r.dial(r.node, fmt.Sprintf("?scope=%#x", otherBatch)), pointer},
+		"another first batch":   {r.dial(r.node, fmt.Sprintf("?scope=none,%#x", otherBatch)), pointer},
 		"a URL with no scope":   {plain, foreign},
 		"another chain's scope": {r.dial(r.node, "?scope="+chain.Hash{7: 1}.String()), foreign},
 	} {

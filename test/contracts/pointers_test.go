@@ -40,7 +40,7 @@ func TestARollupKeepsItsHistoryWhenItMovesToANewContract(t *testing.T) {
 	r.deploy()
 	earlier, declared := r.validator.try("scope"), unhex(r.barge("contract", "proof", chain.Sum([]byte(nitro.Declaration)).String()))
 	next := deploy(t, r.verifier.evm, "BargeNitroValidator", r.verifier.address, string(r.namespace), uint64(firstBatch+1), declared, earlier)
-	host := r.dial(r.node, fmt.Sprintf("?scope=%#x,%#x", earlier, next.try("scope")))
+	host := r.dial(r.node, fmt.Sprintf("?scope=none,%#x,%#x", earlier, next.try("scope")))
 	for number, want := range map[uint64]string{firstBatch - 1: "batch", firstBatch: "", firstBatch + 1: ""} {
 		if got, err := host.recover(number, pointer); err != nil || string(got) != want {
 			t.Errorf("as batch %d, a pointer gives %q: %v", number, got, err)

@@ -13,7 +13,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -272,28 +271,53 @@ func TestANodeThatLagsCallsNoConfirmedHeightFuture(t *testing.T) {
 	})
 }
 
-// getAmong has two writers give one commitment to blobs of one block, and reads by that.
-func getAmong(t *testing.T, node *apitest.Node, commitment chain.Hash, first, second celestiaBlob) []byte {
+// askAmong has two writers give one commitment to blobs of one block, and reads by that.
+func askAmong(t *testing.T, node *apitest.Node, commitment chain.Hash, first, second celestiaBlob) (celestiaBlob, error) {
 	first.Commitment, second.Commitment = commitment[:], commitment[:]
 	go submit(node, first)
 	time.Sleep(time.Millisecond)
 	height := must(submit(node, second))
 	wantBlobs(t, node, height, []byte{1}, first, second)
-	got, err := celestia[celestiaBlob](node, "blob.Get", height, first.Namespace, first.Commitment)
+	return celestia[celestiaBlob](node, "blob.Get", height, first.Namespace, first.Commitment)
+}
+
+func getAmong(t *testing.T, node *apitest.Node, commitment chain.Hash, first, second celestiaBlob) []byte {
+	got, err := askAmong(t, node, commitment, first, second)
 	if err != nil {
 		t.Error(err)
 	}
 	return got.Data
 }
 
+func wantDispute(t *testing.T, node *apitest.Node, commitment chain.Hash, first, second celestiaBlob) {
+	if got, err := askAmong(t, node, commitment, first, second); !strings.Contains(fmt.Sprint(err), "none bears it out") {
+		t.Errorf("it gives %d bytes: %v", len(got.Data), err)
+	}
+}
+
 // Celestia's commitment is a Merkle root, so anybody can find other data whose SHA-256 it is.
 func TestNoLaterBlobChangesWhatACommitmentMeans(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node, mine, later := n.Add(), celestiaBlobOf(1, 10), celestiaBlobOf(1, 91)
-		for _, commitment := range []chain.Hash{{1}, chain.Sum(later.Data)} {
-			if got := getAmong(t, node, commitment, mine, later); !reflect.DeepEqual(got, mine.Data) {
-				t.Errorf("it gives %d other bytes", len(got))
-			}
+		wantDispute(t, node, chain.Hash{1}, mine, later)
+		wantDispute(t, node, chain.Sum(later.Data), mine, later)
+
+		share := append(slices.Concat(mine.Namespace, []byte{1, 0, 0, 0, 10}, mine.Data), make([]byte, 468)...)
+		leaf := chain.Sum(slices.Concat([]byte{0}, mine.Namespace, share))
+		later.Data = slices.Concat([]byte{0}, mine.Namespace, mine.Namespace, leaf[:])
+		if got := getAmong(t, node, chain.Sum(later.Data), mine, later); !reflect.DeepEqual(got, mine.Data) {
+			t.Errorf("it gives %d other bytes", len(got))
+		}
+	})
+}
+
+func TestBlobsWithEqualDataShareAMadeUpCommitment(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, b := n.Add(), celestiaBlobOf(1, 10)
+		b.Commitment = unknown[:]
+		got, err := celestia[celestiaBlob](node, "blob.Get", must(submit(node, b, b)), b.Namespace, b.Commitment)
+		if err != nil || !reflect.DeepEqual(got.Data, b.Data) {
+			t.Errorf("it gives %d other bytes: %v", len(got.Data), err)
 		}
 	})
 }
@@ -335,11 +359,8 @@ func TestGetFindsTheTrueBlobAmongThoseOfOneSubmit(t *testing.T) {
 }
 
 func TestAnotherWritersBlobIsNotServedUnderTheSHA256OfAMerkleNodesSize(t *testing.T) {
-	bug := known.Open(t, 7263, "other bytes")
 	run(t, func(t *testing.T, n *apitest.Network) {
 		mine, earlier := celestiaBlobOf(1, 65), celestiaBlobOf(1, 20)
-		if got := getAmong(t, n.Add(), chain.Sum(mine.Data), earlier, mine); !reflect.DeepEqual(got, mine.Data) {
-			bug.Errorf("it gives %d other bytes", len(got))
-		}
+		wantDispute(t, n.Add(), chain.Sum(mine.Data), earlier, mine)
 	})
 }

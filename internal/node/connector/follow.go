@@ -10,22 +10,22 @@ import (
 	"github.com/barge-chain/barge/internal/node/reply"
 )
 
-// Put commits a frame, and returns its pointer.
-func (h *Host) Put(w http.ResponseWriter, r *http.Request, u Upload) ([]byte, error) {
+// Put commits a frame, and returns its pointer and its block.
+func (h *Host) Put(w http.ResponseWriter, r *http.Request, u Upload) ([]byte, Block, error) {
 	posted, err := h.Commit(w, r, u)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	ns := chain.Namespace(r.PathValue("namespace"))
 	block, _, err := h.Committed(r.Context(), ns, posted)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	hash := block.Header().Hash()
 	return pointer{
 		payload: posted.FirstPiece != chain.Hash{}, scope: scopeOf(h.Genesis, ns), block: [8]byte(hash[:]),
 		firstPiece: posted.FirstPiece, height: posted.Height, commitment: posted.Commitment,
-	}.bytes(), nil
+	}.bytes(), block, nil
 }
 
 // Committed returns the block of a frame that has just been posted, and the receipt of its blob or its manifest.

@@ -38,7 +38,7 @@ func (s server) put(w http.ResponseWriter, r *http.Request) (err error) {
 			return err
 		}
 	}
-	pointer, err := s.Put(w, r, wholeBody)
+	pointer, _, err := s.Put(w, r, wholeBody)
 	if err == nil {
 		return reply.Bytes(w, reply.TypeBytes, pointer)
 	}

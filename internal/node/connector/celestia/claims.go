@@ -12,6 +12,7 @@ type standing int
 const (
 	absent standing = iota
 	unproved
+	disputed // Several are unproved, and their data differ.
 	bySHA256
 	byCelestia
 )
@@ -22,6 +23,7 @@ type claimants struct {
 
 	best         standing
 	seen, chosen int // how many there are so far, and which of those it is, from 1 on
+	chosenSum    []byte
 
 	size     int // of the one that is open
 	plain    hash.Hash
@@ -46,15 +48,17 @@ func (c *claimants) Write(data []byte) (int, error) {
 }
 
 func (c *claimants) close() {
-	s := unproved
+	s, plain := unproved, c.plain.Sum(nil)
 	switch sum := c.celestia.sum(); {
 	case bytes.Equal(sum[:], c.commitment):
 		s = byCelestia
-	case c.size == topLeafSize, c.size == topNodeSize: // Anybody can compute such data from another's blob and its Merkle root.
-	case bytes.Equal(c.plain.Sum(nil), c.commitment):
+	// Anybody can compute data of those sizes from another's blob and its Merkle root.
+	case bytes.Equal(plain, c.commitment) && c.size != topLeafSize && c.size != topNodeSize:
 		s = bySHA256
+	case c.best == unproved && !bytes.Equal(plain, c.chosenSum):
+		s = disputed
 	}
 	if s > c.best {
-		c.best, c.chosen = s, c.seen
+		c.best, c.chosen, c.chosenSum = s, c.seen, plain
 	}
 }

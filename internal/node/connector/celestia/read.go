@@ -223,6 +223,8 @@ func (e *exchange) get(call connector.RPCCall) error {
 	}
 	if c.best == absent {
 		return errNoSuchBlob
+	} else if c.best == disputed {
+		return reply.Refuse(client.ErrInvalid, "Blobs with different data claim that commitment, and none bears it out. Read them with blob.GetAll.")
 	}
 	out := &blobWriter{Stream: e.Stream(), wants: func(l label) bool {
 		if !c.claims(l) {

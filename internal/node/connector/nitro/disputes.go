@@ -102,6 +102,10 @@ func (e *exchange) follow(call connector.RPCCall, encoded []byte) (connector.Fra
 			return connector.Frame{}, err
 		}
 		s, isScoped := e.scopes.of(number)
+		if !isScoped && !e.isBare {
+			return connector.Frame{}, reply.Refuse(client.ErrInvalid, "Batch %d is from before the URL's first scope. Put the scopes of the rollup's earlier contracts "+
+				"before that, the oldest first. If it began without a contract, begin the list with none, as in ?scope=none,0x….", number)
+		}
 		isOld, firstHeight = !isScoped && connector.IsPointer(encoded), s.firstHeight
 	}
 	if isOld {
@@ -164,10 +168,10 @@ func (e *exchange) storeAttested(u connector.Upload) ([]byte, error) {
 	return c.bytes(), nil
 }
 
-var errNeedsScope = reply.Refuse(client.ErrInvalid, "This namespace is declared for a BargeNitroValidator, which may skip the blocks that follow a rollback. "+
+var errNeedsScope = reply.Refuse(client.ErrInvalid, "This chain has been rolled back, so it cannot tell which blocks a rollup's BargeNitroValidator would skip. "+
 	"Add its scope() to the URL, as ?scope=. If the rollup has no such contract, add ?scope=none.")
 
-// lacksScope reports whether the URL leaves it open which contract a declared namespace has.
+// lacksScope reports whether the URL leaves it open which contract the rollup has.
 func (e *exchange) lacksScope() bool { return e.scopes == nil && !e.isBare }
 
 // admit returns the lowest height that every contract of the rollup takes. It fails unless the chain's next block is that high.

@@ -61,7 +61,7 @@ type exchange struct {
 	namespace chain.Namespace
 	scopes    scopes          // nil if the URL has none
 	provers   scopes          // those whose contract may be the one in the rollup's prover
-	isBare    bool            // the URL says that the rollup has no contract
+	isBare    bool            // the URL says that the rollup began with no contract
 	notes     chain.Namespace // in which a false certificate is dated
 	isStore   bool
 }
@@ -72,10 +72,12 @@ func (e *exchange) parseScope(query url.Values) (err error) {
 	} else if len(slices.Compact(query["scope"])) > 1 { // Release 1.0.0 would go by the first alone.
 		return reply.Refuse(client.ErrInvalid, "Give several scopes as one parameter, with commas between them.")
 	}
-	if e.isBare = query.Get("scope") == "none"; e.isBare {
-		return nil
-	}
 	texts := strings.Split(query.Get("scope"), ",")
+	if e.isBare = texts[0] == "none"; e.isBare {
+		if texts = texts[1:]; len(texts) == 0 {
+			return nil
+		}
+	}
 	if e.scopes, err = parseScopes(e.Host.Genesis, e.namespace, texts); err != nil {
 		return err
 	}
@@ -168,9 +170,13 @@ func (e *exchange) store(u connector.Upload) ([]byte, error) {
 	if isDeclared {
 		return e.storeAttested(u)
 	}
-	pointer, err := e.Host.Put(e.W, e.R, u)
+	pointer, block, err := e.Host.Put(e.W, e.R, u)
 	if err != nil {
 		return nil, err
+	}
+	// An order may have given the declaration up. The orders at hand cover a repeat, whose block may be from before them.
+	if era, _ := block.Era(); e.lacksScope() && (era > 0 || len(e.Host.Genesis.Orders()) > 0) {
+		return nil, errNeedsScope
 	}
 	if isDeclared, err = settle(); isDeclared {
 		return nil, reply.Refuse(client.ErrUnavailable, "The namespace %s takes attested certificates. Store the batch again, and add the contract's scope to the URL.", e.namespace)
