@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/node/attest"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/attestdir"
@@ -32,10 +33,11 @@ func verifyCommand() *cobra.Command {
 		GroupID: groupRun,
 		Short:   "Check a stopped node's whole disk",
 		Long: `Verify checks every header against its parent, every certificate against the
-genesis, every blob against its commitment, the charters, the attestations and a
-validator's signing log. It changes nothing, and exits with 1 if it finds damage
-or cannot read something. It says which of the two, and what to do. It exits with
-5 if it finds no damage, but the home lacks the charters to check some certificates.`,
+genesis, every blob against its commitment, the charters, the attestations, the
+revocations and a validator's signing log. It changes nothing, and exits with 1 if
+it finds damage or cannot read something. It says which of the two, and what to do.
+It exits with 5 if it finds no damage, but the home lacks something that the node
+must first fetch: charters, attestations, or the newer copy of the signing log.`,
 		Example: "  barge verify --home devnet/v000\n  barge verify --home devnet/v000 --json | jq .damage",
 		Args:    cobra.NoArgs,
 		RunE: onStoppedNode(&dir, func(cmd *cobra.Command, h *home.Home) error {
@@ -65,19 +67,21 @@ type diskReport struct {
 	Blocks     uint64   `json:"blocks"` // with certificate and blobs
 	Damaged    int      `json:"damaged"`
 	Damage     []string `json:"damage,omitempty"`
-	Unreadable int      `json:"unreadable"`          // blocks that the disk would not give, which may be sound
-	Unchecked  int      `json:"unchecked,omitempty"` // blocks that are sound, but for certificates whose charter the home lacks
-	SigningLog string   `json:"signing_log"`         // sound, absent, unused, damaged or unreadable
+	Unreadable int      `json:"unreadable"`           // blocks that the disk would not give, which may be sound
+	Unchecked  int      `json:"unchecked,omitempty"`  // blocks that are sound, but for certificates whose charter the home lacks
+	Unattested uint64   `json:"unattested,omitempty"` // blocks whose attestation is missing, apart from the newest
+	SigningLog string   `json:"signing_log"`          // sound, absent, unused, uneven, damaged or unreadable
 	Error      string   `json:"error,omitempty"`
+
+	bounds store.Bounds
 }
 
 func verifyDisk(out io.Writer, h *home.Home, asJSON bool) error {
 	var r diskReport
 	errStore := r.checkStore(h)
-	err := errors.Join(errStore, r.checkLog(h), checkCharters(h), checkAttestations(h))
-	if err == nil && r.Unchecked > 0 {
-		err = exitError{exitTryAgain, fmt.Errorf("all headers and blobs are sound, but the certificates of %d blocks cannot be checked, since this home lacks their charter: "+
-			"start the node, which fetches it, or says that an order has given those blocks up", r.Unchecked)}
+	err := errors.Join(errStore, r.checkLog(h), checkCharters(h), r.checkAttestations(h), checkRevocations(h))
+	if lacks := r.lacks(); err == nil && lacks != nil {
+		err = exitError{exitTryAgain, lacks}
 	}
 	if r.Sound = err == nil; !r.Sound {
 		r.Error = err.Error()
@@ -97,6 +101,21 @@ func verifyDisk(out io.Writer, h *home.Home, asJSON bool) error {
 	return err
 }
 
+// lacks says what is missing that is no damage, since a node which has yet to fetch it looks the same.
+func (r *diskReport) lacks() (err error) {
+	if r.Unchecked > 0 {
+		err = fmt.Errorf("all headers and blobs are sound, but the certificates of %d blocks cannot be checked, since this home lacks their charter: "+
+			"start the node, which fetches it, or says that an order has given those blocks up", r.Unchecked)
+	}
+	if r.Unattested > 0 {
+		err = errors.Join(err, fmt.Errorf("%d blocks lack their attestation: start the node, and it fetches those that its peers have", r.Unattested))
+	}
+	if r.SigningLog == "uneven" {
+		err = errors.Join(err, errors.New("one copy of the signing log is cut short or older: leave both in place and start the node, which goes on from the newer"))
+	}
+	return err
+}
+
 func (r *diskReport) checkStore(h *home.Home) error {
 	if _, err := os.Stat(h.Dir.Store()); errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -107,6 +126,7 @@ func (r *diskReport) checkStore(h *home.Home) error {
 	_ = bar.RenderBlank()
 	err := store.Verify(vfs.Default, h.Dir.Store(), h.Genesis, func(height uint64, bounds store.Bounds, damage error) {
 		if height == 1 {
+			r.bounds = bounds
 			r.Headers, r.Blocks = bounds.Tip.Height, bounds.Tip.Height+1-max(bounds.Kept, bounds.Older.High+1)
 			bar.Describe("blocks")
 			bar.ChangeMax64(int64(bounds.Tip.Height))
@@ -145,6 +165,7 @@ func (r *diskReport) checkLog(h *home.Home) error {
 		return nil
 	}
 	r.SigningLog = "absent"
+	var copies [][][]byte
 	for _, path := range h.SigningLogs() {
 		// The format comes first, as at a start, since a log of another release is refused even if it is damaged.
 		frames, err := wal.Read(vfs.Default, path)
@@ -158,18 +179,29 @@ func (r *diskReport) checkLog(h *home.Home) error {
 			r.SigningLog = "unreadable"
 			return err
 		default:
-			r.SigningLog = "sound"
+			r.SigningLog, copies = "sound", append(copies, frames)
 		}
+	}
+	if len(copies) == 2 && !wal.DifferByOneWrite(copies[0], copies[1]) {
+		r.SigningLog = "uneven"
 	}
 	return nil
 }
 
-func checkAttestations(h *home.Home) error {
+func (r *diskReport) checkAttestations(h *home.Home) error {
 	paths, err := attestdir.Damaged(vfs.Default, h.Dir.Attestations())
 	if err != nil {
 		return fmt.Errorf("the attestations cannot be read: %w", diskerr.Explain(err))
 	} else if len(paths) > 0 {
 		return fmt.Errorf("attestations are damaged in %d files, such as %s: start the node, and it fetches those that its peers have", len(paths), paths[0])
+	}
+	r.Unattested = attest.CountLacking(h.Genesis, attestdir.NewSlots(vfs.Default, h.Dir.Attestations()), r.bounds)
+	return nil
+}
+
+func checkRevocations(h *home.Home) error {
+	if _, err := h.Revocations(); err != nil {
+		return fmt.Errorf("revocations are damaged or unreadable: %w: move that file aside, and the node learns them again from the chain and its peers", err)
 	}
 	return nil
 }

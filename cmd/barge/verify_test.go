@@ -12,7 +12,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/storage/attestdir"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
@@ -56,7 +55,7 @@ func TestVerifyFindsDamagedAttestations(t *testing.T) {
 }
 
 func TestVerifyFindsADamagedCopyOfALinkOrAHandoverUntilItIsMended(t *testing.T) {
-	for _, name := range []string{"1.link", "1.handover"} {
+	for _, name := range []string{"1.link", "1.handover", "expiry", "beginning", "notes"} {
 		n := chaintest.New(2, chaintest.WithBLSKeys)
 		h := &home.Home{Dir: home.Dir(t.TempDir()), Genesis: n.Genesis, Key: n.Keys[0]}
 		if err := store.Shorten(vfs.Default, h.Dir.Store(), h.Genesis, store.Options{}); err != nil { // It makes an empty one.
@@ -80,12 +79,53 @@ func TestVerifyFindsADamagedCopyOfALinkOrAHandoverUntilItIsMended(t *testing.T) 
 }
 
 func TestVerifyFindsDamagedRevocations(t *testing.T) {
-	bug, n := known.Open(t, 7644, "it passes"), chaintest.New(1)
+	n := chaintest.New(1)
 	h := &home.Home{Dir: home.Dir(t.TempDir()), Genesis: n.Genesis, Key: n.Keys[0]}
 	if err := errors.Join(os.MkdirAll(h.StateDir(), 0o700), os.WriteFile(filepath.Join(h.StateDir(), home.RevokedFile), []byte("rot"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	if verifyDisk(io.Discard, h, false) == nil {
-		bug.Error("it passes a file that the node cannot read")
+		t.Error("it passes a file that the node cannot read")
 	}
+}
+
+func wantExit5(t *testing.T, h *home.Home, words string) {
+	t.Helper()
+	if exit, _ := errors.AsType[exitError](verifyDisk(io.Discard, h, false)); exit.code != exitTryAgain || !strings.Contains(exit.Error(), words) {
+		t.Errorf("it ends with %#v", exit)
+	}
+}
+
+func TestAnOldFileThatIsCutInHalfIsFound(t *testing.T) {
+	n := chaintest.New(1, chaintest.WithBLSKeys)
+	h := &home.Home{Dir: home.Dir(t.TempDir()), Genesis: n.Genesis, Key: n.Keys[0]}
+	s, err := store.Open(vfs.Default, h.Dir.Store(), n.Genesis, store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	blocks := []chain.Block{n.Block(n.Anchor(), "a")}
+	for len(blocks) < 600 {
+		blocks = append(blocks, n.Block(blocks[len(blocks)-1].Header().Anchor(), "a"))
+	}
+	if err := errors.Join(s.Commit(blocks...), s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	slots := attestdir.NewSlots(vfs.Default, h.Dir.Attestations())
+	for height := uint64(1); height <= 500; height++ { // The last hundred have none yet.
+		_ = slots.Put(attestdir.Entry{Attestation: chain.Attestation{Height: height, Signers: chain.Set{1}}})
+	}
+	path := filepath.Join(h.Dir.Attestations(), "000000000000.att")
+	errFlush := slots.Flush()
+	info, err := os.Stat(path)
+	if err := errors.Join(errFlush, err, verifyDisk(io.Discard, h, false)); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Truncate(path, info.Size()/2+77); err != nil {
+		t.Fatal(err)
+	}
+	wantExit5(t, h, "128 blocks lack their attestation")
+	if err := os.Remove(path); err != nil {
+		t.Fatal(err)
+	}
+	wantExit5(t, h, "255 blocks lack their attestation")
 }

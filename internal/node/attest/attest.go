@@ -18,6 +18,7 @@
 //	sweep.go    the pages
 //	keeper.go   what a node verifies that keeps blocks past the window
 //	twins.go    the pages that only another keeper may have
+//	lacking.go  what a stopped node's disk lacks
 //	service.go  the goroutine, and what the API may ask of it
 //	signer.go   who has the key
 package attest

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
@@ -111,11 +110,5 @@ func cutWithinASlot(t *testing.T, size int) []string {
 func TestWhatAFullDiskHasCutShortIsNoDamage(t *testing.T) {
 	if paths := cutWithinASlot(t, 10*sectorBytes); len(paths) > 0 {
 		t.Errorf("it finds %v", paths)
-	}
-}
-
-func TestAnOldFileThatIsCutInHalfIsFound(t *testing.T) {
-	if bug := known.Open(t, 7644, "it passes"); len(cutWithinASlot(t, slotsPerFile*slotSize/2+77)) == 0 {
-		bug.Error("it passes a file that has lost half of its slots")
 	}
 }

@@ -167,13 +167,16 @@ func (d *Dir) Notes() []*chain.Change { return d.notes }
 
 // KeepNotes durably replaces them.
 func (d *Dir) KeepNotes(notes []*chain.Change) error {
-	var data []byte
+	d.notes = notes
+	return d.write(notesFile, encodeNotes(notes))
+}
+
+func encodeNotes(notes []*chain.Change) (data []byte) {
 	for _, note := range notes {
 		encoded := note.Append(nil)
 		data = append(binary.BigEndian.AppendUint32(data, uint32(len(encoded))), encoded...)
 	}
-	d.notes = notes
-	return d.write(notesFile, data)
+	return data
 }
 
 // writing lets one file be written at a time. A store's rebuild has a Dir of its own beside the replica's, and both use the same temporary names.

@@ -2,6 +2,7 @@ package charterdir
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -39,11 +40,12 @@ func (d *Dir) completeFile(name string) error {
 		return nil
 	}
 	copies, err := d.read(name)
-	if err != nil || areAlike(copies) {
+	if err != nil {
 		return err
-	}
-	if name == notesFile {
+	} else if name == notesFile && !(areAlike(copies) && areWholeNotes(copies[0])) {
 		return d.KeepNotes(distinct(d.notes))
+	} else if areAlike(copies) {
+		return nil
 	}
 	// Only its owner can tell which of two different copies is right.
 	if held := slices.DeleteFunc(copies, func(data []byte) bool { return data == nil }); len(held) > 0 && areAlike(held) {
@@ -51,6 +53,8 @@ func (d *Dir) completeFile(name string) error {
 	}
 	return nil
 }
+
+func areWholeNotes(data []byte) bool { return bytes.Equal(data, encodeNotes(decodeNotes(data))) }
 
 func distinct(notes []*chain.Change) (each []*chain.Change) {
 	for _, note := range notes {
@@ -61,7 +65,7 @@ func distinct(notes []*chain.Change) (each []*chain.Change) {
 	return each
 }
 
-// Damaged returns the copies of links and orders in some folders that are there, and prove nothing. [Dir.Complete] writes them again.
+// Damaged returns the copies of links, orders, commits and notes in some folders that are there, and prove nothing. [Dir.Complete] writes them again.
 func Damaged(fs vfs.FS, g *chain.Genesis, folders ...string) (paths []string, _ error) {
 	check := func(name string, isSound func([]byte) bool) error {
 		copies, err := (&Dir{fs: fs, folders: folders}).read(name)
@@ -91,5 +95,15 @@ func Damaged(fs vfs.FS, g *chain.Genesis, folders ...string) (paths []string, _ 
 			err = check(orderFile(o), func(data []byte) bool { return bytes.Equal(data, o.Append(nil)) })
 		}
 	}
+	for _, file := range commitFiles {
+		err = cmp.Or(err, check(file.name, func(data []byte) bool {
+			proof, err := chain.DecodeBriefProof(data)
+			if err == nil {
+				_, err = g.Copy().CertifyOnItsBranch(proof)
+			}
+			return err == nil || errors.Is(err, chain.ErrUnknownCharter)
+		}))
+	}
+	err = cmp.Or(err, check(notesFile, areWholeNotes))
 	return paths, err
 }

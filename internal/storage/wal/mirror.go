@@ -85,6 +85,17 @@ func OpenMirror(c MirrorConfig) (_ *Mirror, frames [][]byte, err error) {
 	return m, chosen.Frames, err
 }
 
+// DifferByOneWrite reports whether two copies' frames are equal, but for the last write, which a crash may leave in only one.
+func DifferByOneWrite(a, b [][]byte) bool {
+	if len(a) > len(b) {
+		a, b = b, a
+	}
+	if slices.EqualFunc(a, b[:len(a)], slices.Equal) {
+		return len(b)-len(a) <= 1
+	}
+	return len(a) == 1 // It has been rewritten.
+}
+
 // readMarks returns the furthest note of any mark, and the digests that prove the log. A mark that another has overtaken proves none.
 func (c MirrorConfig) readMarks() (marked []digest, note []byte, err error) {
 	if marked, note, err = c.Mark.read(); err != nil {
