@@ -433,3 +433,7 @@ Bug 8000 ends signing for local callers outside test networks. `TestALoopbackNod
 | The test of `--others-stopped` | Deleted with the flag | |
 
 A full outbox no longer ends a session (bug 8300), so the tests that watched for that end now watch the bytes. `TestOutboxesGrowWithTheBlock` has the same counts, and stops at the first block that is left out. `TestSlowReadersGiveWayToAPeerThatHoldsMoreForAMoment`, `TestANewSessionDoesNotClearAKeysUsage` and `TestNoValidatorGivesWayForBytesThatFollowersHold` demand that the same peer gives way, by the frames that it keeps, and also that no session ends. `TestAFrozenPeerTakesBoundedRoomAndDelaysNobody` still demands that a peer which reads nothing is dropped, now by the write timeout, and adds the bound on its bytes. The simulator's `TestAPeerThatIsNotReadBacksUpAndKeepsItsSession` demands that bound in place of the session's end.
+
+`TestNoLaterBlobChangesWhatACommitmentMeans` demanded the first claimant's data under a commitment that proves nothing, which is bug 7263. It now demands a refusal there, and the true blob under Celestia's own commitment against the same later rival.
+
+`TestAnOldFileThatIsCutInHalfIsFound` moved to `barge verify`, which knows the store's heights, and demands exit code 5 for the torn file and for a missing one. The tests that read a pointer from before a Nitro contract's first batch begin their scopes with `none` (bug 7682). The runbook's tests accept exit code 5 from `barge verify` if it names missing attestations, which a made-up history lacks. So does the black box, whose nodes may be stopped while they copy them.

@@ -55,10 +55,14 @@ func followRunbook(t *testing.T, n *harness.Network, p *devnet.Process, heading,
 		switch line {
 		case "sudo systemctl stop barge\n":
 			n.Must(p.Stop())
-		case "sudo systemctl start barge\n", "sudo systemctl enable --now barge\n":
+		case "sudo systemctl start barge\n", "(copied=$?; sudo systemctl start barge && exit $copied)\n", "sudo systemctl enable --now barge\n":
 			n.Start(p)
 		default:
-			if out, err := runStep(t, p, line, backups); (err != nil) != refuses(line) || refuses(lastLine(out)) != refuses(line) {
+			out, err := runStep(t, p, line, backups)
+			if exit, _ := errors.AsType[*exec.ExitError](err); exit != nil && exit.ExitCode() == 5 && strings.Contains(lastLine(out), "lack their attestation") {
+				continue // A made-up history has none, and the runbook expects that code.
+			}
+			if (err != nil) != refuses(line) || refuses(lastLine(out)) != refuses(line) {
 				t.Fatalf("%s%v\n%s", line, err, out)
 			}
 		}

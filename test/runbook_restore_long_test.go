@@ -163,3 +163,31 @@ func TestTheRunbookRestoresABackupWithoutProofs(t *testing.T) {
 		expectStep(t, p, line, backups, "")
 	}
 }
+
+// Cron runs the lines as one script, and sees only its exit code.
+func TestTheRunbooksBackupFailsIfItCopiesNothingAndStillStartsTheNode(t *testing.T) {
+	t.Parallel()
+	_, p, backups, steps := lostNode(t)
+	expectStep(t, p, steps[1], backups, "")
+	script := "set +e; systemctl() { echo did $1; }\n" + codeUnder(t, "docs/runbook.md", "Backups")[1]
+	for to, works := range map[string]bool{backups: true, filepath.Join(backups, "not", "mounted"): false} {
+		if out, err := runStep(t, p, script, to); (err == nil) != works || lastLine(out) != "did start" {
+			t.Errorf("a backup to %s ends with %v:\n%s", to, err, out)
+		}
+	}
+}
+
+func TestTheRunbooksUpgradeWaitsForANodeAtAnyAddress(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(1, 1))
+	wait := strings.TrimSpace(stepsUnder(t, "Rolling upgrade")[1])
+	if out, err := runStep(t, n.Validators[0], wait+" --timeout 300ms", ""); err == nil {
+		t.Errorf("it ends for a node that is down: %s", out)
+	}
+	n.Must(n.All.Start())
+	for _, p := range n.All {
+		if out, err := runStep(t, p, wait, ""); err != nil || !strings.Contains(string(out), p.Name) || n.Status(p).Voting != (p == n.Validators[0]) {
+			t.Errorf("for %s it ends with %v: %s", p.Name, err, out)
+		}
+	}
+}

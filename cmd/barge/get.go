@@ -151,7 +151,7 @@ func (f *getFlags) printBytes(cmd *cobra.Command, withReceipt any, data []byte) 
 	case f.output != "":
 		err = writeOutput(f.output, data)
 	default:
-		_, err = cmd.OutOrStdout().Write(data)
+		_, err = stdout(cmd).Write(data)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,14 +20,16 @@ func init() { register(statusCommand) }
 
 func statusCommand() *cobra.Command {
 	var flags clientFlags
+	var waits bool
 	cmd := &cobra.Command{
 		Use:     "status",
 		GroupID: groupClient,
 		Short:   "Show what nodes say about themselves",
-		Long:    "Status asks each node once. It exits with 0 if all are live, and otherwise with 5.",
+		Long: `Status asks each node once. It exits with 0 if all are live, and otherwise with 5.
+With --wait it asks until all are live and each validator votes, or until --timeout.`,
 		Example: `  barge status
   barge status --node f000
-  barge status --home alice
+  barge status --home alice --wait
   barge status --node http://10.0.0.1:7001,http://10.0.0.2:7001
   barge status --json | jq .height`,
 		Args: cobra.NoArgs,
@@ -35,6 +38,10 @@ func statusCommand() *cobra.Command {
 				return err
 			}
 			statuses, failures := askEach(cmd.Context(), &flags, client.Node.Status)
+			for end := time.Now().Add(flags.timeout); waits && !areReady(statuses) && cmd.Context().Err() == nil && (flags.timeout == 0 || time.Now().Before(end)); {
+				time.Sleep(askAgainAfter)
+				statuses, failures = askEach(cmd.Context(), &flags, client.Node.Status)
+			}
 			for i, s := range statuses {
 				if failures[i] != nil {
 					failures[i] = fmt.Errorf("no status; %s: %w", checkTheNode, failures[i])
@@ -45,6 +52,8 @@ func statusCommand() *cobra.Command {
 				}
 				if s.State != client.Live {
 					failures[i] = fmt.Errorf("%s is %s", s.Name, s.State)
+				} else if waits && !isReady(s) {
+					failures[i] = fmt.Errorf("%s does not vote", s.Name)
 				}
 			}
 			if err := errors.Join(failures...); err != nil {
@@ -54,7 +63,19 @@ func statusCommand() *cobra.Command {
 		},
 	}
 	flags.addUnverified(cmd)
+	cmd.Flags().BoolVar(&waits, "wait", false, "ask until all are ready")
+	cmd.Flags().DurationVar(&flags.timeout, "timeout", 10*time.Minute, "with --wait, give up after this long; 0 never does")
 	return cmd
+}
+
+const askAgainAfter = 200 * time.Millisecond
+
+func isReady(s client.Status) bool {
+	return s.State == client.Live && (s.Voting || s.Role != "validator")
+}
+
+func areReady(statuses []client.Status) bool {
+	return !slices.ContainsFunc(statuses, func(s client.Status) bool { return !isReady(s) })
 }
 
 const checkTheNode = "check that the node runs, and that --node ($BARGE_NODE) is its api.listen"

@@ -64,7 +64,9 @@ func printEach[T any](values iter.Seq2[T, error], count int, show func(T) error)
 			return err
 		}
 		count--
-		if err := show(value); err != nil || count == 0 {
+		if err := show(value); errors.Is(err, context.Canceled) {
+			return nil
+		} else if err != nil || count == 0 {
 			return err
 		}
 	}

@@ -856,7 +856,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7421](objects-that-hung-held-up-every-reader-of-a-proxy.md) | Objects that hung held up every reader of a proxy | fixed |
 | [7420](a-receipt-was-slow-with-one-of-two-nodes-dead.md) | A receipt was slow with one of two nodes dead | fixed |
 | [7111](a-liar-passes-off-a-recent-receipt-while-half-of-the-nodes-are-silent.md) | A liar passes off a recent receipt while half of the nodes are silent | fixed |
-| [7263](celestias-get-served-another-writers-blob.md) | Celestia's `blob.Get` served another writer's blob | partly fixed |
+| [7263](celestias-get-served-another-writers-blob.md) | Celestia's `blob.Get` served another writer's blob | fixed |
 | [7340](a-node-that-had-jumped-lacked-a-registry-after-a-rollback.md) | A node that had jumped lacked its tip's registry after a rollback | fixed |
 | [7400](an-empty-last-block-hid-another-volumes-index.md) | An empty last block hid that the index was not that of the volume | fixed |
 | [7401](a-new-index-of-the-same-blobs-passed-for-the-volumes.md) | A new index of the same blobs passed for that of the volume | fixed |
@@ -892,9 +892,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7621](a-celestia-height-outlasts-its-pieces-after-a-raise.md) | A Celestia height outlasts its pieces after a raise of the retention | open |
 | [7624](a-proxy-withheld-the-empty-heights-before-its-first.md) | A proxy withheld the empty heights before its first | fixed |
 | [7625](a-batch-landed-in-a-block-without-an-attestation.md) | A batch landed in a block without an attestation | fixed |
-| [7680](a-rollback-hides-a-contract-from-the-posters-host.md) | A rollback hides a contract from the poster's host | open |
+| [7680](a-rollback-hides-a-contract-from-the-posters-host.md) | A rollback hides a contract from the poster's host | fixed |
 | [7681](a-batch-from-before-a-move-cannot-be-stored-again.md) | A batch from before a move cannot be stored again | open |
-| [7682](a-url-can-lack-a-scope-of-1-0-0.md) | A URL can lack a scope of 1.0.0 | partly fixed |
+| [7682](a-url-can-lack-a-scope-of-1-0-0.md) | A URL can lack a scope of 1.0.0 | fixed |
 | [7683](a-poster-waits-for-a-replaced-contracts-height.md) | A poster waits for a replaced contract's first height | open |
 | [7684](an-old-fork-could-not-be-traced.md) | An old fork could not be traced past an expired charter | fixed |
 | [7685](a-queued-certificate-met-the-next-contract.md) | A queued certificate met the next contract | fixed |
@@ -909,7 +909,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7640](a-leaver-returned-with-a-retired-voting-key.md) | A leaver returned with a voting key that it had retired | fixed |
 | [7645](a-leavers-signer-made-a-key-of-its-own.md) | A leaver's signer made a network key of its own | fixed |
 | [7641](a-signers-validator-had-no-contact-file.md) | A validator that rotated at its signer had no contact file | fixed |
-| [7644](verify-passed-torn-attestations-and-old-registries.md) | Verify passed torn attestations and old registries | partly fixed |
+| [7644](verify-passed-torn-attestations-and-old-registries.md) | Verify passed torn attestations and old registries | fixed |
 | [7648](a-new-archive-copied-the-window-last.md) | A new archive copied the window's attestations last | fixed |
 | [7600](a-power-cut-brought-back-a-corrected-order.md) | A power cut brought back an order that had been corrected | fixed |
 | [7740](an-adoption-damages-an-empty-block-that-was-never-held.md) | An adoption damages an empty block that was never held | partly fixed |
@@ -924,6 +924,10 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7823](an-adoption-missed-a-name-that-it-found-later.md) | An adoption missed a name that it found later | fixed |
 | [7824](verify-failed-for-good-after-a-full-disk.md) | Verify failed for good after a full disk | fixed |
 | [7880](an-order-missed-forked-nodes-under-a-later-charter.md) | An order missed forked nodes under a later charter | fixed |
-| [7763](a-long-rollback-brings-expired-blobs-back.md) | A rollback of more than a window brings expired blobs back | open |
 | [8000](a-current-nginx-lent-strangers-the-key.md) | A current nginx lent strangers the key | fixed |
 | [8300](a-backlog-of-small-posts-halted-the-chain.md) | A backlog of small posts halted the chain | fixed |
+| [7763](a-long-rollback-brings-expired-blobs-back.md) | A rollback of more than a window brings expired blobs back | fixed |
+| [8450](peers-showed-an-ended-session-as-current.md) | `barge peers` showed an ended session's height as current | fixed |
+| [8451](watch-ignored-sigterm.md) | `barge watch` ignored SIGTERM while its output was blocked | fixed |
+| [8452](a-failed-backup-exited-with-0.md) | The runbook's backup exited with 0 when it had copied nothing | fixed |
+| [8453](the-upgrade-loop-never-ended.md) | The runbook's upgrade loop never ended | fixed |

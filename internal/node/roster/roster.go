@@ -172,7 +172,9 @@ func (r *Roster) Review() {
 		if isFirstVerdict := m.state == client.Unknown && m.since == r.began; state != m.state && !(isFirstVerdict && state == client.Down) {
 			m.since = now // One that has never been up counts as down since this node's start.
 		}
-		m.state = state
+		if m.state = state; state == client.Up && m.session == none { // It has run on since its last session, so what that said is stale.
+			m.height, m.version = 0, ""
+		}
 	}
 	r.down = nil
 	for _, m := range r.validators {

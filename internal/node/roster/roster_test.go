@@ -154,3 +154,14 @@ func BenchmarkAmong120(b *testing.B) {
 		})
 	}
 }
+
+func TestAFollowerShowsNoHeightOrVersionOfAnEndedSessionAsCurrent(t *testing.T) {
+	w := newWorld(2)
+	r := w.start(follower("f"), w.validator(0), w.validator(1))
+	say(r, w.validator(1), &wire.Heartbeat{Height: 10})
+	r.Observe(p2p.Event{Kind: p2p.Disconnected, Peer: w.validator(1)})
+	say(r, w.validator(0), &wire.Heartbeat{Height: 31, Absences: wire.Absences{Age: time.Millisecond}})
+	if v := wantStates(t, r, "up up").Validators[1]; v.Height != 0 || v.Version != "" {
+		t.Errorf("it is shown at height %d and version %q", v.Height, v.Version)
+	}
+}
