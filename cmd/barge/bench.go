@@ -29,7 +29,7 @@ type benchFlags struct {
 	plan                                  bench.Plan
 	network, binary, host, startAt, token string
 	traffic                               string
-	public, tls, signed, signers          bool
+	public, tls, signed, signers, tcp     bool
 	strangers                             int
 	attacked                              []string
 	syncers, payloads                     uint
@@ -54,6 +54,7 @@ unless --network names one that is running. On several machines, run it on each
 with its --host and the same other flags, then 'barge bench report'.`,
 		Example: `  barge bench --validators 16 --followers 16 --posts 1000
   barge bench --traffic harbor --wan --validators 16 --followers 10 --signed --burst double
+  barge bench --traffic harbor --tcp --load 7.5 --validators 15 --followers 20 --slow follower-disks
   barge bench --saturate --duration 10m
   barge bench --proposer-fault freeze --posts 1000
   barge bench --public --tls --strangers 64 --restarts 3 --posts 1000
@@ -80,7 +81,7 @@ with its --host and the same other flags, then 'barge bench report'.`,
 		},
 	}
 	f.add(cmd)
-	cmd.AddCommand(benchReportCommand(), benchPoolCommand(), benchCurveCommand(), benchStrangersCommand(), benchFlooderCommand())
+	cmd.AddCommand(benchReportCommand(), benchPoolCommand(), benchCurveCommand(), benchStrangersCommand(), benchFlooderCommand(), benchSuiteCommand())
 	return cmd
 }
 
@@ -107,13 +108,21 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&p.KillValidators, "kill-validators", 0, "kill this many validators at once, for good")
 	flags.IntVar(&p.KillFollowers, "kill-followers", 0, "and this many followers")
 	flags.IntVar(&p.WipeValidators, "wipe-validators", 0, "kill this many validators at once, and start them again without their blocks")
+	flags.IntVar(&p.WipeFollowers, "wipe-followers", 0, "and this many followers")
 	seconds(&p.KillAt, "kill-at", 20*time.Second, "when to kill them")
 	seconds(&p.Rolling, "rolling", 0, "stop and start one node after another, this long apart")
 	flags.StringVar(&p.Replace, "replace-validators", "", "replace so many validators by followers, in one change of the charter for each of these `numbers`, such as 40,120")
 	seconds(&p.Outage, "outage", 0, "freeze a third of the validators for this long, which leaves no quorum")
 	seconds(&p.OutageAt, "outage-at", 10*time.Second, "when the outage begins")
-	flags.StringVar(&p.Cut, "cut", "", "for the outage, freeze nothing but cut these `regions` off from the others, such as us-east,us-west")
+	flags.StringVar(&p.Cut, "cut", "", "for the outage, freeze nothing but cut these `regions` off from the others, such as us-east,us-west, or all \"followers\"")
 	flags.Float64Var(&p.Loss, "loss", 0, "lose this `share` of the packets between regions, each way")
+	flags.Float64Var(&p.LocalLoss, "local-loss", 0, "and this `share` of those within a region")
+	flags.BoolVar(&p.OneWay, "one-way", false, "with --tcp and --cut, lose only what those that are cut off send")
+	flags.StringVar((*string)(&p.Slow.Kind), "slow", "", fmt.Sprint("make some nodes slow, in one of these `ways`: ", bench.SlowKinds))
+	flags.IntVar(&p.Slow.Nodes, "slow-nodes", 0, "how many nodes are slow (default a tenth of their role)")
+	seconds(&p.Slow.At, "slow-at", 0, "when they become slow")
+	seconds(&p.Slow.Fsync, "slow-fsync", 200*time.Millisecond, "how long a slow disk's fsync takes")
+	flags.BoolVar(&f.tcp, "tcp", false, tcpUsage)
 	flags.IntVar(&p.Restarts, "restarts", 0, "after the load, kill and restart a validator this many times, and time its first vote")
 	flags.BoolVar(&f.public, "public", false, "give the nodes the API's default limits, and post with a token")
 	flags.BoolVar(&f.tls, "tls", false, "with --public, serve the API over TLS; it needs Linux")
@@ -142,6 +151,9 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	for _, other := range notWithPayloads {
 		cmd.MarkFlagsMutuallyExclusive("payloads", other)
 	}
+	for _, other := range notWithTCP {
+		cmd.MarkFlagsMutuallyExclusive("tcp", other)
+	}
 	for _, ofOneMachine := range []string{"public", "strangers", "syncers", "restarts"} {
 		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "network")
 		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "host")
@@ -152,6 +164,9 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
 	if err := f.chooseTraffic(cmd.Flags()); err != nil {
 		return err
+	}
+	if f.plan.Slow.Kind == "" && !cmd.Flags().Changed("slow-fsync") {
+		f.plan.Slow.Fsync = 0
 	}
 	seeded := cmd.Flags().Changed("seed")
 	switch {
@@ -202,14 +217,17 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 			}
 			defer release()
 		}
-		if f.binary == "" {
-			network, err = f.create()
+		if f.tcp {
+			network, err = f.createRouted(cmd)
 		} else {
-			network, err = f.createWithBinary(cmd)
+			network, err = f.createNetwork(cmd)
 		}
 	}
 	if err != nil {
 		return err
+	}
+	if f.tcp && !network.Routed() {
+		return usageErrorf("the network in %s was not made with --tcp: choose a new --dir", f.dir)
 	}
 	if f.plan.IsHarbor() {
 		network.Threads = harborThreads
@@ -232,6 +250,10 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := f.plan.Fits(honest); err != nil {
+		return exitError{exitUsage, err}
+	}
+	network.SlowDisks, network.OneThread = f.plan.Handicaps(honest)
 	binary := f.binary
 	if binary == "" {
 		if binary, err = os.Executable(); err != nil {
@@ -247,7 +269,7 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 		defer func() { err = errors.Join(err, stop()) }()
 	}
 	return network.Run(binary, ordinary, func(fleet devnet.Fleet) (err error) {
-		site := bench.Site{Network: honest, Fleet: fleet}
+		site := bench.Site{Network: honest, Fleet: fleet, Router: network.Router()}
 		if f.plan.NeedsLinks() {
 			if site.Links, err = network.Links(f.host); err != nil {
 				return err

@@ -12,10 +12,18 @@ import (
 	"github.com/barge-chain/barge/internal/lab/devnet"
 )
 
+// createNetwork writes the network that the flags describe. The further arguments are for the init of --binary.
+func (f *benchFlags) createNetwork(cmd *cobra.Command, further ...string) (*devnet.Network, error) {
+	if f.binary == "" {
+		return f.create()
+	}
+	return f.createWithBinary(cmd, further)
+}
+
 // createWithBinary has the init of --binary write the network, since another release may refuse this one's homes.
-func (f *benchFlags) createWithBinary(cmd *cobra.Command) (*devnet.Network, error) {
+func (f *benchFlags) createWithBinary(cmd *cobra.Command, further []string) (*devnet.Network, error) {
 	// These are passed even if they were not given, so that a comparison does not depend on either release's defaults.
-	args := []string{"init", "--dir=" + f.dir}
+	args := append([]string{"init", "--dir=" + f.dir}, further...)
 	for _, name := range []string{"base-port", "pace", "max-blobs", "block-interval", "retention", "mbit"} {
 		args = append(args, fmt.Sprintf("--%s=%s", name, cmd.Flags().Lookup(name).Value))
 	}

@@ -22,7 +22,7 @@ const (
 )
 
 var (
-	onlyWithHarbor = []string{"load", "warmup", "burst", "burst-at", "scanners", "scan"}
+	onlyWithHarbor = []string{"load", "warmup", "burst", "burst-at", "scanners", "scan", "largest-payload", "small-factor", "overload"}
 	notWithHarbor  = []string{"rate", "saturate", "posts", "payloads"}
 )
 
@@ -35,6 +35,9 @@ func (f *benchFlags) addHarbor(flags *pflag.FlagSet) {
 	secondsVar(flags, &h.BurstAt, "burst-at", 20*time.Second, "when the first burst begins")
 	flags.IntVar(&h.Scanners, "scanners", 3, "readers that go through the old blocks, with Harbor's traffic")
 	flags.Float64Var(&h.Scan, "scan", 1, "how many times the load they read together")
+	flags.IntVar(&h.LargestPayload, "largest-payload", 0, "Harbor's payloads have up to so many `MiB` (default 16)")
+	flags.Float64Var(&h.SmallFactor, "small-factor", 0, "multiply the rate of Harbor's small posts by this")
+	flags.BoolVar(&h.Overload, "overload", false, "the --load is twice the network's usual one, so judge it by the target H3")
 }
 
 // chooseTraffic refuses the flags of the other traffic, and gives Harbor its defaults.
@@ -50,7 +53,7 @@ func (f *benchFlags) chooseTraffic(flags *pflag.FlagSet) error {
 		setDefault(flags, "max-blobs", &f.MaxBlobs, harborMaxBlobs)
 		setDefault(flags, "block-bytes", &f.BlockBytes, min(harborBlockBytes, f.MaxBlobs*chain.MaxBlobSize))
 		setDefault(flags, "retention", &f.Retention, harborRetention)
-		if f.Proxied || f.hosts != "" {
+		if f.Proxied || f.tcp || f.hosts != "" {
 			setDefault(flags, "mbit", &f.Mbit, harborMbit)
 		}
 		if f.plan.Harbor.Load == 0 {

@@ -13,7 +13,7 @@ import (
 // notWithPayloads lists the flags of the ordinary load, which --payloads replaces.
 var notWithPayloads = []string{
 	"rate", "saturate", "posts", "duration", "flood", "reads", "clients", "proposer-fault", "entry-fault", "kill-validators", "kill-followers",
-	"outage", "loss", "restarts", "strangers", "host", "start-at", "out",
+	"outage", "loss", "local-loss", "slow", "restarts", "strangers", "host", "start-at", "out",
 }
 
 func (f *benchFlags) measurePayloads(cmd *cobra.Command, site bench.Site) error {

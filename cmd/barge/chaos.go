@@ -27,6 +27,7 @@ type chaosFlags struct {
 	chaos.Config
 	devnet.Options
 	dir string
+	tcp bool
 }
 
 func chaosCommand() *cobra.Command {
@@ -69,6 +70,7 @@ For a network on several machines, see 'barge chaos record'.`,
 	flags.DurationVar(&f.Retention, "retention", 45*time.Second, "how long blobs are served; keep it short, so that they expire")
 	flags.StringVar((*string)(&f.Pace), "pace", string(f.Pace), "eager or steady")
 	addLoadFlags(flags, &f.Load)
+	flags.BoolVar(&f.tcp, "tcp", false, tcpUsage)
 	flags.StringVar(&f.dir, "dir", "", "a new `folder` for the network, its logs and the record (default a temporary one, kept on failure)")
 	flags.IntVar(&f.BasePort, "base-port", 0, "first port; each node takes four (default any that are free)")
 	cmd.AddCommand(chaosRecordCommand(), chaosCheckCommand())
@@ -116,7 +118,7 @@ func (f *chaosFlags) run(cmd *cobra.Command) (err error) {
 	if f.Binary, err = os.Executable(); err != nil {
 		return err
 	}
-	if f.Network, err = devnet.Init(f.dir, f.Options); err != nil {
+	if f.Network, err = f.create(); err != nil {
 		return err
 	}
 	path := filepath.Join(f.dir, "record.jsonl.gz")
@@ -136,6 +138,21 @@ func (f *chaosFlags) run(cmd *cobra.Command) (err error) {
 		return errors.Join(err, unreadable)
 	}
 	return errors.Join(err, verdictOn(report, false))
+}
+
+func (f *chaosFlags) create() (*devnet.Network, error) {
+	if !f.tcp {
+		return devnet.Init(f.dir, f.Options)
+	}
+	if err := wan.CanRoute(); err != nil {
+		return nil, fmt.Errorf("--tcp: %w", err)
+	}
+	f.Proxied, f.OpenPosts, f.Hosts = false, true, devnet.RoutedHosts(f.Validators, f.Followers)
+	network, err := devnet.Init(f.dir, f.Options)
+	if err != nil {
+		return nil, err
+	}
+	return network, network.Route(network.Nodes[f.Validators-1].Name) // The witness runs in this process.
 }
 
 func printOutcome(out io.Writer, o chaos.Outcome) {

@@ -70,6 +70,9 @@ func noteIgnoredFlags(cmd *cobra.Command) {
 }
 
 func localNodes(network *devnet.Network, host string) ([]devnet.Node, error) {
+	if network.Routed() && host == "" {
+		return network.Nodes, nil
+	}
 	if host != "" {
 		if nodes := network.On(host); nodes != nil {
 			return nodes, nil

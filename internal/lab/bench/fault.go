@@ -29,14 +29,18 @@ type Fault struct {
 	Node string    `json:"node"`
 }
 
+// victims chooses so many nodes of each role, or all that there are. The followers come from the end of the order in which the sequencers are seated.
+func (p Plan) victims(network *devnet.Network, validators, followers int) []devnet.Node {
+	v, f := p.shuffled(network.Validators()), p.shuffled(network.Followers())
+	return slices.Concat(v[:min(validators, len(v))], f[max(0, len(f)-followers):])
+}
+
 // killForGood has every host choose the same victims, and kill those that are its own.
-// The followers come from the end of the order in which the sequencers are seated.
 func (r *run) killForGood(ctx context.Context) {
 	if !r.plan.kills() || !r.sleepUntil(ctx, r.plan.KillAt) {
 		return
 	}
-	validators, followers := r.shuffled(r.Validators()), r.shuffled(r.Followers())
-	for _, node := range slices.Concat(validators[:r.plan.KillValidators], followers[len(followers)-r.plan.KillFollowers:]) {
+	for _, node := range r.plan.victims(r.Network, r.plan.KillValidators, r.plan.KillFollowers) {
 		if victim := r.Fleet.Get(node.Name); victim != nil {
 			r.load.Go(func() { r.hit(Kill, victim) })
 		}
@@ -54,7 +58,7 @@ func (r *run) causeOutage(ctx context.Context) {
 		r.sleepUntil(ctx, r.plan.Heal())
 		return
 	}
-	order := r.shuffled(r.Validators())
+	order := r.plan.shuffled(r.Validators())
 	for _, node := range order[len(order)-r.third():] {
 		if victim := r.Fleet.Get(node.Name); victim != nil {
 			r.hit(Freeze, victim)
@@ -74,7 +78,7 @@ func (r *run) repeatFault(ctx context.Context) {
 	if kind == "" {
 		return
 	}
-	random := r.commonRandom()
+	random := r.plan.commonRandom()
 	for at := r.plan.FaultEvery / 2; at < r.length; at += r.plan.FaultEvery {
 		// Vary the moment within a block, so that no step of a round is spared.
 		if !r.sleepUntil(ctx, at+Seconds(random.Float64())*r.record.Interval) {

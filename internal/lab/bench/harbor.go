@@ -21,6 +21,11 @@ type Harbor struct {
 	// Scanners is how many readers go through the old blocks. Together they read Scan times the load.
 	Scanners int     `json:"scanners"`
 	Scan     float64 `json:"scan"`
+	// LargestPayload, in MiB, and SmallFactor are those of [traffic.Mix].
+	LargestPayload int     `json:"largest_payload_mib,omitzero"`
+	SmallFactor    float64 `json:"small_factor,omitzero"`
+	// Overload says that the load is twice what the network is meant for, which has limits of its own.
+	Overload bool `json:"overload,omitzero"`
 }
 
 const (
@@ -46,6 +51,10 @@ func (p Plan) validateHarbor() error {
 		return errors.New("--traffic harbor runs for a --duration, at a --load")
 	case h.Warmup < 0 || h.Scanners < 0 || !(h.Scan >= 0):
 		return errors.New("--warmup, --scanners and --scan must not be negative")
+	case h.LargestPayload != 0 && !traffic.ValidLargestPayload(h.LargestPayload<<20):
+		return errors.New("--largest-payload must be from 1 to 16, in MiB")
+	case !(h.SmallFactor >= 0 && h.SmallFactor*h.Load <= maxLoad):
+		return fmt.Errorf("--small-factor must not be negative, and times the --load at most %d", maxLoad)
 	case h.Burst != "" && (p.repeatedFault() != "" || p.kills() || p.Outage > 0):
 		return errors.New("--burst does not go with faults: each has limits of its own")
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
 )
 
 // Refusal is how a node that was cut off answered posts.
@@ -19,12 +20,12 @@ type Refusal struct {
 	Later Seconds `json:"later"`
 }
 
-// lose makes the links between regions lose a share of their packets.
-func (r *run) lose(share float64) {
-	if r.plan.Loss == 0 {
+// lose makes the links between regions, and within them, lose shares of their packets.
+func (r *run) lose(between, within float64) {
+	if !r.plan.HasLoss() {
 		return
 	}
-	if err := r.Links.Lose(share); err != nil {
+	if err := r.Links.Lose(between, within); err != nil {
 		r.failf("%v", err)
 	}
 }
@@ -36,7 +37,11 @@ func (r *run) cut(side []devnet.Node) (heal func()) {
 			r.failf("%v", err)
 		}
 	}
-	apply(side)
+	if r.plan.OneWay {
+		r.Router.PartitionOneWay(devnet.Names(side), devnet.Names(without(r.Nodes, side)))
+	} else {
+		apply(side)
+	}
 	for _, node := range side {
 		if r.Fleet.Get(node.Name) != nil {
 			r.noteFault(Cut, node.Name)
@@ -87,5 +92,12 @@ func (r *run) probe(ctx context.Context, node *local, cutAt Seconds) Refusal {
 
 // inCut returns those of some nodes that the outage cuts off.
 func (p Plan) inCut(nodes []devnet.Node) []devnet.Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n devnet.Node) bool { return !slices.Contains(p.CutRegions(), n.Region) })
+	cut := p.CutRegions()
+	return slices.DeleteFunc(slices.Clone(nodes), func(n devnet.Node) bool {
+		return !slices.Contains(cut, n.Region) && !(n.Role == home.Follower && slices.Contains(cut, AllFollowers))
+	})
+}
+
+func without(nodes, unwanted []devnet.Node) []devnet.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n devnet.Node) bool { return slices.Contains(unwanted, n) })
 }

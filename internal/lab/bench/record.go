@@ -44,6 +44,8 @@ type Record struct {
 	Scanned  int       `json:"scanned"` // bytes that the scanners read and checked
 	// DriverCores is how many cores the run's own process took while the load lasted, with any emulated links.
 	DriverCores float64 `json:"driver_cores"`
+	// LatePackets is the share of packets that a router, short of processors, delivered over 20 ms late.
+	LatePackets float64 `json:"late_packets,omitzero"`
 	// Failures are the first wrong answers. Any one fails the run.
 	Failures []string `json:"failures"`
 }

@@ -58,7 +58,7 @@ func (r *run) replaceValidators(ctx context.Context) {
 		return
 	}
 	// The sequencers are seated from the other end.
-	a := assembly{run: r, genesis: r.Genesis.Copy(), outsiders: r.shuffled(r.Followers())}
+	a := assembly{run: r, genesis: r.Genesis.Copy(), outsiders: r.plan.shuffled(r.Followers())}
 	slices.Reverse(a.outsiders)
 	var at Seconds
 	for _, count := range r.plan.replacements() {
@@ -115,7 +115,7 @@ func (a *assembly) approved(ch *chain.Charter, count int) (_ *chain.Change, err 
 	}
 	keyOf := func(node devnet.Node) chain.PrivateKey { return read(r.Home(node).Path(home.KeyFile)) }
 	members := slices.DeleteFunc(slices.Clone(r.Nodes), func(n devnet.Node) bool { return ch.IndexOfName(n.Name) < 0 })
-	draft, leavers := ch.Propose(0), r.shuffled(members)[:count]
+	draft, leavers := ch.Propose(0), r.plan.shuffled(members)[:count]
 	for _, leaver := range leavers {
 		i := max(0, slices.IndexFunc(a.outsiders, func(n devnet.Node) bool { return n.Region == leaver.Region }))
 		key := keyOf(a.outsiders[i])

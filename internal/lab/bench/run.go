@@ -14,6 +14,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/lab/traffic"
+	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/node/home"
 )
 
@@ -35,6 +36,7 @@ type Site struct {
 	Writers Writers      // may be empty
 	Fleet   devnet.Fleet // the processes of those nodes; needed only for faults
 	Links   devnet.Links // needed only for partitions and loss
+	Router  *wan.Router  // needed only for one-way cuts and slow links
 }
 
 // Local returns the nodes that the run drives.
@@ -100,8 +102,8 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 		return nil, err
 	}
 	r.sleepUntil(ctx, -secondsOf(plan.LeadIn(site.Genesis)))
-	r.lose(plan.Loss)
-	defer r.lose(0)
+	r.lose(plan.Loss, plan.LocalLoss)
+	defer r.lose(0, 0)
 
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
@@ -124,6 +126,7 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	r.load.Go(func() { r.killForGood(loading) })
 	r.load.Go(func() { r.causeOutage(loading) })
 	r.load.Go(func() { r.repeatFault(loading) })
+	r.load.Go(func() { r.slowDown(loading) })
 	r.load.Go(func() { r.roll(loading) })
 	r.load.Go(func() { r.wipe(loading) })
 	r.load.Go(func() { r.replaceValidators(loading) })
@@ -133,11 +136,14 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	r.checkProcesses()
 	stopWatching()
 	watchers.Wait()
-	if plan.Loss > 0 && site.Host != "" || readsForOthers { // Other hosts may be measuring to the very end.
+	if plan.HasLoss() && site.Host != "" || readsForOthers { // Other hosts may be measuring to the very end.
 		sleep(ctx, time.Until(r.end))
 	}
 	r.restartValidators(ctx)
 
+	if site.Router != nil {
+		r.record.LatePackets = site.Router.LateShare()
+	}
 	r.record.Blocks, r.record.MaxPayload = r.ledger.summary(plan.Start), r.maxPayload()
 	return &r.record, ctx.Err()
 }
@@ -165,7 +171,7 @@ func newRun(plan Plan, site Site, httpClient *http.Client) *run {
 		if site.Host != "" && !home.IsLoopback(node.P2P) {
 			l.URL = strings.Replace(node.API, "//"+node.Host()+":", "//127.0.0.1:", 1)
 		}
-		if site.Host != "" || home.IsLoopback(node.P2P) {
+		if site.Host != "" || home.IsLoopback(node.P2P) || site.Routed() {
 			l.admin = node.Admin
 		}
 		r.nodes, r.record.Nodes = append(r.nodes, l), append(r.record.Nodes, l.log)
@@ -191,7 +197,7 @@ func (r *run) seatSequencers(httpClient *http.Client) {
 	all := r.entryNodes()
 	r.entries = slices.DeleteFunc(slices.Clone(r.nodes), func(l *local) bool { return l.log.Role != all[0].Role })
 	r.readShare = float64(len(r.entries)) / float64(len(all))
-	order := r.shuffled(all)
+	order := r.plan.shuffled(all)
 	if cut := r.plan.inCut(all); len(r.plan.inCut(r.Validators())) < r.third() && len(cut) < len(all) {
 		order = slices.DeleteFunc(order, func(n devnet.Node) bool { return slices.Contains(cut, n) })
 	}
@@ -217,15 +223,15 @@ func (r *run) seatSequencers(httpClient *http.Client) {
 }
 
 // shuffled returns nodes in the same random order on every host.
-func (r *run) shuffled(nodes []devnet.Node) (order []devnet.Node) {
-	for _, i := range r.commonRandom().Perm(len(nodes)) {
+func (p Plan) shuffled(nodes []devnet.Node) (order []devnet.Node) {
+	for _, i := range p.commonRandom().Perm(len(nodes)) {
 		order = append(order, nodes[i])
 	}
 	return order
 }
 
 // commonRandom draws the same numbers on every host.
-func (r *run) commonRandom() *rand.Rand { return rand.New(rand.NewPCG(r.plan.Seed, r.plan.Seed)) }
+func (p Plan) commonRandom() *rand.Rand { return rand.New(rand.NewPCG(p.Seed, p.Seed)) }
 
 // awaitEmptyQueue waits for a block with room that was sealed after the load
 // ended. That is how a host knows that the others' posts are through as well.

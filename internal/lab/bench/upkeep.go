@@ -7,18 +7,20 @@ import (
 )
 
 // HasUpkeep reports whether nodes are restarted or refilled under load, as their operators would.
-func (p Plan) HasUpkeep() bool { return p.Rolling != 0 || p.WipeValidators != 0 }
+func (p Plan) HasUpkeep() bool { return p.Rolling != 0 || p.wipes() }
+
+func (p Plan) wipes() bool { return p.WipeValidators != 0 || p.WipeFollowers != 0 }
 
 func (p Plan) validateUpkeep() error {
 	switch {
 	case !p.HasUpkeep():
 		return nil
-	case p.Rolling != 0 && p.WipeValidators != 0 || p.repeatedFault() != "" || p.kills() || p.Outage > 0 || p.Harbor.Burst != "":
+	case p.Rolling != 0 && p.wipes() || p.repeatedFault() != "" || p.kills() || p.Outage > 0 || p.Harbor.Burst != "":
 		return errors.New("--rolling and --wipe-validators go neither with each other, nor with other faults, nor with --burst")
 	case p.Rolling < 0 || p.Rolling >= p.Length():
 		return errors.New("--rolling must be positive and shorter than the run")
-	case p.WipeValidators < 0 || p.WipeValidators > 0 && (p.KillAt < 0 || p.KillAt >= p.Length()):
-		return errors.New("--wipe-validators must be positive, and --kill-at within the run")
+	case min(p.WipeValidators, p.WipeFollowers) < 0 || p.wipes() && (p.KillAt < 0 || p.KillAt >= p.Length()):
+		return errors.New("--wipe-followers and --wipe-validators must be positive, and --kill-at within the run")
 	}
 	return nil
 }
@@ -30,7 +32,7 @@ func (r *run) roll(ctx context.Context) {
 		return
 	}
 	at, names := r.plan.Rolling, []string{r.seats[0].Name}
-	for _, node := range r.shuffled(r.Nodes) {
+	for _, node := range r.plan.shuffled(r.Nodes) {
 		if node.Name != names[0] {
 			names = append(names, node.Name)
 		}
@@ -50,12 +52,12 @@ func (r *run) roll(ctx context.Context) {
 	}
 }
 
-// wipe has every host choose the same validators, and start those that are its own again on an empty data folder.
+// wipe has every host choose the same nodes, and start those that are its own again on an empty data folder.
 func (r *run) wipe(ctx context.Context) {
-	if r.plan.WipeValidators == 0 || !r.sleepUntil(ctx, r.plan.KillAt) {
+	if !r.plan.wipes() || !r.sleepUntil(ctx, r.plan.KillAt) {
 		return
 	}
-	for _, node := range r.shuffled(r.Validators())[:r.plan.WipeValidators] {
+	for _, node := range r.plan.victims(r.Network, r.plan.WipeValidators, r.plan.WipeFollowers) {
 		if victim := r.Fleet.Get(node.Name); victim != nil {
 			r.load.Go(func() {
 				r.hit(Kill, victim)

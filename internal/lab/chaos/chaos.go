@@ -27,7 +27,7 @@ const startTimeout = 2 * time.Minute
 
 // Config describes a run.
 type Config struct {
-	// Network must be new and proxied. Its last validator is not run: the witness takes its place.
+	// Network must be new, and proxied or routed. Its last validator is not run: the witness takes its place, and needs a proxy.
 	Network *devnet.Network
 	Binary  string
 	// Storms begin until Duration has passed, with a mean time of Gap between their faults.
@@ -76,8 +76,11 @@ func Run(ctx context.Context, cfg Config) (_ Outcome, err error) {
 		return Outcome{}, err
 	}
 	defer r.links.Close()
-	stopWitness, err := recorder.Witness(cfg.Network.Home(witness), r.Load.Observe)
-	if err != nil {
+	var stopWitness func() error
+	if err := cfg.Network.Inside(witness, func() (err error) {
+		stopWitness, err = recorder.Witness(cfg.Network.Home(witness), r.Load.Observe)
+		return err
+	}); err != nil {
 		return Outcome{}, err
 	}
 	defer func() { err = errors.Join(err, stopWitness()) }()

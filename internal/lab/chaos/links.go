@@ -17,9 +17,9 @@ type impairment struct {
 	wan.Conditions
 }
 
-// links adds up overlapping impairments, since the emulator holds only their sum.
+// links adds up overlapping impairments, since the ways hold only their sum.
 type links struct {
-	*wan.Emulator
+	devnet.Ways
 	names []string
 
 	mu     sync.Mutex
@@ -27,13 +27,8 @@ type links struct {
 }
 
 func newLinks(network *devnet.Network) (l *links, err error) {
-	l = &links{}
-	var nodes []wan.Node
-	for _, n := range network.Nodes {
-		l.names = append(l.names, n.Name)
-		nodes = append(nodes, wan.Node{Name: n.Name, Region: n.Region, P2P: n.P2P, Proxy: n.Proxy})
-	}
-	l.Emulator, err = wan.Start(nodes, wan.Options{})
+	l = &links{names: devnet.Names(network.Nodes)}
+	l.Ways, err = network.Connect()
 	return l, err
 }
 

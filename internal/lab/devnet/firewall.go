@@ -19,9 +19,10 @@ type firewall struct {
 	nodes     []Node            // of all machines
 	addresses map[string]string // of each machine
 
-	mu   sync.Mutex
-	side []Node
-	loss float64
+	mu       sync.Mutex
+	side     []Node
+	loss     float64 // between regions
+	nearLoss float64 // within one
 }
 
 func newFirewall(n *Network, host string) (*firewall, error) {
@@ -46,10 +47,10 @@ func (f *firewall) Cut(side []Node) error {
 	return f.apply()
 }
 
-func (f *firewall) Lose(share float64) error {
+func (f *firewall) Lose(between, within float64) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.loss = share
+	f.loss, f.nearLoss = between, within
 	return f.apply()
 }
 
@@ -71,9 +72,13 @@ func (f *firewall) rules() string {
 	if across := f.machines(func(node Node) bool { return inside(node) != inside(f.self) }); across != "" {
 		drops += fmt.Sprintf("ip saddr { %s } drop\n", across)
 	}
-	if far := f.machines(func(node Node) bool { return node.Region != f.self.Region }); far != "" && f.loss > 0 {
-		drops += fmt.Sprintf("ip saddr { %s } numgen random mod 1000000 < %.0f drop\n", far, f.loss*1e6)
+	lose := func(share float64, isNear bool) {
+		if from := f.machines(func(node Node) bool { return (node.Region == f.self.Region) == isNear }); from != "" && share > 0 {
+			drops += fmt.Sprintf("ip saddr { %s } numgen random mod 1000000 < %.0f drop\n", from, share*1e6)
+		}
 	}
+	lose(f.loss, false)
+	lose(f.nearLoss, true)
 	const removal = "table ip barge\ndelete table ip barge\n" // Only a table that exists can be deleted.
 	if drops == "" {
 		return removal

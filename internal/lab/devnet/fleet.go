@@ -24,13 +24,17 @@ type Fleet []*Process
 func (n *Network) Fleet(binary string, nodes []Node) Fleet {
 	fleet := make(Fleet, len(nodes))
 	var launcher []string
-	if crowded(len(nodes)) {
+	if crowded(len(nodes)) || n.router != nil {
 		launcher = []string{"nice"} // or the program that loads and times them queues behind them all
 	}
 	for i, node := range nodes {
 		fleet[i] = &Process{
 			Node: node, Dir: n.Home(node), LogPath: filepath.Join(n.Dir, "logs", node.Name+".log"),
 			Command: slices.Concat(launcher, []string{binary, "node", "--home", string(n.Home(node))}), Env: append(threadLimit(len(nodes), n.Threads), n.Env...),
+			router: n.router, hasSlowDisk: slices.Contains(n.SlowDisks, node.Name),
+		}
+		if slices.Contains(n.OneThread, node.Name) {
+			fleet[i].Env = append(fleet[i].Env, "GOMAXPROCS=1")
 		}
 	}
 	return fleet
@@ -44,11 +48,12 @@ func (n *Network) Run(binary string, nodes []Node, use func(Fleet) error) (err e
 			return err
 		}
 	}
-	if n.Proxied() {
-		if n.emulator, err = n.EmulateLinks(); err != nil {
+	if n.Proxied() || n.Routed() {
+		ways, err := n.Connect()
+		if err != nil {
 			return err
 		}
-		defer n.emulator.Close()
+		defer ways.Close()
 	}
 	fleet := n.Fleet(binary, nodes)
 	defer func() { err = errors.Join(err, fleet.Stop()) }()

@@ -11,25 +11,44 @@ import (
 type Links interface {
 	// Cut lets nothing pass between some nodes and the others, in place of any earlier cut. With no nodes it heals.
 	Cut(side []Node) error
-	// Lose drops a share of the packets between regions, each way.
-	Lose(share float64) error
+	// Lose drops shares of the packets between regions and within them, each way.
+	Lose(between, within float64) error
 }
 
 // Links returns the links of a network while [Network.Run] runs it. With a host they are
 // that machine's alone, so every machine must make the same changes at the same time.
 func (n *Network) Links(host string) (Links, error) {
 	switch {
-	case n.emulator != nil:
-		return emulatedLinks{n.emulator, n.Nodes}, nil
+	case n.ways != nil:
+		return emulatedLinks{n.ways, n.Nodes}, nil
 	case host == "":
-		return nil, errors.New("loopback can neither be cut nor lose packets: use a network made with --wan or --hosts")
+		return nil, errors.New("loopback can neither be cut nor lose packets: use a network made with --wan, --tcp or --hosts")
 	}
 	return newFirewall(n, host)
 }
 
+// Ways carry a network's connections on one machine. They are a [wan.Emulator] or a [wan.Router].
+type Ways interface {
+	Impair(c wan.Conditions, names ...string)
+	Partition(sides ...[]string)
+	Lose(between, within float64)
+	Close()
+}
+
+// Connect starts the ways that a proxied or a routed network needs. Close them once its nodes have ended.
+func (n *Network) Connect() (_ Ways, err error) {
+	if n.Routed() {
+		n.router, err = n.route()
+		n.ways = n.router
+	} else {
+		n.ways, err = n.EmulateLinks()
+	}
+	return n.ways, err
+}
+
 type emulatedLinks struct {
-	emulator *wan.Emulator
-	nodes    []Node
+	ways  Ways
+	nodes []Node
 }
 
 func (l emulatedLinks) Cut(side []Node) error {
@@ -41,11 +60,11 @@ func (l emulatedLinks) Cut(side []Node) error {
 			outside = append(outside, node.Name)
 		}
 	}
-	l.emulator.Partition(inside, outside)
+	l.ways.Partition(inside, outside)
 	return nil
 }
 
-func (l emulatedLinks) Lose(share float64) error {
-	l.emulator.LoseBetweenRegions(share)
+func (l emulatedLinks) Lose(between, within float64) error {
+	l.ways.Lose(between, within)
 	return nil
 }

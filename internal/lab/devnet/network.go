@@ -39,7 +39,13 @@ type Network struct {
 	// Env is added to the environment of each node.
 	Env []string `json:"-"`
 
-	emulator *wan.Emulator // while Run has one
+	// SlowDisks names the nodes for which [Process.DelaySyncs] will work.
+	SlowDisks []string `json:"-"`
+	// OneThread names the nodes that may run only one thread at once.
+	OneThread []string `json:"-"`
+
+	ways   Ways        // once connected
+	router *wan.Router // the same, if the network is routed
 }
 
 // Node is an entry of network.json.
@@ -97,11 +103,15 @@ func (n *Network) Proxied() bool { return n.Nodes[0].Proxy != "" }
 // EmulateLinks carries the connections of a proxied network, with the distance
 // between its regions and a limited link for each node, until the emulator is closed.
 func (n *Network) EmulateLinks() (*wan.Emulator, error) {
+	return wan.Start(n.machines())
+}
+
+func (n *Network) machines() ([]wan.Node, wan.Options) {
 	machines := make([]wan.Node, len(n.Nodes))
 	for i, node := range n.Nodes {
 		machines[i] = wan.Node{Name: node.Name, Region: node.Region, P2P: node.P2P, Proxy: node.Proxy}
 	}
-	return wan.Start(machines, wan.Options{Mbit: float64(n.Mbit), Except: n.MbitOf})
+	return machines, wan.Options{Mbit: float64(n.Mbit), Except: n.MbitOf}
 }
 
 // On returns the nodes that run on one machine.

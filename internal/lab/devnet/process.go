@@ -19,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/node/home"
 )
 
@@ -35,6 +36,10 @@ type Process struct {
 	LogPath string // every run appends to it
 	// Command and Env may be changed while the node is down, say to pin it to some cores.
 	Command, Env []string
+
+	router      *wan.Router // has its namespace, if it has one
+	hasSlowDisk bool
+	syncDelay   atomic.Int64 // a [time.Duration]
 
 	starting sync.Mutex
 	latest   atomic.Pointer[run]
@@ -75,9 +80,13 @@ func (p *Process) Start() error {
 
 func (p *Process) supervise(cmd *exec.Cmd, started chan<- error) {
 	// Linux kills the child when the thread that forked it ends, so keep that thread.
+	// It ends with this goroutine, since it may have been changed for the child to inherit.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := cmd.Start(); err != nil {
+	err := p.prepareThread()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
 		started <- err
 		return
 	}
@@ -88,6 +97,19 @@ func (p *Process) supervise(cmd *exec.Cmd, started chan<- error) {
 		r.err = fmt.Errorf("%s ended with %w; the end of %s:\n%s", p.Name, err, p.LogPath, p.LogTail(5))
 	}
 	close(r.ended)
+}
+
+// prepareThread gives the calling thread the node's network namespace and its slow disk.
+func (p *Process) prepareThread() error {
+	if p.router != nil {
+		if err := p.router.Enter(p.Name); err != nil {
+			return err
+		}
+	}
+	if p.hasSlowDisk {
+		return interceptSyncs(func() time.Duration { return time.Duration(p.syncDelay.Load()) })
+	}
+	return nil
 }
 
 // Ended returns a channel that is closed once the node is not running.

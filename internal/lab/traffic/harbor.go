@@ -49,7 +49,7 @@ type source struct {
 
 // harborSources send 20, 9 and 1 MB a second. The large rollup comes first, so that it is the busiest sequencer.
 var harborSources = []source{
-	{Payload, "large", 1, 20e6 / meanPayload, meanPayload, func(r *rand.Rand) int { return leastPayload + r.IntN(largestPayload-leastPayload+1) }},
+	{Payload, "large", 1, 20e6 / meanPayload, meanPayload, payloadSize(largestPayload)},
 	{Batch, "rollup", 30, 9e6 / meanBatch, meanBatch, func(r *rand.Rand) int { return (1 + r.IntN(LargestBatch)) * chain.MaxBlobSize }},
 	{Small, "app", 200, 300, meanSmall, func(r *rand.Rand) int {
 		// With fewer bytes, two posts of a run might be the same.
@@ -83,20 +83,46 @@ var Bursts = []Burst{
 	{Name: "spike", Length: 250 * time.Millisecond, Factor: 12},
 }
 
-// Harbor is the schedule from one time to another, at a load in MB a second. The bursts must be in order and apart.
+// Mix scales Harbor's traffic.
+type Mix struct {
+	Load           float64 // MB a second
+	LargestPayload int     // bytes; 16 MiB if zero
+	SmallFactor    float64 // multiplies the rate of the small posts, if it is not zero
+}
+
+// ValidLargestPayload reports whether a [Mix] can have payloads of up to so many bytes.
+func ValidLargestPayload(bytes int) bool { return bytes >= leastPayload && bytes <= largestPayload }
+
+// adjust keeps the large rollup's bytes a second, whatever the size of its payloads.
+func (m Mix) adjust(s source) source {
+	switch s.rate = s.rate * m.Load / HarborLoad; {
+	case s.class == Payload && m.LargestPayload != 0:
+		s.meanSize, s.size = (leastPayload+m.LargestPayload)/2, payloadSize(m.LargestPayload)
+		s.rate *= meanPayload / float64(s.meanSize)
+	case s.class == Small && m.SmallFactor != 0:
+		s.rate *= m.SmallFactor
+	}
+	return s
+}
+
+func payloadSize(largest int) func(*rand.Rand) int {
+	return func(r *rand.Rand) int { return leastPayload + r.IntN(largest-leastPayload+1) }
+}
+
+// Harbor is the schedule from one time to another. The bursts must be in order and apart.
 //
 // Small posts and batches are Poisson arrivals from senders with Zipf shares. The large
 // rollup makes its bytes at an even rate, and posts each payload when it is full.
-func Harbor(seed uint64, load float64, from, to time.Duration, bursts ...Burst) (posts []Post) {
+func (m Mix) Harbor(seed uint64, from, to time.Duration, bursts ...Burst) (posts []Post) {
 	senders, first := HarborSenders(), 0
 	for i, s := range harborSources {
-		random, rate := rand.New(rand.NewPCG(seed, harborStreams+uint64(i))), s.rate*load/HarborLoad
+		random, s := rand.New(rand.NewPCG(seed, harborStreams+uint64(i))), m.adjust(s)
 		for calm := from; ; {
 			size, gap := s.size(random), random.ExpFloat64()
 			if s.class == Payload {
-				gap = float64(size) / meanPayload
+				gap = float64(size) / float64(s.meanSize)
 			}
-			calm += time.Duration(min(gap/rate, 1e9) * float64(time.Second))
+			calm += time.Duration(min(gap/s.rate, 1e9) * float64(time.Second))
 			at, sender := hastened(calm, s.class, bursts), first+zipf(random, s.senders)
 			if at >= to {
 				break

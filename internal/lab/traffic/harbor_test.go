@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -24,7 +25,7 @@ func tally(posts []Post, from, to time.Duration) (count, size map[Class]float64)
 func TestHarborHasItsStatedShape(t *testing.T) {
 	const seconds = 1000
 	for _, load := range []float64{10, HarborLoad} {
-		posts, senders := Harbor(1, load, 0, seconds*time.Second), HarborSenders()
+		posts, senders := Mix{Load: load}.Harbor(1, 0, seconds*time.Second), HarborSenders()
 		count, size := tally(posts, 0, seconds*time.Second)
 		near(t, "the load", (size[Small]+size[Batch]+size[Payload])/seconds/1e6, load)
 		near(t, "the payloads' load", size[Payload]/seconds/1e6, load*2/3)
@@ -59,7 +60,7 @@ func TestBurstsBringTheirStatedLoad(t *testing.T) {
 	for i := range bursts {
 		bursts[i].At = time.Duration(i) * apart
 	}
-	posts := Harbor(1, load, -2*time.Second, 3*apart, bursts...)
+	posts := Mix{Load: load}.Harbor(1, -2*time.Second, 3*apart, bursts...)
 	for _, c := range []struct {
 		what         string
 		from, length time.Duration
@@ -81,7 +82,7 @@ func TestBurstsBringTheirStatedLoad(t *testing.T) {
 
 func TestHarborsBytesAreNewInEachPostAndRun(t *testing.T) {
 	seen := map[chain.Hash]bool{}
-	for _, post := range Harbor(1, HarborLoad, 0, time.Second) {
+	for _, post := range (Mix{Load: HarborLoad}).Harbor(1, 0, time.Second) {
 		for salt := range uint64(2) {
 			var whole []byte
 			for _, blob := range post.Blobs(salt) {
@@ -94,5 +95,21 @@ func TestHarborsBytesAreNewInEachPostAndRun(t *testing.T) {
 				t.Fatalf("the blobs of %+v are not its bytes", post)
 			}
 		}
+	}
+}
+
+func TestAMixHasSmallerPayloadsAndMoreSmallPosts(t *testing.T) {
+	const seconds = 200
+	var payloadBytes, largest, smalls int
+	for _, post := range (Mix{Load: 7.5, LargestPayload: 4 << 20, SmallFactor: 4}).Harbor(1, 0, seconds*time.Second) {
+		switch post.Class {
+		case Payload:
+			payloadBytes, largest = payloadBytes+post.Size, max(largest, post.Size)
+		case Small:
+			smalls++
+		}
+	}
+	if math.Abs(float64(payloadBytes)/seconds/5e6-1) > 0.02 || largest > 4<<20 || math.Abs(float64(smalls)/seconds/300-1) > 0.02 {
+		t.Errorf("%d bytes in payloads of up to %d, and %d small posts", payloadBytes, largest, smalls)
 	}
 }

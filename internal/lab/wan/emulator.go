@@ -1,8 +1,10 @@
 // Package wan makes nodes on one machine behave as if they were spread over the
-// world. Each node dials through a SOCKS5 proxy of its own, so the emulator
-// knows both ends of every connection, and the node needs no test switch.
+// world, with no test switch in the node. A [Router] carries the packets of real
+// TCP between network namespaces, which takes Linux and root. An [Emulator] runs
+// anywhere: each node dials through a SOCKS5 proxy of its own, so it knows both
+// ends of every connection.
 //
-// It is a model of byte streams, not of packets. It has distance, each node's
+// The emulator is a model of byte streams, not of packets. It has distance, each node's
 // uplink and downlink with a drop-tail queue that all of its connections share,
 // and silent partitions. A proxy cannot take bytes out of a stream, so a drop
 // is modelled by what TCP makes of it: the bytes pass the links again after the
@@ -11,11 +13,10 @@
 //
 // It has no slow start, no acknowledgements, and no window before the first
 // drop. Random loss stalls a stream but leaves its window alone. So it flatters
-// large transfers on long or lossy links. Measure those on real machines.
+// large transfers on long or lossy links. Measure those with the router.
 package wan
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -31,8 +32,8 @@ import (
 type Node struct {
 	Name   string
 	Region string // one of [Regions]; or any other, if all nodes share it, for no distance
-	P2P    string // the loopback address on which the node listens
-	Proxy  string // the loopback address through which it dials, where the emulator listens
+	P2P    string // where peers reach the node: on loopback for the emulator, and at an IPv4 address of its own for the router
+	Proxy  string // the loopback address through which it dials; behind the router only one that runs in this process needs that
 }
 
 // Options may be left zero.
@@ -50,27 +51,11 @@ type Conditions struct {
 
 // Emulator carries the connections between nodes. It is safe for concurrent use.
 type Emulator struct {
-	byName, byAddress map[string]*host
-
-	ctx  context.Context
-	stop context.CancelFunc
-	wg   sync.WaitGroup
+	topology
 
 	// The process's other work must not run out of files.
 	connections, unanswered quota
 	warnOfFiles             sync.Once
-
-	mu       sync.RWMutex
-	impaired map[*host]Conditions
-	sides    map[*host]int
-	farLoss  float64 // between regions
-}
-
-type host struct {
-	Node
-	region   int // in [Regions], or -1
-	up, down *line
-	agenda   *agenda // of what is under way to it
 }
 
 const (
@@ -84,25 +69,19 @@ func Start(nodes []Node, o Options) (*Emulator, error) {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return nil, err
 	}
-	e := &Emulator{
-		byName: map[string]*host{}, byAddress: map[string]*host{}, impaired: map[*host]Conditions{},
-	}
+	e := &Emulator{}
 	limit := int64(min(files.Cur, 1<<30))
 	e.connections.free.Store((limit - min(spareFiles, limit/4) - int64(len(nodes))) / 2)
 	e.unanswered.free.Store(maxUnanswered)
 	for _, node := range nodes {
-		if err := e.add(node, nodes[0].Region, cmp.Or(o.Except[node.Name], o.Mbit, 100)); err != nil {
-			return nil, fmt.Errorf("cannot emulate the link of %s: %w", node.Name, err)
+		for _, address := range []string{node.P2P, node.Proxy} {
+			if parsed, err := netip.ParseAddrPort(address); err != nil || !parsed.Addr().IsLoopback() {
+				return nil, fmt.Errorf("cannot emulate the link of %s: %q is not a loopback address with a port", node.Name, address)
+			}
 		}
 	}
-	e.ctx, e.stop = context.WithCancel(context.Background())
-	agendas := make([]*agenda, max(1, runtime.GOMAXPROCS(0)/3))
-	for i := range agendas {
-		agendas[i] = newAgenda()
-		e.wg.Go(func() { agendas[i].run(e.ctx) })
-	}
-	for i, node := range nodes {
-		e.byName[node.Name].agenda = agendas[i%len(agendas)]
+	if err := e.start(nodes, o, max(1, runtime.GOMAXPROCS(0)/3)); err != nil {
+		return nil, err
 	}
 	for _, h := range e.byName {
 		listener, err := net.Listen("tcp", h.Proxy)
@@ -114,82 +93,6 @@ func Start(nodes []Node, o Options) (*Emulator, error) {
 		e.wg.Go(func() { e.acceptAll(h, listener) })
 	}
 	return e, nil
-}
-
-func (e *Emulator) add(node Node, firstRegion string, mbit float64) error {
-	for _, address := range []string{node.P2P, node.Proxy} {
-		if parsed, err := netip.ParseAddrPort(address); err != nil || !parsed.Addr().IsLoopback() {
-			return fmt.Errorf("%q is not a loopback address with a port", address)
-		}
-	}
-	h := &host{Node: node, region: regionIndex(node.Region), up: newLine(mbit), down: newLine(mbit)}
-	if node.Region != firstRegion && min(h.region, regionIndex(firstRegion)) < 0 {
-		return fmt.Errorf("the distance from %q to %q is unknown; the regions are %v", node.Region, firstRegion, Regions)
-	}
-	e.byName[node.Name], e.byAddress[node.P2P] = h, h
-	return nil
-}
-
-// Close breaks every connection and frees the ports.
-func (e *Emulator) Close() {
-	e.stop()
-	e.wg.Wait()
-}
-
-// Impair sets the conditions of everything to and from the named nodes, in
-// place of their earlier ones. It panics on an unknown name.
-func (e *Emulator) Impair(c Conditions, names ...string) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	for _, name := range names {
-		e.impaired[e.host(name)] = c
-	}
-}
-
-// LoseBetweenRegions sets the share of packets that every link from one region to another loses each way.
-func (e *Emulator) LoseBetweenRegions(share float64) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.farLoss = share
-}
-
-// Partition lets nothing pass between nodes of different sides, not even word
-// that a connection was closed. A node on no side reaches all. It replaces the
-// last partition, and panics on an unknown name.
-func (e *Emulator) Partition(sides ...[]string) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.sides = map[*host]int{}
-	for i, names := range sides {
-		for _, name := range names {
-			e.sides[e.host(name)] = i + 1
-		}
-	}
-}
-
-// Heal ends the partition. Conditions stay.
-func (e *Emulator) Heal() { e.Partition() }
-
-func (e *Emulator) host(name string) *host {
-	h := e.byName[name]
-	if h == nil {
-		panic("wan: no node is called " + name)
-	}
-	return h
-}
-
-// path returns the state of the way between two hosts, which is the same in both directions.
-func (e *Emulator) path(a, b *host) path {
-	e.mu.RLock()
-	defer e.mu.RUnlock()
-	p := path{delay: RoundTrip(a.region, b.region) / 2}
-	if a.region != b.region {
-		p.loss = e.farLoss
-	}
-	p.add(e.impaired[a])
-	p.add(e.impaired[b])
-	p.cut = e.sides[a] != 0 && e.sides[b] != 0 && e.sides[a] != e.sides[b]
-	return p
 }
 
 type quota struct{ free atomic.Int64 }

@@ -122,7 +122,7 @@ func TestDistanceDelayAndLossAddUp(t *testing.T) {
 
 func TestLossBetweenRegionsSparesTheLinksInsideOne(t *testing.T) {
 	w := newWorld(t, 100, "us-east", "us-east", "us-west")
-	w.LoseBetweenRegions(0.25)
+	w.Lose(0.25, 0)
 	if near, far := w.path(w.host("0"), w.host("1")), w.path(w.host("0"), w.host("2")); near.loss != 0 || far.loss != 0.25 {
 		t.Errorf("the loss is %v inside a region and %v between two", near.loss, far.loss)
 	}

@@ -114,6 +114,12 @@ type line struct {
 
 func newLine(mbit float64) *line { return &line{nanosPerByte: 8000 / mbit} }
 
+func (l *line) setSpeed(mbit float64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.nanosPerByte = 8000 / mbit
+}
+
 func (l *line) duration(bytes int) time.Duration {
 	return time.Duration(l.nanosPerByte * float64(WithHeaders(bytes)))
 }

@@ -23,6 +23,8 @@ type Harbor struct {
 	Windows []Window `json:"windows"`
 	// Missed counts the classes of windows that missed their target.
 	Missed int `json:"missed"`
+	// Goals are the same posts, judged by the targets H1 to H5 in the worst 10 s of each window.
+	Goals []Goal `json:"goals,omitempty"`
 }
 
 // Score is how some posts of one class fared.
@@ -66,11 +68,8 @@ func (t Tail) text() string {
 
 // harbor returns all the posts in their windows, and the scores.
 func (r *run) harbor() ([]post, *Harbor) {
-	windows := r.windows()
-	posts := make([]post, len(r.Posts))
-	for i, p := range r.Posts {
-		posts[i] = post{Post: p, window: windowOf(p, windows)}
-	}
+	windows := r.windows(firstScheme)
+	posts := r.postsIn(windows)
 	h := harborOf(posts, windows)
 	perSecond := func(bytes int) float64 { return float64(bytes) / 1e6 / float64(r.length) }
 	for _, p := range r.Posts {
@@ -81,8 +80,16 @@ func (r *run) harbor() ([]post, *Harbor) {
 			h.Saved += perSecond(p.Size)
 		}
 	}
-	h.Scanned = perSecond(r.Scanned)
+	h.Scanned, h.Goals = perSecond(r.Scanned), r.goals()
 	return withoutWarmup(posts), h
+}
+
+func (r *run) postsIn(windows []Window) []post {
+	posts := make([]post, len(r.Posts))
+	for i, p := range r.Posts {
+		posts[i] = post{Post: p, window: windowOf(p, windows)}
+	}
+	return posts
 }
 
 func withoutWarmup(posts []post) []post {
@@ -133,15 +140,16 @@ func scoresOf(posts []post, target Target) (scores []Score) {
 	return scores
 }
 
-func (s *Score) judge(readLimit Seconds) {
-	check := func(rule string, isMet bool) {
-		if !isMet {
-			s.Missed = append(s.Missed, rule)
-		}
+func (s *Score) check(rule string, isMet bool) {
+	if !isMet {
+		s.Missed = append(s.Missed, rule)
 	}
-	check("wait", s.Wait.Tail <= s.Limit)
-	check("longest", s.Wait.Max <= longestWait)
-	check("read", s.Read.Tail <= readLimit && s.Unread == 0)
+}
+
+func (s *Score) judge(readLimit Seconds) {
+	s.check("wait", s.Wait.Tail <= s.Limit)
+	s.check("longest", s.Wait.Max <= longestWait)
+	s.check("read", s.Read.Tail <= readLimit && s.Unread == 0)
 }
 
 func (h *Harbor) windowTable() table {

@@ -32,6 +32,8 @@ type Report struct {
 	Harbor *Harbor `json:"harbor,omitempty"`
 	// DriverCores is how many cores the load generator and the emulated links took, on the host where that was most.
 	DriverCores float64 `json:"driver_cores"`
+	// LatePackets is the share of packets that the router of --tcp delivered over 20 ms late.
+	LatePackets float64 `json:"late_packets,omitzero"`
 
 	Waits
 	Chain
@@ -80,7 +82,7 @@ func New(records []*bench.Record) (*Report, error) {
 	report := &Report{
 		Plan: r.Plan, Hosts: len(records), Nodes: len(r.Nodes), Length: r.length, Faults: r.Faults, Restarts: r.Restarts, Refusals: r.Refusals,
 		Failures: slices.Concat(r.Failures, r.omissions(), r.forks()),
-		Chain:    r.chain(), Reads: r.reads(), Signed: r.Signed, DriverCores: r.DriverCores,
+		Chain:    r.chain(), Reads: r.reads(), Signed: r.Signed, DriverCores: r.DriverCores, LatePackets: r.LatePackets,
 		Rules: Rules{r.Pace, r.Interval, r.MaxBlobs, r.MaxPayload, r.Retention},
 	}
 	if r.Plan.IsHarbor() {
@@ -137,7 +139,7 @@ func (r *run) add(record *bench.Record) {
 	r.Nodes, r.Faults = append(r.Nodes, record.Nodes...), append(r.Faults, record.Faults...)
 	r.Restarts, r.Failures = append(r.Restarts, record.Restarts...), append(r.Failures, record.Failures...)
 	r.Refusals, r.Scanned = append(r.Refusals, record.Refusals...), r.Scanned+record.Scanned
-	r.DriverCores = max(r.DriverCores, record.DriverCores)
+	r.DriverCores, r.LatePackets = max(r.DriverCores, record.DriverCores), max(r.LatePackets, record.LatePackets)
 	for micros, n := range record.Reads.Micros {
 		r.Reads.Micros[micros] += n
 	}

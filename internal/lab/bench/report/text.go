@@ -24,7 +24,7 @@ func (r *Report) Text() string {
 	}
 	if r.Harbor != nil {
 		text.WriteString(r.harborHeading())
-		tables = append(tables, r.Harbor.windowTable())
+		tables = append(tables, r.Harbor.windowTable(), goalTable(r.Harbor.Goals))
 	}
 	for _, t := range tables {
 		if len(t) > 1 {
@@ -61,6 +61,7 @@ func (r *Report) figures() table {
 	t := r.poolableFigures()
 	if h := r.Harbor; h != nil {
 		t.add("driver_cores", fmt.Sprintf("%.2f", r.DriverCores))
+		t.add("late_packets", fmt.Sprintf("%.4f", r.LatePackets))
 		t.add("offered_mb_per_second", fmt.Sprintf("%.1f", h.Offered))
 		t.add("saved_mb_per_second", fmt.Sprintf("%.1f", h.Saved))
 		t.add("scanned_mb_per_second", fmt.Sprintf("%.1f", h.Scanned))

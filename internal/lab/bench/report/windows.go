@@ -22,6 +22,23 @@ const (
 	RegionSilent Target = "A5"
 )
 
+// The targets for Harbor at scale, under gray faults too. They are stricter, and a report gives both sets.
+const (
+	NoFault  Target = "H1"
+	Routine  Target = "H2"
+	Sudden   Target = "H3" // a burst, twice the load, or the time just after a failure
+	Severe   Target = "H4"
+	NoQuorum Target = "H5" // every post is saved, however late
+)
+
+// scheme says which target holds when, and for how long.
+type scheme struct {
+	healthy, burst, degraded, nodeFails, regionSilent, outage Target
+	nodeFailsFor, outageAftermath                             Seconds
+}
+
+var firstScheme = scheme{Healthy, InBurst, Degraded, NodeFails, RegionSilent, "", 6, 15}
+
 // limits bound the p99 of the wait.
 var limits = map[Target]map[traffic.Class]Seconds{
 	Healthy:      {traffic.Small: 1, traffic.Batch: 1.5, traffic.Payload: 3},
@@ -29,13 +46,16 @@ var limits = map[Target]map[traffic.Class]Seconds{
 	Degraded:     {traffic.Small: 1.5, traffic.Batch: 2.5, traffic.Payload: 4},
 	NodeFails:    {traffic.Small: 2.5, traffic.Batch: 3, traffic.Payload: 6},
 	RegionSilent: {traffic.Small: 4, traffic.Batch: 5, traffic.Payload: 8},
+
+	NoFault: {traffic.Small: 0.8, traffic.Batch: 1.3, traffic.Payload: 2},
+	Routine: {traffic.Small: 1, traffic.Batch: 1.5, traffic.Payload: 2.5},
+	Sudden:  {traffic.Small: 1.5, traffic.Batch: 3, traffic.Payload: 5},
+	Severe:  {traffic.Small: 2.5, traffic.Batch: 4, traffic.Payload: 8},
 }
 
 const (
 	longestWait       Seconds = 12 // of any post, under every target
-	nodeFailsFor      Seconds = 6
 	regionSilentFor   Seconds = 10
-	outageAftermath   Seconds = 15
 	sameFaultInterval Seconds = 0.5 // within which the hosts of a run cause one fault
 )
 
@@ -52,9 +72,9 @@ type Window struct {
 }
 
 // windows divides the run, in order. A burst or a fault ends the window before it.
-func (r *run) windows() []Window {
-	all := []Window{{Name: "warm-up", From: -r.Plan.Harbor.Warmup}, {Name: "healthy", Target: Healthy}}
-	for _, event := range r.events() {
+func (r *run) windows(s scheme) []Window {
+	all := []Window{{Name: "warm-up", From: -r.Plan.Harbor.Warmup}, {Name: "healthy", Target: s.healthy}}
+	for _, event := range r.events(s) {
 		all = slices.DeleteFunc(all, func(w Window) bool { return w.From > event.From })
 		all = append(all, event, Window{Name: "after " + event.Name, From: event.To, Target: event.then})
 	}
@@ -67,40 +87,46 @@ func (r *run) windows() []Window {
 }
 
 // events returns the windows of the bursts and the faults, in order.
-func (r *run) events() (all []Window) {
+func (r *run) events(s scheme) (all []Window) {
 	p := r.Plan
 	add := func(name string, from, length Seconds, target, then Target) {
 		all = append(all, Window{Name: name, From: from, To: from + length, Target: target, isEvent: true, then: then})
 	}
 	for i, b := range p.Harbor.Bursts() {
-		add(fmt.Sprintf("burst %d, %s", i+1, b.Name), Seconds(b.At.Seconds()), Seconds(b.Length.Seconds())+bench.BurstAftermath, InBurst, Healthy)
+		add(fmt.Sprintf("burst %d, %s", i+1, b.Name), Seconds(b.At.Seconds()), Seconds(b.Length.Seconds())+bench.BurstAftermath, s.burst, s.healthy)
 	}
 	for _, fault := range r.Faults {
 		switch name := fmt.Sprint(fault.Kind, " ", len(all)/2+1); fault.Kind {
 		case bench.Proposal:
-			add(name, fault.At, r.length, Degraded, Degraded)
+			add(name, fault.At, r.length, s.degraded, s.degraded)
 		case bench.Boundary:
-			add(name, fault.At, bench.BoundaryAftermath, Degraded, Degraded)
+			add(name, fault.At, bench.BoundaryAftermath, s.degraded, s.degraded)
 		}
 		if cmp.Or(p.ProposerFault, p.EntryFault) != "" && (all == nil || fault.At > all[len(all)-1].From+sameFaultInterval) {
-			add(fmt.Sprint(fault.Kind, " ", len(all)+1), fault.At, nodeFailsFor, NodeFails, Degraded)
+			add(fmt.Sprint(fault.Kind, " ", len(all)+1), fault.At, s.nodeFailsFor, s.nodeFails, s.degraded)
 		}
 	}
 	if p.Rolling > 0 {
-		add("rolling restart", p.Rolling, r.length, Degraded, Degraded)
+		add("rolling restart", p.Rolling, r.length, s.degraded, s.degraded)
 	}
 	if p.WipeValidators > 0 {
-		add("wipe", p.KillAt, nodeFailsFor, NodeFails, Degraded)
+		add("wipe", p.KillAt, s.nodeFailsFor, s.nodeFails, s.degraded)
 	}
-	healed := Healthy
+	if p.WipeFollowers > 0 && p.WipeValidators == 0 {
+		add("joining", p.KillAt, r.length, s.degraded, s.degraded)
+	}
+	if p.Slow.Kind != "" {
+		add(string(p.Slow.Kind), p.Slow.At, r.length, s.degraded, s.degraded)
+	}
+	healed := s.healthy
 	if p.KillValidators+p.KillFollowers > 0 {
-		healed = Degraded
-		add("kill", p.KillAt, nodeFailsFor, NodeFails, Degraded)
+		healed = s.degraded
+		add("kill", p.KillAt, s.nodeFailsFor, s.nodeFails, s.degraded)
 	}
-	if p.Cut != "" && r.hasQuorumInOutage() {
-		add("cut", p.OutageAt, regionSilentFor, RegionSilent, Degraded)
+	if p.Cut != "" && !slices.Contains(p.CutRegions(), bench.AllFollowers) && r.hasQuorumInOutage() {
+		add("cut", p.OutageAt, regionSilentFor, s.regionSilent, s.degraded)
 	} else if p.Outage > 0 {
-		add("outage", p.OutageAt, p.Outage+outageAftermath, "", healed)
+		add("outage", p.OutageAt, p.Outage+s.outageAftermath, s.outage, healed)
 	}
 	slices.SortStableFunc(all, func(a, b Window) int { return cmp.Compare(a.From, b.From) })
 	return all

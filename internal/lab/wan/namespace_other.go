@@ -1,0 +1,9 @@
+//go:build !linux
+
+package wan
+
+import "net/netip"
+
+func newNamespace(netip.Addr) (*namespace, error) { return nil, ErrCannotRoute }
+
+func (*namespace) enter() error { return ErrCannotRoute }
