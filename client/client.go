@@ -121,7 +121,8 @@ func (c *Client) addNodes(cfg Config) error {
 		}
 	}
 	for i, u := range list.urls {
-		c.nodes = append(c.nodes, Node{URL: u.String(), HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), keeps: new(atomic.Pointer[keeping]), footholds: new(footholds)})
+		// The client gets a quorum's word for itself, so it need not wait for a node to get one too.
+		c.nodes = append(c.nodes, Node{URL: u.String(), HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), AllowStale: true, keeps: new(atomic.Pointer[keeping]), footholds: new(footholds)})
 		if i < c.entries && cfg.Key == nil {
 			c.nodes[i].Token = cfg.Token
 		}

@@ -38,6 +38,9 @@ type Node struct {
 	HTTP  *http.Client // nil means http.DefaultClient with health checks for HTTP/2
 	// Chain, if not zero, is the hash of the genesis that requests are meant for. A node of another chain refuses them.
 	Chain chain.Hash
+	// AllowStale sends stale=true, so that the node answers a read by height without a quorum's word from the last 15 s.
+	// It may then give a block that the operator has given up. Without it, such a read gets [ErrUnavailable] while the node is cut off or behind.
+	AllowStale bool
 
 	keeps     *atomic.Pointer[keeping] // if not nil, is set by each answer that has [HeaderKeeps]
 	footholds *footholds               // nil outside a [Client]
@@ -316,6 +319,9 @@ func (n Node) newRequest(ctx context.Context, method, path string, header http.H
 	req, err := http.NewRequestWithContext(ctx, method, base.String()+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
+	}
+	if n.AllowStale {
+		req.URL.RawQuery = strings.TrimPrefix(req.URL.RawQuery+"&stale=true", "&")
 	}
 	maps.Copy(req.Header, header)
 	if password, _ := user.Password(); user != nil {

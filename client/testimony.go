@@ -148,6 +148,18 @@ func (c *Client) renewTestimony(ctx context.Context) {
 	}
 }
 
+// AwaitQuorum returns once the client has a testimony from the last ten seconds, or at once with [Config.AllowStale].
+// It is for a caller that has stored blocks: [Client.IsOverruled] then knows of every order under which the chain has gone on.
+func (c *Client) AwaitQuorum(ctx context.Context) error {
+	if c.takesStale(ctx) {
+		return nil
+	}
+	ctx, stop := c.hearNodes(ctx)
+	defer stop()
+	_, err := c.awaitValidators(ctx)
+	return err
+}
+
 // awaitValidators returns the latest era, once a testimony is at most [goodFor] old. It shows the date by which a receipt is judged, and the era by which its block is.
 func (c *Client) awaitValidators(ctx context.Context) (chain.Era, error) {
 	for {

@@ -101,12 +101,21 @@ func TestARetiredQuorumMisleadsNoClientThatHearsNobodyElse(t *testing.T) {
 	})
 }
 
-func TestAStaleReadGivesNoBlockThatWasGivenUp(t *testing.T) {
+func TestOnlyAStaleReadGivesABlockThatWasGivenUp(t *testing.T) {
 	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
-		bug, lost := known.Open(t, 5015, "was given up"), b.giveUp(ctx, 5*time.Second)
-		b.stale = true
-		if got, err := b.connect(nil).Block(ctx, lost.Height); err == nil && got.Hash() == lost.BlockHash {
-			bug.Errorf("it gives block %d, which was given up", lost.Height)
+		lost, node := b.giveUp(ctx, 15*time.Second), b.nodes["a"][0].Node
+		b.nodes["a"][0].CutOff(client.Live)
+		if _, err := node.Block(ctx, lost.Height); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("a node that missed the order answers with %v", err)
+		}
+		bounded, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		if _, err := b.connect(nil).Block(bounded, lost.Height); err == nil {
+			t.Error("a client gives the block")
+		}
+		node.AllowStale, b.stale = true, true
+		if must(node.Block(ctx, lost.Height)).Hash != lost.BlockHash || must(b.connect(nil).Block(ctx, lost.Height)).Hash() != lost.BlockHash {
+			t.Error("a stale read gives another block")
 		}
 	})
 }

@@ -13,7 +13,7 @@ At `18e90a58` the documents had 67 warnings that admit a wrong result, lost data
 | WR5 | Retired keys mislead a client without a checkpoint | Open: [5037](bugs/retired-keys-mislead-a-client-that-has-only-the-genesis.md) |
 | WR6 | `GetPayload` gives an old or given-up place | Fixed in [5015](bugs/a-payloads-place-can-be-a-block-that-was-given-up.md): the place is zero unless a testimony vouches for it. An older copy's receipt is true, and `Get` promises only the bytes of a hash |
 | WR7 | `Verify` does not show that a block was kept | No wrong result: these offline checks say that a quorum signed, which is true. The client's reads add `CheckKept` |
-| WR8 | A cut-off node serves given-up blocks | Open: [5015](bugs/a-payloads-place-can-be-a-block-that-was-given-up.md) |
+| WR8 | A cut-off node serves given-up blocks | Fixed in [5015](bugs/a-payloads-place-can-be-a-block-that-was-given-up.md) |
 | WR9 | A cache serves a given-up block for 15 s | No wrong result: validators sign nothing in the new era for those 15 s. Bytes by commitment match their hash at any time |
 | WR10 | A made-up pointer gets data, and a proxy serves given-up frames | The first is fixed by [1004](bugs/after-an-order-a-made-up-pointer-gets-bytes.md). The second is the promise that a pointer keeps its meaning |
 | WR11 | A poster without the scope has its batches skipped | Fixed by [1010](bugs/a-poster-without-the-scope-has-its-batches-skipped.md) |

@@ -437,3 +437,12 @@ A full outbox no longer ends a session (bug 8300), so the tests that watched for
 `TestNoLaterBlobChangesWhatACommitmentMeans` demanded the first claimant's data under a commitment that proves nothing, which is bug 7263. It now demands a refusal there, and the true blob under Celestia's own commitment against the same later rival.
 
 `TestAnOldFileThatIsCutInHalfIsFound` moved to `barge verify`, which knows the store's heights, and demands exit code 5 for the torn file and for a missing one. The tests that read a pointer from before a Nitro contract's first batch begin their scopes with `none` (bug 7682). The runbook's tests accept exit code 5 from `barge verify` if it names missing attestations, which a made-up history lacks. So does the black box, whose nodes may be stopped while they copy them.
+
+Bug 5015 changes W4 and X1: without a quorum's word, a read by height needs `stale=true`. These tests read from a host that has no quorum on purpose, and now say so. They demand the same answers.
+
+- Package api: `TestAStalledNodeSaysOnlyWhatCannotBeStale`, `TestANodeThatIsNotLiveNamesNoCharterInForce`, `TestListingOneFullBlockCostsAboutAsMuchAsItsBlobsInMany` and `TestTheKernelQueuesLittleForAClientThatDoesNotRead`. `TestEventsResumeWithNoGap` reads one block before its cut, so that its stream still opens without the parameter.
+- The proxy: the reads in an outage of `alone_test.go`, `nitro_test.go`, `retired_test.go` and `shown_order_test.go`. `TestAProxyThatStartsInAStallServesWhatItsNodesServe` expects the same refusal in other words.
+- Tests that demand a refusal for another reason ask with `stale=true`, or the new one would pass them: `ordered_test.go` of the proxy, and in `test`, `TestNoBlockThatWasGivenUpIsServedOrWaitedFor`, and one read each in `keeping_test.go` and `rebuild_test.go`.
+- `TestAStaleReadGivesNoBlockThatWasGivenUp` was marked as open, and demanded what no stale read can give. `TestOnlyAStaleReadGivesABlockThatWasGivenUp` demands it of every other read.
+- The black box reads as before. If a block or a place is refused for lack of the word, it asks again with `stale=true`, and holds that answer to the old W4. It newly fails such a refusal while nothing has failed, and an answer from a node that has been cut off for 16 s.
+- The recorder's walk through each node's store, and the benchmark's stream that times each node's commits, are stale. Their other reads are not.

@@ -477,7 +477,7 @@ func TestNoBlockThatWasGivenUpIsServedOrWaitedFor(t *testing.T) {
 	giveOrder(t, n, n.Validators, devnet.Fleet{holder, n.Validators[0]})
 
 	n.Start(holder)
-	for _, path := range []string{"/v1/blobs/" + lost.Commitment.String(), fmt.Sprint("/v1/blocks/", lost.Height)} {
+	for _, path := range []string{"/v1/blobs/" + lost.Commitment.String(), fmt.Sprint("/v1/blocks/", lost.Height, "?stale=true")} {
 		answer, err := http.Get(holder.API + path)
 		n.Must(err)
 		if answer.Body.Close(); answer.StatusCode != http.StatusServiceUnavailable {

@@ -42,7 +42,7 @@ func TestAStoreWithoutItsChartersWaitsForThem(t *testing.T) {
 	n.Must(os.Rename(filepath.Join(follower.Dir.Store(), "index"), filepath.Join(follower.Dir.Store(), "index.damaged")))
 	n.Start(follower)
 	n.WaitStatus(follower, "waits for its charters", func(s client.Status) bool { return s.Rebuild == nil && strings.Contains(s.Reason, "has the charters") })
-	for _, path := range []string{"/v1/blobs/" + saved.Commitment.String() + "/receipt", fmt.Sprint("/v1/blocks/", saved.Height)} {
+	for _, path := range []string{"/v1/blobs/" + saved.Commitment.String() + "/receipt", fmt.Sprint("/v1/blocks/", saved.Height, "?stale=true")} {
 		if status, body, err := harness.Get(follower.API + path); status != 503 {
 			t.Errorf("%s gets %d %s: %v", path, status, body, err)
 		}

@@ -102,7 +102,7 @@ func TestARebuildShowsItsProgressAndSurvivesAKill(t *testing.T) {
 		t.Errorf("its status is %+v, %+v", status, status.Rebuild)
 	}
 	_, errBlob := harness.Client(p).Blob(t.Context(), chain.Sum([]byte("any")))
-	_, errBlock := harness.Client(p).Block(t.Context(), 1)
+	_, errBlock := harness.StaleClient(p).Block(t.Context(), 1)
 	_, errPost := harness.Client(p).Post(t.Context(), "early", []byte("any"))
 	for _, err := range []error{errBlob, errBlock, errPost} {
 		if !errors.Is(err, client.ErrUnavailable) {

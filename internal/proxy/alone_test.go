@@ -10,8 +10,9 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // These tests are of what a proxy serves while its nodes are down, stalled or lying.
@@ -48,7 +49,7 @@ func (w *world) moveTo(branch *apitest.Network) {
 }
 
 func TestAnArchivedCelestiaHeightIsServedWithEveryNodeDead(t *testing.T) {
-	run(t, func(w *world) { check(t, w.restartAlone(w.start()).getAll(2).has(`"result":null`)) })
+	run(t, func(w *world) { check(t, w.restartAlone(w.start()).stale().getAll(2).has(`"result":null`)) })
 }
 
 func TestAProxyThatStartsInAStallServesWhatItsNodesServe(t *testing.T) {
@@ -63,7 +64,7 @@ func TestAProxyThatStartsInAStallServesWhatItsNodesServe(t *testing.T) {
 		time.Sleep(time.Minute)
 		p = w.restartAlone(p)
 		check(t, p.serves(f))
-		check(t, p.getAll(2).has("the chain's latest block")) // No quorum has vouched for that height.
+		check(t, p.stale().getAll(2).has("what it needs of block 2")) // No quorum has vouched for that height.
 	})
 }
 
@@ -139,7 +140,7 @@ func TestARestoredPayloadIsServedHoweverLateItsManifestComes(t *testing.T) {
 
 func TestACutOffProxyServesNoCelestiaHeightThatWasGivenUp(t *testing.T) {
 	run(t, func(w *world) {
-		bug, kept := known.Open(w.t, 5015, "a given-up height is served"), w.newChain()
+		kept := w.newChain()
 		kept.Enter(1000)
 		p := w.start()
 		f := p.put(100)
@@ -147,9 +148,43 @@ func TestACutOffProxyServesNoCelestiaHeightThatWasGivenUp(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.moveTo(kept)
 		check(t, p.serves(f))
-		if a := p.getAll(2); a.has(`"error"`) != nil {
-			bug.Errorf("a given-up height is served: %v", a)
+		for _, p := range []*running{p, w.restartAlone(p)} {
+			p.want(200, "stale=true", p.getAll(2))
+			p.want(200, "stale=true", p.do("POST", "/celestia/a", []byte(`{"id":1,"method":"header.GetByHeight","params":[2]}`)))
+			p.want(200, `"result":null`, p.stale().getAll(2))
+			check(t, p.serves(f))
 		}
+		p.want(400, "stale=true", p.do("POST", "/celestia/a?stale=yes", nil))
+	})
+}
+
+func TestACutOffHostTakesNoCertificateOfABlockThatWasGivenUp(t *testing.T) {
+	runAttested(t, func(w *world) {
+		p := w.start()
+		certificate := certificateOf(w.nitroAt(p))
+		p.want(200, batchAsRead, w.nitroAtNode().recover(certificate))
+		w.fail(dead, 0, 1, 2)
+		w.links[0].node.Load().CutOff(client.Live)
+		time.Sleep(timing.OrderWait) // The validators may be signing on another branch by now.
+		for _, call := range []scoped{w.nitroAt(p), w.nitroAtNode()} {
+			p.want(200, "stale=true", call.recover(certificate))
+			p.want(200, "stale=true", call("generateCertificateValidityProof", certificate))
+			p.want(200, "stale=true", call("generateReadPreimageProof", "0x0", certificate))
+		}
+		p.want(200, batchAsRead, w.nitroAt(p.stale()).recover(certificate))
+	})
+}
+
+func TestAProxyServesAStaleHeightThatOnlyItsStalledNodesHave(t *testing.T) {
+	run(t, func(w *world) {
+		time.Sleep(5 * time.Second)
+		w.Halt(time.Hour)
+		for i := range w.links {
+			w.links[i].node.Load().Stall()
+		}
+		p := w.start()
+		p.want(200, "stale=true", p.getAll(2))
+		p.want(200, `"result":null`, p.stale().getAll(2))
 	})
 }
 

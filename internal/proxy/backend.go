@@ -66,6 +66,9 @@ func (b backend) known(ctx context.Context, height uint64) (known []connector.Bl
 }
 
 func (b backend) Block(ctx context.Context, _ chain.Namespace, height uint64) (connector.Block, error) {
+	if connector.TakesStale(ctx) {
+		ctx = client.Unvouched(ctx)
+	}
 	block, err := read(ctx, b, height, chain.BlobRef{},
 		func(ctx context.Context) (archive.Block, error) { return b.archivedBlock(ctx, height) },
 		func(ctx context.Context) (archive.Block, error) {
@@ -198,7 +201,27 @@ func (b backend) archivedBlock(ctx context.Context, height uint64) (archive.Bloc
 	return block, err
 }
 
+// Vouch seldom waits, since the watch keeps the client's testimony fresh.
+func (b backend) Vouch(ctx context.Context) error {
+	if connector.TakesStale(ctx) {
+		return nil
+	}
+	patience := readTimeout
+	if b.watch.stalledFor() > 0 { // It has been asking in vain.
+		patience = otherAfter
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if b.client.AwaitQuorum(ctx) != nil {
+		return reply.Refuse(client.ErrUnavailable, "No node has lately shown this proxy a quorum's word of how far the chain is. "+connector.StaleAdvice)
+	}
+	return nil
+}
+
 func (b backend) Latest(ctx context.Context) (*chain.Header, error) {
+	if err := b.Vouch(ctx); err != nil {
+		return nil, err
+	}
 	block, err := b.watch.fresh(ctx)
 	if err != nil {
 		return nil, reply.Refuse(client.ErrUnavailable, "No node has shown this proxy the chain's latest block. Ask again.")

@@ -222,6 +222,16 @@ type running struct {
 	stop    func()
 }
 
+// stale returns the same proxy, for a caller whose URLs have stale=true.
+func (p *running) stale() *running {
+	asked := *p
+	asked.serve = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.URL.RawQuery += "&stale=true"
+		p.serve.ServeHTTP(w, r)
+	})
+	return &asked
+}
+
 type idleListener struct {
 	net.Listener
 	closed context.Context

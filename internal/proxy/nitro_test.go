@@ -116,7 +116,7 @@ func TestABatchThatASecondOrderBroughtBackIsServedWithEveryNodeDead(t *testing.T
 		w.moveTo(first)
 		time.Sleep(30 * time.Second)
 		p.want(200, batchAsRead, w.nitroAt(p).recover(certificate))
-		check(t, w.nitroAt(w.restartAlone(p)).recover(certificate).has(batchAsRead))
+		check(t, w.nitroAt(w.restartAlone(p).stale()).recover(certificate).has(batchAsRead))
 	})
 }
 
@@ -137,7 +137,7 @@ func TestAGapHidesNoBatchFromBeforeACharter(t *testing.T) {
 		p := w.start(withOnlyTheGenesis)
 		time.Sleep(30 * time.Second)
 		p.want(200, batchAsRead, w.nitroAt(p).recover(certificate))
-		check(t, w.nitroAt(w.restartAlone(p, withOnlyTheGenesis)).recover(certificate).has(batchAsRead))
+		check(t, w.nitroAt(w.restartAlone(p, withOnlyTheGenesis).stale()).recover(certificate).has(batchAsRead))
 	})
 }
 
@@ -150,11 +150,11 @@ func TestANewerCheckpointHidesNoArchivedBatch(t *testing.T) {
 		must(command.Latest(w.t.Context()))
 		w.fail(dead, 0, 1, 2)
 		p := w.start(withOnlyTheGenesis, shared)
-		check(t, w.nitroAt(p).recover(certificate).has(batchAsRead))
+		check(t, w.nitroAt(p.stale()).recover(certificate).has(batchAsRead))
 
 		must(0, os.Remove(checkpoint+".a.tip")) // The store alone could have forged the block with the retired keys.
 		must(0, os.Remove(checkpoint+".a.tips"))
-		check(t, w.nitroAt(w.restartAlone(p, withOnlyTheGenesis, shared)).recover(certificate).has("a quorum's word"))
+		check(t, w.nitroAt(w.restartAlone(p, withOnlyTheGenesis, shared).stale()).recover(certificate).has("a quorum's word"))
 	})
 }
 

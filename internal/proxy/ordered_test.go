@@ -11,8 +11,10 @@ import (
 
 func (w *world) wantNoBatch(p *running, certificate string) {
 	w.t.Helper()
-	if a := w.nitroAt(p).recover(certificate); a.has(batchAsRead) == nil {
-		w.t.Errorf("it serves a batch that was given up: %v", a)
+	for _, p := range []*running{p.stale(), p} {
+		if a := w.nitroAt(p).recover(certificate); a.has(batchAsRead) == nil {
+			w.t.Errorf("it serves a batch that was given up: %v", a)
+		}
 	}
 }
 
@@ -28,7 +30,7 @@ func TestAProxyServesNoGivenUpBatchBeforeTheNewErasFirstBlock(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		w.wantNoBatch(p, certificate)
-		if a := p.getAll(2); a.has(`"result"`) == nil {
+		if a := p.stale().getAll(2); a.has(`"result"`) == nil {
 			w.t.Errorf("it serves a Celestia height that was given up: %v", a)
 		}
 	})
@@ -48,7 +50,7 @@ func TestAProxyThatCannotVerifyAnOrderServesNoGivenUpBatch(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		w.fail(dead, 0, 1, 2)
 		time.Sleep(15 * time.Second)
-		p.want(200, batchAsRead, w.nitroAt(p).recover(certificate))
+		p.want(200, batchAsRead, w.nitroAt(p.stale()).recover(certificate))
 	})
 }
 

@@ -91,7 +91,7 @@ func New(cfg Config) (*Proxy, error) {
 	}
 	var nodes []client.Node
 	for _, address := range slices.Concat(cfg.Client.Nodes, cfg.Client.Archives) {
-		nodes = append(nodes, client.Node{URL: address, HTTP: cfg.Client.HTTP})
+		nodes = append(nodes, client.Node{URL: address, HTTP: cfg.Client.HTTP, AllowStale: true}) // They only show where the client should read.
 	}
 	for _, ns := range cfg.Namespaces {
 		if err := ns.Validate(); err != nil {
@@ -171,7 +171,9 @@ func (p *Proxy) adapt(serve connector.Handler) http.HandlerFunc {
 		case browsers.Check(r) != nil:
 			err = reply.Refuse(client.ErrForbidden, "A web page of another origin may not post here.")
 		default:
-			err = serve(w, r)
+			if r, err = connector.NoteStale(r); err == nil {
+				err = serve(w, r)
+			}
 		}
 		if err != nil {
 			reply.Problem(w, reply.ProblemOf(err, p.cfg.Logger))

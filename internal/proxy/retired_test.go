@@ -93,7 +93,7 @@ func TestAnArchiveFromBeforeACharterServesItsHeightsWithEveryNodeDown(t *testing
 		w.fail(dead, 0, 1, 2)
 		p := w.start(withOnlyTheGenesis, checkpoint)
 		for _, height := range []uint64{2, last - 64} {
-			check(t, p.getAll(int(height)).has(`"result"`))
+			check(t, p.stale().getAll(int(height)).has(`"result"`))
 		}
 	})
 }
@@ -103,7 +103,7 @@ func TestAnArchiveFromBeforeACharterServesItsLastHeightWithEveryNodeDown(t *test
 	run(t, func(w *world) {
 		last := w.restoreAcrossACharter(checkpoint)
 		w.fail(dead, 0, 1, 2)
-		if err := w.start(withOnlyTheGenesis, checkpoint).getAll(int(last)).has(`"result"`); err != nil {
+		if err := w.start(withOnlyTheGenesis, checkpoint).stale().getAll(int(last)).has(`"result"`); err != nil {
 			bug.Errorf("it is withheld: %v", err)
 		}
 	})
@@ -119,6 +119,6 @@ func TestAnArchiveFromBeforeACharterServesItsLastHeightInAStall(t *testing.T) {
 		}
 		p := w.start(withOnlyTheGenesis, checkpoint)
 		time.Sleep(time.Minute)
-		check(t, p.getAll(int(last)).has(`"result"`))
+		check(t, p.stale().getAll(int(last)).has(`"result"`))
 	}, longWindow)
 }

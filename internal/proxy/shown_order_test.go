@@ -51,7 +51,7 @@ func TestAnOrderThatTheChainRefusesDoesNotStopAProxy(t *testing.T) {
 		p.wantFrames(time.Second, p.put(100))
 		w.fail(dead, 0, 1, 2)
 		time.Sleep(15 * time.Second)
-		p.want(200, batchAsRead, w.nitroAt(p).recover(certificate))
+		p.want(200, batchAsRead, w.nitroAt(p.stale()).recover(certificate))
 	})
 }
 
@@ -70,10 +70,10 @@ func TestAProxyServesOnlyWhatAnUnsignedOrderKeepsWhileTheChainWaits(t *testing.T
 				time.Sleep(spreadsFor)
 				w.fail(dead, 1, 2)
 				time.Sleep(5*time.Second + spreadsFor/2)
-				if a := p.getAll(int(order.Height) + 1); a.has(`"result"`) == nil {
+				if a := p.stale().getAll(int(order.Height) + 1); a.has(`"result"`) == nil {
 					t.Errorf("it serves a height that was given up: %v", a)
 				}
-				p.want(200, batchAsRead, w.nitroAt(p).recover(kept))
+				p.want(200, batchAsRead, w.nitroAt(p.stale()).recover(kept))
 			})
 		})
 	}
@@ -91,7 +91,7 @@ func TestAnOrderThatOneNodeMakesUpStopsNoReadInAStall(t *testing.T) {
 		}
 		w.fail(waitingWith(order), 0)
 		time.Sleep(30 * time.Second)
-		p.want(200, batchAsRead, w.nitroAt(p).recover(certificate))
+		p.want(200, batchAsRead, w.nitroAt(p.stale()).recover(certificate))
 	})
 }
 
@@ -109,7 +109,7 @@ func (w *world) afterALieInAnOutage(then func(lie chain.Order) chain.Order, adju
 	}
 	w.fail(dead, 0)
 	time.Sleep(20 * time.Second)
-	return w.nitroAt(p).recover(certificate)
+	return w.nitroAt(p.stale()).recover(certificate)
 }
 
 func TestAnOrderThatItsNodeNoLongerShowsStopsNoRead(t *testing.T) {

@@ -133,12 +133,12 @@ func (w *watch) lastPosted() uint64 {
 	return w.posted
 }
 
-// fresh returns a block that was the latest at most two intervals ago. It looks again if that is before the last post's.
+// fresh returns a block that was the latest at most two intervals ago. It looks again if that is before the last post's, or before an order.
 func (w *watch) fresh(ctx context.Context) (chain.Certified, error) {
 	w.mu.Lock()
 	latest, age, posted := w.latest, time.Since(w.asOf), w.posted
 	w.mu.Unlock()
-	if age < 2*w.interval && latest.Header().Height >= posted {
+	if age < 2*w.interval && latest.Header().Height >= posted && eraOf(latest) >= w.client.Era() {
 		return latest, nil
 	}
 	return w.look(ctx)

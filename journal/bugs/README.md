@@ -698,7 +698,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [5010](a-long-gap-of-headers-was-never-mended.md) | A proxy never mended a long gap of expired headers | fixed |
 | [5011](clocks-that-stay-ahead-end-a-blob-before-its-receipts-date.md) | Clocks that stay ahead end a blob before its receipt's date | open |
 | [5012](a-rebooted-or-new-node-serves-expired-blobs.md) | A rebooted or new node serves expired blobs | open |
-| [5015](a-payloads-place-can-be-a-block-that-was-given-up.md) | A payload's place can be a block that was given up | partly fixed |
+| [5015](a-payloads-place-can-be-a-block-that-was-given-up.md) | A payload's place can be a block that was given up | fixed |
 | [5016](the-verifier-accepts-given-up-blocks-until-it-gets-the-order.md) | The verifier accepts given-up blocks until it gets the order | partly fixed |
 | [5017](a-repeat-gets-a-receipt-that-has-expired.md) | A repeat got a receipt that had expired | fixed |
 | [5018](a-jump-of-the-clocks-ends-the-retry-window.md) | A jump of the clocks ends the retry window | open |

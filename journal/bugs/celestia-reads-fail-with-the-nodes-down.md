@@ -12,3 +12,5 @@
 **Fix.** If the chain stands still or its latest block cannot be had, a stored block shows that the height exists. The archive's own order and headers then choose the block.
 
 **Cost.** A proxy that is cut off from every node during an order serves the given-up heights until it hears of that, as it does Nitro's batches.
+
+Since [bug 5015](a-payloads-place-can-be-a-block-that-was-given-up.md) was fixed, that takes `stale=true` in the URL.

@@ -14,6 +14,9 @@ import (
 // lingering is how many seconds after the chain has expired a blob a node that lags may still serve it.
 const lingering = 10
 
+// wordLasts is how many seconds a quorum's word lets a node answer reads by height, and one more for a cut to take effect.
+const wordLasts = 16
+
 var problems = map[int]string{400: "invalid", 401: "unauthorized", 403: "forbidden", 404: "not_found", 409: "stale", 410: "expired", 413: "too_large", 429: "overloaded", 503: "unavailable", 504: "pending"}
 
 // refused reports whether an answer says that nothing was taken. So does a command that has failed with exit code 1.
@@ -240,6 +243,9 @@ func (v *verdict) reads() {
 			promised[from] = max(promised[from], v.at(receipt.ExpiresAt))
 		}
 	}
+	for _, l := range v.of["unasked"] {
+		v.answer(l.Code != 200, "W4", "a node served a block that was given up, without stale=true (like bug 5015)", l)
+	}
 	for _, l := range v.of["read"] {
 		if l.Command && l.What == "events" {
 			v.expect(l.Code == 200 && l.reports() >= v.known(l.T1-deadline), "C5", "barge watch ended, or fell a minute behind", l)
@@ -351,6 +357,9 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 	if held := newest(t.heights, node.height); held > 0 && (t.sum != "" || l.What == "block") {
 		from := v.windowFrom(t, held)
 		excused := v.damaged(l.Node, from, l.T1) || v.during(l.Node, l.T0, l.T1, "kill", "stop") != nil || v.during(l.Node, node.line.T0, l.T1, "unindex") != nil
+		if l.lacksWord() && (l.What == "place" || l.What == "block") { // The same read follows with stale=true.
+			excused = true
+		}
 		if v.amidWrongClocks(l) { // A node whose clock is ahead may take a blob for expired, and not know.
 			excused = excused || l.Code == 503
 		}
@@ -375,6 +384,13 @@ func (v *verdict) freshness(l *Line) {
 	if cut := covering(v.cutOff(l.Node), l.T0-stale, l.T1); cut != nil && !l.Command && (search || current) {
 		hint := map[bool]string{true: " of a payload's receipt (like bug 134)"}[l.What == "receipt" && l.Sum != ""]
 		v.answer(l.Code == 503 || l.Code == 200 && !current, "W5", "a node that has long been cut off answered what it cannot know"+hint, l, cut)
+	}
+	byHeight := !l.Command && !l.Stale && (l.What == "place" || l.What == "block" || l.What == "list")
+	if cut := covering(v.cutOff(l.Node), l.T0-wordLasts, l.T1); cut != nil && byHeight {
+		v.answer(l.Code == 503, "W4", "a node that has been cut off for 15 s answered a read by height without stale=true (like bug 5015)", l, cut)
+	}
+	if byHeight && covering(v.of["timely"], l.T0-stale, l.T1) != nil {
+		v.timing(!l.lacksWord(), l.T0-stale, l.T1, "W4", "a node had no quorum's word while nothing had failed", l)
 	}
 	if l.Tag == "fresh" && covering(v.of["timely"], l.T0, l.T1) != nil && !strings.Contains(l.Detail, "syncing") && !strings.Contains(l.Detail, "stalled") {
 		v.timing(l.Code != 503, l.T0, l.T1, "W6", "a live node did not serve a fresh receipt", l)

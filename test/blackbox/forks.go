@@ -189,9 +189,14 @@ func (r *run) mislead(n *node, b *branch) {
 	}
 	heal, end := r.fail("cut", n), r.startHidden(n)
 	defer func() { end(); heal(); must(os.Rename(order+".aside", order)) }()
-	if !until(deadline*time.Second, func() bool { return r.askHidden(n, fmt.Sprint("/v1/blocks/", b.place.Height), nil) != nil }) {
+	if !until(deadline*time.Second, func() bool {
+		return r.askHidden(n, fmt.Sprint("/v1/blocks/", b.place.Height, "?stale=true"), nil) != nil
+	}) {
 		must(fmt.Errorf("%s does not serve the blocks that were given up; see its log", n.Name))
 	}
+	unasked := &Line{Kind: "unasked", Height: b.place.Height}
+	r.ask(unasked, &node{Name: n.Name, API: n.hiddenAPI()}, fmt.Sprint("/v1/blocks/", b.place.Height), nil, nil, 8*time.Second)
+	r.add(unasked)
 	var all sync.WaitGroup
 	stale := &node{Name: n.Name, API: n.hiddenAPI()}
 	for _, nodes := range [][]*node{{stale}, {stale, r.nodes[0], r.nodes[1]}} {

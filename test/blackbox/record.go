@@ -20,6 +20,7 @@ import (
 //	read       hash, place, receipt, payload, altda, nitro, block, latest, list, events, registry or malformed
 //	probe      ready, rest, all, name, writer, receipt, registry, follow, resume or foreign
 //	pointer    a read by altda or nitro of a pointer that was issued: mistyped, foreign, givenup, mending or mended, as its Tag says; or of one that is madeup
+//	unasked    a read of a block that was given up, without stale=true, at a node that is cut off
 //	height     a read of a block's date through Celestia's protocol
 //	submit     a Submit of that protocol, with the hashes of its Blobs and the Height that it got
 //	getall     a GetAll at that height, with those hashes as its Key, and the Blobs that came
@@ -71,6 +72,7 @@ type Line struct {
 	Key      string   `json:"key,omitempty"`      // the commitment that a read names
 	Height   uint64   `json:"height,omitempty"`   // that a read names, or starts from
 	Pointer  string   `json:"pointer,omitempty"`  // of a rollup's read, in hex; if empty, the short one
+	Stale    bool     `json:"stale,omitempty"`    // whether a read by height has stale=true
 	Index    int      `json:"index,omitempty"`    // in that block
 	To       uint64   `json:"to,omitempty"`       // of a list
 	Client   int      `json:"client,omitempty"`   // the same for all tries of a post, and for a command and its yardstick

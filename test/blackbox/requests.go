@@ -180,10 +180,28 @@ func (r *run) sign(p *post, l *Line, header http.Header) {
 }
 
 // read makes the request that a line describes. A line with a Sum asks for a payload.
+// If a node refuses a block or a place for lack of a quorum's word, it is asked again with stale=true. Both are recorded.
 func (r *run) read(n *node, l *Line) *Line {
+	again := *l
+	if r.readOnce(n, l); l.lacksWord() && (l.What == "place" || l.What == "block") {
+		again.Stale = true
+		return r.readOnce(n, &again)
+	}
+	return l
+}
+
+// lacksWord reports whether a read was refused because no quorum has lately confirmed the node's blocks.
+func (l *Line) lacksWord() bool {
+	return l.Code == 503 && !l.Stale && strings.HasPrefix(l.Detail, "No quorum has confirmed")
+}
+
+func (r *run) readOnce(n *node, l *Line) *Line {
 	const patience = 8 * time.Second
 	l.Kind = cmp.Or(l.Kind, "read")
 	get := func(format string, args ...any) []byte {
+		if l.Stale {
+			format += "?stale=true"
+		}
 		return r.ask(l, n, fmt.Sprintf(format, args...), nil, nil, patience)
 	}
 	var data []byte

@@ -138,6 +138,10 @@ var plants = []plant{
 	{"W5", "a node that is cut off says 404", func(v *verdict, l *Line) bool {
 		return l.is("read", "hash", 503) && l.Height == 0 && v.longCutOff(l) && l.fails(404)
 	}},
+	{"W4", "a block that was given up is served unasked", func(v *verdict, l *Line) bool { return l.Kind == "unasked" && to(&l.Code, 200) }},
+	{"W4", "a node that is cut off answers by height unasked", func(v *verdict, l *Line) bool {
+		return l.is("read", "list", 503) && covering(v.cutOff(l.Node), l.T0-wordLasts, l.T1) != nil && to(&l.Code, 200)
+	}},
 	{"W6", "a fresh receipt gets 503", func(v *verdict, l *Line) bool {
 		return l.Tag == "fresh" && l.Code == 200 && covering(v.of["timely"], l.T0, l.T1) != nil && l.fails(503)
 	}},

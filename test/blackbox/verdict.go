@@ -29,6 +29,7 @@ var judged = []struct{ id, title string }{
 	{"W1", "no 404 for what is saved"},
 	{"W2", "no 410 before the window has passed"},
 	{"W3", "earliest_height passes only expired blocks"},
+	{"W4", "a read by height has a quorum's word, or asks for a stale answer"},
 	{"W5", "no stale answer"},
 	{"W6", "a receipt is good at any live node at once"},
 	{"W7", "a receipt that is looked up is the newest"},

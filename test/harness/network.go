@@ -178,6 +178,11 @@ func (n *Network) Resume(waiting devnet.Fleet, missing ...*devnet.Process) {
 // Client returns a client that makes one request at one node, and does not retry.
 func Client(p *devnet.Process) client.Node { return client.Node{URL: p.API, HTTP: httpClient} }
 
+// StaleClient is [Client] for reads by height at a node that is meant to have no quorum.
+func StaleClient(p *devnet.Process) client.Node {
+	return client.Node{URL: p.API, HTTP: httpClient, AllowStale: true}
+}
+
 // Status asks a node about itself.
 func (n *Network) Status(p *devnet.Process) client.Status {
 	n.t.Helper()

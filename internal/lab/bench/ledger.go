@@ -17,8 +17,10 @@ import (
 // watch notes each block that a node commits, through its restarts.
 // It begins at a height, or with zero at whichever comes next.
 func (r *run) watch(ctx context.Context, node *local, next uint64) {
+	committed := node.Node
+	committed.AllowStale = true // It times the commits of nodes that are cut off or catching up too.
 	for ok := true; ok; ok = sleep(ctx, retryPause) {
-		for block, err := range node.Events(ctx, next, "") {
+		for block, err := range committed.Events(ctx, next, "") {
 			if err != nil {
 				break
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/node/reply"
 )
 
@@ -35,12 +36,16 @@ const cacheByHeight = 15 * time.Second
 
 // cacheUntilExpiry lets a cache keep an answer about a block, and not a moment past its window.
 // Only a commitment alone names the same bytes on every branch, so every other route gets [cacheByHeight].
+// An answer that needed the quorum's word ends with that word.
 func (s *server) cacheUntilExpiry(w http.ResponseWriter, r *http.Request, receiptDate chain.Time) {
 	// A block from the future has a whole window at most.
 	left := max(0, s.Genesis.ShortestRetention()-max(0, s.Backend.Clock().Latest().Sub(receiptDate)))
 	rules := "must-revalidate, immutable"
 	if r.PathValue("commitment") == "" {
 		left, rules = min(left, cacheByHeight), "must-revalidate"
+	}
+	if r.PathValue("height") != "" && !connector.TakesStale(r.Context()) {
+		left = min(left, s.word.left())
 	}
 	w.Header().Set("Cache-Control", fmt.Sprintf("public, max-age=%d, %s", left/time.Second, rules))
 }

@@ -21,6 +21,9 @@ func (s *server) getAttestation(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if err := s.awaitHeight(r.Context(), height); err != nil {
+		return err
+	}
 	a, err := s.attestation(r.Context(), height)
 	if err != nil {
 		return err
@@ -30,14 +33,14 @@ func (s *server) getAttestation(w http.ResponseWriter, r *http.Request) error {
 
 // attestation serves that of a block which announces a charter for good.
 func (s *server) attestation(ctx context.Context, height uint64) (none chain.Attestation, _ error) {
-	if err := s.awaitHeight(ctx, height); err != nil {
+	if err := s.awaitCommit(ctx, height); err != nil {
 		return none, err
 	}
 	if !s.Genesis.CharterAt(height).Attests() {
 		return none, refuse(client.ErrNotFound, "Block %d has no attestation, and never will: too few of its validators had BLS keys, which each gets by rotating its keys.", height)
 	}
 	if s.Genesis.HandoverAt(height) == nil {
-		if err := s.requireWindow(height); err != nil {
+		if err := s.mayAnswer(ctx, inWindow(height)); err != nil {
 			return none, err
 		}
 	}
@@ -74,7 +77,7 @@ func (b connectorBackend) Prove(ctx context.Context, height uint64, blob chain.B
 func (b connectorBackend) Confirm(ctx context.Context) (chain.Proof, error) {
 	c := connectionOf(ctx)
 	c.rest()
-	if err := cmp.Or(b.s.requireCurrent(ctx), c.work()); err != nil {
+	if err := cmp.Or(b.s.mayAnswer(ctx, asOfNow), c.work()); err != nil {
 		return chain.Proof{}, err
 	}
 	return b.s.Store.BriefProof(b.s.Store.Bounds().Tip.Height)

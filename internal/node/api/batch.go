@@ -57,7 +57,7 @@ func (s *server) unlessBehind(r *http.Request, judge *chain.Charter, err error) 
 		return err
 	}
 	connectionOf(r.Context()).rest()
-	if err := s.requireCurrent(r.Context()); err != nil {
+	if err := s.mayAnswer(r.Context(), asOfNow); err != nil {
 		return err
 	} else if s.Genesis.CharterInForce() != judge {
 		return refuse(client.ErrUnavailable, "The chain's limits have just changed. Post the same bytes again.")
@@ -70,7 +70,7 @@ func (s *server) unlessBehind(r *http.Request, judge *chain.Charter, err error) 
 
 // unlessSaved is receiptsOrElse for a node that is not yet known to be current.
 func (s *server) unlessSaved(ctx context.Context, ns chain.Namespace, blobs []chain.Blob, refusal error) ([]chain.Receipt, error) {
-	if err := s.requireCurrent(ctx); err != nil {
+	if err := s.mayAnswer(ctx, asOfNow); err != nil {
 		return nil, err
 	}
 	return s.receiptsOrElse(ns, blobs, refusal)

@@ -40,6 +40,10 @@ func (s *server) block(ctx context.Context, height uint64, v view) (client.Block
 	if err := s.awaitHeight(ctx, height); err != nil {
 		return client.Block{}, err
 	}
+	return s.loadBlock(ctx, height, v)
+}
+
+func (s *server) loadBlock(ctx context.Context, height uint64, v view) (client.Block, error) {
 	return load(ctx, s, height, func(height uint64) (client.Block, error) {
 		proof, err := s.Store.BriefProof(height)
 		if v.link && errors.Is(err, store.ErrDamaged) {

@@ -10,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/protocol/charters"
 )
 
@@ -20,8 +21,8 @@ func (s *server) occasion(state charters.State) (_ chain.Occasion, failure func(
 	return at, func() error { return failed }
 }
 
-func (s *server) getCharter(w http.ResponseWriter, _ *http.Request) error {
-	if err := s.requireLive(); err != nil {
+func (s *server) getCharter(w http.ResponseWriter, r *http.Request) error {
+	if err := s.mayAnswer(r.Context(), atTip); err != nil {
 		return err
 	}
 	state := s.Backend.Charters()
@@ -61,6 +62,11 @@ func (s *server) getLinks(w http.ResponseWriter, r *http.Request) error {
 	after, err := strconv.ParseUint(r.URL.Query().Get("after"), 10, 64)
 	if err != nil && r.URL.Query().Has("after") {
 		return refuse(client.ErrInvalid, "The parameter after is the number of a charter.")
+	}
+	if !connector.TakesStale(r.Context()) { // A client that verifies them needs them from any node, also to check an order.
+		if err := s.mayAnswer(r.Context(), byHeight); err != nil {
+			return err
+		}
 	}
 	var data []byte
 	for _, link := range s.Genesis.LinksAfter(after, wire.MaxLinks, chain.MaxBlobSize) {

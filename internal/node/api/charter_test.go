@@ -74,6 +74,9 @@ func TestANodeThatIsNotLiveNamesNoCharterInForce(t *testing.T) {
 			if _, err := asked.Charters(t.Context()); !errors.Is(err, client.ErrUnavailable) {
 				t.Errorf("%s: %v", state, err)
 			}
+			wantCode(t, "its links", errOf(asked.Links(t.Context(), 0)), client.ErrUnavailable)
+			asked.AllowStale = true
+			wantCode(t, "a stale read", errOf(asked.Charters(t.Context())), client.ErrUnavailable)
 			if _, err := asked.Links(t.Context(), 0); err != nil {
 				t.Errorf("%s, its links: %v", state, err)
 			}

@@ -85,17 +85,19 @@ func (b *heldBody) Read(p []byte) (int, error) {
 }
 
 func (b connectorBackend) Block(ctx context.Context, ns chain.Namespace, height uint64) (connector.Block, error) {
-	if err := b.s.awaitHeight(ctx, height); err != nil {
+	if err := b.s.awaitCommit(ctx, height); err != nil {
 		return nil, err
 	}
 	header, err := b.s.brief(height)
-	return storedBlock{b.s, connectionOf(ctx), ns, header}, err
+	return storedBlock{b.s, ctx, ns, header}, err
 }
+
+func (b connectorBackend) Vouch(ctx context.Context) error { return b.s.mayAnswer(ctx, byHeight) }
 
 // storedBlock answers from the index, which also knows the blobs that have expired.
 type storedBlock struct {
 	s         *server
-	reader    *connection
+	request   context.Context
 	namespace chain.Namespace
 	header    *chain.Header
 }
@@ -119,10 +121,10 @@ func (b storedBlock) Receipts() ([]chain.Receipt, error) {
 	if len(places) == 0 {
 		return nil, err
 	}
-	if err := b.s.requireHeld(b.header.Height); err != nil {
+	if err := b.s.mayAnswer(b.request, wholeBlock(b.header.Height)); err != nil {
 		return nil, err
 	}
-	b.reader.carry(len(places))
+	connectionOf(b.request).carry(len(places))
 	return b.s.receiptsAt(places)
 }
 
@@ -146,7 +148,7 @@ func (b connectorBackend) Pieces(_ context.Context, m chain.Manifest, at chain.R
 }
 
 func (b connectorBackend) Latest(ctx context.Context) (*chain.Header, error) {
-	if err := b.s.requireLive(); err != nil {
+	if err := b.s.mayAnswer(ctx, atTip); err != nil {
 		return nil, err
 	}
 	height := max(1, b.s.Store.Bounds().Tip.Height)
@@ -158,7 +160,7 @@ func (b connectorBackend) Latest(ctx context.Context) (*chain.Header, error) {
 
 // Read makes each blob a read of its own, which waits for its turn.
 func (b connectorBackend) Read(ctx context.Context, blobs []chain.Receipt, use func(int, []byte) error) error {
-	places, err := b.s.requireAllKept(ctx, blobs)
+	places, err := b.s.placesOfKept(ctx, blobs)
 	if err != nil {
 		return err
 	}
@@ -173,7 +175,7 @@ func (s *server) readWith(ctx context.Context, height uint64, blobs []chain.Rece
 	if err != nil {
 		return err
 	}
-	if err := s.requireKept(ctx, store.PlacementIn(header, 0)); err != nil {
+	if err := s.mayAnswer(ctx, bytesAt(store.PlacementIn(header, 0))); err != nil {
 		return err
 	}
 	lacking := refuse(client.ErrUnavailable, "A payload of block %d has older pieces that this node does not hold. Ask another node, or a proxy.", height)
@@ -212,12 +214,12 @@ func inTurns(ctx context.Context, count int, read func(i int) error) error {
 	return nil
 }
 
-// requireAllKept returns the places of one or more blobs, if all of them are inside the window.
-func (s *server) requireAllKept(ctx context.Context, blobs []chain.Receipt) ([]store.Placement, error) {
+// placesOfKept returns the places of one or more blobs, if all of them are inside the window.
+func (s *server) placesOfKept(ctx context.Context, blobs []chain.Receipt) ([]store.Placement, error) {
 	places := make([]store.Placement, len(blobs))
 	var header *chain.Header
 	for i, blob := range blobs {
-		err := s.requireWindow(blob.Height) // A node may have skipped any of them.
+		err := s.mayAnswer(ctx, inWindow(blob.Height)) // A node may have skipped any of them.
 		if err == nil && (header == nil || header.Height != blob.Height) {
 			header, err = s.brief(blob.Height)
 		}
@@ -226,12 +228,12 @@ func (s *server) requireAllKept(ctx context.Context, blobs []chain.Receipt) ([]s
 		}
 		places[i] = store.PlacementIn(header, blob.Index)
 	}
-	return places, s.requireKept(ctx, slices.MinFunc(places, func(a, b store.Placement) int { return cmp.Compare(a.Height, b.Height) }))
+	return places, s.mayAnswer(ctx, bytesAt(slices.MinFunc(places, func(a, b store.Placement) int { return cmp.Compare(a.Height, b.Height) })))
 }
 
 // Reposted learns of an order from the last block's certificate, since whatever was posted after an order was committed under it.
 func (b connectorBackend) Reposted(ctx context.Context, ns chain.Namespace, commitment chain.Hash) ([]chain.Receipt, error) {
-	if err := b.s.requireIndex(); err != nil {
+	if err := b.s.mayAnswer(ctx, fromIndex); err != nil {
 		return nil, err
 	}
 	place, found, err := b.s.Store.NewestIn(ns, commitment)
@@ -242,7 +244,7 @@ func (b connectorBackend) Reposted(ctx context.Context, ns chain.Namespace, comm
 	if last, err := b.s.Store.BriefProof(tip); err != nil || last.Certificate.Era == 0 {
 		return nil, err
 	}
-	page, err := b.s.page(ns, place.Height, tip)
+	page, err := b.s.page(ctx, ns, place.Height, tip)
 	connectionOf(ctx).carry(len(page.Receipts))
 	return page.Receipts, err
 }

@@ -17,6 +17,10 @@ may be cached for 15 s, since the operator can roll a block back. Nothing else m
 Barge-Waited gives the milliseconds since a post's first try, of which the node credits up to 4 s in a backlog.
 Barge-Pieces: true marks a batch of a payload's pieces, which a follower then uploads to only one validator.
 
+**Reads by height.** The operator can give blocks up, and a node that is cut off cannot know. So a route that takes "stale" answers only if a quorum has shown in the last 15 s
+that the node is up to date. The node asks for that when it is read, so the first read after a pause can take a second or two. Otherwise it answers 503, unless the URL has stale=true.
+A repeated post's receipt needs the same. Commitments and pointers get their bytes without it.
+
 **Sizes.** With all framing, a request may have 4 MB, or 1.25 full batches if that is more. A caller who may post has 20 MiB
 for a payload or a frame, 30 MiB for Celestia's base64, and 40 MiB for Nitro's hex. A header may have 64 lines, and that of a batch's part 1 KiB.
 A client may close its sending half after the request. It may then get a 100 Continue before the answer.
@@ -90,6 +94,7 @@ and the last of those blocks has the hash that it names. Any other blob gets 404
 
 	"getEvents": `An event's id is HEIGHT-HASH, and its data is the block. Last-Event-ID overrides "from", also at another node, and gets 409 if the chain has no such block.
 With a namespace, every block is still sent, but lists only that namespace's blobs. A stream ends rather than skip a block.
+An open stream holds its next event back while the node lacks a quorum's word.
 A browser's EventSource does not retry after an error status, so open it again after 429 or 503. When it resumes by itself, with Last-Event-ID and Accept: text/event-stream, it gets an empty stream in place of 503, and tries again.`,
 
 	"getStatus": `"state" is live, syncing or stalled, and "reason" says why. cannot_commit and no_room say why posts get 503. "down" names the validators that are down.
@@ -101,7 +106,7 @@ A browser's EventSource does not retry after an error status, so open it again a
 
 	"nitro": `The methods are getSupportedHeaderBytes, getMaxMessageSize, store, recoverPayload, collectPreimages and recoverPayloadAndPreimages.
 With a scope there are also generateCertificateValidityProof and generateReadPreimageProof, and a batch whose size is a multiple of 32 gets a zero added, which Brotli ignores.
-The timeout of store is ignored.
+The timeout of store is ignored. Reading an attested certificate needs a quorum's word, or stale=true, since a rollback can make it invalid.
 
 Send one call in each request. A refusal is a JSON-RPC error whose data is the usual problem. 401, 403 and an early 429 stay HTTP statuses.`,
 
@@ -110,5 +115,5 @@ blob.GetAll returns the blobs of every Submit with that height, or null. It igno
 A blob's commitment is the one that its writer sent, or else its SHA-256. Of several with one commitment, blob.Get returns the first for which it is true, and else the first.
 header.GetByHeight, header.NetworkHead and header.LocalHead give Barge's height, chain id and time.
 
-A node that is not live refuses every read. Errors are as for Nitro.`,
+A node that is not live refuses every read. With stale=true it serves the heights that it has. Errors are as for Nitro.`,
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,7 +32,7 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 	}
 	height, err := s.firstEvent(r, last)
 	if err == nil {
-		err = s.requireParent(r.Context(), height, parent)
+		err = s.checkParent(r.Context(), height, parent)
 	}
 	// An EventSource gives up for good at an error status, and resumes by itself if a stream ends.
 	isEventSource := r.Header.Get("Accept") == typeEvents && r.Header.Get("Last-Event-ID") != ""
@@ -48,7 +49,7 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 	unproven := false // The last block had no certificate.
 	for ok := push(w, nil) && r.Method != http.MethodHead; ok && s.awaitEvent(r.Context(), w, height); height++ {
 		block, err := s.eventBlock(r.Context(), height, v, unproven)
-		ok, unproven = err == nil && s.requireParent(r.Context(), height, parent) == nil && pushEvent(w, block), len(block.Certificate.Signers) == 0
+		ok, unproven = err == nil && s.checkParent(r.Context(), height, parent) == nil && pushEvent(w, block), len(block.Certificate.Signers) == 0
 		parent = chain.Hash{} // The store's own blocks follow from each other.
 	}
 	return nil
@@ -66,9 +67,9 @@ func parseEventID(id string) (height uint64, hash chain.Hash, err error) {
 	return height, hash, err
 }
 
-// requireParent refuses a listener whose last block is not the one below a height. The operator may have given that block up,
+// checkParent refuses a listener whose last block is not the one below a height. The operator may have given that block up,
 // and the listener would miss all that has been saved in its place. The block at that height shows it, and so does the tip, or a current one below the listener's.
-func (s *server) requireParent(ctx context.Context, height uint64, parent chain.Hash) error {
+func (s *server) checkParent(ctx context.Context, height uint64, parent chain.Hash) error {
 	if parent == (chain.Hash{}) {
 		return nil
 	}
@@ -104,31 +105,33 @@ func (s *server) firstEvent(r *http.Request, last uint64) (uint64, error) {
 	case err != nil:
 		return 0, err
 	case r.Header.Get("Last-Event-ID") != "":
-		return last + 1, s.requireHeld(last + 1)
+		return last + 1, s.mayAnswer(r.Context(), wholeBlock(last+1))
 	case from > 0:
-		return from, s.requireHeld(from)
+		return from, s.mayAnswer(r.Context(), wholeBlock(from))
 	case fromText != "":
 		from = s.start() // Zero means the start, as in a list.
-		if err := s.requireHeld(from); !errors.Is(err, client.ErrExpired) {
+		if err := s.mayAnswer(r.Context(), wholeBlock(from)); !errors.Is(err, client.ErrExpired) {
 			return from, err
 		}
 		return s.start(), nil // The window has moved meanwhile.
 	}
-	return s.Store.Bounds().Tip.Height + 1, s.requireLive()
+	return s.Store.Bounds().Tip.Height + 1, s.mayAnswer(r.Context(), atTip)
 }
 
-// awaitEvent reports whether a height was committed while the listener was still there.
+// awaitEvent reports whether a height was committed, and had a quorum's word, while the listener was still there.
 // It then takes a turn, so each event is charged like a read of its block.
 func (s *server) awaitEvent(ctx context.Context, w http.ResponseWriter, height uint64) bool {
 	c := connectionOf(ctx)
 	c.rest()
 	for tick := time.Tick(keepAlive); ctx.Err() == nil; {
-		commit := s.Backend.NextCommit()
+		change := s.Backend.NextCommit()
 		if s.Store.Bounds().Tip.Height >= height {
-			return c.work() == nil
+			if change = s.lacksWord(ctx); change == nil || !s.Backend.IsOnChosenBranch() { // Reading the block then ends the stream.
+				return c.work() == nil
+			}
 		}
 		select {
-		case <-commit:
+		case <-change:
 		case <-ctx.Done():
 		case <-tick:
 			if !push(w, []byte(": waiting\n\n")) {
@@ -145,7 +148,7 @@ func (s *server) eventBlock(ctx context.Context, height uint64, v view, unproven
 		return s.block(ctx, height, v)
 	}
 	header, err := s.brief(height)
-	if err != nil {
+	if err := cmp.Or(s.mayAnswer(ctx, byHeight), err); err != nil {
 		return client.Block{}, err
 	}
 	block, err := s.describeBlock(chain.Proof{Header: header}, v)

@@ -19,6 +19,7 @@ func TestListingOneFullBlockCostsAboutAsMuchAsItsBlobsInMany(t *testing.T) {
 		run(t, func(t *testing.T, n *apitest.Network) {
 			node, parent := n.Add(), n.Anchor()
 			node.CutOff(client.Live)
+			node.AllowStale = true
 			for range blobs / perBlock {
 				some := make([]chain.Blob, perBlock)
 				for i := range some {

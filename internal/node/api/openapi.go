@@ -39,7 +39,8 @@ var (
 		"lost":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"link"}}, Description: "With link, a block whose certificate the node has lost comes without one, and not as a 503. The next block that has one proves it by the hash chain"},
 		"blobs":      {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"none"}}, Description: "With none, a block lists no blobs. That is all that a receipt's path needs"},
 		"pieces":     {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"true"}}, Description: "With true, the answer also has the receipt of each piece"},
-		"copy":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"any"}}, Description: "With any, the receipt of any copy of the manifest will do, and a node that is not live gives one too"},
+		"copy":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"any"}}, Description: "With any, the receipt of any copy of the manifest will do, and it may be stale: a node gives one without a quorum's word"},
+		"stale":      {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"true", "false"}}, Description: "With true, the node answers without a quorum's word from the last 15 s, and may then give a block that the operator has given up. The latest block still needs a live node"},
 
 		"scope":          {Schema: textSchema, Description: "The scope() of the rollup's BargeNitroValidator. With it, certificates are attested, have proofs, and can be declared invalid. After a move to a new contract, list each with commas, the oldest first. After a rollback, a store in a declared namespace needs it, or none if the rollup has no contract"},
 		"prover":         {Schema: textSchema, Description: "Which of several scopes is that of the contract in the rollup's prover. If absent, a certificate on which they differ gets no proof of validity"},

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"net/http"
@@ -153,7 +154,10 @@ func (s *server) getTraces(w http.ResponseWriter, r *http.Request) error {
 
 func (s *server) getLatest(w http.ResponseWriter, r *http.Request) error {
 	v, err := parseView(r)
-	if err := cmp.Or(err, s.requireLive()); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := s.mayAnswer(r.Context(), atTip); err != nil {
 		return err
 	}
 	block, err := s.block(r.Context(), max(1, s.Store.Bounds().Tip.Height), view{brief: v.brief, namespace: v.namespace})
@@ -170,21 +174,26 @@ func (s *server) getTestimony(w http.ResponseWriter, r *http.Request) error {
 		return refuse(client.ErrInvalid, "Give a nonce of 32 random bytes, in hex.")
 	}
 	v, err := parseView(r)
-	if err := cmp.Or(err, s.requireIndex()); err != nil {
+	if err := cmp.Or(err, s.mayAnswer(r.Context(), fromIndex)); err != nil {
 		return err
 	}
 	ctx, cancel := s.whileInTouch(r.Context(), timing.TestimonyPatience)
 	defer cancel()
 	c := connectionOf(ctx)
 	c.rest()
+	asked := thisMoment()
 	testimony, ok := s.Backend.Testify(ctx, nonce)
 	if !ok {
 		return s.cannotKnow()
 	}
+	s.word.note(asked)
+	height := max(1, s.Store.Bounds().Tip.Height)
 	if err := c.work(); err != nil {
 		return err
+	} else if err := s.awaitCommit(r.Context(), height); err != nil {
+		return err
 	}
-	block, err := s.block(r.Context(), max(1, s.Store.Bounds().Tip.Height), view{brief: v.brief})
+	block, err := s.loadBlock(r.Context(), height, view{brief: v.brief})
 	if err != nil {
 		return err
 	}
@@ -192,14 +201,14 @@ func (s *server) getTestimony(w http.ResponseWriter, r *http.Request) error {
 }
 
 // parseRange reads the heights of a list. If left out, from is zero, and to is the tip of a live node.
-func (s *server) parseRange(query url.Values) (from, to uint64, err error) {
+func (s *server) parseRange(ctx context.Context, query url.Values) (from, to uint64, err error) {
 	from, errFrom := parseNumber("from", query.Get("from"))
 	to, errTo := parseNumber("to", query.Get("to"))
 	switch err := cmp.Or(errFrom, errTo); {
 	case err != nil:
 		return 0, 0, err
 	case to == 0:
-		err = s.requireLive()
+		err = s.mayAnswer(ctx, atTip)
 		return from, max(1, from, s.Store.Bounds().Tip.Height), err
 	case from > to:
 		return 0, 0, refuse(client.ErrInvalid, "Give a from that is not above to.")
@@ -212,16 +221,16 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	from, to, err := s.parseRange(r.URL.Query())
+	from, to, err := s.parseRange(r.Context(), r.URL.Query())
 	if err != nil {
 		return err
 	}
 	if err := s.awaitHeight(r.Context(), to); err != nil {
 		return err
 	}
-	page, err := s.page(ns, from, to)
+	page, err := s.page(r.Context(), ns, from, to)
 	if gap, ok := errors.AsType[skipped](err); ok && gap.height > cmp.Or(from, s.start()) {
-		page, err = s.page(ns, from, gap.height-1)
+		page, err = s.page(r.Context(), ns, from, gap.height-1)
 		page.Next = page.Through + 1 // There the client is told whether that block may yet come.
 	} else if ok {
 		err = stillSought(gap.height)
@@ -260,7 +269,7 @@ func (s *server) getLive(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (s *server) getReady(w http.ResponseWriter, r *http.Request) error {
-	if err := s.requireLive(); err != nil {
+	if err := s.mayAnswer(r.Context(), whileLive); err != nil {
 		return err
 	}
 	if reason := s.Backend.Status().CannotCommit; reason != "" {

@@ -205,10 +205,11 @@ func TestAStalledNodeSaysOnlyWhatCannotBeStale(t *testing.T) {
 		node.CutOff(client.Stalled)
 		archive.CutOff(client.Stalled)
 		must(node.Blob(ctx, r.Commitment))
+		node.AllowStale = true
 		must(node.List(ctx, "a", 1, r.Height))
 		ask(node, "GET /livez", nil).want(t, http.StatusOK)
 		for _, path := range []string{"/readyz", "/v1/blocks/latest", "/v1/namespaces/a/blobs", "/v1/events"} {
-			if a := ask(node, "GET "+path, nil).want(t, http.StatusServiceUnavailable); !bytes.Contains(a.body, []byte("stalled")) {
+			if a := ask(node, "GET "+path+"?stale=true", nil).want(t, http.StatusServiceUnavailable); !bytes.Contains(a.body, []byte("stalled")) {
 				t.Errorf("%s gives no reason: %s", path, a.body)
 			}
 		}
@@ -450,6 +451,7 @@ func TestEventsResumeWithNoGap(t *testing.T) {
 		ctx, node := t.Context(), n.Add()
 		must(node.Post(ctx, "a", []byte("x")))
 		must(node.Post(ctx, "b", []byte("x")))
+		must(node.Latest(ctx)) // It now has a quorum's word.
 		node.CutOff(client.Stalled)
 		time.AfterFunc(16*time.Second, node.Heal) // Long enough for a keep-alive.
 		height := uint64(1)

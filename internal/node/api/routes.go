@@ -56,11 +56,11 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "GET /v1/namespaces/{namespace}/blobs", serve: s.listBlobs,
 		id: "listBlobs", summary: "List a namespace's receipts in chain order",
-		query: []string{"from", "to"}, returns: content{typeJSON, client.Page{}}, refusals: heights,
+		query: []string{"from", "to", "stale"}, returns: content{typeJSON, client.Page{}}, refusals: heights,
 	}, {
 		pattern: "GET /v1/namespaces/{namespace}/blobs/latest", serve: s.listLatest,
 		id: "listLatest", summary: "List a namespace's last 100 receipts, newest first",
-		query: []string{"to", "before"}, returns: content{typeJSON, client.Latest{}}, refusals: heights,
+		query: []string{"to", "before", "stale"}, returns: content{typeJSON, client.Latest{}}, refusals: heights,
 	}, {
 		pattern: "GET /v1/namespaces", serve: s.getNamespaces,
 		id: "getNamespaces", summary: "Get the registry in force: namespaces with their writers and shares, the commons and revoked tickets",
@@ -81,11 +81,11 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "GET /v1/charter", serve: s.getCharter,
 		id: "getCharter", summary: "Get the charter in force, any that is pending, and the open proposals with who has approved them",
-		returns: content{typeJSON, client.Charters{}}, refusals: []client.Code{client.ErrUnavailable},
+		query: []string{"stale"}, returns: content{typeJSON, client.Charters{}}, refusals: []client.Code{client.ErrUnavailable},
 	}, {
 		pattern: "GET /v1/charter/links", serve: s.getLinks,
 		id: "getCharterLinks", summary: "Get the encoded announcements of some charters that follow the one with a number, with their commits, each after its length as a u32",
-		query: []string{"after"}, returns: blob, refusals: []client.Code{client.ErrInvalid},
+		query: []string{"after", "stale"}, returns: blob, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
 	}, {
 		pattern: "POST /v1/charter", serve: s.postCharter,
 		id: "postCharter", summary: "Post a signed proposal for a charter, approvals of one or a rotation of keys, and wait until it is on record",
@@ -102,7 +102,7 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "GET /v1/blobs/of/block/{height}", serve: s.getSeveral,
 		id: "getSeveral", summary: "Read up to 512 small blobs of one block, joined, with up to 128 KiB in all",
-		query: []string{"height", "indexes"}, returns: blob, refusals: blobs,
+		query: []string{"height", "indexes", "stale"}, returns: blob, refusals: blobs,
 	}, {
 		pattern: "GET /v1/blobs/{commitment}/receipt", serve: s.getReceipt,
 		id: "getReceipt", summary: "Get a blob's newest receipt, to settle a post that timed out",
@@ -118,11 +118,11 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "GET /v1/blocks", serve: s.listBlocks,
 		id: "listBlocks", summary: "Summarize the last 60 blocks of a range, with no signatures and no lists of blobs",
-		query: []string{"from", "to", "totals"}, returns: content{typeJSON, client.Summaries{}}, refusals: heights,
+		query: []string{"from", "to", "totals", "stale"}, returns: content{typeJSON, client.Summaries{}}, refusals: heights,
 	}, {
 		pattern: "GET /v1/blocks/latest", serve: s.getLatest,
 		id: "getLatest", summary: "Get the last committed block",
-		query: []string{"blobs", "namespace"}, returns: content{typeJSON, client.Block{}}, refusals: current,
+		query: []string{"blobs", "namespace", "stale"}, returns: content{typeJSON, client.Block{}}, refusals: current,
 	}, {
 		pattern: "GET /v1/testimony/{nonce}", serve: s.getTestimony,
 		id: "getTestimony", summary: "Get the last committed block, with a quorum's signed word that there was no later one when the nonce was drawn",
@@ -130,35 +130,35 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "GET /v1/blocks/{height}", serve: s.getBlock,
 		id: "getBlock", summary: "Get a block, with all that is needed to verify it against the genesis",
-		query: []string{"blobs", "namespace", "lost"}, returns: content{typeJSON, client.Block{}}, refusals: heights,
+		query: []string{"blobs", "namespace", "lost", "stale"}, returns: content{typeJSON, client.Block{}}, refusals: heights,
 	}, {
 		pattern: "GET /v1/blocks/{height}/attestation", serve: s.getAttestation,
 		id: "getAttestation", summary: "Get a quorum's BLS signature on a block, which a contract on Ethereum can check. That of a block which announces a charter never expires",
-		returns: content{typeJSON, client.Attestation{}}, refusals: blobs,
+		query: []string{"stale"}, returns: content{typeJSON, client.Attestation{}}, refusals: blobs,
 	}, {
 		pattern: "GET /v1/blocks/{height}/headers", serve: s.getHeaders,
 		id: "getHeaders", summary: "Get about 128 KiB of encoded brief headers from a height downward, each after its length as a u32, whether or not their blocks have expired",
-		query: []string{"from", "toward"}, returns: blob, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
+		query: []string{"from", "toward", "stale"}, returns: blob, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
 	}, {
 		pattern: "GET /v1/blocks/{height}/blobs", serve: s.listBlobsOfBlock,
 		id: "listBlobsOfBlock", summary: "List up to 100 of a block's receipts",
-		query: []string{"start"}, returns: content{typeJSON, client.BlockPage{}}, refusals: heights,
+		query: []string{"start", "stale"}, returns: content{typeJSON, client.BlockPage{}}, refusals: heights,
 	}, {
 		pattern: "GET /v1/blocks/{height}/blobs/{index}", serve: s.getBlobAt,
 		id: "getBlobAt", summary: "Read a blob by its place in the chain",
-		returns: blob, refusals: blobs,
+		query: []string{"stale"}, returns: blob, refusals: blobs,
 	}, {
 		pattern: "GET /v1/blocks/{height}/blobs/{index}/receipt", serve: s.getReceiptAt,
 		id: "getReceiptAt", summary: "Get the receipt of the blob at a place in the chain",
-		returns: content{typeJSON, client.Proven{}}, refusals: blobs,
+		query: []string{"stale"}, returns: content{typeJSON, client.Proven{}}, refusals: blobs,
 	}, {
 		pattern: "GET /v1/blocks/{height}/traces", serve: s.getTraces,
 		id: "getTraces", summary: "Get the 32 bytes that are kept for good of each of a block's blobs, whether or not it has expired",
-		returns: blob, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
+		query: []string{"stale"}, returns: blob, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
 	}, {
 		pattern: "GET /v1/events", serve: s.getEvents,
 		id: "getEvents", summary: "Follow the chain: one server-sent event a block, whose id is its height and hash",
-		query: []string{"from", "blobs", "namespace", "lost"}, returns: content{typeEvents, client.Block{}}, refusals: append(slices.Clip(heights), client.ErrStale),
+		query: []string{"from", "blobs", "namespace", "lost", "stale"}, returns: content{typeEvents, client.Block{}}, refusals: append(slices.Clip(heights), client.ErrStale),
 	}, {
 		pattern: "GET /v1/status", serve: s.getStatus,
 		id: "getStatus", summary: "See what this node is doing",
@@ -186,12 +186,12 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "POST /nitro/{namespace}",
 		id:      "nitro", summary: "Arbitrum Nitro: the daprovider_* JSON-RPC methods for posting, syncing and disputes",
-		query: []string{"fallback_after", "scope", "prover", "notes"}, takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},
+		query: []string{"fallback_after", "scope", "prover", "notes", "stale"}, takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},
 		refusals: []client.Code{client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden, client.ErrUnavailable},
 	}, {
 		pattern: "POST /celestia/{namespace}",
 		id:      "celestia", summary: "Celestia: the blob and header JSON-RPC methods that ev-node calls",
-		takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},
+		query: []string{"stale"}, takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},
 		refusals: []client.Code{client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden},
 	}, {
 		pattern: "GET /livez", serve: s.getLive,

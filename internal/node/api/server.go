@@ -3,8 +3,8 @@
 // straight from the store, and asks a [Backend] for everything else.
 //
 // routes.go lists the routes, and both the router and the OpenAPI document are
-// built from that list. lookup.go holds the rules for what a node may claim to
-// know, post.go the one way in for blobs, signed.go who their author is, payload.go what spans several, and
+// built from that list. may.go decides whether a node may give an answer, lookup.go
+// finds it, post.go is the one way in for blobs, signed.go who their author is, payload.go what spans several, and
 // limits.go every bound and who is charged for what. door.go is the server that a proxy has too. connection.go applies those bounds to one request, lines.go to its header,
 // exchange.go keeps a slow client from holding what others wait for, and hangup.go finds out whether a client has gone.
 package api
@@ -21,7 +21,6 @@ import (
 	"net/url"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -77,10 +76,10 @@ type server struct {
 	full     fullQueues
 	inUse    signaturesInUse
 	recent   recent
+	word     word
 	host     *connector.Host
 
-	signsForLocals bool        // until it has a token
-	hasBeenCurrent atomic.Bool // whether [server.confirm] has ever succeeded
+	signsForLocals bool // until it has a token
 }
 
 // Serve answers requests on l until ctx ends. When it returns, nothing uses the store.
@@ -182,6 +181,8 @@ func (s *server) adapt(serve handler) http.Handler {
 		} else if _, err := url.ParseQuery(r.URL.RawQuery); err != nil { // Or the handler would go on without the part that is malformed.
 			writeProblem(w, refuse(client.ErrInvalid, "The query is malformed. Separate its parameters with &, and escape any %% or ; in them."))
 		} else if r, err := withAge(r); err != nil {
+			writeProblem(w, s.problemOf(err))
+		} else if r, err := connector.NoteStale(r); err != nil {
 			writeProblem(w, s.problemOf(err))
 		} else if err := serve(w, r); err != nil {
 			writeProblem(w, s.problemOf(err))

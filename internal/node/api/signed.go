@@ -78,7 +78,7 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 	if errors.Is(err, chain.ErrNotAuthorised) || err != nil && post.Time() > tip.Elapsed {
 		c := connectionOf(r.Context())
 		c.chargeTo(c.stranger, posting)
-		if err := s.requireCurrent(r.Context()); err != nil {
+		if err := s.mayAnswer(r.Context(), asOfNow); err != nil {
 			return chain.VerifiedPost{}, err
 		}
 		err = s.admitSigned(s.Store.Bounds().Tip, post)
@@ -128,7 +128,7 @@ func (s *server) getWriter(w http.ResponseWriter, r *http.Request) error {
 
 // refuseSignature explains an error of [chain.Genesis.AdmitPost].
 func (s *server) refuseSignature(err error) error {
-	if err := s.requireChosenBranch(); err != nil {
+	if err := s.mayAnswer(context.Background(), onBranch); err != nil {
 		return err
 	}
 	if state := s.Backend.Status().State; state != client.Live {

@@ -33,7 +33,7 @@ func (s *server) listBlocks(w http.ResponseWriter, r *http.Request) error {
 	if !wantsTotals && query.Get("totals") != "" {
 		return refuse(client.ErrInvalid, "Give totals=true, or leave it out.")
 	}
-	from, to, err := s.parseRange(query)
+	from, to, err := s.parseRange(r.Context(), query)
 	if err != nil {
 		return err
 	}
@@ -129,11 +129,11 @@ func (s *server) listLatest(w http.ResponseWriter, r *http.Request) error {
 	query := r.URL.Query()
 	ns, errNamespace := parseNamespace(r.PathValue("namespace"))
 	before, errBefore := parseNumber("before", cmp.Or(query.Get("before"), strconv.Itoa(chain.MaxBlobsPerBlock)))
-	_, to, errRange := s.parseRange(url.Values{"to": query["to"]})
+	_, to, errRange := s.parseRange(r.Context(), url.Values{"to": query["to"]})
 	if err := cmp.Or(errNamespace, errBefore, errRange); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.awaitHeight(r.Context(), to), s.requireWindow(to)); err != nil {
+	if err := cmp.Or(s.awaitHeight(r.Context(), to), s.mayAnswer(r.Context(), inWindow(to))); err != nil {
 		return err
 	}
 	places, err := s.lastPlaces(r.Context(), ns, min(s.start(), to), to, before)

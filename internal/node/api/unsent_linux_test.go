@@ -61,7 +61,7 @@ func TestTheKernelQueuesLittleForAClientThatDoesNotRead(t *testing.T) {
 
 	conn := must(net.Dial("tcp", listener.Addr().String()))
 	defer conn.Close()
-	must(io.WriteString(conn, strings.Repeat(head("GET /v1/blocks/1/blobs/0"), 50)))
+	must(io.WriteString(conn, strings.Repeat(head("GET /v1/blocks/1/blobs/0?stale=true"), 50)))
 	queued := 0
 	for before := 0; queued == 0 || queued != before; time.Sleep(200 * time.Millisecond) {
 		before, queued = queued, listener.queuedBytes()

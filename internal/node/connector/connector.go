@@ -28,10 +28,14 @@ type Backend interface {
 	// It needs no proof that the block has not been given up, since a pointer names its block by hash.
 	Block(ctx context.Context, ns chain.Namespace, height uint64) (Block, error)
 
+	// Vouch returns once a quorum has shown, in the last 15 s, that the host has missed no order. Block then gives no block that was given up.
+	// Every read that names no pointer needs that. It returns at once if the caller [TakesStale].
+	Vouch(ctx context.Context) error
+
 	// Pieces returns what Read takes for the pieces of a marked manifest. Only their references need be exact.
 	Pieces(ctx context.Context, m chain.Manifest, at chain.Receipt) ([]chain.Receipt, error)
 
-	// Latest returns the newest header, which may be brief. It fails if that may be stale. Block then gives its ancestors, and no other branch.
+	// Latest returns the newest header, which may be brief. It fails if that may be stale, or if Vouch does. Block then gives its ancestors, and no other branch.
 	Latest(ctx context.Context) (*chain.Header, error)
 
 	// Read calls use with each blob's bytes in turn, which use must not keep. The receipts come from

@@ -25,9 +25,9 @@ func (e *exchange) block(height uint64) (connector.Block, error) {
 	if height == 0 {
 		return nil, nil
 	}
-	if isThere, err := e.Host.HasReached(e.R.Context(), height); err != nil {
+	if isThere, err := e.Host.HasReached(e.R.Context(), height); err != nil && !connector.TakesStale(e.R.Context()) {
 		return nil, err
-	} else if !isThere {
+	} else if err == nil && !isThere {
 		return nil, errFromFuture
 	}
 	block, err := e.Host.Block(e.R.Context(), e.namespace, height)

@@ -41,6 +41,9 @@ func (e *exchange) judge(encoded []byte, firstHeight uint64) (certificate, conne
 	}
 	switch err := e.Host.Genesis.VerifyAttested(c.Attested); {
 	case err == nil:
+		if err := e.Host.Vouch(e.R.Context()); err != nil { // An order makes the certificates of the blocks that it gives up invalid.
+			return c, nil, e.Host.Failure(err)
+		}
 		if block, err := e.blockOf(c, c.Era); err == nil {
 			return c, block, nil
 		}

@@ -36,6 +36,7 @@ func (f failing) Block(context.Context, chain.Namespace, uint64) (connector.Bloc
 	return nil, f.err
 }
 func (f failing) Latest(context.Context) (*chain.Header, error) { return nil, f.err }
+func (failing) Vouch(context.Context) error                     { return nil }
 func (f failing) StalledFor() time.Duration                     { return f.stalled }
 func (f failing) Seek(context.Context, chain.Namespace, chain.Hash) (bool, func() (bool, error)) {
 	return false, func() (bool, error) { return false, f.err }

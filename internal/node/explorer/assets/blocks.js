@@ -48,7 +48,7 @@ export async function blockPage(height, page) {
     heading(`Block ${count(height)}`,
       button('← Previous', height > 1 && `#/block/${height - 1}`),
       button('Next →', `#/block/${height + 1}`),
-      button('JSON', `v1/blocks/${height}`)),
+      button('JSON', `v1/blocks/${height}?stale=true`)),
     details({
       Hash: h('code', block.hash),
       Parent: h('code', block.parent_hash),

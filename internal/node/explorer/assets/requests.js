@@ -20,7 +20,9 @@ export class Refusal extends Error {
  */
 export async function get(path, timeout = READ_TIMEOUT) {
   // Blocks may be cached for weeks, and a test network at this address may have been replaced since.
-  const response = await fetch(path, {cache: 'no-store', signal: AbortSignal.timeout(timeout)});
+  // The page shows what this node has, also while it is cut off.
+  const url = path.startsWith('v1/') ? `${path}${path.includes('?') ? '&' : '?'}stale=true` : path;
+  const response = await fetch(url, {cache: 'no-store', signal: AbortSignal.timeout(timeout)});
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({}));
   throw new Refusal(problem.detail ?? `The answer was ${response.status}.`, problem.code ?? '');
