@@ -108,51 +108,8 @@ func (h *Header) matchesRows() bool {
 
 // summarise sets the fields that follow from the committed blobs alone.
 func (h *Header) summarise() *Header {
-	h.Sections, h.Traces = SectionsRoot(h.Blobs), sumTraces(h.BlobTraces())
+	h.Sections, h.Traces, h.Tails = SectionsRoot(h.Blobs), sumTraces(h.BlobTraces()), sumTails(h.Version, h.BlobTails())
 	return h
-}
-
-// Trace is what is kept for good of a committed blob: the first 20 bytes of its commitment, and the first 12 of the
-// SHA-256 of its namespace, whose last bit gives way to the mark of a manifest.
-// That tells an expired blob from one that never was, with or without its namespace.
-type Trace [32]byte
-
-// TraceKeySize is how many of a trace's first bytes are the commitment's.
-const TraceKeySize = 20
-
-// TraceOf returns the trace that a blob leaves. Its size plays no part.
-func TraceOf(ref BlobRef) Trace {
-	t, name := Trace(ref.Commitment), Sum([]byte(ref.Namespace))
-	copy(t[TraceKeySize:], name[:])
-	if t[len(t)-1] &^= 1; ref.Manifest {
-		t[len(t)-1] |= 1
-	}
-	return t
-}
-
-// BlobTraces returns the trace of each committed blob, in order.
-func (h *Header) BlobTraces() []Trace {
-	traces := make([]Trace, len(h.Blobs))
-	for i, ref := range h.Blobs {
-		traces[i] = TraceOf(ref)
-	}
-	return traces
-}
-
-func sumTraces(traces []Trace) Hash {
-	joined := make([]byte, 0, len(traces)*len(Trace{}))
-	for _, t := range traces {
-		joined = append(joined, t[:]...)
-	}
-	return Sum(joined)
-}
-
-// CheckTraces returns an error unless some traces are those of all the block's blobs, in order.
-func (b *Brief) CheckTraces(traces []Trace) error {
-	if b.Version == 0 && slices.Equal(traces, (*Header)(b).BlobTraces()) || b.Version > 0 && sumTraces(traces) == b.Traces {
-		return nil
-	}
-	return fmt.Errorf("the traces are not those of header %d", b.Height)
 }
 
 // Path leads from a blob's reference to the root of its row.
@@ -224,7 +181,10 @@ func (b *Brief) VerifyPath(ref BlobRef, path Path) (index int, err error) {
 //	0 u8 | version u8 | length u8 | chain id | validators 32 | charter | height u64 | parent 32 | near landmark 32 | far landmark 32 |
 //	time i64 | slot i64 | elapsed i64 | uptime i64 | pause i64 | doubt's date i64 | doubt's left i64 |
 //	registry | round u32 | proposer u16 | echo u64 | length u8 | heard | length u8 | missed | length u8 | complaints |
-//	length u8 | slowest | sections 32 | traces 32 | count u16 | row references | length u16 | skips
+//	length u8 | slowest | sections 32 | traces 32 | count u16 | row references | length u16 | skips |
+//	tails 32 | outlived u64 | positions 32 | count u16 | shard roots, 32 each
+//
+// Versions 1 and 2 end with the skips. There is a shard root for each row, or none.
 func (b *Brief) Append(data []byte) []byte { return appendBrief(data, (*Header)(b)) }
 
 func appendBrief(b []byte, h *Header) []byte {
@@ -246,7 +206,16 @@ func appendBrief(b []byte, h *Header) []byte {
 	for _, row := range h.Rows {
 		b = row.Append(b)
 	}
-	return append(binary.BigEndian.AppendUint16(b, uint16(len(h.Skips))), h.Skips...)
+	b = append(binary.BigEndian.AppendUint16(b, uint16(len(h.Skips))), h.Skips...)
+	if h.Version < Version3 {
+		return b
+	}
+	b = append(binary.BigEndian.AppendUint64(append(b, h.Tails[:]...), h.Outlived), h.Positions[:]...)
+	b = binary.BigEndian.AppendUint16(b, uint16(len(h.ShardRoots)))
+	for _, root := range h.ShardRoots {
+		b = append(b, root[:]...)
+	}
+	return b
 }
 
 func readBrief(r *reader) *Brief {
@@ -259,6 +228,10 @@ func readBrief(r *reader) *Brief {
 		Doubt: r.doubt(), Registry: r.succession(), Round: r.round(), Proposer: r.validator(), Echo: r.uint64(),
 		Heard: r.set(), Missed: r.set(), Complaints: r.set(), Slowest: r.set(),
 		Sections: r.hash(), Traces: r.hash(), Rows: readList(r, int(r.uint16()), readRowRef), Skips: append(Set(nil), r.bytes(int(r.uint16()))...),
+	}
+	if version >= Version3 {
+		b.Tails, b.Outlived, b.Positions, b.ShardRoots = r.hash(), r.uint64(), r.hash(), readList(r, int(r.uint16()), (*reader).hash)
+		r.require(len(b.ShardRoots) == 0 || len(b.ShardRoots) == len(b.Rows))
 	}
 	_, listed := SizeOfRows(b.Rows)
 	r.require(len(b.Rows) <= MaxRowsPerBlock && listed <= MaxBlobsPerBlock && b.Skips.isBelow(listed))

@@ -66,7 +66,7 @@ type Member struct {
 // firstCharter checks the validators of a genesis. The result has no ID yet.
 func (g *Genesis) firstCharter() (*Charter, error) {
 	ch := &Charter{Genesis: g, MaxBlobs: g.MaxBlobs, BlockBytes: g.blockBytes(), Retention: g.Retention, Operator: g.Operator}
-	ch.Version, ch.approved, ch.issuers = firstChartersVersion, ch, []PublicKey{g.Operator}
+	ch.Version, ch.approved, ch.issuers = max(g.FirstVersion, unstatedVersion), ch, []PublicKey{g.Operator}
 	ch.shortestRetention = g.Retention.Duration
 	for _, v := range g.Validators {
 		ch.Validators = append(ch.Validators, Member{Name: v.Name, Key: v.Key, VotingKey: v.Key, BLSKey: v.BLSKey, Power: v.Power})

@@ -36,6 +36,16 @@ type Header struct {
 	Sections Hash // the [SectionsRoot] of Blobs
 	Traces   Hash // the SHA-256 of the [Trace] of each of Blobs
 
+	// These are zero before [Version3].
+	Tails Hash // the SHA-256 of the [Tail] of each of Blobs
+	// Outlived is the proposer's own word that the blocks below this height have had their whole window, by its monotonic
+	// clock. Nobody checks it, so it costs no round, and it counts only once a quorum of proposers has said as much.
+	Outlived uint64
+	// Positions is reserved for the commitment to the positions of ordered namespaces. Only zero is valid.
+	Positions Hash
+	// ShardRoots is reserved for the root of each row's shards. Only an empty list is valid.
+	ShardRoots []Hash
+
 	// The hash covers these two lists by way of the rows' roots. See [Brief].
 	Blobs   []BlobRef // that the block commits
 	Skipped []BlobRef // that it does not, for any purpose; they are needed only to compute the roots
@@ -69,14 +79,18 @@ func (h *Header) Anchor() Anchor {
 func (h *Header) Hash() Hash { return (*Brief)(h).Hash() }
 
 // Extend completes a draft, which holds the proposer's own choices (Time, Round,
-// Proposer, Echo, Heard, Missed, Complaints, Slowest and [Header.SetRows]), with the fields that follow from its parent.
+// Proposer, Echo, Heard, Missed, Complaints, Slowest, Outlived and [Header.SetRows]), with the fields that follow from its parent.
 // A draft whose Blobs are not those of its rows gets rows without posts for them.
 func (ch *Charter) Extend(parent Anchor, draft Header) *Header {
 	if !draft.matchesRows() {
 		draft.Rows, draft.Skips, draft.Skipped = ch.bareRows(draft.Blobs), nil, nil
 	}
-	draft.summarise()
 	draft.Version, draft.ChainID, draft.Validators = ch.Version, ch.ChainID, ch.validatorsHash
+	draft.summarise()
+	draft.Outlived, draft.Positions, draft.ShardRoots = min(draft.Outlived, parent.Height), Hash{}, nil
+	if ch.Version < Version3 {
+		draft.Outlived = 0
+	}
 	draft.Charter = ch.successionAt(parent.Height + 1)
 	draft.Height, draft.Parent, draft.Landmarks = parent.Height+1, parent.Hash, landmarksAfter(parent)
 	draft.Slot = ch.slot(parent, draft.Time, ch.WeightOf(draft.Blobs))
@@ -120,7 +134,7 @@ func (ch *Charter) validateLink(parent Anchor, h *Header) error {
 		return errors.New("the header's rows are too many or too large")
 	case h.Version < parent.Version:
 		return fmt.Errorf("the header has version %d, and its parent %d", h.Version, parent.Version)
-	case h.Version == 0 && ch.Number == 0:
+	case h.Version == 0 && ch.Number == 0 && ch.Version == unstatedVersion:
 		return ch.validateUnversioned(parent, h)
 	case h.Time < ch.Earliest(parent, ch.WeightOf(h.Blobs)) && !ch.SetsBack(parent, h.Time):
 		return errors.New("the header's time is ahead of the schedule")

@@ -2,26 +2,28 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 )
 
 // Outline is as much of a header as a node has: all of it, or once the block has expired, its brief and
-// the traces of its blobs. Those are always the ones that the brief commits to.
+// the traces and tails of its blobs. Those are always the ones that the brief commits to.
 type Outline struct {
 	*Brief
 	whole  *Header
 	traces []Trace
+	tails  []Tail
 }
 
 // Outline returns h as one that is whole.
 func (h *Header) Outline() Outline { return Outline{Brief: h.Brief(), whole: h} }
 
-// Outline checks the traces of a block's blobs. Version 0 needs none, since its brief is the whole header.
-func (b *Brief) Outline(traces []Trace) (Outline, error) {
+// Outline checks the traces of a block's blobs, and from [Version3] on their tails. Version 0 needs none, since its brief is the whole header.
+func (b *Brief) Outline(traces []Trace, tails ...Tail) (Outline, error) {
 	if b.Version == 0 {
 		return (*Header)(b).Outline(), nil
 	}
-	return Outline{Brief: b, traces: traces}, b.CheckTraces(traces)
+	return Outline{Brief: b, traces: traces, tails: tails}, cmp.Or(b.CheckTraces(traces), b.checkTails(tails))
 }
 
 // Whole returns the header, or nil if the outline lacks its references.
@@ -32,7 +34,7 @@ func (o Outline) Expired() Outline {
 	if o.Version == 0 {
 		return o
 	}
-	return Outline{Brief: o.Brief, traces: o.BlobTraces()}
+	return Outline{Brief: o.Brief, traces: o.BlobTraces(), tails: o.BlobTails()}
 }
 
 // BlobTraces returns the trace of each committed blob, in order.
@@ -43,12 +45,20 @@ func (o Outline) BlobTraces() []Trace {
 	return o.traces
 }
 
+// BlobTails returns the tail of each committed blob, in order, or nil before [Version3].
+func (o Outline) BlobTails() []Tail {
+	if o.whole != nil {
+		return o.whole.BlobTails()
+	}
+	return o.tails
+}
+
 // expiredOutline begins the encoding of one that is not whole. No header begins so.
 var expiredOutline = []byte{0, 0}
 
 // Append adds o's encoding to b. It is that of the header if o is whole, and otherwise:
 //
-//	0 u8 | 0 u8 | brief | traces, 32 each
+//	0 u8 | 0 u8 | brief | traces, 32 each | from version 3 on, tails, 12 each
 func (o Outline) Append(b []byte) []byte {
 	if o.whole != nil {
 		return o.whole.Append(b)
@@ -57,7 +67,7 @@ func (o Outline) Append(b []byte) []byte {
 	for _, t := range o.traces {
 		b = append(b, t[:]...)
 	}
-	return b
+	return appendTails(b, o.tails)
 }
 
 // DecodeOutline is the inverse of [Outline.Append]. The result does not refer to data.
@@ -72,7 +82,8 @@ func DecodeOutline(data []byte) (Outline, error) {
 	}
 	return decode(rest, "outline", func(r *reader) Outline {
 		b := readBrief(r)
-		o, err := b.Outline(readList(r, b.Count(), func(r *reader) Trace { return Trace(r.hash()) }))
+		traces := readList(r, b.Count(), func(r *reader) Trace { return Trace(r.hash()) })
+		o, err := b.Outline(traces, readList(r, b.tailCount(), func(r *reader) (t Tail) { copy(t[:], r.bytes(len(t))); return t })...)
 		r.require(err == nil)
 		return o
 	})

@@ -8,18 +8,22 @@ import (
 // Version names the protocol's rules: a header's layout, what makes a block valid, and the messages between nodes.
 // A header has that of its charter, so new rules begin at a charter's first height. It never falls along a chain.
 //
-// A release keeps the rules of every earlier version for checking history, and takes part under the one before its own too.
+// A release keeps the rules of every earlier version for checking history, and takes part under each from 1 on.
 // So code goes by [Charter.Version] or [Header.Version], and never by [CurrentVersion].
 type Version uint8
 
 // CurrentVersion is the latest that this release knows. Version 0 is in unversioned.go.
-const CurrentVersion Version = 2
+const CurrentVersion Version = 3
+
+// Version3 is the first whose headers have [Header.Tails], [Header.Outlived], [Header.Positions] and [Header.ShardRoots].
+// It keeps a blob's leaf, the rows' trees, the attested claim and a header's bytes through its parent, which deployed contracts read.
+const Version3 Version = 3
 
 // MovingWindowVersion is the first under which the retry window follows the charter's retention. That is all that it changes.
 const MovingWindowVersion Version = 2
 
-// firstChartersVersion also covers the headers of version 0 with which a migrated chain begins.
-const firstChartersVersion Version = 1
+// unstatedVersion is that of a genesis which names none. It also covers the headers of version 0 with which a migrated chain begins.
+const unstatedVersion Version = 1
 
 // ErrNewerVersion means that a header or a charter was made by a later release.
 var ErrNewerVersion = errors.New("the header's version needs a newer release of Barge")

@@ -137,6 +137,10 @@ type Block struct {
 	Skipped        []Entry          `json:"skipped,omitempty" doc:"Blobs that the rows list and that are not in the block, each with its position among all that they list"`
 	Sections       chain.Hash       `json:"sections,omitzero" doc:"The root of the tree of the block's namespaces"`
 	Traces         chain.Hash       `json:"traces,omitzero" doc:"The hash of what nodes keep for good of the block's blobs"`
+	Tails          chain.Hash       `json:"tails,omitzero" doc:"From version 3 on, the hash of the last 12 bytes of each blob's commitment, which are kept for good too"`
+	Outlived       uint64           `json:"outlived,omitempty" doc:"The proposer's unchecked word that the blocks below this height have had their whole window"`
+	Positions      chain.Hash       `json:"positions,omitzero" doc:"Reserved, and absent"`
+	ShardRoots     []chain.Hash     `json:"shard_roots,omitempty" doc:"Reserved, and absent"`
 	Brief          bool             `json:"brief,omitempty" doc:"Present if blobs lists none or one namespace's, and skipped is left out"`
 	Skips          []int            `json:"skips,omitempty" doc:"In a brief block, the positions of the skipped blobs"`
 	Section        *chain.Section   `json:"section,omitempty" doc:"In a block of one namespace, the proof that blobs lists all of its blobs"`
@@ -249,7 +253,7 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Charter: h.Charter, Registry: h.Registry,
 		Round: h.Round, Echo: h.Echo,
 		Heard: members(h.Heard), Missed: members(h.Missed), Complaints: members(h.Complaints), Slowest: members(h.Slowest), Blobs: make([]Entry, len(h.Blobs)),
-		Rows: h.Rows, Sections: h.Sections, Traces: h.Traces,
+		Rows: h.Rows, Sections: h.Sections, Traces: h.Traces, Tails: h.Tails, Outlived: h.Outlived, Positions: h.Positions, ShardRoots: h.ShardRoots,
 	}
 	if validators := g.CharterAt(h.Height).Validators; h.Proposer < len(validators) { // g may lack the block's charter.
 		b.Proposer = validators[h.Proposer].Name
@@ -285,11 +289,15 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 		Elapsed: time.Duration(b.Elapsed) * time.Millisecond, Uptime: time.Duration(b.Uptime) * time.Millisecond,
 		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Echo: b.Echo, Heard: heard, Missed: missed, Complaints: complaints, Slowest: slowest,
 		Rows: append([]chain.RowRef(nil), b.Rows...), Sections: b.Sections, Traces: b.Traces,
+		Tails: b.Tails, Outlived: b.Outlived, Positions: b.Positions, ShardRoots: append([]chain.Hash(nil), b.ShardRoots...),
 		Proposer: slices.IndexFunc(g.CharterAt(b.Height).Validators, func(v chain.Member) bool { return v.Name == b.Proposer }),
 	}
 	if h.Elapsed.Milliseconds() != b.Elapsed || h.Uptime.Milliseconds() != b.Uptime || h.Pause.Milliseconds() != b.Pause ||
 		h.Doubt.Left.Milliseconds() != b.Doubt.Left || b.Elapsed < 0 || b.Uptime < 0 {
 		return chain.Proof{}, errors.New("its elapsed_ms, uptime_ms, pause_ms or left_ms is out of range")
+	}
+	if b.Version < chain.Version3 && (!b.Tails.IsZero() || b.Outlived > 0 || !b.Positions.IsZero() || len(b.ShardRoots) > 0) {
+		return chain.Proof{}, errors.New("it has fields that the hash of its version does not cover")
 	}
 	if b.Brief { // Its lists are not the header's.
 		b.Blobs, b.Skipped = nil, nil

@@ -446,3 +446,11 @@ Bug 5015 changes W4 and X1: without a quorum's word, a read by height needs `sta
 - `TestAStaleReadGivesNoBlockThatWasGivenUp` was marked as open, and demanded what no stale read can give. `TestOnlyAStaleReadGivesABlockThatWasGivenUp` demands it of every other read.
 - The black box reads as before. If a block or a place is refused for lack of the word, it asks again with `stale=true`, and holds that answer to the old W4. It newly fails such a refusal while nothing has failed, and an answer from a node that has been cut off for 16 s.
 - The recorder's walk through each node's store, and the benchmark's stream that times each node's commits, are stale. Their other reads are not.
+
+## With version 3
+
+| `TestANodeThatHasNotSeenAStallRefusesABlockOnTime` | It lost its mark, and has four validators beside the node. Its bound has a lap of 4 s more | Its one machine was the whole chain, which no rule can serve. That case is still marked, in `TestABlockIsRefusedOnTimeThoughOverAThirdHaveMissedAStall` |
+| `TestAMistypedCommitmentIsNotCalledExpired` | It lost its mark, and also asks for the true commitment | A marked copy runs at version 1 |
+| Tests of a released archive, of blocks of version 0, of a copy that outlasts the retry window, `TestRetriesAreSafeForLongerOnceTheRetentionIsRaised` and the operator's shifts | They ask for a genesis of version 1 | That is the chain that they had. All others on `apitest` or real nodes now run at version 3 |
+| `TestANetworkRollsToTheNextVersionUnderLoad` | The chain begins at the current version | It still rolls to the next |
+| The black box's charters | A quorum suffices to raise a short retention | From version 2 on that raises no version, so the manual asks for no more |

@@ -40,5 +40,5 @@ The review first ran on a timer alone. A node that became live again then served
 ## What is left
 
 A node goes by the headers for a block that it has no note near: on a new machine, or across an outage that it slept through with its machine off. Nodes with `storage.keep` do too. No blob leaves a disk sooner.
-The two runs above show that such a node cannot do better by itself. While a third of the power has stayed up, their signed word could tell it. That is not built: it needs a new message that followers pass on, and gains only that right bytes are refused 1% of a window sooner. [A trial of the rule](bugs/a-rebooted-or-new-node-serves-expired-blobs.md) showed that it would take a quorum to be safe.
+The two runs above show that such a node cannot do better by itself. While a third of the power has stayed up, their signed word could tell it. [Version 3](version-3.md) has that word in its headers. [A trial of the rule](bugs/a-rebooted-or-new-node-serves-expired-blobs.md) showed that it would take a quorum to be safe.
 The record's checker for real nodes now allows a 410 by W3 once the window has really passed. The simulator's still demands the headers' rule, which is all that a replica applies.

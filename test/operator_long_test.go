@@ -87,7 +87,7 @@ func oneOf[T any](dice *rand.Rand, from []T) T { return from[dice.IntN(len(from)
 func newShift(t *testing.T, seed uint64) *shift {
 	s := &shift{dice: rand.New(rand.NewPCG(seed, 0)), homes: map[*devnet.Process]string{}, stores: map[*devnet.Process]string{}, states: map[*devnet.Process]string{}}
 	s.retention = briefRetention // No charter can go below that of the genesis.
-	s.assembly = convene(t, harness.New(t, harness.Size(4, 1), quickly, func(o *devnet.Options) { o.Retention = s.retention }))
+	s.assembly = convene(t, harness.New(t, harness.Size(4, 1), quickly, func(o *devnet.Options) { o.Retention, o.Version = s.retention, 1 }))
 	s.binary = cmp.Or(*operatorBarge, s.binary)
 	for _, p := range s.All {
 		if p.Command[0] = s.binary; s.dice.IntN(2) == 0 {

@@ -15,7 +15,7 @@ import (
 func TestRetriesAreSafeForLongerOnceTheRetentionIsRaised(t *testing.T) {
 	t.Parallel()
 	const short = 3 * time.Second
-	n := harness.Start(t, harness.Size(1, 1), quickly, func(o *devnet.Options) { o.Retention = short })
+	n := harness.Start(t, harness.Size(1, 1), quickly, func(o *devnet.Options) { o.Retention, o.Version = short, 1 })
 	a, v, follower := convene(t, n), n.Validators[0], n.Followers[0]
 	a.approve(a.propose(v, "--set", "retention=18d"), v)
 	a.awaitCharter(1, n.All...)

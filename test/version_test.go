@@ -54,7 +54,7 @@ func TestANetworkRollsToTheNextVersionUnderLoad(t *testing.T) {
 	a.approve(id, v[5])
 	stops(laggard)
 	first := a.awaitCharter(1, entry).FromHeight
-	for height, version := range map[uint64]chain.Version{first - 1: 1, first: chain.CurrentVersion + 1} {
+	for height, version := range map[uint64]chain.Version{first - 1: chain.CurrentVersion, first: chain.CurrentVersion + 1} {
 		if b, err := harness.Client(entry).Block(n.Context(), height); err != nil || b.Version != version {
 			t.Errorf("block %d has version %d: %v", height, b.Version, err)
 		}

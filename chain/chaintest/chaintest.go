@@ -46,6 +46,12 @@ func New(validators int, adjust ...func(*chain.Params)) *Network {
 	return n
 }
 
+// Current is for [New]. It has the chain begin at [chain.CurrentVersion], as a launch does, and not at version 1.
+func Current(p *chain.Params) { p.FirstVersion = chain.CurrentVersion }
+
+// Unstated undoes [Current]. The genesis is then one of an earlier release, which names no version.
+func Unstated(p *chain.Params) { p.FirstVersion = 0 }
+
 // Ticket returns the ticket of the follower whose key is Key(name).
 func (n *Network) Ticket(name string) *chain.Ticket {
 	return new(n.IssueTicket(n.OperatorKey, name, Key(name).Public()))
@@ -77,8 +83,17 @@ func (n *Network) Header(parent chain.Anchor, ns chain.Namespace, blobs ...chain
 // InVersion returns a copy of h that has another version.
 func InVersion(version chain.Version, h *chain.Header) *chain.Header {
 	other := *h
-	if other.Version = version; version == 0 {
+	switch other.Version = version; {
+	case version == 0:
 		return must(chain.DecodeHeader(other.Append(nil)))
+	case version < chain.Version3:
+		other.Tails, other.Outlived = chain.Hash{}, 0
+	case h.Version < chain.Version3:
+		var tails []byte
+		for _, tail := range other.BlobTails() {
+			tails = append(tails, tail[:]...)
+		}
+		other.Tails = chain.Sum(tails)
 	}
 	return &other
 }

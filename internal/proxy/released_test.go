@@ -13,7 +13,7 @@ import (
 )
 
 // releasedWindow is that of the chain whose archive is in testdata.
-func releasedWindow(p *chain.Params) { p.Retention.Duration = 3 * time.Minute }
+func releasedWindow(p *chain.Params) { p.Retention.Duration, p.FirstVersion = 3*time.Minute, 0 }
 
 // replayReleased makes that chain again, in 100 s.
 func (w *world) replayReleased() (frames []frame) {

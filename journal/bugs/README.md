@@ -697,8 +697,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [5006](a-keeper-that-loses-its-index-and-a-catalog-entry-loses-that-block.md) | A keeper that loses its index and a catalog entry loses that block | fixed |
 | [5010](a-long-gap-of-headers-was-never-mended.md) | A proxy never mended a long gap of expired headers | fixed |
 | [5011](clocks-that-stay-ahead-end-a-blob-before-its-receipts-date.md) | Clocks that stay ahead end a blob before its receipt's date | open |
-| [5012](a-rebooted-or-new-node-serves-expired-blobs.md) | A rebooted or new node serves expired blobs | open |
 | [5015](a-payloads-place-can-be-a-block-that-was-given-up.md) | A payload's place can be a block that was given up | fixed |
+| [5012](a-rebooted-or-new-node-serves-expired-blobs.md) | A rebooted or new node serves expired blobs | partly fixed |
 | [5016](the-verifier-accepts-given-up-blocks-until-it-gets-the-order.md) | The verifier accepts given-up blocks until it gets the order | partly fixed |
 | [5017](a-repeat-gets-a-receipt-that-has-expired.md) | A repeat got a receipt that had expired | fixed |
 | [5018](a-jump-of-the-clocks-ends-the-retry-window.md) | A jump of the clocks ends the retry window | open |
@@ -725,7 +725,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [6103](a-good-batch-was-invalid-while-the-node-restarted.md) | The client called a good batch invalid while its node restarted | fixed |
 | [6104](a-saved-post-got-403-after-its-writer-changed.md) | A repeat of a saved post got 403 once its writer was replaced | fixed |
 | [6105](nitro-was-told-a-size-that-was-then-refused.md) | Nitro was told a size that was then refused | fixed |
-| [6106](a-mistyped-commitment-is-called-expired.md) | A mistyped commitment is called expired | open |
+| [6106](a-mistyped-commitment-is-called-expired.md) | A mistyped commitment is called expired | partly fixed |
 | [6107](the-verifier-holds-at-most-235-validators.md) | The verifier holds at most 235 validators | open |
 | [6108](a-new-proxy-issued-a-pointer-in-a-declared-namespace.md) | A new proxy issued a pointer in a declared namespace | fixed |
 | [6200](recoveries-released-the-locks-on-a-committed-block.md) | Recoveries released the locks on a committed block | fixed |

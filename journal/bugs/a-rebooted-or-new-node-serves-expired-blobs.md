@@ -1,9 +1,9 @@
 # A rebooted or new node serves expired blobs
 
 - **Bug:** 5012
-- **State:** open
+- **State:** partly fixed
 - **Found by:** a model that read the documents and the journal
-- **Tests:** `TestANodeThatHasNotSeenAStallRefusesABlockOnTime`
+- **Tests:** `TestANodeThatHasNotSeenAStallRefusesABlockOnTime`, `TestLessThanAQuorumHasNoBlockRefusedEarly`, `TestWordsOnABranchThatWasGivenUpCountForNothing`, `TestABlockIsRefusedOnTimeThoughOverAThirdHaveMissedAStall`
 
 **How it shows.** The chain stalls for five minutes. A node that rebooted meanwhile, or whose machine is new, serves the earlier blobs for five minutes past their window. The bytes are right.
 
@@ -25,8 +25,12 @@ The rule was built and run in virtual time, with four validators and a window of
 With a third, one machine's wrong monotonic clock beside a liar gives every node an early 410, where today it misleads only that machine.
 A quorum was never early, but is late whenever over a third of the validators have rebooted, which is itself a cause of stalls. After a reboot of all machines [no rule is on time](../on-time.md) and also never early.
 
-**Left to build.** A quorum's word would cure the other cases. A follower is not connected to so many, so it needs a new signed statement that peers pass on, and so a new version.
-The node would still serve late until that word has come. Ages that were learnt in this way should not be stated again.
+**Fix.** From [version 3](../version-3.md) on, each header has its proposer's own first unexpired height. A node takes the highest that a quorum of proposers has passed, as far as the headers' dates allow it too. It never states a height that it was told.
+With four validators, a window of an hour and a stall of five minutes, a rebooted or new node refuses a block 7 to 9 s late. Validators that keep blobs for longer now note ages too, or a third of them would silence the rest.
+
+**Cost.** Eight bytes in a header. A node reads back up to eight headers for each validator at a review. Such a node is later than one that knows the age itself, by one more review and a lap of the proposers: three minutes with 18 days and 120 validators, which is worked out and not run.
+
+**What is left.** If a third of the power has missed the stall too, or stays silent, the node is late as before. The table above shows why less than a quorum must not do. Chains at version 1 or 2 are as before.
 
 **Weighed, and not built.** Such a node could answer 503 for a block that is past its date and whose age it cannot prove. But those blocks are always the first of its range. A reader that starts at `earliest_height` would wait until that block
 is deleted, resume at the next, and never get further. To move `earliest_height` past them is to call them expired, which is the failed attempt again.

@@ -119,12 +119,12 @@ func (r *run) propose(bad string, args ...string) (id string) {
 }
 
 // approve has validators approve at once until one more would suffice for the next charter, and that one a few blocks later.
-func (r *run) approve(id string, next *Charter, nodes []*node) {
+func (r *run) approve(id string, nodes []*node) {
 	var all sync.WaitGroup
 	var approvers []int
-	for c := r.draft(); !c.approves(next, approvers); nodes = nodes[1:] {
+	for c := r.draft(); !c.isQuorum(approvers); nodes = nodes[1:] {
 		n := nodes[0]
-		if approvers = append(approvers, c.index(n.Name)); c.approves(next, approvers) {
+		if approvers = append(approvers, c.index(n.Name)); c.isQuorum(approvers) {
 			all.Wait()
 			sleep(4)
 		}
@@ -177,7 +177,7 @@ func (r *run) charter(dice *rand.Rand) {
 	away, c := r.follower(dice.IntN(2)), r.draft()
 	back := r.fail("kill", away)
 	c.MaxBlobs, c.BlockBytes = 2*c.MaxBlobs, 2*c.BlockBytes
-	r.approve(r.propose("", "--set", fmt.Sprint("max_blobs=", c.MaxBlobs), "--set", fmt.Sprint("block_bytes=", c.BlockBytes)), c, shuffled(dice, r.members(true)))
+	r.approve(r.propose("", "--set", fmt.Sprint("max_blobs=", c.MaxBlobs), "--set", fmt.Sprint("block_bytes=", c.BlockBytes)), shuffled(dice, r.members(true)))
 	if !r.announced(c, nil) {
 		back()
 		return
@@ -250,7 +250,7 @@ func (r *run) turnover(dice *rand.Rand) {
 	rival := r.propose("", "--remove", strong.Name)
 	id := r.propose("", "--remove", lost.Name, "--remove", leaver.Name, "--add", lost.contact(), "--add", joiner.contact(), "--set", "power."+strong.Name+"=2")
 	r.govern("no member", "approve", id, "--yes", "--home", joiner.Home)
-	r.approve(id, c, shuffled(dice, filter(r.members(true), func(n *node) bool { return n != lost })))
+	r.approve(id, shuffled(dice, filter(r.members(true), func(n *node) bool { return n != lost })))
 	if !r.announced(c, nil) {
 		back()
 		return
@@ -286,7 +286,7 @@ func (r *run) keys(dice *rand.Rand) {
 	c.Operator = strings.TrimSpace(r.mustRun("namespace", "keygen", r.file("heir.key")))
 	consent := strings.TrimSpace(string(r.govern("", "consent", "--operator-key", r.file("heir.key"))))
 	approvers := shuffled(dice, r.members(true))
-	r.approve(r.propose("", "--home", approvers[0].keyHome(), "--set", "operator="+consent, "--set", "tickets=keep"), c, approvers)
+	r.approve(r.propose("", "--home", approvers[0].keyHome(), "--set", "operator="+consent, "--set", "tickets=keep"), approvers)
 	if !r.announced(c, nil) {
 		return
 	}
@@ -332,7 +332,7 @@ func (r *run) window(dice *rand.Rand) {
 	defer r.mix()()
 	c := r.draft()
 	c.Window = 2 * r.Retention
-	r.approve(r.propose("", "--set", fmt.Sprintf("retention=%.0fs", c.Window)), c, shuffled(dice, r.members(true)))
+	r.approve(r.propose("", "--set", fmt.Sprintf("retention=%.0fs", c.Window)), shuffled(dice, r.members(true)))
 	if !r.announced(c, nil) {
 		return
 	}

@@ -60,13 +60,6 @@ func (c *Charter) isQuorum(indexes []int) bool {
 	return 3*some > 2*all
 }
 
-// approves reports whether some members suffice for the next charter. The box doubles a retention, and if that
-// was under an hour the retry window grows with it. That takes a new version, and so five sixths.
-func (c *Charter) approves(next *Charter, indexes []int) bool {
-	some, all := c.power(indexes)
-	return c.isQuorum(indexes) && (next.Window == c.Window || next.Window/2 >= 3600 || 6*some >= 5*all)
-}
-
 // charters wants each header's charters to follow from its parent's, and just those changes to come into force that a quorum has approved.
 func (v *verdict) charters() {
 	var last float64 // when the last announcement was seen
@@ -87,7 +80,7 @@ func (v *verdict) charters() {
 					}
 				}
 			}
-			v.expect(c.approves(v.Charters.at(height+charterWait), approvers) || isRotation, "G1", "a charter was announced that too few had approved", v.served[height])
+			v.expect(c.isQuorum(approvers) || isRotation, "G1", "a charter was announced that too few had approved", v.served[height])
 			want.Next, want.Wait, last = b.Charter.Next, charterWait, v.seen[height]
 		}
 		v.expect(b.Charter == want && want.InForce == c.ID, "G1", "a header names the wrong charter", v.served[height-1:height+1]...)

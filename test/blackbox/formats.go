@@ -67,6 +67,8 @@ type Block struct {
 	} `json:"skipped,omitempty"`
 	Sections    string `json:"sections,omitempty"`
 	Traces      string `json:"traces"`
+	Tails       string `json:"tails,omitempty"`
+	Outlived    uint64 `json:"outlived,omitempty"`
 	Certificate struct {
 		Round      uint32   `json:"round"`
 		Era        uint64   `json:"era,omitempty"`
@@ -177,6 +179,18 @@ func (b *Block) sections() []byte {
 	return level[0]
 }
 
+// tails returns the hash of the last 12 bytes of each commitment, which headers have from version 3 on.
+func (b *Block) tails() string {
+	if b.Version < 3 {
+		return ""
+	}
+	var all []byte
+	for _, ref := range b.Blobs {
+		all = append(all, orZeros(ref.Commitment)[20:]...)
+	}
+	return sum(all)
+}
+
 // traces returns the hash of what is kept for good of a block's blobs.
 func (b *Block) traces() string {
 	var all []byte
@@ -267,6 +281,9 @@ func (s *Setup) hash(b *Block) string {
 		orZeros(b.Marks[0]), orZeros(b.Marks[1]), b.Time.UnixMilli(), b.Slot.UnixMilli(),
 		b.Elapsed*1e6, b.Uptime*1e6, b.Pause*1e6, doubted, b.Doubt.Left*1e6, b.Registry.bytes(),
 		b.Round, uint16(proposer), b.Echo, set(b.Heard), set(b.Missed), set(b.Complaints), set(b.Slowest), b.rows())
+	if b.Version >= 3 { // The positions and the shard roots are reserved.
+		header = encode(header, unhex(b.Tails), b.Outlived, orZeros(""), uint16(0))
+	}
 	return sum(header)
 }
 
@@ -302,7 +319,7 @@ func (s *Setup) certified(b *Block) bool {
 		}
 		signers = append(signers, st.Signer)
 	}
-	return s.Charters.at(b.Height).isQuorum(signers) && s.hash(b) == b.Hash && b.traces() == b.Traces
+	return s.Charters.at(b.Height).isQuorum(signers) && s.hash(b) == b.Hash && b.traces() == b.Traces && b.tails() == b.Tails
 }
 
 // witnessed returns the other validators' statements in a signing log.

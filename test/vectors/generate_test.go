@@ -13,7 +13,7 @@ import (
 
 func generate() file {
 	n := chaintest.New(4)
-	return file{must(json.Marshal(n.Genesis)), n.Genesis.Hash(), slices.Concat(blocks(), receipts(), payloads(), charters(), testimonies())}
+	return file{must(json.Marshal(n.Genesis)), n.Genesis.Hash(), slices.Concat(blocks(), receipts(), payloads(), charters(), testimonies(), version3())}
 }
 
 func valid(name string, b client.Block) vector { return vector{Name: name, Valid: true, Block: b} }
@@ -171,5 +171,29 @@ func testimonies() []vector {
 	return []vector{
 		v, v.spoiled("a testimony for another nonce", func(v *vector) { v.Testimony.Nonce[0]++ }),
 		v.spoiled("the validators are beyond the block", func(v *vector) { v.Testimony = at(2) }),
+	}
+}
+
+// version3 has blocks of a chain that has gone there by a charter.
+func version3() []vector {
+	first := chaintest.New(4)
+	blocks, n := first.Amend(first.Anchor(), func(m *chain.Motion) { m.Version, m.Release = chain.Version3, "v2.0.0" })
+	tip := blocks[len(blocks)-1].Header().Anchor()
+	draft := *n.Header(tip, "")
+	draft.Outlived = 7
+	draft.SetRows([]*chain.Row{chaintest.Row("b", blob("0"), blob("1"), blob("2")), chaintest.Row("d", blob("3"))}, chain.Set{0b10})
+	h := n.Extend(tip, draft)
+	linked := func(v vector) vector {
+		v.Links = []octets{n.Link().Append(nil)}
+		return v
+	}
+	plain := linked(whole("version 3, with a skipped blob", n, h))
+	return []vector{
+		linked(whole("an empty block of version 3", n, n.Header(tip, ""))), plain, linked(receiptAt("a receipt of version 3", n, h, 1)),
+		plain.spoiled("other tails", func(v *vector) { v.Block.Tails[0]++ }),
+		plain.spoiled("another outlived height", func(v *vector) { v.Block.Outlived++ }),
+		plain.spoiled("positions that were not signed", func(v *vector) { v.Block.Positions[0]++ }),
+		plain.spoiled("shard roots that were not signed", func(v *vector) { v.Block.ShardRoots = make([]chain.Hash, 2) }),
+		whole("", first, blocks[1].Header()).spoiled("a field of version 3 in version 1", func(v *vector) { v.Block.Outlived = 1 }),
 	}
 }

@@ -47,6 +47,9 @@ func drawCharters(seed uint64) scenario {
 	s.sleeps, s.stormLength = d.chance(0.4), s.stormLength/2
 	s.registryChanges = s.registryChanges && !slices.Contains(s.reforms, "operator")
 	s.load = min(s.load, 0.6/float64(s.maxBlobs))
+	if s.raises = seed&currentSeeds != 0 && d.chance(0.6); s.raises {
+		s.version = oneOf[chain.Version](d, 1, 2)
+	}
 	return s
 }
 
@@ -186,7 +189,9 @@ func (a *assembly) convene(reform string) {
 	draft, operator := ch.Propose(0), a.operator
 	for a.planned = nil; ; reform = "unchanged" {
 		draft = ch.Propose(0)
-		a.edit(&draft, reform)
+		if a.edit(&draft, reform); w.raises && reform != "operator" && draft.Version < chain.CurrentVersion { // That one may be unsigned, and must then change nothing else.
+			draft.Version, draft.Release = chain.CurrentVersion, "the next"
+		}
 		planned, err := ch.Preview(w.chain.SignMotion(operator, draft), chain.Occasion{})
 		if a.planned = planned; err == nil && w.mayBeFaulty(w.suspects(nil)) {
 			break

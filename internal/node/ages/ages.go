@@ -2,6 +2,7 @@
 //
 // The chain deletes a block only once its headers prove that the window has passed. They cannot tell an outage from a jump of the
 // validators' clocks, so that is late. A node that held a block a whole window ago needs no such proof, and refuses it on time.
+// From version 3 on, so does a node that has missed that time, once the headers of a quorum of proposers say that they have seen it pass.
 // It deletes nothing sooner, and peers can still sync those blocks from it. journal/on-time.md has the argument.
 package ages
 
@@ -62,11 +63,15 @@ type edge struct {
 type record struct {
 	Written   Reading    `json:"written"`
 	Earliest  edge       `json:"earliest"`
+	Seen      edge       `json:"seen,omitzero"`
 	Sightings []sighting `json:"sightings"`
 }
 
-// Watch follows a node's tip. Only [Watch.Earliest] is safe for concurrent use.
+// Watch follows a node's tip. Only [Watch.Earliest] and [Watch.Seen] are safe for concurrent use.
 type Watch struct {
+	// KeepsLonger leaves [Watch.Earliest] where it is, for a node that serves blocks past the chain's window.
+	KeepsLonger bool
+
 	genesis *chain.Genesis
 	headers Headers
 	keep    func([]byte) error
@@ -75,8 +80,15 @@ type Watch struct {
 	reviewed  time.Time
 	lastTip   chain.Hash
 
-	earliest atomic.Pointer[edge]
-	checked  atomic.Pointer[edge] // the last earliest whose tip was found in the store
+	words words
+
+	earliest, seen mark
+}
+
+// mark holds an edge for readers on any goroutine.
+type mark struct {
+	atomic.Pointer[edge]
+	checked atomic.Pointer[edge] // the last edge whose tip was found in the store
 }
 
 // New returns a Watch that goes on from what an earlier one has kept. It starts afresh if that is missing or damaged. keep must be durable.
@@ -86,9 +98,10 @@ func New(g *chain.Genesis, headers Headers, tip chain.Anchor, kept []byte, keep 
 		r = record{}
 	}
 	w := &Watch{genesis: g, headers: headers, keep: keep, sightings: aged(r.Sightings, now.since(r.Written)), reviewed: now.Monotonic, lastTip: tip.Hash}
+	w.seen.Store(&r.Seen)
 	if w.earliest.Store(&r.Earliest); r.Earliest.Height > 0 && w.Earliest() == 0 && w.canJudgeBy(tip) {
 		// The store is an older one, or has given blocks up. It starts with what its own tip allows, as it did then.
-		w.earliest.Store(&edge{w.firstInWindow(1, tip), block{tip.Height, tip.Hash}})
+		w.earliest.Store(&edge{w.firstInWindow(1, tip, w.words.ofQuorum(g, headers, tip)), block{tip.Height, tip.Hash}})
 	}
 	return w
 }
@@ -112,15 +125,21 @@ func thinned(sightings []sighting, through uint64, gap time.Duration) (kept []si
 }
 
 // Earliest returns the height below which every block has outlived its window, or zero.
-func (w *Watch) Earliest() uint64 {
-	earliest := w.earliest.Load()
-	if earliest != w.checked.Load() {
-		if !w.holds(*earliest) {
+func (w *Watch) Earliest() uint64 { return w.heightOf(&w.earliest) }
+
+// Seen is [Watch.Earliest] by this machine's clock alone, for [chain.Header.Outlived]. If it had the word of others in it,
+// fewer than a quorum of clocks could come to speak for a quorum.
+func (w *Watch) Seen() uint64 { return w.heightOf(&w.seen) }
+
+func (w *Watch) heightOf(m *mark) uint64 {
+	e := m.Load()
+	if e != m.checked.Load() {
+		if !w.holds(*e) {
 			return 0
 		}
-		w.checked.Store(earliest)
+		m.checked.Store(e)
 	}
-	return earliest.Height
+	return e.Height
 }
 
 // holds reports whether the headers bear an edge out. The file that it came from may be damaged, or written under other charters.
@@ -173,20 +192,31 @@ func (w *Watch) Tend(tip chain.Anchor, earliest uint64, now Reading) error {
 	}
 	w.sightings, w.reviewed = aged(w.sightings, passed), now.Monotonic
 	w.note(tip, window)
-	from := max(earliest, w.Earliest())
+	from := max(earliest, w.Seen())
 	w.sightings = thinned(w.sightings, from, window/expiredSightingsPerWindow)
 
-	start := w.earliest.Load()
-	if first := w.firstInWindow(from, tip); first > from {
-		start = &edge{first, block{tip.Height, tip.Hash}}
+	seen, start, asOf := w.seen.Load(), w.earliest.Load(), block{tip.Height, tip.Hash}
+	own := w.firstInWindow(from, tip, 0)
+	if own > from {
+		seen = &edge{own, asOf}
 	}
-	data, err := json.Marshal(record{Written: now, Earliest: *start, Sightings: w.sightings})
+	if shown := max(earliest, w.Earliest()); !w.KeepsLonger {
+		first := max(own, shown)
+		if vouched := w.words.ofQuorum(w.genesis, w.headers, tip); vouched > first {
+			first = w.firstInWindow(first, tip, vouched)
+		}
+		if first > shown {
+			start = &edge{first, asOf}
+		}
+	}
+	data, err := json.Marshal(record{Written: now, Earliest: *start, Seen: *seen, Sightings: w.sightings})
 	if err == nil {
 		err = w.keep(data)
 	}
 	if err != nil {
 		return fmt.Errorf("blobs are served until the chain deletes them: %w", err)
 	}
+	w.seen.Store(seen)
 	w.earliest.Store(start) // Only now, so that a restart does not take it back.
 	return nil
 }
@@ -205,7 +235,8 @@ func (w *Watch) note(tip chain.Anchor, window time.Duration) {
 }
 
 // firstInWindow returns the first height from some on whose block is not known to have outlived its window.
-func (w *Watch) firstInWindow(from uint64, tip chain.Anchor) uint64 {
+// The blocks below vouched need no sighting.
+func (w *Watch) firstInWindow(from uint64, tip chain.Anchor, vouched uint64) uint64 {
 	type seen struct {
 		chain.Anchor
 		age time.Duration
@@ -223,7 +254,7 @@ func (w *Watch) firstInWindow(from uint64, tip chain.Anchor) uint64 {
 			return true
 		}
 		next := h.Anchor()
-		return !w.isPastDate(next, tip) || !slices.ContainsFunc(held, func(s seen) bool {
+		return !w.isPastDate(next, tip) || next.Height > vouched && !slices.ContainsFunc(held, func(s seen) bool {
 			return w.genesis.HasLasted(next, s.Anchor, s.age) && w.isPastDate(next, s.tip)
 		})
 	}))

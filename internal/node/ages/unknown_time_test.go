@@ -20,24 +20,3 @@ func TestABlockLastsUntilItsReceiptsDateThoughTheClocksStayAhead(t *testing.T) {
 		bug.Errorf("the block was refused %s before its receipt's date", window+ahead-held)
 	}
 }
-
-func TestANodeThatHasNotSeenAStallRefusesABlockOnTime(t *testing.T) {
-	t.Parallel()
-	for name, start := range map[string]func(*machine){
-		"it has rebooted":    (*machine).reboot,
-		"its machine is new": func(m *machine) { m.run(time.Minute); m.disk = nil; m.reboot() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			bug := known.Open(t, 5012, "past its window")
-			m := newMachine(t)
-			m.pass(5 * time.Minute)
-			start(m)
-			if held := m.heldFor(10); held <= window {
-				t.Errorf("the block was held for %s", held)
-			} else if held > window+lateness {
-				bug.Errorf("the block was served for %s past its window", held-window)
-			}
-		})
-	}
-}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
@@ -58,7 +59,7 @@ func TestANodeThatIsBehindDoesNotCallARenewedPayloadExpired(t *testing.T) {
 		} else {
 			wantCode(t, "a payload that it cannot know of", err, client.ErrUnavailable)
 		}
-	}, oneBlobABlock)
+	}, oneBlobABlock, chaintest.Unstated)
 }
 
 func TestAListWithoutAStartIsServedWhileBlobsExpire(t *testing.T) {

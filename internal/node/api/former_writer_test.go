@@ -62,15 +62,31 @@ func TestASavedPostGetsItsReceiptAgainAfterItsWriterWasReplaced(t *testing.T) {
 	}, ownedByWriter)
 }
 
+// askMistyped returns the status for an expired blob's commitment with another last digit.
+func askMistyped(t *testing.T, n *apitest.Network) int {
+	node := n.Add()
+	commitment := must(node.Post(t.Context(), "a", []byte("x"))).Commitment
+	time.Sleep(3 * retention)
+	if got := ask(node, fmt.Sprint("GET /v1/blobs/", commitment), nil); got.StatusCode != http.StatusGone {
+		t.Errorf("the true commitment got %d", got.StatusCode)
+	}
+	commitment[len(commitment)-1] ^= 1
+	return ask(node, fmt.Sprint("GET /v1/blobs/", commitment), nil).StatusCode
+}
+
 func TestAMistypedCommitmentIsNotCalledExpired(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug := known.Open(t, 6106, "got 410")
-		node := n.Add()
-		mistyped := must(node.Post(t.Context(), "a", []byte("x"))).Commitment
-		mistyped[len(mistyped)-1] ^= 1
-		time.Sleep(3 * retention)
-		if got := ask(node, fmt.Sprint("GET /v1/blobs/", mistyped), nil); got.StatusCode != http.StatusNotFound {
-			bug.Errorf("a commitment that nobody posted got %d", got.StatusCode)
+		if got := askMistyped(t, n); got != http.StatusNotFound {
+			t.Errorf("a commitment that nobody posted got %d", got)
 		}
 	})
+}
+
+func TestAMistypedCommitmentIsNotCalledExpiredBeforeVersion3(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		bug := known.Open(t, 6106, "got 410")
+		if got := askMistyped(t, n); got != http.StatusNotFound {
+			bug.Errorf("a commitment that nobody posted got %d", got)
+		}
+	}, chaintest.Unstated)
 }

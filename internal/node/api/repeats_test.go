@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
@@ -89,7 +90,7 @@ func TestAnotherWriterDoesNotChooseAPayloadsFormat(t *testing.T) {
 		if r := must(node.PostPayload(t.Context(), "a", append(full(1), full(2)...))); r.Commitment != payload.ManifestIn("a").Blob().Commitment() {
 			t.Errorf("the receipt is for another manifest: %+v", r)
 		}
-	}, longRetention)
+	}, longRetention, chaintest.Unstated)
 }
 
 // savedBeforeTheUpgrade returns a payload, the receipt of its manifest, and a node that has just been upgraded.
@@ -107,7 +108,7 @@ func TestAPayloadWithAnOlderManifestIsNotSavedAgainByANode(t *testing.T) {
 		if again := must(node.PostPayload(t.Context(), "a", append(full(1), full(2)...))); again.Commitment != saved.Commitment || again.Height != saved.Height {
 			t.Errorf("the payload was saved twice: %+v and %+v", saved, again)
 		}
-	}, longRetention)
+	}, longRetention, chaintest.Unstated)
 }
 
 func TestAPayloadWithAnOlderManifestIsNotSavedAgainByTheGoClient(t *testing.T) {
@@ -118,5 +119,5 @@ func TestAPayloadWithAnOlderManifestIsNotSavedAgainByTheGoClient(t *testing.T) {
 		if again := must(c.PostMasked(t.Context(), "a", payload)); again.Commitment != saved.Commitment {
 			bug.Errorf("the payload was saved twice: %+v and %+v", saved, again)
 		}
-	}, longRetention)
+	}, longRetention, chaintest.Unstated)
 }

@@ -38,15 +38,16 @@ type Rules struct {
 	Pace          chain.Pace
 	ClockBound    time.Duration
 	Registry      chain.Registry // the first one
+	Version       chain.Version  // of the protocol. Zero stands for 1, and gives a genesis that earlier releases can read
 	// GenesisTime is the present if it is zero.
 	GenesisTime time.Time
 }
 
-// DefaultRules are the eager pace with up to 6 blobs a second, kept for 18 days, and an open commons.
+// DefaultRules are the eager pace with up to 6 blobs a second, kept for 18 days, an open commons, and the current version.
 func DefaultRules() Rules {
 	return Rules{
 		BlockInterval: time.Second, MaxBlobs: 6, Retention: 432 * time.Hour,
-		Pace: chain.Eager, ClockBound: 500 * time.Millisecond, Registry: chain.Registry{Commons: chain.CommonsOpen},
+		Pace: chain.Eager, ClockBound: 500 * time.Millisecond, Registry: chain.Registry{Commons: chain.CommonsOpen}, Version: chain.CurrentVersion,
 	}
 }
 
@@ -100,7 +101,8 @@ func Assemble(chainID string, r Rules, operator chain.PublicKey, validators []ho
 		r.GenesisTime = time.Now().UTC()
 	}
 	params := chain.Params{
-		ChainID: chainID, Time: chain.TimeOf(r.GenesisTime), Pace: r.Pace, MaxBlobs: r.MaxBlobs, BlockBytes: r.BlockBytes, Operator: operator,
+		FirstVersion: r.Version,
+		ChainID:      chainID, Time: chain.TimeOf(r.GenesisTime), Pace: r.Pace, MaxBlobs: r.MaxBlobs, BlockBytes: r.BlockBytes, Operator: operator,
 		BlockInterval: chain.Duration{Duration: r.BlockInterval},
 		Retention:     chain.Duration{Duration: r.Retention},
 		ClockBound:    chain.Duration{Duration: r.ClockBound},

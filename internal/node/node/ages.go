@@ -27,13 +27,16 @@ func (n *node) watchAges(ctx context.Context) error {
 	return n.repeat(ctx, "record the age of its blocks", n.reviewAges)
 }
 
-// reviewAges does nothing at a node that keeps blobs for longer, whose window starts where an earlier run has put it.
+// At a node that keeps blobs for longer, the window starts where an earlier run has put it. Such a node notes ages only for its headers.
 func (n *node) reviewAges() error {
-	if s := n.home.Config.Storage; s.Archive || s.Keep.Duration > n.home.Genesis.ShortestRetention() {
+	s := n.home.Config.Storage
+	keepsLonger := s.Archive || s.Keep.Duration > n.home.Genesis.ShortestRetention()
+	if keepsLonger && n.charter().Version < chain.Version3 {
 		return nil
 	}
 	n.reviewing.Lock()
 	defer n.reviewing.Unlock()
+	n.ages.KeepsLonger = keepsLonger
 	bounds := n.store.Bounds()
 	return n.ages.Tend(bounds.Tip, bounds.Earliest, ages.Now())
 }

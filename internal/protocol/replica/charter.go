@@ -26,6 +26,8 @@ type Tenure struct {
 	Fresh bool
 	// Stopwatch has timed every block since the process began. Without it a validator starts with no time in hand, and its first prevotes are late.
 	Stopwatch *validator.Stopwatch
+	// Outlived, if not nil, returns the height below which this machine has itself seen every block's window pass. Its headers say so.
+	Outlived func() uint64
 	// DrawNonce returns one that nobody can guess.
 	DrawNonce func() chain.Hash
 	// IsInheriting, if not nil, reports whether the node is still copying what only earlier validators could sign. A newcomer is not ready until then.

@@ -43,7 +43,7 @@
 //
 //	CRC-32C u32 | earliest u64 | kept u64 | older 2 × u64 | 3 × size u32 | header | certificate | layout
 //
-// File n of headers/ has the same heights, each as a size u32, the brief header and the traces. It is written once all
+// File n of headers/ has the same heights, each as a size u32, the brief header, the traces and any tails. It is written once all
 // of them are committed, or as n.draft before a fast-forward or a rewind. A rebuild believes a copy only if its child names its hash.
 //
 // The index's lookups by commitment and namespace use short keys, so they are only hints. A read checks the trace that a hint names.

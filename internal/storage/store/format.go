@@ -22,7 +22,7 @@ const (
 	tagCertificate = 'c' // | height → certificate, or nothing if it is lost
 	tagDamaged     = 'd' // | height → nothing; the block awaits a repair
 	tagHeader      = 'h' // | height → brief
-	tagTraces      = 'k' // | height | part u16 → traces
+	tagTraces      = 'k' // | height | part u16 → traces, from version 3 on each with its tail
 	tagLayout      = 'l' // | height → layout
 	tagNamespace   = 'n' // | topic | height
 	tagPost        = 'p' // | topic | ^height → index

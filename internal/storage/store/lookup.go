@@ -125,7 +125,7 @@ func (s *Store) placements(height uint64, hinted int, q query) (found []Placemen
 	return s.matching(b, 0, b.Count(), q)
 }
 
-// matching goes by the traces. These have only a part of each commitment, so while a block has its references, it compares those too.
+// matching goes by the traces. Before version 3 no tails complete their commitments, so while a block has its references, it compares those too.
 func (s *Store) matching(b *chain.Brief, from, to int, q query) (found []Placement, err error) {
 	if h := s.lastHeaders.find(b.Height); h != nil && s.pruned(b.Height) == nil {
 		for i := from; i < to; i++ {
@@ -135,9 +135,9 @@ func (s *Store) matching(b *chain.Brief, from, to int, q query) (found []Placeme
 		}
 		return found, nil
 	}
-	traces, err := s.index.traces(b, from, to)
+	traces, tails, err := s.index.traces(b, from, to)
 	for i, t := range traces {
-		if !q.mayMatch(t) {
+		if !q.mayMatch(t) || q.bytes && tails != nil && tails[i] != chain.TailOf(q.ref.Commitment) {
 			continue
 		}
 		if q.bytes {
@@ -279,5 +279,8 @@ func (s *Store) List(ns chain.Namespace, fromHeight uint64, fromIndex int, toHei
 
 // Traces returns those of all the blobs of any block from 1 to the tip.
 func (s *Store) Traces(height uint64) ([]chain.Trace, error) {
-	return withBrief(s, height, func(b *chain.Brief) ([]chain.Trace, error) { return s.index.traces(b, 0, b.Count()) })
+	return withBrief(s, height, func(b *chain.Brief) ([]chain.Trace, error) {
+		traces, _, err := s.index.traces(b, 0, b.Count())
+		return traces, err
+	})
 }

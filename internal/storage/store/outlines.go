@@ -17,6 +17,7 @@ import (
 const (
 	tracesPerRecord = 128
 	traceSize       = len(chain.Trace{})
+	tailSize        = len(chain.Tail{})
 	// rootMark is how much of its root begins a row's record. What an abandoned branch has left under the same key then counts as missing.
 	rootMark = 8
 )
@@ -34,12 +35,14 @@ func (b *batch) setOutline(o chain.Outline) {
 	if o.Whole() != nil {
 		b.setRefs(o.Whole())
 	}
-	traces := o.BlobTraces()
+	traces, tails := o.BlobTraces(), o.BlobTails()
 	var value []byte
 	for i := 0; i < len(traces) && o.Version > 0; i += tracesPerRecord {
 		value = value[:0]
-		for _, t := range traces[i:min(i+tracesPerRecord, len(traces))] {
-			value = append(value, t[:]...)
+		for j := i; j < min(i+tracesPerRecord, len(traces)); j++ {
+			if value = append(value, traces[j][:]...); o.Version >= chain.Version3 {
+				value = append(value, tails[j][:]...)
+			}
 		}
 		b.set(partKey(tagTraces, o.Height, i/tracesPerRecord), value)
 	}
@@ -111,24 +114,29 @@ func (x *index) complete(b *chain.Brief) (*chain.Header, error) {
 	return b.Restore(listed), nil
 }
 
-// traces returns those of a block's blobs from one index up to another.
-func (x *index) traces(b *chain.Brief, from, to int) ([]chain.Trace, error) {
+// traces returns those of a block's blobs from one index up to another, and their tails if its version has any.
+func (x *index) traces(b *chain.Brief, from, to int) (traces []chain.Trace, tails []chain.Tail, _ error) {
 	if b.Version == 0 {
-		return (*chain.Header)(b).BlobTraces()[from:to], nil
+		return (*chain.Header)(b).BlobTraces()[from:to], nil, nil
 	} else if from == to {
-		return nil, nil
+		return nil, nil, nil
 	}
 	first, last := from/tracesPerRecord, (to-1)/tracesPerRecord
 	iter, err := x.db.NewIter(&pebble.IterOptions{UpperBound: partKey(tagTraces, b.Height, last+1)})
 	if err != nil {
-		return nil, x.explain(err)
+		return nil, nil, x.explain(err)
 	}
-	traces := make([]chain.Trace, 0, to-from)
-	index := first * tracesPerRecord
+	traces = make([]chain.Trace, 0, to-from)
+	index, size := first*tracesPerRecord, traceSize
+	if b.Version >= chain.Version3 {
+		tails, size = make([]chain.Tail, 0, to-from), traceSize+tailSize
+	}
 	for more := iter.SeekPrefixGE(partKey(tagTraces, b.Height, first)); more; more = iter.Next() {
-		for t := range slices.Chunk(iter.Value(), traceSize) {
-			if from <= index && index < to && len(t) == traceSize {
-				traces = append(traces, chain.Trace(t))
+		for t := range slices.Chunk(iter.Value(), size) {
+			if from <= index && index < to && len(t) == size {
+				if traces = append(traces, chain.Trace(t)); size > traceSize {
+					tails = append(tails, chain.Tail(t[traceSize:]))
+				}
 			}
 			index++
 		}
@@ -136,7 +144,7 @@ func (x *index) traces(b *chain.Brief, from, to int) ([]chain.Trace, error) {
 	if err = iter.Close(); err == nil && len(traces) != to-from {
 		err = fmt.Errorf("some traces of block %d are missing", b.Height)
 	}
-	return traces, x.explain(err)
+	return traces, tails, x.explain(err)
 }
 
 // outline returns a header, which is whole if that is wanted and its references are held.
@@ -157,11 +165,11 @@ func (x *index) outline(height uint64, whole bool) (chain.Outline, error) {
 
 // expired returns what is kept of a header for good.
 func (x *index) expired(b *chain.Brief) (chain.Outline, error) {
-	traces, err := x.traces(b, 0, b.Count())
+	traces, tails, err := x.traces(b, 0, b.Count())
 	if err != nil {
 		return chain.Outline{}, err
 	}
-	o, err := b.Outline(traces)
+	o, err := b.Outline(traces, tails...)
 	return o, x.explain(err)
 }
 

@@ -135,7 +135,7 @@ func (s *Store) RecallRecent() error {
 			if err != nil {
 				return err
 			}
-			more, err := s.index.traces(b, 0, b.Count())
+			more, _, err := s.index.traces(b, 0, b.Count())
 			if err != nil {
 				return err
 			}

@@ -54,7 +54,7 @@ type post struct {
 // New starts a chain of four validators, with no nodes yet.
 func New(adjust ...func(*chain.Params)) *Network {
 	startNow := func(p *chain.Params) { p.Time = chain.TimeOf(time.Now()) }
-	n := &Network{Network: chaintest.New(4, append([]func(*chain.Params){startNow}, adjust...)...), receipts: map[chain.BlobRef]chain.Receipt{}}
+	n := &Network{Network: chaintest.New(4, append([]func(*chain.Params){startNow, chaintest.Current}, adjust...)...), receipts: map[chain.BlobRef]chain.Receipt{}}
 	n.HTTP = &http.Client{Transport: &http.Transport{DialContext: n.dial}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.running.Go(func() {
@@ -129,7 +129,7 @@ func (n *Network) SetClocks(ahead time.Duration) {
 	n.ahead, n.setBack = ahead, ahead < n.ahead
 }
 
-// SealUnversioned adds a block like those from before 1.0. It must come before any other block, and before any node.
+// SealUnversioned adds a block like those from before 1.0. It must come before any other block, and before any node, on a chain that is [chaintest.Unstated].
 func (n *Network) SealUnversioned(ns chain.Namespace, blobs ...chain.Blob) (receipts []chain.Receipt) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
