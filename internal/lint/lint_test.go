@@ -17,7 +17,7 @@ import (
 const module = "github.com/barge-chain/barge/"
 
 // layers lists the folders, lowest first. A package may import from its own folder and from those before it.
-var layers = strings.Fields("internal/known chain client internal/limit internal/monotonic internal/text internal/storage internal/net internal/protocol internal/node internal/proxy internal/lab cmd")
+var layers = strings.Fields("internal/known chain client internal/flow internal/limit internal/monotonic internal/text internal/storage internal/net internal/protocol internal/node internal/proxy internal/lab cmd")
 
 // replayed lists the folders whose code the simulator must be able to replay from a seed.
 var replayed = strings.Fields("chain internal/limit internal/net/budget internal/protocol")

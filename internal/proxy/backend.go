@@ -36,7 +36,7 @@ type backend struct {
 
 func (b backend) host() *connector.Host {
 	return &connector.Host{
-		Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Known: b.known, Once: b.once, Expired: b.outline,
+		Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Distant: true, Known: b.known, Once: b.once, Expired: b.outline,
 		BeginRead: func(r *http.Request) error { api.ChargeAsRead(r); return nil },
 	}
 }

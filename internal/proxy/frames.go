@@ -20,19 +20,20 @@ const (
 // Read has all the blobs before it gives any, so that a failure is a refusal and not a broken answer. If the
 // memory for that is taken, it holds a few at a time, as a node does. So slow readers make nobody wait.
 func (b backend) Read(ctx context.Context, blobs []chain.Receipt, use func(int, []byte) error) error {
-	atOnce := len(blobs)
-	if size := int64(atOnce * chain.MaxBlobSize); b.wholeFrames.bytes.TryAcquire(size) {
+	room := sizeOf(blobs)
+	if size := int64(room); b.wholeFrames.bytes.TryAcquire(size) {
 		defer b.wholeFrames.bytes.Release(size)
 	} else {
-		claim, count := b.claimAnswer(ctx, min(atOnce, firstReads))
+		claim, count := b.claimAnswer(ctx, min((room-1)/chain.MaxBlobSize+1, firstReads))
 		if claim == nil {
 			return errNoMemory
 		}
 		defer claim.Release()
-		atOnce = count
+		room = count * chain.MaxBlobSize
 	}
-	for first := 0; first < len(blobs); first += atOnce {
-		data := make([][]byte, min(atOnce, len(blobs)-first))
+	for first, atOnce := 0, 0; first < len(blobs); first += atOnce {
+		atOnce = fitting(blobs[first:], room)
+		data := make([][]byte, atOnce)
 		err := paced(ctx, len(data), func(ctx context.Context, i int) (err error) {
 			data[i], err = b.blob(ctx, blobs[first+i])
 			return err
@@ -45,6 +46,24 @@ func (b backend) Read(ctx context.Context, blobs []chain.Receipt, use func(int, 
 		}
 	}
 	return nil
+}
+
+// sizeOf counts at least a full blob, for the buffers that any request needs.
+func sizeOf(blobs []chain.Receipt) (size int) {
+	for _, blob := range blobs {
+		size += blob.Size
+	}
+	return max(size, chain.MaxBlobSize)
+}
+
+// fitting returns how many of the first blobs fit into some room, and at least one.
+func fitting(blobs []chain.Receipt, room int) int {
+	for i, blob := range blobs {
+		if room -= blob.Size; room < 0 {
+			return max(i, 1)
+		}
+	}
+	return len(blobs)
 }
 
 // claimAnswer returns room for as many blobs as are wanted while half of all room is free, and otherwise for one. It returns nil if there is none in time.

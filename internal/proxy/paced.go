@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// firstReads of a frame's blobs are under way at once, and never more than mostReads.
-const firstReads, mostReads = 8, 32
+const (
+	// firstReads of a call's blobs are under way at once.
+	firstReads = 8
+	// mostReads leaves other callers half of the turns. The [inflow] bounds the bytes.
+	mostReads = maxAttempts / 2
+)
 
 // paced calls read for each number below count, until one fails. It makes more calls at once while they are quick, and fewer
 // when they are slow. So round trips do not limit a fast link, and a slow one is not spread so thin that every read times out.

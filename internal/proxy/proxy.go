@@ -75,7 +75,7 @@ type Proxy struct {
 func New(cfg Config) (*Proxy, error) {
 	if cfg.Client.HTTP == nil {
 		transport := http.DefaultTransport.(*http.Transport).Clone()
-		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 128 // An archive's worker alone has 32 requests under way.
+		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, archive.MostRequests
 		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 5 * time.Second}
 		cfg.Client.HTTP = &http.Client{Transport: transport}
 	}

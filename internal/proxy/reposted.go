@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/node/connector"
 )
 
 // repostedBlocks is how many blocks after a frame's first piece its manifest is looked for.
@@ -49,14 +50,14 @@ func (b backend) Reposted(ctx context.Context, ns chain.Namespace, commitment ch
 func (b backend) receiptsFrom(ctx context.Context, from uint64, commitment chain.Hash) (receipts []chain.Receipt) {
 	tip, _ := b.watch.last()
 	last := min(max(tip, b.archive.Report().Through), from+repostedBlocks)
-	for height := from; height <= last; height++ {
-		block, err := b.Block(ctx, b.namespace, height)
+	read := func(i int) (connector.Block, error) { return b.Block(ctx, b.namespace, from+uint64(i)) }
+	for block, err := range connector.Ahead(b.host(), int(last+1-min(from, last+1)), read) {
 		if err != nil {
 			break
 		}
 		listed, _ := block.Receipts()
 		i := slices.IndexFunc(listed, func(r chain.Receipt) bool { return r.Commitment == commitment })
-		if i < 0 && height == from {
+		if i < 0 && block.Header().Height == from {
 			break
 		} else if i >= 0 && listed[i].Size < chain.MaxBlobSize {
 			return listed[i : i+1] // It is no first piece of several, so no manifest is sought.

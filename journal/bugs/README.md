@@ -931,3 +931,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [8451](watch-ignored-sigterm.md) | `barge watch` ignored SIGTERM while its output was blocked | fixed |
 | [8452](a-failed-backup-exited-with-0.md) | The runbook's backup exited with 0 when it had copied nothing | fixed |
 | [8453](the-upgrade-loop-never-ended.md) | The runbook's upgrade loop never ended | fixed |
+| [8250](a-distant-bucket-let-blobs-expire.md) | A distant bucket let blobs expire, unarchived or unmended | fixed |
+| [8251](a-proxy-read-a-celestia-height-frame-by-frame.md) | A proxy read a Celestia height one frame at a time | fixed |
+| [8252](a-proxy-ignored-renewed-keys.md) | A proxy ignored the renewed keys of its bucket | fixed |

@@ -122,6 +122,8 @@ type Host struct {
 	// Nor do they answer Alt-DA's put with 503, which some batchers take as the order to use Ethereum, unless the URL asks for that.
 	// A node is not patient, since its 503 must come at once for a client to try another.
 	Patient bool
+	// Distant hosts pay a round trip for each read, so they read ahead. Their backend takes several calls of one request at once.
+	Distant bool
 
 	// Known, if not nil, returns the certified blocks that the host has stored at a height, of any branch. It must be quick, and may return none.
 	// They are tried first, so a host that has kept a block which was given up still serves its pointers.

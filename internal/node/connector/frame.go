@@ -150,21 +150,28 @@ func (h *Host) Outline(ctx context.Context, ns chain.Namespace, height uint64) (
 
 // Copy writes a frame's bytes one blob at a time.
 func (h *Host) Copy(ctx context.Context, out io.Writer, f Frame) error {
-	write := func(i int, data []byte) (err error) {
-		if f.Layout.Mask != (chain.Hash{}) {
-			var head []byte
-			head, data = f.Layout.Unmask(i, data)
-			_, err = out.Write(head)
-		}
-		if err == nil {
-			_, err = out.Write(data)
-		}
-		return err
-	}
+	return h.Failure(h.readFor(ctx, f, f.Blobs, func(i int, data []byte) error { return f.write(out, i, data) }))
+}
+
+// readFor reads blobs that last as long as a frame.
+func (h *Host) readFor(ctx context.Context, f Frame, blobs []chain.Receipt, use func(int, []byte) error) error {
 	if f.LastsWith != 0 && h.ReadWith != nil {
-		return h.Failure(h.ReadWith(ctx, f.LastsWith, f.Blobs, write))
+		return h.ReadWith(ctx, f.LastsWith, blobs, use)
 	}
-	return h.Failure(h.Read(ctx, f.Blobs, write))
+	return h.Read(ctx, blobs, use)
+}
+
+// write takes the bytes of one of the frame's blobs.
+func (f Frame) write(out io.Writer, i int, data []byte) (err error) {
+	if f.Layout.Mask != (chain.Hash{}) {
+		var head []byte
+		head, data = f.Layout.Unmask(i, data)
+		_, err = out.Write(head)
+	}
+	if err == nil {
+		_, err = out.Write(data)
+	}
+	return err
 }
 
 // Send answers with a frame's bytes, in a way that caches understand.

@@ -72,9 +72,9 @@ func (h *Host) reassemble(ctx context.Context, ns chain.Namespace, manifest chai
 	if err := cmp.Or(h.Failure(err), malformed); err != nil {
 		return Frame{}, err
 	}
-	for i, piece := range f.Layout.Pieces {
-		blob, err := h.newestCopy(ctx, ns, piece.Commitment)
-		if err != nil || blob.BlobRef != f.Layout.PieceRef(i) {
+	pieces := f.Layout.Pieces
+	for blob, err := range Ahead(h, len(pieces), func(i int) (chain.Receipt, error) { return h.newestCopy(ctx, ns, pieces[i].Commitment) }) {
+		if err != nil || blob.BlobRef != f.Layout.PieceRef(len(f.Blobs)) {
 			return Frame{}, cmp.Or(err, error(errNoSuchFrame))
 		}
 		f.Blobs = append(f.Blobs, blob)

@@ -50,10 +50,14 @@ func (a *Archive) Search(ctx context.Context, ref chain.BlobRef, known Absence, 
 		known = Absence{Era: era}
 	}
 	namesIt := func(b Block) bool { return b.names(ref) }
-	for ; known.Through < through && ctx.Err() == nil; known.Through++ {
-		blocks, err := a.unresolved(ctx, known.Through+1)
+	if known.Through >= through {
+		return known, false
+	}
+	for blocks, err := range a.walk(ctx, Range{known.Through + 1, through}) {
 		if err != nil || slices.ContainsFunc(blocks, namesIt) {
 			return known, err == nil
+		} else if known.Through++; ctx.Err() != nil {
+			break
 		}
 	}
 	return known, false

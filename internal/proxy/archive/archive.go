@@ -26,6 +26,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/flow"
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
@@ -112,7 +113,7 @@ func (a *Archive) Await(ctx context.Context, height uint64) {
 func (a *Archive) Blocks(ctx context.Context, height uint64) ([]Block, error) {
 	blocks, err := a.unresolved(ctx, height)
 	for i := 0; i < len(blocks) && err == nil; i++ {
-		blocks[i], err = a.resolve(ctx, blocks[i])
+		blocks[i], err = a.resolve(ctx, flow.NewWindow(reading), blocks[i])
 	}
 	if err != nil {
 		return nil, err

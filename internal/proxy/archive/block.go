@@ -9,6 +9,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/flow"
 )
 
 // Block is a brief header with the namespace's blobs.
@@ -30,26 +31,36 @@ func (b Block) names(ref chain.BlobRef) bool {
 }
 
 // resolve lists the blobs of a block that has only traces.
-func (a *Archive) resolve(ctx context.Context, b Block) (Block, error) {
+func (a *Archive) resolve(ctx context.Context, window *flow.Window, b Block) (Block, error) {
 	if b.traces == nil {
 		return b, nil
 	}
-	b.Proof, b.IsPartial = chain.Section{}, false
+	var listed []chain.Entry
 	for index, trace := range b.traces {
 		for _, marked := range []bool{false, true} {
-			ref := chain.BlobRef{Namespace: a.namespace, Commitment: chain.Hash(trace), Manifest: marked}
-			if chain.TraceOf(ref) != trace {
-				continue
+			if ref := (chain.BlobRef{Namespace: a.namespace, Commitment: chain.Hash(trace), Manifest: marked}); chain.TraceOf(ref) == trace {
+				listed = append(listed, chain.Entry{Index: index, BlobRef: ref})
 			}
-			data, err := a.loadByTrace(ctx, trace)
-			if needsRepair(err) {
-				b.IsPartial = true
-				continue
-			} else if err != nil {
-				return Block{}, err
+		}
+	}
+	isLost, reads := make([]bool, len(listed)), window.Group(ctx)
+	for i := range listed {
+		reads.Go(typicalObject, func(ctx context.Context) error {
+			data, err := a.loadByTrace(ctx, b.traces[listed[i].Index])
+			if isLost[i] = needsRepair(err); isLost[i] {
+				return nil
 			}
-			ref.Commitment, ref.Size = chain.Sum(data), len(data)
-			b.Proof.Blobs = append(b.Proof.Blobs, chain.Entry{Index: index, BlobRef: ref})
+			listed[i].Commitment, listed[i].Size = chain.Sum(data), len(data)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return Block{}, err
+	}
+	b.Proof, b.IsPartial = chain.Section{}, slices.Contains(isLost, true)
+	for i, entry := range listed {
+		if !isLost[i] {
+			b.Proof.Blobs = append(b.Proof.Blobs, entry)
 		}
 	}
 	return b, nil
@@ -94,7 +105,7 @@ func (a *Archive) Empty(ctx context.Context, above chain.Certified, height uint6
 	}
 	b, err := a.ancestor(ctx, path[len(path)-1])
 	if err == nil {
-		b, err = a.resolve(ctx, b)
+		b, err = a.resolve(ctx, flow.NewWindow(reading), b)
 	}
 	if err == nil && (b.Header().Height != height || b.IsPartial || len(b.Proof.Blobs) > 0) {
 		err = fmt.Errorf("block %d has expired, and is not known to be empty", height)

@@ -8,9 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/flow"
 )
 
 // An archive keeps the link of each charter and each signed order beside its segments, whose certificates prove nothing without them:
@@ -73,14 +72,13 @@ func (a *Archive) readCharters(ctx context.Context) (all chain.Checkpoint, damag
 		return all, nil, err
 	}
 	found, damages := make([]chain.Checkpoint, len(keys)), make([]error, len(keys))
-	var reads errgroup.Group
-	reads.SetLimit(parallelChecks)
+	reads := flow.NewWindow(reading).Group(ctx)
 	for i, key := range keys {
 		if c, isRead := a.links.read[key]; isRead || strings.Contains(path.Base(key), ".") { // a temporary file
 			found[i] = c
 			continue
 		}
-		reads.Go(func() error {
+		reads.Go(typicalObject, func(ctx context.Context) error {
 			data, err := a.get(ctx, key, maxLink)
 			if err == nil {
 				found[i], damages[i] = decodeCharters(key, data)

@@ -4,14 +4,16 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/flow"
 	"github.com/barge-chain/barge/internal/limit"
 )
 
 const (
-	// parallelChecks is how many blobs a check reads at once. It leaves most of a slow link to the rollup.
+	// parallelChecks is how many objects are read at once however slow the link is.
 	parallelChecks = 8
 	// sweptAtOnce is how many segments a sweep checks before it looks for newer doubts, so that a stream of those cannot starve the older ones.
 	sweptAtOnce = 8
@@ -30,6 +32,7 @@ func (c checker) sweep(ctx context.Context) {
 	var postponed heights
 	var pauses limit.Backoff
 	var retryAt time.Time
+	pace := newCheckPace()
 	for ctx.Err() == nil {
 		if !time.Now().Before(retryAt) {
 			postponed = nil
@@ -41,18 +44,38 @@ func (c checker) sweep(ctx context.Context) {
 			}
 			sleep(ctx, firstPause, nil)
 		}
-		for i := 0; i < sweptAtOnce && len(due) > 0 && ctx.Err() == nil; i++ {
-			segment := segmentOf(due.top())
-			if err := c.check(ctx, due.within(heights{segment})); err != nil && ctx.Err() == nil {
+		var some []heights
+		for ; len(some) < sweptAtOnce && len(due) > 0; due = due.without(segmentOf(due.top())) {
+			some = append(some, due.within(heights{segmentOf(due.top())}))
+		}
+		for i, err := range c.checkEach(ctx, pace, some) {
+			if segment := segmentOf(some[i].top()); err != nil && ctx.Err() == nil {
 				if len(postponed) == 0 {
 					retryAt = time.Now().Add(pauses.Next(firstPause, longestPause))
 					c.log.Warn("a part of the archive cannot be checked now", "heights", segment, "err", err)
 				}
 				postponed = postponed.with(segment)
 			}
-			due = due.without(segment)
 		}
 	}
+}
+
+// checkPace is the windows of one worker that checks.
+type checkPace struct{ segments, blobs *flow.Window }
+
+func newCheckPace() checkPace { return checkPace{flow.NewWindow(segments), flow.NewWindow(reading)} }
+
+// checkEach checks the heights of several segments, and returns the outcome of each.
+func (c checker) checkEach(ctx context.Context, pace checkPace, some []heights) []error {
+	outcomes, checks := make([]error, len(some)), pace.segments.Group(ctx)
+	for i := range some {
+		checks.Go(typicalObject, func(ctx context.Context) error {
+			outcomes[i] = c.check(ctx, pace.blobs, some[i])
+			return nil
+		})
+	}
+	_ = checks.Wait() // It fails only once ctx has ended.
+	return outcomes
 }
 
 // doubtWindow has the heights that the nodes still have checked from time to time, until ctx ends.
@@ -71,6 +94,8 @@ func (c checker) doubtWindow(ctx context.Context) {
 // recheckGaps finds the heights that the store has after all: the progress was lost, or an operator has copied objects from another archive.
 func (c checker) recheckGaps(ctx context.Context) {
 	gaps, checked := c.snapshot().gaps(), uint64(0) // below which height
+	pace, found := newCheckPace(), []heights(nil)
+	defer func() { c.checkEach(ctx, pace, found) }() // What fails stays a gap.
 	for _, gap := range gaps {
 		if gap.To < checked {
 			continue
@@ -84,7 +109,10 @@ func (c checker) recheckGaps(ctx context.Context) {
 			if err != nil || ctx.Err() != nil || isSegment && from > gap.To {
 				break
 			} else if isSegment && from >= max(next, checked) {
-				_ = c.check(ctx, gaps.within(heights{segmentOf(from)})) // What fails stays a gap.
+				if found = append(found, gaps.within(heights{segmentOf(from)})); len(found) == sweptAtOnce {
+					c.checkEach(ctx, pace, found)
+					found = nil
+				}
 				checked = segmentOf(from).To + 1
 			}
 		}
@@ -109,8 +137,8 @@ func (c checker) findTip(ctx context.Context) {
 
 // check judges some heights of one segment. Those that the store has whole are then held, and those that it lacks are gaps.
 // A height of which it cannot tell stays as it was, and the error says why.
-func (c checker) check(ctx context.Context, some heights) error {
-	b := c.newBatch(ctx, parallelChecks)
+func (c checker) check(ctx context.Context, window *flow.Window, some heights) error {
+	b := c.newBatch(ctx, window)
 	before := c.snapshot()
 	s, err := c.partsOf(some.top()).load(ctx)
 	if err != nil {
@@ -119,14 +147,7 @@ func (c checker) check(ctx context.Context, some heights) error {
 	asking, cancel := context.WithTimeout(ctx, c.patience())
 	defer cancel()
 	found, headless, unknown := c.sort(asking, s, some)
-	var blocks []Block
-	for _, block := range found {
-		if block, err := c.resolve(ctx, block); err == nil {
-			blocks = append(blocks, block)
-		} else {
-			unknown = err
-		}
-	}
+	blocks, unresolved := c.resolveEach(ctx, window, found)
 	for height := range headless.within(before.Held).each() {
 		if at := (Range{height, height}); len(s.at(height)) > 0 { // Its blocks are sound, and have been given up.
 			c.uncache(c.segmentKey(height))
@@ -157,7 +178,25 @@ func (c checker) check(ctx context.Context, some heights) error {
 		complete = slices.DeleteFunc(complete, func(r Range) bool { return len(held.within(heights{{r.From - 1, r.To + 1}})) == 0 })
 	}
 	c.hold(b.since, complete, 0)
-	return errors.Join(unknown, unread)
+	return errors.Join(unknown, unresolved, unread)
+}
+
+// resolveEach leaves out the blocks that fail, and returns the error of one.
+func (c checker) resolveEach(ctx context.Context, window *flow.Window, found []Block) (blocks []Block, failure error) {
+	errs := make([]error, len(found))
+	var all sync.WaitGroup
+	for i := range found {
+		all.Go(func() { found[i], errs[i] = c.resolve(ctx, window, found[i]) })
+	}
+	all.Wait()
+	for i, err := range errs {
+		if err == nil {
+			blocks = append(blocks, found[i])
+		} else {
+			failure = err
+		}
+	}
+	return blocks, failure
 }
 
 // sort returns the chain's blocks that a segment has at some heights, and the heights at which it has none. The error is that of any others.

@@ -48,13 +48,12 @@ func (c checker) find(ctx context.Context, commitment chain.Hash) uint64 {
 	order, _ := c.client.Genesis().Obeyed()
 	held, ref := c.snapshot().Held, chain.BlobRef{Namespace: c.namespace, Commitment: commitment}
 	since := Range{order.Height + 1, everyHeight.To}
-	for height := range append(held.within(heights{since}), held.without(since)...).each() {
-		blocks, err := c.unresolved(ctx, height)
+	for blocks, err := range c.walk(ctx, slices.Concat(held.within(heights{since}), held.without(since))...) {
 		if err != nil && !errors.Is(err, ErrLacks) {
 			break
 		}
 		if slices.ContainsFunc(blocks, func(b Block) bool { return b.names(ref) && c.Proves(ctx, b) }) {
-			return height
+			return blocks[0].Header().Height
 		}
 	}
 	return 0

@@ -9,17 +9,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/flow"
 )
 
 const (
 	// saveAfter is how long a block waits for others to be saved with. Each save costs three requests to the store.
 	saveAfter = time.Second
-	// parallelBlobs is how many blobs one worker moves at once.
-	parallelBlobs = 32
+	// mostWaiting is how many blocks wait for the save before theirs, until no more are taken.
+	mostWaiting = sweptAtOnce * segmentHeights
 	// maxUnproved bounds the blocks without certificates of their own that wait in memory for a later one.
 	maxUnproved = 1024
 )
@@ -50,16 +49,29 @@ func (a *Archive) patience() time.Duration {
 	return 5*time.Second + 5*a.client.Genesis().BlockInterval.Duration
 }
 
-// keep stores what a source has, until that ends or fails.
+// keep stores what a source has, until that ends or fails. While one batch is saved, the blobs of the next are already on their way.
 func (f filler) keep(ctx context.Context, from source) error {
 	ctx, cancel := context.WithCancel(ctx)
-	era, b := f.snapshot().Era, f.newBatch(ctx, parallelBlobs)
-	defer func() { cancel(); _ = b.blobs.Wait() }()
+	window := flow.NewWindow(filling)
+	if from.open != nil {
+		window = flow.NewWindow(following)
+	}
+	era, b := f.snapshot().Era, f.newBatch(ctx, window)
+	var saving underWay
+	before := b // the batch that is saved
+	defer func() { cancel(); _, _, _ = saving.wait(), before.blobs.Wait(), b.blobs.Wait() }()
+	saveRest := func() error {
+		if err := saving.wait(); err != nil {
+			return err
+		}
+		return f.save(ctx, b, era, from)
+	}
 	blocks, ended := make(chan Block), make(chan error, 1)
 	go func() { ended <- send(ctx, from.blocks(ctx), blocks) }()
 
 	var due <-chan time.Time
 	var wanted uint64 // one height at a time, so that later ones cannot put its save off
+	var taken uint64  // the last height so far
 	silence := time.NewTimer(f.patience())
 	for isDue := false; ; {
 		wishes := from.wanted
@@ -69,37 +81,59 @@ func (f filler) keep(ctx context.Context, from source) error {
 		select {
 		case block := <-blocks:
 			if later := block.Certificate().Era; later > era && from.aside == nil {
-				return errors.Join(errNewEra, f.enter(ctx, later))
+				return errors.Join(errNewEra, saving.wait(), f.enter(ctx, later))
 			}
 			if b.add(block, from.blob); due == nil {
 				due = time.After(saveAfter)
 			}
-			isDue = isDue || block.Header().Height == segmentOf(block.Header().Height).To
+			taken = block.Header().Height
+			isDue = isDue || taken == segmentOf(taken).To
 		case <-due:
 			isDue = true
 		case wanted = <-wishes:
-			if len(b.blocks) == 0 {
-				continue
-			}
-		case <-silence.C:
-			return errors.Join(errNoBlock, f.save(ctx, b, era, from))
-		case err := <-ended:
-			return errors.Join(err, f.save(ctx, b, era, from))
-		}
-		last := b.blocks[len(b.blocks)-1]
-		if wanted > 0 && last.Header().Height >= wanted { // The blocks below it go into the same save, or an archive that lags would never catch up.
-			isDue, wanted = true, 0
-		}
-		if isDue && !last.IsIndirect() {
-			if err := f.save(ctx, b, era, from); err != nil {
+		case err := <-saving:
+			if saving = nil; err != nil {
 				return err
 			}
-			b, due, isDue = f.newBatch(ctx, parallelBlobs), nil, false
+		case <-silence.C:
+			return errors.Join(errNoBlock, saveRest())
+		case err := <-ended:
+			return errors.Join(err, saveRest())
+		}
+		if wanted > 0 && taken >= wanted { // The blocks below it go into the same save, or an archive that lags would never catch up.
+			isDue, wanted = isDue || len(b.blocks) > 0 && wanted >= b.blocks[0].Header().Height, 0
+		}
+		if len(b.blocks) == 0 {
+			continue
+		}
+		if isDue && !b.blocks[len(b.blocks)-1].IsIndirect() && (saving == nil || len(b.blocks) >= mostWaiting) {
+			if err := saving.wait(); err != nil {
+				return err
+			}
+			full := b
+			saving.begin(func() error { return f.save(ctx, full, era, from) })
+			before, b, due, isDue = full, f.newBatch(ctx, window), nil, false
 		} else if len(b.blocks) > maxUnproved {
 			return errUnproved
 		}
 		silence.Reset(f.patience())
 	}
+}
+
+// underWay gives the outcome of some work in the background. It is nil while there is none.
+type underWay chan error
+
+func (u *underWay) begin(work func() error) {
+	done := make(underWay, 1)
+	*u = done
+	go func() { done <- work() }()
+}
+
+func (u *underWay) wait() (err error) {
+	if *u != nil {
+		err, *u = <-*u, nil
+	}
+	return err
 }
 
 func send(ctx context.Context, blocks iter.Seq2[Block, error], to chan<- Block) error {
@@ -121,15 +155,11 @@ type batch struct {
 	since  *news
 	blocks []Block
 	left   []*atomic.Int64 // by block, how many blobs the store is not known to have
-	blobs  *errgroup.Group
-	ctx    context.Context // ends when the store fails
+	blobs  *flow.Group     // fails when the store does
 }
 
-func (l *ledger) newBatch(ctx context.Context, parallel int) *batch {
-	b := &batch{since: l.begin()}
-	b.blobs, b.ctx = errgroup.WithContext(ctx)
-	b.blobs.SetLimit(parallel)
-	return b
+func (l *ledger) newBatch(ctx context.Context, window *flow.Window) *batch {
+	return &batch{since: l.begin(), blobs: window.Group(ctx)}
 }
 
 // add takes a function like that of a [source].
@@ -140,8 +170,8 @@ func (b *batch) add(block Block, blob func(context.Context, *run, chain.Hash) er
 	for blobs := range client.Several(block.Proof.Blobs) {
 		among := &run{height: block.Header().Height, blobs: blobs}
 		for _, ref := range blobs {
-			b.blobs.Go(func() error {
-				err := blob(b.ctx, among, ref.Commitment)
+			b.blobs.Go(ref.Size, func(ctx context.Context) error {
+				err := blob(ctx, among, ref.Commitment)
 				if err == nil {
 					left.Add(-1)
 				} else if errors.Is(err, ErrLacks) {

@@ -9,9 +9,8 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/flow"
 )
 
 // A segment is stored in parts, each of which proves its own blocks. A read joins them all.
@@ -53,10 +52,9 @@ func (p parts) load(ctx context.Context) (segment, error) {
 		return nil, err
 	}
 	contents := make([][]byte, len(keys)+1)
-	var reads errgroup.Group
-	reads.SetLimit(parallelChecks)
+	reads := flow.NewWindow(reading).Group(ctx)
 	for i, key := range append(keys, p.key) {
-		reads.Go(func() (err error) {
+		reads.Go(typicalObject, func(ctx context.Context) (err error) {
 			contents[i], err = hedged(ctx, p.shelf, func(ctx context.Context) ([]byte, error) { return p.get(ctx, key, maxSegment) })
 			if errors.Is(err, errUnreadable) {
 				return nil
@@ -132,20 +130,23 @@ func (d *draft) extend(ctx context.Context, p parts, blocks []Block) (err error)
 }
 
 // saveBlocks stores consecutive blocks, of which the last has its own certificate.
-func (a *Archive) saveBlocks(ctx context.Context, blocks []Block, from source) (err error) {
-	for len(blocks) > 0 && err == nil {
+func (a *Archive) saveBlocks(ctx context.Context, blocks []Block, from source) error {
+	saves := flow.NewWindow(segments).Group(ctx)
+	for len(blocks) > 0 {
 		first := blocks[0].Header().Height
 		inside := min(len(blocks), int(segmentOf(first).To-first+1))
 		// A segment whose last block has lost its certificate also takes the later blocks that prove it.
-		proved := inside + slices.IndexFunc(blocks[inside-1:], func(b Block) bool { return !b.IsIndirect() })
+		proved := blocks[:inside+slices.IndexFunc(blocks[inside-1:], func(b Block) bool { return !b.IsIndirect() })]
+		parts := a.partsOf(first)
 		if from.aside != nil {
-			err = a.unvouchedOf(first).add(ctx, blocks[:proved], nil)
-		} else if from.open != nil {
-			err = from.open.extend(ctx, a.partsOf(first), blocks[:proved])
-		} else {
-			err = a.partsOf(first).add(ctx, blocks[:proved], nil)
+			parts = a.unvouchedOf(first)
+		}
+		if from.open == nil {
+			saves.Go(typicalObject, func(ctx context.Context) error { return parts.add(ctx, proved, nil) })
+		} else if err := from.open.extend(ctx, parts, proved); err != nil {
+			return err
 		}
 		blocks = blocks[inside:]
 	}
-	return err
+	return saves.Wait()
 }

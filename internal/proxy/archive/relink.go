@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/flow"
 )
 
 // relinkedBefore is the longest gap from before an archive's first block whose headers are fetched. A longer one is the chain's history before the rollup.
@@ -60,11 +61,11 @@ func (f filler) relinkSegment(ctx context.Context, some heights) error {
 		return err
 	}
 	blocks := make([]Block, len(below)+1)
-	reads, reading := errgroup.WithContext(ctx)
+	reads, fetching := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelChecks)
 	for i, header := range append(below, top) {
 		reads.Go(func() (err error) {
-			blocks[i], err = f.ancestor(reading, header)
+			blocks[i], err = f.ancestor(fetching, header)
 			return err
 		})
 	}
@@ -81,7 +82,7 @@ func (f filler) relinkSegment(ctx context.Context, some heights) error {
 		return err
 	}
 	sleep(ctx, relinkPause, nil)
-	return checker{f.Archive}.check(ctx, some)
+	return checker{f.Archive}.check(ctx, flow.NewWindow(reading), some)
 }
 
 // certifiedAbove returns a block of the chain with its own certificate: the nearest in the archive above a height, or else the latest.

@@ -5,9 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/flow"
 )
 
 const (
@@ -51,13 +50,12 @@ func (f filler) secure(ctx context.Context, p Post) error {
 	if isHeld && (len(p.Blobs) == 1 || f.snapshot().Held.hasAll(Range{1, p.Height})) { // A piece may be in any earlier block.
 		return nil
 	}
-	saves, ctx := errgroup.WithContext(ctx)
-	saves.SetLimit(parallelChecks)
+	saves := flow.NewWindow(posting).Group(ctx)
 	if !isHeld {
-		saves.Go(func() error { return f.secureBlock(ctx, p) })
+		saves.Go(typicalObject, func(ctx context.Context) error { return f.secureBlock(ctx, p) })
 	}
 	for _, blob := range p.Blobs {
-		saves.Go(func() error {
+		saves.Go(blob.Size(), func(ctx context.Context) error {
 			return f.putBlob(ctx, blob.Commitment(), blob.Bytes())
 		})
 	}

@@ -2,10 +2,10 @@ package celestia
 
 import (
 	"encoding/binary"
-	"errors"
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/node/connector"
 )
 
 // A pack is the blobs of one Submit, as one frame:
@@ -61,7 +61,7 @@ type sink interface {
 }
 
 // errEndOfPack says that the rest of a frame holds no blob.
-var errEndOfPack = errors.New("the pack has ended")
+var errEndOfPack = connector.ErrEnough
 
 // unpacker takes a frame in writes of any size, and holds none of its data.
 type unpacker struct {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"io"
 	"math/big"
 	"slices"
 	"time"
@@ -78,16 +79,19 @@ func (e *exchange) framesAt(height uint64) (frames []connector.Frame, _ error) {
 	if err != nil {
 		return nil, e.Host.Failure(err)
 	}
-	for _, receipt := range receipts {
-		if receipt.Size == chain.MaxBlobSize {
-			continue
+	receipts = slices.DeleteFunc(receipts, func(r chain.Receipt) bool { return r.Size == chain.MaxBlobSize })
+	read := func(i int) (*connector.Frame, error) {
+		frame, counts, err := e.frameOf(block, receipts[i])
+		if frame.LastsWith = height; !counts {
+			return nil, err
 		}
-		frame, counts, err := e.frameOf(block, receipt)
+		return &frame, err
+	}
+	for frame, err := range connector.Ahead(e.Host, len(receipts), read) {
 		if err != nil {
 			return nil, err
-		} else if counts {
-			frame.LastsWith = height
-			frames = append(frames, frame)
+		} else if frame != nil {
+			frames = append(frames, *frame)
 		}
 	}
 	return frames, nil
@@ -142,22 +146,28 @@ func (e *exchange) isWithin(height uint64, block *chain.Header, age time.Duratio
 }
 
 // areWithin reports whether some blobs are all in a block, or in those up to some time before it.
-func (e *exchange) areWithin(blobs []chain.Receipt, block connector.Outline, age time.Duration) (_ bool, err error) {
+func (e *exchange) areWithin(blobs []chain.Receipt, block connector.Outline, age time.Duration) (bool, error) {
 	blobs = slices.Clone(blobs)
-	for oldest := block.Header().Elapsed - age; block.Header().Elapsed >= oldest; {
+	back := func(i int) (connector.Outline, error) {
+		if i == 0 {
+			return block, nil
+		}
+		return e.Host.Outline(e.R.Context(), e.namespace, block.Header().Height-uint64(i))
+	}
+	for earlier, err := range connector.Ahead(e.Host, int(block.Header().Height), back) {
+		if err != nil || earlier.Header().Elapsed < block.Header().Elapsed-age {
+			return false, err
+		}
 		blobs = slices.DeleteFunc(blobs, func(blob chain.Receipt) bool {
-			_, found, failure := block.Find(blob.BlobRef)
+			_, found, failure := earlier.Find(blob.BlobRef)
 			err = cmp.Or(err, failure)
 			return found
 		})
-		if len(blobs) == 0 || err != nil || block.Header().Height == 1 {
-			break
-		}
-		if block, err = e.Host.Outline(e.R.Context(), e.namespace, block.Header().Height-1); err != nil {
-			break
+		if len(blobs) == 0 || err != nil {
+			return len(blobs) == 0, err
 		}
 	}
-	return len(blobs) == 0, err
+	return false, nil
 }
 
 func (e *exchange) getAll(call connector.RPCCall) error {
@@ -178,19 +188,26 @@ func (e *exchange) getAll(call connector.RPCCall) error {
 	// The first pass notes which of the namespaces each frame has, so the others read no frame in vain.
 	has := make([]big.Int, len(frames))
 	for pass, ns := range namespaces {
-		for i := range frames {
-			if pass > 0 && has[i].Bit(numbers[string(ns)]) == 0 {
-				continue
+		some := frames
+		if pass > 0 {
+			some = nil
+			for i, f := range frames {
+				if has[i].Bit(numbers[string(ns)]) == 1 {
+					some = append(some, f)
+				}
 			}
+		}
+		err := e.unpack(some, func(i int) sink {
 			out.wants = func(l label) bool {
-				if number, isAsked := numbers[string(l.Namespace)]; isAsked {
+				if number, isAsked := numbers[string(l.Namespace)]; isAsked && pass == 0 {
 					has[i].SetBit(&has[i], number, 1)
 				}
 				return bytes.Equal(l.Namespace, ns)
 			}
-			if err := e.unpack(frames[i:i+1], out); err != nil {
-				return out.End(err)
-			}
+			return out
+		})
+		if err != nil {
+			return out.End(err)
 		}
 	}
 	if out.count == 0 {
@@ -212,20 +229,23 @@ func (e *exchange) get(call connector.RPCCall) error {
 		return err
 	}
 	// It holds no data, so it reads the chosen blob's frame once more.
-	c, at, passed := &claimants{namespace: ns, commitment: commitment}, 0, 0
-	for i := 0; i < len(frames) && c.best < byCelestia; i++ {
-		before := c.seen
-		if err := e.unpack(frames[i:i+1], c); err != nil {
-			return err
-		} else if c.chosen > before {
-			at, passed = i, before
+	c := &claimants{namespace: ns, commitment: commitment}
+	var before []int // by frame, how many claimants precede it
+	err = e.unpack(frames, func(int) sink {
+		if before = append(before, c.seen); c.best == byCelestia {
+			return nil
 		}
-	}
-	if c.best == absent {
+		return c
+	})
+	if err != nil {
+		return err
+	} else if c.best == absent {
 		return errNoSuchBlob
 	} else if c.best == disputed {
 		return reply.Refuse(client.ErrInvalid, "Blobs with different data claim that commitment, and none bears it out. Read them with blob.GetAll.")
 	}
+	next, _ := slices.BinarySearch(before, c.chosen)
+	at, passed := next-1, before[next-1]
 	out := &blobWriter{Stream: e.Stream(), wants: func(l label) bool {
 		if !c.claims(l) {
 			return false
@@ -233,16 +253,17 @@ func (e *exchange) get(call connector.RPCCall) error {
 		passed++
 		return passed == c.chosen
 	}}
-	return out.End(e.unpack(frames[at:at+1], out))
+	return out.End(e.unpack(frames[at:at+1], func(int) sink { return out }))
 }
 
-func (e *exchange) unpack(frames []connector.Frame, to sink) error {
-	for _, f := range frames {
-		if err := e.Host.Copy(e.R.Context(), &unpacker{to: to, left: f.Layout.Size}, f); err != nil && !errors.Is(err, errEndOfPack) {
-			return err
+// unpack gives each frame's blobs to the sink that to returns for it. A nil sink ends that.
+func (e *exchange) unpack(frames []connector.Frame, to func(i int) sink) error {
+	return e.Host.CopyEach(e.R.Context(), frames, func(i int) io.Writer {
+		if s := to(i); s != nil {
+			return &unpacker{to: s, left: frames[i].Layout.Size}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // blobWriter sends the blobs that it wants as JSON.
