@@ -91,6 +91,7 @@ type Older struct {
 	Missing uint64 `json:"missing" doc:"How many of the blocks from the one through the other it lacks"`
 	Newest  uint64 `json:"newest" doc:"The last block that it lacks. A list without from begins after it"`
 	Search  string `json:"search,omitempty" doc:"Why those may yet come, so that they are answered with 503. Absent once every contact has said that it lacks them; they are then answered with 410"`
+	Stale   bool   `json:"stale,omitempty" doc:"The search has ended, but not every contact has been asked lately. The owner's request for the status has them asked again"`
 }
 
 // Batch is the answer to a post of several blobs, in the order they were sent.

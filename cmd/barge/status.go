@@ -140,7 +140,11 @@ func describeStatus(s client.Status) string {
 		line("repair", "%d blocks left to fetch again, and %d that every connected peer has pruned", s.Repair.Pending, s.Repair.Unavailable)
 	}
 	if o := s.Older; o != nil {
-		line("older", "lacks %d of the blocks from %d to %d; %s", o.Missing, o.From, o.Through, cmp.Or(o.Search, "no contact has them"))
+		verdict := "no contact has them"
+		if o.Stale {
+			verdict = "its contacts must be asked again, so repeat 'barge status --home' on its machine until they have answered"
+		}
+		line("older", "lacks %d of the blocks from %d to %d; %s", o.Missing, o.From, o.Through, cmp.Or(o.Search, verdict))
 	}
 	if s.Copying != "" {
 		line("copying", "%s", s.Copying)

@@ -50,13 +50,13 @@ func (w *world) nitroAt(p *running) scoped {
 	return w.scopedBy(func(path string, body []byte) answer { return p.do("POST", path, body) })
 }
 
-func (w *world) nitroAtNode() scoped {
-	return w.scopedBy(func(path string, body []byte) answer {
-		node := w.links[0].node.Load()
-		response := must(node.HTTP.Post(node.URL+path, "application/json", bytes.NewReader(body)))
-		defer response.Body.Close()
-		return answer{code: response.StatusCode, body: must(io.ReadAll(response.Body))}
-	})
+func (w *world) nitroAtNode() scoped { return w.scopedBy(w.postAtNode) }
+
+func (w *world) postAtNode(path string, body []byte) answer {
+	node := w.links[0].node.Load()
+	response := must(node.HTTP.Post(node.URL+path, "application/json", bytes.NewReader(body)))
+	defer response.Body.Close()
+	return answer{code: response.StatusCode, body: must(io.ReadAll(response.Body))}
 }
 
 // certificateOf stores a batch, and waits until an archive has had time for it.

@@ -68,13 +68,18 @@ func TestAPosterWithoutTheScopeGetsNoPointerOnceTheDeclarationIsGivenUp(t *testi
 }
 
 func TestARepeatFromBeforeARollbackGetsNoPointerWithoutTheScope(t *testing.T) {
-	runAttested(t, func(w *world) {
-		p := w.start()
-		check(t, w.at(p, "")("store", "0x01", "0x0").has(aPointer))
+	run(t, func(w *world) {
+		store := func(query string) answer {
+			return w.scopedBy(func(_ string, body []byte) answer { return w.postAtNode("/nitro/a"+query, body) })("store", "0x01", "0x0")
+		}
+		first := store("")
+		check(t, first.has(aPointer))
 		w.Enter(1000)
-		time.Sleep(5 * time.Second)
-		check(t, w.at(p, "")("store", "0x01", "0x0").has("Add its scope"))
-	})
+		w.Genesis.Obey(must(w.links[0].node.Load().Status(t.Context())).Order) // as a node does when it loads its home
+		time.Sleep(3 * time.Second)
+		check(t, store("?scope=none").has(string(first.body)))
+		check(t, store("").has("Add its scope"))
+	}, chaintest.WithBLSKeys, longWindow)
 }
 
 func TestABatchThatCameTooEarlyIsStoredOnceTheChainIsHighEnough(t *testing.T) {

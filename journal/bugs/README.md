@@ -934,3 +934,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [8250](a-distant-bucket-let-blobs-expire.md) | A distant bucket let blobs expire, unarchived or unmended | fixed |
 | [8251](a-proxy-read-a-celestia-height-frame-by-frame.md) | A proxy read a Celestia height one frame at a time | fixed |
 | [8252](a-proxy-ignored-renewed-keys.md) | A proxy ignored the renewed keys of its bucket | fixed |
+| [8454](no-contact-has-them-was-an-hour-old.md) | "No contact has them" could be an hour old | fixed |

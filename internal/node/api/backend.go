@@ -75,6 +75,9 @@ type Backend interface {
 	// Repair asks for a damaged block to be fetched again.
 	Repair(height uint64)
 
+	// RenewSearch has the node's contacts asked again for the older blocks that it lacks.
+	RenewSearch()
+
 	// CountPost adds a request to the metrics, once, by how it has ended. Only one that was "saved" has a wait.
 	CountPost(outcome string, wait time.Duration)
 

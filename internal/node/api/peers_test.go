@@ -12,6 +12,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -87,6 +88,22 @@ func TestOtherSitesMayReadAndNotPost(t *testing.T) {
 			a := ask(node, c.request, nil, "Origin", "https://example.org", "Access-Control-Request-Method", c.asks).want(t, c.status)
 			if got := a.Header.Get("Access-Control-Allow-Origin"); got != c.allowed {
 				t.Errorf("%s allows the origin %q, want %q", c.request, got, c.allowed)
+			}
+		}
+	})
+}
+
+func TestOnlyTheOwnerRenewsASearch(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add(func(c *api.Config) { c.TestNetwork = true })
+		node.SetOlder(&client.Older{Missing: 1, Stale: true})
+		for _, from := range []string{"198.51.100.1", "127.0.0.1"} {
+			conn := must(node.Dial(from))
+			must(fmt.Fprint(conn, "GET /v1/status HTTP/1.1\r\nHost: localhost:7001\r\n\r\n"))
+			must(io.ReadAll(must(http.ReadResponse(bufio.NewReader(conn), nil)).Body))
+			conn.Close()
+			if isStale := must(node.Status(t.Context())).Older.Stale; isStale != (from != "127.0.0.1") {
+				t.Errorf("after a request from %s, it is stale: %t", from, isStale)
 			}
 		}
 	})

@@ -245,8 +245,11 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, page)
 }
 
-func (s *server) getStatus(w http.ResponseWriter, _ *http.Request) error {
+func (s *server) getStatus(w http.ResponseWriter, r *http.Request) error {
 	status, bounds := s.Backend.Status(), s.bounds()
+	if status.Older != nil && status.Older.Stale && s.isOwner(r) { // Strangers must not make a node visit all its contacts.
+		s.Backend.RenewSearch()
+	}
 	if status.Rebuild != nil { // The store has its range a moment before the rebuild ends.
 		bounds = store.Bounds{Tip: s.Genesis.Anchor(), Earliest: 1}
 	}

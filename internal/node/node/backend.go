@@ -217,6 +217,14 @@ func (n *node) Repair(height uint64) {
 	}
 }
 
+// RenewSearch drops the request if the loop is swamped: the status stays stale, and is asked for again.
+func (n *node) RenewSearch() {
+	select {
+	case n.calls <- func() { n.replica.RenewSearch() }:
+	default:
+	}
+}
+
 func (n *node) CountPost(outcome string, wait time.Duration) {
 	if n.metrics.posts.WithLabelValues(outcome).Inc(); outcome == "saved" {
 		n.metrics.postWait.Observe(wait.Seconds())

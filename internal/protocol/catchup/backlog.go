@@ -25,6 +25,8 @@ type backlog struct {
 	stale  bool      // The node has jumped, and the store has not been asked since.
 	gaveAt time.Time // when a peer last filled a gap
 
+	renewedAt time.Time // when the last contact answered after [Syncer.RenewSearch]
+
 	adoptions int     // that are under way; see [store.Adoption]
 	unplaced  heights // of which an adoption has left blobs in the files that are set aside
 	unread    heights // of which it may have, since it has failed
@@ -37,7 +39,8 @@ type sweep struct {
 	lacks   heights // those of which it has said, in any sweep, that it does not hold them
 	search  uint32  // its word that it is looking for some of them itself; see [backlog.search]
 	movedAt time.Time
-	repeats int // sweeps in a row that have brought nothing new
+	repeats int  // sweeps in a row that have brought nothing new
+	isOwed  bool // since [Syncer.RenewSearch], until it has been asked for every gap
 }
 
 // Repair asks for a damaged block to be fetched again before any others, since a reader may be waiting for it.
@@ -195,6 +198,9 @@ func (b *backlog) stride(height uint64) uint64 {
 func (b *backlog) pass(p *peer, run span) {
 	p.sweep.asked.add(run)
 	p.sweep.movedAt = b.syncer.clock.now
+	if p.sweep.isOwed && b.gaps.outside(p.sweep.asked) == 0 {
+		p.sweep.isOwed, b.renewedAt = false, b.syncer.clock.now
+	}
 }
 
 // take has a verified block below the tip stored, if it is missing.

@@ -901,3 +901,31 @@ func TestAPeerThatRebuildsItsIndexGetsNoGapFilledWithoutACertificate(t *testing.
 		t.Errorf("it has asked %d times, and shelved %v", rebuilder.asked, w.shelved)
 	}
 }
+
+func TestAnOldSearchIsStaleUntilEveryContactHasAnsweredAgain(t *testing.T) {
+	twin := &server{name: "twin", archive: true, first: 11000}
+	w := keeping(t, twin)
+	w.list(twin)
+	w.gets(11000, oldTip, time.Minute)
+	wantStale := func(want bool) {
+		t.Helper()
+		if w.wantSearch(10999, ""); w.Progress().Older.Stale != want {
+			t.Fatalf("its older blocks are %+v", w.Progress().Older)
+		}
+	}
+	w.run(12 * time.Minute)
+	wantStale(true)
+	w.RenewSearch()
+	wantStale(true)
+	w.run(2 * time.Second)
+	wantStale(false)
+
+	w.run(12 * time.Minute)
+	twin.first = 1 // It has come by more.
+	wantStale(true)
+	w.RenewSearch()
+	w.run(2 * time.Second)
+	if older := w.Progress().Older; older.Missing == 10999 {
+		t.Errorf("it has not asked its twin: %+v", older)
+	}
+}

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -16,6 +17,35 @@ type Older struct {
 	Missing       uint64 // of those blocks
 	Newest        uint64 // of the missing ones
 	Search        string // why the missing ones may yet come; empty once every contact has said that it lacks them, and has ended its own search
+	Stale         bool   // Search is empty, but the contacts have not all said so lately; see [Syncer.RenewSearch]
+}
+
+// searchLasts is how long the contacts' word that they lack blocks counts as current.
+const searchLasts = time.Minute
+
+// RenewSearch has every contact asked again for the missing older blocks, unless that is under way or has just been done.
+// Otherwise they are asked ever more rarely.
+func (s *Syncer) RenewSearch() {
+	b := s.backlog
+	if !b.progress().Stale || b.isRenewing() {
+		return
+	}
+	for _, c := range s.fastForward.scout.contacts {
+		if p := s.byKey[c.Key]; p != nil {
+			p.sweep.asked, p.sweep.repeats, p.sweep.isOwed = nil, 0, true
+		}
+	}
+	s.fastForward.scout.restart()
+	b.renewedAt, s.clock.changed = s.clock.now, true
+}
+
+func (b *backlog) isRenewing() bool {
+	return slices.ContainsFunc(b.syncer.fastForward.scout.contacts, func(c *contact) bool { return b.sweepOf(c).isOwed && b.waitsFor(c) })
+}
+
+// waitsFor reports whether a search needs a contact's answer.
+func (b *backlog) waitsFor(c *contact) bool {
+	return !c.retired || slices.Contains(b.syncer.peers, b.syncer.byKey[c.Key])
 }
 
 // filled returns the height at which the older blocks end if none of them is lacking, and otherwise zero.
@@ -57,7 +87,7 @@ func (b *backlog) needsContacts() bool {
 func (b *backlog) awaited(except chain.PublicKey) (nearest *contact, hops uint32) {
 	for _, c := range b.syncer.fastForward.scout.contacts {
 		switch w := b.sweepOf(c); {
-		case c.Key == except, c.retired && !slices.Contains(b.syncer.peers, b.syncer.byKey[c.Key]):
+		case c.Key == except, !b.waitsFor(c):
 		case b.gaps.outside(w.lacks) > 0:
 			return c, 1
 		case w.search > 0 && (hops == 0 || w.search < hops):
@@ -103,6 +133,8 @@ func (b *backlog) progress() Older {
 		o.Search = "its contact " + c.Name + " may have them"
 	case hops > 1:
 		o.Search = "its contact " + c.Name + " is still looking for them"
+	default:
+		o.Stale = b.isRenewing() || b.syncer.clock.now.Sub(b.renewedAt) > searchLasts
 	}
 	return o
 }

@@ -479,6 +479,13 @@ func (b backend) Repair(height uint64) {
 	b.repairs = append(b.repairs, height)
 }
 
+// RenewSearch gets its answers at once.
+func (b backend) RenewSearch() {
+	renewed := *b.Status().Older
+	renewed.Stale = false
+	b.SetOlder(&renewed)
+}
+
 func (backend) Resume(chain.Resume) error { return nil }
 
 func (b backend) CountPost(outcome string, _ time.Duration) {
