@@ -75,7 +75,7 @@ func TestARepeatFromBeforeARollbackGetsNoPointerWithoutTheScope(t *testing.T) {
 		first := store("")
 		check(t, first.has(aPointer))
 		w.Enter(1000)
-		w.Genesis.Obey(must(w.links[0].node.Load().Status(t.Context())).Order) // as a node does when it loads its home
+		w.Genesis.Obey(must(w.links[0].node.Load().Status(w.t.Context())).Order) // as a node does when it loads its home
 		time.Sleep(3 * time.Second)
 		check(t, store("?scope=none").has(string(first.body)))
 		check(t, store("").has("Add its scope"))
