@@ -935,3 +935,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [8251](a-proxy-read-a-celestia-height-frame-by-frame.md) | A proxy read a Celestia height one frame at a time | fixed |
 | [8252](a-proxy-ignored-renewed-keys.md) | A proxy ignored the renewed keys of its bucket | fixed |
 | [8454](no-contact-has-them-was-an-hour-old.md) | "No contact has them" could be an hour old | fixed |
+| [8302](loss-inside-a-region-clogged-large-blocks.md) | Loss inside a region clogged large blocks | fixed |

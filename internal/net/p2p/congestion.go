@@ -12,21 +12,31 @@ const (
 	backlog    = 64 << 10              // bytes; more than a few shards
 	recentLoss = 30 * time.Second
 
+	// A short link that loses packets in so many looks in a row, with less of a queue, is faulty and not full.
+	faultyLooks, shortQueue = 2, 10 * time.Millisecond
+
 	busyLook, idleLook = 200 * time.Millisecond, 10 * time.Second
 )
 
 // tunable is a socket's own TCP.
 type tunable interface {
-	state() (retransmitted uint32, roundTrip time.Duration)
+	state() tcpState
 	use(algorithm string)
 }
 
-// congestion moves a long link to BBR once it has a backlog while it loses packets. It stays
+type tcpState struct {
+	retransmitted uint32
+	roundTrip     time.Duration // the shortest
+	queue         time.Duration // what the latest round trips have added to that
+}
+
+// congestion moves a link to BBR once it has a backlog while it loses packets, and a short one only if no queue explains the loss. It stays
 // there: the backlog shows BBR the real bandwidth, and Linux would go on pacing cubic.
 type congestion struct {
 	socket        tunable // nil if it cannot be tuned, or has been
 	retransmitted uint32
 	looked, lost  time.Time
+	unexplained   int // looks that have found a loss and no queue, since the last that found both
 }
 
 // adapt is told how many bytes wait in the outbox.
@@ -38,11 +48,18 @@ func (c *congestion) adapt(queued int, now time.Time) {
 	if c.socket == nil || now.Sub(c.looked) < pause {
 		return
 	}
-	retransmitted, roundTrip := c.socket.state()
-	if c.looked = now; retransmitted != c.retransmitted {
-		c.retransmitted, c.lost = retransmitted, now
+	s := c.socket.state()
+	if s.retransmitted != c.retransmitted {
+		switch {
+		case s.queue >= shortQueue || now.Sub(c.lost) >= recentLoss:
+			c.unexplained = 0
+		case queued > backlog: // An idle link has no queue now, whatever it had at the loss.
+			c.unexplained++
+		}
+		c.retransmitted, c.lost = s.retransmitted, now
 	}
-	if queued > backlog && roundTrip > longLink && now.Sub(c.lost) < recentLoss {
+	c.looked = now
+	if queued > backlog && (s.roundTrip > longLink || c.unexplained >= faultyLooks) && now.Sub(c.lost) < recentLoss {
 		c.socket.use(whenLossy)
 		c.socket = nil
 	}

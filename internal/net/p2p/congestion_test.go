@@ -6,13 +6,12 @@ import (
 )
 
 type fakeSocket struct {
-	retransmitted uint32
-	roundTrip     time.Duration
-	algorithm     string
+	tcpState
+	algorithm string
 }
 
-func (s *fakeSocket) state() (uint32, time.Duration) { return s.retransmitted, s.roundTrip }
-func (s *fakeSocket) use(algorithm string)           { s.algorithm = algorithm }
+func (s *fakeSocket) state() tcpState      { return s.tcpState }
+func (s *fakeSocket) use(algorithm string) { s.algorithm = algorithm }
 
 func TestOnlyABacklogOnALongLossyLinkLeavesCubic(t *testing.T) {
 	const shard, blob, near, far = 11 << 10, 128 << 10, 4 * time.Millisecond, 160 * time.Millisecond
@@ -28,7 +27,7 @@ func TestOnlyABacklogOnALongLossyLinkLeavesCubic(t *testing.T) {
 		"no loss":         {far, -1, blob, atFirst},
 		"a loss long ago": {far, 5, blob, atFirst},
 	} {
-		socket, start := &fakeSocket{roundTrip: c.roundTrip, algorithm: atFirst}, time.Now()
+		socket, start := &fakeSocket{tcpState: tcpState{roundTrip: c.roundTrip}, algorithm: atFirst}, time.Now()
 		link := congestion{socket: socket}
 		for second := range 99 {
 			if second == c.lostAt {
@@ -38,6 +37,30 @@ func TestOnlyABacklogOnALongLossyLinkLeavesCubic(t *testing.T) {
 		}
 		if link.adapt(c.queued, start.Add(100*time.Second)); socket.algorithm != c.want {
 			t.Errorf("with %s the socket uses %s", name, socket.algorithm)
+		}
+	}
+}
+
+func TestAShortLinkLeavesCubicIfItLosesPacketsWithoutAQueue(t *testing.T) {
+	const blob, full = 128 << 10, 50 * time.Millisecond
+	for name, c := range map[string]struct {
+		queues []time.Duration // at each loss
+		queued int
+		want   string
+	}{
+		"a faulty link":        {[]time.Duration{0, 0, 0}, blob, whenLossy},
+		"a full link":          {[]time.Duration{full, full, full, full}, blob, atFirst},
+		"one that is draining": {[]time.Duration{full, 0, full, 0, full, 0}, blob, atFirst},
+		"no backlog":           {[]time.Duration{0, 0, 0, 0}, 0, atFirst},
+	} {
+		socket, now := &fakeSocket{tcpState: tcpState{roundTrip: 2 * time.Millisecond}, algorithm: atFirst}, time.Now()
+		link := congestion{socket: socket}
+		for _, queue := range c.queues {
+			socket.retransmitted, socket.queue, now = socket.retransmitted+1, queue, now.Add(idleLook)
+			link.adapt(c.queued, now)
+		}
+		if socket.algorithm != c.want {
+			t.Errorf("%s uses %s", name, socket.algorithm)
 		}
 	}
 }

@@ -41,11 +41,12 @@ func (s tcpSocket) use(algorithm string) {
 	_ = s.Control(func(socket uintptr) { setCongestion(socket, algorithm) })
 }
 
-func (s tcpSocket) state() (retransmitted uint32, roundTrip time.Duration) {
+func (s tcpSocket) state() (state tcpState) {
 	_ = s.Control(func(socket uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			retransmitted, roundTrip = info.Total_retrans, time.Duration(info.Min_rtt)*time.Microsecond
+			shortest, latest := time.Duration(info.Min_rtt)*time.Microsecond, time.Duration(info.Rtt)*time.Microsecond
+			state = tcpState{info.Total_retrans, shortest, latest - shortest}
 		}
 	})
-	return retransmitted, roundTrip
+	return state
 }
