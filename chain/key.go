@@ -37,8 +37,11 @@ func (k PublicKey) Validate() error {
 // MarshalText writes lower-case hex.
 func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 
-// UnmarshalText reads hex.
-func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex(k[:], text, "public key") }
+// UnmarshalText reads hex, or what [PublicKey.Printed] returns.
+func (k *PublicKey) UnmarshalText(text []byte) (err error) {
+	*k, _, err = ParsePublicKey(text)
+	return err
+}
 
 // ValidateKeys checks the keys of the operator and the validators. It is for a chain that is being
 // launched or joined. One that already runs must still open, and such a validator is one of its faulty ones.

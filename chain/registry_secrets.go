@@ -17,13 +17,7 @@ var errSecret = errors.New("a key is not an Ed25519 public key, and may be a pri
 //
 // It is no rule of the chain, which has taken such registries.
 func (g *Genesis) CheckNewKeys(current, next *Registry, known ...PublicKey) error {
-	known = slices.Concat(known, current.keys())
-	for ch := g.NewestCharter(); ch != nil; ch = ch.previous {
-		known = append(known, ch.Operator)
-		for _, m := range ch.Validators {
-			known = append(known, m.Key, m.VotingKey)
-		}
-	}
+	known = slices.Concat(known, g.KeysNamed(current))
 	inUse := slices.Concat(known, next.keys())
 	for _, key := range without(next.keys(), known) {
 		if !key.HasPrivateKey() || slices.Contains(inUse, NewPrivateKey(key).Public()) {
@@ -37,6 +31,18 @@ func (g *Genesis) CheckNewKeys(current, next *Registry, known ...PublicKey) erro
 		}
 	}
 	return nil
+}
+
+// KeysNamed returns every key of a registry and of the known charters.
+func (g *Genesis) KeysNamed(r *Registry) []PublicKey {
+	keys := r.keys()
+	for ch := g.NewestCharter(); ch != nil; ch = ch.previous {
+		keys = append(keys, ch.Operator)
+		for _, m := range ch.Validators {
+			keys = append(keys, m.Key, m.VotingKey)
+		}
+	}
+	return keys
 }
 
 // HasPrivateKey reports whether k is a point of the prime-order group, as every true public key is. Of random values, one in 16 is.

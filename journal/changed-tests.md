@@ -454,3 +454,5 @@ Bug 5015 changes W4 and X1: without a quorum's word, a read by height needs `sta
 | Tests of a released archive, of blocks of version 0, of a copy that outlasts the retry window, `TestRetriesAreSafeForLongerOnceTheRetentionIsRaised` and the operator's shifts | They ask for a genesis of version 1 | That is the chain that they had. All others on `apitest` or real nodes now run at version 3 |
 | `TestANetworkRollsToTheNextVersionUnderLoad` | The chain begins at the current version | It still rolls to the next |
 | The black box's charters | A quorum suffices to raise a short retention | From version 2 on that raises no version, so the manual asks for no more |
+
+Bug 8001 gives public keys a printed form. The scripts `apply`, `registry` and `genesis_registry`, the tests of rotations and revocations, the test of a registry's difference and the black box now pass new keys in that form, or expect it in text. Each checks the same key as before.

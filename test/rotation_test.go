@@ -101,7 +101,7 @@ func TestAValidatorRestoredFromBeforeItsRotationSaysWhichKeyItLacks(t *testing.T
 	if out := a.run(other, "charter", "show"); !strings.Contains(out, rotated.Key.String()) {
 		t.Errorf("the charter does not show the network key: %s", out)
 	}
-	if out := a.run(other, "charter", "propose", "--operator-key", a.operator, "--remove", p.Name); !strings.Contains(out, "barge ticket revoke "+rotated.Key.String()) {
+	if out := a.run(other, "charter", "propose", "--operator-key", a.operator, "--remove", p.Name); !strings.Contains(out, "barge ticket revoke "+rotated.Key.Printed()) {
 		t.Errorf("the proposal does not say which key to revoke: %s", out)
 	}
 
@@ -195,7 +195,7 @@ func TestARotationWaitsUntilTheNewKeyMayWriteWhereTheOldOneDid(t *testing.T) {
 	_, err = harness.Client(validator).Post(n.Context(), "acme", []byte("before"))
 	n.Must(err)
 
-	a.run(validator, append(register, "--writer", next.Public().String())...)
+	a.run(validator, append(register, "--writer", next.Public().Printed())...)
 	n.Must(<-rotated)
 	n.WaitStatus(validator, "goes by the new key", func(s client.Status) bool { return isVoting(s) && s.Key == next.Public() })
 	_, err = harness.Client(validator).Post(n.Context(), "acme", []byte("after"))
@@ -271,7 +271,7 @@ func TestAWaitingRotationTakesAnEarlierRunsKeyOnceThatIsRegistered(t *testing.T)
 		keys, _ := filepath.Glob(filepath.Join(validator.Dir.Path(home.KeysFolder), "*.key"))
 		return len(keys) > 1
 	})
-	a.run(validator, append(register, "--writer", earlier.Public().String())...)
+	a.run(validator, append(register, "--writer", earlier.Public().Printed())...)
 	n.WaitStatus(validator, "goes by the earlier run's key", func(s client.Status) bool { return isVoting(s) && s.Key == earlier.Public() })
 	n.Must(<-rotated)
 }

@@ -79,11 +79,11 @@ func describeCharters(g *chain.Genesis, shown client.Charters) string {
 	ch := shown.InForce
 	fmt.Fprintf(&b, "Charter %d is in force at height %d, since height %d.\n", ch.Number, shown.Height, max(1, ch.FromHeight))
 	fmt.Fprintf(&b, "  max_blobs    %d\n  block_bytes  %s\n  retention    %s\n  version      %d\n  operator     %s\n",
-		ch.MaxBlobs, humanize.IBytes(uint64(ch.BlockBytes)), ch.Retention, ch.Version, ch.Operator)
+		ch.MaxBlobs, humanize.IBytes(uint64(ch.BlockBytes)), ch.Retention, ch.Version, ch.Operator.Printed())
 	for _, v := range ch.Validators {
-		fmt.Fprintf(&b, "  validator    %s, power %d, key %s", v.Name, v.Power, v.Key)
+		fmt.Fprintf(&b, "  validator    %s, power %d, key %s", v.Name, v.Power, v.Key.Printed())
 		if v.VotingKey != v.Key {
-			fmt.Fprintf(&b, ", voting key %s", v.VotingKey)
+			fmt.Fprintf(&b, ", voting key %s", v.VotingKey.Printed())
 		}
 		b.WriteByte('\n')
 	}

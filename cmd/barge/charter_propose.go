@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,7 +103,7 @@ func (f *proposeFlags) propose(ctx context.Context, cmd *cobra.Command, c *clien
 	cmd.PrintErrf("The proposal is on record. It would:\n%sEach validator approves it with: barge charter approve %s --home HOME\n", listChanges(client.Differences(ch, next)), id)
 	for _, v := range ch.Validators {
 		if next.IndexOf(v.Key) < 0 {
-			cmd.PrintErrf("If the key of %s is lost or stolen, run this once the charter is in force: barge ticket revoke %s --operator-key %s\n", v.Name, v.Key, f.operatorKey)
+			cmd.PrintErrf("If the key of %s is lost or stolen, run this once the charter is in force: barge ticket revoke %s --operator-key %s\n", v.Name, v.Key.Printed(), f.operatorKey)
 		}
 	}
 	return printEffect(func() error { return f.printLine(cmd, map[string]any{"id": id}, id.String()) })
@@ -238,7 +239,7 @@ func readNewcomer(file string) (chain.Member, error) {
 	if err := home.ReadJSON(file, &contact); err != nil {
 		return chain.Member{}, err
 	}
-	if err := contact.Validate(); err != nil {
+	if err := cmp.Or(contact.Validate(), contact.CheckNoSecret()); err != nil {
 		return chain.Member{}, fmt.Errorf("%s: %w", file, err)
 	}
 	if err := contact.BLSKey.CheckProof(nil, contact.BLSProof); err != nil && !contact.BLSKey.IsZero() {

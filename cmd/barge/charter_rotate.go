@@ -64,7 +64,7 @@ makes another. Back up keys/ afterwards.` + charterExitHelp,
 				cmd.PrintErrf("Warning: %s still has the old keys: %v\n", dir.Path(home.ContactFile), err)
 			}
 			return printEffect(func() error {
-				return flags.printLine(cmd, member, fmt.Sprintf("%s now votes with the key %s. Back up %s.", member.Name, member.VotingKey, dir.Path(home.KeysFolder)))
+				return flags.printLine(cmd, member, fmt.Sprintf("%s now votes with the key %s. Back up %s.", member.Name, member.VotingKey.Printed(), dir.Path(home.KeysFolder)))
 			})
 		})
 	}
@@ -169,7 +169,7 @@ func (r *rotator) awaitWriter(ctx context.Context, old chain.PublicKey, key chai
 		next := key.Public()
 		registry, err := r.client.Registry(ctx)
 		if err != nil && said != "" {
-			return key, exitError{exitTryAgain, fmt.Errorf("no key is replaced yet: have the operator add %s as a writer of %s, and run this again (%w)", next, said, err)}
+			return key, exitError{exitTryAgain, fmt.Errorf("no key is replaced yet: have the operator add %s as a writer of %s, and run this again (%w)", next.Printed(), said, err)}
 		} else if err != nil {
 			return key, err
 		}
@@ -183,11 +183,11 @@ func (r *rotator) awaitWriter(ctx context.Context, old chain.PublicKey, key chai
 		case names == "":
 			return key, nil
 		case !r.keepsWriting:
-			r.cmd.PrintErrf("Warning: this node's key is a writer of %s. Have the operator add %s now, or the node will refuse its unsigned posts.\n", names, next)
+			r.cmd.PrintErrf("Warning: this node's key is a writer of %s. Have the operator add %s now, or the node will refuse its unsigned posts.\n", names, next.Printed())
 			return key, nil
 		case names != said:
 			said = names
-			r.cmd.PrintErrf("This node's key is a writer of %s. Waiting until the operator has added %s there. To rotate without that, use --stop-writing.\n", names, next)
+			r.cmd.PrintErrf("This node's key is a writer of %s. Waiting until the operator has added %s there. To rotate without that, use --stop-writing.\n", names, next.Printed())
 		}
 	}
 }

@@ -20,7 +20,7 @@ the disks do not fill. Those blobs then last a whole window, but expire before t
 on their receipts. Tell their owners first. It is signed as a change to the registry.`,
 		Example: "  barge end-pause --operator-key operator.key",
 		Args:    cobra.NoArgs,
-	}, func([]string) (edit, error) {
+	}, func([]string, *keyReader) (edit, error) {
 		return func(r chain.Registry) (chain.Registry, error) {
 			r.EndsPause = true
 			return r, nil

@@ -41,7 +41,7 @@ validators and 'barge ticket' for a follower.`,
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "The public key of %s is %s.\nSend %s to the operator. Back up %s, and show it to nobody.\n",
-				contact.Name, contact.Key, dir.Path(home.ContactFile), dir.Path(home.KeyFile))
+				contact.Name, contact.Key.Printed(), dir.Path(home.ContactFile), dir.Path(home.KeyFile))
 			return nil
 		},
 	}

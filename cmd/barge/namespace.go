@@ -56,7 +56,7 @@ Send the operator the public key that it prints, and never the file. 'barge name
 			if err := home.WriteKey(args[0], key); err != nil {
 				return err
 			}
-			_, err := fmt.Fprintln(cmd.OutOrStdout(), key.Public())
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), key.Public().Printed())
 			return err
 		},
 	}
@@ -73,7 +73,7 @@ func namespaceKeyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), key.Public())
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), key.Public().Printed())
 			return err
 		},
 	}
@@ -82,10 +82,10 @@ func namespaceKeyCommand() *cobra.Command {
 // edit is a change to the registry. It may be applied more than once, each time to a newer registry.
 type edit = func(chain.Registry) (chain.Registry, error)
 
-// onRegistry completes a command that changes the registry. parse turns its arguments into the change.
-func onRegistry(cmd *cobra.Command, parse func(args []string) (edit, error)) *cobra.Command {
-	return onRegistryByCharter(cmd, func(args []string) (editByCharter, error) {
-		change, err := parse(args)
+// onRegistry completes a command that changes the registry. parse turns its arguments into the change, and reads each key in them with keys.
+func onRegistry(cmd *cobra.Command, parse func(args []string, keys *keyReader) (edit, error)) *cobra.Command {
+	return onRegistryByCharter(cmd, func(args []string, keys *keyReader) (editByCharter, error) {
+		change, err := parse(args, keys)
 		return func(_ *chain.Charter, r chain.Registry) (chain.Registry, string, error) {
 			edited, err := change(r)
 			return edited, "", err
@@ -96,7 +96,7 @@ func onRegistry(cmd *cobra.Command, parse func(args []string) (edit, error)) *co
 // editByCharter is an edit that depends on the newest charter. Its warning, if any, is printed once it is in force.
 type editByCharter = func(*chain.Charter, chain.Registry) (_ chain.Registry, warning string, _ error)
 
-func onRegistryByCharter(cmd *cobra.Command, parse func(args []string) (editByCharter, error)) *cobra.Command {
+func onRegistryByCharter(cmd *cobra.Command, parse func(args []string, keys *keyReader) (editByCharter, error)) *cobra.Command {
 	var flags clientFlags
 	flags.add(cmd)
 	flags.addTimeout(cmd, 2*time.Minute)
@@ -104,7 +104,8 @@ func onRegistryByCharter(cmd *cobra.Command, parse func(args []string) (editByCh
 	requireFlags(cmd, "operator-key")
 	cmd.Long += changeHelp
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		change, err := parse(args)
+		var keys keyReader
+		change, err := parse(args, &keys)
 		if err != nil {
 			return exitError{exitUsage, err}
 		}
@@ -117,6 +118,9 @@ func onRegistryByCharter(cmd *cobra.Command, parse func(args []string) (editByCh
 			var refusal error
 			var warning string
 			r, err := c.ChangeRegistry(ctx, operator, func(r chain.Registry) (chain.Registry, error) {
+				if err := flags.checkBare(ctx, c, &r, keys.bare); err != nil {
+					return r, err
+				}
 				var edited chain.Registry
 				if edited, warning, refusal = change(c.Genesis().NewestCharter(), r); refusal != nil {
 					return r, nil
@@ -146,13 +150,13 @@ or the key in the status of a node that is to sign for its own clients.`,
 		Example: "  barge namespace set acme --writer $KEY --share 0.5 --operator-key operator.key",
 		Args:    cobra.ExactArgs(1),
 	}
-	writers := cmd.Flags().StringSlice("writer", nil, "a public `key` in hex that may sign its posts; repeat it for more")
+	writers := cmd.Flags().StringSlice("writer", nil, "a public `key`, beginning with bargepub_, that may sign its posts; repeat it for more")
 	share := cmd.Flags().String("share", "", "the `rate` that is reserved for it, in blobs a second, such as 0.5")
 	requireFlags(cmd, "writer", "share")
-	return onRegistry(cmd, func(args []string) (_ edit, err error) {
+	return onRegistry(cmd, func(args []string, keys *keyReader) (_ edit, err error) {
 		n := chain.Registration{Name: chain.Namespace(args[0]), Writers: make([]chain.PublicKey, len(*writers))}
 		for i, writer := range *writers {
-			if err := n.Writers[i].UnmarshalText([]byte(writer)); err != nil {
+			if n.Writers[i], err = keys.read(writer); err != nil {
 				return nil, fmt.Errorf("--writer: %w; 'barge namespace key FILE' prints the public key of a key's file", err)
 			}
 		}
@@ -170,7 +174,7 @@ func namespaceRemoveCommand() *cobra.Command {
 		Long:    "Remove frees a namespace's share. Its blobs stay, and while the commons is open anybody can post to the name.",
 		Example: "  barge namespace remove acme --operator-key operator.key",
 		Args:    cobra.ExactArgs(1),
-	}, func(args []string) (edit, error) {
+	}, func(args []string, _ *keyReader) (edit, error) {
 		name := chain.Namespace(args[0])
 		return func(r chain.Registry) (chain.Registry, error) {
 			if _, ok := r.Lookup(name); !ok {
@@ -189,7 +193,7 @@ func namespaceCommonsCommand() *cobra.Command {
 share, which namespaces cannot take. A closed one refuses every post.`,
 		Example: "  barge namespace commons 0.5 --operator-key operator.key",
 		Args:    cobra.ExactArgs(1),
-	}, func(args []string) (edit, error) {
+	}, func(args []string, _ *keyReader) (edit, error) {
 		var commons chain.Commons
 		err := commons.UnmarshalText([]byte(args[0]))
 		return func(r chain.Registry) (chain.Registry, error) {
@@ -213,9 +217,8 @@ keys revokes them all, also those that it has rotated to since. A retired key of
 validator that has not left is revoked alone, and the validator stays.`,
 		Example: "  barge ticket revoke $KEY --operator-key operator.key",
 		Args:    cobra.ExactArgs(1),
-	}, func(args []string) (editByCharter, error) {
-		var key chain.PublicKey
-		err := key.UnmarshalText([]byte(args[0]))
+	}, func(args []string, keys *keyReader) (editByCharter, error) {
+		key, err := keys.read(args[0])
 		if err == nil && key == (chain.PublicKey{}) {
 			err = errors.New("all zeros is no key") // It would be listed for good, and a registry's file may not have it.
 		}
@@ -275,7 +278,11 @@ func describeNamespaces(d client.Namespaces) string {
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tSHARE\tWRITERS")
 	for _, n := range d.Namespaces {
-		fmt.Fprintf(table, "%s\t%s\t%s\n", n.Name, n.Share, strings.Trim(fmt.Sprint(n.Writers), "[]"))
+		var writers []string
+		for _, key := range n.Writers {
+			writers = append(writers, key.Printed())
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", n.Name, n.Share, strings.Join(writers, " "))
 	}
 	writers := "none: it is closed"
 	if d.Commons.IsOpen() {
@@ -284,7 +291,7 @@ func describeNamespaces(d client.Namespaces) string {
 	fmt.Fprintf(table, "(commons)\t%s\t%s\n", d.CommonsShare, writers)
 	_ = table.Flush() // Writing to memory cannot fail.
 	for _, key := range d.Revoked {
-		fmt.Fprintf(&b, "revoked: %s\n", key)
+		fmt.Fprintf(&b, "revoked: %s\n", key.Printed())
 	}
 	return strings.TrimSuffix(b.String(), "\n")
 }

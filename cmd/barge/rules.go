@@ -29,6 +29,9 @@ func addRuleFlags(flags *pflag.FlagSet, r *launch.Rules) {
 		if err != nil {
 			return err
 		}
+		if len(file.BareKeys()) > 0 {
+			return errBareKey
+		}
 		commons := r.Registry.Commons
 		if r.Registry = file.Apply(chain.Registry{Commons: commons}); flags.Changed("commons") {
 			r.Registry.Commons = commons

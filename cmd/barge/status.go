@@ -162,7 +162,7 @@ func describeStatus(s client.Status) string {
 		line("upstream", "%s", s.Upstream)
 	}
 	line("version", "%s", s.Version)
-	line("key", "%s", s.Key)
+	line("key", "%s", s.Key.Printed())
 	line("peers", "%d", s.Peers)
 	line("waiting", "%d blobs posted here", s.PendingBlobs)
 	if s.Role == "validator" { // A follower never proposes.

@@ -134,7 +134,7 @@ func (b backend) postFailure(ns chain.Namespace, err error) error {
 	case err == errNeverCarried:
 		return err
 	case isRefused && b.cfg.Client.Key != nil:
-		return reply.Refuse(client.ErrForbidden, "The nodes refuse this proxy's key. Have %s registered as a writer of %s.", b.cfg.Client.Key.Public(), ns)
+		return reply.Refuse(client.ErrForbidden, "The nodes refuse this proxy's key. Have %s registered as a writer of %s.", b.cfg.Client.Key.Public().Printed(), ns)
 	case isRefused:
 		return reply.Refuse(client.ErrForbidden, "The nodes refuse this proxy's posts to %s. Start it with a writer's --key, or with their token in $BARGE_TOKEN.", ns)
 	}

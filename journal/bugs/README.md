@@ -924,6 +924,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7823](an-adoption-missed-a-name-that-it-found-later.md) | An adoption missed a name that it found later | fixed |
 | [7824](verify-failed-for-good-after-a-full-disk.md) | Verify failed for good after a full disk | fixed |
 | [7880](an-order-missed-forked-nodes-under-a-later-charter.md) | An order missed forked nodes under a later charter | fixed |
+| [8001](a-private-key-was-published-as-a-public-one.md) | A private key was published as a public one | fixed |
 | [8000](a-current-nginx-lent-strangers-the-key.md) | A current nginx lent strangers the key | fixed |
 | [8300](a-backlog-of-small-posts-halted-the-chain.md) | A backlog of small posts halted the chain | fixed |
 | [7763](a-long-rollback-brings-expired-blobs-back.md) | A rollback of more than a window brings expired blobs back | fixed |

@@ -283,7 +283,8 @@ func (r *run) keys(dice *rand.Rand) {
 	back := sync.OnceFunc(r.fail("kill", away))
 	defer back()
 
-	c.Operator = strings.TrimSpace(r.mustRun("namespace", "keygen", r.file("heir.key")))
+	r.mustRun("namespace", "keygen", r.file("heir.key"))
+	c.Operator = fmt.Sprintf("%x", readKey(r.file("heir.key")).Public())
 	consent := strings.TrimSpace(string(r.govern("", "consent", "--operator-key", r.file("heir.key"))))
 	approvers := shuffled(dice, r.members(true))
 	r.approve(r.propose("", "--home", approvers[0].keyHome(), "--set", "operator="+consent, "--set", "tickets=keep"), approvers)

@@ -33,7 +33,7 @@ func expectRevokedAfterRollback(t *testing.T, befall func(home.Dir) error) {
 		return err
 	}
 	n.Must(home.WriteKey(keyFile, key))
-	n.Must(barge("namespace", "set", "acme", "--writer", key.Public().String(), "--writer", home.NewKey().Public().String(), "--share", "1", "--operator-key", operator))
+	n.Must(barge("namespace", "set", "acme", "--writer", key.Public().Printed(), "--writer", home.NewKey().Public().Printed(), "--share", "1", "--operator-key", operator))
 	n.WaitBlocks(2, n.All...)
 	n.Must(keeper.Stop())
 	n.Must(barge("ticket", "revoke", key.Public().String(), "--operator-key", operator))

@@ -16,7 +16,7 @@ import (
 func TestARevocationDoesNotGoToAnUnnamedChainInSilence(t *testing.T) {
 	t.Parallel()
 	rehearsal := newConsole(t, 1).launch()
-	follower := chaintest.Key("a follower of the real chain").Public().String()
+	follower := chaintest.Key("a follower of the real chain").Public().Printed()
 	for _, args := range [][]string{{"ticket", "revoke", follower, "--operator-key", rehearsal.operator}, {"contract", "start"}} {
 		out, err := harness.Barge(t, append(args, "--node", rehearsal.All[0].API)...)
 		if err == nil && !strings.Contains(out, rehearsal.Genesis.ChainID) {

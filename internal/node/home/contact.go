@@ -29,6 +29,17 @@ func (c *Candidate) UnmarshalJSON(data []byte) error {
 // Voter returns the key with which it would vote.
 func (c Candidate) Voter() chain.PublicKey { return cmp.Or(c.VotingKey, c.Key) }
 
+// CheckNoSecret refuses a contact in which a key's file was pasted for the public key, before a genesis, a charter or a ticket publishes it.
+func (c Candidate) CheckNoSecret() error {
+	for _, key := range []chain.PublicKey{c.Key, c.Voter()} {
+		asPrivate := chain.NewPrivateKey(key)
+		if key != (chain.PublicKey{}) && !key.HasPrivateKey() || asPrivate.BLS().Public() == c.BLSKey {
+			return errors.New("its key is not one that 'barge keygen' makes, and may be a private one: use the contact.json as that wrote it")
+		}
+	}
+	return nil
+}
+
 // RenewContact puts a validator's present keys in its [ContactFile], so that it can be proposed again after it has left.
 // With a signer that is the signer's file, since only the voting key can prove its BLS key.
 func (h *Home) RenewContact() error {

@@ -92,6 +92,9 @@ func ReadContact(path string) (contact home.Contact, _ error) {
 	if err := home.ReadJSON(path, &contact); err != nil {
 		return contact, fmt.Errorf("%w: name a copy of the %s that 'barge keygen' wrote", err, home.ContactFile)
 	}
+	if err := (home.Candidate{Contact: contact}).CheckNoSecret(); err != nil {
+		return contact, fmt.Errorf("%s: %w", path, err)
+	}
 	return contact, nil
 }
 
@@ -232,6 +235,20 @@ func (c Kit) Admit(folder string, operator chain.PrivateKey, follower home.Conta
 		return "", err
 	}
 	return path, home.WriteJSON(path, ticket)
+}
+
+// TicketedKeys returns the keys of the tickets in a charter's folder, and in the homes that 'barge init' has put there. It skips what it cannot read.
+func TicketedKeys(folder string) (keys []chain.PublicKey) {
+	for _, pattern := range []string{ticketsDir + "/*.json", "*/" + home.TicketFile} {
+		names, _ := fs.Glob(os.DirFS(folder), pattern)
+		for _, name := range names {
+			var ticket chain.Ticket
+			if home.ReadJSON(filepath.Join(folder, name), &ticket) == nil {
+				keys = append(keys, ticket.Key)
+			}
+		}
+	}
+	return keys
 }
 
 func ticketPath(folder, name string) string { return filepath.Join(folder, ticketsDir, name+".json") }

@@ -24,12 +24,12 @@ func Diff(before, after *chain.Registry) (lines []string) {
 		}
 		for _, key := range old.Writers {
 			if !n.HasWriter(key) {
-				note("- %s: writer %s", n.Name, key)
+				note("- %s: writer %s", n.Name, key.Printed())
 			}
 		}
 		for _, key := range n.Writers {
 			if !old.HasWriter(key) {
-				note("+ %s: writer %s", n.Name, key)
+				note("+ %s: writer %s", n.Name, key.Printed())
 			}
 		}
 	}
@@ -38,7 +38,7 @@ func Diff(before, after *chain.Registry) (lines []string) {
 	}
 	for _, key := range after.Revoked {
 		if !before.IsRevoked(key) {
-			note("+ (revoked): %s", key)
+			note("+ (revoked): %s", key.Printed())
 		}
 	}
 	return lines

@@ -3,7 +3,7 @@
 //
 // The file is what 'barge namespace list --json' prints. Only "namespaces" must be in it:
 //
-//	{"commons": "closed", "namespaces": [{"name": "acme", "writers": ["8a88…6f5c"], "share": 0.5}]}
+//	{"commons": "closed", "namespaces": [{"name": "acme", "writers": ["bargepub_8a88…6f5c"], "share": 0.5}]}
 //
 // A namespace that the file lacks is removed. Reading is therefore strict: a
 // misspelt, repeated or missing field is an error, and is never given a default.
@@ -22,6 +22,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/text"
 )
 
@@ -34,13 +35,18 @@ type File struct {
 	namespaces []chain.Registration // in the registry's order
 	commons    *chain.Commons       // nil if the file does not say
 	revoked    []chain.PublicKey
+	bare       []chain.PublicKey
 }
+
+// BareKeys returns the keys that the file has in bare hex, and that so may be private ones.
+// A listing that still matches its hash has none, since a chain has published them all.
+func (f File) BareKeys() []chain.PublicKey { return f.bare }
 
 // document is the file's syntax. A pointer tells a missing value from a zero.
 type document struct {
-	Namespaces *[]entry          `json:"namespaces"`
-	Commons    *chain.Commons    `json:"commons"`
-	Revoked    []chain.PublicKey `json:"revoked"`
+	Namespaces *[]entry       `json:"namespaces"`
+	Commons    *chain.Commons `json:"commons"`
+	Revoked    []key          `json:"revoked"`
 
 	// A listing also has these, which describe the registry and ask for nothing.
 	Sequence     jsontext.Value `json:"sequence"`
@@ -54,9 +60,39 @@ type document struct {
 }
 
 type entry struct {
-	Name    chain.Namespace   `json:"name"`
-	Writers []chain.PublicKey `json:"writers"`
-	Share   *chain.Rate       `json:"share"`
+	Name    chain.Namespace `json:"name"`
+	Writers []key           `json:"writers"`
+	Share   *chain.Rate     `json:"share"`
+}
+
+// key remembers the form in which it was written.
+type key struct {
+	public chain.PublicKey
+	isBare bool
+}
+
+func (k *key) UnmarshalText(text []byte) (err error) {
+	k.public, k.isBare, err = chain.ParsePublicKey(text)
+	return err
+}
+
+// note returns some keys' values, and adds the bare ones to the file's.
+func (f *File) note(keys []key) (values []chain.PublicKey) {
+	for _, k := range keys {
+		if values = append(values, k.public); k.isBare {
+			f.bare = append(f.bare, k.public)
+		}
+	}
+	return values
+}
+
+func isUneditedListing(data []byte) bool {
+	var listing client.Namespaces
+	if json.Unmarshal(data, &listing) != nil {
+		return false
+	}
+	r, err := listing.Registry()
+	return err == nil && r.Hash() == listing.Hash
 }
 
 // Read reads a file. Its namespaces and their writers may be in any order.
@@ -77,7 +113,8 @@ func Read(r io.Reader) (File, error) {
 	if d.Namespaces == nil {
 		return File{}, errors.New(`the file has no "namespaces": write "namespaces": [] if there are to be none`)
 	}
-	if slices.Contains(d.Revoked, chain.PublicKey{}) { // That is also how null is decoded.
+	f := File{commons: d.Commons}
+	if f.revoked = f.note(d.Revoked); slices.Contains(f.revoked, chain.PublicKey{}) { // That is also how null is decoded.
 		return File{}, errors.New(`"revoked" has a key that is null or all zeros`)
 	}
 	byName := map[chain.Namespace]chain.Registration{}
@@ -86,16 +123,19 @@ func Read(r io.Reader) (File, error) {
 		if _, seen := byName[e.Name]; seen {
 			return File{}, fmt.Errorf("namespace %q is listed twice", e.Name)
 		}
-		if byName[e.Name], err = e.registration(); err != nil {
+		if byName[e.Name], err = e.registration(f.note(e.Writers)); err != nil {
 			return File{}, fmt.Errorf("namespace %q: %w", e.Name, err)
 		}
 	}
-	namespaces := slices.SortedFunc(maps.Values(byName), func(a, b chain.Registration) int { return cmp.Compare(a.Name, b.Name) })
-	return File{namespaces, d.Commons, d.Revoked}, nil
+	f.namespaces = slices.SortedFunc(maps.Values(byName), func(a, b chain.Registration) int { return cmp.Compare(a.Name, b.Name) })
+	if f.bare = chain.SortKeys(f.bare); isUneditedListing(data) {
+		f.bare = nil
+	}
+	return f, nil
 }
 
-func (e entry) registration() (chain.Registration, error) {
-	writers := chain.SortKeys(e.Writers)
+func (e entry) registration(writers []chain.PublicKey) (chain.Registration, error) {
+	writers = chain.SortKeys(writers)
 	switch {
 	case e.Share == nil:
 		return chain.Registration{}, errors.New(`it has no "share", which is in blobs a second and may be 0`)

@@ -121,7 +121,7 @@ func TestTheDifferenceNamesEveryChangeAndNothingElse(t *testing.T) {
 + rotated: writer %[3]s
 ~ wider: share 2, was 1
 ~ (commons): 0.5, was open
-+ (revoked): %[3]s`, keys[0], keys[1], keys[2])
++ (revoked): %[3]s`, keys[0].Printed(), keys[1].Printed(), keys[2].Printed())
 	if got := strings.Join(registryfile.Diff(&before, &after), "\n"); got != want {
 		t.Errorf("got\n%s\nwant\n%s", got, want)
 	}
