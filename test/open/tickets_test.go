@@ -98,7 +98,7 @@ func TestARetiredKeyIsRevokedWhileItsValidatorStays(t *testing.T) {
 	if said := c.run(c.online("ticket", "revoke", retired, "--operator-key", c.operator)...); !strings.Contains(said, rotated.Name+" stays a validator") {
 		t.Errorf("the command does not say that the validator stays: %s", said)
 	}
-	if listed := c.run(c.online("namespace", "list")...); !strings.Contains(listed, "revoked: "+retired) || strings.Count(listed, "revoked: ") != 1 {
+	if listed := c.run(c.online("namespace", "list")...); !strings.Contains(listed, "revoked: bargepub_"+retired) || strings.Count(listed, "revoked: ") != 1 {
 		t.Errorf("want only %s revoked: %s", retired, listed)
 	}
 	c.Post(rotated, "demo", []byte("x")) // The block needs both votes.
