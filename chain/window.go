@@ -42,19 +42,34 @@ func (g *Genesis) IsRepeat(asOf, committed time.Duration) bool {
 // the best: the payload has the blocks to itself, and the schedule has all the credit that it can have.
 func (ch *Charter) CheckCarries(p Payload) error {
 	distinct := map[Hash]bool{}
-	weight := ch.Weight(1) - ch.BlockBytes // The manifest, and no time passes before the first block.
+	weight := 0
 	for _, piece := range p.Pieces {
 		if !distinct[piece.Commitment()] {
 			distinct[piece.Commitment()], weight = true, weight+ch.Weight(piece.Size())
 		}
 	}
-	interval := ch.BlockInterval.Duration
-	takes := time.Duration(float64(interval)*float64(weight)/float64(ch.BlockBytes)) - min(ch.tenth(), creditIntervals*interval)
-	if takes >= ch.RetryWindow() {
+	if takes := ch.timeToCarry(weight); takes >= ch.RetryWindow() {
 		return fmt.Errorf("this chain needs at least %s for a payload of %d bytes, but all its pieces must lie within the retry window of %s",
 			takes.Round(time.Millisecond), p.Size, ch.RetryWindow())
 	}
 	return nil
+}
+
+// timeToCarry returns the least time from a payload's first block to its manifest, by the weight of its pieces.
+func (ch *Charter) timeToCarry(weight int) time.Duration {
+	weight += ch.Weight(1) - ch.BlockBytes // The manifest, and no time passes before the first block.
+	interval := ch.BlockInterval.Duration
+	return time.Duration(float64(interval)*float64(weight)/float64(ch.BlockBytes)) - min(ch.tenth(), creditIntervals*interval)
+}
+
+// AdvisedPieces returns how many pieces of some size a poster may be told to send as one payload. They take under half of the
+// retry window, since one that only just passes [Charter.CheckCarries] fails at the first lost round or other post.
+func (ch *Charter) AdvisedPieces(size int) int {
+	count := MaxPieces
+	for count > 1 && ch.timeToCarry(count*ch.Weight(size)) >= ch.RetryWindow()/2 {
+		count--
+	}
+	return count
 }
 
 // ElapsedAt returns [Header.Elapsed] for a child of parent that is dated at.

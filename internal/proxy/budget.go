@@ -21,27 +21,56 @@ var errNoMemory = reply.Refuse(client.ErrOverloaded, "This proxy's memory is tak
 
 // budget bounds the bytes of frames that requests hold in memory. They get it in the order in which they came.
 type budget struct {
-	size  int
-	bytes *semaphore.Weighted
+	genesis *chain.Genesis
+	bytes   *semaphore.Weighted // of mostBudget, of which the budget itself holds all but its size
+
+	resizing sync.Mutex
+	size     int
 
 	overdraft sync.Mutex // see [chargedBody.extend]
 }
 
-// newBudget has room for two of the largest payloads, or for four full blocks if that is more, up to a bound.
+const mostBudget = 256 << 20
+
 func newBudget(g *chain.Genesis) *budget {
-	size := max(2*chain.MaxPayloadSize, min(4*g.NewestCharter().BlockBytes, 256<<20))
-	return &budget{size: size, bytes: semaphore.NewWeighted(int64(size))}
+	b := &budget{genesis: g, bytes: semaphore.NewWeighted(mostBudget), size: mostBudget}
+	b.follow()
+	return b
+}
+
+// follow makes room for two of the largest payloads, or for four full blocks if that is more, and returns the size.
+// After a charter has made blocks smaller, the budget shrinks once enough of it is free.
+func (b *budget) follow() int {
+	block := max(b.genesis.CharterInForce().BlockBytes, b.genesis.NewestCharter().BlockBytes)
+	size := max(2*chain.MaxPayloadSize, min(4*block, mostBudget))
+	b.resizing.Lock()
+	defer b.resizing.Unlock()
+	if size > b.size {
+		b.bytes.Release(int64(size - b.size))
+		b.size = size
+	} else if size < b.size && b.bytes.TryAcquire(int64(b.size-size)) {
+		b.size = size
+	}
+	return size
 }
 
 // take counts a small frame as a full blob, for the buffers that any request needs.
 func (b *budget) take(ctx context.Context, bytes int) (release func(), _ error) {
 	ctx, cancel := context.WithTimeout(ctx, roomTimeout)
 	defer cancel()
-	weight := int64(min(max(bytes, chain.MaxBlobSize), b.size))
+	weight := int64(min(max(bytes, chain.MaxBlobSize), b.follow()))
 	if b.bytes.Acquire(ctx, weight) != nil {
 		return nil, errNoMemory
 	}
 	return func() { b.bytes.Release(weight) }, nil
+}
+
+// tryTake does not wait. It returns nil if there is no room.
+func (b *budget) tryTake(bytes int) (release func()) {
+	if b.follow(); !b.bytes.TryAcquire(int64(bytes)) {
+		return nil
+	}
+	return func() { b.bytes.Release(int64(bytes)) }
 }
 
 // chargedBody sets memory aside for a post. One of unknown length gets it while it arrives, so it takes little from others if it stalls.
@@ -93,13 +122,15 @@ func (b *chargedBody) reserve() error {
 
 // extend pays for a later step. One upload at a time may go on beyond the budget, or several would wait for each other's memory.
 func (b *chargedBody) extend() bool {
-	switch budget, cost := b.proxy.posts, int64(b.cost); {
-	case b.isOverdrawn:
-	case budget.bytes.TryAcquire(cost):
-		b.returns = append(b.returns, func() { budget.bytes.Release(cost) })
-	case budget.overdraft.TryLock():
+	if b.isOverdrawn {
+		return true
+	}
+	budget := b.proxy.posts
+	if release := budget.tryTake(b.cost); release != nil {
+		b.returns = append(b.returns, release)
+	} else if budget.overdraft.TryLock() {
 		b.isOverdrawn, b.returns = true, append(b.returns, budget.overdraft.Unlock)
-	default:
+	} else {
 		return false
 	}
 	return true

@@ -21,8 +21,8 @@ const (
 // memory for that is taken, it holds a few at a time, as a node does. So slow readers make nobody wait.
 func (b backend) Read(ctx context.Context, blobs []chain.Receipt, use func(int, []byte) error) error {
 	room := sizeOf(blobs)
-	if size := int64(room); b.wholeFrames.bytes.TryAcquire(size) {
-		defer b.wholeFrames.bytes.Release(size)
+	if release := b.wholeFrames.tryTake(room); release != nil {
+		defer release()
 	} else {
 		claim, count := b.claimAnswer(ctx, min((room-1)/chain.MaxBlobSize+1, firstReads))
 		if claim == nil {

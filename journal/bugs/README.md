@@ -937,3 +937,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [8252](a-proxy-ignored-renewed-keys.md) | A proxy ignored the renewed keys of its bucket | fixed |
 | [8454](no-contact-has-them-was-an-hour-old.md) | "No contact has them" could be an hour old | fixed |
 | [8302](loss-inside-a-region-clogged-large-blocks.md) | Loss inside a region clogged large blocks | fixed |
+| [8253](limits-were-copied-from-a-charter-once.md) | Limits were copied from a charter once | fixed |
+| [8254](nitro-was-offered-a-size-that-was-too-large.md) | Nitro was offered a size that was then too large | fixed |

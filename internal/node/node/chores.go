@@ -159,22 +159,27 @@ func (n *node) scrub(ctx context.Context) error {
 		}
 	}
 	passes, ctx := errgroup.WithContext(ctx)
-	passes.Go(func() error { return n.scrubNewest(ctx, math.MaxUint64) })
+	passes.Go(func() error { return n.scrubNewest(ctx, func() uint64 { return math.MaxUint64 }) })
 	passes.Go(func() error { return n.scrubHeaders(ctx) })
-	if g, storage := n.home.Genesis, n.home.Config.Storage; storage.Archive || storage.Keep.Duration > g.NewestCharter().Retention.Duration {
-		passes.Go(func() error {
-			return n.scrubNewest(ctx, uint64(g.NewestCharter().Retention.Duration/g.BlockInterval.Duration))
-		})
-	}
+	passes.Go(func() error { return n.scrubNewest(ctx, n.scrubbedApart) })
 	return passes.Wait()
 }
 
+// scrubbedApart returns how many blocks the window has under the newest charter, or zero if this node keeps no more than those.
+func (n *node) scrubbedApart() uint64 {
+	ch, storage := n.home.Genesis.NewestCharter(), n.home.Config.Storage
+	if !storage.Archive && storage.Keep.Duration <= ch.Retention.Duration {
+		return 0
+	}
+	return uint64(ch.Retention.Duration / ch.BlockInterval.Duration)
+}
+
 // scrubNewest makes pass after pass over at most so many of the newest blocks.
-func (n *node) scrubNewest(ctx context.Context, blocks uint64) error {
+func (n *node) scrubNewest(ctx context.Context, blocks func() uint64) error {
 	for {
 		// Each pass starts anywhere, so that frequent restarts leave nothing unread.
 		held := n.store.Bounds()
-		count := min(blocks, held.Tip.Height+1-held.Kept)
+		count := min(blocks(), held.Tip.Height+1-held.Kept)
 		start := rand.Uint64N(max(count, 1))
 		for i := range count {
 			began := monotonic.Now()

@@ -52,3 +52,14 @@ func TestAnArchiveScrubsWhatItsPeersStillHoldApart(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestTheWindowThatAKeeperScrubsApartFollowsTheCharter(t *testing.T) {
+	g := chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = 3 * time.Hour })
+	n := &node{home: &home.Home{Genesis: g.Genesis}}
+	n.home.Config.Storage.Keep.Duration = 2 * time.Hour
+	before := n.scrubbedApart()
+	g.Amend(g.Anchor(), func(m *chain.Motion) { m.Retention.Duration = time.Hour })
+	if after := n.scrubbedApart(); before != 0 || after != 3600 {
+		t.Errorf("it scrubs %d blocks apart, and then %d", before, after)
+	}
+}

@@ -81,7 +81,13 @@ func (c checker) checkEach(ctx context.Context, pace checkPace, some []heights) 
 // doubtWindow has the heights that the nodes still have checked from time to time, until ctx ends.
 func (c checker) doubtWindow(ctx context.Context) {
 	for ctx.Err() == nil {
-		sleep(ctx, c.client.Genesis().CharterInForce().Retention.Duration/sweepsPerWindow, nil)
+		for began := time.Now(); ctx.Err() == nil; { // A charter may shorten the retention meanwhile.
+			left := c.client.Genesis().CharterInForce().Retention.Duration/sweepsPerWindow - time.Since(began)
+			if left <= 0 {
+				break
+			}
+			sleep(ctx, min(left, 5*firstPause), nil)
+		}
 		c.links.written.Clear() // The next save then mends the charters, which every later block needs.
 		if claims := c.askEdges(ctx); len(claims) > 0 {
 			if window := (Range{claims.choice(0), c.snapshot().Through}); window.From <= window.To {

@@ -198,11 +198,15 @@ func (e *exchange) seekDeclaration() (isKnown bool, settle func() (bool, error))
 }
 
 // maxBatchSize goes by the kind of certificate that [exchange.store] would give. In doubt it names the size that both kinds take.
+// The chain must carry that under a pending charter too, since a poster that is refused asks again and rebuilds at once.
 func (e *exchange) maxBatchSize() int {
-	if e.scopes == nil && e.isSurelyUndeclared() {
-		return chain.MaxPayloadSize
+	carried := func(piece int) int {
+		return piece * min(e.Host.Genesis.CharterInForce().AdvisedPieces(piece), e.Host.Genesis.NewestCharter().AdvisedPieces(piece))
 	}
-	return chain.MaxPieces*chain.NarrowPieceSize - 1 // One more would get a zero added.
+	if e.scopes == nil && e.isSurelyUndeclared() {
+		return carried(chain.MaxBlobSize)
+	}
+	return min(carried(chain.NarrowPieceSize), carried(chain.MaxBlobSize)) - 1 // One more would get a zero added.
 }
 
 // sizeWithin keeps a chain that is down from holding up a poster, which asks for the size before it can fall back.
