@@ -442,6 +442,7 @@ Bug 5015 changes W4 and X1: without a quorum's word, a read by height needs `sta
 
 - Package api: `TestAStalledNodeSaysOnlyWhatCannotBeStale`, `TestANodeThatIsNotLiveNamesNoCharterInForce`, `TestListingOneFullBlockCostsAboutAsMuchAsItsBlobsInMany` and `TestTheKernelQueuesLittleForAClientThatDoesNotRead`. `TestEventsResumeWithNoGap` reads one block before its cut, so that its stream still opens without the parameter.
 - The proxy: the reads in an outage of `alone_test.go`, `nitro_test.go`, `retired_test.go` and `shown_order_test.go`. `TestAProxyThatStartsInAStallServesWhatItsNodesServe` expects the same refusal in other words.
+- In `test`: `TestTheNodeThatGaveAReceiptServesTheBlobAloneAfterACrash`, and the last reads of `TestANewcomerHasTheOldAttestationsBeforeItTakesOver`.
 - Tests that demand a refusal for another reason ask with `stale=true`, or the new one would pass them: `ordered_test.go` of the proxy, and in `test`, `TestNoBlockThatWasGivenUpIsServedOrWaitedFor`, and one read each in `keeping_test.go` and `rebuild_test.go`.
 - `TestAStaleReadGivesNoBlockThatWasGivenUp` was marked as open, and demanded what no stale read can give. `TestOnlyAStaleReadGivesABlockThatWasGivenUp` demands it of every other read.
 - The black box reads as before. If a block or a place is refused for lack of the word, it asks again with `stale=true`, and holds that answer to the old W4. It newly fails such a refusal while nothing has failed, and an answer from a node that has been cut off for 16 s.

@@ -66,7 +66,7 @@ func TestTheNodeThatGaveAReceiptServesTheBlobAloneAfterACrash(t *testing.T) {
 	load.WaitSaved(20)
 	n.Kill(n.All...)
 	n.Start(entry)
-	n.Check(load.Stop(), entry)
+	n.CheckStale(load.Stop(), entry)
 }
 
 func TestKillingTheProposerInMidStream(t *testing.T) {

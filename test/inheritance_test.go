@@ -19,9 +19,9 @@ func TestANewcomerHasTheOldAttestationsBeforeItTakesOver(t *testing.T) {
 	const blocks = 3600
 	n := harness.New(t, harness.Size(1, 1), func(o *devnet.Options) { o.BlockInterval = 10 * time.Millisecond })
 	a, old, heir := convene(t, n), n.All[0], n.All[1]
-	awaitAttestation := func(p *devnet.Process, height int) {
+	awaitAttestation := func(p *devnet.Process, height int, query string) {
 		n.Eventually(fmt.Sprintf("%s has attestation %d", p.Name, height), func() error {
-			if status, body, err := harness.Get(fmt.Sprint(p.API, "/v1/blocks/", height, "/attestation")); status != http.StatusOK {
+			if status, body, err := harness.Get(fmt.Sprint(p.API, "/v1/blocks/", height, "/attestation", query)); status != http.StatusOK {
 				return fmt.Errorf("%s, %v", body, err)
 			}
 			return nil
@@ -29,7 +29,7 @@ func TestANewcomerHasTheOldAttestationsBeforeItTakesOver(t *testing.T) {
 	}
 	n.Start(old)
 	for height := 200; height <= blocks; height += 200 {
-		awaitAttestation(old, height)
+		awaitAttestation(old, height, "")
 	}
 	a.approve(a.propose(old, "--add", contactOf(heir), "--remove", old.Name), old)
 	n.Start(heir)
@@ -42,6 +42,6 @@ func TestANewcomerHasTheOldAttestationsBeforeItTakesOver(t *testing.T) {
 	})
 	n.Kill(old)
 	for height := 200; height <= blocks; height += 200 {
-		awaitAttestation(heir, height)
+		awaitAttestation(heir, height, "?stale=true")
 	}
 }

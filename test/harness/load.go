@@ -199,6 +199,17 @@ func pause(ctx context.Context) {
 // no post has two slots, every receipt is true and every blob has its exact bytes.
 func (n *Network) Check(saved []chain.Receipt, nodes ...*devnet.Process) {
 	n.t.Helper()
+	n.check(Client, saved, nodes)
+}
+
+// CheckStale is [Network.Check] for nodes that are meant to have no quorum.
+func (n *Network) CheckStale(saved []chain.Receipt, nodes ...*devnet.Process) {
+	n.t.Helper()
+	n.check(StaleClient, saved, nodes)
+}
+
+func (n *Network) check(clientOf func(*devnet.Process) client.Node, saved []chain.Receipt, nodes []*devnet.Process) {
+	n.t.Helper()
 	var top uint64
 	for _, receipt := range saved {
 		top = max(top, receipt.Height)
@@ -209,7 +220,7 @@ func (n *Network) Check(saved []chain.Receipt, nodes ...*devnet.Process) {
 	var first []*chain.Header
 	for _, p := range nodes {
 		n.WaitStatus(p, fmt.Sprint("reaches height ", top), func(s client.Status) bool { return s.Height >= top })
-		headers := n.readChain(p, top)
+		headers := n.readChain(p, clientOf(p), top)
 		if first == nil {
 			first = headers
 		}
@@ -233,11 +244,11 @@ func (n *Network) Check(saved []chain.Receipt, nodes ...*devnet.Process) {
 	}
 }
 
-func (n *Network) readChain(p *devnet.Process, top uint64) (headers []*chain.Header) {
+func (n *Network) readChain(p *devnet.Process, node client.Node, top uint64) (headers []*chain.Header) {
 	n.t.Helper()
 	ctx, parent := n.t.Context(), n.Genesis.Anchor()
 	for height := uint64(1); height <= top; height++ {
-		block, err := Client(p).Block(ctx, height)
+		block, err := node.Block(ctx, height)
 		if err != nil {
 			n.t.Fatalf("%s, block %d: %v", p.Name, height, err)
 		}
