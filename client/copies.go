@@ -71,7 +71,7 @@ func (c *Client) readCopies(ctx context.Context, r chain.Receipt, areCopies same
 		}
 	}
 	if height < end { // A request for each block can take minutes, so that is only for what no stream brings.
-		for block := range c.stream(ctx, c.nodes[c.preferred.Load()], whole, last) {
+		for block := range c.stream(ctx, c.preferred.Load(), whole, last) {
 			if take(block.Certified); height == end {
 				break
 			}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -36,7 +37,7 @@ func (c *Client) blocksFrom(ctx context.Context, v view, first func(context.Cont
 		last, err := first(ctx)
 		for yield(last, err) && err == nil {
 			node := c.preferred.Load()
-			for last = range c.stream(ctx, c.nodes[node], v, last) {
+			for last = range c.stream(ctx, node, v, last) {
 				if !yield(last, nil) {
 					return
 				}
@@ -61,7 +62,7 @@ func (c *Client) blockOrLatest(ctx context.Context, v view, height uint64) (Sect
 }
 
 // stream yields one node's blocks after last, for as long as they keep pace with the chain, in order and genuine.
-func (c *Client) stream(ctx context.Context, n Node, v view, last Section) iter.Seq[Section] {
+func (c *Client) stream(ctx context.Context, node int32, v view, last Section) iter.Seq[Section] {
 	return func(yield func(Section) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -69,8 +70,12 @@ func (c *Client) stream(ctx context.Context, n Node, v view, last Section) iter.
 		silence := time.AfterFunc(patience, cancel)
 		defer silence.Stop()
 		left, since := patience, time.Now()
-		for block := range c.descendants(ctx, n, v, last) {
+		var awaited atomic.Uint64 // the next height, while the node is waited for
+		awaited.Store(last.Header().Height + 1)
+		go func() { c.awaitLeftBehind(ctx, node, &awaited); cancel() }()
+		for block := range c.descendants(ctx, c.nodes[node], v, last) {
 			silence.Stop() // The time that the caller takes is not the node's fault.
+			awaited.Store(0)
 			left -= time.Since(since)
 			if !yield(block) {
 				return
@@ -84,6 +89,22 @@ func (c *Client) stream(ctx context.Context, n Node, v view, last Section) iter.
 			left = min(left+earned, patience)
 			last, since = block, time.Now()
 			silence.Reset(left)
+			awaited.Store(last.Header().Height + 1)
+		}
+	}
+}
+
+// awaitLeftBehind returns once the client has turned to another node than a stream's, and has had the stream's next block from elsewhere for a moment.
+// Whoever waits for the stream, as a proxy's post does, would otherwise pay for the failed node a second time.
+func (c *Client) awaitLeftBehind(ctx context.Context, node int32, awaited *atomic.Uint64) {
+	for missed := uint64(0); ctx.Err() == nil; sleep(ctx, minPause) {
+		height := awaited.Load()
+		if height == 0 || c.preferred.Load() == node || !c.calendar.hasSeen(height) {
+			missed = 0
+		} else if missed == height {
+			return
+		} else {
+			missed = height
 		}
 	}
 }

@@ -15,12 +15,17 @@ type awaitsKey struct{}
 
 // readOf returns the context for a read of the block at a height.
 func (c *calendar) readOf(ctx context.Context, height uint64) context.Context {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.highest.IsZero() || height > c.highest.Header().Height {
+	if !c.hasSeen(height) {
 		return context.WithValue(ctx, awaitsKey{}, true)
 	}
 	return ctx
+}
+
+// hasSeen reports whether any node has shown that the chain has reached a height.
+func (c *calendar) hasSeen(height uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.highest.IsZero() && height <= c.highest.Header().Height
 }
 
 // races reports whether a call's only attempt is to get a rival, whose turn it then is.

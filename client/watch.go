@@ -159,6 +159,14 @@ func (c *Client) hasSaved(node int) bool {
 	return len(c.watch.saved[node]) > 0
 }
 
+// hasSavedWithin reports whether a node has given this client receipts in the last so much time.
+func (c *Client) hasSavedWithin(node int, d time.Duration) bool {
+	c.watch.mu.Lock()
+	defer c.watch.mu.Unlock()
+	saved := c.watch.saved[node]
+	return len(saved) > 0 && time.Since(saved[len(saved)-1].ended) <= d
+}
+
 // savesNothing reports whether the node has long saved neither this post nor any that was ahead of it. That
 // rests on no status, so it also holds against a Byzantine node that keeps the blocks full, or whose friend says that they are.
 // A post that came more than a block later does not count: it shows no backlog, but that this one was passed over.
@@ -197,11 +205,17 @@ func (w *wait) lags(own, rival sighting) bool {
 	return own.asked.Sub(w.ahead.at) >= laggingAfter
 }
 
-// passesOver reports whether the chain has kept its pace and has room for a post, and yet has not taken it. Its node may be withholding it.
+// passesOver reports whether the chain has kept its pace and has room for a post, and yet has not taken it. Its node may be withholding it, or be mute.
+// All of that wait is lost, and a failed node may cost less than 3 s. So a node that is saving no other post either gets one block less.
 func (c *Client) passesOver(w *wait, rival Status, blobs int) bool {
 	if w.first.at.IsZero() {
 		w.first = mark{rival.Height, time.Now()}
 	}
-	due := uint64(time.Since(w.first.at) / c.genesis.BlockInterval.Duration)
-	return time.Since(w.began) >= c.hedgeAfter && rival.Height >= w.first.height+max(2, due) && rival.Blobs+blobs <= c.genesis.CharterInForce().MaxBlobs
+	interval := c.genesis.BlockInterval.Duration
+	patience, blocks := c.hedgeAfter, uint64(2)
+	if !c.hasSavedWithin(w.node, interval) {
+		patience, blocks = patience-interval, 1
+	}
+	due := uint64(time.Since(w.first.at) / interval)
+	return time.Since(w.began) >= patience && rival.Height >= w.first.height+max(blocks, due) && rival.Blobs+blobs <= c.genesis.CharterInForce().MaxBlobs
 }

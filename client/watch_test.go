@@ -302,3 +302,26 @@ func TestACallThatEndsDoesNotMakeAnotherWaitAnewForAFrozenNode(t *testing.T) {
 		}
 	})
 }
+
+// A mute node hears the chain and keeps up with it, but its posts reach nobody.
+func TestAMuteNodeCostsAPostUnderThreeSecondsWheneverItBegins(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 110 * time.Millisecond {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			c, healthy := newTrio(n), newTrio(n)
+			must(c.Post(ctx, "a", []byte("before")))
+			c.replaceFirst(func(r *http.Request) (*http.Response, error) {
+				if r.Method == http.MethodPost || strings.HasPrefix(r.URL.Path, "/v1/testimony/") {
+					return frozen(r)
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			})
+			time.Sleep(phase)
+			began, usual := time.Now(), make(chan time.Duration, 1)
+			go func() { must(healthy.Post(ctx, "a", []byte("elsewhere"))); usual <- time.Since(began) }()
+			must(c.Post(ctx, "a", []byte("x")))
+			if took, usual := time.Since(began), <-usual; took-usual >= 3*time.Second {
+				t.Errorf("%v after a block, a post took %v in place of %v", phase, took, usual)
+			}
+		})
+	}
+}

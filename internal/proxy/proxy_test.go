@@ -86,6 +86,26 @@ func TestAFailedOrLyingNodeCostsUnderThreeSeconds(t *testing.T) {
 	}
 }
 
+// The node's status keeps up with the chain, but it takes no post, and its stream has gone silent.
+func TestAPostDoesNotWaitForTheArchivesStreamAtANodeThatTheProxyHasLeft(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		p.put(1000)
+		time.Sleep(time.Second / 2)
+		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			if r.Method == http.MethodPost || r.URL.Path == "/v1/events" {
+				return frozen(r, honest)
+			}
+			return honest()
+		}, 0)
+		const usual = time.Second / 2 // until the next block
+		a := p.do("POST", "/altda/a/put", randomBytes(1000))
+		if p.want(200, "", a); a.took-usual > 2500*time.Millisecond {
+			t.Errorf("it takes %v", a.took)
+		}
+	})
+}
+
 func TestIfAllNodesLieTheAnswerIsUnavailableAndHasNoWordOfTheirs(t *testing.T) {
 	for name, f := range map[string]fault{"garbling": garbling, "not found": refusing(client.ErrNotFound), "expired": refusing(client.ErrExpired), "too large": refusing(client.ErrTooLarge)} {
 		t.Run(name, func(t *testing.T) {
