@@ -21,6 +21,7 @@ var (
 // testified is a block beyond which nothing had been committed at some time.
 type testified struct {
 	asOf  time.Time // when the nonce was drawn
+	wall  time.Time // the same, by the wall clock alone
 	block chain.Certified
 	mark  dated
 }
@@ -46,7 +47,7 @@ func (c *Client) testify(ctx context.Context, n Node) error {
 	c.checkpoint.keep()
 	// A Byzantine node may have held it back, so the block is taken to be no younger than a read's would be.
 	arrived := asOf.Add(min(time.Since(asOf), c.readTimeout()))
-	c.calendar.take(testified{asOf, block, dated{block.Header().Time, arrived}})
+	c.calendar.take(testified{asOf, asOf.Round(0), block, dated{block.Header().Time, arrived}})
 	return nil
 }
 
@@ -69,9 +70,20 @@ func (c *calendar) demand(since time.Time) {
 	}
 }
 
+// countSleep ages the testimony by any time for which the machine was suspended, since the monotonic clock then stands still.
+// A step of the wall clock looks the same, and costs one more testimony. It needs the mutex.
+func (c *calendar) countSleep() {
+	t := &c.testified
+	if slept := time.Since(t.wall) - time.Since(t.asOf); !t.asOf.IsZero() && slept > time.Second {
+		t.asOf, t.wall = t.asOf.Add(-min(slept, goodFor)), t.wall.Add(slept-min(slept, goodFor))
+		c.announce()
+	}
+}
+
 func (c *calendar) lacksTestimony() (_ bool, changed <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.countSleep()
 	return c.testified.asOf.Before(c.demanded), c.changed
 }
 
@@ -79,7 +91,7 @@ func (c *calendar) lacksTestimony() (_ bool, changed <-chan struct{}) {
 func (c *calendar) testifiedSince(since time.Time) (_ chain.Certified, changed <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.testified.asOf.Before(since) {
+	if c.countSleep(); c.testified.asOf.Before(since) {
 		return chain.Certified{}, c.changed
 	}
 	return c.testified.block, c.changed

@@ -24,7 +24,7 @@ A node needs one for every answer that names no hash, and a proxy needs its clie
 |---|---|
 | A liar keeps a node "live" for 20 s, or feeds it old blocks for longer | The state counts for nothing. The latest block, the charter and a repeated post's receipt need the word too |
 | A process is paused between the question and the answer | The word dates from the question |
-| The machine is suspended, and the monotonic clock with it | The word ends by whichever clock is further |
+| The machine is suspended, and the monotonic clock with it | The word ends by whichever clock is further, and so does a client's testimony (`TestATestimonyAgesWhileTheMachineIsSuspended`) |
 | A stream was opened before the cut | Each event needs the word. The stream waits, and does not end |
 | A cache keeps the answer for 15 s more | `max-age` is what is left of the word |
 | Nitro's attested certificate names its block by hash | It needs the word all the same, since an order makes it invalid |
