@@ -44,6 +44,9 @@ type Record struct {
 	Scanned  int       `json:"scanned"` // bytes that the scanners read and checked
 	// DriverCores is how many cores the run's own process took while the load lasted, with any emulated links.
 	DriverCores float64 `json:"driver_cores"`
+	// NodeCores is the same for the nodes that the run started. CoresAwaited is how many of their threads were waiting for a core, on average.
+	NodeCores    float64 `json:"node_cores,omitzero"`
+	CoresAwaited float64 `json:"cores_awaited,omitzero"`
 	// LatePackets is the share of packets that a router, short of processors, delivered over 20 ms late.
 	LatePackets float64 `json:"late_packets,omitzero"`
 	// Failures are the first wrong answers. Any one fails the run.

@@ -121,7 +121,7 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	defer stopLoading()
 	r.startPosts(loading)
 	r.startScanners(loading)
-	r.load.Go(func() { r.measureDriver(loading) })
+	r.load.Go(func() { r.measureCores(loading) })
 	r.load.Go(func() { r.readAll(loading) })
 	r.load.Go(func() { r.killForGood(loading) })
 	r.load.Go(func() { r.causeOutage(loading) })

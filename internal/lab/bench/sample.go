@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/trace"
 	"github.com/barge-chain/barge/internal/protocol/replica"
@@ -49,16 +51,26 @@ func (r *run) sample(ctx context.Context, node *local) {
 	}
 }
 
-// measureDriver notes what this process costs from the start of the load to its end.
-func (r *run) measureDriver(ctx context.Context) {
-	cpuAt := func(at Seconds) time.Duration {
+// measureCores notes what this process and the nodes cost from the start of the load to its end. It misses threads that end before then.
+func (r *run) measureCores(ctx context.Context) {
+	useAt := func(at Seconds) (own time.Duration, threads map[string]devnet.CoreUse) {
 		r.sleepUntil(ctx, at)
 		var usage syscall.Rusage
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for bad arguments.
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+		threads = map[string]devnet.CoreUse{}
+		for _, p := range r.Fleet {
+			maps.Copy(threads, p.CoreUse())
+		}
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), threads
 	}
-	before := cpuAt(0)
-	r.record.DriverCores = (cpuAt(r.length) - before).Seconds() / max(float64(r.length), 1e-3)
+	cores := func(d time.Duration) float64 { return d.Seconds() / max(float64(r.length), 1e-3) }
+	ownBefore, before := useAt(0)
+	own, threads := useAt(r.length)
+	r.record.DriverCores = cores(own - ownBefore)
+	for id, use := range threads {
+		r.record.NodeCores += cores(use.Ran - before[id].Ran)
+		r.record.CoresAwaited += cores(use.Waited - before[id].Waited)
+	}
 }
 
 // collectTrace keeps the events after a time that end a stage of a wait, and returns the time of the last.

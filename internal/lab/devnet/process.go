@@ -159,6 +159,23 @@ func (p *Process) PeakMemory() (bytes float64) {
 	return bytes * 1024
 }
 
+// CoreUse is for how long some threads have run, and for how long they have waited for a core.
+type CoreUse struct{ Ran, Waited time.Duration }
+
+// CoreUse returns that of each of the running process's threads, by its id, if the system says.
+func (p *Process) CoreUse() map[string]CoreUse {
+	threads := map[string]CoreUse{}
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", p.PID())) // The pattern is valid.
+	for _, path := range paths {
+		var use CoreUse
+		text, _ := os.ReadFile(path)
+		if _, err := fmt.Sscan(string(text), &use.Ran, &use.Waited); err == nil {
+			threads[path] = use
+		}
+	}
+	return threads
+}
+
 // Stop sends a running node SIGTERM, and fails unless it then ends cleanly.
 // Either way it has ended when Stop returns.
 func (p *Process) Stop() error {

@@ -32,6 +32,9 @@ type Report struct {
 	Harbor *Harbor `json:"harbor,omitempty"`
 	// DriverCores is how many cores the load generator and the emulated links took, on the host where that was most.
 	DriverCores float64 `json:"driver_cores"`
+	// NodeCores is the same for the nodes that the run started. CoresAwaited is how many of their threads were waiting for a core, on average.
+	NodeCores    float64 `json:"node_cores,omitzero"`
+	CoresAwaited float64 `json:"cores_awaited,omitzero"`
 	// LatePackets is the share of packets that the router of --tcp delivered over 20 ms late.
 	LatePackets float64 `json:"late_packets,omitzero"`
 
@@ -82,7 +85,8 @@ func New(records []*bench.Record) (*Report, error) {
 	report := &Report{
 		Plan: r.Plan, Hosts: len(records), Nodes: len(r.Nodes), Length: r.length, Faults: r.Faults, Restarts: r.Restarts, Refusals: r.Refusals,
 		Failures: slices.Concat(r.Failures, r.omissions(), r.forks()),
-		Chain:    r.chain(), Reads: r.reads(), Signed: r.Signed, DriverCores: r.DriverCores, LatePackets: r.LatePackets,
+		Chain:    r.chain(), Reads: r.reads(), Signed: r.Signed, DriverCores: r.DriverCores,
+		NodeCores: r.NodeCores, CoresAwaited: r.CoresAwaited, LatePackets: r.LatePackets,
 		Rules: Rules{r.Pace, r.Interval, r.MaxBlobs, r.MaxPayload, r.Retention},
 	}
 	if r.Plan.IsHarbor() {
@@ -140,6 +144,7 @@ func (r *run) add(record *bench.Record) {
 	r.Restarts, r.Failures = append(r.Restarts, record.Restarts...), append(r.Failures, record.Failures...)
 	r.Refusals, r.Scanned = append(r.Refusals, record.Refusals...), r.Scanned+record.Scanned
 	r.DriverCores, r.LatePackets = max(r.DriverCores, record.DriverCores), max(r.LatePackets, record.LatePackets)
+	r.NodeCores, r.CoresAwaited = max(r.NodeCores, record.NodeCores), max(r.CoresAwaited, record.CoresAwaited)
 	for micros, n := range record.Reads.Micros {
 		r.Reads.Micros[micros] += n
 	}

@@ -61,6 +61,8 @@ func (r *Report) figures() table {
 	t := r.poolableFigures()
 	if h := r.Harbor; h != nil {
 		t.add("driver_cores", fmt.Sprintf("%.2f", r.DriverCores))
+		t.add("node_cores", fmt.Sprintf("%.2f", r.NodeCores))
+		t.add("cores_awaited", fmt.Sprintf("%.2f", r.CoresAwaited))
 		t.add("late_packets", fmt.Sprintf("%.4f", r.LatePackets))
 		t.add("offered_mb_per_second", fmt.Sprintf("%.1f", h.Offered))
 		t.add("saved_mb_per_second", fmt.Sprintf("%.1f", h.Saved))

@@ -10,7 +10,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/barge-chain/barge/internal/lab/bench/report"
 )
@@ -18,10 +17,8 @@ import (
 // Result is how a scenario went.
 type Result struct {
 	Scenario string   `json:"scenario"`
-	Args     []string `json:"args"` // of barge
-	// Cores is how many the run had, and CoresUsed how many it took on average, from its launch to its end.
-	Cores     int     `json:"cores"`
-	CoresUsed float64 `json:"cores_used"`
+	Args     []string `json:"args"`  // of barge
+	Cores    int      `json:"cores"` // that the run had
 	// Error is why the run failed: a wrong answer, or what kept it from a report. A missed target is no error.
 	Error  string         `json:"error,omitempty"`
 	IsMet  bool           `json:"met"`
@@ -36,12 +33,8 @@ func Play(ctx context.Context, program, scenario string, args []string, folder s
 	cmd := exec.CommandContext(ctx, program, append(slices.Clone(args), "--json")...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = &stdout, &stderr, append(os.Environ(), "TMPDIR="+folder)
 	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) } // It then stops its nodes.
-	began := time.Now()
 	if err := cmd.Run(); err != nil {
 		result.Error = strings.TrimSpace(fmt.Sprint(err, ": ", &stderr))
-	}
-	if state := cmd.ProcessState; state != nil {
-		result.CoresUsed = (state.UserTime() + state.SystemTime()).Seconds() / time.Since(began).Seconds()
 	}
 	var r report.Report
 	if err := json.Unmarshal(stdout.Bytes(), &r); err != nil || r.Harbor == nil {
@@ -59,8 +52,12 @@ func Play(ctx context.Context, program, scenario string, args []string, folder s
 // Text gives each figure beside its target, and shows whether the machine could keep up.
 func (r Result) Text() (text string) {
 	if p := r.Report; p != nil {
-		text = p.Verdicts() + fmt.Sprintf("%d nodes took %.1f of %d cores, with seed %d. Posts were sent %v s late (p99), and %.1f%% of the packets over 20 ms late.\n",
-			p.Nodes, r.CoresUsed, r.Cores, p.Plan.Seed, p.Lateness.P99, 100*p.LatePackets)
+		text = p.Verdicts() + fmt.Sprintf("Seed %d. Of %d cores, %d nodes took %.1f, and the load and the router %.1f. On average %.1f threads of the nodes waited for one.\n"+
+			"Posts were sent %v s late (p99), and %.1f%% of the packets over 20 ms late.\n",
+			p.Plan.Seed, r.Cores, p.Nodes, p.NodeCores, p.DriverCores, p.CoresAwaited, p.Lateness.P99, 100*p.LatePackets)
+		if p.CoresAwaited > p.NodeCores {
+			text += "The nodes waited for cores longer than they ran, so these waits are partly the machine's. Use more cores, or fewer nodes.\n"
+		}
 	}
 	if r.Error != "" {
 		text += "FAILED: " + r.Error + "\n"
