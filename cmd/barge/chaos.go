@@ -45,7 +45,8 @@ and records what the others sign.
 
 For a network on several machines, see 'barge chaos record'.`,
 		Example: `  barge chaos
-  barge chaos --validators 31 --followers 20 --duration 1h --seed 1 --dir run1`,
+  barge chaos --validators 31 --followers 20 --duration 1h --seed 1 --dir run1
+  barge chaos --tcp`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := completeLoad(cmd, &f.Load); err != nil {
@@ -53,6 +54,11 @@ For a network on several machines, see 'barge chaos record'.`,
 			}
 			if f.Gap <= 0 {
 				return usageErrorf("--gap must be positive")
+			}
+			if f.tcp {
+				if err := wan.CanRoute(); err != nil {
+					return fmt.Errorf("--tcp: %w", err)
+				}
 			}
 			if f.dir != "" {
 				return f.run(cmd)
@@ -143,9 +149,6 @@ func (f *chaosFlags) run(cmd *cobra.Command) (err error) {
 func (f *chaosFlags) create() (*devnet.Network, error) {
 	if !f.tcp {
 		return devnet.Init(f.dir, f.Options)
-	}
-	if err := wan.CanRoute(); err != nil {
-		return nil, fmt.Errorf("--tcp: %w", err)
 	}
 	f.Proxied, f.OpenPosts, f.Hosts = false, true, devnet.RoutedHosts(f.Validators, f.Followers)
 	network, err := devnet.Init(f.dir, f.Options)

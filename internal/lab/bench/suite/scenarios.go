@@ -38,7 +38,7 @@ func Scenarios(s Size) []Scenario {
 		slow("validator-disks", "a tenth of the validators have fsyncs of 0.2 s"),
 		{"dead-third", "just under a third of the validators die", f("--kill-validators=%d --kill-at=0s --duration=35s", (s.Validators-1)/3)},
 		{"rolling", "one node after another restarts", "--rolling=1s"},
-		{"charter", "followers replace a third of the validators", f("--replace-validators=%d", max(1, min(s.Validators/3, s.Followers)))},
+		{"charter", "followers replace a third of the validators", f("--replace-validators=%d --duration=50s", max(1, min(s.Validators/3, s.Followers)))},
 		{"light-loss", "every link loses 0.1%", "--loss=0.001 --local-loss=0.001"},
 		{"joining", "a twentieth of the nodes start again with empty disks", f("--wipe-followers=%d --kill-at=0s --warmup=20s", max(1, (s.Validators+s.Followers)/20))},
 
