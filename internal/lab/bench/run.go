@@ -2,12 +2,15 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -80,6 +83,8 @@ type run struct {
 	load    sync.WaitGroup // posts, reads and faults
 	reading chan struct{}  // holds a token for each read in flight
 
+	outOfFiles sync.Once
+
 	mu        sync.Mutex
 	record    Record
 	receipts  []chain.Receipt
@@ -93,6 +98,7 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	transport := &http.Transport{MaxIdleConnsPerHost: maxReadsInFlight, DisableCompression: true}
 	defer transport.CloseIdleConnections()
 	r := newRun(plan, site, &http.Client{Transport: transport})
+	transport.DialContext = r.dial
 	if r.now() > -plan.Harbor.Warmup {
 		return nil, fmt.Errorf("the start, %s, has passed; choose a later --start-at", plan.Start)
 	}
@@ -181,6 +187,21 @@ func newRun(plan Plan, site Site, httpClient *http.Client) *run {
 	}
 	r.seatSequencers(httpClient)
 	return r
+}
+
+// dial fails the run if this process has no file left, since the waits would then be its own.
+func (r *run) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	dial := new(net.Dialer).DialContext
+	if r.Router != nil {
+		dial = r.Router.DialExposed
+	}
+	conn, err := dial(ctx, network, address)
+	if errors.Is(err, syscall.EMFILE) {
+		r.outOfFiles.Do(func() {
+			r.failf("the benchmark ran out of files at %v s, so later waits mean little: raise ulimit -n", r.now())
+		})
+	}
+	return conn, err
 }
 
 // entryNodes returns the nodes of all hosts that take posts and reads: the followers, or for lack of any the validators.

@@ -24,7 +24,7 @@ type Fleet []*Process
 func (n *Network) Fleet(binary string, nodes []Node) Fleet {
 	fleet := make(Fleet, len(nodes))
 	var launcher []string
-	if crowded(len(nodes)) || n.router != nil && len(nodes) > 2*runtime.NumCPU() {
+	if crowded(len(nodes)) || n.router != nil && len(nodes) > runtime.NumCPU() {
 		launcher = []string{"nice"} // or the program that loads and times them queues behind them all
 	}
 	for i, node := range nodes {

@@ -12,11 +12,25 @@ import (
 // Expose listens at a loopback address, and relays each connection to the same address in a node's namespace.
 // So programs outside reach the node as if they sat on its machine, whatever is done to its link.
 func (r *Router) Expose(name, address string) error {
+	r.exposed.Store(address, name)
 	return r.listen(address, func(caller *net.TCPConn) {
 		if callee, err := r.dial(name, address); err == nil {
 			r.relay(caller, callee)
 		}
 	})
+}
+
+// DialExposed reaches an exposed address without the relay, which would take two more files for each connection.
+func (r *Router) DialExposed(_ context.Context, _, address string) (net.Conn, error) {
+	name, ok := r.exposed.Load(address)
+	if !ok {
+		return nil, fmt.Errorf("no node is exposed at %s", address)
+	}
+	conn, err := r.dial(name.(string), address)
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
 }
 
 // serveProxy lets a node that runs in this process dial from its namespace.

@@ -23,6 +23,7 @@ type Router struct {
 	machines map[*host]*namespace
 	byIP     map[[4]byte]*host
 
+	exposed    sync.Map // from a loopback address to the name of its node
 	narrow     sync.Map // from [2]*host to the *line that the first's bytes for the second must pass too
 	sent, late atomic.Int64
 }
