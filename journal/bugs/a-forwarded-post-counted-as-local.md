@@ -14,3 +14,5 @@
 **Cost.** A local client of HTTP/1.0, such as `ab`, needs a token to post. The API has always been documented for HTTP/1.1.
 
 **What leaves no trace.** A relay that speaks HTTP/1.1 and adds no header, such as an SSH tunnel, sends the very bytes that a local `curl` does, from the same address. Only a token by default would stop it, and the README's first post has none.
+
+nginx 1.29.7 became such a relay. [Bug 8000](a-current-nginx-lent-strangers-the-key.md) asks for a secret outside test networks, and drops the rule about HTTP/1.0.
