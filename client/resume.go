@@ -14,6 +14,8 @@ import (
 type Wait struct {
 	Missing []string       `json:"missing" doc:"The validators that must answer, unless the operator runs barge resume"`
 	Starts  []WaitingStart `json:"starts" doc:"The validators that wait, as far as this one knows"`
+
+	Followers []string `json:"followers,omitempty" doc:"The remembered followers that have not been heard, while those that have are not over half"`
 }
 
 // WaitingStart names one run of a validator's process.

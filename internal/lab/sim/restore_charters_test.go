@@ -132,14 +132,32 @@ func TestValidatorsWaitForTheBlockThatAnnouncesACharterWhichTheyKnow(t *testing.
 	})
 }
 
-// No backup names the newcomer, and no mark is left. They see what they would after a power cut.
+// No backup names the newcomer as one, but they remember it as a follower.
 func TestValidatorsRestoredFromBeforeAnAnnouncementWaitForItsNewcomer(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 2001, "votes again")
 	stage(t, reforming(1, "one added", 1), func(w *world) {
 		old, newcomer := w.nodes[:4], w.nodes[4]
 		w.awaitHeight(5)
 		w.backUpAll()
+		w.awaitHeight(w.announce().From + 5)
+		w.isolate(newcomer)
+		w.putBack(true, old...)
+		w.expectAWait("1 of the followers "+newcomer.String(), old...)
+		w.barriers = nil
+		w.until("they have its blocks", func() bool { return old[0].tip() >= newcomer.tip() })
+	})
+}
+
+// No backup knows of any other node, and no mark is left. They see what they would after a power cut.
+func TestValidatorsRestoredFromBeforeAnyOtherNodeJoinedWaitForANewcomer(t *testing.T) {
+	t.Parallel()
+	bug := known.Open(t, 2001, "votes again")
+	stage(t, reforming(1, "one added", 1), func(w *world) {
+		old, newcomer := w.nodes[:4], w.nodes[4]
+		w.isolate(newcomer)
+		w.awaitHeight(5)
+		w.backUpAll()
+		w.barriers = nil
 		w.awaitHeight(w.announce().From + 5)
 		w.isolate(newcomer)
 		w.putBack(true, old...)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -11,7 +12,9 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/validator"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/followerfile"
 )
 
 // massFaults strike any number of validators at once, and not only as many as may be faulty.
@@ -126,6 +129,19 @@ func (w *world) restoreMachine(n *node) {
 	n.forgot, w.restoredMachines = true, true
 }
 
+const followersDir = "followers"
+
+// followers opens the record of them on the process's disk.
+func (p *process) followers() *validator.FollowerRecord {
+	copies := followerfile.Copies{FS: p.fs.FS, Folders: []string{followersDir}}
+	list, _ := copies.Read(p.store.Bounds().Tip.Uptime) // The list says if it is lost.
+	return &validator.FollowerRecord{List: list, Keep: func(list []followerfile.Follower) {
+		if !p.dead {
+			check(errors.Join(durable.MkdirAll(copies.FS, followersDir), copies.Write(list)))
+		}
+	}}
+}
+
 // launch has the operator run barge resume if a validator is missing before the first block, unless a disk has been lost by then.
 // As a real one would, it gives one order at a time, and some time to validators that are honest and run.
 func (w *world) launch() {
@@ -155,6 +171,9 @@ func (w *world) launch() {
 func (w *world) resumeIfNeeded(p *process) {
 	s := p.replica.Status()
 	if s.Resume == nil || !strings.Contains(s.Reason, "run barge resume") {
+		return
+	}
+	if slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.isFaulty() && slices.Contains(s.Followers, n.contact.Name) }) {
 		return
 	}
 	var proved chain.Set

@@ -10,6 +10,7 @@
 //
 //	signing-copy.log  the second copy of a validator's signing record
 //	charters/         the second copy of the charters that have followed the genesis
+//	followers.json    the followers that a validator has lately heard from; data/ and the store have copies
 //	revoked.bin       the last registry that has shown it a new revocation; revoked-HASH.bin has any that this lacks
 //
 // A home names nothing outside itself, so it can be copied to another machine.

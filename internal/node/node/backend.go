@@ -164,6 +164,7 @@ func (n *node) Status() client.Status {
 	}
 	if s.Resume != nil {
 		status.Wait = client.NewWait(n.home.Genesis, *s.Resume)
+		status.Wait.Followers = s.Followers
 	}
 	if s.Sync.Older.Missing > 0 {
 		status.Older = new(client.Older(s.Sync.Older))

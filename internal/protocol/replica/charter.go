@@ -28,6 +28,8 @@ type Tenure struct {
 	Stopwatch *validator.Stopwatch
 	// Outlived, if not nil, returns the height below which this machine has itself seen every block's window pass. Its headers say so.
 	Outlived func() uint64
+	// Followers is those that the node has heard from as a validator. If it is nil, they are lost with the replica.
+	Followers *validator.FollowerRecord
 	// DrawNonce returns one that nobody can guess.
 	DrawNonce func() chain.Hash
 	// IsInheriting, if not nil, reports whether the node is still copying what only earlier validators could sign. A newcomer is not ready until then.

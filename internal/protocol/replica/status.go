@@ -49,12 +49,13 @@ type Status struct {
 
 // Signing says whether a validator signs, and what holds it back.
 type Signing struct {
-	Voting   bool
-	Abstains bool          // from the blocks that the others commit, although it may sign
-	HasTurn  bool          // at this height or the next two, and the others could go on without it
-	Floor    uint64        // if it is still ahead: the height through which nothing is signed
-	Resume   *chain.Resume // the order that would end the wait of starts that are not proved, if it knows of any
-	Slowness float64       // see [timing.Slowness.Factor]
+	Voting    bool
+	Abstains  bool          // from the blocks that the others commit, although it may sign
+	HasTurn   bool          // at this height or the next two, and the others could go on without it
+	Floor     uint64        // if it is still ahead: the height through which nothing is signed
+	Resume    *chain.Resume // the order that would end the wait of starts that are not proved, if it knows of any
+	Followers []string      // that it would go on without
+	Slowness  float64       // see [timing.Slowness.Factor]
 }
 
 // Counts reports whether a quorum can count on the validator. Operators see this as "voting".
@@ -123,7 +124,7 @@ func (r *Replica) Status() Status {
 	if abstains {
 		s.addReasons("not voting for new blocks, since its clock is wrong or its store cannot check them")
 	}
-	s.Signing, s.Offers = Signing{v.Voting, abstains, v.Voting && hasTurn(r.env, r.heights, r.peers), v.Floor, v.Resume, r.env.Slowness.Factor()}, v.Offers
+	s.Signing, s.Offers = Signing{v.Voting, abstains, v.Voting && hasTurn(r.env, r.heights, r.peers), v.Floor, v.Resume, v.Followers, r.env.Slowness.Factor()}, v.Offers
 	s.StreamBytes += v.Bytes
 	s.addReasons(v.Reasons...)
 	return s

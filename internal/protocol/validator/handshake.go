@@ -30,13 +30,13 @@ type handshake struct {
 	puller     *blobs.Puller
 	echoes     echoes
 	operator   *Operator
+	followers  *followers
 
 	asked      firstQuestions
 	ofOtherEra map[int]bool // who has sent a loss notice of its own in another era, in its session
 
-	retry    retry
-	blobsDue time.Time // when a recovery stops waiting for the blobs of its lock; zero if none waits
-	saveAt   time.Time // of the others' statements; zero if they are saved
+	retry  retry
+	saveAt time.Time // of the others' statements; zero if they are saved
 }
 
 // firstQuestions tells whether an earlier run of a validator may have had an answer from us.
@@ -50,12 +50,13 @@ type retry struct {
 	at       time.Time
 	silences map[int]int // for how many retries each validator has sent no answer in its session
 	hurried  limit.Bucket
+	blobsDue time.Time // when a recovery stops waiting for the blobs of its lock; zero if none waits
 
 	newcomers *newcomers // are asked only then
 }
 
 func (h *handshake) begin() {
-	h.retry.at, h.blobsDue = time.Time{}, time.Time{}
+	h.retry.at, h.retry.blobsDue = time.Time{}, time.Time{}
 	clear(h.retry.silences)
 }
 
@@ -75,18 +76,25 @@ func (h *handshake) connected(p *peers.Peer) {
 	h.ask(p)
 }
 
-func (h *handshake) awaitBlobs() { h.blobsDue = h.env.Now().Add(timing.RecoverWait) }
+// onHeartbeat takes one for a sign that its sender has shown its highest commit, with which each session begins.
+func (h *handshake) onHeartbeat(p *peers.Peer) {
+	if h.voter.Handshake().NoteContact(p.Key); !p.IsValidator() {
+		h.followers.onHeartbeat(p, h.voter.Handshake().IsProved())
+	}
+}
+
+func (h *handshake) awaitBlobs() { h.retry.blobsDue = h.env.Now().Add(timing.RecoverWait) }
 
 // advance asks those again who have not answered, for as long as the voter needs answers.
 func (h *handshake) advance() {
 	if !h.voter.Handshake().Asking() {
 		return
 	}
-	if !h.blobsDue.IsZero() {
+	if !h.retry.blobsDue.IsZero() {
 		if h.canvass() {
 			h.awaitBlobs()
 		}
-		if h.env.DueOrWake(h.blobsDue) {
+		if h.env.DueOrWake(h.retry.blobsDue) {
 			h.voter.Handshake().StopAwaiting()
 		}
 	}
@@ -137,6 +145,11 @@ func (h *handshake) onRecoveryRequest(p *peers.Peer, m *wire.RecoveryRequest) {
 	if p.TakeAnswer(h.env.Now()) {
 		answer := h.voter.Handshake().Answer(p.Index(), m, h.guard.Highest())
 		answer.Again = !h.asked.isFirstRun || h.asked.nonces[p.Index()] != m.Nonce
+		if m.Start != 0 {
+			if answer.Followers = h.followers.remembered(); h.isInEra() { // Otherwise a follower may have shown a commit that the answer lacks.
+				answer.Heard = h.followers.heard()
+			}
+		}
 		h.env.Send(answer, p.Key)
 	}
 }

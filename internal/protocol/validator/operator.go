@@ -123,8 +123,12 @@ func (o *Operator) reason(stalled bool) string {
 	for _, c := range own.Contacts {
 		awaited = append(awaited, cmp.Or(c.Name, c.Address))
 	}
+	conjunction := "so"
 	if awaited != nil {
-		reasons = append(reasons, "so it waits for the answers of "+strings.Join(awaited, ","))
+		reasons, conjunction = append(reasons, "so it waits for the answers of "+strings.Join(awaited, ",")), "and"
+	}
+	if own.Followers.Needed > 0 {
+		reasons = append(reasons, conjunction+" it waits for "+describeFollowers(own.Followers))
 	}
 	if own.IsAlone {
 		reasons = append(reasons, "and as a quorum by itself it waits for the operator")
@@ -141,6 +145,23 @@ func (o *Operator) reason(stalled bool) string {
 		reason += "; " + advice
 	}
 	return reason
+}
+
+func describeFollowers(f voter.Followers) string {
+	const shown = 12
+	names := strings.Join(f.Unheard[:min(shown, len(f.Unheard))], ",")
+	if len(f.Unheard) > shown {
+		names += fmt.Sprintf(" and %d more", len(f.Unheard)-shown)
+	}
+	return fmt.Sprintf("%d of the followers %s, which may have later blocks", f.Needed, names)
+}
+
+// awaitedFollowers returns the names of those that an order to resume would go on without.
+func (o *Operator) awaitedFollowers() []string {
+	if own := o.voter.Handshake().Waiting(); own != nil {
+		return own.Followers.Unheard
+	}
+	return nil
 }
 
 func describe(l voter.Lack) string {

@@ -13,12 +13,13 @@ import (
 
 // Status is a validator's share of a node's status.
 type Status struct {
-	Voting  bool
-	Offers  int           // that it keeps for its turns
-	Bytes   int           // of shards, stripes, pieces and fetched blobs
-	Floor   uint64        // if it is still ahead: the height through which nothing is signed
-	Resume  *chain.Resume // the order that would end the wait of starts that are not proved, if there are any
-	Reasons []string      // why it is not voting, or why the chain may have stalled
+	Voting    bool
+	Offers    int           // that it keeps for its turns
+	Bytes     int           // of shards, stripes, pieces and fetched blobs
+	Floor     uint64        // if it is still ahead: the height through which nothing is signed
+	Resume    *chain.Resume // the order that would end the wait of starts that are not proved, if there are any
+	Followers []string      // that it would go on without
+	Reasons   []string      // why it is not voting, or why the chain may have stalled
 }
 
 // Status describes the validator. stalled says whether the node has stopped committing.
@@ -29,7 +30,7 @@ func (v *Validator) Status(stalled bool) Status {
 			s.Reasons = append(s.Reasons, reason)
 		}
 	}
-	s.Resume = v.Operator().draft(stalled, v.handshake.signer.Mute() != nil)
+	s.Resume, s.Followers = v.Operator().draft(stalled, v.handshake.signer.Mute() != nil), v.Operator().awaitedFollowers()
 	if reason := v.handshake.signer.Mute(); reason != nil {
 		s.Reasons = append(s.Reasons, reason.Error())
 		return s

@@ -60,7 +60,7 @@ func (v *Handshake) Answer(validator int, question *wire.RecoveryRequest, tip *c
 func (v *Handshake) TakeResponse(from int, answer *wire.RecoveryResponse) (tip chain.Certified, err error) {
 	if from >= len(v.charter.Validators) { // A newcomer is part of no quorum yet, and the caller has taken its commit.
 		if v.handshake.awaits(from, answer) {
-			v.handshake.wait.hear(from, &wire.RecoveryResponse{Run: answer.Run, Sweep: answer.Sweep})
+			v.handshake.wait.hear(&v.seat, from, &wire.RecoveryResponse{Run: answer.Run, Sweep: answer.Sweep})
 		}
 		return tip, nil
 	}

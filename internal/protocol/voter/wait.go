@@ -23,6 +23,8 @@ type Start struct {
 	LaterEra          chain.Era
 	// Contacts are the nodes that it is set to dial.
 	Contacts []wire.Contact
+	// Followers are those that it had lately heard from, as far as its disk remembers.
+	Followers []wire.Follower
 	// Fresh says that the charter had not begun when this run did, so that no earlier run has signed under it.
 	Fresh bool
 }
@@ -35,6 +37,8 @@ type wait struct {
 	excused  chain.Set // by the operator
 	traces   traces
 	vouchers []voucher
+	// If no vouchers end the wait, all validators may have been put back. Most followers must then have been heard too.
+	followers followers
 
 	// A validator that is a quorum by itself needs nobody's answer, and its backup cannot name those who have joined since.
 	// So only the operator lets it go on. If nothing shows that it has run before, it is enough to hear its contacts.
@@ -69,6 +73,7 @@ func newWait(start Start, s *seat) wait {
 		return wait{}
 	}
 	u := wait{nonce: max(start.Nonce, 1), runs: map[int]run{}, traces: tracesOf(start, s.signer)}
+	u.followers.remember(s, start.Followers)
 	if s.charter.IsQuorum(s.charter.Validators[s.signer.Self()].Power) {
 		u.isAlone = start.PutBack || s.signer.Height() > 0 || s.current.Height() > max(s.charter.From, 1)
 		u.contacts = slices.DeleteFunc(slices.Clone(start.Contacts), func(c wire.Contact) bool { return s.charter.IndexOf(c.Key) >= 0 })
@@ -87,10 +92,12 @@ func (u *wait) excuse(validators chain.Set) bool {
 	return isFirst || u.excused.Len() > excused
 }
 
-func (u *wait) hear(from int, answer *wire.RecoveryResponse) {
+func (u *wait) hear(s *seat, from int, answer *wire.RecoveryResponse) {
 	if !u.isOn() {
 		return
 	}
+	u.followers.remember(s, answer.Followers)
+	u.followers.hear(answer.Heard...)
 	knowsOfMore := answer.Sweep == wire.KnowsOfMore
 	switch last, heard := u.runs[from]; {
 	case u.excused.Has(from):
@@ -214,7 +221,7 @@ func (h *handshake) lacksAnswers(s *seat) bool {
 		return false
 	case h.lack(s) != Lack{} || u.isAlone || len(u.contacts) > 0:
 		return true
-	case u.unsteady(s) == nil:
+	case u.unsteady(s) == nil && u.followers.needed() == 0:
 		return false
 	}
 	_, found := u.firstNewRound(s)
@@ -319,6 +326,8 @@ type Waiting struct {
 	Knowing chain.Set // who has answered that the chain went further than anybody shows
 	Lacks   Lack
 
+	Followers Followers
+
 	IsAlone  bool           // It is a quorum by itself, and has run before.
 	Contacts []wire.Contact // that such a validator has yet to hear, even at its first run
 }
@@ -330,17 +339,23 @@ func (v *Handshake) Waiting() *Waiting {
 		return nil
 	}
 	u := &h.wait
-	return &Waiting{Nonce: u.nonce, Missing: u.missing(&v.seat), Knowing: u.knowing(), Lacks: h.lack(&v.seat), IsAlone: u.isAlone, Contacts: u.contacts}
+	return &Waiting{Nonce: u.nonce, Missing: u.missing(&v.seat), Knowing: u.knowing(), Lacks: h.lack(&v.seat), Followers: u.followers.lacking(), IsAlone: u.isAlone, Contacts: u.contacts}
 }
 
 // NoteContact takes the news that a node has shown its highest commit.
 func (v *Handshake) NoteContact(key chain.PublicKey) {
 	u := &v.handshake.wait
+	u.followers.hear(key)
 	u.contacts = slices.DeleteFunc(u.contacts, func(c wire.Contact) bool { return c.Key == key })
 }
 
 // Resume takes an order that the operator has signed, and reports whether it changes anything for this start.
 func (v *Handshake) Resume(order chain.Resume) bool {
 	u := &v.handshake.wait
-	return u.isOn() && order.Names(chain.Start{Validator: v.signer.Self(), Nonce: u.nonce}) && u.excuse(order.Without)
+	if !u.isOn() || !order.Names(chain.Start{Validator: v.signer.Self(), Nonce: u.nonce}) {
+		return false
+	}
+	isFirst := !u.followers.excused
+	u.followers.excused = true // A recovery does not do that, since validators that were all restored ask for one at once.
+	return u.excuse(order.Without) || isFirst
 }
