@@ -18,8 +18,8 @@ import (
 )
 
 // resume runs barge resume at a validator.
-func resume(t *testing.T, n *harness.Network, at *devnet.Process) (string, error) {
-	return harness.Barge(t, "resume", "--operator-key", filepath.Join(n.Dir, devnet.OperatorKeyFile), "--genesis", filepath.Join(n.Dir, "genesis.json"), "--node", at.API)
+func resume(t *testing.T, n *harness.Network, at *devnet.Process, flags ...string) (string, error) {
+	return harness.Barge(t, append([]string{"resume", "--operator-key", filepath.Join(n.Dir, devnet.OperatorKeyFile), "--genesis", filepath.Join(n.Dir, "genesis.json"), "--node", at.API}, flags...)...)
 }
 
 func expectAWaitFor(t *testing.T, n *harness.Network, missing *devnet.Process, waiting ...*devnet.Process) {

@@ -24,23 +24,27 @@ func resumeCommand() *cobra.Command {
 		GroupID: groupRun,
 		Short:   "Let rebooted validators go on without those that are missing",
 		Long: `After nearly all validators' machines have restarted, none can tell that it was not
-put back from a backup. They then wait until every validator has answered, and
-'barge status' names those that are missing. Resume lets them go on without those.
+put back from a backup. They then wait until every validator has answered, and most
+of the followers that they remember. 'barge status' names those that are missing.
+Resume lets them go on without those.
 Give it a validator as --node. The order is for the starts that wait now, so it
 works once. A validator that is a quorum by itself needs it after each reboot.
 
 The risk: if the machines were restored, and only a missing node has the later
 blocks, the chain forks. After a mere reboot or power cut there is no risk.
+So give --height the highest height of any receipt that your sequencers hold.
+Resume refuses if the validators lack that block, or one that any --node has.
 A validator that knows of committed blocks which it lacks does not go on.
 
 It returns once the chain has made a block. Exit codes: 0 done, 1 failed, 2 refused
 with no effect, 5 no block in time (see barge status; running it again is safe).`,
-		Example: "  barge resume --operator-key operator.key --node http://10.0.0.1:7001",
+		Example: "  barge resume --operator-key operator.key --node http://10.0.0.1:7001 --height 86400",
 		Args:    cobra.NoArgs,
 	}
 	flags.add(cmd)
 	flags.addTimeout(cmd, time.Minute)
 	keyFile := cmd.Flags().String("operator-key", "", "the operator's key `file`")
+	height := cmd.Flags().Uint64("height", 0, "refuse unless the validators have the block of this `height`, such as the last receipt's")
 	requireFlags(cmd, "operator-key")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		operator, err := home.ReadKey(*keyFile)
@@ -52,7 +56,7 @@ with no effect, 5 no block in time (see barge status; running it again is safe).
 			if !isOperator(ctx, c, operator) {
 				return usageErrorf("--operator-key: %s is not the key of this chain's operator", *keyFile)
 			}
-			node, before, err := findWait(ctx, c.Genesis(), &flags)
+			node, before, err := findWait(ctx, c.Genesis(), &flags, *height)
 			if err != nil {
 				return err
 			}
@@ -60,10 +64,11 @@ with no effect, 5 no block in time (see barge status; running it again is safe).
 				return err
 			}
 			return printEffect(func() error {
-				if len(before.Wait.Missing) == 0 {
+				missing := slices.Concat(before.Wait.Missing, before.Wait.Followers)
+				if len(missing) == 0 {
 					return flags.printLine(cmd, before.Wait, "The chain goes on.")
 				}
-				return flags.printLine(cmd, before.Wait, fmt.Sprintf("The chain goes on without %s.", strings.Join(before.Wait.Missing, ", ")))
+				return flags.printLine(cmd, before.Wait, fmt.Sprintf("The chain goes on without %s.", strings.Join(missing, ", ")))
 			})
 		})
 	}
@@ -71,11 +76,12 @@ with no effect, 5 no block in time (see barge status; running it again is safe).
 }
 
 // findWait returns the first node that knows of validators that wait. It gives one that has just started the time to find out.
-func findWait(ctx context.Context, g *chain.Genesis, f *clientFlags) (client.Node, client.Status, error) {
+// It fails if that node lacks the block of a height, or one that another node has.
+func findWait(ctx context.Context, g *chain.Genesis, f *clientFlags, height uint64) (client.Node, client.Status, error) {
 	for began := time.Now(); ; time.Sleep(resumePoll) {
 		statuses, failures := askEach(ctx, f, client.Node.Status)
 		if i := slices.IndexFunc(statuses, func(s client.Status) bool { return s.Wait != nil && s.GenesisHash == g.Hash() }); i >= 0 {
-			return f.node(f.nodes[i]), statuses[i], nil
+			return f.node(f.nodes[i]), statuses[i], checkNothingIsLost(statuses[i], statuses, height)
 		}
 		isStarting := func(s client.Status) bool { return s.Role == string(home.Validator) && s.State == client.Syncing }
 		if time.Since(began) < 2*askTimeout && ctx.Err() == nil && slices.ContainsFunc(statuses, isStarting) {
@@ -90,6 +96,21 @@ func findWait(ctx context.Context, g *chain.Genesis, f *clientFlags) (client.Nod
 		}
 		return client.Node{}, s, usageErrorf("there is nothing to resume: %s", strings.TrimSuffix(fmt.Sprintf("%s is %s: %s", s.Name, s.State, s.Reason), ": "))
 	}
+}
+
+// checkNothingIsLost refuses to resume a validator below a block that is known to be committed.
+// Blocks of an earlier era do not count, since an order may have given them up.
+func checkNothingIsLost(waiting client.Status, all []client.Status, height uint64) error {
+	if waiting.Height < height {
+		return usageErrorf("%s ends at block %d and lacks block %d of --height, so to go on could fork the chain: "+
+			"start a node that has it, or if none has, see 'Giving up blocks' in docs/recovery.md", waiting.Name, waiting.Height, height)
+	}
+	for _, s := range all {
+		if s.GenesisHash == waiting.GenesisHash && s.Height > waiting.Height && s.Order.Era >= waiting.Order.Era {
+			return usageErrorf("%s ends at block %d and %s has block %d, so to go on could fork the chain: let it fetch that first", waiting.Name, waiting.Height, s.Name, s.Height)
+		}
+	}
+	return nil
 }
 
 const resumePoll = 100 * time.Millisecond

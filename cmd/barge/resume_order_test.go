@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/barge-chain/barge/chain"
@@ -22,5 +23,25 @@ func TestResumeGoesByTheCharterThatTheNodesOrderReturnsTo(t *testing.T) {
 	}
 	if n.NewestCharter() != void.Charter {
 		t.Error("the checkpoint has lost a charter on one node's word")
+	}
+}
+
+func TestResumeRefusesToGoOnBelowABlockThatIsKnown(t *testing.T) {
+	waiting := client.Status{Name: "v000", Height: 100, Order: chain.Order{Era: 2}}
+	for name, c := range map[string]struct {
+		other   client.Status
+		height  uint64
+		refusal string
+	}{
+		"the last receipt's block": {other: waiting, height: 100},
+		"a later receipt":          {other: waiting, height: 101, refusal: "lacks block 101 of --height"},
+		"a node that is ahead":     {other: client.Status{Name: "f000", Height: 101, Order: waiting.Order}, refusal: "f000 has block 101"},
+		"given-up blocks":          {other: client.Status{Height: 101, Order: chain.Order{Era: 1}}},
+		"another chain":            {other: client.Status{Height: 101, Order: waiting.Order, GenesisHash: chain.Hash{1}}},
+	} {
+		err := checkNothingIsLost(waiting, []client.Status{waiting, c.other}, c.height)
+		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%s: got %v, want the refusal %q", name, err, c.refusal)
+		}
 	}
 }

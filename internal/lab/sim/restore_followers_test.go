@@ -17,7 +17,7 @@ import (
 
 // In these tests every validator is rebooted, and may have been restored. Only followers can have later blocks.
 
-// Every validator's machine goes back, and so do under half of the followers. The other followers are out of reach for a while.
+// Every validator's machine goes back, and so do up to half of the followers that they remember. The other followers are out of reach for a while.
 // The operator runs barge recover where a status asks for it, and never barge resume.
 func TestSeedsThatRestoreEveryValidator(t *testing.T) {
 	count := *restoreSeeds / 2
@@ -58,22 +58,35 @@ func (r *restorer) restoreEveryValidator() {
 	if r.isOver() {
 		return
 	}
-	kept := len(r.powers) + r.IntN(len(followers)/2+1)
-	for _, n := range r.nodes[:kept] {
+	backups, restored := r.backups[len(r.backups)-1], r.validators()
+	remembered := r.rememberedBy(backups) // A follower whose contacts are all followers is not.
+	restored = append(restored, remembered[:r.IntN(len(remembered)/2+1)]...)
+	for _, n := range restored {
 		n.process.kill(r.between(0, time.Second))
-		n.disk, n.memory, n.found, n.forgot, n.wasRecovered = synced(r.backups[len(r.backups)-1][n.id].disk), vfs.NewMem(), audit.OldDisk, true, false
+		n.disk, n.memory, n.found, n.forgot, n.wasRecovered = synced(backups[n.id].disk), vfs.NewMem(), audit.OldDisk, true, false
 		if r.excuse(n); r.chance(0.3) {
 			check(n.disk.RemoveAll(logPath))
 			check(n.disk.RemoveAll(copyPath))
 		}
 	}
-	r.note("every validator restored", "and only %v have block %d", r.nodes[kept:], r.height())
-	r.block(8*time.Second, func(from, to *node) bool { return (from.id < kept) != (to.id < kept) })
+	r.note("every validator restored", "%v lose block %d", restored, r.height())
+	r.block(8*time.Second, func(from, to *node) bool { return slices.Contains(restored, from) != slices.Contains(restored, to) })
 	for range 4 {
 		r.probe()
 		r.watch(2 * time.Second)
 		r.followRunbook()
 	}
+}
+
+func (r *restorer) rememberedBy(backups []homeBackup) (followers []*node) {
+	for _, backup := range backups {
+		for _, f := range must(followerfile.Copies{FS: backup.disk, Folders: []string{followersDir}}.Read(0)) {
+			if !slices.Contains(followers, r.byKey[f.Key]) {
+				followers = append(followers, r.byKey[f.Key])
+			}
+		}
+	}
+	return followers
 }
 
 // rebootValidators cuts their power, and stops some followers for good.

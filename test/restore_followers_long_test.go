@@ -1,0 +1,104 @@
+//go:build long
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/storage/followerfile"
+	"github.com/barge-chain/barge/test/harness"
+)
+
+// loseEveryValidator backs each up by the runbook, saves a blob, empties their homes, and stops the follower. It returns the folders of the backups.
+func loseEveryValidator(t *testing.T, n *harness.Network) (backups []string, saved []chain.Receipt) {
+	n.WaitBlocks(3, n.All...)
+	for _, p := range n.Validators {
+		backups = append(backups, t.TempDir())
+		followRunbook(t, n, p, "Backups", backups[len(backups)-1])
+		n.WaitReady(n.All...)
+	}
+	n.WaitBlocks(3, n.All...)
+	saved = n.Post(n.Followers[0], "a", harness.RandomBytes(999))
+	n.Kill(n.Validators[:2]...)
+	time.Sleep(2 * time.Second) // The chain has stopped, and the follower gets its last block.
+	n.Kill(n.All[2:]...)
+	for _, p := range n.Validators {
+		n.Must(p.Reboot())
+		n.Must(os.RemoveAll(string(p.Dir)))
+		n.Must(os.Mkdir(string(p.Dir), 0o700))
+	}
+	return backups, saved
+}
+
+// expectAWaitForTheFollower plays an operator who runs barge recover wherever a status asks for it, for 6 s.
+func expectAWaitForTheFollower(t *testing.T, n *harness.Network) {
+	t.Helper()
+	for _, p := range n.Validators {
+		n.WaitStatus(p, "waits for the follower", func(s client.Status) bool {
+			return s.Wait != nil && len(s.Wait.Missing) == 0 && slices.Equal(s.Wait.Followers, []string{n.Followers[0].Name})
+		})
+	}
+	for end := time.Now().Add(6 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		for _, p := range n.Validators {
+			s := n.Status(p)
+			if s.Voting {
+				t.Fatalf("%s votes above block %d", p.Name, s.Height)
+			}
+			if strings.Contains(s.Reason, "run barge recover") {
+				out, err := harness.Barge(t, "recover", "--home", string(p.Dir))
+				t.Log(out, err)
+			}
+		}
+	}
+}
+
+func TestValidatorsThatAreAllRestoredByTheRunbookWaitForALateFollower(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 1))
+	backups, saved := loseEveryValidator(t, n)
+	for i, p := range n.Validators {
+		followRunbook(t, n, p, "Restoring a node", backups[i])
+	}
+	expectAWaitForTheFollower(t, n)
+
+	out, err := resume(t, n, n.Validators[0], "--height", fmt.Sprint(saved[0].Height))
+	if err == nil || !strings.Contains(out+err.Error(), "could fork the chain") {
+		t.Fatalf("below the last receipt barge resume ends with %v:\n%s", err, out)
+	}
+	n.Start(n.Followers...)
+	recoverAt(t, n, n.Status(n.Followers[0]).Height+3, n.All)
+	n.Check(saved, n.All...)
+}
+
+// The state folder is lost too, and no store is restored. Without the list, that would look like a launch.
+func TestTheBackupOfAHomeAloneRemembersTheFollowers(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 1))
+	n.Kill(n.Validators...)
+	state := t.TempDir()
+	for _, p := range n.Validators {
+		n.Configure(p, func(c *home.Config) { c.Storage.StateDir = filepath.Join(state, p.Name) })
+	}
+	n.Start(n.Validators...)
+	n.WaitReady(n.All...)
+	backups, saved := loseEveryValidator(t, n)
+	n.Must(os.RemoveAll(state))
+	for i, p := range n.Validators {
+		expectStep(t, p, stepsUnder(t, "Restoring a node")[0], backups[i], "")
+		n.Must(os.RemoveAll(p.Dir.Path(followerfile.Name))) // A read-only home has only the copy in data/.
+	}
+	n.Start(n.Validators...)
+	expectAWaitForTheFollower(t, n)
+	n.Start(n.Followers...)
+	recoverAt(t, n, n.Status(n.Followers[0]).Height+3, n.All)
+	n.Check(saved, n.All...)
+}
