@@ -457,3 +457,10 @@ Bug 5015 changes W4 and X1: without a quorum's word, a read by height needs `sta
 | The black box's charters | A quorum suffices to raise a short retention | From version 2 on that raises no version, so the manual asks for no more |
 
 Bug 8001 gives public keys a printed form. The scripts `apply`, `registry` and `genesis_registry`, the tests of rotations and revocations, the test of a registry's difference and the black box now pass new keys in that form, or expect it in text. Each checks the same key as before.
+
+## Waiting for followers (bugs 5002 and 2001)
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestValidatorsRestoredFromBeforeAnAnnouncementWaitForItsNewcomer` | It has lost its mark, and demands the wait and the catching up | The scene is the same. `TestValidatorsRestoredFromBeforeAnyOtherNodeJoinedWaitForANewcomer` has the mark and the old check, with backups from before the newcomer first connected |
+| The simulator's operator, `resumeIfNeeded` | It does not resume while an honest follower is awaited | It resumes in fewer cases, so the chain must go on without it |

@@ -17,7 +17,7 @@ The [fault model](../docs/promises.md#the-fault-model) counts some honest valida
 
 | Who returns | First history | Second history | Barge |
 |---|---|---|---|
-| All, rebooted | A power cut | All machines were restored | [Goes on](bugs/restoring-every-machine-leaves-no-trace.md) |
+| All, rebooted | A power cut | All machines were restored, and most followers too if there are any | [Goes on](bugs/restoring-every-machine-leaves-no-trace.md) |
 | B, C rebooted, D | A is dead | A is cut off, B was down, C was restored and D lies | [Goes on](bugs/one-restored-machine-beside-a-liar-forks-the-chain.md) |
 | A, B, C, with matching marks | Their processes restarted, and D is dead | Memory snapshots, or homes that ran elsewhere | [Goes on](bugs/an-old-home-with-its-old-mark-signs-again.md) |
 | A, B, C, rebooted | A power cut, and D is dead | They were restored, and D is cut off | [Stalls](bugs/a-rebooted-quorum-waits-for-the-operator.md) |

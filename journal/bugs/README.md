@@ -690,9 +690,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [4904](the-runbook-took-an-index-for-a-surviving-store.md) | The runbook took an index for a surviving store | fixed |
 | [4905](a-backup-passed-off-half-a-restore.md) | A backup passed off half a restore | fixed |
 | [4950](a-node-with-a-signer-started-under-its-spare-key.md) | A node with a signer started under its spare key | fixed |
-| [5002](restoring-every-machine-leaves-no-trace.md) | Restoring every machine leaves no trace | open |
+| [5002](restoring-every-machine-leaves-no-trace.md) | Restoring every machine leaves no trace | partly fixed |
 | [5003](one-restored-machine-beside-a-liar-forks-the-chain.md) | One restored machine beside a liar forks the chain | open |
-| [5004](the-operator-can-leave-out-the-only-holder.md) | The operator can leave out the only holder of a block | open |
+| [5004](the-operator-can-leave-out-the-only-holder.md) | The operator can leave out the only holder of a block | partly fixed |
 | [5005](an-old-home-with-its-old-mark-signs-again.md) | An old home with its old mark signs again | open |
 | [5006](a-keeper-that-loses-its-index-and-a-catalog-entry-loses-that-block.md) | A keeper that loses its index and a catalog entry loses that block | fixed |
 | [5010](a-long-gap-of-headers-was-never-mended.md) | A proxy never mended a long gap of expired headers | fixed |
