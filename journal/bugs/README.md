@@ -693,7 +693,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [5002](restoring-every-machine-leaves-no-trace.md) | Restoring every machine leaves no trace | partly fixed |
 | [5003](one-restored-machine-beside-a-liar-forks-the-chain.md) | One restored machine beside a liar forks the chain | open |
 | [5004](the-operator-can-leave-out-the-only-holder.md) | The operator can leave out the only holder of a block | partly fixed |
-| [5005](an-old-home-with-its-old-mark-signs-again.md) | An old home with its old mark signs again | open |
+| [5005](an-old-home-with-its-old-mark-signs-again.md) | An old home with its old mark signs again | partly fixed |
 | [5006](a-keeper-that-loses-its-index-and-a-catalog-entry-loses-that-block.md) | A keeper that loses its index and a catalog entry loses that block | fixed |
 | [5010](a-long-gap-of-headers-was-never-mended.md) | A proxy never mended a long gap of expired headers | fixed |
 | [5011](clocks-that-stay-ahead-end-a-blob-before-its-receipts-date.md) | Clocks that stay ahead end a blob before its receipt's date | open |

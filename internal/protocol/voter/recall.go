@@ -119,6 +119,9 @@ func (v *Handshake) NoteSession(validator int) {
 	}
 }
 
+// NoteIsolation takes the news that the last session with another validator has ended.
+func (v *Handshake) NoteIsolation() { v.handshake.noteIsolation(&v.seat) }
+
 // OwesLossNotice reports whether the loss notice of our start, which must go before any answer, has yet to be signed.
 // The highest commit that is known shows that this is not the launch, whatever our clock and our disk say.
 func (v *Handshake) OwesLossNotice(highest uint64) bool {
