@@ -464,3 +464,4 @@ Bug 8001 gives public keys a printed form. The scripts `apply`, `registry` and `
 |---|---|---|
 | `TestValidatorsRestoredFromBeforeAnAnnouncementWaitForItsNewcomer` | It has lost its mark, and demands the wait and the catching up | The scene is the same. `TestValidatorsRestoredFromBeforeAnyOtherNodeJoinedWaitForANewcomer` has the mark and the old check, with backups from before the newcomer first connected |
 | The simulator's operator, `resumeIfNeeded` | It does not resume while an honest follower is awaited | It resumes in fewer cases, so the chain must go on without it |
+| `TestNoBlockThatWasGivenUpIsServedOrWaitedFor` | The operator runs `barge resume` | Every validator is put back while one of two followers is down, so they now wait. All checks are the same |

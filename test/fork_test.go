@@ -485,6 +485,7 @@ func TestNoBlockThatWasGivenUpIsServedOrWaitedFor(t *testing.T) {
 		}
 	}
 	n.Start(n.Validators...)
+	n.Resume(n.Validators) // Half of the followers are down.
 	expectExitForAFork(t, holder)
 	n.Must(errors.Join(os.RemoveAll(holder.Dir.Store()), os.RemoveAll(stranger.Dir.Store())))
 	n.Start(n.Followers...)
