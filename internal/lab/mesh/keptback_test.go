@@ -25,8 +25,9 @@ func TestAKeptBackStatementDoesNotStallTheChainAgain(t *testing.T) {
 
 	// While one validator reaches only the liar, that takes it through two rounds, and keeps what it signs last.
 	w.stop(liar)
-	w.isolate(recovered)
 	w.connect(liar, recovered)
+	w.cut(recovered, a)
+	w.cut(recovered, b)
 	var kept wire.Message
 	w.tap = func(from, to int, m wire.Message) wire.Message {
 		if votes, ok := m.(*wire.Votes); ok && from == recovered && to == liar && len(votes.Votes) == 1 {
