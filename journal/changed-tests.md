@@ -466,3 +466,4 @@ Bug 8001 gives public keys a printed form. The scripts `apply`, `registry` and `
 | The simulator's operator, `resumeIfNeeded` | It does not resume while an honest follower is awaited | It resumes in fewer cases, so the chain must go on without it |
 | `TestNoBlockThatWasGivenUpIsServedOrWaitedFor` | The operator runs `barge resume` | Every validator is put back while one of two followers is down, so they now wait. All checks are the same |
 | `TestAKeptBackStatementDoesNotStallTheChainAgain` (bug 5005) | The session with the liar begins before the others end | A validator that has lost all sessions now signs nothing, and the liar would have no statement to keep. It gets the same one as before |
+| `TestAThirdThatOnesOwnLossNoticeWidensIsOneSkip` (bug 5005) | The silent session with validator 3 begins before the others end | Likewise. The check is the same |

@@ -216,11 +216,11 @@ func TestALossNoticeThatALiarShowsToOnlyOneDelaysNoRecovery(t *testing.T) {
 // The third names one span. With the loss notice that the validator adds to it, it names three.
 func TestAThirdThatOnesOwnLossNoticeWidensIsOneSkip(t *testing.T) {
 	w := running(t)
+	w.stop(3)
+	w.connect(0, 3)
 	w.stop(1)
 	w.stop(2)
-	w.stop(3)
 	w.run(time.Minute)
-	w.connect(0, 3)
 	height, usual := w.tip(0)+1, consensus.UsualRounds(w.Charter)
 	w.send(3, &wire.LossNotices{LossNotices: []wire.LossNotice{w.signLossNotice(2, height, 1), w.signLossNotice(3, height, 3)}}, 0)
 	w.run(time.Second)
