@@ -467,3 +467,5 @@ Bug 8001 gives public keys a printed form. The scripts `apply`, `registry` and `
 | `TestNoBlockThatWasGivenUpIsServedOrWaitedFor` | The operator runs `barge resume` | Every validator is put back while one of two followers is down, so they now wait. All checks are the same |
 | `TestAKeptBackStatementDoesNotStallTheChainAgain` (bug 5005) | The session with the liar begins before the others end | A validator that has lost all sessions now signs nothing, and the liar would have no statement to keep. It gets the same one as before |
 | `TestAThirdThatOnesOwnLossNoticeWidensIsOneSkip` (bug 5005) | The silent session with validator 3 begins before the others end | Likewise. The check is the same |
+| `TestANodeThatShowsNoCommitWithItsFloorVotesAgain`, `TestAFloorThatNoCommitLeadsToEndsWithItsSession` | Deleted, with the signer's deferral of a floor | They served only nodes of 1.0.0, which no network admits now. The signer refuses such a floor, which is stricter |
+| `TestAnOldBargePostSavesWhatTheChangelogSays` | Deleted | It described a client from before 1.0.0, which could verify no new block even then |

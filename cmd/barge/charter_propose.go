@@ -45,8 +45,8 @@ a key that is lost, remove the validator and add the new contact.
   tickets=void or keep            for those of earlier operators' keys; operator= needs one
   version=N  release=NAME         needs five sixths of the power
 
-Raising a retention of under an hour also goes to version 2, under which the retry window
-follows it. Upgrade all nodes and clients first, or keep the short window with version=1.
+At version 1, raising a retention of under an hour also goes to version 2, under which the
+retry window follows it. Upgrade all clients first, or keep the short window with version=1.
 
 A ticket has no date, so an old key whose tickets are kept can still make new ones. Keep them
 only if nobody else can have that key, or until the followers have new ones. Then void them.

@@ -3,7 +3,7 @@
 - **Bug:** 6700
 - **State:** fixed
 - **Found by:** a model that tested upgrades and signers
-- **Tests:** `TestANodeThatShowsNoCommitWithItsFloorVotesAgain`, `TestAFloorThatNoCommitLeadsToEndsWithItsSession`
+- **Tests:** `TestAPeerFromBeforeVersion3IsRefusedWithTheReleaseToInstall`
 
 **How it showed.** A node of 1.0.0 had an upgraded signer, whose record was lost or restored. The signer refused its floor twice a second, and two such validators of four halted the chain. `barge recover` called the record intact, and pointed to giving up blocks.
 
@@ -13,3 +13,5 @@
 A refusal that says to upgrade would not do: the older node words the command's answer, and would still point to giving up blocks.
 
 **Cost.** As for a later node: if the session ends first, the floor must be witnessed again, and until it is in the record, lowering it needs no `barge recover` on the signer.
+
+**Since then.** No such node can be part of a network of [version 3's release](../version-3.md), so the signer's deferral and its two tests were deleted. A signer refuses such a floor again.

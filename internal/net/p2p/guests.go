@@ -35,8 +35,6 @@ func (s *session) carries(m wire.Message, inbound bool) bool {
 		return !s.isRevoked || inbound
 	case *wire.Quorum:
 		return !s.isRevoked
-	case *wire.Revocations:
-		return s.takesRevocations && !s.isGuest
 	}
 	return !s.isGuest
 }

@@ -55,6 +55,23 @@ func TestOutsidersAreRefusedAndBothSidesSayWhy(t *testing.T) {
 	}
 }
 
+func TestAPeerFromBeforeVersion3IsRefusedWithTheReleaseToInstall(t *testing.T) {
+	t.Parallel()
+	for _, protocol := range []string{"/barge/7", "/barge/8"} {
+		cfg := validator(0)
+		cfg.Version = "v2.3.4"
+		v, old := start(t, cfg), start(t, validator(1))
+		old.hello.Protocol = protocol
+		old.Dial(v.Self())
+		v.expectLog("install Barge v2.3.4 on that node")
+		old.expectLog(string(otherProtocol))
+		v.expectNothing()
+	}
+	if wire.Protocol == "/barge/9" {
+		t.Error("the release before takes this protocol for its neighbour")
+	}
+}
+
 func TestDialingTheWrongNodeFails(t *testing.T) {
 	t.Parallel()
 	a, b := start(t, validator(0)), start(t, validator(1))

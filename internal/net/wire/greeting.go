@@ -11,12 +11,20 @@ import (
 // Protocol names the latest version of the messages that this release knows. Which of them it sends depends on the charter's [chain.Version].
 var Protocol = protocolOf(chain.CurrentVersion)
 
-// protocolOf counts on from the six protocols that came before versions.
-func protocolOf(v chain.Version) string { return fmt.Sprint("/barge/", 6+int(v)) }
+// protocolOf leaves out /barge/9, which the releases before [chain.Version3] would take for their neighbour.
+func protocolOf(v chain.Version) string { return fmt.Sprint("/barge/", 7+int(v)) }
 
-// IsNeighbour reports whether this release talks to one with some [Protocol]: its own, the one before, or the next.
+// IsNeighbour reports whether this release talks to one with some [Protocol]: its own, the next, or the one before unless that is older than [chain.Version3].
 func IsNeighbour(protocol string) bool {
-	return protocol == Protocol || protocol == protocolOf(max(1, chain.CurrentVersion-1)) || protocol == protocolOf(chain.CurrentVersion+1)
+	return protocol == Protocol || protocol == protocolOf(max(chain.Version3, chain.CurrentVersion-1)) || protocol == protocolOf(chain.CurrentVersion+1)
+}
+
+// IsOlder reports whether a protocol is that of an earlier release.
+func IsOlder(protocol string) bool {
+	var theirs, ours uint
+	_, _ = fmt.Sscanf(Protocol, "/barge/%d", &ours)
+	_, err := fmt.Sscanf(protocol, "/barge/%d", &theirs)
+	return err == nil && theirs < ours
 }
 
 const maxVersion = 64
@@ -34,8 +42,6 @@ type Greeting struct {
 	NewestCharter uint64
 	// Era is the sender's [chain.Genesis.NewestEra].
 	Era chain.Era
-	// TakesRevocations says that the sender knows [Revocations]. 1.0.0 would ban a peer for one.
-	TakesRevocations bool
 	// Version is the sender's release, to show to operators. It is cut to [maxVersion] characters.
 	Version string
 	// Refusal, if set, says why the sender hangs up. The fields above are then unset.
@@ -55,7 +61,7 @@ func EncodeGreeting(g Greeting) []byte {
 	}
 	return marshal(&pb.Greeting{
 		Protocol: g.Protocol, Genesis: g.Genesis[:], Contact: encodeContact(g.Contact), Ticket: g.Ticket[:], Epoch: g.Epoch, NewestCharter: g.NewestCharter,
-		Era: uint64(g.Era), TakesRevocations: g.TakesRevocations, Version: g.Version[:min(len(g.Version), maxVersion)],
+		Era: uint64(g.Era), Version: g.Version[:min(len(g.Version), maxVersion)],
 	})
 }
 
@@ -71,7 +77,7 @@ func DecodeGreeting(data []byte) (Greeting, error) {
 	case m.Refusal == "":
 		g = Greeting{
 			Protocol: m.Protocol, Genesis: d.hash(m.Genesis), Contact: d.contact(m.Contact), Ticket: d.signature(m.Ticket), Epoch: m.Epoch, NewestCharter: m.NewestCharter,
-			Era: chain.Era(m.Era), TakesRevocations: m.TakesRevocations, Version: m.Version,
+			Era: chain.Era(m.Era), Version: m.Version,
 		}
 		if !isShowable(m.Version, maxVersion) {
 			d.fault = "version"

@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,8 +30,7 @@ type ServerConfig struct {
 type Server struct {
 	config     ServerConfig
 	certified  uint64
-	signer     *Signer    // nil until the session has opened the record
-	owed       *owedFloor // since the record was opened, or nil
+	signer     *Signer // nil until the session has opened the record
 	start      Start
 	recovering uint64 // see [Server.isRecovering]
 }
@@ -104,7 +102,7 @@ func (v *Server) open(r *OpenRequest, reply *Reply) error {
 		return refusal{s.mute}
 	}
 	s.dropForgeries()
-	v.signer, v.owed, v.start = s, nil, v.config.Keeper.start()
+	v.signer, v.start = s, v.config.Keeper.start()
 	reply.Record, reply.Damaged, reply.Start = encodeFrame(s.summary()), s.Damaged(), start
 	return nil
 }
@@ -135,9 +133,8 @@ func (v *Server) sign(r *Request) ([]chain.Signature, error) {
 
 func (v *Server) signHeads(head chain.Head, digests []chain.Hash) ([]chain.Signature, error) {
 	s := v.signer
-	asked := cmp.Or(v.owed, &owedFloor{s.floor, s.loss})
-	switch least := max(s.Head(), s.floor, asked.floor, v.certified, v.config.Order.Height, v.forgotten(s, head.Height+1)); {
-	case s.Damaged() || asked.loss.Unbounded:
+	switch least := max(s.Head(), s.floor, v.certified, v.config.Order.Height, v.forgotten(s, head.Height+1)); {
+	case s.Damaged() || s.loss.Unbounded:
 		return nil, refuse("it signs no head while its record is lost")
 	case head.Era != s.era || head.Height < least:
 		return nil, refuse("it signs no head at height %d of era %d, since the chain may have block %d of era %d", head.Height, head.Era, least, s.era)
@@ -163,7 +160,6 @@ func (v *Server) keep(frame []byte) (signatures []chain.Signature, _ error) {
 	if err != nil {
 		return nil, refuse("%w: run the same release as the node", err)
 	}
-	entries, owed := v.deferFloor(entries)
 	// Each entry is judged by the record as those before it would leave it.
 	s := v.signer
 	trial := &Signer{charter: s.charter, self: s.self, custody: s.custody, record: record{own: s.own, floor: s.floor, loss: s.loss, era: s.era}}
@@ -189,7 +185,6 @@ func (v *Server) keep(frame []byte) (signatures []chain.Signature, _ error) {
 		}
 		kept = append(kept, admitted...)
 	}
-	v.owed = owed
 	hasRecovered := trial.floor < s.floor
 	if err := s.save(kept...); err != nil || !hasRecovered || !v.start.Proved {
 		return signatures, err
