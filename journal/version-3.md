@@ -59,7 +59,21 @@ A record has an epoch and a number, and a piece has a mark. None may enter the l
 
 The wire protocol no longer follows from the last: this release calls it `/barge/10`, and leaves out 9, which the release before would take for its successor. So each side refuses the other. An old node can only print its own words, which tell it to upgrade. The new one logs the release to install.
 
+## Old clients
+
+The programs of b8d36700 were run against a chain that it had started, and that this release took over.
+
+| Program | At version 1 | At version 3 |
+|---|---|---|
+| `barge get`, by commitment | Works | Works, since it needs no header |
+| `barge post` with a key | Not run | Sends nothing, and names the release |
+| `barge proxy` | Saves and serves a frame | Answers a put with 504, and its log names the release |
+| `barge post` without a key | Works | Saves the blob, and exits with 5 **without naming the release** |
+
+That last one drops the error of a testimony that it cannot verify, so no answer to that request can make it speak. A node could refuse the post itself, but only by guessing the client from headers that the manual offers to every program. That was not built.
+
 ## In the simulator
 
 A version in the genesis changes its hash, and so the proposers' lots. Had existing seeds moved to version 3, none that once failed would replay its situation. So seeds with the bit 2²⁸ play version 3, and of those with charters six in ten go there from 1 or 2.
 The first run failed on one of them: the scenario raised the version in a proposal without the operator's signature, which may rightly change only the operator.
+The next 500 seeds found [bug 8200](bugs/a-proposer-fetched-and-dropped-the-same-blobs.md), which has nothing to do with versions.

@@ -940,3 +940,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [8253](limits-were-copied-from-a-charter-once.md) | Limits were copied from a charter once | fixed |
 | [8254](nitro-was-offered-a-size-that-was-too-large.md) | Nitro was offered a size that was then too large | fixed |
 | [8150](a-mute-node-cost-over-three-seconds.md) | A mute node cost a client or a proxy over 3 s | fixed |
+| [8200](a-proposer-fetched-and-dropped-the-same-blobs.md) | A proposer fetched and dropped the same blobs | fixed |

@@ -32,6 +32,13 @@ func TestFetchingWhatIsBeingSpreadStaysWithinTheBoundOnWork(t *testing.T) {
 	}
 }
 
+// A proposer holds three turns of posts whose signatures are about to end, and more are offered.
+func TestNoBlobIsFetchedOnlyToBeDropped(t *testing.T) {
+	if err := Run(currentSeeds+474, nil).Err; err != nil {
+		t.Error(err)
+	}
+}
+
 func TestLongerStormsWithAShortWindowLeaveNoPostWaiting(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
