@@ -38,6 +38,22 @@ That overlooked manifests of expired pieces ([bug 554](bugs/a-manifest-of-expire
 - **Waiting for the next block,** as reads by height do. ev-node learns that it has caught up only from `given height is from the future`, so that comes at once.
 - **ev-node's own client in CI.** Its module could not be had as a dependency, so the test uses `go-jsonrpc`, on which that client is built.
 
+## Heights that are periods
+
+With forced inclusion, ev-node's sequencer takes one height for each of its blocks, and eager blocks come faster ([bug 8255](bugs/eager-heights-outran-ev-nodes-sequencer.md)). So a URL can ask for one height for each period. Every host must derive the same ones from headers alone.
+
+| A period is of | Result |
+|---|---|
+| A number of blocks | Other users would still set the rate, and an idle chain would take that many intervals for a height |
+| Dates | They can go back, so a height that has been read could gain blobs |
+| Elapsed time | An outage adds up to an hour at once. At 2 s that is 1,800 empty heights, and a forced transaction is due in 50 |
+| Uptime | Chosen. An outage adds one interval, much as a halt of Celestia adds no heights |
+
+These were reasoned, and only the last was built. Its price is that heights stand still while the uptime is paused, after receipts with false dates. The operator can end that pause, and nothing is lost meanwhile.
+
+No index maps uptime to heights, so a host searches the headers. It remembers the last 64 ends that it has found, only as places to begin, and checks by hashes that a period's blocks lie on one branch.
+A Submit waits for its period to end, because ev-node's full nodes are told that height at once. That adds half a period and up to a block on average.
+
 ## Measured
 
 One run each, on three shared cores, with four validators and two followers.

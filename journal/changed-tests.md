@@ -469,3 +469,5 @@ Bug 8001 gives public keys a printed form. The scripts `apply`, `registry` and `
 | `TestAThirdThatOnesOwnLossNoticeWidensIsOneSkip` (bug 5005) | The silent session with validator 3 begins before the others end | Likewise. The check is the same |
 | `TestANodeThatShowsNoCommitWithItsFloorVotesAgain`, `TestAFloorThatNoCommitLeadsToEndsWithItsSession` | Deleted, with the signer's deferral of a floor | They served only nodes of 1.0.0, which no network admits now. The signer refuses such a floor, which is stricter |
 | `TestAnOldBargePostSavesWhatTheChangelogSays` | Deleted | It described a client from before 1.0.0, which could verify no new block even then |
+
+Bug 8255 adds a route. `TestNoRouteTakesAPostWithoutTheRightToken` and the tests that share its list now post there too, and lose no check.

@@ -37,7 +37,8 @@ type backend struct {
 func (b backend) host() *connector.Host {
 	return &connector.Host{
 		Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Distant: true, Known: b.known, Once: b.once, Expired: b.outline,
-		BeginRead: func(r *http.Request) error { api.ChargeAsRead(r); return nil },
+		LastStored: func() uint64 { return b.archive.Report().Through },
+		BeginRead:  func(r *http.Request) error { api.ChargeAsRead(r); return nil },
 	}
 }
 

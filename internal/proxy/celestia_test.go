@@ -1,9 +1,11 @@
 package proxy
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -95,5 +97,37 @@ func TestAProxyAnswersForEmptyHeightsFromLongBeforeItsFirstBlock(t *testing.T) {
 			p.want(200, fmt.Sprintf(`"height":"%d"`, height), p.do("POST", "/celestia/a", fmt.Appendf(nil, `{"id":1,"method":"header.GetByHeight","params":[%d]}`, height)))
 		}
 		p.want(200, "has a gap", p.getAll(int(own.Height)))
+	})
+}
+
+func TestAProxyGivesTheNodesPeriodsAlsoFromItsArchiveAlone(t *testing.T) {
+	run(t, func(w *world) {
+		time.Sleep(400 * time.Second) // So the archive lacks the first blocks.
+		p, node := w.start(), w.links[0].node.Load()
+		call := func(method string, params ...any) []byte {
+			return must(json.Marshal(map[string]any{"id": 1, "method": method, "params": params}))
+		}
+		const path = "/celestia/a/every/3s"
+		var submitted struct{ Result uint64 }
+		must(0, json.Unmarshal(p.do("POST", path, call("blob.Submit", []any{map[string]any{"namespace": make([]byte, 29), "data": "AAAB"}}, nil)).body, &submitted))
+		p.want(200, fmt.Sprintf(`"height":"%d"`, submitted.Result), p.do("POST", path, call("header.NetworkHead")))
+		getAll := call("blob.GetAll", submitted.Result, [][]byte{make([]byte, 29)})
+		p.want(200, `"data":"AAAB"`, p.do("POST", path, getAll))
+		p.want(200, "from the future", p.do("POST", path, call("header.GetByHeight", submitted.Result+2)))
+		atNode := map[string]string{}
+		for _, read := range [][]byte{getAll, call("header.GetByHeight", submitted.Result), call("blob.GetAll", submitted.Result-1, [][]byte{make([]byte, 29)})} {
+			response := must(node.HTTP.Post(node.URL+path, "application/json", bytes.NewReader(read)))
+			atNode[string(read)] = string(must(io.ReadAll(response.Body)))
+			response.Body.Close()
+		}
+		w.prune()
+		for read, want := range atNode {
+			p.want(200, want, p.do("POST", path, []byte(read)))
+		}
+		p = w.restartAlone(p)
+		for read, want := range atNode {
+			p.want(200, want, p.do("POST", path+"?stale=true", []byte(read)))
+		}
+		p.want(200, `"unavailable"`, p.do("POST", path, getAll))
 	})
 }

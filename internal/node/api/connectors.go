@@ -22,6 +22,7 @@ type connectorBackend struct{ s *server }
 func (s *server) newHost() *connector.Host {
 	return &connector.Host{
 		Backend: connectorBackend{s}, Genesis: s.Genesis, Logger: s.Logger, ReadWith: s.readWith,
+		LastStored: func() uint64 { return s.Store.Bounds().Tip.Height },
 		BeginRead: func(r *http.Request) error {
 			ChargeAsRead(r)
 			return connectionOf(r.Context()).work()

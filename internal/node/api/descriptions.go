@@ -116,4 +116,8 @@ A blob's commitment is the one that its writer sent, or else its SHA-256. Of sev
 header.GetByHeight, header.NetworkHead and header.LocalHead give Barge's height, chain id and time.
 
 A node that is not live refuses every read. With stale=true it serves the heights that it has. Errors are as for Nitro.`,
+
+	"celestiaEvery": `Height N has the blocks whose uptime is at least N-1 durations and under N, in their order, and may have none. It exists once a later block does, and has the time of the last block before that one.
+So every node and proxy gives the same heights for one duration, and an outage adds none. They stand still while the uptime is paused.
+blob.Submit answers when its height exists, or after 30 s or in a stall without waiting for that.`,
 }

@@ -45,6 +45,7 @@ var (
 		"scope":          {Schema: textSchema, Description: "The scope() of the rollup's BargeNitroValidator. With it, certificates are attested, have proofs, and can be declared invalid. After a move to a new contract, list each with commas, the oldest first. After a rollback, a store in a declared namespace needs it, or none if the rollup has no contract"},
 		"prover":         {Schema: textSchema, Description: "Which of several scopes is that of the contract in the rollup's prover. If absent, a certificate on which they differ gets no proof of validity"},
 		"notes":          {Schema: textSchema, Description: "A namespace that the caller may post to, in which a false certificate is dated. If absent, the rollup's own"},
+		"duration":       {Schema: textSchema, Description: "The length of a height, from 100ms to 1m"},
 		"fallback_after": {Schema: textSchema, Description: "A duration such as 5m. Once the node has been unable to commit for so long, a store gets the error that makes Nitro fall back. If absent, it never does"},
 
 		client.HeaderAuthor:    {Schema: textSchema, Description: "Of a signed post, which needs no token: the writer's Ed25519 public key, in hex"},

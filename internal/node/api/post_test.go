@@ -118,6 +118,7 @@ func postingRoutes() map[string][]byte {
 		"POST /nitro/a":                       call("store", "0x06", "0x0"),
 		"POST /nitro/a?large":                 call("store", fmt.Sprintf("0x%x", full(7)), "0x0"),
 		"POST /celestia/a":                    celestiaCall("blob.Submit", []celestiaBlob{{Namespace: celestiaNamespace(1), Data: []byte("eight")}}),
+		"POST /celestia/a/every/1s":           celestiaCall("blob.Submit", []celestiaBlob{{Namespace: celestiaNamespace(1), Data: []byte("eight")}}),
 		"POST /celestia/a?large":              celestiaCall("blob.Submit", []celestiaBlob{{Namespace: celestiaNamespace(1), Data: full(9)[:9999]}}),
 		"POST /altda/a/fallback_after/1m/put": []byte("four"),
 	}
@@ -167,7 +168,7 @@ func TestNoRouteTakesAPostWithoutTheRightToken(t *testing.T) {
 		delete(doc.Paths, "/v1/resume")                           // See TestOnlyTheOperatorsSignatureResumes.
 		delete(doc.Paths, "/altda/{namespace}/restore/{pointer}") // See TestOnlyAWriterRestoresAPointerAndOnlyThatOne.
 		for path, methods := range doc.Paths {
-			if methods["post"] != nil && postingRoutes()["POST "+strings.Replace(path, "{namespace}", "a", 1)] == nil {
+			if methods["post"] != nil && postingRoutes()["POST "+strings.NewReplacer("{namespace}", "a", "{duration}", "1s").Replace(path)] == nil {
 				t.Errorf("this test does not cover %s", path)
 			}
 		}

@@ -194,6 +194,11 @@ func (s *server) routes() []route {
 		query: []string{"stale"}, takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},
 		refusals: []client.Code{client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden},
 	}, {
+		pattern: "POST /celestia/{namespace}/every/{duration}",
+		id:      "celestiaEvery", summary: "Celestia: the same methods, with one height for each period of the chain's uptime",
+		query: []string{"stale"}, takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},
+		refusals: []client.Code{client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden},
+	}, {
 		pattern: "GET /livez", serve: s.getLive,
 		id: "getLive", summary: "Succeeds while the node is up", returns: text,
 	}, {

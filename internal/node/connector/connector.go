@@ -125,6 +125,8 @@ type Host struct {
 	// Distant hosts pay a round trip for each read, so they read ahead. Their backend takes several calls of one request at once.
 	Distant bool
 
+	// LastStored returns the height of the last block that the host has, or zero. It makes no request.
+	LastStored func() uint64
 	// Known, if not nil, returns the certified blocks that the host has stored at a height, of any branch. It must be quick, and may return none.
 	// They are tried first, so a host that has kept a block which was given up still serves its pointers.
 	Known func(ctx context.Context, height uint64) []Block

@@ -1,4 +1,4 @@
-// Package celestia speaks the part of Celestia's JSON-RPC that ev-node calls. Heights and times are Barge's,
+// Package celestia speaks the part of Celestia's JSON-RPC that ev-node calls. Heights are Barge's own or periods of its time,
 // and Celestia's namespaces live inside the one in the path. See journal/celestia.md.
 package celestia
 
@@ -33,15 +33,26 @@ var (
 
 // Routes serves readers and posters at one URL.
 func Routes(h *connector.Host) connector.Routes {
-	spoilt := new(spoilt)
-	return connector.Routes{"POST /celestia/{namespace}": func(w http.ResponseWriter, r *http.Request) error {
-		return (&exchange{Exchange: connector.Exchange{Dialect: dialect, Host: h, W: w, R: r}, spoilt: spoilt}).serve()
-	}}
+	spoilt, marks := new(spoilt), new(marks)
+	serve := func(w http.ResponseWriter, r *http.Request) error {
+		e := &exchange{Exchange: connector.Exchange{Dialect: dialect, Host: h, W: w, R: r}, spoilt: spoilt}
+		e.heights = ownHeights{e}
+		if text := r.PathValue("duration"); text != "" {
+			length, err := parsePeriod(text)
+			if err != nil {
+				return err
+			}
+			e.heights = periods{e, length, marks}
+		}
+		return e.serve()
+	}
+	return connector.Routes{"POST /celestia/{namespace}": serve, "POST /celestia/{namespace}/every/{duration}": serve}
 }
 
 type exchange struct {
 	connector.Exchange
 	namespace chain.Namespace
+	heights   heights
 	spoilt    *spoilt
 }
 

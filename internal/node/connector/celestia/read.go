@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"iter"
 	"math/big"
 	"slices"
 	"time"
@@ -21,44 +22,28 @@ func decodeParams(call connector.RPCCall, params ...any) bool {
 	return slices.EqualFunc(call.Params, params, func(text json.RawMessage, into any) bool { return json.Unmarshal(text, into) == nil })
 }
 
-// block returns the one at a height of the chain that is in force. Height 0 is the genesis, which is nil.
-func (e *exchange) block(height uint64) (connector.Block, error) {
-	if height == 0 {
-		return nil, nil
-	}
-	if isThere, err := e.Host.HasReached(e.R.Context(), height); err != nil && !connector.TakesStale(e.R.Context()) {
-		return nil, err
-	} else if err == nil && !isThere {
-		return nil, errFromFuture
-	}
-	block, err := e.Host.Block(e.R.Context(), e.namespace, height)
-	return block, e.Host.Failure(err)
-}
-
 func (e *exchange) getHeader(call connector.RPCCall) error {
 	var height uint64
 	if !decodeParams(call, &height) {
 		return reply.Refuse(client.ErrInvalid, "This method takes a height, as a number.")
 	}
-	block, err := e.block(height)
+	date, err := e.heights.date(height)
 	if err != nil {
 		return err
-	} else if block == nil {
-		return e.sendHeader(&chain.Header{ChainID: e.Host.Genesis.ChainID, Time: e.Host.Genesis.Time})
 	}
-	return e.sendHeader(block.Header())
+	return e.sendHeader(height, date)
 }
 
 func (e *exchange) getHead() error {
-	h, err := e.Host.Latest(e.R.Context())
+	height, date, err := e.heights.head()
 	if err != nil {
-		return e.Host.Failure(err)
+		return err
 	}
-	return e.sendHeader(h)
+	return e.sendHeader(height, date)
 }
 
 // sendHeader gives the height only at the top. ev-node's releases disagree on the type of the inner one, and none uses it.
-func (e *exchange) sendHeader(h *chain.Header) error {
+func (e *exchange) sendHeader(height uint64, date chain.Time) error {
 	type inner struct {
 		ChainID string     `json:"chain_id"`
 		Time    chain.Time `json:"time"`
@@ -66,15 +51,37 @@ func (e *exchange) sendHeader(h *chain.Header) error {
 	return e.Send(struct {
 		Height uint64 `json:"height,string"`
 		Header inner  `json:"header"`
-	}{h.Height, inner{h.ChainID, h.Time}})
+	}{height, inner{e.Host.Genesis.ChainID, date}})
 }
 
-// framesAt returns what may be packs in a block. A payload counts at the height of its manifest, and lasts as long as that.
-func (e *exchange) framesAt(height uint64) (frames []connector.Frame, _ error) {
-	block, err := e.block(height)
-	if err != nil || block == nil {
-		return nil, err
+// manyFrames bounds the memory of a period's frames: after so many, those of the next block begin a new list.
+const manyFrames = 1024
+
+// framesAt yields a height's frames, in one list or more.
+func (e *exchange) framesAt(height uint64) iter.Seq2[[]connector.Frame, error] {
+	return func(yield func([]connector.Frame, error) bool) {
+		var frames []connector.Frame
+		for block, err := range e.heights.blocks(height) {
+			if err == nil && len(frames) >= manyFrames {
+				if !yield(frames, nil) {
+					return
+				}
+				frames = nil
+			}
+			if err == nil {
+				frames, err = e.appendFrames(frames, block)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+		yield(frames, nil)
 	}
+}
+
+// appendFrames adds what may be packs in a block. A payload counts in the block of its manifest, and lasts as long as that.
+func (e *exchange) appendFrames(frames []connector.Frame, block connector.Block) ([]connector.Frame, error) {
 	receipts, err := block.Receipts()
 	if err != nil {
 		return nil, e.Host.Failure(err)
@@ -82,7 +89,7 @@ func (e *exchange) framesAt(height uint64) (frames []connector.Frame, _ error) {
 	receipts = slices.DeleteFunc(receipts, func(r chain.Receipt) bool { return r.Size == chain.MaxBlobSize })
 	read := func(i int) (*connector.Frame, error) {
 		frame, counts, err := e.frameOf(block, receipts[i])
-		if frame.LastsWith = height; !counts {
+		if frame.LastsWith = block.Header().Height; !counts {
 			return nil, err
 		}
 		return &frame, err
@@ -176,11 +183,25 @@ func (e *exchange) getAll(call connector.RPCCall) error {
 	if !decodeParams(call, &height, &namespaces) || slices.ContainsFunc(namespaces, func(ns []byte) bool { return len(ns) != namespaceSize }) {
 		return reply.Refuse(client.ErrInvalid, "This method takes a height, and a list of namespaces of 29 bytes each, in base64.")
 	}
-	frames, err := e.framesAt(height)
-	if err != nil {
-		return err
-	}
 	out := &blobWriter{Stream: e.Stream(), before: "["}
+	for frames, err := range e.framesAt(height) {
+		if err == nil {
+			err = e.sendBlobs(out, frames, namespaces)
+		}
+		if err != nil {
+			return out.End(err)
+		}
+	}
+	if out.count == 0 {
+		out.Printf("null")
+	} else {
+		out.Printf("]")
+	}
+	return out.End(nil)
+}
+
+// sendBlobs sends those of one namespace after those of another.
+func (e *exchange) sendBlobs(out *blobWriter, frames []connector.Frame, namespaces [][]byte) error {
 	numbers := map[string]int{}
 	for i, ns := range namespaces {
 		numbers[string(ns)] = i
@@ -207,15 +228,10 @@ func (e *exchange) getAll(call connector.RPCCall) error {
 			return out
 		})
 		if err != nil {
-			return out.End(err)
+			return err
 		}
 	}
-	if out.count == 0 {
-		out.Printf("null")
-	} else {
-		out.Printf("]")
-	}
-	return out.End(nil)
+	return nil
 }
 
 func (e *exchange) get(call connector.RPCCall) error {
@@ -224,28 +240,32 @@ func (e *exchange) get(call connector.RPCCall) error {
 	if !decodeParams(call, &height, &ns, &commitment) || len(ns) != namespaceSize {
 		return reply.Refuse(client.ErrInvalid, "This method takes a height, and then a namespace of 29 bytes and a commitment, in base64.")
 	}
-	frames, err := e.framesAt(height)
-	if err != nil {
-		return err
-	}
 	// It holds no data, so it reads the chosen blob's frame once more.
 	c := &claimants{namespace: ns, commitment: commitment}
-	var before []int // by frame, how many claimants precede it
-	err = e.unpack(frames, func(int) sink {
-		if before = append(before, c.seen); c.best == byCelestia {
-			return nil
+	var chosen []connector.Frame
+	var passed int // how many claimants precede that frame
+	for frames, err := range e.framesAt(height) {
+		var before []int // the same for each frame
+		if err == nil {
+			err = e.unpack(frames, func(int) sink {
+				if before = append(before, c.seen); c.best == byCelestia {
+					return nil
+				}
+				return c
+			})
 		}
-		return c
-	})
-	if err != nil {
-		return err
-	} else if c.best == absent {
+		if err != nil {
+			return err
+		}
+		if next, _ := slices.BinarySearch(before, c.chosen); next > 0 {
+			chosen, passed = frames[next-1:next], before[next-1]
+		}
+	}
+	if c.best == absent {
 		return errNoSuchBlob
 	} else if c.best == disputed {
 		return reply.Refuse(client.ErrInvalid, "Blobs with different data claim that commitment, and none bears it out. Read them with blob.GetAll.")
 	}
-	next, _ := slices.BinarySearch(before, c.chosen)
-	at, passed := next-1, before[next-1]
 	out := &blobWriter{Stream: e.Stream(), wants: func(l label) bool {
 		if !c.claims(l) {
 			return false
@@ -253,7 +273,7 @@ func (e *exchange) get(call connector.RPCCall) error {
 		passed++
 		return passed == c.chosen
 	}}
-	return out.End(e.unpack(frames[at:at+1], func(int) sink { return out }))
+	return out.End(e.unpack(chosen, func(int) sink { return out }))
 }
 
 // unpack gives each frame's blobs to the sink that to returns for it. A nil sink ends that.

@@ -37,19 +37,24 @@ func (e *exchange) submit() error {
 	if err != nil {
 		return err
 	}
-	if posted.FirstPiece == (chain.Hash{}) {
-		return e.Send(posted.Height)
-	} else if counts, err := e.willBeRead(posted); err != nil {
+	if counts, err := e.willBeRead(posted); err != nil {
 		return reply.Refuse(client.ErrUnavailable, "The blobs were committed, but their block cannot be read now. Submit them again.")
 	} else if !counts {
 		e.spoilt.add(name)
 		return reply.Refuse(client.ErrUnavailable, "The blobs were committed, but too far apart for readers to count them. Submit them again.")
 	}
-	return e.Send(posted.Height)
+	height, err := e.heights.of(posted)
+	if err != nil {
+		return err
+	}
+	return e.Send(height)
 }
 
-// willBeRead reports whether GetAll counts a payload.
+// willBeRead reports whether GetAll counts a frame.
 func (e *exchange) willBeRead(posted connector.Posted) (bool, error) {
+	if posted.FirstPiece.IsZero() {
+		return true, nil
+	}
 	block, receipt, err := e.Host.Committed(e.R.Context(), e.namespace, posted)
 	if err != nil {
 		return false, err
