@@ -27,14 +27,11 @@ func NewAttestation(a chain.Attestation) Attestation {
 
 // Verify checks that a quorum has attested a header, which may be brief. The genesis must know the charters that the header names.
 func (a Attestation) Verify(g *chain.Genesis, h *chain.Header) (chain.Attested, error) {
-	claimed := chain.Attestation{Height: a.Height, Era: a.Era, Hash: a.BlockHash, Signature: a.Signature}
-	for _, signer := range a.Signers {
-		if signer < 0 || signer >= chain.MaxValidators {
-			return chain.Attested{}, errors.New("the attestation names a signer that no chain has")
-		}
-		claimed.Signers.Add(signer)
+	signers, err := setOf(a.Signers)
+	if err != nil {
+		return chain.Attested{}, fmt.Errorf("the attestation of block %d: %w", a.Height, err)
 	}
-	return g.VerifyAttestation(h.Brief(), claimed)
+	return g.VerifyAttestation(h.Brief(), chain.Attestation{Height: a.Height, Era: a.Era, Hash: a.BlockHash, Signers: signers, Signature: a.Signature})
 }
 
 // Attestation returns that of a block. The node waits a few seconds for one that it does not have yet.

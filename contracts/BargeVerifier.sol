@@ -34,11 +34,10 @@ contract BargeVerifier {
         uint64 branch; // the era of the kept block
     }
 
-    /// @dev A block that a quorum has attested.
-    struct Shown {
-        uint64 charters; // one more than the index of its charter
-        uint64 height;
-        bytes32 nextRoll;
+    /// @dev The charters whose quorums have said that they go by an order.
+    struct Endorsed {
+        uint64 charters; // one more than the index of the earliest, or zero if there is none
+        mapping(bytes32 roll => bool) by;
     }
 
     /// @dev A roll is: number u64 | from u64 | id 32 | operator 32 | for each member: BLS key 96, or zeros | power u64
@@ -47,6 +46,7 @@ contract BargeVerifier {
     /// @dev The constructor's argument has so many bytes on each side of its roll.
     uint256 private constant AROUND_ROLL = 48;
     uint256 private constant BRANCH_AT = 88;
+    uint256 private constant ENDORSEMENT_SIGNATURE_AT = 40;
     /// @dev So many heights lie between a charter's announcement and its first block.
     uint256 private constant CHARTER_DELAY = 64;
 
@@ -62,8 +62,9 @@ contract BargeVerifier {
     Order[] private _orders; // by rising era
     /// @dev The blocks that each order is known to keep. Those of a fork's other branch have the same era and heights.
     mapping(uint64 order => mapping(uint64 height => bytes32 hash)) private _kept;
-    /// @dev The earliest block of each era that it has been shown, or zeros.
-    mapping(uint64 era => Shown earliest) private _shown;
+    /// @dev An order's id is the SHA-256 of what the operator signs.
+    mapping(uint64 order => bytes32 id) private _ids;
+    mapping(bytes32 id => Endorsed) private _endorsed;
     /// @notice The latest era whose order it has been given.
     uint64 public era;
     /// @dev The latest that a quorum of the newest charter has attested.
@@ -142,20 +143,33 @@ contract BargeVerifier {
         _add(handover[size:], c.era, c.height + CHARTER_DELAY == uint64(bytes8(handover[size + 8:])) ? c.hash : bytes32(0));
     }
 
-    /// @notice Takes a quorum's word that an era has begun, without which `obey` and `trace` go back to no charter that has expired.
-    /// If that quorum is of the newest charter, no earlier era's block counts until the order comes.
+    /// @notice Takes a quorum's word that an era has begun. If that quorum is of the newest charter, no earlier era's block counts until the order comes.
     /// @param proof What `barge contract proof` or `barge contract handover` prints for any block of that era.
     function showEra(bytes calldata proof) external {
         uint256 size = proof.attestedSize();
         require(size > 0, Malformed());
         Claim memory c = proof.claim();
-        require(c.charter >= FIRST_CHARTER && c.charter < nextCharter(), NotAttested(Verdict.Unknown));
-        Charter storage charter = _charters[c.charter - FIRST_CHARTER];
-        require(c.roll == charter.roll && _isSigned(proof[:size], charter), NotAttested(Verdict.Invalid));
+        Charter storage charter = _numbered(c.charter);
+        require(c.roll == charter.roll && _isAttested(proof[:size], charter), NotAttested(Verdict.Invalid));
         _noteEra(c);
     }
 
-    /// @notice Takes an order to give up blocks, which the operator of the newest charter has signed, and drops the charters that it voids.
+    /// @notice Takes a quorum's word that it goes by an order. Without one, `obey` and `trace` touch no block of a charter that has expired.
+    /// That of the newest charter stands in for the operator's signature, since that quorum could appoint any operator.
+    /// @param endorsement What `barge contract endorsement` prints: order's id 32 | charter u64 | signature 192 | length u8 | signers
+    function endorse(bytes calldata endorsement) external {
+        uint256 signersAt = ENDORSEMENT_SIGNATURE_AT + Proofs.SIGNATURE_SIZE + 1;
+        require(endorsement.length > signersAt && endorsement.length == signersAt + uint8(endorsement[signersAt - 1]), Malformed());
+        (bytes32 id, uint64 number) = (bytes32(endorsement), uint64(bytes8(endorsement[32:])));
+        Charter storage charter = _numbered(number);
+        bytes memory message = bytes.concat("barge/1/endorsement\x00", GENESIS, id);
+        require(_isSigned(message, endorsement[ENDORSEMENT_SIGNATURE_AT:], charter), NotAttested(Verdict.Invalid));
+        Endorsed storage known = _endorsed[id];
+        known.by[charter.roll] = true;
+        if (known.charters == 0 || number - FIRST_CHARTER < known.charters) known.charters = number - FIRST_CHARTER + 1;
+    }
+
+    /// @notice Takes an order to give up blocks, and drops the charters that it voids. The newest charter's operator must have signed it, or its quorum endorsed it.
     /// An order that was left out can be given later, also with the signature of the operator of its own time.
     /// @param order What `barge contract order` prints: era u64 | kept height u64 | 72 bytes | branch u64 | any more that is signed | signature 64
     function obey(bytes calldata order) external {
@@ -172,8 +186,11 @@ contract BargeVerifier {
         while (before > 0 && _charters[before].era >= o.era) --before;
         // A replaced key may have been stolen, so it counts only while an order of its time is lacking.
         bool isLacking = before < newest && _hasBegun(o.era);
-        require(_isSignedByOperator(order, newest) || (isLacking && _isSignedByOperator(order, before)), NotByTheOperator());
+        bytes32 id = sha256(order[:order.length - 64]);
+        bool isEndorsed = _endorsed[id].by[_charters[newest].roll];
+        require(isEndorsed || _isSignedByOperator(order, newest) || (isLacking && _isSignedByOperator(order, before)), NotByTheOperator());
 
+        _ids[o.era] = id;
         _kept[o.era][o.kept] = bytes32(order[16:]);
         _orders.push(o);
         for (uint256 i = _orders.length - 1; i > 0 && _orders[i - 1].era > o.era; --i) {
@@ -211,30 +228,28 @@ contract BargeVerifier {
         if (_charters.length == 1 || (_charters.length > 1 && _charters[_charters.length - 1].era < ofOrder)) _dropVoidCharters();
     }
 
+    function _numbered(uint64 number) private view returns (Charter storage) {
+        require(number >= FIRST_CHARTER && number < nextCharter(), NotAttested(Verdict.Unknown));
+        return _charters[number - FIRST_CHARTER];
+    }
+
     function _noteEra(Claim memory c) private {
-        uint64 charters = c.charter - FIRST_CHARTER + 1;
-        Shown storage known = _shown[c.era];
-        if (known.charters == 0 || charters < known.charters || (charters == known.charters && c.height < known.height)) {
-            _shown[c.era] = Shown(charters, c.height, c.nextRoll);
-        }
         if (c.era > _attestedEra && c.charter + 1 == nextCharter()) _attestedEra = c.era;
     }
 
     /// @dev Nodes refuse an order that returns to a charter which ended over a window ago, as in chain/charter_expiry.go. They do not
-    /// count a stall, and may have lost the blocks that show it, so that charter's own block of the new era overrules this.
-    /// The next charter's will do if its announcement is kept, since the few blocks before it may have no blob to prove.
+    /// count a stall, and may have lost the blocks that show it, so that charter's endorsement of this very order overrules this.
+    /// The next charter's will do if its announcement is kept. A block of the era will not, since another order may have begun it.
+    /// @param kept The lowest height whose hash the order or its headers name.
     function _checkDepth(uint64 ofOrder, uint256 kept) private view {
-        Shown storage b = _shown[ofOrder];
-        uint256 shown = b.charters;
-        // A block that has the next charter pending shows that its announcement stands, so it counts as that one's.
-        if (shown < _charters.length && b.nextRoll == _charters[shown].roll && b.height + CHARTER_DELAY > _charters[shown].from) ++shown;
+        uint256 endorsers = _endorsed[_ids[ofOrder]].charters;
         for (uint256 i = 1; i < _charters.length; ++i) {
             Charter storage next = _charters[i];
             // One that a later block has handed over may have been announced before that block's era.
             bool followsOrder = next.era > ofOrder || (next.era == ofOrder && next.announcement != 0);
             // solhint-disable-next-line not-rely-on-time
-            if (followsOrder || block.timestamp - next.addedAt <= RETENTION || (shown > 0 && shown <= i)) return;
-            require(kept + (shown > 0 ? CHARTER_DELAY : 1) >= next.from && _isKept(i), OrderTooDeep());
+            if (followsOrder || block.timestamp - next.addedAt <= RETENTION || (endorsers > 0 && endorsers <= i)) return;
+            require(kept + (endorsers > 0 ? CHARTER_DELAY : 0) >= next.from && _isKept(i), OrderTooDeep());
         }
     }
 
@@ -303,7 +318,7 @@ contract BargeVerifier {
             // An order that was left out could void the charters that say otherwise.
             return c.era > _charters[_charters.length - 1].era ? Verdict.Unknown : _contradicted(fate);
         }
-        return _isSigned(attested, charter) ? fate : Verdict.Invalid;
+        return _isAttested(attested, charter) ? fate : Verdict.Invalid;
     }
 
     /// @dev A block that does not fit the charters is invalid, unless a lacking order may have voided those.
@@ -351,25 +366,30 @@ contract BargeVerifier {
         }
     }
 
-    /// @dev Says whether the signers have over two thirds of the power, and have all signed.
-    function _isSigned(bytes calldata attested, Charter storage charter) private view returns (bool) {
+    function _isAttested(bytes calldata attested, Charter storage charter) private view returns (bool) {
+        return _isSigned(bytes.concat("barge/1/attestation\x00", GENESIS, attested[:Proofs.CLAIM_SIZE]), attested[Proofs.CLAIM_SIZE:], charter);
+    }
+
+    /// @dev Says whether the signers have over two thirds of the power, and have all signed a message.
+    /// @param sum signature 192 | length u8 | signers
+    function _isSigned(bytes memory message, bytes calldata sum, Charter storage charter) private view returns (bool) {
+        bytes calldata signers = sum[Proofs.SIGNATURE_SIZE + 1:];
         bytes memory code = charter.members.code;
-        bytes32[8] memory sum;
+        bytes32[8] memory keys;
         uint256 power = 0;
         unchecked {
-            for (uint256 i = Proofs.SIGNERS_AT; i < attested.length; ++i) {
-                uint256 member = 1 + MEMBERS_AT + (i - Proofs.SIGNERS_AT) * 8 * MEMBER_SIZE;
-                for (uint256 bits = uint8(attested[i]); bits != 0; (bits, member) = (bits >> 1, member + MEMBER_SIZE)) {
+            for (uint256 i = 0; i < signers.length; ++i) {
+                uint256 member = 1 + MEMBERS_AT + i * 8 * MEMBER_SIZE;
+                for (uint256 bits = uint8(signers[i]); bits != 0; (bits, member) = (bits >> 1, member + MEMBER_SIZE)) {
                     if (bits & 1 == 0) continue;
                     // Nobody can find the secret of a key that begins with 32 zeros.
                     if (member >= code.length || _word(code, member) == 0) return false;
                     power += uint64(uint256(_word(code, member + MEMBER_SIZE - 32)));
-                    Bls.addKey(sum, code, member);
+                    Bls.addKey(keys, code, member);
                 }
             }
         }
-        bytes memory message = bytes.concat("barge/1/attestation\x00", GENESIS, attested[:Proofs.CLAIM_SIZE]);
-        return 3 * power > 2 * uint256(charter.power) && Bls.verify(sum, message, attested[Proofs.CLAIM_SIZE:Proofs.SIGNERS_AT - 1]);
+        return 3 * power > 2 * uint256(charter.power) && Bls.verify(keys, message, sum[:Proofs.SIGNATURE_SIZE]);
     }
 
     /// @dev Keeps a roll as code, which costs a third as much as storage to write, and a hundredth to read. That holds 235 members.

@@ -25,7 +25,8 @@ struct BlobRef {
 ///      blob proof: attested | offset u16 | blobs u16 | row u16 | rows u16 | length u16 | skips | count u8 | hashes | count u8 | hashes
 library Proofs {
     uint256 internal constant CLAIM_SIZE = 160;
-    uint256 internal constant SIGNERS_AT = 160 + 192 + 1;
+    uint256 internal constant SIGNATURE_SIZE = 192;
+    uint256 internal constant SIGNERS_AT = CLAIM_SIZE + SIGNATURE_SIZE + 1;
     uint256 internal constant MAX_BLOB_SIZE = 128 * 1024;
 
     /// @notice Returns the size of the attestation with which a proof begins, or zero if that is malformed.

@@ -102,6 +102,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [unlanded/](unlanded/README.md) | Which work for speed was built and measured, but not released? |
 | **Operating** | |
 | [attestations.md](attestations.md) | How can a contract on Ethereum check that a blob was saved, and settle a dispute of Nitro? |
+| [endorsements.md](endorsements.md) | How does that contract learn which order the validators go by? |
 | [deleting.md](deleting.md) | What does each place that deletes or overwrites rely on? |
 | [two-histories.md](two-histories.md) | Which restores can no node tell from a harmless fault? |
 | [parts.md](parts.md) | How does a proxy's archive lose no record to a late or false answer? |

@@ -19,7 +19,7 @@ At `18e90a58` the documents had 67 warnings that admit a wrong result, lost data
 | WR11 | A poster without the scope has its batches skipped | Fixed by [1010](bugs/a-poster-without-the-scope-has-its-batches-skipped.md) |
 | WR12 | Without a scope a false certificate stalls Nitro | No wrong result: it is refused, and only the rollup's own poster can publish one. A scope needs a contract, so it cannot be a default |
 | WR13 | A contract that is installed too early calls true batches invalid | Only against the documented order of steps. Nitro does not tell the contract which batch is disputed, so it cannot check that. A move between contracts is fixed by [6310](bugs/a-batch-that-one-scope-skipped-is-served-under-the-next.md) |
-| WR14 | The verifier accepts given-up blocks until it gets the order | Open: [5016](bugs/the-verifier-accepts-given-up-blocks-until-it-gets-the-order.md) and [1105](bugs/a-void-charter-with-a-lost-key-binds-the-contract.md) |
+| WR14 | The verifier accepts given-up blocks until it gets the order | Open: [5016](bugs/the-verifier-accepts-given-up-blocks-until-it-gets-the-order.md) |
 | WR15 | The verifier accepts a fork's losing branch | Fixed by [6300](bugs/the-verifier-accepted-a-forks-losing-branch.md) and [7261](bugs/the-verifier-kept-a-void-first-charter.md) |
 | WR16 | A retired quorum can forge proofs for its own heights | It takes the keys of over two thirds of a charter, which nodes erase. The contract has no other source, and refusing those heights would void true proofs. For clients this is [5037](bugs/retired-keys-mislead-a-client-that-has-only-the-genesis.md) |
 | WR17 | Barge takes frames that op-node drops | Not by default: OP's frames are far smaller unless their size is raised. The frame is saved and served as promised. Nitro's larger batch is refused |

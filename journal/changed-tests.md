@@ -471,3 +471,12 @@ Bug 8001 gives public keys a printed form. The scripts `apply`, `registry` and `
 | `TestAnOldBargePostSavesWhatTheChangelogSays` | Deleted | It described a client from before 1.0.0, which could verify no new block even then |
 
 Bug 8255 adds a route. `TestNoRouteTakesAPostWithoutTheRightToken` and the tests that share its list now post there too, and lose no check.
+
+## Endorsements (bugs 1105 and 7523)
+
+| `TestTheVerifierLeavesAVoidCharterWhoseOperatorsKeyIsLost` | It wanted a hand-over by retired keys, which `TestRetiredKeysAloneTakeNoCharterBack` forbids. It now gives the void charter's endorsement | It still ends with the order obeyed and a new operator. It also checks the verdicts, and five endorsements that must not count |
+| `TestAHarmlessOrderOpensNoBlockOfAnExpiredCharterToTheOperator` | No mark. It also tries made-up headers | Stricter |
+| `TestAnEndorsementLetsNoOrderGoFurtherBackThanItsCharter`, `TestAnEndorsementLetsAnOrderReturnToTheCharterBeforeThatOfItsEra`, `TestAForkIsTracedBelowAnExpiredChartersAnnouncement` | An endorsement takes the place of the shown block, and two are renamed | The same heights are refused and taken. The case of a block with a pending charter went with the rule for it: the next row has it |
+| `TestAPendingCharterLimitsAnOrderHoweverItWasHandedOver` | The true order is refused until it is endorsed | Stricter |
+| `TestAnOrderThatEveryNodeRefusesVoidsNothingInTheVerifier` | An order that names a rival of the last block is refused too, and a shown block opens nothing | Stricter |
+| `TestWithoutAQuorumsWordANodeAnswersOnlyByHashOrIfAsked` | The new route of endorsements is among those that need no word of a quorum | No order undoes an endorsement, and the route names who is missing while the chain waits |

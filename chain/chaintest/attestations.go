@@ -23,16 +23,16 @@ func Attester(name string) chain.Member {
 // Attest has just enough validators, from the first on, attest h.
 func (n *Network) Attest(h *chain.Header) chain.Attested {
 	claim, _, err := n.Claim(h.Brief(), n.Era)
-	var signers chain.Set
-	for i := 0; !n.IsQuorum(n.Power(signers)); i++ {
-		signers.Add(i)
-	}
-	return n.SignClaim(must(claim, err), signers)
+	return n.SignClaim(must(claim, err), n.leastQuorum())
 }
 
 // SignClaim has any validators sign any claim.
 func (n *Network) SignClaim(c chain.Claim, signers chain.Set) chain.Attested {
-	message := n.Message(c)
+	return chain.Attested{Claim: c, Signers: signers, Signature: n.SignBLS(n.Message(c), signers)}
+}
+
+// SignBLS has any validators sign any message.
+func (n *Network) SignBLS(message *bls.Message, signers chain.Set) bls.Signature {
 	var terms []bls.Term
 	for i := range signers.All() {
 		key, _ := n.Keys[i].BLS().Public().Expand()
@@ -40,7 +40,7 @@ func (n *Network) SignClaim(c chain.Claim, signers chain.Set) chain.Attested {
 		terms = append(terms, term)
 	}
 	sum, _ := bls.Sum(message, terms)
-	return chain.Attested{Claim: c, Signers: signers, Signature: sum}
+	return sum
 }
 
 // BlobProof returns that of the blob at an index of h.
@@ -66,4 +66,17 @@ func (n *Network) Rows(parent chain.Anchor, ns chain.Namespace, blobs []chain.Bl
 	}
 	draft.SetRows(rows, skips)
 	return n.Extend(parent, draft), paths
+}
+
+// Endorse has just enough validators, from the first on, endorse an order.
+func (n *Network) Endorse(o chain.Order) chain.Endorsement {
+	signers := n.leastQuorum()
+	return chain.Endorsement{Era: o.Era, Order: o.ID(), Charter: n.Number, CharterID: n.ID, Signers: signers, Signature: n.SignBLS(n.EndorsementOf(o.ID()), signers)}
+}
+
+func (n *Network) leastQuorum() (signers chain.Set) {
+	for i := 0; !n.IsQuorum(n.Power(signers)); i++ {
+		signers.Add(i)
+	}
+	return signers
 }

@@ -25,7 +25,7 @@ func contractCommand() *cobra.Command {
 None of them sends a transaction.`,
 		Example: "  barge contract proof 42/0",
 	}
-	cmd.AddCommand(contractStartCommand(), contractProofCommand(), contractHandoverCommand(), contractOrderCommand(), contractTraceCommand())
+	cmd.AddCommand(contractStartCommand(), contractProofCommand(), contractHandoverCommand(), contractOrderCommand(), contractEndorsementCommand(), contractTraceCommand())
 	return cmd
 }
 
@@ -171,6 +171,7 @@ contract's nextCharter returns. If no such charter has been announced, that is "
 
 func contractOrderCommand() *cobra.Command {
 	var genesis, keyFile string
+	var isEndorsed bool
 	cmd := &cobra.Command{
 		Use:   "order FILE",
 		Short: "Print an order to give up blocks",
@@ -178,32 +179,40 @@ func contractOrderCommand() *cobra.Command {
 the argument of the contract's obey. It leaves the operator's signature for the contract to check.
 
 An order that the nodes were given unsigned needs --operator-key: that of the newest
-charter that the contract has. If that key is lost, have the validators replace it,
-hand that charter over, and sign with the new key.`,
+charter that the contract has. If that key is lost, give the contract that charter's
+'barge contract endorsement' first, and add --endorsed.`,
 		Example: `  barge contract order order.json
   barge contract order order.json --operator-key operator.key --genesis genesis.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var order chain.Order
-			if err := home.ReadJSON(args[0], &order); err != nil {
-				return usageErrorf("%w", err)
-			} else if order.Era == 0 {
-				return usageErrorf("%s has no order: make one with 'barge order'", args[0])
+			order, err := readOrderForContract(args[0])
+			if err != nil {
+				return err
 			}
 			if keyFile != "" {
 				if err := signForContract(&order, genesis, keyFile); err != nil {
 					return err
 				}
-			} else if !order.IsSigned() {
-				return usageErrorf("the order in %s is not signed: add --operator-key", args[0])
+			} else if !order.IsSigned() && !isEndorsed {
+				return usageErrorf("the order in %s is not signed: add --operator-key, or --endorsed", args[0])
 			}
-			_, err := fmt.Fprintln(cmd.OutOrStdout(), hexArgument(order.Append(nil)).Hex)
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), hexArgument(order.Append(nil)).Hex)
 			return err
 		},
 	}
 	cmd.Flags().StringVar(&genesis, "genesis", os.Getenv("BARGE_GENESIS"), "the chain's genesis `file`, with --operator-key ($BARGE_GENESIS)")
 	cmd.Flags().StringVar(&keyFile, "operator-key", "", "sign the order with the key in this `file`")
+	cmd.Flags().BoolVar(&isEndorsed, "endorsed", false, "print it even without a signature, since the contract has its endorsement")
 	return cmd
+}
+
+func readOrderForContract(path string) (order chain.Order, _ error) {
+	if err := home.ReadJSON(path, &order); err != nil {
+		return order, usageErrorf("%w", err)
+	} else if order.Era == 0 {
+		return order, usageErrorf("%s has no order: make one with 'barge order'", path)
+	}
+	return order, nil
 }
 
 // signForContract does not check the key, since the contract's newest charter may be later than the order, or one that it voids.

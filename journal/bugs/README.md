@@ -422,7 +422,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1004](after-an-order-a-made-up-pointer-gets-bytes.md) | After an order, a made-up long pointer gets the bytes of another height | fixed |
 | [1100](the-contract-could-not-take-some-orders.md) | The contract could not take an unsigned order, or one of an earlier operator | fixed |
 | [1101](a-false-pointer-stalled-a-dispute.md) | A false pointer stalled a Nitro dispute | fixed |
-| [1105](a-void-charter-with-a-lost-key-binds-the-contract.md) | A void charter whose operator's key is lost binds the contract | partly fixed |
+| [1105](a-void-charter-with-a-lost-key-binds-the-contract.md) | A void charter whose operator's key is lost binds the contract | fixed |
 | [1102](a-retired-sets-last-blocks-were-never-attested.md) | The last blocks before a wholly new set were never attested | fixed |
 | [1104](a-validator-stopped-collecting-after-a-rotation.md) | A validator stopped collecting attestations once it had a new network key | fixed |
 | [1005](a-revived-order-drops-no-charter.md) | An order that counts again drops no charter in the contract | fixed |
@@ -887,7 +887,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7520](a-poster-without-the-scope-posts-below-its-first-height.md) | A poster without the scope posts below its first height | fixed |
 | [7521](an-early-batch-stays-refused.md) | A batch that came too early stays refused | fixed |
 | [7522](a-dispute-goes-by-the-newest-scope.md) | A dispute goes by the newest scope | fixed |
-| [7523](a-shown-era-opens-a-charters-last-blocks.md) | A shown era opens an expired charter's last blocks to the operator | open |
+| [7523](a-shown-era-opens-a-charters-last-blocks.md) | A shown era opens an expired charter's last blocks to the operator | fixed |
 | [7524](an-era-shown-before-a-hand-over-opened-the-verifier.md) | An era that was shown before a hand-over opened the verifier to a deep order | fixed |
 | [7621](a-celestia-height-outlasts-its-pieces-after-a-raise.md) | A Celestia height outlasts its pieces after a raise of the retention | open |
 | [7624](a-proxy-withheld-the-empty-heights-before-its-first.md) | A proxy withheld the empty heights before its first | fixed |

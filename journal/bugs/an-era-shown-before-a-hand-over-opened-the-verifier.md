@@ -3,7 +3,7 @@
 - **Bug:** 7524
 - **State:** fixed
 - **Found by:** a model that tested the fixes of Nitro's scopes
-- **Tests:** `TestAPendingCharterLimitsAnOrderHoweverItWasHandedOver`, `TestAnAnnouncementOfAnEraLetsItsOrderReturnToTheCharterBefore`
+- **Tests:** `TestAPendingCharterLimitsAnOrderHoweverItWasHandedOver`, `TestAnEndorsementLetsAnOrderReturnToTheCharterBeforeThatOfItsEra`
 
 **How it showed.** A harmless order came while a charter was pending, and nobody gave it to `obey`. `showEra` got one of those blocks before that charter's `handOver`. A retention later, the operator's key alone voided every block with another order of that number.
 

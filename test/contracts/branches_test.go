@@ -127,7 +127,7 @@ func TestAnOrderThatEveryNodeRefusesVoidsNothingInTheVerifier(t *testing.T) {
 	t.Parallel()
 	n := chaintest.New(1, chaintest.WithBLSKeys, func(p *chain.Params) { p.Retention = p.BlockInterval })
 	v, old, restored := deployVerifier(t, n.Genesis), proofIn(*n, 0, 1), proofIn(*n, 3, 1)
-	rivals := []*chain.Header{n.Header(n.AnchorAt(62), "a", treeBlob)}
+	rivals := []*chain.Header{n.Header(n.AnchorAt(63), "a", treeBlob)}
 	rivals = append(rivals, n.Header(rivals[0].Anchor(), "a", treeBlob))
 	blocks, next := n.Amend(n.Anchor(), func(*chain.Motion) {})
 	v.expect("a hand-over", nil, "handOver", handover(n, next.Charter))
@@ -141,62 +141,63 @@ func TestAnOrderThatEveryNodeRefusesVoidsNothingInTheVerifier(t *testing.T) {
 	}
 	v.expect("the order", "OrderTooDeep", "obey", order.Append(nil))
 	v.expect("one that gives up the charter's last block", "OrderTooDeep", "obey", signed(chain.Order{Era: 2, Height: 63}))
-	v.expect("one that keeps it", nil, "obey", signed(chain.Order{Era: 2, Height: 64, Hash: rivals[1].Hash()}))
-	v.expect("made-up headers below that", "OrderTooDeep", "trace", traceOf(2, rivals[1], rivals[0]))
+	v.expect("one that names a rival of it", "OrderTooDeep", "obey", signed(chain.Order{Era: 2, Height: 64, Hash: rivals[0].Hash()}))
+	v.expect("one that keeps it", nil, "obey", signed(chain.Order{Era: 2, Height: 65, Hash: rivals[1].Hash()}))
+	v.expect("made-up headers below that", "OrderTooDeep", "trace", traceOf(2, rivals[1]))
 	v.expectVerdict("a block of the expired charter", valid, treeBlob.Ref("a"), old)
 
 	v.expect("a block after another order of that number", nil, "showEra", proofIn(*next, 3, 100).Append(nil))
 	v.expect("the order again", "OrderTooDeep", "obey", order.Append(nil))
-	v.expect("validators that have lost all later blocks", nil, "showEra", restored.Append(nil))
+	v.expect("one of the expired charter", nil, "showEra", restored.Append(nil))
+	v.expect("that charter's word for another order", nil, "endorse", n.Endorse(chain.Order{Era: 3, Height: 64}).ForContract())
+	v.expect("the order once more", "OrderTooDeep", "obey", order.Append(nil))
+	v.expect("validators that have lost all later blocks", nil, "endorse", n.Endorse(order).ForContract())
 	v.expect("the order that they have taken", nil, "obey", order.Append(nil))
 	v.expectVerdict("what it gives up", invalid, treeBlob.Ref("a"), old)
 }
 
-func TestAShownEraLetsNoOrderGoFurtherBackThanItsCharter(t *testing.T) {
+func TestAnEndorsementLetsNoOrderGoFurtherBackThanItsCharter(t *testing.T) {
 	t.Parallel()
 	n := chaintest.New(1, chaintest.WithBLSKeys)
 	old := proofIn(*n, 0, 5)
 	_, second := n.Amend(n.AnchorAt(10), replaceAll("a"))
-	returned := proofIn(*second, 1, 150)
-	blocks, third := second.Amend(second.AnchorAt(200), replaceAll("b"))
-	inEra := *second
-	inEra.Era = 1
-	pending := inEra.BlobProof(inEra.Header(blocks[5].Header().Anchor(), "a", treeBlob), 0)
-	for what, c := range map[string]struct {
-		shown  chain.BlobProof
-		lowest uint64
-	}{
-		"the newest charter":            {proofIn(*third, 1, 400), third.From - chain.CharterDelay},
-		"one whose successor is void":   {returned, second.From - chain.CharterDelay},
-		"one whose successor is coming": {pending, third.From - chain.CharterDelay},
-	} {
-		v := deployVerifier(t, n.Genesis)
+	_, third := second.Amend(second.AnchorAt(200), replaceAll("b"))
+	for what, by := range map[string]*chaintest.Network{"the newest charter": third, "one whose successor is void": second} {
+		v, lowest := deployVerifier(t, n.Genesis), by.From-chain.CharterDelay
 		v.expect(what, nil, "handOver", handover(n, second.Charter))
 		v.expect(what, nil, "handOver", handover(second, third.Charter))
 		v.evm.Time += uint64(n.Retention.Seconds()) + 1
-		v.expect(what, nil, "showEra", c.shown.Append(nil))
 		keeping := func(height uint64) []byte {
-			return n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: height}).Append(nil)
+			order := chain.Order{Era: 1, Height: height}
+			v.expect(what, nil, "endorse", by.Endorse(order).ForContract())
+			return n.SignOrder(n.OperatorKey, order).Append(nil)
 		}
 		v.expect(what, "OrderTooDeep", "obey", keeping(0))
-		v.expect(what, "OrderTooDeep", "obey", keeping(c.lowest-1))
-		v.expect(what, nil, "obey", keeping(c.lowest))
+		v.expect(what, "OrderTooDeep", "obey", keeping(lowest-1))
+		v.expect(what, nil, "obey", keeping(lowest))
 		v.expectVerdict(what, valid, treeBlob.Ref("a"), old)
 	}
 }
 
 func TestAHarmlessOrderOpensNoBlockOfAnExpiredCharterToTheOperator(t *testing.T) {
 	t.Parallel()
-	bug, n := known.Open(t, 7523, "is void"), chaintest.New(1, chaintest.WithBLSKeys)
+	n := chaintest.New(1, chaintest.WithBLSKeys)
 	blocks, next := n.Amend(n.AnchorAt(10), replaceAll("a"))
 	v, last := deployVerifier(t, n.Genesis), n.BlobProof(n.Header(blocks[5].Header().Anchor(), "a", treeBlob), 0)
 	v.expect("a hand-over", nil, "handOver", handover(n, next.Charter))
 	v.expectVerdict("one of the charter's last blocks", valid, treeBlob.Ref("a"), last)
 	v.evm.Time += uint64(n.Retention.Seconds()) + 1
 	v.expect("a block after the harmless order", nil, "showEra", proofIn(*next, 1, 400).Append(nil))
-	if v.try("obey", n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: last.Height - 1}).Append(nil)) == nil {
-		bug.Error("it takes another order of that number, and the block is void")
+	v.expect("its endorsement", nil, "endorse", next.Endorse(chain.Order{Era: 1, Height: 300}).ForContract())
+	v.expect("another order of that number", "OrderTooDeep", "obey", n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: last.Height - 1}).Append(nil))
+
+	madeUp := []*chain.Header{n.Header(n.AnchorAt(last.Height), "b", treeBlob)}
+	for top := madeUp[0]; top.Height < next.From; madeUp = slices.Insert(madeUp, 0, top) {
+		top = n.Header(top.Anchor(), "b", treeBlob)
 	}
+	v.expect("one that keeps the charter", nil, "obey", n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: next.From, Hash: madeUp[0].Hash()}).Append(nil))
+	v.expect("headers that lead to a rival of the block", "OrderTooDeep", "trace", traceOf(1, madeUp...))
+	v.expectVerdict("afterwards", valid, treeBlob.Ref("a"), last)
 }
 
 // A harmless order has come while a charter was pending, and nobody has given it to the verifier.
@@ -225,12 +226,14 @@ func TestAPendingCharterLimitsAnOrderHoweverItWasHandedOver(t *testing.T) {
 		v.evm.Time += uint64(n.Retention.Seconds()) + 1
 		v.expect(what, "OrderTooDeep", "obey", keeping(0))
 		v.expect(what, "OrderTooDeep", "obey", keeping(next.From-chain.CharterDelay-1))
+		v.expect(what, "OrderTooDeep", "obey", keeping(blocks[5].Header().Height))
+		v.expect(what, nil, "endorse", next.Endorse(chain.Order{Era: 1, Height: blocks[5].Header().Height}).ForContract())
 		v.expect(what, nil, "obey", keeping(blocks[5].Header().Height))
 		v.expectVerdict(what, valid, treeBlob.Ref("a"), old)
 	}
 }
 
-func TestAnAnnouncementOfAnEraLetsItsOrderReturnToTheCharterBefore(t *testing.T) {
+func TestAnEndorsementLetsAnOrderReturnToTheCharterBeforeThatOfItsEra(t *testing.T) {
 	t.Parallel()
 	n := chaintest.New(1, chaintest.WithBLSKeys)
 	v := deployVerifier(t, n.Genesis)
@@ -238,7 +241,7 @@ func TestAnAnnouncementOfAnEraLetsItsOrderReturnToTheCharterBefore(t *testing.T)
 	blocks, next := n.Amend(n.AnchorAt(10), replaceAll("a"))
 	v.expect("a later block", nil, "handOver", append(n.Attest(blocks[5].Header()).Append(nil), next.Roll()...))
 	v.evm.Time += uint64(n.Retention.Seconds()) + 1
-	v.expect("the announcement", nil, "showEra", handover(n, next.Charter))
+	v.expect("the endorsement", nil, "endorse", n.Endorse(chain.Order{Era: 1, Height: 3}).ForContract())
 	v.expect("the order", nil, "obey", n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: 3}).Append(nil))
 }
 
@@ -255,9 +258,10 @@ func TestAForkIsTracedBelowAnExpiredChartersAnnouncement(t *testing.T) {
 	slices.Reverse(headers)
 	v := deployVerifier(t, n.Genesis)
 	v.expect("a hand-over", nil, "handOver", handover(n, next.Charter))
-	v.expect("the order", nil, "obey", n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: headers[0].Height, Hash: headers[0].Hash()}).Append(nil))
+	order := n.SignOrder(n.OperatorKey, chain.Order{Era: 1, Height: headers[0].Height, Hash: headers[0].Hash()})
+	v.expect("the order", nil, "obey", order.Append(nil))
 	v.evm.Time += uint64(n.Retention.Seconds()) + 1
-	v.expect("the era", nil, "showEra", proofIn(*next, 1, 100).Append(nil))
+	v.expect("its endorsement", nil, "endorse", next.Endorse(order).ForContract())
 	for some := range slices.Chunk(headers, 13) {
 		v.expect("the true headers", nil, "trace", traceOf(1, some...))
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/bls"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 func first(signers int) (set chain.Set) {
@@ -61,6 +60,8 @@ func TestAProofAmong120ValidatorsCostsUnder350000Gas(t *testing.T) {
 	t.Log("hand-over:", v.gas)
 	v.expect("an order", nil, "obey", n.SignOrder(n.OperatorKey, chain.Order{Era: 1}).Append(nil))
 	t.Log("order:", v.gas)
+	v.expect("an endorsement", nil, "endorse", n.Endorse(chain.Order{Era: 1}).ForContract())
+	t.Log("endorsement:", v.gas)
 }
 
 func TestTheLargestCharterFitsOneTransaction(t *testing.T) {
@@ -313,7 +314,7 @@ func TestTheVerifierLeavesAVoidCharterThatItsOwnValidatorsHaveLeft(t *testing.T)
 	}
 }
 
-// What is left of bug 1105. The verifier gets the same calls if the chain has returned to the first charter, and if thieves have its keys.
+// The verifier gets the same calls if the chain has returned to the first charter, and if thieves have its keys.
 func TestRetiredKeysAloneTakeNoCharterBack(t *testing.T) {
 	t.Parallel()
 	keepAThird := func(m *chain.Motion) {
@@ -331,17 +332,30 @@ func TestRetiredKeysAloneTakeNoCharterBack(t *testing.T) {
 
 func TestTheVerifierLeavesAVoidCharterWhoseOperatorsKeyIsLost(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 1105, "NotTheNextCharter")
-	n, heir, order := chaintest.New(4, chaintest.WithBLSKeys), chaintest.Key("heir"), chain.Order{Era: 1, Height: 10}
-	v := deployVerifier(t, n.Genesis)
-	_, voided := n.Amend(n.AnchorAt(10), replaceAll("a"))
+	n, order := chaintest.New(4, chaintest.WithBLSKeys), chain.Order{Era: 1, Height: 10}
+	v, ref := deployVerifier(t, n.Genesis), treeBlob.Ref("a")
+	_, voided := n.Amend(n.AnchorAt(10), replaceAll("a", "b", "c"))
+	lost, endorsed := proofIn(*voided, 0, 100), voided.Endorse(order)
+	v.expect("a charter that it lacks", "NotAttested", "endorse", endorsed.ForContract())
 	v.expect("before the order", nil, "handOver", handover(n, voided.Charter))
 	n.Obey(order)
-	if got := v.try("handOver", appoint(n, 1, 20, heir)); got != nil {
-		bug.Errorf("the charter of the new operator gives %v", got)
-		return
-	}
-	v.expect("the order", nil, "obey", n.SignOrder(heir, order).Append(nil))
+
+	v.expect("retired keys", nil, "endorse", n.Endorse(order).ForContract())
+	v.expect("another order", nil, "endorse", voided.Endorse(chain.Order{Era: 1, Height: 11}).ForContract())
+	twoThirds, elsewhere := endorsed, endorsed
+	twoThirds.Signers, twoThirds.Signature = first(2), voided.SignBLS(n.EndorsementOf(order.ID()), first(2))
+	elsewhere.Signature = voided.SignBLS(chaintest.New(1).EndorsementOf(order.ID()), endorsed.Signers)
+	v.expect("exactly two thirds", "NotAttested", "endorse", twoThirds.ForContract())
+	v.expect("the same keys on another chain", "NotAttested", "endorse", elsewhere.ForContract())
+	v.expect("one that is cut short", "Malformed", "endorse", endorsed.ForContract()[:233])
+	v.expect("with all of those", "NotByTheOperator", "obey", order.Append(nil))
+	v.expectVerdict("with all of those", valid, ref, lost)
+
+	v.expect("the void charter's quorum", nil, "endorse", endorsed.ForContract())
+	v.expect("the order, unsigned", nil, "obey", order.Append(nil))
+	v.expectVerdict("a block that was given up", invalid, ref, lost)
+	v.expectVerdict("the new branch", valid, ref, proofIn(*n, 1, 100))
+	v.expect("the charter of a new operator", nil, "handOver", appoint(n, 1, 200, chaintest.Key("heir")))
 }
 
 // An order may grow, so its signature is tried at every length around SHA-512's blocks.

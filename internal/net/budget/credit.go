@@ -78,7 +78,7 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 	case *wire.SyncRequest:
 		expect(wire.KindSyncReply)
 	case *wire.AttestationQuery:
-		if m.Need == wire.NeedPage || m.Need != wire.NeedSignature && b.charter.HandoverAt(m.Height) != nil {
+		if m.Need == wire.NeedPage || m.Need == wire.NeedEndorsements || m.Need != wire.NeedSignature && b.charter.HandoverAt(m.Height) != nil {
 			expect(wire.KindAttestations)
 		} else {
 			a.grant(now, wire.KindAttestations, attestationPrice.times(margin))

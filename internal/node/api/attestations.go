@@ -14,6 +14,23 @@ import (
 type Attester interface {
 	Held(height uint64) (_ chain.Attestation, found bool)
 	Await(ctx context.Context, height uint64) (chain.Attestation, error)
+	Endorsed() attest.Endorsed
+}
+
+// getEndorsements needs no block, since each proves itself.
+func (s *server) getEndorsements(w http.ResponseWriter, _ *http.Request) error {
+	answer := client.Endorsements{Complete: []client.Endorsement{}, Awaited: []client.AwaitedEndorsement{}}
+	if s.Attester == nil {
+		return writeJSON(w, answer)
+	}
+	endorsed := s.Attester.Endorsed()
+	for _, e := range endorsed.Complete {
+		answer.Complete = append(answer.Complete, client.NewEndorsement(e))
+	}
+	for _, awaited := range endorsed.Awaited {
+		answer.Awaited = append(answer.Awaited, client.AwaitedEndorsement(awaited))
+	}
+	return writeJSON(w, answer)
 }
 
 func (s *server) getAttestation(w http.ResponseWriter, r *http.Request) error {

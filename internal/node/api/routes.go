@@ -136,6 +136,10 @@ func (s *server) routes() []route {
 		id: "getAttestation", summary: "Get a quorum's BLS signature on a block, which a contract on Ethereum can check. That of a block which announces a charter never expires",
 		query: []string{"stale"}, returns: content{typeJSON, client.Attestation{}}, refusals: blobs,
 	}, {
+		pattern: "GET /v1/endorsements", serve: s.getEndorsements,
+		id: "getEndorsements", summary: "Get the validators' BLS signatures on the operator's orders, which a contract on Ethereum can check. They never expire",
+		returns: content{typeJSON, client.Endorsements{}},
+	}, {
 		pattern: "GET /v1/blocks/{height}/headers", serve: s.getHeaders,
 		id: "getHeaders", summary: "Get about 128 KiB of encoded brief headers from a height downward, each after its length as a u32, whether or not their blocks have expired",
 		query: []string{"from", "toward", "stale"}, returns: blob, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},

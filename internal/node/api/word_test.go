@@ -61,7 +61,7 @@ func TestWithoutAQuorumsWordANodeAnswersOnlyByHashOrIfAsked(t *testing.T) {
 		must(0, json.Unmarshal(ask(node, "GET /openapi.json", nil).body, &doc))
 		fill := strings.NewReplacer("{namespace}", "a", "payloads/{commitment}", "payloads/"+payload.Commitment.String(), "{commitment}", chain.Sum(data).String(),
 			"{key}", chain.Sum(nil).String(), "{pointer}", fmt.Sprintf("%#x", pointer), "{height}", "1", "{index}", "0", "{nonce}", chain.Sum(nil).String())
-		served := strings.Fields("getBlob getPayload altDAGet getStatus getPeers getGenesis getLive getReady getMetrics getOpenAPI")
+		served := strings.Fields("getBlob getPayload altDAGet getEndorsements getStatus getPeers getGenesis getLive getReady getMetrics getOpenAPI")
 		for path, ops := range doc.Paths {
 			if ops.Get == nil || ops.Get.OperationID == "getTestimony" { // That is a quorum's word.
 				continue

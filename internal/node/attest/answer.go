@@ -22,6 +22,9 @@ func (a *Attester) onQuery(p *peer, q *wire.AttestationQuery) {
 	if q.Need == wire.NeedPage {
 		a.servePage(p, q.Height)
 		return
+	} else if q.Need == wire.NeedEndorsements {
+		a.serveEndorsements(p, q)
+		return
 	}
 	if e, found := a.held(q.Height); found && (e.Checked || q.Need == wire.NeedCopy) {
 		a.tell(e, p)

@@ -19,6 +19,8 @@
 //	keeper.go   what a node verifies that keeps blocks past the window
 //	twins.go    the pages that only another keeper may have
 //	lacking.go  what a stopped node's disk lacks
+//	endorse.go  the signatures on the operator's orders
+//	endorser.go who may make one
 //	service.go  the goroutine, and what the API may ask of it
 //	signer.go   who has the key
 package attest
@@ -84,16 +86,22 @@ type Config struct {
 	Standing  func() Standing
 	Send      func(m wire.Message, to ...chain.PublicKey)
 	Logger    *slog.Logger
+
+	// These are needed only if there are Orders.
+	Undone       []chain.Order // see [chain.Genesis.Outrunning]
+	Endorser     Endorser
+	Endorsements attestdir.Endorsements
 }
 
 // Attester has no clock and no goroutine, and is not safe for concurrent use. See [Service].
 type Attester struct {
 	Config
 	pager
-	now      time.Time // by the ticks
-	standing Standing
-	peers    []*peer // the oldest first
-	known    map[chain.PublicKey]*peer
+	endorsing endorsing
+	now       time.Time // by the ticks
+	standing  Standing
+	peers     []*peer // the oldest first
+	known     map[chain.PublicKey]*peer
 
 	wants     map[uint64]*want
 	tip       uint64         // the highest that has been wanted
@@ -113,6 +121,8 @@ type peer struct {
 	hasLied bool
 	favours limit.Bucket      // its questions about old blocks
 	trusted chain.Attestation // the last sum that was stored on its word
+	// isNew says that it has not been asked for endorsements in this session.
+	isNew, owesEndorsements bool
 }
 
 // cause says why a height is wanted. Of two, the lower counts.
@@ -157,6 +167,7 @@ func New(c Config) *Attester {
 			s.twins = append(s.twins, &twin{Contact: contact})
 		}
 	}
+	a.recallEndorsements()
 	return a
 }
 
@@ -165,7 +176,7 @@ func (a *Attester) Connected(c wire.Contact) {
 	if a.known[c.Key] == nil {
 		a.known[c.Key] = &peer{key: c.Key}
 	}
-	a.known[c.Key].name, a.peers = c.Name, including(a.peers, a.known[c.Key])
+	a.known[c.Key].name, a.known[c.Key].isNew, a.peers = c.Name, true, including(a.peers, a.known[c.Key])
 }
 
 // Disconnected ends one.
@@ -188,7 +199,8 @@ func (a *Attester) Receive(from chain.PublicKey, m wire.Message) {
 // Tick takes note of new blocks and charters, and does what has become due.
 func (a *Attester) Tick() {
 	a.secureOrWarn(a.tip)
-	if a.now, a.standing = a.now.Add(tick), a.Standing(); a.standing.Unsure {
+	a.now, a.standing = a.now.Add(tick), a.Standing()
+	if a.endorse(); a.standing.Unsure {
 		return
 	}
 	a.wantHandovers()

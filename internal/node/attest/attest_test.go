@@ -85,6 +85,7 @@ func (w *world) add(name string, peers ...*node) *node {
 	n.Attester = New(Config{
 		Genesis: w.Genesis, Key: chaintest.Key(name).Public(), Secret: chain.Sum([]byte(name)), Blocks: w, Signer: n, Logger: slog.New(slog.DiscardHandler),
 		Slots: attestdir.NewSlots(disk, "slots"), Handovers: attestdir.Handovers{FS: disk, Folders: []string{"charters"}},
+		Endorser: LocalEndorser{w.Genesis, keyOf(name), func(chain.Order) error { return nil }}, Endorsements: attestdir.Endorsements{FS: disk, Folder: "endorsements"},
 		Standing: func() Standing { return standing },
 		Send:     func(m wire.Message, to ...chain.PublicKey) { w.send(n, m, to) },
 	})
@@ -105,6 +106,9 @@ func (w *world) send(from *node, m wire.Message, to []chain.PublicKey) {
 	if answer, ok := m.(*wire.Attestations); ok && from.lies {
 		for i := range answer.List {
 			answer.List[i].Signature = falseSignature
+		}
+		for i := range answer.Endorsements {
+			answer.Endorsements[i].Signature = falseSignature
 		}
 	}
 	for _, n := range w.nodes {

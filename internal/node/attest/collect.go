@@ -100,6 +100,8 @@ func (a *Attester) sign(s *sum) (_ chain.Attestation, ok bool) {
 func (a *Attester) onAttestations(p *peer, m *wire.Attestations) {
 	if m.Need == wire.NeedPage {
 		a.onPage(p, m.List)
+	} else if m.Need == wire.NeedEndorsements {
+		a.onEndorsements(p, m.Endorsements)
 	}
 	if m.Need == wire.NeedPage || len(m.List) == 0 || p.hasLied {
 		return

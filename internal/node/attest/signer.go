@@ -37,6 +37,9 @@ type Request struct {
 	Handover []byte
 	// Header, a [chain.Brief], and Certificate are the commit that is to be attested.
 	Header, Certificate []byte
+	// Order, if not nil, is to be endorsed instead, for a voting key.
+	Order  *chain.Order
+	Voting chain.PublicKey
 }
 
 // Reply answers it.
@@ -57,7 +60,10 @@ type Remote struct {
 
 // Sign implements [Signer].
 func (r *Remote) Sign(commit chain.Proof, _ chain.Member, _ *bls.Message) (bls.Signature, error) {
-	request := &Request{Header: commit.Header.Brief().Append(nil), Certificate: commit.Certificate.Append(nil)}
+	return r.ask(&Request{Header: commit.Header.Brief().Append(nil), Certificate: commit.Certificate.Append(nil)})
+}
+
+func (r *Remote) ask(request *Request) (bls.Signature, error) {
 	for _, link := range r.Genesis.LinksAfter(r.last.Newest, wire.MaxLinks, wire.MaxLinkBytes) {
 		request.Links = append(request.Links, link.Append(nil))
 	}
@@ -85,6 +91,8 @@ type Server struct {
 	Handovers attestdir.Handovers
 	// Outlived, if not nil, sees each committed header of a charter that does not have the validator.
 	Outlived func(*chain.Brief)
+	// Leave is [LocalEndorser.Leave]. Whoever calls Serve must first have shown a request's order to the signer of votes.
+	Leave func(chain.Order) error
 
 	mu   sync.Mutex
 	kept *chain.Charter // It has every hand-over up to this one.
@@ -127,6 +135,9 @@ func (s *Server) takeHandover(encoded []byte) (lacks uint64) {
 }
 
 func (s *Server) sign(r *Request) (none bls.Signature, _ error) {
+	if r.Order != nil {
+		return LocalEndorser{s.Genesis, s.Keys, s.Leave}.Endorse(*r.Order, r.Voting)
+	}
 	header, errHeader := chain.DecodeBrief(r.Header)
 	certificate, err := chain.DecodeCertificate(r.Certificate)
 	if err := cmp.Or(errHeader, err); err != nil {

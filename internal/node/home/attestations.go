@@ -17,6 +17,11 @@ func (h *Home) Handovers(fs vfs.FS) attestdir.Handovers {
 	return attestdir.Handovers{FS: fs, Folders: h.charterFolders()}
 }
 
+// Endorsements returns where the validators' signatures on the orders are.
+func (h *Home) Endorsements(fs vfs.FS) attestdir.Endorsements {
+	return attestdir.Endorsements{FS: fs, Folder: filepath.Join(h.StateDir(), "endorsements")}
+}
+
 // owesHandover reports whether a key may still be needed to attest the end of one of its charters.
 func (h *Home) owesHandover(key chain.PublicKey) bool {
 	for ch := h.Genesis.CharterNumbered(0); ch != nil; ch = ch.Successor() {

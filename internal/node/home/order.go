@@ -136,7 +136,8 @@ func (h *Home) unsignedOrdersUndoneBy(o chain.Order) (undone []chain.Order) {
 	return undone
 }
 
-// lastOrder returns the order that a home goes by, or zero. It is the latest of those in its own folder, its state folder and its [fork] settings.
+// lastOrder returns the order that a home goes by, or zero. It is the latest of those in its own folder, its state folder and its [fork] settings,
+// and of those that it has endorsed.
 // The others are not checked, since the chain may have left them too far behind.
 func (h *Home) lastOrder() (forks.Order, error) {
 	var last orderFile
@@ -147,13 +148,40 @@ func (h *Home) lastOrder() (forks.Order, error) {
 			last = file
 		}
 	}
-	if settings := h.Config.Fork; settings.IsOrder() && chain.Era(settings.SettledThrough) > last.Era {
+	settings, settled := h.Config.Fork, chain.Era(0)
+	if settings.IsOrder() {
+		settled = chain.Era(settings.SettledThrough)
+	}
+	if path, era := h.lastEndorsed(); era > max(last.Era, settled) {
+		var err error
+		if last, err = readOrderFile(path); err != nil {
+			return forks.Order{}, err
+		}
+	}
+	if settled > last.Era {
 		chosen, err := h.readChosen()
-		return forks.NewOrder(h.Charter(), chain.Era(settings.SettledThrough), chosen, settings.EarliestHeight, nil), err
+		return forks.NewOrder(h.Charter(), settled, chosen, settings.EarliestHeight, nil), err
 	} else if last.Era == 0 {
 		return forks.Order{}, nil
 	}
 	return last.check(h.Genesis)
+}
+
+// EndorsedOrderFile names the copy, in the state folder, of an order that the home's keys have endorsed.
+const EndorsedOrderFile = "endorsed-%d.json"
+
+// lastEndorsed returns the latest such file, or zero.
+func (h *Home) lastEndorsed() (path string, last chain.Era) {
+	for _, folder := range h.stateFiles("") {
+		entries, _ := os.ReadDir(folder) // It need not exist.
+		for _, entry := range entries {
+			var era chain.Era
+			if _, err := fmt.Sscanf(entry.Name(), EndorsedOrderFile, &era); err == nil && era > last && entry.Name() == fmt.Sprintf(EndorsedOrderFile, era) {
+				path, last = filepath.Join(folder, entry.Name()), era
+			}
+		}
+	}
+	return path, last
 }
 
 // readChosen returns the verified commit of fork.chosen_block, or zero if there is no order or it names the genesis.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/attest"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/protocol/replica"
@@ -17,6 +18,8 @@ func (n *node) newAttester(ctx context.Context, disk vfs.FS) *attest.Service {
 	config := attest.Config{
 		Genesis: h.Genesis, Orders: h.Genesis.Orders(), Key: h.Key.Public(), Secret: drawNonce(), Blocks: n.store, Signer: attest.Keys(h.VotingKey), IsKeeper: n.isKeeper(),
 		Slots: attestdir.NewSlots(disk, h.Dir.Attestations()), Handovers: h.Handovers(disk), Send: n.network.Send, Logger: n.log,
+		Undone: n.order.Undone, Endorsements: h.Endorsements(disk),
+		Endorser: attest.LocalEndorser{Genesis: h.Genesis, Keys: h.VotingKey, Leave: func(chain.Order) error { return keepEndorsedOrder(h, n.order) }},
 		Standing: func() attest.Standing {
 			s := n.view.status()
 			return attest.Standing{Unsure: !s.OnChosenBranch || s.Rebuilding, Syncing: s.State == replica.Syncing && s.Sync.Target > s.Height, Upstream: s.Upstream, Slowness: s.Slowness}
@@ -28,7 +31,8 @@ func (n *node) newAttester(ctx context.Context, disk vfs.FS) *attest.Service {
 		}
 	}
 	if n.signer != nil {
-		config.Signer = n.remoteAttester(ctx, config.Handovers)
+		remote := n.remoteAttester(ctx, config.Handovers)
+		config.Signer, config.Endorser = remote, remote
 	}
 	return attest.NewService(config)
 }

@@ -40,6 +40,12 @@ func copyUnsignedOrder(h *home.Home, o forks.Order, log *slog.Logger) {
 	}
 }
 
+// keepEndorsedOrder stores one that the home's keys are about to endorse. The home then goes by it even if its order.json is lost or put back.
+func keepEndorsedOrder(h *home.Home, o forks.Order) error {
+	o.Ancestors, o.Drafted = nil, 0
+	return writeOrder(h, o, fmt.Sprintf(home.EndorsedOrderFile, o.Era))
+}
+
 func writeOrder(h *home.Home, o forks.Order, name string) error {
 	data, err := home.EncodeOrder(h.Genesis, o)
 	if err != nil {

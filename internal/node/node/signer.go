@@ -77,6 +77,12 @@ func RunSigner(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 	attester := &attest.Server{Genesis: h.Genesis, Name: h.Config.Name, Keys: h.VotingKey, Handovers: h.Handovers(vfs.Default)}
 	leaver := keyEraser{home: h, log: log}
 	attester.Outlived = leaver.erase
+	attester.Leave = func(o chain.Order) error {
+		if o.Era != order.Era { // It has come from the node, and keepHistory has stored it.
+			return nil
+		}
+		return keepEndorsedOrder(h, order)
+	}
 	return signerlink.Serve(ctx, listener, key, server, attester, log)
 }
 

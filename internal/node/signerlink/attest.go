@@ -5,19 +5,25 @@ import (
 	"sync"
 
 	"github.com/barge-chain/barge/internal/node/attest"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
 // attestProtocol names a connection of their own for attestations. Each needs a certificate checked, for which no vote must wait.
 const attestProtocol = "barge-attester/1"
 
-// serveAttestations needs no place at the signer, since it touches no record.
-func serveAttestations(node *stream, server *attest.Server) {
+// serveAttestations needs no place at the signer, since it touches no record. Before an order is endorsed, votes of earlier eras must have ended.
+func (s *service) serveAttestations(node *stream) {
 	for {
 		var request attest.Request
 		if node.allow(silence); node.read(&request) != nil {
 			return
 		}
-		if node.allow(patience); node.encoder.Encode(server.Serve(&request)) != nil {
+		if request.Order != nil {
+			if _, err := s.serve(&signer.Request{Order: request.Order}); err != nil { // If it refuses the order, so does the attester.
+				return
+			}
+		}
+		if node.allow(patience); node.encoder.Encode(s.attester.Serve(&request)) != nil {
 			return
 		}
 	}

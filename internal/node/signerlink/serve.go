@@ -28,6 +28,9 @@ type service struct {
 	log      *slog.Logger
 	fail     context.CancelCauseFunc
 
+	using     sync.Mutex // the server
+	hasFailed bool
+
 	mu      sync.Mutex
 	callers []net.Conn // the oldest first, and perhaps closed
 	served  net.Conn   // nil if none is
@@ -83,7 +86,7 @@ func (s *service) answer(socket net.Conn) {
 		return
 	}
 	if secured.ConnectionState().NegotiatedProtocol == attestProtocol {
-		serveAttestations(node, s.attester)
+		s.serveAttestations(node)
 		return
 	}
 	if other := s.admit(socket); other != nil {
@@ -98,6 +101,8 @@ func (s *service) answer(socket net.Conn) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.using.Lock()
+	defer s.using.Unlock()
 	s.server.EndSession()
 	s.served = nil
 }
@@ -123,12 +128,26 @@ func (s *service) converse(node *stream) (err error) {
 		if err := node.read(&request); err != nil {
 			return err
 		}
-		if reply, err = s.server.Serve(&request); err != nil {
-			s.fail(err)
-			return errFailed
+		if reply, err = s.serve(&request); err != nil {
+			return err
 		}
 		if reply.Refusal != "" {
 			s.log.Warn("refused the node", "reason", reply.Refusal)
 		}
 	}
+}
+
+// serve returns errFailed once the server's disk has failed.
+func (s *service) serve(request *signer.Request) (*signer.Reply, error) {
+	s.using.Lock()
+	defer s.using.Unlock()
+	if !s.hasFailed {
+		reply, err := s.server.Serve(request)
+		if err == nil {
+			return reply, nil
+		}
+		s.hasFailed = true
+		s.fail(err)
+	}
+	return nil, errFailed
 }

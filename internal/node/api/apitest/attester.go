@@ -5,12 +5,15 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/node/attest"
 )
 
 // attester signs whatever is asked for. The chain needs [chaintest.WithBLSKeys].
 type attester struct{ network *Network }
 
 func (attester) Held(uint64) (chain.Attestation, bool) { return chain.Attestation{}, false }
+
+func (attester) Endorsed() attest.Endorsed { return attest.Endorsed{} }
 
 func (a attester) Await(_ context.Context, height uint64) (chain.Attestation, error) {
 	a.network.mu.Lock()
