@@ -113,6 +113,7 @@ func trustingOnly(file string) (*http.Client, error) {
 // actAs takes the genesis and the node from a validator's home, unless a flag or the environment names them.
 func (f *clientFlags) actAs(cmd *cobra.Command, dir home.Dir) error {
 	f.genesis = cmp.Or(f.genesis, dir.Path(home.GenesisFile))
+	f.trustOrderOf(dir)
 	if os.Getenv("BARGE_NODE") != "" {
 		return nil
 	}

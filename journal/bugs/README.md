@@ -942,3 +942,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [8150](a-mute-node-cost-over-three-seconds.md) | A mute node cost a client or a proxy over 3 s | fixed |
 | [8200](a-proposer-fetched-and-dropped-the-same-blobs.md) | A proposer fetched and dropped the same blobs | fixed |
 | [8255](eager-heights-outran-ev-nodes-sequencer.md) | Eager heights outran ev-node's sequencer | fixed |
+| [8100](a-command-hung-after-an-unsigned-order.md) | A command hung after an unsigned order | fixed |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -78,7 +79,11 @@ func TestTheVerifierTakesAnOrderOnTheWordOfTheCharterThatItUndoes(t *testing.T) 
 	lost("given up", false)
 	kept("kept", true)
 	r.era = order.Era
-	r.Must(os.Remove(filepath.Join(r.Dir, fmt.Sprintf("%.16s.checkpoint", r.Genesis.Hash())))) // It has the void charter.
+	checkpoint := filepath.Join(r.Dir, fmt.Sprintf("%.16s.checkpoint", r.Genesis.Hash()))
+	if out, _ := harness.Barge(t, "contract", "start", "--node", r.node.API, "--genesis", r.GenesisFile(), "--settled-through", fmt.Sprint(r.era)); !strings.Contains(out, "delete "+checkpoint) {
+		t.Errorf("with the void charter in its checkpoint, a command says: %s", out)
+	}
+	r.Must(os.Remove(checkpoint))
 	r.save()("the new branch", true)
 
 	for _, dir := range []home.Dir{signerDir, newcomers[1].Dir} {
@@ -86,5 +91,21 @@ func TestTheVerifierTakesAnOrderOnTheWordOfTheCharterThatItUndoes(t *testing.T) 
 		if last, err := must(home.Load(dir)).ObeyLastOrder(); err != nil || last.Order != order {
 			t.Errorf("without its order.json, %s goes by order %d: %v", dir, last.Era, err)
 		}
+	}
+}
+
+func TestNoCommandHangsAfterAnUnsignedOrder(t *testing.T) {
+	t.Parallel()
+	r := withKeepers(t, 0, 50*time.Millisecond)
+	r.WaitBlocks(2, r.All...)
+	r.orderAll()
+	r.era = r.Status(r.node).Order.Era
+	id := regexp.MustCompile(`(?m)^[0-9a-f]{64}$`).FindString(r.barge("charter", "propose", "--set", "max_blobs=8", "--operator-key", r.operator()))
+	if out, err := harness.Barge(t, "charter", "approve", id, "--home", string(r.node.Dir), "--yes", "--timeout", "30s"); err != nil {
+		t.Errorf("a validator whose home has the order cannot approve: %s", out)
+	}
+	out, _ := harness.Barge(t, "contract", "start", "--node", r.node.API, "--genesis", r.GenesisFile(), "--timeout", "30s")
+	if !strings.Contains(out, fmt.Sprint("add --settled-through ", r.era)) {
+		t.Errorf("a command that is not told of the order says: %s", out)
 	}
 }
