@@ -54,3 +54,30 @@ func TestAfterAnOutageABlobIsRefusedBeforeTheChainDeletesIt(t *testing.T) {
 	n.WaitReady(follower)
 	expectServed(t, follower, saved, nil)
 }
+
+// Its own clock tells it nothing of the outage, and the validator's headers do.
+func TestANewNodeRefusesABlobOnTimeAfterAnOutageThatItMissed(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(1, 1), withRetention(30*time.Second), func(o *devnet.Options) { o.BlockInterval = time.Second })
+	v, newcomer := n.Validators[0], n.Followers[0]
+	n.Start(v)
+	n.WaitReady(v)
+	saved := n.Post(v, "a", []byte("on time"))[0]
+	n.WaitBlocks(4, v)
+	n.Kill(v)
+	time.Sleep(8 * time.Second)
+	n.Start(v, newcomer)
+
+	n.WaitStatus(newcomer, "ends the window", func(s client.Status) bool { return s.EarliestHeight > saved.Height })
+	if early := time.Until(saved.ExpiresAt.Std()); early > 0 {
+		t.Errorf("the window ended %s before the receipt's date", early)
+	}
+	expectServed(t, newcomer, saved, client.ErrExpired)
+	n.Kill(n.All...)
+	s, err := store.Open(vfs.Default, newcomer.Dir.Store(), n.Genesis, store.Options{})
+	n.Must(err)
+	if b := s.Bounds(); b.Earliest > saved.Height {
+		t.Errorf("the node waited for the chain's rule: its store holds %+v", b)
+	}
+	n.Must(s.Close())
+}

@@ -3,7 +3,7 @@
 - **Bug:** 5012
 - **State:** partly fixed
 - **Found by:** a model that read the documents and the journal
-- **Tests:** `TestANodeThatHasNotSeenAStallRefusesABlockOnTime`, `TestLessThanAQuorumHasNoBlockRefusedEarly`, `TestWordsOnABranchThatWasGivenUpCountForNothing`, `TestABlockIsRefusedOnTimeThoughOverAThirdHaveMissedAStall`
+- **Tests:** `TestANodeThatHasNotSeenAStallRefusesABlockOnTime`, `TestANewNodeRefusesABlobOnTimeAfterAnOutageThatItMissed`, `TestLessThanAQuorumHasNoBlockRefusedEarly`, `TestWordsOnABranchThatWasGivenUpCountForNothing`, `TestABlockIsRefusedOnTimeThoughOverAThirdHaveMissedAStall`
 
 **How it shows.** The chain stalls for five minutes. A node that rebooted meanwhile, or whose machine is new, serves the earlier blobs for five minutes past their window. The bytes are right.
 

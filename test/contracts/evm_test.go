@@ -85,7 +85,11 @@ func newEVM() *runtime.Config {
 
 func deploy(t testing.TB, evm *runtime.Config, name string, args ...any) *contract {
 	t.Helper()
-	made := compiled()[name+".sol"][name]
+	return deployArtifact(t, evm, name, compiled()[name+".sol"][name], args...)
+}
+
+func deployArtifact(t testing.TB, evm *runtime.Config, name string, made artifact, args ...any) *contract {
+	t.Helper()
 	input := append(common.FromHex(made.EVM.Bytecode.Object), must(made.ABI.Pack("", args...))...)
 	_, address, left, err := runtime.Create(input, evm)
 	if err != nil || len(input) > params.MaxInitCodeSize {
