@@ -943,3 +943,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [8200](a-proposer-fetched-and-dropped-the-same-blobs.md) | A proposer fetched and dropped the same blobs | fixed |
 | [8255](eager-heights-outran-ev-nodes-sequencer.md) | Eager heights outran ev-node's sequencer | fixed |
 | [8100](a-command-hung-after-an-unsigned-order.md) | A command hung after an unsigned order | fixed |
+| [8301](slow-fsyncs-stopped-all-posts.md) | Slow fsyncs stopped all posts | fixed |

@@ -65,6 +65,7 @@ func (w *world) heal() {
 		if n.process != nil {
 			n.process.fuse = nil
 		}
+		n.syncTime = 0
 		n.startAfter(time.Millisecond)
 	}
 }

@@ -27,7 +27,9 @@ func (n *node) stepClock(by time.Duration) {
 }
 
 // readClock returns what the process makes of its machine's clocks.
-func (p *process) readClock() clock.Reading { return p.time.Read(p.Now(), p.wall()) }
+func (p *process) readClock() clock.Reading {
+	return p.time.Read(p.Now(), p.wall().Add(p.ownTime()-p.world.now))
+}
 
 // Clock is the time that the process keeps.
 func (p *process) Clock() chain.Time {

@@ -32,7 +32,8 @@ var errDisk = errors.New("simulated disk failure")
 // work has done to the files.
 type mount struct {
 	vfs.FS
-	hook func(name string, do func() error) error
+	hook   func(name string, do func() error) error
+	synced func() // if not nil, is told of each fsync that the hook sees
 }
 
 func inIndex(name string) bool { return strings.HasPrefix(name, indexDir) }
@@ -115,7 +116,11 @@ func (f *mountedFile) WriteAt(p []byte, offset int64) (n int, err error) {
 func (f *mountedFile) SyncData() error { return f.Sync() }
 
 func (f *mountedFile) Sync() error {
-	if inIndex(f.name) && path.Ext(f.name) == ".log" {
+	isLog := inIndex(f.name) && path.Ext(f.name) == ".log"
+	if f.mount.synced != nil && (isLog || !inIndex(f.name)) {
+		f.mount.synced()
+	}
+	if isLog {
 		return f.mount.hook(indexDir+"/log", f.File.Sync) // Its number depends on the background work.
 	}
 	return f.mount.write(f.name, f.File.Sync)

@@ -57,6 +57,9 @@ func (w *world) storm() {
 	if len(w.shortages) > 0 {
 		w.startShortages()
 	}
+	if w.slowSync > 0 {
+		w.slowDisks()
+	}
 	all := slices.Concat(faults, massFaults, []fault{ambush})
 	w.every(w.fate, w.faultGap, func() bool {
 		if running := w.running(); w.stormy && len(running) > 0 {

@@ -14,6 +14,7 @@ func (s *scenario) limitMachines() {
 	if d := newDice(s.seed, 40); d.chance(0.4) {
 		s.shortages = shuffled(d, shortageKinds)[:1+d.IntN(len(shortageKinds))]
 	}
+	s.drawSlowDisks()
 }
 
 // startShortages slows the cores or the links of one, some or all honest nodes, one shortage after another, until the storm ends.
@@ -52,7 +53,7 @@ func (w *world) endShortage() {
 }
 
 // isHeldUp reports whether something that the socket sent in the storm is still queued at
-// either end or on the way, or the peer's core or downlink is still busy with what came in the storm.
+// either end or on the way, or a disk or the peer's core or downlink is still busy with what came in the storm.
 func (s *socket) isHeldUp() bool {
 	if s.flow == nil {
 		return false
@@ -64,5 +65,5 @@ func (s *socket) isHeldUp() bool {
 		len(travelling) > 0 && travelling[0].made < calm ||
 		waiting != nil && waiting.made < calm ||
 		receiver.core.busy && receiver.core.busySince < calm ||
-		receiver.link.stormFree > s.owner.world.now
+		max(receiver.diskFree, s.owner.diskFree, receiver.link.stormFree) > s.owner.world.now
 }

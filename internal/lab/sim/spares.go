@@ -27,7 +27,7 @@ func (s *Spares) take(charter *chain.Charter) *arenaStore {
 		return spare
 	}
 	fresh := &arenaStore{}
-	disk := &mount{vfs.NewMem(), func(_ string, write func() error) error {
+	disk := &mount{FS: vfs.NewMem(), hook: func(_ string, write func() error) error {
 		fresh.written = true
 		return write()
 	}}

@@ -36,11 +36,16 @@ func (n *node) reviewRoster(ctx context.Context) error {
 	return nil
 }
 
-// Send adds the roster's report to the replica's heartbeats.
+// Send adds the roster's report to the replica's heartbeats, and keeps those of followers for the [pulse].
 func (h host) Send(m wire.Message, to ...chain.PublicKey) {
 	if heartbeat, ok := m.(*wire.Heartbeat); ok {
 		stamped := *heartbeat
 		stamped.Absences, m = h.node.roster.Absences(), &stamped
+		for _, key := range to {
+			if h.node.inForce.Load().IndexOf(key) < 0 {
+				h.node.pulse.note(&stamped, key, monotonic.Now())
+			}
+		}
 	}
 	h.Network.Send(m, to...)
 }

@@ -17,7 +17,7 @@ import (
 type Env struct {
 	Host
 	*timing.Alarm
-	// Slowness is measured by a validator, at each commit. On a follower it stretches nothing.
+	// Slowness is measured by a validator, at each vote and commit. On a follower it stretches nothing.
 	timing.Slowness
 
 	Charter  *chain.Charter

@@ -12,7 +12,7 @@ const (
 	UsualCommit = 500 * time.Millisecond
 	// agreeing is how many heights in a row must have been slower than the estimate for it to rise.
 	agreeing = 3
-	// MaxSlowness is the most by which a wait is stretched, and so what a dead proposer can cost.
+	// MaxSlowness is the most by which slow heights stretch a wait, and so what a dead proposer can cost where disks are fast.
 	MaxSlowness = 16
 )
 
@@ -23,7 +23,11 @@ const (
 // It is measured from when a block is due to its commit. An honest proposer's block takes as long as the
 // honest validators need. A lying proposer can delay its own, and an outage delays one. So the estimate rises only
 // as far as the last three heights all agree, and by half at most. It falls as soon as two of them do.
+//
+// Slow disks can keep every height from ending, so the [Disk] counts by itself.
 type Slowness struct {
+	Disk Disk
+
 	recent   [agreeing]time.Duration // newest first
 	estimate time.Duration
 	nearby   time.Duration // the mean time that neighbours have lately taken to lend a shard, or zero
@@ -43,8 +47,10 @@ func (s *Slowness) Observe(took time.Duration) {
 // ObserveLoan takes the time that a neighbour has taken to lend a shard that was late.
 func (s *Slowness) ObserveLoan(took time.Duration) { s.nearby = (cmp.Or(s.nearby, took) + took) / 2 }
 
-// Factor returns the estimate, which is between 1 and [MaxSlowness].
-func (s Slowness) Factor() float64 { return max(1, float64(s.estimate)/float64(UsualCommit)) }
+// Factor returns the estimate, which is at least 1.
+func (s Slowness) Factor() float64 {
+	return max(s.Disk.Factor(), float64(s.estimate)/float64(UsualCommit))
+}
 
 // IsSevere reports whether the network takes twice as long as usual. It is then better to save work than to save time.
 // That is not so if [Slowness.IsPromptNearby]. Stripes, small rows and loans are just what makes up for lost packets.
