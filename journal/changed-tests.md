@@ -480,3 +480,5 @@ Bug 8255 adds a route. `TestNoRouteTakesAPostWithoutTheRightToken` and the tests
 | `TestAPendingCharterLimitsAnOrderHoweverItWasHandedOver` | The true order is refused until it is endorsed | Stricter |
 | `TestAnOrderThatEveryNodeRefusesVoidsNothingInTheVerifier` | An order that names a rival of the last block is refused too, and a shown block opens nothing | Stricter |
 | `TestWithoutAQuorumsWordANodeAnswersOnlyByHashOrIfAsked` | The new route of endorsements is among those that need no word of a quorum | No order undoes an endorsement, and the route names who is missing while the chain waits |
+
+`TestUnfinishedLargeFramesMakeRoom` expected a slow sender's session to end (bug 8300). It still demands that the honest post arrives and that one slow sender makes room, and now also that exactly one frame is lost and that every session goes on.

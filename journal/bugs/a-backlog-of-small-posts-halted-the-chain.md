@@ -3,7 +3,7 @@
 - **Bug:** 8300
 - **State:** fixed
 - **Found by:** a model that tested gray failures over real TCP
-- **Tests:** `TestABacklogOfSmallPostsSlowsItsSendersAndIsSaved`, `TestHowTheLimitsOfOutboxesRelate`, `TestAFullLaneSlowsItsSenderAndEndsNoSession`, `TestAVotePassesAnOfferThatIsHalfSent`, `TestASessionOutlivesAFrameThatGaveWay`, `TestAnOfferWaitsForRoomInItsProposersQueue`, `TestAPostWaitsForRoomInItsGatewaysQueue`, `TestARequestWaitsWhileItsPeersQueueIsFull`
+- **Tests:** `TestABacklogOfSmallPostsSlowsItsSendersAndIsSaved`, `TestHowTheLimitsOfOutboxesRelate`, `TestAFullLaneSlowsItsSenderAndEndsNoSession`, `TestAVotePassesAnOfferThatIsHalfSent`, `TestASessionOutlivesAFrameThatGaveWay`, `TestUnfinishedLargeFramesMakeRoom`, `TestAnOfferWaitsForRoomInItsProposersQueue`, `TestAPostWaitsForRoomInItsGatewaysQueue`, `TestARequestWaitsWhileItsPeersQueueIsFull`
 
 **How it showed.** Seven validators took 1 MB/s of posts under 32 KiB, and were split for 15 s. After the heal they dropped each other again and again, and the chain all but stopped.
 
@@ -15,7 +15,8 @@
 - Offers, a follower's posts and sync replies ask `Host.CanSend` first, and wait where they are kept anyway.
 - Any other message that finds its lane full is left out, and the usual repairs ask for it.
 - When all outboxes together are full, the heaviest peer's frames are dropped, and no longer its session. A new chunk tells it to forget a half-sent one.
+- When the memory for arriving large frames is full, the slowest sender likewise loses its frame, and no longer its session.
 
 A larger buffer alone also ends this halt, but moves it to the next size, and leaves votes behind the offers. The first version of the fix was just that by mistake: it sized the new lane by the largest offer, 11 MB at 4,096 blobs. The simulator's test showed it, because no sender ever waited. The test of the limits found that a full list of addresses nearly filled the urgent lane, which is now 2 MiB.
 
-**Cost.** The new lane and chunk change the wire protocol. A sender that waits looks again every 50 ms. A follower that reads too slowly keeps its session and its share of the outboxes, and must ask for the rows that were left out. The simulator does not model the bound on all outboxes together.
+**Cost.** The new lane and chunk change the wire protocol. A sender that waits looks again every 50 ms. A frame of over 160 KiB is copied once more as it arrives. A follower that reads too slowly keeps its session and its share of the outboxes, and must ask for the rows that were left out. The simulator does not model the bound on all outboxes together.

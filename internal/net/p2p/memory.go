@@ -14,7 +14,7 @@ import (
 // memory shares out the bytes that a peer holds while it is sending, and so could hold for ever.
 //
 // It goes by each key's usage: the bytes that the key has lately held, multiplied by how long it held them.
-// The waiting key with the least usage is served first. If there is no room for it, the sender with the most usage
+// The waiting key with the least usage is served first. If there is no room for it, the frame of the sender with the most usage
 // is evicted, provided that it is ahead by more than a tolerance. Usage belongs to the key, so neither finishing
 // a frame nor reconnecting clears it. Nobody is evicted while there is room, however slow its link is.
 type memory struct {
