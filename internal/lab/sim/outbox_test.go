@@ -15,7 +15,7 @@ func TestABacklogOfSmallPostsSlowsItsSendersAndIsSaved(t *testing.T) {
 	t.Parallel()
 	const split = 8 * time.Second
 	s := onLimitedMachines(4, 0)
-	s.maxBlobs, s.blockBytes, s.blobSize, s.pace, s.retention, s.bandwidth = 4096, 64<<20, 24_000, chain.Eager, time.Hour, 125_000_000
+	s.maxBlobs, s.blockBytes, s.blobSize, s.pace, s.retention, s.bandwidth = 300, 32<<20, 24_000, chain.Eager, time.Hour, 125_000_000
 	stage(t, s, func(w *world) {
 		w.clients.quiet = true
 		w.run(3 * time.Second)
