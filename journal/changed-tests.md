@@ -482,3 +482,5 @@ Bug 8255 adds a route. `TestNoRouteTakesAPostWithoutTheRightToken` and the tests
 | `TestWithoutAQuorumsWordANodeAnswersOnlyByHashOrIfAsked` | The new route of endorsements is among those that need no word of a quorum | No order undoes an endorsement, and the route names who is missing while the chain waits |
 
 `TestUnfinishedLargeFramesMakeRoom` expected a slow sender's session to end (bug 8300). It still demands that the honest post arrives and that one slow sender makes room, and now also that exactly one frame is lost and that every session goes on.
+
+`TestNoActionOfAnOperatorLosesABlobOrAKey` restores stores without their attestations, which `barge verify` now reports with exit code 5 (bug 7644). It accepts that one report, if it is the only one. Any damage, and any other lack, fails it as before.
