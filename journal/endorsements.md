@@ -17,7 +17,7 @@ Each member signs the order's hash with its BLS key, for the charter to which th
 
 A node takes only endorsements of orders that it knows, since retired keys could sign any number of others. So a node that joins later does not copy those of an earlier unsigned order. The nodes that went by that order keep them.
 
-A validator has many followers, and would rarely ask the one that has a signature. So a node that still lacks signatures answers a question with a question.
+A validator has many followers, and would rarely ask the one that has a signature. So a node that still lacks signatures answers a question with a question. Our first version also tried its own signer only when it asked, and told nobody of a finished sum. On a busy machine the test with real processes then gave up waiting for a signer that had come back. A node now tries its signer at each step, and asks all peers once it has a sum.
 
 ## Costs
 

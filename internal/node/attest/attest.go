@@ -121,7 +121,7 @@ type peer struct {
 	hasLied bool
 	favours limit.Bucket      // its questions about old blocks
 	trusted chain.Attestation // the last sum that was stored on its word
-	// isNew says that it has not been asked for endorsements in this session.
+	// isNew says that it has not been asked for endorsements in this session, or since this node got one.
 	isNew, owesEndorsements bool
 }
 

@@ -76,12 +76,12 @@ func (a *Attester) endorse() {
 		return
 	}
 	a.openBallots()
+	for _, b := range slices.Clone(e.ballots) { // A signer may come back at any time.
+		a.signBallot(b)
+		a.closeBallot(b)
+	}
 	isDue := e.idle < eagerSteps || bits.OnesCount(uint(e.idle)) == 1 || e.idle%longestEndorsingPause == 0
 	if e.idle++; isDue && len(e.ballots) > 0 {
-		for _, b := range slices.Clone(e.ballots) {
-			a.signBallot(b)
-			a.closeBallot(b)
-		}
 		a.askForEndorsements(a.anyPeer(0, e.ticks/ticksPerStep), 0)
 	}
 	for _, p := range a.peers {
@@ -145,6 +145,9 @@ func (a *Attester) keepEndorsement(complete chain.Endorsement) {
 		e := &a.endorsing
 		e.complete = append(e.complete, complete)
 		e.ballots = slices.DeleteFunc(e.ballots, func(b *ballot) bool { return isAlike(b.sum, complete) })
+		for _, p := range a.peers { // One that lacks it asks back, however long its own pauses are by now.
+			p.isNew = true
+		}
 	}
 }
 

@@ -69,15 +69,21 @@ func TestEveryNodeGetsTheEndorsementsOfBothChartersDespiteLiars(t *testing.T) {
 
 func TestAnEndorsementWaitsForAQuorumAndNamesWhoIsMissing(t *testing.T) {
 	w, newcomers := undoneWorld(t, 4)
-	newcomers[0].isDown, newcomers[1].isDown = true, true
+	withSigner := newcomers[1].Endorser
+	newcomers[0].isDown = true
+	newcomers[1].Endorser = LocalEndorser{w.Genesis, keyOf("b"), func(chain.Order) error { return errors.New("its signer is away") }}
 	w.run(400)
 	w.expectEndorsed(w.nodes[0], 7, 0)
 	if awaited := w.nodes[0].endorsing.shown.Load().Awaited; len(awaited) != 1 || !slices.Equal(awaited[0].Missing, []string{"a", "b"}) {
 		t.Errorf("it awaits %v", awaited)
 	}
-	newcomers[1].isDown = false
-	w.run(8)
-	w.expectEndorsed(w.nodes[1], 7, 0, 1)
+	newcomers[1].Endorser = withSigner
+	w.run(16)
+	for _, n := range w.nodes {
+		if !n.isDown {
+			w.expectEndorsed(n, 7, 0, 1)
+		}
+	}
 }
 
 func TestEndorsementsOutlastARestartAndTheNextOrderAndReachNewNodes(t *testing.T) {
