@@ -436,7 +436,7 @@ A full outbox no longer ends a session (bug 8300), so the tests that watched for
 
 `TestNoLaterBlobChangesWhatACommitmentMeans` demanded the first claimant's data under a commitment that proves nothing, which is bug 7263. It now demands a refusal there, and the true blob under Celestia's own commitment against the same later rival.
 
-`TestAnOldFileThatIsCutInHalfIsFound` moved to `barge verify`, which knows the store's heights, and demands exit code 5 for the torn file and for a missing one. The tests that read a pointer from before a Nitro contract's first batch begin their scopes with `none` (bug 7682). The runbook's tests accept exit code 5 from `barge verify` if it names missing attestations, which a made-up history lacks. So does the black box, whose nodes may be stopped while they copy them.
+`TestAnOldFileThatIsCutInHalfIsFound` moved to `barge verify`, which knows the store's heights, and demands exit code 5 for the torn file and for a missing one. The tests that read a pointer from before a Nitro contract's first batch begin their scopes with `none` (bug 7682). The tests of processes accept exit code 5 from `barge verify` if it names only missing attestations, which a made-up history lacks. So does the black box, whose nodes may be stopped while they copy them.
 
 Bug 5015 changes W4 and X1: without a quorum's word, a read by height needs `stale=true`. These tests read from a host that has no quorum on purpose, and now say so. They demand the same answers.
 

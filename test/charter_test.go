@@ -209,8 +209,7 @@ func TestAMigratedChainReplacesEveryValidatorAndGrowsUnderPosts(t *testing.T) {
 	}
 	n.Kill(append(heirs, entry, sleeper)...)
 	for _, p := range []*devnet.Process{heirs[3], entry, sleeper} {
-		_, err := harness.Barge(t, "verify", "--home", string(p.Dir))
-		n.Must(err)
+		n.Must(verify(t, p))
 	}
 }
 

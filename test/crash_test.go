@@ -207,7 +207,6 @@ func stopAndVerify(t *testing.T, n *harness.Network) {
 	t.Helper()
 	n.Kill(n.All...)
 	for _, p := range n.All {
-		_, err := harness.Barge(t, "verify", "--home", string(p.Dir))
-		n.Must(err)
+		n.Must(verify(t, p))
 	}
 }

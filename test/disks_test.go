@@ -59,11 +59,6 @@ func compareDisks(t *testing.T, n *harness.Network, load *harness.Load, nodes ..
 	}
 }
 
-func verify(t *testing.T, p *devnet.Process) error {
-	_, err := harness.Barge(t, "verify", "--home", string(p.Dir))
-	return err
-}
-
 func holdsItsWindow(g *chain.Genesis, s *store.Store) error {
 	b := s.Bounds()
 	edge, err := s.Header(b.Earliest)

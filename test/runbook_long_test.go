@@ -59,8 +59,8 @@ func followRunbook(t *testing.T, n *harness.Network, p *devnet.Process, heading,
 			n.Start(p)
 		default:
 			out, err := runStep(t, p, line, backups)
-			if exit, _ := errors.AsType[*exec.ExitError](err); exit != nil && exit.ExitCode() == 5 && strings.Contains(lastLine(out), "lack their attestation") {
-				continue // A made-up history has none, and the runbook expects that code.
+			if onlyLacksAttestations.Match(out) { // The runbook expects that.
+				continue
 			}
 			if (err != nil) != refuses(line) || refuses(lastLine(out)) != refuses(line) {
 				t.Fatalf("%s%v\n%s", line, err, out)

@@ -47,8 +47,7 @@ func TestTheHomesOfTheLastReleaseOpenWhole(t *testing.T) {
 			for _, p := range n.All { // Its store now suffices.
 				n.Must(os.RemoveAll(p.Dir.Path(home.ChartersDir)))
 				n.Must(os.RemoveAll(filepath.Join(p.Dir.Data(), home.ChartersDir)))
-				_, err := harness.Barge(t, "verify", "--home", string(p.Dir))
-				n.Must(err)
+				n.Must(verify(t, p))
 			}
 		})
 	}

@@ -54,8 +54,7 @@ func TestAChainOfAnEarlierReleaseGoesOn(t *testing.T) {
 
 				n.Kill(n.All...)
 				for _, p := range n.All {
-					_, err := harness.Barge(t, "verify", "--home", string(p.Dir))
-					n.Must(err)
+					n.Must(verify(t, p))
 				}
 			})
 		}

@@ -89,6 +89,6 @@ func TestANetworkRollsToTheNextVersionUnderLoad(t *testing.T) {
 	}
 	n.Kill(n.All...)
 	for _, p := range []*devnet.Process{laggard, sleeper} {
-		n.Must(errorOf(harness.Run(t, next, "verify", "--home", string(p.Dir))))
+		n.Must(verifyWith(t, next, p))
 	}
 }

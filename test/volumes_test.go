@@ -28,8 +28,7 @@ func TestANodeRunsWithAFreshVolumeOnAnyOfItsFolders(t *testing.T) {
 	saved := n.Post(n.Followers[0], "a", []byte("kept"))
 	n.Kill(n.All...)
 	for _, p := range n.All {
-		_, err := harness.Barge(t, "verify", "--home", string(p.Dir))
-		n.Must(err)
+		n.Must(verify(t, p))
 	}
 	n.Start(n.All...)
 	n.WaitReady(n.All...)
