@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -184,7 +183,7 @@ func (s *shift) read(p *devnet.Process, isWhole bool) {
 	s.t.Helper()
 	before := s.filesIn(string(p.Dir), s.states[p])
 	for _, command := range []string{"verify", "last-block", "order"} {
-		if err := s.offline(p, command); isWhole && !lacksOnlyAttestations(err) {
+		if err := s.offline(p, command); isWhole && !onlyLacksAttestations.MatchString(fmt.Sprint(err)) {
 			s.Must(err)
 		}
 	}
@@ -201,11 +200,6 @@ func (s *shift) read(p *devnet.Process, isWhole bool) {
 			}
 		}
 	}
-}
-
-// lacksOnlyAttestations holds for what barge verify says of a sound store that was restored without them.
-func lacksOnlyAttestations(err error) bool {
-	return err != nil && regexp.MustCompile(`(?s)exit status 5.*\nbarge: \d+ blocks lack their attestation: [^\n]*\s*$`).MatchString(err.Error())
 }
 
 // readAlone leaves a node nothing but its store to tell it of the charters.
