@@ -484,3 +484,5 @@ Bug 8255 adds a route. `TestNoRouteTakesAPostWithoutTheRightToken` and the tests
 `TestUnfinishedLargeFramesMakeRoom` expected a slow sender's session to end (bug 8300). It still demands that the honest post arrives and that one slow sender makes room, and now also that exactly one frame is lost and that every session goes on.
 
 `TestNoActionOfAnOperatorLosesABlobOrAKey` restores stores without their attestations, which `barge verify` now reports with exit code 5 (bug 7644). It accepts that one report, if it is the only one. Any damage, and any other lack, fails it as before.
+
+`TestChaos` failed because the recorder's random reads by place still demanded a blob from a node without a quorum's word, which W4 no longer promises (bug 5015). After that refusal alone, the recorder now asks again with `stale=true`, and the audit holds the answer to all that it demanded before. Unlike the black box, it does not check that the refusal was justified.

@@ -6,11 +6,13 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/node/connector"
 )
 
 // Each function of this file makes one request and records it.
@@ -88,6 +90,12 @@ func (r *Recorder) read(ctx context.Context, n *node, o audit.Read) audit.Answer
 		data, err = n.api.Blob(ctx, o.Commitment)
 	} else {
 		data, err = n.api.BlobAt(ctx, o.Height, o.Index)
+	}
+	// Without a quorum's word, a node owes a blob by its place only to a reader that takes stale answers.
+	if p, ok := errors.AsType[*client.Problem](err); ok && o.Height != 0 && strings.Contains(p.Detail, connector.StaleAdvice) {
+		stale := n.api
+		stale.AllowStale = true
+		data, err = stale.BlobAt(ctx, o.Height, o.Index)
 	}
 	if o.Ended, o.Answer = time.Now(), answerOf(err); err == nil {
 		o.Got = chain.Sum(data)
