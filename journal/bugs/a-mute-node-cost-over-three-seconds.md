@@ -20,6 +20,8 @@ Posts waited up to 3.8 s through the Go client and 4.7 s through a proxy, agains
 
 In the proxy's test, on a fake clock, a put that would take 0.5 s took 3.5 s with neither fix or only the first.
 
+In two runs over real TCP, with twelve nodes on three cores, the longest waits were then 2.0 and 2.6 s through the proxy, and 2.0 and 2.7 s through the Go client.
+
 **Options that were turned down.**
 
 - 2 s for every post. A node that is saving a client's other posts has a backlog, and more copies would lengthen it.
