@@ -446,7 +446,7 @@ Bug 5015 changes W4 and X1: without a quorum's word, a read by height needs `sta
 - Tests that demand a refusal for another reason ask with `stale=true`, or the new one would pass them: `ordered_test.go` of the proxy, and in `test`, `TestNoBlockThatWasGivenUpIsServedOrWaitedFor`, and one read each in `keeping_test.go` and `rebuild_test.go`.
 - `TestAStaleReadGivesNoBlockThatWasGivenUp` was marked as open, and demanded what no stale read can give. `TestOnlyAStaleReadGivesABlockThatWasGivenUp` demands it of every other read.
 - The black box reads as before. If a block or a place is refused for lack of the word, it asks again with `stale=true`, and holds that answer to the old W4. It newly fails such a refusal while nothing has failed, and an answer from a node that has been cut off for 16 s.
-- The recorder's walk through each node's store, and the benchmark's stream that times each node's commits, are stale. Their other reads are not. Like the black box, the recorder repeats a block or a place with `stale=true` if it is refused for lack of the word, and that answer is judged as before.
+- The recorder's walk through each node's store, and the benchmark's stream that times each node's commits, are stale. Their other reads are not.
 
 ## With version 3
 

@@ -89,7 +89,7 @@ func (r *Recorder) read(ctx context.Context, n *node, o audit.Read) audit.Answer
 	if o.Height == 0 {
 		data, err = n.api.Blob(ctx, o.Commitment)
 	} else {
-		data, err = byHeight(n, func(api client.Node) ([]byte, error) { return api.BlobAt(ctx, o.Height, o.Index) })
+		data, err = n.api.BlobAt(ctx, o.Height, o.Index)
 	}
 	// Without a quorum's word, a node owes a blob by its place only to a reader that takes stale answers.
 	if p, ok := errors.AsType[*client.Problem](err); ok && o.Height != 0 && strings.Contains(p.Detail, connector.StaleAdvice) {
@@ -102,17 +102,6 @@ func (r *Recorder) read(ctx context.Context, n *node, o audit.Read) audit.Answer
 	}
 	r.Observe(o)
 	return o.Answer
-}
-
-// byHeight asks again for a stale answer if the node refuses for lack of a quorum's word. It must still have what it has committed.
-func byHeight[T any](n *node, read func(client.Node) (T, error)) (T, error) {
-	api := n.api
-	value, err := read(api)
-	if p, ok := errors.AsType[*client.Problem](err); ok && !api.AllowStale && strings.HasPrefix(p.Detail, "No quorum has confirmed") {
-		api.AllowStale = true
-		return read(api)
-	}
-	return value, err
 }
 
 func (r *Recorder) lookUp(ctx context.Context, n *node, commitment chain.Hash) {
@@ -136,7 +125,7 @@ func (r *Recorder) block(ctx context.Context, n *node, height uint64) (*chain.He
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	began := time.Now()
-	block, err := byHeight(n, func(api client.Node) (client.Block, error) { return api.Block(ctx, height) })
+	block, err := n.api.Block(ctx, height)
 	return r.verify(audit.BlockRead{Began: began, Node: n.name, Height: height}, block, err)
 }
 
