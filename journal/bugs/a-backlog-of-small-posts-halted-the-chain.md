@@ -17,6 +17,8 @@
 - When all outboxes together are full, the heaviest peer's frames are dropped, and no longer its session. A new chunk tells it to forget a half-sent one.
 - When the memory for arriving large frames is full, the slowest sender likewise loses its frame, and no longer its session.
 
+On real TCP, none of the 432 posts made 15 to 25 s after the heal was saved before the fix, and validators dropped 428 sessions. After it no such post waited over 12 s, also when only the followers were cut off.
+
 A larger buffer alone also ends this halt, but moves it to the next size, and leaves votes behind the offers. The first version of the fix was just that by mistake: it sized the new lane by the largest offer, 11 MB at 4,096 blobs. The simulator's test showed it, because no sender ever waited. The test of the limits found that a full list of addresses nearly filled the urgent lane, which is now 2 MiB.
 
 **Cost.** The new lane and chunk change the wire protocol. A sender that waits looks again every 50 ms. A frame of over 160 KiB is copied once more as it arrives. A follower that reads too slowly keeps its session and its share of the outboxes, and must ask for the rows that were left out. The simulator does not model the bound on all outboxes together.

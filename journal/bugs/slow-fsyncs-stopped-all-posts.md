@@ -26,6 +26,8 @@ Seven validators and five followers over real TCP, with seven small posts a seco
 | 2 s | 22 s | 37 s | 798 of 988, in 140 s |
 | 4 s | 36 to 49 s | over 60 s | 364 of 933, in 140 s |
 
-The first row is from before the repeated heartbeats. At 2 s a run without them did no worse, so they have shown no gain in the wait.
+The first row is from before the repeated heartbeats. With them it was 20 s and 473 of 619, and at 2 s a run without them gave 34 s. So they have shown no gain in the wait, and may cost some.
+
+With fast disks and a validator killed, the longest wait was 0.9 and 1.0 s, both before and after the change.
 
 **Cost.** Nothing changes while an fsync takes under 62 ms. Beyond that, a validator waits longer for a dead proposer too. A height still takes about eleven fsyncs in a row. From 2 s on it outlasts a node's patience, so clients get 503 and must retry. At 4 s it takes most of a signature's minute, and slower disks were not tried. Only fewer fsyncs in a row would move that limit.
