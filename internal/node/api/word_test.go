@@ -75,7 +75,12 @@ func TestWithoutAQuorumsWordANodeAnswersOnlyByHashOrIfAsked(t *testing.T) {
 				t.Errorf("%s with stale=true gets %d", path, got)
 			}
 		}
-		for _, request := range []string{"GET /v1/events?from=0", "GET /v1/events?from=1", "GET /v1/blocks?from=1&to=1", "GET /v1/blocks/1/blobs/9", "GET /v1/blocks/1?stale=false",
+		for _, from := range []string{"0", "1"} {
+			if got := ask(node, "HEAD /v1/events?from="+from, nil).StatusCode; got != http.StatusServiceUnavailable {
+				t.Errorf("a stream from %s gets %d", from, got)
+			}
+		}
+		for _, request := range []string{"GET /v1/blocks?from=1&to=1", "GET /v1/blocks/1/blobs/9", "GET /v1/blocks/1?stale=false",
 			"GET /v1/namespaces/a/blobs?from=1&to=1", "GET /v1/namespaces/a/blobs/latest?to=1", "POST /v1/namespaces/a/blobs"} {
 			ask(node, request, map[bool][]byte{true: data}[request[0] == 'P']).want(t, http.StatusServiceUnavailable)
 		}
