@@ -9,7 +9,7 @@ Each of them made that durable before it was sent, so its record still shows it.
 
 1. **After every start** each answer names the latest rounds that its sender may have helped to begin: the one of its last signature, the next if that was a precommit or a pass, and round 0 of the next height if it is locked. Its commit names every round up to round 0 of the height above. The heights below the two in its record are named whole, since its store may be new.
    V signs a part, a seal or a vote in a round only if a quorum, itself included, has answered without naming that round or a later one of its height. It never does so at a height that was known to be committed when it began to vote, or in round 0 of the next.
-   The one exception is the **launch**: V has no block and no record, starts at most half a second after the genesis time, and no answer says that its sender may have answered an earlier run of V's. Nobody signs until that is over, and such a run needed a quorum of answers to sign anything, whatever its clock showed.
+   The one exception is the **launch**: V has no block and no record, starts at most half a second after the genesis time, and either no answer says that its sender may have answered an earlier run of V's, or [a quorum denies it](bugs/one-liar-made-a-launch-skip-rounds.md). Nobody signs until that is over, and such a run needed a quorum of answers to sign anything, whatever its clock showed.
    In such a round it sends again what its record holds, and signs a **pass**, which counts as being past every step (rule 9).
    Had V signed in a round before it started, a quorum had finished the one before. That quorum and the one that answered share over a third of the power. If one of them is honest and has kept its disk, it names that round, or shows that height's commit.
    So **V never signs twice while the liars and the validators that lost their disks, V among them, hold under a third.** Any quorum of answers will do, so a liar that names too much is no worse than one that is silent.

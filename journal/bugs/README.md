@@ -944,3 +944,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [8255](eager-heights-outran-ev-nodes-sequencer.md) | Eager heights outran ev-node's sequencer | fixed |
 | [8100](a-command-hung-after-an-unsigned-order.md) | A command hung after an unsigned order | fixed |
 | [8301](slow-fsyncs-stopped-all-posts.md) | Slow fsyncs stopped all posts | fixed |
+| [8500](one-liar-made-a-launch-skip-rounds.md) | One liar made a launch skip rounds | fixed |
+| [8501](a-validator-did-not-ask-for-a-seal-that-a-peer-had.md) | A validator did not ask for a seal that a peer said it had | fixed |

@@ -25,9 +25,10 @@ type repair struct {
 	deadline   *deadline
 	heartbeat  func() *wire.Heartbeat
 
-	asking  asking
-	shared  *wire.Seal // the last that we have passed on to neighbours
-	answers answers    // at this height
+	asking      asking
+	isSealShown bool       // A validator has said that it has this round's seal. It may not be able to vote for it without our shard.
+	shared      *wire.Seal // the last that we have passed on to neighbours
+	answers     answers    // at this height
 	// The validators that have come to the next height, and so can show this one's commit.
 	ahead   chain.Set
 	unasked []aheadPeer
@@ -63,7 +64,7 @@ type asking struct {
 
 func (r *repair) beginHeight() { r.ahead, r.unasked, r.answers = nil, nil, answers{} }
 
-func (r *repair) beginRound() { r.asking = asking{} }
+func (r *repair) beginRound() { r.asking, r.isSealShown = asking{}, false }
 
 // lacks returns what we are waiting for, and from when it is overdue.
 func (r *repair) lacks() (lack, time.Time) {
@@ -92,7 +93,7 @@ func (r *repair) isCutOff(lack lack) bool {
 	b := r.voter.Current()
 	if lack == lacksOpen || lack == lacksSeal {
 		p := r.validators.Get(r.heights.Current().Proposer())
-		return !r.heights.IsProposer() && (p == nil || !r.validators.IsLive(p)) && b.Votes().Voters(chain.Prevote).Len() > 0
+		return !r.heights.IsProposer() && (p == nil || !r.validators.IsLive(p)) && (r.isSealShown || b.Votes().Voters(chain.Prevote).Len() > 0)
 	}
 	voters, all := b.Votes().Voters(max(chain.Prevote, b.Awaits())), r.validators.All()
 	awaited := func(p *peers.Peer) bool { return !voters.Has(p.Index()) && r.validators.IsLive(p) }
@@ -208,6 +209,9 @@ func (r *repair) askThoseAhead() {
 
 func (r *repair) onProgress(p *peers.Peer, theirs *wire.Progress) {
 	r.heights.Hint(p, max(theirs.Height, 1)-1)
+	if h := r.heights.Current(); theirs.Height == h.Number() && theirs.Round == h.Round() && theirs.Sealed {
+		r.isSealShown = true
+	}
 	if theirs.Height == r.heights.Tip().Height && p.Index() == r.heights.Current().Proposer() {
 		r.deadline.noteProposerBehind()
 	}

@@ -40,6 +40,18 @@ func TestAValidatorIsCutOffFromAProposerThatIsSilentWhileOthersVote(t *testing.T
 	}
 }
 
+func TestAValidatorWithoutTheProposerAsksOnceAPeerSaysThatItHasTheSeal(t *testing.T) {
+	r := newRig(t, bystander())
+	r.disconnect(proposerOf(1, 0))
+	peers := r.except(proposerOf(1, 0))
+	for _, sealed := range []bool{false, true} {
+		r.hear(peers[0], &wire.Progress{Height: 1, Opened: true, Sealed: sealed, LockRound: chain.NoRound})
+		if asks := len(sentTo[*wire.Progress](r, peers...)) > 0; asks != sealed {
+			t.Errorf("a peer has the seal: %t, and it asks: %t", sealed, asks)
+		}
+	}
+}
+
 func TestOnlyLiveValidatorsAreWaitedForBeforeVotesAreAskedFor(t *testing.T) {
 	r := newRig(t, bystander())
 	r.vote(0, chain.Prevote, chain.Hash{1}, r.others[:2]...)

@@ -15,6 +15,8 @@ import (
 type fence struct {
 	told   chain.Set // who has answered since the start; the validator itself has
 	claims []claim   // from the first answer of each
+	// askedBefore is those who say that they may have answered an earlier run of ours.
+	askedBefore chain.Set
 	// forgetful is those whose latest answer says that they have lost their records, so that their claims may fall short.
 	forgetful   []int
 	lossNotices lossNotices
@@ -82,8 +84,25 @@ func mayHaveSigned(s *seat, highest uint64) bool {
 	return !s.fresh && (s.Launched || highest > 0 || s.signer.Height() > 0)
 }
 
+// noteAskedBefore takes a validator's word that this start may not be the launch, whatever our clock shows. An earlier run needed a quorum
+// of answers to sign anything. So the word holds unless another quorum denies it, and a Byzantine node's counts for no more than its silence.
+func (f *fence) noteAskedBefore(s *seat, from int) {
+	f.askedBefore.Add(from)
+	s.Launched = s.Launched || s.charter.IncludesHonest(s.charter.Power(f.askedBefore))
+}
+
+// isLaunchInDoubt reports whether somebody says that an earlier run has asked, and no quorum has denied it.
+func (f *fence) isLaunchInDoubt(s *seat) bool {
+	deniers := slices.Clone(f.told)
+	for validator := range f.askedBefore.All() {
+		deniers.Remove(validator)
+	}
+	return f.askedBefore != nil && !s.charter.IsQuorum(s.charter.Power(deniers))
+}
+
 // place is called whenever voting begins, with the highest commit that is known.
 func (f *fence) place(s *seat, highest uint64) {
+	s.Launched = s.Launched || !f.placed && f.isLaunchInDoubt(s)
 	if !f.placed && mayHaveSigned(s, highest) {
 		f.opening = highest + 1
 	}
@@ -100,6 +119,7 @@ func (f *fence) mustPass(s *seat) bool {
 	}
 	height, round := s.current.Height(), s.current.Round()
 	opens := height < f.opening || height == f.opening && round == 0
+	opens = opens || height == 1 && round == 0 && f.askedBefore != nil // The quorum that denies it may have lost disks too.
 	opens = opens || slices.ContainsFunc(f.adopted, func(r wire.Reach) bool { return r.Height == height && r.Round >= round })
 	if height >= f.opening {
 		f.opening = 0

@@ -64,9 +64,9 @@ func (v *Handshake) TakeResponse(from int, answer *wire.RecoveryResponse) (tip c
 		}
 		return tip, nil
 	}
-	// No quorum comes before the first round of a chain, but an earlier run of ours needed one of answers to sign there.
-	// So they can show that this start is not the launch, where our clock cannot.
-	v.Launched = v.Launched || answer.Again
+	if answer.Again {
+		v.handshake.fence.noteAskedBefore(&v.seat, from)
+	}
 	if answer.Polka != nil {
 		if err := (*Voter)(v).Report(from, *answer.Polka); err != nil {
 			return tip, err
