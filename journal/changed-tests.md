@@ -486,3 +486,10 @@ Bug 8255 adds a route. `TestNoRouteTakesAPostWithoutTheRightToken` and the tests
 `TestNoActionOfAnOperatorLosesABlobOrAKey` restores stores without their attestations, which `barge verify` now reports with exit code 5 (bug 7644). It accepts that one report, if it is the only one. Any damage, and any other lack, fails it as before.
 
 `TestChaos` failed because the recorder's random reads by place still demanded a blob from a node without a quorum's word, which W4 no longer promises (bug 5015). After that refusal alone, the recorder now asks again with `stale=true`, and the audit holds the answer to all that it demanded before. Unlike the black box, it does not check that the refusal was justified.
+| `TestReplaysAndFloodsCostNoRound` and others that use `inRoundZero` | A banned liar's own round is also excused for the second after its ban, while an honest validator has no session with it | The ban is what ended those sessions, and a redial takes up to a second. Only liars are ever banned, so no honest proposer's round is excused |
+| `TestAStalledSyncOnItsOwnTurnDoesNotStrandAValidator` | The one block that reaches the late validator is empty | Loose blobs were never taken, so the test got as far as its subject only if that block happened to need none. The checks are the same |
+| `TestDamageThatOnlyASyncingPeerMeetsIsRepaired` | It damages a blob that it has saved, and not a random byte of the segments. The new follower can reach only that upstream | Under 4 of 11 shifts nothing met the damage. The limit of 10 s is the same, and no other peer can now help |
+| `TestBlocksAreNoSlowerAfterABoundary` | Every node has a region of its own | The old validators could all be in one region, and the new ones far apart. The tolerance is the same |
+| `TestPostsStopOnceAThirdOfTheDisksAreNearlyFullAndResumeWithRoom` | The other clients do not post at the node that takes the last post | Their retries could fill its ration, which it rightly refused. It must still take the post at the first try |
+| `TestRebootedValidatorsNeedMostFollowersOrTheOperator` | The followers know the validators, and the test waits until one remembers all three | Under 6 of 11 shifts not all had met a validator. The checks are the same |
+| `TestTheCountOfBlocksKeepsAShortWindowThroughAJump` | It checks that the jump added blocks and no uptime, and the exact first block by the tip's uptime | The count of 115 held only if that uptime ended in the right second. Both of its parts are now checked |

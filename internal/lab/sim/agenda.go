@@ -2,7 +2,6 @@ package sim
 
 import (
 	"container/heap"
-	"math/rand/v2"
 	"time"
 )
 
@@ -52,40 +51,6 @@ func (h *eventHeap) Pop() any {
 	e := (*h)[last]
 	(*h)[last], *h = nil, (*h)[:last]
 	return e
-}
-
-// dice is the only source of chance.
-type dice struct{ *rand.Rand }
-
-// newDice returns one of a seed's independent streams.
-func newDice(seed, stream uint64) dice { return dice{rand.New(rand.NewPCG(seed, stream))} }
-
-func (d dice) chance(p float64) bool { return d.Float64() < p }
-
-func (d dice) between(lo, hi time.Duration) time.Duration {
-	return lo + time.Duration(d.Int64N(int64(hi-lo)+1))
-}
-
-func (d dice) bytes(n int) []byte {
-	b := make([]byte, n)
-	var word uint64
-	for i := range b {
-		if i%8 == 0 {
-			word = d.Uint64()
-		}
-		b[i], word = byte(word), word>>8
-	}
-	return b
-}
-
-func oneOf[T any](d dice, items ...T) T { return items[d.IntN(len(items))] }
-
-func shuffled[T any](d dice, items []T) []T {
-	out := make([]T, len(items))
-	for i, j := range d.Perm(len(items)) {
-		out[i] = items[j]
-	}
-	return out
 }
 
 // must is for errors that only a mistake in the simulator can cause.

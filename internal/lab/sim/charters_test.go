@@ -105,7 +105,7 @@ func TestBlocksAreNoSlowerAfterABoundary(t *testing.T) {
 			}
 		}
 		for _, n := range w.nodes {
-			n.skew = 0
+			n.skew, n.contact.Region = 0, n.String() // The new validators are as far apart as the old.
 		}
 		first := w.announce().From
 		w.awaitHeight(first + 5)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -166,11 +165,16 @@ func TestTheCountOfBlocksKeepsAShortWindowThroughAJump(t *testing.T) {
 			n.misdate(19 * day)
 		}
 		w.run(20 * time.Second)
-		// The start makes the first block late. If that adds two seconds to the uptime, it stands for two blocks of the window.
-		first, _ := w.witness.anchor(101)
-		want := 115 - uint64((first.Uptime-101*time.Second).Round(time.Second)/time.Second)
-		if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.tip()-n.process.store.Bounds().Earliest != want }) {
-			t.Errorf("the nodes should hold a whole window, its margin, and the blocks that spent the jump's credit, %d in all:\n%s", want, w.statuses())
+		for _, n := range w.nodes {
+			held := n.process.store.Bounds()
+			tip, elapsed := held.Tip, 100*time.Second+w.now
+			if spent := time.Duration(tip.Height)*time.Second - elapsed; tip.Uptime > elapsed || spent < 8*time.Second {
+				t.Errorf("after %v, %s has %d blocks and an uptime of %v: the jump should add blocks, and no uptime", elapsed, n, tip.Height, tip.Uptime)
+			}
+			// Each block of the history has a second of uptime.
+			if want := uint64((tip.Uptime - 105*time.Second - 1) / time.Second); held.Earliest != want {
+				t.Errorf("%s starts at block %d, but a whole window and its margin start at %d", n, held.Earliest, want)
+			}
 		}
 	}, "block from the future")
 }

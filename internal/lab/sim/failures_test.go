@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"io"
+	"os"
 	"testing"
 	"time"
 
@@ -17,7 +19,11 @@ import (
 // stage plays a script, which must break no promise and reach some paths.
 func stage(t *testing.T, s scenario, script func(*world), reach ...string) Result {
 	t.Helper()
-	result := play(s, nil, script)
+	var trace io.Writer
+	if *traced {
+		trace = os.Stdout
+	}
+	result := play(s, trace, script)
 	if result.Err != nil {
 		t.Fatalf("seed %d: %v", s.seed, result.Err)
 	}

@@ -29,7 +29,7 @@ type wiring struct{ *world }
 func newWiring(machines int, latency time.Duration) wiring {
 	s := onLimitedMachines(machines, 0)
 	s.latency = latency
-	w := &world{scenario: s, chain: s.network(), net: newDice(1, 1), fate: newDice(1, 2), coverage: map[string]int{}}
+	w := &world{scenario: s, chain: s.network(), fate: s.diceFor(2), streams: map[source]dice{}, coverage: map[string]int{}}
 	w.limits, w.meter, w.nodes = wire.LimitsOf(w.chain.Charter), newMeter(w), make([]*node, machines)
 	for id := range w.nodes {
 		n := newNode(w, id, fmt.Sprint("v", id))

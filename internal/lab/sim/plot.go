@@ -28,7 +28,7 @@ type claim struct {
 }
 
 func newPlot(w *world) *plot {
-	p := &plot{world: w, dice: newDice(w.seed, 3), signed: map[claim]chain.Statement{}}
+	p := &plot{world: w, dice: w.diceFor(3), signed: map[claim]chain.Statement{}}
 	p.regroup()
 	return p
 }

@@ -17,6 +17,7 @@ import (
 // These are bugs that other engines have had. See journal/prior-art.md.
 
 // inRoundZero runs for some heights, and fails if a round does, unless its proposer was banned at that height.
+// A ban lasts until the next attempt to connect.
 func (w *world) inRoundZero(heights uint64) {
 	type ban struct {
 		by, of *node
@@ -26,7 +27,11 @@ func (w *world) inRoundZero(heights uint64) {
 	w.until("the chain has gone on", func() bool {
 		for _, n := range w.running() {
 			for _, peer := range w.nodes {
-				if w.now < n.process.peering(peer).bannedUntil {
+				until := n.process.peering(peer).bannedUntil
+				isCutOff := func(other *node) bool {
+					return other != peer && other.validates() && other.process.peering(peer).socket == nil
+				}
+				if w.now < until || until > 0 && w.now < until+longestRedial && slices.ContainsFunc(w.running(), isCutOff) {
 					bans[ban{n, peer, n.tip() + 1}] = true
 				}
 			}
@@ -267,18 +272,18 @@ func TestOneBrokenLinkCostsNoRound(t *testing.T) {
 func TestAStalledSyncOnItsOwnTurnDoesNotStrandAValidator(t *testing.T) {
 	stage(t, plain(1, 4, 0), func(w *world) {
 		late := w.nodes[0]
+		w.clients.quiet = true // Its one block has no blobs, so a certificate is all that it needs.
 		w.until("its turn is the next but one", func() bool {
 			return w.witness.height > 0 && late.up() && late.tip() == w.witness.height && w.witness.order(late.tip()+2).Proposer(0) == late.id
 		})
 		turn := late.tip() + 2
 		w.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool { return from == late || to == late }}}
+		w.awaitHeight(turn - 1)
+		w.clients.quiet = false
+		w.clients.start()
 		w.until("the others are far ahead", func() bool { return w.witness.height > turn+20 })
 		for _, n := range w.nodes[1:] { // One block arrives, and then nothing.
-			proof, blobs := must(n.process.store.Proof(turn-1)), must(n.process.store.Blobs(turn-1))
-			for _, blob := range blobs {
-				late.process.replica.Receive(n.contact.Key, &wire.Blob{Blob: blob})
-			}
-			late.process.replica.Receive(n.contact.Key, &wire.Quorum{Proof: proof})
+			late.process.replica.Receive(n.contact.Key, &wire.Quorum{Proof: must(n.process.store.Proof(turn - 1))})
 		}
 		w.until("it has proposed at the old height", func() bool {
 			return w.witness.last[late.id].Compare(chain.Position{Height: turn, Step: chain.Seal}) >= 0

@@ -120,7 +120,13 @@ func TestRebootedValidatorsNeedMostFollowersOrTheOperator(t *testing.T) {
 	t.Parallel()
 	stage(t, plain(1, 4, 3), func(w *world) {
 		w.clients.quiet = true
+		for _, follower := range w.nodes[4:] {
+			follower.contacts = w.contactsOf(w.nodes[0])
+		}
 		w.awaitHeight(3)
+		w.until("a validator remembers all followers", func() bool {
+			return slices.ContainsFunc(w.validators(), func(n *node) bool { return len(n.process.followers().List) == w.followers })
+		})
 		w.rebootValidators(w.nodes[4])
 		w.awaitHeight(w.witness.height + 3)
 

@@ -147,7 +147,7 @@ func (p *process) followers() *validator.FollowerRecord {
 func (w *world) launch() {
 	const patience = 2 * time.Second
 	var due time.Duration
-	w.every(newDice(w.seed, 45), 20*time.Millisecond, func() bool {
+	w.every(w.diceFor(45), 20*time.Millisecond, func() bool {
 		if w.witness.height > 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.forgot }) {
 			return false
 		}

@@ -47,6 +47,7 @@ func TestPostsStopOnceAThirdOfTheDisksAreNearlyFullAndResumeWithRoom(t *testing.
 		s := plain(1, 7, 12)
 		s.pace = pace
 		stage(t, s, func(w *world) {
+			w.clients.shunned = w.nodes[18] // Or the refused posts could fill its queue when they are tried again.
 			w.run(5 * time.Second)
 			setLowDisk(true, w.nodes[0], w.nodes[1], w.nodes[7])
 			for _, n := range []*node{w.nodes[0], w.nodes[7], w.nodes[8]} {

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -404,8 +406,27 @@ func TestDamageThatOnlyASyncingPeerMeetsIsRepaired(t *testing.T) {
 	stage(t, plain(1, 4, 2), func(w *world) {
 		upstream, late := w.nodes[4], w.nodes[5]
 		late.contacts = []wire.Contact{upstream.contact}
+		w.run(2 * time.Second)
+		blob := w.fate.bytes(64)
+		w.save(upstream, chaintest.Blob(blob))
 		w.run(time.Minute) // Long enough that the clients' few reads do not find it first.
-		w.damageBlob(upstream.process)
+		upstream.rotted, upstream.suspectBelow = true, math.MaxUint64
+		damaged := false
+		walk(upstream.disk, segmentDir, func(_ string, files []string) {
+			for _, name := range files {
+				if data := readFile(upstream.disk, name); bytes.Contains(data, blob) {
+					data[bytes.Index(data, blob)] ^= 1
+					writeFile(upstream.disk, name, data)
+					damaged = true
+				}
+			}
+		})
+		if !damaged {
+			w.fail("no segment has the blob")
+		}
+		w.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool {
+			return from == late && to != upstream || to == late && from != upstream
+		}}}
 		w.loseDisk(late.process, audit.EmptyDisk)
 		goal := w.witness.height
 		w.await(10*time.Second, func() error {
@@ -442,7 +463,7 @@ func (w *world) down() (down chain.Set) {
 
 // resumeAtOnce has the operator run barge resume as soon as any validator waits, whoever is missing.
 func (w *world) resumeAtOnce() {
-	w.every(newDice(w.seed, 1), 20*time.Millisecond, func() bool {
+	w.every(w.diceFor(1), 20*time.Millisecond, func() bool {
 		for _, n := range w.running() {
 			if n.validates() && !n.process.log.Proved() {
 				if order := n.process.replica.Status().Resume; order != nil {

@@ -99,7 +99,7 @@ func (p *process) redial(n *node, backoff time.Duration) {
 		return
 	}
 	peer.dialing = true
-	w.after(w.net.between(backoff/2, backoff)+2*w.distance(p.node, n), func() {
+	w.after(p.timingTo(n, sessions, 0).between(backoff/2, backoff)+2*w.distance(p.node, n), func() {
 		if peer.dialing = false; p.dead || !peer.wanted || peer.socket != nil {
 			return
 		}

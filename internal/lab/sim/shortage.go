@@ -19,7 +19,7 @@ func (s *scenario) limitMachines() {
 
 // startShortages slows the cores or the links of one, some or all honest nodes, one shortage after another, until the storm ends.
 func (w *world) startShortages() {
-	d := newDice(w.seed, 41)
+	d := w.diceFor(41)
 	var strike func()
 	strike = func() {
 		if !w.stormy {

@@ -58,7 +58,7 @@ func (p *process) vault(frames [][]byte) signer.Vault {
 		Genesis: p.genesis.Copy(), Name: p.String(), Keeper: keeper, Order: p.order.Order, TakeRecovery: func() bool { return p.node.wasRecovered },
 	})}
 	p.signerLink = link
-	if d := newDice(w.net.Uint64(), 0); slices.Contains(w.faults, "kill") {
+	if d := newDice(p.timingOf(boots).Uint64(), 0); slices.Contains(w.faults, "kill") {
 		w.every(d, 20*w.interval, func() bool {
 			if w.stormy && !link.isCut {
 				link.cut(d.between(0, 2*w.interval))

@@ -14,7 +14,7 @@ func (s *scenario) drawSlowDisks() {
 
 // slowDisks slows those of one, some or all honest nodes, from some moment until the storm ends.
 func (w *world) slowDisks() {
-	d := newDice(w.seed, slowDiskDice+1)
+	d := w.diceFor(slowDiskDice + 1)
 	victims := shuffled(d, w.honest())
 	victims = victims[:oneOf(d, 1, 1+d.IntN(len(victims)), len(victims))]
 	w.after(d.between(0, w.stormLength/2), func() {

@@ -24,7 +24,7 @@ func undo(w *world, keepsAnnouncement bool, further ...func(undoing)) undoing {
 	if w.awaitHeight(3); keepsAnnouncement {
 		w.awaitHeight(w.announce().From - 50)
 	}
-	kept, keptDisk := keeper.tip(), keeper.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newDice(w.seed, 47).Rand})
+	kept, keptDisk := keeper.tip(), keeper.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: w.diceFor(47).Rand})
 	if !keepsAnnouncement {
 		w.announce()
 	}
