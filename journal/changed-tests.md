@@ -493,3 +493,5 @@ Bug 8255 adds a route. `TestNoRouteTakesAPostWithoutTheRightToken` and the tests
 | `TestPostsStopOnceAThirdOfTheDisksAreNearlyFullAndResumeWithRoom` | The other clients do not post at the node that takes the last post | Their retries could fill its ration, which it rightly refused. It must still take the post at the first try |
 | `TestRebootedValidatorsNeedMostFollowersOrTheOperator` | The followers know the validators, and the test waits until one remembers all three | Under 6 of 11 shifts not all had met a validator. The checks are the same |
 | `TestTheCountOfBlocksKeepsAShortWindowThroughAJump` | It checks that the jump added blocks and no uptime, and the exact first block by the tip's uptime | The count of 115 held only if that uptime ended in the right second. Both of its parts are now checked |
+
+`apitest`'s stand-in for a node now says when it lets go of a post, as the pool does: once the post is committed, or 48 blocks after it came. The API used to assume those 48 blocks. The tests of tokens' shares are unchanged. `TestAPostDoesNotWaitForALoopThatIsStuck` also counts the posts that are released.

@@ -177,7 +177,7 @@ func (p *pools) crowded(tip *link) *poolState {
 	for full.Answers() == nil {
 		blobs := w.NewBlobs(1)
 		before, last = last, copyWith(p.copier, full)
-		full.SubmitSigned(w, 0, w.Signed(w.Key, p.net.PostLead(), pool.Refs(namespace, blobs)), blobs)
+		full.Submit(w, 0, pool.SignedRequest(w.Signed(w.Key, p.net.PostLead(), pool.Refs(namespace, blobs)), blobs))
 		full.Forget(0)
 	}
 	return p.intern(poolState{0, before, tip})
@@ -232,9 +232,9 @@ func (p *pools) run(e poolEvent) *outcome {
 	switch e.kind {
 	case submits:
 		if r := p.Requests[e.index]; r.Signed {
-			next.pool.SubmitSigned(w, pool.Client(e.index), p.net.Post(0, pool.Refs(namespace, blobsOf(r.Blobs))...), blobsOf(r.Blobs))
+			next.pool.Submit(w, pool.Client(e.index), pool.SignedRequest(p.net.Post(0, pool.Refs(namespace, blobsOf(r.Blobs))...), blobsOf(r.Blobs)))
 		} else {
-			next.pool.Submit(w, pool.Client(e.index), namespace, blobsOf(r.Blobs))
+			next.pool.Submit(w, pool.Client(e.index), pool.Request{Namespace: namespace, Blobs: blobsOf(r.Blobs)})
 		}
 	case forgets:
 		next.pool.Forget(pool.Client(e.index))

@@ -7,6 +7,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
 
 func TestOtherAuthorsTurnsLeaveAPayloadsPiecesWithinAShortWindow(t *testing.T) {
@@ -19,11 +20,10 @@ func TestOtherAuthorsTurnsLeaveAPayloadsPiecesWithinAShortWindow(t *testing.T) {
 	saved := make([][]chain.Receipt, len(w.machines))
 	for i, n := range w.machines {
 		for piece := range byte(pieces) {
-			n.Post("demo", []chain.Blob{chaintest.Blob([]byte{byte(i), piece})}, func(receipts []chain.Receipt, err error) {
+			n.Submit(pool.Request{Namespace: "demo", Blobs: []chain.Blob{chaintest.Blob([]byte{byte(i), piece})}, Pieces: true}, func(receipts []chain.Receipt, err error) {
 				w.must(err)
 				saved[i] = append(saved[i], receipts...)
 			})
-			n.Annotate(0, true)
 		}
 		n.wake = w.now
 	}

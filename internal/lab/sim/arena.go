@@ -15,6 +15,7 @@ import (
 	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/wal"
@@ -168,7 +169,7 @@ func (a *Arena) Post(validator int, ns chain.Namespace, blob chain.Blob, done fu
 // PostSigned is [Arena.Post] by a client that has a key of its own.
 func (a *Arena) PostSigned(validator int, signed chain.SignedPost, blob chain.Blob, done func(error)) {
 	s := a.seats[validator]
-	s.replica.PostSigned(must(a.config.Network.VerifyPost(signed)), []chain.Blob{blob}, func(_ []chain.Receipt, err error) { done(err) })
+	s.replica.Submit(pool.SignedRequest(must(a.config.Network.VerifyPost(signed)), []chain.Blob{blob}), func(_ []chain.Receipt, err error) { done(err) })
 	s.wakeAt(a.now)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
 
 // The lawful client retries, so its whole backlog outlives the outage. The flood may then have its bucket, and three blocks more.
@@ -32,7 +33,7 @@ func TestNoFloodPassesOverABacklogThatIsRetried(t *testing.T) {
 							tip, _ := w.witness.anchor(w.witness.height)
 							verified := must(w.chain.VerifyPost(w.chain.SignPost(key, nil, post.Refs, tip.Elapsed)))
 							n.process.do(func() {
-								n.process.replica.PostSigned(verified, post.blobs, func(_ []chain.Receipt, err error) {
+								n.process.replica.Submit(pool.SignedRequest(verified, post.blobs), func(_ []chain.Receipt, err error) {
 									if err != nil {
 										w.after(time.Second, try)
 									} else {

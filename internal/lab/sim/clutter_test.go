@@ -159,7 +159,9 @@ func (c clutter) postAs(writer chain.PrivateKey, n *node, ns chain.Namespace, bl
 	w, p, blobs := c.world, n.process, []chain.Blob{blob}
 	tip, _ := w.witness.anchor(w.witness.height)
 	signed := must(w.chain.VerifyPost(w.chain.SignPost(writer, nil, pool.Refs(ns, blobs), tip.Elapsed)))
-	p.do(func() { p.replica.PostSigned(signed, blobs, func(_ []chain.Receipt, err error) { done(err) }) })
+	p.do(func() {
+		p.replica.Submit(pool.SignedRequest(signed, blobs), func(_ []chain.Receipt, err error) { done(err) })
+	})
 }
 
 // judgeBlocks looks at those above a height. Two empty ones may follow each that has a post, and each half of an interval may have three more.

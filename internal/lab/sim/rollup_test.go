@@ -73,7 +73,7 @@ func (r *rollup) post(entry func(post int) *node) {
 		p.SignedPost, p.pending = w.chain.SignPost(r.key, nil, p.Refs, tip.Elapsed), n.process
 		at, verified := n.process, must(w.chain.VerifyPost(p.SignedPost))
 		at.do(func() {
-			at.replica.PostSigned(verified, p.blobs, func(receipts []chain.Receipt, err error) {
+			at.replica.Submit(pool.SignedRequest(verified, p.blobs), func(receipts []chain.Receipt, err error) {
 				if at.dead {
 					return
 				}

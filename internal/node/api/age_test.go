@@ -13,11 +13,11 @@ func TestAClientsWordAgesAPostByOneFailoverAtMost(t *testing.T) {
 	for claim, want := range map[string]time.Duration{"": 0, "3000": 3 * time.Second, "30000": 4 * time.Second} {
 		r := httptest.NewRequest(http.MethodPost, "/", nil)
 		r.Header.Set(client.HeaderWaited, claim)
-		r, err := withAge(r)
+		claims, err := claimsOf(r.Header)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := Waited(r.Context()); got != want {
+		if got := claims.waited; got != want {
 			t.Errorf("a claim of %q ms counts as %v", claim, got)
 		}
 	}
@@ -27,7 +27,7 @@ func TestOnlyAPostThatSaysSoIsTakenForPieces(t *testing.T) {
 	for value, want := range map[string]bool{"": false, "false": false, "true": true} {
 		r := httptest.NewRequest(http.MethodPost, "/", nil)
 		r.Header.Set(client.HeaderPieces, value)
-		if r, err := withAge(r); err != nil || client.ArePieces(r.Context()) != want {
+		if claims, err := claimsOf(r.Header); err != nil || claims.pieces != want {
 			t.Errorf("wrong for %q: %v", value, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/protocol/charters"
 	"github.com/barge-chain/barge/internal/protocol/clock"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
 
 // ErrStalled is a [Backend]'s answer to a post while its status has a CannotCommit. The post keeps its place in the queue for a retry.
@@ -21,15 +22,13 @@ var ErrNoRoom = fmt.Errorf("%w: the validators' disks are nearly full", client.E
 // Backend is the running node, as the API sees it. Its methods are called from
 // many goroutines at once, and only those that take a context may block.
 type Backend interface {
-	// Post waits until blobs are committed and durable on this node. Otherwise
+	// Post waits until a post's blobs are committed and durable on this node. Otherwise
 	// it returns ctx's error, or one that wraps [client.ErrOverloaded] or
 	// [client.ErrUnavailable]; the first only if nothing of the post has left the
 	// node. The API has checked the namespace, the number of blobs, and that none repeats.
-	Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error)
-
-	// PostSigned is Post for the blobs of a post that its author has signed. Either may
-	// also refuse with an error of [chain.Genesis.AdmitPost]. Once either has returned, the node signs nothing for that call as of a later block than its tip.
-	PostSigned(ctx context.Context, post chain.VerifiedPost, blobs []chain.Blob) ([]chain.Receipt, error)
+	// It may also refuse with an error of [chain.Genesis.AdmitPost]. Once it has returned, the node signs nothing
+	// for that call as of a later block than its tip. The post is released once, whatever becomes of the call.
+	Post(ctx context.Context, post pool.Request) ([]chain.Receipt, error)
 
 	// Status returns a recent snapshot. The API fills in Height, EarliestHeight,
 	// Hash, Time and Blobs from the store.

@@ -12,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/protocol/charters"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
 
 // occasion returns that of the block above the tip. The function tells of any header that has proved unreadable since.
@@ -113,7 +114,7 @@ func (s *server) postCharter(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(s.stopping, postTimeout)
 	defer cancel()
 	defer context.AfterFunc(r.Context(), cancel)()
-	_, err = s.Backend.Post(ctx, chain.CharterNamespace, []chain.Blob{blob})
+	_, err = s.Backend.Post(ctx, pool.Request{Namespace: chain.CharterNamespace, Blobs: []chain.Blob{blob}})
 	switch {
 	case err == nil || errors.Is(err, charters.ErrRecorded):
 		if err := connectionOf(r.Context()).work(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 	"github.com/barge-chain/barge/internal/protocol/clock"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
 
 // onlyAClock is all the backend that serving a stored blob needs.
@@ -25,11 +26,11 @@ type dripFed struct {
 	old *atomic.Pointer[chain.Receipt]
 }
 
-func (d dripFed) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
+func (d dripFed) Post(ctx context.Context, post pool.Request) ([]chain.Receipt, error) {
 	if old := d.old.Load(); old != nil {
 		return []chain.Receipt{*old}, nil
 	}
-	return d.Backend.Post(ctx, ns, blobs)
+	return d.Backend.Post(ctx, post)
 }
 
 func TestANodeThatIsFedOldBlocksGivesNoReceiptThatHasRunOut(t *testing.T) {

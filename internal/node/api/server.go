@@ -180,8 +180,6 @@ func (s *server) adapt(serve handler) http.Handler {
 			writeProblem(w, problem)
 		} else if _, err := url.ParseQuery(r.URL.RawQuery); err != nil { // Or the handler would go on without the part that is malformed.
 			writeProblem(w, refuse(client.ErrInvalid, "The query is malformed. Separate its parameters with &, and escape any %% or ; in them."))
-		} else if r, err := withAge(r); err != nil {
-			writeProblem(w, s.problemOf(err))
 		} else if r, err := connector.NoteStale(r); err != nil {
 			writeProblem(w, s.problemOf(err))
 		} else if err := serve(w, r); err != nil {

@@ -1,33 +1,14 @@
 package api
 
 import (
-	"context"
-	"errors"
-	"maps"
+	"slices"
 	"sync"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
-
-// For how many blocks a blob counts after its request has ended without it. There must be an
-// end, because the API is not told if the queue drops a post that nobody waits for.
-const (
-	overdueBlocks = 48 // after a timeout: twice what a node's full queue takes
-	heldBlocks    = 8  // after a stall, when the queue soon drops a post whose client does not return
-)
-
-// blocksLeftInQueue returns for how many blocks the blobs of a request that has ended so may stay in the queue.
-func blocksLeftInQueue(ctx context.Context, err error) uint64 {
-	switch {
-	case errors.Is(err, ErrStalled):
-		return heldBlocks
-	case err != nil && ctx.Err() != nil:
-		return overdueBlocks
-	}
-	return 0
-}
 
 // shares holds each token to its share, which bounds both the blobs in its open requests and its blobs in
 // the queue. In the queue a blob counts once, so a retry after a timeout is not refused on its own account.
@@ -40,15 +21,8 @@ type shares struct {
 }
 
 type tokenLoad struct {
-	open  int                      // blobs in open requests, or one for a body that is still unread
-	blobs map[chain.BlobRef]queued // in the queue
-}
-
-// queued is a blob that was handed to the chain. The heights are those of the store's tip.
-type queued struct {
-	waiters    int
-	postedAt   uint64
-	staysUntil uint64 // though nobody waits for it
+	open  int                   // blobs in open requests, or one for a body that is still unread
+	blobs map[chain.BlobRef]int // in the queue, and for how many requests
 }
 
 func newShares(g *chain.Genesis, s *store.Store) *shares {
@@ -72,7 +46,7 @@ func (s *shares) open(p permit) (release func(), err error) {
 	defer s.mu.Unlock()
 	u := s.tokens[p.holder]
 	if u == nil {
-		u = &tokenLoad{blobs: map[chain.BlobRef]queued{}}
+		u = &tokenLoad{blobs: map[chain.BlobRef]int{}}
 		s.tokens[p.holder] = u
 	}
 	if u.open >= p.share {
@@ -86,19 +60,18 @@ func (s *shares) open(p permit) (release func(), err error) {
 	}, nil
 }
 
-// queue counts the blobs of an open post. They go on counting for as many blocks as release is given.
-func (s *shares) queue(p permit, blobs []chain.Blob) (release func(blocks uint64), err error) {
+// queue counts the blobs of an open post, until its request ends.
+func (s *shares) queue(p permit, blobs []chain.Blob) (release func(), err error) {
 	if p.holder == "" {
-		return func(uint64) {}, nil
+		return func() {}, nil
 	}
+	refs := pool.Refs(p.namespace, blobs)
+	unsaved := slices.DeleteFunc(slices.Clone(refs), s.isRepeat) // Not under the lock, for which the node's loop may wait.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	u, fresh := s.tokens[p.holder], 0
-	if len(u.blobs)+len(blobs) > p.share {
-		maps.DeleteFunc(u.blobs, s.hasLeft)
-	}
-	for _, blob := range blobs {
-		if _, ok := u.blobs[blob.Ref(p.namespace)]; !ok && !s.isRepeat(blob.Ref(p.namespace)) {
+	for _, ref := range unsaved {
+		if u.blobs[ref] == 0 {
 			fresh++
 		}
 	}
@@ -107,28 +80,37 @@ func (s *shares) queue(p permit, blobs []chain.Blob) (release func(blocks uint64
 		return nil, shareFull(p)
 	}
 	u.open += more
-	for _, blob := range blobs {
-		q, ok := u.blobs[blob.Ref(p.namespace)]
-		if !ok || s.hasLeft(blob.Ref(p.namespace), q) {
-			q = queued{postedAt: s.store.Bounds().Tip.Height}
-		}
-		q.waiters++
-		u.blobs[blob.Ref(p.namespace)] = q
-	}
-	return func(blocks uint64) {
+	u.count(refs, 1)
+	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		u.open -= more
-		for _, blob := range blobs {
-			q := u.blobs[blob.Ref(p.namespace)]
-			if q.waiters--; blocks > 0 {
-				q.staysUntil = max(q.staysUntil, s.store.Bounds().Tip.Height+blocks)
-			}
-			if u.blobs[blob.Ref(p.namespace)] = q; q.waiters == 0 && q.staysUntil == 0 {
-				delete(u.blobs, blob.Ref(p.namespace))
-			}
-		}
+		u.count(refs, -1)
 	}, nil
+}
+
+// keep goes on counting the blobs of a queued post until the pool releases them, which may be after its request has ended.
+func (s *shares) keep(p permit, blobs []chain.Blob) (released func()) {
+	if p.holder == "" {
+		return nil
+	}
+	refs := pool.Refs(p.namespace, blobs)
+	count := func(sign int) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.tokens[p.holder].count(refs, sign)
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
+// count counts blobs in, with a sign of 1, or out, with -1.
+func (u *tokenLoad) count(refs []chain.BlobRef, sign int) {
+	for _, ref := range refs {
+		if u.blobs[ref] += sign; u.blobs[ref] == 0 {
+			delete(u.blobs, ref)
+		}
+	}
 }
 
 // isRepeat reports whether a blob will get its old receipt, and so needs no room in the queue.
@@ -142,18 +124,6 @@ func repeated(g *chain.Genesis, s *store.Store, ref chain.BlobRef) (store.Placem
 	tip := s.Bounds().Tip
 	place, found, err := s.NewestOf(ref, tip.Height)
 	return place, err == nil && found && g.CharterAt(place.Height).IsRepeat(tip.Elapsed, place.Elapsed), err
-}
-
-// hasLeft reports whether a blob no longer counts.
-func (s *shares) hasLeft(ref chain.BlobRef, q queued) bool {
-	switch {
-	case q.waiters > 0:
-		return false
-	case s.store.Bounds().Tip.Height >= q.staysUntil:
-		return true
-	}
-	place, found, err := s.store.NewestOf(ref, s.store.Bounds().Tip.Height)
-	return err == nil && found && place.Height > q.postedAt
 }
 
 func shareFull(p permit) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
 
 // slowBatches answers as a pool does when the rest of a batch waits: a repeat keeps the receipt that it had on arrival.
@@ -20,9 +21,9 @@ type slowBatches struct {
 	once *sync.Once
 }
 
-func (b slowBatches) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
-	receipts, err := b.Backend.Post(ctx, ns, blobs)
-	if len(blobs) > 1 {
+func (b slowBatches) Post(ctx context.Context, post pool.Request) ([]chain.Receipt, error) {
+	receipts, err := b.Backend.Post(ctx, post)
+	if len(post.Blobs) > 1 {
 		b.once.Do(func() { time.Sleep(b.wait) })
 	}
 	return receipts, err

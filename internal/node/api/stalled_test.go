@@ -14,6 +14,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
 
 func TestANodeThatCannotCommitDoesNotCallThatOverload(t *testing.T) {
@@ -106,7 +107,7 @@ type repeating struct {
 	receipt chain.Receipt
 }
 
-func (r repeating) Post(context.Context, chain.Namespace, []chain.Blob) ([]chain.Receipt, error) {
+func (r repeating) Post(context.Context, pool.Request) ([]chain.Receipt, error) {
 	return []chain.Receipt{r.receipt}, nil
 }
 

@@ -34,6 +34,9 @@ type upload struct {
 // admit checks who is asking, and sets aside a place in the sender's share, before any of the body is read.
 func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*upload, error) {
 	p, err := s.authorize(r)
+	if err == nil {
+		p.claims, err = claimsOf(r.Header)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/node/version"
 	"github.com/barge-chain/barge/internal/protocol/clock"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/protocol/validator"
@@ -28,23 +29,8 @@ import (
 
 var errStopping = errors.New("this node is stopping")
 
-func (n *node) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
-	return n.post(ctx, func(done func([]chain.Receipt, error)) func() { return n.replica.Post(ns, blobs, done) })
-}
-
-func (n *node) PostSigned(ctx context.Context, post chain.VerifiedPost, blobs []chain.Blob) ([]chain.Receipt, error) {
-	return n.post(ctx, func(done func([]chain.Receipt, error)) func() { return n.replica.PostSigned(post, blobs, done) })
-}
-
-// submission gives a post to the replica. It runs on the loop.
-type submission func(done func([]chain.Receipt, error)) (forget func())
-
-func (n *node) post(ctx context.Context, submit submission) ([]chain.Receipt, error) {
-	receipts, err := n.await(ctx, func(done func([]chain.Receipt, error)) func() {
-		forget := submit(done)
-		n.replica.Annotate(api.Waited(ctx), client.ArePieces(ctx))
-		return forget
-	})
+func (n *node) Post(ctx context.Context, post pool.Request) ([]chain.Receipt, error) {
+	receipts, err := n.await(ctx, post, func(done func([]chain.Receipt, error)) func() { return n.replica.Submit(post, done) })
 	switch {
 	case errors.Is(err, replica.ErrTurnedAway): // It has left this node, so the refusal is not final.
 		err = fmt.Errorf("%w: %w", client.ErrUnavailable, err)
@@ -61,8 +47,17 @@ func (n *node) post(ctx context.Context, submit submission) ([]chain.Receipt, er
 	return receipts, err
 }
 
-// await never waits for a loop that is stuck, as it is while its disk or its log hangs.
-func (n *node) await(ctx context.Context, submit submission) ([]chain.Receipt, error) {
+// submission gives a post to the replica. It runs on the loop.
+type submission func(done func([]chain.Receipt, error)) (forget func())
+
+// await never waits for a loop that is stuck, as it is while its disk or its log hangs. It releases a post that the replica does not get.
+func (n *node) await(ctx context.Context, post pool.Request, submit submission) ([]chain.Receipt, error) {
+	calls := n.posts // nil once the loop has the post
+	defer func() {
+		if calls != nil {
+			post.Release()
+		}
+	}()
 	if n.view.isStuck() {
 		return nil, replica.ErrStalled
 	}
@@ -77,13 +72,15 @@ func (n *node) await(ctx context.Context, submit submission) ([]chain.Receipt, e
 	}
 	done, request := make(chan outcome, 1), &request{}
 	call := func() {
-		if !request.abandoned.Load() {
+		if request.abandoned.Load() {
+			post.Release()
+		} else {
 			request.forget = submit(func(receipts []chain.Receipt, err error) { done <- outcome{receipts, err} })
 		}
 	}
 	check := time.NewTicker(timing.IdleTick)
 	defer check.Stop()
-	for calls := n.posts; ; {
+	for {
 		select {
 		case calls <- call:
 			calls = nil

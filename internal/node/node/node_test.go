@@ -16,6 +16,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -42,12 +43,12 @@ func TestAPostDoesNotWaitForALoopThatIsStuck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &node{posts: make(chan func(), callQueue)}
 		n.view.set(replica.Status{State: replica.Live}, time.Now().Add(timing.IdleTick))
-		submitted, forgotten := 0, 0
+		submitted, forgotten, released := 0, 0, 0
 		post := func(patience, within time.Duration, want error) {
 			ctx, cancel := context.WithTimeout(t.Context(), patience)
 			defer cancel()
 			began := time.Now()
-			_, err := n.await(ctx, func(func([]chain.Receipt, error)) func() { submitted++; return func() { forgotten++ } })
+			_, err := n.await(ctx, pool.Request{Released: func() { released++ }}, func(func([]chain.Receipt, error)) func() { submitted++; return func() { forgotten++ } })
 			if !errors.Is(err, want) || time.Since(began) > within {
 				t.Errorf("got %v after %v", err, time.Since(began))
 			}
@@ -62,8 +63,8 @@ func TestAPostDoesNotWaitForALoopThatIsStuck(t *testing.T) {
 		}
 		loop.Wait()
 		(<-n.posts)()
-		if n.abandoned.forget(); submitted != 1 || forgotten != 1 {
-			t.Errorf("the replica was given %d posts, and told to forget %d", submitted, forgotten)
+		if n.abandoned.forget(); submitted != 1 || forgotten != 1 || released != 2 {
+			t.Errorf("the replica was given %d posts, and told to forget %d; %d others were released", submitted, forgotten, released)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
@@ -17,14 +18,17 @@ type waiting struct {
 	readIndexRequests []*readIndexRequest
 }
 
+// post has ended once done and released are both nil.
 type post struct {
-	submit func(done func([]chain.Receipt, error)) (forget func())
-	done   func([]chain.Receipt, error) // nil once it has ended
-	forget func()                       // of the present replica; nil between two
-	since  time.Time
-	pieces bool
-	isOld  bool // An earlier replica has had it.
+	pool.Request // without its Released; zero once the client no longer waits
+	done         func([]chain.Receipt, error)
+	released     func()
+	forget       func() // of the present replica; nil between two
+	since        time.Time
+	isOld        bool // An earlier replica has had it.
 }
+
+func (p *post) hasEnded() bool { return p.done == nil && p.released == nil }
 
 type readIndexRequest struct {
 	nonce chain.Hash
@@ -32,32 +36,30 @@ type readIndexRequest struct {
 	done  func(chain.Testimony) // nil once it has ended
 }
 
-// Post is [replica.Replica.Post] for all replicas to come.
-func (r *Replica) Post(ns chain.Namespace, batch []chain.Blob, done func([]chain.Receipt, error)) (forget func()) {
-	return r.waiting.add(done, func(done func([]chain.Receipt, error)) func() { return r.Replica.Post(ns, batch, done) })
-}
-
-// PostSigned is [replica.Replica.PostSigned] for all replicas to come.
-func (r *Replica) PostSigned(signed chain.VerifiedPost, batch []chain.Blob, done func([]chain.Receipt, error)) (forget func()) {
-	return r.waiting.add(done, func(done func([]chain.Receipt, error)) func() {
-		// Whoever has verified it may have gone by another charter's limits and tickets, and peers ban a node that passes on too much.
-		verified, err := r.charter.Reverify(signed)
-		if err != nil { // The next try is verified under this charter, and is told what is wrong.
-			done(nil, fmt.Errorf("%w, at a change of the charter: %v", replica.ErrUnavailable, err))
-			return func() {}
-		}
-		return r.Replica.PostSigned(verified, batch, done)
-	})
-}
-
-// Annotate is [replica.Replica.Annotate] for all replicas to come.
-func (r *Replica) Annotate(waited time.Duration, pieces bool) {
-	if n := len(r.waiting.posts); n > 0 && r.waiting.posts[n-1].done != nil {
-		r.waiting.posts[n-1].since, r.waiting.posts[n-1].pieces = r.config.Host.Now().Add(-waited), pieces
-		if r.next == nil {
-			r.Replica.Annotate(waited, pieces)
+// Submit is [replica.Replica.Submit] for all replicas to come.
+func (r *Replica) Submit(request pool.Request, done func([]chain.Receipt, error)) (forget func()) {
+	w := r.waiting
+	if 2*w.ended > len(w.posts) {
+		w.posts, w.ended = slices.DeleteFunc(w.posts, (*post).hasEnded), 0
+	}
+	if done == nil {
+		done = func([]chain.Receipt, error) {}
+	}
+	p := &post{Request: request, done: done, released: request.Released, since: r.config.Host.Now().Add(-request.Waited)}
+	p.Released = nil
+	if w.posts = append(w.posts, p); r.next == nil {
+		w.submit(p, request.Waited)
+	}
+	return func() {
+		if forget := p.forget; w.finish(p) != nil && forget != nil {
+			forget()
 		}
 	}
+}
+
+// Post is [replica.Replica.Post] for all replicas to come.
+func (r *Replica) Post(ns chain.Namespace, batch []chain.Blob, done func([]chain.Receipt, error)) (forget func()) {
+	return r.Submit(pool.Request{Namespace: ns, Blobs: batch}, done)
 }
 
 // Confirm is [replica.Replica.Confirm] for all replicas to come.
@@ -82,43 +84,48 @@ func (w *waiting) askReadIndex(q *readIndexRequest) {
 	}
 }
 
-func (w *waiting) add(done func([]chain.Receipt, error), submit func(func([]chain.Receipt, error)) func()) (forget func()) {
-	if 2*w.ended > len(w.posts) {
-		w.posts, w.ended = slices.DeleteFunc(w.posts, func(p *post) bool { return p.done == nil }), 0
-	}
-	if done == nil {
-		done = func([]chain.Receipt, error) {}
-	}
-	p := &post{submit: submit, done: done, since: w.r.config.Host.Now()}
-	if w.posts = append(w.posts, p); w.r.next == nil {
-		w.submit(p)
-	}
-	return func() {
-		if forget := p.forget; w.finish(p) != nil && forget != nil {
-			forget()
-		}
-	}
-}
-
-// finish returns whom to tell, unless the post has ended already.
+// finish returns whom to tell, unless the client no longer waits.
 func (w *waiting) finish(p *post) (done func([]chain.Receipt, error)) {
 	if done = p.done; done != nil {
-		*p = post{}
-		w.ended++
+		if *p = (post{released: p.released}); p.hasEnded() {
+			w.ended++
+		}
 	}
 	return done
 }
 
-func (w *waiting) submit(p *post) {
-	isAtOnce := true
-	forget := p.submit(func(receipts []chain.Receipt, err error) {
+func (w *waiting) release(p *post) {
+	if released := p.released; released != nil {
+		if p.released = nil; p.hasEnded() {
+			w.ended++
+		}
+		released()
+	}
+}
+
+func (w *waiting) submit(p *post, waited time.Duration) {
+	request, isAtOnce := p.Request, true
+	answer := func(receipts []chain.Receipt, err error) {
 		if err != nil && p.isOld && isAtOnce { // The last replica's signature may still be committed, so no refusal is final.
 			err = fmt.Errorf("%w, at a change of the charter: %v", replica.ErrTurnedAway, err)
 		}
 		if done := w.finish(p); done != nil {
 			done(receipts, err)
 		}
-	})
+	}
+	if request.Waited = waited; p.released != nil {
+		request.Released = func() { w.release(p) }
+	}
+	if !request.Signed.IsZero() {
+		// Whoever has verified it may have gone by another charter's limits and tickets, and peers ban a node that passes on too much.
+		var err error
+		if request.Signed, err = w.r.charter.Reverify(request.Signed); err != nil { // The next try is verified under this charter, and is told what is wrong.
+			request.Release()
+			answer(nil, fmt.Errorf("%w, at a change of the charter: %v", replica.ErrUnavailable, err))
+			return
+		}
+	}
+	forget := w.r.Replica.Submit(request, answer)
 	if isAtOnce = false; p.done != nil {
 		p.forget = forget
 	}
@@ -133,10 +140,9 @@ func (w *waiting) suspend() {
 func (w *waiting) resume() {
 	for _, p := range slices.Clone(w.posts) {
 		if p.done == nil {
-			continue
-		}
-		if w.submit(p); p.done != nil {
-			w.r.Replica.Annotate(w.r.config.Host.Now().Sub(p.since), p.pieces)
+			w.release(p) // It has gone with the last replica's pool.
+		} else {
+			w.submit(p, w.r.config.Host.Now().Sub(p.since))
 		}
 	}
 	for _, q := range w.readIndexRequests {

@@ -138,7 +138,7 @@ func TestAFloodThatIsDatedAheadIsProvedToo(t *testing.T) {
 	for _, ahead := range []time.Duration{0, 2 * time.Second} {
 		n := newOldNode(t, bystander)
 		for _, blob := range n.newBlobs(3 * largestBacklog) {
-			n.PostSigned(net.Post(n.Heights.Tip().Elapsed+ahead, blob.Ref("rollup")), []chain.Blob{blob}, func([]chain.Receipt, error) {})
+			n.Submit(pool.SignedRequest(net.Post(n.Heights.Tip().Elapsed+ahead, blob.Ref("rollup")), []chain.Blob{blob}), func([]chain.Receipt, error) {})
 		}
 		held := n.Intake.Blobs()
 		for range 4 {

@@ -78,7 +78,7 @@ func TestNothingIsOfferedForAStreamThatIsClosedOrFromFarBehind(t *testing.T) {
 func TestAPostThatIsDatedAheadIsOfferedOnceItsTimeHasCome(t *testing.T) {
 	n := newNode(t, bystander, oneRegion)
 	blobs := n.newBlobs(1)
-	n.PostSigned(net.Post(time.Second, pool.Refs("a", blobs)...), blobs, func([]chain.Receipt, error) {})
+	n.Submit(pool.SignedRequest(net.Post(time.Second, pool.Refs("a", blobs)...), blobs), func([]chain.Receipt, error) {})
 	n.expectOffers()
 	n.Wait(time.Second)
 	n.expectOffers(coming...)
@@ -272,7 +272,7 @@ func TestNothingIsPushedOnAnOverloadedNetwork(t *testing.T) {
 func TestAProposerGetsNoStripesBeforeItHasHadAnOffer(t *testing.T) {
 	n := newNode(t, bystander, ownRegions)
 	blobs := n.newBlobs(1)
-	n.PostSigned(net.Post(time.Second, pool.Refs("a", blobs)...), blobs, func([]chain.Receipt, error) {})
+	n.Submit(pool.SignedRequest(net.Post(time.Second, pool.Refs("a", blobs)...), blobs), func([]chain.Receipt, error) {})
 	if n.expectOffers(); n.offerer.Stripe(coming[0], blobs[0].Commitment()) {
 		t.Fail()
 	}
@@ -293,7 +293,7 @@ func TestStripesThatTheRelaysHaveNoRoomForDoNotCountAsSent(t *testing.T) {
 // signAgain posts some blobs with a signature that a proposer can use for some time more.
 func (n *node) signAgain(ns chain.Namespace, blobs []chain.Blob, left time.Duration) {
 	at := net.ElapsedAt(n.Heights.Tip(), n.Env.Clock()) + left + net.BlockInterval.Duration*3/2 - net.PostLifetime()
-	n.PostSigned(net.Post(at, pool.Refs(ns, blobs)...), blobs, func([]chain.Receipt, error) {})
+	n.Submit(pool.SignedRequest(net.Post(at, pool.Refs(ns, blobs)...), blobs), func([]chain.Receipt, error) {})
 }
 
 func TestPostsThatAreSignedAgainAndAgainKeepNoOtherFromTheNextProposer(t *testing.T) {
@@ -327,8 +327,7 @@ func TestAPostThatHasWaitedAtAnotherNodeKeepsItsAge(t *testing.T) {
 	n := newNode(t, bystander, oneRegion)
 	n.post("rollup", n.newBlobs(1)...)
 	n.Wait(time.Second)
-	moved := n.post("rollup", n.newBlobs(1)...)
-	n.Annotate(5*time.Second, false)
+	moved := n.submit(pool.Request{Namespace: "rollup", Blobs: n.newBlobs(1), Waited: 5 * time.Second})
 	if first := n.expectOffers(coming...)[0].Posts[0]; !first.Signed.Refs[0].Matches(moved.blobs[0]) || first.Waited != 5*time.Second {
 		t.Errorf("the foremost post has waited %v", first.Waited)
 	}
@@ -336,8 +335,10 @@ func TestAPostThatHasWaitedAtAnotherNodeKeepsItsAge(t *testing.T) {
 
 func TestANodeSignsTheFirstTryOfItsClientsPosts(t *testing.T) {
 	for want, try := range map[time.Duration]func(*node, []chain.Blob){
-		0:               func(*node, []chain.Blob) {},
-		3 * time.Second: func(n *node, _ []chain.Blob) { n.Annotate(3*time.Second, false) },
+		0: func(*node, []chain.Blob) {},
+		3 * time.Second: func(n *node, blobs []chain.Blob) {
+			n.submit(pool.Request{Namespace: "rollup", Blobs: blobs, Waited: 3 * time.Second})
+		},
 		10 * time.Second: func(n *node, blobs []chain.Blob) {
 			n.Dismiss()
 			n.commit(10*time.Second, "a")
@@ -377,8 +378,7 @@ func TestANodeDoesNotReplaceAnAuthorsSignatureToStateAnAge(t *testing.T) {
 	n := newNode(t, bystander, oneRegion)
 	blobs := n.newBlobs(1)
 	post := net.Post(n.Heights.Tip().Elapsed, blobs[0].Ref("rollup"))
-	n.PostSigned(post, blobs, func([]chain.Receipt, error) {})
-	n.Annotate(3*time.Second, false)
+	n.submit(pool.Request{Namespace: "rollup", Blobs: blobs, Signed: post, Waited: 3 * time.Second})
 	if offered := n.expectOffers(coming...)[0].Posts[0]; offered.Signed.Signature != post.Signed().Signature || offered.Waited != 3*time.Second {
 		t.Errorf("it offers %+v", offered)
 	}

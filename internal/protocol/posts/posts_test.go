@@ -94,8 +94,12 @@ type request struct {
 func (r *request) done(receipts []chain.Receipt, err error) { r.receipts, r.err = receipts, err }
 
 func (n *node) post(ns chain.Namespace, blobs ...chain.Blob) *request {
-	r := &request{blobs: blobs}
-	r.forget = n.Post(ns, blobs, r.done)
+	return n.submit(pool.Request{Namespace: ns, Blobs: blobs})
+}
+
+func (n *node) submit(post pool.Request) *request {
+	r := &request{blobs: post.Blobs}
+	r.forget = n.Submit(post, r.done)
 	return r
 }
 
@@ -125,7 +129,7 @@ func TestAClientIsToldOnceUnlessItHasGivenUp(t *testing.T) {
 		t.Errorf("the three requests got %v, %v and %v", first, again, repeat)
 	}
 	signed := &request{blobs: n.newBlobs(1)}
-	n.PostSigned(net.Post(0, pool.Refs("a", signed.blobs)...), signed.blobs, signed.done)
+	n.Submit(pool.SignedRequest(net.Post(0, pool.Refs("a", signed.blobs)...), signed.blobs), signed.done)
 	if n.commit(net.PostLifetime()+ms, "a"); !errors.Is(signed.err, pool.ErrSignatureEnded) || gone.err != nil || n.Blobs() != 0 {
 		t.Errorf("a signed post ended with %v, one that was given up with %v, and %d blobs are left", signed.err, gone.err, n.Blobs())
 	}
@@ -292,7 +296,7 @@ func TestAFollowerHandsAPostToEachGatewayAsSoonAsItIsDue(t *testing.T) {
 	forward(0, 2)
 
 	ahead := n.newBlobs(1)
-	n.PostSigned(net.Post(time.Second, pool.Refs("a", ahead)...), ahead, func([]chain.Receipt, error) {})
+	n.Submit(pool.SignedRequest(net.Post(time.Second, pool.Refs("a", ahead)...), ahead), func([]chain.Receipt, error) {})
 	forward(0)
 	forward(time.Second, 1)
 }

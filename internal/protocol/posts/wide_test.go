@@ -62,8 +62,7 @@ func (n *node) postPieces(posts int) []chain.Blob { return n.postPiecesAfter(0, 
 // postPiecesAfter posts pieces that have waited for some time elsewhere.
 func (n *node) postPiecesAfter(waited time.Duration, posts int) (pieces []chain.Blob) {
 	for range posts {
-		pieces = append(pieces, n.post("large", n.fullBlobs(4)...).blobs...)
-		n.Annotate(waited, true)
+		pieces = append(pieces, n.submit(pool.Request{Namespace: "large", Blobs: n.fullBlobs(4), Waited: waited, Pieces: true}).blobs...)
 		n.Wait(ms)
 	}
 	return pieces

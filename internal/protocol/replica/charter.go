@@ -12,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/posts"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/protocol/validator"
@@ -124,7 +125,7 @@ func (c *clerk) tend() {
 		return
 	}
 	c.isBusy = true
-	c.intake.Post(chain.CharterNamespace, []chain.Blob{blob}, func([]chain.Receipt, error) { c.isBusy = false })
+	c.intake.Submit(pool.Request{Namespace: chain.CharterNamespace, Blobs: []chain.Blob{blob}}, func([]chain.Receipt, error) { c.isBusy = false })
 	c.env.WakeAt(c.env.Now()) // It has yet to be passed on.
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -58,7 +59,7 @@ func TestHowLongAnEagerProposerCanHoldItsRound(t *testing.T) {
 		"for another height":   {always, 100 * ms, func(r *rig) { r.hear(proposerOf(4, 1), &wire.Hurry{Height: 5}) }, 1450 * ms, 0},
 		"another has the seal": {always, 100 * ms, func(r *rig) { r.vote(0, chain.Prevote, chain.Hash{1}, proposerOf(4, 1)) }, 725 * ms, 1},
 		"a post waits here": {always, 100 * ms, func(r *rig) {
-			r.judge.intake.Post("demo", []chain.Blob{chaintest.Blob([]byte("waits"))}, func([]chain.Receipt, error) {})
+			r.judge.intake.Submit(pool.Request{Namespace: "demo", Blobs: []chain.Blob{chaintest.Blob([]byte("waits"))}}, func([]chain.Receipt, error) {})
 			r.wait(0)
 		}, 850 * ms, 6},
 	} {
@@ -152,7 +153,7 @@ func TestOnlyTheNextProposerAsksACallerForTheCommit(t *testing.T) {
 
 func TestAPostThatABlockHasLeftOutHurriesTheNextAtOnce(t *testing.T) {
 	r := restedRig(t, watches)
-	r.judge.intake.Post("demo", []chain.Blob{chaintest.Blob([]byte("waits"))}, func([]chain.Receipt, error) {})
+	r.judge.intake.Submit(pool.Request{Namespace: "demo", Blobs: []chain.Blob{chaintest.Blob([]byte("waits"))}}, func([]chain.Receipt, error) {})
 	r.wait(0)
 	r.wait(timing.Delay(0))
 	clear(r.host.Sent)

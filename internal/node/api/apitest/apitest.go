@@ -23,6 +23,7 @@ import (
 	"github.com/barge-chain/barge/internal/node/usage"
 	"github.com/barge-chain/barge/internal/protocol/charters"
 	"github.com/barge-chain/barge/internal/protocol/clock"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -345,28 +346,50 @@ func (node *Node) confirm() {
 type backend struct{ *Node }
 
 // Post signs as the first validator.
-func (b backend) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
-	var refs []chain.BlobRef
-	for _, blob := range blobs {
-		refs = append(refs, blob.Ref(ns))
-	}
-	return b.PostSigned(ctx, b.network.Post(b.Store.Bounds().Tip.Elapsed, refs...), blobs)
-}
+// lostAfter is for how many blocks from its arrival a node holds a post that nobody waits for, and that is not committed.
+const lostAfter = 48
 
-func (b backend) PostSigned(ctx context.Context, post chain.VerifiedPost, blobs []chain.Blob) ([]chain.Receipt, error) {
-	if err := b.network.AdmitPost(b.Store.Bounds().Tip, b.Registry(), post); err != nil {
+func (b backend) Post(ctx context.Context, r pool.Request) (receipts []chain.Receipt, err error) {
+	if r.Signed.IsZero() {
+		r.Signed = b.network.Post(b.Store.Bounds().Tip.Elapsed, pool.Refs(r.Namespace, r.Blobs)...)
+	}
+	if err := b.network.AdmitPost(b.Store.Bounds().Tip, b.Registry(), r.Signed); err != nil {
+		r.Release()
 		return nil, err
 	}
-	ns := post.Namespace()
 	for since := uint64(len(b.network.Blocks())); ; {
 		commit := b.NextCommit()
-		if receipts, err := b.offer(ns, blobs, since); err != nil || len(receipts) == len(blobs) {
+		if receipts, err := b.offer(r.Namespace, r.Blobs, since); err != nil || len(receipts) == len(r.Blobs) {
+			r.Release()
 			return receipts, err
 		}
 		select {
 		case <-commit:
 		case <-ctx.Done():
+			if r.Released != nil {
+				go b.hold(r, since)
+			}
 			return nil, ctx.Err()
+		}
+	}
+}
+
+// hold releases a post that nobody waits for once it is committed, or lost.
+func (b backend) hold(r pool.Request, since uint64) {
+	defer r.Release()
+	n := b.network
+	for uint64(len(n.Blocks())) < since+lostAfter {
+		commit := b.NextCommit()
+		n.mu.Lock()
+		waits := slices.ContainsFunc(r.Signed.Refs(), func(ref chain.BlobRef) bool { return n.receipts[ref].Height <= since })
+		n.mu.Unlock()
+		if !waits {
+			return
+		}
+		select {
+		case <-commit:
+		case <-n.ctx.Done():
+			return
 		}
 	}
 }

@@ -82,14 +82,6 @@ func (a ages) nextBlock(now time.Time) {
 	}
 }
 
-// Backdate gives a client's post the time at which it was first made at another node, unless it is older already.
-func (p *Pool) Backdate(w World, client Client, since time.Time) {
-	if post := p.desk.clients[client]; post != nil && since.Before(post.since) {
-		post.since = since
-		stateAge(w, post)
-	}
-}
-
 // stateAge replaces a signature that this node has just made, if the post has turned out to be noticeably older than that says.
 // A proposer believes no more of any other ingress validator.
 func stateAge(w World, post *Post) {

@@ -93,7 +93,7 @@ func TestAnAgeThatAClientClaimsWinsNoRoom(t *testing.T) {
 	}
 	n.FastForward()
 	n.Wait(time.Second)
-	n.Pool.Backdate(n, n.post("a", blobs[0]), n.Now().Add(-time.Minute))
+	n.submit(pool.Request{Namespace: "a", Blobs: blobs[:1], Waited: time.Minute})
 	n.Dismiss(n)
 	n.FastForward()
 	n.block()

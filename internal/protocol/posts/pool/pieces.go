@@ -16,15 +16,7 @@ const withheldAfter = 4
 // A post of a backlog goes to the other gateways once idleBlocks have had nothing from its own, or queuedBlocks have gone by.
 const idleBlocks, queuedBlocks = withheldAfter + 2, 4 * handedBlocks
 
-// MarkPieces says that a client's post is pieces of a payload. On a chain with large blocks a follower then hands
-// it to one gateway only, for as long as that one serves. A post that another client waits for too keeps its backups.
-func (p *Pool) MarkPieces(client Client) {
-	if post := p.desk.clients[client]; post != nil && len(post.waiters) == 1 && !post.adopted {
-		post.pieces = !post.isManifest() && order.IsBulk(p.charter, post.refs, true)
-	}
-}
-
-// goesOnce reports whether the post is to have no backups.
+// goesOnce reports whether the post is to have no backups. A follower hands pieces to one gateway only, for as long as that one serves.
 func (p *Post) goesOnce() bool { return (p.pieces || p.queued) && !p.letDown }
 
 // isStranded reports whether such a post has lost its one gateway.

@@ -13,7 +13,7 @@ import (
 // handedOnce returns a node on a chain with large blocks, whose one post is pieces that the first gateway has.
 func handedOnce(t *testing.T) *node {
 	n, _ := newLargeNode(t)
-	n.MarkPieces(n.post("a", blobs...))
+	n.postPieces(blobs...)
 	n.expectHandovers("0")
 	n.Wait(timing.BackupAfter)
 	n.expectHandovers("")
@@ -23,7 +23,7 @@ func handedOnce(t *testing.T) *node {
 func TestPiecesGoToOneGatewayEachInTurn(t *testing.T) {
 	n, _ := newLargeNode(t)
 	for _, blob := range n.NewBlobs(4) {
-		n.MarkPieces(n.post("a", blob))
+		n.postPieces(blob)
 	}
 	if again := n.expectHandovers("0 1 0 1"); !again.IsZero() {
 		t.Error("it has set a timer for backups")
@@ -32,7 +32,7 @@ func TestPiecesGoToOneGatewayEachInTurn(t *testing.T) {
 
 func TestPiecesKeepTheirBackupsAtSixBlobsABlock(t *testing.T) {
 	n := newNode(t)
-	n.MarkPieces(n.post("a", blobs...))
+	n.postPieces(blobs...)
 	n.expectHandovers("0")
 	n.Wait(timing.BackupAfter)
 	n.expectHandovers("(1) (2)")
@@ -41,7 +41,7 @@ func TestPiecesKeepTheirBackupsAtSixBlobsABlock(t *testing.T) {
 func TestPiecesThatAreAlsoSomebodysBatchGetBackups(t *testing.T) {
 	n := handedOnce(t)
 	n.post("a", blobs...)
-	n.MarkPieces(n.post("a", blobs...))
+	n.postPieces(blobs...)
 	n.expectHandovers("(1) (2)")
 }
 
@@ -75,7 +75,7 @@ func TestAGatewayThatGoesOnWithholdingIsBlamedHoweverQuickTheBlocksAre(t *testin
 			t.Fatal("it is not blamed")
 		}
 		pieces := n.NewBlobs(1)
-		n.MarkPieces(n.post("a", pieces...))
+		n.postPieces(pieces...)
 		n.expectHandovers("0")
 		for range 4 {
 			n.blockAfter(200 * ms)
@@ -90,7 +90,7 @@ func TestInABacklogPiecesGoToTheOthersABlockAfterTheyAreOvertaken(t *testing.T) 
 	n, _ := newLargeNode(t)
 	pieces := n.NewBlobs(9)
 	for _, blob := range pieces {
-		n.MarkPieces(n.post("a", blob))
+		n.postPieces(blob)
 	}
 	n.expectHandovers("0 1 0 1 0 1 0 1 0")
 	for _, i := range []int{0, 1, 2, 3, 4, 5, 7, 8} {

@@ -43,15 +43,23 @@ func newNode(t *testing.T) *node {
 	return &node{Pool: pool.New(net.Charter, w.Key.Public()), World: w, t: t, answers: map[pool.Client]pool.Answer{}}
 }
 
-func (n *node) post(ns chain.Namespace, blobs ...chain.Blob) pool.Client {
+func (n *node) submit(r pool.Request) pool.Client {
 	n.last++
-	n.Submit(n, n.last, ns, blobs)
+	n.Submit(n, n.last, r)
 	return n.last
+}
+
+func (n *node) post(ns chain.Namespace, blobs ...chain.Blob) pool.Client {
+	return n.submit(pool.Request{Namespace: ns, Blobs: blobs})
+}
+
+func (n *node) postPieces(blobs ...chain.Blob) pool.Client {
+	return n.submit(pool.Request{Namespace: "a", Blobs: blobs, Pieces: true})
 }
 
 func (n *node) postSigned(key chain.PrivateKey, at time.Duration, ns chain.Namespace, blobs ...chain.Blob) pool.Client {
 	n.last++
-	n.SubmitSigned(n, n.last, n.Signed(key, at, pool.Refs(ns, blobs)), blobs)
+	n.Submit(n, n.last, pool.SignedRequest(n.Signed(key, at, pool.Refs(ns, blobs)), blobs))
 	return n.last
 }
 
@@ -238,7 +246,7 @@ func TestARefusedPostLeavesNothingBehind(t *testing.T) {
 		"dated too far on":  {func(n *node) pool.Client { return n.postSigned(writer, net.PostLead()+ms, "rollup", blobs...) }, pool.ErrMisdated},
 		"while catching up": {func(n *node) pool.Client { n.CatchingUp = true; return n.post("rollup", blobs...) }, pool.ErrUnavailable},
 		"other blobs than were signed": {func(n *node) pool.Client {
-			n.SubmitSigned(n, 1, net.Post(0, refs...), blobs[:1])
+			n.Submit(n, 1, pool.SignedRequest(net.Post(0, refs...), blobs[:1]))
 			return 1
 		}, pool.ErrInvalid},
 		"a change that is not valid": {func(n *node) pool.Client {
@@ -264,7 +272,7 @@ func (w failingDisk) Earlier(chain.BlobRef, time.Duration) (chain.Receipt, bool)
 
 func TestAPostIsNotTakenForNewBecauseTheDiskHasFailed(t *testing.T) {
 	n := newNode(t)
-	n.Submit(failingDisk{n.World}, 1, "a", blobs)
+	n.Submit(failingDisk{n.World}, 1, pool.Request{Namespace: "a", Blobs: blobs})
 	n.expectError(1, pool.ErrUnavailable)
 }
 

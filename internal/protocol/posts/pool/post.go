@@ -45,7 +45,13 @@ type Post struct {
 	setbacks
 
 	request // the latest, which needs the most
-	waiters []waiter
+	clients
+}
+
+// clients is the requests that are to be told of a post: how it has ended for them, and when it has left the pool.
+type clients struct {
+	waiters  []waiter
+	watchers []watcher
 }
 
 // setbacks is what has kept a post from being committed.

@@ -48,7 +48,7 @@ func newHarborPool() *harborPool {
 // submit reports whether a client's batch is taken.
 func (h *harborPool) submit(ns chain.Namespace) bool {
 	h.client++
-	h.Submit(h.w, h.client, ns, append(h.w.NewBlobs(1), h.blobs...))
+	h.Submit(h.w, h.client, pool.Request{Namespace: ns, Blobs: append(h.w.NewBlobs(1), h.blobs...)})
 	return h.Answers() == nil
 }
 
@@ -113,7 +113,7 @@ func TestInABacklogAFollowerHandsOverLittleAndDistrustsOnlyGatewaysThatServeNoth
 		var refs, others []chain.BlobRef
 		for i := range 400 {
 			ns := chain.Namespace(fmt.Sprint("n", i))
-			h.Submit(h.w, pool.Client(i), ns, h.blobs[:1])
+			h.Submit(h.w, pool.Client(i), pool.Request{Namespace: ns, Blobs: h.blobs[:1]})
 			refs, others = append(refs, h.blobs[0].Ref(ns)), append(others, h.blobs[1].Ref(ns))
 		}
 		if handovers, _ := h.HandOver(h.w, gateways, 1, 0); len(handovers) != 128 {
@@ -158,7 +158,7 @@ func TestAPostThatHasWaitedInABacklogLeavesWithAYoungSignature(t *testing.T) {
 func TestAClientSignsAgainBeforeItsPostLeavesABacklogWithAnOldSignature(t *testing.T) {
 	h := newHarborPool()
 	signed, _ := h.w.Sign(pool.Refs("a", h.blobs), 0)
-	h.SubmitSigned(h.w, 1, signed, h.blobs)
+	h.Submit(h.w, 1, pool.SignedRequest(signed, h.blobs))
 	var others []chain.BlobRef
 	for i := range 4 {
 		others = append(others, pool.Refs(chain.Namespace(fmt.Sprint("n", i)), h.blobs)...)
@@ -179,7 +179,7 @@ func TestWaitingManifestsTakeNeitherRoomNorPlacesFromPieces(t *testing.T) {
 	n := newNode(t)
 	var err error
 	for client := pool.Client(1000); err == nil; client++ {
-		n.Submit(n, client, "a", []chain.Blob{chain.MaskPayload(n.NewBlobs(1)).ManifestIn("a").Blob()})
+		n.Submit(n, client, pool.Request{Namespace: "a", Blobs: []chain.Blob{chain.MaskPayload(n.NewBlobs(1)).ManifestIn("a").Blob()}})
 		for _, answer := range n.Answers() {
 			err = answer.Err
 		}
@@ -207,7 +207,7 @@ func BenchmarkABacklog(b *testing.B) {
 				b.StartTimer()
 				for i := range blobs {
 					client++
-					p.SubmitSigned(w, client, signed[i], blobs[i:i+1])
+					p.Submit(w, client, pool.SignedRequest(signed[i], blobs[i:i+1]))
 				}
 				return refs
 			}
@@ -239,7 +239,7 @@ func (h *harborPool) addBacklog() (refs []chain.BlobRef) {
 	for i := range 160 {
 		ns := chain.Namespace(fmt.Sprint("n", i%40))
 		h.client++
-		h.Submit(h.w, h.client, ns, h.blobs[i/40:][:1])
+		h.Submit(h.w, h.client, pool.Request{Namespace: ns, Blobs: h.blobs[i/40:][:1]})
 		refs = append(refs, h.blobs[i/40].Ref(ns))
 	}
 	return refs
@@ -247,9 +247,9 @@ func (h *harborPool) addBacklog() (refs []chain.BlobRef) {
 
 func TestABacklogIsUploadedOnceAndItsNeighboursKeepTheirBackups(t *testing.T) {
 	h := newHarborPool()
-	h.Submit(h.w, 1001, "alone", h.blobs[:1])
-	h.Submit(h.w, 1002, "rollup", h.blobs[:1])
-	h.Submit(h.w, 1003, "rollup", h.blobs[1:2])
+	h.Submit(h.w, 1001, pool.Request{Namespace: "alone", Blobs: h.blobs[:1]})
+	h.Submit(h.w, 1002, pool.Request{Namespace: "rollup", Blobs: h.blobs[:1]})
+	h.Submit(h.w, 1003, pool.Request{Namespace: "rollup", Blobs: h.blobs[1:2]})
 	refs := h.addBacklog()
 	handovers, _ := h.handAll(gateways...)
 	copies := map[chain.BlobRef]int{}
@@ -295,7 +295,7 @@ func TestBatchesOfTinyBlobsAreNoBacklog(t *testing.T) {
 	h := newHarborPool()
 	for range 2 {
 		h.client++
-		h.Submit(h.w, h.client, "a", h.w.NewBlobs(h.w.Net.MaxBlobs/4))
+		h.Submit(h.w, h.client, pool.Request{Namespace: "a", Blobs: h.w.NewBlobs(h.w.Net.MaxBlobs / 4)})
 	}
 	handovers, _ := h.handAll(gateways...)
 	if len(handovers) != 2*len(gateways) || slices.ContainsFunc(handovers, func(m pool.Handover) bool { return m.Message.Pieces }) {
@@ -308,7 +308,7 @@ func TestALargeBurstWithinAShareKeepsItsBackupsWhileBlocksHaveRoom(t *testing.T)
 	const burst = 20
 	for i := range burst {
 		h.client++
-		h.Submit(h.w, h.client, "rollup", []chain.Blob{chaintest.Blob(append(make([]byte, chain.MaxBlobSize-1), byte(i)))})
+		h.Submit(h.w, h.client, pool.Request{Namespace: "rollup", Blobs: []chain.Blob{chaintest.Blob(append(make([]byte, chain.MaxBlobSize-1), byte(i)))}})
 	}
 	h.addBacklog()
 	handovers, _ := h.handAll(gateways...)

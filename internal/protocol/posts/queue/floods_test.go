@@ -9,6 +9,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/posts/queue"
 )
 
@@ -22,7 +23,7 @@ func (f *fixture) post(ingress int, ns chain.Namespace, count int) []chain.BlobR
 		blobs = append(blobs, f.bytes[ref])
 	}
 	f.Key = net.Keys[ingress]
-	if f.pools[ingress].Submit(f, 1, ns, blobs); f.pools[ingress].Answers() != nil {
+	if f.pools[ingress].Submit(f, 1, pool.Request{Namespace: ns, Blobs: blobs}); f.pools[ingress].Answers() != nil {
 		return nil
 	}
 	f.Wait(ms)
