@@ -495,3 +495,5 @@ Bug 8255 adds a route. `TestNoRouteTakesAPostWithoutTheRightToken` and the tests
 | `TestTheCountOfBlocksKeepsAShortWindowThroughAJump` | It checks that the jump added blocks and no uptime, and the exact first block by the tip's uptime | The count of 115 held only if that uptime ended in the right second. Both of its parts are now checked |
 
 `apitest`'s stand-in for a node now says when it lets go of a post, as the pool does: once the post is committed, or 48 blocks after it came. The API used to assume those 48 blocks. The tests of tokens' shares are unchanged. `TestAPostDoesNotWaitForALoopThatIsStuck` also counts the posts that are released.
+
+After an order, the black box stores for Nitro with `scope=none`, as the guide now asks (bug 7680). So does the store that finds the declaration in `TestAPosterWithoutTheScopeGetsNoCertificateAfterARollback`.

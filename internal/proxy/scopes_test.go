@@ -34,7 +34,8 @@ func TestAPosterWithoutTheScopeGetsNoCertificateAfterARollback(t *testing.T) {
 		declare(w)
 		p := w.start()
 		unscoped := w.at(p, "")
-		check(t, unscoped("store", "0x09", "0x0").has(`"error"`)) // The first store finds the declaration.
+		check(t, unscoped("store", "0x09", "0x0").has(`"error"`))
+		w.at(p, "?scope=none")("store", "0x08", "0x0") // The first store that is let through finds the declaration.
 		check(t, unscoped("store", "0x01", "0x0").has("Add its scope"))
 		check(t, w.at(p, "?scope=none")("store", "0x02", "0x0").has(anAttestedCertificate))
 
@@ -61,6 +62,8 @@ func TestAPosterWithoutTheScopeGetsNoPointerOnceTheDeclarationIsGivenUp(t *testi
 		kept := w.rival()
 		declare(w)
 		w.moveTo(kept)
+		atNode := w.scopedBy(func(_ string, body []byte) answer { return w.postAtNode("/nitro/a", body) })
+		check(t, atNode("store", "0x03", "0x0").has("unavailable: This chain has been rolled back")) // Only the block has told it.
 		p := w.start()
 		check(t, p.storeWithoutAScope().has("Add its scope"))
 		check(t, w.at(p, "?scope=none")("store", "0x02", "0x0").has(aPointer))
@@ -78,7 +81,7 @@ func TestARepeatFromBeforeARollbackGetsNoPointerWithoutTheScope(t *testing.T) {
 		w.Genesis.Obey(must(w.links[0].node.Load().Status(w.t.Context())).Order) // as a node does when it loads its home
 		time.Sleep(3 * time.Second)
 		check(t, store("?scope=none").has(string(first.body)))
-		check(t, store("").has("Add its scope"))
+		check(t, store("").has("invalid: This chain has been rolled back"))
 	}, chaintest.WithBLSKeys, longWindow)
 }
 

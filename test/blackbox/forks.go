@@ -141,6 +141,7 @@ func (r *run) order(holders []*node) uint64 {
 	text := []byte(readFile(r.file("order.json")))
 	must(json.Unmarshal(text, &order))
 	r.era = order.Era
+	r.hasOrder.Store(true)
 	r.add(&Line{Kind: "order", Height: order.Height})
 	for _, n := range r.nodes {
 		must(os.WriteFile(filepath.Join(n.Home, "order.json"), text, 0o644))

@@ -15,6 +15,7 @@ import (
 	"math"
 	"mime/multipart"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"slices"
@@ -148,9 +149,14 @@ func (r *run) try(p *post, n *node, patience time.Duration) *Line {
 	case "restore":
 		r.ask(l, n, fmt.Sprintf("/altda/%s/restore/0x%x", p.ns, p.blobs[0][len(restoredPrefix):]), []byte{}, header, patience)
 	case "nitro":
-		if path = "/nitro/" + p.ns; p.fallback > 0 {
-			path += "?fallback_after=" + p.fallback.String()
+		query := url.Values{}
+		if p.fallback > 0 {
+			query.Set("fallback_after", p.fallback.String())
 		}
+		if r.hasOrder.Load() { // as the guide asks after a rollback
+			query.Set("scope", "none")
+		}
+		path = "/nitro/" + p.ns + "?" + query.Encode()
 		var result map[string]string
 		r.call(l, n, path, "daprovider_store", fmt.Sprintf(`"0x%x","0x0"`, p.blobs[0]), patience, &result)
 		l.Receipts = parsePointer(unhex(strings.TrimPrefix(result["serialized-da-cert"], "0x")), p.ns)

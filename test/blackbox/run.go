@@ -43,6 +43,7 @@ type run struct {
 	charters   atomic.Pointer[Charters]
 	statements sync.Map
 	gaveUp     atomic.Bool
+	hasOrder   atomic.Bool
 	lateIsOpen atomic.Bool // whether the nodes have been made writers of the namespace late
 	clients    atomic.Int64
 	busy       sync.WaitGroup // the clients that are at work

@@ -164,15 +164,21 @@ func (e *exchange) storeAttested(u connector.Upload) ([]byte, error) {
 		return nil, e.Host.AfterCommit(err)
 	}
 	if e.lacksScope() && c.Era > 0 {
-		return nil, errNeedsScope
+		return nil, errSavedWithoutScope
 	} else if c.Height < first {
 		return nil, reply.Refuse(client.ErrUnavailable, "These bytes are in block %d, and a contract takes none below %d. Store another batch, or this one after the retry window.", c.Height, first)
 	}
 	return c.bytes(), nil
 }
 
-var errNeedsScope = reply.Refuse(client.ErrInvalid, "This chain has been rolled back, so it cannot tell which blocks a rollup's BargeNitroValidator would skip. "+
-	"Add its scope() to the URL, as ?scope=. If the rollup has no such contract, add ?scope=none.")
+const needsScope = "This chain has been rolled back, so it cannot tell which blocks a rollup's BargeNitroValidator would skip. " +
+	"Add its scope() to the URL, as ?scope=. If the rollup has no such contract, add ?scope=none."
+
+var (
+	errNeedsScope = reply.Refuse(client.ErrInvalid, needsScope)
+	// errSavedWithoutScope is not final, since a final refusal says that nothing was saved.
+	errSavedWithoutScope = reply.Refuse(client.ErrUnavailable, needsScope)
+)
 
 // lacksScope reports whether the URL leaves it open which contract the rollup has.
 func (e *exchange) lacksScope() bool { return e.scopes == nil && !e.isBare }

@@ -170,13 +170,17 @@ func (e *exchange) store(u connector.Upload) ([]byte, error) {
 	if isDeclared {
 		return e.storeAttested(u)
 	}
+	// An order may have given the declaration up. The post's block shows one that a proxy has yet to learn of.
+	lacksScope := func(era chain.Era) bool { return e.lacksScope() && (era > 0 || len(e.Host.Genesis.Orders()) > 0) }
+	if lacksScope(0) {
+		return nil, errNeedsScope
+	}
 	pointer, block, err := e.Host.Put(e.W, e.R, u)
 	if err != nil {
 		return nil, err
 	}
-	// An order may have given the declaration up. The orders at hand cover a repeat, whose block may be from before them.
-	if era, _ := block.Era(); e.lacksScope() && (era > 0 || len(e.Host.Genesis.Orders()) > 0) {
-		return nil, errNeedsScope
+	if era, _ := block.Era(); lacksScope(era) {
+		return nil, errSavedWithoutScope
 	}
 	if isDeclared, err = settle(); isDeclared {
 		return nil, reply.Refuse(client.ErrUnavailable, "The namespace %s takes attested certificates. Store the batch again, and add the contract's scope to the URL.", e.namespace)
