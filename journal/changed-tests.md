@@ -497,3 +497,5 @@ Bug 8255 adds a route. `TestNoRouteTakesAPostWithoutTheRightToken` and the tests
 `apitest`'s stand-in for a node now says when it lets go of a post, as the pool does: once the post is committed, or 48 blocks after it came. The API used to assume those 48 blocks. The tests of tokens' shares are unchanged. `TestAPostDoesNotWaitForALoopThatIsStuck` also counts the posts that are released.
 
 After an order, the black box stores for Nitro with `scope=none`, as the guide now asks (bug 7680). So does the store that finds the declaration in `TestAPosterWithoutTheScopeGetsNoCertificateAfterARollback`.
+
+`TestOneStepHandsOverOneBatch` sizes its chunks by `commitBytes`, which has replaced `batchBytes` as the limit of a commit (bug 8750). It still checks that a step stops at that limit, and that the next follows at once.

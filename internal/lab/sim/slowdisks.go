@@ -40,7 +40,12 @@ func (p *process) awaitSync() {
 }
 
 // ownTime returns the world's time, or the end of the fsyncs that the process is waiting for.
-func (p *process) ownTime() time.Duration { return max(p.world.now, p.diskFree) }
+func (p *process) ownTime() time.Duration {
+	if p.aside != nil {
+		return max(p.world.now, p.diskFree) + *p.aside
+	}
+	return max(p.world.now, p.diskFree)
+}
 
 // offLoop runs what a node would do on another goroutine, and returns how long its fsyncs take.
 func (p *process) offLoop(work func()) (took time.Duration) {

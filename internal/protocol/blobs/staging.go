@@ -35,7 +35,7 @@ func (s *Staging) StageEarly() {
 	if !isWanted && timing.HasLargeBlocks(s.env.Charter) {
 		rows, isWanted = h.Rows(), h.Round() == 0 || h.Decision() != nil
 	}
-	if !isWanted || supply == s.upTo || !s.disk.isIdle() || s.heights.Rebuilding() {
+	if !isWanted || supply == s.upTo || !s.disk.isIdle() || s.heights.Rebuilding() || s.heights.Committing {
 		return
 	}
 	s.upTo = supply

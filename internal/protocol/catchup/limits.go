@@ -19,7 +19,8 @@ const (
 	windowBytes      = 12 << 20
 	largeWindowBytes = 128 << 20 // takes its place for blocks that come by rows, or the next block if that is larger
 	largeAhead       = 12        // blocks of those, if they are smaller
-	batchBytes       = 4 << 20   // handed to the store in one Step, which blocks the caller
+	batchBytes       = 4 << 20   // of headers, handed to the store in one Step, which blocks the caller
+	commitBytes      = 64 << 20  // of blocks. A commit takes three fsyncs, so this keeps up with 30 MB/s while each takes up to 0.7 s.
 
 	// The pipeline deepens while replies are prompt, so it fills a fast link and
 	// does not bury live traffic on a slow one.

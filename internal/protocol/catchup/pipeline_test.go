@@ -209,11 +209,11 @@ func TestThePipelineHasRoomForItsWindow(t *testing.T) {
 	}
 }
 
-// The store blocks its caller, which must also vote.
+// What the store is writing stays in memory, beside a new window.
 func TestOneStepHandsOverOneBatch(t *testing.T) {
 	s := newScript(t, tiny)
 	for height := uint64(1); height <= 3; height++ {
-		s.pipeline.chunks = append(s.pipeline.chunks, chunk{span: span{height, height}, peer: &peer{}, blocks: tiny.blocks[height-1 : height], bytes: batchBytes / 2})
+		s.pipeline.chunks = append(s.pipeline.chunks, chunk{span: span{height, height}, peer: &peer{}, blocks: tiny.blocks[height-1 : height], bytes: commitBytes / 2})
 	}
 	s.certify(3)
 	if s.step(0); s.anchor.Height != 2 {

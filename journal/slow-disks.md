@@ -1,0 +1,46 @@
+# Slow disks
+
+How does a node keep up when each fsync takes 0.2 s? It did not, even at 8 MB/s (bug 8750).
+
+## The limit
+
+A commit syncs the segment, the index and the catalog, each after the other, however many blocks it has. That is 0.6 s, in which an eager chain makes two or three blocks.
+So the node keeps up only if a commit takes all that has arrived during the last one. It then lags by one to two commits at best.
+
+## What changed
+
+A disk counts as slow while the last commit took over 0.1 s. The first four changes apply only then.
+
+1. A follower commits the run of decided blocks whose rows are here, and not only the first.
+2. The fetched blocks that follow a live one join its commit.
+3. Sync asks for more while a commit runs, also near the tip.
+4. Small blocks are committed on a worker too, so that the loop goes on reading and relaying.
+5. Sync hands over up to 64 MiB at once, in place of 4 MiB.
+6. No rows are staged while a commit runs. Their fsync could come just before the commit's own.
+
+**A wrong guess.** We expected the 4 MiB to be the whole fault. With 1, 4, 5 and 6 a follower kept up, and a validator lagged by 7.5 s after 15 s, as before.
+Its postponed votes decided one height after another, and each live commit came before the blocks that sync had waiting.
+It also sees no certificate beyond its open heights, so it did not know that it was behind. That led to 2 and 3.
+
+## The fsyncs of one height
+
+We printed the stack of each fsync in the simulator. The two copies of the signing record are written side by side, and count as one.
+
+| Write | Who | Where | Why it stays |
+|---|---|---|---|
+| The open, the parts, the seal | The proposer | Loop | Each is durable before it is sent |
+| Staged rows | Validators, and followers of large blocks | Worker | A vote vouches for them. Rows that come during one write share the next |
+| The prevote, the precommit | Validators | Loop | As the first |
+| An open, once round 0 is overdue | The other validators | Loop | Likewise |
+| Others' statements, after a second without a signature | Validators | Loop | Their signers' recovery relies on it |
+| The segment, unless all is staged | All | With the commit | The index must name no blob that a power cut can take |
+| The folder, for each new segment | All | With the commit | Likewise |
+| The index, the catalog | All | With the commit | See below |
+
+A follower pays three in a row for a commit, now however many blocks that has, and on a slow disk none on its loop. A validator that votes also pays two on its loop, and a proposer five.
+
+## Not tried
+
+- **The index and the catalog side by side** would save one of three. But a catalog that is ahead of its index is how a start knows that the index has lost batches, or is an old backup.
+- **One write for the last parts and the seal** would save a proposer one. It changes the voter and the remote signer.
+- **Saving others' statements less often on a slow disk** would free the loop, but lengthens the time in which a power cut forgets them.
