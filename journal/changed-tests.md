@@ -499,3 +499,5 @@ Bug 8255 adds a route. `TestNoRouteTakesAPostWithoutTheRightToken` and the tests
 After an order, the black box stores for Nitro with `scope=none`, as the guide now asks (bug 7680). So does the store that finds the declaration in `TestAPosterWithoutTheScopeGetsNoCertificateAfterARollback`.
 
 `TestOneStepHandsOverOneBatch` sizes its chunks by `commitBytes`, which has replaced `batchBytes` as the limit of a commit (bug 8750). It still checks that a step stops at that limit, and that the next follows at once.
+
+Two tests of package `readindex` assumed one request a second ([quick-readers.md](quick-readers.md)). `TestOnlyAReadIndexRequestThatBeganAfterARequestServesIt` now looks at the second client in the step in which the first is served, and not half a second later; it demands the same. `TestNoNumberOfQuestionsCostsTheValidatorsMore` holds four validators to the new rate, with one request of slack as before, and `TestAmong120ValidatorsANodeAsksOnceASecondAfterItsBurst` holds 120 to the old one.

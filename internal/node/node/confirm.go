@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 const (
-	// gatherFor is how long requests are gathered for one confirmation, so that no number of them keeps the loop busy.
-	gatherFor = 20 * time.Millisecond
+	// gatherEvery is the least time between two confirmations, so that no number of requests keeps the loop busy.
+	gatherEvery = 10 * time.Millisecond
 	// maxNonces bounds what clients can add to one, which matters only while the loop is stuck.
 	maxNonces = 4096
 )
@@ -21,6 +22,7 @@ const (
 type confirming struct {
 	mu        sync.Mutex
 	gathering *gathered // the requests that the replica has not been told of; nil if there are none
+	toldAt    time.Time // of the last ones
 
 	confirmed []*gathered // only on the loop
 }
@@ -39,7 +41,7 @@ func (n *node) gather() *gathered {
 	c := &n.confirming
 	if c.gathering == nil {
 		c.gathering = &gathered{done: make(chan struct{})}
-		time.AfterFunc(gatherFor, func() { n.call(n.askReadIndex) })
+		time.AfterFunc(max(gatherEvery-time.Since(c.toldAt), time.Microsecond), func() { n.call(n.askReadIndex) })
 	}
 	return c.gathering
 }
@@ -76,7 +78,7 @@ func (n *node) askReadIndex() {
 	c := &n.confirming
 	c.mu.Lock()
 	g := c.gathering
-	c.gathering = nil
+	c.gathering, c.toldAt = nil, monotonic.Now()
 	c.mu.Unlock()
 	var nonce chain.Hash
 	rand.Read(nonce[:])

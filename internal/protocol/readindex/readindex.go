@@ -17,7 +17,7 @@
 // A head also says how much longer its signer will wait for the next block. A follower sees no votes, so
 // that alone tells it whether Byzantine nodes' rounds explain a long height: see [Requester.AskPatience].
 //
-// However many clients and peers ask, a node begins one read-index request in each [timing.ReadIndexEvery] at most.
+// However many clients and peers ask, a node begins read-index requests at a bounded rate: see pace.go.
 package readindex
 
 import (
@@ -72,9 +72,9 @@ type Requester struct {
 
 	nextProxy int // among a validator's sources
 
-	open   []*readIndexRequest
-	begun  uint64 // how many have been
-	nextAt time.Time
+	open  []*readIndexRequest
+	begun uint64 // how many have been
+	pace  pace
 }
 
 // client waits for a read-index request that begins after it came.
@@ -123,7 +123,8 @@ func New(env *host.Env, node Node) *Requester {
 	// Each node and run begins with another secret, so that no two read-index requests have one digest by accident: the answers to the second would go to the first.
 	// It can be guessed until a client has asked, so a Byzantine node can still cause that. The second read-index request then loses its answers, and nobody is banned.
 	secret := chain.Sum(fmt.Append(nil, env.Self.Key, env.Now().UnixNano()))
-	return &Requester{env: env, node: node, secret: secret, signing: make([]limit.Bucket, len(env.Charter.Validators))}
+	signing := make([]limit.Bucket, len(env.Charter.Validators))
+	return &Requester{env: env, node: node, secret: secret, signing: signing, pace: pace{owing: map[chain.PublicKey]time.Time{}}}
 }
 
 // Confirm calls done once the node holds every block that has been committed by now, or never if that is not shown
@@ -166,6 +167,7 @@ func (q question) replaceIn(list []question) []question {
 
 // OnTestimony takes the answer to one of this node's read-index requests. An error means that it is forged.
 func (in *Requester) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
+	delete(in.pace.owing, p.Key)
 	i := slices.IndexFunc(in.open, func(q *readIndexRequest) bool { return q.digest == m.Digest })
 	if i < 0 {
 		return nil
@@ -232,7 +234,8 @@ func (in *Requester) Tend() {
 	now := in.env.Now()
 	in.clients = slices.DeleteFunc(in.clients, func(c client) bool { return now.Sub(c.came) > c.waits })
 	in.open = slices.DeleteFunc(in.open, func(q *readIndexRequest) bool { return in.settle(q) || now.Sub(q.began) > q.lasts })
-	if (in.asksPatience || len(in.clients)+len(in.relayed) > 0) && in.env.DueOrWake(in.nextAt) {
+	isWanted, isLastOpen := len(in.clients)+len(in.relayed) > 0, len(in.open) > 0 && in.open[len(in.open)-1].number == in.begun
+	if (isWanted || in.asksPatience) && in.env.DueOrWake(in.pace.nextAt(in.env.Charter, isWanted && !isLastOpen)) {
 		in.begin()
 	}
 	in.testify()
@@ -243,10 +246,14 @@ func (in *Requester) begin() {
 	now := in.env.Now()
 	overdue := in.isOverdue(now)
 	sources := in.node.Sources(overdue)
-	if len(sources) == 0 && !in.env.IsValidator() {
-		return
+	if !in.env.IsValidator() {
+		if sources = in.pace.choose(now, sources); len(sources) == 0 {
+			in.env.DueOrWake(in.pace.dueAt)
+			return
+		}
 	}
-	in.begun, in.nextAt, in.secret = in.begun+1, now.Add(timing.ReadIndexEvery), chain.Sum(in.secret[:])
+	in.pace.charge(now, in.env.Charter, len(in.relayed))
+	in.begun, in.secret = in.begun+1, chain.Sum(in.secret[:])
 	waits := in.longestWait()
 	q := &readIndexRequest{number: in.begun, began: now, lasts: max(waits, in.readPatience()), covers: in.relayed}
 	q.gather(in.clients, in.secret)
@@ -268,7 +275,7 @@ func (in *Requester) begin() {
 	in.env.Send(&wire.ReadIndexRequest{Digest: q.digest, Waits: waits, TakesParts: takesParts}, proxies...)
 	if !in.settle(q) {
 		in.open = append(in.open, q)
-		in.env.WakeAt(in.nextAt)
+		in.env.WakeAt(in.pace.dueAt)
 	}
 }
 
@@ -390,10 +397,11 @@ func (in *Requester) answer(covered question, toSigned []chain.Hash, heads []wir
 
 // testify answers the validators, all with one call for signatures. None gets more than an honest one asks for.
 func (in *Requester) testify() {
-	const cost, capacity = timing.ReadIndexEvery, 2 * timing.ReadIndexEvery
 	if len(in.asked) == 0 {
 		return
 	}
+	cost := spacing(in.env.Charter)
+	capacity := (burst + 1) * cost // Requests may bunch up on their way.
 	head, known := in.node.Head()
 	var askers []chain.PublicKey
 	var digests []chain.Hash

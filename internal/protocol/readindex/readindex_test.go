@@ -138,11 +138,14 @@ func TestOnlyAReadIndexRequestThatBeganAfterARequestServesIt(t *testing.T) {
 	first := m[4].confirm()
 	m.run(t, 10*time.Millisecond)
 	second := m[4].confirm()
-	if m.run(t, timing.ReadIndexEvery/2); !*first || *second {
+	for i := 0; i < 10 && !*first; i++ {
+		m.run(t, 10*time.Millisecond)
+	}
+	if !*first || *second {
 		t.Fatalf("the first request is served: %t, and the second: %t", *first, *second)
 	}
 	old := *m[0].sent[len(m[0].sent)-1].(*wire.Testimony)
-	m[4:5].run(t, timing.ReadIndexEvery/2+10*time.Millisecond)
+	m[4:5].run(t, 10*time.Millisecond)
 	if err := m[4].receive(m[0], &old); err != nil {
 		t.Errorf("a late answer is called %v", err)
 	}
@@ -190,7 +193,8 @@ func TestNoNumberOfQuestionsCostsTheValidatorsMore(t *testing.T) {
 		_ = m[2].receive(m[3], &wire.ReadIndexRequest{Digest: chain.Hash{byte(i)}})
 		m.run(t, 10*time.Millisecond)
 	}
-	if honest, flooded := len(m[1].sent), len(m[2].sent); honest > seconds || flooded > 2*seconds+2 {
+	most := int(seconds*time.Second/timing.ReadIndexPerPeer) + burst // for each validator that asks
+	if honest, flooded := len(m[1].sent), len(m[2].sent); honest > most || flooded-honest > most+1 {
 		t.Errorf("a validator has signed %d heads, and one that a liar floods %d", honest, flooded)
 	}
 	if m.run(t, 3*timing.ReadIndexEvery); slices.ContainsFunc(served, func(done *bool) bool { return !*done }) {
