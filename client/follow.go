@@ -3,8 +3,6 @@ package client
 import (
 	"context"
 	"iter"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -107,56 +105,4 @@ func (c *Client) awaitLeftBehind(ctx context.Context, node int32, awaited *atomi
 			missed = height
 		}
 	}
-}
-
-// Follow yields a namespace's blobs in chain order, starting as [Client.Blocks]
-// does. It checks every header on the way, so no node can hide a blob from it.
-func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[Blob, error] {
-	return func(yield func(Blob, error) bool) {
-		ctx := context.WithValue(ctx, streamKey{}, true)
-		f := &following{Client: c, window: 1, lost: make([]time.Duration, len(c.nodes))}
-		for block, err := range c.Sections(ctx, ns, from) {
-			if err != nil {
-				yield(Blob{}, err)
-				return
-			}
-			receipts := c.genesis.ReceiptsOf(block.Header(), block.Proof.Blobs...)
-			read := func(ctx context.Context, i int) (Blob, error) { return f.read(ctx, block.Certified, receipts[i]) }
-			for blob, err := range inOrder(ctx, &f.window, len(receipts), read) {
-				if err == nil && !c.isCurrent(block.Certified) { // The caller may have taken long over the blobs before it.
-					blob, err = c.blob(ctx, block.Certified, blob.Receipt)
-				}
-				if !yield(blob, err) || err != nil {
-					return
-				}
-			}
-		}
-	}
-}
-
-// following is one call of [Client.Follow].
-type following struct {
-	*Client
-	window window
-
-	mu   sync.Mutex
-	lost []time.Duration // by node
-}
-
-// readsPerBlock is how many reads in a row a follower must get through in a block interval, to gain on a full chain. Larger blocks widen its window.
-const readsPerBlock = 12
-
-// read stays with a node, while the follower is behind, only if that is fast enough. Otherwise it turns to the node at which
-// it has lost the least time. So a node that is slow, by whatever margin, gets no more of a follower's time than any other.
-func (f *following) read(ctx context.Context, block chain.Certified, receipt chain.Receipt) (Blob, error) {
-	began, node := time.Now(), f.preferred.Load()
-	blob, err := f.blob(ctx, block, receipt)
-	took, enough := time.Since(began), f.genesis.BlockInterval.Duration/time.Duration(min(2*f.genesis.CharterInForce().MaxBlobs, readsPerBlock))
-	if err == nil && took > enough && f.calendar.at(began).Sub(block.Header().Time) > f.hedgeAfter {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.lost[node] += took
-		f.preferred.CompareAndSwap(node, int32(slices.Index(f.lost, slices.Min(f.lost))))
-	}
-	return blob, err
 }

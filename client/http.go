@@ -30,7 +30,7 @@ func withHealthChecks(base *http.Transport) *http.Transport {
 		transport.HTTP2 = &http.HTTP2Config{}
 	}
 	if transport.MaxIdleConnsPerHost == 0 { // With the default of two, most of a payload's requests would each make a connection.
-		transport.MaxIdleConnsPerHost = 2 * mostReads
+		transport.MaxIdleConnsPerHost = 2 * mostAhead
 	}
 	transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout = pingAfter, pingAfter
 	return transport

@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -222,16 +220,16 @@ func (n Node) briefs(ctx context.Context, path string) (headers []*chain.Header,
 	if err != nil {
 		return nil, err
 	}
-	for len(headers) == 0 || len(data) > 0 {
-		if len(data) < 4 || uint64(binary.BigEndian.Uint32(data)) > uint64(len(data)-4) {
-			return nil, errors.New("a header is cut short")
-		}
-		end := 4 + int(binary.BigEndian.Uint32(data))
-		b, err := chain.DecodeBrief(data[4:end])
+	parts, err := splitByLengths(data, len(data))
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range parts {
+		b, err := chain.DecodeBrief(part)
 		if err != nil {
 			return nil, err
 		}
-		headers, data = append(headers, b.Header()), data[end:]
+		headers = append(headers, b.Header())
 	}
 	return headers, nil
 }

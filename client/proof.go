@@ -144,6 +144,13 @@ func (c *Client) provedAbove(ctx context.Context, n Node, height uint64) (chain.
 // proven yields a node's blocks from a height on, each once it is proved, and at last an error.
 func (c *Client) proven(ctx context.Context, n Node, v view, height uint64) iter.Seq2[Section, error] {
 	return func(yield func(Section, error) bool) {
+		if v.paged {
+			for block := range c.paged(ctx, n, v, height) {
+				if height++; !yield(block, nil) {
+					return
+				}
+			}
+		}
 		var run []chain.Certified // from height on
 		for event, err := range n.events(ctx, fmt.Sprint("/v1/events?lost=link&from=", height, v.query())) {
 			var block Section

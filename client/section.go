@@ -15,6 +15,7 @@ import (
 type view struct {
 	brief     bool            // none, or
 	namespace chain.Namespace // those of one namespace
+	paged     bool            // Its reader needs no block's own certificate, and so can catch up by pages.
 }
 
 var whole, brief = view{}, view{brief: true}
@@ -49,10 +50,14 @@ func (c *Client) Section(ctx context.Context, ns chain.Namespace, height uint64)
 
 // Sections is [Client.Blocks] for what [Client.Section] returns.
 func (c *Client) Sections(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[Section, error] {
-	if _, err := describe(ns, nil); err != nil {
+	return c.sections(ctx, sectionOf(ns), from)
+}
+
+func (c *Client) sections(ctx context.Context, v view, from uint64) iter.Seq2[Section, error] {
+	if _, err := describe(v.namespace, nil); err != nil {
 		return func(yield func(Section, error) bool) { yield(Section{}, err) }
 	}
-	return c.blocksFrom(ctx, sectionOf(ns), func(ctx context.Context) (Section, error) { return c.blockOrLatest(ctx, sectionOf(ns), from) })
+	return c.blocksFrom(ctx, v, func(ctx context.Context) (Section, error) { return c.blockOrLatest(ctx, v, from) })
 }
 
 // NewBrief is [NewBlock] without the list of blobs. p's header may be a [chain.Brief].

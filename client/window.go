@@ -37,11 +37,16 @@ func inOrder[T any](ctx context.Context, w *window, count int, read func(context
 			if running = running[1:]; !yield(r.value, r.err) || r.err != nil {
 				return
 			}
-			if r.took < crawlsAfter {
-				*w = min(*w+1, mostReads)
-			} else if *w > firstPieces {
-				*w--
-			}
+			w.adjust(r.took, mostReads)
 		}
+	}
+}
+
+// adjust takes the time of a read.
+func (w *window) adjust(took time.Duration, most window) {
+	if took < crawlsAfter {
+		*w = min(*w+1, most)
+	} else if *w > firstPieces {
+		*w--
 	}
 }

@@ -18,7 +18,7 @@ Barge-Waited gives the milliseconds since a post's first try, of which the node 
 Barge-Pieces: true marks a batch of a payload's pieces, which a follower then uploads to only one validator.
 
 **Reads by height.** The operator can give blocks up, and a node that is cut off cannot know. So a route that takes "stale" answers only if a quorum has shown in the last 15 s
-that the node is up to date. The node asks for that when it is read, so the first read after a pause can take a second or two. Otherwise it answers 503, unless the URL has stale=true.
+that the node is up to date. The node asks for that when it is read, so the first read after a pause can take a little longer. Otherwise it answers 503, unless the URL has stale=true.
 A repeated post's receipt needs the same. Commitments and pointers get their bytes without it.
 
 **Sizes.** With all framing, a request may have 4 MB, or 1.25 full batches if that is more. A caller who may post has 20 MiB
@@ -66,6 +66,10 @@ It is then the first 8 bytes of the hash of the last piece's block, with the low
 
 	"listBlobs": `Both heights are included. A page holds whole blocks: at most 1,000 receipts, without their paths, or one block that has more. Nothing is left out up to "through".
 If the answer has "next", ask again from there. A "to" that the node has not reached gets 503, and never a shorter list. "manifests" has the commitments of the payloads on the page.`,
+
+	"getSections": `The page begins at "from", or else with the window. It ends at "to", at the node's last block, or once it has about 128 KiB. Each part comes after its length as a u32.
+Every block but the last has two: its header, as Brief.Append in package chain encodes it, and the namespace's section, as Section.Append does.
+The last part is the last block, in JSON as from /v1/blocks/{height}?namespace=. Verify that one, and then each earlier header by the parent hash of the one after it.`,
 
 	"getNamespaces": `Shares are in full blobs a second. To verify the answer, compare its hash with registry.in_force in a block.`,
 

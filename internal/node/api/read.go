@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"net/http"
 	"net/url"
@@ -121,8 +120,7 @@ func (s *server) getHeaders(w http.ResponseWriter, r *http.Request) error {
 		} else if err != nil {
 			return err
 		}
-		encoded := header.Append(nil)
-		page = append(binary.BigEndian.AppendUint32(page, uint32(len(encoded))), encoded...)
+		page = appendWithLength(page, header.Append(nil))
 		if height--; toward > 0 {
 			height = header.Toward(toward).Height
 		}

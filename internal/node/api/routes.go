@@ -62,6 +62,10 @@ func (s *server) routes() []route {
 		id: "listLatest", summary: "List a namespace's last 100 receipts, newest first",
 		query: []string{"to", "before", "stale"}, returns: content{typeJSON, client.Latest{}}, refusals: heights,
 	}, {
+		pattern: "GET /v1/namespaces/{namespace}/sections", serve: s.getSections,
+		id: "getSections", summary: "Get up to 256 blocks as a namespace's reader sees them, with one certificate for all",
+		query: []string{"from", "to", "stale"}, returns: blob, refusals: heights,
+	}, {
 		pattern: "GET /v1/namespaces", serve: s.getNamespaces,
 		id: "getNamespaces", summary: "Get the registry in force: namespaces with their writers and shares, the commons and revoked tickets",
 		returns: content{typeJSON, client.Namespaces{}}, refusals: current,

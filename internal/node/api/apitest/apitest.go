@@ -53,9 +53,12 @@ type post struct {
 }
 
 // New starts a chain of four validators, with no nodes yet.
-func New(adjust ...func(*chain.Params)) *Network {
+func New(adjust ...func(*chain.Params)) *Network { return NewOf(4, adjust...) }
+
+// NewOf is [New] for any number of validators.
+func NewOf(validators int, adjust ...func(*chain.Params)) *Network {
 	startNow := func(p *chain.Params) { p.Time = chain.TimeOf(time.Now()) }
-	n := &Network{Network: chaintest.New(4, append([]func(*chain.Params){startNow, chaintest.Current}, adjust...)...), receipts: map[chain.BlobRef]chain.Receipt{}}
+	n := &Network{Network: chaintest.New(validators, append([]func(*chain.Params){startNow, chaintest.Current}, adjust...)...), receipts: map[chain.BlobRef]chain.Receipt{}}
 	n.HTTP = &http.Client{Transport: &http.Transport{DialContext: n.dial}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.running.Go(func() {
