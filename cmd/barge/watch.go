@@ -23,7 +23,7 @@ func watchCommand() *cobra.Command {
 		GroupID: groupClient,
 		Short:   "Follow the chain, or one namespace, with no gap",
 		Long: `Watch prints a line for each block, or with a namespace for each of its blobs,
-until Ctrl-C. It checks every certificate, and moves to another node if one
+until Ctrl-C. It verifies every block, and moves to another node if one
 fails. With --json, a blob's line has its bytes in base64 as "data".` + clientExitHelp,
 		Example: `  barge watch
   barge watch my-rollup --from 1 --json | jq -r .commitment
