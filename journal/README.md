@@ -65,6 +65,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [full-disks.md](full-disks.md) | When does the chain stop taking posts, so that its disks do not fill? |
 | [rebuild.md](rebuild.md) | How does it get a lost index back? |
 | [reads.md](reads.md) | When may it say 404? |
+| [quick-readers.md](quick-readers.md) | How does a lookup take under 50 ms, and a distant reader catch up? |
 | [orders.md](orders.md) | How is no block believed that the operator has given up? |
 | [pointers.md](pointers.md) | What does a rollup's pointer mean? |
 | [celestia.md](celestia.md) | How do rollups' protocols share one interface, and how does Celestia's fit? |

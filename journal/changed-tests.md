@@ -500,4 +500,4 @@ After an order, the black box stores for Nitro with `scope=none`, as the guide n
 
 `TestOneStepHandsOverOneBatch` sizes its chunks by `commitBytes`, which has replaced `batchBytes` as the limit of a commit (bug 8750). It still checks that a step stops at that limit, and that the next follows at once.
 
-Two tests of package `readindex` assumed one request a second ([quick-readers.md](quick-readers.md)). `TestOnlyAReadIndexRequestThatBeganAfterARequestServesIt` now looks at the second client in the step in which the first is served, and not half a second later; it demands the same. `TestNoNumberOfQuestionsCostsTheValidatorsMore` holds four validators to the new rate, with one request of slack as before, and `TestAmong120ValidatorsANodeAsksOnceASecondAfterItsBurst` holds 120 to the old one.
+Two tests of package `readindex` assumed one request a second ([quick-readers.md](quick-readers.md)). `TestOnlyAReadIndexRequestThatBeganAfterARequestServesIt` now looks at the second client in the step in which the first is served, and not half a second later; it demands the same. `TestNoNumberOfQuestionsCostsTheValidatorsMore` holds four validators to the new rate, with one request of slack as before, and `TestAmong120ValidatorsANodeAsksOnceASecondAfterItsBurst` holds 120 to the old one. In `TestAMisusedMessageHasNoEffect`, a read-index request now waits for its turn after six others, and not two, so the case sends that many first.
