@@ -29,6 +29,7 @@ type follower struct {
 // remember adds some, except the members of the lineup, which must answer anyway.
 func (f *followers) remember(s *seat, list []wire.Follower) {
 	for _, named := range list {
+		named.Key = s.charter.LastKey(named.Key) // It may have become a validator since, and rotated.
 		if _, isKnown := f.known[named.Key]; isKnown || len(f.known) == mostFollowers ||
 			slices.ContainsFunc(s.charter.Lineup(), func(m chain.Member) bool { return m.Key == named.Key }) {
 			continue
