@@ -485,7 +485,6 @@ Bug 8255 adds a route. `TestNoRouteTakesAPostWithoutTheRightToken` and the tests
 
 `TestNoActionOfAnOperatorLosesABlobOrAKey` restores stores without their attestations, which `barge verify` now reports with exit code 5 (bug 7644). It accepts that one report, if it is the only one. Any damage, and any other lack, fails it as before.
 
-`TestChaos` failed because the recorder's random reads by place still demanded a blob from a node without a quorum's word, which W4 no longer promises (bug 5015). After that refusal alone, the recorder now asks again with `stale=true`, and the audit holds the answer to all that it demanded before. Unlike the black box, it does not check that the refusal was justified.
 | `TestReplaysAndFloodsCostNoRound` and others that use `inRoundZero` | A banned liar's own round is also excused for the second after its ban, while an honest validator has no session with it | The ban is what ended those sessions, and a redial takes up to a second. Only liars are ever banned, so no honest proposer's round is excused |
 | `TestAStalledSyncOnItsOwnTurnDoesNotStrandAValidator` | The one block that reaches the late validator is empty | Loose blobs were never taken, so the test got as far as its subject only if that block happened to need none. The checks are the same |
 | `TestDamageThatOnlyASyncingPeerMeetsIsRepaired` | It damages a blob that it has saved, and not a random byte of the segments. The new follower can reach only that upstream | Under 4 of 11 shifts nothing met the damage. The limit of 10 s is the same, and no other peer can now help |
@@ -501,3 +500,22 @@ After an order, the black box stores for Nitro with `scope=none`, as the guide n
 `TestOneStepHandsOverOneBatch` sizes its chunks by `commitBytes`, which has replaced `batchBytes` as the limit of a commit (bug 8750). It still checks that a step stops at that limit, and that the next follows at once.
 
 Two tests of package `readindex` assumed one request a second ([quick-readers.md](quick-readers.md)). `TestOnlyAReadIndexRequestThatBeganAfterARequestServesIt` now looks at the second client in the step in which the first is served, and not half a second later; it demands the same. `TestNoNumberOfQuestionsCostsTheValidatorsMore` holds four validators to the new rate, with one request of slack as before, and `TestAmong120ValidatorsANodeAsksOnceASecondAfterItsBurst` holds 120 to the old one. In `TestAMisusedMessageHasNoEffect`, a read-index request now waits for its turn after six others, and not two, so the case sends that many first.
+`TestChaos` failed because the recorder's random reads by place still demanded a blob from a node without a quorum's word, which W4 no longer promises (bug 5015). After that refusal alone, the recorder now asks again with `stale=true`, and the audit holds the answer to all that it demanded before. It did not check that the refusal was justified, which is mended below.
+
+## A second reading, from `b8d36700` to `78f468bb`
+
+A model that wrote none of these read them: each changed or deleted test, and the changes to the black box, the recorder and the simulator's model. It did not read those to the benchmark. All are as strict as before, or give way only to a changed promise that the changelog names, except for two. It mended those, and nobody else has read the mends.
+
+| Check | How it was weaker | Mend |
+|---|---|---|
+| The recorder's reads by place | A node that never got a quorum's word again would have passed, since only the stale answer was recorded | Both requests are recorded. Once the faults have healed, the plain one must be answered, and no stale answer stands in for it. Two new lies in the audit's tests show that. Amid faults the refusal is excused, since the record has no times of faults |
+| The black box's D4 | It took exit code 5 if the report named missing attestations among other lacks | A missing charter or an uneven signing log fails it again |
+
+These changes were not listed, and none is weaker:
+
+- The tests of bugs 5015 (the proxy's), 7263, 7644, 7680, 7682 and 7763 have lost their marks. Each demands the fix's answer, and that of 7763 now rolls back three times.
+- `TestAnotherWritersBlobIsNotServedUnderTheSHA256OfAMerkleNodesSize` takes a refusal where it wanted the true blob. It never passed before.
+- The planted bug `lost-session-not-noticed` has followed its line to another function.
+- The simulator leaves out a frame that has no room, where it ended the session, as the product does. It also takes a slow disk as a reason why a message of the storm is late. Only the new scenarios have such a disk.
+
+Three gaps remain, though no old check is lost. The simulator's scripts and the operator's shifts still play version 1, at which no new chain begins. The black box no longer meets the five sixths that a new version needs. And no test runs an earlier release's client against version 3.

@@ -197,7 +197,8 @@ func (v *verdict) operators() {
 			v.expect(l.Got == l.Sum, "D4", "barge verify changed a disk", l)
 			v.expect(l.Tag != "damaged" || l.Code == 1, "D4", "barge verify passed a damaged disk (like bug 169)", l)
 			if l.Tag == "refilled" || l.Tag == "sound" && v.during(l.Node, 0, l.T1, "flip") == nil {
-				isStillCopying := l.Code == 5 && strings.Contains(l.Detail, "lack their attestation")
+				lacksMore := strings.Contains(l.Detail, "all headers and blobs are sound, but") || strings.Contains(l.Detail, "one copy of the signing log")
+				isStillCopying := l.Code == 5 && strings.Contains(l.Detail, "lack their attestation") && !lacksMore
 				v.expect(l.Code == 0 || isStillCopying, "D4", "barge verify found fault with a sound disk", l)
 			}
 		case "restore":

@@ -192,6 +192,17 @@ func TestEachCheckCanFail(t *testing.T) {
 		"refused and committed": {FinalRefusals, func(s *story) { s.add(s.commit(21, "v000", s.next(blob(98, 0)))) }},
 		"refused for ever":      {Progress, func(s *story) { s.add(s.refusal(blob(99, 0), false)) }},
 		"no new blocks":         {Progress, func(s *story) { s.add(Healed{At: s.at(19.5), Deadline: s.at(40), Nodes: names}) }},
+		"only stale answers with no faults": {Progress, func(s *story) {
+			refused, stale := s.read(20.6, "v001", 15, Unavailable), s.read(20.7, "v001", 15, OK)
+			refused.Height, refused.Index, refused.LacksWord = 15, 1, true
+			stale.Height, stale.Index, stale.Stale, stale.Got = 15, 1, true, blob(15, 1).Commitment()
+			s.add(refused, stale)
+		}},
+		"a stale read lacks a quorum's word": {WholeBlocks, func(s *story) {
+			refused := s.read(6, "v001", 5, Unavailable)
+			refused.Height, refused.Stale, refused.LacksWord = 5, true, true
+			s.add(refused)
+		}},
 		"post never saved": {Progress, func(s *story) {
 			s.add(Post{Began: s.at(12), Ended: s.at(20), Node: "v000", Blobs: []chain.BlobRef{blob(99, 0).Ref("ns")}, Answer: Unavailable})
 		}},

@@ -115,7 +115,9 @@ type Read struct {
 	Height       uint64     `json:",omitempty"`
 	Index        int        `json:",omitempty"`
 	Answer       Answer
-	Got          chain.Hash `json:",omitzero"` // the hash of the bytes that came back
+	Got          chain.Hash `json:",omitzero"`  // the hash of the bytes that came back
+	Stale        bool       `json:",omitempty"` // It took an answer without a quorum's word.
+	LacksWord    bool       `json:",omitempty"` // It was refused for lack of that word, which only a fault excuses.
 }
 
 // Lookup is a request for the newest receipt of a commitment, and its answer.

@@ -16,7 +16,8 @@ func (j *judge) reading() {
 			j.breach(ExactBytes, "%s", describe(r))
 			continue
 		}
-		if slices.ContainsFunc(places, func(p place) bool { return j.owes(n, p.height, r.span) }) &&
+		isExcused := r.what.LacksWord && r.what.Height != 0 && !r.what.Stale // [judge.service] demands the answer once the faults are over.
+		if !isExcused && slices.ContainsFunc(places, func(p place) bool { return j.owes(n, p.height, r.span) }) &&
 			!j.holds(WholeBlocks, r.what.Answer == OK) {
 			j.breach(WholeBlocks, "%s, though it had committed the block", describe(r))
 		}
@@ -87,6 +88,9 @@ func describe(r timed[Read]) string {
 func (r Read) subject() string {
 	if r.Height == 0 {
 		return r.Commitment.String()
+	}
+	if r.Stale {
+		return fmt.Sprintf("%d/%d, even stale", r.Height, r.Index)
 	}
 	return fmt.Sprintf("%d/%d", r.Height, r.Index)
 }

@@ -79,11 +79,13 @@ func (r *Recorder) send(ctx context.Context, n *node, ns chain.Namespace, blobs 
 	return o
 }
 
-// read fills in and records a request that names a blob.
+// read fills in and records a request that names a blob. Without a quorum's word, a node owes
+// a blob by its place only to a reader that takes stale answers. So such a request then follows.
 func (r *Recorder) read(ctx context.Context, n *node, o audit.Read) audit.Answer {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	o.Began, o.Node = time.Now(), n.name
+	asked := o
+	o.Began, o.Node, o.Stale = time.Now(), n.name, n.api.AllowStale
 	var data []byte
 	var err error
 	if o.Height == 0 {
@@ -91,17 +93,22 @@ func (r *Recorder) read(ctx context.Context, n *node, o audit.Read) audit.Answer
 	} else {
 		data, err = n.api.BlobAt(ctx, o.Height, o.Index)
 	}
-	// Without a quorum's word, a node owes a blob by its place only to a reader that takes stale answers.
-	if p, ok := errors.AsType[*client.Problem](err); ok && o.Height != 0 && strings.Contains(p.Detail, connector.StaleAdvice) {
-		stale := n.api
-		stale.AllowStale = true
-		data, err = stale.BlobAt(ctx, o.Height, o.Index)
-	}
 	if o.Ended, o.Answer = time.Now(), answerOf(err); err == nil {
 		o.Got = chain.Sum(data)
+	} else if p, ok := errors.AsType[*client.Problem](err); ok {
+		o.LacksWord = strings.Contains(p.Detail, connector.StaleAdvice)
 	}
-	r.Observe(o)
+	if r.Observe(o); o.LacksWord && !o.Stale {
+		r.read(ctx, n.stale(), asked)
+	}
 	return o.Answer
+}
+
+// stale returns the same node, for requests that take an answer without a quorum's word.
+func (n *node) stale() *node {
+	other := &node{name: n.name, api: n.api}
+	other.api.AllowStale = true
+	return other
 }
 
 func (r *Recorder) lookUp(ctx context.Context, n *node, commitment chain.Hash) {

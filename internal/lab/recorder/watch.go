@@ -52,8 +52,7 @@ func (r *Recorder) walk(ctx context.Context, n *node) {
 // readBlock reads a block and its blobs, and reports whether the node said anything.
 // It takes stale answers, to see what a node holds while it has no quorum.
 func (r *Recorder) readBlock(ctx context.Context, n *node, height uint64) bool {
-	n = &node{name: n.name, api: n.api}
-	n.api.AllowStale = true
+	n = n.stale()
 	header, answer := r.block(ctx, n, height)
 	if header != nil {
 		for i := range header.Blobs {
