@@ -122,6 +122,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [long-runs.md](long-runs.md) | What did the longest runs of the simulator, of faults and of 2,000 nodes show? |
 | [audit.md](audit.md) | How are the promises checked, in the simulator and on real networks, and what did each run show? |
 | [promise-checks.md](promise-checks.md) | Do the promises hold through restores, reboots, wrong clocks and orders, and at the proxy? |
+| [crossed-fixes.md](crossed-fixes.md) | Do the fixes that came with version 3 hold where they meet restores, charters, orders, signers and the proxy? |
 | [limits.md](limits.md) | Which limits did the documents admit, which promises were narrowed, and what became of each? |
 | [caveats.md](caveats.md) | Which warnings admitted a wrong result, a loss or a leak, and what became of each? |
 | [contradictions.md](contradictions.md) | Where did the documents contradict each other, and which statement stands? |
