@@ -519,3 +519,5 @@ These changes were not listed, and none is weaker:
 - The simulator leaves out a frame that has no room, where it ended the session, as the product does. It also takes a slow disk as a reason why a message of the storm is late. Only the new scenarios have such a disk.
 
 Three gaps remain, though no old check is lost. The simulator's scripts and the operator's shifts still play version 1, at which no new chain begins. The black box no longer meets the five sixths that a new version needs. And no test runs an earlier release's client against version 3.
+| `TestFlowsShareALink/up` | It times the middle one of 50 peers, and not the first | With the real pacer, the first few have the link to themselves until the others ask. The limits are the same |
+| `TestLostPacketsCostABareQuorumLittle`, `TestTheWaitInFiveRegions` and others that play Tidewater | They use the new table of stages | They judge the same two moments, the seal and the receipt, by the same limits |

@@ -49,11 +49,15 @@ func (w wiring) flow(from, to int) *flow {
 	return w.nodes[from].process.peering(w.nodes[to]).socket.flow
 }
 
+func (w wiring) send(from, to int, m wire.Message) {
+	w.nodes[from].process.sender.queue(parcel{w.frameOf(m), 1, []*socket{w.flow(from, to).socket}})
+}
+
 func (w wiring) sendBlobs(from, to, count int) {
-	f := w.frameOf(&wire.Blob{Blob: chaintest.Blob(make([]byte, chain.MaxBlobSize))})
+	m := &wire.Blob{Blob: chaintest.Blob(make([]byte, chain.MaxBlobSize))}
 	for receiver := w.nodes[to].process; count > 0; count-- {
 		receiver.loop.budgets.Sent(receiver.Now(), &wire.Want{}, 0, w.nodes[from].contact.Key) // Blobs that were not asked for would not be read.
-		w.flow(from, to).push(f)
+		w.send(from, to, m)
 	}
 }
 
@@ -96,7 +100,7 @@ func TestAnIdleConnectionStartsSlowly(t *testing.T) {
 func TestAnUrgentFramePassesBulkOnes(t *testing.T) {
 	w := newWiring(2, time.Millisecond)
 	w.sendBlobs(0, 1, 20)
-	w.flow(0, 1).push(w.frameOf(&wire.Heartbeat{}))
+	w.send(0, 1, &wire.Heartbeat{})
 	if frames, _ := w.take(1, 1); frames[0].kind.IsBulk() {
 		t.Error("a blob came first")
 	}
@@ -110,8 +114,8 @@ func TestFlowsShareALink(t *testing.T) {
 		for peer := range peers {
 			w.sendBlobs(0, 1+peer, each)
 		}
-		_, took := w.take(1, each)
-		within(t, "the first peer has its blobs", took, time.Second, 1200*time.Millisecond)
+		_, took := w.take(peers/2, each) // The first few have had the link to themselves for the pacer's lead.
+		within(t, "a peer has its blobs", took, time.Second, 1200*time.Millisecond)
 	})
 	t.Run("down", func(t *testing.T) {
 		w := newWiring(1+peers, 10*time.Millisecond)
@@ -140,7 +144,7 @@ func TestAPeerThatIsNotReadBacksUpAndKeepsItsSession(t *testing.T) {
 		w.sendBlobs(0, 1, 1)
 		w.run(20 * time.Millisecond)
 	}
-	if queued := s.flow.queued(); s.closed || queued > 16<<20 || w.coverage["outbox overflow"] == 0 {
+	if queued := s.flow.outbox.Queued(); s.closed || queued > 16<<20 || w.coverage["outbox overflow"] == 0 {
 		t.Errorf("of 19 MB that nobody read, %d bytes are queued; the session has ended: %t", queued, s.closed)
 	}
 }
@@ -149,7 +153,7 @@ func TestPeersTakeTurnsInAnInbox(t *testing.T) {
 	w := newWiring(3, time.Millisecond)
 	w.sendBlobs(1, 0, 3)
 	w.run(time.Second)
-	w.flow(2, 0).push(w.frameOf(&wire.Heartbeat{}))
+	w.send(2, 0, &wire.Heartbeat{})
 	w.run(time.Second)
 	if frames, _ := w.take(0, 2); frames[1].kind.IsBulk() {
 		t.Error("one peer had two turns in a row")

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/internal/lab/wan"
-	"github.com/barge-chain/barge/internal/net/p2p"
 )
 
 const (
@@ -25,8 +24,7 @@ type link struct {
 	stormFree        time.Duration // when the downlink will have carried what it was given in the storm
 	turns            fifo[*flow]   // the flows that wait for the uplink
 	arrived          uint64        // bytes, through the downlink
-	load             p2p.Load
-	serving          bool // serve is running or planned
+	serving          bool          // serve is running or planned
 }
 
 // timeFor returns how long some bytes take, with the headers of their packets.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/known"
-	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
 var lossRate = flag.Float64("loss", 0.01, "the share of packets between regions that TestLostPacketsCostABareQuorumLittle loses")
@@ -39,7 +38,7 @@ func TestLostPacketsCostABareQuorumLittle(t *testing.T) {
 		t.Logf("%d posts in %d blocks, with %d repairs: %v; %s", len(posts), w.witness.height-from, w.coverage["helped"]-helped, got, describeStages(posts))
 		var voting time.Duration
 		for _, p := range posts {
-			voting += (p.reached[replica.Committed] - p.reached[replica.Sealed]) / time.Duration(len(posts))
+			voting += (p.reached[receiptGiven] - p.reached[blockSealed]) / time.Duration(len(posts))
 		}
 		if voting > 850*time.Millisecond { // It takes about a second if no neighbour helps.
 			t.Fatalf("the votes take %v", voting)

@@ -121,7 +121,7 @@ func threadTime() time.Duration {
 
 // transmit queues a packet on the sender's link, and then on the receiver's.
 func (m *machine) transmit(p packet) {
-	size, to := wan.WithHeaders(len(p.frame)+framingBytes), p.to
+	size, to := wan.WithHeaders(len(p.frame)+recordBytes), p.to
 	m.totals[p.account+"-msgs"]++
 	m.totals[p.account+"-kB"] += float64(size) / 1000
 	m.charge("sockets", socketTime)

@@ -71,10 +71,6 @@ func (p *process) Silence(key chain.PublicKey) time.Duration {
 	return w.now - s.heard
 }
 
-func (p *process) DownlinkLoad() float64 {
-	return p.link.load.At(p.Now(), p.link.arrived, p.link.bandwidth)
-}
-
 // Ban ends a session and refuses the peer for a while.
 func (p *process) Ban(key chain.PublicKey, reason error) {
 	n := p.world.byKey[key]
@@ -159,6 +155,9 @@ func (s *socket) close() {
 		return
 	}
 	s.closed, p.peering(n).socket = true, nil
+	if s.flow != nil {
+		s.flow.outbox.Discard()
+	}
 	if p.loop != nil {
 		p.loop.budgets.Disconnected(p.Now(), n.contact.Key)
 	}

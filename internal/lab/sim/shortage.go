@@ -60,8 +60,8 @@ func (s *socket) isHeldUp() bool {
 	}
 	calm, receiver := s.owner.world.calmSince, s.far.owner
 	inbox := &receiver.loop.inbox
-	urgent, travelling, waiting := s.flow.lanes[urgentLane].frames, s.flow.undelivered, inbox.events.Oldest(&inbox.queues[s.owner.id]).frame
-	return len(urgent) > 0 && urgent[0].made < calm ||
+	written, travelling, waiting := s.flow.written, s.flow.undelivered, inbox.events.Oldest(&inbox.queues[s.owner.id]).frame
+	return len(written) > 0 && written[0].made < calm ||
 		len(travelling) > 0 && travelling[0].made < calm ||
 		waiting != nil && waiting.made < calm ||
 		receiver.core.busy && receiver.core.busySince < calm ||

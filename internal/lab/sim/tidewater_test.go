@@ -5,14 +5,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/traffic"
 	"github.com/barge-chain/barge/internal/lab/wan"
-	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
 var (
@@ -20,17 +18,6 @@ var (
 	tidewaterSeconds    = flag.Int("tidewater-seconds", 60, "for how long that test posts")
 	tidewaterSeed       = flag.Uint64("tidewater-seed", 1, "of that test's traffic")
 )
-
-// stages are the events in a blob's life that a wait is split at. The last is its receipt.
-var stages = []replica.EventKind{replica.Offered, replica.Spread, replica.Sealed, replica.Decided, replica.Committed}
-
-// timedPost is when a post was due, and when it reached each of the stages.
-type timedPost struct {
-	due     time.Duration
-	reached map[replica.EventKind]time.Duration
-}
-
-func (p timedPost) wait() time.Duration { return p.reached[replica.Committed] - p.due }
 
 // inFiveRegions spreads the nodes over the regions of package wan.
 func (w *world) inFiveRegions() {
@@ -50,36 +37,19 @@ func (w *world) renewContacts() {
 	}
 }
 
-// postAsTidewater plays Tidewater's traffic at the followers, and returns the posts once all are saved.
-func (w *world) postAsTidewater(seed uint64, rate float64, length time.Duration) (posts []timedPost) {
-	first, saved := map[chain.Hash]map[replica.EventKind]time.Duration{}, 0
-	w.observer = func(e replica.Event) {
-		if first[e.Hash] == nil {
-			first[e.Hash] = map[replica.EventKind]time.Duration{}
-		}
-		if _, seen := first[e.Hash][e.Kind]; !seen || e.Kind == replica.Spread {
-			first[e.Hash][e.Kind] = w.now
-		}
-	}
-	followers := w.nodes[len(w.powers):]
+func tidewaterPosts(seed uint64, rate float64, length time.Duration) (posts []traffic.Post) {
 	for p := range traffic.Tidewater(seed, rate) {
 		if p.At > length {
 			break
 		}
-		timed := timedPost{w.now + p.At, map[replica.EventKind]time.Duration{}}
-		posts = append(posts, timed)
-		w.after(p.At, func() {
-			w.clients.sendTo(followers[p.Sequencer%len(followers)], &post{namespace: p.Namespace, blobs: []chain.Blob{p.Blob(seed)}, then: func(_ *process, r chain.Receipt) {
-				for _, stage := range stages {
-					timed.reached[stage] = max(first[r.Commitment][stage], first[r.BlockHash][stage])
-				}
-				timed.reached[replica.Committed], saved = w.now, saved+1
-			}})
-		})
+		posts = append(posts, p)
 	}
-	w.run(length)
-	w.until("all posts are saved", func() bool { return saved == len(posts) })
 	return posts
+}
+
+// postAsTidewater plays Tidewater's traffic at the followers, and returns the posts once all are saved.
+func (w *world) postAsTidewater(seed uint64, rate float64, length time.Duration) []timedPost {
+	return w.postTimed(seed, tidewaterPosts(seed, rate, length), length)
 }
 
 // idealWaits returns the waits in a chain without a network, which takes a block's worth at each tick, first come first served.
@@ -109,23 +79,6 @@ func figuresOf(waits []time.Duration) (f figures) {
 
 func (f figures) String() string {
 	return fmt.Sprintf("mean %.3f, p50 %.3f, p99 %.3f s", f.mean.Seconds(), f.p50.Seconds(), f.p99.Seconds())
-}
-
-// describeStages gives the mean time that some posts took to reach each stage from the one before.
-func describeStages(posts []timedPost) string {
-	var texts []string
-	for i, stage := range stages {
-		var sum time.Duration
-		for _, p := range posts {
-			if sum += p.reached[stage]; i == 0 {
-				sum -= p.due
-			} else {
-				sum -= p.reached[stages[i-1]]
-			}
-		}
-		texts = append(texts, fmt.Sprintf("%s %.3f", stage, sum.Seconds()/float64(len(posts))))
-	}
-	return strings.Join(texts, ", ")
 }
 
 // The limits are a little above what the test measures, so that a change which costs every post a hop shows.

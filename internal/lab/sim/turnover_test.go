@@ -111,15 +111,11 @@ func TestAWhollyNewSetTakesFewSlotsAndLeavesNoLongGap(t *testing.T) {
 // courseOfBoundary notes when each node takes each step of the heights around a charter's end.
 func (w *world) courseOfBoundary(old *chain.Charter) map[string][]time.Duration {
 	course := map[string][]time.Duration{}
-	w.after(time.Millisecond, func() { // The traffic has set its own observer by then.
-		others := w.observer
-		w.observer = func(e replica.Event) {
-			if next := old.Successor(); next != nil && e.Height+1 >= next.From && e.Height <= next.From+1 {
-				step := fmt.Sprint(e.Kind, " ", e.Height, "/", e.Round)
-				course[step] = append(course[step], w.now)
-			}
-			others(e)
+	w.observer = func(e replica.Event) {
+		if next := old.Successor(); next != nil && e.Height+1 >= next.From && e.Height <= next.From+1 {
+			step := fmt.Sprint(e.Kind, " ", e.Height, "/", e.Round)
+			course[step] = append(course[step], w.now)
 		}
-	})
+	}
 	return course
 }

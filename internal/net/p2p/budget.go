@@ -31,8 +31,7 @@ func (n *Network) Reached(height uint64, round int) {
 // Committed refunds the followers whose posts are in a block, tells the pacing of sync how fast the chain grows, and lets keys retire.
 func (n *Network) Committed(h *chain.Header) {
 	n.budgets.use(func(all *budget.Budgets, now time.Time) { all.Committed(now, h.Blobs) })
-	n.pacer.noteCommitted(h.Blobs)
-	n.pacer.tip.Store(h.Height)
+	n.outboxes.Committed(h)
 	n.dismissRetired()
 }
 

@@ -200,6 +200,6 @@ func TestAPeerThatWakesANodeWithoutAFrameIsReadOnTheTick(t *testing.T) {
 type wholeRecords struct{ net.Conn }
 
 func (c wholeRecords) Read([]byte) (int, error) {
-	_, err := io.ReadFull(c.Conn, make([]byte, batchBytes))
+	_, err := io.ReadFull(c.Conn, make([]byte, BatchBytes))
 	return 0, err
 }

@@ -23,7 +23,7 @@ import (
 func volleys() map[string][]byte {
 	repeat := func(l lane, m wire.Message) []byte {
 		one := chunk(l, wire.Encode(m))
-		return bytes.Repeat(one, max(1, batchBytes/len(one)))
+		return bytes.Repeat(one, max(1, BatchBytes/len(one)))
 	}
 	vote := realChain.SignStatement(realChain.Keys[1], chain.Position{Height: 1, Step: chain.Prevote}, chain.Hash{})
 	return map[string][]byte{

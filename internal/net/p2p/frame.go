@@ -70,9 +70,11 @@ func (s *shares) next(waits func(class) bool) class {
 
 func (s *shares) charge(c class, bytes int) { s[c] += bytes * bytePrices[c] }
 
-// frame is a message that is shared by the outboxes of all its receivers.
+// Frame is a message that is shared by the outboxes of all its receivers.
 // It counts toward a total until the last of them lets go.
-type frame struct {
+type Frame struct {
+	Tag any // is the caller's
+
 	kind    wire.Kind
 	class   class
 	size    int
@@ -83,9 +85,9 @@ type frame struct {
 	total   *atomic.Int64
 }
 
-// UsefulUntil returns the height whose commit makes a message useless that is queued at some tip, or zero.
+// usefulUntil returns the height whose commit makes a message useless that is queued at some tip, or zero.
 // A shard that still waits then would only hold up those of the next height, and keep a slow session behind for good. Its receiver can borrow another.
-func UsefulUntil(m wire.Message, tip uint64) uint64 {
+func usefulUntil(m wire.Message, tip uint64) uint64 {
 	if s, ok := m.(*wire.Shard); ok && s.Label.Height > tip {
 		return s.Label.Height
 	}
@@ -93,27 +95,27 @@ func UsefulUntil(m wire.Message, tip uint64) uint64 {
 }
 
 // newFrame returns a frame that the caller holds.
-func newFrame(m wire.Message, receivers int, total *atomic.Int64) *frame {
+func newFrame(m wire.Message, receivers int, total *atomic.Int64) *Frame {
 	draft := wire.NewDraft(m)
-	f := &frame{kind: draft.Kind, class: classOf(draft.Kind, receivers), size: draft.Size, draft: draft, total: total}
+	f := &Frame{kind: draft.Kind, class: classOf(draft.Kind, receivers), size: draft.Size, draft: draft, total: total}
 	f.holders.Store(1)
 	total.Add(int64(f.cost()))
 	return f
 }
 
 // bytes encodes the frame when it is first needed. Only the sender calls it, so whoever sends a message copies none of it.
-func (f *frame) bytes() []byte {
+func (f *Frame) bytes() []byte {
 	if f.data == nil {
 		f.data, f.draft = f.draft.Append(pool.Get(f.size)[:0]), wire.Draft{}
 	}
 	return f.data
 }
 
-func (f *frame) isUseless(tip uint64) bool { return f.height != 0 && f.height <= tip }
+func (f *Frame) isUseless(tip uint64) bool { return f.height != 0 && f.height <= tip }
 
-func (f *frame) cost() int { return QueuedCost(f.size) }
+func (f *Frame) cost() int { return QueuedCost(f.size) }
 
-func (f *frame) release() {
+func (f *Frame) release() {
 	if f.holders.Add(-1) == 0 {
 		f.total.Add(-int64(f.cost()))
 		pool.Put(f.data)

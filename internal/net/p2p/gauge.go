@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 const (
@@ -34,7 +33,7 @@ type gauge struct {
 	due     time.Time
 
 	number  byte      // of the latest trial
-	asked   []*outbox // those of its witnesses that have not answered
+	asked   []*Outbox // those of its witnesses that have not answered
 	size    int       // of its burst, or zero once that has left
 	written int       // since its first marks, up to its last
 	took    []time.Duration
@@ -65,7 +64,7 @@ func (g *gauge) charge(bytes int) time.Duration {
 }
 
 // beginIfDue begins a trial if the outboxes in some lines have enough for its burst.
-func (g *gauge) beginIfDue(now time.Time, backlog int, lines ...fifo[*outbox]) {
+func (g *gauge) beginIfDue(now time.Time, backlog int, lines ...fifo[*Outbox]) {
 	const length = trialBurst * overdrive / (overdrive - 1)
 	if now.Before(g.due) || g.timeFor(backlog) < length {
 		return
@@ -96,7 +95,7 @@ func (g *gauge) send(kind markKind) {
 }
 
 // echo takes an answer. The second slowest of the first two thirds decides.
-func (g *gauge) echo(now time.Time, from *outbox, m mark) {
+func (g *gauge) echo(now time.Time, from *Outbox, m mark) {
 	i := slices.Index(g.asked, from)
 	if i < 0 || m.trial != g.number || g.size > 0 {
 		return
@@ -132,36 +131,40 @@ const (
 )
 
 // marks holds those that wait for one peer. A later one takes the place of an earlier.
-type marks struct{ own, echo atomic.Pointer[mark] }
-
-func (ms *marks) appendDue(chunks []byte) []byte {
-	for _, m := range [...]*mark{ms.own.Swap(nil), ms.echo.Swap(nil)} {
-		if m != nil {
-			chunks = append(appendChunkHeader(chunks, markLane, markBytes), byte(m.kind), m.trial)
-			chunks = binary.BigEndian.AppendUint32(chunks, uint32(min(m.took.Microseconds(), math.MaxUint32)))
-		}
-	}
-	return chunks
+type marks struct {
+	own, echo atomic.Pointer[mark]
+	// The peer's last beginning. Only the session's reader uses these.
+	trial   byte
+	beganAt time.Time
 }
 
-func (r *reader) readMark() error {
-	data := r.scratch[:markBytes]
-	if err := r.read(data); err != nil {
-		return err
-	}
-	m, now := mark{markKind(data[0]), data[1], time.Duration(binary.BigEndian.Uint32(data[2:])) * time.Microsecond}, monotonic.Now()
-	switch m.kind {
-	case beginning:
-		r.began.trial, r.began.at = m.trial, now
-	case ending:
-		if r.began.trial == m.trial && !r.began.at.IsZero() {
-			r.outbox.marks.echo.Store(&mark{echoing, m.trial, now.Sub(r.began.at)})
-			r.outbox.wake()
+func (ms *marks) addDue(b *Batch) {
+	for _, m := range [...]*mark{ms.own.Swap(nil), ms.echo.Swap(nil)} {
+		if m == nil {
+			continue
 		}
-		r.began.at = time.Time{}
-		r.readsLeft = 0 // The echo costs as much as a frame.
+		b.Chunks = append(appendChunkHeader(b.Chunks, markLane, markBytes), byte(m.kind), m.trial)
+		b.Chunks = binary.BigEndian.AppendUint32(b.Chunks, uint32(min(m.took.Microseconds(), math.MaxUint32)))
+		if b.OnMark != nil {
+			b.OnMark(b.Chunks[len(b.Chunks)-markBytes:])
+		}
+	}
+}
+
+// TakeMark takes the bytes of a mark that the peer has sent. An error means that it is malformed.
+func (o *Outbox) TakeMark(data []byte) error {
+	ms, now := &o.marks, o.pacer.now()
+	switch m := (mark{markKind(data[0]), data[1], time.Duration(binary.BigEndian.Uint32(data[2:])) * time.Microsecond}); m.kind {
+	case beginning:
+		ms.trial, ms.beganAt = m.trial, now
+	case ending:
+		if ms.trial == m.trial && !ms.beganAt.IsZero() {
+			ms.echo.Store(&mark{echoing, m.trial, now.Sub(ms.beganAt)})
+			o.wake()
+		}
+		ms.beganAt = time.Time{}
 	case echoing:
-		r.network.pacer.noteEcho(r.outbox, m)
+		o.pacer.noteEcho(o, m)
 	default:
 		return fmt.Errorf("%w mark: there is no kind %d", chain.ErrMalformed, m.kind)
 	}

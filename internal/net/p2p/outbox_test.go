@@ -39,7 +39,7 @@ func countWaiting(t *testing.T, network *chaintest.Network, peers int, m wire.Me
 	}
 	for ; sent < most; sent++ {
 		n.Send(m, others[sent%peers].Key)
-		if int(n.queued.Load()) != (sent+1)*QueuedCost(len(wire.Encode(m))) {
+		if int(n.outboxes.queued.Load()) != (sent+1)*QueuedCost(len(wire.Encode(m))) {
 			break
 		}
 	}
@@ -65,7 +65,7 @@ func waitsFor(n *node, key chain.PublicKey) int {
 	if s == nil {
 		n.t.Fatal("a session has ended")
 	}
-	return s.outbox.queued() / QueuedCost(len(wire.Encode(fullPost)))
+	return s.outbox.Queued() / QueuedCost(len(wire.Encode(fullPost)))
 }
 
 func followerKeys(count int) (keys []chain.PublicKey) {
@@ -91,8 +91,8 @@ func TestSlowReadersGiveWayToAPeerThatHoldsMoreForAMoment(t *testing.T) {
 			time.Sleep(time.Second)
 			n.Send(fullPost, honest)
 			n.Send(fullPost, honest)
-			if waitsFor(n, honest) != 2 || n.queued.Load() > outboxTotalBytes {
-				t.Errorf("%d posts wait for the honest peer, and %d bytes are queued", waitsFor(n, honest), n.queued.Load())
+			if waitsFor(n, honest) != 2 || n.outboxes.queued.Load() > outboxTotalBytes {
+				t.Errorf("%d posts wait for the honest peer, and %d bytes are queued", waitsFor(n, honest), n.outboxes.queued.Load())
 			}
 		})
 	}

@@ -1,14 +1,12 @@
 package p2p
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/limit"
-	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 // payloadPercent of a link is left by the headers of packets, and the acknowledgements for the other direction.
@@ -17,15 +15,16 @@ const payloadPercent = 94
 // pacer keeps bulk inside the node until the uplink has room for it, so that votes can pass it. Sessions take turns, a batch each.
 // It works where bytes leave, because a peer can stop reading and then take all that is queued at once.
 type pacer struct {
-	asked chan struct{}
-	tip   atomic.Uint64
+	now  func() time.Time
+	wake func() // asks for a call of giveTurns
+	tip  atomic.Uint64
 
 	mu              sync.Mutex
 	gauge           gauge
-	downlink        Load
+	downlink        load
 	link            limit.Bucket // is full when all that has been allowed has left
 	queued, written Uplink       // pace sync; they are told of the bytes as those enter the outboxes, and as they leave
-	waiting         [classes]fifo[*outbox]
+	waiting         [classes]fifo[*Outbox]
 	backlog         int // of the outboxes that wait to relay or deal
 	shares          shares
 }
@@ -38,15 +37,15 @@ type turn struct {
 }
 
 // newPacer returns the pacer of a link that carries at least so many bytes a second, or any number if that is 0.
-func newPacer(setting int) *pacer {
+func newPacer(setting int, now func() time.Time, wake func()) *pacer {
 	link := NewUplink(setting)
-	return &pacer{asked: make(chan struct{}, 1), gauge: gauge{setting: setting * payloadPercent / 100}, queued: link, written: link}
+	return &pacer{now: now, wake: wake, gauge: gauge{setting: setting * payloadPercent / 100}, queued: link, written: link}
 }
 
 func (p *pacer) noteQueued(bytes int, isSync bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.queued.Add(monotonic.Now(), bytes, isSync)
+	p.queued.Add(p.now(), bytes, isSync)
 }
 
 // noteWritten is told of each batch: its urgent bytes, and those that had been granted.
@@ -55,10 +54,10 @@ func (p *pacer) noteWritten(urgent, granted int) {
 	defer p.mu.Unlock()
 	wasTrying := p.gauge.size > 0
 	if p.gauge.count(urgent + granted); wasTrying && p.gauge.size == 0 { // Any queue that it has left must drain.
-		p.link.Charge(monotonic.Now(), trialBurst)
+		p.link.Charge(p.now(), trialBurst)
 	}
 	if urgent > 0 {
-		p.charge(monotonic.Now(), passing, urgent)
+		p.charge(p.now(), passing, urgent)
 	}
 }
 
@@ -70,15 +69,15 @@ func (p *pacer) noteCommitted(blobs []chain.BlobRef) {
 }
 
 // noteEcho takes a peer's word on how long a trial's bytes took.
-func (p *pacer) noteEcho(from *outbox, m mark) {
+func (p *pacer) noteEcho(from *Outbox, m mark) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	before := p.gauge.speed()
-	p.gauge.echo(monotonic.Now(), from, m)
+	p.gauge.echo(p.now(), from, m)
 	if speed := p.gauge.speed(); speed != before {
 		perByte := NewUplink(speed * 100 / payloadPercent).nanosPerByte
 		p.link, p.queued.nanosPerByte, p.written.nanosPerByte = limit.Bucket{}, perByte, perByte
-		signal(p.asked)
+		p.wake()
 	}
 }
 
@@ -90,14 +89,14 @@ func (p *pacer) queuedUntil() time.Time {
 
 // admit returns how many of the bytes that it wants of a class an outbox may write now.
 // If that is none, it is woken when its turn has come, and asks again.
-func (p *pacer) admit(o *outbox, c class, wanted, backlog int) (granted int) {
+func (p *pacer) admit(o *Outbox, c class, wanted, backlog int) (granted int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if o.turn != (turn{}) {
 		granted, o.turn.granted = o.turn.granted, 0
 		return granted
 	}
-	now := monotonic.Now()
+	now := p.now()
 	if p.backlog == 0 && len(p.waiting[c]) == 0 && p.waitFor(now, c) <= 0 {
 		return p.grant(now, c, wanted)
 	}
@@ -105,7 +104,7 @@ func (p *pacer) admit(o *outbox, c class, wanted, backlog int) (granted int) {
 		o.turn.backlog, p.backlog = backlog, p.backlog+backlog
 	}
 	if p.waiting[c].push(o); len(p.waiting[c]) == 1 {
-		signal(p.asked)
+		p.wake()
 	}
 	return 0
 }
@@ -113,7 +112,7 @@ func (p *pacer) admit(o *outbox, c class, wanted, backlog int) (granted int) {
 func (p *pacer) grant(now time.Time, c class, wanted int) int {
 	most := largestBatch
 	if speed := p.gauge.speed(); speed > 0 {
-		most = min(max(batchBytes, speed/1000), largestBatch)
+		most = min(max(BatchBytes, speed/1000), largestBatch)
 	}
 	bytes := min(wanted, most-2*chunkHeader)
 	p.charge(now, c, bytes)
@@ -134,27 +133,15 @@ func (p *pacer) waitFor(now time.Time, c class) time.Duration {
 	return p.link.Spent(now) - pacingLead
 }
 
-// run hands out the turns until ctx ends.
-func (p *pacer) run(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-p.asked:
-		case <-p.giveTurns():
-		}
-	}
-}
-
-// giveTurns returns a channel that fires when there is room for some more turns, or nil if nobody waits.
-func (p *pacer) giveTurns() <-chan time.Time {
+// giveTurns returns how soon there is room for some more turns, or 0 if nobody waits.
+func (p *pacer) giveTurns() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := monotonic.Now()
+	now := p.now()
 	p.gauge.beginIfDue(now, p.backlog, p.waiting[relaying], p.waiting[feeding], p.waiting[dealing])
 	for c := p.next(now); c != passing; c = p.next(now) {
 		if wait := p.waitFor(now, c); wait > 0 {
-			return time.After(wait + pacingLead/4)
+			return wait + pacingLead/4
 		}
 		o := p.waiting[c].pop()
 		bytes := p.grant(now, c, o.turn.wanted)
@@ -165,7 +152,7 @@ func (p *pacer) giveTurns() <-chan time.Time {
 		o.turn = turn{granted: bytes}
 		o.wake()
 	}
-	return nil
+	return 0
 }
 
 // next returns the class whose turn comes first, or [passing] if nobody waits. Sync's comes only with room to spare, or for its minimum.

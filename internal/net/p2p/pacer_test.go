@@ -29,20 +29,20 @@ func TestASettingThatIsFarTooLowHoldsNoBulkBack(t *testing.T) {
 
 // The peer never answers a mark, so the setting stands.
 func TestBulkWaitsInsideTheNodeAndAVoteDoesNot(t *testing.T) {
-	p := newPacer(1_000_000)
+	p := newPacer(1_000_000, time.Now, func() {})
 	o := newOutbox(p, func() {})
-	write := func() (b batch) {
-		b.chunks = make([]byte, 0, largestBatch)
-		o.fill(&b)
+	write := func() (b Batch) {
+		b.Chunks = make([]byte, 0, largestBatch)
+		o.Fill(&b)
 		return b
 	}
 	enqueue(o, fullPost, 1)
 	began, written := time.Now(), 0
 	for range 100 {
-		written += len(write().chunks)
+		written += len(write().Chunks)
 		p.giveTurns()
 	}
-	if most := int((time.Since(began) + pacingLead + trialBurst).Microseconds()) + 2*batchBytes; written == 0 || written > most {
+	if most := int((time.Since(began) + pacingLead + trialBurst).Microseconds()) + 2*BatchBytes; written == 0 || written > most {
 		t.Errorf("it has written %d bytes, and the link has room for %d", written, most)
 	}
 	if enqueue(o, &wire.RecoveryRequest{}, 1); write().frames != 1 {
@@ -50,14 +50,14 @@ func TestBulkWaitsInsideTheNodeAndAVoteDoesNot(t *testing.T) {
 	}
 }
 
-func enqueue(o *outbox, m wire.Message, receivers int) {
-	f := newFrame(m, receivers, &new(Network).queued)
+func enqueue(o *Outbox, m wire.Message, receivers int) {
+	f := newFrame(m, receivers, &new(Outboxes).queued)
 	o.push(f, rulesOf(testChain.Charter).room)
 	f.release()
 }
 
 func TestRelayingGoesFirstAndTheOtherClassesKeepAMinimum(t *testing.T) {
-	o := newOutbox(newPacer(0), func() {})
+	o := newOutbox(newPacer(0, time.Now, func() {}), func() {})
 	shard := &wire.Shard{Fragment: wire.Fragment{Data: fullBlob.Bytes()}}
 	for range 30 {
 		enqueue(o, &wire.SyncReply{Intact: []chain.Blob{fullBlob}}, 1)
@@ -65,8 +65,8 @@ func TestRelayingGoesFirstAndTheOtherClassesKeepAMinimum(t *testing.T) {
 		enqueue(o, shard, 2)
 	}
 	var order []class
-	for b := (batch{chunks: make([]byte, 0, largestBatch)}); len(order) < 34; b = (batch{chunks: b.chunks[:0]}) {
-		if o.fill(&b); b.frames > 0 {
+	for b := (Batch{Chunks: make([]byte, 0, largestBatch)}); len(order) < 34; b = (Batch{Chunks: b.Chunks[:0]}) {
+		if o.Fill(&b); b.frames > 0 {
 			order = append(order, o.sending)
 		}
 	}
@@ -81,9 +81,9 @@ func TestRelayingGoesFirstAndTheOtherClassesKeepAMinimum(t *testing.T) {
 
 func TestTheGaugeFollowsItsNearestWitnessesAndNeverGoesBelowTheSetting(t *testing.T) {
 	g, now := gauge{setting: setting}, time.Unix(1, 0)
-	var line fifo[*outbox]
+	var line fifo[*Outbox]
 	for range 2 * witnesses {
-		line.push(&outbox{wake: func() {}})
+		line.push(&Outbox{wake: func() {}})
 	}
 	// trial has the witnesses answer in order, each with the time that a link of so many times the setting needs.
 	trial := func(factors ...float64) float64 {
@@ -114,12 +114,12 @@ func TestTheGaugeFollowsItsNearestWitnessesAndNeverGoesBelowTheSetting(t *testin
 }
 
 func TestShardsLeaveByTheirHeightsAndNotAfterTheCommit(t *testing.T) {
-	o := newOutbox(newPacer(0), func() {})
-	var total Network
+	o := newOutbox(newPacer(0, time.Now, func() {}), func() {})
+	var total Outboxes
 	for _, height := range []uint64{5, 7, 5, 6, 7, 5, 4} {
 		m := &wire.Shard{Label: wire.Label{Height: height}, Fragment: wire.Fragment{Data: fullBlob.Bytes()}}
 		f := newFrame(m, 2, &total.queued)
-		f.height = UsefulUntil(m, 4) // The last is lent from the tip.
+		f.height = usefulUntil(m, 4) // The last is lent from the tip.
 		o.push(f, rulesOf(testChain.Charter).room)
 		f.release()
 	}
@@ -128,9 +128,9 @@ func TestShardsLeaveByTheirHeightsAndNotAfterTheCommit(t *testing.T) {
 		heights = append(heights, f.height)
 	}
 	sent := 0
-	for o.queued() > 0 {
-		b := batch{chunks: make([]byte, 0, largestBatch)}
-		o.fill(&b)
+	for o.Queued() > 0 {
+		b := Batch{Chunks: make([]byte, 0, largestBatch)}
+		o.Fill(&b)
 		sent += b.frames
 		o.pacer.tip.Store(5) // The first has been begun.
 	}
@@ -140,13 +140,13 @@ func TestShardsLeaveByTheirHeightsAndNotAfterTheCommit(t *testing.T) {
 }
 
 func TestTheLoadOfALinkFollowsItsLastTenthOfASecond(t *testing.T) {
-	var l Load
+	var l load
 	now, bytes := time.Unix(1, 0), uint64(0)
 	for _, percent := range []uint64{0, 90, 30, 0} {
 		var got float64
 		for range 20 {
 			now, bytes = now.Add(10*time.Millisecond), bytes+percent
-			got = l.At(now, bytes, 10_000)
+			got = l.at(now, bytes, 10_000)
 		}
 		if want := float64(percent) / 100; got < want-0.03 || got > want+0.03 {
 			t.Errorf("at %d%% it is %.2f", percent, got)

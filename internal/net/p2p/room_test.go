@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
@@ -39,28 +40,28 @@ func TestAFullLaneSlowsItsSenderAndEndsNoSession(t *testing.T) {
 		for ; n.CanSend(kind, peer); invited++ {
 			n.Send(m, peer)
 		}
-		if got := int(n.queued.Load()); invited == 0 || got != invited*QueuedCost(len(wire.Encode(m))) {
+		if got := int(n.outboxes.queued.Load()); invited == 0 || got != invited*QueuedCost(len(wire.Encode(m))) {
 			t.Errorf("of %d invited %s frames, %d bytes are queued", invited, kind, got)
 		}
 		for range 3 * invited {
 			n.Send(m, peer)
 		}
-		if got := int(n.queued.Load()); n.session(peer) == nil || got > n.rules.Load().room.lanes[laneOf(kind)] {
+		if got := int(n.outboxes.queued.Load()); n.session(peer) == nil || got > n.rules.Load().room.lanes[laneOf(kind)] {
 			t.Errorf("after too many %s frames the session is %p, and %d bytes are queued", kind, n.session(peer), got)
 		}
 	}
 }
 
 func TestAVotePassesAnOfferThatIsHalfSent(t *testing.T) {
-	o := newOutbox(newPacer(0), func() {})
+	o := newOutbox(newPacer(0, time.Now, func() {}), func() {})
 	for range 10 {
 		enqueue(o, fullOffer, 1)
 	}
-	o.fill(&batch{chunks: make([]byte, 0, batchBytes)})
+	o.Fill(&Batch{Chunks: make([]byte, 0, BatchBytes)})
 	enqueue(o, &wire.Votes{}, 1)
-	b := batch{chunks: make([]byte, 0, batchBytes)}
-	if o.fill(&b); b.frames != 1 || lane(b.chunks[0]) != urgent {
-		t.Errorf("the next write ends %d frames, and begins in lane %d", b.frames, b.chunks[0])
+	b := Batch{Chunks: make([]byte, 0, BatchBytes)}
+	if o.Fill(&b); b.frames != 1 || lane(b.Chunks[0]) != urgent {
+		t.Errorf("the next write ends %d frames, and begins in lane %d", b.frames, b.Chunks[0])
 	}
 }
 
@@ -71,7 +72,7 @@ func TestASessionOutlivesAFrameThatGaveWay(t *testing.T) {
 	n, peer := start(t, slow), start(t, validator(1))
 	connect(n, peer)
 	n.Send(fullPost, peer.key)
-	eventually(t, "the post has begun to arrive", func() bool { return peer.Counters().BytesReceived > batchBytes/2 })
+	eventually(t, "the post has begun to arrive", func() bool { return peer.Counters().BytesReceived > BatchBytes/2 })
 	n.session(peer.key).outbox.giveWay()
 	n.Send(&wire.Blob{Blob: chaintest.Blob([]byte("next"))}, peer.key)
 	if m := peer.expect(Message, n).Message; wire.NewDraft(m).Kind != wire.KindBlob {

@@ -11,7 +11,7 @@ import (
 
 // maxUnwritten bounds what a socket keeps for a peer that does not read. The sender leaves a
 // batch at most, so the rest is what TLS has answered by itself, to requests for new keys.
-const maxUnwritten = largestBatch + batchBytes
+const maxUnwritten = largestBatch + BatchBytes
 
 var errUnwritten = errors.New("the peer asks for more than it reads")
 

@@ -20,7 +20,7 @@ func TestAFullSocketKeepsALittleInOrderAndNeverWaits(t *testing.T) {
 			s := newSocket(wrap(near))
 			s.stopWaiting()
 			var sent []byte
-			for batch := make([]byte, batchBytes-1); ; sent = append(sent, batch...) {
+			for batch := make([]byte, BatchBytes-1); ; sent = append(sent, batch...) {
 				rand.Read(batch)
 				if _, err := s.Write(batch); errors.Is(err, errUnwritten) {
 					break

@@ -12,7 +12,7 @@ import (
 func tune(socket uintptr) {
 	setCongestion(socket, atFirst)
 	// What has yet to be sent stays in the outbox, where urgent frames can overtake it.
-	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, UnsentBytes)
 }
 
 func setCongestion(socket uintptr, algorithm string) {

@@ -14,8 +14,8 @@ func TestSyncGetsWhatOtherMessagesLeave(t *testing.T) {
 		link, began, synced := NewUplink(speed), time.Unix(1, 0), 0
 		for now := began; now.Sub(began) < seconds*time.Second; now = now.Add(time.Millisecond) {
 			link.Add(now, speed/1000*otherPercent/100, false)
-			for ; link.FreeAt().Sub(now) <= pacingLead; synced += batchBytes {
-				link.Add(now, batchBytes, true)
+			for ; link.FreeAt().Sub(now) <= pacingLead; synced += BatchBytes {
+				link.Add(now, BatchBytes, true)
 			}
 		}
 		if got := 100 * synced / seconds / speed; got < want-1 || got > want+1 {
@@ -50,8 +50,8 @@ func syncRate(committed, other, seconds int) int {
 			link.Committed([]chain.BlobRef{{Size: committed}})
 		}
 		link.Add(now, other/1000, false)
-		for ; link.FreeAt().Sub(now) <= pacingLead; synced += batchBytes {
-			link.Add(now, batchBytes, true)
+		for ; link.FreeAt().Sub(now) <= pacingLead; synced += BatchBytes {
+			link.Add(now, BatchBytes, true)
 		}
 	}
 	return synced / seconds
@@ -91,8 +91,8 @@ func TestSyncGetsMoreOnlyWhileTheSettingIsShownToBeFalse(t *testing.T) {
 				synced = 0
 			}
 			link.Add(now, speed/1000*phase.otherPercent/100, false)
-			for ; link.FreeAt().Sub(now) <= pacingLead; synced += batchBytes {
-				link.Add(now, batchBytes, true)
+			for ; link.FreeAt().Sub(now) <= pacingLead; synced += BatchBytes {
+				link.Add(now, BatchBytes, true)
 			}
 		}
 		if got := 100 * synced / seconds / speed; got < phase.want-1 || got > phase.want+1 {
@@ -138,9 +138,9 @@ func TestThePacerIsToldOfEachCommit(t *testing.T) {
 	cfg.UplinkMbit = 100
 	n := start(t, cfg)
 	n.Committed(&chain.Header{Blobs: []chain.BlobRef{{Size: chain.MaxBlobSize}}})
-	n.pacer.mu.Lock()
-	defer n.pacer.mu.Unlock()
-	if n.pacer.queued.trial.chain == 0 || n.pacer.written.trial.chain == 0 {
+	n.outboxes.pacer.mu.Lock()
+	defer n.outboxes.pacer.mu.Unlock()
+	if n.outboxes.pacer.queued.trial.chain == 0 || n.outboxes.pacer.written.trial.chain == 0 {
 		t.Error("the pacer does not know how fast the chain grows")
 	}
 }
