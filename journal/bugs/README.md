@@ -948,3 +948,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [8501](a-validator-did-not-ask-for-a-seal-that-a-peer-had.md) | A validator did not ask for a seal that a peer said it had | fixed |
 | [8750](a-slow-disk-fell-behind-for-good.md) | A slow disk fell behind for good | fixed |
 | [8850](rebooted-validators-awaited-a-rotated-key.md) | Rebooted validators awaited a key that had been rotated away | fixed |
+| [8455](a-rebuilding-newcomer-reported-a-lost-record.md) | A newcomer that rebuilt its index reported a lost signing record | fixed |

@@ -35,7 +35,8 @@ func (v *Validator) Status(stalled bool) Status {
 		s.Reasons = append(s.Reasons, reason.Error())
 		return s
 	}
-	if floor := v.handshake.signer.Floor(); floor >= v.heights.Current().Number() {
+	// A newcomer's record begins with a floor below its charter, and the store's tip may be lower still while the index is rebuilt.
+	if floor := v.handshake.signer.Floor(); floor >= max(v.heights.Current().Number(), v.env.Charter.From) {
 		s.Floor = floor
 	}
 	if reason := v.Operator().reason(stalled); reason != "" {
