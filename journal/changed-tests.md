@@ -521,3 +521,5 @@ These changes were not listed, and none is weaker:
 Three gaps remain, though no old check is lost. The simulator's scripts and the operator's shifts still play version 1, at which no new chain begins. The black box no longer meets the five sixths that a new version needs. And no test runs an earlier release's client against version 3.
 | `TestFlowsShareALink/up` | It times the middle one of 50 peers, and not the first | With the real pacer, the first few have the link to themselves until the others ask. The limits are the same |
 | `TestLostPacketsCostABareQuorumLittle`, `TestTheWaitInFiveRegions` and others that play Tidewater | They use the new table of stages | They judge the same two moments, the seal and the receipt, by the same limits |
+
+The simulator used to tell each node how fast its link was. With the real pacer a node knows only `p2p.uplink_mbit`, so the validator of `TestAValidatorOnATightLinkIsLiveAgainAfterAPause` now has that set to its link's speed, as the manual asks. Its seeds and bounds stay. It falls behind on 9 of 40 seeds, as before. With the setting six times too high it does on 14, and the test failed.

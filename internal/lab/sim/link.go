@@ -19,6 +19,7 @@ const (
 type link struct {
 	world     *world
 	bandwidth int // in bytes a second
+	setting   int // the node's p2p.uplink_mbit, likewise; zero for the world's bandwidth
 
 	upFree, downFree time.Duration // when each direction will have carried what it has been given
 	stormFree        time.Duration // when the downlink will have carried what it was given in the storm

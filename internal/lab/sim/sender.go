@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ type record struct {
 
 func newSender(p *process) *sender {
 	s := &sender{process: p}
-	s.outboxes = p2p.NewOutboxes(p.world.bandwidth, p.Now, func() { s.isAsked = true })
+	s.outboxes = p2p.NewOutboxes(cmp.Or(p.link.setting, p.world.bandwidth), p.Now, func() { s.isAsked = true })
 	return s
 }
 

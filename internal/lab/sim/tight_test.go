@@ -78,6 +78,10 @@ func pauseATightValidator(t *testing.T, seed uint64) (behind error) {
 		w.clients.quiet = true
 		tight := w.nodes[3]
 		tight.link.bandwidth = w.maxBlobs * w.blobSize * 5 / 2
+		tight.link.setting = tight.link.bandwidth // as the manual asks
+		if tight.process != nil {
+			t.Fatal("it has started without its setting")
+		}
 		w.run(3 * time.Second)
 		var load stopwatch
 		load.sendSteadily(w.nodes[0], time.Second/6, (allowed+steady+40)*time.Second, nil, "load")
