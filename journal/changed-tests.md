@@ -523,3 +523,5 @@ Three gaps remain, though no old check is lost. The simulator's scripts and the 
 | `TestLostPacketsCostABareQuorumLittle`, `TestTheWaitInFiveRegions` and others that play Tidewater | They use the new table of stages | They judge the same two moments, the seal and the receipt, by the same limits |
 
 The simulator used to tell each node how fast its link was. With the real pacer a node knows only `p2p.uplink_mbit`, so the validator of `TestAValidatorOnATightLinkIsLiveAgainAfterAPause` now has that set to its link's speed, as the manual asks. Its seeds and bounds stay. It falls behind on 9 of 40 seeds, as before. With the setting six times too high it does on 14, and the test failed.
+
+`TestWaitingRequestsForTotalsHoldNoMoreMemoryThanOthers` failed once on a crowded machine, with 58 kB a request where 16 are allowed. In 72 further trials it measured about 4 kB, so the cause is not known. It compares the whole process's heap at two moments, and 8 MB that anything else allocates or frees give that figure. It now takes the median of three such trials, with the same crowd and bound. A median of later crowds in one trial was weaker, since those hold less.
