@@ -13,3 +13,5 @@ The patches are cut by package from one series. So they depend on each other, an
 | [small-gains.patch](small-gains.patch) | A read takes its fingerprint in one pass, and a signed benchmark starts sooner | [runs.md](runs.md) |
 
 That series also closed bugs 161 and 1105 as undecidable, with weaker tests. Both stay open, with their tests as they were.
+
+Two later patches leave a post's bytes at its follower: [bytes-through-gateways.patch](bytes-through-gateways.patch) and [bytes-before-offers.patch](bytes-before-offers.patch). Each is against `6e10571f` with the renaming of `3b07ddc8`. [posts-travel-once.md](../posts-travel-once.md) has their figures.
