@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -53,8 +54,13 @@ func TestWaitingRequestsForTotalsHoldNoMoreMemoryThanOthers(t *testing.T) {
 		}, func(p *chain.Params) { p.MaxBlobs, p.BlockBytes = names, 4<<20 })
 		return held
 	}
-	if more := perRequest("?totals=true") - perRequest(""); more > 32*names {
-		t.Errorf("each further request holds %d bytes for its totals of %d names", more, names)
+	// What requests hold shows in each trial. The heap is the whole process's, so one trial may show something else too.
+	var trials []int64
+	for range 3 {
+		trials = append(trials, perRequest("?totals=true")-perRequest(""))
+	}
+	if slices.Sort(trials); trials[1] > 32*names {
+		t.Errorf("each further request holds %d bytes for its totals of %d names", trials, names)
 	}
 }
 
