@@ -185,7 +185,7 @@ func (m *Repairer) survey(from uint64) {
 // Store writes the blocks of [Actions.Repairs]. Damage comes in runs, so it
 // then inspects their neighbours, and one read repairs a whole stretch of a file.
 func (m *Repairer) Store(blocks []chain.Block) {
-	if !m.env.Check(m.env.Store.Repair(blocks...)) {
+	if !m.env.Check(m.env.Store.Put(blocks...)) {
 		return
 	}
 	for i, b := range blocks {
@@ -203,11 +203,11 @@ func (m *Repairer) Store(blocks []chain.Block) {
 
 // Salvage writes the blobs of [Actions.Salvaged]. So two nodes that have different blobs of a block damaged repair each other.
 func (m *Repairer) Salvage(s Salvage) {
-	if s.Header != nil && !m.env.Check(m.env.Store.RepairHeader(s.Header)) {
-		return
+	outcome, err := m.env.Store.PutSome(s.Height, s.Header, s.Blobs)
+	if outcome.Taken {
+		m.syncer.shelved(s.Height, true)
 	}
-	whole, err := m.env.Store.RepairBlobs(s.Height, s.Blobs)
-	if !m.env.Check(err) || !whole {
+	if !m.env.Check(err) || !outcome.Whole {
 		return
 	}
 	if h, err := m.env.Store.Header(s.Height); !errors.Is(err, store.ErrPruned) && m.env.Check(err) {
@@ -221,12 +221,12 @@ func (m *Repairer) Salvage(s Salvage) {
 
 // Shelve offers the store the blobs of [Actions.Shelve], and tells the syncer whether it took them.
 func (m *Repairer) Shelve(b Salvage) {
-	var taken bool
+	var outcome store.Outcome
 	var err error
 	if b.Header != nil {
-		taken, err = m.env.Store.Shelve(b.Header, b.Blobs)
+		outcome, err = m.env.Store.PutSome(b.Height, b.Header, b.Blobs)
 	}
-	m.syncer.shelved(b.Height, m.env.Check(err) && taken)
+	m.syncer.shelved(b.Height, m.env.Check(err) && outcome.Taken)
 }
 
 // inspect reads the nearest block with blobs on one side of a height, and asks for its repair if it is damaged.

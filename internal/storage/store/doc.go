@@ -7,26 +7,40 @@
 // which moves only after that, so they never see what a crash could take back.
 //
 // A catalog beside the segments repeats what the index says of each block that
-// is held, so that a lost or damaged index can be rebuilt: see rebuild.go.
+// is held, so that a lost or damaged index can be rebuilt.
+//
+// This package commits, reads and prunes, and has all the locks. [Store.Commit] is the way forward, and [Store.Put]
+// the one write below the tip. The packages in internal/ each import only those above them in this list:
+//
+//	folder     errors, and the fuse that the first failed write blows
+//	segfile    segments
+//	indexdb    the index
+//	ledger     the committed blocks, as the index has them
+//	catfile    the catalog
+//	hdrfile    the files of headers
+//	labelfile  the label and the tally
+//	parts      all of those, for one store
+//	salvage    rebuilding the index, and saving what no index describes
+//	migration  earlier formats
 //
 // # Files
 //
 //	blobs/0000000001.seg      segments
 //	blobs/0000000000-256.cat  the catalog
 //	blobs/0000000000.old      shelves, for blocks that were fetched out of order
-//	blobs/expired             a block up to which the segments hold none, for a keeper that loses its catalog; see expired.go
+//	blobs/expired             a block up to which the segments hold none, for a keeper that loses its catalog
 //	blobs/unclaimed/*.seg     segments that a rebuild found long after the catalog's last entry
 //	blobs/unclaimed/*.unread  segments after that entry which it could not read in full
 //	charters/                 the charters by which the blocks are checked, and the open proposals; package charterdir keeps it
 //	documents/HASH            each registry, which is durable before its block and is never removed
 //	headers/0000000000.hdr    a second copy of every brief header and trace
 //	headers/0000000000.refs   the same heights' whole headers, while their blocks are held
-//	index/                    Pebble; format.go lists its keys
-//	label                     the format, the chain and the retention; see label.go
+//	index/                    Pebble; indexdb/format.go lists its keys
+//	label                     the format, the chain and the retention; see labelfile
 //	reserve/FIRST-LAST-HASH   blocks above the tip that an archive expects to skip, and again as .twin
-//	run, blobs/run            a random name of the last start; see volumes.go
+//	run, blobs/run            a random name of the last start; see parts/volumes.go
 //	spare, tally/             room, and empty files, with which a full disk records a shorter retention
-//	unclaimed/HASH.tar        blobs that a rebuild found after the catalog's last entry; see unclaimed.go
+//	unclaimed/HASH.tar        blobs that a rebuild found after the catalog's last entry; see salvage
 //	unclaimed/index.damaged   a discarded index that may have more than the catalog had
 //	witness                   the index's sequence number, which shows when that has lost its last batches
 //

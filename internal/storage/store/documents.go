@@ -63,9 +63,9 @@ func (s *Store) RepairDocuments() error {
 
 func (s *Store) readDocument(hash chain.Hash) (chain.Blob, error) {
 	path := s.documentPath(hash)
-	data, err := durable.ReadFile(s.fuse.fs, path)
+	data, err := durable.ReadFile(s.fuse.FS, path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return chain.Blob{}, s.fuse.readFailed(err)
+		return chain.Blob{}, s.fuse.ReadFailed(err)
 	}
 	blob, err := chain.NewBlob(data)
 	if err != nil || blob.Commitment() != hash {
@@ -101,7 +101,7 @@ func (s *Store) checkDocuments(tip chain.Anchor) error {
 func (s *Store) checkReplacedDocuments(bounds Bounds) error {
 	for height := bounds.Earliest; height <= bounds.Tip.Height; {
 		above := func(height uint64) (chain.Hash, error) {
-			b, err := s.index.brief(height)
+			b, err := s.index.Brief(height)
 			if err != nil {
 				return chain.Hash{}, err
 			}
@@ -111,12 +111,12 @@ func (s *Store) checkReplacedDocuments(bounds Bounds) error {
 		if err != nil {
 			return err
 		}
-		if _, err := s.fuse.fs.Stat(s.documentPath(hash)); err == nil {
+		if _, err := s.fuse.FS.Stat(s.documentPath(hash)); err == nil {
 			if _, err := s.readDocument(hash); err != nil {
 				return err
 			}
 		} else if !errors.Is(err, os.ErrNotExist) {
-			return s.fuse.readFailed(err)
+			return s.fuse.ReadFailed(err)
 		}
 		height, err = firstNot(height+1, bounds.Tip.Height+1, func(height uint64) (bool, error) { // No registry is in force twice.
 			later, err := above(height)
@@ -130,7 +130,7 @@ func (s *Store) checkReplacedDocuments(bounds Bounds) error {
 }
 
 func (s *Store) documentPath(hash chain.Hash) string {
-	return s.fuse.fs.PathJoin(s.fuse.dir, documentsDir, hash.String())
+	return s.fuse.FS.PathJoin(s.fuse.Dir, documentsDir, hash.String())
 }
 
 // KeepDocument durably stores a document whose block this store does not have.
@@ -150,14 +150,14 @@ func (s *Store) keepDocumentsOf(h *chain.Header, blobs []chain.Blob) error {
 }
 
 func (s *Store) keepDocument(document chain.Blob) error {
-	fs := s.fuse.fs
-	dir := fs.PathJoin(s.fuse.dir, documentsDir)
+	fs := s.fuse.FS
+	dir := fs.PathJoin(s.fuse.Dir, documentsDir)
 	if err := durable.MkdirAll(fs, dir); err != nil {
-		return s.fuse.writeFailed(err)
+		return s.fuse.WriteFailed(err)
 	}
 	file, err := durable.Replace(fs, fs.PathJoin(dir, document.Commitment().String()), document.Bytes())
 	if err == nil {
 		err = file.Close()
 	}
-	return s.fuse.writeFailed(err)
+	return s.fuse.WriteFailed(err)
 }

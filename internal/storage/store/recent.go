@@ -131,18 +131,18 @@ func (s *Store) RecallRecent() error {
 		var traces []chain.Trace
 		below, tip := top, s.Bounds().Tip
 		for below.Height > 0 && tip.Elapsed-below.Elapsed <= reach(s.genesis) && top.Height-below.Height < recalledHeights && len(traces) < recalledTraces {
-			b, err := s.index.brief(below.Height)
+			b, err := s.index.Brief(below.Height)
 			if err != nil {
 				return err
 			}
-			more, _, err := s.index.traces(b, 0, b.Count())
+			more, _, err := s.index.Traces(b, 0, b.Count())
 			if err != nil {
 				return err
 			}
 			traces = append(traces, more...)
 			below = chain.Anchor{Height: b.Height - 1, Elapsed: b.Elapsed} // Its own is no later.
 			if b.Height > 1 {
-				if b, err = s.index.brief(below.Height); err != nil {
+				if b, err = s.index.Brief(below.Height); err != nil {
 					return err
 				}
 				below.Elapsed = b.Elapsed

@@ -315,7 +315,7 @@ func (node *Node) catchUp() {
 	}
 	blocks := node.network.blocks
 	for _, height := range node.repairs {
-		check(node.Store.Repair(blocks[height-1]))
+		check(node.Store.Put(blocks[height-1]))
 	}
 	node.repairs = nil
 	if missing := blocks[node.Store.Bounds().Tip.Height:]; len(missing) > 0 {
