@@ -110,6 +110,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [deleting.md](deleting.md) | What does each place that deletes or overwrites rely on? |
 | [two-histories.md](two-histories.md) | Which restores can no node tell from a harmless fault? |
 | [parts.md](parts.md) | How does a proxy's archive lose no record to a late or false answer? |
+| [packs.md](packs.md) | How does a proxy's archive last for years, and what does a restart read? |
 | [charter.md](charter.md) | How do validators and limits change while the chain runs, and how does everybody follow? |
 | [moves.md](moves.md) | How is a node found that has moved, and how does a key notice that it runs twice? |
 | [who-is-down.md](who-is-down.md) | How does a node, a follower too, know who is down, and whom does it tell? |

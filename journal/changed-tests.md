@@ -528,3 +528,17 @@ The simulator used to tell each node how fast its link was. With the real pacer 
 With [the split of the store](splitting-the-store.md), its tests name the parts by their packages, as in `s.index.DB`. That is all that changed in the crash tests. `Repair`, `Fill`, `RepairBlobs`, `RepairHeader` and `Shelve` are now helpers of those tests, and call `Put` or `PutSome`. Six tests of single parts have moved to `segfile` and `indexdb`. `TestTheNameOfAManifestIsSyncedBeforeItsMarkerIsMade` counts only full syncs there, which is what a folder gets.
 
 In `TestAKeeperLosesNothingInAFastForwardAndFillsInWhatItSkipped`, the repair of a skipped block used to leave it skipped. Now it fills that block in, so the test expects block 50 to be held, and checks it as it does the others, also after a power cut.
+
+A proxy's blobs [now lie in packs](packs.md), so the tests that went by a blob's own file go by its bytes in a pack. No limit, timing or workload has changed.
+
+| Test | Now | Why it is as strict |
+| `TestOneDamagedPieceRefusesThePayloadBeforeItsFirstByte` | It flips a bit of each blob, where it did so in each file | It also checks that there are four |
+| `TestDamageThatNobodyReadsIsRepairedInsideTheWindow`, `TestDamageIsSavedAlthoughNoBlockComes`, `TestARepairDoesNotCloseAGapThatHasNewDamage` | They flip the blob's last bit inside its pack | It is the same bit |
+| `TestAFrameThatIsDamagedDuringTheRepairOfItsBlockIsRepairedToo`, `TestADistantStoreIsReadBackWhileTheNodesCanMendIt`, `TestAFalseClaimOfOldBlocksDoesNotHoldUpANewGap` | A blob is removed or cut short by zeroing it in its pack | The same blob is lost at the same time. Removing the file would take its neighbours too |
+| The tests that use `keepsUp` | They count the distinct blobs whose hashes are right, and not files | A damaged blob used to count |
+| The tests that use `keyOf` | It gives the blob's pack | The fault hits that blob, and any neighbour |
+| `TestAnUnreadableBlobThatHasExpiredIsAGapUntilItCanBeRead` | It looks the blob up with its height | Only Nitro's declaration is still sought without one. The error must still not say "absent" |
+| `TestNitroGetsNoPointerFromAnArchiveThatLostTheDeclaration` | It removes both copies | Only the blocks can tell, as before |
+| The black box's damage to a proxy | It flips a random bit of the blob in each pack that has it | It is the same damage, followed by the same read |
+
+`TestABacklogDoesNotMakePutsTimeOutAtASlowStore` is unchanged, but its store charges by the put, so packs make it easy. `TestPacksAreNotTooLargeForAThinLink` charges by the byte.

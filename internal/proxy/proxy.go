@@ -21,6 +21,7 @@ import (
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/fair"
 	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/node/connector/nitro"
 	"github.com/barge-chain/barge/internal/node/connector/rollups"
 	"github.com/barge-chain/barge/internal/node/reply"
 	"github.com/barge-chain/barge/internal/proxy/archive"
@@ -98,7 +99,9 @@ func New(cfg Config) (*Proxy, error) {
 			return nil, err
 		}
 		p.archives[ns] = archive.New(c, nodes, ns, cfg.Archive, cfg.Logger)
+		p.archives[ns].KeepLoose(chain.Sum([]byte(nitro.Declaration))) // Seek asks for it, and knows no height.
 		if cfg.Client.Checkpoint != "" {
+			p.archives[ns].KeepBookmarkIn(cfg.Client.Checkpoint + "." + string(ns) + ".checked")
 			p.archives[ns].KeepTipIn(cfg.Client.Checkpoint + "." + string(ns) + ".tip")
 		}
 	}
