@@ -13,7 +13,7 @@ LANES := prepare:0 \
 	raced-processes:6 open:4 raced-sieges:4 store:4 raced-store:6 regions:2 raced-seeds:6 $(MODULES:%=module/%:4) tagged:4 raced:6 \
 	seeds:6 checker:4 sockets:6 short:2 lint:4 planted:8 attacks-120:4 smaller:2 attacks:2
 
-.PHONY: build release test rollup blackbox mutants install $(filter-out module/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
+.PHONY: build release test rollup blackbox mutants shifts few-shifts install $(filter-out module/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
@@ -43,6 +43,12 @@ mutants:
 	go -C tools build -o ../bin/ ./mutants
 	mkdir -p out
 	bin/mutants $(MUTANTS) >out/mutants.tsv
+
+# The simulator's scripted tests under other random streams, which is not part of `make test`.
+SHIFTS ?= $(shell seq 20)
+shifts: $(SHIFTS:%=shift/%)
+shift/%:
+	$(BOUNDED) $(TEST) ./internal/lab/sim -skip '$(SEEDS)' -shift $*
 
 # The runner sets JSON to -json.
 TEST = go test $(JSON) -vet=off -count=1 -timeout 60m
@@ -152,6 +158,8 @@ smaller:
 	$(TEST) ./internal/lab/sim -run '$(SMALLER)'
 scripts:
 	$(BOUNDED) $(LONG) ./internal/lab/sim -skip '$(SEEDS)|$(REGIONS)'
+few-shifts:
+	for shift in 1 2 3; do $(TEST) -short ./internal/lab/sim -skip '$(SEEDS)' -shift $$shift; done
 # A simulation has one goroutine, so it can race only with Pebble's and with other simulations.
 # The seeds try both under every kind of fault, and the scripted tests would add nothing.
 raced-seeds:

@@ -116,6 +116,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [who-is-down.md](who-is-down.md) | How does a node, a follower too, know who is down, and whom does it tell? |
 | **Checking** | |
 | [simulator.md](simulator.md) | How are rare schedules found and replayed? |
+| [simulator-luck.md](simulator-luck.md) | Which simulator tests passed by luck, and what did the real pacer change? |
 | [checker.md](checker.md) | How is every state of the voting code visited? |
 | [adversary.md](adversary.md) | How are the attacks found that nobody has thought of? |
 | [mutants.md](mutants.md) | Which mistakes would no test notice? |
