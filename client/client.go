@@ -420,9 +420,9 @@ func (c *Client) latestFrom(ctx context.Context, n Node, v view) (chain.Certifie
 	return certified, nil
 }
 
-// lastFrom is [Client.latestFrom] for a brief block, but from a node that cannot commit it gets the last block that it has, of whatever era.
+// lastFrom is [Client.latestFrom] for a brief block, but from a node that cannot commit, or that lacks only blobs, it gets the last block that it has, of whatever era.
 func (c *Client) lastFrom(ctx context.Context, n Node) (_ chain.Certified, isLive bool, _ error) {
-	return c.tipFrom(ctx, n, func(s Status) bool { return s.CannotCommit != "" })
+	return c.tipFrom(ctx, n, func(s Status) bool { return s.CannotCommit != "" || s.CertifiedHeight > 0 })
 }
 
 // tipFrom is [Client.latestFrom], but gets the last block of a node that is not live too, if its status will do.
@@ -435,7 +435,7 @@ func (c *Client) tipFrom(ctx context.Context, n Node, willDo func(Status) bool) 
 	if err != nil || !willDo(status) {
 		return block, false, refusal
 	}
-	last, err := c.certifiedFrom(ctx, n, brief, status.Height)
+	last, err := c.certifiedFrom(ctx, n, brief, max(status.Height, status.CertifiedHeight))
 	if err == nil && !c.calendar.isRetired(last.Certified) {
 		c.time.learn(last.Certified)
 	}

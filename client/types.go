@@ -38,6 +38,8 @@ type Status struct {
 	Hash           chain.Hash `json:"hash" doc:"Of the last committed block"`
 	Time           chain.Time `json:"time" doc:"Of the last committed block"`
 	Blobs          int        `json:"blobs" doc:"In the last committed block"`
+	// CertifiedHeight is zero at a node that is live.
+	CertifiedHeight uint64 `json:"certified_height,omitempty" doc:"Present while a follower lacks blocks, and takes posts and reads all the same: the last height whose certified header it has"`
 
 	Round         int    `json:"round" doc:"Of the height being decided"`
 	RoundsPerSkip int    `json:"rounds_per_skip" doc:"When many validators start together they skip to a multiple of this round, which is normal. Only the remainder of a round's number counts failed rounds"`

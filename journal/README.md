@@ -34,6 +34,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [availability.md](availability.md) | What keeps liars from spoiling a round with blobs that only its proposer has? |
 | [followers.md](followers.md) | How does a follower find an upstream, and leave one that fails it? |
 | [lighter-followers.md](lighter-followers.md) | How are 400 followers fed 30 MB/s? |
+| [early-receipts.md](early-receipts.md) | How does a slow follower delay none of its clients? |
 | [sync.md](sync.md) | How does a node catch up from peers that may lie? |
 | [sync-by-rows.md](sync-by-rows.md) | How does a node fetch a block that no frame can hold? |
 | [one-fetch-loop.md](one-fetch-loop.md) | Can one loop and one score do all of catching up, also at full load? |

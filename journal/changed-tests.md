@@ -542,3 +542,14 @@ A proxy's blobs [now lie in packs](packs.md), so the tests that went by a blob's
 | The black box's damage to a proxy | It flips a random bit of the blob in each pack that has it | It is the same damage, followed by the same read |
 
 `TestABacklogDoesNotMakePutsTimeOutAtASlowStore` is unchanged, but its store charges by the put, so packs make it easy. `TestPacksAreNotTooLargeForAThinLink` charges by the byte.
+
+## Early receipts (promise B2)
+
+A receipt covers a quorum's disks, and no longer the disk of a follower that gives it.
+
+| Test | Change | Why it is as strict |
+| The audit | A receipt no longer shows that a node's disk has reached its height, unless the node is a validator at that height | The receipt must still be true, and still counts as the moment from which no node may deny the blob. The simulator now also shows the audit every header that a follower answers from |
+| The black box | Of a follower's answers, only its status, its latest block and its events count as the height of its disk | Validators are judged as before. Every answer still counts for when a block was first seen, and so for W1 |
+| `TestTheNodeThatGaveAReceiptServesTheBlobAloneAfterACrash` | It posts at a validator, and is renamed. A new test kills all nodes after a follower's receipts, and starts only the validators | The old promise holds for validators, and the new one is checked for followers |
+| The harness's `Post` | It returns once the node's status has reached the receipt's height. Tests use it to put a block on one node's disk before they stop that node | The post is still one request that must succeed. The loads, which time and check receipts, do not use it |
+| The simulator's reads by commitment | They look through the certified headers too, as the API does | A node that finds nothing after a quorum's word is still convicted |

@@ -67,7 +67,7 @@ func newHistory(lines []*Line) *history {
 		for len(h.seen) <= int(min(height, h.top())) {
 			h.seen = append(h.seen, l.T1)
 		}
-		if disk := h.diskAt(l.Node, l.T0); height > 0 && !l.Command && l.Node != proxy && disk == h.diskAt(l.Node, l.T1) {
+		if disk := h.diskAt(l.Node, l.T0); height > 0 && h.isFromDisk(l) && !l.Command && l.Node != proxy && disk == h.diskAt(l.Node, l.T1) {
 			before := h.claimed(l.Node, l.T1)
 			now := claim{l, disk, max(height, before.height), before.earliest}
 			if l.Status != nil {
@@ -77,6 +77,13 @@ func newHistory(lines []*Line) *history {
 		}
 	}
 	return h
+}
+
+// isFromDisk reports whether an answer says that its node holds the highest block that it names. A follower
+// gives receipts, and what they lead to, from certified headers. So only its status, its latest block and its events say that.
+func (h *history) isFromDisk(l *Line) bool {
+	charter := h.Charters.at(l.reports())
+	return charter == nil || charter.index(l.Node) >= 0 || l.Status != nil || l.What == "latest" || l.What == "events" || l.What == "all"
 }
 
 // reports returns the highest height that an answer calls committed.

@@ -75,7 +75,9 @@ var plants = []plant{
 	{"B2", "a receipt comes before its block", func(v *verdict, l *Line) bool {
 		return l.is("post", "blob", 200) && to(&l.T0, l.T0-5) && to(&l.T1, l.T0)
 	}},
-	{"B2 B3 B5", "a node lacks a blob of a block that it has", func(v *verdict, l *Line) bool { return l.is("read", "place", 200) && l.Key == "" && l.fails(503) }},
+	{"B2 B3 B5", "a node lacks a blob of a block that it has", func(v *verdict, l *Line) bool {
+		return l.is("read", "place", 200) && l.Key == "" && l.Height <= v.claimed(l.Node, l.T0).height && l.fails(503)
+	}},
 	{"B3 U1", "a height goes back after a kill", func(v *verdict, l *Line) bool {
 		before := v.claimed(l.Node, l.T0).height
 		return l.Status != nil && before > 1 && v.during(l.Node, l.T0-1, l.T0, "kill") != nil && to(&l.Status.Height, before-1) && to(&l.Status.Hash, v.chain[before-1].Hash)

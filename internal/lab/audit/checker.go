@@ -68,7 +68,7 @@ func (c *Checker) Observe(o Observation) {
 func (c *Checker) Report() Report {
 	j := &judge{Checker: c}
 	for _, n := range c.nodes {
-		n.prepare()
+		n.prepare(c.genesis)
 	}
 	j.agreement()
 	j.ledger.index()

@@ -3,6 +3,8 @@ package audit
 import (
 	"slices"
 	"sort"
+
+	"github.com/barge-chain/barge/chain"
 )
 
 // node is all that was seen of one node.
@@ -35,13 +37,13 @@ type markKind int
 const (
 	stated  markKind = iota // the node named both ends of its range
 	stepped                 // it was seen to commit the height
-	implied                 // it gave a receipt, so it had at least the height
+	implied                 // it gave a receipt, so it had at least the height if it was a validator there
 )
 
 type extent struct{ earliest, height uint64 }
 
 // prepare puts what was seen in order of time, and works out how far each disk had come.
-func (n *node) prepare() {
+func (n *node) prepare(g *chain.Genesis) {
 	slices.SortFunc(n.starts, func(a, b start) int { return a.at.compare(b.at) })
 	slices.SortFunc(n.recalls, func(a, b recall) int { return a.at.compare(b.at) })
 	slices.SortFunc(n.marks, func(a, b mark) int { return a.ended.compare(b.ended) })
@@ -51,7 +53,7 @@ func (n *node) prepare() {
 		if i > 0 && !n.sameDisk(n.marks[i-1].ended, m.ended) {
 			reached = extent{}
 		}
-		if n.sameDisk(m.began, m.ended) {
+		if n.sameDisk(m.began, m.ended) && (m.kind != implied || g.CharterAt(m.height).IndexOfName(n.name) >= 0) {
 			reached = extent{max(reached.earliest, m.earliest), max(reached.height, m.height)}
 		}
 		m.reached = reached

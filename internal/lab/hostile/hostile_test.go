@@ -809,7 +809,7 @@ var kinds = []func() wire.Message{
 	fresh[wire.Offer], fresh[wire.Shard], fresh[wire.Want], fresh[wire.WantRow], fresh[wire.Row], fresh[wire.Spare], fresh[wire.Blob], fresh[wire.Piece], fresh[wire.Stripe], fresh[wire.Heartbeat], fresh[wire.Follow],
 	fresh[wire.FollowReply], fresh[wire.RecoveryRequest], fresh[wire.RecoveryResponse], fresh[wire.SyncRequest], fresh[wire.SyncReply],
 	fresh[wire.ReadIndexRequest], fresh[wire.Testimony], fresh[wire.Floods], fresh[wire.FloodQuery], fresh[wire.FloodProof], fresh[wire.LossNotices], fresh[wire.Resume],
-	fresh[wire.Hurry],
+	fresh[wire.Hurry], fresh[wire.WantCommits], fresh[wire.WantBlob],
 }
 
 func fresh[T any]() wire.Message { return any(new(T)).(wire.Message) }

@@ -65,7 +65,7 @@ func (w *world) heal() {
 		if n.process != nil {
 			n.process.fuse = nil
 		}
-		n.syncTime = 0
+		n.syncTime, n.blocksLate = 0, 0
 		n.startAfter(time.Millisecond)
 	}
 }

@@ -57,6 +57,9 @@ func (w *world) storm() {
 	if len(w.shortages) > 0 {
 		w.startShortages()
 	}
+	if w.blocksLate > 0 {
+		w.slowFollowers()
+	}
 	if w.slowSync > 0 {
 		w.slowDisks()
 	}

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -40,7 +41,7 @@ func (b *Budgets) Sent(now time.Time, m wire.Message, size int, to ...chain.Publ
 		if len(to) == 1 && b.charter.IndexOf(to[0]) >= 0 {
 			b.account(now, to[0]).charge(now, amount{link: float64(size)})
 		}
-	case *wire.Want, *wire.WantRow, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.RecoveryRequest, *wire.Post, *wire.ReadIndexRequest, *wire.Floods, *wire.FloodQuery, *wire.AttestationQuery:
+	case *wire.Want, *wire.WantRow, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.RecoveryRequest, *wire.Post, *wire.ReadIndexRequest, *wire.Floods, *wire.FloodQuery, *wire.AttestationQuery, *wire.WantCommits, *wire.WantBlob:
 		for _, key := range to {
 			if b.accounts[key] != nil || b.charter.IndexOf(key) >= 0 { // Any other key has had no session, and may be made up.
 				b.expectAnswer(now, b.account(now, key), m)
@@ -83,6 +84,10 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 		} else {
 			a.grant(now, wire.KindAttestations, attestationPrice.times(margin))
 		}
+	case *wire.WantCommits:
+		expect(slices.Repeat([]wire.Kind{wire.KindQuorum}, m.Count)...)
+	case *wire.WantBlob:
+		expect(wire.KindBlob)
 	case *wire.RecoveryRequest:
 		expect(wire.KindRecoveryResponse)
 	case *wire.ReadIndexRequest:

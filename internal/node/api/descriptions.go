@@ -10,6 +10,10 @@ until the error's commits_by: post the same bytes again, here or elsewhere.
 A node that is syncing or stalled serves the blocks that it holds. It answers 503 where an answer could be stale:
 for the latest block, receipts, the registry and lists without an end.
 
+**Early receipts.** A receipt proves that a quorum has the blobs on disk. A follower may give it before it has the block, and then answers for that block from its
+certified header, and fetches a blob that is read. That goes on while it lags: its status then has certified_height. Its height, its events and any 404 wait for the block,
+and a read of its latest block or of a list without an end waits for those of its receipts.
+
 **Caching.** A read by commitment may be cached until expires_at, and its ETag is the commitment. A read by height or by pointer
 may be cached for 15 s, since the operator can roll a block back. Nothing else may be cached.
 

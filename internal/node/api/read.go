@@ -109,7 +109,7 @@ func (s *server) getHeaders(w http.ResponseWriter, r *http.Request) error {
 	if from > height || toward >= height {
 		return refuse(client.ErrInvalid, "Give a from that is not above the height, or a toward that is below it.")
 	}
-	if err := s.awaitHeight(r.Context(), height); err != nil {
+	if err := s.awaitHeaderOf(r.Context(), height); err != nil {
 		return err
 	}
 	var page []byte
@@ -185,10 +185,10 @@ func (s *server) getTestimony(w http.ResponseWriter, r *http.Request) error {
 		return s.cannotKnow()
 	}
 	s.word.note(asked)
-	height := max(1, s.Store.Bounds().Tip.Height)
+	height := max(1, s.Store.Head().Height)
 	if err := c.work(); err != nil {
 		return err
-	} else if err := s.awaitCommit(r.Context(), height); err != nil {
+	} else if err := s.awaitHeader(r.Context(), height); err != nil {
 		return err
 	}
 	block, err := s.loadBlock(r.Context(), height, view{brief: v.brief})
@@ -223,7 +223,7 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.awaitHeight(r.Context(), to); err != nil {
+	if err := s.awaitHeaderOf(r.Context(), to); err != nil {
 		return err
 	}
 	page, err := s.page(r.Context(), ns, from, to)

@@ -7,6 +7,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/storage/ahead"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -14,7 +15,7 @@ import (
 // the queue. In the queue a blob counts once, so a retry after a timeout is not refused on its own account.
 type shares struct {
 	genesis *chain.Genesis
-	store   *store.Store
+	store   *ahead.Store
 
 	mu     sync.Mutex
 	tokens map[string]*tokenLoad
@@ -25,7 +26,7 @@ type tokenLoad struct {
 	blobs map[chain.BlobRef]int // in the queue, and for how many requests
 }
 
-func newShares(g *chain.Genesis, s *store.Store) *shares {
+func newShares(g *chain.Genesis, s *ahead.Store) *shares {
 	return &shares{genesis: g, store: s, tokens: map[string]*tokenLoad{}}
 }
 
@@ -120,8 +121,8 @@ func (s *shares) isRepeat(ref chain.BlobRef) bool {
 }
 
 // repeated returns where a blob was saved, if that is within the retry window.
-func repeated(g *chain.Genesis, s *store.Store, ref chain.BlobRef) (store.Placement, bool, error) {
-	tip := s.Bounds().Tip
+func repeated(g *chain.Genesis, s *ahead.Store, ref chain.BlobRef) (store.Placement, bool, error) {
+	tip := s.Head()
 	place, found, err := s.NewestOf(ref, tip.Height)
 	return place, err == nil && found && g.CharterAt(place.Height).IsRepeat(tip.Elapsed, place.Elapsed), err
 }

@@ -72,7 +72,7 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 	case err != nil:
 		return post, refuse(client.ErrInvalid, "Correct %s: %v.", client.HeaderBlobs, err)
 	}
-	tip := s.Store.Bounds().Tip
+	tip := s.Store.Head()
 	err = s.admitSigned(tip, post)
 	// Blocks that this node lacks could have made the author a writer, or reached the signature's time. None can revive one that has ended.
 	if errors.Is(err, chain.ErrNotAuthorised) || err != nil && post.Time() > tip.Elapsed {
@@ -81,7 +81,7 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 		if err := s.mayAnswer(r.Context(), asOfNow); err != nil {
 			return chain.VerifiedPost{}, err
 		}
-		err = s.admitSigned(s.Store.Bounds().Tip, post)
+		err = s.admitSigned(s.Store.Head(), post)
 	}
 	if err != nil && !(errors.Is(err, chain.ErrNotAuthorised) && s.isCommitted(post)) { // A former writer's repeat gets its receipts.
 		return chain.VerifiedPost{}, s.refuseSignature(err)
@@ -138,14 +138,14 @@ func (s *server) refuseSignature(err error) error {
 		return refuse(client.ErrForbidden, "The post is %v. Ask the chain's operator to make the key a writer.", err)
 	}
 	p := refuse(client.ErrInvalid, "Sign the post again, with the elapsed_ms of the latest block as its time: %v.", err)
-	p.ChainTime = new(s.Store.Bounds().Tip.Elapsed.Milliseconds())
+	p.ChainTime = new(s.Store.Head().Elapsed.Milliseconds())
 	return p
 }
 
 // isCommitted reports whether a post would take no slot. Its signature and its bytes are then public.
 func (s *server) isCommitted(post chain.VerifiedPost) bool {
 	return !slices.ContainsFunc(post.Refs(), func(ref chain.BlobRef) bool {
-		place, found, err := s.Store.NewestOf(ref, s.Store.Bounds().Tip.Height)
+		place, found, err := s.Store.NewestOf(ref, s.Store.Head().Height)
 		return err == nil && !(found && s.Genesis.CharterAt(place.Height).IsRepeat(post.Time(), place.Elapsed))
 	})
 }
@@ -170,13 +170,13 @@ func (u *signaturesInUse) take(post chain.VerifiedPost) bool {
 func (u *signaturesInUse) release(post chain.VerifiedPost) { u.Delete(post.Signed().Signature) }
 
 // nameDeadline adds to an answer that leaves a post undecided the latest date of a block that can still have it.
-// The request is over, so this node will not sign for it again, and every signature so far is dated by an earlier tip.
+// The request is over, so this node will not sign for it again, and every signature so far is dated by an earlier head.
 func (s *server) nameDeadline(p permit, err error) error {
 	problem, ok := errors.AsType[*client.Problem](err)
 	if !ok || problem.Code != client.ErrPending && problem.Code != client.ErrUnavailable {
 		return err
 	}
-	tip := s.Store.Bounds().Tip
+	tip := s.Store.Head()
 	signedAt := tip.Elapsed
 	if !p.signed.IsZero() {
 		signedAt = p.signed.Time()

@@ -60,7 +60,7 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 		return nil, err
 	}
 	// With small blocks a flood has few bytes, so the pool can judge each post.
-	if tip := s.Store.Bounds().Tip.Height; timing.HasLargeBlocks(s.Genesis.CharterInForce()) {
+	if tip := s.Store.Head().Height; timing.HasLargeBlocks(s.Genesis.CharterInForce()) {
 		if s.full.refuses(p, tip, int(r.ContentLength)) && !s.mayRepeat(u) {
 			return nil, queueFull()
 		}

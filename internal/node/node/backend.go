@@ -108,8 +108,8 @@ type request struct {
 
 // abandoned holds the requests that have ended, and that the replica has yet to forget.
 //
-// Their answers name a date after which the post is not committed, from the store's tip at that time. The replica signs a post again only
-// after a commit, and as of that block. So the date holds if it forgets them after each commit, and nobody need wait for that.
+// Their answers name a date after which the post is not committed, from the node's head at that time. The replica signs a post again only
+// after its head has moved, and as of that header. So the date holds if it forgets them after each move, and nobody need wait for that.
 type abandoned struct {
 	mu       sync.Mutex
 	requests []*request
@@ -155,6 +155,9 @@ func (n *node) Status() client.Status {
 			Target: s.Sync.Target, BlocksPerSecond: s.Sync.Rate,
 			RemainingSeconds: s.Sync.Remaining.Seconds(), HeadersLeft: s.Sync.HeadersLeft,
 		}
+	}
+	if s.Lags {
+		status.CertifiedHeight = s.Height + uint64(len(s.Ahead.Above(s.Height)))
 	}
 	if s.Sync.Repairs+s.Sync.Unavailable > 0 {
 		status.Repair = &client.Repair{Pending: s.Sync.Repairs, Unavailable: s.Sync.Unavailable}

@@ -16,6 +16,10 @@ func (n *node) observe(event replica.Event) {
 	n.trace.Add(kind, event.Height, event.Round, event.Hash)
 	n.metrics.events.WithLabelValues(kind).Inc()
 	switch event.Kind {
+	case replica.Certified:
+		n.early.show(event.Ahead)
+		n.abandoned.forget()
+		n.early.headers.announce()
 	case replica.Committed:
 		n.abandoned.forget()
 		n.observeCommit(event)
@@ -86,6 +90,7 @@ func (n *node) publish(status replica.Status, wake time.Time) {
 	if refusal := n.network.Refusal(); refusal != "" && status.Peers == 0 && status.Reason != "" {
 		status.Reason += "; a peer has refused this node: " + refusal
 	}
+	n.early.show(status.Ahead)
 	previous := n.view.set(status, wake)
 	n.confirming.announce()
 	if status.State == previous.State && status.Voting == previous.Voting {

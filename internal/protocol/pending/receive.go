@@ -71,7 +71,7 @@ func (hs *Heights) OnCommit(p *peers.Peer, proof chain.Proof) error {
 	number := proof.Header.Height
 	h := hs.at(number)
 	highest := number > hs.Target() && !hs.guard.Doubts(proof)
-	if !highest && (h == nil || h.decision != nil) && !hs.lacksEarly(number) && !hs.guard.IsNews(proof) {
+	if !highest && (h == nil || h.decision != nil) && !hs.lacksEarly(number) && !hs.Ahead.lacks(proof) && !hs.guard.IsNews(proof) {
 		return nil
 	}
 	c, err := hs.guard.Certify(proof)
@@ -97,6 +97,7 @@ func (hs *Heights) Learn(c chain.Certified) {
 		return
 	}
 	hs.sync.Certified(c)
+	hs.Ahead.note(c)
 	if h := hs.at(c.Header().Height); h != nil && h.decision == nil {
 		h.Decide(c)
 		hs.env.Notify(host.Event{Kind: host.Decided, Height: h.number, Round: c.Certificate().Round, Hash: c.Hash()})

@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/charters"
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/ahead"
 )
 
 // State says how far a node's answers can be relied on.
@@ -72,6 +73,9 @@ type Blocks struct {
 	Rebuilding bool // its index, so that it commits nothing whatever the chain does
 	// OnChosenBranch is false while it may hold blocks that the operator has given up. It must then show its clients none.
 	OnChosenBranch bool
+	// Ahead is a follower's certified headers above its tip. Lags says that it lacks blocks, and takes posts and reads all the same.
+	Ahead ahead.Run
+	Lags  bool
 }
 
 // Memory counts what a replica keeps of blocks that are not yet committed.
@@ -89,7 +93,7 @@ func (r *Replica) Status() Status {
 		Height: r.heights.Tip().Height, Round: current.Round(), Proposer: current.Proposer(), Peers: len(r.peers.All()),
 		Memory: Memory{Streams: current.Streams().Len() + next.Streams().Len(), StreamBytes: r.inventory.Bytes(), PendingBlobs: r.intake.Blobs()},
 		Sync:   r.sync.progress(), Registry: r.heights.Registry(), Refusals: Refusals{CannotCommit: r.stall.reason, NoRoom: r.stall.room.reason},
-		Blocks: Blocks{Rebuilding: r.heights.Rebuilding(), OnChosenBranch: r.guard.IsOnChosenBranch()},
+		Blocks: Blocks{Rebuilding: r.heights.Rebuilding(), OnChosenBranch: r.guard.IsOnChosenBranch(), Ahead: r.heights.Ahead.Run()},
 	}
 	s.Admitting = r.heights.Registries().Latest()
 	s.Charters = r.heights.Charters().State()
@@ -113,6 +117,7 @@ func (r *Replica) Status() Status {
 		s.addReasons(fmt.Sprintf("the order gives up this node's blocks above %d: move data/store away, run barge rewind, or give an order that keeps a later block", named))
 	}
 	if r.validator == nil {
+		s.Lags = r.heights.Behind() && r.heights.Ahead.KeepsUp()
 		r.follower.describe(&s)
 		return s
 	}

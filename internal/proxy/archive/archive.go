@@ -24,6 +24,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -53,8 +54,9 @@ type Archive struct {
 	namespace chain.Namespace
 	log       *slog.Logger
 
-	wanted chan uint64 // to the worker that follows the chain
-	writer chan *signs // has its one value taken while the progress is rewritten
+	followed atomic.Uint64 // the last height that has come to the worker that follows the chain
+	wanted   chan uint64   // to the worker that follows the chain
+	writer   chan *signs   // has its one value taken while the progress is rewritten
 
 	mu      sync.Mutex
 	cache   []cachedSegment     // the newest last

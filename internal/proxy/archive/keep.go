@@ -84,7 +84,9 @@ func (f filler) keep(ctx context.Context, from source) error {
 			if b.add(block, from.blob); due == nil {
 				due = time.After(saveAfter)
 			}
-			taken = block.Header().Height
+			if taken = block.Header().Height; from.open != nil {
+				f.followed.Store(taken)
+			}
 			isDue = isDue || taken == segmentOf(taken).To
 		case <-due:
 			isDue = true

@@ -13,6 +13,8 @@ import (
 const (
 	// followerGets is how long a post waits for the worker that follows the chain, which saves all posts of a block at once.
 	followerGets = time.Second
+	// blockComesWithin is how long it waits if its block has not even come to that worker. A node may give a receipt long before it has the block.
+	blockComesWithin = 300 * time.Millisecond
 	// failureEvery is how often a post that waits looks whether the store has failed.
 	failureEvery = 100 * time.Millisecond
 	// piecesSought is in how many blocks a post looks for its pieces.
@@ -48,6 +50,11 @@ func (a *Archive) Secure(ctx context.Context, p Post) error {
 func (f filler) secure(ctx context.Context, p Post) error {
 	wait, cancel := context.WithTimeout(ctx, followerGets)
 	defer cancel()
+	defer time.AfterFunc(blockComesWithin, func() {
+		if f.followed.Load() < p.Height {
+			cancel()
+		}
+	}).Stop()
 	f.Await(wait, p.Height)
 	isHeld := f.isHeld(p.Height)
 	if isHeld && (len(p.Blobs) == 1 || f.snapshot().Held.hasAll(Range{1, p.Height})) { // A piece may be in any earlier block.
