@@ -25,3 +25,4 @@ Each is a further parent of a merge that leaves the tree unchanged.
 | `c386983f` | Prevoting on the header, in the model checker | The whole suite has not run |
 | `32d69aba` | The scripted tests under other random streams | Some fail under those |
 | `863b78a2` | A second reading of the changed tests of the first | It belongs with that |
+Two later patches leave a post's bytes at its follower: [bytes-through-gateways.patch](bytes-through-gateways.patch) and [bytes-before-offers.patch](bytes-before-offers.patch). Each is against `6e10571f` with the renaming of `3b07ddc8`. [posts-travel-once.md](../posts-travel-once.md) has their figures.
