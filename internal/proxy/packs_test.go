@@ -103,22 +103,28 @@ func TestAPayloadsPiecesAreFoundAndMendedSegmentsBeforeItsManifest(t *testing.T)
 		time.Sleep(w.Retention.Duration + time.Minute)
 		p := w.start()
 		var pieces []chain.Receipt
-		var f frame
-		for _, size := range []int{chain.MaxBlobSize, chain.MaxBlobSize, 100} {
-			data := randomBytes(size)
-			pieces, f.data = append(pieces, w.post(data)), append(f.data, data...)
-			time.Sleep(70 * time.Second)
+		f := frame{data: randomBytes(2*chain.MaxBlobSize + 100)}
+		for _, masked := range chain.NewPayload(slices.Collect(slices.Chunk(slices.Clone(f.data), chain.MaxBlobSize))).Pieces {
+			pieces = append(pieces, w.post(masked.Bytes()))
+			time.Sleep(14 * time.Second) // 70 heights
 		}
 		a := p.do("POST", "/altda/a/put", f.data)
 		f.pointer = a.body
-		if p.want(200, "", a); len(w.objects("/a/blobs/")) != 4 {
-			t.Fatalf("the pieces were stored again: %v", w.objects("/a/blobs/"))
+		if m := must(p.archives["a"].Blocks(w.t.Context(), confirmed{frame: f}.height()))[0]; len(m.Proof.Blobs) != 1 || m.Header().Height < pieces[0].Height+200 {
+			t.Fatalf("the first piece is at height %d, and block %d has %d blobs", pieces[0].Height, m.Header().Height, len(m.Proof.Blobs))
+		}
+		copies := 0
+		for _, key := range w.objects("/a/blobs/") {
+			copies += len(rowsOf(w.load(key)))
+		}
+		if p.want(200, "", a); copies != 4 {
+			t.Fatalf("three pieces and their manifest have %d copies", copies)
 		}
 		w.damageBlob(pieces[0].Commitment, blobDamages["removed"])
 		p.wantFrames(time.Second, f)
 		time.Sleep(10 * time.Second)
 		w.wantInStore(p, f)
-	}, longWindow)
+	}, seededWindow, func(p *chain.Params) { p.BlockInterval.Duration = 200 * time.Millisecond })
 }
 
 // thinLink shares 400 kB a second among the puts of blobs.
