@@ -66,8 +66,8 @@ Each of Follow's changes by itself, from the tests in `client/following_test.go`
 Pages are not needed for 500 blocks a second, if time at the processor is left out.
 
 **The next gap was in the node.** Follow read only 33 MB/s of small blobs on loopback too, so distance was not the limit. For each of a read's 64 blobs,
-the node located the whole row again and opened its file. `Store.Several` does that once. In a store with 1,000 blobs of 2 KiB a block, a blob took
+the node located the whole row again and opened its file. [A patch](unlanded/several-blobs.patch) against `d8943ae7` does that once. It has yet to be carried over to the split store and to early receipts. In a store with 1,000 blobs of 2 KiB a block, a blob took
 259, 36 and 32 µs of processor time singly, the first run with cold caches, and 8.6, 5.3 and 4.5 µs together. A caller's default limit is half a core, so 32 µs
-held it to 32 MB/s. Follow's rate after this change is not measured yet.
+held it to 32 MB/s. Follow's rate with it is not measured.
 
-The proxy's archive is the slowest reader that is left, at 7 MB/s of small blobs from 50 ms away before that change.
+The proxy's archive is the slowest reader that is left, at 7 MB/s of small blobs from 50 ms away, before it packed its blobs.
