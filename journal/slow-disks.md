@@ -37,9 +37,13 @@ It also sees no certificate beyond its open heights, so it did not know that it 
 
 We did not take out 1 or 6 alone. The simulator has no lock on the segment, so it cannot show 6.
 
+With `-slow-disk-load 4`, which is 30 MB/s, the follower lagged by 0.7; 1.4 s and the validator by 2.2; 4.3 s, in one run each.
+But with the slow validator the chain made only 32 blocks in 20 s, against 76, and small posts waited 1.3 s on average, against 0.6.
+That run fails the test's check that blocks come faster than commits. We suspect the validator's own turns, which are a quarter of all, and did not trace it.
+
 The same nodes ran as processes at 30 MB/s for 25 s, with `barge bench --traffic harbor --slow follower-disks`, on a RAM disk. They shared three cores of a machine that was overloaded, so the waits say little.
 Before the change, 3,206 of 8,008 posts were unsaved 5 s after the end. After it, none of 8,050 was. That is one run each.
-With `--slow validator-disks` it was none of 8,057 before, and 5 of 8,082 after. No post enters at a validator there, and the benchmark does not report that node's lag.
+With `--slow validator-disks` it was none of 8,057 before, and 5 of 8,082 after. No post enters at a validator there, and the benchmark does not report that node's lag. The chain made 1.3 blocks a second before, and 0.9 after.
 
 ## The fsyncs of one height
 
