@@ -54,3 +54,15 @@ In the simulator, among four validators at a block a second, with two followers 
 | Honest | 0.96 and 1.69 s | 0.04 and 0.09 s | 14 |
 | One withholds | 0.93 and 1.72 s | 0.07 and 0.51 s | 14 |
 | One lies about commits | 0.90 and 1.29 s | 0.10 and 0.55 s | 14 |
+
+Over real TCP, with `barge bench suite`: 15 validators and 50 followers on 16 cores and a RAM disk, with two suites side by side. The followers
+still formed trees, so this is the change by itself. The first run of each had much stolen CPU. No post stayed unsaved.
+
+| Scenario | Small posts' p99 in three runs, s |
+|---|---|
+| Healthy | 3.13, 1.00, 1.00 (means 1.86, 0.69, 0.67) |
+| A tenth of the followers have tight links | 2.32, 1.27, 1.06 |
+| A tenth have fsyncs of 0.2 s | 5.52, 1.04, 0.98 |
+| A tenth withhold | 2.40, 1.14, 1.30 |
+
+In the second and third runs the longest wait was 1.12 to 1.54 s.
