@@ -552,4 +552,5 @@ A receipt covers a quorum's disks, and no longer the disk of a follower that giv
 | The black box | Of a follower's answers, only its status, its latest block and its events count as the height of its disk | Validators are judged as before. Every answer still counts for when a block was first seen, and so for W1 |
 | `TestTheNodeThatGaveAReceiptServesTheBlobAloneAfterACrash` | It posts at a validator, and is renamed. A new test kills all nodes after a follower's receipts, and starts only the validators | The old promise holds for validators, and the new one is checked for followers |
 | The harness's `Post` | It returns once the node's status has reached the receipt's height. Tests use it to put a block on one node's disk before they stop that node | The post is still one request that must succeed. The loads, which time and check receipts, do not use it |
+| `TestHostileMembersHarmNoHonestNode`, and the probe of the simulator's ledger | A node that a quorum has confirmed must have reached the chain's height with its head, and no longer with its store | For a validator those are one. `TestALaggingFollowerShowsItsLagAndRefusesNothingForGood` checks that a 404 still waits for the store |
 | The simulator's reads by commitment | They look through the certified headers too, as the API does | A node that finds nothing after a quorum's word is still convicted |

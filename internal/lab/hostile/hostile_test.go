@@ -1000,7 +1000,7 @@ func run(seed uint64) *world {
 		n, top := pick(r, w.nodes...), w.top
 		n.do(func() {
 			n.rep.Confirm(chain.Sum(fmt.Append(nil, r.Uint64())), timing.ReadPatience(w.g.BlockInterval.Duration), func(chain.Testimony) {
-				if !n.hostile && n.store.Bounds().Tip.Height < top {
+				if tip := n.store.Bounds().Tip; !n.hostile && tip.Height < top && n.rep.Status().Ahead.Head(tip).Height < top {
 					w.fault("CURRENT THOUGH BEHIND", n.self.Name)
 				}
 			})

@@ -95,15 +95,15 @@ func (l *ledger) noteBlock(p *process, b chain.Proof) {
 	}
 }
 
-// probe asks every node to confirm that it has the whole chain, as it does before it answers 404.
+// probe asks every node to confirm that it has every certified header, as it does before it answers 404.
 func (l *ledger) probe() {
 	height, era := l.height(), l.last.Era
 	for _, n := range l.running() {
 		p := n.process
 		p.do(func() {
 			p.replica.Confirm(p.nonce(), 2*time.Second, func(chain.Testimony) {
-				if !p.dead && era == l.last.Era && n.tip() < height {
-					l.fail("%s confirms a read at height %d, and the chain has %d blocks", n, n.tip(), height)
+				if !p.dead && era == l.last.Era && p.blocks().Head().Height < height {
+					l.fail("%s confirms a read at height %d, and the chain has %d blocks", n, p.blocks().Head().Height, height)
 				}
 			})
 		})
