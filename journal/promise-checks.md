@@ -252,3 +252,20 @@ On seed 9103, `moves` restarted all nodes. Five keepers then took 61 to 66 s to 
 An independent record of 195,900 requests amid 315 faults exercised 231 of the 506 promises that the reviews had listed, many only in part. It called two broken, W6 and HT38, for six refusals by nodes that were syncing. Three were at a validator just back from 97 s away. The others were at followers that fell two or three heights behind for about 0.2 s, amid a flood on busy cores.
 
 The reviews' 177 scripts ran once each. Of those, 161 passed, and one showed [bug 3214](bugs/a-removed-validator-erases-its-only-key.md). The other 15 could not set their scenes, since the release has changed a step on purpose. Three of the passes tested nothing, for the same reason. All 19 pass once their set-up follows the manual, with their controls, and still show their bugs on `18e90a58`.
+
+### Early receipts, by hand
+
+A model that wrote none of the code checked `d7ff2ffd`. **The check is not complete, and must be repeated.** The machine was so crowded that no time and no 503 can be judged.
+Four validators and three followers ran as processes, at 1.2 MB/s. One follower had a downlink of 5 to 7 Mbit/s, and one had fsyncs of 1.5 or 2.5 s. Outside the proxy's scene, each receipt of theirs was used at once at both and at a validator: by commitment, by place, in lists, and in a repeat.
+
+| Scene | Result |
+|---|---|
+| A charter replaces a validator. Then the slow followers are killed six times, five of them just after a receipt | 295 receipts came before their block. No 404, 410, wrong byte or second receipt. The last reading of everything was cut short, and 145 of its reads got 503 while the chain stood still. That began after another run had started on the same cores, and was not traced |
+| An order gives up 18 receipts while both slow followers are cut off, with those headers above their tips | Both answered 503 while cut off, and then went on without a rewind. All that was kept or posted again was read back. **What they served just after the order is not judged:** the script compared it with the new receipt in place of the old, and so raised 85 alarms, all about blocks of the new era |
+| A proxy at a slow follower is killed at a put's answer, eight times, and started with no node | It served all 12 confirmed frames |
+| A network and a proxy of `b8d36700` are killed under load, and upgraded | With no node, the proxy served the 65 old frames, and later all 98. It reported no gap. The nodes served all 61 posts |
+
+With fsyncs of 1.5 s, a follower's height stayed at 22 for 25 s, and its status said that no peer had delivered. It went on once the disk was quick. With 2.5 s, one refused 42 of 54 posts. Neither was traced.
+While a charter is proposed and pending, a follower that lags gives no early receipts. The two refused 178 of 202 posts then.
+
+**Not run:** the black box (seed 9201 was stopped in its first phase, with no verdict), `barge chaos`, and so restores and signers.
