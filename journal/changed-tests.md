@@ -524,7 +524,6 @@ Three gaps remain, though no old check is lost. The simulator's scripts and the 
 
 The simulator used to tell each node how fast its link was. With the real pacer a node knows only `p2p.uplink_mbit`, so the validator of `TestAValidatorOnATightLinkIsLiveAgainAfterAPause` now has that set to its link's speed, as the manual asks. Its seeds and bounds stay. It falls behind on 9 of 40 seeds, as before. With the setting six times too high it does on 14, and the test failed.
 
-`TestWaitingRequestsForTotalsHoldNoMoreMemoryThanOthers` failed once on a crowded machine, with 58 kB a request where 16 are allowed. In 72 further trials it measured about 4 kB, so the cause is not known. It compares the whole process's heap at two moments, and 8 MB that anything else allocates or frees give that figure. It now takes the median of three such trials, with the same crowd and bound. A median of later crowds in one trial was weaker, since those hold less.
 With [the split of the store](splitting-the-store.md), its tests name the parts by their packages, as in `s.index.DB`. That is all that changed in the crash tests. `Repair`, `Fill`, `RepairBlobs`, `RepairHeader` and `Shelve` are now helpers of those tests, and call `Put` or `PutSome`. Six tests of single parts have moved to `segfile` and `indexdb`. `TestTheNameOfAManifestIsSyncedBeforeItsMarkerIsMade` counts only full syncs there, which is what a folder gets.
 
 In `TestAKeeperLosesNothingInAFastForwardAndFillsInWhatItSkipped`, the repair of a skipped block used to leave it skipped. Now it fills that block in, so the test expects block 50 to be held, and checks it as it does the others, also after a power cut.
