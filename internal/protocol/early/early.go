@@ -41,6 +41,8 @@ type Posts interface {
 type Follower struct {
 	// Gateways returns the peers to ask, the best first.
 	Gateways func() []chain.PublicKey
+	// Feed reports whether the upstream passes each commit on about as soon as a gateway could, and whether a gateway has announced one above a height.
+	Feed func(head uint64) (isDirect, isOutrun bool)
 	// Held finds a blob among the rows that have arrived.
 	Held func(commitment chain.Hash) (chain.Blob, bool)
 
@@ -49,10 +51,11 @@ type Follower struct {
 	posts   Posts
 	fetcher *fetcher
 
-	waits   []*wait
-	asked   uint64 // the first height of the last request
-	askedAt time.Time
-	retries uint64 // since the start
+	waits    []*wait
+	asked    uint64 // the first height of the last request
+	askedAt  time.Time
+	retries  uint64    // since the start
+	outrunAt time.Time // since when a gateway has been above the head; zero if none is
 }
 
 // wait is a client that needs the head to move.
@@ -64,6 +67,7 @@ type wait struct {
 // NewFollower returns one that nobody waits for.
 func NewFollower(env *host.Env, heights *pending.Heights, posts Posts) *Follower {
 	f := &Follower{env: env, heights: heights, posts: posts, Gateways: func() []chain.PublicKey { return nil }}
+	f.Feed = func(uint64) (bool, bool) { return false, false }
 	f.fetcher = &fetcher{Follower: f, kept: map[chain.Hash]keptBlob{}, wanted: map[chain.Hash]*wantedBlob{}}
 	return f
 }
@@ -80,6 +84,7 @@ func (f *Follower) Seek(height uint64, patience time.Duration) (stop func()) {
 // MoveHead takes the commits that follow the head, and answers the posts that they list.
 func (f *Follower) MoveHead() {
 	for h := f.heights.Ahead.Grow(); h != nil; h = f.heights.Ahead.Grow() {
+		f.outrunAt = time.Time{}
 		f.fetcher.keepPosted(h)
 		f.env.Notify(host.Event{Kind: host.Certified, Height: h.Height, Round: h.Round, Hash: f.heights.Ahead.Head().Hash, Ahead: f.heights.Ahead.Run()})
 		f.posts.Certified(h)
@@ -91,7 +96,7 @@ func (f *Follower) Tend() {
 	f.fetcher.tend()
 	now, head := f.env.Now(), f.heights.Ahead.Head().Height
 	f.waits = slices.DeleteFunc(f.waits, func(w *wait) bool { return w.height <= head || now.After(w.until) })
-	if len(f.waits) == 0 && f.posts.Blobs() == 0 || !f.heights.Ahead.CanGrow() || !f.heights.Ahead.KeepsUp() {
+	if len(f.waits) == 0 && f.posts.Blobs() == 0 || !f.heights.Ahead.CanGrow() || !f.heights.Ahead.KeepsUp() || f.isFed(head) {
 		return
 	}
 	if f.asked == head+1 {
@@ -115,4 +120,16 @@ func (f *Follower) Tend() {
 	// One more than is needed covers the time that the next request takes.
 	f.env.Send(&wire.WantCommits{From: head + 1, Count: int(min(max(f.heights.Target(), head)-head+2, wire.MaxWantedCommits))}, to...)
 	f.asked, f.askedAt = head+1, now
+}
+
+// isFed reports whether the next commit can be left to the upstream. If that is prompt,
+// asking would only bring two more copies of each header. That ends once the node lags, or the upstream has been beaten by a while.
+func (f *Follower) isFed(head uint64) bool {
+	isDirect, isOutrun := f.Feed(head)
+	if !isOutrun {
+		f.outrunAt = time.Time{}
+	} else if f.outrunAt.IsZero() {
+		f.outrunAt = f.env.Now()
+	}
+	return isDirect && !f.heights.Behind() && !(isOutrun && f.env.DueOrWake(f.outrunAt.Add(timing.SyncGrace)))
 }
