@@ -24,6 +24,7 @@ type metrics struct {
 
 	events, posts, equivocations                      *prometheus.CounterVec
 	blobs, blobBytes, failedRounds, scrubbed, damaged prometheus.Counter
+	loopBusy                                          prometheus.Counter
 	postWait, sealToCommit                            prometheus.Histogram
 	slowness                                          prometheus.Gauge
 }
@@ -55,6 +56,7 @@ func newMetrics(n *node) *metrics {
 		failedRounds:  r.counter("failed_rounds_total", "Rounds before the one that decided and since the last skip, of blocks committed while not syncing."),
 		scrubbed:      r.counter("scrubbed_blocks_total", "Blocks that the background scrub has checked."),
 		damaged:       r.counter("damaged_reads_total", "Times that a read or the scrub met a damaged block and asked for its repair."),
+		loopBusy:      r.counter("loop_busy_seconds_total", "Time in which the protocol's goroutine was not waiting for input."),
 		slowness:      r.NewGauge(prometheus.GaugeOpts{Name: "slowness", Help: "The factor by which this node stretched the waits of the last height."}),
 		postWait: r.histogram("post_wait_seconds", "From a post's arrival to its receipt.",
 			.05, .1, .2, .3, .4, .5, .6, .8, 1, 1.2, 1.4, 1.6, 1.8, 2, 2.5, 3, 4, 6, 10, 30),
