@@ -579,3 +579,5 @@ These were not listed:
 - `isHeldUp` in the simulator looks at the first record that a socket has yet to send, and no longer at the urgent lane. So that can now be bulk, as what is on the way already could.
 - `TestAPayloadsPiecesAreFoundAndMendedSegmentsBeforeItsManifest` is stricter, since its pieces are now the payload's.
 - The timed `barge verify` of `bench/interfaces` takes exit code 5. It only measures.
+
+The simulator's check that a manifest has its pieces now also knows the headers that followers have answered from. A follower gave a manifest's receipt before any node had written that block, and the check found no block at all. It looks for the same pieces in the same window, and prefers a committed header.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -97,11 +98,20 @@ func (p *process) blocks() *ahead.Store {
 // certified checks a header that a follower has made its head. The audit takes it for that node's word that the block is committed.
 func (x *witness) certified(p *process, e replica.Event) {
 	c := e.Ahead.At(e.Height)
+	if x.ahead == nil {
+		x.ahead = map[uint64]*chain.Header{}
+	}
+	x.ahead[e.Height] = c.Proof().Header
 	x.audit.Observe(audit.Block{Proof: c.Proof()})
 	x.audit.Observe(audit.BlockRead{Began: x.world.clock(), Ended: x.world.clock(), Node: p.String(), Height: e.Height, Answer: audit.OK, Got: e.Hash})
 	if era := c.Certificate().Era; era < p.order.Era {
 		x.world.fail("%s answers from header %d of era %d, although it has order %d", p.node, e.Height, era, p.order.Era)
 	}
+}
+
+// decided returns a height's header. A follower can answer from its certificate before any node has written the block.
+func (x *witness) decided(height uint64) *chain.Header {
+	return cmp.Or(x.headers[height], x.ahead[height])
 }
 
 // useReceipt does with a new receipt what a client would: it has its node prove it, and reads the blob at any follower.

@@ -154,7 +154,7 @@ func (v *witness) piecesOf(m chain.Manifest, height uint64) []chain.Receipt {
 func (v *witness) locate(m chain.Manifest, height uint64) ([]chain.Receipt, error) {
 	g := v.world.chain
 	return m.Locate(height, func(i int) (chain.Receipt, bool, error) {
-		for h := v.headers[height]; h != nil && g.IsRepeat(v.headers[height].Elapsed, h.Elapsed); h = v.headers[h.Height-1] {
+		for h := v.decided(height); h != nil && g.IsRepeat(v.decided(height).Elapsed, h.Elapsed); h = v.decided(h.Height - 1) {
 			if index := slices.Index(h.Blobs, m.PieceRef(i)); index >= 0 {
 				return g.Receipt(h, index), true, nil
 			}
