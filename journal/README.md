@@ -85,6 +85,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [harbor-benchmark.md](harbor-benchmark.md) | How is mixed traffic measured, and what did each step toward it gain? |
 | [real-tcp.md](real-tcp.md) | How are slow nodes and real TCP measured on one machine, and how did `b8d36700` fare? |
 | [many-machines.md](many-machines.md) | What did rows do among 120 validators over real TCP? |
+| [where-the-time-goes.md](where-the-time-goes.md) | At full size, which phase is the longest, and what are the machines doing in it? |
 | [baseline.md](baseline.md) | How fast was the first version that worked? |
 | [tail.md](tail.md) | Where do the slowest posts spend their time on the Tidewater network, with and without faults? |
 | [cpu.md](cpu.md) | Where does a block's processor time go, and what sets the peak of memory? |
