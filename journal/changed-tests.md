@@ -581,3 +581,12 @@ These were not listed:
 - The timed `barge verify` of `bench/interfaces` takes exit code 5. It only measures.
 
 The simulator's check that a manifest has its pieces now also knows the headers that followers have answered from. A follower gave a manifest's receipt before any node had written that block, and the check found no block at all. It looks for the same pieces in the same window, and prefers a committed header.
+## `barge backup` and `barge restore`
+
+The runbook's scripts are gone, so the tests that ran them run its commands. Nobody else has read these changes yet.
+
+| Test | Change |
+|---|---|
+| The twelve `TestTheRunbook…` of backups, and the two of restored validators and their followers | The same losses and checks, with the commands. Backups are now of running nodes. A surviving store that has all of the backup's blocks gives exit code 0, where the script failed and the runbook said to go on |
+| `TestTheRunbooksBackupFailsIfItCopiesNothing` | It no longer checks that the node is started again, since it is not stopped. The command makes missing folders, so the unmounted disk is now a link that leads nowhere. It has three more failures |
+| `TestNoActionOfAnOperatorLosesABlobOrAKey` | It copies with the commands in place of `rsync`, so a home's backup has its state folder too. Each seed draws the same actions. A second source of randomness adds a backup of a running node after each, kills half of the commands once, and ends with one more restore |

@@ -45,7 +45,10 @@ func TestNoActionOfAnOperatorLosesABlobOrAKey(t *testing.T) {
 			for _, i := range s.dice.Perm(len(deck)) {
 				deck[i](oneOf(s.dice, s.All))
 				s.settle()
+				s.backUpRunning(oneOf(s.backupDice, s.All))
 			}
+			s.restoreWhole(oneOf(s.backupDice, s.All))
+			s.settle()
 			s.Must(s.All.Stop())
 			s.readAlone(oneOf(s.dice, s.All))
 		})
@@ -55,7 +58,8 @@ func TestNoActionOfAnOperatorLosesABlobOrAKey(t *testing.T) {
 // shift is an operator's work on four validators and a follower, and what they owe their clients.
 type shift struct {
 	*assembly
-	dice *rand.Rand
+	dice, backupDice *rand.Rand
+	backups          string // has a folder for each node
 	branch
 	homes, stores map[*devnet.Process]string // the last backups
 	states        map[*devnet.Process]string // for those that have a storage.state_dir
@@ -86,6 +90,7 @@ func oneOf[T any](dice *rand.Rand, from []T) T { return from[dice.IntN(len(from)
 
 func newShift(t *testing.T, seed uint64) *shift {
 	s := &shift{dice: rand.New(rand.NewPCG(seed, 0)), homes: map[*devnet.Process]string{}, stores: map[*devnet.Process]string{}, states: map[*devnet.Process]string{}}
+	s.backupDice, s.backups = rand.New(rand.NewPCG(seed, 0xbac)), t.TempDir()
 	s.retention = briefRetention // No charter can go below that of the genesis.
 	s.assembly = convene(t, harness.New(t, harness.Size(4, 1), quickly, func(o *devnet.Options) { o.Retention, o.Version = s.retention, 1 }))
 	s.binary = cmp.Or(*operatorBarge, s.binary)

@@ -40,21 +40,23 @@ It exits with 5 if it finds no damage, but the home lacks something that the nod
 must first fetch: charters, attestations, or the newer copy of the signing log.`,
 		Example: "  barge verify --home devnet/v000\n  barge verify --home devnet/v000 --json | jq .damage",
 		Args:    cobra.NoArgs,
-		RunE: onStoppedNode(&dir, func(cmd *cobra.Command, h *home.Home) error {
-			// Verifying only reads, so an interrupt need not wait for it.
-			verdict := make(chan error, 1)
-			go func() { verdict <- verifyDisk(cmd.OutOrStdout(), h, asJSON) }()
-			select {
-			case err := <-verdict:
-				return err
-			case <-cmd.Context().Done():
-				return errors.New("interrupted before the whole disk was checked")
-			}
-		}),
+		RunE:    onStoppedNode(&dir, func(cmd *cobra.Command, h *home.Home) error { return verifyUntilInterrupted(cmd, h, asJSON) }),
 	}
 	addHomeFlag(cmd, &dir)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+// verifyUntilInterrupted need not wait for the check after an interrupt, since that only reads.
+func verifyUntilInterrupted(cmd *cobra.Command, h *home.Home, asJSON bool) error {
+	verdict := make(chan error, 1)
+	go func() { verdict <- verifyDisk(cmd.OutOrStdout(), h, asJSON) }()
+	select {
+	case err := <-verdict:
+		return err
+	case <-cmd.Context().Done():
+		return errors.New("interrupted before the whole disk was checked")
+	}
 }
 
 // listedDamage is how many damaged blocks a report names.

@@ -77,6 +77,10 @@
 // blocks, each of which is held or skipped. A skipped block can be filled in at any time. Its blobs then go on a shelf,
 // which is a segment for 256 heights in which the headers alone fix each block's place.
 //
+// # Copies
+//
+// [Copy] copies a store that another process has open. A new kind of file needs a rule there only if it must not be later than the index.
+//
 // # Migration
 //
 // A node migrates an older store at its first start. It copies no blob, and survives a power cut at any point.

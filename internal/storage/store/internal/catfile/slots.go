@@ -1,6 +1,7 @@
 package catfile
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -42,6 +43,17 @@ func (c *Catalog) Path(number uint64) string {
 
 func (c *Catalog) Offset(height uint64) int64 {
 	return int64(height%EntriesPerFile) * int64(c.SlotOf(height/EntriesPerFile))
+}
+
+// UpTo returns the contents of a height's file, with empty slots for all later heights.
+func (c *Catalog) UpTo(file vfs.File, height uint64) (io.Reader, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size := int64(c.SlotOf(height / EntriesPerFile))
+	later, tail := min(c.Offset(height)+size, info.Size()), min(EntriesPerFile*size, info.Size())
+	return io.MultiReader(io.NewSectionReader(file, 0, later), bytes.NewReader(make([]byte, tail-later)), io.NewSectionReader(file, tail, info.Size()-tail)), nil
 }
 
 // List returns the numbers of the files, in order, and notes those of format 9. Every start calls it before it reads an entry.

@@ -55,7 +55,7 @@ type Index struct {
 
 // New returns that of the store that a fuse guards. It has yet to be opened.
 func New(f *folder.Fuse, g *chain.Genesis) *Index {
-	return &Index{Fuse: f, marker: &marker{fs: f.FS, path: f.FS.PathJoin(f.Dir, "witness")}, memtable: memtableBytes(g.NewestCharter())}
+	return &Index{Fuse: f, marker: &marker{fs: f.FS, path: f.FS.PathJoin(f.Dir, WitnessFile)}, memtable: memtableBytes(g.NewestCharter())}
 }
 
 func (x *Index) path() string { return x.Fuse.FS.PathJoin(x.Fuse.Dir, "index") }

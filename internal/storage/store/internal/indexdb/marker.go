@@ -11,6 +11,9 @@ import (
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
+// WitnessFile, beside the index, is that of the [marker].
+const WitnessFile = "witness"
+
 // marker remembers, outside the index, a batch that the index made durable:
 //
 //	sequence u64 | ^sequence u64

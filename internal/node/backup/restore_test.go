@@ -1,0 +1,200 @@
+package backup
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/lab/oldhomes"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+// lostNode has a backup with some blocks, and no file of its own.
+func lostNode(t *testing.T, height uint64) (*node, Result) {
+	n := newNode(t)
+	n.runTo(height)
+	r := n.backUp()
+	n.remove(nodeDir, stateDir)
+	return n, r
+}
+
+func TestARestoreSurvivesAPowerCutAtEveryWrite(t *testing.T) {
+	t.Parallel()
+	n, _ := lostNode(t, 5)
+	startable := 0
+	cuts, err := oldhomes.PowerCuts(n.disk, 1, func(disk vfs.FS) error {
+		_, err := n.tryRestore(disk, backups)
+		return err
+	}, func(cut *vfs.MemFS) {
+		hasSettings, _ := exists(cut, nodeDir+"/config.toml")
+		if isMarked, _ := exists(cut, n.mark()); hasSettings && !isMarked {
+			if startable++; n.expectRestored(cut) != 5 {
+				t.Fatal("a node can start on half a restore")
+			}
+		}
+		_, err := n.tryRestore(cut, backups)
+		if n.must(err); n.expectRestored(afterPowerCut(cut)) != 5 {
+			t.Fatal("the repeat lacks blocks")
+		}
+	})
+	if n.must(err); startable == 0 || n.expectRestored(afterPowerCut(n.disk)) != 5 {
+		t.Errorf("of %d cuts, %d came after the end", cuts, startable)
+	}
+	t.Log(cuts, "cuts")
+}
+
+func TestNoNodeStartsOnHalfAHome(t *testing.T) {
+	t.Parallel()
+	n, _ := lostNode(t, 1)
+	source, err := Find(n.disk, backups)
+	n.must(err)
+	_, err = oldhomes.PowerCuts(n.disk, 1, func(disk vfs.FS) error {
+		_, err := Restore(t.Context(), disk, Source{Home: source.Home}, Target{Dir: nodeDir, Config: n.home.Config, Genesis: n.Genesis})
+		return err
+	}, func(cut *vfs.MemFS) {
+		hasSettings, _ := exists(cut, nodeDir+"/config.toml")
+		for _, path := range append(slices.Clone(restoredFiles), nodeDir+"/tokens") {
+			if found, _ := exists(cut, path); hasSettings && !found && !isIn(n.home.Dir.Attestations(), path) {
+				t.Fatalf("a node can start without %s", path)
+			}
+		}
+	})
+	n.must(err)
+}
+
+func TestARestoreThatMeetsAnErrorFailsOrIsWhole(t *testing.T) {
+	t.Parallel()
+	n, _ := lostNode(t, 3)
+	failures := 0
+	for number := int64(1); ; number++ {
+		disk := afterPowerCut(n.disk)
+		failing, hasFailed := failingAt(disk, number)
+		_, err := n.tryRestore(failing, backups)
+		if !hasFailed() {
+			break
+		} else if err != nil {
+			failures++
+			_, err = n.tryRestore(disk, backups)
+		}
+		if n.must(err); n.expectRestored(disk) != 3 {
+			t.Fatalf("after an error at operation %d the store lacks blocks", number)
+		}
+	}
+	if failures < 100 {
+		t.Errorf("only %d errors were reported", failures)
+	}
+}
+
+func TestARestoreReplacesNothing(t *testing.T) {
+	n := newNode(t)
+	n.runTo(3)
+	n.backUp()
+	n.runTo(5)
+	n.write(nodeDir+"/node.key", "a rotated key")
+	n.write(nodeDir+"/data/attestations/1", "more")
+	n.remove(nodeDir+"/genesis.json", nodeDir+"/tokens/acme.json")
+	before := n.contents(n.disk, nodeDir, stateDir)
+	done, err := n.tryRestore(n.disk, backups)
+	n.must(err)
+	n.expectUnchanged(n.disk, before)
+	if after := n.contents(n.disk, nodeDir, stateDir); done.Restored != 1 || done.Survivor.Tip != 5 || len(after) != len(before)+1 {
+		t.Errorf("it did %+v, and added %d files", done, len(after)-len(before))
+	}
+
+	_, err = n.tryRestore(n.disk, backups, "acme", "nobody")
+	expectRefusal(t, err, `no token named "nobody"`)
+	_, err = n.tryRestore(n.disk, backups, "acme")
+	n.must(err)
+	n.expectUnchanged(n.disk, map[string]string{keptFiles[0]: keptFiles[0]})
+}
+
+func TestARestoreFailsIfTheStoreThatIsThereLacksItsBlocks(t *testing.T) {
+	for words, lose := range map[string]func(*node){
+		"lacks 3 blocks": func(n *node) { n.remove(n.home.Dir.Store()); n.runTo(0) },
+		"lacks 1 blocks": func(n *node) { n.remove(n.home.Dir.Store()); n.runTo(2) },
+		"it lacks 3":     func(n *node) { n.remove(n.home.Dir.Store() + "/blobs") },
+		"cannot be read": func(n *node) { n.remove(n.home.Dir.Store() + "/index") },
+	} {
+		n := newNode(t)
+		n.runTo(3)
+		n.backUp()
+		lose(n)
+		before := n.contents(n.disk, nodeDir)
+		_, err := n.tryRestore(n.disk, backups)
+		expectRefusal(t, err, words)
+		if n.expectUnchanged(n.disk, before); len(n.contents(n.disk, nodeDir)) != len(before) {
+			t.Errorf("%s: it has added to the store", words)
+		}
+	}
+}
+
+func TestARestoreThatWasCutShortCanGoOnFromAnotherBackup(t *testing.T) {
+	n := newNode(t)
+	n.runTo(3)
+	first := n.backUp()
+	n.runTo(9)
+	n.backUp()
+	n.remove(nodeDir, stateDir)
+	_, err := n.tryRestore(n.disk, backups)
+	n.must(err)
+	n.write(n.mark(), "")
+	_, err = n.tryRestore(n.disk, first.Dir)
+	if n.must(err); n.expectRestored(n.disk) != 3 {
+		t.Error("the store is not the first backup's")
+	}
+}
+
+func TestARestoreNoticesARottenBackup(t *testing.T) {
+	n, r := lostNode(t, 5)
+	rot := func(name string) {
+		data, err := durable.ReadFile(n.disk, r.Dir+"/"+name)
+		n.must(err)
+		data[len(data)/2] ^= 1
+		n.write(r.Dir+"/"+name, string(data))
+	}
+	rot("home/node.key")
+	_, err := n.tryRestore(n.disk, backups)
+	expectRefusal(t, err, "checksum")
+	if found, _ := exists(n.disk, nodeDir+"/node.key"); found {
+		t.Error("a false key is in place, and a repeat would keep it")
+	}
+
+	rot("home/node.key")
+	rot("store/blobs/0000000001.seg")
+	n.remove(r.Dir + "/store/blobs/0000000002.seg")
+	done, err := n.tryRestore(n.disk, backups)
+	if isMarked, _ := exists(n.disk, n.mark()); err != nil || len(done.Damaged) != 2 || isMarked {
+		t.Errorf("with two damaged segments it did %+v, and left the mark: %v, %v", done, isMarked, err)
+	}
+
+	n.write(r.Dir+"/"+manifestFile, "{")
+	_, err = n.tryRestore(n.disk, backups)
+	expectRefusal(t, err, "name the folder of an earlier one")
+}
+
+func TestARestoreMixesNoTwoNodes(t *testing.T) {
+	for words, change := range map[string]func(*node){
+		"another node":  func(n *node) { n.home.Config.Name = "v001" },
+		"--store-only":  func(n *node) { n.write(nodeDir+"/node.key", "a new key") },
+		"another chain": func(n *node) { n.Network = chaintest.New(2) },
+	} {
+		n, _ := lostNode(t, 1)
+		change(n)
+		before := n.contents(n.disk, nodeDir)
+		_, err := n.tryRestore(n.disk, backups)
+		if expectRefusal(t, err, words); len(n.contents(n.disk, nodeDir)) != len(before) {
+			t.Errorf("%s: it has written files", words)
+		}
+	}
+}
+
+func TestARestoreGivesANodeWithASignerNoVotingKey(t *testing.T) {
+	n, _ := lostNode(t, 1)
+	n.home.Config.Signer.Address = "127.0.0.1:1"
+	_, err := n.tryRestore(n.disk, backups)
+	if found, _ := exists(n.disk, nodeDir+"/keys/voting-1.key"); err != nil || found {
+		t.Errorf("the key is back on the node: %v, %v", found, err)
+	}
+}

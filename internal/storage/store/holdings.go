@@ -1,0 +1,68 @@
+package store
+
+import (
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
+)
+
+// Holdings says which blocks a store has the blobs of, as far as the lengths of its files show.
+type Holdings struct {
+	Era  chain.Era `json:"era"` // of the tip's certificate
+	Tip  uint64    `json:"tip"`
+	Kept uint64    `json:"kept"` // as in [Bounds]
+	Held []Span    `json:"held"` // in order
+	// Damaged counts the blocks whose files are missing or cut short. They lie between the other two.
+	Damaged      uint64 `json:"damaged,omitempty"`
+	FirstDamaged uint64 `json:"first_damaged,omitempty"`
+	LastDamaged  uint64 `json:"last_damaged,omitempty"`
+}
+
+// Holdings reads the layout of every block that is held, and no blob.
+func (s *Store) Holdings() (Holdings, error) {
+	bounds := s.Bounds()
+	h := Holdings{Tip: bounds.Tip.Height, Kept: bounds.Kept}
+	last, err := s.LastCommit()
+	if last == nil {
+		return h, err
+	}
+	h.Era = last.Certificate.Era
+	v := &survey{store: s, sizes: map[uint64]int64{}}
+	return read(s, func() (Holdings, error) {
+		err := s.index.Layouts(Span{Low: h.Kept, High: h.Tip}, func(height uint64, l segfile.Layout) error {
+			err := v.checkBlobs(height, l)
+			if last := len(h.Held) - 1; uint64(len(v.withoutBlob)) > h.Damaged {
+				h.Damaged, h.FirstDamaged, h.LastDamaged = h.Damaged+1, v.withoutBlob[0], height
+			} else if last >= 0 && h.Held[last].High == height-1 {
+				h.Held[last].High = height
+			} else {
+				h.Held = append(h.Held, Span{Low: height, High: height})
+			}
+			return err
+		})
+		return h, err
+	})
+}
+
+// Lacks counts the blocks that another store holds, and that this one should and does not.
+// Those above its tip count too, unless an order has come between.
+func (h Holdings) Lacks(other Holdings) (count uint64) {
+	wanted := Span{Low: h.Kept, High: other.Tip}
+	if other.Era < h.Era {
+		wanted.High = min(other.Tip, h.Tip)
+	}
+	own := h.Held
+	for _, theirs := range other.Held {
+		low, high := max(theirs.Low, wanted.Low), min(theirs.High, wanted.High)
+		if low > high {
+			continue
+		}
+		count += high - low + 1
+		for len(own) > 0 && own[0].High < low {
+			own = own[1:]
+		}
+		for i := 0; i < len(own) && own[i].Low <= high; i++ {
+			count -= min(own[i].High, high) - max(own[i].Low, low) + 1
+		}
+	}
+	return count
+}
