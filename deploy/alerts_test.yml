@@ -280,3 +280,45 @@ tests:
             exp_annotations: {summary: b found damaged blocks on its disk}
           - exp_labels: {severity: warn, instance: c}
             exp_annotations: {summary: c found damaged blocks on its disk}
+
+  - name: a proxy that is down or sees no block
+    interval: 15s
+    input_series:
+      - {series: 'up{job="barge-proxy", instance="a"}', values: 1x8 0x20}
+      - {series: 'barge_proxy_stalled_seconds{instance="b"}', values: 0x8 15+15x20}
+    alert_rule_test:
+      - {eval_time: 2m45s, alertname: BargeProxyDown}
+      - {eval_time: 2m45s, alertname: BargeProxyStalled}
+      - eval_time: 5m
+        alertname: BargeProxyDown
+        exp_alerts:
+          - exp_labels: {severity: page, job: barge-proxy, instance: a}
+            exp_annotations: {summary: The proxy a does not answer}
+      - eval_time: 5m
+        alertname: BargeProxyStalled
+        exp_alerts:
+          - exp_labels: {severity: page, instance: b}
+            exp_annotations: {summary: No node shows the proxy b a new block}
+
+  - name: an archive that fails, falls behind or is damaged, but not one that has just begun
+    interval: 15s
+    input_series:
+      - {series: 'barge_proxy_archive_up{instance="a", namespace="acme"}', values: 1x16 0x24}
+      - {series: 'barge_proxy_archive_missing_heights{instance="b", namespace="acme"}', values: 0x16 15+15x24}
+      - {series: 'barge_proxy_archive_missing_heights{instance="c", namespace="acme"}', values: 0x2 900000-1000x38}
+      - {series: 'barge_proxy_archive_damaged_total{instance="d", namespace="acme"}', values: 0x16 1x24}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: BargeProxyArchiveFailing}
+      - {eval_time: 3m, alertname: BargeProxyArchiveDamaged}
+      - eval_time: 9m
+        alertname: BargeProxyArchiveFailing
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a, namespace: acme}
+            exp_annotations: {summary: The proxy a is not archiving acme}
+          - exp_labels: {severity: page, instance: b, namespace: acme}
+            exp_annotations: {summary: The proxy b is not archiving acme}
+      - eval_time: 9m
+        alertname: BargeProxyArchiveDamaged
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: d, namespace: acme}
+            exp_annotations: {summary: The proxy d found damage in its archive of acme}

@@ -192,11 +192,11 @@ func (s *shift) read(p *devnet.Process, isWhole bool) {
 			s.Must(err)
 		}
 	}
-	for _, args := range [][]string{{"keygen", "--name", p.Name, "--address", p.P2P}, {"join", "--dir", s.Dir}} {
-		if s.offline(p, args...) == nil {
-			s.t.Fatalf("%s succeeds in the home of %s", args[0], p.Name)
-		}
+	if s.offline(p, "keygen", "--name", "another", "--address", p.P2P) == nil {
+		s.t.Fatalf("keygen succeeds for another name in the home of %s", p.Name)
 	}
+	_ = s.offline(p, "keygen", "--name", p.Name, "--address", p.P2P) // Only some homes of a test network have a contact.
+	s.Must(s.offline(p, "join", "--dir", s.Dir))
 	after := s.filesIn(string(p.Dir), s.states[p])
 	for _, files := range []map[string]string{before, after} {
 		for path := range files {
