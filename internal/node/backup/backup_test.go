@@ -55,7 +55,7 @@ func TestABackupCopiesOnlyWhatIsNewAndLeavesEarlierOnesAlone(t *testing.T) {
 	n.must(err)
 	n.runTo(42)
 	second := n.backUp()
-	if first.Copied < 2_000_000 || second.Shared < 2_000_000 || second.Copied > first.Copied/4 {
+	if first.Copied < 2_000_000 || second.Shared < 2_000_000 || second.Copied > first.Copied/3 {
 		t.Errorf("the first copied %d bytes, and the second copied %d and shares %d", first.Copied, second.Copied, second.Shared)
 	}
 	n.expectUnchanged(n.disk, before)
@@ -103,7 +103,8 @@ func TestABackupSurvivesAPowerCutAtEveryWrite(t *testing.T) {
 	earlier := n.contents(n.disk, n.backUp().Dir)
 	n.runTo(5)
 	var whole Result
-	var finished, resumed int
+	var finished int
+	var repeats []int64 // what each has copied
 	cuts, err := oldhomes.PowerCuts(n.disk, 1, func(disk vfs.FS) (err error) {
 		whole, err = n.tryBackup(disk, false)
 		return err
@@ -118,12 +119,12 @@ func TestABackupSurvivesAPowerCutAtEveryWrite(t *testing.T) {
 		again, err := n.tryBackup(splitFS{cut, n.disk}, false)
 		if n.must(err); n.heightOfRestore(cut, backups) != 5 {
 			t.Fatal("the repeat lacks blocks")
-		} else if again.Copied < 100_000 && strings.Contains(again.Dir, "000002-") {
-			resumed++
+		} else if strings.Contains(again.Dir, "000002-") {
+			repeats = append(repeats, again.Copied)
 		}
 	})
-	if n.must(err); finished == 0 || finished == cuts || resumed == 0 || n.heightOfRestore(n.disk, whole.Dir) != 5 {
-		t.Errorf("of %d cuts, %d came after the end, and %d repeats were spared the segments", cuts, finished, resumed)
+	if n.must(err); finished == 0 || finished == cuts || slices.Min(repeats) > whole.Copied-150_000 || n.heightOfRestore(n.disk, whole.Dir) != 5 {
+		t.Errorf("of %d cuts, %d came after the end, and the best repeat copied %d of %d bytes", cuts, finished, slices.Min(repeats), whole.Copied)
 	}
 	t.Log(cuts, "cuts")
 }

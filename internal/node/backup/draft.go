@@ -193,7 +193,9 @@ func (d *draft) write(name string, from io.Reader) error {
 func (d *draft) note(name string, changed time.Time) error {
 	f := d.files[name]
 	f.Changed = changed.UnixNano()
-	d.files[name] = f
+	if d.files[name] = f; f.Size == 0 { // A store has hundreds of those, and a note would save nothing.
+		return nil
+	}
 	if err := durable.SyncDir(d.fs, d.fs.PathDir(d.path(name))); err != nil {
 		return err
 	}

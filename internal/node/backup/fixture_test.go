@@ -96,7 +96,7 @@ func (n *node) runTo(height uint64) {
 		n.must(s.Commit(n.blocks[next]))
 	}
 	n.must(s.Close())
-	n.remove(n.home.Dir.Store() + "/spare") // It is a megabyte of noise.
+	n.remove(n.home.Dir.Store()+"/spare", n.home.Dir.Store()+"/tally") // A megabyte of noise and 384 empty files would only slow the tests.
 }
 
 // later is a clock by which every file has settled.

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -49,6 +50,18 @@ func (p Private) Create(path string, category vfs.DiskWriteCategory) (vfs.File, 
 		return nil, err
 	}
 	return p.OpenReadWrite(path, category)
+}
+
+// Lock makes the file if there is none. Another user who could open it could hold the lock.
+func (p Private) Lock(path string) (io.Closer, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // MkdirAll leaves the folders that exist as they are.
