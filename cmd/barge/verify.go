@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/attestdir"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/filetree"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -119,7 +119,7 @@ func (r *diskReport) lacks() (err error) {
 }
 
 func (r *diskReport) checkStore(h *home.Home) error {
-	if _, err := os.Stat(h.Dir.Store()); errors.Is(err, fs.ErrNotExist) {
+	if files, err := filetree.List(vfs.Default, h.Dir.Store(), nil); err == nil && len(files) == 0 { // It may have the empty folders of new volumes.
 		return nil
 	}
 	remedy := "start the node, and it repairs them, fetching from its peers what it lacks"

@@ -114,9 +114,9 @@ func checkStore(fs vfs.FS, dir home.Dir, earlier []*Backup) error {
 	} else if restoring {
 		return fmt.Errorf("the copy of a store into %s is unfinished: finish the restore first", dir.Store())
 	}
-	found, err := exists(fs, dir.Store())
-	if last := fullestOf(earlier); err == nil && !found && last != nil && last.Store.Tip > 0 {
-		return fmt.Errorf("%s is gone, though it had %d blocks: mount its disk, or back up only the home with --no-store", dir.Store(), last.Store.Tip)
+	index, err := filetree.List(fs, fs.PathJoin(dir.Store(), "index"), nil)
+	if last := fullestOf(earlier); err == nil && len(index) == 0 && last != nil && last.Store.Tip > 0 {
+		return fmt.Errorf("%s has no index, though it had %d blocks: mount its disk, start the node, or back up only the home with --no-store", dir.Store(), last.Store.Tip)
 	}
 	return err
 }
