@@ -36,3 +36,6 @@ Shared files are not read again. A restore notices rot by their checksums, but a
 ## Tests
 
 The power is cut before every write of a backup and of a restore, with none, some and all of the unsynced data kept. Every single operation also fails once. The store's own test lets the node commit, flush, compact, prune and restart between any two reads of the copy.
+Of ten defects that were planted one at a time, such as a missing `fsync`, the tests caught seven at first, and nine once three tests were added. The tenth overlooks a restart, which the check of the copy's catalog then notices.
+
+Four validators and a follower ran at an offered 20 MB/s with a retention of 10 s, on a crowded machine with their homes in memory, where the follower fell far behind. All 38 backups of one validator and the follower were restored and passed `barge verify`. The first had 444 MB, and took 1.4 s. Nothing was measured at the size of a real window, or on a real disk.

@@ -591,3 +591,4 @@ The runbook's scripts are gone, so the tests that ran them run its commands. Nob
 | `TestTheRunbooksBackupFailsIfItCopiesNothing` | It no longer checks that the node is started again, since it is not stopped. The command makes missing folders, so the unmounted disk is now a link that leads nowhere. It has three more failures |
 | `TestNoActionOfAnOperatorLosesABlobOrAKey` | It copies with the commands in place of `rsync`, so a home's backup has its state folder too. Each seed draws the same actions. A second source of randomness adds a backup of a running node after each, kills half of the commands once, and ends with one more restore |
 | `testdata/launch.txt`, `TestEnrollingLeavesARotatedHomeAlone`, and the same test of operators | A repeat of `keygen` or `join` had to fail, and must now succeed and change nothing. With another name or genesis it must still fail |
+| `TestAChainOfAnEarlierReleaseGoesOn` | It also plays `b8d36700`, which needs no migration and is at version 1 throughout. The earlier releases are checked as before |

@@ -63,6 +63,17 @@ func TestNoNodeStartsOnHalfAHome(t *testing.T) {
 	n.must(err)
 }
 
+func TestARestoreOfOnlyTheStoreCanBeRepeatedAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	n, r := lostNode(t, 1)
+	restore := func(disk vfs.FS) error {
+		_, err := Restore(t.Context(), disk, Source{Store: r.Backup}, Target{Dir: nodeDir, Genesis: n.Genesis})
+		return err
+	}
+	_, err := oldhomes.PowerCuts(n.disk, 1, restore, func(cut *vfs.MemFS) { n.must(restore(cut)) })
+	n.must(err)
+}
+
 func TestARestoreThatMeetsAnErrorFailsOrIsWhole(t *testing.T) {
 	t.Parallel()
 	n, _ := lostNode(t, 3)

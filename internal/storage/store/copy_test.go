@@ -135,6 +135,47 @@ func TestACopyBeginsAgainIfTheNodeHasPrunedWhatItsIndexNames(t *testing.T) {
 	c.expectSoundCopy(t, to.FS, held, options)
 }
 
+// The tables that the snapshot has listed are replaced before it opens them, and after it has opened them.
+func TestACopyHasTheIndexOfOneMoment(t *testing.T) {
+	for _, before := range []string{".sst", ".log", "MANIFEST"} {
+		for skipped := range 3 {
+			c, disk, to := newHistory(1), vfs.NewMem(), plainMirror{vfs.NewMem()}
+			s, opens := c.open(t, disk, Options{}), 0
+			grow := func() {
+				c.commitTo(t, s, s.Bounds().Tip.Height+5)
+				ok(t, errors.Join(s.index.DB.Flush(), s.index.DB.Compact(t.Context(), []byte{0}, []byte{255}, false)))
+			}
+			grow()
+			held, err := Copy(meanwhile(disk, func(op errorfs.Op) {
+				if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, before) {
+					if opens++; opens > skipped && opens <= skipped+2*copyTries {
+						grow()
+					}
+				}
+			}), testDir, c.Genesis, to)
+			ok(t, err)
+			c.expectSoundCopy(t, to.FS, held, Options{})
+		}
+	}
+}
+
+func TestACopyBeginsAgainAfterARewind(t *testing.T) {
+	c, disk, to, options := newHistory(1), vfs.NewMem(), plainMirror{vfs.NewMem()}, Options{Archive: true}
+	s, isTaken := c.open(t, disk, options), false
+	c.commitTo(t, s, 20)
+	held, err := Copy(meanwhile(disk, func(op errorfs.Op) {
+		if isTaken = isTaken || op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "MANIFEST"); isTaken && strings.HasSuffix(op.Path, "blobs") && s.Bounds().Tip.Height == 20 {
+			ok(t, s.Close())
+			s = c.open(t, disk, options)
+			ok(t, s.Rewind(10))
+		}
+	}), testDir, c.Genesis, to)
+	if ok(t, err); held.Tip != 10 {
+		t.Fatalf("the copy ends at block %d", held.Tip)
+	}
+	c.expectSoundCopy(t, to.FS, held, options)
+}
+
 func TestACopyHidesNoDamage(t *testing.T) {
 	c, disk, options := newHistory(1), vfs.NewMem(), Options{SegmentBytes: 4 << 10}
 	s := c.open(t, disk, options)
