@@ -142,7 +142,7 @@ type Block struct {
 	Traces         chain.Hash       `json:"traces,omitzero" doc:"The hash of what nodes keep for good of the block's blobs"`
 	Tails          chain.Hash       `json:"tails,omitzero" doc:"From version 3 on, the hash of the last 12 bytes of each blob's commitment, which are kept for good too"`
 	Outlived       uint64           `json:"outlived,omitempty" doc:"The proposer's unchecked word that the blocks below this height have had their whole window"`
-	Positions      chain.Hash       `json:"positions,omitzero" doc:"Reserved, and absent"`
+	Positions      chain.Hash       `json:"positions,omitzero" doc:"The hash of the ordered namespaces' positions after this block, once one has had an opening"`
 	ShardRoots     []chain.Hash     `json:"shard_roots,omitempty" doc:"Reserved, and absent"`
 	Brief          bool             `json:"brief,omitempty" doc:"Present if blobs lists none or one namespace's, and skipped is left out"`
 	Skips          []int            `json:"skips,omitempty" doc:"In a brief block, the positions of the skipped blobs"`

@@ -71,4 +71,5 @@ func (a *adopter) adopt(post handed, signed chain.VerifiedPost) {
 			in.env.Send(refusal, post.from)
 		}
 	})
+	in.clients.answer() // It may have taken the room of a client's record.
 }

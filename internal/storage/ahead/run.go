@@ -7,6 +7,7 @@ package ahead
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -23,6 +24,7 @@ type Header struct {
 	indexed, grown sync.Once
 	first          map[chain.Hash]int // the index of each commitment's first blob
 	trees          *chain.Paths
+	positions      atomic.Pointer[chain.Positions]
 }
 
 // With returns r and the header that follows it.

@@ -150,6 +150,11 @@ func (s *Store) newest(commitment chain.Hash, through uint64, matches func(chain
 
 func anywhere(chain.BlobRef) bool { return true }
 
+// sharesTrace matches as the store does, which goes by traces and so ignores a [chain.Mark].
+func sharesTrace(ref chain.BlobRef) func(chain.BlobRef) bool {
+	return func(other chain.BlobRef) bool { return ref.Unmarked().Repeats(other.Unmarked()) }
+}
+
 // Newest is [store.Store.Newest].
 func (s *Store) Newest(c chain.Hash) (store.Placement, bool, error) {
 	if place, found := s.newest(c, math.MaxUint64, anywhere); found {
@@ -168,7 +173,7 @@ func (s *Store) NewestIn(ns chain.Namespace, c chain.Hash) (store.Placement, boo
 
 // NewestOf is [store.Store.NewestOf].
 func (s *Store) NewestOf(ref chain.BlobRef, through uint64) (store.Placement, bool, error) {
-	if place, found := s.newest(ref.Commitment, through, ref.Repeats); found {
+	if place, found := s.newest(ref.Commitment, through, sharesTrace(ref)); found {
 		return place, true, nil
 	}
 	return s.Store.NewestOf(ref, through)
@@ -176,7 +181,7 @@ func (s *Store) NewestOf(ref chain.BlobRef, through uint64) (store.Placement, bo
 
 // Repeat is [store.Store.Repeat].
 func (s *Store) Repeat(ref chain.BlobRef, asOf time.Duration) (store.Placement, bool, error) {
-	if place, found := s.newest(ref.Commitment, math.MaxUint64, ref.Repeats); found && s.genesis.CharterAt(place.Height).IsRepeat(asOf, place.Elapsed) {
+	if place, found := s.newest(ref.Commitment, math.MaxUint64, sharesTrace(ref)); found && s.genesis.CharterAt(place.Height).IsRepeat(asOf, place.Elapsed) {
 		return place, true, nil
 	}
 	return s.Store.Repeat(ref, asOf)
@@ -192,7 +197,7 @@ func (s *Store) Copy(c chain.Hash) (store.Placement, bool, error) {
 
 // CopyOf is [store.Store.CopyOf].
 func (s *Store) CopyOf(ref chain.BlobRef) (store.Placement, bool, error) {
-	if place, found := s.newest(ref.Commitment, math.MaxUint64, ref.Repeats); found {
+	if place, found := s.newest(ref.Commitment, math.MaxUint64, sharesTrace(ref)); found {
 		return place, true, nil
 	}
 	return s.Store.CopyOf(ref)

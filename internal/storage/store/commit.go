@@ -50,6 +50,9 @@ func (s *Store) persist(shelved Span, blocks []chain.Block, next indexdb.State) 
 			return err
 		}
 	}
+	if err := s.keepPositionsOf(blocks, next.Bounds); err != nil {
+		return err
+	}
 	places, err := s.stageBlocks(blocks)
 	if err != nil {
 		return err

@@ -37,6 +37,7 @@
 //	headers/0000000000.refs   the same heights' whole headers, while their blocks are held
 //	index/                    Pebble; indexdb/format.go lists its keys
 //	label                     the format, the chain and the retention; see labelfile
+//	positions/HEIGHT-HASH     the ordered namespaces' positions at some heights of the window; see positions.go
 //	reserve/FIRST-LAST-HASH   blocks above the tip that an archive expects to skip, and again as .twin
 //	run, blobs/run            a random name of the last start; see parts/volumes.go
 //	spare, tally/             room, and empty files, with which a full disk records a shorter retention

@@ -36,7 +36,7 @@ type documentCopies struct {
 	blobs map[chain.Hash]chain.Blob
 }
 
-// RepairDocuments writes again any document that the tip needs and whose file has been lost or damaged.
+// RepairDocuments writes again any document or positions that the tip needs and whose file has been lost or damaged.
 // A running node never reads those files, so otherwise it would miss one only at its next start, when no node may have the bytes.
 func (s *Store) RepairDocuments() error {
 	s.documents.mu.Lock()
@@ -58,7 +58,10 @@ func (s *Store) RepairDocuments() error {
 		copies[hash] = blob
 	}
 	s.documents.blobs = copies
-	return nil
+	if s.Bounds().Tip.Version < chain.Version3 {
+		return nil
+	}
+	return s.repairPositions()
 }
 
 func (s *Store) readDocument(hash chain.Hash) (chain.Blob, error) {

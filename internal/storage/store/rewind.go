@@ -31,6 +31,9 @@ func (s *Store) Rewind(height uint64) error {
 		if err != nil {
 			return err
 		}
+		if err := s.keepPositionsBelow(height); err != nil {
+			return err
+		}
 		// The file that the new tip leaves unfinished is about to go, and may have the only copy of skipped headers.
 		if err := s.headerFiles.WriteBelow(s.Bounds().Tip.Height+1, (height+1)/catfile.EntriesPerFile, hdrfile.DraftSuffix); err != nil {
 			return err

@@ -20,7 +20,10 @@ type Shelver struct {
 
 // RoomForRefs is zero for version 0, whose brief has them.
 func RoomForRefs(b *chain.Brief) int {
-	const longestRef = 1 + chain.MaxNamespaceLength + len(chain.Hash{}) + 4
+	longestRef := 1 + chain.MaxNamespaceLength + len(chain.Hash{}) + 4
+	if !b.Positions.IsZero() { // No block has a record or an opening before that.
+		longestRef += chain.MaxMarkSize
+	}
 	if _, listed := chain.SizeOfRows(b.Rows); listed > 0 && b.Version > 0 {
 		return segfile.RecordHeadSize + listed*longestRef
 	}

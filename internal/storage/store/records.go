@@ -1,0 +1,92 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+)
+
+// FindRecord returns where the record with a number was committed in an ordered namespace. It fails with [ErrNotFound] beyond the
+// tip's position, and with [ErrPruned] once the record has left this node's window. Any other error leaves the question open.
+//
+// Numbers rise with heights, so it needs no index of its own. It searches the namespace's blocks, in steps that double from the tip down.
+func (s *Store) FindRecord(ns chain.Namespace, number uint64) (Placement, error) {
+	return read(s, func() (Placement, error) {
+		bounds := s.Bounds()
+		p, err := s.positionsAt(bounds.Tip.Height)
+		if err != nil {
+			return Placement{}, err
+		} else if number == 0 || number > p.Of(ns).Last {
+			return Placement{}, fmt.Errorf("record %d of %s: %w", number, ns, ErrNotFound)
+		}
+		search := recordSearch{store: s, ns: ns}
+		low, high := bounds.Oldest(), bounds.Tip.Height // If it is in the window, it lies between these.
+		for step := uint64(1); low <= high; step = min(2*step, high) {
+			from := high - min(step-1, (high-low)/2)
+			h, err := search.firstBlock(from, high)
+			if err != nil {
+				return Placement{}, err
+			}
+			if h == nil {
+				high = from - 1
+				continue
+			}
+			if index, found := h.FindRecord(ns, number); found {
+				return PlacementIn(h, index), nil
+			}
+			if slices.ContainsFunc(h.Blobs, func(ref chain.BlobRef) bool { return ref.Namespace == ns && ref.Number > number }) {
+				high = from - 1
+			} else {
+				low = h.Height + 1
+			}
+		}
+		return Placement{}, fmt.Errorf("record %d of %s: %w", number, ns, cmp.Or(search.unread(low), ErrPruned))
+	})
+}
+
+// recordSearch reads the blocks of one namespace.
+type recordSearch struct {
+	store  *Store
+	ns     chain.Namespace
+	passed []unreadBlock
+}
+
+type unreadBlock struct {
+	height uint64
+	err    error
+}
+
+// firstBlock returns the first in a run of heights that has a record of the namespace, or a blob from before it was ordered. It is nil if none has.
+// It passes over those that cannot be read, so that they hide no record but their own.
+func (r *recordSearch) firstBlock(from, to uint64) (first *chain.Header, err error) {
+	err = r.store.index.Hints(indexdb.NamespaceTopic(chain.TraceOf(chain.BlobRef{Namespace: r.ns})), from, func(height uint64, _ int) (bool, error) {
+		if height > to {
+			return false, nil
+		}
+		h, err := r.store.ledger.Header(height)
+		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrPruned) {
+			r.passed = append(r.passed, unreadBlock{height, err})
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(h.Blobs, func(ref chain.BlobRef) bool { return ref.Namespace == r.ns && (ref.IsRecord() || !ref.IsMarked()) }) {
+			first = h
+		}
+		return first == nil, nil
+	})
+	return first, err
+}
+
+// unread returns why the first block that it has passed over from a height on could not be read, or nil. A search that fails ends just below such a block.
+func (r *recordSearch) unread(from uint64) error {
+	r.passed = slices.DeleteFunc(r.passed, func(b unreadBlock) bool { return b.height < from })
+	if len(r.passed) == 0 {
+		return nil
+	}
+	return slices.MinFunc(r.passed, func(a, b unreadBlock) int { return cmp.Compare(a.height, b.height) }).err
+}
