@@ -87,6 +87,9 @@ func (w *world) unsettled(goal uint64) error {
 	if w.registrar.owed {
 		return errors.New("no change to the registry gets in")
 	}
+	if err := w.appenders.unsettled(); err != nil {
+		return err
+	}
 	if len(w.clients.waiting) > 0 {
 		r := w.clients.waiting[0]
 		return fmt.Errorf("%s has not answered the post of blob %s", r.entry.node, short(r.blobs[0].Commitment()))

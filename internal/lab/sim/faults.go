@@ -51,6 +51,9 @@ func (w *world) storm() {
 	if w.writers {
 		w.clients.startWriters()
 	}
+	if w.records.rest > 0 {
+		w.appenders.restBefore(w.now + w.stormLength)
+	}
 	if w.registryChanges {
 		w.registrar.start()
 	}

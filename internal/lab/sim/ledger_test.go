@@ -74,7 +74,8 @@ func (l *ledger) watch(d time.Duration) {
 	l.run(d)
 	l.failures = slices.DeleteFunc(l.failures, l.repairs)
 	for _, n := range l.running() {
-		for p := n.process; l.read[p] < n.tip() && !l.isOver(); l.read[p]++ {
+		p := n.process
+		for l.read[p] = max(l.read[p], p.store.Bounds().Kept-1); l.read[p] < n.tip() && !l.isOver(); l.read[p]++ {
 			l.noteBlock(p, must(p.store.Proof(l.read[p]+1)))
 		}
 	}
