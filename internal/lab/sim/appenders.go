@@ -19,9 +19,9 @@ const logNamespace chain.Namespace = "log"
 
 // recordsPlan is a scenario's part for the ordered namespace.
 type recordsPlan struct {
-	isPlanned   bool
-	orderedLate bool          // by a change of the registry, and not in the genesis
-	rest        time.Duration // for so long before the end of each storm nobody appends
+	isPlanned bool          // The appenders race.
+	isOrdered bool          // in the genesis, and not by a later change of the registry
+	rest      time.Duration // for so long before the end of each storm nobody appends
 }
 
 // drawRecords adds the appenders, and has every liar misuse what they sign.
@@ -30,7 +30,7 @@ func (s *scenario) drawRecords() {
 		return
 	}
 	d := newDice(s.seed, 65)
-	s.records = recordsPlan{isPlanned: true, orderedLate: s.version < chain.Version3 || d.chance(0.2)}
+	s.records = recordsPlan{isPlanned: true, isOrdered: s.version >= chain.Version3 && !d.chance(0.2)}
 	if s.retention < time.Minute && len(s.reforms) == 0 && !s.outage.isPlanned() && len(s.powers) < 8 && s.maxBlobs <= 6 && d.chance(0.3) {
 		s.records.rest = s.retention + s.shortMargin() + 15*s.interval // Blobs are held for ten blocks past their window.
 		s.stormLength, s.lengthened, s.faults = s.stormLength+s.records.rest, true, append(slices.Clip(s.faults), "empty disk")
@@ -42,18 +42,15 @@ func (s *scenario) drawRecords() {
 	}
 }
 
-// withLog registers the namespace to the owner's key and to the honest nodes, and may order it.
-func (s scenario) withLog(r chain.Registry, isOrdered bool) chain.Registry {
+// withLog registers the namespace to the owner's key and to the honest nodes.
+func (s scenario) withLog(r chain.Registry) chain.Registry {
 	log := chain.Registration{Name: logNamespace, Writers: []chain.PublicKey{owner.Public()}}
 	for id := range len(s.powers) + s.followers {
 		if s.liars[id] == nil {
 			log.Writers = append(log.Writers, chaintest.Key(s.nameOf(id)).Public())
 		}
 	}
-	if r = r.With(log); isOrdered {
-		r = r.Ordering(logNamespace)
-	}
-	return r
+	return r.With(log)
 }
 
 // appenders is a primary and its standby, each of which takes over whenever it finds itself fenced. They do what
@@ -128,7 +125,7 @@ func (as *appenders) keepOrdered() {
 			p.do(func() {
 				current := p.replica.Status().Registry
 				if _, isRegistered := current.Lookup(logNamespace); !current.IsOrdered(logNamespace) || !isRegistered && w.healed {
-					next := w.chain.SignRegistry(w.operatorOf(w.charter()), w.withLog(*current, true))
+					next := w.chain.SignRegistry(w.operatorOf(w.charter()), w.withLog(*current).Ordering(logNamespace))
 					w.witness.audit.Observe(audit.Registry{Registry: *next})
 					p.replica.Post(chain.RegistryNamespace, []chain.Blob{chaintest.Blob(next.Append(nil))}, func([]chain.Receipt, error) {})
 				}
@@ -298,7 +295,7 @@ func (as *appenders) probe() {
 		wrong = wrong.AsRecord(first.Epoch, first.Number)
 	case lot == 3:
 		wrong = wrong.AsRecord(first.Epoch, first.Number+oneOf[uint64](as.dice, 5000, 1<<60))
-	case w.records.orderedLate: // A node that lags could rightly take it.
+	case !w.records.isOrdered: // A node that lags could rightly take it.
 		return
 	}
 	as.post(true, []chain.Blob{wrong}, func(entry *process, r chain.Receipt, err error) {

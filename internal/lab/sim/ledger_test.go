@@ -19,7 +19,9 @@ type ledger struct {
 	seen   map[chain.Hash]bool // those that were given up too
 	read   map[*process]uint64
 	last   forks.Order
-	signed map[*node]map[eraPosition]chain.Hash
+	// earliest is what the next order says has expired.
+	earliest uint64
+	signed   map[*node]map[eraPosition]chain.Hash
 }
 
 type eraPosition struct {
@@ -118,7 +120,7 @@ func (l *ledger) giveUpAbove(height uint64) {
 	if l.blocks, l.witness.height = l.blocks[:height], height; height > 0 {
 		kept = must(l.chain.CertifyOnItsBranch(l.blocks[height-1]))
 	}
-	l.last = forks.NewOrder(l.chain.Charter, l.last.Era+1, kept, 0, nil)
+	l.last = forks.NewOrder(l.chain.Charter, l.last.Era+1, kept, l.earliest, nil)
 	l.last.Order = l.chain.SignOrder(l.chain.OperatorKey, l.last.Order)
 	l.last.Impose(l.chain.Genesis)
 }

@@ -42,7 +42,7 @@ func TestSeedsWithRacingAppenders(t *testing.T) {
 
 // playWithOrders has the appenders race while a script gives orders. Then the primary must save records again.
 func playWithOrders(s scenario, script func(*ledger)) (string, Result) {
-	s.version, s.records.isPlanned = chain.CurrentVersion, true
+	s.version, s.records = chain.CurrentVersion, recordsPlan{isPlanned: true, isOrdered: true}
 	run := func(w *world) {
 		l := newLedger(w)
 		w.appenders.ledger.blocks = func(height uint64) (*chain.Header, chain.Era) {
@@ -93,8 +93,9 @@ func (r *restorer) rollBack(depth uint64) {
 	}
 	kept := max(r.height(), depth+1) - depth
 	for _, n := range r.running() {
-		kept = max(kept, n.process.store.Bounds().Earliest)
+		r.earliest = max(r.earliest, n.process.store.Bounds().Earliest)
 	}
+	kept = max(kept, r.earliest)
 	keeper := slices.MaxFunc(r.running(), func(a, b *node) int { return int(a.tip()) - int(b.tip()) })
 	for _, n := range r.nodes {
 		if n.up() {

@@ -80,7 +80,7 @@ func (r *registrar) edit(current chain.Registry) chain.Registry {
 		if isRegistered {
 			return current.Without(logNamespace)
 		}
-		return w.withLog(current, true)
+		return w.withLog(current)
 	}
 	name := chain.Namespace(fmt.Sprint("rollup-", r.IntN(4)))
 	if _, ok := current.Lookup(name); ok && r.chance(0.5) {

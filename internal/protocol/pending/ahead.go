@@ -26,6 +26,8 @@ const (
 type Ahead struct {
 	// Store is the node's, and goes on through these headers.
 	Store *ahead.Store
+	// Positions are those of the ordered namespaces after the head.
+	Positions *Positions
 
 	heights *Heights
 	run     ahead.Run
@@ -34,7 +36,7 @@ type Ahead struct {
 }
 
 func newAhead(env *host.Env, hs *Heights) *Ahead {
-	a := &Ahead{heights: hs, loose: map[uint64]chain.Certified{}}
+	a := &Ahead{Positions: &Positions{heights: hs}, heights: hs, loose: map[uint64]chain.Certified{}}
 	a.Store = ahead.Over(env.Store, env.Charter.Genesis, a.Run)
 	return a
 }

@@ -24,7 +24,7 @@ type Contents struct {
 // An error is that of Sift, or says that the positions are not known. A proposer may seal the result all the same, but nobody may vote on it.
 func ContentsOf(env *host.Env, heights *pending.Heights, elapsed time.Duration, rows []*chain.Row, posts []chain.VerifiedPost) (c Contents, err error) {
 	c.Skips, err = Sift(env, heights.Registry(), elapsed, rows, posts)
-	cursor, position := heights.Positions.AtHead(), 0
+	cursor, position := heights.Ahead.Positions.AtHead(), 0
 	for _, row := range rows {
 		for _, ref := range row.Refs() {
 			switch {
@@ -40,7 +40,7 @@ func ContentsOf(env *host.Env, heights *pending.Heights, elapsed time.Duration, 
 			position++
 		}
 	}
-	c.Positions = heights.Positions.After(c.Blobs)
+	c.Positions = heights.Ahead.Positions.After(c.Blobs)
 	return c, err
 }
 
@@ -56,7 +56,7 @@ func (c Contents) CheckRecords(h *chain.Header) error {
 	return nil
 }
 
-func (w *world) Cursor() *chain.Cursor { return w.heights.Positions.AtHead() }
+func (w *world) Cursor() *chain.Cursor { return w.heights.Ahead.Positions.AtHead() }
 
 func (w *world) Saved(ref chain.BlobRef) (receipt chain.Receipt, err error) {
 	blocks := w.heights.Ahead.Store

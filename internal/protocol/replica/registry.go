@@ -15,7 +15,7 @@ func (r *Replica) tendRegistry() {
 	}
 	keeper.Foresee(goal)
 	keeper.Fetch(r.peers.All())
-	r.heights.Positions.Fetch(r.peers.All())
+	r.heights.Ahead.Positions.Fetch(r.peers.All())
 	if keeper.TakeChange() {
 		r.heights.Notify(RegistryChanged, keeper.InForce().Hash())
 	}

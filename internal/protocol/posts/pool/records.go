@@ -142,7 +142,7 @@ func (c *contents) noteProgress(charter *chain.Charter, h *chain.Header) {
 }
 
 // endOrdered answers the records and openings that the last blocks have made void, and those that have waited too long behind a gap.
-func (p *Pool) endOrdered(w World) {
+func endOrdered(p *Pool, w World) {
 	if p.in.ordered == 0 {
 		return
 	}
@@ -177,7 +177,7 @@ func (p *Pool) giveUp(post *Post, err error) {
 
 // makeWay gives a post the room of records that wait for others, the highest numbers first, and reports whether those had enough.
 // They could otherwise keep out the very record or pieces that they wait for. Those within a share give way only to their own namespace.
-func (p *Pool) makeWay(w World, added *Post, weight int) bool {
+func makeWay(p *Pool, w World, added *Post, weight int) bool {
 	p.in.lineUp(w)
 	var waiting []*Post
 	for i := 0; i < len(p.in.posts) && p.in.ordered > 0; i++ {

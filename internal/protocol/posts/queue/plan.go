@@ -22,10 +22,8 @@ type Turn struct {
 	// Spent is how many of a full block's bytes are not to be had: those that it holds, and those that
 	// the network could not carry in time. The post that uses up the rest is the block's last.
 	Spent int
-	// Taken is the blobs that it cannot have: those that it has named, or that its parent is about to take.
+	// Taken is the blobs that it cannot have: those that its parent is about to take, and then those that it has named.
 	Taken []chain.BlobRef
-	// Parent is the latter.
-	Parent []chain.BlobRef
 	// Light is how many bytes it has in small blobs: see [order.IsLight].
 	Light int
 	// Repeats is how many committed blobs the posts have signed that it has spread ahead, and not yet named.

@@ -10,10 +10,8 @@ import (
 // cursorAfter returns where the ordered namespaces stand once a turn's parent and its own blobs are committed, or nil if that is not known.
 func cursorAfter(w World, t Turn) *chain.Cursor {
 	cursor := w.Cursor()
-	for _, refs := range [][]chain.BlobRef{t.Parent, t.Taken} {
-		for i := 0; i < len(refs) && cursor != nil; i++ {
-			cursor.Take(refs[i])
-		}
+	for i := 0; i < len(t.Taken) && cursor != nil; i++ {
+		cursor.Take(t.Taken[i])
 	}
 	return cursor
 }
