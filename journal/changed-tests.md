@@ -592,3 +592,13 @@ The runbook's scripts are gone, so the tests that ran them run its commands. Nob
 | `TestNoActionOfAnOperatorLosesABlobOrAKey` | It copies with the commands in place of `rsync`, so a home's backup has its state folder too. Each seed draws the same actions. A second source of randomness adds a backup of a running node after each, kills half of the commands once, and ends with one more restore |
 | `testdata/launch.txt`, `TestEnrollingLeavesARotatedHomeAlone`, and the same test of operators | A repeat of `keygen` or `join` had to fail, and must now succeed and change nothing. With another name or genesis it must still fail |
 | `TestAChainOfAnEarlierReleaseGoesOn` | It also plays `b8d36700`, which needs no migration and is at version 1 throughout. The earlier releases are checked as before |
+
+## Ordered namespaces
+
+Nobody else has read these changes yet.
+
+| Test | Change |
+|---|---|
+| `TestWhatAHeaderOfVersion3MayState` | `positions` was reserved, and any value but zero was invalid. Now voters check it, since that takes the parent's positions. The tactic "false records" and the planted bug `marks-not-compared` cover that |
+| `TestSeeds` | It does not demand the two new lies about records, which only `TestSeedsWithRacingAppenders` plays |
+| The simulator's ledger of runs with orders | It begins to read a node's blocks at the first that the node holds, where it panicked at a pruned one. An order can say which blocks had expired |

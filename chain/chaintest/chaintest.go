@@ -80,6 +80,14 @@ func (n *Network) Header(parent chain.Anchor, ns chain.Namespace, blobs ...chain
 	return n.Extend(parent, draft)
 }
 
+// Appending is [Network.Header] for blobs of an ordered namespace, given the parent's positions. It also returns those of the child.
+func (n *Network) Appending(parent chain.Anchor, before chain.Positions, ns chain.Namespace, blobs ...chain.Blob) (*chain.Header, chain.Positions) {
+	h := n.Header(parent, ns, blobs...)
+	after := before.After(h.Blobs)
+	h.Positions = after.Hash()
+	return h, after
+}
+
 // InVersion returns a copy of h that has another version.
 func InVersion(version chain.Version, h *chain.Header) *chain.Header {
 	other := *h
