@@ -142,7 +142,7 @@ func (c *contents) noteProgress(charter *chain.Charter, h *chain.Header) {
 }
 
 // endOrdered answers the records and openings that the last blocks have made void, and those that have waited too long behind a gap.
-func endOrdered(p *Pool, w World) {
+func (p *Pool) endOrdered(w World) {
 	if p.in.ordered == 0 {
 		return
 	}
@@ -175,39 +175,34 @@ func (p *Pool) giveUp(post *Post, err error) {
 	p.fail(post, err)
 }
 
-// makeWay gives a post the room of records that wait for others, the highest numbers first, and reports whether those had enough.
-// They could otherwise keep out the very record or pieces that they wait for. Those within a share give way only to their own namespace.
-func makeWay(p *Pool, w World, added *Post, weight int) bool {
-	p.in.lineUp(w)
+// givingWay returns the records that wait for others and must go for a post to have room, or nil if all of them would not be enough. The highest
+// numbers go first. They could otherwise keep out the very record or pieces that they wait for. Those within a share give way only to their own namespace.
+func (r *room) givingWay(w World, added *Post, weight int) []*Post {
+	r.in.lineUp(w)
 	var waiting []*Post
-	for i := 0; i < len(p.in.posts) && p.in.ordered > 0; i++ {
-		post, ref := p.in.posts[i], added.refs[0]
+	for i := 0; i < len(r.in.posts) && r.in.ordered > 0; i++ {
+		post, ref := r.in.posts[i], added.refs[0]
 		isOwn := post.source.namespace == ref.Namespace
 		if post.behind && !post.isGone && (isOwn && order.InLog(ref, post.refs[0]) < 0 || !isOwn && !post.hasToken && !ref.IsRecord()) {
 			waiting = append(waiting, post)
 		}
 	}
-	if len(waiting) == 0 {
-		return false
-	}
-	tally := func(sign int) {
-		for _, post := range waiting {
-			p.in.tally(post, sign)
+	suffice := func(count int) bool {
+		for _, post := range waiting[:count] {
+			r.in.tally(post, -1)
+			defer r.in.tally(post, 1)
 		}
+		return r.hasRoom(w, added, weight)
 	}
-	tally(-1)
-	suffices := p.room.hasRoom(w, added, weight)
-	if tally(1); !suffices {
-		return false
+	if len(waiting) == 0 || !suffice(len(waiting)) {
+		return nil
 	}
-	defer p.in.sweep()
 	slices.SortStableFunc(waiting, func(a, b *Post) int { return order.InLog(b.refs[0], a.refs[0]) })
-	for _, post := range waiting {
-		if p.giveUp(post, cmp.Or(post.gap, ErrTurnedAway)); p.room.hasRoom(w, added, weight) {
-			break
-		}
+	count := 1
+	for !suffice(count) {
+		count = min(2*count, len(waiting))
 	}
-	return true
+	return waiting[:count]
 }
 
 // foremostBehind returns a turn's worth of the blobs that wait for other records. They follow all the posts that are ready.
