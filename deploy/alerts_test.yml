@@ -121,6 +121,28 @@ tests:
           - exp_labels: {severity: page, validator: v1}
             exp_annotations: {summary: v1 signed twice}
 
+  - name: nodes that fill are at the tip, but too many leave the window with too few copies
+    interval: 1m
+    input_series:
+      - {series: 'barge_power_ratio{instance="a"}', values: 0.5x20}
+      - {series: 'barge_power_ratio{instance="b"}', values: 0.25x20}
+      - {series: 'barge_power_ratio{instance="c"}', values: 0.25x20}
+      - {series: 'barge_info{instance="b",role="validator"}', values: 1x20}
+      - {series: 'barge_info{instance="c",role="validator"}', values: 1x20}
+      - {series: 'barge_filling{instance="b"}', values: 1x20}
+      - {series: 'barge_filling{instance="c"}', values: 0x14 1x5}
+      - {series: 'barge_state{instance="b",state="live"}', values: 0x20}
+      - {series: 'barge_state{instance="b",state="filling"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: BargeTooFewFull}
+      - {eval_time: 14m, alertname: BargeNodeBehind}
+      - {eval_time: 14m, alertname: BargeChainStalled}
+      - eval_time: 17m
+        alertname: BargeTooFewFull
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Only 50% of the power holds the whole window: replace no more disks"}
+
   - name: a validator that is cut off does not count, though it may sign
     interval: 1m
     input_series:

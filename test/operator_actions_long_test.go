@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
@@ -169,6 +171,25 @@ func (s *shift) loseAFolder(p *devnet.Process) {
 		s.Must(os.RemoveAll(folder))
 	}
 	s.tend(p, false, false)
+}
+
+// joinAtTheTip gives a node an empty store once the chain is long enough for a base. It is killed as it joins, and denies no blob meanwhile.
+func (s *shift) joinAtTheTip(dice *rand.Rand) {
+	p := oneOf(dice, slices.DeleteFunc(slices.Clone(s.All), isArchive))
+	s.Start(slices.DeleteFunc(slices.Clone(s.All), (*devnet.Process).Running)...)
+	s.WaitReady(s.All...)
+	s.WaitStatus(p, "is far from the genesis", func(status client.Status) bool { return status.Height > 130 })
+	s.t.Log(p.Name, "joins at the tip")
+	s.Kill(p)
+	s.Must(os.RemoveAll(p.Dir.Store()))
+	s.Start(p)
+	s.WaitStatus(p, "has a base", func(status client.Status) bool { return status.Height > 0 })
+	time.Sleep(time.Duration(dice.IntN(30)) * time.Millisecond)
+	s.Kill(p)
+	s.Start(p)
+	for _, b := range s.blobs {
+		s.expectServed(p, b)
+	}
 }
 
 // crash kills one node or all, and then that one again as it starts.

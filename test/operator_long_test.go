@@ -42,8 +42,11 @@ func TestNoActionOfAnOperatorLosesABlobOrAKey(t *testing.T) {
 			s := newShift(t, seed)
 			deck := []func(*devnet.Process){s.amend, s.rotate, s.rollBack, s.backUpStores, s.restore, s.restore, s.loseAFolder, s.loseAFolder, s.crash, s.runTools}
 			deck = slices.Repeat(deck, *operatorRounds)
+			joins := rand.New(rand.NewPCG(seed, 66)) // So that a seed's other actions stay the same.
 			for _, i := range s.dice.Perm(len(deck)) {
-				deck[i](oneOf(s.dice, s.All))
+				if deck[i](oneOf(s.dice, s.All)); joins.IntN(4) == 0 {
+					s.joinAtTheTip(joins)
+				}
 				s.settle()
 				s.backUpRunning(oneOf(s.backupDice, s.All))
 			}

@@ -129,12 +129,22 @@ func describeStatus(s client.Status) string {
 	if s.Height == 0 {
 		line("height", "0: no block yet")
 	} else {
-		line("height", "%d, sealed %v ago; holds blobs from %d", s.Height, time.Since(s.Time.Std()).Round(100*time.Millisecond), s.EarliestHeight)
+		from := s.EarliestHeight
+		if s.Filling != nil {
+			from = max(from, s.Filling.WholeFrom)
+		}
+		line("height", "%d, sealed %v ago; holds blobs from %d", s.Height, time.Since(s.Time.Std()).Round(100*time.Millisecond), from)
 	}
 	if s.Rebuild != nil {
 		line("rebuild", "of the index, to %d: %d heights left in the stage %q", s.Rebuild.Height, s.Rebuild.HeightsLeft, s.Rebuild.Stage)
 	} else if s.Sync != nil && s.Sync.Target > s.Height {
 		line("sync", "to %d at %.0f blocks/s, about %v left", s.Sync.Target, s.Sync.BlocksPerSecond, time.Duration(s.Sync.RemainingSeconds)*time.Second)
+	}
+	if f := s.Filling; f != nil {
+		line("filling", "%d blocks (%.1f GB) and %d headers left", f.BlocksLeft, float64(f.BytesLeft)/1e9, f.HeadersLeft)
+		if f.RemainingSeconds > 0 {
+			fmt.Fprintf(&b, ", about %v", time.Duration(f.RemainingSeconds+1)*time.Second)
+		}
 	}
 	if s.Repair != nil {
 		line("repair", "%d blocks left to fetch again, and %d that every connected peer has pruned", s.Repair.Pending, s.Repair.Unavailable)

@@ -353,14 +353,14 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 		over := at > 0 && (v.expired(from, v.possible(l.T1)) || v.possible(l.T1) == v.top()) && l.T1 >= max(v.windowEnd(from), promised[from])
 		v.answer(over, "B5 W2"+t.ids, "410 for what has not expired", l, v.served[from])
 	}
-	// A node serves what it has reported, unless it is ending, rebuilding or repairing.
+	// A node serves what it has reported, unless it is ending, rebuilding, repairing or filling.
 	if held := newest(t.heights, node.height); held > 0 && (t.sum != "" || l.What == "block") {
 		from := v.windowFrom(t, held)
 		excused := v.damaged(l.Node, from, l.T1) || v.during(l.Node, l.T0, l.T1, "kill", "stop") != nil || v.during(l.Node, node.line.T0, l.T1, "unindex") != nil
 		if l.lacksWord() && (l.What == "place" || l.What == "block") { // The same read follows with stale=true.
 			excused = true
 		}
-		if v.amidWrongClocks(l) { // A node whose clock is ahead may take a blob for expired, and not know.
+		if v.amidWrongClocks(l) || l.Code == 503 && v.mayLack(l, from) { // A node whose clock is ahead may take a blob for expired, and not know.
 			excused = excused || l.Code == 503
 		}
 		if !excused && l.T1 < v.windowEnd(from)+v.promisedAhead(from, promised) {

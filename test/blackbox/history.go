@@ -172,6 +172,22 @@ func (h *history) claimed(node string, t float64) claim {
 	return claim{}
 }
 
+// mayLack reports whether a node said that it was filling above a height, in its last status before a request or in its first after that began.
+func (h *history) mayLack(l *Line, height uint64) bool {
+	all := h.of["status"]
+	i := sort.Search(len(all), func(i int) bool { return all[i].T1 > l.T0 })
+	for _, step := range []int{-1, 1} {
+		j := i + min(step, 0)
+		for 0 <= j && j < len(all) && (all[j].Node != l.Node || all[j].Status == nil) {
+			j += step
+		}
+		if 0 <= j && j < len(all) && all[j].Status.Filling != nil && all[j].Status.Filling.WholeFrom > height {
+			return true
+		}
+	}
+	return false
+}
+
 func (h *history) diskAt(node string, t float64) *Line {
 	return h.during(node, 0, t, "wipe", "restore")
 }

@@ -158,6 +158,9 @@ type Status struct {
 	Wait         *struct {
 		Missing []string `json:"missing"`
 	} `json:"wait,omitempty"`
+	Filling *struct {
+		WholeFrom uint64 `json:"whole_from"`
+	} `json:"filling,omitempty"`
 }
 
 func (l *Line) String() string {

@@ -76,7 +76,7 @@ var plants = []plant{
 		return l.is("post", "blob", 200) && to(&l.T0, l.T0-5) && to(&l.T1, l.T0)
 	}},
 	{"B2 B3 B5", "a node lacks a blob of a block that it has", func(v *verdict, l *Line) bool {
-		return l.is("read", "place", 200) && l.Key == "" && l.Height <= v.claimed(l.Node, l.T0).height && l.fails(503)
+		return l.is("read", "place", 200) && l.Key == "" && l.Height <= v.claimed(l.Node, l.T0).height && !v.mayLack(l, l.Height) && l.fails(503)
 	}},
 	{"B3 U1", "a height goes back after a kill", func(v *verdict, l *Line) bool {
 		before := v.claimed(l.Node, l.T0).height

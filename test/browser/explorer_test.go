@@ -205,7 +205,7 @@ func TestItShowsCatchingUp(t *testing.T) {
 	b := open(t, n.Followers[0])
 	b.sees("#notice", "This node has seen no block yet")
 	n.Start(n.Validators...)
-	b.sees("#state, #notice", `^syncing This node is catching up: block \d+ of \d+`)
+	b.sees("#state, #notice", `^filling This node has joined at the tip, and is filling: it holds every block from \d+`)
 	n.WaitStatus(n.Followers[0], "is live", func(s client.Status) bool { return s.State == client.Live })
 	b.sees("#state, #notice, #quorum", "^live 1 of 1 heard")
 }

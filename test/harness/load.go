@@ -225,7 +225,7 @@ func (n *Network) check(clientOf func(*devnet.Process) client.Node, saved []chai
 	}
 	var first []*chain.Header
 	for _, p := range nodes {
-		n.WaitStatus(p, fmt.Sprint("reaches height ", top), func(s client.Status) bool { return s.Height >= top })
+		n.WaitStatus(p, fmt.Sprint("reaches height ", top), func(s client.Status) bool { return s.Height >= top && s.Filling == nil })
 		headers := n.readChain(p, clientOf(p), top)
 		if first == nil {
 			first = headers

@@ -28,6 +28,7 @@ type mark struct {
 	span
 	kind             markKind
 	earliest, height uint64
+	wholeFrom        uint64 // see [Range]
 	// The highest of each that this disk had shown when the mark ended.
 	reached extent
 }
@@ -90,4 +91,29 @@ func (n *node) damaged(at moment) bool {
 		}
 	}
 	return now
+}
+
+// mayLack reports whether the node said that it was filling above a height, in the last range that it stated before s or in the first after it began.
+func (n *node) mayLack(height uint64, s span) bool {
+	i := sort.Search(len(n.marks), func(i int) bool { return !n.marks[i].ended.before(s.began) })
+	for _, m := range slices.Backward(n.marks[:i]) {
+		if m.kind == stated {
+			if m.wholeFrom > height && n.sameDisk(m.ended, s.ended) {
+				return true
+			}
+			break
+		}
+	}
+	next := n.nextStated(s.began)
+	return next.wholeFrom > height && n.sameDisk(s.began, next.ended)
+}
+
+// nextStated returns the first range that the node had not stated before a moment, or the zero mark.
+func (n *node) nextStated(at moment) mark {
+	for _, m := range n.marks[sort.Search(len(n.marks), func(i int) bool { return !n.marks[i].ended.before(at) }):] {
+		if m.kind == stated {
+			return m
+		}
+	}
+	return mark{}
 }

@@ -66,7 +66,7 @@ func (w *world) storm() {
 	if w.slowSync > 0 {
 		w.slowDisks()
 	}
-	all := slices.Concat(faults, massFaults, []fault{ambush})
+	all := slices.Concat(faults, massFaults, []fault{ambush, newDisk})
 	w.every(w.fate, w.faultGap, func() bool {
 		if running := w.running(); w.stormy && len(running) > 0 {
 			name, victim := oneOf(w.fate, w.faults...), oneOf(w.fate, running...)
@@ -271,7 +271,7 @@ func (w *world) tolerates(n *node) bool { return w.mayBeFaulty(w.suspects(n)) }
 // suspects returns the nodes that count among the faulty of any charter that they are in, and n if that is not nil.
 func (w *world) suspects(n *node) (faulty chain.Set) {
 	for _, v := range w.nodes {
-		voting := v.up() && v.process.replica.Status().Voting
+		voting := v.up() && v.process.replica.Status().Voting && !v.process.store.Bounds().IsFilling()
 		if v == n || v.liar != nil || w.outage.leavers.Has(v.id) || v.suspectBelow > 0 && (!voting || v.tip() < v.suspectBelow) {
 			faulty.Add(v.id)
 		}

@@ -121,6 +121,10 @@ func (b storedBlock) Find(ref chain.BlobRef) (chain.Receipt, bool, error) {
 		return chain.Receipt{}, false, err
 	}
 	stored, err := b.s.Store.Ref(place.Height, place.Index)
+	if errors.Is(err, store.ErrSkipped) && place.Height >= b.s.bounds().Earliest { // It is owed, and is fetched.
+		receipt, err := b.s.receiptAt(b.request, place)
+		return receipt, err == nil, err
+	}
 	if err != nil && b.s.Store.FirstHeld(place.Height) > place.Height || errors.Is(err, store.ErrPruned) {
 		stored, err = ref, nil // Its size is forgotten, and reading it will fail.
 	}
@@ -202,7 +206,7 @@ func (s *server) readWith(ctx context.Context, height uint64, blobs []chain.Rece
 	return inTurns(ctx, len(blobs), func(i int) error {
 		_, err := loadHeld(ctx, s, blobs[i].Height, func(uint64) (none struct{}, _ error) {
 			err := s.peek(ctx, places[i], func(data []byte, _ chain.Hash) error { return use(i, data) })
-			if errors.Is(err, store.ErrPruned) {
+			if errors.Is(err, store.ErrPruned) && blobs[i].Height < s.Store.Bounds().Earliest { // A later one is owed, and is fetched.
 				return none, lacking
 			}
 			return none, err

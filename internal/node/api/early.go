@@ -45,7 +45,7 @@ const (
 
 // keepsUp reports whether a node is live, or lacks only blobs that are on their way.
 func keepsUp(status client.Status) bool {
-	return status.State == client.Live || status.State == client.Syncing && status.CertifiedHeight > 0
+	return status.State.IsAtTip() || status.State == client.Syncing && status.CertifiedHeight > 0
 }
 
 // awaitHeader is [server.awaitCommit] for an answer that needs only the certified header, and single blobs.

@@ -78,7 +78,7 @@ func (s *server) mayAnswer(ctx context.Context, on basis) error {
 		return notLive(status)
 	case has(needsBranch) && !s.Backend.IsOnChosenBranch():
 		return refuse(client.ErrUnavailable, "This node cannot tell yet whether its blocks are on the chosen branch, since the operator has given blocks up or it lacks a charter. Ask again, or ask another node.")
-	case has(needsLive) && status.State != client.Live, has(needsPace) && !keepsUp(status):
+	case has(needsLive) && !status.State.IsAtTip(), has(needsPace) && !keepsUp(status):
 		return notLive(status)
 	}
 	if has(needsWord) && s.lacksWord(ctx) != nil {
@@ -95,8 +95,8 @@ func (s *server) mayAnswer(ctx context.Context, on basis) error {
 		return s.confirm(ctx)
 	case has(needsWindow) && s.isGone(height, s.bounds()):
 		return s.expired(height)
-	case has(needsBlock) && s.Store.FirstHeld(height) != height:
-		return stillSought(height)
+	case has(needsBlock) && !s.holds(ctx, height):
+		return s.stillSought(height)
 	case has(needsDate):
 		return s.checkDate(ctx, on.place)
 	}

@@ -227,11 +227,14 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	page, err := s.page(r.Context(), ns, from, to)
+	if gap, ok := errors.AsType[skipped](err); ok && s.holds(r.Context(), gap.height) {
+		page, err = s.page(r.Context(), ns, from, to)
+	}
 	if gap, ok := errors.AsType[skipped](err); ok && gap.height > cmp.Or(from, s.start()) {
 		page, err = s.page(r.Context(), ns, from, gap.height-1)
 		page.Next = page.Through + 1 // There the client is told whether that block may yet come.
 	} else if ok {
-		err = stillSought(gap.height)
+		err = s.stillSought(gap.height)
 	}
 	if err != nil {
 		return err
@@ -273,8 +276,11 @@ func (s *server) getReady(w http.ResponseWriter, r *http.Request) error {
 	if err := s.mayAnswer(r.Context(), whileLive); err != nil {
 		return err
 	}
-	if reason := s.Backend.Status().CannotCommit; reason != "" {
-		return refuse(client.ErrUnavailable, "This node cannot commit: %s. Ask again, or ask another node.", reason)
+	switch status := s.Backend.Status(); {
+	case status.CannotCommit != "":
+		return refuse(client.ErrUnavailable, "This node cannot commit: %s. Ask again, or ask another node.", status.CannotCommit)
+	case status.State != client.Live: // Whoever replaces disks one by one must wait until it is full.
+		return notLive(status)
 	}
 	return s.getLive(w, r)
 }

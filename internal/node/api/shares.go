@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
@@ -124,6 +125,9 @@ func (s *shares) isRepeat(ref chain.BlobRef) bool {
 func repeated(g *chain.Genesis, s *ahead.Store, ref chain.BlobRef) (store.Placement, bool, error) {
 	tip := s.Head()
 	place, found, err := s.NewestOf(ref, tip.Height)
+	if errors.Is(err, store.ErrUnlinked) { // The headers of the retry window are never missing.
+		return place, false, nil
+	}
 	return place, err == nil && found && g.CharterAt(place.Height).IsRepeat(tip.Elapsed, place.Elapsed), err
 }
 

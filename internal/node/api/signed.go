@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // signature is what the headers of a request say about its author.
@@ -131,7 +132,7 @@ func (s *server) refuseSignature(err error) error {
 	if err := s.mayAnswer(context.Background(), onBranch); err != nil {
 		return err
 	}
-	if state := s.Backend.Status().State; state != client.Live {
+	if state := s.Backend.Status().State; !state.IsAtTip() {
 		return refuse(client.ErrUnavailable, "This node is %s, so it may not know the chain's time or the registry. By what it knows: %v. Ask again, or another node.", state, err)
 	}
 	if errors.Is(err, chain.ErrNotAuthorised) {
@@ -146,7 +147,7 @@ func (s *server) refuseSignature(err error) error {
 func (s *server) isCommitted(post chain.VerifiedPost) bool {
 	return !slices.ContainsFunc(post.Refs(), func(ref chain.BlobRef) bool {
 		place, found, err := s.Store.NewestOf(ref, s.Store.Head().Height)
-		return err == nil && !(found && s.Genesis.CharterAt(place.Height).IsRepeat(post.Time(), place.Elapsed))
+		return (err == nil || errors.Is(err, store.ErrUnlinked)) && !(found && s.Genesis.CharterAt(place.Height).IsRepeat(post.Time(), place.Elapsed))
 	})
 }
 

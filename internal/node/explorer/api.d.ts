@@ -4,7 +4,8 @@ interface Status {
   name: string;
   role: 'validator' | 'follower';
   version: string;
-  state: 'live' | 'syncing' | 'stalled';
+  state: 'live' | 'filling' | 'syncing' | 'stalled';
+  filling?: {whole_from: number; blocks_left: number; bytes_left: number; headers_left: number; remaining_seconds: number};
   reason?: string;
   cannot_commit?: string;
   no_room?: string;

@@ -156,6 +156,12 @@ func (n *node) Status() client.Status {
 			RemainingSeconds: s.Sync.Remaining.Seconds(), HeadersLeft: s.Sync.HeadersLeft,
 		}
 	}
+	if held, left := n.store.Bounds(), s.Sync.Filling; held.IsFilling() || s.State == replica.Filling {
+		status.Filling = &client.Fill{WholeFrom: held.Whole(), BlocksLeft: left.Blocks, BytesLeft: left.Bytes, HeadersLeft: left.Headers, RemainingSeconds: left.Remaining.Seconds()}
+		if status.State == client.Live { // It has just taken another base.
+			status.State = client.Filling
+		}
+	}
 	if s.Lags {
 		status.CertifiedHeight = s.Height + uint64(len(s.Ahead.Above(s.Height)))
 	}
@@ -213,7 +219,9 @@ func (n *node) StalledFor() time.Duration { return n.view.stall() }
 func (n *node) Repair(height uint64) {
 	select {
 	case n.calls <- func() { n.replica.Repair(height) }:
-		n.metrics.damaged.Inc()
+		if n.store.FirstHeld(height) == height {
+			n.metrics.damaged.Inc()
+		}
 	default:
 	}
 }

@@ -81,7 +81,7 @@ const recent = time.Second
 func (n *node) publish(status replica.Status, wake time.Time) {
 	// First, so that whoever sees the new registry finds it enforced.
 	if shown := n.view.status(); status.Admitting != shown.Admitting || status.State != shown.State {
-		n.admitBy(status.Admitting, status.State == replica.Live)
+		n.admitBy(status.Admitting, status.State.IsAtTip())
 	}
 	if status.Registry != n.Registry() {
 		n.log.Info("a new registry is in force", "sequence", status.Registry.Sequence, "hash", status.Registry.Hash())
@@ -123,6 +123,9 @@ func (n *node) report(ctx context.Context) error {
 		case s.State == replica.Syncing:
 			n.log.Info("still syncing", "height", s.Height, "target", s.Sync.Target, "blocks_per_second", int(s.Sync.Rate),
 				"remaining", s.Sync.Remaining.Round(time.Second), "reason", s.Reason)
+		case s.State == replica.Filling:
+			left := s.Sync.Filling
+			n.log.Info("still filling", "whole_from", n.store.Bounds().Whole(), "blocks_left", left.Blocks, "headers_left", left.Headers, "remaining", left.Remaining.Round(time.Second))
 		case s.State == replica.Stalled:
 			n.log.Warn("still stalled", "height", s.Height, n.round(s.Round), "peers", s.Peers, "down", strings.Join(n.roster.Down(), ","), "reason", s.Reason)
 		}

@@ -63,7 +63,7 @@ func (v *view) status() replica.Status {
 		status.State, status.Reason = replica.Syncing, "this node is starting"
 	case v.leaving.Load():
 		status.State, status.Reason = replica.Stalled, errStopping.Error()
-	case status.State == replica.Live && time.Since(v.wake) > overdue:
+	case status.State.IsAtTip() && time.Since(v.wake) > overdue:
 		status.State, status.Reason = replica.Stalled, notRunning
 	}
 	if !v.wake.IsZero() && time.Since(v.wake) > stuckAfter {

@@ -14,6 +14,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/monotonic"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // The media types of answers.
@@ -39,6 +40,8 @@ func Refuse(code client.Code, format string, args ...any) *client.Problem {
 func ProblemOf(err error, log *slog.Logger) *client.Problem {
 	if p, ok := errors.AsType[*client.Problem](err); ok {
 		return p
+	} else if errors.Is(err, store.ErrUnlinked) {
+		return Refuse(client.ErrUnavailable, "This node has joined at the tip, and has yet to fetch the older headers that this depends on. Ask again later, or ask another node.")
 	}
 	log.Error("cannot answer a request", "error", err)
 	return Refuse(client.ErrUnavailable, "This node has a fault, which is in its log. Ask another node.")

@@ -36,7 +36,7 @@ func (r *Rebuilder) Step(now time.Time) Actions {
 		s.fastForward.link()
 	}
 	if r.needsHeaders() {
-		s.fetcher.fetch(s.fastForward.headers())
+		s.fetcher.fetch(s.descent.need(s, 0))
 	} else if !r.stepping {
 		r.stepping, s.out.StepRebuild = true, true
 	}

@@ -23,6 +23,10 @@ type Repairer struct {
 	syncer  *Syncer
 	started bool
 	adopter adopter
+	writer  writer
+
+	widened     bool // That waits until the store has all its headers.
+	mayTakeBase bool
 
 	settled bool      // The replica before this one had done refilling. The survey then only tells the new syncer what is damaged.
 	looking bool      // The survey has yet to reach the tip.
@@ -43,7 +47,7 @@ type quota struct {
 
 // NewRepairer returns a Repairer that has not yet looked at the store.
 func NewRepairer(env *host.Env, syncer *Syncer) *Repairer {
-	m := &Repairer{env: env, syncer: syncer, adopter: adopter{env: env, syncer: syncer}}
+	m := &Repairer{env: env, syncer: syncer, adopter: adopter{env: env, syncer: syncer}, writer: writer{env: env, syncer: syncer}}
 	syncer.Collector.own = m.readOwn
 	return m
 }
@@ -51,7 +55,11 @@ func NewRepairer(env *host.Env, syncer *Syncer) *Repairer {
 // Succeed goes on where the repairer of the last replica has ended.
 func (m *Repairer) Succeed(last *Repairer) {
 	m.settled = last.settled || last.started && !last.Refilling()
+	m.syncer.Joiner.IsNew = last.syncer.Joiner.IsNew
 }
+
+// MayTakeBase is [store.Store.MayTakeBase], once [Repairer.Tend] has been called.
+func (m *Repairer) MayTakeBase() bool { return m.mayTakeBase }
 
 // readOwn reads what is intact of a block in the background.
 func (m *Repairer) readOwn(h *chain.Header, then func([]chain.Blob)) {
@@ -68,10 +76,15 @@ func (m *Repairer) readOwn(h *chain.Header, then func([]chain.Blob)) {
 // store, which is at the node's start or at the end of a rebuild.
 func (m *Repairer) Tend() {
 	if !m.started {
+		m.mayTakeBase = m.env.Store.MayTakeBase()
+	}
+	isLinked := m.env.Store.Bounds().Unlinked.High == 0
+	if isLinked && !m.widened {
 		m.env.Check(m.env.Store.Widen())
 	}
+	m.widened = isLinked
 	m.env.Check(m.env.Store.SettleReserve()) // before the gaps are listed
-	held := m.env.Store.Bounds()
+	held := m.followDebt()
 	m.syncer.backlog.prune(held.Kept)
 	m.lost.remove(span{0, held.Kept - 1})
 	if len(m.syncer.peers) == 0 {
@@ -86,6 +99,21 @@ func (m *Repairer) Tend() {
 	}
 	m.searchSpares()
 	m.adopter.tend()
+}
+
+// followDebt tells the syncer what the store lacks below its base, and returns the store's bounds.
+func (m *Repairer) followDebt() store.Bounds {
+	held, d := m.env.Store.Bounds(), &m.syncer.backlog.debt
+	if vouched := m.syncer.fastForward.earliest; held.Lacks > 0 && held.Earliest < min(vouched, held.Older.High+1) {
+		m.env.Check(m.env.Store.SettleDebt(vouched))
+		held = m.env.Store.Bounds()
+	}
+	if d.follow(held) {
+		if lowest, err := m.env.Store.Brief(held.Unlinked.High + 1); m.env.Check(err) {
+			d.descendFrom(lowest)
+		}
+	}
+	return held
 }
 
 // searchSpares repairs blocks from others in this store that have the same bytes, since no peer may have them whole.

@@ -139,6 +139,12 @@ func (c *clerk) showReadiness() {
 	if c.readyAt = cmp.Or(c.readyAt, tip.Height+wait); c.newcomer != nil && !c.newcomer.enrol() || tip.Height < c.readyAt {
 		return
 	}
+	if c.env.Store.Bounds().IsFilling() { // Otherwise one charter after another could retire the last copies.
+		if tip.Height%chain.CharterDelay == 0 {
+			c.env.Logger.Info("this newcomer is not ready until it has filled its window")
+		}
+		return
+	}
 	if c.isInheriting != nil && c.isInheriting() {
 		if tip.Height%chain.CharterDelay == 0 {
 			c.env.Logger.Info("this newcomer is not ready until it has copied the attestations of earlier blocks")

@@ -17,14 +17,18 @@ import (
 // State says how far a node's answers can be relied on.
 type State string
 
-// A node that is not live gives only answers that cannot be stale.
+// A node that is not at the tip gives only answers that cannot be stale.
 const (
 	Live    State = "live"    // committing fresh blocks
+	Filling State = "filling" // the same, but it lacks older blocks or headers
 	Syncing State = "syncing" // behind, or just started
 	Stalled State = "stalled" // no fresh block, and none known to exist
 )
 
 func (s State) String() string { return string(s) }
+
+// IsAtTip reports whether the node commits fresh blocks.
+func (s State) IsAtTip() bool { return s == Live || s == Filling }
 
 // LacksRegistry is part of a status's reason while its Registry is an earlier one than that of its height.
 const LacksRegistry = "fetching the registry from its peers"
@@ -125,7 +129,7 @@ func (r *Replica) Status() Status {
 		s.addReasons(fmt.Sprintf("not voting until %s after its start under a new order", timing.OrderWait))
 	}
 	v := r.validator.Status(s.State == Stalled)
-	abstains := v.Voting && s.State == Live && r.validator.Abstains()
+	abstains := v.Voting && s.State.IsAtTip() && r.validator.Abstains()
 	if abstains {
 		s.addReasons("not voting for new blocks, since its clock is wrong or its store cannot check them")
 	}
@@ -157,8 +161,21 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 		return Stalled, fmt.Sprintf("the latest block is %s old by this machine's clock", age.Round(time.Second))
 	case r.sync.repairer.Refilling():
 		return Syncing, "fetching again any blocks that its disk has lost"
+	case r.env.Store.Bounds().Lacks > 0:
+		return Filling, "fetching the older blocks of its window"
+	case r.env.Store.Bounds().IsFilling():
+		return Filling, "fetching older headers"
 	}
 	return Live, ""
+}
+
+// hasCaughtUp reports whether a new node has come to vote or to give fresh answers, and so must keep its base.
+func (r *Replica) hasCaughtUp(sync catchup.Progress) bool {
+	if r.heights.Tip().Height == 0 || r.heights.Behind() {
+		return false
+	}
+	state, _ := r.state(sync)
+	return state.IsAtTip() || r.validator != nil && r.validator.Status(false).Voting
 }
 
 // addReasons appends to the status's reason.

@@ -52,14 +52,14 @@ func (s *Store) recallCharters() {
 		return
 	}
 	hasLinks := func(height uint64) (bool, error) {
-		h, err := s.index.Brief(height)
+		h, err := s.index.Brief(s.Bounds().Linked(height))
 		if err != nil {
 			return false, err
 		}
 		if _, announces := h.Charter.Announced(); announces { // The next header is the first that needs its link.
 			h = &chain.Brief{Charter: chain.Succession{InForce: h.Charter.InForce}}
 		}
-		_, lacking := s.genesis.Branch(height, h.Charter)
+		_, lacking := s.genesis.Branch(s.Bounds().Linked(height), h.Charter)
 		return lacking == nil, nil
 	}
 	for from := uint64(2); ; from++ {

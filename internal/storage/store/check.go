@@ -49,12 +49,13 @@ func (s *Store) checkHeld(b *chain.Brief) error {
 		return s.ledger.WhyNoRefs(b.Height, err)
 	}
 	parent, err := s.ledger.Anchor(h.Height - 1)
-	if err != nil {
+	isLowest := errors.Is(err, ErrUnlinked)
+	if err != nil && !isLowest {
 		return err
 	}
 	// To validate a header is also to check its references against its roots.
 	_, uncertified := s.genesis.CertifyCommit(chain.Proof{Header: h, Certificate: c})
-	if errors.Is(uncertified, chain.ErrUnknownCharter) {
+	if errors.Is(uncertified, chain.ErrUnknownCharter) || isLowest && uncertified == nil {
 		_, err = b.Complete(h.Listed())
 	} else {
 		err = cmp.Or(uncertified, s.genesis.ValidateHeader(parent, h))
@@ -74,6 +75,7 @@ func (s *Store) checkHeld(b *chain.Brief) error {
 func (s *Store) checkLink(b *chain.Brief) error {
 	parent, err := s.ledger.Anchor(b.Height - 1)
 	switch tip := s.Bounds().Tip; {
+	case errors.Is(err, ErrUnlinked):
 	case err != nil:
 		return err
 	case b.Parent != parent.Hash:

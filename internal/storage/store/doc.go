@@ -78,6 +78,8 @@
 // blocks, each of which is held or skipped. A skipped block can be filled in at any time. Its blobs then go on a shelf,
 // which is a segment for 256 heights in which the headers alone fix each block's place.
 //
+// A new node begins at a base near the chain's tip, and its window below that becomes older blocks too: see base.go.
+//
 // # Copies
 //
 // [Copy] copies a store that another process has open. A new kind of file needs a rule there only if it must not be later than the index.

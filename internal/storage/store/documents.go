@@ -102,7 +102,7 @@ func (s *Store) checkDocuments(tip chain.Anchor) error {
 // checkReplacedDocuments checks the files of those that were in force earlier in the window, since an order can bring any back.
 // A node that has jumped may not have fetched one yet, so a missing file is no damage.
 func (s *Store) checkReplacedDocuments(bounds Bounds) error {
-	for height := bounds.Earliest; height <= bounds.Tip.Height; {
+	for height := max(bounds.Earliest, bounds.Unlinked.High+1); height <= bounds.Tip.Height; {
 		above := func(height uint64) (chain.Hash, error) {
 			b, err := s.index.Brief(height)
 			if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
 	"github.com/barge-chain/barge/internal/storage/store/internal/hdrfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 )
 
 // Backfill durably stores a run of headers, each the parent of the next, given
@@ -15,11 +16,9 @@ import (
 // header. No read sees them before [Store.FastForward], and those at or below the
 // tip are ignored. It takes one fsync.
 func (s *Store) Backfill(headers []chain.Outline) error {
-	headers = slices.SortedFunc(slices.Values(headers), func(a, b chain.Outline) int { return cmp.Compare(a.Height, b.Height) })
-	for i := 1; i < len(headers); i++ {
-		if child, parent := headers[i], headers[i-1]; child.Height != parent.Height+1 || child.Parent != parent.Hash() {
-			return fmt.Errorf("cannot backfill: header %d is not the parent of header %d", parent.Height, child.Height)
-		}
+	headers, err := inOrder(headers)
+	if err != nil {
+		return err
 	}
 	return s.write(&s.writing, func() error {
 		if err := s.ledger.Backfill(headers); err != nil {
@@ -30,6 +29,17 @@ func (s *Store) Backfill(headers []chain.Outline) error {
 		}
 		return nil
 	})
+}
+
+// inOrder returns a run of headers from the lowest on, or fails unless each is the parent of the next.
+func inOrder(headers []chain.Outline) ([]chain.Outline, error) {
+	headers = slices.SortedFunc(slices.Values(headers), func(a, b chain.Outline) int { return cmp.Compare(a.Height, b.Height) })
+	for i := 1; i < len(headers); i++ {
+		if child, parent := headers[i], headers[i-1]; child.Height != parent.Height+1 || child.Parent != parent.Hash() {
+			return nil, fmt.Errorf("cannot backfill: header %d is not the parent of header %d", parent.Height, child.Height)
+		}
+	}
+	return headers, nil
 }
 
 // Missing returns the highest header that is still needed to link h down to the
@@ -89,22 +99,27 @@ func (s *Store) cross(first uint64, end chain.Block, jumps bool) error {
 		case !jumps:
 			next.Tip = h.Anchor()
 		case !s.keepsMore():
-			next.Bounds = Bounds{Tip: h.Anchor(), Earliest: first, Kept: first}
+			next.Bounds = Bounds{Tip: h.Anchor(), Earliest: first, Kept: first, Debt: Debt{Unlinked: next.Unlinked}}
 		default:
-			next.Bounds = Bounds{Tip: h.Anchor(), Earliest: first, Kept: next.Kept, Older: Span{Low: next.Oldest(), High: first - 1}}
-		}
-		blocks := []chain.Block{end}
-		if err := awaitingCharters(s.expire(&next.Bounds, s.headersWith(blocks))); err != nil {
-			return err
-		}
-		// The draft goes first, since a rebuild that finds the new tip needs the headers below it.
-		if err := s.headerFiles.WriteBelow(h.Height, h.Height/catfile.EntriesPerFile, hdrfile.DraftSuffix); err != nil {
-			return err
+			next.Bounds = Bounds{Tip: h.Anchor(), Earliest: first, Kept: next.Kept, Older: Span{Low: next.Oldest(), High: first - 1}, Debt: Debt{Unlinked: next.Unlinked}}
 		}
 		wasEmpty := s.Bounds().Tip.Height == 0
-		if err := s.persist(Span{Low: first, High: h.Height - 1}, blocks, next); err != nil || !wasEmpty || !s.keepsMore() {
+		if err := s.jump(first, end, next); err != nil || !wasEmpty || !s.keepsMore() {
 			return err
 		}
 		return s.salvage.NoteExpired(first - 1)
 	})
+}
+
+// jump commits a block that is not the tip's child, and the shelved ones from first on.
+func (s *Store) jump(first uint64, end chain.Block, next indexdb.State) error {
+	height, blocks := end.Header().Height, []chain.Block{end}
+	if err := awaitingCharters(s.expire(&next.Bounds, s.headersWith(blocks))); err != nil {
+		return err
+	}
+	// The draft goes first, since a rebuild that finds the new tip needs the headers below it.
+	if err := s.headerFiles.WriteBelow(height, height/catfile.EntriesPerFile, hdrfile.DraftSuffix); err != nil {
+		return err
+	}
+	return s.persist(Span{Low: first, High: height - 1}, blocks, next)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
 	"github.com/barge-chain/barge/internal/storage/store/internal/hdrfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
@@ -56,7 +57,14 @@ func (s *Store) spendSpare() bool {
 // pruneAtStart gives up what has expired under the options of this start,
 // without waiting for a commit, for which a full disk would have no room.
 func (s *Store) pruneAtStart() error {
-	next := *s.ledger.State()
+	if err := s.expireNow(*s.ledger.State()); err != nil {
+		return err
+	}
+	return s.prune()
+}
+
+// expireNow writes a state, less what has expired at its tip.
+func (s *Store) expireNow(next indexdb.State) error {
 	if err := awaitingCharters(s.expire(&next.Bounds, s.index.Brief)); err != nil {
 		return err
 	}
@@ -69,10 +77,7 @@ func (s *Store) pruneAtStart() error {
 		}
 	}
 	// A rebuild takes its bounds from the tip's entry, so that must be durable before any blob goes.
-	if err := s.catalog.Sync(); err != nil {
-		return err
-	}
-	return s.prune()
+	return s.catalog.Sync()
 }
 
 // makeRoom unlinks the segments that have expired, in a store that cannot be opened

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -56,7 +57,9 @@ func (q query) mayMatch(t chain.Trace) bool {
 // placements returns the blobs of a committed block that match. If the one that a hint names does, that is the last, and is returned alone.
 func (s *Store) placements(height uint64, hinted int, q query) (found []Placement, err error) {
 	b, err := s.ledger.Brief(height)
-	if err != nil {
+	if errors.Is(err, ErrUnlinked) { // The hint may be of another branch.
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	if hinted != indexdb.NoIndex && hinted < b.Count() {
@@ -114,7 +117,7 @@ func (s *Store) copies(q query, through uint64, visit func(height uint64, index 
 	return s.index.Hints(indexdb.PostTopic9(q.ref), through, visit)
 }
 
-// Newest finds the last block that holds some bytes, even if it has expired.
+// Newest finds the last block that holds some bytes, even if it has expired. It fails with [ErrUnlinked] if that may be one whose header is missing.
 func (s *Store) Newest(c chain.Hash) (Placement, bool, error) { return s.newest(byBytes(c), anyHeight) }
 
 // NewestIn is [Store.Newest] within one namespace.
@@ -130,6 +133,19 @@ func (s *Store) NewestOf(ref chain.BlobRef, through uint64) (Placement, bool, er
 const anyHeight = 1<<64 - 1
 
 func (s *Store) newest(q query, through uint64) (Placement, bool, error) {
+	before := s.Bounds().Unlinked // Headers may come during the search, and a new base may leave more missing.
+	place, found, err := s.newestLinked(q, through)
+	if err == nil && before.Overlaps(place.Height, through) {
+		err = ErrUnlinked
+	}
+	if err = cmp.Or(err, s.ledger.RequireHeaders(place.Height, through)); err != nil {
+		return Placement{}, false, err
+	}
+	return place, found, nil
+}
+
+// newestLinked looks only at the blocks whose headers are held.
+func (s *Store) newestLinked(q query, through uint64) (Placement, bool, error) {
 	found, err := read(s, func() (found []Placement, err error) {
 		err = s.copies(q, min(through, s.Bounds().Tip.Height), func(height uint64, index int) (bool, error) {
 			found, err = s.placements(height, index, q)
@@ -204,6 +220,9 @@ func (s *Store) List(ns chain.Namespace, fromHeight uint64, fromIndex int, toHei
 	q.bytes = false
 	return read(s, func() (list []Placement, err error) {
 		toHeight = min(toHeight, s.Bounds().Tip.Height)
+		if err := s.ledger.RequireHeaders(fromHeight, toHeight); err != nil {
+			return nil, err
+		}
 		err = s.index.Hints(indexdb.NamespaceTopic(q.trace), fromHeight, func(height uint64, _ int) (bool, error) {
 			if height > toHeight {
 				return false, nil
@@ -216,7 +235,7 @@ func (s *Store) List(ns chain.Namespace, fromHeight uint64, fromIndex int, toHei
 			}
 			return len(list) < limit, err
 		})
-		return list, err
+		return list, cmp.Or(err, s.ledger.RequireHeaders(fromHeight, toHeight))
 	})
 }
 
@@ -228,10 +247,12 @@ func (s *Store) Traces(height uint64) ([]chain.Trace, error) {
 	})
 }
 
-// beginsUnversioned reports whether the chain, which has a block, has any header of version 0.
+// beginsUnversioned reports whether the chain, which has a block, may have any header of version 0.
 func (s *Store) beginsUnversioned() (bool, error) {
 	first := s.first.Load()
-	if first == nil {
+	if first == nil && s.Bounds().Unlinked.Has(1) {
+		return true, nil
+	} else if first == nil {
 		var err error
 		if first, err = s.index.Brief(1); err != nil {
 			return false, err

@@ -7,6 +7,7 @@ import (
 
 // A node that keeps more than the chain does loses nothing in a fast-forward. What it held and what it skipped
 // both become its older blocks, [Bounds.Older], and it may fill in the skipped ones at any time and in any order.
+// So are the blocks below a base, at any node: see base.go.
 //
 // A skipped block has a header and no other record. Once it is filled in, its blobs lie on a shelf: a segment for a fixed
 // run of heights, in which the headers alone say where each belongs. In the active segment they would outlast their window by another.
@@ -16,12 +17,13 @@ const heightsPerSearch = 64 << 10
 
 // Widen makes older blocks of all that this store has given up although they are inside its window, as
 // after that window was raised. They count as skipped, so a node that is set to keep them knows that it lacks them.
+// It does nothing while headers are missing.
 func (s *Store) Widen() error {
 	return s.write(&s.writing, func() error {
 		s.pruning.Lock()
 		defer s.pruning.Unlock()
 		next, window := *s.ledger.State(), s.ownLabel().Window
-		if !s.keepsMore() || next.Oldest() == 1 {
+		if !s.keepsMore() || next.Oldest() == 1 || next.Unlinked.High > 0 {
 			return nil
 		}
 		oldest, err := firstNot(1, next.Oldest(), func(height uint64) (bool, error) {
@@ -50,7 +52,7 @@ func (s *Store) Widen() error {
 		l.Skipped = 1
 		changes.Set(indexdb.Key(indexdb.TagLayout, first), l.Encode())
 		changes.Sweep(next.Swept, next.Kept) // Their blobs may be gone already.
-		next.Older, next.Kept = Span{Low: oldest, High: next.Earliest - 1}, min(next.Kept, oldest)
+		next.Older, next.Kept = Span{Low: oldest, High: max(next.Older.High, next.Earliest-1)}, min(next.Kept, oldest)
 		next.Swept, s.oldestShelf = next.Kept, 0
 		if err := s.ledger.Apply(changes, next); err != nil {
 			return err

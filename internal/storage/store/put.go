@@ -5,12 +5,14 @@ import (
 	"fmt"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // Apart from a commit, every blob enters the store by one write. It goes by the block's height, and believes nothing that the
 // store's own header for that height does not bear out. What it does depends on what the store has there:
 //
 //	pruned         nothing
+//	unplaced       nothing, until the headers below it have come (base.go)
 //	held           it puts back what is damaged or lost, in its old place (repair.go)
 //	skipped        it puts the block on its shelf, and holds it from then on (shelve.go)
 //	above the tip  it puts a block without a certificate on its shelf, for [Store.Bridge]
@@ -29,6 +31,7 @@ type offer struct {
 	header      *chain.Header      // nil if only blobs have come
 	certificate *chain.Certificate // nil unless the block is whole and verified
 	blobs       []chain.Blob
+	shelved     []segfile.Location // of the blobs, once all of a skipped block is durable there
 	Outcome
 }
 
@@ -41,6 +44,9 @@ func (s *Store) Put(blocks ...chain.Block) error {
 			return errNoBlock
 		}
 		offers = append(offers, &offer{height: b.Header().Height, header: b.Header(), certificate: b.Certificate(), blobs: b.Blobs()})
+	}
+	if err := s.shelveOwed(offers); err != nil {
+		return err
 	}
 	return s.put(offers)
 }
@@ -63,16 +69,18 @@ func (s *Store) PutSome(height uint64, h *chain.Header, blobs []chain.Blob) (Out
 
 func (s *Store) put(offers []*offer) error {
 	return s.write(&s.writing, func() error {
-		var held []*offer
-		var skipped []WholeBlock
+		var held, skipped []*offer
 		for _, o := range offers {
+			if s.Bounds().Unplaced().Has(o.height) {
+				continue
+			}
 			err := s.checkOffer(o)
 			isSkipped, isCertified := errors.Is(err, ErrSkipped), o.certificate != nil
 			switch {
 			case err == nil:
 				held = append(held, o)
 			case isSkipped && isCertified:
-				skipped = append(skipped, WholeBlock{chain.Proof{Header: o.header, Certificate: o.certificate}, o.blobs})
+				skipped = append(skipped, o)
 			case (isSkipped || errors.Is(err, ErrNotFound)) && !isCertified && o.header != nil:
 				if o.Taken, err = s.shelve(o.header, o.blobs); err != nil {
 					return err

@@ -179,13 +179,13 @@ func (s *Store) SettleReserve() error {
 func (s *Store) settleReserved(f *reserveFile, bounds Bounds) error {
 	if f.rest.Low <= bounds.Older.High {
 		blocks, judged := s.readReserved(f.name)
-		var skipped []WholeBlock
+		var skipped []*offer
 		for _, b := range blocks {
 			if height := b.Proof.Header.Height; height <= bounds.Older.High {
 				if own, err := s.ledger.Lacking(height); err != nil {
 					return err
 				} else if own != nil && own.Hash() == b.Proof.Header.Hash() {
-					skipped = append(skipped, b)
+					skipped = append(skipped, &offer{height: height, header: b.Proof.Header, certificate: b.Proof.Certificate, blobs: b.Blobs})
 				}
 			}
 		}

@@ -31,6 +31,9 @@ func (s *Store) Rewind(height uint64) error {
 		if err != nil {
 			return err
 		}
+		if err := s.requireReach(s.Bounds().Unlinked, top.Header.Anchor()); err != nil {
+			return fmt.Errorf("cannot rewind to block %d, so move the store away: %w", height, err)
+		}
 		if err := s.keepPositionsBelow(height); err != nil {
 			return err
 		}
@@ -50,6 +53,9 @@ func (s *Store) Rewind(height uint64) error {
 		places.End = next.Staging // The abandoned blobs stay where they are, and a rebuild must know of them.
 		changes.Set(indexdb.Key(indexdb.TagLayout, height), places.Encode())
 		next.Bounds = next.UpTo(top.Header.Anchor())
+		if err := s.ledger.SettleLacks(&next.Bounds); err != nil {
+			return err
+		}
 		next.Cataloged, next.Backfilled = min(next.Cataloged, height-1), [indexdb.MaxSpans]Span{}
 		s.ledger.LastHeaders.Clear()
 		s.recent.reset(next.Tip)

@@ -63,8 +63,11 @@ func (s *Store) finishRebuild(changes *indexdb.Batch, next indexdb.State) error 
 // The index is only set aside until the rebuild has finished.
 func DiscardIndex(fs vfs.FS, dir string) error { return salvage.DiscardIndex(fs, dir) }
 
-// Adoption returns nil if nothing has been set aside.
+// Adoption returns nil if nothing has been set aside, and while headers are missing.
 func (s *Store) Adoption() (*Adoption, error) {
+	if s.Bounds().Unlinked.High > 0 {
+		return nil, nil
+	}
 	return s.salvage.Adoption(salvage.Keeper{
 		Read: func(f func() error) error {
 			_, err := read(s, func() (struct{}, error) { return struct{}{}, f() })

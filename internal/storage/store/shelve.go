@@ -61,7 +61,7 @@ func (s *Store) holdOlder(changes *indexdb.Batch, h *chain.Header, places []segf
 	}
 	l.Runs = segfile.RunsOf(h, places)
 	changes.SetUncertified(h.Height, l)
-	return s.ledger.Apply(changes, *s.ledger.State())
+	return s.applyHeld(changes, h.Height)
 }
 
 // recordShelved adds the layouts of a run of blocks that have been shelved.
@@ -82,46 +82,74 @@ func (s *Store) recordShelved(changes *indexdb.Batch, run Span, l segfile.Layout
 	return nil
 }
 
-// fill takes blocks of this store's own chain that are known to be skipped.
-func (s *Store) fill(blocks []WholeBlock) error {
-	if len(blocks) == 0 {
-		return nil
-	}
+// shelveWhole durably puts whole blocks on their shelves, unless an earlier call has.
+// Each is written even if it reads well, since an earlier try may have left it only in the page cache.
+func (s *Store) shelveWhole(offers []*offer) error {
 	var shelf ledger.Shelver
-	var entries []*catfile.Entry
 	var places []segfile.Location
 	var records []segfile.Record
-	lowest := slices.MinFunc(blocks, func(a, b WholeBlock) int { return cmp.Compare(a.Proof.Header.Height, b.Proof.Header.Height) })
-	if err := s.salvage.NoteFetched(lowest.Proof.Header.Height); err != nil {
+	shelved := map[*offer][]segfile.Location{}
+	for _, o := range slices.SortedFunc(slices.Values(offers), byHeight) {
+		if o.shelved != nil {
+			continue
+		}
+		own, err := shelf.Places(s.index, o.header)
+		if err != nil {
+			return err
+		}
+		shelved[o] = own
+		places, records = shelf.WithRefs(o.header, append(places, own...), append(records, segfile.RecordsOf(o.blobs...)...))
+	}
+	if err := s.putRecords(places, records); err != nil {
 		return err
 	}
-	for _, b := range blocks {
-		l, err := s.ledger.FirstLayout(b.Proof.Header.Height) // A shelf is pruned by its heights, so the floor is that of the later blocks.
-		if err != nil {
-			return err
-		}
-		shelved, err := shelf.Places(s.index, b.Proof.Header)
-		if err != nil {
-			return err
-		}
-		l.Runs = segfile.RunsOf(b.Proof.Header, shelved)
-		entries = append(entries, catfile.NewEntry(b.Proof, l, s.Bounds()))
-		places, records = shelf.WithRefs(b.Proof.Header, append(places, shelved...), append(records, segfile.RecordsOf(b.Blobs...)...))
+	for o, own := range shelved {
+		o.shelved = own
 	}
-	// Each is written even if it reads well, since an earlier try may have left it only in the page cache.
-	if err := s.putRecords(places, records); err != nil {
+	return nil
+}
+
+func byHeight(a, b *offer) int { return cmp.Compare(a.height, b.height) }
+
+// fill takes whole blocks of this store's own chain that are known to be skipped.
+func (s *Store) fill(offers []*offer) error {
+	if len(offers) == 0 {
+		return nil
+	}
+	if err := s.salvage.NoteFetched(slices.MinFunc(offers, byHeight).height); err != nil {
+		return err
+	}
+	if err := s.shelveWhole(offers); err != nil {
 		return err
 	}
 	// The index comes last. Its state does not say which of these entries are durable, so no start would write one again.
 	changes := s.index.NewBatch()
-	for _, e := range entries {
-		if err := s.catalog.InsertEntry(e); err != nil {
+	var added []uint64
+	for _, o := range offers {
+		l, err := s.ledger.FirstLayout(o.height) // A shelf is pruned by its heights, so the floor is that of the later blocks.
+		if err != nil {
+			return err
+		}
+		l.Runs = segfile.RunsOf(o.header, o.shelved)
+		proof := chain.Proof{Header: o.header, Certificate: o.certificate}
+		if err := s.catalog.InsertEntry(catfile.NewEntry(proof, l, s.Bounds())); err != nil {
 			return s.fuse.Blow(err)
 		}
-		changes.SetBlock(e.Proof, e.Layout)
+		changes.SetRefs(o.header)
+		changes.SetCertified(proof, l)
+		added = append(added, o.height)
 	}
 	if err := s.catalog.Sync(); err != nil {
 		return err
 	}
-	return s.ledger.Apply(changes, *s.ledger.State())
+	return s.applyHeld(changes, added...)
+}
+
+// applyHeld writes a batch after which some skipped blocks are held.
+func (s *Store) applyHeld(changes *indexdb.Batch, added ...uint64) error {
+	next := *s.ledger.State()
+	if err := s.ledger.SettleLacks(&next.Bounds, added...); err != nil {
+		return err
+	}
+	return s.ledger.Apply(changes, next)
 }

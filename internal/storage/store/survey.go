@@ -24,7 +24,7 @@ const heightsPerSurvey = 8 << 10
 func (s *Store) Survey(from uint64) (damaged []Span, next uint64, err error) {
 	st := s.ledger.State()
 	v := &survey{store: s, cataloged: st.Cataloged, sizes: map[uint64]int64{}}
-	heights := Span{Low: max(from, st.Kept)}
+	heights := Span{Low: s.FirstHeld(max(from, st.Kept))}
 	if heights.High = min(heights.Low+heightsPerSurvey-1, st.Tip.Height); heights.High < st.Tip.Height {
 		next = heights.High + 1
 	}

@@ -85,7 +85,10 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 
 // verifyRun returns what is wrong at each height in [from, to).
 func (s *Store) verifyRun(from, to uint64, sums *indexdb.HintSums) (damage []error) {
-	briefs := s.soundRun(from, to, sums)
+	var briefs []*chain.Brief
+	if s.ledger.RequireHeaders(from, to-1) == nil {
+		briefs = s.soundRun(from, to, sums)
+	}
 	held := s.FirstHeld(max(from, s.Bounds().Kept))
 	for height := from; height < to; height++ {
 		var err error

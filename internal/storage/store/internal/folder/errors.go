@@ -13,6 +13,7 @@ var (
 	ErrNotFound   = errors.New("not in this node's chain")
 	ErrPruned     = errors.New("pruned after its retention window")
 	ErrSkipped    = error(skippedError{})
+	ErrUnlinked   = fmt.Errorf("%w, and nor is its header", ErrSkipped)
 	ErrDamaged    = errors.New("damaged on disk")
 	ErrRebuilding = errors.New("the store's index is being rebuilt")
 	ErrCorrupt    = errors.New("the store's index is corrupt")

@@ -83,9 +83,12 @@ func (h *Files) listHeaderFiles(suffix string) ([]uint64, error) {
 	return numbers, nil
 }
 
-// Copy writes some of the missing files whose heights are all committed.
+// Copy writes some of the missing files whose heights are all committed. It stops before the first header that the store lacks.
 func (h *Files) Copy() (err error) {
 	whole := h.Filled()
+	if unlinked := h.ledger.Bounds().Unlinked; unlinked.High > 0 {
+		whole = min(whole, unlinked.Low/catfile.EntriesPerFile)
+	}
 	if h.Next < whole && !h.scanned {
 		if h.found, err = h.listHeaderFiles(HeadersSuffix); err != nil {
 			return err
@@ -103,6 +106,12 @@ func (h *Files) Copy() (err error) {
 	}
 	h.Filed.Store(h.Next)
 	return nil
+}
+
+// HasAnyFrom reports whether a finished file has a height or a later one.
+func (h *Files) HasAnyFrom(height uint64) (bool, error) {
+	numbers, err := h.listHeaderFiles(HeadersSuffix)
+	return len(numbers) > 0 && numbers[len(numbers)-1] >= height/catfile.EntriesPerFile, err
 }
 
 // PruneRefs unlinks the files of whole headers that have only heights below one.
@@ -231,7 +240,7 @@ func (f *headerFile) find(want indexdb.Link) (chain.Outline, bool, error) {
 // Check checks the files that end with a height, by the hashes that lead down from the index's header.
 // The pruner writes them some time after their last commit, so a missing file is damage only if it is known to have been written.
 func (h *Files) Check(height uint64) error {
-	if (height+1)%catfile.EntriesPerFile != 0 {
+	if (height+1)%catfile.EntriesPerFile != 0 || h.ledger.RequireHeaders(height+1-catfile.EntriesPerFile, height) != nil {
 		return nil
 	}
 	last, err := h.index.Brief(height)

@@ -143,7 +143,14 @@ func (x *Index) awaitCompactions() {
 	if !x.flushed.Swap(false) {
 		return
 	}
-	for x.Fuse.Err() == nil && x.DB.Metrics().Levels[0].Sublevels >= MaxSublevels {
+	x.awaitSublevels(MaxSublevels)
+}
+
+// AwaitSlack holds back a writer that can wait, long before a commit would have to.
+func (x *Index) AwaitSlack() { x.awaitSublevels(MaxSublevels / 2) }
+
+func (x *Index) awaitSublevels(below int32) {
+	for x.Fuse.Err() == nil && x.DB.Metrics().Levels[0].Sublevels >= below {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -212,6 +219,22 @@ func (x *Index) LastHeight(tag byte, through uint64) (height uint64, err error) 
 	return height, x.Explain(iter.Close())
 }
 
+// LastWithout returns the highest height of a span that has no record of a tag, or zero if all have one.
+func (x *Index) LastWithout(tag byte, within Span) (uint64, error) {
+	iter, err := x.DB.NewIter(&pebble.IterOptions{LowerBound: Key(tag, within.Low), UpperBound: Key(tag, max(within.Low, within.High+1))})
+	if err != nil {
+		return 0, x.Explain(err)
+	}
+	height := within.High
+	for more := iter.Last(); more && binary.BigEndian.Uint64(iter.Key()[1:]) == height; more = iter.Prev() {
+		height--
+	}
+	if height < within.Low {
+		height = 0
+	}
+	return height, x.Explain(iter.Close())
+}
+
 // Layouts visits the layouts of a run of heights, which costs far less than looking up each.
 func (x *Index) Layouts(within Span, visit func(height uint64, l segfile.Layout) error) error {
 	iter, err := x.DB.NewIter(&pebble.IterOptions{LowerBound: Key(TagLayout, within.Low), UpperBound: Key(TagLayout, max(within.Low, within.High+1))})
@@ -270,6 +293,11 @@ func (b *Batch) Set(key, value []byte) { _ = b.Changes.Set(key, value, nil) }
 // SetBlock adds all that the index holds of a block that is kept.
 func (b *Batch) SetBlock(proof chain.Proof, l segfile.Layout) {
 	b.SetOutline(proof.Header.Outline())
+	b.SetCertified(proof, l)
+}
+
+// SetCertified records that a block is held. The index must have its header and references.
+func (b *Batch) SetCertified(proof chain.Proof, l segfile.Layout) {
 	b.Set(Key(TagCertificate, proof.Header.Height), proof.Certificate.Append(nil))
 	b.Set(Key(TagLayout, proof.Header.Height), l.Encode())
 }

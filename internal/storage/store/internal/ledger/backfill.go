@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
@@ -117,4 +118,26 @@ func (l *Ledger) RequireLinked(h *chain.Brief) error {
 		return fmt.Errorf("header %d has not been backfilled", link.Height)
 	}
 	return err
+}
+
+// reachBlocks is how far below its tip a validator may have to read a header: for the proposers' order, and to judge a charter.
+const reachBlocks = chain.CharterDelay + max(chain.RotationLasts, 4*chain.MaxValidators)
+
+// Reach is how far before the tip a blob can be a repeat. A post is judged as of its signed time.
+func Reach(g *chain.Genesis) time.Duration {
+	return g.NewestCharter().LongestRetryWindow() + 2*g.PostLifetime()
+}
+
+// Suffices reports whether the headers from lowest to a tip are all that it takes to judge the blocks after that.
+func Suffices(g *chain.Genesis, lowest, tip chain.Anchor) bool {
+	return lowest.Height+reachBlocks < tip.Height && tip.Elapsed-lowest.Elapsed > Reach(g)
+}
+
+// Suffices is [Suffices] for the index's headers above a height.
+func (l *Ledger) Suffices(above uint64, tip chain.Anchor) (bool, error) {
+	if above+1 >= tip.Height {
+		return false, nil
+	}
+	lowest, err := l.Index.Brief(above + 1)
+	return err == nil && Suffices(l.Genesis, lowest.Anchor(), tip), err
 }

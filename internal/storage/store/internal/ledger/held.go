@@ -47,10 +47,12 @@ func (l *Ledger) FirstLayout(from uint64) (segfile.Layout, error) {
 	}
 }
 
-// Lacking returns the brief of a block that was skipped or is above the tip, and nil for any other.
+// Lacking returns the brief of a block that was skipped and has a place, or is above the tip. It returns nil for any other.
 func (l *Ledger) Lacking(height uint64) (*chain.Brief, error) {
 	st := l.State()
-	if height <= st.Tip.Height {
+	if st.Unplaced().Has(height) {
+		return nil, nil
+	} else if height <= st.Tip.Height {
 		if _, err := l.Layout(height); errors.Is(err, folder.ErrSkipped) {
 			return l.Brief(height)
 		} else if !errors.Is(err, folder.ErrPruned) {
@@ -85,4 +87,15 @@ func (l *Ledger) RecordedDamage(within indexdb.Span) (runs []indexdb.Span, err e
 		return true
 	})
 	return runs, err
+}
+
+// SettleLacks lowers that of some bounds to the highest block which the index does not hold. It counts those that are about to be added as held.
+func (l *Ledger) SettleLacks(b *indexdb.Bounds, added ...uint64) (err error) {
+	for b.Lacks > 0 && err == nil {
+		if b.Lacks, err = l.Index.LastWithout(indexdb.TagLayout, indexdb.Span{Low: b.Earliest, High: b.Lacks}); !slices.Contains(added, b.Lacks) {
+			break
+		}
+		b.Lacks--
+	}
+	return err
 }

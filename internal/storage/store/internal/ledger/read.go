@@ -30,10 +30,18 @@ func (c *lastHeaders) Clear() {
 	}
 }
 
-// RequireCommitted fails with ErrNotFound above the tip.
+// RequireCommitted fails with ErrNotFound above the tip, and with ErrUnlinked where the header is missing.
 func (l *Ledger) RequireCommitted(height uint64) error {
 	if height == 0 || height > l.Bounds().Tip.Height {
 		return fmt.Errorf("block %d: %w", height, folder.ErrNotFound)
+	}
+	return l.RequireHeaders(height, height)
+}
+
+// RequireHeaders fails with ErrUnlinked if any is missing from one height through another.
+func (l *Ledger) RequireHeaders(from, through uint64) error {
+	if missing := l.State().Unlinked; missing.Overlaps(from, through) {
+		return fmt.Errorf("block %d: %w", min(through, missing.High), folder.ErrUnlinked)
 	}
 	return nil
 }
@@ -186,6 +194,8 @@ func (l *Ledger) Pruned(height uint64) error {
 func (l *Ledger) Anchor(height uint64) (chain.Anchor, error) {
 	if height == 0 {
 		return l.Genesis.Anchor(), nil
+	} else if err := l.RequireHeaders(height, height); err != nil {
+		return chain.Anchor{}, err
 	}
 	h, err := l.Index.Brief(height)
 	if err != nil {

@@ -65,14 +65,22 @@ func (s *Salvager) ownExpired() (expiredNote, error) {
 	return note, nil
 }
 
-// NoteExpired writes the file. It does not if anything has been set aside, since those blocks were lost and not given up.
-func (s *Salvager) NoteExpired(through uint64) error {
+// HasSetAside reports whether a rebuild has left blobs that no index describes. It needs no lock.
+func (s *Salvager) HasSetAside() (bool, error) {
 	for _, parent := range []string{s.Segments.Dir, s.Fuse.Dir} {
 		if _, err := s.Fuse.FS.Stat(s.Fuse.FS.PathJoin(parent, UnclaimedDir)); err == nil {
-			return nil
+			return true, nil
 		} else if !errors.Is(err, os.ErrNotExist) {
-			return s.Fuse.ReadFailed(err)
+			return false, s.Fuse.ReadFailed(err)
 		}
+	}
+	return false, nil
+}
+
+// NoteExpired writes the file. It does not if anything has been set aside, since those blocks were lost and not given up.
+func (s *Salvager) NoteExpired(through uint64) error {
+	if found, err := s.HasSetAside(); found || err != nil {
+		return err
 	}
 	if noted, err := s.ownExpired(); err != nil || noted.Height >= through {
 		return err

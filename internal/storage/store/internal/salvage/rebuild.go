@@ -152,6 +152,13 @@ func (r *Rebuilder) copyEntries(next indexdb.State) (err error) {
 		if next.Backfilled, err = s.Ledger.SpansWith(&next, first, last); err != nil {
 			return err
 		}
+	} else if st.Copied < st.Goal.Older.High { // Years may have been skipped.
+		e, err := s.Catalog.First(st.Copied + 1)
+		if err != nil {
+			return err
+		} else if e != nil {
+			st.Copied = min(e.Header.Height, st.Goal.Tip.Height) - 1
+		}
 	}
 	if err := s.Ledger.Apply(changes, next); err != nil {
 		return err
@@ -196,12 +203,34 @@ func (r *Rebuilder) Link(next indexdb.State) error {
 		return err
 	}
 	if len(own) == 0 {
-		r.report(FetchingHeaders, link.Height, link)
-		return nil
+		return r.awaitOrOwe(next, link)
 	}
 	slices.Reverse(own)
 	r.report(FetchingHeaders, own[0].Height-1, indexdb.Link{})
 	return r.store.Ledger.Backfill(own)
+}
+
+// awaitOrOwe has a header fetched of which the store has no copy. Far enough below a base it may never have had one.
+// The rebuild then goes on without the rest, and the node fetches them while it runs.
+func (r *Rebuilder) awaitOrOwe(next indexdb.State, link indexdb.Link) (err error) {
+	s, st, debt := r.store, &next.Rebuild, indexdb.Debt{Unlinked: indexdb.Span{Low: 1, High: link.Height}}
+	var suffices, wasLinked bool
+	if debt.Unplaced().High <= st.Goal.Older.High && !s.mayHaveOnlyCopies() {
+		suffices, err = s.Ledger.Suffices(link.Height, st.Goal.Tip)
+	}
+	if suffices {
+		wasLinked, err = s.HeaderFiles.HasAnyFrom(link.Height) // Those files are written only once no header below them is missing.
+	}
+	if !suffices || wasLinked || err != nil {
+		r.report(FetchingHeaders, link.Height, link)
+		return err
+	}
+	st.Goal.Debt, st.Located = debt, max(st.Located, debt.Unplaced().High)
+	if err := s.Ledger.Apply(s.Index.NewBatch(), next); err != nil {
+		return err
+	}
+	r.report(LocatingBlobs, st.Goal.Tip.Height-1-st.Located, indexdb.Link{})
+	return nil
 }
 
 // finish gives the store the bounds that it had at the catalog's last entry.
@@ -217,6 +246,10 @@ func (r *Rebuilder) finish(next indexdb.State, write func(*indexdb.Batch, indexd
 	}
 	if next.Staging.Before(top.End) { // See pastReserved for when it is not.
 		next.Staging = top.End
+	}
+	goal.Lacks = goal.Older.High
+	if err := s.Ledger.SettleLacks(&goal); err != nil {
+		return err
 	}
 	next.Bounds, next.Swept, next.Cataloged = goal, goal.Kept, goal.Tip.Height-min(goal.Tip.Height, catfile.EntriesPerFile)
 	next.Rebuild, next.Backfilled = indexdb.RebuildState{}, [indexdb.MaxSpans]indexdb.Span{}
