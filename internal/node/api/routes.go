@@ -211,7 +211,7 @@ func (s *server) routes() []route {
 		id: "getLive", summary: "Succeeds while the node is up", returns: text,
 	}, {
 		pattern: "GET /readyz", serve: s.getReady,
-		id: "getReady", summary: "Succeeds while the node is caught up and can commit", returns: text, refusals: current,
+		id: "getReady", summary: "Succeeds while the node is caught up, holds its whole window and can commit", returns: text, refusals: current,
 	}, {
 		pattern: "GET /metrics", serve: s.getMetrics,
 		id: "getMetrics", summary: "Prometheus metrics", returns: text,
