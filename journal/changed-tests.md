@@ -611,7 +611,7 @@ Each of these changes only in that an empty node now takes a base, and is `filli
 | The audit's contiguity and whole blocks | A node with no unexpired block at its start may jump. It owes no block below the `whole_from` of its nearest status | 404 and 410 are judged as before. Two new stories plant a base on unexpired blocks, and a hole above `whole_from`. The simulator also fails a node that is live with a gap, or takes a base after it has caught up |
 | The black box's "does not serve what it has reported", and the lie that plants it | 503 is excused below `whole_from`, likewise | It also fails a node that is live while filling, and holds a filling node to the 6 s of a live one |
 | The simulator's reads, and its count of faulty nodes | A skipped block is unavailable, and is asked for. A node that has lost its disk counts as faulty until it is full | The calm still needs every node live, with every block |
-| `TestAValidatorFarBehindIsKilledTwiceAndThenNeeded` | The node starts with block 1 | It still syncs 50,000 blocks forward |
+| `TestAValidatorFarBehindIsKilledTwiceAndThenNeeded`, `TestAValidatorFarBehindResumesFromTheRightAnchor` | The node starts with block 1 | It still syncs 50,000 blocks forward |
 | `TestANewNodeJoinsAnOldChainByHeadersAndIsKilledOnTheWay` | Halfway through the headers it is filling, and not syncing at height 0 | It is killed at the same point, and its disk is compared as before |
 | `TestReadersAndASyncingPeerDoNotHoldUpPosts`, and the explorer's test of a node that catches up | They expect `filling` | The same bytes flow |
 | `Network.Check` and `compareDisks` | They also wait until no node is filling | They then check the same |

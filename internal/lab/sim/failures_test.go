@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -140,6 +141,8 @@ func TestAValidatorFarBehindResumesFromTheRightAnchor(t *testing.T) {
 		w.until("the chain is under way", func() bool { return w.witness.height > farBehind+2 && w.nodes[3].up() && w.nodes[3].tip() > farBehind })
 		late := w.nodes[0]
 		w.loseDisk(late.process, audit.EmptyDisk)
+		from, to := w.nodes[3].process.store, must(late.openStore(late.disk)) // With an unexpired block it takes no base.
+		check(errors.Join(to.Commit(must(must(w.chain.CertifyCommit(must(from.Proof(1)))).Fill(must(from.Blobs(1))))), to.Close()))
 		for _, mark := range []uint64{farBehind / 4, farBehind / 2, farBehind} {
 			w.until("it has synced some more", func() bool { return late.up() && late.tip() >= mark })
 			late.process.fuse = w.newFuse(cutAt)

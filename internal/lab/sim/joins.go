@@ -22,7 +22,7 @@ func drawJoins(seed uint64) scenario {
 	}
 	s.seed, s.boundsWork = seed, false
 	s.history = max(s.history, oneOf(d, 140, 140, 200, 300, 300, longHistory))
-	s.bandwidth = max(s.bandwidth, 500*s.history) // A link must carry the past's blocks in a few seconds. The usual ones have only 1 or 2 Mbit/s.
+	s.bandwidth = max(s.bandwidth, 500*s.history)    // A link must carry the past's blocks in a few seconds. The usual ones have only 1 or 2 Mbit/s.
 	if s.retention >= time.Minute && d.chance(0.5) { // The window ends inside the past, and moves while the node fills it.
 		s.retention = max(time.Minute, time.Duration(s.history/2)*s.interval)
 	}

@@ -123,7 +123,7 @@ func TestACharterCountsANewcomerOnlyOnceItIsFull(t *testing.T) {
 		w.assembly.convene(s.reforms[0])
 		began := w.now
 		w.await(10*time.Minute, func() error { return unless(w.chain.NewestCharter().Number > 0, "no charter is announced") })
-		if newcomer.process.store.Bounds().IsFilling() || w.now-began < 45*time.Second {
+		if newcomer.process.store.Bounds().IsFilling() || w.now-began < 30*time.Second { // The approvals take 10 s.
 			t.Errorf("the charter is announced after %v, and the newcomer has %+v", w.now-began, newcomer.process.store.Bounds())
 		}
 		w.calm()
