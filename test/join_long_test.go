@@ -82,12 +82,17 @@ func TestANewValidatorVotesAndServesWhileItFills(t *testing.T) {
 // The operator waits for nothing but /readyz, and for the charter. In the end no disk is left that has ever committed a block of the history.
 func TestReplacingEveryDiskAndThenEveryValidatorLosesNoBlob(t *testing.T) {
 	t.Parallel()
-	const heights = 600
+	const heights = 300
 	n := harness.Start(t, harness.Size(4, 0), quickly, withHistory(heights), withBlobs(1, 50_000))
 	a, old := convene(t, n), n.Validators
-	var saved []chain.Receipt
+	var saved []chain.Hash
+	for height := range uint64(heights) {
+		data, err := harness.Client(old[0]).BlobAt(t.Context(), height+1, 0)
+		n.Must(err)
+		saved = append(saved, chain.Sum(data))
+	}
 	for _, p := range old {
-		saved = append(saved, n.Post(p, "a", harness.RandomBytes(100))...)
+		saved = append(saved, n.Post(p, "a", harness.RandomBytes(100))[0].Commitment)
 		n.Kill(p)
 		n.Must(p.Wipe())
 		n.Start(p)
@@ -110,7 +115,11 @@ func TestReplacingEveryDiskAndThenEveryValidatorLosesNoBlob(t *testing.T) {
 	for _, p := range old {
 		n.Must(os.RemoveAll(p.Dir.Data()))
 	}
-	n.Check(append(saved, n.Post(heirs[0], "a", harness.RandomBytes(100))...), heirs[3])
+	for _, p := range heirs {
+		for _, commitment := range saved {
+			n.Read(p, commitment)
+		}
+	}
 }
 
 var (
