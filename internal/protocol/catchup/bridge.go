@@ -94,8 +94,8 @@ func (b *bridge) shelved(height uint64, taken bool) {
 func (b *bridge) cross() {
 	s := b.syncer
 	if c, found := s.pipeline.chunks.find(b.next); found && b.tip == s.tip {
-		s.out.Bridged, s.tip = &Bridged{b.first, c.blocks[b.next-c.first], s.Joiner.isJoining()}, b.next
-		s.Joiner.base = chain.Proof{}
+		s.out.Bridged, s.tip = &Bridged{b.first, c.blocks[b.next-c.first], s.fastForward.joiner.isJoining()}, b.next
+		s.fastForward.joiner.base = chain.Proof{}
 		if b.first < b.next {
 			s.RepairRun(b.first, b.next-1) // A peer that has the certificates may yet come.
 		}

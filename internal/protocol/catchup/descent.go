@@ -67,7 +67,9 @@ func (d *descent) link(s *Syncer, floor uint64, most int) (linked []chain.Outlin
 			continue
 		}
 		if d.toBase { // The rest can wait until the node is of use.
-			spare := sort.Search(len(headers), func(i int) bool { return !store.Suffices(s.charter.Genesis, headers[i].Anchor(), d.top.Header.Anchor()) })
+			spare := sort.Search(len(headers), func(i int) bool {
+				return !store.Suffices(s.charter.Genesis, headers[i].Anchor(), d.top.Header.Anchor())
+			})
 			headers, d.suffices = headers[max(spare, 1)-1:], spare > 0
 		}
 		linked = slices.Concat(headers, linked)

@@ -27,6 +27,7 @@ type fastForward struct {
 
 	reserve reserve
 	bridge  bridge
+	joiner  joiner
 	scout   *Scout
 }
 
@@ -65,7 +66,7 @@ func (j *fastForward) isFreshEdge(edge chain.Anchor) bool {
 // It believes a claim of pruning only if certified headers or the operator bear it out. A peer that cannot prove it may be honest, if it has only just jumped itself.
 func (j *fastForward) refused(r *request, reply Checked) bool {
 	s, p := j.syncer, r.peer
-	if reply.withholds || r.form == asRows || s.Joiner.isJoining() {
+	if reply.withholds || r.form == asRows || j.joiner.isJoining() {
 		return false
 	}
 	if reply.left.Header != nil {
@@ -164,7 +165,7 @@ func (j *fastForward) askAgain() {
 // Trace has all headers between a commit and the tip backfilled before any more blocks are
 // fetched. What waits to be committed is dropped, since it may not lead to that commit. A base has no need of this.
 func (s *Syncer) Trace(commit *chain.Proof) {
-	if !s.Joiner.isJoining() {
+	if !s.fastForward.joiner.isJoining() {
 		s.descendFrom(*commit)
 	}
 }

@@ -55,11 +55,19 @@ func NewRepairer(env *host.Env, syncer *Syncer) *Repairer {
 // Succeed goes on where the repairer of the last replica has ended.
 func (m *Repairer) Succeed(last *Repairer) {
 	m.settled = last.settled || last.started && !last.Refilling()
-	m.syncer.Joiner.IsNew = last.syncer.Joiner.IsNew
+	m.syncer.fastForward.joiner.isNew = last.syncer.fastForward.joiner.isNew
 }
 
-// MayTakeBase is [store.Store.MayTakeBase], once [Repairer.Tend] has been called.
-func (m *Repairer) MayTakeBase() bool { return m.mayTakeBase }
+// AllowBase follows [Repairer.Tend]. It says whether the node knows that no order has given up any of its blocks.
+func (m *Repairer) AllowBase(allowed bool) {
+	m.syncer.fastForward.joiner.allowed = allowed && m.mayTakeBase
+}
+
+// KeepBaseIf has a node that may still replace its base keep it for good, if it has caught up.
+func (m *Repairer) KeepBaseIf(hasCaughtUp func() bool) {
+	j := &m.syncer.fastForward.joiner
+	j.isNew = j.isNew && !hasCaughtUp()
+}
 
 // readOwn reads what is intact of a block in the background.
 func (m *Repairer) readOwn(h *chain.Header, then func([]chain.Blob)) {
