@@ -25,6 +25,44 @@ func TestStormsWithNewDisks(t *testing.T) {
 	}
 }
 
+func TestAppendersRaceOnNewDisks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	s := runSeeds(t, *recordRuns/4, func(i uint64) uint64 { return joinSeeds + currentSeeds + recordSeeds + *firstSeed + i })
+	mustReach(t, s, "base taken", "record saved", "record found by number")
+}
+
+// No quorum is left without the two, and no block that they have yet tells how far the log has come.
+func TestNewValidatorsVoteForRecordsWhileTheyFill(t *testing.T) {
+	t.Parallel()
+	s := slowToFill(4, 0)
+	s.records = recordsPlan{isPlanned: true, isOrdered: true}
+	stage(t, s, func(w *world) {
+		w.awaitState(3*time.Minute, replica.Live, w.nodes...)
+		awaitRecords := func(limit time.Duration) {
+			want := w.coverage["record saved"] + 10
+			w.await(limit, func() error { return unless(w.coverage["record saved"] >= want, "too few records are saved") })
+		}
+		awaitRecords(time.Minute)
+		w.loseStores(w.nodes[:2]...)
+		w.awaitState(30*time.Second, replica.Filling, w.nodes[:2]...)
+		awaitRecords(30 * time.Second)
+		w.awaitState(0, replica.Filling, w.nodes[:2]...)
+		w.awaitState(10*time.Minute, replica.Live, w.nodes[:2]...)
+		w.calm()
+	}, "base taken", "record found by number")
+}
+
+func (w *world) loseStores(nodes ...*node) {
+	for _, n := range nodes {
+		n.process.kill(time.Second)
+		w.after(time.Millisecond, func() { check(n.disk.RemoveAll(storeDir)) })
+		n.found, n.lostData = audit.EmptyDisk, true
+	}
+	w.run(500 * time.Millisecond)
+}
+
 // slowToFill has a past that takes an empty node over a minute to fetch.
 func slowToFill(validators, followers int, absent ...int) scenario {
 	s := plain(1, validators, followers)
@@ -51,12 +89,7 @@ func TestHalfTheValidatorsLoseTheirStoresAndVoteLongBeforeTheyAreFull(t *testing
 	stage(t, slowToFill(4, 1, 4), func(w *world) {
 		w.nodes[4].left = true
 		w.awaitState(3*time.Minute, replica.Live, w.nodes[:4]...)
-		for _, n := range w.nodes[:2] {
-			n.process.kill(time.Second)
-			w.after(time.Millisecond, func() { check(n.disk.RemoveAll(storeDir)) })
-			n.found, n.lostData = audit.EmptyDisk, true
-		}
-		w.run(500 * time.Millisecond)
+		w.loseStores(w.nodes[:2]...)
 		stalled := w.witness.height
 		w.await(30*time.Second, func() error { return unless(w.witness.height > stalled+3, "the chain stands still") })
 		w.awaitState(5*time.Second, replica.Filling, w.nodes[:2]...)

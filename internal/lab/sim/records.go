@@ -195,6 +195,8 @@ func (l *logLedger) checkLookups(p *process, s *logState) {
 		switch {
 		case errors.Is(err, store.ErrNotFound):
 			isRight = i == len(s.records) || s.heights[i] > bounds.Tip.Height
+		case errors.Is(err, store.ErrSkipped) && bounds.IsFilling():
+			isRight = i < len(s.records) && s.heights[i] < bounds.Whole()
 		case errors.Is(err, store.ErrPruned):
 			isRight = i < len(s.records) && s.heights[i] < bounds.Earliest
 		case err != nil:

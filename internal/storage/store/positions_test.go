@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -137,4 +138,18 @@ func TestAFileOfPositionsThatIsLostWhileTheStoreIsOpenIsWrittenAgain(t *testing.
 	ok(t, errors.Join(s.Commit(c.extend(10, 4)...), s.Commit(c.extend(60, 0)...)))
 	ok(t, errors.Join(fs.RemoveAll(fs.PathJoin(testDir, positionsDir)), s.RepairDocuments(), s.Close()))
 	c.knowsTheLog(t, c.open(t, fs, Options{}))
+}
+
+func TestANewStoreCallsNoRecordExpiredThatItHasYetToFetch(t *testing.T) {
+	c := newLogHistory(1, func(p *chain.Params) { p.Retention.Duration = 9000 * time.Second })
+	c.extend(longBase, 1)
+	s := c.open(t, vfs.NewMem(), Options{})
+	ok(t, c.takeBase(s, longReach, longBase))
+	ok(t, s.KeepPositions(c.positions[longBase]))
+	_, err := s.FindRecord("log", 1)
+	fails(t, err, ErrUnlinked)
+	_, err = s.FindRecord("log", uint64(len(c.places)-9))
+	fails(t, err, ErrSkipped)
+	ok(t, c.payDebt(s))
+	c.knowsTheLog(t, s)
 }

@@ -44,7 +44,7 @@ func (s *Store) FindRecord(ns chain.Namespace, number uint64) (Placement, error)
 				low = h.Height + 1
 			}
 		}
-		return Placement{}, fmt.Errorf("record %d of %s: %w", number, ns, cmp.Or(search.unread(low), ErrPruned))
+		return Placement{}, fmt.Errorf("record %d of %s: %w", number, ns, cmp.Or(s.ledger.RequireHeaders(low, bounds.Tip.Height), search.unread(low), ErrPruned))
 	})
 }
 
