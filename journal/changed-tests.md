@@ -600,7 +600,7 @@ Nobody else has read these changes yet.
 | Test | Change |
 |---|---|
 | `TestWhatAHeaderOfVersion3MayState` | `positions` was reserved, and any value but zero was invalid. Now voters check it, since that takes the parent's positions. The tactic "false records" and the planted bug `marks-not-compared` cover that |
-| `TestSeeds` | It does not demand the two new lies about records, which only `TestSeedsWithRacingAppenders` plays |
+| `TestSeeds` | It does not demand the two new lies about records, which only the tests of records play |
 | The simulator's ledger of runs with orders | It begins to read a node's blocks at the first that the node holds, where it panicked at a pruned one. An order can say which blocks had expired |
 ## Joining at the tip
 

@@ -47,7 +47,7 @@ func CheckLogs(c LogConfig) (states int, err error) {
 	for ; len(queue) > 0; queue = queue[1:] {
 		w := queue[0]
 		if err := w.check(); err != nil {
-			return 0, fmt.Errorf("%w, after %q", err, w.steps)
+			return 0, fmt.Errorf("the order of a log is broken: %w, after %q", err, w.steps)
 		}
 		for _, next := range w.successors(c) {
 			if name := fmt.Sprint(next.era, next.committed, next.signed, next.seen, next.granted, next.void); !visited[name] {

@@ -85,7 +85,7 @@ type logState struct {
 	nexts   map[chain.BlobRef]uint64
 }
 
-// hash encodes the positions as docs/formats.md says.
+// hash encodes the positions by hand.
 func (s *logState) hash() chain.Hash {
 	if s.opening.Epoch == 0 {
 		return chain.Hash{}
@@ -227,29 +227,29 @@ func (l *liar) replayRecord() {
 	}
 }
 
-// proposeRecords proposes a few such posts in any order, with the positions that would follow. It may
-// also give them the next numbers of the present epoch in the header alone, or misstate the positions.
+// proposeRecords proposes a few such posts in any order, with the positions that would follow. Or it keeps
+// its replica's rows, and has the header alone give a record another number, or misstate the positions.
 func (l *liar) proposeRecords(_ *node, m wire.Message) wire.Message {
 	return l.reseal(m, func(h *chain.Header) {
 		positions, err := l.node.process.store.Positions(h.Height - 1)
+		if i := slices.IndexFunc(h.Blobs, chain.BlobRef.IsRecord); i >= 0 && l.chance(0.6) {
+			h.Blobs = slices.Clone(h.Blobs)
+			if h.Blobs[i].Number += 100; l.chance(0.5) {
+				h.Positions = positions.After(h.Blobs).Hash()
+			}
+			return
+		}
 		var rows []*chain.Row
 		for range 1 + l.IntN(min(3, l.world.maxBlobs)) {
 			if post, found := l.someRecord(); found {
 				rows = append(rows, chain.NewRow(post.Refs, post.blobs, []chain.SignedPost{post.SignedPost}))
 			}
 		}
-		lot := l.IntN(6)
-		if err != nil || len(rows) == 0 || lot == 0 {
+		if err != nil || len(rows) == 0 || l.chance(0.2) {
 			h.Positions[0]++
 			return
 		}
 		l.carry(h, nil, rows...)
-		if at := positions.Of(logNamespace); lot <= 2 && at.Epoch > 0 {
-			h.Blobs = slices.Clone(h.Blobs)
-			for i := range h.Blobs {
-				h.Blobs[i].Mark = chain.Mark{Epoch: at.Epoch, Number: at.Next() + uint64(i)}
-			}
-		}
 		h.Positions = positions.After(h.Blobs).Hash()
 	})
 }

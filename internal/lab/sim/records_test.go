@@ -40,6 +40,38 @@ func TestSeedsWithRacingAppenders(t *testing.T) {
 	}
 }
 
+func TestLiesAboutRecordsCostOnlyTheLiarsRounds(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := plain(seed+1, 4, 1)
+		s.version, s.records, s.liars[1] = chain.CurrentVersion, recordsPlan{isPlanned: true, isOrdered: true}, []string{"false records", "replayed records"}
+		stage(t, s, func(w *world) {
+			w.run(time.Minute)
+			w.calm()
+		}, "lie: false records", "record saved", "appender fenced")
+	}
+}
+
+// Nobody appends for longer than any node holds a block. Then all restart, a validator and the follower on empty disks.
+func TestThePositionsOutliveTheRetentionAndEveryNodesMemory(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 4, 1)
+	s.version, s.retention, s.records = chain.CurrentVersion, 5*time.Second, recordsPlan{isPlanned: true, isOrdered: true, rest: time.Minute}
+	stage(t, s, func(w *world) {
+		w.until("some records are saved", func() bool { return w.coverage["record saved"] > 3 })
+		w.appenders.restBefore(w.now + s.records.rest)
+		w.run(40 * time.Second)
+		for _, n := range w.nodes[:3] {
+			n.process.kill(time.Second)
+		}
+		for _, n := range w.nodes[3:] {
+			w.swapDisk(n.process, audit.EmptyDisk)
+		}
+		w.run(20 * time.Second)
+		w.calm()
+	}, "record after its predecessor has expired")
+}
+
 // playWithOrders has the appenders race while a script gives orders. Then the primary must save records again.
 func playWithOrders(s scenario, script func(*ledger)) (string, Result) {
 	s.version, s.records = chain.CurrentVersion, recordsPlan{isPlanned: true, isOrdered: true}

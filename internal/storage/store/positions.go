@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -278,6 +279,22 @@ func (s *Store) keepPositionsBelow(height uint64) error {
 		return nil
 	}
 	return s.filePositions(height, p)
+}
+
+// checkPositions fails if a damaged file keeps the store from knowing the tip's positions. Without any, the node may have jumped and not have fetched them yet.
+func (s *Store) checkPositions(tip uint64) error {
+	if _, err := s.positionsAt(tip); !errors.Is(err, ErrNoPositions) {
+		return err
+	}
+	s.positions.mu.Lock()
+	files := maps.Clone(s.positions.files)
+	s.positions.mu.Unlock()
+	for hash := range files {
+		if _, isSound := s.readPositions(hash); !isSound {
+			return fmt.Errorf("a file in %s is %w, and the node must fetch the positions from a peer", s.fuse.FS.PathJoin(s.fuse.Dir, positionsDir), ErrDamaged)
+		}
+	}
+	return nil
 }
 
 // repairPositions writes the file again that a start would need, if it has been lost or damaged.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
 // logHistory is a chain whose blocks have openings, records and pieces of one namespace.
@@ -152,4 +153,25 @@ func TestANewStoreCallsNoRecordExpiredThatItHasYetToFetch(t *testing.T) {
 	fails(t, err, ErrSkipped)
 	ok(t, c.payDebt(s))
 	c.knowsTheLog(t, s)
+}
+
+func TestDamagedPositionsAreReportedAndNeverBelieved(t *testing.T) {
+	c, fs := newLogHistory(1), vfs.NewMem()
+	s, dir := c.open(t, fs, Options{}), fs.PathJoin(testDir, positionsDir)
+	ok(t, errors.Join(s.Commit(c.extend(10, 4)...), s.Commit(c.extend(60, 0)...), s.Close()))
+	verify := func() (found error) {
+		ok(t, Verify(fs, testDir, c.Genesis, func(_ uint64, _ Bounds, damage error) { found = damage }))
+		return found
+	}
+	ok(t, verify())
+	names, err := fs.List(dir)
+	ok(t, err)
+	file, err := durable.Replace(fs, fs.PathJoin(dir, names[0]), c.positions[5].Blob().Bytes())
+	ok(t, errors.Join(err, file.Close()))
+	fails(t, verify(), ErrDamaged)
+
+	s = c.open(t, fs, Options{})
+	_, err = s.Positions(70)
+	fails(t, err, ErrNoPositions)
+	ok(t, errors.Join(s.KeepPositions(c.positions[70]), s.Close(), verify()))
 }

@@ -72,7 +72,7 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 	for result := range results {
 		for _, damage := range <-result {
 			if height++; awaitingCharters(damage) == nil && height == bounds.Tip.Height {
-				damage = cmp.Or(s.checkDocuments(bounds.Tip), s.checkReplacedDocuments(bounds), s.labels.Check(), s.checkReserve(), s.headerFiles.CheckDraft(), damage)
+				damage = cmp.Or(s.checkDocuments(bounds.Tip), s.checkReplacedDocuments(bounds), s.checkPositions(bounds.Tip.Height), s.labels.Check(), s.checkReserve(), s.headerFiles.CheckDraft(), damage)
 			}
 			if diskerr.Is(damage) && !errors.Is(damage, diskerr.ErrDevice) {
 				return endedEarly(damage)
