@@ -13,6 +13,7 @@
 // the one write below the tip. The packages in internal/ each import only those above them in this list:
 //
 //	folder     errors, and the fuse that the first failed write blows
+//	cold       the folders on slower disks, and moves to them
 //	segfile    segments
 //	indexdb    the index
 //	ledger     the committed blocks, as the index has them
@@ -28,6 +29,7 @@
 //	blobs/0000000001.seg      segments
 //	blobs/0000000000-256.cat  the catalog
 //	blobs/0000000000.old      shelves, for blocks that were fetched out of order
+//	blobs/cold/               which segments and shelves lie in which cold folder; see package cold
 //	blobs/expired             a block up to which the segments hold none, for a keeper that loses its catalog
 //	blobs/unclaimed/*.seg     segments that a rebuild found long after the catalog's last entry
 //	blobs/unclaimed/*.unread  segments after that entry which it could not read in full

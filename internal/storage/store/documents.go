@@ -18,12 +18,16 @@ const documentsDir = "documents"
 
 // Document returns the document that has a hash. If its file is missing, unreadable or damaged, it is written
 // again from the block that carried it. If that is not held either, Document reports false, and [Store.KeepDocument] is the cure.
-func (s *Store) Document(hash chain.Hash) (chain.Blob, bool) {
+//
+// It never waits for a cold disk, and leaves a block that lies there to [Store.RepairDocuments].
+func (s *Store) Document(hash chain.Hash) (chain.Blob, bool) { return s.document(hash, false) }
+
+func (s *Store) document(hash chain.Hash, mayWait bool) (chain.Blob, bool) {
 	if blob, err := s.readDocument(hash); err == nil {
 		return blob, true
 	}
 	place, found, _ := s.NewestIn(chain.RegistryNamespace, hash) // The caller learns of a failed store from [Store.Err].
-	if !found {
+	if !found || !mayWait && s.isCold(place) {
 		return chain.Blob{}, false
 	}
 	blob, err := s.Blob(place.Height, place.Index)
@@ -46,7 +50,7 @@ func (s *Store) RepairDocuments() error {
 		if hash == s.genesis.FirstRegistry.Hash() {
 			continue
 		}
-		blob, found := s.Document(hash)
+		blob, found := s.document(hash, true)
 		if !found {
 			if blob, found = s.documents.blobs[hash]; !found {
 				continue // The node is asking its peers for it.

@@ -17,6 +17,8 @@ var (
 	ErrUnlinked = folder.ErrUnlinked
 	// ErrDamaged is about one blob. [Store.Put] repairs it.
 	ErrDamaged = folder.ErrDamaged
+	// ErrOffline says that a cold folder is slow, full, failing or not mounted. It says nothing of the blobs, and the store goes on.
+	ErrOffline = folder.ErrOffline
 	// ErrRebuilding is the answer to a call that needs the whole index while it is being rebuilt.
 	ErrRebuilding = folder.ErrRebuilding
 )

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -106,7 +107,10 @@ func (s *Store) pruneByIndex() (freed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return s.unlinkExpired(bounds, l)
+	if freed, err = s.unlinkExpired(bounds, l); freed || err != nil {
+		return freed, err
+	}
+	return s.moveForRoom(), nil
 }
 
 // pruneByCatalog needs no index. It leaves the catalog's own files alone, because they may have the last copies of their headers.
@@ -160,6 +164,7 @@ func (s *Store) unlinkExpired(bounds Bounds, first segfile.Layout) (freed bool, 
 		return false, err
 	}
 	numbers, err := s.segments.List()
+	numbers = slices.DeleteFunc(numbers, s.segments.IsCold)
 	if err != nil || len(numbers) == 0 || numbers[0] >= first.Floor {
 		return freed, err
 	}

@@ -37,6 +37,8 @@ type offer struct {
 
 // Put durably stores whatever the store lacks of some blocks at or below its tip: all of one that was skipped, and the damaged
 // blobs and lost certificate of one that is held. It ignores those that have been pruned, and refuses any that is not of its chain.
+//
+// If [Store.HasCold], it may wait for a cold disk, although no other call does meanwhile. After [ErrOffline] it can be tried again.
 func (s *Store) Put(blocks ...chain.Block) error {
 	var offers []*offer
 	for _, b := range blocks {
@@ -68,6 +70,10 @@ func (s *Store) PutSome(height uint64, h *chain.Header, blobs []chain.Blob) (Out
 }
 
 func (s *Store) put(offers []*offer) error {
+	return s.withCold(func() error { return s.putLocked(offers) })
+}
+
+func (s *Store) putLocked(offers []*offer) error {
 	return s.write(&s.writing, func() error {
 		var held, skipped []*offer
 		for _, o := range offers {

@@ -339,6 +339,9 @@ func (s *Store) recoverStaged(staging segfile.Location, segments []uint64) error
 	s.staged.reset(staging)
 	for _, from := range segfile.StartsFrom(staging, segments) {
 		n := from.Segment
+		if s.segments.IsCold(n) { // It has committed blobs, whose entries a rebuild has not found.
+			continue
+		}
 		// A record may exist only in the page cache, where after a failed fsync
 		// another fsync would not save it. So it is written again.
 		again := s.segments.Rewriter()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"os"
 
 	"github.com/barge-chain/barge/chain"
@@ -123,7 +124,10 @@ func (v *survey) size(segment uint64) (int64, error) {
 	if size, known := v.sizes[segment]; known {
 		return size, nil
 	}
-	switch info, err := v.store.segments.FS.Stat(v.store.segments.Path(segment)); {
+	if _, isThere := v.store.segments.Cold.Has(segment); isThere { // A cold disk would take an hour to tell all its sizes, so the scrub checks them.
+		return math.MaxInt64, nil
+	}
+	switch info, err := v.store.segments.Cold.Stat(segment); {
 	case err == nil:
 		v.sizes[segment] = info.Size()
 	case errors.Is(err, os.ErrNotExist):

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,7 +32,7 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 	if _, err := fs.Stat(dir); errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("there is no store to verify: %w", err)
 	}
-	s := newStore(fs, dir, g, Options{})
+	s := newStore(fs, dir, g, Options{Cold: ColdOptions{Patience: time.Minute}}) // It reads on all cores, and nobody else can be asked.
 	if _, err := s.labels.Read(); errors.Is(err, diskerr.ErrFormat) || errors.Is(err, labelfile.ErrLeaving4) {
 		return err
 	}
@@ -42,6 +43,9 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 		return err
 	}
 	defer s.Close() // It can only repeat damage that has been reported.
+	if err := s.segments.Cold.Look(); err != nil {
+		return err
+	}
 	s.recallCharters()
 	if branch, err := BranchOf(s); err == nil { // Otherwise the blocks say what is wrong.
 		s.genesis = branch
@@ -74,7 +78,7 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 			if height++; awaitingCharters(damage) == nil && height == bounds.Tip.Height {
 				damage = cmp.Or(s.checkDocuments(bounds.Tip), s.checkReplacedDocuments(bounds), s.checkPositions(bounds.Tip.Height), s.labels.Check(), s.checkReserve(), s.headerFiles.CheckDraft(), damage)
 			}
-			if diskerr.Is(damage) && !errors.Is(damage, diskerr.ErrDevice) {
+			if diskerr.Is(damage) && !errors.Is(damage, diskerr.ErrDevice) || errors.Is(damage, ErrOffline) {
 				return endedEarly(damage)
 			}
 			report(height, bounds, damage)

@@ -15,6 +15,7 @@ var (
 	ErrSkipped    = error(skippedError{})
 	ErrUnlinked   = fmt.Errorf("%w, and nor is its header", ErrSkipped)
 	ErrDamaged    = errors.New("damaged on disk")
+	ErrOffline    = errors.New("a cold folder cannot be used now")
 	ErrRebuilding = errors.New("the store's index is being rebuilt")
 	ErrCorrupt    = errors.New("the store's index is corrupt")
 	ErrWrite      = errors.New("cannot write to the store")

@@ -53,3 +53,28 @@ func RemoveIfExists(fs vfs.FS, path string) error {
 	}
 	return nil
 }
+
+// Blobs lie in segments and on shelves, which share one range of numbers.
+const (
+	SegmentSuffix, ShelfSuffix = ".seg", ".old"
+	FirstShelf                 = 1 << 48
+)
+
+// SegmentName returns that of a segment's or a shelf's file.
+func SegmentName(n uint64) string {
+	if n >= FirstShelf {
+		return fmt.Sprintf("%010d%s", n-FirstShelf, ShelfSuffix)
+	}
+	return fmt.Sprintf("%010d%s", n, SegmentSuffix)
+}
+
+// SegmentNumber is the inverse of [SegmentName].
+func SegmentNumber(name string) (n uint64, ok bool) {
+	digits, isSegment := strings.CutSuffix(name, SegmentSuffix)
+	digits, isShelf := strings.CutSuffix(digits, ShelfSuffix)
+	n, err := strconv.ParseUint(digits, 10, 48)
+	if isShelf {
+		n += FirstShelf
+	}
+	return n, err == nil && isSegment != isShelf
+}

@@ -36,10 +36,10 @@ func (f *Fuse) Blow(err error) error {
 	return f.Err()
 }
 
-// WriteFailed blows the fuse unless cause is nil.
+// WriteFailed blows the fuse unless cause is nil, or lies with a cold disk.
 func (f *Fuse) WriteFailed(cause error) error {
-	if cause == nil {
-		return nil
+	if cause == nil || errors.Is(cause, ErrOffline) {
+		return cause
 	}
 	return f.Blow(fmt.Errorf("%w in %s: %w", ErrWrite, f.Dir, diskerr.Explain(cause)))
 }
@@ -47,6 +47,9 @@ func (f *Fuse) WriteFailed(cause error) error {
 // ReadFailed explains a read that the system refused. It leaves the fuse
 // whole, because the same read may succeed later.
 func (f *Fuse) ReadFailed(cause error) error {
+	if errors.Is(cause, ErrOffline) {
+		return cause
+	}
 	return fmt.Errorf("cannot read the store in %s: %w", f.Dir, diskerr.Explain(cause))
 }
 

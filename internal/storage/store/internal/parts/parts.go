@@ -53,6 +53,9 @@ func (s *Set) Close() error {
 
 // Load opens the index and reads the state from it.
 func (s *Set) Load(readOnly bool) error {
+	if err := s.Segments.Cold.Load(readOnly); err != nil {
+		return err
+	}
 	if err := s.Index.Open(readOnly); err != nil {
 		return err
 	}

@@ -71,10 +71,10 @@ func (s *Salvager) Adoption(k Keeper) (*Adoption, error) {
 	if !found {
 		return nil, nil
 	}
-	a.Files = append(a.Files, unread...) // They must not come between neighbours.
+	a.Files = slices.Concat(s.Segments.Cold.Aside(), a.Files, unread) // The last must not come between neighbours.
 	var err error
-	if a.shelves, err = folder.ListNumbered(fs, s.Segments.Dir, segfile.ShelfSuffix); err != nil {
-		return nil, s.Fuse.ReadFailed(err)
+	if a.shelves, err = s.Segments.Shelves(); err != nil {
+		return nil, err
 	}
 	if a.expired, err = readBy(k, s.ownExpired); err != nil {
 		return nil, err
@@ -178,19 +178,27 @@ func (a *Adoption) offer(i int, height uint64, blobs []chain.Blob) (taken bool, 
 func (a *Adoption) adoptShelf(number uint64) (held []uint64, err error) {
 	s, l := a.store, locator{store: a.store}
 	for height := max(1, number*segfile.HeightsPerShelf); err == nil && height/segfile.HeightsPerShelf == number && height <= s.Ledger.Bounds().Older.High; height++ {
-		err = a.keeper.Write(func() error {
+		var changes *indexdb.Batch
+		var h *chain.Header
+		var places []segfile.Location
+		var there []bool
+		err = a.keeper.Read(func() (err error) { // The shelf may be cold, so no commit must wait for this.
 			if own, err := s.Ledger.Lacking(height); own == nil {
 				return err
 			}
-			changes := s.Index.NewBatch()
-			h, err := l.header(changes, height)
-			if errors.Is(err, indexdb.ErrNoRefs) {
+			changes = s.Index.NewBatch()
+			if h, err = l.header(changes, height); errors.Is(err, indexdb.ErrNoRefs) {
 				return nil
-			} else if err != nil {
-				return err
+			} else if err == nil {
+				places, there, err = l.onShelf(h)
 			}
-			places, there, err := l.onShelf(h)
-			if !slices.Contains(there, true) {
+			return err
+		})
+		if !slices.Contains(there, true) {
+			continue
+		}
+		err = a.keeper.Write(func() error {
+			if own, err := s.Ledger.Lacking(height); own == nil {
 				return err
 			}
 			held = append(held, height)

@@ -242,7 +242,7 @@ func (l *locator) onShelf(h *chain.Header) (places []segfile.Location, there []b
 		return nil, nil, err
 	}
 	there = make([]bool, len(places))
-	if _, err := l.store.Segments.FS.Stat(l.store.Segments.Path(places[0].Segment)); errors.Is(err, os.ErrNotExist) {
+	if _, err := l.store.Segments.Cold.Stat(places[0].Segment); errors.Is(err, os.ErrNotExist) {
 		return places, there, nil
 	} else if err != nil {
 		return nil, nil, l.store.Fuse.ReadFailed(err)

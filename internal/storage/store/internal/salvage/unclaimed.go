@@ -69,18 +69,19 @@ func (s *Salvager) keepWhole(numbers []uint64) error {
 	above := slices.Max(append(earlier, 0)) // None is replaced.
 	for i := 0; i < len(numbers) && err == nil; i++ {
 		above++
-		err = linkOrCopy(fs, s.Segments.Path(numbers[i]), folder.NumberedPath(fs, dir, above, unreadSuffix))
+		err = s.linkOrCopy(numbers[i], folder.NumberedPath(fs, dir, above, unreadSuffix))
 	}
 	s.Fuse.Logger.Warn("kept segments that no catalog file describes and that could not be read in full: they may have the only copies of some blobs", "folder", dir, "segments", len(numbers))
 	return cmp.Or(err, durable.SyncDir(fs, dir))
 }
 
 // linkOrCopy prefers a link, which needs no room and keeps the sectors that cannot be read just now.
-func linkOrCopy(fs vfs.FS, from, to string) error {
-	if fs.Link(from, to) == nil {
+func (s *Salvager) linkOrCopy(segment uint64, to string) error {
+	fs := s.Fuse.FS
+	if !s.Segments.IsCold(segment) && fs.Link(s.Segments.Path(segment), to) == nil {
 		return nil
 	}
-	source, err := fs.Open(from)
+	source, err := s.Segments.Cold.Open(segment)
 	if err != nil {
 		return err
 	}
@@ -99,7 +100,7 @@ func linkOrCopy(fs vfs.FS, from, to string) error {
 func (s *Salvager) BeforeNewest(from segfile.Location, bytes int64) (older []uint64, more bool, err error) {
 	numbers, err := s.Segments.List()
 	for _, start := range slices.Backward(segfile.StartsFrom(from, numbers)) {
-		info, err := s.Fuse.FS.Stat(s.Segments.Path(start.Segment))
+		info, err := s.Segments.Cold.Stat(start.Segment)
 		if err != nil {
 			return nil, false, s.Fuse.ReadFailed(err)
 		}
@@ -123,8 +124,11 @@ func (s *Salvager) MoveAside(numbers []uint64) error {
 	earlier, err := folder.ListNumbered(fs, dir, segfile.SegmentSuffix)
 	above := slices.Max(append(earlier, 0)) // None is replaced.
 	for i := 0; i < len(numbers) && err == nil; i++ {
-		n := numbers[len(numbers)-1-i]
-		err = fs.Rename(s.Segments.Path(n), folder.NumberedPath(fs, dir, above+n, segfile.SegmentSuffix))
+		if n := numbers[len(numbers)-1-i]; s.Segments.IsCold(n) {
+			err = s.Segments.Cold.SetAside(n)
+		} else {
+			err = fs.Rename(s.Segments.Path(n), folder.NumberedPath(fs, dir, above+n, segfile.SegmentSuffix))
+		}
 	}
 	s.Fuse.Logger.Warn("moved aside segments that no catalog file describes: keep them until this node has caught up and lacks no older block", "folder", dir, "segments", len(numbers))
 	return cmp.Or(err, durable.SyncDir(fs, dir), durable.SyncDir(fs, s.Segments.Dir))
@@ -215,7 +219,7 @@ func (s *Salvager) recordsFrom(from segfile.Location, unread map[uint64]bool, vi
 		return err
 	}
 	for _, start := range segfile.StartsFrom(from, numbers) {
-		info, err := s.Fuse.FS.Stat(s.Segments.Path(start.Segment))
+		info, err := s.Segments.Cold.Stat(start.Segment)
 		if err != nil {
 			return s.Fuse.ReadFailed(err)
 		}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -16,12 +17,12 @@ import (
 // They are harmless to a caller that asks for blobs by commitment and for tables by root, but must not be staged or copied wholesale.
 // A false record could reach over true ones, so every byte is tried until the blob that may hold it has ended.
 func (s *Segments) Comb(path string, visit func(offset uint64, r Record) error) error {
-	file, err := s.FS.Open(path)
+	file, err := s.Cold.OpenPath(path)
 	if err != nil {
 		return s.fuse.ReadFailed(err)
 	}
 	defer file.Close()
-	in := bufio.NewReaderSize(file, 2*(RecordHeadSize+chain.MaxRowSize))
+	in := bufio.NewReaderSize(io.NewSectionReader(file, 0, math.MaxInt64), 2*(RecordHeadSize+chain.MaxRowSize))
 	var reach, doubted uint64 // the furthest end of an intact record, and of a blob whose head may have been missed
 	ends := map[uint64]bool{0: true}
 	for at := uint64(0); ; {

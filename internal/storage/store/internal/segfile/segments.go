@@ -10,6 +10,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,11 +18,12 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store/internal/cold"
 	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
 )
 
 const (
-	SegmentSuffix = ".seg"
+	SegmentSuffix = folder.SegmentSuffix
 	// UsualSegmentBytes is the size past which a commit starts a new segment, unless it is set otherwise.
 	UsualSegmentBytes = 128 << 20
 )
@@ -39,6 +41,7 @@ func (noWait) Apply(vfs.File) {}
 type Segments struct {
 	FS     vfs.FS
 	Dir    string
+	Cold   *cold.Folders // It knows where every file is.
 	fuse   *folder.Fuse
 	End    Location // of the next record
 	Writer appender
@@ -53,20 +56,31 @@ type Segments struct {
 	unnamed bool     // its name is not yet durable
 }
 
-func (s *Segments) Path(segment uint64) string {
-	if segment >= FirstShelf {
-		return folder.NumberedPath(s.FS, s.Dir, segment-FirstShelf, ShelfSuffix)
-	}
-	return folder.NumberedPath(s.FS, s.Dir, segment, SegmentSuffix)
+// Path returns where a segment is now. Only [Segments.Cold] may touch one that is cold.
+func (s *Segments) Path(segment uint64) string { return s.Cold.Path(segment) }
+
+// IsCold reports whether a segment's place is in a cold folder.
+func (s *Segments) IsCold(segment uint64) bool {
+	isCold, _ := s.Cold.Has(segment)
+	return isCold
 }
 
-// List returns the numbers of the segments that are not shelves, in order.
-func (s *Segments) List() ([]uint64, error) {
-	numbers, err := folder.ListNumbered(s.FS, s.Dir, SegmentSuffix)
+// List returns the numbers of the segments that are not shelves, in order. It touches no cold disk.
+func (s *Segments) List() ([]uint64, error) { return s.list(SegmentSuffix, 0) }
+
+// list looks at the fast disk first, so that it misses no file which is being moved.
+func (s *Segments) list(suffix string, first uint64) ([]uint64, error) {
+	numbers, err := folder.ListNumbered(s.FS, s.Dir, suffix)
 	if err != nil {
 		return nil, s.fuse.ReadFailed(err)
 	}
-	return numbers, nil
+	for _, n := range s.Cold.Numbers() {
+		if first <= n && n < first+FirstShelf {
+			numbers = append(numbers, n-first)
+		}
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers), nil
 }
 
 // Append adds records to the active segment, without an fsync.
@@ -204,14 +218,14 @@ func (s *Segments) ReadRun(blobs []chain.Blob, at Location, refs []chain.BlobRef
 
 // Unread explains a read that has failed, or has brought other bytes.
 func (s *Segments) Unread(at Location, err error) error {
-	if diskerr.Is(err) {
+	if diskerr.Is(err) || errors.Is(err, folder.ErrOffline) {
 		return s.fuse.ReadFailed(err)
 	}
 	return fmt.Errorf("%w, at byte %d of %s: %w", folder.ErrDamaged, at.Offset, s.Path(at.Segment), cmp.Or(err, errors.New("the bytes do not match their commitment")))
 }
 
 func (s *Segments) ReadAt(data []byte, at Location, options ...vfs.OpenOption) error {
-	file, err := s.FS.Open(s.Path(at.Segment), options...)
+	file, err := s.Cold.Open(at.Segment, options...)
 	if err != nil {
 		return err
 	}
@@ -221,7 +235,7 @@ func (s *Segments) ReadAt(data []byte, at Location, options ...vfs.OpenOption) e
 
 // Scan visits the intact records of one segment, from a record's start on. A damaged length ends it: see [Segments.Comb].
 func (s *Segments) Scan(from Location, visit func(Location, Record) error) error {
-	file, err := s.FS.Open(s.Path(from.Segment))
+	file, err := s.Cold.Open(from.Segment)
 	if err != nil {
 		return s.fuse.ReadFailed(err)
 	}
@@ -243,7 +257,7 @@ func (s *Segments) Scan(from Location, visit func(Location, Record) error) error
 	}
 }
 
-// rewriter puts records back in their places, and makes a file again if it is gone.
+// rewriter puts records back in their places on the fast disk, and makes a file again if it is gone.
 type rewriter struct {
 	segments *Segments
 	File     vfs.File
@@ -259,6 +273,7 @@ func (w *rewriter) Put(at Location, r Record) error {
 		if err := cmp.Or(w.Finish(true), s.restoreIfActive(at.Segment)); err != nil {
 			return err
 		}
+		s.Cold.Touch(at.Segment)
 		file, err := s.FS.OpenReadWrite(s.Path(at.Segment), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return s.fuse.WriteFailed(err)
@@ -296,10 +311,10 @@ func (s *Segments) restoreIfActive(segment uint64) error {
 }
 
 // Remove unlinks the segments in [from, to). If a crash brings one back, the
-// next start finds it and it is removed again.
+// next start finds it and it is removed again. It leaves the cold ones to [cold.Folders.Tend].
 func (s *Segments) Remove(from, to uint64) error {
 	for n := from; n < to; n++ {
-		if err := folder.RemoveIfExists(s.FS, s.Path(n)); err != nil {
+		if err := folder.RemoveIfExists(s.FS, s.FS.PathJoin(s.Dir, folder.SegmentName(n))); err != nil {
 			return s.fuse.WriteFailed(err)
 		}
 	}
@@ -320,5 +335,6 @@ func StartsFrom(from Location, segments []uint64) (starts []Location) {
 
 // New returns those of the store that a fuse guards.
 func New(f *folder.Fuse) *Segments {
-	return &Segments{FS: f.FS, Dir: f.FS.PathJoin(f.Dir, "blobs"), fuse: f}
+	dir := f.FS.PathJoin(f.Dir, "blobs")
+	return &Segments{FS: f.FS, Dir: dir, Cold: cold.New(f, dir), fuse: f}
 }

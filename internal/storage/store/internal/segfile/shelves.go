@@ -9,12 +9,15 @@ import (
 
 // A shelf is a segment for a fixed run of heights. It holds the blocks that were fetched out of order.
 const (
-	ShelfSuffix     = ".old"
+	ShelfSuffix     = folder.ShelfSuffix
 	HeightsPerShelf = 256
-	FirstShelf      = 1 << 48 // as the number of a segment
+	FirstShelf      = folder.FirstShelf // as the number of a segment
 )
 
-// RemoveShelves unlinks those that have blobs only below a height, and reports whether there were any.
+// Shelves is [Segments.List] for them. Their numbers begin at zero.
+func (s *Segments) Shelves() ([]uint64, error) { return s.list(ShelfSuffix, FirstShelf) }
+
+// RemoveShelves unlinks those on the fast disk that have blobs only below a height, and reports whether there were any.
 func (s *Segments) RemoveShelves(kept uint64) (removed bool, err error) {
 	numbers, err := folder.ListNumbered(s.FS, s.Dir, ShelfSuffix)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -37,15 +40,15 @@ func firstShelfAbove(height uint64) uint64 { return min(height, height/HeightsPe
 
 // ShelvedAbove returns how many bytes the shelves have that begin above a height.
 func (s *Segments) ShelvedAbove(height uint64) (bytes int64, err error) {
-	numbers, err := folder.ListNumbered(s.FS, s.Dir, ShelfSuffix)
+	numbers, err := s.Shelves()
 	if err != nil {
-		return 0, s.fuse.ReadFailed(err)
+		return 0, err
 	}
 	for _, n := range numbers {
 		if n < firstShelfAbove(height) {
 			continue
 		}
-		info, err := s.FS.Stat(s.Path(FirstShelf + n))
+		info, err := s.Cold.Stat(FirstShelf + n)
 		if err != nil {
 			return 0, s.fuse.ReadFailed(err)
 		}
