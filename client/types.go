@@ -68,6 +68,16 @@ type Status struct {
 	Repair  *Repair  `json:"repair,omitempty" doc:"Present while the node knows of committed blocks that lack their certificate or a blob"`
 	Older   *Older   `json:"older,omitempty" doc:"Present while the node lacks blocks before earliest_height that storage.keep or storage.archive has it keep"`
 	Copying string   `json:"copying,omitempty" doc:"Present while such a node may lack attestations that its peers or contacts have"`
+
+	Cold []ColdFolder `json:"cold,omitempty" doc:"Present if the node keeps older blobs on slower disks"`
+}
+
+// ColdFolder is how one of a node's slower disks is doing.
+type ColdFolder struct {
+	Path      string `json:"path"`
+	State     string `json:"state" enum:"unknown,ok,full,unmounted,hung,failing,lost" doc:"Only one that is ok takes new blobs. Those on one that does not answer get 503"`
+	Files     int    `json:"files" doc:"The segments that it has"`
+	FreeBytes uint64 `json:"free_bytes" doc:"As last measured"`
 }
 
 // Sync is the progress of a node that is catching up.

@@ -149,6 +149,9 @@ func describeStatus(s client.Status) string {
 	if s.Repair != nil {
 		line("repair", "%d blocks left to fetch again, and %d that every connected peer has pruned", s.Repair.Pending, s.Repair.Unavailable)
 	}
+	for _, c := range s.Cold {
+		line("cold", "%s is %s: %d segments, %.1f GB free", c.Path, c.State, c.Files, float64(c.FreeBytes)/1e9)
+	}
 	if o := s.Older; o != nil {
 		verdict := "no contact has them"
 		if o.Stale {

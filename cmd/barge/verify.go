@@ -152,6 +152,9 @@ func (r *diskReport) checkStore(h *home.Home) error {
 			remedy = fmt.Sprintf("keep the blobs and move only %s away; the node then rebuilds it", filepath.Join(h.Dir.Store(), "index"))
 		}
 	})
+	if errors.Is(err, store.ErrOffline) {
+		return fmt.Errorf("the store cannot be checked, and may be sound: %w", err)
+	}
 	if err == nil && unreadable != nil { // No remedy for damage is safe on a disk that fails.
 		return fmt.Errorf("%d of %d blocks cannot be read: %w", r.Unreadable, r.Headers, unreadable)
 	}

@@ -66,6 +66,7 @@ func (w *world) heal() {
 			n.process.fuse = nil
 		}
 		n.syncTime, n.blocksLate = 0, 0
+		n.cold.troubles = nil
 		n.startAfter(time.Millisecond)
 	}
 }

@@ -63,6 +63,9 @@ func (w *world) storm() {
 	if w.blocksLate > 0 {
 		w.slowFollowers()
 	}
+	if w.hot > 0 {
+		w.troubleColdDisks()
+	}
 	if w.slowSync > 0 {
 		w.slowDisks()
 	}
@@ -191,6 +194,9 @@ func (p *process) write(name string, do func() error) (err error) {
 		p.kill(w.downtime())
 		return errDisk
 	case failAt:
+		if isCold(name) { // That must stop nothing.
+			return errDisk
+		}
 		if p.failing = true; p.store != nil {
 			p.tipAtFailure = p.tip()
 		}

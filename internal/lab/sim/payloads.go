@@ -203,7 +203,7 @@ func (c *clients) readPayload(p *process, m manifest) {
 		m.Height, m.Index = newest.Height, newest.Index
 	}
 	read := audit.PayloadRead{Began: w.clock(), Ended: w.clock(), Node: p.String(), Commitment: m.Commitment, Forged: m.forged, Answer: audit.Unclear}
-	switch data, err := assemble(p.store, w.chain.Charter, m.Receipt); {
+	switch data, err := asClient(p, func() ([]byte, error) { return assemble(p.store, w.chain.Charter, m.Receipt) }); {
 	case err == nil:
 		read.Answer, read.Got = audit.OK, chain.Sum(data)
 		w.coverage["payload read"]++
@@ -212,7 +212,7 @@ func (c *clients) readPayload(p *process, m manifest) {
 		w.coverage["false manifest"]++
 	case errors.Is(err, store.ErrPruned):
 		read.Answer = audit.Expired
-	case errors.Is(err, store.ErrDamaged) && p.rotted:
+	case errors.Is(err, store.ErrDamaged) && p.rotted, errors.Is(err, store.ErrOffline) && p.cold.troubled:
 		read.Answer = audit.Unavailable
 	}
 	w.witness.audit.Observe(read)

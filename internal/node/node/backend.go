@@ -175,7 +175,7 @@ func (n *node) Status() client.Status {
 	if s.Sync.Older.Missing > 0 {
 		status.Older = new(client.Older(s.Sync.Older))
 	}
-	status.Copying = n.copying()
+	status.Copying, status.Cold = n.copying(), n.coldFolders()
 	return status
 }
 

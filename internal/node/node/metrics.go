@@ -26,6 +26,8 @@ type metrics struct {
 	blobs, blobBytes, failedRounds, scrubbed, damaged prometheus.Counter
 	loopBusy                                          prometheus.Counter
 	postWait, sealToCommit                            prometheus.Histogram
+	scrubSkipped                                      prometheus.Counter
+	scrubLate                                         *prometheus.GaugeVec
 	slowness                                          prometheus.Gauge
 }
 
@@ -33,7 +35,7 @@ func newMetrics(n *node) *metrics {
 	all := prometheus.NewRegistry()
 	all.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	ours, meter := prometheus.WrapRegistererWithPrefix("barge_", all), usage.New(n.home.Genesis, n.Registry)
-	ours.MustRegister(meter, rosterMetrics{n}, infoMetric{n})
+	ours.MustRegister(meter, rosterMetrics{n}, infoMetric{n}, coldMetrics{n})
 	r := registry{promauto.With(ours)}
 	r.addChain(n)
 	r.addStatus(n)
@@ -55,6 +57,8 @@ func newMetrics(n *node) *metrics {
 		blobBytes:     r.counter("committed_bytes_total", "Bytes of the blobs committed."),
 		failedRounds:  r.counter("failed_rounds_total", "Rounds before the one that decided and since the last skip, of blocks committed while not syncing."),
 		scrubbed:      r.counter("scrubbed_blocks_total", "Blocks that the background scrub has checked."),
+		scrubSkipped:  r.counter("scrub_skipped_blocks_total", "Blocks that it left to its next pass, since their disk did not answer."),
+		scrubLate:     r.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub_late_seconds", Help: "How far the scrub is behind the pace at which it reads every block twice a window."}, []string{"pass"}),
 		damaged:       r.counter("damaged_reads_total", "Times that a read or the scrub met a damaged block and asked for its repair."),
 		loopBusy:      r.counter("loop_busy_seconds_total", "Time in which the protocol's goroutine was not waiting for input."),
 		slowness:      r.NewGauge(prometheus.GaugeOpts{Name: "slowness", Help: "The factor by which this node stretched the waits of the last height."}),

@@ -30,6 +30,7 @@ type Repairer struct {
 
 	settled bool      // The replica before this one had done refilling. The survey then only tells the new syncer what is damaged.
 	looking bool      // The survey has yet to reach the tip.
+	losses  uint64    // of cold files, when it began
 	lost    heights   // what it has found, and has not come back since
 	hopeful time.Time // when it last found some, peers last completed a quota, or there was no peer to ask
 	quota   quota
@@ -81,7 +82,7 @@ func (m *Repairer) readOwn(h *chain.Header, then func([]chain.Blob)) {
 }
 
 // Tend must precede each [Syncer.Step]. Its first call begins a survey of the
-// store, which is at the node's start or at the end of a rebuild.
+// store, which is at the node's start or at the end of a rebuild. So does the loss of a cold file.
 func (m *Repairer) Tend() {
 	if !m.started {
 		m.mayTakeBase = m.env.Store.MayTakeBase()
@@ -98,8 +99,8 @@ func (m *Repairer) Tend() {
 	if len(m.syncer.peers) == 0 {
 		m.hopeful = m.env.Now()
 	}
-	if !m.started && held.Tip.Height > 0 {
-		m.looking = true
+	if losses := m.env.Store.ColdLosses(); !m.looking && held.Tip.Height > 0 && (!m.started || losses != m.losses) {
+		m.looking, m.losses, m.settled = true, losses, m.settled && !m.started
 		m.survey(held.Kept)
 	}
 	if m.started = true; m.syncer.backlog.skipped(held.Older) {

@@ -235,14 +235,20 @@ func (l suspect) Proof(height uint64) (chain.Proof, error) {
 	return proof, err
 }
 
-// watched is a ledger that notes whether a row was damaged.
+// watched is a ledger that notes whether a row was damaged, and whether a blob's cold folder has not answered.
 type watched struct {
 	Ledger
-	damaged *bool
+	damaged, offline *bool
+}
+
+func (l watched) Blobs(height uint64) ([]chain.Blob, error) {
+	blobs, err := l.Ledger.Blobs(height)
+	*l.offline = *l.offline || errors.Is(err, store.ErrOffline)
+	return blobs, err
 }
 
 func (l watched) Row(height uint64, row int) ([]chain.Blob, error) {
 	blobs, err := l.Ledger.Row(height, row)
-	*l.damaged = *l.damaged || store.Repairable(err)
+	*l.damaged, *l.offline = *l.damaged || store.Repairable(err), *l.offline || errors.Is(err, store.ErrOffline)
 	return blobs, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // Check reads and checks all that is held of one committed block: its place in
@@ -20,6 +21,38 @@ func (s *Store) Check(height uint64) error {
 		return nil
 	}
 	return err
+}
+
+// CheckBytes is [Store.Check] without the signatures and the hints, which only the index has, under its own checksums.
+// It reads all the rest, at about the speed of SHA-256.
+func (s *Store) CheckBytes(height uint64) error {
+	_, err := withBrief(s, height, func(b *chain.Brief) (struct{}, error) {
+		p, err := s.ledger.Proof(height)
+		if err == nil {
+			err = s.checkCopies(b, p.Header)
+		}
+		return struct{}{}, err
+	})
+	if errors.Is(err, ErrPruned) {
+		return nil
+	}
+	return err
+}
+
+// BytesIn returns how much of the segments some blocks take.
+func (s *Store) BytesIn(heights Span) (uint64, error) {
+	return read(s, func() (bytes uint64, err error) {
+		if heights.Low > heights.High {
+			return 0, nil
+		}
+		err = s.index.Layouts(heights, func(_ uint64, l segfile.Layout) error {
+			for _, r := range l.Runs {
+				bytes += r.Bytes
+			}
+			return nil
+		})
+		return bytes, err
+	})
 }
 
 func (s *Store) check(height uint64) error {
@@ -63,12 +96,17 @@ func (s *Store) checkHeld(b *chain.Brief) error {
 	if err != nil {
 		return s.fuse.Corrupt(fmt.Errorf("header %d: %w", h.Height, err))
 	}
+	return cmp.Or(s.checkCopies(b, h), uncertified)
+}
+
+// checkCopies checks what a block has outside the index.
+func (s *Store) checkCopies(b *chain.Brief, h *chain.Header) error {
 	for span := range b.RowSpans() {
 		if _, err := s.blobs(h.Height, span.First, h.Blobs[span.First:span.First+span.Count]); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(s.catalog.CheckEntry(h.Height), uncertified)
+	return s.catalog.CheckEntry(h.Height)
 }
 
 // checkLink checks a header's place in the hash chain, which ends with the tip.

@@ -31,7 +31,7 @@ const ColdOK = cold.OK
 // ColdStates lists them all.
 var ColdStates = cold.States
 
-// ErrNoColdFolder is why [DeclareLost] refuses a path.
+// ErrNoColdFolder is why [DeclareLost] refuses an ID.
 var ErrNoColdFolder = cold.ErrNoFolder
 
 // ColdFolders returns those of the store in dir. It reads only the fast disk, and may run beside a node.
@@ -45,10 +45,10 @@ func PlaceCold(fs vfs.FS, dir, path string, names []string) (string, error) {
 	return cold.Place(fs, fs.PathJoin(dir, "blobs"), path, names)
 }
 
-// DeclareLost gives up the cold folder that has a path or an ID, so that its blocks count as damaged. The store may be open in another process.
-// The path gets no new folder, unless its disk has been replaced.
-func DeclareLost(fs vfs.FS, dir, path string, replaced bool) error {
-	return cold.DeclareLost(fs, fs.PathJoin(dir, "blobs"), path, replaced)
+// DeclareLost gives up the cold folder that has an ID, so that its blocks count as damaged. The store may be open in another process.
+// Its path gets no new folder, unless its disk has been replaced.
+func DeclareLost(fs vfs.FS, dir, id string, replaced bool) error {
+	return cold.DeclareLost(fs, fs.PathJoin(dir, "blobs"), id, replaced)
 }
 
 // HasCold reports whether the store has any cold folder. If so, a call that reads or puts an old blob may wait for a slow disk, or fail with [ErrOffline].

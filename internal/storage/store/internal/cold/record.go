@@ -68,24 +68,18 @@ func Records(fs vfs.FS, blobs string) (records []Record, err error) {
 // ErrNoFolder means that a path is not that of a cold folder.
 var ErrNoFolder = errors.New("this store has no cold folder there")
 
-// DeclareLost durably gives up the folders at a path, or the one with that ID. It deletes nothing, and may run beside a node.
-func DeclareLost(fs vfs.FS, blobs, path string, replaced bool) error {
+// DeclareLost durably gives up a folder. It deletes nothing, and may run beside a node.
+func DeclareLost(fs vfs.FS, blobs, id string, replaced bool) error {
 	records, err := Records(fs, blobs)
 	if err != nil {
 		return err
 	}
-	word, err := lostFile, fmt.Errorf("%s: %w", path, ErrNoFolder)
-	if replaced {
-		word = replacedFile
+	if !slices.ContainsFunc(records, func(r Record) bool { return r.ID == id }) {
+		return fmt.Errorf("%s: %w", id, ErrNoFolder)
+	} else if replaced {
+		return mark(fs, recordDir(fs, blobs, id), replacedFile)
 	}
-	for _, r := range records {
-		if r.Path != path && r.ID != path {
-			continue
-		} else if err = mark(fs, recordDir(fs, blobs, r.ID), word); err != nil {
-			break
-		}
-	}
-	return err
+	return mark(fs, recordDir(fs, blobs, id), lostFile)
 }
 
 // Place marks some files of a closed store as cold, and returns the folder at a path into which the caller must copy them.

@@ -180,8 +180,10 @@ func (d *disk) attach() error {
 		}
 		d.doubted.Store(true)
 	}
-	if absent || err != nil {
+	if absent {
 		return d.fail(errUnmounted)
+	} else if err != nil {
+		return d.fail(err)
 	}
 	if len(d.areas()) > 0 || f.awaitsAny(names) {
 		return nil
