@@ -134,7 +134,7 @@ func (b *backlog) needs() (all []need) {
 		for _, c := range s.Collector.blocks {
 			h.remove(c.span)
 		}
-		all = append(all, need{heights: h, terms: terms{partial: true, optional: true, window: window}, pick: pick, room: room})
+		all = append(all, need{heights: b.storable(h), terms: terms{partial: true, optional: true, window: window}, pick: pick, room: room})
 	}
 	if len(b.debt.wanted) > 0 { // It goes on top of the requests that fill the pipeline.
 		add(slices.Clone(b.debt.wanted), 0, b.pick, func() bool { return s.pipeline.countOptional() < maxDepth+backlogDepth && !b.isWriterBusy() })

@@ -27,6 +27,8 @@ type Repairer struct {
 
 	widened     bool // That waits until the store has all its headers.
 	mayTakeBase bool
+	settling    bool      // the reserve, in the background
+	settleAt    time.Time // when to try that again
 
 	settled bool      // The replica before this one had done refilling. The survey then only tells the new syncer what is damaged.
 	looking bool      // The survey has yet to reach the tip.
@@ -49,7 +51,7 @@ type quota struct {
 // NewRepairer returns a Repairer that has not yet looked at the store.
 func NewRepairer(env *host.Env, syncer *Syncer) *Repairer {
 	m := &Repairer{env: env, syncer: syncer, adopter: adopter{env: env, syncer: syncer}, writer: writer{env: env, syncer: syncer}}
-	syncer.Collector.own = m.readOwn
+	syncer.Collector.own, m.writer.repaired = m.readOwn, m.stored
 	return m
 }
 
@@ -92,7 +94,7 @@ func (m *Repairer) Tend() {
 		m.env.Check(m.env.Store.Widen())
 	}
 	m.widened = isLinked
-	m.env.Check(m.env.Store.SettleReserve()) // before the gaps are listed
+	isSettled := m.settleReserve() // before the gaps are listed
 	held := m.followDebt()
 	m.syncer.backlog.prune(held.Kept)
 	m.lost.remove(span{0, held.Kept - 1})
@@ -103,11 +105,31 @@ func (m *Repairer) Tend() {
 		m.looking, m.losses, m.settled = true, losses, m.settled && !m.started
 		m.survey(held.Kept)
 	}
-	if m.started = true; m.syncer.backlog.skipped(held.Older) {
+	if m.started = true; isSettled && m.syncer.backlog.skipped(held.Older) {
 		m.listGaps(held.Older, nil)
 	}
 	m.searchSpares()
 	m.adopter.tend()
+}
+
+// settleReserve reports whether the store has filled in the blocks that it held over a jump. If they go to a cold folder, that takes the background.
+func (m *Repairer) settleReserve() bool {
+	if m.settling || !m.settleAt.IsZero() && !m.env.DueOrWake(m.settleAt) {
+		return false
+	}
+	err := m.env.Store.SettleReserve()
+	if m.settling = errors.Is(err, store.ErrOffline); !m.settling {
+		return m.env.Check(err)
+	}
+	m.env.Background(func() func() {
+		err := m.env.Store.AwaitReserve()
+		return func() {
+			if m.settling = false; !m.writer.hasStored(err) {
+				m.settleAt = m.env.Now().Add(timing.SyncTimeout)
+			}
+		}
+	})
+	return false
 }
 
 // followDebt tells the syncer what the store lacks below its base, and returns the store's bounds.
@@ -221,10 +243,9 @@ func (m *Repairer) survey(from uint64) {
 
 // Store writes the blocks of [Actions.Repairs]. Damage comes in runs, so it
 // then inspects their neighbours, and one read repairs a whole stretch of a file.
-func (m *Repairer) Store(blocks []chain.Block) {
-	if !m.env.Check(m.env.Store.Put(blocks...)) {
-		return
-	}
+func (m *Repairer) Store(blocks []chain.Block) { m.writer.repair(blocks) }
+
+func (m *Repairer) stored(blocks []chain.Block) {
 	for i, b := range blocks {
 		height := b.Header().Height
 		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: height, Hash: b.Hash()})
@@ -240,11 +261,14 @@ func (m *Repairer) Store(blocks []chain.Block) {
 
 // Salvage writes the blobs of [Actions.Salvaged]. So two nodes that have different blobs of a block damaged repair each other.
 func (m *Repairer) Salvage(s Salvage) {
-	outcome, err := m.env.Store.PutSome(s.Height, s.Header, s.Blobs)
+	m.writer.salvage(s, func(outcome store.Outcome) { m.salvaged(s, outcome) })
+}
+
+func (m *Repairer) salvaged(s Salvage, outcome store.Outcome) {
 	if outcome.Taken {
 		m.syncer.shelved(s.Height, true)
 	}
-	if !m.env.Check(err) || !outcome.Whole {
+	if !outcome.Whole {
 		return
 	}
 	if h, err := m.env.Store.Header(s.Height); !errors.Is(err, store.ErrPruned) && m.env.Check(err) {
@@ -258,12 +282,11 @@ func (m *Repairer) Salvage(s Salvage) {
 
 // Shelve offers the store the blobs of [Actions.Shelve], and tells the syncer whether it took them.
 func (m *Repairer) Shelve(b Salvage) {
-	var outcome store.Outcome
-	var err error
-	if b.Header != nil {
-		outcome, err = m.env.Store.PutSome(b.Height, b.Header, b.Blobs)
+	if b.Header == nil {
+		m.syncer.shelved(b.Height, false)
+		return
 	}
-	m.syncer.shelved(b.Height, m.env.Check(err) && outcome.Taken)
+	m.writer.salvage(b, func(outcome store.Outcome) { m.syncer.shelved(b.Height, outcome.Taken) })
 }
 
 // inspect reads the nearest block with blobs on one side of a height, and asks for its repair if it is damaged.

@@ -91,7 +91,12 @@ func (s *Store) TendCold(path string) (moved bool, err error) {
 	return s.segments.Cold.Tend(path, cold.Keeper{
 		Edges: func() (cold.Edges, error) { return read(s, s.coldEdges) },
 		Exclude: func(f func()) error {
-			return s.write(&s.writing, func() error { f(); return nil })
+			return s.write(&s.filling, func() error {
+				s.writing.Lock()
+				defer s.writing.Unlock()
+				f()
+				return nil
+			})
 		},
 		RecordLosses: func() (err error) {
 			for from := uint64(1); from > 0 && err == nil; {
@@ -148,7 +153,7 @@ func (s *Store) FirstWithin(age time.Duration) (uint64, error) {
 func (s *Store) firstWithin(age time.Duration) (uint64, error) {
 	bounds := s.Bounds()
 	return firstNot(bounds.Kept, bounds.Tip.Height, func(height uint64) (bool, error) {
-		b, err := s.index.Brief(height)
+		b, err := s.index.Brief(bounds.Linked(height))
 		return err == nil && bounds.Tip.Elapsed-b.Elapsed > age, err
 	})
 }

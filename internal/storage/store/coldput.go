@@ -24,6 +24,12 @@ type coldFirst struct {
 
 func (*coldFirst) Error() string { return "a cold folder must be used first" }
 
+// Is gives the answer of a call that must not wait.
+func (*coldFirst) Is(target error) bool { return target == ErrOffline }
+
+// AwaitReserve is [Store.SettleReserve] for a caller that can wait for a cold disk. That one fails with [ErrOffline] instead.
+func (s *Store) AwaitReserve() error { return s.withCold(s.SettleReserve) }
+
 // doneCold is what has been done for the writes that are under way. Each result counts until a cold file is next found missing.
 type doneCold struct {
 	written sync.Map // from a segfile.Location to the count of losses before the write

@@ -32,6 +32,7 @@ type offer struct {
 	certificate *chain.Certificate // nil unless the block is whole and verified
 	blobs       []chain.Blob
 	shelved     []segfile.Location // of the blobs, once all of a skipped block is durable there
+	losses      uint64             // of cold files, before that
 	Outcome
 }
 
@@ -47,10 +48,12 @@ func (s *Store) Put(blocks ...chain.Block) error {
 		}
 		offers = append(offers, &offer{height: b.Header().Height, header: b.Header(), certificate: b.Certificate(), blobs: b.Blobs()})
 	}
-	if err := s.shelveOwed(offers); err != nil {
-		return err
-	}
-	return s.put(offers)
+	return s.withCold(func() error {
+		if err := s.shelveOwed(offers); err != nil {
+			return err
+		}
+		return s.put(offers)
+	})
 }
 
 // PutSome is [Store.Put] for blobs that come without a certificate, as from a peer whose copy is damaged too. It ignores any that the
@@ -63,17 +66,13 @@ func (s *Store) PutSome(height uint64, h *chain.Header, blobs []chain.Blob) (Out
 	if h != nil && h.Height != height {
 		o.header = nil
 	}
-	if err := s.put([]*offer{o}); err != nil {
+	if err := s.withCold(func() error { return s.put([]*offer{o}) }); err != nil {
 		return Outcome{}, err
 	}
 	return o.Outcome, nil
 }
 
 func (s *Store) put(offers []*offer) error {
-	return s.withCold(func() error { return s.putLocked(offers) })
-}
-
-func (s *Store) putLocked(offers []*offer) error {
 	return s.write(&s.writing, func() error {
 		var held, skipped []*offer
 		for _, o := range offers {

@@ -88,9 +88,10 @@ func (s *Store) shelveWhole(offers []*offer) error {
 	var shelf ledger.Shelver
 	var places []segfile.Location
 	var records []segfile.Record
+	losses, _ := s.segments.Cold.Losses()
 	shelved := map[*offer][]segfile.Location{}
 	for _, o := range slices.SortedFunc(slices.Values(offers), byHeight) {
-		if o.shelved != nil {
+		if o.shelved != nil && o.losses == losses {
 			continue
 		}
 		own, err := shelf.Places(s.index, o.header)
@@ -104,7 +105,7 @@ func (s *Store) shelveWhole(offers []*offer) error {
 		return err
 	}
 	for o, own := range shelved {
-		o.shelved = own
+		o.shelved, o.losses = own, losses
 	}
 	return nil
 }

@@ -50,7 +50,10 @@ func (d *disk) moveNext(k Keeper) (moved bool, err error) {
 		return false, err
 	}
 	var n uint64
-	if err := k.Exclude(func() { n, moved = d.choose(waiting) }); err != nil {
+	if len(waiting) > 0 {
+		err = k.Exclude(func() { n, moved = d.choose(waiting) })
+	}
+	if err != nil {
 		return false, err
 	} else if !moved {
 		d.failures = 0
