@@ -268,6 +268,40 @@ tests:
           - exp_labels: {severity: page, instance: full}
             exp_annotations: {summary: full is running out of disk}
 
+  - name: cold folders that do not answer, keep up or have room
+    interval: 1m
+    input_series:
+      - {series: 'barge_cold_folders{instance="a", state="unmounted"}', values: 1x90}
+      - {series: 'barge_cold_folders{instance="b", state="full"}', values: 1x90}
+      - {series: 'barge_cold_waiting_segments{instance="a"}', values: 0+14x90}
+      - {series: 'barge_cold_waiting_segments{instance="b"}', values: 2x90}
+      - {series: 'barge_cold_free_bytes{instance="a"}', values: 1e12-1.8e9x90}
+      - {series: 'barge_cold_free_bytes{instance="b"}', values: 20e12-1.8e9x90}
+      - {series: 'barge_cold_free_bytes{instance="none"}', values: 0x90}
+      - {series: 'barge_scrub_late_seconds{instance="a", pass="all"}', values: 86000+60x90}
+      - {series: 'barge_scrub_late_seconds{instance="b", pass="all"}', values: 5x90}
+    alert_rule_test:
+      - eval_time: 90m
+        alertname: BargeColdFolderUnusable
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a, state: unmounted}
+            exp_annotations: {summary: a has a cold folder that is unmounted}
+      - eval_time: 90m
+        alertname: BargeColdFoldersBehind
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "a cannot move old blobs, so its fast disk is filling"}
+      - eval_time: 90m
+        alertname: BargeColdFoldersFilling
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a}
+            exp_annotations: {summary: The cold folders of a will be full within a day}
+      - eval_time: 90m
+        alertname: BargeScrubLate
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a}
+            exp_annotations: {summary: The scrub of a is over a day late}
+
   - name: a chain without room pages once
     interval: 1m
     input_series:

@@ -25,7 +25,7 @@ func statusCommand() *cobra.Command {
 		Use:     "status",
 		GroupID: groupClient,
 		Short:   "Show what nodes say about themselves",
-		Long: `Status asks each node once. It exits with 0 if all are live, and otherwise with 5.
+		Long: `Status asks each node once. It exits with 0 if all are live and can read their cold folders, and otherwise with 5.
 With --wait it asks until all are live and each validator votes, or until --timeout.`,
 		Example: `  barge status
   barge status --node f000
@@ -52,6 +52,8 @@ With --wait it asks until all are live and each validator votes, or until --time
 				}
 				if s.State != client.Live {
 					failures[i] = fmt.Errorf("%s is %s", s.Name, s.State)
+				} else if c, found := silentFolder(s); found {
+					failures[i] = fmt.Errorf("%s cannot read the blobs in %s, which is %s", s.Name, c.Path, c.State)
 				} else if waits && !isReady(s) {
 					failures[i] = fmt.Errorf("%s does not vote", s.Name)
 				}
@@ -71,7 +73,18 @@ With --wait it asks until all are live and each validator votes, or until --time
 const askAgainAfter = 200 * time.Millisecond
 
 func isReady(s client.Status) bool {
-	return s.State == client.Live && (s.Voting || s.Role != "validator")
+	_, lacksBlobs := silentFolder(s)
+	return s.State == client.Live && !lacksBlobs && (s.Voting || s.Role != "validator")
+}
+
+// silentFolder returns a cold folder whose blobs the node cannot serve. Whoever changes disks node by node must not go on past it.
+func silentFolder(s client.Status) (client.ColdFolder, bool) {
+	for _, c := range s.Cold {
+		if c.Files > 0 && c.State != "ok" && c.State != "full" && c.State != "unknown" {
+			return c, true
+		}
+	}
+	return client.ColdFolder{}, false
 }
 
 func areReady(statuses []client.Status) bool {

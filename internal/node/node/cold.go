@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/barge-chain/barge/client"
@@ -38,39 +37,24 @@ func (n *node) coldFolders() (all []client.ColdFolder) {
 	return all
 }
 
-var (
-	coldState   = prometheus.NewDesc("cold_state", "1 for the state that a cold folder is in.", []string{"path", "state"}, nil)
-	coldFree    = prometheus.NewDesc("cold_free_bytes", "Room left on its disk, as last measured.", []string{"path"}, nil)
-	coldFiles   = prometheus.NewDesc("cold_segments", "Segments that it has.", []string{"path"}, nil)
-	coldMoved   = prometheus.NewDesc("cold_moved_bytes_total", "Bytes moved to cold folders.", nil, nil)
-	coldWaiting = prometheus.NewDesc("cold_waiting_segments", "Segments that are older than storage.hot, and still on the fast disk.", nil, nil)
-)
-
-// coldMetrics is a [prometheus.Collector] that touches no cold disk. A node without any has none of these series.
-type coldMetrics struct{ node *node }
-
-func (coldMetrics) Describe(to chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{coldState, coldFree, coldFiles, coldMoved, coldWaiting} {
-		to <- d
-	}
-}
-
-func (m coldMetrics) Collect(to chan<- prometheus.Metric) {
-	s := m.node.store
-	if !s.HasCold() {
-		return
-	}
-	for _, disk := range s.ColdStatus() {
-		for _, state := range store.ColdStates {
-			to <- prometheus.MustNewConstMetric(coldState, prometheus.GaugeValue, float64(one(disk.State == state)), disk.Path, string(state))
-		}
-		to <- prometheus.MustNewConstMetric(coldFiles, prometheus.GaugeValue, float64(disk.Files), disk.Path)
-		if disk.Usage.TotalBytes > 0 {
-			to <- prometheus.MustNewConstMetric(coldFree, prometheus.GaugeValue, float64(disk.Usage.AvailBytes), disk.Path)
+// addCold adds series that touch no cold disk. The status tells the disks apart.
+func (r registry) addCold(n *node) {
+	sum := func(of func(store.ColdStatus) int) func() int {
+		return func() (total int) {
+			for _, disk := range n.store.ColdStatus() {
+				total += of(disk)
+			}
+			return total
 		}
 	}
-	to <- prometheus.MustNewConstMetric(coldMoved, prometheus.CounterValue, float64(s.ColdMoved()))
-	if waiting, err := s.ColdWaiting(); err == nil {
-		to <- prometheus.MustNewConstMetric(coldWaiting, prometheus.GaugeValue, float64(waiting))
+	for _, state := range store.ColdStates {
+		r.gauge("cold_folders", "Cold folders in each state.", sum(func(s store.ColdStatus) int { return one(s.State == state) }), "state", string(state))
 	}
+	r.gauge("cold_segments", "Segments in cold folders.", sum(func(s store.ColdStatus) int { return s.Files }))
+	r.gauge("cold_free_bytes", "Room left in those that take segments.", sum(func(s store.ColdStatus) int { return int(s.Usage.AvailBytes) * one(s.State == store.ColdOK) }))
+	r.total("cold_moved_bytes_total", "Bytes moved to cold folders.", func() uint64 { return uint64(n.store.ColdMoved()) })
+	r.gauge("cold_waiting_segments", "Segments that are due for a cold folder, and still on the fast disk.", func() int {
+		waiting, _ := n.store.ColdWaiting() // The chore reports a failure.
+		return waiting
+	})
 }

@@ -35,12 +35,13 @@ func newMetrics(n *node) *metrics {
 	all := prometheus.NewRegistry()
 	all.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	ours, meter := prometheus.WrapRegistererWithPrefix("barge_", all), usage.New(n.home.Genesis, n.Registry)
-	ours.MustRegister(meter, rosterMetrics{n}, infoMetric{n}, coldMetrics{n})
+	ours.MustRegister(meter, rosterMetrics{n}, infoMetric{n})
 	r := registry{promauto.With(ours)}
 	r.addChain(n)
 	r.addStatus(n)
 	r.addClock(n)
 	r.addResources(n)
+	r.addCold(n)
 
 	var validators []string
 	for _, v := range n.home.Charter().Validators {

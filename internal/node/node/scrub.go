@@ -78,8 +78,8 @@ func (n *node) scrubbedApart() uint64 {
 func (n *node) scrubBlocks(ctx context.Context, name string, held func() (first uint64, window time.Duration), check func(height uint64, inFull bool) error) error {
 	place := scrubPlace{path: filepath.Join(n.home.Dir.Data(), "scrub-"+name)}
 	place.load()
-	defer n.metrics.scrubLate.DeleteLabelValues(name)
 	for {
+		n.metrics.scrubLate.WithLabelValues(name).Set(0)
 		first, window := held()
 		p := scrubPass{node: n, name: name, check: check, place: &place, began: monotonic.Now(), lasts: max(scrubPause, window/passesPerWindow)}
 		if err := p.run(ctx, store.Span{Low: first, High: n.store.Bounds().Tip.Height}); err != nil {

@@ -65,6 +65,9 @@ func (s *Store) ColdMoved() int64 { return s.segments.Cold.Moved() }
 
 // ColdWaiting returns how many files are old enough for a cold folder, and still on the fast disk.
 func (s *Store) ColdWaiting() (int, error) {
+	if len(s.options.Cold.Paths) == 0 {
+		return 0, nil
+	}
 	edges, err := read(s, s.coldEdges)
 	if err != nil {
 		return 0, err

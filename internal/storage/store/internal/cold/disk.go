@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -168,9 +169,14 @@ type file struct {
 	options []vfs.OpenOption
 }
 
+// buffers are read into in the caller's stead, since a read that is given up keeps its own.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func (f file) ReadAt(p []byte, offset int64) (int, error) {
 	var n int
-	own := make([]byte, len(p))
+	buffer := buffers.Get().(*[]byte)
+	*buffer = slices.Grow((*buffer)[:0], len(p))
+	own := (*buffer)[:len(p)]
 	err := f.disk.read(func(fs vfs.FS) error {
 		opened, err := fs.Open(f.path, f.options...)
 		if err != nil {
@@ -184,7 +190,9 @@ func (f file) ReadAt(p []byte, offset int64) (int, error) {
 	})
 	if err != nil {
 		return 0, f.disk.unread(err)
-	} else if copy(p, own[:n]) < len(p) {
+	}
+	defer buffers.Put(buffer)
+	if copy(p, own[:n]) < len(p) {
 		return n, io.EOF
 	}
 	return n, nil
