@@ -60,6 +60,8 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [store.md](store.md) | How are 66 GB a day written? |
 | [slow-disks.md](slow-disks.md) | How does a node keep up when each fsync takes 0.2 s, and which fsyncs does a height need? |
 | [joining-at-the-tip.md](joining-at-the-tip.md) | How does a new node vote within a minute, and never deny a blob that it has yet to fetch? |
+| [cold-folders.md](cold-folders.md) | How do old blobs lie on slow disks that no vote waits for? |
+| [scrub.md](scrub.md) | How is every block read twice a window? |
 | [splitting-the-store.md](splitting-the-store.md) | How is the store divided into packages, and why is there one write below the tip? |
 | [store-at-size.md](store-at-size.md) | What does the store keep of a block with thousands of blobs, and what does a read or a commit cost? |
 | [ordered-namespaces.md](ordered-namespaces.md) | How do validators keep a log in order, and fence its old writers? |

@@ -98,7 +98,7 @@ func (m *Repairer) Tend() {
 	held := m.followDebt()
 	m.syncer.backlog.prune(held.Kept)
 	m.lost.remove(span{0, held.Kept - 1})
-	if len(m.syncer.peers) == 0 {
+	if len(m.syncer.peers) == 0 || len(m.syncer.backlog.storing.offline) > 0 { // The trial is one of the peers.
 		m.hopeful = m.env.Now()
 	}
 	if losses := m.env.Store.ColdLosses(); !m.looking && held.Tip.Height > 0 && (!m.started || losses != m.losses) {

@@ -205,7 +205,6 @@ func (d *disk) move(a *area, n uint64, k Keeper) (moved bool, err error) {
 		return false, nil
 	}
 	f.moved.Add(want.size)
-	d.pruned = Edge{} // It may have expired meanwhile.
 	// The copy takes no repair before this is durable, since a source that came back would count instead.
 	return true, f.fuse.WriteFailed(cmp.Or(folder.RemoveIfExists(f.fs, f.hotPath(n)), durable.SyncDir(f.fs, f.blobs)))
 }

@@ -343,7 +343,7 @@ func (d *disk) prune(k Keeper) error {
 		if its != d {
 			continue
 		}
-		for some := range slices.Chunk(d.all.filesOf(a, func(n uint64, _ home) bool { return edges.Expired.Covers(n) }), filesPerPruning) {
+		for some := range slices.Chunk(d.expired(a, edges.Expired), filesPerPruning) {
 			if err := d.remove(a, some, k); err != nil {
 				return err
 			}
@@ -351,6 +351,21 @@ func (d *disk) prune(k Keeper) error {
 	}
 	d.pruned = edges.Expired
 	return nil
+}
+
+// expired returns the files of a folder that lie below an edge. It goes through all of them only after a listing.
+func (d *disk) expired(a *area, edge Edge) (numbers []uint64) {
+	if d.pruned == (Edge{}) {
+		return d.all.filesOf(a, func(n uint64, _ home) bool { return edge.Covers(n) })
+	}
+	for _, run := range [][2]uint64{{d.pruned.Segment, edge.Segment}, {folder.FirstShelf + d.pruned.Shelf, folder.FirstShelf + edge.Shelf}} {
+		for n := run[0]; n < run[1]; n++ {
+			if h, _ := d.all.homeOf(n); h.area == a {
+				numbers = append(numbers, n)
+			}
+		}
+	}
+	return numbers
 }
 
 func (d *disk) remove(a *area, numbers []uint64, k Keeper) error {
