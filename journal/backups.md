@@ -33,6 +33,10 @@ A file is shared if its size and its time are those that were recorded. A time u
 
 Shared files are not read again. A restore notices rot by their checksums, but a backup does not.
 
+## Cold folders
+
+A backup has their files in its `blobs/`, so it fits any disks. A cold folder that cannot be listed fails the backup. A restore shares the older segments out by the disks' free room, in new folders. It does not adopt a folder that has survived, since that may have later blobs under the same names. A segment that has moved is copied once more, as its time has changed.
+
 ## Tests
 
 The power is cut before every write of a backup and of a restore, with none, some and all of the unsynced data kept. Every single operation also fails once. The store's own test lets the node commit, flush, compact, prune and restart between any two reads of the copy.

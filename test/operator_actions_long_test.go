@@ -117,6 +117,7 @@ func (s *shift) copyStore(p *devnet.Process) {
 }
 
 func (s *shift) backUpRunning(p *devnet.Process) {
+	s.WaitStatus(p, "has repaired what it had lost", func(status client.Status) bool { return status.Repair == nil }) // Until then a backup exits with 5.
 	s.t.Log(p.Name, "is backed up as it runs")
 	s.copyStore(p)
 }

@@ -46,7 +46,8 @@ func hasStateApart(dir home.Dir, c home.Config) bool {
 func isLeftOut(h *home.Home, file, name string, isFolder bool) bool {
 	if isFolder {
 		return path.Dir(name) == dataFolder && !slices.Contains(dataFolders, name) ||
-			hasStateApart(h.Dir, h.Config) && isSame(file, h.Dir.Path(h.Config.Storage.StateDir))
+			hasStateApart(h.Dir, h.Config) && isSame(file, h.Dir.Path(h.Config.Storage.StateDir)) ||
+			slices.ContainsFunc(h.Config.Storage.ColdPaths(), func(disk string) bool { return isSame(file, disk) })
 	}
 	return isOfOneMoment(name)
 }

@@ -118,7 +118,7 @@ func (n *node) tryRestore(disk vfs.FS, from string, tokens ...string) (Outcome, 
 	if err != nil {
 		return Outcome{}, err
 	}
-	return Restore(n.t.Context(), disk, source, Target{Dir: n.home.Dir, Config: n.home.Config, Genesis: n.Genesis, Tokens: tokens})
+	return Restore(n.t.Context(), disk, source, Target{Dir: n.home.Dir, Config: n.home.Config, Genesis: n.Genesis, Tokens: tokens, HotBytes: 1})
 }
 
 // afterPowerCut keeps only what is durable.

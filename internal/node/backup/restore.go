@@ -55,7 +55,12 @@ type Target struct {
 	Tokens []string
 	// Progress is as in [Options].
 	Progress func(bytes int64)
+	// HotBytes, if not zero, replaces [usualHotBytes].
+	HotBytes int64
 }
+
+// usualHotBytes is how much of the newest blobs goes to the fast disk of a node that has cold ones. It is more than a node stages.
+const usualHotBytes = 4 << 30
 
 // Outcome says what a restore has done.
 type Outcome struct {
@@ -98,6 +103,7 @@ type restorer struct {
 	copier
 	Target
 	Outcome
+	cold map[string]string // the paths of the store's files that go to cold disks
 }
 
 // plan returns the files to put back, or refuses before anything is written.
@@ -147,7 +153,7 @@ func (r *restorer) checkOwner(b *Backup) error {
 func (r *restorer) place(name string) string {
 	switch part, within, _ := strings.Cut(name, "/"); part {
 	case storePart:
-		return r.fs.PathJoin(r.Dir.Store(), within)
+		return cmp.Or(r.cold[within], r.fs.PathJoin(r.Dir.Store(), within))
 	case statePart:
 		return r.fs.PathJoin(r.Dir.Path(r.Config.Storage.StateDir), within)
 	default:
@@ -267,11 +273,20 @@ func (r *restorer) claimStore() (isOurs bool, _ error) {
 
 // restoreStore makes a claimed store the backup's. An earlier try may have been from another.
 func (r *restorer) restoreStore(b *Backup, files []file) error {
-	wanted := map[string]bool{home.RestoringFile: true}
+	sizes := map[string]int64{home.RestoringFile: 0}
 	for _, f := range files {
-		wanted[strings.TrimPrefix(f.Name, storePart+"/")] = true
+		if name, found := strings.CutPrefix(f.Name, storePart+"/"); found {
+			sizes[name] = f.Size
+		}
 	}
-	strays, err := filetree.List(r.fs, r.Dir.Store(), func(name string, _ bool) bool { return wanted[name] })
+	var err error
+	if r.cold, err = store.PrepareCold(r.fs, r.Dir.Store(), store.Spread{Paths: r.Config.Storage.ColdPaths(), Sizes: sizes, HotBytes: cmp.Or(r.HotBytes, usualHotBytes)}); err != nil {
+		return err
+	}
+	strays, err := filetree.List(r.fs, r.Dir.Store(), func(name string, _ bool) bool {
+		_, isWanted := sizes[name]
+		return isWanted && r.cold[name] == "" || store.IsColdRecord(name)
+	})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,6 +73,69 @@ func TestARestoreOfOnlyTheStoreCanBeRepeatedAfterAPowerCut(t *testing.T) {
 	}
 	_, err := oldhomes.PowerCuts(n.disk, 1, restore, func(cut *vfs.MemFS) { n.must(restore(cut)) })
 	n.must(err)
+}
+
+var coldDisks = []string{"/barge-test/hdd1", "/barge-test/hdd2"}
+
+// lostColdNode has two backups of a store without cold folders, of 6 and of 12 blocks. Its new machine has such.
+func lostColdNode(t *testing.T) (n *node, first Result) {
+	n = newNode(t)
+	n.runTo(6)
+	first = n.backUp()
+	n.runTo(12)
+	n.backUp()
+	n.remove(nodeDir, stateDir)
+	n.home.Config.Storage.Cold = coldDisks
+	_, err := n.tryRestore(afterPowerCut(n.disk), backups)
+	expectRefusal(t, err, "mount that disk")
+	n.must(durable.MkdirAll(n.disk, coldDisks[0]), durable.MkdirAll(n.disk, coldDisks[1]))
+	return n, first
+}
+
+// segmentsOn counts those on the fast disk, and on each cold one.
+func (n *node) segmentsOn(disk vfs.FS) (counts [3]int) {
+	for i, folder := range append([]string{nodeDir}, coldDisks...) {
+		for path, data := range n.contents(disk, folder) {
+			if strings.HasSuffix(path, ".seg") && data != "" {
+				counts[i]++
+			}
+		}
+	}
+	return counts
+}
+
+func TestARestoreToColdDisksSurvivesAPowerCutAtEveryWrite(t *testing.T) {
+	t.Parallel()
+	n, _ := lostColdNode(t)
+	_, err := oldhomes.PowerCuts(n.disk, 1, func(disk vfs.FS) error {
+		_, err := n.tryRestore(disk, backups)
+		return err
+	}, func(cut *vfs.MemFS) {
+		_, err := n.tryRestore(cut, backups)
+		cut = afterPowerCut(cut)
+		if n.must(err); n.expectRestored(cut) != 12 || n.segmentsOn(cut) != [3]int{2, 1, 1} {
+			t.Fatalf("after the repeat the disks have %v segments", n.segmentsOn(cut))
+		}
+	})
+	n.must(err)
+	n.remove(backups)
+	n.runTo(13)
+	n.backUp()
+	n.home.Config.Storage.Cold = nil
+	if height := n.heightOfRestore(n.disk, backups); height != 13 {
+		t.Errorf("a backup of that node restores %d blocks to one disk", height)
+	}
+}
+
+func TestARestoreLeavesNothingOfAnotherBackupInAColdFolder(t *testing.T) {
+	n, first := lostColdNode(t)
+	_, err := n.tryRestore(n.disk, backups)
+	n.must(err)
+	n.write(n.mark(), "")
+	_, err = n.tryRestore(n.disk, first.Dir)
+	if n.must(err); n.expectRestored(n.disk) != 6 || n.segmentsOn(n.disk) != [3]int{2, 0, 0} {
+		t.Errorf("the disks have %v segments", n.segmentsOn(n.disk))
+	}
 }
 
 func TestARestoreThatMeetsAnErrorFailsOrIsWhole(t *testing.T) {

@@ -78,6 +78,7 @@ type copier struct {
 	dir     string
 	genesis *chain.Genesis
 	to      Mirror
+	cold    coldFiles // as last listed
 }
 
 func (c *copier) try() (Holdings, error) {
@@ -170,7 +171,7 @@ func (c *copier) copyUpToTip(copied *Store) error {
 	if _, err := source.Catalog.List(); err != nil && !errors.Is(err, os.ErrNotExist) { // It notes each file's format.
 		return err
 	}
-	last := source.Catalog.Path(st.Tip.Height / catfile.EntriesPerFile)
+	last := path.Join(blobsFolder, c.fs.PathBase(source.Catalog.Path(st.Tip.Height/catfile.EntriesPerFile)))
 	names, err := c.list(func(name string) bool { return !isInIndex(name) && !isLater(name, st) })
 	if err == nil {
 		err = c.copyEach(names)
@@ -183,7 +184,7 @@ func (c *copier) copyUpToTip(copied *Store) error {
 		if err != nil {
 			return err
 		}
-		return c.to.Write(path.Join(path.Base(source.Segments.Dir), path.Base(last)), cut)
+		return c.to.Write(last, cut)
 	})
 }
 
@@ -216,13 +217,24 @@ func absentFrom(names []string, isOfKind func(string) bool) func(string) bool {
 	}
 }
 
+// list takes the fast disk first, since files move only from there to cold folders.
 func (c *copier) list(wanted func(name string) bool) ([]string, error) {
-	return filetree.List(c.fs, c.dir, func(name string, isFolder bool) bool { return !isFolder && !wanted(name) })
+	names, err := filetree.List(c.fs, c.dir, func(name string, isFolder bool) bool { return name == coldRecords || !isFolder && !wanted(name) })
+	if err == nil {
+		c.cold, err = listCold(c.fs, c.dir)
+	}
+	for name := range c.cold.paths {
+		if wanted(name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), err
 }
 
 func (c *copier) copyEach(names []string) error {
 	for _, name := range names {
-		if err := c.withFile(c.fs.PathJoin(c.dir, name), func(file vfs.File) error { return c.to.Copy(name, file) }); err != nil {
+		if err := c.withFile(name, func(file vfs.File) error { return c.to.Copy(name, file) }); err != nil {
 			return err
 		}
 	}
@@ -230,12 +242,13 @@ func (c *copier) copyEach(names []string) error {
 }
 
 // withFile does nothing if the file has been pruned.
-func (c *copier) withFile(path string, work func(vfs.File) error) error {
-	file, err := c.fs.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+func (c *copier) withFile(name string, work func(vfs.File) error) error {
+	for _, path := range append([]string{c.fs.PathJoin(c.dir, name)}, c.cold.placesOf(c.fs, name)...) {
+		if file, err := c.fs.Open(path); err == nil {
+			return errors.Join(work(file), file.Close())
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 	}
-	return errors.Join(work(file), file.Close())
+	return nil
 }

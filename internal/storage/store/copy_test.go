@@ -215,3 +215,65 @@ func TestHoldingsCountWhatAnotherStoreHas(t *testing.T) {
 		}
 	}
 }
+
+// Segments move to cold folders, and are pruned there, between any two of the copy's reads.
+func TestACopyHasTheColdFoldersOfAStoreInUse(t *testing.T) {
+	for seed := range uint64(8) {
+		c, disk, dice := newHistory(seed), coldDisk(t), rand.New(rand.NewPCG(seed, 1))
+		options := Options{Archive: seed%2 == 0}
+		s, to := c.cooled(t, disk, options, 60), plainMirror{vfs.NewMem()}
+		before := s.ColdMoved()
+		held, err := Copy(meanwhile(disk, func(errorfs.Op) {
+			if dice.IntN(20) == 0 {
+				c.commitTo(t, s, s.Bounds().Tip.Height+1)
+				ok(t, errors.Join(s.Prune(), tend(s)))
+			}
+		}), testDir, c.Genesis, to)
+		if ok(t, err); s.ColdMoved() == before {
+			t.Fatal("nothing has moved meanwhile")
+		}
+		c.expectSoundCopy(t, to.FS, held, options)
+	}
+}
+
+func TestACopyTakesNoUnmountedColdFolderForExpired(t *testing.T) {
+	c, disk := newHistory(1), coldDisk(t)
+	s := c.cooled(t, disk, Options{Archive: true}, 60)
+	lost := heightsIn(t, s, hdds[0])
+	ok(t, s.Close())
+	unmount(t, disk, hdds[0])
+	if _, err := Copy(disk, testDir, c.Genesis, plainMirror{vfs.NewMem()}); err == nil || !strings.Contains(err.Error(), "mount its disk") {
+		t.Errorf("the copy ends with %v", err)
+	}
+	declareLost(t, disk, hdds[0], false)
+	if held, err := Copy(disk, testDir, c.Genesis, plainMirror{vfs.NewMem()}); err != nil || held.Damaged != uint64(len(lost)) {
+		t.Errorf("%d blocks are lost, and the copy holds %+v: %v", len(lost), held, err)
+	}
+}
+
+// The node pays all of its debt after the snapshot, so the copy has shelves, entries and files of headers that its index lacks.
+func TestACopyOfAStoreThatIsFillingGoesOnFilling(t *testing.T) {
+	t.Parallel()
+	c, disk, to := joinedChain(), vfs.NewMem(), plainMirror{vfs.NewMem()}
+	s, isTaken := c.open(t, disk, Options{}), false
+	ok(t, c.takeBase(s, longReach, longBase))
+	held, err := Copy(meanwhile(disk, func(op errorfs.Op) {
+		if isTaken = isTaken || op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "MANIFEST"); isTaken && strings.HasSuffix(op.Path, "blobs") {
+			ok(t, c.payDebt(s))
+		}
+	}), testDir, c.Genesis, to)
+	if ok(t, err); s.Bounds().IsFilling() || held.Damaged > 0 || len(held.Held) != 1 || held.Held[0] != (Span{Low: longBase, High: longBase}) {
+		t.Fatalf("the copy holds %+v, and the store %+v", held, s.Bounds())
+	}
+	if damage, err := c.verify(to.FS); len(damage) > 0 || err != nil {
+		t.Fatalf("Verify finds %v, %v", damage, err)
+	}
+	s = c.open(t, to.FS, Options{})
+	c.deniesNothing(t, s)
+	ok(t, c.payDebt(s))
+	c.isFull(t, s)
+	ok(t, s.Close())
+	if damage, err := c.verify(to.FS); len(damage) > 0 || err != nil {
+		t.Fatalf("once it is full, Verify finds %v, %v", damage, err)
+	}
+}

@@ -1,17 +1,19 @@
 package store
 
 import (
+	"cmp"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
-// Holdings says which blocks a store has the blobs of, as far as the lengths of its files show.
+// Holdings says which blocks a store has the blobs of, as far as its index and the lengths of its files show.
 type Holdings struct {
 	Era  chain.Era `json:"era"` // of the tip's certificate
 	Tip  uint64    `json:"tip"`
 	Kept uint64    `json:"kept"` // as in [Bounds]
 	Held []Span    `json:"held"` // in order
-	// Damaged counts the blocks whose files are missing or cut short. They lie between the other two.
+	// Damaged counts the blocks whose files are missing or cut short, or that await a repair. They lie between the other two.
 	Damaged      uint64 `json:"damaged,omitempty"`
 	FirstDamaged uint64 `json:"first_damaged,omitempty"`
 	LastDamaged  uint64 `json:"last_damaged,omitempty"`
@@ -28,19 +30,33 @@ func (s *Store) Holdings() (Holdings, error) {
 	h.Era = last.Certificate.Era
 	v := &survey{store: s, sizes: map[uint64]int64{}}
 	return read(s, func() (Holdings, error) {
-		err := s.index.Layouts(Span{Low: h.Kept, High: h.Tip}, func(height uint64, l segfile.Layout) error {
-			err := v.checkBlobs(height, l)
-			if last := len(h.Held) - 1; uint64(len(v.withoutBlob)) > h.Damaged {
-				h.Damaged, h.FirstDamaged, h.LastDamaged = h.Damaged+1, v.withoutBlob[0], height
-			} else if last >= 0 && h.Held[last].High == height-1 {
-				h.Held[last].High = height
-			} else {
-				h.Held = append(h.Held, Span{Low: height, High: height})
+		heights := Span{Low: h.Kept, High: h.Tip}
+		recorded, err := s.ledger.RecordedDamage(heights)
+		if err != nil {
+			return h, err
+		}
+		err = s.index.Layouts(heights, func(height uint64, l segfile.Layout) error {
+			for len(recorded) > 0 && recorded[0].High < height {
+				recorded = recorded[1:]
 			}
+			v.withoutBlob = nil
+			err := v.checkBlobs(height, l)
+			h.add(height, len(v.withoutBlob) > 0 || len(recorded) > 0 && recorded[0].Has(height))
 			return err
 		})
 		return h, err
 	})
+}
+
+func (h *Holdings) add(height uint64, isDamaged bool) {
+	switch last := len(h.Held) - 1; {
+	case isDamaged:
+		h.Damaged, h.FirstDamaged, h.LastDamaged = h.Damaged+1, cmp.Or(h.FirstDamaged, height), height
+	case last >= 0 && h.Held[last].High == height-1:
+		h.Held[last].High = height
+	default:
+		h.Held = append(h.Held, Span{Low: height, High: height})
+	}
 }
 
 // Lacks counts the blocks that another store holds, and that this one should and does not.
