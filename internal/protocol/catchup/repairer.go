@@ -27,8 +27,6 @@ type Repairer struct {
 
 	widened     bool // That waits until the store has all its headers.
 	mayTakeBase bool
-	settling    bool      // the reserve, in the background
-	settleAt    time.Time // when to try that again
 
 	settled bool      // The replica before this one had done refilling. The survey then only tells the new syncer what is damaged.
 	looking bool      // The survey has yet to reach the tip.
@@ -37,9 +35,14 @@ type Repairer struct {
 	hopeful time.Time // when it last found some, peers last completed a quota, or there was no peer to ask
 	quota   quota
 
-	searching  bool      // for spare copies
-	searchAt   time.Time // when the next search is due; zero while no block needs repair
-	searchFrom uint64
+	spares spareSearch
+}
+
+// spareSearch is how far the search for spare copies has come.
+type spareSearch struct {
+	isBusy bool
+	dueAt  time.Time // zero while no block needs repair
+	from   uint64
 }
 
 // quota counts the lost blocks that have come back since there were last enough for a trial.
@@ -94,7 +97,7 @@ func (m *Repairer) Tend() {
 		m.env.Check(m.env.Store.Widen())
 	}
 	m.widened = isLinked
-	isSettled := m.settleReserve() // before the gaps are listed
+	isSettled := m.writer.settleReserve() // before the gaps are listed
 	held := m.followDebt()
 	m.syncer.backlog.prune(held.Kept)
 	m.lost.remove(span{0, held.Kept - 1})
@@ -110,26 +113,6 @@ func (m *Repairer) Tend() {
 	}
 	m.searchSpares()
 	m.adopter.tend()
-}
-
-// settleReserve reports whether the store has filled in the blocks that it held over a jump. If they go to a cold folder, that takes the background.
-func (m *Repairer) settleReserve() bool {
-	if m.settling || !m.settleAt.IsZero() && !m.env.DueOrWake(m.settleAt) {
-		return false
-	}
-	err := m.env.Store.SettleReserve()
-	if m.settling = errors.Is(err, store.ErrOffline); !m.settling {
-		return m.env.Check(err)
-	}
-	m.env.Background(func() func() {
-		err := m.env.Store.AwaitReserve()
-		return func() {
-			if m.settling = false; !m.writer.hasStored(err) {
-				m.settleAt = m.env.Now().Add(timing.SyncTimeout)
-			}
-		}
-	})
-	return false
 }
 
 // followDebt tells the syncer what the store lacks below its base, and returns the store's bounds.
@@ -152,16 +135,16 @@ func (m *Repairer) followDebt() store.Bounds {
 func (m *Repairer) searchSpares() {
 	switch {
 	case len(m.syncer.backlog.damaged) == 0:
-		m.searchAt = time.Time{}
+		m.spares.dueAt = time.Time{}
 		return
-	case m.searchAt.IsZero():
-		m.searchAt = m.env.Now().Add(timing.SyncHedge)
+	case m.spares.dueAt.IsZero():
+		m.spares.dueAt = m.env.Now().Add(timing.SyncHedge)
 	}
-	if m.searching || !m.env.DueOrWake(m.searchAt) {
+	if m.spares.isBusy || !m.env.DueOrWake(m.spares.dueAt) {
 		return
 	}
-	sample, next := m.syncer.backlog.sample(m.searchFrom, heightsPerSearch)
-	m.searching, m.searchFrom = true, next
+	sample, next := m.syncer.backlog.sample(m.spares.from, heightsPerSearch)
+	m.spares.isBusy, m.spares.from = true, next
 	m.env.Background(func() func() {
 		var found []Salvage
 		nowhere := map[chain.Hash]bool{}
@@ -173,7 +156,7 @@ func (m *Repairer) searchSpares() {
 			}
 		}
 		return func() {
-			m.searching, m.searchAt = false, time.Time{}
+			m.spares.isBusy, m.spares.dueAt = false, time.Time{}
 			for _, s := range found {
 				if m.syncer.backlog.damaged.has(s.Height) {
 					m.Salvage(s)

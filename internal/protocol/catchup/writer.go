@@ -50,6 +50,9 @@ type writer struct {
 	salvages []salvaging
 	repaired func([]chain.Block)
 	isBusy   bool
+
+	settling bool      // the reserve, in the background
+	settleAt time.Time // when to try that again
 }
 
 // salvaging is blobs for [store.Store.PutSome], and what follows.
@@ -132,6 +135,26 @@ func (w *writer) hasStored(err error) bool {
 		storing.offlineUntil = w.env.Now().Add(4 * timing.SyncTimeout)
 		w.env.Logger.Warn("cannot store older blocks, and fetches them again later", "error", err)
 	}
+	return false
+}
+
+// settleReserve reports whether the store has filled in the blocks that it held over a jump. If they go to a cold folder, that takes the background.
+func (w *writer) settleReserve() bool {
+	if w.settling || !w.settleAt.IsZero() && !w.env.DueOrWake(w.settleAt) {
+		return false
+	}
+	err := w.env.Store.SettleReserve()
+	if w.settling = errors.Is(err, store.ErrOffline); !w.settling {
+		return w.env.Check(err)
+	}
+	w.env.Background(func() func() {
+		err := w.env.Store.AwaitReserve()
+		return func() {
+			if w.settling = false; !w.hasStored(err) {
+				w.settleAt = w.env.Now().Add(timing.SyncTimeout)
+			}
+		}
+	})
 	return false
 }
 

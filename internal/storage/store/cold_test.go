@@ -660,3 +660,23 @@ func TestAMoveKeepsTheHolesOfARealFile(t *testing.T) {
 	}
 	c.agrees(t, s)
 }
+
+func TestAReserveGoesToAColdFolderOnlyForACallerThatCanWait(t *testing.T) {
+	c, disk, mayTouch := newHistory(21), coldDisk(t), atomic.Bool{}
+	mayTouch.Store(true)
+	s := c.open(t, onCold(disk, func(op errorfs.Op) error {
+		if !mayTouch.Load() {
+			t.Errorf("a call that the replica makes has touched %s", op.Path)
+		}
+		return nil
+	}), tiered(archive))
+	ok(t, errors.Join(tend(s), s.Reserve(c.span(2, 9)...)))
+	c.jumpTo(t, s, 600)
+	mayTouch.Store(false)
+	fails(t, s.SettleReserve(), ErrOffline)
+	mayTouch.Store(true)
+	ok(t, errors.Join(s.AwaitReserve(), s.SettleReserve()))
+	if c.servesBlobs(t, s, 2, 9); bytesIn(t, disk, testDir, ".old") > 0 {
+		t.Error("the blocks are on the fast disk")
+	}
+}
