@@ -617,3 +617,11 @@ Each of these changes only in that an empty node now takes a base, and is `filli
 | `Network.Check` and `compareDisks` | They also wait until no node is filling | They then check the same |
 | `TestNoActionOfAnOperatorLosesABlobOrAKey` | A node also joins at the tip after some actions, by dice of its own | The other actions are as they were |
 | `BenchmarkCatchUpFull` | Its bytes are those of the history | Filled blocks are no commits |
+
+## Cold folders
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `FuzzDecoders` of package `store` | It makes its segments with their constructor | Inputs and limits are the same |
+| `TestNoActionOfAnOperatorLosesABlobOrAKey` | A third seed has cold folders, and two more actions. The files that it looks at include those folders | Seeds 1 and 2 have none, and play as before |
+| The simulator's reads | They may be put off at a node whose cold disk has had trouble | Only seeds with the bits 2²⁸ and 2²⁵ have cold folders. In the calm, every block must be read |

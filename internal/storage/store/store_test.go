@@ -13,6 +13,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
 	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
@@ -290,7 +291,8 @@ func FuzzDecoders(f *testing.F) {
 		if st, err := indexdb.DecodeState(data); err == nil && !slices.Equal(st.Encode(), data) {
 			t.Error("a state has two encodings")
 		}
-		s := &segfile.Segments{FS: vfs.NewMem()}
+		s := segfile.New(&folder.Fuse{FS: vfs.NewMem()})
+		ok(t, s.FS.MkdirAll(s.Dir, 0o700))
 		rewrite(t, s.FS, s.Path(1), data)
 		chaintest.CapAllocation(t, chain.MaxRowSize+chain.MaxBlobSize+256*len(data), func() {
 			ok(t, s.Scan(segfile.Location{Segment: 1}, func(at segfile.Location, r segfile.Record) error {
