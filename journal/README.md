@@ -107,6 +107,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [full-links.md](full-links.md) | Why does a saturated chain carry under half of a link? |
 | [pacing.md](pacing.md) | How does bulk wait for a link whose speed nobody knows? |
 | [flooded-gateways.md](flooded-gateways.md) | Why did a rollup wait for so long under a flood? |
+| [pulling.md](pulling.md) | How do followers get blocks, when some of them are slow or lie? |
 | [late-trees.md](late-trees.md) | How does a tree of followers get over being late? |
 | [lost-packets.md](lost-packets.md) | What does loss cost when every vote is needed? |
 | [uplink.md](uplink.md) | How is sync kept from filling the link that votes need? |

@@ -625,3 +625,22 @@ Each of these changes only in that an empty node now takes a base, and is `filli
 | `FuzzDecoders` of package `store` | It makes its segments with their constructor | Inputs and limits are the same |
 | `TestNoActionOfAnOperatorLosesABlobOrAKey` | A third seed has cold folders, and two more actions. The files that it looks at include those folders | Seeds 1 and 2 have none, and play as before |
 | The simulator's reads | They may be put off at a node whose cold disk has had trouble | Only seeds with the bits 2²⁸ and 2²⁵ have cold folders. In the calm, every block must be read |
+## Followers pull slices
+
+The trees are gone: see [pulling.md](pulling.md). Package `followtree` is now `follow`.
+
+| Test | What changed | Why it is as strict |
+| The simulator's seven `TestATree…` tests, and that of bug 1081 | They are the tests of `slices_test.go`, in the same region and load. No follower is a root, so three are slow or lie in place of the root | The pause, the slow links and the withholding now allow no time behind, where they allowed 4 or 5 s. The spike and the repeated row keep their limits |
+| `TestThreeValidatorsFeedEachTreeAndAFailedOneCostsItLittle` | It is `TestValidatorsShareTheFeedingAndAFailedOneCostsLittle`. The entry is the first follower, and the validator with the fewest children is paused | The same limits. No follower has children, and there are no mates |
+| The simulator's puppets, `TestAFollowerWritesNoBlobBeforeItsBlockIsCommitted`, `TestWithLargeBlocksAFollowerWritesOnlyTheFirstRoundEarly` | Rows are shown and sent as slices, by the follower's gateway | The same checks |
+| `TestAFollowerOutlastsThousandsOfHalfFinishedStreams` | The early streams of the next height come after the stream that counts | A follower now takes only rows that a stream names, so those must be the flood. Its three planted bugs are still caught |
+| `thirds_test.go` | Thirds are gone. `TestAFollowerWritesRowsAsTheyComeAndFetchesTheBlockIfTheyStop` and the tests of `swarm` keep the early writes, the second source, the turn to sync and the validator's budget | |
+| `follow`'s tests of 2,000 nodes | They ask for one hop from a near validator, where they allowed four, and for four neighbours. The two liars that named leads are gone, since a refusal names nobody | The same faults and limits |
+| `search_test.go`, and the tests of climbing, crews, busy nodes, a validator's one place, and `posts/busy_test.go` | Removed | There is no search, place or depth: each gateway feeds whoever asks. `seeker_test.go` has the timeouts, the moves and the neighbours |
+| `TestManyKeysCannotBeFedAfreshInTurns`, `TestAPlaceChangesHandsOnlySoOften` | Removed | A new child is sent no blobs. `TestAGatewaySendsTwoCopiesAtMostHoweverManyAsk` bounds what keys can draw |
+| `TestAnUpstreamIsLeftIfItsLineageIsACycleOrLongEmpty`, `TestALineageThatIsTooLongIsNeverPassedOn`, `TestPostsAreNotLeftToStandInsAlone` | A node that we feed is no longer asked, and a gateway is asked in place of an upstream that is none | The upstream is left at the same moments, and the outlets are the same |
+| `TestOnlyTheNewestFetchedBlocksArePassedOn`, `TestAValidatorThatIsFarBehindLeavesOldBlocksToItsFirstFollower` | A commit is passed on without rows, for eight heights as with large blocks before. The stranger is a second child | Old blocks are still neither passed on nor served to it |
+| `newRing`, `TestAFollowerHandsItsPostsToThePeerWhoseWordItTakes` | The followers meet just after a commit, since they move at once. The upstream is a neighbour that the gateway has named | The same ring and checks |
+| `misuses` | A follower bans the sender of a row, and any node a follower that asks for one | Followers no longer exchange rows |
+| `TestAFollowerWhosePostsAreCommittedSoonKeepsBlocksFull`, `TestAnswersAreFreeAndTheSameFramesUnaskedAreNot` | The first looks at the credit for posts, since every key now has some for naming slices. The second's `FollowReply` has 1,000 bytes | That reply no longer lists contacts, and its limit is 1,024 bytes |
+| `TestFollowersThatReachOnlyEachOtherSendTheirClientsAway` | The follower that calls the two is in another region | In their own, they now make it their upstream, and their posts are saved. The test needs a caller that only brings blocks. Its checks are the same |

@@ -433,7 +433,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1060](liars-took-two-parts-of-the-commons.md) | Liars took two parts of the commons, and honest posts waited for minutes | partly fixed |
 | [1061](the-simulator-walked-millions-of-rounds.md) | The simulator walked millions of rounds | fixed |
 | [1080](a-late-tree-never-caught-up.md) | A tree that was late once never caught up | fixed |
-| [1081](a-slow-root-holds-up-the-only-tree.md) | A slow root holds up the only tree of a region | open |
+| [1081](a-slow-root-holds-up-the-only-tree.md) | A slow root holds up the only tree of a region | fixed |
 | [1008](a-keeper-waited-for-a-validator-that-had-left.md) | A keeper waited for a validator that had left | fixed |
 | [1009](empty-blocks-were-shelved-without-certificates.md) | Empty blocks that nobody held were shelved without certificates | fixed |
 | [1010](a-poster-without-the-scope-has-its-batches-skipped.md) | A Nitro poster without the scope has its saved batches skipped | fixed |

@@ -810,6 +810,7 @@ var kinds = []func() wire.Message{
 	fresh[wire.FollowReply], fresh[wire.RecoveryRequest], fresh[wire.RecoveryResponse], fresh[wire.SyncRequest], fresh[wire.SyncReply],
 	fresh[wire.ReadIndexRequest], fresh[wire.Testimony], fresh[wire.Floods], fresh[wire.FloodQuery], fresh[wire.FloodProof], fresh[wire.LossNotices], fresh[wire.Resume],
 	fresh[wire.Hurry], fresh[wire.WantCommits], fresh[wire.WantBlob],
+	fresh[wire.Pull], fresh[wire.Has], fresh[wire.WantSlice], fresh[wire.Slice], fresh[wire.WantNeighbours], fresh[wire.Neighbours],
 }
 
 func fresh[T any]() wire.Message { return any(new(T)).(wire.Message) }

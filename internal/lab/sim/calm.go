@@ -115,7 +115,7 @@ func (w *world) unsettled(goal uint64) error {
 }
 
 // lead is how far the chain may be ahead of a node that keeps up: a block, and for a follower
-// those made while that one travels to it, from the furthest validator and down its own tree.
+// those made while that one travels to it, from the furthest validator and through its upstreams.
 func (w *world) lead(n *node) uint64 {
 	if n.validates() {
 		return 1

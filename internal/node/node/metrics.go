@@ -120,6 +120,7 @@ func (r registry) addStatus(n *node) {
 		}, "validator", v.Name)
 	}
 	r.gauge("peers", "Connected peers.", func() int { return status().Peers })
+	r.gauge("neighbours", "Followers that this follower trades slices of new blocks with.", func() int { return status().Neighbours })
 	r.gauge("streams", "Proposal streams held in memory.", func() int { return status().Streams })
 	r.gauge("stream_bytes", "Bytes of uncommitted blobs and shards held in memory.", func() int { return status().StreamBytes })
 	r.gauge("pending_blobs", "Blobs posted here and not yet committed.", func() int { return status().PendingBlobs })

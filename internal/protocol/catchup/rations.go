@@ -11,7 +11,7 @@ import (
 // rationEvery holds all rations together to one reply in that time, which is about 5 Mbit/s.
 const rationEvery = 2 * time.Second
 
-// rations is the replies that a validator spares for the followers that it leaves to the tree, since it cannot
+// rations is the replies that a validator spares for the followers that it leaves to the others, since it cannot
 // see whether the tree serves them. Each that keeps asking has one appointment at a time, so asking more often earns nothing.
 type rations struct {
 	due  map[chain.PublicKey]time.Time

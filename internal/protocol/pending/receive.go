@@ -108,7 +108,7 @@ func (hs *Heights) Learn(c chain.Certified) {
 
 func (hs *Heights) lacksEarly(number uint64) bool {
 	_, isKept := hs.early[number]
-	return !isKept && hs.Trails() && hs.next.number < number && number <= hs.tip.Height+timing.MaxLag
+	return !isKept && !hs.env.IsValidator() && !hs.FarBehind() && hs.next.number < number && number <= hs.tip.Height+timing.MaxLag
 }
 
 // Hint notes that a peer seems to have committed a height.

@@ -45,11 +45,17 @@ type Status struct {
 	Peers           int
 	Memory
 	Signing
-	Charters  charters.State
-	Upstream  string
+	Charters charters.State
+	Feed
 	Sync      catchup.Progress
 	Registry  *chain.Registry // in force at the height being decided
 	Admitting *chain.Registry // says whose tickets are void: that one, or a later one while the node is behind
+}
+
+// Feed says how a follower gets its blocks.
+type Feed struct {
+	Upstream   string
+	Neighbours int
 }
 
 // Signing says whether a validator signs, and what holds it back.

@@ -1,4 +1,4 @@
-package followtree
+package follow
 
 import (
 	"math/rand/v2"

@@ -1,4 +1,4 @@
-package followtree
+package follow
 
 import (
 	"cmp"
@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // gateways is how many of its contacts a follower stays connected to. They
-// announce each commit, take posts, and are the first asked to feed it.
+// announce each commit, take posts, show slices and name neighbours. One of them is its upstream.
 const gateways = 3
 
 // compareGateways puts the better gateway first: one that has not lately failed us, then a near one, then a contact.
@@ -30,7 +31,7 @@ func falseFirst(a, b bool) int {
 }
 
 // Outlets returns the peers to hand posts to, the best first, and how many of the first are near and in
-// favour. A gateway is usually a validator, and so a hop closer than an upstream deep in a tree.
+// favour.
 // Stand-ins are drawn from whoever came first, and may all be Byzantine nodes. So if no gateway is a contact, the reserve and the upstream come last.
 func (s *Seeker) Outlets(now time.Time) (keys []chain.PublicKey, near int) {
 	links := s.links.answering(now)
@@ -79,6 +80,23 @@ func (s *Seeker) Roam(now time.Time) {
 	if now.Sub(s.links.roamed) > timing.RoamEvery {
 		s.links.disfavourOldest(now)
 	}
+}
+
+// Pace is told before each step whether the follower is behind and gains too little on the chain. The gateways may be what is slow,
+// so they are replaced in turn. That happens ever more seldom, since its own link may be, and each change loses a reply that is under way.
+func (s *Seeker) Pace(crawls bool, now time.Time) {
+	switch c := &s.crawl; {
+	case crawls && now.After(c.nextDistrust):
+		s.links.roamed, c.nextDistrust = time.Time{}, now.Add(c.distrusts.Next(timing.RoamEvery, timing.GatewayDisfavour))
+		s.Distrust(now)
+	case !crawls && now.Sub(c.nextDistrust) > timing.GatewayDisfavour:
+		*c = crawl{}
+	}
+}
+
+type crawl struct {
+	distrusts    limit.Backoff
+	nextDistrust time.Time
 }
 
 // Probe keeps some contacts connected besides the gateways, until it is called without them.

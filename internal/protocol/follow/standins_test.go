@@ -1,4 +1,4 @@
-package followtree_test
+package follow_test
 
 import (
 	"fmt"
@@ -30,7 +30,7 @@ func TestEarlyFollowersKeepNoLaterOneOut(t *testing.T) {
 			w.run(time.Minute)
 			w.misses, w.refusals = 0, 0
 			if w.run(time.Minute); w.misses > 0 || !allServed(w.shape()) {
-				t.Errorf("%d blocks were missed, and the trees are %+v", w.misses, w.shape())
+				t.Errorf("%d blocks were missed, and the shape is %+v", w.misses, w.shape())
 			}
 			if validators >= 3 && w.refusals > 3*validators*len(w.followers) {
 				t.Errorf("the validators refused %d calls in a minute", w.refusals)

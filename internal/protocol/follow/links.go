@@ -1,4 +1,4 @@
-package followtree
+package follow
 
 import (
 	"cmp"
@@ -46,9 +46,8 @@ type link struct {
 	state     linkState
 	report
 
-	wasted time.Duration // on the leads that it has given in this search
-
 	dialed, heard, failed time.Time
+	rests                 time.Time // until when it is not asked to feed us again
 }
 
 // report is what a link's last heartbeat has said.
@@ -56,7 +55,6 @@ type report struct {
 	lineage []chain.PublicKey
 	height  uint64
 	sureAt  time.Time // when it said that it hears a quorum and is not losing it, or zero
-	busy    bool      // It asks its children to move.
 }
 
 type linkState int

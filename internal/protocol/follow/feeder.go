@@ -1,4 +1,4 @@
-package followtree
+package follow
 
 import (
 	"errors"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/host"
@@ -15,7 +14,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// Feeder passes each height on to this node's children, and tells its peers how far it has come.
+// Feeder passes each height's stream and commit on to this node's children, the followers whose upstream it is. It also tells its peers how far it has come.
 type Feeder struct {
 	env       *host.Env
 	heights   *pending.Heights
@@ -23,8 +22,7 @@ type Feeder struct {
 	inventory *blobs.Inventory
 	lineage   func() []chain.PublicKey
 
-	children             Children
-	admissions           limit.Bucket // of new children, whatever their keys
+	children             []*child     // oldest first
 	fedUpTo              blobs.Supply // zero if the children must be looked at again
 	heartbeatAt          time.Time    // when the next is due
 	cutOff, losingQuorum bool
@@ -38,25 +36,39 @@ type Feeder struct {
 }
 
 // NewFeeder returns a Feeder with no children. lineage returns the nodes through which this one is fed, itself last.
-func NewFeeder(env *host.Env, heights *pending.Heights, table *peers.Table, inventory *blobs.Inventory, contacts []wire.Contact, lineage func() []chain.PublicKey) *Feeder {
-	f := &Feeder{env: env, heights: heights, peers: table, inventory: inventory, lineage: lineage}
-	if f.children.LargeBlocks = timing.HasLargeBlocks(env.Charter); f.children.LargeBlocks && env.IsValidator() {
-		mates, leads := CrewOf(env.Self, slices.DeleteFunc(slices.Clone(contacts), func(c wire.Contact) bool { return env.Charter.IndexOf(c.Key) < 0 }))
-		f.children.Mates, f.children.Busy = mates, !leads
-	}
-	return f
+func NewFeeder(env *host.Env, heights *pending.Heights, table *peers.Table, inventory *blobs.Inventory, lineage func() []chain.PublicKey) *Feeder {
+	return &Feeder{env: env, heights: heights, peers: table, inventory: inventory, lineage: lineage}
 }
 
-// Feeds reports whether a follower is one of this node's children.
-func (f *Feeder) Feeds(key chain.PublicKey) bool { return f.children.Has(key) }
+// child is a follower that this node feeds.
+type child struct {
+	*peers.Peer
+	height uint64
+	sent   map[wire.Message]bool // at the current height
+}
 
-// Disconnected forgets a peer whose session has ended.
-func (f *Feeder) Disconnected(p *peers.Peer) { f.children.Remove(p.Key) }
+// maxSent bounds what is remembered of a height that has very many rounds.
+const maxSent = 8 * 255
+
+// Feeds reports whether a follower is one of this node's children.
+func (f *Feeder) Feeds(key chain.PublicKey) bool {
+	return slices.ContainsFunc(f.children, func(c *child) bool { return c.Key == key })
+}
+
+// IsFirst reports whether it is the oldest of them.
+func (f *Feeder) IsFirst(key chain.PublicKey) bool {
+	return len(f.children) > 0 && f.children[0].Key == key
+}
+
+// Disconnected stops feeding a peer.
+func (f *Feeder) Disconnected(p *peers.Peer) {
+	f.children = slices.DeleteFunc(f.children, func(c *child) bool { return c.Key == p.Key })
+}
 
 // Heartbeat returns the message that says how far this node has come, and how it is fed.
 func (f *Feeder) Heartbeat() *wire.Heartbeat {
 	m := &wire.Heartbeat{Height: f.heights.Tip().Height, Lineage: f.lineage(), CutOff: f.cutOff, LosingQuorum: f.losingQuorum, Route: f.route, Hops: f.hops}
-	m.LowDisk, m.NoRoom, m.NoShards, m.Busy = f.says.lowDisk, f.says.noRoom, f.says.noShards, f.children.Busy
+	m.LowDisk, m.NoRoom, m.NoShards = f.says.lowDisk, f.says.noRoom, f.says.noShards
 	m.Abstains = f.says.abstainedAt > 0
 	if !f.endsAt.IsZero() {
 		m.EndsIn = max(time.Millisecond, f.endsAt.Sub(f.env.Now()).Truncate(time.Millisecond))
@@ -112,9 +124,6 @@ func (f *Feeder) tellValidators() {
 	}
 }
 
-// SetBusy sets [wire.Heartbeat.Busy]. The children are fed until they have found other places.
-func (f *Feeder) SetBusy(busy bool) { f.children.Busy = busy }
-
 // SetEnd sets the time of [wire.Heartbeat.EndsIn], or zero for none. To name one or take it back makes a heartbeat due.
 func (f *Feeder) SetEnd(at time.Time) {
 	if at.IsZero() != f.endsAt.IsZero() {
@@ -147,12 +156,13 @@ func (f *Feeder) SendHeartbeats() {
 	f.env.Send(f.Heartbeat(), to...)
 }
 
-// OnHeartbeat notes how far a follower has come.
+// OnHeartbeat notes how far a child has come.
 func (f *Feeder) OnHeartbeat(p *peers.Peer, m *wire.Heartbeat) {
-	if !p.IsValidator() {
-		f.children.Heard(p.Contact, m)
+	for _, c := range f.children {
+		if c.Key == p.Key {
+			c.height, f.fedUpTo = m.Height, blobs.Supply{} // It may have come near enough to be fed.
+		}
 	}
-	f.fedUpTo = blobs.Supply{} // A child may have come near enough to be fed.
 }
 
 // OnFollow answers a follower that wants to be fed, or takes note that it no longer does.
@@ -160,108 +170,74 @@ func (f *Feeder) OnFollow(p *peers.Peer, m *wire.Follow) error {
 	if p.IsValidator() {
 		return errors.New("a validator asked to be fed")
 	}
-	if m.Feed && m.Amends {
-		f.children.Amend(p.Key, m)
-		f.fedUpTo = blobs.Supply{}
-		return nil
-	}
 	if m.Feed && !p.TakeFollow(f.env.Now()) {
 		return nil
 	}
-	if f.children.Drop(p.Key); !m.Feed {
+	if f.Disconnected(p); !m.Feed {
 		return nil
 	}
-	// A new child is sent the current blobs, and many keys could take turns at one
-	// place. So a place changes hands no more often than one key may ask.
-	reply, admissions := f.children.refusal(), f.admissions
 	// A follower that is far ahead would leave a working upstream for one with nothing to feed it.
-	if m.Height <= f.heights.Tip().Height+timing.MaxLag && admissions.Take(f.env.Now(), timing.SearchEvery/time.Duration(f.children.places(f.lineage())), 2*timing.SearchEvery) {
-		reply = f.children.Request(p.Contact, m, f.lineage())
+	lineage := f.lineage()
+	accepts := m.Height <= f.heights.Tip().Height+timing.MaxLag && len(lineage) > 0 && !slices.Contains(lineage, p.Key)
+	if accepts {
+		f.children, f.fedUpTo = append(f.children, &child{p, m.Height, map[wire.Message]bool{}}), blobs.Supply{}
 	}
-	if reply.Accepted {
-		f.admissions, f.fedUpTo = admissions, blobs.Supply{}
-	}
-	reply.Sample = f.children.Sample(p.Contact, f.env.Rand)
-	f.env.Send(reply, p.Key)
+	f.env.Send(&wire.FollowReply{Accepted: accepts}, p.Key)
 	f.env.Send(f.Heartbeat(), p.Key)
 	return nil
 }
 
-// Feed passes on what is new of the current height: its stream or its decision, and their rows.
+// Feed passes on what is new of the current height: its stream or its decision.
 func (f *Feeder) Feed() {
 	supply := f.inventory.Supply()
-	if supply == f.fedUpTo || len(f.children.all) == 0 || !f.heights.Registries().IsCurrent() {
+	if supply == f.fedUpTo || len(f.children) == 0 || !f.heights.Registries().IsCurrent() {
 		return
 	}
 	f.fedUpTo = supply
-	h := f.heights.Current()
-	found := f.inventory.Rows(h.Rows())
-	if d := h.Decision(); d != nil {
-		f.send(f.heights.Registry(), h.Number(), []wire.Message{d.Message}, h.Rows(), found)
+	if h := f.heights.Current(); h.Decision() != nil {
+		f.send(f.heights.Registry(), h.Number(), h.Decision().Message)
 	} else {
-		f.send(f.heights.Registry(), h.Number(), h.Stream().Messages(), h.Rows(), found)
+		f.send(f.heights.Registry(), h.Number(), h.Stream().Messages()...)
 	}
 }
 
-// Committing is called before a block is written: followers check everything
-// themselves, so they need not wait for our disk. It passes on a fetched block
-// if that is one of the newest. Older ones the children fetch too, and would get twice.
+// Committing is called before a block is written: followers check everything themselves, so they need not wait for our disk.
+// It passes on the commit of a fetched block, unless this node is far behind.
 func (f *Feeder) Committing(how pending.Arrival, b chain.Block) {
-	if how == pending.BySync && (b.Header().Height+1 >= f.heights.Target() || f.heights.Trails()) && len(f.children.all) > 0 {
-		f.send(f.heights.Admitting(b.Header()), b.Header().Height, []wire.Message{&wire.Quorum{Proof: b.Proof()}}, b.Header().Rows, f.rowsOf(b))
+	if how == pending.BySync && b.Header().Height+timing.MaxLag > f.heights.Target() && len(f.children) > 0 {
+		f.send(f.heights.Admitting(b.Header()), b.Header().Height, &wire.Quorum{Proof: b.Proof()})
 	}
-	f.children.NextHeight()
+	for _, c := range f.children {
+		clear(c.sent)
+	}
 }
 
-// rowsOf returns rows that bring the blobs of a fetched block: its own as far as they are here, and others for the rest.
-func (f *Feeder) rowsOf(b chain.Block) []*chain.Row {
-	h, charter := b.Header(), f.env.Charter
-	var rows []*chain.Row
-	var rest chain.Cargo
-	position, index := 0, 0
-	for _, ref := range h.Rows {
-		row, here := f.inventory.Row(ref)
-		if here {
-			rows = append(rows, row)
-		}
-		for end := position + ref.Blobs; position < end; position++ {
-			if h.Skips.Has(position) {
-				continue
-			}
-			if !here {
-				rest.Refs, rest.Blobs = append(rest.Refs, h.Blobs[index]), append(rest.Blobs, b.Blobs()[index])
-			}
-			index++
-		}
-	}
-	return append(rows, charter.CutRows(charter.RowBytes(), rest)...)
-}
-
-// TipMoved makes a heartbeat due, and has a validator review its child. A node that
-// is far behind commits dozens of times a second, and its peers' budgets do not allow for as many.
+// TipMoved makes a heartbeat due. A node that is far behind commits dozens of times a second, and its peers' budgets do not allow for as many.
 func (f *Feeder) TipMoved() {
 	if !f.heights.FarBehind() {
 		f.heartbeatAt = time.Time{}
 	}
-	if f.env.IsValidator() {
-		f.children.Review(f.env.Now(), f.env.Rand)
-	}
 }
 
-// send leaves out the children that the height's registry revokes, and all of them if that is not here.
-func (f *Feeder) send(registry *chain.Registry, height uint64, messages []wire.Message, named []chain.RowRef, found []*chain.Row) {
+// send sends each message once to the children that are near its height. It leaves out those that the height's registry revokes, and all if that is not here.
+func (f *Feeder) send(registry *chain.Registry, height uint64, messages ...wire.Message) {
 	if registry == nil {
 		return
 	}
-	f.children.all = slices.DeleteFunc(f.children.all, func(c *child) bool { return registry.IsRevoked(c.Key) })
+	f.children = slices.DeleteFunc(f.children, func(c *child) bool { return registry.IsRevoked(c.Key) })
 	for _, m := range messages {
-		if to := f.children.Lacking(height, m, share(height, -1)); len(to) > 0 {
-			f.env.Send(m, to...)
+		var to []chain.PublicKey
+		for _, c := range f.children {
+			if c.height >= height || height-c.height > timing.MaxLag || c.sent[m] {
+				continue
+			}
+			if len(c.sent) > maxSent {
+				clear(c.sent)
+			}
+			c.sent[m], to = true, append(to, c.Key)
 		}
-	}
-	for _, row := range found {
-		if to := f.children.Lacking(height, row.Ref(), share(height, slices.Index(named, row.Ref()))); len(to) > 0 {
-			f.env.Send(&wire.Row{Row: row}, to...)
+		if len(to) > 0 {
+			f.env.Send(m, to...)
 		}
 	}
 }

@@ -1,8 +1,7 @@
-package followtree
+package follow
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -40,7 +39,7 @@ func newFeeding(t *testing.T, isValidator bool) feeding {
 	heights.Restore()
 	intake := posts.NewIntake(env, heights, network.Keys[0], nil)
 	inventory := blobs.NewInventory(env, heights, intake, func(time.Time) {})
-	return feeding{NewFeeder(env, heights, table, inventory, nil, func() []chain.PublicKey { return lineage }), t, host}
+	return feeding{NewFeeder(env, heights, table, inventory, func() []chain.PublicKey { return lineage }), t, host}
 }
 
 func (f feeding) follower(name rune) *peers.Peer {
@@ -115,23 +114,25 @@ func TestAChildIsSentTheStreamAndThenTheDecisionWheneverItJoins(t *testing.T) {
 
 	blob := chaintest.Blob([]byte("a"))
 	f.heights.Learn(network.Block(network.Anchor(), "demo", blob).Certified)
-	f.inventory.ReceiveRow(chaintest.Row("demo", blob))
 	f.follow('b', wire.Follow{})
 	f.Feed()
-	f.wantSent(keyOf('a'), "Quorum Row")
+	f.wantSent(keyOf('a'), "Quorum")
+	f.OnHeartbeat(f.follower('a'), &wire.Heartbeat{})
+	f.Feed()
+	f.wantSent(keyOf('a'), "")
 	f.wantSent(keyOf('b'), "")
 }
 
 func TestOnlyTheNewestFetchedBlocksArePassedOn(t *testing.T) {
 	blob := chaintest.Blob([]byte("in every block"))
 	var blocks []chain.Block
-	for parent := network.Anchor(); parent.Height < 3; parent = blocks[len(blocks)-1].Header().Anchor() {
+	for parent := network.Anchor(); parent.Height <= timing.MaxLag; parent = blocks[len(blocks)-1].Header().Anchor() {
 		blocks = append(blocks, network.Block(parent, "demo", blob))
 	}
 	f := newFeeding(t, false)
 	f.follow('a', wire.Follow{Feed: true})
-	f.heights.Learn(blocks[2].Certified)
-	for i, want := range []string{"", "Quorum Row", "Quorum Row"} {
+	f.heights.Learn(blocks[timing.MaxLag].Certified)
+	for i, want := range []string{"", "Quorum", "Quorum"} {
 		f.Committing(pending.BySync, blocks[i])
 		f.wantSent(keyOf('a'), want)
 	}
@@ -151,95 +152,45 @@ func TestOneKeyMayAskToBeFedOnlySoOftenAndLeavingCostsNothing(t *testing.T) {
 	}
 }
 
-func TestAPlaceChangesHandsOnlySoOften(t *testing.T) {
-	f := newFeeding(t, true)
-	for name, accepted := range []bool{true, true, false} {
-		if reply := f.follow(rune(name), wire.Follow{Feed: true}); reply.Accepted != accepted {
-			t.Errorf("follower %d got %+v", name, reply)
-		}
-		if reply := f.follow(rune(name), wire.Follow{}); reply != nil {
-			t.Errorf("follower %d was answered for leaving", name)
-		}
-	}
-}
-
-func TestOnlyAValidatorGivesItsChildsPlaceToAnother(t *testing.T) {
-	for isValidator, ousted := range map[bool]bool{true: true, false: false} {
-		f := newFeeding(t, isValidator)
-		f.follow('a', wire.Follow{Feed: true})
-		f.OnHeartbeat(f.follower('b'), &wire.Heartbeat{})
-		f.TipMoved()
-		f.host.Time = f.host.Time.Add(timing.RepairWithin)
-		f.TipMoved()
-		if !f.Feeds(keyOf('a')) {
-			t.Error("the child is ousted before its successor has asked")
-		}
-		if f.follow('c', wire.Follow{Feed: true}).Accepted == ousted {
-			t.Errorf("a follower that was not drawn is accepted: %t", ousted)
-		}
-		if !f.follow('b', wire.Follow{Feed: true}).Accepted || f.Feeds(keyOf('a')) == ousted {
-			t.Errorf("at a validator (%t), the child is still fed: %t", isValidator, ousted)
-		}
-	}
-}
-
-func TestOnlyTheLatestWordOfConnectedFollowersCountsAgainstAChild(t *testing.T) {
-	fed := &wire.Heartbeat{Lineage: lineageOf("v")}
-	for name, repair := range map[string]func(*Children){
-		"it is fed now": func(cs *Children) { cs.Heard(contactOf('c'), fed) },
-		"it has left":   func(cs *Children) { cs.Remove(keyOf('c')) },
-	} {
-		var cs Children
-		review := func(second int64) { cs.Review(time.Unix(second, 0), rand.New(rand.NewPCG(1, 2))) }
-		cs.Heard(contactOf('a'), fed)
-		for _, unfed := range "bccc" {
-			cs.Heard(contactOf(unfed), &wire.Heartbeat{})
-		}
-		review(1)
-		review(100)
-		repair(&cs)
-		if review(101); cs.successor != nil || !cs.since.IsZero() {
-			t.Errorf("%s, and there is still a successor", name)
-		}
-	}
-}
-
-func TestAFedFollowerTakesAChildAtAnyDepth(t *testing.T) {
-	for length, accepted := range map[int]bool{0: false, maxLineage - 1: true, maxLineage: true} {
-		var cs Children
-		if cs.Request(contactOf('a'), &wire.Follow{}, make([]chain.PublicKey, length)).Accepted != accepted {
-			t.Errorf("with a lineage of %d, it accepts: %t", length, !accepted)
+func TestANodeFeedsNoAncestorAndNobodyWhileItIsUnfed(t *testing.T) {
+	for lineage, accepted := range map[string]bool{"": false, "vaz": false, "vz": true, strings.Repeat("v", maxLineage): true} {
+		f := newFeeding(t, false)
+		f.lineage = func() []chain.PublicKey { return lineageOf(lineage) }
+		if f.follow('a', wire.Follow{Feed: true}).Accepted != accepted {
+			t.Errorf("with the lineage %q, it accepts: %t", lineage, !accepted)
 		}
 	}
 }
 
 func TestWhatIsRememberedOfAChildIsBounded(t *testing.T) {
-	var cs Children
-	cs.Request(contactOf('a'), &wire.Follow{}, lineageOf("v"))
-	if len(cs.Lacking(timing.MaxLag, "near", nil)) != 1 || len(cs.Lacking(timing.MaxLag+1, "far", nil)) != 0 {
-		t.Error("it is not fed for exactly as far as it may lag")
+	f := newFeeding(t, true)
+	f.follow('a', wire.Follow{Feed: true})
+	for height, want := range map[uint64]string{timing.MaxLag: "Open", timing.MaxLag + 1: ""} {
+		f.send(f.heights.Registry(), height, &wire.Open{})
+		f.wantSent(keyOf('a'), want)
 	}
-	for item := range 3 * maxSent {
-		if cs.Lacking(1, item, nil); len(cs.all[0].sent) > maxSent+1 {
-			t.Fatalf("%d items are remembered", len(cs.all[0].sent))
+	for range 3 * maxSent {
+		if f.send(f.heights.Registry(), 1, &wire.Open{}); len(f.children[0].sent) > maxSent+1 {
+			t.Fatalf("%d items are remembered", len(f.children[0].sent))
 		}
 	}
 }
 
 func TestEachAnswerNamesSomeOtherFollowersOfTheAskersRegionByLot(t *testing.T) {
 	f, named := newFeeding(t, true), map[rune]int{}
-	for _, name := range "abcdefgAB" {
-		f.OnHeartbeat(f.follower(name), &wire.Heartbeat{})
+	for _, name := range "abcdefghijklmnopAB" {
+		f.follower(name)
 	}
-	f.Disconnected(f.follower('g'))
+	f.peers.Remove(f.follower('p'))
 	for range 100 {
 		f.host.Time = f.host.Time.Add(timing.SearchEvery)
-		for _, c := range f.follow('a', wire.Follow{Feed: true}).Sample {
+		f.OnWantNeighbours(f.follower('a'))
+		for _, c := range f.host.Take(keyOf('a'))[0].(*wire.Neighbours).Contacts {
 			named[rune(c.Key[0])]++
 		}
 	}
-	for _, name := range "bcdef" {
-		if named[name] < 40 || named[name] > 80 || len(named) != 5 {
+	for _, name := range "bcdefghijklmno" {
+		if named[name] < 40 || named[name] > 80 || len(named) != 14 {
 			t.Fatalf("it has named %v", named)
 		}
 	}

@@ -1,4 +1,4 @@
-package followtree_test
+package follow_test
 
 import (
 	"flag"
@@ -10,7 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/followtree"
+	"github.com/barge-chain/barge/internal/protocol/follow"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 
 var seed = flag.Uint64("world-seed", 1, "for the tests that run 2,000 nodes")
 
-// world runs Seekers and Children as replicas do, on a simulated network and
+// world runs Seekers as replicas do, on a simulated network and
 // clock. There are no blocks: each second a follower is just told whether one
 // would have reached it.
 type world struct {
@@ -43,8 +43,7 @@ type world struct {
 type node struct {
 	wire.Contact
 	w                 *world
-	seeker            *followtree.Seeker // nil on a validator
-	children          followtree.Children
+	seeker            *follow.Seeker // nil on a validator
 	sessions, wanted  []*node
 	down, withholding bool
 	colluding         bool
@@ -64,7 +63,7 @@ func newWorld(t *testing.T, validators, followers int) *world {
 	}
 	for i := range followers {
 		n := w.add(fmt.Sprint("f", i), i)
-		n.seeker, w.followers = followtree.NewSeeker(n.Contact, contacts, n, w.rand), append(w.followers, n)
+		n.seeker, w.followers = follow.NewSeeker(n.Contact, contacts, n, w.rand), append(w.followers, n)
 		w.every(time.Duration(w.rand.IntN(1000))*time.Millisecond, idleTick, func() { n.handle(func() {}) })
 	}
 	w.every(time.Second, time.Second, func() {
@@ -124,11 +123,8 @@ func (n *node) commit() {
 		_, fed := n.path()
 		if !fed {
 			n.w.misses++
-			n.seeker.Delivered(n.deliverer().Key)
 		}
 		n.seeker.Committed(fed, n.w.clock())
-	} else {
-		n.children.Review(n.w.clock(), n.w.rand)
 	}
 	for _, peer := range n.sessions {
 		if peer.seeker == nil || slices.Contains(peer.wanted, n) { // Nobody else listens.
@@ -137,32 +133,11 @@ func (n *node) commit() {
 	}
 }
 
-// deliverer returns from whom sync would fetch a missed block: a follower that was fed it, and failing that a validator.
-// The liars are given every advantage. They deliver, although they feed nobody, and those that collude are the quickest.
-func (n *node) deliverer() *node {
-	if len(n.sessions) == 0 {
-		return n
-	}
-	rank := func(peer *node) int {
-		switch _, fed := peer.path(); {
-		case peer.down || !fed && !peer.colluding:
-			return 0
-		case peer.seeker == nil:
-			return 1
-		case !peer.colluding:
-			return 2
-		}
-		return 3
-	}
-	return slices.MaxFunc(n.sessions, func(a, b *node) int { return rank(a) - rank(b) })
-}
-
 // path returns the nodes above a follower, its upstream first, and whether blocks come down them.
 func (n *node) path() (path []*node, fed bool) {
 	for n.seeker != nil {
 		upstream, ok := n.seeker.Upstream()
-		child := n
-		if n = n.w.byKey[upstream.Key]; !ok || n.down || n.withholding || slices.Contains(path, n) || n.ousted(child) {
+		if n = n.w.byKey[upstream.Key]; !ok || n.down || n.withholding || slices.Contains(path, n) {
 			return path, false
 		}
 		path = append(path, n)
@@ -170,19 +145,14 @@ func (n *node) path() (path []*node, fed bool) {
 	return path, true
 }
 
-// ousted reports whether a validator no longer feeds a follower, which is not told.
-func (n *node) ousted(child *node) bool {
-	return n.seeker == nil && !n.children.Has(child.Key)
-}
-
 func (n *node) heartbeat() *wire.Heartbeat {
 	if n.seeker == nil {
-		return &wire.Heartbeat{Lineage: []chain.PublicKey{n.Key}, Busy: n.children.Busy}
+		return &wire.Heartbeat{Lineage: []chain.PublicKey{n.Key}}
 	}
 	if n.colluding {
 		return &wire.Heartbeat{Lineage: []chain.PublicKey{n.w.validators[0].Key, n.accomplices(1)[0].Key, n.Key}}
 	}
-	return &wire.Heartbeat{Lineage: n.seeker.Lineage(n.w.clock()), Busy: n.children.Busy}
+	return &wire.Heartbeat{Lineage: n.seeker.Lineage(n.w.clock())}
 }
 
 // accomplices returns some followers of a liar's region that collude with it.
@@ -270,7 +240,6 @@ func (n *node) disconnect(peer *node) {
 	n.sessions, peer.sessions = without(n.sessions, peer), without(peer.sessions, n)
 	for _, ends := range [][2]*node{{n, peer}, {peer, n}} {
 		n, peer := ends[0], ends[1]
-		n.children.Remove(peer.Key)
 		n.callers = without(n.callers, peer)
 		if n.seeker != nil {
 			n.handle(func() { n.seeker.Disconnected(peer.Key, n.w.clock()) })
@@ -297,30 +266,34 @@ func (n *node) Send(m wire.Message, to ...chain.PublicKey) {
 func (n *node) receive(from *node, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Follow:
-		if m.Amends {
-			return
-		}
-		if n.children.Drop(from.Key); !m.Feed {
+		if !m.Feed {
 			return
 		}
 		if n.mislead != nil {
 			n.mislead(from)
 			return
 		}
-		reply := n.children.Request(from.Contact, m, n.heartbeat().Lineage)
-		if reply.Sample = n.children.Sample(from.Contact, n.w.rand); n.colluding {
-			reply.Accepted, reply.Sample = true, n.accomplices(3)
+		lineage := n.heartbeat().Lineage
+		n.Send(&wire.FollowReply{Accepted: len(lineage) > 0 && !slices.Contains(lineage, from.Key)}, from.Key)
+		n.Send(n.heartbeat(), from.Key)
+	case *wire.WantNeighbours:
+		reply := &wire.Neighbours{}
+		for _, i := range n.w.rand.Perm(len(n.sessions)) {
+			if peer := n.sessions[i]; peer != from && peer.seeker != nil && peer.Region == from.Region && len(reply.Contacts) < wire.MaxNeighbours {
+				reply.Contacts = append(reply.Contacts, peer.Contact)
+			}
+		}
+		if n.colluding {
+			reply.Contacts = n.accomplices(wire.MaxNeighbours)
 		}
 		n.Send(reply, from.Key)
-		n.Send(n.heartbeat(), from.Key)
+	case *wire.Neighbours:
+		n.seeker.Neighbours.Meet(from.Key, m, n.w.clock())
 	case *wire.FollowReply:
 		n.seeker.Reply(from.Key, m, n.w.clock())
 	case *wire.Heartbeat:
 		if n.seeker != nil {
 			n.seeker.Heartbeat(from.Key, m, n.w.clock())
-		}
-		if from.seeker != nil && (n.seeker == nil || n.children.LargeBlocks) {
-			n.children.Heard(from.Contact, m)
 		}
 	}
 }
@@ -341,7 +314,7 @@ func withhold(n *node) { n.withholding = true }
 // A node that colludes always claims to be fed through another liar, accepts everybody, and names only liars.
 func collude(n *node) { n.withholding, n.colluding = true, true }
 
-// shape describes the trees of the followers that are up.
+// shape describes how the followers that are up are fed.
 type shape struct {
 	depths     []int // how many followers are so many hops from a validator
 	unfed      int

@@ -1,4 +1,4 @@
-package followtree
+package follow
 
 import (
 	"slices"
@@ -20,9 +20,7 @@ func TestAFollowerDialsThreeNearContactsAndAsksTheFirstThatConnects(t *testing.T
 	s.wantOutlets("b")
 	s.accept('b')
 	s.connect('a', "a")
-	if s.does(0, ""); len(s.leads) > 0 {
-		t.Error("a follower that is fed has taken a lead")
-	}
+	s.does(0, "")
 }
 
 func TestALinkThatFallsSilentIsFirstNotReliedOnAndThenGivenUp(t *testing.T) {
@@ -265,7 +263,7 @@ func TestPostsAreNotLeftToStandInsAlone(t *testing.T) {
 	s.wantOutlets("pqrdx")
 
 	s.disconnect('d')
-	s.does(0, "hangup d")
+	s.does(0, "leave d, hangup d, ask p")
 	s.wantOutlets("pqrx")
 }
 

@@ -1,4 +1,4 @@
-package followtree
+package follow
 
 import (
 	"math/rand/v2"
@@ -23,6 +23,8 @@ type script struct {
 	tip     uint64
 	beating map[rune]string // the lineage of each peer that sends heartbeats
 	log     []string
+
+	askedForNames []chain.PublicKey
 }
 
 func keyOf(name rune) chain.PublicKey { return chain.PublicKey{byte(name)} }
@@ -84,7 +86,9 @@ func (s *script) Hangup(key chain.PublicKey) {
 }
 
 func (s *script) Send(m wire.Message, to ...chain.PublicKey) {
-	if m.(*wire.Follow).Feed {
+	if follow, ok := m.(*wire.Follow); !ok {
+		s.askedForNames = append(s.askedForNames, to...)
+	} else if follow.Feed {
 		s.note("ask", to[0])
 	} else {
 		s.note("leave", to[0])
@@ -109,12 +113,12 @@ func (s *script) disconnect(name rune) {
 
 func (s *script) accept(name rune) { s.Reply(keyOf(name), &wire.FollowReply{Accepted: true}, s.now) }
 
-func (s *script) refuse(name rune, children string) {
-	reply := &wire.FollowReply{}
-	for _, child := range children {
-		reply.Others = append(reply.Others, contactOf(child))
-	}
-	s.Reply(keyOf(name), reply, s.now)
+func (s *script) refuse(name rune) { s.Reply(keyOf(name), &wire.FollowReply{}, s.now) }
+
+// join makes a link the upstream.
+func (s *script) join(l *link, now time.Time) {
+	s.asked = l
+	s.Reply(l.Key, &wire.FollowReply{Accepted: true}, now)
 }
 
 // step lets time pass, and returns what the Seeker has done since the last step.
@@ -150,14 +154,4 @@ func (s *script) wantLineage(want string) {
 	if got := namesOf(s.Lineage(s.now)); got != want {
 		s.t.Fatalf("its lineage is %q, not %q", got, want)
 	}
-}
-
-// leadNames returns who is left to ask, in alphabetical order.
-func (s *script) leadNames() string {
-	var names []byte
-	for _, l := range s.leads {
-		names = append(names, l.Key[0])
-	}
-	slices.Sort(names)
-	return string(names)
 }

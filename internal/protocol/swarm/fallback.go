@@ -1,0 +1,82 @@
+package swarm
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// fallback is what a follower does when slices stop coming.
+type fallback struct {
+	givenUp      uint64 // the last height that was left to sync
+	hasFailed    bool
+	starvedUntil time.Time
+	spells       limit.Backoff
+}
+
+func (f *fallback) isStarved(now time.Time) bool { return now.Before(f.starvedUntil) }
+
+// starve begins a time in which the gateways show this follower every slice. It ends so that the neighbours get another chance, ever more seldom.
+func (f *fallback) starve(now time.Time) {
+	if now.Sub(f.starvedUntil) > timing.GatewayDisfavour {
+		f.spells = limit.Backoff{}
+	}
+	if !f.isStarved(now) {
+		f.starvedUntil = now.Add(f.spells.Next(timing.RoamEvery, timing.ShunFor))
+	}
+}
+
+// TakeFailure reports whether a block has been left to sync since the last call.
+func (s *Swarm) TakeFailure() (hasFailed bool) {
+	hasFailed, s.fallback.hasFailed = s.fallback.hasFailed, false
+	return hasFailed
+}
+
+// Reach returns the last committed height that sync may fetch now. A block is left to the swarm for as long
+// as verified slices of it keep coming, so no claim can hold sync off.
+func (s *Swarm) Reach() uint64 {
+	tip, h := s.heights.Tip().Height, s.heights.Current()
+	if s.heights.FarBehind() || len(s.members.all) == 0 || s.heights.Target() == tip {
+		return math.MaxUint64
+	}
+	if h.Decision() != nil && s.fallback.givenUp != h.Number() {
+		if s.heights.Committing || !s.env.DueOrWake(s.givesUpAt(h.Rows())) {
+			return tip
+		}
+		s.fallback.givenUp, s.fallback.hasFailed = h.Number(), true
+		s.fallback.starve(s.env.Now())
+		s.members.giveUpOne()
+		s.heights.Notify(host.Starved, h.Decision().Hash())
+	}
+	for height := tip + 2; height <= s.heights.Target(); height++ { // Sync stops before a later block that is here or coming.
+		if c := s.heights.Decisions.At(height); !c.IsZero() && len(c.Header().Rows) > 0 && (s.inventory.Holds(c.Header()) || !s.env.DueOrWake(s.givesUpAt(c.Header().Rows))) {
+			return height - 1
+		}
+	}
+	return math.MaxUint64
+}
+
+// givesUpAt returns when a decided block's slices have stopped coming. That leaves time for two suppliers to fail in turn, or for the last validator to show one.
+func (s *Swarm) givesUpAt(refs []chain.RowRef) time.Time {
+	var movedAt time.Time
+	wait := timing.SyncGrace
+	for _, ref := range refs {
+		if r := s.rows[ref]; r != nil {
+			if r.movedAt.After(movedAt) {
+				movedAt = r.movedAt
+			}
+			if r.whole == nil {
+				wait = max(wait, 3*s.fetcher.patience(ref))
+			}
+		}
+	}
+	if !slices.ContainsFunc(s.members.all, func(m *member) bool { return m.isGateway() && m.Near() }) {
+		wait += 2 * timing.Crossing
+	}
+	return movedAt.Add(wait)
+}
