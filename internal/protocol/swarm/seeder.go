@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// maxCopies is how many copies of the rows a gateway sends, whatever its followers say. One is kept for those that are starved, if any are.
+	// maxCopies is how many copies of the rows a gateway sends, whatever its followers say. Half a copy is kept for those that are starved, if any are.
 	maxCopies = 2
+	// maxSpare bounds [seeder.spare].
+	maxSpare = 16 * wire.SliceBytes
 	// maxShows is to how many followers a slice is shown so that they pass it on. Each wait is twice as long as the last.
 	maxShows = 5
 	// witnesses is how many followers must have a slice before it counts as spreading. The first may withhold it.
@@ -74,6 +76,7 @@ type seeder struct {
 	members *members
 	seeds   []*seed // that may have to be shown to more followers
 	dueAt   time.Time
+	spare   int           // bytes of second copies that may still be taken from the starved followers
 	usual   time.Duration // from showing a slice to a near follower until it says that it has it
 }
 
@@ -126,12 +129,13 @@ func (sd *seeder) clients() (clients [audiences][]*member) {
 	return clients
 }
 
-// share divides some bytes, which may be negative, among the starved followers.
-func (sd *seeder) share(bytes int, among []*member) {
-	for _, m := range among {
-		m.share = min(m.share+bytes/len(among), sd.env.Charter.MaxTurnSize())
-	}
+// share gives a copy of a slice to the starved follower that has the least left. So one that does not use its share leaves it to the others.
+func (sd *seeder) share(s *seed, among []*member) {
+	m := slices.MinFunc(among, compareShares)
+	m.share = min(m.share+sliceSize(s.row.ref), sd.env.Charter.MaxTurnSize())
 }
+
+func compareShares(a, b *member) int { return a.share - b.share }
 
 // show shows the slices that are due.
 func (sd *seeder) show() {
@@ -146,8 +150,10 @@ func (sd *seeder) show() {
 			to.nextAt = s.heldAt.Add(sd.delay(s, rank, validators, len(clients[nearby])))
 		}
 		if !s.isShared && len(clients[starved]) > 0 {
-			s.isShared = true
-			sd.share((maxCopies-s.sends)*sliceSize(s.row.ref), clients[starved])
+			s.isShared, sd.spare = true, min(sd.spare+sliceSize(s.row.ref)/2, maxSpare)
+			for range maxCopies - s.sends {
+				sd.share(s, clients[starved])
+			}
 		}
 		s.isOpen = false
 		for a := range audiences {
@@ -223,7 +229,7 @@ func (sd *seeder) showNext(s *seed, a audience, clients []*member) bool {
 	if len(to.shown) > 0 && a == nearby {
 		to.shown[len(to.shown)-1].slowUntil = now.Add(timing.RoamEvery)
 	}
-	if a != starved && (len(to.shown) == maxShows || !s.hasCopy()) {
+	if a != starved && (len(to.shown) == maxShows || !sd.hasCopy(s)) {
 		return false
 	}
 	isSlow := func(m *member) bool { return a == nearby && (now.Before(m.slowUntil) || m.Height()+3 < s.row.height) }
@@ -240,8 +246,10 @@ func (sd *seeder) showNext(s *seed, a audience, clients []*member) bool {
 	return true
 }
 
-// hasCopy reports whether the slice may be sent to one more follower that is not starved.
-func (s *seed) hasCopy() bool { return s.sends == 0 || !s.isShared && s.sends < maxCopies }
+// hasCopy reports whether a slice may be sent to one more follower that is not starved.
+func (sd *seeder) hasCopy(s *seed) bool {
+	return s.sends == 0 || s.sends < maxCopies && (!s.isShared || sd.spare > 0)
+}
 
 // grant reports whether a follower is to be sent a slice, and counts that.
 func (sd *seeder) grant(m *member, r *row, index int) bool {
@@ -249,9 +257,12 @@ func (sd *seeder) grant(m *member, r *row, index int) bool {
 	switch {
 	case slices.Contains(s.to[starved].shown, m) && m.share > 0:
 		m.share -= size
-	case s.hasCopy() && (slices.Contains(s.to[nearby].shown, m) || slices.Contains(s.to[distant].shown, m)):
-		if s.sends++; s.isShared {
-			sd.share(-size, sd.clients()[starved])
+	case sd.hasCopy(s) && (slices.Contains(s.to[nearby].shown, m) || slices.Contains(s.to[distant].shown, m)):
+		if s.sends++; s.isShared && s.sends > 1 {
+			sd.spare -= size
+		}
+		if among := sd.clients()[starved]; s.isShared && len(among) > 0 {
+			slices.MaxFunc(among, compareShares).share -= size
 		}
 	default:
 		return false
