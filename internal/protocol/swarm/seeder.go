@@ -77,6 +77,7 @@ type seeder struct {
 	seeds   []*seed // that may have to be shown to more followers
 	dueAt   time.Time
 	spare   int           // bytes of second copies that may still be taken from the starved followers
+	debt    int           // bytes that were shared, and then sent to others too. The next shares pay for them.
 	usual   time.Duration // from showing a slice to a near follower until it says that it has it
 }
 
@@ -131,11 +132,10 @@ func (sd *seeder) clients() (clients [audiences][]*member) {
 
 // share gives a copy of a slice to the starved follower that has the least left. So one that does not use its share leaves it to the others.
 func (sd *seeder) share(s *seed, among []*member) {
-	m := slices.MinFunc(among, compareShares)
-	m.share = min(m.share+sliceSize(s.row.ref), sd.env.Charter.MaxTurnSize())
+	m, size := slices.MinFunc(among, func(a, b *member) int { return a.share - b.share }), sliceSize(s.row.ref)
+	paid := min(size, sd.debt)
+	m.share, sd.debt = min(m.share+size-paid, sd.env.Charter.MaxTurnSize()), sd.debt-paid
 }
-
-func compareShares(a, b *member) int { return a.share - b.share }
 
 // show shows the slices that are due.
 func (sd *seeder) show() {
@@ -255,14 +255,16 @@ func (sd *seeder) hasCopy(s *seed) bool {
 func (sd *seeder) grant(m *member, r *row, index int) bool {
 	s, size := &r.seeds[index], sliceSize(r.ref)
 	switch {
+	case m.claims.of(r.ref).Has(index): // It cannot both count as a holder and take a copy.
+		return false
 	case slices.Contains(s.to[starved].shown, m) && m.share > 0:
 		m.share -= size
 	case sd.hasCopy(s) && (slices.Contains(s.to[nearby].shown, m) || slices.Contains(s.to[distant].shown, m)):
 		if s.sends++; s.isShared && s.sends > 1 {
 			sd.spare -= size
 		}
-		if among := sd.clients()[starved]; s.isShared && len(among) > 0 {
-			slices.MaxFunc(among, compareShares).share -= size
+		if s.isShared {
+			sd.debt += size
 		}
 	default:
 		return false

@@ -291,7 +291,8 @@ func TestAGatewaySendsTwoCopiesAtMostHoweverManyAsk(t *testing.T) {
 			}
 			r.wait(timing.Jitter)
 		}
-		// A starved follower may overdraw its share by a slice, and pays for that from the next row.
+		// A starved follower may overdraw its share by a slice. That is paid from the next row, and so is the seeder's debt.
+		sent -= r.seeder.debt / sliceSize(threeSlices.Ref())
 		if want := map[wire.Role]int{wire.Gateway: maxCopies * 3}[pull.From]; sent < want || sent > want && !pull.Starved || sent > want+len(names)-1 {
 			t.Errorf("%+v: it has sent %d slices", pull, sent)
 		}
@@ -326,6 +327,9 @@ func TestFalseClaimsKeepNothingFromAStarvedFollower(t *testing.T) {
 	r, names := newGateway(t, 5, wire.Pull{From: wire.Gateway})
 	for _, name := range names {
 		r.hear(name, claimOf(0b111))
+	}
+	if slices.ContainsFunc(names, func(name string) bool { return r.gets(name, 0) }) {
+		t.Error("one that claims a slice has been sent it")
 	}
 	r.wait(time.Second)
 	if r.hear("honest", &wire.Pull{From: wire.Gateway, Starved: true}); r.shown("honest") != 0b111 || !r.gets("honest", 0) || !r.gets("honest", 1) || !r.gets("honest", 2) {
