@@ -66,7 +66,7 @@ func (s *supplier) owes() (bytes int) {
 	return bytes
 }
 
-func (s *supplier) window() int { return wire.SliceBytes*3/2 + s.widened }
+func (s *supplier) window() int { return 3*wire.SliceBytes + s.widened }
 
 // pace widens a window that is in use for as long as answers do not queue. So a gateway whose uplink is full leaves most slices to the others.
 func (s *supplier) pace(bytes int, took time.Duration) {

@@ -223,7 +223,8 @@ func (sd *seeder) showNext(s *seed, a audience, clients []*member) bool {
 			lacking = append(lacking, m)
 		}
 	}
-	if len(lacking) == 0 || a == nearby && holders >= witnesses {
+	isFirst := to.nextAt.Equal(s.heldAt) // The validator whose turn it is believes no claim, or two liars could keep a slice from the region.
+	if len(lacking) == 0 || a == nearby && holders >= witnesses && !isFirst {
 		return false
 	}
 	if len(to.shown) > 0 && a == nearby {
