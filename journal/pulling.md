@@ -20,7 +20,34 @@ Package `swarm` has it. A gateway sends the stream and the commit, which name th
 
 In the simulator, with `go test -v ./internal/lab/sim -run 'FollowersGet|HoldUpNoOther|NoHonestNeighbour'`. A region has three validators and ten followers, at a fifth of Harbor's load and links. The lag is that of the sound followers behind the region's first validator. Each row is one run.
 
-TABLE
+| Case | p99 lag | Over two heights behind | Copies from the busiest validator | Copies that a follower gets |
+|---|---|---|---|---|
+| three beg | 10.066s | 14.302s | 1.97 | 0.71 |
+| all claim | 3.152s | 4.79s | 1.80 | 1.08 |
+| healthy | 128ms | 0s | 0.66 | 1.05 |
+| after the pause | 178ms | 0s | 0.62 | 1.05 |
+| after the spike | 278ms | 0s | 0.97 | 1.40 |
+| slow slices | 484ms | 0s | 0.80 | 1.06 |
+| withheld slices | 600ms | 0s | 1.53 | 1.03 |
+| false hunger | 212ms | 0s | 0.76 | 1.03 |
+| false claims | 494ms | 0s | 0.98 | 1.05 |
+| false slices | 390ms | 0s | 1.63 | 1.04 |
+| some are slow | 188ms | 0s | 0.69 | 1.05 |
+| some are slow | 22ms | 0s | 0.57 | 1.01 |
+
+Three of the ten are slow or lie, and in "all claim" and "three beg" nine do. The two slow rows have three and six validators. The spike's copies count its extra blobs as waste.
+
+Over real TCP, at a quarter of Harbor: 15 validators and 50 followers on 16 cores and a RAM disk, with two suites side by side. These are the small posts' p99 in seconds, in three runs, of which the first lost processor time to the host.
+Pulling was measured without early receipts, and before the last changes to the shares and the window. It took 4% more processor time.
+
+| | Healthy | Slow links | Slow disks | Withholding |
+|---|---|---|---|---|
+| Pulling alone | 1.26, 1.20, 1.15 | 2.44, 1.27, 1.27 | 2.59, 2.54, 2.41 | 4.17, 1.22, 1.53 |
+| Early receipts alone, on trees | 3.13, 1.00, 1.00 | 2.32, 1.27, 1.06 | 5.52, 1.04, 0.98 | 2.40, 1.14, 1.30 |
+
+So at that size early receipts gain more, and the two have not been measured together.
+
+**Not finished:** `TestAFollowerWithNoHonestNeighbourKeepsUp` and `TestLyingFollowersHoldUpNoOther` still miss their limits.
 
 ## What was tried
 
@@ -31,6 +58,9 @@ TABLE
 | The proposers seed last. A trace showed their slices taking 50 to 80 ms behind their shards | 0.62 copies, 80 ms and 1.02 |
 | Each slice shown to two starved followers, in turns | Failed. Beside three liars that claimed to be starved, the honest one got 0.69 copies that way, since its three gateways drew independently. It was behind for 11.9 of 15 s |
 | All starved followers are shown everything, and have equal shares of bytes | Behind for 0.9 s |
+| The simulator began to run the real outboxes and pacer, a gateway got a window, and the proposers also served starved followers last | Behind for 14.3 s beside three that beg, and 7.1 s beside nine that claim. The three changes were not measured apart |
+| Unused shares go to the others, half of the second copies may go to followers that are not starved, and nobody is sent a slice that it claims | 5.2 and 6.9 s |
+| The first validator believes no claim, and the least window is three slices | The table above |
 
 A wrong guess was that sync could carry a starved follower. With large blocks it gets only what a validator's uplink has left, which brought about a quarter of the load.
 
