@@ -66,6 +66,6 @@ A wrong guess was that sync could carry a starved follower. With large blocks it
 
 ## Limits
 
-A gateway cannot tell a starved follower from one that only says so. Three gateways have six copies to share. So beside more than five such liars, a follower with no honest neighbour gets less than the chain carries, and falls behind if sync cannot make up the rest. A higher limit would let liars raise the validators' load. Followers that have each other keep a copy of their own.
+A gateway cannot tell a starved follower from one that only says so. Three gateways have six copies to share, which should carry six such followers. In the simulator the honest one falls behind beside three that beg and six that claim, and the cause is not known. Liars that withhold from each other are starved too, so all ten may be competing. A higher limit would let liars raise the validators' load. Followers that have each other keep a copy of their own.
 
 Validators and sync still fetch rows with their own code, in `blobs/pull.go` and `catchup/collect.go`.
