@@ -630,6 +630,7 @@ Each of these changes only in that an empty node now takes a base, and is `filli
 The trees are gone: see [pulling.md](pulling.md). Package `followtree` is now `follow`.
 
 | Test | What changed | Why it is as strict |
+|---|---|---|
 | The simulator's seven `TestATree…` tests, and that of bug 1081 | They are the tests of `slices_test.go`, in the same region and load. No follower is a root, so three are slow or lie in place of the root | The pause, the slow links and the withholding now allow no time behind, where they allowed 4 or 5 s. The spike and the repeated row keep their limits |
 | `TestThreeValidatorsFeedEachTreeAndAFailedOneCostsItLittle` | It is `TestValidatorsShareTheFeedingAndAFailedOneCostsLittle`. The entry is the first follower, and the validator with the fewest children is paused | The same limits. No follower has children, and there are no mates |
 | The simulator's puppets, `TestAFollowerWritesNoBlobBeforeItsBlockIsCommitted`, `TestWithLargeBlocksAFollowerWritesOnlyTheFirstRoundEarly` | Rows are shown and sent as slices, by the follower's gateway | The same checks |
@@ -641,6 +642,7 @@ The trees are gone: see [pulling.md](pulling.md). Package `followtree` is now `f
 | `TestAnUpstreamIsLeftIfItsLineageIsACycleOrLongEmpty`, `TestALineageThatIsTooLongIsNeverPassedOn`, `TestPostsAreNotLeftToStandInsAlone` | A node that we feed is no longer asked, and a gateway is asked in place of an upstream that is none | The upstream is left at the same moments, and the outlets are the same |
 | `TestOnlyTheNewestFetchedBlocksArePassedOn`, `TestAValidatorThatIsFarBehindLeavesOldBlocksToItsFirstFollower` | A commit is passed on without rows, for eight heights as with large blocks before. The stranger is a second child | Old blocks are still neither passed on nor served to it |
 | `newRing`, `TestAFollowerHandsItsPostsToThePeerWhoseWordItTakes` | The followers meet just after a commit, since they move at once. The upstream is a neighbour that the gateway has named | The same ring and checks |
-| `misuses` | A follower bans the sender of a row, and any node a follower that asks for one | Followers no longer exchange rows |
+| `misuses` | A follower bans the sender of a row, and any node a follower that asks for one. A follower's honest rows come as slices from a neighbour | Followers no longer exchange rows. The checks are the same |
+| The copies in `slices_test.go` | They are divided by the bytes of the blobs that were new to the followers, and no longer by those posted in the same time | The limits are the same. Blobs that were on their way at either end had moved the figure by 0.05: a healthy run gave 1.06, of which 0.01 were second copies |
 | `TestAFollowerWhosePostsAreCommittedSoonKeepsBlocksFull`, `TestAnswersAreFreeAndTheSameFramesUnaskedAreNot` | The first looks at the credit for posts, since every key now has some for naming slices. The second's `FollowReply` has 1,000 bytes | That reply no longer lists contacts, and its limit is 1,024 bytes |
 | `TestFollowersThatReachOnlyEachOtherSendTheirClientsAway` | The follower that calls the two is in another region | In their own, they now make it their upstream, and their posts are saved. The test needs a caller that only brings blocks. Its checks are the same |

@@ -11,9 +11,9 @@ Package `swarm` has it. A gateway sends the stream and the commit, which name th
 
 - **Proof.** A slice is whole blobs. A row's first slice brings its table, which the row's reference proves, and the table proves each blob. So no header changes, and chains of every version use it. A Merkle path for each slice would not cover the posts, and the asker could not know which blobs to expect.
 - **Seeding.** For each slice the region's validators have an order, by its hash. The first shows it at once, to the follower whose turn it is. The others wait for up to about 0.2 s, and show it only if fewer than two of their followers have it by then. Fixed shares would need every validator to be up and to have followers. The two proposers go last.
-- **Pulling.** A neighbour gets one request at a time. A gateway may be far away and the only source, so it has a window, which grows while its answers do not queue. A window of the genesis's rate times the round trip put 1.3 s of slices behind one validator on full links.
+- **Pulling.** A neighbour gets one request at a time, or four while the follower lags and its downlink has room. A gateway may be far away and the only source, so it has a window, which grows while its answers do not queue. A window of the genesis's rate times the round trip put 1.3 s of slices behind one validator on full links.
 - **Liars.** A false claim costs one slice one wait, and then the liar is asked for nothing until it answers. Only verified slices hold sync off. Claims can make validators think that a slice has spread, so a follower whose block stops coming says that it is starved, and is then shown everything.
-- **A validator's load** is two copies at most. It also sends each follower whose upstream it is the stream and the commit, and reads its reports, at most 50 a second. Its 96 sessions bound that.
+- **A validator's load** is two copies at most, and beyond those only uplink that would be idle. It also sends each follower whose upstream it is the stream and the commit, and reads its reports, at most 50 a second. Its 96 sessions bound that.
 - **Neighbours** are drawn by the gateways from their own followers. A follower dials four, at most two by one gateway's word, and takes eight callers.
 
 ## What was measured
@@ -22,20 +22,21 @@ In the simulator, with `go test -v ./internal/lab/sim -run 'FollowersGet|HoldUpN
 
 | Case | p99 lag | Over two heights behind | Copies from the busiest validator | Copies that a follower gets |
 |---|---|---|---|---|
-| three beg | 10.066s | 14.302s | 1.97 | 0.71 |
-| all claim | 3.152s | 4.79s | 1.80 | 1.08 |
-| healthy | 128ms | 0s | 0.66 | 1.05 |
-| after the pause | 178ms | 0s | 0.62 | 1.05 |
-| after the spike | 278ms | 0s | 0.97 | 1.40 |
-| slow slices | 484ms | 0s | 0.80 | 1.06 |
-| withheld slices | 600ms | 0s | 1.53 | 1.03 |
-| false hunger | 212ms | 0s | 0.76 | 1.03 |
-| false claims | 494ms | 0s | 0.98 | 1.05 |
-| false slices | 390ms | 0s | 1.63 | 1.04 |
-| some are slow | 188ms | 0s | 0.69 | 1.05 |
-| some are slow | 22ms | 0s | 0.57 | 1.01 |
+| Healthy | 142 ms | 0 | 0.65 | 1.01 |
+| One pauses | 154 ms | 0 | 0.65 | 1.01 |
+| A spike | 242 ms | 0 | 0.91 | |
+| Three have slow links | 216 ms | 0 | 0.70 | 1.05 |
+| The same, with six validators | 24 ms | 0 | 0.41 | 1.01 |
+| Three send slices late | 460 ms | 0 | 1.11 | 1.05 |
+| Three withhold slices | 328 ms | 0 | 0.97 | 1.04 |
+| Three beg | 138 ms | 0 | 0.80 | 1.04 |
+| Three claim falsely | 292 ms | 0 | 0.78 | 1.04 |
+| Three send false slices | 118 ms | 0 | 1.64 | 1.02 |
+| Nine withhold, and claim falsely | 386 ms | 0 | 1.75 | 1.04 |
+| Nine withhold, and three of them beg | 1.25 s | 0.66 s | 2.24 | 1.01 |
+| Nine withhold and beg, at a quarter of the load | 458 ms | 0 | 3.08 | 1.19 |
 
-Three of the ten are slow or lie, and in "all claim" and "three beg" nine do. The two slow rows have three and six validators. The spike's copies count its extra blobs as waste.
+To beg is to say falsely that one is starved. A validator's copies include sync. From the third row on, a follower's copies were still divided by the bytes posted in the same time, which is off by up to 0.05.
 
 Over real TCP, at a quarter of Harbor: 15 validators and 50 followers on 16 cores and a RAM disk, with two suites side by side. These are the small posts' p99 in seconds, in three runs, of which the first lost processor time to the host.
 Pulling was measured without early receipts, and before the last changes to the shares and the window. It took 4% more processor time.
@@ -45,9 +46,9 @@ Pulling was measured without early receipts, and before the last changes to the 
 | Pulling alone | 1.26, 1.20, 1.15 | 2.44, 1.27, 1.27 | 2.59, 2.54, 2.41 | 4.17, 1.22, 1.53 |
 | Early receipts alone, on trees | 3.13, 1.00, 1.00 | 2.32, 1.27, 1.06 | 5.52, 1.04, 0.98 | 2.40, 1.14, 1.30 |
 
-So at that size early receipts gain more, and the two have not been measured together.
-
-**Not finished:** `TestAFollowerWithNoHonestNeighbourKeepsUp` and `TestLyingFollowersHoldUpNoOther` still miss their limits.
+So at that size early receipts gain more. Among 120 validators and 400 followers on 255 machines at 30 MB/s, in one run each, the small posts' p99 was 4.07 s at `b8d36700`, 1.04 s with early receipts on trees, and 0.95 s with both.
+Nine tenths of the followers committed 0.59 s after the seal on trees, and 0.38 s with pulling. But a follower took 8.6 ns of processor time a byte in place of 6.0, and those on machines that lost over half their time fell 5 to 8 s behind with their links half idle.
+That run was before the last five rows of the next table.
 
 ## What was tried
 
@@ -60,12 +61,36 @@ So at that size early receipts gain more, and the two have not been measured tog
 | All starved followers are shown everything, and have equal shares of bytes | Behind for 0.9 s |
 | The simulator began to run the real outboxes and pacer, a gateway got a window, and the proposers also served starved followers last | Behind for 14.3 s beside three that beg, and 7.1 s beside nine that claim. The three changes were not measured apart |
 | Unused shares go to the others, half of the second copies may go to followers that are not starved, and nobody is sent a slice that it claims | 5.2 and 6.9 s |
-| The first validator believes no claim, and the least window is three slices | The table above |
+| The first validator believes no claim, and the least window is three slices | Behind for 14.3 s beside three that beg, and 4.8 s beside nine that claim. Withheld slices gave a p99 lag of 586 ms |
+| A starved follower's requests wait at the gateway, and are answered in turns. A follower is starved after two waits, and syncs after three | 0.66 s and none |
+| A validator that has shown a slice shows it again until most of its followers have it. Two liars that different validators had tried used to pass for witnesses | With the last row, 328 ms for withheld slices |
+| Four requests to a prompt neighbour while the follower lags | Tested only as a rule |
+| A claim of a slice that is here or on its way, and a request that is answered at once, do not have the replica act | |
+| A replaced gateway has 30 s to send the blocks that it owes, and a follower serves the commits that it holds above its tip | For the stall under shift 2 in [simulator-luck.md](simulator-luck.md) |
 
-A wrong guess was that sync could carry a starved follower. With large blocks it gets only what a validator's uplink has left, which brought about a quarter of the load.
+## A follower with no honest neighbour
 
-## Limits
+**Why it fell behind.** The gateways gave each starved follower a share of bytes as slices came, and refused a request beyond it. A refusal was final for that slice and gateway, so the block went to sync.
+The nine liars withheld from each other too, and so they were all syncing. Sync has only the spare uplink, of which the honest one got a tenth, and once it was eight heights behind it was shown nothing. In that run it got 0.19 copies as slices and 0.52 by sync.
+A wrong guess had been that sync could carry it. Now nothing is refused for want of a share, so it seldom needs sync.
 
-A gateway cannot tell a starved follower from one that only says so. Three gateways have six copies to share, which should carry six such followers. In the simulator the honest one falls behind beside three that beg and six that claim, and the cause is not known. Liars that withhold from each other are starved too, so all ten may be competing. A higher limit would let liars raise the validators' load. Followers that have each other keep a copy of their own.
+**Two rules of the design contradict each other.** One says that a validator's load does not grow with the followers, whatever they say. The other says that a follower with no honest neighbour keeps up.
+Take ten followers that each tell the gateways that no neighbour delivers. In ten possible worlds, a different one is honest and the other nine withhold from everybody. The gateways hear the same in all ten, since the liars can copy whatever an honest follower would report.
+To keep the honest one up in every world they must send ten copies, and with more liars more. No proof of uploads helps, since liars can deny any that they get, and vouch for each other.
+In the test's region that is 60 MB/s, and its three validators have about 40 to spare. So no protocol passes with nine beggars at that load, unless it draws on other regions, which more beggars would exhaust too.
+
+**The strictest rule that we found to hold:**
+
+1. A gateway sends two copies at most in competition with its shards, whatever its followers say.
+2. Its starved followers take turns at what seeding leaves of those, which is about one copy at least, and then at the uplink that nothing else wants. Any follower could always take that by sync.
+3. So a follower with no honest neighbour keeps up whenever its gateways' links can carry a copy for each who begs. Honest followers that have found each other need only one copy between them, and each replaces its useless neighbours until they have.
+
+| Weighed, and not built | Why not |
+|---|---|
+| Send every starved follower's slices at once, at the priority of sync | Sync waits until the queued bytes of that class have left, so beggars would keep validators from catching up |
+| No starved followers, and only sync | A follower at the tip would share the uplink equally with all that fetch old blocks |
+| More gateways for a starved follower | Liars would take more too, and fill the sessions |
+
+## What is left
 
 Validators and sync still fetch rows with their own code, in `blobs/pull.go` and `catchup/collect.go`.

@@ -22,5 +22,4 @@ Each is a further parent of a merge that leaves the tree unchanged.
 
 | Commit | What it has | Why it is not in the tree |
 |---|---|---|
-| `2649ede5` | On top of early receipts, followers pull slices, and the trees are gone | Two of its own tests fail. A follower with no honest neighbour falls behind |
 | `c386983f` | Prevoting on the header, in the model checker | The whole suite has not run |

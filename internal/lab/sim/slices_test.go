@@ -20,8 +20,16 @@ type region struct {
 	near      []*node // validators
 	followers []*node // that are sound
 	sent      int
+	divisor   int // of the load, if it is not zero
 	received  copies
+	had       map[heldBlob]bool
+	needed    int           // bytes of the blobs that were new to them
 	seeded    map[*node]int // bytes that a validator has sent to followers
+}
+
+type heldBlob struct {
+	by         *node
+	commitment chain.Hash
 }
 
 func inARegion(t *testing.T, validators int, script func(*region)) {
@@ -44,10 +52,15 @@ func inARegion(t *testing.T, validators int, script func(*region)) {
 				n.contacts = append(n.contacts, v.contact)
 			}
 		}
-		y := &region{world: w, t: t, near: w.nodes[3:len(w.powers)], followers: w.nodes[len(w.powers):], received: copies{}, seeded: map[*node]int{}}
+		y := &region{world: w, t: t, near: w.nodes[3:len(w.powers)], followers: w.nodes[len(w.powers):], received: copies{}, had: map[heldBlob]bool{}, seeded: map[*node]int{}}
 		w.meter.onFrame = func(from, to *node, f *frame) {
 			if slices.Contains(y.followers, to) {
 				y.received[f.kind] += f.size
+				for _, b := range blobsIn(f.message) {
+					if held := (heldBlob{to, b.Commitment()}); !y.had[held] {
+						y.had[held], y.needed = true, y.needed+b.Size()
+					}
+				}
 			}
 			if from.validates() && !to.validates() && f.kind.IsBulk() {
 				y.seeded[from] += f.size
@@ -82,8 +95,9 @@ func (y *region) watch(name string, length time.Duration) (got watched) {
 	firstAt, tips, lags := map[uint64]time.Duration{}, map[*node]uint64{}, []time.Duration{}
 	clear(y.received)
 	clear(y.seeded)
+	y.needed = 0
 	for i := range length / step {
-		if i%stepsPerPost == 0 {
+		if int(i)%(stepsPerPost*max(1, y.divisor)) == 0 {
 			y.post(1)
 		}
 		y.run(step)
@@ -105,7 +119,7 @@ func (y *region) watch(name string, length time.Duration) (got watched) {
 	}
 	slices.Sort(lags)
 	bytes := (y.sent - before) * chain.MaxBlobSize
-	copies, kinds := y.received.per(bytes * len(y.followers))
+	copies, kinds := y.received.per(y.needed)
 	got = watched{behind: slices.Max(lagged), lag: lags[len(lags)*99/100], copies: copies}
 	for _, sent := range y.seeded {
 		got.seeded = max(got.seeded, float64(sent)/float64(bytes))
@@ -194,6 +208,18 @@ func TestAFollowerWithNoHonestNeighbourKeepsUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// All nine others beg, and take a copy each. That is more than the validators' links could carry at the full load, so it is a quarter.
+func TestAFollowerAmongNineThatBegKeepsUpIfTheUplinksCanCarryThemAll(t *testing.T) {
+	inARegion(t, 3, func(y *region) {
+		y.divisor = 4
+		y.lie(9, "false hunger", "withheld feed")
+		got := y.watch("nine beg", 15*time.Second)
+		if within(t, "the time behind", got.behind, 0, 0); got.seeded <= 2 {
+			t.Errorf("a validator has sent only %.2f copies, so its spare uplink was not needed", got.seeded)
+		}
+	})
 }
 
 // A liar fills half of each neighbour's link with one true slice of the block that the neighbour awaits.

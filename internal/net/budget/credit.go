@@ -210,6 +210,9 @@ func (c *claims) grant(now time.Time, kind wire.Kind, price amount) {
 
 // redeem pays one resource of a frame's price from the credit for its kind, and returns what is left to pay.
 func (c *claims) redeem(now time.Time, kind wire.Kind, r int, price float64) float64 {
+	if kind == wire.KindSpareSlice { // It answers the same request.
+		kind = wire.KindSlice
+	}
 	if c.credit[kind] == nil {
 		return price
 	}

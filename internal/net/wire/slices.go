@@ -13,6 +13,7 @@ const (
 	KindSlice
 	KindWantNeighbours
 	KindNeighbours
+	KindSpareSlice
 )
 
 const (
@@ -83,6 +84,7 @@ type (
 		Table   []byte // nil unless it was asked for
 		Blobs   []chain.Blob
 		Refused bool // The sender no longer has it, or has sent it often enough.
+		Spare   bool // It has [KindSpareSlice], and so waits for all other messages, like a sync reply.
 	}
 
 	// WantNeighbours asks a gateway for some of its other followers.
@@ -115,8 +117,8 @@ func encodeSlice(m *Slice) *pb.Slice {
 	return &pb.Slice{Row: canonical(m.Row), Index: uint64(m.Index), Table: m.Table, Blobs: each(m.Blobs, chain.Blob.Bytes), Refused: m.Refused}
 }
 
-func (d *decoder) slice(m *pb.Slice) *Slice {
-	s := &Slice{Row: d.rowRef(m.Row), Refused: m.Refused}
+func (d *decoder) slice(m *pb.Slice, isSpare bool) *Slice {
+	s := &Slice{Row: d.rowRef(m.Row), Refused: m.Refused, Spare: isSpare}
 	d.require(len(m.Blobs) <= s.Row.Blobs && len(m.Table) < s.Row.Size, "slice")
 	if s.Index, s.Blobs = d.number(m.Index, uint64(SlicesOf(s.Row)-1)), d.blobs(m.Blobs, 0); len(m.Table) > 0 {
 		s.Table = m.Table

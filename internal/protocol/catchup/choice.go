@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -217,6 +218,11 @@ func (c *Chooser) miss() {
 		c.waryUntil, c.trialAt = now.Add(timing.SyncTrial), now.Add(4*timing.SyncTimeout)
 	}
 	c.missedAt = now
+}
+
+// Owes reports whether a peer has yet to answer a request for blocks above the tip, however late it is.
+func (c *Chooser) Owes(key chain.PublicKey) bool {
+	return c.syncer.pipeline.count(func(r *request) bool { return r.peer.key == key && !r.answered && !r.optional && !r.needless }) > 0
 }
 
 // LeaveToSwarm has no committed block above a height asked for, because neighbours are expected to bring those.

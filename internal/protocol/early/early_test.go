@@ -203,3 +203,18 @@ func TestEachCommitIsSentOnceAndTheNewestBeforeItIsWritten(t *testing.T) {
 		t.Errorf("it has sent %v, %v, %v and %v", first, next, newest, again)
 	}
 }
+
+func TestAFollowerThatLagsServesTheCommitsThatItHoldsAhead(t *testing.T) {
+	n := newNode(t, chaintest.Key("f001").Public())
+	n.learn(fullBlocks(5)...)
+	server := NewServer(n.env, n.heights)
+	server.OnWantCommits(follower, &wire.WantCommits{From: 1, Count: 4})
+	server.Tend()
+	var heights []uint64
+	for _, m := range n.Take(follower) {
+		heights = append(heights, m.(*wire.Quorum).Proof.Header.Height)
+	}
+	if !slices.Equal(heights, []uint64{1, 2, 3, 4}) {
+		t.Errorf("it has sent %v", heights)
+	}
+}

@@ -78,7 +78,7 @@ func (s *Server) mayServe() bool {
 	return len(s.askers) > 0 && !s.heights.Rebuilding() && s.heights.Registries().IsCurrent()
 }
 
-// SendNewest sends the tip's commit and the current height's to those who wait for them. It must be called before that height is written.
+// SendNewest sends the tip's commit, the current height's and those that a lagging follower holds beyond it to those who wait for them. It must be called before that height is written.
 func (s *Server) SendNewest() {
 	if !s.mayServe() {
 		return
@@ -88,6 +88,12 @@ func (s *Server) SendNewest() {
 	}
 	if d := s.heights.Current().Decision(); d != nil {
 		s.sendFromMemory(d.Message)
+	}
+	run := s.heights.Ahead.Run()
+	for _, a := range s.askers {
+		for height := a.next; height <= a.through && height == a.next && run.At(height) != nil; height++ {
+			s.sendFromMemory(&wire.Quorum{Proof: run.At(height).Proof()})
+		}
 	}
 }
 

@@ -121,6 +121,24 @@ func TestADistrustSwapsTheOldestGatewayButNotOften(t *testing.T) {
 	s.does(0, "dial e")
 }
 
+func TestAReplacedGatewayIsGivenTimeToSendTheBlocksThatItOwes(t *testing.T) {
+	for _, answers := range []bool{true, false} {
+		s, owes := fedScript(t, "abcde", ""), true
+		s.Owes = func(chain.PublicKey) bool { return owes }
+		s.links.known[1].dialed = s.now.Add(-time.Hour)
+		s.Distrust(s.now)
+		s.does(0, "dial d")
+		s.connect('d', "d")
+		s.does(timing.GatewayDisfavour-instant, "")
+		s.wantOutlets("acd")
+		if owes = !answers; answers {
+			s.does(0, "hangup b")
+		} else {
+			s.does(instant, "hangup b")
+		}
+	}
+}
+
 // All the validators of one region may be liars.
 func TestADistrustOfNearGatewaysBringsAFarOneThatStaysForAWhile(t *testing.T) {
 	s := fedScript(t, "abcdeAB", "")

@@ -93,10 +93,12 @@ func (s *linkSet) dial(l *link, now time.Time) *link {
 	return l
 }
 
-// release hangs up the links that are not gateways, neighbours or otherwise needed.
-func (s *linkSet) release(needed ...*link) {
+// release hangs up the links that are not gateways, neighbours or otherwise needed. A replaced gateway is given time to send
+// the blocks that it owes. If replies take longer than gateways are kept, none would ever arrive.
+func (s *linkSet) release(now time.Time, owes func(chain.PublicKey) bool, needed ...*link) {
 	s.active = slices.DeleteFunc(s.active, func(l *link) bool {
-		idle := !l.gateway && !l.probed && l != s.reserve && l.metAt == nil && !slices.Contains(needed, l)
+		lingers := !l.gateway && l.state == answering && now.Sub(l.failed) < timing.GatewayDisfavour && owes(l.Key)
+		idle := !lingers && !l.gateway && !l.probed && l != s.reserve && l.metAt == nil && !slices.Contains(needed, l)
 		if idle {
 			s.net.Hangup(l.Key)
 			s.dismiss(l)

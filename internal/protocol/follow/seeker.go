@@ -34,6 +34,8 @@ const (
 type Seeker struct {
 	Replacer   *Replacer
 	Neighbours *Neighbours
+	// Owes reports whether a peer has yet to answer a request for blocks.
+	Owes func(chain.PublicKey) bool
 
 	links linkSet
 
@@ -70,6 +72,7 @@ type denial struct {
 func NewSeeker(self wire.Contact, contacts []wire.Contact, net Links, random *rand.Rand) *Seeker {
 	s := &Seeker{links: linkSet{self: self, net: net, sessions: map[chain.PublicKey]wire.Contact{}}, shunned: map[chain.PublicKey]time.Time{}}
 	s.Replacer, s.Neighbours = &Replacer{links: &s.links}, &Neighbours{links: &s.links, dropped: map[chain.PublicKey]time.Time{}}
+	s.Owes = func(chain.PublicKey) bool { return false }
 	s.Replacer.Offer(contacts, random)
 	return s
 }
@@ -90,7 +93,7 @@ func (s *Seeker) Step(now time.Time, tip uint64) {
 		s.shun(s.asked, now)
 	}
 	s.distrustIfUnfed(now)
-	s.links.release(s.upstream, s.asked)
+	s.links.release(now, s.Owes, s.upstream, s.asked)
 	s.links.keepGateways(now)
 	if s.asked == nil {
 		s.ask(now, tip)

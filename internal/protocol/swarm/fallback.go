@@ -11,6 +11,10 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
+// A follower is starved once two suppliers could have failed in turn, or the last validator could have shown a slice.
+// Its gateways then have as long as a third supplier, before sync is asked.
+const starvesAfter, syncsAfter = 2, 3
+
 // fallback is what a follower does when slices stop coming.
 type fallback struct {
 	givenUp      uint64 // the last height that was left to sync
@@ -22,13 +26,14 @@ type fallback struct {
 func (f *fallback) isStarved(now time.Time) bool { return now.Before(f.starvedUntil) }
 
 // starve begins a time in which the gateways show this follower every slice. It ends so that the neighbours get another chance, ever more seldom.
-func (f *fallback) starve(now time.Time) {
+func (f *fallback) starve(now time.Time) (hasBegun bool) {
 	if now.Sub(f.starvedUntil) > timing.GatewayDisfavour {
 		f.spells = limit.Backoff{}
 	}
-	if !f.isStarved(now) {
+	if hasBegun = !f.isStarved(now); hasBegun {
 		f.starvedUntil = now.Add(f.spells.Next(timing.RoamEvery, timing.ShunFor))
 	}
+	return hasBegun
 }
 
 // TakeFailure reports whether a block has been left to sync since the last call.
@@ -45,24 +50,28 @@ func (s *Swarm) Reach() uint64 {
 		return math.MaxUint64
 	}
 	if h.Decision() != nil && s.fallback.givenUp != h.Number() {
-		if s.heights.Committing || !s.env.DueOrWake(s.givesUpAt(h.Rows())) {
+		if s.heights.Committing || !s.hasStopped(h.Rows(), starvesAfter) {
+			return tip
+		}
+		if s.fallback.starve(s.env.Now()) {
+			s.members.giveUpOne()
+			s.heights.Notify(host.Starved, h.Decision().Hash())
+		}
+		if !s.hasStopped(h.Rows(), syncsAfter) {
 			return tip
 		}
 		s.fallback.givenUp, s.fallback.hasFailed = h.Number(), true
-		s.fallback.starve(s.env.Now())
-		s.members.giveUpOne()
-		s.heights.Notify(host.Starved, h.Decision().Hash())
 	}
 	for height := tip + 2; height <= s.heights.Target(); height++ { // Sync stops before a later block that is here or coming.
-		if c := s.heights.Decisions.At(height); !c.IsZero() && len(c.Header().Rows) > 0 && (s.inventory.Holds(c.Header()) || !s.env.DueOrWake(s.givesUpAt(c.Header().Rows))) {
+		if c := s.heights.Decisions.At(height); !c.IsZero() && len(c.Header().Rows) > 0 && (s.inventory.Holds(c.Header()) || !s.hasStopped(c.Header().Rows, syncsAfter)) {
 			return height - 1
 		}
 	}
 	return math.MaxUint64
 }
 
-// givesUpAt returns when a decided block's slices have stopped coming. That leaves time for two suppliers to fail in turn, or for the last validator to show one.
-func (s *Swarm) givesUpAt(refs []chain.RowRef) time.Time {
+// hasStopped reports whether no slice of a decided block has come for so many times the patience with a supplier.
+func (s *Swarm) hasStopped(refs []chain.RowRef, patiences time.Duration) bool {
 	var movedAt time.Time
 	wait := timing.SyncGrace
 	for _, ref := range refs {
@@ -71,12 +80,12 @@ func (s *Swarm) givesUpAt(refs []chain.RowRef) time.Time {
 				movedAt = r.movedAt
 			}
 			if r.whole == nil {
-				wait = max(wait, 3*s.fetcher.patience(ref))
+				wait = max(wait, patiences*s.fetcher.patience(ref))
 			}
 		}
 	}
 	if !slices.ContainsFunc(s.members.all, func(m *member) bool { return m.isGateway() && m.Near() }) {
 		wait += 2 * timing.Crossing
 	}
-	return movedAt.Add(wait)
+	return s.env.DueOrWake(movedAt.Add(wait))
 }

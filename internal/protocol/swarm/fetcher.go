@@ -17,6 +17,9 @@ import (
 const (
 	// window is how many bytes may be on their way from the neighbours together. More would only queue at the downlink.
 	window = 6 * wire.SliceBytes
+	// hurry is how many times as much may be on its way, from each and from all, while the follower lags although its downlink has room.
+	// Then it is the round trips that hold it up, as on a machine that often waits for a processor.
+	hurry = 4
 	// maxRequests is how many a gateway may have at a time.
 	maxRequests = 32
 )
@@ -27,6 +30,7 @@ type supplier struct {
 	took      time.Duration // how long its answers have lately taken
 	quickest  time.Duration // and the least, which is about its round trip
 	widened   int           // bytes by which a gateway's window has grown
+	isPrompt  bool          // Its last answer was a slice, and in time.
 	restsTill time.Time     // It is the last resort until then.
 	rests     limit.Backoff
 }
@@ -51,12 +55,17 @@ func (f *fetcher) patience(row chain.RowRef) time.Duration {
 	return max(timing.SliceWait(sliceSize(row)), min(3*f.usual, timing.SearchEvery))
 }
 
-// hasRoom allows a neighbour one request. A gateway may be a follower's only source, and far away, so it has a window.
-func (f *fetcher) hasRoom(m *member) bool {
-	if len(m.requests) == 0 || !m.isGateway() || len(m.requests) == maxRequests {
-		return len(m.requests) == 0
+// hasRoom allows a neighbour one request, or more if it has just answered in time. A gateway may be a follower's only source, and far away, so it has a window.
+func (f *fetcher) hasRoom(m *member, depth int) bool {
+	switch {
+	case len(m.requests) == 0:
+		return true
+	case !f.env.Now().Before(m.requests[0].overdueAt):
+		return false
+	case m.isGateway():
+		return len(m.requests) < maxRequests && m.owes() < m.window()
 	}
-	return f.env.Now().Before(m.requests[0].overdueAt) && m.owes() < m.window()
+	return len(m.requests) < depth && m.isPrompt
 }
 
 func (s *supplier) owes() (bytes int) {
@@ -79,11 +88,15 @@ func (s *supplier) pace(bytes int, took time.Duration) {
 
 // ask gives each supplier that has room the oldest slice that it claims, and that nobody else is about to send.
 // What a gateway shows is new to the region, and so comes first. A starved follower is shown everything, and prefers its neighbours.
-func (f *fetcher) ask(lacking []*row, isStarved bool) {
+func (f *fetcher) ask(lacking []*row, isStarved, lags bool) {
 	if !f.isDue && !f.env.DueOrWake(f.dueAt) {
 		return
 	}
-	now, room := f.env.Now(), window
+	depth := 1
+	if lags && f.env.DownlinkLoad() <= blobs.BusyLoad {
+		depth = hurry
+	}
+	now, room := f.env.Now(), depth*window
 	f.isDue, f.dueAt = false, now.Add(timing.IdleTick)
 	var suppliers []*member
 	for _, m := range f.members.all {
@@ -92,7 +105,7 @@ func (f *fetcher) ask(lacking []*row, isStarved bool) {
 			suppliers = append(suppliers, m)
 		}
 		if m.isNeighbour() && len(m.requests) > 0 && now.Before(m.requests[0].overdueAt) {
-			room -= sliceSize(m.requests[0].Row)
+			room -= m.owes()
 		}
 	}
 	rests := func(m *member) bool { return now.Before(m.restsTill) }
@@ -100,7 +113,7 @@ func (f *fetcher) ask(lacking []*row, isStarved bool) {
 		return cmp.Or(falseFirst(rests(a), rests(b)), falseFirst(a.isGateway() == isStarved, b.isGateway() == isStarved), cmp.Compare(a.took, b.took))
 	})
 	for _, m := range suppliers {
-		for i := 0; i < len(lacking) && f.hasRoom(m) && (room > 0 || m.isGateway()); {
+		for i := 0; i < len(lacking) && f.hasRoom(m, depth) && (room > 0 || m.isGateway()); {
 			r := lacking[i]
 			open := f.unasked(r, m) & m.claims.of(r.ref)
 			if rests(m) && !rests(suppliers[0]) {
@@ -197,6 +210,7 @@ func (f *fetcher) expire(m *member) {
 		for _, r := range m.requests {
 			m.claims.remove(r.Row, r.Index)
 		}
+		m.isPrompt = false
 		m.requests, m.restsTill, m.isUseless = nil, now.Add(m.rests.Next(timing.RoamEvery, timing.ShunFor)), m.ours.From == wire.Neighbour
 	}
 }
@@ -225,7 +239,8 @@ func (f *fetcher) answered(m *member, s *wire.Slice) (_ wire.WantSlice, isAsked 
 	r, now := m.requests[i], f.env.Now()
 	took := now.Sub(r.at)
 	m.requests, f.isDue = slices.Delete(m.requests, i, i+1), true
-	if r.release(); s.Refused || now.After(r.overdueAt) {
+	m.isPrompt = !s.Refused && !now.After(r.overdueAt)
+	if r.release(); !m.isPrompt {
 		m.restsTill = now.Add(min(4*took, timing.LinkSilence))
 	} else {
 		m.restsTill, m.rests = time.Time{}, limit.Backoff{}

@@ -30,6 +30,7 @@ type member struct {
 
 	supplier
 	client
+	petitioner
 }
 
 // isNeighbour also holds for two followers that are each other's gateways.

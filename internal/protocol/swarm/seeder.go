@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// maxCopies is how many copies of the rows a gateway sends, whatever its followers say. Half a copy is kept for those that are starved, if any are.
+	// maxCopies is how many copies of the rows a gateway sends beside its votes and shards, whatever its followers say.
 	maxCopies = 2
-	// maxSpare bounds [seeder.spare].
-	maxSpare = 16 * wire.SliceBytes
+	// maxCredit bounds [seeder.credit].
+	maxCredit = 32 * wire.SliceBytes
 	// maxShows is to how many followers a slice is shown so that they pass it on. Each wait is twice as long as the last.
 	maxShows = 5
 	// witnesses is how many followers must have a slice before it counts as spreading. The first may withhold it.
@@ -30,7 +30,7 @@ const (
 	nearby audience = iota
 	// distant followers are in other regions, which no validator may be seeding. One is shown each slice at once, and others until all have it.
 	distant
-	// starved followers have no neighbour that delivers. All are shown each slice in quick turns, and they get equal shares of what the others leave.
+	// starved followers have no neighbour that delivers. All are shown each slice, one soon after another, so that those which have each other can share. See starved.go.
 	starved
 	audiences
 )
@@ -39,7 +39,6 @@ const (
 type client struct {
 	shownAt   time.Time
 	slowUntil time.Time // A slice that it was shown did not spread in time.
-	share     int       // bytes that it may still be sent for being starved
 }
 
 func (m *member) audience() audience {
@@ -54,13 +53,12 @@ func (m *member) audience() audience {
 
 // seed is what a gateway has done for one slice.
 type seed struct {
-	row      *row
-	index    int
-	heldAt   time.Time
-	sends    int  // to followers that are not starved
-	isShared bool // The starved ones have got their shares of it.
-	isOpen   bool // It is in [seeder.seeds].
-	to       [audiences]showing
+	row    *row
+	index  int
+	heldAt time.Time
+	sends  int  // to followers that are not starved
+	isOpen bool // It is in [seeder.seeds].
+	to     [audiences]showing
 }
 
 type showing struct {
@@ -76,8 +74,7 @@ type seeder struct {
 	members *members
 	seeds   []*seed // that may have to be shown to more followers
 	dueAt   time.Time
-	spare   int           // bytes of second copies that may still be taken from the starved followers
-	debt    int           // bytes that were shared, and then sent to others too. The next shares pay for them.
+	credit  int           // bytes that are left of [maxCopies]. A slice's first copy may overdraw it.
 	usual   time.Duration // from showing a slice to a near follower until it says that it has it
 }
 
@@ -110,6 +107,7 @@ func (sd *seeder) open(r *row, held wire.Slices) {
 		}
 		if s.row == nil {
 			s.row, s.index, s.heldAt = r, i, sd.env.Now()
+			sd.credit = min(sd.credit+maxCopies*sliceSize(r.ref), maxCredit)
 		}
 		for a := range audiences {
 			s.to[a].isEnded = false
@@ -130,13 +128,6 @@ func (sd *seeder) clients() (clients [audiences][]*member) {
 	return clients
 }
 
-// share gives a copy of a slice to the starved follower that has the least left. So one that does not use its share leaves it to the others.
-func (sd *seeder) share(s *seed, among []*member) {
-	m, size := slices.MinFunc(among, func(a, b *member) int { return a.share - b.share }), sliceSize(s.row.ref)
-	paid := min(size, sd.debt)
-	m.share, sd.debt = min(m.share+size-paid, sd.env.Charter.MaxTurnSize()), sd.debt-paid
-}
-
 // show shows the slices that are due.
 func (sd *seeder) show() {
 	if len(sd.seeds) == 0 || !sd.env.DueOrWake(sd.dueAt) {
@@ -148,12 +139,6 @@ func (sd *seeder) show() {
 	sd.seeds = slices.DeleteFunc(sd.seeds, func(s *seed) bool {
 		if to := &s.to[nearby]; to.nextAt.IsZero() {
 			to.nextAt = s.heldAt.Add(sd.delay(s, rank, validators, len(clients[nearby])))
-		}
-		if !s.isShared && len(clients[starved]) > 0 {
-			s.isShared, sd.spare = true, min(sd.spare+sliceSize(s.row.ref)/2, maxSpare)
-			for range maxCopies - s.sends {
-				sd.share(s, clients[starved])
-			}
 		}
 		s.isOpen = false
 		for a := range audiences {
@@ -224,7 +209,8 @@ func (sd *seeder) showNext(s *seed, a audience, clients []*member) bool {
 		}
 	}
 	isFirst := to.nextAt.Equal(s.heldAt) // The validator whose turn it is believes no claim, or two liars could keep a slice from the region.
-	if len(lacking) == 0 || a == nearby && holders >= witnesses && !isFirst {
+	// One that has shown it wants to see it at most of its followers, since the witnesses may be those whom other validators have tried in vain.
+	if len(lacking) == 0 || a == nearby && holders >= witnesses && !isFirst && (len(to.shown) == 0 || holders >= len(lacking)) {
 		return false
 	}
 	if len(to.shown) > 0 && a == nearby {
@@ -240,7 +226,7 @@ func (sd *seeder) showNext(s *seed, a audience, clients []*member) bool {
 		wait += 2 * timing.Crossing
 	}
 	if wait <<= min(len(to.shown), maxShows); a == starved {
-		wait = sd.wait(s) / 4
+		wait = sd.wait(s) / time.Duration(max(4, len(clients)))
 	}
 	m.shownAt, to.shownAt, to.nextAt, to.shown = now, now, now.Add(wait), append(to.shown, m)
 	sd.env.Send(&wire.Has{Rows: []wire.Held{{Row: s.row.ref, Slices: 1 << s.index}}}, m.Key)
@@ -249,27 +235,16 @@ func (sd *seeder) showNext(s *seed, a audience, clients []*member) bool {
 
 // hasCopy reports whether a slice may be sent to one more follower that is not starved.
 func (sd *seeder) hasCopy(s *seed) bool {
-	return s.sends == 0 || s.sends < maxCopies && (!s.isShared || sd.spare > 0)
+	return s.sends == 0 || s.sends < maxCopies && sd.credit > 0
 }
 
-// grant reports whether a follower is to be sent a slice, and counts that.
+// grant reports whether a follower has been shown a slice so that it passes it on, and may have it. It counts that copy.
 func (sd *seeder) grant(m *member, r *row, index int) bool {
-	s, size := &r.seeds[index], sliceSize(r.ref)
-	switch {
-	case m.claims.of(r.ref).Has(index): // It cannot both count as a holder and take a copy.
-		return false
-	case slices.Contains(s.to[starved].shown, m) && m.share > 0:
-		m.share -= size
-	case sd.hasCopy(s) && (slices.Contains(s.to[nearby].shown, m) || slices.Contains(s.to[distant].shown, m)):
-		if s.sends++; s.isShared && s.sends > 1 {
-			sd.spare -= size
-		}
-		if s.isShared {
-			sd.debt += size
-		}
-	default:
+	s := &r.seeds[index]
+	if !sd.hasCopy(s) || !slices.Contains(s.to[nearby].shown, m) && !slices.Contains(s.to[distant].shown, m) {
 		return false
 	}
+	s.sends, sd.credit = s.sends+1, sd.credit-sliceSize(r.ref)
 	return true
 }
 

@@ -1,9 +1,10 @@
 // Package swarm brings the rows of new blocks to the followers, a slice at a time.
 //
-//  1. A gateway shows each slice to one of its followers, and to another if it does not spread. It sends two copies at most (seeder.go).
+//  1. A gateway shows each slice to one of its followers, and to another if it does not spread. That takes two copies at most (seeder.go).
 //  2. A follower checks each slice against the row's signed reference (row.go), and then tells its neighbours that it has it.
 //  3. It asks each neighbour for one slice at a time. So one that is slow, dead or lying holds up one slice, which is then asked for elsewhere (fetcher.go).
-//  4. If a decided block stops coming, sync fetches it, and for a while the follower tells its gateways that it is starved (fallback.go).
+//  4. If a decided block stops coming, the follower tells its gateways that it is starved, and as a last resort syncs (fallback.go).
+//  5. A gateway shows its starved followers every slice, and gives them equal shares of what it can spare (starved.go).
 //
 // Package follow chooses the gateways and the neighbours, and brings the stream that names the rows. journal/pulling.md has the alternatives.
 package swarm
@@ -71,9 +72,10 @@ func (s *Swarm) Tend() {
 		s.review()
 	}
 	s.seeder.show()
+	s.feedStarved()
 	if !s.env.IsValidator() {
 		s.members.announce()
-		s.fetcher.ask(s.lacking, s.fallback.isStarved(s.env.Now()))
+		s.fetcher.ask(s.lacking, s.fallback.isStarved(s.env.Now()), s.heights.Behind())
 	}
 }
 
@@ -208,16 +210,34 @@ func (s *Swarm) Receive(p *peers.Peer, message wire.Message) error {
 		for _, held := range message.Rows {
 			if r := s.rows[held.Row]; r != nil && m.isClient() {
 				s.seeder.confirmed(m, r, held.Slices&^m.claims.of(held.Row))
+			} else if r != nil && held.Slices&s.fetcher.unasked(r, m) != 0 {
+				s.fetcher.isDue = true
 			}
 		}
 		m.claims.add(message.Rows)
-		s.fetcher.isDue = true
 	case *wire.WantSlice:
-		s.env.Send(s.answer(m, message), m.Key)
+		if reply := s.answer(m, message, m.isNeighbour()); reply.Refused && m.isClient() && m.theirs.Starved && len(m.waiting) < maxRequests {
+			m.waiting = append(m.waiting, message)
+		} else {
+			s.env.Send(reply, m.Key)
+		}
 	case *wire.Slice:
 		return s.onSlice(m, message)
 	}
 	return nil
+}
+
+// CanWait reports whether a message that has just been received leaves [Swarm.Tend] nothing to do. Most claims name
+// a slice that is here or on its way, and most requests are answered at once.
+func (s *Swarm) CanWait(from chain.PublicKey, message wire.Message) bool {
+	switch message.(type) {
+	case *wire.Has:
+		return s.env.IsValidator() || !s.fetcher.isDue
+	case *wire.WantSlice:
+		m := s.members.get(from)
+		return m == nil || len(m.waiting) == 0
+	}
+	return false
 }
 
 func (s *Swarm) onPull(p *peers.Peer, pull *wire.Pull) error {
@@ -240,10 +260,12 @@ func (s *Swarm) onPull(p *peers.Peer, pull *wire.Pull) error {
 	return nil
 }
 
-// answer sends a neighbour any slice, and a client those that it was shown, but each only once.
-func (s *Swarm) answer(m *member, want *wire.WantSlice) *wire.Slice {
+// answer gives a slice to a member that may have any, or to one that the seeder has chosen for it, but only once.
+// A client cannot both count as a slice's holder and take a copy.
+func (s *Swarm) answer(m *member, want *wire.WantSlice, mayHaveAny bool) *wire.Slice {
 	r, reply := s.rows[want.Row], &wire.Slice{Row: want.Row, Index: want.Index}
-	reply.Refused = r == nil || !r.have.Has(want.Index) || r.sent[m.Key].Has(want.Index) || !s.admits(m.Key, r.height) || !m.isNeighbour() && !s.seeder.grant(m, r, want.Index)
+	reply.Refused = r == nil || !r.have.Has(want.Index) || r.sent[m.Key].Has(want.Index) || !s.admits(m.Key, r.height) ||
+		!m.isNeighbour() && m.claims.of(r.ref).Has(want.Index) || !mayHaveAny && !s.seeder.grant(m, r, want.Index)
 	if reply.Refused {
 		return reply
 	}

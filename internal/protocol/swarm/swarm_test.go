@@ -224,6 +224,7 @@ func TestOnlyNewSlicesHoldSyncOffAndThenTheFollowerIsStarved(t *testing.T) {
 	slice, wait := sliceOf(threeSlices, r.asked("a")), timing.SliceWait(sliceSize(threeSlices.Ref()))
 	r.wait(time.Millisecond)
 	r.hear("a", slice)
+	take[*wire.Pull](r, gateway)
 	for range 3 {
 		if r.Reach() != 0 {
 			t.Fatal("sync may fetch a block that is coming")
@@ -232,7 +233,7 @@ func TestOnlyNewSlicesHoldSyncOffAndThenTheFollowerIsStarved(t *testing.T) {
 		r.hear("a", slice)
 		r.hear("a", claimOf(0b111))
 	}
-	if take[*wire.Pull](r, gateway); r.Reach() == 0 {
+	if r.Reach() == 0 {
 		t.Fatal("claims and repeats hold sync off")
 	}
 	for i, starved := range []bool{true, false} {
@@ -275,10 +276,11 @@ func TestWhatIsRememberedOfClaimsIsBounded(t *testing.T) {
 	}
 }
 
-// The followers take what they can, shown or not, and never say that they have it.
+// The followers take what they can, shown or not, and never say that they have it. The uplink has nothing to spare.
 func TestAGatewaySendsTwoCopiesAtMostHoweverManyAsk(t *testing.T) {
 	for _, pull := range []wire.Pull{{From: wire.Gateway}, {From: wire.Gateway, Starved: true}, {From: wire.Neighbour}} {
 		r, names := newGateway(t, 3, pull)
+		r.host.SyncRoom = r.host.Now().Add(time.Hour)
 		sent := 0
 		for step := range 100 {
 			for _, name := range names {
@@ -291,16 +293,66 @@ func TestAGatewaySendsTwoCopiesAtMostHoweverManyAsk(t *testing.T) {
 			}
 			r.wait(timing.Jitter)
 		}
-		// A starved follower may overdraw its share by a slice. That is paid from the next row, and so is the seeder's debt.
-		sent -= r.seeder.debt / sliceSize(threeSlices.Ref())
-		if want := map[wire.Role]int{wire.Gateway: maxCopies * 3}[pull.From]; sent < want || sent > want && !pull.Starved || sent > want+len(names)-1 {
+		sent += min(0, r.seeder.credit) / sliceSize(threeSlices.Ref()) // First copies may overdraw it, and the next row pays.
+		if want := map[wire.Role]int{wire.Gateway: maxCopies * 3}[pull.From]; sent != want {
 			t.Errorf("%+v: it has sent %d slices", pull, sent)
 		}
 	}
 }
 
-func TestAGatewayShowsASliceToAnotherOnlyUntilTwoHaveIt(t *testing.T) {
-	for holders, want := range map[int]bool{1: true, 2: false} {
+// Six starved followers want the row's three slices each. Two copies are six slices.
+func TestStarvedFollowersTakeTurnsAtTwoCopiesAndThenAtTheSpareUplink(t *testing.T) {
+	r, names := newGateway(t, 6, wire.Pull{From: wire.Gateway, Starved: true})
+	r.host.SyncRoom = r.host.Now().Add(time.Second)
+	for _, name := range names {
+		for index := range 3 {
+			if err := r.Receive(r.peer(name), &wire.WantSlice{Row: threeSlices.Ref(), Index: index}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	for step, want := range []struct {
+		slices  int
+		isSpare bool
+	}{{1, false}, {0, false}, {2, true}} {
+		r.wait(time.Duration(step) * 400 * time.Millisecond)
+		for _, name := range names {
+			got := take[*wire.Slice](r, r.peer(name).Key)
+			if len(got) != want.slices || slices.ContainsFunc(got, func(s *wire.Slice) bool { return s.Refused || s.Spare != want.isSpare }) {
+				t.Fatalf("at step %d, %s was sent %d slices, and should get %+v", step, name, len(got), want)
+			}
+		}
+	}
+}
+
+func TestOnlySoManyRequestsOfAStarvedFollowerWait(t *testing.T) {
+	r, names := newGateway(t, 1, wire.Pull{From: wire.Gateway, Starved: true})
+	key := r.peer(names[0]).Key
+	r.host.Full = map[chain.PublicKey]bool{key: true}
+	for range maxRequests + 5 {
+		r.hear(names[0], &wire.WantSlice{Row: threeSlices.Ref()})
+	}
+	if refusals := len(take[*wire.Slice](r, key)); refusals != 5 {
+		t.Errorf("%d were answered", refusals)
+	}
+}
+
+func TestAFollowerThatLagsAsksAPromptNeighbourForMoreUnlessItsDownlinkIsFull(t *testing.T) {
+	for load, want := range map[float64]int{0.2: 2, 0.95: 1} {
+		r := newFollower(t, "a")
+		next := r.heights.Current().Decision().Header().Anchor()
+		r.heights.Learn(network.Block(next, "demo").Certified)
+		r.host.Load = load
+		r.hear("a", claimOf(0b111))
+		r.hear("a", sliceOf(threeSlices, r.asked("a")))
+		if got := len(take[*wire.WantSlice](r, r.peer("a").Key)); got != want {
+			t.Errorf("at a load of %v it has asked for %d slices", load, got)
+		}
+	}
+}
+
+func TestAGatewayShowsASliceToAnotherUntilMostHaveIt(t *testing.T) {
+	for holders, want := range map[int]bool{1: true, 2: true, 21: false} {
 		r, names := newGateway(t, 40, wire.Pull{From: wire.Gateway})
 		var all wire.Slices
 		for _, name := range names {
