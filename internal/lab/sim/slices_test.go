@@ -210,6 +210,14 @@ func TestAFollowerWithNoHonestNeighbourKeepsUp(t *testing.T) {
 	}
 }
 
+// The nine others send true slices, but too few. Those hold sync off.
+func TestAFollowerWhoseNeighboursAllTrickleKeepsUp(t *testing.T) {
+	inARegion(t, 3, func(y *region) {
+		y.lie(9, "slow slices")
+		within(t, "the time behind", y.watch("nine trickle", 15*time.Second).behind, 0, 4*time.Second)
+	})
+}
+
 // All nine others beg, and take a copy each. That is more than the validators' links could carry at the full load, so it is a quarter.
 func TestAFollowerAmongNineThatBegKeepsUpIfTheUplinksCanCarryThemAll(t *testing.T) {
 	inARegion(t, 3, func(y *region) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/limit"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -21,19 +22,31 @@ type fallback struct {
 	hasFailed    bool
 	starvedUntil time.Time
 	spells       limit.Backoff
+	// These count the slices that have come since it last began to be starved.
+	fromNeighbours, fromGateways int
 }
 
 func (f *fallback) isStarved(now time.Time) bool { return now.Before(f.starvedUntil) }
 
-// starve begins a time in which the gateways show this follower every slice. It ends so that the neighbours get another chance, ever more seldom.
+// starve begins a time in which the gateways show this follower every slice. That time is short, since a region whose followers all
+// queue at the gateways is much slower than one whose followers share. It doubles for as long as the neighbours bring little.
 func (f *fallback) starve(now time.Time) (hasBegun bool) {
-	if now.Sub(f.starvedUntil) > timing.GatewayDisfavour {
+	if f.isStarved(now) {
+		return false
+	}
+	if 3*f.fromNeighbours > f.fromGateways {
 		f.spells = limit.Backoff{}
 	}
-	if hasBegun = !f.isStarved(now); hasBegun {
-		f.starvedUntil = now.Add(f.spells.Next(timing.RoamEvery, timing.ShunFor))
+	f.starvedUntil, f.fromNeighbours, f.fromGateways = now.Add(f.spells.Next(timing.IdleTick, timing.ShunFor)), 0, 0
+	return true
+}
+
+func (f *fallback) count(from *member) {
+	if from.isNeighbour() {
+		f.fromNeighbours++
+	} else {
+		f.fromGateways++
 	}
-	return hasBegun
 }
 
 // TakeFailure reports whether a block has been left to sync since the last call.
@@ -50,10 +63,10 @@ func (s *Swarm) Reach() uint64 {
 		return math.MaxUint64
 	}
 	if h.Decision() != nil && s.fallback.givenUp != h.Number() {
-		if s.heights.Committing || !s.hasStopped(h.Rows(), starvesAfter) {
+		if s.heights.Committing {
 			return tip
 		}
-		if s.fallback.starve(s.env.Now()) {
+		if (s.hasStopped(h.Rows(), starvesAfter) || s.trickles()) && s.fallback.starve(s.env.Now()) {
 			s.members.giveUpOne()
 			s.heights.Notify(host.Starved, h.Decision().Hash())
 		}
@@ -68,6 +81,11 @@ func (s *Swarm) Reach() uint64 {
 		}
 	}
 	return math.MaxUint64
+}
+
+// trickles reports whether slices come so slowly that the follower is halfway to needing sync, although its downlink has room.
+func (s *Swarm) trickles() bool {
+	return s.heights.Target() >= s.heights.Tip().Height+timing.MaxLag/2 && s.env.DownlinkLoad() <= blobs.BusyLoad
 }
 
 // hasStopped reports whether no slice of a decided block has come for so many times the patience with a supplier.

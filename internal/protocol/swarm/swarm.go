@@ -301,6 +301,7 @@ func (s *Swarm) onSlice(m *member, slice *wire.Slice) error {
 	if gained == 0 {
 		return err
 	}
+	s.fallback.count(m)
 	if s.gained(r, gained); !r.movedAt.IsZero() {
 		r.movedAt = s.env.Now()
 	}
