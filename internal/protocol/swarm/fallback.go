@@ -83,9 +83,9 @@ func (s *Swarm) Reach() uint64 {
 	return math.MaxUint64
 }
 
-// trickles reports whether slices come so slowly that the follower is halfway to needing sync, although its downlink has room.
+// trickles reports whether slices come so slowly that the follower is over two heights behind, although its downlink has room.
 func (s *Swarm) trickles() bool {
-	return s.heights.Target() >= s.heights.Tip().Height+timing.MaxLag/2 && s.env.DownlinkLoad() <= blobs.BusyLoad
+	return s.heights.Target() > s.heights.Tip().Height+2 && s.env.DownlinkLoad() <= blobs.BusyLoad
 }
 
 // hasStopped reports whether no slice of a decided block has come for so many times the patience with a supplier.

@@ -255,7 +255,11 @@ func (f *fetcher) answered(m *member, s *wire.Slice) (_ wire.WantSlice, isAsked 
 	} else {
 		m.usefulAt, m.took, m.quickest = now, m.took+(took-m.took)/4, min(cmp.Or(m.quickest, took), took)
 		m.pace(sliceSize(s.Row), took)
-		f.usual += (min(took, r.overdueAt.Sub(r.at)) - f.usual) / 8
+		if took < f.usual { // Quick answers weigh more. This node's own link slows them all, and a slow neighbour only its own.
+			f.usual += (took - f.usual) / 4
+		} else {
+			f.usual += (min(took, r.overdueAt.Sub(r.at)) - f.usual) / 16
+		}
 	}
 	return r.WantSlice, true
 }
