@@ -51,7 +51,8 @@ func (w *world) calmLimit() time.Duration {
 			}
 		}
 	}
-	return max(recovery, recovery/3+time.Duration(len(unsaved)/w.maxBlobs)*w.interval)
+	blobs := len(unsaved) + w.clients.unsavedPayloads*(w.payloadPieces()+1) // Their pieces and manifests are not among those posts.
+	return max(recovery, recovery/3+time.Duration(blobs/w.maxBlobs)*w.interval)
 }
 
 func (w *world) heal() {
