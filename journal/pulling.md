@@ -18,25 +18,24 @@ Package `swarm` has it. A gateway sends the stream and the commit, which name th
 
 ## What was measured
 
-In the simulator, with `go test -v ./internal/lab/sim -run 'FollowersGet|HoldUpNoOther|NoHonestNeighbour'`. A region has three validators and ten followers, at a fifth of Harbor's load and links. The lag is that of the sound followers behind the region's first validator. Each row is one run.
+In the simulator, with `go test -v ./internal/lab/sim -run 'FollowersGetOne|HoldUpNoOther|Follower.*KeepsUp'`. A region has three validators and ten followers, at a fifth of Harbor's load and links. The lag is that of the sound followers behind the region's first validator. Each row is one run.
 
 | Case | p99 lag | Over two heights behind | Copies from the busiest validator | Copies that a follower gets |
 |---|---|---|---|---|
-| Healthy | 142 ms | 0 | 0.65 | 1.01 |
-| One pauses | 154 ms | 0 | 0.65 | 1.01 |
-| A spike | 242 ms | 0 | 0.91 | |
-| Three have slow links | 216 ms | 0 | 0.70 | 1.05 |
-| The same, with six validators | 24 ms | 0 | 0.41 | 1.01 |
-| Three send slices late | 460 ms | 0 | 1.11 | 1.05 |
-| Three withhold slices | 328 ms | 0 | 0.97 | 1.04 |
-| Three beg | 138 ms | 0 | 0.80 | 1.04 |
-| Three claim falsely | 292 ms | 0 | 0.78 | 1.04 |
-| Three send false slices | 118 ms | 0 | 1.64 | 1.02 |
-| Nine withhold, and claim falsely | 386 ms | 0 | 1.75 | 1.04 |
-| Nine withhold, and three of them beg | 1.25 s | 0.66 s | 2.24 | 1.01 |
-| Nine withhold and beg, at a quarter of the load | 458 ms | 0 | 3.08 | 1.19 |
+| Healthy | 98 ms | 0 | 0.65 | 1.02 |
+| Three have slow links | 122 ms | 0 | 0.99 | 1.02 |
+| The same, with six validators | 34 ms | 0 | 0.52 | 1.01 |
+| Three send slices late | 324 ms | 0 | 0.85 | 1.05 |
+| Three withhold slices | 346 ms | 0 | 0.83 | 1.03 |
+| Three beg | 126 ms | 0 | 0.79 | 1.02 |
+| Three claim falsely | 272 ms | 0 | 0.84 | 1.02 |
+| Three send false slices | 196 ms | 0 | 1.43 | 1.02 |
+| Nine withhold, and claim falsely | 1.69 s | 0.90 s | 1.89 | 1.02 |
+| Nine withhold, and three of them beg | 0.98 s | 0.35 s | 2.24 | 1.01 |
+| Nine send slices late | 1.53 s | 1.60 s | 2.17 | 1.09 |
+| Nine withhold and beg, at a quarter of the load | 458 ms | 0 | 2.90 | 1.01 |
 
-To beg is to say falsely that one is starved. A validator's copies include sync. From the third row on, a follower's copies were still divided by the bytes posted in the same time, which is off by up to 0.05.
+To beg is to say falsely that one is starved. A validator's copies include sync and spare slices.
 
 Over real TCP, at a quarter of Harbor: 15 validators and 50 followers on 16 cores and a RAM disk, with two suites side by side. These are the small posts' p99 in seconds, in three runs, of which the first lost processor time to the host.
 Pulling was measured without early receipts, and before the last changes to the shares and the window. It took 4% more processor time.
@@ -48,7 +47,7 @@ Pulling was measured without early receipts, and before the last changes to the 
 
 So at that size early receipts gain more. Among 120 validators and 400 followers on 255 machines at 30 MB/s, in one run each, the small posts' p99 was 4.07 s at `b8d36700`, 1.04 s with early receipts on trees, and 0.95 s with both.
 Nine tenths of the followers committed 0.59 s after the seal on trees, and 0.38 s with pulling. But a follower took 8.6 ns of processor time a byte in place of 6.0, and those on machines that lost over half their time fell 5 to 8 s behind with their links half idle.
-That run was before the last five rows of the next table.
+That run was before starved followers' requests waited, and the later steps of the next table.
 
 ## What was tried
 
@@ -65,7 +64,10 @@ That run was before the last five rows of the next table.
 | A starved follower's requests wait at the gateway, and are answered in turns. A follower is starved after two waits, and syncs after three | 0.66 s and none |
 | A validator that has shown a slice shows it again until most of its followers have it. Two liars that different validators had tried used to pass for witnesses | With the last row, 328 ms for withheld slices |
 | Four requests to a prompt neighbour while the follower lags | Tested only as a rule |
-| A claim of a slice that is here or on its way, and a request that is answered at once, do not have the replica act | |
+| A claim of a slice that is here or on its way, and a request that is answered at once, do not have the replica act | Not measured by itself |
+| Starved for 0.25 s in place of 5, and twice as long each time that the neighbours have brought under a quarter | A trace had shown one late slice starving all seven sound followers. They then queued at the gateways, and lagged more the longer it lasted. The p99 with withheld slices fell from 904 to 356 ms, and with late ones from 934 to 324 |
+| Quick answers weigh more in a follower's patience | The healthy p99 fell from 146 to 98 ms, together with the last row. No gain beside nine that send late |
+| A follower that is behind with room on its downlink is starved too, since a trickle of true slices holds sync off | Beside nine that send late it was over two heights behind for 7.7 s if that begins at four heights, and 1.6 s if at three |
 | A replaced gateway has 30 s to send the blocks that it owes, and a follower serves the commits that it holds above its tip | For the stall under shift 2 in [simulator-luck.md](simulator-luck.md) |
 
 ## A follower with no honest neighbour
