@@ -13,7 +13,8 @@ type Network struct {
 	*chain.Charter                    // the first, which has the genesis
 	Keys           []chain.PrivateKey // of the validators
 	OperatorKey    chain.PrivateKey
-	Era            chain.Era // of the order under which certificates are made
+	Era            chain.Era  // of the order under which certificates are made
+	Positions      chain.Hash // that headers name
 }
 
 // Key derives a key from a name. Anyone can do the same, so it is for tests only.
@@ -68,8 +69,9 @@ func Blob(data []byte) chain.Blob { return must(chain.NewBlob(data)) }
 // Header builds the child of parent that is sealed one interval after it.
 func (n *Network) Header(parent chain.Anchor, ns chain.Namespace, blobs ...chain.Blob) *chain.Header {
 	draft := chain.Header{
-		Time:     parent.Time.Add(n.BlockInterval.Duration),
-		Proposer: int(parent.Height % uint64(len(n.Keys))),
+		Time:      parent.Time.Add(n.BlockInterval.Duration),
+		Proposer:  int(parent.Height % uint64(len(n.Keys))),
+		Positions: n.Positions,
 	}
 	for i := range n.Keys {
 		draft.Heard.Add(i)

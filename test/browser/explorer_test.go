@@ -147,6 +147,27 @@ func TestARegisteredNamespaceShowsItsUsage(t *testing.T) {
 		`Saved here 1 post, lately in .* Refused here 1 invalid Writers %s 3 blobs in`, writer)
 }
 
+func TestAnOrderedNamespaceShowsItsPosition(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0), secondBlocks)
+	operator, err := home.ReadKey(filepath.Join(n.Dir, devnet.OperatorKeyFile))
+	n.Must(err)
+	c, err := client.New(client.Config{Genesis: n.Genesis, Nodes: []string{n.All[0].API}})
+	n.Must(err)
+	_, err = c.ChangeRegistry(t.Context(), operator, func(r chain.Registry) (chain.Registry, error) {
+		return r.With(chain.Registration{Name: "log", Writers: []chain.PublicKey{n.Status(n.All[0]).Key}}).Ordering("log"), nil
+	})
+	n.Must(err)
+	a, err := c.OpenAppender(n.Context(), "log")
+	n.Must(err)
+	a.Append(t.Context(), []byte("one"))
+	_, err = a.Append(t.Context(), []byte("two")).Wait(n.Context())
+	n.Must(err)
+	b := open(t, n.All[0])
+	b.search("log")
+	b.sees("#page", `^Namespace log Ordered stream Epoch 1 Last record 2 Next number 3 .* record 2 .* record 1 .* opening of epoch 1`)
+}
+
 func randomBlobs(count int) (blobs [][]byte) {
 	for range count {
 		blobs = append(blobs, harness.RandomBytes(100))

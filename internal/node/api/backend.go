@@ -26,7 +26,7 @@ type Backend interface {
 	// it returns ctx's error, or one that wraps [client.ErrOverloaded] or
 	// [client.ErrUnavailable]; the first only if nothing of the post has left the
 	// node. The API has checked the namespace, the number of blobs, and that none repeats.
-	// It may also refuse with an error of [chain.Genesis.AdmitPost]. Once it has returned, the node signs nothing
+	// It may also refuse with an error of [chain.Genesis.AdmitPost], or one that [IsMisplaced]. Once it has returned, the node signs nothing
 	// for that call as of a later block than its head. The post is released once, whatever becomes of the call.
 	Post(ctx context.Context, post pool.Request) ([]chain.Receipt, error)
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -239,6 +240,7 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	page.Receipts = slices.DeleteFunc(page.Receipts, chain.Receipt.IsOpening) // They are no part of the log.
 	connectionOf(r.Context()).carry(len(page.Receipts))
 	if err := s.noteManifests(r.Context(), &page, from == 0); err != nil {
 		return err

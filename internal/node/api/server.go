@@ -4,7 +4,7 @@
 //
 // routes.go lists the routes, and both the router and the OpenAPI document are
 // built from that list. may.go decides whether a node may give an answer, lookup.go
-// finds it, early.go answers before a block is here, post.go is the one way in for blobs, signed.go who their author is, payload.go what spans several, and
+// finds it, early.go answers before a block is here, post.go is the one way in for blobs, signed.go who their author is, payload.go what spans several, records.go and append.go ordered namespaces, and
 // limits.go every bound and who is charged for what. door.go is the server that a proxy has too. connection.go applies those bounds to one request, lines.go to its header,
 // exchange.go keeps a slow client from holding what others wait for, and hangup.go finds out whether a client has gone.
 package api
@@ -28,6 +28,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/apidocs"
 	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/node/connector/records"
 	"github.com/barge-chain/barge/internal/node/connector/rollups"
 	"github.com/barge-chain/barge/internal/node/explorer"
 	"github.com/barge-chain/barge/internal/node/token"
@@ -124,7 +125,9 @@ func (s *server) handler() http.Handler {
 			mux.Handle(route.pattern, s.adapt(route.serve))
 		}
 	}
-	for pattern, serve := range rollups.Routes(s.host) {
+	shared := rollups.Routes(s.host)
+	maps.Copy(shared, records.Routes(s.host, recordBackend{s}))
+	for pattern, serve := range shared {
 		mux.Handle(pattern, s.adapt(handler(serve)))
 	}
 	pages := explorer.Routes()

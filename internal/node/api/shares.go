@@ -121,8 +121,11 @@ func (s *shares) isRepeat(ref chain.BlobRef) bool {
 	return isRepeat
 }
 
-// repeated returns where a blob was saved, if that is within the retry window.
+// repeated returns where a blob was saved, if that is within the retry window. Only the position can say that of a record or an opening.
 func repeated(g *chain.Genesis, s *ahead.Store, ref chain.BlobRef) (store.Placement, bool, error) {
+	if ref.IsOrdered() {
+		return store.Placement{}, false, nil
+	}
 	tip := s.Head()
 	place, found, err := s.NewestOf(ref, tip.Height)
 	if errors.Is(err, store.ErrUnlinked) { // The headers of the retry window are never missing.

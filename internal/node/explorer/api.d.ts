@@ -126,6 +126,13 @@ interface Saved {
 interface Receipt extends Saved {
   index: number;
   manifest?: boolean;
+  epoch?: number;
+  number?: number;
+}
+
+interface StreamPosition {
+  epoch: number;
+  next: number;
 }
 
 interface ProvenPayload extends Saved {
@@ -165,5 +172,6 @@ interface Usage {
 
 interface NamespaceStatus extends Registration {
   registered: boolean;
+  ordered?: boolean;
   usage: Usage;
 }

@@ -38,7 +38,7 @@ func (n *node) Post(ctx context.Context, post pool.Request) ([]chain.Receipt, er
 		err = api.ErrStalled
 	case errors.Is(err, replica.ErrNoRoom):
 		err = api.ErrNoRoom
-	case err == nil, errors.Is(err, replica.ErrForbidden), errors.Is(err, replica.ErrMisdated), errors.Is(err, chain.ErrFalseManifest):
+	case err == nil, errors.Is(err, replica.ErrForbidden), errors.Is(err, replica.ErrMisdated), errors.Is(err, chain.ErrFalseManifest), api.IsMisplaced(err):
 	case errors.Is(err, replica.ErrOverloaded):
 		err = fmt.Errorf("%w: %w", client.ErrOverloaded, err)
 	case !errors.Is(err, ctx.Err()):

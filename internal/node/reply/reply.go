@@ -23,6 +23,7 @@ const (
 	TypeProblem = "application/problem+json"
 	TypeBytes   = "application/octet-stream"
 	TypeText    = "text/plain; charset=utf-8"
+	TypeEvents  = "text/event-stream"
 )
 
 // SendTimeout is how long a client may take to read one write of an answer.

@@ -27,6 +27,9 @@ func (b Block) MayOmit(ref chain.BlobRef) bool {
 	return b.IsPartial && slices.Contains(b.traces, chain.TraceOf(ref))
 }
 
+// HasProof reports whether the section bears the list of blobs out, with their marks. A block that has only traces cannot.
+func (b Block) HasProof() bool { return b.traces == nil }
+
 func (b Block) names(ref chain.BlobRef) bool {
 	return slices.Contains(b.traces, chain.TraceOf(ref)) || slices.ContainsFunc(b.Proof.Blobs, func(e chain.Entry) bool { return e.Commitment == ref.Commitment })
 }
