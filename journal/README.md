@@ -78,6 +78,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [pointers.md](pointers.md) | What does a rollup's pointer mean? |
 | [celestia.md](celestia.md) | How do rollups' protocols share one interface, and how does Celestia's fit? |
 | [proxy.md](proxy.md) | How does a rollup do without a node, and keep its blobs for good? |
+| [record-routes.md](record-routes.md) | How do a node and a proxy serve records alike, and how does an appender move among nodes? |
 | [payloads.md](payloads.md) | How do 8 MiB fit a chain of 128 KiB blobs? |
 | [manifests.md](manifests.md) | How does a manifest travel with its pieces, and who decides that it is true? |
 | [paths-and-sections.md](paths-and-sections.md) | How is a block of thousands of blobs read and verified, and how fast is each way in and out? |

@@ -647,3 +647,14 @@ The trees are gone: see [pulling.md](pulling.md). Package `followtree` is now `f
 | The copies in `slices_test.go` | They are divided by the bytes of the blobs that were new to the followers, and no longer by those posted in the same time | The limits are the same. Blobs that were on their way at either end had moved the figure by 0.05: a healthy run gave 1.06, of which 0.01 were second copies |
 | `TestAFollowerWhosePostsAreCommittedSoonKeepsBlocksFull`, `TestAnswersAreFreeAndTheSameFramesUnaskedAreNot` | The first looks at the credit for posts, since every key now has some for naming slices. The second's `FollowReply` has 1,000 bytes | That reply no longer lists contacts, and its limit is 1,024 bytes |
 | `TestFollowersThatReachOnlyEachOtherSendTheirClientsAway` | The follower that calls the two is in another region | In their own, they now make it their upstream, and their posts are saved. The test needs a caller that only brings blocks. Its checks are the same |
+
+## The routes of records
+
+Each of these walks all routes, and failed at the new ones. None checks less than before.
+
+| Test | Change |
+|---|---|
+| `TestOpenAPIMatchesTheAnswers`, `TestWithoutAQuorumsWordANodeAnswersOnlyByHashOrIfAsked` | Their chain has an ordered namespace with a record, which the new routes are asked for. The first skips both streams of events, where it skipped one |
+| `TestANodeThatMayBeOnAnAbandonedBranchSaysNothingOfTheChain` | It has bodies and queries for the new routes |
+| `TestNoRouteTakesAPostWithoutTheRightToken` | It leaves four routes to `TestNoRouteOfRecordsTakesAPostWithoutTheRightToken`, since no namespace takes both kinds of post |
+| `FuzzRequests`, `TestBenchPlaysHarbor` | More seeds, and one more case |

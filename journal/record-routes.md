@@ -1,0 +1,60 @@
+# The routes of records, and the appender
+
+2027-01-10
+
+## The problem
+
+A model that wrote a rollup at `b8d36700` needed its own journal, numbers and reorder buffer, and still could not fail over. Its full node got payloads as masked pieces, and could not read its own proxy's archive. In Python, verifying took byte layouts from eight Go files.
+
+The validators now order records. This entry is about all that lies above them.
+
+## One handler, two hosts
+
+Package `records` has the routes and the stream. A node and a proxy each give it five methods, beside those that the rollups' connectors already use. The tests in package `proxy` play each case at both.
+
+**A stream holds no record in memory.** It encodes each piece as it is read. An event begins with its first byte, so a read that fails sooner leaves the stream whole, and a proxy then tries again. After a later failure the connection is cut, and the listener drops the half event.
+
+**An event's id has its block's hash and the record's number.** The hash finds a rollback. The number lets a listener resume after an idle spell that is longer than the retention, when its last block has expired. The other way was an `id:` line without data for empty blocks. It was not built, since simple parsers take that for an event.
+
+**Outside ordered namespaces a payload's pieces still come as blobs.**
+
+| Option | Result |
+|---|---|
+| Mark pieces in every namespace | Not built. Repeats are judged by traces, which have no room for the mark. In the commons a proposer could then commit somebody's blob as a piece first, and hide it from the stream |
+| Leave out the blobs that a manifest names | Not built. Anybody can write a manifest that names a blob, and a piece can come an hour before its manifest |
+| **Give them too, and say so** | Built. Nothing can be hidden |
+
+## Cutting a record
+
+A payload's mask was its SHA-256. Equal bytes under two numbers would then share their pieces, and the later record would expire up to a retry window early. So a record's mask covers its number too. Every host and the client cut alike, so a repeat is known by one commitment, and no piece of it is uploaded again.
+
+A receipt's `expires_at` is that of the oldest piece. A node has an index for that. A proxy and the client look back through up to 256 blocks, and otherwise give the earliest date that is possible. A node reads a record for as long as it has the manifest's block, so that a log expires only from its start.
+
+## Refusals
+
+The client believes most refusals once most nodes give them. That is too weak for `fenced`, on which a sequencer drops blocks, and a signed post could only ever end as pending. So a node's 409 makes the client fetch the positions and, if the number is taken, its section. A block that bears the refusal out ends the call at once. Any other refusal counts as that node's failure.
+
+A path proves no number, so a record's receipt is checked by its namespace's section. All records of one block share that request.
+
+The client signs nothing for an epoch or a number that it does not know to be in range. Otherwise "this epoch was never opened" could come true within the signature's minute.
+
+An opening that a node makes would fence its own twin if the client sent it to two nodes. So the client makes its own, with one nonce, and posts it to `/openings`.
+
+## What is in flight
+
+An appender holds 1,024 records or 64 MiB, and sends only the first three blocks' worth, at most 256. Later ones would wait at the node, and take the share of the one that they wait for. Callers over HTTP keep no such order, so at a node the record that is due has a token's share of its own.
+
+`Append`'s context bounds only its wait for room. If it could cancel a record that has its number, every timeout would leave a gap and stop the stream.
+
+## The proxy's archive
+
+An archived block has no position, since positions are one blob for all namespaces. So the proxy finds a record by bisection, and scans forward from each probe to the next block that has one. It remembers long empty runs, so a search that runs out of time in an idle spell goes on when it is asked again. The nodes are asked after 250 ms, and know at once for the window. A search across an idle spell of millions of blocks has not been timed.
+
+For the Go client the proxy serves those of a node's routes that a stream needs. A second way to read, in the client, would have repeated the rules for orders and charters. Headers, links and testimonies are passed on from the nodes unchecked, since the client checks them. `GetPayload` needs paths, which the archive lacks.
+
+Two proxies that name each other would pass a request around for ever, so a proxy refuses those routes to another. The first try told them by `User-Agent`, and an existing test, whose link drops headers, showed that a reverse proxy could hide that. It is now in the query.
+
+## Found on the way
+
+- A large record behind a gap waited twice, since its manifest is tried beside the pieces and then again. The first answer now stands if it came after the pieces.
+- Asking whether a namespace is ordered needed a live node, so the first opening waited for a lagging follower's store. The client now takes the registry that a testified header names.
