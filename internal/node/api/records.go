@@ -104,8 +104,9 @@ func (s *server) savedRecord(ctx context.Context, ns chain.Namespace, number uin
 	if err == nil {
 		receipt, err = s.Store.Receipt(place.Height, place.Index)
 	}
+	isPruned := errors.Is(err, store.ErrPruned) && !errors.Is(err, store.ErrSkipped) // The node may yet fetch a block that it has skipped.
 	switch start := s.start(); {
-	case errors.Is(err, store.ErrPruned) && s.Store.FirstHeld(start) == start, place.Height > 0 && s.mayAnswer(ctx, inWindow(place.Height)) != nil:
+	case isPruned, place.Height > 0 && s.mayAnswer(ctx, inWindow(place.Height)) != nil:
 		p := refuse(client.ErrExpired, "Record %d has left the retention window, which here starts at height %d. Only an archive node or a proxy may still have it.", number, start)
 		p.EarliestHeight = start
 		return chain.Receipt{}, p
@@ -131,10 +132,10 @@ func (b recordBackend) Receipts(ctx context.Context, ns chain.Namespace, from ui
 			return client.Page{Through: first - 1}, nil
 		}
 		page, err = s.page(ctx, ns, from, tip)
-		if gap, ok := errors.AsType[skipped](err); ok && gap.height > first {
+		if gap, ok := errors.AsType[skipped](err); ok && gap.height > first { // The next page begins with it, and has it fetched.
 			return s.page(ctx, ns, from, gap.height-1)
 		} else if ok {
-			err = stillSought(gap.height)
+			err = s.stillSought(gap.height)
 		}
 		return page, err
 	}
