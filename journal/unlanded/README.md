@@ -22,4 +22,5 @@ Each is a further parent of a merge that leaves the tree unchanged.
 
 | Commit | What it has | Why it is not in the tree |
 |---|---|---|
-| `c386983f` | Prevoting on the header, in the model checker | The whole suite has not run |
+| `c386983f` | Prevoting on the header, in the model checker | Two restores would newly need the operator, for 9% of the mean wait. See [its entry](../prevote-on-the-header.md) |
+| `d8a45175` | Drafts that measure that rule, and two ways to bring a block's last rows sooner | They are right only in healthy runs. The two ways gain 0.02 s at best, for more bytes |
