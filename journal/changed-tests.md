@@ -601,6 +601,7 @@ Nobody else has read these changes yet.
 |---|---|
 | `TestWhatAHeaderOfVersion3MayState` | `positions` was reserved, and any value but zero was invalid. Now voters check it, since that takes the parent's positions. The tactic "false records" and the planted bug `marks-not-compared` cover that |
 | `TestSeeds` | It does not demand the two new lies about records, which only the tests of records play |
+| `TestSeedsWithRacingAppenders` | Seed 2550137886 demanded records of a namespace without a share, while two liars flooded a chain of one blob a block. Only a share is promised a slot then. Such runs now give the namespace one, and so do three in ten of the others. The demands are the same |
 | The simulator's ledger of runs with orders | It begins to read a node's blocks at the first that the node holds, where it panicked at a pruned one. An order can say which blocks had expired |
 ## Joining at the tip
 

@@ -81,6 +81,10 @@ A record behind a gap must be sent on, because its predecessor may be at another
 
 **The last row misses the target of 50 MB/s,** which needs a mean wait of 1.34 s. Unordered payloads wait 1.8 s at the median, so most of the gap is the way of pieces. A trace showed the rest. A gateway in us-east assigned 10 MB to a proposer in Singapore, of which half came in time. The others went to a turn three heights later, and 49 records whose pieces were committed waited for them. Assigning a far proposer only what its cold connection can bring would help both.
 
+## What the simulator found
+
+Of 400 seeds with racing appenders, none broke the log's order, and two failed. In one the test was wrong: see [the changed tests](changed-tests.md). In 402654247, at commit ae5c0bb9, a validator lost its disk three times and was sent the same plain rows each time, which went 0.6% over the bound on work. That bound has no term for it.
+
 ## Limits that remain
 
 - A rebuild that has lost a block's catalog entry and its file of references looks for tables by their roots. Two rows of records with equal bytes share a root, so it may then need a peer for that block.

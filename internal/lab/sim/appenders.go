@@ -19,8 +19,9 @@ const logNamespace chain.Namespace = "log"
 
 // recordsPlan is a scenario's part for the ordered namespace.
 type recordsPlan struct {
-	isPlanned bool          // The appenders race.
-	isOrdered bool          // in the genesis, and not by a later change of the registry
+	isPlanned bool // The appenders race.
+	isOrdered bool // in the genesis, and not by a later change of the registry
+	share     chain.Rate
 	rest      time.Duration // for so long before the end of each storm nobody appends
 }
 
@@ -35,16 +36,22 @@ func (s *scenario) drawRecords() {
 		s.records.rest = s.retention + s.shortMargin() + 15*s.interval // Blobs are held for ten blocks past their window.
 		s.stormLength, s.lengthened, s.faults = s.stormLength+s.records.rest, true, append(slices.Clip(s.faults), "empty disk")
 	}
+	hasShare := d.chance(0.3)
 	for id, tactics := range s.liars {
+		// Without the writers' namespace such posts flood the commons for good, and only a share is promised any slot then.
+		hasShare = hasShare || !s.writers && slices.Contains(tactics, "foreign posts")
 		if s.liars[id] = append(slices.Clip(tactics), "replayed records"); id < len(s.powers) {
 			s.liars[id] = append(s.liars[id], "false records")
 		}
+	}
+	if hasShare {
+		s.records.share = s.network().Rate() / 2
 	}
 }
 
 // withLog registers the namespace to the owner's key and to the honest nodes.
 func (s scenario) withLog(r chain.Registry) chain.Registry {
-	log := chain.Registration{Name: logNamespace, Writers: []chain.PublicKey{owner.Public()}}
+	log := chain.Registration{Name: logNamespace, Share: s.records.share, Writers: []chain.PublicKey{owner.Public()}}
 	for id := range len(s.powers) + s.followers {
 		if s.liars[id] == nil {
 			log.Writers = append(log.Writers, chaintest.Key(s.nameOf(id)).Public())
