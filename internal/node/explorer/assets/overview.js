@@ -54,8 +54,8 @@ function drawRiver() {
 
 function nextBlock() {
   const {round} = status;
-  /** @type {Partial<Record<typeof node.state, string>>} */
   const deciding = failedRounds(round) ? `round ${round}` : 'deciding';
+  /** @type {Partial<Record<typeof node.state, string>>} */
   const captions = {live: deciding, filling: deciding, stalled: `stuck in round ${round}`, syncing: 'catching up'};
   return captions[node.state] ?? 'unknown';
 }
