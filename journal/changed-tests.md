@@ -644,7 +644,7 @@ The trees are gone: see [pulling.md](pulling.md). Package `followtree` is now `f
 | `TestOnlyTheNewestFetchedBlocksArePassedOn`, `TestAValidatorThatIsFarBehindLeavesOldBlocksToItsFirstFollower` | A commit is passed on without rows, for eight heights as with large blocks before. The stranger is a second child | Old blocks are still neither passed on nor served to it |
 | `newRing`, `TestAFollowerHandsItsPostsToThePeerWhoseWordItTakes` | The followers meet just after a commit, since they move at once. The upstream is a neighbour that the gateway has named | The same ring and checks |
 | `misuses` | A follower bans the sender of a row, and any node a follower that asks for one. A follower's honest rows come as slices from a neighbour | Followers no longer exchange rows. The checks are the same |
-| The calm after a longer storm, as in `TestLongerStormsWithAShortWindowLeaveNoPostWaiting` | Its limit is 30 s and a slot for each unsaved blob, and now counts those of payloads too | **It is longer by those blobs, and awaits a second reading.** Seed 7000797 has one blob a block. With the new timing it ended its storm with 147 posts and 10 payloads, whose 20 blobs got no time. It failed with ten posts left, though 168 of its 169 blocks were full. Under shifts 1 to 3 it passed with 7 to 15 s to spare |
+| The calm after a longer storm, as in `TestLongerStormsWithAShortWindowLeaveNoPostWaiting` | Its limit is 30 s and a slot for each unsaved blob, and now counts those of payloads too | **It is longer by those blobs, and awaits a second reading.** Seed 7000797 has one blob a block. With the new timing it ended its storm with 147 posts and 10 payloads, whose 20 blobs got no time. It failed with eight posts left, though 168 of its 169 blocks were full. Under shifts 1 to 3 it passed with 7 to 15 s to spare |
 | The copies in `slices_test.go` | They are divided by the bytes of the blobs that were new to the followers, and no longer by those posted in the same time | The limits are the same. Blobs that were on their way at either end had moved the figure by 0.05: a healthy run gave 1.06, of which 0.01 were second copies |
 | `TestAFollowerWhosePostsAreCommittedSoonKeepsBlocksFull`, `TestAnswersAreFreeAndTheSameFramesUnaskedAreNot` | The first looks at the credit for posts, since every key now has some for naming slices. The second's `FollowReply` has 1,000 bytes | That reply no longer lists contacts, and its limit is 1,024 bytes |
 | `TestFollowersThatReachOnlyEachOtherSendTheirClientsAway` | The follower that calls the two is in another region | In their own, they now make it their upstream, and their posts are saved. The test needs a caller that only brings blocks. Its checks are the same |

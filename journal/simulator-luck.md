@@ -19,7 +19,7 @@ We ran 101 tests that take under about 3 s under shifts 0 to 10, and most of the
 | `TestAFollowerThatWithholdsLosesTheValidatorsOnePlace` | 5 | The liar did lose its place after 12 s. The other followers did not move to its successor, so most stayed unfed, and the next draw gave the place back to the liar. They kept up by sync | Not fixed |
 
 `make few-shifts` passed when it was written, and is not yet a lane of CI, because two tests failed it half an hour later. One is the follower that withholds, under shift 3.
-The other is `TestASlowFollowerAnswersPostsRepeatsAndReadsAtOnce`, under shift 2: its reader had one peer, and got no header for 600 s. Both followers, whose blocks come 12 s late, stayed at block 9 all that time. They replaced a gateway every 5 s, and so lost every reply: see [pulling.md](pulling.md).
+The other is `TestASlowFollowerAnswersPostsRepeatsAndReadsAtOnce`, under shift 2: its reader had one peer, and got no header for 600 s. Both followers, whose blocks come 12 s late, stayed at block 9 all that time. They replaced a gateway every 5 s, and so lost every reply: see [pulling.md](pulling.md). Its waits are now within their limits under shifts 2 and 5, but there it fails because no background reader happens to fetch a blob.
 `make shifts` has never been run whole.
 
 The review's `TestATreeLeavesARootThatRepeatsOneRow` passed whenever we ran it, under shift 0, and we did not trace it.

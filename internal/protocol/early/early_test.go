@@ -218,3 +218,19 @@ func TestAFollowerThatLagsServesTheCommitsThatItHoldsAhead(t *testing.T) {
 		t.Errorf("it has sent %v", heights)
 	}
 }
+
+func TestAFollowerThatLagsServesTheCertifiedBlobsThatItHolds(t *testing.T) {
+	n, block := newNode(t, chaintest.Key("f001").Public()), fullBlocks(1)[0]
+	n.learn(block)
+	server, held := NewServer(n.env, n.heights), block.Blobs()[2]
+	server.Held = func(commitment chain.Hash) (chain.Blob, bool) { return held, commitment == held.Commitment() }
+	for _, index := range []int{1, 2, len(block.Blobs())} {
+		server.OnWantBlob(follower, &wire.WantBlob{Height: 1, Index: index})
+	}
+	for server.Tend(); n.RunBackground(); {
+		server.Tend()
+	}
+	if sent := n.Take(follower); len(sent) != 1 || sent[0].(*wire.Blob).Blob.Commitment() != held.Commitment() {
+		t.Errorf("it has sent %d messages", len(sent))
+	}
+}

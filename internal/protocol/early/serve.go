@@ -23,6 +23,9 @@ const (
 // The newest commit goes to each asker once, from memory and before its block is written. All else is read by one worker,
 // for each asker in turn, and is charged to one budget. So no number of followers takes more than that budget and one header each.
 type Server struct {
+	// Held finds a blob in memory. A follower that lags serves those of its certified headers, since it may be an asker's only peer.
+	Held func(commitment chain.Hash) (chain.Blob, bool)
+
 	env     *host.Env
 	heights *pending.Heights
 
@@ -41,7 +44,7 @@ type asker struct {
 
 // NewServer returns one that nobody has asked.
 func NewServer(env *host.Env, heights *pending.Heights) *Server {
-	return &Server{env: env, heights: heights}
+	return &Server{env: env, heights: heights, Held: func(chain.Hash) (chain.Blob, bool) { return chain.Blob{}, false }}
 }
 
 func (s *Server) asker(key chain.PublicKey) *asker {
@@ -117,9 +120,9 @@ func (s *Server) Tend() {
 		return
 	}
 	tip := s.heights.Tip().Height
-	isStored := func(w wire.WantBlob) bool { return w.Height <= tip }
+	isHere := func(w wire.WantBlob) bool { _, isAhead := s.blobAhead(w); return w.Height <= tip || isAhead }
 	i := slices.IndexFunc(s.askers, func(a *asker) bool {
-		return s.admits(a) && (a.next <= min(a.through, tip) || slices.ContainsFunc(a.blobs, isStored) && s.env.CanSend(wire.KindBlob, a.key))
+		return s.admits(a) && (a.next <= min(a.through, tip) || slices.ContainsFunc(a.blobs, isHere) && s.env.CanSend(wire.KindBlob, a.key))
 	})
 	if i < 0 || !s.env.DueOrWake(s.budget.ReadyAt(0, servePerByte*serveBurst)) {
 		return
@@ -131,16 +134,24 @@ func (s *Server) Tend() {
 		heights = append(heights, a.next)
 	}
 	var places []wire.WantBlob
+	var held []chain.Blob
 	a.blobs = slices.DeleteFunc(a.blobs, func(w wire.WantBlob) bool {
-		isTaken := isStored(w) && len(heights)+len(places) < readsAtOnce
-		if isTaken {
+		if !isHere(w) || len(heights)+len(places)+len(held) == readsAtOnce {
+			return false
+		}
+		if blob, isAhead := s.blobAhead(w); isAhead {
+			held = append(held, blob)
+		} else {
 			places = append(places, w)
 		}
-		return isTaken
+		return true
 	})
 	s.isReading = true
 	s.env.Background(func() func() {
 		answers, cost := s.read(tip, heights, places)
+		for _, blob := range held {
+			answers, cost = append(answers, &wire.Blob{Blob: blob}), cost+costOf(blob.Size())
+		}
 		return func() {
 			s.isReading = false
 			s.budget.Charge(s.env.Now(), servePerByte*time.Duration(cost))
@@ -149,6 +160,13 @@ func (s *Server) Tend() {
 			}
 		}
 	})
+}
+
+func (s *Server) blobAhead(w wire.WantBlob) (chain.Blob, bool) {
+	if h := s.heights.Ahead.Run().At(w.Height); h != nil && w.Index < len(h.Header().Blobs) {
+		return s.Held(h.Header().Blobs[w.Index].Commitment)
+	}
+	return chain.Blob{}, false
 }
 
 // read runs on the worker. It leaves out what cannot be read, since the asker then turns to another node, and what no follower can be waiting for.
