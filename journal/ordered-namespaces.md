@@ -79,7 +79,7 @@ A record behind a gap must be sent on, because its predecessor may be at another
 | 1 MiB, at one | 250 Mbit/s, 16 | 6.0 MB/s, p99 4.04 s | 6.9 MB/s, p99 3.42 s |
 | 1 MiB, at one | 1 Gbit/s, 64 | 30 MB/s, p99 4.18 s | 23 MB/s, p99 5.19 s |
 
-**The last row misses the target of 50 MB/s,** which needs a mean wait of 1.34 s. Unordered payloads wait 1.8 s at the median, so most of the gap is the way of pieces. A trace showed the rest. A gateway in us-east assigned 10 MB to a proposer in Singapore, of which half came in time. The others went to a turn three heights later, and 49 records whose pieces were committed waited for them. Assigning a far proposer only what its cold connection can bring would help both.
+**The last row misses the target of 50 MB/s,** which needs a mean wait of 1.34 s. Unordered payloads wait 1.8 s at the median, so most of the gap is the way of pieces. A trace showed the rest. A gateway in us-east assigned 10 MB to a proposer in Singapore, of which half came in time. The others went to a turn three heights later, and 49 records whose pieces were committed waited for them. Assigning a far proposer only what its cold connection can bring might help both. That was not tried: here a proposer has one neighbour to fetch for it, and among 120 validators it has 23, so this run could mislead.
 
 ## What the simulator found
 
