@@ -75,3 +75,9 @@ The stolen share grew from run to run, so the second and third rows differ by mo
 4. **Twice the load is beyond the chain.** Validators sent 651 Mbit/s on machines that were 41% busy, the rows came 0.28 s after the seal, and payloads waited 3.2 s to be dealt.
 
 We had guessed that a slow follower would be short of cores. Those that fell behind used 0.28 of one, as the others did, and their threads waited for a core for seven times as long as they ran.
+
+## The questions after streams and the quicker failover
+
+1. Does the table still hold, now that pulling has changed and every post may be a record?
+2. What does order add to a wait among 120 validators? The simulator's runs among ten differ by more than the limit of 0.1 s.
+3. What do a frozen proposer and a dead third cost at full size?

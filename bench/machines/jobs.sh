@@ -37,6 +37,7 @@ parse_job() {
 	w9) pace=eager usual=200 flags="--replace-validators $((validators / 3)),$validators" ;;
 	a1) pace=eager usual=45 drain=12 flags=$harbor ;;
 	a1double) pace=eager usual=45 drain=12 flags="$harbor --load 60 --overload" ;;
+	a1ordered) pace=eager usual=45 drain=12 flags="$harbor --ordered" ;;
 	a1disks) pace=eager usual=45 drain=12 flags="$harbor --slow follower-disks" ;;
 	a1cores) pace=eager usual=45 drain=12 flags="$harbor --slow follower-cores" ;;
 	a2) pace=eager usual=70 drain=12 flags="$harbor --burst double,small,spike --burst-at 10s" ;;
