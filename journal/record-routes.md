@@ -58,3 +58,19 @@ Two proxies that name each other would pass a request around for ever, so a prox
 
 - A large record behind a gap waited twice, since its manifest is tried beside the pieces and then again. The first answer now stands if it came after the pieces.
 - Asking whether a namespace is ordered needed a live node, so the first opening waited for a lagging follower's store. The client now takes the registry that a testified header names.
+
+## Figures
+
+All at `97275a0e`, with every process on the same four cores of a machine whose load was 80 to 170 on 32 cores. The stores were on a RAM disk, with a retention of 10 s. `--wan` has no slow start. So these compare like with like, and do not show what the network can do.
+
+    barge bench --appender --traffic harbor --wan --validators 4 --followers 1 --duration 12s --retention 10s
+
+| 64 of 1 MiB in flight, in turn | MB/s |
+|---|---|
+| Records of one appender | 35.7, 32.6, 32.7 |
+| Plain payloads, in a build that was not kept | 35.7, 37.6, 34.0 |
+| Records, with one validator and one follower on loopback | 71.2, which is the chain's limit |
+
+**The target of 50 MB/s was not reached here,** and has not been tried on quiet cores or over real TCP. The follower's pool held 450 of the 576 blobs most of the time, so the records wait for the chain and not for the client. Order costs about 6%: once a late piece kept 52 records back for three blocks.
+
+In those three runs 30 standbys took over. From a new client's first request to its first receipt took 0.79 to 1.03 s, against a target of 2 s. With two followers, the worst of 30 was 1.25 s.
