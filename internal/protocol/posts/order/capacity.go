@@ -26,16 +26,7 @@ func (s *Shares) Capacity() int { return slices.Max(s.carried[:]) }
 
 // CapacityIn returns how many bytes a round's proposer should put into its block. Each lost round halves that, so that a height which began too boldly ends.
 func (s *Shares) CapacityIn(round int) int {
-	if MakesUpTime(s, round) {
-		return min(leastCapacity, TurnBytes(s.charter))
-	}
 	return min(max(s.Capacity()>>round, leastCapacity), TurnBytes(s.charter))
-}
-
-// MakesUpTime reports whether a round's block is to be small, and to be sealed with its first post. After a lost round nothing has been dealt ahead, and the small posts
-// have no time left to wait for the bytes of the large ones. The next height deals those during this one's votes. A backlog needs every block.
-func MakesUpTime(s *Shares, round int) bool {
-	return round > 0 && SealsAtOnce(s.charter) && !s.HasBacklog()
 }
 
 // IntervalsWorth returns how many bytes of blobs the network commits in one interval. Posts that move further ahead of their blocks than a few of those only take its time.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
 )
 
@@ -106,17 +105,4 @@ func TestLiarsKeepLittleOutOfHonestBlocks(t *testing.T) {
 
 func fullBlobs(count int) []chain.BlobRef {
 	return slices.Repeat([]chain.BlobRef{{Namespace: "demo", Size: chain.MaxBlobSize}}, count)
-}
-
-func TestTheBlockAfterALostRoundIsSmallWhereBlocksAreSealedAtOnceUnlessThereIsABacklog(t *testing.T) {
-	wide := chaintest.New(4, func(p *chain.Params) { p.Pace, p.MaxBlobs = chain.Eager, 256 })
-	shares := order.NewShares(wide.Charter, newWorld().Registry)
-	shares.Commit(&chain.Header{}, nil)
-	if first, later := shares.CapacityIn(0)/chain.MaxBlobSize, shares.CapacityIn(1)/chain.MaxBlobSize; first != 48 || later != 6 {
-		t.Errorf("on a calm chain the first rounds have %d and %d blobs", first, later)
-	}
-	shares.Commit(&chain.Header{Elapsed: time.Second, Blobs: fullBlobs(256)}, nil)
-	if later := shares.CapacityIn(1); later != shares.Capacity()/2 {
-		t.Errorf("in a backlog round 1 has %d of %d bytes", later, shares.Capacity())
-	}
 }
