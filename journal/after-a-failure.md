@@ -43,6 +43,17 @@ The small posts' p99 in seconds, over the 5 s after the fault: the mean of seeds
 Any change reshuffles a run, so differences under 0.3 s are noise. Passing over gains small posts nothing by itself. It took the payloads after a region's failure from 3.65 to 3.17 s.
 The single rules are drafts, and the drafts' first figure lacks the second rule. The row as built also has other changes that landed meanwhile.
 
+## Over real TCP
+
+`barge bench suite proposer -- --validators=10 --followers=5 --warmup=5s` freezes a proposer twice. The builds ran in turn with seeds 1 to 3, on 16 cores that other work kept full: four to five times as many threads waited as ran. These are the small posts' longest waits after each freeze.
+
+| | | Rounds lost |
+|---|---|---|
+| `9a3eb980` | 1.17, 2.34; 1.27, 1.17; 1.11, 1.39 | 3 |
+| `126d8b7e` | 1.39, 1.56; 1.37, 1.28; 1.09, 1.57 | 5 |
+
+**So no gain is shown here,** and two freezes of six miss the limit, against one. The benchmark freezes a proposer that has mostly sealed already, and many freezes cost no round. A region and a third were not played, and the whole quarter did not fit the machine.
+
 ## Wrong guesses
 
 - **That full outboxes, or timeouts that follow the disk, had made it worse than at `b8d36700`.** No traced height shows either. What varies is whether the frozen validator has a turn in the next six heights: the same build gave 1.0 to 2.5 s in ten runs. Three runs of each build cannot tell that from a regression. The 5.9 s was not reproduced in the simulator.
@@ -55,3 +66,26 @@ The single rules are drafts, and the drafts' first figure lacks the second rule.
 
 - Each failed proposer still costs one hop and 50 ms, at up to six heights. Two such heights in a row, or three rounds in one, miss the 1.5 s.
 - With 39 of 120 dead on separate machines, the median validator prevoted 0.18 s after the seal, as when all were up. But a bare quorum waits for its slowest member three times a height, and that was nearly always one of four machines, of which the worst had 63% of its processor stolen. Heights took 0.7 s. That run was before these changes, which do nothing for it.
+
+## Two questions beside it
+
+**Why are waits not normal 20 s after the `backlog` scenario's heal?** It is the product, and not the scoring. One run each on that crowded machine, the second with less of a crowd:
+
+| Blocks of up to | First full block after the heal | Then | p99 from 20 s after the heal: small; payloads |
+|---|---|---|---|
+| 64 MiB, as the suite has them | 12 s, with four lost rounds | 26 to 35 MB, about 7 MB/s | 14.9; 33 s |
+| 16 MiB | 3 s | 9.5 MB, about 10 MB/s | 2.0; 17 s |
+
+- The suite keeps Harbor's blocks on links of a quarter of the speed, and a chain with such blocks assumes gigabit links. The capacity did not fall for seven blocks. Heights go in pairs, a slow and a quick one, and it falls only after three late ones in a row. Judging two heights together is untried.
+- To be done in 20 s the chain must carry 14.4 MB/s, which is half of a link. That is [the rate on full links](full-links.md), which is missed too. So smaller blocks alone will not meet the target.
+
+**Does a larger initial window help?** Not that we could measure. The same 15 nodes ran `healthy` for 16 s, in turn, with seeds 1 to 3. The small posts' mean and p99:
+
+| | |
+|---|---|
+| Linux's defaults | 0.69, 0.72, 0.67; 1.06, 1.25, 0.97 |
+| `initcwnd 32 initrwnd 64` | 0.65, 0.71, 0.79; 1.04, 1.06, 1.30 |
+| `tcp_slow_start_after_idle=0` | 0.66, 0.71, 0.72; 0.94, 1.18, 1.09 |
+
+The crowd's noise is larger than the 0.02 s that the simulator had promised, and among ten validators few connections go cold. So the guide advises neither. Try both among 120.
+The simulator had also promised a gain if votes passed bulk on the uplink. It then lacked [the pacer](pacing.md), which already does that.
