@@ -659,3 +659,10 @@ Each of these walks all routes, and failed at the new ones. None checks less tha
 | `TestANodeThatMayBeOnAnAbandonedBranchSaysNothingOfTheChain` | It has bodies and queries for the new routes |
 | `TestNoRouteTakesAPostWithoutTheRightToken` | It leaves four routes to `TestNoRouteOfRecordsTakesAPostWithoutTheRightToken`, since no namespace takes both kinds of post |
 | `FuzzRequests`, `TestBenchPlaysHarbor` | More seeds, and one more case |
+
+## Records in the black box
+
+| Test | Change |
+|---|---|
+| `TestNoAnswerIsFalseWhileNodesFail`, and every phase with everyday traffic | Two appenders add about one record a second, and their repeats and readers. The short run also judges O1 to O6. Its faults and limits are the same |
+| The black box's selftest | A forged block gets its `tails` anew. Without that it did not verify at version 3, and the lie "a blob takes a second slot" was missed |

@@ -269,3 +269,25 @@ With fsyncs of 1.5 s, a follower's height stayed at 22 for 25 s, and its status 
 While a charter is proposed and pending, a follower that lags gives no early receipts. The two refused 178 of 202 posts then.
 
 **Not run:** the black box (seed 9201 was stopped in its first phase, with no verdict), `barge chaos`, and so restores and signers.
+
+### Records, and joining at the tip
+
+A model that wrote none of the code added O1 to O6 to the box, and the phases `race` and `fill`. The appenders are part of the everyday traffic, so they meet every restore, order, charter and signer without a phase for each pair. Each of the new checks caught a planted lie.
+The machine was crowded, so these runs show little about time.
+
+| Seed | Build | Phases | Verdict |
+|---|---|---|---|
+| 9300 | Records, before they met joining and pulling | `race`, `giveup` | Held |
+| 9305 | A merge from before `97275a0e` | 12, with `fill`, `fork`, five more orders, `charter`, `restore`, `signers` and `turnover` | **W2 and O5 broken, and O3** |
+
+- **A validator that was filling said 410 for four unexpired records.** `97275a0e` had just fixed that.
+- **O3 was the box's mistake.** In `fork` a restored quorum opened epoch 22, which the other branch had too. That is beyond the fault model, and no rule can prevent it: both branches are in one era until the order, which fenced both appenders. The box now excuses just that opening, as it does that quorum's double signing.
+
+By hand, four validators, two followers and a proxy gave no wrong answer in these scenes:
+
+| Scene | Result |
+|---|---|
+| `barge backup` under load, and `barge restore` of two nodes. Then all are restored, and an order gives up an epoch and three records | All seven streamed the same 221 records. Both older epochs were fenced, and a reader of the lost blocks got 409. With every node down, the proxy served the new records and none of the lost |
+| The log idles for twice the retention, and two nodes join with empty disks | Both knew the position and took the next record. Readers resumed from an expired event |
+| The namespace is removed and registered again | It kept its position, and took no plain post. Meanwhile a record got 403 at a node, but 503 at the proxy |
+| Records move to cold folders, which are unmounted. Then the index is lost | Reads got 503 and never 410, and repeats their receipts. All came back |

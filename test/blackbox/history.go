@@ -94,6 +94,9 @@ func (l *Line) reports() (height uint64) {
 	for _, receipt := range l.Receipts {
 		height = max(height, receipt.Height)
 	}
+	for _, e := range l.Events {
+		height = max(height, e.Height)
+	}
 	for _, b := range l.Blocks {
 		height = max(height, b.Height)
 	}

@@ -31,7 +31,7 @@ func (r *run) startProxy(host string, nodes ...*node) *node {
 	must(err)
 	listen := net.JoinHostPort(host, first.Port())
 	n := &node{Name: proxy, API: "http://" + listen, Home: filepath.Join(r.memory, fmt.Sprintf("archive-%x", fresh(4)))}
-	n.args = []string{"proxy", "--genesis", r.file("genesis.json"), "--key", r.file("writer.key"), "--listen", listen, "--archive", n.Home}
+	n.args = []string{"proxy", "--genesis", r.file("genesis.json"), "--key", r.file("writer.key"), "--listen", listen, "--archive", n.Home, "--namespace", ordered}
 	for _, ns := range proxied {
 		n.args = append(n.args, "--namespace", ns)
 	}

@@ -34,7 +34,7 @@ func (v *verdict) forge(l *Line, alter func(*Block) bool) bool {
 	if len(l.Blocks) != 1 || l.Height < 10 || l.Height > v.top() || v.served[l.Height].N != l.N || !alter(l.Blocks[0]) {
 		return false
 	}
-	l.Blocks[0].Traces = l.Blocks[0].traces()
+	l.Blocks[0].Traces, l.Blocks[0].Tails = l.Blocks[0].traces(), l.Blocks[0].tails()
 	l.Blocks[0].Hash = v.hash(l.Blocks[0])
 	for _, st := range l.Blocks[0].precommits() {
 		verified[st] = true
@@ -172,7 +172,8 @@ var plants = []plant{
 	{"P1", "a committed post got 429", func(v *verdict, l *Line) bool { return v.only(l) && l.fails(429) }},
 	{"P2", "a blob takes a second slot", func(v *verdict, l *Line) bool {
 		return v.forge(l, func(b *Block) bool {
-			return len(v.chain[b.Height-1].Blobs) > 0 && to(&b.Blobs, v.chain[b.Height-1].Blobs)
+			plain := filter(v.chain[b.Height-1].Blobs, func(r Ref) bool { return r.Epoch == 0 })
+			return len(plain) > 0 && to(&b.Blobs, plain)
 		})
 	}},
 	{"P3", "a batch is reversed", func(v *verdict, l *Line) bool {
@@ -392,6 +393,7 @@ var plants = []plant{
 
 // selftest plants each lie in the first record that has a line for it, and wants one more breach of its promises than that record has.
 func selftest(paths []string) error {
+	plants := slices.Concat(plants, recordPlants)
 	left, proven, missed := plants, map[string]bool{}, 0
 	for _, path := range paths {
 		lines, err := readRecord(path)
@@ -438,6 +440,7 @@ func (p plant) plantIn(lines []*Line, v *verdict) []*Line {
 func (l *Line) clone() *Line {
 	c := *l
 	c.Blobs, c.Receipts, c.Blocks = slices.Clone(l.Blobs), slices.Clone(l.Receipts), slices.Clone(l.Blocks)
+	c.Events = slices.Clone(l.Events)
 	if l.Status != nil {
 		c.Status = new(*l.Status)
 	}
