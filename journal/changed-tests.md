@@ -626,6 +626,7 @@ Each of these changes only in that an empty node now takes a base, and is `filli
 | `FuzzDecoders` of package `store` | It makes its segments with their constructor | Inputs and limits are the same |
 | `TestNoActionOfAnOperatorLosesABlobOrAKey` | A third seed has cold folders, and two more actions. The files that it looks at include those folders | Seeds 1 and 2 have none, and play as before |
 | The simulator's reads | They may be put off at a node whose cold disk has had trouble | Only seeds with the bits 2²⁸ and 2²⁵ have cold folders. In the calm, every block must be read |
+| The same, after seeds 301989974 and 2449473652 failed | Also at a node that has had a bit flipped. In both, that had hit the recorded path of a folder, and the store said `ErrOffline` until its chore had found the folder again | That is a 503, as for the damaged blob that such a node could already have. Not yet checked by a second reader |
 ## Followers pull slices
 
 The trees are gone: see [pulling.md](pulling.md). Package `followtree` is now `follow`.

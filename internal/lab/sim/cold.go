@@ -46,6 +46,9 @@ func (s *scenario) drawColdFolders() {
 
 func (n *node) hasColdFolders() bool { return n.world.hot > 0 && n.liar == nil }
 
+// mayBeOffline also holds after a flipped bit, which may have hit the path that is on record. The chore then finds the folder by its ID.
+func (n *node) mayBeOffline() bool { return n.cold.troubled || n.rotted }
+
 func (n *node) addColdFolders(options *store.Options) {
 	if !n.hasColdFolders() {
 		return

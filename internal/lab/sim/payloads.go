@@ -212,7 +212,7 @@ func (c *clients) readPayload(p *process, m manifest) {
 		w.coverage["false manifest"]++
 	case errors.Is(err, store.ErrPruned):
 		read.Answer = audit.Expired
-	case errors.Is(err, store.ErrDamaged) && p.rotted, errors.Is(err, store.ErrOffline) && p.cold.troubled:
+	case errors.Is(err, store.ErrDamaged) && p.rotted, errors.Is(err, store.ErrOffline) && p.mayBeOffline():
 		read.Answer = audit.Unavailable
 	}
 	w.witness.audit.Observe(read)

@@ -163,7 +163,7 @@ func TestNoPowerCutInAMoveALossOrAFillLosesABlob(t *testing.T) {
 	// Blocks count as stored once Put has returned, and as lost once the operator has said so.
 	var lost []uint64
 	note := func(fs vfs.FS, word string) error { _, err := durable.Replace(fs, word, nil); return err }
-	cuts, err := oldhomes.PowerCuts(disk, 2, func(fs vfs.FS) error {
+	cuts, err := oldhomes.PowerCuts(disk, 2*faultStride, func(fs vfs.FS) error {
 		s, err := Open(fs, testDir, c.Genesis, options)
 		if err != nil {
 			return err
