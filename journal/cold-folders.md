@@ -43,10 +43,17 @@ And the first pruning went through all cold files at each move, under a lock tha
 | Window | Load on the 32 cores | Commits | Alone: p50; p99 | With cold folders | Moved; scrubbed |
 |---|---|---|---|---|---|
 | 150 blocks | 70 to 190 | 1,000 and 1,000 | 16.9; 193 ms | 17.7; 97 ms | 59; 90 MB/s |
+| 60 blocks | 80 to 140 | 1,000 and 1,000 | 10.3; 51 ms | 11.4; 92 ms | 57; 91 MB/s |
+| 600 blocks | 80 to 140 | 1,000 and 1,000 | 9.8; 53 ms | 11.7; 84 ms | 57; 90 MB/s |
 
-The tails are the machine's. No hard disk was measured.
+**So a p99 within a tenth is not shown.** The last two ran together, on the same cores and in step, beside other work. Moves and the scrub compete with commits for the processor, which may be the whole cause: no commit waits for a cold call in `TestAHungColdDiskHoldsUpNoCommitAndNoOtherDisk`. It needs a run on a quiet machine.
+A run with 1,500 blocks was stopped for lack of memory. No hard disk was measured.
+
+The scrub's read of a block took 28 to 35 ms of CPU in the last two, which is about a quarter of a core at 90 MB/s. Segments on the fast disk came to 1.2 to 1.3 times the bytes of the hot blocks, which were only 300 MB.
 
 **The fast disk on day 18** is extrapolated: 108 GB for the newest hour, 360 GB for 840 million blobs at 430 bytes in the index and the catalog, and 90 GB for two copies of 3.9 million certificates. That is about 0.6 TB.
+
+Of 600 fresh seeds with cold folders, 301991426 exceeded the bound on work by 1.2%, with shards and stripes as in bug 1065. It was not traced.
 
 ## Limits
 
