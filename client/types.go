@@ -69,6 +69,8 @@ type Status struct {
 	Older   *Older   `json:"older,omitempty" doc:"Present while the node lacks blocks before earliest_height that storage.keep or storage.archive has it keep"`
 	Copying string   `json:"copying,omitempty" doc:"Present while such a node may lack attestations that its peers or contacts have"`
 
+	Unsearched uint64 `json:"unsearched,omitempty" doc:"Present after a join or a rebuild: how many expired blocks it has yet to index. Until then a blob that it does not find gets 503, and not 404 or 410"`
+
 	Cold []ColdFolder `json:"cold,omitempty" doc:"Present if the node keeps older blobs on slower disks"`
 }
 

@@ -124,6 +124,12 @@ func TestANewNodeJoinsAnOldChainByHeadersAndIsKilledOnTheWay(t *testing.T) {
 	n.Kill(late)
 	n.Start(late)
 	needVoteOf(n, load, late)
+	n.Eventually("it has indexed its past, and so can deny a blob", func() error {
+		if _, err := harness.Client(late).Blob(t.Context(), chain.Hash{1}); !errors.Is(err, client.ErrNotFound) {
+			return fmt.Errorf("it answers %v", err)
+		}
+		return nil
+	})
 	compareDisks(t, n, load, late, n.All[0])
 }
 

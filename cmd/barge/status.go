@@ -159,6 +159,9 @@ func describeStatus(s client.Status) string {
 			fmt.Fprintf(&b, ", about %v", time.Duration(f.RemainingSeconds+1)*time.Second)
 		}
 	}
+	if s.Unsearched > 0 {
+		line("indexing", "%d expired blocks left; until then a blob that is not found gets 503", s.Unsearched)
+	}
 	if s.Repair != nil {
 		line("repair", "%d blocks left to fetch again, and %d that every connected peer has pruned", s.Repair.Pending, s.Repair.Unavailable)
 	}

@@ -162,6 +162,9 @@ func (n *node) Status() client.Status {
 			status.State = client.Filling
 		}
 	}
+	if left := n.store.Bounds().Unhinted; left.High > 0 {
+		status.Unsearched = left.High + 1 - left.Low
+	}
 	if s.Lags {
 		status.CertifiedHeight = s.Height + uint64(len(s.Ahead.Above(s.Height)))
 	}

@@ -42,7 +42,7 @@ func ProblemOf(err error, log *slog.Logger) *client.Problem {
 	if p, ok := errors.AsType[*client.Problem](err); ok {
 		return p
 	} else if errors.Is(err, store.ErrUnlinked) {
-		return Refuse(client.ErrUnavailable, "This node has joined at the tip, and has yet to fetch the older headers that this depends on. Ask again later, or ask another node.")
+		return Refuse(client.ErrUnavailable, "This node has joined at the tip or rebuilt its index, and cannot yet search the older blocks that this depends on. Ask again later, or ask another node.")
 	}
 	log.Error("cannot answer a request", "error", err)
 	return Refuse(client.ErrUnavailable, "This node has a fault, which is in its log. Ask another node.")

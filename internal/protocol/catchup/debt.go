@@ -20,6 +20,7 @@ type debt struct {
 	earliest uint64 // the start of the window, as far as it is known
 
 	descent *descent  // nil unless headers are missing
+	asks    bool      // The store has no copy of the next of those, so peers are asked.
 	wanted  heights   // blocks for which a reader may be waiting
 	blockAt time.Time // when the last block came
 	movedAt time.Time // when a block or a header last came, or the debt was first seen
@@ -37,9 +38,10 @@ type Filling struct {
 
 // follow takes the store's bounds. It reports whether the descent must begin anew, from the header above the missing ones.
 func (d *debt) follow(b store.Bounds) (isAstray bool) {
-	if d.Debt != b.Debt {
-		d.syncer.clock.changed = true
+	if d.Debt != b.Debt && d.IsFilling() {
+		d.movedAt = d.syncer.clock.now
 	}
+	d.syncer.clock.changed = d.syncer.clock.changed || d.Debt != b.Debt
 	if d.Debt, d.earliest = b.Debt, b.Earliest; b.Unlinked.High == 0 {
 		d.descent = nil
 		return false
@@ -62,9 +64,7 @@ func (d *debt) step() {
 		d.movedAt, d.blockAt = s.clock.now, s.clock.now
 	}
 	if d.descent != nil && s.backlog.storing.headers < 2 {
-		if s.out.Linked = d.descent.link(s, d.Unlinked.Low-1, 1); len(s.out.Linked) > 0 {
-			d.movedAt = s.clock.now
-		}
+		s.out.Linked = d.descent.link(s, d.Unlinked.Low-1, 1)
 	}
 	position := d.blocks
 	if d.Lacks == 0 {
@@ -91,7 +91,7 @@ func (d *debt) owes(height uint64) bool {
 
 // needsHeaders is false while only expired blocks lack theirs, and the window's blocks keep coming.
 func (d *debt) needsHeaders() bool {
-	return d.descent != nil && (d.Lacks == 0 || d.Unplaced().High >= d.earliest || d.syncer.clock.due(d.blockAt.Add(timing.Probe)))
+	return d.descent != nil && d.asks && (d.Lacks == 0 || d.Unplaced().High >= d.earliest || d.syncer.clock.due(d.blockAt.Add(timing.Probe)))
 }
 
 // isStuck reports whether the usual peers have brought nothing for a while.

@@ -25,7 +25,7 @@ type Repairer struct {
 	adopter adopter
 	writer  writer
 
-	widened     bool // That waits until the store has all its headers.
+	widened     bool // That waits until the store has all its headers and hints.
 	mayTakeBase bool
 
 	settled bool      // The replica before this one had done refilling. The survey then only tells the new syncer what is damaged.
@@ -92,7 +92,7 @@ func (m *Repairer) Tend() {
 	if !m.started {
 		m.mayTakeBase = m.env.Store.MayTakeBase()
 	}
-	isLinked := m.env.Store.Bounds().Unlinked.High == 0
+	isLinked := !m.env.Store.Bounds().HidesAny(1, endless)
 	if isLinked && !m.widened {
 		m.env.Check(m.env.Store.Widen())
 	}

@@ -39,6 +39,7 @@ func (b *backlog) storable(h heights) heights {
 }
 
 // writer stores those in the background, one write at a time, since the node votes meanwhile. The blocks that come during one write share the next.
+// It also has the store go on with its past by itself: see [store.Store.LinkOwn] and [store.Store.AddHints].
 type writer struct {
 	env    *host.Env
 	syncer *Syncer
@@ -53,6 +54,7 @@ type writer struct {
 
 	settling bool      // the reserve, in the background
 	settleAt time.Time // when to try that again
+	pastAt   time.Time // when it may go on with the past
 }
 
 // salvaging is blobs for [store.Store.PutSome], and what follows.
@@ -61,7 +63,7 @@ type salvaging struct {
 	then func(store.Outcome)
 }
 
-// Fill writes the blocks of [Actions.Older] and the headers of [Actions.Linked].
+// Fill writes the blocks of [Actions.Older] and the headers of [Actions.Linked]. It must follow each [Syncer.Step].
 func (m *Repairer) Fill(blocks []chain.Block, headers []chain.Outline) {
 	w := &m.writer
 	if w.blocks = append(w.blocks, w.begin(blocks)...); len(headers) > 0 {
@@ -181,14 +183,41 @@ func (w *writer) next() {
 				s.then(outcome)
 			}
 		})
-	case len(w.blocks)+len(w.headers) > 0:
-		blocks, headers, earliest := w.blocks, w.headers, w.syncer.fastForward.earliest
-		w.blocks, w.headers = nil, nil
-		w.run(func() error { return w.write(blocks, headers, earliest) }, func(err error) {
-			backlog.storing.headers -= len(headers)
-			w.end(blocks, err, &backlog.gaps)
-		})
+	case len(w.blocks) > 0 || w.isPastDue():
+		w.fill()
 	}
+}
+
+// slackLook is how soon the writer looks again whether the index has room for more of the past.
+const slackLook = 50 * time.Millisecond
+
+func (w *writer) isPastDue() bool {
+	b := w.env.Store.Bounds()
+	hasWork := len(w.headers) > 0 || b.Unlinked.High > 0 && !w.syncer.backlog.debt.asks || b.Unhinted.High > 0 && !b.IsFilling()
+	return hasWork && w.env.DueOrWake(w.pastAt)
+}
+
+// fill writes the waiting blocks, and a piece of the past unless the index is too busy.
+func (w *writer) fill() {
+	s, backlog, earliest := w.env.Store, w.syncer.backlog, w.syncer.fastForward.earliest
+	blocks, headers, isDue := w.blocks, w.headers, w.isPastDue()
+	w.blocks, w.headers = nil, nil
+	var hasTurn, hadCopy bool
+	w.run(func() (err error) {
+		if hasTurn = isDue && s.HasSlack(); hasTurn {
+			hadCopy, err = writePast(s, headers, earliest)
+		}
+		if err != nil || len(blocks) == 0 {
+			return err
+		}
+		return s.Put(blocks...)
+	}, func(err error) {
+		if w.end(blocks, err, &backlog.gaps); hasTurn {
+			backlog.storing.headers, backlog.debt.asks = backlog.storing.headers-len(headers), !hadCopy
+		} else if w.headers = append(headers, w.headers...); isDue {
+			w.pastAt = w.env.Now().Add(slackLook)
+		}
+	})
 }
 
 func (w *writer) run(write func() error, then func(error)) {
@@ -204,16 +233,18 @@ func (w *writer) run(write func() error, then func(error)) {
 	})
 }
 
-func (w *writer) write(blocks []chain.Block, headers [][]chain.Outline, earliest uint64) error {
+// writePast links fetched headers and then the store's own copies of further ones. Once none is missing, it adds hints.
+func writePast(s *store.Store, headers [][]chain.Outline, earliest uint64) (hadCopy bool, err error) {
+	if s.Bounds().Unlinked.High == 0 {
+		return false, s.AddHints()
+	}
 	for _, run := range headers {
-		if err := w.env.Store.Link(run); err != nil {
-			return err
-		} else if err := w.env.Store.SettleDebt(earliest); err != nil {
-			return err
+		if err := s.Link(run); err != nil {
+			return false, err
 		}
 	}
-	if len(blocks) == 0 {
-		return nil
+	if hadCopy, err = s.LinkOwn(); err != nil {
+		return false, err
 	}
-	return w.env.Store.Put(blocks...)
+	return hadCopy, s.SettleDebt(earliest)
 }

@@ -3,10 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 	"github.com/barge-chain/barge/internal/storage/store/internal/ledger"
 )
 
@@ -77,67 +75,6 @@ func (s *Store) requireReach(unlinked Span, tip chain.Anchor) error {
 	suffices, err := s.ledger.Suffices(unlinked.High, tip)
 	if err == nil && !suffices {
 		err = fmt.Errorf("it needs header %d, which has not been fetched", unlinked.High)
-	}
-	return err
-}
-
-// Link durably stores the highest of the missing headers, each the parent of the next. It ignores a run that does not end with the very highest.
-// It waits while the index is busy, so that commits need not.
-func (s *Store) Link(headers []chain.Outline) error {
-	headers, err := inOrder(headers)
-	if err != nil {
-		return err
-	}
-	return s.write(&s.filling, func() error {
-		unlinked := s.Bounds().Unlinked
-		headers = slices.DeleteFunc(headers, func(h chain.Outline) bool { return !unlinked.Has(h.Height) })
-		if len(headers) == 0 || headers[len(headers)-1].Height != unlinked.High {
-			return nil
-		}
-		if err := s.checkLinked(headers, unlinked); err != nil {
-			return err
-		}
-		changes := s.index.NewBatch()
-		for _, h := range headers {
-			changes.SetOutline(h.Expired())
-		}
-		s.index.AwaitSlack()
-		s.writing.Lock()
-		defer s.writing.Unlock()
-		next := *s.ledger.State()
-		if next.Unlinked != unlinked { // It has taken another base.
-			return nil
-		} else if next.Unlinked.High = headers[0].Height - 1; next.Unlinked.High < unlinked.Low {
-			next.Unlinked = Span{}
-		}
-		return s.ledger.Apply(changes, next)
-	})
-}
-
-// checkLinked compares a run of missing headers with the one above it, and with the blocks from before the base that lie in it or just below.
-func (s *Store) checkLinked(headers []chain.Outline, unlinked Span) error {
-	lowest, highest := headers[0], headers[len(headers)-1]
-	if child, err := s.index.Brief(highest.Height + 1); err != nil {
-		return err
-	} else if child.Parent != highest.Hash() {
-		return fmt.Errorf("cannot link header %d: it is not the parent of the next", highest.Height)
-	}
-	own := []Link{}
-	if lowest.Height == unlinked.Low && lowest.Height > 1 {
-		own = append(own, Link{Height: lowest.Height - 1, Hash: lowest.Parent})
-	}
-	err := s.index.Heights(indexdb.TagLayout, lowest.Height, func(height uint64) bool {
-		if height <= highest.Height {
-			own = append(own, Link{Height: height, Hash: headers[height-lowest.Height].Hash()})
-		}
-		return height < highest.Height
-	})
-	for _, want := range own {
-		if b, err := s.index.Brief(want.Height); err != nil {
-			return err
-		} else if b.Hash() != want.Hash {
-			return fmt.Errorf("block %d: %w", want.Height, ErrOtherBranch)
-		}
 	}
 	return err
 }

@@ -73,7 +73,7 @@ func (c *history) deniesNothing(t *testing.T, s *Store) {
 		if got, err := s.Blob(height, 0); !excused(err) && !bytes.Equal(got.Bytes(), want.Bytes()) {
 			t.Fatalf("block %d gives %v with the bounds %+v", height, err, b)
 		}
-		if place, _, err := s.Newest(want.Commitment()); place.Height != height && !(height <= b.Unlinked.High && errors.Is(err, ErrUnlinked)) {
+		if place, _, err := s.Newest(want.Commitment()); place.Height != height && !(b.HidesAny(height, b.Tip.Height) && errors.Is(err, ErrUnlinked)) {
 			t.Fatalf("the blob of block %d is at %d, %v with the bounds %+v", height, place.Height, err, b)
 		}
 		ok(t, s.Check(height))

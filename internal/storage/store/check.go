@@ -125,6 +125,9 @@ func (s *Store) checkLink(b *chain.Brief) error {
 }
 
 func (s *Store) checkHints(h chain.Outline) error {
+	if s.Bounds().Unhinted.Has(h.Height) {
+		return nil
+	}
 	for _, t := range indexdb.HintsOf(h.Brief, h.BlobTraces()) {
 		found := false
 		err := s.index.Hints(t.Topic, h.Height, func(height uint64, _ int) (bool, error) {

@@ -80,7 +80,7 @@
 // blocks, each of which is held or skipped. A skipped block can be filled in at any time. Its blobs then go on a shelf,
 // which is a segment for 256 heights in which the headers alone fix each block's place.
 //
-// A new node begins at a base near the chain's tip, and its window below that becomes older blocks too: see base.go.
+// A new node begins at a base near the chain's tip, and its window below that becomes older blocks too: see base.go and past.go.
 //
 // # Copies
 //
@@ -96,5 +96,5 @@
 //
 // If a block's entry in the catalog is damaged too, its certificate must come from a peer. So must its references
 // if it is among the last 1,024 and the segments lack its tables: see tables.go.
-// A rebuild waits if an expired header is damaged and no peer has it.
+// If an expired header is damaged and no peer has it, a rebuild waits, or with a long past the store stays filling.
 package store

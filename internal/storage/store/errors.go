@@ -13,7 +13,7 @@ var (
 	ErrPruned   = folder.ErrPruned
 	// ErrSkipped is the [ErrPruned] of an older block that has not been filled in.
 	ErrSkipped = folder.ErrSkipped
-	// ErrUnlinked is the [ErrSkipped] of a block whose header is missing too, and of a lookup whose answer may be in such a block.
+	// ErrUnlinked is the [ErrSkipped] of a block whose header is missing too, and of a lookup whose answer may be in such a block, or in one without hints.
 	ErrUnlinked = folder.ErrUnlinked
 	// ErrDamaged is about one blob. [Store.Put] repairs it.
 	ErrDamaged = folder.ErrDamaged

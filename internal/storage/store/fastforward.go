@@ -99,9 +99,9 @@ func (s *Store) cross(first uint64, end chain.Block, jumps bool) error {
 		case !jumps:
 			next.Tip = h.Anchor()
 		case !s.keepsMore():
-			next.Bounds = Bounds{Tip: h.Anchor(), Earliest: first, Kept: first, Debt: Debt{Unlinked: next.Unlinked}}
+			next.Bounds = Bounds{Tip: h.Anchor(), Earliest: first, Kept: first, Debt: Debt{Unlinked: next.Unlinked, Unhinted: next.Unhinted}}
 		default:
-			next.Bounds = Bounds{Tip: h.Anchor(), Earliest: first, Kept: next.Kept, Older: Span{Low: next.Oldest(), High: first - 1}, Debt: Debt{Unlinked: next.Unlinked}}
+			next.Bounds = Bounds{Tip: h.Anchor(), Earliest: first, Kept: next.Kept, Older: Span{Low: next.Oldest(), High: first - 1}, Debt: Debt{Unlinked: next.Unlinked, Unhinted: next.Unhinted}}
 		}
 		wasEmpty := s.Bounds().Tip.Height == 0
 		if err := s.jump(first, end, next); err != nil || !wasEmpty || !s.keepsMore() {

@@ -117,7 +117,7 @@ func (s *Store) copies(q query, through uint64, visit func(height uint64, index 
 	return s.index.Hints(indexdb.PostTopic9(q.ref), through, visit)
 }
 
-// Newest finds the last block that holds some bytes, even if it has expired. It fails with [ErrUnlinked] if that may be one whose header is missing.
+// Newest finds the last block that holds some bytes, even if it has expired. It fails with [ErrUnlinked] if that may be one whose header or hints are missing.
 func (s *Store) Newest(c chain.Hash) (Placement, bool, error) { return s.newest(byBytes(c), anyHeight) }
 
 // NewestIn is [Store.Newest] within one namespace.
@@ -133,18 +133,22 @@ func (s *Store) NewestOf(ref chain.BlobRef, through uint64) (Placement, bool, er
 const anyHeight = 1<<64 - 1
 
 func (s *Store) newest(q query, through uint64) (Placement, bool, error) {
-	before := s.Bounds().Unlinked // Headers may come during the search, and a new base may leave more missing.
+	before := s.Bounds().Debt         // It may shrink during the search, and a new base may add to it.
+	if before.Unhinted.Has(through) { // A pointer names its block, and so needs no hint.
+		if found, err := read(s, func() ([]Placement, error) { return s.placements(through, indexdb.NoIndex, q) }); err != nil {
+			return Placement{}, false, err
+		} else if len(found) > 0 {
+			return found[len(found)-1], true, nil
+		}
+	}
 	place, found, err := s.newestLinked(q, through)
-	if err == nil && before.Overlaps(place.Height, through) {
-		err = ErrUnlinked
+	if err == nil && (before.HidesAny(place.Height, through) || s.Bounds().HidesAny(place.Height, through)) {
+		return Placement{}, false, ErrUnlinked
 	}
-	if err = cmp.Or(err, s.ledger.RequireHeaders(place.Height, through)); err != nil {
-		return Placement{}, false, err
-	}
-	return place, found, nil
+	return place, found, err
 }
 
-// newestLinked looks only at the blocks whose headers are held.
+// newestLinked looks only at the blocks whose headers and hints are held.
 func (s *Store) newestLinked(q query, through uint64) (Placement, bool, error) {
 	found, err := read(s, func() (found []Placement, err error) {
 		err = s.copies(q, min(through, s.Bounds().Tip.Height), func(height uint64, index int) (bool, error) {
@@ -220,10 +224,7 @@ func (s *Store) List(ns chain.Namespace, fromHeight uint64, fromIndex int, toHei
 	q.bytes = false
 	return read(s, func() (list []Placement, err error) {
 		toHeight = min(toHeight, s.Bounds().Tip.Height)
-		if err := s.ledger.RequireHeaders(fromHeight, toHeight); err != nil {
-			return nil, err
-		}
-		err = s.index.Hints(indexdb.NamespaceTopic(q.trace), fromHeight, func(height uint64, _ int) (bool, error) {
+		visit := func(height uint64, _ int) (bool, error) {
 			if height > toHeight {
 				return false, nil
 			}
@@ -234,7 +235,15 @@ func (s *Store) List(ns chain.Namespace, fromHeight uint64, fromIndex int, toHei
 				}
 			}
 			return len(list) < limit, err
-		})
+		}
+		switch before := s.Bounds().Debt; {
+		case fromHeight == toHeight && before.Unhinted.Has(toHeight): // One block needs no hint.
+			_, err = visit(toHeight, indexdb.NoIndex)
+		case before.HidesAny(fromHeight, toHeight):
+			return nil, ErrUnlinked
+		default:
+			err = s.index.Hints(indexdb.NamespaceTopic(q.trace), fromHeight, visit)
+		}
 		return list, cmp.Or(err, s.ledger.RequireHeaders(fromHeight, toHeight))
 	})
 }

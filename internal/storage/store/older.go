@@ -17,13 +17,13 @@ const heightsPerSearch = 64 << 10
 
 // Widen makes older blocks of all that this store has given up although they are inside its window, as
 // after that window was raised. They count as skipped, so a node that is set to keep them knows that it lacks them.
-// It does nothing while headers are missing.
+// It does nothing while headers or hints are missing.
 func (s *Store) Widen() error {
 	return s.write(&s.writing, func() error {
 		s.pruning.Lock()
 		defer s.pruning.Unlock()
 		next, window := *s.ledger.State(), s.ownLabel().Window
-		if !s.keepsMore() || next.Oldest() == 1 || next.Unlinked.High > 0 {
+		if !s.keepsMore() || next.Oldest() == 1 || next.HidesAny(1, next.Tip.Height) {
 			return nil
 		}
 		oldest, err := firstNot(1, next.Oldest(), func(height uint64) (bool, error) {

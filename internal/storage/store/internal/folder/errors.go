@@ -13,7 +13,7 @@ var (
 	ErrNotFound   = errors.New("not in this node's chain")
 	ErrPruned     = errors.New("pruned after its retention window")
 	ErrSkipped    = error(skippedError{})
-	ErrUnlinked   = fmt.Errorf("%w, and nor is its header", ErrSkipped)
+	ErrUnlinked   = fmt.Errorf("its header or its hints are still to come: %w", ErrSkipped)
 	ErrDamaged    = errors.New("damaged on disk")
 	ErrOffline    = errors.New("a cold folder cannot be used now")
 	ErrRebuilding = errors.New("the store's index is being rebuilt")

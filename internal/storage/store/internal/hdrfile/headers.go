@@ -297,7 +297,7 @@ func (h *Files) ownHeader(files []*headerFile, want indexdb.Link) (o chain.Outli
 	for i := 0; i < len(files) && !found && err == nil; i++ {
 		o, found, err = files[i].find(want)
 	}
-	if err != nil || found && (o.Whole() != nil || want.Height < h.ledger.State().Rebuild.Goal.Kept) {
+	if err != nil || found && (o.Whole() != nil || want.Height < max(h.ledger.State().Rebuild.Goal.Kept, h.ledger.Bounds().Kept)) {
 		return o, found, err
 	}
 	e, err := h.catalog.Read(want.Height)

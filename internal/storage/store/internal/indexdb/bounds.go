@@ -35,16 +35,23 @@ type Bounds struct {
 	Debt
 }
 
-// Debt is what a store has yet to fetch below a base: see the store's base.go. It is zero once the store is full.
+// Debt is what a store has put off so as to be of use soon: see the store's base.go and past.go. In the end it is zero.
 type Debt struct {
 	// Lacks is the highest block from Earliest on that is not held, or zero.
 	Lacks uint64
 	// Unlinked is the heights whose headers are missing. Nothing is known of them, unless a later header shows that they have expired.
 	Unlinked Span
+	// Unhinted is expired heights whose headers are held, and whose blobs no lookup finds yet.
+	Unhinted Span
 }
 
 // IsFilling reports whether the store lacks a block of its window, or any header.
-func (d Debt) IsFilling() bool { return d != Debt{} }
+func (d Debt) IsFilling() bool { return d.Lacks > 0 || d.Unlinked.High > 0 }
+
+// HidesAny reports whether a lookup would miss the blobs of any block from low through high.
+func (d Debt) HidesAny(low, high uint64) bool {
+	return d.Unlinked.Overlaps(low, high) || d.Unhinted.Overlaps(low, high)
+}
 
 // Linked returns a height if its header is held, and otherwise the next one whose header is.
 func (d Debt) Linked(height uint64) uint64 {
@@ -76,5 +83,5 @@ func (b Bounds) Oldest() uint64 {
 // UpTo returns what is left of the bounds with an earlier tip.
 func (b Bounds) UpTo(tip chain.Anchor) Bounds {
 	older := Span{min(b.Older.Low, tip.Height), min(b.Older.High, tip.Height-1)}
-	return Bounds{tip, min(b.Earliest, tip.Height), min(b.Kept, tip.Height), older, Debt{min(b.Lacks, older.High), b.Unlinked}}
+	return Bounds{tip, min(b.Earliest, tip.Height), min(b.Kept, tip.Height), older, Debt{min(b.Lacks, older.High), b.Unlinked, b.Unhinted}}
 }

@@ -143,17 +143,13 @@ func (x *Index) awaitCompactions() {
 	if !x.flushed.Swap(false) {
 		return
 	}
-	x.awaitSublevels(MaxSublevels)
-}
-
-// AwaitSlack holds back a writer that can wait, long before a commit would have to.
-func (x *Index) AwaitSlack() { x.awaitSublevels(MaxSublevels / 2) }
-
-func (x *Index) awaitSublevels(below int32) {
-	for x.Fuse.Err() == nil && x.DB.Metrics().Levels[0].Sublevels >= below {
+	for x.Fuse.Err() == nil && x.DB.Metrics().Levels[0].Sublevels >= MaxSublevels {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
+
+// HasSlack is false long before a writer would be held back.
+func (x *Index) HasSlack() bool { return x.DB.Metrics().Levels[0].Sublevels < MaxSublevels/2 }
 
 func (x *Index) Close() error {
 	return errors.Join(x.marker.close(), x.DB.Close())

@@ -30,7 +30,10 @@ func PartKey(tag byte, height uint64, part int) []byte {
 }
 
 // SetOutline adds what there is of a header, with its hints.
-func (b *Batch) SetOutline(o chain.Outline) {
+func (b *Batch) SetOutline(o chain.Outline) { b.SetHints(o.Brief, b.SetUnhinted(o)) }
+
+// SetUnhinted adds it without those, and returns its traces. These keys follow each other, so they cost no more in a large index.
+func (b *Batch) SetUnhinted(o chain.Outline) []chain.Trace {
 	b.Set(Key(TagHeader, o.Height), o.Brief.Append(nil))
 	if o.Whole() != nil {
 		b.SetRefs(o.Whole())
@@ -46,7 +49,13 @@ func (b *Batch) SetOutline(o chain.Outline) {
 		}
 		b.Set(PartKey(TagTraces, o.Height, i/tracesPerRecord), value)
 	}
-	for _, h := range HintsOf(o.Brief, traces) {
+	return traces
+}
+
+// SetHints adds those of a block.
+func (b *Batch) SetHints(o *chain.Brief, traces []chain.Trace) {
+	var value []byte
+	for _, h := range HintsOf(o, traces) {
 		if value = value[:0]; h.Tag != TagNamespace {
 			value = binary.AppendUvarint(value, uint64(h.index))
 		}

@@ -189,7 +189,7 @@ func (r *Rebuilder) Link(next indexdb.State) error {
 		return err
 	}
 	r.linked.Store(&indexdb.Span{Low: link.Height + 1, High: top.Height})
-	if !missing {
+	if !missing || next.Rebuild.Goal.Unlinked.Has(link.Height) {
 		r.report(LocatingBlobs, top.Height-1-next.Rebuild.Located, indexdb.Link{})
 		return nil
 	}
@@ -202,31 +202,50 @@ func (r *Rebuilder) Link(next indexdb.State) error {
 	if err != nil {
 		return err
 	}
+	if canWait, err := r.canWait(next.Rebuild.Goal, link.Height, len(own) > 0); err != nil {
+		return err
+	} else if canWait {
+		return r.owe(next, link.Height)
+	}
 	if len(own) == 0 {
-		return r.awaitOrOwe(next, link)
+		r.report(FetchingHeaders, link.Height, link)
+		return nil
 	}
 	slices.Reverse(own)
 	r.report(FetchingHeaders, own[0].Height-1, indexdb.Link{})
 	return r.store.Ledger.Backfill(own)
 }
 
-// awaitOrOwe has a header fetched of which the store has no copy. Far enough below a base it may never have had one.
-// The rebuild then goes on without the rest, and the node fetches them while it runs.
-func (r *Rebuilder) awaitOrOwe(next indexdb.State, link indexdb.Link) (err error) {
-	s, st, debt := r.store, &next.Rebuild, indexdb.Debt{Unlinked: indexdb.Span{Low: 1, High: link.Height}}
-	var suffices, wasLinked bool
-	if debt.Unplaced().High <= st.Goal.Older.High && !s.mayHaveOnlyCopies() {
-		suffices, err = s.Ledger.Suffices(link.Height, st.Goal.Tip)
+// LongPast is how many expired heights are not worth putting off.
+const LongPast = 16 << 10
+
+// canWait reports whether the node can run without the headers up to a height, and get them meanwhile.
+// That is for a long past of which the store has copies, and for what lies far enough below a base, of which it may never have had any.
+func (r *Rebuilder) canWait(goal indexdb.Bounds, height uint64, hasCopy bool) (bool, error) {
+	s, unplaced := r.store, indexdb.Debt{Unlinked: indexdb.Span{Low: 1, High: height}}.Unplaced()
+	isLongPast := hasCopy && unplaced.High < goal.Kept && height > LongPast
+	isBelowBase := !hasCopy && unplaced.High <= goal.Older.High && !s.mayHaveOnlyCopies()
+	if !isLongPast && !isBelowBase {
+		return false, nil
 	}
-	if suffices {
-		wasLinked, err = s.HeaderFiles.HasAnyFrom(link.Height) // Those files are written only once no header below them is missing.
+	if suffices, err := s.Ledger.Suffices(height, goal.Tip); !suffices {
+		return false, err
 	}
-	if !suffices || wasLinked || err != nil {
-		r.report(FetchingHeaders, link.Height, link)
-		return err
+	if isBelowBase {
+		if wasLinked, err := s.HeaderFiles.HasAnyFrom(height); wasLinked || err != nil { // Those are written only once no header below them is missing.
+			return false, err
+		}
 	}
-	st.Goal.Debt, st.Located = debt, max(st.Located, debt.Unplaced().High)
-	if err := s.Ledger.Apply(s.Index.NewBatch(), next); err != nil {
+	needsAll, err := s.HasSetAside()
+	return !needsAll && err == nil, err
+}
+
+// owe goes on without the headers up to a height.
+func (r *Rebuilder) owe(next indexdb.State, height uint64) error {
+	st := &next.Rebuild
+	st.Goal.Unlinked = indexdb.Span{Low: 1, High: height}
+	st.Located = max(st.Located, st.Goal.Unplaced().High)
+	if err := r.store.Ledger.Apply(r.store.Index.NewBatch(), next); err != nil {
 		return err
 	}
 	r.report(LocatingBlobs, st.Goal.Tip.Height-1-st.Located, indexdb.Link{})
