@@ -613,7 +613,7 @@ Each of these changes only in that an empty node now takes a base, and is `filli
 | The black box's "does not serve what it has reported", and the lie that plants it | 503 is excused below `whole_from`, likewise | It also fails a node that is live while filling, and holds a filling node to the 6 s of a live one |
 | The simulator's reads, and its count of faulty nodes | A skipped block is unavailable, and is asked for. A node that has lost its disk counts as faulty until it is full | The calm still needs every node live, with every block |
 | `TestAValidatorFarBehindIsKilledTwiceAndThenNeeded`, `TestAValidatorFarBehindResumesFromTheRightAnchor` | The node starts with block 1 | It still syncs 50,000 blocks forward |
-| `TestANewNodeJoinsAnOldChainByHeadersAndIsKilledOnTheWay` | Halfway through the headers it is filling, and not syncing at height 0 | It is killed at the same point, and its disk is compared as before |
+| `TestANewNodeJoinsAnOldChainByHeadersAndIsKilledOnTheWay` | Halfway through the headers it is filling, and not syncing at height 0 | It is killed at the same point, and its disk is compared as before. It must also come to deny an unknown blob |
 | `TestReadersAndASyncingPeerDoNotHoldUpPosts`, and the explorer's test of a node that catches up | They expect `filling` | The same bytes flow |
 | `Network.Check` and `compareDisks` | They also wait until no node is filling | They then check the same |
 | `TestNoActionOfAnOperatorLosesABlobOrAKey` | A node also joins at the tip after some actions, by dice of its own | The other actions are as they were |
@@ -667,3 +667,4 @@ Each of these walks all routes, and failed at the new ones. None checks less tha
 |---|---|
 | `TestNoAnswerIsFalseWhileNodesFail`, and every phase with everyday traffic | Two appenders add about one record a second, and their repeats and readers. The short run also judges O1 to O6. Its faults and limits are the same |
 | The black box's selftest | A forged block gets its `tails` anew. Without that it did not verify at version 3, and the lie "a blob takes a second slot" was missed |
+| The store's `deniesNothing` | A lookup may also be unsure while hints are missing | It still may never deny a blob, and must find each in the end |

@@ -23,6 +23,31 @@ A full store has no debt, and its state is that of format 10 byte for byte. So t
 
 A rebuild of the index cannot tell which headers the store had. Far enough below a base, with no file of headers above it, it stops at the first that is missing and owes the rest.
 
+## The past
+
+A long past, of over 16,384 expired heights, comes in two passes. The first stores headers and traces, whose keys follow each other. The second adds the hints, whose keys are random. It runs once the node is live, and only while the index has slack.
+Until it ends, a lookup that finds nothing says 503. A pointer needs no hint. A rebuild of the index likewise ends with the window, and takes the past from its own files while the node runs.
+
+So the hints are apart in time, but not in place. Sorted files of their own would be cheaper to write, but need an external sort, or a seek in each at every miss.
+
+## Figures
+
+One run each, on four cores of a crowded machine. `BenchmarkJoinAtTheTip` empties one of four validators on links of 100 Mbit/s. The others take the harness's light load.
+
+| History | Votes, and has served its own post | Window | Live |
+|---|--:|--:|--:|
+| 200 full blocks, 157 MB | 2.6 s | 14 s, at 89% of the link | 14 s |
+| 2,000 full blocks, 1.57 GB | 2.6 s | 139 s, at 91% | 139 s |
+| 20,000 blocks of six small blobs, the last two hours unexpired | 2.4 s | 4.7 s | 4.7 s |
+| 200,000 of those | 2.6 s | 4.3 s | 16 s |
+
+`BenchmarkAPast` times the store alone. Before, at up to 100 million, a trace with its hints took 10 to 16 µs, with stalls of 21 s, and the node voted only afterwards.
+
+| Expired blobs | A trace | Its hints, later | Longest call |
+|---|--:|--:|--:|
+| 1 million | 1.2 µs | 6.8 µs | 0.17 s |
+| 10 million | 1.6 µs | 8.0 µs | 0.10 s |
+
 ## What failed
 
 - **The first threshold was 64 blocks, and 8 with large ones.** Tests of forward sync with 20 and 100 blocks took a base, and gained nothing by it.
