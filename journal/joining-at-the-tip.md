@@ -47,9 +47,13 @@ One run each, on four cores of a crowded machine. `BenchmarkJoinAtTheTip` emptie
 |---|--:|--:|--:|
 | 1 million | 1.2 µs | 6.8 µs | 0.17 s |
 | 10 million | 1.6 µs | 8.0 µs | 0.10 s |
+| 100 million | 2.4 µs | not run to its end | 0.44 s |
+
+The last line misses the aims of 2 µs and 0.2 s. Other tests shared its cores.
 
 ## What failed
 
 - **The first threshold was 64 blocks, and 8 with large ones.** Tests of forward sync with 20 and 100 blocks took a base, and gained nothing by it.
 - **Five of the first 120 storms failed, all with a past of 4,600 blocks.** The simulator's links have 1 to 2 Mbit/s, so a reply of 1.25 MiB outlasts every timeout, in forward sync too. One base took 66 s. Those seeds now get links that carry their past in a few seconds. A real link of under 5 Mbit/s would have the same trouble.
 - **Only one of those storms left headers missing.** One reply holds 3,000 small headers, and the descent stored all of it. It now stops at the last that it needs.
+- **The hints of 300,000 small blocks took over 90 s on a starved machine,** and a test failed. Each height cost two seeks. A step now scans its heights.

@@ -85,18 +85,14 @@ func (s *Store) AddHints() error {
 		if before.Unhinted.High == 0 || before.Unlinked.High > 0 {
 			return nil
 		}
-		changes, next := s.index.NewBatch(), before.Unhinted.High
-		for work := 0; next >= before.Unhinted.Low && work < hintsPerStep; next-- {
-			b, err := s.index.Brief(next)
-			if err != nil {
-				return err
-			}
-			traces, _, err := s.index.Traces(b, 0, b.Count())
-			if err != nil {
-				return err
-			}
+		changes, next, work := s.index.NewBatch(), before.Unhinted.High, 0
+		err := s.index.TracesDown(before.Unhinted, func(b *chain.Brief, traces []chain.Trace) bool {
 			changes.SetHints(b, traces)
-			work += 1 + len(traces)
+			next, work = b.Height-1, work+1+len(traces)
+			return work < hintsPerStep
+		})
+		if err != nil {
+			return err
 		}
 		return s.payDebt(before, changes, func(d *Debt) {
 			if d.Unhinted.High = next; next < d.Unhinted.Low {

@@ -17,11 +17,15 @@ import (
 // A chain that ends at pastTip has more expired heights below a base's headers than are indexed at once.
 const pastTip, pastReach = salvage.LongPast + 6500, salvage.LongPast + 2200
 
+// crowded is the height of a block whose traces take three records.
+const crowded = 700
+
 var chainWithAPast = sync.OnceValue(func() *history {
 	c := newHistory(1)
+	c.Network = chaintest.New(1, chaintest.Current, func(p *chain.Params) { p.Retention.Duration, p.MaxBlobs = testRetention, 512 })
 	for height := 1; height <= pastTip; height++ {
 		var blobs []chain.Blob
-		if height%7 == 0 {
+		for len(blobs) == 0 && height%7 == 0 || len(blobs) < 300 && height == crowded {
 			blobs = append(blobs, c.blob(20))
 		}
 		c.add(0, blobs...)
@@ -54,6 +58,11 @@ func (c *history) indexesItsPast(t *testing.T, fs *vfs.MemFS) {
 		s := c.open(t, fs, Options{})
 		if b := s.Bounds(); b.Debt == (Debt{}) {
 			c.isFull(t, s)
+			for i, blob := range c.blocks[crowded].Blobs() {
+				if place, _, err := s.Newest(blob.Commitment()); place.Height != crowded || place.Index != i {
+					t.Fatalf("blob %d is found at %+v: %v", i, place, err)
+				}
+			}
 			if _, found, err := s.Newest(chain.Hash{1}); found || err != nil || steps < 2 {
 				t.Fatalf("after %d steps a blob that was never posted gives %v", steps, err)
 			}

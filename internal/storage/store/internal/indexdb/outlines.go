@@ -157,6 +157,57 @@ func (x *Index) Traces(b *chain.Brief, from, to int) (traces []chain.Trace, tail
 	return traces, tails, x.Explain(err)
 }
 
+// TracesDown visits the headers of a span with their traces, the highest first, for as long as visit asks for more. It seeks only once.
+func (x *Index) TracesDown(within Span, visit func(*chain.Brief, []chain.Trace) (more bool)) error {
+	briefs, err := x.DB.NewIter(&pebble.IterOptions{LowerBound: Key(TagHeader, within.Low), UpperBound: Key(TagHeader, within.High+1)})
+	if err != nil {
+		return x.Explain(err)
+	}
+	parts, err := x.DB.NewIter(&pebble.IterOptions{LowerBound: Key(TagTraces, within.Low), UpperBound: Key(TagTraces, within.High+1)})
+	if err != nil {
+		return x.Explain(errors.Join(err, briefs.Close()))
+	}
+	briefs.Last()
+	parts.Last()
+	for height, more := within.High, true; height >= within.Low && more && err == nil; height-- {
+		var b *chain.Brief
+		var traces []chain.Trace
+		if !briefs.Valid() || !bytes.Equal(briefs.Key(), Key(TagHeader, height)) {
+			err = fmt.Errorf("header %d is missing", height)
+		} else if b, err = chain.DecodeBrief(briefs.Value()); err == nil {
+			traces, err = previousTraces(parts, b)
+		}
+		more = err == nil && visit(b, traces)
+		briefs.Prev()
+	}
+	return x.Explain(errors.Join(err, briefs.Close(), parts.Close()))
+}
+
+// previousTraces moves down through the records of a block. It passes over those that an abandoned branch has left.
+func previousTraces(parts *pebble.Iterator, b *chain.Brief) ([]chain.Trace, error) {
+	if b.Version == 0 {
+		return (*chain.Header)(b).BlobTraces(), nil
+	}
+	traces, size := make([]chain.Trace, b.Count()), TraceSize
+	if b.Version >= chain.Version3 {
+		size += tailSize
+	}
+	for end := len(traces); end > 0; parts.Prev() {
+		part := (end - 1) / tracesPerRecord
+		first, key := part*tracesPerRecord, PartKey(TagTraces, b.Height, part)
+		for parts.Valid() && bytes.Compare(parts.Key(), key) > 0 {
+			parts.Prev()
+		}
+		if !parts.Valid() || !bytes.Equal(parts.Key(), key) || len(parts.Value()) < (end-first)*size {
+			return nil, fmt.Errorf("some traces of block %d are missing", b.Height)
+		}
+		for value := parts.Value(); end > first; end-- {
+			traces[end-1] = chain.Trace(value[(end-1-first)*size:])
+		}
+	}
+	return traces, nil
+}
+
 // Outline returns a header, which is whole if that is wanted and its references are held.
 func (x *Index) Outline(height uint64, whole bool) (chain.Outline, error) {
 	b, err := x.Brief(height)
