@@ -278,10 +278,12 @@ The machine was crowded, so these runs show little about time.
 | Seed | Build | Phases | Verdict |
 |---|---|---|---|
 | 9300 | Records, before they met joining and pulling | `race`, `giveup` | Held |
-| 9305 | A merge from before `97275a0e` | 12, with `fill`, `fork`, five more orders, `charter`, `restore`, `signers` and `turnover` | **W2 and O5 broken, and O3** |
+| 9305 | A merge from before `97275a0e` | 12, with `fill`, `fork`, four more orders, `charter`, `restore`, `signers` and `turnover` | **W2 and O5 broken, and O3** |
+| 9302 | The same, with expiry and large blocks | 10, with `race`, `fill`, `giveup`, `keepers` and `raise` | **W12 broken.** T1 not judged |
 
 - **A validator that was filling said 410 for four unexpired records.** `97275a0e` had just fixed that.
 - **O3 was the box's mistake.** In `fork` a restored quorum opened epoch 22, which the other branch had too. That is beyond the fault model, and no rule can prevent it: both branches are in one era until the order, which fenced both appenders. The box now excuses just that opening, as it does that quorum's double signing.
+- **W12 was the box's mistake too.** Two keepers that were cut off refused 3,714 reads by height, as W4 now demands, and served each with `stale=true`. The box now judges that second answer.
 
 By hand, four validators, two followers and a proxy gave no wrong answer in these scenes:
 
