@@ -524,7 +524,7 @@ Three gaps remain, though no old check is lost. The simulator's scripts and the 
 
 The simulator used to tell each node how fast its link was. With the real pacer a node knows only `p2p.uplink_mbit`, so the validator of `TestAValidatorOnATightLinkIsLiveAgainAfterAPause` now has that set to its link's speed, as the manual asks. Its seeds and bounds stay. It falls behind on 9 of 40 seeds, as before. With the setting six times too high it does on 14, and the test failed.
 
-With [the split of the store](splitting-the-store.md), its tests name the parts by their packages, as in `s.index.DB`. That is all that changed in the crash tests. `Repair`, `Fill`, `RepairBlobs`, `RepairHeader` and `Shelve` are now helpers of those tests, and call `Put` or `PutSome`. Six tests of single parts have moved to `segfile` and `indexdb`. `TestTheNameOfAManifestIsSyncedBeforeItsMarkerIsMade` counts only full syncs there, which is what a folder gets.
+With [the split of the store](splitting-the-store.md), its tests name the parts by their packages, as in `s.index.DB`. That is all that changed in the crash tests. `Repair`, `Fill`, `RepairBlobs`, `RepairHeader` and `Shelve` are now functions of those tests, and call `Put` or `PutSome`. Six tests of single parts have moved to `segfile` and `indexdb`. `TestTheNameOfAManifestIsSyncedBeforeItsMarkerIsMade` counts only full syncs there, which is what a folder gets.
 
 In `TestAKeeperLosesNothingInAFastForwardAndFillsInWhatItSkipped`, the repair of a skipped block used to leave it skipped. Now it fills that block in, so the test expects block 50 to be held, and checks it as it does the others, also after a power cut.
 
