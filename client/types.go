@@ -82,6 +82,16 @@ type ColdFolder struct {
 	FreeBytes uint64 `json:"free_bytes" doc:"As last measured"`
 }
 
+// SilentFolder returns a cold folder whose blobs the node is not known to have. Whoever changes disks node by node must not go on past it.
+func (s Status) SilentFolder() (ColdFolder, bool) {
+	for _, c := range s.Cold {
+		if c.Files > 0 && c.State != "ok" && c.State != "full" {
+			return c, true
+		}
+	}
+	return ColdFolder{}, false
+}
+
 // Sync is the progress of a node that is catching up.
 type Sync struct {
 	Target           uint64  `json:"target" doc:"The highest height known to be committed"`

@@ -29,6 +29,14 @@ func awaitCold(n *harness.Network, p *devnet.Process, state string) {
 	n.WaitStatus(p, "says that its first cold folder is "+state, func(s client.Status) bool { return len(s.Cold) > 0 && s.Cold[0].State == state })
 }
 
+// awaitAllButCold waits until /readyz fails for a cold folder, which is the last thing that it checks.
+func awaitAllButCold(n *harness.Network, p *devnet.Process) {
+	n.WaitStatus(p, "is ready but for a cold folder", func(client.Status) bool {
+		status, body, _ := harness.Get(p.API + "/readyz")
+		return status == 503 && strings.Contains(body, "cold folder, which is unmounted")
+	})
+}
+
 // One validator is down throughout, so every block needs the vote of the one whose cold disk fails.
 func TestAValidatorVotesWhileItsColdDiskHangsIsUnmountedAndIsLost(t *testing.T) {
 	t.Parallel()
@@ -74,7 +82,7 @@ func TestAValidatorVotesWhileItsColdDiskHangsIsUnmountedAndIsLost(t *testing.T) 
 	mount := unmount(n, hdd)
 	n.Start(p)
 	awaitCold(n, p, "unmounted")
-	n.WaitReady(p)
+	awaitAllButCold(n, p)
 	putsOff()
 	if _, err := run("status"); err == nil {
 		t.Error("barge status passes the node")
@@ -97,4 +105,35 @@ func TestAValidatorVotesWhileItsColdDiskHangsIsUnmountedAndIsLost(t *testing.T) 
 	if _, err := os.Stat(filepath.Join(p.Dir.Store(), "blobs", filepath.Base(files[0]))); err == nil {
 		t.Error("the segment has come back to the fast disk")
 	}
+}
+
+// Each node runs on while its disk is replaced, and the next one's turn comes as soon as /readyz answers.
+func TestReplacingEveryColdDiskInTurnLosesNoBlob(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(4, 0), quickly)
+	disks := map[*devnet.Process]string{}
+	for _, p := range n.All {
+		disks[p] = filepath.Join(t.TempDir(), "hdd")
+		n.Must(os.Mkdir(disks[p], 0o700))
+		n.Configure(p, func(c *home.Config) { c.Storage.Cold, c.Storage.Hot.Duration = []string{disks[p]}, time.Second })
+	}
+	n.Start(n.All...)
+	n.WaitReady(n.All...)
+	old := n.Post(n.All[0], "a", harness.RandomBytes(chain.MaxBlobSize), harness.RandomBytes(100))
+	n.Check(old, n.All...)
+	for _, p := range n.All {
+		n.Must(p.Stop()) // That ends the segment.
+		n.Start(p)
+		n.WaitStatus(p, "votes, and has moved a segment", func(s client.Status) bool { return s.Voting && len(s.Cold) > 0 && s.Cold[0].Files > 0 })
+	}
+	for _, p := range n.All {
+		unmount(n, disks[p])
+		n.Must(errorOf(harness.Barge(t, "cold", "lost", disks[p], "--replaced", "--home", string(p.Dir))))
+		n.WaitReady(p)
+		copies, _ := filepath.Glob(filepath.Join(disks[p], "*", "*.seg"))
+		if len(copies) == 0 {
+			t.Fatalf("%s is ready, and its new disk is empty", p.Name)
+		}
+	}
+	n.Check(old, n.All...)
 }

@@ -65,7 +65,7 @@ func (s *shift) unmountCold(p *devnet.Process) {
 	}
 	_ = s.offline(p, "prune") // It says that it could not prune that folder.
 	s.Start(p)
-	s.WaitReady(p)
+	awaitAllButCold(s.Network, p)
 	s.save(p)
 	for _, b := range s.blobs {
 		if status, body, err := harness.Get(blobURL(p, b)); b.isDueAt(p) && body != string(b.data) && status != 503 {

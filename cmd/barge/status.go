@@ -52,7 +52,7 @@ With --wait it asks until all are live and each validator votes, or until --time
 				}
 				if s.State != client.Live {
 					failures[i] = fmt.Errorf("%s is %s", s.Name, s.State)
-				} else if c, found := silentFolder(s); found {
+				} else if c, found := s.SilentFolder(); found {
 					failures[i] = fmt.Errorf("%s cannot read the blobs in %s, which is %s", s.Name, c.Path, c.State)
 				} else if waits && !isReady(s) {
 					failures[i] = fmt.Errorf("%s does not vote", s.Name)
@@ -73,18 +73,8 @@ With --wait it asks until all are live and each validator votes, or until --time
 const askAgainAfter = 200 * time.Millisecond
 
 func isReady(s client.Status) bool {
-	_, lacksBlobs := silentFolder(s)
+	_, lacksBlobs := s.SilentFolder()
 	return s.State == client.Live && !lacksBlobs && (s.Voting || s.Role != "validator")
-}
-
-// silentFolder returns a cold folder whose blobs the node cannot serve. Whoever changes disks node by node must not go on past it.
-func silentFolder(s client.Status) (client.ColdFolder, bool) {
-	for _, c := range s.Cold {
-		if c.Files > 0 && c.State != "ok" && c.State != "full" && c.State != "unknown" {
-			return c, true
-		}
-	}
-	return client.ColdFolder{}, false
 }
 
 func areReady(statuses []client.Status) bool {

@@ -66,7 +66,8 @@ const listedDamage = 20
 type diskReport struct {
 	Sound      bool     `json:"sound"`
 	Headers    uint64   `json:"headers"`
-	Blocks     uint64   `json:"blocks"` // with certificate and blobs
+	Blocks     uint64   `json:"blocks"`            // with certificate and blobs
+	Filling    bool     `json:"filling,omitempty"` // It has joined at the tip, and lacks older blocks or headers.
 	Damaged    int      `json:"damaged"`
 	Damage     []string `json:"damage,omitempty"`
 	Unreadable int      `json:"unreadable"`           // blocks that the disk would not give, which may be sound
@@ -99,6 +100,9 @@ func verifyDisk(out io.Writer, h *home.Home, asJSON bool) error {
 	} else if errStore == nil && r.Unchecked == 0 {
 		fmt.Fprintf(out, "All %d headers are sound, and so are the certificates and blobs of the last %d.\n", r.Headers, r.Blocks)
 	}
+	if r.Filling {
+		fmt.Fprintln(out, "This store is still filling: it lacks older blocks or headers, which its node must fetch from peers.")
+	}
 	fmt.Fprintf(out, "The signing log is %s.\n", r.SigningLog)
 	return err
 }
@@ -118,6 +122,15 @@ func (r *diskReport) lacks() (err error) {
 	return err
 }
 
+// count notes what a store holds. Below a base that is every block of the window that it does not owe.
+func (r *diskReport) count(b store.Bounds) {
+	r.bounds, r.Filling = b, b.IsFilling()
+	r.Headers, r.Blocks = b.Tip.Height, b.Tip.Height+1-max(b.Kept, min(b.Older.High+1, b.Whole()))
+	if b.Unlinked.High > 0 {
+		r.Headers -= b.Unlinked.High + 1 - b.Unlinked.Low
+	}
+}
+
 func (r *diskReport) checkStore(h *home.Home) error {
 	if files, err := filetree.List(vfs.Default, h.Dir.Store(), nil); err == nil && len(files) == 0 { // It may have the empty folders of new volumes.
 		return nil
@@ -128,8 +141,7 @@ func (r *diskReport) checkStore(h *home.Home) error {
 	_ = bar.RenderBlank()
 	err := store.Verify(vfs.Default, h.Dir.Store(), h.Genesis, func(height uint64, bounds store.Bounds, damage error) {
 		if height == 1 {
-			r.bounds = bounds
-			r.Headers, r.Blocks = bounds.Tip.Height, bounds.Tip.Height+1-max(bounds.Kept, bounds.Older.High+1)
+			r.count(bounds)
 			bar.Describe("blocks")
 			bar.ChangeMax64(int64(bounds.Tip.Height))
 		}

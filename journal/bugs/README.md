@@ -949,3 +949,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [8750](a-slow-disk-fell-behind-for-good.md) | A slow disk fell behind for good | fixed |
 | [8850](rebooted-validators-awaited-a-rotated-key.md) | Rebooted validators awaited a key that had been rotated away | fixed |
 | [8455](a-rebuilding-newcomer-reported-a-lost-record.md) | A newcomer that rebuilt its index reported a lost signing record | fixed |
+| [9350](replacing-cold-disks-in-turn-lost-the-window.md) | Replacing cold disks in turn lost the window | fixed |
+| [9351](verify-miscounted-a-store-with-a-base.md) | `barge verify` miscounted a store with a base | fixed |

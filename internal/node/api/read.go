@@ -249,6 +249,7 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) getStatus(w http.ResponseWriter, r *http.Request) error {
+	s.Store.HeedColdLosses()
 	status, bounds := s.Backend.Status(), s.bounds()
 	if status.Older != nil && status.Older.Stale && s.isOwner(r) { // Strangers must not make a node visit all its contacts.
 		s.Backend.RenewSearch()
@@ -278,11 +279,15 @@ func (s *server) getReady(w http.ResponseWriter, r *http.Request) error {
 	if err := s.mayAnswer(r.Context(), whileLive); err != nil {
 		return err
 	}
-	switch status := s.Backend.Status(); {
+	s.Store.HeedColdLosses()
+	status := s.Backend.Status()
+	switch cold, lacksBlobs := status.SilentFolder(); {
 	case status.CannotCommit != "":
 		return refuse(client.ErrUnavailable, "This node cannot commit: %s. Ask again, or ask another node.", status.CannotCommit)
 	case status.State != client.Live: // Whoever replaces disks one by one must wait until it is full.
 		return notLive(status)
+	case lacksBlobs:
+		return refuse(client.ErrUnavailable, "This node cannot read the blobs of a cold folder, which is %s. Ask again, or ask another node.", cold.State)
 	}
 	return s.getLive(w, r)
 }

@@ -179,6 +179,9 @@ func (n *node) Status() client.Status {
 		status.Older = new(client.Older(s.Sync.Older))
 	}
 	status.Copying, status.Cold = n.copying(), n.coldFolders()
+	if status.State == client.Live && n.store.ColdLosses() != s.ColdLosses { // The folder no longer shows the loss, and the loop has yet to.
+		status.State, status.Reason = client.Syncing, replica.Refilling
+	}
 	return status
 }
 

@@ -172,6 +172,9 @@ func (m *Repairer) Refilling() bool {
 	return !m.settled && (m.looking || len(m.lost) > 0 && len(m.syncer.peers) > 0 && m.env.Now().Sub(m.hopeful) < timing.SyncTrial)
 }
 
+// ColdLosses returns how many of [store.Store.ColdLosses] it has taken up.
+func (m *Repairer) ColdLosses() uint64 { return m.losses }
+
 // regained begins a new trial once the lost blocks that have come back make a [goodPace] for one, or fill a window.
 func (m *Repairer) regained(h *chain.Header) {
 	if !m.lost.has(h.Height) {

@@ -33,6 +33,9 @@ func (s State) IsAtTip() bool { return s == Live || s == Filling }
 // LacksRegistry is part of a status's reason while its Registry is an earlier one than that of its height.
 const LacksRegistry = "fetching the registry from its peers"
 
+// Refilling is the reason of a node that has found blocks gone from its disks.
+const Refilling = "fetching again any blocks that its disk has lost"
+
 // Status is a snapshot of a replica.
 type Status struct {
 	State  State
@@ -83,6 +86,8 @@ type Blocks struct {
 	Rebuilding bool // its index, so that it commits nothing whatever the chain does
 	// OnChosenBranch is false while it may hold blocks that the operator has given up. It must then show its clients none.
 	OnChosenBranch bool
+	// ColdLosses is how many of the store's losses of cold files the state allows for.
+	ColdLosses uint64
 	// Ahead is a follower's certified headers above its tip. Lags says that it lacks blocks, and takes posts and reads all the same.
 	Ahead ahead.Run
 	Lags  bool
@@ -105,6 +110,7 @@ func (r *Replica) Status() Status {
 		Sync:   r.sync.progress(), Registry: r.heights.Registry(), Refusals: Refusals{CannotCommit: r.stall.reason, NoRoom: r.stall.room.reason},
 		Blocks: Blocks{Rebuilding: r.heights.Rebuilding(), OnChosenBranch: r.guard.IsOnChosenBranch(), Ahead: r.heights.Ahead.Run()},
 	}
+	s.ColdLosses = r.sync.repairer.ColdLosses()
 	s.Admitting = r.heights.Registries().Latest()
 	s.Charters = r.heights.Charters().State()
 	s.State, s.Reason = r.state(s.Sync)
@@ -166,7 +172,7 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 	case age > stale+r.env.Charter.ClockBound.Duration:
 		return Stalled, fmt.Sprintf("the latest block is %s old by this machine's clock", age.Round(time.Second))
 	case r.sync.repairer.Refilling():
-		return Syncing, "fetching again any blocks that its disk has lost"
+		return Syncing, Refilling
 	case r.env.Store.Bounds().Lacks > 0:
 		return Filling, "fetching the older blocks of its window"
 	case r.env.Store.Bounds().IsFilling():

@@ -60,6 +60,9 @@ func (s *Store) ColdPaths() []string { return s.segments.Cold.Paths() }
 // ColdStatus does not touch any disk.
 func (s *Store) ColdStatus() []ColdStatus { return s.segments.Cold.Status() }
 
+// HeedColdLosses makes [Store.ColdStatus] show at once what [DeclareLost] has declared. It reads only the fast disk.
+func (s *Store) HeedColdLosses() { s.segments.Cold.Heed() }
+
 // ColdMoved returns how many bytes have moved to cold folders since the store was opened.
 func (s *Store) ColdMoved() int64 { return s.segments.Cold.Moved() }
 

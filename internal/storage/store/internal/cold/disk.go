@@ -45,6 +45,7 @@ const (
 
 var (
 	errHung      = errors.New("it does not answer")
+	errDeclared  = errors.New("the operator has declared it lost")
 	errStopped   = errors.New("the store is closing")
 	errUnmounted = errors.New("it lacks this node's folder: mount its disk, or declare it lost with 'barge cold lost'")
 )

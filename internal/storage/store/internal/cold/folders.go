@@ -52,7 +52,8 @@ type Folders struct {
 
 // area is one folder with an ID. A disk has several only if the operator has copied them there.
 type area struct {
-	id string
+	id       string
+	declared atomic.Bool // lost, which its disk's next turn will act on
 	// These are guarded by Folders.mu.
 	disk   *disk
 	absent bool // Its disk was last listed without it.
@@ -336,6 +337,9 @@ func (f *Folders) Status() (all []Status) {
 		for _, a := range f.areas {
 			if a.disk == d {
 				s.Files, inUse = s.Files+a.files, true
+				if a.files > 0 && (a.lost || a.declared.Load()) {
+					s.State, s.Trouble = Lost, errDeclared
+				}
 			}
 		}
 		if inUse {

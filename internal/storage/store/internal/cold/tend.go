@@ -79,18 +79,35 @@ func (d *disk) areas() []*area {
 	return slices.DeleteFunc(slices.Clone(d.all.areas), func(a *area) bool { return a.disk != d })
 }
 
+// wordOn reads from the fast disk what the operator has declared of a folder.
+func (f *Folders) wordOn(a *area) (lost, replaced bool, _ error) {
+	var said [2]bool
+	for i, word := range []string{lostFile, replacedFile} {
+		_, err := f.fs.Stat(f.fs.PathJoin(f.record(a), word))
+		if said[i] = err == nil; err != nil && !errors.Is(err, os.ErrNotExist) {
+			return false, false, err
+		}
+	}
+	return said[0] || said[1], said[1], nil
+}
+
+// Heed has [Folders.Status] show the losses that have been declared, although their disks have not been tended since.
+func (f *Folders) Heed() {
+	for a := range f.places() {
+		if lost, _, _ := f.wordOn(a); lost { // Tending reports a failure.
+			a.declared.Store(true)
+		}
+	}
+}
+
 // obey gives up the folders that the operator has declared lost, and forgets those that are of no more use.
 func (d *disk) obey(k Keeper) error {
 	f := d.all
 	for _, a := range d.areas() {
-		var said [2]bool
-		for i, word := range []string{lostFile, replacedFile} {
-			_, err := f.fs.Stat(f.fs.PathJoin(f.record(a), word))
-			if said[i] = err == nil; err != nil && !errors.Is(err, os.ErrNotExist) {
-				return f.fuse.ReadFailed(err)
-			}
+		lost, replaced, err := f.wordOn(a)
+		if err != nil {
+			return f.fuse.ReadFailed(err)
 		}
-		lost, replaced := said[0] || said[1], said[1]
 		f.mu.Lock()
 		a.lost = a.lost || lost
 		files := a.files
@@ -147,11 +164,9 @@ func (f *Folders) settle(a *area, k Keeper) error {
 		return err
 	} else if err := k.RecordLosses(); err != nil {
 		return err
-	} else if err := f.forget(a, missing); err != nil {
-		return err
 	}
-	f.settled.Add(1)
-	return nil
+	f.settled.Add(1) // first, or for a moment nothing would show the loss
+	return f.forget(a, missing)
 }
 
 // attach finds the folders that the disk has now, and gives it its first. It fails if one is absent.
@@ -165,7 +180,7 @@ func (d *disk) attach() error {
 	allLost := len(own) > 0 && !slices.ContainsFunc(own, func(a *area) bool { return !a.lost })
 	f.mu.RUnlock()
 	if allLost {
-		d.note(Lost, errors.New("the operator has declared it lost"))
+		d.note(Lost, errDeclared)
 		return nil
 	}
 	names, err := d.list(d.path)
