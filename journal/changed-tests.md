@@ -672,3 +672,5 @@ Each of these walks all routes, and failed at the new ones. None checks less tha
 ## `/readyz` and cold folders
 
 `TestAValidatorVotesWhileItsColdDiskHangsIsUnmountedAndIsLost` and the operator's `unmountCold` waited for `/readyz` to pass a node whose cold disk is unmounted, which was [bug 9350](bugs/replacing-cold-disks-in-turn-lost-the-window.md). They now wait until it fails for that folder, which is its last check. So they demand all that they did, and the refusal too. Nobody else has read this change yet.
+
+Two planted bugs went uncaught once pulling and records were both in the tree. `false-skip-accepted` now also disables the comparison of a header's references, which refused the same lie. `TestAFollowerOutlastsThousandsOfHalfFinishedStreams` floods with twice as many rows: a follower no longer takes rows that no stream names, and the rest did not fill its cache. Both are caught again.

@@ -101,8 +101,9 @@ func TestAFollowerOutlastsThousandsOfHalfFinishedStreams(t *testing.T) {
 	}
 	const heights, rounds = 9, 120
 	stage(t, plain(1, 120, 1), func(w *world) {
-		p, junk := newPuppets(w), smallBallast()
-		junkOf := func(height uint64, round int) []chain.Blob { return junk[(round+60*int(height))%(len(junk)-1):] }
+		p, junk := newPuppets(w), ballast(12)()
+		// Two heights share next to no rows, so those of the next one alone overfill the cache.
+		junkOf := func(height uint64, round int) []chain.Blob { return junk[(round+rounds*int(height))%(len(junk)-1):] }
 		var proposers chain.Set
 		for height := uint64(1); height <= heights+2; height++ {
 			var blobs []chain.Blob
