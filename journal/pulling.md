@@ -95,4 +95,8 @@ In the test's region that is 60 MB/s, and its three validators have about 40 to 
 
 ## What is left
 
+A profile of four followers among 13 nodes on one machine showed no hot spot: blobs are hashed off the loop, and the swarm's own work was about 6% of the time. What pulling adds seems to be the number of small messages. Gathering claims for a few milliseconds was not tried.
+
+A follower whose fsyncs took 1.5 s had once stayed at one height for 25 s, on trees. In one run of 50 s over real TCP, among 4 validators and 5 followers at 1.2 MB/s, its longest gap was now 7.7 s. The old stall was never traced.
+
 Validators and sync still fetch rows with their own code, in `blobs/pull.go` and `catchup/collect.go`.

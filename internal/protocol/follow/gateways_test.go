@@ -129,6 +129,7 @@ func TestAReplacedGatewayIsGivenTimeToSendTheBlocksThatItOwes(t *testing.T) {
 		s.Distrust(s.now)
 		s.does(0, "dial d")
 		s.connect('d', "d")
+		s.does(0, "")
 		s.does(timing.GatewayDisfavour-instant, "")
 		s.wantOutlets("acd")
 		if owes = !answers; answers {
