@@ -84,8 +84,13 @@ func (s *Swarm) Reach() uint64 {
 }
 
 // trickles reports whether slices come so slowly that the follower is over two heights behind, although its downlink has room.
+// Blocks can follow each other faster than a slice spreads, so a row must also have been awaited for a while.
 func (s *Swarm) trickles() bool {
-	return s.heights.Target() > s.heights.Tip().Height+2 && s.env.DownlinkLoad() <= blobs.BusyLoad
+	if len(s.lacking) == 0 || s.heights.Target() <= s.heights.Tip().Height+2 || s.env.DownlinkLoad() > blobs.BusyLoad {
+		return false
+	}
+	r := s.lacking[0]
+	return !r.decidedAt.IsZero() && s.env.DueOrWake(r.decidedAt.Add(starvesAfter*timing.SliceWait(sliceSize(r.ref))))
 }
 
 // hasStopped reports whether no slice of a decided block has come for so many times the patience with a supplier.

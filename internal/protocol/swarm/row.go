@@ -11,9 +11,10 @@ import (
 
 // row is what a node has of one row. Its table comes with the first slice, and says which blobs each slice has.
 type row struct {
-	ref     chain.RowRef
-	height  uint64    // that last named it
-	movedAt time.Time // when its block was decided, or a slice came since; zero until then
+	ref       chain.RowRef
+	height    uint64    // that last named it
+	decidedAt time.Time // when its block was; zero until then
+	movedAt   time.Time // the same, or when a slice came since
 
 	have   wire.Slices
 	table  []byte

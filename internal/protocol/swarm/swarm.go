@@ -120,7 +120,7 @@ func (s *Swarm) take(ref chain.RowRef, height uint64, isDecided bool) *row {
 		s.rows[ref], s.kept = r, append(s.kept, r)
 	}
 	if r.height = height; isDecided && r.movedAt.IsZero() {
-		r.movedAt = s.env.Now()
+		r.decidedAt, r.movedAt = s.env.Now(), s.env.Now()
 	}
 	if r.whole != nil && !s.env.IsValidator() {
 		s.inventory.ReceiveRow(r.whole) // It keeps those of later heights only while it is reminded.
