@@ -67,7 +67,7 @@ That run was before starved followers' requests waited, and the later steps of t
 | A claim of a slice that is here or on its way, and a request that is answered at once, do not have the replica act | Not measured by itself |
 | Starved for 0.25 s in place of 5, and twice as long each time that the neighbours have brought under a quarter | A trace had shown one late slice starving all seven sound followers. They then queued at the gateways, and lagged more the longer it lasted. The p99 with withheld slices fell from 904 to 356 ms, and with late ones from 934 to 324 |
 | Quick answers weigh more in a follower's patience | The healthy p99 fell from 146 to 98 ms, together with the last row. No gain beside nine that send late |
-| A follower that is behind with room on its downlink is starved too, since a trickle of true slices holds sync off | Beside nine that send late it was over two heights behind for 7.7 s if that begins at four heights, and 1.6 s if at three |
+| A follower that is behind with room on its downlink is starved too, since a trickle of true slices holds sync off | Beside nine that send late it was over two heights behind for 7.7 s if that begins at four heights, and 1.6 s if at three. A row must also have been awaited for two waits: without that, quick blocks starved healthy followers, and each of six validators sent 0.67 to 0.96 copies |
 | A replaced gateway has 30 s to send the blocks that it owes, and a follower serves the commits that it holds above its tip | For the stall under shift 2 in [simulator-luck.md](simulator-luck.md) |
 
 ## A follower with no honest neighbour
