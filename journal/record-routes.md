@@ -74,3 +74,18 @@ All at `97275a0e`, with every process on the same four cores of a machine whose 
 **The target of 50 MB/s was not reached here,** and has not been tried on quiet cores or over real TCP. The follower's pool held 450 of the 576 blobs most of the time, so the records wait for the chain and not for the client. Order costs about 6%: once a late piece kept 52 records back for three blocks.
 
 In those three runs 30 standbys took over. From a new client's first request to its first receipt took 0.79 to 1.03 s, against a target of 2 s. With two followers, the worst of 30 was 1.25 s.
+
+### Harbor as ordered streams
+
+    barge bench --traffic harbor --wan --validators 4 --followers 2 --load 4 --largest-payload 2 --scanners 0 --warmup 4s --duration 25s --seed N
+
+Each seed from 1 to 3 ran with `--signed`, and then with `--ordered`. A run has about 1,000 small posts, 64 batches and 44 payloads, so only the first have a p99.
+
+| Seconds | Plain | Ordered |
+|---|---|---|
+| Small posts, p99 or the longest | 0.57, 0.56, 0.56 | 0.57, 0.63, 0.58 |
+| Batches, the longest | 0.58, 0.54, 0.56 | 0.78, 0.77, 0.77 |
+| Payloads, the longest | 0.80, 0.73, 0.77 | 0.73, 0.75, 0.75 |
+| A batch's read in another region, the longest | 0.04, 0.03, 0.08 | 0.43, 0.23, 0.24 |
+
+At that commit batches missed the allowance of 0.1 s. As records they are payloads, whose pieces go to one proposer at a time. And a read by number waited for a quorum's word, even if its block came first.
