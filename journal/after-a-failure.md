@@ -65,6 +65,7 @@ The single rules are drafts, and the drafts' first figure lacks the second rule.
 ## What is left
 
 - Each failed proposer still costs one hop and 50 ms, at up to six heights. Two such heights in a row, or three rounds in one, miss the 1.5 s.
+- **Full links gained nothing.** `TestSaturatedLinksCarryFewCopies -full 16 -full-dying 5` had longest gaps of 4.6, 2.7 and 3.6 s before, and 3.6, 4.2 and 5.1 after, at 16 blobs a second either way. The target is 2.5 s. In the run that was read, the long gaps were blocks that took 3 to 4 s to deal. The draft below gave 4.1, 3.5 and 4.7.
 - With 39 of 120 dead on separate machines, the median validator prevoted 0.18 s after the seal, as when all were up. But a bare quorum waits for its slowest member three times a height, and that was nearly always one of four machines, of which the worst had 63% of its processor stolen. Heights took 0.7 s. That run was before these changes, which do nothing for it.
 
 ## Two questions beside it
@@ -76,7 +77,8 @@ The single rules are drafts, and the drafts' first figure lacks the second rule.
 | 64 MiB, as the suite has them | 12 s, with four lost rounds | 26 to 35 MB, about 7 MB/s | 14.9; 33 s |
 | 16 MiB | 3 s | 9.5 MB, about 10 MB/s | 2.0; 17 s |
 
-- The suite keeps Harbor's blocks on links of a quarter of the speed, and a chain with such blocks assumes gigabit links. The capacity did not fall for seven blocks. Heights go in pairs, a slow and a quick one, and it falls only after three late ones in a row. Judging two heights together is untried.
+- The suite keeps Harbor's blocks on links of a quarter of the speed, and a chain with such blocks assumes gigabit links. The capacity did not fall for seven blocks. Heights go in pairs, a slow and a quick one, and it falls only after three late ones in a row. [A draft](unlanded/capacity-by-pairs.patch) judges two heights together. In one pair of runs the small posts' p99 was 8.4 s without it and 5.6 with it. That is too little to go by, and it gives liars more of a hold on the capacity, so it was left out.
+- A second pair of runs failed. Without the draft, the benchmark ran out of threads, since each dial into a namespace takes one. With it, the record lacked a fifth of the posts, and all 719 that it had from 20 s after the heal were unsaved. Other work took over the machine during that run, and it was not traced.
 - To be done in 20 s the chain must carry 14.4 MB/s, which is half of a link. That is [the rate on full links](full-links.md), which is missed too. So smaller blocks alone will not meet the target.
 
 **Does a larger initial window help?** Not that we could measure. The same 15 nodes ran `healthy` for 16 s, in turn, with seeds 1 to 3. The small posts' mean and p99:
