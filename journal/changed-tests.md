@@ -669,6 +669,7 @@ Each of these walks all routes, and failed at the new ones. None checks less tha
 | The black box's selftest | A forged block gets its `tails` anew. Without that it did not verify at version 3, and the lie "a blob takes a second slot" was missed |
 | The store's `deniesNothing` | A lookup may also be unsure while hints are missing | It still may never deny a blob, and must find each in the end |
 | The black box's `raise`, `unlink` and `mend` | A read by height that is refused for lack of a quorum's word is judged by its repeat with `stale=true`, as in the other phases. Since W4 changed, a keeper that is cut off must refuse the first |
+| The black box's `turnover` | A validator that has got a new key is a follower until a charter names it, so its receipt may come before its height |
 ## `/readyz` and cold folders
 
 `TestAValidatorVotesWhileItsColdDiskHangsIsUnmountedAndIsLost` and the operator's `unmountCold` waited for `/readyz` to pass a node whose cold disk is unmounted, which was [bug 9350](bugs/replacing-cold-disks-in-turn-lost-the-window.md). They now wait until it fails for that folder, which is its last check. So they demand all that they did, and the refusal too. Nobody else has read this change yet.

@@ -280,9 +280,16 @@ The machine was crowded, so these runs show little about time.
 | 9300 | Records, before they met joining and pulling | `race`, `giveup` | Held |
 | 9305 | A merge from before `97275a0e` | 12, with `fill`, `fork`, four more orders, `charter`, `restore`, `signers` and `turnover` | **W2 and O5 broken, and O3** |
 | 9302 | The same, with expiry and large blocks | 10, with `race`, `fill`, `giveup`, `keepers` and `raise` | **W12 broken.** T1 not judged |
+| 9301 | An earlier such merge | All up to `turnover`, where it was stopped | **W2, O4 and O5 broken, and B3.** T1 not judged |
+| 9305 | `1c6ca038` | `race`, `fill` four times, `fork` | Held |
+| 9307 | `670d9b9d`, with expiry | `race`, `storm`, `fill`, `rot`, and stopped in `fill` | No wrong answer |
+| 9313 | `670d9b9d`, with large blocks | `race`, `signers`, `charter`, and stopped in `giveup` | No wrong answer |
 
-- **A validator that was filling said 410 for four unexpired records.** `97275a0e` had just fixed that.
-- **O3 was the box's mistake.** In `fork` a restored quorum opened epoch 22, which the other branch had too. That is beyond the fault model, and no rule can prevent it: both branches are in one era until the order, which fenced both appenders. The box now excuses just that opening, as it does that quorum's double signing.
+The three that were stopped lack the last reading of everything, so they do not judge U3, D2 and O2 at the end. **No whole run has been made.**
+
+- **A validator that was filling said 410 for four unexpired records.** On seed 9301 a follower did so once, and gave a saved record's repeat `fenced`. `97275a0e` had just fixed that, and no later build did either.
+- **B3 was the box's mistake.** It took a replaced validator, which ran as a follower, to hold the block of its early receipt. That record was not checked again after the change.
+- **So was O3.** In `fork` a restored quorum opened epoch 22, which the other branch had too. That is beyond the fault model, and no rule can prevent it: both branches are in one era until the order, which fenced both appenders. The box now excuses just that opening, as it does that quorum's double signing.
 - **W12 was the box's mistake too.** Two keepers that were cut off refused 3,714 reads by height, as W4 now demands, and served each with `stale=true`. The box now judges that second answer.
 
 By hand, four validators, two followers and a proxy gave no wrong answer in these scenes:

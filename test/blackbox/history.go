@@ -83,7 +83,14 @@ func newHistory(lines []*Line) *history {
 // gives receipts, and what they lead to, from certified headers. So only its status, its latest block and its events say that.
 func (h *history) isFromDisk(l *Line) bool {
 	charter := h.Charters.at(l.reports())
-	return charter == nil || charter.index(l.Node) >= 0 || l.Status != nil || l.What == "latest" || l.What == "events" || l.What == "all"
+	return charter == nil || h.isMember(charter, l) || l.Status != nil || l.What == "latest" || l.What == "events" || l.What == "all"
+}
+
+// isMember reports whether a line is from a validator of a charter. One that has got a new home is a follower until a charter has its new name.
+func (h *history) isMember(charter *Charter, l *Line) bool {
+	i := charter.index(l.Node)
+	isRenewed := slices.ContainsFunc(h.of["renewal"], func(r *Line) bool { return r.Node == l.Node && r.T1 <= l.T0 })
+	return i >= 0 && !(isRenewed && charter.Validators[i].Name == l.Node)
 }
 
 // reports returns the highest height that an answer calls committed.
