@@ -667,6 +667,7 @@ Each of these walks all routes, and failed at the new ones. None checks less tha
 |---|---|
 | `TestNoAnswerIsFalseWhileNodesFail`, and every phase with everyday traffic | Two appenders add about one record a second, and their repeats and readers. The short run also judges O1 to O6. Its faults and limits are the same |
 | The black box's selftest | A forged block gets its `tails` anew. Without that it did not verify at version 3, and the lie "a blob takes a second slot" was missed |
+| The simulator's new operator | It consents as of the last block of the made-up past, and not of the genesis. In seed 2155877326 that had expired, and the nodes rightly refused | Without a past it is the same consent |
 | The store's `deniesNothing` | A lookup may also be unsure while hints are missing | It still may never deny a blob, and must find each in the end |
 | The black box's `raise`, `unlink` and `mend` | A read by height that is refused for lack of a quorum's word is judged by its repeat with `stale=true`, as in the other phases. Since W4 changed, a keeper that is cut off must refuse the first |
 | The black box's `turnover` | A validator that has got a new key is a follower until a charter names it, so its receipt may come before its height |

@@ -270,6 +270,7 @@ func (a *assembly) edit(m *chain.Motion, reform string) {
 	case "operator":
 		a.operator = chaintest.Key(fmt.Sprint("operator after ", m.Seen))
 		a.heirs = append(a.heirs, a.operator)
-		m.Appoint(w.chain.SignConsent(a.operator, w.chain.Anchor()))
+		start, _ := w.witness.anchor(uint64(w.history)) // A consent that is older than the window does not count.
+		m.Appoint(w.chain.SignConsent(a.operator, start))
 	}
 }
