@@ -56,4 +56,5 @@ The last line misses the aims of 2 µs and 0.2 s. Other tests shared its cores.
 - **The first threshold was 64 blocks, and 8 with large ones.** Tests of forward sync with 20 and 100 blocks took a base, and gained nothing by it.
 - **Five of the first 120 storms failed, all with a past of 4,600 blocks.** The simulator's links have 1 to 2 Mbit/s, so a reply of 1.25 MiB outlasts every timeout, in forward sync too. One base took 66 s. Those seeds now get links that carry their past in a few seconds. A real link of under 5 Mbit/s would have the same trouble.
 - **Only one of those storms left headers missing.** One reply holds 3,000 small headers, and the descent stored all of it. It now stops at the last that it needs.
+- **A new operator's consent may name any block of the window,** and a node that lacked that header stopped. It now keeps such a note on trust, and votes for no announcement of it until the header has come.
 - **The hints of 300,000 small blocks took over 90 s on a starved machine,** and a test failed. Each height cost two seeks. A step now scans its heights.

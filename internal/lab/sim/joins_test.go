@@ -162,3 +162,32 @@ func TestACharterCountsANewcomerOnlyOnceItIsFull(t *testing.T) {
 		w.calm()
 	}, "base taken")
 }
+
+// A consent lasts for a whole window, so it may name a block far below the headers that a base has.
+func TestANewValidatorOutlivesAProposalThatNamesAMissingHeader(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 4, 0)
+	s.version, s.history, s.retention, s.bandwidth, s.codec, s.reforms = chain.CurrentVersion, longHistory, 2*time.Hour, 10_000_000, false, []string{"operator"}
+	s.absent.Add(3)
+	stage(t, s, func(w *world) {
+		joiner := w.nodes[3]
+		w.clients.quiet, w.assembly.consentAge = true, longHistory-10
+		for w.now < time.Minute && !(joiner.up() && joiner.tip() > 0) {
+			w.run(time.Millisecond)
+		}
+		joiner.workLate = 20 * time.Second
+		w.awaitState(30*time.Second, replica.Filling, joiner)
+		p := joiner.process
+		w.assembly.convene(s.reforms[0])
+		w.await(time.Minute, func() error {
+			return unless(p.dead || len(p.replica.Status().Charters.Agenda) > 0, "it has no proposal on record")
+		})
+		if p.dead || p.store.Bounds().Unlinked.High < 10 {
+			t.Fatalf("at %v it has stopped (%t), or has got the header first: %v", w.now, p.dead, w.failures)
+		}
+		w.await(time.Minute, func() error { return unless(w.chain.NewestCharter().Number > 0, "no charter is announced") })
+		joiner.workLate = 0
+		w.awaitState(10*time.Minute, replica.Live, joiner)
+		w.calm()
+	}, "base without older headers")
+}
