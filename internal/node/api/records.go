@@ -85,12 +85,15 @@ func (b recordBackend) Locate(ctx context.Context, ns chain.Namespace, number ui
 	if err := s.mayAnswer(ctx, byHeight); err != nil {
 		return 0, false, err
 	}
-	at, err := s.standingOf(ns)
-	if err == nil && number > at.Last {
-		if err = s.awaitCurrent(ctx, hasHeaders); err == nil {
+	var at standing
+	err := s.await(ctx, s.Backend.Confirm, func(_ store.Bounds, current currency) (_ bool, err error) { // Its block may come before the quorum's word.
+		if current >= hasHeaders {
 			at, err = s.orderedStanding(ns)
+			return true, err
 		}
-	}
+		at, err = s.standingOf(ns)
+		return number <= at.Last, err
+	})
 	if err != nil || number > at.Last {
 		return at.height + 1, false, err
 	}
