@@ -20,6 +20,8 @@ const (
 	// batchesPerBlock and maxBatch keep batches small. A batch must fit a block whole, so one of a block's size
 	// could not share it with anybody. And each takes its own way to a proposer.
 	batchesPerBlock, maxBatch = 3, 4
+	// A record of up to shortRecord pieces travels as one ordinary batch, which every coming proposer is offered. That saves it a block's wait.
+	shortRecord = 6
 	// A batch that finds the queue full is sent again after feedPause, for at most feedPatience.
 	feedPause, feedPatience = 250 * time.Millisecond, 30 * time.Second
 	// manifestAfter is how long the last batch gets to be refused, before the manifest follows it.
@@ -257,7 +259,11 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob, lastSent 
 	if f.Share > 0 {
 		waiting = min(waiting, f.Share)
 	}
-	size := min(max(1, min(perBlock, waiting)/batchesPerBlock), maxBatch)
+	largest := max(1, min(perBlock, waiting)/batchesPerBlock)
+	size, sending := min(largest, maxBatch), AsPieces(ctx)
+	if f.record.IsRecord() && len(distinct) <= min(largest, shortRecord) {
+		size, sending = len(distinct), ctx
+	}
 
 	committed := make([]chain.Receipt, len(distinct))
 	var batches sync.WaitGroup
@@ -272,7 +278,7 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob, lastSent 
 		beside, began := min(f.uplink.limit(waiting), len(distinct)), time.Now()
 		batches.Go(func() {
 			defer func() { ended <- struct{}{} }()
-			receipts, err := f.sendPieces(AsPieces(ctx), wanted, batch)
+			receipts, err := f.sendPieces(sending, wanted, batch)
 			if copy(committed[i*size:], receipts); err == nil {
 				f.uplink.note(beside, time.Since(began), f.Genesis.BlockInterval.Duration)
 			} else {

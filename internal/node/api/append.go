@@ -31,7 +31,7 @@ func markOf(r *http.Request) (chain.Mark, error) {
 // forMarked lets the record that is due pass the later ones, which wait for it: it has a share of its own, and the pool makes way for it.
 func (s *server) forMarked(p permit, r *http.Request) permit {
 	mark, _ := markOf(r) // The route has checked it.
-	if p.pieces = p.pieces || mark.Piece; mark.IsRecord() {
+	if mark.IsRecord() {
 		at, err := s.standingOf(p.namespace)
 		p.isDue = err == nil && mark.Number <= at.Next()
 	}
