@@ -89,3 +89,6 @@ Each seed from 1 to 3 ran with `--signed`, and then with `--ordered`. A run has 
 | A batch's read in another region, the longest | 0.04, 0.03, 0.08 | 0.43, 0.23, 0.24 |
 
 At that commit batches missed the allowance of 0.1 s. As records they are payloads, whose pieces go to one proposer at a time. And a read by number waited for a quorum's word, even if its block came first.
+
+Now a record of up to six pieces travels as one ordinary batch, and a read takes whichever comes first. With seeds 1 and 2, the longest batch took 0.56 and 0.53 s plain, and 0.60 and 0.58 s ordered. Its longest read took 0.04 s.
+The ordered run of seed 3 says nothing: its processes were set to idle priority after 11 s, and half of its posts were never saved.
