@@ -61,4 +61,3 @@ Of 600 fresh seeds with cold folders, 301991426 exceeded the bound on work by 1.
 - If the catalog's newest files and the index are lost while a cold disk is away, the node starts only once that is mounted or declared lost.
 - A path that is an empty mount point when it first enters `storage.cold` looks like any other folder.
 - An archive whose fast disk is lost without a backup does not use its old cold folders. It deletes none of them.
-- A validator with an unmounted folder still counts as full for a charter.

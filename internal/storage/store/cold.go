@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,6 +60,11 @@ func (s *Store) ColdPaths() []string { return s.segments.Cold.Paths() }
 
 // ColdStatus does not touch any disk.
 func (s *Store) ColdStatus() []ColdStatus { return s.segments.Cold.Status() }
+
+// HasSilentCold reports whether any blobs lie on a cold disk that is not known to give them.
+func (s *Store) HasSilentCold() bool {
+	return slices.ContainsFunc(s.ColdStatus(), func(d ColdStatus) bool { return d.Files > 0 && d.State != cold.OK && d.State != cold.Full })
+}
 
 // HeedColdLosses makes [Store.ColdStatus] show at once what [DeclareLost] has declared. It reads only the fast disk.
 func (s *Store) HeedColdLosses() { s.segments.Cold.Heed() }
