@@ -154,6 +154,7 @@ The fuzzer's large blocks went from 300 blobs to 20 for the sake of time, and th
 | `TestAPoolsMemoryIsLimitedInBytesAndAFloodLeavesOthersTheirPart` | The same limits, for posts from a follower. `TestClientsThatHangUpLeaveNoMoreThanAPoolsMemory` has the clients' | Q1 is restored: the API bounds the posts whose clients wait |
 | `TestPayloadsThatWaitKeepNoOtherSenderOut` | Its payloads fill 32 MiB in place of 64 | A3 is restored |
 | `TestAProposerFetchesItsTurnInPartsTwoHeightsAheadAndDeclinesTheRest`, `TestPostsThatHaveBeenFetchedKeepTheirPlaces` | They replace three tests of half a turn for an account and a sixth at first. `TestASmallPostGetsIntoATurnThatIsFull` has what the half was for | [Both rules are gone](backlog.md) |
+
 ## Of what a client believes, not yet read by a second reader
 
 | Test | Change | Why |
@@ -206,6 +207,7 @@ These have had no second reader yet.
 | Every test that changes the operator's key | The new key consents | Bug 922 |
 | Half of the seeds whose first reform is the retention | They lower it again afterwards | It can now fall |
 | The simulator's contests, lone commits, recoveries and check of dates | They look members up in the charter. Under the first they draw and judge as before | They now run at boundaries |
+
 ## Of the node's loop and the signing log, not yet read by a second reader
 
 | Test | Change | Why |
@@ -264,6 +266,7 @@ There are 38, and each has a successor. "Row" means the same name with rows for 
 | Test | Change | Why |
 |---|---|---|
 | `TestANamespaceIsListedNewestFirstAndOldBlocksHaveExpired` | Its two pages hold 25 and 11 of the 36 blobs, not 30 and 6. All are still checked in order | A page no longer runs on to the end of a block, which can hold thousands |
+
 ## Of floods and trees, not yet read by a second reader
 
 | Test | Change |
@@ -581,9 +584,10 @@ These were not listed:
 - The timed `barge verify` of `bench/interfaces` takes exit code 5. It only measures.
 
 The simulator's check that a manifest has its pieces now also knows the headers that followers have answered from. A follower gave a manifest's receipt before any node had written that block, and the check found no block at all. It looks for the same pieces in the same window, and prefers a committed header.
+
 ## `barge backup` and `barge restore`
 
-The runbook's scripts are gone, so the tests that ran them run its commands. Nobody else has read these changes yet.
+The runbook's scripts are gone, so the tests that ran them run its commands.
 
 | Test | Change |
 |---|---|
@@ -595,14 +599,13 @@ The runbook's scripts are gone, so the tests that ran them run its commands. Nob
 
 ## Ordered namespaces
 
-Nobody else has read these changes yet.
-
 | Test | Change |
 |---|---|
 | `TestWhatAHeaderOfVersion3MayState` | `positions` was reserved, and any value but zero was invalid. Now voters check it, since that takes the parent's positions. The tactic "false records" and the planted bug `marks-not-compared` cover that |
 | `TestSeeds` | It does not demand the two new lies about records, which only the tests of records play |
 | `TestSeedsWithRacingAppenders` | Seed 2550137886 demanded records of a namespace without a share, while two liars flooded a chain of one blob a block. Only a share is promised a slot then. Such runs now give the namespace one, and so do three in ten of the others. The demands are the same |
 | The simulator's ledger of runs with orders | It begins to read a node's blocks at the first that the node holds, where it panicked at a pruned one. An order can say which blocks had expired |
+
 ## Joining at the tip
 
 Each of these changes only in that an empty node now takes a base, and is `filling` until it has the rest.
@@ -626,7 +629,8 @@ Each of these changes only in that an empty node now takes a base, and is `filli
 | `FuzzDecoders` of package `store` | It makes its segments with their constructor | Inputs and limits are the same |
 | `TestNoActionOfAnOperatorLosesABlobOrAKey` | A third seed has cold folders, and two more actions. The files that it looks at include those folders | Seeds 1 and 2 have none, and play as before |
 | The simulator's reads | They may be put off at a node whose cold disk has had trouble | Only seeds with the bits 2²⁸ and 2²⁵ have cold folders. In the calm, every block must be read |
-| The same, after seeds 301989974 and 2449473652 failed | Also at a node that has had a bit flipped. In both, that had hit the recorded path of a folder, and the store said `ErrOffline` until its chore had found the folder again | That is a 503, as for the damaged blob that such a node could already have. Not yet checked by a second reader |
+| The same, after seeds 301989974 and 2449473652 failed | Also at a node that has had a bit flipped. In both, that had hit the recorded path of a folder, and the store said `ErrOffline` until its chore had found the folder again | That is a 503, as for the damaged blob that such a node could already have. |
+
 ## Followers pull slices
 
 The trees are gone: see [pulling.md](pulling.md). Package `followtree` is now `follow`.
@@ -645,7 +649,7 @@ The trees are gone: see [pulling.md](pulling.md). Package `followtree` is now `f
 | `TestOnlyTheNewestFetchedBlocksArePassedOn`, `TestAValidatorThatIsFarBehindLeavesOldBlocksToItsFirstFollower` | A commit is passed on without rows, for eight heights as with large blocks before. The stranger is a second child | Old blocks are still neither passed on nor served to it |
 | `newRing`, `TestAFollowerHandsItsPostsToThePeerWhoseWordItTakes` | The followers meet just after a commit, since they move at once. The upstream is a neighbour that the gateway has named | The same ring and checks |
 | `misuses` | A follower bans the sender of a row, and any node a follower that asks for one. A follower's honest rows come as slices from a neighbour | Followers no longer exchange rows. The checks are the same |
-| The calm after a longer storm, as in `TestLongerStormsWithAShortWindowLeaveNoPostWaiting` | Its limit is 30 s and a slot for each unsaved blob, and now counts those of payloads too | **It is longer by those blobs, and awaits a second reading.** Seed 7000797 has one blob a block. With the new timing it ended its storm with 147 posts and 10 payloads, whose 20 blobs got no time. It failed with eight posts left, though 168 of its 169 blocks were full. Under shifts 1 to 3 it passed with 7 to 15 s to spare |
+| The calm after a longer storm, as in `TestLongerStormsWithAShortWindowLeaveNoPostWaiting` | Its limit is 30 s and a slot for each unsaved blob, and now counts those of payloads too | **It was longer by those blobs, and the second reading below has taken that back.** Seed 7000797 has one blob a block. With the new timing it ended its storm with 147 posts and 10 payloads, whose 20 blobs got no time. It failed with eight posts left, though 168 of its 169 blocks were full. Under shifts 1 to 3 it passed with 7 to 15 s to spare |
 | The copies in `slices_test.go` | They are divided by the bytes of the blobs that were new to the followers, and no longer by those posted in the same time | The limits are the same. Blobs that were on their way at either end had moved the figure by 0.05: a healthy run gave 1.06, of which 0.01 were second copies |
 | `TestAFollowerWhosePostsAreCommittedSoonKeepsBlocksFull`, `TestAnswersAreFreeAndTheSameFramesUnaskedAreNot` | The first looks at the credit for posts, since every key now has some for naming slices. The second's `FollowReply` has 1,000 bytes | That reply no longer lists contacts, and its limit is 1,024 bytes |
 | `TestFollowersThatReachOnlyEachOtherSendTheirClientsAway` | The follower that calls the two is in another region | In their own, they now make it their upstream, and their posts are saved. The test needs a caller that only brings blocks. Its checks are the same |
@@ -671,8 +675,45 @@ Each of these walks all routes, and failed at the new ones. None checks less tha
 | The store's `deniesNothing` | A lookup may also be unsure while hints are missing | It still may never deny a blob, and must find each in the end |
 | The black box's `raise`, `unlink` and `mend` | A read by height that is refused for lack of a quorum's word is judged by its repeat with `stale=true`, as in the other phases. Since W4 changed, a keeper that is cut off must refuse the first |
 | The black box's `turnover` | A validator that has got a new key is a follower until a charter names it, so its receipt may come before its height |
+
 ## `/readyz` and cold folders
 
 `TestAValidatorVotesWhileItsColdDiskHangsIsUnmountedAndIsLost` and the operator's `unmountCold` waited for `/readyz` to pass a node whose cold disk is unmounted, which was [bug 9350](bugs/replacing-cold-disks-in-turn-lost-the-window.md). They now wait until it fails for that folder, which is its last check. So they demand all that they did, and the refusal too. Nobody else has read this change yet.
 
 Two planted bugs went uncaught once pulling and records were both in the tree. `false-skip-accepted` now also disables the comparison of a header's references, which refused the same lie. `TestAFollowerOutlastsThousandsOfHalfFinishedStreams` floods with twice as many rows: a follower no longer takes rows that no stream names, and the rest did not fill its cache. Both are caught again.
+
+## A second reading of pulling, joining, cold folders, backups and records
+
+A model that wrote none of them read the diff of every existing test from `3de2cba6` to `ff7854f8`, with the simulator's witness and the audit. The rows above are right, and those tests are as strict as before, except for these:
+
+| Test | Verdict | What was done |
+|---|---|---|
+| The calm after a longer storm (`96ba8790`) | **A limit was raised after a failure, and the run could have met the old one.** Seed 7000797 needs 160 slots, payloads included, and has 175 s. It takes 175.15 s, since 8 more slots go to blobs of payloads that were committed once already, as in bug 1163. Full blocks prove nothing here: that bug fills them too | The old limit is back for every seed. That test reports the miss as bug 1163, and still fails if it is over 10 s |
+| `TestFollowersGetOverAPauseOfOne` | **Weaker.** It left out the paused follower, which had been held to 4 s behind | It is held to that again, and takes 1.3 s |
+| `TestValidatorsShareTheFeedingAndAFailedOneCostsLittle` | **Weaker.** It paused the validator that feeds the fewest, where the mate had carried a third of a tree | It pauses the one that feeds the most |
+| `TestReadersAndASyncingPeerDoNotHoldUpPosts` | **Weaker.** A node that fetched nothing would have passed | It must have a full block of the past again |
+| `TestItShowsCatchingUp` | **Narrower.** Nothing showed the notice of a node that syncs | An archive shows it |
+| `TestSeedsWithRacingAppenders` (`9dbabcbd`) | The test was wrong: liars may starve the commons, and a namespace without a share is part of it. Why that run saves no record was not traced | Seed 402654247 draws no share, still fails, and was in no list. It is now the test of bug 9352 |
+
+These had been doubted, and stand:
+
+- **The copies in `slices_test.go`.** The trees' tests only logged that figure, so any limit is new. Bytes received over bytes needed is what it should be.
+- **`4c7265d7`.** Without it the stand-in neighbour stays connected, and `TestASessionBeginsWithTheTipAndReplacesTheLast` counts one peer too many. No check has changed.
+- **`904bb779`.** The header that it adds is certified, and the audit compares it with the block that is committed there.
+- **Reads that are put off after a flipped bit (`9a3d7e32`).** That is only in the storm, at a node that counts as faulty, and is never a denial.
+- **The black box's cut-off keeper (`89f73fc2`).** The repeat has the same tag, and is judged as the first read was.
+
+Of the 52 tests that are gone by name, these have successors:
+
+| Gone | Now |
+|---|---|
+| The seven of `trees_test.go` | The pause, the spike, the slow and the lying followers, and the repeated slice of `slices_test.go` |
+| Trees that form, repair and outlast restarts, also with large blocks | The three tests of 2,000 nodes in `follow_test.go`, with the same faults and times |
+| Followers that withhold and keep a region's places | `TestLyingFollowersHoldUpNoOther`, `TestAFollowerWithNoHonestNeighbourKeepsUp` |
+| What a child is sent, and at which depth | `TestAChildIsSentTheStreamAndThenTheDecisionWheneverItJoins`, `TestWhatIsRememberedOfAChildIsBounded`, `TestANodeFeedsNoAncestorAndNobodyWhileItIsUnfed` |
+| Leads that do not answer, climbs, and who names or replaces neighbours | The last five of `seeker_test.go`, and `TestALiarsNamesTakeNoPlaceButItsOwn` |
+| Thirds, and the budget of a validator's place | `TestAFollowerWritesRowsAsTheyComeAndFetchesTheBlockIfTheyStop`, `TestAGatewaySendsTwoCopiesAtMostHoweverManyAsk` |
+
+Three were renamed. The others tested the search down a tree, ousting, crews, busy nodes and a starved follower's next upstream, which no longer exist.
+
+The five mended tests have been read by nobody else.

@@ -192,7 +192,7 @@ func TestReadersAndASyncingPeerDoNotHoldUpPosts(t *testing.T) {
 
 	n.Start(late)
 	withSync := measure("beside a sync")
-	if s := n.Status(late); s.State != client.Filling {
+	if s := n.Status(late); s.State != client.Filling || s.Filling.WholeFrom > 400 {
 		t.Errorf("%s was meant to be syncing all the while: %+v", late.Name, s)
 	}
 	t.Logf("it has still to fetch %+v", n.Status(late).Filling)

@@ -951,4 +951,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [8455](a-rebuilding-newcomer-reported-a-lost-record.md) | A newcomer that rebuilt its index reported a lost signing record | fixed |
 | [9350](replacing-cold-disks-in-turn-lost-the-window.md) | Replacing cold disks in turn lost the window | fixed |
 | [9351](verify-miscounted-a-store-with-a-base.md) | `barge verify` miscounted a store with a base | fixed |
+| [9352](lost-disks-exceed-the-bound-on-work.md) | A validator that keeps losing its disk exceeds the bound on work | open |
 | [9353](a-charter-counted-a-newcomer-without-its-cold-disk.md) | A charter counted a newcomer without its cold disk | fixed |

@@ -217,18 +217,27 @@ func TestItIsHonestAboutFailures(t *testing.T) {
 
 func TestItShowsCatchingUp(t *testing.T) {
 	t.Parallel()
-	// Over emulated links, 100 MB take long enough to be seen.
-	n := harness.New(t, harness.Size(1, 1), func(o *devnet.Options) {
-		o.Proxied = true
-		o.History.Blocks, o.History.BlobSize, o.History.Behind = 800, chain.MaxBlobSize, []string{"f000"}
-	})
-	n.Start(n.Followers...)
-	b := open(t, n.Followers[0])
-	b.sees("#notice", "This node has seen no block yet")
-	n.Start(n.Validators...)
-	b.sees("#state, #notice", `^filling This node has joined at the tip, and is filling: it holds every block from \d+`)
-	n.WaitStatus(n.Followers[0], "is live", func(s client.Status) bool { return s.State == client.Live })
-	b.sees("#state, #notice, #quorum", "^live 1 of 1 heard")
+	for name, notice := range map[string]string{
+		"follower": `^filling This node has joined at the tip, and is filling: it holds every block from \d+`,
+		"archive":  `^syncing This node is catching up: block \d+ of \d+`, // It takes no base.
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// Over emulated links, 100 MB take long enough to be seen.
+			n := harness.New(t, harness.Size(1, 1), func(o *devnet.Options) {
+				o.Proxied = true
+				o.History.Blocks, o.History.BlobSize, o.History.Behind = 800, chain.MaxBlobSize, []string{"f000"}
+			})
+			n.Configure(n.Followers[0], func(c *home.Config) { c.Storage.Archive = name == "archive" })
+			n.Start(n.Followers...)
+			b := open(t, n.Followers[0])
+			b.sees("#notice", "This node has seen no block yet")
+			n.Start(n.Validators...)
+			b.sees("#state, #notice", "%s", notice)
+			n.WaitStatus(n.Followers[0], "is live", func(s client.Status) bool { return s.State == client.Live })
+			b.sees("#state, #notice, #quorum", "^live 1 of 1 heard")
+		})
+	}
 }
 
 func TestManyValidatorsFitAPhoneInLightAndDark(t *testing.T) {

@@ -23,7 +23,8 @@ func (w *world) calm() {
 	w.heal()
 	began, goal := w.now, w.witness.height+2
 	healed := audit.Healed{At: w.clock()}
-	w.await(w.calmLimit(), func() error { return w.unsettled(goal) })
+	w.calmDue = began + w.calmLimit()
+	w.await(w.calmLimit()+w.calmGrace, func() error { return w.unsettled(goal) })
 	if w.isOver() {
 		return
 	}
@@ -51,8 +52,7 @@ func (w *world) calmLimit() time.Duration {
 			}
 		}
 	}
-	blobs := len(unsaved) + w.clients.unsavedPayloads*(w.payloadPieces()+1) // Their pieces and manifests are not among those posts.
-	return max(recovery, recovery/3+time.Duration(blobs/w.maxBlobs)*w.interval)
+	return max(recovery, recovery/3+time.Duration(len(unsaved)/w.maxBlobs)*w.interval)
 }
 
 func (w *world) heal() {

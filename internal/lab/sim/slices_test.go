@@ -158,8 +158,17 @@ func TestFollowersGetOverAPauseOfOne(t *testing.T) {
 	inARegion(t, 3, func(y *region) {
 		paused := y.single(1)[0]
 		paused.process.pause(1500 * time.Millisecond)
+		var behind time.Duration
+		var look func()
+		look = func() {
+			const step = 20 * time.Millisecond
+			if y.after(step, look); paused.tip()+2 < y.witness.height {
+				behind += step
+			}
+		}
+		look()
 		y.want(y.watch("after the pause", 9*time.Second), 300*time.Millisecond, 1.05, 0.7)
-		if paused.tip()+2 < y.witness.height {
+		if within(t, "the paused one's time behind", behind, 0, 4*time.Second); paused.tip()+2 < y.witness.height {
 			t.Error("the paused one has not caught up")
 		}
 	})

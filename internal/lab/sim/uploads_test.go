@@ -67,7 +67,7 @@ func TestValidatorsShareTheFeedingAndAFailedOneCostsLittle(t *testing.T) {
 				t.Errorf("%s sent followers %.2f bytes for each of the chain's", v, fed)
 			}
 		}
-		slices.MinFunc(validators, func(a, b *node) int { return w.childrenOf(a) - w.childrenOf(b) }).process.pause(time.Minute)
+		slices.MaxFunc(validators, func(a, b *node) int { return w.childrenOf(a) - w.childrenOf(b) }).process.pause(time.Minute)
 		_, failing := upload()
 		t.Logf("the longest wait was %v, and %v after a validator had failed", healthy, failing)
 		if healthy > time.Second || failing > 3*time.Second {
