@@ -91,6 +91,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [past-runs.md](past-runs.md) | What was measured before rows? |
 | [harbor-benchmark.md](harbor-benchmark.md) | How is mixed traffic measured, and what did each step toward it gain? |
 | [real-tcp.md](real-tcp.md) | How are slow nodes and real TCP measured on one machine, and how did `b8d36700` fare? |
+| [quarter-of-harbor.md](quarter-of-harbor.md) | How does the new code fare against `b8d36700` at a quarter of Harbor, run by run? |
 | [many-machines.md](many-machines.md) | What did rows do among 120 validators over real TCP? |
 | [where-the-time-goes.md](where-the-time-goes.md) | At full size, which phase is the longest, and what are the machines doing in it? |
 | [baseline.md](baseline.md) | How fast was the first version that worked? |
