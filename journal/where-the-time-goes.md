@@ -81,3 +81,33 @@ We had guessed that a slow follower would be short of cores. Those that fell beh
 1. Does the table still hold, now that pulling has changed and every post may be a record?
 2. What does order add to a wait among 120 validators? The simulator's runs among ten differ by more than the limit of 0.1 s.
 3. What do a frozen proposer and a dead third cost at full size?
+
+## The answers
+
+`78621587` played the same way on 255 other VMs, of which the typical one lost a tenth of its processor time. All records are there this time. [BENCHMARKS.md](../BENCHMARKS.md) has each class's worst 10 s. These are the small posts of whole runs, in the order in which they ran.
+
+| Job | p50 | p99 | The median validator commits, after the seal | 90% of the followers have | The last has | A validator's and a follower's ns a byte |
+|---|---|---|---|---|---|---|
+| Healthy, seed 1 | 0.673 | 1.139 | 0.336 | 0.438 | 9.06 | 18.7, 8.3 |
+| `b8d36700`, seed 1 | 0.774 | 4.761 | 0.342 | 0.743 | 10.49 | 17.8, 6.2 |
+| Ordered, seed 1 | 0.641 | 0.988 | 0.333 | 0.393 | 1.59 | 18.4, 8.0 |
+| Healthy, seed 2 | 0.656 | 0.954 | 0.341 | 0.415 | 1.63 | 18.0, 7.9 |
+| The 10 s after each of two frozen proposers | 0.63 | 0.91 | 0.343 | 0.403 | 1.60 | 18.3, 7.9 |
+| 39 validators dead, from 10 s after | 1.261 | 1.922 | 0.645 | 0.785 | 2.54 | 17.6, 7.4 |
+| 40 followers with a fifth of a core | 0.654 | 0.971 | 0.346 | 0.628 | 7.10 | 17.9, 7.9 |
+| Healthy, seed 3 | 0.682 | 1.237 | 0.347 | 0.418 | 6.77 | 18.0, 7.9 |
+
+1. **The table holds.** Each phase of the median block is within 0.03 s of it up to the validators' 90%, and the machines are as idle. The two worse healthy runs each had heights whose rows came 0.48 and 0.64 s after the seal, at half of the validators. We did not trace those.
+2. **Order costs small posts and payloads nothing that these runs can show, and batches 0.14 to 0.24 s in the mean:** 0.97 against 0.73 to 0.83. A short record's pieces waited a block longer to be dealt. They have since been [sent as one batch](record-routes.md), which was not run at this size.
+3. **Neither frozen proposer cost a round,** so the quicker failover is still untried at full size. A dead third costs what it did.
+
+## What stands in the way
+
+The median is 1.7 times the limit, and the p99 1.8 to 2.3 times.
+
+| Obstacle | The measurement | What was tried |
+|---|---|---|
+| The rows' second hop | 0.09 to 0.10 s from the header to the prevote | [Prevoting on the header](prevote-on-the-header.md) gains 9% of the mean, and would make two restores need the operator |
+| A post waits for the block before its own | 0.28 to 0.31 s from a validator to the seal | Sealing on the polka pays only after that rule |
+| A bare quorum waits for its slowest member three times a height | Each vote takes 0.23 s, where the farthest hop takes 0.11. In the first run the last voter was nearly always one of four VMs, of which one had lost 63% of its time | Nothing. It needs machines that keep their cores, to tell the product's share |
+| One dealer's uplink | At 60 MB/s a block took 0.8 s from its first row to the median prevote, and dealing begins only at the parent's seal | Nothing yet. Deal two heights ahead, or fewer shards |
