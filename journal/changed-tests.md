@@ -717,3 +717,5 @@ Of the 52 tests that are gone by name, these have successors:
 Three were renamed. The others tested the search down a tree, ousting, crews, busy nodes and a starved follower's next upstream, which no longer exist.
 
 The five mended tests have been read by nobody else.
+
+`TestFollowersGetOverAPauseOfOne` misses its bound on the busiest validator by 3%, which is now [bug 9400](bugs/a-paused-follower-raises-the-seeding.md). Nobody else has read that mark.

@@ -953,3 +953,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [9351](verify-miscounted-a-store-with-a-base.md) | `barge verify` miscounted a store with a base | fixed |
 | [9352](lost-disks-exceed-the-bound-on-work.md) | A validator that keeps losing its disk exceeds the bound on work | open |
 | [9353](a-charter-counted-a-newcomer-without-its-cold-disk.md) | A charter counted a newcomer without its cold disk | fixed |
+| [9400](a-paused-follower-raises-the-seeding.md) | A paused follower raises the seeding | open |
