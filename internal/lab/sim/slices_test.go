@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
