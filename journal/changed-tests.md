@@ -719,3 +719,28 @@ Three were renamed. The others tested the search down a tree, ousting, crews, bu
 The five mended tests have been read by nobody else.
 
 `TestFollowersGetOverAPauseOfOne` misses its bound on the busiest validator by 3%, which is now [bug 9400](bugs/a-paused-follower-raises-the-seeding.md). Nobody else has read that mark.
+
+## A third reading, up to `acab3739`
+
+A model that wrote none of them read these changes, and ran nothing. None hides a wrong answer or a lost blob. One hides a failure to catch up.
+
+| Change | Verdict |
+|---|---|
+| Faster links for seeds with a past (`a40edb10`) | **It hides a fault of the product.** Five storms failed because a reply of 1.25 MiB outlasts every timeout on a slow link. The links were changed, and the timeouts were not. The floor is 18 Mbit/s for 4,600 blocks, and applies to shorter pasts too. The runbook asks for 100 Mbit/s, but only [the journal](joining-at-the-tip.md) tells of the fault. It needs a number, a line in the known issues, and a test with the old links |
+| The new operator's consent | The test was wrong, since an expired consent must be refused. The change also kept every seed from naming a header that a filling node lacks, which stopped such a node. `f1e6156c` has fixed that, and only its script covers it |
+| The black box's O3 in `fork` | Sound: a restored quorum that signs twice is outside the fault model. It is a little wide, since the staged opening may repeat any epoch, and not only one of the other branch. Every other opening is still compared with it |
+| The black box's W12 | As strict. Exactly the reads that it leaves out are repeated with `stale=true` and the same tag, and a 503 then fails |
+| The black box's B3 in `turnover` | The test was wrong. The node is excused only after its renewal, and at heights whose charter has its old name. Its status, latest block and events still bind it |
+| The two waits for `/readyz` | Stricter. The cold folder is its last check, so the node must pass all others and then refuse |
+| The longer storm and bug 1163 | **Weaker by 10 s, and says so.** The miss is 0.15 s, and any cause of a miss under 10 s now passes. Other seeds have the old limit. The fault is open |
+| `TestFollowersGetOverAPauseOfOne` and bug 9400 | **Weaker, and says so:** 0.75 copies pass, where 0.70 did. The rise from 0.63 is the product's, and its cause is unknown. Lag, the followers' copies and the paused one's 4 s still fail it |
+| `TestReadersAndASyncingPeerDoNotHoldUpPosts`, `TestItShowsCatchingUp` | As strict as before joining, and by eye they compile. `Filling` is set whenever the state is. The archive's pattern is the old one |
+| The pause of the validator that feeds the most | Stricter |
+| `false-skip-accepted` | Sound. Two checks refuse that lie, so the plant must disable both. The loss of the first alone is no longer shown to be caught |
+| The flood of half-finished streams | Stricter: more distinct rows, and the same limits |
+| The simulator's lanes | Each of its 256 tests is in exactly one: 12 in `seeds`, 3 in `regions`, 13 in `crowds`, 9 in `storms` and 219 in `scripts` |
+| `raced-processes` with four networks on eight cores | No test's limit has changed, but the lane was eased after it had failed. A pass says nothing of nodes that are as short of cores as those were |
+| `TestSeedsWithRacingAppenders` | Only a share is promised a slot, so the demand was wrong. **But the workload was changed, and the failure never traced.** No seed now has records without a share amid that flood, even for safety. Dropping only the demand would have kept that |
+| `TestTheRunbooksBackupFailsIfItCopiesNothing` | Sound. Four backups must fail, and the earlier one must still restore |
+
+The other changed tests of records and backups were not read again.
