@@ -8,7 +8,7 @@ MODULES := $(patsubst %/go.mod,%,$(shell $(FILES) '*/go.mod'))
 
 # Each lane with its cores, where 0 is all. They start in this order as cores become free.
 # Those that are most sensitive to load come first, while the machine is quiet, and then the longest.
-LANES := prepare:0 \
+LANES := prepare:0 one-core:0 \
 	chaos:6 flood:3 sieges:4 serial:4 soak:3 processes:8 scripts:4 \
 	raced-processes:8 open:4 crowds:4 storms:4 raced-sieges:4 store:4 raced-store:6 regions:2 raced-seeds:6 $(MODULES:%=module/%:4) tagged:4 raced:6 \
 	seeds:6 checker:4 sockets:6 short:2 lint:4 planted:8 attacks-120:4 smaller:2 attacks:2
@@ -98,16 +98,20 @@ short:
 ## Lanes with real clocks
 
 # These tests of ./test are not parallel, since they load their cores or need them quiet.
-SERIAL := TestAClockThatIsAnEraAheadLeavesNoTrace|TestNodesReceiveFewCopiesOfABlob|TestNodesThatShareOneCoreSaveEveryPost
+SERIAL := TestAClockThatIsAnEraAheadLeavesNoTrace|TestNodesReceiveFewCopiesOfABlob
 SERIAL := $(SERIAL)|TestANodeThatConnectsToOneThatIsStoppingForAForkStopsToo|TestStrangersDelayNoTokenHolderAtNodesWithLittleCPU
 chaos:
 	$(LONG) ./test -run '^TestChaos$$'
 soak:
 	$(LONG) ./test -run '^TestSoak$$'
+# This one fills a core, which is slower while the other half of it works. So it has the machine to itself.
+ONE_CORE := TestNodesThatShareOneCoreSaveEveryPost
+one-core:
+	$(LONG) ./test -run '^$(ONE_CORE)$$'
 serial:
 	$(LONG) ./test -run '^($(SERIAL))$$'
 processes:
-	$(LONG) ./test -skip '^(TestChaos|TestSoak|$(SERIAL))$$'
+	$(LONG) ./test -skip '^(TestChaos|TestSoak|$(ONE_CORE)|$(SERIAL))$$'
 open:
 	$(LONG) ./test/open
 # The nodes that these tests start have the race detector too.

@@ -61,3 +61,5 @@ On 32 cores, `make test` took 21:05 on one commit, and 16:20 at `9768bd4b`. On a
 
 2027-01-10. Two runs failed in lanes with real clocks. In the second, unchanged code of package `p2p` took twice the processor time that it had an hour before, and the commits before and after pulling both left posts unsaved on one shared core, at 79 ms a block. Builds and simulations ran beside both, at idle priority.
 `raced-processes` ran six networks on six cores, and its chains made under two blocks a second. It now runs four on eight. No test's limit has changed. The simulator's scripts had finished 36 of about 230 tests after 16 minutes, so they now have three lanes.
+
+`TestNodesThatShareOneCoreSaveEveryPost` then failed again, with only the other lanes beside it. It now runs before them, alone. On a slow host it has little slack, and the cure is a cheaper block.
