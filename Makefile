@@ -8,10 +8,10 @@ MODULES := $(patsubst %/go.mod,%,$(shell $(FILES) '*/go.mod'))
 
 # Each lane with its cores, where 0 is all. They start in this order as cores become free.
 # Those that are most sensitive to load come first, while the machine is quiet, and then the longest.
-LANES := prepare:0 one-core:0 \
+LANES := prepare:0 \
 	chaos:6 flood:3 sieges:4 serial:4 soak:3 processes:8 scripts:4 \
 	raced-processes:8 open:4 crowds:4 storms:4 raced-sieges:4 store:4 raced-store:6 regions:2 raced-seeds:6 $(MODULES:%=module/%:4) tagged:4 raced:6 \
-	seeds:6 checker:4 sockets:6 short:2 lint:4 planted:8 attacks-120:4 smaller:2 attacks:2
+	seeds:6 checker:4 sockets:6 short:2 lint:4 planted:8 attacks-120:4 smaller:2 attacks:2 one-core:0
 
 .PHONY: build release test rollup blackbox mutants shifts few-shifts install $(filter-out module/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
 
