@@ -63,4 +63,5 @@ On 32 cores, `make test` took 21:05 on one commit, and 16:20 at `9768bd4b`. On a
 `raced-processes` ran six networks on six cores, and its chains made under two blocks a second. It now runs four on eight. No test's limit has changed. The simulator's scripts had finished 36 of about 230 tests after 16 minutes, so they now have three lanes.
 
 `TestNodesThatShareOneCoreSaveEveryPost` then failed again, with only the other lanes beside it. It now runs after them, alone. That is no cure: on that host it failed alone too.
-In 20 s runs side by side on idle cores, a validator took 54 ms a block at `b8d36700`, 73 before pulling and 70 to 74 after. None saved every post in time, and the same code had passed two hours before. So a block has become a third dearer, and a slow host shows it.
+In 20 s runs side by side on idle cores, a validator took 54 ms a block at `b8d36700`, 73 before pulling and 70 to 74 after. None saved every post in time, and the same code had passed two hours before. We first took that for a regression of a third. But in a second pair, beside other tests, `b8d36700` took 201 ms and the new build 84, and their profiles were alike and flat. So those single runs show only a slow and uneven host.
+`TestWhatAFloodCostsAValidator/blobs,reconnects=true` took 43, 95, 77 and 104 ms a second in four runs of one package, against a limit of 83.
