@@ -81,3 +81,29 @@ These runs were of the same kind, in turn.
 | | p99 after the heal | 0.8 | | **16.5, 7.4, 10.7** |
 
 So `5fd37a32` had made a frozen proposer dearer than before. The runs of `1c6ca038` no longer show that.
+
+## More scenarios
+
+The same method, with `b8d36700` in turn. The first five rows are of `af4118fa`, and the others of `3402827c`. Figures are the small posts' p99 in seconds, or their maximum where marked. The new code saved every post, and no run had a wrong answer.
+In the old build's first turn of the later rows the host stole 823 core-seconds, against at most 74 in the others, so that run shows no gain.
+
+| Scenario | Limit | `b8d36700` | New | New, the worst 10 s |
+|---|---|---|---|---|
+| `follower-cores` | 1 | 2.96, 1.32, 2.27 | 1.03, 1.07, 1.05 | **1.19, 1.26, 1.21** |
+| `validator-disks` | 1 | 3.59, 4.30, 1.99 | 1.43, 1.30, 1.21 | **1.62, 1.44, 1.37** |
+| `joining` | 1 | 1.32, 1.22, 1.23 | 1.06, 1.24, 1.05 | **1.16, 1.56, 1.24** |
+| `region`, at the cut, maximum | 1.5 | 3.40, 2.65, 3.24 | | **1.54**, 1.34, 1.09 |
+| `region`, afterwards | 1 | 1.87, 1.92, 1.74 | 1.36, 1.51, 1.58 | **1.48, 1.65, 1.85** |
+| `light-loss` | 1 | 48.1, 9.68, 7.96 | 1.46, 1.48, 1.38 | **1.71, 1.74, 1.80** |
+| `heavy-loss` | 2.5 | Unsaved, 43.3, 45.3 | 2.96, 3.14, 3.50 | **3.91, 3.46, 4.13** |
+| `bursts`, twice the load | 1.5 | 8.70, 2.68, 2.05 | 2.70, 2.71, 1.74 | **2.74, 2.75, 1.75** |
+| `bursts`, small posts | 1.5 | 5.77, 1.36, 1.29 | 1.36, 1.31, 1.11 | 1.37, 1.33, 1.12 |
+| `bursts`, the spike, maximum | 1.5 | 3.90, 2.12, 2.44 | | **1.91, 2.18**, 1.24 |
+| `backlog`, after the heal | 0.8 | No report, unsaved, unsaved | 4.38, 6.60, 6.51 | **4.47, 6.81, 6.68** |
+
+- **Payloads in the double burst are slower than before:** 7.24, 7.65 and 6.63 s at worst, against 17.3, 4.89 and 3.19, and a limit of 5. Batches took 3.84, 5.25 and 2.63, against 13.1, 3.26 and 2.39. This is not traced.
+- The cut-off region was at the tip after 22.0 and 24.6 s, and once not within the run. The limit is 20. After the backlog the followers were after 0.86, 0.76 and 26.7 s.
+- With ordered streams the small posts' p99 was 0.99, 0.97 and 0.96, against 1.23, 1.00 and 1.03 with plain signed posts. Reading a batch back took 0.54 to 0.62 s, against 0.07 to 0.20.
+- **One appender** among seven validators saved 31.9, 33.6, 35.8, 36.2, 28.2 and 34.9 MB/s, against a target of 50. The slowest of 60 takeovers took 1.77 s.
+- A validator took 31 to 35 ns a byte against 27 to 30, and a follower 13 to 15 against 10.5 to 13. Four to thirteen times as many threads waited for a core as ran, so these waits are partly the machine's.
+- The benchmark itself crashed in one run of `backlog`, in `wan.onOwnThread`. An earlier crash there was for lack of threads. It has no test yet.
