@@ -300,3 +300,5 @@ By hand, four validators, two followers and a proxy gave no wrong answer in thes
 | The log idles for twice the retention, and two nodes join with empty disks | Both knew the position and took the next record. Readers resumed from an expired event |
 | The namespace is removed and registered again | It kept its position, and took no plain post. Meanwhile a record got 403 at a node, but 503 at the proxy |
 | Records move to cold folders, which are unmounted. Then the index is lost | Reads got 503 and never 410, and repeats their receipts. All came back |
+
+After the last change to the programs, the black box ran twice more, beside other tests. Seed 9321 played `race`, `fill`, `giveup`, `signers` and `turnover` with large blocks, and 50 promises held. Seed 9317 played `blackout`, `storm`, `restore`, `proxy`, `race`, `fill`, `repeal` and `charter`, and 54 held. None was broken, and 25 and 21 were not exercised. No whole run has finished on these programs.

@@ -15,7 +15,7 @@ They need 120 machines for the validators and 135 for the followers. A trial amo
 2027-01-10. 120 validators and 400 followers on 255 VMs with four cores each, three followers to a VM, over real TCP with BBR. The distances are emulated on the VMs' own cores, with an MTU of 60,000. Each node has 1 Gbit/s, and the retention is 30 s.
 The jobs are those of [`bench/machines`](../bench/machines/README.md), with seed 1, 25 or 30 s of load and registered shares. **Each is one run.** The hosts withheld 5 to 13% of the typical VM's processor time, and up to 68% of the worst one's.
 
-"Pulling" is `2649ede5`, and "trees" is `3de2cba6`. Both have early receipts, and the report's new counters.
+"Trees" is `3de2cba6`, and "pulling" is that with the six commits up to `2649ede5`. Both have early receipts, and the report's new counters.
 
 **Four of the six runs lack the records of the five busiest machines,** marked †. Those were too large for one copy, and we released the machines before we had noticed. They held a third of the small posts and all payloads. The load was whole.
 
