@@ -117,7 +117,7 @@ func (b *batcher) statementsOf(peer int8, step chain.Step) (choices []message) {
 	}
 	for _, m := range b.sent { // They are in the order of their positions.
 		if m.kind == statement && m.from == peer && (m.round > b.round || m.step >= step) &&
-			(choices == nil || step == chain.Open && m.step == chain.Open || b.Restored != nil && step != chain.Open && m.step == chain.Pass && m.round == b.round) {
+			(choices == nil || step == chain.Open && m.step == chain.Open || (b.Restored != nil || b.Rebooted != nil) && step != chain.Open && m.step == chain.Pass && m.round == b.round) {
 			choices = append(choices, m)
 		}
 	}
@@ -157,8 +157,8 @@ func (b *batcher) proposals() (choices []message) {
 		return nil
 	}
 	offer(sealed)
-	// The liar's two headers are alike, so the second is needed only once the first has a vote.
-	if second := sealed; lying && slices.ContainsFunc(b.sent, func(m message) bool { return m.kind == statement && m.block == sealed.block }) {
+	// The liar's two headers are alike unless one is junk, so the second is needed only once the first has a vote.
+	if second := sealed; lying && (b.Junk || slices.ContainsFunc(b.sent, func(m message) bool { return m.kind == statement && m.block == sealed.block })) {
 		second.block++
 		offer(second)
 	}

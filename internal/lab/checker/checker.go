@@ -4,6 +4,7 @@
 //
 //   - agreement: no two blocks can both get a quorum of precommits;
 //   - single signing: a validator only ever signs past all that it has signed;
+//   - validity: a validator precommits only a block whose rows are valid, and durable on its disk;
 //   - progress: from every state, once the network is timely, the first round that
 //     begins with an honest proposer decides, whatever the liar goes on to do.
 //
@@ -16,6 +17,8 @@
 //	timely.go   what is sure to happen once the network is timely
 //	faults.go   restarts, lost disks and handshakes
 //	restores.go whole machines that are put back
+//	comebacks.go the same at any moment, beside a liar, and with progress checked
+//	rows.go     who has a block's rows, if round 0 prevotes without them
 //	message.go  small names for messages, and the real ones behind them
 //	trace.go    a failure in words
 //	copy.go     copying and comparing Voters and pools
@@ -59,6 +62,14 @@ type Config struct {
 	Boundary bool
 	// Restored may be put back from backups, beside no liar. Only agreement and single signing are checked then.
 	Restored []Restore
+	// Rebooted may each start once without proof, on its disk or on an empty one, while no other waits. No operator helps.
+	Rebooted []int
+	// LosesData lets any validator restart with its signing record and nothing else, any number of times. No operator helps.
+	LosesData bool
+	// Trust gives every header shard roots, so that round 0 prevotes without the rows.
+	Trust bool
+	// Junk makes the rows of the liar's first header in each round invalid.
+	Junk bool
 	// Mortal dies for good, at any time before the network turns timely.
 	Mortal int
 	// SpareRounds is how many honest proposers' rounds that begin on a timely network may fail.
@@ -73,6 +84,8 @@ type Result struct {
 	Timely int // those of them in which the network has turned timely
 	Locals int // of single validators
 	Runs   int // of the real code
+	// Examining counts the states of single validators that wait, and have been shown a polka on trust.
+	Examining int
 	// Failure is a shortest trace that breaks a promise, or empty.
 	Failure string
 }
@@ -152,6 +165,11 @@ func Check(c Config) (r Result) {
 		}
 	}
 	r.States, r.Locals, r.Runs = len(s.states), len(s.locals)-1, len(s.moves)
+	for _, l := range s.locals[1:] {
+		if l.shown.kind == polka && s.onTrust(l.shown.round) {
+			r.Examining++
+		}
+	}
 	return r
 }
 
@@ -163,7 +181,7 @@ func (s *search) expand(at state, visit visitor) (failure string) {
 	if at.isTimely() {
 		return s.expandTimely(at, visit)
 	}
-	if s.Wiped == Nobody && s.Restored == nil || at.recovered { // Progress without a recovery is left to the other searches.
+	if s.Wiped == Nobody && s.Restored == nil && s.Rebooted == nil || at.recovered || s.Rebooted != nil && s.hasRestored(at) { // Progress without a recovery is left to the other searches.
 		visit(step{validator: s.Mortal}, s.turnTimely(at), "")
 	}
 	for self := range s.living(at) {
@@ -171,11 +189,16 @@ func (s *search) expand(at state, visit visitor) (failure string) {
 		moves := slices.Clip(s.possibleMoves(id, at.sent))
 		if s.Restored != nil {
 			moves = append(moves, s.vouchings(at, self)...)
+		} else if s.Rebooted != nil {
+			moves = slices.Concat(moves, s.hearings(at, self), s.reboots(at, self))
 		} else if s.locals[id].voter.Handshake().Asking() {
 			moves = append(moves, s.handshakes(at, self, handshake)...)
 		}
 		if s.Restarts {
 			moves = append(moves, s.restarts(id)...)
+		}
+		if s.LosesData {
+			moves = append(moves, s.move(id, nil, loseData))
 		}
 		if int(self) == s.Wiped && !at.recovered {
 			moves = slices.Concat(moves, s.handshakes(at, self, wipe), s.handshakes(at, self, loseBlobs))

@@ -37,6 +37,47 @@ func withRestores(rounds int, restored ...Restore) Config {
 	return Config{Proposers: inTurn, Rounds: rounds, Liar: Nobody, Wiped: Nobody, Mortal: Nobody, Restored: restored}
 }
 
+// A validator that waits passes until the others have finished the round of their first answers, and may pass once more before it hears so.
+func withReboots(rounds, liar, mortal int, rebooted ...int) Config {
+	return Config{Proposers: inTurn, Rounds: rounds, Liar: liar, Wiped: Nobody, Mortal: mortal, Rebooted: rebooted, SpareRounds: 2}
+}
+
+func losingData(c Config) Config {
+	c.LosesData = true
+	return c
+}
+
+func onTrust(c Config) Config {
+	c.Trust = true
+	return c
+}
+
+func withJunk(c Config) Config {
+	c.Trust, c.Junk = true, true
+	return c
+}
+
+// searchesOnTrust returns those in which round 0 prevotes on the header alone.
+func searchesOnTrust() []Config {
+	short := []Config{
+		onTrust(withRestarts(2, 0)), withJunk(withRestarts(2, 0)), onTrust(losingData(withLiar(2, 0, inTurn))),
+		onTrust(withReboots(1, 0, Nobody, 2)), withJunk(withReboots(1, 0, Nobody, 2)), withJunk(withRecovery(1, 2, 0, Nobody)), onTrust(withRecovery(1, 2, 0, Nobody)),
+		withReboots(1, 0, Nobody, 2),
+		onTrust(withRestores(2, Restore{0, 1}, Restore{1, 0})),
+		onTrust(withReboots(1, Nobody, 0, 2)),
+		onTrust(withReboots(2, 0, Nobody, 2)),
+		onTrust(withReboots(1, 0, Nobody, 2, 3)),
+		onTrust(withLiar(3, 0, inTurn)),
+	}
+	switch *size {
+	case "quick":
+		return nil
+	case "short":
+		return short
+	}
+	return short
+}
+
 func atBoundary(c Config) Config {
 	c.Boundary = true
 	return c
@@ -79,6 +120,12 @@ func nameOf(c Config) string {
 	if r := c.Restored; r != nil {
 		name += fmt.Sprintf("-restored-%d-%d-without-%d-%d", r[0].Validator, r[1].Validator, r[0].Unheard, r[1].Unheard)
 	}
+	for _, seat := range c.Rebooted {
+		name += fmt.Sprintf("-rebooted-%d", seat)
+	}
+	if c.LosesData {
+		name += "-losing-data"
+	}
 	if c.Boundary {
 		name += "-boundary"
 	}
@@ -88,6 +135,12 @@ func nameOf(c Config) string {
 	if !slices.Equal(c.Proposers, inTurn) {
 		name += "-turns-" + strings.NewReplacer("[", "", " ", "", "]", "").Replace(fmt.Sprint(c.Proposers))
 	}
+	switch {
+	case c.Junk:
+		return "junk-" + name
+	case c.Trust:
+		return "trust-" + name
+	}
 	return name
 }
 
@@ -96,7 +149,7 @@ func TestEveryState(t *testing.T) {
 		t.Skip("slow")
 	}
 	debug.SetGCPercent(200)
-	for _, c := range searches(t) {
+	for _, c := range slices.Concat(searches(t), searchesOnTrust()) {
 		c.Rounds += *more
 		t.Run(nameOf(c), func(t *testing.T) {
 			t.Parallel()
@@ -104,6 +157,9 @@ func TestEveryState(t *testing.T) {
 			t.Logf("%d states, %d of them timely; %d local states, %d runs of the real code", r.States, r.Timely, r.Locals, r.Runs)
 			if r.Failure != "" {
 				t.Fatal(r.Failure)
+			}
+			if c.Trust && (c.Rebooted != nil || c.Restored != nil) && r.Examining == 0 {
+				t.Fatal("no wait was ever held up by a polka on trust")
 			}
 		})
 	}

@@ -53,7 +53,7 @@ func (t *turn) hearAll(own []chain.Statement) {
 // loseAndRecover loses the blobs or the whole disk, and has the operator run barge recover.
 // The validator signs nothing in between, so all of it can be one move.
 func (t *turn) loseAndRecover() {
-	t.held = 0
+	t.loseRows()
 	if t.event == wipe {
 		t.runner.disk.frames = nil
 		t.boot()
@@ -91,6 +91,9 @@ func (t *turn) shakeHands() {
 			continue
 		}
 		reply := &wire.RecoveryResponse{Nonce: question.Nonce}
+		if t.runner.Rebooted != nil {
+			reply.Sweep = question.Sweep
+		}
 		for _, m := range t.batch {
 			switch {
 			case m.kind == recalled && m.to == a.from:
@@ -100,11 +103,12 @@ func (t *turn) shakeHands() {
 			case m.kind == report && m.from == a.from:
 				reply.Polka = new(f.polka(t.notIn(m.since), m.since, m.block).Proof())
 				t.offerBlobs(m)
+				t.noteShown(m)
 			}
 		}
 		_, err := t.voter.Handshake().TakeResponse(int(a.from), reply)
 		t.fail(err)
-		if liar := t.runner.Liar; liar != Nobody && int(a.from) != liar && t.voter.Handshake().Question(int(a.from)) != nil {
+		if liar := t.runner.Liar; liar != Nobody && t.runner.Rebooted == nil && int(a.from) != liar && t.voter.Handshake().Question(int(a.from)) != nil {
 			t.changed, t.done = false, true
 		}
 	}
@@ -154,7 +158,7 @@ func (s *search) answerOf(peer, asker localID) []message {
 		parts = append(parts, m)
 	}
 	if reply.Polka != nil {
-		parts = append(parts, t.name(&wire.Quorum{Proof: *reply.Polka}, int(l.self)))
+		parts = append(parts, t.shows(*reply.Polka, l.self))
 	}
 	s.answers[[2]localID{peer, asker}] = parts
 	return parts

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -15,13 +16,15 @@ import (
 
 // local is a state of one honest validator between two moves.
 type local struct {
-	self     int8
-	voter    *voter.Voter
-	frames   [][]byte      // its signing log
-	keeps    block         // its lock's block, if it has the blobs
-	signed   signer.Memory // what it has really signed, whatever its disk says
-	asked    int8          // handshakes begun since its last signature
-	restored bool          // its whole machine has been put back
+	self       int8
+	voter      *voter.Voter
+	frames     [][]byte      // its signing log
+	keeps      block         // its lock's block, if it has the blobs
+	signed     signer.Memory // what it has really signed, whatever its disk says
+	asked      int8          // handshakes begun since its last signature
+	shown      message       // the latest polka in the answers to its wait, which unlike other messages it must not forget
+	withRecord bool          // the rows that it keeps are beside its signing record too
+	restored   bool          // its whole machine has been put back
 }
 
 func (l *local) round() int8 { return int8(l.voter.Current().Round()) }
@@ -53,6 +56,8 @@ const (
 	giveUpEarly // the wait for the proposal ends before a quorum has opened, as it does when a session is lost
 	handshake
 	restart
+	loseData
+	reboot
 	putBack
 	wipe
 	loseBlobs
@@ -65,7 +70,7 @@ func (e event) String() string {
 		return fmt.Sprintf("its %s timer fires", consensus.Timer(e))
 	}
 	return [...]string{
-		"", "gives up on the proposer", "ends its handshake", "restarts", "is put back from a backup",
+		"", "gives up on the proposer", "ends its handshake", "restarts", "loses all but its signing record", "reboots", "is put back from a backup",
 		"loses its disk and is recovered", "loses the blobs of its lock and is recovered",
 	}[e-nothing]
 }
@@ -121,6 +126,10 @@ func (r *runner) move(from localID, batch []message, e event) *move {
 		t.shakeHands()
 	case restart:
 		t.restart()
+	case loseData:
+		t.loseData()
+	case reboot:
+		t.reboot()
 	case putBack:
 		t.putBack()
 	case wipe, loseBlobs:
@@ -140,6 +149,12 @@ func (r *runner) move(from localID, batch []message, e event) *move {
 func (r *runner) begin(from localID) *turn {
 	t := &turn{runner: r, move: &move{}, local: *r.locals[from]}
 	t.voter, r.disk.frames, t.held = copyWith(r.copier, t.voter), t.frames, 1<<t.keeps
+	if t.durable = t.held; t.withRecord {
+		t.beside = t.held
+	}
+	if t.shown.kind == polka {
+		t.deliver(t.shown)
+	}
 	return t
 }
 
@@ -164,11 +179,15 @@ func (r *runner) openSigner(self int8) (*signer.Signer, error) {
 func (r *runner) intern(t *turn) localID {
 	l := t.local
 	l.frames, l.keeps = r.disk.frames, 0
-	if lock := l.voter.LockProof(); lock != nil && t.Holds(lock.Header) {
+	if lock := l.voter.LockProof(); lock != nil && t.outlastsMove(lock.Header) {
 		l.keeps = r.forge.block(lock.Certificate.Digest)
 	}
-	parts := []any{l.voter, &l.signed, &l.restored}
-	if r.Restarts {
+	l.withRecord = l.keeps != 0 && t.beside&(1<<l.keeps) != 0
+	if l.voter.Handshake().IsProved() {
+		l.shown = message{}
+	}
+	parts := []any{l.voter, &l.signed, &l.restored, &l.withRecord, &l.shown}
+	if r.Restarts || r.LosesData || r.Rebooted != nil {
 		parts = append(parts, must(r.openSigner(l.self))) // The log counts for what a restart would make of it.
 	}
 	key := sha256.Sum256(forgetAndDescribe([]byte{byte(l.self), byte(l.keeps), byte(l.asked)}, reflect.ValueOf(&parts).Elem()))
@@ -188,6 +207,7 @@ type turn struct {
 	*move
 	local
 	held, fetchable uint32 // sets of blocks
+	durable, beside uint32 // those that are on its disk, and those that are also beside its signing record
 	changed, done   bool
 }
 
@@ -198,15 +218,6 @@ func (t *turn) IsTipNew() bool  { return true }
 
 func (t *turn) Spans(uint64) int { return 1 }
 func (t *turn) Spent() int       { return 0 }
-
-func (t *turn) Holds(h *chain.Header) bool { return t.held&(1<<t.runner.forge.block(h.Hash())) != 0 }
-
-func (t *turn) MakeDurable(h *chain.Header) error {
-	if !t.Holds(h) {
-		return fmt.Errorf("it signs for %s without its blobs", t.runner.forge.block(h.Hash()))
-	}
-	return nil
-}
 
 func (t *turn) deliverAndWait() {
 	for _, m := range t.batch {
@@ -274,6 +285,9 @@ func (t *turn) offerBlobs(m message) {
 func (t *turn) fetch() bool {
 	before := t.held
 	_, wanted := t.voter.Current().Needs(t)
+	if p := t.voter.Handshake().Examined(); !p.IsZero() {
+		wanted = append(wanted, p)
+	}
 	for _, p := range wanted {
 		t.held |= t.fetchable & (1 << t.runner.forge.block(p.Hash()))
 	}
@@ -303,7 +317,9 @@ func (t *turn) run() {
 }
 
 func (t *turn) fail(err error) {
-	if err != nil {
+	if errors.Is(err, errNoRows) {
+		t.fault, t.done = fmt.Sprintf("validity is broken: v%d %v", t.self, err), true
+	} else if err != nil {
 		t.fault, t.done = fmt.Sprintf("v%d must stop: %v", t.self, err), true
 	}
 }
@@ -348,6 +364,9 @@ func (t *turn) publish(e voter.Publish) {
 		t.fault = fmt.Sprintf("single signing is broken: %s is signed after %s", t.runner.forge.name(s), t.runner.forge.name(latest))
 	}
 	m := t.runner.forge.name(s)
+	if !e.Again {
+		t.checkRows(m)
+	}
 	t.signed.Add(t.runner.forge.statement(m.from, m.round, m.step, m.block))
 	t.said = append(t.said, t.name(e.Message, 0))
 	if t.done = !e.Again || t.fault != ""; t.done {
@@ -362,12 +381,12 @@ func (t *turn) name(sent wire.Message, to int) message {
 	case *wire.Quorum:
 		c := m.Proof.Certificate
 		return message{
-			kind: report, from: t.self, to: int8(to), round: t.round(), block: f.block(c.Digest), since: int8(c.Round), blobs: t.Holds(m.Proof.Header),
+			kind: report, from: t.self, to: int8(to), round: t.round(), block: f.block(c.Digest), since: int8(c.Round), blobs: t.Holds(m.Proof.Header) && t.spreads(c),
 		}
 	case *wire.Seal:
 		named := message{kind: proposal, from: t.self, round: int8(m.Statement.Round), block: f.block(m.Header.Hash()), since: chain.NoRound, blobs: true}
 		if m.Polka != nil {
-			named.since = int8(m.Polka.Round)
+			named.since, named.blobs = int8(m.Polka.Round), t.spreads(m.Polka)
 		}
 		return named
 	}

@@ -186,7 +186,14 @@ func newForge(c Config) *forge {
 		f.height = f.From
 	}
 	for i := range 2 * maxRounds {
-		h := f.Extend(f.AnchorAt(f.height-1), chain.Header{Time: f.Anchor().Time + chain.Time(1+i), Round: i / 2, Proposer: c.proposer(i / 2)})
+		draft := chain.Header{Time: f.Anchor().Time + chain.Time(1+i), Round: i / 2, Proposer: c.proposer(i / 2)}
+		if c.Trust {
+			draft.Blobs = []chain.BlobRef{chaintest.Blob([]byte{byte(i)}).Ref("a")}
+		}
+		h := f.Extend(f.AnchorAt(f.height-1), draft)
+		if c.Trust {
+			h.ShardRoots = []chain.Hash{{1}}
+		}
 		f.headers, f.digests = append(f.headers, h), append(f.digests, h.Hash())
 	}
 	f.digests = append(f.digests, chain.Sum([]byte("unknown")))

@@ -17,9 +17,16 @@ type Restore struct {
 	Unheard int
 }
 
-// putBack boots on an empty disk, with a start that is not proved.
+// putBack reboots on an empty disk.
 func (t *turn) putBack() {
-	t.runner.disk.frames, t.held, t.restored = nil, 0, true
+	t.runner.disk.frames = nil
+	t.loseRows()
+	t.reboot()
+}
+
+// reboot boots with a start that is not proved.
+func (t *turn) reboot() {
+	t.restored = true
 	t.bootWith(voter.Start{})
 	t.changed = true
 	t.run()
@@ -65,22 +72,26 @@ func (s *search) vouchings(at state, self int8) []*move {
 	var answers []message
 	for peer := range s.living(at) {
 		if peer != self && int(peer) != s.restoreOf(self).Unheard {
-			answers = append(answers, s.vouchOf(at.locals[peer], self)...)
+			answers = append(answers, s.vouchOf(at.locals[peer], self, &wire.RecoveryRequest{Start: 1})...)
 		}
 	}
-	return []*move{s.move(id, answers, handshake)}
+	moves := []*move{s.move(id, answers, handshake)}
+	if s.Trust {
+		moves = append(moves, s.move(id, withoutBlobs(answers), handshake))
+	}
+	return moves
 }
 
 // vouchOf returns a peer's real answer to a start that is not proved.
-func (s *search) vouchOf(peer localID, asker int8) []message {
+func (s *search) vouchOf(peer localID, asker int8, question *wire.RecoveryRequest) []message {
 	t := s.begin(peer)
-	reply := t.voter.Handshake().Answer(int(asker), &wire.RecoveryRequest{Start: 1}, nil)
+	reply := t.voter.Handshake().Answer(int(asker), question, nil)
 	parts := []message{{kind: answer, from: t.self}}
 	if reply.Proved != nil {
 		parts = append(parts, message{kind: vouch, from: t.self, round: int8(reply.Proved.Round)})
 	}
 	if reply.Polka != nil {
-		parts = append(parts, t.name(&wire.Quorum{Proof: *reply.Polka}, int(asker)))
+		parts = append(parts, t.shows(*reply.Polka, asker))
 	}
 	return parts
 }

@@ -70,7 +70,9 @@ func (s *search) expandTimely(at state, visit visitor) (failure string) {
 		if armed[self] = m.armed; m.acts() {
 			urgent[self] = append(urgent[self], m)
 		}
-		if s.locals[at.locals[self]].voter.Handshake().Asking() {
+		if s.Rebooted != nil {
+			urgent[self] = append(urgent[self], s.hearing(at, self, self, true)...)
+		} else if s.locals[at.locals[self]].voter.Handshake().Asking() {
 			urgent[self] = append(urgent[self], s.handshakes(at, self, handshake)...)
 		}
 	}
@@ -98,7 +100,7 @@ func (s *search) expandTimely(at state, visit visitor) (failure string) {
 			// The wait for reports ends on all that has arrived, not on a part.
 			return m.event == event(consensus.Reports) || honest && (m.event == giveUpEarly || m.rejects() && round > at.lastUntimely(s.Config))
 		})
-		for _, m := range slices.Concat(urgent[self], timers[self], reports[self], optional) {
+		for _, m := range slices.Concat(urgent[self], timers[self], reports[self], optional, s.hearings(at, self)) {
 			if !m.event.isTimer() || waiting && !(reporting && outlastsReports(m.event, int(round))) {
 				s.apply(at, self, m, visit)
 			}

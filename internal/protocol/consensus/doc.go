@@ -18,7 +18,7 @@
 //
 //  1. A proposal is a stream: an open, a part for each row, and a seal with the header. So the bytes travel ahead of the votes.
 //  2. A vote for a block also needs every row to be durable. A commit must survive a power cut of all machines, and a
-//     polka's signers must be able to serve its blobs.
+//     polka's signers must be able to serve its blobs. trust.go has an exception for prevotes, which no chain uses yet.
 //  3. Statements go directly to every validator, and lost ones are requested. Gossip costs many times the messages.
 //  4. The wait for a proposal runs from a quorum of opens. The proposer's own counts only once it has sealed or voted. In
 //     round 0, the others sign one only if the proposer is late.

@@ -101,7 +101,7 @@ func (r rules) prevoteProposal() Action {
 			return nil // The lock may yet be released, and our nil could fail the round.
 		}
 		return r.sign(chain.Prevote, chain.Hash{})
-	case w.Holds(p.Header()):
+	case OnTrust(p.Header(), m.round) || HasRows(w, p.Header()):
 		return r.sign(chain.Prevote, p.Hash())
 	}
 	return nil
@@ -114,7 +114,7 @@ func (r rules) voteForPolka() Action {
 	m, w := r.m, r.w
 	polka := m.current.polka
 	switch {
-	case m.current.signed >= chain.Precommit || polka.IsZero() || !w.Holds(polka.Header()):
+	case m.current.signed >= chain.Precommit || polka.IsZero() || !HasRows(w, polka.Header()):
 		return nil
 	case m.current.signed < chain.Prevote:
 		return r.sign(chain.Prevote, polka.Hash())
@@ -200,7 +200,7 @@ func (m *Machine) Turn(w World) (again chain.Polka, ok bool) {
 	if !m.voting || w.Proposer(m.round) != m.self || m.current.signed == 0 || m.current.signed >= chain.Seal {
 		return chain.Polka{}, false
 	}
-	again, _ = m.find(func(p chain.Polka) bool { return p.Round() < m.round && w.Holds(p.Header()) })
+	again, _ = m.find(func(p chain.Polka) bool { return p.Round() < m.round && HasRows(w, p.Header()) })
 	if m.nilRounds < m.round && again.Round() < m.round-1 && !m.HasAllReports() {
 		return chain.Polka{}, false
 	}
@@ -219,7 +219,7 @@ func (m *Machine) Needs(w World) (keep, fetch []chain.Polka) {
 	for _, p := range m.reports.Distinct() {
 		switch {
 		case p.Round() <= m.lock.Polka.Round():
-		case !w.Holds(p.Header()):
+		case !HasRows(w, p.Header()):
 			fetch = append(fetch, p)
 		case !m.lock.IsBare() || p.Hash() == m.lock.Digest:
 			return append(keep, p), fetch

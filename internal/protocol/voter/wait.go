@@ -37,6 +37,7 @@ type wait struct {
 	excused  chain.Set // by the operator
 	traces   traces
 	vouchers []voucher
+	onTrust  map[int]uint64 // by validator, the last height for which it has shown a polka on trust
 	// If no vouchers end the wait, all validators may have been put back. Most followers must then have been heard too.
 	followers followers
 
@@ -72,7 +73,7 @@ func newWait(start Start, s *seat) wait {
 	if start.Proved || start.Fresh {
 		return wait{}
 	}
-	u := wait{nonce: max(start.Nonce, 1), runs: map[int]run{}, traces: tracesOf(start, s.signer)}
+	u := wait{nonce: max(start.Nonce, 1), runs: map[int]run{}, onTrust: map[int]uint64{}, traces: tracesOf(start, s.signer)}
 	u.followers.remember(s, start.Followers)
 	if s.charter.IsQuorum(s.charter.Validators[s.signer.Self()].Power) {
 		u.isAlone = start.PutBack || s.signer.Height() > 0 || s.current.Height() > max(s.charter.From, 1)
@@ -98,6 +99,7 @@ func (u *wait) hear(s *seat, from int, answer *wire.RecoveryResponse) {
 	}
 	u.followers.remember(s, answer.Followers)
 	u.followers.hear(answer.Heard...)
+	u.noteLock(from, answer)
 	knowsOfMore := answer.Sweep == wire.KnowsOfMore
 	switch last, heard := u.runs[from]; {
 	case u.excused.Has(from):
@@ -145,9 +147,9 @@ func (u *wait) knowing() (validators chain.Set) {
 
 // missing returns the others that hold the wait up. One that keeps changing its run, as a key in two places does, leaves nobody steady.
 func (u *wait) missing(s *seat) chain.Set {
-	missing := u.unheard(s)
+	missing, withholding := u.unheard(s), u.withholding(s)
 	for validator, r := range u.runs {
-		if r.restless > 0 && !u.excused.Has(validator) {
+		if (r.restless > 0 || withholding.Has(validator)) && !u.excused.Has(validator) {
 			missing.Add(validator)
 		}
 	}
@@ -164,6 +166,9 @@ func (u *wait) missing(s *seat) chain.Set {
 // unsteady returns those that have not answered since the last new run and are not excused, or nil.
 func (u *wait) unsteady(s *seat) chain.Set {
 	steady := slices.Clone(u.steady)
+	for validator := range u.withholding(s).All() {
+		steady.Remove(validator)
+	}
 	steady.Add(s.signer.Self())
 	return everybodyBut(s.charter.Lineup(), steady, u.excused)
 }
@@ -190,13 +195,16 @@ func (u *wait) mayPass(s *seat) bool {
 // One answer of each is not enough. A voucher could show no lock and then take one, which with
 // our forgotten precommit decides a block. So each must have finished the round of its first answer.
 func (u *wait) firstNewRound(s *seat) (round int, found bool) {
-	height := s.current.Height()
-	if u.areThird(s, func(v voucher) bool { return v.first.Height < height }) {
+	height, withholding := s.current.Height(), u.withholding(s)
+	areThird := func(meets func(voucher) bool) bool {
+		return u.areThird(s, func(v voucher) bool { return !withholding.Has(v.validator) && meets(v) })
+	}
+	if areThird(func(v voucher) bool { return v.first.Height < height }) {
 		return 0, true
 	}
 	for _, candidate := range u.vouchers {
 		round = candidate.latest.Round
-		if u.areThird(s, func(v voucher) bool {
+		if areThird(func(v voucher) bool {
 			return v.first.Height < height || v.first.Height == height && v.latest.Height == height && v.first.Round < round && round <= v.latest.Round
 		}) {
 			return round, true
@@ -233,7 +241,8 @@ func (h *handshake) repeatedQuestion(s *seat, validator int) *wire.RecoveryReque
 	question := &wire.RecoveryRequest{Nonce: h.nonce, Echo: true, Start: h.wait.nonce, Sweep: h.wait.sweep}
 	if _, isHeard := h.wait.runs[validator]; isHeard || h.fence.told.Has(validator) {
 		question.Lacks = &wire.Reach{Height: h.tip + 1}
-		if shown := s.current.Reports().Distinct(); len(shown) > 0 && s.current.Height() == h.tip+1 {
+		// A polka on trust is asked for again, since it matters who is locked on it.
+		if shown := s.current.Reports().Distinct(); len(shown) > 0 && !consensus.IsOnTrust(shown[0]) && s.current.Height() == h.tip+1 {
 			question.Lacks.Round = min(shown[0].Round()+1, chain.MaxRound)
 		}
 	}
@@ -264,8 +273,13 @@ func (v *Voter) endWait(w World) (bool, error) {
 	}
 	var polkas []chain.Polka
 	for _, m := range []*consensus.Machine{v.current, v.next} {
-		if shown := m.Reports().Distinct(); len(shown) > 0 && m.Height()+1 >= s.signer.Height() {
+		if shown := s.adoptable(m); len(shown) > 0 && m.Height()+1 >= s.signer.Height() {
 			polkas = append(polkas, shown[0])
+		}
+	}
+	if len(polkas) > 0 && consensus.IsOnTrust(polkas[0]) {
+		if err := keepRows(w, polkas[0]); err != nil {
+			return false, err
 		}
 	}
 	if changed, err := s.signer.Recovery().LockOnLater(polkas); err != nil {
