@@ -19,6 +19,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [signing-copies.md](signing-copies.md) | Why has the signing record two copies, and what does the second cost? |
 | [proved-starts.md](proved-starts.md) | How is a restart told from a restore of the whole machine, and whom does a rebooted validator wait for? |
 | [fence.md](fence.md) | In which rounds may a validator sign after a start, rule by rule? |
+| [prevote-on-the-header.md](prevote-on-the-header.md) | What must hold if round 0 prevotes before the rows are here? |
 | [client-module.md](client-module.md) | How does a program import the client without the node's dependencies? |
 | [retired-keys.md](retired-keys.md) | How is a block believed once its signers have retired? |
 | [signing-across-charters.md](signing-across-charters.md) | What becomes of the record, the floor and a proved start at a change of the charter? |

@@ -157,8 +157,8 @@ func (b *batcher) proposals() (choices []message) {
 		return nil
 	}
 	offer(sealed)
-	// The liar's two headers are alike unless one is junk, so the second is needed only once the first has a vote.
-	if second := sealed; lying && (b.Junk || slices.ContainsFunc(b.sent, func(m message) bool { return m.kind == statement && m.block == sealed.block })) {
+	// The liar's two headers are alike unless one is junk, so the second is needed only once the first has a vote. Searches with reboots leave it out.
+	if second := sealed; lying && b.Rebooted == nil && (b.Junk || slices.ContainsFunc(b.sent, func(m message) bool { return m.kind == statement && m.block == sealed.block })) {
 		second.block++
 		offer(second)
 	}

@@ -35,6 +35,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"os" //DBG
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
@@ -64,6 +65,8 @@ type Config struct {
 	Restored []Restore
 	// Rebooted may each start once without proof, on its disk or on an empty one, while no other waits. No operator helps.
 	Rebooted []int
+	// HearsAll lets their waits also end on everybody's answers. The fence must then keep them out of the rounds that have begun.
+	HearsAll bool
 	// LosesData lets any validator restart with its signing record and nothing else, any number of times. No operator helps.
 	LosesData bool
 	// Trust gives every header shard roots, so that round 0 prevotes without the rows.
@@ -157,6 +160,9 @@ func Check(c Config) (r Result) {
 				seen[to], s.states, s.parents = struct{}{}, append(s.states, to), append(s.parents, int32(i))
 			}
 		})
+		if i%5000 == 0 && os.Getenv("DBG") != "" { //DBG
+			println(c.Trust, c.Rounds, len(c.Rebooted), i, len(s.states), len(s.locals), len(s.moves), r.Timely) //DBG
+		} //DBG
 		if halt != "" {
 			r.Failure = s.trace(halt, i)
 		}
@@ -175,7 +181,7 @@ func Check(c Config) (r Result) {
 
 // expand visits all that can follow a state. It returns a failure if the height has halted there.
 func (s *search) expand(at state, visit visitor) (failure string) {
-	if s.putBack(at, visit) || s.catchUp(at, visit) {
+	if s.putBack(at, visit) || s.hearAtOnce(at, visit) || s.catchUp(at, visit) {
 		return ""
 	}
 	if at.isTimely() {

@@ -42,6 +42,16 @@ func withReboots(rounds, liar, mortal int, rebooted ...int) Config {
 	return Config{Proposers: inTurn, Rounds: rounds, Liar: liar, Wiped: Nobody, Mortal: mortal, Rebooted: rebooted, SpareRounds: 2}
 }
 
+func hearingAll(c Config) Config {
+	c.HearsAll = true
+	return c
+}
+
+func withTurns(c Config, proposers ...int) Config {
+	c.Proposers = proposers
+	return c
+}
+
 func losingData(c Config) Config {
 	c.LosesData = true
 	return c
@@ -62,7 +72,9 @@ func searchesOnTrust() []Config {
 	short := []Config{
 		onTrust(withRestarts(2, 0)), withJunk(withRestarts(2, 0)), onTrust(losingData(withLiar(2, 0, inTurn))),
 		onTrust(withReboots(1, 0, Nobody, 2)), withJunk(withReboots(1, 0, Nobody, 2)), withJunk(withRecovery(1, 2, 0, Nobody)), onTrust(withRecovery(1, 2, 0, Nobody)),
-		withReboots(1, 0, Nobody, 2),
+		onTrust(withTurns(withReboots(1, 0, Nobody, 2), 0, 0, 1, 3, 2)),
+		withReboots(1, 0, Nobody, 2), onTrust(hearingAll(withReboots(1, 0, Nobody, 2))),
+		onTrust(losingData(withLiar(1, 0, inTurn))), withJunk(withLiar(1, 0, inTurn)), withJunk(withLiar(2, 0, inTurn)),
 		onTrust(withRestores(2, Restore{0, 1}, Restore{1, 0})),
 		onTrust(withReboots(1, Nobody, 0, 2)),
 		onTrust(withReboots(2, 0, Nobody, 2)),
@@ -122,6 +134,9 @@ func nameOf(c Config) string {
 	}
 	for _, seat := range c.Rebooted {
 		name += fmt.Sprintf("-rebooted-%d", seat)
+	}
+	if c.HearsAll {
+		name += "-hearing-all"
 	}
 	if c.LosesData {
 		name += "-losing-data"

@@ -13,7 +13,25 @@ func (s *search) reboots(at state, self int8) []*move {
 	if !slices.Contains(s.Rebooted, int(self)) || s.locals[id].restored || slices.ContainsFunc(at.locals[:], waits) {
 		return nil
 	}
-	return []*move{s.move(id, nil, reboot), s.move(id, nil, putBack)}
+	if s.HearsAll {
+		return []*move{s.move(id, nil, putBack), s.move(id, nil, reboot)}
+	}
+	return []*move{s.move(id, nil, putBack)}
+}
+
+// hearAtOnce has a validator get answers before anything else happens, and reports whether one has. That holds for the first answers after
+// a reboot, since to get them later is like rebooting later. It also holds on a timely network, where slower answers would only add passes.
+func (s *search) hearAtOnce(at state, visit visitor) bool {
+	for self := range s.living(at) {
+		if s.Rebooted == nil || !at.isTimely() && s.locals[at.locals[self]].voter.Handshake().Confirmed() || s.hearing(at, self, self, true) == nil {
+			continue
+		}
+		for _, m := range s.hearings(at, self) {
+			s.apply(at, self, m, visit)
+		}
+		return true
+	}
+	return false
 }
 
 // noteShown remembers the latest polka in the answers to a wait.
@@ -23,22 +41,28 @@ func (t *turn) noteShown(m message) {
 	}
 }
 
-// hearings returns the moves in which a validator that has rebooted gets answers. One other may be silent, and the rows may not follow.
+// hearings returns the moves in which a validator that has rebooted gets answers.
+// Until the network is timely the first of the other honest validators may be silent, and the rows may not follow.
 func (s *search) hearings(at state, self int8) (moves []*move) {
 	if s.Rebooted == nil || !s.locals[at.locals[self]].voter.Handshake().Asking() {
 		return nil
 	}
-	for silent := range int8(validators) {
-		for _, rows := range []bool{true, false} {
-			if !at.isTimely() || rows && silent == self {
-				moves = append(moves, s.hearing(at, self, silent, rows)...)
-				if s.Liar != Nobody {
-					moves = append(moves, s.hearing(at, self, silent, rows, s.vouchOfLiar(at, self, true)...)...)
-					moves = append(moves, s.hearing(at, self, silent, rows, s.vouchOfLiar(at, self, false)...)...)
-				}
-			}
+	try := func(silent int8, rows bool) {
+		if silent == self || s.Liar == Nobody { // Otherwise it would have no quorum.
+			moves = append(moves, s.hearing(at, self, silent, rows)...)
+		}
+		if s.Liar != Nobody {
+			moves = append(moves, s.hearing(at, self, silent, rows, s.vouchOfLiar(at, self, true)...)...)
+			moves = append(moves, s.hearing(at, self, silent, rows, s.vouchOfLiar(at, self, false)...)...)
 		}
 	}
+	if try(self, true); at.isTimely() {
+		return moves
+	}
+	first := slices.IndexFunc(at.locals[:], func(id localID) bool { return id != 0 && id != at.locals[self] })
+	try(self, false)
+	try(int8(first), true)
+	try(int8(first), false)
 	return moves
 }
 

@@ -39,6 +39,11 @@ func settable(field reflect.Value) reflect.Value {
 	return reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Elem()
 }
 
+// toldOf returns the one field in [received] that some searches put back after it is cleared.
+func toldOf(v *voter.Voter) *chain.Set {
+	return settable(reflect.ValueOf(v).Elem().FieldByName("handshake").FieldByName("fence").FieldByName("told")).Addr().Interface().(*chain.Set)
+}
+
 // copier makes deep copies. It remembers which types can be shared between a copy and its original.
 type copier map[reflect.Type]bool
 

@@ -91,9 +91,6 @@ func (t *turn) shakeHands() {
 			continue
 		}
 		reply := &wire.RecoveryResponse{Nonce: question.Nonce}
-		if t.runner.Rebooted != nil {
-			reply.Sweep = question.Sweep
-		}
 		for _, m := range t.batch {
 			switch {
 			case m.kind == recalled && m.to == a.from:
@@ -105,6 +102,9 @@ func (t *turn) shakeHands() {
 				t.offerBlobs(m)
 				t.noteShown(m)
 			}
+		}
+		if t.runner.HearsAll && reply.Proved != nil {
+			reply.Sweep, reply.Reach = question.Sweep, []wire.Reach{*reply.Proved}
 		}
 		_, err := t.voter.Handshake().TakeResponse(int(a.from), reply)
 		t.fail(err)

@@ -187,6 +187,12 @@ func (r *runner) intern(t *turn) localID {
 		l.shown = message{}
 	}
 	parts := []any{l.voter, &l.signed, &l.restored, &l.withRecord, &l.shown}
+	if r.HearsAll && l.restored { // Its fence is in use, and must remember who has answered.
+		told := toldOf(l.voter)
+		kept := *told
+		parts = append(parts, &kept)
+		defer func() { *told = kept }()
+	}
 	if r.Restarts || r.LosesData || r.Rebooted != nil {
 		parts = append(parts, must(r.openSigner(l.self))) // The log counts for what a restart would make of it.
 	}

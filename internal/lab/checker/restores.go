@@ -28,6 +28,7 @@ func (t *turn) putBack() {
 func (t *turn) reboot() {
 	t.restored = true
 	t.bootWith(voter.Start{})
+	t.voter.Launched = t.runner.HearsAll
 	t.changed = true
 	t.run()
 }

@@ -70,9 +70,7 @@ func (s *search) expandTimely(at state, visit visitor) (failure string) {
 		if armed[self] = m.armed; m.acts() {
 			urgent[self] = append(urgent[self], m)
 		}
-		if s.Rebooted != nil {
-			urgent[self] = append(urgent[self], s.hearing(at, self, self, true)...)
-		} else if s.locals[at.locals[self]].voter.Handshake().Asking() {
+		if s.Rebooted == nil && s.locals[at.locals[self]].voter.Handshake().Asking() {
 			urgent[self] = append(urgent[self], s.handshakes(at, self, handshake)...)
 		}
 	}
