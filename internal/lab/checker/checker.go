@@ -63,9 +63,10 @@ type Config struct {
 	Boundary bool
 	// Restored may be put back from backups, beside no liar. Only agreement and single signing are checked then.
 	Restored []Restore
-	// Rebooted may each start once without proof, on its disk or on an empty one, while no other waits. No operator helps.
+	// Rebooted may each start once without proof, on an empty disk, while no other waits. No operator helps.
 	Rebooted []int
-	// HearsAll lets their waits also end on everybody's answers. The fence must then keep them out of the rounds that have begun.
+	// HearsAll lets their waits also end on everybody's answers, and lets them keep their disks.
+	// The fence must then keep them out of the rounds that have begun.
 	HearsAll bool
 	// LosesData lets any validator restart with its signing record and nothing else, any number of times. No operator helps.
 	LosesData bool

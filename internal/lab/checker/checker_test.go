@@ -69,17 +69,10 @@ func withJunk(c Config) Config {
 
 // searchesOnTrust returns those in which round 0 prevotes on the header alone.
 func searchesOnTrust() []Config {
+	// With two turns in a row, the liar can propose its block again, or a rival.
 	short := []Config{
-		onTrust(withRestarts(2, 0)), withJunk(withRestarts(2, 0)), onTrust(losingData(withLiar(2, 0, inTurn))),
-		onTrust(withReboots(1, 0, Nobody, 2)), withJunk(withReboots(1, 0, Nobody, 2)), withJunk(withRecovery(1, 2, 0, Nobody)), onTrust(withRecovery(1, 2, 0, Nobody)),
-		onTrust(withTurns(withReboots(1, 0, Nobody, 2), 0, 0, 1, 3, 2)),
-		withReboots(1, 0, Nobody, 2), onTrust(hearingAll(withReboots(1, 0, Nobody, 2))),
-		onTrust(losingData(withLiar(1, 0, inTurn))), withJunk(withLiar(1, 0, inTurn)), withJunk(withLiar(2, 0, inTurn)),
-		onTrust(withRestores(2, Restore{0, 1}, Restore{1, 0})),
-		onTrust(withReboots(1, Nobody, 0, 2)),
-		onTrust(withReboots(2, 0, Nobody, 2)),
-		onTrust(withReboots(1, 0, Nobody, 2, 3)),
-		onTrust(withLiar(3, 0, inTurn)),
+		onTrust(withTurns(withReboots(1, 0, Nobody, 2), 0, 0, 1, 3, 2)), withJunk(withReboots(1, 0, Nobody, 2)), onTrust(losingData(withLiar(1, 0, inTurn))),
+		withJunk(withLiar(1, 0, []int{0, 0, 1, 2, 3})), withJunk(withRecovery(1, 2, 0, Nobody)),
 	}
 	switch *size {
 	case "quick":
@@ -87,7 +80,13 @@ func searchesOnTrust() []Config {
 	case "short":
 		return short
 	}
-	return short
+	return append(short,
+		withReboots(1, 0, Nobody, 2), // Today's rule, within the same bounds.
+		onTrust(withReboots(1, 0, Nobody, 2)), onTrust(withReboots(1, 1, Nobody, 0)), onTrust(withReboots(1, Nobody, 0, 2)), onTrust(withReboots(1, 0, Nobody, 2, 3)),
+		onTrust(hearingAll(withReboots(1, 0, Nobody, 2))), onTrust(withRestores(2, Restore{0, 1}, Restore{1, 0})),
+		onTrust(withLiar(3, 0, inTurn)), onTrust(withRestarts(2, 0)), onTrust(withRestarts(2, 1)), withJunk(withRestarts(2, 0)), onTrust(losingData(withLiar(2, 0, inTurn))),
+		onTrust(withRecovery(1, 2, 0, Nobody)), onTrust(withRecovery(1, 2, Nobody, 0)),
+	)
 }
 
 func atBoundary(c Config) Config {

@@ -41,8 +41,8 @@ func (t *turn) noteShown(m message) {
 	}
 }
 
-// hearings returns the moves in which a validator that has rebooted gets answers.
-// Until the network is timely the first of the other honest validators may be silent, and the rows may not follow.
+// hearings returns the moves in which a validator that has rebooted gets answers. Until the network is timely, the last honest one
+// is silent and no rows follow the answers, though they may come by themselves. With [Config.HearsAll], all may answer sooner.
 func (s *search) hearings(at state, self int8) (moves []*move) {
 	if s.Rebooted == nil || !s.locals[at.locals[self]].voter.Handshake().Asking() {
 		return nil
@@ -52,17 +52,18 @@ func (s *search) hearings(at state, self int8) (moves []*move) {
 			moves = append(moves, s.hearing(at, self, silent, rows)...)
 		}
 		if s.Liar != Nobody {
-			moves = append(moves, s.hearing(at, self, silent, rows, s.vouchOfLiar(at, self, true)...)...)
-			moves = append(moves, s.hearing(at, self, silent, rows, s.vouchOfLiar(at, self, false)...)...)
+			moves = append(moves, s.hearing(at, self, silent, rows, s.vouchOfLiar(at, self)...)...)
 		}
 	}
-	if try(self, true); at.isTimely() {
-		return moves
+	if at.isTimely() || s.HearsAll {
+		try(self, true)
 	}
-	first := slices.IndexFunc(at.locals[:], func(id localID) bool { return id != 0 && id != at.locals[self] })
-	try(self, false)
-	try(int8(first), true)
-	try(int8(first), false)
+	if !at.isTimely() {
+		others := slices.DeleteFunc(slices.Collect(s.living(at)), func(peer int8) bool { return peer == self })
+		if try(others[len(others)-1], false); s.HearsAll {
+			try(self, false)
+		}
+	}
 	return moves
 }
 
@@ -99,9 +100,9 @@ func (s *search) answerToWait(peer, asker localID) []message {
 	return s.answers[key]
 }
 
-// vouchOfLiar has the liar vouch, and show the latest polka that it could be locked on, with its rows or without.
+// vouchOfLiar has the liar vouch, and show the latest polka that it could be locked on. Its rows may follow, or not.
 // It denies no polka and no round, since a restored validator that is lied to in that way counts as a second fault.
-func (s *search) vouchOfLiar(at state, asker int8, rows bool) []message {
+func (s *search) vouchOfLiar(at state, asker int8) []message {
 	liar := int8(s.Liar)
 	word, lock := message{kind: vouch, from: liar}, message{since: chain.NoRound}
 	for _, m := range s.sets.members[at.sent] {
@@ -111,7 +112,7 @@ func (s *search) vouchOfLiar(at state, asker int8, rows bool) []message {
 		case m.kind == statement:
 			word.round = max(word.round, m.round)
 		case m.kind == polka && m.round > lock.since:
-			lock = message{kind: report, from: liar, to: asker, block: m.block, since: m.round, blobs: rows}
+			lock = message{kind: report, from: liar, to: asker, block: m.block, since: m.round}
 		}
 	}
 	if lock.kind == report {

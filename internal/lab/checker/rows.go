@@ -17,7 +17,14 @@ func (c Config) isJunk(b block) bool {
 	return c.Junk && b == freshBlock(round) && c.proposer(int(round)) == c.Liar
 }
 
-func (t *turn) bit(h *chain.Header) uint32 { return 1 << t.runner.forge.block(h.Hash()) }
+func (t *turn) blockOf(h *chain.Header) block {
+	if i := slices.Index(t.runner.forge.headers, h); i > 0 { // That saves hashing it.
+		return block(i)
+	}
+	return t.runner.forge.block(h.Hash())
+}
+
+func (t *turn) bit(h *chain.Header) uint32 { return 1 << t.blockOf(h) }
 
 func (t *turn) Holds(h *chain.Header) bool { return t.held&t.bit(h) != 0 || t.isServed(h) }
 
@@ -27,18 +34,18 @@ func (t *turn) isServed(h *chain.Header) bool {
 		return false
 	}
 	lock := t.voter.LockProof()
-	return lock != nil && lock.Certificate.Digest == h.Hash() && !t.runner.onTrust(int8(lock.Certificate.Round))
+	return lock != nil && !t.runner.onTrust(int8(lock.Certificate.Round)) && t.blockOf(lock.Header) == t.blockOf(h)
 }
 
 func (t *turn) BearsOut(h *chain.Header) bool {
-	return !t.runner.isJunk(t.runner.forge.block(h.Hash()))
+	return !t.runner.isJunk(t.blockOf(h))
 }
 
 var errNoRows = errors.New("without its blobs")
 
 func (t *turn) MakeDurable(h *chain.Header) error {
 	if !t.Holds(h) {
-		return fmt.Errorf("signs for %s %w", t.runner.forge.block(h.Hash()), errNoRows)
+		return fmt.Errorf("signs for %s %w", t.blockOf(h), errNoRows)
 	}
 	t.durable |= t.bit(h)
 	return nil
