@@ -35,7 +35,6 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
-	"os" //DBG
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
@@ -161,9 +160,6 @@ func Check(c Config) (r Result) {
 				seen[to], s.states, s.parents = struct{}{}, append(s.states, to), append(s.parents, int32(i))
 			}
 		})
-		if i%5000 == 0 && os.Getenv("DBG") != "" { //DBG
-			println(c.Trust, c.Rounds, len(c.Rebooted), i, len(s.states), len(s.locals), len(s.moves), r.Timely) //DBG
-		} //DBG
 		if halt != "" {
 			r.Failure = s.trace(halt, i)
 		}
