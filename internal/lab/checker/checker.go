@@ -73,6 +73,8 @@ type Config struct {
 	Trust bool
 	// Junk makes the rows of the liar's first header in each round invalid.
 	Junk bool
+	// Quiet has the liar do no more on a timely network than show a proposer any polka, and has all honest messages arrive together. That is far cheaper.
+	Quiet bool
 	// Mortal dies for good, at any time before the network turns timely.
 	Mortal int
 	// SpareRounds is how many honest proposers' rounds that begin on a timely network may fail.
@@ -234,6 +236,8 @@ func (s *search) apply(at state, self int8, m *move, visit visitor) {
 		visit(by, at, m.fault)
 	case m.decided != 0 && !slices.Contains(s.sets.members[at.sent], message{kind: commit, block: m.decided}):
 		visit(by, at, fmt.Sprintf("v%d decides %s without a quorum", self, m.decided))
+	case s.forgetsDecision(at, self, m):
+		visit(by, at, fmt.Sprintf("agreement is broken: v%d ends its wait without a lock on the block that it has helped to decide", self))
 	case m.to == 0 || s.isBesideRestores(s.locals[m.to]):
 	case at.isTimely() && s.locals[m.to].round() > at.target:
 		visit(by, at, fmt.Sprintf("progress is broken: round %d had to decide, and has ended", at.target))

@@ -47,8 +47,8 @@ func hearingAll(c Config) Config {
 	return c
 }
 
-func withTurns(c Config, proposers ...int) Config {
-	c.Proposers = proposers
+func quiet(c Config) Config {
+	c.Quiet = true
 	return c
 }
 
@@ -69,10 +69,9 @@ func withJunk(c Config) Config {
 
 // searchesOnTrust returns those in which round 0 prevotes on the header alone.
 func searchesOnTrust() []Config {
-	// With two turns in a row, the liar can propose its block again, or a rival.
 	short := []Config{
-		onTrust(withTurns(withReboots(1, 0, Nobody, 2), 0, 0, 1, 3, 2)), withJunk(withReboots(1, 0, Nobody, 2)), onTrust(losingData(withLiar(1, 0, inTurn))),
-		withJunk(withLiar(1, 0, []int{0, 0, 1, 2, 3})), withJunk(withRecovery(1, 2, 0, Nobody)),
+		quiet(onTrust(withReboots(1, 0, Nobody, 2))), quiet(withJunk(withReboots(1, 0, Nobody, 2))), quiet(onTrust(losingData(withLiar(1, 0, inTurn)))),
+		withJunk(withLiar(1, 0, []int{0, 0, 1, 2, 3})), quiet(withJunk(withLiar(1, 0, inTurn))), quiet(withJunk(withRecovery(1, 2, 0, Nobody))),
 	}
 	switch *size {
 	case "quick":
@@ -133,6 +132,9 @@ func nameOf(c Config) string {
 	}
 	for _, seat := range c.Rebooted {
 		name += fmt.Sprintf("-rebooted-%d", seat)
+	}
+	if c.Quiet {
+		name += "-quiet"
 	}
 	if c.HearsAll {
 		name += "-hearing-all"

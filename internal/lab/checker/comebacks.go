@@ -34,6 +34,20 @@ func (s *search) hearAtOnce(at state, visit visitor) bool {
 	return false
 }
 
+// forgetsDecision reports whether a move ends a wait, and leaves the validator free to vote against a block that was decided with its precommit.
+func (s *search) forgetsDecision(at state, self int8, m *move) bool {
+	if s.Rebooted == nil || m.to == 0 {
+		return false
+	}
+	l := s.locals[m.to]
+	if s.locals[at.locals[self]].voter.Handshake().IsProved() || !l.voter.Handshake().IsProved() || l.voter.LockProof() != nil {
+		return false
+	}
+	return slices.ContainsFunc(l.signed.Statements(), func(own chain.Statement) bool {
+		return own.Step == chain.Precommit && slices.Contains(s.sets.members[at.sent], message{kind: commit, block: s.forge.block(own.Digest)})
+	})
+}
+
 // noteShown remembers the latest polka in the answers to a wait.
 func (t *turn) noteShown(m message) {
 	if t.restored && (t.runner.Trust || t.runner.Rebooted != nil) && (t.shown.kind != polka || m.since > t.shown.round) {

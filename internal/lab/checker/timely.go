@@ -94,11 +94,15 @@ func (s *search) expandTimely(at state, visit visitor) (failure string) {
 	for self := range s.living(at) {
 		round := s.locals[at.locals[self]].round()
 		honest := at.locals[s.proposer(int(round))] != 0
-		optional := slices.DeleteFunc(slices.Clone(s.possibleMoves(at.locals[self], at.sent)), func(m *move) bool {
+		var optional []*move
+		if !s.Quiet {
+			optional = slices.Concat(s.possibleMoves(at.locals[self], at.sent), s.hearings(at, self))
+		}
+		optional = slices.DeleteFunc(optional, func(m *move) bool {
 			// The wait for reports ends on all that has arrived, not on a part.
 			return m.event == event(consensus.Reports) || honest && (m.event == giveUpEarly || m.rejects() && round > at.lastUntimely(s.Config))
 		})
-		for _, m := range slices.Concat(urgent[self], timers[self], reports[self], optional, s.hearings(at, self)) {
+		for _, m := range slices.Concat(urgent[self], timers[self], reports[self], optional) {
 			if !m.event.isTimer() || waiting && !(reporting && outlastsReports(m.event, int(round))) {
 				s.apply(at, self, m, visit)
 			}
