@@ -29,6 +29,19 @@ func keepRows(w World, p chain.Polka) error {
 	return errors.New("the rows of a polka on trust cannot be kept with the signing record")
 }
 
+// keepReturnedRows keeps the rows of a lock on trust again, if they were lost and have come back during a recovery. That then leaves the lock as it is.
+func (s *seat) keepReturnedRows(w World) error {
+	lock := s.LockProof()
+	if lock == nil || !consensus.OnTrust(lock.Header, lock.Certificate.Round) || s.LacksLockedBlobs(w) {
+		return nil
+	}
+	polka, err := s.charter.CertifyPolka(*lock)
+	if err != nil {
+		return err
+	}
+	return keepRows(w, polka)
+}
+
 // ToDeal returns the header whose rows we must deal to everybody in the current round, or nil. That is the block of a polka
 // on trust that we are locked on or propose again. Others cannot pull its rows in time, since any of its signers may lack them.
 func (v *Voter) ToDeal() *chain.Header {
