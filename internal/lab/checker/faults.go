@@ -80,6 +80,7 @@ func (r *runner) namedLost() (lost chain.Set) {
 // goes on without one counts as a second fault, which four validators do not bear, so that move is left out.
 func (t *turn) shakeHands() {
 	f := t.runner.forge
+	t.changed = t.changed || t.runner.Rebooted != nil // A wait remembers answers that have no effect yet.
 	for _, m := range t.batch {
 		if m.kind == statement {
 			t.deliver(m)
