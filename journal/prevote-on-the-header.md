@@ -66,13 +66,48 @@ Rule 3 was not foreseen. We took the restored validator for the only one that co
 
 ## The searches
 
-SIZES
+All of these visited every state, and found nothing. The liar proposes round 0, and the network turns timely at any moment of that round. The search goes on from there until the round that must decide.
+In a *quiet* search the liar then only shows proposers polkas, and honest messages arrive together. With *junk*, its first header in each round has invalid rows.
+
+| Search | Faults besides the liar | States | Runs of the real code |
+|---|---|---|---|
+| `junk-rounds-1-liar-0-turns-00123` | It proposes round 1 too | 99,231 | 232,909 |
+| `junk-rounds-1-liar-0-quiet` | | 17,603 | 56,190 |
+| `trust-rounds-1-liar-0-quiet-losing-data` | Any validators restart without `data/`, any number of times | 45,434 | 145,523 |
+| `trust-rounds-1-liar-0-rebooted-2-quiet` | One is restored at any moment, and no operator helps | 219,314 | 109,447 |
+| `junk-rounds-1-liar-0-rebooted-2-quiet` | The same | 113,944 | 52,534 |
+| `junk-rounds-1-liar-0-wiped-2-quiet` | One loses its disk or its rows, and is recovered | 62,732 | 105,129 |
+
+They are part of `make test`, and take about two minutes of one core together.
+`-size long` adds searches with more rounds, other seats, a death, two restores, and a liar that stays active. Those have not been run to their end yet.
+
+A restored validator may cost two more rounds in these searches, since it passes until its vouchers have finished a round. The liar never denies a polka or a round to it, which the fault model would count as a second fault.
+
+The first version of the searches with a restore missed two planted bugs. It dropped an answer that changed only the wait's memory, so rows never came after the last answer. We saw that only because a planted bug left the count of states unchanged.
 
 ## Counter-examples
 
 Each is a planted bug in `internal/lab/checker/testdata/planted`, and the checker prints its shortest trace.
 
-PLANTED
+| Wrong rule | Broken | How |
+|---|---|---|
+| A polka vouches for its rows | Validity | Junk gets prevotes on trust, and then a precommit |
+| The precommit does not make the rows durable | Validity | The prevote no longer has |
+| A block that is proposed again is not judged | Validity | The liar proposes its junk again, and gets a prevote that vouches for it |
+| Every round prevotes on trust | Validity | A prevote of round 1 vouches for rows that its signer has not judged |
+| The proposer does not judge a polka's rows | Progress | It proposes the liar's junk again, and wastes its round |
+| A lone lock is not dealt | Progress | The draft's first fault: the proposer builds a fresh block, which the locked validator refuses |
+| A block that is proposed again is not dealt | Progress | The liar gives the rows to the proposer alone |
+| A lock's rows are only in `data/` | Progress | The lone lock outlasts them |
+| A wait adopts the polka without its rows | Progress | The draft's second fault: the restored validator refuses every other block |
+| A wait adopts it without judging the rows | Progress | The same, with junk |
+| A wait adopts it, and does not keep the rows | Progress | The same, once they are dropped |
+| A wait needs the rows, whatever the others answer | Progress | The liar never sends them |
+| A wait ignores the polka, and counts the answer that shows it | Agreement | The block was decided with the forgotten precommit, and the validator ends up with no lock |
+| A known polka on trust is left out of later answers | Agreement | An honest validator that is locked on it seems to have no lock |
+| A recovery does not judge the rows of its bare lock | Progress | It locks on junk |
+
+The checker also found a fault in our own rule. A validator lost its lock's rows, got them back from the liar during `barge recover`, and so left its lock as it was. The rows were then in memory only, and the lock outlasted them again. `keepReturnedRows` now keeps them.
 
 ## What remains true of the rule
 
@@ -89,7 +124,7 @@ PLANTED
 | `validator/judge.go` | In round 0, say `Valid` once the header is, and all rows that are not on trust are judged and durable: the voter does not call `MakeDurable` for that prevote. Keep the date and the uptime before the prevote |
 | | Implement `consensus.Examiner` for any header of the height, also one that is proposed again or only reported. It covers the skips, the count of signed blobs, and that each trusted row codes to its root. A false root would make the rows impossible to deal again. Remember each verdict for the height. If the store cannot tell, say no and remember nothing |
 | | `refuseRevoked` depends on what a validator knows, so it cannot be part of that verdict. A validator that knows of a revocation which an order gave up must judge all rows before it prevotes |
-| `validator`, `storage` | Implement `voter.RowKeeper`, load those rows at a start, and drop them at the commit. With a remote signer they must be kept on the signer's machine. This write is on the way to the precommit, and its cost is not measured |
+| `validator`, `storage` | Implement `voter.RowKeeper`, load those rows at a start, keep them again if they were lost and have been pulled, and drop them at the commit. With a remote signer they must be kept on the signer's machine. This write is on the way to the precommit, and its cost is not measured |
 | `validator/rounds.go`, `blobs` | Deal `Voter.ToDeal` once in each round, and again on a new session. Accept a shard of round 0 from anybody, in any later round, if it fits a root in the header of a known polka. Relay each once. Keep the dealt rows while the polka is in `Needs`. The wait for reports must cover the shards' two hops |
 | `validator/needs.go` | Pin `Handshake.Examined`. In round 0, count as holders the proposer and those who precommitted, and not those who prevoted |
 | `validator/handshake.go` | Ask all who have shown `Handshake.Examined` for its rows at once, as a recovery does. Step the voter when they come |
