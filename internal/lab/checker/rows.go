@@ -7,6 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
 // onTrust reports whether a round's prevotes need no rows. The checker decides that for itself, and does not ask the code that it checks.
@@ -87,7 +88,7 @@ func (t *turn) spreads(c *chain.Certificate) bool {
 	if !t.runner.onTrust(int8(c.Round)) {
 		return true
 	}
-	dealt := t.voter.ToDeal()
+	dealt := voter.ToDeal(t.voter)
 	return dealt != nil && dealt.Hash() == c.Digest
 }
 

@@ -30,7 +30,7 @@ func keepRows(w World, p chain.Polka) error {
 }
 
 // keepReturnedRows keeps the rows of a lock on trust again, if they were lost and have come back during a recovery. That then leaves the lock as it is.
-func (s *seat) keepReturnedRows(w World) error {
+func keepReturnedRows(s *seat, w World) error {
 	lock := s.LockProof()
 	if lock == nil || !consensus.OnTrust(lock.Header, lock.Certificate.Round) || s.LacksLockedBlobs(w) {
 		return nil
@@ -42,9 +42,9 @@ func (s *seat) keepReturnedRows(w World) error {
 	return keepRows(w, polka)
 }
 
-// ToDeal returns the header whose rows we must deal to everybody in the current round, or nil. That is the block of a polka
-// on trust that we are locked on or propose again. Others cannot pull its rows in time, since any of its signers may lack them.
-func (v *Voter) ToDeal() *chain.Header {
+// ToDeal returns the header whose rows a Voter must deal to everybody in the current round, or nil. That is the block of a polka
+// on trust that it is locked on or proposes again. Others cannot pull its rows in time, since any of its signers may lack them.
+func ToDeal(v *Voter) *chain.Header {
 	if lock := v.LockProof(); lock != nil && v.current.Round() > 0 && consensus.OnTrust(lock.Header, lock.Certificate.Round) {
 		return lock.Header
 	}
@@ -68,7 +68,7 @@ func (v *Handshake) Examined() chain.Polka {
 }
 
 // noteRows looks whether the rows of that polka are here.
-func (v *Voter) noteRows(w World) {
+func noteRows(v *Voter, w World) {
 	v.backed = chain.Hash{}
 	if p := v.Handshake().Examined(); !p.IsZero() && consensus.HasRows(w, p.Header()) {
 		v.backed = p.Hash()
@@ -76,7 +76,7 @@ func (v *Voter) noteRows(w World) {
 }
 
 // adoptable returns the polkas of a height on which the end of a wait may lock, the latest first.
-func (s *seat) adoptable(m *consensus.Machine) []chain.Polka {
+func adoptable(s *seat, m *consensus.Machine) []chain.Polka {
 	return slices.DeleteFunc(m.Reports().Distinct(), func(p chain.Polka) bool { return consensus.IsOnTrust(p) && p.Hash() != s.backed })
 }
 
