@@ -125,7 +125,7 @@ The checker also found a fault in our own rule. A validator lost its lock's rows
 | | Implement `consensus.Examiner` for any header of the height, also one that is proposed again or only reported. It covers the skips, the count of signed blobs, and that each trusted row codes to its root. A false root would make the rows impossible to deal again. Remember each verdict for the height. If the store cannot tell, say no and remember nothing |
 | | `refuseRevoked` depends on what a validator knows, so it cannot be part of that verdict. A validator that knows of a revocation which an order gave up must judge all rows before it prevotes |
 | `validator`, `storage` | Implement `voter.RowKeeper`, load those rows at a start, keep them again if they were lost and have been pulled, and drop them at the commit. With a remote signer they must be kept on the signer's machine. This write is on the way to the precommit, and its cost is not measured |
-| `validator/rounds.go`, `blobs` | Deal `voter.ToDeal` once in each round, and again on a new session. Accept a shard of round 0 from anybody, in any later round, if it fits a root in the header of a known polka. Relay each once. Keep the dealt rows while the polka is in `Needs`. The wait for reports must cover the shards' two hops |
+| `validator/rounds.go`, `blobs` | Deal `Dealer.ToDeal` once in each round, and again on a new session. Accept a shard of round 0 from anybody, in any later round, if it fits a root in the header of a known polka. Relay each once. Keep the dealt rows while the polka is in `Needs`. The wait for reports must cover the shards' two hops |
 | `validator/needs.go` | Pin `Handshake.Examined`. In round 0, count as holders the proposer and those who precommitted, and not those who prevoted |
 | `validator/handshake.go` | Ask all who have shown `Handshake.Examined` for its rows at once, as a recovery does. Step the voter when they come |
 | `validator/deadline.go`, the referee | A prevote no longer shows that its signer has the rows. End the wait for prevotes no sooner than that for the rows, and blame a proposer whose rows never came |

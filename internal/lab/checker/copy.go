@@ -24,7 +24,7 @@ var received = map[string][]string{
 	"signer.Observations":  {"memories", "unsaved"},
 	"signer.local":         {"summarised"},
 	"voter.handshake":      {"nonce", "own"},
-	"voter.seat":           {"backed"},
+	"voter.backing":        {"backed"},
 	"voter.fence":          {"told", "lossNotices"},
 }
 

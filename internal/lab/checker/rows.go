@@ -88,7 +88,7 @@ func (t *turn) spreads(c *chain.Certificate) bool {
 	if !t.runner.onTrust(int8(c.Round)) {
 		return true
 	}
-	dealt := voter.ToDeal(t.voter)
+	dealt := (*voter.Dealer)(t.voter).ToDeal()
 	return dealt != nil && dealt.Hash() == c.Digest
 }
 

@@ -17,8 +17,8 @@ type seat struct {
 	signer  *signer.Signer
 	current *consensus.Machine
 	effects []Effect
-	fresh   bool       // see [Start.Fresh]
-	backed  chain.Hash // the block of [Handshake.Examined], if its rows were here at the last step
+	fresh   bool // see [Start.Fresh]
+	backing backing
 
 	// Launched must be set if the validator starts after the launch, when even an empty record may have lost something.
 	Launched bool

@@ -82,6 +82,6 @@ func (s *seat) knowsPolkaSince(at chain.Position) bool {
 	if lock := s.signer.Lock(at.Height); lock != nil && lock.At.Round >= at.Round {
 		return true
 	}
-	shown := adoptable(s, s.current)
+	shown := s.backing.adoptable(s.current)
 	return at.Height == s.current.Height() && len(shown) > 0 && shown[0].Round() >= at.Round
 }

@@ -30,21 +30,23 @@ func keepRows(w World, p chain.Polka) error {
 }
 
 // keepReturnedRows keeps the rows of a lock on trust again, if they were lost and have come back during a recovery. That then leaves the lock as it is.
-func keepReturnedRows(s *seat, w World) error {
-	lock := s.LockProof()
-	if lock == nil || !consensus.OnTrust(lock.Header, lock.Certificate.Round) || s.LacksLockedBlobs(w) {
+func keepReturnedRows(w World, charter *chain.Charter, lock *chain.Proof) error {
+	if lock == nil || !consensus.OnTrust(lock.Header, lock.Certificate.Round) || !w.Holds(lock.Header) {
 		return nil
 	}
-	polka, err := s.charter.CertifyPolka(*lock)
+	polka, err := charter.CertifyPolka(*lock)
 	if err != nil {
 		return err
 	}
 	return keepRows(w, polka)
 }
 
-// ToDeal returns the header whose rows a Voter must deal to everybody in the current round, or nil. That is the block of a polka
+// Dealer is a face of the [Voter], like [Handshake], for the part of the node that hands out rows.
+type Dealer Voter
+
+// ToDeal returns the header whose rows the validator must deal to everybody in the current round, or nil. That is the block of a polka
 // on trust that it is locked on or proposes again. Others cannot pull its rows in time, since any of its signers may lack them.
-func ToDeal(v *Voter) *chain.Header {
+func (v *Dealer) ToDeal() *chain.Header {
 	if lock := v.LockProof(); lock != nil && v.current.Round() > 0 && consensus.OnTrust(lock.Header, lock.Certificate.Round) {
 		return lock.Header
 	}
@@ -67,17 +69,21 @@ func (v *Handshake) Examined() chain.Polka {
 	return chain.Polka{}
 }
 
-// noteRows looks whether the rows of that polka are here.
-func noteRows(v *Voter, w World) {
-	v.backed = chain.Hash{}
-	if p := v.Handshake().Examined(); !p.IsZero() && consensus.HasRows(w, p.Header()) {
-		v.backed = p.Hash()
+// backing is what a wait has found out about the rows of that polka.
+type backing struct {
+	backed chain.Hash // its block, if the rows were here at the last step
+}
+
+func (b *backing) noteRows(w World, p chain.Polka) {
+	b.backed = chain.Hash{}
+	if !p.IsZero() && consensus.HasRows(w, p.Header()) {
+		b.backed = p.Hash()
 	}
 }
 
 // adoptable returns the polkas of a height on which the end of a wait may lock, the latest first.
-func adoptable(s *seat, m *consensus.Machine) []chain.Polka {
-	return slices.DeleteFunc(m.Reports().Distinct(), func(p chain.Polka) bool { return consensus.IsOnTrust(p) && p.Hash() != s.backed })
+func (b *backing) adoptable(m *consensus.Machine) []chain.Polka {
+	return slices.DeleteFunc(m.Reports().Distinct(), func(p chain.Polka) bool { return consensus.IsOnTrust(p) && p.Hash() != b.backed })
 }
 
 // noteLock remembers who has shown a polka on trust. A new run may have been put back, so it is heard afresh.

@@ -273,7 +273,7 @@ func (v *Voter) endWait(w World) (bool, error) {
 	}
 	var polkas []chain.Polka
 	for _, m := range []*consensus.Machine{v.current, v.next} {
-		if shown := adoptable(s, m); len(shown) > 0 && m.Height()+1 >= s.signer.Height() {
+		if shown := s.backing.adoptable(m); len(shown) > 0 && m.Height()+1 >= s.signer.Height() {
 			polkas = append(polkas, shown[0])
 		}
 	}
