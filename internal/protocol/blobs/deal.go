@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/draft"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/host"
@@ -19,6 +20,21 @@ func (sp *Spreader) Deal(h *pending.Height, row *chain.Row) {
 	s.own[row.Ref()] = true
 	d := &deal{label: wire.Label{Height: s.height, Round: s.round, Row: row.Ref()}, layout: s.layout.ForRow(sp.env.Charter, s.round, row.Ref())}
 	d.label.Urgent = h == sp.heights.Current() && row.Ref().Size <= min(shard.SmallBlock, sp.env.Charter.RowBytes()-chain.MaxBlobSize)
+	stage := sp.Stage
+	if h == sp.heights.Current() {
+		stage = 3
+	}
+	if draft.UrgentFrom < 3 {
+		d.label.Urgent = stage >= draft.UrgentFrom && row.Ref().Size <= draft.Urgent
+	}
+	if d.isNear = stage >= draft.NearFrom && s.nearBytes+row.Ref().Size <= draft.Near; d.isNear {
+		s.nearBytes += row.Ref().Size
+		d.label.Urgent = true
+	}
+	d.layout = quick(d.layout, d.label)
+	if draft.Log {
+		println("deal", sp.env.Now().UnixMilli()%100000, s.height, stage, row.Ref().Size, row.Ref().Blobs)
+	}
 	earlier := sp.relayedToAll(s.height, row.Ref())
 	sp.dealer.do(row.Ref().Size, func() func() {
 		// Any shards of a row that was coded truly rebuild it. So a round that was only too slow is not followed by the same work again.
@@ -55,8 +71,15 @@ func (sp *Spreader) sendDeal(s *spread, d *deal, row *chain.Row, root chain.Hash
 		d.sent = append(d.sent, &wire.Shard{Label: d.label, Fragment: f})
 	}
 	s.deals = append(s.deals, d)
+	var extra map[int][]int
+	if d.isNear {
+		extra = sp.nearPlaces(d)
+	}
 	for _, p := range sp.validators.All() {
 		sp.send(d, p)
+		for _, place := range extra[p.Index()] {
+			sp.env.Send(d.sent[place], p.Key)
+		}
 	}
 	for _, ref := range row.Refs() {
 		sp.heights.Notify(host.Spread, ref.Commitment)

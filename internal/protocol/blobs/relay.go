@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/draft"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 )
@@ -39,9 +40,12 @@ func (sp *Spreader) admit(s *spread, from int, l wire.Label) (*deal, error) {
 		if err := charter.VerifyByNetworkKey(s.proposer, "label", Claim(l), l.Signature); err != nil {
 			return nil, err
 		}
-		layout := s.layout.ForRow(charter, s.round, l.Row)
+		layout := quick(s.layout.ForRow(charter, s.round, l.Row), l)
 		d = &deal{label: l, layout: layout, assembly: layout.Assemble(l.Root, l.Row.Size), isThin: shard.IsThin(charter, s.round, l.Row) && !l.Urgent}
 		d.spare, d.lenders = sp.doWithout(s, d), map[int]time.Time{}
+		if l.Urgent && draft.Regions {
+			d.spare = sp.farFromBoth(s)
+		}
 		s.deals, s.byLabel[key] = append(s.deals, d), d
 	}
 	d.senders.Add(from)
@@ -56,6 +60,9 @@ func (sp *Spreader) take(s *spread, from int, m *wire.Shard) error {
 	owner := s.layout.Owner(m.Index)
 	ours := owner == sp.env.Index
 	if s.proposer == sp.env.Index || from != owner && !(ours && from == s.proposer) {
+		if p := sp.validators.Get(from); draft.Near > 0 && s.proposer != sp.env.Index && p != nil && (from == s.proposer || p.Near()) {
+			return sp.takeNear(s, from, m)
+		}
 		sp.takeLent(s, from, m) // Only its owner relays a shard, and only the proposer hands it to that owner.
 		return nil
 	}

@@ -1,6 +1,9 @@
 package consensus
 
-import "github.com/barge-chain/barge/chain"
+import (
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/draft"
+)
 
 // This file has the rule by which a header gets its prevote before its rows are here. The header turns it on, by having
 // shard roots. No such header is valid yet, so only the model checker runs it. It takes the rows' last two hops off the way
@@ -13,7 +16,9 @@ type Examiner interface {
 }
 
 // OnTrust reports whether a round's prevotes for a header need no rows. Their polka then shows neither that the rows exist nor that they are valid.
-func OnTrust(h *chain.Header, round int) bool { return round == 0 && len(h.ShardRoots) > 0 }
+func OnTrust(h *chain.Header, round int) bool {
+	return round == 0 && (len(h.ShardRoots) > 0 || draft.Trust > 0)
+}
 
 // IsOnTrust reports whether a polka is made of such prevotes. A height has one at most.
 func IsOnTrust(p chain.Polka) bool { return !p.IsZero() && OnTrust(p.Header(), p.Round()) }
@@ -21,9 +26,12 @@ func IsOnTrust(p chain.Polka) bool { return !p.IsZero() && OnTrust(p.Header(), p
 // HasRows reports whether a header's rows are here, and have been judged if its polka may be on trust.
 // A validator needs that to lock on a block, or to propose it again.
 func HasRows(w World, h *chain.Header) bool {
-	if len(h.ShardRoots) == 0 {
+	if !OnTrust(h, 0) {
 		return w.Holds(h)
 	}
 	examiner, ok := w.(Examiner)
 	return ok && w.Holds(h) && examiner.BearsOut(h)
 }
+
+// Signed returns the last step that was signed in the current round.
+func (m *Machine) Signed() chain.Step { return m.current.signed }

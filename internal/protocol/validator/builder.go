@@ -63,6 +63,7 @@ func (b *builder) aheadOf(next *pending.Height) *load {
 // dealAhead deals some posts for that round.
 func (b *builder) dealAhead(picks []queue.Pick, rowBytes int) {
 	next := b.heights.Next()
+	b.spreader.Stage = map[chain.Step]int{chain.Prevote: 1, chain.Precommit: 2}[b.voter.Current().Signed()]
 	b.deal(next, b.aheadOf(next), picks, rowBytes)
 }
 
