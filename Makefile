@@ -10,10 +10,10 @@ MODULES := $(patsubst %/go.mod,%,$(shell $(FILES) '*/go.mod'))
 # Those that are most sensitive to load come first, while the machine is quiet, and then the longest.
 LANES := prepare:0 \
 	chaos:6 flood:3 sieges:4 serial:4 soak:3 processes:8 scripts:4 \
-	raced-processes:6 open:4 raced-sieges:4 store:4 raced-store:6 regions:2 raced-seeds:6 $(MODULES:%=module/%:4) tagged:4 raced:6 \
-	seeds:6 checker:4 sockets:6 short:2 lint:4 planted:8 attacks-120:4 smaller:2 attacks:2
+	raced-processes:8 open:4 crowds:4 storms:4 raced-sieges:4 store:4 raced-store:6 regions:2 raced-seeds:6 $(MODULES:%=module/%:4) tagged:4 raced:6 \
+	seeds:6 checker:4 sockets:6 short:2 lint:4 planted:8 attacks-120:4 smaller:2 attacks:2 one-core:0
 
-.PHONY: build release test rollup blackbox mutants install $(filter-out module/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
+.PHONY: build release test rollup blackbox mutants shifts few-shifts install $(filter-out module/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
@@ -43,6 +43,12 @@ mutants:
 	go -C tools build -o ../bin/ ./mutants
 	mkdir -p out
 	bin/mutants $(MUTANTS) >out/mutants.tsv
+
+# The simulator's scripted tests under other random streams, which is not part of `make test`.
+SHIFTS ?= $(shell seq 20)
+shifts: $(SHIFTS:%=shift/%)
+shift/%:
+	$(BOUNDED) $(TEST) ./internal/lab/sim -skip '$(SEEDS)' -shift $*
 
 # The runner sets JSON to -json.
 TEST = go test $(JSON) -vet=off -count=1 -timeout 60m
@@ -92,21 +98,26 @@ short:
 ## Lanes with real clocks
 
 # These tests of ./test are not parallel, since they load their cores or need them quiet.
-SERIAL := TestAClockThatIsAnEraAheadLeavesNoTrace|TestNodesReceiveFewCopiesOfABlob|TestNodesThatShareOneCoreSaveEveryPost
+SERIAL := TestAClockThatIsAnEraAheadLeavesNoTrace|TestNodesReceiveFewCopiesOfABlob
 SERIAL := $(SERIAL)|TestANodeThatConnectsToOneThatIsStoppingForAForkStopsToo|TestStrangersDelayNoTokenHolderAtNodesWithLittleCPU
 chaos:
 	$(LONG) ./test -run '^TestChaos$$'
 soak:
 	$(LONG) ./test -run '^TestSoak$$'
+# This one fills a core, which is slower while the other half of it works. So it has the machine to itself.
+ONE_CORE := TestNodesThatShareOneCoreSaveEveryPost
+one-core:
+	$(LONG) ./test -run '^$(ONE_CORE)$$'
 serial:
 	$(LONG) ./test -run '^($(SERIAL))$$'
 processes:
-	$(LONG) ./test -skip '^(TestChaos|TestSoak|$(SERIAL))$$'
+	$(LONG) ./test -skip '^(TestChaos|TestSoak|$(ONE_CORE)|$(SERIAL))$$'
 open:
 	$(LONG) ./test/open
 # The nodes that these tests start have the race detector too.
+# Each test runs a network, so four at once fill the lane.
 raced-processes:
-	$(RACED) ./test
+	$(RACED) -parallel 4 ./test
 
 # These measure the time of one core.
 FLOOD := ^(TestWhatAFloodCostsAValidator|TestLiarsThatNeverWaitCostNoMoreThanTheirBudgets)$$
@@ -150,8 +161,18 @@ regions:
 	$(BOUNDED) $(LONG) ./internal/lab/sim -run '$(REGIONS)'
 smaller:
 	$(TEST) ./internal/lab/sim -run '$(SMALLER)'
+# The longest scripts have lanes of their own.
+CROWDS := ^TestMany|^TestFollowersGet|HoldUpNoOther$$|^TestAFollower(With|Whose|Among)|^TestNodesThatShare|^TestAFullBlockAmong120|^TestAQuarterOfHarbor$$
+STORMS := ^TestStorms|^TestWrongClocks|^TestSaturatedLinks|^TestScenariosThatOnceFailed$$|^TestNoStreamOutlivesItsHeight$$
+crowds:
+	$(BOUNDED) $(LONG) ./internal/lab/sim -run '$(CROWDS)'
+storms:
+	$(BOUNDED) $(LONG) ./internal/lab/sim -run '$(STORMS)'
 scripts:
-	$(BOUNDED) $(LONG) ./internal/lab/sim -skip '$(SEEDS)|$(REGIONS)'
+	$(BOUNDED) $(LONG) ./internal/lab/sim -skip '$(SEEDS)|$(REGIONS)|$(CROWDS)|$(STORMS)'
+# Add it to LANES once it passes: see journal/simulator-luck.md.
+few-shifts:
+	for shift in 1 2 3; do $(TEST) -short ./internal/lab/sim -skip '$(SEEDS)' -shift $$shift; done
 # A simulation has one goroutine, so it can race only with Pebble's and with other simulations.
 # The seeds try both under every kind of fault, and the scripted tests would add nothing.
 raced-seeds:

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -52,6 +51,7 @@ type Blob struct {
 	data       []byte
 	commitment Hash
 	manifest   bool // it is to be posted with the mark
+	mark       Mark // likewise
 }
 
 // NewBlob checks the size of data and hashes it. The Blob takes ownership.
@@ -115,7 +115,7 @@ func (b Blob) Commitment() Hash { return b.commitment }
 
 // Ref describes b as posted to a namespace.
 func (b Blob) Ref(ns Namespace) BlobRef {
-	return BlobRef{Namespace: ns, Commitment: b.commitment, Size: len(b.data), Manifest: b.manifest}
+	return BlobRef{Namespace: ns, Commitment: b.commitment, Size: len(b.data), Manifest: b.manifest, Mark: b.mark}
 }
 
 // BlobRef is what a header says about one blob.
@@ -125,6 +125,7 @@ type BlobRef struct {
 	Size       int       `json:"size"`
 	// Manifest is the mark of a payload's [Manifest]. A marked blob and a plain one are different posts, even with the same bytes.
 	Manifest bool `json:"manifest,omitempty" doc:"Present if the blob is the manifest of a payload, all of whose pieces the validators have checked"`
+	Mark
 }
 
 // Matches reports whether b is the blob that r describes.
@@ -165,12 +166,14 @@ func firstRepeat(refs []BlobRef) (repeat BlobRef, found bool) {
 }
 
 func (r BlobRef) isWellFormed() bool {
-	return r.Namespace.CanHoldBlobs() && r.Size >= 1 && r.Size <= MaxBlobSize
+	return r.Namespace.CanHoldBlobs() && r.Size >= 1 && r.Size <= MaxBlobSize && r.hasValidMark()
 }
 
 // Append adds r's encoding to b:
 //
-//	length u8 | namespace | commitment 32 | size u32, with the mark as its top bit
+//	length u8 | namespace | commitment 32 | size u32 | for a record: epoch u64, number u64 | for an opening: epoch u64, replaced epoch u64
+//
+// The top four bits of the size mark a manifest, a piece, a record and an opening.
 func (r BlobRef) Append(b []byte) []byte { return r.appendBlob(appendName(b, string(r.Namespace))) }
 
 const manifestMark = 1 << 31
@@ -181,7 +184,7 @@ func (r BlobRef) appendBlob(b []byte) []byte {
 	if r.Manifest {
 		size |= manifestMark
 	}
-	return binary.BigEndian.AppendUint32(append(b, r.Commitment[:]...), size)
+	return r.Mark.append(append(b, r.Commitment[:]...), size)
 }
 
 // DecodeBlobRef is the inverse of [BlobRef.Append].
@@ -191,7 +194,8 @@ func readBlobRef(r *reader) BlobRef { return readBlobIn(r, r.namespace()) }
 
 func readBlobIn(r *reader, ns Namespace) BlobRef {
 	commitment, size := r.hash(), r.uint32()
-	ref := BlobRef{Namespace: ns, Commitment: commitment, Size: int(size &^ manifestMark), Manifest: size&manifestMark != 0}
+	const marks = pieceMark | recordMark | openingMark
+	ref := BlobRef{Namespace: ns, Commitment: commitment, Size: int(size &^ (manifestMark | marks)), Manifest: size&manifestMark != 0, Mark: r.mark(size & marks)}
 	r.require(ref.isWellFormed())
 	return ref
 }

@@ -67,7 +67,7 @@ func splitSkipped(listed []BlobRef, skips Set) (kept, skipped []BlobRef) {
 	}
 	for position, ref := range listed {
 		if skips.Has(position) {
-			skipped = append(skipped, ref)
+			skipped = append(skipped, ref.Unmarked()) // Nothing in the header covers its mark.
 		} else {
 			kept = append(kept, ref)
 		}

@@ -33,13 +33,13 @@ type Occasion struct {
 	Era        Era
 	Heard      Set         // the validators that the last few headers list
 	Registries []*Registry // the one in force, and any that is pending
-	// HashAt returns that of a block below the height, or of the genesis for 0.
+	// HashAt returns that of a block below the height, or of the genesis for 0. It is zero if the node lacks that header.
 	HashAt func(height uint64) Hash
 }
 
 // follows reports whether a block is one of so many below the occasion's.
 func (at Occasion) follows(height uint64, hash Hash, within uint64) bool {
-	return height < at.Height && at.Height-height <= within && at.HashAt(height) == hash
+	return height < at.Height && at.Height-height <= within && !hash.IsZero() && at.HashAt(height) == hash
 }
 
 // apply returns the charter that a change would make of ch, if the block at a height announced it. It checks the content, and no signature.

@@ -60,6 +60,9 @@ func (r *rowRoom) startsRow(ref BlobRef, post *SignedPost) bool {
 	if post != nil {
 		table += postSize + len(post.Refs)*signedBlobSize
 	}
+	if ref.IsOrdered() {
+		table += 2 * MaxMarkSize
+	}
 	if r.bytes, r.table = r.bytes+ref.Size, r.table+table; r.bytes <= r.limit && counts+r.table+r.bytes <= r.charter.MaxRowSize() {
 		return false
 	}

@@ -55,4 +55,7 @@
 //   - no post names it, it was not committed within the retry window, and any node may write to its namespace.
 //
 // A manifest also needs each of its pieces to be kept in this block, or committed in the retry window before it.
+//
+// In an ordered namespace every blob has a [Mark]. A record or an opening is no repeat there. It is kept only if
+// [NamespacePosition.Judge] finds it ready after the blobs that are kept before it, and validators check the header's [Positions].
 package chain

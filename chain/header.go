@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -41,14 +42,14 @@ type Header struct {
 	// Outlived is the proposer's own word that the blocks below this height have had their whole window, by its monotonic
 	// clock. Nobody checks it, so it costs no round, and it counts only once a quorum of proposers has said as much.
 	Outlived uint64
-	// Positions is reserved for the commitment to the positions of ordered namespaces. Only zero is valid.
+	// Positions is the hash of the ordered namespaces' [Positions] after this block. Validators check it, since it takes the parent's.
 	Positions Hash
 	// ShardRoots is reserved for the root of each row's shards. Only an empty list is valid.
 	ShardRoots []Hash
 
 	// The hash covers these two lists by way of the rows' roots. See [Brief].
 	Blobs   []BlobRef // that the block commits
-	Skipped []BlobRef // that it does not, for any purpose; they are needed only to compute the roots
+	Skipped []BlobRef // that it does not, for any purpose; they are needed only to compute the roots, and have no [Mark]
 }
 
 // Anchor is what a new block builds on: the last header, or at height 0 the genesis.
@@ -79,7 +80,7 @@ func (h *Header) Anchor() Anchor {
 func (h *Header) Hash() Hash { return (*Brief)(h).Hash() }
 
 // Extend completes a draft, which holds the proposer's own choices (Time, Round,
-// Proposer, Echo, Heard, Missed, Complaints, Slowest, Outlived and [Header.SetRows]), with the fields that follow from its parent.
+// Proposer, Echo, Heard, Missed, Complaints, Slowest, Outlived, Positions and [Header.SetRows]), with the fields that follow from its parent.
 // A draft whose Blobs are not those of its rows gets rows without posts for them.
 func (ch *Charter) Extend(parent Anchor, draft Header) *Header {
 	if !draft.matchesRows() {
@@ -87,9 +88,9 @@ func (ch *Charter) Extend(parent Anchor, draft Header) *Header {
 	}
 	draft.Version, draft.ChainID, draft.Validators = ch.Version, ch.ChainID, ch.validatorsHash
 	draft.summarise()
-	draft.Outlived, draft.Positions, draft.ShardRoots = min(draft.Outlived, parent.Height), Hash{}, nil
+	draft.Outlived, draft.ShardRoots = min(draft.Outlived, parent.Height), nil
 	if ch.Version < Version3 {
-		draft.Outlived = 0
+		draft.Outlived, draft.Positions = 0, Hash{}
 	}
 	draft.Charter = ch.successionAt(parent.Height + 1)
 	draft.Height, draft.Parent, draft.Landmarks = parent.Height+1, parent.Hash, landmarksAfter(parent)
@@ -132,6 +133,8 @@ func (ch *Charter) validateLink(parent Anchor, h *Header) error {
 		return fmt.Errorf("the header lists %d bytes; the limit is %d", SizeOf(listed), ch.BlockBytes)
 	case !ch.AllowsRows(h.Rows...):
 		return errors.New("the header's rows are too many or too large")
+	case h.Version < Version3 && slices.ContainsFunc(listed, BlobRef.IsMarked):
+		return fmt.Errorf("the header has version %d, and a blob of an ordered namespace", h.Version)
 	case h.Version < parent.Version:
 		return fmt.Errorf("the header has version %d, and its parent %d", h.Version, parent.Version)
 	case h.Version == 0 && ch.Number == 0 && ch.Version == unstatedVersion:
@@ -157,8 +160,9 @@ func DecodeHeader(data []byte) (*Header, error) {
 	return decodeVersion(data, func(r *reader) *Header {
 		brief := readBrief(r)
 		_, count := SizeOfRows(brief.Rows)
-		h, err := brief.Complete(readList(r, count, readBlobRef))
-		r.require(err == nil)
+		listed := readList(r, count, readBlobRef)
+		h, err := brief.Complete(listed)
+		r.require(err == nil && slices.Equal(h.Listed(), listed))
 		return h
 	})
 }

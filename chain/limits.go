@@ -23,7 +23,7 @@ const (
 	tableAllowance = 1 << 10
 	// maxTableSize has room for the post of the largest batch, and the references of a row.
 	maxTableSize = 1 << 20
-	maxRefSize   = 1 + MaxNamespaceLength + len(Hash{}) + 4
+	maxRefSize   = 1 + MaxNamespaceLength + len(Hash{}) + 4 // without a mark
 )
 
 // blockBytes returns block_bytes, or its default.

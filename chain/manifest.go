@@ -141,7 +141,7 @@ func (m Manifest) Locate(height uint64, find func(i int) (_ Receipt, found bool,
 		if err != nil {
 			return nil, err
 		}
-		if ref := m.PieceRef(i); !found || r.BlobRef != ref || r.Height > height || !m.Marked && r.Height != p.Height {
+		if ref := m.PieceRef(i); !found || r.Unmarked() != ref || r.Height > height || !m.Marked && r.Height != p.Height {
 			return nil, fmt.Errorf("%w: the namespace %s does not have piece %d, of %d bytes, where it must", ErrFalseManifest, m.Namespace, i, ref.Size)
 		}
 		receipts[i] = r

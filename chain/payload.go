@@ -107,12 +107,16 @@ type Payload struct {
 //
 // So no piece repeats one of another payload. A repeat keeps the older blob's receipt, and the payload would expire with that.
 func NewPayload(pieces [][]byte) Payload {
+	return newPayload(pieces, func(sum Hash) Hash { return sum })
+}
+
+func newPayload(pieces [][]byte, maskOf func(sum Hash) Hash) Payload {
 	p, sum := Payload{}, sha256.New()
 	for _, data := range pieces {
 		sum.Write(data)
 		p.Size += len(data)
 	}
-	p.Mask = Hash(sum.Sum(nil))
+	p.Mask = maskOf(Hash(sum.Sum(nil)))
 	var masked [][]byte
 	for _, data := range pieces {
 		data = append(data, make([]byte, max(0, len(p.Mask)-len(data)))...)

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -79,14 +80,14 @@ func (g *Genesis) SignTry(key PrivateKey, ticket *Ticket, refs []BlobRef, at tim
 // ErrNotAPost is returned for blobs that could never share a block as one post.
 var ErrNotAPost = errors.New("a post is one block's worth of different blobs at most, in one namespace")
 
-// CheckPost returns [ErrNotAPost] unless some blobs could share a block as one post. A registry or a manifest is posted alone.
+// CheckPost returns [ErrNotAPost] unless some blobs could share a block as one post. A registry, a manifest, a record or an opening is posted alone.
 func (ch *Charter) CheckPost(refs []BlobRef) error {
 	if len(refs) == 0 || !ch.Fits(refs) {
 		return ErrNotAPost
 	}
 	for _, ref := range refs {
 		isDocument := ref.Namespace.HoldsDocuments()
-		if !ref.isWellFormed() || ref.Namespace != refs[0].Namespace || (isDocument || ref.Manifest) && len(refs) > 1 || isDocument && ref.Manifest {
+		if !ref.isWellFormed() || ref.Namespace != refs[0].Namespace || ref.Piece != refs[0].Piece || (isDocument || ref.Manifest || ref.IsOrdered()) && len(refs) > 1 || isDocument && ref.Manifest {
 			return ErrNotAPost
 		}
 	}
@@ -219,7 +220,7 @@ var ErrNotAuthorised = errors.New("not authorised")
 // A registered namespace takes posts from its writers, and an open commons from every member of the network.
 // Any member may also post a new registry, which carries the operator's signature in its bytes.
 func (r *Registry) Authorise(p VerifiedPost) error {
-	return r.AuthoriseKey(p.Namespace(), p.Author(), p.ByMember())
+	return cmp.Or(r.AuthoriseKey(p.Namespace(), p.Author(), p.ByMember()), r.CheckMark(p.Refs()[0]))
 }
 
 // AuthoriseKey is [Registry.Authorise] for a post that is not signed yet.
@@ -232,6 +233,8 @@ func (r *Registry) AuthoriseKey(ns Namespace, author PublicKey, isMember bool) e
 		return fmt.Errorf("%w: the key %s is not a writer of the namespace %s", ErrNotAuthorised, author, ns)
 	case registered:
 		return nil
+	case r.IsOrdered(ns):
+		return fmt.Errorf("%w: the ordered namespace %s is no longer registered, and has no writer", ErrNotAuthorised, ns)
 	case !r.Commons.IsOpen() && !ns.HoldsDocuments():
 		return fmt.Errorf("%w: the namespace %s is not registered, and the commons is closed", ErrNotAuthorised, ns)
 	case !isMember:
@@ -245,7 +248,7 @@ var ErrMisdated = errors.New("the post is dated too far from the chain's time")
 
 // AdmitPost returns why a node with some tip and registry must refuse a post for its signature, or nil.
 func (g *Genesis) AdmitPost(tip Anchor, r *Registry, p VerifiedPost) error {
-	if err := g.AdmitKey(r, p.Namespace(), p.Author(), p.ByMember()); err != nil {
+	if err := cmp.Or(g.AdmitKey(r, p.Namespace(), p.Author(), p.ByMember()), r.CheckMark(p.Refs()[0])); err != nil {
 		return err
 	}
 	if p.End() < tip.Elapsed || p.Time() > tip.Elapsed+g.PostLead() {
@@ -260,7 +263,7 @@ const hasTicket, hasFirstTry = 1, 2
 
 // Append adds p's encoding to b. The signature covers the fields before the author, and then the first try.
 //
-//	time in milliseconds u64 | length u8 | namespace | count u8 | for each blob: commitment 32, size and mark u32 |
+//	time in milliseconds u64 | length u8 | namespace | count u8 | each blob's reference, without its namespace |
 //	author 32 | signature 64 | flags u8 | with flag 2: milliseconds from the first try to that time i32 | with flag 1, a ticket: length u8, name, signature 64
 //
 // A count above 255 is a zero byte and a u16.

@@ -36,6 +36,8 @@ type Registry struct {
 	Commons    Commons        `json:"commons"`
 	Namespaces []Registration `json:"namespaces,omitempty"` // ordered by name
 	Revoked    []PublicKey    `json:"revoked,omitempty"`    // followers whose tickets are void, in order
+	// Ordered is the namespaces that take only records, by name. A name stays here when its registration goes.
+	Ordered []Namespace `json:"ordered,omitempty"`
 	// EndsPause has the block that carries this registry end a pause of expiry: see [Header.Pause]. Blobs whose
 	// receipts were dated ahead then expire before that date. Clear it in a copy that is to become the next registry.
 	EndsPause bool `json:"ends_pause,omitempty"`
@@ -94,7 +96,7 @@ func (r Registry) With(n Registration) Registry {
 	return r
 }
 
-// Without returns a copy in which a name belongs to the commons.
+// Without returns a copy in which a name is not registered. It then belongs to the commons, unless it is ordered.
 func (r Registry) Without(name Namespace) Registry {
 	r.Namespaces = slices.DeleteFunc(slices.Clone(r.Namespaces), func(n Registration) bool { return n.Name == name })
 	return r
@@ -171,7 +173,7 @@ func (ch *Charter) ValidateRegistry(r *Registry) error {
 			return fmt.Errorf("%s is the key of the validator %s, which has no ticket to revoke", key, ch.Validators[i].Name)
 		}
 	}
-	return nil
+	return r.validateOrdered(ch.Version)
 }
 
 func (r Registration) validate(chainRate Rate) error {
@@ -200,6 +202,7 @@ func (r *Registry) Hash() Hash { return Sum(r.Append(nil)) }
 //
 //	head | commons u64 | count u16 | namespaces | count u16 | revoked keys | signature 64
 //	namespace:          length u8 | name | share u64 | count u16 | writers' keys
+//	head of version 2:  2 u8 | sequence u64 | era u64 | ends pause u8 | count u16 | each ordered name: length u8, name
 //	head of version 1:  1 u8 | sequence u64 | era u64 | ends pause u8
 //	head of version 0:  sequence u64 | era u64, unless it is 0, and then the top bit of the sequence is set
 //
@@ -211,6 +214,15 @@ const sequenceHasEra = 1 << 63
 
 func (r *Registry) appendContent(b []byte) []byte {
 	switch {
+	case len(r.Ordered) > 0:
+		var endsPause byte
+		if r.EndsPause {
+			endsPause = 1
+		}
+		b = binary.BigEndian.AppendUint16(append(appendInt64s(append(b, 2), int64(r.Sequence), int64(r.Era)), endsPause), uint16(len(r.Ordered)))
+		for _, name := range r.Ordered {
+			b = appendName(b, string(name))
+		}
 	case r.EndsPause:
 		b = append(appendInt64s(append(b, 1), int64(r.Sequence), int64(r.Era)), 1)
 	case r.Era == 0:
@@ -237,12 +249,14 @@ func DecodeRegistry(data []byte) (*Registry, error) {
 	})
 }
 
-// readRegistryHead tells the versions apart by the first byte. In version 0 that is the top of a number which counts changes, and so never 1.
+// readRegistryHead tells the versions apart by the first byte. In version 0 that is the top of a number which counts changes, and so never 1 or 2.
 func readRegistryHead(r *reader) *Registry {
-	if bytes.HasPrefix(r.rest, []byte{1}) {
-		r.uint8()
-		head := &Registry{Sequence: r.uint64(), Era: Era(r.uint64()), EndsPause: r.uint8() == 1}
-		r.require(head.EndsPause)
+	if len(r.rest) > 0 && (r.rest[0] == 1 || r.rest[0] == 2) {
+		version, head, endsPause := r.uint8(), &Registry{Sequence: r.uint64(), Era: Era(r.uint64())}, r.uint8()
+		if head.EndsPause = endsPause == 1; version == 2 {
+			head.Ordered = readList(r, int(r.uint16()), func(r *reader) Namespace { return Namespace(r.name()) })
+		}
+		r.require(endsPause <= 1 && (version == 1 && head.EndsPause || len(head.Ordered) > 0))
 		return head
 	}
 	head := &Registry{Sequence: r.uint64()}

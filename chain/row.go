@@ -8,8 +8,8 @@ import (
 
 // RowRef is what a header or a part says about one row. It fixes every byte of the row.
 type RowRef struct {
-	Root  Hash `json:"root"`  // of the Merkle tree whose leaves are the encoded references of its blobs
-	Posts Hash `json:"posts"` // the SHA-256 of its encoded posts
+	Root  Hash `json:"root"`  // of the Merkle tree whose leaves are the encoded references of its blobs, each without its [Mark]
+	Posts Hash `json:"posts"` // the SHA-256 of its encoded posts, or if any blob has a [Mark] of "barge/1/table" 0x00 and its whole table
 	Blobs int  `json:"blobs"`
 	Size  int  `json:"size"` // of its encoding
 }
@@ -76,7 +76,11 @@ func describeRow(refs []BlobRef, posts []SignedPost) (ref RowRef, table []byte) 
 	for _, post := range posts {
 		table = post.Append(table)
 	}
-	return RowRef{Root: treeOf(refs).root(), Posts: Sum(table[start:]), Blobs: len(refs), Size: len(table) + SizeOf(refs)}, table
+	posted := table[start:]
+	if slices.ContainsFunc(refs, BlobRef.IsMarked) { // The leaves lack the marks.
+		posted = append([]byte("barge/1/table\x00"), table...)
+	}
+	return RowRef{Root: treeOf(refs).root(), Posts: Sum(posted), Blobs: len(refs), Size: len(table) + SizeOf(refs)}, table
 }
 
 func treeOf(refs []BlobRef) merkleTree {
@@ -88,7 +92,7 @@ func treeOf(refs []BlobRef) merkleTree {
 }
 
 func (r BlobRef) leaf() Hash {
-	return Sum(r.Append(append(make([]byte, 0, 1+maxRefSize), leafPrefix)))
+	return Sum(r.Unmarked().Append(append(make([]byte, 0, 1+maxRefSize), leafPrefix)))
 }
 
 // Ref returns the row's name.

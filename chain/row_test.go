@@ -61,6 +61,7 @@ func TestNoByteOfARowCanChange(t *testing.T) {
 
 func FuzzDecodeRow(f *testing.F) {
 	f.Add(chaintest.Row("a", numbered(3, 5)...).Append(nil))
+	f.Add(chaintest.Row("a", marked()...).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		chaintest.CapAllocation(t, 8<<10+64*len(data), func() {
 			if row, err := chain.DecodeRow(data); err == nil && !bytes.Equal(row.Append(nil), data) {

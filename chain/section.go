@@ -94,7 +94,7 @@ var errFalseSection = errors.New("the header does not bear out the namespace's l
 // Verify checks that s has all the blobs of a namespace in the block whose header has a root, and no others.
 func (s Section) Verify(root Hash, ns Namespace) error {
 	isForeign := func(e Entry) bool {
-		return e.Namespace != ns || e.Index != int(uint16(e.Index)) || e.Size < 1 || e.Size > MaxBlobSize
+		return e.Namespace != ns || e.Index != int(uint16(e.Index)) || e.Size < 1 || e.Size > MaxBlobSize || !e.hasValidMark()
 	}
 	var node Hash
 	switch {
@@ -118,7 +118,7 @@ func (s Section) Verify(root Hash, ns Namespace) error {
 	return nil
 }
 
-// hashEntries returns the SHA-256 of (index u16 | commitment 32 | size and mark u32)... after a tag, or zero for none.
+// hashEntries returns the SHA-256 of (index u16 | a [BlobRef] without its namespace)... after a tag, or zero for none.
 func hashEntries(entries []Entry) Hash {
 	if len(entries) == 0 {
 		return Hash{}
@@ -141,7 +141,7 @@ func sectionLeaf(ns, next Namespace, entries Hash) Hash {
 
 // Append adds s's encoding to b, which does not name its own namespace:
 //
-//	count u16 | (index u16 | commitment 32 | size and mark u32)... | if the count is 0: length u8, before, digest 32 |
+//	count u16 | (index u16 | a reference without its namespace)... | if the count is 0: length u8, before, digest 32 |
 //	length u8 | next | count u8 | hash 32...
 func (s Section) Append(b []byte) []byte {
 	if b = appendEntries(binary.BigEndian.AppendUint16(b, uint16(len(s.Blobs))), s.Blobs); len(s.Blobs) == 0 {

@@ -81,7 +81,7 @@ func readUnversioned(r *reader) *Header {
 	r.require(h.Proposer < MaxValidators)
 	h.Heard, h.Missed, h.Blobs = r.set(), r.set(), readList(r, int(r.uint8()), readBlobRef)
 	for refs := range slices.Chunk(h.Blobs, unversionedRow) {
-		r.require(!slices.ContainsFunc(refs, func(ref BlobRef) bool { return ref.Manifest }))
+		r.require(!slices.ContainsFunc(refs, func(ref BlobRef) bool { return ref.Manifest || ref.IsMarked() }))
 		row, _ := describeRow(refs, nil)
 		h.Rows = append(h.Rows, row)
 	}

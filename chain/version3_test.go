@@ -52,7 +52,7 @@ func TestWhatAHeaderOfVersion3MayState(t *testing.T) {
 		"any height up to its parent's": {func(h *chain.Header) { h.Outlived = 9 }, true},
 		"its own height":                {func(h *chain.Header) { h.Outlived = 10 }, false},
 		"other tails":                   {func(h *chain.Header) { h.Tails[0]++ }, false},
-		"positions":                     {func(h *chain.Header) { h.Positions[0]++ }, false},
+		"positions, which voters check": {func(h *chain.Header) { h.Positions[0]++ }, true},
 		"shard roots":                   {func(h *chain.Header) { h.ShardRoots = []chain.Hash{{1}} }, false},
 		"version 0":                     {func(h *chain.Header) { *h = *chaintest.InVersion(0, h) }, false},
 	} {

@@ -82,7 +82,8 @@ type Client struct {
 	briefs        briefs
 	payloads      Line
 	uplink        uplink
-	writes        sync.Map      // the namespaces in which a node has said that the key may write
+	writes        sync.Map // each [postKind] of which a node has said that the key may make it
+	positions     positions
 	nodes         []Node        // those of Config.Nodes, and then the other archives
 	entries       int           // how many of them are sent posts
 	hedgeAfter    time.Duration // how long a healthy chain and node take at most, to commit a post or answer a read
@@ -177,10 +178,11 @@ func (c *Client) PostBatch(ctx context.Context, ns chain.Namespace, blobs ...[]b
 // postBlobs is [Client.PostBatch] for blobs that nobody will change, or for a manifest.
 func (c *Client) postBlobs(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
 	return c.post(ctx, ns, blobs, func(ctx context.Context, n Node) ([]Proven, error) {
-		if len(blobs) == 1 && blobs[0].Ref(ns).Manifest {
-			return n.postOne(ctx, blobs[0].Ref(ns), http.Header{}, blobs[0].Bytes())
+		first := chain.BlobRef{Namespace: ns}
+		if len(blobs) > 0 {
+			first = blobs[0].Ref(ns)
 		}
-		return n.postBatch(ctx, ns, http.Header{}, bytesOf(blobs))
+		return n.postAs(ctx, first, http.Header{}, bytesOf(blobs))
 	})
 }
 
@@ -210,6 +212,8 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs []chain.Blo
 	}
 	ctx, stop := c.hearValidators(ctx)
 	defer stop()
+	ctx, prove := context.WithCancelCause(ctx)
+	defer prove(nil)
 	began := time.Now()
 	receipts, err := askAround(ctx, c, len(refs), postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
 		taken.Add(1)
@@ -217,14 +221,16 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs []chain.Blo
 		if !mayBeTaken(err) {
 			taken.Add(-1)
 		}
-		if err != nil {
+		if err != nil && len(refs) == 1 && refs[0].IsOrdered() {
+			return nil, c.checkRefusal(ctx, n, refs[0], err, prove)
+		} else if err != nil {
 			return nil, err
 		}
 		if len(receipts) != len(refs) {
 			return nil, fmt.Errorf("%d receipts for %d blobs", len(receipts), len(refs))
 		}
 		for i, r := range receipts {
-			if r.BlobRef != refs[i] {
+			if r.BlobRef != refs[i] && !(r.IsRecord() && r.IsSameRecord(refs[i])) {
 				return nil, errors.New("the receipt is for another post")
 			}
 		}
@@ -237,10 +243,13 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs []chain.Blo
 		}
 		return withoutPaths(receipts), nil
 	})
-	if err == nil && c.key != nil {
+	proof, isProved := errors.AsType[proved](context.Cause(ctx))
+	if c.key != nil && (err == nil || isProved && !errors.Is(proof, ErrPending)) {
 		c.tries.saved(refs)
 	}
 	switch {
+	case err != nil && isProved:
+		return nil, proof.error
 	case err == nil || taken.Load() == 0:
 		return receipts, err
 	case errors.Is(err, ctx.Err()):
@@ -308,7 +317,9 @@ func (c *Client) confirmRecent(ctx context.Context, n Node, receipts []Proven, b
 		return err
 	}
 	for _, r := range receipts {
-		if err := c.requireRecent(ctx, r.Receipt, began); err != nil {
+		if r.IsOrdered() { // It is saved once, however long ago.
+			continue
+		} else if err := c.requireRecent(ctx, r.Receipt, began); err != nil {
 			return err
 		}
 	}
@@ -355,7 +366,10 @@ func (c *Client) GetAt(ctx context.Context, height uint64, index int) (Blob, err
 		receipt, err := n.ReceiptAt(ctx, height, index)
 		if errors.Is(err, ErrNotFound) || err == nil && (receipt.Index != index || receipt.Verify(c.genesis, block.Header()) != nil) {
 			return Blob{}, fmt.Errorf("the answer contradicts block %d", height)
-		} else if err != nil {
+		} else if err == nil && receipt.IsMarked() {
+			_, err = c.confirmAll(ctx, n, receipt)
+		}
+		if err != nil {
 			return Blob{}, err
 		}
 		return c.blobFrom(ctx, n, block.Certified, receipt.Receipt)
@@ -420,9 +434,9 @@ func (c *Client) latestFrom(ctx context.Context, n Node, v view) (chain.Certifie
 	return certified, nil
 }
 
-// lastFrom is [Client.latestFrom] for a brief block, but from a node that cannot commit it gets the last block that it has, of whatever era.
+// lastFrom is [Client.latestFrom] for a brief block, but from a node that cannot commit, or that lacks only blobs, it gets the last block that it has, of whatever era.
 func (c *Client) lastFrom(ctx context.Context, n Node) (_ chain.Certified, isLive bool, _ error) {
-	return c.tipFrom(ctx, n, func(s Status) bool { return s.CannotCommit != "" })
+	return c.tipFrom(ctx, n, func(s Status) bool { return s.CannotCommit != "" || s.CertifiedHeight > 0 })
 }
 
 // tipFrom is [Client.latestFrom], but gets the last block of a node that is not live too, if its status will do.
@@ -435,7 +449,7 @@ func (c *Client) tipFrom(ctx context.Context, n Node, willDo func(Status) bool) 
 	if err != nil || !willDo(status) {
 		return block, false, refusal
 	}
-	last, err := c.certifiedFrom(ctx, n, brief, status.Height)
+	last, err := c.certifiedFrom(ctx, n, brief, max(status.Height, status.CertifiedHeight))
 	if err == nil && !c.calendar.isRetired(last.Certified) {
 		c.time.learn(last.Certified)
 	}

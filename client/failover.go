@@ -281,7 +281,7 @@ func (c *call) unlessAnotherMayTake(refusal error) error {
 // staysUnavailable reports whether a node has had its time to come back. An outage of the whole chain does not count against it.
 func (c *call) staysUnavailable(node int) bool {
 	for other, failure := range c.failures {
-		if isFinal(failure) && c.client.look(c.looking, other, lastLookEvery).status.State == Live {
+		if isFinal(failure) && c.client.look(c.looking, other, lastLookEvery).status.State.IsAtTip() {
 			return c.hasOutwaited() && c.candidates[node].wait == nil
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	// batchesPerBlock and maxBatch keep batches small. A batch must fit a block whole, so one of a block's size
 	// could not share it with anybody. And each takes its own way to a proposer.
 	batchesPerBlock, maxBatch = 3, 4
+	// A record of up to shortRecord pieces travels as one ordinary batch, which every coming proposer is offered. That saves it a block's wait.
+	shortRecord = 6
 	// A batch that finds the queue full is sent again after feedPause, for at most feedPatience.
 	feedPause, feedPatience = 250 * time.Millisecond, 30 * time.Second
 	// manifestAfter is how long the last batch gets to be refused, before the manifest follows it.
@@ -68,6 +70,24 @@ func (f Feeder) Post(ctx context.Context, payload chain.Payload) (chain.PayloadR
 	return receipt, err
 }
 
+// PostRecord is [Feeder.Post] for a record, which may be a single blob. It returns the receipt of that blob or of the manifest too.
+// [ErrFenced] and [ErrConflict] stand whatever has left. A record does not wait in the [Line], where later numbers could keep it out.
+func (f Feeder) PostRecord(ctx context.Context, r CutRecord) (_ RecordReceipt, own chain.Receipt, _ error) {
+	if !r.IsPayload() {
+		receipts, err := f.Send(ctx, []chain.Blob{r.Blob})
+		if err != nil {
+			return RecordReceipt{}, own, err
+		}
+		return RecordReceipt(receipts[0]), receipts[0], nil
+	}
+	run := &feeding{Feeder: f, record: r.Blob.Ref(f.Namespace).Mark}
+	receipt, err := run.post(ctx, r.Payload)
+	if err != nil && run.taken.Load() > 0 && !hasLeft(err) && !isRuledOut(err) {
+		err = fmt.Errorf("%w: a part of the record has been posted, and then: %v", ErrPending, err)
+	}
+	return NewRecordReceipt(run.own, receipt), run.own, err
+}
+
 type piecesKey struct{}
 
 // AsPieces returns a context whose posts are pieces of a payload. On a chain with large blocks a follower
@@ -87,6 +107,19 @@ type feeding struct {
 	taken   atomic.Int32 // batches that are being sent, or that may have left
 	refused atomic.Int32 // batches that have been refused for lack of room, and are not yet committed
 	ordered bool         // the operator has given blocks up during this pass
+
+	record chain.Mark    // of the manifest; zero unless it is a record
+	own    chain.Receipt // the manifest's, once it is committed
+	// verdict is the answer to the record's early manifest, if a second try would get the same.
+	verdict error
+}
+
+// blobOf returns a manifest as it is posted.
+func (f *feeding) blobOf(m chain.Manifest) []chain.Blob {
+	if f.record.IsRecord() {
+		return []chain.Blob{m.Blob().AsRecord(f.record.Epoch, f.record.Number)}
+	}
+	return []chain.Blob{m.Blob()}
 }
 
 // post never returns the receipt of a payload that had expired when its manifest was committed.
@@ -108,7 +141,8 @@ func (f *feeding) post(ctx context.Context, payload chain.Payload) (chain.Payloa
 		isStale := func(piece chain.Receipt) bool {
 			return f.dateOf(own) >= piece.WindowEnd()
 		}
-		if !slices.ContainsFunc(pieces, isStale) {
+		if f.record.IsRecord() || !slices.ContainsFunc(pieces, isStale) { // A record is committed only once.
+			f.own = own
 			return m.Receipt(own, pieces), nil
 		}
 	}
@@ -133,23 +167,25 @@ func (f *feeding) pass(ctx context.Context, payload chain.Payload) (m chain.Mani
 	})
 	if own = <-early; err != nil {
 		return m, own, nil, err
+	} else if f.verdict != nil {
+		return m, own, nil, f.verdict
 	}
 	if f.Namespace == "" {
 		m = payload.Manifest(pieces)
 	}
 	last := slices.MaxFunc(pieces, byHeight)
-	for own.Height < last.Height {
+	for own.Height < last.Height && !(f.record.IsRecord() && own.Height > 0) {
 		if m.Salt != 0 {
 			return m, own, nil, errPiecesAged
 		} else if own.Height > 0 { // It is a repeat of an earlier try's, and means that try's pieces.
 			m.Salt = chain.SaltAfter(last.BlockHash)
 		}
-		receipts, err := f.send(ctx, ctx, []chain.Blob{m.Blob()})
+		receipts, err := f.send(ctx, ctx, f.blobOf(m))
 		if errors.Is(context.Cause(ctx), errPiecesAged) {
 			return m, own, nil, errPiecesAged
 		} else if errors.Is(refusalIn(err), ErrStale) && m.Salt == 0 { // An earlier try has salted it.
 			m.Salt = chain.SaltAfter(last.BlockHash)
-			receipts, err = f.send(ctx, ctx, []chain.Blob{m.Blob()})
+			receipts, err = f.send(ctx, ctx, f.blobOf(m))
 		}
 		if err != nil {
 			return m, own, nil, err
@@ -181,9 +217,12 @@ func (f *feeding) sendEarly(ctx, wanted context.Context, m chain.Manifest) chain
 		return chain.Receipt{}
 	}
 	f.taken.Add(1)
-	receipts, err := f.Send(ctx, []chain.Blob{m.Blob()})
+	receipts, err := f.Send(ctx, f.blobOf(m))
 	if !hasLeft(err) {
 		f.taken.Add(-1)
+	}
+	if p, ok := errors.AsType[*Problem](err); isRuledOut(err) || ok && p.Missing > 0 && wanted.Err() != nil {
+		f.verdict = err
 	}
 	if err != nil {
 		return chain.Receipt{}
@@ -220,7 +259,11 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob, lastSent 
 	if f.Share > 0 {
 		waiting = min(waiting, f.Share)
 	}
-	size := min(max(1, min(perBlock, waiting)/batchesPerBlock), maxBatch)
+	largest := max(1, min(perBlock, waiting)/batchesPerBlock)
+	size, sending := min(largest, maxBatch), AsPieces(ctx)
+	if f.record.IsRecord() && len(distinct) <= min(largest, shortRecord) {
+		size, sending = len(distinct), ctx
+	}
 
 	committed := make([]chain.Receipt, len(distinct))
 	var batches sync.WaitGroup
@@ -235,7 +278,7 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob, lastSent 
 		beside, began := min(f.uplink.limit(waiting), len(distinct)), time.Now()
 		batches.Go(func() {
 			defer func() { ended <- struct{}{} }()
-			receipts, err := f.sendPieces(AsPieces(ctx), wanted, batch)
+			receipts, err := f.sendPieces(sending, wanted, batch)
 			if copy(committed[i*size:], receipts); err == nil {
 				f.uplink.note(beside, time.Since(began), f.Genesis.BlockInterval.Duration)
 			} else {

@@ -16,12 +16,18 @@ const mostAhead = 64
 
 // Follow yields a namespace's blobs in chain order, starting as [Client.Blocks]
 // does. It checks every header on the way, so no node can hide a blob from it.
+// A payload comes as its masked pieces and its manifest: [Client.RecordsFromHeight] joins them. An opening is left out.
 // It reads up to 8 MiB ahead, and checks that a blob's block is still the chain's when it yields it.
 func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[Blob, error] {
+	return c.follow(ctx, ns, from, nil)
+}
+
+// follow yields every blob as it is, unless wanted is given. It then yields only those blobs, and for a manifest its payload.
+func (c *Client) follow(ctx context.Context, ns chain.Namespace, from uint64, wanted func(chain.Entry) bool) iter.Seq2[Blob, error] {
 	return func(yield func(Blob, error) bool) {
 		ctx, cancel := context.WithCancel(context.WithValue(ctx, streamKey{}, true))
 		defer cancel()
-		f := &following{Client: c, runs: make(chan *run, mostAhead+1), taken: make(chan time.Duration, mostAhead), lost: make([]time.Duration, len(c.nodes))}
+		f := &following{Client: c, wanted: wanted, runs: make(chan *run, mostAhead+1), taken: make(chan *run, mostAhead), lost: make([]time.Duration, len(c.nodes))}
 		go f.readAhead(ctx, c.sections(ctx, view{brief: true, namespace: ns, paged: true}, from))
 		for r := range f.runs {
 			<-r.done
@@ -37,7 +43,8 @@ func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) it
 				yield(Blob{}, r.err)
 				return
 			}
-			f.taken <- r.took
+			r.blobs = nil
+			f.taken <- r
 		}
 	}
 }
@@ -56,20 +63,22 @@ func (c *Client) stillCurrent(ctx context.Context, block chain.Certified) error 
 // following is one call of [Client.Follow].
 type following struct {
 	*Client
-	runs  chan *run          // that have begun, in order; the last has an error
-	taken chan time.Duration // for each that the caller has had, how long its read took
+	wanted func(chain.Entry) bool
+	runs   chan *run // that have begun, in order; the last has an error
+	taken  chan *run // that the caller has had
 
 	mu   sync.Mutex
 	lost []time.Duration // by node
 }
 
-// run is one read: a large blob, or some small ones of a block. Its error comes after its blobs.
+// run is one read: a large blob, some small ones of a block, or a payload. Its error comes after its blobs.
 type run struct {
-	block chain.Certified
-	done  chan struct{} // is closed once the rest is set
-	blobs []Blob
-	err   error
-	took  time.Duration
+	block  chain.Certified
+	done   chan struct{} // is closed once the rest is set
+	blobs  []Blob
+	err    error
+	took   time.Duration
+	weight int // how much of the window it takes
 }
 
 // readAhead keeps a window of runs under way, across the ends of blocks.
@@ -77,26 +86,54 @@ func (f *following) readAhead(ctx context.Context, blocks iter.Seq2[Section, err
 	last := &run{done: make(chan struct{})}
 	defer func() { close(last.done); f.runs <- last }()
 	w, running := window(1), 0
+	var recent []Section
 	for block, err := range blocks {
 		if last.err = err; err != nil {
 			return
 		}
-		for entries := range Several(block.Proof.Blobs) {
-			for ; running >= int(w); running-- {
+		if f.wanted != nil {
+			recent = append(recent[max(0, len(recent)+1-recentBlocks):], block)
+		}
+		for entries := range f.runsOf(block) {
+			for running >= int(w) {
 				select {
-				case took := <-f.taken:
-					w.adjust(took, mostAhead)
+				case r := <-f.taken:
+					running -= r.weight
+					w.adjust(r.took, mostAhead)
 				case <-ctx.Done():
 					last.err = ctx.Err()
 					return
 				}
 			}
-			r := &run{block: block.Certified, done: make(chan struct{})}
-			running++
+			r := &run{block: block.Certified, done: make(chan struct{}), weight: 1}
+			if f.wanted != nil && entries[0].Manifest {
+				r.weight += entries[0].Size / manifestBytesPerRead
+				go f.readPayload(ctx, r, entries[0], recent)
+			} else {
+				go f.read(ctx, r, entries)
+			}
+			running += r.weight
 			f.runs <- r
-			go f.read(ctx, r, entries)
 		}
 	}
+}
+
+// runsOf cuts what is wanted of a block into runs. A manifest whose payload is read has its own.
+func (f *following) runsOf(block Section) iter.Seq[[]chain.Entry] {
+	if f.wanted == nil {
+		return Several(slices.DeleteFunc(slices.Clone(block.Proof.Blobs), chain.Entry.IsOpening))
+	}
+	rest := slices.DeleteFunc(slices.Clone(block.Proof.Blobs), func(e chain.Entry) bool { return !f.wanted(e) })
+	var runs [][]chain.Entry
+	for len(rest) > 0 {
+		end := slices.IndexFunc(rest, func(e chain.Entry) bool { return e.Manifest })
+		if end < 0 {
+			end = len(rest)
+		}
+		end = max(end, 1)
+		runs, rest = slices.AppendSeq(runs, Several(rest[:end])), rest[end:]
+	}
+	return slices.Values(runs)
 }
 
 // read gets the blobs one by one if a node refuses to give them together. That also finds out which of them is refused, and by all.

@@ -85,29 +85,52 @@ func (n Node) PostSigned(ctx context.Context, post chain.SignedPost, blobs ...[]
 }
 
 func (n Node) postSigned(ctx context.Context, post chain.SignedPost, blobs [][]byte) ([]Proven, error) {
-	if n.Token = ""; post.Refs[0].Manifest && len(blobs) == 1 {
-		return n.postOne(ctx, post.Refs[0], SignatureHeaders(post), bytes.Clone(blobs[0]))
+	n.Token = ""
+	return n.postAs(ctx, post.Refs[0], SignatureHeaders(post), blobs)
+}
+
+// postAs sends blobs by the route that gives them the marks of a reference.
+func (n Node) postAs(ctx context.Context, first chain.BlobRef, header http.Header, blobs [][]byte) ([]Proven, error) {
+	if (first.Manifest || first.IsOrdered()) && len(blobs) == 1 {
+		return n.postOne(ctx, first, header, bytes.Clone(blobs[0]))
+	} else if first.Piece {
+		return n.postForm(ctx, namespacePath(first.Namespace, "pieces"), header, blobs)
 	}
-	return n.postBatch(ctx, post.Refs[0].Namespace, SignatureHeaders(post), blobs)
+	return n.postBatch(ctx, first.Namespace, header, blobs)
 }
 
 // postOne takes ownership of data.
 func (n Node) postOne(ctx context.Context, ref chain.BlobRef, header http.Header, data []byte) ([]Proven, error) {
 	route := "blobs"
-	if maps.Copy(header, rawBytes()); ref.Manifest {
+	switch maps.Copy(header, rawBytes()); {
+	case ref.IsOpening():
+		route = fmt.Sprintf("openings?epoch=%d&replaces=%d", ref.Epoch, ref.Replaces)
+	case ref.IsRecord() && ref.Manifest:
+		route = "manifests" + placeQuery(ref.Epoch, ref.Number)
+	case ref.IsRecord():
+		route = "records" + placeQuery(ref.Epoch, ref.Number)
+	case ref.Manifest:
 		route = "manifests"
 	}
 	receipt, err := decode[Proven](n.do(ctx, http.MethodPost, namespacePath(ref.Namespace, route), header, data))
 	return []Proven{receipt}, err
 }
 
-// checkWriter returns [ErrForbidden] if the node would refuse a key's signed posts.
-func (n Node) checkWriter(ctx context.Context, ns chain.Namespace, key chain.PublicKey) error {
-	_, err := readAll(n.get(ctx, namespacePath(ns, "writers/"+key.String())))
+// checkWriter returns [ErrForbidden] if the node would refuse a key's signed posts, and [ErrInvalid] if their kind does not suit the namespace.
+func (n Node) checkWriter(ctx context.Context, kind postKind, key chain.PublicKey) error {
+	query := "?posts=blobs"
+	if kind.isMarked {
+		query = "?posts=records"
+	}
+	_, err := readAll(n.get(ctx, namespacePath(kind.namespace, "writers/"+key.String()+query)))
 	return err
 }
 
 func (n Node) postBatch(ctx context.Context, ns chain.Namespace, header http.Header, blobs [][]byte) ([]Proven, error) {
+	return n.postForm(ctx, namespacePath(ns, "batches"), header, blobs)
+}
+
+func (n Node) postForm(ctx context.Context, path string, header http.Header, blobs [][]byte) ([]Proven, error) {
 	size := partBytes
 	for _, data := range blobs {
 		size += len(data) + partBytes
@@ -120,7 +143,7 @@ func (n Node) postBatch(ctx context.Context, ns chain.Namespace, header http.Hea
 	}
 	_ = form.Close()
 	header.Set("Content-Type", form.FormDataContentType())
-	resp, err := n.do(ctx, http.MethodPost, namespacePath(ns, "batches"), header, body.Bytes())
+	resp, err := n.do(ctx, http.MethodPost, path, header, body.Bytes())
 	if err != nil {
 		return nil, err
 	}
@@ -266,19 +289,25 @@ func (n Node) Events(ctx context.Context, from uint64, ns chain.Namespace) iter.
 }
 
 func (n Node) events(ctx context.Context, path string) iter.Seq2[Block, error] {
-	return func(yield func(Block, error) bool) {
+	return eventsOf[Block](ctx, n, path, maxAnswer)
+}
+
+// eventsOf yields the data of server-sent events, each of at most so many bytes.
+func eventsOf[T any](ctx context.Context, n Node, path string, limit int) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		var none T
 		resp, err := n.get(ctx, path)
 		if err != nil {
-			yield(Block{}, err)
+			yield(none, err)
 			return
 		}
 		defer resp.Body.Close()
 		lines := bufio.NewScanner(resp.Body)
-		lines.Buffer(nil, maxAnswer)
+		lines.Buffer(nil, limit)
 		for lines.Scan() {
 			if data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); ok {
-				var b Block
-				if err := unmarshal(data, &b); !yield(b, err) || err != nil {
+				var value T
+				if err := unmarshal(data, &value); !yield(value, err) || err != nil {
 					return
 				}
 			}
@@ -286,8 +315,13 @@ func (n Node) events(ctx context.Context, path string) iter.Seq2[Block, error] {
 		if err = lines.Err(); err == nil {
 			err = io.ErrUnexpectedEOF
 		}
-		yield(Block{}, fmt.Errorf("the stream of events ended: %w", err))
+		yield(none, fmt.Errorf("the stream of events ended: %w", err))
 	}
+}
+
+// Fetch returns the answer to any read of up to 6 MiB, by its path and query.
+func (n Node) Fetch(ctx context.Context, path string) ([]byte, error) {
+	return readAll(n.get(ctx, path))
 }
 
 func rawBytes() http.Header { return http.Header{"Content-Type": {"application/octet-stream"}} }

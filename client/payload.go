@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,14 +15,9 @@ import (
 //
 // After an error, post the same bytes again. The pieces that are committed keep their slots.
 func (c *Client) PostPayload(ctx context.Context, ns chain.Namespace, data []byte) (chain.PayloadReceipt, error) {
-	var pieces [][]byte
-	for piece, err := range chain.CutBytes(bytes.NewReader(data), len(data)) {
-		if errors.Is(err, chain.ErrPayloadTooLarge) {
-			return chain.PayloadReceipt{}, fmt.Errorf("%w: %w", ErrTooLarge, err)
-		} else if err != nil {
-			return chain.PayloadReceipt{}, fmt.Errorf("%w: %w", ErrInvalid, err)
-		}
-		pieces = append(pieces, piece)
+	pieces, err := cutBytes(data)
+	if err != nil {
+		return chain.PayloadReceipt{}, err
 	}
 	return c.PostMasked(ctx, ns, chain.NewPayload(pieces))
 }
@@ -33,18 +27,31 @@ func (c *Client) PostMasked(ctx context.Context, ns chain.Namespace, payload cha
 	if _, err := describe(ns, nil); err != nil {
 		return chain.PayloadReceipt{}, err
 	}
-	if c.genesis.CharterInForce().CheckCarries(payload) != nil {
-		if _, err := c.Charters(ctx); err != nil { // A later one may carry it.
-			return chain.PayloadReceipt{}, err
-		} else if err := c.genesis.CharterInForce().CheckCarries(payload); err != nil {
-			return chain.PayloadReceipt{}, fmt.Errorf("%w: %v", ErrTooLarge, err)
-		}
+	if err := c.checkCarries(ctx, payload); err != nil {
+		return chain.PayloadReceipt{}, err
 	}
+	var confirmed eras
+	return c.feederFor(ns, &confirmed).Post(context.WithValue(ctx, erasKey{}, &confirmed), payload)
+}
+
+// checkCarries refuses a payload that the chain could never save.
+func (c *Client) checkCarries(ctx context.Context, payload chain.Payload) error {
+	if len(payload.Pieces) == 0 || c.genesis.CharterInForce().CheckCarries(payload) == nil {
+		return nil
+	} else if _, err := c.Charters(ctx); err != nil { // A later one may carry it.
+		return err
+	} else if err := c.genesis.CharterInForce().CheckCarries(payload); err != nil {
+		return fmt.Errorf("%w: %v", ErrTooLarge, err)
+	}
+	return nil
+}
+
+// feederFor returns one that posts through c. Its context must have confirmed under [erasKey].
+func (c *Client) feederFor(ns chain.Namespace, confirmed *eras) Feeder {
 	send := func(ctx context.Context, batch []chain.Blob) ([]chain.Receipt, error) {
 		return c.postBlobs(context.WithValue(ctx, splitsKey{}, true), ns, batch)
 	}
-	var confirmed eras
-	return Feeder{Genesis: c.genesis, Namespace: ns, Send: send, Line: &c.payloads, uplink: &c.uplink, givenUp: func() bool { return confirmed.endedBefore(c.calendar.era) }}.Post(context.WithValue(ctx, erasKey{}, &confirmed), payload)
+	return Feeder{Genesis: c.genesis, Namespace: ns, Send: send, Line: &c.payloads, uplink: &c.uplink, givenUp: func() bool { return confirmed.endedBefore(c.calendar.era) }}
 }
 
 // erasKey has the [eras] of a payload, in the context of its batches.

@@ -25,6 +25,8 @@ const (
 	ErrExpired      Code = "expired"      // it was committed, and its window has passed
 	ErrUnavailable  Code = "unavailable"  // ask again or elsewhere; a post may still be committed
 	ErrStale        Code = "stale"        // the chain has used this registry's sequence number, or has given up a listener's last block
+	ErrFenced       Code = "fenced"       // a later appender or a rollback has ended the epoch, and the record is not saved
+	ErrConflict     Code = "conflict"     // the record's number has other bytes
 )
 
 var statuses = map[Code]int{
@@ -37,6 +39,8 @@ var statuses = map[Code]int{
 	ErrNotFound:     http.StatusNotFound,
 	ErrExpired:      http.StatusGone,
 	ErrStale:        http.StatusConflict,
+	ErrFenced:       http.StatusConflict,
+	ErrConflict:     http.StatusConflict,
 	ErrUnavailable:  http.StatusServiceUnavailable,
 }
 
@@ -48,7 +52,7 @@ func (c Code) Status() int { return statuses[c] }
 // Problem is a node's refusal, sent as application/problem+json (RFC 9457).
 type Problem struct {
 	Status         int        `json:"status"`
-	Code           Code       `json:"code" enum:"invalid,too_large,unauthorized,forbidden,overloaded,pending,not_found,expired,unavailable,stale"`
+	Code           Code       `json:"code" enum:"invalid,too_large,unauthorized,forbidden,overloaded,pending,not_found,expired,unavailable,stale,fenced,conflict"`
 	Title          string     `json:"title"`
 	Detail         string     `json:"detail" doc:"What happened and what to do about it"`
 	EarliestHeight uint64     `json:"earliest_height,omitempty" doc:"With expired: the first block inside this node's window"`
@@ -58,10 +62,16 @@ type Problem struct {
 	Genesis        chain.Hash `json:"genesis,omitzero" doc:"With invalid, for a request whose Barge-Genesis names another chain: the hash of this node's genesis"`
 	CommitsBy      chain.Time `json:"commits_by,omitzero" doc:"With pending or unavailable, for a post: no block that is dated later has it through this request"`
 	WasWriter      bool       `json:"was_writer,omitempty" doc:"With unavailable, for the check of a writer: the last registry that this node knows allows the key"`
+	Missing        uint64     `json:"missing,omitempty" doc:"With pending, for a record that waits behind a gap: the first number that is not saved"`
 
 	// RetryAfter is the value of the Retry-After header, or zero.
 	RetryAfter time.Duration `json:"-"`
+
+	isProved bool
 }
+
+// IsProved reports whether a [Client] has made the refusal from what it has verified, so that it is no node's word.
+func (p *Problem) IsProved() bool { return p.isProved }
 
 func (p *Problem) Error() string { return fmt.Sprintf("%s: %s", p.Code, p.Detail) }
 

@@ -30,7 +30,7 @@ func withoutCertificates(ctx context.Context, n *apitest.Network) (*apitest.Node
 	blocks := n.Blocks()
 	for _, b := range blocks[:5] {
 		must(0, node.Store.Backfill(chaintest.Outlines([]*chain.Header{b.Header()})))
-		must(node.Store.Shelve(b.Header(), b.Blobs()))
+		must(node.Store.PutSome(b.Header().Height, b.Header(), b.Blobs()))
 	}
 	must(0, node.Store.Bridge(1, blocks[5]))
 	node.Heal()
@@ -168,7 +168,7 @@ func TestAGapHidesNoProofOfAnOlderBlockWithoutItsCertificate(t *testing.T) {
 			must(0, node.Store.Backfill(chaintest.Outlines([]*chain.Header{b.Header()})))
 		}
 		must(0, node.Store.FastForward(blocks[5]))
-		must(node.Store.Shelve(blocks[1].Header(), nil))
+		must(node.Store.PutSome(blocks[1].Header().Height, blocks[1].Header(), nil))
 		node.Heal()
 		if block, err := connect(n, nil, node).Block(ctx, 2); err != nil || block.Hash() != blocks[1].Hash() {
 			t.Error(err)

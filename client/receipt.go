@@ -19,6 +19,7 @@ type Proven struct {
 }
 
 // Verify checks a receipt against a header that has been verified, or its brief. A blob that the header skips fails.
+// It proves nothing about a [chain.Mark], which takes the namespace's [Section].
 func (p Proven) Verify(g *chain.Genesis, h *chain.Header) error {
 	if p.Path == nil {
 		return errors.New("the receipt has no path")
@@ -86,16 +87,24 @@ func (c *Client) confirmAll(ctx context.Context, n Node, receipts ...Proven) (ma
 
 // confirmIn takes receipts of one height.
 func (c *Client) confirmIn(ctx context.Context, n Node, receipts []Proven) (none chain.Certified, _ error) {
-	height := receipts[0].Height
+	height, v := receipts[0].Height, brief
+	if i := slices.IndexFunc(receipts, func(r Proven) bool { return r.IsMarked() }); i >= 0 { // No path proves a mark.
+		v = sectionOf(receipts[i].Namespace)
+	}
 	block, err := c.whileKept(ctx, n, func(ctx context.Context) (Section, error) {
-		return c.briefs.get(ctx, n, receipts[0].BlockHash, func() (Section, error) { return c.certifiedFrom(ctx, n, brief, height) })
+		return c.briefs.get(ctx, n, receipts[0].BlockHash, v, func() (Section, error) { return c.certifiedFrom(ctx, n, v, height) })
 	})
 	if err != nil {
 		return none, err
 	}
 	c.time.learn(block.Certified)
 	for _, r := range receipts {
-		if r.Path == nil {
+		if r.IsMarked() {
+			if !block.bearsOut(c.genesis, r.Receipt) {
+				return none, fmt.Errorf("block %d does not bear out the receipt", height)
+			}
+			continue
+		} else if r.Path == nil {
 			again, err := n.ReceiptAt(ctx, height, r.Index)
 			if r.Path = again.Path; err != nil {
 				return none, err
@@ -108,24 +117,35 @@ func (c *Client) confirmIn(ctx context.Context, n Node, receipts []Proven) (none
 	return block.Certified, nil
 }
 
+func (s Section) bearsOut(g *chain.Genesis, r chain.Receipt) bool {
+	entry := chain.Entry{Index: r.Index, BlobRef: r.BlobRef}
+	return slices.Contains(s.Proof.Blobs, entry) && g.ReceiptsOf(s.Header(), entry)[0] == r
+}
+
 // briefsKept covers the blocks of the largest payload.
 const briefsKept = 32
 
 // briefs are the blocks that have lately borne out receipts, so that the posts in one share a request and the check of its certificate.
 type briefs struct {
 	mu       sync.Mutex
-	recent   []Section
+	recent   []viewed
 	fetching map[briefKey]chan struct{}
+}
+
+type viewed struct {
+	Section
+	view view
 }
 
 type briefKey struct {
 	node string // A request to one node waits for none to another.
 	hash chain.Hash
+	view view
 }
 
 // get returns the block with a hash if that is known, and otherwise what fetch returns.
-func (b *briefs) get(ctx context.Context, n Node, hash chain.Hash, fetch func() (Section, error)) (Section, error) {
-	key := briefKey{n.URL, hash}
+func (b *briefs) get(ctx context.Context, n Node, hash chain.Hash, v view, fetch func() (Section, error)) (Section, error) {
+	key := briefKey{n.URL, hash, v}
 	block, other, done := b.claim(key)
 	if other != nil {
 		select {
@@ -143,7 +163,7 @@ func (b *briefs) get(ctx context.Context, n Node, hash chain.Hash, fetch func() 
 	if err == nil && !block.IsIndirect() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.recent = append(b.recent[max(0, len(b.recent)+1-briefsKept):], block)
+		b.recent = append(b.recent[max(0, len(b.recent)+1-briefsKept):], viewed{block, v})
 	}
 	return block, err
 }
@@ -152,8 +172,8 @@ func (b *briefs) get(ctx context.Context, n Node, hash chain.Hash, fetch func() 
 func (b *briefs) claim(key briefKey) (_ Section, other <-chan struct{}, done func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if i := slices.IndexFunc(b.recent, func(s Section) bool { return s.Hash() == key.hash }); i >= 0 {
-		return b.recent[i], nil, func() {}
+	if i := slices.IndexFunc(b.recent, func(s viewed) bool { return s.Hash() == key.hash && (key.view == brief || key.view == s.view) }); i >= 0 {
+		return b.recent[i].Section, nil, func() {}
 	}
 	if other := b.fetching[key]; other != nil {
 		return Section{}, other, func() {}

@@ -139,9 +139,9 @@ var errNotSent = errors.New("the post was not sent")
 //
 // It adds one to taken for each signature that leaves. No refusal takes that back, since whoever has a signature can send it on for as long as it is valid.
 func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, blobs [][]byte, taken *atomic.Int32) ([]Proven, error) {
-	ns := refs[0].Namespace
+	kind := postKind{refs[0].Namespace, refs[0].IsMarked()}
 	send := func() ([]Proven, error) {
-		err := c.checkWriter(ctx, n, ns)
+		err := c.checkWriter(ctx, n, kind)
 		if errors.Is(err, ErrForbidden) {
 			err = c.unlessRepeat(ctx, n, refs[0], err)
 		}
@@ -153,8 +153,8 @@ func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, b
 		if !isUnreached(err) {
 			taken.Add(1)
 		}
-		if errors.Is(err, ErrForbidden) {
-			c.writes.Delete(ns)
+		if errors.Is(err, ErrForbidden) || errors.Is(err, ErrInvalid) && !isMisdated(err) {
+			c.writes.Delete(kind)
 		}
 		if errors.Is(err, ErrUnavailable) { // The signature is ending, or will be after the outage, so the next try needs a later one.
 			c.time.doubt(elapsed)
@@ -176,19 +176,25 @@ func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, b
 	return receipts, err
 }
 
+// postKind is a namespace, and whether a post there has a [chain.Mark].
+type postKind struct {
+	namespace chain.Namespace
+	isMarked  bool
+}
+
 // checkWriter keeps a key that may not write from signing, so that its refusal can be final.
 // One node's consent is enough: if that is false, the post only ends as pending.
-func (c *Client) checkWriter(ctx context.Context, n Node, ns chain.Namespace) error {
-	if _, known := c.writes.Load(ns); known {
+func (c *Client) checkWriter(ctx context.Context, n Node, kind postKind) error {
+	if _, known := c.writes.Load(kind); known {
 		return nil
 	}
-	err := n.checkWriter(ctx, ns, c.key.Public())
+	err := n.checkWriter(ctx, kind, c.key.Public())
 	if p, ok := errors.AsType[*Problem](err); ok && p.WasWriter {
 		return nil // The post must reach the node during an outage, to have a place after it.
 	} else if err != nil {
 		return err
 	}
-	c.writes.Store(ns, nil)
+	c.writes.Store(kind, nil)
 	return nil
 }
 

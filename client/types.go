@@ -15,9 +15,13 @@ type State string
 // The states of a node.
 const (
 	Live    State = "live"    // commits blocks as they are decided
+	Filling State = "filling" // does that too, but has yet to fetch older blocks or headers
 	Syncing State = "syncing" // behind, and catching up
 	Stalled State = "stalled" // sees no progress
 )
+
+// IsAtTip reports whether a node commits blocks as they are decided, and so takes posts and serves new blobs.
+func (s State) IsAtTip() bool { return s == Live || s == Filling }
 
 // Status is what a node says about itself. Nothing in it is signed.
 type Status struct {
@@ -25,7 +29,7 @@ type Status struct {
 	Role    string          `json:"role" doc:"validator or follower"`
 	Key     chain.PublicKey `json:"key" doc:"The node's public key: as a writer, and for a follower the one in its ticket"`
 	Version string          `json:"version" doc:"Of the node's release"`
-	State   State           `json:"state" enum:"live,syncing,stalled"`
+	State   State           `json:"state" enum:"live,filling,syncing,stalled"`
 	Reason  string          `json:"reason,omitempty" doc:"Why the node is not live or not voting, and what is wrong with its clock"`
 	// CannotCommit is narrower than [Stalled], which one slow round can cause.
 	CannotCommit string   `json:"cannot_commit,omitempty" doc:"Present while the node is cut off or its chain has stopped, and says why. It then answers posts with 503 at once"`
@@ -34,10 +38,12 @@ type Status struct {
 
 	GenesisHash    chain.Hash `json:"genesis_hash" doc:"Identifies the chain. A signed post covers it"`
 	Height         uint64     `json:"height" doc:"The last committed block"`
-	EarliestHeight uint64     `json:"earliest_height" doc:"The first block inside this node's window from which it holds every one. A node that keeps blocks for longer may serve older ones too"`
+	EarliestHeight uint64     `json:"earliest_height" doc:"The first block inside this node's window from which it holds every one, unless it is filling. A node that keeps blocks for longer may serve older ones too"`
 	Hash           chain.Hash `json:"hash" doc:"Of the last committed block"`
 	Time           chain.Time `json:"time" doc:"Of the last committed block"`
 	Blobs          int        `json:"blobs" doc:"In the last committed block"`
+	// CertifiedHeight is zero at a node that is live.
+	CertifiedHeight uint64 `json:"certified_height,omitempty" doc:"Present while a follower lacks blocks, and takes posts and reads all the same: the last height whose certified header it has"`
 
 	Round         int    `json:"round" doc:"Of the height being decided"`
 	RoundsPerSkip int    `json:"rounds_per_skip" doc:"When many validators start together they skip to a multiple of this round, which is normal. Only the remainder of a round's number counts failed rounds"`
@@ -56,11 +62,34 @@ type Status struct {
 	EarlierOrders []chain.Order `json:"earlier_orders,omitempty" doc:"The signed ones before it that this node has gone by, oldest first"`
 
 	Sync    *Sync    `json:"sync,omitempty" doc:"Present while the node is catching up"`
+	Filling *Fill    `json:"filling,omitempty" doc:"Present while a node that has joined at the tip lacks older blocks or headers"`
 	Wait    *Wait    `json:"wait,omitempty" doc:"Present on a validator while rebooted validators wait for others that are missing"`
 	Rebuild *Rebuild `json:"rebuild,omitempty" doc:"Present while the node rebuilds its index; until it has, height is 0"`
 	Repair  *Repair  `json:"repair,omitempty" doc:"Present while the node knows of committed blocks that lack their certificate or a blob"`
 	Older   *Older   `json:"older,omitempty" doc:"Present while the node lacks blocks before earliest_height that storage.keep or storage.archive has it keep"`
 	Copying string   `json:"copying,omitempty" doc:"Present while such a node may lack attestations that its peers or contacts have"`
+
+	Unsearched uint64 `json:"unsearched,omitempty" doc:"Present after a join or a rebuild: how many expired blocks it has yet to index. Until then a blob that it does not find gets 503, and not 404 or 410"`
+
+	Cold []ColdFolder `json:"cold,omitempty" doc:"Present if the node keeps older blobs on slower disks"`
+}
+
+// ColdFolder is how one of a node's slower disks is doing.
+type ColdFolder struct {
+	Path      string `json:"path"`
+	State     string `json:"state" enum:"unknown,ok,full,unmounted,hung,failing,lost" doc:"Only one that is ok takes new blobs. Those on one that does not answer get 503"`
+	Files     int    `json:"files" doc:"The segments that it has"`
+	FreeBytes uint64 `json:"free_bytes" doc:"As last measured"`
+}
+
+// SilentFolder returns a cold folder whose blobs the node is not known to have. Whoever changes disks node by node must not go on past it.
+func (s Status) SilentFolder() (ColdFolder, bool) {
+	for _, c := range s.Cold {
+		if c.Files > 0 && c.State != "ok" && c.State != "full" {
+			return c, true
+		}
+	}
+	return ColdFolder{}, false
 }
 
 // Sync is the progress of a node that is catching up.
@@ -69,6 +98,15 @@ type Sync struct {
 	BlocksPerSecond  float64 `json:"blocks_per_second"`
 	RemainingSeconds float64 `json:"remaining_seconds" doc:"An estimate; 0 while there is none"`
 	HeadersLeft      uint64  `json:"headers_left,omitempty" doc:"Headers to check before any block is fetched, as for expired heights; until they are checked, the rate and the estimate are about these"`
+}
+
+// Fill is the progress of a node that has joined at the tip.
+type Fill struct {
+	WholeFrom        uint64  `json:"whole_from" doc:"The lowest height from which it has every block"`
+	BlocksLeft       uint64  `json:"blocks_left" doc:"Of its window. An estimate until its headers reach the start of that; earliest_height is too low until then"`
+	BytesLeft        uint64  `json:"bytes_left" doc:"An estimate, by the blocks that have come"`
+	HeadersLeft      uint64  `json:"headers_left" doc:"Those of expired blocks too. Until they have come, a blob that is not found gets 503"`
+	RemainingSeconds float64 `json:"remaining_seconds" doc:"For the blocks, and after those for the headers. An estimate; 0 while there is none"`
 }
 
 // Rebuild says how far a node has come in rebuilding a lost or damaged index.
@@ -140,7 +178,7 @@ type Block struct {
 	Traces         chain.Hash       `json:"traces,omitzero" doc:"The hash of what nodes keep for good of the block's blobs"`
 	Tails          chain.Hash       `json:"tails,omitzero" doc:"From version 3 on, the hash of the last 12 bytes of each blob's commitment, which are kept for good too"`
 	Outlived       uint64           `json:"outlived,omitempty" doc:"The proposer's unchecked word that the blocks below this height have had their whole window"`
-	Positions      chain.Hash       `json:"positions,omitzero" doc:"Reserved, and absent"`
+	Positions      chain.Hash       `json:"positions,omitzero" doc:"The hash of the ordered namespaces' positions after this block, once one has had an opening"`
 	ShardRoots     []chain.Hash     `json:"shard_roots,omitempty" doc:"Reserved, and absent"`
 	Brief          bool             `json:"brief,omitempty" doc:"Present if blobs lists none or one namespace's, and skipped is left out"`
 	Skips          []int            `json:"skips,omitempty" doc:"In a brief block, the positions of the skipped blobs"`

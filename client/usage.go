@@ -27,6 +27,7 @@ type Usage struct {
 type NamespaceStatus struct {
 	Name       chain.Namespace   `json:"name"`
 	Registered bool              `json:"registered" doc:"If not, the share and the usage are those of the whole commons"`
+	Ordered    bool              `json:"ordered,omitempty" doc:"Present if it takes only records"`
 	Writers    []chain.PublicKey `json:"writers"`
 	Share      chain.Rate        `json:"share" doc:"In blobs a second"`
 	Usage      Usage             `json:"usage"`

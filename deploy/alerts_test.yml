@@ -121,6 +121,28 @@ tests:
           - exp_labels: {severity: page, validator: v1}
             exp_annotations: {summary: v1 signed twice}
 
+  - name: nodes that fill are at the tip, but too many leave the window with too few copies
+    interval: 1m
+    input_series:
+      - {series: 'barge_power_ratio{instance="a"}', values: 0.5x20}
+      - {series: 'barge_power_ratio{instance="b"}', values: 0.25x20}
+      - {series: 'barge_power_ratio{instance="c"}', values: 0.25x20}
+      - {series: 'barge_info{instance="b",role="validator"}', values: 1x20}
+      - {series: 'barge_info{instance="c",role="validator"}', values: 1x20}
+      - {series: 'barge_filling{instance="b"}', values: 1x20}
+      - {series: 'barge_filling{instance="c"}', values: 0x14 1x5}
+      - {series: 'barge_state{instance="b",state="live"}', values: 0x20}
+      - {series: 'barge_state{instance="b",state="filling"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: BargeTooFewFull}
+      - {eval_time: 14m, alertname: BargeNodeBehind}
+      - {eval_time: 14m, alertname: BargeChainStalled}
+      - eval_time: 17m
+        alertname: BargeTooFewFull
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Only 50% of the power holds the whole window: replace no more disks"}
+
   - name: a validator that is cut off does not count, though it may sign
     interval: 1m
     input_series:
@@ -246,6 +268,40 @@ tests:
           - exp_labels: {severity: page, instance: full}
             exp_annotations: {summary: full is running out of disk}
 
+  - name: cold folders that do not answer, keep up or have room
+    interval: 1m
+    input_series:
+      - {series: 'barge_cold_folders{instance="a", state="unmounted"}', values: 1x90}
+      - {series: 'barge_cold_folders{instance="b", state="full"}', values: 1x90}
+      - {series: 'barge_cold_waiting_segments{instance="a"}', values: 0+14x90}
+      - {series: 'barge_cold_waiting_segments{instance="b"}', values: 2x90}
+      - {series: 'barge_cold_free_bytes{instance="a"}', values: 1e12-1.8e9x90}
+      - {series: 'barge_cold_free_bytes{instance="b"}', values: 20e12-1.8e9x90}
+      - {series: 'barge_cold_free_bytes{instance="none"}', values: 0x90}
+      - {series: 'barge_scrub_late_seconds{instance="a", pass="all"}', values: 86000+60x90}
+      - {series: 'barge_scrub_late_seconds{instance="b", pass="all"}', values: 5x90}
+    alert_rule_test:
+      - eval_time: 90m
+        alertname: BargeColdFolderUnusable
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a, state: unmounted}
+            exp_annotations: {summary: a has a cold folder that is unmounted}
+      - eval_time: 90m
+        alertname: BargeColdFoldersBehind
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "a cannot move old blobs, so its fast disk is filling"}
+      - eval_time: 90m
+        alertname: BargeColdFoldersFilling
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a}
+            exp_annotations: {summary: The cold folders of a will be full within a day}
+      - eval_time: 90m
+        alertname: BargeScrubLate
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a}
+            exp_annotations: {summary: The scrub of a is over a day late}
+
   - name: a chain without room pages once
     interval: 1m
     input_series:
@@ -280,3 +336,45 @@ tests:
             exp_annotations: {summary: b found damaged blocks on its disk}
           - exp_labels: {severity: warn, instance: c}
             exp_annotations: {summary: c found damaged blocks on its disk}
+
+  - name: a proxy that is down or sees no block
+    interval: 15s
+    input_series:
+      - {series: 'up{job="barge-proxy", instance="a"}', values: 1x8 0x20}
+      - {series: 'barge_proxy_stalled_seconds{instance="b"}', values: 0x8 15+15x20}
+    alert_rule_test:
+      - {eval_time: 2m45s, alertname: BargeProxyDown}
+      - {eval_time: 2m45s, alertname: BargeProxyStalled}
+      - eval_time: 5m
+        alertname: BargeProxyDown
+        exp_alerts:
+          - exp_labels: {severity: page, job: barge-proxy, instance: a}
+            exp_annotations: {summary: The proxy a does not answer}
+      - eval_time: 5m
+        alertname: BargeProxyStalled
+        exp_alerts:
+          - exp_labels: {severity: page, instance: b}
+            exp_annotations: {summary: No node shows the proxy b a new block}
+
+  - name: an archive that fails, falls behind or is damaged, but not one that has just begun
+    interval: 15s
+    input_series:
+      - {series: 'barge_proxy_archive_up{instance="a", namespace="acme"}', values: 1x16 0x24}
+      - {series: 'barge_proxy_archive_missing_heights{instance="b", namespace="acme"}', values: 0x16 15+15x24}
+      - {series: 'barge_proxy_archive_missing_heights{instance="c", namespace="acme"}', values: 0x2 900000-1000x38}
+      - {series: 'barge_proxy_archive_damaged_total{instance="d", namespace="acme"}', values: 0x16 1x24}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: BargeProxyArchiveFailing}
+      - {eval_time: 3m, alertname: BargeProxyArchiveDamaged}
+      - eval_time: 9m
+        alertname: BargeProxyArchiveFailing
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a, namespace: acme}
+            exp_annotations: {summary: The proxy a is not archiving acme}
+          - exp_labels: {severity: page, instance: b, namespace: acme}
+            exp_annotations: {summary: The proxy b is not archiving acme}
+      - eval_time: 9m
+        alertname: BargeProxyArchiveDamaged
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: d, namespace: acme}
+            exp_annotations: {summary: The proxy d found damage in its archive of acme}

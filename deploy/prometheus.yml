@@ -8,6 +8,11 @@ rule_files:
   - alerts.yml
 
 scrape_configs:
+  - job_name: barge-proxy
+    static_configs:
+      # Each proxy's --listen, such as 127.0.0.1:3100.
+      - targets: []
+
   - job_name: barge
     static_configs:
       # Each node's api.listen. These are the nodes of `barge devnet`.

@@ -19,6 +19,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [signing-copies.md](signing-copies.md) | Why has the signing record two copies, and what does the second cost? |
 | [proved-starts.md](proved-starts.md) | How is a restart told from a restore of the whole machine, and whom does a rebooted validator wait for? |
 | [fence.md](fence.md) | In which rounds may a validator sign after a start, rule by rule? |
+| [prevote-on-the-header.md](prevote-on-the-header.md) | What would a prevote before the rows gain, what must then hold, and why is it not in the product? |
 | [client-module.md](client-module.md) | How does a program import the client without the node's dependencies? |
 | [retired-keys.md](retired-keys.md) | How is a block believed once its signers have retired? |
 | [signing-across-charters.md](signing-across-charters.md) | What becomes of the record, the floor and a proved start at a change of the charter? |
@@ -34,6 +35,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [availability.md](availability.md) | What keeps liars from spoiling a round with blobs that only its proposer has? |
 | [followers.md](followers.md) | How does a follower find an upstream, and leave one that fails it? |
 | [lighter-followers.md](lighter-followers.md) | How are 400 followers fed 30 MB/s? |
+| [early-receipts.md](early-receipts.md) | How does a slow follower delay none of its clients? |
 | [sync.md](sync.md) | How does a node catch up from peers that may lie? |
 | [sync-by-rows.md](sync-by-rows.md) | How does a node fetch a block that no frame can hold? |
 | [one-fetch-loop.md](one-fetch-loop.md) | Can one loop and one score do all of catching up, also at full load? |
@@ -45,6 +47,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [fair-commons.md](fair-commons.md) | What is left of the commons while a third of the validators flood it? |
 | [slots.md](slots.md) | Who gets the next slot, when names are free? |
 | [fetch-ahead.md](fetch-ahead.md) | How do hundreds of small posts and 20 MB/s of pieces reach a proposer that does not wait? |
+| [posts-travel-once.md](posts-travel-once.md) | Should a post's bytes stay at its follower until a proposer wants them? |
 | [backlog.md](backlog.md) | Why did a burst tip the chain into a slow state, and why did payloads wait among 120 validators? |
 | [twice-the-limit.md](twice-the-limit.md) | What costs the rate under overload, and why is the first run on a machine slow? |
 | [registry.md](registry.md) | Who may write to a namespace, and how does every node agree on that at every height? |
@@ -57,8 +60,14 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [node.md](node.md) | How is its one loop kept free? |
 | [store.md](store.md) | How are 66 GB a day written? |
 | [slow-disks.md](slow-disks.md) | How does a node keep up when each fsync takes 0.2 s, and which fsyncs does a height need? |
+| [joining-at-the-tip.md](joining-at-the-tip.md) | How does a new node vote within a minute, and never deny a blob that it has yet to fetch? |
+| [cold-folders.md](cold-folders.md) | How do old blobs lie on slow disks that no vote waits for? |
+| [scrub.md](scrub.md) | How is every block read twice a window? |
+| [splitting-the-store.md](splitting-the-store.md) | How is the store divided into packages, and why is there one write below the tip? |
 | [store-at-size.md](store-at-size.md) | What does the store keep of a block with thousands of blobs, and what does a read or a commit cost? |
+| [ordered-namespaces.md](ordered-namespaces.md) | How do validators keep a log in order, and fence its old writers? |
 | [version-3.md](version-3.md) | What does version 3 add to a header, and what room does it leave? |
+| [backups.md](backups.md) | How is a running node copied, and what does a restore put back? |
 | [upgrades.md](upgrades.md) | How does a chain go on when its headers and its store change? |
 | [retention.md](retention.md) | How are they deleted, under readers and crashes? |
 | [disk-errors.md](disk-errors.md) | What does it do when its disk fails or fills, or its files run out? |
@@ -70,6 +79,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [pointers.md](pointers.md) | What does a rollup's pointer mean? |
 | [celestia.md](celestia.md) | How do rollups' protocols share one interface, and how does Celestia's fit? |
 | [proxy.md](proxy.md) | How does a rollup do without a node, and keep its blobs for good? |
+| [record-routes.md](record-routes.md) | How do a node and a proxy serve records alike, and how does an appender move among nodes? |
 | [payloads.md](payloads.md) | How do 8 MiB fit a chain of 128 KiB blobs? |
 | [manifests.md](manifests.md) | How does a manifest travel with its pieces, and who decides that it is true? |
 | [paths-and-sections.md](paths-and-sections.md) | How is a block of thousands of blobs read and verified, and how fast is each way in and out? |
@@ -81,7 +91,9 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [past-runs.md](past-runs.md) | What was measured before rows? |
 | [harbor-benchmark.md](harbor-benchmark.md) | How is mixed traffic measured, and what did each step toward it gain? |
 | [real-tcp.md](real-tcp.md) | How are slow nodes and real TCP measured on one machine, and how did `b8d36700` fare? |
+| [quarter-of-harbor.md](quarter-of-harbor.md) | How does the new code fare against `b8d36700` at a quarter of Harbor, run by run? |
 | [many-machines.md](many-machines.md) | What did rows do among 120 validators over real TCP? |
+| [where-the-time-goes.md](where-the-time-goes.md) | At full size, which phase is the longest, and what are the machines doing in it? |
 | [baseline.md](baseline.md) | How fast was the first version that worked? |
 | [tail.md](tail.md) | Where do the slowest posts spend their time on the Tidewater network, with and without faults? |
 | [cpu.md](cpu.md) | Where does a block's processor time go, and what sets the peak of memory? |
@@ -95,9 +107,11 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [room-to-grow.md](room-to-grow.md) | Does one proposer's link limit the size of a block? |
 | [dealing.md](dealing.md) | How does a row reach every validator, and with how many bytes? |
 | [borrowing.md](borrowing.md) | To which relays does a validator listen, and what if their shards are late? |
+| [after-a-failure.md](after-a-failure.md) | Where do the seconds after a proposer, a region or a third fail go? |
 | [full-links.md](full-links.md) | Why does a saturated chain carry under half of a link? |
 | [pacing.md](pacing.md) | How does bulk wait for a link whose speed nobody knows? |
 | [flooded-gateways.md](flooded-gateways.md) | Why did a rollup wait for so long under a flood? |
+| [pulling.md](pulling.md) | How do followers get blocks, when some of them are slow or lie? |
 | [late-trees.md](late-trees.md) | How does a tree of followers get over being late? |
 | [lost-packets.md](lost-packets.md) | What does loss cost when every vote is needed? |
 | [uplink.md](uplink.md) | How is sync kept from filling the link that votes need? |
@@ -109,11 +123,13 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [deleting.md](deleting.md) | What does each place that deletes or overwrites rely on? |
 | [two-histories.md](two-histories.md) | Which restores can no node tell from a harmless fault? |
 | [parts.md](parts.md) | How does a proxy's archive lose no record to a late or false answer? |
+| [packs.md](packs.md) | How does a proxy's archive last for years, and what does a restart read? |
 | [charter.md](charter.md) | How do validators and limits change while the chain runs, and how does everybody follow? |
 | [moves.md](moves.md) | How is a node found that has moved, and how does a key notice that it runs twice? |
 | [who-is-down.md](who-is-down.md) | How does a node, a follower too, know who is down, and whom does it tell? |
 | **Checking** | |
 | [simulator.md](simulator.md) | How are rare schedules found and replayed? |
+| [simulator-luck.md](simulator-luck.md) | Which simulator tests passed by luck, and what did the real pacer change? |
 | [checker.md](checker.md) | How is every state of the voting code visited? |
 | [adversary.md](adversary.md) | How are the attacks found that nobody has thought of? |
 | [mutants.md](mutants.md) | Which mistakes would no test notice? |

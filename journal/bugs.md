@@ -296,7 +296,7 @@ Every bug that a test or a check found in the system, oldest first. A fix is tol
 - **Found by** the first tests of `internal/protocol/followtree`.
 - **Cause:** standbys were tried three at a time for 3 s each, nearest first, and nothing ever looked for a better place.
 - **Fix:** see [followers.md](followers.md).
-- **Tests:** `TestARegionOutlivesItsValidatorsAndReturnsToThem`, `TestTreesStayShallowThroughRollingRestarts`, `TestTreesRepairWhenAThirdOfTheParentsFail`.
+- **Tests:** `TestARegionOutlivesItsValidatorsAndReturnsToThem`, `TestFollowersStayWithNearValidatorsThroughRollingRestarts`, `TestFollowersAreFedAgainWhenAThirdOfAllNodesFail`.
 
 ## During a flood, three lying standbys could drop a post for good
 
@@ -427,7 +427,7 @@ Every bug that a test or a check found in the system, oldest first. A fix is tol
 - **Found by** an independent review.
 - **Cause:** it looks at its followers only when it commits, and counted the time for which they had been unfed from the last look at which all was well.
 - **Fix:** that time begins with the first look that shows them unfed.
-- **Test:** `TestAStallOfTheChainDoesNotCostAChildItsPlace`.
+- **Test:** None. It went with the trees.
 
 ## A token's default share was less than a block
 

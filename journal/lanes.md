@@ -56,3 +56,12 @@ A named test is no longer run a second time without its bug, since its package's
 ## Whole runs
 
 On 32 cores, `make test` took 21:05 on one commit, and 16:20 at `9768bd4b`. On a slower Intel Xeon it took 25:28 at `6b2f6f6e`, with other work beside its last nine minutes. There the lanes' cores were only about 55% busy, and `raced-store` and `scripts` took 16 minutes each.
+
+## On a slow host
+
+2027-01-10. Two runs failed in lanes with real clocks. In the second, unchanged code of package `p2p` took twice the processor time that it had an hour before, and the commits before and after pulling both left posts unsaved on one shared core, at 79 ms a block. Builds and simulations ran beside both, at idle priority.
+`raced-processes` ran six networks on six cores, and its chains made under two blocks a second. It now runs four on eight. No test's limit has changed. The simulator's scripts had finished 36 of about 230 tests after 16 minutes, so they now have three lanes.
+
+`TestNodesThatShareOneCoreSaveEveryPost` then failed again, with only the other lanes beside it. It now runs after them, alone. That is no cure: on that host it failed alone too.
+In 20 s runs side by side on idle cores, a validator took 54 ms a block at `b8d36700`, 73 before pulling and 70 to 74 after. None saved every post in time, and the same code had passed two hours before. We first took that for a regression of a third. But in a second pair, beside other tests, `b8d36700` took 201 ms and the new build 84, and their profiles were alike and flat. So those single runs show only a slow and uneven host.
+`TestWhatAFloodCostsAValidator/blobs,reconnects=true` took 43, 95, 77 and 104 ms a second in four runs of one package, against a limit of 83.

@@ -118,3 +118,12 @@ In the first run, eight of 135 machines had a follower over 3 s behind. Four of 
 The longest wait of all was 10.1 s. Before the first burst, the small posts' p99 was 2.52, 1.40 and 1.08 s.
 
 **With 20 followers, small posts missed their second in three runs of six,** at 1.02 to 1.16 s. `7aae1f08` had missed it in one of five, on other machines. They did not run in turn, so we do not know whether the code became slower.
+
+These were the runs with 400 followers, at `eb700bd9`. Reads took up to 2.8 s, a validator at most 820 MB, and a follower 567.
+
+| With 400 followers, three to a machine | Targets | Small | Batch | Payload |
+|---|---|---|---|---|
+| Healthy | 1, 1.5, 3 | **2.52, 2.80, 4.31** | **2.97, 3.87, 2.80** | 2.93, 1.90, 2.37 |
+| The worst burst | 2, 5, 6 | **3.96, 3.68, 3.57** | 4.38, **6.03**, **7.52** | **7.06**, 4.94, 4.60 |
+
+With 400 followers the median is still about 0.7 s, but the slowest posts wait over 2 s for their follower to catch up. The worst of those ran on machines whose hosts withheld half of the processor time that they asked for.

@@ -252,3 +252,53 @@ On seed 9103, `moves` restarted all nodes. Five keepers then took 61 to 66 s to 
 An independent record of 195,900 requests amid 315 faults exercised 231 of the 506 promises that the reviews had listed, many only in part. It called two broken, W6 and HT38, for six refusals by nodes that were syncing. Three were at a validator just back from 97 s away. The others were at followers that fell two or three heights behind for about 0.2 s, amid a flood on busy cores.
 
 The reviews' 177 scripts ran once each. Of those, 161 passed, and one showed [bug 3214](bugs/a-removed-validator-erases-its-only-key.md). The other 15 could not set their scenes, since the release has changed a step on purpose. Three of the passes tested nothing, for the same reason. All 19 pass once their set-up follows the manual, with their controls, and still show their bugs on `18e90a58`.
+
+### Early receipts, by hand
+
+A model that wrote none of the code checked `d7ff2ffd`. **The check is not complete, and must be repeated.** The machine was so crowded that no time and no 503 can be judged.
+Four validators and three followers ran as processes, at 1.2 MB/s. One follower had a downlink of 5 to 7 Mbit/s, and one had fsyncs of 1.5 or 2.5 s. Outside the proxy's scene, each receipt of theirs was used at once at both and at a validator: by commitment, by place, in lists, and in a repeat.
+
+| Scene | Result |
+|---|---|
+| A charter replaces a validator. Then the slow followers are killed six times, five of them just after a receipt | 295 receipts came before their block. No 404, 410, wrong byte or second receipt. The last reading of everything was cut short, and 145 of its reads got 503 while the chain stood still. That began after another run had started on the same cores, and was not traced |
+| An order gives up 18 receipts while both slow followers are cut off, with those headers above their tips | Both answered 503 while cut off, and then went on without a rewind. All that was kept or posted again was read back. **What they served just after the order is not judged:** the script compared it with the new receipt in place of the old, and so raised 85 alarms, all about blocks of the new era |
+| A proxy at a slow follower is killed at a put's answer, eight times, and started with no node | It served all 12 confirmed frames |
+| A network and a proxy of `b8d36700` are killed under load, and upgraded | With no node, the proxy served the 65 old frames, and later all 98. It reported no gap. The nodes served all 61 posts |
+
+With fsyncs of 1.5 s, a follower's height stayed at 22 for 25 s, and its status said that no peer had delivered. It went on once the disk was quick. With 2.5 s, one refused 42 of 54 posts. Neither was traced.
+While a charter is proposed and pending, a follower that lags gives no early receipts. The two refused 178 of 202 posts then.
+
+**Not run:** the black box (seed 9201 was stopped in its first phase, with no verdict), `barge chaos`, and so restores and signers.
+
+### Records, and joining at the tip
+
+A model that wrote none of the code added O1 to O6 to the box, and the phases `race` and `fill`. The appenders are part of the everyday traffic, so they meet every restore, order, charter and signer without a phase for each pair. Each of the new checks caught a planted lie.
+The machine was crowded, so these runs show little about time.
+
+| Seed | Build | Phases | Verdict |
+|---|---|---|---|
+| 9300 | Records, before they met joining and pulling | `race`, `giveup` | Held |
+| 9305 | A merge from before `97275a0e` | 12, with `fill`, `fork`, four more orders, `charter`, `restore`, `signers` and `turnover` | **W2 and O5 broken, and O3** |
+| 9302 | The same, with expiry and large blocks | 10, with `race`, `fill`, `giveup`, `keepers` and `raise` | **W12 broken.** T1 not judged |
+| 9301 | An earlier such merge | All up to `turnover`, where it was stopped | **W2, O4 and O5 broken, and B3.** T1 not judged |
+| 9305 | `1c6ca038` | `race`, `fill` four times, `fork` | Held |
+| 9307 | `670d9b9d`, with expiry | `race`, `storm`, `fill`, `rot`, and stopped in `fill` | No wrong answer |
+| 9313 | `670d9b9d`, with large blocks | `race`, `signers`, `charter`, and stopped in `giveup` | No wrong answer |
+
+The three that were stopped lack the last reading of everything, so they do not judge U3, D2 and O2 at the end. **No whole run has been made.**
+
+- **A validator that was filling said 410 for four unexpired records.** On seed 9301 a follower did so once, and gave a saved record's repeat `fenced`. `97275a0e` had just fixed that, and no later build did either.
+- **B3 was the box's mistake.** It took a replaced validator, which ran as a follower, to hold the block of its early receipt. That record was not checked again after the change.
+- **So was O3.** In `fork` a restored quorum opened epoch 22, which the other branch had too. That is beyond the fault model, and no rule can prevent it: both branches are in one era until the order, which fenced both appenders. The box now excuses just that opening, as it does that quorum's double signing.
+- **W12 was the box's mistake too.** Two keepers that were cut off refused 3,714 reads by height, as W4 now demands, and served each with `stale=true`. The box now judges that second answer.
+
+By hand, four validators, two followers and a proxy gave no wrong answer in these scenes:
+
+| Scene | Result |
+|---|---|
+| `barge backup` under load, and `barge restore` of two nodes. Then all are restored, and an order gives up an epoch and three records | All seven streamed the same 221 records. Both older epochs were fenced, and a reader of the lost blocks got 409. With every node down, the proxy served the new records and none of the lost |
+| The log idles for twice the retention, and two nodes join with empty disks | Both knew the position and took the next record. Readers resumed from an expired event |
+| The namespace is removed and registered again | It kept its position, and took no plain post. Meanwhile a record got 403 at a node, but 503 at the proxy |
+| Records move to cold folders, which are unmounted. Then the index is lost | Reads got 503 and never 410, and repeats their receipts. All came back |
+
+After the last change to the programs, the black box ran twice more, beside other tests. Seed 9321 played `race`, `fill`, `giveup`, `signers` and `turnover` with large blocks, and 50 promises held. Seed 9317 played `blackout`, `storm`, `restore`, `proxy`, `race`, `fill`, `repeal` and `charter`, and 54 held. None was broken, and 25 and 21 were not exercised. No whole run has finished on these programs.

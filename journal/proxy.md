@@ -14,7 +14,7 @@ Package `client` already verified and moved among nodes. So the proxy is that cl
 |---|---|
 | Frames by their pointers, as a cache of what passed through | It has no proof, misses what other proxies posted, and cannot know that it has a gap |
 | Each block with blobs of the namespace as one object, with its certificate | One put a block, but an object can be a whole block in memory, and a certificate of 81 signatures is 5 kB a block. It cannot prove that an expired height was empty, which a reader by height needs |
-| **Each blob by its hash, and every header in segments of 32 with one certificate** | Chosen. The certificate is 160 bytes a block. A repeat costs nothing, two branches cannot collide, `sha256sum` checks a file, and copying files merges two archives. It costs a put for each blob |
+| **Each blob by its hash, and every header in segments of 32 with one certificate** | Chosen, and [packed later](packs.md). The certificate is 160 bytes a block. A repeat costs nothing, two branches cannot collide, `sha256sum` checks a file, and copying files merges two archives. It costs a put for each blob |
 | An embedded database | It does not go in a bucket, and a running one cannot be copied with ordinary tools |
 
 Only the third was built. A segment is a set of headers and the certificates of its childless ones. That one rule covers appending, filling a gap inside a segment, and a second branch, where a first sketch with runs of heights needed a case for each.

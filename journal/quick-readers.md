@@ -39,3 +39,35 @@ With a remote signer those are calls on the node's loop, of which those that wai
   same checks as any other, and the rest are proved by their hashes, as a block with a lost certificate already was. A page that fails, also at a node without the route, leaves the reader with the events.
 
 `Blocks` and `Sections` take no pages. They hand each block's own certificate to the caller, who may store it or pass it on. A reader at the tip also gets one certificate a block.
+
+## Measurements
+
+`go run ./bench/interfaces`, with four validators, a follower and the reader on three cores, a RAM disk and no limit on reads. The machine's load was 150 to 370
+on 32 cores, so the baseline's copy ranged from 176 to 515 MB/s. Each figure is one run, and the old runs had the busier minutes. Trust only the large ratios.
+
+| | `b8d36700` | After the read index and Follow | Target |
+|---|---|---|---|
+| A receipt's lookup; a 404, in a row | 1,002; 1,004 ms | 26; 26 ms | 50 ms |
+| `barge post`, after a pause; in a row | 893 ms; not run | 52; 72 ms, of which 19 start the process | 50 ms |
+| A Nitro store, after a pause; in a row | not run | 30; 64 ms | 50 ms |
+| `Follow` 50 ms away, 3 blobs a block | 17 blocks/s | 971 blocks/s | 500 |
+| The same, 1,000 blobs of 2 KiB a block | 0.9 MB/s | 23 MB/s | 40 |
+
+The first three rows are the read index's gain alone, and the last two Follow's. The posts miss their target here, where a plain post took 8 to 53 ms.
+Whether they do on a quiet machine is not measured.
+
+Each of Follow's changes by itself, from the tests in `client/following_test.go`, which run in virtual time:
+
+| Without | Then | With it |
+|---|---|---|
+| Reading ahead | 20 blocks a second, 50 ms away | Over 500 |
+| Pages | 12,785 bytes a block among 120 validators | 794 bytes, with one small blob in each block. Each row of a header and each level of its namespaces' tree adds to that |
+
+Pages are not needed for 500 blocks a second, if time at the processor is left out.
+
+**The next gap was in the node.** Follow read only 33 MB/s of small blobs on loopback too, so distance was not the limit. For each of a read's 64 blobs,
+the node located the whole row again and opened its file. [A patch](unlanded/several-blobs.patch) against `d8943ae7` does that once. It has yet to be carried over to the split store and to early receipts. In a store with 1,000 blobs of 2 KiB a block, a blob took
+259, 36 and 32 µs of processor time singly, the first run with cold caches, and 8.6, 5.3 and 4.5 µs together. A caller's default limit is half a core, so 32 µs
+held it to 32 MB/s. Follow's rate with it is not measured.
+
+The proxy's archive is the slowest reader that is left, at 7 MB/s of small blobs from 50 ms away, before it packed its blobs.

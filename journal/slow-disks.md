@@ -22,6 +22,29 @@ A disk counts as slow while the last commit took over 0.1 s. The first four chan
 Its postponed votes decided one height after another, and each live commit came before the blocks that sync had waiting.
 It also sees no certificate beyond its open heights, so it did not know that it was behind. That led to 2 and 3.
 
+## What each gains
+
+`TestASlowDiskKeepsUp` plays 7.5 MB/s for 20 s among four validators and three followers, in the simulator. These are the slow node's lags in seconds, from one seed each.
+
+| | A validator: mean; p99 | A follower: mean; p99 |
+|---|---|---|
+| Before, and still growing | 4.1; 8.3 | 3.0; 4.8 |
+| **All changes** | **1.5; 2.8** | **0.7; 1.3** |
+| Without 2 | 3.1; 5.4 | 0.7; 1.2 |
+| Without 3 | 1.8; 3.2 | 0.7; 1.3 |
+| Without 4 | 1.9; 3.5 | 0.6; 1.1 |
+| Without 5 | 2.3; 3.7 | 0.7; 1.3 |
+
+We did not take out 1 or 6 alone. The simulator has no lock on the segment, so it cannot show 6.
+
+With `-slow-disk-load 4`, which is 30 MB/s, the follower lagged by 0.7; 1.4 s and the validator by 2.2; 4.3 s, in one run each.
+But with the slow validator the chain made only 32 blocks in 20 s, against 76, and small posts waited 1.3 s on average, against 0.6.
+That run fails the test's check that blocks come faster than commits. We suspect the validator's own turns, which are a quarter of all, and did not trace it.
+
+The same nodes ran as processes at 30 MB/s for 25 s, with `barge bench --traffic harbor --slow follower-disks`, on a RAM disk. They shared three cores of a machine that was overloaded, so the waits say little.
+Before the change, 3,206 of 8,008 posts were unsaved 5 s after the end. After it, none of 8,050 was. That is one run each.
+With `--slow validator-disks` it was none of 8,057 before, and 5 of 8,082 after. No post enters at a validator there, and the benchmark does not report that node's lag. The chain made 1.3 blocks a second before, and 0.9 after.
+
 ## The fsyncs of one height
 
 We printed the stack of each fsync in the simulator. The two copies of the signing record are written side by side, and count as one.

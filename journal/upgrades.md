@@ -58,6 +58,7 @@ The first charter is named by the genesis hash and not by a digest of its own, s
 
 Package `oldhomes` has what the releases themselves wrote. The first recorder stopped the nodes when all four validators had locked, and in all four runs two of them had committed by then.
 It now holds all links when three have locked, checks that nobody has committed, and tries again otherwise. An archive's spare file is left out, since it is a megabyte of noise.
+The networks of `b8d36700` add a running proxy's archive and checkpoint, once with a signer and a rotation, and once with an order.
 The data does not age, because the window is counted in uptime, and a gap of any length adds one interval.
 
 ## The proposers' lag stays 2

@@ -45,7 +45,9 @@ A genesis has a `version`, which is absent for 1 and then adds nothing to its ha
 
 A node counts the words of one charter, and takes the highest height that a quorum has passed. Every validator proposes once in a lap, whatever its power, so the count is complete after about one.
 
-## Records and pieces, not built yet
+## Records and pieces, as first planned
+
+[What was built](ordered-namespaces.md) keeps the leaf as here, and differs in the rest.
 
 A record has an epoch and a number, and a piece has a mark. None may enter the leaf, which stays the namespace, the commitment, the size and the manifest's mark.
 

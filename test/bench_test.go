@@ -60,6 +60,7 @@ func TestBenchPlaysHarbor(t *testing.T) {
 		"commons": {"--public"},
 		"shares":  {"--signed", "--commons=closed", "--binary", harness.Binary(t)},
 		"clients": {"--signed", "--clients"},
+		"ordered": {"--ordered", "--commons=closed"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := runBench(t, append(args, "--seed=1", "--traffic=harbor", "--pace=eager", "--load=6", "--warmup=0s", "--validators=1", "--retention=1h")...)
@@ -105,6 +106,14 @@ func TestBenchTimesSignedPayloads(t *testing.T) {
 	t.Parallel()
 	text, err := harness.Barge(t, "bench", "--pace=steady", "--block-interval=100ms", "--payloads=1", "--signed", "--commons=closed")
 	if err != nil || strings.Count(text, "saved in") != 2 {
+		t.Fatalf("%v\n%s", err, text)
+	}
+}
+
+func TestBenchTimesAnAppender(t *testing.T) {
+	t.Parallel()
+	text, err := harness.Barge(t, "bench", "--appender", "--traffic=harbor", "--block-interval=100ms", "--validators=1", "--followers=1", "--duration=100ms", "--retention=1h")
+	if err != nil || !strings.Contains(text, "Standbys took over") {
 		t.Fatalf("%v\n%s", err, text)
 	}
 }

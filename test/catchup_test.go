@@ -24,6 +24,7 @@ func TestAValidatorFarBehindIsKilledTwiceAndThenNeeded(t *testing.T) {
 	const heights = 50_000
 	n := harness.New(t, withHistory(heights, "v003"), slowLinks)
 	late := n.Validators[3]
+	giveFirstBlock(n, late)
 	n.Start(harness.Without(n.All, late)...)
 	load := n.Load(n.All...)
 	load.WaitSaved(8)

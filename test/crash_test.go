@@ -57,16 +57,28 @@ func TestKillingAllNodesAtOnceLosesNothing(t *testing.T) {
 	stopAndVerify(t, n)
 }
 
-// A receipt says that the blob is on the answering node's own disk.
-func TestTheNodeThatGaveAReceiptServesTheBlobAloneAfterACrash(t *testing.T) {
+// A validator's receipt says that the blob is on its own disk.
+func TestTheValidatorThatGaveAReceiptServesTheBlobAloneAfterACrash(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t)
-	entry := n.Followers[0]
+	entry := n.Validators[0]
 	load := n.Load(entry)
 	load.WaitSaved(20)
 	n.Kill(n.All...)
 	n.Start(entry)
 	n.CheckStale(load.Stop(), entry)
+}
+
+// A follower's receipt says that the blob is on the disks of a quorum.
+func TestTheValidatorsAloneKeepWhatAFollowerGaveAReceiptFor(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t)
+	load := n.Load(n.Followers[0])
+	load.WaitSaved(20)
+	n.Kill(n.All...)
+	saved := load.Stop()
+	n.Start(n.Validators...)
+	n.Check(saved, n.Validators...)
 }
 
 func TestKillingTheProposerInMidStream(t *testing.T) {

@@ -30,7 +30,7 @@ func compareDisks(t *testing.T, n *harness.Network, load *harness.Load, nodes ..
 	top := slices.MaxFunc(receipts, func(a, b chain.Receipt) int { return int(a.Height) - int(b.Height) }).Height
 	reach := func(height uint64) {
 		for _, p := range nodes {
-			n.WaitStatus(p, fmt.Sprint("reaches height ", height), func(s client.Status) bool { return s.Height >= height })
+			n.WaitStatus(p, fmt.Sprint("reaches height ", height), func(s client.Status) bool { return s.Height >= height && s.Filling == nil })
 		}
 	}
 	reach(top)
@@ -121,6 +121,22 @@ func needVoteOf(n *harness.Network, load *harness.Load, p *devnet.Process) {
 // withHistory starts a network with so many small blocks, which the nodes named lack.
 func withHistory(blocks uint64, behind ...string) func(*devnet.Options) {
 	return func(o *devnet.Options) { o.History.Blocks, o.History.Behind = blocks, behind }
+}
+
+// giveFirstBlock has a node that lacks the history sync forward, where it would take a base. No node may be running.
+func giveFirstBlock(n *harness.Network, p *devnet.Process) {
+	from, err := store.OpenToRead(vfs.Default, n.All[0].Dir.Store(), n.Genesis, store.Options{})
+	n.Must(err)
+	to, err := store.Open(vfs.Default, p.Dir.Store(), n.Genesis, store.Options{})
+	n.Must(err)
+	proof, errProof := from.Proof(1)
+	blobs, errBlobs := from.Blobs(1)
+	n.Must(errors.Join(errProof, errBlobs))
+	certified, err := n.Genesis.CertifyCommit(proof)
+	n.Must(err)
+	block, err := certified.Fill(blobs)
+	n.Must(err)
+	n.Must(errors.Join(to.Commit(block), to.Close(), from.Close()))
 }
 
 // slowLinks gives each node 100 Mbit/s, so that catching up takes long enough to be interrupted.

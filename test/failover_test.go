@@ -199,6 +199,7 @@ func TestFollowersThatReachOnlyEachOtherSendTheirClientsAway(t *testing.T) {
 	list(pair[0], pair[1])
 	list(pair[1], pair[0])
 	list(caller, pair...)
+	n.Configure(caller, func(c *home.Config) { c.Region = "apart" }) // Or the two would take it for a neighbour, and hand it their posts.
 	n.Start(n.Validators[0], caller)
 	n.WaitReady(caller)
 	n.Links.Partition([]string{n.Validators[0].Name}, []string{pair[0].Name, pair[1].Name})

@@ -3,9 +3,17 @@
 package test
 
 import (
+	"log"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/barge-chain/barge/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) {
+	if settings := os.Getenv(rivalEnv); settings != "" {
+		log.Fatal(appendForEver(strings.Split(settings, ",")))
+	}
+	harness.Main(m)
+}

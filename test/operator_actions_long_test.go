@@ -3,14 +3,17 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
@@ -77,18 +80,26 @@ func (s *shift) rollBack(keeper *devnet.Process) {
 	clear(s.stores)
 }
 
-func (s *shift) copy(from, to string, flags ...string) {
-	if out, err := exec.Command("rsync", append(flags, "-aI", from, to)...).CombinedOutput(); err != nil {
-		if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 24 { // A running node has renamed a file meanwhile.
-			s.t.Fatalf("%v: %s", err, out)
-		}
+func (s *shift) copy(from, to string) {
+	data, err := os.ReadFile(from)
+	s.Must(errors.Join(err, os.WriteFile(to, data, 0o644)))
+}
+
+// repeat runs a command that must succeed. Every other time it is first killed at some moment.
+func (s *shift) repeat(p *devnet.Process, args ...string) {
+	s.t.Helper()
+	if wait := time.Duration(s.backupDice.IntN(200)) * time.Millisecond; s.backupDice.IntN(2) == 0 {
+		ctx, cancel := context.WithTimeout(s.t.Context(), wait)
+		defer cancel()
+		s.t.Log(args[0], "is killed after", wait, "and ends with", exec.CommandContext(ctx, s.binary, append(args, "--home", string(p.Dir))...).Run())
 	}
+	s.Must(s.offline(p, args...))
 }
 
 // backUpHome is called only for new keys, so a home's backup may lack charters and orders.
 func (s *shift) backUpHome(p *devnet.Process) {
-	s.homes[p] = s.t.TempDir() + "/"
-	s.copy(string(p.Dir)+"/", s.homes[p], "--exclude=/data", "--exclude=/"+home.SigningCopyFile)
+	s.homes[p] = s.t.TempDir()
+	s.repeat(p, "backup", "--no-store", "--to", s.homes[p])
 }
 
 func (s *shift) backUpStores(*devnet.Process) {
@@ -99,9 +110,38 @@ func (s *shift) backUpStores(*devnet.Process) {
 	}
 }
 
+// copyStore adds to the node's one folder of backups, which also has those from before any order.
 func (s *shift) copyStore(p *devnet.Process) {
-	s.stores[p] = s.t.TempDir() + "/"
-	s.copy(p.Dir.Store()+"/", s.stores[p])
+	s.stores[p] = filepath.Join(s.backups, p.Name)
+	s.repeat(p, "backup", "--to", s.stores[p])
+}
+
+func (s *shift) backUpRunning(p *devnet.Process) {
+	s.WaitStatus(p, "has repaired what it had lost", func(status client.Status) bool { return status.Repair == nil }) // Until then a backup exits with 5.
+	s.t.Log(p.Name, "is backed up as it runs")
+	s.copyStore(p)
+}
+
+// restoreWhole takes home and store from a backup of the running node, and from the earlier ones beside it.
+func (s *shift) restoreWhole(p *devnet.Process) {
+	held := slices.Clone(s.blobs)
+	s.backUpRunning(p)
+	s.save(p)
+	s.Kill(p)
+	s.t.Log(p.Name, "is restored from its backups")
+	s.replaceMachine(p)
+	s.repeat(p, "restore", "--from", s.stores[p])
+	restored := s.onDisk(p)
+	for _, b := range held {
+		if b.isDueAt(p) && !slices.ContainsFunc(restored, func(other promised) bool { return other.Commitment == b.Commitment }) {
+			s.t.Fatalf("the backup of %s lacks the blob of block %d", p.Name, b.Height)
+		}
+	}
+	s.tend(p, true, false)
+}
+
+func (s *shift) replaceMachine(p *devnet.Process) {
+	s.Must(errors.Join(p.Reboot(), os.RemoveAll(string(p.Dir)), os.RemoveAll(s.stateOf(p)), os.MkdirAll(p.Dir.Data(), 0o700)))
 }
 
 // restore puts a node on a new machine. It may get the store of another.
@@ -113,9 +153,9 @@ func (s *shift) restore(p *devnet.Process) {
 		s.copyStore(p)
 	}
 	s.t.Log(p.Name, "is restored with a store of", source.Name)
-	s.Must(errors.Join(p.Reboot(), os.RemoveAll(string(p.Dir)), os.RemoveAll(s.stateOf(p)), os.MkdirAll(p.Dir.Data(), 0o700)))
-	s.copy(s.homes[p], string(p.Dir))
-	s.copy(s.stores[source], p.Dir.Store())
+	s.replaceMachine(p)
+	s.repeat(p, "restore", "--from", s.homes[p])
+	s.repeat(p, "restore", "--from", s.stores[source], "--store-only")
 	s.tend(p, true, isArchive(source))
 }
 
@@ -132,6 +172,25 @@ func (s *shift) loseAFolder(p *devnet.Process) {
 		s.Must(os.RemoveAll(folder))
 	}
 	s.tend(p, false, false)
+}
+
+// joinAtTheTip gives a node an empty store once the chain is long enough for a base. It is killed as it joins, and denies no blob meanwhile.
+func (s *shift) joinAtTheTip(dice *rand.Rand) {
+	p := oneOf(dice, slices.DeleteFunc(slices.Clone(s.All), isArchive))
+	s.Start(slices.DeleteFunc(slices.Clone(s.All), (*devnet.Process).Running)...)
+	s.WaitReady(s.All...)
+	s.WaitStatus(p, "is far from the genesis", func(status client.Status) bool { return status.Height > 130 })
+	s.t.Log(p.Name, "joins at the tip")
+	s.Kill(p)
+	s.Must(os.RemoveAll(p.Dir.Store()))
+	s.Start(p)
+	s.WaitStatus(p, "has a base", func(status client.Status) bool { return status.Height > 0 })
+	time.Sleep(time.Duration(dice.IntN(30)) * time.Millisecond)
+	s.Kill(p)
+	s.Start(p)
+	for _, b := range s.blobs {
+		s.expectServed(p, b)
+	}
 }
 
 // crash kills one node or all, and then that one again as it starts.

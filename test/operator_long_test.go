@@ -25,7 +25,7 @@ import (
 
 var (
 	operatorFirst  = flag.Uint64("operator.first", 1, "the first seed of the operator's actions")
-	operatorSeeds  = flag.Uint64("operator.seeds", 2, "how many seeds to play")
+	operatorSeeds  = flag.Uint64("operator.seeds", 3, "how many seeds to play")
 	operatorRounds = flag.Int("operator.rounds", 1, "how often each seed plays every action")
 	operatorBarge  = flag.String("operator.barge", "", "another build to play them on")
 )
@@ -41,11 +41,20 @@ func TestNoActionOfAnOperatorLosesABlobOrAKey(t *testing.T) {
 			t.Parallel()
 			s := newShift(t, seed)
 			deck := []func(*devnet.Process){s.amend, s.rotate, s.rollBack, s.backUpStores, s.restore, s.restore, s.loseAFolder, s.loseAFolder, s.crash, s.runTools}
-			deck = slices.Repeat(deck, *operatorRounds)
-			for _, i := range s.dice.Perm(len(deck)) {
-				deck[i](oneOf(s.dice, s.All))
-				s.settle()
+			if hasColdFolders(seed) {
+				deck = append(deck, s.unmountCold, s.loseCold)
 			}
+			deck = slices.Repeat(deck, *operatorRounds)
+			joins := rand.New(rand.NewPCG(seed, 66)) // So that a seed's other actions stay the same.
+			for _, i := range s.dice.Perm(len(deck)) {
+				if deck[i](oneOf(s.dice, s.All)); joins.IntN(4) == 0 {
+					s.joinAtTheTip(joins)
+				}
+				s.settle()
+				s.backUpRunning(oneOf(s.backupDice, s.All))
+			}
+			s.restoreWhole(oneOf(s.backupDice, s.All))
+			s.settle()
 			s.Must(s.All.Stop())
 			s.readAlone(oneOf(s.dice, s.All))
 		})
@@ -55,7 +64,8 @@ func TestNoActionOfAnOperatorLosesABlobOrAKey(t *testing.T) {
 // shift is an operator's work on four validators and a follower, and what they owe their clients.
 type shift struct {
 	*assembly
-	dice *rand.Rand
+	dice, backupDice *rand.Rand
+	backups          string // has a folder for each node
 	branch
 	homes, stores map[*devnet.Process]string // the last backups
 	states        map[*devnet.Process]string // for those that have a storage.state_dir
@@ -86,6 +96,7 @@ func oneOf[T any](dice *rand.Rand, from []T) T { return from[dice.IntN(len(from)
 
 func newShift(t *testing.T, seed uint64) *shift {
 	s := &shift{dice: rand.New(rand.NewPCG(seed, 0)), homes: map[*devnet.Process]string{}, stores: map[*devnet.Process]string{}, states: map[*devnet.Process]string{}}
+	s.backupDice, s.backups = rand.New(rand.NewPCG(seed, 0xbac)), t.TempDir()
 	s.retention = briefRetention // No charter can go below that of the genesis.
 	s.assembly = convene(t, harness.New(t, harness.Size(4, 1), quickly, func(o *devnet.Options) { o.Retention, o.Version = s.retention, 1 }))
 	s.binary = cmp.Or(*operatorBarge, s.binary)
@@ -94,6 +105,9 @@ func newShift(t *testing.T, seed uint64) *shift {
 			s.states[p] = t.TempDir()
 		}
 		s.Configure(p, func(c *home.Config) { c.Storage.Archive, c.Storage.StateDir = isArchive(p), s.states[p] })
+		if hasColdFolders(seed) {
+			s.addColdFolders(p)
+		}
 		s.backUpHome(p)
 	}
 	if s.settle(); seed%2 == 0 {
@@ -148,7 +162,7 @@ func (s *shift) expectServed(p *devnet.Process, b promised) {
 // onDisk returns the blobs that are in a stopped node's files, since its peers would hide a loss once it runs.
 func (s *shift) onDisk(p *devnet.Process) []promised {
 	var all []byte
-	for _, data := range s.filesIn(filepath.Join(p.Dir.Store(), "blobs")) {
+	for _, data := range s.filesIn(append(s.coldFoldersOf(p), filepath.Join(p.Dir.Store(), "blobs"))...) {
 		all = append(all, data...)
 	}
 	return slices.DeleteFunc(slices.Clone(s.blobs), func(b promised) bool { return !bytes.Contains(all, b.data) })
@@ -181,18 +195,18 @@ func (s *shift) offline(p *devnet.Process, args ...string) error {
 // read runs the commands that must change nothing on a stopped node. If its store is whole, those that only read must succeed.
 func (s *shift) read(p *devnet.Process, isWhole bool) {
 	s.t.Helper()
-	before := s.filesIn(string(p.Dir), s.states[p])
+	before := s.filesIn(append(s.coldFoldersOf(p), string(p.Dir), s.states[p])...)
 	for _, command := range []string{"verify", "last-block", "order"} {
 		if err := s.offline(p, command); isWhole && !onlyLacksAttestations.MatchString(fmt.Sprint(err)) {
 			s.Must(err)
 		}
 	}
-	for _, args := range [][]string{{"keygen", "--name", p.Name, "--address", p.P2P}, {"join", "--dir", s.Dir}} {
-		if s.offline(p, args...) == nil {
-			s.t.Fatalf("%s succeeds in the home of %s", args[0], p.Name)
-		}
+	if s.offline(p, "keygen", "--name", "another", "--address", p.P2P) == nil {
+		s.t.Fatalf("keygen succeeds for another name in the home of %s", p.Name)
 	}
-	after := s.filesIn(string(p.Dir), s.states[p])
+	_ = s.offline(p, "keygen", "--name", p.Name, "--address", p.P2P) // Only some homes of a test network have a contact.
+	s.Must(s.offline(p, "join", "--dir", s.Dir))
+	after := s.filesIn(append(s.coldFoldersOf(p), string(p.Dir), s.states[p])...)
 	for _, files := range []map[string]string{before, after} {
 		for path := range files {
 			if before[path] != after[path] {

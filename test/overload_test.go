@@ -192,10 +192,10 @@ func TestReadersAndASyncingPeerDoNotHoldUpPosts(t *testing.T) {
 
 	n.Start(late)
 	withSync := measure("beside a sync")
-	if s := n.Status(late); s.State != client.Syncing || s.Height == 0 {
+	if s := n.Status(late); s.State != client.Filling || s.Filling.WholeFrom > 400 {
 		t.Errorf("%s was meant to be syncing all the while: %+v", late.Name, s)
 	}
-	t.Logf("%d full blocks were synced", n.Status(late).Height)
+	t.Logf("it has still to fetch %+v", n.Status(late).Filling)
 	if max(withReaders, withSync) > limit {
 		t.Error("the wait has moved")
 	}

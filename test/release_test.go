@@ -38,7 +38,8 @@ func TestThePackageRunsANetworkOutsideTheCheckout(t *testing.T) {
 		dpkg-deb --extract "$RELEASE"/barge_*_$ARCH.deb .
 		tar -xzf "$RELEASE"/barge_*_linux_$ARCH.tar.gz barge
 		cmp barge usr/bin/barge
-		grep '^ExecStart=/usr/bin/barge ' usr/lib/systemd/system/barge.service`)
+		grep '^ExecStart=/usr/bin/barge ' usr/lib/systemd/system/barge.service
+		grep '^ExecStart=/usr/bin/barge ' usr/lib/systemd/system/barge-proxy.service`)
 
 	devnet := command(fmt.Sprint("exec barge devnet --base-port ", base))
 	devnet.Cancel = func() error { return devnet.Process.Signal(syscall.SIGTERM) }

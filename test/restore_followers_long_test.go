@@ -93,7 +93,7 @@ func TestTheBackupOfAHomeAloneRemembersTheFollowers(t *testing.T) {
 	backups, saved := loseEveryValidator(t, n)
 	n.Must(os.RemoveAll(state))
 	for i, p := range n.Validators {
-		expectStep(t, p, stepsUnder(t, "Restoring a node")[0], backups[i], "")
+		expectStep(t, p, restoreStep(t)+" --no-store", backups[i], "")
 		n.Must(os.RemoveAll(p.Dir.Path(followerfile.Name))) // A read-only home has only the copy in data/.
 	}
 	n.Start(n.Validators...)

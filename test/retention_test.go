@@ -116,14 +116,20 @@ func TestANewNodeJoinsAnOldChainByHeadersAndIsKilledOnTheWay(t *testing.T) {
 
 	n.Start(late)
 	status := n.WaitStatus(late, "is halfway through the headers", func(s client.Status) bool {
-		return s.Height > 0 || s.Sync != nil && s.Sync.HeadersLeft > 0 && s.Sync.HeadersLeft < heights/2
+		return s.State == client.Live || s.Filling != nil && s.Filling.HeadersLeft > 0 && s.Filling.HeadersLeft < heights/2
 	})
-	if expectSyncing(t, late, status); status.Height > 0 {
-		t.Fatalf("%s calls heights committed of which it has only the headers: %+v", late.Name, status)
+	if expectFilling(t, late, status); status.EarliestHeight < heights/2 {
+		t.Fatalf("%s has heights in its window of which it has only the headers: %+v", late.Name, status)
 	}
 	n.Kill(late)
 	n.Start(late)
 	needVoteOf(n, load, late)
+	n.Eventually("it has indexed its past, and so can deny a blob", func() error {
+		if _, err := harness.Client(late).Blob(t.Context(), chain.Hash{1}); !errors.Is(err, client.ErrNotFound) {
+			return fmt.Errorf("it answers %v", err)
+		}
+		return nil
+	})
 	compareDisks(t, n, load, late, n.All[0])
 }
 

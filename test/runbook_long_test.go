@@ -14,7 +14,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -27,44 +26,25 @@ import (
 	"github.com/barge-chain/barge/test/harness"
 )
 
-// stepsUnder returns a section's commands. A script counts as one.
+// stepsUnder returns a section's commands.
 func stepsUnder(t *testing.T, heading string) []string {
-	return regexp.MustCompile(`.*<<'END'\n(?s:.*?)\nEND\n|.+\n`).FindAllString(strings.Join(codeUnder(t, "docs/runbook.md", heading), ""), -1)
-}
-
-// lastLine is the one at which a script has stopped.
-func lastLine(out []byte) string {
-	out = bytes.TrimSpace(out)
-	return string(out[bytes.LastIndexByte(out, '\n')+1:])
+	return slices.Collect(strings.Lines(strings.Join(codeUnder(t, "docs/runbook.md", heading), "")))
 }
 
 // runStep runs a command of the runbook on a node. It stands in for sudo, and has folders of its own.
 func runStep(t *testing.T, p *devnet.Process, line, backups string) ([]byte, error) {
-	local := strings.NewReplacer("sudo -u barge barge", harness.Binary(t), "sudo ", "", "/var/lib/barge", string(p.Dir), "/backup", backups,
-		"barge:barge", fmt.Sprint(os.Getuid(), ":", os.Getgid()))
+	local := strings.NewReplacer("sudo -u barge barge", harness.Binary(t), "sudo barge", harness.Binary(t), "/var/lib/barge", string(p.Dir), "/backup", backups)
 	return exec.CommandContext(t.Context(), "bash", "-ec", local.Replace(line)).CombinedOutput()
 }
 
-// followRunbook runs a section's commands, and stands in for systemd. Only a line that has one of the refusals fails, and it must.
-func followRunbook(t *testing.T, n *harness.Network, p *devnet.Process, heading, backups string, refusals ...string) {
+// followRunbook runs a section's commands, and stands in for systemd.
+func followRunbook(t *testing.T, n *harness.Network, p *devnet.Process, heading, backups string) {
 	t.Helper()
-	refuses := func(text string) bool {
-		return slices.ContainsFunc(refusals, func(words string) bool { return strings.Contains(text, words) })
-	}
 	for _, line := range stepsUnder(t, heading) {
-		switch line {
-		case "sudo systemctl stop barge\n":
-			n.Must(p.Stop())
-		case "sudo systemctl start barge\n", "(copied=$?; sudo systemctl start barge && exit $copied)\n", "sudo systemctl enable --now barge\n":
+		if strings.HasPrefix(line, "sudo systemctl start") || strings.HasPrefix(line, "sudo systemctl enable --now") {
 			n.Start(p)
-		default:
-			out, err := runStep(t, p, line, backups)
-			if onlyLacksAttestations.Match(out) { // The runbook expects that.
-				continue
-			}
-			if (err != nil) != refuses(line) || refuses(lastLine(out)) != refuses(line) {
-				t.Fatalf("%s%v\n%s", line, err, out)
-			}
+		} else {
+			expectStep(t, p, line, backups, "")
 		}
 	}
 }
@@ -90,14 +70,14 @@ func TestTheRunbooksStepsLoseAndLeakNothing(t *testing.T) {
 	n.Must(err)
 	earlier := save()
 	followRunbook(t, n, p, "Backups", backups)
-	if info, err := os.Stat(filepath.Join(backups, "home.tar.gz")); err != nil || info.Mode().Perm() != 0o600 {
-		t.Errorf("others can read the backup of the key: %v", err)
+	if out, err := runStep(t, p, "test -f /backup/0*/home/node.key; find /backup/0* -perm /077", backups); err != nil || len(out) > 0 {
+		t.Errorf("others can read the backup of the key: %v\n%s", err, out)
 	}
 	later := save()
 	n.Must(n.All.Stop()) // No peer can make up for a loss from here on.
 
 	n.Must(os.RemoveAll(string(p.Dir.Tokens())))
-	followRunbook(t, n, p, "Restoring a node", backups, "a store is there")
+	followRunbook(t, n, p, "Restoring a node", backups)
 	if !has(p.Dir.Store(), later) {
 		t.Error("the restore has replaced a store that had more")
 	}
@@ -111,7 +91,7 @@ func TestTheRunbooksStepsLoseAndLeakNothing(t *testing.T) {
 	n.Start(p)
 	n.Must(p.WaitServing(n.Context()))
 	followRunbook(t, n, p, "Backups", backups)
-	if !has(filepath.Join(backups, "*"), earlier) {
+	if !has(filepath.Join(backups, "*", "store"), earlier) {
 		t.Error("the backup of an empty disk has spoiled the last good one")
 	}
 	n.Must(p.WaitServing(n.Context()))
@@ -133,7 +113,6 @@ func TestTheRunbooksBackupRestoresAValidatorAndSeedsAFollower(t *testing.T) {
 	n.Must(os.RemoveAll(string(validator.Dir)))
 	n.Must(os.Mkdir(string(validator.Dir), 0o700))
 	followRunbook(t, n, validator, "Restoring a node", backups)
-	expectStep(t, follower, stepsUnder(t, "Restoring a node")[1], backups, "")
 	followRunbook(t, n, follower, "Seeding a new node from a copy", backups)
 	n.WaitStatus(validator, "votes again", func(s client.Status) bool { return s.State == client.Live && s.Voting })
 	n.WaitReady(follower)

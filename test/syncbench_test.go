@@ -89,7 +89,7 @@ func BenchmarkCatchUpFull(b *testing.B) {
 			runWithout(n, late)
 			for b.Loop() {
 				seconds := rejoin(n, late).Seconds()
-				rate, peak := n.Metric(late, "barge_committed_bytes_total")/1e6/seconds, memory(n, late, "VmHWM")
+				rate, peak := float64(*fullBlocks)*6*chain.MaxBlobSize/1e6/seconds, memory(n, late, "VmHWM")
 				n.Must(errors.Join(late.Stop(), late.Wipe()))
 				limit := 100.0 / 8
 				if link == "loopback" {

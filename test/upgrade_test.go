@@ -30,7 +30,7 @@ func TestAChainOfAnEarlierReleaseGoesOn(t *testing.T) {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	for _, release := range oldhomes.Releases {
+	for _, release := range append([]string{oldhomes.LastRelease}, oldhomes.Releases...) {
 		for _, stop := range []oldhomes.Stop{oldhomes.Locked, oldhomes.Alone} {
 			t.Run(fmt.Sprint(release, "/", stop), func(t *testing.T) {
 				t.Parallel()
@@ -39,8 +39,9 @@ func TestAChainOfAnEarlierReleaseGoesOn(t *testing.T) {
 				for _, p := range old[1:] {
 					cutItsMigration(t, n, p, p == archive)
 				}
-				n.Start(old...)
-				n.WaitLog(old[0], "migrated the store")
+				if n.Start(old...); release != oldhomes.LastRelease {
+					n.WaitLog(old[0], "migrated the store")
+				}
 				n.WaitReady(old...)
 				n.Start(empty)
 				n.WaitReady(empty)
@@ -50,7 +51,7 @@ func TestAChainOfAnEarlierReleaseGoesOn(t *testing.T) {
 				}
 				answersAsBefore(t, archive, r.ArchiveAnswers)
 				readers.Wait()
-				theClientGoesOn(t, n, empty, r)
+				theClientGoesOn(t, n, empty, release, r)
 
 				n.Kill(n.All...)
 				for _, p := range n.All {
@@ -139,7 +140,7 @@ func saysTheSame(got, want []byte) bool {
 }
 
 // theClientGoesOn reads the old blocks and the new ones from one node, and posts with the old registration.
-func theClientGoesOn(t *testing.T, n *harness.Network, p *devnet.Process, r oldhomes.Record) {
+func theClientGoesOn(t *testing.T, n *harness.Network, p *devnet.Process, release string, r oldhomes.Record) {
 	ctx := n.Context()
 	writer, err := home.ReadKey(filepath.Join(n.Dir, "writer.key"))
 	n.Must(err)
@@ -163,7 +164,7 @@ func theClientGoesOn(t *testing.T, n *harness.Network, p *devnet.Process, r oldh
 	for block, err := range c.Blocks(ctx, first.Height) {
 		n.Must(err)
 		h := block.Header()
-		if (h.Version == 1) != (h.Height > r.LastHeight) {
+		if (h.Version == 1) != (h.Height > r.LastHeight || release == oldhomes.LastRelease) {
 			t.Errorf("block %d has version %d, and block %d was under way", h.Height, h.Version, r.LastHeight)
 		}
 		if isLocked := slices.Contains(h.Blobs, chain.BlobRef{Namespace: oldhomes.Namespace, Commitment: chain.Sum(r.LastBlob), Size: len(r.LastBlob)}); isLocked != (h.Height == r.LastHeight) {

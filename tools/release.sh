@@ -13,7 +13,9 @@ mkdir -p "$out"
 
 GOBIN=$stage go install github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 cp LICENSE README.md CHANGELOG.md "$stage"
-sed 's|/usr/local/bin/barge|/usr/bin/barge|' deploy/barge.service >"$stage/barge.service"
+for unit in barge barge-proxy; do
+  sed 's|/usr/local/bin/barge|/usr/bin/barge|' "deploy/$unit.service" >"$stage/$unit.service"
+done
 # With the commit's date on every file, two builds of one commit have the same checksums.
 SOURCE_DATE_EPOCH=$(git log -1 --format=%ct)
 export SOURCE_DATE_EPOCH

@@ -92,7 +92,10 @@ func (n *network) fromFarBehind() {
 	row("An empty follower", input, rate(float64(n.blocks), began), copying)
 	end(late)
 	began = time.Now()
-	must(exec.Command(barge, "verify", "--home", n.path("f001")).Output())
+	verify := exec.Command(barge, "verify", "--home", n.path("f001"))
+	if err := verify.Run(); verify.ProcessState.ExitCode() != 5 { // The follower has had no time to copy the attestations.
+		check(err)
+	}
 	verified, began := rate(float64(n.blocks), began), time.Now()
 	f := must(os.Open(past))
 	defer f.Close()

@@ -36,6 +36,10 @@ parse_job() {
 	w5) pace=eager usual=110 drain=10 flags=$americas ;;
 	w9) pace=eager usual=200 flags="--replace-validators $((validators / 3)),$validators" ;;
 	a1) pace=eager usual=45 drain=12 flags=$harbor ;;
+	a1double) pace=eager usual=45 drain=12 flags="$harbor --load 60 --overload" ;;
+	a1ordered) pace=eager usual=45 drain=12 flags="$harbor --ordered" ;;
+	a1disks) pace=eager usual=45 drain=12 flags="$harbor --slow follower-disks" ;;
+	a1cores) pace=eager usual=45 drain=12 flags="$harbor --slow follower-cores" ;;
 	a2) pace=eager usual=70 drain=12 flags="$harbor --burst double,small,spike --burst-at 10s" ;;
 	a3) pace=eager usual=45 drain=12 flags="$harbor --rolling 2s --clients" ;;
 	a3dead) pace=eager usual=45 drain=12 flags="$harbor --kill-validators $faulty --kill-at 5s" ;;

@@ -14,7 +14,7 @@ fi
 
 mkdir -p "$kit/bins" "$kit/nets"
 cmp -s "$program" "$kit/bins/$build" || install "$program" "$kit/bins/$build"
-# The last build that can cut links makes the load and the reports for those that cannot.
+# The last build that can cut links makes the load and the reports for all, so that they are measured alike.
 if [[ $("$program" bench --help 2>&1) = *--cut* ]]; then
 	echo "$build" >"$kit/nets/driver"
 fi

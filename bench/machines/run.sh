@@ -29,11 +29,11 @@ without_bbr() {
 }
 
 play() {
-	local nodes=$kit/bins/$build driver=$kit/bins/$build signed=--signed usage before
+	local nodes=$kit/bins/$build driver signed=--signed usage before
 	local start=$((time + setup))
 	local out=$results/$build-$scenario-$layout-${seconds}s-$seed-$start
 	usage=$("$nodes" bench --help 2>&1)
-	[[ $usage = *--cut* ]] || driver=$kit/bins/$(<"$kit/nets/driver")
+	driver=$kit/bins/$(<"$kit/nets/driver")
 	[[ $usage = *--signed* ]] || signed=''
 	before=$(<$allowed)
 	[ -z "$cubic_alone" ] || without_bbr || return

@@ -13,7 +13,8 @@ type Network struct {
 	*chain.Charter                    // the first, which has the genesis
 	Keys           []chain.PrivateKey // of the validators
 	OperatorKey    chain.PrivateKey
-	Era            chain.Era // of the order under which certificates are made
+	Era            chain.Era  // of the order under which certificates are made
+	Positions      chain.Hash // that headers name
 }
 
 // Key derives a key from a name. Anyone can do the same, so it is for tests only.
@@ -68,8 +69,9 @@ func Blob(data []byte) chain.Blob { return must(chain.NewBlob(data)) }
 // Header builds the child of parent that is sealed one interval after it.
 func (n *Network) Header(parent chain.Anchor, ns chain.Namespace, blobs ...chain.Blob) *chain.Header {
 	draft := chain.Header{
-		Time:     parent.Time.Add(n.BlockInterval.Duration),
-		Proposer: int(parent.Height % uint64(len(n.Keys))),
+		Time:      parent.Time.Add(n.BlockInterval.Duration),
+		Proposer:  int(parent.Height % uint64(len(n.Keys))),
+		Positions: n.Positions,
 	}
 	for i := range n.Keys {
 		draft.Heard.Add(i)
@@ -78,6 +80,14 @@ func (n *Network) Header(parent chain.Anchor, ns chain.Namespace, blobs ...chain
 		draft.Blobs = append(draft.Blobs, blob.Ref(ns))
 	}
 	return n.Extend(parent, draft)
+}
+
+// Appending is [Network.Header] for blobs of an ordered namespace, given the parent's positions. It also returns those of the child.
+func (n *Network) Appending(parent chain.Anchor, before chain.Positions, ns chain.Namespace, blobs ...chain.Blob) (*chain.Header, chain.Positions) {
+	h := n.Header(parent, ns, blobs...)
+	after := before.After(h.Blobs)
+	h.Positions = after.Hash()
+	return h, after
 }
 
 // InVersion returns a copy of h that has another version.

@@ -36,7 +36,7 @@ func (n *Network) Announce(parent chain.Anchor, c *chain.Change, others ...chain
 	blob := must(c.Blob())
 	block := n.Commit(n.Header(parent, chain.CharterNamespace, blob).Announcing(blob.Commitment()), blob)
 	link, _ := block.Link()
-	next := &Network{Charter: must(n.Learn(link)), OperatorKey: n.OperatorKey, Era: n.Era}
+	next := &Network{Charter: must(n.Learn(link)), OperatorKey: n.OperatorKey, Era: n.Era, Positions: n.Positions}
 	for _, v := range next.Validators {
 		keys := slices.Concat(n.Keys, others, []chain.PrivateKey{Key(v.Name)})
 		next.Keys = append(next.Keys, keys[slices.IndexFunc(keys, func(key chain.PrivateKey) bool { return key.Public() == v.VotingKey })])

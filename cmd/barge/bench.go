@@ -30,6 +30,7 @@ type benchFlags struct {
 	network, binary, host, startAt, token string
 	traffic                               string
 	public, tls, signed, signers, tcp     bool
+	appender                              bool
 	strangers                             int
 	attacked                              []string
 	syncers, payloads                     uint
@@ -64,6 +65,7 @@ with its --host and the same other flags, then 'barge bench report'.`,
   barge bench --wan --followers 10 --syncers 5 --history 12 --history-blobs 6 --history-blob-size 131072
   barge bench --signed --flooding-validators 10 --flooding-followers 5 --validators 31 --followers 10 --wan --posts 1000
   barge bench --payloads 5 --validators 31 --followers 5 --wan
+  barge bench --appender --traffic harbor --tcp --validators 7 --followers 5 --duration 20s
   barge bench --network net/network.json --host 192.0.2.7 --seed 1 --start-at 2030-01-01T12:00:00Z --out run1`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -98,6 +100,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	seconds(&p.Duration, "duration", time.Minute, "end after this long")
 	seconds(&p.Drain, "drain", 30*time.Second, "how long after the end a post may still be saved")
 	flags.UintVar(&f.payloads, "payloads", 0, "in place of that traffic, time this many payloads of 1 and of 8 MiB, one at a time")
+	flags.BoolVar(&f.appender, "appender", false, "in place of that traffic, time one appender with 64 records of 1 MiB in flight, and then standbys that take over")
 	flags.Float64Var(&p.Flood, "flood", 0, "posts a second of one more namespace, which never retries")
 	flags.Float64Var(&p.Reads, "reads", traffic.ReadRate, "reads a second in the whole network")
 	flags.Uint64Var(&p.Seed, "seed", 0, "of the schedule; the bytes are new in every run (default random)")
@@ -149,7 +152,9 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("network", "flooding-followers")
 	cmd.MarkFlagsMutuallyExclusive("network", "flooding-validators")
 	for _, other := range notWithPayloads {
-		cmd.MarkFlagsMutuallyExclusive("payloads", other)
+		if cmd.MarkFlagsMutuallyExclusive("payloads", other); other != "duration" {
+			cmd.MarkFlagsMutuallyExclusive("appender", other)
+		}
 	}
 	for _, other := range notWithTCP {
 		cmd.MarkFlagsMutuallyExclusive("tcp", other)
@@ -314,6 +319,9 @@ func (f *benchFlags) measure(cmd *cobra.Command, site bench.Site) error {
 		if err := os.MkdirAll(f.out, 0o755); err != nil {
 			return err
 		}
+	}
+	if f.appender {
+		return f.measureAppender(cmd, site)
 	}
 	if f.signed {
 		registering, cancel := context.WithTimeout(cmd.Context(), time.Minute)

@@ -22,7 +22,7 @@ const (
 )
 
 var (
-	onlyWithHarbor = []string{"load", "warmup", "burst", "burst-at", "scanners", "scan", "largest-payload", "small-factor", "overload"}
+	onlyWithHarbor = []string{"load", "warmup", "burst", "burst-at", "scanners", "scan", "largest-payload", "small-factor", "overload", "ordered"}
 	notWithHarbor  = []string{"rate", "saturate", "posts", "payloads"}
 )
 
@@ -38,6 +38,7 @@ func (f *benchFlags) addHarbor(flags *pflag.FlagSet) {
 	flags.IntVar(&h.LargestPayload, "largest-payload", 0, "Harbor's payloads have up to so many `MiB` (default 16)")
 	flags.Float64Var(&h.SmallFactor, "small-factor", 0, "multiply the rate of Harbor's small posts by this")
 	flags.BoolVar(&h.Overload, "overload", false, "the --load is twice the network's usual one, so judge it by the target H3")
+	flags.BoolVar(&h.Ordered, "ordered", false, "make each of Harbor's rollups an ordered stream of records; it implies --signed")
 }
 
 // chooseTraffic refuses the flags of the other traffic, and gives Harbor its defaults.
@@ -47,7 +48,7 @@ func (f *benchFlags) chooseTraffic(flags *pflag.FlagSet) error {
 	case "tidewater":
 		f.plan.Harbor = bench.Harbor{}
 	case "harbor":
-		foreign = notWithHarbor
+		foreign, f.signed = notWithHarbor, f.signed || f.plan.Harbor.Ordered
 		setDefault(flags, "reads", &f.plan.Reads, 0)
 		setDefault(flags, "pace", &f.Pace, chain.Eager)
 		setDefault(flags, "max-blobs", &f.MaxBlobs, harborMaxBlobs)

@@ -27,3 +27,15 @@ func (f *benchFlags) measurePayloads(cmd *cobra.Command, site bench.Site) error 
 	}
 	return err
 }
+
+func (f *benchFlags) measureAppender(cmd *cobra.Command, site bench.Site) error {
+	cmd.PrintErrf("Appending to %d validators and %d followers for %.0f s.\n", len(site.Validators()), len(site.Followers()), f.plan.Duration)
+	result, err := bench.Appender(cmd.Context(), site, f.plan.Duration.Duration())
+	if err != nil {
+		return err
+	} else if f.json {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+	}
+	_, err = fmt.Fprintln(cmd.OutOrStdout(), result)
+	return err
+}

@@ -32,7 +32,8 @@ func keygenCommand() *cobra.Command {
 		Short:   "Step 1, each node: make a key",
 		Long: `Keygen makes a node's private key, which never leaves its home, and a public
 contact.json. Send that to the operator, who runs 'barge genesis' for the
-validators and 'barge ticket' for a follower.`,
+validators and 'barge ticket' for a follower. A repeat with the same flags
+changes nothing.`,
 		Example: "  barge keygen --home alice --name alice --region europe --address alice.example.org:7000",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -128,7 +129,8 @@ func joinCommand() *cobra.Command {
 		Short:   "Step 3, each node: complete the home",
 		Long: `Join adds the genesis, a configuration and a follower's ticket to the home that
 'barge keygen' began. Compare the hash that it prints with the operator's. The
-chain starts once all validators run, or a quorum of them after 'barge resume'.`,
+chain starts once all validators run, or a quorum of them after 'barge resume'.
+A repeat for the same genesis changes nothing.`,
 		Example: "  barge join --home alice --dir charter",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -139,6 +141,9 @@ chain starts once all validators run, or a quorum of them after 'barge resume'.`
 			h, err := charter.Join(dir, folder, api)
 			if err != nil {
 				return err
+			}
+			if cmd.Flags().Changed("api") && h.Config.API.Listen != api {
+				cmd.PrintErrf("Warning: the node has joined before, and still serves at %s: change api.listen in %s.\n", h.Config.API.Listen, dir.Path(home.ConfigFile))
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s is a %s of %s, whose genesis has the hash %s. Run it with:\n  barge node --home %s\n",
 				h.Config.Name, h.Role(), h.Genesis.ChainID, h.Genesis.Hash(), h.Dir)

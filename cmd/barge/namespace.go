@@ -144,17 +144,40 @@ func onRegistryByCharter(cmd *cobra.Command, parse func(args []string, keys *key
 func namespaceSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set NAME",
-		Short: "Register a namespace, or replace its writers and share",
+		Short: "Register a namespace, replace its writers and share, or make it ordered",
 		Long: `Set registers a namespace. A writer is a public key: one from 'barge namespace keygen',
-or the key in the status of a node that is to sign for its own clients.`,
-		Example: "  barge namespace set acme --writer $KEY --share 0.5 --operator-key operator.key",
-		Args:    cobra.ExactArgs(1),
+or the key in the status of a node that is to sign for its own clients.
+
+With --ordered it takes only numbered records from then on, from one appender at a time.
+That cannot be undone. A namespace that is registered then needs no --writer and no --share.`,
+		Example: `  barge namespace set acme --writer $KEY --share 0.5 --operator-key operator.key
+  barge namespace set acme --ordered --operator-key operator.key`,
+		Args: cobra.ExactArgs(1),
 	}
 	writers := cmd.Flags().StringSlice("writer", nil, "a public `key`, beginning with bargepub_, that may sign its posts; repeat it for more")
 	share := cmd.Flags().String("share", "", "the `rate` that is reserved for it, in blobs a second, such as 0.5")
-	requireFlags(cmd, "writer", "share")
+	ordered := cmd.Flags().Bool("ordered", false, "take only records, in order and once each, for good")
+	cmd.PreRun = func(*cobra.Command, []string) {
+		if flags := cmd.Flags(); !flags.Changed("ordered") || flags.Changed("writer") || flags.Changed("share") {
+			requireFlags(cmd, "writer", "share")
+		}
+	}
 	return onRegistry(cmd, func(args []string, keys *keyReader) (_ edit, err error) {
 		n := chain.Registration{Name: chain.Namespace(args[0]), Writers: make([]chain.PublicKey, len(*writers))}
+		order := func(r chain.Registry) (chain.Registry, error) {
+			switch _, isRegistered := r.Lookup(n.Name); {
+			case !isRegistered:
+				return r, fmt.Errorf("%w: %s is not registered: give --writer and --share too", client.ErrNotFound, n.Name)
+			case *ordered:
+				return r.Ordering(n.Name), nil
+			case cmd.Flags().Changed("ordered") && r.IsOrdered(n.Name):
+				return r, usageErrorf("%s is ordered, and that cannot be undone", n.Name)
+			}
+			return r, nil
+		}
+		if !cmd.Flags().Changed("share") {
+			return order, n.Name.Validate()
+		}
 		for i, writer := range *writers {
 			if n.Writers[i], err = keys.read(writer); err != nil {
 				return nil, fmt.Errorf("--writer: %w; 'barge namespace key FILE' prints the public key of a key's file", err)
@@ -163,7 +186,7 @@ or the key in the status of a node that is to sign for its own clients.`,
 		if n.Share, err = chain.ParseRate(*share); err != nil {
 			return nil, fmt.Errorf("--share: %w", err)
 		}
-		return func(r chain.Registry) (chain.Registry, error) { return r.With(n), nil }, n.Name.Validate()
+		return func(r chain.Registry) (chain.Registry, error) { return order(r.With(n)) }, n.Name.Validate()
 	})
 }
 
@@ -171,7 +194,7 @@ func namespaceRemoveCommand() *cobra.Command {
 	return onRegistry(&cobra.Command{
 		Use:     "remove NAME",
 		Short:   "Return a namespace to the commons",
-		Long:    "Remove frees a namespace's share. Its blobs stay, and while the commons is open anybody can post to the name.",
+		Long:    "Remove frees a namespace's share. Its blobs stay, and while the commons is open anybody can post to the name.\nAn ordered namespace keeps its position, and takes no posts until it is registered again.",
 		Example: "  barge namespace remove acme --operator-key operator.key",
 		Args:    cobra.ExactArgs(1),
 	}, func(args []string, _ *keyReader) (edit, error) {
@@ -290,6 +313,9 @@ func describeNamespaces(d client.Namespaces) string {
 	}
 	fmt.Fprintf(table, "(commons)\t%s\t%s\n", d.CommonsShare, writers)
 	_ = table.Flush() // Writing to memory cannot fail.
+	for _, name := range d.Ordered {
+		fmt.Fprintf(&b, "ordered: %s\n", name)
+	}
 	for _, key := range d.Revoked {
 		fmt.Fprintf(&b, "revoked: %s\n", key.Printed())
 	}

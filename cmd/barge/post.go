@@ -19,6 +19,7 @@ func init() { register(postCommand) }
 
 func postCommand() *cobra.Command {
 	flags := clientFlags{posts: true}
+	var place placeFlags
 	cmd := &cobra.Command{
 		Use:     "post NAMESPACE [FILE...]",
 		GroupID: groupClient,
@@ -29,10 +30,17 @@ that was saved within the retry window and so keeps its place. A single input
 of more than 128 KiB, and up to 16 MiB, is sent as a payload. Posting the same
 bytes again is safe: within the retry window it gives the same receipt.
 A payload gets half a second more than the default timeout for each 128 KiB.
-After exit code 5 the post may still be committed; after 2 or 6 it will not be.` + clientExitHelp,
+After exit code 5 the post may still be committed; after 2 or 6 it will not be.
+
+In an ordered namespace each file is a record of up to 16 MiB, and they are appended
+in order. Give --epoch and the first one's --number, which is safe to repeat. Or give
+--take-over, which fences every other appender and goes on after the last record.
+Exit code 7 means that the epoch is over, or that a number has other bytes.` + clientExitHelp,
 		Example: `  echo hello | barge post demo
   barge post my-rollup frame-1.bin frame-2.bin --json
   barge post my-rollup frame.bin --key writer.key --node https://any.example
+  barge post my-log block-1.bin block-2.bin --take-over --key writer.key
+  barge post my-log block-3.bin --epoch 1 --number 3 --key writer.key
   BARGE_TOKEN=... barge post my-rollup frame.bin --genesis genesis.json --node https://a.example,https://b.example,https://c.example`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -46,9 +54,15 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.`
 				return err
 			}
 			if !cmd.Flags().Changed("timeout") {
-				flags.timeout += time.Duration(len(blobs[0])/chain.MaxBlobSize) * time.Second / 2
+				for _, data := range blobs {
+					flags.timeout += time.Duration(len(data)/chain.MaxBlobSize) * time.Second / 2
+				}
 			}
-			return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
+			return flags.run(cmd, func(ctx context.Context, c *client.Client) (err error) {
+				if place.takeOver || cmd.Flags().Changed("epoch") {
+					return place.append(ctx, cmd, &flags, c, namespace, blobs)
+				}
+				defer func() { err = explainOrdered(ctx, c, namespace, err) }()
 				if len(blobs) == 1 && len(blobs[0]) > chain.MaxBlobSize {
 					receipt, err := c.PostPayload(ctx, namespace, blobs[0])
 					if err != nil {
@@ -72,6 +86,7 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.`
 	cmd.Flags().StringVar(&flags.token, "token", "", "the sequencer's token; $BARGE_TOKEN keeps it out of the process list")
 	cmd.Flags().StringVar(&flags.keyFile, "key", "", "sign with the writer's key in this `file`, so that any node takes the post with no token")
 	cmd.MarkFlagsMutuallyExclusive("token", "key")
+	place.add(cmd)
 	return cmd
 }
 

@@ -38,3 +38,10 @@ func showSeconds(label string, end time.Time) (stop func()) {
 	})
 	return func() { close(done); ticking.Wait() }
 }
+
+// showBytes counts those of work whose size is not known. Call finish when the work ends.
+func showBytes(label string) (add func(bytes int64), finish func()) {
+	bar := newProgressBar(label, -1)
+	progressbar.OptionShowBytes(true)(bar)
+	return func(bytes int64) { _ = bar.Add64(bytes) }, func() { _ = bar.Finish() }
+}

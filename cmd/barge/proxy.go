@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -44,7 +46,8 @@ It trusts only the genesis, moves among the nodes that it is given, and keeps th
 namespaces' blobs in an archive after the chain has pruned them.
 
 It runs in the foreground, logs to standard error, and is safe to kill.
-It keeps the chain's charters in a file beside the genesis, or in $BARGE_CHECKPOINT.
+It keeps the chain's charters in a file beside the genesis, or in $BARGE_CHECKPOINT,
+and does not start unless it can write there.
 Without --key it posts with the nodes' token in $BARGE_TOKEN, if that is set.
 With either, it takes only posts that show the secret of --post-token-file. On a
 test network, programs on its own machine need none.
@@ -76,7 +79,8 @@ file that $AWS_SHARED_CREDENTIALS_FILE names.`,
 
 func (f *proxyFlags) serve(cmd *cobra.Command) error {
 	outliveTheLog()
-	cfg, err := f.config(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+	slog.SetDefault(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))) // The client has no other log.
+	cfg, err := f.config(slog.Default())
 	if err != nil {
 		return exitError{exitUsage, err}
 	}
@@ -118,6 +122,11 @@ func (f *proxyFlags) config(log *slog.Logger) (cfg proxy.Config, err error) {
 		return cfg, err
 	}
 	cfg.Client.Checkpoint, cfg.TestNetwork = f.checkpoint(cfg.Client.Genesis), home.IsTestChainID(cfg.Client.Genesis.ChainID)
+	if err := checkWritable(cfg.Client.Checkpoint); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) { // That passes, and the rollup must go on.
+		log.Warn("cannot write the checkpoint until its disk has room", "checkpoint", cfg.Client.Checkpoint, "error", err)
+	} else if err != nil {
+		return cfg, fmt.Errorf("cannot write the checkpoint %s, without which retired validators could mislead the next run: name a file in a writable folder in $BARGE_CHECKPOINT: %w", cfg.Client.Checkpoint, err)
+	}
 	if cfg.Client.Key, err = f.loadKey(); err != nil {
 		return cfg, err
 	}
@@ -133,6 +142,15 @@ func (f *proxyFlags) config(log *slog.Logger) (cfg proxy.Config, err error) {
 		return cfg, fmt.Errorf("--archive: %w", err)
 	}
 	return cfg, nil
+}
+
+// checkWritable fails unless a file can be replaced, which takes a draft beside it. Months may pass before a charter shows that.
+func checkWritable(path string) error {
+	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	return errors.Join(draft.Close(), os.Remove(draft.Name()))
 }
 
 func (f *proxyFlags) postToken() (string, error) {

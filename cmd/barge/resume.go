@@ -91,7 +91,7 @@ func findWait(ctx context.Context, g *chain.Genesis, f *clientFlags, height uint
 			return client.Node{}, client.Status{}, exitError{exitTryAgain, errors.Join(failures...)}
 		}
 		s := statuses[slices.Index(failures, nil)]
-		if s.Role != string(home.Validator) && s.State != client.Live {
+		if s.Role != string(home.Validator) && !s.State.IsAtTip() {
 			return client.Node{}, s, usageErrorf("%s is a follower, and cannot tell who waits: name a validator with --node", s.Name)
 		}
 		return client.Node{}, s, usageErrorf("there is nothing to resume: %s", strings.TrimSuffix(fmt.Sprintf("%s is %s: %s", s.Name, s.State, s.Reason), ": "))
@@ -141,7 +141,7 @@ func resume(ctx context.Context, g *chain.Genesis, operator chain.PrivateKey, no
 	if err := node.Resume(ctx, g.SignResume(operator, order)); err != nil {
 		return err
 	}
-	for last := before; last.Height == before.Height || last.State != client.Live; time.Sleep(resumePoll) {
+	for last := before; last.Height == before.Height || !last.State.IsAtTip(); time.Sleep(resumePoll) {
 		if s, err := node.Status(ctx); err == nil {
 			last = s
 		} else if ctx.Err() != nil {

@@ -75,7 +75,7 @@ func abandonedArchive(t *testing.T) (dir string, tip func() uint64) {
 	}
 	s := open()
 	check(s.Commit(blocks[:2]...), s.Backfill(chaintest.Outlines(headers[2:5])))
-	_, err = s.Shelve(blocks[4].Header(), blocks[4].Blobs())
+	_, err = s.PutSome(blocks[4].Header().Height, blocks[4].Header(), blocks[4].Blobs())
 	check(err, s.Bridge(5, blocks[5]), s.Close())
 	return string(own), func() uint64 {
 		s := open()

@@ -25,7 +25,7 @@ func statusCommand() *cobra.Command {
 		Use:     "status",
 		GroupID: groupClient,
 		Short:   "Show what nodes say about themselves",
-		Long: `Status asks each node once. It exits with 0 if all are live, and otherwise with 5.
+		Long: `Status asks each node once. It exits with 0 if all are live and can read their cold folders, and otherwise with 5.
 With --wait it asks until all are live and each validator votes, or until --timeout.`,
 		Example: `  barge status
   barge status --node f000
@@ -52,6 +52,8 @@ With --wait it asks until all are live and each validator votes, or until --time
 				}
 				if s.State != client.Live {
 					failures[i] = fmt.Errorf("%s is %s", s.Name, s.State)
+				} else if c, found := s.SilentFolder(); found {
+					failures[i] = fmt.Errorf("%s cannot read the blobs in %s, which is %s", s.Name, c.Path, c.State)
 				} else if waits && !isReady(s) {
 					failures[i] = fmt.Errorf("%s does not vote", s.Name)
 				}
@@ -71,7 +73,8 @@ With --wait it asks until all are live and each validator votes, or until --time
 const askAgainAfter = 200 * time.Millisecond
 
 func isReady(s client.Status) bool {
-	return s.State == client.Live && (s.Voting || s.Role != "validator")
+	_, lacksBlobs := s.SilentFolder()
+	return s.State == client.Live && !lacksBlobs && (s.Voting || s.Role != "validator")
 }
 
 func areReady(statuses []client.Status) bool {
@@ -129,15 +132,31 @@ func describeStatus(s client.Status) string {
 	if s.Height == 0 {
 		line("height", "0: no block yet")
 	} else {
-		line("height", "%d, sealed %v ago; holds blobs from %d", s.Height, time.Since(s.Time.Std()).Round(100*time.Millisecond), s.EarliestHeight)
+		from := s.EarliestHeight
+		if s.Filling != nil {
+			from = max(from, s.Filling.WholeFrom)
+		}
+		line("height", "%d, sealed %v ago; holds blobs from %d", s.Height, time.Since(s.Time.Std()).Round(100*time.Millisecond), from)
 	}
 	if s.Rebuild != nil {
 		line("rebuild", "of the index, to %d: %d heights left in the stage %q", s.Rebuild.Height, s.Rebuild.HeightsLeft, s.Rebuild.Stage)
 	} else if s.Sync != nil && s.Sync.Target > s.Height {
 		line("sync", "to %d at %.0f blocks/s, about %v left", s.Sync.Target, s.Sync.BlocksPerSecond, time.Duration(s.Sync.RemainingSeconds)*time.Second)
 	}
+	if f := s.Filling; f != nil {
+		line("filling", "%d blocks (%.1f GB) and %d headers left", f.BlocksLeft, float64(f.BytesLeft)/1e9, f.HeadersLeft)
+		if f.RemainingSeconds > 0 {
+			fmt.Fprintf(&b, ", about %v", time.Duration(f.RemainingSeconds+1)*time.Second)
+		}
+	}
+	if s.Unsearched > 0 {
+		line("indexing", "%d expired blocks left; until then a blob that is not found gets 503", s.Unsearched)
+	}
 	if s.Repair != nil {
 		line("repair", "%d blocks left to fetch again, and %d that every connected peer has pruned", s.Repair.Pending, s.Repair.Unavailable)
+	}
+	for _, c := range s.Cold {
+		line("cold", "%s is %s: %d segments, %.1f GB free", c.Path, c.State, c.Files, float64(c.FreeBytes)/1e9)
 	}
 	if o := s.Older; o != nil {
 		verdict := "no contact has them"

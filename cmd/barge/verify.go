@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/attestdir"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/filetree"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -40,21 +40,23 @@ It exits with 5 if it finds no damage, but the home lacks something that the nod
 must first fetch: charters, attestations, or the newer copy of the signing log.`,
 		Example: "  barge verify --home devnet/v000\n  barge verify --home devnet/v000 --json | jq .damage",
 		Args:    cobra.NoArgs,
-		RunE: onStoppedNode(&dir, func(cmd *cobra.Command, h *home.Home) error {
-			// Verifying only reads, so an interrupt need not wait for it.
-			verdict := make(chan error, 1)
-			go func() { verdict <- verifyDisk(cmd.OutOrStdout(), h, asJSON) }()
-			select {
-			case err := <-verdict:
-				return err
-			case <-cmd.Context().Done():
-				return errors.New("interrupted before the whole disk was checked")
-			}
-		}),
+		RunE:    onStoppedNode(&dir, func(cmd *cobra.Command, h *home.Home) error { return verifyUntilInterrupted(cmd, h, asJSON) }),
 	}
 	addHomeFlag(cmd, &dir)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+// verifyUntilInterrupted need not wait for the check after an interrupt, since that only reads.
+func verifyUntilInterrupted(cmd *cobra.Command, h *home.Home, asJSON bool) error {
+	verdict := make(chan error, 1)
+	go func() { verdict <- verifyDisk(cmd.OutOrStdout(), h, asJSON) }()
+	select {
+	case err := <-verdict:
+		return err
+	case <-cmd.Context().Done():
+		return errors.New("interrupted before the whole disk was checked")
+	}
 }
 
 // listedDamage is how many damaged blocks a report names.
@@ -64,7 +66,8 @@ const listedDamage = 20
 type diskReport struct {
 	Sound      bool     `json:"sound"`
 	Headers    uint64   `json:"headers"`
-	Blocks     uint64   `json:"blocks"` // with certificate and blobs
+	Blocks     uint64   `json:"blocks"`            // with certificate and blobs
+	Filling    bool     `json:"filling,omitempty"` // It has joined at the tip, and lacks older blocks or headers.
 	Damaged    int      `json:"damaged"`
 	Damage     []string `json:"damage,omitempty"`
 	Unreadable int      `json:"unreadable"`           // blocks that the disk would not give, which may be sound
@@ -97,6 +100,9 @@ func verifyDisk(out io.Writer, h *home.Home, asJSON bool) error {
 	} else if errStore == nil && r.Unchecked == 0 {
 		fmt.Fprintf(out, "All %d headers are sound, and so are the certificates and blobs of the last %d.\n", r.Headers, r.Blocks)
 	}
+	if r.Filling {
+		fmt.Fprintln(out, "This store is still filling: it lacks older blocks or headers, which its node must fetch from peers.")
+	}
 	fmt.Fprintf(out, "The signing log is %s.\n", r.SigningLog)
 	return err
 }
@@ -116,8 +122,17 @@ func (r *diskReport) lacks() (err error) {
 	return err
 }
 
+// count notes what a store holds. Below a base that is every block of the window that it does not owe.
+func (r *diskReport) count(b store.Bounds) {
+	r.bounds, r.Filling = b, b.IsFilling()
+	r.Headers, r.Blocks = b.Tip.Height, b.Tip.Height+1-max(b.Kept, min(b.Older.High+1, b.Whole()))
+	if b.Unlinked.High > 0 {
+		r.Headers -= b.Unlinked.High + 1 - b.Unlinked.Low
+	}
+}
+
 func (r *diskReport) checkStore(h *home.Home) error {
-	if _, err := os.Stat(h.Dir.Store()); errors.Is(err, fs.ErrNotExist) {
+	if files, err := filetree.List(vfs.Default, h.Dir.Store(), nil); err == nil && len(files) == 0 { // It may have the empty folders of new volumes.
 		return nil
 	}
 	remedy := "start the node, and it repairs them, fetching from its peers what it lacks"
@@ -126,8 +141,7 @@ func (r *diskReport) checkStore(h *home.Home) error {
 	_ = bar.RenderBlank()
 	err := store.Verify(vfs.Default, h.Dir.Store(), h.Genesis, func(height uint64, bounds store.Bounds, damage error) {
 		if height == 1 {
-			r.bounds = bounds
-			r.Headers, r.Blocks = bounds.Tip.Height, bounds.Tip.Height+1-max(bounds.Kept, bounds.Older.High+1)
+			r.count(bounds)
 			bar.Describe("blocks")
 			bar.ChangeMax64(int64(bounds.Tip.Height))
 		}
@@ -150,6 +164,9 @@ func (r *diskReport) checkStore(h *home.Home) error {
 			remedy = fmt.Sprintf("keep the blobs and move only %s away; the node then rebuilds it", filepath.Join(h.Dir.Store(), "index"))
 		}
 	})
+	if errors.Is(err, store.ErrOffline) {
+		return fmt.Errorf("the store cannot be checked, and may be sound: %w", err)
+	}
 	if err == nil && unreadable != nil { // No remedy for damage is safe on a disk that fails.
 		return fmt.Errorf("%d of %d blocks cannot be read: %w", r.Unreadable, r.Headers, unreadable)
 	}

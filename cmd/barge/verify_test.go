@@ -129,3 +129,23 @@ func TestAnOldFileThatIsCutInHalfIsFound(t *testing.T) {
 	}
 	wantExit5(t, h, "255 blocks lack their attestation")
 }
+
+func TestVerifyCountsWhatAStoreWithABaseHolds(t *testing.T) {
+	belowBase := store.Span{Low: 20, High: 89}
+	for name, c := range map[string]struct {
+		bounds          store.Bounds
+		headers, blocks uint64
+		filling         bool
+	}{
+		"no base":               {store.Bounds{Earliest: 20, Kept: 11}, 100, 90, false},
+		"an archive with a gap": {store.Bounds{Earliest: 90, Kept: 1, Older: belowBase}, 100, 11, false},
+		"full":                  {store.Bounds{Earliest: 20, Kept: 20, Older: belowBase}, 100, 81, false},
+		"filling":               {store.Bounds{Earliest: 20, Kept: 20, Older: belowBase, Debt: store.Debt{Lacks: 70, Unlinked: store.Span{Low: 1, High: 10}}}, 90, 30, true},
+	} {
+		var r diskReport
+		c.bounds.Tip = chain.Anchor{Height: 100}
+		if r.count(c.bounds); r.Headers != c.headers || r.Blocks != c.blocks || r.Filling != c.filling {
+			t.Errorf("%s: %+v", name, r)
+		}
+	}
+}

@@ -15,6 +15,7 @@ umask: 0o022
 contents:
   - {src: "${STAGE}/barge", dst: /usr/bin/barge, expand: true}
   - {src: "${STAGE}/barge.service", dst: /usr/lib/systemd/system/barge.service, expand: true}
+  - {src: "${STAGE}/barge-proxy.service", dst: /usr/lib/systemd/system/barge-proxy.service, expand: true}
   - {src: deploy/debian/sysusers.conf, dst: /usr/lib/sysusers.d/barge.conf}
   - {src: deploy/debian/tmpfiles.conf, dst: /usr/lib/tmpfiles.d/barge.conf}
   - {src: LICENSE, dst: /usr/share/doc/barge/copyright}

@@ -152,9 +152,13 @@ func TestOneDamagedPieceRefusesThePayloadBeforeItsFirstByte(t *testing.T) {
 		p := w.start()
 		f := p.put(3 * chain.MaxBlobSize)
 		w.prune()
-		for _, key := range w.objects("/a/blobs/") {
-			whole := w.load(key)
-			damages["a flipped bit"](w, key)
+		stored := w.packed()
+		if len(stored) != 4 {
+			t.Fatalf("the archive has %d blobs", len(stored))
+		}
+		for commitment, at := range stored {
+			key, whole := at.key, w.load(at.key)
+			w.damageBlob(commitment, blobDamages["a flipped bit"])
 			p.wantUnavailable("", f)
 			w.overwrite(key, whole)
 			p.wantFrames(time.Second, f)
@@ -193,7 +197,7 @@ func TestLostProgressIsRebuiltByCheckingEverything(t *testing.T) {
 				w.prune()
 				p.stop()
 				damage(w, w.objects("/a/progress")[0])
-				damages["removed"](w, w.objects(chain.Sum(frames[1].data).String())[0])
+				damages["removed"](w, w.keyOf(frames[1]))
 				p = w.start()
 				if r := p.report(); len(r.Gaps) != 1 || r.Gaps[0].Len() != 1 || int(r.Through) > len(w.Blocks()) {
 					t.Errorf("the archive reports %+v", r)

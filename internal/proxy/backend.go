@@ -34,6 +34,8 @@ type backend struct {
 	archive   *archive.Archive
 }
 
+func (p *Proxy) backendOf(ns chain.Namespace) backend { return backend{p, ns, p.archives[ns]} }
+
 func (b backend) host() *connector.Host {
 	return &connector.Host{
 		Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Distant: true, Known: b.known, Once: b.once, Expired: b.outline,
@@ -67,10 +69,15 @@ func (b backend) known(ctx context.Context, height uint64) (known []connector.Bl
 }
 
 func (b backend) Block(ctx context.Context, _ chain.Namespace, height uint64) (connector.Block, error) {
+	block, err := b.block(ctx, height)
+	return section{block, b}, err
+}
+
+func (b backend) block(ctx context.Context, height uint64) (archive.Block, error) {
 	if connector.TakesStale(ctx) {
 		ctx = client.Unvouched(ctx)
 	}
-	block, err := read(ctx, b, height, chain.BlobRef{},
+	return read(ctx, b, height, chain.BlobRef{},
 		func(ctx context.Context) (archive.Block, error) { return b.archivedBlock(ctx, height) },
 		func(ctx context.Context) (archive.Block, error) {
 			block, err := b.fromNodes(ctx, height)
@@ -79,7 +86,6 @@ func (b backend) Block(ctx context.Context, _ chain.Namespace, height uint64) (c
 			}
 			return block, err
 		})
-	return section{block, b}, err
 }
 
 // emptyBlock is for the heights from before the archive's first, which a Celestia reader must pass.
@@ -152,7 +158,7 @@ type section struct {
 }
 
 func (s section) Find(ref chain.BlobRef) (chain.Receipt, bool, error) {
-	if i := slices.IndexFunc(s.Proof.Blobs, func(e chain.Entry) bool { return e.Repeats(ref) }); i >= 0 {
+	if i := slices.IndexFunc(s.Proof.Blobs, func(e chain.Entry) bool { return e.Unmarked().Repeats(ref) }); i >= 0 {
 		return s.of.client.Genesis().ReceiptsOf(s.Header(), s.Proof.Blobs[i])[0], true, nil
 	} else if s.MayOmit(ref) {
 		return chain.Receipt{}, false, s.requireWhole()

@@ -30,8 +30,6 @@ func (w *world) wantInStore(p *running, frames ...frame) {
 	w.start().wantFrames(0, frames...)
 }
 
-func (w *world) keyOf(f frame) string { return w.objects(chain.Sum(f.data).String())[0] }
-
 // putPair puts two frames in one block, and waits until the archive has had time for them.
 func (p *running) putPair() []frame {
 	frames := make([]frame, 2)
@@ -93,7 +91,7 @@ func TestDamageThatNobodyReadsIsRepairedInsideTheWindow(t *testing.T) {
 	run(t, func(w *world) {
 		p := w.start()
 		frames := p.putSome()
-		damages["a flipped bit"](w, w.keyOf(frames[0]))
+		w.flip(frames[0].data)
 		w.prune()
 		w.wantInStore(p, frames...)
 	})
@@ -105,10 +103,11 @@ func TestDamageIsSavedAlthoughNoBlockComes(t *testing.T) {
 		f := p.putSome()[0]
 		w.fail(dead, 0, 1, 2)
 		time.Sleep(20 * time.Second)
-		damages["a flipped bit"](w, w.keyOf(f))
+		key := w.keyOf(f)
+		w.flip(f.data)
 		p.wantUnavailable("gap", f)
 		p.stop()
-		slow := &badSector{Store: w.store, key: w.keyOf(f), err: context.DeadlineExceeded} // so that it cannot find the damage anew
+		slow := &badSector{Store: w.store, key: key, err: context.DeadlineExceeded} // so that it cannot find the damage anew
 		p = w.start(func(c *Config) { c.Archive = slow })
 		if r := p.report(); len(r.Gaps) != 1 {
 			t.Errorf("the archive reports %+v", r)
@@ -136,7 +135,7 @@ func TestARepairDoesNotCloseAGapThatHasNewDamage(t *testing.T) {
 		}, 0, 1, 2)
 		var reads sync.WaitGroup
 		for _, f := range frames {
-			damages["a flipped bit"](w, w.keyOf(f))
+			w.flip(f.data)
 			reads.Go(func() { p.get(f) })
 			time.Sleep(time.Second)
 		}
@@ -154,13 +153,13 @@ func TestARepairDoesNotCloseAGapThatHasNewDamage(t *testing.T) {
 
 // The store is slow to write. So the second frame is damaged and read after the repair has found it whole, while their height is still a gap.
 func TestAFrameThatIsDamagedDuringTheRepairOfItsBlockIsRepairedToo(t *testing.T) {
-	for name, damage := range damages {
+	for name, damage := range blobDamages {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(w *world) {
 				p := w.start(func(c *Config) { c.Archive = slowBlobs{w.store} })
 				frames := p.putPair()
 				for _, f := range frames {
-					damage(w, w.keyOf(f))
+					w.damageBlob(chain.Sum(f.data), damage)
 					p.wantFrames(time.Second, f)
 					time.Sleep(slowPut / 2)
 				}
@@ -187,8 +186,8 @@ type swappable struct{ atomic.Pointer[objects.Store] }
 
 func (s *swappable) swap(store objects.Store) { s.Store(&store) }
 
-func (s *swappable) Get(ctx context.Context, key string, limit int) ([]byte, error) {
-	return (*s.Load()).Get(ctx, key, limit)
+func (s *swappable) Get(ctx context.Context, key string, from, limit int) ([]byte, error) {
+	return (*s.Load()).Get(ctx, key, from, limit)
 }
 
 func (s *swappable) Put(ctx context.Context, key string, data []byte) error {

@@ -46,9 +46,9 @@ type narrowStore struct {
 	link chan struct{}
 }
 
-func (s narrowStore) Get(ctx context.Context, key string, limit int) ([]byte, error) {
+func (s narrowStore) Get(ctx context.Context, key string, from, limit int) ([]byte, error) {
 	const packet = 8000
-	data, err := s.Store.Get(ctx, key, limit)
+	data, err := s.Store.Get(ctx, key, from, limit)
 	for left := len(data); left > 0 && err == nil && strings.Contains(key, "/blobs/"); left -= packet {
 		s.link <- struct{}{}
 		time.Sleep(packet * time.Microsecond)
@@ -73,11 +73,11 @@ type charterCounter struct {
 	gets atomic.Int64
 }
 
-func (s *charterCounter) Get(ctx context.Context, key string, limit int) ([]byte, error) {
+func (s *charterCounter) Get(ctx context.Context, key string, from, limit int) ([]byte, error) {
 	if strings.Contains(key, "/charters/") {
 		s.gets.Add(1)
 	}
-	return s.Store.Get(ctx, key, limit)
+	return s.Store.Get(ctx, key, from, limit)
 }
 
 func (s *charterCounter) List(ctx context.Context, folder, after string) iter.Seq2[string, error] {

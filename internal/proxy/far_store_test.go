@@ -41,16 +41,16 @@ func TestAFillAtADistantStoreOutrunsTheWindow(t *testing.T) {
 func TestADistantStoreIsReadBackWhileTheNodesCanMendIt(t *testing.T) {
 	run(t, func(w *world) {
 		w.start((&farStore{Store: w.store, delay: 200 * time.Millisecond}).use)
-		var lost []string
+		var lost []chain.Hash
 		for range 8 {
 			receipts := w.postFor(4 * time.Second)
-			lost = append(lost, w.objects(receipts[0].Commitment.String())[0])
-			damages["removed"](w, lost[len(lost)-1])
+			lost = append(lost, receipts[0].Commitment)
+			w.damageBlob(receipts[0].Commitment, blobDamages["removed"])
 		}
 		w.postFor(20 * time.Second)
 		w.prune()
-		stored := w.objects("/a/blobs/")
-		if left := slices.DeleteFunc(lost, func(key string) bool { return slices.Contains(stored, key) }); len(left) > 0 {
+		stored := w.packed()
+		if left := slices.DeleteFunc(lost, func(blob chain.Hash) bool { return stored[blob].key != "" }); len(left) > 0 {
 			t.Errorf("%d of 8 lost blobs have expired unmended", len(left))
 		}
 	}, crowded(80))

@@ -100,7 +100,7 @@ func TestAFalseClaimOfOldBlocksDoesNotHoldUpANewGap(t *testing.T) {
 		}, 0, 1, 2)
 		p := w.start()
 		f := p.putPair()[0]
-		damages["removed"](w, w.keyOf(f))
+		w.damageBlob(chain.Sum(f.data), blobDamages["removed"])
 		p.wantFrames(time.Second, f)
 		time.Sleep(15 * time.Second)
 		w.wantInStore(p, f)
@@ -190,11 +190,11 @@ type unreadable struct {
 	key string
 }
 
-func (s unreadable) Get(ctx context.Context, key string, limit int) ([]byte, error) {
+func (s unreadable) Get(ctx context.Context, key string, from, limit int) ([]byte, error) {
 	if key == s.key {
 		return nil, errors.New("input/output error")
 	}
-	return s.Store.Get(ctx, key, limit)
+	return s.Store.Get(ctx, key, from, limit)
 }
 
 func TestAnUnreadableSegmentKeepsNoLaterOneFromBeingFilled(t *testing.T) {

@@ -167,11 +167,11 @@ func (s *faultyStore) trouble(ctx context.Context) error {
 	return nil
 }
 
-func (s *faultyStore) Get(ctx context.Context, key string, limit int) ([]byte, error) {
+func (s *faultyStore) Get(ctx context.Context, key string, from, limit int) ([]byte, error) {
 	if err := s.trouble(ctx); err != nil {
 		return nil, err
 	}
-	return s.Store.Get(ctx, key, limit)
+	return s.Store.Get(ctx, key, from, limit)
 }
 
 func (s *faultyStore) Put(ctx context.Context, key string, data []byte) error {
@@ -207,7 +207,7 @@ func (w *world) objects(word string) (keys []string) {
 	return keys
 }
 
-func (w *world) load(key string) []byte { return must(w.store.Store.Get(w.t.Context(), key, 1<<20)) }
+func (w *world) load(key string) []byte { return must(w.store.Store.Get(w.t.Context(), key, 0, 1<<24)) }
 
 func (w *world) overwrite(key string, data []byte) {
 	must(0, w.store.Store.Put(w.t.Context(), key, data))

@@ -18,12 +18,12 @@ type stuckPieces struct {
 	notes, hangs atomic.Bool
 }
 
-func (s *stuckPieces) Get(ctx context.Context, key string, limit int) ([]byte, error) {
+func (s *stuckPieces) Get(ctx context.Context, key string, from, limit int) ([]byte, error) {
 	if _, isNoted := s.keys.Load(key); isNoted && s.hangs.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	data, err := s.Store.Get(ctx, key, limit)
+	data, err := s.Store.Get(ctx, key, from, limit)
 	if s.notes.Load() && len(data) == chain.MaxBlobSize {
 		s.keys.Store(key, nil)
 	}

@@ -23,9 +23,9 @@ type farStore struct {
 	lists atomic.Int64 // of the first segment
 }
 
-func (s *farStore) Get(ctx context.Context, key string, limit int) ([]byte, error) {
+func (s *farStore) Get(ctx context.Context, key string, from, limit int) ([]byte, error) {
 	time.Sleep(s.delay)
-	return s.Store.Get(ctx, key, limit)
+	return s.Store.Get(ctx, key, from, limit)
 }
 
 func (s *farStore) Put(ctx context.Context, key string, data []byte) error {

@@ -40,6 +40,10 @@ func newMetrics(p *Proxy) *metrics {
 		})
 		add.NewCounterFunc(prometheus.CounterOpts{Name: "barge_proxy_archive_damaged_total", Help: "Reads and checks that found a stored object missing or damaged.", ConstLabels: labels},
 			func() float64 { return float64(a.Report().Damaged) })
+		add.NewCounterFunc(prometheus.CounterOpts{Name: "barge_proxy_archive_packs_total", Help: "Packs of blobs that were stored.", ConstLabels: labels},
+			func() float64 { packs, _ := a.Packed(); return float64(packs) })
+		add.NewCounterFunc(prometheus.CounterOpts{Name: "barge_proxy_archive_bytes_total", Help: "The bytes of those packs.", ConstLabels: labels},
+			func() float64 { _, bytes := a.Packed(); return float64(bytes) })
 	}
 	return &metrics{
 		page:     promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),

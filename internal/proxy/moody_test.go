@@ -62,12 +62,12 @@ func (s *moodyStore) begin(ctx context.Context) (_ mood, draw int, _ error) {
 	return m, draw, ctx.Err()
 }
 
-func (s *moodyStore) Get(ctx context.Context, key string, limit int) ([]byte, error) {
+func (s *moodyStore) Get(ctx context.Context, key string, from, limit int) ([]byte, error) {
 	m, draw, err := s.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
-	data, err := s.Store.Get(ctx, key, limit)
+	data, err := s.Store.Get(ctx, key, from, limit)
 	if m == lying && draw%2 == 0 {
 		return nil, objects.ErrMissing
 	} else if m == lying {
@@ -101,7 +101,7 @@ func (s *moodyStore) Put(ctx context.Context, key string, data []byte) error {
 func (s *moodyStore) land(key string, data []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	old, _ := s.Store.Get(context.Background(), key, 1<<24)
+	old, _ := s.Store.Get(context.Background(), key, 0, 1<<24)
 	if strings.Contains(key, "/blobs/") && old != nil && !bytes.Equal(old, data) {
 		s.t.Errorf("a put changes %s", key)
 	}

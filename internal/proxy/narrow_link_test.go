@@ -18,8 +18,8 @@ type sharedLink struct {
 	readers        atomic.Int64
 }
 
-func (s *sharedLink) Get(ctx context.Context, key string, limit int) ([]byte, error) {
-	data, err := s.Store.Get(ctx, key, limit)
+func (s *sharedLink) Get(ctx context.Context, key string, from, limit int) ([]byte, error) {
+	data, err := s.Store.Get(ctx, key, from, limit)
 	s.readers.Add(1)
 	defer s.readers.Add(-1)
 	for left := int64(len(data)); left > 0; left -= s.bytesPerSecond / 100 / s.readers.Load() {

@@ -39,7 +39,7 @@ func slowAt(prefixes ...string) fault {
 func (w *world) keepsUp(p *running) error {
 	receipts := w.postFor(time.Minute)
 	w.prune()
-	if stored := len(w.objects("/a/blobs/")); stored < len(receipts) {
+	if stored := len(w.packed()); stored < len(receipts) {
 		return fmt.Errorf("%d of %d blobs expired unarchived", len(receipts)-stored, len(receipts))
 	}
 	return nil

@@ -28,37 +28,50 @@ var errNeverCarried = reply.Refuse(client.ErrTooLarge, "This chain cannot carry 
 func (b backend) Post(w http.ResponseWriter, r *http.Request, u connector.Upload) (connector.Posted, error) {
 	pieces, release, err := b.receive(w, r, u)
 	if err != nil {
-		// Many clients look for the answer only after sending everything, and would see a reset instead.
-		_, _ = io.CopyN(io.Discard, r.Body, 2*int64(u.Limit))
 		return connector.Posted{}, err
 	}
 	defer release()
-	ctx, cancel := context.WithTimeout(r.Context(), postTimeout+time.Duration(len(pieces))*b.watch.interval)
+	ctx, cancel := b.whilePosting(r.Context(), len(pieces))
 	defer cancel()
-	go b.cancelInStall(ctx, cancel)
 	ns := chain.Namespace(r.PathValue("namespace"))
 	posted, blobs, err := b.commit(ctx, ns, pieces)
 	if err != nil {
-		return connector.Posted{}, b.postFailure(ns, err)
+		return connector.Posted{}, b.frameFailure(ctx, ns, err)
 	}
 	b.watch.noteCommitted(posted.Height)
 	if ns != b.namespace { // It is a challenger's note, which is no part of the rollup's archive.
 		return posted, nil
 	}
-	saving, stop := context.WithTimeout(r.Context(), postTimeout)
-	defer stop()
-	// The rollup goes on without the store. The height then counts as missing until it has been fetched.
-	if err := b.archive.Secure(saving, archive.Post{Height: posted.Height, Commitment: posted.Commitment, Blobs: blobs}); errors.Is(err, archive.ErrUnusable) {
-		b.watch.noteUnsaved(posted.Height)
+	return posted, b.secure(r.Context(), archive.Post{Height: posted.Height, Commitment: posted.Commitment, Blobs: blobs})
+}
+
+// whilePosting ends when a post of so many blobs has had its time.
+func (p *Proxy) whilePosting(ctx context.Context, blobs int) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, postTimeout+time.Duration(blobs)*p.watch.interval)
+	go p.cancelInStall(ctx, cancel)
+	return ctx, cancel
+}
+
+// secure returns once the archive has a post. The rollup goes on without a store that has failed. The height then counts as missing until it has been fetched.
+func (b backend) secure(ctx context.Context, post archive.Post) error {
+	ctx, cancel := context.WithTimeout(ctx, postTimeout)
+	defer cancel()
+	if err := b.archive.Secure(ctx, post); errors.Is(err, archive.ErrUnusable) {
+		b.watch.noteUnsaved(post.Height)
 	} else if err != nil {
 		b.warn("a post is not archived", err)
-		return connector.Posted{}, reply.Refuse(client.ErrUnavailable, "The frame was committed, but is not in this proxy's archive yet. Send the same bytes again.")
+		return reply.Refuse(client.ErrUnavailable, "The frame was committed, but is not in this proxy's archive yet. Send the same bytes again.")
 	}
-	return posted, nil
+	return nil
 }
 
 // receive reads a frame into memory that it has set aside.
-func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upload) (pieces [][]byte, release func(), _ error) {
+func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upload) (pieces [][]byte, release func(), refusal error) {
+	defer func() {
+		if refusal != nil { // Many clients look for the answer only after sending everything, and would see a reset instead.
+			_, _ = io.CopyN(io.Discard, r.Body, 2*int64(u.Limit))
+		}
+	}()
 	if err := b.authorize(r); err != nil {
 		return nil, nil, err
 	}
@@ -125,6 +138,16 @@ func (p *Proxy) cancelInStall(ctx context.Context, cancel context.CancelFunc) {
 			}
 		}
 	}
+}
+
+// frameFailure is postFailure for a rollup's frame. The registry, and not the nodes' word, says whether the namespace takes none.
+func (b backend) frameFailure(ctx context.Context, ns chain.Namespace, err error) error {
+	if errors.Is(err, client.ErrInvalid) {
+		if registry, err := b.client.Registry(ctx); err == nil && registry.IsOrdered(ns) {
+			return client.OnlyRecords(ns)
+		}
+	}
+	return b.postFailure(ns, err)
 }
 
 // postFailure says "unavailable" of all but a refusal of the proxy's own key or token, since that code allows that the frame may yet be committed.

@@ -2,13 +2,16 @@
 // connectors, with an [archive.Archive] for each namespace, and it trusts only the genesis.
 //
 // backend.go reads and post.go posts for the connectors, access.go says who may post, and watch.go knows whether the chain moves.
+// records.go serves records, and mirror.go lets package client read the archives.
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -21,6 +24,8 @@ import (
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/fair"
 	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/node/connector/nitro"
+	"github.com/barge-chain/barge/internal/node/connector/records"
 	"github.com/barge-chain/barge/internal/node/connector/rollups"
 	"github.com/barge-chain/barge/internal/node/reply"
 	"github.com/barge-chain/barge/internal/proxy/archive"
@@ -79,6 +84,9 @@ func New(cfg Config) (*Proxy, error) {
 		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 5 * time.Second}
 		cfg.Client.HTTP = &http.Client{Transport: transport}
 	}
+	named := *cfg.Client.HTTP
+	named.Transport = asProxy{cmp.Or(named.Transport, http.DefaultTransport)}
+	cfg.Client.HTTP = &named
 	c, err := client.New(cfg.Client)
 	if err != nil {
 		return nil, err
@@ -98,7 +106,9 @@ func New(cfg Config) (*Proxy, error) {
 			return nil, err
 		}
 		p.archives[ns] = archive.New(c, nodes, ns, cfg.Archive, cfg.Logger)
+		p.archives[ns].KeepLoose(chain.Sum([]byte(nitro.Declaration))) // Seek asks for it, and knows no height.
 		if cfg.Client.Checkpoint != "" {
+			p.archives[ns].KeepBookmarkIn(cfg.Client.Checkpoint + "." + string(ns) + ".checked")
 			p.archives[ns].KeepTipIn(cfg.Client.Checkpoint + "." + string(ns) + ".tip")
 		}
 	}
@@ -132,8 +142,10 @@ func (p *Proxy) Serve(ctx context.Context, l net.Listener) error {
 
 func (p *Proxy) handler() http.Handler {
 	hosts := map[string]connector.Routes{}
-	for ns, a := range p.archives {
-		hosts[string(ns)] = rollups.Routes(backend{p, ns, a}.host())
+	for ns := range p.archives {
+		b := p.backendOf(ns)
+		hosts[string(ns)] = rollups.Routes(b.host())
+		maps.Copy(hosts[string(ns)], records.Routes(b.host(), recordBackend{b, new(emptyRuns)}))
 	}
 	routes := connector.Routes{
 		"GET /livez":      getLive,
@@ -150,6 +162,7 @@ func (p *Proxy) handler() http.Handler {
 			return reply.Refuse(client.ErrInvalid, "This proxy does not serve that namespace. Correct the URL, or start the proxy with it as a --namespace.")
 		}
 	}
+	maps.Copy(routes, p.mirrorRoutes())
 	mux := http.NewServeMux()
 	for pattern, serve := range routes {
 		mux.Handle(pattern, p.metrics.count(pattern, p.adapt(serve)))
@@ -183,7 +196,7 @@ func (p *Proxy) adapt(serve connector.Handler) http.HandlerFunc {
 
 // unknownRoute does not say 404, because a rollup with a mistyped URL would take that for missing data.
 func unknownRoute(http.ResponseWriter, *http.Request) error {
-	return reply.Refuse(client.ErrInvalid, "A proxy has no such route. It serves /altda/NAMESPACE, /nitro/NAMESPACE, /celestia/NAMESPACE, /v1/archive, /livez, /readyz and /metrics.")
+	return reply.Refuse(client.ErrInvalid, "A proxy has no such route. It serves /v1/namespaces/NAMESPACE/records, epochs and position, /altda/NAMESPACE, /nitro/NAMESPACE, /celestia/NAMESPACE, /v1/archive, /livez, /readyz and /metrics.")
 }
 
 func getLive(w http.ResponseWriter, _ *http.Request) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,4 +66,31 @@ func TestTheHiddenHolesOfAReleasedArchiveAreFilledOrReported(t *testing.T) {
 			}, releasedWindow)
 		})
 	}
+}
+
+// The binary of b8d36700 wrote the archive, beside a real node. It has 30 small frames and a payload, each in an object of its own.
+func TestAnArchiveOfLooseBlobsOpensWhole(t *testing.T) {
+	run(t, func(w *world) {
+		released := must(zip.OpenReader("testdata/archive-b8d36700.zip"))
+		defer released.Close()
+		for _, file := range released.File {
+			if key, isObject := strings.CutPrefix(file.Name, "archive/"); isObject {
+				w.overwrite(key, must(fs.ReadFile(released, file.Name)))
+			}
+		}
+		w.fail(dead, 0, 1, 2)
+		p := w.start(func(c *Config) {
+			c.Client.Genesis, c.Namespaces = must(chain.ParseGenesis(must(fs.ReadFile(released, "genesis.json")))), c.Namespaces[:1]
+		})
+		if r := p.report(); r.Through < 32 || len(r.Gaps) > 0 || r.Unchecked > 0 || r.Damaged > 0 {
+			t.Errorf("the archive reports %+v", r)
+		}
+		frames := strings.Split(strings.TrimSpace(string(must(fs.ReadFile(released, "frames.txt")))), "\n")
+		for _, line := range frames {
+			pointer, sum, _ := strings.Cut(line, " ")
+			if a := p.do("GET", "/altda/a/get/0x"+pointer, nil); a.code != 200 || chain.Sum(a.body).String() != sum || len(frames) != 31 {
+				t.Errorf("%s, one of %d: %v", pointer, len(frames), a)
+			}
+		}
+	})
 }

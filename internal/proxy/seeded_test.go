@@ -156,7 +156,7 @@ func (h *history) fault() {
 func (h *history) copyTo(to objects.Store) {
 	for _, kind := range []string{"/blobs/", "/charters/", "/headers/", "/progress"} {
 		for _, key := range h.objects("") {
-			if data, err := h.store.Get(context.Background(), key, 1<<20); err == nil && strings.Contains(key, kind) {
+			if data, err := h.store.Get(context.Background(), key, 0, 1<<24); err == nil && strings.Contains(key, kind) {
 				must(0, to.Put(context.Background(), key, data))
 			}
 		}

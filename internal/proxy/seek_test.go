@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/known"
@@ -153,6 +154,7 @@ func TestNitroGetsNoPointerFromAnArchiveThatLostTheDeclaration(t *testing.T) {
 		w.fail(atLookups(frozen), 0, 1, 2)
 		time.Sleep(10 * time.Second) // That has cut the archive's stream of blocks, and one that is behind rules nothing out.
 		damages["removed"](w, w.keyOf(frame{data: []byte(nitro.Declaration)}))
+		damages["removed"](w, w.objects(chain.Sum([]byte(nitro.Declaration)).String())[0])
 		p.want(200, "Store the batch again", p.storeWithoutAScope())
 	}, chaintest.WithBLSKeys, longWindow)
 }

@@ -28,11 +28,11 @@ func (s *slowSegment) wait(ctx context.Context, key string) error {
 	return ctx.Err()
 }
 
-func (s *slowSegment) Get(ctx context.Context, key string, limit int) ([]byte, error) {
+func (s *slowSegment) Get(ctx context.Context, key string, from, limit int) ([]byte, error) {
 	if err := s.wait(ctx, key); err != nil {
 		return nil, err
 	}
-	return s.Store.Get(ctx, key, limit)
+	return s.Store.Get(ctx, key, from, limit)
 }
 
 func (s *slowSegment) List(ctx context.Context, folder, after string) iter.Seq2[string, error] {

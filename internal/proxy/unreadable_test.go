@@ -20,11 +20,11 @@ type badSector struct {
 	isMended atomic.Bool
 }
 
-func (s *badSector) Get(ctx context.Context, key string, limit int) ([]byte, error) {
+func (s *badSector) Get(ctx context.Context, key string, from, limit int) ([]byte, error) {
 	if key == s.key && !s.isMended.Load() {
 		return nil, s.err
 	}
-	return s.Store.Get(ctx, key, limit)
+	return s.Store.Get(ctx, key, from, limit)
 }
 
 func (s *badSector) Put(ctx context.Context, key string, data []byte) error {
@@ -73,7 +73,7 @@ func TestAnUnreadableBlobThatHasExpiredIsAGapUntilItCanBeRead(t *testing.T) {
 		p, store := w.startWithBadSector(w.keyOf(f))
 		p.wantReadyFor(20 * time.Second)
 		p.wantUnavailable("gap", f)
-		if _, err := p.archives["a"].Blob(w.t.Context(), 0, chain.Sum(f.data)); err == nil || errors.Is(err, archive.ErrLacks) {
+		if _, err := p.archives["a"].Blob(w.t.Context(), confirmed{frame: f}.height(), chain.Sum(f.data)); err == nil || errors.Is(err, archive.ErrLacks) {
 			t.Errorf("a search for the blob, which must not take it for absent, gets %v", err)
 		}
 		store.isMended.Store(true)

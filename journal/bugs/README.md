@@ -433,7 +433,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [1060](liars-took-two-parts-of-the-commons.md) | Liars took two parts of the commons, and honest posts waited for minutes | partly fixed |
 | [1061](the-simulator-walked-millions-of-rounds.md) | The simulator walked millions of rounds | fixed |
 | [1080](a-late-tree-never-caught-up.md) | A tree that was late once never caught up | fixed |
-| [1081](a-slow-root-holds-up-the-only-tree.md) | A slow root holds up the only tree of a region | open |
+| [1081](a-slow-root-holds-up-the-only-tree.md) | A slow root holds up the only tree of a region | fixed |
 | [1008](a-keeper-waited-for-a-validator-that-had-left.md) | A keeper waited for a validator that had left | fixed |
 | [1009](empty-blocks-were-shelved-without-certificates.md) | Empty blocks that nobody held were shelved without certificates | fixed |
 | [1010](a-poster-without-the-scope-has-its-batches-skipped.md) | A Nitro poster without the scope has its saved batches skipped | fixed |
@@ -949,3 +949,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [8750](a-slow-disk-fell-behind-for-good.md) | A slow disk fell behind for good | fixed |
 | [8850](rebooted-validators-awaited-a-rotated-key.md) | Rebooted validators awaited a key that had been rotated away | fixed |
 | [8455](a-rebuilding-newcomer-reported-a-lost-record.md) | A newcomer that rebuilt its index reported a lost signing record | fixed |
+| [9350](replacing-cold-disks-in-turn-lost-the-window.md) | Replacing cold disks in turn lost the window | fixed |
+| [9351](verify-miscounted-a-store-with-a-base.md) | `barge verify` miscounted a store with a base | fixed |
+| [9352](lost-disks-exceed-the-bound-on-work.md) | A validator that keeps losing its disk exceeds the bound on work | open |
+| [9353](a-charter-counted-a-newcomer-without-its-cold-disk.md) | A charter counted a newcomer without its cold disk | fixed |
+| [9400](a-paused-follower-raises-the-seeding.md) | A paused follower raises the seeding | open |

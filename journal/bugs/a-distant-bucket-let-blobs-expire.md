@@ -31,6 +31,6 @@ The next blocks' blobs are put during a save. Checks, fills and searches take se
 **Cost.** A worker holds up to 32 MiB of blobs, where it held 4, and up to 512 connections to the bucket. The first run above opened 713, against 518. On a full link the sweep may keep a second of requests queued.
 
 **Worse when starved.** With the proxy on one core beside sixteen busy loops, 600 blobs a second and a bucket that takes 5 ms, both builds fall far behind. The old one stored 229, 204 and 199 a second, and the new one 98, 115 and 182. The machine was overloaded, and the new build had other changes too.
-At most 54 requests were open, against 40, so the window had not shrunk. Each put cost more CPU. The cause has not been found.
+At most 54 requests were open, against 40, so the window had not shrunk. Each put cost more CPU. The cause has not been found, but [packs](../packs.md) have since removed those puts.
 
 **What is left.** All of a proxy's callers together have 128 reads at the store, and one call has 64.

@@ -3,7 +3,7 @@
 - **Bug:** 8452
 - **State:** fixed
 - **Found by:** a model that used the product as an operator would
-- **Tests:** `TestTheRunbooksBackupFailsIfItCopiesNothingAndStillStartsTheNode`
+- **Tests:** `TestTheRunbooksBackupFailsIfItCopiesNothing`
 
 **Cause.** Its last line started the node, and so gave the script its exit code. The tests ran each line by itself.
 

@@ -3,7 +3,7 @@
 - **Bug:** 268
 - **State:** fixed
 - **Found by:** a tester who attacked the fix of bug 239
-- **Tests:** `TestAFollowerAtTheEndOfALongLineTakesPosts`, `TestARingThatIsLongerThanARouteDoesNotVouchForItself`, `TestAFedFollowerTakesAChildAtAnyDepth`, `TestALeadThatIsFurtherThanALineageShowsIsAskedLast`
+- **Tests:** `TestAFollowerAtTheEndOfALongLineTakesPosts`, `TestARingThatIsLongerThanARouteDoesNotVouchForItself`, `TestANodeFeedsNoAncestorAndNobodyWhileItIsUnfed`, `TestAFollowerMovesOnlyToABetterUpstream`
 
 **How it showed.** A firewall let each follower of a line reach only its neighbours. With a block every 5 s, the first nine saved posts and the tenth none. It did so before the fix of bug 239 too.
 

@@ -29,3 +29,5 @@ So at 4 s the last follower has been given the same. The promise asks for 503 in
 
 **Cost.** One more field in a heartbeat, in protocol `/barge/3`. A follower says 503 if all its sources waver and are then silent for 1.5 s, or if they have wavered for 2.5 s and their sessions then end, as at a restart.
 The third fix adds another field, in `/barge/5`. If an upstream loses all its sources and finds a new one just before its end, the follower below says 503 until that news arrives, if it has had no block for 2.5 s either.
+
+**Since followers [pull](../pulling.md),** the upstream is a gateway, and neighbours' word counts for nothing. So a line of followers exists only where one has no validator among its gateways: its contacts are followers, or the validators are full or out of its reach.

@@ -3,7 +3,7 @@
 - **Bug:** 1080
 - **State:** fixed
 - **Found by:** a run on separate machines
-- **Tests:** `TestATreeGetsOverAPauseOfItsRoot`
+- **Tests:** `TestFollowersGetOverAPauseOfOne`
 
 **How it showed.** After a spike at Harbor's load, all ten followers of a region stayed 3 to 5 s behind for the rest of the run.
 

@@ -3,7 +3,7 @@
 - **Bug:** 8455
 - **State:** fixed
 - **Found by:** the simulator, on seed 2147483722
-- **Tests:** `TestSeedsThatChangeTheCharter`
+- **Tests:** `TestANewcomerThatRebuildsItsIndexDoesNotSayThatItsRecordIsLost`, `TestSeedsThatChangeTheCharter`
 
 **How it showed.** A follower had become a validator, and then lost its index. While it rebuilt that, its status gave a floor at height 4, and said that its signing record was lost.
 

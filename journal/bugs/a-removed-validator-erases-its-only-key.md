@@ -22,3 +22,5 @@ Once the first key is erased, the same home starts with the second. Without a ti
 - A spare key with a ticket from the launch is a second key that a thief gets, and that no printed revocation names.
 
 **Suggested fix, untried.** Let a genesis and a contact give separate network and voting keys. That changes their formats, and helps no validator that exists.
+
+**Another, also untried.** The old key could sign a forward to the new one, and peers could count the session as the old key's for bans, budgets and revocations. That gives a thief no more identities than today, and helps existing validators. But a peer's key is both its identity and what checks its signatures, so the two would first have to be parted in every package. The node could then follow, and would still need a ticket to sign posts.

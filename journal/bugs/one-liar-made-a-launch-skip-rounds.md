@@ -5,7 +5,7 @@
 - **Found by:** a model that reviewed the design, and shifted the simulator's random stream
 - **Tests:** `TestALiarAtTheLaunchHasNobodySkipRounds`, `TestOneValidatorsWordOfAnEarlierRunHoldsUnlessAQuorumDeniesIt`, `TestReplaysAndFloodsCostNoRound`
 
-**How it showed.** With two liars of seven that replay what they overhear, block 2 was committed in round 71. With a stream for each link, 5 of the first 11 shifts showed it.
+**How it showed.** With two liars of seven that replay what they overhear, block 2 was committed in round 71. With a stream for each link, 4 of the first 11 shifts showed it.
 
 **Cause.** No round had failed. Round 71 is the first after a [skip](../fence.md) among seven validators.
 A liar replayed one validator's question to another, who saw a second nonce from the liar and answered that it may have answered an earlier run. The liar replayed that answer to all. It could as well have made it up.

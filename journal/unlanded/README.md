@@ -14,14 +14,13 @@ The patches are cut by package from one series. So they depend on each other, an
 
 That series also closed bugs 161 and 1105 as undecidable, with weaker tests. Both stay open, with their tests as they were.
 
+Two later patches leave a post's bytes at its follower: [bytes-through-gateways.patch](bytes-through-gateways.patch) and [bytes-before-offers.patch](bytes-before-offers.patch). Each is against `6e10571f` with the renaming of `3b07ddc8`. [posts-travel-once.md](../posts-travel-once.md) has their figures.
+
 ## Commits that are in the history, and not in the tree
 
 Each is a further parent of a merge that leaves the tree unchanged.
 
 | Commit | What it has | Why it is not in the tree |
 |---|---|---|
-| `c273cfad` | Early receipts, the split store, the proxy's packs and a profile of sizes, on top of this tree | Two tests of the simulator fail, and the whole suite has not run |
-| `2649ede5` | On top of early receipts, followers pull slices, and the trees are gone | Two of its own tests fail. A follower with no honest neighbour falls behind |
-| `c386983f` | Prevoting on the header, in the model checker | The whole suite has not run |
-| `32d69aba` | The scripted tests under other random streams | Some fail under those |
-| `863b78a2` | A second reading of the changed tests of the first | It belongs with that |
+| `c386983f` | Prevoting on the header, in the model checker | Two restores would newly need the operator, for 9% of the mean wait. See [its entry](../prevote-on-the-header.md) |
+| `d8a45175` | Drafts that measure that rule, and two ways to bring a block's last rows sooner | They are right only in healthy runs. The two ways gain 0.02 s at best, for more bytes |

@@ -27,7 +27,11 @@ func (l *Line) refused() bool {
 // form checks what every answer has in common.
 func (v *verdict) form(l *Line) {
 	if l.Code != 0 && l.Code != 200 && !l.Command {
-		v.expect(l.Problem == problems[l.Code] && l.Problem != "" && l.Cache == "no-store", "W13", "an error has the wrong code, or may be cached", l)
+		named := l.Problem == problems[l.Code]
+		if l.Kind == "append" && l.Code == 409 {
+			named = l.Problem == "fenced" || l.Problem == "conflict"
+		}
+		v.expect(named && l.Problem != "" && l.Cache == "no-store", "W13", "an error has the wrong code, or may be cached", l)
 	}
 	if l.What == "nitro" && l.Code != 0 && l.Code != 200 {
 		v.answer(!strings.Contains(l.Detail, "certificate validation failed"), "L5", "Nitro was told to skip a batch", l)
@@ -43,7 +47,7 @@ func (v *verdict) inChain(receipt Receipt, l *Line) bool {
 		return false
 	}
 	b := v.chain[receipt.Height]
-	ref := Ref{Namespace: receipt.Namespace, Commitment: receipt.Commitment, Size: receipt.Size, Manifest: receipt.Manifest}
+	ref := receipt.ref()
 	proved := l.Command || l.T1 > v.windowEnd(b.Height) || v.damaged(l.Node, b.Height, l.T1) // Only these may lack a path.
 	if receipt.Path != nil {
 		proved = b.proves(ref, receipt.Index, *receipt.Path)
@@ -74,7 +78,7 @@ func (v *verdict) posts() {
 		case l.Code == 0:
 		case l.Tag == "astray":
 			v.answer(l.Code != 200, "C1", "a command took a receipt from another chain than that of its genesis", l)
-		case l.Code == 401 && slices.ContainsFunc(v.of["tokens"], func(s *Line) bool { return s.What == l.Node && s.T0 <= l.T1 && l.T0 <= s.T1 }):
+		case v.wantedToken(l):
 		case l.Bad == "rival":
 			v.answer(l.Code != 200, "R3", "two registries with one number were accepted", l)
 		case l.Bad == "abandoned":
@@ -102,6 +106,10 @@ func (v *verdict) posts() {
 			v.receipts(l, func(blob string) bool { return len(alone[l.NS+blob]) == 1 })
 		}
 	}
+}
+
+func (v *verdict) wantedToken(l *Line) bool {
+	return l.Code == 401 && slices.ContainsFunc(v.of["tokens"], func(s *Line) bool { return s.What == l.Node && s.T0 <= l.T1 && l.T0 <= s.T1 })
 }
 
 // refusal judges the error that a valid post got.
@@ -196,9 +204,12 @@ func (v *verdict) slots() {
 	}
 	for height, b := range v.chain {
 		for _, ref := range b.Blobs {
+			if ref.Epoch > 0 { // readLogbook judges those, and who sent a piece.
+				continue
+			}
 			lawful := func(l *Line) bool { return l.Bad == "" }
 			posted := slices.ContainsFunc(tries[ref.Namespace+ref.Commitment], lawful) || slices.ContainsFunc(tries[fmt.Sprint(ref.Namespace, ref.Size)], lawful)
-			v.expect(posted || ref.Namespace == framed || ref.Namespace == "_charter" && v.of["charter"] != nil || ref.Namespace == "_registry" && tries[ref.Namespace+ref.Commitment] == nil, "P5", "a block has a blob that no writer posted", v.served[height])
+			v.expect(posted || ref.Piece || ref.Namespace == framed || ref.Namespace == "_charter" && v.of["charter"] != nil || ref.Namespace == "_registry" && tries[ref.Namespace+ref.Commitment] == nil, "P5", "a block has a blob that no writer posted", v.served[height])
 			if ref.Manifest && ref.Namespace != framed {
 				whole := slices.ContainsFunc(tries[fmt.Sprint(ref.Namespace, ref.Size)], func(l *Line) bool { return v.hasPieces(b, l) && l.T0 <= v.seen[height] })
 				v.expect(whole, "L1", "a block has a marked manifest, and no payload of that size has all its pieces there or in the retry window before", v.served[height])
@@ -353,14 +364,14 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 		over := at > 0 && (v.expired(from, v.possible(l.T1)) || v.possible(l.T1) == v.top()) && l.T1 >= max(v.windowEnd(from), promised[from])
 		v.answer(over, "B5 W2"+t.ids, "410 for what has not expired", l, v.served[from])
 	}
-	// A node serves what it has reported, unless it is ending, rebuilding or repairing.
+	// A node serves what it has reported, unless it is ending, rebuilding, repairing or filling.
 	if held := newest(t.heights, node.height); held > 0 && (t.sum != "" || l.What == "block") {
 		from := v.windowFrom(t, held)
 		excused := v.damaged(l.Node, from, l.T1) || v.during(l.Node, l.T0, l.T1, "kill", "stop") != nil || v.during(l.Node, node.line.T0, l.T1, "unindex") != nil
 		if l.lacksWord() && (l.What == "place" || l.What == "block") { // The same read follows with stale=true.
 			excused = true
 		}
-		if v.amidWrongClocks(l) { // A node whose clock is ahead may take a blob for expired, and not know.
+		if v.amidWrongClocks(l) || l.Code == 503 && v.mayLack(l, from) { // A node whose clock is ahead may take a blob for expired, and not know.
 			excused = excused || l.Code == 503
 		}
 		if !excused && l.T1 < v.windowEnd(from)+v.promisedAhead(from, promised) {

@@ -108,7 +108,8 @@ func (v *verdict) statuses() {
 		if s.Earliest > 1 && v.possible(l.T1) < v.top() {
 			v.answer(v.expired(s.Earliest-1, v.possible(l.T1)), "W3", "earliest_height has passed a block that has not expired", l)
 		}
-		if s.State == "live" {
+		v.answer(s.State != "live" || s.Filling == nil, "U2", "a node calls itself live while it is filling", l)
+		if s.State == "live" || s.State == "filling" {
 			v.answer(s.Height >= v.known(l.T0-stale), "W5", "a node calls itself live, and lacks a block that is over 6 s old", l)
 		}
 		// The last block before its return may be known to no validator that answers it.

@@ -23,7 +23,7 @@ func (v *verdict) lists(receipts []Receipt, ns string, from, to uint64) bool {
 		}
 	}
 	for _, r := range receipts {
-		got = append(got, fmt.Sprint(r.Height, r.Index, Ref{Namespace: r.Namespace, Commitment: r.Commitment, Size: r.Size, Manifest: r.Manifest}))
+		got = append(got, fmt.Sprint(r.Height, r.Index, r.ref()))
 	}
 	return slices.Equal(got, want)
 }

@@ -79,6 +79,7 @@ func (r *run) askHidden(n *node, path string, body []byte) []byte {
 type branch struct {
 	blobs  [][]byte
 	frames []frame
+	ghost  ghost
 	place  Receipt // of the last of the blobs
 	height uint64
 	ends   map[*node]func()
@@ -101,6 +102,7 @@ func (r *run) branchOff(nodes []*node, blobs int) *branch {
 		must(fmt.Errorf("the hidden nodes saved %d blobs of %d in a minute; see their logs", len(b.blobs), blobs))
 	}
 	r.putHidden(nodes, b)
+	b.ghost = r.appendHidden(nodes)
 	sleep(1) // All have the last of those blocks.
 	return b
 }
@@ -116,6 +118,7 @@ func (r *run) resumeHidden(n *node) {
 // disown asks every node for the blobs and frames of a branch that was given up, and posts the frames and every other blob again.
 func (r *run) disown(b *branch) {
 	defer r.mendPointers(b.frames)
+	r.haunt(b.ghost)
 	for i, blob := range b.blobs {
 		for _, n := range r.nodes {
 			r.busy.Go(func() { r.read(n, &Line{What: oneOf("hash", "receipt"), Key: sum(blob)}) })

@@ -69,6 +69,7 @@ type Block struct {
 	Traces      string `json:"traces"`
 	Tails       string `json:"tails,omitempty"`
 	Outlived    uint64 `json:"outlived,omitempty"`
+	Positions   string `json:"positions,omitempty"`
 	Certificate struct {
 		Round      uint32   `json:"round"`
 		Era        uint64   `json:"era,omitempty"`
@@ -91,12 +92,22 @@ type Ref struct {
 	Commitment string `json:"commitment"`
 	Size       int    `json:"size"`
 	Manifest   bool   `json:"manifest,omitempty"`
+	Mark
+}
+
+// Mark says what a blob of an ordered namespace is: a record, an opening, which has no number, or a piece.
+type Mark struct {
+	Epoch    uint64 `json:"epoch,omitempty"`
+	Number   uint64 `json:"number,omitempty"`
+	Replaces uint64 `json:"replaces,omitempty"`
+	Piece    bool   `json:"piece,omitempty"`
 }
 
 // root returns that of the Merkle tree over some blobs.
 func root(refs []Ref) []byte {
 	var leaves [][]byte
 	for _, ref := range refs {
+		ref.Mark = Mark{} // A leaf has none.
 		leaves = append(leaves, unhex(sum(encode(uint8(0), name(ref.Namespace), ref.blob()))))
 	}
 	return join(leaves)
@@ -107,6 +118,14 @@ func (r Ref) blob() []byte {
 	size := uint32(r.Size)
 	if r.Manifest {
 		size |= 1 << 31
+	}
+	switch {
+	case r.Number > 0:
+		return encode(unhex(r.Commitment), size|1<<29, r.Epoch, r.Number)
+	case r.Epoch > 0:
+		return encode(unhex(r.Commitment), size|1<<28, r.Epoch, r.Replaces)
+	case r.Piece:
+		size |= 1 << 30
 	}
 	return encode(unhex(r.Commitment), size)
 }
@@ -281,8 +300,8 @@ func (s *Setup) hash(b *Block) string {
 		orZeros(b.Marks[0]), orZeros(b.Marks[1]), b.Time.UnixMilli(), b.Slot.UnixMilli(),
 		b.Elapsed*1e6, b.Uptime*1e6, b.Pause*1e6, doubted, b.Doubt.Left*1e6, b.Registry.bytes(),
 		b.Round, uint16(proposer), b.Echo, set(b.Heard), set(b.Missed), set(b.Complaints), set(b.Slowest), b.rows())
-	if b.Version >= 3 { // The positions and the shard roots are reserved.
-		header = encode(header, unhex(b.Tails), b.Outlived, orZeros(""), uint16(0))
+	if b.Version >= 3 { // The shard roots are reserved.
+		header = encode(header, unhex(b.Tails), b.Outlived, orZeros(b.Positions), uint16(0))
 	}
 	return sum(header)
 }
@@ -354,8 +373,9 @@ func manifestSize(ns string, pieces int) int {
 }
 
 // pieces returns the commitments of the blobs that a payload is posted as.
-func pieces(payload []byte) (commitments []string) {
-	mask := sha256.Sum256(payload)
+func pieces(payload []byte) []string { return maskedPieces(payload, sha256.Sum256(payload)) }
+
+func maskedPieces(payload []byte, mask [32]byte) (commitments []string) {
 	for plain := range slices.Chunk(payload, maxBlobSize) {
 		piece := make([]byte, max(len(plain), len(mask)))
 		copy(piece, plain)

@@ -67,7 +67,7 @@ func newHistory(lines []*Line) *history {
 		for len(h.seen) <= int(min(height, h.top())) {
 			h.seen = append(h.seen, l.T1)
 		}
-		if disk := h.diskAt(l.Node, l.T0); height > 0 && !l.Command && l.Node != proxy && disk == h.diskAt(l.Node, l.T1) {
+		if disk := h.diskAt(l.Node, l.T0); height > 0 && h.isFromDisk(l) && !l.Command && l.Node != proxy && disk == h.diskAt(l.Node, l.T1) {
 			before := h.claimed(l.Node, l.T1)
 			now := claim{l, disk, max(height, before.height), before.earliest}
 			if l.Status != nil {
@@ -79,6 +79,20 @@ func newHistory(lines []*Line) *history {
 	return h
 }
 
+// isFromDisk reports whether an answer says that its node holds the highest block that it names. A follower
+// gives receipts, and what they lead to, from certified headers. So only its status, its latest block and its events say that.
+func (h *history) isFromDisk(l *Line) bool {
+	charter := h.Charters.at(l.reports())
+	return charter == nil || h.isMember(charter, l) || l.Status != nil || l.What == "latest" || l.What == "events" || l.What == "all"
+}
+
+// isMember reports whether a line is from a validator of a charter. One that has got a new home is a follower until a charter has its new name.
+func (h *history) isMember(charter *Charter, l *Line) bool {
+	i := charter.index(l.Node)
+	isRenewed := slices.ContainsFunc(h.of["renewal"], func(r *Line) bool { return r.Node == l.Node && r.T1 <= l.T0 })
+	return i >= 0 && !(isRenewed && charter.Validators[i].Name == l.Node)
+}
+
 // reports returns the highest height that an answer calls committed.
 func (l *Line) reports() (height uint64) {
 	if l.Status != nil {
@@ -86,6 +100,9 @@ func (l *Line) reports() (height uint64) {
 	}
 	for _, receipt := range l.Receipts {
 		height = max(height, receipt.Height)
+	}
+	for _, e := range l.Events {
+		height = max(height, e.Height)
 	}
 	for _, b := range l.Blocks {
 		height = max(height, b.Height)
@@ -163,6 +180,22 @@ func (h *history) claimed(node string, t float64) claim {
 		return all[i-1]
 	}
 	return claim{}
+}
+
+// mayLack reports whether a node said that it was filling above a height, in its last status before a request or in its first after that began.
+func (h *history) mayLack(l *Line, height uint64) bool {
+	all := h.of["status"]
+	i := sort.Search(len(all), func(i int) bool { return all[i].T1 > l.T0 })
+	for _, step := range []int{-1, 1} {
+		j := i + min(step, 0)
+		for 0 <= j && j < len(all) && (all[j].Node != l.Node || all[j].Status == nil) {
+			j += step
+		}
+		if 0 <= j && j < len(all) && all[j].Status.Filling != nil && all[j].Status.Filling.WholeFrom > height {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *history) diskAt(node string, t float64) *Line {

@@ -117,6 +117,11 @@ func (l *links) carry(from, to *node, source, sink net.Conn) {
 	for c := range chunks {
 		time.Sleep(time.Until(c.due))
 		until(time.Hour, func() bool { return open(from, to) })
+		if rate := to.downlink.Load(); rate > 0 {
+			to.receiving.Lock()
+			sleep(float64(len(c.data)) / float64(rate))
+			to.receiving.Unlock()
+		}
 		sink.Write(c.data) // If the sink is gone, the other direction closes the source.
 	}
 	sink.Close()

@@ -43,6 +43,13 @@ func (p *pile[T]) drawSuch(such func(T) bool) (v T, ok bool) {
 	return (&pile[T]{all: filter(p.all, such)}).draw()
 }
 
+// last needs a pile that is not empty.
+func (p *pile[T]) last() T {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.all[len(p.all)-1]
+}
+
 // draw favours the newest and the oldest.
 func (p *pile[T]) draw() (v T, ok bool) {
 	p.mu.Lock()
@@ -131,11 +138,11 @@ func (r *run) mix() (stop func()) {
 			time.Sleep(time.Second)
 		}
 	})
-	stopBulk := func() {}
+	stopAppenders, stopBulk := r.appenders(0.7), func() {}
 	if r.Large {
 		stopBulk = r.bulk()
 	}
-	return func() { stopNodes(); stopProxy(); stopBulk() }
+	return func() { stopNodes(); stopProxy(); stopAppenders(); stopBulk() }
 }
 
 // bulk is traffic for large blocks: many small posts, long batches, and payloads of up to 16 MiB.

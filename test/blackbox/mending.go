@@ -304,7 +304,8 @@ func (v *verdict) mending() {
 		"raised":   {"W12", "after a restart a keeper lacks a block that it had fetched (like bug 353)"},
 	}
 	for _, l := range v.of["read"] {
-		if c, ok := claims[l.Tag]; ok && l.Code != 0 {
+		isAskedAgain := l.lacksWord() && (l.What == "place" || l.What == "block") // with stale=true, and the same tag
+		if c, ok := claims[l.Tag]; ok && l.Code != 0 && !isAskedAgain {
 			v.expect(l.Code != 503, c.ids, c.why, l)
 		}
 	}

@@ -33,10 +33,12 @@ type node struct {
 	log     *os.File    // the pipe that is its standard error
 	logHeld sync.Mutex  // while that pipe is not read
 
-	mute, deaf atomic.Bool // it cannot send to its peers; it cannot receive
-	apart      atomic.Bool // it reaches only the others that are apart
-	walled     atomic.Bool // it reaches no validator
-	faulty     atomic.Bool // from a fault until it has caught up
+	mute, deaf atomic.Bool  // it cannot send to its peers; it cannot receive
+	apart      atomic.Bool  // it reaches only the others that are apart
+	walled     atomic.Bool  // it reaches no validator
+	faulty     atomic.Bool  // from a fault until it has caught up
+	downlink   atomic.Int64 // in bytes a second, or 0 for no limit
+	receiving  sync.Mutex   // while bytes pass a downlink that has a limit
 	lives      atomic.Int64
 	severed    atomic.Pointer[[]*node] // the peers that it does not reach
 	status     atomic.Pointer[Line]
@@ -138,6 +140,9 @@ func (r *run) fail(what string, n *node) (heal func()) {
 	case "walled":
 		n.walled.Store(true)
 		undo = func() { n.walled.Store(false) }
+	case "narrow", "slim": // The first is too little for the chain's blocks. The second leaves a little for older ones.
+		n.downlink.Store(map[string]int64{"narrow": 120e3, "slim": 700e3}[what])
+		undo = func() { n.downlink.Store(0) }
 	case "severed": // The caller says from whom.
 		undo = func() { n.severed.Store(nil) }
 	case "hang": // Its next write to the log blocks, as a write to a hanging disk would.

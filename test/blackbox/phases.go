@@ -55,6 +55,8 @@ var phases = []struct {
 	{"pointers", 41, (*run).pointers},
 	{"proxy", 43, (*run).proxyFaults},
 	{"celestia", 48, (*run).celestia},
+	{"race", 52, (*run).race},
+	{"fill", 53, (*run).fill},
 	{"revoke", 23, (*run).revocation},
 	{"giveup", 24, (*run).giveUp},
 	{"fork", 25, (*run).fork},

@@ -5,11 +5,14 @@ package main
 // A `barge proxy` runs beside the nodes. Its posts and reads go through the same checks as theirs, and this file adds what only it promises.
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -28,7 +31,7 @@ func (r *run) startProxy(host string, nodes ...*node) *node {
 	must(err)
 	listen := net.JoinHostPort(host, first.Port())
 	n := &node{Name: proxy, API: "http://" + listen, Home: filepath.Join(r.memory, fmt.Sprintf("archive-%x", fresh(4)))}
-	n.args = []string{"proxy", "--genesis", r.file("genesis.json"), "--key", r.file("writer.key"), "--listen", listen, "--archive", n.Home}
+	n.args = []string{"proxy", "--genesis", r.file("genesis.json"), "--key", r.file("writer.key"), "--listen", listen, "--archive", n.Home, "--namespace", ordered}
 	for _, ns := range proxied {
 		n.args = append(n.args, "--namespace", ns)
 	}
@@ -139,10 +142,11 @@ func (r *run) proxyFaults(dice *rand.Rand) {
 		all.Go(func() {
 			for _, receipt := range r.try(r.newPost("altda", "cargo", 1), r.proxy, 8*time.Second).Receipts {
 				sleep(3)
-				files, _ := filepath.Glob(filepath.Join(r.proxy.Home, "*", "cargo", "blobs", "*", receipt.Commitment))
+				files, _ := filepath.Glob(filepath.Join(r.proxy.Home, "*", "cargo", "blobs", "packs", "*", "*", "*"))
 				for _, path := range files {
-					flip(path)
-					r.read(r.proxy, confirmed{Receipt: receipt}.ask("damaged"))
+					if flipInPack(path, receipt.Commitment) {
+						r.read(r.proxy, confirmed{Receipt: receipt}.ask("damaged"))
+					}
 				}
 			}
 		})
@@ -159,6 +163,32 @@ func (r *run) proxyFaults(dice *rand.Rand) {
 	r.readArchive(height, 5*time.Second)
 	back()
 	r.settle(r.nodes...)
+}
+
+// flipInPack changes a bit of a blob, if a pack has it. After 16 bytes, that has a row for each blob: commitment 32 | offset u32 | size u32.
+func flipInPack(path, commitment string) bool {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	row, b := make([]byte, 40), []byte{0}
+	for at, end := int64(16), int64(17); at < end; at += 40 {
+		if _, err := file.ReadAt(row, at); err != nil {
+			break
+		}
+		from, size := int64(binary.BigEndian.Uint32(row[32:])), int64(binary.BigEndian.Uint32(row[36:]))
+		if at == 16 {
+			end = from
+		}
+		if hex.EncodeToString(row[:32]) == commitment && size > 0 {
+			from += rand.Int64N(size)
+			file.ReadAt(b, from)
+			file.WriteAt([]byte{b[0] ^ 1<<rand.IntN(8)}, from)
+			return true
+		}
+	}
+	return false
 }
 
 func (v *verdict) proxy() {

@@ -24,6 +24,9 @@ import (
 //	height     a read of a block's date through Celestia's protocol
 //	submit     a Submit of that protocol, with the hashes of its Blobs and the Height that it got
 //	getall     a GetAll at that height, with those hashes as its Key, and the Blobs that came
+//	open       a request for an Epoch of the ordered namespace; givenup in blocks that will be
+//	append     one try of a record, whose Key is the commitment of its blob or manifest
+//	record     a read of the log: position, bytes, receipt, or a stream from a Number
 //	status     of a node
 //	operator   a run of `barge verify` or `barge recover`, with its exit code; or the whole of a restore by the runbook
 //	           After a fork also `barge evidence`, a node's exit (forkstop), the end of `barge watch`, and what an overlooked node served
@@ -46,7 +49,7 @@ import (
 //	attested   a wait for a node to serve one
 //	tokens     a time in which a node wanted a token
 //	revoke     a run of `barge token revoke`
-//	fault      kill, stop, pause, cut, mute, deaf, apart, walled, severed or hang of a node, its move, or a fault of its signer; outage, recovery or slow of the network; each from T0 to T1
+//	fault      kill, stop, pause, cut, mute, deaf, apart, walled, severed, narrow, slim or hang of a node, its move, or a fault of its signer; outage, recovery or slow of the network; each from T0 to T1
 //	disk       wipe, restore, unindex, unlabel, unregister, unsign, uncatalog, flip or power
 //	timely     flood or backlog: a time with every node live and no fault
 //	minute     the outage of promise T3
@@ -80,6 +83,13 @@ type Line struct {
 	SignedAt *int64   `json:"signed,omitempty"`   // the elapsed_ms of a writer's signature
 	Fallback float64  `json:"fallback,omitempty"` // the fallback_after of a Nitro URL
 	Stall    float64  `json:"stall,omitempty"`    // the seconds for which the upload stopped halfway
+
+	// The ordered namespace.
+	Epoch   uint64  `json:"epoch,omitempty"`
+	Number  uint64  `json:"number,omitempty"`
+	Size    int     `json:"size,omitempty"`
+	Missing uint64  `json:"missing,omitempty"` // the number that a 504 names
+	Events  []Event `json:"events,omitempty"`
 
 	Ahead float64 `json:"ahead,omitempty"` // the seconds by which clocks were wrong
 
@@ -140,7 +150,10 @@ type Receipt struct {
 	BlockHash  string    `json:"block_hash,omitempty"`
 	ExpiresAt  time.Time `json:"expires_at,omitzero"`
 	Pointer    string    `json:"pointer,omitempty"` // as it was issued, in hex
+	Mark
 }
+
+func (r Receipt) ref() Ref { return Ref{r.Namespace, r.Commitment, r.Size, r.Manifest, r.Mark} }
 
 // Status is the part of /v1/status that is judged.
 type Status struct {
@@ -158,6 +171,9 @@ type Status struct {
 	Wait         *struct {
 		Missing []string `json:"missing"`
 	} `json:"wait,omitempty"`
+	Filling *struct {
+		WholeFrom uint64 `json:"whole_from"`
+	} `json:"filling,omitempty"`
 }
 
 func (l *Line) String() string {

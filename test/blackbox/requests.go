@@ -86,9 +86,11 @@ func (l *Line) noteProblem(text []byte) {
 		Status       int
 		Code, Detail string
 		CommitsBy    time.Time `json:"commits_by"`
+		Missing      uint64
 	}
 	json.Unmarshal(text, &problem)
 	l.Code, l.Problem, l.Detail, l.CommitsBy = problem.Status, problem.Code, fmt.Sprintf("%.130s", problem.Detail), problem.CommitsBy
+	l.Missing = problem.Missing
 }
 
 // call is ask for JSON-RPC. A refusal's Detail is the error's message, which is what Nitro acts on.

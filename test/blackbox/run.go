@@ -39,16 +39,17 @@ type run struct {
 	raised           []*node // those that became keepers later
 	keptSince        uint64  // the height from which they have every blob
 
-	tip        atomic.Pointer[Block] // the highest that any node has served
-	charters   atomic.Pointer[Charters]
-	statements sync.Map
-	gaveUp     atomic.Bool
-	hasOrder   atomic.Bool
-	lateIsOpen atomic.Bool // whether the nodes have been made writers of the namespace late
-	clients    atomic.Int64
-	busy       sync.WaitGroup // the clients that are at work
-	saved      pile[confirmed]
-	registries pile[*post]
+	tip                 atomic.Pointer[Block] // the highest that any node has served
+	charters            atomic.Pointer[Charters]
+	statements          sync.Map
+	gaveUp              atomic.Bool
+	hasOrder            atomic.Bool
+	lateIsOpen          atomic.Bool // whether the nodes have been made writers of the namespace late
+	clients             atomic.Int64
+	busy                sync.WaitGroup // the clients that are at work
+	saved               pile[confirmed]
+	registries          pile[*post]
+	attempted, appended pile[entry] // the records that appenders have made, and those with a receipt
 }
 
 func (r *run) file(name string) string { return filepath.Join(r.dir, name) }
@@ -68,11 +69,11 @@ func record(barge string, seed uint64, large bool, only []string, probing bool, 
 		Pace:      []string{"steady", "eager"}[seed%2],
 		Retention: []float64{18 * 24 * 3600, 60}[seed/2%2],
 		Flood:     []string{"single", "spread"}[seed/4%2],
-		Shares:    map[string]float64{"acme": 2, "bolt": 1, "probe": 1.5, "cargo": 1, "greedy": 0.25, "late": 0},
+		Shares:    map[string]float64{"acme": 2, "bolt": 1, "probe": 1.5, "cargo": 1, "greedy": 0.25, "late": 0, ordered: 0},
 	}
 	r.launch()
 	stopReading := r.every(readsPerSecond, func() { r.readSomething(r.pick()) })
-	stops := []func(){stopReading, r.follow(), r.every(readsPerSecond/8, r.readProxied)}
+	stops := []func(){stopReading, r.follow(), r.followLog(), r.every(readsPerSecond/8, r.readProxied)}
 	if probing {
 		stops = append(stops, r.every(probesPerSecond, func() { r.probeSomething(r.pick()) }), r.followName())
 		stops = append(stops, r.every(2, r.readSomeAttestation), r.every(1, func() { r.readCharter(r.pick()) }))
@@ -154,7 +155,7 @@ func (r *run) launch() {
 		}
 		namespaces = append(namespaces, map[string]any{"name": name, "share": share, "writers": writers})
 	}
-	registry, _ := json.Marshal(map[string]any{"commons": "open", "namespaces": namespaces})
+	registry, _ := json.Marshal(map[string]any{"commons": "open", "namespaces": namespaces, "ordered": []string{ordered}})
 	must(os.WriteFile(r.file("registry.json"), registry, 0o644))
 	r.mustRun("namespace", "apply", r.file("registry.json"), "--operator-key", r.file("operator.key"), "--genesis", r.file("genesis.json"), "--node", r.nodes[0].API)
 	r.settle(r.nodes...)
@@ -252,7 +253,10 @@ func (r *run) finish(attesting bool) {
 	r.settle(r.nodes...)
 	fmt.Printf("%4.0f s  reading everything from every node\n", r.now())
 	var all sync.WaitGroup
-	until(deadline*time.Second, func() bool { return !r.saved.has(func(c confirmed) bool { return c.Height > r.tip.Load().Height }) })
+	reached := r.highest() // No record or opening that was confirmed is above it.
+	until(deadline*time.Second, func() bool {
+		return r.tip.Load().Height >= reached && !r.saved.has(func(c confirmed) bool { return c.Height > r.tip.Load().Height })
+	})
 	top, end := r.tip.Load().Height, time.Now().Add(deadline*time.Second)
 	for _, n := range r.nodes {
 		if attesting {
@@ -266,6 +270,9 @@ func (r *run) finish(attesting bool) {
 				r.add(&Line{Kind: "trouble", What: "evidence", Node: n.Name, Detail: string(evidence)})
 			}
 		})
+	}
+	for _, n := range r.servers() {
+		all.Go(func() { r.readWholeLog(n, end) })
 	}
 	r.readArchive(top, deadline*time.Second)
 	all.Wait()

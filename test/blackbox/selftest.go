@@ -34,7 +34,7 @@ func (v *verdict) forge(l *Line, alter func(*Block) bool) bool {
 	if len(l.Blocks) != 1 || l.Height < 10 || l.Height > v.top() || v.served[l.Height].N != l.N || !alter(l.Blocks[0]) {
 		return false
 	}
-	l.Blocks[0].Traces = l.Blocks[0].traces()
+	l.Blocks[0].Traces, l.Blocks[0].Tails = l.Blocks[0].traces(), l.Blocks[0].tails()
 	l.Blocks[0].Hash = v.hash(l.Blocks[0])
 	for _, st := range l.Blocks[0].precommits() {
 		verified[st] = true
@@ -75,7 +75,9 @@ var plants = []plant{
 	{"B2", "a receipt comes before its block", func(v *verdict, l *Line) bool {
 		return l.is("post", "blob", 200) && to(&l.T0, l.T0-5) && to(&l.T1, l.T0)
 	}},
-	{"B2 B3 B5", "a node lacks a blob of a block that it has", func(v *verdict, l *Line) bool { return l.is("read", "place", 200) && l.Key == "" && l.fails(503) }},
+	{"B2 B3 B5", "a node lacks a blob of a block that it has", func(v *verdict, l *Line) bool {
+		return l.is("read", "place", 200) && l.Key == "" && l.Height <= v.claimed(l.Node, l.T0).height && !v.mayLack(l, l.Height) && l.fails(503)
+	}},
 	{"B3 U1", "a height goes back after a kill", func(v *verdict, l *Line) bool {
 		before := v.claimed(l.Node, l.T0).height
 		return l.Status != nil && before > 1 && v.during(l.Node, l.T0-1, l.T0, "kill") != nil && to(&l.Status.Height, before-1) && to(&l.Status.Hash, v.chain[before-1].Hash)
@@ -170,7 +172,8 @@ var plants = []plant{
 	{"P1", "a committed post got 429", func(v *verdict, l *Line) bool { return v.only(l) && l.fails(429) }},
 	{"P2", "a blob takes a second slot", func(v *verdict, l *Line) bool {
 		return v.forge(l, func(b *Block) bool {
-			return len(v.chain[b.Height-1].Blobs) > 0 && to(&b.Blobs, v.chain[b.Height-1].Blobs)
+			plain := filter(v.chain[b.Height-1].Blobs, func(r Ref) bool { return r.Epoch == 0 })
+			return len(plain) > 0 && to(&b.Blobs, plain)
 		})
 	}},
 	{"P3", "a batch is reversed", func(v *verdict, l *Line) bool {
@@ -390,6 +393,7 @@ var plants = []plant{
 
 // selftest plants each lie in the first record that has a line for it, and wants one more breach of its promises than that record has.
 func selftest(paths []string) error {
+	plants := slices.Concat(plants, recordPlants)
 	left, proven, missed := plants, map[string]bool{}, 0
 	for _, path := range paths {
 		lines, err := readRecord(path)
@@ -436,6 +440,7 @@ func (p plant) plantIn(lines []*Line, v *verdict) []*Line {
 func (l *Line) clone() *Line {
 	c := *l
 	c.Blobs, c.Receipts, c.Blocks = slices.Clone(l.Blobs), slices.Clone(l.Receipts), slices.Clone(l.Blocks)
+	c.Events = slices.Clone(l.Events)
 	if l.Status != nil {
 		c.Status = new(*l.Status)
 	}

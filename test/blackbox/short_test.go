@@ -14,7 +14,7 @@ import (
 )
 
 // untimed lists the promises that the short run judges. No slow machine can make one of their checks fail.
-var untimed = strings.Fields("B1 B2 B3 B4 B5 U3 S8 W1 W7 W8 W9 W10 W13 P1 P2 P3 P4 P5 L1 L4 L5 D2")
+var untimed = strings.Fields("B1 B2 B3 B4 B5 U3 S8 W1 W7 W8 W9 W10 W13 P1 P2 P3 P4 P5 L1 L4 L5 O1 O2 O3 O4 O5 O6 D2")
 
 func TestNoAnswerIsFalseWhileNodesFail(t *testing.T) {
 	dir := t.TempDir()
@@ -47,7 +47,7 @@ func TestNoAnswerIsFalseWhileNodesFail(t *testing.T) {
 		}
 	}
 	// The traffic is left to chance, so a rare kind of request may be missing. A run without these has checked nothing.
-	for _, id := range strings.Fields("B1 B2 B3 B4 B5 U3") {
+	for _, id := range strings.Fields("B1 B2 B3 B4 B5 U3 O1 O2 O3 O5 O6") {
 		if v.checks[id] == 0 {
 			t.Errorf("%s was not exercised", id)
 		}

@@ -72,6 +72,12 @@ var judged = []struct{ id, title string }{
 	{"L5", "a rollup hears absent only for what never existed"},
 	{"L6", "Nitro falls back only after the stall that it names"},
 	{"L8", "a Submit comes back whole at its height"},
+	{"O1", "the log has each number once, in order, and nothing of a fenced appender"},
+	{"O2", "a confirmed record is at every node and at the proxy"},
+	{"O3", "an epoch is one appender's, who knows the next number"},
+	{"O4", "a repeat gets its receipt, and a record's refusal is true"},
+	{"O5", "a position is fresh, and a number gives its record"},
+	{"O6", "a stream of records has no gap"},
 	{"X1", "the proxy serves its namespaces for good"},
 	{"X2", "a failed node costs a request through the proxy under 3 s"},
 	{"C1", "the commands accept nothing false"},
@@ -108,7 +114,7 @@ type breach struct {
 
 func check(lines []*Line) *verdict {
 	v := &verdict{newHistory(lines), map[string]int{}, map[string]int{}, map[string][]*breach{}}
-	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.tickets, v.reads, v.durability, v.lastWords, v.progress, v.outages, v.shares, v.failover, v.probes, v.rebuilds, v.keepers, v.operators, v.mending, v.reboots, v.pointers, v.clocks, v.proxy, v.charters, v.attestations, v.celestia} {
+	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.tickets, v.reads, v.durability, v.lastWords, v.progress, v.outages, v.shares, v.failover, v.probes, v.rebuilds, v.keepers, v.operators, v.mending, v.reboots, v.pointers, v.clocks, v.proxy, v.charters, v.attestations, v.celestia, v.log, v.filling} {
 		check()
 	}
 	return v
@@ -144,7 +150,7 @@ func (v *verdict) leapt(id string, lines []*Line) bool {
 
 // answer is expect for the truth of an answer, which is also the user's promise at a node that has lately failed, and package client's in a command.
 func (v *verdict) answer(ok bool, ids, why string, l *Line, more ...*Line) {
-	fault, disk := v.during(l.Node, l.T0-10, l.T1, "kill", "stop", "pause", "cut", "mute", "deaf", "apart", "walled", "severed"), v.behind(l)
+	fault, disk := v.during(l.Node, l.T0-10, l.T1, "kill", "stop", "pause", "cut", "mute", "deaf", "apart", "walled", "severed", "narrow", "slim"), v.behind(l)
 	if fault != nil {
 		ids += " U1"
 	}

@@ -147,6 +147,27 @@ func TestARegisteredNamespaceShowsItsUsage(t *testing.T) {
 		`Saved here 1 post, lately in .* Refused here 1 invalid Writers %s 3 blobs in`, writer)
 }
 
+func TestAnOrderedNamespaceShowsItsPosition(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0), secondBlocks)
+	operator, err := home.ReadKey(filepath.Join(n.Dir, devnet.OperatorKeyFile))
+	n.Must(err)
+	c, err := client.New(client.Config{Genesis: n.Genesis, Nodes: []string{n.All[0].API}})
+	n.Must(err)
+	_, err = c.ChangeRegistry(t.Context(), operator, func(r chain.Registry) (chain.Registry, error) {
+		return r.With(chain.Registration{Name: "log", Writers: []chain.PublicKey{n.Status(n.All[0]).Key}}).Ordering("log"), nil
+	})
+	n.Must(err)
+	a, err := c.OpenAppender(n.Context(), "log")
+	n.Must(err)
+	a.Append(t.Context(), []byte("one"))
+	_, err = a.Append(t.Context(), []byte("two")).Wait(n.Context())
+	n.Must(err)
+	b := open(t, n.All[0])
+	b.search("log")
+	b.sees("#page", `^Namespace log Ordered stream Epoch 1 Last record 2 Next number 3 .* record 2 .* record 1 .* opening of epoch 1`)
+}
+
 func randomBlobs(count int) (blobs [][]byte) {
 	for range count {
 		blobs = append(blobs, harness.RandomBytes(100))
@@ -196,18 +217,27 @@ func TestItIsHonestAboutFailures(t *testing.T) {
 
 func TestItShowsCatchingUp(t *testing.T) {
 	t.Parallel()
-	// Over emulated links, 100 MB take long enough to be seen.
-	n := harness.New(t, harness.Size(1, 1), func(o *devnet.Options) {
-		o.Proxied = true
-		o.History.Blocks, o.History.BlobSize, o.History.Behind = 800, chain.MaxBlobSize, []string{"f000"}
-	})
-	n.Start(n.Followers...)
-	b := open(t, n.Followers[0])
-	b.sees("#notice", "This node has seen no block yet")
-	n.Start(n.Validators...)
-	b.sees("#state, #notice", `^syncing This node is catching up: block \d+ of \d+`)
-	n.WaitStatus(n.Followers[0], "is live", func(s client.Status) bool { return s.State == client.Live })
-	b.sees("#state, #notice, #quorum", "^live 1 of 1 heard")
+	for name, notice := range map[string]string{
+		"follower": `^filling This node has joined at the tip, and is filling: it holds every block from \d+`,
+		"archive":  `^syncing This node is catching up: block \d+ of \d+`, // It takes no base.
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// Over emulated links, 100 MB take long enough to be seen.
+			n := harness.New(t, harness.Size(1, 1), func(o *devnet.Options) {
+				o.Proxied = true
+				o.History.Blocks, o.History.BlobSize, o.History.Behind = 800, chain.MaxBlobSize, []string{"f000"}
+			})
+			n.Configure(n.Followers[0], func(c *home.Config) { c.Storage.Archive = name == "archive" })
+			n.Start(n.Followers...)
+			b := open(t, n.Followers[0])
+			b.sees("#notice", "This node has seen no block yet")
+			n.Start(n.Validators...)
+			b.sees("#state, #notice", "%s", notice)
+			n.WaitStatus(n.Followers[0], "is live", func(s client.Status) bool { return s.State == client.Live })
+			b.sees("#state, #notice, #quorum", "^live 1 of 1 heard")
+		})
+	}
 }
 
 func TestManyValidatorsFitAPhoneInLightAndDark(t *testing.T) {

@@ -51,3 +51,24 @@ func TestAVerifierFromBeforeVersion3AcceptsItsBlobs(t *testing.T) {
 	}
 	v.expect("headers of version 3", nil, "trace", line)
 }
+
+// It knows nothing of epochs and numbers, and takes each record for the blob that it is.
+func TestAVerifierFromBeforeVersion3AcceptsRecords(t *testing.T) {
+	t.Parallel()
+	first := chaintest.New(4, chaintest.WithBLSKeys)
+	v := deployReleased(t, first.Genesis)
+	blocks, n := first.Amend(first.Anchor(), func(m *chain.Motion) { m.Version, m.Release = chain.Version3, "v2.0.0" })
+	v.expect("the charter of version 3", nil, "handOver", handover(first, n.Charter))
+
+	same, payload := numbered(1)[0], chain.NewPayload([][]byte{[]byte("a payload")})
+	blobs := []chain.Blob{
+		chain.NewOpening(0, 0, chain.Hash{1}), same.AsRecord(1, 1), same.AsRecord(1, 2), payload.Pieces[0].AsPiece(), payload.ManifestIn("log").Blob().AsRecord(1, 3),
+	}
+	h, _ := n.Appending(blocks[len(blocks)-1].Header().Anchor(), chain.Positions{}, "log", blobs...)
+	for i, ref := range h.Blobs {
+		proof := n.BlobProof(h, i)
+		if v.expectVerdict(fmt.Sprintf("%+v", ref.Mark), valid, ref.Unmarked(), proof); !ref.Manifest {
+			v.expect(fmt.Sprintf("the bytes of %+v", ref.Mark), true, "verifyData", "log", h.Height, blobs[i].Bytes(), proof.Append(nil))
+		}
+	}
+}

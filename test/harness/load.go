@@ -39,10 +39,11 @@ func RandomBytes(size int) []byte {
 	return data
 }
 
-// Post saves a blob, or a batch, with one request that must succeed.
+// Post saves a blob, or a batch, with one request that must succeed. It returns once that node holds the block, which a follower may not when it answers.
 func (n *Network) Post(p *devnet.Process, ns chain.Namespace, blobs ...[]byte) []chain.Receipt {
 	n.t.Helper()
 	var receipts []chain.Receipt
+	var held uint64
 	var err error
 	if len(blobs) == 1 {
 		receipts = make([]chain.Receipt, 1)
@@ -52,6 +53,11 @@ func (n *Network) Post(p *devnet.Process, ns chain.Namespace, blobs ...[]byte) [
 	}
 	if err != nil || !slices.EqualFunc(receipts, blobs, func(r chain.Receipt, data []byte) bool { return r.BlobRef == refOf(ns, data) }) {
 		n.t.Fatalf("%s answered a post of %d blobs with %+v, %v", p.Name, len(blobs), receipts, err)
+	}
+	for _, r := range receipts {
+		if r.Height > held {
+			held = n.WaitStatus(p, "holds the block of its receipt", func(s client.Status) bool { return s.Height >= r.Height }).Height
+		}
 	}
 	return receipts
 }
@@ -219,7 +225,7 @@ func (n *Network) check(clientOf func(*devnet.Process) client.Node, saved []chai
 	}
 	var first []*chain.Header
 	for _, p := range nodes {
-		n.WaitStatus(p, fmt.Sprint("reaches height ", top), func(s client.Status) bool { return s.Height >= top })
+		n.WaitStatus(p, fmt.Sprint("reaches height ", top), func(s client.Status) bool { return s.Height >= top && s.Filling == nil })
 		headers := n.readChain(p, clientOf(p), top)
 		if first == nil {
 			first = headers

@@ -13,7 +13,7 @@ import (
 
 func generate() file {
 	n := chaintest.New(4)
-	return file{must(json.Marshal(n.Genesis)), n.Genesis.Hash(), slices.Concat(blocks(), receipts(), payloads(), charters(), testimonies(), version3())}
+	return file{must(json.Marshal(n.Genesis)), n.Genesis.Hash(), slices.Concat(blocks(), receipts(), payloads(), charters(), testimonies(), version3(), records())}
 }
 
 func valid(name string, b client.Block) vector { return vector{Name: name, Valid: true, Block: b} }
@@ -195,5 +195,31 @@ func version3() []vector {
 		plain.spoiled("positions that were not signed", func(v *vector) { v.Block.Positions[0]++ }),
 		plain.spoiled("shard roots that were not signed", func(v *vector) { v.Block.ShardRoots = make([]chain.Hash, 2) }),
 		whole("", first, blocks[1].Header()).spoiled("a field of version 3 in version 1", func(v *vector) { v.Block.Outlived = 1 }),
+	}
+}
+
+// records has a block with an opening, two records of equal bytes, and a payload as a third.
+func records() []vector {
+	first := chaintest.New(4)
+	blocks, n := first.Amend(first.Anchor(), func(m *chain.Motion) { m.Version, m.Release = chain.Version3, "v2.0.0" })
+	p := chain.NewPayload([][]byte{[]byte("a payload")})
+	h, positions := n.Appending(blocks[len(blocks)-1].Header().Anchor(), chain.Positions{}, "log",
+		chain.NewOpening(0, 0, chain.Sum([]byte("nonce"))), blob("same").AsRecord(1, 1), blob("same").AsRecord(1, 2), p.Pieces[0].AsPiece(), p.ManifestIn("log").Blob().AsRecord(1, 3))
+	all, receipt := whole("an opening and three records", n, h), receiptAt("the path of a record", n, h, 2)
+	listed := valid("the records of a namespace", client.NewSection(n.Genesis, commit(n, h), chain.NewSections(h.Blobs).Of("log")))
+	listed.Namespace = "log"
+	position := listed
+	position.Name, position.Positions = "the positions after a block", positions.Blob().Bytes()
+	for _, v := range []*vector{&all, &receipt, &listed, &position} {
+		v.Links = []octets{n.Link().Append(nil)}
+	}
+	return []vector{
+		all, receipt, listed, position,
+		all.spoiled("another number in a whole block", func(v *vector) { v.Block.Blobs[2].Number++ }),
+		listed.spoiled("another number", func(v *vector) { v.Block.Blobs[2].Number++ }),
+		listed.spoiled("another epoch", func(v *vector) { v.Block.Blobs[1].Epoch++ }),
+		listed.spoiled("a record that passes for a piece", func(v *vector) { v.Block.Blobs[1].Mark = chain.Mark{Piece: true} }),
+		listed.spoiled("a record that replaces an epoch", func(v *vector) { v.Block.Blobs[1].Replaces = 1 }),
+		position.spoiled("another last number", func(v *vector) { v.Positions[len(v.Positions)-1]++ }),
 	}
 }

@@ -37,6 +37,7 @@ type vector struct {
 	Payload   *payload        `json:"payload,omitempty"`
 	Ancestry  *ancestry       `json:"ancestry,omitempty"`
 	Testimony *testimony      `json:"testimony,omitempty"`
+	Positions octets          `json:"positions,omitempty"`
 
 	Encoded octets `json:"encoded_header,omitempty"`
 }
@@ -110,6 +111,9 @@ func (v vector) verify(g *chain.Genesis) error {
 	switch {
 	case err != nil:
 		return err
+	case v.Positions != nil:
+		positions, err := chain.DecodePositions(v.Positions)
+		return cmp.Or(err, block.Header().Brief().CheckPositions(positions))
 	case v.Ancestry != nil:
 		return v.Ancestry.verify(g, block)
 	case g.IsRetired(v.Block.Height):

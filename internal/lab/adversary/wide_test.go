@@ -11,7 +11,7 @@ func wide() Trial {
 	return trial
 }
 
-// playWide plays saved attacks on the way of a blob. On a wide chain they meet full rows, the workers, gifts and dealing ahead.
+// playWide plays saved attacks on the way of a blob. On a wide chain they meet full rows, the workers, given posts and dealing ahead.
 func playWide(t *testing.T, names ...string) {
 	if testing.Short() {
 		t.Skip("slow")

@@ -150,6 +150,14 @@ func TestEachCheckCanFail(t *testing.T) {
 		"height skipped": {Contiguity, func(s *story) {
 			s.add(s.commit(3, "f000", s.headers[1]), s.commit(4, "f000", s.headers[3]))
 		}},
+		"base taken by a node with unexpired blocks": {Contiguity, func(s *story) {
+			s.add(Started{At: s.at(2), Node: "f000", Disk: OwnDisk}, s.status(3, "f000", 1, 1), s.commit(4, "f000", s.headers[3]))
+		}},
+		"hole in what a filling node calls whole": {Contiguity, func(s *story) {
+			filling := s.status(8, "f000", 1, 7)
+			filling.WholeFrom = 5
+			s.add(filling, BlockRead{Began: s.at(9), Ended: s.at(9), Node: "f000", Height: 5, Answer: Unavailable})
+		}},
 		"height lost in a crash": {Contiguity, func(s *story) {
 			s.add(Started{At: s.at(21), Node: "v001", Disk: OwnDisk}, s.status(22, "v001", 9, 19))
 		}},

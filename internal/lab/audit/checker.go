@@ -68,7 +68,7 @@ func (c *Checker) Observe(o Observation) {
 func (c *Checker) Report() Report {
 	j := &judge{Checker: c}
 	for _, n := range c.nodes {
-		n.prepare()
+		n.prepare(c.genesis)
 	}
 	j.agreement()
 	j.ledger.index()
@@ -166,7 +166,7 @@ func (o Range) addTo(c *Checker) {
 	if o.Height > 0 {
 		c.claims = append(c.claims, claim{at.ended, n, o.Height, o.Hash})
 	}
-	n.marks = append(n.marks, mark{span: at, kind: stated, earliest: o.Earliest, height: o.Height})
+	n.marks = append(n.marks, mark{span: at, kind: stated, earliest: o.Earliest, height: o.Height, wholeFrom: o.WholeFrom})
 }
 
 func (o Block) addTo(c *Checker) { c.proofs = append(c.proofs, o.Proof) }

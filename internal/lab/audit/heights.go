@@ -21,7 +21,7 @@ func (j *judge) wholeBlocks() {
 }
 
 // contiguity checks that on each disk both ends of the range only move forward,
-// that it skips nothing but expired blocks, and that it has no hole.
+// that it skips nothing but expired blocks or those below a new node's base, and that it has no hole.
 func (j *judge) contiguity() {
 	for _, n := range j.honestNodes() {
 		for _, m := range n.marks {
@@ -58,17 +58,25 @@ func (j *judge) statedRange(n *node, m mark) {
 
 func (j *judge) step(n *node, m mark) {
 	was := n.shown(m.span).height
-	fastForwarded := m.height > was+1 && !j.ledger.live(m.height-1, m.ended)
+	fastForwarded := m.height > was+1 && (!j.ledger.live(m.height-1, m.ended) || j.isNew(n, was, m.ended))
 	if !j.holds(Contiguity, m.height == was+1 || fastForwarded) {
 		j.breach(Contiguity, "%s committed block %d after block %d, at %s", n.name, m.height, was, m.ended)
 	}
 }
 
+// isNew reports whether a node with some tip may take a base: it has no unexpired block, or had none when it started.
+func (j *judge) isNew(n *node, tip uint64, at moment) bool {
+	if starts := n.startsIn(moment{}, at); len(starts) > 0 {
+		tip = min(tip, n.nextStated(starts[len(starts)-1].at).height)
+	}
+	return tip == 0 || !j.ledger.live(tip, at)
+}
+
 // owes reports whether n had to hold a block throughout s: its undamaged disk
-// had passed the block, whose promised time had not run out.
+// had passed and filled in the block, whose promised time had not run out.
 func (j *judge) owes(n *node, height uint64, s span) bool {
 	h := j.ledger.header(height)
-	return h != nil && height <= n.shown(s).height && !n.damaged(s.ended) &&
+	return h != nil && height <= n.shown(s).height && !n.damaged(s.ended) && !n.mayLack(height, s) &&
 		j.beforeExpiry(h, s.ended) && j.ledger.live(height, s.ended)
 }
 

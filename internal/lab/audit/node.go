@@ -3,6 +3,8 @@ package audit
 import (
 	"slices"
 	"sort"
+
+	"github.com/barge-chain/barge/chain"
 )
 
 // node is all that was seen of one node.
@@ -26,6 +28,7 @@ type mark struct {
 	span
 	kind             markKind
 	earliest, height uint64
+	wholeFrom        uint64 // see [Range]
 	// The highest of each that this disk had shown when the mark ended.
 	reached extent
 }
@@ -35,13 +38,13 @@ type markKind int
 const (
 	stated  markKind = iota // the node named both ends of its range
 	stepped                 // it was seen to commit the height
-	implied                 // it gave a receipt, so it had at least the height
+	implied                 // it gave a receipt, so it had at least the height if it was a validator there
 )
 
 type extent struct{ earliest, height uint64 }
 
 // prepare puts what was seen in order of time, and works out how far each disk had come.
-func (n *node) prepare() {
+func (n *node) prepare(g *chain.Genesis) {
 	slices.SortFunc(n.starts, func(a, b start) int { return a.at.compare(b.at) })
 	slices.SortFunc(n.recalls, func(a, b recall) int { return a.at.compare(b.at) })
 	slices.SortFunc(n.marks, func(a, b mark) int { return a.ended.compare(b.ended) })
@@ -51,7 +54,7 @@ func (n *node) prepare() {
 		if i > 0 && !n.sameDisk(n.marks[i-1].ended, m.ended) {
 			reached = extent{}
 		}
-		if n.sameDisk(m.began, m.ended) {
+		if n.sameDisk(m.began, m.ended) && (m.kind != implied || g.CharterAt(m.height).IndexOfName(n.name) >= 0) {
 			reached = extent{max(reached.earliest, m.earliest), max(reached.height, m.height)}
 		}
 		m.reached = reached
@@ -88,4 +91,29 @@ func (n *node) damaged(at moment) bool {
 		}
 	}
 	return now
+}
+
+// mayLack reports whether the node said that it was filling above a height, in the last range that it stated before s or in the first after it began.
+func (n *node) mayLack(height uint64, s span) bool {
+	i := sort.Search(len(n.marks), func(i int) bool { return !n.marks[i].ended.before(s.began) })
+	for _, m := range slices.Backward(n.marks[:i]) {
+		if m.kind == stated {
+			if m.wholeFrom > height && n.sameDisk(m.ended, s.ended) {
+				return true
+			}
+			break
+		}
+	}
+	next := n.nextStated(s.began)
+	return next.wholeFrom > height && n.sameDisk(s.began, next.ended)
+}
+
+// nextStated returns the first range that the node had not stated before a moment, or the zero mark.
+func (n *node) nextStated(at moment) mark {
+	for _, m := range n.marks[sort.Search(len(n.marks), func(i int) bool { return !n.marks[i].ended.before(at) }):] {
+		if m.kind == stated {
+			return m
+		}
+	}
+	return mark{}
 }

@@ -64,6 +64,8 @@ type Range struct {
 	Node             string
 	Earliest, Height uint64
 	Hash             chain.Hash // of the block at Height
+	// WholeFrom is zero unless the node is filling. It then holds every block from that height on, and may lack any below.
+	WholeFrom uint64
 }
 
 // Block is a header and the certificate that commits it, wherever they were found.

@@ -26,6 +26,8 @@ type Harbor struct {
 	SmallFactor    float64 `json:"small_factor,omitzero"`
 	// Overload says that the load is twice what the network is meant for, which has limits of its own.
 	Overload bool `json:"overload,omitzero"`
+	// Ordered makes every rollup an ordered stream, and each of its batches and payloads a record. The applications' small posts stay plain.
+	Ordered bool `json:"ordered,omitzero"`
 }
 
 const (
@@ -84,8 +86,12 @@ func (h Harbor) Bursts() (bursts []traffic.Burst) {
 
 // Senders lists those who post, in the order of [traffic.Post.Sequencer].
 func (p Plan) Senders() []traffic.Sender {
-	if p.IsHarbor() {
-		return traffic.HarborSenders()
+	if !p.IsHarbor() {
+		return traffic.TidewaterSenders()
 	}
-	return traffic.TidewaterSenders()
+	senders := traffic.HarborSenders()
+	for i, sender := range senders {
+		senders[i].Ordered = p.Harbor.Ordered && sender.Class != traffic.Small
+	}
+	return senders
 }

@@ -40,11 +40,12 @@ func (r *run) watch(ctx context.Context, node *local, next uint64) {
 type ledger struct {
 	genesis *chain.Genesis
 
-	mu     sync.Mutex
-	blocks map[uint64]client.Block
-	tip    uint64
-	blobs  []stored // in chain order
-	placed map[chain.BlobRef]chain.Time
+	mu      sync.Mutex
+	blocks  map[uint64]client.Block
+	tip     uint64
+	blobs   []stored // in chain order
+	placed  map[chain.BlobRef]chain.Time
+	numbers map[chain.Namespace]uint64 // of the last records, in the blocks that have come without a gap
 }
 
 // stored is a committed blob or payload, and until when it must be served.
@@ -56,6 +57,9 @@ type stored struct {
 	data        []byte // known only for what this host has posted
 	// Either of these makes it no read of a blob by its commitment.
 	isPayload, byPlace bool
+	// So does a number, by which a record is read.
+	namespace chain.Namespace
+	number    uint64
 }
 
 // add takes a block from any node, and returns an error if it contradicts what is known.
@@ -73,6 +77,9 @@ func (l *ledger) add(b client.Block) error {
 	if b.Height < l.tip {
 		return nil // From before the run, shown by a node that is catching up.
 	}
+	if b.Height != l.tip+1 || l.numbers == nil {
+		l.numbers = map[chain.Namespace]uint64{}
+	}
 	l.tip = b.Height
 	if parent, ok := l.blocks[b.Height-1]; ok && parent.Hash != b.ParentHash {
 		return fmt.Errorf("block %d does not follow block %d", b.Height, parent.Height)
@@ -80,6 +87,11 @@ func (l *ledger) add(b client.Block) error {
 	for _, blob := range b.Blobs {
 		if at, ok := l.placed[blob.BlobRef]; ok && b.Time.Sub(at) < l.genesis.RetryWindow() {
 			return fmt.Errorf("block %d gives %s a second slot", b.Height, blob.Commitment)
+		}
+		if last, ok := l.numbers[blob.Namespace]; blob.IsRecord() && ok && blob.Number != last+1 {
+			return fmt.Errorf("block %d has record %d of %s after record %d", b.Height, blob.Number, blob.Namespace, last)
+		} else if blob.IsRecord() {
+			l.numbers[blob.Namespace] = blob.Number
 		}
 		l.placed[blob.BlobRef] = b.Time
 		l.blobs = append(l.blobs, stored{

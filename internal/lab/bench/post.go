@@ -41,7 +41,7 @@ func (r *run) startPosts(ctx context.Context) {
 					return
 				}
 				post.At = r.now().Duration()
-				r.post(ctx, post)
+				r.post(ctx, post, chain.Mark{})
 			}
 		})
 	}
@@ -56,7 +56,8 @@ func (r *run) play(ctx context.Context, schedule iter.Seq[traffic.Post]) {
 		if !r.sleepUntil(ctx, secondsOf(post.At)-preparation) {
 			return
 		}
-		r.load.Go(func() { r.post(ctx, post) })
+		place := r.streams.take(post.Namespace)
+		r.load.Go(func() { r.post(ctx, post, place) })
 	}
 }
 
@@ -67,13 +68,15 @@ type sending struct {
 	tries attempts
 }
 
-// post makes a post's bytes, sends them when they are due, and reads them back once they are saved.
-func (r *run) post(ctx context.Context, post traffic.Post) {
+// post makes a post's bytes, sends them when they are due, and reads them back once they are saved. A post with a place is a record.
+func (r *run) post(ctx context.Context, post traffic.Post, at chain.Mark) {
 	s := &sending{run: r, post: post}
 	fate := Post{Namespace: post.Namespace, Class: post.Class, Size: post.Size, Due: secondsOf(post.At)}
 	defer r.notePost(&fate)
 	var send func() ([]stored, error)
-	if salt := uint64(r.plan.Start); post.Class == traffic.Payload {
+	if salt := uint64(r.plan.Start); at.IsRecord() {
+		send = s.prepareRecord(ctx, at, post.Bytes(salt))
+	} else if post.Class == traffic.Payload {
 		data := post.Bytes(salt)
 		send = func() ([]stored, error) { return s.payloads(ctx, data) }
 	} else {
@@ -179,18 +182,11 @@ func (s *sending) payload(ctx context.Context, data []byte) (receipt chain.Paylo
 			return err
 		})
 	case signs:
-		var pieces [][]byte
-		for piece, err := range chain.CutBytes(bytes.NewReader(data), len(data)) {
-			if err != nil {
-				return receipt, err
-			}
-			pieces = append(pieces, piece)
-		}
 		feeder := client.Feeder{Genesis: s.Genesis, Send: s.batch, Line: &s.line}
 		if s.ledger.last().Version >= 1 { // Earlier releases know no marks.
 			feeder.Namespace = name
 		}
-		return feeder.Post(ctx, chain.NewPayload(pieces))
+		return feeder.Post(ctx, chain.NewPayload(cut(data)))
 	default:
 		err = s.insist(ctx, payloadTimeout, func(ctx context.Context, node *local) (err error) {
 			receipt, err = node.PostPayload(ctx, name, data)
@@ -198,6 +194,14 @@ func (s *sending) payload(ctx context.Context, data []byte) (receipt chain.Paylo
 		})
 	}
 	return receipt, err
+}
+
+// cut copies a payload into its pieces.
+func cut(data []byte) (pieces [][]byte) {
+	for piece := range slices.Chunk(data, chain.MaxBlobSize) {
+		pieces = append(pieces, bytes.Clone(piece))
+	}
+	return pieces
 }
 
 // insist does what a sequencer would: it repeats a request until it succeeds, and

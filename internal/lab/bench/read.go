@@ -71,6 +71,8 @@ func (r *run) read(ctx context.Context, node *local, blob stored, timeout time.D
 
 func (s stored) get(ctx context.Context, node client.Node) ([]byte, error) {
 	switch {
+	case s.number > 0:
+		return node.Record(ctx, s.namespace, s.number)
 	case s.isPayload:
 		return node.Payload(ctx, s.commitment)
 	case s.byPlace:

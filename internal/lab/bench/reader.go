@@ -38,7 +38,7 @@ func (r *run) serveReaders() (serves bool, stop func(), _ error) {
 	return len(servers) > 0, stop, nil
 }
 
-// readerAt passes reads of blobs and payloads to a node, and answers with the hash of all the bytes that it gets. A refusal stays as it is.
+// readerAt passes reads of blobs, payloads and records to a node, and answers with the hash of all the bytes that it gets. A refusal stays as it is.
 func readerAt(node *local) http.Handler {
 	target, _ := url.Parse(node.URL) // The run's own requests fail if it is malformed.
 	proxy := &httputil.ReverseProxy{
@@ -59,5 +59,6 @@ func readerAt(node *local) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/blobs/{commitment}", proxy)
 	mux.Handle("GET /v1/payloads/{commitment}", proxy)
+	mux.Handle("GET /v1/namespaces/{namespace}/records/{number}", proxy)
 	return mux
 }

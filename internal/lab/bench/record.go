@@ -109,6 +109,9 @@ type Log struct {
 	Samples []Sample  `json:"samples"`
 	// PeakRSS is the most bytes that the process ever had resident. It is zero unless the run started the node.
 	PeakRSS float64 `json:"peak_rss"`
+	// Queued is how many seconds its threads waited for a core while the load lasted, likewise. Machine is its host's use in that time.
+	Queued  float64 `json:"queued,omitzero"`
+	Machine Machine `json:"machine,omitzero"`
 }
 
 // Event is a moment at a node, by its host's clock.
@@ -125,6 +128,7 @@ type Sample struct {
 	At       Seconds `json:"at"`
 	Started  float64 `json:"started"` // tells one process from the next
 	CPU      float64 `json:"cpu"`     // seconds
+	Loop     float64 `json:"loop"`    // seconds in which the protocol's goroutine was busy
 	RSS      float64 `json:"rss"`     // this and the rest are bytes
 	Received float64 `json:"received"`
 	Sent     float64 `json:"sent"`

@@ -79,6 +79,7 @@ type run struct {
 	regionOf map[string]string // every node's, by its name
 
 	ledger  ledger
+	streams streams
 	line    client.Line    // of the payloads that their senders cut and sign
 	load    sync.WaitGroup // posts, reads and faults
 	reading chan struct{}  // holds a token for each read in flight
@@ -125,6 +126,7 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 
 	loading, stopLoading := context.WithDeadline(ctx, r.end)
 	defer stopLoading()
+	r.openStreams(loading)
 	r.startPosts(loading)
 	r.startScanners(loading)
 	r.load.Go(func() { r.measureCores(loading) })

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -53,23 +52,30 @@ func (r *run) sample(ctx context.Context, node *local) {
 
 // measureCores notes what this process and the nodes cost from the start of the load to its end. It misses threads that end before then.
 func (r *run) measureCores(ctx context.Context) {
-	useAt := func(at Seconds) (own time.Duration, threads map[string]devnet.CoreUse) {
+	useAt := func(at Seconds) (own time.Duration, threads map[string]map[string]devnet.CoreUse, machine machineReading) {
 		r.sleepUntil(ctx, at)
 		var usage syscall.Rusage
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for bad arguments.
-		threads = map[string]devnet.CoreUse{}
-		for _, p := range r.Fleet {
-			maps.Copy(threads, p.CoreUse())
+		threads = map[string]map[string]devnet.CoreUse{}
+		for _, node := range r.nodes {
+			if p := r.Fleet.Get(node.log.Name); p != nil {
+				threads[node.log.Name] = p.CoreUse()
+			}
 		}
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), threads
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), threads, readMachine()
 	}
 	cores := func(d time.Duration) float64 { return d.Seconds() / max(float64(r.length), 1e-3) }
-	ownBefore, before := useAt(0)
-	own, threads := useAt(r.length)
+	ownBefore, before, machineBefore := useAt(0)
+	own, threads, machine := useAt(r.length)
 	r.record.DriverCores = cores(own - ownBefore)
-	for id, use := range threads {
-		r.record.NodeCores += cores(use.Ran - before[id].Ran)
-		r.record.CoresAwaited += cores(use.Waited - before[id].Waited)
+	for _, node := range r.nodes {
+		node.log.Machine = machine.since(machineBefore)
+		for id, use := range threads[node.log.Name] {
+			earlier := before[node.log.Name][id]
+			r.record.NodeCores += cores(use.Ran - earlier.Ran)
+			r.record.CoresAwaited += cores(use.Waited - earlier.Waited)
+			node.log.Queued += (use.Waited - earlier.Waited).Seconds()
+		}
 	}
 }
 
@@ -84,7 +90,7 @@ func (r *run) collectTrace(node *local, after int64) int64 {
 		switch kept.Kind {
 		case replica.Posted, replica.Offered, replica.Fetched, replica.Spread, replica.PartSigned:
 			kept.Hash = idOf(e.Hash)
-		case replica.Sealed, replica.Precommitted, replica.Decided, replica.Committed:
+		case replica.Sealed, replica.SealSeen, replica.Prevoted, replica.Precommitted, replica.Decided, replica.Committed:
 			if node.log.Role != home.Validator {
 				continue
 			}
@@ -122,6 +128,7 @@ func parseSample(at Seconds, text string) Sample {
 	fields := map[string]*float64{
 		"process_start_time_seconds":     &s.Started,
 		"process_cpu_seconds_total":      &s.CPU,
+		"barge_loop_busy_seconds_total":  &s.Loop,
 		"process_resident_memory_bytes":  &s.RSS,
 		"barge_p2p_received_bytes_total": &s.Received,
 		"barge_p2p_sent_bytes_total":     &s.Sent,

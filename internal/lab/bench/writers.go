@@ -39,20 +39,24 @@ func RegisterWriters(ctx context.Context, site Site, senders []traffic.Sender) (
 		total += cost(sender)
 	}
 	var wanted []chain.Registration
+	var ordered []chain.Namespace
 	for _, sender := range senders {
 		name := sender.Namespace
 		writers[name] = chain.NewPrivateKey(chain.Sum(append(seed[:], name...)))
 		share := chain.Rate(reservedPart * float64(site.Genesis.Rate()) * cost(sender) / total)
 		wanted = append(wanted, chain.Registration{Name: name, Writers: []chain.PublicKey{writers[name].Public()}, Share: share})
+		if sender.Ordered {
+			ordered = append(ordered, name)
+		}
 	}
 	if site.Local()[0] == site.Nodes[0] {
-		if err := register(ctx, site.Network, operator, wanted); err != nil {
+		if err := register(ctx, site.Network, operator, wanted, ordered); err != nil {
 			return nil, err
 		}
 	}
 	for _, node := range site.Local() {
 		// All come into force in one change, so one of them tells.
-		if err := awaitRegistration(ctx, node, wanted[0]); err != nil {
+		if err := awaitRegistration(ctx, node, wanted[0], ordered); err != nil {
 			return nil, err
 		}
 	}
@@ -60,7 +64,7 @@ func RegisterWriters(ctx context.Context, site Site, senders []traffic.Sender) (
 }
 
 // register takes the first node's word, since this release's client may not be able to verify that of another.
-func register(ctx context.Context, network *devnet.Network, operator chain.PrivateKey, wanted []chain.Registration) error {
+func register(ctx context.Context, network *devnet.Network, operator chain.PrivateKey, wanted []chain.Registration, ordered []chain.Namespace) error {
 	node := client.Node{URL: network.Nodes[0].API}
 	inForce, err := untilAvailable(ctx, new(int), func() (client.Namespaces, error) { return node.Namespaces(ctx) })
 	if err != nil {
@@ -74,6 +78,9 @@ func register(ctx context.Context, network *devnet.Network, operator chain.Priva
 	for _, registration := range wanted {
 		edited = edited.With(registration)
 	}
+	for _, name := range ordered {
+		edited = edited.Ordering(name)
+	}
 	latest, err := untilAvailable(ctx, new(int), func() (client.Block, error) { return node.Latest(ctx) })
 	if err != nil {
 		return err
@@ -84,7 +91,7 @@ func register(ctx context.Context, network *devnet.Network, operator chain.Priva
 	return err
 }
 
-func awaitRegistration(ctx context.Context, node devnet.Node, wanted chain.Registration) error {
+func awaitRegistration(ctx context.Context, node devnet.Node, wanted chain.Registration, ordered []chain.Namespace) error {
 	for {
 		inForce, err := untilAvailable(ctx, new(int), func() (client.Namespaces, error) { return client.Node{URL: node.API}.Namespaces(ctx) })
 		if err != nil {
@@ -92,7 +99,7 @@ func awaitRegistration(ctx context.Context, node devnet.Node, wanted chain.Regis
 		}
 		if slices.ContainsFunc(inForce.Namespaces, func(r chain.Registration) bool {
 			return r.Name == wanted.Name && slices.Equal(r.Writers, wanted.Writers)
-		}) {
+		}) && (len(ordered) == 0 || slices.Contains(inForce.Ordered, ordered[0])) {
 			return nil
 		}
 		sleep(ctx, retryPause)

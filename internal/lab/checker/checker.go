@@ -22,6 +22,8 @@
 //
 // [CheckCrossing], in crossing.go, follows one restored validator across a change of the charter.
 //
+// [CheckLogs], in logs.go, searches the rule of ordered namespaces.
+//
 // [CheckPosts] is another search, of a post's life at a follower and its gateways:
 //
 //	posts.go    its steps, and the promises that it checks

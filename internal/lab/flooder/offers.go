@@ -31,6 +31,16 @@ func (f *flood) overhear(from chain.PublicKey, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Row:
 		posts = m.Row.Posts()
+	case *wire.Slice: // It yields the row's posts if it is the only one.
+		row, err := chain.JoinRow(m.Table, func(ref chain.BlobRef) (chain.Blob, bool) {
+			if i := slices.IndexFunc(m.Blobs, ref.Matches); i >= 0 {
+				return m.Blobs[i], true
+			}
+			return chain.Blob{}, false
+		})
+		if err == nil {
+			posts = row.Posts()
+		}
 	case *wire.Seal:
 		for _, ref := range m.Header.Blobs {
 			f.named = remember(f.named, ref.Commitment)

@@ -64,10 +64,11 @@ func Write(homes []*home.Home, o Options) error {
 		return nil
 	}
 	m := newMint(homes, o)
-	alike := map[home.Storage][]string{} // nodes that keep the same blocks
+	alike := map[keeping][]string{} // nodes that keep the same blocks
 	for _, h := range homes {
 		if o.current(h) {
-			alike[h.Config.Storage] = append(alike[h.Config.Storage], h.Dir.Store())
+			kind := keeping{h.Config.Storage.Keep, h.Config.Storage.Archive}
+			alike[kind] = append(alike[kind], h.Dir.Store())
 		}
 	}
 	if err := fill(m, alike); err != nil {
@@ -98,8 +99,14 @@ func Write(homes []*home.Home, o Options) error {
 	return nil
 }
 
+// keeping is the settings that say which blocks a node keeps.
+type keeping struct {
+	Keep    chain.Duration
+	Archive bool
+}
+
 // fill commits the history to the first store of each kind.
-func fill(m *mint, alike map[home.Storage][]string) (err error) {
+func fill(m *mint, alike map[keeping][]string) (err error) {
 	var stores []*store.Store
 	for kind, dirs := range alike {
 		s, openErr := store.Open(vfs.Default, dirs[0], m.g, store.Options{Keep: kind.Keep.Duration, Archive: kind.Archive})

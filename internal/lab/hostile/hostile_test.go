@@ -809,7 +809,8 @@ var kinds = []func() wire.Message{
 	fresh[wire.Offer], fresh[wire.Shard], fresh[wire.Want], fresh[wire.WantRow], fresh[wire.Row], fresh[wire.Spare], fresh[wire.Blob], fresh[wire.Piece], fresh[wire.Stripe], fresh[wire.Heartbeat], fresh[wire.Follow],
 	fresh[wire.FollowReply], fresh[wire.RecoveryRequest], fresh[wire.RecoveryResponse], fresh[wire.SyncRequest], fresh[wire.SyncReply],
 	fresh[wire.ReadIndexRequest], fresh[wire.Testimony], fresh[wire.Floods], fresh[wire.FloodQuery], fresh[wire.FloodProof], fresh[wire.LossNotices], fresh[wire.Resume],
-	fresh[wire.Hurry],
+	fresh[wire.Hurry], fresh[wire.WantCommits], fresh[wire.WantBlob],
+	fresh[wire.Pull], fresh[wire.Has], fresh[wire.WantSlice], fresh[wire.Slice], fresh[wire.WantNeighbours], fresh[wire.Neighbours],
 }
 
 func fresh[T any]() wire.Message { return any(new(T)).(wire.Message) }
@@ -1000,7 +1001,7 @@ func run(seed uint64) *world {
 		n, top := pick(r, w.nodes...), w.top
 		n.do(func() {
 			n.rep.Confirm(chain.Sum(fmt.Append(nil, r.Uint64())), timing.ReadPatience(w.g.BlockInterval.Duration), func(chain.Testimony) {
-				if !n.hostile && n.store.Bounds().Tip.Height < top {
+				if tip := n.store.Bounds().Tip; !n.hostile && tip.Height < top && n.rep.Status().Ahead.Head(tip).Height < top {
 					w.fault("CURRENT THOUGH BEHIND", n.self.Name)
 				}
 			})

@@ -3,7 +3,7 @@
 //
 // That of each of the [Releases] has four validators, the archive f000 and the follower f001, which has never run. Its chain has
 // had a restart and a change of the registry, and its first thousand blocks have expired.
-// All nodes were killed in the middle of a height. Those of a later release are each a [State].
+// All nodes were killed in the middle of a height. The other networks are each a [State].
 package oldhomes
 
 import (
@@ -25,8 +25,11 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// Releases are the commits whose chains go on under this release.
+// Releases are the commits whose stores this release migrates, and whose chains go on under it.
 var Releases = []string{"b930fe78", "6dca25a"}
+
+// LastRelease has such networks too. Its stores need no migration.
+const LastRelease = "b8d36700"
 
 // Nodes is how many each network has.
 const Nodes = 6
@@ -45,7 +48,8 @@ const RecordFile = "record.json"
 // Record is what the release said before it was stopped.
 type Record struct {
 	Answers, ArchiveAnswers []Answer
-	Blob, Payload           []byte // both inside the window, in the namespace Namespace
+	ProxyAnswers            []Answer `json:",omitempty"`
+	Blob, Payload           []byte   // both inside the window, in the namespace Namespace
 	PayloadCommitment       chain.Hash
 	LastHeight              uint64 // which was under way
 	LastBlob                []byte // in the locked block

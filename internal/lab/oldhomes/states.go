@@ -2,7 +2,7 @@ package oldhomes
 
 import "fmt"
 
-// A State is a network that the release 18e90a58 wrote, of four validators and the archive f000. Its [Record] has only Answers, which hold for every node.
+// A State is a network that the release 18e90a58 or b8d36700 wrote, of four validators and the archive f000. Its [Record] has only answers, which hold for every node.
 type State string
 
 const (
@@ -15,17 +15,32 @@ const (
 	Overlooked State = "overlooked"
 	// Restored has a v000 whose store is from after a rotation, and whose home is from before. The release discarded its index, and could not start it.
 	Restored State = "restored"
+
+	// The states of b8d36700 have a proxy of [Namespace] too. Its archive is the folder [ProxyArchive], and its checkpoint lies beside the genesis.
+
+	// ProxyAndSigner is [Signer], with frames from before and after the rotation.
+	ProxyAndSigner State = "proxy-signer"
+	// ProxyAndOrder has had an order that undid a rotation, with frames from before and after both.
+	ProxyAndOrder State = "proxy-order"
 )
 
 // States are all of them.
-var States = []State{Plain, Signer, TwoOrders, Overlooked, Restored}
+var States = []State{Plain, Signer, TwoOrders, Overlooked, Restored, ProxyAndSigner, ProxyAndOrder}
 
-// SignerHome is the name of a folder in the network's.
-const SignerHome = "signer"
+// These are folders in the network's.
+const SignerHome, ProxyArchive = "signer", "proxy-archive"
+
+// Release returns the commit that wrote it.
+func (s State) Release() string {
+	if s == ProxyAndSigner || s == ProxyAndOrder {
+		return LastRelease
+	}
+	return "18e90a58"
+}
 
 // Unpack is the function of that name for this network.
 func (s State) Unpack(dir string, basePort int) (Record, error) {
-	if err := unpack(fmt.Sprintf("testdata/18e90a58-%s.tar.zst", s), dir, basePort); err != nil {
+	if err := unpack(fmt.Sprintf("testdata/%s-%s.tar.zst", s.Release(), s), dir, basePort); err != nil {
 		return Record{}, err
 	}
 	return readRecord(dir)

@@ -174,9 +174,17 @@ func (r *Recorder) refresh(ctx context.Context, n *node) {
 		return
 	}
 	was := n.status.Load()
-	news := was == nil || was.Height != s.Height || was.Hash != s.Hash || was.EarliestHeight != s.EarliestHeight
+	news := was == nil || was.Height != s.Height || was.Hash != s.Hash || was.EarliestHeight != s.EarliestHeight || wholeFrom(*was) != wholeFrom(s)
 	if news && s.Rebuild == nil { // A node that rebuilds its index states no range.
-		r.Observe(audit.Range{Began: began, Ended: time.Now(), Node: n.name, Earliest: s.EarliestHeight, Height: s.Height, Hash: s.Hash})
+		r.Observe(audit.Range{Began: began, Ended: time.Now(), Node: n.name, Earliest: s.EarliestHeight, Height: s.Height, Hash: s.Hash, WholeFrom: wholeFrom(s)})
 	}
 	n.status.Store(&s)
+}
+
+// wholeFrom is that of an [audit.Range].
+func wholeFrom(s client.Status) uint64 {
+	if s.Filling == nil {
+		return 0
+	}
+	return s.Filling.WholeFrom
 }

@@ -23,7 +23,8 @@ func (w *world) calm() {
 	w.heal()
 	began, goal := w.now, w.witness.height+2
 	healed := audit.Healed{At: w.clock()}
-	w.await(w.calmLimit(), func() error { return w.unsettled(goal) })
+	w.calmDue = began + w.calmLimit()
+	w.await(w.calmLimit()+w.calmGrace, func() error { return w.unsettled(goal) })
 	if w.isOver() {
 		return
 	}
@@ -65,7 +66,8 @@ func (w *world) heal() {
 		if n.process != nil {
 			n.process.fuse = nil
 		}
-		n.syncTime = 0
+		n.syncTime, n.blocksLate = 0, 0
+		n.cold.troubles = nil
 		n.startAfter(time.Millisecond)
 	}
 }
@@ -86,6 +88,9 @@ func (w *world) unsettled(goal uint64) error {
 	}
 	if w.registrar.owed {
 		return errors.New("no change to the registry gets in")
+	}
+	if err := w.appenders.unsettled(); err != nil {
+		return err
 	}
 	if len(w.clients.waiting) > 0 {
 		r := w.clients.waiting[0]
@@ -111,7 +116,7 @@ func (w *world) unsettled(goal uint64) error {
 }
 
 // lead is how far the chain may be ahead of a node that keeps up: a block, and for a follower
-// those made while that one travels to it, from the furthest validator and down its own tree.
+// those made while that one travels to it, from the furthest validator and through its upstreams.
 func (w *world) lead(n *node) uint64 {
 	if n.validates() {
 		return 1

@@ -74,6 +74,8 @@ func drawHardCharters(seed uint64) scenario {
 type assembly struct {
 	world *world
 	dice
+	consentAge uint64 // how far into the made-up past a new operator's consent lies
+
 	operator chain.PrivateKey
 	heirs    []chain.PrivateKey // the operators after the first
 	planned  *chain.Charter     // what the open proposal would make; nil if there is none
@@ -270,6 +272,7 @@ func (a *assembly) edit(m *chain.Motion, reform string) {
 	case "operator":
 		a.operator = chaintest.Key(fmt.Sprint("operator after ", m.Seen))
 		a.heirs = append(a.heirs, a.operator)
-		m.Appoint(w.chain.SignConsent(a.operator, w.chain.Anchor()))
+		start, _ := w.witness.anchor(uint64(w.history) - a.consentAge) // A consent that is older than the window does not count.
+		m.Appoint(w.chain.SignConsent(a.operator, start))
 	}
 }

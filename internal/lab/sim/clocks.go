@@ -128,7 +128,7 @@ func (c *clients) readByHash(p *process, commitment chain.Hash) {
 	w := c.world
 	read := audit.Read{Began: w.clock(), Node: p.String(), Commitment: commitment, Answer: audit.NotFound}
 	lacks := func() bool {
-		_, found, err := p.store.Newest(commitment)
+		_, found, err := p.blocks().Newest(commitment)
 		return !found && err == nil
 	}
 	if !lacks() {

@@ -133,7 +133,7 @@ func synced(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneC
 // folders, and bits of the files in them. It spoils the old disk.
 func torn(d dice, disk *vfs.MemFS) *vfs.MemFS {
 	var lucky []string
-	for _, root := range []string{"data", path.Dir(copyPath)} {
+	for _, root := range []string{"data", path.Dir(copyPath), coldDir} {
 		walk(disk, root, func(dir string, files []string) {
 			if d.chance(0.7) {
 				f := must(disk.OpenDir(dir))

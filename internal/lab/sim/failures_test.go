@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -74,6 +75,12 @@ func (p *puppets) feed(m wire.Message) {
 	p.peak = max(p.peak, p.follower.replica.Status().StreamBytes)
 }
 
+// supply shows the follower a row of one slice, and sends it, asked or not.
+func (p *puppets) supply(row *chain.Row) {
+	p.feed(&wire.Has{Rows: []wire.Held{{Row: row.Ref(), Slices: 1}}})
+	p.feed(&wire.Slice{Row: row.Ref(), Table: row.Table(), Blobs: row.Blobs()})
+}
+
 // stream opens a round's stream and sends some parts, with their bytes.
 func (p *puppets) stream(height uint64, round int, blobs []chain.Blob) (proposer int) {
 	proposer = p.witness.order(height).Proposer(round)
@@ -83,7 +90,7 @@ func (p *puppets) stream(height uint64, round int, blobs []chain.Blob) (proposer
 		at.Step, at.Index = chain.Part, i
 		row := chaintest.Row("a", blob)
 		p.feed(&wire.Part{Statement: p.chain.SignStatement(key, at, row.Ref().Hash()), Row: row.Ref()})
-		p.feed(&wire.Row{Row: row})
+		p.supply(row)
 	}
 	return proposer
 }
@@ -94,7 +101,9 @@ func TestAFollowerOutlastsThousandsOfHalfFinishedStreams(t *testing.T) {
 	}
 	const heights, rounds = 9, 120
 	stage(t, plain(1, 120, 1), func(w *world) {
-		p, junk := newPuppets(w), smallBallast()
+		p, junk := newPuppets(w), ballast(12)()
+		// Two heights share next to no rows, so those of the next one alone overfill the cache.
+		junkOf := func(height uint64, round int) []chain.Blob { return junk[(round+rounds*int(height))%(len(junk)-1):] }
 		var proposers chain.Set
 		for height := uint64(1); height <= heights+2; height++ {
 			var blobs []chain.Blob
@@ -103,12 +112,15 @@ func TestAFollowerOutlastsThousandsOfHalfFinishedStreams(t *testing.T) {
 			}
 			// Every validator fails a round, and starts one of the next height too early.
 			for round := 0; round < rounds && height < heights+1; round++ {
-				proposers.Add(p.stream(height, round, junk[(round+60*int(height))%rounds:][:2]))
-				p.stream(height+1, round, junk[(round+60*int(height+1))%rounds:][:1])
+				proposers.Add(p.stream(height, round, junkOf(height, round)[:2]))
 			}
 			p.stream(height, rounds, blobs)
-			for _, blob := range junk { // Nothing may push out the stream that counts.
-				p.feed(&wire.Row{Row: chaintest.Row("a", blob)})
+			// Nothing may push out the stream that counts: neither the rows that those early streams name, nor those that none does.
+			for round := 0; round < rounds && height < heights+1; round++ {
+				p.stream(height+1, round, junkOf(height+1, round)[:1])
+			}
+			for _, blob := range junk {
+				p.supply(chaintest.Row("a", blob))
 			}
 			block := w.chain.Block(p.follower.store.Bounds().Tip, "a", blobs...)
 			if p.feed(&wire.Quorum{Proof: block.Proof()}); p.follower.tip() != height {
@@ -140,6 +152,8 @@ func TestAValidatorFarBehindResumesFromTheRightAnchor(t *testing.T) {
 		w.until("the chain is under way", func() bool { return w.witness.height > farBehind+2 && w.nodes[3].up() && w.nodes[3].tip() > farBehind })
 		late := w.nodes[0]
 		w.loseDisk(late.process, audit.EmptyDisk)
+		from, to := w.nodes[3].process.store, must(late.openStore(late.disk)) // With an unexpired block it takes no base.
+		check(errors.Join(to.Commit(must(must(w.chain.CertifyCommit(must(from.Proof(1)))).Fill(must(from.Blobs(1))))), to.Close()))
 		for _, mark := range []uint64{farBehind / 4, farBehind / 2, farBehind} {
 			w.until("it has synced some more", func() bool { return late.up() && late.tip() >= mark })
 			late.process.fuse = w.newFuse(cutAt)

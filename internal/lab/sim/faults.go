@@ -51,16 +51,25 @@ func (w *world) storm() {
 	if w.writers {
 		w.clients.startWriters()
 	}
+	if w.records.rest > 0 {
+		w.appenders.restBefore(w.now + w.stormLength)
+	}
 	if w.registryChanges {
 		w.registrar.start()
 	}
 	if len(w.shortages) > 0 {
 		w.startShortages()
 	}
+	if w.blocksLate > 0 {
+		w.slowFollowers()
+	}
+	if w.hot > 0 {
+		w.troubleColdDisks()
+	}
 	if w.slowSync > 0 {
 		w.slowDisks()
 	}
-	all := slices.Concat(faults, massFaults, []fault{ambush})
+	all := slices.Concat(faults, massFaults, []fault{ambush, newDisk})
 	w.every(w.fate, w.faultGap, func() bool {
 		if running := w.running(); w.stormy && len(running) > 0 {
 			name, victim := oneOf(w.fate, w.faults...), oneOf(w.fate, running...)
@@ -185,6 +194,9 @@ func (p *process) write(name string, do func() error) (err error) {
 		p.kill(w.downtime())
 		return errDisk
 	case failAt:
+		if isCold(name) { // That must stop nothing.
+			return errDisk
+		}
 		if p.failing = true; p.store != nil {
 			p.tipAtFailure = p.tip()
 		}
@@ -265,7 +277,7 @@ func (w *world) tolerates(n *node) bool { return w.mayBeFaulty(w.suspects(n)) }
 // suspects returns the nodes that count among the faulty of any charter that they are in, and n if that is not nil.
 func (w *world) suspects(n *node) (faulty chain.Set) {
 	for _, v := range w.nodes {
-		voting := v.up() && v.process.replica.Status().Voting
+		voting := v.up() && v.process.replica.Status().Voting && !v.process.store.Bounds().IsFilling()
 		if v == n || v.liar != nil || w.outage.leavers.Has(v.id) || v.suspectBelow > 0 && (!voting || v.tip() < v.suspectBelow) {
 			faulty.Add(v.id)
 		}

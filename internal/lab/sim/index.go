@@ -19,7 +19,7 @@ import (
 func (w *world) loseIndex(p *process) {
 	n := p.node
 	alone := !n.rotted && !n.forgot && w.fate.chance(0.5)
-	selfSufficient := alone && !p.rebuilding() && p.store.Bounds().Kept == 1
+	selfSufficient := alone && !p.rebuilding() && p.store.Bounds().Kept == 1 && !p.store.Bounds().IsFilling()
 	if !selfSufficient {
 		if !w.tolerates(n) {
 			return

@@ -19,7 +19,9 @@ type ledger struct {
 	seen   map[chain.Hash]bool // those that were given up too
 	read   map[*process]uint64
 	last   forks.Order
-	signed map[*node]map[eraPosition]chain.Hash
+	// earliest is what the next order says has expired.
+	earliest uint64
+	signed   map[*node]map[eraPosition]chain.Hash
 }
 
 type eraPosition struct {
@@ -74,7 +76,8 @@ func (l *ledger) watch(d time.Duration) {
 	l.run(d)
 	l.failures = slices.DeleteFunc(l.failures, l.repairs)
 	for _, n := range l.running() {
-		for p := n.process; l.read[p] < n.tip() && !l.isOver(); l.read[p]++ {
+		p := n.process
+		for l.read[p] = max(l.read[p], p.store.Bounds().Kept-1); l.read[p] < n.tip() && !l.isOver(); l.read[p]++ {
 			l.noteBlock(p, must(p.store.Proof(l.read[p]+1)))
 		}
 	}
@@ -95,15 +98,15 @@ func (l *ledger) noteBlock(p *process, b chain.Proof) {
 	}
 }
 
-// probe asks every node to confirm that it has the whole chain, as it does before it answers 404.
+// probe asks every node to confirm that it has every certified header, as it does before it answers 404.
 func (l *ledger) probe() {
 	height, era := l.height(), l.last.Era
 	for _, n := range l.running() {
 		p := n.process
 		p.do(func() {
 			p.replica.Confirm(p.nonce(), 2*time.Second, func(chain.Testimony) {
-				if !p.dead && era == l.last.Era && n.tip() < height {
-					l.fail("%s confirms a read at height %d, and the chain has %d blocks", n, n.tip(), height)
+				if !p.dead && era == l.last.Era && p.blocks().Head().Height < height {
+					l.fail("%s confirms a read at height %d, and the chain has %d blocks", n, p.blocks().Head().Height, height)
 				}
 			})
 		})
@@ -117,7 +120,7 @@ func (l *ledger) giveUpAbove(height uint64) {
 	if l.blocks, l.witness.height = l.blocks[:height], height; height > 0 {
 		kept = must(l.chain.CertifyOnItsBranch(l.blocks[height-1]))
 	}
-	l.last = forks.NewOrder(l.chain.Charter, l.last.Era+1, kept, 0, nil)
+	l.last = forks.NewOrder(l.chain.Charter, l.last.Era+1, kept, l.earliest, nil)
 	l.last.Order = l.chain.SignOrder(l.chain.OperatorKey, l.last.Order)
 	l.last.Impose(l.chain.Genesis)
 }

@@ -2,6 +2,9 @@ package sim
 
 import (
 	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // Their processes are killed as the charter is announced, and three of the four return after the old set's last block.
@@ -40,5 +43,24 @@ func TestEnrolledNewcomersThatArePutBackAreNotProved(t *testing.T) {
 				w.fail("the old record of %s is proved", n)
 			}
 		}
+	})
+}
+
+// Its floor is the height at which it got ready, and its store begins below that again. See bug 8455.
+func TestANewcomerThatRebuildsItsIndexDoesNotSayThatItsRecordIsLost(t *testing.T) {
+	t.Parallel()
+	stage(t, reforming(1, "one added", 1), func(w *world) {
+		w.awaitHeight(3)
+		w.awaitHeight(w.announce().From + 2)
+		newcomer := w.nodes[len(w.powers)]
+		newcomer.indexHarmed = true
+		newcomer.process.kill(time.Second)
+		w.run(time.Millisecond)
+		check(store.DiscardIndex(newcomer.disk, storeDir))
+		w.until("it has started", newcomer.up)
+		if !newcomer.validates() || !newcomer.process.rebuilding() {
+			t.Fatal("no validator rebuilds its index")
+		}
+		w.witness.inspect(newcomer.process)
 	})
 }

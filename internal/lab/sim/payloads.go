@@ -154,7 +154,7 @@ func (v *witness) piecesOf(m chain.Manifest, height uint64) []chain.Receipt {
 func (v *witness) locate(m chain.Manifest, height uint64) ([]chain.Receipt, error) {
 	g := v.world.chain
 	return m.Locate(height, func(i int) (chain.Receipt, bool, error) {
-		for h := v.headers[height]; h != nil && g.IsRepeat(v.headers[height].Elapsed, h.Elapsed); h = v.headers[h.Height-1] {
+		for h := v.decided(height); h != nil && g.IsRepeat(v.decided(height).Elapsed, h.Elapsed); h = v.decided(h.Height - 1) {
 			if index := slices.Index(h.Blobs, m.PieceRef(i)); index >= 0 {
 				return g.Receipt(h, index), true, nil
 			}
@@ -203,7 +203,7 @@ func (c *clients) readPayload(p *process, m manifest) {
 		m.Height, m.Index = newest.Height, newest.Index
 	}
 	read := audit.PayloadRead{Began: w.clock(), Ended: w.clock(), Node: p.String(), Commitment: m.Commitment, Forged: m.forged, Answer: audit.Unclear}
-	switch data, err := assemble(p.store, w.chain.Charter, m.Receipt); {
+	switch data, err := asClient(p, func() ([]byte, error) { return assemble(p.store, w.chain.Charter, m.Receipt) }); {
 	case err == nil:
 		read.Answer, read.Got = audit.OK, chain.Sum(data)
 		w.coverage["payload read"]++
@@ -212,7 +212,7 @@ func (c *clients) readPayload(p *process, m manifest) {
 		w.coverage["false manifest"]++
 	case errors.Is(err, store.ErrPruned):
 		read.Answer = audit.Expired
-	case errors.Is(err, store.ErrDamaged) && p.rotted:
+	case errors.Is(err, store.ErrDamaged) && p.rotted, errors.Is(err, store.ErrOffline) && p.mayBeOffline():
 		read.Answer = audit.Unavailable
 	}
 	w.witness.audit.Observe(read)

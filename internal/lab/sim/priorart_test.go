@@ -148,14 +148,15 @@ func TestACertificateOverridesTheStreamOfItsRound(t *testing.T) {
 			return h
 		}
 		shown, committed := chaintest.Blob([]byte("shown")), chaintest.Blob([]byte("committed"))
-		for _, m := range append(w.stream(propose(shown)), &wire.Row{Row: chaintest.Row("a", shown)}) {
+		for _, m := range w.stream(propose(shown)) {
 			p.feed(m)
 		}
+		p.supply(chaintest.Row("a", shown))
 		block := w.chain.Commit(propose(committed), committed)
 		if p.feed(&wire.Quorum{Proof: block.Proof()}); p.follower.tip() != 0 {
 			t.Fatal("a block was committed without its blob")
 		}
-		if p.feed(&wire.Row{Row: chaintest.Row("a", committed)}); p.follower.store.Bounds().Tip.Hash != block.Hash() {
+		if p.supply(chaintest.Row("a", committed)); p.follower.store.Bounds().Tip.Hash != block.Hash() {
 			t.Fatal("the stream that was shown hid the block that was committed")
 		}
 	})

@@ -65,7 +65,7 @@ func (r *registrar) change(p *process) {
 	})
 }
 
-// edit revokes a lying follower, changes the owned namespace's writers, or registers or removes a name that no client uses.
+// edit revokes a lying follower, changes the owned namespace's writers, removes the ordered one or brings it back, or registers or removes a name that no client uses.
 func (r *registrar) edit(current chain.Registry) chain.Registry {
 	w := r.world
 	for _, n := range w.nodes[len(w.powers):] {
@@ -75,6 +75,12 @@ func (r *registrar) edit(current chain.Registry) chain.Registry {
 	}
 	if w.writers && r.chance(0.5) {
 		return current.With(oneOf(r.dice, ownedBy(owner), ownedBy(owner, deputy)))
+	}
+	if _, isRegistered := current.Lookup(logNamespace); current.IsOrdered(logNamespace) && (!isRegistered || w.stormy && r.chance(0.2)) {
+		if isRegistered {
+			return current.Without(logNamespace)
+		}
+		return w.withLog(current)
 	}
 	name := chain.Namespace(fmt.Sprint("rollup-", r.IntN(4)))
 	if _, ok := current.Lookup(name); ok && r.chance(0.5) {

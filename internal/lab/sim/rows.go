@@ -15,7 +15,7 @@ import (
 var rowTactics = []string{"other rows", "duplicates", "false skips"}
 
 // dealingTactics are lies on the way of a row's bytes: by an ingress validator, a proposer and a receiver.
-var dealingTactics = []string{"double gifts", "other deals", "uneven coding", "false shortage"}
+var dealingTactics = []string{"given to all", "other deals", "uneven coding", "false shortage"}
 
 // varyRows gives some scenarios blocks of very many small blobs, or of several rows, and liars that use rowTactics and dealingTactics.
 func (s *scenario) varyRows() {

@@ -20,6 +20,7 @@ var (
 	fullValidators = flag.Int("full", 10, "how many validators TestSaturatedLinksCarryFewCopies has")
 	fullFollowers  = flag.Int("full-followers", 5, "and how many followers")
 	fullMute       = flag.Int("full-mute", 0, "how many of the validators are dead")
+	fullDying      = flag.Int("full-dying", 0, "how many more die as the count begins")
 	fullMbit       = flag.Int("full-mbit", 50, "the speed of their links")
 	fullBlobs      = flag.Int("full-blobs", 256, "the chain's max_blobs")
 	fullSeconds    = flag.Int("full-seconds", 12, "for how long that test counts")
@@ -124,15 +125,19 @@ func expectFewCopies(t *testing.T, seed uint64) {
 		from := w.witness.height + 1
 		w.until("a block is committed", func() bool { return w.witness.height >= from })
 		began, rounds, drops := w.now, len(w.meter.rounds), w.coverage["downlink overflow"]
+		for _, n := range w.validators()[*fullMute:][:*fullDying] {
+			n.process.kill(time.Hour)
+		}
 		clear(received)
 		clear(fed)
 		w.run(time.Duration(*fullSeconds) * time.Second)
 		to := w.witness.height + 1
 		w.until("another is", func() bool { return w.witness.height >= to })
 
-		blobs := 0
+		blobs, gap := 0, time.Duration(0)
 		for height := from + 1; height <= to; height++ {
 			blobs += len(w.witness.headers[height].Blobs)
+			gap = max(gap, courses[height][replica.Decided.String()][0]-max(began, courses[height-1][replica.Decided.String()][0]))
 			if line := fmt.Sprintf("%d: %3d blobs by %2d;", height, sizes[height], w.witness.headers[height].Proposer); *fullHeights {
 				for _, what := range []string{"dealt", "relayed", replica.Sealed.String(), replica.Decided.String(), replica.Committed.String()} {
 					line += fmt.Sprintf(" %s %.2f-%.2f", what, courses[height][what][0].Seconds(), courses[height][what][1].Seconds())
@@ -141,10 +146,10 @@ func expectFewCopies(t *testing.T, seed uint64) {
 			}
 		}
 		rate := float64(blobs) / (w.now - began).Seconds()
-		all, kinds := received.per(blobs * chain.MaxBlobSize * (*fullValidators - *fullMute))
+		all, kinds := received.per(blobs * chain.MaxBlobSize * (*fullValidators - *fullMute - *fullDying))
 		allFed, fedKinds := fed.per(blobs * chain.MaxBlobSize * s.followers)
-		t.Logf("%.1f blobs a second in %d blocks and %d rounds, with %d drops; a validator receives %.2f (%s), a follower %.2f (%s)",
-			rate, to-from, len(w.meter.rounds)-rounds, w.coverage["downlink overflow"]-drops, all, kinds, allFed, fedKinds)
+		t.Logf("%.1f blobs a second in %d blocks and %d rounds, with %d drops and a longest gap of %.1f s; a validator receives %.2f (%s), a follower %.2f (%s)",
+			rate, to-from, len(w.meter.rounds)-rounds, w.coverage["downlink overflow"]-drops, gap.Seconds(), all, kinds, allFed, fedKinds)
 		if shards := float64(received[wire.KindShard]) / float64(blobs*chain.MaxBlobSize*(*fullValidators-*fullMute)); shards > 1.5 {
 			t.Errorf("a validator receives %.2f copies as shards, which is more than all of a thin row's", shards)
 		}

@@ -27,8 +27,8 @@ func (w *world) childrenOf(n *node) (children int) {
 	return children
 }
 
-// Six validators are two crews. A large rollup posts 2 MB a second at the follower that feeds the most.
-func TestThreeValidatorsFeedEachTreeAndAFailedOneCostsItLittle(t *testing.T) {
+// A large rollup posts 2 MB a second at one follower.
+func TestValidatorsShareTheFeedingAndAFailedOneCostsLittle(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -46,7 +46,7 @@ func TestThreeValidatorsFeedEachTreeAndAFailedOneCostsItLittle(t *testing.T) {
 			}
 		}
 		w.run(20 * time.Second)
-		entry := slices.MaxFunc(followers, func(a, b *node) int { return w.childrenOf(a) - w.childrenOf(b) })
+		entry := followers[0]
 		upload := func() (bytes int, longest time.Duration) {
 			for range 24 {
 				began, p := w.now, &post{namespace: "large", pieces: true}
@@ -67,9 +67,9 @@ func TestThreeValidatorsFeedEachTreeAndAFailedOneCostsItLittle(t *testing.T) {
 				t.Errorf("%s sent followers %.2f bytes for each of the chain's", v, fed)
 			}
 		}
-		validators[slices.IndexFunc(validators, func(v *node) bool { return w.childrenOf(v) == 0 })].process.pause(time.Minute)
+		slices.MaxFunc(validators, func(a, b *node) int { return w.childrenOf(a) - w.childrenOf(b) }).process.pause(time.Minute)
 		_, failing := upload()
-		t.Logf("the longest wait was %v, and %v after a mate had failed", healthy, failing)
+		t.Logf("the longest wait was %v, and %v after a validator had failed", healthy, failing)
 		if healthy > time.Second || failing > 3*time.Second {
 			t.Fail()
 		}

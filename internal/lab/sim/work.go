@@ -50,7 +50,7 @@ func workBound(d demand) int {
 type meter struct {
 	world    *world
 	accounts []account   // by validator
-	fedBy    map[int]int // bytes of whole rows, by node
+	fedBy    map[int]int // bytes of slices, by node
 
 	rounds      map[roundID]bool
 	order       proposers.Order // at orderHeight
@@ -164,7 +164,7 @@ func (m *meter) entered(height uint64, round int) {
 
 // sent sees each frame that leaves a node. A blob is named by the frame in which a proposer, honest or not, signs for it.
 func (m *meter) sent(from *node, f *frame) {
-	if _, isRow := f.message.(*wire.Row); isRow {
+	if is[*wire.Slice](f.message) {
 		m.fedBy[from.id] += f.size
 	}
 	if len(f.refs) == 0 {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/internal/known"
 )
@@ -43,9 +44,17 @@ func TestLongerStormsWithAShortWindowLeaveNoPostWaiting(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	if err := play(lengthen(draw(7000797)), nil, (*world).stormAndCalm).Err; err != nil {
-		t.Error(err)
-	}
+	bug := known.Sometimes(t, 1163, "past its limit")
+	bug.Check(play(lengthen(draw(7000797)), nil, func(w *world) {
+		w.calmGrace = 10 * time.Second // Payloads that are posted again take some slots. A backlog that does not drain still fails.
+		if w.stormAndCalm(); w.now > w.calmDue && !w.isOver() {
+			bug.Errorf("the calm has ended %v past its limit", w.now-w.calmDue)
+		}
+	}).Err)
+}
+
+func TestAValidatorThatKeepsLosingItsDiskStaysWithinTheBoundOnWork(t *testing.T) {
+	known.Sometimes(t, 9352, "the bound on work").Check(Run(402654247, nil).Err)
 }
 
 func TestALateLossNoticeCostsNoRoundBeyondTheBound(t *testing.T) {

@@ -62,7 +62,7 @@ func HarborSenders() (all []Sender) {
 	for _, s := range harborSources {
 		for rank := range s.senders {
 			name := chain.Namespace(fmt.Sprintf("%s-%03d", s.prefix, rank))
-			all = append(all, Sender{name, s.class, s.rate * zipfPart(rank, s.senders), s.meanSize})
+			all = append(all, Sender{Namespace: name, Class: s.class, Posts: s.rate * zipfPart(rank, s.senders), Size: s.meanSize})
 		}
 	}
 	return all

@@ -61,6 +61,7 @@ type Sender struct {
 	Class     Class
 	Posts     float64 // in proportion to the other senders'
 	Size      int     // of a post
+	Ordered   bool    // Its posts are the records of an ordered namespace.
 }
 
 // TidewaterSenders lists Tidewater's sequencers, in the order of [Post.Sequencer].

@@ -205,7 +205,7 @@ func TestAFollowerWhosePostsAreCommittedSoonKeepsBlocksFull(t *testing.T) {
 		}
 		s.nextHeight(time.Second)
 	}
-	if s.accounts[followerKey(1)].credit != nil || len(s.posters) > 2*network.MaxBlobs {
+	if s.accounts[followerKey(1)].credit[wire.KindPost] != nil || len(s.posters) > 2*network.MaxBlobs {
 		t.Error("a blob was refunded twice, or not forgotten")
 	}
 }
@@ -269,17 +269,19 @@ func TestOnlyAKeyThatHasLatelyWaitedIsThrottled(t *testing.T) {
 
 func TestAnswersAreFreeAndTheSameFramesUnaskedAreNot(t *testing.T) {
 	for request, answer := range map[wire.Message]frame{
-		&wire.Want{}:                                fullBlob,
-		&wire.Want{Form: wire.Relayed}:              {wire.KindPiece, 11_500},
-		&wire.Want{Form: wire.Relayed}:              {wire.KindPiece, 3 * 11_500},
-		&wire.Want{Form: wire.Striped}:              fullBlob,
-		&wire.Want{Form: wire.Relayed, Stripes: 14}: {wire.KindPiece, 14 * 11_500},
-		&wire.SyncRequest{}:                         {wire.KindSyncReply, wire.MaxSyncBytes},
-		&wire.Follow{Feed: true}:                    fullBlob,
-		&wire.Follow{Feed: true}:                    {wire.KindFollowReply, 2000},
-		&wire.Progress{Height: 1}:                   {wire.KindVotes, 2 * validators * 115},
-		&wire.Progress{Height: 2}:                   {wire.KindQuorum, 8000},
-		&wire.RecoveryRequest{}:                     {wire.KindRecoveryResponse, 16_000},
+		&wire.Want{}:                                      fullBlob,
+		&wire.Want{Form: wire.Relayed}:                    {wire.KindPiece, 11_500},
+		&wire.Want{Form: wire.Relayed}:                    {wire.KindPiece, 3 * 11_500},
+		&wire.Want{Form: wire.Striped}:                    fullBlob,
+		&wire.Want{Form: wire.Relayed, Stripes: 14}:       {wire.KindPiece, 14 * 11_500},
+		&wire.WantSlice{Row: chain.RowRef{Size: 1 << 20}}: {wire.KindSlice, 2 * wire.SliceBytes},
+		&wire.WantNeighbours{}:                            {wire.KindNeighbours, 4000},
+		&wire.SyncRequest{}:                               {wire.KindSyncReply, wire.MaxSyncBytes},
+		&wire.Follow{Feed: true}:                          fullBlob,
+		&wire.Follow{Feed: true}:                          {wire.KindFollowReply, 1000},
+		&wire.Progress{Height: 1}:                         {wire.KindVotes, 2 * validators * 115},
+		&wire.Progress{Height: 2}:                         {wire.KindQuorum, 8000},
+		&wire.RecoveryRequest{}:                           {wire.KindRecoveryResponse, 16_000},
 	} {
 		s, asked, other := newScene(), network.Validators[1].Key, network.Validators[2].Key
 		for range 1000 {

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -20,6 +21,8 @@ const (
 	pieceShare = 12
 	// pieceOverhead covers the names, the path and the padding in a frame.
 	pieceOverhead = 512
+	// sliceNameBytes is the size of a frame that names one slice.
+	sliceNameBytes = 84
 	// furtherStripes is how many more a relay may pass on for one request, unless that allows more. It cannot tell that they are a Byzantine node's junk.
 	furtherStripes = 2
 )
@@ -40,7 +43,7 @@ func (b *Budgets) Sent(now time.Time, m wire.Message, size int, to ...chain.Publ
 		if len(to) == 1 && b.charter.IndexOf(to[0]) >= 0 {
 			b.account(now, to[0]).charge(now, amount{link: float64(size)})
 		}
-	case *wire.Want, *wire.WantRow, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.RecoveryRequest, *wire.Post, *wire.ReadIndexRequest, *wire.Floods, *wire.FloodQuery, *wire.AttestationQuery:
+	case *wire.Want, *wire.WantRow, *wire.WantSlice, *wire.WantNeighbours, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.RecoveryRequest, *wire.Post, *wire.ReadIndexRequest, *wire.Floods, *wire.FloodQuery, *wire.AttestationQuery, *wire.WantCommits, *wire.WantBlob:
 		for _, key := range to {
 			if b.accounts[key] != nil || b.charter.IndexOf(key) >= 0 { // Any other key has had no session, and may be made up.
 				b.expectAnswer(now, b.account(now, key), m)
@@ -75,6 +78,14 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 		} else { // A third of the validators' pieces make the row.
 			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, m.Row.Size/(n/3+1)+pieceOverhead).times(margin*float64(m.Pieces.Len())))
 		}
+	case *wire.WantSlice:
+		size := min(m.Row.Size, 2*wire.SliceBytes)
+		if m.Table {
+			size = m.Row.Size
+		}
+		a.grant(now, wire.KindSlice, priceOf(wire.KindSlice, size+4*m.Row.Blobs+pieceOverhead).times(margin))
+	case *wire.WantNeighbours:
+		expect(wire.KindNeighbours)
 	case *wire.SyncRequest:
 		expect(wire.KindSyncReply)
 	case *wire.AttestationQuery:
@@ -83,6 +94,10 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 		} else {
 			a.grant(now, wire.KindAttestations, attestationPrice.times(margin))
 		}
+	case *wire.WantCommits:
+		expect(slices.Repeat([]wire.Kind{wire.KindQuorum}, m.Count)...)
+	case *wire.WantBlob:
+		expect(wire.KindBlob)
 	case *wire.RecoveryRequest:
 		expect(wire.KindRecoveryResponse)
 	case *wire.ReadIndexRequest:
@@ -145,6 +160,14 @@ func (b *Budgets) Decoded(now time.Time, key chain.PublicKey, m wire.Message) {
 	}
 }
 
+// expectSlices lets a key name each slice of so many blocks, and ask for it.
+func (b *Budgets) expectSlices(now time.Time, a *account, blocks float64) {
+	slices := blocks * float64(b.charter.MaxRows()+b.charter.BlockBytes/wire.SliceBytes)
+	for _, kind := range []wire.Kind{wire.KindHas, wire.KindWantSlice} {
+		a.grant(now, kind, priceOf(kind, sliceNameBytes).times(slices))
+	}
+}
+
 func (b *Budgets) notePoster(a *account, blob chain.Hash) {
 	if b.posters[blob] != nil {
 		return
@@ -187,6 +210,9 @@ func (c *claims) grant(now time.Time, kind wire.Kind, price amount) {
 
 // redeem pays one resource of a frame's price from the credit for its kind, and returns what is left to pay.
 func (c *claims) redeem(now time.Time, kind wire.Kind, r int, price float64) float64 {
+	if kind == wire.KindSpareSlice { // It answers the same request.
+		kind = wire.KindSlice
+	}
 	if c.credit[kind] == nil {
 		return price
 	}
@@ -198,5 +224,5 @@ func (c *claims) redeem(now time.Time, kind wire.Kind, r int, price float64) flo
 
 // isFed reports whether an upstream sends frames of a kind to the followers that it feeds.
 func isFed(kind wire.Kind) bool {
-	return kind.IsStream() || kind == wire.KindQuorum || kind == wire.KindBlob || kind == wire.KindRow
+	return kind.IsStream() || kind == wire.KindQuorum || kind == wire.KindBlob
 }

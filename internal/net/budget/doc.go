@@ -18,7 +18,7 @@
 //   - Handshakes that are broken off before they prove a key. Package p2p bounds those at about a third of a core.
 //   - Bursts. Keys that have been quiet for ten seconds can spend about 0.5 s of a core, or 35 MB, at once.
 //   - Faster rounds. What keys earn by the round grows with the chain's pace.
-//   - What this node sends on request. Sync replies and rows have limits of their own.
+//   - What this node sends on request. Sync replies, rows and slices have limits of their own.
 //   - Answers to this node's requests, which may be as large as their kind allows. An upstream can flood its follower until it is replaced.
 //
 // A follower that begins to post while others flood gets an equal part of the surplus, and more with each of its blobs that is

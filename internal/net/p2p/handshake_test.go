@@ -167,7 +167,7 @@ func TestFollowersCannotLockValidatorsOut(t *testing.T) {
 	v.expect(Connected, late)
 }
 
-// A follower learns of the trees only through a session, so a full node must show it where to get one.
+// A follower learns of others only through a session, so a full node must show it where to get one.
 func TestAFullNodeNamesAFollowerThatAdmitsTheCaller(t *testing.T) {
 	t.Parallel()
 	v := start(t, validator(0))

@@ -20,6 +20,7 @@ type permit struct {
 	holder    string // the token's name, or empty if the node asks for none
 	share     int
 	signed    chain.VerifiedPost // zero if this node is to sign
+	isDue     bool               // It is a record that waits for no other.
 	claims
 }
 

@@ -16,7 +16,7 @@ const (
 	typeJSON    = reply.TypeJSON
 	typeProblem = reply.TypeProblem
 	typeBytes   = reply.TypeBytes
-	typeEvents  = "text/event-stream"
+	typeEvents  = reply.TypeEvents
 	typeText    = "text/plain"
 	typeForm    = "multipart/form-data"
 )

@@ -38,7 +38,7 @@ func (s *server) getAttestation(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.awaitHeight(r.Context(), height); err != nil {
+	if err := s.awaitHeaderOf(r.Context(), height); err != nil {
 		return err
 	}
 	a, err := s.attestation(r.Context(), height)
@@ -50,7 +50,7 @@ func (s *server) getAttestation(w http.ResponseWriter, r *http.Request) error {
 
 // attestation serves that of a block which announces a charter for good.
 func (s *server) attestation(ctx context.Context, height uint64) (none chain.Attestation, _ error) {
-	if err := s.awaitCommit(ctx, height); err != nil {
+	if err := s.awaitHeader(ctx, height); err != nil {
 		return none, err
 	}
 	if !s.Genesis.CharterAt(height).Attests() {

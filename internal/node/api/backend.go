@@ -22,12 +22,12 @@ var ErrNoRoom = fmt.Errorf("%w: the validators' disks are nearly full", client.E
 // Backend is the running node, as the API sees it. Its methods are called from
 // many goroutines at once, and only those that take a context may block.
 type Backend interface {
-	// Post waits until a post's blobs are committed and durable on this node. Otherwise
+	// Post waits until a post's blobs are committed, and so durable at a quorum. The store or [Early] then has their header. Otherwise
 	// it returns ctx's error, or one that wraps [client.ErrOverloaded] or
 	// [client.ErrUnavailable]; the first only if nothing of the post has left the
 	// node. The API has checked the namespace, the number of blobs, and that none repeats.
-	// It may also refuse with an error of [chain.Genesis.AdmitPost]. Once it has returned, the node signs nothing
-	// for that call as of a later block than its tip. The post is released once, whatever becomes of the call.
+	// It may also refuse with an error of [chain.Genesis.AdmitPost], or one that [IsMisplaced]. Once it has returned, the node signs nothing
+	// for that call as of a later block than its head. The post is released once, whatever becomes of the call.
 	Post(ctx context.Context, post pool.Request) ([]chain.Receipt, error)
 
 	// Status returns a recent snapshot. The API fills in Height, EarliestHeight,
@@ -58,7 +58,7 @@ type Backend interface {
 	// NextCommit returns a channel that is closed once the store's tip has moved.
 	NextCommit() <-chan struct{}
 
-	// Confirm returns a channel that is closed once the store and the registry are shown to have all that has been
+	// Confirm returns a channel that is closed once the store, with the headers of [Early], and the registry are shown to have all that has been
 	// committed anywhere by now. That rests on what a quorum signs after the call, and on no clock. It may never be closed.
 	Confirm() <-chan struct{}
 

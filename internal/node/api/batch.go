@@ -30,9 +30,22 @@ func (b batchSize) body() int { return b.bytes + b.blobs*partOverhead }
 // errBeyondABlock gets the limits added by [server.unlessBehind].
 var errBeyondABlock = refuse(client.ErrTooLarge, "A batch must fit in one block.")
 
+// takesForm reports whether a request's route is for a batch.
+func takesForm(r *http.Request) bool {
+	return strings.HasSuffix(r.URL.Path, "/batches") || strings.HasSuffix(r.URL.Path, "/pieces")
+}
+
+// postBatch also takes pieces, which it marks.
 func (s *server) postBatch(w http.ResponseWriter, r *http.Request) error {
 	most := largestBatch(s.recentCharters()...)
-	receipts, err := s.post(w, r, most.body(), func(r *http.Request) ([]chain.Blob, error) { return readBatch(r, most) })
+	mark, _ := markOf(r) // Neither route has a query.
+	receipts, err := s.post(w, r, most.body(), func(r *http.Request) ([]chain.Blob, error) {
+		blobs, err := readBatch(r, most)
+		for i := range blobs {
+			blobs[i] = blobs[i].As(chain.BlobRef{Mark: mark})
+		}
+		return blobs, err
+	})
 	if err != nil {
 		return err
 	}
@@ -53,7 +66,7 @@ func (s *server) recentCharters() []*chain.Charter {
 
 // unlessBehind lets a batch be too large only once the charter that has judged it is shown to be in force.
 func (s *server) unlessBehind(r *http.Request, judge *chain.Charter, err error) error {
-	if !errors.Is(err, client.ErrTooLarge) || err == errBeyondABlob || !strings.HasSuffix(r.Pattern, "/batches") {
+	if !errors.Is(err, client.ErrTooLarge) || err == errBeyondABlob || !takesForm(r) {
 		return err
 	}
 	connectionOf(r.Context()).rest()
@@ -89,6 +102,8 @@ func (s *server) receiptsOrElse(ns chain.Namespace, blobs []chain.Blob, refusal 
 		receipt, err := s.Store.Receipt(place.Height, place.Index)
 		if err != nil {
 			return nil, err
+		} else if receipt.Mark != blob.Ref(ns).Mark { // A record has the same bytes.
+			return nil, refusal
 		}
 		receipts = append(receipts, receipt)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/storage/ahead"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -37,7 +38,7 @@ func parseView(r *http.Request) (v view, err error) {
 }
 
 func (s *server) block(ctx context.Context, height uint64, v view) (client.Block, error) {
-	if err := s.awaitHeight(ctx, height); err != nil {
+	if err := s.awaitHeaderOf(ctx, height); err != nil {
 		return client.Block{}, err
 	}
 	return s.loadBlock(ctx, height, v)
@@ -128,7 +129,7 @@ type listed struct {
 }
 
 // get returns the whole of a brief header.
-func (r *recent) get(from *store.Store, brief *chain.Header) (*listed, error) {
+func (r *recent) get(from *ahead.Store, brief *chain.Header) (*listed, error) {
 	hash := brief.Hash()
 	if l := r.use(hash, nil); l != nil {
 		return l, nil

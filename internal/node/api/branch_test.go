@@ -39,7 +39,7 @@ func TestANodeThatMayBeOnAnAbandonedBranchSaysNothingOfTheChain(t *testing.T) {
 		if err := json.Unmarshal(ask(node, "GET /openapi.json", nil).body, &doc); err != nil || len(doc.Paths) == 0 {
 			t.Fatal("there are no routes:", err)
 		}
-		fill := strings.NewReplacer("{namespace}", "a", "{commitment}", chain.Sum(data).String(), "{key}", n.Keys[0].Public().String(),
+		fill := strings.NewReplacer("/records/{number}", "/records/1", "/records", "/records?from=1&epoch=1&number=1", "/openings", "/openings?epoch=1&replaces=0", "{namespace}", "a", "{commitment}", chain.Sum(data).String(), "{key}", n.Keys[0].Public().String(),
 			"{pointer}", fmt.Sprintf("%#x", pointer), "{height}", "1", "{index}", "0", "{nonce}", chain.Sum(nil).String())
 		bodies := map[string][]byte{
 			"postBatch":    []byte("--b\r\n\r\nx\r\n--b--\r\n"),
@@ -47,6 +47,7 @@ func TestANodeThatMayBeOnAnAbandonedBranchSaysNothingOfTheChain(t *testing.T) {
 			"postCharter":  (&chain.Change{Proposal: n.SignMotion(n.OperatorKey, n.Propose(0))}).Append(nil),
 			"postManifest": chain.NewPayload([][]byte{{1}}).ManifestIn("a").Blob().Bytes(),
 			"postBlob":     data, "postPayload": data, "altDAPut": data,
+			"postPieces": []byte("--b\r\n\r\nx\r\n--b--\r\n"), "postRecord": data, "postOpening": make([]byte, 32),
 		}
 		for path, methods := range doc.Paths {
 			for method, op := range methods {

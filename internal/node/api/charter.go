@@ -18,7 +18,7 @@ import (
 // occasion returns that of the block above the tip. The function tells of any header that has proved unreadable since.
 func (s *server) occasion(state charters.State) (_ chain.Occasion, failure func() error) {
 	var failed error
-	at := charters.OccasionAbove(s.Genesis, s.Store, s.Store.Bounds().Tip, state.Era, state.Registries, func(err error) { failed = err })
+	at := charters.OccasionAbove(s.Genesis, s.Store.Store, s.Store.Bounds().Tip, state.Era, state.Registries, func(err error) { failed = err })
 	return at, func() error { return failed }
 }
 

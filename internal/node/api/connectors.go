@@ -22,7 +22,17 @@ type connectorBackend struct{ s *server }
 func (s *server) newHost() *connector.Host {
 	return &connector.Host{
 		Backend: connectorBackend{s}, Genesis: s.Genesis, Logger: s.Logger, ReadWith: s.readWith,
-		LastStored: func() uint64 { return s.Store.Bounds().Tip.Height },
+		LastStored: func() uint64 { return s.Store.Head().Height },
+		Known: func(ctx context.Context, height uint64) []connector.Block {
+			if !s.Store.Lacks(height) || s.mayAnswer(ctx, fromIndex) != nil {
+				return nil
+			}
+			header, err := s.brief(height)
+			if err != nil {
+				return nil
+			}
+			return []connector.Block{storedBlock{s, ctx, "", header}}
+		},
 		BeginRead: func(r *http.Request) error {
 			ChargeAsRead(r)
 			return connectionOf(r.Context()).work()
@@ -86,7 +96,7 @@ func (b *heldBody) Read(p []byte) (int, error) {
 }
 
 func (b connectorBackend) Block(ctx context.Context, ns chain.Namespace, height uint64) (connector.Block, error) {
-	if err := b.s.awaitCommit(ctx, height); err != nil {
+	if err := b.s.awaitHeader(ctx, height); err != nil {
 		return nil, err
 	}
 	header, err := b.s.brief(height)
@@ -111,6 +121,10 @@ func (b storedBlock) Find(ref chain.BlobRef) (chain.Receipt, bool, error) {
 		return chain.Receipt{}, false, err
 	}
 	stored, err := b.s.Store.Ref(place.Height, place.Index)
+	if errors.Is(err, store.ErrSkipped) && place.Height >= b.s.bounds().Earliest { // It is owed, and is fetched.
+		receipt, err := b.s.receiptAt(b.request, place)
+		return receipt, err == nil, err
+	}
 	if err != nil && b.s.Store.FirstHeld(place.Height) > place.Height || errors.Is(err, store.ErrPruned) {
 		stored, err = ref, nil // Its size is forgotten, and reading it will fail.
 	}
@@ -165,6 +179,7 @@ func (b connectorBackend) Read(ctx context.Context, blobs []chain.Receipt, use f
 	if err != nil {
 		return err
 	}
+	b.s.prefetch(places)
 	return inTurns(ctx, len(places), func(i int) error {
 		return b.s.withBlob(ctx, places[i], func(data []byte, _ chain.Hash, _ chain.Time) error { return use(i, data) })
 	})
@@ -183,17 +198,18 @@ func (s *server) readWith(ctx context.Context, height uint64, blobs []chain.Rece
 	if slices.ContainsFunc(blobs, func(blob chain.Receipt) bool { return blob.Height < s.Store.Bounds().Kept }) {
 		return lacking
 	}
+	places := make([]store.Placement, len(blobs))
+	for i, blob := range blobs {
+		places[i] = store.Placement{Height: blob.Height, Index: blob.Index}
+	}
+	s.prefetch(places)
 	return inTurns(ctx, len(blobs), func(i int) error {
-		_, err := loadHeld(ctx, s, blobs[i].Height, func(height uint64) (none struct{}, _ error) {
-			buf := buffers.Get().(*store.Buffer)
-			defer buffers.Put(buf)
-			data, _, err := s.Store.Peek(height, blobs[i].Index, buf)
-			if errors.Is(err, store.ErrPruned) {
+		_, err := loadHeld(ctx, s, blobs[i].Height, func(uint64) (none struct{}, _ error) {
+			err := s.peek(ctx, places[i], func(data []byte, _ chain.Hash) error { return use(i, data) })
+			if errors.Is(err, store.ErrPruned) && blobs[i].Height < s.Store.Bounds().Earliest { // A later one is owed, and is fetched.
 				return none, lacking
-			} else if err != nil {
-				return none, err
 			}
-			return none, use(i, data)
+			return none, err
 		})
 		return err
 	})
@@ -241,7 +257,7 @@ func (b connectorBackend) Reposted(ctx context.Context, ns chain.Namespace, comm
 	if !found {
 		return nil, err
 	}
-	tip := b.s.Store.Bounds().Tip.Height
+	tip := b.s.Store.Head().Height
 	if last, err := b.s.Store.BriefProof(tip); err != nil || last.Certificate.Era == 0 {
 		return nil, err
 	}

@@ -10,6 +10,10 @@ until the error's commits_by: post the same bytes again, here or elsewhere.
 A node that is syncing or stalled serves the blocks that it holds. It answers 503 where an answer could be stale:
 for the latest block, receipts, the registry and lists without an end.
 
+**Early receipts.** A receipt proves that a quorum has the blobs on disk. A follower may give it before it has the block, and then answers for that block from its
+certified header, and fetches a blob that is read. That goes on while it lags: its status then has certified_height. Its height, its events and any 404 wait for the block,
+and a read of its latest block or of a list without an end waits for those of its receipts.
+
 **Caching.** A read by commitment may be cached until expires_at, and its ETag is the commitment. A read by height or by pointer
 may be cached for 15 s, since the operator can roll a block back. Nothing else may be cached.
 
@@ -31,6 +35,8 @@ A client may close its sending half after the request. It may then get a 100 Con
     count u8 | for each blob: SHA-256 32, size u32 | Barge-First-Try i32, if it is sent
 
 A count above 255 is a zero byte and a u16. A manifest's size has its top bit set, though not in Barge-Blobs.
+In an ordered namespace the route sets one more bit of each size: 2^30 for a piece, 2^29 for a record or its manifest, and 2^28 for an opening.
+After the size, a record then has its epoch and its number, and an opening its epoch and the one that it replaces, each as a u64.
 Take Barge-Time from a block that you have verified, or a Byzantine node could have you sign a post that is valid much later.
 A signature lasts a minute, or half the chain's first retry window if that is less, but at least 10 s and four block intervals.
 One that has expired, or is over half that long ahead, gets 400 with the chain's elapsed_ms. One that is about to expire while
@@ -45,6 +51,25 @@ var descriptions = map[string]string{
 which is an hour of block time, or the retention if that is shorter. With so short a retention a repeat can get an expired receipt, so read its expires_at.
 
 For a while after block time has leapt ahead, as after a long outage, expires_at is early by doubted_ms. The blob is still kept for the whole retention.`,
+
+	"openEpoch": `The body is ignored. If a rival opens an epoch at the same moment, the node tries again. After 503 or 504 the older appenders may still be fenced: open again.
+An opening is a blob of 32 bytes in its block, which lists leave out. To sign one yourself, use postOpening.`,
+
+	"postRecord": `Requests may come in any order, at any nodes, but at most 16,384 numbers beyond the last that is saved. One that waits behind a gap for about five blocks gets 504 with the missing number.
+A saved record's repeat gets its first receipt, at any epoch, until it expires. Otherwise an older epoch gets 409 fenced, and a number with other bytes 409 conflict. Neither is ever committed.
+
+A signed record is one blob. Cut a larger one as postManifest says, but take as its mask the SHA-256 of its SHA-256 and its number as a u64, and 0 as its salt.
+Send the pieces to postPieces, and the manifest to postManifest with the epoch and the number. A path proves no epoch or number: the block's section of the namespace does.`,
+
+	"postOpening": `The epoch must be the greater of replaces + 1 and the era times a million, plus 1. The opening is committed only while replaces is the namespace's epoch, and otherwise gets 409.
+Its repeat gets its receipt. The position at its block, or at a later one with that epoch, has the next number.`,
+
+	"getPositions": `With from, it waits for that height. The encoding is "barge/1/positions" 0x00 | count u16 | by rising name: length u8, name, epoch u64, last number u64.`,
+
+	"getRecords": `An event's id is HEIGHT-HASH-INDEX-NUMBER. With that as Last-Event-ID the stream resumes after it, at any node or proxy, or gets 409 if that block was given up.
+Without from or from_height it begins with the next block. Only ordered namespaces mark pieces, so in any other a payload's pieces come as blobs before it.
+
+The stream ends rather than skip a record, after a comment that says why. Drop an event that is cut short. A quiet stream has a comment every 10 to 15 s.`,
 
 	"postBatch": `Each part of the form is one blob, and none may repeat. A signed batch has at most 512. Blobs that are already committed keep their receipts,
 also if another post got them in first. A batch that is larger than the token's quota gets 413.`,

@@ -73,9 +73,9 @@ func (s *server) checkParent(ctx context.Context, height uint64, parent chain.Ha
 	if parent == (chain.Hash{}) {
 		return nil
 	}
-	err := s.await(ctx, s.Backend.Confirm, func(b store.Bounds, current bool) (bool, error) {
+	err := s.await(ctx, s.Backend.Confirm, func(b store.Bounds, current currency) (bool, error) {
 		isAhead := height-1 > b.Tip.Height
-		if isAhead && current {
+		if isAhead && current == hasBlocks {
 			return false, staleListener(height - 1)
 		}
 		if height-1 == b.Tip.Height && b.Tip.Hash != parent {

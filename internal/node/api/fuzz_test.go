@@ -28,6 +28,7 @@ func FuzzRequests(f *testing.F) {
 		"/v1/blobs/" + commitment, "/v1/blobs/" + commitment + "/receipt", "/v1/blocks/1", "/v1/blocks/latest",
 		"/v1/blocks/1/blobs/0", "/v1/namespaces/a/blobs?from=1&to=2", "/v1/events?from=1&namespace=a", "/altda/a/get/" + pointer,
 		"/v1/payloads/" + commitment, "/altda/a/get/0x016270" + pointer[6:],
+		"/v1/namespaces/a/records?from_height=1", "/v1/namespaces/log/records?from=1", "/v1/namespaces/log/records/1", "/v1/namespaces/log/position", "/v1/positions?from=1",
 	} {
 		f.Add(head("GET "+path, "Last-Event-ID: 1", "If-None-Match: *"), []byte{})
 	}
@@ -36,6 +37,10 @@ func FuzzRequests(f *testing.F) {
 			f.Add(head(request, "Content-Type: "+typeFor(request), "Authorization: "+basic("a:seq.x"), "Content-Length: LENGTH"), body)
 		}
 	}
+	for route, body := range orderedRoutes() {
+		f.Add(head("POST /v1/namespaces/log/"+route, "Content-Type: "+typeFor("/"+route), "Content-Length: LENGTH"), body)
+	}
+	f.Add(head("GET /v1/namespaces/a/records", "Last-Event-ID: 1-"+commitment+"-0-0"), []byte{})
 	f.Add(head("POST /nitro/a", "Content-Length: LENGTH"), recoverCall("recoverPayloadAndPreimages", pointer))
 	f.Add(head("POST /altda/a/put", "Transfer-Encoding: chunked", "Expect: 100-continue"), []byte("1\r\ny\r\n0\r\n\r\n"))
 
@@ -56,7 +61,7 @@ func FuzzRequests(f *testing.F) {
 				}
 			}
 			chaintest.CapAllocation(t, 4<<20+64*len(request), func() { exchange(t, open, request) })
-		})
+		}, apitest.Ordered("log"))
 	})
 }
 

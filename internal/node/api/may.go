@@ -19,14 +19,16 @@ import (
 type need uint
 
 const (
-	needsIndex   need = 1 << iota // It is not rebuilding its index. The store's range does not show that.
-	needsBranch                   // It knows of no order or charter that may have given its blocks up.
-	needsLive                     // It believes that it keeps up with the chain. A liar can prolong that, so it proves nothing.
-	needsWord                     // A quorum has lately shown that there is no order which it lacks, or the caller takes stale answers.
-	needsCurrent                  // It has all that had been committed when it was asked.
-	needsWindow                   // The block is in its window.
-	needsBlock                    // It has not skipped the block.
-	needsDate                     // The chain cannot have expired the block without its knowing.
+	needsIndex    need = 1 << iota // It is not rebuilding its index. The store's range does not show that.
+	needsBranch                    // It knows of no order or charter that may have given its blocks up.
+	needsLive                      // It believes that it keeps up with the chain. A liar can prolong that, so it proves nothing.
+	needsPace                      // It is live, or a follower that lacks only blobs which are on their way.
+	needsWord                      // A quorum has lately shown that there is no order which it lacks, or the caller takes stale answers.
+	needsAnswered                  // Its store has the blocks of all the receipts that it has given, so a writer finds its own post.
+	needsCurrent                   // It has all that had been committed when it was asked.
+	needsWindow                    // The block is in its window.
+	needsBlock                     // It has not skipped the block.
+	needsDate                      // The chain cannot have expired the block without its knowing.
 )
 
 // basis is what an answer rests on.
@@ -44,8 +46,10 @@ var (
 	byHeight = basis{needs: needsIndex | needsBranch | needsWord}
 	// whileLive is for a request that another node would serve better than one that is behind.
 	whileLive = basis{needs: needsBranch | needsLive}
+	// whileKeepingUp is for a request that waits for the chain.
+	whileKeepingUp = basis{needs: needsBranch | needsPace}
 	// atTip is for a read of the latest block, or of the state that follows from it.
-	atTip = basis{needs: needsBranch | needsLive | needsWord}
+	atTip = basis{needs: needsBranch | needsLive | needsWord | needsAnswered}
 	// asOfNow is for a final refusal. The request must hold no turn.
 	asOfNow = basis{needs: needsBranch | needsLive | needsCurrent}
 )
@@ -66,7 +70,7 @@ func bytesAt(place store.Placement) basis { return basis{needsWindow | needsDate
 func (s *server) mayAnswer(ctx context.Context, on basis) error {
 	has := func(n need) bool { return on.needs&n != 0 }
 	var status client.Status
-	if has(needsIndex | needsLive) {
+	if has(needsIndex | needsLive | needsPace) {
 		status = s.Backend.Status()
 	}
 	switch {
@@ -74,7 +78,7 @@ func (s *server) mayAnswer(ctx context.Context, on basis) error {
 		return notLive(status)
 	case has(needsBranch) && !s.Backend.IsOnChosenBranch():
 		return refuse(client.ErrUnavailable, "This node cannot tell yet whether its blocks are on the chosen branch, since the operator has given blocks up or it lacks a charter. Ask again, or ask another node.")
-	case has(needsLive) && status.State != client.Live:
+	case has(needsLive) && !status.State.IsAtTip(), has(needsPace) && !keepsUp(status):
 		return notLive(status)
 	}
 	if has(needsWord) && s.lacksWord(ctx) != nil {
@@ -85,12 +89,14 @@ func (s *server) mayAnswer(ctx context.Context, on basis) error {
 		return s.mayAnswer(ctx, on) // An order may have come meanwhile.
 	}
 	switch height := on.place.Height; {
+	case has(needsAnswered):
+		return s.awaitAnswered(ctx)
 	case has(needsCurrent):
 		return s.confirm(ctx)
 	case has(needsWindow) && s.isGone(height, s.bounds()):
 		return s.expired(height)
-	case has(needsBlock) && s.Store.FirstHeld(height) != height:
-		return stillSought(height)
+	case has(needsBlock) && !s.holds(ctx, height):
+		return s.stillSought(height)
 	case has(needsDate):
 		return s.checkDate(ctx, on.place)
 	}

@@ -21,26 +21,31 @@ var (
 	bytesSchema  = &huma.Schema{Type: huma.TypeString, Format: "binary"}
 
 	parameters = map[string]huma.Param{
-		"namespace":  {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[a-z0-9-]{1,32}$"}, Description: "Whose blobs, usually one rollup's"},
-		"commitment": {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "The SHA-256 of the blob, or of the payload's manifest"},
-		"key":        {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "An Ed25519 public key"},
-		"nonce":      {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "32 random bytes, drawn for this request"},
-		"pointer":    {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^0x0162(70|42[0-9a-f]{24}|50[0-9a-f]{88})?[0-9a-f]{80}$"}, Description: "What put returned, in hex"},
-		"height":     {Schema: numberSchema, Description: "Heights start at 1"},
-		"index":      {Schema: numberSchema, Description: "Indexes start at 0"},
-		"from":       {Schema: numberSchema, Description: "The first height. 0 is the node's earliest. If absent, a list starts there and a stream with the next block. Headers go no lower than this"},
-		"after":      {Schema: numberSchema, Description: "The number of the newest charter that the reader has. If absent, 0: that of the genesis"},
-		"to":         {Schema: numberSchema, Description: "The last height. If absent or 0, the latest"},
-		"start":      {Schema: numberSchema, Description: "The first index. If absent, 0"},
-		"indexes":    {Schema: &huma.Schema{Type: huma.TypeString}, Description: "The indexes of blobs in the block, separated by commas. If absent, 0"},
-		"before":     {Schema: numberSchema, Description: "In the block at the last height, only blobs below this index count"},
-		"totals":     {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"true"}}, Description: "With true, the answer also adds up each namespace's blobs in its blocks"},
-		"toward":     {Schema: &huma.Schema{Type: huma.TypeInteger}, Description: "Gives only the headers on the shortest path to this lower height. Each names the next as its parent or a landmark, and the last names that height's block"},
-		"lost":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"link"}}, Description: "With link, a block whose certificate the node has lost comes without one, and not as a 503. The next block that has one proves it by the hash chain"},
-		"blobs":      {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"none"}}, Description: "With none, a block lists no blobs. That is all that a receipt's path needs"},
-		"pieces":     {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"true"}}, Description: "With true, the answer also has the receipt of each piece"},
-		"copy":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"any"}}, Description: "With any, the receipt of any copy of the manifest will do, and it may be stale: a node gives one without a quorum's word"},
-		"stale":      {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"true", "false"}}, Description: "With true, the node answers without a quorum's word from the last 15 s, and may then give a block that the operator has given up. The latest block still needs a live node"},
+		"namespace":   {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[a-z0-9-]{1,32}$"}, Description: "Whose blobs, usually one rollup's"},
+		"commitment":  {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "The SHA-256 of the blob, or of the payload's manifest"},
+		"key":         {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "An Ed25519 public key"},
+		"nonce":       {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "32 random bytes, drawn for this request"},
+		"pointer":     {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^0x0162(70|42[0-9a-f]{24}|50[0-9a-f]{88})?[0-9a-f]{80}$"}, Description: "What put returned, in hex"},
+		"height":      {Schema: numberSchema, Description: "Heights start at 1"},
+		"index":       {Schema: numberSchema, Description: "Indexes start at 0"},
+		"from":        {Schema: numberSchema, Description: "The first height. 0 is the node's earliest. If absent, a list starts there and a stream with the next block. Headers go no lower than this. For records, the first number"},
+		"from_height": {Schema: numberSchema, Description: "In place of from, for any namespace: the first height. 0 is the node's earliest"},
+		"epoch":       {Schema: numberSchema, Description: "The one that the appender has opened, or that an opening begins"},
+		"number":      {Schema: numberSchema, Description: "A record's. The first is 1"},
+		"replaces":    {Schema: numberSchema, Description: "The epoch that an opening ends"},
+		"posts":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"blobs", "records"}}, Description: "Also asks whether the namespace takes that kind of post"},
+		"after":       {Schema: numberSchema, Description: "The number of the newest charter that the reader has. If absent, 0: that of the genesis"},
+		"to":          {Schema: numberSchema, Description: "The last height. If absent or 0, the latest"},
+		"start":       {Schema: numberSchema, Description: "The first index. If absent, 0"},
+		"indexes":     {Schema: &huma.Schema{Type: huma.TypeString}, Description: "The indexes of blobs in the block, separated by commas. If absent, 0"},
+		"before":      {Schema: numberSchema, Description: "In the block at the last height, only blobs below this index count"},
+		"totals":      {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"true"}}, Description: "With true, the answer also adds up each namespace's blobs in its blocks"},
+		"toward":      {Schema: &huma.Schema{Type: huma.TypeInteger}, Description: "Gives only the headers on the shortest path to this lower height. Each names the next as its parent or a landmark, and the last names that height's block"},
+		"lost":        {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"link"}}, Description: "With link, a block whose certificate the node has lost comes without one, and not as a 503. The next block that has one proves it by the hash chain"},
+		"blobs":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"none"}}, Description: "With none, a block lists no blobs. That is all that a receipt's path needs"},
+		"pieces":      {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"true"}}, Description: "With true, the answer also has the receipt of each piece"},
+		"copy":        {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"any"}}, Description: "With any, the receipt of any copy of the manifest will do, and it may be stale: a node gives one without a quorum's word"},
+		"stale":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"true", "false"}}, Description: "With true, the node answers without a quorum's word from the last 15 s, and may then give a block that the operator has given up. The latest block still needs a live node"},
 
 		"scope":          {Schema: textSchema, Description: "The scope() of the rollup's BargeNitroValidator. With it, certificates are attested, have proofs, and can be declared invalid. After a move to a new contract, list each with commas, the oldest first. After a rollback, a store in a declared namespace needs it, or none if the rollup has no contract"},
 		"prover":         {Schema: textSchema, Description: "Which of several scopes is that of the contract in the rollup's prover. If absent, a certificate on which they differ gets no proof of validity"},
@@ -107,13 +112,17 @@ func (r route) operation(schemas huma.Registry) *huma.Operation {
 		}
 	}
 	if method == http.MethodPost {
-		op.RequestBody = &huma.RequestBody{Required: true, Content: r.takes.describe(schemas)}
+		if r.takes.mediaType != "" {
+			op.RequestBody = &huma.RequestBody{Required: true, Content: r.takes.describe(schemas)}
+		}
 		op.Security = []map[string][]string{{"bearer": {}}, {"basic": {}}, {}}
 	}
 	for _, code := range append(slices.Clone(r.refusals), client.ErrOverloaded) {
-		op.Responses[strconv.Itoa(code.Status())] = &huma.Response{
-			Description: string(code), Content: content{typeProblem, client.Problem{}}.describe(schemas),
+		status, codes := strconv.Itoa(code.Status()), string(code)
+		if other := op.Responses[status]; other != nil {
+			codes = other.Description + " or " + codes
 		}
+		op.Responses[status] = &huma.Response{Description: codes, Content: content{typeProblem, client.Problem{}}.describe(schemas)}
 	}
 	return op
 }
@@ -123,6 +132,7 @@ var headings = []struct {
 	name    string
 	pattern *regexp.Regexp
 }{
+	{"Records", regexp.MustCompile(`^/v1/.*(records|epochs|openings|pieces|position)`)},
 	{"Blobs", regexp.MustCompile(`^/v1/.*(blobs|batches|payloads)`)},
 	{"Blocks", regexp.MustCompile(`^/v1/(blocks|events|testimony|genesis)`)},
 	{"Namespaces", regexp.MustCompile(`^/v1/(namespaces|registry)`)},

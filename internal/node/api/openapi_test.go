@@ -23,6 +23,7 @@ func TestOpenAPIMatchesTheAnswers(t *testing.T) {
 		node := n.Add()
 		commitment := must(node.Post(t.Context(), "a", []byte("x"))).Commitment.String()
 		payload := must(node.PostPayload(t.Context(), "a", []byte("x"))).Commitment.String()
+		must(node.PostRecord(t.Context(), "log", must(node.OpenEpoch(t.Context(), "log")).Epoch, 1, []byte("x")))
 		var doc struct {
 			Components struct{ Schemas map[string]schema }
 			Paths      map[string]map[string]struct {
@@ -33,14 +34,14 @@ func TestOpenAPIMatchesTheAnswers(t *testing.T) {
 			}
 		}
 		must(0, json.Unmarshal(ask(node, "GET /openapi.json", nil).want(t, http.StatusOK).body, &doc))
-		fill := strings.NewReplacer("{namespace}", "a", "{height}", "1", "{index}", "0", "{nonce}", commitment, "{key}", n.Validators[0].Key.String(),
+		fill := strings.NewReplacer("{namespace}/records/{number}", "log/records/1", "{namespace}/position", "log/position", "{namespace}", "a", "{height}", "1", "{index}", "0", "{nonce}", commitment, "{key}", n.Validators[0].Key.String(),
 			"payloads/{commitment}", "payloads/"+payload, "{commitment}", commitment, "{pointer}", "0x01620000000000000001"+commitment)
 		for path, methods := range doc.Paths {
 			op, ok := methods["get"]
 			if slices.ContainsFunc(op.Parameters, func(p struct{ Schema any }) bool { return p.Schema == nil }) {
 				t.Errorf("%s has a parameter with no schema", path)
 			}
-			if !ok || path == "/v1/events" {
+			if !ok || op.Responses["200"].Content["text/event-stream"].Schema.Ref != "" { // A stream has no end.
 				continue
 			}
 			a := ask(node, "GET "+fill.Replace(path), nil).want(t, http.StatusOK)
@@ -53,7 +54,7 @@ func TestOpenAPIMatchesTheAnswers(t *testing.T) {
 				checkFields(t, path, a.body, doc.Components.Schemas[name])
 			}
 		}
-	}, chaintest.WithBLSKeys)
+	}, chaintest.WithBLSKeys, apitest.Ordered("log"))
 }
 
 func checkFields(t *testing.T, path string, body []byte, s schema) {

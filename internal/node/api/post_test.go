@@ -102,7 +102,7 @@ func TestTheBackendsRefusals(t *testing.T) {
 // postingRoutes has a valid body for every way to post to the namespace "a".
 // typeFor returns the Content-Type that curl sends to a route.
 func typeFor(request string) string {
-	if strings.HasSuffix(request, "/batches") {
+	if strings.HasSuffix(request, "/batches") || strings.HasSuffix(request, "/pieces") {
 		return formType
 	}
 	return "application/x-www-form-urlencoded"
@@ -167,6 +167,10 @@ func TestNoRouteTakesAPostWithoutTheRightToken(t *testing.T) {
 		delete(doc.Paths, "/v1/charter")                          // See TestOnlySignaturesPutAChangeOfTheCharterOnRecord.
 		delete(doc.Paths, "/v1/resume")                           // See TestOnlyTheOperatorsSignatureResumes.
 		delete(doc.Paths, "/altda/{namespace}/restore/{pointer}") // See TestOnlyAWriterRestoresAPointerAndOnlyThatOne.
+		for request := range orderedRoutes() {                    // See TestNoRouteOfRecordsTakesAPostWithoutTheRightToken.
+			route, _, _ := strings.Cut(request, "?")
+			delete(doc.Paths, "/v1/namespaces/{namespace}/"+route)
+		}
 		for path, methods := range doc.Paths {
 			if methods["post"] != nil && postingRoutes()["POST "+strings.NewReplacer("{namespace}", "a", "{duration}", "1s").Replace(path)] == nil {
 				t.Errorf("this test does not cover %s", path)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -109,7 +110,7 @@ func (s *server) getHeaders(w http.ResponseWriter, r *http.Request) error {
 	if from > height || toward >= height {
 		return refuse(client.ErrInvalid, "Give a from that is not above the height, or a toward that is below it.")
 	}
-	if err := s.awaitHeight(r.Context(), height); err != nil {
+	if err := s.awaitHeaderOf(r.Context(), height); err != nil {
 		return err
 	}
 	var page []byte
@@ -185,10 +186,10 @@ func (s *server) getTestimony(w http.ResponseWriter, r *http.Request) error {
 		return s.cannotKnow()
 	}
 	s.word.note(asked)
-	height := max(1, s.Store.Bounds().Tip.Height)
+	height := max(1, s.Store.Head().Height)
 	if err := c.work(); err != nil {
 		return err
-	} else if err := s.awaitCommit(r.Context(), height); err != nil {
+	} else if err := s.awaitHeader(r.Context(), height); err != nil {
 		return err
 	}
 	block, err := s.loadBlock(r.Context(), height, view{brief: v.brief})
@@ -223,19 +224,23 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.awaitHeight(r.Context(), to); err != nil {
+	if err := s.awaitHeaderOf(r.Context(), to); err != nil {
 		return err
 	}
 	page, err := s.page(r.Context(), ns, from, to)
+	if gap, ok := errors.AsType[skipped](err); ok && s.holds(r.Context(), gap.height) {
+		page, err = s.page(r.Context(), ns, from, to)
+	}
 	if gap, ok := errors.AsType[skipped](err); ok && gap.height > cmp.Or(from, s.start()) {
 		page, err = s.page(r.Context(), ns, from, gap.height-1)
 		page.Next = page.Through + 1 // There the client is told whether that block may yet come.
 	} else if ok {
-		err = stillSought(gap.height)
+		err = s.stillSought(gap.height)
 	}
 	if err != nil {
 		return err
 	}
+	page.Receipts = slices.DeleteFunc(page.Receipts, chain.Receipt.IsOpening) // They are no part of the log.
 	connectionOf(r.Context()).carry(len(page.Receipts))
 	if err := s.noteManifests(r.Context(), &page, from == 0); err != nil {
 		return err
@@ -244,6 +249,7 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) getStatus(w http.ResponseWriter, r *http.Request) error {
+	s.Store.HeedColdLosses()
 	status, bounds := s.Backend.Status(), s.bounds()
 	if status.Older != nil && status.Older.Stale && s.isOwner(r) { // Strangers must not make a node visit all its contacts.
 		s.Backend.RenewSearch()
@@ -273,8 +279,15 @@ func (s *server) getReady(w http.ResponseWriter, r *http.Request) error {
 	if err := s.mayAnswer(r.Context(), whileLive); err != nil {
 		return err
 	}
-	if reason := s.Backend.Status().CannotCommit; reason != "" {
-		return refuse(client.ErrUnavailable, "This node cannot commit: %s. Ask again, or ask another node.", reason)
+	s.Store.HeedColdLosses()
+	status := s.Backend.Status()
+	switch cold, lacksBlobs := status.SilentFolder(); {
+	case status.CannotCommit != "":
+		return refuse(client.ErrUnavailable, "This node cannot commit: %s. Ask again, or ask another node.", status.CannotCommit)
+	case status.State != client.Live: // Whoever replaces disks one by one must wait until it is full.
+		return notLive(status)
+	case lacksBlobs:
+		return refuse(client.ErrUnavailable, "This node cannot read the blobs of a cold folder, which is %s. Ask again, or ask another node.", cold.State)
 	}
 	return s.getLive(w, r)
 }

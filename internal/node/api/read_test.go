@@ -332,7 +332,7 @@ func TestAKeeperCallsABlockThatItSkippedExpiredOnlyOnceNoContactHasIt(t *testing
 			answers(held, http.StatusOK)
 			answers(filled, http.StatusServiceUnavailable)
 		}
-		must(0, keeper.Store.Fill(blocks[filled.Height-1]))
+		must(0, keeper.Store.Put(blocks[filled.Height-1]))
 		keeper.SetOlder(&client.Older{Through: edge - 1, Newest: edge - 1})
 		answers(held, http.StatusOK)
 		answers(filled, http.StatusOK)
@@ -345,7 +345,7 @@ func TestAKeeperCallsABlockThatItSkippedExpiredOnlyOnceNoContactHasIt(t *testing
 			}
 		}
 		lists(0)
-		must(0, keeper.Store.Fill(blocks[:edge]...))
+		must(0, keeper.Store.Put(blocks[:edge]...))
 		keeper.SetOlder(nil)
 		lists(3)
 	})
@@ -395,7 +395,7 @@ func TestAKeeperLeavesOutNoBlockThatItHoldsOrStillLooksFor(t *testing.T) {
 		}
 		ask(keeper, fmt.Sprint("GET /v1/events?from=", lost.Height), nil).want(t, http.StatusServiceUnavailable)
 
-		must(0, keeper.Store.Fill(n.Blocks()[lost.Height:edge]...))
+		must(0, keeper.Store.Put(n.Blocks()[lost.Height:edge]...))
 		keeper.SetOlder(&client.Older{Through: edge - 1, Newest: lost.Height})
 		if p, ok := errors.AsType[*client.Problem](errOf(keeper.Blob(ctx, lost.Commitment))); !ok || p.EarliestHeight != lost.Height+1 {
 			t.Errorf("it serves from %d on, and says %+v", lost.Height+1, p)

@@ -36,6 +36,7 @@ func (s *server) routes() []route {
 		heights = []client.Code{client.ErrInvalid, client.ErrExpired, client.ErrUnavailable}
 		blobs   = append([]client.Code{client.ErrNotFound}, heights...)
 		current = []client.Code{client.ErrUnavailable}
+		appends = append(slices.Clip(posts), client.ErrFenced, client.ErrConflict, client.ErrExpired)
 	)
 	return []route{{
 		pattern: "POST /v1/namespaces/{namespace}/blobs", serve: s.postBlob, signable: true,
@@ -52,7 +53,43 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "POST /v1/namespaces/{namespace}/manifests", serve: s.postManifest, signable: true,
 		id: "postManifest", summary: "Post the manifest of a payload that you have cut, beside its pieces, and wait until all of it is committed",
-		takes: blob, returns: content{typeJSON, client.Proven{}}, refusals: append(slices.Clip(posts), client.ErrStale),
+		query: []string{"epoch", "number"}, takes: blob, returns: content{typeJSON, client.Proven{}}, refusals: append(slices.Clip(appends), client.ErrStale),
+	}, {
+		pattern: "POST /v1/namespaces/{namespace}/epochs",
+		id:      "openEpoch", summary: "Become the appender of an ordered namespace: fence every older one, and learn the next number",
+		returns: content{typeJSON, client.Position{}}, refusals: posts,
+	}, {
+		pattern: "POST /v1/namespaces/{namespace}/records", signable: true,
+		id: "postRecord", summary: "Save up to 16 MiB as the record with a number, and wait until it is committed",
+		query: []string{"epoch", "number"}, takes: blob, returns: content{typeJSON, client.ProvenRecord{}}, refusals: appends,
+	}, {
+		pattern: "POST /v1/namespaces/{namespace}/pieces", serve: s.postBatch, signable: true,
+		id: "postPieces", summary: "Post a batch of the pieces of a record that you have cut",
+		takes: content{mediaType: typeForm}, returns: content{typeJSON, client.ProvenBatch{}}, refusals: posts,
+	}, {
+		pattern: "POST /v1/namespaces/{namespace}/openings", serve: s.postOpening, signable: true,
+		id: "postOpening", summary: "Post an opening that you have made, whose body is 32 random bytes",
+		query: []string{"epoch", "replaces"}, takes: blob, returns: content{typeJSON, client.Proven{}}, refusals: append(slices.Clip(posts), client.ErrFenced),
+	}, {
+		pattern: "GET /v1/namespaces/{namespace}/position",
+		id:      "getPosition", summary: "Get an ordered namespace's epoch and next number, as of now",
+		returns: content{typeJSON, client.Position{}}, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
+	}, {
+		pattern: "GET /v1/positions", serve: s.getPositions,
+		id: "getPositions", summary: "Get this node's last block, and the positions of all ordered namespaces that it commits to",
+		query: []string{"from", "stale"}, returns: content{typeJSON, client.ProvenPositions{}}, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
+	}, {
+		pattern: "GET /v1/namespaces/{namespace}/records",
+		id:      "getRecords", summary: "Follow a namespace: one server-sent event for each record, or for each blob and whole payload, with its bytes",
+		query: []string{"from", "from_height", "stale"}, returns: content{typeEvents, client.Record{}}, refusals: append(slices.Clip(heights), client.ErrStale),
+	}, {
+		pattern: "GET /v1/namespaces/{namespace}/records/{number}",
+		id:      "getRecord", summary: "Read a record by its number; a read that fails on the way is cut off short of its Content-Length",
+		query: []string{"stale"}, returns: blob, refusals: blobs,
+	}, {
+		pattern: "GET /v1/namespaces/{namespace}/records/{number}/receipt",
+		id:      "getRecordReceipt", summary: "Get the receipt of the record with a number",
+		query: []string{"stale"}, returns: content{typeJSON, client.RecordReceipt{}}, refusals: blobs,
 	}, {
 		pattern: "GET /v1/namespaces/{namespace}/blobs", serve: s.listBlobs,
 		id: "listBlobs", summary: "List a namespace's receipts in chain order",
@@ -76,7 +113,7 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "GET /v1/namespaces/{namespace}/writers/{key}", serve: s.getWriter,
 		id: "getWriter", summary: "Ask whether this node would take a key's signed posts, before giving it one",
-		returns: text, refusals: []client.Code{client.ErrInvalid, client.ErrForbidden, client.ErrUnavailable},
+		query: []string{"posts"}, returns: text, refusals: []client.Code{client.ErrInvalid, client.ErrForbidden, client.ErrUnavailable},
 	}, {
 		pattern: "POST /v1/registry", serve: s.postRegistry,
 		id: "postRegistry", summary: "Post a new registry that the operator has signed, and wait until it is committed",
@@ -211,7 +248,7 @@ func (s *server) routes() []route {
 		id: "getLive", summary: "Succeeds while the node is up", returns: text,
 	}, {
 		pattern: "GET /readyz", serve: s.getReady,
-		id: "getReady", summary: "Succeeds while the node is caught up and can commit", returns: text, refusals: current,
+		id: "getReady", summary: "Succeeds while the node is caught up, holds its whole window and can commit", returns: text, refusals: current,
 	}, {
 		pattern: "GET /metrics", serve: s.getMetrics,
 		id: "getMetrics", summary: "Prometheus metrics", returns: text,

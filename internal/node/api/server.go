@@ -4,12 +4,13 @@
 //
 // routes.go lists the routes, and both the router and the OpenAPI document are
 // built from that list. may.go decides whether a node may give an answer, lookup.go
-// finds it, post.go is the one way in for blobs, signed.go who their author is, payload.go what spans several, and
+// finds it, early.go answers before a block is here, post.go is the one way in for blobs, signed.go who their author is, payload.go what spans several, records.go and append.go ordered namespaces, and
 // limits.go every bound and who is charged for what. door.go is the server that a proxy has too. connection.go applies those bounds to one request, lines.go to its header,
 // exchange.go keeps a slow client from holding what others wait for, and hangup.go finds out whether a client has gone.
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -27,10 +28,12 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/apidocs"
 	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/node/connector/records"
 	"github.com/barge-chain/barge/internal/node/connector/rollups"
 	"github.com/barge-chain/barge/internal/node/explorer"
 	"github.com/barge-chain/barge/internal/node/token"
 	"github.com/barge-chain/barge/internal/node/usage"
+	"github.com/barge-chain/barge/internal/storage/ahead"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -42,6 +45,8 @@ type Config struct {
 	Usage   *usage.Meter // is told how each post ends
 	Logger  *slog.Logger
 
+	// Early may be nil at a node that answers only from its store.
+	Early Early
 	// Attester may be nil on a chain without BLS keys.
 	Attester Attester
 
@@ -68,6 +73,7 @@ type Config struct {
 
 type server struct {
 	Config
+	Store    *ahead.Store    // that of the Config, and the certified headers above its tip
 	stopping context.Context // ends when the node does
 	openAPI  func() ([]byte, error)
 	started  time.Time
@@ -77,6 +83,7 @@ type server struct {
 	inUse    signaturesInUse
 	recent   recent
 	word     word
+	answered answered
 	host     *connector.Host
 
 	signsForLocals bool // until it has a token
@@ -99,7 +106,9 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 }
 
 func newServer(stopping context.Context, address net.Addr, cfg Config) *server {
-	s := &server{Config: cfg, stopping: stopping, started: time.Now().UTC(), limits: newLimits(cfg), shares: newShares(cfg.Genesis, cfg.Store)}
+	cfg.Early = cmp.Or[Early](cfg.Early, noEarly{})
+	blocks := ahead.Over(cfg.Store, cfg.Genesis, cfg.Early.Run)
+	s := &server{Config: cfg, Store: blocks, stopping: stopping, started: time.Now().UTC(), limits: newLimits(cfg), shares: newShares(cfg.Genesis, blocks)}
 	s.signsForLocals = cfg.TestNetwork && isLoopback(address)
 	s.host = s.newHost()
 	s.openAPI = sync.OnceValues(func() ([]byte, error) { return describe(s.routes()) })
@@ -116,7 +125,9 @@ func (s *server) handler() http.Handler {
 			mux.Handle(route.pattern, s.adapt(route.serve))
 		}
 	}
-	for pattern, serve := range rollups.Routes(s.host) {
+	shared := rollups.Routes(s.host)
+	maps.Copy(shared, records.Routes(s.host, recordBackend{s}))
+	for pattern, serve := range shared {
 		mux.Handle(pattern, s.adapt(handler(serve)))
 	}
 	pages := explorer.Routes()

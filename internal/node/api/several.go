@@ -22,6 +22,7 @@ func (s *server) getSeveral(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	s.prefetch(places)
 	var joined []byte
 	for _, place := range places {
 		err := s.withBlob(r.Context(), place, func(data []byte, _ chain.Hash, _ chain.Time) error {
@@ -48,7 +49,7 @@ func locateIndexes(ctx context.Context, s *server, block string, named []string)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.awaitHeight(ctx, height); err != nil {
+	if err := s.awaitHeaderOf(ctx, height); err != nil {
 		return nil, err
 	}
 	brief, err := load(ctx, s, height, s.Store.Brief)

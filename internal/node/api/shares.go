@@ -1,12 +1,14 @@
 package api
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/storage/ahead"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -14,7 +16,7 @@ import (
 // the queue. In the queue a blob counts once, so a retry after a timeout is not refused on its own account.
 type shares struct {
 	genesis *chain.Genesis
-	store   *store.Store
+	store   *ahead.Store
 
 	mu     sync.Mutex
 	tokens map[string]*tokenLoad
@@ -25,7 +27,7 @@ type tokenLoad struct {
 	blobs map[chain.BlobRef]int // in the queue, and for how many requests
 }
 
-func newShares(g *chain.Genesis, s *store.Store) *shares {
+func newShares(g *chain.Genesis, s *ahead.Store) *shares {
 	return &shares{genesis: g, store: s, tokens: map[string]*tokenLoad{}}
 }
 
@@ -119,10 +121,16 @@ func (s *shares) isRepeat(ref chain.BlobRef) bool {
 	return isRepeat
 }
 
-// repeated returns where a blob was saved, if that is within the retry window.
-func repeated(g *chain.Genesis, s *store.Store, ref chain.BlobRef) (store.Placement, bool, error) {
-	tip := s.Bounds().Tip
+// repeated returns where a blob was saved, if that is within the retry window. Only the position can say that of a record or an opening.
+func repeated(g *chain.Genesis, s *ahead.Store, ref chain.BlobRef) (store.Placement, bool, error) {
+	if ref.IsOrdered() {
+		return store.Placement{}, false, nil
+	}
+	tip := s.Head()
 	place, found, err := s.NewestOf(ref, tip.Height)
+	if errors.Is(err, store.ErrUnlinked) { // The headers of the retry window are never missing.
+		return place, false, nil
+	}
 	return place, err == nil && found && g.CharterAt(place.Height).IsRepeat(tip.Elapsed, place.Elapsed), err
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // signature is what the headers of a request say about its author.
@@ -48,11 +50,12 @@ func (s *server) serveSigned(r *http.Request, serve func(*http.Request, caller))
 
 func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 	name, route, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/namespaces/"), "/")
-	if route != "blobs" && route != "batches" && route != "manifests" {
-		return chain.VerifiedPost{}, refuse(client.ErrInvalid, "Only a blob, a batch or a manifest can be signed. Cut a payload into those, as 'barge post --key' does.")
+	if !slices.Contains([]string{"blobs", "batches", "manifests", "records", "pieces", "openings"}, route) {
+		return chain.VerifiedPost{}, refuse(client.ErrInvalid, "A node cannot make blobs under your signature. Cut a payload into pieces and a manifest, or post your own opening, as 'barge post --key' does.")
 	}
-	ns, err := parseNamespace(name)
-	if err != nil {
+	ns, errNamespace := parseNamespace(name)
+	mark, errMark := markOf(r)
+	if err := cmp.Or(errNamespace, errMark); err != nil {
 		return chain.VerifiedPost{}, err
 	}
 	signed, err := client.ParseSignature(r.Header, ns)
@@ -60,9 +63,12 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 		return chain.VerifiedPost{}, refuse(client.ErrInvalid, "Correct the headers of the signature: %v.", err)
 	}
 	signed.Refs[0].Manifest = route == "manifests"
+	for i := range signed.Refs {
+		signed.Refs[i].Mark = mark
+	}
 	recent := s.recentCharters()
 	fitting := slices.IndexFunc(recent, func(ch *chain.Charter) bool { return ch.Fits(signed.Refs) })
-	if fitting < 0 && route == "batches" {
+	if fitting < 0 && takesForm(r) {
 		return chain.VerifiedPost{}, errBeyondABlock
 	}
 	post, err := recent[max(0, fitting)].VerifyPost(signed)
@@ -72,7 +78,7 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 	case err != nil:
 		return post, refuse(client.ErrInvalid, "Correct %s: %v.", client.HeaderBlobs, err)
 	}
-	tip := s.Store.Bounds().Tip
+	tip := s.Store.Head()
 	err = s.admitSigned(tip, post)
 	// Blocks that this node lacks could have made the author a writer, or reached the signature's time. None can revive one that has ended.
 	if errors.Is(err, chain.ErrNotAuthorised) || err != nil && post.Time() > tip.Elapsed {
@@ -81,10 +87,10 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 		if err := s.mayAnswer(r.Context(), asOfNow); err != nil {
 			return chain.VerifiedPost{}, err
 		}
-		err = s.admitSigned(s.Store.Bounds().Tip, post)
+		err = s.admitSigned(s.Store.Head(), post)
 	}
 	if err != nil && !(errors.Is(err, chain.ErrNotAuthorised) && s.isCommitted(post)) { // A former writer's repeat gets its receipts.
-		return chain.VerifiedPost{}, s.refuseSignature(err)
+		return chain.VerifiedPost{}, s.refuseSignature(ns, err)
 	}
 	return post, nil
 }
@@ -115,38 +121,48 @@ func (s *server) getWriter(w http.ResponseWriter, r *http.Request) error {
 	registry, err := s.registryInForce(r.Context())
 	_, isMember := s.Genesis.CharterInForce().NameOf(key)
 	refusal := s.admitKey(registry, ns, key, isMember)
+	if posts := r.URL.Query().Get("posts"); posts != "" && refusal == nil {
+		refusal = registry.CheckMark(chain.BlobRef{Namespace: ns, Mark: chain.Mark{Piece: posts == "records"}})
+	}
 	if unknown, ok := errors.AsType[*client.Problem](err); ok {
 		unknown.WasWriter = refusal == nil && s.Backend.IsOnChosenBranch()
 	}
 	if err != nil {
 		return err
 	} else if refusal != nil {
-		return s.refuseSignature(refusal)
+		return s.refuseSignature(ns, refusal)
 	}
 	return write(w, typeText, []byte("ok\n"))
 }
 
 // refuseSignature explains an error of [chain.Genesis.AdmitPost].
-func (s *server) refuseSignature(err error) error {
+func (s *server) refuseSignature(ns chain.Namespace, err error) error {
 	if err := s.mayAnswer(context.Background(), onBranch); err != nil {
 		return err
 	}
-	if state := s.Backend.Status().State; state != client.Live {
+	if state := s.Backend.Status().State; !state.IsAtTip() {
 		return refuse(client.ErrUnavailable, "This node is %s, so it may not know the chain's time or the registry. By what it knows: %v. Ask again, or another node.", state, err)
 	}
-	if errors.Is(err, chain.ErrNotAuthorised) {
+	if refusal := refuseKind(ns, err); refusal != nil {
+		return refusal
+	} else if errors.Is(err, chain.ErrNotAuthorised) {
 		return refuse(client.ErrForbidden, "The post is %v. Ask the chain's operator to make the key a writer.", err)
 	}
 	p := refuse(client.ErrInvalid, "Sign the post again, with the elapsed_ms of the latest block as its time: %v.", err)
-	p.ChainTime = new(s.Store.Bounds().Tip.Elapsed.Milliseconds())
+	p.ChainTime = new(s.Store.Head().Elapsed.Milliseconds())
 	return p
 }
 
 // isCommitted reports whether a post would take no slot. Its signature and its bytes are then public.
 func (s *server) isCommitted(post chain.VerifiedPost) bool {
+	if ref := post.Refs()[0]; ref.IsOrdered() {
+		at, err := s.standingOf(ref.Namespace)
+		_, never := at.Judge(ref.Mark, at.era)
+		return err == nil && never != nil
+	}
 	return !slices.ContainsFunc(post.Refs(), func(ref chain.BlobRef) bool {
-		place, found, err := s.Store.NewestOf(ref, s.Store.Bounds().Tip.Height)
-		return err == nil && !(found && s.Genesis.CharterAt(place.Height).IsRepeat(post.Time(), place.Elapsed))
+		place, found, err := s.Store.NewestOf(ref, s.Store.Head().Height)
+		return (err == nil || errors.Is(err, store.ErrUnlinked)) && !(found && s.Genesis.CharterAt(place.Height).IsRepeat(post.Time(), place.Elapsed))
 	})
 }
 
@@ -170,13 +186,13 @@ func (u *signaturesInUse) take(post chain.VerifiedPost) bool {
 func (u *signaturesInUse) release(post chain.VerifiedPost) { u.Delete(post.Signed().Signature) }
 
 // nameDeadline adds to an answer that leaves a post undecided the latest date of a block that can still have it.
-// The request is over, so this node will not sign for it again, and every signature so far is dated by an earlier tip.
+// The request is over, so this node will not sign for it again, and every signature so far is dated by an earlier head.
 func (s *server) nameDeadline(p permit, err error) error {
 	problem, ok := errors.AsType[*client.Problem](err)
 	if !ok || problem.Code != client.ErrPending && problem.Code != client.ErrUnavailable {
 		return err
 	}
-	tip := s.Store.Bounds().Tip
+	tip := s.Store.Head()
 	signedAt := tip.Elapsed
 	if !p.signed.IsZero() {
 		signedAt = p.signed.Time()

@@ -43,6 +43,7 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 	if strings.HasSuffix(r.Pattern, "/manifests") {
 		p = p.forManifests()
 	}
+	p = s.forMarked(p, r)
 	bounded := *r // What is beyond the limit must stay readable, to be discarded.
 	bounded.Body = http.MaxBytesReader(w, r.Body, int64(limit))
 	u := &upload{permit: p, request: &bounded, atMost: limit, conn: connectionOf(r.Context())}
@@ -60,7 +61,7 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 		return nil, err
 	}
 	// With small blocks a flood has few bytes, so the pool can judge each post.
-	if tip := s.Store.Bounds().Tip.Height; timing.HasLargeBlocks(s.Genesis.CharterInForce()) {
+	if tip := s.Store.Head().Height; timing.HasLargeBlocks(s.Genesis.CharterInForce()) && !p.isDue {
 		if s.full.refuses(p, tip, int(r.ContentLength)) && !s.mayRepeat(u) {
 			return nil, queueFull()
 		}
@@ -90,7 +91,7 @@ func (u *upload) readAsRepeat() bool {
 
 // RefuseWrapped refuses a post whose headers say that its body is not the bytes which the sender means. Only a batch is a form.
 func RefuseWrapped(r *http.Request) error {
-	if contentType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); contentType == typeForm && !strings.HasSuffix(r.URL.Path, "/batches") {
+	if contentType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); contentType == typeForm && !takesForm(r) {
 		return refuse(client.ErrInvalid, "This route saves the whole body, and does not unpack a form. Send the bytes alone, as curl does with --data-binary @FILE.")
 	}
 	return refuseEncoded(r.Header)

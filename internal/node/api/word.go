@@ -111,6 +111,16 @@ func (s *server) awaitWord(ctx context.Context) error {
 func (s *server) confirm(ctx context.Context) error {
 	ctx, cancel := s.withPatience(ctx)
 	defer cancel()
+	if err := s.askQuorum(ctx); err != nil {
+		return err
+	}
+	return s.awaitBlocks(ctx)
+}
+
+// confirmHeaders is confirm for the certified headers alone.
+func (s *server) confirmHeaders(ctx context.Context) error {
+	ctx, cancel := s.withPatience(ctx)
+	defer cancel()
 	return s.askQuorum(ctx)
 }
 

@@ -37,7 +37,7 @@ func runFedByALiar(t *testing.T, test func(*testing.T, *apitest.Node, *fedByALia
 	run(t, func(t *testing.T, n *apitest.Network) {
 		b := new(fedByALiar)
 		test(t, n.Add(func(c *api.Config) { b.Backend, c.Backend = c.Backend, b }), b)
-	}, chaintest.WithBLSKeys, func(p *chain.Params) { p.Retention.Duration = time.Hour })
+	}, chaintest.WithBLSKeys, apitest.Ordered("log"), func(p *chain.Params) { p.Retention.Duration = time.Hour })
 }
 
 // The routes are taken from the node's own description, so a new one cannot be left out.
@@ -46,6 +46,7 @@ func TestWithoutAQuorumsWordANodeAnswersOnlyByHashOrIfAsked(t *testing.T) {
 		data := []byte("x")
 		pointer := ask(node, "POST /altda/a/put", data).want(t, http.StatusOK).body
 		payload := must(node.PostPayload(t.Context(), "a", []byte("y")))
+		must(node.PostRecord(t.Context(), "log", must(node.OpenEpoch(t.Context(), "log")).Epoch, 1, []byte("z")))
 		must(node.Block(t.Context(), 1))
 		b.isCut.Store(true)
 		time.Sleep(timing.OrderWait)
@@ -59,7 +60,7 @@ func TestWithoutAQuorumsWordANodeAnswersOnlyByHashOrIfAsked(t *testing.T) {
 			}
 		}
 		must(0, json.Unmarshal(ask(node, "GET /openapi.json", nil).body, &doc))
-		fill := strings.NewReplacer("{namespace}", "a", "payloads/{commitment}", "payloads/"+payload.Commitment.String(), "{commitment}", chain.Sum(data).String(),
+		fill := strings.NewReplacer("{namespace}/records/{number}", "log/records/1", "{namespace}", "a", "payloads/{commitment}", "payloads/"+payload.Commitment.String(), "{commitment}", chain.Sum(data).String(),
 			"{key}", chain.Sum(nil).String(), "{pointer}", fmt.Sprintf("%#x", pointer), "{height}", "1", "{index}", "0", "{nonce}", chain.Sum(nil).String())
 		served := strings.Fields("getBlob getPayload altDAGet getEndorsements getStatus getPeers getGenesis getLive getReady getMetrics getOpenAPI")
 		for path, ops := range doc.Paths {

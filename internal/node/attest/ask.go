@@ -30,7 +30,7 @@ func (a *Attester) ask(w *want, step int) {
 		a.askAsValidator(w, step)
 	case w.cause == forChain && step == 0:
 		a.askCopy(w, wire.NeedCopy, a.upstream())
-	case w.cause == forPeer: // It goes only up the tree, so it dies out if nobody can meet it.
+	case w.cause == forPeer: // It goes only upstream, so it dies out if nobody can meet it.
 		if step == 0 {
 			a.askAgain(w, wire.NeedChecked, a.upstream())
 		}

@@ -80,6 +80,7 @@ type Config struct {
 	IsKeeper  bool            // It keeps blocks past the window.
 	Twins     []wire.Contact  // that may keep what this node keeps past the window
 	Blocks    Blocks
+	Head      func() chain.Anchor // the last header that Blocks has; if nil, that is its tip
 	Slots     *attestdir.Slots
 	Handovers attestdir.Handovers
 	Signer    Signer
@@ -269,12 +270,20 @@ func (a *Attester) isOld(height uint64) bool {
 // mayWant reports whether a height has an attestation that this node could verify, now or soon.
 func (a *Attester) mayWant(height uint64) bool {
 	bounds := a.Blocks.Bounds()
-	return a.Genesis.HandoverAt(height) != nil || height >= max(1, bounds.Oldest()) && height <= bounds.Tip.Height+aheadBlocks && a.Genesis.CharterAt(height).Attests()
+	return a.Genesis.HandoverAt(height) != nil || height >= max(1, bounds.Oldest()) && height <= a.head()+aheadBlocks && a.Genesis.CharterAt(height).Attests()
 }
 
 // hasBlock reports whether this node can tell what the attestation of a height must say.
 func (a *Attester) hasBlock(height uint64) bool {
-	return !a.standing.Unsure && (height <= a.Blocks.Bounds().Tip.Height || a.Genesis.HandoverAt(height) != nil)
+	return !a.standing.Unsure && (height <= a.head() || a.Genesis.HandoverAt(height) != nil)
+}
+
+// head is above the tip while a follower has certified headers without their blocks.
+func (c *Config) head() uint64 {
+	if c.Head == nil {
+		return c.Blocks.Bounds().Tip.Height
+	}
+	return c.Head().Height
 }
 
 func (a *Attester) age(w *want) {

@@ -4,7 +4,8 @@ interface Status {
   name: string;
   role: 'validator' | 'follower';
   version: string;
-  state: 'live' | 'syncing' | 'stalled';
+  state: 'live' | 'filling' | 'syncing' | 'stalled';
+  filling?: {whole_from: number; blocks_left: number; bytes_left: number; headers_left: number; remaining_seconds: number};
   reason?: string;
   cannot_commit?: string;
   no_room?: string;
@@ -125,6 +126,13 @@ interface Saved {
 interface Receipt extends Saved {
   index: number;
   manifest?: boolean;
+  epoch?: number;
+  number?: number;
+}
+
+interface StreamPosition {
+  epoch: number;
+  next: number;
 }
 
 interface ProvenPayload extends Saved {
@@ -164,5 +172,6 @@ interface Usage {
 
 interface NamespaceStatus extends Registration {
   registered: boolean;
+  ordered?: boolean;
   usage: Usage;
 }

@@ -17,9 +17,12 @@ func (h *Home) Handovers(fs vfs.FS) attestdir.Handovers {
 	return attestdir.Handovers{FS: fs, Folders: h.charterFolders()}
 }
 
+// EndorsementsDir is in [Home.StateDir].
+const EndorsementsDir = "endorsements"
+
 // Endorsements returns where the validators' signatures on the orders are.
 func (h *Home) Endorsements(fs vfs.FS) attestdir.Endorsements {
-	return attestdir.Endorsements{FS: fs, Folder: filepath.Join(h.StateDir(), "endorsements")}
+	return attestdir.Endorsements{FS: fs, Folder: filepath.Join(h.StateDir(), EndorsementsDir)}
 }
 
 // owesHandover reports whether a key may still be needed to attest the end of one of its charters.

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -73,6 +75,10 @@ type Storage struct {
 	// at least, since nobody else can then repair them. See journal/retention.md and journal/rebuild.md.
 	Keep    chain.Duration `toml:"keep" comment:"Keep blobs this long, if that is longer than the chain's retention."`
 	Archive bool           `toml:"archive" comment:"Keep blobs for good."`
+	// Cold cuts the flash that a node needs at 30 MB/s from 47 TB to under 1. It is off because it takes more disks. Turn it on
+	// if the window does not fit on the fast one. See journal/cold-folders.md.
+	Cold []string       `toml:"cold,omitempty" comment:"Folders on slower disks, to which older blobs move."`
+	Hot  chain.Duration `toml:"hot,omitempty" comment:"How long blobs stay on the fast disk first. The default is an hour."`
 	// StateDir is for a read-only home. A validator waits for an fsync there at each signature. See journal/signing-copies.md.
 	StateDir string `toml:"state_dir,omitempty" comment:"For signing-copy.log and revoked.bin, which must outlast data/. The default is the home."`
 }
@@ -236,6 +242,7 @@ func (c Config) Validate() error {
 	if c.Storage.Keep.Duration < 0 {
 		problems = append(problems, errors.New("storage.keep is negative: use a duration such as \"720h\""))
 	}
+	problems = append(problems, c.Storage.checkCold())
 	if c.Fork.SettledThrough == 0 && c.Fork.IsOrder() {
 		problems = append(problems, errors.New("fork.chosen_block needs fork.settled_through: set both, or use barge order"))
 	}
@@ -246,6 +253,29 @@ func (c Config) Validate() error {
 		problems = append(problems, contact.Validate())
 	}
 	return errors.Join(problems...)
+}
+
+func (s Storage) checkCold() error {
+	if s.Hot.Duration < 0 {
+		return errors.New("storage.hot is negative: use a duration such as \"1h\"")
+	}
+	paths := s.ColdPaths()
+	for i, path := range paths {
+		if !filepath.IsAbs(path) || strings.ContainsAny(path, "\n\x00") {
+			return fmt.Errorf("storage.cold has %q: use the whole path of a folder on a slower disk, such as \"/hdd1\"", s.Cold[i])
+		} else if slices.Contains(paths[:i], path) {
+			return fmt.Errorf("storage.cold has %q twice", path)
+		}
+	}
+	return nil
+}
+
+// ColdPaths returns those of Cold, each in its shortest form.
+func (s Storage) ColdPaths() (paths []string) {
+	for _, path := range s.Cold {
+		paths = append(paths, filepath.Clean(strings.TrimSpace(path)))
+	}
+	return paths
 }
 
 // Validate checks that c has enough to dial it.

@@ -11,7 +11,7 @@ import (
 )
 
 // Followers returns the copies of a validator's list of followers, so placed that every backup has one: in the store, in the
-// home, in [Home.StateDir], and in data/ for the runbook's backup of a home that is read-only. Such a home's own is only read.
+// home, in [Home.StateDir], and in data/ for the backup of a home that is read-only. Such a home's own is only read.
 func (h *Home) Followers() (read, written followerfile.Copies) {
 	folders := []string{h.Dir.Store(), filepath.Clean(string(h.Dir))}
 	isWritable := unix.Access(string(h.Dir), unix.W_OK) == nil

@@ -94,17 +94,22 @@ func (d Dir) SigningLog() string { return filepath.Join(d.Data(), "signing.log")
 // Evidence returns the file in which the node keeps proofs of double signing.
 func (d Dir) Evidence() string { return filepath.Join(d.Data(), "evidence.jsonl") }
 
-// restoringFile is in the store for as long as the runbook's steps copy into it.
-const restoringFile = "blobs/restoring"
+// RestoringFile is in the store for as long as a restore copies into it.
+const RestoringFile = "blobs/restoring"
 
 // Lock claims the home until unlock is called or the process ends. The lock is
 // on the folder itself, so emptying data/ under a running node does not let a
 // second one start with the same key. It refuses a home whose store is half restored,
 // since the next try overwrites whatever a node would add to that.
 func (d Dir) Lock() (unlock func(), err error) {
-	if _, err := os.Stat(filepath.Join(d.Store(), restoringFile)); err == nil {
-		return nil, fmt.Errorf("the copy of a store into %s is unfinished: repeat that step of the restore, or empty the folder to do without", d.Store())
+	if _, err := os.Stat(filepath.Join(d.Store(), RestoringFile)); err == nil {
+		return nil, fmt.Errorf("the copy of a store into %s is unfinished: repeat barge restore, or empty the folder to do without", d.Store())
 	}
+	return d.LockToRestore()
+}
+
+// LockToRestore is [Dir.Lock] whatever the state of the store.
+func (d Dir) LockToRestore() (unlock func(), err error) {
 	folder, err := os.Open(string(d))
 	if err != nil {
 		return nil, err

@@ -22,6 +22,7 @@ const LinkKeyFile = "signer.key"
 func (h *Home) SplitOffSigner(dir Dir, address string) error {
 	node, signer := h.Config, h.Config
 	node.Signer.Address, signer.Signer.Listen, signer.Storage.StateDir = address, ListenAddress(address), ""
+	signer.Storage.Cold = nil
 	if signer.Signer.Address = ""; h.Config.Signer.Address == address && address != "" && h.sharesLinkKeyWith(dir) {
 		return h.finishSplit(dir, signer)
 	}

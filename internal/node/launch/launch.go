@@ -57,34 +57,51 @@ type Kit struct {
 	Contacts []home.Contact // of the validators
 }
 
-// Enrol makes a node's key in dir, and writes its public contact beside it.
+// Enrol makes a node's key in dir, and writes its public contact beside it. A repeat returns the contact that is there, and finishes what was cut short.
 func Enrol(dir home.Dir, self home.Contact) (home.Contact, error) {
 	key := home.NewKey()
-	self = self.WithKey(key)
-	if err := self.Validate(); err != nil {
+	if err := self.WithKey(key).Validate(); err != nil {
 		return home.Contact{}, err
 	}
-	if earlier, err := ReadContact(dir.Path(home.ContactFile)); err == nil {
-		if _, err := os.Stat(dir.Path(home.KeyFile)); err == nil {
-			return home.Contact{}, fmt.Errorf("%s already has the key of %s, and a key is never overwritten: to correct its name, region or address before it joins, edit %s and send that again",
-				dir, earlier.Name, dir.Path(home.ContactFile))
-		}
+	has := func(name string) bool {
+		_, err := os.Lstat(dir.Path(name))
+		return err == nil
 	}
-	for _, name := range []string{home.KeysFolder, home.ConfigFile} { // A home that has rotated needs no key file.
-		if _, err := os.Lstat(dir.Path(name)); err == nil {
+	if earlier, err := ReadContact(dir.Path(home.ContactFile)); err == nil && (has(home.KeyFile) || has(home.KeysFolder)) { // A home that has rotated needs no key file.
+		return earlier, checkRepeat(dir, earlier, self)
+	}
+	for _, name := range []string{home.KeysFolder, home.ConfigFile} {
+		if has(name) {
 			return home.Contact{}, fmt.Errorf("%s is already a node's home, for it has %s, and a key is never overwritten: choose another folder", dir, name)
 		}
 	}
-	if err := os.MkdirAll(string(dir), 0o755); err != nil {
+	err := os.MkdirAll(string(dir), 0o755)
+	if err == nil && has(home.KeyFile) && !has(home.ContactFile) { // Nobody knows that key yet.
+		key, err = home.ReadKey(dir.Path(home.KeyFile))
+	} else if err == nil {
+		err = home.WriteKey(dir.Path(home.KeyFile), key)
+	}
+	if err != nil {
 		return home.Contact{}, err
 	}
-	if err := home.WriteKey(dir.Path(home.KeyFile), key); err != nil {
-		return home.Contact{}, err
+	self = self.WithKey(key)
+	return self, home.WriteJSON(dir.Path(home.ContactFile), self)
+}
+
+// checkRepeat fails unless a home's contact is the one that is asked for, with a key that the home has.
+func checkRepeat(dir home.Dir, earlier, self home.Contact) error {
+	if earlier.Name != self.Name || earlier.Region != self.Region || earlier.Address != self.Address {
+		return fmt.Errorf("%s already has the key of %s, and a key is never overwritten: to correct its name, region or address before it joins, edit %s and send that again",
+			dir, earlier.Name, dir.Path(home.ContactFile))
 	}
-	if err := home.WriteJSON(dir.Path(home.ContactFile), self); err != nil {
-		return home.Contact{}, errors.Join(err, os.Remove(dir.Path(home.KeyFile))) // Nobody knows the key yet, and it would keep the next try out.
+	if _, err := os.Lstat(dir.Path(home.KeysFolder)); err == nil { // Its keys have changed since, as they may.
+		return nil
 	}
-	return self, nil
+	key, err := home.ReadKey(dir.Path(home.KeyFile))
+	if err == nil && key.Public() != earlier.Key {
+		return fmt.Errorf("%s has another key than %s names, and a key is never overwritten: put the right one back, or choose another folder", dir.Path(home.KeyFile), home.ContactFile)
+	}
+	return err
 }
 
 // ReadContact reads the public file that [Enrol] wrote.
@@ -155,10 +172,12 @@ func Read(dir string) (c Kit, err error) {
 }
 
 // Join completes the home of a node that has enrolled. A follower's ticket must be
-// in the charter's folder. api is where the node will serve HTTP.
+// in the charter's folder. api is where the node will serve HTTP. A home that has joined this chain is returned as it is.
 func (c Kit) Join(dir home.Dir, folder, api string) (*home.Home, error) {
-	if h, err := home.Load(dir); err == nil {
-		return nil, fmt.Errorf("%s has already joined %s, whose genesis has the hash %s: change its settings in %s", dir, h.Genesis.ChainID, h.Genesis.Hash(), dir.Path(home.ConfigFile))
+	if h, err := home.Load(dir); err == nil && h.Genesis.Hash() == c.Genesis.Hash() {
+		return h, nil
+	} else if err == nil {
+		return nil, fmt.Errorf("%s has already joined %s, whose genesis has the hash %s, and that in %s is another: give each chain its own home", dir, h.Genesis.ChainID, h.Genesis.Hash(), folder)
 	}
 	key, err := home.ReadKey(dir.Path(home.KeyFile))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -50,8 +50,13 @@ func TestEnrollingLeavesARotatedHomeAlone(t *testing.T) {
 	if err := errors.Join(errEnrol, errAdd, os.Remove(dir.Path(home.KeyFile))); err != nil {
 		t.Fatal(err)
 	}
+	again, errAgain := launch.Enrol(dir, self)
+	self.Name = "w"
 	_, refusal := launch.Enrol(dir, self)
-	if now, err := launch.ReadContact(dir.Path(home.ContactFile)); refusal == nil || err != nil || now.Key != first.Key {
-		t.Errorf("it ends with %v, and the contact has the key %s: %v", refusal, now.Key, err)
+	if now, err := launch.ReadContact(dir.Path(home.ContactFile)); errAgain != nil || again.Key != first.Key || refusal == nil || err != nil || now.Key != first.Key {
+		t.Errorf("it ends with %v and %v, and the contact has the key %s: %v", errAgain, refusal, now.Key, err)
+	}
+	if _, err := os.Stat(dir.Path(home.KeyFile)); err == nil {
+		t.Error("it has made a key")
 	}
 }

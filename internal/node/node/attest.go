@@ -9,14 +9,16 @@ import (
 	"github.com/barge-chain/barge/internal/node/attest"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/storage/ahead"
 	"github.com/barge-chain/barge/internal/storage/attestdir"
 )
 
 // newAttester needs the store, the vault and the network.
 func (n *node) newAttester(ctx context.Context, disk vfs.FS) *attest.Service {
+	blocks := ahead.Over(n.store, n.home.Genesis, n.early.Run)
 	h := n.home
 	config := attest.Config{
-		Genesis: h.Genesis, Orders: h.Genesis.Orders(), Key: h.Key.Public(), Secret: drawNonce(), Blocks: n.store, Signer: attest.Keys(h.VotingKey), IsKeeper: n.isKeeper(),
+		Genesis: h.Genesis, Orders: h.Genesis.Orders(), Key: h.Key.Public(), Secret: drawNonce(), Blocks: blocks, Head: blocks.Head, Signer: attest.Keys(h.VotingKey), IsKeeper: n.isKeeper(),
 		Slots: attestdir.NewSlots(disk, h.Dir.Attestations()), Handovers: h.Handovers(disk), Send: n.network.Send, Logger: n.log,
 		Undone: n.order.Undone, Endorsements: h.Endorsements(disk),
 		Endorser: attest.LocalEndorser{Genesis: h.Genesis, Keys: h.VotingKey, Leave: func(chain.Order) error { return keepEndorsedOrder(h, n.order) }},

@@ -38,7 +38,7 @@ func (n *node) Post(ctx context.Context, post pool.Request) ([]chain.Receipt, er
 		err = api.ErrStalled
 	case errors.Is(err, replica.ErrNoRoom):
 		err = api.ErrNoRoom
-	case err == nil, errors.Is(err, replica.ErrForbidden), errors.Is(err, replica.ErrMisdated), errors.Is(err, chain.ErrFalseManifest):
+	case err == nil, errors.Is(err, replica.ErrForbidden), errors.Is(err, replica.ErrMisdated), errors.Is(err, chain.ErrFalseManifest), api.IsMisplaced(err):
 	case errors.Is(err, replica.ErrOverloaded):
 		err = fmt.Errorf("%w: %w", client.ErrOverloaded, err)
 	case !errors.Is(err, ctx.Err()):
@@ -108,8 +108,8 @@ type request struct {
 
 // abandoned holds the requests that have ended, and that the replica has yet to forget.
 //
-// Their answers name a date after which the post is not committed, from the store's tip at that time. The replica signs a post again only
-// after a commit, and as of that block. So the date holds if it forgets them after each commit, and nobody need wait for that.
+// Their answers name a date after which the post is not committed, from the node's head at that time. The replica signs a post again only
+// after its head has moved, and as of that header. So the date holds if it forgets them after each move, and nobody need wait for that.
 type abandoned struct {
 	mu       sync.Mutex
 	requests []*request
@@ -156,6 +156,18 @@ func (n *node) Status() client.Status {
 			RemainingSeconds: s.Sync.Remaining.Seconds(), HeadersLeft: s.Sync.HeadersLeft,
 		}
 	}
+	if held, left := n.store.Bounds(), s.Sync.Filling; held.IsFilling() || s.State == replica.Filling {
+		status.Filling = &client.Fill{WholeFrom: held.Whole(), BlocksLeft: left.Blocks, BytesLeft: left.Bytes, HeadersLeft: left.Headers, RemainingSeconds: left.Remaining.Seconds()}
+		if status.State == client.Live { // It has just taken another base.
+			status.State = client.Filling
+		}
+	}
+	if left := n.store.Bounds().Unhinted; left.High > 0 {
+		status.Unsearched = left.High + 1 - left.Low
+	}
+	if s.Lags {
+		status.CertifiedHeight = s.Height + uint64(len(s.Ahead.Above(s.Height)))
+	}
 	if s.Sync.Repairs+s.Sync.Unavailable > 0 {
 		status.Repair = &client.Repair{Pending: s.Sync.Repairs, Unavailable: s.Sync.Unavailable}
 	}
@@ -166,7 +178,10 @@ func (n *node) Status() client.Status {
 	if s.Sync.Older.Missing > 0 {
 		status.Older = new(client.Older(s.Sync.Older))
 	}
-	status.Copying = n.copying()
+	status.Copying, status.Cold = n.copying(), n.coldFolders()
+	if status.State == client.Live && n.store.ColdLosses() != s.ColdLosses { // The folder no longer shows the loss, and the loop has yet to.
+		status.State, status.Reason = client.Syncing, replica.Refilling
+	}
 	return status
 }
 
@@ -210,7 +225,9 @@ func (n *node) StalledFor() time.Duration { return n.view.stall() }
 func (n *node) Repair(height uint64) {
 	select {
 	case n.calls <- func() { n.replica.Repair(height) }:
-		n.metrics.damaged.Inc()
+		if n.store.FirstHeld(height) == height {
+			n.metrics.damaged.Inc()
+		}
 	default:
 	}
 }

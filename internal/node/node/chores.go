@@ -3,30 +3,17 @@ package node
 import (
 	"context"
 	"errors"
-	"math"
-	"math/rand/v2"
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/protocol/validator"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
-	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-const (
-	choreInterval = time.Second
-	// The scrub rests this many times as long as it works, so it takes a
-	// hundredth of a core or of the disk's time, whichever is slower.
-	scrubRest = 100
-	// scrubPause between passes keeps a short chain from being read over and over.
-	scrubPause = time.Hour
-)
+const choreInterval = time.Second
 
 // tendStore syncs the catalog, looks after the documents and prunes, which could keep the loop waiting.
 func (n *node) tendStore(ctx context.Context) error {
@@ -148,101 +135,6 @@ func (n *node) isBeyondRecovery(ctx context.Context) bool {
 }
 
 const givingUp = `If it waits for blocks that no node has any more, see "Giving up blocks" in docs/recovery.md`
-
-// scrub reads every block that is held, again and again, so that damage is
-// found and repaired while peers still have the bytes. A pass over an archive can take
-// longer than they keep them, so the blocks inside the chain's window get passes of their own.
-func (n *node) scrub(ctx context.Context) error {
-	for n.rebuildProgress() != nil {
-		if !sleep(ctx, choreInterval) {
-			return nil
-		}
-	}
-	passes, ctx := errgroup.WithContext(ctx)
-	passes.Go(func() error { return n.scrubNewest(ctx, func() uint64 { return math.MaxUint64 }) })
-	passes.Go(func() error { return n.scrubHeaders(ctx) })
-	passes.Go(func() error { return n.scrubNewest(ctx, n.scrubbedApart) })
-	return passes.Wait()
-}
-
-// scrubbedApart returns how many blocks the window has under the newest charter, or zero if this node keeps no more than those.
-func (n *node) scrubbedApart() uint64 {
-	ch, storage := n.home.Genesis.NewestCharter(), n.home.Config.Storage
-	if !storage.Archive && storage.Keep.Duration <= ch.Retention.Duration {
-		return 0
-	}
-	return uint64(ch.Retention.Duration / ch.BlockInterval.Duration)
-}
-
-// scrubNewest makes pass after pass over at most so many of the newest blocks.
-func (n *node) scrubNewest(ctx context.Context, blocks func() uint64) error {
-	for {
-		// Each pass starts anywhere, so that frequent restarts leave nothing unread.
-		held := n.store.Bounds()
-		count := min(blocks(), held.Tip.Height+1-held.Kept)
-		start := rand.Uint64N(max(count, 1))
-		for i := range count {
-			began := monotonic.Now()
-			if err := n.scrubBlock(held.Tip.Height + 1 - count + (start+i)%count); err != nil {
-				return err
-			}
-			if !sleep(ctx, min(scrubRest*time.Since(began), 5*time.Second)) {
-				return nil
-			}
-		}
-		if !sleep(ctx, scrubPause) {
-			return nil
-		}
-	}
-}
-
-// scrubHeaders makes pass after pass over the files of headers, which outlast their blocks.
-func (n *node) scrubHeaders(ctx context.Context) error {
-	for {
-		count := n.store.HeaderFiles() + 1 // with the draft
-		start := rand.Uint64N(count)
-		for i := range count {
-			began, file := monotonic.Now(), (start+i)%count
-			switch repaired, err := n.store.RepairHeaders(file); {
-			case repaired:
-				n.log.Warn("the scrub has written a damaged file of headers again", "file", file)
-			case diskerr.Is(err) && n.store.Err() == nil:
-				n.log.Warn("the scrub skips a file of headers until its next pass", "file", file, "error", err)
-			case err != nil:
-				return err
-			}
-			if !sleep(ctx, min(scrubRest*time.Since(began), 5*time.Second)) {
-				return nil
-			}
-		}
-		if !sleep(ctx, scrubPause) {
-			return nil
-		}
-	}
-}
-
-func (n *node) scrubBlock(height uint64) error {
-	err := n.store.Check(height)
-	n.metrics.scrubbed.Inc()
-	if store.Repairable(err) { // It may be only the catalog, which needs no peer.
-		if err = n.store.RepairCatalog(height); err == nil {
-			err = n.store.Check(height)
-		}
-	}
-	if store.Repairable(err) {
-		n.log.Warn("the scrub cannot read a block, which will be fetched again", "height", height, "error", err)
-		n.Repair(height)
-		return nil
-	}
-	if errors.Is(err, chain.ErrUnknownCharter) { // All else of the block is sound, and a later pass may have the charter.
-		return nil
-	}
-	if diskerr.Is(err) && n.store.Err() == nil {
-		n.log.Warn("the scrub skips a block until its next pass", "height", height, "error", err)
-		return nil
-	}
-	return err
-}
 
 // sleep reports whether d passed before ctx ended.
 func sleep(ctx context.Context, d time.Duration) bool {

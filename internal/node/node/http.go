@@ -23,7 +23,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	}
 	settings, dir := n.home.Config.API, n.home.Dir
 	config := api.Config{
-		Genesis: n.home.Genesis, Store: n.store, Backend: n, Attester: n.attester, Usage: n.metrics.usage, Logger: n.log,
+		Genesis: n.home.Genesis, Store: n.store, Backend: n, Early: &n.early, Attester: n.attester, Usage: n.metrics.usage, Logger: n.log,
 		Keep: n.home.Config.Storage.Keep.Duration, Archive: n.home.Config.Storage.Archive,
 		Tokens: dir.Tokens(), OpenPosts: settings.OpenPosts, ExposesTokens: settings.ExposesTokens(),
 		TestNetwork: home.IsTestChainID(n.home.Genesis.ChainID), Key: func() chain.PrivateKey { return n.home.NetworkKeyUnder(n.home.Charter()) },

@@ -44,7 +44,7 @@ func (n *node) keyFault() string {
 	if n.role() == home.Validator {
 		return ""
 	}
-	if err := n.home.CheckAdmission(); err != nil && n.view.status().State != replica.Live {
+	if err := n.home.CheckAdmission(); err != nil && !n.view.status().State.IsAtTip() {
 		return "waiting for a peer with a charter that admits this node; by those that it has, " + err.Error()
 	}
 	if err := n.home.CheckNetworkKey(n.charter()); err != nil {

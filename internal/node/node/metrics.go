@@ -24,7 +24,10 @@ type metrics struct {
 
 	events, posts, equivocations                      *prometheus.CounterVec
 	blobs, blobBytes, failedRounds, scrubbed, damaged prometheus.Counter
+	loopBusy                                          prometheus.Counter
 	postWait, sealToCommit                            prometheus.Histogram
+	scrubSkipped                                      prometheus.Counter
+	scrubLate                                         *prometheus.GaugeVec
 	slowness                                          prometheus.Gauge
 }
 
@@ -38,6 +41,7 @@ func newMetrics(n *node) *metrics {
 	r.addStatus(n)
 	r.addClock(n)
 	r.addResources(n)
+	r.addCold(n)
 
 	var validators []string
 	for _, v := range n.home.Charter().Validators {
@@ -54,7 +58,10 @@ func newMetrics(n *node) *metrics {
 		blobBytes:     r.counter("committed_bytes_total", "Bytes of the blobs committed."),
 		failedRounds:  r.counter("failed_rounds_total", "Rounds before the one that decided and since the last skip, of blocks committed while not syncing."),
 		scrubbed:      r.counter("scrubbed_blocks_total", "Blocks that the background scrub has checked."),
+		scrubSkipped:  r.counter("scrub_skipped_blocks_total", "Blocks that it left to its next pass, since their disk did not answer."),
+		scrubLate:     r.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub_late_seconds", Help: "How far the scrub is behind the pace at which it reads every block twice a window."}, []string{"pass"}),
 		damaged:       r.counter("damaged_reads_total", "Times that a read or the scrub met a damaged block and asked for its repair."),
+		loopBusy:      r.counter("loop_busy_seconds_total", "Time in which the protocol's goroutine was not waiting for input."),
 		slowness:      r.NewGauge(prometheus.GaugeOpts{Name: "slowness", Help: "The factor by which this node stretched the waits of the last height."}),
 		postWait: r.histogram("post_wait_seconds", "From a post's arrival to its receipt.",
 			.05, .1, .2, .3, .4, .5, .6, .8, 1, 1.2, 1.4, 1.6, 1.8, 2, 2.5, 3, 4, 6, 10, 30),
@@ -100,7 +107,7 @@ func (r registry) addChain(n *node) {
 }
 
 func (r registry) addStatus(n *node) {
-	for _, state := range []client.State{client.Live, client.Syncing, client.Stalled} {
+	for _, state := range []client.State{client.Live, client.Filling, client.Syncing, client.Stalled} {
 		r.gauge("state", "1 for the state that the node is in.", func() int { return one(n.Status().State == state) }, "state", string(state))
 	}
 	status := n.view.status
@@ -113,11 +120,14 @@ func (r registry) addStatus(n *node) {
 		}, "validator", v.Name)
 	}
 	r.gauge("peers", "Connected peers.", func() int { return status().Peers })
+	r.gauge("neighbours", "Followers that this follower trades slices of new blocks with.", func() int { return status().Neighbours })
 	r.gauge("streams", "Proposal streams held in memory.", func() int { return status().Streams })
 	r.gauge("stream_bytes", "Bytes of uncommitted blobs and shards held in memory.", func() int { return status().StreamBytes })
 	r.gauge("pending_blobs", "Blobs posted here and not yet committed.", func() int { return status().PendingBlobs })
 	r.gauge("offers", "Offers of posts that this validator keeps for its turns to propose; 0 on a follower.", func() int { return status().Offers })
 	r.gauge("sync_target_height", "The highest height known to be committed.", func() int { s := status(); return int(max(s.Height, s.Sync.Target)) })
+	r.gauge("filling", "1 while the node lacks blocks of its window or headers, whatever its state.", func() int { return one(n.store.Bounds().IsFilling()) })
+	r.gauge("filling_bytes_left", "About how many bytes of its window the node has yet to fetch.", func() int { return int(status().Sync.Filling.Bytes) })
 	r.gauge("repairs_pending", "Damaged blocks that are still to be fetched again.", func() int { return status().Sync.Repairs })
 	r.gauge("repairs_unavailable", "Damaged blocks that every connected peer has pruned.", func() int { return status().Sync.Unavailable })
 }

@@ -16,6 +16,10 @@ func (n *node) observe(event replica.Event) {
 	n.trace.Add(kind, event.Height, event.Round, event.Hash)
 	n.metrics.events.WithLabelValues(kind).Inc()
 	switch event.Kind {
+	case replica.Certified:
+		n.early.show(event.Ahead)
+		n.abandoned.forget()
+		n.early.headers.announce()
 	case replica.Committed:
 		n.abandoned.forget()
 		n.observeCommit(event)
@@ -77,7 +81,7 @@ const recent = time.Second
 func (n *node) publish(status replica.Status, wake time.Time) {
 	// First, so that whoever sees the new registry finds it enforced.
 	if shown := n.view.status(); status.Admitting != shown.Admitting || status.State != shown.State {
-		n.admitBy(status.Admitting, status.State == replica.Live)
+		n.admitBy(status.Admitting, status.State.IsAtTip())
 	}
 	if status.Registry != n.Registry() {
 		n.log.Info("a new registry is in force", "sequence", status.Registry.Sequence, "hash", status.Registry.Hash())
@@ -86,6 +90,7 @@ func (n *node) publish(status replica.Status, wake time.Time) {
 	if refusal := n.network.Refusal(); refusal != "" && status.Peers == 0 && status.Reason != "" {
 		status.Reason += "; a peer has refused this node: " + refusal
 	}
+	n.early.show(status.Ahead)
 	previous := n.view.set(status, wake)
 	n.confirming.announce()
 	if status.State == previous.State && status.Voting == previous.Voting {
@@ -118,6 +123,9 @@ func (n *node) report(ctx context.Context) error {
 		case s.State == replica.Syncing:
 			n.log.Info("still syncing", "height", s.Height, "target", s.Sync.Target, "blocks_per_second", int(s.Sync.Rate),
 				"remaining", s.Sync.Remaining.Round(time.Second), "reason", s.Reason)
+		case s.State == replica.Filling:
+			left := s.Sync.Filling
+			n.log.Info("still filling", "whole_from", n.store.Bounds().Whole(), "blocks_left", left.Blocks, "headers_left", left.Headers, "remaining", left.Remaining.Round(time.Second))
 		case s.State == replica.Stalled:
 			n.log.Warn("still stalled", "height", s.Height, n.round(s.Round), "peers", s.Peers, "down", strings.Join(n.roster.Down(), ","), "reason", s.Reason)
 		}

@@ -19,10 +19,10 @@ const notRunning = "this node has not been running: it was frozen, or its disk o
 
 // view is what other goroutines may know of the replica.
 type view struct {
-	mu        sync.Mutex
-	latest    replica.Status
-	wake      time.Time
-	committed chan struct{} // made when somebody waits
+	mu      sync.Mutex
+	latest  replica.Status
+	wake    time.Time
+	commits bell
 
 	setAt      time.Time
 	stalledFor time.Duration
@@ -63,7 +63,7 @@ func (v *view) status() replica.Status {
 		status.State, status.Reason = replica.Syncing, "this node is starting"
 	case v.leaving.Load():
 		status.State, status.Reason = replica.Stalled, errStopping.Error()
-	case status.State == replica.Live && time.Since(v.wake) > overdue:
+	case status.State.IsAtTip() && time.Since(v.wake) > overdue:
 		status.State, status.Reason = replica.Stalled, notRunning
 	}
 	if !v.wake.IsZero() && time.Since(v.wake) > stuckAfter {
@@ -75,20 +75,30 @@ func (v *view) status() replica.Status {
 // isStuck reports whether the loop is too late to be waited for.
 func (v *view) isStuck() bool { return v.status().CannotCommit == notRunning }
 
-func (v *view) nextCommit() <-chan struct{} {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.committed == nil {
-		v.committed = make(chan struct{})
-	}
-	return v.committed
+func (v *view) nextCommit() <-chan struct{} { return v.commits.next() }
+
+func (v *view) announceCommit() { v.commits.announce() }
+
+// bell wakes all who wait for the next of some events.
+type bell struct {
+	mu      sync.Mutex
+	awaited chan struct{} // made when somebody waits
 }
 
-func (v *view) announceCommit() {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.committed != nil {
-		close(v.committed)
-		v.committed = nil
+func (s *bell) next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.awaited == nil {
+		s.awaited = make(chan struct{})
+	}
+	return s.awaited
+}
+
+func (s *bell) announce() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.awaited != nil {
+		close(s.awaited)
+		s.awaited = nil
 	}
 }

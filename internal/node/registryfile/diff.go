@@ -33,6 +33,11 @@ func Diff(before, after *chain.Registry) (lines []string) {
 			}
 		}
 	}
+	for _, name := range after.Ordered {
+		if !before.IsOrdered(name) {
+			note("+ %s: ordered, for good", name)
+		}
+	}
 	if before.Commons != after.Commons {
 		note("~ (commons): %s, was %s", after.Commons, before.Commons)
 	}

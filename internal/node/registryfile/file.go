@@ -35,6 +35,7 @@ type File struct {
 	namespaces []chain.Registration // in the registry's order
 	commons    *chain.Commons       // nil if the file does not say
 	revoked    []chain.PublicKey
+	ordered    []chain.Namespace
 	bare       []chain.PublicKey
 }
 
@@ -44,9 +45,10 @@ func (f File) BareKeys() []chain.PublicKey { return f.bare }
 
 // document is the file's syntax. A pointer tells a missing value from a zero.
 type document struct {
-	Namespaces *[]entry       `json:"namespaces"`
-	Commons    *chain.Commons `json:"commons"`
-	Revoked    []key          `json:"revoked"`
+	Namespaces *[]entry          `json:"namespaces"`
+	Commons    *chain.Commons    `json:"commons"`
+	Revoked    []key             `json:"revoked"`
+	Ordered    []chain.Namespace `json:"ordered"`
 
 	// A listing also has these, which describe the registry and ask for nothing.
 	Sequence     jsontext.Value `json:"sequence"`
@@ -113,7 +115,7 @@ func Read(r io.Reader) (File, error) {
 	if d.Namespaces == nil {
 		return File{}, errors.New(`the file has no "namespaces": write "namespaces": [] if there are to be none`)
 	}
-	f := File{commons: d.Commons}
+	f := File{commons: d.Commons, ordered: d.Ordered}
 	if f.revoked = f.note(d.Revoked); slices.Contains(f.revoked, chain.PublicKey{}) { // That is also how null is decoded.
 		return File{}, errors.New(`"revoked" has a key that is null or all zeros`)
 	}
@@ -171,9 +173,12 @@ func explain(text []byte, err error) error {
 }
 
 // Apply returns a copy of r whose namespaces are the file's, as is its commons if the file has one.
-// It adds the file's revoked keys and drops none, so an old file cannot let a revoked follower back in.
+// It adds the file's revoked keys and drops none, so an old file cannot let a revoked follower back in. So it is with ordered namespaces.
 func (f File) Apply(r chain.Registry) chain.Registry {
 	r.Namespaces, r.Revoked = f.namespaces, chain.SortKeys(slices.Concat(r.Revoked, f.revoked))
+	for _, name := range f.ordered {
+		r = r.Ordering(name)
+	}
 	if f.commons != nil {
 		r.Commons = *f.commons
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/monotonic"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // The media types of answers.
@@ -22,6 +23,7 @@ const (
 	TypeProblem = "application/problem+json"
 	TypeBytes   = "application/octet-stream"
 	TypeText    = "text/plain; charset=utf-8"
+	TypeEvents  = "text/event-stream"
 )
 
 // SendTimeout is how long a client may take to read one write of an answer.
@@ -39,6 +41,8 @@ func Refuse(code client.Code, format string, args ...any) *client.Problem {
 func ProblemOf(err error, log *slog.Logger) *client.Problem {
 	if p, ok := errors.AsType[*client.Problem](err); ok {
 		return p
+	} else if errors.Is(err, store.ErrUnlinked) {
+		return Refuse(client.ErrUnavailable, "This node has joined at the tip or rebuilt its index, and cannot yet search the older blocks that this depends on. Ask again later, or ask another node.")
 	}
 	log.Error("cannot answer a request", "error", err)
 	return Refuse(client.ErrUnavailable, "This node has a fault, which is in its log. Ask another node.")

@@ -37,6 +37,11 @@ type loans struct {
 // hasFewToSpare reports whether a few late shards hold a row up.
 func (sp *Spreader) hasFewToSpare(d *deal) bool { return d.isThin || sp.heights.IsQuorumBare() }
 
+// lacks reports whether a row needs more shards.
+func (sp *Spreader) lacks(d *deal) bool {
+	return d.assembly != nil && d.assembly.Short() > 0 && sp.inventory.cache.Row(d.label.Row) == nil
+}
+
 // borrow asks for shards of the current round's rows that are overdue. Those of the next height give way to them, and may well be late.
 func (sp *Spreader) borrow() {
 	if sp.heights.Behind() || !sp.checker.isIdle() {
@@ -48,7 +53,7 @@ func (sp *Spreader) borrow() {
 			continue
 		}
 		for _, d := range s.deals {
-			if d.assembly != nil && sp.hasFewToSpare(d) && d.assembly.Short() > 0 && sp.inventory.cache.Row(d.label.Row) == nil {
+			if sp.hasFewToSpare(d) && sp.lacks(d) {
 				sp.borrowFor(s, d)
 			}
 		}

@@ -228,3 +228,46 @@ func TestAFullDownlinkPutsOffBorrowingWhileShardsComeAndForAsLongAsABlockMayTake
 		}
 	}
 }
+
+func TestARelayTakesOverTheTurnsOfThoseThatHaveFailedWithoutBeingAsked(t *testing.T) {
+	for name, c := range map[string]struct {
+		then     func(l listener, failed []int)
+		standsIn bool
+	}{
+		"all is well": {func(l listener, _ []int) { l.Outlast() }, false},
+		"they die": {func(l listener, failed []int) {
+			for _, v := range failed {
+				l.Disconnect(v)
+			}
+		}, true},
+		"a height goes by without them": {func(l listener, failed []int) { l.Outlast(failed...) }, true},
+		"the row is late, and they are silent": {func(l listener, failed []int) {
+			l.Wait(timing.Jitter)
+			l.hearFrom(fullRow(0), l.heard[len(failed):][:6]...)
+			l.Wait(timing.VotesGrace)
+			l.HearAllBut(failed...)
+		}, true},
+		"the row is late, but they are heard": {func(l listener, failed []int) {
+			l.Wait(timing.Jitter)
+			l.hearFrom(fullRow(0), l.heard[len(failed):][:6]...)
+			l.Wait(timing.VotesGrace)
+			l.HearAllBut()
+		}, false},
+	} {
+		l := newListener(t)
+		failed := l.heard[:5]
+		l.Must(l.onShard(l.proposer, l.hearFrom(fullRow(0))[l.Env.Index]))
+		_, first := blobstest.Take[*wire.Shard](l.Node)
+		spared := slices.DeleteFunc(slices.Clone(l.heard[len(failed):]), func(v int) bool { return slices.Contains(first, v) })
+		c.then(l, failed)
+		for range 2 {
+			l.Wait(timing.Jitter)
+			l.tend()
+		}
+		_, later := blobstest.Take[*wire.Shard](l.Node)
+		later = slices.DeleteFunc(later, func(v int) bool { return slices.Contains(failed, v) })
+		if slices.Sort(later); len(spared) == 0 || c.standsIn && !slices.Equal(later, spared) || !c.standsIn && len(later) > 0 {
+			t.Errorf("%s: it has spared %v, and then sent its shard to %v", name, spared, later)
+		}
+	}
+}

@@ -28,11 +28,11 @@ type Detours struct {
 	heights    *pending.Heights
 	validators *peers.Validators
 	next       int
-	errands    map[int][]errand // by proposer
+	requests   map[int][]detourRequest // by proposer
 }
 
-// errand is a blob that this validator has asked an ingress validator for, on a proposer's behalf.
-type errand struct {
+// detourRequest is a blob that this validator has asked an ingress validator for, on a proposer's behalf.
+type detourRequest struct {
 	commitment chain.Hash // zero once it has been passed on
 	ingress    int
 	height     uint64
@@ -40,7 +40,7 @@ type errand struct {
 
 // NewDetours returns the Detours of a validator.
 func NewDetours(inventory *Inventory, validators *peers.Validators) *Detours {
-	return &Detours{env: inventory.env, heights: inventory.heights, validators: validators, errands: map[int][]errand{}}
+	return &Detours{env: inventory.env, heights: inventory.heights, validators: validators, requests: map[int][]detourRequest{}}
 }
 
 // Neighbours returns the validators that can fetch for this one, or none if they are too few.
@@ -58,35 +58,35 @@ func (d *Detours) Ask(neighbours []*peers.Peer, ingress int, commitment chain.Ha
 	d.env.Send(&wire.Want{Commitment: commitment, Form: wire.Detour, Ingress: ingress}, neighbours[d.next%len(neighbours)].Key)
 }
 
-// OnWant runs an errand for a coming proposer. Its whole region fetches two blocks' worth for it at most.
+// OnWant fetches a blob for a coming proposer. Its whole region fetches two blocks' worth for it at most.
 func (d *Detours) OnWant(proposer int, m *wire.Want) {
-	charter, tip, hasTurn := d.env.Charter, d.heights.Tip().Height, len(d.errands[proposer]) > 0
+	charter, tip, hasTurn := d.env.Charter, d.heights.Tip().Height, len(d.requests[proposer]) > 0
 	for height := tip + 1; height <= tip+DetourHeights+1 && !hasTurn; height++ {
 		hasTurn = d.heights.Likely(height) == proposer
 	}
 	most := 1 + 2*charter.MaxBlockBytes()/chain.MaxBlobSize/max(leastNeighbours, len(d.validators.Region(d.env.Self.Region)))
-	if errands := d.errands[proposer]; hasTurn && len(errands) < most && m.Ingress < len(charter.Validators) && d.validators.Get(m.Ingress) != nil {
-		d.errands[proposer] = append(errands, errand{m.Commitment, m.Ingress, tip})
+	if requests := d.requests[proposer]; hasTurn && len(requests) < most && m.Ingress < len(charter.Validators) && d.validators.Get(m.Ingress) != nil {
+		d.requests[proposer] = append(requests, detourRequest{m.Commitment, m.Ingress, tip})
 		d.env.Send(&wire.Want{Commitment: m.Commitment, Form: wire.Onward, Ingress: proposer}, charter.Validators[m.Ingress].Key)
 	}
 }
 
 // OnBlob passes a blob on to the proposers who have asked for it.
 func (d *Detours) OnBlob(ingress int, m *wire.Blob) {
-	for proposer := 0; proposer < len(d.env.Charter.Validators) && len(d.errands) > 0; proposer++ {
-		errands := d.errands[proposer]
-		if i := slices.IndexFunc(errands, func(e errand) bool { return e.ingress == ingress && e.commitment == m.Blob.Commitment() }); i >= 0 {
-			errands[i].commitment = chain.Hash{}
+	for proposer := 0; proposer < len(d.env.Charter.Validators) && len(d.requests) > 0; proposer++ {
+		requests := d.requests[proposer]
+		if i := slices.IndexFunc(requests, func(e detourRequest) bool { return e.ingress == ingress && e.commitment == m.Blob.Commitment() }); i >= 0 {
+			requests[i].commitment = chain.Hash{}
 			d.env.Send(m, d.env.Charter.Validators[proposer].Key)
 		}
 	}
 }
 
-// Sweep forgets, after a commit, the errands of the turns that are over.
+// Sweep forgets, after a commit, the requests of the turns that are over.
 func (d *Detours) Sweep() {
-	for proposer, errands := range d.errands {
-		if errands[0].height+DetourHeights <= d.heights.Tip().Height {
-			delete(d.errands, proposer)
+	for proposer, requests := range d.requests {
+		if requests[0].height+DetourHeights <= d.heights.Tip().Height {
+			delete(d.requests, proposer)
 		}
 	}
 }

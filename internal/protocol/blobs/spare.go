@@ -21,9 +21,11 @@ const (
 // sparing saves the bytes that would only make up for mute relays. For each thin row just enough relays send
 // a validator their shards, and the others keep theirs until it asks. They take turns, so that all have the same
 // work and no connection goes cold. But a validator does not count on the relays that it has named as down or late.
+// Nor do the others count on those that they find absent: see absent.go.
 type sparing struct {
 	lateness []float64   // by relay
 	spared   []chain.Set // by validator, this one too
+	absent   absent
 }
 
 // sendersTo returns the relays whose turn it is to send a validator their shards of a row, or nil for all.
@@ -33,7 +35,7 @@ func (sp *Spreader) sendersTo(validator int, s *spread, d *deal) (senders chain.
 	first, end := d.layout.Owned(validator)
 	lacking, start := d.layout.Needed+margin(d.layout)-(end-first), validator+int(binary.BigEndian.Uint16(d.label.Root[:]))
 	for step := range 2 * count {
-		if i := (start + step) % count; i != validator && !sp.spared[validator].Has(i) && s.busy.Has(i) == (step >= count) {
+		if i := (start + step) % count; i != validator && !sp.spared[validator].Has(i) && !sp.absent.Has(i) && s.busy.Has(i) == (step >= count) {
 			senders.Add(i)
 			first, end = d.layout.Owned(i)
 			if lacking -= end - first; lacking <= 0 {

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -25,6 +26,9 @@ type backlog struct {
 	stale  bool      // The node has jumped, and the store has not been asked since.
 	gaveAt time.Time // when a peer last filled a gap
 
+	debt    debt
+	storing storing
+
 	renewedAt time.Time // when the last contact answered after [Syncer.RenewSearch]
 
 	adoptions int     // that are under way; see [store.Adoption]
@@ -43,11 +47,18 @@ type sweep struct {
 	isOwed  bool // since [Syncer.RenewSearch], until it has been asked for every gap
 }
 
-// Repair asks for a damaged block to be fetched again before any others, since a reader may be waiting for it.
+// Repair asks for a block that is damaged, or lacking below a base, to be fetched before any others, since a reader may be waiting for it.
 //
 // No block is turned away, or old damage that nobody can repair would shut out new damage that
 // anybody can. The oldest single block makes room instead, and the scrub finds it again.
 func (s *Syncer) Repair(height uint64) {
+	if d := &s.backlog.debt; d.owes(height) || s.backlog.storing.heights.has(height) {
+		if d.owes(height) && !d.Unplaced().Has(height) && len(d.wanted) < maxRepairs {
+			d.wanted.add(span{height, height})
+			s.clock.changed = true
+		}
+		return
+	}
 	if b := s.backlog; len(b.urgent) >= maxRepairs && !b.urgent.has(height) {
 		if oldest := b.urgent[0]; slices.Contains(b.damaged, oldest) {
 			b.damaged.remove(oldest)
@@ -75,11 +86,12 @@ func (s *Syncer) RepairRun(first, last uint64) {
 func (b *backlog) prune(below uint64) {
 	b.damaged.remove(span{0, below - 1})
 	b.urgent.remove(span{0, below - 1})
+	b.debt.wanted.remove(span{0, b.debt.earliest - 1})
 }
 
 // skipped takes the store's older blocks. It returns true if they include new ones, whose gaps must then be passed to [backlog.list].
 func (b *backlog) skipped(older store.Span) bool {
-	fresh := older.High != b.older.last
+	fresh := older.High != b.older.last || older.Low < b.older.first
 	if fresh {
 		b.gaps, b.listed, b.gaveAt = nil, false, time.Time{}
 		b.gaps.add(span{older.Low, older.High})
@@ -100,6 +112,7 @@ func (b *backlog) list(through uint64, gaps []store.Span) {
 		for _, gap := range gaps {
 			b.gaps.add(span{max(gap.Low, b.older.first), gap.High})
 		}
+		b.gaps = b.gaps.without(b.storing.heights)
 	}
 }
 
@@ -111,7 +124,8 @@ func (b *backlog) needs() (all []need) {
 	} else if b.damagedAt.IsZero() {
 		b.damagedAt = s.clock.now
 	}
-	add := func(h heights, window time.Duration) {
+	add := func(h heights, window time.Duration, pick func(*peer, heights) uint64, room func() bool) {
+		h.remove(span{b.debt.Unplaced().Low, b.debt.Unplaced().High})
 		for _, r := range s.pipeline.requests {
 			if r.optional && r.isUnderWay() && (r.answered || s.Chooser.standingOf(r.peer) == proven || !s.clock.due(r.sent.Add(timing.SyncHedge))) {
 				h.remove(r.span)
@@ -120,23 +134,37 @@ func (b *backlog) needs() (all []need) {
 		for _, c := range s.Collector.blocks {
 			h.remove(c.span)
 		}
-		all = append(all, need{heights: h, terms: terms{partial: true, optional: true, window: window}, pick: b.pick, room: b.hasRoom})
+		all = append(all, need{heights: b.storable(h), terms: terms{partial: true, optional: true, window: window}, pick: pick, room: room})
+	}
+	if len(b.debt.wanted) > 0 { // It goes on top of the requests that fill the pipeline.
+		add(slices.Clone(b.debt.wanted), 0, b.pick, func() bool { return s.pipeline.countOptional() < maxDepth+backlogDepth && !b.isWriterBusy() })
 	}
 	if len(b.damaged) > 0 {
-		add(slices.Clone(b.urgent), 0)
-		add(b.damaged.without(b.urgent), 0)
+		add(slices.Clone(b.urgent), 0, b.pick, b.hasRoom)
+		add(b.damaged.without(b.urgent), 0, b.pick, b.hasRoom)
+	}
+	if b.debt.IsFilling() && !b.debt.isPutOff() {
+		if b.debt.needsHeaders() {
+			all = append(all, b.debt.descent.need(s, b.debt.Unlinked.Low-1))
+		}
+		add(b.debt.owed().without(b.debt.wanted), 0, b.debt.pick, b.debt.hasRoom)
 	}
 	if b.listed && s.fastForward.archive {
-		add(slices.Clone(b.gaps), math.MaxInt64)
+		add(b.expired(), math.MaxInt64, b.pick, b.hasRoom)
 	} else if b.listed {
-		add(slices.Clone(b.gaps), s.fastForward.window)
+		add(b.expired(), s.fastForward.window, b.pick, b.hasRoom)
 	}
 	return all
 }
 
+// expired returns the gaps that are no part of the [debt], and that only a node which keeps more may have.
+func (b *backlog) expired() heights {
+	return b.gaps.without(heights{{cmp.Or(b.debt.earliest, endless), endless}})
+}
+
 func (b *backlog) hasRoom() bool {
 	collecting, _ := b.syncer.Collector.find(b.syncer.tip + 1)
-	return collecting < backlogDepth && b.syncer.pipeline.hasSpareRoom()
+	return collecting < backlogDepth && b.syncer.pipeline.hasSpareRoom() && !b.isWriterBusy()
 }
 
 func (b *backlog) pick(p *peer, h heights) uint64 {
@@ -149,11 +177,11 @@ func (b *backlog) pick(p *peer, h heights) uint64 {
 	return h.outside(p.sweep.asked)
 }
 
-// isDue reports whether the rest after a sweep is over, which doubles each time. It stays short while the peer may hold a damaged block,
+// isDue reports whether the rest after a sweep is over, which doubles each time. It stays short while the peer may hold a block that is damaged or owed,
 // and while it is searching, since readers wait for that search to end, and word of its end moves by one hop a sweep.
 func (b *backlog) isDue(w sweep) bool {
 	first, longest := 2*timing.Probe, timing.LongestTourRest
-	if b.damaged.outside(w.lacks) > 0 {
+	if b.damaged.outside(w.lacks) > 0 || b.debt.Lacks > 0 {
 		first, longest = timing.SyncHedge, max(timing.SyncTimeout, timing.SyncHedge*time.Duration(len(b.syncer.peers)))
 	}
 	if w.search > 0 {
@@ -169,6 +197,8 @@ func (b *backlog) refused(r *request, reply Checked) {
 		w.search, w.repeats = reply.search, 0 // Word that goes round a ring must die out soon.
 	}
 	switch edge := min(max(reply.first, reply.edge), endless); {
+	case reply.withholds && b.debt.owes(r.first): // It may be filling too, and have the blocks below.
+		w.lacks, run = nil, r.span
 	case reply.withholds: // It shows no block, and may hold them all.
 		w.lacks = nil
 		return
@@ -207,8 +237,11 @@ func (b *backlog) pass(p *peer, run span) {
 func (b *backlog) take(from *peer, block chain.Block) {
 	s, height := b.syncer, block.Header().Height
 	switch {
+	case b.debt.Unplaced().Has(height):
+		return
 	case b.gaps.has(height) && b.listed:
 		s.out.Older = append(s.out.Older, block)
+		b.debt.took(block)
 	case b.damaged.has(height):
 		s.out.Repairs = append(s.out.Repairs, block)
 	default:
@@ -237,7 +270,7 @@ func (b *backlog) remove(height uint64) {
 	if b.gaps.has(height) {
 		b.gaveAt = b.syncer.clock.now
 	}
-	for _, h := range []*heights{&b.gaps, &b.damaged, &b.urgent} {
+	for _, h := range []*heights{&b.gaps, &b.damaged, &b.urgent, &b.debt.wanted} {
 		h.remove(span{height, height})
 	}
 	b.syncer.clock.changed = true

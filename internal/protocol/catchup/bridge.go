@@ -22,10 +22,11 @@ type bridge struct {
 }
 
 // Bridged is a certified block, and the first of those below it whose blobs the store has taken without
-// their certificates, if any. The heights between the tip and that one have expired.
+// their certificates, if any. The heights between the tip and that one have expired, unless it is a base.
 type Bridged struct {
-	First uint64
-	End   chain.Block
+	First  uint64
+	End    chain.Block
+	IsBase bool
 }
 
 // isNeeded reports whether the other peers have had a trial to send the next block whole.
@@ -93,7 +94,8 @@ func (b *bridge) shelved(height uint64, taken bool) {
 func (b *bridge) cross() {
 	s := b.syncer
 	if c, found := s.pipeline.chunks.find(b.next); found && b.tip == s.tip {
-		s.out.Bridged, s.tip = &Bridged{b.first, c.blocks[b.next-c.first]}, b.next
+		s.out.Bridged, s.tip = &Bridged{b.first, c.blocks[b.next-c.first], s.fastForward.joiner.isJoining()}, b.next
+		s.fastForward.joiner.base = chain.Proof{}
 		if b.first < b.next {
 			s.RepairRun(b.first, b.next-1) // A peer that has the certificates may yet come.
 		}

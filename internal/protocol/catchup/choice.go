@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -55,7 +56,7 @@ type Chooser struct {
 
 	syncer *Syncer
 	fedAt  time.Time // see [Syncer.Fed]
-	reach  uint64    // see [Chooser.LeaveToTree]
+	reach  uint64    // see [Chooser.LeaveToSwarm]
 
 	missedAt  time.Time // when a request last came to nothing
 	waryUntil time.Time // Two have within a trial. One honest peer may fail at any time.
@@ -219,8 +220,13 @@ func (c *Chooser) miss() {
 	c.missedAt = now
 }
 
-// LeaveToTree has no committed block above a height asked for, because an upstream is expected to bring those.
-func (c *Chooser) LeaveToTree(above uint64) {
+// Owes reports whether a peer has yet to answer a request for blocks above the tip, however late it is.
+func (c *Chooser) Owes(key chain.PublicKey) bool {
+	return c.syncer.pipeline.count(func(r *request) bool { return r.peer.key == key && !r.answered && !r.optional && !r.needless }) > 0
+}
+
+// LeaveToSwarm has no committed block above a height asked for, because neighbours are expected to bring those.
+func (c *Chooser) LeaveToSwarm(above uint64) {
 	c.syncer.clock.changed, c.reach = c.syncer.clock.changed || above > c.reach, above
 }
 

@@ -27,23 +27,8 @@ type fastForward struct {
 
 	reserve reserve
 	bridge  bridge
+	joiner  joiner
 	scout   *Scout
-}
-
-// descent links headers from a commit down to the tip. It goes downward because
-// only then is each header vouched for, by its child, before it is stored.
-type descent struct {
-	top    chain.Proof
-	next   uint64     // the height to link next
-	hash   chain.Hash // what its header must hash to
-	chunks chunks
-	traced bool // It is that of [Syncer.Trace].
-	aside  bool // It is a bridge's, and the next block is still asked for.
-	whole  bool // The store holds some of these blocks, and has a use for their references.
-}
-
-func newDescent(top chain.Proof) *descent {
-	return &descent{top: top, next: top.Header.Height - 1, hash: top.Header.Parent}
 }
 
 func (j *fastForward) keepsMore() bool {
@@ -81,7 +66,7 @@ func (j *fastForward) isFreshEdge(edge chain.Anchor) bool {
 // It believes a claim of pruning only if certified headers or the operator bear it out. A peer that cannot prove it may be honest, if it has only just jumped itself.
 func (j *fastForward) refused(r *request, reply Checked) bool {
 	s, p := j.syncer, r.peer
-	if reply.withholds || r.form == asRows {
+	if reply.withholds || r.form == asRows || j.joiner.isJoining() {
 		return false
 	}
 	if reply.left.Header != nil {
@@ -178,11 +163,11 @@ func (j *fastForward) askAgain() {
 }
 
 // Trace has all headers between a commit and the tip backfilled before any more blocks are
-// fetched. What waits to be committed is dropped, since it may not lead to that commit.
+// fetched. What waits to be committed is dropped, since it may not lead to that commit. A base has no need of this.
 func (s *Syncer) Trace(commit *chain.Proof) {
-	s.descent, s.fastForward.edge, s.fastForward.bridge = newDescent(*commit), chain.Proof{}, bridge{syncer: s, tip: s.tip}
-	s.descent.traced, s.clock.changed = true, true
-	s.dropAhead(s.tip + 1)
+	if !s.fastForward.joiner.isJoining() {
+		s.descendFrom(*commit)
+	}
 }
 
 // noteTip ends the waits and the bridge if the tip has moved, and a jump if the tip has got there by other means.
@@ -213,7 +198,7 @@ func (j *fastForward) descend() {
 	if d == nil {
 		return
 	}
-	if j.link(); d.next > s.tip {
+	if j.link(); d.next > s.tip && !d.suffices {
 		return
 	}
 	if j.bridge.linked, s.descent = d.top.Header.Height, nil; !d.traced && !d.aside {
@@ -238,41 +223,8 @@ func (s *Syncer) Backfilled(missing uint64, hash chain.Hash) {
 	}
 }
 
-// link hands over the headers that the hash chain now reaches.
+// link hands over the headers above the tip that the hash chain now reaches.
 func (j *fastForward) link() {
-	s, d := j.syncer, j.syncer.descent
-	s.out.Edge = d.top
-	for bytes := 0; d.next > s.tip; {
-		if bytes >= batchBytes {
-			s.clock.wakeAt(s.clock.now)
-			break
-		}
-		c, found := d.chunks.find(d.next)
-		if !found {
-			break
-		}
-		headers := c.headers[max(c.first, s.tip+1)-c.first : d.next-c.first+1]
-		if headers[len(headers)-1].Hash() != d.hash {
-			s.refuseHeaders(c.peer, d.next)
-			continue
-		}
-		s.out.Backfill = slices.Concat(headers, s.out.Backfill)
-		d.next, d.hash, bytes = headers[0].Height-1, headers[0].Parent, bytes+c.bytes
-	}
-	d.chunks.drop(func(c chunk) bool { return c.first > d.next })
-}
-
-// headers returns those of the descent, which are asked for from the highest down. A peer that claims nothing is kept for the one that is needed next.
-// It may be rebuilding its index, and have that one and none below. Were it asked for lower ones, it could be resting whenever its turn for that one came.
-func (j *fastForward) headers() need {
-	s, d := j.syncer, j.syncer.descent
-	n := need{heights: s.pipeline.unasked(d.chunks.absent(span{s.tip + 1, d.next}), asHeaders), terms: terms{form: asHeaders, partial: d.whole}, urgent: d.next}
-	n.room = func() bool { return s.pipeline.hasRoom(asHeaders, d.chunks.bytes()) }
-	n.pick = func(p *peer, h heights) uint64 {
-		if last := h[len(h)-1].last; (p.claims(last) || last == d.next && last <= s.target.height) && s.clock.due(p.strayUntil) {
-			return last
-		}
-		return 0
-	}
-	return n
+	s := j.syncer
+	s.out.Edge, s.out.Backfill = s.descent.top, s.descent.link(s, s.tip, batchBytes)
 }

@@ -25,6 +25,7 @@ type terms struct {
 	partial  bool          // Blobs without the rest of their block are of use, or headers with their references.
 	window   time.Duration // Blocks that are well past it count as pruned.
 	optional bool          // An honest peer may lack these blocks whatever its height, so it may refuse.
+	below    bool          // It is for the headers below a base.
 	shared   bool          // It is for a single block, among nodes that are behind together.
 }
 
@@ -46,7 +47,7 @@ func (f fetcher) request() {
 	s.pipeline.expire(&s.clock, s.tip, s.Chooser.giveUp)
 	var all []need
 	if s.descent != nil {
-		all = append(all, s.fastForward.headers())
+		all = append(all, s.descent.need(s, s.tip))
 	}
 	all = append(all, s.fastForward.bridge.need(), s.fastForward.reserve.need())
 	switch {

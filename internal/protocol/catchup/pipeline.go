@@ -63,7 +63,7 @@ func (l *pipeline) deadline(r *request) time.Time {
 // expire gives up on the requests that are overdue, and forgets those that nobody will answer.
 func (l *pipeline) expire(clock *alarm, tip uint64, giveUp func(*request)) {
 	for _, r := range l.requests {
-		if r.needless = !r.optional && r.last <= tip && (!l.clogged || r.overdue); r.isAwaited() && clock.due(l.deadline(r)) {
+		if r.needless = !r.optional && !r.below && r.last <= tip && (!l.clogged || r.overdue); r.isAwaited() && clock.due(l.deadline(r)) {
 			r.overdue = true
 			giveUp(r)
 		}
@@ -114,8 +114,10 @@ func (l *pipeline) hasRoom(f form, held int) bool {
 }
 
 // hasSpareRoom reports whether another request may be made for blocks that no peer need have.
-func (l *pipeline) hasSpareRoom() bool {
-	return l.count(func(r *request) bool { return r.optional && r.form == asBlocks && r.isUnderWay() }) < backlogDepth
+func (l *pipeline) hasSpareRoom() bool { return l.countOptional() < backlogDepth }
+
+func (l *pipeline) countOptional() int {
+	return l.count(func(r *request) bool { return r.optional && r.form == asBlocks && r.isUnderWay() })
 }
 
 // time adapts the depth and the waits to a reply that has just arrived, whether or not it is of any use.

@@ -18,6 +18,7 @@ type Progress struct {
 	Repairs     int           // damaged blocks that are still to be fetched
 	Unavailable int           // damaged blocks that every connected peer has pruned
 	Older       Older
+	Filling     Filling
 	Crawls      bool   // It has gained little or nothing on the chain in the last trial.
 	NeedsLink   bool   // It has crawled while it was far behind, and has not caught up since. Live traffic only takes its link.
 	Reason      string // why nothing moves, if that is known
@@ -26,6 +27,7 @@ type Progress struct {
 // Progress describes the state as of the last Step.
 func (s *Syncer) Progress() Progress {
 	p := Progress{Target: s.Target(), Rate: s.meter.rate, Older: s.backlog.progress(), Unavailable: s.backlog.unavailable()}
+	p.Filling = s.backlog.debt.progress()
 	p.Repairs = s.backlog.damaged.count() - p.Unavailable
 	p.Crawls, p.NeedsLink = s.meter.crawls, s.meter.needsLink
 	left := p.Target - s.tip
@@ -34,6 +36,9 @@ func (s *Syncer) Progress() Progress {
 	}
 	if s.descent != nil {
 		left = max(s.descent.next, s.tip) - s.tip
+		if d := s.descent; d.toBase {
+			left = min(left, d.leftToBase(s.charter))
+		}
 		p.HeadersLeft = left
 	}
 	if p.Rate > 0 {

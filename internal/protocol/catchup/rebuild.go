@@ -14,6 +14,7 @@ import (
 type Rebuilder struct {
 	syncer   *Syncer
 	stepping bool // the store has been asked for a step, and has not yet reported
+	stepAt   time.Time
 }
 
 // NewRebuilder returns a Rebuilder that asks the store for a step first, to learn what it needs.
@@ -28,6 +29,9 @@ func (r *Rebuilder) Stepped(progress store.Rebuild) {
 	}
 }
 
+// StepAgainAt takes the place of [Rebuilder.Stepped] if the step needs a cold folder that does not answer.
+func (r *Rebuilder) StepAgainAt(t time.Time) { r.stepping, r.stepAt = false, t }
+
 // Step fetches the headers that the store waits for, or else has it take a step.
 func (r *Rebuilder) Step(now time.Time) Actions {
 	s := r.syncer
@@ -36,8 +40,8 @@ func (r *Rebuilder) Step(now time.Time) Actions {
 		s.fastForward.link()
 	}
 	if r.needsHeaders() {
-		s.fetcher.fetch(s.fastForward.headers())
-	} else if !r.stepping {
+		s.fetcher.fetch(s.descent.need(s, 0))
+	} else if !r.stepping && s.clock.due(r.stepAt) {
 		r.stepping, s.out.StepRebuild = true, true
 	}
 	s.measure()

@@ -23,16 +23,26 @@ type Repairer struct {
 	syncer  *Syncer
 	started bool
 	adopter adopter
+	writer  writer
+
+	widened     bool // That waits until the store has all its headers and hints.
+	mayTakeBase bool
 
 	settled bool      // The replica before this one had done refilling. The survey then only tells the new syncer what is damaged.
 	looking bool      // The survey has yet to reach the tip.
+	losses  uint64    // of cold files, when it began
 	lost    heights   // what it has found, and has not come back since
 	hopeful time.Time // when it last found some, peers last completed a quota, or there was no peer to ask
 	quota   quota
 
-	searching  bool      // for spare copies
-	searchAt   time.Time // when the next search is due; zero while no block needs repair
-	searchFrom uint64
+	spares spareSearch
+}
+
+// spareSearch is how far the search for spare copies has come.
+type spareSearch struct {
+	isBusy bool
+	dueAt  time.Time // zero while no block needs repair
+	from   uint64
 }
 
 // quota counts the lost blocks that have come back since there were last enough for a trial.
@@ -43,14 +53,26 @@ type quota struct {
 
 // NewRepairer returns a Repairer that has not yet looked at the store.
 func NewRepairer(env *host.Env, syncer *Syncer) *Repairer {
-	m := &Repairer{env: env, syncer: syncer, adopter: adopter{env: env, syncer: syncer}}
-	syncer.Collector.own = m.readOwn
+	m := &Repairer{env: env, syncer: syncer, adopter: adopter{env: env, syncer: syncer}, writer: writer{env: env, syncer: syncer}}
+	syncer.Collector.own, m.writer.repaired = m.readOwn, m.stored
 	return m
 }
 
 // Succeed goes on where the repairer of the last replica has ended.
 func (m *Repairer) Succeed(last *Repairer) {
 	m.settled = last.settled || last.started && !last.Refilling()
+	m.syncer.fastForward.joiner.isNew = last.syncer.fastForward.joiner.isNew
+}
+
+// AllowBase follows [Repairer.Tend]. It says whether the node knows that no order has given up any of its blocks.
+func (m *Repairer) AllowBase(allowed bool) {
+	m.syncer.fastForward.joiner.allowed = allowed && m.mayTakeBase
+}
+
+// KeepBaseIf has a node that may still replace its base keep it for good, if it has caught up.
+func (m *Repairer) KeepBaseIf(hasCaughtUp func() bool) {
+	j := &m.syncer.fastForward.joiner
+	j.isNew = j.isNew && !hasCaughtUp()
 }
 
 // readOwn reads what is intact of a block in the background.
@@ -65,27 +87,47 @@ func (m *Repairer) readOwn(h *chain.Header, then func([]chain.Blob)) {
 }
 
 // Tend must precede each [Syncer.Step]. Its first call begins a survey of the
-// store, which is at the node's start or at the end of a rebuild.
+// store, which is at the node's start or at the end of a rebuild. So does the loss of a cold file.
 func (m *Repairer) Tend() {
 	if !m.started {
+		m.mayTakeBase = m.env.Store.MayTakeBase()
+	}
+	isLinked := !m.env.Store.Bounds().HidesAny(1, endless)
+	if isLinked && !m.widened {
 		m.env.Check(m.env.Store.Widen())
 	}
-	m.env.Check(m.env.Store.SettleReserve()) // before the gaps are listed
-	held := m.env.Store.Bounds()
+	m.widened = isLinked
+	isSettled := m.writer.settleReserve() // before the gaps are listed
+	held := m.followDebt()
 	m.syncer.backlog.prune(held.Kept)
 	m.lost.remove(span{0, held.Kept - 1})
-	if len(m.syncer.peers) == 0 {
+	if len(m.syncer.peers) == 0 || len(m.syncer.backlog.storing.offline) > 0 { // The trial is one of the peers.
 		m.hopeful = m.env.Now()
 	}
-	if !m.started && held.Tip.Height > 0 {
-		m.looking = true
+	if losses := m.env.Store.ColdLosses(); !m.looking && held.Tip.Height > 0 && (!m.started || losses != m.losses) {
+		m.looking, m.losses, m.settled = true, losses, m.settled && !m.started
 		m.survey(held.Kept)
 	}
-	if m.started = true; m.syncer.backlog.skipped(held.Older) {
+	if m.started = true; isSettled && m.syncer.backlog.skipped(held.Older) {
 		m.listGaps(held.Older, nil)
 	}
 	m.searchSpares()
 	m.adopter.tend()
+}
+
+// followDebt tells the syncer what the store lacks below its base, and returns the store's bounds.
+func (m *Repairer) followDebt() store.Bounds {
+	held, d := m.env.Store.Bounds(), &m.syncer.backlog.debt
+	if vouched := m.syncer.fastForward.earliest; held.Lacks > 0 && held.Earliest < min(vouched, held.Older.High+1) {
+		m.env.Check(m.env.Store.SettleDebt(vouched))
+		held = m.env.Store.Bounds()
+	}
+	if d.follow(held) {
+		if lowest, err := m.env.Store.Brief(held.Unlinked.High + 1); m.env.Check(err) {
+			d.descendFrom(lowest)
+		}
+	}
+	return held
 }
 
 // searchSpares repairs blocks from others in this store that have the same bytes, since no peer may have them whole.
@@ -93,16 +135,16 @@ func (m *Repairer) Tend() {
 func (m *Repairer) searchSpares() {
 	switch {
 	case len(m.syncer.backlog.damaged) == 0:
-		m.searchAt = time.Time{}
+		m.spares.dueAt = time.Time{}
 		return
-	case m.searchAt.IsZero():
-		m.searchAt = m.env.Now().Add(timing.SyncHedge)
+	case m.spares.dueAt.IsZero():
+		m.spares.dueAt = m.env.Now().Add(timing.SyncHedge)
 	}
-	if m.searching || !m.env.DueOrWake(m.searchAt) {
+	if m.spares.isBusy || !m.env.DueOrWake(m.spares.dueAt) {
 		return
 	}
-	sample, next := m.syncer.backlog.sample(m.searchFrom, heightsPerSearch)
-	m.searching, m.searchFrom = true, next
+	sample, next := m.syncer.backlog.sample(m.spares.from, heightsPerSearch)
+	m.spares.isBusy, m.spares.from = true, next
 	m.env.Background(func() func() {
 		var found []Salvage
 		nowhere := map[chain.Hash]bool{}
@@ -114,7 +156,7 @@ func (m *Repairer) searchSpares() {
 			}
 		}
 		return func() {
-			m.searching, m.searchAt = false, time.Time{}
+			m.spares.isBusy, m.spares.dueAt = false, time.Time{}
 			for _, s := range found {
 				if m.syncer.backlog.damaged.has(s.Height) {
 					m.Salvage(s)
@@ -129,6 +171,9 @@ func (m *Repairer) searchSpares() {
 func (m *Repairer) Refilling() bool {
 	return !m.settled && (m.looking || len(m.lost) > 0 && len(m.syncer.peers) > 0 && m.env.Now().Sub(m.hopeful) < timing.SyncTrial)
 }
+
+// ColdLosses returns how many of [store.Store.ColdLosses] it has taken up.
+func (m *Repairer) ColdLosses() uint64 { return m.losses }
 
 // regained begins a new trial once the lost blocks that have come back make a [goodPace] for one, or fill a window.
 func (m *Repairer) regained(h *chain.Header) {
@@ -184,10 +229,9 @@ func (m *Repairer) survey(from uint64) {
 
 // Store writes the blocks of [Actions.Repairs]. Damage comes in runs, so it
 // then inspects their neighbours, and one read repairs a whole stretch of a file.
-func (m *Repairer) Store(blocks []chain.Block) {
-	if !m.env.Check(m.env.Store.Repair(blocks...)) {
-		return
-	}
+func (m *Repairer) Store(blocks []chain.Block) { m.writer.repair(blocks) }
+
+func (m *Repairer) stored(blocks []chain.Block) {
 	for i, b := range blocks {
 		height := b.Header().Height
 		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: height, Hash: b.Hash()})
@@ -203,11 +247,14 @@ func (m *Repairer) Store(blocks []chain.Block) {
 
 // Salvage writes the blobs of [Actions.Salvaged]. So two nodes that have different blobs of a block damaged repair each other.
 func (m *Repairer) Salvage(s Salvage) {
-	if s.Header != nil && !m.env.Check(m.env.Store.RepairHeader(s.Header)) {
-		return
+	m.writer.salvage(s, func(outcome store.Outcome) { m.salvaged(s, outcome) })
+}
+
+func (m *Repairer) salvaged(s Salvage, outcome store.Outcome) {
+	if outcome.Taken {
+		m.syncer.shelved(s.Height, true)
 	}
-	whole, err := m.env.Store.RepairBlobs(s.Height, s.Blobs)
-	if !m.env.Check(err) || !whole {
+	if !outcome.Whole {
 		return
 	}
 	if h, err := m.env.Store.Header(s.Height); !errors.Is(err, store.ErrPruned) && m.env.Check(err) {
@@ -221,12 +268,11 @@ func (m *Repairer) Salvage(s Salvage) {
 
 // Shelve offers the store the blobs of [Actions.Shelve], and tells the syncer whether it took them.
 func (m *Repairer) Shelve(b Salvage) {
-	var taken bool
-	var err error
-	if b.Header != nil {
-		taken, err = m.env.Store.Shelve(b.Header, b.Blobs)
+	if b.Header == nil {
+		m.syncer.shelved(b.Height, false)
+		return
 	}
-	m.syncer.shelved(b.Height, m.env.Check(err) && taken)
+	m.writer.salvage(b, func(outcome store.Outcome) { m.syncer.shelved(b.Height, outcome.Taken) })
 }
 
 // inspect reads the nearest block with blobs on one side of a height, and asks for its repair if it is damaged.

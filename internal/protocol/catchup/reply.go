@@ -55,8 +55,12 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 	s.Hint(from, reply.height, now)
 	s.Chooser.judge(r, reply)
 	if r.form == asHeaders {
-		if s.pipeline.noteSizes(reply); s.descent != nil && reply.count() > 0 {
-			s.descent.chunks.keep(chunk{span: reply.span(), peer: r.peer, headers: reply.headers, bytes: reply.bytes})
+		d := s.descent
+		if r.below {
+			d = s.backlog.debt.descent
+		}
+		if s.pipeline.noteSizes(reply); d != nil && reply.count() > 0 {
+			d.chunks.keep(chunk{span: reply.span(), peer: r.peer, headers: reply.headers, bytes: reply.bytes})
 		}
 		return
 	}

@@ -50,7 +50,7 @@ func (b *backlog) waitsFor(c *contact) bool {
 
 // filled returns the height at which the older blocks end if none of them is lacking, and otherwise zero.
 func (b *backlog) filled() uint64 {
-	if len(b.gaps) > 0 {
+	if len(b.gaps)+len(b.storing.heights) > 0 {
 		return 0
 	}
 	return b.older.last
@@ -75,12 +75,12 @@ func (b *backlog) sweepOf(c *contact) sweep {
 	return sweep{}
 }
 
-// needsContacts reports whether the usual peers have left damage unrepaired for a while, or a sweep of any contact for the gaps is due or under way.
+// needsContacts reports whether the usual peers have left damage unrepaired or a debt unpaid for a while, or a sweep of any contact for the gaps is due or under way.
 func (b *backlog) needsContacts() bool {
 	return len(b.damaged) > 0 && !b.damagedAt.IsZero() && b.syncer.clock.due(b.damagedAt.Add(timing.SyncTimeout)) ||
-		b.listed && len(b.gaps) > 0 && slices.ContainsFunc(b.syncer.fastForward.scout.contacts, func(c *contact) bool {
-			return b.gaps.outside(b.sweepOf(c).asked) > 0 || b.isDue(b.sweepOf(c))
-		})
+		b.debt.isStuck() || b.listed && len(b.expired()) > 0 && slices.ContainsFunc(b.syncer.fastForward.scout.contacts, func(c *contact) bool {
+		return b.gaps.outside(b.sweepOf(c).asked) > 0 || b.isDue(b.sweepOf(c))
+	})
 }
 
 // awaited returns the contact, other than one, through which the gaps may soonest be filled, and how many hops away the node is that has yet to answer.
@@ -106,7 +106,7 @@ func (b *backlog) search(asker chain.PublicKey, from uint64) uint32 {
 		return 0
 	case from > s.tip && slices.ContainsFunc(s.fastForward.scout.contacts, func(c *contact) bool { return c.Key != asker && (s.fastForward.mayJump() || c.lacks <= s.tip) }):
 		return 1 // It has yet to fetch those blocks, or to jump and begin its search.
-	case b.stale || b.adoptions > 0 || b.hasUnplaced(from) || s.clock.now.Sub(b.gaveAt) < timing.Probe:
+	case b.stale || b.adoptions > 0 || b.hasUnplaced(from) || b.isReceiving():
 		return 1 // The gaps may not be those of the store.
 	}
 	if _, hops := b.awaited(asker); b.gaps.from(from) > 0 && hops <= maxHops {
@@ -115,17 +115,26 @@ func (b *backlog) search(asker chain.PublicKey, from uint64) uint32 {
 	return 0
 }
 
+// isReceiving reports whether a peer has just filled a gap, or the store has yet to take the block.
+func (b *backlog) isReceiving() bool {
+	return b.syncer.clock.now.Sub(b.gaveAt) < timing.Probe || len(b.storing.heights) > 0
+}
+
 func (b *backlog) progress() Older {
-	if len(b.gaps) == 0 {
+	gaps := b.expired()
+	for _, run := range b.storing.heights {
+		gaps.add(span{run.first, min(run.last, b.debt.earliest-1)})
+	}
+	if len(gaps) == 0 {
 		return Older{}
 	}
-	o := Older{From: b.older.first, Through: b.older.last, Missing: uint64(b.gaps.count()), Newest: b.gaps[len(b.gaps)-1].last}
+	o := Older{From: b.older.first, Through: b.older.last, Missing: uint64(gaps.count()), Newest: gaps[len(gaps)-1].last}
 	switch c, hops := b.awaited(chain.PublicKey{}); {
 	case !b.listed:
 		o.Search = "it is still counting those that it holds"
 	case b.adoptions > 0:
 		o.Search = "it is reading the blobs that it has set aside"
-	case b.syncer.clock.now.Sub(b.gaveAt) < timing.Probe:
+	case b.isReceiving():
 		o.Search = "a peer is sending them"
 	case b.hasUnplaced(1):
 		o.Search = "it has set aside blobs that it cannot place yet, so keep the folders named unclaimed"

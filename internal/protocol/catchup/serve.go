@@ -78,6 +78,10 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 	// Looking at the bounds after the read leaves no gap for the pruner to fall into.
 	bounds := ledger.Bounds()
 	reply.Height = bounds.Tip.Height
+	if len(reply.Blocks)+len(reply.Headers) == 0 && isOwed(ledger, bounds, req) {
+		reply.Withholds = true
+		return withTip(ledger, reply, req.WantTip)
+	}
 	skipped := req.From <= bounds.Older.High && ledger.FirstHeld(req.From) > req.From
 	// A block with a damaged blob counts as pruned once it has expired. The asker can then jump while the grace still holds those after it.
 	lost := func() bool {
@@ -101,12 +105,25 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 	if req.Partial && !req.HeadersOnly && !reply.Pruned && len(reply.Blocks) == 0 {
 		reply.Damaged, reply.Intact = readIntact(ledger, req.From)
 	}
-	if req.WantTip || reply.Pruned {
+	return withTip(ledger, reply, req.WantTip || reply.Pruned)
+}
+
+func withTip(ledger Ledger, reply *wire.SyncReply, isWanted bool) *wire.SyncReply {
+	if isWanted {
 		if tip, err := ledger.Proof(reply.Height); err == nil {
 			reply.Tip = &tip
 		}
 	}
 	return reply
+}
+
+// isOwed reports whether a node has yet to fetch what a request begins with, or else the start of the window, which is its proof of pruning.
+// It must not call that pruned, or an archive would take it for lost.
+func isOwed(ledger Ledger, b store.Bounds, req *wire.SyncRequest) bool {
+	if req.HeadersOnly || b.Unlinked.Has(req.From) && req.From >= b.Earliest {
+		return b.Unlinked.Has(req.From)
+	}
+	return b.Whole() > b.Earliest && (req.From < b.Earliest || req.From <= b.Older.High && ledger.FirstHeld(req.From) > req.From)
 }
 
 // readHeaders begins at the first of those heights that is held. A store that rebuilds its index has only the higher ones.
@@ -218,14 +235,20 @@ func (l suspect) Proof(height uint64) (chain.Proof, error) {
 	return proof, err
 }
 
-// watched is a ledger that notes whether a row was damaged.
+// watched is a ledger that notes whether a row was damaged, and whether a blob's cold folder has not answered.
 type watched struct {
 	Ledger
-	damaged *bool
+	damaged, offline *bool
+}
+
+func (l watched) Blobs(height uint64) ([]chain.Blob, error) {
+	blobs, err := l.Ledger.Blobs(height)
+	*l.offline = *l.offline || errors.Is(err, store.ErrOffline)
+	return blobs, err
 }
 
 func (l watched) Row(height uint64, row int) ([]chain.Blob, error) {
 	blobs, err := l.Ledger.Row(height, row)
-	*l.damaged = *l.damaged || store.Repairable(err)
+	*l.damaged, *l.offline = *l.damaged || store.Repairable(err), *l.offline || errors.Is(err, store.ErrOffline)
 	return blobs, err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/registry"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // refusal is final, as that of a registry is. Whoever has posted the change posts another.
@@ -47,7 +48,11 @@ func (d *Desk) Follow(tip chain.Anchor) {
 }
 
 func (d *Desk) occasion(ledger Ledger, tip chain.Anchor) chain.Occasion {
-	return OccasionAbove(d.env.Charter.Genesis, ledger, tip, d.era(), d.registries.Held(), func(err error) { d.env.Check(err) })
+	return OccasionAbove(d.env.Charter.Genesis, ledger, tip, d.era(), d.registries.Held(), func(err error) {
+		if !errors.Is(err, store.ErrUnlinked) { // A consent may name a header that is still to come. It then votes for no announcement of that.
+			d.env.Check(err)
+		}
+	})
 }
 
 // Agenda returns what is on record, less what the chain has passed by.
@@ -154,7 +159,7 @@ func (d *Desk) Commit(blocks []chain.Block) error {
 // Learn durably takes what is genuine and still open of a peer's proposals, and reports whether any of it was news.
 func (d *Desk) Learn(notes Agenda) bool {
 	before := d.Agenda()
-	agenda, at := before, OccasionAbove(d.env.Charter.Genesis, d.env.Store, d.tip, d.era(), d.registries.Held(), func(error) {}) // A block that cannot be read makes a note stale.
+	agenda, at := before, OccasionAbove(d.env.Charter.Genesis, d.env.Store, d.tip, d.era(), d.registries.Held(), func(error) {})
 	for _, note := range notes.Proposals() {
 		agenda, _ = agenda.With(d.env.Charter.NewestCharter(), note, at)
 	}

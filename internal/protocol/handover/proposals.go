@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -47,7 +46,7 @@ func (p *proposals) tend(alarm *timing.Alarm) {
 	if p.asked != nil && alarm.DueOrWake(p.giveUpAt) {
 		p.asked = nil
 	}
-	if p.r.Status().State != replica.Live { // It may yet find them in its blocks, and could not check them all.
+	if !p.r.Status().State.IsAtTip() { // It may yet find them in its blocks, and could not check them all.
 		p.doubtEnds = time.Time{}
 	} else if p.asked == nil && len(p.claiming) > 0 {
 		p.asked, p.claiming, p.giveUpAt = p.claiming[0], p.claiming[1:], host.Now().Add(timing.LastRetry)

@@ -71,7 +71,7 @@ func (hs *Heights) OnCommit(p *peers.Peer, proof chain.Proof) error {
 	number := proof.Header.Height
 	h := hs.at(number)
 	highest := number > hs.Target() && !hs.guard.Doubts(proof)
-	if !highest && (h == nil || h.decision != nil) && !hs.lacksEarly(number) && !hs.guard.IsNews(proof) {
+	if !highest && (h == nil || h.decision != nil) && !hs.lacksEarly(number) && !hs.Ahead.lacks(proof) && !hs.guard.IsNews(proof) {
 		return nil
 	}
 	c, err := hs.guard.Certify(proof)
@@ -97,6 +97,7 @@ func (hs *Heights) Learn(c chain.Certified) {
 		return
 	}
 	hs.sync.Certified(c)
+	hs.Ahead.note(c)
 	if h := hs.at(c.Header().Height); h != nil && h.decision == nil {
 		h.Decide(c)
 		hs.env.Notify(host.Event{Kind: host.Decided, Height: h.number, Round: c.Certificate().Round, Hash: c.Hash()})
@@ -107,7 +108,7 @@ func (hs *Heights) Learn(c chain.Certified) {
 
 func (hs *Heights) lacksEarly(number uint64) bool {
 	_, isKept := hs.early[number]
-	return !isKept && hs.Trails() && hs.next.number < number && number <= hs.tip.Height+timing.MaxLag
+	return !isKept && !hs.env.IsValidator() && !hs.FarBehind() && hs.next.number < number && number <= hs.tip.Height+timing.MaxLag
 }
 
 // Hint notes that a peer seems to have committed a height.

@@ -9,9 +9,6 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
 
-// mostUnchecked is how much weight may wait for the worker. Further posts are checked in place, which slows their senders down.
-const mostUnchecked = 32 << 20
-
 // adopter takes on the posts that followers hand over. With large blocks a worker checks their
 // signatures, and those that come meanwhile make its next batch.
 type adopter struct {
@@ -28,7 +25,7 @@ type handed struct {
 
 func (a *adopter) receive(from chain.PublicKey, m *wire.Post) error {
 	charter := a.intake.env.Charter
-	if order.HasBulk(charter) && a.weight < mostUnchecked {
+	if a.weight < order.ProfileOf(charter).Unchecked {
 		a.waiting, a.weight = append(a.waiting, handed{from, m}), a.weight+charter.WeightOf(pool.Refs("", m.Blobs))
 		a.check()
 		return nil
@@ -74,4 +71,5 @@ func (a *adopter) adopt(post handed, signed chain.VerifiedPost) {
 			in.env.Send(refusal, post.from)
 		}
 	})
+	in.clients.answer() // It may have taken the room of a client's record.
 }

@@ -145,16 +145,10 @@ type asker struct {
 	main     func() *queue.Queue
 }
 
-// farWindow is what half of a gigabit link brings in a round trip between regions.
-const farWindow = 8 << 20
-
 // window returns how many bytes of given posts may be on their way. A whole turn from all ingress
 // validators at once would overflow this validator's link, above all while that brings the shards of full blocks.
 func (a *asker) window() int {
-	least := 0
-	if order.HasFastLinks(a.env.Charter) { // There a smaller window could not fill a turn from afar in two heights.
-		least = min(a.shares.Capacity()/8, farWindow)
-	}
+	least := min(a.shares.Capacity()/8, order.ProfileOf(a.env.Charter).FarWindow)
 	switch {
 	case a.env.DownlinkLoad() > blobs.BusyLoad:
 		return max(least, a.shares.Capacity()/64)

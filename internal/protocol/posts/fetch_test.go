@@ -318,3 +318,22 @@ func TestTheNextProposerAsksForNothingUntilItKnowsWhatAFullBlockHolds(t *testing
 		t.Error("it has asked for a post of that block")
 	}
 }
+
+func TestTheBlockAfterALostRoundIsSmallWhereBlocksAreSealedAtOnceUnlessThereIsABacklog(t *testing.T) {
+	wide := chaintest.New(len(net.Validators), func(p *chain.Params) { p.Pace, p.MaxBlobs = chain.Eager, 256 })
+	n := newNodeOf(t, wide, proposerOf(1, 0), oneRegion)
+	for i := range byte(8) {
+		blob := chaintest.Blob(slices.Repeat([]byte{i}, chain.MaxBlobSize))
+		n.inventory.ReceiveRow(chaintest.Row("a", blob))
+		n.fetcher.Inbox.OnOffer(bystander, &wire.Offer{Posts: []wire.Offered{{Signed: wide.Post(0, blob.Ref("a")).Signed()}}})
+	}
+	for round, want := range []int{8, 6, 8} {
+		if round == 2 {
+			n.Shares().Commit(&chain.Header{Blobs: slices.Repeat([]chain.BlobRef{{Namespace: "b", Size: chain.MaxBlobSize}}, wide.MaxBlobs)}, nil)
+		}
+		n.Heights.Current().Streams().MoveTo(round)
+		if picks, _ := n.fetcher.Plan(nil, false); len(picks) != want {
+			t.Errorf("in round %d it picks %d, not %d", round, len(picks), want)
+		}
+	}
+}

@@ -56,10 +56,10 @@ func (g *giver) lead(charter *chain.Charter, r pool.Ranked) (travel time.Duratio
 	return max(travel, time.Duration(heights)*g.gap), heights
 }
 
-// gifts is what one turn has been given.
-type gifts struct {
-	posts     map[chain.Hash]*gift
-	holds     map[chain.Hash]*gift // by the commitments of their blobs
+// given is what one turn has been given.
+type given struct {
+	posts     map[chain.Hash]*givenPost
+	holds     map[chain.Hash]*givenPost // by the commitments of their blobs
 	bytes     int
 	taken     int       // of the proposer's room for offers
 	farUntil  time.Time // If it is a far turn, it should have come near by then.
@@ -68,23 +68,23 @@ type gifts struct {
 	isHurried bool      // It has been told that posts wait for a later turn.
 }
 
-type gift struct {
+type givenPost struct {
 	refs    []chain.BlobRef
 	isAsked bool
 }
 
 // add gives a post to a turn, and reports whether that could take it. The post that uses up the allowance is the last.
-func (g *giver) add(charter *chain.Charter, to *gifts, r pool.Ranked) bool {
+func (g *giver) add(charter *chain.Charter, to *given, r pool.Ranked) bool {
 	if to.isLimited = to.isLimited || to.bytes >= g.allowance; to.isFull || to.bytes >= g.allowance || to.taken >= queue.OfferedBlocks*order.TurnBytes(charter) {
 		return false
 	}
 	if to.posts == nil {
-		to.posts, to.holds = map[chain.Hash]*gift{}, map[chain.Hash]*gift{}
+		to.posts, to.holds = map[chain.Hash]*givenPost{}, map[chain.Hash]*givenPost{}
 	}
-	given := &gift{refs: r.Refs}
-	to.posts[r.Pooled.ID()], to.bytes, to.taken = given, to.bytes+chain.SizeOf(r.Refs), to.taken+queue.RoomOf(charter, r.Pooled.Signed())
+	post := &givenPost{refs: r.Refs}
+	to.posts[r.Pooled.ID()], to.bytes, to.taken = post, to.bytes+chain.SizeOf(r.Refs), to.taken+queue.RoomOf(charter, r.Pooled.Signed())
 	for _, ref := range r.Refs {
-		to.holds[ref.Commitment] = given
+		to.holds[ref.Commitment] = post
 	}
 	return true
 }
@@ -94,16 +94,16 @@ const freshPart = 10
 
 // waitsForNextTurn reports whether some pieces are held back for one height, so that a large payload is divided between two blocks.
 // Small posts wait for all the bytes of their block and of its parent. In a backlog every block is full anyway.
-func waitsForNextTurn(in *Intake, to *gifts, r pool.Ranked) bool {
+func waitsForNextTurn(in *Intake, to *given, r pool.Ranked) bool {
 	charter := in.env.Charter
 	return order.SealsAtOnce(charter) && r.Pooled.IsPieces() && to.bytes >= max(order.TurnBytes(charter)/freshPart, order.LeastGiven) &&
 		!in.Shares().HasBacklog() && r.Waited < in.env.Now().Sub(in.heights.CommittedAt())
 }
 
 // takeBack reports whether a post was given and has not been asked for. It is then free again, and the turn gets no more.
-func (t *gifts) takeBack(id chain.Hash) bool {
-	given := t.posts[id]
-	if given == nil || given.isAsked {
+func (t *given) takeBack(id chain.Hash) bool {
+	post := t.posts[id]
+	if post == nil || post.isAsked {
 		return false
 	}
 	delete(t.posts, id)
@@ -112,21 +112,21 @@ func (t *gifts) takeBack(id chain.Hash) bool {
 }
 
 // settle frees what a turn was given, once it can name no more. taken is the blobs of the current stream.
-func (g *giver) settle(in *Intake, t *gifts, taken taken) {
+func (g *giver) settle(in *Intake, t *given, taken taken) {
 	if len(t.posts) == 0 {
 		return
 	}
 	isLeftOut := false
-	for id, given := range t.posts {
-		if _, waits := in.Blob(given.refs[0].Commitment); !given.isAsked || !waits || taken.Overlaps(given.refs) {
+	for id, post := range t.posts {
+		if _, waits := in.Blob(post.refs[0].Commitment); !post.isAsked || !waits || taken.Overlaps(post.refs) {
 			continue
 		}
-		if isLeftOut = true; order.IsBulk(in.env.Charter, given.refs, false) {
+		if isLeftOut = true; order.IsBulk(in.env.Charter, post.refs, false) {
 			times := g.misses[id].times
 			if times == 0 || !t.farUntil.IsZero() { // Only a far turn shows that its lead was too short.
 				times++
 			}
-			g.misses[id] = miss{given.refs[0].Commitment, times, taken.weight+order.Weigh(in.env.Charter, given.refs) > in.env.Charter.MaxBlockBytes()}
+			g.misses[id] = miss{post.refs[0].Commitment, times, taken.weight+order.Weigh(in.env.Charter, post.refs) > in.env.Charter.MaxBlockBytes()}
 		}
 	}
 	if isLeftOut {
@@ -134,7 +134,7 @@ func (g *giver) settle(in *Intake, t *gifts, taken taken) {
 	} else if t.isLimited {
 		g.allowance = min(2*g.allowance, order.TurnBytes(in.env.Charter))
 	}
-	*t = gifts{}
+	*t = given{}
 }
 
 // extraTurns returns how many turns' worth of posts to look at beyond the usual, since so many turns hold some already.

@@ -383,3 +383,17 @@ func TestANodeDoesNotReplaceAnAuthorsSignatureToStateAnAge(t *testing.T) {
 		t.Errorf("it offers %+v", offered)
 	}
 }
+
+func TestTheOffersForTheNextRoundPassOverAProposerThatIsAway(t *testing.T) {
+	for name, leave := range map[string]func(*node){
+		"dead":   func(n *node) { n.Disconnect(proposerOf(1, 1)) },
+		"frozen": func(n *node) { n.Outlast(proposerOf(1, 1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNode(t, bystander, oneRegion)
+			leave(n)
+			n.post("a", n.newBlobs(1)...)
+			n.expectOffers(slices.Compact(sorted(proposerOf(1, 0), proposerOf(1, 2), proposerOf(2, 0)))...)
+		})
+	}
+}

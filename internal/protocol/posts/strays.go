@@ -15,14 +15,14 @@ const strayTurns = 3
 // strays finds the ingress validators that flood with offers, some seconds before their budgets would. Those can be saved up, and cover votes
 // and shards too. But an honest ingress validator offers only to the coming proposers, so its offers stray only if it is behind, for a turn that was ours.
 type strays struct {
-	*world
+	queueWorld
 	room []int // that each ingress validator's stray offers would take
 }
 
 // note takes an offer, and has an ingress validator that has strayed too often counted as throttled.
 func (s *strays) note(ingress int, m *wire.Offer) {
 	charter, h := s.env.Charter, s.heights.Current()
-	coming := []int{h.Proposer(), h.Order().Proposer(h.Round() + 1), h.Order().Proposer(nextRound(s.env, h)), s.heights.Next().Proposer()}
+	coming := []int{h.Proposer(), h.Order().Proposer(h.Round() + 1), h.Order().Proposer(nextRound(s.env, s.validators, h)), s.heights.Next().Proposer()}
 	if later := s.heights.Later(); later != nil {
 		coming = append(coming, later.Proposer())
 	}

@@ -331,7 +331,7 @@ func TestASmallPostRidesInItsOfferAndIsSealedWithoutWaitingForOthers(t *testing.
 	}
 }
 
-func TestASealWaitsForAnOldGiftUnlessThereIsABacklog(t *testing.T) {
+func TestASealWaitsForAnOldGivenPostUnlessThereIsABacklog(t *testing.T) {
 	for _, blobs := range []int{0, 60} {
 		n := newWideNode(t, wideProposer(3))
 		n.commit(300*ms, "other", n.fullBlobs(blobs)...)

@@ -1,4 +1,4 @@
-// Package readindex answers whether this node holds every block that had been committed, anywhere, when a
+// Package readindex answers whether this node has the certified header of every block that had been committed, anywhere, when a
 // client asked. Only then may it say what the chain does not hold, or whom the registry does not allow.
 //
 // The node makes a digest that nobody could know before, and asks the validators to sign it together with their
@@ -40,7 +40,7 @@ const maxProxies = 3
 
 // Node is what a [Requester] needs of the rest of the node.
 type Node interface {
-	// Reached returns the height through which the node has every block, and the registry that follows from them.
+	// Reached returns the height through which the node has every certified header, and the registry that follows from them.
 	Reached() uint64
 	// Era returns the latest whose blocks the node takes.
 	Era() chain.Era

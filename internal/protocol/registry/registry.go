@@ -224,6 +224,9 @@ func (k *Keeper) Check(blob chain.Blob) error {
 	case next.Sequence > k.inForce.Sequence+1 || !k.IsCurrent():
 		return ErrNotYet
 	}
+	if err := next.CheckOrdered(k.inForce); err != nil {
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
 	k.passed = blob.Commitment()
 	return nil
 }
@@ -245,15 +248,11 @@ func (k *Keeper) Fetch(all []*peers.Peer) {
 	}
 }
 
-// ask draws one of all peers, and one of the validators among them, so that no number of followers can starve it.
 func (k *Keeper) ask(all []*peers.Peer, hashes []chain.Hash) {
 	if len(hashes) == 0 {
 		return
 	}
-	asked := []chain.PublicKey{all[k.env.Rand.IntN(len(all))].Key}
-	if validators := slices.DeleteFunc(slices.Clone(all), func(p *peers.Peer) bool { return !p.IsValidator() }); len(validators) > 0 {
-		asked = slices.Compact(append(asked, validators[k.env.Rand.IntN(len(validators))].Key))
-	}
+	asked := peers.DrawTwo(k.env.Rand, all)
 	for _, hash := range hashes {
 		k.env.Send(&wire.Want{Commitment: hash}, asked...)
 	}
@@ -265,17 +264,25 @@ func (k *Keeper) OnWant(p *peers.Peer, m *wire.Want) bool {
 	if v.Registry == nil && !k.replaced.has(m.Commitment) {
 		return false
 	}
-	// Neither budget is charged unless both can pay.
-	now, shared := k.env.Now(), k.toFollowers
-	if !p.IsValidator() && !shared.Take(now, timing.AnswerEvery, 8*timing.AnswerEvery) || !p.TakeDocument(now) {
+	if !k.MayAnswer(p) {
 		return false
 	}
-	if k.toFollowers = shared; v.Registry == nil {
+	if v.Registry == nil {
 		if v = k.replaced.read(m.Commitment); v.Registry == nil {
 			return false
 		}
 	}
 	k.env.Send(&wire.Blob{Blob: v.blob}, p.Key)
+	return true
+}
+
+// MayAnswer charges a peer for a document, and a follower also the budget that all share. Neither is charged unless both can pay.
+func (k *Keeper) MayAnswer(p *peers.Peer) bool {
+	now, shared := k.env.Now(), k.toFollowers
+	if !p.IsValidator() && !shared.Take(now, timing.AnswerEvery, 8*timing.AnswerEvery) || !p.TakeDocument(now) {
+		return false
+	}
+	k.toFollowers = shared
 	return true
 }
 

@@ -21,6 +21,9 @@ type replaced struct {
 	traced uint64  // the headers below this height have been read
 	looked version // the last that was read from the disk
 
+	inForce  chain.Hash
+	isPutOff bool // until the store has the headers of its window
+
 	askAt time.Time
 	pause time.Duration
 }
@@ -34,6 +37,9 @@ type term struct {
 // trace adds those of the stored headers, up to the one that is now in force.
 func (r *replaced) trace(inForce chain.Hash) {
 	bounds := r.env.Store.Bounds()
+	if r.inForce, r.isPutOff = inForce, bounds.Unlinked.High >= bounds.Earliest; r.isPutOff {
+		return
+	}
 	for r.traced = max(r.traced, bounds.Earliest); r.traced <= bounds.Tip.Height; {
 		hash := r.above(r.traced)
 		if hash == inForce || r.env.Err() != nil {
@@ -75,6 +81,9 @@ func (r *replaced) read(hash chain.Hash) version {
 
 // takeDue returns those that are to be asked for now.
 func (r *replaced) takeDue() (lacked []chain.Hash) {
+	if r.isPutOff {
+		r.trace(r.inForce)
+	}
 	for len(r.terms) > 0 && r.terms[0].last < r.env.Store.Bounds().Earliest {
 		r.terms = r.terms[1:]
 	}

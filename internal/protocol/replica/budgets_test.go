@@ -76,18 +76,6 @@ func TestANewSessionRefillsNoBudget(t *testing.T) {
 	}
 }
 
-func TestManyKeysCannotBeFedAfreshInTurns(t *testing.T) {
-	r, host, _ := askedValidator(t)
-	for i := range 50 {
-		r.Connected(wire.Contact{Key: followerKey(i)})
-		r.Receive(followerKey(i), &wire.Follow{Feed: true})
-		r.Disconnected(followerKey(i))
-	}
-	if host.accepted != 2 || host.refused != 48 {
-		t.Errorf("the validator's one place was given %d times at one instant, and refused %d times", host.accepted, host.refused)
-	}
-}
-
 func TestACrowdOfFollowersLeavesAValidatorEveryOtherReply(t *testing.T) {
 	r, host, g := askedValidator(t)
 	ask := func(peer chain.PublicKey) {

@@ -87,6 +87,7 @@ type clerk struct {
 	upward       func(overdue bool) []chain.PublicKey
 	newcomer     *newcomer   // nil on a validator
 	isInheriting func() bool // of the [Tenure]
+	isRefilling  func() bool // of the [catchup.Repairer]
 
 	lookedAt uint64 // the tip
 	readyAt  uint64 // the tip from which this node sends its readiness, or zero while it owes none
@@ -139,6 +140,12 @@ func (c *clerk) showReadiness() {
 	if c.readyAt = cmp.Or(c.readyAt, tip.Height+wait); c.newcomer != nil && !c.newcomer.enrol() || tip.Height < c.readyAt {
 		return
 	}
+	if !c.isFull() { // Otherwise one charter after another could retire the last copies.
+		if tip.Height%chain.CharterDelay == 0 {
+			c.env.Logger.Info("this newcomer is not ready until it has filled its window, and can read all of it")
+		}
+		return
+	}
 	if c.isInheriting != nil && c.isInheriting() {
 		if tip.Height%chain.CharterDelay == 0 {
 			c.env.Logger.Info("this newcomer is not ready until it has copied the attestations of earlier blocks")
@@ -159,6 +166,12 @@ func (c *clerk) showReadiness() {
 			c.readyAt, c.wasReady = tip.Height+charters.RepeatAfter, true
 		}
 	}
+}
+
+// isFull reports whether the node can read its whole window. One cold folder may hold most of that.
+func (c *clerk) isFull() bool {
+	s := c.env.Store
+	return !s.Bounds().IsFilling() && !(s.HasCold() && (s.HasSilentCold() || c.isRefilling()))
 }
 
 // isOnTime reports whether a block that has just come is as old as it should be by our clock. Otherwise we could not vote for the like.

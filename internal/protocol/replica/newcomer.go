@@ -41,7 +41,7 @@ func (n *newcomer) enrol() bool {
 	}
 	n.requester.Confirm(n.nonce(), timing.TestimonyPatience, func(chain.Testimony) {
 		if !n.isEnrolled && n.heights.IsGoverned() {
-			err := n.vault.Enrol(n.env.Charter.Genesis, n.order, n.heights.Tip().Height)
+			err := n.vault.Enrol(n.env.Charter.Genesis, n.order, n.heights.Ahead.Head().Height)
 			n.isEnrolled = !errors.Is(err, signer.ErrMute) && n.env.Check(err)
 		}
 	})

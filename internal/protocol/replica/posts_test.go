@@ -60,7 +60,7 @@ func TestOnlyANodeThatIsFarBehindRefusesPosts(t *testing.T) {
 	for _, c := range []struct {
 		behind int
 		want   error
-	}{{3, nil}, {30, replica.ErrUnavailable}} {
+	}{{3, nil}, {15, nil}, {30, replica.ErrUnavailable}} {
 		r.Receive(upstream.Key, &wire.Quorum{Proof: blocks[c.behind-1].Proof()})
 		_, err := r.Advance()
 		r.Post("demo", []chain.Blob{blob}, func(_ []chain.Receipt, refusal error) { err = refusal })

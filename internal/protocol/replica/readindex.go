@@ -1,16 +1,22 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// Confirm calls done once this node holds every block that has been committed anywhere by now.
+// Confirm calls done once this node's head has reached every block that has been committed anywhere by now. Its charter and
+// its registry are then those in force, but a follower may still lack the blocks above its tip: see [Replica.Early].
 // If that cannot be shown within the patience it never does. The nonce must be secret and new.
 func (r *Replica) Confirm(nonce chain.Hash, patience time.Duration, done func(chain.Testimony)) {
-	r.requester.Confirm(nonce, patience, done)
+	stop := r.early.follower.Seek(math.MaxUint64, patience)
+	r.requester.Confirm(nonce, patience, func(t chain.Testimony) {
+		stop()
+		done(t)
+	})
 }
 
 // askingReadIndex is the replica as a [readindex.Node].
@@ -20,7 +26,7 @@ func (n askingReadIndex) Reached() uint64 {
 	if !n.r.heights.Registries().IsCurrent() || !n.r.heights.IsGoverned() {
 		return 0
 	}
-	return n.r.heights.Tip().Height
+	return n.r.heights.Ahead.Head().Height
 }
 
 func (n askingReadIndex) Era() chain.Era { return n.r.guard.Believed() }

@@ -6,7 +6,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// tendRegistry fetches the registries that are missing, and drops the followers that a new one revokes.
+// tendRegistry fetches the registries and the positions that are missing, and drops the followers that a new one revokes.
 func (r *Replica) tendRegistry() {
 	keeper := r.heights.Registries()
 	var goal chain.Proof
@@ -15,6 +15,7 @@ func (r *Replica) tendRegistry() {
 	}
 	keeper.Foresee(goal)
 	keeper.Fetch(r.peers.All())
+	r.heights.Ahead.Positions.Fetch(r.peers.All())
 	if keeper.TakeChange() {
 		r.heights.Notify(RegistryChanged, keeper.InForce().Hash())
 	}

@@ -67,7 +67,7 @@ func (r *ring) nextBlock() chain.Proof {
 	return chain.Proof{Header: h, Certificate: r.g.Certificate(h, 0, chain.Precommit)}
 }
 
-// newRing returns followers that were fed from afar, and have each climbed to the next at the same time.
+// newRing returns followers that were fed from afar, and have each moved to the next at the same time.
 // They have then fetched a block before a heartbeat was due, so none has stated its new lineage.
 func newRing(t *testing.T, size int) *ring {
 	g := chaintest.New(max(4, size))
@@ -83,20 +83,18 @@ func newRing(t *testing.T, size int) *ring {
 		s.Connected(r.far(i))
 		s.hear(i, &wire.Heartbeat{Lineage: []chain.PublicKey{r.far(i).Key}})
 		s.hear(i, &wire.FollowReply{Accepted: true})
+		r.nodes[i] = s
+	}
+	r.run(850 * time.Millisecond)
+	r.announce(0)
+	commit := &wire.Quorum{Proof: r.nextBlock()}
+	for i, s := range r.nodes {
+		s.hear(i, commit)
 		if s.Connected(r.near(i + 1)); size > 2 {
 			s.Connected(r.near(i + size - 1))
 		}
-		r.nodes[i] = s
 	}
-	for r.nodes[0].Status().Upstream != r.near(1).Name && r.tip.Height < 10 {
-		r.run(850 * time.Millisecond)
-		r.announce(0)
-		commit := &wire.Quorum{Proof: r.nextBlock()}
-		for i, s := range r.nodes {
-			s.hear(i, commit)
-		}
-		r.run(150 * time.Millisecond)
-	}
+	r.run(150 * time.Millisecond)
 	for i, s := range r.nodes {
 		if upstream := s.Status().Upstream; upstream != r.near(i+1).Name {
 			t.Fatalf("follower %d of %d is fed by %q", i, size, upstream)
@@ -320,7 +318,9 @@ func TestAFollowerHandsItsPostsToThePeerWhoseWordItTakes(t *testing.T) {
 			s.Connected(gateway)
 			s.Connected(upstream)
 			s.wait(0)
-			s.Receive(gateway.Key, &wire.FollowReply{Others: []wire.Contact{upstream}})
+			s.Receive(gateway.Key, &wire.FollowReply{})
+			s.Receive(gateway.Key, &wire.Neighbours{Contacts: []wire.Contact{upstream}})
+			s.Receive(upstream.Key, &wire.Heartbeat{Lineage: []chain.PublicKey{{1}, {2}}})
 			s.wait(0)
 			s.Receive(upstream.Key, &wire.FollowReply{Accepted: true})
 			for step := range 10 {

@@ -23,7 +23,7 @@ func take[M wire.Message](s *scene, peer chain.PublicKey) (taken []M) {
 	return taken
 }
 
-func TestAValidatorThatIsFarBehindLeavesOldBlocksToItsTree(t *testing.T) {
+func TestAValidatorThatIsFarBehindLeavesOldBlocksToItsFirstFollower(t *testing.T) {
 	const goal = 20
 	var blocks []wire.Block
 	for parent := wideNetwork.Anchor(); len(blocks) < goal; {
@@ -35,6 +35,8 @@ func TestAValidatorThatIsFarBehindLeavesOldBlocksToItsTree(t *testing.T) {
 	s.Connected(wire.Contact{Key: child})
 	s.Connected(wire.Contact{Key: stranger})
 	s.Receive(child, &wire.Follow{Feed: true})
+	s.Receive(stranger, &wire.Follow{Feed: true})
+	clear(s.sent)
 	s.Receive(fellow, &wire.Heartbeat{Height: goal})
 	s.hear(1, &wire.Quorum{Proof: blocks[goal-1].Proof})
 
@@ -65,11 +67,11 @@ func TestAValidatorThatIsFarBehindLeavesOldBlocksToItsTree(t *testing.T) {
 			t.Errorf("want %d blocks and the proof of height %d, got %+v", want, goal, reply)
 		}
 	}
-	if pushed := take[*wire.Row](s, child); len(pushed) > 0 {
-		t.Errorf("the child was fed %d old blobs, which it fetches too", len(pushed))
+	if pushed := take[*wire.Quorum](s, child); len(pushed) > 0 {
+		t.Errorf("the child was fed %d old commits, which it fetches too", len(pushed))
 	}
 	syncTo(goal - 4) // Near enough for the child, which keeps up, to be fed.
-	if syncTo(goal); len(take[*wire.Row](s, child)) == 0 {
+	if syncTo(goal); len(take[*wire.Quorum](s, child)) == 0 {
 		t.Error("the child was not fed the newest block")
 	}
 	if len(ask(stranger, 1).Blocks) != 0 || len(ask(stranger, goal).Blocks) != 1 {

@@ -11,22 +11,30 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/charters"
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/ahead"
 )
 
 // State says how far a node's answers can be relied on.
 type State string
 
-// A node that is not live gives only answers that cannot be stale.
+// A node that is not at the tip gives only answers that cannot be stale.
 const (
 	Live    State = "live"    // committing fresh blocks
+	Filling State = "filling" // the same, but it lacks older blocks or headers
 	Syncing State = "syncing" // behind, or just started
 	Stalled State = "stalled" // no fresh block, and none known to exist
 )
 
 func (s State) String() string { return string(s) }
 
+// IsAtTip reports whether the node commits fresh blocks.
+func (s State) IsAtTip() bool { return s == Live || s == Filling }
+
 // LacksRegistry is part of a status's reason while its Registry is an earlier one than that of its height.
 const LacksRegistry = "fetching the registry from its peers"
+
+// Refilling is the reason of a node that has found blocks gone from its disks.
+const Refilling = "fetching again any blocks that its disk has lost"
 
 // Status is a snapshot of a replica.
 type Status struct {
@@ -40,11 +48,17 @@ type Status struct {
 	Peers           int
 	Memory
 	Signing
-	Charters  charters.State
-	Upstream  string
+	Charters charters.State
+	Feed
 	Sync      catchup.Progress
 	Registry  *chain.Registry // in force at the height being decided
 	Admitting *chain.Registry // says whose tickets are void: that one, or a later one while the node is behind
+}
+
+// Feed says how a follower gets its blocks.
+type Feed struct {
+	Upstream   string
+	Neighbours int
 }
 
 // Signing says whether a validator signs, and what holds it back.
@@ -72,6 +86,11 @@ type Blocks struct {
 	Rebuilding bool // its index, so that it commits nothing whatever the chain does
 	// OnChosenBranch is false while it may hold blocks that the operator has given up. It must then show its clients none.
 	OnChosenBranch bool
+	// ColdLosses is how many of the store's losses of cold files the state allows for.
+	ColdLosses uint64
+	// Ahead is a follower's certified headers above its tip. Lags says that it lacks blocks, and takes posts and reads all the same.
+	Ahead ahead.Run
+	Lags  bool
 }
 
 // Memory counts what a replica keeps of blocks that are not yet committed.
@@ -89,8 +108,9 @@ func (r *Replica) Status() Status {
 		Height: r.heights.Tip().Height, Round: current.Round(), Proposer: current.Proposer(), Peers: len(r.peers.All()),
 		Memory: Memory{Streams: current.Streams().Len() + next.Streams().Len(), StreamBytes: r.inventory.Bytes(), PendingBlobs: r.intake.Blobs()},
 		Sync:   r.sync.progress(), Registry: r.heights.Registry(), Refusals: Refusals{CannotCommit: r.stall.reason, NoRoom: r.stall.room.reason},
-		Blocks: Blocks{Rebuilding: r.heights.Rebuilding(), OnChosenBranch: r.guard.IsOnChosenBranch()},
+		Blocks: Blocks{Rebuilding: r.heights.Rebuilding(), OnChosenBranch: r.guard.IsOnChosenBranch(), Ahead: r.heights.Ahead.Run()},
 	}
+	s.ColdLosses = r.sync.repairer.ColdLosses()
 	s.Admitting = r.heights.Registries().Latest()
 	s.Charters = r.heights.Charters().State()
 	s.State, s.Reason = r.state(s.Sync)
@@ -113,6 +133,7 @@ func (r *Replica) Status() Status {
 		s.addReasons(fmt.Sprintf("the order gives up this node's blocks above %d: move data/store away, run barge rewind, or give an order that keeps a later block", named))
 	}
 	if r.validator == nil {
+		s.Lags = r.heights.Behind() && r.heights.Ahead.KeepsUp()
 		r.follower.describe(&s)
 		return s
 	}
@@ -120,7 +141,7 @@ func (r *Replica) Status() Status {
 		s.addReasons(fmt.Sprintf("not voting until %s after its start under a new order", timing.OrderWait))
 	}
 	v := r.validator.Status(s.State == Stalled)
-	abstains := v.Voting && s.State == Live && r.validator.Abstains()
+	abstains := v.Voting && s.State.IsAtTip() && r.validator.Abstains()
 	if abstains {
 		s.addReasons("not voting for new blocks, since its clock is wrong or its store cannot check them")
 	}
@@ -151,9 +172,22 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 	case age > stale+r.env.Charter.ClockBound.Duration:
 		return Stalled, fmt.Sprintf("the latest block is %s old by this machine's clock", age.Round(time.Second))
 	case r.sync.repairer.Refilling():
-		return Syncing, "fetching again any blocks that its disk has lost"
+		return Syncing, Refilling
+	case r.env.Store.Bounds().Lacks > 0:
+		return Filling, "fetching the older blocks of its window"
+	case r.env.Store.Bounds().IsFilling():
+		return Filling, "fetching older headers"
 	}
 	return Live, ""
+}
+
+// hasCaughtUp reports whether a new node has come to vote or to give fresh answers, and so must keep its base.
+func (r *Replica) hasCaughtUp(sync catchup.Progress) bool {
+	if r.heights.Tip().Height == 0 || r.heights.Behind() {
+		return false
+	}
+	state, _ := r.state(sync)
+	return state.IsAtTip() || r.validator != nil && r.validator.Status(false).Voting
 }
 
 // addReasons appends to the status's reason.

@@ -52,6 +52,17 @@ func (s Slowness) Factor() float64 {
 	return max(s.Disk.Factor(), float64(s.estimate)/float64(UsualCommit))
 }
 
+// AffordsPulses reports whether the next height's proposer is to send heartbeats. They would only add to a shortage, so that goes by the last height alone.
+func (s Slowness) AffordsPulses() bool { return isUnder(s.recent[0], 2*UsualCommit) }
+
+// ExpectsPulses reports whether the present proposer will have found so during the last height, though it has timed the one before for itself.
+func (s Slowness) ExpectsPulses() bool {
+	return isUnder(s.recent[0], 2*UsualCommit) && isUnder(s.recent[1], UsualCommit*3/2)
+}
+
+// isUnder is false for a height that has not been timed.
+func isUnder(took, limit time.Duration) bool { return took > 0 && took < limit }
+
 // IsSevere reports whether the network takes twice as long as usual. It is then better to save work than to save time.
 // That is not so if [Slowness.IsPromptNearby]. Stripes, small rows and loans are just what makes up for lost packets.
 func (s Slowness) IsSevere() bool { return s.Factor() >= 2 && !s.IsPromptNearby() }

@@ -27,7 +27,7 @@ func (p *proposer) affordable(named []chain.BlobRef, picks []queue.Pick) []queue
 	}
 	weight += p.weightOf(slices.DeleteFunc(slices.Clone(picks), isExcess))
 	isCut := false
-	return slices.DeleteFunc(slices.Clone(picks), func(pick queue.Pick) bool {
+	return queue.Without(picks, func(pick queue.Pick) bool {
 		if !isExcess(pick) {
 			return isCut && pick.Refs[0].Manifest // Its pieces may be among those that are left out.
 		}

@@ -25,7 +25,8 @@ const hastyBlocks = 2
 //
 // An empty block costs nothing of the schedule. So after [hastyBlocks] every validator ignores the calls, until a block has a post or has taken its time.
 //
-// While nobody hurries it, a proposer shows with heartbeats that it is waiting, and has not frozen.
+// While nobody hurries it, a proposer shows with heartbeats that it is waiting, and has not frozen. So does the
+// next height's, whose round can then be given up as soon as it begins.
 type hurry struct {
 	env        *host.Env
 	heights    *pending.Heights
@@ -45,7 +46,6 @@ type hurry struct {
 type hurryTimes struct {
 	began    time.Time
 	passedOn time.Time // to the proposer
-	beat     time.Time // our last heartbeat as the proposer
 }
 
 func (u *hurry) beginHeight() {
@@ -77,7 +77,7 @@ func (u *hurry) followsHastyBlocks() bool {
 	return true
 }
 
-func (u *hurry) beginRound() { u.round = hurryTimes{began: u.env.Now(), beat: u.env.Now()} }
+func (u *hurry) beginRound() { u.round = hurryTimes{began: u.env.Now()} }
 
 // note takes a call to hurry.
 func (u *hurry) note(height uint64) {
@@ -120,10 +120,24 @@ func (u *hurry) tend() {
 	case u.env.Charter.Pace != chain.Eager || h.Stream().Seal != nil || u.voter.Current().Awaits() != chain.Seal || u.heights.Behind():
 	case !u.heights.IsProposer():
 		u.call(h)
-	case h.Stream().Opened() && u.env.DueOrWake(u.round.beat.Add(timing.Pulse(u.env.Charter))):
+	case h.Stream().Opened():
+		u.pulse()
+	}
+}
+
+// pulseIfNext keeps our turn at the next height, also while we fetch or write the decided block of this one.
+func (u *hurry) pulseIfNext() {
+	if u.env.Charter.Pace == chain.Eager && u.heights.Next().Proposer() == u.env.Index && u.voter.Current().Voting() && !u.heights.Behind() && u.env.AffordsPulses() {
+		u.pulse()
+	}
+}
+
+// pulse sends a heartbeat whenever we have sent everybody nothing for a while.
+func (u *hurry) pulse() {
+	pause := timing.Pulse(u.env.Charter)
+	if u.env.DueOrWake(u.validators.BroadcastAt().Add(pause)) {
 		u.validators.Broadcast(u.heartbeat())
-		u.round.beat = u.env.Now()
-		u.env.WakeAt(u.round.beat.Add(timing.Pulse(u.env.Charter)))
+		u.env.WakeAt(u.env.Now().Add(pause))
 	}
 }
 

@@ -187,3 +187,58 @@ func TestAfterTwoHastyEmptyBlocksEverybodyIgnoresACall(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNextHeightsProposerShowsThatItIsAlive(t *testing.T) {
+	useNetwork(t, func(p *chain.Params) { p.Pace = chain.Eager })
+	for _, c := range []struct {
+		round, want int
+		last        time.Duration // that the last height took
+	}{{0, 3, timing.UsualCommit}, {6, 0, timing.UsualCommit}, {0, 0, time.Second}} {
+		r := newRig(t, proposerOf(2, c.round))
+		r.env.Observe(c.last)
+		r.wait(0)
+		clear(r.host.Sent)
+		for range 40 {
+			r.wait(5 * ms)
+		}
+		if beats := len(sentTo[*wire.Heartbeat](r, r.others[0])); beats != c.want {
+			t.Errorf("%+v: it has sent %d heartbeats in 200 ms", c, beats)
+		}
+	}
+}
+
+// A quorum opens the proposer's round as soon as height 4 has begun.
+func TestHowLongAProposerThatHasNotOpenedIsAwaited(t *testing.T) {
+	useNetwork(t, func(p *chain.Params) { p.Pace = chain.Eager })
+	for name, c := range map[string]struct {
+		round      int
+		heardLast  uint64        // at the end of that height
+		took, want time.Duration // each height since it was due, and the wait
+	}{
+		"heights are slow":                    {0, 2, time.Second, timing.OpenTimeout(0)},
+		"it was alive a moment ago":           {0, 3, 300 * ms, timing.OpenTimeout(0)},
+		"it has missed its heartbeats":        {0, 2, 300 * ms, 0},
+		"a later round's has sent none":       {1, 1, 300 * ms, timing.OpenTimeout(1)},
+		"but has been silent for two heights": {1, 0, 300 * ms, timing.GoneTimeout(1)},
+	} {
+		r, proposer := newRig(t, proposerOf(4, 6)), proposerOf(4, c.round)
+		for height := uint64(1); height <= 3; height++ {
+			h := r.header()
+			r.host.Time = max(r.host.Time.Add(500*ms), h.Time)
+			r.commitNow(h)
+			if height <= c.heardLast {
+				r.peer(proposer).Heard(r.env.Now())
+			}
+		}
+		r.env.Observe(c.took)
+		r.env.Observe(c.took)
+		r.openQuorum(c.round)
+		took := time.Duration(0)
+		for ; !r.voter.Current().Votes().Voters(chain.Prevote).Has(r.env.Index) && took < time.Second; took += 5 * ms {
+			r.wait(5 * ms)
+		}
+		if took != c.want {
+			t.Errorf("%s: it is given up after %s, not %s", name, took, c.want)
+		}
+	}
+}

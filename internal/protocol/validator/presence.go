@@ -37,7 +37,7 @@ func (w presence) needsTheGone(step chain.Step) bool {
 	return !charter.IsQuorum(charter.Power(voters))
 }
 
-// proposerIsGone reports whether we have no session with the proposer, and got
+// proposerIsGone reports whether the proposer has no session with us or has long been silent, and we got
 // this far without it. Were it only our link that is broken, and the quorum
 // needed us both, its votes would have reached us through the others.
 func (w presence) proposerIsGone() bool {
@@ -45,7 +45,7 @@ func (w presence) proposerIsGone() bool {
 	if w.voter.Current().Round() > 0 {
 		lastVoted = w.heights.Current().Number()
 	}
-	return index != w.env.Index && w.validators.Get(index) == nil && !signedSince(w.voter, index, lastVoted)
+	return w.validators.IsLongAway(index) && !signedSince(w.voter, index, lastVoted)
 }
 
 // awaitsLiveVoter reports whether a wait for votes lacks that of a validator which we hear.

@@ -173,7 +173,8 @@ func (r *repair) noteLiveCommit() {
 
 func (r *repair) noteHeartbeat(p *peers.Peer, m *wire.Heartbeat) {
 	if p.IsValidator() && m.Height == r.heights.Current().Number() {
-		r.noteAhead(p, p.Index() == r.heights.Next().Proposer())
+		later := r.heights.Later() // Both coming proposers send heartbeats in any case.
+		r.noteAhead(p, p.Index() == r.heights.Next().Proposer() || later != nil && p.Index() == later.Proposer())
 	}
 }
 

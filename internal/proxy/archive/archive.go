@@ -2,14 +2,16 @@
 //
 // The store is not trusted: everything is checked against the genesis each time that it is read from there. Its objects are
 //
-//	CHAIN/NAMESPACE/blobs/abc/abc…    a blob, named by its SHA-256
+//	CHAIN/NAMESPACE/blobs/packs/…     a pack of blobs; see pack.go
 //	CHAIN/NAMESPACE/headers/…/HEIGHT… the [parts] of a [segment], named by its first height
 //	CHAIN/NAMESPACE/progress.json     the heights that are complete
 //	CHAIN/NAMESPACE/stamp             random text, by which the running process knows its store
 //
 // They are written in that order, so a crash costs only work. Nothing is ever deleted, not even a block that the operator has given up.
 // No read depends on the progress. It tells which heights to fetch, and where the gaps are. It is only a cache:
-// each start checks all that it claims, in the background.
+// a start checks all that it claims, in the background, except for what its [bookmark] says has been checked.
+//
+// CHAIN/NAMESPACE/blobs/abc/abc… is a loose blob, named by its SHA-256. Earlier releases stored each so; see [Archive.KeepLoose].
 //
 // CHAIN/NAMESPACE/absent/COMMITMENT has an [Absence], which the genesis cannot bear out.
 package archive
@@ -22,7 +24,7 @@ import (
 	"path"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -40,15 +42,21 @@ type Archive struct {
 	links   links
 	written recent
 	tip     tip
-	scans   sync.Map // a [*scan] by its [scanKey]
+	scans   scans
+
+	bookmark bookmark
+	packer   *packer
+	listings listings
+	hasLoose *shared[bool] // whether the store has any loose blob
 
 	client    *client.Client
 	nodes     []client.Node
 	namespace chain.Namespace
 	log       *slog.Logger
 
-	wanted chan uint64 // to the worker that follows the chain
-	writer chan *signs // has its one value taken while the progress is rewritten
+	followed atomic.Uint64 // the last height that has come to the worker that follows the chain
+	wanted   chan uint64   // to the worker that follows the chain
+	writer   chan *signs   // has its one value taken while the progress is rewritten
 
 	mu      sync.Mutex
 	cache   []cachedSegment     // the newest last
@@ -65,10 +73,14 @@ func New(c *client.Client, nodes []client.Node, ns chain.Namespace, store object
 	s.setFailure(errUntried)
 	return &Archive{
 		client: c, nodes: nodes, namespace: ns, shelf: s, log: log.With("namespace", ns), ledger: newLedger(), writer: writer, wanted: make(chan uint64),
+		packer: newPacker(s), hasLoose: newShared[bool](), scans: scans{all: map[scanKey]*scan{}, waiting: map[scanKey]*scan{}},
 		loading: map[string]*loading{},
 		links:   links{turn: make(chan struct{}, 1), read: map[string]chain.Checkpoint{}},
 	}
 }
+
+// KeepLoose gives a blob an object of its own besides its pack, by which [Archive.Blob] finds it without a height. It must come before any other call.
+func (a *Archive) KeepLoose(commitment chain.Hash) { a.packer.loose[commitment] = true }
 
 // Report says how complete an archive is.
 type Report struct {
@@ -87,6 +99,9 @@ func (a *Archive) Report() Report {
 	}
 	return r
 }
+
+// Packed counts the packs that have been stored since the start, and their bytes.
+func (a *Archive) Packed() (packs, bytes int64) { return a.packer.puts.Load(), a.packer.bytes.Load() }
 
 // Offers reports whether a read at a height is likely to succeed.
 func (a *Archive) Offers(height uint64) bool {
@@ -186,67 +201,8 @@ func (a *Archive) keptAmong(ctx context.Context, blocks []Block) (Block, error) 
 	return Block{}, ErrLacks
 }
 
-// Blob returns the bytes that have a commitment, which the block at a height names, itself or in a manifest.
-func (a *Archive) Blob(ctx context.Context, height uint64, commitment chain.Hash) ([]byte, error) {
-	wasStored := height <= a.snapshot().Through
-	data, err := a.loadBlob(ctx, commitment)
-	if err != nil && height > 0 {
-		a.doubt(Range{height, height}) // Its header may still be on its way to the store.
-	}
-	if needsRepair(err) && wasStored {
-		a.noteLoss(context.WithoutCancel(ctx), height, commitment)
-	}
-	return data, err
-}
-
 // Doubt has a height verified soon, and reports whether its blobs can be looked for now. It is for a read that the nodes have answered in place of [Archive.Blob].
 func (a *Archive) Doubt(height uint64) (isStored bool) {
 	a.doubt(Range{height, height})
 	return height <= a.snapshot().Through && a.failed() == nil
-}
-
-// noteLoss makes a gap of the last block through a height that lists a blob. A payload's piece may be a retry window before its manifest.
-func (a *Archive) noteLoss(ctx context.Context, height uint64, commitment chain.Hash) {
-	g := a.client.Genesis()
-	for oldest := time.Duration(-1); height > 0; height-- {
-		blocks, err := a.Blocks(ctx, height)
-		if err != nil || blocks[0].Header().Elapsed < oldest {
-			return
-		}
-		oldest = max(oldest, blocks[0].Header().Elapsed-g.CharterAt(height).LongestRetryWindow())
-		for _, b := range blocks {
-			if b.IsPartial || slices.ContainsFunc(b.Proof.Blobs, func(e chain.Entry) bool { return e.Commitment == commitment }) {
-				a.noteDamage(Range{height, height}, a.blobKey(commitment))
-				return
-			}
-		}
-	}
-}
-
-// needsRepair takes an error of [Archive.loadBlob]. A blob's name fixes its bytes, so replacing an unreadable one loses nothing.
-// That is not so for a segment.
-func needsRepair(err error) bool { return errors.Is(err, ErrLacks) || errors.Is(err, errUnreadable) }
-
-// checkBlob returns [ErrLacks] for a blob that needs repair. Readers do not get that for an unreadable one, since they may take it for absent.
-func (a *Archive) checkBlob(ctx context.Context, commitment chain.Hash) error {
-	_, err := a.loadBlob(ctx, commitment)
-	if needsRepair(err) {
-		return errors.Join(ErrLacks, err)
-	}
-	return err
-}
-
-func (a *Archive) loadBlob(ctx context.Context, commitment chain.Hash) ([]byte, error) {
-	data, err := a.get(ctx, a.blobKey(commitment), chain.MaxBlobSize+1)
-	if err != nil {
-		return nil, err
-	}
-	if chain.Sum(data) != commitment {
-		return nil, ErrLacks
-	}
-	return data, nil
-}
-
-func (a *Archive) blobKey(commitment chain.Hash) string {
-	return path.Join(a.root, "blobs", commitment.String()[:3], commitment.String())
 }

@@ -3,9 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
-	"path"
 	"slices"
-	"strings"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -19,12 +17,18 @@ type Block struct {
 	traces []chain.Trace
 	// IsPartial says that some of those were not found, and so are not listed.
 	IsPartial bool
+
+	catalog catalog // of its whole segment, in a block that was loaded
+	tables  []table // of the packs that have its blobs, in one that is to be saved
 }
 
 // MayOmit reports whether the block may have a blob that it does not list.
 func (b Block) MayOmit(ref chain.BlobRef) bool {
 	return b.IsPartial && slices.Contains(b.traces, chain.TraceOf(ref))
 }
+
+// HasProof reports whether the section bears the list of blobs out, with their marks. A block that has only traces cannot.
+func (b Block) HasProof() bool { return b.traces == nil }
 
 func (b Block) names(ref chain.BlobRef) bool {
 	return slices.Contains(b.traces, chain.TraceOf(ref)) || slices.ContainsFunc(b.Proof.Blobs, func(e chain.Entry) bool { return e.Commitment == ref.Commitment })
@@ -46,7 +50,7 @@ func (a *Archive) resolve(ctx context.Context, window *flow.Window, b Block) (Bl
 	isLost, reads := make([]bool, len(listed)), window.Group(ctx)
 	for i := range listed {
 		reads.Go(typicalObject, func(ctx context.Context) error {
-			data, err := a.loadByTrace(ctx, b.traces[listed[i].Index])
+			data, err := a.loadByTrace(ctx, b, b.traces[listed[i].Index])
 			if isLost[i] = needsRepair(err); isLost[i] {
 				return nil
 			}
@@ -64,26 +68,6 @@ func (a *Archive) resolve(ctx context.Context, window *flow.Window, b Block) (Bl
 		}
 	}
 	return b, nil
-}
-
-// loadByTrace returns the stored blob whose commitment begins as a trace does.
-func (a *Archive) loadByTrace(ctx context.Context, trace chain.Trace) ([]byte, error) {
-	var least chain.Hash
-	copy(least[:], trace[:chain.TraceKeySize])
-	folder, start := path.Dir(a.blobKey(least)), fmt.Sprintf("%x", trace[:chain.TraceKeySize])
-	listing, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	for key, err := range a.store.List(listing, folder, a.blobKey(least)) {
-		if err != nil {
-			return nil, fmt.Errorf("the archive cannot be used: %w", err)
-		} else if !strings.HasPrefix(path.Base(key), start) {
-			break
-		}
-		if commitment, err := chain.ParseHash(path.Base(key)); err == nil {
-			return a.loadBlob(ctx, commitment)
-		}
-	}
-	return nil, ErrLacks
 }
 
 // ancestor returns a block that has expired at the nodes, given its brief header.

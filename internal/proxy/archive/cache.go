@@ -21,12 +21,14 @@ type loading struct {
 	isAbandoned bool // by the one who began it
 }
 
-func (p parts) cached(height uint64) []Block {
+func (p parts) cached(height uint64) []Block { return p.cachedSegment().at(height) }
+
+func (p parts) cachedSegment() segment {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, c := range slices.Backward(p.cache) {
 		if c.key == p.key {
-			return c.at(height)
+			return c.segment
 		}
 	}
 	return nil

@@ -80,8 +80,9 @@ func (c checker) checkEach(ctx context.Context, pace checkPace, some []heights) 
 
 // doubtWindow has the heights that the nodes still have checked from time to time, until ctx ends.
 func (c checker) doubtWindow(ctx context.Context) {
+	c.bookmark.windowAt.CompareAndSwap(0, time.Now().UnixMilli())
 	for ctx.Err() == nil {
-		for began := time.Now(); ctx.Err() == nil; { // A charter may shorten the retention meanwhile.
+		for began := time.UnixMilli(c.bookmark.windowAt.Load()); ctx.Err() == nil; { // A charter may shorten the retention meanwhile.
 			left := c.client.Genesis().CharterInForce().Retention.Duration/sweepsPerWindow - time.Since(began)
 			if left <= 0 {
 				break
@@ -93,6 +94,9 @@ func (c checker) doubtWindow(ctx context.Context) {
 			if window := (Range{claims.choice(0), c.snapshot().Through}); window.From <= window.To {
 				c.doubt(window)
 			}
+		}
+		if ctx.Err() == nil {
+			c.bookmark.windowAt.Store(time.Now().UnixMilli())
 		}
 	}
 }
@@ -170,10 +174,10 @@ func (c checker) check(ctx context.Context, window *flow.Window, some heights) e
 		if block.IsPartial && before.Held.hasAll(at) {
 			c.noteDamage(at, c.root+"/blobs")
 		}
-		b.add(block, func(ctx context.Context, _ *run, commitment chain.Hash) error {
-			err := c.checkBlob(ctx, commitment)
+		b.add(block, func(ctx context.Context, among *run, blob chain.Entry) error {
+			culprit, err := c.checkBlob(ctx, among, blob.Commitment)
 			if errors.Is(err, ErrLacks) && before.Held.hasAll(at) {
-				c.noteDamage(at, c.blobKey(commitment))
+				c.noteDamage(at, culprit)
 			}
 			return err
 		})

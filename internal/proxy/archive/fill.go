@@ -21,19 +21,14 @@ type filler struct {
 	urgent <-chan struct{} // If not nil, it is closed when other work comes first.
 }
 
-func (f filler) mustYield() bool {
-	select {
-	case <-f.urgent:
-		return true
-	default:
-		return false
-	}
-}
+func (f filler) mustYield() bool { return isClosed(f.urgent) }
 
 func (f filler) follow(ctx context.Context) error {
 	return f.keep(ctx, source{
 		blocks: func(ctx context.Context) iter.Seq2[Block, error] { return f.fromNodes(ctx, Range{}) },
-		blob:   f.fetchBlob,
+		blob: func(ctx context.Context, among *run, blob chain.Entry) error {
+			return f.fetchBlob(ctx, among, blob, false)
+		},
 		wanted: f.wanted,
 		open:   &draft{},
 	})
@@ -62,6 +57,7 @@ func (f filler) fromNodes(ctx context.Context, r Range) iter.Seq2[Block, error] 
 
 // run is some blobs of one block that a node gives in one read. So a node's limit on reads bounds the bytes, and not the number of blobs.
 type run struct {
+	*load
 	height uint64
 	blobs  []chain.Entry
 	begin  sync.Once
@@ -87,23 +83,33 @@ func (r *run) read(ctx context.Context, f filler, commitment chain.Hash) []byte 
 	return r.found[commitment]
 }
 
-func (f filler) putBlob(ctx context.Context, commitment chain.Hash, data []byte) error {
-	return f.written.once(ctx, commitment, func() error { return f.put(ctx, f.blobKey(commitment), data) })
-}
-
-func (f filler) fetchBlob(ctx context.Context, among *run, commitment chain.Hash) error {
+// download returns a blob from the nodes.
+func (f filler) download(ctx context.Context, among *run, commitment chain.Hash) ([]byte, error) {
 	if data := among.read(ctx, f, commitment); data != nil {
-		return f.putBlob(ctx, commitment, data)
+		return data, nil
 	}
 	bounded, cancel := context.WithTimeout(ctx, f.patience())
 	defer cancel()
 	data, err := f.client.Get(bounded, commitment)
 	if _, isElsewhere := errors.AsType[*client.ExpiredElsewhere](err); isElsewhere || errors.Is(err, client.ErrExpired) {
-		return errExpired
+		return nil, errExpired
 	} else if err != nil {
-		return ErrLacks
+		return nil, ErrLacks
 	}
-	return f.putBlob(ctx, commitment, data)
+	return data, nil
+}
+
+// fetchBlob brings a blob from the nodes into a pack.
+func (f filler) fetchBlob(ctx context.Context, among *run, blob chain.Entry, wasUnreadable bool) error {
+	data, err := f.download(ctx, among, blob.Commitment)
+	if err != nil {
+		return err
+	}
+	k, err := f.packer.add(ctx, packed{among.height, blob.Index, blob.Commitment, data}, false)
+	if err == nil {
+		among.note(k, blob.Commitment, wasUnreadable)
+	}
+	return err
 }
 
 // fetchGaps fills gaps from the nodes, oldest blocks first, since those expire first. A gap may begin before the window, so it
@@ -217,19 +223,17 @@ func (f filler) fetchRange(ctx context.Context, r Range) error {
 			}
 		}
 	}
-	blob := func(ctx context.Context, among *run, commitment chain.Hash) error {
-		stored := f.checkBlob(ctx, commitment)
+	blob := func(ctx context.Context, among *run, blob chain.Entry) error {
+		_, stored := f.checkBlob(ctx, among, blob.Commitment)
 		if stored == nil {
 			return nil
 		} else if isOvertaken.Load() {
 			return ErrLacks
 		}
-		f.written.forget(commitment)
-		err := f.fetchBlob(ctx, among, commitment)
+		f.packer.distrust(blob.Commitment)
+		err := f.fetchBlob(ctx, among, blob, errors.Is(stored, errUnreadable))
 		if errors.Is(err, errExpired) {
 			isOvertaken.Store(true)
-		} else if err == nil && errors.Is(stored, errUnreadable) {
-			return f.checkBlob(ctx, commitment) // The fault may not have been in the old copy.
 		}
 		return err
 	}

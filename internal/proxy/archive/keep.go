@@ -6,11 +6,9 @@ import (
 	"errors"
 	"iter"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/flow"
 )
 
@@ -33,8 +31,8 @@ var (
 type source struct {
 	// blocks yields blocks that have not been given up. Those of the nodes are consecutive.
 	blocks func(context.Context) iter.Seq2[Block, error]
-	// blob returns nil once the store has a blob, and [ErrLacks] if the source has not.
-	blob func(context.Context, *run, chain.Hash) error
+	// blob returns nil once the store or a pack of its run has a blob, and [ErrLacks] if the source has not.
+	blob func(context.Context, *run, chain.Entry) error
 	// wanted, if not nil, gives heights that are to be saved as soon as they have come.
 	wanted <-chan uint64
 	// open, if not nil, takes the blocks, which then come a few at a time.
@@ -86,7 +84,9 @@ func (f filler) keep(ctx context.Context, from source) error {
 			if b.add(block, from.blob); due == nil {
 				due = time.After(saveAfter)
 			}
-			taken = block.Header().Height
+			if taken = block.Header().Height; from.open != nil {
+				f.followed.Store(taken)
+			}
 			isDue = isDue || taken == segmentOf(taken).To
 		case <-due:
 			isDue = true
@@ -150,54 +150,11 @@ func send(ctx context.Context, blocks iter.Seq2[Block, error], to chan<- Block) 
 	return nil
 }
 
-// batch is blocks whose blobs are being stored or checked.
-type batch struct {
-	since  *news
-	blocks []Block
-	left   []*atomic.Int64 // by block, how many blobs the store is not known to have
-	blobs  *flow.Group     // fails when the store does
-}
-
-func (l *ledger) newBatch(ctx context.Context, window *flow.Window) *batch {
-	return &batch{since: l.begin(), blobs: window.Group(ctx)}
-}
-
-// add takes a function like that of a [source].
-func (b *batch) add(block Block, blob func(context.Context, *run, chain.Hash) error) {
-	left := new(atomic.Int64)
-	b.blocks, b.left = append(b.blocks, block), append(b.left, left)
-	left.Store(int64(len(block.Proof.Blobs)))
-	for blobs := range client.Several(block.Proof.Blobs) {
-		among := &run{height: block.Header().Height, blobs: blobs}
-		for _, ref := range blobs {
-			b.blobs.Go(ref.Size, func(ctx context.Context) error {
-				err := blob(ctx, among, ref.Commitment)
-				if err == nil {
-					left.Add(-1)
-				} else if errors.Is(err, ErrLacks) {
-					return nil
-				}
-				return err
-			})
-		}
-	}
-}
-
-// complete returns the heights, among those of the first so many blocks, whose blobs the store has.
-func (b *batch) complete(count int) (whole heights) {
-	for i, block := range b.blocks[:count] {
-		if height := block.Header().Height; !block.IsPartial && b.left[i].Load() == 0 {
-			whole = whole.with(Range{height, height})
-		}
-	}
-	return whole
-}
-
 // save waits for a batch's blobs, stores its blocks, and counts the complete ones as held, unless the era has changed since they were read.
 func (f filler) save(ctx context.Context, b *batch, era chain.Era, from source) error {
 	if err := f.verify(ctx); err != nil {
 		return err
-	} else if err := b.blobs.Wait(); err != nil {
+	} else if err := b.store(ctx, f.Archive); err != nil {
 		return err
 	}
 	blocks := b.blocks

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/barge-chain/barge/chain"
 )
 
 // everyHeight leaves room for the sums of a set of heights.
@@ -66,6 +68,22 @@ func (l *ledger) report() Report {
 		r.Unchecked += some.Len()
 	}
 	return r
+}
+
+// checked returns the held heights that have been read back, or were put in this run or one that a bookmark vouches for.
+func (l *ledger) checked() (chain.Era, heights) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.progress.Era, l.progress.Held.within(l.unchecked.gaps(everyHeight.To))
+}
+
+// trust counts some held heights as checked, by an earlier run.
+func (l *ledger) trust(some heights) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range some.within(l.progress.Held) {
+		l.unchecked = l.unchecked.without(r)
+	}
 }
 
 // Holds reports whether some heights are complete, and checked.

@@ -23,9 +23,11 @@ import (
 
 const partsSuffix = ".parts"
 
-func (a *Archive) segmentKey(height uint64) string {
+func (a *Archive) segmentKey(height uint64) string { return a.root + "/headers/" + segmentName(height) }
+
+func segmentName(height uint64) string {
 	from := segmentOf(height).From
-	return fmt.Sprintf("%s/headers/%07d/%012d", a.root, from/100_000, from)
+	return fmt.Sprintf("%07d/%012d", from/100_000, from)
 }
 
 // heightOf returns the first height of the segment that an object belongs to.
@@ -74,11 +76,19 @@ func (p parts) load(ctx context.Context) (segment, error) {
 		return block, err
 	}
 	data := slices.Concat(contents...)
-	if s := decodeSegment(certify, p.namespace, data); !lacksCharter {
-		return s, nil
+	s, places := decodeSegment(certify, p.namespace, data), catalog{}
+	if lacksCharter {
+		err = p.loadCharters(ctx, true) // Another proxy's objects may have been copied here.
+		s = decodeSegment(certify, p.namespace, data)
 	}
-	err = p.loadCharters(ctx, true) // Another proxy's objects may have been copied here.
-	return decodeSegment(certify, p.namespace, data), err
+	for key, t := range tablesIn(p.root, data) {
+		places.add(key, t.rows())
+	}
+	for hash, block := range s {
+		block.catalog = places
+		s[hash] = block
+	}
+	return s, err
 }
 
 // write puts a part under a key, or under a new one if that is empty or fails. It returns the key that has it.
@@ -100,10 +110,10 @@ func (p parts) write(ctx context.Context, key string, data []byte) (string, erro
 	return key, err
 }
 
-// add writes a part unless the store has all of its blocks. The path proves the last of them, if that has no certificate of its own.
+// add writes a part unless the store has all of its blocks and their tables. The path proves the last of them, if that has no certificate of its own.
 func (p parts) add(ctx context.Context, blocks []Block, path []*chain.Header) error {
 	s, err := p.load(ctx)
-	if err == nil && s.add(blocks) {
+	if err == nil && (!s.repeats(p.root, blocks) || s.add(blocks)) {
 		_, err = p.write(ctx, "", encodePart(blocks, path))
 	}
 	return err

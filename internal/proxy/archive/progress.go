@@ -3,7 +3,6 @@ package archive
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,9 +52,15 @@ func (a *Archive) loadProgress(ctx context.Context) error {
 	if err := a.recognize(ctx, &w.progress); err != nil {
 		return err
 	}
+	if a.bookmark.path != "" {
+		if err := a.recognize(ctx, &w.stamp); err != nil && !errors.Is(err, errUnreadable) {
+			return err
+		}
+	}
 	var saved progress
 	if data := w.progress.stored; json.Unmarshal(data, &saved) == nil && saved.Sum == saved.checksum() {
 		a.assume(func(p *progress) { *p = saved })
+		a.resume(w.stamp.stored)
 	} else if data != nil {
 		a.log.Error("the archive's progress is damaged, so all of it is checked again", "object", w.progress.key)
 	}
@@ -86,7 +91,7 @@ func (a *Archive) update(ctx context.Context, change func() error) (err error) {
 		err = a.rewrite(ctx, &w.progress, a.snapshot().encode())
 	}
 	if err == nil && time.Since(w.stamp.putAt) >= stampEvery {
-		err = a.rewrite(ctx, &w.stamp, []byte(rand.Text()))
+		err = a.restamp(ctx, &w.stamp)
 	}
 	if err == nil || errors.Is(err, errUnreadable) { // One object makes the archive unusable if it stands in the way of a save.
 		a.setFailure(err)

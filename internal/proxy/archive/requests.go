@@ -35,15 +35,19 @@ type shelf struct {
 	failing sync.Map              // by key, since when every read has ended with [objects.ErrInternal]
 }
 
-// get returns no bytes for an object that is missing.
+func (s *shelf) get(ctx context.Context, key string, limit int) ([]byte, error) {
+	return s.getFrom(ctx, key, 0, limit)
+}
+
+// getFrom returns no bytes for an object that is missing.
 //
 // A failure is the object's own if the store then gives the progress, and fails at the object again.
 // Any other is the store's, and so is a timeout, which a slow link explains. A server's errors come in bursts, so they must also last.
-func (s *shelf) get(ctx context.Context, key string, limit int) (data []byte, err error) {
+func (s *shelf) getFrom(ctx context.Context, key string, from, limit int) (data []byte, err error) {
 	var unreadable error
 	err = s.request(ctx, func(ctx context.Context) error {
 		read := func() (err error) {
-			if data, err = s.store.Get(ctx, key, limit); errors.Is(err, objects.ErrMissing) {
+			if data, err = s.store.Get(ctx, key, from, limit); errors.Is(err, objects.ErrMissing) {
 				return nil
 			}
 			return err
@@ -77,7 +81,7 @@ func (s *shelf) judge(key string, failure error) error {
 }
 
 func (s *shelf) givesProgress(ctx context.Context) bool {
-	_, err := s.store.Get(ctx, s.root+progressName, maxProgress)
+	_, err := s.store.Get(ctx, s.root+progressName, 0, maxProgress)
 	return err == nil
 }
 
@@ -98,6 +102,17 @@ func (s *shelf) list(ctx context.Context, folder string) (keys []string, err err
 		return nil
 	})
 	return keys, err
+}
+
+// first returns the first key of a folder after some key, or "".
+func (s *shelf) first(ctx context.Context, folder, after string) (key string, err error) {
+	err = s.request(ctx, func(ctx context.Context) (err error) {
+		for key, err = range s.store.List(ctx, folder, after) {
+			break
+		}
+		return err
+	})
+	return key, err
 }
 
 // twice is [shelf.request] with a second try.

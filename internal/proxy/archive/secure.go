@@ -5,15 +5,20 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/flow"
 )
 
 const (
 	// followerGets is how long a post waits for the worker that follows the chain, which saves all posts of a block at once.
 	followerGets = time.Second
+	// blockComesWithin is how long it waits if its block has not even come to that worker. A node may give a receipt long before it has the block.
+	blockComesWithin = 300 * time.Millisecond
 	// failureEvery is how often a post that waits looks whether the store has failed.
 	failureEvery = 100 * time.Millisecond
+	// piecesSought is in how many blocks a post looks for its pieces.
+	piecesSought = cachedSegments * segmentHeights
 )
 
 // Post is a frame that has just been committed.
@@ -45,21 +50,56 @@ func (a *Archive) Secure(ctx context.Context, p Post) error {
 func (f filler) secure(ctx context.Context, p Post) error {
 	wait, cancel := context.WithTimeout(ctx, followerGets)
 	defer cancel()
+	defer time.AfterFunc(blockComesWithin, func() {
+		if f.followed.Load() < p.Height {
+			cancel()
+		}
+	}).Stop()
 	f.Await(wait, p.Height)
 	isHeld := f.isHeld(p.Height)
 	if isHeld && (len(p.Blobs) == 1 || f.snapshot().Held.hasAll(Range{1, p.Height})) { // A piece may be in any earlier block.
 		return nil
 	}
-	saves := flow.NewWindow(posting).Group(ctx)
+	saves, ctx := errgroup.WithContext(ctx)
 	if !isHeld {
-		saves.Go(typicalObject, func(ctx context.Context) error { return f.secureBlock(ctx, p) })
+		saves.Go(func() error { return f.secureBlock(ctx, p) })
 	}
-	for _, blob := range p.Blobs {
-		saves.Go(blob.Size(), func(ctx context.Context) error {
-			return f.putBlob(ctx, blob.Commitment(), blob.Bytes())
-		})
-	}
+	saves.Go(func() error {
+		var blobs []packed
+		for i, blob := range p.Blobs {
+			blobs = append(blobs, packed{p.Height, i, blob.Commitment(), blob.Bytes()})
+		}
+		if isHeld {
+			blobs = f.withoutHeld(ctx, p.Height, blobs)
+		}
+		return f.storeBlobs(ctx, len(p.Blobs) > 1, blobs...)
+	})
 	return saves.Wait()
+}
+
+// withoutHeld leaves out the pieces that the held blocks just before their manifest list. A second copy would stay for good.
+func (f filler) withoutHeld(ctx context.Context, height uint64, pieces []packed) []packed {
+	isUnknown := func(piece packed) bool { return f.packer.holding(piece, true) == nil }
+	for h := height; height-h < piecesSought && slices.ContainsFunc(pieces, isUnknown) && f.isHeld(h); h-- {
+		blocks, _ := f.unresolved(ctx, h)
+		if len(blocks) != 1 { // One of two has been given up.
+			break
+		}
+		for _, listed := range blocks[0].Proof.Blobs {
+			pieces = slices.DeleteFunc(pieces, func(piece packed) bool { return piece.commitment == listed.Commitment })
+		}
+	}
+	return pieces
+}
+
+func (f filler) storeBlobs(ctx context.Context, arePieces bool, blobs ...packed) (err error) {
+	packs := make([]*pack, len(blobs))
+	for i, blob := range blobs {
+		if packs[i], err = f.packer.add(ctx, blob, arePieces); err != nil {
+			return err
+		}
+	}
+	return f.packer.await(ctx, packs)
 }
 
 func (f filler) secureBlock(ctx context.Context, p Post) error {
@@ -74,7 +114,10 @@ func (f filler) secureBlock(ctx context.Context, p Post) error {
 		return errNewEra
 	}
 	if len(p.Blobs) > 1 {
-		if err := f.fetchBlob(ctx, &run{}, p.Commitment); err != nil {
+		manifest, err := f.download(ctx, &run{}, p.Commitment)
+		if err != nil {
+			return err
+		} else if err := f.storeBlobs(ctx, false, packed{p.Height, len(p.Blobs), p.Commitment, manifest}); err != nil {
 			return err
 		}
 	}

@@ -25,7 +25,7 @@ func segmentOf(height uint64) Range {
 
 // segment is the blocks that were committed at some heights, on any branch, by their hashes.
 //
-// It is stored as records, each of which is a brief header, the section or the traces of the header before it, or a certificate:
+// It is stored as records, each of which is a brief header, the section or the traces of the header before it, a pack's [table], or a certificate:
 //
 //	kind u8 | length u32 | the encoding of package chain
 //
@@ -36,6 +36,7 @@ const (
 	headerRecord      = 'h'
 	sectionRecord     = 's'
 	tracesRecord      = 't'
+	tableRecord       = 'p'
 	certificateRecord = 'c'
 )
 
@@ -166,11 +167,35 @@ func encodePart(blocks []Block, path []*chain.Header) (data []byte) {
 			record(sectionRecord, b.Proof.Append(nil))
 		}
 	}
+	for _, t := range tablesOf(blocks) {
+		record(tableRecord, t)
+	}
 	for _, h := range path {
 		record(headerRecord, h.Brief().Append(nil))
 	}
 	record(certificateRecord, blocks[len(blocks)-1].Certificate().Append(nil))
 	return data
+}
+
+// tablesOf returns each once.
+func tablesOf(blocks []Block) (tables []table) {
+	for _, b := range blocks {
+		for _, t := range b.tables {
+			tables = withTable(tables, t)
+		}
+	}
+	return tables
+}
+
+// repeats reports whether the segment's parts have the tables of some blocks.
+func (s segment) repeats(root string, blocks []Block) bool {
+	for _, stored := range s {
+		return !slices.ContainsFunc(tablesOf(blocks), func(t table) bool {
+			key := t.key(root)
+			return !slices.ContainsFunc(stored.catalog.of(sought(t.rows())), func(p place) bool { return p.key == key })
+		})
+	}
+	return false
 }
 
 // add reports whether any of the blocks was new.

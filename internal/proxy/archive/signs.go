@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"time"
 )
@@ -32,6 +33,20 @@ func (a *Archive) rewrite(ctx context.Context, s *sign, data []byte) error {
 	if err := a.recognize(ctx, s); err != nil {
 		return err
 	}
+	return a.replace(ctx, s, data)
+}
+
+// restamp is [Archive.rewrite] for the stamp, to which it ties the bookmark.
+func (a *Archive) restamp(ctx context.Context, s *sign) error {
+	if err := a.recognize(ctx, s); err != nil {
+		return err
+	}
+	next := []byte(rand.Text())
+	a.saveBookmark(s.stored, next)
+	return a.replace(ctx, s, next)
+}
+
+func (a *Archive) replace(ctx context.Context, s *sign, data []byte) error {
 	s.attempted = data
 	if err := a.put(ctx, s.key, data); err != nil {
 		return err
@@ -59,6 +74,7 @@ func (a *Archive) recognize(ctx context.Context, s *sign) error {
 		a.links.written.Clear()
 		a.links.loaded.Store(false)
 		a.doubt(everyHeight)
+		a.dropBookmark()
 	}
 	s.stored, s.isKnown, s.wasReplaced, s.seenAt = found, true, false, time.Now()
 	return nil

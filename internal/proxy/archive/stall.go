@@ -51,11 +51,11 @@ func (r *rescuer) rescue(ctx context.Context, edge uint64) {
 					r.fromNodes(ctx, gap)(func(b Block, err error) bool { return !r.isMoving() && yield(b, err) })
 				}
 			},
-			blob: func(ctx context.Context, among *run, commitment chain.Hash) error {
-				if err := r.checkBlob(ctx, commitment); !errors.Is(err, ErrLacks) {
+			blob: func(ctx context.Context, among *run, blob chain.Entry) error {
+				if _, err := r.checkBlob(ctx, among, blob.Commitment); !errors.Is(err, ErrLacks) {
 					return err
 				}
-				return r.fetchBlob(ctx, among, commitment)
+				return r.fetchBlob(ctx, among, blob, false)
 			},
 			aside: &r.saved,
 		})

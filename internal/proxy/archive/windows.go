@@ -10,7 +10,7 @@ import (
 // A window that has just doubled can make a request take twice its Slow, which must stay far below storeTimeout.
 var (
 	following = flow.Limits{Least: 32, Most: MostRequests, Quick: time.Second, Slow: 2 * time.Second}
-	posting   = flow.Limits{Least: parallelChecks, Most: MostRequests, Quick: time.Second, Slow: 2 * time.Second}
+	packing   = flow.Limits{Least: 2, Most: 32, Quick: time.Second, Slow: 2 * time.Second}
 	filling   = flow.Limits{Least: 32, Most: MostRequests, Quick: 500 * time.Millisecond, Slow: 1500 * time.Millisecond}
 	reading   = flow.Limits{Least: parallelChecks, Most: MostRequests, Slow: time.Second}
 	// segments is for work on whole segments, each of which takes several requests in a row.

@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"iter"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
@@ -22,7 +24,7 @@ const idleConnections = 1024
 
 type bucket struct {
 	core   minio.Core
-	writer *minio.Client // repeats no request, since the first try might land after a later put
+	writer *minio.Core // repeats no request, since the first try might land after a later put
 	keys   *keyring
 	name   string
 	prefix string // empty, or ends with a slash
@@ -66,45 +68,56 @@ func openBucket(location string) (Store, error) {
 		return nil, err
 	}
 	options.MaxRetries = 1
-	writer, err := minio.New(endpoint.Host, &options)
+	writer, err := minio.NewCore(endpoint.Host, &options)
 	if err != nil {
 		return nil, err
 	}
 	return &bucket{*core, writer, keys, u.Host, strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, nil
 }
 
-func (b *bucket) Get(ctx context.Context, key string, limit int) (data []byte, err error) {
+func (b *bucket) Get(ctx context.Context, key string, from, limit int) (data []byte, err error) {
 	err = patiently(ctx, b.keys.renewed(func() (err error) {
-		data, err = b.get(ctx, key, limit)
+		data, err = b.get(ctx, key, from, limit)
 		return err
 	}))
 	return data, err
 }
 
-func (b *bucket) get(ctx context.Context, key string, limit int) ([]byte, error) {
-	body, info, _, err := b.core.GetObject(ctx, b.name, b.prefix+key, minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+func (b *bucket) get(ctx context.Context, key string, from, limit int) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if from > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-%d", from, from+max(limit, 1)-1))
+	}
+	body, info, header, err := b.core.GetObject(ctx, b.name, b.prefix+key, options)
+	if answer := minio.ToErrorResponse(err); answer.Code == minio.NoSuchKey {
 		return nil, ErrMissing
+	} else if from > 0 && answer.StatusCode == http.StatusRequestedRangeNotSatisfiable { // The object ends before the offset.
+		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer body.Close()
-	return readUpTo(body, info.Size, limit)
+	if header.Get("Content-Range") != "" {
+		from = 0 // Otherwise the server sends all of the object.
+	}
+	data, err := readUpTo(body, info.Size, from+limit)
+	return data[min(from, len(data)):], err
 }
 
 // Put needs more than a status of 200, which any web page gives. Most servers name the bytes' MD5 as their ETag.
 // If one does not, as with some kinds of encryption, the object is read back.
 func (b *bucket) Put(ctx context.Context, key string, data []byte) error {
 	var info minio.UploadInfo
+	sum := md5.Sum(data)
 	err := patiently(ctx, b.keys.renewed(func() (err error) {
 		info, err = b.writer.PutObject(ctx, b.name, b.prefix+key, bytes.NewReader(data), int64(len(data)),
-			minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true})
+			base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
 		return err
 	}))
-	if err != nil || strings.EqualFold(info.ETag, fmt.Sprintf("%x", md5.Sum(data))) {
+	if err != nil || strings.EqualFold(info.ETag, fmt.Sprintf("%x", sum)) {
 		return err
 	}
-	stored, err := b.Get(ctx, key, len(data)+1)
+	stored, err := b.Get(ctx, key, 0, len(data)+1)
 	if errors.Is(err, ErrMissing) || err == nil && !bytes.Equal(stored, data) {
 		return fmt.Errorf("the server has accepted the object %s, and does not give it back", key)
 	}

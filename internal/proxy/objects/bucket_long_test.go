@@ -20,7 +20,7 @@ func TestABucketInSeaweedFS(t *testing.T) {
 	testStore(t, s, 1200) // A list has pages of 1,000.
 
 	wantFailure := func(what string, s objects.Store) {
-		if _, err := s.Get(t.Context(), "a/b", 10); err == nil || errors.Is(err, objects.ErrMissing) {
+		if _, err := s.Get(t.Context(), "a/b", 0, 10); err == nil || errors.Is(err, objects.ErrMissing) {
 			t.Errorf("a get %s: %v", what, err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"iter"
 	"path"
@@ -38,7 +39,7 @@ func OpenFolder(fs vfs.FS, root string) (Store, error) {
 	return f, f.findMark()
 }
 
-func (f *folder) Get(_ context.Context, key string, limit int) ([]byte, error) {
+func (f *folder) Get(_ context.Context, key string, from, limit int) ([]byte, error) {
 	file, err := f.fs.Open(f.fs.PathJoin(f.root, key))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, cmp.Or(f.requireSame(), ErrMissing)
@@ -50,7 +51,7 @@ func (f *folder) Get(_ context.Context, key string, limit int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readUpTo(file, info.Size(), limit)
+	return readUpTo(io.NewSectionReader(file, int64(from), int64(limit)), max(0, info.Size()-int64(from)), limit)
 }
 
 func (f *folder) Put(_ context.Context, key string, data []byte) error {

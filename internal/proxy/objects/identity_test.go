@@ -17,7 +17,7 @@ func wantUnusable(t *testing.T, s objects.Store) {
 	if err := s.Put(t.Context(), "c/d", []byte("x")); err == nil {
 		t.Error("a put succeeds")
 	}
-	if _, err := s.Get(t.Context(), "a/b", 10); err == nil || errors.Is(err, objects.ErrMissing) {
+	if _, err := s.Get(t.Context(), "a/b", 0, 10); err == nil || errors.Is(err, objects.ErrMissing) {
 		t.Errorf("a get gives %v", err)
 	}
 	for _, err := range s.List(t.Context(), "a", "") {
@@ -79,7 +79,7 @@ func TestABucketNeedsNeitherMD5sNorLengths(t *testing.T) {
 	if err := s.Put(t.Context(), "a/b", []byte("bytes")); err != nil {
 		t.Error(err)
 	}
-	if got, err := s.Get(t.Context(), "a/b", 4); string(got) != "byte" || err != nil {
+	if got, err := s.Get(t.Context(), "a/b", 0, 4); string(got) != "byte" || err != nil {
 		t.Errorf("got %q, %v", got, err)
 	}
 }

@@ -19,8 +19,8 @@ const ProgressName = "progress.json"
 
 // Store is safe for concurrent use. Keys are paths with slashes.
 type Store interface {
-	// Get returns an object's first limit bytes.
-	Get(ctx context.Context, key string, limit int) ([]byte, error)
+	// Get returns an object's bytes from an offset on, and at most limit of them.
+	Get(ctx context.Context, key string, from, limit int) ([]byte, error)
 	// Put replaces an object atomically, and returns once that is durable. One that has failed may take effect at any later time.
 	Put(ctx context.Context, key string, data []byte) error
 	// List yields in order the keys in a folder and below it that sort after a key of that folder, which need not exist, or after "".

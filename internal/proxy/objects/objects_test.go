@@ -33,15 +33,24 @@ func testStore(t *testing.T, s objects.Store, count int) {
 			t.Error(err)
 		}
 	}
-	if _, err := s.Get(ctx, "a/b", 10); !errors.Is(err, objects.ErrMissing) {
+	if _, err := s.Get(ctx, "a/b", 0, 10); !errors.Is(err, objects.ErrMissing) {
 		t.Errorf("before the put: %v", err)
 	}
 	put("a/b", []byte("first"))
 	put("a/b", []byte("second"))
 	for limit, want := range map[int]string{10: "second", 3: "sec"} {
-		if got, err := s.Get(ctx, "a/b", limit); string(got) != want || err != nil {
+		if got, err := s.Get(ctx, "a/b", 0, limit); string(got) != want || err != nil {
 			t.Errorf("up to %d bytes: %q, %v", limit, got, err)
 		}
+	}
+
+	for span, want := range map[[2]int]string{{1, 3}: "eco", {4, 10}: "nd", {6, 1}: "", {9, 1}: "", {2, 0}: ""} {
+		if got, err := s.Get(ctx, "a/b", span[0], span[1]); string(got) != want || err != nil {
+			t.Errorf("%d bytes from %d on: %q, %v", span[1], span[0], got, err)
+		}
+	}
+	if _, err := s.Get(ctx, "a/c", 1, 1); !errors.Is(err, objects.ErrMissing) {
+		t.Errorf("a part of a missing object: %v", err)
 	}
 
 	var keys []string
@@ -58,7 +67,7 @@ func testStore(t *testing.T, s objects.Store, count int) {
 		})
 	}
 	puts.Wait()
-	if got, err := s.Get(ctx, "a/raced", 1<<20); err != nil || !bytes.Equal(got, bytes.Repeat(got[:len(keys[0])], 10_000)) {
+	if got, err := s.Get(ctx, "a/raced", 0, 1<<20); err != nil || !bytes.Equal(got, bytes.Repeat(got[:len(keys[0])], 10_000)) {
 		t.Errorf("puts of one key at once leave %d mixed bytes, %v", len(got), err)
 	}
 	put("listed/not", []byte("x"))
@@ -120,7 +129,7 @@ func TestABucketsKeysComeFromAFileAndItsFirstRequestIsForTheObject(t *testing.T)
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
 	t.Setenv("AWS_PROFILE", "barge")
 	t.Setenv("AWS_ENDPOINT_URL", server.URL)
-	if _, err := open(t, "s3://blobs/some/prefix/?region=here").Get(t.Context(), "key", 1); err == nil || errors.Is(err, objects.ErrMissing) {
+	if _, err := open(t, "s3://blobs/some/prefix/?region=here").Get(t.Context(), "key", 0, 1); err == nil || errors.Is(err, objects.ErrMissing) {
 		t.Errorf("without the bucket: %v", err)
 	}
 	r := <-requests

@@ -46,7 +46,7 @@ func TestAThrottledGetSaysNothingOfItsObject(t *testing.T) {
 			http.Error(w, "<Error><Code>ServiceUnavailable</Code></Error>", status)
 		}))
 		defer server.Close()
-		if _, err := open(t, "s3://blobs?endpoint="+server.URL).Get(t.Context(), "a/b", 1); !errors.Is(err, want) {
+		if _, err := open(t, "s3://blobs?endpoint="+server.URL).Get(t.Context(), "a/b", 0, 1); !errors.Is(err, want) {
 			t.Error(status, err)
 		}
 	}

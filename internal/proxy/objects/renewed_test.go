@@ -44,7 +44,7 @@ func TestABucketTakesKeysThatWereRenewedInTheirFile(t *testing.T) {
 		t.Error("put:", err)
 	}
 	renew()
-	if data, err := s.Get(t.Context(), "a/b", 1); string(data) != "x" {
+	if data, err := s.Get(t.Context(), "a/b", 0, 1); string(data) != "x" {
 		t.Error("get:", err)
 	}
 	renew()
@@ -57,11 +57,11 @@ func TestABucketTakesKeysThatWereRenewedInTheirFile(t *testing.T) {
 	}
 	write("[defa")
 	valid.Add(1)
-	if _, err := s.Get(t.Context(), "a/b", 1); err == nil {
+	if _, err := s.Get(t.Context(), "a/b", 0, 1); err == nil {
 		t.Error("expired keys are not refused")
 	}
 	valid.Add(-1)
-	if _, err := s.Get(t.Context(), "a/b", 1); err != nil {
+	if _, err := s.Get(t.Context(), "a/b", 0, 1); err != nil {
 		t.Error("a file that was half written has cost the keys:", err)
 	}
 }

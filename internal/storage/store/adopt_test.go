@@ -10,6 +10,8 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/storage/store/internal/salvage"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // adopt makes a whole pass, as a node does after a jump.
@@ -52,9 +54,9 @@ func TestAnArchiveWithoutIndexAndCatalogServesEveryBlobAgain(t *testing.T) {
 				}
 				ok(t, s.Commit(b))
 			}
-			ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
-			older, _, err := s.segments.beforeNewest(location{}, c.rand.Int64N(bytesIn(t, fs, testDir, segmentSuffix)))
-			ok(t, errors.Join(err, s.moveAside(older)))
+			ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.Path(0)), DiscardIndex(fs, testDir)))
+			older, _, err := s.salvage.BeforeNewest(segfile.Location{}, c.rand.Int64N(bytesIn(t, fs, testDir, segfile.SegmentSuffix)))
+			ok(t, errors.Join(err, s.salvage.MoveAside(older)))
 
 			s, _ = c.rebuilt(t, fs, options)
 			c.jumpTo(t, s, 100)
@@ -64,7 +66,7 @@ func TestAnArchiveWithoutIndexAndCatalogServesEveryBlobAgain(t *testing.T) {
 				s, _ = c.rebuilt(t, fs, options)
 				c.servesBlobs(t, s, 1, 40)
 				c.agrees(t, s, ErrSkipped, ErrDamaged)
-				ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir), fs.RemoveAll(testDir+"/"+unclaimedDir), fs.RemoveAll(testDir+"/blobs/"+unclaimedDir)))
+				ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir), fs.RemoveAll(testDir+"/"+salvage.UnclaimedDir), fs.RemoveAll(testDir+"/blobs/"+salvage.UnclaimedDir)))
 			}
 		})
 	}
@@ -73,9 +75,9 @@ func TestAnArchiveWithoutIndexAndCatalogServesEveryBlobAgain(t *testing.T) {
 func TestDamageToWhatWasSetAsideCostsNoLaterBlock(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, archive)
-	ok(t, errors.Join(s.Commit(c.add(0, c.blob(2000))), s.Commit(c.add(0, c.blob(2000))), s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+	ok(t, errors.Join(s.Commit(c.add(0, c.blob(2000))), s.Commit(c.add(0, c.blob(2000))), s.Close(), fs.Remove(s.catalog.Path(0)), DiscardIndex(fs, testDir)))
 	s, _ = c.rebuilt(t, fs, archive)
-	for path := range files(t, fs, testDir, packSuffix) {
+	for path := range files(t, fs, testDir, salvage.PackSuffix) {
 		data := contents(t, fs, path)
 		data[0] ^= 1
 		rewrite(t, fs, path, data)
@@ -111,7 +113,7 @@ func TestAnArchiveWithoutTablesLacksNoBlockAfterAnAdoption(t *testing.T) {
 		s := c.open(t, fs, Options{})
 		ok(t, s.Commit(c.add(0)))
 		c.commitTo(t, s, 8)
-		ok(t, errors.Join(s.Close(), c.open(t, fs, archive).Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+		ok(t, errors.Join(s.Close(), c.open(t, fs, archive).Close(), fs.Remove(s.catalog.Path(0)), DiscardIndex(fs, testDir)))
 
 		s, _ = c.rebuilt(t, fs, archive)
 		c.jumpTo(t, s, 60)
@@ -127,7 +129,7 @@ func TestAnArchiveWithoutTablesLacksNoBlockAfterAnAdoption(t *testing.T) {
 func withForgottenNamespace(t *testing.T) (*history, *Store) {
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, Options{})
-	ok(t, errors.Join(s.Commit(c.add(0, c.blob(100), c.blob(200))), s.Close(), c.open(t, fs, archive).Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+	ok(t, errors.Join(s.Commit(c.add(0, c.blob(100), c.blob(200))), s.Close(), c.open(t, fs, archive).Close(), fs.Remove(s.catalog.Path(0)), DiscardIndex(fs, testDir)))
 	for range 59 { // None has the second blob's namespace.
 		c.add(0, c.blob(100))
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store/internal/labelfile"
 )
 
 // withOnlyBlobs returns the disk of an archive of one block that has lost its label, its index and its catalog.
@@ -17,8 +18,8 @@ func withOnlyBlobs(t *testing.T) (*history, *vfs.MemFS) {
 	c, fs := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, fs, archive)
 	ok(t, errors.Join(s.Commit(c.add(0, c.blob(3*leastVoid))), s.Close()))
-	ok(t, errors.Join(fs.Remove(s.catalog.path(0)), fs.RemoveAll(testDir+"/index"), fs.Remove(testDir+"/"+labelFile)))
-	ok(t, errors.Join(durable.SyncDir(fs, testDir), durable.SyncDir(fs, s.segments.dir)))
+	ok(t, errors.Join(fs.Remove(s.catalog.Path(0)), fs.RemoveAll(testDir+"/index"), fs.Remove(testDir+"/"+labelfile.Name)))
+	ok(t, errors.Join(durable.SyncDir(fs, testDir), durable.SyncDir(fs, s.segments.Dir)))
 	return c, fs
 }
 

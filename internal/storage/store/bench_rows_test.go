@@ -68,7 +68,7 @@ func BenchmarkRows(b *testing.B) {
 				var commits []time.Duration
 				for b.Loop() {
 					block, rows := p.wide(shape.blobs, shape.size, true)
-					s.segments.writer.buffered, cpu = !direct, cpu-cpuTime()
+					s.segments.Writer.Buffered, cpu = !direct, cpu-cpuTime()
 					staging += timed(func() {
 						for _, row := range rows {
 							ok(b, s.StageRows(p.tip.Height, row))
@@ -141,16 +141,16 @@ func BenchmarkManyBlobs(b *testing.B) {
 		ok(b, Verify(vfs.Default, dir, p.Genesis, func(_ uint64, _ Bounds, damage error) { ok(b, damage) }))
 	})
 	ok(b, DiscardIndex(vfs.Default, dir))
-	ok(b, s.removeDiscarded())
+	ok(b, s.salvage.RemoveDiscarded())
 	report("rebuild", func() {
 		s = p.open(b, vfs.Default, dir)
 		for _, rebuilding := s.Rebuilding(); rebuilding; _, rebuilding = s.Rebuilding() {
 			ok(b, s.StepRebuild())
 		}
 	})
-	next := *s.current.Load()
+	next := *s.ledger.State()
 	next.Earliest, next.Kept = next.Tip.Height, next.Tip.Height
-	ok(b, s.apply(s.index.newBatch(), next))
+	ok(b, s.ledger.Apply(s.index.NewBatch(), next))
 	report("prune", func() { ok(b, s.Commit(p.blocks(1, 16)...)); ok(b, s.Prune()) })
 	b.ReportMetric(procCounter("status", "VmHWM")/1e3, "peak-rss-MB")
 }

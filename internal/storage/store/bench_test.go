@@ -19,6 +19,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 )
 
 var (
@@ -218,8 +219,8 @@ func BenchmarkLongChain(b *testing.B) {
 	runtime.ReadMemStats(&m)
 	b.ReportMetric(float64(m.HeapAlloc)/1e6, "heap-MB")
 	b.ReportMetric(procCounter("status", "VmHWM")/1e3, "peak-rss-MB")
-	for _, tag := range []byte{tagCertificate, tagHeader, tagLayout, tagNamespace, tagPost, tagCommitment} {
-		size, err := s.index.db.EstimateDiskUsage([]byte{tag}, []byte{tag + 1})
+	for _, tag := range []byte{indexdb.TagCertificate, indexdb.TagHeader, indexdb.TagLayout, indexdb.TagNamespace, indexdb.TagPost, indexdb.TagCommitment} {
+		size, err := s.index.DB.EstimateDiskUsage([]byte{tag}, []byte{tag + 1})
 		ok(b, err)
 		b.ReportMetric(float64(size)/heights, string(tag)+"-B/height")
 	}

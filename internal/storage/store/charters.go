@@ -48,18 +48,18 @@ func BranchOf(s *Store) (*chain.Genesis, error) {
 // No peer may have those, if all were restored alike. A block that cannot be read leaves the rest to the peers.
 func (s *Store) recallCharters() {
 	tip := s.Bounds().Tip
-	if !errors.Is(s.checkCharters(tip, s.index.brief), chain.ErrUnknownCharter) {
+	if !errors.Is(s.checkCharters(tip, s.index.Brief), chain.ErrUnknownCharter) {
 		return
 	}
 	hasLinks := func(height uint64) (bool, error) {
-		h, err := s.index.brief(height)
+		h, err := s.index.Brief(s.Bounds().Linked(height))
 		if err != nil {
 			return false, err
 		}
 		if _, announces := h.Charter.Announced(); announces { // The next header is the first that needs its link.
 			h = &chain.Brief{Charter: chain.Succession{InForce: h.Charter.InForce}}
 		}
-		_, lacking := s.genesis.Branch(height, h.Charter)
+		_, lacking := s.genesis.Branch(s.Bounds().Linked(height), h.Charter)
 		return lacking == nil, nil
 	}
 	for from := uint64(2); ; from++ {
@@ -93,7 +93,7 @@ func (o Options) keepCharters() error {
 
 // linkAt returns that of the charter which a block announces.
 func (s *Store) linkAt(height uint64) (_ chain.Link, found bool) {
-	p, err := s.proof(height)
+	p, err := s.ledger.Proof(height)
 	if err != nil {
 		return chain.Link{}, false
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store/internal/labelfile"
 )
 
 // setRetention adds the blocks by which a charter with another retention comes into force.
@@ -76,7 +77,7 @@ func TestAnUnknownCharterIsNoDamageAndHidesNone(t *testing.T) {
 			s, err := Open(fs, testDir, g, Options{Archive: true})
 			ok(t, err)
 			fails(t, s.Check(c.height()), chain.ErrUnknownCharter)
-			ok(t, errors.Join(s.Err(), fs.Remove(s.segments.path(placesOf(t, s, c.height())[0].Segment)), s.Close()))
+			ok(t, errors.Join(s.Err(), fs.Remove(s.segments.Path(placesOf(t, s, c.height())[0].Segment)), s.Close()))
 			ok(t, Verify(fs, testDir, g, func(height uint64, _ Bounds, damage error) {
 				if height == c.height() {
 					fails(t, damage, ErrDamaged)
@@ -92,7 +93,7 @@ func TestAnUnknownCharterShortensNoWindowUnasked(t *testing.T) {
 	t.Run("an archive without its label", func(t *testing.T) {
 		c, others := raisedRetention()
 		fs, _ := c.stored(t, Options{Archive: true})
-		ok(t, fs.Remove(fs.PathJoin(testDir, labelFile)))
+		ok(t, fs.Remove(fs.PathJoin(testDir, labelfile.Name)))
 		_, err := Open(fs, testDir, others["no charter"], Options{})
 		fails(t, err, ErrShorter)
 		ok(t, Shorten(fs, testDir, others["no charter"], Options{}))

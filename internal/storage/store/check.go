@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // Check reads and checks all that is held of one committed block: its place in
@@ -21,13 +23,45 @@ func (s *Store) Check(height uint64) error {
 	return err
 }
 
+// CheckBytes is [Store.Check] without the signatures and the hints, which only the index has, under its own checksums.
+// It reads all the rest, at about the speed of SHA-256.
+func (s *Store) CheckBytes(height uint64) error {
+	_, err := withBrief(s, height, func(b *chain.Brief) (struct{}, error) {
+		p, err := s.ledger.Proof(height)
+		if err == nil {
+			err = s.checkCopies(b, p.Header)
+		}
+		return struct{}{}, err
+	})
+	if errors.Is(err, ErrPruned) {
+		return nil
+	}
+	return err
+}
+
+// BytesIn returns how much of the segments some blocks take.
+func (s *Store) BytesIn(heights Span) (uint64, error) {
+	return read(s, func() (bytes uint64, err error) {
+		if heights.Low > heights.High {
+			return 0, nil
+		}
+		err = s.index.Layouts(heights, func(_ uint64, l segfile.Layout) error {
+			for _, r := range l.Runs {
+				bytes += r.Bytes
+			}
+			return nil
+		})
+		return bytes, err
+	})
+}
+
 func (s *Store) check(height uint64) error {
-	if err := s.requireCommitted(height); err != nil {
+	if err := s.ledger.RequireCommitted(height); err != nil {
 		return err
 	}
-	o, err := s.index.outline(height, false)
+	o, err := s.index.Outline(height, false)
 	if err == nil && o.Height != height {
-		err = s.fuse.corrupt(fmt.Errorf("header %d stands where %d belongs", o.Height, height))
+		err = s.fuse.Corrupt(fmt.Errorf("header %d stands where %d belongs", o.Height, height))
 	} else if err == nil {
 		err = cmp.Or(s.checkLink(o.Brief), s.checkHints(o))
 	}
@@ -39,66 +73,64 @@ func (s *Store) check(height uint64) error {
 
 // checkHeld checks what goes with the block. It has one row in memory at a time.
 func (s *Store) checkHeld(b *chain.Brief) error {
-	c, err := s.certificate(b.Height)
+	c, err := s.ledger.Certificate(b.Height)
 	if err != nil {
 		return err
 	}
-	h, err := s.index.complete(b)
+	h, err := s.index.Complete(b)
 	if err != nil {
-		return s.whyNoRefs(b.Height, err)
+		return s.ledger.WhyNoRefs(b.Height, err)
 	}
-	parent, err := s.anchor(h.Height - 1)
-	if err != nil {
+	parent, err := s.ledger.Anchor(h.Height - 1)
+	isLowest := errors.Is(err, ErrUnlinked)
+	if err != nil && !isLowest {
 		return err
 	}
 	// To validate a header is also to check its references against its roots.
 	_, uncertified := s.genesis.CertifyCommit(chain.Proof{Header: h, Certificate: c})
-	if errors.Is(uncertified, chain.ErrUnknownCharter) {
+	if errors.Is(uncertified, chain.ErrUnknownCharter) || isLowest && uncertified == nil {
 		_, err = b.Complete(h.Listed())
 	} else {
 		err = cmp.Or(uncertified, s.genesis.ValidateHeader(parent, h))
 	}
 	if err != nil {
-		return s.fuse.corrupt(fmt.Errorf("header %d: %w", h.Height, err))
+		return s.fuse.Corrupt(fmt.Errorf("header %d: %w", h.Height, err))
 	}
+	return cmp.Or(s.checkCopies(b, h), uncertified)
+}
+
+// checkCopies checks what a block has outside the index.
+func (s *Store) checkCopies(b *chain.Brief, h *chain.Header) error {
 	for span := range b.RowSpans() {
 		if _, err := s.blobs(h.Height, span.First, h.Blobs[span.First:span.First+span.Count]); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(s.checkEntry(h.Height), uncertified)
+	return s.catalog.CheckEntry(h.Height)
 }
 
 // checkLink checks a header's place in the hash chain, which ends with the tip.
 func (s *Store) checkLink(b *chain.Brief) error {
-	parent, err := s.anchor(b.Height - 1)
+	parent, err := s.ledger.Anchor(b.Height - 1)
 	switch tip := s.Bounds().Tip; {
+	case errors.Is(err, ErrUnlinked):
 	case err != nil:
 		return err
 	case b.Parent != parent.Hash:
-		return s.fuse.corrupt(fmt.Errorf("header %d does not follow from the one before", b.Height))
+		return s.fuse.Corrupt(fmt.Errorf("header %d does not follow from the one before", b.Height))
 	case b.Height == tip.Height && b.Anchor() != tip:
-		return s.fuse.corrupt(fmt.Errorf("header %d is not the tip that was committed", b.Height))
+		return s.fuse.Corrupt(fmt.Errorf("header %d is not the tip that was committed", b.Height))
 	}
 	return nil
 }
 
-// anchor returns what the block after a height builds on.
-func (s *Store) anchor(height uint64) (chain.Anchor, error) {
-	if height == 0 {
-		return s.genesis.Anchor(), nil
-	}
-	h, err := s.index.brief(height)
-	if err != nil {
-		return chain.Anchor{}, err
-	}
-	return h.Anchor(), nil
-}
-
 func (s *Store) checkHints(h chain.Outline) error {
-	for _, t := range hintsOf(h.Brief, h.BlobTraces()) {
+	if s.Bounds().Unhinted.Has(h.Height) {
+		return nil
+	}
+	for _, t := range indexdb.HintsOf(h.Brief, h.BlobTraces()) {
 		found := false
-		err := s.index.hints(t.topic, h.Height, func(height uint64, _ int) (bool, error) {
+		err := s.index.Hints(t.Topic, h.Height, func(height uint64, _ int) (bool, error) {
 			found = height == h.Height
 			return false, nil
 		})
@@ -106,8 +138,17 @@ func (s *Store) checkHints(h chain.Outline) error {
 			return err
 		}
 		if !found {
-			return s.fuse.corrupt(fmt.Errorf("a blob of block %d cannot be looked up", h.Height))
+			return s.fuse.Corrupt(fmt.Errorf("a blob of block %d cannot be looked up", h.Height))
 		}
 	}
 	return nil
+}
+
+// SyncCatalog makes the entries that were repaired durable, without waiting for the next commit.
+func (s *Store) SyncCatalog() error { return s.write(&s.pruning, s.catalog.Sync) }
+
+// RepairCatalog writes a block's entry in the catalog again if it is damaged or
+// missing. The index has all that an entry needs, so this takes no peer.
+func (s *Store) RepairCatalog(height uint64) error {
+	return s.write(&s.writing, func() error { return s.catalog.RepairEntry(height) })
 }

@@ -6,6 +6,9 @@ import (
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 var errNoBlock = errors.New("the block is empty")
@@ -23,7 +26,7 @@ func (s *Store) Commit(blocks ...chain.Block) error {
 		} else if slices.ContainsFunc(blocks, chain.Block.IsZero) {
 			return errNoBlock
 		}
-		next := *s.current.Load()
+		next := *s.ledger.State()
 		for _, b := range blocks {
 			if err := s.genesis.ValidateHeader(next.Tip, b.Header()); err != nil {
 				return fmt.Errorf("cannot commit block %d: %w", b.Header().Height, err)
@@ -38,14 +41,17 @@ func (s *Store) Commit(blocks ...chain.Block) error {
 }
 
 // persist writes blocks, the records of any shelved ones before them, and the state that has the last as its tip.
-func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
-	if err := s.disownExpired(blocks[0].Header().Height); err != nil {
+func (s *Store) persist(shelved Span, blocks []chain.Block, next indexdb.State) error {
+	if err := s.salvage.DisownExpired(blocks[0].Header().Height); err != nil {
 		return err
 	}
 	for _, b := range blocks {
 		if err := s.keepDocumentsOf(b.Header(), b.Blobs()); err != nil {
 			return err
 		}
+	}
+	if err := s.keepPositionsOf(blocks, next.Bounds); err != nil {
+		return err
 	}
 	places, err := s.stageBlocks(blocks)
 	if err != nil {
@@ -54,46 +60,46 @@ func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
 	if err := s.keepTables(blocks); err != nil {
 		return err
 	}
-	if err := s.segments.settle(); err != nil {
+	if err := s.segments.Settle(); err != nil {
 		return err
 	}
-	full := s.segments.end.Offset >= uint64(s.options.SegmentBytes)
+	full := s.segments.End.Offset >= uint64(s.options.SegmentBytes)
 	// Ending a segment by time too lets a trickle of blobs expire in whole files.
 	if full || next.Tip.Elapsed-s.staged.started > s.grace() {
-		if err := s.segments.roll(); err != nil {
+		if err := s.segments.Roll(); err != nil {
 			return err
 		}
 	}
 
-	previous, changes := s.current.Load(), s.index.newBatch()
-	if err := s.recordShelved(changes, shelved, layout{Floor: previous.Staging.Segment, End: s.segments.end, Skipped: previous.Tip.Height + 1}); err != nil {
+	previous, changes := s.ledger.State(), s.index.NewBatch()
+	if err := s.recordShelved(changes, shelved, segfile.Layout{Floor: previous.Staging.Segment, End: s.segments.End, Skipped: previous.Tip.Height + 1}); err != nil {
 		return err
 	}
-	var entries []*entry
+	var entries []*catfile.Entry
 	for i, b := range blocks {
-		l := layout{Floor: previous.Staging.Segment, End: s.segments.end, Runs: runsOf(b.Header(), places[i])}
+		l := segfile.Layout{Floor: previous.Staging.Segment, End: s.segments.End, Runs: segfile.RunsOf(b.Header(), places[i])}
 		if i == 0 && b.Header().Height > previous.Tip.Height+1 {
 			l.Skipped = previous.Tip.Height + 1
 		}
-		changes.setBlock(b.Proof(), l)
-		entries = append(entries, newEntry(b.Proof(), l, next.Bounds))
+		changes.SetBlock(b.Proof(), l)
+		entries = append(entries, catfile.NewEntry(b.Proof(), l, next.Bounds))
 	}
 	// Readers see a batch before they see the bounds that go with it, so it
 	// deletes only what the previous bounds had already given up.
-	changes.sweep(previous.Swept, previous.Kept)
-	next.Swept, next.Staging, next.Cataloged = previous.Kept, s.segments.end, s.catalog.syncedThrough()
-	next.Filed = max(next.Filed, s.headerFiles.filed.Load())
+	changes.Sweep(previous.Swept, previous.Kept)
+	next.Swept, next.Staging, next.Cataloged = previous.Kept, s.segments.End, s.catalog.SyncedThrough()
+	next.Filed = max(next.Filed, s.headerFiles.Filed.Load())
 	next.Sequence++
-	if err := s.index.commit(changes, &next); err != nil {
+	if err := s.index.Commit(changes, &next); err != nil {
 		return err
 	}
 	// Nobody sees a height before the catalog has it too, or a power cut that also took the index would take it back.
 	for _, e := range entries {
-		if err := s.catalog.add(e); err != nil {
-			return s.fuse.blow(err)
+		if err := s.catalog.Add(e); err != nil {
+			return s.fuse.Blow(err)
 		}
 	}
-	if err := s.catalog.sync(); err != nil {
+	if err := s.catalog.Sync(); err != nil {
 		return err
 	}
 	if first := blocks[0].Header(); first.Height > previous.Tip.Height+1 {
@@ -101,9 +107,9 @@ func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
 	}
 	for _, b := range blocks {
 		s.recent.add(s.genesis, b.Header())
-		s.lastHeaders.add(b.Header())
+		s.ledger.LastHeaders.Add(b.Header())
 	}
-	s.current.Store(&next)
+	s.ledger.Show(&next)
 	s.spareTables(blocks)
 	_ = s.reclaim(places) // The blocks are committed all the same, and the fuse fails the next call.
 	s.staged.reset(next.Staging)

@@ -19,6 +19,8 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/lab/oldhomes"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 var smallSegments = Options{SegmentBytes: 12_000}
@@ -105,7 +107,7 @@ func (w *workload) reopen() {
 
 // flush has Pebble do now what it would do in the background on a longer chain.
 func (w *workload) flush() {
-	w.do(func() error { return errors.Join(w.store.index.db.Flush(), w.store.Err()) }, nil)
+	w.do(func() error { return errors.Join(w.store.index.DB.Flush(), w.store.Err()) }, nil)
 }
 
 func (w *workload) advance(to uint64, call func() error) {
@@ -141,19 +143,19 @@ func (w *workload) batch() {
 func (w *workload) fastForward() {
 	tip := w.tip()
 	for _, low := range []uint64{tip + 5, tip + 1} {
-		w.do(func() error { return w.store.Backfill(w.expired(low, low+3)) }, func(p *promises) { p.backfill = Span{low, tip + 8} })
+		w.do(func() error { return w.store.Backfill(w.expired(low, low+3)) }, func(p *promises) { p.backfill = Span{Low: low, High: tip + 8} })
 	}
 	w.advance(tip+9, func() error { return w.store.FastForward(w.blocks[tip+9]) })
 }
 
 // repair loses the newest segment, and repairs every block.
 func (w *workload) repair() {
-	numbers, _ := w.store.segments.list()
+	numbers, _ := w.store.segments.List()
 	if len(numbers) == 0 {
 		return
 	}
 	w.promise(func(p *promises) { p.damaged = true })
-	w.do(func() error { return w.disk.Remove(w.store.segments.path(slices.Max(numbers))) }, nil)
+	w.do(func() error { return w.disk.Remove(w.store.segments.Path(slices.Max(numbers))) }, nil)
 	for _, b := range w.span(w.store.Bounds().Kept, w.tip()) {
 		w.do(func() error { return w.store.Repair(b) }, nil)
 	}
@@ -305,8 +307,8 @@ func TestAWriterThatWaitsForCompactionsHearsOfTheirFailure(t *testing.T) {
 	}))
 	s := c.open(t, fs, Options{Archive: true}) // Its commits read no table.
 	compacting.Store(true)
-	for s.index.db.Metrics().Levels[0].Sublevels < maxSublevels {
-		ok(t, errors.Join(s.Commit(c.add(0, c.blob(8))), s.index.db.Flush()))
+	for s.index.DB.Metrics().Levels[0].Sublevels < indexdb.MaxSublevels {
+		ok(t, errors.Join(s.Commit(c.add(0, c.blob(8))), s.index.DB.Flush()))
 	}
 	time.AfterFunc(50*time.Millisecond, func() { close(failNow) })
 	fails(t, s.Commit(c.add(0)), syscall.EIO)
@@ -317,7 +319,7 @@ func TestStagedBlobsAreDurableOnceFoundAgain(t *testing.T) {
 	s, blob := c.open(t, fs, Options{}), c.blob(100)
 	ok(t, errors.Join(s.Stage(blob), s.Close())) // As if killed before the fsync.
 	ok(t, c.open(t, fs, Options{}).Commit(c.add(0, blob)))
-	if got := slices.Collect(maps.Values(files(t, fs, testDir, segmentSuffix))); !slices.Equal(got, []int64{recordHeadSize + 100}) {
+	if got := slices.Collect(maps.Values(files(t, fs, testDir, segfile.SegmentSuffix))); !slices.Equal(got, []int64{segfile.RecordHeadSize + 100}) {
 		t.Errorf("the segments have sizes %v", got)
 	}
 	c.agrees(t, c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), Options{}))

@@ -19,6 +19,9 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 func contents(t testing.TB, fs vfs.FS, path string) []byte {
@@ -73,7 +76,7 @@ func TestDamagedSegmentsAreRefusedAndRepaired(t *testing.T) {
 						ok(t, s.Commit(c.add(0, c.blob(100), c.blob(100))))
 					}
 					next := c.add(0, c.blob(100))
-					ok(t, errors.Join(s.Stage(next.Blobs()...), s.Sync(), harm(fs, s.segments.path(segment))))
+					ok(t, errors.Join(s.Stage(next.Blobs()...), s.Sync(), harm(fs, s.segments.Path(segment))))
 					if restart {
 						ok(t, s.Close())
 						s = c.open(t, fs, Options{})
@@ -96,7 +99,7 @@ func TestADamagedStagedBlobIsStagedAnew(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
 	s, x, y := c.open(t, fs, Options{}), c.blob(100), c.blob(100)
 	ok(t, s.Stage(x, y))
-	data, err := fs.UnsafeGetFileDataBuffer(s.segments.path(1))
+	data, err := fs.UnsafeGetFileDataBuffer(s.segments.Path(1))
 	ok(t, err)
 	data[50] ^= 1
 	for range 2 {
@@ -122,7 +125,7 @@ func TestDamageToEveryKindOfFile(t *testing.T) {
 	s := c.open(t, fs, smallSegments)
 	for _, tip := range []uint64{4, 8} { // Two tables, and then the log.
 		c.commitTo(t, s, tip)
-		ok(t, s.index.db.Flush())
+		ok(t, s.index.DB.Flush())
 	}
 	c.commitTo(t, s, 12)
 	ok(t, s.Close())
@@ -150,7 +153,7 @@ func TestDamageToEveryKindOfFile(t *testing.T) {
 		try(nil)
 		var places []int
 		for at := range original { // Of each slot that no height has yet, it takes one byte.
-			if slot := at / slotSize; !strings.HasSuffix(path, catalogSuffix) || slot <= 13 || slot >= entriesPerFile || at%slotSize == slot%slotSize {
+			if slot := at / catfile.SlotSize; !strings.HasSuffix(path, catfile.CatalogSuffix) || slot <= 13 || slot >= catfile.EntriesPerFile || at%catfile.SlotSize == slot%catfile.SlotSize {
 				places = append(places, at)
 			}
 		}
@@ -198,12 +201,12 @@ func TestVerifyReportsEveryDamagedHeightAndChangesNothing(t *testing.T) {
 		ok(t, s.Commit(c.add(0, c.blob(100))))
 	}
 	// Records that are wrong under good checksums, as bad memory would leave them.
-	changes, forged, other := s.index.newBatch(), *c.blocks[4].Certificate(), *c.blocks[8].Header()
+	changes, forged, other := s.index.NewBatch(), *c.blocks[4].Certificate(), *c.blocks[8].Header()
 	forged.Signatures, other.Round = []chain.Signature{{}}, 1
-	changes.set(key(tagCertificate, 4), forged.Append(nil))
-	changes.set(key(tagHeader, 8), other.Brief().Append(nil))
-	ok(t, changes.changes.Delete(commitmentTopic(c.blocks[6].Header().BlobTraces()[0]).hint(6), nil))
-	ok(t, errors.Join(s.apply(changes, *s.current.Load()), s.Close(), fs.Remove(s.segments.path(2)), fs.Remove(s.segments.path(11))))
+	changes.Set(indexdb.Key(indexdb.TagCertificate, 4), forged.Append(nil))
+	changes.Set(indexdb.Key(indexdb.TagHeader, 8), other.Brief().Append(nil))
+	ok(t, changes.Changes.Delete(indexdb.CommitmentTopic(c.blocks[6].Header().BlobTraces()[0]).Hint(6), nil))
+	ok(t, errors.Join(s.ledger.Apply(changes, *s.ledger.State()), s.Close(), fs.Remove(s.segments.Path(2)), fs.Remove(s.segments.Path(11))))
 
 	before := fs.String()
 	damaged, err := c.verify(fs)
@@ -227,7 +230,7 @@ func TestVerifyTakesNoUnreadableFileForDamage(t *testing.T) {
 	s := c.open(t, fs, Options{})
 	ok(t, errors.Join(s.Commit(c.add(0, c.blob(100))), s.Close()))
 	damaged, err := c.verify(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Path == s.segments.path(1) {
+		if op.Path == s.segments.Path(1) {
 			return os.ErrPermission
 		}
 		return nil
@@ -241,9 +244,9 @@ func TestPeekFindsDamageToWhatItHasAlreadyChecked(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
 	s, blobs := c.open(t, fs, Options{}), []chain.Blob{c.blob(300), c.blob(300)}
 	ok(t, s.Commit(c.add(0, blobs...)))
-	data, err := fs.UnsafeGetFileDataBuffer(s.segments.path(1))
+	data, err := fs.UnsafeGetFileDataBuffer(s.segments.Path(1))
 	ok(t, err)
-	buf, sound, size := new(Buffer), bytes.Clone(data), recordHeadSize+300
+	buf, sound, size := new(Buffer), bytes.Clone(data), segfile.RecordHeadSize+300
 	peekAfter := func(harm func()) {
 		t.Helper()
 		for _, index := range []int{1, 0} {
@@ -267,7 +270,7 @@ func TestASearchForSparesReadsEachPlaceOfARepeatedBlobOnlyAFewTimes(t *testing.T
 	var opens atomic.Int64
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, segmentSuffix) {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, segfile.SegmentSuffix) {
 			opens.Add(1)
 		}
 		return nil
@@ -276,7 +279,7 @@ func TestASearchForSparesReadsEachPlaceOfARepeatedBlobOnlyAFewTimes(t *testing.T
 	for range repeats {
 		ok(t, s.Commit(c.add(0, blob)))
 	}
-	for path := range files(t, fs, testDir, segmentSuffix) {
+	for path := range files(t, fs, testDir, segfile.SegmentSuffix) {
 		ok(t, fs.Remove(path))
 	}
 	for want := range 2 {

@@ -11,6 +11,8 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/storage/store/internal/labelfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // Promise D7. A store deletes a block once the headers say that it has expired.
@@ -48,15 +50,15 @@ func TestStorageLevelsOffAfterOneBlockFromTheFuture(t *testing.T) {
 func TestAnArchiveIsPrunedOnADiskThatAllowsOnlyDeletionsThoughItHasNoTally(t *testing.T) {
 	bug, c := known.Open(t, 7184, "first free a little room"), newHistory(1)
 	fs, _ := c.filled(t, Options{Archive: true, SegmentBytes: 1}, 100)
-	ok(t, fs.RemoveAll(testDir+"/"+tallyDir))
-	held := len(files(t, fs, testDir, segmentSuffix))
+	ok(t, fs.RemoveAll(testDir+"/"+labelfile.TallyDir))
+	held := len(files(t, fs, testDir, segfile.SegmentSuffix))
 	_, err := Open(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt {
 			return syscall.ENOSPC
 		}
 		return nil
 	})), testDir, c.Genesis, Options{Shorten: true})
-	if len(files(t, fs, testDir, segmentSuffix)) == held {
+	if len(files(t, fs, testDir, segfile.SegmentSuffix)) == held {
 		bug.Errorf("nothing was freed: %v", err)
 	}
 }

@@ -7,26 +7,43 @@
 // which moves only after that, so they never see what a crash could take back.
 //
 // A catalog beside the segments repeats what the index says of each block that
-// is held, so that a lost or damaged index can be rebuilt: see rebuild.go.
+// is held, so that a lost or damaged index can be rebuilt.
+//
+// This package commits, reads and prunes, and has all the locks. [Store.Commit] is the way forward, and [Store.Put]
+// the one write below the tip. The packages in internal/ each import only those above them in this list:
+//
+//	folder     errors, and the fuse that the first failed write blows
+//	cold       the folders on slower disks, and moves to them
+//	segfile    segments
+//	indexdb    the index
+//	ledger     the committed blocks, as the index has them
+//	catfile    the catalog
+//	hdrfile    the files of headers
+//	labelfile  the label and the tally
+//	parts      all of those, for one store
+//	salvage    rebuilding the index, and saving what no index describes
+//	migration  earlier formats
 //
 // # Files
 //
 //	blobs/0000000001.seg      segments
 //	blobs/0000000000-256.cat  the catalog
 //	blobs/0000000000.old      shelves, for blocks that were fetched out of order
-//	blobs/expired             a block up to which the segments hold none, for a keeper that loses its catalog; see expired.go
+//	blobs/cold/               which segments and shelves lie in which cold folder; see package cold
+//	blobs/expired             a block up to which the segments hold none, for a keeper that loses its catalog
 //	blobs/unclaimed/*.seg     segments that a rebuild found long after the catalog's last entry
 //	blobs/unclaimed/*.unread  segments after that entry which it could not read in full
 //	charters/                 the charters by which the blocks are checked, and the open proposals; package charterdir keeps it
 //	documents/HASH            each registry, which is durable before its block and is never removed
 //	headers/0000000000.hdr    a second copy of every brief header and trace
 //	headers/0000000000.refs   the same heights' whole headers, while their blocks are held
-//	index/                    Pebble; format.go lists its keys
-//	label                     the format, the chain and the retention; see label.go
+//	index/                    Pebble; indexdb/format.go lists its keys
+//	label                     the format, the chain and the retention; see labelfile
+//	positions/HEIGHT-HASH     the ordered namespaces' positions at some heights of the window; see positions.go
 //	reserve/FIRST-LAST-HASH   blocks above the tip that an archive expects to skip, and again as .twin
-//	run, blobs/run            a random name of the last start; see volumes.go
+//	run, blobs/run            a random name of the last start; see parts/volumes.go
 //	spare, tally/             room, and empty files, with which a full disk records a shorter retention
-//	unclaimed/HASH.tar        blobs that a rebuild found after the catalog's last entry; see unclaimed.go
+//	unclaimed/HASH.tar        blobs that a rebuild found after the catalog's last entry; see salvage
 //	unclaimed/index.damaged   a discarded index that may have more than the catalog had
 //	witness                   the index's sequence number, which shows when that has lost its last batches
 //
@@ -63,6 +80,12 @@
 // blocks, each of which is held or skipped. A skipped block can be filled in at any time. Its blobs then go on a shelf,
 // which is a segment for 256 heights in which the headers alone fix each block's place.
 //
+// A new node begins at a base near the chain's tip, and its window below that becomes older blocks too: see base.go and past.go.
+//
+// # Copies
+//
+// [Copy] copies a store that another process has open. A new kind of file needs a rule there only if it must not be later than the index.
+//
 // # Migration
 //
 // A node migrates an older store at its first start. It copies no blob, and survives a power cut at any point.
@@ -73,5 +96,5 @@
 //
 // If a block's entry in the catalog is damaged too, its certificate must come from a peer. So must its references
 // if it is among the last 1,024 and the segments lack its tables: see tables.go.
-// A rebuild waits if an expired header is damaged and no peer has it.
+// If an expired header is damaged and no peer has it, a rebuild waits, or with a long past the store stays filling.
 package store

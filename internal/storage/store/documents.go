@@ -18,12 +18,16 @@ const documentsDir = "documents"
 
 // Document returns the document that has a hash. If its file is missing, unreadable or damaged, it is written
 // again from the block that carried it. If that is not held either, Document reports false, and [Store.KeepDocument] is the cure.
-func (s *Store) Document(hash chain.Hash) (chain.Blob, bool) {
+//
+// It never waits for a cold disk, and leaves a block that lies there to [Store.RepairDocuments].
+func (s *Store) Document(hash chain.Hash) (chain.Blob, bool) { return s.document(hash, false) }
+
+func (s *Store) document(hash chain.Hash, mayWait bool) (chain.Blob, bool) {
 	if blob, err := s.readDocument(hash); err == nil {
 		return blob, true
 	}
 	place, found, _ := s.NewestIn(chain.RegistryNamespace, hash) // The caller learns of a failed store from [Store.Err].
-	if !found {
+	if !found || !mayWait && s.isCold(place) {
 		return chain.Blob{}, false
 	}
 	blob, err := s.Blob(place.Height, place.Index)
@@ -36,7 +40,7 @@ type documentCopies struct {
 	blobs map[chain.Hash]chain.Blob
 }
 
-// RepairDocuments writes again any document that the tip needs and whose file has been lost or damaged.
+// RepairDocuments writes again any document or positions that the tip needs and whose file has been lost or damaged.
 // A running node never reads those files, so otherwise it would miss one only at its next start, when no node may have the bytes.
 func (s *Store) RepairDocuments() error {
 	s.documents.mu.Lock()
@@ -46,7 +50,7 @@ func (s *Store) RepairDocuments() error {
 		if hash == s.genesis.FirstRegistry.Hash() {
 			continue
 		}
-		blob, found := s.Document(hash)
+		blob, found := s.document(hash, true)
 		if !found {
 			if blob, found = s.documents.blobs[hash]; !found {
 				continue // The node is asking its peers for it.
@@ -58,14 +62,17 @@ func (s *Store) RepairDocuments() error {
 		copies[hash] = blob
 	}
 	s.documents.blobs = copies
-	return nil
+	if s.Bounds().Tip.Version < chain.Version3 {
+		return nil
+	}
+	return s.repairPositions()
 }
 
 func (s *Store) readDocument(hash chain.Hash) (chain.Blob, error) {
 	path := s.documentPath(hash)
-	data, err := durable.ReadFile(s.fuse.fs, path)
+	data, err := durable.ReadFile(s.fuse.FS, path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return chain.Blob{}, s.fuse.readFailed(err)
+		return chain.Blob{}, s.fuse.ReadFailed(err)
 	}
 	blob, err := chain.NewBlob(data)
 	if err != nil || blob.Commitment() != hash {
@@ -99,9 +106,9 @@ func (s *Store) checkDocuments(tip chain.Anchor) error {
 // checkReplacedDocuments checks the files of those that were in force earlier in the window, since an order can bring any back.
 // A node that has jumped may not have fetched one yet, so a missing file is no damage.
 func (s *Store) checkReplacedDocuments(bounds Bounds) error {
-	for height := bounds.Earliest; height <= bounds.Tip.Height; {
+	for height := max(bounds.Earliest, bounds.Unlinked.High+1); height <= bounds.Tip.Height; {
 		above := func(height uint64) (chain.Hash, error) {
-			b, err := s.index.brief(height)
+			b, err := s.index.Brief(height)
 			if err != nil {
 				return chain.Hash{}, err
 			}
@@ -111,12 +118,12 @@ func (s *Store) checkReplacedDocuments(bounds Bounds) error {
 		if err != nil {
 			return err
 		}
-		if _, err := s.fuse.fs.Stat(s.documentPath(hash)); err == nil {
+		if _, err := s.fuse.FS.Stat(s.documentPath(hash)); err == nil {
 			if _, err := s.readDocument(hash); err != nil {
 				return err
 			}
 		} else if !errors.Is(err, os.ErrNotExist) {
-			return s.fuse.readFailed(err)
+			return s.fuse.ReadFailed(err)
 		}
 		height, err = firstNot(height+1, bounds.Tip.Height+1, func(height uint64) (bool, error) { // No registry is in force twice.
 			later, err := above(height)
@@ -130,7 +137,7 @@ func (s *Store) checkReplacedDocuments(bounds Bounds) error {
 }
 
 func (s *Store) documentPath(hash chain.Hash) string {
-	return s.fuse.fs.PathJoin(s.fuse.dir, documentsDir, hash.String())
+	return s.fuse.FS.PathJoin(s.fuse.Dir, documentsDir, hash.String())
 }
 
 // KeepDocument durably stores a document whose block this store does not have.
@@ -150,14 +157,14 @@ func (s *Store) keepDocumentsOf(h *chain.Header, blobs []chain.Blob) error {
 }
 
 func (s *Store) keepDocument(document chain.Blob) error {
-	fs := s.fuse.fs
-	dir := fs.PathJoin(s.fuse.dir, documentsDir)
+	fs := s.fuse.FS
+	dir := fs.PathJoin(s.fuse.Dir, documentsDir)
 	if err := durable.MkdirAll(fs, dir); err != nil {
-		return s.fuse.writeFailed(err)
+		return s.fuse.WriteFailed(err)
 	}
 	file, err := durable.Replace(fs, fs.PathJoin(dir, document.Commitment().String()), document.Bytes())
 	if err == nil {
 		err = file.Close()
 	}
-	return s.fuse.writeFailed(err)
+	return s.fuse.WriteFailed(err)
 }

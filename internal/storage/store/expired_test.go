@@ -12,7 +12,7 @@ import (
 // recounted has a store lose its index and its catalog, and then jump to a height.
 func (c *history) recounted(t *testing.T, fs vfs.FS, s *Store, height uint64) *Store {
 	t.Helper()
-	ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+	ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.Path(0)), DiscardIndex(fs, testDir)))
 	s, _ = c.rebuilt(t, fs, archive)
 	c.jumpTo(t, s, height)
 	adopt(t, s)
@@ -49,7 +49,7 @@ func TestAnAdoptionTakesOldBlocksThatHaveComeIntoTheSegmentsSince(t *testing.T) 
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, archive)
 	c.jumpTo(t, s, 60)
-	ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+	ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.Path(0)), DiscardIndex(fs, testDir)))
 	s, _ = c.rebuilt(t, fs, archive)
 	c.commitTo(t, s, 30)
 	c.servesBlobs(t, c.recounted(t, fs, s, 120), 1, 30)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 const (
@@ -102,11 +103,11 @@ func (c *history) expired(from, to uint64) (outlines []chain.Outline) {
 }
 
 // placesOf returns where the blobs of a block are.
-func placesOf(t testing.TB, s *Store, height uint64) []location {
+func placesOf(t testing.TB, s *Store, height uint64) []segfile.Location {
 	t.Helper()
-	h, err := s.header(height)
+	h, err := s.ledger.Header(height)
 	ok(t, err)
-	places, err := s.places(height, 0, h.Blobs)
+	places, err := s.ledger.Places(height, 0, h.Blobs)
 	ok(t, err)
 	return places
 }

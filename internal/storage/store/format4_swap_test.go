@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/internal/lab/oldhomes"
+	"github.com/barge-chain/barge/internal/storage/store/internal/migration"
 )
 
 // fixedIndex is a disk on which the index's folder can be neither moved nor removed.
@@ -37,7 +38,7 @@ func TestAnInterruptedMigrationCopiesTheIndexAgain(t *testing.T) {
 	o := loadOld(t, "6dca25a", "f000")
 	want, fs := o.holdings(t, o.copy()), o.copy()
 	fails(t, o.use(fixedIndex{fs, syscall.EIO}), syscall.EIO)
-	ok(t, errors.Join(fs.RemoveAll(testDir+"/"+indexCopy), fs.MkdirAll(testDir+"/"+indexCopy, 0o700)))
+	ok(t, errors.Join(fs.RemoveAll(testDir+"/"+migration.IndexCopy), fs.MkdirAll(testDir+"/"+migration.IndexCopy, 0o700)))
 	if o.holdings(t, fs) != want {
 		t.Error("the store has changed")
 	}
@@ -48,7 +49,7 @@ func TestAnInterruptedMigrationResumesWithoutItsCopy(t *testing.T) {
 	o := loadOld(t, "6dca25a", "f000")
 	want, fs := o.holdings(t, o.copy()), o.copy()
 	fails(t, o.use(fixedIndex{fs, syscall.EIO}), syscall.EIO)
-	ok(t, fs.RemoveAll(testDir+"/"+indexCopy))
+	ok(t, fs.RemoveAll(testDir+"/"+migration.IndexCopy))
 	if o.holdings(t, fs) != want {
 		t.Error("the store has changed")
 	}

@@ -5,15 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
+	"github.com/barge-chain/barge/internal/storage/store/internal/hdrfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
-// The spare file holds nothing but room. A file system that copies on write needs some even to overwrite the label with a [cut].
+// The spare file holds nothing but room. A file system that copies on write needs some even to overwrite the label with a [labelfile.Cut].
 const spareFile, spareBytes = "spare", 1 << 20
 
 var errNoRecord = errors.New("no blob was deleted, since the shorter window cannot be recorded: first free a little room on this disk")
@@ -23,10 +28,10 @@ func (s *Store) keepSpare() error {
 	if !s.keepsMore() {
 		return nil
 	}
-	fs := s.fuse.fs
-	path := fs.PathJoin(s.fuse.dir, spareFile)
+	fs := s.fuse.FS
+	path := fs.PathJoin(s.fuse.Dir, spareFile)
 	if info, err := fs.Stat(path); diskerr.Is(err) {
-		return s.fuse.readFailed(err)
+		return s.fuse.ReadFailed(err)
 	} else if err == nil && info.Size() == spareBytes {
 		return nil
 	}
@@ -37,46 +42,50 @@ func (s *Store) keepSpare() error {
 		if _, err = file.Write(noise); err == nil {
 			err = file.Sync()
 		}
-		err = errors.Join(err, file.Close(), durable.SyncDir(fs, s.fuse.dir))
+		err = errors.Join(err, file.Close(), durable.SyncDir(fs, s.fuse.Dir))
 	}
 	if err != nil && errors.Is(diskerr.Explain(err), diskerr.ErrFull) {
-		err = removeIfExists(fs, path)
+		err = folder.RemoveIfExists(fs, path)
 	}
-	return s.fuse.writeFailed(err)
+	return s.fuse.WriteFailed(err)
 }
 
 // spendSpare reports whether it has freed that file's room, which takes a sync.
 func (s *Store) spendSpare() bool {
-	return s.fuse.fs.Remove(s.fuse.fs.PathJoin(s.fuse.dir, spareFile)) == nil && durable.SyncDir(s.fuse.fs, s.fuse.dir) == nil
+	return s.fuse.FS.Remove(s.fuse.FS.PathJoin(s.fuse.Dir, spareFile)) == nil && durable.SyncDir(s.fuse.FS, s.fuse.Dir) == nil
 }
 
 // pruneAtStart gives up what has expired under the options of this start,
 // without waiting for a commit, for which a full disk would have no room.
 func (s *Store) pruneAtStart() error {
-	next := *s.current.Load()
-	if err := awaitingCharters(s.expire(&next.Bounds, s.index.brief)); err != nil {
+	if err := s.expireNow(*s.ledger.State()); err != nil {
+		return err
+	}
+	return s.prune()
+}
+
+// expireNow writes a state, less what has expired at its tip.
+func (s *Store) expireNow(next indexdb.State) error {
+	if err := awaitingCharters(s.expire(&next.Bounds, s.index.Brief)); err != nil {
 		return err
 	}
 	if next.Bounds != s.Bounds() {
-		if err := s.apply(s.index.newBatch(), next); err != nil {
+		if err := s.ledger.Apply(s.index.NewBatch(), next); err != nil {
 			return err
 		}
-		if err := s.copyEntry(next.Tip.Height); err != nil {
+		if err := s.catalog.CopyEntry(next.Tip.Height); err != nil {
 			return err
 		}
 	}
 	// A rebuild takes its bounds from the tip's entry, so that must be durable before any blob goes.
-	if err := s.catalog.sync(); err != nil {
-		return err
-	}
-	return s.prune()
+	return s.catalog.Sync()
 }
 
 // makeRoom unlinks the segments that have expired, in a store that cannot be opened
 // for writing. It reports whether there were any. It goes by the index if that is
 // whole, and otherwise by the catalog.
 //
-// Only here and in a rebuild are blobs removed before the index says so, and the label or the tally says it meanwhile: see [cut].
+// Only here and in a rebuild are blobs removed before the index says so, and the label or the tally says it meanwhile: see [labelfile.Cut].
 func makeRoom(fs vfs.FS, dir string, g *chain.Genesis, options Options) (freed bool, err error) {
 	freed, err = newStore(fs, dir, g, options).pruneByIndex()
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrRebuilding) {
@@ -91,14 +100,17 @@ func (s *Store) pruneByIndex() (freed bool, err error) {
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
 	bounds := s.Bounds()
-	if err := s.expire(&bounds, s.index.brief); err != nil || bounds.Tip.Height == 0 {
+	if err := s.expire(&bounds, s.index.Brief); err != nil || bounds.Tip.Height == 0 {
 		return false, awaitingCharters(err)
 	}
-	l, err := s.firstLayout(bounds.Kept)
+	l, err := s.ledger.FirstLayout(bounds.Kept)
 	if err != nil {
 		return false, err
 	}
-	return s.unlinkExpired(bounds, l)
+	if freed, err = s.unlinkExpired(bounds, l); freed || err != nil {
+		return freed, err
+	}
+	return s.moveForRoom(), nil
 }
 
 // pruneByCatalog needs no index. It leaves the catalog's own files alone, because they may have the last copies of their headers.
@@ -107,38 +119,38 @@ func (s *Store) pruneByCatalog() (freed bool, err error) {
 	if err != nil || bounds.Tip.Height == 0 {
 		return false, awaitingCharters(err)
 	}
-	first, err := s.catalog.read(bounds.Kept)
+	first, err := s.catalog.Read(bounds.Kept)
 	if err != nil {
 		return false, err
 	} else if first == nil {
-		return s.unlinkExpired(bounds, layout{}) // Only shelves can go.
+		return s.unlinkExpired(bounds, segfile.Layout{}) // Only shelves can go.
 	}
-	return s.unlinkExpired(bounds, first.layout)
+	return s.unlinkExpired(bounds, first.Layout)
 }
 
 // boundsByCatalog returns the bounds of the catalog's last entry, and what these options leave of them. Both are zero if it has none.
 func (s *Store) boundsByCatalog() (held, left Bounds, err error) {
-	top, err := s.catalog.last(0)
+	top, err := s.catalog.Last(0)
 	if top == nil {
 		return held, left, err
 	}
-	held = top.bounds()
+	held = top.Bounds()
 	left = held
 	err = s.expire(&left, func(height uint64) (*chain.Brief, error) {
-		e, err := s.catalog.first(height)
+		e, err := s.catalog.First(height)
 		return cmp.Or(e, top).Header.Brief(), err
 	})
 	return held, left, err
 }
 
 // unlinkExpired removes the segments below those of the first block that is kept, and reports whether there were any.
-func (s *Store) unlinkExpired(bounds Bounds, first layout) (freed bool, err error) {
+func (s *Store) unlinkExpired(bounds Bounds, first segfile.Layout) (freed bool, err error) {
 	refusal := s.noteCut(bounds.Tip.Hash)
 	if errors.Is(refusal, diskerr.ErrFull) && s.spendSpare() {
 		refusal = s.noteCut(bounds.Tip.Hash)
 	}
 	if errors.Is(refusal, diskerr.ErrFull) {
-		marked, failure := s.markTally(s.cut)
+		marked, failure := s.labels.MarkTally(s.cut)
 		if failure == nil && !marked && s.options.Shorten { // Any other start deletes only what the store has already given up.
 			return false, fmt.Errorf("%w: %w", errNoRecord, refusal)
 		}
@@ -148,18 +160,19 @@ func (s *Store) unlinkExpired(bounds Bounds, first layout) (freed bool, err erro
 	if refusal != nil {
 		return false, refusal
 	}
-	if freed, err = s.segments.removeShelves(bounds.Kept); err != nil {
+	if freed, err = s.segments.RemoveShelves(bounds.Kept); err != nil {
 		return false, err
 	}
-	numbers, err := s.segments.list()
+	numbers, err := s.segments.List()
+	numbers = slices.DeleteFunc(numbers, s.segments.IsCold)
 	if err != nil || len(numbers) == 0 || numbers[0] >= first.Floor {
 		return freed, err
 	}
 	s.options.Logger.Warn("deleting the blobs that have expired, to make room for the index", "below_height", bounds.Kept)
-	return true, s.segments.remove(numbers[0], first.Floor)
+	return true, s.segments.Remove(numbers[0], first.Floor)
 }
 
 // Folders returns the folders of the store in dir that grow with the chain. Each may be on a file system of its own.
 func Folders(fs vfs.FS, dir string) []string {
-	return []string{dir, fs.PathJoin(dir, "blobs"), fs.PathJoin(dir, "index"), fs.PathJoin(dir, headersDir)}
+	return []string{dir, fs.PathJoin(dir, "blobs"), fs.PathJoin(dir, "index"), fs.PathJoin(dir, hdrfile.HeadersDir)}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // fullDisk refuses whatever needs room, until a segment has been removed.
@@ -22,7 +23,7 @@ func fullDisk(fs vfs.FS) vfs.FS {
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch op.Kind {
 		case errorfs.OpRemove:
-			if _, err := fs.Stat(op.Path); err == nil && strings.HasSuffix(op.Path, segmentSuffix) {
+			if _, err := fs.Stat(op.Path); err == nil && strings.HasSuffix(op.Path, segfile.SegmentSuffix) {
 				freed.Store(true)
 			}
 		case errorfs.OpCreate, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
@@ -55,7 +56,7 @@ func TestAStartPrunesEvenAFullDisk(t *testing.T) {
 
 			s = c.open(t, test.disk(fs), Options{Shorten: true})
 			bounds := s.Bounds()
-			if left := len(files(t, fs, testDir, segmentSuffix)); bounds.Kept < 60 || left != int(101-bounds.Kept) {
+			if left := len(files(t, fs, testDir, segfile.SegmentSuffix)); bounds.Kept < 60 || left != int(101-bounds.Kept) {
 				t.Errorf("%d segments are left, and the bounds are %+v", left, bounds)
 			}
 			c.agrees(t, s)
@@ -96,7 +97,7 @@ func TestAFullDiskRecordsAShorterWindowBeforeAnyBlobGoes(t *testing.T) {
 		}
 		var crashed *vfs.MemFS
 		disk := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, segmentSuffix) && crashed == nil {
+			if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, segfile.SegmentSuffix) && crashed == nil {
 				crashed = fs.CrashClone(vfs.CrashCloneCfg{})
 				ok(t, crashed.RemoveAll(op.Path))
 			}
@@ -167,7 +168,7 @@ func TestAFullDiskThatCopiesOnWriteForgetsNothingInAPowerCut(t *testing.T) {
 	ok(t, s.Close())
 	var crashed *vfs.MemFS
 	disk := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, segmentSuffix) && crashed == nil {
+		if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, segfile.SegmentSuffix) && crashed == nil {
 			crashed = fs.CrashClone(vfs.CrashCloneCfg{})
 			ok(t, crashed.RemoveAll(op.Path))
 		}
@@ -219,7 +220,7 @@ func TestAFullDiskIsPrunedWithoutItsIndex(t *testing.T) {
 			if s, err := Open(disk, testDir, c.Genesis, Options{Shorten: true}); err == nil {
 				ok(t, s.Close())
 			}
-			left := len(files(t, fs, testDir, segmentSuffix))
+			left := len(files(t, fs, testDir, segfile.SegmentSuffix))
 			s, _ = c.rebuilt(t, disk, Options{Shorten: true})
 			if bounds := s.Bounds(); bounds.Kept < 60 || left != int(101-bounds.Kept) {
 				t.Errorf("%d segments were left before the rebuild, and the bounds are %+v", left, bounds)
@@ -266,7 +267,7 @@ func TestAFullDiskWithGapsFreesAsMuchWithoutItsIndexAsWithIt(t *testing.T) {
 			options := Options{Keep: window, Shorten: true}
 			_, err := makeRoom(fullDisk(fs), testDir, c.Genesis, options)
 			ok(t, err)
-			left[i] = bytesIn(t, fs, testDir, segmentSuffix) + bytesIn(t, fs, testDir, shelfSuffix)
+			left[i] = bytesIn(t, fs, testDir, segfile.SegmentSuffix) + bytesIn(t, fs, testDir, segfile.ShelfSuffix)
 			s, _ = c.rebuilt(t, fs, options)
 			c.agrees(t, s, ErrSkipped)
 		}

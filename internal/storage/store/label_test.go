@@ -15,6 +15,10 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
+	"github.com/barge-chain/barge/internal/storage/store/internal/hdrfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/labelfile"
 )
 
 func fingerprint(t *testing.T, fs vfs.FS) map[string]chain.Hash {
@@ -37,7 +41,7 @@ func refuses(t *testing.T, fs vfs.FS, g *chain.Genesis, options Options, want er
 
 // losses are the files that may be gone when a store is started in the wrong way.
 var losses = map[string][]string{
-	"nothing": nil, "the index": {"index", "witness"}, "the label": {labelFile}, "both": {"index", "witness", labelFile},
+	"nothing": nil, "the index": {"index", "witness"}, "the label": {labelfile.Name}, "both": {"index", "witness", labelfile.Name},
 }
 
 func lose(t *testing.T, fs vfs.FS, names []string) {
@@ -81,9 +85,9 @@ func TestAnArchiveIsGuardedBeforeAnyOfItsBlocksHasExpired(t *testing.T) {
 func TestALostLabelIsWrittenAgain(t *testing.T) {
 	c := newHistory(1)
 	fs, _ := c.filled(t, Options{}, 100)
-	want := contents(t, fs, testDir+"/"+labelFile)
-	rewrite(t, fs, testDir+"/"+labelFile, []byte("rot rot rot"))
-	if c.agrees(t, c.open(t, fs, Options{})); string(contents(t, fs, testDir+"/"+labelFile)) != string(want) {
+	want := contents(t, fs, testDir+"/"+labelfile.Name)
+	rewrite(t, fs, testDir+"/"+labelfile.Name, []byte("rot rot rot"))
+	if c.agrees(t, c.open(t, fs, Options{})); string(contents(t, fs, testDir+"/"+labelfile.Name)) != string(want) {
 		t.Error("the label is still damaged")
 	}
 }
@@ -108,7 +112,7 @@ func TestAnotherReleasesStoreIsLeftAsItIs(t *testing.T) {
 	fs, _ := c.filled(t, smallArchive, 10)
 	lose(t, fs, losses["the index"])
 	later := []byte("barge.store.99, and fields that are not known yet")
-	rewrite(t, fs, testDir+"/"+labelFile, binary.BigEndian.AppendUint32(later, crc32.Checksum(later, castagnoli)))
+	rewrite(t, fs, testDir+"/"+labelfile.Name, binary.BigEndian.AppendUint32(later, crc32.Checksum(later, folder.Castagnoli)))
 	refuses(t, fs, c.Genesis, smallArchive, diskerr.ErrFormat)
 }
 
@@ -133,12 +137,12 @@ func TestACatalogOfAnEarlierFormatIsNotRebuiltFrom(t *testing.T) {
 	lose(t, fs, losses["both"])
 	own, earlier := newStore(fs, testDir, c.Genesis, Options{}).catalog, newStore(fs, testDir, c.Genesis, Options{}).catalog
 	genesis := c.Genesis.Hash()
-	earlier.seed = crc32.Checksum(genesis[:], castagnoli)
+	earlier.Seed = crc32.Checksum(genesis[:], folder.Castagnoli)
 	for height := uint64(1); height <= 10; height++ {
-		e, err := own.read(height)
-		ok(t, errors.Join(err, earlier.write(e)))
+		e, err := own.Read(height)
+		ok(t, errors.Join(err, earlier.Write(e)))
 	}
-	ok(t, earlier.close())
+	ok(t, earlier.Close())
 	refuses(t, fs, c.Genesis, smallArchive, nil)
 }
 
@@ -152,7 +156,7 @@ func TestAShorterWindowIsRefusedWhileTheBlobsAreNotMounted(t *testing.T) {
 func TestDamageToTheLabelAndToAFileOfHeadersIsFoundAndRepaired(t *testing.T) {
 	t.Parallel()
 	c := newHistory(1)
-	fs, _ := c.filled(t, Options{}, entriesPerFile+200)
+	fs, _ := c.filled(t, Options{}, catfile.EntriesPerFile+200)
 	s := c.open(t, fs, Options{})
 	ok(t, errors.Join(s.Prune(), s.Close()))
 	damaged := func() (heights []uint64) {
@@ -164,14 +168,14 @@ func TestDamageToTheLabelAndToAFileOfHeadersIsFoundAndRepaired(t *testing.T) {
 		}))
 		return heights
 	}
-	for _, path := range []string{numberedPath(fs, s.headersPath(), 0, headersSuffix), testDir + "/" + labelFile} {
+	for _, path := range []string{folder.NumberedPath(fs, s.headerFiles.Dir(), 0, hdrfile.HeadersSuffix), testDir + "/" + labelfile.Name} {
 		data := contents(t, fs, path)
 		data[len(data)/2]++
 		file, err := durable.Replace(fs, path, data)
 		ok(t, err)
 		ok(t, file.Close())
 	}
-	if got := damaged(); !slices.Equal(got, []uint64{entriesPerFile - 1, entriesPerFile + 200}) {
+	if got := damaged(); !slices.Equal(got, []uint64{catfile.EntriesPerFile - 1, catfile.EntriesPerFile + 200}) {
 		t.Fatalf("Verify finds damage at %v", got)
 	}
 	s = c.open(t, fs, Options{})
@@ -201,14 +205,14 @@ func TestAFileOfHeadersThatIsLostIsFoundAndRepaired(t *testing.T) {
 		s = c.open(t, fs, Options{})
 		return heights
 	}
-	lose := func() { ok(t, fs.Remove(numberedPath(fs, s.headersPath(), 0, headersSuffix))) }
+	lose := func() { ok(t, fs.Remove(folder.NumberedPath(fs, s.headerFiles.Dir(), 0, hdrfile.HeadersSuffix))) }
 	ok(t, errors.Join(s.Backfill(c.expired(1, 1100)), s.FastForward(c.span(1101, 1101)[0])))
 	if got := damaged(); got != nil {
 		t.Fatalf("a file that was not yet written is taken for damage at %v", got)
 	}
 	c.commitTo(t, s, 1102)
 	lose()
-	if got := damaged(); !slices.Equal(got, []uint64{entriesPerFile - 1}) {
+	if got := damaged(); !slices.Equal(got, []uint64{catfile.EntriesPerFile - 1}) {
 		t.Fatalf("Verify finds damage at %v", got)
 	}
 	lose()
@@ -226,5 +230,5 @@ func TestALostLabelLetsNoShorterWindowDeleteOlderBlocks(t *testing.T) {
 	ok(t, errors.Join(s.Fill(c.span(100, 110)...), s.Close()))
 	lose(t, fs, losses["the label"])
 	refuses(t, fs, c.Genesis, Options{Keep: time.Minute}, ErrShorter)
-	c.lacks(t, c.open(t, fs, smallKeeper), Span{1, 99}, Span{111, 499})
+	c.lacks(t, c.open(t, fs, smallKeeper), Span{Low: 1, High: 99}, Span{Low: 111, High: 499})
 }

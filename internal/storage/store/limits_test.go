@@ -15,6 +15,10 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/ledger"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // counting returns a disk that counts the calls of one kind on files with a suffix.
@@ -29,18 +33,18 @@ func counting(disk vfs.FS, kind errorfs.OpKind, suffix string) (vfs.FS, *atomic.
 }
 
 func TestASurveyNoticesOneMissingByteAndLooksAtEachFileOnce(t *testing.T) {
-	for cut, want := range map[int][]Span{0: nil, 1: {{6, 6}}, 100 + recordHeadSize + 1: {{5, 6}}} {
-		fs, stats := counting(vfs.NewMem(), errorfs.OpStat, segmentSuffix)
+	for cut, want := range map[int][]Span{0: nil, 1: {{Low: 6, High: 6}}, 100 + segfile.RecordHeadSize + 1: {{Low: 5, High: 6}}} {
+		fs, stats := counting(vfs.NewMem(), errorfs.OpStat, segfile.SegmentSuffix)
 		_, s := sixBlocks(t, fs)
-		l, err := s.layout(6)
+		l, err := s.ledger.Layout(6)
 		ok(t, err)
-		path, before := s.segments.path(l.Runs[0].At.Segment), s.current.Load().Sequence
-		rewrite(t, fs, path, contents(t, fs, path)[:int(l.Runs[0].At.Offset)+recordHeadSize+100-cut])
+		path, before := s.segments.Path(l.Runs[0].At.Segment), s.ledger.State().Sequence
+		rewrite(t, fs, path, contents(t, fs, path)[:int(l.Runs[0].At.Offset)+segfile.RecordHeadSize+100-cut])
 		stats.Store(0)
 		if damaged, _, err := s.Survey(1); err != nil || !slices.Equal(damaged, want) || stats.Load() != 1 {
 			t.Errorf("with %d bytes cut off it found %v in %d looks: %v", cut, damaged, stats.Load(), err)
 		}
-		if wrote := s.current.Load().Sequence > before; wrote != (want != nil) {
+		if wrote := s.ledger.State().Sequence > before; wrote != (want != nil) {
 			t.Errorf("with %d bytes cut off it wrote to the index: %t", cut, wrote)
 		}
 	}
@@ -49,15 +53,15 @@ func TestASurveyNoticesOneMissingByteAndLooksAtEachFileOnce(t *testing.T) {
 func TestASurveyWritesAgainOnlyTheEntriesThatWereDurable(t *testing.T) {
 	fs := vfs.NewMem()
 	c, s := sixBlocks(t, fs)
-	ok(t, errors.Join(s.SyncCatalog(), s.Commit(c.add(0)), fs.Remove(s.catalog.path(0))))
+	ok(t, errors.Join(s.SyncCatalog(), s.Commit(c.add(0)), fs.Remove(s.catalog.Path(0))))
 	_, _, err := s.Survey(1)
-	if top, _ := s.catalog.last(0); err != nil || top == nil || top.Header.Height != 6 {
+	if top, _ := s.catalog.Last(0); err != nil || top == nil || top.Header.Height != 6 {
 		t.Errorf("the last entry is %+v: %v", top, err)
 	}
 }
 
 func TestAStartWritesAgainOnlyTheEntriesThatMayNotBeDurable(t *testing.T) {
-	fs, writes := counting(vfs.NewMem(), errorfs.OpFileWriteAt, catalogSuffix)
+	fs, writes := counting(vfs.NewMem(), errorfs.OpFileWriteAt, catfile.CatalogSuffix)
 	c, s := sixBlocks(t, fs)
 	ok(t, errors.Join(s.SyncCatalog(), s.Commit(c.add(0)), s.Close()))
 	writes.Store(0)
@@ -68,7 +72,7 @@ func TestAStartWritesAgainOnlyTheEntriesThatMayNotBeDurable(t *testing.T) {
 
 func TestPruningTriesNothingTwice(t *testing.T) {
 	c := newHistory(1)
-	fs, removals := counting(vfs.NewMem(), errorfs.OpRemove, segmentSuffix)
+	fs, removals := counting(vfs.NewMem(), errorfs.OpRemove, segfile.SegmentSuffix)
 	s := c.open(t, fs, Options{SegmentBytes: 1})
 	c.commitTo(t, s, 40)
 	ok(t, s.Prune())
@@ -80,16 +84,16 @@ func TestPruningTriesNothingTwice(t *testing.T) {
 func TestACatalogFileThatCannotBeRemovedIsReportedUnlessItIsGone(t *testing.T) {
 	for cause, reported := range map[error]bool{nil: false, os.ErrNotExist: false, syscall.EIO: true} {
 		_, s := sixBlocks(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, catalogSuffix) {
+			if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, catfile.CatalogSuffix) {
 				return cause
 			}
 			return nil
 		})))
 		header := *s.mustProve(t, 1).Header
-		header.Height = entriesPerFile
-		ok(t, s.catalog.write(&entry{Proof: chain.Proof{Header: &header, Certificate: &chain.Certificate{}}}))
-		err := s.catalog.prune(2 * entriesPerFile)
-		if left := files(t, s.catalog.fs, testDir, catalogSuffix); (err != nil) != reported || cause == nil && len(left) > 0 {
+		header.Height = catfile.EntriesPerFile
+		ok(t, s.catalog.Write(&catfile.Entry{Proof: chain.Proof{Header: &header, Certificate: &chain.Certificate{}}}))
+		err := s.catalog.Prune(2 * catfile.EntriesPerFile)
+		if left := files(t, s.catalog.FS, testDir, catfile.CatalogSuffix); (err != nil) != reported || cause == nil && len(left) > 0 {
 			t.Errorf("%v gave %v, and left %v", cause, err, left)
 		}
 	}
@@ -127,22 +131,22 @@ func TestARebuildReadsOnlyTheSegmentsOfAGapAndShelvesWhatItCannotFind(t *testing
 	for range 9 {
 		ok(t, s.Commit(c.add(0, c.garbage(2)...)))
 	}
-	lost, err := s.layout(5)
-	ok(t, errors.Join(err, s.Close(), DiscardIndex(disk, testDir), disk.Remove(s.segments.path(lost.Runs[0].At.Segment))))
+	lost, err := s.ledger.Layout(5)
+	ok(t, errors.Join(err, s.Close(), DiscardIndex(disk, testDir), disk.Remove(s.segments.Path(lost.Runs[0].At.Segment))))
 	spoilEntries(t, c, disk, 5, 6)
 
 	s = c.open(t, disk, Options{})
 	ok(t, s.Backfill(chaintest.Outlines(c.headers(5, 6))))
-	for s.rebuild.Load().locator.last == 0 {
+	for s.rebuild.Load().Locator.Last == 0 {
 		ok(t, s.StepRebuild())
 	}
 	// Those of blocks 4, 6 and 7, since the layouts on either side bound the gap.
-	if unread := s.rebuild.Load().locator.unread; len(unread) != 3 {
+	if unread := s.rebuild.Load().Locator.Unread; len(unread) != 3 {
 		t.Errorf("it reads the segments %v", unread)
 	}
 	ok(t, errorOf(c.rebuild(s)))
-	start := uint64(4*roomOnShelf(c.headers(1, 1)[0].Brief()) + roomForRefs(c.headers(5, 5)[0].Brief())) // Blocks 1 to 4 are alike.
-	if shelved := placesOf(t, s, 5); !slices.Equal(shelved, []location{{firstShelf, start}, {firstShelf, start + recordHeadSize + 8}}) {
+	start := uint64(4*ledger.RoomOnShelf(c.headers(1, 1)[0].Brief()) + ledger.RoomForRefs(c.headers(5, 5)[0].Brief())) // Blocks 1 to 4 are alike.
+	if shelved := placesOf(t, s, 5); !slices.Equal(shelved, []segfile.Location{{Segment: segfile.FirstShelf, Offset: start}, {Segment: segfile.FirstShelf, Offset: start + segfile.RecordHeadSize + 8}}) {
 		t.Errorf("the places are %v", shelved)
 	}
 }
@@ -183,11 +187,11 @@ func TestMakingRoomSaysWhetherItDidAndReportsEveryRefusal(t *testing.T) {
 func TestAStrayHintDoesNotDisturbVerify(t *testing.T) {
 	c, fs := expiredStore(t, 20)
 	s := c.open(t, fs, Options{})
-	stray := commitmentTopic(chain.Trace{1})
-	for _, hint := range [][]byte{stray.hint(0), stray.hint(1 << 40), stray.hint(3)[:prefixSize+2]} {
-		ok(t, s.index.db.Set(hint, nil, nil))
+	stray := indexdb.CommitmentTopic(chain.Trace{1})
+	for _, hint := range [][]byte{stray.Hint(0), stray.Hint(1 << 40), stray.Hint(3)[:indexdb.PrefixSize+2]} {
+		ok(t, s.index.DB.Set(hint, nil, nil))
 	}
-	ok(t, errors.Join(s.index.db.Flush(), s.Close()))
+	ok(t, errors.Join(s.index.DB.Flush(), s.Close()))
 	if damaged, err := c.verify(fs); err != nil || len(damaged) > 0 {
 		t.Errorf("it found %v: %v", damaged, err)
 	}

@@ -7,14 +7,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 func spoilBlob(t testing.TB, s *Store, fs vfs.FS, height uint64, index int) {
 	t.Helper()
 	at := placesOf(t, s, height)[index]
-	path := s.segments.path(at.Segment)
+	path := s.segments.Path(at.Segment)
 	data := contents(t, fs, path)
-	data[at.Offset+recordHeadSize] ^= 1
+	data[at.Offset+segfile.RecordHeadSize] ^= 1
 	rewrite(t, fs, path, data)
 }
 
@@ -37,7 +39,7 @@ func TestARebuildThatResumesAmidSkippedBlocksBorrowsNoRecordThatIsPrunedEarlier(
 	spoilEntries(t, c, fs, 450)
 	ok(t, DiscardIndex(fs, testDir))
 
-	for s = c.open(t, fs, smallKeeper); s.current.Load().Rebuild.Located <= 40; ok(t, s.StepRebuild()) {
+	for s = c.open(t, fs, smallKeeper); s.ledger.State().Rebuild.Located <= 40; ok(t, s.StepRebuild()) {
 		if p, _ := s.Rebuilding(); p.Missing.Height > 0 {
 			ok(t, s.Backfill(chaintest.Outlines(c.headers(1, p.Missing.Height))))
 		}
@@ -79,11 +81,11 @@ func TestARebuildTakesNoReservedSegmentForStagedBlobs(t *testing.T) {
 		c, fs := newHistory(1), vfs.NewMem()
 		s := c.open(t, fs, Options{})
 		ok(t, s.Commit(c.add(0, c.blob(100)), c.add(0, c.blob(100))))
-		l, err := s.layout(height)
-		l.Runs[0].At = location{Segment: 5}
-		changes := s.index.newBatch()
-		changes.set(key(tagLayout, height), l.encode())
-		ok(t, errors.Join(err, s.apply(changes, *s.current.Load()), s.putBack([]location{l.Runs[0].At}, c.blocks[height].Blobs()), s.copyEntry(height)))
+		l, err := s.ledger.Layout(height)
+		l.Runs[0].At = segfile.Location{Segment: 5}
+		changes := s.index.NewBatch()
+		changes.Set(indexdb.Key(indexdb.TagLayout, height), l.Encode())
+		ok(t, errors.Join(err, s.ledger.Apply(changes, *s.ledger.State()), s.putBack([]segfile.Location{l.Runs[0].At}, c.blocks[height].Blobs()), s.catalog.CopyEntry(height)))
 		ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
 		s, _ = c.rebuilt(t, fs, Options{})
 		for range 2 * garbageBlocks * c.MaxBlobs {

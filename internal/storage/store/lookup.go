@@ -2,12 +2,11 @@ package store
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 )
 
 // Placement is where a blob was committed, and the date and elapsed time of that block.
@@ -27,58 +26,6 @@ func PlacementIn[H chain.Header | chain.Brief](header *H, index int) Placement {
 
 // ReceiptDate returns the date that the blob's receipt counts its window from.
 func (p Placement) ReceiptDate() chain.Time { return p.Time.Add(-p.Doubted) }
-
-// A topic is something that blocks are looked up by. For each block that has it, the index holds a hint, with the index of
-// the last such blob. A hint is never believed without the traces, so a short hash is enough, and a stray hint is harmless.
-type topic struct {
-	tag  byte
-	hash uint64
-}
-
-func commitmentTopic(t chain.Trace) topic { return topic{tagCommitment, binary.BigEndian.Uint64(t[:])} }
-
-func namespaceTopic(t chain.Trace) topic {
-	return topic{tagNamespace, binary.BigEndian.Uint64(t[chain.TraceKeySize:])}
-}
-
-func postTopic(t chain.Trace) topic {
-	return topic{tagPost, commitmentTopic(t).hash ^ namespaceTopic(t).hash}
-}
-
-func (t topic) hint(height uint64) []byte {
-	return binary.BigEndian.AppendUint64(key(t.tag, t.hash), t.order(height))
-}
-
-// order sorts a namespace oldest first and the rest newest first. It is its own inverse.
-func (t topic) order(height uint64) uint64 {
-	if t.tag == tagNamespace {
-		return height
-	}
-	return ^height
-}
-
-type hint struct {
-	topic
-	index int
-}
-
-// hintsOf returns each hint of a block once. They are in the order of their keys, in which the index takes them fastest.
-func hintsOf(b *chain.Brief, traces []chain.Trace) []hint {
-	hints := make([]hint, 0, 2*len(traces)+1)
-	for i, t := range traces {
-		post := postTopic(t)
-		if b.Version == 0 {
-			post = postTopic9(b.Blobs[i])
-		}
-		if hints = append(hints, hint{commitmentTopic(t), i}, hint{post, i}); i == 0 || namespaceTopic(t) != namespaceTopic(traces[i-1]) {
-			hints = append(hints, hint{namespaceTopic(t), i})
-		}
-	}
-	slices.SortFunc(hints, func(a, b hint) int {
-		return cmp.Or(cmp.Compare(a.tag, b.tag), cmp.Compare(a.hash, b.hash), cmp.Compare(b.index, a.index))
-	})
-	return slices.CompactFunc(hints, func(a, b hint) bool { return a.topic == b.topic })
-}
 
 // query is for the blobs that have some of the fields of a reference.
 type query struct {
@@ -100,23 +47,22 @@ func (q query) matches(ref chain.BlobRef) bool {
 }
 
 func (q query) mayMatch(t chain.Trace) bool {
-	const name, mark = chain.TraceKeySize, traceSize - 1
+	const name, mark = chain.TraceKeySize, indexdb.TraceSize - 1
 	if !q.manifest {
 		t[mark] = t[mark]&^1 | q.trace[mark]&1
 	}
-	return (!q.bytes || [name]byte(t[:]) == [name]byte(q.trace[:])) && (!q.namespace || [traceSize - name]byte(t[name:]) == [traceSize - name]byte(q.trace[name:]))
+	return (!q.bytes || [name]byte(t[:]) == [name]byte(q.trace[:])) && (!q.namespace || [indexdb.TraceSize - name]byte(t[name:]) == [indexdb.TraceSize - name]byte(q.trace[name:]))
 }
-
-// noIndex stands for a hint that names none, or for all the blobs of a block.
-const noIndex = -1
 
 // placements returns the blobs of a committed block that match. If the one that a hint names does, that is the last, and is returned alone.
 func (s *Store) placements(height uint64, hinted int, q query) (found []Placement, err error) {
-	b, err := s.brief(height)
-	if err != nil {
+	b, err := s.ledger.Brief(height)
+	if errors.Is(err, ErrUnlinked) { // The hint may be of another branch.
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
-	if hinted != noIndex && hinted < b.Count() {
+	if hinted != indexdb.NoIndex && hinted < b.Count() {
 		found, err = s.matching(b, hinted, hinted+1, q)
 	}
 	if len(found) > 0 || err != nil {
@@ -127,7 +73,7 @@ func (s *Store) placements(height uint64, hinted int, q query) (found []Placemen
 
 // matching goes by the traces. Before version 3 no tails complete their commitments, so while a block has its references, it compares those too.
 func (s *Store) matching(b *chain.Brief, from, to int, q query) (found []Placement, err error) {
-	if h := s.lastHeaders.find(b.Height); h != nil && s.pruned(b.Height) == nil {
+	if h := s.ledger.LastHeaders.Find(b.Height); h != nil && s.ledger.Pruned(b.Height) == nil {
 		for i := from; i < to; i++ {
 			if q.matches(h.Blobs[i]) {
 				found = append(found, PlacementIn(b, i))
@@ -135,13 +81,13 @@ func (s *Store) matching(b *chain.Brief, from, to int, q query) (found []Placeme
 		}
 		return found, nil
 	}
-	traces, tails, err := s.index.traces(b, from, to)
+	traces, tails, err := s.index.Traces(b, from, to)
 	for i, t := range traces {
 		if !q.mayMatch(t) || q.bytes && tails != nil && tails[i] != chain.TailOf(q.ref.Commitment) {
 			continue
 		}
 		if q.bytes {
-			if ref, err := s.ref(b, from+i); err == nil && !q.matches(ref) {
+			if ref, err := s.ledger.Ref(b, from+i); err == nil && !q.matches(ref) {
 				continue
 			} else if err != nil && !errors.Is(err, ErrPruned) && !errors.Is(err, ErrDamaged) {
 				return nil, err
@@ -155,10 +101,10 @@ func (s *Store) matching(b *chain.Brief, from, to int, q query) (found []Placeme
 // copies visits the hints for some bytes from a height down, for as long as visit asks for more.
 func (s *Store) copies(q query, through uint64, visit func(height uint64, index int) (more bool, err error)) error {
 	if !q.namespace {
-		return s.index.hints(commitmentTopic(q.trace), through, visit)
+		return s.index.Hints(indexdb.CommitmentTopic(q.trace), through, visit)
 	}
 	more := true
-	err := s.index.hints(postTopic(q.trace), through, func(height uint64, index int) (_ bool, err error) {
+	err := s.index.Hints(indexdb.PostTopic(q.trace), through, func(height uint64, index int) (_ bool, err error) {
 		more, err = visit(height, index)
 		return more, err
 	})
@@ -168,10 +114,10 @@ func (s *Store) copies(q query, through uint64, visit func(height uint64, index 
 	if begins, err := s.beginsUnversioned(); !begins {
 		return err
 	}
-	return s.index.hints(postTopic9(q.ref), through, visit)
+	return s.index.Hints(indexdb.PostTopic9(q.ref), through, visit)
 }
 
-// Newest finds the last block that holds some bytes, even if it has expired.
+// Newest finds the last block that holds some bytes, even if it has expired. It fails with [ErrUnlinked] if that may be one whose header or hints are missing.
 func (s *Store) Newest(c chain.Hash) (Placement, bool, error) { return s.newest(byBytes(c), anyHeight) }
 
 // NewestIn is [Store.Newest] within one namespace.
@@ -187,6 +133,23 @@ func (s *Store) NewestOf(ref chain.BlobRef, through uint64) (Placement, bool, er
 const anyHeight = 1<<64 - 1
 
 func (s *Store) newest(q query, through uint64) (Placement, bool, error) {
+	before := s.Bounds().Debt         // It may shrink during the search, and a new base may add to it.
+	if before.Unhinted.Has(through) { // A pointer names its block, and so needs no hint.
+		if found, err := read(s, func() ([]Placement, error) { return s.placements(through, indexdb.NoIndex, q) }); err != nil {
+			return Placement{}, false, err
+		} else if len(found) > 0 {
+			return found[len(found)-1], true, nil
+		}
+	}
+	place, found, err := s.newestLinked(q, through)
+	if err == nil && (before.HidesAny(place.Height, through) || s.Bounds().HidesAny(place.Height, through)) {
+		return Placement{}, false, ErrUnlinked
+	}
+	return place, found, err
+}
+
+// newestLinked looks only at the blocks whose headers and hints are held.
+func (s *Store) newestLinked(q query, through uint64) (Placement, bool, error) {
 	found, err := read(s, func() (found []Placement, err error) {
 		err = s.copies(q, min(through, s.Bounds().Tip.Height), func(height uint64, index int) (bool, error) {
 			found, err = s.placements(height, index, q)
@@ -223,7 +186,7 @@ func (s *Store) heldCopy(q query) (Placement, bool, error) {
 			if height < s.Bounds().Oldest() {
 				return false, nil
 			}
-			if first, err := s.firstHeld(height); err != nil || first > height {
+			if first, err := s.ledger.FirstHeld(height); err != nil || first > height {
 				return err == nil, err
 			}
 			copies, err := s.placements(height, index, q)
@@ -244,7 +207,7 @@ func (s *Store) heldCopy(q query) (Placement, bool, error) {
 
 // awaitsRepair reports whether a blob's block is on record as damaged, and the blob itself cannot be read.
 func (s *Store) awaitsRepair(p Placement) (bool, error) {
-	damage, err := s.recordedDamage(Span{p.Height, p.Height})
+	damage, err := s.ledger.RecordedDamage(Span{Low: p.Height, High: p.Height})
 	if len(damage) == 0 {
 		return false, err
 	}
@@ -261,26 +224,49 @@ func (s *Store) List(ns chain.Namespace, fromHeight uint64, fromIndex int, toHei
 	q.bytes = false
 	return read(s, func() (list []Placement, err error) {
 		toHeight = min(toHeight, s.Bounds().Tip.Height)
-		err = s.index.hints(namespaceTopic(q.trace), fromHeight, func(height uint64, _ int) (bool, error) {
+		visit := func(height uint64, _ int) (bool, error) {
 			if height > toHeight {
 				return false, nil
 			}
-			found, err := s.placements(height, noIndex, q)
+			found, err := s.placements(height, indexdb.NoIndex, q)
 			for _, p := range found {
 				if len(list) < limit && (height > fromHeight || p.Index >= fromIndex) {
 					list = append(list, p)
 				}
 			}
 			return len(list) < limit, err
-		})
-		return list, err
+		}
+		switch before := s.Bounds().Debt; {
+		case fromHeight == toHeight && before.Unhinted.Has(toHeight): // One block needs no hint.
+			_, err = visit(toHeight, indexdb.NoIndex)
+		case before.HidesAny(fromHeight, toHeight):
+			return nil, ErrUnlinked
+		default:
+			err = s.index.Hints(indexdb.NamespaceTopic(q.trace), fromHeight, visit)
+		}
+		return list, cmp.Or(err, s.ledger.RequireHeaders(fromHeight, toHeight))
 	})
 }
 
 // Traces returns those of all the blobs of any block from 1 to the tip.
 func (s *Store) Traces(height uint64) ([]chain.Trace, error) {
 	return withBrief(s, height, func(b *chain.Brief) ([]chain.Trace, error) {
-		traces, _, err := s.index.traces(b, 0, b.Count())
+		traces, _, err := s.index.Traces(b, 0, b.Count())
 		return traces, err
 	})
+}
+
+// beginsUnversioned reports whether the chain, which has a block, may have any header of version 0.
+func (s *Store) beginsUnversioned() (bool, error) {
+	first := s.first.Load()
+	if first == nil && s.Bounds().Unlinked.Has(1) {
+		return true, nil
+	} else if first == nil {
+		var err error
+		if first, err = s.index.Brief(1); err != nil {
+			return false, err
+		}
+		s.first.Store(first)
+	}
+	return first.Version == 0, nil
 }

@@ -20,6 +20,12 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/oldhomes"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/labelfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/migration"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // oldStore is one that an earlier release wrote.
@@ -86,7 +92,7 @@ func (o *oldStore) holdings(t *testing.T, fs vfs.FS) chain.Hash {
 		if all = h.Append(all); s.FirstHeld(max(height, bounds.Kept)) != height {
 			continue
 		}
-		e, err := s.catalog.read(height)
+		e, err := s.catalog.Read(height)
 		if e == nil {
 			t.Fatalf("block %d has no entry: %v", height, err)
 		}
@@ -118,19 +124,19 @@ func eachOldStore(t *testing.T, test func(*testing.T, *oldStore)) {
 func TestAnOldStoreIsWholeAfterItsMigration(t *testing.T) {
 	eachOldStore(t, func(t *testing.T, o *oldStore) {
 		fs := o.copy()
-		before, size := fingerprint(t, fs), bytesIn(t, fs, testDir, segmentSuffix)
+		before, size := fingerprint(t, fs), bytesIn(t, fs, testDir, segfile.SegmentSuffix)
 		want := o.holdings(t, fs)
 		for path, sum := range fingerprint(t, fs) {
-			if was, existed := before[path]; existed && strings.HasSuffix(path, segmentSuffix) && was != sum {
+			if was, existed := before[path]; existed && strings.HasSuffix(path, segfile.SegmentSuffix) && was != sum {
 				t.Errorf("%s has changed", path)
 			}
 		}
 		// Every start copies what was staged.
-		if grown := bytesIn(t, fs, testDir, segmentSuffix) - size; grown < 0 || grown > int64(recordHeadSize+len(o.LastBlob)) {
+		if grown := bytesIn(t, fs, testDir, segfile.SegmentSuffix) - size; grown < 0 || grown > int64(segfile.RecordHeadSize+len(o.LastBlob)) {
 			t.Errorf("the segments have grown by %d bytes", grown)
 		}
 		ok(t, Verify(fs, testDir, o.genesis, func(_ uint64, _ Bounds, damage error) { ok(t, damage) }))
-		if label := contents(t, fs, testDir+"/"+labelFile); !bytes.HasPrefix(label, []byte(format)) {
+		if label := contents(t, fs, testDir+"/"+labelfile.Name); !bytes.HasPrefix(label, []byte(folder.Format)) {
 			t.Errorf("the label is %q, which an earlier release may take", label)
 		}
 		if lose(t, fs, losses["the index"]); o.holdings(t, fs) != want {
@@ -206,16 +212,16 @@ func TestNoOtherFormatIsTouched(t *testing.T) {
 	g := newHistory(1).Genesis
 	for _, number := range []int{1, 2, 3, 5, 6, 7, 8, 11, 100} {
 		for _, labelled := range []bool{false, true} {
-			fs, name, other := vfs.NewMem(), fmt.Sprint("barge.store.", number), *comparer
+			fs, name, other := vfs.NewMem(), fmt.Sprint("barge.store.", number), *indexdb.Comparer
 			if number < 9 {
 				other.Name = name
 			}
-			db, err := pebble.Open(testDir+"/index", &pebble.Options{FS: fs, Comparer: &other, Logger: pebbleLogger{newStore(fs, "", g, Options{}).fuse}})
+			db, err := pebble.Open(testDir+"/index", &pebble.Options{FS: fs, Comparer: &other, Logger: indexdb.PebbleLogger{Fuse: newStore(fs, "", g, Options{}).fuse}})
 			ok(t, err)
-			ok(t, errors.Join(db.Set(key(tagState, 0), []byte(name), nil), db.Close(), fs.MkdirAll(testDir+"/blobs", 0o700)))
+			ok(t, errors.Join(db.Set(indexdb.Key(indexdb.TagState, 0), []byte(name), nil), db.Close(), fs.MkdirAll(testDir+"/blobs", 0o700)))
 			if labelled {
-				data, _ := binary.Append([]byte(name), binary.BigEndian, label{Genesis: g.Hash(), Window: testRetention})
-				rewrite(t, fs, testDir+"/"+labelFile, binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli)))
+				data, _ := binary.Append([]byte(name), binary.BigEndian, labelfile.Label{Genesis: g.Hash(), Window: testRetention})
+				rewrite(t, fs, testDir+"/"+labelfile.Name, binary.BigEndian.AppendUint32(data, crc32.Checksum(data, folder.Castagnoli)))
 			}
 			refuses(t, fs, g, Options{}, diskerr.ErrFormat)
 			rewrite(t, fs, testDir+"/blobs/0000000001.seg", []byte("a blob"))
@@ -239,7 +245,7 @@ func TestAStoreOfFormat4WhoseIndexIsNotWholeIsLeftToItsRelease(t *testing.T) {
 		},
 		"older than the catalog": func(fs vfs.FS) {
 			const path = testDir + "/blobs/0000000001.cat"
-			rewrite(t, fs, path, append(contents(t, fs, path), make([]byte, slotSize9(o.genesis)-slotGrowth4)...))
+			rewrite(t, fs, path, append(contents(t, fs, path), make([]byte, catfile.SlotSize9(o.genesis)-migration.SlotGrowth4)...))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

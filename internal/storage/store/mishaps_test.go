@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/internal/lab/oldhomes"
+	"github.com/barge-chain/barge/internal/storage/store/internal/hdrfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/labelfile"
 )
 
 func TestAnIndexOnItsOwnVolumeIsRebuilt(t *testing.T) {
@@ -45,7 +47,7 @@ func TestVerifyFindsADestroyedDraftOfHeaders(t *testing.T) {
 	s := c.open(t, fs, Options{})
 	c.jumpTo(t, s, 40)
 	ok(t, s.Close())
-	path := s.headerFilePath(0, draftSuffix)
+	path := s.headerFiles.Path(0, hdrfile.DraftSuffix)
 	rewrite(t, fs, path, make([]byte, len(contents(t, fs, path))))
 	if damaged, err := c.verify(fs); err == nil && len(damaged) == 0 {
 		t.Error("verify finds nothing")
@@ -65,7 +67,7 @@ func TestVerifyFindsADestroyedDraftOfHeaders(t *testing.T) {
 func TestAnArchiveServesTheBlobsThatNoCatalogDescribed(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
 	s, blob := c.open(t, fs, archive), c.blob(1000)
-	ok(t, errors.Join(s.Commit(c.add(0, blob)), s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+	ok(t, errors.Join(s.Commit(c.add(0, blob)), s.Close(), fs.Remove(s.catalog.Path(0)), DiscardIndex(fs, testDir)))
 
 	s, _ = c.rebuilt(t, fs, archive)
 	c.jumpTo(t, s, 60) // Its peers have pruned the rest.
@@ -102,7 +104,7 @@ func TestAnArchiveServesTheUndescribedBlobsThatItGotWithoutTables(t *testing.T) 
 	s := c.open(t, fs, Options{})
 	ok(t, errors.Join(s.Commit(c.add(0, c.blob(1000))), s.Close()))
 	s = c.open(t, fs, archive)
-	ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+	ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.Path(0)), DiscardIndex(fs, testDir)))
 
 	s, _ = c.rebuilt(t, fs, archive)
 	c.jumpTo(t, s, 60)
@@ -118,7 +120,7 @@ func TestAStoreThatHasOnlyItsBlobsLeftStartsAndLosesNone(t *testing.T) {
 			c, fs := newHistory(1), vfs.NewMem()
 			s := c.open(t, fs, archive)
 			ok(t, errors.Join(s.Commit(c.add(0, c.blob(3*leastVoid))), s.Close()))
-			ok(t, errors.Join(fs.Remove(s.catalog.path(0)), fs.RemoveAll(testDir+"/index"), fs.Remove(testDir+"/"+labelFile), fs.RemoveAll(testDir+"/witness")))
+			ok(t, errors.Join(fs.Remove(s.catalog.Path(0)), fs.RemoveAll(testDir+"/index"), fs.Remove(testDir+"/"+labelfile.Name), fs.RemoveAll(testDir+"/witness")))
 
 			s, _ = c.rebuilt(t, fs, options)
 			c.jumpTo(t, s, 200)

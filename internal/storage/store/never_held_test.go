@@ -18,7 +18,7 @@ func TestAnAdoptionDamagesNoEmptyBlockBelowAnArchivesFirst(t *testing.T) {
 	c.jumpTo(t, s, 60)
 	ok(t, s.Fill(c.span(2, 59)...))
 	fails(t, errorOf(s.Proof(1)), ErrSkipped)
-	ok(t, errors.Join(s.Stage(c.blob(100)), s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+	ok(t, errors.Join(s.Stage(c.blob(100)), s.Close(), fs.Remove(s.catalog.Path(0)), DiscardIndex(fs, testDir)))
 
 	s, _ = c.rebuilt(t, fs, archive)
 	c.jumpTo(t, s, 120)

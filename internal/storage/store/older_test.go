@@ -13,6 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/labelfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/salvage"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // smallKeeper keeps about 600 blocks, and 60 more for its peers.
@@ -63,19 +66,19 @@ func TestAKeeperLosesNothingInAFastForwardAndFillsInWhatItSkipped(t *testing.T) 
 	t.Parallel()
 	c := newHistory(1)
 	s, fs := c.jumped(t)
-	if got := s.Bounds(); got != (Bounds{c.anchor(520), 500, 1, Span{1, 499}}) {
+	if got := s.Bounds(); got != (Bounds{Tip: c.anchor(520), Earliest: 500, Kept: 1, Older: Span{Low: 1, High: 499}}) {
 		t.Fatalf("the bounds are %+v", got)
 	}
-	c.lacks(t, s, Span{41, 299}, Span{321, 499})
+	c.lacks(t, s, Span{Low: 41, High: 299}, Span{Low: 321, High: 499})
 	ok(t, errors.Join(s.Fill(c.span(250, 330)...), s.Fill(c.span(100, 110)...), s.Repair(c.blocks[50])))
 	fails(t, s.Fill(newHistory(2).span(60, 60)...), nil)
-	gaps := []Span{{41, 99}, {111, 249}, {331, 499}}
+	gaps := []Span{{Low: 41, High: 49}, {Low: 51, High: 99}, {Low: 111, High: 249}, {Low: 331, High: 499}}
 	c.lacks(t, s, gaps...)
 
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	s = c.open(t, fs, smallKeeper)
 	c.lacks(t, s, gaps...)
-	ok(t, fs.Remove(s.segments.path(firstShelf+1)))
+	ok(t, fs.Remove(s.segments.Path(segfile.FirstShelf+1)))
 	for _, height := range surveyed(t, s) {
 		ok(t, s.Repair(c.blocks[height]))
 	}
@@ -105,13 +108,13 @@ func TestOlderBlocksLeaveTheDiskWithTheirWindow(t *testing.T) {
 		shelves int
 	}{{750, 2}, {970, 1}, {1250, 0}} {
 		ok(t, errors.Join(s.Commit(c.span(s.Bounds().Tip.Height+1, step.tip)...), s.Prune()))
-		gaps := []Span{{s.Bounds().Oldest(), 199}, {401, 499}}
+		gaps := []Span{{Low: s.Bounds().Oldest(), High: 199}, {Low: 401, High: 499}}
 		c.lacks(t, s, gaps[2-step.shelves:]...)
-		if got, want := s.Bounds().Oldest(), c.firstWithin(smallKeeper.Keep, step.tip); got != want || len(files(t, fs, testDir, shelfSuffix)) != step.shelves {
-			t.Errorf("at %d the window starts at %d, not %d, with the shelves %v", step.tip, got, want, files(t, fs, testDir, shelfSuffix))
+		if got, want := s.Bounds().Oldest(), c.firstWithin(smallKeeper.Keep, step.tip); got != want || len(files(t, fs, testDir, segfile.ShelfSuffix)) != step.shelves {
+			t.Errorf("at %d the window starts at %d, not %d, with the shelves %v", step.tip, got, want, files(t, fs, testDir, segfile.ShelfSuffix))
 		}
 	}
-	if ok(t, s.Fill(c.span(401, 499)...)); len(files(t, fs, testDir, shelfSuffix)) > 0 {
+	if ok(t, s.Fill(c.span(401, 499)...)); len(files(t, fs, testDir, segfile.ShelfSuffix)) > 0 {
 		t.Error("it has stored blocks that have expired")
 	}
 }
@@ -149,7 +152,7 @@ func TestOlderBlocksOutliveTheIndex(t *testing.T) {
 	for _, height := range surveyed(t, s) {
 		ok(t, s.Repair(c.blocks[height]))
 	}
-	for _, held := range []Span{{1, 40}, {100, 110}, {300, 320}} {
+	for _, held := range []Span{{Low: 1, High: 40}, {Low: 100, High: 110}, {Low: 300, High: 320}} {
 		for height := held.Low; height <= held.High; height++ {
 			_, err := s.Proof(height)
 			ok(t, err)
@@ -205,10 +208,10 @@ func TestAShorterWindowDropsOlderBlocksOnlyOnceItIsConfirmed(t *testing.T) {
 	c := newHistory(1)
 	s, fs := c.jumped(t)
 	ok(t, errors.Join(s.Fill(c.span(100, 110)...), s.Commit(c.span(521, 524)...), s.Close()))
-	lose(t, fs, []string{labelFile})
+	lose(t, fs, []string{labelfile.Name})
 	refuses(t, fs, c.Genesis, Options{}, ErrShorter)
 	ok(t, Shorten(fs, testDir, c.Genesis, Options{}))
-	if c.lacks(t, c.open(t, fs, Options{})); len(files(t, fs, testDir, shelfSuffix)) > 0 {
+	if c.lacks(t, c.open(t, fs, Options{})); len(files(t, fs, testDir, segfile.ShelfSuffix)) > 0 {
 		t.Error("a shelf is left")
 	}
 }
@@ -220,7 +223,7 @@ func TestARewindToAnOlderBlockKeepsThoseBeforeIt(t *testing.T) {
 	fails(t, s.Rewind(400), ErrSkipped)
 	ok(t, s.Rewind(310))
 	c.commitTo(t, s, 520)
-	c.lacks(t, s, Span{41, 299})
+	c.lacks(t, s, Span{Low: 41, High: 299})
 }
 
 func TestShelvesThatNoCatalogDescribesAreLeftAlone(t *testing.T) {
@@ -229,7 +232,7 @@ func TestShelvesThatNoCatalogDescribesAreLeftAlone(t *testing.T) {
 	ok(t, err)
 	c.jump(t, s, 30)
 	ok(t, errors.Join(s.Fill(c.span(1, 29)...), s.Close(), DiscardIndex(vfs.Default, dir)))
-	ok(t, errors.Join(os.Remove(s.catalog.path(0)), os.Truncate(s.segments.path(firstShelf), maxUndescribed+1)))
+	ok(t, errors.Join(os.Remove(s.catalog.Path(0)), os.Truncate(s.segments.Path(segfile.FirstShelf), salvage.MaxUndescribed+1)))
 	s, err = Open(vfs.Default, dir, c.Genesis, smallKeeper)
 	ok(t, err)
 	defer s.Close()
@@ -241,11 +244,11 @@ func TestShelvesThatNoCatalogDescribesAreLeftAlone(t *testing.T) {
 func TestAFilledBlockHidesNoLostEntryFromTheSurvey(t *testing.T) {
 	c := newHistory(1)
 	s, fs := c.jumped(t)
-	ok(t, errors.Join(s.catalog.closeFile(), fs.Remove(s.catalog.path(0))))
+	ok(t, errors.Join(s.catalog.CloseFile(), fs.Remove(s.catalog.Path(0))))
 	ok(t, s.Fill(c.span(400, 400)...))
 	surveyed(t, s)
 	for _, height := range []uint64{1, 40, 300, 320, 400} {
-		if e, err := s.catalog.read(height); e == nil {
+		if e, err := s.catalog.Read(height); e == nil {
 			t.Errorf("block %d has no entry: %v", height, err)
 		}
 	}
@@ -277,7 +280,7 @@ func TestAPowerCutCostsAKeeperWithGapsNoBlockThatItHeld(t *testing.T) {
 			ok(t, DiscardIndex(fs, testDir))
 		}
 		s, _ := c.rebuilt(t, fs, smallKeeper)
-		for _, held := range []Span{{250, 260}, {300, 320}, {500, 520}} {
+		for _, held := range []Span{{Low: 250, High: 260}, {Low: 300, High: 320}, {Low: 500, High: 520}} {
 			for height := held.Low; height <= held.High; height++ {
 				_, errProof := s.Proof(height)
 				_, errBlobs := s.Blobs(height)

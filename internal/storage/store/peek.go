@@ -6,10 +6,11 @@ import (
 	"sync/atomic"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // Buffer has room for any blob that [Store.Peek] reads.
-type Buffer [recordHeadSize + chain.MaxBlobSize]byte
+type Buffer [segfile.RecordHeadSize + chain.MaxBlobSize]byte
 
 // Peek is [Store.Blob] for a server. The bytes are in buf, and what has lately
 // been checked with SHA-256 is checked again by a much cheaper fingerprint.
@@ -19,10 +20,10 @@ func (s *Store) Peek(height uint64, index int, buf *Buffer) (data []byte, commit
 		if err != nil {
 			return nil, err
 		}
-		record := buf[:recordHeadSize+ref.Size]
+		record := buf[:segfile.RecordHeadSize+ref.Size]
 		commitment = ref.Commitment
-		if s.segments.readAt(record, at, NoWait) == nil && checked.matches(ref, record) {
-			return record[recordHeadSize:], nil
+		if s.segments.ReadAt(record, at, NoWait) == nil && checked.matches(ref, record) {
+			return record[segfile.RecordHeadSize:], nil
 		}
 		b, err := s.blob(height, index, ref, at) // The usual way knows what to call the fault.
 		return b.Bytes(), err
@@ -53,7 +54,7 @@ func (f *fingerprints) matches(ref chain.BlobRef, record []byte) bool {
 	if slot.Load() == fingerprint {
 		return true
 	}
-	if r, ok := decodeRecord(record); !ok || !ref.Matches(r.blob) {
+	if r, ok := segfile.DecodeRecord(record); !ok || !ref.Matches(r.Blob) {
 		return false
 	}
 	slot.Store(fingerprint)

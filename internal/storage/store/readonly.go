@@ -3,13 +3,15 @@ package store
 import (
 	"cmp"
 	"errors"
-	"io"
 	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
+	"github.com/barge-chain/barge/internal/storage/store/internal/labelfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/migration"
 )
 
 var errReadOnly = errors.New("the store was opened only to be read")
@@ -17,14 +19,14 @@ var errReadOnly = errors.New("the store was opened only to be read")
 // OpenToRead opens the store in dir without creating, migrating, repairing or pruning anything. Every write to it fails.
 func OpenToRead(fs vfs.FS, dir string, g *chain.Genesis, options Options) (*Store, error) {
 	s := newStore(fs, dir, g, options)
-	l, itsFormat, errLabel := s.readLabelAndFormat()
+	l, itsFormat, errLabel := s.labels.ReadWithFormat()
 	blank, err := s.isBlank()
 	switch err = cmp.Or(errLabel, err); {
 	case err != nil:
-	case (l == nil || itsFormat == leaving4) && !blank && s.openIndex4():
-		err = s.read4()
-	case itsFormat == leaving4:
-		err = errLeaving4
+	case (l == nil || itsFormat == labelfile.Leaving4) && !blank && migration.OpenIndex4(s.parts):
+		err = migration.Read4(s.parts)
+	case itsFormat == labelfile.Leaving4:
+		err = labelfile.ErrLeaving4
 	case blank:
 		s, err = Open(vfs.NewMem(), "store", g, Options{})
 	default:
@@ -34,30 +36,26 @@ func OpenToRead(fs vfs.FS, dir string, g *chain.Genesis, options Options) (*Stor
 		return nil, err
 	}
 	s.readOnly = true
+	s.recent.reset(s.Bounds().Tip)
 	s.recallCharters()
 	return s, nil
 }
 
 // isBlank reports whether the store has no file of blobs, of headers or of an index.
 func (s *Store) isBlank() (bool, error) {
-	for _, folder := range Folders(s.fuse.fs, s.fuse.dir) {
-		if names, err := s.fuse.fs.List(folder); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return false, s.fuse.readFailed(err)
-		} else if slices.ContainsFunc(names, isNumbered) {
+	for _, path := range Folders(s.fuse.FS, s.fuse.Dir) {
+		if names, err := s.fuse.FS.List(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return false, s.fuse.ReadFailed(err)
+		} else if slices.ContainsFunc(names, folder.IsNumbered) {
 			return false, nil
 		}
 	}
 	return true, nil
 }
 
-// lockless keeps Pebble from writing its lock file when it only reads. A reader holds the lock of the home.
-type lockless struct{ vfs.FS }
-
-func (lockless) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
-
 // LastCataloged returns the commit at which a closed store would end if its index were rebuilt, or nil. It changes nothing.
 func LastCataloged(fs vfs.FS, dir string, g *chain.Genesis) (*chain.Proof, error) {
-	top, err := newStore(fs, dir, g, Options{}).catalog.last(0)
+	top, err := newStore(fs, dir, g, Options{}).catalog.Last(0)
 	if top == nil {
 		return nil, err
 	}

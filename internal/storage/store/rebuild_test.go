@@ -19,6 +19,12 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
+	"github.com/barge-chain/barge/internal/storage/store/internal/hdrfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/salvage"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 var smallArchive = Options{Archive: true, SegmentBytes: smallSegments.SegmentBytes}
@@ -78,9 +84,9 @@ func spoilEntries(t testing.TB, c *history, fs vfs.FS, heights ...uint64) {
 	t.Helper()
 	catalog := newStore(fs, testDir, c.Genesis, Options{}).catalog
 	for _, height := range heights {
-		path := catalog.path(height / entriesPerFile)
+		path := catalog.Path(height / catfile.EntriesPerFile)
 		data := contents(t, fs, path)
-		data[catalog.offset(height)+c.rand.Int64N(200)] ^= 1
+		data[catalog.Offset(height)+c.rand.Int64N(200)] ^= 1
 		rewrite(t, fs, path, data)
 	}
 }
@@ -94,20 +100,20 @@ func TestALostIndexIsRebuiltWithoutWritingABlob(t *testing.T) {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	const tip = entriesPerFile + 100
+	const tip = catfile.EntriesPerFile + 100
 	for name, options := range map[string]Options{"archive": smallArchive, "pruned": smallSegments} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newHistory(1)
 			fs, bounds := c.filled(t, options, tip)
-			before := files(t, fs, testDir, segmentSuffix)
-			if got, want := len(files(t, fs, testDir, catalogSuffix)), 2-int(bounds.Kept/entriesPerFile); got != want {
+			before := files(t, fs, testDir, segfile.SegmentSuffix)
+			if got, want := len(files(t, fs, testDir, catfile.CatalogSuffix)), 2-int(bounds.Kept/catfile.EntriesPerFile); got != want {
 				t.Errorf("there are %d catalog files, not %d", got, want)
 			}
 			ok(t, errors.Join(fs.RemoveAll(testDir+"/index"), fs.Remove(testDir+"/witness")))
 			var writes atomic.Int64
 			s, fetched := c.rebuilt(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && strings.HasSuffix(op.Path, segmentSuffix) {
+				if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && strings.HasSuffix(op.Path, segfile.SegmentSuffix) {
 					writes.Add(1)
 				}
 				return nil
@@ -117,7 +123,7 @@ func TestALostIndexIsRebuiltWithoutWritingABlob(t *testing.T) {
 			if s.Bounds() != bounds || fetched != 0 {
 				t.Fatalf("the bounds are %+v and were %+v; %d headers were fetched", s.Bounds(), bounds, fetched)
 			}
-			if !maps.Equal(files(t, fs, testDir, segmentSuffix), before) || writes.Load() > int64(len(next)) {
+			if !maps.Equal(files(t, fs, testDir, segfile.SegmentSuffix), before) || writes.Load() > int64(len(next)) {
 				t.Errorf("the segments have changed, with %d writes", writes.Load())
 			}
 			for _, blob := range next {
@@ -161,7 +167,7 @@ func TestAnIndexThatIsOlderThanTheBlobsIsRebuilt(t *testing.T) {
 		t.Fatalf("the bounds are %+v", s.Bounds())
 	}
 	c.agrees(t, s)
-	if _, err := fs.Stat(testDir + "/" + damagedIndex); err == nil {
+	if _, err := fs.Stat(testDir + "/" + indexdb.DamagedIndex); err == nil {
 		t.Error("the old index outlives the rebuild")
 	}
 }
@@ -193,7 +199,7 @@ func TestBlobsThatARebuildCannotFindAreRepairedAndSurviveTheNext(t *testing.T) {
 	for height := uint64(1); height < 30; height++ {
 		spoilEntries(t, c, fs, height)
 	}
-	ok(t, errors.Join(fs.Remove(numberedPath(fs, testDir+"/blobs", 2, segmentSuffix)), DiscardIndex(fs, testDir)))
+	ok(t, errors.Join(fs.Remove(folder.NumberedPath(fs, testDir+"/blobs", 2, segfile.SegmentSuffix)), DiscardIndex(fs, testDir)))
 	s, _ := c.rebuilt(t, fs, smallArchive)
 	c.agrees(t, s, ErrDamaged)
 	lost := 0
@@ -243,7 +249,7 @@ func TestBlobsThatNoCatalogDescribesAreSetAside(t *testing.T) {
 	ok(t, errors.Join(s.Commit(c.add(0, c.blob(100))), s.Commit(c.add(0, c.blob(100)))))
 	locked := c.blob(100)
 	ok(t, errors.Join(s.Stage(locked), s.Close(), DiscardIndex(vfs.Default, dir)))
-	ok(t, errors.Join(os.Remove(s.catalog.path(0)), os.Truncate(s.segments.path(2), maxUndescribed+1)))
+	ok(t, errors.Join(os.Remove(s.catalog.Path(0)), os.Truncate(s.segments.Path(2), salvage.MaxUndescribed+1)))
 	s, err = Open(vfs.Default, dir, c.Genesis, options)
 	ok(t, err)
 	ok(t, s.Close()) // A second start must keep what the first has set aside.
@@ -258,19 +264,19 @@ func TestBlobsThatNoCatalogDescribesAreSetAside(t *testing.T) {
 	a, err := s.Adoption()
 	ok(t, errors.Join(err, s.Prune()))
 	var saved []chain.Blob
-	for _, path := range a.files {
-		ok(t, s.segments.scanAside(path, func(r record) error { saved = append(saved, r.blob); return nil }))
+	for _, path := range a.Files {
+		ok(t, s.salvage.ScanAside(path, func(r segfile.Record) error { saved = append(saved, r.Blob); return nil }))
 	}
 	for _, h := range c.headers(1, 2) {
 		if !slices.ContainsFunc(saved, h.Blobs[0].Matches) {
-			t.Errorf("the blob of block %d is not in %v", h.Height, a.files)
+			t.Errorf("the blob of block %d is not in %v", h.Height, a.Files)
 		}
 	}
 }
 
 // The first failed rounds fill the segment that has committed blobs, later ones a second, and a crash leaves a third with the kept blobs.
 func TestWhatAStallHasStagedDoesNotKeepARebuildFromStarting(t *testing.T) {
-	const block, vouched = 255 * (recordHeadSize + chain.MaxBlobSize), 256 * (recordHeadSize + chain.MaxBlobSize)
+	const block, vouched = 255 * (segfile.RecordHeadSize + chain.MaxBlobSize), 256 * (segfile.RecordHeadSize + chain.MaxBlobSize)
 	const stalled = (garbageBlocks+2)*block + vouched
 	for _, run := range []struct {
 		maxBlobs int
@@ -280,22 +286,22 @@ func TestWhatAStallHasStagedDoesNotKeepARebuildFromStarting(t *testing.T) {
 	}{
 		{255, 2*stalled + block + vouched, Options{}, false},
 		{255, 1 << 30, Options{}, true},
-		{6, maxUndescribed + 1, Options{}, true},
+		{6, salvage.MaxUndescribed + 1, Options{}, true},
 		// These may have the only copy, so they take nothing for merely staged.
-		{255, maxUndescribed + 1, Options{Archive: true}, true},
-		{255, maxUndescribed + 1, Options{Keep: 1000 * time.Hour}, true},
+		{255, salvage.MaxUndescribed + 1, Options{Archive: true}, true},
+		{255, salvage.MaxUndescribed + 1, Options{Keep: 1000 * time.Hour}, true},
 	} {
 		c, dir := newHistory(1), t.TempDir()
 		c.Network = chaintest.New(1, func(p *chain.Params) { p.MaxBlobs = run.maxBlobs })
 		s, err := Open(vfs.Default, dir, c.Genesis, run.options)
 		ok(t, err)
 		ok(t, s.Commit(c.add(0, c.blob(100))))
-		committed := int64(s.segments.end.Offset)
-		ok(t, errors.Join(s.Stage(c.blob(100)), s.Close(), DiscardIndex(vfs.Default, dir), os.Truncate(s.segments.path(1), committed+run.bytes)))
+		committed := int64(s.segments.End.Offset)
+		ok(t, errors.Join(s.Stage(c.blob(100)), s.Close(), DiscardIndex(vfs.Default, dir), os.Truncate(s.segments.Path(1), committed+run.bytes)))
 		s, err = Open(vfs.Default, dir, c.Genesis, run.options)
 		ok(t, err)
 		ok(t, s.Close())
-		if saved := files(t, vfs.Default, dir, packSuffix); (len(saved) > 0) != run.saves {
+		if saved := files(t, vfs.Default, dir, salvage.PackSuffix); (len(saved) > 0) != run.saves {
 			t.Errorf("with %d blobs a block and %d MiB after the last, it saves %v", run.maxBlobs, run.bytes>>20, saved)
 		}
 	}
@@ -444,7 +450,7 @@ func TestASecondRebuildKeepsWhatTheFirstHasRepaired(t *testing.T) {
 
 	// The index, one block's entry and that block's segment are lost. The store repairs all three.
 	places := placesOf(t, s, top)
-	ok(t, errors.Join(s.Close(), fs.Remove(s.segments.path(places[0].Segment)), DiscardIndex(fs, testDir)))
+	ok(t, errors.Join(s.Close(), fs.Remove(s.segments.Path(places[0].Segment)), DiscardIndex(fs, testDir)))
 	spoilEntries(t, c, fs, top)
 	s, _ = c.rebuilt(t, fs, options)
 	ok(t, s.Repair(c.blocks[top]))
@@ -488,7 +494,7 @@ func TestRepairedBlobsDoNotKeepASecondRebuildFromStarting(t *testing.T) {
 	s := c.open(t, fs, options)
 	c.commitTo(t, s, lost+1)
 	for _, height := range heights {
-		ok(t, fs.Remove(s.segments.path(placesOf(t, s, height)[0].Segment)))
+		ok(t, fs.Remove(s.segments.Path(placesOf(t, s, height)[0].Segment)))
 	}
 	ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
 	spoilEntries(t, c, fs, heights...)
@@ -536,14 +542,14 @@ func TestAPowerCutThatAlsoTakesTheIndexTakesBackNoHeight(t *testing.T) {
 
 func TestARebuildNeedsNoPeerForTheHeadersOfPrunedOrSkippedBlocks(t *testing.T) {
 	t.Parallel()
-	const edge, tip = entriesPerFile + 10, 3*entriesPerFile + 100
+	const edge, tip = catfile.EntriesPerFile + 10, 3*catfile.EntriesPerFile + 100
 	c, disk := newHistory(1), vfs.NewCrashableMem()
 	for range tip {
 		c.add(0)
 	}
 	s := c.open(t, disk, Options{})
 	ok(t, errors.Join(s.Backfill(c.expired(1, edge-1)), s.FastForward(c.blocks[edge]), s.Commit(c.span(edge+1, tip)...), s.Prune(), s.Close()))
-	if left := files(t, disk, testDir, catalogSuffix); len(left) != 1 {
+	if left := files(t, disk, testDir, catfile.CatalogSuffix); len(left) != 1 {
 		t.Fatalf("the catalog has %v", left)
 	}
 	ok(t, DiscardIndex(disk, testDir))
@@ -553,7 +559,7 @@ func TestARebuildNeedsNoPeerForTheHeadersOfPrunedOrSkippedBlocks(t *testing.T) {
 	}
 
 	// A damaged copy is not believed, and a peer is asked for that header alone.
-	path := numberedPath(disk, s.headersPath(), 1, headersSuffix)
+	path := folder.NumberedPath(disk, s.headerFiles.Dir(), 1, hdrfile.HeadersSuffix)
 	data := contents(t, disk, path)
 	data[len(data)-20] ^= 1
 	rewrite(t, disk, path, data)
@@ -565,7 +571,7 @@ func TestARebuildNeedsNoPeerForTheHeadersOfPrunedOrSkippedBlocks(t *testing.T) {
 
 func TestSkippedHeadersOutliveTheIndexBeforeTheirFileIsWhole(t *testing.T) {
 	t.Parallel()
-	const far = entriesPerFile + 20
+	const far = catfile.EntriesPerFile + 20
 	c := newHistory(1)
 	for range far + 10 {
 		c.add(0)
@@ -586,12 +592,12 @@ func TestSkippedHeadersOutliveTheIndexBeforeTheirFileIsWhole(t *testing.T) {
 			c.jump(t, s, far)
 		}, 1},
 		"a file that becomes whole": {func(t *testing.T, s *Store) {
-			c.jumpTo(t, s, entriesPerFile-10)
-			ok(t, errors.Join(s.Commit(c.span(entriesPerFile-9, far)...), s.Prune()))
+			c.jumpTo(t, s, catfile.EntriesPerFile-10)
+			ok(t, errors.Join(s.Commit(c.span(catfile.EntriesPerFile-9, far)...), s.Prune()))
 		}, 0},
 		"a rewind into a whole file": {func(t *testing.T, s *Store) {
-			c.jumpTo(t, s, entriesPerFile-10)
-			ok(t, errors.Join(s.Commit(c.span(entriesPerFile-9, far)...), s.Prune(), s.Rewind(entriesPerFile-5)))
+			c.jumpTo(t, s, catfile.EntriesPerFile-10)
+			ok(t, errors.Join(s.Commit(c.span(catfile.EntriesPerFile-9, far)...), s.Prune(), s.Rewind(catfile.EntriesPerFile-5)))
 		}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -605,7 +611,7 @@ func TestSkippedHeadersOutliveTheIndexBeforeTheirFileIsWhole(t *testing.T) {
 				t.Fatalf("%d headers were fetched, and the bounds went from %+v to %+v", fetched, s.Bounds(), rebuilt.Bounds())
 			}
 			c.agrees(t, rebuilt, ErrSkipped)
-			if drafts, err := listNumbered(disk, s.headersPath(), draftSuffix); err != nil || len(drafts) != test.drafts {
+			if drafts, err := folder.ListNumbered(disk, s.headerFiles.Dir(), hdrfile.DraftSuffix); err != nil || len(drafts) != test.drafts {
 				t.Errorf("the drafts are %v: %v", drafts, err)
 			}
 		})
@@ -618,7 +624,7 @@ func TestARebuildKeepsTheHeadersThatItFetchedOutsideTheIndex(t *testing.T) {
 	c.grow(40)
 	s := c.open(t, disk, smallArchive)
 	c.jumpTo(t, s, 40)
-	ok(t, disk.Remove(numberedPath(disk, s.headersPath(), 0, draftSuffix)))
+	ok(t, disk.Remove(folder.NumberedPath(disk, s.headerFiles.Dir(), 0, hdrfile.DraftSuffix)))
 	for _, want := range []int{39, 0} {
 		ok(t, errors.Join(s.Close(), DiscardIndex(disk, testDir)))
 		var fetched int
@@ -631,7 +637,7 @@ func TestARebuildKeepsTheHeadersThatItFetchedOutsideTheIndex(t *testing.T) {
 // Both nodes have lost their index. Each has one damaged header, of which the other has an intact copy.
 func TestTwoRebuildsGiveEachOtherTheHeadersThatTheyLack(t *testing.T) {
 	t.Parallel()
-	const tip = 3*entriesPerFile + 100
+	const tip = 3*catfile.EntriesPerFile + 100
 	c := newHistory(1)
 	for range tip {
 		c.add(0)
@@ -641,7 +647,7 @@ func TestTwoRebuildsGiveEachOtherTheHeadersThatTheyLack(t *testing.T) {
 		disk := vfs.NewMem()
 		s := c.open(t, disk, Options{})
 		ok(t, errors.Join(s.Commit(c.span(1, tip)...), s.Prune(), s.Close(), DiscardIndex(disk, testDir)))
-		path := numberedPath(disk, s.headersPath(), uint64(i+1), headersSuffix)
+		path := folder.NumberedPath(disk, s.headerFiles.Dir(), uint64(i+1), hdrfile.HeadersSuffix)
 		data := contents(t, disk, path)
 		data[len(data)-20] ^= 1
 		rewrite(t, disk, path, data)

@@ -9,7 +9,7 @@ func (s *Store) Receipts(height uint64, indexes []int) ([]chain.Receipt, error) 
 		entries, first := make([]chain.Entry, len(indexes)), 0
 		for i, index := range indexes {
 			if index < first || index >= first+len(row) {
-				span, listed, err := s.rowOf(b, index)
+				span, listed, err := s.ledger.RowOf(b, index)
 				if err != nil {
 					return nil, err
 				}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/ledger"
 )
 
 const (
@@ -69,24 +70,19 @@ func (r *recent) reset(tip chain.Anchor) {
 	r.below, r.filters = tip, nil
 }
 
-// reach is how far before the tip the filters go back. A post is judged as of its signed time.
-func reach(g *chain.Genesis) time.Duration {
-	return g.NewestCharter().LongestRetryWindow() + 2*g.PostLifetime()
-}
-
 // add takes the tip's child. It must come before any reader sees that block.
 func (r *recent) add(g *chain.Genesis, h *chain.Header) {
 	traces := h.BlobTraces()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for len(r.filters) > 0 && h.Elapsed-r.filters[0].last.Elapsed > reach(g) {
+	for len(r.filters) > 0 && h.Elapsed-r.filters[0].last.Elapsed > ledger.Reach(g) {
 		r.below = r.filters[0].last
 		r.filters = slices.Delete(r.filters, 0, 1)
 	}
 	if len(traces) == 0 {
 		return
 	}
-	if n := len(r.filters); n == 0 || r.filters[n-1].room < len(traces) || h.Elapsed-r.filters[n-1].began > reach(g)/filtersPerWindow {
+	if n := len(r.filters); n == 0 || r.filters[n-1].room < len(traces) || h.Elapsed-r.filters[n-1].began > ledger.Reach(g)/filtersPerWindow {
 		held := 0
 		for _, f := range r.filters {
 			held += len(f.words)*64/filterBits - f.room
@@ -114,7 +110,7 @@ func (s *Store) Repeat(ref chain.BlobRef, asOf time.Duration) (Placement, bool, 
 	if s.recent.excludes(s.genesis, q.trace, asOf) {
 		return Placement{}, false, nil
 	}
-	place, found, err := s.newest(q, anyHeight)
+	place, found, err := s.newestLinked(q, anyHeight) // The headers of the retry window are never missing.
 	if !found || !s.genesis.CharterAt(place.Height).IsRepeat(asOf, place.Elapsed) {
 		return Placement{}, false, err
 	}
@@ -129,20 +125,20 @@ func (s *Store) RecallRecent() error {
 		top := r.below
 		r.mu.RUnlock()
 		var traces []chain.Trace
-		below, tip := top, s.Bounds().Tip
-		for below.Height > 0 && tip.Elapsed-below.Elapsed <= reach(s.genesis) && top.Height-below.Height < recalledHeights && len(traces) < recalledTraces {
-			b, err := s.index.brief(below.Height)
+		below, tip, unlinked := top, s.Bounds().Tip, s.Bounds().Unlinked
+		for below.Height > 0 && !unlinked.Overlaps(below.Height-1, below.Height) && tip.Elapsed-below.Elapsed <= ledger.Reach(s.genesis) && top.Height-below.Height < recalledHeights && len(traces) < recalledTraces {
+			b, err := s.index.Brief(below.Height)
 			if err != nil {
 				return err
 			}
-			more, _, err := s.index.traces(b, 0, b.Count())
+			more, _, err := s.index.Traces(b, 0, b.Count())
 			if err != nil {
 				return err
 			}
 			traces = append(traces, more...)
 			below = chain.Anchor{Height: b.Height - 1, Elapsed: b.Elapsed} // Its own is no later.
 			if b.Height > 1 {
-				if b, err = s.index.brief(below.Height); err != nil {
+				if b, err = s.index.Brief(below.Height); err != nil {
 					return err
 				}
 				below.Elapsed = b.Elapsed

@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // At each height two failed rounds leave as much as the block has, in blobs that are large, or smaller than a page.
@@ -24,7 +25,7 @@ func TestFailedRoundsTakeNoDiskSpaceOnceTheirHeightIsCommitted(t *testing.T) {
 				rand.Read(data)
 				blobs = append(blobs, chaintest.Blob(data))
 			}
-			_, err := s.stage(recordsOf(blobs...))
+			_, err := s.stage(segfile.RecordsOf(blobs...))
 			ok(t, err)
 			return blobs
 		}
@@ -38,13 +39,13 @@ func TestFailedRoundsTakeNoDiskSpaceOnceTheirHeightIsCommitted(t *testing.T) {
 		}
 
 		var stat syscall.Stat_t
-		ok(t, syscall.Stat(s.segments.path(1), &stat))
+		ok(t, syscall.Stat(s.segments.Path(1), &stat))
 		if ratio := float64(stat.Blocks*512) / float64(len(committed)*size); ratio > 1.1 {
 			t.Errorf("blobs of %d bytes take %.2f times their size", size, ratio)
 		}
 		var found []chain.Hash
-		ok(t, s.segments.scan(location{Segment: 1}, func(_ location, r record) error {
-			found = append(found, r.blob.Commitment())
+		ok(t, s.segments.Scan(segfile.Location{Segment: 1}, func(_ segfile.Location, r segfile.Record) error {
+			found = append(found, r.Blob.Commitment())
 			return nil
 		}))
 		if slices.ContainsFunc(committed, func(c chain.Hash) bool { return !slices.Contains(found, c) }) {

@@ -1,103 +1,92 @@
 package store
 
 import (
-	"bufio"
-	"bytes"
-	"encoding/binary"
+	"cmp"
 	"errors"
-	"io"
+	"fmt"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 )
 
-// A segment is a run of records. A record describes itself, so staged rows are found again without the index:
+// FindRecord returns where the record with a number was committed in an ordered namespace. It fails with [ErrNotFound] beyond the
+// tip's position, and with [ErrPruned] once the record has left this node's window. Any other error leaves the question open.
 //
-//	size u32 | first 4 bytes of the body's SHA-256 | body
-//
-// The body is a blob. If the top bit of the size is set, it is the reference of a row and then that row's table.
-const (
-	recordHeadSize = 8
-	tableMark      = 1 << 31
-)
-
-var rowRefSize = len(chain.RowRef{}.Append(nil))
-
-type record struct {
-	head [recordHeadSize]byte
-	body []byte
-	blob chain.Blob   // unless it is a table
-	row  chain.RowRef // if it is
-}
-
-func recordHead(size uint32, sum chain.Hash) (head [recordHeadSize]byte) {
-	binary.BigEndian.PutUint32(head[:], size)
-	copy(head[4:], sum[:])
-	return head
-}
-
-func recordsOf(blobs ...chain.Blob) []record {
-	records := make([]record, len(blobs))
-	for i, b := range blobs {
-		records[i] = record{head: recordHead(uint32(b.Size()), b.Commitment()), body: b.Bytes(), blob: b}
-	}
-	return records
-}
-
-func tableRecord(row *chain.Row) record { return namedTable(row.Ref(), row.Table()) }
-
-func namedTable(ref chain.RowRef, table []byte) record {
-	body := append(ref.Append(nil), table...)
-	return record{head: recordHead(tableMark|uint32(len(body)), chain.Sum(body)), body: body, row: ref}
-}
-
-func (r record) size() int     { return recordHeadSize + len(r.body) }
-func (r record) isTable() bool { return r.row.Blobs > 0 }
-func (r record) table() []byte { return r.body[rowRefSize:] }
-
-// decodeRecord returns exactly one intact record. It refers to data.
-func decodeRecord(data []byte) (r record, intact bool) {
-	if len(data) <= recordHeadSize {
-		return record{}, false
-	}
-	var err error
-	if r.body = data[recordHeadSize:len(data):len(data)]; binary.BigEndian.Uint32(data)&tableMark == 0 {
-		r.blob, err = chain.NewBlob(r.body)
-		r.head = recordHead(uint32(len(r.body)), r.blob.Commitment())
-	} else {
-		r.row, err = chain.DecodeRowRef(r.body[:min(rowRefSize, len(r.body))])
-		r.head = recordHead(tableMark|uint32(len(r.body)), chain.Sum(r.body))
-	}
-	return r, err == nil && bytes.HasPrefix(data, r.head[:])
-}
-
-// bodySize returns what a head says, or zero if no record can have that size.
-func bodySize(head []byte) int {
-	size, most := binary.BigEndian.Uint32(head), uint32(chain.MaxBlobSize)
-	if size&tableMark != 0 {
-		size, most = size&^tableMark, chain.MaxRowSize
-	}
-	if size > most {
-		return 0
-	}
-	return int(size)
-}
-
-// nextRecord returns nil where the records end, cleanly or torn. A failed read
-// is an error and not the end, or the records after it would be given up.
-func nextRecord(r *bufio.Reader) (data []byte, err error) {
-	head, err := r.Peek(recordHeadSize)
-	if err == nil {
-		size := bodySize(head)
-		if size == 0 {
-			return nil, nil
+// Numbers rise with heights, so it needs no index of its own. It searches the namespace's blocks, in steps that double from the tip down.
+func (s *Store) FindRecord(ns chain.Namespace, number uint64) (Placement, error) {
+	return read(s, func() (Placement, error) {
+		bounds := s.Bounds()
+		p, err := s.positionsAt(bounds.Tip.Height)
+		if err != nil {
+			return Placement{}, err
+		} else if number == 0 || number > p.Of(ns).Last {
+			return Placement{}, fmt.Errorf("record %d of %s: %w", number, ns, ErrNotFound)
 		}
-		data = make([]byte, recordHeadSize+size)
-		if _, err = io.ReadFull(r, data); err == nil {
-			return data, nil
+		search := recordSearch{store: s, ns: ns}
+		low, high := bounds.Oldest(), bounds.Tip.Height // If it is in the window, it lies between these.
+		for step := uint64(1); low <= high; step = min(2*step, high) {
+			from := high - min(step-1, (high-low)/2)
+			h, err := search.firstBlock(from, high)
+			if err != nil {
+				return Placement{}, err
+			}
+			if h == nil {
+				high = from - 1
+				continue
+			}
+			if index, found := h.FindRecord(ns, number); found {
+				return PlacementIn(h, index), nil
+			}
+			if slices.ContainsFunc(h.Blobs, func(ref chain.BlobRef) bool { return ref.Namespace == ns && ref.Number > number }) {
+				high = from - 1
+			} else {
+				low = h.Height + 1
+			}
 		}
+		return Placement{}, fmt.Errorf("record %d of %s: %w", number, ns, cmp.Or(s.ledger.RequireHeaders(low, bounds.Tip.Height), search.unread(low), ErrPruned))
+	})
+}
+
+// recordSearch reads the blocks of one namespace.
+type recordSearch struct {
+	store  *Store
+	ns     chain.Namespace
+	passed []unreadBlock
+}
+
+type unreadBlock struct {
+	height uint64
+	err    error
+}
+
+// firstBlock returns the first in a run of heights that has a record of the namespace, or a blob from before it was ordered. It is nil if none has.
+// It passes over those that cannot be read, so that they hide no record but their own.
+func (r *recordSearch) firstBlock(from, to uint64) (first *chain.Header, err error) {
+	err = r.store.index.Hints(indexdb.NamespaceTopic(chain.TraceOf(chain.BlobRef{Namespace: r.ns})), from, func(height uint64, _ int) (bool, error) {
+		if height > to {
+			return false, nil
+		}
+		h, err := r.store.ledger.Header(height)
+		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrPruned) {
+			r.passed = append(r.passed, unreadBlock{height, err})
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(h.Blobs, func(ref chain.BlobRef) bool { return ref.Namespace == r.ns && (ref.IsRecord() || !ref.IsMarked()) }) {
+			first = h
+		}
+		return first == nil, nil
+	})
+	return first, err
+}
+
+// unread returns why the first block that it has passed over from a height on could not be read, or nil. A search that fails ends just below such a block.
+func (r *recordSearch) unread(from uint64) error {
+	r.passed = slices.DeleteFunc(r.passed, func(b unreadBlock) bool { return b.height < from })
+	if len(r.passed) == 0 {
+		return nil
 	}
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, nil
-	}
-	return nil, err
+	return slices.MinFunc(r.passed, func(a, b unreadBlock) int { return cmp.Compare(a.height, b.height) }).err
 }

@@ -11,10 +11,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
-
-	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/labelfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/parts"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // reportsEachRefusal does some work on a copy of a disk, once for each call that it makes outside the index,
@@ -51,8 +55,8 @@ func gapped(t *testing.T) (*history, *vfs.MemFS) {
 	for range 6 {
 		ok(t, s.Commit(c.add(0, c.blob(100))))
 	}
-	l, err := s.layout(4)
-	ok(t, errors.Join(err, s.Close(), DiscardIndex(fs, testDir), fs.Remove(s.segments.path(l.Runs[0].At.Segment))))
+	l, err := s.ledger.Layout(4)
+	ok(t, errors.Join(err, s.Close(), DiscardIndex(fs, testDir), fs.Remove(s.segments.Path(l.Runs[0].At.Segment))))
 	spoilEntries(t, c, fs, 3, 4)
 	return c, fs
 }
@@ -87,8 +91,8 @@ func TestEveryOtherCallReportsEveryRefusal(t *testing.T) {
 		"check":    func(_ vfs.FS, s *Store) func() error { return func() error { return s.Check(30) } },
 		"document": func(_ vfs.FS, s *Store) func() error { return func() error { return s.KeepDocument(c.blob(8)) } },
 		"survey": func(fs vfs.FS, s *Store) func() error {
-			l, err := s.layout(35)
-			ok(t, errors.Join(err, fs.Remove(s.segments.path(l.Runs[0].At.Segment))))
+			l, err := s.ledger.Layout(35)
+			ok(t, errors.Join(err, fs.Remove(s.segments.Path(l.Runs[0].At.Segment))))
 			return func() error { _, _, err := s.Survey(34); return err }
 		},
 	} {
@@ -121,7 +125,7 @@ func TestAnEntryIsWrittenAgainOnlyIfItIsDamagedOrItsSectorIs(t *testing.T) {
 		var written atomic.Int32
 		_, s := sixBlocks(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			switch {
-			case !armed.Load() || !strings.HasSuffix(op.Path, catalogSuffix):
+			case !armed.Load() || !strings.HasSuffix(op.Path, catfile.CatalogSuffix):
 			case op.Kind == errorfs.OpFileReadAt:
 				return cause
 			case op.Kind == errorfs.OpFileWriteAt:
@@ -144,8 +148,8 @@ func TestASyncOfTheCatalogCoversItsNewNameAndIsNotRepeated(t *testing.T) {
 		}
 		return nil
 	})))
-	ok(t, s.catalog.closeFile()) // The next entry may make its file anew.
-	ok(t, s.copyEntry(6))
+	ok(t, s.catalog.CloseFile()) // The next entry may make its file anew.
+	ok(t, s.catalog.CopyEntry(6))
 	for _, want := range []int32{2, 0} {
 		syncs.Store(0)
 		if ok(t, s.SyncCatalog()); syncs.Load() != want {
@@ -153,7 +157,7 @@ func TestASyncOfTheCatalogCoversItsNewNameAndIsNotRepeated(t *testing.T) {
 		}
 	}
 	syncs.Store(0)
-	ok(t, s.copyEntry(6))
+	ok(t, s.catalog.CopyEntry(6))
 	if ok(t, s.Close()); syncs.Load() == 0 {
 		t.Error("closing did not sync")
 	}
@@ -162,10 +166,10 @@ func TestASyncOfTheCatalogCoversItsNewNameAndIsNotRepeated(t *testing.T) {
 func TestAFailedStoreSyncsNothingWhenItCloses(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	c, s := sixBlocks(t, disk)
-	ok(t, errors.Join(disk.Remove(s.catalog.path(0)), durable.SyncDir(disk, s.catalog.dir), s.RepairCatalog(6)))
-	fails(t, s.fuse.blow(errors.New("a failure")), nil)
+	ok(t, errors.Join(disk.Remove(s.catalog.Path(0)), durable.SyncDir(disk, s.catalog.Dir), s.RepairCatalog(6)))
+	fails(t, s.fuse.Blow(errors.New("a failure")), nil)
 	fails(t, s.Close(), nil)
-	if e, _ := newStore(disk.CrashClone(vfs.CrashCloneCfg{}), testDir, c.Genesis, Options{}).catalog.last(0); e != nil {
+	if e, _ := newStore(disk.CrashClone(vfs.CrashCloneCfg{}), testDir, c.Genesis, Options{}).catalog.Last(0); e != nil {
 		t.Errorf("the entry of block %d was made durable", e.Header.Height)
 	}
 }
@@ -175,8 +179,8 @@ func TestOnlyAnEntryThatWasDurableIsMissed(t *testing.T) {
 	c, s := sixBlocks(t, fs)
 	ok(t, errors.Join(s.SyncCatalog(), s.Commit(c.add(0)), s.Close()))
 	s = c.open(t, fs, Options{})
-	if s.current.Load().Cataloged != 6 || s.catalog.syncedThrough() != 7 {
-		t.Fatalf("the catalog was durable through %d, and now is through %d", s.current.Load().Cataloged, s.catalog.syncedThrough())
+	if s.ledger.State().Cataloged != 6 || s.catalog.SyncedThrough() != 7 {
+		t.Fatalf("the catalog was durable through %d, and now is through %d", s.ledger.State().Cataloged, s.catalog.SyncedThrough())
 	}
 	spoilEntries(t, c, fs, 6, 7)
 	fails(t, s.Check(6), ErrDamaged)
@@ -195,11 +199,11 @@ func TestAnIndexIsSetAsideForGoodAndTheFirstIsKept(t *testing.T) {
 			t.Fatalf("after a power cut there are %v: %v", names, err)
 		}
 	}
-	aside("blobs", damagedIndex, labelFile, runFile)
-	aside("blobs", damagedIndex, labelFile, runFile) // There is none to discard.
+	aside("blobs", indexdb.DamagedIndex, labelfile.Name, parts.RunFile)
+	aside("blobs", indexdb.DamagedIndex, labelfile.Name, parts.RunFile) // There is none to discard.
 	for range 2 {
 		ok(t, c.open(t, disk, Options{}).Close())
-		aside("blobs", damagedIndex, unusedIndex, labelFile, runFile)
+		aside("blobs", indexdb.DamagedIndex, indexdb.UnusedIndex, labelfile.Name, parts.RunFile)
 	}
 	c.reportsEachRefusal(t, disk, func(fs vfs.FS) func() error { return func() error { return DiscardIndex(fs, testDir) } })
 }
@@ -216,21 +220,21 @@ func TestARebuildSaysHowFarItHasCome(t *testing.T) {
 		}
 	}
 	want := []Rebuild{
-		{ReadingCatalog, 6, 5, Link{}}, {ReadingCatalog, 6, 3, Link{}}, {ReadingCatalog, 6, 0, Link{}},
-		{FetchingHeaders, 6, 4, Link{4, c.blocks[4].Hash()}}, {FetchingHeaders, 6, 3, Link{3, c.blocks[3].Hash()}},
-		{LocatingBlobs, 6, 5, Link{}}, {LocatingBlobs, 6, 3, Link{}}, {LocatingBlobs, 6, 1, Link{}}, {LocatingBlobs, 6, 0, Link{}},
+		{Stage: ReadingCatalog, Height: 6, Left: 5, Missing: Link{}}, {Stage: ReadingCatalog, Height: 6, Left: 3, Missing: Link{}}, {Stage: ReadingCatalog, Height: 6, Left: 0, Missing: Link{}},
+		{Stage: FetchingHeaders, Height: 6, Left: 4, Missing: Link{Height: 4, Hash: c.blocks[4].Hash()}}, {Stage: FetchingHeaders, Height: 6, Left: 3, Missing: Link{Height: 3, Hash: c.blocks[3].Hash()}},
+		{Stage: LocatingBlobs, Height: 6, Left: 5, Missing: Link{}}, {Stage: LocatingBlobs, Height: 6, Left: 3, Missing: Link{}}, {Stage: LocatingBlobs, Height: 6, Left: 1, Missing: Link{}}, {Stage: LocatingBlobs, Height: 6, Left: 0, Missing: Link{}},
 	}
 	if seen = slices.Compact(seen); !slices.Equal(seen, want) {
 		t.Errorf("it reported %v", seen)
 	}
-	if notes := s.heightsWith(t, tagRecord); notes != nil {
+	if notes := s.heightsWith(t, indexdb.TagRecord); notes != nil {
 		t.Errorf("%d notes of the search are left", len(notes))
 	}
 }
 
 func TestEachStepOfARebuildReportsARecordThatItHasLost(t *testing.T) {
 	c, disk := gapped(t)
-	for _, lost := range [][]byte{key(tagHeader, 6), key(tagHeader, 3), key(tagLayout, 6), key(tagLayout, 5), key(tagLayout, 2)} {
+	for _, lost := range [][]byte{indexdb.Key(indexdb.TagHeader, 6), indexdb.Key(indexdb.TagHeader, 3), indexdb.Key(indexdb.TagLayout, 6), indexdb.Key(indexdb.TagLayout, 5), indexdb.Key(indexdb.TagLayout, 2)} {
 		for steps, finished := 0, false; !finished; steps++ {
 			s := c.open(t, copyOf(disk, c), Options{})
 			ok(t, s.Backfill(c.expired(3, 4)))
@@ -239,7 +243,7 @@ func TestEachStepOfARebuildReportsARecordThatItHasLost(t *testing.T) {
 			}
 			_, rebuilding := s.Rebuilding()
 			finished = !rebuilding
-			ok(t, s.index.db.Set(lost, []byte("junk"), nil))
+			ok(t, s.index.DB.Set(lost, []byte("junk"), nil))
 			// It need not meet the record, but it must not go on as if it had read it.
 			if _, err := c.rebuild(s); !errors.Is(err, s.Err()) || err != nil && !errors.Is(err, ErrCorrupt) {
 				t.Errorf("with junk for %q after %d steps, it says %v, and the store %v", lost, steps, err, s.Err())
@@ -251,7 +255,7 @@ func TestEachStepOfARebuildReportsARecordThatItHasLost(t *testing.T) {
 
 func TestBlobsThatARebuildCannotFindEachGetAPlaceOfTheirOwn(t *testing.T) {
 	c, fs := gapped(t)
-	for path := range files(t, fs, testDir, segmentSuffix) {
+	for path := range files(t, fs, testDir, segfile.SegmentSuffix) {
 		ok(t, fs.Remove(path))
 	}
 	s, _ := c.rebuilt(t, fs, Options{})

@@ -14,6 +14,8 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
 )
 
 // The reserve is certified blocks above the tip, which a node expects to skip and is to keep. They may soon be
@@ -55,16 +57,16 @@ func (s *Store) Reserve(blocks ...chain.Block) error {
 		for _, b := range blocks {
 			data = s.appendReserved(data, b)
 		}
-		heights := Span{blocks[0].Header().Height, blocks[len(blocks)-1].Header().Height}
+		heights := Span{Low: blocks[0].Header().Height, High: blocks[len(blocks)-1].Header().Height}
 		name := nameReserved(heights, data)
 		if len(s.reserve.files) == 0 {
-			if err := durable.MkdirAll(s.fuse.fs, s.reservePath("")); err != nil {
-				return s.fuse.writeFailed(err)
+			if err := durable.MkdirAll(s.fuse.FS, s.reservePath("")); err != nil {
+				return s.fuse.WriteFailed(err)
 			}
 		}
 		for _, name := range []string{name, name + twinSuffix} {
 			if err := s.writeReserved(name, data); err != nil {
-				return s.fuse.writeFailed(err)
+				return s.fuse.WriteFailed(err)
 			}
 			s.reserve.files = append(slices.DeleteFunc(s.reserve.files, func(f reserveFile) bool { return f.name == name }), reserveFile{name, heights})
 		}
@@ -74,7 +76,7 @@ func (s *Store) Reserve(blocks ...chain.Block) error {
 }
 
 func (s *Store) writeReserved(name string, data []byte) error {
-	file, err := durable.Replace(s.fuse.fs, s.reservePath(name), data)
+	file, err := durable.Replace(s.fuse.FS, s.reservePath(name), data)
 	if err != nil {
 		return err
 	}
@@ -90,7 +92,7 @@ func (s *Store) copyTwin(name string) bool {
 	if own, err := s.trueName(twin); err != nil || own != twin {
 		return false
 	}
-	data, err := durable.ReadFile(s.fuse.fs, s.reservePath(twin))
+	data, err := durable.ReadFile(s.fuse.FS, s.reservePath(twin))
 	return err == nil && s.writeReserved(name, data) == nil
 }
 
@@ -113,7 +115,7 @@ func (s *Store) Reserved() (blocks []WholeBlock, err error) {
 				}
 			}
 			// If both fail, the next start tries again.
-			if name, _ := s.trueName(f.name); name != f.name && !s.copyTwin(f.name) && s.fuse.fs.Rename(s.reservePath(f.name), s.reservePath(name)) == nil {
+			if name, _ := s.trueName(f.name); name != f.name && !s.copyTwin(f.name) && s.fuse.FS.Rename(s.reservePath(f.name), s.reservePath(name)) == nil {
 				s.reserve.files[i].name = name
 			}
 		}
@@ -129,9 +131,9 @@ func (s *Store) trueName(name string) (string, error) {
 	if _, err := fmt.Sscanf(first+"\n", reserveName+"\n", &heights.Low, &heights.High, new([]byte)); err != nil {
 		return name, nil
 	}
-	data, err := durable.ReadFile(s.fuse.fs, s.reservePath(name))
+	data, err := durable.ReadFile(s.fuse.FS, s.reservePath(name))
 	if err != nil {
-		return name, s.fuse.readFailed(err)
+		return name, s.fuse.ReadFailed(err)
 	}
 	return nameReserved(heights, data) + name[len(first):], nil
 }
@@ -177,13 +179,13 @@ func (s *Store) SettleReserve() error {
 func (s *Store) settleReserved(f *reserveFile, bounds Bounds) error {
 	if f.rest.Low <= bounds.Older.High {
 		blocks, judged := s.readReserved(f.name)
-		var skipped []WholeBlock
+		var skipped []*offer
 		for _, b := range blocks {
 			if height := b.Proof.Header.Height; height <= bounds.Older.High {
-				if own, err := s.lacking(height); err != nil {
+				if own, err := s.ledger.Lacking(height); err != nil {
 					return err
 				} else if own != nil && own.Hash() == b.Proof.Header.Hash() {
-					skipped = append(skipped, b)
+					skipped = append(skipped, &offer{height: height, header: b.Proof.Header, certificate: b.Proof.Certificate, blobs: b.Blobs})
 				}
 			}
 		}
@@ -198,11 +200,11 @@ func (s *Store) settleReserved(f *reserveFile, bounds Bounds) error {
 	if f.rest.Low = bounds.Tip.Height + 1; f.rest.Low <= f.rest.High {
 		return nil
 	}
-	return s.fuse.writeFailed(removeIfExists(s.fuse.fs, s.reservePath(f.name)))
+	return s.fuse.WriteFailed(folder.RemoveIfExists(s.fuse.FS, s.reservePath(f.name)))
 }
 
 func (s *Store) reservePath(name string) string {
-	return s.fuse.fs.PathJoin(s.fuse.dir, reserveDir, name)
+	return s.fuse.FS.PathJoin(s.fuse.Dir, reserveDir, name)
 }
 
 // listReserve looks at the disk once. What a crash has left of an unfinished file goes like any other, when the tip has passed it.
@@ -210,9 +212,9 @@ func (s *Store) listReserve() error {
 	if s.reserve.listed {
 		return nil
 	}
-	names, err := s.fuse.fs.List(s.reservePath(""))
+	names, err := s.fuse.FS.List(s.reservePath(""))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return s.fuse.readFailed(err)
+		return s.fuse.ReadFailed(err)
 	}
 	slices.Sort(names)
 	for _, name := range names {
@@ -234,7 +236,7 @@ type reservedHead struct {
 func (s *Store) appendReserved(data []byte, b chain.Block) []byte {
 	header, certificate := b.Header().Append(nil), b.Certificate().Append(nil)
 	proof := slices.Concat(header, certificate)
-	head := reservedHead{crc32.Update(s.catalog.seed, castagnoli, proof), [2]uint32{uint32(len(header)), uint32(len(certificate))}}
+	head := reservedHead{crc32.Update(s.catalog.Seed, folder.Castagnoli, proof), [2]uint32{uint32(len(header)), uint32(len(certificate))}}
 	data, _ = binary.Append(data, binary.BigEndian, head) // It fails only for types of no fixed size.
 	data = append(data, proof...)
 	for _, blob := range b.Blobs() {
@@ -246,9 +248,9 @@ func (s *Store) appendReserved(data []byte, b chain.Block) []byte {
 // readReserved passes over damage a byte at a time, so that it costs no other block. A client's blob may look
 // like a record, so from there on a block also needs a valid certificate. That cannot be judged without its charter.
 func (s *Store) readReserved(name string) (blocks []WholeBlock, judged bool) {
-	data, err := durable.ReadFile(s.fuse.fs, s.reservePath(name))
+	data, err := durable.ReadFile(s.fuse.FS, s.reservePath(name))
 	if err != nil {
-		s.options.Logger.Warn("cannot read some blocks of the reserve", "error", s.fuse.readFailed(err))
+		s.options.Logger.Warn("cannot read some blocks of the reserve", "error", s.fuse.ReadFailed(err))
 		return nil, false
 	}
 	damaged, judged := false, true
@@ -278,7 +280,7 @@ func (s *Store) cutReserved(data []byte) (b WholeBlock, after []byte, intact boo
 		return WholeBlock{}, nil, false
 	}
 	rest, size := bytes.NewBuffer(data[end:]), int64(head.Sizes[0])+int64(head.Sizes[1])
-	if size > int64(min(rest.Len(), maxEntrySize)) || head.Checksum != crc32.Update(s.catalog.seed, castagnoli, rest.Bytes()[:size]) {
+	if size > int64(min(rest.Len(), catfile.MaxEntrySize)) || head.Checksum != crc32.Update(s.catalog.Seed, folder.Castagnoli, rest.Bytes()[:size]) {
 		return WholeBlock{}, nil, false
 	}
 	h, errHeader := chain.DecodeHeader(rest.Next(int(head.Sizes[0])))

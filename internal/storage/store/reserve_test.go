@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
 )
 
 var archive = Options{Archive: true}
@@ -76,10 +77,10 @@ func TestTheReserveOutlastsAPowerCutAtEveryStep(t *testing.T) {
 	c.jumpTo(t, s, 20)
 	for range 2 {
 		cut()
-		wantSettled(t, s, Span{5, 5}, Span{8, 8})
+		wantSettled(t, s, Span{Low: 5, High: 5}, Span{Low: 8, High: 8})
 	}
 	c.jumpTo(t, s, 40)
-	wantSettled(t, s, Span{5, 5}, Span{8, 8}, Span{31, 39})
+	wantSettled(t, s, Span{Low: 5, High: 5}, Span{Low: 8, High: 8}, Span{Low: 31, High: 39})
 	wantReserved(t, s, 0)
 	cut()
 	c.agrees(t, s, ErrSkipped)
@@ -94,7 +95,7 @@ func TestTheReserveOutlastsTheIndex(t *testing.T) {
 	ok(t, DiscardIndex(fs, testDir))
 	s, _ = c.rebuilt(t, fs, archive)
 	c.jumpTo(t, s, 10)
-	wantSettled(t, s, Span{5, 5})
+	wantSettled(t, s, Span{Low: 5, High: 5})
 }
 
 func TestTheReserveGoesOnceItsBlocksAreCommitted(t *testing.T) {
@@ -117,7 +118,7 @@ func TestNoBlockOfAnotherBranchIsFilledInFromTheReserve(t *testing.T) {
 	ok(t, s.Reserve(other.span(2, 5)...))
 	ok(t, s.Reserve(other.span(6, 9)...))
 	c.jumpTo(t, s, 10)
-	wantSettled(t, s, Span{1, 1}, Span{6, 9})
+	wantSettled(t, s, Span{Low: 1, High: 1}, Span{Low: 6, High: 9})
 	c.agrees(t, s, ErrSkipped)
 }
 
@@ -128,7 +129,7 @@ func TestNoBatchOfTheReserveReplacesAnother(t *testing.T) {
 	ok(t, s.Reserve(c.span(2, 9)...))
 	ok(t, s.Reserve(slices.Concat(c.span(2, 3), c.span(8, 9))...))
 	c.jumpTo(t, s, 10)
-	wantSettled(t, s, Span{1, 1})
+	wantSettled(t, s, Span{Low: 1, High: 1})
 }
 
 func TestNoDamageGetsFromTheReserveIntoTheStore(t *testing.T) {
@@ -147,7 +148,7 @@ func TestNoDamageGetsFromTheReserveIntoTheStore(t *testing.T) {
 		wantReserved(t, s, 1) // Damage costs no other block.
 	}
 	c.jumpTo(t, s, 4)
-	wantSettled(t, s, Span{1, 2})
+	wantSettled(t, s, Span{Low: 1, High: 2})
 }
 
 func TestNoBlobPassesForARecordOfADamagedReserve(t *testing.T) {
@@ -157,13 +158,13 @@ func TestNoBlobPassesForARecordOfADamagedReserve(t *testing.T) {
 	header, certificate := first.Header().Append(nil), first.Certificate().Append(nil)
 	certificate[len(certificate)-1] ^= 1
 	proof := slices.Concat(header, certificate)
-	head, err := binary.Append(nil, binary.BigEndian, reservedHead{crc32.Update(s.catalog.seed, castagnoli, proof), [2]uint32{uint32(len(header)), uint32(len(certificate))}})
+	head, err := binary.Append(nil, binary.BigEndian, reservedHead{crc32.Update(s.catalog.Seed, folder.Castagnoli, proof), [2]uint32{uint32(len(header)), uint32(len(certificate))}})
 	ok(t, err)
 	ok(t, s.Reserve(c.add(0, chaintest.Blob(append(head, proof...))), c.add(0, c.blob(20))))
 	path := s.reservePath(s.reserve.files[0].name)
 	rewriteTwins(t, fs, path, contents(t, fs, path)[1:])
 	c.jumpTo(t, s, 4)
-	wantSettled(t, s, Span{1, 2})
+	wantSettled(t, s, Span{Low: 1, High: 2})
 }
 
 func TestAFileOfTheReserveThatCannotBeReadIsKeptForTheNextStart(t *testing.T) {
@@ -178,10 +179,10 @@ func TestAFileOfTheReserveThatCannotBeReadIsKeptForTheNextStart(t *testing.T) {
 	ok(t, s.Reserve(c.span(2, 9)...))
 	c.jumpTo(t, s, 10)
 	failing.Store(true)
-	wantSettled(t, s, Span{1, 9})
+	wantSettled(t, s, Span{Low: 1, High: 9})
 	ok(t, s.Close())
 	failing.Store(false)
-	wantSettled(t, c.open(t, fs, archive), Span{1, 1})
+	wantSettled(t, c.open(t, fs, archive), Span{Low: 1, High: 1})
 }
 
 func TestVerifyFindsDamageToTheReserveUntilAStartHasMetIt(t *testing.T) {
@@ -210,7 +211,7 @@ func TestVerifyFindsDamageToTheReserveUntilAStartHasMetIt(t *testing.T) {
 	wantDamaged(0)
 	s = c.open(t, fs, archive)
 	c.jumpTo(t, s, 10)
-	wantSettled(t, s, Span{5, 6})
+	wantSettled(t, s, Span{Low: 5, High: 6})
 }
 
 func TestADamagedFileOfTheReserveWaitsForTheCharterOfItsBlocks(t *testing.T) {
@@ -229,5 +230,5 @@ func TestADamagedFileOfTheReserveWaitsForTheCharterOfItsBlocks(t *testing.T) {
 	s, err := Open(fs, testDir, c.Copy(), archive)
 	ok(t, err)
 	ok(t, errors.Join(s.SettleReserve(), s.Close()))
-	wantSettled(t, c.open(t, fs, archive), Span{3, first})
+	wantSettled(t, c.open(t, fs, archive), Span{Low: 3, High: first})
 }

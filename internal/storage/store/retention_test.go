@@ -10,6 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // firstWithin is the rule itself: the first block since whose successor the window has not
@@ -71,12 +74,12 @@ func TestALongerKeepBringsNothingBack(t *testing.T) {
 func TestStorageLevelsOff(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, Options{})
-	const recordSize = recordHeadSize + 8
+	const recordSize = segfile.RecordHeadSize + 8
 	for range 500 {
 		ok(t, s.Commit(c.add(0, c.blob(8))))
 		ok(t, s.Prune())
 		// The window, the grace, and a segment that lasts about as long as the grace.
-		if got := bytesIn(t, fs, testDir, segmentSuffix); got > 45*recordSize {
+		if got := bytesIn(t, fs, testDir, segfile.SegmentSuffix); got > 45*recordSize {
 			t.Fatalf("the segments hold %d blobs", got/recordSize)
 		}
 	}
@@ -84,12 +87,12 @@ func TestStorageLevelsOff(t *testing.T) {
 		ok(t, s.Commit(c.add(0)))
 	}
 	ok(t, s.Prune())
-	if left := files(t, fs, testDir, segmentSuffix); len(left) > 0 {
+	if left := files(t, fs, testDir, segfile.SegmentSuffix); len(left) > 0 {
 		t.Errorf("an idle chain still has %v", left)
 	}
 	for height := uint64(1); height < s.Bounds().Kept-1; height++ {
-		for _, tag := range []byte{tagCertificate, tagLayout} {
-			_, err := get(s.index, key(tag, height), func(b []byte) (int, error) { return len(b), nil }, func() error { return ErrPruned })
+		for _, tag := range []byte{indexdb.TagCertificate, indexdb.TagLayout} {
+			_, err := indexdb.Get(s.index, indexdb.Key(tag, height), func(b []byte) (int, error) { return len(b), nil }, func() error { return ErrPruned })
 			fails(t, err, ErrPruned)
 		}
 	}
@@ -98,7 +101,7 @@ func TestStorageLevelsOff(t *testing.T) {
 func TestPruningBetweenTheCheckAndTheRead(t *testing.T) {
 	var meanwhile atomic.Pointer[func()]
 	c, fs := newHistory(1), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, segmentSuffix) && meanwhile.Load() != nil {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, segfile.SegmentSuffix) && meanwhile.Load() != nil {
 			(*meanwhile.Swap(nil))()
 		}
 		return nil
@@ -156,7 +159,7 @@ func TestSegmentsThatWereRepairedArePrunedToo(t *testing.T) {
 		ok(t, s.Commit(c.add(0, c.blob(100))))
 	}
 	ok(t, s.Close())
-	for path := range files(t, fs, testDir, segmentSuffix) {
+	for path := range files(t, fs, testDir, segfile.SegmentSuffix) {
 		ok(t, fs.Remove(path))
 	}
 	s = c.open(t, fs, options)
@@ -164,7 +167,7 @@ func TestSegmentsThatWereRepairedArePrunedToo(t *testing.T) {
 	for range 50 {
 		ok(t, errors.Join(s.Commit(c.add(0)), s.Prune()))
 	}
-	if left := files(t, fs, testDir, segmentSuffix); len(left) > 0 {
+	if left := files(t, fs, testDir, segfile.SegmentSuffix); len(left) > 0 {
 		t.Errorf("an idle chain still has %v", left)
 	}
 }

@@ -7,11 +7,14 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/hdrfile"
 )
 
 func TestARewoundArchiveKeepsItsHistoryAndTakesTheOtherBranch(t *testing.T) {
 	t.Parallel()
-	const common, abandoned = entriesPerFile - 5, entriesPerFile + 20
+	const common, abandoned = catfile.EntriesPerFile - 5, catfile.EntriesPerFile + 20
 	c, disk := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, disk, smallArchive)
 	ok(t, errors.Join(s.Commit(c.span(1, abandoned)...), s.Prune()))
@@ -32,7 +35,7 @@ func TestARewoundArchiveKeepsItsHistoryAndTakesTheOtherBranch(t *testing.T) {
 		}
 		ok(t, errors.Join(s.Commit(c.span(common+1, abandoned+5)...), s.Prune()))
 		c.agrees(t, s)
-		if err := errors.Join(errorOf(fs.Stat(s.headerFilePath(0, headersSuffix))), s.checkHeaders(entriesPerFile-1)); err != nil {
+		if err := errors.Join(errorOf(fs.Stat(s.headerFiles.Path(0, hdrfile.HeadersSuffix))), s.headerFiles.Check(catfile.EntriesPerFile-1)); err != nil {
 			t.Errorf("the copies of the headers are the abandoned branch's: %v", err)
 		}
 		ok(t, s.Close())

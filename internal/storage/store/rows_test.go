@@ -12,6 +12,9 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // newWideHistory returns a chain whose blocks may have thousands of blobs.
@@ -70,9 +73,9 @@ func TestStagedRowsOutliveAPowerCutAndAreNotWrittenAgain(t *testing.T) {
 	if mustHaveRows(t, s, rows...); !slices.Equal(s.StagedRows(), []chain.RowRef{rows[0].Ref(), rows[1].Ref()}) {
 		t.Errorf("the staged rows are %v", s.StagedRows())
 	}
-	before := bytesIn(t, fs, testDir, segmentSuffix)
+	before := bytesIn(t, fs, testDir, segfile.SegmentSuffix)
 	ok(t, s.Commit(c.addRows(rows)))
-	if l, err := s.layout(1); err != nil || len(l.Runs) != 2 || bytesIn(t, fs, testDir, segmentSuffix) != before || len(s.StagedRows()) > 0 {
+	if l, err := s.ledger.Layout(1); err != nil || len(l.Runs) != 2 || bytesIn(t, fs, testDir, segfile.SegmentSuffix) != before || len(s.StagedRows()) > 0 {
 		t.Errorf("the commit has written blobs, or has left rows staged: %+v, %v", l, err)
 	}
 	c.agrees(t, c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), Options{}))
@@ -84,7 +87,7 @@ func TestFailedRoundsTakeBoundedRoomAndLeaveTheRowsToKeep(t *testing.T) {
 	ok(t, errors.Join(s.Commit(c.add(0)), s.StageRows(2, kept), s.Sync()))
 	for range 40 {
 		ok(t, errors.Join(s.StageRows(2, c.row(c.MaxBlobs, 1000)), s.UnstageRows([]chain.RowRef{kept.Ref()})))
-		if size := bytesIn(t, fs, testDir, segmentSuffix); size > int64((garbageBlocks+1)*c.MaxBlobs*1100) {
+		if size := bytesIn(t, fs, testDir, segfile.SegmentSuffix); size > int64((garbageBlocks+1)*c.MaxBlobs*1100) {
 			t.Fatalf("%d bytes are staged", size)
 		}
 		again := c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), Options{})
@@ -98,7 +101,7 @@ func TestBlobsOfNoRowStayUntilTheFirstHeaderOfThisVersion(t *testing.T) {
 	c := newHistory(1)
 	s, loose := c.open(t, vfs.NewMem(), Options{}), c.blob(10)
 	for height, stays := range []bool{true, false} {
-		ok(t, errorOf(s.stage(recordsOf(loose))))
+		ok(t, errorOf(s.stage(segfile.RecordsOf(loose))))
 		for range garbageBlocks + 1 {
 			ok(t, errors.Join(s.StageRows(uint64(height)+1, c.row(c.MaxBlobs, 10)), s.UnstageRows(nil)))
 		}
@@ -188,13 +191,13 @@ func TestAnExpiredBlobLeavesOnlyItsTrace(t *testing.T) {
 	for i := range sizes {
 		c, fs := newWideHistory(), vfs.NewMem()
 		c.addRows([]*chain.Row{c.row(1+i*blobs, 8)})
-		for range entriesPerFile + 100 {
+		for range catfile.EntriesPerFile + 100 {
 			c.add(0)
 		}
 		s := c.open(t, fs, Options{SegmentBytes: 1})
 		ok(t, errors.Join(s.Commit(c.blocks[1]), s.Commit(c.blocks[2:len(c.blocks)-1]...), s.Commit(c.blocks[len(c.blocks)-1]), s.Prune()))
 		sizes[i] = bytesIn(t, fs, testDir+"/headers", "") + bytesIn(t, fs, testDir+"/blobs", "")
-		if _, err := s.index.header(1); !errors.Is(err, errNoRefs) {
+		if _, err := s.index.Header(1); !errors.Is(err, indexdb.ErrNoRefs) {
 			t.Errorf("the index still has the references: %v", err)
 		}
 	}
@@ -208,7 +211,7 @@ func TestAnEmptyBlockCostsTheCatalogTheSameUnderAnyLimit(t *testing.T) {
 	for _, c := range []*history{newHistory(1), newWideHistory()} {
 		fs := vfs.NewMem()
 		ok(t, c.open(t, fs, Options{}).Commit(c.add(0), c.add(0)))
-		sizes = append(sizes, bytesIn(t, fs, testDir, catalogSuffix))
+		sizes = append(sizes, bytesIn(t, fs, testDir, catfile.CatalogSuffix))
 	}
 	if sizes[0] != sizes[1] {
 		t.Errorf("the files have %v bytes", sizes)
@@ -223,13 +226,13 @@ func TestABlockWhoseReferencesAreLostIsFoundByItsTracesAndRepaired(t *testing.T)
 			c, fs := newHistory(1), vfs.NewMem()
 			c.add(0)
 			b := c.add(0, c.blob(100), c.blob(100))
-			for c.add(0); filed && len(c.blocks) <= entriesPerFile; {
+			for c.add(0); filed && len(c.blocks) <= catfile.EntriesPerFile; {
 				c.add(0)
 			}
 			s := c.open(t, fs, smallArchive)
 			ok(t, errors.Join(s.Commit(c.blocks[1:]...), s.Prune(), s.Close(), DiscardIndex(fs, testDir)))
 			spoilEntries(t, c, fs, 2)
-			rewrite(t, fs, s.segments.path(1), contents(t, fs, s.segments.path(1))[:2*(recordHeadSize+100)])
+			rewrite(t, fs, s.segments.Path(1), contents(t, fs, s.segments.Path(1))[:2*(segfile.RecordHeadSize+100)])
 			s = c.open(t, fs, smallArchive)
 			for progress, rebuilding := s.Rebuilding(); rebuilding; progress, rebuilding = s.Rebuilding() {
 				if progress.Missing.Height > 0 {
@@ -270,9 +273,9 @@ func TestACheckFindsAReferenceThatIsNotTheHeaders(t *testing.T) {
 		h, err := chain.DecodeHeader(c.blocks[1].Header().Append(nil))
 		ok(t, err)
 		harm(h)
-		changes := s.index.newBatch()
-		changes.setRefs(h)
-		ok(t, s.apply(changes, *s.current.Load()))
+		changes := s.index.NewBatch()
+		changes.SetRefs(h)
+		ok(t, s.ledger.Apply(changes, *s.ledger.State()))
 		fails(t, s.Check(1), ErrCorrupt)
 		fails(t, s.Close(), ErrCorrupt)
 		s = c.open(t, fs, Options{})

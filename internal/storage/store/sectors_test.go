@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/store/internal/hdrfile"
 )
 
 const sectorBytes = 4096
@@ -102,7 +103,7 @@ func TestASmallBlobOnABadSectorIsRepaired(t *testing.T) {
 	c, fs, options := newHistory(1), vfs.NewMem(), Options{SegmentBytes: 1}
 	s, block := c.open(t, fs, options), c.add(0, c.blob(1000))
 	ok(t, errors.Join(s.Commit(block), s.Commit(c.add(0, c.blob(1000))), s.Close()))
-	path := s.segments.path(1)
+	path := s.segments.Path(1)
 	disk := sectorAt(fs, path, int64(bytes.Index(contents(t, fs, path), block.Blobs()[0].Bytes())))
 	s = c.open(t, disk, options)
 	disk.isBad.Store(true)
@@ -114,7 +115,7 @@ func TestASmallBlobOnABadSectorIsRepaired(t *testing.T) {
 func TestACatalogWithABadSectorIsRepaired(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
 	catalog := newStore(fs, testDir, c.Genesis, archive).catalog
-	disk := sectorAt(fs, catalog.path(0), catalog.offset(20))
+	disk := sectorAt(fs, catalog.Path(0), catalog.Offset(20))
 	s := c.open(t, disk, archive)
 	c.commitTo(t, s, 40)
 	disk.isBad.Store(true)
@@ -127,7 +128,7 @@ func TestAnIndexWithABadSectorIsRebuilt(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, archive)
 	c.commitTo(t, s, 100)
-	ok(t, errors.Join(s.index.db.Flush(), s.Close()))
+	ok(t, errors.Join(s.index.DB.Flush(), s.Close()))
 	var table string
 	tables := files(t, fs, testDir, ".sst")
 	for path, size := range tables {
@@ -181,7 +182,7 @@ func TestNoBadSectorKeepsAStoreDownOrEscapesVerify(t *testing.T) {
 	c.jumpTo(t, s, 10)
 	ok(t, s.Fill(c.span(1, 5)...))
 	c.commitTo(t, s, 16)
-	ok(t, s.index.db.Flush())
+	ok(t, s.index.DB.Flush())
 	c.commitTo(t, s, 20)
 	ok(t, errors.Join(s.Reserve(c.span(23, 24)...), s.Stage(c.span(21, 21)[0].Blobs()...), s.Stage(c.blob(5000)), s.Sync(), s.Close()))
 	sizes := files(t, sound, testDir, "")
@@ -222,7 +223,7 @@ func TestADraftOnABadSectorStopsNoRebuild(t *testing.T) {
 	s := c.open(t, fs, Options{})
 	c.jumpTo(t, s, 40)
 	ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
-	disk := sectorAt(fs, s.headerFilePath(0, draftSuffix), 0)
+	disk := sectorAt(fs, s.headerFiles.Path(0, hdrfile.DraftSuffix), 0)
 	disk.isBad.Store(true)
 	s, _ = c.rebuilt(t, disk, Options{})
 	c.agrees(t, s)
@@ -245,7 +246,7 @@ func TestAVolumeThatAnswersNoReadHasNoBadSector(t *testing.T) {
 
 func TestALongRunThatCannotBeReadIsNeitherDamageNorOverwritten(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
-	disk := sectorAt(fs, newStore(fs, testDir, c.Genesis, Options{}).segments.path(1), 0)
+	disk := sectorAt(fs, newStore(fs, testDir, c.Genesis, Options{}).segments.Path(1), 0)
 	s, small := c.open(t, disk, Options{}), c.add(0, c.blob(100))
 	ok(t, s.Commit(small, c.add(0, c.blob(100_000))))
 	disk.bytes = 17 * sectorBytes

@@ -2,16 +2,18 @@ package store
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/ledger"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // A block whose certificate is lost everywhere is proved by the hash chain from a later one. Its header
 // comes first, by [Store.Backfill], and then says where on a shelf its blobs belong. So a run of any length
-// takes no memory. Such a block is on record as damaged until [Store.Repair] brings its certificate.
+// takes no memory. Such a block is on record as damaged until [Store.Put] brings its certificate.
 
 // shelvedRun is the blocks above the tip whose blobs are durable on their shelves. A restart forgets it.
 type shelvedRun struct {
@@ -19,95 +21,136 @@ type shelvedRun struct {
 	last  chain.Hash
 }
 
-// Shelve durably stores a block that comes without its certificate, and reports whether it took it. It does not if
-// the header is not its own, if the blobs are not that header's, or if the block is held or has been pruned.
-//
-// An older block is held from then on, even if only some of its blobs have come: the others read as damaged.
-// One above the tip must be whole and linked down to the tip, and is held only after [Store.Bridge].
-func (s *Store) Shelve(h *chain.Header, blobs []chain.Blob) (taken bool, err error) {
-	err = s.write(&s.writing, func() error {
-		own, err := s.lacking(h.Height)
-		isOlder := h.Height <= s.Bounds().Tip.Height
-		if own == nil || own.Hash() != h.Hash() || !isOlder && !slices.EqualFunc(h.Blobs, blobs, chain.BlobRef.Matches) {
-			return err
-		}
-		var shelf shelver
-		places, err := shelf.places(s.index, h)
-		if err != nil {
-			return err
-		}
-		filled, matching := matchBlobs(h, places, blobs)
-		if len(matching) == 0 && len(h.Blobs)+len(blobs) > 0 {
-			return nil
-		}
-		if err := s.putRecords(shelf.withRefs(h, filled, recordsOf(matching...))); err != nil {
-			return err
-		}
-		changes := s.index.newBatch()
-		changes.setRefs(h)
-		if taken = true; isOlder {
-			return s.holdOlder(changes, h, places)
-		}
-		if h.Parent != s.shelved.last {
-			s.shelved.first = h.Height
-		}
-		s.shelved.last = h.Hash()
-		return cmp.Or(s.apply(changes, *s.current.Load()), s.keepDocumentsOf(h, blobs))
-	})
-	return taken && err == nil, err
-}
-
-// lacking returns the brief of a block that was skipped or is above the tip, and nil for any other.
-func (s *Store) lacking(height uint64) (*chain.Brief, error) {
-	st := s.current.Load()
-	if height <= st.Tip.Height {
-		if _, err := s.layout(height); errors.Is(err, ErrSkipped) {
-			return s.brief(height)
-		} else if !errors.Is(err, ErrPruned) {
-			return nil, err
-		}
-		return nil, nil
+// shelve stores blobs that come without their certificate, of a block that was skipped or is above the tip. It reports whether it took them.
+func (s *Store) shelve(h *chain.Header, blobs []chain.Blob) (taken bool, err error) {
+	own, err := s.ledger.Lacking(h.Height)
+	isOlder := h.Height <= s.Bounds().Tip.Height
+	if own == nil || own.Hash() != h.Hash() || !isOlder && !slices.EqualFunc(h.Blobs, blobs, chain.BlobRef.Matches) {
+		return false, err
 	}
-	if !slices.ContainsFunc(st.Backfilled[:], func(sp Span) bool { return sp.Low <= height && height <= sp.High }) {
-		return nil, fmt.Errorf("cannot shelve block %d: its header has not been backfilled", height)
-	}
-	h, err := s.index.brief(height)
-	if err == nil {
-		err = s.requireLinked(h)
-	}
+	var shelf ledger.Shelver
+	places, err := shelf.Places(s.index, h)
 	if err != nil {
-		return nil, fmt.Errorf("cannot shelve block %d: %w", height, err)
+		return false, err
 	}
-	return h, nil
+	filled, matching := matchBlobs(h, places, blobs)
+	if len(matching) == 0 && len(h.Blobs)+len(blobs) > 0 {
+		return false, nil
+	}
+	if err := s.putRecords(shelf.WithRefs(h, filled, segfile.RecordsOf(matching...))); err != nil {
+		return false, err
+	}
+	changes := s.index.NewBatch()
+	if changes.SetRefs(h); isOlder {
+		return true, s.holdOlder(changes, h, places)
+	}
+	if h.Parent != s.shelved.last {
+		s.shelved.first = h.Height
+	}
+	s.shelved.last = h.Hash()
+	return true, cmp.Or(s.ledger.Apply(changes, *s.ledger.State()), s.keepDocumentsOf(h, blobs))
 }
 
-func (s *Store) holdOlder(changes *batch, h *chain.Header, places []location) error {
-	if err := s.noteFetched(h.Height); err != nil {
+func (s *Store) holdOlder(changes *indexdb.Batch, h *chain.Header, places []segfile.Location) error {
+	if err := s.salvage.NoteFetched(h.Height); err != nil {
 		return err
 	}
-	l, err := s.firstLayout(h.Height) // As in [Store.Fill].
+	l, err := s.ledger.FirstLayout(h.Height) // As in [Store.fill].
 	if err != nil {
 		return err
 	}
-	l.Runs = runsOf(h, places)
-	changes.setUncertified(h.Height, l)
-	return s.apply(changes, *s.current.Load())
+	l.Runs = segfile.RunsOf(h, places)
+	changes.SetUncertified(h.Height, l)
+	return s.applyHeld(changes, h.Height)
 }
 
 // recordShelved adds the layouts of a run of blocks that have been shelved.
-func (s *Store) recordShelved(changes *batch, run Span, l layout) error {
-	var shelf shelver
+func (s *Store) recordShelved(changes *indexdb.Batch, run Span, l segfile.Layout) error {
+	var shelf ledger.Shelver
 	for height := max(1, run.Low); height <= run.High; height++ {
-		h, err := s.index.header(height)
+		h, err := s.index.Header(height)
 		if err != nil {
 			return err
 		}
-		places, err := shelf.places(s.index, h)
+		places, err := shelf.Places(s.index, h)
 		if err != nil {
 			return err
 		}
-		l.Runs = runsOf(h, places)
-		changes.setUncertified(height, l)
+		l.Runs = segfile.RunsOf(h, places)
+		changes.SetUncertified(height, l)
 	}
 	return nil
+}
+
+// shelveWhole durably puts whole blocks on their shelves, unless an earlier call has.
+// Each is written even if it reads well, since an earlier try may have left it only in the page cache.
+func (s *Store) shelveWhole(offers []*offer) error {
+	var shelf ledger.Shelver
+	var places []segfile.Location
+	var records []segfile.Record
+	losses, _ := s.segments.Cold.Losses()
+	shelved := map[*offer][]segfile.Location{}
+	for _, o := range slices.SortedFunc(slices.Values(offers), byHeight) {
+		if o.shelved != nil && o.losses == losses {
+			continue
+		}
+		own, err := shelf.Places(s.index, o.header)
+		if err != nil {
+			return err
+		}
+		shelved[o] = own
+		places, records = shelf.WithRefs(o.header, append(places, own...), append(records, segfile.RecordsOf(o.blobs...)...))
+	}
+	if err := s.putRecords(places, records); err != nil {
+		return err
+	}
+	for o, own := range shelved {
+		o.shelved, o.losses = own, losses
+	}
+	return nil
+}
+
+func byHeight(a, b *offer) int { return cmp.Compare(a.height, b.height) }
+
+// fill takes whole blocks of this store's own chain that are known to be skipped.
+func (s *Store) fill(offers []*offer) error {
+	if len(offers) == 0 {
+		return nil
+	}
+	if err := s.salvage.NoteFetched(slices.MinFunc(offers, byHeight).height); err != nil {
+		return err
+	}
+	if err := s.shelveWhole(offers); err != nil {
+		return err
+	}
+	// The index comes last. Its state does not say which of these entries are durable, so no start would write one again.
+	changes := s.index.NewBatch()
+	var added []uint64
+	for _, o := range offers {
+		l, err := s.ledger.FirstLayout(o.height) // A shelf is pruned by its heights, so the floor is that of the later blocks.
+		if err != nil {
+			return err
+		}
+		l.Runs = segfile.RunsOf(o.header, o.shelved)
+		proof := chain.Proof{Header: o.header, Certificate: o.certificate}
+		if err := s.catalog.InsertEntry(catfile.NewEntry(proof, l, s.Bounds())); err != nil {
+			return s.fuse.Blow(err)
+		}
+		changes.SetRefs(o.header)
+		changes.SetCertified(proof, l)
+		added = append(added, o.height)
+	}
+	if err := s.catalog.Sync(); err != nil {
+		return err
+	}
+	return s.applyHeld(changes, added...)
+}
+
+// applyHeld writes a batch after which some skipped blocks are held.
+func (s *Store) applyHeld(changes *indexdb.Batch, added ...uint64) error {
+	next := *s.ledger.State()
+	if err := s.ledger.SettleLacks(&next.Bounds, added...); err != nil {
+		return err
+	}
+	return s.ledger.Apply(changes, next)
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // shelve backfills the headers through a height, and offers the store the blobs of some blocks.
@@ -58,7 +60,7 @@ func TestAJumpCanBeginWithBlocksThatHaveNoCertificates(t *testing.T) {
 		c.holdsWithoutCertificates(t, fs, options, 252, 259)
 
 		c.commitTo(t, s, 600)
-		if ok(t, s.Prune()); !options.Archive && len(files(t, fs, testDir, shelfSuffix)) > 0 {
+		if ok(t, s.Prune()); !options.Archive && len(files(t, fs, testDir, segfile.ShelfSuffix)) > 0 {
 			t.Error("the shelves have outlasted the window")
 		}
 	}
@@ -73,7 +75,7 @@ func TestAnOlderBlockIsHeldWithoutItsCertificate(t *testing.T) {
 		t.Fatalf("a false blob: %v, %v", taken, err)
 	}
 	c.shelve(t, s, 99, c.span(50, 60))
-	if gaps, _, err := s.Gaps(1); err != nil || len(gaps) != 2 || gaps[0] != (Span{1, 49}) || gaps[1] != (Span{61, 99}) {
+	if gaps, _, err := s.Gaps(1); err != nil || len(gaps) != 2 || gaps[0] != (Span{Low: 1, High: 49}) || gaps[1] != (Span{Low: 61, High: 99}) {
 		t.Fatalf("its gaps are %v: %v", gaps, err)
 	}
 	c.holdsWithoutCertificates(t, fs, options, 50, 60)
@@ -83,7 +85,7 @@ func TestNoOtherHeadersPushOutThoseThatFollowTheTip(t *testing.T) {
 	c := newHistory(1)
 	s := c.open(t, vfs.NewMem(), Options{})
 	c.shelve(t, s, 5, c.span(1, 2))
-	for i := range uint64(2 * maxSpans) {
+	for i := range uint64(2 * indexdb.MaxSpans) {
 		ok(t, s.Backfill(chaintest.Outlines([]*chain.Header{c.span(10+2*i, 10+2*i)[0].Header()})))
 	}
 	for _, b := range c.span(3, 5) {

@@ -17,6 +17,8 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // refusing is a disk that fails one call outside the index, once it is armed.
@@ -38,7 +40,7 @@ func newRefusing(counts func(errorfs.Op) bool) *refusing {
 }
 
 func segmentSizes(t *testing.T, fs vfs.FS) (sizes []int64) {
-	all := files(t, fs, testDir, segmentSuffix)
+	all := files(t, fs, testDir, segfile.SegmentSuffix)
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		sizes = append(sizes, all[name])
 	}
@@ -122,7 +124,7 @@ func TestUnwantedBlobsGoOnlyOnceEnoughHavePiledUp(t *testing.T) {
 	s, kept, most := c.open(t, fs, Options{}), c.blob(8), garbageBlocks*c.MaxBlobs
 	sizeOf := func(blobs ...chain.Blob) (size int64) {
 		for _, r := range recordsOfRows(chaintest.Row("a", blobs...)) {
-			size += int64(r.size())
+			size += int64(r.Size())
 		}
 		return size
 	}
@@ -156,12 +158,12 @@ func TestARestartRemovesASegmentThatHoldsNothing(t *testing.T) {
 		c, fs, options := newHistory(1), vfs.NewMem(), Options{SegmentBytes: segmentBytes}
 		s := c.open(t, fs, options)
 		ok(t, errors.Join(s.Commit(c.add(0, c.blob(100))), s.Close()))
-		for _, name := range []string{s.segments.path(2), s.segments.path(3), fs.PathJoin(s.segments.dir, "9"), fs.PathJoin(s.segments.dir, "x.seg")} {
+		for _, name := range []string{s.segments.Path(2), s.segments.Path(3), fs.PathJoin(s.segments.Dir, "9"), fs.PathJoin(s.segments.Dir, "x.seg")} {
 			file, err := fs.Create(name, vfs.WriteCategoryUnspecified)
 			ok(t, errors.Join(err, file.Close()))
 		}
 		s = c.open(t, fs, options)
-		if numbers, err := s.segments.list(); err != nil || !slices.Equal(numbers, []uint64{1}) {
+		if numbers, err := s.segments.List(); err != nil || !slices.Equal(numbers, []uint64{1}) {
 			t.Errorf("the segments are %v: %v", numbers, err)
 		}
 		c.agrees(t, s)
@@ -169,7 +171,7 @@ func TestARestartRemovesASegmentThatHoldsNothing(t *testing.T) {
 }
 
 func TestASegmentEndsWhenItIsFullOrOlderThanTheGrace(t *testing.T) {
-	const record = recordHeadSize + 8 + 120 // with its row's table
+	const record = segfile.RecordHeadSize + 8 + 120 // with its row's table
 	for name, c := range map[string]struct {
 		segmentBytes int64
 		late         time.Duration
@@ -197,9 +199,9 @@ func TestEveryCommitSyncsTheCatalog(t *testing.T) {
 	c := newHistory(1)
 	s := c.open(t, vfs.NewMem(), Options{SegmentBytes: 1000})
 	ok(t, errors.Join(s.Commit(c.add(0, c.blob(1000))), s.Commit(c.add(0), c.add(0))))
-	before := s.catalog.syncedThrough()
-	if ok(t, s.Commit(c.add(0), c.add(0, c.blob(1000)))); before != 3 || s.catalog.syncedThrough() != 5 {
-		t.Errorf("it was synced through %d, and then through %d", before, s.catalog.syncedThrough())
+	before := s.catalog.SyncedThrough()
+	if ok(t, s.Commit(c.add(0), c.add(0, c.blob(1000)))); before != 3 || s.catalog.SyncedThrough() != 5 {
+		t.Errorf("it was synced through %d, and then through %d", before, s.catalog.SyncedThrough())
 	}
 }
 
@@ -207,20 +209,20 @@ func TestTheBytesAfterAPlaceAreCounted(t *testing.T) {
 	c, fs := newHistory(1), newRefusing(func(op errorfs.Op) bool { return op.Kind == errorfs.OpList || op.Kind == errorfs.OpStat })
 	s := c.open(t, fs, Options{SegmentBytes: 1})
 	for range 20 {
-		ok(t, s.Commit(c.add(0, c.blob(100-recordHeadSize))))
+		ok(t, s.Commit(c.add(0, c.blob(100-segfile.RecordHeadSize))))
 	}
-	from := location{Segment: 2, Offset: 30}
+	from := segfile.Location{Segment: 2, Offset: 30}
 	for bytes, want := range map[int64]bool{1869: true, 1870: false} {
-		if _, more, err := s.segments.beforeNewest(from, bytes); more != want || err != nil {
+		if _, more, err := s.salvage.BeforeNewest(from, bytes); more != want || err != nil {
 			t.Errorf("more than %d bytes follow: %v, %v", bytes, more, err)
 		}
 	}
-	if numbers, err := s.segments.list(); !slices.IsSorted(numbers) || err != nil {
+	if numbers, err := s.segments.List(); !slices.IsSorted(numbers) || err != nil {
 		t.Errorf("the segments are listed as %v: %v", numbers, err)
 	}
 	for failing := range int32(2) {
 		fs.countdown.Store(failing + 1)
-		_, _, err := s.segments.beforeNewest(from, 0)
+		_, _, err := s.salvage.BeforeNewest(from, 0)
 		fails(t, err, syscall.EIO)
 	}
 }
@@ -228,8 +230,8 @@ func TestTheBytesAfterAPlaceAreCounted(t *testing.T) {
 // A power cut can leave a file longer than what was written to it.
 func TestZerosAreNoRecord(t *testing.T) {
 	zeros := make([]byte, 100)
-	data, err := nextRecord(bufio.NewReader(bytes.NewReader(zeros)))
-	if _, intact := decodeRecord(zeros[:recordHeadSize]); data != nil || err != nil || intact {
+	data, err := segfile.NextRecord(bufio.NewReader(bytes.NewReader(zeros)))
+	if _, intact := segfile.DecodeRecord(zeros[:segfile.RecordHeadSize]); data != nil || err != nil || intact {
 		t.Errorf("they are a record of %d bytes: %v", len(data), err)
 	}
 }
@@ -237,7 +239,7 @@ func TestZerosAreNoRecord(t *testing.T) {
 func TestACallThatMeetsARefusalSaysSoItself(t *testing.T) {
 	stage := func(c *history, s *Store) error { return s.Stage(c.blob(8)) }
 	commit := func(c *history, s *Store) error { return s.Commit(c.add(0)) }
-	for suffix, call := range map[string]func(*history, *Store) error{segmentSuffix: stage, catalogSuffix: commit} {
+	for suffix, call := range map[string]func(*history, *Store) error{segfile.SegmentSuffix: stage, catfile.CatalogSuffix: commit} {
 		c, fs := newHistory(1), newRefusing(func(op errorfs.Op) bool { return isWrite(op) && strings.HasSuffix(op.Path, suffix) })
 		s := c.open(t, fs, Options{})
 		fs.countdown.Store(1)
@@ -255,19 +257,19 @@ func TestNoBlocksOrBoundsThatCannotBeWorkedOutCommitNothing(t *testing.T) {
 	}))
 	s := c.open(t, fs, Options{})
 	c.commitTo(t, s, 40)
-	ok(t, s.index.db.Flush())
-	before := *s.current.Load()
+	ok(t, s.index.DB.Flush())
+	before := *s.ledger.State()
 	unreadable.Store(true)
 	ok(t, s.Commit())
-	if fails(t, s.Commit(c.add(0)), syscall.EIO); *s.current.Load() != before {
-		t.Errorf("the state is %+v, and was %+v", s.current.Load(), before)
+	if fails(t, s.Commit(c.add(0)), syscall.EIO); *s.ledger.State() != before {
+		t.Errorf("the state is %+v, and was %+v", s.ledger.State(), before)
 	}
 }
 
 func TestASegmentThatCannotBeRemovedIsReportedUnlessItIsGone(t *testing.T) {
 	fs := newRefusing(func(op errorfs.Op) bool { return op.Kind == errorfs.OpRemove })
 	s := newHistory(1).open(t, fs, Options{})
-	ok(t, errors.Join(s.segments.remove(1, 2), s.Stage(randomBlob(8))))
+	ok(t, errors.Join(s.segments.Remove(1, 2), s.Stage(randomBlob(8))))
 	fs.countdown.Store(1)
-	fails(t, s.segments.remove(1, 2), syscall.EIO)
+	fails(t, s.segments.Remove(1, 2), syscall.EIO)
 }

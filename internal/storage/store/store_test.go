@@ -13,6 +13,9 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 func TestCommittedBlocksAreReadBack(t *testing.T) {
@@ -116,7 +119,7 @@ func TestBlobsAreWrittenOnceAndSyncsAreFew(t *testing.T) {
 	costs("syncing again", 0, s.Sync)
 	costs("unstaging a little", 0, func() error { return s.keepRow() })
 	costs("a staged commit that begins a file of the catalog", 3, func() error { return s.Commit(c.add(0, x, x, y)) })
-	if got := bytesIn(t, fs, testDir, segmentSuffix); got != 3000+2*recordHeadSize {
+	if got := bytesIn(t, fs, testDir, segfile.SegmentSuffix); got != 3000+2*segfile.RecordHeadSize {
 		t.Errorf("the segments hold %d bytes", got)
 	}
 	costs("a commit with nothing to stage", 2, func() error { return s.Commit(c.add(0)) })
@@ -163,7 +166,7 @@ func TestALongStallTakesBoundedSpace(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, fs, Options{})
 	c.commitTo(t, s, 5)
-	committed, locked := bytesIn(t, fs, testDir, segmentSuffix), c.blob(1000)
+	committed, locked := bytesIn(t, fs, testDir, segfile.SegmentSuffix), c.blob(1000)
 	ok(t, s.stageRow(locked))
 	for round := range 1000 {
 		ok(t, errors.Join(s.StageRows(6, c.row(c.MaxBlobs, 1000)), s.Sync()))
@@ -174,7 +177,7 @@ func TestALongStallTakesBoundedSpace(t *testing.T) {
 		ok(t, s.keepRow(locked))
 		// The garbage of the segment with committed blobs stays, besides the latest.
 		limit := committed + int64(2*(garbageBlocks+2)*c.MaxBlobs*1000)
-		if got, n := bytesIn(t, fs, testDir, segmentSuffix), len(files(t, fs, testDir, segmentSuffix)); got > limit || n > 3 {
+		if got, n := bytesIn(t, fs, testDir, segfile.SegmentSuffix), len(files(t, fs, testDir, segfile.SegmentSuffix)); got > limit || n > 3 {
 			t.Fatalf("round %d: %d segments hold %d bytes", round, n, got)
 		}
 		if _, staged := s.Staged(locked.Commitment()); !staged {
@@ -271,28 +274,29 @@ func TestBackfillResumesAndFastForwards(t *testing.T) {
 	archive := c.open(t, vfs.NewMem(), Options{Archive: true})
 	ok(t, errors.Join(archive.Backfill(c.expired(1, 9)), archive.FastForward(c.blocks[10])))
 	c.jump(t, archive, 200)
-	c.lacks(t, archive, Span{1, 9}, Span{11, 199})
+	c.lacks(t, archive, Span{Low: 1, High: 9}, Span{Low: 11, High: 199})
 }
 
 func FuzzDecoders(f *testing.F) {
 	blob := chaintest.Blob([]byte("blob"))
-	f.Add(append(recordsOf(blob)[0].head[:], blob.Bytes()...))
-	f.Add(layout{1, location{3, 9}, []run{{location{1, 0}, 1, 9}, {location{2, 1 << 30}, 2, 99}}, 7}.encode())
-	f.Add((&state{Sequence: 7}).encode())
-	f.Add(layout{1, location{}, make([]run, 1400), 0}.encode())
+	f.Add(append(segfile.RecordsOf(blob)[0].Head[:], blob.Bytes()...))
+	f.Add(segfile.Layout{Floor: 1, End: segfile.Location{Segment: 3, Offset: 9}, Runs: []segfile.Run{{At: segfile.Location{Segment: 1, Offset: 0}, Blobs: 1, Bytes: 9}, {At: segfile.Location{Segment: 2, Offset: 1 << 30}, Blobs: 2, Bytes: 99}}, Skipped: 7}.Encode())
+	f.Add((&indexdb.State{Sequence: 7}).Encode())
+	f.Add(segfile.Layout{Floor: 1, End: segfile.Location{}, Runs: make([]segfile.Run, 1400), Skipped: 0}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if l, err := decodeLayout(data); err == nil && len(l.Runs) > min(len(data)/2, chain.MaxBlobsPerBlock) {
+		if l, err := segfile.DecodeLayout(data); err == nil && len(l.Runs) > min(len(data)/2, chain.MaxBlobsPerBlock) {
 			t.Error("a layout has more blobs than its bytes or a block can hold")
 		}
-		chaintest.CapAllocation(t, 4<<10+64*len(data), func() { decodeLayout(data); decodeState(data) })
-		if st, err := decodeState(data); err == nil && !slices.Equal(st.encode(), data) {
+		chaintest.CapAllocation(t, 4<<10+64*len(data), func() { segfile.DecodeLayout(data); indexdb.DecodeState(data) })
+		if st, err := indexdb.DecodeState(data); err == nil && !slices.Equal(st.Encode(), data) {
 			t.Error("a state has two encodings")
 		}
-		s := &segments{fs: vfs.NewMem()}
-		rewrite(t, s.fs, s.path(1), data)
+		s := segfile.New(&folder.Fuse{FS: vfs.NewMem()})
+		ok(t, s.FS.MkdirAll(s.Dir, 0o700))
+		rewrite(t, s.FS, s.Path(1), data)
 		chaintest.CapAllocation(t, chain.MaxRowSize+chain.MaxBlobSize+256*len(data), func() {
-			ok(t, s.scan(location{Segment: 1}, func(at location, r record) error {
-				_, err := s.readRecord(extent{at, len(r.body)}, func(record) bool { return true })
+			ok(t, s.Scan(segfile.Location{Segment: 1}, func(at segfile.Location, r segfile.Record) error {
+				_, err := s.ReadRecord(segfile.Extent{At: at, Size: len(r.Body)}, func(segfile.Record) bool { return true })
 				return err
 			}))
 		})

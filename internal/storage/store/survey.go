@@ -2,16 +2,20 @@ package store
 
 import (
 	"errors"
+	"math"
 	"os"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // heightsPerSurvey bounds the time of one call of [Store.Survey], which Close waits for.
 const heightsPerSurvey = 8 << 10
 
 // Survey finds the damage that can be seen without reading a blob, in a bounded
-// number of blocks from a height on. It returns the blocks that need [Store.Repair],
+// number of blocks from a height on. It returns the blocks that need [Store.Put],
 // and the height at which to go on, which is zero once it has reached the tip.
 //
 // Those blocks are the ones whose certificate a rebuild has lost, and the ones
@@ -19,9 +23,9 @@ const heightsPerSurvey = 8 << 10
 // are repaired or pruned, because a segment that is partly repaired can have its full length.
 // Entries whose catalog file is missing or cut short are written again at once.
 func (s *Store) Survey(from uint64) (damaged []Span, next uint64, err error) {
-	st := s.current.Load()
+	st := s.ledger.State()
 	v := &survey{store: s, cataloged: st.Cataloged, sizes: map[uint64]int64{}}
-	heights := Span{Low: max(from, st.Kept)}
+	heights := Span{Low: s.FirstHeld(max(from, st.Kept))}
 	if heights.High = min(heights.Low+heightsPerSurvey-1, st.Tip.Height); heights.High < st.Tip.Height {
 		next = heights.High + 1
 	}
@@ -38,49 +42,34 @@ func (s *Store) Survey(from uint64) (damaged []Span, next uint64, err error) {
 			return nil, next, err
 		}
 	}
-	damaged, err = read(s, func() ([]Span, error) { return s.recordedDamage(heights) })
+	damaged, err = read(s, func() ([]Span, error) { return s.ledger.RecordedDamage(heights) })
 	return damaged, next, err
 }
 
 func (s *Store) recordDamage(heights []uint64) error {
-	changes := s.index.newBatch()
+	changes := s.index.NewBatch()
 	for _, height := range heights {
-		if s.pruned(height) == nil {
-			changes.set(key(tagDamaged, height), nil)
+		if s.ledger.Pruned(height) == nil {
+			changes.Set(indexdb.Key(indexdb.TagDamaged, height), nil)
 		}
 	}
-	return s.apply(changes, *s.current.Load())
-}
-
-func (s *Store) recordedDamage(within Span) (runs []Span, err error) {
-	err = s.index.heights(tagDamaged, within.Low, func(height uint64) bool {
-		switch last := len(runs) - 1; {
-		case height > within.High:
-			return false
-		case last >= 0 && runs[last].High == height-1:
-			runs[last].High = height
-		default:
-			runs = append(runs, Span{height, height})
-		}
-		return true
-	})
-	return runs, err
+	return s.ledger.Apply(changes, *s.ledger.State())
 }
 
 // survey compares the lengths of files with what the index says is in them.
 type survey struct {
 	store     *Store
-	cataloged uint64           // entries above this height may still be on their way
-	sizes     map[uint64]int64 // by segment; zero for a file that is missing
-	file      uint64           // of the catalog
-	present   *presence        // in that file
+	cataloged uint64            // entries above this height may still be on their way
+	sizes     map[uint64]int64  // by segment; zero for a file that is missing
+	file      uint64            // of the catalog
+	present   *catfile.Presence // in that file
 
 	withoutBlob, withoutEntry []uint64
 }
 
 func (v *survey) visit(heights Span) error {
 	next := heights.Low
-	err := v.store.index.layouts(heights, func(height uint64, l layout) error {
+	err := v.store.index.Layouts(heights, func(height uint64, l segfile.Layout) error {
 		if height == next {
 			next++
 		}
@@ -88,26 +77,26 @@ func (v *survey) visit(heights Span) error {
 	})
 	// A layout was passed over. Its block was skipped or has just been pruned, or else the lookup finds the index corrupt.
 	if err == nil && next <= heights.High {
-		if _, err = v.store.layout(next); errors.Is(err, ErrPruned) {
+		if _, err = v.store.ledger.Layout(next); errors.Is(err, ErrPruned) {
 			return nil
 		}
 	}
 	return err
 }
 
-func (v *survey) checkBlobs(height uint64, l layout) error {
+func (v *survey) checkBlobs(height uint64, l segfile.Layout) error {
 	for i, r := range l.Runs {
 		size, err := v.size(r.At.Segment)
 		if err != nil {
 			return err
 		}
 		room := size - int64(r.At.Offset)
-		if r.Bytes == 0 && room < recordHeadSize+chain.MaxBlobSize { // The header is needed only near the end of a file.
-			b, err := v.store.brief(height)
+		if r.Bytes == 0 && room < segfile.RecordHeadSize+chain.MaxBlobSize { // The header is needed only near the end of a file.
+			b, err := v.store.ledger.Brief(height)
 			if err != nil {
 				return err
 			} else if i < len(b.Blobs) {
-				r.Bytes = uint64(recordHeadSize + b.Blobs[i].Size)
+				r.Bytes = uint64(segfile.RecordHeadSize + b.Blobs[i].Size)
 			}
 		}
 		if room < int64(r.Bytes) {
@@ -119,13 +108,13 @@ func (v *survey) checkBlobs(height uint64, l layout) error {
 }
 
 func (v *survey) checkEntry(height uint64) (err error) {
-	if v.present == nil || v.file != height/entriesPerFile {
-		v.file = height / entriesPerFile
-		if v.present, err = v.store.catalog.present(v.file, true); err != nil {
+	if v.present == nil || v.file != height/catfile.EntriesPerFile {
+		v.file = height / catfile.EntriesPerFile
+		if v.present, err = v.store.catalog.Present(v.file, true); err != nil {
 			return err
 		}
 	}
-	if height <= v.cataloged && !v.present[height%entriesPerFile] {
+	if height <= v.cataloged && !v.present[height%catfile.EntriesPerFile] {
 		v.withoutEntry = append(v.withoutEntry, height)
 	}
 	return nil
@@ -135,13 +124,16 @@ func (v *survey) size(segment uint64) (int64, error) {
 	if size, known := v.sizes[segment]; known {
 		return size, nil
 	}
-	switch info, err := v.store.segments.fs.Stat(v.store.segments.path(segment)); {
+	if _, isThere := v.store.segments.Cold.Has(segment); isThere { // A cold disk would take an hour to tell all its sizes, so the scrub checks them.
+		return math.MaxInt64, nil
+	}
+	switch info, err := v.store.segments.Cold.Stat(segment); {
 	case err == nil:
 		v.sizes[segment] = info.Size()
 	case errors.Is(err, os.ErrNotExist):
 		v.sizes[segment] = 0
 	default:
-		return 0, v.store.fuse.readFailed(err)
+		return 0, v.store.fuse.ReadFailed(err)
 	}
 	return v.sizes[segment], nil
 }

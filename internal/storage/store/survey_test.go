@@ -6,6 +6,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 func surveyed(t *testing.T, s *Store) (heights []uint64) {
@@ -26,9 +30,9 @@ func TestASurveyReportsExactlyTheDamagedBlocksUntilTheyAreRepaired(t *testing.T)
 	c := newHistory(5)
 	fs, _ := c.filled(t, smallArchive, 80)
 	spoilEntries(t, c, fs, 70, 71, 75)
-	short := numberedPath(fs, testDir+"/blobs", 1, segmentSuffix)
+	short := folder.NumberedPath(fs, testDir+"/blobs", 1, segfile.SegmentSuffix)
 	rewrite(t, fs, short, contents(t, fs, short)[:2000])
-	ok(t, errors.Join(fs.Remove(numberedPath(fs, testDir+"/blobs", 3, segmentSuffix)), DiscardIndex(fs, testDir)))
+	ok(t, errors.Join(fs.Remove(folder.NumberedPath(fs, testDir+"/blobs", 3, segfile.SegmentSuffix)), DiscardIndex(fs, testDir)))
 	s, _ := c.rebuilt(t, fs, smallArchive)
 	var damaged []uint64
 	for height := uint64(1); height <= 80; height++ {
@@ -67,7 +71,7 @@ func TestASurveyGoesOnWhereItStopped(t *testing.T) {
 	ok(t, s.recordDamage([]uint64{heightsPerSurvey, heightsPerSurvey + 1}))
 	for from, want := uint64(1), uint64(heightsPerSurvey); want <= heightsPerSurvey+1; want++ {
 		runs, next, err := s.Survey(from)
-		if ok(t, err); !slices.Equal(runs, []Span{{want, want}}) || (next == 0) != (from > 1) {
+		if ok(t, err); !slices.Equal(runs, []Span{{Low: want, High: want}}) || (next == 0) != (from > 1) {
 			t.Fatalf("from %d it reports %v, and goes on at %d", from, runs, next)
 		}
 		from = next
@@ -76,15 +80,15 @@ func TestASurveyGoesOnWhereItStopped(t *testing.T) {
 
 func TestNoLaterEntryHidesThatACatalogFileWasLost(t *testing.T) {
 	t.Parallel()
-	const tip = entriesPerFile + 50
+	const tip = catfile.EntriesPerFile + 50
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, smallArchive)
 	ok(t, errors.Join(s.Commit(c.span(1, tip-1)...), s.SyncCatalog(), s.Commit(c.span(tip, tip)...), s.Close()))
-	ok(t, errors.Join(fs.Remove(s.catalog.path(0)), fs.Remove(s.catalog.path(1))))
+	ok(t, errors.Join(fs.Remove(s.catalog.Path(0)), fs.Remove(s.catalog.Path(1))))
 	s = c.open(t, fs, smallArchive) // It writes the tip's entry,
 	ok(t, s.RepairCatalog(500))     // and the scrub may come before the survey.
 	surveyed(t, s)
 	for height := uint64(1); height <= tip; height++ {
-		ok(t, s.checkEntry(height))
+		ok(t, s.catalog.CheckEntry(height))
 	}
 }

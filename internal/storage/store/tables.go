@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // Peers forget a block's references with its blobs, and without them no blob can be served. So a store that may have
@@ -15,7 +16,7 @@ func (s *Store) keepTables(blocks []chain.Block) error {
 	if !s.mayHaveOnlyCopies() {
 		return nil
 	}
-	var records []record
+	var records []segfile.Record
 	for _, b := range blocks {
 		h := b.Header()
 		if h.Version == 0 { // Its brief has the references.
@@ -26,12 +27,12 @@ func (s *Store) keepTables(blocks []chain.Block) error {
 			if _, staged := findStaged(&s.staged, &s.staged.tables, row); !staged {
 				table := chain.AppendBlobRefs(binary.BigEndian.AppendUint16(nil, uint16(row.Blobs)), listed[:row.Blobs])
 				row.Posts = chain.Hash{}
-				records = append(records, namedTable(row, binary.BigEndian.AppendUint16(table, 0)))
+				records = append(records, segfile.NamedTable(row, binary.BigEndian.AppendUint16(table, 0)))
 			}
 			listed = listed[row.Blobs:]
 		}
 	}
-	return s.segments.append(records)
+	return s.segments.Append(records)
 }
 
 // spareTables keeps [Store.reclaim] from freeing the staged tables of blocks that have been committed.
@@ -46,25 +47,4 @@ func (s *Store) spareTables(blocks []chain.Block) {
 			delete(s.staged.tables, row)
 		}
 	}
-}
-
-// completeByTables returns the whole header, given the table for each root or nil. It fails with errNoRefs unless the brief vouches for them.
-func completeByTables(b *chain.Brief, find func(root chain.Hash) ([]byte, error)) (*chain.Header, error) {
-	var listed []chain.BlobRef
-	for _, row := range b.Rows {
-		table, err := find(row.Root)
-		if err != nil {
-			return nil, err
-		}
-		refs, err := chain.TableRefs(table)
-		if err != nil {
-			return nil, errNoRefs
-		}
-		listed = append(listed, refs...)
-	}
-	h, err := b.Complete(listed)
-	if err != nil {
-		return nil, errNoRefs
-	}
-	return h, nil
 }

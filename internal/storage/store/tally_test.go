@@ -14,6 +14,8 @@ import (
 
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store/internal/labelfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // The disk allows only deletions. The power fails at some of them, and while the next start makes the tally again.
@@ -32,8 +34,8 @@ func TestATallyExpiresAllThatWasDeletedAndNothingElse(t *testing.T) {
 		changes, rng := 0, rand.New(rand.NewPCG(1, 2))
 		crashing := func(fs *vfs.MemFS) vfs.FS {
 			return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, segmentSuffix) ||
-					(op.Kind == errorfs.OpRemove || op.Kind == errorfs.OpCreate) && strings.Contains(op.Path, tallyDir) {
+				if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, segfile.SegmentSuffix) ||
+					(op.Kind == errorfs.OpRemove || op.Kind == errorfs.OpCreate) && strings.Contains(op.Path, labelfile.TallyDir) {
 					if changes++; changes%9 == 0 {
 						images = append(images, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rng}))
 					}
@@ -46,7 +48,7 @@ func TestATallyExpiresAllThatWasDeletedAndNothingElse(t *testing.T) {
 		last := images[len(images)-1].CrashClone(vfs.CrashCloneCfg{})
 		s, _ = c.rebuilt(t, crashing(last), archive)
 		cut := s.Bounds().Earliest
-		if marks, err := s.readTally(); err != nil || marks != (tally{}) || cut < 30 || cut > 45 {
+		if marks, err := s.labels.ReadTally(); err != nil || marks != (labelfile.Tally{}) || cut < 30 || cut > 45 {
 			t.Fatalf("its tally is %x (%v), and its bounds are %+v", marks, err, s.Bounds())
 		}
 		for _, crashed := range images {
@@ -64,7 +66,7 @@ func TestFilesOfTheTallyThatAreLostExpireNothing(t *testing.T) {
 		s := c.open(t, fs, archive)
 		c.commitTo(t, s, 100)
 		ok(t, s.Close())
-		ok(t, fs.RemoveAll(testDir+"/"+tallyDir+lost))
+		ok(t, fs.RemoveAll(testDir+"/"+labelfile.TallyDir+lost))
 		if b := c.open(t, fs, archive).Bounds(); b.Earliest != 1 {
 			t.Errorf("without %q its bounds are %+v", lost, b)
 		}
@@ -80,7 +82,7 @@ func TestADiskThatAllowsOnlyDeletionsRemembersASecondShorterWindow(t *testing.T)
 	ok(t, s.Close())
 	var crashed *vfs.MemFS // at the last deletion
 	crashing := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, segmentSuffix) {
+		if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, segfile.SegmentSuffix) {
 			ok(t, durable.SyncDir(fs, testDir+"/blobs"))
 			crashed = fs.CrashClone(vfs.CrashCloneCfg{})
 		}
@@ -117,7 +119,7 @@ func TestADiskThatCanRecordNoShorterWindowDeletesNothingForIt(t *testing.T) {
 				ok(t, s.Commit(c.add(0, c.blob(100))))
 			}
 			if ok(t, s.Close()); test.lost {
-				ok(t, fs.RemoveAll(testDir+"/"+tallyDir))
+				ok(t, fs.RemoveAll(testDir+"/"+labelfile.TallyDir))
 			}
 			full := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt {
@@ -129,9 +131,9 @@ func TestADiskThatCanRecordNoShorterWindowDeletesNothingForIt(t *testing.T) {
 			left := func(keep time.Duration) int {
 				_, err = Open(full, testDir, c.Genesis, Options{Keep: keep, Shorten: true})
 				fails(t, err, diskerr.ErrFull)
-				return len(files(t, fs, testDir, segmentSuffix))
+				return len(files(t, fs, testDir, segfile.SegmentSuffix))
 			}
-			held := len(files(t, fs, testDir, segmentSuffix))
+			held := len(files(t, fs, testDir, segfile.SegmentSuffix))
 			for i, keep := range test.recorded {
 				before := held
 				if held = left(keep); held == before && i > 0 && keep < slices.Min(test.recorded[:i]) {

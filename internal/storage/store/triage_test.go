@@ -16,6 +16,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 )
 
 // soundStore returns a closed store with two tables, a log and a staged blob.
@@ -24,7 +25,7 @@ func soundStore(t *testing.T) (*history, *vfs.MemFS, chain.Blob) {
 	s, staged := c.open(t, fs, smallSegments), c.blob(100)
 	for _, tip := range []uint64{2, 4} {
 		c.commitTo(t, s, tip)
-		ok(t, s.index.db.Flush())
+		ok(t, s.index.DB.Flush())
 	}
 	c.commitTo(t, s, 6)
 	ok(t, errors.Join(s.Stage(staged), s.Sync(), s.Close()))
@@ -126,9 +127,9 @@ func TestOptionalFilesMayBeBrokenOrMissing(t *testing.T) {
 func TestAnUnknownFormatIsNotDamage(t *testing.T) {
 	for name, write := range map[string]func(vfs.FS, string){
 		"the store's": func(fs vfs.FS, index string) {
-			newer := *comparer
+			newer := *indexdb.Comparer
 			newer.Name = "barge.store.99"
-			db, err := pebble.Open(index, &pebble.Options{FS: fs, Comparer: &newer, Logger: pebbleLogger{newStore(fs, "", newHistory(1).Genesis, Options{}).fuse}})
+			db, err := pebble.Open(index, &pebble.Options{FS: fs, Comparer: &newer, Logger: indexdb.PebbleLogger{Fuse: newStore(fs, "", newHistory(1).Genesis, Options{}).fuse}})
 			ok(t, err)
 			ok(t, db.Close())
 		},

@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/salvage"
 )
 
 func TestAKeeperFindsABlockWithoutItsEntryAfterItsPeersHavePrunedIt(t *testing.T) {
@@ -52,9 +53,9 @@ func TestAStoreStartsHoweverManyBlobsNoCatalogDescribes(t *testing.T) {
 			s, err := Open(vfs.Default, dir, c.Genesis, run.options)
 			ok(t, err)
 			ok(t, errors.Join(s.Commit(c.add(0, c.blob(100))), s.Close(), DiscardIndex(vfs.Default, dir)))
-			ok(t, os.Truncate(s.segments.path(1), maxUndescribed+1<<20))
+			ok(t, os.Truncate(s.segments.Path(1), salvage.MaxUndescribed+1<<20))
 			if run.losesCatalog {
-				ok(t, os.Remove(s.catalog.path(0)))
+				ok(t, os.Remove(s.catalog.Path(0)))
 			}
 			if s, err = Open(vfs.Default, dir, c.Genesis, run.options); err != nil && strings.Contains(err.Error(), "move those segments away") {
 				t.Errorf("the store refuses to start: %v", err)

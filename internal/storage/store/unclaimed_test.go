@@ -11,16 +11,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/salvage"
 )
 
 func TestAnArchiveKeepsTheBlobsThatNoCatalogDescribes(t *testing.T) {
 	for _, lostFile := range []uint64{0, 1} {
 		c, fs := newHistory(1), vfs.NewCrashableMem()
-		first := lostFile * entriesPerFile
+		first := lostFile * catfile.EntriesPerFile
 		s := c.open(t, fs, Options{Archive: true})
 		ok(t, s.Commit(c.span(1, max(first, 1)-1)...))
 		c.commitTo(t, s, first+20)
-		ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.path(lostFile)), DiscardIndex(fs, testDir)))
+		ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.Path(lostFile)), DiscardIndex(fs, testDir)))
 
 		c.open(t, fs, Options{Archive: true})
 		fs = fs.CrashClone(vfs.CrashCloneCfg{})
@@ -50,10 +53,10 @@ func TestANewSegmentReplacesNoFile(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, Options{})
 	only := []byte("the only copy")
-	file, err := durable.Replace(fs, s.segments.path(1), only)
+	file, err := durable.Replace(fs, s.segments.Path(1), only)
 	ok(t, errors.Join(err, file.Close()))
 	fails(t, s.Commit(c.add(0, c.blob(100))), os.ErrExist)
-	if data, err := durable.ReadFile(fs, s.segments.path(1)); !bytes.Equal(data, only) {
+	if data, err := durable.ReadFile(fs, s.segments.Path(1)); !bytes.Equal(data, only) {
 		t.Errorf("the file has %q: %v", data, err)
 	}
 }
@@ -68,9 +71,9 @@ func TestAnArchiveKeepsADiscardedIndexUnlessItsCatalogWasWhole(t *testing.T) {
 			spoilEntries(t, c, fs, spoiled)
 		}
 		ok(t, DiscardIndex(fs, testDir))
-		discarded := len(files(t, fs, testDir+"/"+damagedIndex, ""))
+		discarded := len(files(t, fs, testDir+"/"+indexdb.DamagedIndex, ""))
 		c.rebuilt(t, fs, archive)
-		if saved, _ := fs.List(testDir + "/" + unclaimedDir + "/" + damagedIndex); (len(saved) == discarded) != keeps {
+		if saved, _ := fs.List(testDir + "/" + salvage.UnclaimedDir + "/" + indexdb.DamagedIndex); (len(saved) == discarded) != keeps {
 			t.Errorf("without entry %d it keeps %d of the index's %d files", spoiled, len(saved), discarded)
 		}
 	}

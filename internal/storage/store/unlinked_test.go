@@ -6,13 +6,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 func TestBlobsThatAreCommittedAfterTheActiveSegmentWasUnlinkedAreDurable(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, fs, Options{})
 	ok(t, s.Commit(c.add(0, c.blob(100))))
-	for path := range files(t, fs, testDir, segmentSuffix) {
+	for path := range files(t, fs, testDir, segfile.SegmentSuffix) {
 		ok(t, fs.Remove(path))
 	}
 	ok(t, durable.SyncDir(fs, testDir+"/blobs"))
@@ -28,7 +29,7 @@ func TestARepairInAnActiveSegmentThatWasUnlinkedBringsBackItsOtherBlobs(t *testi
 	ok(t, s.Commit(c.add(0, c.blob(100))))
 	last := c.add(0, c.blob(100))
 	ok(t, s.Commit(last))
-	for path := range files(t, fs, testDir, segmentSuffix) {
+	for path := range files(t, fs, testDir, segfile.SegmentSuffix) {
 		ok(t, fs.Remove(path))
 	}
 	ok(t, s.Repair(last))

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/internal/storage/store/internal/salvage"
 )
 
 func wantUnplaced(t *testing.T, a *Adoption, want ...uint64) {
@@ -26,7 +28,7 @@ func TestARepeatPutsNoSkippedBlockInDoubt(t *testing.T) {
 	s := c.open(t, fs, archive)
 	c.commitTo(t, s, 1)
 	c.jumpTo(t, s, 60)
-	ok(t, errors.Join(s.Commit(c.add(0, repeated)), s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+	ok(t, errors.Join(s.Commit(c.add(0, repeated)), s.Close(), fs.Remove(s.catalog.Path(0)), DiscardIndex(fs, testDir)))
 
 	s, _ = c.rebuilt(t, fs, archive)
 	c.jumpTo(t, s, 60)
@@ -47,17 +49,17 @@ func TestOnlyABlockThatHadExpiredIsNotInDoubt(t *testing.T) {
 				ok(t, s.Commit(c.add(0)))
 			}
 			if ok(t, s.Close()); name == "set aside" {
-				ok(t, fs.MkdirAll(testDir+"/"+unclaimedDir, 0o700))
+				ok(t, fs.MkdirAll(testDir+"/"+salvage.UnclaimedDir, 0o700))
 			}
-			segment := contents(t, fs, s.segments.path(1))
+			segment := contents(t, fs, s.segments.Path(1))
 			s = c.open(t, fs, archive)
-			ok(t, errors.Join(s.Widen(), s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
-			if !slices.Equal(segment, contents(t, fs, s.segments.path(1))) {
+			ok(t, errors.Join(s.Widen(), s.Close(), fs.Remove(s.catalog.Path(0)), DiscardIndex(fs, testDir)))
+			if !slices.Equal(segment, contents(t, fs, s.segments.Path(1))) {
 				t.Fatal("the segment has changed")
 			} else if name == "with a damaged note" {
-				note := contents(t, fs, s.expiredPath())
+				note := contents(t, fs, s.salvage.ExpiredPath())
 				note[7] ^= 2
-				rewrite(t, fs, s.expiredPath(), note)
+				rewrite(t, fs, s.salvage.ExpiredPath(), note)
 			}
 			for len(c.blocks) < 200 {
 				c.add(0)

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/salvage"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 type withoutLinks struct{ vfs.FS }
@@ -29,11 +31,11 @@ func TestARebuildKeepsASegmentThatItCannotReadInFull(t *testing.T) {
 				c, fs := newHistory(1), vfs.NewCrashableMem()
 				s := c.open(t, fs, archive)
 				for range blocks {
-					const size = recordSize - recordHeadSize
+					const size = recordSize - segfile.RecordHeadSize
 					ok(t, s.Commit(c.add(0, c.blob(size), c.blob(size), c.blob(size))))
 				}
-				path := s.segments.path(placesOf(t, s, 1)[0].Segment)
-				ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
+				path := s.segments.Path(placesOf(t, s, 1)[0].Segment)
+				ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.Path(0)), DiscardIndex(fs, testDir)))
 				sound, spoiled := contents(t, fs, path), contents(t, fs, path)
 				spoil(spoiled)
 				rewrite(t, fs, path, spoiled)
@@ -47,7 +49,7 @@ func TestARebuildKeepsASegmentThatItCannotReadInFull(t *testing.T) {
 				c.commitTo(t, s, 62)
 				fs = fs.CrashClone(vfs.CrashCloneCfg{})
 				var aside []byte
-				for _, suffix := range []string{packSuffix, ".unread"} {
+				for _, suffix := range []string{salvage.PackSuffix, ".unread"} {
 					for path := range files(t, fs, testDir, suffix) {
 						aside = append(aside, contents(t, fs, path)...)
 					}
@@ -78,9 +80,9 @@ func TestADamagedLengthHidesNoLaterBlobFromARebuild(t *testing.T) {
 	}
 	at := placesOf(t, s, 2)[0]
 	ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
-	data := contents(t, fs, s.segments.path(at.Segment))
+	data := contents(t, fs, s.segments.Path(at.Segment))
 	data[at.Offset] ^= 0x40
-	rewrite(t, fs, s.segments.path(at.Segment), data)
+	rewrite(t, fs, s.segments.Path(at.Segment), data)
 	spoilEntries(t, c, fs, 4)
 
 	s, _ = c.rebuilt(t, fs, archive)
@@ -96,10 +98,10 @@ func TestBlobsThatWereSetAsideBehindLastingDamageAreServed(t *testing.T) {
 		ok(t, s.Commit(c.add(0, c.blob(1000), c.blob(chain.MaxBlobSize))))
 	}
 	at := placesOf(t, s, 3)[0]
-	ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.path(0)), DiscardIndex(fs, testDir)))
-	data := contents(t, fs, s.segments.path(at.Segment))
+	ok(t, errors.Join(s.Close(), fs.Remove(s.catalog.Path(0)), DiscardIndex(fs, testDir)))
+	data := contents(t, fs, s.segments.Path(at.Segment))
 	clear(data[at.Offset:][:512])
-	rewrite(t, fs, s.segments.path(at.Segment), data)
+	rewrite(t, fs, s.segments.Path(at.Segment), data)
 
 	s, _ = c.rebuilt(t, fs, archive)
 	c.jumpTo(t, s, 60)
@@ -115,38 +117,38 @@ func TestBlobsThatWereSetAsideBehindLastingDamageAreServed(t *testing.T) {
 func TestRecordsInsideBlobsHideAndReplaceNoTrueOnes(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
 	s, b := c.open(t, fs, archive), c.add(0, c.blob(500), c.blob(600))
-	encode := func(records ...record) (data []byte) {
+	encode := func(records ...segfile.Record) (data []byte) {
 		for _, r := range records {
-			data = append(append(data, r.head[:]...), r.body...)
+			data = append(append(data, r.Head[:]...), r.Body...)
 		}
 		return data
 	}
-	wrap := func(data []byte) record {
+	wrap := func(data []byte) segfile.Record {
 		blob, err := chain.NewBlob(data)
 		ok(t, err)
-		return recordsOf(blob)[0]
+		return segfile.RecordsOf(blob)[0]
 	}
 	other := c.add(0, c.blob(1), c.blob(2))
 	row := chain.NewRow(b.Header().Blobs, b.Blobs(), nil)
-	forged := namedTable(row.Ref(), chain.NewRow(other.Header().Blobs, other.Blobs(), nil).Table())
+	forged := segfile.NamedTable(row.Ref(), chain.NewRow(other.Header().Blobs, other.Blobs(), nil).Table())
 	sound := append(recordsOfRows(row), wrap(encode(forged)))
 	reaching := wrap(encode(sound...))
-	sound = append(sound, recordsOf(c.blob(chain.MaxBlobSize), c.blob(chain.MaxBlobSize), c.blob(9))...)
-	data := append(encode(wrap(append(make([]byte, 100), reaching.head[:]...))), encode(sound...)...)
+	sound = append(sound, segfile.RecordsOf(c.blob(chain.MaxBlobSize), c.blob(chain.MaxBlobSize), c.blob(9))...)
+	data := append(encode(wrap(append(make([]byte, 100), reaching.Head[:]...))), encode(sound...)...)
 	data[0] ^= 0x40
-	rewrite(t, fs, s.segments.path(7), data)
+	rewrite(t, fs, s.segments.Path(7), data)
 
 	found := map[string]bool{}
-	ok(t, s.segments.comb(s.segments.path(7), func(at uint64, r record) error {
-		found[string(r.body)] = bytes.HasPrefix(data[at:], encode(r))
+	ok(t, s.segments.Comb(s.segments.Path(7), func(at uint64, r segfile.Record) error {
+		found[string(r.Body)] = bytes.HasPrefix(data[at:], encode(r))
 		return nil
 	}))
 	for i, r := range sound {
-		if !found[string(r.body)] {
+		if !found[string(r.Body)] {
 			t.Errorf("record %d is hidden", i)
 		}
 	}
-	if found[string(forged.body)] {
+	if found[string(forged.Body)] {
 		t.Error("the false table is taken")
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 )
 
 // checkEach returns the heights of a closed store that fail [Store.Check], the
@@ -36,14 +37,14 @@ func (c *history) checkEach(fs vfs.FS) (damaged []uint64, err error) {
 func expiredStore(t *testing.T, tip uint64) (*history, *vfs.MemFS) {
 	c, fs := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, fs, Options{})
-	ok(t, errors.Join(s.Backfill(c.expired(1, tip-1)), s.FastForward(c.add(0)), s.index.db.Flush(), s.Close()))
-	options := s.index.options(fs, false)
+	ok(t, errors.Join(s.Backfill(c.expired(1, tip-1)), s.FastForward(c.add(0)), s.index.DB.Flush(), s.Close()))
+	options := s.index.Options(fs, false)
 	options.DisableAutomaticCompactions = true // Only a table of level 0 has a filter.
 	db, err := pebble.Open(testDir+"/index", options)
 	ok(t, err)
 	for _, h := range c.headers(1, tip) {
 		for _, ref := range h.Blobs {
-			ok(t, db.Set(commitmentTopic(chain.TraceOf(ref)).hint(h.Height), nil, nil))
+			ok(t, db.Set(indexdb.CommitmentTopic(chain.TraceOf(ref)).Hint(h.Height), nil, nil))
 		}
 	}
 	ok(t, errors.Join(db.Flush(), db.Close()))
@@ -60,30 +61,32 @@ func TestVerifyNamesEachWrongRecordOfAnExpiredHeight(t *testing.T) {
 	for _, h := range c.headers(1, 39) {
 		other := *h
 		other.Round++
-		harms := map[string]func(*batch){
-			"a lost header":      func(b *batch) { b.deleteHeights(tagHeader, h.Height, h.Height+1) },
-			"another header":     func(b *batch) { b.set(key(tagHeader, h.Height), other.Brief().Append(nil)) },
-			"a malformed header": func(b *batch) { b.set(key(tagHeader, h.Height), []byte{1}) },
-			"a stray hint":       func(b *batch) { b.set(namespaceTopic(chain.Trace{}).hint(h.Height), nil) },
+		harms := map[string]func(*indexdb.Batch){
+			"a lost header":      func(b *indexdb.Batch) { b.DeleteHeights(indexdb.TagHeader, h.Height, h.Height+1) },
+			"another header":     func(b *indexdb.Batch) { b.Set(indexdb.Key(indexdb.TagHeader, h.Height), other.Brief().Append(nil)) },
+			"a malformed header": func(b *indexdb.Batch) { b.Set(indexdb.Key(indexdb.TagHeader, h.Height), []byte{1}) },
+			"a stray hint":       func(b *indexdb.Batch) { b.Set(indexdb.NamespaceTopic(chain.Trace{}).Hint(h.Height), nil) },
 		}
 		if len(h.Blobs) > 0 {
-			harms["lost traces"] = func(b *batch) { ok(t, b.changes.Delete(partKey(tagTraces, h.Height, 0), nil)) }
-			harms["other traces"] = func(b *batch) { b.set(partKey(tagTraces, h.Height, 0), make([]byte, traceSize*len(h.Blobs))) }
+			harms["lost traces"] = func(b *indexdb.Batch) { ok(t, b.Changes.Delete(indexdb.PartKey(indexdb.TagTraces, h.Height, 0), nil)) }
+			harms["other traces"] = func(b *indexdb.Batch) {
+				b.Set(indexdb.PartKey(indexdb.TagTraces, h.Height, 0), make([]byte, indexdb.TraceSize*len(h.Blobs)))
+			}
 		}
-		for _, topic := range hintsOf(h.Brief(), h.BlobTraces()) {
-			lose := func(b *batch) { ok(t, b.changes.Delete(topic.hint(h.Height), nil)) }
-			harms["a lost hint "+string(topic.tag)] = lose
-			harms["a moved hint "+string(topic.tag)] = func(b *batch) {
+		for _, topic := range indexdb.HintsOf(h.Brief(), h.BlobTraces()) {
+			lose := func(b *indexdb.Batch) { ok(t, b.Changes.Delete(topic.Hint(h.Height), nil)) }
+			harms["a lost hint "+string(topic.Tag)] = lose
+			harms["a moved hint "+string(topic.Tag)] = func(b *indexdb.Batch) {
 				lose(b)
-				b.set(commitmentTopic(chain.Trace(h.Hash())).hint(h.Height), nil)
+				b.Set(indexdb.CommitmentTopic(chain.Trace(h.Hash())).Hint(h.Height), nil)
 			}
 		}
 		for name, harm := range harms {
 			fs := copyOf(sound, c)
 			s := c.open(t, fs, Options{})
-			changes := s.index.newBatch()
+			changes := s.index.NewBatch()
 			harm(changes)
-			ok(t, errors.Join(s.apply(changes, *s.current.Load()), s.Close()))
+			ok(t, errors.Join(s.ledger.Apply(changes, *s.ledger.State()), s.Close()))
 			want, err := c.checkEach(fs)
 			damaged, verdict := c.verify(fs)
 			ok(t, errors.Join(err, verdict))

@@ -27,7 +27,7 @@ func TestARaisedWindowCountsWhatWasGivenUpAsSkipped(t *testing.T) {
 		after := s.Bounds()
 		gaps, _, err := s.Gaps(1)
 		if ok(t, err); after.Earliest != before.Earliest || (after.Oldest() == 1) != options.Archive || after.Oldest() > 100 ||
-			len(gaps) != 1 || gaps[0] != (Span{after.Oldest(), before.Kept - 1}) {
+			len(gaps) != 1 || gaps[0] != (Span{Low: after.Oldest(), High: before.Kept - 1}) {
 			t.Fatalf("from %+v it has gone to %+v, with the gaps %v", before, after, gaps)
 		}
 		ok(t, errors.Join(s.Fill(c.span(gaps[0].Low, gaps[0].High)...), s.Prune(), s.Widen()))

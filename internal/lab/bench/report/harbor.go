@@ -96,10 +96,10 @@ func withoutWarmup(posts []post) []post {
 	return only(posts, func(p post) bool { return p.Due >= 0 })
 }
 
-func only(posts []post, keep func(post) bool) (kept []post) {
-	for _, p := range posts {
-		if keep(p) {
-			kept = append(kept, p)
+func only[T any](items []T, keep func(T) bool) (kept []T) {
+	for _, item := range items {
+		if keep(item) {
+			kept = append(kept, item)
 		}
 	}
 	return kept

@@ -40,13 +40,15 @@ type Report struct {
 
 	Waits
 	Chain
-	Reads    Reads           `json:"reads"`
-	Usage    []Usage         `json:"usage"`
-	Stages   []StageSplit    `json:"stages"`
-	Faults   []bench.Fault   `json:"faults"`
-	Restarts []bench.Restart `json:"restarts"`
-	Refusals []bench.Refusal `json:"refusals"`
-	Return   Return          `json:"return,omitzero"`
+	Reads      Reads           `json:"reads"`
+	Usage      []Usage         `json:"usage"`
+	Stages     []StageSplit    `json:"stages"`
+	Phases     []Phase         `json:"phases"`
+	Activities []Activity      `json:"activities"`
+	Faults     []bench.Fault   `json:"faults"`
+	Restarts   []bench.Restart `json:"restarts"`
+	Refusals   []bench.Refusal `json:"refusals"`
+	Return     Return          `json:"return,omitzero"`
 	// SealToCommit spans two machines' clocks, and covers every height on every validator that no fault hit.
 	SealToCommit Spread `json:"seal_to_commit"`
 
@@ -105,7 +107,7 @@ func New(records []*bench.Record) (*Report, error) {
 	if r.Plan.Cut != "" {
 		report.Return = r.returnOfCut()
 	}
-	report.Usage = r.usage()
+	report.Usage, report.Phases, report.Activities = r.usage(), r.phases(), r.activities()
 	return report, nil
 }
 

@@ -20,7 +20,7 @@ var StageNames = []string{
 	"prevote",   // the validators near the entry node have a quorum of prevotes, and precommit
 	"precommit", // they have a quorum of precommits
 	"disk",      // they have committed
-	"follower",  // the entry node has committed and answered
+	"follower",  // the entry node has answered. A follower does so from the certificate, so this can be negative
 }
 
 // StageSplit is the mean length of each stage in a group of posts.

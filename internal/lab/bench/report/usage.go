@@ -1,8 +1,6 @@
 package report
 
 import (
-	"slices"
-
 	"github.com/barge-chain/barge/internal/lab/bench"
 	"github.com/barge-chain/barge/internal/node/home"
 )
@@ -32,9 +30,7 @@ type Range struct {
 
 func (r *run) usage() (all []Usage) {
 	for _, role := range []home.Role{home.Validator, home.Follower} {
-		nodes := slices.DeleteFunc(slices.Clone(r.Nodes), func(n *bench.Log) bool {
-			return n.Role != role || len(n.Samples) < 2 || n.Samples[0].Started != n.Samples[len(n.Samples)-1].Started
-		})
+		nodes := only(r.Nodes, func(n *bench.Log) bool { return n.Role == role && hasOneProcess(n) })
 		if len(nodes) == 0 {
 			continue
 		}
@@ -45,6 +41,11 @@ func (r *run) usage() (all []Usage) {
 		all = append(all, u)
 	}
 	return all
+}
+
+// hasOneProcess reports whether a node's first and last samples can be compared.
+func hasOneProcess(n *bench.Log) bool {
+	return len(n.Samples) >= 2 && n.Samples[0].Started == n.Samples[len(n.Samples)-1].Started
 }
 
 // add sets a node's costs against what it committed between its first sample and its last.

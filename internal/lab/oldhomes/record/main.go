@@ -52,6 +52,7 @@ func main() {
 	var r oldhomes.Record
 	early := n.postEveryKind(&r, "early")
 	writer := strings.TrimSpace(n.run("namespace", "keygen", "writer.key"))
+	check(os.Setenv("BARGE_GENESIS", "genesis.json")) // Later releases want it with the operator's key.
 	n.run("namespace", "set", oldhomes.Registered, "--writer", writer, "--share", "0.5", "--operator-key", "operator.key", "--node", api(0))
 	await(func() bool { return must(early[0].Ask(api(0))).Status == 410 })
 	time.Sleep(25 * time.Second) // They are kept for a grace.

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,6 +33,7 @@ func recordState(state oldhomes.State) {
 	s.save("the first blob")
 	map[oldhomes.State]func(){
 		oldhomes.Plain: func() {}, oldhomes.Signer: s.splitAndRotate, oldhomes.TwoOrders: s.orderTwice, oldhomes.Overlooked: s.overlookTheArchive, oldhomes.Restored: s.restore,
+		oldhomes.ProxyAndSigner: func() { s.withProxy(s.splitAndRotate) }, oldhomes.ProxyAndOrder: func() { s.withProxy(s.orderOnce) },
 	}[state]()
 	s.signal(syscall.SIGKILL, running...)
 	s.shell("rm -rf backup f000/data/store/spare")
@@ -89,6 +91,36 @@ func (s *story) order(store, home string) {
 	s.shell("for v in v00?; do rm -r $v/data/store; cp -a " + store + " $v/data/store; rm -f $v/data/store/spare; done")
 	s.run("order", "--home", home, "--operator-key", "operator.key", "--output", "order.json")
 	s.shell("for v in v00?; do cp order.json $v; done")
+}
+
+func (s *story) orderOnce() {
+	s.undoARotation(validators)
+	s.start(archive)
+}
+
+// withProxy puts frames through a proxy before and after something happens, and kills it once it has archived them.
+func (s *story) withProxy(happen func()) {
+	url := "http://" + address(5, 1)
+	proxy := s.command("proxy", "--genesis", "genesis.json", "--namespace", oldhomes.Namespace, "--archive", oldhomes.ProxyArchive,
+		"--listen", address(5, 1), "--node", api(1), "--node", api(2), "--node", api(3))
+	check(proxy.Start())
+	defer proxy.Wait()
+	defer proxy.Process.Kill()
+	put := func(when string) {
+		for _, frame := range []string{"a frame " + when, strings.Repeat("a frame in pieces "+when, 10_000)} {
+			var pointer oldhomes.Answer
+			await(func() bool {
+				pointer, _ = oldhomes.Answer{Path: "/altda/" + oldhomes.Namespace + "/put", Request: frame}.Ask(url) // It may be starting.
+				return pointer.Status == http.StatusOK
+			})
+			s.ProxyAnswers = append(s.ProxyAnswers, must(oldhomes.Answer{Path: fmt.Sprintf("/altda/%s/get/0x%x", oldhomes.Namespace, pointer.Body)}.Ask(url)))
+		}
+	}
+	put("before")
+	happen()
+	put("after")
+	time.Sleep(5 * time.Second)
+	fmt.Println(string(must(oldhomes.Answer{Path: "/v1/archive"}.Ask(url)).Body))
 }
 
 func (s *story) orderTwice() {

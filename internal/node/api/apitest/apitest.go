@@ -4,7 +4,9 @@
 package apitest
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -45,6 +47,8 @@ type Network struct {
 	setBack  bool          // since the last block
 	queue    []post
 	receipts map[chain.BlobRef]chain.Receipt
+
+	positions chain.Positions // after the last block
 }
 
 type post struct {
@@ -169,17 +173,22 @@ func (n *Network) seal() {
 	}
 	var blobs []chain.Blob
 	has := func(ref chain.BlobRef) bool {
+		ref.Piece = n.FirstRegistry.IsOrdered(ref.Namespace)
 		return slices.Contains(draft.Blobs, ref) || n.receipts[ref].WindowEnd() > n.now().Add(n.Retention.Duration-n.RetryWindow())
 	}
-	for _, manifests := range []bool{false, true} {
+	slices.SortStableFunc(n.queue, func(a, b post) int { return cmp.Compare(a.ref.Number, b.ref.Number) })
+	cursor := n.positions.Cursor(n.Era)
+	for _, waits := range []bool{false, true} {
 		n.queue = slices.DeleteFunc(n.queue, func(p post) bool {
-			if len(blobs) == n.MaxBlobs || p.ref.Manifest != manifests || manifests && chain.CheckManifest(p.ref, p.blob.Bytes(), has) != nil {
+			if len(blobs) == n.MaxBlobs || (p.ref.Manifest || p.ref.IsOrdered()) != waits || p.ref.Manifest && chain.CheckManifest(p.ref, p.blob.Bytes(), has) != nil || !cursor.Take(p.ref) {
 				return false
 			}
 			draft.Blobs, blobs = append(draft.Blobs, p.ref), append(blobs, p.blob)
 			return true
 		})
 	}
+	n.positions = n.positions.After(draft.Blobs)
+	draft.Positions, n.Positions = n.positions.Hash(), n.positions.Hash()
 	header := n.Extend(parent, draft)
 	n.blocks = append(n.blocks, n.Commit(header, blobs...))
 	for i, ref := range header.Blobs {
@@ -315,7 +324,7 @@ func (node *Node) catchUp() {
 	}
 	blocks := node.network.blocks
 	for _, height := range node.repairs {
-		check(node.Store.Repair(blocks[height-1]))
+		check(node.Store.Put(blocks[height-1]))
 	}
 	node.repairs = nil
 	if missing := blocks[node.Store.Bounds().Tip.Height:]; len(missing) > 0 {
@@ -414,11 +423,42 @@ func (b backend) offer(ns chain.Namespace, blobs []chain.Blob, since uint64) (re
 		ref := blob.Ref(ns)
 		if receipt, ok := n.receipts[ref]; ok && (receipt.ExpiresAt > windowEnd || receipt.Height > since) {
 			receipts = append(receipts, receipt)
+		} else if err := n.refuseOrdered(ref, since); err != nil {
+			return nil, err
 		} else if !slices.ContainsFunc(n.queue, func(p post) bool { return p.ref == ref }) {
 			n.queue = append(n.queue, post{ref, blob})
 		}
 	}
 	return receipts, nil
+}
+
+// gapBlocks is for how many blocks a record waits behind a gap.
+const gapBlocks = 4
+
+// refuseOrdered gives the pool's error for a record or an opening that is not saved, and that came at a height. It needs the mutex.
+func (n *Network) refuseOrdered(ref chain.BlobRef, since uint64) error {
+	cursor := n.positions.Cursor(n.Era)
+	ready, never := cursor.Judge(ref)
+	next := cursor.At(ref.Namespace).Next()
+	isDue := func(p post) bool {
+		return p.ref.Namespace == ref.Namespace && p.ref.Epoch == ref.Epoch && p.ref.Number == next
+	}
+	switch {
+	case errors.Is(never, chain.ErrNumberTaken):
+		return pool.ErrConflict
+	case never == nil && !ready && uint64(len(n.blocks)) >= since+gapBlocks && !slices.ContainsFunc(n.queue, isDue):
+		n.queue = slices.DeleteFunc(n.queue, func(p post) bool { return p.ref == ref })
+		return &pool.GapError{Missing: next}
+	}
+	return never
+}
+
+// Ordered has a chain begin with an ordered namespace, whose writers are its nodes and some keys.
+func Ordered(ns chain.Namespace, writers ...chain.PublicKey) func(*chain.Params) {
+	return func(p *chain.Params) {
+		registration := chain.Registration{Name: ns, Writers: chain.SortKeys(append(writers, p.Validators[0].Key))}
+		p.FirstRegistry = p.FirstRegistry.With(registration).Ordering(ns)
+	}
 }
 
 func (b backend) Status() client.Status {

@@ -16,7 +16,8 @@ const unnamed = new WeakMap();
 /** @param {Receipt} receipt */
 export function blobRow(receipt) {
   const role = h('span.role');
-  unnamed.set(role, receipt);
+  if (receipt.epoch) role.textContent = receipt.number ? `record ${count(receipt.number)}` : `opening of epoch ${receipt.epoch}`;
+  else unnamed.set(role, receipt);
   return h('a.row', {href: `#/block/${receipt.height}/${receipt.index}`},
     h('span.place', count(receipt.height), h('small', ` / ${receipt.index}`)),
     namespaceTag(receipt.namespace),

@@ -2,7 +2,7 @@
 
 import {facts, h, update} from './dom.js';
 import {count, plural, span, sum} from './format.js';
-import {charter, HISTORY, isGoverned, node, now, status} from './node.js';
+import {charter, HISTORY, isAtTip, isGoverned, node, now, status} from './node.js';
 import {validatorAddress} from './parts.js';
 
 const MANY = 10; // More validators than this get a tile each instead of a row.
@@ -104,7 +104,7 @@ function describe(validators) {
   const heard = validators.filter(validator => !validator.silent);
   const power = Math.floor(100 * sum(heard, v => v.power) / sum(validators, v => v.power));
   const tally = h('b', `${heard.length} of ${validators.length} heard`);
-  if (node.state === 'live') return [tally, `, with ${power}% of the power. A block needs more than two thirds.`];
+  if (isAtTip(node.state)) return [tally, `, with ${power}% of the power. A block needs more than two thirds.`];
   const unknown = node.state === 'unreachable' ? 'Who is up now is not known.' : 'This node knows of none that is down now.';
   return [tally, ` as of block ${count(last.height)}. `, downNow() ?? unknown];
 }

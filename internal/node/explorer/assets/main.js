@@ -1,7 +1,7 @@
 // The frame around every view: which view is shown, the search box, and the node's state.
 
 import {$, h, update} from './dom.js';
-import {count, span} from './format.js';
+import {count, size, span} from './format.js';
 import {genesis, node, now, since, status, watch} from './node.js';
 import {drawOverview} from './overview.js';
 import {addressOf, pageAt} from './pages.js';
@@ -76,6 +76,15 @@ const notices = {
     const refusal = status.cannot_commit ?? status.no_room;
     if (refusal) return [h('b', 'This node saves no posts now'), h('p', sentence(refusal), status.reason !== refusal && sentence(status.reason))];
     return status.reason && h('p', sentence(status.reason));
+  },
+  filling: () => {
+    const {height, earliest_height, filling: {whole_from = 0, blocks_left = 0, bytes_left = 0, headers_left = 0, remaining_seconds = 0} = {}} = status;
+    const left = blocks_left > 0 ? `${count(blocks_left)} blocks (${size(bytes_left)})` : `${count(headers_left)} older headers`;
+    return [
+      h('b', `This node has joined at the tip, and is filling: it holds every block from ${count(Math.max(whole_from, earliest_height))}`),
+      h('p', sentence(status.cannot_commit ?? status.no_room), `${left} are left`, remaining_seconds > 0 && `, for about ${span(1000 * remaining_seconds)}`, '.'),
+      blocks_left > 0 && h('progress', {value: height - whole_from, max: height - whole_from + blocks_left, 'aria-label': 'Blocks held'}),
+    ];
   },
   stalled: () => [
     h('b', status.height ? `This node has seen no new block since ${count(status.height)}, sealed ${since(status.time)} ago` : 'This node has seen no block yet'),

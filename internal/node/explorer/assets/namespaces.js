@@ -45,8 +45,14 @@ export async function namespacePage(namespace, through, before) {
   const receipts = found.slice(0, PAGE), last = found.length > PAGE ? receipts[PAGE - 1] : null;
   // Only a live node says, and any has the blobs.
   const status = await /** @type {Promise<NamespaceStatus>} */ (getJSON(`v1/namespaces/${namespace}`)).catch(() => null);
+  const position = status?.ordered ? await /** @type {Promise<StreamPosition>} */ (getJSON(`v1/namespaces/${namespace}/position`)).catch(() => null) : null;
   return [
     heading(['Namespace ', namespaceTag(namespace)]),
+    position && card('Ordered stream', factList({
+      'Epoch': position.epoch ? String(position.epoch) : 'none has been opened',
+      'Last record': position.next > 1 ? count(position.next - 1) : 'none',
+      'Next number': count(position.next),
+    })),
     status && usageCard(status),
     listCard(`${plural(receipts.length, 'blob')} in blocks ${count(last?.height ?? Math.min(earliest_height, to))} to ${count(to)}`,
       through || last ? [button('Newest', through > 0 && address), button('Older →', last ? `${address}/${last.height}/${last.index}` : false)] : [],

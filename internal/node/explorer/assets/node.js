@@ -108,7 +108,7 @@ async function poll() {
   if (membersDue) membersAt = Date.now();
   // A proxy may hide any of these, which only leaves a part of the page empty.
   await Promise.allSettled([
-    (membersDue || node.state !== 'live') && next.state === 'live' && loadCharters(),
+    (membersDue || !isAtTip(node.state)) && isAtTip(next.state) && loadCharters(),
     (membersDue || String(next.down) !== String(status.down)) && loadPeers(),
     loadBlocks(next),
     sample(),
@@ -164,3 +164,6 @@ async function sample() {
   const previous = node.samples.at(-1);
   node.samples = [...(previous && restartedBetween(previous, next) ? [] : node.samples.slice(-HISTORY)), next];
 }
+
+/** Whether a node commits blocks as they are decided. @param {string} state */
+export const isAtTip = state => state === 'live' || state === 'filling';

@@ -7,7 +7,7 @@ import {$, facts, h, showNewestFirst, update} from './dom.js';
 import {count, plural, rounded, size, span, sum} from './format.js';
 import {drawAbsent, drawValidators} from './liveness.js';
 import {histogram} from './metrics.js';
-import {blockBytes, blockTime, charter, failedRounds, node, retention, status} from './node.js';
+import {blockBytes, blockTime, charter, failedRounds, isAtTip, node, retention, status} from './node.js';
 import {colour} from './parts.js';
 import {payloadsAmong} from './payloads.js';
 
@@ -28,7 +28,7 @@ export function drawOverview() {
 
 function drawFigures() {
   const {blocks, samples} = node;
-  const live = node.state === 'live'; // Otherwise the last rates would pass for current ones.
+  const live = isAtTip(node.state); // Otherwise the last rates would pass for current ones.
   const gap = blockTime(), moving = live && gap > 0;
   const rate = (/** @type {'blobs' | 'bytes'} */ field) => 1000 * sum(blocks.slice(1), block => block[field]) / (gap * (blocks.length - 1));
   const wait = live && samples.length > 1 && histogram('post_wait_seconds', samples[0], samples[samples.length - 1]);
@@ -54,8 +54,9 @@ function drawRiver() {
 
 function nextBlock() {
   const {round} = status;
+  const deciding = failedRounds(round) ? `round ${round}` : 'deciding';
   /** @type {Partial<Record<typeof node.state, string>>} */
-  const captions = {live: failedRounds(round) ? `round ${round}` : 'deciding', stalled: `stuck in round ${round}`, syncing: 'catching up'};
+  const captions = {live: deciding, filling: deciding, stalled: `stuck in round ${round}`, syncing: 'catching up'};
   return captions[node.state] ?? 'unknown';
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/pending/stream"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // Node is a validator at the genesis, with a session with each of the others.
@@ -139,4 +140,22 @@ func ExpectSent[M wire.Message](n *Node, want ...int) []M {
 		n.T.Fatalf("it sent a %T to %v, want %v", *new(M), to, want)
 	}
 	return messages
+}
+
+// Outlast lets a whole height go by, in which all validators but some are heard.
+func (n *Node) Outlast(silent ...int) {
+	for range 2 {
+		n.Wait(timing.VotesGrace)
+		n.HearAllBut(silent...)
+		n.Validators.NoteCommit()
+	}
+}
+
+// HearAllBut notes a message from each of the other validators.
+func (n *Node) HearAllBut(silent ...int) {
+	for _, p := range n.Validators.All() {
+		if !slices.Contains(silent, p.Index()) {
+			p.Heard(n.Env.Now())
+		}
+	}
 }

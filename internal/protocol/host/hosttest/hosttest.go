@@ -21,7 +21,8 @@ import (
 
 // Host records what it is asked to do. Its time moves only when the test sets it.
 type Host struct {
-	Load      float64 // of the downlink
+	Load      float64   // of the downlink
+	SyncRoom  time.Time // when the uplink has room to spare
 	Time      chain.Time
 	Sent      map[chain.PublicKey][]wire.Message
 	Banned    []chain.PublicKey
@@ -117,8 +118,8 @@ func (h *Host) Notify(e host.Event) { h.Events = append(h.Events, e) }
 // HasLowDisk is false: the disk always has room.
 func (*Host) HasLowDisk() bool { return false }
 
-// SyncRoomAt returns the zero time: the uplink always has room.
-func (*Host) SyncRoomAt() (at time.Time) { return at }
+// SyncRoomAt returns SyncRoom.
+func (h *Host) SyncRoomAt() time.Time { return h.SyncRoom }
 
 // ProvedLog is a signing log in one file, on a machine that is never rebooted or put back.
 type ProvedLog struct{ *wal.Log }

@@ -16,17 +16,6 @@ const (
 	lateBlocks = 3
 )
 
-// HasFastLinks reports whether a chain's blocks have over 32 MiB, which is chosen only for gigabit links.
-func HasFastLinks(charter *chain.Charter) bool { return charter.MaxBlockBytes() > fastCapacity/4 }
-
-// firstCapacity is assumed until blocks have shown otherwise. On fast links a burst could not wait for the capacity to grow.
-func firstCapacity(charter *chain.Charter) int {
-	if HasFastLinks(charter) {
-		return min(charter.MaxBlockBytes(), fastCapacity)
-	}
-	return slowCapacity
-}
-
 // Capacity returns how many bytes of blobs the network commits in good time, which is two intervals, or two seconds if that is more.
 // The genesis may allow far more than the machines carry, and such a block would be lost in round after round.
 //

@@ -13,10 +13,6 @@ const (
 	smallBlock = 6 * chain.MaxBlobSize
 	// wideBlobs is the least max_blobs of a wide chain.
 	wideBlobs = 256
-	// largestBatch is the most bytes of a post that can be fetched within a height. A larger one is fetched ahead, as pieces are.
-	largestBatch = 8 * chain.MaxBlobSize
-	// largestCarried is the most bytes of a post that travel in its offer. Asking for them would cost more than sending them.
-	largestCarried = 32 << 10
 	// wideStriped is how many blobs an ingress validator on a wide chain stripes for one turn. With more its links are not idle, and gain nothing by stripes.
 	wideStriped = 16
 )
@@ -41,12 +37,14 @@ func HasBulk(charter *chain.Charter) bool { return charter.MaxBlockBytes() > sma
 
 // IsBulk reports whether a post, which may be pieces of a payload, is given to one proposer at a time, who fetches it ahead.
 func IsBulk(charter *chain.Charter, refs []chain.BlobRef, pieces bool) bool {
-	return HasBulk(charter) && (pieces || chain.SizeOf(refs) > largestBatch)
+	p, size := ProfileOf(charter), chain.SizeOf(refs)
+	return size > p.Batch || pieces && size > p.Pieces
 }
 
 // IsCarried reports whether a post's bytes travel in its offer. A manifest's always do, since only they tell when it can be named.
 func IsCarried(charter *chain.Charter, refs []chain.BlobRef) bool {
-	return (IsWide(charter) || refs[0].Manifest) && chain.SizeOf(refs) <= largestCarried
+	size := chain.SizeOf(refs)
+	return size <= smallPost && (refs[0].Manifest || size <= ProfileOf(charter).Carried)
 }
 
 // IsLight reports whether a post is small and within a share, on a chain whose turns leave half of a block empty.

@@ -13,6 +13,7 @@ type takenBlob struct {
 	namespace  chain.Namespace
 	commitment chain.Hash
 	manifest   bool
+	mark       chain.Mark
 }
 
 // NewTaken returns the set of some blobs.
@@ -25,7 +26,7 @@ func NewTaken(refs []chain.BlobRef) Taken {
 // Add takes more blobs.
 func (t Taken) Add(refs []chain.BlobRef) {
 	for _, ref := range refs {
-		t[takenBlob{ref.Namespace, ref.Commitment, ref.Manifest}] = ref.Size
+		t[takenBlob{ref.Namespace, ref.Commitment, ref.Manifest, ref.Mark}] = ref.Size
 	}
 }
 
@@ -34,11 +35,11 @@ func (t Taken) Overlaps(refs []chain.BlobRef) bool { return slices.ContainsFunc(
 
 // Has reports whether a blob is taken.
 func (t Taken) Has(ref chain.BlobRef) bool {
-	_, isTaken := t[takenBlob{ref.Namespace, ref.Commitment, ref.Manifest}]
+	_, isTaken := t[takenBlob{ref.Namespace, ref.Commitment, ref.Manifest, ref.Mark}]
 	return isTaken
 }
 
 // SizeOf returns the size of the taken blob that ref repeats, whatever size ref states, or zero if there is none.
 func (t Taken) SizeOf(ref chain.BlobRef) int {
-	return t[takenBlob{ref.Namespace, ref.Commitment, ref.Manifest}]
+	return t[takenBlob{ref.Namespace, ref.Commitment, ref.Manifest, ref.Mark}]
 }

@@ -27,7 +27,7 @@ func (p *Post) isLarge(charter *chain.Charter) bool {
 	if p.weight > modestMemory && !order.IsBulk(charter, p.refs, false) {
 		return false
 	}
-	return order.HasBulk(charter) && !order.IsCarried(charter, p.refs) && !p.refs[0].IsDocument()
+	return order.HasBulk(charter) && !order.IsCarried(charter, p.refs) && !p.refs[0].IsDocument() && !p.isOrdered()
 }
 
 // isBacklog reports whether a post is part of that backlog. A burst within a share is not, unless it is large and blocks are full.

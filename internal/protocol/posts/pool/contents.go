@@ -18,6 +18,9 @@ type contents struct {
 	count  int // of the posts' blobs
 	memory int // that those take
 
+	ordered   int  // how many of the posts are records or openings
+	isLinedUp bool // see [contents.lineUp]
+
 	// The weight of the posts. Manifests are counted apart, so that they never take the room that their pieces need.
 	weight     int
 	sources    map[source]int
@@ -47,7 +50,7 @@ func (c *contents) insert(post *Post) {
 // delete takes a post out of all but the list, which [contents.sweep] must repair before the event ends.
 func (c *contents) delete(post *Post) {
 	delete(c.byID, post.id)
-	post.isGone = true
+	post.isGone, c.isLinedUp = true, c.isLinedUp && !post.isOrdered()
 	c.tally(post, -1)
 }
 
@@ -67,6 +70,9 @@ func (c *contents) adopt(post *Post) {
 // tally counts a post in, with a sign of 1, or out, with -1.
 func (c *contents) tally(post *Post, sign int) {
 	c.count, c.memory = c.count+sign*len(post.blobs), c.memory+sign*memoryOf(post.refs)
+	if post.isOrdered() {
+		c.ordered += sign
+	}
 	for _, blob := range post.blobs {
 		if posts := c.blobs[blob.Commitment()].posts + sign; posts > 0 {
 			c.blobs[blob.Commitment()] = sharedBlob{blob, posts}

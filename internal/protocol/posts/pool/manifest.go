@@ -17,6 +17,7 @@ import (
 func CheckPieces(ref chain.BlobRef, manifest chain.Blob, sizeOf func(piece chain.BlobRef) int) (ready bool, never error) {
 	waits := false
 	err := chain.CheckManifest(ref, manifest.Bytes(), func(piece chain.BlobRef) bool {
+		piece.Piece = ref.IsRecord()
 		size := sizeOf(piece)
 		if waits = size == 0; !waits && size != piece.Size {
 			never = fmt.Errorf("%w: by its size the piece %s has %d bytes, but that blob has %d", chain.ErrFalseManifest, piece.Commitment, piece.Size, size)
@@ -53,8 +54,8 @@ type readiness struct {
 
 func (p *Post) waits() bool { return p.isManifest() && !p.isReady }
 
-// Waits reports whether the post is a manifest whose pieces are not known to be all committed.
-func (r Ranked) Waits() bool { return r.Pooled.waits() }
+// Waits reports whether the post is a manifest whose pieces are not known to be all committed, or a record that waits for another.
+func (r Ranked) Waits() bool { return r.Pooled.waits() || r.Pooled.behind }
 
 // examineEvery is in intervals. A piece can leave the retry window, and its block can be damaged or repaired.
 const examineEvery = 4
@@ -110,9 +111,9 @@ func (c *contents) foremostManifests(charter *chain.Charter, w World, manifests 
 	var ready, next, rest []*order.Post
 	for _, m := range manifests {
 		switch post := c.posts[m.Index]; {
-		case post.isReady:
+		case post.isReady && !post.behind:
 			ready = append(ready, m)
-		case coming.Has(post.lacks):
+		case post.gap == nil && (post.isReady || coming.Has(post.lacks)):
 			next = append(next, m)
 		default:
 			rest = append(rest, m)

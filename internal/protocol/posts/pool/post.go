@@ -58,6 +58,7 @@ type clients struct {
 type setbacks struct {
 	fullBlocks int // that have gone by without it
 	readiness      // if it is a manifest
+	placeInLog     // if it is a record or an opening
 }
 
 // adoption is how a post has come to this node.

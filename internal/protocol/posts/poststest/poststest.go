@@ -21,6 +21,7 @@ type World struct {
 
 	KnowsOfMore bool // than the blocks that it has
 	CatchingUp  bool
+	Era         chain.Era
 	// Verdicts has the changes to the registry that are not valid, and Checks counts how often any change was judged.
 	Verdicts map[chain.Hash]error
 	Checks   int
@@ -50,7 +51,7 @@ func (w *World) NewBlobs(count int) (blobs []chain.Blob) {
 
 // Header returns a child of the tip that is dated now.
 func (w *World) Header(refs ...chain.BlobRef) *chain.Header {
-	return w.Net.Extend(w.Tip(), chain.Header{Time: w.Time, Blobs: refs})
+	return w.Net.Extend(w.Tip(), chain.Header{Time: w.Time, Blobs: refs, Positions: w.positions().After(refs).Hash()})
 }
 
 // Append makes a header the tip. It charges no share.
@@ -97,7 +98,7 @@ func (w *World) Behind() bool { return w.KnowsOfMore }
 // Earlier judges a blob by the newest of the Headers that has it.
 func (w *World) Earlier(ref chain.BlobRef, signed time.Duration) (receipt chain.Receipt, repeats bool) {
 	for _, h := range slices.Backward(w.Headers) {
-		if index := slices.IndexFunc(h.Blobs, ref.Repeats); index >= 0 {
+		if index := slices.IndexFunc(h.Blobs, ref.Repeats); index >= 0 && !ref.IsOrdered() {
 			if repeats = w.Net.IsRepeat(signed, h.Elapsed); repeats && w.Net.IsRepeat(w.Net.ElapsedAt(w.Tip(), w.Time), h.Elapsed) {
 				receipt = w.Net.Receipt(h, index)
 			}
@@ -105,6 +106,31 @@ func (w *World) Earlier(ref chain.BlobRef, signed time.Duration) (receipt chain.
 		}
 	}
 	return receipt, repeats
+}
+
+func (w *World) positions() (p chain.Positions) {
+	for _, h := range w.Headers {
+		p = p.After(h.Blobs)
+	}
+	return p
+}
+
+// Cursor replays the Headers.
+func (w *World) Cursor() *chain.Cursor { return w.positions().Cursor(w.Era) }
+
+// Saved searches the Headers, none of which expires.
+func (w *World) Saved(ref chain.BlobRef) (chain.Receipt, error) {
+	for _, h := range w.Headers {
+		index, found := h.FindRecord(ref.Namespace, ref.Number)
+		if ref.IsOpening() {
+			index = slices.Index(h.Blobs, ref)
+			found = index >= 0
+		}
+		if found {
+			return w.Net.Receipt(h, index), nil
+		}
+	}
+	return chain.Receipt{}, nil
 }
 
 // CommittedSize goes by the Headers too.

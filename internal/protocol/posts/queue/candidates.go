@@ -22,6 +22,7 @@ type candidates struct {
 	elapsed time.Duration // of a block that was sealed now
 	offers  [][]*offer    // for each post, by its [order.Post.Index]; those with the fewest repeats first
 	taken   order.Taken
+	cursor  *chain.Cursor // after those; nil if the positions are not known
 	carried map[chain.Hash]chain.Blob
 }
 
@@ -29,7 +30,7 @@ func (q *Queue) candidatesFor(w World, t Turn) *candidates {
 	elapsed := q.charter.ElapsedAt(w.Tip(), w.Clock())
 	return &candidates{
 		queue: q, charter: q.charter, world: w, checker: &checker{queue: q, world: w},
-		turn: t, now: w.Now(), elapsed: elapsed, taken: order.NewTaken(t.Taken),
+		turn: t, now: w.Now(), elapsed: elapsed, taken: order.NewTaken(t.Taken), cursor: cursorAfter(w, t),
 	}
 }
 
@@ -41,7 +42,7 @@ func (p *candidates) gather(t Turn, expected int) (posts, manifests []*order.Pos
 	for _, ingress := range p.queue.ingresses {
 		for _, o := range ingress.offers {
 			isChange := o.refs[0].IsDocument()
-			if o.void || isChange && ingress.voidChange || !isChange && t.ChangesOnly || !timing.Lasts(p.charter, o.signed.Time, p.elapsed) || p.taken.Overlaps(o.refs) {
+			if o.void || isChange && ingress.voidChange || !isChange && t.ChangesOnly || !timing.Lasts(p.charter, o.signed.Time, p.elapsed) || p.taken.Overlaps(o.refs) || pool.IsVoid(p.cursor, o.refs[0]) {
 				continue
 			}
 			for _, blob := range o.blobs {

@@ -22,7 +22,7 @@ type Turn struct {
 	// Spent is how many of a full block's bytes are not to be had: those that it holds, and those that
 	// the network could not carry in time. The post that uses up the rest is the block's last.
 	Spent int
-	// Taken is the blobs that it cannot have: those that it has named, or that its parent is about to take.
+	// Taken is the blobs that it cannot have: those that its parent is about to take, and then those that it has named.
 	Taken []chain.BlobRef
 	// Light is how many bytes it has in small blobs: see [order.IsLight].
 	Light int
@@ -147,7 +147,7 @@ func (q *Queue) Plan(w World, t Turn) Plan {
 	used := p.pick(arranged, t)
 	if t.Room, t.Taken = room-used, nil; !t.ReservedOnly {
 		if manifests = slices.DeleteFunc(manifests, func(post *order.Post) bool { return !p.isComplete(post) }); len(manifests) > 0 {
-			p.pick(w.Shares().InTurns(manifests), t)
+			p.pick(w.Shares().InTurns(p.withoutGaps(append(manifests, p.heldRecords(posts)...))), t)
 		}
 		if t.Stage != Gathering {
 			p.decline(posts)
@@ -204,7 +204,7 @@ func (p *planner) hasShare(ref chain.BlobRef) bool {
 
 // arrange orders the posts that count. One that takes a token must have a good signature, or it could make the real posts of its account wait.
 func (p *planner) arrange(posts []*order.Post, t Turn, counts func(*order.Post) bool) []*order.Post {
-	posts = slices.DeleteFunc(slices.Clone(posts), func(post *order.Post) bool { return !counts(post) })
+	posts = p.withoutGaps(slices.DeleteFunc(slices.Clone(posts), func(post *order.Post) bool { return !counts(post) }))
 	isUnsigned := func(post *order.Post) bool { return p.signature(post).IsZero() }
 	arranged := p.world.Shares().Arrange(posts, t.Taken...)
 	if kept := p.withinRepeats(arranged, t); len(kept) < len(arranged) {
@@ -212,11 +212,11 @@ func (p *planner) arrange(posts []*order.Post, t Turn, counts func(*order.Post) 
 	}
 	if slices.ContainsFunc(arranged, func(post *order.Post) bool { return !post.Spare && isUnsigned(post) }) {
 		// The next in line may be no better, so checking them all is cheaper than sorting again for each.
-		arranged = p.world.Shares().Arrange(slices.DeleteFunc(posts, isUnsigned), t.Taken...)
+		arranged = p.world.Shares().Arrange(p.withoutGaps(slices.DeleteFunc(posts, isUnsigned)), t.Taken...)
 	}
 	shares := p.world.Shares()
 	shares.AdvanceBatch(arranged, t.Height)
-	return p.byWay(p.askedFirst(arranged), order.Reserve(p.charter)-t.Light)
+	return inLogOrder(p.byWay(p.askedFirst(arranged), order.Reserve(p.charter)-t.Light))
 }
 
 // askedFirst lets the given posts that are here or on their way keep their places, except that one within a registered share displaces any other.
@@ -302,7 +302,7 @@ func (p *planner) pick(arranged []*order.Post, t Turn) (used int) {
 			break
 		}
 		isChange := post.Account.IsDocument()
-		if post.Weight > room || p.signature(post).IsZero() || taken.Overlaps(post.Refs) || isChange && hasChange {
+		if post.Weight > room || p.signature(post).IsZero() || taken.Overlaps(post.Refs) || isChange && hasChange || !isReady(p.cursor, post) {
 			continue
 		}
 		if !p.holds(post.Refs) {
@@ -321,6 +321,7 @@ func (p *planner) pick(arranged []*order.Post, t Turn) (used int) {
 		} else {
 			p.Picks, room, hasChange = append(p.Picks, pick), room-post.Weight, hasChange || isChange
 			taken.Add(post.Refs)
+			p.cursor.Take(post.Refs[0])
 		}
 	}
 	return t.Room - room

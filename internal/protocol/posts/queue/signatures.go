@@ -9,8 +9,8 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// On a wide chain a turn checks checkedInPlace signatures itself, which spares a quiet chain the wait for a worker. A worker gets mostChecked at once.
-const checkedInPlace, mostChecked = 8, 512
+// mostChecked is how many signatures a worker gets at once.
+const mostChecked = 512
 
 // signature is an offer's, and what is known of it.
 type signature struct {
@@ -80,7 +80,7 @@ func (p *candidates) countOn(post *order.Post) (lasts bool) {
 
 // isUnchecked reports whether an offer's signature has yet to come back from a worker, or to be given to one.
 func (c *checker) isUnchecked(o *offer) bool {
-	return !o.void && o.verified.IsZero() && order.IsWide(c.queue.charter) && (o.checking || c.queue.checked >= checkedInPlace)
+	return !o.void && o.verified.IsZero() && (o.checking || c.queue.checked >= order.ProfileOf(c.queue.charter).CheckedInPlace)
 }
 
 // check has an offer's signature checked, now or by a worker.

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// postAndWait returns the receipt of a post at a node, and how long it took.
+func postAndWait(t *testing.T, w *world, n *node, blob chain.Blob) (receipt chain.Receipt, wait time.Duration) {
+	t.Helper()
+	began, isAnswered := w.now, false
+	n.process.do(func() {
+		n.process.replica.Post("alpha", []chain.Blob{blob}, func(receipts []chain.Receipt, err error) {
+			if isAnswered, wait = true, w.now-began; err != nil {
+				t.Errorf("%s refuses a post: %v", n, err)
+			} else {
+				receipt = receipts[0]
+			}
+		})
+	})
+	w.until("the post is answered", func() bool { return isAnswered })
+	return receipt, wait
+}
+
+// Blocks reach two followers 12 s late, which is beyond [timing.MaxLag]. One of the validators that could be their gateway withholds or lies.
+func TestASlowFollowerAnswersPostsRepeatsAndReadsAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, lies := range [][]string{nil, {"withheld feed"}, {"false commits"}} {
+		s := plain(1, 4, 2)
+		if s.version = chain.CurrentVersion; lies != nil {
+			s.liars[0] = lies
+		}
+		stage(t, s, func(w *world) {
+			entry, reader := w.nodes[4], w.nodes[5]
+			w.run(5 * time.Second)
+			entry.blocksLate, reader.blocksLate = 12*time.Second, 12*time.Second
+			var waits, reads []time.Duration
+			furthest := uint64(0)
+			for range 16 {
+				blob := chaintest.Blob(w.fate.bytes(200))
+				receipt, wait := postAndWait(t, w, entry, blob)
+				furthest = max(furthest, receipt.Height-min(receipt.Height, entry.tip()))
+				if again, took := postAndWait(t, w, entry, blob); again != receipt || took > 10*time.Millisecond {
+					t.Errorf("the repeat of %+v got %+v after %v", receipt, again, took)
+				}
+				if status := entry.process.replica.Status(); receipt.Height > entry.tip()+1 && status.State == replica.Live {
+					t.Errorf("at height %d, the follower is live although it has answered from %d", entry.tip(), receipt.Height)
+				}
+				began, p := w.now, reader.process
+				p.do(func() { p.replica.Early().Seek(receipt.Height, time.Minute) })
+				w.until("the reader has the header", func() bool { return p.blocks().Head().Height >= receipt.Height })
+				var got chain.Blob
+				p.do(func() { p.replica.Early().Fetch(receipt.Height, receipt.Index, func(b chain.Blob) { got = b }) })
+				w.until("the reader has the blob", func() bool { return receipt.Matches(got) || p.tip() >= receipt.Height })
+				waits, reads = append(waits, wait), append(reads, w.now-began)
+			}
+			t.Logf("with the lies %v: posts %v, reads %v, up to %d blocks behind", lies, figuresOf(waits), figuresOf(reads), furthest)
+			within(t, "the longest wait", slices.Max(waits), 0, 2200*time.Millisecond)
+			within(t, "the longest read", slices.Max(reads), 0, 800*time.Millisecond)
+			if furthest <= timing.MaxLag {
+				t.Errorf("the follower was only %d blocks behind", furthest)
+			}
+		}, "early receipt", "blob fetched for a reader")
+	}
+}
+
+// A follower cannot judge posts by a registry that it lacks, so no header that changes one is its head.
+func TestAHeaderThatChangesTheRulesWaitsForItsBlock(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 4, 1)
+	s.version, s.registryChanges, s.blocksLate, s.stormLength, s.faults = chain.CurrentVersion, true, 3*time.Second, 40*time.Second, []string{"reconnect"}
+	s.faultGap = time.Hour
+	stage(t, s, func(w *world) {
+		w.observer = func(e replica.Event) {
+			if e.Kind != replica.Certified {
+				return
+			}
+			if h := e.Ahead.At(e.Height).Header(); h.Registry.IsPending() || h.Registry.InForce != w.nodes[4].process.replica.Status().Registry.Hash() {
+				t.Errorf("header %d is the head, under another registry than the follower's", h.Height)
+			}
+		}
+		w.storm()
+	}, "fault: slow followers", "early receipt", replica.RegistryChanged.String())
+}

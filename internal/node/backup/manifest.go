@@ -1,0 +1,168 @@
+package backup
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+const (
+	manifestFile = "backup.json"
+	format       = 1
+)
+
+// manifest is the first line of a [manifestFile]. Each later line is a [file], so that many backups can be compared without reading those.
+type manifest struct {
+	Format   int        `json:"format"`
+	Node     string     `json:"node"`
+	IsSigner bool       `json:"signer,omitempty"`
+	Genesis  chain.Hash `json:"genesis"`
+	Time     time.Time  `json:"time"`
+	// Era is that of the last order that the node knew.
+	Era chain.Era `json:"era"`
+	// HasTokens says that posts needed a token, even if all had been revoked.
+	HasTokens bool            `json:"tokens"`
+	Store     *store.Holdings `json:"store,omitempty"` // nil if only the home was copied
+	Files     int             `json:"files"`
+}
+
+// file describes one of a backup's.
+type file struct {
+	Name     string `json:"name"`
+	Size     int64  `json:"size"`
+	Checksum uint32 `json:"crc32c"`
+	// Changed is the original's time of modification in nanoseconds, or zero if that does not show whether it has changed since.
+	Changed int64 `json:"changed,omitempty"`
+}
+
+func (f file) appendLine(to []byte) []byte {
+	line, _ := json.Marshal(f) // It has only numbers and a string.
+	return append(append(to, line...), '\n')
+}
+
+// Backup is a finished one.
+type Backup struct {
+	Dir string
+	manifest
+}
+
+// read returns the backup in a folder. With visit it also reads the list of files.
+func read(disk vfs.FS, dir string, visit func(file)) (*Backup, error) {
+	path := disk.PathJoin(dir, manifestFile)
+	in, err := disk.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
+	b, lines := &Backup{Dir: dir}, json.NewDecoder(in)
+	if err = lines.Decode(&b.manifest); err == nil && b.Format != format {
+		return nil, fmt.Errorf("%s has the format %d, which this release does not know", path, b.Format)
+	}
+	for i := 0; i < b.Files && visit != nil && err == nil; i++ {
+		var f file
+		if err = lines.Decode(&f); err == nil && !f.hasSoundName() {
+			err = fmt.Errorf("%q is no name of a backup's file", f.Name)
+		} else if err == nil {
+			visit(f)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return b, nil
+}
+
+// hasSoundName keeps a restore from writing outside the node's folders.
+func (f file) hasSoundName() bool {
+	part, _, isInPart := strings.Cut(f.Name, "/")
+	return fs.ValidPath(f.Name) && isInPart && (part == homePart || part == statePart || part == storePart)
+}
+
+func (b *Backup) files(disk vfs.FS) (files []file, err error) {
+	_, err = read(disk, b.Dir, func(f file) { files = append(files, f) })
+	return files, err
+}
+
+func (m manifest) write(disk vfs.FS, dir string, files []file) error {
+	m.Files = len(files)
+	data, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	data = append(data, '\n')
+	for _, f := range files {
+		data = f.appendLine(data)
+	}
+	out, err := durable.Replace(disk, disk.PathJoin(dir, manifestFile), data)
+	if err != nil {
+		return err
+	}
+	return out.Close()
+}
+
+// series is the backups in one folder.
+type series struct {
+	sound  []*Backup // the oldest first
+	last   int       // the highest number that is taken
+	unread error     // why the backup of that number is not among the sound ones
+}
+
+func list(disk vfs.FS, dir string) (s series, _ error) {
+	names, err := disk.List(dir)
+	if err != nil {
+		return s, err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return numberOf(name) == 0 })
+	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(numberOf(a), numberOf(b)) })
+	for _, name := range names {
+		b, err := read(disk, disk.PathJoin(dir, name), nil)
+		if errors.Is(err, os.ErrPermission) {
+			return s, err
+		} else if s.last, s.unread = numberOf(name), err; err == nil {
+			s.sound = append(s.sound, b)
+		}
+	}
+	return s, nil
+}
+
+const timeInName = "20060102T150405Z"
+
+func nameOf(number int, made time.Time) string {
+	return fmt.Sprintf("%06d-%s", number, made.Format(timeInName))
+}
+
+// numberOf returns zero for any name that is not a backup's.
+func numberOf(name string) int {
+	digits, made, _ := strings.Cut(name, "-")
+	number, err := strconv.ParseUint(digits, 10, 31)
+	if _, errTime := time.Parse(timeInName, made); err != nil || errTime != nil {
+		return 0
+	}
+	return int(number)
+}
+
+// fullestOf returns the backup to take a store from, or nil. That is the newest, unless it lacks more of an earlier one's
+// blocks than it adds, as when it was made of a new disk. None from before an order goes before one from after it.
+func fullestOf(backups []*Backup) (best *Backup) {
+	for _, b := range slices.Backward(backups) {
+		switch {
+		case b.Store == nil:
+		case best == nil, b.Era >= best.Era && best.Store.Lacks(*b.Store) > b.Store.Lacks(*best.Store):
+			best = b
+		}
+	}
+	return best
+}

@@ -1,0 +1,124 @@
+package pending
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/ahead"
+)
+
+const (
+	// MaxAhead is how many certified headers a follower keeps above its tip, and mostBlobsAhead how many blobs they list, at about 40 MB.
+	MaxAhead, mostBlobsAhead = 512, 1 << 18
+	// AheadWindow is how far above the head a commit waits for those before it.
+	AheadWindow = 16
+)
+
+// Ahead is a follower's certified headers above its tip. The last of them is its head: posts are signed, judged and answered as of that.
+// A validator has none, so its head is its tip.
+//
+// They form one line from the tip, in the node's era, and none changes the charter or the registry or lies where a change is pending.
+// So the charter that has certified each is not superseded, and the node's charter and registry are also those after its head.
+type Ahead struct {
+	// Store is the node's, and goes on through these headers.
+	Store *ahead.Store
+	// Positions are those of the ordered namespaces after the head.
+	Positions *Positions
+
+	heights *Heights
+	run     ahead.Run
+	movedAt time.Time                  // when the last joined the run
+	loose   map[uint64]chain.Certified // verified, and not yet part of the run
+}
+
+func newAhead(env *host.Env, hs *Heights) *Ahead {
+	a := &Ahead{Positions: &Positions{heights: hs}, heights: hs, loose: map[uint64]chain.Certified{}}
+	a.Store = ahead.Over(env.Store, env.Charter.Genesis, a.Run)
+	return a
+}
+
+// Run returns the headers. The first may have just been committed.
+func (a *Ahead) Run() ahead.Run { return a.run }
+
+// Head returns the last certified header that follows from the tip, or the tip.
+func (a *Ahead) Head() chain.Anchor { return a.run.Head(a.heights.tip) }
+
+// MovedAt returns when the head last moved. It is zero if it has not since the process began.
+func (a *Ahead) MovedAt() time.Time {
+	if a.run.At(a.Head().Height) != nil {
+		return a.movedAt
+	}
+	return a.heights.committedAt
+}
+
+// KeepsUp reports whether the head is near enough to the chain's for the node to take posts, and to wait for a block that a client names.
+// That also holds for a follower that can soon fetch the headers which it lacks, while its head leaves a signature two thirds of its life.
+func (a *Ahead) KeepsUp() bool {
+	hs, head := a.heights, a.Head()
+	if hs.rebuilding || !hs.registries.IsCurrent() {
+		return false
+	}
+	if hs.Target() <= head.Height+timing.MaxLag {
+		return true
+	}
+	last := hs.guard.Highest()
+	return last != nil && last.Header.Elapsed-head.Elapsed < hs.env.Charter.PostLifetime()/3 && hs.Target() <= min(last.Header.Height, hs.tip.Height+MaxAhead) && a.CanGrow()
+}
+
+// CanGrow reports whether the head could move before the tip does, as far as is known.
+func (a *Ahead) CanGrow() bool {
+	hs := a.heights
+	if hs.env.IsValidator() || hs.rebuilding || !hs.registries.IsCurrent() || !hs.IsGoverned() || !hs.guard.IsOnChosenBranch() {
+		return false
+	}
+	next, isHere := a.loose[a.Head().Height+1]
+	return len(a.run) < MaxAhead && a.run.Blobs() < mostBlobsAhead && !(isHere && changesRules(next.Header()))
+}
+
+func changesRules(h *chain.Header) bool {
+	return h.Charter.IsPending() || h.Registry.IsPending() || slices.ContainsFunc(h.Blobs, chain.BlobRef.IsDocument)
+}
+
+// lacks reports whether a commit is worth verifying for the run.
+func (a *Ahead) lacks(commit chain.Proof) bool {
+	hs, number, head := a.heights, commit.Header.Height, a.Head().Height
+	_, isHere := a.loose[number]
+	return !hs.env.IsValidator() && !isHere && head < number && number <= head+AheadWindow &&
+		commit.Certificate.Era == hs.guard.Believed() && hs.env.Charter.Governs(number) && !hs.guard.Doubts(commit)
+}
+
+// note takes a commit that the guard has accepted.
+func (a *Ahead) note(c chain.Certified) {
+	if a.lacks(c.Proof()) && !c.Header().IsBrief() {
+		a.loose[c.Header().Height] = c
+	}
+}
+
+// Grow adds the next header to the run and returns it, or nil if it cannot.
+func (a *Ahead) Grow() *chain.Header {
+	head := a.Head()
+	c, isHere := a.loose[head.Height+1]
+	if !isHere || !a.CanGrow() || c.Header().Registry.InForce != a.heights.Registry().Hash() || c.Header().Parent != head.Hash || !a.heights.guard.Accept(c) {
+		return nil
+	}
+	delete(a.loose, head.Height+1)
+	a.run, a.movedAt = a.run.With(c), a.heights.env.Now()
+	return c.Header()
+}
+
+// Trim drops the headers that the tip has reached. If the store has got another block than the last of those, the guard finds the fork.
+func (a *Ahead) Trim() {
+	tip := a.heights.tip
+	rest := a.run.Above(tip.Height)
+	if passed := a.run[:len(a.run)-len(rest)]; len(passed) > 0 && passed[len(passed)-1].Hash() != tip.Hash {
+		a.heights.guard.Accept(passed[len(passed)-1].Certified)
+	}
+	if a.run = slices.Clone(rest); len(rest) > 0 && rest[0].Header().Parent != tip.Hash {
+		a.run = nil
+	}
+	maps.DeleteFunc(a.loose, func(height uint64, _ chain.Certified) bool { return height <= tip.Height })
+}

@@ -1,0 +1,87 @@
+package swarm
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// row is what a node has of one row. Its table comes with the first slice, and says which blobs each slice has.
+type row struct {
+	ref       chain.RowRef
+	height    uint64    // that last named it
+	decidedAt time.Time // when its block was; zero until then
+	movedAt   time.Time // the same, or when a slice came since
+
+	have   wire.Slices
+	table  []byte
+	refs   []chain.BlobRef
+	starts []int        // the first blob of each slice, and last the number of blobs
+	blobs  []chain.Blob // zero where they are missing
+	whole  *chain.Row
+
+	overdueAt []time.Time // by slice, when the last request for it is
+	seeds     []seed      // by slice
+	sent      map[chain.PublicKey]wire.Slices
+}
+
+func newRow(ref chain.RowRef) *row {
+	count := wire.SlicesOf(ref)
+	return &row{ref: ref, overdueAt: make([]time.Time, count), seeds: make([]seed, count), sent: map[chain.PublicKey]wire.Slices{}}
+}
+
+// sliceSize returns the mean size of a row's slices.
+func sliceSize(ref chain.RowRef) int { return ref.Size / wire.SlicesOf(ref) }
+
+func (r *row) missing() wire.Slices { return wire.AllSlices(r.ref) &^ r.have }
+
+func (r *row) slice(index int) []chain.Blob { return r.blobs[r.starts[index]:r.starts[index+1]] }
+
+// cut divides the blobs' bytes evenly, and gives each blob to the slice that has its middle.
+func (r *row) cut(table []byte, refs []chain.BlobRef) {
+	count, total, offset := wire.SlicesOf(r.ref), chain.SizeOf(refs), 0
+	r.table, r.refs, r.starts = table, refs, make([]int, count+1)
+	for _, ref := range refs {
+		r.starts[(offset+ref.Size/2)*count/total+1]++
+		offset += ref.Size
+	}
+	for i := range count {
+		r.starts[i+1] += r.starts[i]
+	}
+}
+
+// fill takes the whole row, and returns the slices that are new.
+func (r *row) fill(whole *chain.Row) (gained wire.Slices) {
+	r.cut(whole.Table(), whole.Refs())
+	gained, r.have, r.blobs, r.whole = r.missing(), wire.AllSlices(r.ref), whole.Blobs(), whole
+	return gained
+}
+
+var errFalseSlice = errors.New("a slice does not match its row")
+
+// add verifies a slice, and returns it as a set if it is new.
+func (r *row) add(s *wire.Slice) (gained wire.Slices, err error) {
+	if r.table == nil {
+		refs, err := r.ref.BlobsIn(s.Table)
+		if err != nil {
+			return 0, errFalseSlice
+		}
+		r.cut(s.Table, refs)
+		r.blobs = make([]chain.Blob, len(refs))
+	}
+	if s.Table != nil && !slices.Equal(s.Table, r.table) || !slices.EqualFunc(r.refs[r.starts[s.Index]:r.starts[s.Index+1]], s.Blobs, chain.BlobRef.Matches) {
+		return 0, errFalseSlice
+	}
+	if r.have.Has(s.Index) {
+		return 0, nil
+	}
+	copy(r.slice(s.Index), s.Blobs)
+	if r.have |= 1 << s.Index; r.missing() == 0 {
+		next := -1
+		r.whole, err = chain.JoinRow(r.table, func(chain.BlobRef) (chain.Blob, bool) { next++; return r.blobs[next], true })
+	}
+	return 1 << s.Index, err
+}

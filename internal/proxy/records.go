@@ -1,0 +1,212 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/flow"
+	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/node/reply"
+	"github.com/barge-chain/barge/internal/proxy/archive"
+)
+
+// recordBackend is the [records.Backend] of one namespace.
+type recordBackend struct {
+	backend
+	empty *emptyRuns
+}
+
+func (b recordBackend) Open(_ http.ResponseWriter, r *http.Request, ns chain.Namespace) (client.Position, error) {
+	if err := b.authorize(r); err != nil {
+		return client.Position{}, err
+	}
+	ctx, cancel := b.whilePosting(r.Context(), 1)
+	defer cancel()
+	opened, err := b.client.OpenEpoch(ctx, ns)
+	if err != nil {
+		return opened, b.recordFailure(err)
+	}
+	return opened, nil
+}
+
+func (b recordBackend) Append(w http.ResponseWriter, r *http.Request, u connector.Upload, place chain.Mark) (none client.ProvenRecord, _ error) {
+	pieces, release, err := b.receive(w, r, u)
+	if err != nil {
+		return none, err
+	}
+	defer release()
+	ctx, cancel := b.whilePosting(r.Context(), len(pieces))
+	defer cancel()
+	record := client.NewCutRecord(b.namespace, place.Epoch, place.Number, pieces)
+	receipt, err := b.client.PostCutRecord(ctx, b.namespace, record)
+	if errors.Is(err, client.ErrTooLarge) && record.IsPayload() && b.client.Genesis().CharterInForce().CheckCarries(record.Payload) != nil {
+		return none, errNeverCarried
+	} else if err != nil {
+		return none, b.recordFailure(err)
+	}
+	b.watch.noteCommitted(receipt.Height)
+	blobs := record.Payload.Pieces
+	if !record.IsPayload() {
+		blobs = []chain.Blob{record.Blob}
+	}
+	return client.ProvenRecord{RecordReceipt: receipt}, b.secure(r.Context(), archive.Post{Height: receipt.Height, Commitment: receipt.Commitment, Blobs: blobs})
+}
+
+// recordFailure passes on only a refusal that the client has proved, and so has in its own words.
+func (b recordBackend) recordFailure(err error) error {
+	if p, ok := errors.AsType[*client.Problem](err); ok && p.IsProved() {
+		return p
+	}
+	return b.postFailure(b.namespace, err)
+}
+
+func (b recordBackend) Position(ctx context.Context, ns chain.Namespace) (client.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	position, err := b.client.Position(ctx, ns)
+	if p, ok := errors.AsType[*client.Problem](err); ok && p.IsProved() {
+		return position, p
+	} else if err != nil {
+		b.warn("cannot get a position", err)
+		return position, reply.Refuse(client.ErrUnavailable, "No node has shown this proxy a quorum's word of the position. Ask again.")
+	}
+	return position, nil
+}
+
+// located is an answer of [records.Backend.Locate], or the proof that the namespace is not ordered.
+type located struct {
+	height  uint64
+	isSaved bool
+	refusal error
+}
+
+func (b recordBackend) Locate(ctx context.Context, ns chain.Namespace, number uint64) (uint64, bool, error) {
+	if err := b.Vouch(ctx); err != nil {
+		return 0, false, err
+	}
+	if connector.TakesStale(ctx) {
+		ctx = client.Unvouched(ctx)
+	}
+	report := b.archive.Report()
+	found, err := read(ctx, b.backend, report.Through, chain.BlobRef{},
+		func(ctx context.Context) (located, error) {
+			receipt, found, err := searchRecord(number, 1, report.Through, func(from, to uint64) ([]chain.Receipt, error) { return b.nextStored(ctx, report.Gaps, from, to) })
+			if err == nil && !found {
+				err = archive.ErrLacks
+			}
+			return located{height: receipt.Height, isSaved: true}, err
+		},
+		func(ctx context.Context) (found located, err error) {
+			if found.height, found.isSaved, err = b.client.LocateRecord(ctx, ns, number); errors.Is(err, client.ErrInvalid) {
+				if _, found.refusal = b.Position(ctx, ns); errors.Is(found.refusal, client.ErrInvalid) {
+					err = nil
+				}
+			}
+			return found, err
+		})
+	if err != nil {
+		return 0, false, reply.Refuse(client.ErrUnavailable, "Neither the nodes nor this proxy's archive have shown where record %d is. GET /v1/archive lists the archive's gaps. Ask again, or ask another proxy.", number)
+	}
+	return found.height, found.isSaved, found.refusal
+}
+
+// nextStored returns the receipts of the first block in a range that has any, among those that the archive can prove.
+func (b recordBackend) nextStored(ctx context.Context, gaps []archive.Range, from, to uint64) ([]chain.Receipt, error) {
+	era := b.client.Era()
+	for from <= to {
+		skips, end := append(b.empty.in(era), gaps...), min(to, from+storedRun)
+		if i := slices.IndexFunc(skips, func(r archive.Range) bool { return r.From <= from && from <= r.To }); i >= 0 {
+			from = skips[i].To + 1
+			continue
+		}
+		for _, r := range skips {
+			if r.From > from {
+				end = min(end, r.From-1)
+			}
+		}
+		first := from
+		for block, err := range flow.Ahead(int(end-first+1), blocksAhead, func(i int) (archive.Block, error) { return b.archivedBlock(ctx, first+uint64(i)) }) {
+			if err = errors.Join(err, ctx.Err()); err != nil || len(block.Proof.Blobs) > 0 && block.HasProof() {
+				b.empty.add(era, first, from)
+				return b.receiptsOf(block), err
+			}
+			from++
+		}
+		b.empty.add(era, first, from)
+	}
+	return nil, nil
+}
+
+func (b backend) receiptsOf(block archive.Block) []chain.Receipt {
+	if len(block.Proof.Blobs) == 0 {
+		return nil
+	}
+	return b.client.Genesis().ReceiptsOf(block.Header(), block.Proof.Blobs...)
+}
+
+// emptyRuns are long runs of blocks in which a search has found nothing. So one that is cut short in a namespace's idle spell is not begun anew.
+type emptyRuns struct {
+	mu   sync.Mutex
+	era  chain.Era
+	runs []archive.Range
+}
+
+const shortestRun, mostRuns = 32, 1024
+
+func (e *emptyRuns) in(era chain.Era) []archive.Range {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if era != e.era {
+		return nil
+	}
+	return slices.Clone(e.runs)
+}
+
+// add takes the heights from one up to another.
+func (e *emptyRuns) add(era chain.Era, from, below uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if era != e.era {
+		e.era, e.runs = era, nil
+	}
+	if i := slices.IndexFunc(e.runs, func(r archive.Range) bool { return r.To+1 == from }); i >= 0 {
+		e.runs[i].To = below - 1
+	} else if below-from >= shortestRun {
+		e.runs = append(e.runs[max(0, len(e.runs)+1-mostRuns):], archive.Range{From: from, To: below - 1})
+	}
+}
+
+// Receipts begins after the archive's first gap if it is given no height, since that is the time before the proxy's first start.
+func (b recordBackend) Receipts(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[[]chain.Receipt, error] {
+	return func(yield func([]chain.Receipt, error) bool) {
+		if err := b.Vouch(ctx); err != nil {
+			yield(nil, err)
+			return
+		}
+		if gaps := b.archive.Report().Gaps; from == 0 && len(gaps) > 0 && gaps[0].From == 1 {
+			from = gaps[0].To + 1
+		}
+		stored := func(ctx context.Context, height uint64) (archive.Block, error) {
+			block, err := b.block(ctx, height)
+			if err == nil && !block.HasProof() && (block.IsPartial || len(block.Proof.Blobs) > 0) { // Its traces do not say what each blob is.
+				return b.provable(ctx, height)
+			}
+			return block, err
+		}
+		for block, err := range b.follow(ctx, max(from, 1), stored) {
+			var receipts []chain.Receipt
+			if block != nil {
+				receipts = b.receiptsOf(*block)
+			}
+			if !yield(receipts, err) {
+				return
+			}
+		}
+	}
+}

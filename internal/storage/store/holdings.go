@@ -1,0 +1,84 @@
+package store
+
+import (
+	"cmp"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
+)
+
+// Holdings says which blocks a store has the blobs of, as far as its index and the lengths of its files show.
+type Holdings struct {
+	Era  chain.Era `json:"era"` // of the tip's certificate
+	Tip  uint64    `json:"tip"`
+	Kept uint64    `json:"kept"` // as in [Bounds]
+	Held []Span    `json:"held"` // in order
+	// Damaged counts the blocks whose files are missing or cut short, or that await a repair. They lie between the other two.
+	Damaged      uint64 `json:"damaged,omitempty"`
+	FirstDamaged uint64 `json:"first_damaged,omitempty"`
+	LastDamaged  uint64 `json:"last_damaged,omitempty"`
+}
+
+// Holdings reads the layout of every block that is held, and no blob.
+func (s *Store) Holdings() (Holdings, error) {
+	bounds := s.Bounds()
+	h := Holdings{Tip: bounds.Tip.Height, Kept: bounds.Kept}
+	last, err := s.LastCommit()
+	if last == nil {
+		return h, err
+	}
+	h.Era = last.Certificate.Era
+	v := &survey{store: s, sizes: map[uint64]int64{}}
+	return read(s, func() (Holdings, error) {
+		heights := Span{Low: h.Kept, High: h.Tip}
+		recorded, err := s.ledger.RecordedDamage(heights)
+		if err != nil {
+			return h, err
+		}
+		err = s.index.Layouts(heights, func(height uint64, l segfile.Layout) error {
+			for len(recorded) > 0 && recorded[0].High < height {
+				recorded = recorded[1:]
+			}
+			v.withoutBlob = nil
+			err := v.checkBlobs(height, l)
+			h.add(height, len(v.withoutBlob) > 0 || len(recorded) > 0 && recorded[0].Has(height))
+			return err
+		})
+		return h, err
+	})
+}
+
+func (h *Holdings) add(height uint64, isDamaged bool) {
+	switch last := len(h.Held) - 1; {
+	case isDamaged:
+		h.Damaged, h.FirstDamaged, h.LastDamaged = h.Damaged+1, cmp.Or(h.FirstDamaged, height), height
+	case last >= 0 && h.Held[last].High == height-1:
+		h.Held[last].High = height
+	default:
+		h.Held = append(h.Held, Span{Low: height, High: height})
+	}
+}
+
+// Lacks counts the blocks that another store holds, and that this one should and does not.
+// Those above its tip count too, unless an order has come between.
+func (h Holdings) Lacks(other Holdings) (count uint64) {
+	wanted := Span{Low: h.Kept, High: other.Tip}
+	if other.Era < h.Era {
+		wanted.High = min(other.Tip, h.Tip)
+	}
+	own := h.Held
+	for _, theirs := range other.Held {
+		low, high := max(theirs.Low, wanted.Low), min(theirs.High, wanted.High)
+		if low > high {
+			continue
+		}
+		count += high - low + 1
+		for len(own) > 0 && own[0].High < low {
+			own = own[1:]
+		}
+		for i := 0; i < len(own) && own[i].Low <= high; i++ {
+			count -= min(own[i].High, high) - max(own[i].Low, low) + 1
+		}
+	}
+	return count
+}

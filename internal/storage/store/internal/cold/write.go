@@ -1,0 +1,94 @@
+package cold
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
+)
+
+// Claim reports whether a write to a file must go to a cold folder. So it must if the file is there, or is nowhere and is aged.
+// The caller excludes moves, as in [Keeper.Exclude], so a file that is on the fast disk stays there meanwhile.
+//
+// It fails if no folder can take the file. The fast disk has no room for all the old blocks that a node may fetch.
+func (f *Folders) Claim(n uint64, edges func() (Edges, error)) (isCold bool, err error) {
+	if h, d := f.homeOf(n); h.missing {
+		return false, d.offline(errors.New("its loss is being recorded"))
+	} else if d != nil || len(f.options.Paths) == 0 {
+		return d != nil, nil
+	}
+	if _, err := f.fs.Stat(f.hotPath(n)); err == nil {
+		return false, nil
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return false, f.fuse.ReadFailed(err)
+	}
+	if e, err := edges(); err != nil || !e.Aged.Covers(n) {
+		return false, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	takers := f.takers(nil)
+	if len(takers) == 0 {
+		return false, fmt.Errorf("%w: none takes new blobs", folder.ErrOffline)
+	}
+	if f.moving[n] { // Its source has been lost.
+		f.moving[n] = false
+	}
+	f.setHome(n, home{area: f.taker(takers, n).targetLocked(), unmade: true})
+	return true, nil
+}
+
+// Piece is bytes for a place in a file.
+type Piece struct {
+	Offset int64
+	Data   []byte
+}
+
+// Write durably puts pieces into a file that [Folders.Claim] has found to be cold. It keeps them.
+func (f *Folders) Write(n uint64, pieces []Piece) error {
+	h, d := f.homeOf(n)
+	if d == nil {
+		return fmt.Errorf("%w: a file has just been pruned or lost", folder.ErrOffline)
+	}
+	return f.work(d, func() error {
+		d.changing.Lock()
+		defer d.changing.Unlock()
+		a := h.area
+		if h, _ = f.homeOf(n); h.area != a || h.missing {
+			return d.offline(errors.New("a file has just been pruned or lost"))
+		}
+		err := d.do(func(fs vfs.FS) error {
+			if !h.unmade { // A file that is made again unnoticed would seem whole.
+				if _, err := fs.Stat(d.pathOf(a, n)); err != nil {
+					return err
+				}
+			}
+			return folder.ChangeFile(fs, d.pathOf(a, n), func(file vfs.File) error {
+				for _, p := range pieces {
+					if _, err := file.WriteAt(p.Data, p.Offset); err != nil {
+						return err
+					}
+				}
+				defer dropCache(file)
+				return errors.Join(file.SyncData(), durable.SyncDir(fs, d.dir(a)))
+			})
+		})
+		if err != nil {
+			err = d.fail(err)
+		} else if h.unmade {
+			err = f.fuse.WriteFailed(mark(f.fs, f.record(a), folder.SegmentName(n)))
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.homes[n] == h && h.unmade && err == nil {
+			f.setHome(n, home{area: a})
+		} else if f.homes[n] == h && h.unmade { // Another folder can take it.
+			f.setHome(n, home{})
+		}
+		return err
+	})
+}

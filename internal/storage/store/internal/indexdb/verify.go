@@ -1,0 +1,87 @@
+package indexdb
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// maxRuns bounds the memory of [HintSums] to 512 KiB. A year's run is then 482 heights.
+const maxRuns = 1 << 16
+
+// HintSums holds, for each run of heights, the sum of the hashes of the
+// hints that the index has for it. A sum does not depend on the order of its
+// terms. The hash is keyed at random, so two different sets of hints have the
+// same sum about once in 2⁶⁴ times.
+type HintSums struct {
+	seed maphash.Seed
+	End  uint64 // the height after the tip
+	Run  uint64 // heights in each
+	sums []uint64
+}
+
+func NewHintSums(end uint64) *HintSums {
+	const minRun = 16 // Each run costs a seek.
+	run := max(minRun, end/maxRuns+1)
+	return &HintSums{maphash.MakeSeed(), end, run, make([]uint64, end/run+1)}
+}
+
+func (h *HintSums) OfRun(height uint64) *uint64 { return &h.sums[(height-1)/h.Run] }
+
+// OfHeader returns the sum of the hints that a header must have.
+func (h *HintSums) OfHeader(o chain.Outline) (sum uint64) {
+	for _, t := range HintsOf(o.Brief, o.BlobTraces()) {
+		sum += maphash.Bytes(h.seed, t.Hint(o.Height))
+	}
+	return sum
+}
+
+// Scan adds up all hints of committed heights.
+func (h *HintSums) Scan(x *Index) error {
+	for _, tag := range []byte{TagNamespace, TagPost, TagCommitment} {
+		iter, err := x.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{tag}, UpperBound: []byte{tag + 1}})
+		if err != nil {
+			return x.Explain(err)
+		}
+		for iter.First(); iter.Valid(); iter.Next() {
+			hint := iter.Key()
+			_, _ = iter.ValueAndErr() // It may lie in a block of its own. Close reports a failure.
+			if len(hint) != PrefixSize+8 {
+				continue // It is missed in the sum of the height that it was for.
+			}
+			if height := (Topic{Tag: tag}).order(binary.BigEndian.Uint64(hint[PrefixSize:])); height > 0 && height < h.End {
+				*h.OfRun(height) += maphash.Bytes(h.seed, hint)
+			}
+		}
+		if err := iter.Close(); err != nil {
+			return x.Explain(err)
+		}
+	}
+	return nil
+}
+
+// ReadFilters makes a lookup at both ends of every table. That reads its bloom
+// filter, which the node's lookups depend on and a scan never touches.
+func (x *Index) ReadFilters() error {
+	levels, err := x.DB.SSTables()
+	if err != nil {
+		return x.Explain(err)
+	}
+	for _, table := range slices.Concat(levels...) {
+		for _, end := range [][]byte{table.Smallest.UserKey, table.Largest.UserKey} {
+			iter, err := x.DB.NewIter(nil)
+			if err == nil {
+				iter.SeekPrefixGE(end)
+				err = iter.Close()
+			}
+			if err != nil {
+				return x.Explain(err)
+			}
+		}
+	}
+	return nil
+}

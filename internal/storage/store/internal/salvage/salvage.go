@@ -1,0 +1,24 @@
+// Package salvage gets a store's blocks back once its index is lost.
+//
+//	discard.go    setting a corrupt index aside
+//	rebuild.go    a new index, from the catalog and the files of headers
+//	locate.go     the blobs of blocks whose entries are damaged too
+//	unclaimed.go  saving the blobs that no entry describes
+//	adopt.go      giving those to their blocks, once the headers are here
+//	expired.go    the blocks that must not get any
+package salvage
+
+import "github.com/barge-chain/barge/internal/storage/store/internal/parts"
+
+// Salvager saves what it can of one store. Its methods need that store's lock for writing.
+type Salvager struct {
+	*parts.Set
+	// mayHaveOnlyCopies is false if, under any charters, the store's peers keep all that it does.
+	mayHaveOnlyCopies func() bool
+	expired           expiredNote
+}
+
+// New does not touch the disk.
+func New(p *parts.Set, mayHaveOnlyCopies func() bool) *Salvager {
+	return &Salvager{Set: p, mayHaveOnlyCopies: mayHaveOnlyCopies}
+}
