@@ -142,7 +142,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(b.Certificate().Append(nil))
 	f.Add(b.Certificate().Votes()[0].Append(nil))
 	f.Add(b.Header().Blobs[0].Append(nil))
-	f.Add(withRecords(beginningAt(3)).Append(nil))
+	f.Add(withRecords(beginningAt(4)).Append(nil))
 	f.Add(chain.NewOpening(1, 0, chain.Hash{}).Ref("a").Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reencodes(t, data, chain.DecodeHeader)

@@ -43,6 +43,7 @@ type Header struct {
 	// clock. Nobody checks it, so it costs no round, and it counts only once a quorum of proposers has said as much.
 	Outlived uint64
 	// Positions is the hash of the ordered namespaces' [Positions] after this block. Validators check it, since it takes the parent's.
+	// It is zero before [Version4].
 	Positions Hash
 	// ShardRoots is reserved for the root of each row's shards. Only an empty list is valid.
 	ShardRoots []Hash
@@ -90,7 +91,10 @@ func (ch *Charter) Extend(parent Anchor, draft Header) *Header {
 	draft.summarise()
 	draft.Outlived, draft.ShardRoots = min(draft.Outlived, parent.Height), nil
 	if ch.Version < Version3 {
-		draft.Outlived, draft.Positions = 0, Hash{}
+		draft.Outlived = 0
+	}
+	if ch.Version < Version4 {
+		draft.Positions = Hash{}
 	}
 	draft.Charter = ch.successionAt(parent.Height + 1)
 	draft.Height, draft.Parent, draft.Landmarks = parent.Height+1, parent.Hash, landmarksAfter(parent)
@@ -133,7 +137,7 @@ func (ch *Charter) validateLink(parent Anchor, h *Header) error {
 		return fmt.Errorf("the header lists %d bytes; the limit is %d", SizeOf(listed), ch.BlockBytes)
 	case !ch.AllowsRows(h.Rows...):
 		return errors.New("the header's rows are too many or too large")
-	case h.Version < Version3 && slices.ContainsFunc(listed, BlobRef.IsMarked):
+	case h.Version < Version4 && slices.ContainsFunc(listed, BlobRef.IsMarked):
 		return fmt.Errorf("the header has version %d, and a blob of an ordered namespace", h.Version)
 	case h.Version < parent.Version:
 		return fmt.Errorf("the header has version %d, and its parent %d", h.Version, parent.Version)

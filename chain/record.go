@@ -144,6 +144,20 @@ func (r *Registry) CheckMark(ref BlobRef) error {
 	return nil
 }
 
+// CheckMarks fails if a row or one of its posts has a [Mark] before [Version4]. A header cannot show that of the blobs that it skips.
+func (ch *Charter) CheckMarks(rows []*Row) error {
+	if ch.Version >= Version4 {
+		return nil
+	}
+	isMarked := func(p SignedPost) bool { return slices.ContainsFunc(p.Refs, BlobRef.IsMarked) }
+	for _, row := range rows {
+		if slices.ContainsFunc(row.refs, BlobRef.IsMarked) || slices.ContainsFunc(row.posts, isMarked) {
+			return fmt.Errorf("a row has a blob of an ordered namespace, and the chain has version %d", ch.Version)
+		}
+	}
+	return nil
+}
+
 // FindRecord returns the index in [Header.Blobs] of a namespace's record.
 func (h *Header) FindRecord(ns Namespace, number uint64) (index int, found bool) {
 	index = slices.IndexFunc(h.Blobs, func(ref BlobRef) bool { return ref.Number == number && ref.IsRecord() && ref.Namespace == ns })

@@ -25,7 +25,7 @@ func withRecords(n *chaintest.Network) *chain.Header {
 
 // Deployed contracts hash a leaf from the namespace, the commitment, the size and the mark of a manifest.
 func TestAMarkLeavesTheLeafAndTheTraceAsTheyWere(t *testing.T) {
-	n := beginningAt(3)
+	n := beginningAt(4)
 	h := withRecords(n)
 	if err := n.ValidateHeader(n.Anchor(), h); err != nil {
 		t.Fatal(err)
@@ -39,7 +39,7 @@ func TestAMarkLeavesTheLeafAndTheTraceAsTheyWere(t *testing.T) {
 }
 
 func TestEveryMarkIsCoveredByTheHeaderTheRowAndTheSignature(t *testing.T) {
-	n, blobs := beginningAt(3), marked()
+	n, blobs := beginningAt(4), marked()
 	h, row := withRecords(n), chaintest.Row("log", blobs...)
 	if decoded, err := chain.DecodeHeader(h.Append(nil)); err != nil || !slices.Equal(decoded.Blobs, h.Blobs) {
 		t.Fatal(err)
@@ -63,7 +63,7 @@ func TestEveryMarkIsCoveredByTheHeaderTheRowAndTheSignature(t *testing.T) {
 }
 
 func TestAHeaderWithASkippedRecordHasOneEncoding(t *testing.T) {
-	n := beginningAt(3)
+	n := beginningAt(4)
 	row := chaintest.Row("log", marked()...)
 	h, _ := n.Rows(n.Anchor(), "log", marked(), 5, chain.Set{0b100})
 	if _, err := chain.DecodeHeader(h.Append(nil)); err != nil {
@@ -78,7 +78,7 @@ func TestAHeaderWithASkippedRecordHasOneEncoding(t *testing.T) {
 }
 
 func TestWhatIsNoPostOfAnOrderedNamespace(t *testing.T) {
-	n, blob, other := beginningAt(3), chaintest.Blob([]byte("x")), chaintest.Blob([]byte("y"))
+	n, blob, other := beginningAt(4), chaintest.Blob([]byte("x")), chaintest.Blob([]byte("y"))
 	for name, refs := range map[string][]chain.BlobRef{
 		"two records":          {blob.AsRecord(1, 1).Ref("log"), other.AsRecord(1, 2).Ref("log")},
 		"a piece and a blob":   {blob.AsPiece().Ref("log"), other.Ref("log")},
@@ -98,7 +98,7 @@ func TestWhatIsNoPostOfAnOrderedNamespace(t *testing.T) {
 }
 
 func TestAnOrderedNamespaceStaysSoAndTakesOnlyMarkedBlobs(t *testing.T) {
-	n, blob := beginningAt(3), chaintest.Blob([]byte("x"))
+	n, blob := beginningAt(4), chaintest.Blob([]byte("x"))
 	plain := n.FirstRegistry.With(chain.Registration{Name: "log", Writers: []chain.PublicKey{n.Keys[0].Public()}})
 	ordered := plain.Ordering("log")
 	removed := ordered.Without("log")
@@ -119,8 +119,8 @@ func TestAnOrderedNamespaceStaysSoAndTakesOnlyMarkedBlobs(t *testing.T) {
 	if err := errors.Join(ordered.CheckOrdered(&plain), removed.CheckOrdered(&ordered), n.ValidateRegistry(&removed)); err != nil {
 		t.Error(err)
 	}
-	if plain.CheckOrdered(&ordered) == nil || removed.CheckOrdered(&plain) == nil || chaintest.New(4).ValidateRegistry(&ordered) == nil {
-		t.Error("a namespace is unordered again, or is ordered without a registration or before version 3")
+	if plain.CheckOrdered(&ordered) == nil || removed.CheckOrdered(&plain) == nil || beginningAt(3).ValidateRegistry(&ordered) == nil {
+		t.Error("a namespace is unordered again, or is ordered without a registration or before version 4")
 	}
 }
 
@@ -144,7 +144,7 @@ func TestAnEpochOfAnOrderInTheYear2200IsExactInJavaScript(t *testing.T) {
 }
 
 func FuzzPositionsAndRegistries(f *testing.F) {
-	n := beginningAt(3)
+	n := beginningAt(4)
 	f.Add(chain.Positions{}.After(append(withRecords(n).Blobs, chain.NewOpening(0, 5, chain.Hash{}).Ref("z"))).Blob().Bytes())
 	f.Add(new(n.FirstRegistry.Ordering("a").Ordering("log")).Append(nil))
 	f.Add(chain.NewSections(withRecords(n).Blobs).Of("log").Append(nil))

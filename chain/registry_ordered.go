@@ -37,8 +37,8 @@ func (r *Registry) CheckOrdered(replaced *Registry) error {
 
 func (r *Registry) validateOrdered(version Version) error {
 	switch {
-	case len(r.Ordered) > 0 && version < Version3:
-		return fmt.Errorf("ordered namespaces need version %d of the protocol, and the chain has version %d", Version3, version)
+	case len(r.Ordered) > 0 && version < Version4:
+		return fmt.Errorf("ordered namespaces need version %d of the protocol, and the chain has version %d", Version4, version)
 	case len(r.Ordered) > MaxOrdered:
 		return fmt.Errorf("at most %d namespaces can be ordered", MaxOrdered)
 	}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// Version names the protocol's rules: a header's layout, what makes a block valid, and the messages between nodes.
+// Version names the protocol's rules: a header's layout, and what makes a block valid. The messages between nodes have a number of their own.
 // A header has that of its charter, so new rules begin at a charter's first height. It never falls along a chain.
 //
 // A release keeps the rules of every earlier version for checking history, and takes part under each from 1 on.
@@ -13,10 +13,14 @@ import (
 type Version uint8
 
 // CurrentVersion is the latest that this release knows. Version 0 is in unversioned.go.
-const CurrentVersion Version = 3
+const CurrentVersion Version = 4
+
+// Version4 is the first with ordered namespaces: [Registry.Ordered], a [Mark] on a blob, and [Header.Positions] that are not zero.
+// Its headers have the layout of version 3, so deployed contracts read them.
+const Version4 Version = 4
 
 // Version3 is the first whose headers have [Header.Tails], [Header.Outlived], [Header.Positions] and [Header.ShardRoots].
-// It keeps a blob's leaf, the rows' trees, the attested claim and a header's bytes through its parent, which deployed contracts read.
+// The last two are always zero. It keeps a blob's leaf, the rows' trees, the attested claim and a header's bytes through its parent, which deployed contracts read.
 const Version3 Version = 3
 
 // MovingWindowVersion is the first under which the retry window follows the charter's retention. That is all that it changes.

@@ -42,8 +42,11 @@ func TestVersion3OnlyAddsToTheEndOfAHeader(t *testing.T) {
 	}
 }
 
-func TestWhatAHeaderOfVersion3MayState(t *testing.T) {
-	n := beginningAt(3)
+func TestWhatAHeaderOfVersion3MayState(t *testing.T) { testWhatAHeaderMayState(t, beginningAt(3)) }
+
+func TestWhatAHeaderOfVersion4MayState(t *testing.T) { testWhatAHeaderMayState(t, beginningAt(4)) }
+
+func testWhatAHeaderMayState(t *testing.T, n *chaintest.Network) {
 	parent := n.AnchorAt(9)
 	for name, c := range map[string]struct {
 		edit  func(*chain.Header)
@@ -52,7 +55,7 @@ func TestWhatAHeaderOfVersion3MayState(t *testing.T) {
 		"any height up to its parent's": {func(h *chain.Header) { h.Outlived = 9 }, true},
 		"its own height":                {func(h *chain.Header) { h.Outlived = 10 }, false},
 		"other tails":                   {func(h *chain.Header) { h.Tails[0]++ }, false},
-		"positions, which voters check": {func(h *chain.Header) { h.Positions[0]++ }, true},
+		"positions":                     {func(h *chain.Header) { h.Positions[0]++ }, n.Version >= chain.Version4},
 		"shard roots":                   {func(h *chain.Header) { h.ShardRoots = []chain.Hash{{1}} }, false},
 		"version 0":                     {func(h *chain.Header) { *h = *chaintest.InVersion(0, h) }, false},
 	} {

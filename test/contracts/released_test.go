@@ -24,14 +24,20 @@ func deployReleased(t *testing.T, g *chain.Genesis) *contract {
 
 func TestAVerifierFromBeforeVersion3AcceptsItsBlobs(t *testing.T) {
 	t.Parallel()
+	for version := chain.Version3; version <= chain.CurrentVersion; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { testAReleasedVerifierAccepts(t, version) })
+	}
+}
+
+func testAReleasedVerifierAccepts(t *testing.T, version chain.Version) {
 	first := chaintest.New(4, chaintest.WithBLSKeys, func(p *chain.Params) { p.MaxBlobs = 64 })
 	v := deployReleased(t, first.Genesis)
-	blocks, n := first.Amend(first.Anchor(), func(m *chain.Motion) { m.Version, m.Release = chain.Version3, "v2.0.0" })
-	v.expect("the charter of version 3", nil, "handOver", handover(first, n.Charter))
+	blocks, n := first.Amend(first.Anchor(), func(m *chain.Motion) { m.Version, m.Release = version, "v2.0.0" })
+	v.expect("the charter of that version", nil, "handOver", handover(first, n.Charter))
 
 	blobs, skips := numbered(11), chain.Set{0b100}
 	h, paths := n.Rows(blocks[len(blocks)-1].Header().Anchor(), "a", blobs, 4, skips)
-	if h.Outlived = 5; h.Version != chain.Version3 {
+	if h.Outlived = 5; h.Version != version {
 		t.Fatalf("the header has version %d", h.Version)
 	}
 	for i, blob := range blobs {
@@ -49,7 +55,7 @@ func TestAVerifierFromBeforeVersion3AcceptsItsBlobs(t *testing.T) {
 		encoded := header.Brief().Append(nil)
 		line = append(binary.BigEndian.AppendUint32(line, uint32(len(encoded))), encoded...)
 	}
-	v.expect("headers of version 3", nil, "trace", line)
+	v.expect("headers of that version", nil, "trace", line)
 }
 
 // It knows nothing of epochs and numbers, and takes each record for the blob that it is.
@@ -57,8 +63,8 @@ func TestAVerifierFromBeforeVersion3AcceptsRecords(t *testing.T) {
 	t.Parallel()
 	first := chaintest.New(4, chaintest.WithBLSKeys)
 	v := deployReleased(t, first.Genesis)
-	blocks, n := first.Amend(first.Anchor(), func(m *chain.Motion) { m.Version, m.Release = chain.Version3, "v2.0.0" })
-	v.expect("the charter of version 3", nil, "handOver", handover(first, n.Charter))
+	blocks, n := first.Amend(first.Anchor(), func(m *chain.Motion) { m.Version, m.Release = chain.Version4, "v2.0.0" })
+	v.expect("the charter of version 4", nil, "handOver", handover(first, n.Charter))
 
 	same, payload := numbered(1)[0], chain.NewPayload([][]byte{[]byte("a payload")})
 	blobs := []chain.Blob{

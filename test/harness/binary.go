@@ -7,6 +7,7 @@ package harness
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,8 +19,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-
-	"github.com/barge-chain/barge/chain"
 )
 
 var binaryDir string
@@ -80,7 +79,7 @@ var build = sync.OnceValues(func() (string, error) {
 	return compile("barge")
 })
 
-// NextBinary is [Binary] for a release that knows one more version of the protocol. Its source differs in that constant alone.
+// NextBinary is [Binary] for a release that knows one more version of the protocol, and has the next number on the wire. Its source differs in those two constants alone.
 func NextBinary(t testing.TB) string {
 	t.Helper()
 	Binary(t)
@@ -92,16 +91,23 @@ func NextBinary(t testing.TB) string {
 }
 
 var buildNext = sync.OnceValues(func() (string, error) {
-	source, edited, overlay := filepath.Join(Root(), "chain", "version.go"), filepath.Join(binaryDir, "version.go"), filepath.Join(binaryDir, "overlay.json")
-	text, err := os.ReadFile(source)
-	if err != nil {
-		return "", err
+	replace := map[string]string{}
+	for file, constant := range map[string]string{"chain/version.go": "const CurrentVersion Version = ", "internal/net/wire/greeting.go": "const protocolNumber = "} {
+		source, edited := filepath.Join(Root(), file), filepath.Join(binaryDir, filepath.Base(file))
+		text, err := os.ReadFile(source)
+		if err != nil {
+			return "", err
+		} else if !bytes.Contains(text, []byte(constant)) {
+			return "", fmt.Errorf("%s lacks %q", file, constant)
+		}
+		if err := os.WriteFile(edited, bytes.Replace(text, []byte(constant), []byte(constant+"1 + "), 1), 0o600); err != nil {
+			return "", err
+		}
+		replace[source] = edited
 	}
-	declaration := func(v chain.Version) []byte { return fmt.Appendln(nil, "const CurrentVersion Version =", v) }
-	if err := errors.Join(
-		os.WriteFile(edited, bytes.Replace(text, declaration(chain.CurrentVersion), declaration(chain.CurrentVersion+1), 1), 0o600),
-		os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, source, edited), 0o600),
-	); err != nil {
+	overlay := filepath.Join(binaryDir, "overlay.json")
+	data, err := json.Marshal(map[string]any{"Replace": replace})
+	if err := errors.Join(err, os.WriteFile(overlay, data, 0o600)); err != nil {
 		return "", err
 	}
 	return compile("barge-next", "-overlay", overlay)

@@ -201,7 +201,7 @@ func version3() []vector {
 // records has a block with an opening, two records of equal bytes, and a payload as a third.
 func records() []vector {
 	first := chaintest.New(4)
-	blocks, n := first.Amend(first.Anchor(), func(m *chain.Motion) { m.Version, m.Release = chain.Version3, "v2.0.0" })
+	blocks, n := first.Amend(first.Anchor(), func(m *chain.Motion) { m.Version, m.Release = chain.Version4, "v2.0.0" })
 	p := chain.NewPayload([][]byte{[]byte("a payload")})
 	h, positions := n.Appending(blocks[len(blocks)-1].Header().Anchor(), chain.Positions{}, "log",
 		chain.NewOpening(0, 0, chain.Sum([]byte("nonce"))), blob("same").AsRecord(1, 1), blob("same").AsRecord(1, 2), p.Pieces[0].AsPiece(), p.ManifestIn("log").Blob().AsRecord(1, 3))

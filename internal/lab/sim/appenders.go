@@ -31,7 +31,7 @@ func (s *scenario) drawRecords() {
 		return
 	}
 	d := newDice(s.seed, 65)
-	s.records = recordsPlan{isPlanned: true, isOrdered: s.version >= chain.Version3 && !d.chance(0.2)}
+	s.records = recordsPlan{isPlanned: true, isOrdered: s.version >= chain.Version4 && !d.chance(0.2)}
 	if s.retention < time.Minute && len(s.reforms) == 0 && !s.outage.isPlanned() && len(s.powers) < 8 && s.maxBlobs <= 6 && d.chance(0.3) {
 		s.records.rest = s.retention + s.shortMargin() + 15*s.interval // Blobs are held for ten blocks past their window.
 		s.stormLength, s.lengthened, s.faults = s.stormLength+s.records.rest, true, append(slices.Clip(s.faults), "empty disk")
@@ -108,7 +108,7 @@ func (as *appenders) isIdle() bool { return as.idleFrom <= as.world.now && as.wo
 // unsettled returns why the run cannot end yet.
 func (as *appenders) unsettled() error {
 	switch {
-	case as == nil || as.world.chain.NewestCharter().Version < chain.Version3:
+	case as == nil || as.world.chain.NewestCharter().Version < chain.Version4:
 		return nil
 	case as.owed > 0:
 		return errors.New("no record is saved")
@@ -127,7 +127,7 @@ func (as *appenders) unsettled() error {
 func (as *appenders) keepOrdered() {
 	w := as.world
 	w.every(as.dice, 2*w.interval, func() bool {
-		if running := w.running(); len(running) > 0 && w.charter().Version >= chain.Version3 {
+		if running := w.running(); len(running) > 0 && w.charter().Version >= chain.Version4 {
 			p := oneOf(as.dice, running...).process
 			p.do(func() {
 				current := p.replica.Status().Registry

@@ -48,7 +48,7 @@ func drawCharters(seed uint64) scenario {
 	s.registryChanges = s.registryChanges && !slices.Contains(s.reforms, "operator")
 	s.load = min(s.load, 0.6/float64(s.maxBlobs))
 	if s.raises = seed&currentSeeds != 0 && d.chance(0.6); s.raises {
-		s.version = oneOf[chain.Version](d, 1, 2)
+		s.version = oneOf[chain.Version](d, 1, 2, 3)
 	}
 	return s
 }

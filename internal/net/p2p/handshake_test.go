@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -55,9 +56,9 @@ func TestOutsidersAreRefusedAndBothSidesSayWhy(t *testing.T) {
 	}
 }
 
-func TestAPeerFromBeforeVersion3IsRefusedWithTheReleaseToInstall(t *testing.T) {
+func TestAPeerOfAnEarlierReleaseIsRefusedWithTheReleaseToInstall(t *testing.T) {
 	t.Parallel()
-	for _, protocol := range []string{"/barge/7", "/barge/8"} {
+	for _, protocol := range []string{"/barge/7", "/barge/8", "/barge/10"} {
 		cfg := validator(0)
 		cfg.Version = "v2.3.4"
 		v, old := start(t, cfg), start(t, validator(1))
@@ -67,9 +68,20 @@ func TestAPeerFromBeforeVersion3IsRefusedWithTheReleaseToInstall(t *testing.T) {
 		old.expectLog(string(otherProtocol))
 		v.expectNothing()
 	}
-	if wire.Protocol == "/barge/9" {
-		t.Error("the release before takes this protocol for its neighbour")
+	if slices.Contains([]string{"/barge/9", "/barge/10", "/barge/11"}, wire.Protocol) {
+		t.Error("an earlier release takes this protocol for its neighbour")
 	}
+}
+
+func TestANodeThatIsRefusedForItsProtocolNamesItsRelease(t *testing.T) {
+	t.Parallel()
+	cfg := validator(0)
+	cfg.Version = "v2.3.4"
+	v, other := start(t, cfg), start(t, validator(1))
+	v.hello.Protocol = "/barge/99"
+	v.Dial(other.Self())
+	v.expectLog("this one has Barge v2.3.4")
+	other.expectNothing()
 }
 
 func TestDialingTheWrongNodeFails(t *testing.T) {

@@ -11,5 +11,5 @@
 //     pass 1 KiB. If it answers a request, or brings signatures to check, tell package budget.
 //  3. Add it to the samples in codec_test.go.
 //
-// An older node skips an unknown field, but bans the sender of an unknown kind. So a new message needs a new version of the protocol.
+// An older node skips an unknown field, but bans the sender of an unknown kind. So a new message needs a new [Protocol].
 package wire

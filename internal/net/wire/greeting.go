@@ -8,23 +8,36 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire/pb"
 )
 
-// Protocol names the latest version of the messages that this release knows. Which of them it sends depends on the charter's [chain.Version].
-var Protocol = protocolOf(chain.CurrentVersion)
+// protocolNumber numbers the messages that this release sends. It is independent of [chain.Version].
+//
+// A release accepts the number after its own, so the newer of two nodes must send only what the older can read.
+// A release that cannot do that skips a number, and raises [oldestPeer]. That is why 9 and 11 were never used.
+const protocolNumber = 12
 
-// protocolOf leaves out /barge/9, which the releases before [chain.Version3] would take for their neighbour.
-func protocolOf(v chain.Version) string { return fmt.Sprint("/barge/", 7+int(v)) }
+// oldestPeer is the lowest number that this release talks to.
+const oldestPeer = 12
 
-// IsNeighbour reports whether this release talks to one with some [Protocol]: its own, the next, or the one before unless that is older than [chain.Version3].
+// Protocol is what a node says in its knock and its hello.
+var Protocol = protocolOf(protocolNumber)
+
+func protocolOf(number int) string { return fmt.Sprint("/barge/", number) }
+
+// numberOf is the inverse of [protocolOf].
+func numberOf(protocol string) (number int, ok bool) {
+	_, err := fmt.Sscanf(protocol, "/barge/%d", &number)
+	return number, err == nil && number >= 0 && protocol == protocolOf(number)
+}
+
+// IsNeighbour reports whether this release talks to one with some [Protocol].
 func IsNeighbour(protocol string) bool {
-	return protocol == Protocol || protocol == protocolOf(max(chain.Version3, chain.CurrentVersion-1)) || protocol == protocolOf(chain.CurrentVersion+1)
+	number, ok := numberOf(protocol)
+	return ok && number >= oldestPeer && number <= protocolNumber+1
 }
 
 // IsOlder reports whether a protocol is that of an earlier release.
 func IsOlder(protocol string) bool {
-	var theirs, ours uint
-	_, _ = fmt.Sscanf(Protocol, "/barge/%d", &ours)
-	_, err := fmt.Sscanf(protocol, "/barge/%d", &theirs)
-	return err == nil && theirs < ours
+	number, ok := numberOf(protocol)
+	return ok && number < protocolNumber
 }
 
 const maxVersion = 64

@@ -244,7 +244,7 @@ func TestAFillingStoreThatBecomesAnArchiveOwesOnlyTheChainsWindow(t *testing.T) 
 	}
 }
 
-func TestOnlyAFillingStoresStateIsNewToTheLastRelease(t *testing.T) {
+func TestAStateHasItsDebtAsASuffix(t *testing.T) {
 	full := indexdb.State{Sequence: 3, Bounds: Bounds{Earliest: 1, Kept: 1}}
 	filling := full
 	filling.Lacks = 5
@@ -254,6 +254,6 @@ func TestOnlyAFillingStoresStateIsNewToTheLastRelease(t *testing.T) {
 		}
 	}
 	if !bytes.HasPrefix(filling.Encode()[:len(filling.Encode())-1], full.Encode()) {
-		t.Fatal("a debt is not a suffix of format 10")
+		t.Fatal("a debt is not a suffix")
 	}
 }

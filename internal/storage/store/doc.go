@@ -89,7 +89,8 @@
 // # Migration
 //
 // A node migrates an older store at its first start. It copies no blob, and survives a power cut at any point.
-// From format 9 (b930fe78) it replaces only the label and the state. From format 4 (6dca25a) it copies the index, and writes the
+// From the formats 10 (b8d36700, 5fd37a32) and 9 (b930fe78) it replaces only the label and the state.
+// From format 4 (6dca25a) it copies the index, and writes the
 // catalog and headers/ from that. Format 4 has its expired headers only in the index, so a damaged one must be rebuilt by the old release.
 //
 // # What a rebuild cannot restore

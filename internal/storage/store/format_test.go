@@ -13,7 +13,7 @@ import (
 
 // Earlier releases refuse a store by the first name. Their index and catalog cannot be read without the second.
 func TestTheNameOfTheFormat(t *testing.T) {
-	if folder.Format != "barge.store.10" || indexdb.Comparer.Name != "barge.store.9" {
+	if folder.Format != "barge.store.11" || indexdb.Comparer.Name != "barge.store.9" {
 		t.Errorf("the format is called %q, and the index %q", folder.Format, indexdb.Comparer.Name)
 	}
 }

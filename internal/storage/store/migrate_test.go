@@ -210,7 +210,7 @@ func TestAStoreOfFormat9ThatHasLostItsLabelOrItsIndexGoesOn(t *testing.T) {
 // Formats before 5 had no label. The others may have lost theirs.
 func TestNoOtherFormatIsTouched(t *testing.T) {
 	g := newHistory(1).Genesis
-	for _, number := range []int{1, 2, 3, 5, 6, 7, 8, 11, 100} {
+	for _, number := range []int{1, 2, 3, 5, 6, 7, 8, 12, 100} {
 		for _, labelled := range []bool{false, true} {
 			fs, name, other := vfs.NewMem(), fmt.Sprint("barge.store.", number), *indexdb.Comparer
 			if number < 9 {

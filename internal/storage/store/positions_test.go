@@ -21,7 +21,7 @@ type logHistory struct {
 }
 
 func newLogHistory(seed uint64, edits ...func(*chain.Params)) *logHistory {
-	edits = append([]func(*chain.Params){func(p *chain.Params) { p.Retention.Duration, p.FirstVersion = testRetention, chain.Version3 }}, edits...)
+	edits = append([]func(*chain.Params){func(p *chain.Params) { p.Retention.Duration, p.FirstVersion = testRetention, chain.Version4 }}, edits...)
 	return &logHistory{history: &history{chaintest.New(1, edits...), make([]chain.Block, 1), rand.New(rand.NewPCG(seed, 0))}, positions: make([]chain.Positions, 1)}
 }
 

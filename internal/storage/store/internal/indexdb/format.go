@@ -49,8 +49,8 @@ type State struct {
 	Filed      uint64 // the files of headers below this number have been written
 }
 
-// storedState follows the format's name, field by field, big-endian. The debts are left out if they are zero.
-// So a full store needs no new format, and a release that knows no bases refuses one that is filling.
+// storedState follows the format's name, field by field, big-endian. The debts are left out if they are zero,
+// and the rest is the state of format 10. An earlier release that finds no label refuses the store by this name.
 type storedState struct {
 	Sequence        uint64
 	Genesis         chain.Hash
@@ -88,6 +88,9 @@ func (st *State) Encode() []byte {
 func DecodeState(data []byte) (*State, error) {
 	if !bytes.HasPrefix(data, []byte("barge.store.")) {
 		return decodeState9(data)
+	}
+	if fields, isEarlier := bytes.CutPrefix(data, []byte(folder.Format10)); isEarlier {
+		data = append([]byte(folder.Format), fields...)
 	}
 	var s storedState
 	if !folder.DecodeNamed(slices.Concat(data, noDebts), folder.Format, &s) && (bytes.HasSuffix(data, noDebts) || !folder.DecodeNamed(data, folder.Format, &s)) {

@@ -81,12 +81,12 @@ func (f Labels) ReadWithFormat() (l *Label, itsFormat string, err error) {
 	if end <= 0 || binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], folder.Castagnoli) {
 		return nil, "", nil
 	}
-	for _, name := range []string{folder.Format, Format9, Leaving4} {
+	for _, name := range []string{folder.Format, folder.Format10, Format9, Leaving4} {
 		if l = new(Label); folder.DecodeNamed(data[:end], name, l) {
 			return l, name, nil
 		}
 	}
-	return nil, "", f.Fuse.ReadFailed(fmt.Errorf("%w of its label, which is neither %s nor %s", diskerr.ErrFormat, folder.Format, Format9))
+	return nil, "", f.Fuse.ReadFailed(fmt.Errorf("%w of its label, which is not %s or an earlier one", diskerr.ErrFormat, folder.Format))
 }
 
 // Check reports a label that the next start will have to write again.

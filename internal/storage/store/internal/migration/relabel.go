@@ -6,10 +6,10 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store/internal/parts"
 )
 
-// From9 migrates format 9, that of b930fe78. It replaces the label, and the next batch replaces the state. The other records are read as they are.
-// It comes before any other write, since the new label is what makes that release refuse the store.
-func From9(s *parts.Set, l labelfile.Label) error {
-	s.Fuse.Logger.Info("migrating the store", "from", labelfile.Format9, "to", folder.Format)
+// Relabel migrates the formats 9 and 10. It replaces the label, and the next batch replaces the state. The other records are read as they are.
+// It comes before any other write, since the new label is what makes their releases refuse the store.
+func Relabel(s *parts.Set, from string, l labelfile.Label) error {
+	s.Fuse.Logger.Info("migrating the store", "from", from, "to", folder.Format)
 	return finish(s, l)
 }
 
