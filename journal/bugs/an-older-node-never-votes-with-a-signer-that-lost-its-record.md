@@ -3,7 +3,7 @@
 - **Bug:** 6700
 - **State:** fixed
 - **Found by:** a model that tested upgrades and signers
-- **Tests:** `TestAPeerFromBeforeVersion3IsRefusedWithTheReleaseToInstall`
+- **Tests:** `TestAPeerOfAnEarlierReleaseIsRefusedWithTheReleaseToInstall`
 
 **How it showed.** A node of 1.0.0 had an upgraded signer, whose record was lost or restored. The signer refused its floor twice a second, and two such validators of four halted the chain. `barge recover` called the record intact, and pointed to giving up blocks.
 
