@@ -155,6 +155,7 @@ type faultyStore struct {
 	objects.Store
 	isDown, hangs atomic.Bool
 	beforePut     func()
+	refuses       atomic.Pointer[func(key string) bool] // the puts that fail
 }
 
 func (s *faultyStore) trouble(ctx context.Context) error {
@@ -177,6 +178,9 @@ func (s *faultyStore) Get(ctx context.Context, key string, from, limit int) ([]b
 func (s *faultyStore) Put(ctx context.Context, key string, data []byte) error {
 	if err := s.trouble(ctx); err != nil {
 		return err
+	}
+	if refuses := s.refuses.Load(); refuses != nil && (*refuses)(key) {
+		return errors.New("internal error")
 	}
 	if s.beforePut != nil {
 		s.beforePut()

@@ -12,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/flow"
 	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/node/connector/records"
 	"github.com/barge-chain/barge/internal/node/reply"
 	"github.com/barge-chain/barge/internal/proxy/archive"
 )
@@ -182,15 +183,17 @@ func (e *emptyRuns) add(era chain.Era, from, below uint64) {
 	}
 }
 
-// Receipts begins after the archive's first gap if it is given no height, since that is the time before the proxy's first start.
-func (b recordBackend) Receipts(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[[]chain.Receipt, error] {
-	return func(yield func([]chain.Receipt, error) bool) {
-		if err := b.Vouch(ctx); err != nil {
-			yield(nil, err)
-			return
+func (b recordBackend) Era() chain.Era { return b.client.Era() }
+
+func (b recordBackend) Receipts(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[records.Batch, error] {
+	return func(yield func(records.Batch, error) bool) {
+		err := b.Vouch(ctx)
+		if err == nil && from == 0 {
+			from, err = b.earliest(ctx)
 		}
-		if gaps := b.archive.Report().Gaps; from == 0 && len(gaps) > 0 && gaps[0].From == 1 {
-			from = gaps[0].To + 1
+		if err != nil {
+			yield(records.Batch{}, err)
+			return
 		}
 		stored := func(ctx context.Context, height uint64) (archive.Block, error) {
 			block, err := b.block(ctx, height)
@@ -199,14 +202,26 @@ func (b recordBackend) Receipts(ctx context.Context, ns chain.Namespace, from ui
 			}
 			return block, err
 		}
-		for block, err := range b.follow(ctx, max(from, 1), stored) {
-			var receipts []chain.Receipt
+		for block, err := range b.follow(ctx, from, stored) {
+			var batch records.Batch
 			if block != nil {
-				receipts = b.receiptsOf(*block)
+				batch = records.Batch{Receipts: b.receiptsOf(*block), Through: chain.Ancestor{Height: block.Header().Height, Hash: block.Hash()}}
 			}
-			if !yield(receipts, err) {
+			if !yield(batch, err) {
 				return
 			}
 		}
 	}
+}
+
+// earliest returns the first height that the archive or the nodes have. A caller that takes stale answers can do without the nodes.
+func (b recordBackend) earliest(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	height, err := b.archive.Earliest(ctx, connector.TakesStale(ctx))
+	if err != nil {
+		b.warn("cannot tell the earliest height", err)
+		return 0, reply.Refuse(client.ErrUnavailable, "This proxy cannot tell now which is the earliest height. Ask again, or give a height.")
+	}
+	return height, nil
 }

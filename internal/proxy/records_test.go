@@ -124,13 +124,27 @@ func listen(w *world, host client.Node, path, lastID string) iter.Seq[sseEvent] 
 	}
 }
 
+// request ends after five minutes.
 func request(w *world, host client.Node, method, path, lastID string) *http.Response {
-	r := must(http.NewRequestWithContext(w.t.Context(), method, host.URL+"/v1/namespaces/"+path, strings.NewReader("x")))
+	ctx, cancel := context.WithTimeout(w.t.Context(), 5*time.Minute)
+	w.t.Cleanup(cancel)
+	r := must(http.NewRequestWithContext(ctx, method, host.URL+"/v1/namespaces/"+path, strings.NewReader("x")))
 	if method == "GET" {
 		r.Body, r.ContentLength = nil, 0
 	}
 	r.Header.Set("Last-Event-ID", lastID)
 	return must(host.HTTP.Do(r))
+}
+
+// untilItEnds reads a stream in the background. The result waits for all of it, and fails the test unless the host has ended it.
+func untilItEnds(w *world, stream *http.Response) func() []byte {
+	return begin(func() []byte {
+		said, err := io.ReadAll(stream.Body)
+		if err != nil {
+			w.t.Errorf("the stream has not ended: %v", err)
+		}
+		return said
+	})
 }
 
 func first(count int, events iter.Seq[sseEvent]) (all []sseEvent) {
@@ -383,7 +397,7 @@ func TestARollbackFencesTheAppenderAndEndsItsReadersAtAProxy(t *testing.T) {
 		last := first(1, listen(w, host, "a/records?from=1", ""))[0]
 		open := request(w, host, "GET", "a/records?from=1", last.id)
 		defer open.Body.Close()
-		rest := begin(func() []byte { return must(io.ReadAll(open.Body)) })
+		rest := untilItEnds(w, open)
 
 		w.moveTo(kept)
 		time.Sleep(20 * time.Second)

@@ -954,3 +954,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [9352](lost-disks-exceed-the-bound-on-work.md) | A validator that keeps losing its disk exceeds the bound on work | open |
 | [9353](a-charter-counted-a-newcomer-without-its-cold-disk.md) | A charter counted a newcomer without its cold disk | fixed |
 | [9400](a-paused-follower-raises-the-seeding.md) | A paused follower raises the seeding | open |
+| [11102](a-proxys-stream-outlived-a-rollback.md) | A proxy's stream outlived a rollback | fixed |
+| [10411](a-proxys-stream-from-now-skipped-blobs-after-a-rollback.md) | A proxy's stream from now skipped blobs after a rollback | fixed |
+| [10702](a-stream-from-now-skipped-records-when-it-reconnected.md) | A stream from now skipped records when it reconnected | fixed |
+| [10703](a-quiet-stream-by-height-could-not-resume-after-the-window.md) | A quiet stream by height could not resume after the window | fixed |
+| [10706](a-misspelt-from-started-a-stream-at-the-tip.md) | A misspelt from started a stream at the tip | fixed |
+| [10412](a-stream-from-the-earliest-height-skipped-a-new-proxys-window.md) | A stream from the earliest height skipped a new proxy's window | fixed |

@@ -67,7 +67,8 @@ Its repeat gets its receipt. The position at its block, or at a later one with t
 	"getPositions": `With from, it waits for that height. The encoding is "barge/1/positions" 0x00 | count u16 | by rising name: length u8, name, epoch u64, last number u64.`,
 
 	"getRecords": `An event's id is HEIGHT-HASH-INDEX-NUMBER. With that as Last-Event-ID the stream resumes after it, at any node or proxy, or gets 409 if that block was given up.
-Without from or from_height it begins with the next block. Only ordered namespaces mark pieces, so in any other a payload's pieces come as blobs before it.
+The stream also sends ids without data: before its first event if the URL alone would not bring it back to the same place, and in a quiet stream by height, where they end in the -HEIGHT-HASH of the last block passed. Always resume with the last id, as a browser does.
+Without from or from_height it begins with the next block, and refuses a parameter that looks like a misspelling of them. Only ordered namespaces mark pieces, so in any other a payload's pieces come as blobs before it.
 
 The stream ends rather than skip a record, after a comment that says why. Drop an event that is cut short. A quiet stream has a comment every 10 to 15 s.`,
 

@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/monotonic"
+	"github.com/barge-chain/barge/internal/node/reply"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -114,6 +115,9 @@ func (s *server) firstEvent(r *http.Request, last uint64) (uint64, error) {
 			return from, err
 		}
 		return s.start(), nil // The window has moved meanwhile.
+	}
+	if err := reply.RefuseMisspeltStart(r.URL.Query(), "from"); err != nil {
+		return 0, err
 	}
 	return s.Store.Bounds().Tip.Height + 1, s.mayAnswer(r.Context(), atTip)
 }

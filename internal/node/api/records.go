@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/connector/records"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -119,8 +120,14 @@ func (s *server) savedRecord(ctx context.Context, ns chain.Namespace, number uin
 	return receipt, nil
 }
 
+// Era is that of the order in force, which is known before its first block.
+func (b recordBackend) Era() chain.Era {
+	order, _ := b.s.Genesis.Obeyed()
+	return order.Era
+}
+
 // Receipts reads from the store, like a stream of blocks. The index leads it past those that have nothing of the namespace.
-func (b recordBackend) Receipts(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[[]chain.Receipt, error] {
+func (b recordBackend) Receipts(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[records.Batch, error] {
 	s, c := b.s, connectionOf(ctx)
 	next := func() (page client.Page, err error) {
 		if err := c.work(); err != nil {
@@ -142,10 +149,14 @@ func (b recordBackend) Receipts(ctx context.Context, ns chain.Namespace, from ui
 		}
 		return page, err
 	}
-	return func(yield func([]chain.Receipt, error) bool) {
+	return func(yield func(records.Batch, error) bool) {
 		for tick := time.Tick(waitingEvery); ; {
 			page, err := next()
-			if c.carry(len(page.Receipts)); !yield(page.Receipts, err) || err != nil {
+			batch := records.Batch{Receipts: page.Receipts}
+			if tip := s.Store.Bounds().Tip; tip.Height == page.Through {
+				batch.Through = chain.Ancestor{Height: tip.Height, Hash: tip.Hash}
+			}
+			if c.carry(len(page.Receipts)); !yield(batch, err) || err != nil {
 				return
 			}
 			c.finish()
@@ -154,10 +165,10 @@ func (b recordBackend) Receipts(ctx context.Context, ns chain.Namespace, from ui
 				select {
 				case <-commit:
 				case <-ctx.Done():
-					yield(nil, stopping())
+					yield(records.Batch{}, stopping())
 					return
 				case <-tick:
-					if !yield(nil, nil) {
+					if !yield(records.Batch{}, nil) {
 						return
 					}
 				}

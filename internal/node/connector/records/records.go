@@ -1,5 +1,5 @@
 // Package records serves the routes of ordered namespaces, and the stream of any namespace's blobs and whole payloads.
-// A node and a proxy each give it a [Backend], so both answer alike. stream.go has the stream.
+// A node and a proxy each give it a [Backend], so both answer alike. stream.go has the stream, and place.go its ids.
 package records
 
 import (
@@ -23,7 +23,7 @@ type Backend interface {
 	Open(w http.ResponseWriter, r *http.Request, ns chain.Namespace) (client.Position, error)
 
 	// Append checks who is asking, reads all of the body, and commits it as a record. The upload says how.
-	Append(w http.ResponseWriter, r *http.Request, u connector.Upload, place chain.Mark) (client.ProvenRecord, error)
+	Append(w http.ResponseWriter, r *http.Request, u connector.Upload, mark chain.Mark) (client.ProvenRecord, error)
 
 	// Position returns an ordered namespace's, on a quorum's word from after the call.
 	Position(ctx context.Context, ns chain.Namespace) (client.Position, error)
@@ -33,7 +33,17 @@ type Backend interface {
 
 	// Receipts yields a namespace's receipts from a height on, of whole blocks at a time, and ends with an error. Zero is the first height
 	// that the host has. It yields none before it first waits, and again every few seconds while it waits.
-	Receipts(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[[]chain.Receipt, error]
+	Receipts(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[Batch, error]
+
+	// Era returns the latest that the host knows of. It makes no request.
+	Era() chain.Era
+}
+
+// Batch is a namespace's receipts in some whole blocks.
+type Batch struct {
+	Receipts []chain.Receipt
+	// Through is the last of those blocks. It may be zero.
+	Through chain.Ancestor
 }
 
 type server struct {
@@ -111,11 +121,11 @@ var wholeBody = connector.Upload{Limit: chain.MaxPayloadSize, Decode: func(body 
 
 func (s server) postRecord(w http.ResponseWriter, r *http.Request) error {
 	_, errNamespace := namespaceOf(r)
-	place, errPlace := ParsePlace(r)
+	mark, errPlace := ParsePlace(r)
 	if err := cmp.Or(errNamespace, errPlace); err != nil {
 		return err
 	}
-	receipt, err := s.log.Append(w, r, wholeBody, place)
+	receipt, err := s.log.Append(w, r, wholeBody, mark)
 	if err != nil {
 		return s.Failure(err)
 	}

@@ -11,8 +11,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -35,34 +33,6 @@ const (
 	framesAtOnce = 64
 )
 
-// eventID is the place of an event's blob or manifest. As text it is HEIGHT-HASH-INDEX-NUMBER.
-type eventID struct {
-	height uint64
-	block  chain.Hash
-	index  int
-	number uint64 // zero unless it is a record
-}
-
-func (id eventID) String() string {
-	return fmt.Sprintf("%d-%s-%d-%d", id.height, id.block, id.index, id.number)
-}
-
-func parseEventID(text string) (id eventID, _ error) {
-	if text == "" {
-		return id, nil
-	}
-	if parts := strings.Split(text, "-"); len(parts) == 4 {
-		height, errHeight := strconv.ParseUint(parts[0], 10, 63)
-		block, errBlock := chain.ParseHash(parts[1])
-		index, errIndex := strconv.ParseUint(parts[2], 10, 16)
-		number, errNumber := strconv.ParseUint(parts[3], 10, 63)
-		if errors.Join(errHeight, errBlock, errIndex, errNumber) == nil && height > 0 {
-			return eventID{height, block, int(index), number}, nil
-		}
-	}
-	return id, reply.Refuse(client.ErrInvalid, "Give Last-Event-ID as the id of an event of this stream.")
-}
-
 // stream is one listener.
 type stream struct {
 	server
@@ -71,12 +41,15 @@ type stream struct {
 	next uint64
 	// from is where a stream by height begins.
 	from uint64
-	last eventID // that the listener has had; zero before the first
+	// beginsNow says that the URL names no start.
+	beginsNow bool
+	asked, at place // the listener's Last-Event-ID, and how far it has come
 
 	to       http.ResponseWriter
 	answer   *reply.Long
 	out      *bufio.Writer
 	hasBegun bool      // The status has been sent.
+	opening  place     // at which the stream stands before its first event
 	sentAt   time.Time // of the last flush
 	event    *event    // that is being written
 }
@@ -95,7 +68,7 @@ func (s server) getRecords(w http.ResponseWriter, r *http.Request) error {
 			return t.answer.End(err) // Once a part of the event has left, that hangs up, and the listener drops it.
 		case err == nil, ctx.Err() != nil, errors.Is(err, errGone):
 			return nil
-		case !t.hasBegun && t.out.Buffered() == 0 && !(isEventSource(r) && errors.Is(err, client.ErrUnavailable)):
+		case t.isUnused() && !(isEventSource(r) && errors.Is(err, client.ErrUnavailable)):
 			return err
 		}
 		fmt.Fprintf(t.out, ": %q\n\n", s.Problem(err).Detail)
@@ -107,6 +80,9 @@ func (s server) getRecords(w http.ResponseWriter, r *http.Request) error {
 	}
 }
 
+// isUnused reports whether nothing has been written for the listener yet.
+func (t *stream) isUnused() bool { return !t.hasBegun && t.out.Buffered() == 0 }
+
 // isEventSource reports whether a browser is resuming. It gives up for good at an error status, and tries again if a stream ends.
 func isEventSource(r *http.Request) bool {
 	return r.Header.Get("Accept") == reply.TypeEvents && r.Header.Get("Last-Event-ID") != ""
@@ -117,56 +93,78 @@ func (s server) newStream(w http.ResponseWriter, r *http.Request) (t *stream, er
 	t = &stream{server: s, to: w}
 	t.answer = &reply.Long{To: w, Begin: func() {
 		w.Header().Set("Content-Type", reply.TypeEvents)
-		w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds events back.
-		t.hasBegun = true
+		w.Header().Set("X-Accel-Buffering", "no")                           // Otherwise nginx holds events back.
+		if t.hasBegun = true; t.opening != t.asked && !t.opening.isZero() { // It leaves with the status, since the connection may break within the first event.
+			fmt.Fprintf(w, "id: %s\n\n", t.opening)
+		}
 	}}
 	t.out = bufio.NewWriterSize(listener{t.answer}, writeBytes)
 	if t.namespace, err = namespaceOf(r); err != nil {
 		return nil, err
 	}
-	if t.last, err = parseEventID(r.Header.Get("Last-Event-ID")); err != nil {
+	if t.asked, err = parsePlace(r.Header.Get("Last-Event-ID")); err != nil {
 		return nil, err
 	}
+	t.opening = t.asked
 	switch query := r.URL.Query(); {
 	case query.Has("from") && query.Has("from_height"):
 		err = reply.Refuse(client.ErrInvalid, "Give from, which is a record's number, or from_height, and not both.")
 	case query.Has("from_height"):
 		t.from, err = queryNumber(r, "from_height", 0)
 	case query.Has("from"):
-		if t.next, err = queryNumber(r, "from", 0); t.last.height > 0 {
-			t.next = t.last.number + 1
+		if t.next, err = queryNumber(r, "from", 0); t.asked.number > 0 {
+			t.next = t.asked.number + 1
 		}
 		t.next = max(t.next, 1)
-	case t.last.height == 0:
-		var latest *chain.Header
-		if latest, err = s.Latest(r.Context()); err == nil {
-			t.from = latest.Height + 1
-		}
+	default:
+		t.beginsNow, err = true, reply.RefuseMisspeltStart(query, "from, which is a record's number, or from_height")
 	}
 	return t, s.Failure(err)
 }
 
+var errNewEra = errors.New("the host has learned of an order")
+
 // follow sends events until it fails. It can be called again unless an event was cut short.
 func (t *stream) follow(ctx context.Context, onlyBegins bool) error {
+	for {
+		if err := t.followInEra(ctx, t.log.Era(), onlyBegins); !errors.Is(err, errNewEra) {
+			return err
+		}
+	}
+}
+
+// followInEra checks the listener's place, and goes on from there for as long as the host knows of no later era.
+// So the check and all that is sent after it are of one branch.
+func (t *stream) followInEra(ctx context.Context, era chain.Era, onlyBegins bool) error {
 	from, err := t.resume(ctx)
 	if err != nil {
 		return err
 	}
-	for receipts, err := range t.log.Receipts(ctx, t.namespace, from) {
+	for batch, err := range t.log.Receipts(ctx, t.namespace, from) {
 		if err != nil {
 			return err
+		} else if t.log.Era() != era {
+			return errNewEra
 		} else if onlyBegins {
 			return t.flush()
 		}
-		due := slices.DeleteFunc(receipts, t.passesOver)
+		due := slices.DeleteFunc(batch.Receipts, t.passesOver)
 		for run := range slices.Chunk(due, framesAtOnce) {
 			if err := t.send(ctx, run); err != nil {
 				return err
 			}
 		}
-		if len(due) == 0 && t.hasBegun {
+		hadNoPlace := t.at.isZero()
+		if len(due) == 0 && t.next == 0 && batch.Through.Height >= max(from, 1) {
+			t.at.passed = batch.Through
+		}
+		if len(due) == 0 && hadNoPlace && !t.at.isZero() {
+			fmt.Fprintf(t.out, "id: %s\n\n", t.at)
+		} else if len(due) == 0 && t.hasBegun {
 			if time.Since(t.sentAt) < keepAlive {
 				continue
+			} else if t.at.passed.Height > 0 {
+				fmt.Fprintf(t.out, "id: %s\n", t.at)
 			}
 			fmt.Fprint(t.out, ": waiting\n\n")
 		}
@@ -177,51 +175,79 @@ func (t *stream) follow(ctx context.Context, onlyBegins bool) error {
 	return nil
 }
 
-// resume returns the height to read from. A stream by number goes to its next record, so it outlasts an idle spell of any length.
-func (t *stream) resume(ctx context.Context) (uint64, error) {
-	if t.last.height > 0 {
-		if err := t.checkLast(ctx); err != nil {
+// resume returns the height to read from, and anchors a stream whose start depends on the chain.
+// A stream by number goes to its next record, so it outlasts an idle spell of any length.
+func (t *stream) resume(ctx context.Context) (from uint64, err error) {
+	if t.isUnused() {
+		t.at = t.asked
+		defer func() { t.opening = t.at }()
+	}
+	if err := t.checkPlace(ctx); err != nil {
+		return 0, err
+	}
+	switch {
+	case t.next > 0:
+		return t.locateNext(ctx)
+	case t.at.firstHeight() > 0:
+		return t.at.firstHeight(), nil
+	case t.beginsNow:
+		latest, err := t.Latest(ctx)
+		if err != nil {
 			return 0, err
 		}
-	}
-	if t.next > 0 {
-		height, _, err := t.log.Locate(ctx, t.namespace, t.next)
-		return height, err
-	} else if t.last.height > 0 {
-		return t.last.height, nil
+		t.at = place{anchor: blockOf(latest), index: wholeBlock}
+		return t.at.firstHeight(), nil
 	}
 	return t.from, nil
 }
 
-// checkLast refuses a listener whose last event is in a block that the operator has given up. It would miss what has been saved in its place.
-func (t *stream) checkLast(ctx context.Context) error {
-	isKept := true
-	if t.last.height > t.LastStored() {
-		last, err := t.Confirm(ctx)
-		if err != nil {
+// locateNext anchors a listener that waits for its first record to a block which has all earlier ones.
+func (t *stream) locateNext(ctx context.Context) (uint64, error) {
+	height, isSaved, err := t.log.Locate(ctx, t.namespace, t.next)
+	if err != nil || isSaved || t.at.anchor.Height > 0 || t.next == 1 || height == 1 {
+		return height, err
+	}
+	block, err := t.Outline(ctx, t.namespace, height-1)
+	if err != nil {
+		return 0, err
+	}
+	t.at = place{anchor: blockOf(block.Header()), index: wholeBlock, number: t.next - 1}
+	return height, nil
+}
+
+// checkPlace refuses a listener whose anchor the operator has given up. It would miss what has been saved in its place.
+func (t *stream) checkPlace(ctx context.Context) error {
+	if t.at.passed.Height > 0 {
+		if isKept, err := t.isKept(ctx, t.at.passed); isKept || err != nil {
 			return err
 		}
-		isKept = t.last.height <= last.Header.Height
-	} else if err := t.Vouch(ctx); err != nil {
+		t.at.passed = chain.Ancestor{}
+	}
+	if t.at.anchor.Height == 0 {
+		return nil
+	} else if isKept, err := t.isKept(ctx, t.at.anchor); isKept || err != nil {
 		return err
 	}
-	if isKept {
-		block, err := t.Outline(ctx, t.namespace, t.last.height)
-		if err != nil {
-			return err
+	return reply.Refuse(client.ErrStale, "The chain does not have block %d of this stream's last id, so the operator has given it up. "+
+		"Undo the events whose block_hash the chain no longer has, and resume after the last that it has.", t.at.anchor.Height)
+}
+
+// isKept reports whether the chain has a block.
+func (t *stream) isKept(ctx context.Context, block chain.Ancestor) (bool, error) {
+	if block.Height > t.LastStored() {
+		if last, err := t.Confirm(ctx); err != nil || block.Height > last.Header.Height {
+			return false, err
 		}
-		isKept = block.Header().Hash() == t.last.block
+	} else if err := t.Vouch(ctx); err != nil {
+		return false, err
 	}
-	if !isKept {
-		return reply.Refuse(client.ErrStale, "The chain does not have block %d of Last-Event-ID, so the operator has given it up. "+
-			"Undo the events whose block_hash the chain no longer has, and resume after the last that it has.", t.last.height)
-	}
-	return nil
+	own, err := t.Outline(ctx, t.namespace, block.Height)
+	return err == nil && own.Header().Hash() == block.Hash, err
 }
 
 // passesOver reports whether a blob makes no event, or has had its own.
 func (t *stream) passesOver(r chain.Receipt) bool {
-	return !client.IsWhole(r.BlobRef) || r.Number < t.next || r.Height == t.last.height && r.Index <= t.last.index
+	return !client.IsWhole(r.BlobRef) || r.Number < t.next || r.Height == t.at.anchor.Height && r.Index <= t.at.index
 }
 
 // send writes an event for each blob or manifest, up to the first that fails.
@@ -286,7 +312,7 @@ func (e *event) Write(p []byte) (int, error) {
 		return 0, nil
 	}
 	t, r := e.stream, e.receipt
-	id := eventID{r.Height, r.BlockHash, r.Index, r.Number}
+	id := place{anchor: chain.Ancestor{Height: r.Height, Hash: r.BlockHash}, index: r.Index, number: r.Number}
 	if e.data == nil {
 		fields, err := json.Marshal(r)
 		if err != nil {
@@ -303,7 +329,7 @@ func (e *event) Write(p []byte) (int, error) {
 	if _, err := t.out.WriteString("\"}\n\n"); err != nil {
 		return n, err
 	}
-	if t.last, t.event = id, nil; t.next > 0 {
+	if t.at, t.event = id, nil; t.next > 0 {
 		t.next++
 	}
 	return n, nil
