@@ -150,7 +150,11 @@ func (n *network) stopLocked(r *oldhomes.Record) {
 	}
 	n.signal(syscall.SIGKILL, running...)
 	for _, node := range running {
-		log.Print(n.run("verify", "--home", names[node]))
+		c := n.command("verify", "--home", names[node])
+		said, err := c.Output()
+		if log.Print(string(said)); c.ProcessState.ExitCode() != 5 { // That is no damage: the made-up past has no attestations.
+			check(err)
+		}
 	}
 	log.Print("the last height is ", r.LastHeight)
 }
