@@ -10,6 +10,7 @@
 //  2. Add it to message.go, encode.go and decode.go. A new message also needs a kind in kind.go, and a size there if it can
 //     pass 1 KiB. If it answers a request, or brings signatures to check, tell package budget.
 //  3. Add it to the samples in codec_test.go.
+//  4. Run go test ./internal/lint -run Pinned -repin. That fails if the [Protocol] is released.
 //
 // An older node skips an unknown field, but bans the sender of an unknown kind. So a new message needs a new [Protocol].
 package wire
