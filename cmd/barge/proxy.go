@@ -121,7 +121,7 @@ func (f *proxyFlags) config(log *slog.Logger) (cfg proxy.Config, err error) {
 	if cfg.Client.Genesis, err = home.ReadGenesis(f.genesis); err != nil {
 		return cfg, err
 	}
-	cfg.Client.Checkpoint, cfg.TestNetwork = f.checkpoint(cfg.Client.Genesis), home.IsTestChainID(cfg.Client.Genesis.ChainID)
+	cfg.Client.Checkpoint, cfg.TestNetwork = f.checkpoint(cfg.Client.Genesis), home.IsTestNetwork(cfg.Client.Genesis, filepath.Dir(f.genesis))
 	if err := checkWritable(cfg.Client.Checkpoint); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) { // That passes, and the rollup must go on.
 		log.Warn("cannot write the checkpoint until its disk has room", "checkpoint", cfg.Client.Checkpoint, "error", err)
 	} else if err != nil {

@@ -19,7 +19,7 @@ import (
 
 // The files of a network's folder, beside the charter and the homes.
 const (
-	NetworkFile     = "network.json"
+	NetworkFile     = home.NetworkFile
 	OperatorKeyFile = "operator.key"
 )
 

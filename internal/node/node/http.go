@@ -26,7 +26,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		Genesis: n.home.Genesis, Store: n.store, Backend: n, Early: &n.early, Attester: n.attester, Usage: n.metrics.usage, Logger: n.log,
 		Keep: n.home.Config.Storage.Keep.Duration, Archive: n.home.Config.Storage.Archive,
 		Tokens: dir.Tokens(), OpenPosts: settings.OpenPosts, ExposesTokens: settings.ExposesTokens(),
-		TestNetwork: home.IsTestChainID(n.home.Genesis.ChainID), Key: func() chain.PrivateKey { return n.home.NetworkKeyUnder(n.home.Charter()) },
+		TestNetwork: home.IsTestNetwork(n.home.Genesis, string(n.home.Dir)), Key: func() chain.PrivateKey { return n.home.NetworkKeyUnder(n.home.Charter()) },
 		MaxConnections: n.files.APIConnections, ReadsPerSecond: settings.ReadsPerSecond,
 	}
 	if settings.TLSCert != "" {
