@@ -124,6 +124,9 @@ const movesForRoom = 8
 
 // moveForRoom is for a store that could be loaded only to be read. It reports whether it has moved anything.
 func (s *Store) moveForRoom() (freed bool) {
+	if len(s.ColdPaths()) == 0 || !s.labelInPlace() {
+		return false
+	}
 	for _, path := range s.ColdPaths() {
 		for range movesForRoom {
 			moved, _ := s.segments.Cold.Tend(path, cold.Keeper{ // If it fails, the full disk is what the operator must hear of.

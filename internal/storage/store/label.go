@@ -173,3 +173,13 @@ func (s *Store) checkWindow(held, left Bounds) error {
 func shorter(setting string) error {
 	return fmt.Errorf("%w, and no other node may have them: put %s back, or run barge prune to delete the older blobs", ErrShorter, setting)
 }
+
+// labelInPlace names this release's format in an earlier release's label, on a disk that has no room for a new one.
+// It reports whether that release now refuses the store, so that files may move to where it would not find them.
+func (s *Store) labelInPlace() bool {
+	l, itsFormat, err := s.labels.ReadWithFormat()
+	if err != nil || l == nil || itsFormat == folder.Format {
+		return err == nil
+	}
+	return s.labels.Overwrite(*l) == nil || s.spendSpare() && s.labels.Overwrite(*l) == nil
+}
