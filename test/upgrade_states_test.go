@@ -19,51 +19,57 @@ import (
 func TestTheHomesOfTheLastReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
 	for _, state := range oldhomes.States {
-		t.Run(string(state), func(t *testing.T) {
-			t.Parallel()
-			dir := t.TempDir()
-			record, err := state.Unpack(dir, harness.Ports(t, oldhomes.Nodes))
-			if err != nil {
-				t.Fatal(err)
-			}
-			n := adoptUnpacked(t, dir)
-			hasSigner := state == oldhomes.Signer || state == oldhomes.ProxyAndSigner
-			var proxy *devnet.Process
-			if state.Release() == oldhomes.LastRelease {
-				proxy = startOldProxy(t, n, record)
-				restoreOldHome(t, n, n.Validators[1])
-			}
-			switch {
-			case hasSigner:
-				startOldSigner(t, n)
-			case state == oldhomes.Overlooked:
-				rewindOldArchive(t, n)
-			}
-			n.Start(n.All...)
-			n.WaitReady(n.All...)
-			for _, p := range n.Validators {
-				n.WaitStatus(p, "votes", isVoting)
-			}
-			n.Post(n.All[0], oldhomes.Namespace, []byte("after the upgrade"))
-			for _, p := range n.All {
-				answersAsBefore(t, p, record.Answers)
-				var shown client.Charters
-				n.Eventually("the charters are shown", func() (err error) { shown, err = harness.Client(p).Charters(n.Context()); return err })
-				if (len(shown.Proposals) == 1) != hasSigner {
-					t.Errorf("%s lists the proposals %+v", p.Name, shown.Proposals)
-				}
-			}
-			if proxy != nil {
-				expectAWholeArchive(n, proxy)
-			}
+		for _, release := range state.Releases() {
+			t.Run(fmt.Sprint(release, "/", state), func(t *testing.T) {
+				t.Parallel()
+				oldHomesOpenWhole(t, release, state)
+			})
+		}
+	}
+}
 
-			n.Must(n.All.Stop())
-			for _, p := range n.All { // Its store now suffices.
-				n.Must(os.RemoveAll(p.Dir.Path(home.ChartersDir)))
-				n.Must(os.RemoveAll(filepath.Join(p.Dir.Data(), home.ChartersDir)))
-				n.Must(verify(t, p))
-			}
-		})
+func oldHomesOpenWhole(t *testing.T, release string, state oldhomes.State) {
+	dir := t.TempDir()
+	record, err := state.Unpack(release, dir, harness.Ports(t, oldhomes.Nodes))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := adoptUnpacked(t, dir)
+	hasSigner := state == oldhomes.Signer || state == oldhomes.ProxyAndSigner
+	var proxy *devnet.Process
+	if state.HasProxy() {
+		proxy = startOldProxy(t, n, record)
+		restoreOldHome(t, n, n.Validators[1])
+	}
+	switch {
+	case hasSigner:
+		startOldSigner(t, n)
+	case state == oldhomes.Overlooked:
+		rewindOldArchive(t, n)
+	}
+	n.Start(n.All...)
+	n.WaitReady(n.All...)
+	for _, p := range n.Validators {
+		n.WaitStatus(p, "votes", isVoting)
+	}
+	n.Post(n.All[0], oldhomes.Namespace, []byte("after the upgrade"))
+	for _, p := range n.All {
+		answersAsBefore(t, p, record.Answers)
+		var shown client.Charters
+		n.Eventually("the charters are shown", func() (err error) { shown, err = harness.Client(p).Charters(n.Context()); return err })
+		if (len(shown.Proposals) == 1) != hasSigner {
+			t.Errorf("%s lists the proposals %+v", p.Name, shown.Proposals)
+		}
+	}
+	if proxy != nil {
+		expectAWholeArchive(n, proxy)
+	}
+
+	n.Must(n.All.Stop())
+	for _, p := range n.All { // Its store now suffices.
+		n.Must(os.RemoveAll(p.Dir.Path(home.ChartersDir)))
+		n.Must(os.RemoveAll(filepath.Join(p.Dir.Data(), home.ChartersDir)))
+		n.Must(verify(t, p))
 	}
 }
 

@@ -30,7 +30,7 @@ func TestAChainOfAnEarlierReleaseGoesOn(t *testing.T) {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	for _, release := range append([]string{oldhomes.LastRelease}, oldhomes.Releases...) {
+	for _, release := range oldhomes.Releases {
 		for _, stop := range []oldhomes.Stop{oldhomes.Locked, oldhomes.Alone} {
 			t.Run(fmt.Sprint(release, "/", stop), func(t *testing.T) {
 				t.Parallel()
@@ -39,9 +39,8 @@ func TestAChainOfAnEarlierReleaseGoesOn(t *testing.T) {
 				for _, p := range old[1:] {
 					cutItsMigration(t, n, p, p == archive)
 				}
-				if n.Start(old...); release != oldhomes.LastRelease {
-					n.WaitLog(old[0], "migrated the store")
-				}
+				n.Start(old...)
+				n.WaitLog(old[0], "migrated the store")
 				n.WaitReady(old...)
 				n.Start(empty)
 				n.WaitReady(empty)
@@ -161,10 +160,12 @@ func theClientGoesOn(t *testing.T, n *harness.Network, p *devnet.Process, releas
 	n.Must(err)
 	first, err := c.Receipt(ctx, chain.Sum(r.Blob))
 	n.Must(err)
+	// The releases that are left out wrote headers of version 0, and their chains go on at 1.
+	written := map[string]chain.Version{oldhomes.LastRelease: chain.Version3, "b8d36700": 1}[release]
 	for block, err := range c.Blocks(ctx, first.Height) {
 		n.Must(err)
 		h := block.Header()
-		if (h.Version == 1) != (h.Height > r.LastHeight || release == oldhomes.LastRelease) {
+		if h.Height <= r.LastHeight && h.Version != written || h.Height > r.LastHeight && h.Version != max(written, 1) {
 			t.Errorf("block %d has version %d, and block %d was under way", h.Height, h.Version, r.LastHeight)
 		}
 		if isLocked := slices.Contains(h.Blobs, chain.BlobRef{Namespace: oldhomes.Namespace, Commitment: chain.Sum(r.LastBlob), Size: len(r.LastBlob)}); isLocked != (h.Height == r.LastHeight) {

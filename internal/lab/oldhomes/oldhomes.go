@@ -25,11 +25,11 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// Releases are the commits whose stores this release migrates, and whose chains go on under it.
-var Releases = []string{"b930fe78", "6dca25a"}
+// LastRelease is the one before this. Its chains begin at version 3.
+const LastRelease = "5fd37a32"
 
-// LastRelease has such networks too. Its stores need no migration.
-const LastRelease = "b8d36700"
+// Releases are the commits whose stores this release migrates, and whose chains go on under it.
+var Releases = []string{LastRelease, "b8d36700", "b930fe78", "6dca25a"}
 
 // Nodes is how many each network has.
 const Nodes = 6

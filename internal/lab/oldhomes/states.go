@@ -2,7 +2,7 @@ package oldhomes
 
 import "fmt"
 
-// A State is a network that the release 18e90a58 or b8d36700 wrote, of four validators and the archive f000. Its [Record] has only answers, which hold for every node.
+// A State is a network that some releases wrote, of four validators and the archive f000. Its [Record] has only answers, which hold for every node.
 type State string
 
 const (
@@ -16,7 +16,7 @@ const (
 	// Restored has a v000 whose store is from after a rotation, and whose home is from before. The release discarded its index, and could not start it.
 	Restored State = "restored"
 
-	// The states of b8d36700 have a proxy of [Namespace] too. Its archive is the folder [ProxyArchive], and its checkpoint lies beside the genesis.
+	// The states of b8d36700 and the [LastRelease] have a proxy of [Namespace] too. Its archive is the folder [ProxyArchive], and its checkpoint lies beside the genesis.
 
 	// ProxyAndSigner is [Signer], with frames from before and after the rotation.
 	ProxyAndSigner State = "proxy-signer"
@@ -30,17 +30,20 @@ var States = []State{Plain, Signer, TwoOrders, Overlooked, Restored, ProxyAndSig
 // These are folders in the network's.
 const SignerHome, ProxyArchive = "signer", "proxy-archive"
 
-// Release returns the commit that wrote it.
-func (s State) Release() string {
-	if s == ProxyAndSigner || s == ProxyAndOrder {
-		return LastRelease
+// HasProxy reports whether it has a proxy's archive.
+func (s State) HasProxy() bool { return s == ProxyAndSigner || s == ProxyAndOrder }
+
+// Releases returns the commits that have each written it.
+func (s State) Releases() []string {
+	if s.HasProxy() {
+		return []string{LastRelease, "b8d36700"}
 	}
-	return "18e90a58"
+	return []string{"18e90a58"}
 }
 
 // Unpack is the function of that name for this network.
-func (s State) Unpack(dir string, basePort int) (Record, error) {
-	if err := unpack(fmt.Sprintf("testdata/%s-%s.tar.zst", s.Release(), s), dir, basePort); err != nil {
+func (s State) Unpack(release, dir string, basePort int) (Record, error) {
+	if err := unpack(fmt.Sprintf("testdata/%s-%s.tar.zst", release, s), dir, basePort); err != nil {
 		return Record{}, err
 	}
 	return readRecord(dir)

@@ -87,9 +87,15 @@ func (o *oldStore) holdings(t *testing.T, fs vfs.FS) chain.Hash {
 	}
 	all := fmt.Append(nil, bounds)
 	for height := uint64(1); height <= bounds.Tip.Height; height++ {
+		brief, err := s.Brief(height)
+		ok(t, err)
+		isHeld := s.FirstHeld(max(height, bounds.Kept)) == height
+		if all = brief.Append(all); !isHeld && brief.Version > 0 { // Only a header of version 0 keeps its list for good.
+			continue
+		}
 		h, err := s.Header(height)
 		ok(t, err)
-		if all = h.Append(all); s.FirstHeld(max(height, bounds.Kept)) != height {
+		if all = h.Append(all); !isHeld {
 			continue
 		}
 		e, err := s.catalog.Read(height)
