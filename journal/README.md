@@ -68,6 +68,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [ordered-namespaces.md](ordered-namespaces.md) | How do validators keep a log in order, and fence its old writers? |
 | [anchored-streams.md](anchored-streams.md) | How does a stream of records resume without a gap, and notice a rollback? |
 | [version-3.md](version-3.md) | What does version 3 add to a header, and what room does it leave? |
+| [version-4.md](version-4.md) | How does a release keep from being taken for the last, and what does that upgrade cost? |
 | [backups.md](backups.md) | How is a running node copied, and what does a restore put back? |
 | [upgrades.md](upgrades.md) | How does a chain go on when its headers and its store change? |
 | [retention.md](retention.md) | How are they deleted, under readers and crashes? |

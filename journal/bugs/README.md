@@ -960,3 +960,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10703](a-quiet-stream-by-height-could-not-resume-after-the-window.md) | A quiet stream by height could not resume after the window | fixed |
 | [10706](a-misspelt-from-started-a-stream-at-the-tip.md) | A misspelt from started a stream at the tip | fixed |
 | [10412](a-stream-from-the-earliest-height-skipped-a-new-proxys-window.md) | A stream from the earliest height skipped a new proxy's window | fixed |
+| [10303](a-rolling-upgrade-got-followers-banned.md) | A rolling upgrade got followers banned | fixed |
+| [10304](an-ordered-namespace-stopped-older-nodes.md) | An ordered namespace stopped older nodes | fixed |
+| [10910](a-real-chain-passed-for-a-devnet.md) | A real chain passed for a devnet | fixed |
+| [12300](an-older-release-opened-a-newer-store.md) | An older release opened a newer store | fixed |
