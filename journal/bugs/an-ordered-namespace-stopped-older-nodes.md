@@ -3,7 +3,7 @@
 - **Bug:** 10304
 - **State:** fixed
 - **Found by:** a model that tested the operator's tools
-- **Tests:** `TestOrderedNamespacesBeginWithVersion4`, `TestWhatAHeaderOfVersion3MayState`, `TestTheChainsEncodingsArePinnedToTheirVersion`
+- **Tests:** `TestOrderedNamespacesBeginWithVersion4`, `TestNoRowWithAMarkIsCommittedBeforeVersion4`, `TestWhatAHeaderOfVersion3MayState`, `TestTheChainsEncodingsArePinnedToTheirVersion`
 
 **How it showed.** Three validators of four had been upgraded from `5fd37a32`, and the operator ordered a namespace. The old nodes then exited at each start, and blamed the quorum.
 
