@@ -89,9 +89,9 @@ func (c *Client) certifiedFrom(ctx context.Context, n Node, v view, height uint6
 func (c *Client) fill(proved chain.Certified, block Block, v view) (Section, error) {
 	proof, section, err := block.open(c.genesis, v)
 	if err == nil {
-		proved, err = proved.With(proof.Header)
+		section.Certified, err = proved.With(proof.Header)
 	}
-	return Section{proved, section}, err
+	return section, err
 }
 
 // descend proves the block at a height by a later one. It returns that block and some that follow it, in order.

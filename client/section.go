@@ -38,6 +38,18 @@ type Section struct {
 	chain.Certified
 	// Proof has all of the namespace's blobs in the block. It has been verified.
 	Proof chain.Section
+	// Traces, if not nil, are those of all the block's blobs, and show in place of the proof that the namespace has none.
+	// A proxy gives them for a block that it has fetched after it had expired.
+	Traces []chain.Trace
+}
+
+// HasTraceOf reports whether any of some traces is that of a namespace's blob.
+func HasTraceOf(ns chain.Namespace, traces []chain.Trace) bool {
+	plain, manifest := chain.TraceOf(chain.BlobRef{Namespace: ns}), chain.TraceOf(chain.BlobRef{Namespace: ns, Manifest: true})
+	return slices.ContainsFunc(traces, func(t chain.Trace) bool {
+		clear(t[:chain.TraceKeySize])
+		return t == plain || t == manifest
+	})
 }
 
 // Section is [Client.Block] for the blobs of one namespace. It reads no other namespace's references, and no node can leave a blob out.
@@ -79,6 +91,15 @@ func NewSection(g *chain.Genesis, p chain.Proof, s chain.Section) Block {
 	return b
 }
 
+// NewTracedSection is [NewSection] for a block in which the namespace has no blob, by the traces of all that it has.
+func NewTracedSection(g *chain.Genesis, p chain.Proof, traces []chain.Trace) Block {
+	b := NewBrief(g, p)
+	for _, trace := range traces {
+		b.BlobTraces = append(b.BlobTraces, chain.Hash(trace))
+	}
+	return b
+}
+
 // VerifySection is [Block.Verify] for a block that lists only the blobs of one namespace. It also checks that those are all.
 func (b Block) VerifySection(g *chain.Genesis, ns chain.Namespace) (Section, error) {
 	return b.verifyAs(g, sectionOf(ns))
@@ -89,12 +110,14 @@ func (b Block) verifyAs(g *chain.Genesis, v view) (Section, error) {
 	if err != nil {
 		return Section{}, err
 	}
-	certified, err := g.CertifyCommit(proof)
-	return Section{certified, section}, err
+	section.Certified, err = g.CertifyCommit(proof)
+	return section, err
 }
 
-// open checks that the blobs which b lists are those that its header has for a view. It does not check the certificate.
-func (b Block) open(g *chain.Genesis, v view) (proof chain.Proof, s chain.Section, err error) {
+// open checks that the blobs which b lists are those that its header has for a view. It leaves the certificate to its caller.
+func (b Block) open(g *chain.Genesis, v view) (proof chain.Proof, _ Section, err error) {
+	var s chain.Section
+	var traces []chain.Trace
 	listed, isPart := b.Blobs, b.Brief
 	if b.Brief && b.Version == 0 { // Its hash covers the whole list.
 		b.Blobs, b.Brief = slices.Concat(b.Blobs, b.Others), false
@@ -110,16 +133,30 @@ func (b Block) open(g *chain.Genesis, v view) (proof chain.Proof, s chain.Sectio
 		err = errors.New("it lists only some of its blobs")
 	case v.namespace == "":
 		s = chain.Section{}
+	case b.Brief && len(b.BlobTraces) > 0:
+		s = chain.Section{}
+		traces, err = b.tracesWithout(proof.Header, v.namespace)
 	case b.Brief:
 		err = s.Verify(proof.Header.Sections, v.namespace)
 	default:
 		s = chain.NewSections(proof.Header.Blobs).Of(v.namespace)
 	}
 	if err != nil {
-		return chain.Proof{}, chain.Section{}, fmt.Errorf("block %d: %w", b.Height, err)
+		return chain.Proof{}, Section{}, fmt.Errorf("block %d: %w", b.Height, err)
 	}
 	if v.brief {
 		proof.Header = (*chain.Header)(proof.Header.Brief())
 	}
-	return proof, s, nil
+	return proof, Section{Proof: s, Traces: traces}, nil
+}
+
+// tracesWithout returns the traces that b gives, if they are its header's and show that a namespace has no blob.
+func (b Block) tracesWithout(h *chain.Header, ns chain.Namespace) (traces []chain.Trace, _ error) {
+	for _, trace := range b.BlobTraces {
+		traces = append(traces, chain.Trace(trace))
+	}
+	if len(b.Blobs) > 0 || HasTraceOf(ns, traces) {
+		return nil, errors.New("it gives only traces of the namespace's blobs")
+	}
+	return traces, (*chain.Brief)(h).CheckTraces(traces)
 }

@@ -183,6 +183,7 @@ type Block struct {
 	Brief          bool             `json:"brief,omitempty" doc:"Present if blobs lists none or one namespace's, and skipped is left out"`
 	Skips          []int            `json:"skips,omitempty" doc:"In a brief block, the positions of the skipped blobs"`
 	Section        *chain.Section   `json:"section,omitempty" doc:"In a block of one namespace, the proof that blobs lists all of its blobs"`
+	BlobTraces     []chain.Hash     `json:"blob_traces,omitempty" doc:"From a proxy, in place of section: the traces of all the block's blobs, of which none is the namespace's"`
 	Others         []Entry          `json:"others,omitempty" doc:"In a brief block of version 0, whose hash covers every blob, those that blobs leaves out"`
 	Certificate    Certificate      `json:"certificate,omitzero" doc:"Absent only with lost=link, from a block whose certificate the node has lost"`
 }

@@ -95,7 +95,12 @@ func (m *mirror) view(r *http.Request) (b backend, describe func(archive.Block) 
 	} else if m.archives[ns] == nil {
 		return b, nil, reply.Refuse(client.ErrInvalid, "A proxy has only its own part of each block. Give one of its namespaces, or blobs=none.")
 	}
-	return m.backendOf(ns), func(b archive.Block) client.Block { return client.NewSection(g, b.Certified.Proof(), b.Proof) }, nil
+	return m.backendOf(ns), func(b archive.Block) client.Block {
+		if !b.HasProof() {
+			return client.NewTracedSection(g, b.Certified.Proof(), b.Traces)
+		}
+		return client.NewSection(g, b.Certified.Proof(), b.Proof)
+	}, nil
 }
 
 func parseHeight(name, text string) (uint64, error) {
@@ -106,7 +111,7 @@ func parseHeight(name, text string) (uint64, error) {
 	return height, nil
 }
 
-// provable returns a block with the proof of its section, which one that the archive fetched after it had expired may lack.
+// provable returns a block that [archive.Block.ListsAll], which one that the archive fetched after it had expired may not.
 func (b backend) provable(ctx context.Context, height uint64) (archive.Block, error) {
 	if connector.TakesStale(ctx) {
 		ctx = client.Unvouched(ctx)
@@ -117,7 +122,7 @@ func (b backend) provable(ctx context.Context, height uint64) (archive.Block, er
 	block, err := read(ctx, b, height, chain.BlobRef{},
 		func(ctx context.Context) (archive.Block, error) {
 			block, err := b.archivedBlock(ctx, height)
-			if err == nil && !block.HasProof() {
+			if err == nil && !block.ListsAll(b.namespace) {
 				err = archive.ErrLacks
 			}
 			return block, refusals.ofArchive(err)
@@ -229,7 +234,7 @@ func (m *mirror) getSections(w http.ResponseWriter, r *http.Request) error {
 	var lastAt int
 	var failure error = reply.Refuse(client.ErrUnavailable, "This proxy lacks the certificates of those blocks.")
 	for block, err := range flow.Ahead(int(to-from+1), blocksAhead, func(i int) (archive.Block, error) { return b.provable(r.Context(), from+uint64(i)) }) {
-		if err != nil || len(page) >= chain.MaxBlobSize {
+		if err != nil || len(page) >= chain.MaxBlobSize || !block.HasProof() { // A page has no room for traces.
 			failure = cmp.Or(err, failure)
 			break
 		} else if !block.IsIndirect() {

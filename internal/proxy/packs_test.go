@@ -61,10 +61,12 @@ func TestManyBlobsShareAnObjectAndEachIsReadAlone(t *testing.T) {
 					p = w.start(store.use)
 				}
 				time.Sleep(time.Minute)
-				if packs := len(w.objects("/a/blobs/")); packs > 11 || len(w.packed()) != len(receipts) {
+				copies := len(w.objects("/sections."))
+				packs := len(w.objects("/a/blobs/")) - copies
+				if packs+copies > 11 || len(w.packed()) != len(receipts) {
 					t.Errorf("%d objects have %d of %d blobs", packs, len(w.packed()), len(receipts))
 				}
-				p.want(200, fmt.Sprintf("packs_total{namespace=\"a\"} %d\n", len(w.objects("/a/blobs/"))), p.do("GET", "/metrics", nil))
+				p.want(200, fmt.Sprintf("packs_total{namespace=\"a\"} %d\n", packs), p.do("GET", "/metrics", nil))
 				p.stop()
 				store = &meter{Store: w.store}
 				w.fail(dead, 0, 1, 2)

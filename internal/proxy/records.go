@@ -131,15 +131,18 @@ func (b recordBackend) nextStored(ctx context.Context, gaps []archive.Range, fro
 				end = min(end, r.From-1)
 			}
 		}
-		first := from
+		first, empty := from, from
 		for block, err := range flow.Ahead(int(end-first+1), blocksAhead, func(i int) (archive.Block, error) { return b.archivedBlock(ctx, first+uint64(i)) }) {
 			if err = errors.Join(err, ctx.Err()); err != nil || len(block.Proof.Blobs) > 0 && block.HasProof() {
-				b.empty.add(era, first, from)
+				b.empty.add(era, empty, from)
 				return b.receiptsOf(block), err
+			} else if !block.ListsAll(b.namespace) { // It is about to be found a gap, and may be mended.
+				b.empty.add(era, empty, from)
+				empty = from + 1
 			}
 			from++
 		}
-		b.empty.add(era, first, from)
+		b.empty.add(era, empty, from)
 	}
 	return nil, nil
 }
@@ -183,6 +186,25 @@ func (e *emptyRuns) add(era chain.Era, from, below uint64) {
 	}
 }
 
+// markedBlock asks the nodes for a block of which the archive has only traces, since those do not say what each blob is.
+func (b backend) markedBlock(ctx context.Context, height uint64) (archive.Block, error) {
+	block, err := b.block(ctx, height)
+	if err == nil && !block.ListsAll(b.namespace) {
+		if block, err = b.provable(ctx, height); err != nil {
+			err = b.readFailure(height) // A copy of another archive may yet bring it, so it is not called expired.
+		}
+	}
+	return block, err
+}
+
+func (b recordBackend) ReceiptsAt(ctx context.Context, _ chain.Namespace, height uint64) ([]chain.Receipt, error) {
+	block, err := b.markedBlock(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	return b.receiptsOf(block), nil
+}
+
 func (b recordBackend) Era() chain.Era { return b.client.Era() }
 
 func (b recordBackend) Receipts(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[records.Batch, error] {
@@ -195,14 +217,7 @@ func (b recordBackend) Receipts(ctx context.Context, ns chain.Namespace, from ui
 			yield(records.Batch{}, err)
 			return
 		}
-		stored := func(ctx context.Context, height uint64) (archive.Block, error) {
-			block, err := b.block(ctx, height)
-			if err == nil && !block.HasProof() && (block.IsPartial || len(block.Proof.Blobs) > 0) { // Its traces do not say what each blob is.
-				return b.provable(ctx, height)
-			}
-			return block, err
-		}
-		for block, err := range b.follow(ctx, from, stored) {
+		for block, err := range b.follow(ctx, from, b.markedBlock) {
 			var batch records.Batch
 			if block != nil {
 				batch = records.Batch{Receipts: b.receiptsOf(*block), Through: chain.Ancestor{Height: block.Header().Height, Hash: block.Hash()}}

@@ -964,3 +964,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10304](an-ordered-namespace-stopped-older-nodes.md) | An ordered namespace stopped older nodes | fixed |
 | [10910](a-real-chain-passed-for-a-devnet.md) | A real chain passed for a devnet | fixed |
 | [12300](an-older-release-opened-a-newer-store.md) | An older release opened a newer store | fixed |
+| [10401](a-flaky-bucket-cost-an-archive-its-records.md) | A flaky bucket cost an archive its records | fixed |
+| [10402](records-stayed-unreadable-after-their-gap-had-closed.md) | Records stayed unreadable after their gap had closed | fixed |
+| [10407](the-go-client-could-not-pass-heights-whose-headers-were-fetched-again.md) | The Go client could not pass heights whose headers were fetched again | fixed |
+| [10403](a-copy-of-a-proxys-folder-had-a-hole-that-nothing-reported.md) | A copy of a proxy's folder had a hole that nothing reported | fixed |

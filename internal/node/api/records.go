@@ -120,6 +120,14 @@ func (s *server) savedRecord(ctx context.Context, ns chain.Namespace, number uin
 	return receipt, nil
 }
 
+func (b recordBackend) ReceiptsAt(ctx context.Context, ns chain.Namespace, height uint64) ([]chain.Receipt, error) {
+	block, err := connectorBackend(b).Block(ctx, ns, height)
+	if err != nil {
+		return nil, err
+	}
+	return block.Receipts()
+}
+
 // Era is that of the order in force, which is known before its first block.
 func (b recordBackend) Era() chain.Era {
 	order, _ := b.s.Genesis.Obeyed()

@@ -2,7 +2,7 @@
 //
 // The store is not trusted: everything is checked against the genesis each time that it is read from there. Its objects are
 //
-//	CHAIN/NAMESPACE/blobs/packs/…     a pack of blobs; see pack.go
+//	CHAIN/NAMESPACE/blobs/packs/…     a pack of blobs, or a copy of a segment's sections; see pack.go and sections.go
 //	CHAIN/NAMESPACE/headers/…/HEIGHT… the [parts] of a [segment], named by its first height
 //	CHAIN/NAMESPACE/progress.json     the heights that are complete
 //	CHAIN/NAMESPACE/stamp             random text, by which the running process knows its store

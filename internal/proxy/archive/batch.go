@@ -110,10 +110,10 @@ func (b *batch) store(ctx context.Context, a *Archive) error {
 	return reads.Wait()
 }
 
-// complete returns the heights, among those of the first so many blocks, whose blobs the store has.
-func (b *batch) complete(count int) (whole heights) {
+// complete returns the heights, among those of the first so many blocks, whose sections and blobs the store has.
+func (b *batch) complete(ns chain.Namespace, count int) (whole heights) {
 	for i, block := range b.blocks[:count] {
-		if height := block.Header().Height; !block.IsPartial && b.loads[i].left.Load() == 0 {
+		if height := block.Header().Height; block.ListsAll(ns) && b.loads[i].left.Load() == 0 {
 			whole = whole.with(Range{height, height})
 		}
 	}

@@ -3,22 +3,27 @@ package archive
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/proxy/objects"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
 // bookmark is a file beside the checkpoint that says which heights have been read back, so that a start goes on where the last run ended.
 //
-// It is not in the store, since a backup would then carry it along and hide what the backup lacks. And it counts only
-// for a store that has the stamp which this proxy put last. Without it, all of the store is checked.
+// A copy of a running archive has holes, which a copy of the bookmark would hide. So it counts only for a store that has the stamp
+// which this proxy put last, and only if neither file is a copy. A second file, the seal, has what the file system says of the two
+// and no copy keeps. Without either file, all of the store is checked.
 type bookmark struct {
 	path     string       // empty if there is no checkpoint
+	sealed   []byte       // the seal's contents, under the archive's writer
 	windowAt atomic.Int64 // when the window was last doubted, in Unix milliseconds
 }
 
@@ -55,6 +60,37 @@ func (a *Archive) saveBookmark(stamp, next []byte) {
 	}
 }
 
+func (b *bookmark) sealPath() string { return b.path + ".seal" }
+
+// seal returns what tells the bookmark's file, and the stamp's in a folder, from any copy.
+func (a *Archive) seal(stampKey string) []byte {
+	seal := fileIdentity(a.bookmark.path)
+	if folder, ok := a.store.(objects.Local); ok {
+		seal += " " + fileIdentity(folder.Path(stampKey))
+	}
+	return []byte(seal + "\n")
+}
+
+func fileIdentity(path string) string {
+	var info unix.Stat_t
+	if unix.Stat(path, &info) != nil {
+		return "none"
+	}
+	return fmt.Sprintf("%d-%d", info.Ino, info.Ctim.Nano())
+}
+
+// saveSeal comes after either file has been written. A kill just before it costs only a check.
+func (a *Archive) saveSeal(stampKey string) {
+	if a.bookmark.path == "" {
+		return
+	}
+	if seal := a.seal(stampKey); !bytes.Equal(seal, a.bookmark.sealed) {
+		if file, err := durable.Replace(vfs.Default, a.bookmark.sealPath(), seal); err == nil {
+			a.bookmark.sealed, _ = seal, file.Close() // It has been synced.
+		}
+	}
+}
+
 // dropBookmark is for a store that has turned out to be another.
 func (a *Archive) dropBookmark() {
 	if a.bookmark.path != "" {
@@ -62,14 +98,17 @@ func (a *Archive) dropBookmark() {
 	}
 }
 
-// resume takes the bookmark's word, if the store has its stamp and the progress its era.
-func (a *Archive) resume(stamp []byte) {
+// resume takes the bookmark's word, if its seal is unbroken, the store has its stamp and the progress its era.
+func (a *Archive) resume(s *sign) {
 	var c checked
 	data, err := os.ReadFile(a.bookmark.path)
 	if err != nil || json.Unmarshal(data, &c) != nil || !bytes.Equal(data, c.encode()) || c.Root != a.root || c.Era != a.snapshot().Era {
 		return
-	} else if len(stamp) == 0 || !bytes.Equal(stamp, c.Stamps[0]) && !bytes.Equal(stamp, c.Stamps[1]) {
-		a.log.Warn("the archive is not as this proxy left it, so all of it is checked again")
+	}
+	sealed, _ := os.ReadFile(a.bookmark.sealPath()) // A missing one fits nothing.
+	hasStamp := len(s.stored) > 0 && (bytes.Equal(s.stored, c.Stamps[0]) || bytes.Equal(s.stored, c.Stamps[1]))
+	if !hasStamp || !bytes.Equal(sealed, a.seal(s.key)) {
+		a.log.Warn("the archive is not as this proxy left it, or is a copy, so all of it is checked again")
 		return
 	}
 	a.bookmark.windowAt.Store(min(c.WindowAt, time.Now().UnixMilli()))

@@ -157,7 +157,7 @@ func (c checker) check(ctx context.Context, window *flow.Window, some heights) e
 	asking, cancel := context.WithTimeout(ctx, c.patience())
 	defer cancel()
 	found, headless, unknown := c.sort(asking, s, some)
-	blocks, unresolved := c.resolveEach(ctx, window, found)
+	blocks, unresolved := c.rebuildEach(ctx, window, found)
 	for height := range headless.within(before.Held).each() {
 		if at := (Range{height, height}); len(s.at(height)) > 0 { // Its blocks are sound, and have been given up.
 			c.uncache(c.segmentKey(height))
@@ -171,8 +171,9 @@ func (c checker) check(ctx context.Context, window *flow.Window, some heights) e
 	}
 	for _, block := range blocks {
 		at := Range{block.Header().Height, block.Header().Height}
-		if block.IsPartial && before.Held.hasAll(at) {
-			c.noteDamage(at, c.root+"/blobs")
+		if !block.ListsAll(c.namespace) && before.Held.hasAll(at) {
+			c.uncache(c.segmentKey(at.From))
+			c.noteDamage(at, c.segmentKey(at.From)+", or "+packFolder(c.root, at.From))
 		}
 		b.add(block, func(ctx context.Context, among *run, blob chain.Entry) error {
 			culprit, err := c.checkBlob(ctx, among, blob.Commitment)
@@ -183,20 +184,25 @@ func (c checker) check(ctx context.Context, window *flow.Window, some heights) e
 		})
 	}
 	unread := b.blobs.Wait()
-	complete := b.complete(len(blocks))
+	complete := b.complete(c.namespace, len(blocks))
 	if held := c.snapshot().Held; len(held) > mostGaps {
 		complete = slices.DeleteFunc(complete, func(r Range) bool { return len(held.within(heights{{r.From - 1, r.To + 1}})) == 0 })
+	}
+	if len(complete.within(before.gaps())) > 0 { // Objects may have been copied here, which the cache does not know of.
+		c.uncache(c.segmentKey(some.top()))
 	}
 	c.hold(b.since, complete, 0)
 	return errors.Join(unknown, unresolved, unread)
 }
 
-// resolveEach leaves out the blocks that fail, and returns the error of one.
-func (c checker) resolveEach(ctx context.Context, window *flow.Window, found []Block) (blocks []Block, failure error) {
+// rebuildEach resolves the blocks whose sections may follow from their blobs. It leaves out those that fail, and returns the error of one.
+func (c checker) rebuildEach(ctx context.Context, window *flow.Window, found []Block) (blocks []Block, failure error) {
 	errs := make([]error, len(found))
 	var all sync.WaitGroup
 	for i := range found {
-		all.Go(func() { found[i], errs[i] = c.resolve(ctx, window, found[i]) })
+		if found[i].mayBeRebuilt(c.namespace) {
+			all.Go(func() { found[i], errs[i] = c.resolve(ctx, window, found[i]) })
+		}
 	}
 	all.Wait()
 	for i, err := range errs {

@@ -169,7 +169,7 @@ func (f filler) save(ctx context.Context, b *batch, era chain.Era, from source) 
 	} else if from.open != nil {
 		f.tip.save(f.root, blocks)
 	} else if from.aside != nil {
-		for _, r := range b.complete(len(blocks)) {
+		for _, r := range b.complete(f.namespace, len(blocks)) {
 			*from.aside = from.aside.with(r)
 			f.change(func(p *progress) { p.First = min(cmp.Or(p.First, r.From), r.From) }) // Their headers are then fetched, should they expire.
 		}
@@ -179,7 +179,7 @@ func (f filler) save(ctx context.Context, b *batch, era chain.Era, from source) 
 		if f.snapshot().Era != era {
 			return errNewEra
 		}
-		f.hold(b.since, b.complete(len(blocks)), blocks[len(blocks)-1].Header().Height)
+		f.hold(b.since, b.complete(f.namespace, len(blocks)), blocks[len(blocks)-1].Header().Height)
 		return nil
 	})
 }

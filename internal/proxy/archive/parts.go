@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -42,10 +43,11 @@ func heightOf(key string) (_ uint64, ok bool) {
 // parts are the objects of one segment.
 type parts struct {
 	*Archive
-	key string
+	key    string
+	height uint64 // any of the segment's
 }
 
-func (a *Archive) partsOf(height uint64) parts { return parts{a, a.segmentKey(height)} }
+func (a *Archive) partsOf(height uint64) parts { return parts{a, a.segmentKey(height), height} }
 
 // load leaves out a part that cannot be read. Its heights are then fetched again, into another.
 func (p parts) load(ctx context.Context) (segment, error) {
@@ -81,6 +83,7 @@ func (p parts) load(ctx context.Context) (segment, error) {
 		err = p.loadCharters(ctx, true) // Another proxy's objects may have been copied here.
 		s = decodeSegment(certify, p.namespace, data)
 	}
+	err = cmp.Or(err, p.restoreSections(ctx, s))
 	for key, t := range tablesIn(p.root, data) {
 		places.add(key, t.rows())
 	}
@@ -113,10 +116,20 @@ func (p parts) write(ctx context.Context, key string, data []byte) (string, erro
 // add writes a part unless the store has all of its blocks and their tables. The path proves the last of them, if that has no certificate of its own.
 func (p parts) add(ctx context.Context, blocks []Block, path []*chain.Header) error {
 	s, err := p.load(ctx)
-	if err == nil && (!s.repeats(p.root, blocks) || s.add(blocks)) {
-		_, err = p.write(ctx, "", encodePart(blocks, path))
+	if err != nil {
+		return err
+	} else if repeats := s.repeats(p.root, blocks); !s.add(blocks) && repeats {
+		return nil
 	}
-	return err
+	return p.finish(ctx, encodePart(blocks, path), s)
+}
+
+// finish writes a part that will not be replaced, and beside it a copy of the sections that the segment then has.
+func (p parts) finish(ctx context.Context, part []byte, whole segment) error {
+	var copying underWay
+	copying.begin(func() error { return p.saveSections(ctx, p.height, whole) })
+	_, err := p.write(ctx, "", part)
+	return cmp.Or(err, copying.wait())
 }
 
 // draft is what the worker that follows the chain has saved of the newest segment. Its object is replaced as it grows, but only after
@@ -134,9 +147,15 @@ func (d *draft) extend(ctx context.Context, p parts, blocks []Block) (err error)
 		d.key, err = p.write(ctx, d.key, data)
 		return err
 	}
+	whole := segment{}
+	if d.blocks[0].Header().Height > segmentOf(p.height).From { // The earlier heights may be in a draft that was never finished.
+		if whole, err = p.load(ctx); err != nil {
+			return err
+		}
+	}
+	whole.add(d.blocks)
 	*d = draft{}
-	_, err = p.write(ctx, "", data)
-	return err
+	return p.finish(ctx, data, whole)
 }
 
 // saveBlocks stores consecutive blocks, of which the last has its own certificate.

@@ -17,7 +17,7 @@ const (
 	maxProgress  = 16 << 20
 )
 
-// progress says which heights are complete: the store has the block that the chain of an era has there, and its blobs of the namespace.
+// progress says which heights are complete: the store has the block that the chain of an era has there, and the namespace's section and blobs.
 type progress struct {
 	Era     chain.Era  `json:"era"`
 	Through uint64     `json:"through"` // the last height that was stored, whether or not it is complete
@@ -60,7 +60,7 @@ func (a *Archive) loadProgress(ctx context.Context) error {
 	var saved progress
 	if data := w.progress.stored; json.Unmarshal(data, &saved) == nil && saved.Sum == saved.checksum() {
 		a.assume(func(p *progress) { *p = saved })
-		a.resume(w.stamp.stored)
+		a.resume(&w.stamp)
 	} else if data != nil {
 		a.log.Error("the archive's progress is damaged, so all of it is checked again", "object", w.progress.key)
 	}

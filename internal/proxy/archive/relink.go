@@ -18,7 +18,7 @@ const relinkedBefore = 8 * segmentHeights
 const relinkPause = 100 * time.Millisecond
 
 // relink fetches the headers and traces of the gaps, newest first. Nodes keep those for good.
-// So lost headers do not cost the blobs of their heights, and only heights with blobs of the namespace stay gaps.
+// So a height stays a gap only if it has blobs of the namespace, and the store lacks those or every copy of their section.
 func (f filler) relink(ctx context.Context) {
 	p, failures := f.snapshot(), 0
 	gaps := p.gaps()

@@ -144,7 +144,7 @@ func (s *stored) prove(header chain.Certified, ns chain.Namespace) (_ Block, ok 
 	}
 	for _, traces := range s.traces {
 		if (*chain.Brief)(s.header).CheckTraces(traces) == nil {
-			return Block{Section: client.Section{Certified: header}, traces: traces}, true
+			return Block{Section: client.Section{Certified: header, Traces: traces}}, true
 		}
 	}
 	return Block{}, false
@@ -157,9 +157,9 @@ func encodePart(blocks []Block, path []*chain.Header) (data []byte) {
 	}
 	for _, b := range blocks {
 		record(headerRecord, b.Header().Brief().Append(nil))
-		if b.traces != nil {
+		if b.Traces != nil {
 			var joined []byte
-			for _, trace := range b.traces {
+			for _, trace := range b.Traces {
 				joined = append(joined, trace[:]...)
 			}
 			record(tracesRecord, joined)
@@ -201,7 +201,7 @@ func (s segment) repeats(root string, blocks []Block) bool {
 // add reports whether any of the blocks was new.
 func (s segment) add(blocks []Block) (grew bool) {
 	for _, block := range blocks {
-		if hash := block.Hash(); s[hash].IsZero() || s[hash].traces != nil && block.traces == nil {
+		if hash := block.Hash(); s[hash].IsZero() || s[hash].Traces != nil && block.Traces == nil {
 			s[hash], grew = block, true
 		}
 	}

@@ -43,7 +43,12 @@ func (a *Archive) restamp(ctx context.Context, s *sign) error {
 	}
 	next := []byte(rand.Text())
 	a.saveBookmark(s.stored, next)
-	return a.replace(ctx, s, next)
+	a.saveSeal(s.key)
+	if err := a.replace(ctx, s, next); err != nil {
+		return err
+	}
+	a.saveSeal(s.key)
+	return nil
 }
 
 func (a *Archive) replace(ctx context.Context, s *sign, data []byte) error {

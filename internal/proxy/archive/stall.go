@@ -13,7 +13,7 @@ import (
 // since the chain may never go on. It keeps those headers apart: they serve only pointers, which name their block by its hash.
 
 func (a *Archive) unvouchedOf(height uint64) parts {
-	return parts{a, a.segmentKey(height) + ".unvouched"}
+	return parts{a, a.segmentKey(height) + ".unvouched", height}
 }
 
 // Unvouched returns the blocks at a height that were saved in a stall.

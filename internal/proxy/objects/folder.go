@@ -39,8 +39,10 @@ func OpenFolder(fs vfs.FS, root string) (Store, error) {
 	return f, f.findMark()
 }
 
+func (f *folder) Path(key string) string { return f.fs.PathJoin(f.root, key) }
+
 func (f *folder) Get(_ context.Context, key string, from, limit int) ([]byte, error) {
-	file, err := f.fs.Open(f.fs.PathJoin(f.root, key))
+	file, err := f.fs.Open(f.Path(key))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, cmp.Or(f.requireSame(), ErrMissing)
 	} else if err != nil {
@@ -58,7 +60,7 @@ func (f *folder) Put(_ context.Context, key string, data []byte) error {
 	if err := cmp.Or(f.makeMark(key), f.requireSame()); err != nil {
 		return err
 	}
-	name := f.fs.PathJoin(f.root, key)
+	name := f.Path(key)
 	dir := f.fs.PathDir(name)
 	if _, made := f.made.Load(dir); !made {
 		if err := durable.MkdirAll(f.fs, dir); err != nil {
@@ -92,7 +94,7 @@ func (f *folder) walk(key, after string, yield func(string, error) bool) bool {
 	if key <= after && !strings.HasPrefix(after, key+"/") {
 		return true
 	}
-	name := f.fs.PathJoin(f.root, key)
+	name := f.Path(key)
 	info, err := f.fs.Stat(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return true

@@ -28,6 +28,12 @@ type Store interface {
 	List(ctx context.Context, folder, after string) iter.Seq2[string, error]
 }
 
+// Local is a [Store] whose objects are files.
+type Local interface {
+	// Path returns where an object is, or would be.
+	Path(key string) string
+}
+
 // Open returns the store at a folder's path, or at an s3:// URL. It does not contact a bucket.
 func Open(location string) (Store, error) {
 	if strings.Contains(location, "://") || strings.HasPrefix(strings.ToLower(location), "s3:") {

@@ -31,6 +31,9 @@ type Backend interface {
 	// Locate returns the height of a record's block. If a quorum shows that there is none yet, it returns the first height that can have it.
 	Locate(ctx context.Context, ns chain.Namespace, number uint64) (height uint64, isSaved bool, _ error)
 
+	// ReceiptsAt returns a namespace's receipts in one block, with their marks.
+	ReceiptsAt(ctx context.Context, ns chain.Namespace, height uint64) ([]chain.Receipt, error)
+
 	// Receipts yields a namespace's receipts from a height on, of whole blocks at a time, and ends with an error. Zero is the first height
 	// that the host has. It yields none before it first waits, and again every few seconds while it waits.
 	Receipts(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[Batch, error]
@@ -176,7 +179,7 @@ func (s server) find(r *http.Request) (own chain.Receipt, _ connector.Frame, _ e
 	} else if !isSaved {
 		return own, connector.Frame{}, reply.Refuse(client.ErrNotFound, "The namespace %s has no record %d as of height %d. A post that is still pending may yet add it.", ns, number, height-1)
 	}
-	receipts, err := s.receiptsAt(ctx, ns, height)
+	receipts, err := s.log.ReceiptsAt(ctx, ns, height)
 	if err != nil {
 		return own, connector.Frame{}, s.Failure(err)
 	}
@@ -186,14 +189,6 @@ func (s server) find(r *http.Request) (own chain.Receipt, _ connector.Frame, _ e
 	}
 	frame, err := s.frameOf(ctx, receipts[i])
 	return receipts[i], frame, err
-}
-
-func (s server) receiptsAt(ctx context.Context, ns chain.Namespace, height uint64) ([]chain.Receipt, error) {
-	block, err := s.Block(ctx, ns, height)
-	if err != nil {
-		return nil, err
-	}
-	return block.Receipts()
 }
 
 // frameOf reads a payload in the window of its manifest, so that a log expires from its start and never has a hole.
@@ -212,7 +207,7 @@ func (s server) receiptOf(ctx context.Context, own chain.Receipt, f connector.Fr
 	if !own.Manifest {
 		return client.RecordReceipt(own)
 	} else if s.Distant {
-		pieces = client.FindPieces(s.Genesis, f.Layout, own, func(height uint64) ([]chain.Receipt, error) { return s.receiptsAt(ctx, own.Namespace, height) })
+		pieces = client.FindPieces(s.Genesis, f.Layout, own, func(height uint64) ([]chain.Receipt, error) { return s.log.ReceiptsAt(ctx, own.Namespace, height) })
 	}
 	return client.NewRecordReceipt(own, f.Layout.Receipt(own, pieces))
 }

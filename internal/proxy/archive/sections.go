@@ -1,0 +1,81 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Nodes keep a block's header and traces for good, but not its sections. Only the section says which record a blob is, and so it is
+// as irreplaceable as the blob. Each segment therefore has a second copy of its sections that list blobs, in the folder of its packs:
+//
+//	blobs/packs/…/HEIGHT/sections.SHA256   for each block: its hash 32 | length u32 | the encoding of package chain
+//
+// So packs and the nodes' headers are enough to restore a segment. A copy is checked against the header, as a part's is.
+
+const sectionsName = "sections."
+
+// saveSections writes no object for blocks that have no blob of the namespace.
+func (a *Archive) saveSections(ctx context.Context, height uint64, s segment) error {
+	var data []byte
+	for _, hash := range slices.SortedFunc(maps.Keys(s), func(x, y chain.Hash) int { return slices.Compare(x[:], y[:]) }) {
+		if b := s[hash]; b.HasProof() && b.Header().Version > 0 && len(b.Proof.Blobs) > 0 {
+			section := b.Proof.Append(nil)
+			data = append(binary.BigEndian.AppendUint32(append(data, hash[:]...), uint32(len(section))), section...)
+		}
+	}
+	if len(data) == 0 {
+		return nil
+	}
+	return a.put(ctx, fmt.Sprintf("%s/%s%s", packFolder(a.root, height), sectionsName, chain.Sum(data)), data)
+}
+
+// restoreSections replaces traces with sections from the copies, in the blocks that need one. It makes no request if none does.
+func (a *Archive) restoreSections(ctx context.Context, s segment) error {
+	folders := map[string]bool{}
+	for _, b := range s {
+		if !b.ListsAll(a.namespace) {
+			folders[packFolder(a.root, b.Header().Height)] = true
+		}
+	}
+	for folder := range folders {
+		keys, err := a.list(ctx, folder)
+		if err != nil {
+			return err
+		}
+		for _, key := range keys {
+			if !strings.HasPrefix(path.Base(key), sectionsName) {
+				continue
+			}
+			data, err := a.get(ctx, key, maxSegment)
+			if err != nil && !errors.Is(err, errUnreadable) {
+				return err
+			}
+			s.takeSections(a.namespace, data)
+		}
+	}
+	return nil
+}
+
+// takeSections looks for each block's hash, so that damage costs only the section that it is in.
+func (s segment) takeSections(ns chain.Namespace, data []byte) {
+	for hash, b := range s {
+		_, rest, found := bytes.Cut(data, hash[:])
+		if b.HasProof() || !found || len(rest) < 4 || uint64(binary.BigEndian.Uint32(rest)) > uint64(len(rest)-4) {
+			continue
+		}
+		if section, err := chain.DecodeSection(ns, rest[4:][:binary.BigEndian.Uint32(rest)]); err == nil {
+			if whole, ok := withSection(b.Certified, ns, section); ok {
+				s[hash] = whole
+			}
+		}
+	}
+}
