@@ -50,6 +50,8 @@ type Ack struct {
 	pieces [][]byte           // until it is sent
 	cancel context.CancelFunc // from then on
 
+	isSaved bool // It has its receipt, which counts once all earlier records have theirs.
+
 	done    chan struct{}
 	receipt RecordReceipt
 	err     error
@@ -170,18 +172,24 @@ func isLasting(err error) bool {
 	return !errors.Is(err, ErrPending) && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOverloaded)
 }
 
-// end notes a record's outcome.
+// end notes a record's outcome. A receipt waits for those before it: it may be that of equal bytes which a successor has saved,
+// after other bytes than this appender's.
 func (a *Appender) end(ack *Ack, receipt RecordReceipt, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if ack.isDone() {
 		return
 	}
-	ack.finish(receipt, err)
-	if err != nil {
+	if err == nil {
+		ack.receipt, ack.isSaved = receipt, true
+	} else {
+		ack.finish(RecordReceipt{}, err)
 		a.failFrom(slices.Index(a.flight, ack)+1, fmt.Errorf("record %d has failed: %w", ack.number, err))
 	}
-	for ; len(a.flight) > 0 && a.flight[0].isDone(); a.flight = a.flight[1:] {
+	for ; len(a.flight) > 0 && (a.flight[0].isSaved || a.flight[0].isDone()); a.flight = a.flight[1:] {
+		if first := a.flight[0]; !first.isDone() {
+			first.finish(first.receipt, nil)
+		}
 		a.bytes, a.sent, a.flight[0] = a.bytes-a.flight[0].size, max(a.sent-1, 0), nil
 	}
 	if a.failure == nil {

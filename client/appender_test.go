@@ -25,10 +25,10 @@ import (
 var logWriter = chaintest.Key("the log's writer")
 
 // runLog is run for a chain whose namespace "log" is ordered.
-func runLog(t *testing.T, test func(context.Context, *testing.T, *apitest.Network)) {
+func runLog(t *testing.T, test func(context.Context, *testing.T, *apitest.Network), adjust ...func(*chain.Params)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		n := apitest.New(apitest.Ordered("log", logWriter.Public()))
+		n := apitest.New(append(adjust, apitest.Ordered("log", logWriter.Public()))...)
 		defer awaitRenewals()
 		defer n.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)

@@ -19,16 +19,25 @@ const mostAhead = 64
 // A payload comes as its masked pieces and its manifest: [Client.RecordsFromHeight] joins them. An opening is left out.
 // It reads up to 8 MiB ahead, and checks that a blob's block is still the chain's when it yields it.
 func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[Blob, error] {
-	return c.follow(ctx, ns, from, nil)
+	return c.follow(ctx, c.pagedSections(ns, from), nil)
+}
+
+// blockSource begins a stream of blocks.
+type blockSource func(context.Context) iter.Seq2[Section, error]
+
+func pagedViewOf(ns chain.Namespace) view { return view{brief: true, namespace: ns, paged: true} }
+
+func (c *Client) pagedSections(ns chain.Namespace, from uint64) blockSource {
+	return func(ctx context.Context) iter.Seq2[Section, error] { return c.sections(ctx, pagedViewOf(ns), from) }
 }
 
 // follow yields every blob as it is, unless wanted is given. It then yields only those blobs, and for a manifest its payload.
-func (c *Client) follow(ctx context.Context, ns chain.Namespace, from uint64, wanted func(chain.Entry) bool) iter.Seq2[Blob, error] {
+func (c *Client) follow(ctx context.Context, blocks blockSource, wanted func(chain.Entry) bool) iter.Seq2[Blob, error] {
 	return func(yield func(Blob, error) bool) {
 		ctx, cancel := context.WithCancel(context.WithValue(ctx, streamKey{}, true))
 		defer cancel()
 		f := &following{Client: c, wanted: wanted, runs: make(chan *run, mostAhead+1), taken: make(chan *run, mostAhead), lost: make([]time.Duration, len(c.nodes))}
-		go f.readAhead(ctx, c.sections(ctx, view{brief: true, namespace: ns, paged: true}, from))
+		go f.readAhead(ctx, blocks(ctx))
 		for r := range f.runs {
 			<-r.done
 			for _, blob := range r.blobs {
@@ -144,8 +153,13 @@ func (f *following) read(ctx context.Context, r *run, entries []chain.Entry) {
 	if len(entries) > 1 {
 		r.err = f.timed(r.block, func() (err error) { found, err = f.several(ctx, r.block, entries); return err })
 	}
+	isGiven := map[chain.Hash]bool{}
 	for _, receipt := range f.genesis.ReceiptsOf(r.block.Header(), entries...) {
 		blob := Blob{receipt, found[receipt.Commitment]}
+		if isGiven[receipt.Commitment] { // The caller may change each blob's bytes.
+			blob.Data = slices.Clone(blob.Data)
+		}
+		isGiven[receipt.Commitment] = true
 		if blob.Data == nil && r.err == nil {
 			r.err = f.timed(r.block, func() (err error) { blob, err = f.blob(ctx, r.block, receipt); return err })
 		}

@@ -62,8 +62,8 @@ func RefuseRecord(ref chain.BlobRef, at chain.NamespacePosition, era chain.Era, 
 		return newProblem(ErrInvalid, "An opening of %s must replace epoch %d with epoch %d.", ref.Namespace, at.Epoch, at.Epoch.Next(era))
 	case ref.IsOpening():
 		return nil
-	case errors.Is(never, chain.ErrFenced) && hasExpired:
-		return newProblem(ErrFenced, "A later appender or a rollback has ended epoch %d of %s. Record %d has expired, so nobody can tell whether it had these bytes.", ref.Epoch, ref.Namespace, ref.Number)
+	case errors.Is(never, chain.ErrFenced) && hasExpired: // To call it fenced would say that it was never saved.
+		return newProblem(ErrExpired, "Record %d of %s was saved, and has expired, so nobody can tell whether it had these bytes. Epoch %d is over.", ref.Number, ref.Namespace, ref.Epoch)
 	case errors.Is(never, chain.ErrFenced):
 		return newProblem(ErrFenced, "A later appender or a rollback has ended epoch %d of %s, and this record is not saved. To take over again, open a new epoch and go on at its next number.", ref.Epoch, ref.Namespace)
 	case ref.Epoch > at.Epoch:
@@ -169,7 +169,8 @@ func (c *Client) checkRefusal(ctx context.Context, n Node, ref chain.BlobRef, fa
 			prove(proved{BehindGap(ref, p.Missing)})
 		}
 	}
-	if !isRuledOut(failure) {
+	isExpiry := ref.IsRecord() && errors.Is(failure, ErrExpired)
+	if !isRuledOut(failure) && !isExpiry {
 		return failure
 	}
 	at, err := c.positionFrom(ctx, n, ref.Namespace, 0)
@@ -179,7 +180,7 @@ func (c *Client) checkRefusal(ctx context.Context, n Node, ref chain.BlobRef, fa
 	}
 	if err != nil {
 		return fmt.Errorf("cannot prove its refusal (%v): %v", failure, err)
-	} else if refusal != nil && isRuledOut(refusal) {
+	} else if refusal != nil && (isRuledOut(refusal) || refusal.Code == ErrExpired) {
 		prove(proved{refusal})
 	}
 	return fmt.Errorf("block %d does not bear out its refusal: %v", at.block.Header().Height, failure)

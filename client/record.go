@@ -8,6 +8,7 @@ import (
 	"iter"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -72,28 +73,76 @@ func FindPieces(g *chain.Genesis, m chain.Manifest, own chain.Receipt, receiptsA
 // It ends with an error when ctx does, when the next record has expired at the nodes and the archives, or with [ErrGivenUp].
 func (c *Client) Records(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		next := max(from, 1)
-		height, _, err := c.LocateRecord(context.WithValue(ctx, streamKey{}, true), ns, next)
-		if err != nil {
-			yield(Record{}, err)
-			return
-		}
-		first := next
-		for record, err := range asRecords(c.follow(ctx, ns, height, func(e chain.Entry) bool { return e.Number >= first })) {
-			if err == nil && record.Number != next { // Blocks were given up before the first was read.
-				record, err = Record{}, fmt.Errorf("%w: record %d has moved", ErrGivenUp, next)
-			}
-			if next++; !yield(record, err) || err != nil {
+		r := &recordReader{Client: c, namespace: ns, next: max(from, 1)}
+		ctx := context.WithValue(ctx, streamKey{}, true)
+		start, err := c.findRecord(ctx, ns, r.next)
+		for err == nil {
+			if err = r.readFrom(ctx, start, yield); err == nil {
 				return
+			} else if errors.Is(err, ErrExpired) {
+				start, err = r.findAgain(ctx, start, err)
+			}
+		}
+		yield(Record{}, err)
+	}
+}
+
+// recordReader is one call of [Client.Records].
+type recordReader struct {
+	*Client
+	namespace chain.Namespace
+	next      uint64
+	reached   atomic.Pointer[chain.Certified] // the last block that has been read, whose ancestors have all records so far
+}
+
+// readFrom yields records until its caller stops, or it fails. Every block that it reads descends from the one that it was given.
+func (r *recordReader) readFrom(ctx context.Context, start foundRecord, yield func(Record, error) bool) error {
+	v, first := pagedViewOf(r.namespace), r.next
+	r.reached.Store(&start.block.Certified)
+	firstBlock := func(ctx context.Context) (Section, error) {
+		if start.isSaved {
+			return start.block, nil
+		}
+		return r.blockAfter(ctx, v, start.block.Certified)
+	}
+	blocks := func(ctx context.Context) iter.Seq2[Section, error] {
+		return func(yield func(Section, error) bool) {
+			for block, err := range r.blocksFrom(ctx, v, firstBlock) {
+				if err == nil && ctx.Err() == nil {
+					r.reached.Store(&block.Certified)
+				}
+				if !yield(block, err) {
+					return
+				}
 			}
 		}
 	}
+	for record, err := range asRecords(r.follow(ctx, blocks, func(e chain.Entry) bool { return e.Number >= first })) {
+		if err != nil {
+			return err
+		} else if r.next++; !yield(record, nil) {
+			break
+		}
+	}
+	return nil
+}
+
+// findAgain is for a reader whose next block has expired. Its next record may be much later, and the blocks between need not be read.
+func (r *recordReader) findAgain(ctx context.Context, before foundRecord, expiry error) (foundRecord, error) {
+	found, err := r.findRecord(ctx, r.namespace, r.next)
+	if err == nil {
+		err = r.CheckKept(ctx, *r.reached.Load())
+	}
+	if err == nil && found.block.Header().Height <= before.block.Header().Height {
+		err = expiry
+	}
+	return found, err
 }
 
 // RecordsFromHeight is [Client.Records] for any namespace, and starts as [Client.Blocks] does. It yields each blob and each whole payload.
 // A piece that was posted without its mark counts as a blob too.
 func (c *Client) RecordsFromHeight(ctx context.Context, ns chain.Namespace, height uint64) iter.Seq2[Record, error] {
-	return asRecords(c.follow(ctx, ns, height, func(e chain.Entry) bool { return IsWhole(e.BlobRef) }))
+	return asRecords(c.follow(ctx, c.pagedSections(ns, height), func(e chain.Entry) bool { return IsWhole(e.BlobRef) }))
 }
 
 func asRecords(blobs iter.Seq2[Blob, error]) iter.Seq2[Record, error] {

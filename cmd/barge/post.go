@@ -35,6 +35,8 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.
 In an ordered namespace each file is a record of up to 16 MiB, and they are appended
 in order. Give --epoch and the first one's --number, which is safe to repeat. Or give
 --take-over, which fences every other appender and goes on after the last record.
+To repeat that would save the files again, so after a failure give the --epoch and
+--number that it prints. The default timeout begins anew with each receipt.
 Exit code 7 means that the epoch is over, or that a number has other bytes.` + clientExitHelp,
 		Example: `  echo hello | barge post demo
   barge post my-rollup frame-1.bin frame-2.bin --json
@@ -53,13 +55,15 @@ Exit code 7 means that the epoch is over, or that a number has other bytes.` + c
 			if err != nil {
 				return err
 			}
+			appends := place.takeOver || cmd.Flags().Changed("epoch")
 			if !cmd.Flags().Changed("timeout") {
+				flags.timesEachStep = appends
 				for _, data := range blobs {
 					flags.timeout += time.Duration(len(data)/chain.MaxBlobSize) * time.Second / 2
 				}
 			}
 			return flags.run(cmd, func(ctx context.Context, c *client.Client) (err error) {
-				if place.takeOver || cmd.Flags().Changed("epoch") {
+				if appends {
 					return place.append(ctx, cmd, &flags, c, namespace, blobs)
 				}
 				defer func() { err = explainOrdered(ctx, c, namespace, err) }()

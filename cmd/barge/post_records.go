@@ -26,7 +26,7 @@ func (f *placeFlags) add(cmd *cobra.Command) {
 }
 
 // append prints each file's receipt as it comes.
-func (f *placeFlags) append(ctx context.Context, cmd *cobra.Command, out *clientFlags, c *client.Client, ns chain.Namespace, files [][]byte) error {
+func (f *placeFlags) append(ctx context.Context, cmd *cobra.Command, out *clientFlags, c *client.Client, ns chain.Namespace, files [][]byte) (err error) {
 	for i, data := range files { // Before anybody is fenced.
 		if len(data) == 0 || len(data) > chain.MaxPayloadSize {
 			return usageErrorf("input %d is empty or too large: a record has 1 to %d bytes, and nothing was posted", i+1, chain.MaxPayloadSize)
@@ -35,13 +35,19 @@ func (f *placeFlags) append(ctx context.Context, cmd *cobra.Command, out *client
 	print := func(r client.RecordReceipt) error {
 		return printEffect(func() error { return out.printLine(cmd, r, describeRecord(r)) })
 	}
-	at, err := client.Position{Epoch: chain.Epoch(f.epoch), Next: f.number}, error(nil)
+	at := client.Position{Epoch: chain.Epoch(f.epoch), Next: f.number}
 	if f.takeOver {
-		if at, err = c.OpenEpoch(ctx, ns); err != nil {
+		if at, err = step(ctx, out, func(ctx context.Context) (client.Position, error) { return c.OpenEpoch(ctx, ns) }); err != nil {
 			return err
 		}
-		cmd.PrintErrf("Took over. To repeat this post, give --epoch %d --number %d in place of --take-over.\n", at.Epoch, at.Next)
-	} else if at, files, err = postUntilNew(ctx, c, ns, at, files, print); err != nil {
+		advice := fmt.Sprintf("give --epoch %d --number %d in place of --take-over", at.Epoch, at.Next)
+		cmd.PrintErrf("Took over. To repeat this post, %s.\n", advice)
+		defer func() {
+			if err != nil && !errors.Is(err, client.ErrFenced) {
+				err = fmt.Errorf("%w\nTo try again, %s, which would save the files twice", err, advice)
+			}
+		}()
+	} else if at, files, err = postUntilNew(ctx, out, c, ns, at, files, print); err != nil {
 		return err
 	}
 	appender, acks := c.AppenderAt(ctx, ns, at), make(chan *client.Ack, len(files))
@@ -52,7 +58,7 @@ func (f *placeFlags) append(ctx context.Context, cmd *cobra.Command, out *client
 		}
 	}()
 	for range files {
-		receipt, err := (<-acks).Wait(ctx)
+		receipt, err := step(ctx, out, (<-acks).Wait)
 		if err == nil {
 			err = print(receipt)
 		}
@@ -65,11 +71,14 @@ func (f *placeFlags) append(ctx context.Context, cmd *cobra.Command, out *client
 
 // postUntilNew posts files one at a time, through the first whose number was not saved, and returns the rest.
 // So none is appended after one that conflicts, and a gap is reported.
-func postUntilNew(ctx context.Context, c *client.Client, ns chain.Namespace, at client.Position, files [][]byte, print func(client.RecordReceipt) error) (client.Position, [][]byte, error) {
-	current, err := c.Position(ctx, ns)
+func postUntilNew(ctx context.Context, out *clientFlags, c *client.Client, ns chain.Namespace, at client.Position, files [][]byte, print func(client.RecordReceipt) error) (client.Position, [][]byte, error) {
+	current, err := step(ctx, out, func(ctx context.Context) (client.Position, error) { return c.Position(ctx, ns) })
 	for isNew := false; err == nil && !isNew && len(files) > 0; at.Next, files = at.Next+1, files[1:] {
 		var receipt client.RecordReceipt
-		if receipt, err = c.PostRecord(ctx, ns, at.Epoch, at.Next, files[0]); err == nil {
+		post := func(ctx context.Context) (client.RecordReceipt, error) {
+			return c.PostRecord(ctx, ns, at.Epoch, at.Next, files[0])
+		}
+		if receipt, err = step(ctx, out, post); err == nil {
 			isNew, err = at.Next >= current.Next, print(receipt)
 		}
 	}

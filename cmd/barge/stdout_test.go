@@ -20,7 +20,7 @@ func TestWatchEndsOnASignalWhileNobodyReadsItsOutput(t *testing.T) {
 		cmd.SetOut(out)
 		cmd.SetContext(ctx)
 		oneLine := func(yield func(string, error) bool) { yield("a line", nil) }
-		if err := printEach(oneLine, 0, func(line string) error { return flags.printLine(cmd, line, line) }); err != nil {
+		if err := printEach(cmd, oneLine, 0, func(line string) error { return flags.printLine(cmd, line, line) }); err != nil {
 			t.Error(err)
 		}
 	})

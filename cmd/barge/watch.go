@@ -36,21 +36,21 @@ a record's number. In any other it prints one for each blob and each whole paylo
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if from == 0 && cmd.Flags().Changed("from") {
-				return usageErrorf("heights start at 1: give --from 1, or leave it out for the latest")
+				return usageErrorf("heights and numbers start at 1: give --from 1, or leave it out for the latest")
 			} else if asRecords && len(args) == 0 {
 				return usageErrorf("--records needs a namespace")
 			}
 			return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 				if asRecords {
-					return printEach(recordsFrom(ctx, c, chain.Namespace(args[0]), from), count, func(r client.Record) error {
+					return printEach(cmd, recordsFrom(ctx, c, chain.Namespace(args[0]), from), count, func(r client.Record) error {
 						return flags.printLine(cmd, r, describeRecord(r.RecordReceipt))
 					})
 				} else if len(args) == 1 {
-					return printEach(c.Follow(ctx, chain.Namespace(args[0]), from), count, func(b client.Blob) error {
+					return printEach(cmd, c.Follow(ctx, chain.Namespace(args[0]), from), count, func(b client.Blob) error {
 						return flags.printLine(cmd, b, describeReceipt(b.Receipt))
 					})
 				}
-				return printEach(c.Blocks(ctx, from), count, func(certified chain.Certified) error {
+				return printEach(cmd, c.Blocks(ctx, from), count, func(certified chain.Certified) error {
 					b := client.NewBlock(c.Genesis(), certified.Proof())
 					return flags.printLine(cmd, b, fmt.Sprintf("%d  %s  %.12s  by %s in round %d, %d blobs",
 						b.Height, b.Time, b.Hash, b.Proposer, b.Round, len(b.Blobs)))
@@ -77,16 +77,13 @@ func recordsFrom(ctx context.Context, c *client.Client, ns chain.Namespace, from
 	return c.RecordsFromHeight(ctx, ns, from)
 }
 
-// printEach takes Ctrl-C as the normal way to end.
-func printEach[T any](values iter.Seq2[T, error], count int, show func(T) error) error {
+// printEach takes Ctrl-C as the normal way to end. Whatever else cancels the work is a failure.
+func printEach[T any](cmd *cobra.Command, values iter.Seq2[T, error], count int, show func(T) error) error {
 	for value, err := range values {
-		if errors.Is(err, context.Canceled) {
-			return nil
-		} else if err != nil {
-			return err
+		if err == nil {
+			err = show(value)
 		}
-		count--
-		if err := show(value); errors.Is(err, context.Canceled) {
+		if count--; errors.Is(err, context.Canceled) && cmd.Context().Err() != nil {
 			return nil
 		} else if err != nil || count == 0 {
 			return err

@@ -39,8 +39,9 @@ func (p *Proxy) backendOf(ns chain.Namespace) backend { return backend{p, ns, p.
 func (b backend) host() *connector.Host {
 	return &connector.Host{
 		Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Distant: true, Known: b.known, Once: b.once, Expired: b.outline,
-		LastStored: func() uint64 { return b.archive.Report().Through },
-		BeginRead:  func(r *http.Request) error { api.ChargeAsRead(r); return nil },
+		LastStored:  func() uint64 { return b.archive.Report().Through },
+		AwaitStored: b.archive.Await,
+		BeginRead:   func(r *http.Request) error { api.ChargeAsRead(r); return nil },
 	}
 }
 

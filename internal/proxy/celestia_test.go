@@ -9,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
 func (w *world) post(data []byte) chain.Receipt {
@@ -129,5 +132,20 @@ func TestAProxyGivesTheNodesPeriodsAlsoFromItsArchiveAlone(t *testing.T) {
 			p.want(200, want, p.do("POST", path+"?stale=true", []byte(read)))
 		}
 		p.want(200, `"unavailable"`, p.do("POST", path, getAll))
+	})
+}
+
+func TestAConfirmedPeriodIsServedAfterAKillWithEveryNodeDead(t *testing.T) {
+	run(t, func(w *world) {
+		store := &farStore{Store: w.store, delay: 100 * time.Millisecond}
+		p := w.start(store.use)
+		call := func(p *running, method string, params ...any) answer {
+			return p.do("POST", "/celestia/a/every/5s", must(json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params})))
+		}
+		var submitted struct{ Result uint64 }
+		must(0, json.Unmarshal(call(p, "blob.Submit", []any{map[string]any{"namespace": make([]byte, 29), "data": "AAAB"}}, nil).body, &submitted))
+		killed := must(objects.OpenFolder(w.disk.CrashClone(vfs.CrashCloneCfg{}), "archive"))
+		p = w.restartAlone(p, func(c *Config) { c.Archive = killed })
+		p.want(200, `"data":"AAAB"`, call(p.stale(), "blob.GetAll", submitted.Result, [][]byte{make([]byte, 29)}))
 	})
 }

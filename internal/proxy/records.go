@@ -26,6 +26,8 @@ type recordBackend struct {
 func (b recordBackend) Open(_ http.ResponseWriter, r *http.Request, ns chain.Namespace) (client.Position, error) {
 	if err := b.authorize(r); err != nil {
 		return client.Position{}, err
+	} else if err := records.DropBody(r.Body); err != nil {
+		return client.Position{}, err
 	}
 	ctx, cancel := b.whilePosting(r.Context(), 1)
 	defer cancel()

@@ -443,3 +443,23 @@ func TestTheSearchFindsEveryRecord(t *testing.T) {
 		}
 	}
 }
+
+// A server notices that its caller has hung up only once the body has been read.
+func TestAnOpeningsBodyIsReadBeforeAnythingIsPosted(t *testing.T) {
+	atBoth(t, func(w *world, host client.Node) {
+		ctx, cancel := context.WithTimeout(w.t.Context(), time.Minute)
+		defer cancel()
+		body, sending := io.Pipe()
+		time.AfterFunc(5*time.Second, func() {
+			if at := must(host.Position(ctx, "a")); at.Epoch != 0 {
+				w.t.Error("the epoch is opened while its body is unread")
+			}
+			sending.Close()
+		})
+		response := must(host.HTTP.Do(must(http.NewRequestWithContext(ctx, "POST", host.URL+"/v1/namespaces/a/epochs", io.MultiReader(strings.NewReader("{}"), body)))))
+		if response.Body.Close(); response.StatusCode != http.StatusOK {
+			w.t.Errorf("the opening gets %d", response.StatusCode)
+		}
+		time.Sleep(5 * time.Second)
+	})
+}

@@ -968,3 +968,15 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10402](records-stayed-unreadable-after-their-gap-had-closed.md) | Records stayed unreadable after their gap had closed | fixed |
 | [10407](the-go-client-could-not-pass-heights-whose-headers-were-fetched-again.md) | The Go client could not pass heights whose headers were fetched again | fixed |
 | [10403](a-copy-of-a-proxys-folder-had-a-hole-that-nothing-reported.md) | A copy of a proxy's folder had a hole that nothing reported | fixed |
+| [10501](a-fenced-appender-was-told-that-all-its-records-were-saved.md) | A fenced appender was told that all its records were saved | fixed |
+| [10505](a-go-reader-that-started-just-before-a-rollback-missed-it.md) | A Go reader that started just before a rollback missed it | fixed |
+| [10512](a-go-reader-called-an-idle-log-expired.md) | A Go reader called an idle log expired | fixed |
+| [10511](equal-records-shared-one-slice-in-the-go-client.md) | Equal records shared one slice in the Go client | fixed |
+| [10605](a-saved-record-was-called-fenced-once-it-had-expired.md) | A saved record was called fenced once it had expired | fixed |
+| [10510](just-after-a-rollback-an-opened-epoch-was-called-unopened.md) | Just after a rollback an opened epoch was called unopened | fixed |
+| [10705](barge-post-gave-up-on-many-records-and-its-retry-saved-them-twice.md) | barge post gave up on many records, and its retry saved them twice | fixed |
+| [10414](barge-watch-exited-with-0-and-no-word-after-an-unsigned-order.md) | barge watch exited with 0 and no word after an unsigned order | fixed |
+| [10606](the-latest-receipts-of-a-log-included-its-openings.md) | The latest receipts of a log included its openings | fixed |
+| [10413](a-slow-follower-confirmed-a-celestia-height-from-the-future.md) | A slow follower confirmed a Celestia height from the future | fixed |
+| [10409](a-confirmed-celestia-height-was-not-in-the-archive.md) | A confirmed Celestia height was not in the archive | fixed |
+| [10707](an-abandoned-opening-fenced-the-sequencer-that-tried-again.md) | An abandoned opening fenced the sequencer that tried again | fixed |

@@ -193,7 +193,10 @@ func (s *server) postOpening(w http.ResponseWriter, r *http.Request) error {
 // Open begins with the position that the node has. An opening that replaces an older epoch is refused, which makes the node current.
 func (b recordBackend) Open(w http.ResponseWriter, r *http.Request, ns chain.Namespace) (opened client.Position, err error) {
 	s := b.s
-	read := func(u *upload) ([]chain.Blob, error) { u.onlyRepeat = false; return nil, u.reserve(0) }
+	read := func(u *upload) ([]chain.Blob, error) {
+		u.onlyRepeat = false
+		return nil, cmp.Or(u.reserve(0), records.DropBody(u.request.Body))
+	}
 	err = s.receive(w, r, chain.MaxBlobSize, read, func(u *upload, _ []chain.Blob) error {
 		ctx, cancel := context.WithTimeout(u.request.Context(), postTimeout)
 		defer cancel()

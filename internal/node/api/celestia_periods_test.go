@@ -129,3 +129,13 @@ func TestAPeriodOfManyFramesIsWhole(t *testing.T) {
 		}
 	}, func(p *chain.Params) { p.MaxBlobs, p.BlockBytes = 300, 1<<20 })
 }
+
+func TestASubmitAtALaggingFollowerWaitsForItsPeriod(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		writer, reader, blob := n.AddLagging(), n.Add(), celestiaBlobOf(1, 100)
+		height := must(every[uint64](writer, "10s", "blob.Submit", []celestiaBlob{blob}, nil))
+		if got, err := every[[]celestiaBlob](reader, "10s", "blob.GetAll", height, [][]byte{celestiaNamespace(1)}); !reflect.DeepEqual(got, []celestiaBlob{blob}) {
+			t.Errorf("height %d has %d blobs: %v", height, len(got), err)
+		}
+	})
+}

@@ -52,11 +52,11 @@ which is an hour of block time, or the retention if that is shorter. With so sho
 
 For a while after block time has leapt ahead, as after a long outage, expires_at is early by doubted_ms. The blob is still kept for the whole retention.`,
 
-	"openEpoch": `The body is ignored. If a rival opens an epoch at the same moment, the node tries again. After 503 or 504 the older appenders may still be fenced: open again.
+	"openEpoch": `The body is ignored. If a rival opens an epoch at the same moment, the node tries again. After 503 or 504 the older appenders may still be fenced: open again. An opening whose caller has left is not tried again, unless a relay hides that, and it can then fence the caller's next.
 An opening is a blob of 32 bytes in its block, which lists leave out. To sign one yourself, use postOpening.`,
 
 	"postRecord": `Requests may come in any order, at any nodes, but at most 16,384 numbers beyond the last that is saved. One that waits behind a gap for about five blocks gets 504 with the missing number.
-A saved record's repeat gets its first receipt, at any epoch, until it expires. Otherwise an older epoch gets 409 fenced, and a number with other bytes 409 conflict. Neither is ever committed.
+A saved record's repeat gets its first receipt, at any epoch, until it expires, and then 410. Otherwise an older epoch gets 409 fenced, and a number with other bytes 409 conflict. Neither is ever committed.
 
 A signed record is one blob. Cut a larger one as postManifest says, but take as its mask the SHA-256 of its SHA-256 and its number as a u64, and 0 as its salt.
 Send the pieces to postPieces, and the manifest to postManifest with the epoch and the number. A path proves no epoch or number: the block's section of the namespace does.`,

@@ -39,15 +39,22 @@ func (s *server) headPositions() (chain.Proof, chain.Positions, error) {
 type standing struct {
 	chain.NamespacePosition
 	height uint64
-	era    chain.Era
+	era    chain.Era // in which the chain goes on from that block
 }
 
 func (s *server) standingOf(ns chain.Namespace) (standing, error) {
 	proof, positions, err := s.headPositions()
-	if err != nil || proof.Header == nil {
+	if err != nil {
 		return standing{}, err
 	}
-	return standing{positions.Of(ns), proof.Header.Height, proof.Certificate.Era}, nil
+	var at standing
+	if proof.Header != nil {
+		at = standing{positions.Of(ns), proof.Header.Height, proof.Certificate.Era}
+	}
+	if order, _ := s.Genesis.Obeyed(); at.height >= order.Height { // Its era begins before any block is certified in it.
+		at.era = max(at.era, order.Era)
+	}
+	return at, nil
 }
 
 // orderedStanding is standingOf for a node that has just been shown to be current.

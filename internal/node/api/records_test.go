@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"encoding/json"
 	"maps"
 	"net/http"
 	"slices"
@@ -72,6 +73,20 @@ func TestAnExpiredRecordIsNeitherAbsentNorSavedAgain(t *testing.T) {
 		if at := must(node.OpenEpoch(ctx, "a")); at.Next != 2 {
 			t.Errorf("the next opening is at %+v", at)
 		}
-		wantCode(t, "a repeat in an epoch that is over", errOf(node.PostRecord(ctx, "a", epoch, 1, data)), client.ErrFenced)
+		wantCode(t, "a repeat in an epoch that is over", errOf(node.PostRecord(ctx, "a", epoch, 1, data)), client.ErrExpired)
+		wantCode(t, "a new record in that epoch", errOf(node.PostRecord(ctx, "a", epoch, 2, data)), client.ErrFenced)
+	}, apitest.Ordered("a"))
+}
+
+func TestTheLatestReceiptsOfALogLeaveOutItsOpenings(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, ctx := n.Add(), t.Context()
+		must(node.PostRecord(ctx, "a", must(node.OpenEpoch(ctx, "a")).Epoch, 1, []byte("x")))
+		must(node.OpenEpoch(ctx, "a"))
+		var latest client.Latest
+		must(0, json.Unmarshal(ask(node, "GET /v1/namespaces/a/blobs/latest", nil).body, &latest))
+		if len(latest.Receipts) != 1 || latest.Receipts[0].Number != 1 {
+			t.Errorf("the latest are %+v", latest.Receipts)
+		}
 	}, apitest.Ordered("a"))
 }

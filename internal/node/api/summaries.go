@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"net/http"
 	"net/url"
@@ -136,45 +137,49 @@ func (s *server) listLatest(w http.ResponseWriter, r *http.Request) error {
 	if err := cmp.Or(s.awaitHeight(r.Context(), to), s.mayAnswer(r.Context(), inWindow(to))); err != nil {
 		return err
 	}
-	places, err := s.lastPlaces(r.Context(), ns, min(s.start(), to), to, before)
-	if err != nil {
-		return err
-	}
 	latest := client.Latest{Receipts: []chain.Receipt{}}
-	for _, place := range places {
+	for place, err := range s.lastPlaces(r.Context(), ns, min(s.start(), to), to, before) {
+		if err != nil {
+			return err
+		}
 		receipt, err := s.receiptAt(r.Context(), place)
 		if errors.Is(err, client.ErrExpired) { // The window has moved meanwhile.
 			break
 		} else if err != nil {
 			return err
+		} else if receipt.IsOpening() { // It is no part of the log.
+			continue
+		} else if latest.Receipts = append(latest.Receipts, receipt); len(latest.Receipts) == receiptsPerPage {
+			break
 		}
-		latest.Receipts = append(latest.Receipts, receipt)
 	}
 	return writeJSON(w, latest)
 }
 
-// lastPlaces returns a page of a namespace's blobs, newest first, that begins below an index in the block at to.
+// lastPlaces yields a namespace's blobs, newest first, from below an index in the block at to.
 // The store lists only forwards. So the stride grows over sparse stretches, and shrinks when one holds more than a block can.
-func (s *server) lastPlaces(ctx context.Context, ns chain.Namespace, from, to, before uint64) (last []store.Placement, _ error) {
-	for end, stride := to, uint64(1); end >= from && len(last) < receiptsPerPage; {
-		stride = min(stride, end+1-from)
-		if err := connectionOf(ctx).work(); err != nil {
-			return nil, err
-		}
-		places, err := s.Store.List(ns, end+1-stride, 0, end, chain.MaxBlobsPerBlock+1)
-		if err != nil {
-			return nil, err
-		}
-		if len(places) > chain.MaxBlobsPerBlock {
-			stride = (stride + 7) / 8
-			continue
-		}
-		for _, place := range slices.Backward(places) {
-			if len(last) < receiptsPerPage && (place.Height < to || uint64(place.Index) < before) {
-				last = append(last, place)
+func (s *server) lastPlaces(ctx context.Context, ns chain.Namespace, from, to, before uint64) iter.Seq2[store.Placement, error] {
+	return func(yield func(store.Placement, error) bool) {
+		for end, stride := to, uint64(1); end >= from; {
+			stride = min(stride, end+1-from)
+			var places []store.Placement
+			err := connectionOf(ctx).work()
+			if err == nil {
+				places, err = s.Store.List(ns, end+1-stride, 0, end, chain.MaxBlobsPerBlock+1)
 			}
+			if err != nil {
+				yield(store.Placement{}, err)
+				return
+			} else if len(places) > chain.MaxBlobsPerBlock {
+				stride = (stride + 7) / 8
+				continue
+			}
+			for _, place := range slices.Backward(places) {
+				if (place.Height < to || uint64(place.Index) < before) && !yield(place, nil) {
+					return
+				}
+			}
+			end, stride = end-stride, 2*stride
 		}
-		end, stride = end-stride, 2*stride
 	}
-	return last, nil
 }

@@ -127,6 +127,8 @@ type Host struct {
 
 	// LastStored returns the height of the last block that the host has, or zero. It makes no request.
 	LastStored func() uint64
+	// AwaitStored, if not nil, returns once a host that stores blocks after it has seen them has one, or cannot store it.
+	AwaitStored func(ctx context.Context, height uint64)
 	// Known, if not nil, returns the certified blocks that the host has stored at a height, of any branch. It must be quick, and may return none.
 	// They are tried first, so a host that has kept a block which was given up still serves its pointers.
 	Known func(ctx context.Context, height uint64) []Block

@@ -22,6 +22,8 @@ const (
 	closeWithin = 30 * time.Second
 	// closePoll is the pause between looks at a distant host's latest header, which it has cached.
 	closePoll = 20 * time.Millisecond
+	// closeRetry is the pause after a look has failed.
+	closeRetry = 200 * time.Millisecond
 )
 
 var errOtherBranch = reply.Refuse(client.ErrUnavailable, "Some blocks of that height have just been given up. Ask again.")
@@ -95,18 +97,38 @@ func (p periods) of(posted connector.Posted) (uint64, error) {
 	}
 	ctx, cancel := context.WithTimeout(p.R.Context(), closeWithin)
 	defer cancel()
-	passed := block.Header().Uptime / p.length
-	for ctx.Err() == nil && p.Host.StalledFor() == 0 {
-		latest, err := p.Host.Latest(ctx)
-		if err != nil || latest.Uptime/p.length > passed {
+	own, newest := block.Header(), block.Header()
+	for ctx.Err() == nil && newest.Uptime/p.length == own.Uptime/p.length {
+		if later, err := p.after(ctx, newest); err == nil {
+			newest = later
+		} else if p.Host.StalledFor() > 0 {
 			break
-		} else if p.Host.Distant {
-			monotonic.Sleep(ctx, closePoll)
-		} else if _, err := p.Host.Block(ctx, p.namespace, latest.Height+1); err != nil {
-			break
+		} else {
+			monotonic.Sleep(ctx, closeRetry)
 		}
 	}
-	return uint64(passed) + 1, nil
+	for height := own.Height + 1; p.Host.AwaitStored != nil && height <= newest.Height; height++ { // A read needs the period's blocks, and the next.
+		p.Host.AwaitStored(ctx, height)
+	}
+	return uint64(own.Uptime/p.length) + 1, nil
+}
+
+// after waits for a later header than one. A host that lags may know no latest header, and yet have the certified ones that follow.
+func (p periods) after(ctx context.Context, h *chain.Header) (*chain.Header, error) {
+	for ctx.Err() == nil && p.Host.StalledFor() == 0 {
+		latest, err := p.Host.Latest(ctx)
+		if err == nil && latest.Height > h.Height {
+			return latest, nil
+		} else if err != nil || !p.Host.Distant {
+			break
+		}
+		monotonic.Sleep(ctx, closePoll)
+	}
+	next, err := p.Host.Block(ctx, p.namespace, h.Height+1)
+	if err != nil {
+		return nil, err
+	}
+	return next.Header(), nil
 }
 
 // closed returns the last block of a height or of those before it, and some block after that, unless the height is 0.

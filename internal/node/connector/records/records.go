@@ -120,6 +120,17 @@ func (s server) postEpoch(w http.ResponseWriter, r *http.Request) error {
 	return reply.JSON(w, opened)
 }
 
+// DropBody reads the body of an opening, which means nothing. Until that has ended, the server does not notice that the caller has hung up,
+// and the opening would go on and fence the caller's next.
+func DropBody(body io.Reader) error {
+	if size, err := io.CopyN(io.Discard, body, chain.MaxBlobSize+1); size > chain.MaxBlobSize {
+		return reply.Refuse(client.ErrTooLarge, "An opening needs no body.")
+	} else if err != io.EOF {
+		return reply.Refuse(client.ErrInvalid, "The body was cut short, so no epoch was opened.")
+	}
+	return nil
+}
+
 var wholeBody = connector.Upload{Limit: chain.MaxPayloadSize, Decode: func(body io.Reader, atMost int) (io.Reader, int) { return body, atMost }}
 
 func (s server) postRecord(w http.ResponseWriter, r *http.Request) error {
