@@ -57,7 +57,7 @@ func (w *worker) start() {
 		bytes += w.jobs[count].bytes
 	}
 	trip := slices.Clone(w.jobs[:count])
-	w.env.Background(func() func() {
+	w.env.Background(w.env.AtTip.Count(func() func() {
 		var results []func()
 		for _, j := range trip {
 			results = append(results, j.run())
@@ -70,5 +70,5 @@ func (w *worker) start() {
 				then()
 			}
 		}
-	})
+	}))
 }

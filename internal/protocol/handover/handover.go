@@ -17,7 +17,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -54,7 +53,7 @@ type Replica struct {
 
 	proposals *proposals
 
-	next     *chain.Charter // of the replica that takes over once this one's work in the background has ended
+	next     *chain.Charter // of the replica that takes over once this one's writes at the tip have ended
 	askedAt  uint64         // the tip at the last read-index request for a pending charter
 	precedes *chain.Charter // A quorum has testified that this charter had not begun when the process was running.
 	err      error
@@ -145,7 +144,7 @@ func (r *Replica) end(next *chain.Charter) {
 // Advance is [replica.Replica.Advance] for whichever replica is due. It also fails with [chain.ErrNewerVersion].
 func (r *Replica) Advance() (wake time.Time, err error) {
 	for r.err == nil {
-		if r.next != nil && r.host.working.Load() > 0 { // It may be writing to the store.
+		if r.next != nil && r.Replica.IsWritingAtTip() {
 			return r.config.Host.Now().Add(time.Millisecond), nil
 		} else if r.next != nil {
 			r.err = r.start(r.next)
@@ -229,7 +228,6 @@ func (r *Replica) Receive(from chain.PublicKey, m wire.Message) (canWait bool) {
 type tenure struct {
 	replica.Host
 	sessions *sessions
-	working  atomic.Int32 // in the background
 	isOver   bool
 }
 
@@ -256,10 +254,9 @@ func (t *tenure) Ban(key chain.PublicKey, reason error) {
 }
 
 func (t *tenure) Background(work func() (then func())) {
-	t.working.Add(1)
 	t.Host.Background(func() func() {
 		then := work()
-		if t.working.Add(-1); then == nil {
+		if then == nil {
 			return nil
 		}
 		return func() {

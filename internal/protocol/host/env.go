@@ -3,6 +3,7 @@ package host
 import (
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -27,6 +28,7 @@ type Env struct {
 	Charters *charterdir.Dir
 	Logger   *slog.Logger
 	Rand     *rand.Rand
+	AtTip    Writes
 
 	err       error
 	throttled map[chain.PublicKey]time.Time // until when
@@ -59,3 +61,19 @@ func (e *Env) IsThrottled(key chain.PublicKey) bool {
 	until, floods := e.throttled[key]
 	return floods && e.Now().Before(until) || e.Host.IsThrottled(key)
 }
+
+// Writes counts the background work that may move the store's tip or stage blobs. The next replica waits for it, so it must not
+// wait for a cold disk while the node could vote. All other work goes on beside the next replica, and its result is dropped.
+type Writes struct{ running atomic.Int32 }
+
+// Count wraps such work for [Host.Background].
+func (w *Writes) Count(work func() (then func())) func() (then func()) {
+	w.running.Add(1)
+	return func() func() {
+		defer w.running.Add(-1)
+		return work()
+	}
+}
+
+// Any reports whether some has yet to end.
+func (w *Writes) Any() bool { return w.running.Load() > 0 }
