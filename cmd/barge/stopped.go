@@ -46,6 +46,9 @@ func whileLocked(h *home.Home, work func() error) error {
 		return err
 	}
 	defer unlock()
+	if err := h.CheckMounts(); err != nil {
+		return err
+	}
 	return work()
 }
 

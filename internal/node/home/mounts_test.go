@@ -1,0 +1,51 @@
+package home
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestAStartWithoutTheDiskOfSomeDataIsRefused(t *testing.T) {
+	for _, folder := range []string{"data", "data/store", "data/store/blobs", "data/store/index", "state", "linked"} {
+		t.Run(folder, func(t *testing.T) {
+			must := func(errs ...error) {
+				t.Helper()
+				if err := errors.Join(errs...); err != nil {
+					t.Fatal(err)
+				}
+			}
+			h := &Home{Dir: Dir(Resolve(t.TempDir()))}
+			h.Config.Storage.StateDir = "state/node"
+			point, mounted := h.Dir.Path(folder), true
+			device := func(path string) (uint64, error) {
+				_, err := os.Stat(path)
+				if mounted && isWithin(path, point) {
+					return 2, err
+				}
+				return 1, err
+			}
+			if must(os.MkdirAll(point, 0o700)); folder == "linked" {
+				must(os.Symlink(point, h.Dir.Data()))
+			}
+			must(h.checkMounts(device), h.noteMounts(device))
+			for _, dir := range h.dataFolders() {
+				must(os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, "file"), nil, 0o600))
+			}
+
+			must(os.Rename(point, point+".away"), os.Mkdir(point, 0o700))
+			must(h.checkMounts(device)) // A new disk is welcome.
+			mounted = false
+			if err := h.checkMounts(device); err == nil || !strings.Contains(err.Error(), point+" is not mounted") {
+				t.Fatalf("a start says %v", err)
+			}
+			must(os.Remove(point), os.Rename(point+".away", point)) // The data has been moved to the disk beneath.
+			must(h.checkMounts(device), h.noteMounts(device))
+			if noted := h.notedMounts(); len(noted) > 0 {
+				t.Errorf("it still expects %v", noted)
+			}
+		})
+	}
+}
