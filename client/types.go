@@ -77,7 +77,7 @@ type Status struct {
 // ColdFolder is how one of a node's slower disks is doing.
 type ColdFolder struct {
 	Path      string `json:"path"`
-	State     string `json:"state" enum:"unknown,ok,full,unmounted,hung,failing,lost" doc:"Only one that is ok takes new blobs. Those on one that does not answer get 503"`
+	State     string `json:"state" enum:"unknown,ok,full,read-only,unmounted,refused,hung,failing,lost" doc:"Only one that is ok takes new blobs. Those on one that does not answer get 503"`
 	Files     int    `json:"files" doc:"The segments that it has"`
 	FreeBytes uint64 `json:"free_bytes" doc:"As last measured"`
 }
@@ -85,7 +85,7 @@ type ColdFolder struct {
 // SilentFolder returns a cold folder whose blobs the node is not known to have. Whoever changes disks node by node must not go on past it.
 func (s Status) SilentFolder() (ColdFolder, bool) {
 	for _, c := range s.Cold {
-		if c.Files > 0 && c.State != "ok" && c.State != "full" {
+		if c.Files > 0 && c.State != "ok" && c.State != "full" && c.State != "read-only" {
 			return c, true
 		}
 	}

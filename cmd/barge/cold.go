@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -49,11 +48,17 @@ func listCold(out io.Writer, dir home.Dir) error {
 		fmt.Fprintln(out, "This store has no cold folder. The node makes one at each path of storage.cold.")
 	}
 	for _, f := range folders {
+		if f.Vacant {
+			fmt.Fprintf(out, "%s has no folder, since that has moved: mount a new disk and run 'barge cold lost --replaced', or remove it from storage.cold\n", f.Path)
+			continue
+		}
 		state := "is declared lost"
 		if !f.Lost {
 			state = "can be read"
-			if err := probeFolder(f.Dir); errors.Is(err, fs.ErrNotExist) {
+			if err := probeFolder(dir, f); errors.Is(err, fs.ErrNotExist) {
 				state = "is not there: mount its disk, or run 'barge cold lost'"
+			} else if errors.Is(err, store.ErrColdRefused) {
+				state = err.Error()
 			} else if err != nil {
 				state = "cannot be read: " + err.Error()
 			}
@@ -63,19 +68,10 @@ func listCold(out io.Writer, dir home.Dir) error {
 	return err
 }
 
-// probeFolder reads a folder's first name, and gives up on a disk that hangs.
-func probeFolder(path string) error {
+// probeFolder gives up on a disk that hangs.
+func probeFolder(dir home.Dir, f store.ColdFolder) error {
 	result := make(chan error, 1)
-	go func() {
-		folder, err := os.Open(path)
-		if err == nil {
-			defer folder.Close()
-			if _, err = folder.Readdirnames(1); errors.Is(err, io.EOF) {
-				err = nil
-			}
-		}
-		result <- err
-	}()
+	go func() { result <- store.ProbeCold(vfs.Default, dir.Store(), f) }()
 	select {
 	case err := <-result:
 		return err
@@ -95,7 +91,8 @@ blobs. This tells it that the folder is gone for good. It then fetches those
 blobs from its peers, and keeps voting. The node may be running.
 
 The blobs go to the other folders. If PATH has a new disk, mount that first and
-add --replaced, now or later, and the node uses it too. Nothing is deleted.`,
+add --replaced, now or later, and the node uses it too. Nothing is deleted,
+and if the folder or a copy of it turns up, the node copies what it lacks from it.`,
 		Example: "  barge cold lost /hdd2 --replaced --home devnet/v000",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -109,7 +106,7 @@ add --replaced, now or later, and the node uses it too. Nothing is deleted.`,
 				return fmt.Errorf("%s: %w; 'barge cold' lists them", path, store.ErrNoColdFolder)
 			}
 			for _, f := range folders {
-				if !f.Lost && probeFolder(f.Dir) == nil {
+				if !f.Lost && probeFolder(dir, f) == nil {
 					return fmt.Errorf("%s can be read, so it is not lost: if its disk is failing, unmount that first", f.Dir)
 				}
 			}

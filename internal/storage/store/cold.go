@@ -41,6 +41,14 @@ func ColdFolders(fs vfs.FS, dir string) ([]ColdFolder, error) {
 	return cold.Records(fs, fs.PathJoin(dir, "blobs"))
 }
 
+// ErrColdRefused says that a folder can be read, but is an old or partial copy, another store's, or inside this one.
+var ErrColdRefused = cold.ErrRefused
+
+// ProbeCold returns why the store in dir could not use one of its cold folders now. It reads from the device itself, and may hang with that.
+func ProbeCold(fs vfs.FS, dir string, f ColdFolder) error {
+	return cold.Probe(fs, fs.PathJoin(dir, "blobs"), f)
+}
+
 // PlaceCold gives some segments and shelves of a closed store their place at a cold path. It returns the folder into which the caller must copy them.
 func PlaceCold(fs vfs.FS, dir, path string, names []string) (string, error) {
 	return cold.Place(fs, fs.PathJoin(dir, "blobs"), path, names)
@@ -61,9 +69,9 @@ func (s *Store) ColdPaths() []string { return s.segments.Cold.Paths() }
 // ColdStatus does not touch any disk.
 func (s *Store) ColdStatus() []ColdStatus { return s.segments.Cold.Status() }
 
-// HasSilentCold reports whether any blobs lie on a cold disk that is not known to give them.
+// HasSilentCold reports whether any blobs lie on a cold disk that is not known to give them, or whose loss is not yet on record. It touches no disk.
 func (s *Store) HasSilentCold() bool {
-	return slices.ContainsFunc(s.ColdStatus(), func(d ColdStatus) bool { return d.Files > 0 && d.State != cold.OK && d.State != cold.Full })
+	return slices.ContainsFunc(s.ColdStatus(), func(d ColdStatus) bool { return d.Files > 0 && !d.State.Answers() })
 }
 
 // HeedColdLosses makes [Store.ColdStatus] show at once what [DeclareLost] has declared. It reads only the fast disk.
@@ -91,14 +99,19 @@ func (s *Store) ColdLosses() uint64 {
 	return recorded
 }
 
+// ColdFinds changes when a new [Store.Adoption] may bring more from the cold disks than the last. It touches no disk.
+func (s *Store) ColdFinds() uint64 { return s.segments.Cold.Finds() }
+
 // StopCold ends every wait for a cold disk, for good.
 func (s *Store) StopCold() { s.segments.Cold.Stop() }
 
 // TendCold looks after one of [Store.ColdPaths]: it finds what is lost, prunes, and moves a file there. It reports whether it has moved one.
 // Call it again at once if so, and otherwise in about a second. No other call waits for it, not even one for another path.
 func (s *Store) TendCold(path string) (moved bool, err error) {
-	if s.rebuild.Load() != nil || s.Err() != nil {
-		return false, s.Err()
+	if err := s.Err(); err != nil {
+		return false, err
+	} else if s.rebuild.Load() != nil {
+		return s.segments.Cold.Tend(path, cold.Keeper{Rebuilding: true, Edges: func() (cold.Edges, error) { return cold.Edges{}, ErrRebuilding }})
 	}
 	return s.segments.Cold.Tend(path, cold.Keeper{
 		Edges: func() (cold.Edges, error) { return read(s, s.coldEdges) },
@@ -122,10 +135,18 @@ func (s *Store) TendCold(path string) (moved bool, err error) {
 // movesForRoom is how many files a start on a full disk moves to each cold one. The node moves the rest as it runs.
 const movesForRoom = 8
 
+// coldSpare is the spare file on the volume of the markers.
+func (s *Store) coldSpare() string {
+	return s.fuse.FS.PathJoin(s.segments.Dir, cold.RecordsDir, spareFile)
+}
+
 // moveForRoom is for a store that could be loaded only to be read. It reports whether it has moved anything.
 func (s *Store) moveForRoom() (freed bool) {
 	if len(s.ColdPaths()) == 0 || !s.labelInPlace() {
 		return false
+	}
+	if waiting, _ := s.ColdWaiting(); waiting > 0 {
+		s.spend(s.coldSpare()) // On XFS even a marker needs room.
 	}
 	for _, path := range s.ColdPaths() {
 		for range movesForRoom {

@@ -35,7 +35,7 @@ type coldFiles struct {
 	dirs  []string
 }
 
-// listCold fails if a folder that has files cannot be listed, since its disk may only be unmounted.
+// listCold fails if a folder that has files cannot be used, since its disk may only be unmounted.
 func listCold(fs vfs.FS, dir string) (coldFiles, error) {
 	found := coldFiles{paths: map[string]string{}}
 	folders, err := ColdFolders(fs, dir)
@@ -43,7 +43,7 @@ func listCold(fs vfs.FS, dir string) (coldFiles, error) {
 		return found, err
 	}
 	for _, f := range slices.DeleteFunc(folders, func(f ColdFolder) bool { return f.Lost }) {
-		if _, err := fs.List(f.Dir); err != nil && len(f.Files) > 0 {
+		if err := ProbeCold(fs, dir, f); err != nil && len(f.Files) > 0 {
 			return found, fmt.Errorf("cannot read the cold folder %s: mount its disk, or give it up with barge cold lost: %w", f.Dir, err)
 		}
 		found.dirs = append(found.dirs, f.Dir)

@@ -23,13 +23,22 @@ const spareFile, spareBytes = "spare", 1 << 20
 
 var errNoRecord = errors.New("no blob was deleted, since the shorter window cannot be recorded: first free a little room on this disk")
 
-// keepSpare makes that file, if this store's window could be shortened. A disk that has no room for it does without.
-func (s *Store) keepSpare() error {
-	if !s.keepsMore() {
-		return nil
+func (s *Store) labelSpare() string { return s.fuse.FS.PathJoin(s.fuse.Dir, spareFile) }
+
+// keepSpare makes that file if this store's window could be shortened, and another if it can make room by moving segments.
+func (s *Store) keepSpare() (err error) {
+	if s.keepsMore() {
+		err = s.makeSpare(s.labelSpare())
 	}
+	if err == nil && len(s.options.Cold.Paths) > 0 {
+		err = s.makeSpare(s.coldSpare())
+	}
+	return err
+}
+
+// makeSpare does without on a disk that has no room.
+func (s *Store) makeSpare(path string) error {
 	fs := s.fuse.FS
-	path := fs.PathJoin(s.fuse.Dir, spareFile)
 	if info, err := fs.Stat(path); diskerr.Is(err) {
 		return s.fuse.ReadFailed(err)
 	} else if err == nil && info.Size() == spareBytes {
@@ -37,12 +46,16 @@ func (s *Store) keepSpare() error {
 	}
 	noise := make([]byte, spareBytes) // Zeros would take no room on a disk that compresses.
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	var file vfs.File
+	err := durable.MkdirAll(fs, fs.PathDir(path))
+	if err == nil {
+		file, err = fs.Create(path, vfs.WriteCategoryUnspecified)
+	}
 	if err == nil {
 		if _, err = file.Write(noise); err == nil {
 			err = file.Sync()
 		}
-		err = errors.Join(err, file.Close(), durable.SyncDir(fs, s.fuse.Dir))
+		err = errors.Join(err, file.Close(), durable.SyncDir(fs, fs.PathDir(path)))
 	}
 	if err != nil && errors.Is(diskerr.Explain(err), diskerr.ErrFull) {
 		err = folder.RemoveIfExists(fs, path)
@@ -50,9 +63,9 @@ func (s *Store) keepSpare() error {
 	return s.fuse.WriteFailed(err)
 }
 
-// spendSpare reports whether it has freed that file's room, which takes a sync.
-func (s *Store) spendSpare() bool {
-	return s.fuse.FS.Remove(s.fuse.FS.PathJoin(s.fuse.Dir, spareFile)) == nil && durable.SyncDir(s.fuse.FS, s.fuse.Dir) == nil
+// spend reports whether it has freed a spare file's room, which takes a sync.
+func (s *Store) spend(path string) bool {
+	return s.fuse.FS.Remove(path) == nil && durable.SyncDir(s.fuse.FS, s.fuse.FS.PathDir(path)) == nil
 }
 
 // pruneAtStart gives up what has expired under the options of this start,
@@ -146,7 +159,7 @@ func (s *Store) boundsByCatalog() (held, left Bounds, err error) {
 // unlinkExpired removes the segments below those of the first block that is kept, and reports whether there were any.
 func (s *Store) unlinkExpired(bounds Bounds, first segfile.Layout) (freed bool, err error) {
 	refusal := s.noteCut(bounds.Tip.Hash)
-	if errors.Is(refusal, diskerr.ErrFull) && s.spendSpare() {
+	if errors.Is(refusal, diskerr.ErrFull) && s.spend(s.labelSpare()) {
 		refusal = s.noteCut(bounds.Tip.Hash)
 	}
 	if errors.Is(refusal, diskerr.ErrFull) {

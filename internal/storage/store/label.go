@@ -181,5 +181,5 @@ func (s *Store) labelInPlace() bool {
 	if err != nil || l == nil || itsFormat == folder.Format {
 		return err == nil
 	}
-	return s.labels.Overwrite(*l) == nil || s.spendSpare() && s.labels.Overwrite(*l) == nil
+	return s.labels.Overwrite(*l) == nil || s.spend(s.labelSpare()) && s.labels.Overwrite(*l) == nil
 }

@@ -63,8 +63,8 @@ func (s *Store) finishRebuild(changes *indexdb.Batch, next indexdb.State) error 
 // The index is only set aside until the rebuild has finished.
 func DiscardIndex(fs vfs.FS, dir string) error { return salvage.DiscardIndex(fs, dir) }
 
-// Adoption returns nil if nothing has been set aside, and while headers are missing.
-func (s *Store) Adoption() (*Adoption, error) {
+// Adoption returns nil if nothing has been set aside, and while headers are missing. It also repairs some runs of damaged blocks, which are in order.
+func (s *Store) Adoption(damaged ...Span) (*Adoption, error) {
 	if s.Bounds().Unlinked.High > 0 {
 		return nil, nil
 	}
@@ -79,5 +79,5 @@ func (s *Store) Adoption() (*Adoption, error) {
 			return outcome.Taken, err
 		},
 		Hold: s.holdOlder, Gaps: s.Gaps, Document: s.readDocument,
-	})
+	}, damaged)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,21 +23,28 @@ type State string
 
 // A disk takes new files only while it is OK.
 const (
-	Unknown   State = "unknown" // It has not been looked at since the start.
+	Unknown   State = "unknown" // It has not been looked at since the start, or since a file was missed.
 	OK        State = "ok"
 	Full      State = "full"
+	ReadOnly  State = "read-only"
 	Unmounted State = "unmounted" // Its path lacks the store's folder.
+	Refused   State = "refused"   // What is there is an old or partial copy, or another store's.
 	Hung      State = "hung"      // A call has not returned in time.
 	Failing   State = "failing"
 	Lost      State = "lost" // by the operator's word
 )
 
 // States lists them all.
-var States = []State{Unknown, OK, Full, Unmounted, Hung, Failing, Lost}
+var States = []State{Unknown, OK, Full, ReadOnly, Unmounted, Refused, Hung, Failing, Lost}
+
+// Answers reports whether a disk in this state is known to give its blobs.
+func (s State) Answers() bool { return s == OK || s == Full || s == ReadOnly }
 
 const (
 	// usualPatience is how long a read waits. Its caller can turn to another node.
 	usualPatience = 2 * time.Second
+	// probePatience is how many times longer the read of a stamp waits.
+	probePatience = 5
 	// writePatience is how many times longer any other call waits.
 	writePatience = 30
 	// maxReads bounds the threads and descriptors that a hung disk can keep.
@@ -46,6 +54,7 @@ const (
 var (
 	errHung      = errors.New("it does not answer")
 	errDeclared  = errors.New("the operator has declared it lost")
+	errMissing   = errors.New("a file is missing, and the store has yet to record which blocks that costs")
 	errStopped   = errors.New("the store is closing")
 	errUnmounted = errors.New("it lacks this node's folder: mount its disk, or declare it lost with 'barge cold lost'")
 )
@@ -56,23 +65,28 @@ type disk struct {
 	path       string
 	configured bool // Otherwise it gets no new files, and empties as they expire.
 
-	reads                 chan struct{} // one for each that is under way
+	reads, probes         chan struct{} // one for each that is under way
 	lateReads, lateWrites atomic.Int32  // calls that were given up, and have yet to return
 	doubted               atomic.Bool   // Its folders must be listed again.
+	missed                atomic.Bool   // A read has not found its file since the last listing.
+	unwritable            atomic.Bool   // A write has failed, and no stamp has been written since.
 
 	changing sync.Mutex // held while its files are listed, or one is written in place, begins to count or is removed
 
-	tending  sync.Mutex // held by [Folders.Tend]; it guards the next four fields
+	tending  sync.Mutex // held by [Folders.Tend]; it guards the next fields
 	turns    int        // of Tend
 	resting  int        // turns for which it gets no move
 	failures int        // moves in a row
 	pruned   Edge
+	leftOver map[string]bool // the paths of files without markers that have been found to equal those in use
+	refusal  string          // the last that it has logged of a copy
+	unused   []string        // the IDs of the folders there that the store does not use
 
 	// These are guarded by all.mu.
 	state   State
 	trouble error
 	usage   vfs.DiskUsage
-	foreign []string // other stores' folders
+	spare   []string // the paths of the files in its unused folders
 }
 
 // offline hides the cause's type, or a failing disk would pass for a bad block and a missing folder for a missing file.
@@ -86,6 +100,11 @@ func (d *disk) read(f func(vfs.FS) error) error {
 		return errHung
 	}
 	return d.call(d.all.options.Patience, &d.lateReads, d.reads, f)
+}
+
+// probe is [disk.read] for the chore, which must not wait behind clients.
+func (d *disk) probe(f func(vfs.FS) error) error {
+	return d.call(probePatience*d.all.options.Patience, &d.lateReads, d.probes, f)
 }
 
 // do runs f on the disk. If it gives up, f runs on, so f must change nothing that the caller then uses.
@@ -135,6 +154,9 @@ func (d *disk) note(state State, trouble error) {
 	d.all.mu.Lock()
 	was := d.state
 	d.state, d.trouble = state, trouble
+	if state != was && (was == Unknown || state.Answers()) { // An adoption that has failed, or was partial, may do better now.
+		d.all.finds.Add(1)
+	}
 	d.all.mu.Unlock()
 	switch log := d.all.fuse.Logger; {
 	case state == was || state == OK && was == Unknown:
@@ -145,22 +167,39 @@ func (d *disk) note(state State, trouble error) {
 	}
 }
 
-// fail notes a failure, and returns it as [folder.ErrOffline].
+// fail notes a failure, and returns it as [folder.ErrOffline]. It passes on nil, and a failure of the fast disk.
 func (d *disk) fail(cause error) error {
-	state := Failing
 	switch {
-	case errors.Is(cause, errStopped):
+	case cause == nil, errors.Is(cause, folder.ErrWrite), errors.Is(cause, folder.ErrOffline):
+		return cause
+	case errors.Is(cause, errStopped), errors.Is(cause, errAhead):
 		return d.offline(cause)
-	case errors.Is(cause, errHung):
-		state = Hung
-	case errors.Is(cause, errUnmounted), errors.Is(cause, os.ErrNotExist):
-		state = Unmounted
-	case errors.Is(diskerr.Explain(cause), diskerr.ErrFull):
-		state = Full
 	}
 	d.doubted.Store(true)
-	d.note(state, cause)
+	d.note(stateOf(cause), cause)
 	return d.offline(cause)
+}
+
+func stateOf(failure error) State {
+	switch {
+	case failure == nil:
+		return OK
+	case errors.Is(failure, errHung):
+		return Hung
+	case errors.Is(failure, ErrRefused):
+		return Refused
+	case errors.Is(failure, errUnmounted), errors.Is(failure, os.ErrNotExist):
+		return Unmounted
+	case errors.Is(failure, syscall.EROFS):
+		return ReadOnly
+	case errors.Is(diskerr.Explain(failure), diskerr.ErrFull):
+		return Full
+	}
+	return Failing
+}
+
+func isDeviceError(err error) bool {
+	return diskerr.Is(err) && errors.Is(diskerr.Explain(err), diskerr.ErrDevice)
 }
 
 // file reads a cold file by its name.
@@ -168,6 +207,7 @@ type file struct {
 	disk    *disk
 	path    string
 	options []vfs.OpenOption
+	inUse   bool // The store has blocks in it.
 }
 
 // buffers are read into in the caller's stead, since a read that is given up keeps its own.
@@ -178,7 +218,7 @@ func (f file) ReadAt(p []byte, offset int64) (int, error) {
 	buffer := buffers.Get().(*[]byte)
 	*buffer = slices.Grow((*buffer)[:0], len(p))
 	own := (*buffer)[:len(p)]
-	err := f.disk.read(func(fs vfs.FS) error {
+	read := func(fs vfs.FS) error {
 		opened, err := fs.Open(f.path, f.options...)
 		if err != nil {
 			return err
@@ -188,9 +228,29 @@ func (f file) ReadAt(p []byte, offset int64) (int, error) {
 			return nil
 		}
 		return err
+	}
+	err := f.disk.read(func(fs vfs.FS) error {
+		err := read(fs)
+		if !f.inUse || !isDeviceError(err) {
+			return err
+		}
+		answers := func() bool { s, _ := readStamp(fs, fs.PathDir(f.path)); return s != nil }
+		if !answers() {
+			return err
+		} else if err = read(fs); isDeviceError(err) && answers() {
+			return badFile{err}
+		}
+		return err
 	})
-	if err != nil {
+	if bad, isBad := errors.AsType[badFile](err); isBad {
+		return 0, bad.error
+	} else if err != nil && f.inUse {
 		return 0, f.disk.unread(err)
+	} else if err != nil {
+		if errors.Is(err, os.ErrNotExist) { // The operator may have removed it.
+			f.disk.doubted.Store(true)
+		}
+		return 0, f.disk.offline(err)
 	}
 	defer buffers.Put(buffer)
 	if copy(p, own[:n]) < len(p) {
@@ -201,8 +261,15 @@ func (f file) ReadAt(p []byte, offset int64) (int, error) {
 
 func (file) Close() error { return nil }
 
+// badFile is a read that has failed twice, while the device has answered another before and after the second try. A repair may cure it.
+type badFile struct{ error }
+
+// unread takes note of a failed read of a file that is in use.
 func (d *disk) unread(cause error) error {
-	if errors.Is(cause, os.ErrNotExist) {
+	if isDeviceError(cause) {
+		return d.fail(cause)
+	} else if errors.Is(cause, os.ErrNotExist) {
+		d.missed.Store(true)
 		d.doubted.Store(true)
 	}
 	return d.offline(cause)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -32,6 +33,7 @@ type Folders struct {
 	fuse    *folder.Fuse
 	fs      vfs.FS
 	blobs   string
+	self    owner // fixed by [Folders.Load]
 	options Options
 	stripe  uint64  // how many segments in a row go to one disk
 	disks   []*disk // fixed by [Folders.Load]
@@ -43,6 +45,9 @@ type Folders struct {
 	losses  atomic.Uint64 // how often files were found missing
 	settled atomic.Uint64 // how often the store has recorded that
 	moved   atomic.Int64  // bytes
+	finds   atomic.Uint64 // how often [Folders.Aside] has changed
+
+	arriving sync.Mutex // held while a folder's record gets another path
 
 	mu     sync.RWMutex // never held across a call to any disk
 	areas  []*area
@@ -53,12 +58,24 @@ type Folders struct {
 // area is one folder with an ID. A disk has several only if the operator has copied them there.
 type area struct {
 	id       string
+	vacant   bool        // It is only a record, for a path whose folder has moved. It counts as lost.
 	declared atomic.Bool // lost, which its disk's next turn will act on
-	// These are guarded by Folders.mu.
-	disk   *disk
-	absent bool // Its disk was last listed without it.
-	lost   bool
-	files  int
+	standing             // guarded by Folders.mu
+}
+
+// standing is all that changes about a folder.
+type standing struct {
+	disk           *disk
+	presence       presence
+	lost           bool
+	files, missing int
+
+	serial           uint64 // of the last stamp that this store knows of
+	ahead            uint64 // that of a later stamp, until the folder has been listed; the fast disk may be from an earlier day
+	claimed, renewed bool   // In this run it has had this store's stamp, and has got a new one.
+
+	listed bool     // in this run
+	aside  []string // the names in its unclaimed/
 }
 
 // home is where a cold file is.
@@ -85,6 +102,7 @@ func (f *Folders) Configure(options Options, segmentBytes int64) {
 }
 
 // Load reads the records on the fast disk, unless it has already. If it may write, it also undoes the moves that a crash has interrupted.
+// That only drops their markers. The cold files stay until a listing has compared them with the hot ones.
 func (f *Folders) Load(readOnly bool) error {
 	if f.InUse() {
 		return nil
@@ -95,6 +113,11 @@ func (f *Folders) Load(readOnly bool) error {
 		hot, err = f.fs.List(f.blobs)
 		slices.Sort(hot)
 	}
+	if err == nil && len(records)+len(f.options.Paths) > 0 {
+		if f.self, _, err = identify(f.fs, f.blobs); readOnly && errors.Is(err, os.ErrNotExist) {
+			err = nil
+		}
+	}
 	if err != nil {
 		return f.fuse.ReadFailed(err)
 	}
@@ -102,7 +125,7 @@ func (f *Folders) Load(readOnly bool) error {
 		f.diskAt(path).configured = true
 	}
 	for _, r := range records {
-		a := &area{id: r.ID, disk: f.diskAt(r.Path), lost: r.Lost}
+		a := &area{id: r.ID, vacant: r.Vacant, standing: standing{disk: f.diskAt(r.Path), lost: r.Lost, serial: r.serial}}
 		var twins []string
 		for _, name := range r.Files {
 			n, _ := folder.SegmentNumber(name)
@@ -125,7 +148,7 @@ func (f *Folders) diskAt(path string) *disk {
 	if i := slices.IndexFunc(f.disks, func(d *disk) bool { return d.path == path }); i >= 0 {
 		return f.disks[i]
 	}
-	d := &disk{all: f, path: path, state: Unknown, reads: make(chan struct{}, maxReads)}
+	d := &disk{all: f, path: path, state: Unknown, leftOver: map[string]bool{}, reads: make(chan struct{}, maxReads), probes: make(chan struct{}, 1)}
 	d.doubted.Store(true)
 	f.disks = append(f.disks, d)
 	return d
@@ -162,12 +185,19 @@ func (f *Folders) work(d *disk, task func() error) error {
 
 // setHome needs f.mu. The zero home forgets the file.
 func (f *Folders) setHome(n uint64, h home) {
-	if old := f.homes[n].area; old != nil {
-		old.files--
-	}
+	f.homes[n].count(-1)
 	if delete(f.homes, n); h.area != nil {
 		f.homes[n] = h
-		h.area.files++
+	}
+	h.count(+1)
+}
+
+func (h home) count(change int) {
+	if h.area != nil {
+		h.area.files += change
+	}
+	if h.missing {
+		h.area.missing += change
 	}
 }
 
@@ -243,7 +273,9 @@ func inEither[T any](f *Folders, n uint64, hot func(path string) (T, error), col
 func (f *Folders) Open(n uint64, options ...vfs.OpenOption) (Reader, error) {
 	return inEither(f, n,
 		func(path string) (Reader, error) { return f.fs.Open(path, options...) },
-		func(d *disk, path string) (Reader, error) { return file{d, path, options}, nil })
+		func(d *disk, path string) (Reader, error) {
+			return file{disk: d, path: path, options: options, inUse: true}, nil
+		})
 }
 
 // Stat is like [Folders.Open].
@@ -259,9 +291,9 @@ func (f *Folders) Stat(n uint64) (vfs.FileInfo, error) {
 
 // OpenPath opens a file by its path, which may lie in a cold folder.
 func (f *Folders) OpenPath(path string) (Reader, error) {
-	for a, d := range f.places() {
-		if strings.HasPrefix(path, d.dir(a)) {
-			return file{d, path, nil}, nil
+	for _, d := range f.disks {
+		if d.path != "" && strings.HasPrefix(path, f.fs.PathJoin(d.path, idPrefix)) {
+			return file{disk: d, path: path}, nil
 		}
 	}
 	return f.fs.Open(path)
@@ -332,6 +364,8 @@ func (f *Folders) Status() (all []Status) {
 		s := Status{Path: d.path, State: d.state, Trouble: d.trouble, Usage: d.usage}
 		if d.lateReads.Load()+d.lateWrites.Load() > 0 {
 			s.State, s.Trouble = Hung, errHung
+		} else if s.State.Answers() && d.missed.Load() {
+			s.State, s.Trouble = Unknown, errMissing
 		}
 		inUse := d.configured
 		for _, a := range f.areas {
@@ -339,6 +373,8 @@ func (f *Folders) Status() (all []Status) {
 				s.Files, inUse = s.Files+a.files, true
 				if a.files > 0 && (a.lost || a.declared.Load()) {
 					s.State, s.Trouble = Lost, errDeclared
+				} else if a.missing > 0 && s.State.Answers() {
+					s.State, s.Trouble = Unknown, errMissing
 				}
 			}
 		}
@@ -362,3 +398,14 @@ func (f *Folders) Losses() (found, recorded uint64) { return f.losses.Load(), f.
 
 // Moved returns how many bytes have been moved since the start.
 func (f *Folders) Moved() int64 { return f.moved.Load() }
+
+// CheckPaths refuses a path that by its name lies in the store. It touches no disk, so links and mounts are found only by [Folders.Tend].
+func (f *Folders) CheckPaths() error {
+	store, err := filepath.Abs(f.fuse.Dir)
+	for _, path := range f.options.Paths {
+		if err == nil && isWithin(path, store) {
+			return errInside(path)
+		}
+	}
+	return nil
+}

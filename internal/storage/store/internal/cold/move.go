@@ -38,7 +38,14 @@ func (d *disk) moveNext(k Keeper) (moved bool, err error) {
 	}
 	if err := d.measure(0); err != nil {
 		return false, err
-	} else if d.failures == 0 {
+	} else if d.unwritable.Load() {
+		if err := d.announce(a); err != nil {
+			d.rest()
+			return false, err
+		}
+		d.unwritable.Store(false)
+	}
+	if d.failures == 0 {
 		d.note(OK, nil)
 	}
 	edges, err := k.Edges()
@@ -65,12 +72,25 @@ func (d *disk) moveNext(k Keeper) (moved bool, err error) {
 		delete(f.moving, n)
 	}()
 	if moved, err = d.move(a, n, k); errors.Is(err, folder.ErrOffline) {
-		d.resting, d.failures = min(1<<min(d.failures, 16), longestRest), d.failures+1
+		d.rest()
 	} else if err == nil {
 		d.failures = 0
 		d.note(OK, nil)
 	}
 	return moved, err
+}
+
+// rest leaves a disk alone after a failed write, for longer each time.
+func (d *disk) rest() {
+	d.resting, d.failures = min(1<<min(d.failures, 16), longestRest), d.failures+1
+	d.unwritable.Store(true)
+}
+
+// announce is [disk.renew] for a caller that does not hold d.changing.
+func (d *disk) announce(a *area) error {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	return d.fail(d.renew(a))
 }
 
 // Waiting returns the files on the fast disk that are old enough to move and have not expired, oldest first.
@@ -97,7 +117,7 @@ func (d *disk) target() *area {
 
 func (d *disk) targetLocked() *area {
 	for _, a := range d.all.areas {
-		if a.disk == d && !a.lost && !a.absent {
+		if a.disk == d && !a.lost && a.presence == present {
 			return a
 		}
 	}
@@ -175,6 +195,9 @@ func (d *disk) move(a *area, n uint64, k Keeper) (moved bool, err error) {
 	defer source.Close()
 	want, err := d.copy(source, path+copySuffix)
 	if err == nil {
+		err = d.announce(a)
+	}
+	if err == nil {
 		err = d.publish(a, n, want)
 	}
 	if err != nil {
@@ -217,6 +240,23 @@ type digest struct {
 
 var digestSeed = maphash.MakeSeed()
 
+func (d *digest) add(piece []byte) {
+	d.size, d.pieces = d.size+int64(len(piece)), append(d.pieces, maphash.Bytes(digestSeed, piece))
+}
+
+func digestOf(file io.ReaderAt) (sum digest, err error) {
+	for buffer := make([]byte, pieceBytes); err == nil; {
+		var n int
+		if n, err = file.ReadAt(buffer, sum.size); n > 0 {
+			sum.add(buffer[:n])
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return sum, err
+}
+
 // copy durably writes a new file with the source's bytes.
 func (d *disk) copy(source vfs.File, path string) (want digest, err error) {
 	info, err := source.Stat()
@@ -255,7 +295,7 @@ func (d *disk) copy(source vfs.File, path string) (want digest, err error) {
 		if n, err := source.ReadAt(piece, offset); n < len(piece) {
 			return want, d.all.fuse.ReadFailed(err)
 		}
-		want.size, want.pieces = offset+int64(len(piece)), append(want.pieces, maphash.Bytes(digestSeed, piece))
+		want.add(piece)
 		syncs := len(want.pieces)%piecesPerSync == 0 || want.size == info.Size()
 		if err := onCopy(func(vfs.FS) error {
 			if copied == nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,8 +21,10 @@ const (
 	RecordsDir = "cold"
 	idPrefix   = "barge-"
 
-	pathFile, lostFile, replacedFile = "path", "lost", "replaced"
-	unclaimedDir                     = "unclaimed"
+	pathFile, lostFile, replacedFile, vacantFile = "path", "lost", "replaced", "vacant"
+
+	serialPrefix = "serial-"
+	unclaimedDir = "unclaimed"
 )
 
 // Record is what the fast disk says of one cold folder.
@@ -33,6 +36,10 @@ type Record struct {
 	Files []string
 	// Lost is the operator's word, and Replaced adds that Path has a new disk.
 	Lost, Replaced bool
+	// Vacant says that there is no such folder: the one that Path had has moved. It counts as lost.
+	Vacant bool
+
+	serial uint64 // of its last stamp
 }
 
 // Records reads those of a folder of blobs. It touches no cold disk, and may run beside a node.
@@ -48,15 +55,21 @@ func Records(fs vfs.FS, blobs string) (records []Record, err error) {
 			continue
 		}
 		dir := recordDir(fs, blobs, id)
-		names, errNames := fs.List(dir)
-		path, errPath := durable.ReadFile(fs, fs.PathJoin(dir, pathFile))
-		for _, err := range []error{errNames, errPath} {
-			if err != nil && !errors.Is(err, os.ErrNotExist) {
-				return nil, err
+		names, err := fs.List(dir)
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
+		r := Record{ID: id, Replaced: slices.Contains(names, replacedFile), Vacant: slices.Contains(names, vacantFile)}
+		if r.Path, err = readPath(fs, dir); err != nil {
+			return nil, err
+		}
+		r.Dir, r.Lost = fs.PathJoin(r.Path, id), r.Replaced || r.Vacant || slices.Contains(names, lostFile)
+		for _, name := range names {
+			if digits, isSerial := strings.CutPrefix(name, serialPrefix); isSerial {
+				serial, _ := strconv.ParseUint(digits, 10, 63)
+				r.serial = max(r.serial, serial)
 			}
 		}
-		r := Record{ID: id, Path: strings.TrimSpace(string(path)), Replaced: slices.Contains(names, replacedFile)}
-		r.Dir, r.Lost = fs.PathJoin(r.Path, id), r.Replaced || slices.Contains(names, lostFile)
 		r.Files = slices.DeleteFunc(names, func(name string) bool { _, ok := folder.SegmentNumber(name); return !ok })
 		if slices.Sort(r.Files); r.Path != "" || len(r.Files) > 0 { // Otherwise a crash has interrupted its making or its removal.
 			records = append(records, r)
@@ -64,6 +77,21 @@ func Records(fs vfs.FS, blobs string) (records []Record, err error) {
 	}
 	return records, nil
 }
+
+// readPath returns nothing for a path that is missing or damaged. The folder is then found by its ID.
+func readPath(fs vfs.FS, record string) (string, error) {
+	data, err := durable.ReadFile(fs, fs.PathJoin(record, pathFile))
+	if err != nil && !errors.Is(err, os.ErrNotExist) && !isDeviceError(err) {
+		return "", err
+	}
+	path, isWhole := strings.CutSuffix(string(data), "\n")
+	if err != nil || !isWhole || strings.ContainsAny(path, "\n\x00") {
+		return "", nil
+	}
+	return path, nil
+}
+
+func serialName(serial uint64) string { return fmt.Sprint(serialPrefix, serial) }
 
 // ErrNoFolder means that a path is not that of a cold folder.
 var ErrNoFolder = errors.New("this store has no cold folder there")
@@ -88,20 +116,35 @@ func Place(fs vfs.FS, blobs, path string, names []string) (dir string, err error
 	if err != nil {
 		return "", err
 	}
+	if err := cmp.Or(durable.MkdirAll(fs, blobs), checkApart(fs, blobs, path)); err != nil {
+		return "", err
+	}
 	var id string
 	if i := slices.IndexFunc(records, func(r Record) bool { return r.Path == path && !r.Lost }); i >= 0 {
 		id = records[i].ID
-		_, err = fs.Stat(records[i].Dir)
+		var s *stamp
+		s, err = readStamp(fs, records[i].Dir)
+		err = cmp.Or(err, s.checkOwner(fs, blobs, id))
 	} else {
 		id = idPrefix + randomID()
-		if err = makeFolder(fs, path, id); err == nil {
-			err = writePath(fs, recordDir(fs, blobs, id), path)
-		}
+		err = placeNew(fs, blobs, path, id)
 	}
 	if err != nil {
 		return "", err
 	}
 	return fs.PathJoin(path, id), mark(fs, recordDir(fs, blobs, id), names...)
+}
+
+func placeNew(fs vfs.FS, blobs, path, id string) error {
+	self, _, err := identify(fs, blobs)
+	if err != nil {
+		return err
+	} else if err := makeFolder(fs, path, id); err != nil {
+		return err
+	} else if err := writeStamp(fs, fs.PathJoin(path, id), stamp{owner: self}); err != nil {
+		return err
+	}
+	return writePath(fs, recordDir(fs, blobs, id), path)
 }
 
 func randomID() string { return strings.ToLower(rand.Text()[:16]) }
@@ -120,21 +163,13 @@ func writePath(fs vfs.FS, record, path string) error {
 	if err := durable.MkdirAll(fs, record); err != nil {
 		return err
 	}
-	file, err := durable.Replace(fs, fs.PathJoin(record, pathFile), []byte(path+"\n"))
-	if err != nil {
-		return err
-	}
-	return file.Close()
+	return replaceFile(fs, fs.PathJoin(record, pathFile), []byte(path+"\n"))
 }
 
-// mark durably makes empty files.
+// mark durably makes empty files. It empties none that exists.
 func mark(fs vfs.FS, record string, names ...string) error {
 	for _, name := range names {
-		file, err := fs.Create(fs.PathJoin(record, name), vfs.WriteCategoryUnspecified)
-		if err == nil {
-			err = file.Close()
-		}
-		if err != nil {
+		if err := folder.ChangeFile(fs, fs.PathJoin(record, name), func(vfs.File) error { return nil }); err != nil {
 			return err
 		}
 	}

@@ -34,6 +34,8 @@ type Keeper struct {
 	Exclude func(func()) error
 	// RecordLosses durably notes each block that has a blob in a file which is missing.
 	RecordLosses func() error
+	// Rebuilding says that the index is not whole. Folders are then only found or given up.
+	Rebuilding bool
 }
 
 const (
@@ -53,17 +55,24 @@ func (f *Folders) Tend(path string, k Keeper) (moved bool, err error) {
 		if err := d.obey(k); err != nil {
 			return err
 		}
-		err := d.attach()
-		if d.turns++; d.turns%turnsPerListing == 0 || err != nil {
+		err := d.attach(k)
+		if k.Rebuilding {
+			return err
+		}
+		if d.turns++; d.turns%turnsPerListing == 0 {
 			d.doubted.Store(true)
 		}
 		if d.doubted.Swap(false) {
 			if failure := d.reconcile(k); failure != nil {
 				d.doubted.Store(true)
 				return cmp.Or(err, failure)
+			} else if err == nil && !d.doubted.Load() {
+				d.missed.Store(false)
 			}
 		}
-		if err = cmp.Or(err, d.prune(k)); err != nil {
+		if err != nil {
+			return err
+		} else if err = d.prune(k); err != nil {
 			return err
 		}
 		moved, err = d.moveNext(k)
@@ -109,18 +118,28 @@ func (d *disk) obey(k Keeper) error {
 			return f.fuse.ReadFailed(err)
 		}
 		f.mu.Lock()
-		a.lost = a.lost || lost
-		files := a.files
+		if lost && !a.lost {
+			a.lost = true
+			f.finds.Add(1)
+		}
+		now := a.standing
 		f.mu.Unlock()
-		if lost && files > 0 {
-			f.fuse.Logger.Warn("the operator has declared a cold folder lost, so its blocks are fetched again", "path", d.path, "files", files)
+		if lost && now.files > now.missing {
+			f.fuse.Logger.Warn("the operator has declared a cold folder lost, so its blocks are fetched again", "path", d.path, "files", now.files)
 			f.lose(a, f.filesOf(a, func(uint64, home) bool { return true }))
+		}
+		if k.Rebuilding {
+			continue
+		} else if lost {
 			if err := f.settle(a, k); err != nil {
 				return err
 			}
 		}
 		// The record of a lost folder keeps the path from getting a new one, which might land under an empty mount point.
-		if replaced || !d.configured && (lost || files == 0) {
+		if replaced || !d.configured && (now.lost || now.files == 0) {
+			if !now.lost && now.presence == present && len(now.aside) == 0 { // The folder stays if it has anything else.
+				_ = d.do(func(fs vfs.FS) error { return cmp.Or(fs.Remove(fs.PathJoin(d.dir(a), stampFile)), fs.Remove(d.dir(a))) })
+			}
 			if err := f.drop(a); err != nil {
 				return err
 			}
@@ -169,92 +188,19 @@ func (f *Folders) settle(a *area, k Keeper) error {
 	return f.forget(a, missing)
 }
 
-// attach finds the folders that the disk has now, and gives it its first. It fails if one is absent.
-func (d *disk) attach() error {
-	f := d.all
-	own := d.areas()
-	if !d.configured && len(own) == 0 {
-		return nil
-	}
-	f.mu.RLock()
-	allLost := len(own) > 0 && !slices.ContainsFunc(own, func(a *area) bool { return !a.lost })
-	f.mu.RUnlock()
-	if allLost {
-		d.note(Lost, errDeclared)
-		return nil
-	}
-	names, err := d.list(d.path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return d.fail(err)
-	}
-	arrived, absent := d.sight(names)
-	for _, a := range arrived {
-		f.fuse.Logger.Info("a cold folder is at another path now", "id", a.id, "path", d.path)
-		if err := writePath(f.fs, f.record(a), d.path); err != nil {
-			return f.fuse.WriteFailed(err)
-		}
-		d.doubted.Store(true)
-	}
-	if absent {
-		return d.fail(errUnmounted)
-	} else if err != nil {
-		return d.fail(err)
-	}
-	if len(d.areas()) > 0 || f.awaitsAny(names) {
-		return nil
-	}
-	a := &area{id: idPrefix + f.options.NewID(), disk: d}
-	if err := d.do(func(fs vfs.FS) error { return makeFolder(fs, d.path, a.id) }); err != nil {
-		return d.fail(err)
-	} else if err := writePath(f.fs, f.record(a), d.path); err != nil {
-		return f.fuse.WriteFailed(err)
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.areas = append(f.areas, a)
-	return nil
-}
-
-// sight takes the names at the disk's path. It returns the folders that have come from a disk which no longer has them,
-// and reports whether one of its own is absent.
-func (d *disk) sight(names []string) (arrived []*area, absent bool) {
-	f := d.all
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	foreign := slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !strings.HasPrefix(name, idPrefix) })
-	for _, a := range f.areas {
-		isHere := slices.Contains(names, a.id)
-		if foreign = slices.DeleteFunc(foreign, func(id string) bool { return id == a.id }); a.lost {
-			continue
-		}
-		if a.disk != d && isHere && a.absent {
-			a.disk, arrived = d, append(arrived, a)
-		}
-		if a.disk == d {
-			a.absent, absent = !isHere, absent || !isHere
-		}
-	}
-	if !slices.Equal(foreign, d.foreign) && len(foreign) > 0 {
-		f.fuse.Logger.Warn("a cold disk has folders of another store, or lost ones, which this node leaves alone: delete them if no node needs them", "path", d.path, "folders", foreign)
-	}
-	d.foreign = foreign
-	return arrived, absent
-}
-
-// awaitsAny reports whether some names include a folder that is on record elsewhere, and so may be about to arrive.
-func (f *Folders) awaitsAny(names []string) bool {
-	for a := range f.places() {
-		if slices.Contains(names, a.id) {
-			return true
-		}
-	}
-	return false
-}
-
 // Look finds the files that are missing, for a store that is only read. It returns why a disk could not be listed, if one could not.
 func (f *Folders) Look() (err error) {
 	for a, d := range f.places() {
-		_, failure := d.compare(a)
+		failure := d.fail(d.do(func(fs vfs.FS) error {
+			s, err := readStamp(fs, d.dir(a))
+			if errors.Is(err, os.ErrNotExist) {
+				return errUnmounted
+			}
+			return cmp.Or(err, s.checkAge(f.standing(a).serial))
+		}))
+		if failure == nil {
+			_, failure = d.compare(a)
+		}
 		err = cmp.Or(err, failure)
 	}
 	return err
@@ -283,10 +229,11 @@ func (d *disk) compare(a *area) (unmarked []string, err error) {
 
 // reconcile makes the markers of the disk's folders agree with their files.
 func (d *disk) reconcile(k Keeper) (err error) {
-	for a, its := range d.all.places() {
-		if its == d {
-			err = cmp.Or(err, d.account(a, k), d.all.settle(a, k))
+	for _, a := range d.live() {
+		if d.all.standing(a).presence == present {
+			err = cmp.Or(err, d.account(a, k))
 		}
+		err = cmp.Or(err, d.all.settle(a, k))
 	}
 	return err
 }
@@ -305,27 +252,34 @@ func (d *disk) account(a *area, k Keeper) error {
 		if n, isSegment := folder.SegmentNumber(name); isSegment {
 			err = d.adopt(a, n, edges, k)
 		} else if stem, isCopy := strings.CutSuffix(name, copySuffix); isCopy && folder.IsNumbered(stem) {
-			if err = d.do(func(fs vfs.FS) error { return folder.RemoveIfExists(fs, fs.PathJoin(d.dir(a), name)) }); err != nil {
-				err = d.fail(err)
-			}
+			err = d.fail(d.do(func(fs vfs.FS) error { return folder.RemoveIfExists(fs, fs.PathJoin(d.dir(a), name)) }))
 		}
 	}
-	d.pruned = Edge{}
-	return err
+	if d.pruned = (Edge{}); err != nil {
+		return err
+	} else if ahead := d.all.standing(a).ahead; ahead > 0 {
+		if err := d.all.setSerial(a, ahead); err != nil {
+			return err
+		}
+	}
+	return d.listAside(a)
 }
 
-// adopt deals with a file that has no marker. If the store has that file elsewhere, this one is left over from a move, and is adopted and pruned
-// once the other has been. If the store has not come so far, its fast disk has been put back to an earlier day, and the number will have other blobs.
+// adopt deals with a file that has no marker:
+//
+//   - If the store has that number elsewhere, with the same bytes, the file is left over from a move. It stays until the other is gone.
+//   - If the store has it nowhere, and knows of all that was written to the folder, the file has lost its marker, and gets one.
+//   - Any other is set aside. The fast disk may have been put back to an earlier day, and then uses the number for other blobs.
 func (d *disk) adopt(a *area, n uint64, edges Edges, k Keeper) error {
 	f := d.all
 	var isElsewhere bool
 	var unknown error
-	isSealed := n < edges.Sealed || n >= folder.FirstShelf
+	mayBeOwn := (n < edges.Sealed || n >= folder.FirstShelf) && f.standing(a).ahead == 0
 	err := k.Exclude(func() {
 		if _, unknown = f.fs.Stat(f.hotPath(n)); errors.Is(unknown, os.ErrNotExist) {
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			if unknown, isElsewhere = nil, f.homes[n].area != nil; !isElsewhere && isSealed {
+			if unknown, isElsewhere = nil, f.homes[n].area != nil; !isElsewhere && mayBeOwn {
 				f.setHome(n, home{area: a})
 			}
 		} else {
@@ -337,12 +291,31 @@ func (d *disk) adopt(a *area, n uint64, edges Edges, k Keeper) error {
 		return err
 	case unknown != nil:
 		return f.fuse.ReadFailed(unknown)
-	case isElsewhere:
-		return nil
-	case isSealed:
+	case !isElsewhere && mayBeOwn:
 		return f.fuse.WriteFailed(mark(f.fs, f.record(a), folder.SegmentName(n)))
+	case isElsewhere && d.leftOver[d.pathOf(a, n)]:
+		return nil
+	case isElsewhere:
+		if same, err := d.isLeftOver(a, n); err != nil || same {
+			d.leftOver[d.pathOf(a, n)] = err == nil
+			return d.fail(err)
+		}
 	}
 	return d.setAside(a, n)
+}
+
+// isLeftOver reports whether a file without a marker has the bytes of the one that is in use. It is false if that cannot be read.
+func (d *disk) isLeftOver(a *area, n uint64) (bool, error) {
+	own, err := d.all.Open(n)
+	if err != nil {
+		return false, nil
+	}
+	defer own.Close()
+	want, err := digestOf(own)
+	if err != nil || want.size == 0 {
+		return false, nil
+	}
+	return d.matches(d.pathOf(a, n), want)
 }
 
 // filesPerPruning bounds how long writes wait for one.
@@ -354,10 +327,7 @@ func (d *disk) prune(k Keeper) error {
 	if err != nil || edges.Expired == d.pruned {
 		return err
 	}
-	for a, its := range d.all.places() {
-		if its != d {
-			continue
-		}
+	for _, a := range d.live() {
 		for some := range slices.Chunk(d.expired(a, edges.Expired), filesPerPruning) {
 			if err := d.remove(a, some, k); err != nil {
 				return err

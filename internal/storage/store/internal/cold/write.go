@@ -61,25 +61,8 @@ func (f *Folders) Write(n uint64, pieces []Piece) error {
 		if h, _ = f.homeOf(n); h.area != a || h.missing {
 			return d.offline(errors.New("a file has just been pruned or lost"))
 		}
-		err := d.do(func(fs vfs.FS) error {
-			if !h.unmade { // A file that is made again unnoticed would seem whole.
-				if _, err := fs.Stat(d.pathOf(a, n)); err != nil {
-					return err
-				}
-			}
-			return folder.ChangeFile(fs, d.pathOf(a, n), func(file vfs.File) error {
-				for _, p := range pieces {
-					if _, err := file.WriteAt(p.Data, p.Offset); err != nil {
-						return err
-					}
-				}
-				defer dropCache(file)
-				return errors.Join(file.SyncData(), durable.SyncDir(fs, d.dir(a)))
-			})
-		})
-		if err != nil {
-			err = d.fail(err)
-		} else if h.unmade {
+		err := d.write(h, n, pieces)
+		if err == nil && h.unmade {
 			err = f.fuse.WriteFailed(mark(f.fs, f.record(a), folder.SegmentName(n)))
 		}
 		f.mu.Lock()
@@ -91,4 +74,38 @@ func (f *Folders) Write(n uint64, pieces []Piece) error {
 		}
 		return err
 	})
+}
+
+// write needs d.changing.
+func (d *disk) write(h home, n uint64, pieces []Piece) (err error) {
+	a, now := h.area, d.all.standing(h.area)
+	if now.presence != present || now.disk != d {
+		return d.offline(errors.New("its folder has not been seen there"))
+	} else if h.unmade || !now.renewed {
+		err = d.renew(a)
+	}
+	if err == nil {
+		err = d.do(func(fs vfs.FS) error {
+			// A file that is made again unnoticed would seem whole, and one that has no marker may have other blobs.
+			if _, err := fs.Stat(d.pathOf(a, n)); err == nil && h.unmade {
+				return errAhead
+			} else if err != nil && (!h.unmade || !errors.Is(err, os.ErrNotExist)) {
+				return err
+			}
+			return folder.ChangeFile(fs, d.pathOf(a, n), func(file vfs.File) error {
+				for _, p := range pieces {
+					if _, err := file.WriteAt(p.Data, p.Offset); err != nil {
+						return err
+					}
+				}
+				defer dropCache(file)
+				return errors.Join(file.SyncData(), durable.SyncDir(fs, d.dir(a)))
+			})
+		})
+	}
+	if err != nil {
+		d.unwritable.Store(true)
+		d.doubted.Store(true)
+	}
+	return d.fail(err)
 }

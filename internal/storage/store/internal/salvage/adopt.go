@@ -19,8 +19,15 @@ const adoptedAtOnce = 16 << 20
 
 // Adoption is one pass over what a rebuild has set aside: see unclaimed.go. Once the node has jumped, it has
 // the headers that say which of those blobs were committed. Their blocks are then held, without certificates.
+// It also reads the files on cold disks that are not in use, and repairs damaged blocks from all of them.
 type Adoption struct {
 	aside
+	// Partial says that a cold folder has yet to be listed. Finds is the store's count of such news, from before the pass.
+	Partial bool
+	Finds   uint64
+
+	damaged   []indexdb.Span // in order
+	unused    int            // how many of the files, which come first, lie in folders that the store does not use
 	next      int            // of the files
 	shelves   []uint64       // that are still to be looked at
 	emptyFrom uint64         // where the search for empty blocks goes on, or zero
@@ -51,7 +58,7 @@ func readBy[T any](k Keeper, f func() (T, error)) (value T, err error) {
 }
 
 // Adoption returns nil if nothing has been set aside. It needs no lock.
-func (s *Salvager) Adoption(k Keeper) (*Adoption, error) {
+func (s *Salvager) Adoption(k Keeper, damaged []indexdb.Span) (*Adoption, error) {
 	a := &Adoption{aside: aside{store: s, keeper: k, inventory: map[int]*inventory{}, names: namespaces{}}, emptyFrom: 1, unplaced: map[uint64]doubt{}}
 	fs, found := s.Fuse.FS, false
 	var unread []string
@@ -68,13 +75,24 @@ func (s *Salvager) Adoption(k Keeper) (*Adoption, error) {
 			}
 		}
 	}
-	if !found {
+	a.Finds, a.damaged = s.Segments.Cold.Finds(), damaged
+	cold := s.Segments.Cold.Aside()
+	if !s.mayHaveOnlyCopies() && len(damaged) == 0 { // Its peers have what it lacks, with the certificates.
+		cold.Unused = nil
+	}
+	if a.Partial = cold.Partial; !found && len(cold.Own)+len(cold.Unused) == 0 {
+		if a.emptyFrom = 0; a.Partial {
+			return a, nil
+		}
 		return nil, nil
 	}
-	a.Files = slices.Concat(s.Segments.Cold.Aside(), a.Files, unread) // The last must not come between neighbours.
+	a.Files = slices.Concat(cold.Unused, cold.Own, a.Files, unread) // The last must not come between neighbours.
+	a.unused = len(cold.Unused)
 	var err error
-	if a.shelves, err = s.Segments.Shelves(); err != nil {
-		return nil, err
+	if found {
+		if a.shelves, err = s.Segments.Shelves(); err != nil {
+			return nil, err
+		}
 	}
 	if a.expired, err = readBy(k, s.ownExpired); err != nil {
 		return nil, err
@@ -112,6 +130,10 @@ func (a *Adoption) Step() (held []uint64, err error) {
 
 func (a *Adoption) adoptFile(i int) (held []uint64, err error) {
 	s, gathered, size := a.store, map[uint64][]chain.Blob{}, 0
+	above := a.expired.Height
+	if i < a.unused { // The note is only about this store's own files.
+		above = 0
+	}
 	flush := func() error {
 		for _, height := range slices.Sorted(maps.Keys(gathered)) {
 			if taken, err := a.offer(i, height, gathered[height]); err != nil {
@@ -128,7 +150,7 @@ func (a *Adoption) adoptFile(i int) (held []uint64, err error) {
 		if r.IsTable() {
 			return nil
 		}
-		heights, err := readBy(a.keeper, func() ([]uint64, error) { return s.wanting(r.Blob.Commitment(), a.expired.Height) })
+		heights, err := readBy(a.keeper, func() ([]uint64, error) { return a.wanting(r.Blob.Commitment(), above) })
 		for _, height := range heights {
 			gathered[height], size = append(gathered[height], r.Blob), size+r.Size()
 		}
@@ -141,11 +163,16 @@ func (a *Adoption) adoptFile(i int) (held []uint64, err error) {
 	return held, err
 }
 
-// wanting returns the older blocks that have committed some bytes, and have no certificate, or are skipped and lie above a height.
-func (s *Salvager) wanting(c chain.Hash, above uint64) (heights []uint64, err error) {
-	bounds := s.Ledger.Bounds()
-	err = s.Index.Hints(indexdb.CommitmentTopic(chain.Trace(c)), bounds.Older.High, func(height uint64, _ int) (bool, error) {
-		if _, err := s.Ledger.Certificate(height); errors.Is(err, folder.ErrSkipped) && height > above || errors.Is(err, folder.ErrDamaged) {
+// wanting returns the blocks that have committed some bytes and are damaged, and the older ones that have no certificate, or are skipped and lie above a height.
+func (a *Adoption) wanting(c chain.Hash, above uint64) (heights []uint64, err error) {
+	s, bounds := a.store, a.store.Ledger.Bounds()
+	err = s.Index.Hints(indexdb.CommitmentTopic(chain.Trace(c)), bounds.Tip.Height, func(height uint64, _ int) (bool, error) {
+		i, _ := slices.BinarySearchFunc(a.damaged, height, func(run indexdb.Span, height uint64) int { return cmp.Compare(run.High, height) })
+		if i < len(a.damaged) && a.damaged[i].Has(height) {
+			heights = append(heights, height)
+		} else if height > bounds.Older.High {
+			return true, nil
+		} else if _, err := s.Ledger.Certificate(height); errors.Is(err, folder.ErrSkipped) && height > above || errors.Is(err, folder.ErrDamaged) {
 			heights = append(heights, height)
 		}
 		return height > bounds.Kept, s.Fuse.Err()
