@@ -22,7 +22,7 @@ The simulator fails a run in which a replica touches a cold path.
 None of those that lost was built.
 
 **Where is a segment?** *Trying each folder in turn* needs no state. But one hung disk would then hold up reads of the others, a start would have to list them all, and with one unmounted nothing could be called missing. *The index* can be lost, and its rebuild would need every disk. *A log of moves* needs a format, checksums and compaction.
-We took an empty file for each cold segment, in a folder for each disk. It is atomic, takes no data block on a full disk, and comes back from a listing if it is lost.
+We took an empty file for each cold segment, in a folder for each disk. It is atomic, takes no data block, and comes back from a listing if it is lost.
 
 **Is the disk mounted?** A label file that is read after a failed open leaves a race with a remount. So the segments lie in a folder with a random name, and only a listing of that folder shows that one is missing. The node never makes that folder again, so it writes nothing under an empty mount point. A new store gets a new name, and never meets an earlier one's files.
 
@@ -35,6 +35,22 @@ Blocks above the tip are commits, however old, and pass through the fast disk.
 
 **Wrong guesses.** One flag for a hung disk would have let slow reads abort the very fsync that slows them, again and again. So a late read stops only reads.
 And the first pruning went through all cold files at each move, under a lock that appends share.
+
+## Stamps
+
+Testers found seven ways to lose or hide blobs, all because a folder was known by its name: an old copy had it, and so had the records in a copy of the home. And nothing that the chore did reached the device.
+
+Each folder now has a stamp, with a serial number and the store's path and inode. The number rises before each new file, first there and then on the fast disk. Reading it past the cache each second is also the probe of the device.
+
+| Option | Why not |
+|---|---|
+| Comparing only the lists of files | An old copy at the folder's own path looks like lost files. A copy from before a repair has every name |
+| A lock on the folder | It does nothing while the original is stopped, and its descriptor would keep a failing disk from being unmounted |
+| A random name of the home | `cp -a` copies it |
+| The home's path or inode alone | A move and a snapshot change them. So they only say where to look whether the other store still exists |
+| A checksum of each file in its marker | Repairs and shelves change files in place, and the headers already have every blob's hash |
+
+No rule can tell every copy from a snapshot. So a wrong guess must cost nothing: a file that the store does not know is never deleted, and an adoption reads all such files for the blobs that are lacking.
 
 ## Figures
 
@@ -60,4 +76,3 @@ Of 600 fresh seeds with cold folders, 301991426 exceeded the bound on work by 1.
 - A start does not see a cold file that was cut short. A read or the scrub does.
 - If the catalog's newest files and the index are lost while a cold disk is away, the node starts only once that is mounted or declared lost.
 - A path that is an empty mount point when it first enters `storage.cold` looks like any other folder.
-- An archive whose fast disk is lost without a backup does not use its old cold folders. It deletes none of them.

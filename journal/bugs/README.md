@@ -980,3 +980,19 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10413](a-slow-follower-confirmed-a-celestia-height-from-the-future.md) | A slow follower confirmed a Celestia height from the future | fixed |
 | [10409](a-confirmed-celestia-height-was-not-in-the-archive.md) | A confirmed Celestia height was not in the archive | fixed |
 | [10707](an-abandoned-opening-fenced-the-sequencer-that-tried-again.md) | An abandoned opening fenced the sequencer that tried again | fixed |
+| [10201](a-dead-cold-disk-was-ok.md) | A dead cold disk was `ok`, and its node ready | fixed |
+| [10202](a-hung-cold-disk-held-up-a-new-charter.md) | A hung cold disk stopped a validator at a new charter | fixed |
+| [10203](a-full-xfs-was-never-emptied.md) | A full XFS was never emptied into the cold folder | fixed |
+| [10204](a-cold-path-in-the-store-emptied-segments.md) | A cold path inside the store emptied every segment | fixed |
+| [10205](an-archive-went-back-to-an-old-cold-folder.md) | A short unmount sent an archive back to an old copy of its cold folder | fixed |
+| [10206](blobs-on-a-late-cold-disk-got-410.md) | Blobs on a cold disk that was mounted late got 410 | fixed |
+| [10207](a-copy-of-a-home-took-cold-segments.md) | A copy of a home took the original's cold segments away | fixed |
+| [10208](a-moved-cold-folder-left-an-empty-mount-point-in-use.md) | After a cold folder had moved, the node wrote under the empty mount point | fixed |
+| [10209](bad-sectors-on-a-cold-disk-were-never-repaired.md) | A long run of bad sectors on a cold disk was never repaired | fixed |
+| [10211](a-bad-sector-in-a-cold-record-kept-a-node-down.md) | One bad sector in a cold folder's record kept a node down | fixed |
+| [10214](a-read-only-cold-disk-held-up-a-refill.md) | One read-only cold disk kept a refill from ending | fixed |
+| [10215](a-renamed-cold-path-took-no-blobs.md) | A cold disk that was named by another path took no more blobs | fixed |
+| [10710](moving-a-node-left-its-cold-folders-behind.md) | The runbook's move of a node left its cold folders behind | fixed |
+| [12400](a-node-started-on-empty-mount-points.md) | A node started on empty mount points | fixed |
+| [12401](a-hot-file-displaced-a-cold-one-by-its-name.md) | A hot file displaced a cold one by its name alone | fixed |
+| [12402](an-archive-ignored-its-old-cold-folders.md) | An archive ignored its old cold folders, and told the operator to delete them | fixed |

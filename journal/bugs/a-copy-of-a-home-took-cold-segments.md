@@ -1,0 +1,16 @@
+# A copy of a home took the original's cold segments away
+
+- **Bug:** 10207
+- **State:** fixed
+- **Found by:** a model that tested the disks
+- **Tests:** `TestACopyOfAHomeChangesNoColdFileAndAMovedHomeKeepsThem`, `TestAStoreGetsBackTheSegmentsThatACopyOfItHasSetAside`
+
+**How it showed.** An archive's home was copied, as for a rehearsal, and the copy later ran for 5 s. The original then gave 503 for up to two thirds of its blobs. No release had the bug.
+
+**Cause.** Nothing tied a folder to one home. The copy set every newer segment aside, and the original never looked there.
+
+**Fix.** The [stamp](../cold-folders.md#stamps) names the store. Another store changes nothing in the folder while the named one has it on record, so a home can still be moved. Damaged blocks are repaired from what is set aside.
+
+**Limit.** A copy that cannot see the original, as in another container at the same path, looks like a snapshot that was put back, and takes the folder. A running original then stops writing there, and gets its segments back after a restart. `barge prune` on such a copy deletes the files that it knows.
+
+**Wrong guesses.** The first version removed a file without a marker if the store had the same bytes elsewhere. Such a copy then deleted what the original had moved since. And the chore pruned a folder that it had just refused.
