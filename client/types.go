@@ -15,7 +15,7 @@ type State string
 // The states of a node.
 const (
 	Live    State = "live"    // commits blocks as they are decided
-	Filling State = "filling" // does that too, but has yet to fetch older blocks or headers
+	Filling State = "filling" // does that too, but lacks a part of its window that a peer may have
 	Syncing State = "syncing" // behind, and catching up
 	Stalled State = "stalled" // sees no progress
 )
@@ -62,12 +62,12 @@ type Status struct {
 	EarlierOrders []chain.Order `json:"earlier_orders,omitempty" doc:"The signed ones before it that this node has gone by, oldest first"`
 
 	Sync    *Sync    `json:"sync,omitempty" doc:"Present while the node is catching up"`
-	Filling *Fill    `json:"filling,omitempty" doc:"Present while a node that has joined at the tip lacks older blocks or headers"`
+	Filling *Fill    `json:"filling,omitempty" doc:"Present while the node is filling, and while one that has joined at the tip lacks older blocks or headers"`
 	Wait    *Wait    `json:"wait,omitempty" doc:"Present on a validator while rebooted validators wait for others that are missing"`
 	Rebuild *Rebuild `json:"rebuild,omitempty" doc:"Present while the node rebuilds its index; until it has, height is 0"`
 	Repair  *Repair  `json:"repair,omitempty" doc:"Present while the node knows of committed blocks that lack their certificate or a blob"`
 	Older   *Older   `json:"older,omitempty" doc:"Present while the node lacks blocks before earliest_height that storage.keep or storage.archive has it keep"`
-	Copying string   `json:"copying,omitempty" doc:"Present while such a node may lack attestations that its peers or contacts have"`
+	Copying string   `json:"copying,omitempty" doc:"Present while such a node, or one that began with an empty store, may lack attestations that its peers or contacts have"`
 
 	Unsearched uint64 `json:"unsearched,omitempty" doc:"Present after a join or a rebuild: how many expired blocks it has yet to index. Until then a blob that it does not find gets 503, and not 404 or 410"`
 
@@ -120,6 +120,7 @@ type Rebuild struct {
 type Repair struct {
 	Pending     int `json:"pending" doc:"Blocks that it is asking its peers for"`
 	Unavailable int `json:"unavailable" doc:"Blocks that every connected peer has pruned. Only a node that keeps them longer can supply them"`
+	Lost        int `json:"lost,omitempty" doc:"Those of both counts that every validator, contact and connected peer has said it lacks too. Only the others keep the node from being live"`
 }
 
 // Older counts the blocks that a node skipped when it caught up, and is to keep.

@@ -143,6 +143,18 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "Only 50% of the power holds the whole window: replace no more disks"}
 
+  - name: a lost block pages for as long as it lasts
+    interval: 1m
+    input_series:
+      - {series: 'barge_lost_blocks{instance="a"}', values: 0 2x100 0}
+    alert_rule_test:
+      - eval_time: 100m
+        alertname: BargeBlocksLost
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "a lacks a part of 2 blocks, and so do all its peers"}
+      - {eval_time: 102m, alertname: BargeBlocksLost}
+
   - name: a validator that is cut off does not count, though it may sign
     interval: 1m
     input_series:

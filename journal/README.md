@@ -54,6 +54,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [signed-posts.md](signed-posts.md) | Who wrote a post, for how long is it valid, and when is it sent again? |
 | [refusals.md](refusals.md) | When is a refusal final? |
 | **One node** | |
+| [wholeness.md](wholeness.md) | When may a node say that it has its whole window, and when is a block lost? |
 | [layout.md](layout.md) | How was the replica split into parts, with no change of behaviour? |
 | [runs-before-the-release.md](runs-before-the-release.md) | What were the published figures at `9768bd4b`? |
 | [names.md](names.md) | Which words got the field's names, and what do the older entries call them? |

@@ -50,10 +50,10 @@ With --wait it asks until all are live and each validator votes, or until --time
 				if err := flags.printLine(cmd, s, describeStatus(s)); err != nil {
 					return err
 				}
-				if s.State != client.Live {
-					failures[i] = fmt.Errorf("%s is %s", s.Name, s.State)
-				} else if c, found := s.SilentFolder(); found {
+				if c, found := s.SilentFolder(); found && s.State == client.Filling {
 					failures[i] = fmt.Errorf("%s cannot read the blobs in %s, which is %s", s.Name, c.Path, c.State)
+				} else if s.State != client.Live {
+					failures[i] = fmt.Errorf("%s is %s", s.Name, s.State)
 				} else if waits && !isReady(s) {
 					failures[i] = fmt.Errorf("%s does not vote", s.Name)
 				}
@@ -73,8 +73,7 @@ With --wait it asks until all are live and each validator votes, or until --time
 const askAgainAfter = 200 * time.Millisecond
 
 func isReady(s client.Status) bool {
-	_, lacksBlobs := s.SilentFolder()
-	return s.State == client.Live && !lacksBlobs && (s.Voting || s.Role != "validator")
+	return s.State == client.Live && (s.Voting || s.Role != "validator")
 }
 
 func areReady(statuses []client.Status) bool {
@@ -143,7 +142,7 @@ func describeStatus(s client.Status) string {
 	} else if s.Sync != nil && s.Sync.Target > s.Height {
 		line("sync", "to %d at %.0f blocks/s, about %v left", s.Sync.Target, s.Sync.BlocksPerSecond, time.Duration(s.Sync.RemainingSeconds)*time.Second)
 	}
-	if f := s.Filling; f != nil {
+	if f := s.Filling; f != nil && f.BlocksLeft+f.HeadersLeft > 0 {
 		line("filling", "%d blocks (%.1f GB) and %d headers left", f.BlocksLeft, float64(f.BytesLeft)/1e9, f.HeadersLeft)
 		if f.RemainingSeconds > 0 {
 			fmt.Fprintf(&b, ", about %v", time.Duration(f.RemainingSeconds+1)*time.Second)
@@ -154,6 +153,9 @@ func describeStatus(s client.Status) string {
 	}
 	if s.Repair != nil {
 		line("repair", "%d blocks left to fetch again, and %d that every connected peer has pruned", s.Repair.Pending, s.Repair.Unavailable)
+	}
+	if s.Repair != nil && s.Repair.Lost > 0 {
+		line("lost", "a part of %d blocks, which every peer lacks too: post their blobs again, or start a node that has them", s.Repair.Lost)
 	}
 	for _, c := range s.Cold {
 		line("cold", "%s is %s: %d segments, %.1f GB free", c.Path, c.State, c.Files, float64(c.FreeBytes)/1e9)

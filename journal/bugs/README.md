@@ -996,3 +996,17 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12400](a-node-started-on-empty-mount-points.md) | A node started on empty mount points | fixed |
 | [12401](a-hot-file-displaced-a-cold-one-by-its-name.md) | A hot file displaced a cold one by its name alone | fixed |
 | [12402](an-archive-ignored-its-old-cold-folders.md) | An archive ignored its old cold folders, and told the operator to delete them | fixed |
+| [10101](a-node-was-live-with-half-a-block.md) | A node was live with half of a large block | fixed |
+| [9640](a-new-node-was-live-without-a-blob-that-was-away.md) | A new node was live without a blob whose only sound copy was away | fixed |
+| [9641](a-restart-made-a-new-node-live-without-a-blob.md) | A restart made a new node live without a blob | fixed |
+| [12350](a-stalled-refill-passed-for-live.md) | A refill that stalled for 10 s passed for live | fixed |
+| [12351](the-alert-and-a-newcomer-overlooked-lost-segments.md) | The alert and a newcomer's readiness overlooked lost segments | fixed |
+| [12352](a-new-disk-was-live-before-it-had-the-attestations.md) | A new disk was live before it had the attestations | fixed |
+| [12353](a-failed-survey-counted-as-clean.md) | A survey that failed counted as clean | fixed |
+| [10213](a-lost-index-hid-a-half-done-refill.md) | A node that lost its index amid a refill was live | fixed |
+| [10105](nodes-that-had-just-joined-withheld-their-headers.md) | A new validator could not join from peers that had just joined | fixed |
+| [10103](a-second-base-left-gaps-that-nobody-fetched.md) | A node that replaced its base never finished filling | fixed |
+| [10104](a-second-base-stopped-a-filling-node.md) | A filling node exited when it replaced its base | fixed |
+| [11106](a-longer-retention-stopped-a-joining-node.md) | A joining node exited when it learned of a longer retention | fixed |
+| [10310](pruning-every-node-lost-the-positions.md) | Pruning every node lost the positions of ordered namespaces | fixed |
+| [10504](equal-records-were-lost-with-index-and-catalog.md) | A rebuilt archive could not place records with equal bytes | fixed |

@@ -3,7 +3,7 @@
 - **Bug:** 511
 - **State:** fixed
 - **Found by:** a stress test
-- **Tests:** `TestANodeIsRefillingUntilItsSurveyHasReachedTheTip`
+- **Tests:** `TestANodeIsNotWholeUntilItsSurveyHasReachedTheTip`
 
 **How it showed.** A follower with 24,000 blocks that had lost its index and a recent catalog file was `live`, and 0.1 to 0.3 s later `syncing` again.
 

@@ -16,3 +16,5 @@ The loss is counted before the folder forgets its files, and the node is not liv
 **Cost.** A load balancer now passes over a node whose cold disk is unmounted or hangs, although it takes posts.
 
 **Limit.** As with any damage, a node that gets too few of the lost blocks back in a trial calls itself live again, since no node may have them. Its status still has the line `repair`.
+
+**Since.** The trial is gone: see [12350](a-stalled-refill-passed-for-live.md). Such a node is now `filling`, and serves.

@@ -84,6 +84,11 @@ func (a *Attester) servePage(p *peer, from uint64) {
 		m.List = append(m.List, e.Attestation)
 	}
 	if len(m.List) == wire.PageOfAttestations || from >= a.firstRecent() || !a.isYetToCopy(from) {
+		if len(m.List) == 0 && a.sweeper.isThrough && (from >= a.olderEnd || a.older.isThrough) { // Its next one tells the asker how far it has none.
+			if next, found := a.Slots.First(from); found {
+				m.List = append(m.List, next.Attestation)
+			}
+		}
 		a.send(m, p)
 	}
 }

@@ -66,6 +66,7 @@ type Blocks interface {
 type Standing struct {
 	Unsure   bool   // whether the store's blocks are on the chosen branch
 	Syncing  bool   // so that its newest blocks are not the chain's
+	IsAtTip  bool   // It commits fresh blocks.
 	Upstream string // the name of a follower's
 	// Slowness is [timing.Slowness.Factor]. Ticks are so much longer, or validators that are short of CPU would all stand in for each other.
 	Slowness float64
@@ -168,6 +169,7 @@ func New(c Config) *Attester {
 			s.twins = append(s.twins, &twin{Contact: contact})
 		}
 	}
+	a.owes = c.Slots.Owes()
 	a.recallEndorsements()
 	return a
 }

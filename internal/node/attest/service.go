@@ -27,6 +27,7 @@ type Service struct {
 	sessions  sessions
 	attested  atomic.Uint64
 	isThrough atomic.Bool
+	owedFrom  atomic.Uint64
 	progress  atomic.Value // a string
 }
 
@@ -34,6 +35,7 @@ type Service struct {
 func NewService(c Config) *Service {
 	s := &Service{attester: New(c), queue: make(chan func(), queueLength)}
 	s.progress.Store(s.attester.progress())
+	s.owedFrom.Store(s.attester.owedFrom())
 	return s
 }
 
@@ -54,6 +56,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.sessions.show(s.attester)
 		work()
 		s.attested.Store(s.attester.attested)
+		s.owedFrom.Store(s.attester.owedFrom())
 		s.isThrough.Store(s.attester.sweeper.isThrough)
 		s.progress.Store(s.attester.progress())
 		runtime.Gosched() // On one core, the replica goes first.
@@ -65,6 +68,14 @@ func (s *Service) Attested() uint64 { return s.attested.Load() }
 
 // IsCopying reports whether the node has yet to ask its peers for some of the window's attestations.
 func (s *Service) IsCopying() bool { return !s.isThrough.Load() }
+
+// Owes reports whether the node has begun with an empty store, and has not been through its window since. The recent blocks need no copy, since they are sought until they are attested.
+func (s *Service) Owes() bool { return s.owedFrom.Load() > 0 && s.attester.firstRecent() > 1 }
+
+// OwesIrreplaceable is [Service.Owes] for the attestations that the validators in office could not sign again.
+func (s *Service) OwesIrreplaceable() bool {
+	return s.Owes() && s.attester.hasRetiredSigners(s.owedFrom.Load())
+}
 
 // Progress says which attestations the node has yet to ask its peers or twins for, or nothing.
 func (s *Service) Progress() string { return s.progress.Load().(string) }

@@ -18,6 +18,7 @@ type sweeper struct {
 	next           uint64  // the first height of the page at hand
 	answers, ticks int     // for it
 	answered       []*peer // likewise
+	resumesAt      uint64  // the lowest height from next on that any of them may have
 	isThrough      bool    // It has reached its end since the node last synced.
 	isSettled      bool    // It has not gone back since, and has written what it copied.
 	twins          []*twin
@@ -34,6 +35,7 @@ type pager struct {
 	olderEnd uint64
 	isSplit  bool // Those heights have been divided since the node last synced.
 	turn     int  // among the peers
+	owes     bool // See [attestdir.Slots.Owe].
 	// pagesOwed has the first height of the page that each peer owes.
 	pagesOwed map[*peer]uint64
 }
@@ -56,6 +58,11 @@ func (a *Attester) sweep() {
 	}
 	budget := checksPerTick
 	if a.sweepTo(&a.sweeper, a.firstRecent(), &budget) {
+		if a.owes && a.standing.IsAtTip {
+			err := a.Slots.Settle()
+			a.owes = err != nil
+			a.warn("cannot store an attestation", err)
+		}
 		a.sweepTo(&a.older, a.olderEnd, &budget)
 	}
 }
@@ -87,6 +94,9 @@ func (a *Attester) sweepTo(s *sweeper, limit uint64, budget *int) (isAtEnd bool)
 				return false
 			}
 			s.leaveIncomplete()
+			if held == 0 {
+				end = min(max(end, a.endOfBlank(s)), limit)
+			}
 		}
 		if s.turnTo(end); end == limit {
 			a.endSweep(s)
@@ -95,6 +105,41 @@ func (a *Attester) sweepTo(s *sweeper, limit uint64, budget *int) (isAtEnd bool)
 	return s.next >= limit
 }
 
+// owedFrom returns the first height that a node which owes has yet to sweep, and zero for any other.
+func (p *pager) owedFrom() uint64 {
+	if !p.owes {
+		return 0
+	}
+	return max(p.sweeper.next, 1)
+}
+
+// hasRetiredSigners reports whether any block of the window from a height on was attested by a key that is no longer in office.
+func (c *Config) hasRetiredSigners(from uint64) bool {
+	bounds := c.Blocks.Bounds()
+	inOffice := c.Genesis.CharterAt(bounds.Tip.Height)
+	hasRetired := func(v chain.Member) bool {
+		return !slices.ContainsFunc(inOffice.Validators, func(w chain.Member) bool { return w.BLSKey == v.BLSKey })
+	}
+	for ch := c.Genesis.CharterAt(max(from, bounds.Oldest())); ch != nil && ch.Number < inOffice.Number; ch = ch.Successor() {
+		if ch.Attests() && slices.ContainsFunc(ch.Validators, hasRetired) {
+			return true
+		}
+	}
+	return false
+}
+
+// endOfBlank returns the first height from the page at hand on that this node or a peer may have. A long past without attestations then takes no longer than a page.
+func (a *Attester) endOfBlank(s *sweeper) uint64 {
+	if slices.ContainsFunc(a.peers, s.awaits) {
+		return s.next
+	} else if own, found := a.Slots.First(s.next); found {
+		return min(s.resumesAt, own.Height)
+	}
+	return s.resumesAt
+}
+
+func (s *sweeper) awaits(p *peer) bool { return !p.hasLied && !slices.Contains(s.answered, p) }
+
 func (s *sweeper) turnTo(page uint64) {
 	s.next, s.answers, s.ticks, s.answered, s.enoughAt = page, 0, 0, nil, 0
 }
@@ -102,8 +147,7 @@ func (s *sweeper) turnTo(page uint64) {
 // hasAskedEnough is not content with the first few answers, which may all be those of other new nodes.
 // The chain must also have gone on since, or those may be all that are in reach.
 func (a *Attester) hasAskedEnough(s *sweeper) bool {
-	owesAnswer := func(p *peer) bool { return !p.hasLied && !slices.Contains(s.answered, p) }
-	if s.answers < answersPerPage || slices.ContainsFunc(a.peers, owesAnswer) && s.ticks < max(ticksPerPage, len(a.peers)) {
+	if s.answers < answersPerPage || slices.ContainsFunc(a.peers, s.awaits) && s.ticks < max(ticksPerPage, len(a.peers)) {
 		s.enoughAt = 0
 		return false
 	}
@@ -137,6 +181,13 @@ func (a *Attester) onPage(p *peer, page []chain.Attestation) {
 	delete(a.pagesOwed, p)
 	for _, s := range a.sweepers() {
 		if from == s.next {
+			first := from
+			if len(page) == 1 {
+				first = page[0].Height
+			}
+			if s.answers == 0 || first < s.resumesAt {
+				s.resumesAt = first
+			}
 			s.answers, s.answered = s.answers+1, including(s.answered, p)
 		}
 	}

@@ -156,11 +156,12 @@ func (n *node) Status() client.Status {
 			RemainingSeconds: s.Sync.Remaining.Seconds(), HeadersLeft: s.Sync.HeadersLeft,
 		}
 	}
-	if held, left := n.store.Bounds(), s.Sync.Filling; held.IsFilling() || s.State == replica.Filling {
-		status.Filling = &client.Fill{WholeFrom: held.Whole(), BlocksLeft: left.Blocks, BytesLeft: left.Bytes, HeadersLeft: left.Headers, RemainingSeconds: left.Remaining.Seconds()}
-		if status.State == client.Live { // It has just taken another base.
-			status.State = client.Filling
-		}
+	whole := n.wholeness()
+	if status.State == client.Live && !whole.IsWhole() { // The loop has yet to see that.
+		status.State, status.Reason = client.Filling, strings.TrimSuffix(whole.Reason()+"; "+status.Reason, "; ")
+	}
+	if left := s.Sync.Filling; whole.IsFilling() || status.State == client.Filling {
+		status.Filling = &client.Fill{WholeFrom: whole.From, BlocksLeft: left.Blocks, BytesLeft: left.Bytes, HeadersLeft: left.Headers, RemainingSeconds: left.Remaining.Seconds()}
 	}
 	if left := n.store.Bounds().Unhinted; left.High > 0 {
 		status.Unsearched = left.High + 1 - left.Low
@@ -168,8 +169,9 @@ func (n *node) Status() client.Status {
 	if s.Lags {
 		status.CertifiedHeight = s.Height + uint64(len(s.Ahead.Above(s.Height)))
 	}
-	if s.Sync.Repairs+s.Sync.Unavailable > 0 {
-		status.Repair = &client.Repair{Pending: s.Sync.Repairs, Unavailable: s.Sync.Unavailable}
+	pending := max(s.Sync.Repairs, int(whole.Damaged+whole.Lost)-s.Sync.Unavailable) // The loop may have yet to list them, or be storing their repairs.
+	if pending+s.Sync.Unavailable > 0 {
+		status.Repair = &client.Repair{Pending: pending, Unavailable: s.Sync.Unavailable, Lost: int(whole.Lost)}
 	}
 	if s.Resume != nil {
 		status.Wait = client.NewWait(n.home.Genesis, *s.Resume)
@@ -179,9 +181,6 @@ func (n *node) Status() client.Status {
 		status.Older = new(client.Older(s.Sync.Older))
 	}
 	status.Copying, status.Cold = n.copying(), n.coldFolders()
-	if status.State == client.Live && n.store.ColdLosses() != s.ColdLosses { // The folder no longer shows the loss, and the loop has yet to.
-		status.State, status.Reason = client.Syncing, replica.Refilling
-	}
 	return status
 }
 

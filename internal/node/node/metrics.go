@@ -126,10 +126,15 @@ func (r registry) addStatus(n *node) {
 	r.gauge("pending_blobs", "Blobs posted here and not yet committed.", func() int { return status().PendingBlobs })
 	r.gauge("offers", "Offers of posts that this validator keeps for its turns to propose; 0 on a follower.", func() int { return status().Offers })
 	r.gauge("sync_target_height", "The highest height known to be committed.", func() int { s := status(); return int(max(s.Height, s.Sync.Target)) })
-	r.gauge("filling", "1 while the node lacks blocks of its window or headers, whatever its state.", func() int { return one(n.store.Bounds().IsFilling()) })
+	r.addWholeness(n)
 	r.gauge("filling_bytes_left", "About how many bytes of its window the node has yet to fetch.", func() int { return int(status().Sync.Filling.Bytes) })
 	r.gauge("repairs_pending", "Damaged blocks that are still to be fetched again.", func() int { return status().Sync.Repairs })
 	r.gauge("repairs_unavailable", "Damaged blocks that every connected peer has pruned.", func() int { return status().Sync.Unavailable })
+}
+
+func (r registry) addWholeness(n *node) {
+	r.gauge("filling", "1 while the node does not have its whole window, whatever its state. Lost blocks do not count.", func() int { return one(!n.wholeness().IsWhole()) })
+	r.gauge("lost_blocks", "Blocks of its window that the node lacks a part of, and that every peer has said it lacks too.", func() int { return int(n.wholeness().Lost) })
 }
 
 func (r registry) addClock(n *node) {

@@ -125,7 +125,7 @@ func (n *node) report(ctx context.Context) error {
 				"remaining", s.Sync.Remaining.Round(time.Second), "reason", s.Reason)
 		case s.State == replica.Filling:
 			left := s.Sync.Filling
-			n.log.Info("still filling", "whole_from", n.store.Bounds().Whole(), "blocks_left", left.Blocks, "headers_left", left.Headers, "remaining", left.Remaining.Round(time.Second))
+			n.log.Info("still filling", "reason", s.Reason, "whole_from", n.wholeness().From, "blocks_left", left.Blocks, "headers_left", left.Headers, "remaining", left.Remaining.Round(time.Second))
 		case s.State == replica.Stalled:
 			n.log.Warn("still stalled", "height", s.Height, n.round(s.Round), "peers", s.Peers, "down", strings.Join(n.roster.Down(), ","), "reason", s.Reason)
 		}

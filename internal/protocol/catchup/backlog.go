@@ -20,6 +20,9 @@ type backlog struct {
 	urgent    heights   // those of them for which a reader may be waiting
 	damagedAt time.Time // since when any has been
 
+	news    news
+	inquiry inquiry
+
 	older  span    // the store's; see [store.Bounds]
 	gaps   heights // skipped in jumps, although the node is to keep them; until they are listed, all of older
 	listed bool
@@ -31,6 +34,11 @@ type backlog struct {
 
 	renewedAt time.Time // when the last contact answered after [Syncer.RenewSearch]
 
+	adopting
+}
+
+// adopting is what an [adopter] has told the backlog.
+type adopting struct {
 	adoptions int     // that are under way; see [store.Adoption]
 	unplaced  heights // of which an adoption has left blobs in the files that are set aside
 	unread    heights // of which it may have, since it has failed
@@ -39,18 +47,19 @@ type backlog struct {
 // sweep is how far a peer has been asked for the backlog, from the oldest height upward, since those are pruned first.
 // Its word that it lacks a run counts for that peer alone.
 type sweep struct {
-	asked   heights // in vain, since the sweep began
-	lacks   heights // those of which it has said, in any sweep, that it does not hold them
-	search  uint32  // its word that it is looking for some of them itself; see [backlog.search]
-	movedAt time.Time
-	repeats int  // sweeps in a row that have brought nothing new
-	isOwed  bool // since [Syncer.RenewSearch], until it has been asked for every gap
+	asked     heights // in vain, since the sweep began
+	lacks     heights // those of which it has said, in any sweep, that it does not hold them
+	search    uint32  // its word that it is looking for some of them itself; see [backlog.search]
+	movedAt   time.Time
+	repeats   int  // sweeps in a row that have brought nothing new
+	isEvasive bool // In this sweep it has neither given nor denied some block.
+	isOwed    bool // since [Syncer.RenewSearch], until it has been asked for every gap
 }
 
 // Repair asks for a block that is damaged, or lacking below a base, to be fetched before any others, since a reader may be waiting for it.
 //
 // No block is turned away, or old damage that nobody can repair would shut out new damage that
-// anybody can. The oldest single block makes room instead, and the scrub finds it again.
+// anybody can. The oldest single block makes room instead, and comes back if the store has found it damaged.
 func (s *Syncer) Repair(height uint64) {
 	if d := &s.backlog.debt; d.owes(height) || s.backlog.storing.heights.has(height) {
 		if d.owes(height) && !d.Unplaced().Has(height) && len(d.wanted) < maxRepairs {
@@ -62,6 +71,7 @@ func (s *Syncer) Repair(height uint64) {
 	if b := s.backlog; len(b.urgent) >= maxRepairs && !b.urgent.has(height) {
 		if oldest := b.urgent[0]; slices.Contains(b.damaged, oldest) {
 			b.damaged.remove(oldest)
+			b.news.hasDropped = true
 		}
 		b.urgent = b.urgent[1:]
 	}
@@ -71,13 +81,21 @@ func (s *Syncer) Repair(height uint64) {
 
 // RepairRun asks for the blocks from first through last to be fetched again.
 func (s *Syncer) RepairRun(first, last uint64) {
-	for _, fresh := range (heights{{first, last}}).without(s.backlog.damaged) {
+	s.backlog.news.unrecorded.add(span{first, last})
+	s.backlog.listRepair(span{first, last})
+}
+
+func (b *backlog) listRepair(run span) {
+	s := b.syncer
+	for _, fresh := range (heights{run}).without(s.backlog.damaged) {
 		for _, p := range s.peers {
 			p.sweep.asked.remove(fresh)
 			p.sweep.lacks.remove(fresh)
 			p.sweep.repeats = 0
 		}
+		s.backlog.inquiry.forget(fresh)
 		s.backlog.damaged.add(fresh)
+		s.backlog.inquiry.hasNews = true // A node without peers needs nobody's word.
 	}
 	s.clock.changed = true
 }
@@ -86,6 +104,7 @@ func (s *Syncer) RepairRun(first, last uint64) {
 func (b *backlog) prune(below uint64) {
 	b.damaged.remove(span{0, below - 1})
 	b.urgent.remove(span{0, below - 1})
+	b.inquiry.lost.remove(span{0, below - 1})
 	b.debt.wanted.remove(span{0, b.debt.earliest - 1})
 }
 
@@ -168,13 +187,23 @@ func (b *backlog) hasRoom() bool {
 }
 
 func (b *backlog) pick(p *peer, h heights) uint64 {
+	if !b.mayAsk(p) {
+		return 0
+	} else if height := h.outside(p.sweep.asked); height > 0 {
+		return height
+	}
+	return b.inquiry.undenied(p, h)
+}
+
+// mayAsk reports whether a peer may get another request. It begins the next sweep if that is due.
+func (b *backlog) mayAsk(p *peer) bool {
 	switch load := b.syncer.pipeline.load(p); {
 	case load > 0 && b.syncer.Chooser.standingOf(p) != proven:
-		return 0
+		return false
 	case load == 0 && len(p.sweep.asked) > 0 && b.isDue(p.sweep):
-		p.sweep.asked, p.sweep.repeats = nil, p.sweep.repeats+1
+		p.sweep.asked, p.sweep.repeats, p.sweep.isEvasive = nil, p.sweep.repeats+1, false
 	}
-	return h.outside(p.sweep.asked)
+	return true
 }
 
 // isDue reports whether the rest after a sweep is over, which doubles each time. It stays short while the peer may hold a block that is damaged or owed,
@@ -196,7 +225,19 @@ func (b *backlog) refused(r *request, reply Checked) {
 	if r.window > 0 && (reply.search > 0 || !w.asked.has(b.gaps.from(1))) && reply.search != w.search {
 		w.search, w.repeats = reply.search, 0 // Word that goes round a ring must die out soon.
 	}
-	switch edge := min(max(reply.first, reply.edge), endless); {
+	edge := min(max(reply.first, reply.edge), endless)
+	switch {
+	case r.form == asRows: // See [Collector.settle].
+	case reply.withholds && !reply.owes, reply.isUnjudged:
+		w.isEvasive = true
+	case reply.pruned && edge > 0:
+		b.inquiry.deny(r.peer, span{r.first, edge - 1})
+	case reply.height < r.first:
+		b.inquiry.deny(r.peer, r.span)
+	default:
+		b.inquiry.deny(r.peer, run)
+	}
+	switch {
 	case reply.withholds && b.debt.owes(r.first): // It may be filling too, and have the blocks below.
 		w.lacks, run = nil, r.span
 	case reply.withholds: // It shows no block, and may hold them all.
@@ -250,6 +291,9 @@ func (b *backlog) take(from *peer, block chain.Block) {
 	if from.sweep.lacks.has(height) { // It has come by more.
 		from.sweep.lacks = nil
 	}
+	if from.denials.heights.has(height) {
+		from.denials = denials{}
+	}
 	from.sweep.movedAt, from.sweep.repeats = s.clock.now, 0
 	b.remove(height)
 }
@@ -270,7 +314,7 @@ func (b *backlog) remove(height uint64) {
 	if b.gaps.has(height) {
 		b.gaveAt = b.syncer.clock.now
 	}
-	for _, h := range []*heights{&b.gaps, &b.damaged, &b.urgent, &b.debt.wanted} {
+	for _, h := range []*heights{&b.gaps, &b.damaged, &b.urgent, &b.news.unrecorded, &b.debt.wanted} {
 		h.remove(span{height, height})
 	}
 	b.syncer.clock.changed = true

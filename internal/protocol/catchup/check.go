@@ -16,8 +16,9 @@ type Checked struct {
 	tip chain.Certified
 	claims
 
-	large   large
-	hasRows bool // It has all the rows that were asked for.
+	large      large
+	hasRows    bool // It has all the rows that were asked for.
+	isUnjudged bool // It has a block that this node cannot check yet.
 
 	first   uint64      // the height of the first block or header
 	lowest  chain.Proof // of the first block
@@ -28,11 +29,11 @@ type Checked struct {
 
 // claims is the part of a reply that is only its sender's word.
 type claims struct {
-	height                     uint64
-	pruned, archive, withholds bool
-	edge                       uint64 // where its blocks begin, if it cannot send the first
-	search                     uint32
-	left                       Salvage // of a block that it cannot send whole, or of some rows
+	height                           uint64
+	pruned, archive, withholds, owes bool
+	edge                             uint64 // where its blocks begin, if it cannot send the first
+	search                           uint32
+	left                             Salvage // of a block that it cannot send whole, or of some rows
 }
 
 // large is what a reply has of a block whose blobs travel by rows.
@@ -65,7 +66,7 @@ func (c *Checked) span() span { return span{c.first, c.first + uint64(c.count())
 // goes, so it shares nothing with a [Syncer] and may run on any goroutine.
 func Check(charter *chain.Charter, reply *wire.SyncReply) Checked {
 	c := Checked{id: reply.ID, claims: claims{
-		height: reply.Height, pruned: reply.Pruned, archive: reply.Archive, withholds: reply.Withholds, search: reply.Search, left: Salvage{Header: reply.Damaged, Blobs: reply.Intact},
+		height: reply.Height, pruned: reply.Pruned, archive: reply.Archive, withholds: reply.Withholds, owes: reply.Owes, search: reply.Search, left: Salvage{Header: reply.Damaged, Blobs: reply.Intact},
 	}}
 	headers := reply.Headers
 	if reply.Pruned && len(reply.Blocks) == 0 && len(headers) == 1 {
@@ -96,6 +97,7 @@ func (c *Checked) addBlocks(charter *chain.Charter, claimed []wire.Block) error 
 	for _, b := range claimed {
 		certified, err := charter.CertifyCommit(b.Proof)
 		if errors.Is(err, chain.ErrUnknownCharter) { // One of the blocks before it may announce it.
+			c.isUnjudged = true
 			return nil
 		} else if err != nil {
 			return err

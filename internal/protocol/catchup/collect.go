@@ -24,14 +24,15 @@ type Collector struct {
 // collection is one block whose rows are being fetched.
 type collection struct {
 	large
-	span                    // its one height
-	sender  *peer           // of the header
-	blobs   []chain.Blob    // by index; zero until it has come
-	lacking []chain.RowSpan // the rows that have such a blob
-	bytes   int             // of all its blobs
-	begun   bool            // Its bytes count as held.
-	reading bool            // The store is being asked for those that it has.
-	movedAt time.Time       // when it was begun, or a blob last came
+	span                       // its one height
+	sender     *peer           // of the header
+	blobs      []chain.Blob    // by index; zero until it has come
+	lacking    []chain.RowSpan // the rows that have such a blob
+	bytes      int             // of all its blobs
+	begun      bool            // Its bytes count as held.
+	reading    bool            // The store is being asked for those that it has.
+	isWithheld bool            // A peer may have more of some rows than it has sent.
+	movedAt    time.Time       // when it was begun, or a blob last came
 }
 
 // part is some rows of a block.
@@ -94,7 +95,7 @@ func (p part) receive(reply *Checked, now time.Time) error {
 		return errors.New("blobs that are not of the rows that were asked for")
 	}
 	reply.hasRows = len(reply.left.Blobs) > 0 && !slices.ContainsFunc(c.lacking, func(row chain.RowSpan) bool { return p.rows.Has(row.Row) })
-	if c.certified.IsZero() { // Nobody else is asked.
+	if c.isWithheld = c.isWithheld || reply.withholds; c.certified.IsZero() { // Nobody else is asked.
 		c.lacking = slices.DeleteFunc(c.lacking, func(row chain.RowSpan) bool { return p.rows.Has(row.Row) })
 	}
 	return nil
@@ -126,7 +127,11 @@ func (k *Collector) settle() {
 			s.take(c.sender, []chain.Block{block})
 		} else {
 			s.takeBlobs(c.sender, Salvage{Header: c.header, Blobs: slices.DeleteFunc(slices.Clone(c.blobs), isAbsent)})
-			s.backlog.pass(c.sender, c.span)
+			if s.backlog.pass(c.sender, c.span); c.first <= s.tip && len(c.lacking) == 0 && !c.isWithheld { // It has answered for every row.
+				s.backlog.inquiry.deny(c.sender, c.span)
+			} else {
+				c.sender.sweep.isEvasive = true
+			}
 		}
 	}
 	s.pipeline.forget(func(r *request) bool { return r.form == asRows && !slices.Contains(k.blocks, r.part.block) })
@@ -187,7 +192,7 @@ func (k *Collector) pick(p *peer, h heights) uint64 {
 	for _, c := range k.blocks {
 		switch {
 		case !h.has(c.first), c.certified.IsZero() && p != c.sender:
-		case c.first <= k.syncer.tip && !p.sweep.asked.has(c.first),
+		case c.first <= k.syncer.tip && (c.certified.IsZero() || !p.sweep.asked.has(c.first)), // A row that the sender lacks says nothing of the next.
 			c.first > k.syncer.tip && p.pruned < c.first && k.syncer.Chooser.liveHadItsChance(p, c.first):
 			return c.first
 		}

@@ -108,10 +108,13 @@ func (d *debt) isPutOff() bool {
 // pick returns the start of the highest run that fits a reply, and that a peer has not been asked for in vain.
 func (d *debt) pick(p *peer, h heights) uint64 {
 	s := d.syncer
-	if s.backlog.pick(p, h) == 0 {
+	if !s.backlog.mayAsk(p) {
 		return 0
 	}
 	unasked := h.without(p.sweep.asked)
+	if len(unasked) == 0 {
+		return s.backlog.inquiry.undenied(p, h)
+	}
 	run := unasked[len(unasked)-1]
 	return run.last + 1 - min(uint64(run.len()), fitting(s.pipeline.blockBytes, maxBlocks))
 }

@@ -42,12 +42,32 @@ func (h heights) outside(other heights) uint64 {
 	return height
 }
 
-func (h heights) without(other heights) heights {
-	rest := slices.Clone(h)
-	for _, run := range other {
-		rest.remove(run)
+func (h heights) without(other heights) (rest heights) {
+	for _, run := range h {
+		for _, gone := range other[other.index(run.first):] {
+			if gone.first > run.last {
+				break
+			} else if gone.first > run.first {
+				rest = append(rest, span{run.first, gone.first - 1})
+			}
+			run.first = min(gone.last, run.last) + 1
+		}
+		if run.first <= run.last {
+			rest = append(rest, run)
+		}
 	}
 	return rest
+}
+
+// take removes the lowest members, up to a number, and returns them.
+func (h *heights) take(limit int) (taken []uint64) {
+	for height := h.from(1); height > 0 && len(taken) < limit; height = h.from(height + 1) {
+		taken = append(taken, height)
+	}
+	if len(taken) > 0 {
+		h.remove(span{0, taken[len(taken)-1]})
+	}
+	return taken
 }
 
 func (h heights) count() (n int) {

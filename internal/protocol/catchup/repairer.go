@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -19,21 +20,20 @@ const heightsPerSearch = 64
 // Repairer tells a [Syncer] which blocks of the store need repair or were skipped, and stores what it fetches for them.
 // Peers prune those blocks in time, so it does not wait for a reader or the scrub to meet them.
 type Repairer struct {
-	env     *host.Env
-	syncer  *Syncer
-	started bool
-	adopter adopter
-	writer  writer
+	env      *host.Env
+	syncer   *Syncer
+	started  bool
+	adopter  adopter
+	writer   writer
+	recorder recorder
 
 	widened     bool // That waits until the store has all its headers and hints.
 	mayTakeBase bool
 
-	settled bool      // The replica before this one had done refilling. The survey then only tells the new syncer what is damaged.
-	looking bool      // The survey has yet to reach the tip.
-	losses  uint64    // of cold files, when it began
-	lost    heights   // what it has found, and has not come back since
-	hopeful time.Time // when it last found some, peers last completed a quota, or there was no peer to ask
-	quota   quota
+	isSurveying  bool
+	surveyAt     time.Time // when to try again after a survey has failed
+	surveyFrom   uint64    // where the survey goes on, or zero
+	surveyFailed uint64    // where this pass has first failed, or zero
 
 	spares spareSearch
 }
@@ -45,22 +45,16 @@ type spareSearch struct {
 	from   uint64
 }
 
-// quota counts the lost blocks that have come back since there were last enough for a trial.
-type quota struct {
-	blocks uint64
-	bytes  int
-}
-
 // NewRepairer returns a Repairer that has not yet looked at the store.
 func NewRepairer(env *host.Env, syncer *Syncer) *Repairer {
 	m := &Repairer{env: env, syncer: syncer, adopter: adopter{env: env, syncer: syncer}, writer: writer{env: env, syncer: syncer}}
+	m.recorder = recorder{env: env, syncer: syncer}
 	syncer.Collector.own, m.writer.repaired = m.readOwn, m.stored
 	return m
 }
 
 // Succeed goes on where the repairer of the last replica has ended.
 func (m *Repairer) Succeed(last *Repairer) {
-	m.settled = last.settled || last.started && !last.Refilling()
 	m.syncer.fastForward.joiner.isNew = last.syncer.fastForward.joiner.isNew
 }
 
@@ -87,7 +81,7 @@ func (m *Repairer) readOwn(h *chain.Header, then func([]chain.Blob)) {
 }
 
 // Tend must precede each [Syncer.Step]. Its first call begins a survey of the
-// store, which is at the node's start or at the end of a rebuild. So does the loss of a cold file.
+// store, which is at the node's start or at the end of a rebuild.
 func (m *Repairer) Tend() {
 	if !m.started {
 		m.mayTakeBase = m.env.Store.MayTakeBase()
@@ -100,14 +94,11 @@ func (m *Repairer) Tend() {
 	isSettled := m.writer.settleReserve() // before the gaps are listed
 	held := m.followDebt()
 	m.syncer.backlog.prune(held.Kept)
-	m.lost.remove(span{0, held.Kept - 1})
-	if len(m.syncer.peers) == 0 || len(m.syncer.backlog.storing.offline) > 0 { // The trial is one of the peers.
-		m.hopeful = m.env.Now()
+	if !m.started && held.Tip.Height > 0 {
+		m.surveyFrom = held.Kept
 	}
-	if losses := m.env.Store.ColdLosses(); !m.looking && held.Tip.Height > 0 && (!m.started || losses != m.losses) {
-		m.looking, m.losses, m.settled = true, losses, m.settled && !m.started
-		m.survey(held.Kept)
-	}
+	m.survey()
+	m.recorder.tend(m.writer.isIdle() && len(m.syncer.out.Salvaged)+len(m.syncer.out.Shelve)+len(m.syncer.out.Repairs)+len(m.syncer.out.Older) == 0)
 	if m.started = true; isSettled && m.syncer.backlog.skipped(held.Older) {
 		m.listGaps(held.Older, nil)
 	}
@@ -166,27 +157,6 @@ func (m *Repairer) searchSpares() {
 	})
 }
 
-// Refilling reports whether the node may have come back without blocks that its peers can give it. It has then not caught up,
-// whatever its tip. That ends with a trial in which too few come back, since every honest node may have lost them, and a Byzantine node may drip them.
-func (m *Repairer) Refilling() bool {
-	return !m.settled && (m.looking || len(m.lost) > 0 && len(m.syncer.peers) > 0 && m.env.Now().Sub(m.hopeful) < timing.SyncTrial)
-}
-
-// ColdLosses returns how many of [store.Store.ColdLosses] it has taken up.
-func (m *Repairer) ColdLosses() uint64 { return m.losses }
-
-// regained begins a new trial once the lost blocks that have come back make a [goodPace] for one, or fill a window.
-func (m *Repairer) regained(h *chain.Header) {
-	if !m.lost.has(h.Height) {
-		return
-	}
-	m.lost.remove(span{h.Height, h.Height})
-	m.quota = quota{m.quota.blocks + 1, m.quota.bytes + chain.SizeOf(h.Blobs)}
-	if outruns(m.env.Charter, m.quota.blocks, timing.SyncTrial) || m.quota.bytes >= windowBytes {
-		m.hopeful, m.quota = m.env.Now(), quota{}
-	}
-}
-
 func (m *Repairer) listGaps(rest store.Span, found []store.Span) {
 	m.env.Background(func() func() {
 		gaps, next, err := m.env.Store.Gaps(rest.Low)
@@ -207,22 +177,26 @@ func (m *Repairer) listGaps(rest store.Span, found []store.Span) {
 	})
 }
 
-func (m *Repairer) survey(from uint64) {
+// survey has the store put on record what is missing from its disks. The node is not whole until that has succeeded for every block.
+func (m *Repairer) survey() {
+	if m.isSurveying || m.surveyFrom == 0 || !m.surveyAt.IsZero() && !m.env.DueOrWake(m.surveyAt) {
+		return
+	}
+	from := m.surveyFrom
+	m.isSurveying = true
 	m.env.Background(func() func() {
-		damaged, next, err := m.env.Store.Survey(from)
+		_, next, err := m.env.Store.Survey(from)
 		return func() {
+			m.isSurveying, m.surveyFrom = false, next
 			if err != nil { // If the store has failed, the replica learns that from the store itself.
-				m.env.Logger.Warn("cannot survey some blocks, and leaves them to the scrub", "from", from, "error", err)
+				m.env.Logger.Warn("cannot survey some blocks, and tries again", "from", from, "error", err)
+				m.surveyFailed = cmp.Or(m.surveyFailed, from)
 			}
-			m.looking = next > 0
-			for _, run := range damaged {
-				m.hopeful = m.env.Now()
-				m.lost.add(span{run.Low, run.High})
-				m.syncer.RepairRun(run.Low, run.High)
+			if next == 0 && m.surveyFailed > 0 { // The blocks after a failure have had their turn.
+				m.surveyFrom, m.surveyFailed, m.surveyAt = m.surveyFailed, 0, m.env.Now().Add(timing.SyncTimeout)
 			}
-			if next > 0 {
-				m.survey(next)
-			}
+			m.recorder.followChanges()
+			m.survey()
 		}
 	})
 }
@@ -235,7 +209,6 @@ func (m *Repairer) stored(blocks []chain.Block) {
 	for i, b := range blocks {
 		height := b.Header().Height
 		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: height, Hash: b.Hash()})
-		m.regained(b.Header())
 		if i == 0 || blocks[i-1].Header().Height != height-1 {
 			m.inspect(height, -1)
 		}
@@ -259,7 +232,6 @@ func (m *Repairer) salvaged(s Salvage, outcome store.Outcome) {
 	}
 	if h, err := m.env.Store.Header(s.Height); !errors.Is(err, store.ErrPruned) && m.env.Check(err) {
 		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: s.Height, Hash: h.Hash()})
-		m.regained(h)
 	}
 	m.syncer.backlog.repaired(s.Height)
 	m.inspect(s.Height, -1)

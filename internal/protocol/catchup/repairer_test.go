@@ -4,10 +4,12 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
@@ -45,6 +47,12 @@ func newRepairingWith(t *testing.T, picture string, options store.Options) (*Rep
 		if err != nil {
 			t.Fatal(err)
 		}
+	}
+	if err = s.Close(); err == nil { // Only a store that was opened with blocks awaits a survey.
+		s, err = store.Open(disk, "store", tiny.Genesis, options)
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 	env.Store = s
 	return NewRepairer(env, New(tiny.Charter, false, 0, 0)), host, blocks
@@ -184,33 +192,67 @@ func TestTheSearchForSpareCopiesGoesRoundAllRunsAndTakesEverySingleBlockEachTime
 	}
 }
 
-func TestOnlyLostBlocksThatComeBackAtAGoodPaceKeepANodeRefilling(t *testing.T) {
-	for perSecond, refilling := range map[int]bool{1: false, goodPace + 1: true} {
+func TestANodeIsNotWholeHoweverSlowlyItsBlocksComeBack(t *testing.T) {
+	for _, pause := range []time.Duration{time.Second / (goodPace + 1), time.Second, time.Hour} {
 		m, host, blocks := newRepairing(t, strings.Repeat("x", 100)+"o")
-		m.Tend()
 		m.syncer.AddPeer(chain.PublicKey{2}, 0)
-		host.RunBackground()
-		for part := range slices.Chunk(blocks[:15*perSecond], perSecond) {
-			host.Time = host.Time.Add(time.Second)
-			m.Store(part)
+		for i, b := range blocks[:100] {
+			for m.Tend(); host.RunBackground(); {
+			}
+			if host.Time = host.Time.Add(pause); m.env.Store.Wholeness().IsWhole() {
+				t.Fatalf("with a block every %s, it counts as whole after %d", pause, i)
+			}
+			m.Store([]chain.Block{b})
 		}
-		if m.Refilling() != refilling {
-			t.Errorf("at %d blocks a second, refilling is %t", perSecond, m.Refilling())
+		if w := m.env.Store.Wholeness(); !w.IsWhole() {
+			t.Errorf("with all blocks back, it is %s", w.Reason())
 		}
 	}
 }
 
-func TestANodeIsRefillingUntilItsSurveyHasReachedTheTip(t *testing.T) {
+func TestANodeIsNotWholeUntilItsSurveyHasReachedTheTip(t *testing.T) {
 	// Nothing expires, so the loss is beyond what the survey's first call covers.
 	m, host, _ := newRepairingWith(t, strings.Repeat(".", 8<<10)+"xo", store.Options{SegmentBytes: 1, Archive: true})
 	m.Tend()
 	m.syncer.AddPeer(chain.PublicKey{2}, 0)
 	for calls := 1; host.RunBackground(); calls++ {
-		if !m.Refilling() {
+		if m.env.Store.Wholeness().IsWhole() {
 			t.Fatalf("after %d calls the node counts as whole", calls)
 		}
 	}
 	wantListed(t, m.syncer, span{8<<10 + 1, 8<<10 + 1})
+}
+
+func TestASurveyThatFailsIsTriedAgainAndCountsUntilItSucceeds(t *testing.T) {
+	env, host := hosttest.New(t, tiny.Network, chain.PublicKey{1})
+	disk, refusals := vfs.NewMem(), 0
+	s, err := store.Open(disk, "store", tiny.Genesis, store.Options{})
+	if err == nil {
+		err = errors.Join(s.Commit(tiny.Block(tiny.Anchor(), "demo", chaintest.Blob([]byte("lost")))), s.Close(), disk.Remove("store/blobs/0000000001.seg"))
+	}
+	if err == nil {
+		env.Store, err = store.Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if refusals > 0 && op.Kind == errorfs.OpStat && strings.HasSuffix(op.Path, ".seg") {
+				refusals--
+				return syscall.ENOMEM
+			}
+			return nil
+		})), "store", tiny.Genesis, store.Options{})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer env.Store.Close()
+	m := NewRepairer(env, New(tiny.Charter, false, 0, 0))
+	refusals = 2
+	for range 3 {
+		for m.Tend(); host.RunBackground(); {
+		}
+		if host.Time = host.Time.Add(timing.SyncTimeout); env.Store.Wholeness().IsWhole() {
+			t.Fatal("the store counts as whole")
+		}
+	}
+	wantListed(t, m.syncer, span{1, 1})
 }
 
 // Blocks that repeat a blob can share its record, so the repair of one repairs the others.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -78,8 +79,9 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 	// Looking at the bounds after the read leaves no gap for the pruner to fall into.
 	bounds := ledger.Bounds()
 	reply.Height = bounds.Tip.Height
+	reply.Withholds = len(reply.Headers) > 0 && reply.Headers[0].Height > req.From
 	if len(reply.Blocks)+len(reply.Headers) == 0 && isOwed(ledger, bounds, req) {
-		reply.Withholds = true
+		reply.Withholds, reply.Owes = true, !req.HeadersOnly && (req.From < bounds.Kept || ledger.FirstHeld(req.From) > req.From)
 		return withTip(ledger, reply, req.WantTip)
 	}
 	skipped := req.From <= bounds.Older.High && ledger.FirstHeld(req.From) > req.From
@@ -126,11 +128,11 @@ func isOwed(ledger Ledger, b store.Bounds, req *wire.SyncRequest) bool {
 	return b.Whole() > b.Earliest && (req.From < b.Earliest || req.From <= b.Older.High && ledger.FirstHeld(req.From) > req.From)
 }
 
-// readHeaders begins at the first of those heights that is held. A store that rebuilds its index has only the higher ones.
+// readHeaders begins at the first of those heights that is held. A store that rebuilds its index or has taken a base has only the higher ones.
 func readHeaders(ledger Ledger, from uint64, count int, whole bool) (headers []chain.Outline) {
 	for i, bytes, encoded := 0, 0, 0; i < min(count, maxHeaders) && bytes < replyBytes; i++ {
 		h, err := ledger.Outline(from+uint64(i), whole)
-		if len(headers) == 0 && errors.Is(err, store.ErrNotFound) {
+		if len(headers) == 0 && (errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrUnlinked)) {
 			continue
 		} else if err != nil {
 			break
@@ -235,7 +237,7 @@ func (l suspect) Proof(height uint64) (chain.Proof, error) {
 	return proof, err
 }
 
-// watched is a ledger that notes whether a row was damaged, and whether a blob's cold folder has not answered.
+// watched is a ledger that notes whether a row was damaged, and whether a read has failed in a way that says nothing of the blobs.
 type watched struct {
 	Ledger
 	damaged, offline *bool
@@ -243,12 +245,17 @@ type watched struct {
 
 func (l watched) Blobs(height uint64) ([]chain.Blob, error) {
 	blobs, err := l.Ledger.Blobs(height)
-	*l.offline = *l.offline || errors.Is(err, store.ErrOffline)
+	*l.offline = *l.offline || isOffline(err)
 	return blobs, err
 }
 
 func (l watched) Row(height uint64, row int) ([]chain.Blob, error) {
 	blobs, err := l.Ledger.Row(height, row)
-	*l.damaged, *l.offline = *l.damaged || store.Repairable(err), *l.offline || errors.Is(err, store.ErrOffline)
+	*l.damaged, *l.offline = *l.damaged || store.Repairable(err), *l.offline || isOffline(err)
 	return blobs, err
+}
+
+// isOffline reports whether a cold folder has not answered, or the system has refused a read, as for lack of descriptors.
+func isOffline(err error) bool {
+	return errors.Is(err, store.ErrOffline) || diskerr.Is(err) && !store.Repairable(err)
 }

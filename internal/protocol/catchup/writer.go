@@ -96,6 +96,11 @@ func (w *writer) salvage(s Salvage, then func(store.Outcome)) {
 	then(outcome)
 }
 
+// isIdle reports whether no blob is on its way to the disk.
+func (w *writer) isIdle() bool {
+	return w.syncer.backlog.storing.bytes == 0 && len(w.syncer.backlog.storing.heights) == 0
+}
+
 func sizeOf(blobs []chain.Blob) (bytes int) {
 	for _, b := range blobs {
 		bytes += b.Size()
@@ -116,6 +121,7 @@ func (w *writer) begin(blocks []chain.Block) []chain.Block {
 // end is the inverse, and reports whether they are stored. If not, they go back on their list.
 func (w *writer) end(blocks []chain.Block, err error, list *heights) bool {
 	storing, stored := &w.syncer.backlog.storing, w.hasStored(err)
+	w.syncer.backlog.news.hasDropped = true // A block that was found damaged meanwhile has not been listed.
 	for _, b := range blocks {
 		height := b.Header().Height
 		storing.heights.remove(span{height, height})
@@ -181,6 +187,8 @@ func (w *writer) next() {
 		}, func(err error) {
 			if backlog.storing.bytes -= sizeOf(s.Blobs); w.hasStored(err) {
 				s.then(outcome)
+			} else { // Their sender had more of the block than this node has now.
+				backlog.inquiry.forget(span{s.Height, s.Height})
 			}
 		})
 	case len(w.blocks) > 0 || w.isPastDue():
@@ -203,6 +211,7 @@ func (w *writer) fill() {
 	blocks, headers, isDue := w.blocks, w.headers, w.isPastDue()
 	w.blocks, w.headers = nil, nil
 	var hasTurn, hadCopy bool
+	var untaken heights // The store has taken another base, and lacks the headers that give them their places.
 	w.run(func() (err error) {
 		if hasTurn = isDue && s.HasSlack(); hasTurn {
 			hadCopy, err = writePast(s, headers, earliest)
@@ -210,8 +219,17 @@ func (w *writer) fill() {
 		if err != nil || len(blocks) == 0 {
 			return err
 		}
-		return s.Put(blocks...)
+		err = s.Put(blocks...)
+		for _, b := range blocks {
+			if height := b.Header().Height; s.FirstHeld(height) > height {
+				untaken.add(span{height, height})
+			}
+		}
+		return err
 	}, func(err error) {
+		for _, run := range untaken {
+			backlog.gaps.add(span{max(run.first, backlog.older.first), run.last})
+		}
 		if w.end(blocks, err, &backlog.gaps); hasTurn {
 			backlog.storing.headers, backlog.debt.asks = backlog.storing.headers-len(headers), !hadCopy
 		} else if w.headers = append(headers, w.headers...); isDue {

@@ -17,6 +17,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/protocol/validator"
 	"github.com/barge-chain/barge/internal/storage/charterdir"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // Tenure is what a replica takes over from the one before it.
@@ -35,6 +36,8 @@ type Tenure struct {
 	DrawNonce func() chain.Hash
 	// IsInheriting, if not nil, reports whether the node is still copying what only earlier validators could sign. A newcomer is not ready until then.
 	IsInheriting func() bool
+	// Wholeness replaces the store's, if the node has more to count.
+	Wholeness func() store.Wholeness
 	// NeedsTwins, if not nil, reports whether it is copying what only its twins may have.
 	NeedsTwins func() bool
 	// Predecessor is the replica that has just ended, or nil at the start of the process.
@@ -87,7 +90,7 @@ type clerk struct {
 	upward       func(overdue bool) []chain.PublicKey
 	newcomer     *newcomer   // nil on a validator
 	isInheriting func() bool // of the [Tenure]
-	isRefilling  func() bool // of the [catchup.Repairer]
+	wholeness    func() store.Wholeness
 
 	lookedAt uint64 // the tip
 	readyAt  uint64 // the tip from which this node sends its readiness, or zero while it owes none
@@ -140,9 +143,9 @@ func (c *clerk) showReadiness() {
 	if c.readyAt = cmp.Or(c.readyAt, tip.Height+wait); c.newcomer != nil && !c.newcomer.enrol() || tip.Height < c.readyAt {
 		return
 	}
-	if !c.isFull() { // Otherwise one charter after another could retire the last copies.
+	if w := c.wholeness(); !w.IsWhole() { // Otherwise one charter after another could retire the last copies.
 		if tip.Height%chain.CharterDelay == 0 {
-			c.env.Logger.Info("this newcomer is not ready until it has filled its window, and can read all of it")
+			c.env.Logger.Info("this newcomer is not ready until it has filled its window, and can read all of it", "reason", w.Reason())
 		}
 		return
 	}
@@ -166,12 +169,6 @@ func (c *clerk) showReadiness() {
 			c.readyAt, c.wasReady = tip.Height+charters.RepeatAfter, true
 		}
 	}
-}
-
-// isFull reports whether the node can read its whole window. One cold folder may hold most of that.
-func (c *clerk) isFull() bool {
-	s := c.env.Store
-	return !s.Bounds().IsFilling() && !(s.HasCold() && (s.HasSilentCold() || c.isRefilling()))
 }
 
 // isOnTime reports whether a block that has just come is as old as it should be by our clock. Otherwise we could not vote for the like.

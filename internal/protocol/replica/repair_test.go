@@ -199,30 +199,31 @@ func TestANewNodeJumpsOntoBlocksWhoseCertificatesAreLostEverywhere(t *testing.T)
 	must(t, err)
 }
 
-func TestANodeThatHasLostItsBlobsIsLiveOnlyOnceItHasThemOrNoPeerSendsThem(t *testing.T) {
+func TestANodeThatHasLostItsBlobsIsLiveOnlyOnceItHasThemOrEveryPeerLacksThem(t *testing.T) {
 	for _, peersHaveThem := range []bool{true, false} {
 		g, disk := chaintest.New(4), vfs.NewMem()
 		blocks := extend(g, nil, 3, "main")
 		must(t, storeOf(t, disk, g, blocks[:1]).Close())
 		must(t, disk.Remove("store/blobs/0000000001.seg"))
 		s, peer := newSceneOn(t, disk, g, asFollower, 1), storeOf(t, vfs.NewMem(), g, blocks)
-		grow := func(seconds int, from catchup.Ledger) {
+		grow := func(seconds int, from ...catchup.Ledger) {
 			for range seconds {
 				blocks = extend(g, blocks, len(blocks)+1, "main")
 				must(t, peer.Commit(blocks[len(blocks)-1]))
 				s.hear(0, &wire.Quorum{Proof: blocks[len(blocks)-1].Proof()})
-				s.serve(time.Second, from, from, from, from)
+				s.serve(time.Second, from...)
 			}
 		}
-		if grow(5, withoutFirst{peer}); s.Status().Height != uint64(len(blocks)) || s.Status().State != replica.Syncing {
+		lacking := withoutFirst{peer}
+		if grow(30, lacking, lacking, lacking); s.Status().Height != uint64(len(blocks)) || s.Status().State != replica.Filling { // The fourth is silent.
 			t.Fatalf("without its first blob it is at %d and %s: %s", s.Status().Height, s.Status().State, s.Status().Reason)
 		}
 		if peersHaveThem {
-			grow(3, peer)
+			grow(3, peer, peer, peer, peer)
 		} else {
-			grow(7, withoutFirst{peer})
+			grow(7, lacking, lacking, lacking, lacking)
 		}
-		if status := s.Status(); status.State != replica.Live || (status.Sync.Repairs == 0) != peersHaveThem {
+		if status := s.Status(); status.State != replica.Live || (status.Sync.Repairs == 0) != peersHaveThem || (s.Wholeness().Lost == 0) != peersHaveThem {
 			t.Errorf("it is %s, with %d repairs: %s", status.State, status.Sync.Repairs, status.Reason)
 		}
 	}

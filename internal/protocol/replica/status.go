@@ -12,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/ahead"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // State says how far a node's answers can be relied on.
@@ -20,7 +21,7 @@ type State string
 // A node that is not at the tip gives only answers that cannot be stale.
 const (
 	Live    State = "live"    // committing fresh blocks
-	Filling State = "filling" // the same, but it lacks older blocks or headers
+	Filling State = "filling" // the same, but it does not have its whole window: see [store.Wholeness]
 	Syncing State = "syncing" // behind, or just started
 	Stalled State = "stalled" // no fresh block, and none known to exist
 )
@@ -32,9 +33,6 @@ func (s State) IsAtTip() bool { return s == Live || s == Filling }
 
 // LacksRegistry is part of a status's reason while its Registry is an earlier one than that of its height.
 const LacksRegistry = "fetching the registry from its peers"
-
-// Refilling is the reason of a node that has found blocks gone from its disks.
-const Refilling = "fetching again any blocks that its disk has lost"
 
 // Status is a snapshot of a replica.
 type Status struct {
@@ -86,8 +84,6 @@ type Blocks struct {
 	Rebuilding bool // its index, so that it commits nothing whatever the chain does
 	// OnChosenBranch is false while it may hold blocks that the operator has given up. It must then show its clients none.
 	OnChosenBranch bool
-	// ColdLosses is how many of the store's losses of cold files the state allows for.
-	ColdLosses uint64
 	// Ahead is a follower's certified headers above its tip. Lags says that it lacks blocks, and takes posts and reads all the same.
 	Ahead ahead.Run
 	Lags  bool
@@ -110,7 +106,6 @@ func (r *Replica) Status() Status {
 		Sync:   r.sync.progress(), Registry: r.heights.Registry(), Refusals: Refusals{CannotCommit: r.stall.reason, NoRoom: r.stall.room.reason},
 		Blocks: Blocks{Rebuilding: r.heights.Rebuilding(), OnChosenBranch: r.guard.IsOnChosenBranch(), Ahead: r.heights.Ahead.Run()},
 	}
-	s.ColdLosses = r.sync.repairer.ColdLosses()
 	s.Admitting = r.heights.Registries().Latest()
 	s.Charters = r.heights.Charters().State()
 	s.State, s.Reason = r.state(s.Sync)
@@ -171,15 +166,15 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 		return Stalled, fmt.Sprintf("no block has been committed lately; the last is dated %s, and this machine's clock says %s", tip.Time, r.env.Clock())
 	case age > stale+r.env.Charter.ClockBound.Duration:
 		return Stalled, fmt.Sprintf("the latest block is %s old by this machine's clock", age.Round(time.Second))
-	case r.sync.repairer.Refilling():
-		return Syncing, Refilling
-	case r.env.Store.Bounds().Lacks > 0:
-		return Filling, "fetching the older blocks of its window"
-	case r.env.Store.Bounds().IsFilling():
-		return Filling, "fetching older headers"
+	}
+	if w := r.Wholeness(); !w.IsWhole() {
+		return Filling, w.Reason()
 	}
 	return Live, ""
 }
+
+// Wholeness says whether the node has its whole window.
+func (r *Replica) Wholeness() store.Wholeness { return r.clerk.wholeness() }
 
 // hasCaughtUp reports whether a new node has come to vote or to give fresh answers, and so must keep its base.
 func (r *Replica) hasCaughtUp(sync catchup.Progress) bool {

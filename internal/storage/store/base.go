@@ -18,6 +18,9 @@ import (
 // ErrOtherBranch means that the headers below a base do not lead to the blocks that the store had before it.
 var ErrOtherBranch = errors.New("this node's earlier blocks are not those of the chain that it has joined: keep its store as evidence, and start it with an empty one")
 
+// ErrTooFewHeaders means that a block cannot be the tip without more of the headers below it. A charter with a longer retry window can cause that at any time.
+var ErrTooFewHeaders = errors.New("too few headers have been fetched")
+
 // Suffices reports whether the headers from lowest on are all that a base needs.
 func Suffices(g *chain.Genesis, lowest, base chain.Anchor) bool {
 	return ledger.Suffices(g, lowest, base)
@@ -74,7 +77,7 @@ func (s *Store) requireReach(unlinked Span, tip chain.Anchor) error {
 	}
 	suffices, err := s.ledger.Suffices(unlinked.High, tip)
 	if err == nil && !suffices {
-		err = fmt.Errorf("it needs header %d, which has not been fetched", unlinked.High)
+		err = fmt.Errorf("%w: it needs header %d", ErrTooFewHeaders, unlinked.High)
 	}
 	return err
 }

@@ -26,10 +26,10 @@ func (s *Store) Check(height uint64) error {
 // CheckBytes is [Store.Check] without the signatures and the hints, which only the index has, under its own checksums.
 // It reads all the rest, at about the speed of SHA-256.
 func (s *Store) CheckBytes(height uint64) error {
-	_, err := withBrief(s, height, func(b *chain.Brief) (struct{}, error) {
+	_, err := read(s, func() (struct{}, error) {
 		p, err := s.ledger.Proof(height)
 		if err == nil {
-			err = s.checkCopies(b, p.Header)
+			err = s.checkCopies(p.Header)
 		}
 		return struct{}{}, err
 	})
@@ -96,17 +96,25 @@ func (s *Store) checkHeld(b *chain.Brief) error {
 	if err != nil {
 		return s.fuse.Corrupt(fmt.Errorf("header %d: %w", h.Height, err))
 	}
-	return cmp.Or(s.checkCopies(b, h), uncertified)
+	return cmp.Or(s.checkCopies(h), uncertified)
 }
 
 // checkCopies checks what a block has outside the index.
-func (s *Store) checkCopies(b *chain.Brief, h *chain.Header) error {
-	for span := range b.RowSpans() {
+func (s *Store) checkCopies(h *chain.Header) error {
+	if err := s.checkRows(h); err != nil {
+		return err
+	}
+	return s.catalog.CheckEntry(h.Height)
+}
+
+// checkRows reads the blobs of a block, a row at a time.
+func (s *Store) checkRows(h *chain.Header) error {
+	for span := range h.Brief().RowSpans() {
 		if _, err := s.blobs(h.Height, span.First, h.Blobs[span.First:span.First+span.Count]); err != nil {
 			return err
 		}
 	}
-	return s.catalog.CheckEntry(h.Height)
+	return nil
 }
 
 // checkLink checks a header's place in the hash chain, which ends with the tip.

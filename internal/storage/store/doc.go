@@ -30,6 +30,7 @@
 //	blobs/0000000000-256.cat  the catalog
 //	blobs/0000000000.old      shelves, for blocks that were fetched out of order
 //	blobs/cold/               which segments and shelves lie in which cold folder; see package cold
+//	blobs/damaged             a second copy of the record of the blocks that await a repair; see damage.go
 //	blobs/expired             a block up to which the segments hold none, for a keeper that loses its catalog
 //	blobs/unclaimed/*.seg     segments that a rebuild found long after the catalog's last entry
 //	blobs/unclaimed/*.unread  segments after that entry which it could not read in full

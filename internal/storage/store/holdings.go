@@ -30,18 +30,11 @@ func (s *Store) Holdings() (Holdings, error) {
 	h.Era = last.Certificate.Era
 	v := &survey{store: s, sizes: map[uint64]int64{}}
 	return read(s, func() (Holdings, error) {
-		heights := Span{Low: h.Kept, High: h.Tip}
-		recorded, err := s.ledger.RecordedDamage(heights)
-		if err != nil {
-			return h, err
-		}
-		err = s.index.Layouts(heights, func(height uint64, l segfile.Layout) error {
-			for len(recorded) > 0 && recorded[0].High < height {
-				recorded = recorded[1:]
-			}
+		recorded := s.Damage()
+		err := s.index.Layouts(Span{Low: h.Kept, High: h.Tip}, func(height uint64, l segfile.Layout) error {
 			v.withoutBlob = nil
 			err := v.checkBlobs(height, l)
-			h.add(height, len(v.withoutBlob) > 0 || len(recorded) > 0 && recorded[0].Has(height))
+			h.add(height, len(v.withoutBlob) > 0 || recorded.Has(height))
 			return err
 		})
 		return h, err

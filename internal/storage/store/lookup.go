@@ -207,11 +207,11 @@ func (s *Store) heldCopy(q query) (Placement, bool, error) {
 
 // awaitsRepair reports whether a blob's block is on record as damaged, and the blob itself cannot be read.
 func (s *Store) awaitsRepair(p Placement) (bool, error) {
-	damage, err := s.ledger.RecordedDamage(Span{Low: p.Height, High: p.Height})
-	if len(damage) == 0 {
-		return false, err
+	if !s.Damage().Has(p.Height) {
+		return false, nil
 	}
-	if _, err = s.placed(p); Repairable(err) || errors.Is(err, ErrPruned) {
+	_, err := s.placed(p)
+	if Repairable(err) || errors.Is(err, ErrPruned) {
 		return true, nil
 	}
 	return false, err

@@ -19,7 +19,7 @@ import (
 // file now and then, and replays the headers since. Every header names its positions by their hash, so nothing
 // here is believed unchecked, and a file of blocks that were given up does no harm.
 //
-// A commit sees to it that some block of the window has its positions in a file, and that few have come since.
+// A commit sees to it that some block of the chain's window has its positions in a file, and that few have come since.
 const positionsDir = "positions"
 
 const (
@@ -121,6 +121,12 @@ func (s *Store) positionsAt(height uint64) (chain.Positions, error) {
 	k.lacked = k.lacked && !isTip
 	k.remember(p)
 	return p, nil
+}
+
+func (k *knownPositions) areLacking() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.lacked
 }
 
 // remember needs the lock.
@@ -227,7 +233,7 @@ func (s *Store) keepPositionsOf(blocks []chain.Block, next Bounds) error {
 		_, isFiled = s.readPositions(p.Hash())
 	}
 	if !isFiled {
-		if k.filedAt >= next.Earliest && next.Tip.Height-k.filedAt < replayedHeights && k.blobsSince < replayedBlobs {
+		if s.isRetained(k.filedAt, blocks, next) && next.Tip.Height-k.filedAt < replayedHeights && k.blobsSince < replayedBlobs {
 			return nil
 		}
 		if err := errors.Join(s.prunePositions(), s.filePositions(next.Tip.Height, p)); err != nil {
@@ -236,6 +242,15 @@ func (s *Store) keepPositionsOf(blocks []chain.Block, next Bounds) error {
 	}
 	k.filed, k.filedAt, k.blobsSince = p, next.Tip.Height, 0
 	return nil
+}
+
+// isRetained reports whether a block will be inside the chain's own window after a commit. A node's longer one may be cut to that at any start.
+func (s *Store) isRetained(height uint64, blocks []chain.Block, next Bounds) bool {
+	if height < next.Earliest || !s.keepsMore() {
+		return height >= next.Earliest
+	}
+	child, err := s.headersWith(blocks)(height + 1)
+	return err == nil && !s.genesis.Expired(child.Anchor(), next.Tip)
 }
 
 // prunePositions removes the files from before the blocks that are held, except the one that the tip needs.

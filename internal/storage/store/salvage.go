@@ -47,6 +47,10 @@ func (s *Store) StepRebuild() error {
 // finishRebuild writes the last batch of a rebuild, and makes the store ready for blocks.
 func (s *Store) finishRebuild(changes *indexdb.Batch, next indexdb.State) error {
 	s.recent.reset(next.Tip)
+	s.unsurveyed.Store(1)
+	if err := s.restoreDamage(changes, next.Bounds); err != nil {
+		return err
+	}
 	if err := s.ledger.Apply(changes, next); err != nil {
 		return err
 	}

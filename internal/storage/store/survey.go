@@ -7,7 +7,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
-	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
@@ -19,8 +18,7 @@ const heightsPerSurvey = 8 << 10
 // and the height at which to go on, which is zero once it has reached the tip.
 //
 // Those blocks are the ones whose certificate a rebuild has lost, and the ones
-// whose segment is missing or cut short. They stay on record in the index until they
-// are repaired or pruned, because a segment that is partly repaired can have its full length.
+// whose segment is missing or cut short, which it puts on record: see damage.go.
 // Entries whose catalog file is missing or cut short are written again at once.
 func (s *Store) Survey(from uint64) (damaged []Span, next uint64, err error) {
 	st := s.ledger.State()
@@ -42,18 +40,13 @@ func (s *Store) Survey(from uint64) (damaged []Span, next uint64, err error) {
 			return nil, next, err
 		}
 	}
-	damaged, err = read(s, func() ([]Span, error) { return s.ledger.RecordedDamage(heights) })
-	return damaged, next, err
-}
-
-func (s *Store) recordDamage(heights []uint64) error {
-	changes := s.index.NewBatch()
-	for _, height := range heights {
-		if s.ledger.Pruned(height) == nil {
-			changes.Set(indexdb.Key(indexdb.TagDamaged, height), nil)
-		}
+	if next == 0 {
+		_, _ = s.Positions(st.Tip.Height) // It notes whether they are known.
 	}
-	return s.ledger.Apply(changes, *s.ledger.State())
+	if due := s.unsurveyed.Load(); max(due, st.Kept) >= from && due > 0 && (next == 0 || next > due) {
+		s.unsurveyed.CompareAndSwap(due, next)
+	}
+	return spansOf(s.Damage().Within(heights)), next, nil
 }
 
 // survey compares the lengths of files with what the index says is in them.

@@ -26,8 +26,7 @@ func (s *Store) keepTables(blocks []chain.Block) error {
 		for _, row := range h.Rows {
 			if _, staged := findStaged(&s.staged, &s.staged.tables, row); !staged {
 				table := chain.AppendBlobRefs(binary.BigEndian.AppendUint16(nil, uint16(row.Blobs)), listed[:row.Blobs])
-				row.Posts = chain.Hash{}
-				records = append(records, segfile.NamedTable(row, binary.BigEndian.AppendUint16(table, 0)))
+				records = append(records, segfile.NamedTable(segfile.KeptName(row, h.Height), binary.BigEndian.AppendUint16(table, 0)))
 			}
 			listed = listed[row.Blobs:]
 		}

@@ -16,13 +16,13 @@ import (
 const (
 	TagRefs        = 'b' // | height | row u16 → the start of its root, and its references
 	TagCertificate = 'c' // | height → certificate, or nothing if it is lost
-	TagDamaged     = 'd' // | height → nothing; the block awaits a repair
+	TagDamaged     = 'd' // | height → nothing, or 1 if it is lost; the block awaits a repair
 	TagHeader      = 'h' // | height → brief
 	TagTraces      = 'k' // | height | part u16 → traces, from version 3 on each with its tail
 	TagLayout      = 'l' // | height → layout
 	TagNamespace   = 'n' // | topic | height
 	TagPost        = 'p' // | topic | ^height → index
-	TagRecord      = 'r' // | commitment | taken u8 → note, or | root | 2 → table; only during a rebuild
+	TagRecord      = 'r' // | commitment | taken u8 → note, or | hash | 2 → table; only during a rebuild
 	TagState       = 's' // | sequence → state
 	TagCommitment  = 'x' // | topic | ^height → index
 

@@ -51,11 +51,14 @@ type Index struct {
 	decodeState func([]byte) (*State, error)
 	memtable    int
 	flushed     atomic.Bool // since the last commit
+	damage      atomic.Pointer[Damage]
 }
 
 // New returns that of the store that a fuse guards. It has yet to be opened.
 func New(f *folder.Fuse, g *chain.Genesis) *Index {
-	return &Index{Fuse: f, marker: &marker{fs: f.FS, path: f.FS.PathJoin(f.Dir, WitnessFile)}, memtable: memtableBytes(g.NewestCharter())}
+	x := &Index{Fuse: f, marker: &marker{fs: f.FS, path: f.FS.PathJoin(f.Dir, WitnessFile)}, memtable: memtableBytes(g.NewestCharter())}
+	x.damage.Store(new(Damage))
+	return x
 }
 
 func (x *Index) path() string { return x.Fuse.FS.PathJoin(x.Fuse.Dir, "index") }
@@ -280,9 +283,12 @@ func (x *Index) LoadState() (st *State, err error) {
 
 // Batch collects changes. Pebble's methods for them fail only on an indexed
 // batch, which this is not.
-type Batch struct{ Changes *pebble.Batch }
+type Batch struct {
+	Changes *pebble.Batch
+	damage  []damageChange
+}
 
-func (x *Index) NewBatch() *Batch { return &Batch{x.DB.NewBatch()} }
+func (x *Index) NewBatch() *Batch { return &Batch{Changes: x.DB.NewBatch()} }
 
 func (b *Batch) Set(key, value []byte) { _ = b.Changes.Set(key, value, nil) }
 
@@ -302,7 +308,7 @@ func (b *Batch) SetCertified(proof chain.Proof, l segfile.Layout) {
 func (b *Batch) SetUncertified(height uint64, l segfile.Layout) {
 	b.Set(Key(TagLayout, height), l.Encode())
 	b.Set(Key(TagCertificate, height), nil)
-	b.Set(Key(TagDamaged, height), nil)
+	b.SetDamaged(height, false)
 }
 
 // DeleteTag removes all of a tag's records.
@@ -310,6 +316,9 @@ func (b *Batch) DeleteTag(tag byte) { _ = b.Changes.DeleteRange(Key(tag, 0), Key
 
 // DeleteHeights removes a tag's records for the heights in [from, to).
 func (b *Batch) DeleteHeights(tag byte, from, to uint64) {
+	if tag == TagDamaged && from < to {
+		b.damage = append(b.damage, damageChange{DamagedRun{Span: Span{from, to - 1}}, true})
+	}
 	const few = 16 // Range deletions slow every read until they are flushed.
 	if to-from > few {
 		_ = b.Changes.DeleteRange(Key(tag, from), Key(tag, to), nil)
@@ -335,6 +344,7 @@ func (x *Index) Commit(b *Batch, next *State) error {
 	if err := x.Fuse.Err(); err != nil {
 		return err
 	}
+	x.damage.Store(x.Damage().with(b.damage))
 	return x.Fuse.WriteFailed(x.marker.note(next.Sequence))
 }
 

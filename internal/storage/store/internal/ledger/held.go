@@ -54,7 +54,11 @@ func (l *Ledger) Lacking(height uint64) (*chain.Brief, error) {
 		return nil, nil
 	} else if height <= st.Tip.Height {
 		if _, err := l.Layout(height); errors.Is(err, folder.ErrSkipped) {
-			return l.Brief(height)
+			b, err := l.Brief(height)
+			if errors.Is(err, folder.ErrUnlinked) { // The store has just taken another base.
+				return nil, nil
+			}
+			return b, err
 		} else if !errors.Is(err, folder.ErrPruned) {
 			return nil, err
 		}
@@ -71,22 +75,6 @@ func (l *Ledger) Lacking(height uint64) (*chain.Brief, error) {
 		return nil, fmt.Errorf("cannot shelve block %d: %w", height, err)
 	}
 	return h, nil
-}
-
-// RecordedDamage returns the runs of blocks that await a repair.
-func (l *Ledger) RecordedDamage(within indexdb.Span) (runs []indexdb.Span, err error) {
-	err = l.Index.Heights(indexdb.TagDamaged, within.Low, func(height uint64) bool {
-		switch last := len(runs) - 1; {
-		case height > within.High:
-			return false
-		case last >= 0 && runs[last].High == height-1:
-			runs[last].High = height
-		default:
-			runs = append(runs, indexdb.Span{Low: height, High: height})
-		}
-		return true
-	})
-	return runs, err
 }
 
 // SettleLacks lowers that of some bounds to the highest block which the index does not hold. It counts those that are about to be added as held.

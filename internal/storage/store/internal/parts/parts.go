@@ -60,6 +60,9 @@ func (s *Set) Load(readOnly bool) error {
 		return err
 	}
 	st, err := s.Index.LoadState()
+	if err == nil {
+		err = s.Index.LoadDamage()
+	}
 	switch {
 	case err != nil:
 	case st == nil:

@@ -24,7 +24,7 @@ type aside struct {
 
 // inventory is what a file has, without the blobs' bytes.
 type inventory struct {
-	tables map[chain.Hash][]byte // by root
+	tables map[chain.Hash][]byte // by [keyOfTable]
 	blobs  map[[chain.TraceKeySize]byte]chain.BlobRef
 }
 
@@ -34,9 +34,9 @@ func (a *aside) complete(i int, o chain.Outline) (*chain.Header, error) {
 		return h, nil
 	}
 	around := a.around(i)
-	h, err := completeByTables(o.Brief, func(root chain.Hash) ([]byte, error) {
+	h, err := completeByTables(o.Brief, func(key chain.Hash) ([]byte, error) {
 		for _, in := range around {
-			if table := in.tables[root]; table != nil {
+			if table := in.tables[key]; table != nil {
 				return table, nil
 			}
 		}
@@ -98,7 +98,7 @@ func (a *aside) around(i int) (all []*inventory) {
 
 func (in *inventory) add(r segfile.Record) error {
 	if c := r.Blob.Commitment(); r.IsTable() {
-		in.tables[r.Row.Root] = r.Table()
+		in.tables[keyOfTable(r)] = r.Table()
 	} else {
 		in.blobs[[chain.TraceKeySize]byte(c[:])] = chain.BlobRef{Commitment: c, Size: r.Blob.Size()}
 	}
@@ -188,25 +188,4 @@ func unpack(name string, data []byte) (r segfile.Record, intact bool) {
 	}
 	b, err := chain.NewBlob(data)
 	return segfile.RecordsOf(b)[0], err == nil
-}
-
-// completeByTables returns the whole header, given the table for each root or nil. It fails with ErrNoRefs unless the brief vouches for them.
-func completeByTables(b *chain.Brief, find func(root chain.Hash) ([]byte, error)) (*chain.Header, error) {
-	var listed []chain.BlobRef
-	for _, row := range b.Rows {
-		table, err := find(row.Root)
-		if err != nil {
-			return nil, err
-		}
-		refs, err := chain.TableRefs(table)
-		if err != nil {
-			return nil, indexdb.ErrNoRefs
-		}
-		listed = append(listed, refs...)
-	}
-	h, err := b.Complete(listed)
-	if err != nil {
-		return nil, indexdb.ErrNoRefs
-	}
-	return h, nil
 }

@@ -108,7 +108,7 @@ func (l *locator) readSegment(next indexdb.State) error {
 	changes, notes := s.Index.NewBatch(), 0
 	err := s.Segments.Comb(s.Segments.Path(l.Unread[0]), func(offset uint64, r segfile.Record) error {
 		if at := (segfile.Location{Segment: l.Unread[0], Offset: offset}); r.IsTable() {
-			changes.Set(tableKey(r.Row.Root), r.Table())
+			changes.Set(tableKey(keyOfTable(r)), r.Table())
 		} else if b := r.Blob; at.Before(l.end) {
 			taken, err := l.isTaken(next.Rebuild, at, b.Commitment())
 			if err != nil {
@@ -210,8 +210,8 @@ func (l *locator) header(changes *indexdb.Batch, height uint64) (*chain.Header, 
 	return h, err
 }
 
-func (l *locator) table(root chain.Hash) ([]byte, error) {
-	return indexdb.Get(l.store.Index, tableKey(root), func(data []byte) ([]byte, error) { return slices.Clone(data), nil }, func() error { return indexdb.ErrNoRefs })
+func (l *locator) table(key chain.Hash) ([]byte, error) {
+	return indexdb.Get(l.store.Index, tableKey(key), func(data []byte) ([]byte, error) { return slices.Clone(data), nil }, func() error { return indexdb.ErrNoRefs })
 }
 
 // place returns where the blobs of a block are, and whether any of them shows that the block was held.

@@ -14,8 +14,8 @@ func recordKey(c chain.Hash, taken bool) []byte {
 	return b
 }
 
-func tableKey(root chain.Hash) []byte {
-	return append(append([]byte{indexdb.TagRecord}, root[:]...), 2)
+func tableKey(key chain.Hash) []byte {
+	return append(append([]byte{indexdb.TagRecord}, key[:]...), 2)
 }
 
 // note says where a rebuild has seen a record, and the last height of the gap that it was filling.

@@ -188,7 +188,7 @@ func (s *Salvager) saveDiscardedIn(parent string) error {
 
 func packedName(r segfile.Record) string {
 	if r.IsTable() {
-		return r.Row.Root.String() + tableSuffix
+		return keyOfTable(r).String() + tableSuffix
 	}
 	return r.Blob.Commitment().String()
 }

@@ -50,6 +50,13 @@ func NamedTable(ref chain.RowRef, table []byte) Record {
 	return Record{Head: RecordHead(tableMark|uint32(len(body)), chain.Sum(body)), Body: body, Row: ref}
 }
 
+// KeptName is that of a table which the store has made itself, of a row that was committed at a height. It is no staged row's.
+// A root leaves the marks out, so equal records share theirs. This name tells them apart.
+func KeptName(row chain.RowRef, height uint64) chain.RowRef {
+	row.Posts = chain.Sum(binary.BigEndian.AppendUint64(row.Append([]byte("barge/kept\x00")), height))
+	return row
+}
+
 func (r Record) Size() int     { return RecordHeadSize + len(r.Body) }
 func (r Record) IsTable() bool { return r.Row.Blobs > 0 }
 func (r Record) Table() []byte { return r.Body[rowRefSize:] }

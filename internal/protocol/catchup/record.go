@@ -1,0 +1,83 @@
+package catchup
+
+import (
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// heightsPerNote bounds one write to the store's record of damage.
+const heightsPerNote = 256
+
+// recorder keeps the [backlog] in step with the store's record of damage, which is what says whether the node is whole.
+// Whatever is on record is fetched, and whatever a reader has found damaged or the peers have denied goes on record.
+type recorder struct {
+	env    *host.Env
+	syncer *Syncer
+	seen   *store.Damage
+	isBusy bool
+}
+
+// news is what the backlog has for the recorder.
+type news struct {
+	unrecorded heights // damage that the store may not know of
+	hasDropped bool    // A block has left the list that may still be on record.
+}
+
+// tend is told whether all that peers have sent has been stored.
+func (r *recorder) tend(isStored bool) {
+	b := r.syncer.backlog
+	if r.followChanges(); r.isBusy {
+		return
+	}
+	if found := b.news.unrecorded.take(heightsPerNote); len(found) > 0 {
+		r.note(func() error {
+			for _, height := range found {
+				if err := r.env.Store.NoteDamage(height); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	} else if b.inquiry.hasNews && isStored {
+		lost := b.inquiry.newlyLost(r.env.Self.Key)
+		some := lost.take(heightsPerNote)
+		if b.inquiry.hasNews = len(lost) > 0; len(some) > 0 {
+			r.env.Logger.Error("no peer can give some blocks, which count as lost until one does", "first", some[0], "count", len(some))
+			r.note(func() error { return r.env.Store.NoteLost(some) })
+		}
+	}
+}
+
+// followChanges lists what is on record for a repair, unless it is listed or on its way to the disk.
+func (r *recorder) followChanges() {
+	b, damage := r.syncer.backlog, r.env.Store.Damage()
+	if damage == r.seen && !b.news.hasDropped {
+		return
+	}
+	r.seen, b.news.hasDropped = damage, false
+	var recorded heights
+	b.inquiry.lost, b.inquiry.hasNews = nil, true
+	for _, run := range damage.Within(store.Span{Low: r.env.Store.Bounds().Kept, High: endless}) {
+		if recorded.add(span{run.Low, run.High}); run.IsLost {
+			b.inquiry.lost.add(span{run.Low, run.High})
+		}
+	}
+	b.gaps = b.gaps.without(b.inquiry.lost) // The store holds those now.
+	b.news.unrecorded = b.news.unrecorded.without(recorded)
+	for _, run := range recorded.without(b.damaged).without(b.storing.heights).without(b.gaps) {
+		b.listRepair(run)
+	}
+}
+
+func (r *recorder) note(write func() error) {
+	r.isBusy = true
+	r.env.Background(func() func() {
+		err := write()
+		return func() {
+			r.isBusy, r.syncer.clock.changed = false, true
+			if err != nil { // If the store has failed, the replica learns that from the store itself.
+				r.env.Logger.Warn("cannot record that some blocks are damaged", "error", err)
+			}
+		}
+	})
+}

@@ -1,0 +1,210 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+	"slices"
+
+	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/ledger"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
+)
+
+// A block that is found damaged stays on record in the index until it is repaired or pruned. Nothing else may show the damage
+// to a start, since a segment that is partly repaired can have its full length. So the record must outlast the index too, and a
+// file beside the segments has a copy. That may name blocks which have been repaired since:
+//
+//	any number of (low u64 | high u64) | CRC-32C of all that u32
+const damageFile = "damaged"
+
+type (
+	// Damage is the blocks that are on record as awaiting a repair.
+	Damage = indexdb.Damage
+	// DamagedRun is some of them.
+	DamagedRun = indexdb.DamagedRun
+)
+
+// Damage does not touch the disk. It returns the same pointer until the record changes.
+func (s *Store) Damage() *Damage { return s.index.Damage() }
+
+// NoteDamage reads a block, and puts it on record if it is damaged. It may wait for a cold disk.
+func (s *Store) NoteDamage(height uint64) error {
+	if s.Damage().Has(height) {
+		return nil
+	}
+	_, err := read(s, func() (none struct{}, _ error) {
+		proof, err := s.ledger.Proof(height)
+		if err != nil {
+			return none, err
+		}
+		return none, s.checkRows(proof.Header)
+	})
+	if !Repairable(err) { // The next read or scrub tries again.
+		return s.Err()
+	}
+	return s.write(&s.writing, func() error {
+		beside, err := s.shortAround(height)
+		if err != nil {
+			return err
+		}
+		return s.recordDamage(append(beside, height))
+	})
+}
+
+// shortAround returns the blocks near one whose file is missing or cut short, that have the same fate. It returns none for a block whose file is not.
+// They must go on record before that one is repaired, which may give the file its full length.
+func (s *Store) shortAround(height uint64) ([]uint64, error) {
+	v := &survey{store: s, sizes: map[uint64]int64{}}
+	err := s.index.Layouts(Span{Low: height, High: height}, v.checkBlobs)
+	if err == nil && len(v.withoutBlob) > 0 {
+		bounds := s.Bounds()
+		v.withoutBlob = nil
+		err = s.index.Layouts(Span{Low: max(bounds.Kept, height-min(height, heightsPerSurvey)), High: min(bounds.Tip.Height, height+heightsPerSurvey)}, v.checkBlobs)
+	}
+	if Repairable(err) { // The disk cannot tell a file's length, and writing it anew may cure that.
+		err = nil
+	}
+	return v.withoutBlob, err
+}
+
+// recordDamage puts blocks that are held on record, unless they are already.
+func (s *Store) recordDamage(heights []uint64) error {
+	damage, changes := s.Damage(), s.index.NewBatch()
+	runs := spansOf(damage.Runs)
+	for _, height := range heights {
+		if damage.Has(height) || s.ledger.Pruned(height) != nil {
+			continue
+		}
+		if last := len(runs) - 1; last >= 0 && runs[last].High+1 == height {
+			runs[last].High = height
+		} else {
+			runs = append(runs, Span{Low: height, High: height})
+		}
+		changes.SetDamaged(height, false)
+	}
+	if changes.Changes.Empty() {
+		return nil
+	}
+	if err := s.copyDamage(runs); err != nil {
+		return err
+	}
+	return s.ledger.Apply(changes, *s.ledger.State())
+}
+
+// NoteLost records that every peer has said that it cannot give some blocks. It ignores those that are neither damaged nor owed.
+// One that is owed is held from then on, with all its blobs damaged. [Store.Put] repairs them like any others.
+func (s *Store) NoteLost(heights []uint64) error {
+	return s.write(&s.writing, func() error {
+		changes := s.index.NewBatch()
+		var owed []uint64
+		for _, height := range heights {
+			if !s.Damage().Has(height) {
+				l, isOwed, err := s.emptyLayout(height)
+				if err != nil {
+					return err
+				} else if !isOwed {
+					continue
+				}
+				changes.SetUncertified(height, l)
+				owed = append(owed, height)
+			}
+			changes.SetDamaged(height, true)
+		}
+		if len(owed) > 0 {
+			if err := s.salvage.NoteFetched(slices.Min(owed)); err != nil {
+				return err
+			}
+		}
+		return s.applyHeld(changes, owed...)
+	})
+}
+
+// emptyLayout returns that of an owed block of which no blob has come. It has no places while the block lacks its references: see [Store.restoreRefs].
+func (s *Store) emptyLayout(height uint64) (l segfile.Layout, isOwed bool, err error) {
+	if bounds := s.Bounds(); height < bounds.Earliest || height > bounds.Lacks {
+		return l, false, nil
+	} else if own, err := s.ledger.Lacking(height); own == nil {
+		return l, false, err
+	}
+	if l, err = s.ledger.FirstLayout(height); err != nil { // As in [Store.fill].
+		return l, false, err
+	}
+	l.Runs = nil
+	h, err := s.index.Header(height)
+	if errors.Is(err, indexdb.ErrNoRefs) {
+		return l, true, nil
+	} else if err != nil {
+		return l, false, err
+	}
+	places, err := new(ledger.Shelver).Places(s.index, h)
+	if err == nil {
+		l.Runs = segfile.RunsOf(h, places)
+	}
+	return l, err == nil, err
+}
+
+func spansOf(runs []DamagedRun) (spans []Span) {
+	for _, r := range runs {
+		spans = append(spans, r.Span)
+	}
+	return spans
+}
+
+func (s *Store) damagePath() string { return s.fuse.FS.PathJoin(s.segments.Dir, damageFile) }
+
+// copyDamage durably replaces the file.
+func (s *Store) copyDamage(runs []Span) error {
+	if s.copiedDamage = 0; len(runs) == 0 {
+		return s.fuse.WriteFailed(folder.RemoveIfExists(s.fuse.FS, s.damagePath())) // If it comes back, it names too many.
+	}
+	for _, r := range runs {
+		s.copiedDamage += r.High + 1 - r.Low
+	}
+	data, _ := binary.Append(nil, binary.BigEndian, runs) // It fails only for types of no fixed size.
+	file, err := durable.Replace(s.fuse.FS, s.damagePath(), binary.BigEndian.AppendUint32(data, crc32.Checksum(data, folder.Castagnoli)))
+	if err == nil {
+		err = file.Close()
+	}
+	return s.fuse.WriteFailed(err)
+}
+
+// trimDamage follows a repair. It writes the file again each time that half of its blocks are whole.
+func (s *Store) trimDamage() error {
+	damage := s.Damage()
+	lost, others := damage.Count(0)
+	if s.copiedDamage = max(s.copiedDamage, lost+others); lost+others > s.copiedDamage/2 {
+		return nil
+	}
+	return s.copyDamage(spansOf(damage.Runs))
+}
+
+// restoreDamage adds the file's blocks to the last batch of a rebuild. If the file is damaged too, any block may be.
+func (s *Store) restoreDamage(changes *indexdb.Batch, bounds Bounds) error {
+	data, err := durable.ReadFile(s.fuse.FS, s.damagePath())
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil && !Repairable(s.fuse.ReadFailed(err)) {
+		return s.fuse.ReadFailed(err)
+	}
+	runs := make([]Span, len(data)/binary.Size(Span{}))
+	n, _ := binary.Decode(data, binary.BigEndian, runs) // It is long enough.
+	if len(data) != n+crc32.Size || binary.BigEndian.Uint32(data[n:]) != crc32.Checksum(data[:n], folder.Castagnoli) {
+		runs = []Span{{Low: bounds.Kept, High: bounds.Tip.Height}}
+	}
+	for _, r := range runs {
+		err := s.index.Layouts(Span{Low: max(r.Low, bounds.Kept), High: min(r.High, bounds.Tip.Height)}, func(height uint64, l segfile.Layout) error {
+			if len(l.Runs) > 0 {
+				changes.SetDamaged(height, false)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+# When a node has its whole window
+
+An operator destroys the next copy when a node says `live`. Five places decided that, each in its own way: the state, `/readyz` with `barge status`, a newcomer's readiness, the alert, and a person who reads the runbook.
+None counted a block that had come in part, and the state gave a refill up after 10 s. Replacing four disks by the runbook lost 320 of 480 confirmed blobs ([10101](bugs/a-node-was-live-with-half-a-block.md)).
+
+## The design
+
+`store.Wholeness` is the one value. It counts the debt below a base, the blocks on record as damaged, a survey that has not ended, a silent cold folder, missing positions, and uncopied attestations that nobody could sign again. A node at the tip that is not whole is `filling`.
+
+- **The record of damage is the source.** The index always had it for missing files. Now what a read or the scrub finds goes there too, once the store has read the block again itself. The syncer's list follows the record, and not the other way round.
+- **It outlasts the index,** through a copy in `blobs/damaged` that is written before any repair can give a file its full length.
+- **Lost is apart.** A block is lost once every validator of the charter, every listed follower or twin, and every connected peer has said that it cannot give it, and their parts of it are stored. That is on record too, so a restart beside a stopped validator does not take it back.
+
+## What was tried or weighed
+
+| Option | Why not |
+|---|---|
+| Keep a partial block among the gaps | Two damaged copies could no longer complete each other, and a reader would not get the sound blobs |
+| A longer trial | Any length passes while the only copy is away |
+| Lost once every *connected* peer lacks it, as `repair.unavailable` counts | In 10101 the fourth validator is stopped, so its sessions end, and the other three all lack the block |
+| Lost once every *contact* lacks it | A follower that lists only two new followers would call its whole window lost |
+| Take a peer's withholding for its word | A peer with a hung cold disk withholds too. So a reply has a flag, `owes`. Without it, two new nodes would keep each other filling until the block expired |
+| Keep each peer's word for good | A wiped peer denies a block, fetches it, and then its source is wiped. A word now lasts a minute and a tour, which can only delay the verdict |
+| Read every blob after a rebuild | 1.25 TB at the default load |
+| Wait for the attestations' sweep at every start | It reads 1,024 slots a tick, so by arithmetic a default window takes six minutes. Only a node that began with an empty store waits, by a note beside the slots |
+| Wait for every attestation of a new disk | It was built. A chain of 14,093 quick blocks has pages that no node has whole, and each of those waits for every peer. A new node had all its blocks, and was still `filling` 90 s later. The validators in office can sign any of theirs again, so only those of retired keys count. The status shows the rest as `copying`, and they count as soon as a charter retires their keys |
+
+## Costs
+
+- A silent or Byzantine validator keeps a block from counting as lost. The nodes that lack it are then `filling` until it expires: they vote, take posts and serve all else, but `/readyz` fails. That undoes a part of the fix of [352](bugs/a-drip-of-lost-blocks-kept-nodes-not-ready.md) on purpose.
+- One flipped bit makes a node `filling` until the repair has come.
+- The verdict takes one request for each block and peer. In the simulator, 200 lost blocks among four validators take under two minutes with the join. A long run among 120 validators was not measured.
+- If keys have retired within the window, a new node is `live` no sooner than it has copied their attestations, at 256 a tick of 250 ms at best. A past without any is passed over in one page, since an empty page now names the peer's next attestation.
+
+## What it leaves out
+
+A keeper's expired blocks that it has skipped, and their attestations, are not in the value. The status shows them as `older` and `copying`, and the runbook names both. If every disk is replaced before its sweep ends, attestations of the keys in office can be lost. They are then signed on demand, like those that were never made, and cannot be once a quorum of those keys has retired. A follower that is neither connected nor a contact is not asked.
