@@ -744,3 +744,12 @@ A model that wrote none of them read these changes, and ran nothing. None hides 
 | `TestTheRunbooksBackupFailsIfItCopiesNothing` | Sound. Four backups must fail, and the earlier one must still restore |
 
 The other changed tests of records and backups were not read again.
+
+## With the one value for a whole window
+
+| Test | Change |
+|---|---|
+| `TestANodeIsNotWholeHoweverSlowlyItsBlocksComeBack` | It replaces a test which demanded that a slow refill end in `live`. That was [the bug](bugs/a-stalled-refill-passed-for-live.md) |
+| `TestANodeThatHasLostItsBlobsIsLiveOnlyOnceItHasThemOrEveryPeerLacksThem` | The node must be `filling`, and not `syncing`, for 30 s while one peer is silent. It may be `live` without the blob only once all four have denied it, and must then count it as lost |
+| `TestANodeIsNotWholeUntilItsSurveyHasReachedTheTip` | It asks the store, which its fixture now opens anew |
+| The store's `deniesNothing`, and `TestANewStoreCallsNoRecordExpiredThatItHasYetToFetch` | `ErrUnlinked` is no longer a kind of `ErrSkipped`, so they name it. The simulator's readers name all the errors that they accepted before |

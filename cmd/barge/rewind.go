@@ -156,14 +156,14 @@ func saveBlobsAbove(ctx context.Context, s *store.Store, height uint64, dir stri
 			return errInterrupted
 		}
 		h, err := s.Header(height)
-		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrSkipped) {
+		if errors.Is(err, store.ErrDamaged) || store.IsUnfetched(err) {
 			continue
 		} else if err != nil {
 			return err
 		}
 		for i, ref := range h.Blobs {
 			blob, err := s.Blob(height, i)
-			if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrSkipped) {
+			if errors.Is(err, store.ErrDamaged) || store.IsUnfetched(err) {
 				continue
 			} else if err != nil {
 				return err

@@ -1010,3 +1010,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [11106](a-longer-retention-stopped-a-joining-node.md) | A joining node exited when it learned of a longer retention | fixed |
 | [10310](pruning-every-node-lost-the-positions.md) | Pruning every node lost the positions of ordered namespaces | fixed |
 | [10504](equal-records-were-lost-with-index-and-catalog.md) | A rebuilt archive could not place records with equal bytes | fixed |
+| [10102](a-filling-node-called-a-renewed-blob-expired.md) | A filling node called a renewed blob expired | fixed |
+| [10507](an-archive-never-called-a-skipped-record-expired.md) | An archive never said that a record which it lacks has expired | fixed |
+| [10603](a-lagging-follower-withheld-its-own-copy.md) | A lagging follower withheld a blob that was on its disk | fixed |
+| [12354](a-record-was-called-expired-as-its-header-came.md) | A record was called expired just as its header came | fixed |
+| [12355](a-filling-node-dropped-the-bytes-of-a-repeat.md) | A filling node dropped the bytes of a repeat that it owed | fixed |

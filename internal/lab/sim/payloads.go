@@ -210,7 +210,7 @@ func (c *clients) readPayload(p *process, m manifest) {
 	case errors.Is(err, chain.ErrFalseManifest), errors.Is(err, chain.ErrMalformed):
 		read.Answer = audit.NotFound
 		w.coverage["false manifest"]++
-	case errors.Is(err, store.ErrPruned):
+	case store.IsAbsent(err):
 		read.Answer = audit.Expired
 	case errors.Is(err, store.ErrDamaged) && p.rotted, errors.Is(err, store.ErrOffline) && p.mayBeOffline():
 		read.Answer = audit.Unavailable

@@ -195,9 +195,9 @@ func (l *logLedger) checkLookups(p *process, s *logState) {
 		switch {
 		case errors.Is(err, store.ErrNotFound):
 			isRight = i == len(s.records) || s.heights[i] > bounds.Tip.Height
-		case errors.Is(err, store.ErrSkipped) && bounds.IsFilling():
+		case store.IsUnfetched(err) && bounds.IsFilling():
 			isRight = i < len(s.records) && s.heights[i] < bounds.Whole()
-		case errors.Is(err, store.ErrPruned):
+		case store.IsAbsent(err):
 			isRight = i < len(s.records) && s.heights[i] < bounds.Earliest
 		case err != nil:
 			isRight = true // It does not know.

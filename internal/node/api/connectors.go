@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -121,11 +120,11 @@ func (b storedBlock) Find(ref chain.BlobRef) (chain.Receipt, bool, error) {
 		return chain.Receipt{}, false, err
 	}
 	stored, err := b.s.Store.Ref(place.Height, place.Index)
-	if errors.Is(err, store.ErrSkipped) && place.Height >= b.s.bounds().Earliest { // It is owed, and is fetched.
+	if store.IsUnfetched(err) && place.Height >= b.s.bounds().Earliest { // It is owed, and is fetched.
 		receipt, err := b.s.receiptAt(b.request, place)
 		return receipt, err == nil, err
 	}
-	if err != nil && b.s.Store.FirstHeld(place.Height) > place.Height || errors.Is(err, store.ErrPruned) {
+	if store.IsAbsent(err) {
 		stored, err = ref, nil // Its size is forgotten, and reading it will fail.
 	}
 	return b.s.Genesis.ReceiptsOf(b.header, chain.Entry{Index: place.Index, BlobRef: stored})[0], err == nil, err
@@ -206,7 +205,7 @@ func (s *server) readWith(ctx context.Context, height uint64, blobs []chain.Rece
 	return inTurns(ctx, len(blobs), func(i int) error {
 		_, err := loadHeld(ctx, s, blobs[i].Height, func(uint64) (none struct{}, _ error) {
 			err := s.peek(ctx, places[i], func(data []byte, _ chain.Hash) error { return use(i, data) })
-			if errors.Is(err, store.ErrPruned) && blobs[i].Height < s.Store.Bounds().Earliest { // A later one is owed, and is fetched.
+			if store.IsAbsent(err) && blobs[i].Height < s.Store.Bounds().Earliest { // A later one is owed, and is fetched.
 				return none, lacking
 			}
 			return none, err

@@ -281,9 +281,11 @@ func (s *server) getReady(w http.ResponseWriter, r *http.Request) error {
 	}
 	s.Store.HeedColdLosses()
 	status := s.Backend.Status()
-	switch {
+	switch cold, isSilent := status.SilentFolder(); {
 	case status.CannotCommit != "":
 		return refuse(client.ErrUnavailable, "This node cannot commit: %s. Ask again, or ask another node.", status.CannotCommit)
+	case status.State == client.Filling && isSilent:
+		return refuse(client.ErrUnavailable, "This node cannot read the blobs of a cold folder, which is %s. Ask again, or ask another node.", cold.State)
 	case status.State != client.Live: // Whoever replaces disks one by one must wait until it is full.
 		return notLive(status)
 	}

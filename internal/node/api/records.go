@@ -115,9 +115,12 @@ func (s *server) savedRecord(ctx context.Context, ns chain.Namespace, number uin
 	if err == nil {
 		receipt, err = s.Store.Receipt(place.Height, place.Index)
 	}
-	isPruned := errors.Is(err, store.ErrPruned) && !errors.Is(err, store.ErrSkipped) // The node may yet fetch a block that it has skipped.
+	height := place.Height
+	if last, ok := errors.AsType[*store.SkippedError](err); ok {
+		height = last.Height
+	}
 	switch start := s.start(); {
-	case isPruned, place.Height > 0 && s.mayAnswer(ctx, inWindow(place.Height)) != nil:
+	case errors.Is(err, store.ErrPruned), height > 0 && s.mayAnswer(ctx, inWindow(height)) != nil:
 		p := refuse(client.ErrExpired, "Record %d has left the retention window, which here starts at height %d. Only an archive node or a proxy may still have it.", number, start)
 		p.EarliestHeight = start
 		return chain.Receipt{}, p

@@ -61,7 +61,7 @@ func (n *node) isKeeper() bool {
 
 // copying says which attestations a keeper or a new node may still lack.
 func (n *node) copying() string {
-	if !n.isKeeper() && !n.attester.Owes() {
+	if n.attester == nil || !n.isKeeper() && !n.attester.Owes() {
 		return ""
 	}
 	return n.attester.Progress()

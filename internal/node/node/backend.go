@@ -224,7 +224,7 @@ func (n *node) StalledFor() time.Duration { return n.view.stall() }
 func (n *node) Repair(height uint64) {
 	select {
 	case n.calls <- func() { n.replica.Repair(height) }:
-		if n.store.FirstHeld(height) == height {
+		if n.store.Standing(height).HasBlock() {
 			n.metrics.damaged.Inc()
 		}
 	default:

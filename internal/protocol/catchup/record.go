@@ -62,9 +62,9 @@ func (r *recorder) followChanges() {
 			b.inquiry.lost.add(span{run.Low, run.High})
 		}
 	}
-	b.gaps = b.gaps.without(b.inquiry.lost) // The store holds those now.
+	b.gaps = b.gaps.without(recorded) // The store holds those now.
 	b.news.unrecorded = b.news.unrecorded.without(recorded)
-	for _, run := range recorded.without(b.damaged).without(b.storing.heights).without(b.gaps) {
+	for _, run := range recorded.without(b.damaged).without(b.storing.heights) {
 		b.listRepair(run)
 	}
 }

@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"cmp"
-	"errors"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -230,7 +229,7 @@ func (m *Repairer) salvaged(s Salvage, outcome store.Outcome) {
 	if !outcome.Whole {
 		return
 	}
-	if h, err := m.env.Store.Header(s.Height); !errors.Is(err, store.ErrPruned) && m.env.Check(err) {
+	if h, err := m.env.Store.Header(s.Height); !store.IsAbsent(err) && m.env.Check(err) {
 		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: s.Height, Hash: h.Hash()})
 	}
 	m.syncer.backlog.repaired(s.Height)

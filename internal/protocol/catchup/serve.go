@@ -80,11 +80,11 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 	bounds := ledger.Bounds()
 	reply.Height = bounds.Tip.Height
 	reply.Withholds = len(reply.Headers) > 0 && reply.Headers[0].Height > req.From
-	if len(reply.Blocks)+len(reply.Headers) == 0 && isOwed(ledger, bounds, req) {
-		reply.Withholds, reply.Owes = true, !req.HeadersOnly && (req.From < bounds.Kept || ledger.FirstHeld(req.From) > req.From)
+	standing := bounds.Standing(req.From, ledger.FirstHeld)
+	if len(reply.Blocks)+len(reply.Headers) == 0 && isOwed(bounds, standing, req) {
+		reply.Withholds, reply.Owes = true, !req.HeadersOnly && (standing == store.Expired || ledger.FirstHeld(req.From) > req.From) // An unlinked block may be on its disk.
 		return withTip(ledger, reply, req.WantTip)
 	}
-	skipped := req.From <= bounds.Older.High && ledger.FirstHeld(req.From) > req.From
 	// A block with a damaged blob counts as pruned once it has expired. The asker can then jump while the grace still holds those after it.
 	lost := func() bool {
 		if req.Partial || req.From <= bounds.Older.High || req.From >= bounds.Earliest {
@@ -92,7 +92,7 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 		}
 		return store.Repairable(checkRows(ledger, req.From))
 	}
-	if !req.HeadersOnly && len(reply.Blocks) == 0 && req.From > 0 && (req.From < bounds.Kept || skipped || lost()) {
+	if !req.HeadersOnly && len(reply.Blocks) == 0 && standing != store.AboveTip && (!standing.HasBlock() || lost()) {
 		edge := bounds.Earliest
 		if req.Partial && req.Window == 0 { // A repair has a use for the grace too.
 			edge = ledger.FirstHeld(max(req.From+1, bounds.Kept))
@@ -121,11 +121,11 @@ func withTip(ledger Ledger, reply *wire.SyncReply, isWanted bool) *wire.SyncRepl
 
 // isOwed reports whether a node has yet to fetch what a request begins with, or else the start of the window, which is its proof of pruning.
 // It must not call that pruned, or an archive would take it for lost.
-func isOwed(ledger Ledger, b store.Bounds, req *wire.SyncRequest) bool {
-	if req.HeadersOnly || b.Unlinked.Has(req.From) && req.From >= b.Earliest {
+func isOwed(b store.Bounds, standing store.Standing, req *wire.SyncRequest) bool {
+	if req.HeadersOnly {
 		return b.Unlinked.Has(req.From)
 	}
-	return b.Whole() > b.Earliest && (req.From < b.Earliest || req.From <= b.Older.High && ledger.FirstHeld(req.From) > req.From)
+	return standing == store.Owed || standing == store.Unlinked || b.Whole() > b.Earliest && req.From < b.Earliest
 }
 
 // readHeaders begins at the first of those heights that is held. A store that rebuilds its index or has taken a base has only the higher ones.

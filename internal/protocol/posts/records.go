@@ -72,7 +72,7 @@ func (w *world) Saved(ref chain.BlobRef) (receipt chain.Receipt, err error) {
 	switch {
 	case err == nil || errors.Is(err, store.ErrNotFound):
 		return receipt, nil
-	case errors.Is(err, store.ErrPruned) && !errors.Is(err, store.ErrSkipped):
+	case errors.Is(err, store.ErrPruned):
 		return receipt, pool.ErrExpired
 	}
 	return receipt, fmt.Errorf("%w: %v", pool.ErrUnavailable, err)

@@ -189,16 +189,25 @@ func (s *Store) Repeat(ref chain.BlobRef, asOf time.Duration) (store.Placement, 
 
 // Copy is [store.Store.Copy].
 func (s *Store) Copy(c chain.Hash) (store.Placement, bool, error) {
-	if place, found := s.newest(c, math.MaxUint64, anywhere); found {
-		return place, true, nil
-	}
-	return s.Store.Copy(c)
+	return s.copyOr(c, anywhere, func() (store.Placement, bool, error) { return s.Store.Copy(c) })
 }
 
 // CopyOf is [store.Store.CopyOf].
 func (s *Store) CopyOf(ref chain.BlobRef) (store.Placement, bool, error) {
-	if place, found := s.newest(ref.Commitment, math.MaxUint64, sharesTrace(ref)); found {
-		return place, true, nil
+	return s.copyOr(ref.Commitment, sharesTrace(ref), func() (store.Placement, bool, error) { return s.Store.CopyOf(ref) })
+}
+
+// copyOr takes a copy of the run only if the store has none that it can read, and that is unexpired at the head. The run's bytes need a peer.
+func (s *Store) copyOr(c chain.Hash, matches func(chain.BlobRef) bool, stored func() (store.Placement, bool, error)) (store.Placement, bool, error) {
+	certified, isCertified := s.newest(c, math.MaxUint64, matches)
+	place, found, err := stored()
+	if !isCertified {
+		return place, found, err
 	}
-	return s.Store.CopyOf(ref)
+	if found && s.Standing(place.Height) == store.Held && s.Head().Elapsed-place.Elapsed <= s.genesis.CharterAt(place.Height).Retention.Duration {
+		if _, err := s.Blob(place.Height, place.Index); err == nil {
+			return place, true, nil
+		}
+	}
+	return certified, true, nil
 }

@@ -68,7 +68,7 @@ func (c *history) deniesNothing(t *testing.T, s *Store) {
 	for height := uint64(7); height <= b.Tip.Height; height += 7 * 13 {
 		want := c.blocks[height].Blobs()[0]
 		excused := func(err error) bool {
-			return height < b.Whole() && errors.Is(err, ErrSkipped) || height < b.Earliest && errors.Is(err, ErrPruned)
+			return height < b.Whole() && IsUnfetched(err) || height < b.Earliest && errors.Is(err, ErrPruned)
 		}
 		if got, err := s.Blob(height, 0); !excused(err) && !bytes.Equal(got.Bytes(), want.Bytes()) {
 			t.Fatalf("block %d gives %v with the bounds %+v", height, err, b)

@@ -17,7 +17,7 @@ import (
 // [chain.ErrUnknownCharter] is no damage. It means that all is sound but for what only the block's charter can show: its signatures, and that its header is valid.
 func (s *Store) Check(height uint64) error {
 	_, err := read(s, func() (struct{}, error) { return struct{}{}, s.check(height) })
-	if errors.Is(err, ErrPruned) {
+	if IsAbsent(err) {
 		return nil
 	}
 	return err
@@ -33,7 +33,7 @@ func (s *Store) CheckBytes(height uint64) error {
 		}
 		return struct{}{}, err
 	})
-	if errors.Is(err, ErrPruned) {
+	if IsAbsent(err) {
 		return nil
 	}
 	return err

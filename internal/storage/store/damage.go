@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/sectors"
 	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
 	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 	"github.com/barge-chain/barge/internal/storage/store/internal/ledger"
@@ -184,10 +185,10 @@ func (s *Store) trimDamage() error {
 
 // restoreDamage adds the file's blocks to the last batch of a rebuild. If the file is damaged too, any block may be.
 func (s *Store) restoreDamage(changes *indexdb.Batch, bounds Bounds) error {
-	data, err := durable.ReadFile(s.fuse.FS, s.damagePath())
+	data, _, err := sectors.ReadFile(s.fuse.FS, s.damagePath()) // A bad sector fails the checksum.
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
-	} else if err != nil && !Repairable(s.fuse.ReadFailed(err)) {
+	} else if err != nil {
 		return s.fuse.ReadFailed(err)
 	}
 	runs := make([]Span, len(data)/binary.Size(Span{}))

@@ -89,7 +89,7 @@ func (s *Store) matching(b *chain.Brief, from, to int, q query) (found []Placeme
 		if q.bytes {
 			if ref, err := s.ledger.Ref(b, from+i); err == nil && !q.matches(ref) {
 				continue
-			} else if err != nil && !errors.Is(err, ErrPruned) && !errors.Is(err, ErrDamaged) {
+			} else if err != nil && !IsAbsent(err) && !errors.Is(err, ErrDamaged) {
 				return nil, err
 			}
 		}
@@ -211,7 +211,7 @@ func (s *Store) awaitsRepair(p Placement) (bool, error) {
 		return false, nil
 	}
 	_, err := s.placed(p)
-	if Repairable(err) || errors.Is(err, ErrPruned) {
+	if Repairable(err) || IsAbsent(err) {
 		return true, nil
 	}
 	return false, err

@@ -150,7 +150,7 @@ func TestANewStoreCallsNoRecordExpiredThatItHasYetToFetch(t *testing.T) {
 	_, err := s.FindRecord("log", 1)
 	fails(t, err, ErrUnlinked)
 	_, err = s.FindRecord("log", uint64(len(c.places)-9))
-	fails(t, err, ErrSkipped)
+	fails(t, err, ErrUnlinked) // No block that it holds has an earlier record.
 	ok(t, c.payDebt(s))
 	c.knowsTheLog(t, s)
 }

@@ -90,7 +90,7 @@ func (s *Store) put(offers []*offer) error {
 				if o.Taken, err = s.shelve(o.header, o.blobs); err != nil {
 					return err
 				}
-			case errors.Is(err, ErrPruned), errors.Is(err, ErrDamaged):
+			case IsAbsent(err), errors.Is(err, ErrDamaged):
 			default:
 				return err
 			}

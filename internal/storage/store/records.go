@@ -12,6 +12,7 @@ import (
 
 // FindRecord returns where the record with a number was committed in an ordered namespace. It fails with [ErrNotFound] beyond the
 // tip's position, and with [ErrPruned] once the record has left this node's window. Any other error leaves the question open.
+// A [SkippedError] names the last block that may have the record, all of which are skipped.
 //
 // Numbers rise with heights, so it needs no index of its own. It searches the namespace's blocks, in steps that double from the tip down.
 func (s *Store) FindRecord(ns chain.Namespace, number uint64) (Placement, error) {
@@ -25,6 +26,7 @@ func (s *Store) FindRecord(ns chain.Namespace, number uint64) (Placement, error)
 		}
 		search := recordSearch{store: s, ns: ns}
 		low, high := bounds.Oldest(), bounds.Tip.Height // If it is in the window, it lies between these.
+		later := high + 1                               // the first block that is known to have a later record
 		for step := uint64(1); low <= high; step = min(2*step, high) {
 			from := high - min(step-1, (high-low)/2)
 			h, err := search.firstBlock(from, high)
@@ -39,12 +41,15 @@ func (s *Store) FindRecord(ns chain.Namespace, number uint64) (Placement, error)
 				return PlacementIn(h, index), nil
 			}
 			if slices.ContainsFunc(h.Blobs, func(ref chain.BlobRef) bool { return ref.Namespace == ns && ref.Number > number }) {
-				high = from - 1
+				high, later = from-1, h.Height
 			} else {
 				low = h.Height + 1
 			}
 		}
-		return Placement{}, fmt.Errorf("record %d of %s: %w", number, ns, cmp.Or(s.ledger.RequireHeaders(low, bounds.Tip.Height), search.unread(low), ErrPruned))
+		if bounds.HidesAny(low, later-1) || s.Bounds().HidesAny(low, later-1) { // Headers may have come during the search, and a new base may have hidden some.
+			err = ErrUnlinked
+		}
+		return Placement{}, fmt.Errorf("record %d of %s: %w", number, ns, cmp.Or(err, search.unread(Span{Low: low, High: later - 1}), ErrPruned))
 	})
 }
 
@@ -68,7 +73,7 @@ func (r *recordSearch) firstBlock(from, to uint64) (first *chain.Header, err err
 			return false, nil
 		}
 		h, err := r.store.ledger.Header(height)
-		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrPruned) {
+		if errors.Is(err, ErrDamaged) || IsAbsent(err) {
 			r.passed = append(r.passed, unreadBlock{height, err})
 			return true, nil
 		} else if err != nil {
@@ -82,11 +87,17 @@ func (r *recordSearch) firstBlock(from, to uint64) (first *chain.Header, err err
 	return first, err
 }
 
-// unread returns why the first block that it has passed over from a height on could not be read, or nil. A search that fails ends just below such a block.
-func (r *recordSearch) unread(from uint64) error {
-	r.passed = slices.DeleteFunc(r.passed, func(b unreadBlock) bool { return b.height < from })
-	if len(r.passed) == 0 {
-		return nil
+// unread returns why some blocks that it has passed over could not be read, or nil if none may yet be. Of several that are skipped, it names the last.
+func (r *recordSearch) unread(within Span) (why error) {
+	var last uint64
+	for _, b := range r.passed {
+		switch {
+		case !within.Has(b.height), errors.Is(b.err, ErrPruned):
+		case !errors.Is(b.err, ErrSkipped):
+			return b.err
+		case b.height > last:
+			last, why = b.height, b.err
+		}
 	}
-	return slices.MinFunc(r.passed, func(a, b unreadBlock) int { return cmp.Compare(a.height, b.height) }).err
+	return why
 }

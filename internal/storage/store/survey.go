@@ -70,7 +70,7 @@ func (v *survey) visit(heights Span) error {
 	})
 	// A layout was passed over. Its block was skipped or has just been pruned, or else the lookup finds the index corrupt.
 	if err == nil && next <= heights.High {
-		if _, err = v.store.ledger.Layout(next); errors.Is(err, ErrPruned) {
+		if _, err = v.store.ledger.Layout(next); IsAbsent(err) {
 			return nil
 		}
 	}

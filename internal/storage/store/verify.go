@@ -101,7 +101,7 @@ func (s *Store) verifyRun(from, to uint64, sums *indexdb.HintSums) (damage []err
 		} else if height >= held {
 			err = s.checkHeld(briefs[height-from])
 		}
-		if errors.Is(err, ErrPruned) {
+		if IsAbsent(err) {
 			err = nil
 		}
 		if awaitingCharters(err) == nil {

@@ -49,7 +49,7 @@ func (c *Catalog) InsertEntry(e *Entry) error {
 // EntryOf makes the entry of a block from the index. It returns nil if that is not held with its certificate.
 func (c *Catalog) EntryOf(height uint64) (*Entry, error) {
 	proof, err := c.ledger.Proof(height)
-	if errors.Is(err, folder.ErrPruned) || errors.Is(err, folder.ErrDamaged) {
+	if folder.IsAbsent(err) || errors.Is(err, folder.ErrDamaged) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err

@@ -12,8 +12,8 @@ import (
 var (
 	ErrNotFound   = errors.New("not in this node's chain")
 	ErrPruned     = errors.New("pruned after its retention window")
-	ErrSkipped    = error(skippedError{})
-	ErrUnlinked   = fmt.Errorf("its header or its hints are still to come: %w", ErrSkipped)
+	ErrSkipped    = errors.New("skipped in a jump, and not fetched since")
+	ErrUnlinked   = errors.New("its header or its hints are still to come")
 	ErrDamaged    = errors.New("damaged on disk")
 	ErrOffline    = errors.New("a cold folder cannot be used now")
 	ErrRebuilding = errors.New("the store's index is being rebuilt")
@@ -27,11 +27,18 @@ func Repairable(err error) bool {
 	return errors.Is(err, ErrDamaged) || errors.Is(err, diskerr.ErrDevice)
 }
 
-type skippedError struct{}
+// IsUnfetched reports whether a read has failed for a block that may yet come.
+func IsUnfetched(err error) bool { return errors.Is(err, ErrSkipped) || errors.Is(err, ErrUnlinked) }
 
-func (skippedError) Error() string { return "skipped in a jump, and not fetched since" }
+// IsAbsent reports whether it has failed for a committed block that is not held, whether or not that may yet come.
+func IsAbsent(err error) bool { return errors.Is(err, ErrPruned) || IsUnfetched(err) }
 
-func (skippedError) Is(target error) bool { return target == ErrPruned }
+// SkippedError is [ErrSkipped] with its block.
+type SkippedError struct{ Height uint64 }
+
+func (e *SkippedError) Error() string { return fmt.Sprintf("block %d: %v", e.Height, ErrSkipped) }
+
+func (*SkippedError) Unwrap() error { return ErrSkipped }
 
 // OtherChain refuses a store that was made for another genesis.
 func (f *Fuse) OtherChain(its, ours chain.Hash) error {

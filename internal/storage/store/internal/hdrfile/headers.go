@@ -324,7 +324,7 @@ func (h *Files) CheckDraft() error {
 		} else if err != nil {
 			return err
 		}
-		if _, err := h.ledger.Certificate(want.Height); errors.Is(err, folder.ErrPruned) || errors.Is(err, folder.ErrDamaged) {
+		if _, err := h.ledger.Certificate(want.Height); folder.IsAbsent(err) || errors.Is(err, folder.ErrDamaged) {
 			if _, found, err := h.ownHeader([]*headerFile{copies}, want); !found {
 				return cmp.Or(err, fmt.Errorf("the copy of header %d in %s: %w", want.Height, h.Path(number, DraftSuffix), folder.ErrDamaged))
 			}

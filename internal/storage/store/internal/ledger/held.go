@@ -16,7 +16,7 @@ func (l *Ledger) absent(height uint64) error {
 	if err := l.Pruned(height); err != nil || height > l.Bounds().Older.High {
 		return err
 	}
-	return fmt.Errorf("block %d: %w", height, folder.ErrSkipped)
+	return &folder.SkippedError{Height: height}
 }
 
 // FirstHeld returns the first height from one on that has not been skipped.
