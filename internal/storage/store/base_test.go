@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -160,11 +161,11 @@ func TestAPowerCutAtEveryWriteOfAJoin(t *testing.T) {
 		return nil
 	})), Options{})
 	ok(t, errors.Join(c.takeBase(s, longReach, longBase), c.payDebt(s), s.Close()))
-	filling := 0
-	for i, fs := range cuts {
+	var filling atomic.Int32
+	checkCuts(t, cuts, func(t *testing.T, i int, fs *vfs.MemFS) {
 		s := c.open(t, fs, Options{})
 		if c.deniesNothing(t, s); s.Bounds().IsFilling() {
-			filling++
+			filling.Add(1)
 		}
 		if i%11 == 0 && s.Bounds().Tip.Height == 0 { // To go on from each cut would take a minute.
 			ok(t, c.takeBase(s, longReach, longBase))
@@ -174,8 +175,8 @@ func TestAPowerCutAtEveryWriteOfAJoin(t *testing.T) {
 			c.isFull(t, s)
 		}
 		ok(t, s.Close())
-	}
-	if t.Logf("%d cuts, %d while filling", len(cuts), filling); filling < 20 {
+	})
+	if t.Logf("%d cuts, %d while filling", len(cuts), filling.Load()); filling.Load() < 20 {
 		t.Fatal("too few cuts came while the store was filling")
 	}
 }

@@ -275,7 +275,7 @@ func TestAPowerCutCostsAKeeperWithGapsNoBlockThatItHeld(t *testing.T) {
 	})), smallKeeper)
 	c.jump(t, s, 760)
 	ok(t, errors.Join(s.Fill(c.span(511, 514)...), s.Fill(c.span(600, 601)...), s.Commit(c.span(761, 762)...), s.Prune(), s.Close()))
-	for i, fs := range images {
+	checkCuts(t, images, func(t *testing.T, i int, fs *vfs.MemFS) {
 		if i%3 == 1 {
 			ok(t, DiscardIndex(fs, testDir))
 		}
@@ -293,7 +293,7 @@ func TestAPowerCutCostsAKeeperWithGapsNoBlockThatItHeld(t *testing.T) {
 			}
 		}
 		ok(t, s.Close())
-	}
+	})
 }
 
 // A skipped block repeats the blobs x and y. The segments beside the gap have x, and only earlier ones have y.
