@@ -7,11 +7,12 @@ FILES := git ls-files --cached --others --exclude-standard
 MODULES := $(patsubst %/go.mod,%,$(shell $(FILES) '*/go.mod'))
 
 # Each lane with its cores, where 0 is all. They start in this order as cores become free.
-# Those that are most sensitive to load come first, while the machine is quiet, and then the longest.
-LANES := prepare:0 \
-	chaos:6 flood:3 sieges:4 serial:4 soak:3 processes:8 scripts:4 \
-	raced-processes:8 open:4 crowds:4 storms:4 raced-sieges:4 store:4 raced-store:6 regions:2 raced-seeds:6 $(MODULES:%=module/%:4) tagged:4 raced:6 \
-	seeds:6 checker:4 sockets:6 short:2 lint:4 planted:8 attacks-120:4 smaller:2 attacks:2 one-core:0
+# Those with real clocks come first, since they need a quiet machine. Those in virtual time follow, the longest first.
+LANES := prepare:0 one-core:0 \
+	chaos:6 flood:3 sieges:4 serial:4 soak:3 processes:8 raced-sieges:4 \
+	raced-processes:8 open:4 $(MODULES:%=module/%:4) tagged:4 sockets:6 short:2 \
+	scripts:4 crowds:4 storms:4 regions:2 raced-store:4 raced-cuts:4 store:4 raced-seeds:6 raced:6 \
+	seeds:6 checker:4 lint:4 planted:8 attacks-120:4 smaller:2 attacks:2
 
 .PHONY: build release test rollup blackbox mutants shifts few-shifts install $(filter-out module/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
 
@@ -148,8 +149,12 @@ raced:
 
 store:
 	$(BOUNDED) $(LONG) ./internal/storage/store
+# Under the race detector Pebble records a stack for each read, under one lock for the whole process. So two processes are quicker than one.
+CUTS := ^TestAPowerCut
 raced-store:
-	$(BOUNDED) $(RACED) ./internal/storage/store
+	$(BOUNDED) $(RACED) ./internal/storage/store -skip '$(CUTS)'
+raced-cuts:
+	$(BOUNDED) $(RACED) ./internal/storage/store -run '$(CUTS)'
 
 SEEDS := ^TestSeeds|^TestASeedReplaysExactly$$
 REGIONS := ^TestARegionReturns

@@ -65,3 +65,18 @@ On 32 cores, `make test` took 21:05 on one commit, and 16:20 at `9768bd4b`. On a
 `TestNodesThatShareOneCoreSaveEveryPost` then failed again, with only the other lanes beside it. It now runs after them, alone. That is no cure: on that host it failed alone too.
 In 20 s runs side by side on idle cores, a validator took 54 ms a block at `b8d36700`, 73 before pulling and 70 to 74 after. None saved every post in time, and the same code had passed two hours before. We first took that for a regression of a third. But in a second pair, beside other tests, `b8d36700` took 201 ms and the new build 84, and their profiles were alike and flat. So those single runs show only a slow and uneven host.
 `TestWhatAFloodCostsAValidator/blobs,reconnects=true` took 43, 95, 77 and 104 ms a second in four runs of one package, against a limit of 83.
+
+## A yardstick for the two tests of processor time
+
+Both tests above judged the host as much as the code. Each now times signature checks by the standard library, which no change to Barge can move.
+
+| Test | Reference | On a slower host | On a faster one |
+|---|---|---|---|
+| `TestWhatAFloodCostsAValidator` | 75 µs a check, the price in package `budget`. It is timed after each measured second | The time is scaled to the reference | As before |
+| `TestNodesThatShareOneCoreSaveEveryPost` | 50 µs, timed for two seconds before the run | A core gets only as many of the 41 nodes as load it equally, and the others go to the next | As before |
+
+The flood test also counts the signatures and the sessions, which depend on no host. No limit has changed.
+The second reference is a judgement. With checks at 58 µs, on a crowded machine, the 41 nodes needed 1.36 s of their core for each block, and the slowest post waited 25 s. At 50 µs that is 1.17 s, so the core is still overloaded.
+A quota from a control group would be finer than whole nodes, but needs root and a writable hierarchy. Neither test has yet run on a host as slow as the one on which they failed.
+
+All lanes with real clocks now come before those in virtual time, so that the machine needs to be quiet only at first.

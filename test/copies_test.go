@@ -8,8 +8,10 @@ import (
 	"path/filepath"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/internal/lab/bench/report"
+	"github.com/barge-chain/barge/internal/lab/yardstick"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
@@ -35,17 +37,29 @@ func TestNodesReceiveFewCopiesOfABlob(t *testing.T) {
 }
 
 // So many nodes need about all of a core to keep the pace, and so are often late.
+// That is a core which checks a signature in 50 µs. A slower one gets only as many of them as load it equally.
 func TestNodesThatShareOneCoreSaveEveryPost(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has taskset")
 	}
-	// The script keeps a node to the first of the cores that it may use.
-	script := fmt.Sprintf("#!/bin/sh\nexec taskset -c \"$(taskset -cp $$ | sed 's/.*: //; s/[,-].*//')\" '%s' \"$@\"\n", harness.Binary(t))
+	const validators, followers, referenceCheck = 31, 10, 50 * time.Microsecond
+	began := time.Now()
+	check := yardstick.SignatureCheck(40_000, func() time.Duration { return time.Since(began) })
+	perCore := max(1, int((validators+followers)*referenceCheck/max(check, referenceCheck)))
+	if t.Logf("a check takes %v, so a core gets %d nodes", check, perCore); perCore*runtime.NumCPU() < validators+followers {
+		t.Fatalf("this host is too slow for the test: its %d cores together do less than one that checks a signature in %v", runtime.NumCPU(), referenceCheck)
+	}
+	// The script keeps each node to one of the cores that it may use, and fills those in turn.
+	script := fmt.Sprintf(`#!/bin/bash
+started=$(flock "$0.count" sh -c 'wc -l <"$1" && echo >>"$1"' - "$0.count")
+cores=($(for range in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do seq "${range%%-*}" "${range#*-}"; done))
+exec taskset -c "${cores[started / %d %% ${#cores[@]}]}" '%s' "$@"
+`, perCore, harness.Binary(t))
 	pinned := filepath.Join(t.TempDir(), "pinned")
 	if err := os.WriteFile(pinned, []byte(script), 0o755); err != nil {
 		t.Fatal(err)
 	}
 	t.Setenv("GOMAXPROCS", "1")
-	r := runBench(t, "--seed=1", "--validators=31", "--followers=10", "--block-interval=1s", "--duration=40s", "--binary", pinned)
+	r := runBench(t, "--seed=1", fmt.Sprint("--validators=", validators), fmt.Sprint("--followers=", followers), "--block-interval=1s", "--duration=40s", "--binary", pinned)
 	expectCopies(t, r, home.Validator, 2.5)
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/lab/yardstick"
 	"github.com/barge-chain/barge/internal/net/budget"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
@@ -55,14 +56,20 @@ func TestWhatAFloodCostsAValidator(t *testing.T) {
 				}
 				t.Cleanup(func() { liars.Wait() })
 				n.serve(0, warmUp)
-				cpu, read := cpuTime(), n.Counters().BytesReceived
-				n.serve(warmUp, measured)
-				cpu, mbit := (cpuTime()-cpu)/measured, float64(n.Counters().BytesReceived-read)*8/1e6/measured
+				read := n.Counters().BytesReceived
+				w := n.measure(warmUp, measured)
+				mbit := float64(n.Counters().BytesReceived-read) * 8 / 1e6 / measured
 				most := 55 * time.Millisecond
+				if w.signatures*int(pricedCheck) > measured*int(most) {
+					t.Errorf("it has checked %d signatures in %d s", w.signatures, measured)
+				}
+				if w.sessions > (39+maxFollowers)*int(measured*time.Second/budget.SessionEvery+1) {
+					t.Errorf("it has begun %d sessions in %d s", w.sessions, measured)
+				}
 				if reconnects {
 					most += 39 * handshake * 1000 / time.Duration(budget.SessionEvery.Milliseconds()) // Validators must be let back in.
 				}
-				if t.Logf("%v of a core and %.1f Mbit a second", cpu.Round(time.Millisecond), mbit); cpu > most || mbit > 31 || mbit == 0 {
+				if t.Logf("%v and %.1f Mbit a second", w, mbit); w.cost() > most || mbit > 31 || mbit == 0 {
 					t.Fail()
 				}
 			})
@@ -70,8 +77,38 @@ func TestWhatAFloodCostsAValidator(t *testing.T) {
 	}
 }
 
-// serve takes in events for so many heights of a second each.
-func (n *node) serve(from, heights uint64) {
+// pricedCheck is how long a signature's check takes on the core in whose time package budget states its prices.
+const pricedCheck = 75 * time.Microsecond
+
+// work is what a node has done for its peers.
+type work struct {
+	signatures, sessions int
+	cpu                  time.Duration // in each second
+	check                time.Duration // of a signature, on this host meanwhile
+}
+
+// cost returns the processor time of each second. A host that is slower than the prices assume is scaled to those, and a faster one is not.
+func (w work) cost() time.Duration { return w.cpu * pricedCheck / max(w.check, pricedCheck) }
+
+func (w work) String() string {
+	return fmt.Sprintf("%v of a core (%v on this host, where a check takes %v), %d signatures, %d sessions",
+		w.cost().Round(time.Millisecond), w.cpu.Round(time.Millisecond), w.check.Round(time.Microsecond), w.signatures, w.sessions)
+}
+
+// measure is serve, in turns with the yardstick, since a shared host's speed changes from second to second.
+func (n *node) measure(from, heights uint64) (all work) {
+	for height := range heights {
+		began := cpuTime()
+		w := n.serve(from+height, 1)
+		all.cpu += (cpuTime() - began) / time.Duration(heights)
+		all.signatures, all.sessions = all.signatures+w.signatures, all.sessions+w.sessions
+		all.check += yardstick.SignatureCheck(50, cpuTime) / time.Duration(heights)
+	}
+	return all
+}
+
+// serve takes in events for so many heights of a second each, and counts the signatures and sessions.
+func (n *node) serve(from, heights uint64) (w work) {
 	for height := range heights {
 		n.Reached(from+height+1, 0)
 		for end := time.After(time.Second); end != nil; {
@@ -80,13 +117,18 @@ func (n *node) serve(from, heights uint64) {
 				end = nil
 			case <-n.Ready():
 				for e, ok := n.Next(); ok; e, ok = n.Next() {
+					if e.Kind == Connected {
+						w.sessions++
+					}
 					for _, s := range wire.Statements(e.Message) {
 						realChain.Authenticate(s)
+						w.signatures++
 					}
 				}
 			}
 		}
 	}
+	return w
 }
 
 func cpuTime() time.Duration {
