@@ -54,6 +54,9 @@ type Chooser struct {
 	// Fed says that the node has an upstream.
 	Fed bool
 
+	// LinkIsFull says that the node's downlink has no room, so that live traffic most likely waits there.
+	LinkIsFull bool
+
 	syncer *Syncer
 	fedAt  time.Time // see [Syncer.Fed]
 	reach  uint64    // see [Chooser.LeaveToSwarm]
@@ -237,7 +240,7 @@ func (c *Chooser) liveHadItsChance(p *peer, height uint64) bool {
 	switch {
 	case height > c.reach && height <= s.target.height:
 		return false
-	case c.LinkDelay() > 0 && s.target.height <= s.tip+timing.MaxLag/2 && !s.clock.due(c.fedAt.Add(timing.SyncGrace+c.LinkDelay())):
+	case c.streamDelay() > 0 && s.target.height <= s.tip+timing.MaxLag/2 && !s.clock.due(c.fedAt.Add(c.streamDelay())):
 		return false // The stream is late because the link is tight, and a second copy would make it later.
 	case max(p.claim, s.target.height) > s.tip+1:
 		return true
@@ -251,6 +254,18 @@ func (c *Chooser) liveHadItsChance(p *peer, height uint64) bool {
 // graceEnds lets a large block take longer, for as long as its blobs keep coming.
 func (c *Chooser) graceEnds(decided time.Time) time.Time {
 	return decided.Add(timing.SyncGrace + c.Patience + min(max(0, c.fedAt.Sub(decided)), transit(c.syncer.charter.MaxBlockBytes())))
+}
+
+// streamDelay returns how long a tight link may keep live traffic from bringing its next row, or zero if the link is not tight.
+// A full link shows that before any reply has, and so spares the first needless copy, which would bring on the others.
+func (c *Chooser) streamDelay() time.Duration {
+	switch {
+	case c.LinkIsFull:
+		return c.syncer.charter.BlockInterval.Duration * 3 / 2
+	case c.LinkDelay() > 0:
+		return timing.SyncGrace + c.LinkDelay()
+	}
+	return 0
 }
 
 // LinkDelay returns how long the last replies say that a block takes over this node's link, or zero if that is too short to matter.

@@ -202,3 +202,22 @@ func TestAReplyToAnEarlierRunIsNotExpected(t *testing.T) {
 		t.Error("it was taken for the reply to another request")
 	}
 }
+
+// The node is three heights behind, and its shards keep coming. A second copy would only make them later. See bug 4005.
+func TestAFullLinkLeavesTheNextHeightsToLiveTrafficUntilThatStops(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		peer := &server{name: "peer", tip: 4}
+		w := newWorld(t, small(), peer)
+		w.startAt(1)
+		w.Chooser.LinkIsFull = isFull
+		w.Certified(w.history.blocks[3].Certified)
+		for range 3 {
+			w.Fed(w.clock)
+			w.run(time.Second)
+		}
+		if asked := peer.asked > 0; asked == isFull {
+			t.Fatalf("with a full link %t, it has made %d requests", isFull, peer.asked)
+		}
+		w.reach(4, time.Second)
+	}
+}
