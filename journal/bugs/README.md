@@ -1015,3 +1015,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10603](a-lagging-follower-withheld-its-own-copy.md) | A lagging follower withheld a blob that was on its disk | fixed |
 | [12354](a-record-was-called-expired-as-its-header-came.md) | A record was called expired just as its header came | fixed |
 | [12355](a-filling-node-dropped-the-bytes-of-a-repeat.md) | A filling node dropped the bytes of a repeat that it owed | fixed |
+| [10801](validators-throttled-each-other-under-a-backlog.md) | Validators throttled each other under a backlog of small posts | fixed |
+| [11101](a-store-test-outlasted-its-lane.md) | A store test outlasted its lane | fixed |

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -30,4 +31,36 @@ func TestABacklogOfSmallPostsSlowsItsSendersAndIsSaved(t *testing.T) {
 			t.Errorf("%d frames found no room, and %d of %d posts are unsaved", overflows, unsaved(posts), len(posts))
 		}
 	}, "sender waits for room")
+}
+
+// Blocks have many slots and few bytes. Each validator has several blocks' worth of tiny posts, and the rounds of a dead one fail. See bug 10801.
+func TestABacklogOfTinyPostsGetsNoValidatorThrottled(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	for _, dead := range []int{0, 1} {
+		t.Run(fmt.Sprint(dead, " dead"), func(t *testing.T) {
+			t.Parallel()
+			const blocks = 20
+			s := onLimitedMachines(4, 0)
+			s.maxBlobs, s.blockBytes, s.blobSize, s.retention = 1024, 768<<10, 100, time.Hour
+			stage(t, s, func(w *world) {
+				w.clients.quiet = true
+				w.run(3 * time.Second)
+				for _, n := range w.nodes[4-dead:] {
+					n.process.pause(time.Minute)
+				}
+				began := w.witness.height
+				posts := w.postSteadily(10*w.maxBlobs, blocks/10, w.nodes[:3])
+				for unsaved(posts) > 0 && w.now < 2*time.Minute && !w.isOver() {
+					w.run(time.Second / 4)
+				}
+				if waits := w.coverage["honest peer over its budget"]; waits > 0 || unsaved(posts) > 0 {
+					t.Errorf("honest peers waited for their budgets %d times, and %d of %d posts are unsaved after %v", waits, unsaved(posts), len(posts), w.now)
+				}
+				t.Logf("%d blocks in %v", w.witness.height-began, w.now)
+			})
+		})
+	}
 }

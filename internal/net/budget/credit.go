@@ -144,11 +144,7 @@ func (b *Budgets) Decoded(now time.Time, key chain.PublicKey, m wire.Message) {
 		a.feeds = false
 	}
 	if offer, ok := m.(*wire.Offer); ok {
-		for _, post := range offer.Posts {
-			for _, blob := range post.Blobs { // Its bytes were taken for signatures.
-				a.grant(now, wire.KindOffer, checkPrice.times(float64(blob.Size()/offeredBytes)))
-			}
-		}
+		a.settleOffer(now, offer)
 	}
 	if revocations, ok := m.(*wire.Revocations); ok {
 		a.charge(now, checkPrice.times(float64(len(revocations.Vouchers))))

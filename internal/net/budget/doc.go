@@ -4,7 +4,7 @@
 // Each key has one budget, which outlasts its sessions. A frame is charged by its kind and size, before
 // it takes memory or is decoded, and a key that cannot pay is not read until it can. It pays from:
 //
-//  1. credit, if the node has asked for a frame of that kind (credit.go);
+//  1. credit, if the node has asked for a frame of that kind (credit.go), or for an offer the allowance that its sender counts too (offers.go);
 //  2. its guarantee, which it earns in each second and each round, and which no other key can touch;
 //  3. the surplus of all validators, or of all followers, which goes first to those that have drawn least.
 //

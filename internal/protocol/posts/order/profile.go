@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/budget"
 )
 
 // Profile is the sizes that choose a post's way to a proposer, and bound the work on that way. They follow from the charter alone.
@@ -30,8 +31,6 @@ const (
 	unlimited = math.MaxInt
 	// smallPost is [Profile.Carried] on a wide chain, and the most for a manifest on any.
 	smallPost = 32 << 10
-	// On a wide chain all ingress validators together may offer mostOffered blobs, so that a plan stays quick, but each at least leastOffered.
-	mostOffered, leastOffered = 16384, 512
 	// Blocks of over fastBlock are chosen only for gigabit links.
 	fastBlock = 32 << 20
 )
@@ -43,7 +42,7 @@ func ProfileOf(charter *chain.Charter) Profile {
 		p.Batch, p.Pieces, p.Unchecked = 8*chain.MaxBlobSize, 0, 32<<20
 	}
 	if IsWide(charter) {
-		p.Carried, p.CheckedInPlace, p.OfferedBlobs = smallPost, 8, max(leastOffered, mostOffered/len(charter.Validators))
+		p.Carried, p.CheckedInPlace, p.OfferedBlobs = smallPost, 8, budget.MostOffered(charter)
 	}
 	if block := charter.MaxBlockBytes(); block > fastBlock {
 		// A burst could not wait for the capacity to grow. The window is what half of such a link brings in a round trip between regions.

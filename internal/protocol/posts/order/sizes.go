@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/budget"
 )
 
 // Room, turns and shares count weight, which is bytes with a floor for each blob: see [chain.Charter.Weight].
@@ -11,8 +12,6 @@ import (
 const (
 	// smallBlock is the brief's. Nothing is divided that is no larger.
 	smallBlock = 6 * chain.MaxBlobSize
-	// wideBlobs is the least max_blobs of a wide chain.
-	wideBlobs = 256
 	// wideStriped is how many blobs an ingress validator on a wide chain stripes for one turn. With more its links are not idle, and gain nothing by stripes.
 	wideStriped = 16
 )
@@ -27,7 +26,7 @@ func Weigh(charter *chain.Charter, refs []chain.BlobRef) int {
 
 // IsWide reports whether a chain's blocks may hold hundreds of blobs. Its budgets then allow for bytes that nobody has asked for,
 // and a height has so many posts that it must not wait for a late one.
-func IsWide(charter *chain.Charter) bool { return charter.MaxBlobs >= wideBlobs }
+func IsWide(charter *chain.Charter) bool { return charter.MaxBlobs >= budget.WideBlobs }
 
 // SealsAtOnce reports whether a chain's proposers seal what has arrived when their heights open.
 func SealsAtOnce(charter *chain.Charter) bool { return charter.Pace == chain.Eager && IsWide(charter) }
