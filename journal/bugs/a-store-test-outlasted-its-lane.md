@@ -7,7 +7,7 @@
 
 **How it showed.** Under the race detector the first test had run for 44 minutes when its lane's hour ended, and the second took 38. The lane used a fifth of its six cores.
 
-**Cause.** With the race detector, Pebble records a stack for each table that it reads. In a profile of a like test that was 45% of the time. The runtime prints a stack under one lock for the whole process, so tests that run side by side wait for each other. And each test checked its 183 or 145 disks one after another.
+**Cause.** With the race detector, Pebble records a stack for each table that it reads. In a profile of a like test that was 45% of the time. The runtime prints a stack under one lock for the whole process, so tests that run side by side wait for each other. And each test checked its 140 to 180 disks one after another.
 
 **A wrong guess.** A reader suspected a deadlock in Pebble's disk in memory. The dump showed the test at work.
 
