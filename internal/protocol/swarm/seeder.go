@@ -67,6 +67,19 @@ type showing struct {
 	isEnded         bool
 }
 
+// forget lets go of a follower whose session has ended, since a row stays for as long as the chain stands still.
+// A show to it still counts towards maxShows.
+func (s *seed) forget(m *member) {
+	for a := range audiences {
+		to := &s.to[a]
+		if i := slices.Index(to.shown, m); i >= 0 && a == starved {
+			to.shown = slices.Delete(to.shown, i, i+1)
+		} else if i >= 0 {
+			to.shown[i] = &member{}
+		}
+	}
+}
+
 // seeder shows slices to the followers that have this node as a gateway.
 type seeder struct {
 	env     *host.Env

@@ -193,6 +193,11 @@ func (s *Swarm) Disconnected(p *peers.Peer) {
 	if m := s.members.get(p.Key); m != nil {
 		s.fetcher.forget(m)
 		s.members.remove(m)
+		for _, r := range s.rows {
+			for i := range r.seeds {
+				r.seeds[i].forget(m)
+			}
+		}
 	}
 }
 

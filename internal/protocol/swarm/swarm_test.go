@@ -3,9 +3,11 @@ package swarm
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
@@ -416,4 +418,35 @@ func FuzzSlices(f *testing.F) {
 			t.Error("the slices do not make the row")
 		}
 	})
+}
+
+// The chain stands still, so the row stays. A session's peer holds megabytes of claims and early seals. See bug 11001.
+func TestAGatewayKeepsNothingOfAFollowersEndedSessions(t *testing.T) {
+	for _, isStarved := range []bool{false, true} {
+		pull := wire.Pull{From: wire.Gateway, Starved: isStarved}
+		r, names := newGateway(t, 1, pull)
+		var ended []weak.Pointer[peers.Peer]
+		shows := 0
+		for range 3 * maxShows {
+			r.wait(time.Minute)
+			if r.shown(names[0]) != 0 {
+				shows++
+			}
+			p := r.peer(names[0])
+			ended = append(ended, weak.Make(p))
+			r.Disconnected(p)
+			r.table.Remove(p)
+			r.hear(names[0], &pull)
+		}
+		if shows == 0 || !isStarved && shows > maxShows {
+			t.Errorf("starved %t: it was shown slices in %d sessions", isStarved, shows)
+		}
+		runtime.GC()
+		if kept := slices.DeleteFunc(ended, func(p weak.Pointer[peers.Peer]) bool { return p.Value() == nil }); len(kept) > 0 {
+			t.Errorf("starved %t: %d sessions are kept", isStarved, len(kept))
+		}
+		if listed := len(r.rows[threeSlices.Ref()].seeds[0].to[starved].shown); listed > 1 {
+			t.Errorf("one follower is listed %d times", listed)
+		}
+	}
 }
