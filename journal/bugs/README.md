@@ -1017,3 +1017,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12355](a-filling-node-dropped-the-bytes-of-a-repeat.md) | A filling node dropped the bytes of a repeat that it owed | fixed |
 | [10801](validators-throttled-each-other-under-a-backlog.md) | Validators throttled each other under a backlog of small posts | fixed |
 | [11101](a-store-test-outlasted-its-lane.md) | A store test outlasted its lane | fixed |
+| [11001](a-returning-follower-filled-a-nodes-memory.md) | A returning follower filled a node's memory in an outage | fixed |
+| [11002](a-revoked-token-went-on-opening-epochs.md) | A revoked token went on opening epochs | fixed |

@@ -200,10 +200,15 @@ func (b recordBackend) Open(w http.ResponseWriter, r *http.Request, ns chain.Nam
 	err = s.receive(w, r, chain.MaxBlobSize, read, func(u *upload, _ []chain.Blob) error {
 		ctx, cancel := context.WithTimeout(u.request.Context(), postTimeout)
 		defer cancel()
-		for own := chain.Epoch(0); ; {
+		for own, tried := chain.Epoch(0), false; ; tried = true {
 			at, err := s.standingOf(ns)
 			if err != nil || own > 0 && at.Epoch == own {
 				opened = client.NewPosition(at.NamespacePosition)
+				return err
+			}
+			if _, err := s.authorize(u.request); err != nil && tried { // An earlier opening may be committed, which a 401 would deny.
+				return refuse(client.ErrUnavailable, "Another opening came first, and this request may make no further one. (%v)", err)
+			} else if err != nil {
 				return err
 			}
 			var nonce chain.Hash

@@ -5,7 +5,10 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -88,5 +91,34 @@ func TestTheLatestReceiptsOfALogLeaveOutItsOpenings(t *testing.T) {
 		if len(latest.Receipts) != 1 || latest.Receipts[0].Number != 1 {
 			t.Errorf("the latest are %+v", latest.Receipts)
 		}
+	}, apitest.Ordered("a"))
+}
+
+// Each request that loses the race for an epoch makes a new opening. See bug 11002.
+func TestARevokedTokenOpensNoFurtherEpoch(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		tokens, option := withTokens(t)
+		node := n.Add(option)
+		secret, successor := must(tokens.Add(grant("old", "a", 24))), must(tokens.Add(grant("new", "a", 6)))
+		open := func(secret string) answer {
+			return ask(node, "POST /v1/namespaces/a/epochs", nil, "Authorization", "Bearer "+secret)
+		}
+		var requests sync.WaitGroup
+		var opened atomic.Int32
+		for range 8 {
+			requests.Go(func() {
+				if a := open(secret); a.StatusCode == http.StatusOK {
+					opened.Add(1)
+				} else {
+					a.want(t, http.StatusServiceUnavailable)
+				}
+			})
+		}
+		synctest.Wait()
+		must(0, tokens.Revoke("old"))
+		if requests.Wait(); opened.Load() > 1 {
+			t.Errorf("the token has opened %d epochs", opened.Load())
+		}
+		open(successor).want(t, http.StatusOK)
 	}, apitest.Ordered("a"))
 }
