@@ -27,6 +27,7 @@
 | Drop the offers that cannot be paid for | Their bytes must still be read, and the sender would believe them delivered |
 | Credit whenever a validator is a coming proposer | A validator that lags does not know that it is |
 | An allowance on every chain, for at least 24 slots | Built. On a default chain 39 liars then cost 56.7 ms a second for a bound of 55, and 5.3 s in the first minute for 3.85. So offers for the first six slots stay in the guarantee, and the default chain has the rates that it had |
+| The sender counts on the allowance alone, on every chain | Built. With 24 slots for full blobs it often told the next round's proposer nothing, although the guarantee would have paid. That run committed 14.4 blobs a second for 12.8, and so failed `TestBlocksStayAsSmallAsTheLinksNeedWhateverTheGenesisAllows`, which measures larger blocks against it. One run does not show a gain, and a failover would wait for offers, so below 256 slots the sender also counts four slots for each full blob |
 | Charge the signatures after decoding | Built. Each liar then gets one frame on trust, and the first minute cost 3.90 s |
 
 **Cost.** Each offer is encoded twice. On a chain with over six slots a liar may send 1.26 times the offers that it could, and four turns' worth at once. With 256 slots or more it may also send up to 3.8 MiB of carried bytes a round, divided by the number of validators. Under a backlog a proposer may know only the first block's worth of each validator's posts.

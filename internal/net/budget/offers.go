@@ -22,8 +22,8 @@ const (
 func MostOffered(charter *chain.Charter) int { return max(512, 16384/len(charter.Validators)) }
 
 const (
-	// With fewer slots than leastSlots most offers have a single post, and the guarantee covers the further frames.
-	leastSlots = 24
+	// slotsPerFullBlob is for how many slots' offers the guarantee has room, for each full blob that a block holds.
+	slotsPerFullBlob = 4
 	// offeredPostBytes is the size of a follower's post in an offer, with its ticket and without its bytes.
 	offeredPostBytes = 400
 	// savedTurns is how many turns' worth of its allowance a sender can save up.
@@ -56,8 +56,12 @@ func offerTermsFor(charter *chain.Charter, slots int) offerTerms {
 	return offerTerms{perRound: amount{min(perRound[cpu], turn[cpu]), min(perRound[link], turn[link])}, capacity: turn.times(savedTurns)}
 }
 
+// sendersTerms counts on the guarantee too, unless the chain is wide. That grows with a block's bytes, and far exceeds the offers of large blobs.
 func sendersTerms(charter *chain.Charter) offerTerms {
-	return offerTermsFor(charter, max(charter.MaxBlobs, leastSlots))
+	if charter.MaxBlobs >= WideBlobs {
+		return offerTermsFor(charter, charter.MaxBlobs)
+	}
+	return offerTermsFor(charter, max(charter.MaxBlobs, slotsPerFullBlob*max(referenceBlobs, charter.BlockBytes/chain.MaxBlobSize)))
 }
 
 // receiversTerms leaves out the offers for the first referenceBlobs slots, which are few enough for the guarantee.
