@@ -27,6 +27,13 @@ type checkpoint struct {
 	mu       sync.Mutex
 	saved    knowledge // at the last try
 	failedAt time.Time // if that has failed
+	writing  *writing  // nil unless the file is being written
+}
+
+// writing is the goroutine that writes the file, for as long as there is news.
+type writing struct {
+	done  chan struct{}
+	began time.Time
 }
 
 // knowledge changes whenever a [chain.Checkpoint] would.
@@ -93,31 +100,62 @@ func (c *checkpoint) contents() []byte {
 	return now.Append(nil)
 }
 
-// keep writes the file if the genesis has learned something. A failure makes no answer of this run wrong, so it is logged once, and later calls try again.
+// keepWithin is how long callers wait for the file to be written. A disk that hangs thus holds the client up only once.
+const keepWithin = 2 * time.Second
+
+// keep has the file written if the genesis has learned something. A failure makes no answer of this run wrong, so it is logged once, and later calls try again.
 func (c *checkpoint) keep() {
+	if w := c.beginWriting(); w != nil {
+		select {
+		case <-w.done:
+		case <-time.After(keepWithin - time.Since(w.began)):
+		}
+	}
+}
+
+// beginWriting returns nil if there is nothing to write.
+func (c *checkpoint) beginWriting() *writing {
 	if c.path == "" {
-		return
+		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	const pause = time.Second
 	isRetry := knowledgeOf(c.genesis) == c.saved
-	if isRetry && (c.failedAt.IsZero() || time.Since(c.failedAt) < pause) {
-		return
+	if c.writing == nil && (!isRetry || !c.failedAt.IsZero() && time.Since(c.failedAt) >= pause) {
+		c.writing = &writing{make(chan struct{}), time.Now()}
+		go c.writeUntilCurrent(isRetry)
 	}
-	c.failedAt = time.Time{}
+	return c.writing
+}
+
+func (c *checkpoint) writeUntilCurrent(isRetry bool) {
+	for hasNews := true; hasNews; isRetry = false {
+		tried, err := c.write()
+		if err != nil && !isRetry {
+			slog.Warn("cannot keep the newest charter, so retired validators could mislead the next run", "checkpoint", c.path, "error", err)
+		}
+		c.mu.Lock()
+		if c.saved, c.failedAt = tried, (time.Time{}); err != nil {
+			c.failedAt = time.Now()
+		}
+		if hasNews = knowledgeOf(c.genesis) != tried; !hasNews {
+			close(c.writing.done)
+			c.writing = nil
+		}
+		c.mu.Unlock()
+	}
+}
+
+// write leaves a later release's file alone.
+func (c *checkpoint) write() (tried knowledge, _ error) {
 	err := c.recall() // Another process may know more. A damaged file is replaced.
-	if c.saved = knowledgeOf(c.genesis); errors.Is(err, chain.ErrNewerVersion) {
-		return
-	} else if !errors.As(err, new(*fs.PathError)) { // A file that cannot be read is not known to be damaged.
-		err = replaceFile(c.path, c.contents())
+	if tried = knowledgeOf(c.genesis); errors.Is(err, chain.ErrNewerVersion) {
+		return tried, nil
+	} else if errors.As(err, new(*fs.PathError)) { // A file that cannot be read is not known to be damaged.
+		return tried, err
 	}
-	if err == nil {
-		return
-	}
-	if c.failedAt = time.Now(); !isRetry {
-		slog.Warn("cannot keep the newest charter, so retired validators could mislead the next run", "checkpoint", c.path, "error", err)
-	}
+	return tried, replaceFile(c.path, c.contents())
 }
 
 // replaceFile leaves the old contents or the new ones after a crash, and beside other writers.

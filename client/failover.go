@@ -215,7 +215,7 @@ func (c *call) verdict(ctx context.Context) error {
 			failures[node] = errors.New("it does not answer")
 		}
 	}
-	err := verdict(failures)
+	err := verdict(c.client.withoutAbstentions(failures))
 	if ctx.Value(entriesDenyKey{}) != nil && !slices.Contains(failures, nil) {
 		if denial := verdict(failures[:c.client.entries]); errors.Is(denial, ErrNotFound) {
 			return denial
@@ -293,6 +293,14 @@ func (c *call) staysUnavailable(node int) bool {
 func isFinal(err error) bool {
 	p, ok := errors.AsType[*Problem](err)
 	return ok && p.Code != ErrOverloaded && p.Code != ErrPending && p.Code != ErrUnavailable
+}
+
+// withoutAbstentions leaves out the further archives that call a request invalid. A proxy says that of a route which it lacks,
+// and so has no word on the question. The nodes' majority is then counted without it.
+func (c *Client) withoutAbstentions(failures []error) []error {
+	entries := min(c.entries, len(failures))
+	archives := slices.DeleteFunc(slices.Clone(failures[entries:]), func(err error) bool { return isFinal(err) && errors.Is(err, ErrInvalid) })
+	return slices.Concat(failures[:entries], archives)
 }
 
 // verdict returns a refusal once it stands: every node has failed, and more

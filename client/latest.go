@@ -175,7 +175,7 @@ func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 				agree++
 			}
 		}
-		if 2*agree > len(c.nodes) || o.err == nil && s.suffices != nil && s.suffices(*highest) {
+		if 2*agree > len(c.withoutAbstentions(failures)) || o.err == nil && s.suffices != nil && s.suffices(*highest) {
 			return *highest, nil
 		}
 		if err := c.surveyVerdict(ctx, began, answered, failures); err != nil {
@@ -188,7 +188,7 @@ func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 // copy than that node's. But any other node may be an archive, and have that copy.
 func (c *Client) surveyVerdict(ctx context.Context, began time.Time, answered []bool, failures []error) error {
 	if !slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, ErrExpired) }) {
-		return verdict(failures)
+		return verdict(c.withoutAbstentions(failures))
 	}
 	failures = slices.Clone(failures)
 	for node := range failures {
@@ -196,7 +196,7 @@ func (c *Client) surveyVerdict(ctx context.Context, began time.Time, answered []
 			failures[node] = errors.New("its answer is not the last")
 		}
 	}
-	refusal := verdict(failures)
+	refusal := verdict(c.withoutAbstentions(failures))
 	if !errors.Is(refusal, ErrExpired) {
 		return refusal
 	}

@@ -1,13 +1,18 @@
 package test
 
 import (
+	"bufio"
+	"cmp"
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/test/harness"
@@ -68,5 +73,33 @@ func TestTheExampleRollupsFailOver(t *testing.T) {
 			}
 		}
 		node.Kill()
+	}
+}
+
+func TestThePythonExampleSaysWhatIsWrongWithItsURL(t *testing.T) {
+	t.Parallel()
+	closed, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer closed.Close() // It keeps the port, and hangs up on every caller.
+	go func() {
+		for conn, err := closed.Accept(); err == nil; conn, err = closed.Accept() {
+			conn.Close()
+		}
+	}()
+	address := closed.Addr().String()
+	for url, want := range map[string]string{address: "begins with http", "http://batcher:secret@" + address: "BARGE_TOKEN", "http://" + address: "trying again"} {
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		example := exec.CommandContext(ctx, "python3", filepath.Join(harness.Root(), "examples/rollup/rollup.py"), url+"/v1/namespaces/a", "sequencer")
+		complaints, err := example.StderrPipe()
+		if err := cmp.Or(err, example.Start()); err != nil {
+			t.Fatal(err)
+		}
+		if line, _ := bufio.NewReader(complaints).ReadString('\n'); !strings.Contains(line, want) {
+			t.Errorf("with %s it says %q", url, line)
+		}
+		cancel()
+		_ = example.Wait() // It has failed, or has been killed.
 	}
 }

@@ -22,13 +22,17 @@ from typing import Any
 
 BLOCK_TIME, PATIENCE, IN_FLIGHT = 0.1, 3.0, 16
 PASSING = (429, 503, 504)
+reported: set[str] = set()
 
 
 def pause_or_exit(error: Exception) -> None:
-    """Pause after a failure that will pass, and exit after any other."""
+    """Pause after a failure that may pass, and exit after any other. Each is printed once, since a wrong URL never passes."""
     if isinstance(error, urllib.error.HTTPError) and error.code not in PASSING:
         problem = json.load(error)
         sys.exit(f"{problem['code']}: {problem['detail']}")
+    if str(error) not in reported:
+        reported.add(str(error))
+        print(f"trying again after: {error}", file=sys.stderr, flush=True)
     time.sleep(0.2)
 
 
@@ -99,6 +103,10 @@ class Rollup:
 
 
 if __name__ == "__main__":
+    if len(sys.argv) != 3 or sys.argv[2] not in ("sequencer", "standby", "node"):
+        sys.exit(__doc__)
+    if not sys.argv[1].startswith(("http://", "https://")) or "@" in sys.argv[1]:
+        sys.exit("Give a URL that begins with http:// or https://, and the secret in $BARGE_TOKEN.")
     rollup = Rollup(sys.argv[1])
     roles: dict[str, Callable[[], None]] = {
         "sequencer": rollup.sequence,

@@ -1,10 +1,12 @@
 package proxy
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
 func TestAPostWaitsForTheArchiveAndForNoBlockOfALaggingNode(t *testing.T) {
@@ -25,4 +27,30 @@ func TestAPostWaitsForTheArchiveAndForNoBlockOfALaggingNode(t *testing.T) {
 		w.fail(dead, 0, 1, 2)
 		p.wantFrames(5*time.Second, frames...)
 	})
+}
+
+func TestARecordThatAPostHasSavedIsServedWithEveryNodeDead(t *testing.T) {
+	run(t, func(w *world) {
+		ctx, p := w.t.Context(), w.start()
+		epoch := must(p.asNode().OpenEpoch(ctx, "a")).Epoch
+		for i := range w.links {
+			w.links[i].node.Store(w.AddLagging())
+		}
+		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			if r.URL.Path == "/v1/events" {
+				return frozen(r, honest)
+			}
+			return honest()
+		}, 0, 1, 2)
+		time.Sleep(40 * time.Second)
+		r := must(p.asNode().PostRecord(ctx, "a", epoch, 1, []byte("confirmed")))
+		w.fail(dead, 0, 1, 2)
+		for _, when := range []string{"before a restart", "after it"} {
+			if through := p.report().Through; through+1 >= r.Height {
+				w.t.Fatalf("%s, the archive has followed the chain to %d", when, through)
+			}
+			p.want(200, "confirmed", p.stale().do("GET", "/v1/namespaces/a/records/1", nil))
+			p = w.restartAlone(p)
+		}
+	}, apitest.Ordered("a"))
 }

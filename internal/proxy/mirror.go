@@ -7,11 +7,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -26,10 +28,7 @@ import (
 // mirror serves those of a node's routes with which package client reads an archive, so that a proxy can be one of its Config.Archives.
 //
 // Such a reader waits for each archive's refusal. So here, unlike on a rollup's routes, the proxy passes on that the nodes call something expired or absent.
-type mirror struct {
-	*Proxy
-	nextNode atomic.Uint32 // that is asked for a proof
-}
+type mirror struct{ *Proxy }
 
 func (p *Proxy) mirrorRoutes() connector.Routes {
 	m := &mirror{Proxy: p}
@@ -280,19 +279,41 @@ func (m *mirror) getBlob(w http.ResponseWriter, r *http.Request) error {
 	return reply.Bytes(w, reply.TypeBytes, data)
 }
 
+// archivedBlob looks in all namespaces at once, since each may wait for a frozen node's word of the height.
 func (m *mirror) archivedBlob(ctx context.Context, namespaces []chain.Namespace, height uint64, commitment chain.Hash) ([]byte, error) {
-	failure := archive.ErrLacks
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome[[]byte], len(namespaces))
 	for _, ns := range namespaces {
-		heights := slices.Values([]uint64{height})
-		if height == 0 {
-			heights = m.client.ClaimedHeights(ctx, ns, commitment)
+		go func() {
+			data, err := m.backendOf(ns).claimedBlob(ctx, height, commitment)
+			outcomes <- outcome[[]byte]{data, err}
+		}()
+	}
+	failure := archive.ErrLacks
+	for range namespaces {
+		if o := <-outcomes; o.err == nil {
+			return o.value, nil
+		} else if !errors.Is(o.err, archive.ErrLacks) {
+			failure = o.err
 		}
-		for height := range heights {
-			if data, err := m.archives[ns].Blob(ctx, height, commitment); err == nil {
-				return data, nil
-			} else if !errors.Is(err, archive.ErrLacks) {
-				failure = err
-			}
+	}
+	return nil, failure
+}
+
+// claimedBlob looks in the archive at a height, or if that is zero wherever a node says. Any of those heights may be made up.
+func (b backend) claimedBlob(ctx context.Context, height uint64, commitment chain.Hash) ([]byte, error) {
+	heights, failure := slices.Values([]uint64{height}), archive.ErrLacks
+	if height == 0 {
+		heights = b.client.ClaimedHeights(ctx, b.namespace, commitment)
+	}
+	for height := range heights {
+		if b.watch.isFarBelow(height) {
+			continue
+		} else if data, err := b.archive.Blob(ctx, height, commitment); err == nil {
+			return data, nil
+		} else if !errors.Is(err, archive.ErrLacks) {
+			failure = err
 		}
 	}
 	return nil, failure
@@ -340,16 +361,42 @@ func (m *mirror) getBlobsAt(w http.ResponseWriter, r *http.Request) error {
 }
 
 // relay passes on a proof that nodes have for good, and which is worth nothing unless the reader checks it.
-// Each request begins with another node, so a reader that asks again gets past one that lies.
+// Each request begins with a random node, so a reader that asks again gets past one that lies.
 func (m *mirror) relay(w http.ResponseWriter, r *http.Request) error {
 	payer, _ := api.Payer(r.Context())
-	nodes := m.cfg.Client.Nodes
-	node := nodes[m.nextNode.Add(1)%uint32(len(nodes))]
 	o := attempt(r.Context(), m.atNodes, payer, monotonic.Now().Add(attemptTimeout), func(ctx context.Context) ([]byte, error) {
-		return client.Node{URL: node, HTTP: m.cfg.Client.HTTP}.Fetch(ctx, r.URL.RequestURI())
+		return m.fetchFromAny(ctx, r.URL.RequestURI())
 	})
 	if o.err != nil {
-		return reply.Refuse(client.ErrUnavailable, "The node that this proxy has asked gave no proof. Ask again.")
+		return reply.Refuse(client.ErrUnavailable, "No node has given this proxy that proof. Ask again.")
 	}
 	return reply.Bytes(w, reply.TypeBytes, o.value)
+}
+
+// fetchFromAny asks one more node whenever one fails, or none has answered for a moment.
+func (m *mirror) fetchFromAny(ctx context.Context, path string) (_ []byte, failure error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	nodes := m.cfg.Client.Nodes
+	unasked, outcomes := rand.Perm(len(nodes)), make(chan outcome[[]byte], len(nodes))
+	for failures := 0; failures < len(nodes); {
+		var other <-chan time.Time
+		if len(unasked) > 0 {
+			node := client.Node{URL: nodes[unasked[0]], HTTP: m.cfg.Client.HTTP}
+			go func() {
+				data, err := node.Fetch(ctx, path)
+				outcomes <- outcome[[]byte]{data, err}
+			}()
+			unasked, other = unasked[1:], time.After(2*otherAfter)
+		}
+		select {
+		case o := <-outcomes:
+			if o.err == nil {
+				return o.value, nil
+			}
+			failures, failure = failures+1, o.err
+		case <-other:
+		}
+	}
+	return nil, failure
 }

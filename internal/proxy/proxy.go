@@ -145,7 +145,7 @@ func (p *Proxy) handler() http.Handler {
 	for ns := range p.archives {
 		b := p.backendOf(ns)
 		hosts[string(ns)] = rollups.Routes(b.host())
-		maps.Copy(hosts[string(ns)], records.Routes(b.host(), recordBackend{b, new(emptyRuns)}))
+		maps.Copy(hosts[string(ns)], records.Routes(b.host(), recordBackend{b, new(emptyRuns), new(seenNumbers)}))
 	}
 	routes := connector.Routes{
 		"GET /livez":      getLive,

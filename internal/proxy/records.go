@@ -21,6 +21,7 @@ import (
 type recordBackend struct {
 	backend
 	empty *emptyRuns
+	seen  *seenNumbers
 }
 
 func (b recordBackend) Open(_ http.ResponseWriter, r *http.Request, ns chain.Namespace) (client.Position, error) {
@@ -96,10 +97,10 @@ func (b recordBackend) Locate(ctx context.Context, ns chain.Namespace, number ui
 	if connector.TakesStale(ctx) {
 		ctx = client.Unvouched(ctx)
 	}
-	report := b.archive.Report()
-	found, err := read(ctx, b.backend, report.Through, chain.BlobRef{},
+	stored := b.archive.Stored()
+	found, err := read(ctx, b.backend, b.archive.Report().Through, chain.BlobRef{},
 		func(ctx context.Context) (located, error) {
-			receipt, found, err := searchRecord(number, 1, report.Through, func(from, to uint64) ([]chain.Receipt, error) { return b.nextStored(ctx, report.Gaps, from, to) })
+			receipt, found, err := b.searchArchive(ctx, stored, number)
 			if err == nil && !found {
 				err = archive.ErrLacks
 			}
@@ -117,6 +118,19 @@ func (b recordBackend) Locate(ctx context.Context, ns chain.Namespace, number ui
 		return 0, false, reply.Refuse(client.ErrUnavailable, "Neither the nodes nor this proxy's archive have shown where record %d is. GET /v1/archive lists the archive's gaps. Ask again, or ask another proxy.", number)
 	}
 	return found.height, found.isSaved, found.refusal
+}
+
+// searchArchive goes on from what earlier searches have seen, since at a distant store one can outlast a read.
+func (b recordBackend) searchArchive(ctx context.Context, stored archive.Stored, number uint64) (_ chain.Receipt, found bool, _ error) {
+	era := b.client.Era()
+	low, high := b.seen.around(era, number, stored.Through)
+	return searchRecord(number, low, high, high == stored.Through, func(from, to uint64) ([]chain.Receipt, error) {
+		receipts, err := b.nextStored(ctx, stored.Gaps, from, to)
+		if err == nil {
+			b.seen.add(era, receipts)
+		}
+		return receipts, err
+	})
 }
 
 // nextStored returns the receipts of the first block in a range that has any, among those that the archive can prove.

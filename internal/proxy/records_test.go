@@ -437,7 +437,7 @@ func TestTheSearchFindsEveryRecord(t *testing.T) {
 			return blocks[from], nil
 		}
 		for i, height := range append(heights[1:], 0) {
-			if r, found, _ := searchRecord(uint64(i+1), 1, uint64(len(blocks)-1), next); r.Height != height || found != (height > 0) {
+			if r, found, _ := searchRecord(uint64(i+1), 1, uint64(len(blocks)-1), i%2 == 0, next); r.Height != height || found != (height > 0) {
 				t.Fatalf("seed %d: record %d is at height %d, and is found at %d", seed, i+1, height, r.Height)
 			}
 		}

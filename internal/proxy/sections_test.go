@@ -237,3 +237,23 @@ func TestACopyOfAProxysFolderIsCheckedAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestANewProxyIsFilledByAnothersPacks(t *testing.T) {
+	run(t, func(w *world) {
+		other := &world{t: w.t, Network: w.Network, disk: vfs.NewCrashableMem(), store: &faultyStore{}}
+		other.store.Store = must(objects.OpenFolder(other.disk, "archive"))
+		q := w.start(func(c *Config) { c.Archive = other.store })
+		frames := q.putSome()
+		time.Sleep(40 * time.Second)
+		q.stop()
+		time.Sleep(6 * retention)
+		w.start().stop()
+		for _, key := range other.objects("/a/blobs/packs/") {
+			w.overwrite(key, other.load(key))
+		}
+		p := w.start()
+		time.Sleep(time.Minute)
+		p.wantWhole(w.Network)
+		w.wantInStore(p, frames...)
+	})
+}

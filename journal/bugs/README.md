@@ -1019,3 +1019,13 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [11101](a-store-test-outlasted-its-lane.md) | A store test outlasted its lane | fixed |
 | [11001](a-returning-follower-filled-a-nodes-memory.md) | A returning follower filled a node's memory in an outage | fixed |
 | [11002](a-revoked-token-went-on-opening-epochs.md) | A revoked token went on opening epochs | fixed |
+| [10408](a-confirmed-record-was-not-served-after-a-kill.md) | A confirmed record was not served after a kill | fixed |
+| [10404](a-payload-that-was-put-again-later-could-not-be-read-from-a-bucket.md) | A payload that was put again later could not be read from a bucket | fixed |
+| [10405](an-old-record-was-never-found-in-a-distant-bucket.md) | An old record was never found in a distant bucket | fixed |
+| [10406](a-new-proxy-could-not-be-filled-by-copying-packs.md) | A new proxy could not be filled by copying packs | fixed |
+| [10410](one-false-height-from-a-node-made-a-proxy-spin-for-good.md) | One false height from a node made a proxy spin for good | fixed |
+| [10711](the-python-example-hung-in-silence-on-a-wrong-url.md) | The Python example hung in silence on a wrong URL | fixed |
+| [12105](a-hung-disk-and-a-charter-stopped-the-whole-proxy.md) | A hung disk and a charter stopped the whole proxy | fixed |
+| [12102](a-proxy-among-the-archives-made-receipts-hang.md) | A proxy among the archives made receipts hang | fixed |
+| [12106](one-frozen-node-hid-a-proxys-second-namespace.md) | One frozen node hid a proxy's second namespace | fixed |
+| [12108](one-dead-node-kept-go-readers-out-of-a-proxys-archive.md) | One dead node kept Go readers out of a proxy's archive | fixed |

@@ -42,6 +42,8 @@ type Archive struct {
 	links   links
 	written recent
 	tip     tip
+	ahead   ahead
+	walks   walks
 	scans   scans
 
 	bookmark bookmark

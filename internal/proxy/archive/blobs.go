@@ -18,6 +18,9 @@ import (
 // Blob returns the bytes that have a commitment, which the block at a height names, itself or in a manifest.
 // Without a height it finds only a loose blob, or one of the last seconds.
 func (a *Archive) Blob(ctx context.Context, height uint64, commitment chain.Hash) ([]byte, error) {
+	if height > everyHeight.To { // A node has made it up.
+		return nil, ErrLacks
+	}
 	wasStored := height <= a.snapshot().Through
 	l := &lookup{Archive: a, sought: commitment[:], began: time.Now()}
 	listedAt := l.find(ctx, height)
@@ -160,26 +163,38 @@ func (l *lookup) find(ctx context.Context, height uint64) (listedAt uint64) {
 }
 
 // findPiece goes back from a manifest's segment for a retry window, which is how long before it a payload's piece may be.
-func (l *lookup) findPiece(ctx context.Context, height uint64, at headers) (listedAt uint64) {
-	oldest := time.Duration(-1)
-	for isFirst := true; !l.isOver() && at.listedAt == 0 && height >= segmentHeights; isFirst = false {
-		height = segmentOf(height).From - 1
-		if len(at.newest) > 0 {
-			h := at.newest[0].Header()
-			if oldest = max(oldest, h.Elapsed-l.client.Genesis().CharterAt(h.Height).LongestRetryWindow()); h.Elapsed < oldest {
-				break
-			}
-		} else { // A gap is skipped.
-			if height = l.snapshot().Held.within(heights{{1, height}}).top(); height == 0 {
-				break
-			}
+// At a distant store that can outlast a read, so it begins with the last step that an earlier search for the piece has taken.
+func (l *lookup) findPiece(ctx context.Context, height uint64, own headers) (listedAt uint64) {
+	name := piece{height, chain.Hash(l.sought)}
+	step, isResumed := l.walks.get(name)
+	if !isResumed {
+		step = walkStep{height: height, newest: own.newest[0].Header(), oldest: -1}
+	}
+	for !l.isOver() && listedAt == 0 && step.height >= segmentHeights {
+		isFirst := step.height == height
+		if !isFirst {
+			l.walks.set(name, step)
 		}
-		at = l.through(ctx, height)
+		step.height = segmentOf(step.height).From - 1
+		if h := step.newest; h != nil {
+			if step.oldest = max(step.oldest, h.Elapsed-l.client.Genesis().CharterAt(h.Height).LongestRetryWindow()); h.Elapsed < step.oldest {
+				break
+			}
+		} else if step.height = l.snapshot().Held.within(heights{{1, step.height}}).top(); step.height == 0 { // A gap is skipped.
+			break
+		}
+		at := l.through(ctx, step.height)
 		if l.in(ctx, at.of(l.sought)); isFirst || at.listedAt > 0 || !at.isWhole {
-			l.listed(ctx, height)
+			l.listed(ctx, step.height)
+		}
+		if listedAt, step.newest = at.listedAt, nil; len(at.newest) > 0 {
+			step.newest = at.newest[0].Header()
 		}
 	}
-	return at.listedAt
+	if !l.isOver() { // A repair may put it into any of those segments.
+		l.walks.forget(name)
+	}
+	return listedAt
 }
 
 // headers is what a segment's parts say of a blob, up to some height.

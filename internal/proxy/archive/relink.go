@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"path"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ func (f filler) relink(ctx context.Context) {
 	p, failures := f.snapshot(), 0
 	gaps := p.gaps()
 	if len(gaps) > 0 && gaps[0].From < p.First && gaps[0].Len() > relinkedBefore {
-		gaps = gaps.without(Range{1, p.First - 1})
+		gaps = gaps.without(Range{0, max(1, min(p.First, f.firstPacked(ctx))) - 1})
 	}
 	for len(gaps) > 0 && p.First > 0 && ctx.Err() == nil && !f.mustYield() && failures < sweptAtOnce {
 		segment := segmentOf(gaps.top())
@@ -32,6 +33,16 @@ func (f filler) relink(ctx context.Context) {
 		}
 		gaps = gaps.without(segment)
 	}
+}
+
+// firstPacked returns the first height of the lowest segment that has a pack. An operator may have copied that from another archive.
+// If the store cannot tell, it is above all heights.
+func (f filler) firstPacked(ctx context.Context) uint64 {
+	key, _ := f.first(ctx, f.root+"/blobs/packs", "") // The gaps are tried again.
+	if height, ok := heightOf(path.Dir(key)); ok {
+		return height
+	}
+	return everyHeight.To
 }
 
 // relinkSegment writes a part with the headers that some heights of one segment lack, and a path of landmarks to them from a later block.

@@ -121,7 +121,11 @@ func (f filler) secureBlock(ctx context.Context, p Post) error {
 			return err
 		}
 	}
-	return f.written.once(ctx, blocks[0].Hash(), func() error { return f.savePosted(ctx, blocks) })
+	if err := f.written.once(ctx, blocks[0].Hash(), func() error { return f.savePosted(ctx, blocks) }); err != nil {
+		return err
+	}
+	f.ahead.add(blocks[0], f.snapshot().Through)
+	return nil
 }
 
 // posted is a [draft] of the blocks that posts have saved in one segment. They take turns, and each put has all that have come by then.

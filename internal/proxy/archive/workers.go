@@ -29,6 +29,7 @@ func (a *Archive) Run(ctx context.Context, isMoving func() bool) {
 	})
 	workers.Go(func() { a.whileGaps(ctx, f.fetchGaps) })
 	workers.Go(func() { a.whileGaps(ctx, c.recheckGaps) })
+	workers.Go(func() { a.persist(ctx, a.findAhead) })
 	workers.Go(func() { c.sweep(ctx) })
 	workers.Go(func() { c.doubtWindow(ctx) })
 	workers.Go(func() { a.saveChanges(ctx) })
