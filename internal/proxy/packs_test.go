@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/proxy/archive"
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
@@ -266,6 +267,12 @@ func TestAStartGoesOnWithTheCheckOfTheLastRun(t *testing.T) {
 		store := &meter{Store: w.store}
 		p = w.start(store.use, checkpoint)
 		time.Sleep(15 * time.Second)
+		if !p.archives["a"].Holds(archive.Range{From: confirmed{frame: frames[0]}.height() + 1, To: uint64(len(w.Blocks())) - 70}) {
+			t.Errorf("the heights below the window are not checked: %+v", p.report())
+		}
+		if p.report().Unchecked > 0 { // The window's own check, which comes every 20 s, may have just begun.
+			time.Sleep(2 * time.Second)
+		}
 		if r := p.report(); r.Unchecked > 0 || r.Damaged != 1 {
 			t.Errorf("the archive reports %+v", r)
 		}
