@@ -112,6 +112,11 @@ func (b recordBackend) Locate(ctx context.Context, ns chain.Namespace, number ui
 // savedRecord returns the receipt of the blob or the manifest of a record that a position covers. The request need hold no turn.
 func (s *server) savedRecord(ctx context.Context, ns chain.Namespace, number uint64) (receipt chain.Receipt, _ error) {
 	place, err := s.Store.FindRecord(ns, number)
+	if last, ok := errors.AsType[*store.SkippedError](err); ok && s.isGone(last.Height, s.bounds()) {
+		place, err = s.Store.FindRecord(ns, number) // The record's own block may have been the last to come.
+	} else if ok {
+		err = store.ErrSkipped
+	}
 	if err == nil {
 		receipt, err = s.Store.Receipt(place.Height, place.Index)
 	}

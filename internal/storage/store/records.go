@@ -12,7 +12,7 @@ import (
 
 // FindRecord returns where the record with a number was committed in an ordered namespace. It fails with [ErrNotFound] beyond the
 // tip's position, and with [ErrPruned] once the record has left this node's window. Any other error leaves the question open.
-// A [SkippedError] names the last block that may have the record, all of which are skipped.
+// A [SkippedError] names a block of the last run that may have the record. All such blocks are then skipped.
 //
 // Numbers rise with heights, so it needs no index of its own. It searches the namespace's blocks, in steps that double from the tip down.
 func (s *Store) FindRecord(ns chain.Namespace, number uint64) (Placement, error) {
@@ -60,6 +60,7 @@ type recordSearch struct {
 	passed []unreadBlock
 }
 
+// unreadBlock stands for the run that it begins.
 type unreadBlock struct {
 	height uint64
 	err    error
@@ -68,23 +69,44 @@ type unreadBlock struct {
 // firstBlock returns the first in a run of heights that has a record of the namespace, or a blob from before it was ordered. It is nil if none has.
 // It passes over those that cannot be read, so that they hide no record but their own.
 func (r *recordSearch) firstBlock(from, to uint64) (first *chain.Header, err error) {
-	err = r.store.index.Hints(indexdb.NamespaceTopic(chain.TraceOf(chain.BlobRef{Namespace: r.ns})), from, func(height uint64, _ int) (bool, error) {
-		if height > to {
-			return false, nil
-		}
-		h, err := r.store.ledger.Header(height)
-		if errors.Is(err, ErrDamaged) || IsAbsent(err) {
-			r.passed = append(r.passed, unreadBlock{height, err})
-			return true, nil
-		} else if err != nil {
-			return false, err
-		}
-		if slices.ContainsFunc(h.Blobs, func(ref chain.BlobRef) bool { return ref.Namespace == r.ns && (ref.IsRecord() || !ref.IsMarked()) }) {
-			first = h
-		}
-		return first == nil, nil
-	})
+	topic := indexdb.NamespaceTopic(chain.TraceOf(chain.BlobRef{Namespace: r.ns}))
+	for from > 0 && from <= to && err == nil {
+		start := from
+		from = 0
+		err = r.store.index.Hints(topic, start, func(height uint64, _ int) (bool, error) {
+			if height > to {
+				return false, nil
+			}
+			h, err := r.store.ledger.Header(height)
+			if errors.Is(err, ErrDamaged) || IsAbsent(err) {
+				r.passed = append(r.passed, unreadBlock{height, err})
+				from, err = r.afterRun(height)
+				return false, err
+			} else if err != nil {
+				return false, err
+			}
+			if slices.ContainsFunc(h.Blobs, func(ref chain.BlobRef) bool { return ref.Namespace == r.ns && (ref.IsRecord() || !ref.IsMarked()) }) {
+				first = h
+			}
+			return first == nil, nil
+		})
+	}
 	return first, err
+}
+
+// afterRun returns the next height that may stand otherwise than one which could not be read. An archive may have skipped years of blocks.
+func (r *recordSearch) afterRun(height uint64) (uint64, error) {
+	bounds := r.store.Bounds()
+	if bounds.Unlinked.Has(height) {
+		return bounds.Linked(height), nil
+	}
+	next, err := r.store.ledger.FirstHeld(height)
+	for _, edge := range []uint64{bounds.Oldest(), bounds.Earliest} {
+		if height < edge {
+			next = min(next, edge)
+		}
+	}
+	return max(next, height+1), err
 }
 
 // unread returns why some blocks that it has passed over could not be read, or nil if none may yet be. Of several that are skipped, it names the last.

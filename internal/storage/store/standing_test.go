@@ -82,3 +82,25 @@ func TestARecordIsNotCalledExpiredWhileItsHeaderIsLinked(t *testing.T) {
 		ok(t, err)
 	}
 }
+
+func TestASearchForARecordStepsOverAnArchivesGap(t *testing.T) {
+	c := newLogHistory(1)
+	c.extend(400, 3)
+	s := c.open(t, vfs.NewMem(), archive)
+	c.commitTo(t, s, 5)
+	c.jumpTo(t, s, 390)
+	ok(t, errors.Join(s.KeepPositions(c.positions[390]), s.Put(c.span(200, 210)...)))
+	c.commitTo(t, s, 400)
+	search := recordSearch{store: s, ns: "log"}
+	if h, err := search.firstBlock(6, 400); err != nil || h == nil || h.Height < 200 || h.Height > 210 || len(search.passed) != 1 {
+		t.Errorf("it passes over %d blocks one by one: %v", len(search.passed), err)
+	}
+	for i, want := range c.places {
+		got, err := s.FindRecord("log", uint64(i+1))
+		if s.Standing(want.Height) != Held {
+			fails(t, err, ErrSkipped)
+		} else if err != nil || got.Height != want.Height || got.Index != want.Index {
+			t.Fatalf("record %d is at %+v, and is found at %+v, %v", i+1, want, got, err)
+		}
+	}
+}
