@@ -19,6 +19,7 @@ None counted a block that had come in part, and the state gave a refill up after
 | A longer trial | Any length passes while the only copy is away |
 | Lost once every *connected* peer lacks it, as `repair.unavailable` counts | In 10101 the fourth validator is stopped, so its sessions end, and the other three all lack the block |
 | Lost once every *contact* lacks it | A follower that lists only two new followers would call its whole window lost |
+| Wait for every validator for a keeper's expired blocks too | Seed 310378588: an archive that had lost a cold disk stayed `filling` for good, since one validator was down. Only keepers have such blocks, and the operator names those as twins. So a quorum of the validators will do there, with all twins and connected peers |
 | Take a peer's withholding for its word | A peer with a hung cold disk withholds too. So a reply has a flag, `owes`. Without it, two new nodes would keep each other filling until the block expired |
 | Keep each peer's word for good | A wiped peer denies a block, fetches it, and then its source is wiped. A word now lasts a minute and a tour, which can only delay the verdict |
 | Read every blob after a rebuild | 1.25 TB at the default load |

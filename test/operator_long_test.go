@@ -126,8 +126,31 @@ func (s *shift) settle() {
 		s.WaitStatus(p, "has caught up, and votes if it is a validator", func(status client.Status) bool {
 			return status.Height >= last.Height && status.State == client.Live && status.Voting == (p != s.Followers[0])
 		})
+		s.expectWhole(p)
 		for _, b := range s.blobs {
 			s.expectServed(p, b)
+		}
+	}
+}
+
+// expectWhole looks into the files of a node that has just said that it is live, before any read can make it fetch a blob.
+func (s *shift) expectWhole(p *devnet.Process) {
+	s.t.Helper()
+	var all []byte
+	gather := func(folder string) {
+		names, _ := filepath.Glob(filepath.Join(folder, "*"))
+		for _, name := range names {
+			data, _ := os.ReadFile(name) // It may have just been pruned, or moved to a cold folder.
+			all = append(all, data...)
+		}
+	}
+	gather(filepath.Join(p.Dir.Store(), "blobs"))
+	for _, folder := range s.coldFoldersOf(p) {
+		gather(folder)
+	}
+	for _, b := range s.blobs {
+		if b.ExpiresAt > chain.TimeOf(time.Now().Add(time.Second)) && !bytes.Contains(all, b.data) {
+			s.t.Errorf("%s is live, and its disks lack the blob of block %d", p.Name, b.Height)
 		}
 	}
 }

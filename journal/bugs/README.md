@@ -1001,7 +1001,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [9641](a-restart-made-a-new-node-live-without-a-blob.md) | A restart made a new node live without a blob | fixed |
 | [12350](a-stalled-refill-passed-for-live.md) | A refill that stalled for 10 s passed for live | fixed |
 | [12351](the-alert-and-a-newcomer-overlooked-lost-segments.md) | The alert and a newcomer's readiness overlooked lost segments | fixed |
-| [12352](a-new-disk-was-live-before-it-had-the-attestations.md) | A new disk was live before it had the attestations | fixed |
+| [12104](a-new-disk-was-live-before-it-had-the-attestations.md) | A new disk was live before it had the attestations | fixed |
 | [12353](a-failed-survey-counted-as-clean.md) | A survey that failed counted as clean | fixed |
 | [10213](a-lost-index-hid-a-half-done-refill.md) | A node that lost its index amid a refill was live | fixed |
 | [10105](nodes-that-had-just-joined-withheld-their-headers.md) | A new validator could not join from peers that had just joined | fixed |
@@ -1029,3 +1029,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12102](a-proxy-among-the-archives-made-receipts-hang.md) | A proxy among the archives made receipts hang | fixed |
 | [12106](one-frozen-node-hid-a-proxys-second-namespace.md) | One frozen node hid a proxy's second namespace | fixed |
 | [12108](one-dead-node-kept-go-readers-out-of-a-proxys-archive.md) | One dead node kept Go readers out of a proxy's archive | fixed |
+| [10506](one-read-of-a-record-scanned-an-archives-gap.md) | One read of an old record scanned an archive's whole gap | fixed |

@@ -174,7 +174,7 @@ func (w *world) harmColdFolder(d dice, n *node, path, harm string) {
 	w.note("cold: "+harm, "%s of %s", path, n)
 	n.rotted, n.cold.troubled, n.suspectBelow = true, true, math.MaxUint64
 	if harm == "rotten" {
-		flipBit(d, n.disk, files)
+		n.isSpoilt = flipBit(d, n.disk, files) || n.isSpoilt
 		return
 	}
 	check(errors.Join(n.disk.RemoveAll(path), durable.MkdirAll(n.disk, path)))

@@ -267,7 +267,7 @@ func (w *world) damageBlob(p *process) {
 	walk(p.disk, segmentDir, func(_ string, files []string) { all = append(all, files...) })
 	all = slices.DeleteFunc(all, func(name string) bool { return path.Base(name) == "run" || path.Base(name) == "expired" }) // They hold nothing of any block.
 	if w.tolerates(p.node) && flipBit(w.fate, p.disk, all) {
-		p.rotted, p.suspectBelow = true, math.MaxUint64
+		p.rotted, p.isSpoilt, p.suspectBelow = true, true, math.MaxUint64
 	}
 }
 

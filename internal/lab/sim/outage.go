@@ -139,7 +139,7 @@ func (w *world) damageLock(p *process) bool {
 	}
 	w.note("lost: a blob of the lock", "%s", p.node)
 	p.cutPower(w.downtime())
-	p.rotted, p.suspectBelow = true, math.MaxUint64
+	p.rotted, p.isSpoilt, p.suspectBelow = true, true, math.MaxUint64
 	walk(p.disk, segmentDir, func(_ string, files []string) {
 		for _, name := range files {
 			writeFile(p.disk, name, bytes.ReplaceAll(readFile(p.disk, name), blob, w.fate.bytes(len(blob))))

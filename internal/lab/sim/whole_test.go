@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // spoil flips a bit in each copy that some nodes have of some bytes.
@@ -162,5 +165,73 @@ func TestACharterCountsNoNewcomerThatAwaitsARepair(t *testing.T) {
 			w.fail("the charter is announced, and the newcomer has %+v", newcomer.process.replica.Wholeness())
 		}
 		w.await(3*time.Minute, func() error { return unless(w.chain.NewestCharter().Number > 0, "no charter is announced") })
+	})
+}
+
+// checkWhole reads every unexpired block of a node that says that it is whole. Only what it reports as lost may fail, and what no probe or read can have shown it yet.
+func (w *world) checkWhole(p *process) {
+	p.store.HeedColdLosses() // So does the API, before it answers.
+	if p.replica.Status().State != replica.Live {
+		return
+	}
+	w.coverage["whole, and read"]++
+	bounds := p.store.Bounds()
+	for height := bounds.Earliest; height <= bounds.Tip.Height; height++ {
+		_, err := asClient(p, func() ([]chain.Blob, error) { return p.store.Blobs(height) })
+		recorded := p.store.Damage().Within(store.Span{Low: height, High: height})
+		switch {
+		case err == nil, len(recorded) > 0 && recorded[0].IsLost:
+		case errors.Is(err, store.ErrDamaged) && p.isSpoilt && len(recorded) == 0:
+		case errors.Is(err, store.ErrOffline) && p.cold.troubled:
+			return // The failed read may have changed its state.
+		default:
+			w.fail("%s is live with %+v, but %v", p.node, p.replica.Wholeness(), err)
+		}
+	}
+}
+
+func TestSeedsInWhichEveryLiveNodeIsRead(t *testing.T) {
+	count := *seedCount / 10
+	ranges := []uint64{joinSeeds, joinSeeds + coldSeeds, coldSeeds, joinSeeds + currentSeeds, currentSeeds}
+	s := playRuns(t, count, func(i uint64) (string, Result) {
+		seed := ranges[i%uint64(len(ranges))] + *firstSeed + i
+		s := draw(seed)
+		s.drawRecords()
+		s.drawColdFolders()
+		return fmt.Sprint("seed ", seed), play(s, nil, func(w *world) {
+			wasLive := map[*process]bool{}
+			w.every(newDice(seed, 76), w.interval/4, func() bool { // A node is read each time that it has become live.
+				for _, n := range w.running() {
+					if p := n.process; n.liar == nil && p.replica != nil {
+						if !wasLive[p] {
+							w.checkWhole(p)
+						}
+						wasLive[p] = n.isIn(replica.Live)
+					}
+				}
+				return true
+			})
+			w.stormAndCalm()
+		})
+	})
+	mustReach(t, s, "whole, and read")
+}
+
+func TestALoneArchiveWaitsForAStoppedValidatorOnlyUntilItsBlockHasExpired(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 4, 1)
+	s.archives, s.retention = 1, time.Minute
+	stage(t, s, func(w *world) {
+		archive, blobs := w.nodes[4], w.blockOf(false)
+		w.clients.quiet = true
+		w.awaitState(20*time.Second, replica.Live, w.nodes...)
+		height := w.save(archive, blobs...)[0].Height
+		w.run(2 * time.Second)
+		w.nodes[3].process.kill(time.Hour)
+		w.spoil(blobs[0].Bytes(), w.nodes[0], w.nodes[1], w.nodes[2], archive)
+		w.clients.read(archive.process, height)
+		w.run(time.Second)
+		w.staysFilling(45*time.Second, archive)
+		w.awaitWhole(2*time.Minute, 1, archive)
 	})
 }

@@ -231,7 +231,9 @@ func (b *backlog) refused(r *request, reply Checked) {
 	case reply.withholds && !reply.owes, reply.isUnjudged:
 		w.isEvasive = true
 	case reply.pruned && edge > 0:
-		b.inquiry.deny(r.peer, span{r.first, edge - 1})
+		if b.inquiry.deny(r.peer, span{r.first, edge - 1}); reply.search == 0 {
+			r.peer.denials.pruned.add(span{r.first, edge - 1})
+		}
 	case reply.height < r.first:
 		b.inquiry.deny(r.peer, r.span)
 	default:

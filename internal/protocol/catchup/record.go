@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"sort"
+
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -39,13 +41,22 @@ func (r *recorder) tend(isStored bool) {
 			return nil
 		})
 	} else if b.inquiry.hasNews && isStored {
-		lost := b.inquiry.newlyLost(r.env.Self.Key)
+		lost := b.inquiry.newlyLost(r.env.Self.Key, r.windowStart)
 		some := lost.take(heightsPerNote)
 		if b.inquiry.hasNews = len(lost) > 0; len(some) > 0 {
 			r.env.Logger.Error("no peer can give some blocks, which count as lost until one does", "first", some[0], "count", len(some))
 			r.note(func() error { return r.env.Store.NoteLost(some) })
 		}
 	}
+}
+
+// windowStart returns the first height that the store keeps and that has not provably expired.
+func (r *recorder) windowStart() uint64 {
+	b := r.env.Store.Bounds()
+	return b.Kept + uint64(sort.Search(int(max(b.Tip.Height, b.Kept)-b.Kept), func(i int) bool {
+		child, err := r.env.Store.Brief(b.Linked(b.Kept + uint64(i) + 1))
+		return err != nil || !r.env.Charter.Expired(child.Anchor(), b.Tip)
+	}))
 }
 
 // followChanges lists what is on record for a repair, unless it is listed or on its way to the disk.

@@ -79,6 +79,9 @@ const notices = {
   },
   filling: () => {
     const {height, earliest_height, filling: {whole_from = 0, blocks_left = 0, bytes_left = 0, headers_left = 0, remaining_seconds = 0} = {}} = status;
+    if (blocks_left + headers_left === 0 && status.reason) {
+      return [h('b', 'This node is at the tip, and does not have its whole window'), h('p', sentence(status.cannot_commit ?? status.no_room ?? status.reason))];
+    }
     const left = blocks_left > 0 ? `${count(blocks_left)} blocks (${size(bytes_left)})` : `${count(headers_left)} older headers`;
     return [
       h('b', `This node has joined at the tip, and is filling: it holds every block from ${count(Math.max(whole_from, earliest_height))}`),
