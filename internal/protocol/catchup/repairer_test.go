@@ -80,7 +80,10 @@ func TestAStoreIsSurveyedOnceAtTheStart(t *testing.T) {
 func TestARepairLooksForMoreDamageAsFarAsTheNextBlobOnEitherSide(t *testing.T) {
 	m, host, blocks := newRepairing(t, "x.xxxoxx.x")
 	m.Store([]chain.Block{blocks[2], blocks[3], blocks[6], blocks[7]})
-	if len(host.Work) != 4 || len(host.Events) != 4 {
+	if len(host.Work) != 1 || len(host.Events) > 0 {
+		t.Fatal("the loop has written them itself")
+	}
+	if host.RunBackground(); len(host.Work) != 4 || len(host.Events) != 4 {
 		t.Errorf("it looks in %d places, and reported %d repairs", len(host.Work), len(host.Events))
 	}
 	for host.RunBackground() {
@@ -90,7 +93,8 @@ func TestARepairLooksForMoreDamageAsFarAsTheNextBlobOnEitherSide(t *testing.T) {
 
 func TestARepairThatCannotBeStoredStopsTheNode(t *testing.T) {
 	m, host, _ := newRepairing(t, "x")
-	if m.Store(tiny.blocks[:1]); m.env.Err() == nil || len(host.Events) > 0 {
+	m.Store(tiny.blocks[:1])
+	if host.RunBackground(); m.env.Err() == nil || len(host.Events) > 0 {
 		t.Error("another block was taken for a repair")
 	}
 }
@@ -203,6 +207,7 @@ func TestANodeIsNotWholeHoweverSlowlyItsBlocksComeBack(t *testing.T) {
 				t.Fatalf("with a block every %s, it counts as whole after %d", pause, i)
 			}
 			m.Store([]chain.Block{b})
+			host.RunBackground()
 		}
 		if w := m.env.Store.Wholeness(); !w.IsWhole() {
 			t.Errorf("with all blocks back, it is %s", w.Reason())

@@ -46,7 +46,7 @@ type writer struct {
 
 	blocks  []chain.Block
 	headers [][]chain.Outline
-	// If the store has cold folders, repairs wait here too, and go first.
+	// Repairs go first.
 	repairs  []chain.Block
 	salvages []salvaging
 	repaired func([]chain.Block)
@@ -73,19 +73,14 @@ func (m *Repairer) Fill(blocks []chain.Block, headers []chain.Outline) {
 	w.next()
 }
 
-// repair writes in place unless that could wait for a cold disk.
 func (w *writer) repair(blocks []chain.Block) {
-	if w.env.Store.HasCold() {
-		w.repairs = append(w.repairs, w.begin(blocks)...)
-		w.next()
-	} else if w.env.Check(w.env.Store.Put(blocks...)) {
-		w.repaired(blocks)
-	}
+	w.repairs = append(w.repairs, w.begin(blocks)...)
+	w.next()
 }
 
-// salvage does likewise. A block above the tip is never cold, and nothing goes on until it is stored.
+// salvage writes a block above the tip at once. That is never cold, and nothing goes on until it is stored.
 func (w *writer) salvage(s Salvage, then func(store.Outcome)) {
-	if w.env.Store.HasCold() && s.Height <= w.env.Store.Bounds().Tip.Height {
+	if s.Height <= w.env.Store.Bounds().Tip.Height {
 		w.salvages = append(w.salvages, salvaging{s, then})
 		w.syncer.backlog.storing.bytes += sizeOf(s.Blobs)
 		w.next()

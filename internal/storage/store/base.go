@@ -98,24 +98,3 @@ func (s *Store) SettleDebt(earliest uint64) error {
 		return s.expireNow(next)
 	})
 }
-
-// shelveOwed writes the bytes of the blocks that the store owes, before [Store.put] takes the lock for which commits wait.
-func (s *Store) shelveOwed(offers []*offer) error {
-	bounds := s.Bounds()
-	if bounds.Lacks == 0 {
-		return nil
-	}
-	return s.write(&s.filling, func() error {
-		var owed []*offer
-		for _, o := range offers {
-			if o.height < bounds.Earliest || o.height > bounds.Lacks {
-				continue
-			} else if own, err := s.ledger.Lacking(o.height); err != nil {
-				return err
-			} else if own != nil && own.Hash() == o.header.Hash() {
-				owed = append(owed, o)
-			}
-		}
-		return s.shelveWhole(owed)
-	})
-}

@@ -19,8 +19,8 @@ const hintsPerStep = 8 << 10
 
 // HasSlack reports whether the index can take more of the past, and yet hold up no commit.
 func (s *Store) HasSlack() bool {
-	has, _ := read(s, func() (bool, error) { return s.index.HasSlack(), nil })
-	return has || s.Err() != nil // The write then says why.
+	has, closed := read(s, func() (bool, error) { return s.index.HasSlack(), nil })
+	return has || closed != nil || s.Err() != nil // The write then says why.
 }
 
 // Link durably stores the highest of the missing headers, each the parent of the next. It ignores a run that lacks the very highest.

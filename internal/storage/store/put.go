@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
@@ -39,7 +40,7 @@ type offer struct {
 // Put durably stores whatever the store lacks of some blocks at or below its tip: all of one that was skipped, and the damaged
 // blobs and lost certificate of one that is held. It ignores those that have been pruned, and refuses any that is not of its chain.
 //
-// If [Store.HasCold], it may wait for a cold disk, although no other call does meanwhile. After [ErrOffline] it can be tried again.
+// It may wait for a cold disk or for the index's compactions, although no other call does meanwhile. After [ErrOffline] it can be tried again.
 func (s *Store) Put(blocks ...chain.Block) error {
 	var offers []*offer
 	for _, b := range blocks {
@@ -48,11 +49,42 @@ func (s *Store) Put(blocks ...chain.Block) error {
 		}
 		offers = append(offers, &offer{height: b.Header().Height, header: b.Header(), certificate: b.Certificate(), blobs: b.Blobs()})
 	}
-	return s.withCold(func() error {
-		if err := s.shelveOwed(offers); err != nil {
+	if err := s.withCold(func() error { return s.shelveSkipped(offers) }); err != nil {
+		return err
+	}
+	for {
+		some := offers[:min(len(offers), blocksPerTurn)]
+		for !s.HasSlack() { // Otherwise the index could hold this write back while that has the lock.
+			time.Sleep(10 * time.Millisecond)
+		}
+		if err := s.withCold(func() error { return s.put(some) }); err != nil || len(some) == len(offers) {
 			return err
 		}
-		return s.put(offers)
+		offers = offers[len(some):]
+	}
+}
+
+// blocksPerTurn bounds how long [Store.Put] holds the lock for which votes and commits wait.
+const blocksPerTurn = 256
+
+// shelveSkipped writes the bytes of the blocks that the store lacks, without that lock.
+func (s *Store) shelveSkipped(offers []*offer) error {
+	older := s.Bounds().Older
+	if older.High == 0 {
+		return nil
+	}
+	return s.write(&s.filling, func() error {
+		var skipped []*offer
+		for _, o := range offers {
+			if !older.Has(o.height) {
+				continue
+			} else if own, err := s.ledger.Lacking(o.height); err != nil {
+				return err
+			} else if own != nil && own.Hash() == o.header.Hash() {
+				skipped = append(skipped, o)
+			}
+		}
+		return s.shelveWhole(skipped)
 	})
 }
 
