@@ -151,9 +151,8 @@ func (s *Store) moveForRoom() (freed bool) {
 	for _, path := range s.ColdPaths() {
 		for range movesForRoom {
 			moved, _ := s.segments.Cold.Tend(path, cold.Keeper{ // If it fails, the full disk is what the operator must hear of.
-				Edges:        s.coldEdges,
-				Exclude:      func(f func()) error { f(); return nil },
-				RecordLosses: func() error { return errReadOnly },
+				Edges:   s.coldEdges,
+				Exclude: func(f func()) error { f(); return nil },
 			})
 			if freed = freed || moved; !moved {
 				break

@@ -16,8 +16,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
 // at is an archive with other cold paths.
@@ -341,15 +339,70 @@ func TestADiskOnWhichAWriteHasFailedGetsNoFileUntilOneSucceeds(t *testing.T) {
 	wantStates(t, s, ColdOK, ColdOK)
 }
 
-func TestARebuildHeedsAFolderThatHasMoved(t *testing.T) {
-	c, fs := newHistory(45), coldDisk(t)
-	s := c.runAt(t, fs, 40, hdds[0])
-	spoiled := heightsIn(t, s, hdds[0])[1]
-	ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir), fs.Rename(hdds[0], "/hdd3"), durable.SyncDir(fs, "/")))
-	spoilEntries(t, c, fs, spoiled)
-	s = c.open(t, fs, at("/hdd3"))
-	fails(t, errorOf(c.rebuild(s)), ErrOffline)
-	_ = tend(s)
-	ok(t, errorOf(c.rebuild(s)))
-	c.servesBlobs(t, s, 1, 40)
+func TestARebuildHeedsAFolderThatHasMovedOrIsLost(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		c, fs := newHistory(45), coldDisk(t)
+		s := c.runAt(t, fs, 40, hdds[0])
+		spoiled := heightsIn(t, s, hdds[0])[1]
+		ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir), fs.Rename(hdds[0], "/away")))
+		spoilEntries(t, c, fs, spoiled)
+		s = c.open(t, fs, at("/hdd3"))
+		if fails(t, errorOf(c.rebuild(s)), ErrOffline); isLost {
+			declareLost(t, fs, hdds[0], false)
+		} else {
+			ok(t, fs.Rename("/away", "/hdd3"))
+		}
+		_ = tend(s)
+		if ok(t, errorOf(c.rebuild(s))); !isLost {
+			c.servesBlobs(t, s, 1, 40)
+		} else if !slices.Contains(surveyed(t, s), spoiled) {
+			t.Error("the lost blocks are not on record")
+		}
+	}
+}
+
+func TestAFileThatWasCutShortInAMoveOfItsFolderIsOnRecordBeforeTheDiskCounts(t *testing.T) {
+	c, fs := newHistory(46), coldDisk(t)
+	s := c.runAt(t, fs, 30, hdds[0])
+	last := slices.Max(slices.Collect(maps.Keys(files(t, fs, hdds[0], ".seg"))))
+	cut := heightsIn(t, s, last)
+	ok(t, s.Close())
+	rewrite(t, fs, last, contents(t, fs, last)[:20])
+	ok(t, fs.Rename(hdds[0], "/hdd3"))
+	s = c.runAt(t, fs, 30, "/hdd3")
+	if got := surveyed(t, s); !slices.Equal(got, cut) || s.HasSilentCold() {
+		t.Errorf("blocks %v are on record, and not %v; the disks are %+v", got, cut, s.ColdStatus())
+	}
+}
+
+// sizeless answers as FUSE does for a file system that has no statfs.
+type sizeless struct{ vfs.FS }
+
+func (sizeless) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, nil }
+
+func TestADiskThatDoesNotKnowItsSizeIsNotFull(t *testing.T) {
+	wantStates(t, newHistory(47).runAt(t, sizeless{coldDisk(t)}, 30, hdds...), ColdOK, ColdOK)
+}
+
+// Skipped blocks have no entries. If the catalog has lost some too, only the cold disks have those blocks.
+func TestARebuildLeavesOlderBlocksOnAColdDiskThatIsAwayForLater(t *testing.T) {
+	for _, spoiled := range [][]uint64{nil, {5, 6, 302}} {
+		c, fs := newHistory(48), coldDisk(t)
+		s := c.runAt(t, fs, 20, hdds[0])
+		c.jumpTo(t, s, 600)
+		c.commitTo(t, s, 640)
+		ok(t, errors.Join(s.Put(c.span(300, 304)...), tend(s), s.Close(), DiscardIndex(fs, testDir)))
+		spoilEntries(t, c, fs, spoiled...)
+		mount := unmount(t, fs, hdds[0])
+		s, _ = c.rebuilt(t, fs, at(hdds[0]))
+		c.commitTo(t, s, 650)
+		if a, err := s.Adoption(); err != nil || !a.Partial {
+			t.Fatalf("the search is over: %v", err)
+		}
+		mount()
+		ok(t, tend(s))
+		adopt(t, s)
+		c.servesAnyBlobs(t, s, 1, 20)
+		c.servesAnyBlobs(t, s, 300, 304)
+	}
 }

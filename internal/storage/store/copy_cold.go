@@ -44,7 +44,7 @@ func listCold(fs vfs.FS, dir string) (coldFiles, error) {
 	}
 	for _, f := range slices.DeleteFunc(folders, func(f ColdFolder) bool { return f.Lost }) {
 		if err := ProbeCold(fs, dir, f); err != nil && len(f.Files) > 0 {
-			return found, fmt.Errorf("cannot read the cold folder %s: mount its disk, or give it up with barge cold lost: %w", f.Dir, err)
+			return found, fmt.Errorf("cannot read the cold folder %s: mount its disk, start the node if it has moved, or give it up with barge cold lost: %w", f.Dir, err)
 		}
 		found.dirs = append(found.dirs, f.Dir)
 		for _, name := range f.Files {

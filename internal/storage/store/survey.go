@@ -117,7 +117,10 @@ func (v *survey) size(segment uint64) (int64, error) {
 	if size, known := v.sizes[segment]; known {
 		return size, nil
 	}
-	if _, isThere := v.store.segments.Cold.Has(segment); isThere { // A cold disk would take an hour to tell all its sizes, so the scrub checks them.
+	if _, isThere := v.store.segments.Cold.Has(segment); isThere { // A cold disk is slow to tell its sizes, so its own chore brings them.
+		if size, known := v.store.segments.Cold.Length(segment); known {
+			return size, nil
+		}
 		return math.MaxInt64, nil
 	}
 	switch info, err := v.store.segments.Cold.Stat(segment); {

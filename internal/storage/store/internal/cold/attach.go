@@ -94,7 +94,7 @@ func (f *Folders) see(a *area, failure error) {
 	defer f.mu.Unlock()
 	switch {
 	case failure == nil && a.presence != present: // It may have changed meanwhile.
-		a.presence = present
+		a.presence, a.measured = present, false
 		a.disk.doubted.Store(true)
 	case failure == nil:
 	case errors.Is(failure, errHung), errors.Is(failure, errStopped):
@@ -265,7 +265,7 @@ func (d *disk) receiveOne(a *area, from *disk, k Keeper) (refusal, err error) {
 	d.doubted.Store(true)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	a.disk, a.presence, a.renewed = d, unseen, false
+	a.disk, a.presence, a.renewed, a.measured = d, unseen, false, false
 	return nil, nil
 }
 

@@ -54,7 +54,7 @@ const (
 var (
 	errHung      = errors.New("it does not answer")
 	errDeclared  = errors.New("the operator has declared it lost")
-	errMissing   = errors.New("a file is missing, and the store has yet to record which blocks that costs")
+	errMissing   = errors.New("the store has yet to record what its files lack")
 	errStopped   = errors.New("the store is closing")
 	errUnmounted = errors.New("it lacks this node's folder: mount its disk, or declare it lost with 'barge cold lost'")
 )

@@ -47,6 +47,8 @@ type Folders struct {
 	moved   atomic.Int64  // bytes
 	finds   atomic.Uint64 // how often [Folders.Aside] has changed
 
+	lengths sync.Map // from a number to an int64; see [Folders.Length]
+
 	arriving sync.Mutex // held while a folder's record gets another path
 
 	mu     sync.RWMutex // never held across a call to any disk
@@ -74,8 +76,9 @@ type standing struct {
 	ahead            uint64 // that of a later stamp, until the folder has been listed; the fast disk may be from an earlier day
 	claimed, renewed bool   // In this run it has had this store's stamp, and has got a new one.
 
-	listed bool     // in this run
-	aside  []string // the names in its unclaimed/
+	measured bool     // Its files' lengths have been checked since it last turned up.
+	listed   bool     // in this run
+	aside    []string // the names in its unclaimed/
 }
 
 // home is where a cold file is.
@@ -373,7 +376,7 @@ func (f *Folders) Status() (all []Status) {
 				s.Files, inUse = s.Files+a.files, true
 				if a.files > 0 && (a.lost || a.declared.Load()) {
 					s.State, s.Trouble = Lost, errDeclared
-				} else if a.missing > 0 && s.State.Answers() {
+				} else if (a.missing > 0 || a.files > 0 && !a.measured) && s.State.Answers() {
 					s.State, s.Trouble = Unknown, errMissing
 				}
 			}

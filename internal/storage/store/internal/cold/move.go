@@ -128,7 +128,7 @@ func (d *disk) targetLocked() *area {
 func (d *disk) measure(bytes int64) error {
 	var usage vfs.DiskUsage
 	err := d.do(func(fs vfs.FS) (err error) { usage, err = fs.GetDiskUsage(d.path); return err })
-	if errors.Is(err, vfs.ErrUnsupported) {
+	if errors.Is(err, vfs.ErrUnsupported) || err == nil && usage.TotalBytes == 0 { // FUSE says so of a file system that does not know.
 		return nil
 	} else if err != nil {
 		return d.fail(err)

@@ -32,7 +32,7 @@ type Keeper struct {
 	Edges func() (Edges, error)
 	// Exclude runs a quick function while no file on the fast disk is being written in place.
 	Exclude func(func()) error
-	// RecordLosses durably notes each block that has a blob in a file which is missing.
+	// RecordLosses durably notes each block that has a blob in a file which is missing or too short. It is nil if the index cannot be written.
 	RecordLosses func() error
 	// Rebuilding says that the index is not whole. Folders are then only found or given up.
 	Rebuilding bool
@@ -176,7 +176,7 @@ func (f *Folders) lose(a *area, numbers []uint64) {
 // settle has the store record what a folder's missing files cost, and then forgets them.
 func (f *Folders) settle(a *area, k Keeper) error {
 	missing := f.filesOf(a, func(_ uint64, h home) bool { return h.missing })
-	if len(missing) == 0 {
+	if len(missing) == 0 || k.RecordLosses == nil {
 		return nil
 	}
 	if err := k.Exclude(func() {}); err != nil { // A write that began before the loss has now reached the index.
@@ -230,10 +230,13 @@ func (d *disk) compare(a *area) (unmarked []string, err error) {
 // reconcile makes the markers of the disk's folders agree with their files.
 func (d *disk) reconcile(k Keeper) (err error) {
 	for _, a := range d.live() {
-		if d.all.standing(a).presence == present {
+		isPresent := d.all.standing(a).presence == present
+		if isPresent {
 			err = cmp.Or(err, d.account(a, k))
 		}
-		err = cmp.Or(err, d.all.settle(a, k))
+		if err = cmp.Or(err, d.all.settle(a, k)); err == nil && isPresent {
+			err = d.checkLengths(a, k)
+		}
 	}
 	return err
 }

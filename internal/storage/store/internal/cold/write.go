@@ -79,7 +79,7 @@ func (f *Folders) Write(n uint64, pieces []Piece) error {
 // write needs d.changing.
 func (d *disk) write(h home, n uint64, pieces []Piece) (err error) {
 	a, now := h.area, d.all.standing(h.area)
-	if now.presence != present || now.disk != d {
+	if d.all.lengths.Delete(n); now.presence != present || now.disk != d {
 		return d.offline(errors.New("its folder has not been seen there"))
 	} else if h.unmade || !now.renewed {
 		err = d.renew(a)

@@ -86,9 +86,12 @@ func (s *Salvager) Adoption(k Keeper, damaged []indexdb.Span) (*Adoption, error)
 		}
 		return nil, nil
 	}
-	a.Files = slices.Concat(cold.Unused, cold.Own, a.Files, unread) // The last must not come between neighbours.
+	later, err := s.leftForLater()
+	if err != nil {
+		return nil, err
+	}
+	a.Files = slices.Concat(cold.Unused, later, cold.Own, a.Files, unread) // The last must not come between neighbours.
 	a.unused = len(cold.Unused)
-	var err error
 	if found {
 		if a.shelves, err = s.Segments.Shelves(); err != nil {
 			return nil, err

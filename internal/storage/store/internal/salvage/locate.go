@@ -105,6 +105,10 @@ func (l *locator) layoutBefore(st indexdb.RebuildState) (before segfile.Layout, 
 func (l *locator) readSegment(next indexdb.State) error {
 	const notesPerBatch = 8 << 10
 	s := l.store
+	if isCold, isThere := s.Segments.Cold.Has(l.Unread[0]); isCold && !isThere { // Its folder has been declared lost.
+		l.Unread = l.Unread[1:]
+		return nil
+	}
 	changes, notes := s.Index.NewBatch(), 0
 	err := s.Segments.Comb(s.Segments.Path(l.Unread[0]), func(offset uint64, r segfile.Record) error {
 		if at := (segfile.Location{Segment: l.Unread[0], Offset: offset}); r.IsTable() {
@@ -123,7 +127,7 @@ func (l *locator) readSegment(next indexdb.State) error {
 		changes = s.Index.NewBatch()
 		return err
 	})
-	if err != nil {
+	if err := s.leaveForLater(err, next.Rebuild.Goal, l.Last, l.Unread[0]); err != nil {
 		return err
 	}
 	l.Unread = l.Unread[1:]
@@ -167,7 +171,10 @@ func (l *locator) fill(next indexdb.State) error {
 			}
 			continue
 		} else if err != nil {
-			return err
+			if err := s.leaveForLater(err, st.Goal, st.Located+1); err != nil {
+				return err
+			}
+			continue
 		}
 		e, err := s.Catalog.Read(h.Height)
 		if err != nil {
@@ -176,7 +183,10 @@ func (l *locator) fill(next indexdb.State) error {
 		disowned := e != nil && e.IsSkipped() && e.Header.Hash() == h.Hash()
 		places, held, err := l.place(h, disowned || found.Skipped > 0)
 		if err != nil {
-			return err
+			if err := s.leaveForLater(err, st.Goal, h.Height); err != nil {
+				return err
+			}
+			continue
 		}
 		switch found.Runs = segfile.RunsOf(h, places); {
 		case held && disowned: // Its shelf has outlived it, or has its blobs again.

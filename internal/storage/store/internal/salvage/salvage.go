@@ -3,6 +3,7 @@
 //	discard.go    setting a corrupt index aside
 //	rebuild.go    a new index, from the catalog and the files of headers
 //	locate.go     the blobs of blocks whose entries are damaged too
+//	later.go      leaving some of those until a cold disk is back
 //	unclaimed.go  saving the blobs that no entry describes
 //	adopt.go      giving those to their blocks, once the headers are here
 //	expired.go    the blocks that must not get any
@@ -16,6 +17,7 @@ type Salvager struct {
 	// mayHaveOnlyCopies is false if, under any charters, the store's peers keep all that it does.
 	mayHaveOnlyCopies func() bool
 	expired           expiredNote
+	hasLeftAny        bool // A rebuild has left something for later.
 }
 
 // New does not touch the disk.
