@@ -9,7 +9,7 @@ A slow disk must not reach a vote. Reading the code showed six ways in which it 
 | Way | Now |
 |---|---|
 | Repairs and older blocks were written under the lock that commits need | The write returns what it wants done on a cold disk. That is done with no lock, and the write begins again |
-| The replica made those writes itself, and filled in an archive's reserve | With cold folders they wait in the writer of package `catchup`, whose queue holds back requests |
+| The replica made those writes itself, and filled in an archive's reserve | They wait in the writer of package `catchup`, whose queue holds back requests |
 | An adoption read shelves under that lock | It reads first |
 | The replica read a lost registry file from its block | Only the chore reads a cold one |
 | A start lists the segments, and its survey asks for each one's size | Both go by markers on the fast disk |
@@ -73,6 +73,5 @@ Of 600 fresh seeds with cold folders, 301991426 exceeded the bound on work by 1.
 
 ## Limits
 
-- A start does not see a cold file that was cut short. A read or the scrub does.
 - If the catalog's newest files and the index are lost while a cold disk is away, the node starts only once that is mounted or declared lost.
 - A path that is an empty mount point when it first enters `storage.cold` looks like any other folder.
