@@ -3,7 +3,7 @@
 - **Bug:** 12402
 - **State:** fixed
 - **Found by:** a model that read the journal
-- **Tests:** `TestAnArchiveThatLosesItsFastDiskGetsItsBlobsFromItsOldColdFolder`, `TestAFolderThatWasDeclaredLostRepairsItsBlocksWhenItComesBack`
+- **Tests:** `TestAnArchiveThatLosesItsFastDiskGetsItsBlobsFromItsOldColdFolder`, `TestAFolderThatWasDeclaredLostRepairsItsBlocksWhenItComesBack`, `TestARunningNodeRepairsItsBlocksFromAColdFolderThatTurnsUp`
 
 **How it showed.** An archive that had lost its fast disk lacked the blobs that lay in its cold folders, which the log named for deletion. And after `barge cold lost`, a tester's archive gave 503 for 15 of 30 blobs although their disk was back. No release had the bug.
 

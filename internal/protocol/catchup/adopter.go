@@ -48,6 +48,10 @@ func (d *adopter) step(a *store.Adoption) {
 				d.syncer.shelved(height, true)
 				d.tried.add(span{height, height})
 			}
+			for _, height := range a.Repaired {
+				d.syncer.backlog.repaired(height)
+				d.tried.remove(span{height, height})
+			}
 			if a.Done() {
 				d.review(a, func() { d.syncer.backlog.adoptions-- })
 			} else {

@@ -78,9 +78,9 @@ func (s *Store) Adoption(damaged ...Span) (*Adoption, error) {
 			return err
 		},
 		Write: func(f func() error) error { return s.write(&s.writing, f) },
-		Put: func(h *chain.Header, blobs []chain.Blob) (bool, error) {
+		Put: func(h *chain.Header, blobs []chain.Blob) (taken, whole bool, _ error) {
 			outcome, err := s.PutSome(h.Height, h, blobs)
-			return outcome.Taken, err
+			return outcome.Taken, outcome.Whole, err
 		},
 		Hold: s.holdOlder, Gaps: s.Gaps, Document: s.readDocument,
 	}, damaged)

@@ -25,6 +25,8 @@ type Adoption struct {
 	// Partial says that a cold folder has yet to be listed. Finds is the store's count of such news, from before the pass.
 	Partial bool
 	Finds   uint64
+	// Repaired is the damaged blocks that the last step has made whole.
+	Repaired []uint64
 
 	damaged   []indexdb.Span // in order
 	unused    int            // how many of the files, which come first, lie in folders that the store does not use
@@ -41,8 +43,8 @@ type Adoption struct {
 type Keeper struct {
 	// Read and write run a function under the lock for that, unless the store is closed.
 	Read, Write func(func() error) error
-	// Put stores some blobs of a block, and reports whether that was skipped until now.
-	Put func(*chain.Header, []chain.Blob) (taken bool, err error)
+	// Put stores some blobs of a block, and reports whether that was skipped until now, or else whether it is whole.
+	Put func(*chain.Header, []chain.Blob) (taken, whole bool, err error)
 	// Hold writes a batch that also records a skipped block as held, without its certificate. It needs the lock for writing.
 	Hold     func(changes *indexdb.Batch, h *chain.Header, places []segfile.Location) error
 	Gaps     func(from uint64) (gaps []indexdb.Span, next uint64, err error)
@@ -110,7 +112,7 @@ func (a *Adoption) Done() bool {
 
 // Step reads one file, and returns the skipped blocks that are now held, wholly or in part. If it fails, the next goes on with another file.
 func (a *Adoption) Step() (held []uint64, err error) {
-	switch {
+	switch a.Repaired = nil; {
 	case a.next < len(a.Files):
 		a.next++
 		held, err = a.adoptFile(a.next - 1)
@@ -201,7 +203,11 @@ func (a *Adoption) offer(i int, height uint64, blobs []chain.Blob) (taken bool, 
 	} else if err != nil {
 		return false, err
 	}
-	return a.keeper.Put(h, blobs)
+	taken, whole, err := a.keeper.Put(h, blobs)
+	if whole {
+		a.Repaired = append(a.Repaired, height)
+	}
+	return taken, err
 }
 
 // adoptShelf takes the skipped blocks whose blobs are still in their places.
