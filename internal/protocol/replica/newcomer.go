@@ -26,6 +26,7 @@ type newcomer struct {
 	requester  *readindex.Requester
 	nonce      func() chain.Hash // nil if no replica will follow this one
 	isEnrolled bool
+	unenrolled error // why the last try has failed
 
 	run       uint64 // tells this replica's answers from another's; zero until the first question
 	hasSigned bool   // under the pending charter, or under a charter or an order that it lacks
@@ -40,10 +41,16 @@ func (n *newcomer) enrol() bool {
 		return true
 	}
 	n.requester.Confirm(n.nonce(), timing.TestimonyPatience, func(chain.Testimony) {
-		if !n.isEnrolled && n.heights.IsGoverned() {
-			err := n.vault.Enrol(n.env.Charter.Genesis, n.order, n.heights.Ahead.Head().Height)
-			n.isEnrolled = !errors.Is(err, signer.ErrMute) && n.env.Check(err)
+		if n.isEnrolled || !n.heights.IsGoverned() {
+			return
 		}
+		head, err := n.heights.Ahead.Store.BriefProof(n.heights.Ahead.Head().Height)
+		if err == nil {
+			if err = n.vault.Enrol(n.env.Charter.Genesis, n.order, head); !errors.Is(err, signer.ErrMute) {
+				n.env.Check(err)
+			}
+		}
+		n.isEnrolled, n.unenrolled = err == nil, err
 	})
 	return false
 }

@@ -1,15 +1,19 @@
 package signer
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/barge-chain/barge/chain"
 )
 
-// Enrol implements [Vault]. The floor stands for whatever the key has signed under earlier charters, which the record
+// Enrol implements [Vault].
+func (k *Keeper) Enrol(_ *chain.Genesis, order chain.Order, head chain.Proof) error {
+	return k.enrol(order, head.Header.Height)
+}
+
+// enrol proves the record at a height. The floor stands for whatever the key has signed under earlier charters, which the record
 // may have lost. A record that is known to be lost, or that shows more than the chain, stays unproved.
-func (k *Keeper) Enrol(_ *chain.Genesis, order chain.Order, height uint64) error {
+func (k *Keeper) enrol(order chain.Order, height uint64) error {
 	k.takeBack()
 	if err := k.load(); err != nil {
 		return err
@@ -38,24 +42,31 @@ func (k *Keeper) Enrol(_ *chain.Genesis, order chain.Order, height uint64) error
 	return k.mark.prove(&r, height)
 }
 
-// Enrol implements [Vault]. A signer that refuses, or is of an earlier release, stays unproved.
-func (r *Remote) Enrol(g *chain.Genesis, order chain.Order, height uint64) error {
+// Enrol implements [Vault].
+func (r *Remote) Enrol(g *chain.Genesis, order chain.Order, head chain.Proof) error {
 	err := r.inform(g, order)
 	if err == nil {
-		request := &Request{Enrol: height}
-		r.addCommit(request)
+		request := &Request{Enrol: head.Header.Height}
+		request.show(head)
 		_, err = r.call(request, 0)
 	}
-	if err == nil || errors.Is(err, errRefused) {
-		return nil
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrMute, err)
 	}
-	return fmt.Errorf("%w: %w", ErrMute, err)
+	return nil
 }
 
 func (v *Server) enrol(height uint64) error {
-	if g := v.config.Genesis; height != v.certified || g.CharterAt(height+1).IndexOfName(v.config.Name) >= 0 {
-		return refuse("its highest commit is not block %d, or it is a validator above that", height)
+	if height != v.certified {
+		return refuse("its highest commit is block %d, and not block %d", v.certified, height)
+	}
+	// A sitting validator gets its mark by the wait of its start. A newcomer may take the name of one, with other keys.
+	charter := v.config.Genesis.CharterAt(height + 1)
+	if i := charter.IndexOfName(v.config.Name); i >= 0 {
+		if _, err := v.config.Keeper.keys(charter.Validators[i].VotingKey); err == nil {
+			return nil
+		}
 	}
 	v.signer = nil
-	return v.config.Keeper.Enrol(v.config.Genesis, v.config.Order, height)
+	return v.config.Keeper.enrol(v.config.Order, height)
 }

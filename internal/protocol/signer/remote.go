@@ -115,13 +115,6 @@ func (r *Remote) showKept(g *chain.Genesis) error {
 	return err
 }
 
-// addCommit has a request show the node's highest commit.
-func (r *Remote) addCommit(request *Request) {
-	if tip := r.tip(); tip != nil {
-		request.Header, request.Certificate = tip.Header.Brief().Append(nil), tip.Certificate.Append(nil)
-	}
-}
-
 // links returns the next few of the charters that the server lacks.
 func (r *Remote) links(g *chain.Genesis) (encoded [][]byte) {
 	for _, link := range g.LinksAfter(r.newest, wire.MaxLinks, wire.MaxLinkBytes) {
@@ -187,7 +180,9 @@ func (d *distant) keep(r *record, entries []entry) error {
 		}
 	}
 	if needsCommit {
-		d.remote.addCommit(request)
+		if tip := d.remote.tip(); tip != nil {
+			request.show(*tip)
+		}
 	}
 	signatures, err := d.remote.ask(request, len(unsigned))
 	if err != nil {

@@ -35,6 +35,11 @@ type Request struct {
 	Committed *chain.Position
 }
 
+// show adds a commit.
+func (r *Request) show(commit chain.Proof) {
+	r.Header, r.Certificate = commit.Header.Brief().Append(nil), commit.Certificate.Append(nil)
+}
+
 // OpenRequest names a charter.
 type OpenRequest struct {
 	Number uint64

@@ -15,8 +15,9 @@ type Vault interface {
 	// Prove has the record marked as current from now on, since the wait of the start has ended at a height.
 	Prove(height uint64) error
 	// Enrol has the record of a node that is no validator marked as current, so that a restart is no reboot once it is one.
-	// A quorum must have shown this process that the chain ends at the height. Any error but an [ErrMute] must stop the node.
-	Enrol(g *chain.Genesis, order chain.Order, height uint64) error
+	// A quorum must have shown this process that the chain ends at the head.
+	// After an [ErrMute] it must be tried again. Any other error must stop the node.
+	Enrol(g *chain.Genesis, order chain.Order, head chain.Proof) error
 	// SignReadiness signs its claim with the voting key and the BLS key that it names, which need not be in any charter yet.
 	SignReadiness(*chain.Genesis, chain.Readiness) (chain.Readiness, error)
 }
