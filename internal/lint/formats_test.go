@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +20,9 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/net/wire/pb"
+	"github.com/barge-chain/barge/internal/node/attest"
+	"github.com/barge-chain/barge/internal/node/signerlink"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -88,6 +92,54 @@ func TestTheMessagesArePinnedToTheirProtocol(t *testing.T) {
 		}
 	}
 	pin(t, "wire-"+filepath.Base(wire.Protocol), "protocolNumber in internal/net/wire", lines)
+}
+
+// describeFields has a line for each exported field that a type leads to.
+func describeFields(of reflect.Type, lines []string) []string {
+	switch of.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array:
+		return describeFields(of.Elem(), lines)
+	case reflect.Struct:
+		for i := range of.NumField() {
+			f := of.Field(i)
+			if line := fmt.Sprintf("%s %s: %s", of, f.Name, f.Type); f.IsExported() && !slices.Contains(lines, line) {
+				lines = describeFields(f.Type, append(lines, line))
+			}
+		}
+	}
+	return lines
+}
+
+// frameTap is a link to a signer that keeps the frames which it is sent, and signs nothing.
+type frameTap struct{ frames [][]byte }
+
+func (l *frameTap) Reset(error) {}
+
+func (l *frameTap) Call(r *signer.Request) (*signer.Reply, error) {
+	if r.Frame == nil {
+		return &signer.Reply{}, nil
+	}
+	l.frames = append(l.frames, r.Frame)
+	return &signer.Reply{Signatures: make([]chain.Signature, 1)}, nil
+}
+
+// A signer decodes headers, so a new version of the chain needs a new number too.
+func TestTheSignersRequestsArePinnedToTheirNumber(t *testing.T) {
+	lines := []string{fmt.Sprint("the newest version of the chain: ", chain.CurrentVersion)}
+	for _, value := range []any{signer.Request{}, signer.Reply{}, attest.Request{}, attest.Reply{}} {
+		lines = describeFields(reflect.TypeOf(value), lines)
+	}
+	n, tap := chaintest.New(4), &frameTap{}
+	s, _, err := signer.NewRemote(tap, nil).Open(n.Charter, 0, chain.Order{})
+	must(t, errors.Join(err, s.Mute()))
+	_, errOpen := s.OpenStream(1, 0)
+	_, errSeal := s.Seal(0, n.Block(n.Anchor(), "plain", chaintest.Blob([]byte("a blob"))).Header(), nil)
+	_, errVote := s.Vote(chain.Position{Height: 1, Step: chain.Prevote}, chain.Hash{1})
+	must(t, errors.Join(errOpen, errSeal, errVote))
+	for i, frame := range tap.frames {
+		lines = append(lines, digest(fmt.Sprint("frame ", i), frame))
+	}
+	pin(t, fmt.Sprint("signer-", signerlink.Number), "Number in internal/node/signerlink", lines)
 }
 
 // sampleChain has a blob of every kind that a version allows, and a change of the charter. It returns the last charter's network.

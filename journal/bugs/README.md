@@ -1035,3 +1035,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12403](a-cold-file-that-was-cut-short-passed-for-whole.md) | A cold file that was cut short passed for whole | fixed |
 | [12404](a-disk-without-a-size-was-full.md) | A cold disk that did not know its size was full | fixed |
 | [12405](votes-waited-for-repairs-and-older-blocks.md) | Votes waited for repairs and older blocks | fixed |
+| [12205](a-newcomer-with-a-signer-was-ready-without-its-mark.md) | A newcomer with a signer was ready without its mark | fixed |
+| [12200](an-old-signer-halted-the-chain-at-the-first-record.md) | An old signer halted the chain at the first record | fixed |

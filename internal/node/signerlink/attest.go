@@ -8,9 +8,6 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
-// attestProtocol names a connection of their own for attestations. Each needs a certificate checked, for which no vote must wait.
-const attestProtocol = "barge-attester/1"
-
 // serveAttestations needs no place at the signer, since it touches no record. Before an order is endorsed, votes of earlier eras must have ended.
 func (s *service) serveAttestations(node *stream) {
 	for {

@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/net/dial"
+	"github.com/barge-chain/barge/internal/node/version"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
@@ -99,6 +100,8 @@ func (c *Client) dial(ctx context.Context) (*stream, error) {
 	session, err := c.dialStream(ctx, c.config)
 	if errors.Is(err, errOtherKey) {
 		return nil, errOtherKey
+	} else if isOfNoProtocol(err) {
+		return nil, fmt.Errorf("the signer runs release 5fd37a32 or an earlier one, and the node runs %s: upgrade the signer", version.String())
 	} else if err != nil {
 		return nil, failure("no connection can be made", err)
 	}
@@ -114,6 +117,13 @@ func (c *Client) dial(ctx context.Context) (*stream, error) {
 		return nil, err
 	}
 	return session, nil
+}
+
+// isOfNoProtocol reports whether the other side has ended a handshake for its protocol. Signers after 5fd37a32 never do that.
+func isOfNoProtocol(err error) bool {
+	const noApplicationProtocol = tls.AlertError(120)
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Err.Error() == noApplicationProtocol.Error() // Over TCP, package tls does not export the alert's type.
 }
 
 // networkError keeps its cause apart, because that may name the signer's address.

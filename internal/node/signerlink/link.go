@@ -1,7 +1,8 @@
 // Package signerlink is the connection between a node and barge signer.
 //
 // Both hold one secret key, and prove that to each other in TLS 1.3. The signer first says whether it will serve
-// this node. Each request of package signer then gets one reply, both in the encoding of package gob.
+// this node, and names its release to one with another [Number]. Each request of package signer then gets one reply,
+// both in the encoding of package gob.
 package signerlink
 
 import (
@@ -11,6 +12,7 @@ import (
 	"crypto/x509"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"time"
@@ -20,7 +22,8 @@ import (
 )
 
 const (
-	protocol = "barge-signer/1"
+	// Number numbers all that the two sides send each other, the headers in a record included. Both must have the same.
+	Number = 2
 
 	// patience is how long a node waits for a connection or a reply. It does nothing else while it waits for a signature.
 	patience = 2 * time.Second
@@ -32,6 +35,9 @@ const (
 	// maxMessage is far above a record with two of the largest headers.
 	maxMessage = 64 << 20
 )
+
+// The names of a connection for votes, and of one for attestations. Each of those needs a certificate checked, for which no vote must wait.
+var protocol, attestProtocol = fmt.Sprint("barge-signer/", Number), fmt.Sprint("barge-attester/", Number)
 
 var errOtherKey = errors.New("the other side has another signer.key: copy the signer's to the node")
 

@@ -2,6 +2,7 @@ package signerlink
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/node/version"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -104,6 +106,38 @@ func TestASignerAnswersNoCallerWithAnotherKey(t *testing.T) {
 	if c.config.VerifyConnection = nil; c.connect(t.Context()) {
 		t.Error("it is served")
 	}
+}
+
+func TestANodeNamesTheReleaseOfAnOldSignerForAsLongAsThatRuns(t *testing.T) {
+	config := must(tlsConfig(secret))
+	config.NextProtos = []string{"barge-signer/1", "barge-attester/1"}
+	listener := must(tls.Listen("tcp", "127.0.0.1:0", config))
+	defer listener.Close()
+	go func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			_ = newStream(socket.(*tls.Conn)).encoder.Encode(&signer.Reply{})
+			socket.Close()
+		}
+	}()
+	c := dialSigner(t, listener.Addr().String(), secret)
+	for range 3 {
+		expectTrouble(t, c, "the signer runs release 5fd37a32 or an earlier one")
+		if c.connect(t.Context()) {
+			t.Fatal("it has a session")
+		}
+	}
+}
+
+func TestASignerNamesItsReleaseToANodeOfAnother(t *testing.T) {
+	address := serve(t)
+	for _, number := range []int{1, Number + 1} {
+		c := &Client{address: address, config: must(tlsConfig(secret)), log: quiet}
+		if c.config.NextProtos = []string{fmt.Sprint("barge-signer/", number)}; c.connect(t.Context()) {
+			t.Fatalf("a node with the number %d is served", number)
+		}
+		expectTrouble(t, c, "the signer runs release "+version.String())
+	}
+	expectTrouble(t, dialSigner(t, address, secret), "<nil>")
 }
 
 func BenchmarkASignature(b *testing.B) {

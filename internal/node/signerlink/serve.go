@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/attest"
+	"github.com/barge-chain/barge/internal/node/version"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
@@ -27,6 +29,7 @@ type service struct {
 	config   *tls.Config
 	log      *slog.Logger
 	fail     context.CancelCauseFunc
+	refused  atomic.Pointer[string] // the protocol of the last node of another release
 
 	using     sync.Mutex // the server
 	hasFailed bool
@@ -45,7 +48,12 @@ func Serve(ctx context.Context, listener net.Listener, key chain.PrivateKey, ser
 	}
 	serving, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	config.NextProtos = append(config.NextProtos, attestProtocol)
+	// TLS agrees to any protocol, so that a node of another release can prove its key and be told what is wrong.
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		agreeing := config.Clone()
+		agreeing.NextProtos = hello.SupportedProtos
+		return agreeing, nil
+	}
 	s := &service{server: server, attester: attester, config: config, log: log, fail: fail}
 	context.AfterFunc(serving, func() { listener.Close() })
 	var callers sync.WaitGroup
@@ -85,8 +93,11 @@ func (s *service) answer(socket net.Conn) {
 	if node.allow(patience); secured.Handshake() != nil {
 		return
 	}
-	if secured.ConnectionState().NegotiatedProtocol == attestProtocol {
+	if spoken := secured.ConnectionState().NegotiatedProtocol; spoken == attestProtocol {
 		s.serveAttestations(node)
+		return
+	} else if spoken != protocol {
+		s.refuseRelease(node, spoken)
 		return
 	}
 	if other := s.admit(socket); other != nil {
@@ -105,6 +116,15 @@ func (s *service) answer(socket net.Conn) {
 	defer s.using.Unlock()
 	s.server.EndSession()
 	s.served = nil
+}
+
+// refuseRelease answers a node that speaks another protocol. It calls again and again, so that is logged once.
+func (s *service) refuseRelease(node *stream, spoken string) {
+	refusal := fmt.Sprintf("the signer runs release %s, which speaks %s, and the node speaks %q: run the same release on both", version.String(), protocol, spoken)
+	if last := s.refused.Swap(&spoken); last == nil || *last != spoken {
+		s.log.Warn("refused a node", "address", node.socket.RemoteAddr(), "reason", refusal)
+	}
+	_ = node.encoder.Encode(&signer.Reply{Refusal: refusal})
 }
 
 // admit begins to serve a connection, or returns the one that is being served.
