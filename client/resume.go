@@ -16,6 +16,9 @@ type Wait struct {
 	Starts  []WaitingStart `json:"starts" doc:"The validators that wait, as far as this one knows"`
 
 	Followers []string `json:"followers,omitempty" doc:"The remembered followers that have not been heard, while those that have are not over half"`
+
+	Restored bool       `json:"restored,omitempty" doc:"Too many validators were restored, and a node that may have later blocks is absent. So barge resume is refused"`
+	Locked   chain.Hash `json:"locked,omitzero" doc:"The hash of the next block, if the validators are locked on one. It may have receipts already"`
 }
 
 // WaitingStart names one run of a validator's process.

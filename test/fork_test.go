@@ -59,28 +59,22 @@ func TestARestoredQuorumCatchesUpFromAFollowerAndDoesNotFork(t *testing.T) {
 	n.Start(restored...)
 	operator, err := home.ReadKey(filepath.Join(n.Dir, devnet.OperatorKeyFile))
 	n.Must(err)
-	recovered := map[*devnet.Process]bool{}
-	n.Eventually("the chain goes on", func() error {
-		for _, p := range restored {
-			if s := n.Status(p); s.Wait != nil && s.Height >= saved.Height {
-				order, err := s.Wait.Order(n.Genesis)
-				n.Must(err)
-				n.Must(client.Node{URL: p.API}.Resume(t.Context(), n.Genesis.SignResume(operator, order)))
-			}
-		}
-		for _, p := range restored {
-			if !recovered[p] && strings.Contains(n.Status(p).Reason, "barge recover") {
-				_, err := harness.Barge(t, "recover", "--home", string(p.Dir), "--lost", n.Validators[3].Name)
-				n.Must(err)
-				recovered[p] = true
-			}
-		}
-		if n.Status(n.Followers[0]).State != client.Live {
-			return errors.New("the follower is not live")
-		}
-		return nil
-	})
+	for _, p := range restored {
+		s := n.WaitStatus(p, "has the follower's blocks, and waits for the fourth", func(s client.Status) bool {
+			return s.Height >= saved.Height && s.Wait != nil && s.Wait.Restored && strings.Contains(s.Reason, "the answers of "+n.Validators[3].Name)
+		})
+		order, err := s.Wait.Order(n.Genesis)
+		n.Must(err)
+		n.Must(client.Node{URL: p.API}.Resume(t.Context(), n.Genesis.SignResume(operator, order)))
+	}
+	if out, err := resume(t, n, restored[0]); err == nil || !strings.Contains(out+err.Error(), "were restored") {
+		t.Errorf("without the fourth, barge resume ends with %v:\n%s", err, out)
+	}
+	if out, err := harness.Barge(t, "recover", "--home", string(restored[0].Dir), "--lost", n.Validators[3].Name); err == nil || !strings.Contains(out+err.Error(), "were restored") {
+		t.Errorf("without the fourth, barge recover ends with %v:\n%s", err, out)
+	}
 	n.Start(n.Validators[3])
+	recoverUntil(t, n, n.Status(n.Followers[0]).Height+3)
 	n.WaitReady(n.All...)
 	n.Check([]chain.Receipt{saved}, n.All...)
 }

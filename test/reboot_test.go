@@ -62,7 +62,10 @@ func TestRebootedValidatorsWaitForTheMissingOneOrTheOperator(t *testing.T) {
 	if err := (client.Node{URL: up[0].API}).Resume(t.Context(), order); err == nil || !strings.Contains(err.Error(), "not signed by this chain's operator") {
 		t.Errorf("an order without a signature gets %v", err)
 	}
-	out, err := resume(t, n, up[0])
+	if out, err := resume(t, n, up[0], "--height", fmt.Sprint(n.Status(up[0]).Height), "--hash", saved[0].Commitment.String()); err == nil || !strings.Contains(out+err.Error(), "not the block of --hash") {
+		t.Errorf("with another block's hash it ends with %v:\n%s", err, out)
+	}
+	out, err := resume(t, n, up[0], "--height", fmt.Sprint(saved[0].Height), "--hash", saved[0].BlockHash.String())
 	if n.Must(err); !strings.Contains(out, "without "+missing.Name) {
 		t.Errorf("it prints %q", out)
 	}

@@ -65,7 +65,7 @@ func TestTheRunbooksRestoreOfAHomeCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	n, p, backups := lostNode(t)
 	expectStep(t, p, noRoom+restoreStep(t), backups, "file too large")
-	for _, line := range []string{restoreStep(t), restoreStep(t), "diff -r -x data /backup/0*/home /var/lib/barge"} {
+	for _, line := range []string{restoreStep(t), restoreStep(t), "rm /var/lib/barge/restored.json", "diff -r -x data /backup/0*/home /var/lib/barge"} {
 		expectStep(t, p, line, backups, "")
 	}
 	_, err := home.Load(p.Dir)

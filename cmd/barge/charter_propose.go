@@ -96,6 +96,11 @@ func (f *proposeFlags) propose(ctx context.Context, cmd *cobra.Command, c *clien
 	if err != nil {
 		return usageErrorf("the charter is refused, and nothing has changed: %w", err)
 	}
+	if f.operatorKey != "" && changesQuorums(ch, next) { // The note comes first, since a proposal may be on record although the command fails.
+		if err := home.WriteJSON(f.operatorKey+proposedSuffix, proposed{ch.Genesis.Hash(), next.Number, shown.Era}); err != nil {
+			cmd.PrintErrf("This proposal cannot be noted (%v). So run 'barge charter show' once it is in force, or a later order will not know of it.\n", err)
+		}
+	}
 	if err := c.SubmitChange(ctx, note); err != nil {
 		return refusedChange(err)
 	}

@@ -24,6 +24,8 @@ const maxAncestors = 1 << 17
 type orderFlags struct {
 	homes, drafts            []string
 	genesis, keyFile, output string
+	lastOrder                string
+	lastCharter              int // negative if it is not given
 	keepNothing, inForce     bool
 	maxAge                   time.Duration
 }
@@ -46,7 +48,12 @@ to every node.
 Each order is noted beside the key and the --genesis file. So the same drafts
 give the same order again. A single draft keeps its era, so signing one that is
 in force gives up nothing more. It is refused if an order for another block was
-made since. To replace an order, write new drafts.`,
+made since. To replace an order, write new drafts.
+
+The new era waits for the validators of every order and charter that it undoes.
+The command finds those in its notes and in the checkpoint beside the genesis. If
+they cannot tell, it refuses until it is given --last-order and --last-charter.
+It also names any block that it gives up although a validator had locked it.`,
 		Example: `  barge order --home devnet/v000 --home devnet/v001 --operator-key devnet/operator.key --output devnet/v000/order.json
   barge order --home /var/lib/barge --output draft.json
   barge order --draft draft.json --genesis genesis.json --operator-key operator.key --output order.json`,
@@ -61,6 +68,9 @@ made since. To replace an order, write new drafts.`,
 	cmd.Flags().BoolVar(&f.keepNothing, "keep-nothing", false, "if none of those nodes has a block, give up all")
 	cmd.Flags().BoolVar(&f.inForce, "in-force", false, "make no new order, but write the one that --home goes by, to sign it")
 	cmd.Flags().DurationVar(&f.maxAge, "max-age", time.Hour, "refuse a draft that is older, since the chain may have moved")
+	cmd.Flags().StringVar(&f.lastOrder, "last-order", "", "without the notes: the `file` of the last order, or 'none' if the kept block is from after every order")
+	cmd.Flags().IntVar(&f.lastCharter, "last-charter", -1, "the `number` of the last charter that was announced, if the notes cannot tell")
+	cmd.Flags().Lookup("last-charter").DefValue = "0" // The help then shows no default.
 	cmd.MarkFlagsOneRequired("home", "draft")
 	cmd.MarkFlagsMutuallyExclusive("in-force", "draft")
 	return cmd
@@ -96,6 +106,9 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 	}
 	if err == nil {
 		cmd.PrintErrf("Order %d keeps the blocks through %d (%s), and gives up all others.\n%s\n", order.Era, order.Height, order.Hash, remark)
+		for _, block := range order.Locked {
+			cmd.PrintErrf("It gives up %s, which a validator had locked, and which may have receipts. To keep it, use no order: see 'After many reboots' in docs/troubleshooting.md.\n", block)
+		}
 	}
 	return err
 }
@@ -108,7 +121,7 @@ func (f *orderFlags) finish(cmd *cobra.Command, g *chain.Genesis, order forks.Or
 			return order, err
 		}
 	}
-	last, err := readSigning(g, f.notes())
+	last, err := f.past(g, &order)
 	if err != nil {
 		return order, err
 	}
@@ -118,7 +131,11 @@ func (f *orderFlags) finish(cmd *cobra.Command, g *chain.Genesis, order forks.Or
 	for _, noted := range last.history() {
 		order.Undone = append(order.Undone, noted.Order)
 	}
-	if order.Undone = order.Undoing(order.Undone); f.keyFile != "" {
+	order.Undone = order.Undoing(order.Undone)
+	if order.Later, err = order.LinksBeyond(g); err != nil {
+		return order, err
+	}
+	if f.keyFile != "" {
 		order.Order = g.SignOrder(key, order.Order)
 	}
 	if err := order.Check(g.NewestCharter()); err != nil {
@@ -193,12 +210,15 @@ func (f *orderFlags) gather() (g *chain.Genesis, drafts []forks.Order, err error
 }
 
 // learnChartersOf has g know a draft's charters, which a source has. They count in g as far as they follow its own.
+// The source's other charters are only remembered.
 func learnChartersOf(draft forks.Order, source, g *chain.Genesis) error {
 	branch, err := draft.Charters(source)
 	if err != nil {
 		return err
 	}
-	return g.Recall(branch.Checkpoint())
+	err = g.Recall(branch.Checkpoint())
+	rememberAll(g, source.Checkpoint())
+	return err
 }
 
 // draftOf returns an order that keeps all of a stopped node's blocks.
@@ -214,7 +234,7 @@ func (f *orderFlags) draftOf(h *home.Home) (draft forks.Order, _ error) {
 		return earlier, nil
 	}
 	// The date makes the era later than that of any order which this node has missed.
-	era := max(earlier.Era+1, presentEra())
+	era := max(earlier.Era+1, home.PresentEra())
 	err = withStore(h, func(s *store.Store) error {
 		if _, rebuilding := s.Rebuilding(); rebuilding {
 			return errRebuilding
@@ -231,7 +251,9 @@ func (f *orderFlags) draftOf(h *home.Home) (draft forks.Order, _ error) {
 		draft = forks.NewOrder(h.Charter(), max(era, last.Certificate.Era+1), chosen, earliest, ancestorsOf(s, chosen))
 		return nil
 	})
-	draft.Drafted = now()
+	if draft.Drafted = now(); err == nil {
+		draft.Locked, err = locksOf(h)
+	}
 	return draft, err
 }
 
@@ -257,7 +279,7 @@ func mergeDrafts(drafts []forks.Order) (forks.Order, error) {
 		if kept, known := order.KeptAt(d.Height); known && kept != d.Hash {
 			return forks.Order{}, fmt.Errorf("these nodes have different blocks at height %d: name only nodes of the branch that you keep", d.Height)
 		}
-		order.Era = max(order.Era, d.Era)
+		order.Era, order.Locked = max(order.Era, d.Era), locksAbove(order.Height, slices.Concat(order.Locked, d.Locked))
 	}
 	order.Earliest = earliestOf(drafts)
 	if len(drafts) == 1 && order.IsSigned() { // It is an order already, and keeps its era.

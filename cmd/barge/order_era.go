@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,9 +17,9 @@ import (
 // it would be a second rollback. So it keeps its era unless it is merged with others, and is refused if another order beats it.
 
 // signedSuffix names the files, beside the operator's key and the genesis, that have the last [signing].
-const signedSuffix = ".last-order"
+const signedSuffix = home.OrderNoteSuffix
 
-// signing is what is remembered of the last order that was made, with a key or without. It is zero if there was none.
+// signing is what is remembered of the last order that was made, with a key or without. Its order is zero if there was none.
 type signing struct {
 	chain.Order
 	Drafted chain.Time `json:"drafted_at,omitzero"`
@@ -37,16 +38,35 @@ func (f *orderFlags) notes() (paths []string) {
 	return paths
 }
 
-func readSigning(g *chain.Genesis, paths []string) (last signing, _ error) {
+// readSignings returns the notes that are of a chain.
+func readSignings(g *chain.Genesis, paths []string) (notes []signing, _ error) {
 	for _, path := range paths {
 		var s signing
 		if err := home.ReadJSON(path, &s); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return signing{}, fmt.Errorf("%w: it tells which order was made last; remove it, and write new drafts, if this is to be a new one", err)
-		} else if s.Genesis == g.Hash() && s.Era > last.Era {
-			last = s
+			return nil, fmt.Errorf("%w: it tells which order was made last; remove it, and write new drafts, if this is to be a new one", err)
+		} else if s.Genesis == g.Hash() {
+			notes = append(notes, s)
 		}
 	}
-	return last, nil
+	return notes, nil
+}
+
+// mergeSignings returns the latest order that any of some notes has, with all the others.
+func mergeSignings(notes []signing) (last signing) {
+	var all []signing
+	for _, s := range notes {
+		all = append(all, s.history()...)
+	}
+	slices.SortStableFunc(all, func(a, b signing) int { return cmp.Compare(a.Era, b.Era) })
+	for _, s := range all {
+		if s.Era > last.Era {
+			s.Earlier = last.history()
+			last = s
+		} else if s.IsSigned() && !last.IsSigned() {
+			last.Order = s.Order
+		}
+	}
+	return last
 }
 
 // history returns all orders that were noted, this one last.
@@ -98,16 +118,14 @@ func (f *orderFlags) eraOf(draft forks.Order, last signing) (chain.Era, error) {
 		return 0, fmt.Errorf("this order may be in force, or be meant to replace order %d, which was made since: "+
 			"to replace that, write new drafts, or add its file as another --draft. %s", last.Era, signInForce)
 	}
-	return max(draft.Era, last.Era+1, presentEra()), nil
+	return max(draft.Era, last.Era+1, home.PresentEra()), nil
 }
 
 func now() chain.Time { return chain.TimeOf(time.Now()) }
 
-func presentEra() chain.Era { return chain.Era(time.Now().Unix()) }
-
 // outlast returns once the next order would get a later era by the clock alone, unless this one is far ahead of it.
 func outlast(era chain.Era) {
-	if era <= presentEra()+1 {
+	if era <= home.PresentEra()+1 {
 		time.Sleep(time.Until(time.Unix(int64(era)+1, 0)))
 	}
 }

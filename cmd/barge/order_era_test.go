@@ -33,7 +33,7 @@ func newSigningDesk(t *testing.T) *signingDesk {
 	d := &signingDesk{Network: n, t: t, genesis: filepath.Join(dir, home.GenesisFile), key: filepath.Join(dir, "operator.key")}
 	d.first = n.Block(n.Anchor(), "a")
 	d.second = n.Block(d.first.Header().Anchor(), "a")
-	d.check(home.WriteJSON(d.genesis, n.Genesis), home.WriteKey(d.key, n.OperatorKey))
+	d.check(home.WriteJSON(d.genesis, n.Genesis), home.WriteKey(d.key, n.OperatorKey), home.NoteLaunch(d.key, n.Genesis))
 	return d
 }
 
@@ -72,7 +72,7 @@ func (d *signingDesk) wantRefusal(words, draft string, flags ...string) {
 }
 
 func (d *signingDesk) forgetOrders() {
-	d.check(os.RemoveAll(d.key+signedSuffix), os.RemoveAll(d.genesis+signedSuffix))
+	d.check(os.RemoveAll(d.key+signedSuffix), os.RemoveAll(d.genesis+signedSuffix), home.NoteLaunch(d.key, d.Genesis))
 }
 
 func (d *signingDesk) homeWith(blocks ...chain.Block) *home.Home {

@@ -32,7 +32,9 @@ func recoverCommand() *cobra.Command {
 heights, and needs no help while the others hold a quorum. If they do not, the
 chain stalls and 'barge status' says so. Recover is the way out. It waits for the
 answer of every other validator, except those that --lost names, and refuses a
-record that is intact. If the validator has a signer, run it on that one's home first.
+record that is intact. It also refuses if so many validators were restored that a
+node which is absent may have later blocks. If the validator has a signer, run it
+on that one's home first.
 
 It works on a running node, or on one that is started within ten minutes.
 If the node runs and the order has
@@ -58,6 +60,9 @@ order that the node has not taken yet.
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n", recoveryRisk)
+			if locks, _ := locksOf(h); len(locks) > 0 { // A record that cannot be read is why the command is run.
+				fmt.Fprintf(cmd.OutOrStdout(), "Its latest lock is on %s, which may have receipts. That is given up if no peer that answers has it.\n", locks[len(locks)-1])
+			}
 			if h.Config.Signer.Listen != "" {
 				fmt.Fprintf(cmd.OutOrStdout(), "The signer of %s may sign at one height again, and give up its lock there, in the next %.0f minutes. Now run this on its node's home.\n", h.Config.Name, home.RecoveryLifetime.Minutes())
 				return nil

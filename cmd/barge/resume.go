@@ -30,23 +30,35 @@ Resume lets them go on without those.
 Give it a validator as --node. The order is for the starts that wait now, so it
 works once. A validator that is a quorum by itself needs it after each reboot.
 
-The risk: if the machines were restored, and only a missing node has the later
-blocks, the chain forks. After a mere reboot or power cut there is no risk.
-So give --height the highest height of any receipt that your sequencers hold.
-Resume refuses if the validators lack that block, or one that any --node has.
-A validator that knows of committed blocks which it lacks does not go on.
+After a mere reboot or power cut that is safe. If so many validators were restored
+or have lost their signing records that the rest are no quorum, it refuses, since
+a missing node may have later blocks. Only 'barge order' gives those up.
+
+No node can see that its whole disk was put back from a snapshot. So give --height
+and --hash the height and the block_hash of the last receipt that your sequencers
+hold. Resume refuses unless the validators have that block or a later one, or are
+locked on it. It also refuses if any --node has a later block than they do.
 
 It returns once the chain has made a block. Exit codes: 0 done, 1 failed, 2 refused
 with no effect, 5 no block in time (see barge status; running it again is safe).`,
-		Example: "  barge resume --operator-key operator.key --node http://10.0.0.1:7001 --height 86400",
+		Example: "  barge resume --operator-key operator.key --node http://10.0.0.1:7001 --height 86400 --hash $BLOCK_HASH",
 		Args:    cobra.NoArgs,
 	}
 	flags.add(cmd)
 	flags.addTimeout(cmd, time.Minute)
 	keyFile := cmd.Flags().String("operator-key", "", "the operator's key `file`")
-	height := cmd.Flags().Uint64("height", 0, "refuse unless the validators have the block of this `height`, such as the last receipt's")
+	var last lastReceipt
+	cmd.Flags().Uint64Var(&last.height, "height", 0, "refuse unless the validators have the block of this `height`, such as the last receipt's")
+	hash := cmd.Flags().String("hash", "", "that block's `hash`, which is needed if the validators have only locked it")
 	requireFlags(cmd, "operator-key")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *hash != "" && last.height == 0 {
+			return usageErrorf("--hash needs --height")
+		} else if *hash != "" {
+			if err := last.hash.UnmarshalText([]byte(*hash)); err != nil {
+				return usageErrorf("--hash: %w", err)
+			}
+		}
 		operator, err := home.ReadKey(*keyFile)
 		if err != nil {
 			return usageErrorf("--operator-key: %w", err)
@@ -56,7 +68,7 @@ with no effect, 5 no block in time (see barge status; running it again is safe).
 			if !isOperator(ctx, c, operator) {
 				return usageErrorf("--operator-key: %s is not the key of this chain's operator", *keyFile)
 			}
-			node, before, err := findWait(ctx, c.Genesis(), &flags, *height)
+			node, before, err := findWait(ctx, c.Genesis(), &flags, last)
 			if err != nil {
 				return err
 			}
@@ -77,11 +89,11 @@ with no effect, 5 no block in time (see barge status; running it again is safe).
 
 // findWait returns the first node that knows of validators that wait. It gives one that has just started the time to find out.
 // It fails if that node lacks the block of a height, or one that another node has.
-func findWait(ctx context.Context, g *chain.Genesis, f *clientFlags, height uint64) (client.Node, client.Status, error) {
+func findWait(ctx context.Context, g *chain.Genesis, f *clientFlags, last lastReceipt) (client.Node, client.Status, error) {
 	for began := time.Now(); ; time.Sleep(resumePoll) {
 		statuses, failures := askEach(ctx, f, client.Node.Status)
 		if i := slices.IndexFunc(statuses, func(s client.Status) bool { return s.Wait != nil && s.GenesisHash == g.Hash() }); i >= 0 {
-			return f.node(f.nodes[i]), statuses[i], checkNothingIsLost(statuses[i], statuses, height)
+			return f.node(f.nodes[i]), statuses[i], checkNothingIsLost(statuses[i], statuses, last)
 		}
 		isStarting := func(s client.Status) bool { return s.Role == string(home.Validator) && s.State == client.Syncing }
 		if time.Since(began) < 2*askTimeout && ctx.Err() == nil && slices.ContainsFunc(statuses, isStarting) {
@@ -98,12 +110,48 @@ func findWait(ctx context.Context, g *chain.Genesis, f *clientFlags, height uint
 	}
 }
 
-// checkNothingIsLost refuses to resume a validator below a block that is known to be committed.
+// lastReceipt names the block of the operator's last receipt. Either part may be zero.
+type lastReceipt struct {
+	height uint64
+	hash   chain.Hash
+}
+
+const seeGivingUp = "start a node that has it, or if none has, see 'Giving up blocks' in docs/recovery.md"
+
+// check fails unless a waiting validator has the block, or is locked on it. The height alone does not show that, since a restored one can be locked on another.
+// Below the tip the height must do, since a stalled node shows no block.
+func (r lastReceipt) check(waiting client.Status) error {
+	isNext := r.height == waiting.Height+1 && !waiting.Wait.Locked.IsZero()
+	switch {
+	case isNext && r.hash.IsZero():
+		return usageErrorf("%s ends at block %d, and is locked on %s as block %d, which it will commit next: add the block_hash of the receipt as --hash, to check that it is that block",
+			waiting.Name, waiting.Height, waiting.Wait.Locked, r.height)
+	case isNext:
+		return r.checkHash(waiting.Name, waiting.Wait.Locked)
+	case r.height > waiting.Height:
+		return usageErrorf("%s ends at block %d and lacks block %d of --height, so to go on could fork the chain: "+seeGivingUp, waiting.Name, waiting.Height, r.height)
+	case r.height == waiting.Height:
+		return r.checkHash(waiting.Name, waiting.Hash)
+	}
+	return nil
+}
+
+func (r lastReceipt) checkHash(node string, theirs chain.Hash) error {
+	if !r.hash.IsZero() && r.hash != theirs {
+		return usageErrorf("block %d is %s at %s, and not the block of --hash, so to go on could fork the chain: "+seeGivingUp, r.height, theirs, node)
+	}
+	return nil
+}
+
+// checkNothingIsLost refuses to resume a validator below a block that is known to be committed, or that an absent node may have.
 // Blocks of an earlier era do not count, since an order may have given them up.
-func checkNothingIsLost(waiting client.Status, all []client.Status, height uint64) error {
-	if waiting.Height < height {
-		return usageErrorf("%s ends at block %d and lacks block %d of --height, so to go on could fork the chain: "+
-			"start a node that has it, or if none has, see 'Giving up blocks' in docs/recovery.md", waiting.Name, waiting.Height, height)
+func checkNothingIsLost(waiting client.Status, all []client.Status, last lastReceipt) error {
+	if waiting.Wait.Restored {
+		return usageErrorf("too many validators were restored, so to go on could fork the chain, whatever the last receipt's height: "+
+			"start the missing nodes, or if they are lost, see 'Giving up blocks' in docs/recovery.md. %s says: %s", waiting.Name, waiting.Reason)
+	}
+	if err := last.check(waiting); err != nil {
+		return err
 	}
 	for _, s := range all {
 		if s.GenesisHash == waiting.GenesisHash && s.Height > waiting.Height && s.Order.Era >= waiting.Order.Era {

@@ -27,7 +27,7 @@ func TestResumeGoesByTheCharterThatTheNodesOrderReturnsTo(t *testing.T) {
 }
 
 func TestResumeRefusesToGoOnBelowABlockThatIsKnown(t *testing.T) {
-	waiting := client.Status{Name: "v000", Height: 100, Order: chain.Order{Era: 2}}
+	waiting := client.Status{Name: "v000", Height: 100, Order: chain.Order{Era: 2}, Wait: &client.Wait{}}
 	for name, c := range map[string]struct {
 		other   client.Status
 		height  uint64
@@ -39,8 +39,31 @@ func TestResumeRefusesToGoOnBelowABlockThatIsKnown(t *testing.T) {
 		"given-up blocks":          {other: client.Status{Height: 101, Order: chain.Order{Era: 1}}},
 		"another chain":            {other: client.Status{Height: 101, Order: waiting.Order, GenesisHash: chain.Hash{1}}},
 	} {
-		err := checkNothingIsLost(waiting, []client.Status{waiting, c.other}, c.height)
+		err := checkNothingIsLost(waiting, []client.Status{waiting, c.other}, lastReceipt{height: c.height})
 		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%s: got %v, want the refusal %q", name, err, c.refusal)
+		}
+	}
+}
+
+func TestResumeTakesAReceiptAboveTheTipOnlyByTheHashOfTheLock(t *testing.T) {
+	tip, locked, other := chain.Hash{1}, chain.Hash{2}, chain.Hash{3}
+	for name, c := range map[string]struct {
+		wait    client.Wait
+		last    lastReceipt
+		refusal string
+	}{
+		"the locked block":         {client.Wait{Locked: locked}, lastReceipt{101, locked}, ""},
+		"its height alone":         {client.Wait{Locked: locked}, lastReceipt{height: 101}, "as --hash"},
+		"another block there":      {client.Wait{Locked: locked}, lastReceipt{101, other}, "Giving up"},
+		"the block after the lock": {client.Wait{Locked: locked}, lastReceipt{102, locked}, "Giving up"},
+		"no lock":                  {client.Wait{}, lastReceipt{101, locked}, "Giving up"},
+		"the tip":                  {client.Wait{}, lastReceipt{100, tip}, ""},
+		"another block at the tip": {client.Wait{}, lastReceipt{100, other}, "Giving up"},
+		"restored validators":      {client.Wait{Restored: true}, lastReceipt{100, tip}, "Giving up"},
+	} {
+		err := checkNothingIsLost(client.Status{Height: 100, Hash: tip, Wait: &c.wait}, nil, c.last)
+		if (err == nil) != (c.refusal == "") || err != nil && (!strings.Contains(err.Error(), c.refusal) || strings.Contains(err.Error(), "Giving up") != (c.refusal == "Giving up")) {
 			t.Errorf("%s: got %v, want the refusal %q", name, err, c.refusal)
 		}
 	}

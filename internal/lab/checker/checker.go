@@ -61,6 +61,8 @@ type Config struct {
 	Boundary bool
 	// Restored may be put back from backups, beside no liar. Only agreement and single signing are checked then.
 	Restored []Restore
+	// Resumes has the operator run barge resume at every validator that waits. HasNotes has each restore leave its note.
+	Resumes, HasNotes bool
 	// Mortal dies for good, at any time before the network turns timely.
 	Mortal int
 	// SpareRounds is how many honest proposers' rounds that begin on a timely network may fail.

@@ -109,6 +109,28 @@ func TestEveryState(t *testing.T) {
 	}
 }
 
+// Two of the three that have precommitted a block are restored, and the third is away. The operator lets them go on without it.
+func TestOnlyTheNotesOfRestoresKeepTheOperatorFromForkingTheChain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	kinds := []bool{true}
+	if *size == "long" { // The fork is a million states away.
+		kinds = append(kinds, false)
+	}
+	for _, hasNotes := range kinds {
+		t.Run(fmt.Sprint("notes ", hasNotes), func(t *testing.T) {
+			t.Parallel()
+			c := withRestores(2, Restore{0, 2}, Restore{1, 2})
+			c.Resumes, c.HasNotes = true, hasNotes
+			r := Check(c)
+			if t.Logf("%d states: %s", r.States, r.Failure); hasNotes && r.Failure != "" || !hasNotes && !strings.HasPrefix(r.Failure, "agreement") {
+				t.Error("the search does not end as it should")
+			}
+		})
+	}
+}
+
 // The search tries only small batches. Here validators get any mixture of what has been sent and what the liar
 // could sign, as one that forgets nothing would hold it, and must do nothing that the search has not found.
 func TestLargerBatchesCauseNothingNew(t *testing.T) {

@@ -97,6 +97,8 @@ func (t *turn) shakeHands() {
 				reply.Own = append(reply.Own, f.statement(m.from, m.round, m.step, m.block).Statement())
 			case m.kind == vouch && m.from == a.from:
 				reply.Proved = &wire.Reach{Height: f.height, Round: int(m.round)}
+			case m.kind == noted && m.from == a.from:
+				reply.Restored = true
 			case m.kind == report && m.from == a.from:
 				reply.Polka = new(f.polka(t.notIn(m.since), m.since, m.block).Proof())
 				t.offerBlobs(m)

@@ -118,7 +118,9 @@ func (r *runner) move(from localID, batch []message, e event) *move {
 	t.batch, t.event = slices.Clone(batch), e
 	switch e {
 	case handshake:
-		t.shakeHands()
+		if t.shakeHands(); t.runner.Resumes {
+			t.resume()
+		}
 	case restart:
 		t.restart()
 	case putBack:

@@ -29,6 +29,7 @@ const (
 	answer
 	recalled // a statement by the one who asks
 	vouch    // its sender is proved, and has reached a round
+	noted    // its sender has the note of a restore
 )
 
 // block numbers a digest. Zero is nil, and then come two fresh headers for each round.
@@ -102,6 +103,8 @@ func (m message) String() string {
 		return fmt.Sprintf("nil prevotes in round %d, one short of a quorum", m.round)
 	case vouch:
 		return fmt.Sprintf("v%d's word that it is proved, and in round %d", m.from, m.round)
+	case noted:
+		return fmt.Sprintf("v%d's word that it was restored", m.from)
 	case answer:
 		return fmt.Sprintf("v%d's answer", m.from)
 	}

@@ -13,14 +13,14 @@ import (
 // The others remember nothing that it has signed, and all of that may still arrive.
 type Restore struct {
 	Validator int
-	// Unheard never answers it. So its wait can end only by the rule of the proved third.
+	// Unheard never answers it. So its wait can end only by the rule of the proved third, or by the operator.
 	Unheard int
 }
 
 // putBack boots on an empty disk, with a start that is not proved.
 func (t *turn) putBack() {
 	t.runner.disk.frames, t.held, t.restored = nil, 0, true
-	t.bootWith(voter.Start{})
+	t.bootWith(voter.Start{Restored: t.runner.HasNotes})
 	t.changed = true
 	t.run()
 }
@@ -79,10 +79,26 @@ func (s *search) vouchOf(peer localID, asker int8) []message {
 	if reply.Proved != nil {
 		parts = append(parts, message{kind: vouch, from: t.self, round: int8(reply.Proved.Round)})
 	}
+	if reply.Restored {
+		parts = append(parts, message{kind: noted, from: t.self})
+	}
 	if reply.Polka != nil {
 		parts = append(parts, t.name(&wire.Quorum{Proof: *reply.Polka}, int(asker)))
 	}
 	return parts
+}
+
+// resume has the operator excuse all whose answers a validator lacks.
+func (t *turn) resume() {
+	h := t.voter.Handshake()
+	if w := h.Waiting(); w != nil && !t.done {
+		var everybody chain.Set
+		for v := range validators {
+			everybody.Add(v)
+		}
+		t.changed = h.Resume(chain.Resume{Starts: []chain.Start{{Validator: int(t.self), Nonce: w.Nonce}}, Without: everybody}) || t.changed
+		t.run()
+	}
 }
 
 func (s *search) hasRestored(at state) bool {
@@ -90,6 +106,7 @@ func (s *search) hasRestored(at state) bool {
 }
 
 // isHarmless reports whether a statement may be signed again. An open or a pass has no digest, so it conflicts with nothing.
+// A search in which the operator resumes without notes is meant to fail, and goes on until it has found a fork.
 func (t *turn) isHarmless(s chain.Statement) bool {
-	return t.restored && (s.Step == chain.Open || s.Step == chain.Pass)
+	return t.restored && (s.Step == chain.Open || s.Step == chain.Pass || t.runner.Resumes && !t.runner.HasNotes)
 }

@@ -84,6 +84,9 @@ func Init(dir string, o Options) (*Network, error) {
 	if err := home.WriteKey(filepath.Join(dir, OperatorKeyFile), operator); err != nil {
 		return nil, err
 	}
+	if err := home.NoteLaunch(filepath.Join(dir, OperatorKeyFile), n.Genesis); err != nil {
+		return nil, err
+	}
 	if err := n.Kit.Write(dir); err != nil {
 		return nil, err
 	}

@@ -37,6 +37,8 @@ func TestAStatementThatIsAdoptedAfterARecoveryFencesItsRound(t *testing.T) {
 		w.connect(behind, lost[0], lost[1])
 		if control {
 			w.connect(order...)
+		} else {
+			w.showUp(late, lost...)
 		}
 		w.run(10 * time.Second)
 		for _, id := range lost {

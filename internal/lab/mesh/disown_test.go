@@ -57,6 +57,11 @@ func (w *mesh) recoverUntil(height uint64, ids ...int) {
 	w.t.Helper()
 	w.start(ids...)
 	w.connect(ids...)
+	w.recoverRunningUntil(height, ids...)
+}
+
+func (w *mesh) recoverRunningUntil(height uint64, ids ...int) {
+	w.t.Helper()
 	for tries := 0; !w.until(10*time.Second, func() bool { return w.tip(ids[0]) >= height }); tries++ {
 		for _, id := range ids {
 			if n := w.machines[id]; n.err != nil || tries == 6 {

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"crypto/sha256"
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/storage/restorenote"
 )
 
 // Each of these tests plays two histories. All validators stop, and some return. In one history nothing happens in between,
@@ -106,4 +108,27 @@ func TestOldHomesWithTheirOldMarksReplaceNoBlock(t *testing.T) {
 
 func TestARebootedQuorumGoesOnWithoutTheOperator(t *testing.T) {
 	histories{committers: everybody, returning: firstThree, rebooted: firstThree}.judge(t, known.Open(t, 5023, "stalls"))
+}
+
+// Validator 2 returns as from barge restore. Validator 3 lies that it is where 1 is, which was down, and 0 is named as lost.
+func TestARecoveryBesideALiarReplacesNoBlock(t *testing.T) {
+	bug, w := known.Open(t, 5003, "forks"), running(t)
+	w.stop(1)
+	past := w.backup(3)
+	w.await("later blocks", func() bool { return w.tip(0) >= 7 })
+	w.isolate(0)
+	w.powerOff(2)
+	w.wipe(2)
+	w.must(restoreNoteOn(w.machines[2].disk).Write(restorenote.Note{Since: 1}))
+	w.restoreWithMemory(3, past)
+	w.start(1, 2)
+	w.connect(1, 2, 3)
+	w.run(10 * time.Second)
+	if w.recover(2); w.until(time.Minute, func() bool { return w.tip(1) >= 6 }) {
+		first, errFirst := w.machines[0].store.Header(6)
+		second, errSecond := w.machines[1].store.Header(6)
+		if w.must(errors.Join(errFirst, errSecond)); first.Hash() != second.Hash() {
+			bug.Error("the chain forks")
+		}
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/restorenote"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -98,13 +99,21 @@ func (w *mesh) start(ids ...int) {
 		if !order.IsSigned() {
 			order = forks.NewOrder(w.Charter, chain.Era(w.settled), w.chosen, 0, nil)
 		}
+		note := &restorenote.Kept{Copies: restoreNoteOn(n.disk)}
+		note.Note, err = note.Copies.Read(0)
+		w.must(err)
 		n.Replica, err = replica.New(replica.Config{
+			Tenure:  replica.Tenure{Note: note},
 			Charter: w.Charter, Key: w.Keys[id], Self: wire.Contact{Key: w.Validators[id].Key}, Store: n.store, Vault: signer.Keep(n.log, frames, w.Keys[id]),
 			Fork: order, Host: n, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, uint64(w.starts))),
 		})
 		w.must(err)
 		n.wake, n.work, n.err = w.now, nil, nil
 	}
+}
+
+func restoreNoteOn(disk vfs.FS) restorenote.Copies {
+	return restorenote.Copies{FS: disk, Folders: []string{"notes"}}
 }
 
 func (w *mesh) stop(id int) {

@@ -291,3 +291,29 @@ func TestMachinesThatAreRebuiltOnTheFirstDayForkNothing(t *testing.T) {
 	w.expectAWaitFor(3, 0, 1, 2)
 	w.recoverAndReach(6)
 }
+
+// The power is cut when a quorum has precommitted block 4, and nobody has committed it.
+func TestAWaitNamesTheLockedBlockAndCommitsThatOne(t *testing.T) {
+	w := running(t)
+	w.tap = func(_, _ int, m wire.Message) wire.Message {
+		if carries(m, func(s chain.Statement) bool { return s.Height == 4 && s.Step == chain.Precommit }) {
+			return nil
+		}
+		return m
+	}
+	w.await("the precommits", func() bool {
+		return !slices.ContainsFunc(everybody, func(id int) bool { return !w.hasSigned(id, 4, 0, chain.Precommit) })
+	})
+	w.powerOff(everybody...)
+	w.tap = passAll
+	w.start(firstThree...)
+	w.connect(firstThree...)
+	w.expectAWaitFor(3, firstThree...)
+	waiting := w.machines[0].Status()
+	w.resume(0)
+	w.await("block 4", func() bool { return w.tip(0) >= 4 })
+	block, err := w.machines[0].store.Header(4)
+	if w.must(err); waiting.Height != 3 || waiting.Doubts.Locked != block.Hash() {
+		t.Errorf("at height %d the wait names %s, and the next block is %s", waiting.Height, waiting.Doubts.Locked, block.Hash())
+	}
+}

@@ -123,7 +123,11 @@ func TestDisksThatAreLostAtTheSecondHeightAfterASkipSignNothingAgain(t *testing.
 			w.stop(down)
 			w.tap = passAll
 			w.run(after - w.now.Sub(block.Time))
-			w.recoverUntil(7, append(slices.Clone(lost), down)...)
+			rest := append(slices.Clone(lost), down)
+			w.start(rest...)
+			w.connect(rest...)
+			w.showUp(hung, rest...)
+			w.recoverRunningUntil(7, rest...)
 			w.expectNoSecondSignature()
 		})
 	}

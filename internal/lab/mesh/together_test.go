@@ -24,6 +24,29 @@ func (w *mesh) wipe(ids ...int) {
 	}
 }
 
+// showUp has a validator that is stopped or cut off answer some others' present questions once, with nothing that it remembers, and go away again.
+// Two that have lost their records wait for everybody, and this is the least that they can learn from it.
+func (w *mesh) showUp(id int, askers ...int) {
+	w.t.Helper()
+	tap := w.tap
+	w.tap = func(from, to int, m wire.Message) wire.Message {
+		if question, ok := m.(*wire.RecoveryRequest); ok && to == id {
+			w.send(id, &wire.RecoveryResponse{Nonce: question.Nonce, Unsure: true, Forgetful: true}, from)
+		}
+		if from == id || to == id {
+			return nil
+		}
+		return tap(from, to, m)
+	}
+	for _, asker := range askers {
+		w.isolate(id)
+		w.connect(id, asker)
+		w.run(time.Second)
+	}
+	w.isolate(id)
+	w.tap = tap
+}
+
 // Three validators have come to round 2 without the fourth, and all three lose that.
 func TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound(t *testing.T) {
 	w := running(t)
@@ -53,6 +76,7 @@ func TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain(t *testing.T) {
 			w.start(lost...)
 			w.connect(order...)
 			w.run(10 * time.Second)
+			w.showUp(down, lost...)
 			w.recover(lost[0])
 			if mode != "at once" {
 				w.run(10 * time.Second)
@@ -60,6 +84,7 @@ func TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain(t *testing.T) {
 			if mode == "with a restart" {
 				w.restore(lost[0], w.backup(lost[0]))
 				w.connect(order...)
+				w.showUp(down, lost[0])
 			}
 			w.recover(lost[1])
 			w.await("the chain goes on", func() bool { return w.tip(behind) >= 7 })
@@ -153,7 +178,9 @@ func TestALiarThatIsForgetfulToOnlyOneDelaysNoRecovery(t *testing.T) {
 			}
 			w.wipe(2, 3)
 			w.start(2, 3)
-			w.connect(0, 1, 2, 3)
+			if w.connect(0, 1, 2, 3); mode == "silent" {
+				w.showUp(liar, 2, 3)
+			}
 			w.expectAQuickRecovery(t, 2, 3)
 		})
 	}

@@ -109,17 +109,30 @@ func (x *witness) certified(p *process, e replica.Event) {
 	}
 }
 
-// decided returns a height's header. A follower can answer from its certificate before any node has written the block.
+// decided returns a height's header. On a liar's word, a follower can answer from its certificate before any node has written the block.
 func (x *witness) decided(height uint64) *chain.Header {
 	return cmp.Or(x.headers[height], x.ahead[height])
 }
 
-// useReceipt does with a new receipt what a client would: it has its node prove it, and reads the blob at any follower.
+// useReceipt does with a follower's new receipt what a client would: it has its node prove it, and reads the blob at any follower.
 func (c *clients) useReceipt(entry *process, r chain.Receipt) {
 	w, blocks := c.world, entry.blocks()
-	if !blocks.Lacks(r.Height) {
+	if entry.validates() || r.Height < entry.tip() {
 		return
 	}
+	if blocks.Lacks(r.Height) {
+		c.proveEarly(entry, r)
+	}
+	followers := slices.DeleteFunc(w.running(), (*node).validates)
+	if len(followers) > 0 {
+		p := followers[int(r.Commitment[0])%len(followers)].process
+		w.after(0, func() { p.do(func() { c.readEarly(p, r.Commitment) }) })
+	}
+}
+
+// proveEarly has a follower prove a receipt whose block it lacks.
+func (c *clients) proveEarly(entry *process, r chain.Receipt) {
+	w, blocks := c.world, entry.blocks()
 	if w.coverage["early receipt"]++; r.Height > entry.tip()+timing.MaxLag {
 		w.coverage["early receipt far behind"]++
 	}
@@ -132,11 +145,6 @@ func (c *clients) useReceipt(entry *process, r chain.Receipt) {
 	}
 	if err != nil {
 		w.fail("%s cannot prove its receipt of block %d: %v", entry.node, r.Height, err)
-	}
-	followers := slices.DeleteFunc(w.running(), (*node).validates)
-	if len(followers) > 0 {
-		p := followers[int(r.Commitment[0])%len(followers)].process
-		w.after(0, func() { p.do(func() { c.readEarly(p, r.Commitment) }) })
 	}
 }
 

@@ -70,6 +70,40 @@ func TestASlowFollowerAnswersPostsRepeatsAndReadsAtOnce(t *testing.T) {
 	}
 }
 
+// The power could be cut at any moment, so a receipt must not come while every node is still writing its block.
+func TestSomeStoreHasTheBlockOfEveryReceipt(t *testing.T) {
+	t.Parallel()
+	for _, syncTime := range []time.Duration{time.Millisecond, 8 * time.Millisecond, 30 * time.Millisecond} {
+		s := onLimitedMachines(4, 2)
+		s.version, s.pace, s.blobSize = chain.CurrentVersion, chain.Eager, 200
+		stage(t, s, func(w *world) {
+			w.clients.quiet = true
+			w.run(3 * time.Second)
+			for _, n := range w.nodes {
+				n.syncTime = syncTime
+			}
+			w.nodes[5].blocksLate = 3 * time.Second
+			committedAt := map[uint64]time.Duration{}
+			w.watcher = func(n *node, e replica.Event) {
+				at, isStored := committedAt[e.Height]
+				switch now := n.process.ownTime(); {
+				case e.Kind == replica.Committed && (!isStored || now < at):
+					committedAt[e.Height] = now
+				case e.Kind == replica.Certified && (!isStored || now < at):
+					t.Errorf("%s gives the receipts of block %d, and no disk has it yet", n, e.Height)
+				}
+			}
+			var waits [2][]time.Duration
+			for i := range 40 {
+				_, wait := postAndWait(t, w, w.nodes[4+i%2], chaintest.Blob(w.fate.bytes(200)))
+				waits[i%2] = append(waits[i%2], wait)
+				w.run(300 * time.Millisecond)
+			}
+			t.Logf("with fsyncs of %v: posts %v at a prompt follower, and %v at a slow one", syncTime, figuresOf(waits[0]), figuresOf(waits[1]))
+		}, replica.Certified.String())
+	}
+}
+
 // A follower cannot judge posts by a registry that it lacks, so no header that changes one is its head.
 func TestAHeaderThatChangesTheRulesWaitsForItsBlock(t *testing.T) {
 	t.Parallel()

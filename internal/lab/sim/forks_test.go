@@ -38,6 +38,27 @@ func restoreQuorum(w *world, restored int, lost, down time.Duration) {
 	}
 }
 
+// hearTheAbsent wants no recovery to let the chain go on while some validators are away, and then has them answer and go away again.
+func (w *world) hearTheAbsent(absent ...*node) {
+	height := w.witness.height
+	for _, n := range w.running() {
+		if n.validates() {
+			n.process.recoverWithout(w.down())
+		}
+	}
+	if w.run(10 * time.Second); w.witness.height > height {
+		w.fail("restored validators have gone on without %v", absent)
+	}
+	for _, n := range w.running() {
+		if p := n.process; n.validates() {
+			p.do(func() { p.replica.Operator().WithdrawRecovery() })
+		}
+	}
+	w.run(time.Second)
+	w.summon(absent...)
+	w.until("they have answered", func() bool { return !slices.ContainsFunc(absent, (*node).up) })
+}
+
 func TestAQuorumRestoredFromBackupsBelievesAFollower(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
@@ -56,6 +77,7 @@ func TestAQuorumRestoredFromBackupsBelievesAFollower(t *testing.T) {
 						w.fail("%s is at height %d, and the follower at %d", n, n.tip(), follower.tip())
 					}
 				}
+				w.hearTheAbsent(w.nodes[restored:validators]...)
 				if !slices.ContainsFunc(w.nodes[:restored], func(n *node) bool {
 					return strings.Contains(n.process.replica.Status().Reason, "barge recover")
 				}) {

@@ -41,6 +41,8 @@ func TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice(t *testing.T) {
 			w.until("step 3", func() bool { return w.nodes[0].tip() == follower.tip() && w.nodes[1].tip() == follower.tip() })
 			restore(w.nodes[2])
 			goal := follower.tip() + 3
+			w.run(10 * time.Second)
+			w.hearTheAbsent(w.nodes[3])
 			for _, n := range w.nodes[:3] {
 				w.run(10 * time.Second)
 				n.process.recoverWithout(w.down())

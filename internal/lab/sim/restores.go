@@ -15,6 +15,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/validator"
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/followerfile"
+	"github.com/barge-chain/barge/internal/storage/restorenote"
 )
 
 // massFaults strike any number of validators at once, and not only as many as may be faulty.
@@ -142,6 +143,26 @@ func (p *process) followers() *validator.FollowerRecord {
 	}}
 }
 
+// restoreNoteOn returns the copies of the note of a restore on a disk.
+func restoreNoteOn(disk vfs.FS) restorenote.Copies {
+	return restorenote.Copies{FS: disk, Folders: []string{path.Dir(logPath), path.Dir(copyPath)}}
+}
+
+// restoreNote opens the one on the process's disk.
+func (p *process) restoreNote() *restorenote.Kept {
+	copies := restoreNoteOn(p.fs.FS)
+	note, _ := copies.Read(p.world.nextEra()) // A damaged one counts.
+	return &restorenote.Kept{Note: note, Copies: copies, Present: p.world.nextEra}
+}
+
+// nextEra stands for the date, since the simulator's orders are numbered in turn.
+func (w *world) nextEra() (era chain.Era) {
+	for _, n := range w.nodes {
+		era = max(era, n.order.Era)
+	}
+	return max(era, w.chain.NewestEra()) + 1
+}
+
 // launch has the operator run barge resume if a validator is missing before the first block, unless a disk has been lost by then.
 // As a real one would, it gives one order at a time, and some time to validators that are honest and run.
 func (w *world) launch() {
@@ -170,6 +191,9 @@ func (w *world) launch() {
 // It does not if a third of the power is honest and proved, since the promise is that no operator is needed then.
 func (w *world) resumeIfNeeded(p *process) {
 	s := p.replica.Status()
+	if s.Doubts.IsUnwitnessed {
+		w.summon(slices.DeleteFunc(slices.Clone(w.validators()), func(n *node) bool { return !n.left })...)
+	}
 	if s.Resume == nil || !strings.Contains(s.Reason, "run barge resume") {
 		return
 	}
@@ -190,6 +214,33 @@ func (w *world) resumeIfNeeded(p *process) {
 	if !ch.IncludesHonest(ch.Power(proved)) {
 		w.note("operator resumes", "%s", p.node)
 		p.resume(*s.Resume)
+	}
+}
+
+// summon has the operator start some absent validators, for whose answers restored ones wait. They go away again once nobody does,
+// so that the others must still go on without them.
+func (w *world) summon(absent ...*node) {
+	isAwaited := func() bool {
+		return slices.ContainsFunc(w.running(), func(n *node) bool {
+			return n.process.replica.Status().Doubts.IsUnwitnessed && !slices.Contains(absent, n)
+		})
+	}
+	for _, n := range absent {
+		if n.process != nil {
+			continue
+		}
+		w.note("operator starts a witness", "%s", n)
+		left := n.left
+		n.left = false
+		n.start(nil)
+		n.left = left
+		p := n.process
+		w.every(w.diceFor(45), 5*time.Millisecond, func() bool {
+			if p != nil && !p.dead && !isAwaited() {
+				p.kill(time.Hour)
+			}
+			return p != nil && !p.dead
+		})
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/storage/restorenote"
 )
 
 // This file says which of a node's files a backup has, and which of those a restore puts back.
@@ -53,10 +54,10 @@ func isLeftOut(h *home.Home, file, name string, isFolder bool) bool {
 }
 
 // isOfOneMoment holds for the files that would do harm at any later time, and for their drafts.
-// An old signing record lacks the latest votes, and an order to recover is about one stall.
+// An old signing record lacks the latest votes, an order to recover is about one stall, and the note of a restore about one restore.
 func isOfOneMoment(name string) bool {
 	hasStem := func(file string) bool { return strings.HasPrefix(path.Base(name), filepath.Base(file)) }
-	return hasStem(home.Dir("").SigningLog()) || hasStem(home.SigningCopyFile) || path.Dir(name) == dataFolder && hasStem("recover")
+	return hasStem(home.Dir("").SigningLog()) || hasStem(home.SigningCopyFile) || hasStem(restorenote.Name) || path.Dir(name) == dataFolder && hasStem("recover")
 }
 
 func isIn(folder, name string) bool { return name == folder || strings.HasPrefix(name, folder+"/") }

@@ -16,6 +16,7 @@ import (
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/filetree"
+	"github.com/barge-chain/barge/internal/storage/restorenote"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -155,6 +156,12 @@ func (n *node) expectRestored(disk vfs.FS) (height uint64) {
 	n.t.Helper()
 	found := n.contents(disk, nodeDir, stateDir)
 	maps.DeleteFunc(found, func(path, _ string) bool { return isIn(n.home.Dir.Store(), path) && path != n.mark() })
+	for _, folder := range []string{n.home.Dir.Data(), stateDir} {
+		if note, err := (restorenote.Copies{FS: disk, Folders: []string{folder}}).Read(0); err != nil || note.Since == 0 || note.StoreOnly {
+			n.t.Fatalf("%s has no note of the restore: %+v, %v", folder, note, err)
+		}
+		delete(found, folder+"/"+restorenote.Name)
+	}
 	want := map[string]string{}
 	for _, path := range restoredFiles {
 		want[path] = path

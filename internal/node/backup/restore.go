@@ -86,6 +86,9 @@ func Restore(ctx context.Context, fs vfs.FS, from Source, to Target) (Outcome, e
 			return r.Outcome, err
 		}
 	}
+	if err := r.leaveNote(cmp.Or(from.Home, from.Store)); err != nil {
+		return r.Outcome, err
+	}
 	if from.Home != nil {
 		if err := r.restoreHome(from.Home, homeFiles); err != nil {
 			return r.Outcome, err

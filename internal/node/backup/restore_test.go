@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/lab/oldhomes"
+	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/restorenote"
 )
 
 // lostNode has a backup with some blocks, and no file of its own.
@@ -270,5 +273,29 @@ func TestARestoreGivesANodeWithASignerNoVotingKey(t *testing.T) {
 	_, err := n.tryRestore(n.disk, backups)
 	if found, _ := exists(n.disk, nodeDir+"/keys/voting-1.key"); err != nil || found {
 		t.Errorf("the key is back on the node: %v, %v", found, err)
+	}
+}
+
+func TestARestoreLeavesANoteUnlessTheStoreOrTheSigningRecordHasSurvived(t *testing.T) {
+	t.Parallel()
+	for _, survivor := range []string{"", "store", "record"} {
+		n, _ := lostNode(t, 1)
+		copies := n.home.RestoreNote()
+		copies.FS = n.disk
+		if survivor == "store" {
+			_, err := n.tryRestore(n.disk, backups)
+			n.must(errors.Join(err, copies.Write(restorenote.Note{}), n.disk.Remove(nodeDir+"/config.toml")))
+		} else if survivor == "record" {
+			n.must(durable.MkdirAll(n.disk, stateDir))
+			file, err := durable.Replace(n.disk, n.home.SigningLogs()[1], nil)
+			n.must(err)
+			n.must(file.Close())
+		}
+		earlier := home.PresentEra() - 1
+		_, err := n.tryRestore(n.disk, backups)
+		n.must(err)
+		if note, err := copies.Read(0); err != nil || note.HoldsIn(earlier) != (survivor == "") || note.HoldsIn(home.PresentEra()) {
+			t.Errorf("beside the survivor %q the note is %+v: %v", survivor, note, err)
+		}
 	}
 }

@@ -8,21 +8,43 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/protocol/forks"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/text"
 )
+
+// PresentEra returns the era that an order gets if it is drafted now, unless an earlier one has as late an era.
+func PresentEra() chain.Era { return chain.Era(time.Now().UTC().Unix()) }
+
+// OrderNoteSuffix names the file, beside the operator's key, in which barge order notes each order.
+const OrderNoteSuffix = ".last-order"
+
+// NoteLaunch notes beside the operator's key that a new chain has had no order. A missing note does not say that.
+func NoteLaunch(keyFile string, g *chain.Genesis) error {
+	var note struct {
+		Genesis chain.Hash `json:"genesis"`
+	}
+	if ReadJSON(keyFile+OrderNoteSuffix, &note) == nil && note.Genesis == g.Hash() {
+		return nil
+	}
+	note.Genesis = g.Hash()
+	return WriteJSON(keyFile+OrderNoteSuffix, note)
+}
 
 // orderFile is the content of an [OrderFile].
 type orderFile struct {
 	chain.Order
-	Drafted   chain.Time    `json:"drafted_at,omitzero"`
-	Undone    []chain.Order `json:"undone,omitempty"`
-	Block     *client.Block `json:"block,omitempty"`
-	Links     [][]byte      `json:"links,omitempty"` // of the charters that the block names, so that the genesis suffices to check it
-	Ancestors []chain.Hash  `json:"ancestors,omitempty"`
+	Drafted   chain.Time           `json:"drafted_at,omitzero"`
+	Undone    []chain.Order        `json:"undone,omitempty"`
+	Later     [][]byte             `json:"later_links,omitempty"`
+	Locked    []signer.LockedBlock `json:"locked,omitempty"`
+	Block     *client.Block        `json:"block,omitempty"`
+	Links     [][]byte             `json:"links,omitempty"` // of the charters that the block names, so that the genesis suffices to check it
+	Ancestors []chain.Hash         `json:"ancestors,omitempty"`
 
 	path string
 }
@@ -33,12 +55,15 @@ func EncodeOrder(g *chain.Genesis, o forks.Order) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := orderFile{Order: o.Order, Drafted: o.Drafted, Undone: o.Undone, Ancestors: o.Ancestors}
+	file := orderFile{Order: o.Order, Drafted: o.Drafted, Undone: o.Undone, Locked: o.Locked, Ancestors: o.Ancestors}
 	if !o.Chosen.IsZero() {
 		file.Block = new(client.NewBlock(branch, o.Chosen.Proof()))
 	}
 	for _, link := range branch.Links() {
 		file.Links = append(file.Links, link.Append(nil))
+	}
+	for _, link := range o.Later {
+		file.Later = append(file.Later, link.Append(nil))
 	}
 	data, err := json.Marshal(file)
 	return append(data, '\n'), err
@@ -72,10 +97,19 @@ func (f orderFile) refuse(why error) error {
 }
 
 func (f orderFile) check(g *chain.Genesis) (_ forks.Order, err error) {
-	o := forks.Order{Order: f.Order, Drafted: f.Drafted, Undone: f.Undone, Ancestors: f.Ancestors}
+	o := forks.Order{Order: f.Order, Drafted: f.Drafted, Undone: f.Undone, Locked: f.Locked, Ancestors: f.Ancestors}
 	for _, data := range f.Links {
 		if link, err := chain.DecodeLink(data); err == nil {
 			_ = g.Remember(link) // If the block needs it, that is refused.
+		}
+	}
+	for _, data := range f.Later {
+		link, err := chain.DecodeLink(data)
+		if err == nil {
+			err = o.AddLater(g, link)
+		}
+		if err != nil {
+			return forks.Order{}, f.refuse(err)
 		}
 	}
 	if f.Block != nil {

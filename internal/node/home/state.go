@@ -5,12 +5,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/restorenote"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
@@ -43,6 +45,11 @@ func (h *Home) findStateFile(name string) string {
 // SigningLogs returns the paths of the two copies of a validator's signing record.
 func (h *Home) SigningLogs() [2]string {
 	return [2]string{h.Dir.SigningLog(), filepath.Join(h.StateDir(), SigningCopyFile)}
+}
+
+// RestoreNote returns the copies of the note of a restore, which lie beside those of the signing record.
+func (h *Home) RestoreNote() restorenote.Copies {
+	return restorenote.Copies{FS: vfs.Default, Folders: slices.Compact([]string{h.Dir.Data(), filepath.Clean(h.StateDir())})}
 }
 
 // OpenSigningLog opens a validator's signing record, and returns the frames of its newer copy.

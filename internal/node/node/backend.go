@@ -175,7 +175,7 @@ func (n *node) Status() client.Status {
 	}
 	if s.Resume != nil {
 		status.Wait = client.NewWait(n.home.Genesis, *s.Resume)
-		status.Wait.Followers = s.Followers
+		status.Wait.Followers, status.Wait.Restored, status.Wait.Locked = s.Followers, s.Doubts.IsUnwitnessed, s.Doubts.Locked
 	}
 	if s.Sync.Older.Missing > 0 {
 		status.Older = new(client.Older(s.Sync.Older))

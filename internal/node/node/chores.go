@@ -108,6 +108,8 @@ func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience 
 	}
 	if refusal := n.takeSignersRefusal(); refusal != nil {
 		return refusal.Error()
+	} else if wait := n.Status().Wait; wait != nil && wait.Restored {
+		return "too many validators were restored, and no recovery gives up the blocks that an absent node may have: " + reason
 	} else if n.isBeyondRecovery(ctx) {
 		return "it knows that the chain went further than any peer shows, and no recovery gives that up: " + reason + ". " + givingUp
 	}

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/restorenote"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
@@ -45,6 +47,16 @@ func (v *localVault) Close() error {
 		return nil
 	}
 	return v.record.Close()
+}
+
+// openRestoreNote returns the note of a restore. One that cannot be read is written again, so that a later order can end it.
+func (n *node) openRestoreNote() *restorenote.Kept {
+	kept := &restorenote.Kept{Copies: n.home.RestoreNote(), Present: home.PresentEra}
+	var err error
+	if kept.Note, err = kept.Copies.Read(home.PresentEra()); err != nil {
+		n.log.Warn("this node counts as restored until it has rejoined the chain", "error", errors.Join(err, kept.Copies.Write(kept.Note)).Error())
+	}
+	return kept
 }
 
 // openRecord opens a validator's signing record, and warns of what weakens it.

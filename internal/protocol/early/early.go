@@ -1,5 +1,5 @@
 // Package early lets a follower answer its clients before it has their block. A certificate proves that a quorum
-// has a block's blobs on disk, so a receipt waits only for that, and a read only for its own bytes.
+// has a block's blobs on disk, so a receipt waits only for that and for any one node's commit, and a read only for its own bytes.
 //
 //	early.go  while clients wait, a [Follower] asks two gateways for each commit, and moves the head by them
 //	fetch.go  it fetches a single blob of a certified block that it lacks
@@ -96,7 +96,7 @@ func (f *Follower) Tend() {
 	f.fetcher.tend()
 	now, head := f.env.Now(), f.heights.Ahead.Head().Height
 	f.waits = slices.DeleteFunc(f.waits, func(w *wait) bool { return w.height <= head || now.After(w.until) })
-	if len(f.waits) == 0 && f.posts.Blobs() == 0 || !f.heights.Ahead.CanGrow() || !f.heights.Ahead.KeepsUp() || f.isFed(head) {
+	if len(f.waits) == 0 && f.posts.Blobs() == 0 || f.heights.Ahead.AwaitsStore() || !f.heights.Ahead.CanGrow() || !f.heights.Ahead.KeepsUp() || f.isFed(head) {
 		return
 	}
 	if f.asked == head+1 {

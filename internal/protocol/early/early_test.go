@@ -54,6 +54,7 @@ func newNode(t *testing.T, key chain.PublicKey, stored ...chain.Block) *node {
 func (n *node) learn(blocks ...chain.Block) {
 	for _, b := range blocks {
 		n.heights.Learn(b.Certified)
+		n.heights.Ahead.NoteStored(b.Header().Height)
 		n.MoveHead()
 	}
 }
@@ -84,6 +85,25 @@ func TestTheHeadMovesWithoutGapsAndTheTipStays(t *testing.T) {
 	if validator.learn(blocks...); validator.answered != nil {
 		t.Errorf("a validator has answered from %v", validator.answered)
 	}
+}
+
+func TestNoReceiptIsGivenBeforeSomeNodeHasCommittedItsBlock(t *testing.T) {
+	n, blocks := newNode(t, follower), fullBlocks(3)
+	expect := func(after string, want ...uint64) {
+		t.Helper()
+		if n.MoveHead(); !slices.Equal(n.answered, want) {
+			t.Fatalf("after %s it has answered from %v, not %v", after, n.answered, want)
+		}
+	}
+	n.heights.Ahead.NoteStored(1000)
+	n.heights.Learn(blocks[0].Certified)
+	expect("a certificate alone")
+	n.heights.Ahead.NoteStored(1)
+	expect("a peer's commit", 1)
+	n.heights.Learn(blocks[1].Certified)
+	expect("the next certificate", 1)
+	n.heights.Learn(blocks[2].Certified)
+	expect("the one after that", 1, 2)
 }
 
 func TestNoHeaderOfAnotherEraOrThatCarriesADocumentBecomesTheHead(t *testing.T) {

@@ -16,6 +16,9 @@ import (
 
 // Feeder passes each height's stream and commit on to this node's children, the followers whose upstream it is. It also tells its peers how far it has come.
 type Feeder struct {
+	// Restored is [wire.Heartbeat.Restored].
+	Restored bool
+
 	env       *host.Env
 	heights   *pending.Heights
 	peers     *peers.Table
@@ -69,7 +72,7 @@ func (f *Feeder) Disconnected(p *peers.Peer) {
 func (f *Feeder) Heartbeat() *wire.Heartbeat {
 	m := &wire.Heartbeat{Height: f.heights.Tip().Height, Lineage: f.lineage(), CutOff: f.cutOff, LosingQuorum: f.losingQuorum, Route: f.route, Hops: f.hops}
 	m.LowDisk, m.NoRoom, m.NoShards = f.says.lowDisk, f.says.noRoom, f.says.noShards
-	m.Abstains = f.says.abstainedAt > 0
+	m.Abstains, m.Restored = f.says.abstainedAt > 0, f.Restored
 	if !f.endsAt.IsZero() {
 		m.EndsIn = max(time.Millisecond, f.endsAt.Sub(f.env.Now()).Truncate(time.Millisecond))
 	}

@@ -265,8 +265,11 @@ func (g *Guard) check(err error) bool {
 
 // Greet begins a session. The order comes first, since a peer needs it to judge the commit.
 func (g *Guard) Greet(p *peers.Peer) {
-	if g.order.IsSigned() || g.claimed < g.order.Era {
-		g.env.Send(g.uptake.message(g.order), p.Key)
+	if order := g.order; order.IsSigned() || g.claimed < order.Era {
+		if g.claimed >= order.Era { // The era has begun, so nobody waits for those.
+			order.Later = nil
+		}
+		g.env.Send(g.uptake.message(order), p.Key)
 	}
 	g.Show(p)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
 // Order is the operator's last decision to give up blocks, as a node goes by it. It is zero if there has been none.
@@ -20,6 +21,10 @@ type Order struct {
 	Drafted chain.Time
 	// Undone are earlier orders whose eras it gives up, and which this node may never have gone by. They can only add to its [Uptake].
 	Undone []chain.Order
+	// Later are the links of charters that it gives up, and which this node may never have seen. They too can only add to its [Uptake].
+	Later []chain.Link
+	// Locked are the blocks above the kept one on which its drafts' validators were locked. They are only shown to the operator.
+	Locked []signer.LockedBlock
 	// SettledThrough is the highest height of a branch that was abandoned before there were eras. It needs no order.
 	SettledThrough uint64
 }
@@ -44,6 +49,33 @@ func (o Order) named() chain.Succession {
 // Charters returns the [chain.Genesis.Branch] of the kept block.
 func (o Order) Charters(g *chain.Genesis) (*chain.Genesis, error) {
 	return g.Branch(o.Height, o.named())
+}
+
+// LinksBeyond returns what [Order.Later] should have: the links of g that are not of the kept block's branch, and whose charters may have been in force since.
+func (o Order) LinksBeyond(g *chain.Genesis) ([]chain.Link, error) {
+	branch, err := o.Charters(g)
+	if err != nil {
+		return nil, err
+	}
+	kept, known := branch.Links(), g.Checkpoint()
+	return slices.DeleteFunc(slices.Concat(known.Links, known.Void), func(l chain.Link) bool {
+		era := l.Certificate.Era
+		return era >= o.Era || era < o.Branch && len(o.Undone) == 0 || slices.ContainsFunc(kept, func(k chain.Link) bool { return k.Certificate.Digest == l.Certificate.Digest })
+	}), nil
+}
+
+// AddLater verifies a link for [Order.Later], and has g remember it. One whose parent is not known is left out.
+func (o *Order) AddLater(g *chain.Genesis, link chain.Link) error {
+	if link.Certificate.Era >= o.Era {
+		return errors.New("the order comes with a charter that it cannot give up")
+	}
+	err := g.Remember(link)
+	if err == nil {
+		o.Later = append(o.Later, link)
+	} else if errors.Is(err, chain.ErrUnknownCharter) {
+		return nil
+	}
+	return err
 }
 
 // Impose has g go by the charters that count under an order which has been checked.
@@ -90,6 +122,12 @@ func (o Order) Message() *wire.Order {
 	if !o.Chosen.IsZero() {
 		m.Kept = new(o.Chosen.Proof())
 	}
+	room := wire.MaxLinkBytes
+	for _, link := range o.Later[:min(len(o.Later), wire.MaxLinks)] { // The validators of the last one that fits know the next.
+		if room -= len(link.Append(nil)); room >= 0 {
+			m.Links = append(m.Links, link)
+		}
+	}
 	return m
 }
 
@@ -107,6 +145,11 @@ func VerifyOrder(charter *chain.Charter, m *wire.Order) (o Order, err error) {
 	}
 	if m.Kept != nil {
 		if o.Chosen, err = charter.CertifyOnItsBranch(*m.Kept); err != nil {
+			return Order{}, err
+		}
+	}
+	for _, link := range m.Links {
+		if err := o.AddLater(charter.Genesis, link); err != nil {
 			return Order{}, err
 		}
 	}

@@ -21,6 +21,7 @@ const (
 // Ahead is a follower's certified headers above its tip. The last of them is its head: posts are signed, judged and answered as of that.
 // A validator has none, so its head is its tip.
 //
+// Some store has the block of each, by a peer's word or because a later one is certified. So no power cut leaves a receipt without its block.
 // They form one line from the tip, in the node's era, and none changes the charter or the registry or lies where a change is pending.
 // So the charter that has certified each is not superseded, and the node's charter and registry are also those after its head.
 type Ahead struct {
@@ -33,6 +34,7 @@ type Ahead struct {
 	run     ahead.Run
 	movedAt time.Time                  // when the last joined the run
 	loose   map[uint64]chain.Certified // verified, and not yet part of the run
+	stored  uint64                     // the highest block that a peer says it has committed
 }
 
 func newAhead(env *host.Env, hs *Heights) *Ahead {
@@ -98,11 +100,29 @@ func (a *Ahead) note(c chain.Certified) {
 	}
 }
 
+// NoteStored takes a peer's word that it has committed a height. One that is far above every known commit is left out, so that a false one does not last.
+func (a *Ahead) NoteStored(height uint64) {
+	if height <= a.heights.Target()+AheadWindow {
+		a.stored = max(a.stored, height)
+	}
+}
+
+// AwaitsStore reports whether the commit above the head is here, and only waits for some node to write its block.
+func (a *Ahead) AwaitsStore() bool {
+	_, isHere := a.loose[a.Head().Height+1]
+	return isHere && !a.isStored(a.Head().Height+1)
+}
+
+// isStored reports whether some node has committed a height. A validator votes at the next only once it has.
+func (a *Ahead) isStored(height uint64) bool {
+	return height <= a.stored || height < a.heights.Target()
+}
+
 // Grow adds the next header to the run and returns it, or nil if it cannot.
 func (a *Ahead) Grow() *chain.Header {
 	head := a.Head()
 	c, isHere := a.loose[head.Height+1]
-	if !isHere || !a.CanGrow() || c.Header().Registry.InForce != a.heights.Registry().Hash() || c.Header().Parent != head.Hash || !a.heights.guard.Accept(c) {
+	if !isHere || !a.isStored(head.Height+1) || !a.CanGrow() || c.Header().Registry.InForce != a.heights.Registry().Hash() || c.Header().Parent != head.Hash || !a.heights.guard.Accept(c) {
 		return nil
 	}
 	delete(a.loose, head.Height+1)

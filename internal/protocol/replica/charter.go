@@ -17,6 +17,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/protocol/validator"
 	"github.com/barge-chain/barge/internal/storage/charterdir"
+	"github.com/barge-chain/barge/internal/storage/restorenote"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -32,6 +33,8 @@ type Tenure struct {
 	Outlived func() uint64
 	// Followers is those that the node has heard from as a validator. If it is nil, they are lost with the replica.
 	Followers *validator.FollowerRecord
+	// Note says whether the node was restored. If it is nil, a note is lost with the replica.
+	Note *restorenote.Kept
 	// DrawNonce returns one that nobody can guess.
 	DrawNonce func() chain.Hash
 	// IsInheriting, if not nil, reports whether the node is still copying what only earlier validators could sign. A newcomer is not ready until then.

@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/charters"
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/validator"
 	"github.com/barge-chain/barge/internal/storage/ahead"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -67,7 +68,8 @@ type Signing struct {
 	Floor     uint64        // if it is still ahead: the height through which nothing is signed
 	Resume    *chain.Resume // the order that would end the wait of starts that are not proved, if it knows of any
 	Followers []string      // that it would go on without
-	Slowness  float64       // see [timing.Slowness.Factor]
+	Doubts    validator.Doubts
+	Slowness  float64 // see [timing.Slowness.Factor]
 }
 
 // Counts reports whether a quorum can count on the validator. Operators see this as "voting".
@@ -140,7 +142,7 @@ func (r *Replica) Status() Status {
 	if abstains {
 		s.addReasons("not voting for new blocks, since its clock is wrong or its store cannot check them")
 	}
-	s.Signing, s.Offers = Signing{v.Voting, abstains, v.Voting && hasTurn(r.env, r.heights, r.peers), v.Floor, v.Resume, v.Followers, r.env.Slowness.Factor()}, v.Offers
+	s.Signing, s.Offers = Signing{v.Voting, abstains, v.Voting && hasTurn(r.env, r.heights, r.peers), v.Floor, v.Resume, v.Followers, v.Doubts, r.env.Slowness.Factor()}, v.Offers
 	s.StreamBytes += v.Bytes
 	s.addReasons(v.Reasons...)
 	return s

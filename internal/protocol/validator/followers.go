@@ -29,9 +29,10 @@ type FollowerRecord struct {
 
 // followers keeps that record, and tells it to the validators that wait after a start. Package voter says why.
 type followers struct {
-	heights *pending.Heights
-	record  *FollowerRecord
-	greeted []*peers.Peer // the sessions in which a follower has shown its highest commit
+	heights   *pending.Heights
+	record    *FollowerRecord
+	greeted   []*peers.Peer // the sessions in which a follower has shown its highest commit
+	witnesses []*peers.Peer // those of them whose followers have no note of a restore
 }
 
 // remembered leaves out those that are revoked.
@@ -53,7 +54,14 @@ func (f *followers) heard() (keys []chain.PublicKey) {
 }
 
 func (f *followers) disconnected(p *peers.Peer) {
-	f.greeted = slices.DeleteFunc(f.greeted, func(other *peers.Peer) bool { return other == p })
+	isGone := func(other *peers.Peer) bool { return other == p }
+	f.greeted, f.witnesses = slices.DeleteFunc(f.greeted, isGone), slices.DeleteFunc(f.witnesses, isGone)
+}
+
+func (f *followers) noteWitness(p *peers.Peer) {
+	if !slices.Contains(f.witnesses, p) {
+		f.witnesses = append(f.witnesses, p)
+	}
 }
 
 // onHeartbeat takes a follower's, which comes after the commit that begins its session.

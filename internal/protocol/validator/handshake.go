@@ -77,9 +77,13 @@ func (h *handshake) connected(p *peers.Peer) {
 }
 
 // onHeartbeat takes one for a sign that its sender has shown its highest commit, with which each session begins.
-func (h *handshake) onHeartbeat(p *peers.Peer) {
-	if h.voter.Handshake().NoteContact(p.Key); !p.IsValidator() {
-		h.followers.onHeartbeat(p, h.voter.Handshake().IsProved())
+func (h *handshake) onHeartbeat(p *peers.Peer, m *wire.Heartbeat) {
+	if h.voter.Handshake().NoteContact(p.Key); p.IsValidator() {
+		return
+	}
+	if h.followers.onHeartbeat(p, h.voter.Handshake().IsProved()); !m.Restored && m.Height > 0 {
+		h.followers.noteWitness(p)
+		h.voter.Handshake().NoteWitness()
 	}
 }
 
@@ -147,7 +151,7 @@ func (h *handshake) onRecoveryRequest(p *peers.Peer, m *wire.RecoveryRequest) {
 		answer.Again = !h.asked.isFirstRun || h.asked.nonces[p.Index()] != m.Nonce
 		if m.Start != 0 {
 			if answer.Followers = h.followers.remembered(); h.isInEra() { // Otherwise a follower may have shown a commit that the answer lacks.
-				answer.Heard = h.followers.heard()
+				answer.Heard, answer.Witnessed = h.followers.heard(), len(h.followers.witnesses) > 0
 			}
 		}
 		h.env.Send(answer, p.Key)

@@ -14,6 +14,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/protocol/voter"
+	"github.com/barge-chain/barge/internal/storage/restorenote"
 )
 
 // Operator takes what the operator tells a validator that is held back. For barge resume it keeps track of who else waits.
@@ -24,12 +25,14 @@ type Operator struct {
 	world      world
 	starts     map[int]askedStart // by validator
 	guard      *forks.Guard
+	note       *restorenote.Kept // refuses its commands for as long as an absent node may have later blocks
 }
 
 // askedStart is what a validator's last question said.
 type askedStart struct {
-	nonce uint64
-	at    time.Time
+	nonce          uint64
+	at             time.Time
+	lacksWitnesses bool
 }
 
 // Recover starts the recovery of a lost signing record, and reports whether one holds this validator back.
@@ -40,7 +43,7 @@ func (o *Operator) Recover(lost chain.Set) bool { return o.voter.Handshake().Rec
 func (o *Operator) IsBeyondRecovery() bool { return o.voter.Handshake().IsBeyondRecovery(o.world) }
 
 func (o *Operator) onRecoveryRequest(p *peers.Peer, m *wire.RecoveryRequest) {
-	o.starts[p.Index()] = askedStart{m.Start, o.env.Now()}
+	o.starts[p.Index()] = askedStart{m.Start, o.env.Now(), m.LacksWitnesses}
 }
 
 // others returns the starts of the connected validators that still ask because they are not proved.
@@ -88,6 +91,15 @@ func (o *Operator) draft(stalled, isMute bool) *chain.Resume {
 	return nil
 }
 
+// IsUnwitnessed reports whether barge resume and barge recover are refused, since restored validators would go on while an absent node may have later blocks.
+// A validator that does not wait itself goes by the questions of those that do.
+func (o *Operator) IsUnwitnessed() bool {
+	if !o.voter.Handshake().IsProved() {
+		return o.voter.Handshake().Unwitnessed() != nil
+	}
+	return slices.ContainsFunc(o.others(), func(s chain.Start) bool { return o.starts[s.Validator].lacksWitnesses })
+}
+
 // unreached is [forks.Guard.Unreached], once the others have had the order's waiting time to connect.
 func (o *Operator) unreached() []string {
 	if names := o.guard.Unreached(); names != nil && !o.guard.AwaitsOrder() {
@@ -118,11 +130,11 @@ func (o *Operator) reason(stalled bool) string {
 		}
 		return reason + "; start a node that has it, or if none has, see 'Giving up blocks' in docs/recovery.md"
 	}
-	var reasons []string
-	awaited, advice := o.env.Charter.Names(own.Missing), "start them, or if that cannot be done, run barge resume"
-	for _, c := range own.Contacts {
-		awaited = append(awaited, cmp.Or(c.Name, c.Address))
+	if own.Unwitnessed != nil {
+		return o.describeUnwitnessed(own)
 	}
+	var reasons []string
+	awaited, advice := o.namesOf(own.Missing, own.Contacts), "start them, or if that cannot be done, "+runResume
 	conjunction := "so"
 	if awaited != nil {
 		reasons, conjunction = append(reasons, "so it waits for the answers of "+strings.Join(awaited, ",")), "and"
@@ -132,19 +144,49 @@ func (o *Operator) reason(stalled bool) string {
 	}
 	if own.IsAlone {
 		reasons = append(reasons, "and as a quorum by itself it waits for the operator")
-		advice = "if no node has later blocks, run barge resume"
+		advice = "if no node has later blocks, " + runResume
 	}
 	reason := strings.Join(slices.Insert(reasons, 0, "nothing proves this validator's signing record current, as after a reboot"), ", ")
 	if own.Lacks != (voter.Lack{}) {
 		reason += "; " + describe(own.Lacks) + ", so to go on without that would fork the chain"
 	} else if own.Knowing != nil {
 		reason += fmt.Sprintf("; by the word of %s there are later blocks, which no peer shows, so to go on may fork the chain", strings.Join(o.env.Charter.Names(own.Knowing), ","))
-		advice = "start a node that has them, or see 'Giving up blocks' in docs/recovery.md; only if that word is false, run barge resume"
+		advice = "start a node that has them, or see 'Giving up blocks' in docs/recovery.md; only if that word is false, " + runResume
 	}
 	if stalled {
 		reason += "; " + advice
 	}
 	return reason
+}
+
+const runResume = "run barge resume with the --height and --hash of the last receipt"
+
+// namesOf returns those of some members of the lineup, and of some contacts.
+func (o *Operator) namesOf(members chain.Set, contacts []wire.Contact) []string {
+	names := o.env.Charter.Names(members)
+	for _, c := range contacts {
+		names = append(names, cmp.Or(c.Name, c.Address))
+	}
+	return names
+}
+
+func (o *Operator) describeUnwitnessed(own *voter.Waiting) string {
+	var awaited []string
+	if names := o.namesOf(own.Unwitnessed.Absent, own.Contacts); names != nil {
+		awaited = append(awaited, "the answers of "+strings.Join(names, ","))
+	}
+	if own.Followers.Needed > 0 {
+		awaited = append(awaited, describeFollowers(own.Followers))
+	}
+	if knowing := own.Unwitnessed.Knowing; knowing != nil {
+		awaited = append(awaited, "the later blocks that "+strings.Join(o.env.Charter.Names(knowing), ",")+" knows of")
+	}
+	if own.Unwitnessed.HasNoWitness && awaited == nil {
+		awaited = append(awaited, "any node that was not restored")
+	}
+	return fmt.Sprintf("the homes of %s were restored or their signing records lost, and the others are no quorum, so it waits for %s; "+
+		"an absent node may have later blocks, so start it, or if it is lost, see 'Giving up blocks' in docs/recovery.md",
+		strings.Join(o.env.Charter.Names(own.Unwitnessed.Restored), ","), strings.Join(awaited, " and for "))
 }
 
 func describeFollowers(f voter.Followers) string {

@@ -19,7 +19,16 @@ type Status struct {
 	Floor     uint64        // if it is still ahead: the height through which nothing is signed
 	Resume    *chain.Resume // the order that would end the wait of starts that are not proved, if there are any
 	Followers []string      // that it would go on without
-	Reasons   []string      // why it is not voting, or why the chain may have stalled
+	Doubts    Doubts
+	Reasons   []string // why it is not voting, or why the chain may have stalled
+}
+
+// Doubts is what an order to resume must heed, besides the nodes that it would go on without.
+type Doubts struct {
+	// IsUnwitnessed is [Operator.IsUnwitnessed].
+	IsUnwitnessed bool
+	// Locked is the hash of the block above the tip that has the latest known polka, or zero. If a block was decided there, it is that one.
+	Locked chain.Hash
 }
 
 // Status describes the validator. stalled says whether the node has stopped committing.
@@ -31,6 +40,9 @@ func (v *Validator) Status(stalled bool) Status {
 		}
 	}
 	s.Resume, s.Followers = v.Operator().draft(stalled, v.handshake.signer.Mute() != nil), v.Operator().awaitedFollowers()
+	if s.Resume != nil {
+		s.Doubts = Doubts{v.Operator().IsUnwitnessed(), v.voter.Handshake().LatestLock()}
+	}
 	if reason := v.handshake.signer.Mute(); reason != nil {
 		s.Reasons = append(s.Reasons, reason.Error())
 		return s
@@ -49,7 +61,7 @@ func (v *Validator) Status(stalled bool) Status {
 	switch unheard := v.voter.Handshake().Unheard(); {
 	case !v.voter.Handshake().Confirmed():
 		s.Reasons = append(s.Reasons, "not voting until a quorum has confirmed this validator's signing record")
-	case unheard != nil && !hasLost && (stalled || !s.Voting):
+	case unheard != nil && !hasLost && v.voter.Handshake().Unwitnessed() == nil && (stalled || !s.Voting):
 		names := strings.Join(v.env.Charter.Names(unheard), ",")
 		s.Reasons = append(s.Reasons, fmt.Sprintf("its recovery waits for the answers of %s: start them, or if they are lost for good, run barge recover --lost %[1]s", names))
 	case s.Floor > 0:
@@ -65,7 +77,8 @@ func (v *Validator) Status(stalled bool) Status {
 	case !s.Voting && v.env.IsAtLaunch():
 		s.Reasons = append(s.Reasons, "not voting until this validator's clock is past the genesis time")
 	case mayRecover && v.voter.LacksLockedBlobs(v.world()):
-		s.Reasons = append(s.Reasons, "the disk has lost blobs of the block on which this validator is locked; if no peer supplies them, run barge recover")
+		s.Reasons = append(s.Reasons, fmt.Sprintf("the disk has lost blobs of the block on which this validator is locked, which is block %d (%s); "+
+			"if no peer supplies them, run barge recover, which may give it up", current.Number(), v.voter.LockProof().Certificate.Digest))
 	}
 	if signed := v.handshake.signer.Height(); stalled && signed > v.heights.Current().Number()+1 {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("this validator has signed at height %d, above its chain, and waits for those blocks; "+

@@ -50,9 +50,17 @@ func (f *followers) hear(keys ...chain.PublicKey) {
 	}
 }
 
-// needed returns how many more must be heard, so that over half are.
+// needed is [followers.short], unless the operator has excused them.
 func (f *followers) needed() int {
-	if f.excused || len(f.known) == 0 {
+	if f.excused {
+		return 0
+	}
+	return f.short()
+}
+
+// short returns how many more must be heard, so that over half are.
+func (f *followers) short() int {
+	if len(f.known) == 0 {
 		return 0
 	}
 	return max(0, len(f.known)/2+1-f.heard)
@@ -65,7 +73,7 @@ type Followers struct {
 }
 
 func (f *followers) lacking() (lack Followers) {
-	if lack.Needed = f.needed(); lack.Needed == 0 {
+	if lack.Needed = f.short(); lack.Needed == 0 {
 		return lack
 	}
 	for key, known := range f.known {

@@ -42,7 +42,7 @@ func (v *Handshake) Answer(validator int, question *wire.RecoveryRequest, tip *c
 		Unsure: v.handshake.isUnsure(&v.seat, highest), Reach: reachOf(v.signer), Forgetful: v.handshake.isForgetful(&v.seat),
 	}
 	if question.Start != 0 {
-		answer.Run, answer.Sweep = v.handshake.run, question.Sweep
+		answer.Run, answer.Sweep, answer.Restored = v.handshake.run, question.Sweep, v.handshake.wait.witnesses.restored.Has(v.signer.Self())
 		answer.Polka, answer.Proved = latestPolka(&v.seat), v.handshake.vouch(&v.seat, highest)
 		// A record that is only one block ahead of the highest commit has the lock with which that can be decided again.
 		if v.handshake.lack(&v.seat) != (Lack{}) || v.signer.Height() > highest+2 {
@@ -158,12 +158,24 @@ func (v *Handshake) Recover(w World, lost chain.Set) bool {
 	return v.signer.Mute() == nil && v.handshake.beginRecovery(&v.seat, w, lost)
 }
 
-// IsBeyondRecovery reports whether a recovery would be refused, since the validator knows of blocks that nobody shows.
+// IsBeyondRecovery reports whether a recovery would be refused, since it would give up blocks that the validator knows of, or that an absent node may have.
 func (v *Handshake) IsBeyondRecovery(w World) bool { return v.handshake.isBeyondRecovery(&v.seat, w) }
 
 // LostCommit returns the height of a block that the validator has committed and that nobody shows any more, if there is one.
 func (v *Handshake) LostCommit() (uint64, bool) {
 	return v.handshake.marked.committed, v.handshake.hasLostACommit(&v.seat)
+}
+
+// LatestLock returns the hash of the block at the current height that has the latest polka, in the record or in any answer. It is zero if there is none.
+func (v *Handshake) LatestLock() (hash chain.Hash) {
+	round := -1
+	if lock := v.signer.Lock(v.current.Height()); lock != nil {
+		hash, round = lock.Digest, lock.At.Round
+	}
+	if shown := v.current.Reports().Distinct(); len(shown) > 0 && shown[0].Round() > round {
+		hash = shown[0].Hash()
+	}
+	return hash
 }
 
 // Unheard returns the validators for whose answers a recovery waits, or nil.

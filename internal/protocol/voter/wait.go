@@ -21,6 +21,8 @@ type Start struct {
 	// Locked, Committed and LaterEra are from the same mark: see [signer.Start].
 	Locked, Committed chain.Position
 	LaterEra          chain.Era
+	// Restored says that it has the note of a restore or of a lost record, and no order has been made since.
+	Restored bool
 	// Contacts are the nodes that it is set to dial.
 	Contacts []wire.Contact
 	// Followers are those that it had lately heard from, as far as its disk remembers.
@@ -39,6 +41,7 @@ type wait struct {
 	vouchers []voucher
 	// If no vouchers end the wait, all validators may have been put back. Most followers must then have been heard too.
 	followers followers
+	witnesses witnesses
 
 	// A validator that is a quorum by itself needs nobody's answer, and its backup cannot name those who have joined since.
 	// So only the operator lets it go on. If nothing shows that it has run before, it is enough to hear its contacts.
@@ -74,8 +77,9 @@ func newWait(start Start, s *seat) wait {
 	}
 	u := wait{nonce: max(start.Nonce, 1), runs: map[int]run{}, traces: tracesOf(start, s.signer)}
 	u.followers.remember(s, start.Followers)
+	include(&u.witnesses.restored, s.signer.Self(), start.Restored)
 	if s.charter.IsQuorum(s.charter.Validators[s.signer.Self()].Power) {
-		u.isAlone = start.PutBack || s.signer.Height() > 0 || s.current.Height() > max(s.charter.From, 1)
+		u.isAlone = start.PutBack || start.Restored || s.signer.Height() > 0 || s.current.Height() > max(s.charter.From, 1)
 		u.contacts = slices.DeleteFunc(slices.Clone(start.Contacts), func(c wire.Contact) bool { return s.charter.IndexOf(c.Key) >= 0 })
 	}
 	return u
@@ -98,6 +102,7 @@ func (u *wait) hear(s *seat, from int, answer *wire.RecoveryResponse) {
 	}
 	u.followers.remember(s, answer.Followers)
 	u.followers.hear(answer.Heard...)
+	u.witnesses.hear(from, answer)
 	knowsOfMore := answer.Sweep == wire.KnowsOfMore
 	switch last, heard := u.runs[from]; {
 	case u.excused.Has(from):
@@ -221,7 +226,7 @@ func (h *handshake) lacksAnswers(s *seat) bool {
 		return false
 	case h.lack(s) != Lack{} || u.isAlone || len(u.contacts) > 0:
 		return true
-	case u.unsteady(s) == nil && u.followers.needed() == 0:
+	case u.unsteady(s) == nil && u.followers.needed() == 0 && u.lackOfWitnesses(s, h) == nil:
 		return false
 	}
 	_, found := u.firstNewRound(s)
@@ -230,7 +235,7 @@ func (h *handshake) lacksAnswers(s *seat) bool {
 
 // repeatedQuestion returns what a wait asks a validator. One that has answered before need not send the same certificates again.
 func (h *handshake) repeatedQuestion(s *seat, validator int) *wire.RecoveryRequest {
-	question := &wire.RecoveryRequest{Nonce: h.nonce, Echo: true, Start: h.wait.nonce, Sweep: h.wait.sweep}
+	question := &wire.RecoveryRequest{Nonce: h.nonce, Echo: true, Start: h.wait.nonce, Sweep: h.wait.sweep, LacksWitnesses: h.wait.unwitnessed(s, h) != nil}
 	if _, isHeard := h.wait.runs[validator]; isHeard || h.fence.told.Has(validator) {
 		question.Lacks = &wire.Reach{Height: h.tip + 1}
 		if shown := s.current.Reports().Distinct(); len(shown) > 0 && s.current.Height() == h.tip+1 {
@@ -326,7 +331,8 @@ type Waiting struct {
 	Knowing chain.Set // who has answered that the chain went further than anybody shows
 	Lacks   Lack
 
-	Followers Followers
+	Followers   Followers
+	Unwitnessed *Unwitnessed
 
 	IsAlone  bool           // It is a quorum by itself, and has run before.
 	Contacts []wire.Contact // that such a validator has yet to hear, even at its first run
@@ -339,7 +345,11 @@ func (v *Handshake) Waiting() *Waiting {
 		return nil
 	}
 	u := &h.wait
-	return &Waiting{Nonce: u.nonce, Missing: u.missing(&v.seat), Knowing: u.knowing(), Lacks: h.lack(&v.seat), Followers: u.followers.lacking(), IsAlone: u.isAlone, Contacts: u.contacts}
+	w := &Waiting{Nonce: u.nonce, Missing: u.missing(&v.seat), Knowing: u.knowing(), Lacks: h.lack(&v.seat), Unwitnessed: u.unwitnessed(&v.seat, h), IsAlone: u.isAlone, Contacts: u.contacts}
+	if w.Unwitnessed != nil || u.followers.needed() > 0 {
+		w.Followers = u.followers.lacking()
+	}
+	return w
 }
 
 // NoteContact takes the news that a node has shown its highest commit.
@@ -352,7 +362,7 @@ func (v *Handshake) NoteContact(key chain.PublicKey) {
 // Resume takes an order that the operator has signed, and reports whether it changes anything for this start.
 func (v *Handshake) Resume(order chain.Resume) bool {
 	u := &v.handshake.wait
-	if !u.isOn() || !order.Names(chain.Start{Validator: v.signer.Self(), Nonce: u.nonce}) {
+	if !u.isOn() || !order.Names(chain.Start{Validator: v.signer.Self(), Nonce: u.nonce}) || v.handshake.wait.unwitnessed(&v.seat, &v.handshake) != nil {
 		return false
 	}
 	isFirst := !u.followers.excused

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/forks"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/wal"
+)
+
+// order signs a draft, and returns the order as a node reads it that knows only the genesis.
+func (d *signingDesk) order(draft string, flags ...string) (forks.Order, *chain.Genesis) {
+	d.t.Helper()
+	path, g := filepath.Join(d.t.TempDir(), home.OrderFile), d.Copy()
+	d.check(d.signTo(path, draft, flags...))
+	o, err := home.ReadOrder(g, path)
+	d.check(err)
+	return o, g
+}
+
+func TestAnOrderHasTheChartersOfTheOperatorsCheckpointThatItUndoes(t *testing.T) {
+	d := newSigningDesk(t)
+	draft := d.draft(d.first, time.Minute)
+	_, later := d.Amend(d.second.Header().Anchor(), chaintest.ReplaceAll("heir"))
+	d.check(home.WriteJSON(d.key+proposedSuffix, proposed{d.Hash(), 1, 0}))
+	d.wantRefusal("has proposed charter 1", draft)
+	d.wantRefusal("charter 1, which neither", draft, "--last-charter", "1")
+
+	d.check(os.WriteFile(checkpointBeside(d.genesis, d.Genesis), d.Checkpoint().Append(nil), 0o600))
+	o, atNode := d.order(draft)
+	atPeer := d.Copy()
+	passedOn, err := forks.VerifyOrder(atPeer.NewestCharter(), o.Message())
+	d.check(err)
+	for g, o := range map[*chain.Genesis]forks.Order{atNode: o, atPeer: passedOn} {
+		o.Impose(g)
+		if awaited := g.Outrunning(o.Order); len(awaited) != 1 || awaited[0].ID != later.ID || len(o.Later) != 1 || g.NewestCharter().Number != 0 {
+			t.Errorf("under charter %d the era waits for %d charters", g.NewestCharter().Number, len(awaited))
+		}
+	}
+}
+
+func TestANodesChartersBesideTheGenesisTellAnOrderWhatItUndoes(t *testing.T) {
+	d := newSigningDesk(t)
+	draft := d.draft(d.first, time.Minute)
+	_, later := d.Amend(d.second.Header().Anchor(), chaintest.ReplaceAll("heir"))
+	d.check(home.WriteJSON(d.key+proposedSuffix, proposed{d.Hash(), 1, 0}), home.KeepCheckpoint(d.genesis, d.Genesis))
+	if o, _ := d.order(draft); len(o.Later) != 1 || !changesQuorums(d.Charter, later.Charter) || changesQuorums(later.Charter, later.Charter) {
+		t.Errorf("it has %d links", len(o.Later))
+	}
+}
+
+func TestAProposalThatWasNeverAnnouncedHoldsNoOrderUpOnceItIsTold(t *testing.T) {
+	d := newSigningDesk(t)
+	d.check(home.WriteJSON(d.key+proposedSuffix, proposed{d.Hash(), 1, 0}))
+	d.sign(d.draft(d.first, time.Minute), "--last-charter", "0")
+}
+
+func TestWithoutItsNotesAnOrderMustBeToldWhatItUndoes(t *testing.T) {
+	d, file := newSigningDesk(t), filepath.Join(t.TempDir(), home.OrderFile)
+	var first chain.Order
+	d.check(d.signTo(file, d.draft(d.first, 3*time.Minute)), home.ReadJSON(file, &first))
+	d.check(os.Remove(d.key+signedSuffix), os.Remove(d.genesis+signedSuffix))
+	draft := d.draft(d.second, 2*time.Minute)
+	for _, flags := range [][]string{nil, {noKey}, {"--last-order", file}, {"--last-charter", "0"}} {
+		d.wantRefusal("Put the notes back", draft, flags...)
+	}
+	second, _ := d.order(draft, "--last-order", file, "--last-charter", "0")
+	third, _ := d.order(d.draft(d.second, time.Minute))
+	if !slices.Equal(second.Undone, []chain.Order{first}) || !slices.Equal(third.Undone, []chain.Order{first, second.Order}) {
+		t.Errorf("the second order undoes %v, and the third %v", second.Undone, third.Undone)
+	}
+}
+
+func TestAnOrderNamesTheLockedBlockThatItGivesUp(t *testing.T) {
+	d := newSigningDesk(t)
+	h := d.homeWith(d.first)
+	log, frames, err := h.OpenSigningLog(vfs.Default, wal.Mark{})
+	d.check(err)
+	record, err := signer.Open(d.Charter, d.Keys[0], log, frames)
+	d.check(err)
+	polka, err := d.CertifyPolka(chain.Proof{Header: d.second.Header(), Certificate: d.Certificate(d.second.Header(), 0, chain.Prevote)})
+	d.check(err)
+	_, err = record.Precommit(polka)
+	d.check(err, log.Close())
+
+	draft := filepath.Join(t.TempDir(), "draft.json")
+	d.check(execute(t.Context(), "order", "--home", string(h.Dir), "--output", draft))
+	if o, _ := d.order(draft); !slices.Equal(o.Locked, []signer.LockedBlock{{Height: 2, Hash: d.second.Hash()}}) {
+		t.Errorf("it names %v", o.Locked)
+	}
+	if o, _ := d.order(draft, "--draft", d.draft(d.second, 0)); o.Locked != nil {
+		t.Errorf("an order that keeps the block names %v", o.Locked)
+	}
+}

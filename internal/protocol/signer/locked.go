@@ -1,0 +1,37 @@
+package signer
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// LockedBlock names a block on which a validator is locked.
+type LockedBlock struct {
+	Height uint64     `json:"height"`
+	Hash   chain.Hash `json:"hash"`
+}
+
+func (b LockedBlock) String() string { return fmt.Sprintf("block %d (%s)", b.Height, b.Hash) }
+
+// Compare orders blocks by height, and then by hash.
+func (b LockedBlock) Compare(other LockedBlock) int {
+	return cmp.Or(cmp.Compare(b.Height, other.Height), bytes.Compare(b.Hash[:], other.Hash[:]))
+}
+
+// LockedBlocks returns those of the frames of a signing record, as far as the frames can be read.
+func LockedBlocks(frames [][]byte) (blocks []LockedBlock) {
+	entries, _ := decodeFrames(frames)
+	var r record
+	for _, e := range entries {
+		r.apply(e)
+	}
+	for _, own := range r.own {
+		if own.lock != nil {
+			blocks = append(blocks, LockedBlock{own.height, own.lock.Digest})
+		}
+	}
+	return blocks
+}
