@@ -1037,3 +1037,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12405](votes-waited-for-repairs-and-older-blocks.md) | Votes waited for repairs and older blocks | fixed |
 | [12205](a-newcomer-with-a-signer-was-ready-without-its-mark.md) | A newcomer with a signer was ready without its mark | fixed |
 | [12200](an-old-signer-halted-the-chain-at-the-first-record.md) | An old signer halted the chain at the first record | fixed |
+| [10301](resume-refused-the-last-receipt-after-a-power-cut.md) | Resume refused the last receipt after a power cut, and advised a rollback | fixed |
+| [10903](resume-forked-the-chain-after-barge-restore.md) | Resume, as the manual printed it, forked the chain after barge restore | fixed |
+| [10904](restored-validators-went-on-with-no-witness.md) | Restored validators went on with no witness, after barge recover alone | fixed |
+| [10901](an-order-from-old-backups-ran-beside-the-later-validators.md) | An order from old backups ran beside the later validators | fixed |
+| [10902](a-second-order-without-the-notes-ran-beside-the-first.md) | A second order without the notes ran beside the first | fixed |
+| [12450](a-witness-that-missed-the-last-blocks-lets-restored-validators-go-on.md) | A witness that has missed the last blocks lets restored validators go on | open |

@@ -17,4 +17,4 @@ The era also began without that question if the order was unsigned. It still doe
 
 **Cost.** A chain must launch anew if a third of the power of a charter that an order undoes is destroyed. That includes an order that replaces a mistaken one, which had gone back to validators that no longer exist. A lost machine is no loss while its keys are backed up.
 
-**Why a lost charter has none.** Take a quorum whose whole homes are from before the announcement, and cut off every node that knows of it. They have the same disks and get the same messages as on a chain that never had a second charter, where the era must begin. This is [bug 2001](restored-validators-did-not-wait-for-newcomers.md) with an order. A follower or a minority that still has the charter could tell them. That was not built: it would not cover the cut, and one liar that alone holds a commit could hold up the era.
+**Why a lost charter has none.** Take a quorum whose whole homes are from before the announcement, and cut off every node that knows of it. They have the same disks and get the same messages as on a chain that never had a second charter, where the era must begin. This is [bug 2001](restored-validators-did-not-wait-for-newcomers.md) with an order. The operator's checkpoint [now tells them](an-order-from-old-backups-ran-beside-the-later-validators.md). A follower or a minority that still has the charter could tell them. That was not built: it would not cover the cut, and one liar that alone holds a commit could hold up the era.

@@ -22,6 +22,6 @@
 | No copy at all counts as an empty list | Every store that this release has served followers from has one. So that is a launch or the home of an earlier release, and both must go on |
 | A follower is forgotten after a day of uptime | Retired ones would otherwise add up to a majority. No outage counts |
 
-**What is left** is a limit of the fault model. If over half of the remembered followers were put back too, or the backups remember none, all is as after a power cut. That includes a backup from before the first follower joined, and one of an earlier release. A follower whose contacts are all followers is not remembered.
+**What is left** is a limit of the fault model, and takes disk snapshots, since `barge restore` now [leaves a note](../restore-notes.md). If over half of the remembered followers were put back too, or the backups remember none, all is as after a power cut. That includes a backup from before the first follower joined, and one of an earlier release. A follower whose contacts are all followers is not remembered.
 
 **Cost.** After nearly all validators have rebooted, the chain waits for most followers or for `barge resume`. Followers that lie or are dead can force that. A validator that no follower calls learns of them with its next question, up to eight retries later. A launch, a restart of processes and a reboot beside a proved third cost nothing. An answer to a waiting validator grows by at most 98 bytes a follower, and the list is written when a follower is new, and once an hour for each.

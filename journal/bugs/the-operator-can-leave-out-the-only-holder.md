@@ -11,6 +11,8 @@
 
 **No fix keeps both agreement and progress,** as [the two histories](../two-histories.md) show. The case in which [a mark shows those blocks](resume-gave-up-blocks-that-a-mark-showed.md) is closed.
 
+**After `barge restore`,** or where the records are known to be lost, both commands [now refuse](resume-forked-the-chain-after-barge-restore.md). What is left takes disk snapshots.
+
 **Defence.** The sequencers hold what no node does: their receipts. `barge resume --height` refuses if the waiting validator is below that height. Without the flag it still refuses if any node that it asks has a later block in the same era. The flag is optional, since scripts of earlier releases must work and a launch has no receipt. `barge recover --lost` has no such flag.
 
-**Cost.** After a plain power cut the last receipt's block may be committed only at the missing node, and locked at the others. The command then refuses although going on is safe, and the operator must start that node or lower the height by one.
+**Cost.** After a plain power cut the last receipt's block may be committed only at the missing node, and locked at the others. The command then needs [the receipt's hash](resume-refused-the-last-receipt-after-a-power-cut.md) too.

@@ -1,0 +1,46 @@
+# The note of a restore
+
+## The problem
+
+We had argued that [no node can tell a restore from a reboot](two-histories.md). That was true of restores by script. But `barge restore` knows what it does, and so does a validator whose peers show it a vote that its record lacks. With only that command and those that the statuses asked for, the real programs forked in four ways (bugs 10901 to 10904).
+
+## The rule
+
+A restore leaves a note beside each copy of the signing record, and a record that turns out lost writes one. If the validators that answer a start make no quorum without notes, the operator can excuse nobody. The wait then ends only by a proved third, or when every validator and most followers have been heard, and one of them has no note. Otherwise it takes an order. `voter/witnesses.go` has the rule, and package `restorenote` the file.
+
+| Choice | Why not otherwise |
+|---|---|
+| An order, and no `--height` | The last receipt that one operator holds need not be the last that was given. A new era tells every client and node that blocks were given up |
+| The note has a date, and only a later order ends it | An era is the date of its draft. A note that any newer order than the backup's had ended would be ended by the `order.json` that the runbook copies in, whose era may have run for weeks |
+| It ends with a block that is dated after the start | A node that has only fetched the blocks of other restored nodes knows no more than they do |
+| Followers have notes too, also for an empty store | Otherwise a follower that was restored with the validators, or has just copied their blocks, is the one witness |
+| Any follower without a note is a witness | The backups may be from before the only one joined |
+| None is written if the store or the record has survived | Either shows how far the node had come. A record that is lost beside its store is noticed from the peers' answers |
+| A signer has none | Its node notices the lost record, so the link to the signer did not change |
+| A blank record beside a full store is no note by itself | A newcomer that had not enrolled has just that |
+
+## What the model checker found
+
+In our first version a proved third switched the rule off, so that `barge resume` could end the wait before the vouchers had finished their round. The checker found a restored validator that proposed again in the round of its forgotten precommit. A real one also has [the fence](fence.md), which the checker lacks, but the argument should not need both. Now the vouchers end such a wait only in their own way. The search with notes has 39,345 states and no fault. Without notes it finds two committed blocks, after 999,002 states.
+
+We also first held a recovery back whenever any answer knew of more. Three validators whose marks all showed the same lost block then waited for each other.
+
+## What it costs
+
+- A launch, a plain reboot and one restored validator beside a quorum or a proved third take the steps that they took.
+- Of four validators, one lost record, one reboot and one dead machine now need that machine or an order, where `barge resume` and `barge recover --lost` did. So do two lost records beside a dead machine. The simulator's storms reach the first case, so its operator now starts the absent validator until it has answered.
+- A quorum of one that was restored needs a follower that was not, or an order.
+- A clock that is wrong at the restore moves the note's date. If it is ahead, no order ends the note until that date. If it is behind the last order, that order ends it.
+
+## An order whose later validators are destroyed
+
+An era waits for a quorum of each charter that its order undoes. If the keys of a third of that charter are destroyed, it waits for good. We looked for a way out again, and found none that is safe.
+
+| Way | Why not |
+|---|---|
+| The operator's word | It is the same word for destroyed validators and for ones that are cut off. Bug 10901 is that fork, on the real programs |
+| A third of that charter, now that restores leave notes | The other two thirds and one liar among that third are a quorum |
+| A waiting time | Cut-off validators go on for ever, unless every charter needs the operator's renewal. An absent operator would then halt a sound chain |
+| The holders of the order forbid the old branch | They cannot reach it, which is the case in question |
+
+A chain that has lost the keys of a third of its charter has no quorum without an order either. So the order takes nothing away: it only is no means to replace validators without their consent. A lost machine costs nothing while its keys are backed up, since a restored home with an empty store can show the order.
