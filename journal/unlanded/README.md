@@ -24,3 +24,18 @@ Each is a further parent of a merge that leaves the tree unchanged.
 |---|---|---|
 | `c386983f` | Prevoting on the header, in the model checker | Two restores would newly need the operator, for 9% of the mean wait. See [its entry](../prevote-on-the-header.md) |
 | `d8a45175` | Drafts that measure that rule, and two ways to bring a block's last rows sooner | They are right only in healthy runs. The two ways gain 0.02 s at best, for more bytes |
+
+## A series that was lost
+
+A series after `f9313310` ended in `9a031cfe`, and no copy of it is left. Only a summary survives, so most of its bugs are known by number alone, and those numbers stay unused.
+
+| Bug | What is known |
+|---|---|
+| 9640, fixed there | A new node said `live` without a blob whose only sound copy was away |
+| 9641, open there | The same after a restart of that node |
+| 9560 to 9562, 9660, fixed there | Nothing. With them the joining seeds had their slow links back |
+| 9680 to 9682, fixed there | Nothing, but that the whole suite found them while the host withheld up to 58% of its processors. It also found a data race in the benchmark |
+| 9563, open there | Nothing |
+
+So a test that fails now and then on a crowded host may be one of those, and is to be traced.
+That series measured full Harbor again. The p99 of small posts was 1.45 to 1.51 s when healthy, and 2.1 to 3.0 s with 0.1% loss, 39 dead validators, slow disks or a frozen entry node. Its hosts withheld about 12%.
