@@ -456,21 +456,14 @@ func TestNitroReadersWhoWaitForATurnHoldNoBuffer(t *testing.T) {
 		node := n.Add(func(c *api.Config) { c.ReadsPerSecond = 2 })
 		r := must(node.PostPayload(t.Context(), "a", randomBytes(4*chain.MaxBlobSize)))
 		body := recoverCall("recoverPayload", payloadPointer(r.Height, r.Commitment))
-		heap := func() int {
-			var stats runtime.MemStats
-			runtime.GC()
-			runtime.GC() // The second empties the pools.
-			runtime.ReadMemStats(&stats)
-			return int(stats.HeapAlloc)
-		}
-		before := heap()
+		before := liveHeap()
 		for i := range readers {
 			conn := open(node, fmt.Sprint("203.0.113.", i), head("POST /nitro/a", fmt.Sprint("Content-Length: ", len(body)))+string(body))
 			defer conn.Close()
 			go io.Copy(io.Discard, conn)
 			synctest.Wait()
 		}
-		if each := (heap() - before) / readers; each > chain.MaxBlobSize/2 {
+		if each := (liveHeap() - before) / readers; each > chain.MaxBlobSize/2 {
 			t.Errorf("each reader holds %d bytes", each)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
@@ -298,4 +300,59 @@ func TestAReadThatGetsNoTurnIsRefused(t *testing.T) {
 		}
 		wantCode(t, "the sixth read at once", errOf(node.Status(t.Context())), client.ErrOverloaded)
 	})
+}
+
+// However much the strangers hold, either the rest is enough or they hold more than the payload needs. See bug 11003.
+func TestNoAmountOfStrangersUploadsKeepsATokenHoldersLargestPayloadOut(t *testing.T) {
+	data := randomBytes(chain.MaxPayloadSize)
+	for _, uploads := range []int{100, 125, 150, 175} {
+		run(t, func(t *testing.T, n *apitest.Network) {
+			tokens, option := withTokens(t)
+			node, key := n.Add(option), chaintest.Key("stranger")
+			secret := must(tokens.Add(grant("seq", "a", 6)))
+			ask(node, "POST /v1/namespaces/a/blobs", full(1), "Authorization", "Bearer "+secret).want(t, http.StatusOK)
+			// A repeat of a saved blob is taken from any key. Its body never comes.
+			for i := range uploads {
+				signed := n.Genesis.SignPost(key, nil, []chain.BlobRef{chaintest.Blob(full(1)).Ref("a")}, time.Duration(i)*time.Millisecond)
+				lines := []string{"Content-Length: 131072"}
+				for name, values := range client.SignatureHeaders(signed) {
+					lines = append(lines, name+": "+values[0])
+				}
+				if conn := open(node, attacker, head("POST /v1/namespaces/a/blobs", lines...)); isClosed(conn) {
+					t.Fatal("the stranger holds nothing")
+				}
+			}
+			ask(node, "POST /v1/namespaces/a/payloads", data, "Authorization", "Bearer "+secret).want(t, http.StatusOK)
+		}, longRetention)
+	}
+}
+
+// One block has twelve manifests that each name a piece 128 times. See bug 11005.
+func TestAStreamThatIsNotReadHoldsTheReceiptsOfOneLargePayload(t *testing.T) {
+	const listeners, manifests = 50, 12
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		piece := must(node.Post(t.Context(), "a", full(1)))
+		var posts sync.WaitGroup
+		for salt := range uint64(manifests) {
+			m := chain.Manifest{Namespace: "a", Size: chain.MaxPayloadSize, Mask: chain.Hash{1}, Salt: salt + 1, Marked: true, Pieces: slices.Repeat([]chain.Piece{{Commitment: chain.Sum(full(1))}}, chain.MaxPieces)}
+			posts.Go(func() { ask(node, "POST /v1/namespaces/a/manifests", m.Blob().Bytes()).want(t, http.StatusOK) })
+		}
+		posts.Wait()
+		before := liveHeap()
+		hold(node, listeners, head(fmt.Sprint("GET /v1/namespaces/a/records?from_height=", piece.Height+1)), sixtyFourAddresses)
+		time.Sleep(time.Second)
+		// A piece that is being sent, the buffers, and one manifest's receipts.
+		if each := (liveHeap() - before) / listeners; each < 16<<10 || each > chain.MaxBlobSize+160<<10 {
+			t.Errorf("each listener holds %d kB", each>>10)
+		}
+	}, longRetention, func(p *chain.Params) { p.MaxBlobs, p.BlockBytes = 64, 4<<20 })
+}
+
+func liveHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second empties the pools.
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"slices"
 	"time"
@@ -29,8 +30,8 @@ const (
 	retryAfter = time.Second
 	// writeBytes is how much of a stream is sent at once.
 	writeBytes = 16 << 10
-	// framesAtOnce bounds the manifests that a stream holds.
-	framesAtOnce = 64
+	// A stream prepares so many frames at once, with manifests of so many bytes. It holds a receipt for each piece that those name.
+	framesAtOnce, manifestBytesAtOnce = 64, chain.MaxPieces * len(chain.Hash{})
 )
 
 // stream is one listener.
@@ -149,7 +150,7 @@ func (t *stream) followInEra(ctx context.Context, era chain.Era, onlyBegins bool
 			return t.flush()
 		}
 		due := slices.DeleteFunc(batch.Receipts, t.passesOver)
-		for run := range slices.Chunk(due, framesAtOnce) {
+		for run := range runsOf(due) {
 			if err := t.send(ctx, run); err != nil {
 				return err
 			}
@@ -248,6 +249,24 @@ func (t *stream) isKept(ctx context.Context, block chain.Ancestor) (bool, error)
 // passesOver reports whether a blob makes no event, or has had its own.
 func (t *stream) passesOver(r chain.Receipt) bool {
 	return !client.IsWhole(r.BlobRef) || r.Number < t.next || r.Height == t.at.anchor.Height && r.Index <= t.at.index
+}
+
+// runsOf cuts receipts into the runs that a stream prepares at once.
+func runsOf(receipts []chain.Receipt) iter.Seq[[]chain.Receipt] {
+	return func(yield func([]chain.Receipt) bool) {
+		first, manifestBytes := 0, 0
+		for i, r := range receipts {
+			if r.Manifest {
+				manifestBytes += r.Size
+			}
+			if end := i + 1; end == len(receipts) || end-first == framesAtOnce || manifestBytes >= manifestBytesAtOnce {
+				if !yield(receipts[first:end]) {
+					return
+				}
+				first, manifestBytes = end, 0
+			}
+		}
+	}
 }
 
 // send writes an event for each blob or manifest, up to the first that fails.
