@@ -41,10 +41,11 @@ The contract then refuses every other block at those heights.`,
 		if height > order.Height {
 			return argument{}, fmt.Errorf("%w: the last order keeps no block at that height", client.ErrNotFound)
 		}
-		kept, err := c.Block(ctx, order.Height)
+		path, err := c.Path(ctx, last, order.Height) // The block may have expired.
 		if err != nil {
 			return argument{}, err
 		}
+		kept := path[len(path)-1]
 		blocks, err := c.Ancestors(ctx, kept, height+1)
 		blocks = append(blocks, kept)
 		slices.Reverse(blocks)

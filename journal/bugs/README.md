@@ -1043,3 +1043,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10901](an-order-from-old-backups-ran-beside-the-later-validators.md) | An order from old backups ran beside the later validators | fixed |
 | [10902](a-second-order-without-the-notes-ran-beside-the-first.md) | A second order without the notes ran beside the first | fixed |
 | [12450](a-witness-that-missed-the-last-blocks-lets-restored-validators-go-on.md) | A witness that has missed the last blocks lets restored validators go on | open |
+| [11003](strangers-kept-a-large-record-out.md) | Strangers kept a token holder's large record out | fixed |
+| [11005](record-streams-held-every-pieces-receipt.md) | Record streams held the receipts of 64 payloads each | fixed |
+| [12103](a-late-verifier-could-not-be-told-of-a-fork.md) | A verifier that was updated late could never be told of a fork | fixed |

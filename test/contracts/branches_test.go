@@ -1,6 +1,8 @@
 package contracts
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -17,7 +19,9 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
@@ -77,6 +81,28 @@ func TestTheCommandTracesAnUnsignedOrder(t *testing.T) {
 	r.verifier.expect("the order", nil, "obey", unhex(signed))
 	for line := range strings.FieldsSeq(r.barge("contract", "trace", "1")) {
 		r.verifier.expect("its headers", nil, "trace", unhex(line))
+	}
+}
+
+// Nodes keep the headers for good, so a verifier that is updated late can still be told. See bug 12103.
+func TestTheCommandTracesAnOrderWhoseBlockHasExpired(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 0), func(o *devnet.Options) { o.BlockInterval, o.Retention = 50*time.Millisecond, 3*time.Second })
+	r := &rollup{Network: n, t: t, node: n.Validators[0]}
+	r.WaitBlocks(2, r.All...)
+	r.orderAll()
+	r.era = r.Status(r.node).Order.Era
+	kept := r.Status(r.node).Order.Height
+	r.Eventually("the order's block has expired", func() error {
+		if _, err := harness.Client(r.node).Block(r.Context(), kept); !errors.Is(err, client.ErrExpired) {
+			return fmt.Errorf("reading it gives %v", err)
+		}
+		return nil
+	})
+	// The first line has the era, the order's height, and the length of its block's header.
+	first := unhex(strings.Fields(r.barge("contract", "trace", "1"))[0])
+	if height := binary.BigEndian.Uint64(first[8:]); height != kept || len(first) <= 20 {
+		t.Errorf("the trace has %d bytes, and begins at %d in place of %d", len(first), height, kept)
 	}
 }
 
