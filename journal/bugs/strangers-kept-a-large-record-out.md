@@ -9,6 +9,8 @@
 
 **Cause.** A large upload must find its size and a reserve of an eighth free, or a group that holds more than that. Token holders are sure of half of the memory for posts. But half of 32 MiB is less than the largest payload with the reserve, so strangers could hold too much to leave room and too little to be evicted.
 
-**Fix.** That memory is at least 44 MiB, half of which holds both. To refuse a stranger's repeat from its headers would not do: a former writer's repeat repairs damaged blobs, and anybody can replay a signature. To leave the reserve out of the comparison still shuts out a payload of 16 MiB.
+**Fix.** An upload that leaves its group within its half needs no reserve, and the memory is 288 KiB larger, so that half of it holds the largest payload.
 
-**Cost.** Under a flood, a node with blocks of under 5.5 MiB may hold 12 MiB more.
+To refuse a stranger's repeat from its headers would not do: a former writer's repeat repairs damaged blobs, and anybody can replay a signature. We first raised the memory to 44 MiB, half of which holds the reserve too. That passed the new test, but cost 12 MiB, and `TestPayloadsThatWaitKeepNoOtherSenderOut` no longer filled it.
+
+**Cost.** While the other group holds its half, a sender's largest payload can leave no room for its own small posts.

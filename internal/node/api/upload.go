@@ -131,7 +131,8 @@ func (u *upload) reserveBy(take func(fair.Client, int, func()) *fair.Claim, byte
 // It refuses at once what would be refused later, so that no upload takes memory and time in vain.
 func (u *upload) reserveOfLarge(bytes, more int) error {
 	l := u.conn.limits
-	if !l.postBytes.Admits(u.payer, bytes+more+l.reserved()) {
+	isSure := l.postBytes.HeldByGroupOf(u.payer)+bytes+more+postOverhead < int(l.postBudget.Load())/2 // The other group must then give way.
+	if !isSure && !l.postBytes.Admits(u.payer, bytes+more+l.reserved()) {
 		return queueFull()
 	}
 	return u.reserveBy(l.postBytes.TakeFromLarger, bytes)

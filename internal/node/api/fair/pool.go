@@ -65,6 +65,16 @@ func (p *Pool) Admits(client Client, amount int) bool {
 	return p.oldestOfLargest().owner.compare(claim.owner) > 0
 }
 
+// HeldByGroupOf returns how much a client's widest group holds.
+func (p *Pool) HeldByGroupOf(client Client) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if a := p.ledger.accounts[0][groupOf(client, 0)]; a != nil {
+		return int(a.amount)
+	}
+	return 0
+}
+
 // IsCrowdedBy reports whether the pool is full, and the next claim would evict one of several that a client has.
 func (p *Pool) IsCrowdedBy(client Client) bool {
 	p.mu.Lock()
