@@ -236,6 +236,8 @@ func (l *liar) proposeRecords(_ *node, m wire.Message) wire.Message {
 			h.Blobs = slices.Clone(h.Blobs)
 			if h.Blobs[i].Number += 100; l.chance(0.5) {
 				h.Positions = positions.After(h.Blobs).Hash()
+			} else {
+				l.world.note("record renumbered", "%s changes nothing else in the header of height %d", l.node, h.Height)
 			}
 			return
 		}

@@ -42,12 +42,17 @@ func TestSeedsWithRacingAppenders(t *testing.T) {
 
 func TestLiesAboutRecordsCostOnlyTheLiarsRounds(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	// A header with true positions and a false number is the rarest of those lies, so the seeds go on until it has been told a few times.
+	for seed, renumbered := uint64(0), 0; seed < 4 || renumbered < 3; seed++ {
+		if seed == 60 {
+			t.Fatalf("only %d records were renumbered", renumbered)
+		}
 		s := plain(seed+1, 4, 1)
 		s.version, s.records, s.liars[1] = chain.CurrentVersion, recordsPlan{isPlanned: true, isOrdered: true}, []string{"false records", "replayed records"}
 		stage(t, s, func(w *world) {
 			w.run(time.Minute)
 			w.calm()
+			renumbered += w.coverage["record renumbered"]
 		}, "lie: false records", "record saved", "appender fenced")
 	}
 }
