@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,20 +26,31 @@ func backupCommand() *cobra.Command {
 		Short:   "Copy a running or stopped node's home and store",
 		Long: `Backup adds a numbered folder to --to, which only you can read. It has the node's
 keys, settings and blocks, and never its signing record. Files that have not
-changed are shared with the backup before. No earlier backup is changed or
-removed. If it is cut short, the next one goes on where it ended.
+changed are shared with the backup before, and are checked again in turn. No
+earlier backup is changed or removed. If it is cut short, the next one goes on
+where it ended.
 
-It exits with 5 if the backup was made, but the node has lost blobs, which it lacks too.`,
+It exits with 5 if the backup was made, but the node has lost blobs, a key or
+another file, which it lacks too.`,
 		Example: "  barge backup --home devnet/v000 --to backup-v000",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if to == "" {
 				return usageErrorf("--to needs a folder")
 			}
+			to, err := filepath.Abs(to) // The report then shows on which disk it is.
+			if err != nil {
+				return err
+			}
 			h, err := home.Load(dir)
 			if err != nil {
 				return err
 			}
+			errMounts := h.CheckMounts()
+			if errMounts != nil && !options.NoStore {
+				return fmt.Errorf("no backup was made: %w; or back up only the home with --no-store", errMounts)
+			}
+			options.Needed, options.IsUnmounted = h.NeededFiles(), errMounts != nil
 			var finish func()
 			options.Progress, finish = showBytes("copying")
 			r, err := backup.Make(cmd.Context(), backup.ForCaller(), h, to, options)
@@ -45,12 +58,9 @@ It exits with 5 if the backup was made, but the node has lost blobs, which it la
 				return fmt.Errorf("no backup was made: %w", explainInterrupt(err))
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s has the home of %s%s.\nIt copied %s, and shares %s with earlier backups.\n", r.Dir, r.Node, andBlocks(r.Backup), megabytes(r.Copied), megabytes(r.Shared))
-			if r.Fuller != nil {
-				cmd.PrintErrf("Warning: the node lacks %d blocks of %s. Keep that backup, which a restore takes the blocks from.\n", r.Store.Lacks(*r.Fuller.Store), r.Fuller.Dir)
-			}
-			if r.Store != nil && r.Store.Damaged > 0 {
-				return exitError{exitTryAgain, fmt.Errorf("the node has lost the blobs of %d blocks from block %d on, and so has this backup: keep the earlier ones, and repeat once the node has repaired them",
-					r.Store.Damaged, r.Store.FirstDamaged)}
+			warnOfBackup(cmd, r)
+			if err := errors.Join(errMounts, lossesOf(r)); err != nil {
+				return exitError{exitTryAgain, err}
 			}
 			return nil
 		},
@@ -62,11 +72,45 @@ It exits with 5 if the backup was made, but the node has lost blobs, which it la
 	return cmd
 }
 
+// warnOfBackup says what a backup lacks although the node has not lost it, and what is wrong with earlier ones.
+func warnOfBackup(cmd *cobra.Command, r backup.Result) {
+	if w := r.Wholeness; !w.IsWhole() && w.Damaged == 0 {
+		cmd.PrintErrf("Warning: the node is still filling (%s), so this backup lacks that too. Its keys and settings are good. Repeat once the node is live.\n", w.Reason())
+	}
+	if s := r.Surplus; s.Backup != nil {
+		cmd.PrintErrf("Warning: the node lacks %d blocks of %s. Keep that backup.\n", s.Blocks, s.Dir)
+	}
+	if r.Fuller != nil {
+		cmd.PrintErrf("A restore takes the blocks from %s.\n", r.Fuller.Dir)
+	}
+	if len(r.Rotten) > 0 {
+		cmd.PrintErrf("Warning: %d files of earlier backups are damaged, such as %s. This backup has copied them anew. Check that disk.\n", len(r.Rotten), r.Rotten[0])
+	}
+	for _, path := range r.LeftOut {
+		cmd.PrintErrf("Note: %s is not in the backup. If you need it, copy it yourself.\n", path)
+	}
+}
+
+// lossesOf says what a backup lacks because its node has lost it, or cannot read it.
+func lossesOf(r backup.Result) (err error) {
+	if len(r.Missing) > 0 {
+		err = fmt.Errorf("this backup lacks %s, which the node has lost or cannot read: keep the earlier ones, and repeat once you have mounted or restored that", strings.Join(r.Missing, ", "))
+	}
+	if r.Store != nil && r.Store.Damaged > 0 {
+		err = errors.Join(err, fmt.Errorf("the node has lost the blobs of %d blocks from block %d on, and so has this backup: keep the earlier ones, and repeat once the node has repaired them",
+			r.Store.Damaged, r.Store.FirstDamaged))
+	}
+	return err
+}
+
 func andBlocks(b *backup.Backup) string {
 	if b.Store == nil || b.Store.Tip == 0 {
 		return ", and no blocks"
 	}
-	return fmt.Sprint(", and its blocks up to ", b.Store.Tip)
+	if held := b.Store.Held; len(held) == 1 && held[0].Low <= b.Store.Kept && held[0].High == b.Store.Tip {
+		return fmt.Sprintf(", and its blocks from %d up to %d", held[0].Low, held[0].High)
+	}
+	return fmt.Sprintf(", and %d of its blocks up to %d", b.Store.Count(), b.Store.Tip)
 }
 
 func megabytes(bytes int64) string { return fmt.Sprintf("%.1f MB", float64(bytes)/1e6) }

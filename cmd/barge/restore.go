@@ -1,17 +1,23 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/backup"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 func init() { register(restoreCommand) }
@@ -34,7 +40,9 @@ and stays. It brings back no signing record, and only the tokens that you name.
 If it is cut short, repeat it. Make sure that the node's old machine stays off.
 
 Of several backups it takes the newest home, and the newest store unless that
-lacks an earlier one's blocks. To choose, name the folder of one backup.`,
+lacks an earlier one's blocks. To choose, name the folder of one backup.
+A damaged file costs only that file: it restores the rest, and exits with 1.
+It exits with 5 if an order gives up some of the blocks that it has restored.`,
 		Example: "  barge restore --from backup-v000 --home devnet/v000\n  barge restore --from backup-v000 --home devnet/f000 --store-only",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.restore(cmd) },
@@ -54,11 +62,14 @@ func (f *restoreFlags) restore(cmd *cobra.Command) error {
 	dir, out := f.target.Dir, cmd.OutOrStdout()
 	if f.from == "" || dir == "" {
 		return usageErrorf("--from and --home each need a folder")
-	} else if isInside(f.from, string(dir)) {
+	} else if isInside(home.Resolve(f.from), home.Resolve(string(dir))) {
 		return usageErrorf("%s is inside the backups, which a node would spoil: choose another --home", dir)
 	}
 	source, err := f.choose()
 	if err != nil {
+		return err
+	}
+	if err := (&home.Home{Dir: dir, Config: f.target.Config}).CheckMounts(); err != nil {
 		return err
 	}
 	if err := durable.MkdirAll(vfs.Default, string(dir)); err != nil {
@@ -73,6 +84,7 @@ func (f *restoreFlags) restore(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	f.target.HasOutlived = outlivedBy(dir)
 	var finish func()
 	f.target.Progress, finish = showBytes("restoring")
 	done, err := backup.Restore(cmd.Context(), disk, source, f.target)
@@ -87,8 +99,11 @@ func (f *restoreFlags) restore(cmd *cobra.Command) error {
 	case source.Store != nil:
 		fmt.Fprintf(out, "The blocks up to %d are from %s.\n", source.Store.Store.Tip, source.Store.Dir)
 	}
+	warnOfRestore(cmd, source, done)
 	if source.Home != nil && source.Home.HasTokens && len(f.target.Tokens) == 0 {
 		fmt.Fprintln(out, "No token was restored. Add new ones, or repeat with --token NAME.")
+	} else if source.Home != nil && !source.Home.HasTokens && f.target.Config.API.OpenPosts {
+		fmt.Fprintln(out, "The backup has api.open_posts and no token. If the node has had one since, add it before the start, or it signs anybody's posts.")
 	}
 	if err = verifyRestored(cmd, dir); len(done.Damaged) > 0 {
 		return errors.Join(fmt.Errorf("%d files of the backup are missing or damaged, such as %s: the rest has been restored", len(done.Damaged), done.Damaged[0]), err)
@@ -121,7 +136,47 @@ func (f *restoreFlags) choose() (backup.Source, error) {
 		return source, err
 	}
 	f.target.Genesis, err = home.ReadGenesis(holderOf(home.GenesisFile).Path(home.GenesisFile))
-	return source, err
+	var order chain.Order
+	if h, err := home.Load(f.target.Dir); err == nil { // Otherwise the check after the restore finds what its order gives up.
+		order, _ = h.Genesis.Obeyed()
+	}
+	return source.For(f.target.Config, order), err
+}
+
+// outlivedBy returns nil unless the home has a store that shows how far it has come.
+func outlivedBy(dir home.Dir) func(path string) bool {
+	h, err := home.Load(dir)
+	if err != nil {
+		return nil
+	}
+	s, err := store.OpenToRead(vfs.Default, h.Dir.Store(), h.Genesis, store.Options{})
+	if err != nil {
+		return nil
+	}
+	defer s.Close()
+	last, _ := s.LastCommit()
+	if order, _ := h.Genesis.Obeyed(); last == nil || last.Certificate.Era < order.Era { // That block may be given up.
+		return nil
+	}
+	return func(path string) bool { return h.HasOutlived(path, last.Header.Brief()) }
+}
+
+// warnOfRestore says how the home differs from what the backups have, and from what the node had.
+func warnOfRestore(cmd *cobra.Command, source backup.Source, done backup.Outcome) {
+	if source.Store != nil {
+		if s := source.SurplusOver(*cmp.Or(done.Survivor, source.Store.Store)); s.Backup != nil {
+			cmd.PrintErrf("Warning: the store lacks %d blocks of %s. Keep that backup.\n", s.Blocks, s.Dir)
+		}
+	}
+	if b := source.Home; b != nil && len(b.Missing) > 0 {
+		cmd.PrintErrf("Warning: %s was made without %s. Earlier backups have stood in for those of the home, as far as they could.\n", b.Dir, strings.Join(b.Missing, ", "))
+	}
+	for _, name := range done.Keyless {
+		cmd.PrintErrf("Note: %s has been deleted from the backup, as a retired key should be.\n", name)
+	}
+	for _, path := range slices.Sorted(maps.Keys(done.Unlinked)) {
+		cmd.PrintErrf("Note: %s was a link to %s, and is now a copy.\n", path, done.Unlinked[path])
+	}
 }
 
 // verifyRestored lets the home lack what its node fetches at its start, as a backup of a running node often does.
@@ -130,7 +185,7 @@ func verifyRestored(cmd *cobra.Command, dir home.Dir) error {
 	if err == nil {
 		err = verifyUntilInterrupted(cmd, h, false)
 	}
-	if exit, ok := errors.AsType[exitError](err); ok && exit.code == exitTryAgain {
+	if exit, ok := errors.AsType[exitError](err); ok && exit.code == exitTryAgain && !errors.Is(err, errGivenUp) {
 		cmd.PrintErrln("Note:", err)
 		return nil
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"math/big"
 	"regexp"
 	"strings"
@@ -21,7 +22,10 @@ func tidyValues(cmd *cobra.Command) {
 		tidyValues(child)
 	}
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
-		if takes, _ := pflag.UnquoteUsage(flag); takes != "" && !pathWord.MatchString(takes) {
+		if takes, _ := pflag.UnquoteUsage(flag); takes == "folder" {
+			flag.Value = localFolder{flag.Value, strings.Contains(flag.Usage, "s3://")}
+			flag.DefValue = strings.TrimPrefix(flag.DefValue, "[]")
+		} else if takes != "" && !pathWord.MatchString(takes) {
 			flag.Value = tidied{flag.Value, cmd.Flags()}
 			flag.DefValue = strings.TrimPrefix(flag.DefValue, "[]") // The help knows this form of an empty default only for its own types.
 		}
@@ -37,6 +41,25 @@ func tidyValues(cmd *cobra.Command) {
 			return work(cmd, args)
 		}
 	}
+}
+
+// localFolder refuses what was surely meant for another place than the current folder, where a command would make it.
+type localFolder struct {
+	pflag.Value
+	takesURLs bool
+}
+
+// elsewhere matches the start of a URL, and of a path on another host as scp takes it. A folder that is named by a time has a colon too.
+var elsewhere = regexp.MustCompile(`^[\w.@+-]+:([^0-9]|$)`)
+
+func (f localFolder) Set(value string) error {
+	switch {
+	case strings.HasPrefix(value, "~"):
+		return fmt.Errorf("nothing has expanded the ~: give the whole path, or ./%s for a folder of that name", value)
+	case elsewhere.MatchString(value) && !(f.takesURLs && strings.Contains(value, "://")):
+		return fmt.Errorf("that is no folder of this machine: mount it and give its path, or give ./%s for a folder of that name", value)
+	}
+	return f.Value.Set(value)
 }
 
 type tidied struct {

@@ -19,6 +19,7 @@ import (
 	"github.com/barge-chain/barge/internal/storage/attestdir"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/filetree"
+	"github.com/barge-chain/barge/internal/storage/followerfile"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -34,10 +35,11 @@ func verifyCommand() *cobra.Command {
 		Short:   "Check a stopped node's whole disk",
 		Long: `Verify checks every header against its parent, every certificate against the
 genesis, every blob against its commitment, the charters, the attestations, the
-revocations and a validator's signing log. It changes nothing, and exits with 1 if
-it finds damage or cannot read something. It says which of the two, and what to do.
+revocations, and a validator's keys and signing log. It changes nothing, and exits
+with 1 if it finds damage or cannot read something. It says which, and what to do.
 It exits with 5 if it finds no damage, but the home lacks something that the node
-must first fetch: charters, attestations, or the newer copy of the signing log.`,
+must first fetch: charters, attestations, the registry, positions, or the newer
+copy of the signing log. It does so too if its order gives up its last block.`,
 		Example: "  barge verify --home devnet/v000\n  barge verify --home devnet/v000 --json | jq .damage",
 		Args:    cobra.NoArgs,
 		RunE:    onStoppedNode(&dir, func(cmd *cobra.Command, h *home.Home) error { return verifyUntilInterrupted(cmd, h, asJSON) }),
@@ -76,13 +78,17 @@ type diskReport struct {
 	SigningLog string   `json:"signing_log"`          // sound, absent, unused, uneven, damaged or unreadable
 	Error      string   `json:"error,omitempty"`
 
-	bounds store.Bounds
+	bounds  store.Bounds
+	wanting error // what else the node needs, that is no damage
 }
 
 func verifyDisk(out io.Writer, h *home.Home, asJSON bool) error {
 	var r diskReport
 	errStore := r.checkStore(h)
-	err := errors.Join(errStore, r.checkLog(h), checkCharters(h), r.checkAttestations(h), checkRevocations(h))
+	if errStore == nil && r.Headers > 0 {
+		errStore = r.checkTip(h)
+	}
+	err := errors.Join(errStore, r.checkKeys(h), r.checkLog(h), checkCharters(h), r.checkAttestations(h), checkRevocations(h), checkFollowers(h))
 	if lacks := r.lacks(); err == nil && lacks != nil {
 		err = exitError{exitTryAgain, lacks}
 	}
@@ -108,10 +114,11 @@ func verifyDisk(out io.Writer, h *home.Home, asJSON bool) error {
 }
 
 // lacks says what is missing that is no damage, since a node which has yet to fetch it looks the same.
-func (r *diskReport) lacks() (err error) {
+func (r *diskReport) lacks() error {
+	err := r.wanting
 	if r.Unchecked > 0 {
-		err = fmt.Errorf("all headers and blobs are sound, but the certificates of %d blocks cannot be checked, since this home lacks their charter: "+
-			"start the node, which fetches it, or says that an order has given those blocks up", r.Unchecked)
+		err = errors.Join(err, fmt.Errorf("all headers and blobs are sound, but the certificates of %d blocks cannot be checked, since this home lacks their charter: "+
+			"start the node, which fetches it, or says that an order has given those blocks up", r.Unchecked))
 	}
 	if r.Unattested > 0 {
 		err = errors.Join(err, fmt.Errorf("%d blocks lack their attestation: start the node, and it fetches those that its peers have", r.Unattested))
@@ -176,6 +183,48 @@ func (r *diskReport) checkStore(h *home.Home) error {
 	return err
 }
 
+var errGivenUp = errors.New("the home's order gives up the store's last block")
+
+// checkTip looks for what would keep the node from going on from a sound store.
+func (r *diskReport) checkTip(h *home.Home) (err error) {
+	order, err := h.ObeyLastOrder()
+	if err != nil {
+		return err
+	}
+	s, err := store.OpenToRead(vfs.Default, h.Dir.Store(), h.Genesis, store.Options{})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	last, err := s.LastCommit()
+	if last == nil {
+		return err
+	}
+	tip := last.Header.Height
+	if kept, known := order.KeptAt(tip); last.Certificate.Era < order.Era && (tip > order.Height || known && kept != last.Certificate.Digest) {
+		r.wanting = fmt.Errorf("%w, %d: run 'barge rewind' before you start the node", errGivenUp, tip)
+	} else if s.AwaitsDocuments() {
+		r.wanting = errors.New("the store has yet to get the registry: start the node, which fetches it")
+	} else if _, err := s.Positions(tip); errors.Is(err, store.ErrNoPositions) && !r.Filling && r.Unchecked == 0 {
+		r.wanting = errors.New("the store lacks the positions of the ordered namespaces: start the node, which fetches them from a peer")
+	}
+	return nil
+}
+
+func (r *diskReport) checkKeys(h *home.Home) error {
+	if suspect, err := h.CheckTicket(); suspect == home.KeyFile {
+		return fmt.Errorf("%s may be damaged, so restore it from a backup: %w", suspect, err)
+	} else if err != nil { // An operator whom only a later charter names may have signed it.
+		r.wanting = errors.Join(r.wanting, fmt.Errorf("%s is damaged, or the home lacks a charter: %w", suspect, err))
+	}
+	mayBeRetired, err := h.CheckKeys()
+	if !mayBeRetired {
+		return err
+	}
+	r.wanting = errors.Join(r.wanting, fmt.Errorf("%w; or if it has been retired, start the node, which fetches the charter that names its newer key", err))
+	return nil
+}
+
 func (r *diskReport) checkLog(h *home.Home) error {
 	if !h.MayValidate() { // It signs nothing, so it would never repair its log either.
 		r.SigningLog = "unused"
@@ -219,6 +268,14 @@ func (r *diskReport) checkAttestations(h *home.Home) error {
 func checkRevocations(h *home.Home) error {
 	if _, err := h.Revocations(); err != nil {
 		return fmt.Errorf("revocations are damaged or unreadable: %w: move that file aside, and the node learns them again from the chain and its peers", err)
+	}
+	return nil
+}
+
+func checkFollowers(h *home.Home) error {
+	copies, _ := h.Followers()
+	if _, err := copies.Read(0); err != nil && h.MayValidate() {
+		return fmt.Errorf("every copy of %s is damaged or unreadable: %w: leave them in place and start the node, which notes the loss and writes them anew", followerfile.Name, err)
 	}
 	return nil
 }

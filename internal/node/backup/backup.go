@@ -17,13 +17,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
-	"path"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/storage/attestdir"
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/filetree"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -32,6 +34,12 @@ import (
 // Options say how a backup is made.
 type Options struct {
 	NoStore bool
+	// Needed is [home.Home.NeededFiles]. A backup names those that it lacks.
+	Needed map[string]bool
+	// IsUnmounted says that a disk with some of the node's data is away. The backup then counts data/ and the state folder as missing.
+	IsUnmounted bool
+	// CheckBytes, if not zero, replaces [usualCheckBytes].
+	CheckBytes int64
 	// Now is the clock that dates the files of the node.
 	Now func() time.Time
 	// Progress, if not nil, is told of the bytes that are copied.
@@ -44,12 +52,21 @@ type Result struct {
 	Copied, Shared int64 // bytes that were written, and that the backup before has too
 	// Fuller is an earlier backup that a restore would take the store from, or nil.
 	Fuller *Backup
+	// Surplus is what earlier backups have beyond this one.
+	Surplus Surplus
+	// Wholeness is that of the copy of the store.
+	Wholeness store.Wholeness
+	// LeftOut has the paths of the unknown folders in data/, and of the files outside the home that the settings name.
+	LeftOut []string
+	// Rotten has the paths of files in earlier backups that have failed their checksums. This one has its own copies.
+	Rotten []string
 }
 
 // Make adds a backup of a node, running or not, to a folder. It changes neither the node's files nor any earlier backup.
 // After a failure or a power cut, the next call goes on with the files that are done.
 func Make(ctx context.Context, fs vfs.FS, h *home.Home, to string, o Options) (Result, error) {
-	if err := checkApart(h, to); err != nil {
+	places := placesOf(fs, h.Dir, h.Config, to)
+	if err := places.checkApart(to); err != nil {
 		return Result{}, err
 	}
 	if err := durable.MkdirAll(fs, to); err != nil {
@@ -66,7 +83,7 @@ func Make(ctx context.Context, fs vfs.FS, h *home.Home, to string, o Options) (R
 		return Result{}, err
 	}
 	order, _ := h.Genesis.Obeyed()
-	m := manifest{Format: format, Node: h.Config.Name, IsSigner: h.Config.Signer.Listen != "", Genesis: h.Genesis.Hash(), Era: order.Era, Time: o.Now().UTC()}
+	m := manifest{Format: format, Node: h.Config.Name, IsSigner: h.Config.Signer.Listen != "", Genesis: h.Genesis.Hash(), Era: order.Era, Order: order, Time: o.Now().UTC()}
 	for _, b := range earlier.sound {
 		if b.Genesis != m.Genesis || b.Node != m.Node || b.IsSigner != m.IsSigner {
 			return Result{}, fmt.Errorf("%s is a backup of another node, signer or chain: give each its own folder", b.Dir)
@@ -82,27 +99,36 @@ func Make(ctx context.Context, fs vfs.FS, h *home.Home, to string, o Options) (R
 		return Result{}, err
 	}
 	defer d.close()
+	var r Result
 	if !o.NoStore {
-		held, err := store.Copy(fs, h.Dir.Store(), h.Genesis, part{d, storePart})
+		_, err := store.Copy(fs, h.Dir.Store(), h.Genesis, part{d, storePart})
 		if err = errors.Join(err, checkStore(fs, h.Dir, earlier.sound)); err != nil {
 			return Result{}, err
 		}
-		m.Store, m.Era = &held, max(m.Era, held.Era)
+		if m.Store, r.Wholeness, err = d.audit(h); err != nil {
+			return Result{}, err
+		}
+		m.Era = max(m.Era, m.Store.Era)
 	}
 	// The home comes second, so that it has the keys, charters and attestations for all of the store's blocks.
-	if err := copyHome(d, h, o.NoStore); err != nil {
+	rest := &homeCopy{draft: d, home: h, places: places, options: o}
+	if err := rest.copyAll(); err != nil {
 		return Result{}, err
 	}
 	if m.HasTokens, err = exists(fs, string(h.Dir.Tokens())); err != nil {
 		return Result{}, err
 	}
-	b, err := d.seal(m, fs.PathJoin(to, nameOf(earlier.last+1, m.Time)))
-	if err != nil {
+	m.HasTokens, m.Links, m.Missing = m.HasTokens || d.missing[tokens], rest.links, slices.Sorted(maps.Keys(d.missing))
+	if r.Backup, err = d.seal(m, fs.PathJoin(to, nameOf(earlier.last+1, m.Time))); err != nil {
 		return Result{}, err
 	}
-	r := Result{Backup: b, Copied: d.copied, Shared: d.shared}
-	if fullest := fullestOf(append(earlier.sound, b)); fullest != b && !o.NoStore {
-		r.Fuller = fullest
+	r.Copied, r.Shared, r.LeftOut, r.Rotten = d.copied, d.shared, rest.leftOut, d.rotten
+	if !o.NoStore {
+		all := append(earlier.sound, r.Backup)
+		if r.Surplus = surplusOf(all, *m.Store, wishes{}); fullestOf(all, wishes{}) != r.Backup {
+			r.Fuller = fullestOf(all, wishes{})
+		}
+		r.Wholeness.Uncopied = attestdir.NewSlots(fs, fs.PathJoin(r.Dir, attestations)).Owes()
 	}
 	return r, nil
 }
@@ -115,25 +141,10 @@ func checkStore(fs vfs.FS, dir home.Dir, earlier []*Backup) error {
 		return fmt.Errorf("the copy of a store into %s is unfinished: finish the restore first", dir.Store())
 	}
 	index, err := filetree.List(fs, fs.PathJoin(dir.Store(), "index"), nil)
-	if last := fullestOf(earlier); err == nil && len(index) == 0 && last != nil && last.Store.Tip > 0 {
+	if last := fullestOf(earlier, wishes{}); err == nil && len(index) == 0 && last != nil && last.Store.Tip > 0 {
 		return fmt.Errorf("%s has no index, though it had %d blocks: mount its disk, start the node, or back up only the home with --no-store", dir.Store(), last.Store.Tip)
 	}
 	return err
-}
-
-func copyHome(d *draft, h *home.Home, noStore bool) error {
-	for name, dir := range foldersOf(h.Dir, h.Config) {
-		names, err := filetree.List(d.fs, dir, func(file string, isFolder bool) bool {
-			return isLeftOut(h, d.fs.PathJoin(dir, file), path.Join(name, file), isFolder) || noStore && goesWithStore(path.Join(name, file))
-		})
-		if err != nil {
-			return err
-		}
-		if err := (part{d, name}).mirror(dir, names); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func exists(fs vfs.FS, path string) (bool, error) {

@@ -205,7 +205,7 @@ func TestNoStoreFromBeforeAnOrderGoesBeforeOneFromAfterIt(t *testing.T) {
 	n.runTo(2)
 	after := n.backUp()
 	after.Era = 1
-	if fullestOf([]*Backup{before.Backup, after.Backup}) != after.Backup {
+	if fullestOf([]*Backup{before.Backup, after.Backup}, wishes{}) != after.Backup {
 		t.Error("a restore would bring back the blocks that were given up")
 	}
 }
@@ -277,7 +277,7 @@ func FuzzManifest(f *testing.F) {
 			}
 		})
 		if err == nil {
-			fullestOf([]*Backup{b, b})
+			fullestOf([]*Backup{b, b}, wishes{})
 		}
 	})
 }

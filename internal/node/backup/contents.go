@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"fmt"
 	"iter"
 	"path"
 	"path/filepath"
@@ -13,7 +12,7 @@ import (
 )
 
 // This file says which of a node's files a backup has, and which of those a restore puts back.
-// A file that it does not know is copied and restored, unless that is in a folder of data/.
+// A file that it does not know is copied and restored, unless that is in a folder of data/ and no setting names it.
 
 // The parts of a backup.
 const homePart, statePart, storePart = "home", "state", "store"
@@ -23,6 +22,7 @@ const (
 	attestations = dataFolder + "/attestations"
 	abandoned    = dataFolder + "/abandoned"
 	tokens       = homePart + "/tokens"
+	keysFolder   = homePart + "/" + home.KeysFolder
 	configFile   = homePart + "/" + home.ConfigFile
 )
 
@@ -43,15 +43,27 @@ func hasStateApart(dir home.Dir, c home.Config) bool {
 	return !isSame(state, string(dir)) && !isSame(state, dir.Data())
 }
 
-// isLeftOut reports whether a file or folder of a node, which would have some name in a backup, stays out of it.
-func isLeftOut(h *home.Home, file, name string, isFolder bool) bool {
-	if isFolder {
-		return path.Dir(name) == dataFolder && !slices.Contains(dataFolders, name) ||
-			hasStateApart(h.Dir, h.Config) && isSame(file, h.Dir.Path(h.Config.Storage.StateDir)) ||
-			slices.ContainsFunc(h.Config.Storage.ColdPaths(), func(disk string) bool { return isSame(file, disk) })
+// namedFiles returns the files that the settings name: those in the home by their names there, and the paths of the others.
+func namedFiles(dir home.Dir, c home.Config) (inside, outside []string) {
+	whole, _ := filepath.Abs(string(dir)) // It fails only without a working folder.
+	for _, file := range c.NamedFiles() {
+		name := filepath.Clean(file)
+		for _, folder := range []string{whole, home.Resolve(whole)} {
+			if within, err := filepath.Rel(folder, file); err == nil && filepath.IsLocal(within) {
+				name = within
+			}
+		}
+		if filepath.IsLocal(name) {
+			inside = append(inside, name)
+		} else {
+			outside = append(outside, dir.Path(file))
+		}
 	}
-	return isOfOneMoment(name)
+	return inside, outside
 }
+
+// isOfOneMachine holds for the list of mount points, which the next machine need not have.
+func isOfOneMachine(name string) bool { return name == path.Join(homePart, home.MountsFile) }
 
 // isOfOneMoment holds for the files that would do harm at any later time, and for their drafts.
 // An old signing record lacks the latest votes, an order to recover is about one stall, and the note of a restore about one restore.
@@ -61,6 +73,10 @@ func isOfOneMoment(name string) bool {
 }
 
 func isIn(folder, name string) bool { return name == folder || strings.HasPrefix(name, folder+"/") }
+
+func isInAny(folders []string, name string) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool { return isIn(folder, name) })
+}
 
 // goesWithStore holds for what is as large as the store, and as public.
 func goesWithStore(name string) bool {
@@ -74,34 +90,10 @@ func isEvidence(name string) bool {
 }
 
 func isVotingKey(name string) bool {
-	return strings.HasPrefix(name, path.Join(homePart, home.KeysFolder, string(home.Voting)))
+	return strings.HasPrefix(name, path.Join(keysFolder, string(home.Voting)))
 }
 
-// checkApart refuses a folder of backups that would become a part of the next one.
-func checkApart(h *home.Home, to string) error {
-	folders := []string{h.Dir.Data(), h.Dir.Store()}
-	for _, folder := range foldersOf(h.Dir, h.Config) {
-		folders = append(folders, folder)
-	}
-	for _, folder := range folders {
-		if inside, err := filepath.Rel(resolve(folder), resolve(to)); err == nil && filepath.IsLocal(inside) {
-			return fmt.Errorf("%s is inside %s, which is to be copied: choose a folder on another disk", to, folder)
-		}
-	}
-	return nil
-}
-
-func isSame(a, b string) bool { return resolve(a) == resolve(b) }
-
-// resolve returns an absolute path, without symbolic links in as much of it as exists.
-func resolve(file string) string {
-	if whole, err := filepath.Abs(file); err == nil {
-		file = whole
-	}
-	if real, err := filepath.EvalSymlinks(file); err == nil {
-		return real
-	} else if parent := filepath.Dir(file); parent != file {
-		return filepath.Join(resolve(parent), filepath.Base(file))
-	}
-	return file
+// isKey holds for the files that may have a key which has since been retired, and which the operator has then deleted from the backups.
+func isKey(name string) bool {
+	return isIn(keysFolder, name) || name == path.Join(homePart, home.KeyFile)
 }

@@ -20,6 +20,8 @@ import (
 
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/filetree"
+	"github.com/barge-chain/barge/internal/storage/sectors"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 const draftFolder = "unfinished"
@@ -45,6 +47,9 @@ type draft struct {
 	progress vfs.File
 
 	earlier map[string]link // the files of the last backup that has each part
+	due     map[string]bool // those of them that are read again before they are shared
+	rotten  []string        // the paths of those that have failed that check
+	missing map[string]bool // as in a [manifest]
 
 	copied, shared int64
 }
@@ -55,11 +60,11 @@ type link struct {
 }
 
 func openDraft(ctx context.Context, fs vfs.FS, to string, earlier []*Backup, o Options) (*draft, error) {
-	d := &draft{copier: newCopier(ctx, fs, o.Progress), dir: fs.PathJoin(to, draftFolder), now: o.Now, files: map[string]file{}, earlier: map[string]link{}}
+	d := &draft{copier: newCopier(ctx, fs, o.Progress), dir: fs.PathJoin(to, draftFolder), now: o.Now, files: map[string]file{}, earlier: map[string]link{}, missing: map[string]bool{}}
 	if o.NoStore { // It must not undo days of work on a store.
 		d.dir += "-home"
 	}
-	for _, b := range slices.Compact([]*Backup{fullestOf(earlier), lastWithStore(earlier), lastOf(earlier)}) {
+	for _, b := range slices.Compact([]*Backup{fullestOf(earlier, wishes{}), lastWithStore(earlier), lastOf(earlier)}) {
 		if b != nil {
 			files, _ := b.files(fs) // What cannot be shared is copied.
 			for _, f := range files {
@@ -67,6 +72,7 @@ func openDraft(ctx context.Context, fs vfs.FS, to string, earlier []*Backup, o O
 			}
 		}
 	}
+	d.due = dueForCheck(d.earlier, cmp.Or(o.CheckBytes, usualCheckBytes))
 	if err := durable.MkdirAll(fs, d.dir); err != nil {
 		return nil, err
 	}
@@ -145,6 +151,9 @@ func (d *draft) copy(name string, from vfs.File) error {
 		if err := d.write(name, io.NewSectionReader(from, 0, size)); err != nil {
 			return err
 		}
+		if sectors.HasBadSector(from) { // It is not noted, so the next backup tries again.
+			return d.noteBadSector(name)
+		}
 		if info, err = from.Stat(); err != nil {
 			return err
 		}
@@ -157,11 +166,30 @@ func (d *draft) copy(name string, from vfs.File) error {
 	}
 }
 
-// share fails if the earlier backup has lost the file, or the file system has no hard links.
+// noteBadSector keeps what could be read of a file that a node can repair. Of blobs, the audit tells which blocks that costs.
+func (d *draft) noteBadSector(name string) error {
+	if within, isOfStore := strings.CutPrefix(name, storePart+"/"); !isOfStore || !store.HasBlobs(within) {
+		d.missing[name] = true
+	}
+	if goesWithStore(name) {
+		return nil
+	}
+	return d.remove(name)
+}
+
+// share fails if the earlier backup's file is lost or rotten, or the file system has no hard links.
 func (d *draft) share(l link) error {
 	from := d.fs.PathJoin(l.dir, l.Name)
 	if !d.hasSize(from, l.Size) {
 		return os.ErrNotExist
+	}
+	if d.due[l.Name] {
+		if err := d.check(from, l.file); err != nil {
+			delete(d.earlier, l.Name)
+			d.rotten = append(d.rotten, from)
+			return err
+		}
+		l.Read = d.now().Unix()
 	}
 	if err := cmp.Or(d.remove(l.Name), d.makeParent(d.path(l.Name))); err != nil {
 		return err
@@ -184,7 +212,7 @@ func (d *draft) write(name string, from io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("cannot copy %s: %w", name, err)
 	}
-	f.Name = name
+	f.Name, f.Read = name, d.now().Unix()
 	d.files[name], d.copied = f, d.copied+f.Size
 	return nil
 }
@@ -269,7 +297,7 @@ func (p part) Drop(isGone func(name string) bool) error {
 func (p part) mirror(dir string, names []string) error {
 	copied := map[string]bool{}
 	for _, name := range names {
-		from, err := p.draft.fs.Open(p.draft.fs.PathJoin(dir, name))
+		from, err := sectors.Open(p.draft.fs, p.draft.fs.PathJoin(dir, name))
 		if errors.Is(err, os.ErrNotExist) { // It was a draft of the node's.
 			continue
 		} else if err != nil {

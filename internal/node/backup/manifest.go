@@ -36,7 +36,13 @@ type manifest struct {
 	// HasTokens says that posts needed a token, even if all had been revoked.
 	HasTokens bool            `json:"tokens"`
 	Store     *store.Holdings `json:"store,omitempty"` // nil if only the home was copied
-	Files     int             `json:"files"`
+	// Order is the last that the home had. It tells which blocks of the earlier backups are given up.
+	Order chain.Order `json:"order,omitzero"`
+	// Missing names the files and folders that the node should have, and could not give whole.
+	Missing []string `json:"missing,omitempty"`
+	// Links has the targets of the home's symbolic links, by their names. The backup has what they led to.
+	Links map[string]string `json:"links,omitempty"`
+	Files int               `json:"files"`
 }
 
 // file describes one of a backup's.
@@ -46,10 +52,14 @@ type file struct {
 	Checksum uint32 `json:"crc32c"`
 	// Changed is the original's time of modification in nanoseconds, or zero if that does not show whether it has changed since.
 	Changed int64 `json:"changed,omitempty"`
+	// Read is the time, in seconds, of the backup that has written it or has last read it again.
+	Read int64 `json:"read,omitempty"`
+	// IsProved says that the blobs in it have been checked against their commitments.
+	IsProved bool `json:"proved,omitempty"`
 }
 
 func (f file) appendLine(to []byte) []byte {
-	line, _ := json.Marshal(f) // It has only numbers and a string.
+	line, _ := json.Marshal(f) // It has only plain values.
 	return append(append(to, line...), '\n')
 }
 
@@ -152,17 +162,4 @@ func numberOf(name string) int {
 		return 0
 	}
 	return int(number)
-}
-
-// fullestOf returns the backup to take a store from, or nil. That is the newest, unless it lacks more of an earlier one's
-// blocks than it adds, as when it was made of a new disk. None from before an order goes before one from after it.
-func fullestOf(backups []*Backup) (best *Backup) {
-	for _, b := range slices.Backward(backups) {
-		switch {
-		case b.Store == nil:
-		case best == nil, b.Era >= best.Era && best.Store.Lacks(*b.Store) > b.Store.Lacks(*best.Store):
-			best = b
-		}
-	}
-	return best
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,30 +17,10 @@ import (
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/filetree"
+	"github.com/barge-chain/barge/internal/storage/sectors"
 	"github.com/barge-chain/barge/internal/storage/store"
+	"github.com/barge-chain/barge/internal/text"
 )
-
-// Source is what a restore takes its parts from. Either may be nil, and that part is then left alone.
-type Source struct{ Home, Store *Backup }
-
-// Find returns the source for a folder that is one backup, or has several. Of those it takes the newest home and the fullest store.
-func Find(fs vfs.FS, dir string) (Source, error) {
-	if b, err := read(fs, dir, nil); err == nil && !strings.HasPrefix(fs.PathBase(dir), draftFolder) {
-		return Source{b, fullestOf([]*Backup{b})}, nil
-	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return Source{}, err
-	}
-	all, err := list(fs, dir)
-	switch {
-	case err != nil:
-		return Source{}, err
-	case all.unread != nil: // An earlier one may lack a key, so that is the operator's choice.
-		return Source{}, fmt.Errorf("the newest backup cannot be read: %w: name the folder of an earlier one", all.unread)
-	case len(all.sound) == 0:
-		return Source{}, fmt.Errorf("%s has no finished backup: name the folder that barge backup wrote to", dir)
-	}
-	return Source{lastOf(all.sound), fullestOf(all.sound)}, nil
-}
 
 // HomeDir returns where the backup has the node's settings and genesis.
 func (b *Backup) HomeDir() home.Dir { return home.Dir(path.Join(b.Dir, homePart)) }
@@ -53,6 +32,8 @@ type Target struct {
 	Genesis *chain.Genesis
 	// Tokens names those to bring back. Any other may have been revoked since.
 	Tokens []string
+	// HasOutlived, if not nil, is [home.Home.HasOutlived] for a home that has survived. No such key comes back.
+	HasOutlived func(path string) bool
 	// Progress is as in [Options].
 	Progress func(bytes int64)
 	// HotBytes, if not zero, replaces [usualHotBytes].
@@ -70,12 +51,16 @@ type Outcome struct {
 	// Damaged names the files of the store and the attestations that the backup has lost, or that failed their checksums.
 	// The node can repair them, so the rest was restored all the same.
 	Damaged []string
+	// Keyless names the files of keys that have been deleted from the backup, as a retired key should be. Only the charters tell whether the node needs one.
+	Keyless []string
+	// Unlinked has the targets of the links that are now plain copies, by their paths.
+	Unlinked map[string]string
 }
 
 // Restore puts back what a stopped node lacks, and replaces nothing. It can be repeated after a failure or a power cut.
 // Until it has ended, no node starts on a store that it has begun, or on a home whose settings it has yet to restore.
 func Restore(ctx context.Context, fs vfs.FS, from Source, to Target) (Outcome, error) {
-	r := &restorer{copier: newCopier(ctx, fs, to.Progress), Target: to}
+	r := &restorer{copier: newCopier(ctx, fs, to.Progress), Target: to, earlier: from.earlier}
 	homeFiles, storeFiles, err := r.plan(from)
 	if err != nil {
 		return r.Outcome, err
@@ -97,7 +82,10 @@ func Restore(ctx context.Context, fs vfs.FS, from Source, to Target) (Outcome, e
 	if isOurs {
 		err = r.restoreStore(from.Store, storeFiles)
 	} else if from.Store != nil {
-		err = r.keepSurvivor(from.Store, storeFiles)
+		err = r.keepSurvivor(from, storeFiles)
+	}
+	if len(r.lost) > 0 {
+		err = errors.Join(fmt.Errorf("no backup has a copy of %s that passes its checksum: the rest of the home has been restored", strings.Join(r.lost, ", ")), err)
 	}
 	return r.Outcome, err
 }
@@ -106,7 +94,9 @@ type restorer struct {
 	copier
 	Target
 	Outcome
-	cold map[string]string // the paths of the store's files that go to cold disks
+	cold    map[string]string // the paths of the store's files that go to cold disks
+	earlier []*Backup         // than the one that the home is from, the oldest first
+	lost    []string          // the home's files that could not be restored
 }
 
 // plan returns the files to put back, or refuses before anything is written.
@@ -123,7 +113,7 @@ func (r *restorer) plan(from Source) (homeFiles, storeFiles []file, err error) {
 	if from.Home == nil {
 		return nil, storeFiles, nil
 	}
-	if homeFiles, err = from.Home.files(r.fs); err != nil {
+	if homeFiles, err = r.filesOf(from.Home); err != nil {
 		return nil, nil, err
 	}
 	var asked []string
@@ -133,8 +123,15 @@ func (r *restorer) plan(from Source) (homeFiles, storeFiles []file, err error) {
 			return nil, nil, fmt.Errorf("%s has no token named %q", from.Home.Dir, name)
 		}
 	}
+	places := placesOf(r.fs, r.Dir, r.Config, r.fs.PathDir(from.Home.Dir))
+	named, _ := namedFiles(r.Dir, r.Config)
 	homeFiles = slices.DeleteFunc(homeFiles, func(f file) bool {
-		return goesWithStore(f.Name) || isEvidence(f.Name) || isOfOneMoment(f.Name) || isIn(tokens, f.Name) && !slices.Contains(asked, f.Name) ||
+		if slices.Contains(named, strings.TrimPrefix(f.Name, homePart+"/")) {
+			return false
+		}
+		return goesWithStore(f.Name) || isEvidence(f.Name) || isOfOneMoment(f.Name) || isOfOneMachine(f.Name) || places.hasAlias(f.Name, r.place) ||
+			isIn(tokens, f.Name) && !slices.Contains(asked, f.Name) ||
+			isKey(f.Name) && r.HasOutlived != nil && r.HasOutlived(r.fs.PathJoin(from.Home.Dir, f.Name)) ||
 			isVotingKey(f.Name) && r.Config.Signer.Address != "" // The node has had a signer since.
 	})
 	return homeFiles, storeFiles, r.checkOwner(from.Home)
@@ -145,11 +142,16 @@ func (r *restorer) checkOwner(b *Backup) error {
 	own, errOwn := durable.ReadFile(r.fs, r.Dir.Path(home.KeyFile))
 	theirs, errTheirs := durable.ReadFile(r.fs, b.HomeDir().Path(home.KeyFile))
 	_, errKeys := r.fs.Stat(r.Dir.Path(home.KeysFolder))
-	hasOtherKey := errOwn == nil && errTheirs == nil && errKeys != nil && !bytes.Equal(bytes.TrimSpace(own), bytes.TrimSpace(theirs))
+	hasOtherKey := errOwn == nil && errTheirs == nil && errKeys != nil && !isSameKey(own, theirs)
 	if hasOtherKey || r.Config.Name != b.Node || (r.Config.Signer.Listen != "") != b.IsSigner {
 		return fmt.Errorf("%s is the home of another node than %s, whose backup this is: choose an empty folder, or take only the blocks with --store-only", r.Dir, b.Node)
 	}
 	return nil
+}
+
+// isSameKey allows for a file that an editor has saved again, as [home.ReadKey] does.
+func isSameKey(a, b []byte) bool {
+	return strings.EqualFold(text.Tidy(string(a)), text.Tidy(string(b)))
 }
 
 // place returns the path at the node of a backup's file.
@@ -180,7 +182,7 @@ func (r *restorer) restoreHome(b *Backup, files []file) error {
 			if (f.Name == configFile) != isLast {
 				continue
 			}
-			if err := r.add(b, f); err != nil {
+			if err := r.addToHome(b, f); err != nil {
 				return err
 			}
 		}
@@ -195,12 +197,12 @@ func (r *restorer) restoreHome(b *Backup, files []file) error {
 var errDamaged = errors.New("it is missing from the backup, or fails its checksum")
 
 // add puts a file in place whole, unless one is there.
-func (r *restorer) add(b *Backup, f file) error {
+func (r *restorer) add(b *Backup, f file) (wasThere bool, _ error) {
 	to := r.place(f.Name)
 	draft := to + ".restoring"
 	found, err := exists(r.fs, to)
 	if err = cmp.Or(err, r.makeParent(to)); err != nil {
-		return err
+		return found, err
 	}
 	if !found {
 		if err = r.fetch(b, f, draft); err == nil {
@@ -208,19 +210,17 @@ func (r *restorer) add(b *Backup, f file) error {
 		}
 	}
 	if left, _ := exists(r.fs, draft); left { // It may be a copy of a key.
-		err = errors.Join(err, r.fs.Remove(draft))
+		if err := r.fs.Remove(draft); err != nil {
+			return found, err
+		}
 	}
-	switch {
-	case goesWithStore(f.Name):
-		return r.tolerate(f, err)
-	case errors.Is(err, errDamaged):
-		return fmt.Errorf("%w: name the folder of an earlier backup", err)
-	case found:
-		r.Stayed++
-	default:
-		r.Restored++
-	}
-	return err
+	return found, err
+}
+
+// addBesideStore is for attestations.
+func (r *restorer) addBesideStore(b *Backup, f file) error {
+	_, err := r.add(b, f)
+	return r.tolerate(f, err)
 }
 
 func (r *restorer) tolerate(f file, err error) error {
@@ -231,15 +231,15 @@ func (r *restorer) tolerate(f file, err error) error {
 	return err
 }
 
-// fetch copies a backup's file to a path, even if it turns out damaged.
+// fetch copies a backup's file to a path, even if it turns out damaged. A bad sector reads as zeros, which fail the checksum.
 func (r *restorer) fetch(b *Backup, f file, to string) error {
 	name := r.fs.PathJoin(b.Dir, f.Name)
-	from, err := r.fs.Open(name)
+	from, err := sectors.Open(r.fs, name)
 	if errors.Is(err, os.ErrNotExist) {
 		if _, err := r.fs.Stat(r.fs.PathJoin(b.Dir, manifestFile)); err != nil { // Its disk has gone, which is no damage.
 			return err
 		}
-		return fmt.Errorf("%s: %w", name, errDamaged)
+		return fmt.Errorf("%s: %w: %w", name, errDamaged, os.ErrNotExist)
 	} else if err != nil {
 		return err
 	}
@@ -303,7 +303,7 @@ func (r *restorer) restoreStore(b *Backup, files []file) error {
 		if isIn(storePart, f.Name) {
 			err = r.tolerate(f, r.replace(b, f))
 		} else {
-			err = r.add(b, f)
+			err = r.addBesideStore(b, f)
 		}
 		if err != nil {
 			return err
@@ -342,26 +342,30 @@ func (r *restorer) confirm(path string, f file) bool {
 }
 
 // keepSurvivor fails if the store that is there lacks blocks of the backup's. Only the operator can tell whether its disk is merely not mounted.
-func (r *restorer) keepSurvivor(b *Backup, files []file) error {
+func (r *restorer) keepSurvivor(from Source, files []file) error {
 	const advice = "If its volumes are mounted, move all its files and data/attestations aside, keep them, and repeat. Or start the node, which fetches what its peers still have"
 	s, err := store.OpenToRead(r.fs, r.Dir.Store(), r.Genesis, store.Options{})
 	var held store.Holdings
 	if err == nil {
-		held, err = s.Holdings()
+		if held, err = s.Holdings(); err == nil {
+			held.Kept, err = firstKept(s, r.Config)
+		}
 		err = errors.Join(err, s.Close())
 	}
 	if err != nil {
 		return fmt.Errorf("a store is there, and stays, but it cannot be read: %w. %s", err, advice)
 	}
-	if r.Survivor = &held; held.Lacks(*b.Store) > 0 {
-		return fmt.Errorf("a store is there, and stays, but it lacks %d blocks that the backup has. %s", held.Lacks(*b.Store), advice)
+	b := from.Store
+	r.Survivor = &held
+	if lacks := from.wishes.lacks(held, *b.Store); lacks > 0 {
+		return fmt.Errorf("a store is there, and stays, but it lacks %d blocks that the backup has. %s", lacks, advice)
 	}
 	if held.Era != b.Store.Era { // The backup's attestations may be of blocks that have been given up.
 		return nil
 	}
 	for _, f := range files {
 		if isIn(attestations, f.Name) {
-			if err := r.add(b, f); err != nil {
+			if err := r.addBesideStore(b, f); err != nil {
 				return err
 			}
 		}

@@ -237,7 +237,11 @@ func TestARestoreNoticesARottenBackup(t *testing.T) {
 	if found, _ := exists(n.disk, nodeDir+"/node.key"); found {
 		t.Error("a false key is in place, and a repeat would keep it")
 	}
+	if isMarked, _ := exists(n.disk, n.mark()); isMarked || len(n.contents(n.disk, n.home.Dir.Store())) != len(n.contents(n.disk, r.Dir+"/store")) {
+		t.Error("the false key has cost the store too")
+	}
 
+	n.remove(nodeDir, stateDir)
 	rot("home/node.key")
 	rot("store/blobs/0000000001.seg")
 	n.remove(r.Dir + "/store/blobs/0000000002.seg")

@@ -191,14 +191,14 @@ func (h *Home) SpareNetworkKey() (spare chain.PrivateKey, found bool) {
 //
 // It erases nothing unless the block names the charters that the home knows. Under any others a key that still votes could seem retired.
 func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ error) {
-	height, uptime := tip.Height, tip.Uptime
+	height := tip.Height
 	inForce, unknown := h.Genesis.CharterNamed(height, tip.Charter)
 	if unknown != nil || inForce.Number == 0 {
 		return nil, nil
 	}
 	erasing.Lock()
 	defer erasing.Unlock()
-	readyAt, err := h.readiness(height)
+	isNeeded, err := h.needsKeyAt(tip)
 	if err != nil {
 		return nil, err
 	}
@@ -206,10 +206,6 @@ func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ e
 	current, hasLeft := network.Public(), inForce.IndexOfName(h.Config.Name) < 0
 	var failures []error // One file that cannot be read or erased keeps no other key on the disk.
 	var staying []chain.PublicKey
-	isNeeded := func(key chain.PublicKey) bool {
-		at, last := max(readyAt[key], readyAt[everyKey]), h.lastUse(key)
-		return at > 0 && height <= at+longestReadiness || last == nil || !last.IsBeyondOrdersBy(height, uptime) || h.owesHandover(key)
-	}
 	hasRetired := hasLeft && h.HasRetired(current, height)
 	erasesCurrent := hasRetired && !isNeeded(current) // It is asked once, since a hand-over may come meanwhile.
 	// A signer makes its next key only once it cannot return with this one. Its node lacks that key, so no rotation may take it.
@@ -241,6 +237,15 @@ func (h *Home) EraseRetiredKeys(tip *chain.Brief) (erased []chain.PublicKey, _ e
 	}
 	erased = slices.DeleteFunc(erased, func(key chain.PublicKey) bool { return slices.Contains(staying, key) })
 	return erased, errors.Join(append(failures, h.completeKeysFolder(inForce, network))...)
+}
+
+// needsKeyAt returns the condition that a key may still be needed after a block.
+func (h *Home) needsKeyAt(tip *chain.Brief) (func(chain.PublicKey) bool, error) {
+	readyAt, err := h.readiness(tip.Height)
+	return func(key chain.PublicKey) bool {
+		at, last := max(readyAt[key], readyAt[everyKey]), h.lastUse(key)
+		return at > 0 && tip.Height <= at+longestReadiness || last == nil || !last.IsBeyondOrdersBy(tip.Height, tip.Uptime) || h.owesHandover(key)
+	}, err
 }
 
 // eraseTarget removes the file that holds a key, if its path is only a symbolic link to that.

@@ -17,6 +17,7 @@ const maxDepth = 16
 
 // List returns the names of the plain files below dir, relative to it and in order. It follows symbolic links.
 // It leaves out whatever vanishes meanwhile, a volume's lost+found, and each file or folder for which skip, if not nil, holds.
+// Any other link that leads nowhere is an error, since its volume may only be away.
 func List(fs vfs.FS, dir string, skip func(name string, isFolder bool) bool) (names []string, _ error) {
 	var visit func(folder string) error
 	visit = func(folder string) error {
@@ -32,6 +33,8 @@ func List(fs vfs.FS, dir string, skip func(name string, isFolder bool) bool) (na
 			name := path.Join(folder, entry)
 			info, err := fs.Stat(fs.PathJoin(dir, name))
 			switch {
+			case errors.Is(err, os.ErrNotExist) && leadsNowhere(fs.PathJoin(dir, name)) && (skip == nil || !skip(name, false)):
+				err = fmt.Errorf("%s is a link that leads nowhere: mount its volume, or remove the link", fs.PathJoin(dir, name))
 			case err != nil, entry == "lost+found", skip != nil && skip(name, info.IsDir()):
 			case info.IsDir():
 				err = visit(name)
@@ -46,6 +49,11 @@ func List(fs vfs.FS, dir string, skip func(name string, isFolder bool) bool) (na
 	}
 	err := visit("")
 	return names, err
+}
+
+func leadsNowhere(path string) bool {
+	_, err := os.Readlink(path)
+	return err == nil
 }
 
 func unlessGone(err error) error {

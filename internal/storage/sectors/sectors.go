@@ -45,6 +45,21 @@ func ReadFile(fs vfs.FS, path string) (data []byte, hasBadSector bool, err error
 	return data, hasBadSector, err
 }
 
+// HasBadSector reports whether a file of a wrapped file system has given zeros for one.
+func HasBadSector(file vfs.File) bool {
+	f, isWrapped := file.(*sectorFile)
+	if !isWrapped {
+		return false
+	}
+	_, found := f.fs.reported.Load(f.path)
+	return found
+}
+
+// Open opens one file as a wrapped file system would, and warns of nothing: see [HasBadSector].
+func Open(fs vfs.FS, path string) (vfs.File, error) {
+	return Wrap(fs, slog.New(slog.DiscardHandler)).Open(path)
+}
+
 type sectorFS struct {
 	vfs.FS
 	logger   *slog.Logger

@@ -17,6 +17,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/filetree"
+	"github.com/barge-chain/barge/internal/storage/sectors"
 	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
 	"github.com/barge-chain/barge/internal/storage/store/internal/hdrfile"
 	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
@@ -241,10 +242,10 @@ func (c *copier) copyEach(names []string) error {
 	return nil
 }
 
-// withFile does nothing if the file has been pruned.
+// withFile does nothing if the file has been pruned. A bad sector reads as zeros, and so costs the copy no more than it costs the node.
 func (c *copier) withFile(name string, work func(vfs.File) error) error {
 	for _, path := range append([]string{c.fs.PathJoin(c.dir, name)}, c.cold.placesOf(c.fs, name)...) {
-		if file, err := c.fs.Open(path); err == nil {
+		if file, err := sectors.Open(c.fs, path); err == nil {
 			return errors.Join(work(file), file.Close())
 		} else if !errors.Is(err, os.ErrNotExist) {
 			return err

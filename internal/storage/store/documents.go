@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/barge-chain/barge/chain"
@@ -96,11 +97,25 @@ func (s *Store) spareDocument(ref chain.BlobRef, own Placement) (chain.Blob, boo
 // checkDocuments checks those that the height above a tip needs. The first registry is in the genesis.
 func (s *Store) checkDocuments(tip chain.Anchor) error {
 	for _, hash := range tip.Registry.Following().Hashes() {
-		if _, err := s.readDocument(hash); err != nil && hash != s.genesis.FirstRegistry.Hash() {
+		if _, err := s.readDocument(hash); err != nil && hash != s.genesis.FirstRegistry.Hash() && !s.awaitsDocument(hash) {
 			return err
 		}
 	}
 	return nil
+}
+
+// AwaitsDocuments reports whether the store has yet to get one that the height above its tip needs. That is no damage.
+func (s *Store) AwaitsDocuments() bool {
+	return slices.ContainsFunc(s.Bounds().Tip.Registry.Following().Hashes(), s.awaitsDocument)
+}
+
+// awaitsDocument reports whether a document has no file, and need never have had one: only a commit writes that with the block, and this store has jumped over it.
+func (s *Store) awaitsDocument(hash chain.Hash) bool {
+	if _, err := s.fuse.FS.Stat(s.documentPath(hash)); !errors.Is(err, os.ErrNotExist) || hash == s.genesis.FirstRegistry.Hash() {
+		return false
+	}
+	place, found, err := s.NewestIn(chain.RegistryNamespace, hash)
+	return found && place.Height <= s.Bounds().Older.High || IsUnfetched(err)
 }
 
 // checkReplacedDocuments checks the files of those that were in force earlier in the window, since an order can bring any back.

@@ -128,3 +128,39 @@ func TestVerifyFindsADamagedRegistryThatHasBeenReplaced(t *testing.T) {
 		ok(t, fs.Remove(s.documentPath(document.Commitment()))) // As at a node that has jumped over it.
 	}
 }
+
+func TestADocumentBelowABaseIsAwaitedAndNotDamaged(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	document := c.blob(100)
+	c.blocks = append(c.blocks, c.Block(c.Anchor(), chain.RegistryNamespace, document))
+	for len(c.blocks) <= 5 {
+		c.add(0)
+	}
+	s := c.open(t, fs, Options{})
+	for step, fill := range []func() error{func() error { return c.takeBase(s, 1, 5) }, func() error { return c.payDebt(s) }} {
+		if ok(t, fill()); !s.AwaitsDocuments() {
+			t.Errorf("after step %d it awaits no registry", step)
+		}
+		ok(t, s.Close())
+		if damage, err := c.verify(fs); len(damage) > 0 || err != nil {
+			t.Errorf("after step %d Verify finds %v, %v", step, damage, err)
+		}
+		s = c.open(t, fs, Options{})
+	}
+	if ok(t, s.KeepDocument(document)); s.AwaitsDocuments() {
+		t.Error("it awaits a registry that it has")
+	}
+	ok(t, s.Close())
+	rewrite(t, fs, s.documentPath(document.Commitment()), []byte("rot"))
+	damage, err := c.verify(fs)
+	ok(t, err)
+	fails(t, damage[5], ErrDamaged)
+
+	fs = vfs.NewMem() // One that has committed the block has had the file.
+	s = c.open(t, fs, Options{})
+	c.commitTo(t, s, 5)
+	ok(t, cmp.Or(s.Close(), fs.Remove(s.documentPath(document.Commitment()))))
+	damage, err = c.verify(fs)
+	ok(t, err)
+	fails(t, damage[5], ErrDamaged)
+}

@@ -11,7 +11,7 @@ import (
 type Holdings struct {
 	Era  chain.Era `json:"era"` // of the tip's certificate
 	Tip  uint64    `json:"tip"`
-	Kept uint64    `json:"kept"` // as in [Bounds]
+	Kept uint64    `json:"kept"` // as in [Bounds], or lower: see [Store.FirstKeptBy]
 	Held []Span    `json:"held"` // in order
 	// Damaged counts the blocks whose files are missing or cut short, or that await a repair. They lie between the other two.
 	Damaged      uint64 `json:"damaged,omitempty"`
@@ -21,6 +21,11 @@ type Holdings struct {
 
 // Holdings reads the layout of every block that is held, and no blob.
 func (s *Store) Holdings() (Holdings, error) {
+	return s.holdings(func(_ uint64, _ segfile.Layout, isDamaged bool) (bool, error) { return isDamaged, nil })
+}
+
+// holdings has judge say whether each block is damaged, given whether it is known to be.
+func (s *Store) holdings(judge func(height uint64, l segfile.Layout, isDamaged bool) (bool, error)) (Holdings, error) {
 	bounds := s.Bounds()
 	h := Holdings{Tip: bounds.Tip.Height, Kept: bounds.Kept}
 	last, err := s.LastCommit()
@@ -33,8 +38,11 @@ func (s *Store) Holdings() (Holdings, error) {
 		recorded := s.Damage()
 		err := s.index.Layouts(Span{Low: h.Kept, High: h.Tip}, func(height uint64, l segfile.Layout) error {
 			v.withoutBlob = nil
-			err := v.checkBlobs(height, l)
-			h.add(height, len(v.withoutBlob) > 0 || recorded.Has(height))
+			if err := v.checkBlobs(height, l); err != nil {
+				return err
+			}
+			isDamaged, err := judge(height, l, len(v.withoutBlob) > 0 || recorded.Has(height))
+			h.add(height, isDamaged)
 			return err
 		})
 		return h, err
@@ -50,6 +58,25 @@ func (h *Holdings) add(height uint64, isDamaged bool) {
 	default:
 		h.Held = append(h.Held, Span{Low: height, High: height})
 	}
+}
+
+// Count returns how many blocks are held.
+func (h Holdings) Count() (count uint64) {
+	for _, span := range h.Held {
+		count += span.High + 1 - span.Low
+	}
+	return count
+}
+
+// Through returns what is left without the blocks above a height.
+func (h Holdings) Through(height uint64) Holdings {
+	kept := Holdings{Era: h.Era, Tip: min(h.Tip, height), Kept: h.Kept}
+	for _, span := range h.Held {
+		if span.Low <= height {
+			kept.Held = append(kept.Held, Span{Low: span.Low, High: min(span.High, height)})
+		}
+	}
+	return kept
 }
 
 // Lacks counts the blocks that another store holds, and that this one should and does not.
