@@ -31,7 +31,22 @@ An option to keep the last few was left out. In a cron job it would delete the o
 
 A file is shared if its size and its time are those that were recorded. A time under 2 s old is not recorded, since the next write could get the same. No file is written once it has its name, so a shared one cannot be spoiled.
 
-Shared files are not read again. A restore notices rot by their checksums, but a backup does not.
+## What exit code 0 means
+
+The backup can be restored, and lacks nothing that the node has or knows to be lost. Testers got a 0 without a blob (10306), without the keys (10309) and with a rotten shared file (12550). The options for the blobs were weighed, and not measured:
+
+| Option | Verdict |
+|---|---|
+| Trust the node's record of damage | It is used, but misses all that the scrub has yet to reach, and a fault of the copy itself |
+| Check each record's checksum while it is copied | It needs no second read. But the holes of unused staged blobs fail on purpose, and only the index tells which blocks a bad record costs |
+| Run `barge verify` on each backup | It reads the whole window every time: 52 TB at Harbor's load |
+| **Check the blocks of each file once, and its checksum in turn** | Chosen. The manifest says which files are proved, and when each was last read. A sixteenth of a window is about what a daily backup writes |
+
+A file that may still have staged blobs of later blocks is not marked as proved.
+
+A backup that lacks a key is made all the same, since an archive's blobs need it no less then. Its manifest names what is missing, so that a restore looks for just that in earlier backups. To merge all backups' homes would bring back erased keys and old settings.
+
+A node that is filling gets a warning and exit code 0. Its backup has all that it has, and cron would otherwise take every new node for damaged. Any backup that has blocks which the new one lacks is named.
 
 ## Cold folders
 

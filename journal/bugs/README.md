@@ -1046,3 +1046,20 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [11003](strangers-kept-a-large-record-out.md) | Strangers kept a token holder's large record out | fixed |
 | [11005](record-streams-held-every-pieces-receipt.md) | Record streams held the receipts of 64 payloads each | fixed |
 | [12103](a-late-verifier-could-not-be-told-of-a-fork.md) | A verifier that was updated late could never be told of a fork | fixed |
+| [10309](a-backup-without-the-keys-exited-with-0.md) | A backup without the validator's keys exited with 0, and the restore preferred it | fixed |
+| [10308](a-restore-wrote-into-a-surviving-store-through-a-link.md) | A restore wrote into a surviving store through a link | fixed |
+| [10306](a-backup-that-lacked-a-rotten-blob-exited-with-0.md) | A backup that lacked a rotten blob exited with 0 | fixed |
+| [10307](one-bad-sector-stopped-every-backup.md) | One bad sector at an archive stopped every backup | fixed |
+| [10305](one-bad-sector-in-a-backup-stopped-every-restore.md) | One bad sector in a backup stopped every restore | fixed |
+| [10302](a-backup-whose-retired-key-was-deleted-could-not-be-restored.md) | A backup whose retired key was deleted could not be restored | fixed |
+| [10311](a-restore-left-out-an-archives-pruned-blobs.md) | A restore left out an archive's pruned blobs, and exited with 0 | fixed |
+| [10312](a-restore-took-the-given-up-store.md) | A restore took the given-up store, and called it sound | fixed |
+| [10313](a-linked-folder-of-backups-was-copied-into-itself.md) | A linked folder of backups was copied into itself | fixed |
+| [10314](a-backup-left-out-a-tls-key-in-data.md) | A backup silently left out a TLS key in `data/` | fixed |
+| [10704](a-backup-to-a-bucket-landed-in-the-current-folder.md) | A backup to a bucket, a host or `~` landed in the current folder | fixed |
+| [10708](a-restore-turned-a-linked-certificate-into-a-copy.md) | A restore turned a linked certificate into a copy that was never renewed | fixed |
+| [10709](the-backup-of-a-filling-node-claimed-all-its-blocks.md) | The backup of a filling node claimed all its blocks | fixed |
+| [10607](a-node-that-awaited-the-registry-was-called-damaged.md) | A node that awaited the registry was called damaged | fixed |
+| [12550](one-rotten-shared-file-spoiled-every-backup.md) | One rotten shared file spoiled every backup unseen | fixed |
+| [12551](a-restore-brought-back-an-erased-key.md) | A restore into a surviving home brought back an erased key | fixed |
+| [12552](a-followers-rotten-key-passed-verify-and-the-backup.md) | A follower's rotten key or ticket passed `barge verify` and the backup | fixed |
