@@ -287,7 +287,7 @@ func TestARestoreCountsNoBlockThatAnOrderGivesUp(t *testing.T) {
 	n.backUp(0, "", "--no-store")
 	n.lose()
 	n.restore(exitTryAgain, "barge rewind")
-	n.run(exitTryAgain, "barge rewind", "verify")
+	n.run(0, "barge rewind", "verify")
 
 	n.backUp(0, "")
 	n.run(0, "", "rewind")

@@ -149,16 +149,13 @@ func outlivedBy(dir home.Dir) func(path string) bool {
 	if err != nil {
 		return nil
 	}
-	s, err := store.OpenToRead(vfs.Default, h.Dir.Store(), h.Genesis, store.Options{})
-	if err != nil {
-		return nil
-	}
-	defer s.Close()
-	last, _ := s.LastCommit()
-	if order, _ := h.Genesis.Obeyed(); last == nil || last.Certificate.Era < order.Era { // That block may be given up.
-		return nil
-	}
-	return func(path string) bool { return h.HasOutlived(path, last.Header.Brief()) }
+	var outlived func(path string) bool
+	_ = withTip(h, func(_ *store.Store, last *chain.Proof) { // The restore itself says if the store cannot be read.
+		if order, _ := h.Genesis.Obeyed(); last.Certificate.Era >= order.Era { // Otherwise that block may be given up.
+			outlived = func(path string) bool { return h.HasOutlived(path, last.Header.Brief()) }
+		}
+	})
+	return outlived
 }
 
 // warnOfRestore says how the home differs from what the backups have, and from what the node had.
@@ -185,9 +182,12 @@ func verifyRestored(cmd *cobra.Command, dir home.Dir) error {
 	if err == nil {
 		err = verifyUntilInterrupted(cmd, h, false)
 	}
-	if exit, ok := errors.AsType[exitError](err); ok && exit.code == exitTryAgain && !errors.Is(err, errGivenUp) {
+	if exit, ok := errors.AsType[exitError](err); ok && exit.code == exitTryAgain {
 		cmd.PrintErrln("Note:", err)
-		return nil
+		err = nil
+	}
+	if r := new(diskReport); err == nil && r.checkTip(h) == nil && r.GivenUp {
+		return exitError{exitTryAgain, errors.New("all is restored, but the node cannot start on blocks that its order gives up: rewind it, or move its store away and keep that")}
 	}
 	return err
 }

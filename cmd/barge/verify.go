@@ -39,7 +39,7 @@ revocations, and a validator's keys and signing log. It changes nothing, and exi
 with 1 if it finds damage or cannot read something. It says which, and what to do.
 It exits with 5 if it finds no damage, but the home lacks something that the node
 must first fetch: charters, attestations, the registry, positions, or the newer
-copy of the signing log. It does so too if its order gives up its last block.`,
+copy of the signing log.`,
 		Example: "  barge verify --home devnet/v000\n  barge verify --home devnet/v000 --json | jq .damage",
 		Args:    cobra.NoArgs,
 		RunE:    onStoppedNode(&dir, func(cmd *cobra.Command, h *home.Home) error { return verifyUntilInterrupted(cmd, h, asJSON) }),
@@ -68,8 +68,9 @@ const listedDamage = 20
 type diskReport struct {
 	Sound      bool     `json:"sound"`
 	Headers    uint64   `json:"headers"`
-	Blocks     uint64   `json:"blocks"`            // with certificate and blobs
-	Filling    bool     `json:"filling,omitempty"` // It has joined at the tip, and lacks older blocks or headers.
+	Blocks     uint64   `json:"blocks"`             // with certificate and blobs
+	Filling    bool     `json:"filling,omitempty"`  // It has joined at the tip, and lacks older blocks or headers.
+	GivenUp    bool     `json:"given_up,omitempty"` // The home's order gives up its last block.
 	Damaged    int      `json:"damaged"`
 	Damage     []string `json:"damage,omitempty"`
 	Unreadable int      `json:"unreadable"`           // blocks that the disk would not give, which may be sound
@@ -108,6 +109,9 @@ func verifyDisk(out io.Writer, h *home.Home, asJSON bool) error {
 	}
 	if r.Filling {
 		fmt.Fprintln(out, "This store is still filling: it lacks older blocks or headers, which its node must fetch from peers.")
+	}
+	if r.GivenUp {
+		fmt.Fprintln(out, "The home's order gives up the last of these blocks: run 'barge rewind' before you start the node.")
 	}
 	fmt.Fprintf(out, "The signing log is %s.\n", r.SigningLog)
 	return err
@@ -183,32 +187,37 @@ func (r *diskReport) checkStore(h *home.Home) error {
 	return err
 }
 
-var errGivenUp = errors.New("the home's order gives up the store's last block")
-
-// checkTip looks for what would keep the node from going on from a sound store.
-func (r *diskReport) checkTip(h *home.Home) (err error) {
-	order, err := h.ObeyLastOrder()
-	if err != nil {
-		return err
-	}
+// withTip does nothing for a store without blocks.
+func withTip(h *home.Home, work func(*store.Store, *chain.Proof)) error {
 	s, err := store.OpenToRead(vfs.Default, h.Dir.Store(), h.Genesis, store.Options{})
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.Close()) }()
 	last, err := s.LastCommit()
-	if last == nil {
+	if last != nil {
+		work(s, last)
+	}
+	return errors.Join(err, s.Close())
+}
+
+// checkTip looks for what would keep the node from going on from a sound store.
+func (r *diskReport) checkTip(h *home.Home) error {
+	order, err := h.ObeyLastOrder()
+	if err != nil {
 		return err
 	}
-	tip := last.Header.Height
-	if kept, known := order.KeptAt(tip); last.Certificate.Era < order.Era && (tip > order.Height || known && kept != last.Certificate.Digest) {
-		r.wanting = fmt.Errorf("%w, %d: run 'barge rewind' before you start the node", errGivenUp, tip)
-	} else if s.AwaitsDocuments() {
-		r.wanting = errors.New("the store has yet to get the registry: start the node, which fetches it")
-	} else if _, err := s.Positions(tip); errors.Is(err, store.ErrNoPositions) && !r.Filling && r.Unchecked == 0 {
-		r.wanting = errors.New("the store lacks the positions of the ordered namespaces: start the node, which fetches them from a peer")
-	}
-	return nil
+	return withTip(h, func(s *store.Store, last *chain.Proof) {
+		tip := last.Header.Height
+		kept, known := order.KeptAt(tip)
+		if r.GivenUp = last.Certificate.Era < order.Era && (tip > order.Height || known && kept != last.Certificate.Digest); r.GivenUp {
+			return
+		}
+		if s.AwaitsDocuments() {
+			r.wanting = errors.New("the store has yet to get the registry: start the node, which fetches it")
+		} else if _, err := s.Positions(tip); errors.Is(err, store.ErrNoPositions) && !r.Filling && r.Unchecked == 0 {
+			r.wanting = errors.New("the store lacks the positions of the ordered namespaces: start the node, which fetches them from a peer")
+		}
+	})
 }
 
 func (r *diskReport) checkKeys(h *home.Home) error {

@@ -9,6 +9,6 @@
 
 **Cause.** Backups were compared by their era alone, which was the same in both. Nothing compared the store with the home's order.
 
-**Fix.** A backup records its home's order, and blocks above the newest order's height count for nothing. If the order gives up the tip all the same, the restore and `barge verify` exit with 5, and name `barge rewind`.
+**Fix.** A backup records its home's order, and blocks above the newest order's height count for nothing. If the order gives up the tip all the same, `barge verify` says so and names `barge rewind`, and the restore exits with 5.
 
 **Cost.** An archive that is restored from before a rollback gets exit code 5 where it got 0.
