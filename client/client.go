@@ -84,6 +84,7 @@ type Client struct {
 	uplink        uplink
 	writes        sync.Map // each [postKind] of which a node has said that the key may make it
 	positions     positions
+	ordered       orderedNames
 	nodes         []Node        // those of Config.Nodes, and then the other archives
 	entries       int           // how many of them are sent posts
 	hedgeAfter    time.Duration // how long a healthy chain and node take at most, to commit a post or answer a read

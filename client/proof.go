@@ -15,6 +15,9 @@ import (
 // A node that has lost a block's certificate gives the header alone, if it is asked with lost=link.
 // A later block that has one then proves it, through the hashes of those between. Those are read downward, so none is held on a node's word.
 
+// certifiedEvery is how many heights share a certificate in a proxy's archive. It is that of the last, so a search for one asks for those.
+const certifiedEvery = 32
+
 // footholdEvery is how far apart the blocks are that a client remembers of such a descent.
 const footholdEvery = 1024
 
@@ -129,7 +132,11 @@ func (c *Client) provedAbove(ctx context.Context, n Node, height uint64) (chain.
 	}
 	foothold := n.footholds.above(height)
 	for probe := height; probe < status.Height; {
-		probe += min(probe-height+1, status.Height-probe)
+		if step := probe - height + 1; step == 1 {
+			probe++
+		} else {
+			probe = min((probe+step)|(certifiedEvery-1), status.Height)
+		}
 		if !foothold.IsZero() && foothold.Header().Height <= probe+footholdEvery {
 			return foothold, nil
 		}

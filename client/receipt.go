@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,19 +88,30 @@ func (c *Client) confirmAll(ctx context.Context, n Node, receipts ...Proven) (ma
 
 // confirmIn takes receipts of one height.
 func (c *Client) confirmIn(ctx context.Context, n Node, receipts []Proven) (none chain.Certified, _ error) {
-	height, v := receipts[0].Height, brief
-	if i := slices.IndexFunc(receipts, func(r Proven) bool { return r.IsMarked() }); i >= 0 { // No path proves a mark.
+	height := receipts[0].Height
+	blockAs := func(v view) (Section, error) {
+		return c.whileKept(ctx, n, func(ctx context.Context) (Section, error) {
+			return c.briefs.get(ctx, n, receipts[0].BlockHash, v, func() (Section, error) { return c.certifiedFrom(ctx, n, v, height) })
+		})
+	}
+	v := brief
+	if i := slices.IndexFunc(receipts, func(r Proven) bool { return r.IsMarked() }); i >= 0 { // No path proves a mark, or that there is none.
 		v = sectionOf(receipts[i].Namespace)
 	}
-	block, err := c.whileKept(ctx, n, func(ctx context.Context) (Section, error) {
-		return c.briefs.get(ctx, n, receipts[0].BlockHash, v, func() (Section, error) { return c.certifiedFrom(ctx, n, v, height) })
-	})
+	block, err := blockAs(v)
 	if err != nil {
 		return none, err
 	}
 	c.time.learn(block.Certified)
 	for _, r := range receipts {
-		if r.IsMarked() {
+		if r.IsMarked() || r.Namespace.Validate() == nil && c.mayHaveMarks(ctx, n, block.Header(), r.Namespace) {
+			if own := sectionOf(r.Namespace); v != own {
+				hash := block.Hash()
+				if block, err = blockAs(own); err != nil || block.Hash() != hash {
+					return none, cmp.Or(err, fmt.Errorf("it gives two blocks for height %d", height))
+				}
+				v = own
+			}
 			if !block.bearsOut(c.genesis, r.Receipt) {
 				return none, fmt.Errorf("block %d does not bear out the receipt", height)
 			}

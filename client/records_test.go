@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -107,4 +109,36 @@ func TestAReaderThatIsAwayForTheWindowEndsOnlyIfItsRecordHasExpired(t *testing.T
 			}, shortWindow)
 		})
 	}
+}
+
+func TestANodeCannotLeaveARecordsMarkOutOfItsReceipt(t *testing.T) {
+	runLog(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		liar, honest := n.Add(), n.Add()
+		save(ctx, signerAt(n, honest), "a record")
+		hidesMarks := rewriting(n, `"epoch":1,"number":1,`, "")
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/receipt") {
+				return hidesMarks(r)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}, liar, honest, n.Add())
+		if r, err := c.Receipt(ctx, chain.Sum([]byte("a record"))); r.Number != 1 {
+			t.Errorf("the receipt is %+v: %v", r, err)
+		}
+	})
+}
+
+func TestAPlainReceiptTakesNoSectionOnceTheRegistryIsKnown(t *testing.T) {
+	runLog(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		var sections atomic.Int32
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			if strings.HasPrefix(r.URL.Path, "/v1/blocks/") && r.URL.Query().Has("namespace") {
+				sections.Add(1)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}, n.Add())
+		if must(c.Post(ctx, "plain", []byte("x"))); sections.Load() > 0 {
+			t.Errorf("it has read %d sections", sections.Load())
+		}
+	})
 }

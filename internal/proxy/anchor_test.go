@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,5 +139,40 @@ func TestAStreamFromTheEarliestHeightHasTheWindowThatANewProxyLacks(t *testing.T
 		}
 		must(node.Post(w.t.Context(), "b", []byte("late")))
 		wantEvents(w, first(1, listen(w, p.asNode(), "b/records?from_height=0", "")), []client.RecordReceipt{receipt}, [][]byte{[]byte("early")})
+	})
+}
+
+func TestManyListenersCostTheNodesNoMoreThanOne(t *testing.T) {
+	run(t, func(w *world) {
+		const listeners = 40
+		var requests atomic.Int64 // for the blocks and blobs of the namespace
+		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			if r.URL.Query().Get("namespace") == "b" || strings.HasPrefix(r.URL.Path, "/v1/blobs/") {
+				requests.Add(1)
+				time.Sleep(10 * time.Millisecond)
+			}
+			return honest()
+		}, 0, 1, 2)
+		host := w.start().asNode()
+		stuck := request(w, host, "GET", "b/records", "") // Nobody reads it.
+		defer stuck.Body.Close()
+		requests.Store(0)
+		var all []func() []sseEvent
+		for range listeners {
+			all = append(all, begin(func() []sseEvent { return first(3, listen(w, host, "b/records", "")) }))
+		}
+		var receipts []client.RecordReceipt
+		var blobs [][]byte
+		for i := range 3 {
+			time.Sleep(20 * time.Second)
+			blobs = append(blobs, randomBytes(100))
+			receipts = append(receipts, client.RecordReceipt(must(w.links[0].node.Load().Post(w.t.Context(), "b", blobs[i]))))
+		}
+		for _, events := range all {
+			wantEvents(w, events(), receipts, blobs)
+		}
+		if requests.Load() >= listeners/2 {
+			w.t.Errorf("the nodes have had %d requests", requests.Load())
+		}
 	})
 }

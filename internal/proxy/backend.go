@@ -245,7 +245,7 @@ func (b backend) blob(ctx context.Context, blob chain.Receipt) ([]byte, error) {
 		return b.archive.Blob(ctx, blob.Height, blob.Commitment)
 	}
 	data, err := read(ctx, b, blob.Height, blob.BlobRef, look,
-		func(ctx context.Context) ([]byte, error) { return b.client.Get(ctx, blob.Commitment) })
+		func(ctx context.Context) ([]byte, error) { return b.fromNodesOnce(ctx, blob.Commitment) })
 	if err == nil && !hasLooked.Load() && b.archive.Doubt(blob.Height) {
 		go func() { // A payload's piece may be in an earlier block than the doubted one.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
@@ -254,6 +254,18 @@ func (b backend) blob(ctx context.Context, blob chain.Receipt) ([]byte, error) {
 		}()
 	}
 	return data, err
+}
+
+// fromNodesOnce makes one request for all who want a blob at the same time, as all listeners do when its block comes.
+func (p *Proxy) fromNodesOnce(ctx context.Context, commitment chain.Hash) ([]byte, error) {
+	for {
+		data, err, isShared := p.downloads.Do(string(commitment[:]), func() (any, error) { return p.client.Get(ctx, commitment) })
+		if !isShared {
+			return data.([]byte), err
+		} else if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil { // Otherwise only the first caller's time is up.
+			return slices.Clone(data.([]byte)), err
+		}
+	}
 }
 
 func (b backend) readFailure(height uint64) error {

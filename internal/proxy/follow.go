@@ -21,14 +21,17 @@ const (
 
 var errNewBranch = reply.Refuse(client.ErrUnavailable, "The operator has just given blocks up. Ask again.")
 
-// follow yields the blocks from a height on, each the child of the one before, and ends with an error. It takes those that
-// the archive has reached from stored, and the rest from a node's stream. It yields nil before it first waits, and now and then while it does.
+// follow yields the blocks from a height on, each the child of the one before, and ends with an error. It takes the latest from the
+// namespace's [feed], and the earlier ones from stored. It yields nil before it first waits, and now and then while it does.
 func (b backend) follow(ctx context.Context, from uint64, stored func(context.Context, uint64) (archive.Block, error)) iter.Seq2[*archive.Block, error] {
 	return func(yield func(*archive.Block, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var last *archive.Block
 		give := func(block archive.Block, err error) bool {
+			if err == nil {
+				err = b.Vouch(ctx)
+			}
 			if err == nil && last != nil && block.Header().Parent != last.Hash() {
 				err = errNewBranch
 			}
@@ -39,49 +42,44 @@ func (b backend) follow(ctx context.Context, from uint64, stored func(context.Co
 			last, from = &block, from+1
 			return yield(last, nil)
 		}
-		for through := b.archive.Report().Through; from <= through; through = b.archive.Report().Through {
+		giveStored := func(through uint64) bool {
 			first := from
 			for block, err := range flow.Ahead(int(min(through-first+1, storedRun)), blocksAhead, func(i int) (archive.Block, error) { return stored(ctx, first+uint64(i)) }) {
-				if err == nil {
-					err = b.Vouch(ctx)
-				}
 				if !give(block, err) {
-					return
+					return false
 				}
 			}
+			return true
 		}
-		live := b.liveBlocks(ctx, from)
-		for tick, goesOn := time.Tick(waitingEvery), yield(nil, nil); goesOn; {
-			select {
-			case o := <-live:
-				goesOn = give(o.value, o.err)
-			case <-tick:
-				goesOn = yield(nil, nil)
-			case <-ctx.Done():
-				goesOn = give(archive.Block{}, ctx.Err())
-			}
-		}
-	}
-}
-
-// liveBlocks sends the nodes' blocks until ctx ends or they fail.
-func (b backend) liveBlocks(ctx context.Context, from uint64) <-chan outcome[archive.Block] {
-	blocks := make(chan outcome[archive.Block])
-	go func() {
-		for s, err := range b.client.Sections(ctx, b.namespace, from) {
-			if errors.Is(err, client.ErrGivenUp) {
-				err = errNewBranch
-			} else if err != nil && ctx.Err() == nil {
-				b.warn("a stream of blocks has failed", err)
-				err = b.readFailure(from)
-			}
-			select {
-			case blocks <- outcome[archive.Block]{archive.Block{Section: s}, err}:
-				from++
-			case <-ctx.Done():
+		for through := b.archive.Report().Through; from <= through; through = b.archive.Report().Through {
+			if !giveStored(through) {
 				return
 			}
 		}
-	}()
-	return blocks
+		live, leave := b.joinFeed()
+		defer leave()
+		for tick, goesOn := time.Tick(waitingEvery), yield(nil, nil); goesOn; {
+			state := live.look()
+			switch block, found := state.at(from); {
+			case errors.Is(state.failure, client.ErrGivenUp):
+				goesOn = give(block, errNewBranch)
+			case state.failure != nil:
+				goesOn = give(block, b.readFailure(from))
+			case from <= state.passed():
+				goesOn = giveStored(state.passed())
+			case found && b.client.IsOverruled(block.Certified): // The feed may not have noticed yet that it is given up.
+				goesOn = giveStored(from)
+			case found:
+				goesOn = give(block, nil)
+			default:
+				select {
+				case <-state.changed:
+				case <-tick:
+					goesOn = yield(nil, nil)
+				case <-ctx.Done():
+					goesOn = give(block, ctx.Err())
+				}
+			}
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,4 +83,25 @@ func TestAProxyAmongTheArchivesHoldsUpNoReceipt(t *testing.T) {
 			}, func(p *chain.Params) { p.Retention.Duration, p.BlockInterval.Duration = 3*time.Hour, 10*time.Second })
 		})
 	}
+}
+
+func TestAnOldBlockOfAnArchiveIsProvedByItsOwnSegment(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		time.Sleep(8 * time.Minute)
+		var highest atomic.Uint64 // from which headers are read
+		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			var height uint64
+			if _, err := fmt.Sscanf(r.URL.Path, "/v1/blocks/%d/headers", &height); err == nil {
+				highest.Store(max(highest.Load(), height))
+			}
+			return honest()
+		}, 0, 1, 2)
+		c := must(client.New(client.Config{Genesis: w.Genesis.Copy(), Nodes: []string{"http://0"}, Archives: []string{"http://localhost"}, HTTP: &http.Client{Transport: viaProxy{w, p}}}))
+		ctx, cancel := context.WithTimeout(w.t.Context(), time.Minute)
+		defer cancel()
+		if _, err := c.Section(ctx, "a", 100); err != nil || highest.Load() == 0 || highest.Load() > 127 {
+			w.t.Errorf("it reads the headers from %d down: %v", highest.Load(), err)
+		}
+	})
 }

@@ -2,7 +2,7 @@
 // connectors, with an [archive.Archive] for each namespace, and it trusts only the genesis.
 //
 // backend.go reads and post.go posts for the connectors, access.go says who may post, and watch.go knows whether the chain moves.
-// records.go serves records, and mirror.go lets package client read the archives.
+// records.go serves records, feed.go gives streams the latest blocks, and mirror.go lets package client read the archives.
 package proxy
 
 import (
@@ -18,6 +18,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -60,6 +62,7 @@ type Proxy struct {
 	client   *client.Client
 	watch    *watch
 	archives map[chain.Namespace]*archive.Archive
+	feeds    map[chain.Namespace]*feeds
 	metrics  *metrics
 	// refusesPosts is set if the proxy lacks a secret that it needs. It still reads and archives.
 	refusesPosts bool
@@ -70,7 +73,8 @@ type Proxy struct {
 	atNodes, atArchives *fair.Turns
 	inflow              *inflow
 	hanging             *hangingBlobs
-	sought              sync.Map // a [*finding] for each [chain.BlobRef] that Seek has been given
+	downloads           singleflight.Group // of blobs, by commitment
+	sought              sync.Map           // a [*finding] for each [chain.BlobRef] that Seek has been given
 
 	mu     sync.Mutex
 	warned map[string]time.Time
@@ -92,7 +96,7 @@ func New(cfg Config) (*Proxy, error) {
 		return nil, err
 	}
 	p := &Proxy{
-		cfg: cfg, client: c, watch: newWatch(c), archives: map[chain.Namespace]*archive.Archive{},
+		cfg: cfg, client: c, watch: newWatch(c), archives: map[chain.Namespace]*archive.Archive{}, feeds: map[chain.Namespace]*feeds{},
 		smallPosts: newBudget(c.Genesis()), posts: newBudget(c.Genesis()), wholeFrames: newBudget(c.Genesis()), answers: fair.NewPool(answerBytes),
 		atNodes: fair.NewTurns(maxAttempts, 0), atArchives: fair.NewTurns(maxAttempts, 0), inflow: newInflow(), hanging: newHanging(),
 		warned: map[string]time.Time{}, refusesPosts: cfg.lacksSecret(),
@@ -105,7 +109,7 @@ func New(cfg Config) (*Proxy, error) {
 		if err := ns.Validate(); err != nil {
 			return nil, err
 		}
-		p.archives[ns] = archive.New(c, nodes, ns, cfg.Archive, cfg.Logger)
+		p.archives[ns], p.feeds[ns] = archive.New(c, nodes, ns, cfg.Archive, cfg.Logger), new(feeds)
 		p.archives[ns].KeepLoose(chain.Sum([]byte(nitro.Declaration))) // Seek asks for it, and knows no height.
 		if cfg.Client.Checkpoint != "" {
 			p.archives[ns].KeepBookmarkIn(cfg.Client.Checkpoint + "." + string(ns) + ".checked")

@@ -128,6 +128,23 @@ func TestRecordsOutliveTheLossOfTheirHeaders(t *testing.T) {
 	}, apitest.Ordered("a"))
 }
 
+func TestACopyOfSectionsThatFailedIsPutAgain(t *testing.T) {
+	run(t, func(w *world) {
+		var log sampleLog
+		w.store.refuses.Store(new(func(key string) bool { return strings.Contains(key, "/sections.") }))
+		p := w.start()
+		log.grow(w, 5)
+		time.Sleep(15 * time.Second)
+		w.store.refuses.Store(nil)
+		w.prune()
+		p.stop()
+		w.remove("/a/headers/")
+		p = w.start()
+		time.Sleep(time.Minute)
+		log.wantByEveryRoute(w, p)
+	}, apitest.Ordered("a"))
+}
+
 func TestAnotherProxysPacksBringItsRecords(t *testing.T) {
 	run(t, func(w *world) {
 		var log sampleLog

@@ -1063,3 +1063,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12550](one-rotten-shared-file-spoiled-every-backup.md) | One rotten shared file spoiled every backup unseen | fixed |
 | [12551](a-restore-brought-back-an-erased-key.md) | A restore into a surviving home brought back an erased key | fixed |
 | [12552](a-followers-rotten-key-passed-verify-and-the-backup.md) | A follower's rotten key or ticket passed `barge verify` and the backup | fixed |
+| [11004](a-strangers-streams-at-a-proxy-stalled-its-archive.md) | A stranger's streams at a proxy stalled its archive | fixed |
+| [12002](a-lying-node-passed-a-record-off-as-a-plain-blob.md) | A lying node passed a record off as a plain blob | fixed |
+| [12109](one-old-blob-from-a-proxy-cost-every-header-since.md) | One old blob from a proxy cost every header since | fixed |
+| [12720](a-segment-whose-copy-of-sections-had-failed-never-got-one.md) | A segment whose copy of sections had failed never got one | fixed |

@@ -188,8 +188,11 @@ func (c checker) check(ctx context.Context, window *flow.Window, some heights) e
 	if held := c.snapshot().Held; len(held) > mostGaps {
 		complete = slices.DeleteFunc(complete, func(r Range) bool { return len(held.within(heights{{r.From - 1, r.To + 1}})) == 0 })
 	}
-	if len(complete.within(before.gaps())) > 0 { // Objects may have been copied here, which the cache does not know of.
-		c.uncache(c.segmentKey(some.top()))
+	if len(complete.within(before.gaps())) > 0 {
+		c.uncache(c.segmentKey(some.top())) // Objects may have been copied here.
+		if err := c.saveSections(ctx, some.top(), s); err != nil {
+			return err
+		}
 	}
 	c.hold(b.since, complete, 0)
 	return errors.Join(unknown, unresolved, unread)

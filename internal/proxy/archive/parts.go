@@ -119,7 +119,7 @@ func (p parts) add(ctx context.Context, blocks []Block, path []*chain.Header) er
 	if err != nil {
 		return err
 	} else if repeats := s.repeats(p.root, blocks); !s.add(blocks) && repeats {
-		return nil
+		return p.saveSections(ctx, p.height, s) // An earlier try may have put only the part.
 	}
 	return p.finish(ctx, encodePart(blocks, path), s)
 }

@@ -19,6 +19,7 @@ import (
 //
 //	blobs/packs/…/HEIGHT/sections.SHA256   for each block: its hash 32 | length u32 | the encoding of package chain
 //
+// Whatever finishes a segment or closes a gap puts that copy, before the heights count as held.
 // So packs and the nodes' headers are enough to restore a segment. A copy is checked against the header, as a part's is.
 
 const sectionsName = "sections."
