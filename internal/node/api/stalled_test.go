@@ -15,6 +15,7 @@ import (
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 func TestANodeThatCannotCommitDoesNotCallThatOverload(t *testing.T) {
@@ -121,4 +122,31 @@ func TestANodeThatIsNotLiveRepeatsAReceiptOnlyOnceItIsConfirmed(t *testing.T) {
 		node.Heal()
 		ask(node, "POST /v1/namespaces/a/blobs", []byte("x")).want(t, http.StatusOK)
 	})
+}
+
+// catchingUp answers a post from a block that it fetches meanwhile.
+type catchingUp struct {
+	repeating
+	fetch func()
+}
+
+func (c *catchingUp) Post(ctx context.Context, r pool.Request) ([]chain.Receipt, error) {
+	c.fetch()
+	return c.repeating.Post(ctx, r)
+}
+
+// That block may be from a peer that an order has overlooked. If it is recent, no later era can have begun yet.
+func TestAReceiptFromAnOldBlockThatCameDuringThePostNeedsAQuorumsWord(t *testing.T) {
+	for age, want := range map[time.Duration]int{0: http.StatusOK, timing.OrderWait: http.StatusServiceUnavailable} {
+		run(t, func(t *testing.T, n *apitest.Network) {
+			backend := new(catchingUp)
+			node := n.Add(func(c *api.Config) { backend.Backend, c.Backend = c.Backend, backend })
+			node.CutOff(client.Syncing)
+			backend.receipt = must(n.Add().Post(t.Context(), "a", []byte("x")))
+			block := n.Blocks()[backend.receipt.Height-1]
+			backend.fetch = sync.OnceFunc(func() { node.Deliver(block) })
+			time.Sleep(age)
+			ask(node, "POST /v1/namespaces/a/blobs", []byte("x")).want(t, want)
+		})
+	}
 }
