@@ -1068,3 +1068,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12109](one-old-blob-from-a-proxy-cost-every-header-since.md) | One old blob from a proxy cost every header since | fixed |
 | [12720](a-segment-whose-copy-of-sections-had-failed-never-got-one.md) | A segment whose copy of sections had failed never got one | fixed |
 | [12000](a-follower-gave-receipts-from-given-up-blocks.md) | A follower gave receipts from given-up blocks that it fetched during the post | fixed |
+| [12451](removed-validators-stalled-a-reboot.md) | Removed validators that were switched off stalled the next reboot | fixed |

@@ -177,3 +177,19 @@ func TestAFollowerThatHasLongBeenGoneIsForgotten(t *testing.T) {
 		w.nodes[4].start(nil)
 	})
 }
+
+func TestARebootDoesNotWaitForRemovedValidators(t *testing.T) {
+	t.Parallel()
+	stage(t, reforming(1, "one replaced", 1), func(w *world) {
+		w.clients.quiet = true
+		old := slices.Clone(w.validators())
+		w.awaitHeight(w.announce().From + 10)
+		removed := slices.DeleteFunc(old, func(n *node) bool { return slices.Contains(w.validators(), n) })
+		if len(removed) != 1 || !removed[0].up() {
+			w.fail("%v have been removed, and follow", removed)
+		}
+		w.rebootValidators(removed...)
+		w.awaitHeight(w.witness.height + 3)
+		removed[0].start(nil)
+	})
+}

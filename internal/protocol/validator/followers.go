@@ -18,6 +18,8 @@ const (
 	ForgetFollowersAfter = 24 * time.Hour
 	// renewFollowersAfter is how old an entry may be before it is written again.
 	renewFollowersAfter = time.Hour
+	// rememberLeaversAfter is how long a removed validator must go on as a follower before it is remembered as one. Most are soon switched off.
+	rememberLeaversAfter = time.Hour
 )
 
 // FollowerRecord is the followers that a validator has lately heard from. It lasts as long as the process.
@@ -29,6 +31,7 @@ type FollowerRecord struct {
 
 // followers keeps that record, and tells it to the validators that wait after a start. Package voter says why.
 type followers struct {
+	charter   *chain.Charter
 	heights   *pending.Heights
 	record    *FollowerRecord
 	greeted   []*peers.Peer // the sessions in which a follower has shown its highest commit
@@ -77,6 +80,9 @@ func (f *followers) onHeartbeat(p *peers.Peer, isProved bool) {
 	if !isProved || tip.Height == 0 || i >= 0 && (tip.Uptime-list[i].Seen).Abs() < renewFollowersAfter {
 		return
 	}
+	if i < 0 && f.hasJustLeft(p.Key) {
+		return
+	}
 	if i < 0 && len(list) >= wire.MaxFollowers {
 		oldest := slices.MinFunc(list, func(a, b followerfile.Follower) int { return cmp.Compare(a.Seen, b.Seen) })
 		if tip.Uptime-oldest.Seen < 2*renewFollowersAfter { // All may be connected, and would take turns for ever.
@@ -88,6 +94,17 @@ func (f *followers) onHeartbeat(p *peers.Peer, isProved bool) {
 		list = slices.Delete(list, i, i+1)
 	}
 	f.keep(append(list, followerfile.Follower{Key: p.Key, Name: p.Name, Seen: tip.Uptime}))
+}
+
+// hasJustLeft reports whether a follower was a validator until a charter that has lately been announced.
+func (f *followers) hasJustLeft(key chain.PublicKey) bool {
+	uptime := f.heights.Tip().Uptime
+	for ch := f.charter; ch.Number > 0 && uptime-ch.Link().Header.Uptime < rememberLeaversAfter; {
+		if ch = ch.CharterAt(ch.From - 1); ch.IndexOf(key) >= 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // forget drops those that have long been gone. It is for a validator that is at the tip.
