@@ -151,6 +151,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [inputs.md](inputs.md) | Which files and values are tidied, and which are refused? |
 | [manual.md](manual.md) | What belongs in the manual, and where did the rest go? |
 | [first-use.md](first-use.md) | What tripped a newcomer? |
+| [slow-signers.md](slow-signers.md) | When should a node go on without a signer that is slow? |
 | [changed-tests.md](changed-tests.md) | Are the tests that were changed since `b930fe78` as strict as before? |
 | [second-reading.md](second-reading.md) | And those that changed since `7d367a10`? |
 | [loosened-checks.md](loosened-checks.md) | Which checks had been loosened, and which are strict again? |

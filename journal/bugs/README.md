@@ -1069,3 +1069,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12720](a-segment-whose-copy-of-sections-had-failed-never-got-one.md) | A segment whose copy of sections had failed never got one | fixed |
 | [12000](a-follower-gave-receipts-from-given-up-blocks.md) | A follower gave receipts from given-up blocks that it fetched during the post | fixed |
 | [12451](removed-validators-stalled-a-reboot.md) | Removed validators that were switched off stalled the next reboot | fixed |
+| [12201](a-draft-from-a-fast-clock-passed-both-guards.md) | A draft from a fast clock passed both guards against a stale order | fixed |
+| [12204](a-slow-signer-took-its-node-away-from-clients.md) | A slow signer took its node away from clients | fixed |

@@ -90,6 +90,7 @@ func (n *node) publish(status replica.Status, wake time.Time) {
 	if refusal := n.network.Refusal(); refusal != "" && status.Peers == 0 && status.Reason != "" {
 		status.Reason += "; a peer has refused this node: " + refusal
 	}
+	n.nameSignersRefusal(&status)
 	n.early.show(status.Ahead)
 	previous := n.view.set(status, wake)
 	n.confirming.announce()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/signerlink"
 	"github.com/barge-chain/barge/internal/node/version"
+	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
@@ -142,9 +144,23 @@ func (n *node) lastCommit() *chain.Proof {
 	return &proof
 }
 
+// nameSignersRefusal adds that to the reason of a stalled node.
+func (n *node) nameSignersRefusal(status *replica.Status) {
+	if n.signer == nil || status.State != replica.Stalled {
+		return
+	}
+	if refusal := n.signer.RecentRefusal(); refusal != nil && !strings.Contains(status.Reason, refusal.Error()) {
+		status.Reason += "; " + refusal.Error()
+	}
+}
+
 // watchSigner has a new replica take over whenever the signer has come or gone. So the node votes only by a record that it has just been handed.
 func (n *node) watchSigner(ctx context.Context) error {
 	if n.signer != nil {
+		n.signer.Progress = func() signerlink.Progress {
+			status := n.view.status()
+			return signerlink.Progress{Height: status.Height, Target: status.Sync.Target, BlockInterval: n.home.Genesis.BlockInterval.Duration}
+		}
 		n.signer.Run(ctx, func() { n.call(n.replica.Rebuild) })
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/monotonic"
@@ -19,15 +20,20 @@ import (
 
 // Client is a node's end of the connection. It is a [signer.Link], and is safe for concurrent use.
 type Client struct {
+	// Progress, if it is set before [Client.Run], lets the node go on without a signer that is too slow: see [pace].
+	Progress func() Progress
+
 	address string
 	dialer  dial.Dialer
 	config  *tls.Config
 	log     *slog.Logger
-	trouble atomic.Pointer[error] // why the last session has ended, or none has begun
-	refusal atomic.Pointer[error] // see [Client.TakeRefusal]
+	trouble atomic.Pointer[error] // why the signer was last out of use
+	refusal atomic.Pointer[refusal]
 
-	mu      sync.Mutex
-	session *stream // nil if there is none
+	mu       sync.Mutex
+	session  *stream       // nil if there is none
+	lastRead chan struct{} // closed once the session's last request has its reply; nil before the first
+	pace     pace
 
 	sideline sideline
 }
@@ -45,21 +51,45 @@ func Dial(ctx context.Context, address string, key chain.PrivateKey, log *slog.L
 	return c, nil
 }
 
-// Run keeps a session until ctx ends. It calls changed whenever one has begun or ended.
+// Run keeps a session until ctx ends. It calls changed whenever the signer has come into use, or gone out of it.
 func (c *Client) Run(ctx context.Context, changed func()) {
-	for had := c.isConnected(); ctx.Err() == nil; monotonic.Sleep(ctx, pingEvery) {
-		var has bool
-		if had {
-			_, err := c.Call(&signer.Request{})
-			has = err == nil
+	for hasSession, had := c.isConnected(), c.isConnected(); ctx.Err() == nil; monotonic.Sleep(ctx, pingEvery) {
+		if hasSession {
+			hasSession = c.ping()
 		} else {
-			has = c.connect(ctx)
+			hasSession = c.connect(ctx)
 		}
-		if has != had {
+		if has := hasSession && !c.isResting(); has != had {
 			changed()
+			had = has
 		}
-		had = has
 	}
+}
+
+var errSlow = errors.New("that answers so slowly that the node fell behind the chain; it is used again once it is quick, or the chain needs it")
+
+// ping reports whether the session goes on, and begins or ends a rest.
+func (c *Client) ping() (ok bool) {
+	sent := monotonic.Now()
+	if _, err := c.exchange(&signer.Request{}); err != nil || c.Progress == nil {
+		return err == nil
+	}
+	now, progress := monotonic.Now(), c.Progress()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	was := c.pace.isResting
+	if c.pace.judge(now, progress, now.Sub(sent)); c.pace.isResting {
+		c.note(errSlow)
+	} else if was {
+		c.log.Info("this validator uses its signer again", "address", c.address)
+	}
+	return true
+}
+
+func (c *Client) isResting() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pace.isResting
 }
 
 func (c *Client) isConnected() bool {
@@ -77,7 +107,7 @@ func (c *Client) connect(ctx context.Context) (ok bool) {
 	c.log.Info("connected to the signer", "address", c.address)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.session = session
+	c.session, c.lastRead = session, nil
 	return true
 }
 
@@ -138,14 +168,14 @@ func failure(what string, cause error) error {
 
 func (e networkError) Error() string { return e.what + ": " + e.cause }
 
-// note keeps why there is no session, and logs that unless it is the same as before.
+// note keeps why the signer is out of use, and logs that unless it is the same as before.
 func (c *Client) note(reason error) {
 	if old := c.trouble.Swap(&reason); old == nil || (*old).Error() != reason.Error() {
 		c.log.Warn("this validator cannot use its signer, and only reads until it can", "address", c.address, "reason", reason.Error())
 	}
 }
 
-// absence is the error of a Client without a session. It gives the latest reason whenever it is read.
+// absence is the error of a Client whose signer is out of use. It gives the latest reason whenever it is read.
 // Anybody can read it in the status, so it has no address.
 type absence struct{ client *Client }
 
@@ -159,36 +189,77 @@ func (a absence) Error() string {
 
 // Call implements [signer.Link].
 func (c *Client) Call(request *signer.Request) (*signer.Reply, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.session == nil {
+	if c.isResting() {
 		return nil, absence{c}
 	}
-	reply := new(signer.Reply)
-	c.session.allow(patience)
-	err := c.session.encoder.Encode(request)
-	if err == nil {
-		err = c.session.read(reply)
+	sent := monotonic.Now()
+	reply, err := c.exchange(request)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pace.count(monotonic.Now().Sub(sent))
+	return reply, err
+}
+
+// exchange sends a request without waiting for earlier replies, so that a ping delays no signature. The replies come in order.
+func (c *Client) exchange(request *signer.Request) (*signer.Reply, error) {
+	c.mu.Lock()
+	session, earlier, read := c.session, c.lastRead, make(chan struct{})
+	if session == nil {
+		c.mu.Unlock()
+		return nil, absence{c}
 	}
-	if err != nil {
+	defer close(read)
+	c.lastRead = read
+	deadline := monotonic.Now().Add(patience)
+	session.socket.SetWriteDeadline(deadline)
+	err := session.encoder.Encode(request)
+	c.mu.Unlock()
+
+	if earlier != nil {
+		<-earlier
+	}
+	reply := new(signer.Reply)
+	if err == nil {
+		session.socket.SetReadDeadline(deadline)
+		err = session.read(reply)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.session == session && err != nil {
 		c.end(failure("the connection has ended", err))
+	}
+	if c.session != session { // After a failed read, this may be the reply to another request.
 		return nil, absence{c}
 	}
 	return reply, nil
+}
+
+// refusal is one that has ended a session.
+type refusal struct {
+	reason error
+	at     time.Time
 }
 
 // Reset implements [signer.Link].
 func (c *Client) Reset(reason error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.refusal.Store(&reason)
+	c.refusal.Store(&refusal{reason, monotonic.Now()})
 	c.end(reason)
 }
 
-// TakeRefusal returns the signer's latest refusal since the last call, or nil. The status shows one only until the next session begins.
+// TakeRefusal returns the signer's latest refusal since the last call, or nil.
 func (c *Client) TakeRefusal() error {
-	if reason := c.refusal.Swap(nil); reason != nil {
-		return *reason
+	if last := c.refusal.Swap(nil); last != nil {
+		return last.reason
+	}
+	return nil
+}
+
+// RecentRefusal returns the one that [Client.TakeRefusal] would, unless it is old. A new session begins at once, so one that recurs would otherwise hardly show.
+func (c *Client) RecentRefusal() error {
+	if last := c.refusal.Load(); last != nil && monotonic.Now().Sub(last.at) < refusalLasts {
+		return last.reason
 	}
 	return nil
 }

@@ -31,6 +31,8 @@ const (
 	pingEvery = 250 * time.Millisecond
 	// silence is how long a signer keeps its place for a node that says nothing.
 	silence = 3 * time.Second
+	// refusalLasts is how long a refusal counts as recent.
+	refusalLasts = 20 * time.Second
 
 	// maxMessage is far above a record with two of the largest headers.
 	maxMessage = 64 << 20
