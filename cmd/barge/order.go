@@ -67,7 +67,7 @@ It also names any block that it gives up although a validator had locked it.`,
 	cmd.Flags().StringVarP(&f.output, "output", "o", "", "write the order to this `file`, and not to standard output")
 	cmd.Flags().BoolVar(&f.keepNothing, "keep-nothing", false, "if none of those nodes has a block, give up all")
 	cmd.Flags().BoolVar(&f.inForce, "in-force", false, "make no new order, but write the one that --home goes by, to sign it")
-	cmd.Flags().DurationVar(&f.maxAge, "max-age", time.Hour, "refuse a draft that is older, since the chain may have moved")
+	cmd.Flags().DurationVar(&f.maxAge, "max-age", time.Hour, "refuse a draft that is older or dated further ahead, since the chain may have moved")
 	cmd.Flags().StringVar(&f.lastOrder, "last-order", "", "without the notes: the `file` of the last order, or 'none' if the kept block is from after every order")
 	cmd.Flags().IntVar(&f.lastCharter, "last-charter", -1, "the `number` of the last charter that was announced, if the notes cannot tell")
 	cmd.Flags().Lookup("last-charter").DefValue = "0" // The help then shows no default.

@@ -98,6 +98,9 @@ func (s signing) isRepeatedBy(draft forks.Order) bool {
 
 const signInForce = "To sign an order that is in force, take its draft from a node with --in-force"
 
+// clockSlack is how far two machines' clocks may differ, however short --max-age is.
+const clockSlack = time.Minute
+
 // eraOf returns that of the order which merged drafts become.
 func (f *orderFlags) eraOf(draft forks.Order, last signing) (chain.Era, error) {
 	isSingle := len(f.drafts) == 1 && len(f.homes) == 0
@@ -110,6 +113,9 @@ func (f *orderFlags) eraOf(draft forks.Order, last signing) (chain.Era, error) {
 	case age > f.maxAge:
 		return 0, fmt.Errorf("the draft of block %d is %s old, and the order would give up all that was committed since: "+
 			"write the draft again or, if the chain has not moved, raise --max-age. %s", draft.Height, age.Round(time.Second), signInForce)
+	case -age-clockSlack > f.maxAge: // It would never get old.
+		return 0, fmt.Errorf("the draft of block %d is dated %s ahead of this machine's clock, so its age is unknown: "+
+			"correct the clock that is wrong, and write the draft again", draft.Height, -age.Round(time.Second))
 	case isRepeat:
 		return last.Era, nil
 	case isSingle && (draft.Era > last.Era || draft.Era < last.Era && draft.Hash == last.Hash):

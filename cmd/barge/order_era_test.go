@@ -145,6 +145,21 @@ func TestANodeDoesNotStartWithAnOrderThatGivesUpBlocksFromAfterItsDraft(t *testi
 	}
 }
 
+func TestADraftFromAFastClockIsRefused(t *testing.T) {
+	d := newSigningDesk(t)
+	d.wantRefusal("ahead of this machine's clock", d.draft(d.first, -24*time.Hour))
+	for kept, want := range map[*chain.Block]string{&d.first: "ahead of this machine's clock", &d.second: home.LinkKeyFile} {
+		h := d.homeWith(d.first, d.second)
+		d.check(d.signTo(h.Dir.Path(home.OrderFile), d.draft(*kept, -24*time.Hour), "--max-age", "48h"))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		if err := execute(ctx, "node", "--home", string(h.Dir)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("with a draft of block %d: %v", kept.Header().Height, err)
+		}
+		cancel()
+		d.forgetOrders()
+	}
+}
+
 func TestAnOrderFromTwoHomesGoesByTheChartersOfItsBlock(t *testing.T) {
 	d := newSigningDesk(t)
 	behind := d.homeWith(d.first)

@@ -63,6 +63,7 @@ func writeOrder(h *home.Home, o forks.Order, name string) error {
 
 // RefuseStaleOrder keeps a node from obeying and spreading an order whose draft is older than a block that it gives up.
 // Its operator cannot have meant that block. One whose time has yet to come says nothing, and no new draft could be later.
+// A draft whose time has yet to come may be older than any block.
 func RefuseStaleOrder(h *home.Home, o forks.Order, s *store.Store) error {
 	if o.Drafted == 0 {
 		return nil
@@ -75,11 +76,18 @@ func RefuseStaleOrder(h *home.Home, o forks.Order, s *store.Store) error {
 	if kept, known := o.KeptAt(tip.Height); kept == last.Certificate.Digest || !known && tip.Height < o.Height && last.Certificate.Era <= o.Branch {
 		return nil
 	}
-	if made := tip.Time.Add(-h.Genesis.ClockBound.Duration); made <= o.Drafted || made > chain.TimeOf(time.Now().UTC()) {
+	now, slack := chain.TimeOf(time.Now().UTC()), h.Genesis.ClockBound.Duration
+	when := fmt.Sprintf("was committed %s after the order's draft", tip.Time.Sub(o.Drafted))
+	switch made := tip.Time.Add(-slack); {
+	case made > now:
+		return nil
+	case o.Drafted > now.Add(slack):
+		when = fmt.Sprintf("may have been committed after the order's draft, since that is dated %s ahead of this machine's clock", o.Drafted.Sub(now).Round(time.Second))
+	case made <= o.Drafted:
 		return nil
 	}
-	return fmt.Errorf("order %d would give up block %d, which was committed %s after the order's draft. "+
+	return fmt.Errorf("order %d would give up block %d, which %s. "+
 		"If the chain runs under that order already, move this node's store away, or name the last block that both branches share in 'barge rewind --to'. "+
 		"If not, put back the %s that this node had before, or remove it if it had none, and make the order from a new draft",
-		o.Era, tip.Height, tip.Time.Sub(o.Drafted), h.Dir.Path(home.OrderFile))
+		o.Era, tip.Height, when, h.Dir.Path(home.OrderFile))
 }

@@ -56,7 +56,7 @@ func (v *Server) obey(o chain.Order) error {
 		return nil
 	}
 	if err := v.config.Genesis.VerifyOrder(o); err != nil {
-		return refuse("order %d is not in its own home, and %w: copy the node's order.json or [fork] settings there", o.Era, err)
+		return refuse("order %d is not in its own home, and %w: copy the node's order.json or [fork] settings there, and restart the signer", o.Era, err)
 	}
 	v.config.Order, v.signer, v.certified, v.recovering = o, nil, 0, 0
 	v.config.Genesis.Obey(o)
