@@ -100,8 +100,8 @@ namespaces. It is made if it does not exist. Unless --commons or the file of
 			if err := home.NoteLaunch(keyFile, charter.Genesis); err != nil {
 				cmd.PrintErrf("The launch cannot be noted beside the key (%v), so 'barge order' will ask whether there has been an order.\n", err)
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "The genesis of %s has %d validators and the hash %s.\nIt registers %d namespaces, and its commons is %s.\nSend %s to each validator. Back up %s with the notes beside it, and show it to nobody.\n",
-				chainID, len(validators), charter.Genesis.Hash(), len(rules.Registry.Namespaces), rules.Registry.Commons, dir, keyFile)
+			fmt.Fprintf(cmd.OutOrStdout(), "The genesis of %s has %d validators and the hash %s.\nIt is dated %s.\nIt registers %d namespaces, and its commons is %s.\nSend %s to each validator. Back up %s with the notes beside it, and show it to nobody.\n",
+				chainID, len(validators), charter.Genesis.Hash(), charter.Genesis.Time, len(rules.Registry.Namespaces), rules.Registry.Commons, dir, keyFile)
 			if !charter.Genesis.CharterAt(1).Attests() {
 				cmd.PrintErrln("Too few contacts have a bls_key, so the chain will have no attestations until a quorum has run 'barge charter rotate'.")
 			}

@@ -171,6 +171,9 @@ func Read(dir string) (c Kit, err error) {
 	return c, err
 }
 
+// longestLead is how far a genesis may be dated ahead of the clock of a node that joins.
+const longestLead = time.Minute
+
 // Join completes the home of a node that has enrolled. A follower's ticket must be
 // in the charter's folder. api is where the node will serve HTTP. A home that has joined this chain is returned as it is.
 func (c Kit) Join(dir home.Dir, folder, api string) (*home.Home, error) {
@@ -178,6 +181,10 @@ func (c Kit) Join(dir home.Dir, folder, api string) (*home.Home, error) {
 		return h, nil
 	} else if err == nil {
 		return nil, fmt.Errorf("%s has already joined %s, whose genesis has the hash %s, and that in %s is another: give each chain its own home", dir, h.Genesis.ChainID, h.Genesis.Hash(), folder)
+	}
+	if lead := c.Genesis.Time.Sub(chain.TimeOf(time.Now().UTC())); lead > longestLead {
+		return nil, fmt.Errorf("the genesis is dated %s, which is %s ahead of this machine's clock, and the chain makes no block before then: "+
+			"correct this clock or, if it is right, have the operator correct theirs and run 'barge genesis' again", c.Genesis.Time, lead.Round(time.Second))
 	}
 	key, err := home.ReadKey(dir.Path(home.KeyFile))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -3,6 +3,7 @@ package launch_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -63,5 +64,28 @@ func TestABLSKeyMustBeProvedAndItsValidatorsOwn(t *testing.T) {
 	}
 	if err == nil || !strings.Contains(err.Error(), "not its own") {
 		t.Errorf("the operator's key in a validator's name: %v", err)
+	}
+}
+
+func TestNoHomeIsBoundToAGenesisFromAFastClock(t *testing.T) {
+	dir := home.Dir(t.TempDir())
+	contact, err := launch.Enrol(dir, home.Contact{Name: "alice", Region: "a", Address: "a.example:7000"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	join := func(lead time.Duration) error {
+		rules := launch.DefaultRules()
+		rules.GenesisTime = time.Now().Add(lead)
+		public, err := launch.Assemble("test", rules, home.NewKey().Public(), []home.Contact{contact})
+		if err == nil {
+			_, err = public.Join(dir, t.TempDir(), "127.0.0.1:7001")
+		}
+		return err
+	}
+	if err := join(24 * time.Hour); err == nil || !strings.Contains(err.Error(), "ahead of this machine's clock") {
+		t.Errorf("a genesis of tomorrow: %v", err)
+	}
+	if err := join(30 * time.Second); err != nil {
+		t.Errorf("the next, from a clock that is nearly right: %v", err)
 	}
 }
