@@ -54,7 +54,7 @@ func (n *Network) SetCharter(charter *chain.Charter) {
 	n.largeFrames.grow(r.largeFrameMemory() - old.largeFrameMemory())
 	n.budgets.use(func(all *budget.Budgets, _ time.Time) { all.SetCharter(charter) })
 	for _, s := range n.sessions {
-		if s.isGuest && !s.isRevoked && r.admits(s.ticket) {
+		if s.isGuest && !s.isRevoked && s.link.spare == nil && r.admits(s.ticket) {
 			n.end(s, errAdmitted)
 		} else if !s.isGuest && !slices.Equal(charter.Issuers(), old.charter.Issuers()) && !r.admits(s.ticket) {
 			n.end(s, stranger)

@@ -38,6 +38,7 @@ type link struct {
 	socket *socket
 	key    chain.PublicKey
 	own    *identity // by which this node has proved itself
+	spare  *identity // takes its place, if not nil: see spares.go
 }
 
 // Close skips TLS's farewell, which could wait for the peer.

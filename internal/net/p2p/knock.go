@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -16,7 +17,7 @@ const accepted = 0
 // knock sends this node's knock, and returns the connection on which to start
 // TLS. It does not wait for the answer, so knocking adds no round trip.
 func (n *Network) knock(socket net.Conn, peer chain.PublicKey) (net.Conn, error) {
-	identity := n.identity.Load()
+	identity := cmp.Or(n.spareAt(peer), n.identity.Load())
 	proof, _, err := identity.proofs(peer)
 	if err != nil {
 		return nil, err

@@ -41,6 +41,16 @@ func (d Dir) keyFiles(use KeyUse) (paths []string) {
 	return paths
 }
 
+// NetworkKeys returns those in the [KeysFolder] that can be read.
+func (d Dir) NetworkKeys() (keys []chain.PrivateKey) {
+	for _, path := range d.keyFiles(Network) {
+		if key, err := ReadKey(path); err == nil {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 // AddKey makes a key in the [KeysFolder]. If root does that, the key belongs to the home's owner.
 func (d Dir) AddKey(use KeyUse) (chain.PrivateKey, error) {
 	key := NewKey()
@@ -174,8 +184,8 @@ func (h *Home) lastUse(key chain.PublicKey) *chain.Charter {
 func (h *Home) SpareNetworkKey() (spare chain.PrivateKey, found bool) {
 	var fresh chain.PublicKey
 	_ = ReadJSON(h.Dir.Path(freshKeyFile), &fresh) // Most homes have none.
-	for _, path := range h.Dir.keyFiles(Network) {
-		if key, err := ReadKey(path); err == nil && h.lastUse(key.Public()) == nil {
+	for _, key := range h.Dir.NetworkKeys() {
+		if h.lastUse(key.Public()) == nil {
 			if spare, found = key, true; key.Public() != fresh {
 				break
 			}
