@@ -67,7 +67,7 @@ type Status struct {
 	Rebuild *Rebuild `json:"rebuild,omitempty" doc:"Present while the node rebuilds its index; until it has, height is 0"`
 	Repair  *Repair  `json:"repair,omitempty" doc:"Present while the node knows of committed blocks that lack their certificate or a blob"`
 	Older   *Older   `json:"older,omitempty" doc:"Present while the node lacks blocks before earliest_height that storage.keep or storage.archive has it keep"`
-	Copying string   `json:"copying,omitempty" doc:"Present while such a node, or one that began with an empty store, may lack attestations that its peers or contacts have"`
+	Copying string   `json:"copying,omitempty" doc:"Present while such a node, or one that was new, restored or far behind, may lack attestations that its peers or contacts have"`
 
 	Unsearched uint64 `json:"unsearched,omitempty" doc:"Present after a join or a rebuild: how many expired blocks it has yet to index. Until then a blob that it does not find gets 503, and not 404 or 410"`
 

@@ -23,7 +23,7 @@ None counted a block that had come in part, and the state gave a refill up after
 | Take a peer's withholding for its word | A peer with a hung cold disk withholds too. So a reply has a flag, `owes`. Without it, two new nodes would keep each other filling until the block expired |
 | Keep each peer's word for good | A wiped peer denies a block, fetches it, and then its source is wiped. A word now lasts a minute and a tour, which can only delay the verdict |
 | Read every blob after a rebuild | 1.25 TB at the default load |
-| Wait for the attestations' sweep at every start | It reads 1,024 slots a tick, so by arithmetic a default window takes six minutes. Only a node that began with an empty store waits, by a note beside the slots |
+| Wait for the attestations' sweep at every start | It reads 1,024 slots a tick, so by arithmetic a default window takes six minutes. Only a node that was new, restored or far behind waits, by a note beside the slots |
 | Wait for every attestation of a new disk | It was built. A chain of 14,093 quick blocks has pages that no node has whole, and each of those waits for every peer. A new node had all its blocks, and was still `filling` 90 s later. The validators in office can sign any of theirs again, so only those of retired keys count. The status shows the rest as `copying`, and they count as soon as a charter retires their keys |
 
 ## Costs

@@ -136,7 +136,8 @@ func TestTheRunbooksBackupHasLinkedKeysAndAttestations(t *testing.T) {
 		"cd /var/lib/barge; echo proof >data/fork-1.json; cp -a . /backup/before; mv node.key /backup/vault; ln -s /backup/vault node.key",
 		backupStep(t), "rm -r /var/lib/barge/* /backup/vault", restoreStep(t),
 		"cmp {/backup/before,/var/lib/barge}/node.key",
-		"diff -r {/backup/before,/var/lib/barge}/data/attestations",
+		"diff -r -x uncopied {/backup/before,/var/lib/barge}/data/attestations",
+		"test -e /var/lib/barge/data/attestations/uncopied",
 		"cmp /backup/{before,0*/home}/data/fork-1.json; test ! -e /var/lib/barge/data/fork-1.json",
 	} {
 		expectStep(t, p, line, backups, "")

@@ -1073,3 +1073,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12204](a-slow-signer-took-its-node-away-from-clients.md) | A slow signer took its node away from clients | fixed |
 | [12203](a-genesis-from-a-fast-clock-did-not-launch.md) | A genesis from a fast clock did not launch until its date | fixed |
 | [12202](a-revoked-old-key-locked-out-a-validator-that-missed-its-rotation.md) | A revoked old key locked out a validator that had missed its rotation | fixed |
+| [12701](restored-disks-were-live-before-they-had-the-attestations.md) | Restored disks were live before they had the attestations | fixed |

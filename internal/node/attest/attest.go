@@ -169,7 +169,7 @@ func New(c Config) *Attester {
 			s.twins = append(s.twins, &twin{Contact: contact})
 		}
 	}
-	a.owes = c.Slots.Owes()
+	a.debt = debt{from: c.Slots.OwedFrom(), followed: c.Blocks.Bounds().Tip.Height}
 	a.recallEndorsements()
 	return a
 }
@@ -211,6 +211,7 @@ func (a *Attester) Tick() {
 	for _, height := range slices.Backward(slices.Sorted(maps.Keys(a.wants))) {
 		a.age(a.wants[height])
 	}
+	a.noteJump()
 	a.sweep()
 	a.warn("cannot delete old attestations", a.Slots.Prune(a.Blocks.Bounds().Oldest()))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/net/p2p"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/storage/attestdir"
 )
 
 const (
@@ -27,7 +28,7 @@ type Service struct {
 	sessions  sessions
 	attested  atomic.Uint64
 	isThrough atomic.Bool
-	owedFrom  atomic.Uint64
+	debt      atomic.Value // a debt
 	progress  atomic.Value // a string
 }
 
@@ -35,7 +36,7 @@ type Service struct {
 func NewService(c Config) *Service {
 	s := &Service{attester: New(c), queue: make(chan func(), queueLength)}
 	s.progress.Store(s.attester.progress())
-	s.owedFrom.Store(s.attester.owedFrom())
+	s.debt.Store(s.attester.unswept())
 	return s
 }
 
@@ -56,7 +57,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.sessions.show(s.attester)
 		work()
 		s.attested.Store(s.attester.attested)
-		s.owedFrom.Store(s.attester.owedFrom())
+		s.debt.Store(s.attester.unswept())
 		s.isThrough.Store(s.attester.sweeper.isThrough)
 		s.progress.Store(s.attester.progress())
 		runtime.Gosched() // On one core, the replica goes first.
@@ -69,12 +70,21 @@ func (s *Service) Attested() uint64 { return s.attested.Load() }
 // IsCopying reports whether the node has yet to ask its peers for some of the window's attestations.
 func (s *Service) IsCopying() bool { return !s.isThrough.Load() }
 
-// Owes reports whether the node has begun with an empty store, and has not been through its window since. The recent blocks need no copy, since they are sought until they are attested.
-func (s *Service) Owes() bool { return s.owedFrom.Load() > 0 && s.attester.firstRecent() > 1 }
+// Owes reports whether the node has been new, restored or far behind, and has not been through its window since.
+func (s *Service) Owes() bool { return s.owedFrom() > 0 }
 
 // OwesIrreplaceable is [Service.Owes] for the attestations that the validators in office could not sign again.
 func (s *Service) OwesIrreplaceable() bool {
-	return s.Owes() && s.attester.hasRetiredSigners(s.owedFrom.Load())
+	from, bounds := s.owedFrom(), s.attester.Blocks.Bounds()
+	return from > 0 && attestdir.HaveRetiredSigners(s.attester.Genesis, max(from, bounds.Oldest()), bounds.Tip.Height)
+}
+
+// owedFrom does not wait for the next tick to see a jump.
+func (s *Service) owedFrom() uint64 {
+	if tip := s.attester.Blocks.Bounds().Tip.Height; tip > recentBlocks {
+		return s.debt.Load().(debt).at(tip)
+	}
+	return 0
 }
 
 // Progress says which attestations the node has yet to ask its peers or twins for, or nothing.

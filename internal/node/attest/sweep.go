@@ -35,7 +35,7 @@ type pager struct {
 	olderEnd uint64
 	isSplit  bool // Those heights have been divided since the node last synced.
 	turn     int  // among the peers
-	owes     bool // See [attestdir.Slots.Owe].
+	debt     debt
 	// pagesOwed has the first height of the page that each peer owes.
 	pagesOwed map[*peer]uint64
 }
@@ -58,11 +58,7 @@ func (a *Attester) sweep() {
 	}
 	budget := checksPerTick
 	if a.sweepTo(&a.sweeper, a.firstRecent(), &budget) {
-		if a.owes && a.standing.IsAtTip {
-			err := a.Slots.Settle()
-			a.owes = err != nil
-			a.warn("cannot store an attestation", err)
-		}
+		a.settleDebt()
 		a.sweepTo(&a.older, a.olderEnd, &budget)
 	}
 }
@@ -103,29 +99,6 @@ func (a *Attester) sweepTo(s *sweeper, limit uint64, budget *int) (isAtEnd bool)
 		}
 	}
 	return s.next >= limit
-}
-
-// owedFrom returns the first height that a node which owes has yet to sweep, and zero for any other.
-func (p *pager) owedFrom() uint64 {
-	if !p.owes {
-		return 0
-	}
-	return max(p.sweeper.next, 1)
-}
-
-// hasRetiredSigners reports whether any block of the window from a height on was attested by a key that is no longer in office.
-func (c *Config) hasRetiredSigners(from uint64) bool {
-	bounds := c.Blocks.Bounds()
-	inOffice := c.Genesis.CharterAt(bounds.Tip.Height)
-	hasRetired := func(v chain.Member) bool {
-		return !slices.ContainsFunc(inOffice.Validators, func(w chain.Member) bool { return w.BLSKey == v.BLSKey })
-	}
-	for ch := c.Genesis.CharterAt(max(from, bounds.Oldest())); ch != nil && ch.Number < inOffice.Number; ch = ch.Successor() {
-		if ch.Attests() && slices.ContainsFunc(ch.Validators, hasRetired) {
-			return true
-		}
-	}
-	return false
 }
 
 // endOfBlank returns the first height from the page at hand on that this node or a peer may have. A long past without attestations then takes no longer than a page.

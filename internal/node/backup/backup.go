@@ -128,7 +128,8 @@ func Make(ctx context.Context, fs vfs.FS, h *home.Home, to string, o Options) (R
 		if r.Surplus = surplusOf(all, *m.Store, wishes{}); fullestOf(all, wishes{}) != r.Backup {
 			r.Fuller = fullestOf(all, wishes{})
 		}
-		r.Wholeness.Uncopied = attestdir.NewSlots(fs, fs.PathJoin(r.Dir, attestations)).Owes()
+		owed := attestdir.NewSlots(fs, fs.PathJoin(r.Dir, attestations)).OwedFrom()
+		r.Wholeness.Uncopied = owed > 0 && attestdir.HaveRetiredSigners(h.Genesis, max(owed, m.Store.Kept), m.Store.Tip)
 	}
 	return r, nil
 }

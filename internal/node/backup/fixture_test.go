@@ -162,7 +162,7 @@ func (n *node) expectRestored(disk vfs.FS) (height uint64) {
 		}
 		delete(found, folder+"/"+restorenote.Name)
 	}
-	want := map[string]string{}
+	want := map[string]string{n.home.Dir.Attestations() + "/uncopied": "1"} // Peers may have attestations that the backup lacks.
 	for _, path := range restoredFiles {
 		want[path] = path
 	}

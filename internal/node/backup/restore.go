@@ -15,6 +15,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/storage/attestdir"
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/filetree"
 	"github.com/barge-chain/barge/internal/storage/sectors"
@@ -310,6 +311,9 @@ func (r *restorer) restoreStore(b *Backup, files []file) error {
 		}
 	}
 	if err := r.syncFolders(); err != nil {
+		return err
+	}
+	if err := attestdir.NewSlots(r.fs, r.Dir.Attestations()).Owe(1); err != nil { // Any block may have been attested since the backup.
 		return err
 	}
 	mark := r.fs.PathJoin(r.Dir.Store(), home.RestoringFile)

@@ -20,7 +20,7 @@ import (
 func (n *node) newAttester(ctx context.Context, disk vfs.FS) (*attest.Service, error) {
 	slots := attestdir.NewSlots(disk, n.home.Dir.Attestations())
 	if _, rebuilding := n.store.Rebuilding(); !rebuilding && n.store.Bounds().Tip.Height == 0 {
-		if err := slots.Owe(); err != nil {
+		if err := slots.Owe(1); err != nil {
 			return nil, fmt.Errorf("cannot write to %s: %w", n.home.Dir.Attestations(), diskerr.Explain(err))
 		}
 	}

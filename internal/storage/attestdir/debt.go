@@ -5,31 +5,53 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
-// debtFile is empty. It is there from a start with an empty store until the node has copied the attestations of its window.
+// debtFile has the first height whose attestation the node may have yet to copy, in decimal. It is there from when
+// the node is new, restored or far behind until it has been through its window.
 const debtFile = "uncopied"
 
 func (s *Slots) debtPath() string { return s.fs.PathJoin(s.folder, debtFile) }
 
-// Owe durably notes that the peers' attestations have yet to be copied.
-func (s *Slots) Owe() error {
+// Owe durably notes that the peers' attestations from a height on have yet to be copied.
+func (s *Slots) Owe(from uint64) error {
 	if err := durable.MkdirAll(s.fs, s.folder); err != nil {
 		return err
 	}
-	file, err := durable.Replace(s.fs, s.debtPath(), nil)
+	file, err := durable.Replace(s.fs, s.debtPath(), strconv.AppendUint(nil, from, 10))
 	if err != nil {
 		return err
 	}
 	return file.Close()
 }
 
-// Owes reports whether that note is there, or may be.
-func (s *Slots) Owes() bool {
-	_, err := s.fs.Stat(s.debtPath())
-	return !errors.Is(err, os.ErrNotExist)
+// OwedFrom returns the height of that note, or zero if there is none. One that cannot be read stands for all heights.
+func (s *Slots) OwedFrom() uint64 {
+	data, err := durable.ReadFile(s.fs, s.debtPath())
+	if errors.Is(err, os.ErrNotExist) {
+		return 0
+	} else if from, err := strconv.ParseUint(string(data), 10, 63); err == nil {
+		return max(from, 1)
+	}
+	return 1
+}
+
+// HaveRetiredSigners reports whether any block from a height through the tip was attested by a key that is no longer in office. The others can be signed again.
+func HaveRetiredSigners(g *chain.Genesis, from, tip uint64) bool {
+	inOffice := g.CharterAt(tip)
+	hasRetired := func(v chain.Member) bool {
+		return !slices.ContainsFunc(inOffice.Validators, func(w chain.Member) bool { return w.BLSKey == v.BLSKey })
+	}
+	for ch := g.CharterAt(from); ch != nil && ch.Number < inOffice.Number; ch = ch.Successor() {
+		if ch.Attests() && slices.ContainsFunc(ch.Validators, hasRetired) {
+			return true
+		}
+	}
+	return false
 }
 
 // Settle makes the copies durable, and then removes the note. If a power cut brings that back, the node only looks again.
