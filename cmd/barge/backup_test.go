@@ -227,6 +227,19 @@ func TestARestoredNodeHasTheCertificateThatItsSettingsName(t *testing.T) {
 	expect("tls/cert.pem", "old")
 }
 
+func TestACertificateIsLinkedAgainToAFileOfTheHome(t *testing.T) {
+	n := newKeptNode(t)
+	n.Config.API.TLSCert, n.Config.API.TLSKey = "cert.pem", "renewed/both.pem"
+	n.write(n.Dir.Path("renewed/both.pem"), "old")
+	n.must(n.Config.Write(n.Dir), os.Symlink("renewed/both.pem", n.Dir.Path("cert.pem")))
+	n.backUp(0, "")
+	n.lose()
+	n.restore(0, "")
+	if target, err := os.Readlink(n.Dir.Path("cert.pem")); target != "renewed/both.pem" {
+		t.Errorf("it leads to %q: %v", target, err)
+	}
+}
+
 func TestAFolderIsNeitherAURLNorATilde(t *testing.T) {
 	n := newKeptNode(t)
 	t.Chdir(t.TempDir())

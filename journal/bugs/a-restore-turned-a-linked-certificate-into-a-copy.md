@@ -3,7 +3,7 @@
 - **Bug:** 10708
 - **State:** fixed
 - **Found by:** a model that followed the manual as a newcomer
-- **Tests:** `TestARestoredNodeHasTheCertificateThatItsSettingsName`
+- **Tests:** `TestARestoredNodeHasTheCertificateThatItsSettingsName`, `TestACertificateIsLinkedAgainToAFileOfTheHome`
 
 **How it showed.** `api.tls_cert` was a link to a file that a tool renews. The restored node served the old certificate for good.
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
@@ -24,10 +25,11 @@ func (n *node) flip(path string) {
 	n.must(err, file.Sync(), file.Close())
 }
 
-// badSector is a disk on which the first 4 KiB of one file cannot be read.
+// badSector is a disk on which the start of one file cannot be read.
 type badSector struct {
 	vfs.FS
-	path string
+	path  string
+	bytes int64
 }
 
 func (d badSector) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -35,15 +37,18 @@ func (d badSector) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	if err != nil || name != d.path {
 		return file, err
 	}
-	return badFile{file}, nil
+	return badFile{file, d.bytes}, nil
 }
 
-type badFile struct{ vfs.File }
+type badFile struct {
+	vfs.File
+	bytes int64
+}
 
 func (f badFile) Read([]byte) (int, error) { return 0, syscall.EIO }
 
 func (f badFile) ReadAt(p []byte, offset int64) (int, error) {
-	if offset < 4096 {
+	if offset < f.bytes {
 		return 0, syscall.EIO
 	}
 	return f.File.ReadAt(p, offset)
@@ -63,12 +68,12 @@ func TestABackupCountsRotThatItsNodeHasYetToFind(t *testing.T) {
 func TestABadSectorAtTheNodeCostsABackupOnlyItsBlockOrFile(t *testing.T) {
 	n := newNode(t)
 	n.runTo(8)
-	r, err := n.tryBackup(badSector{n.disk, nodeDir + "/data/" + firstSegment}, false)
+	r, err := n.tryBackup(badSector{n.disk, nodeDir + "/data/" + firstSegment, 4096}, false)
 	if n.must(err); r.Store.Damaged != 1 || r.Store.Count() != 7 || len(r.Missing) > 0 {
 		t.Errorf("the backup holds %+v, and lacks %v", r.Store, r.Missing)
 	}
 	n.write(nodeDir+"/node.key", nodeDir+"/node.key")
-	r, err = n.tryBackup(badSector{n.disk, nodeDir + "/node.key"}, false)
+	r, err = n.tryBackup(badSector{n.disk, nodeDir + "/node.key", 4096}, false)
 	if n.must(err); r.Store.Damaged > 0 || !slices.Equal(r.Missing, []string{"home/node.key"}) {
 		t.Errorf("the next holds %+v, and lacks %v", r.Store, r.Missing)
 	}
@@ -79,12 +84,50 @@ func TestABadSectorAtTheNodeCostsABackupOnlyItsBlockOrFile(t *testing.T) {
 
 func TestABadSectorInABackupCostsARestoreOnlyItsFile(t *testing.T) {
 	n, r := lostNode(t, 8)
-	done, err := n.tryRestore(badSector{n.disk, r.Dir + "/" + firstSegment}, backups)
+	done, err := n.tryRestore(badSector{n.disk, r.Dir + "/" + firstSegment, 4096}, backups)
 	if isMarked, _ := exists(n.disk, n.mark()); err != nil || isMarked || !slices.Equal(done.Damaged, []string{firstSegment}) {
 		t.Fatalf("it did %+v, and left the mark: %v, %v", done, isMarked, err)
 	}
 	if held := n.backUp().Store; held.Count() != 7 {
 		t.Errorf("the restored store holds %+v", held)
+	}
+}
+
+func TestALongRunOfBadSectorsCostsOnlyItsBlocks(t *testing.T) {
+	n := newNode(t)
+	n.segmentBytes = 1 << 20
+	n.runTo(20)
+	const run, whole = 100 << 10, 1 << 30 // A read of 256 KiB has a part of six blocks.
+	_, err := n.tryBackup(badSector{n.disk, nodeDir + "/data/" + firstSegment, whole}, false)
+	expectRefusal(t, err, "input/output error")
+	r, err := n.tryBackup(badSector{n.disk, nodeDir + "/data/" + firstSegment, run}, false)
+	if n.must(err); r.Store.Damaged != 6 || r.Store.Count() != 14 {
+		t.Errorf("the backup holds %+v", r.Store)
+	}
+
+	r = n.backUp()
+	n.remove(nodeDir, stateDir)
+	_, err = n.tryRestore(badSector{n.disk, r.Dir + "/" + firstSegment, whole}, backups)
+	if isMarked, _ := exists(n.disk, n.mark()); err == nil || !isMarked {
+		t.Errorf("a drive that fails has ended the restore with %v", err)
+	}
+	done, err := n.tryRestore(badSector{n.disk, r.Dir + "/" + firstSegment, run}, backups)
+	if n.must(err); !slices.Equal(done.Damaged, []string{firstSegment}) || n.backUp().Store.Count() != 14 {
+		t.Errorf("it did %+v", done)
+	}
+}
+
+func TestAFileThatItMayNotReadCostsABackupOnlyThatFile(t *testing.T) {
+	n := newNode(t)
+	n.runTo(1)
+	r, err := n.tryBackup(errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && op.Path == nodeDir+"/data/followers.json" {
+			return syscall.EACCES
+		}
+		return nil
+	})), false)
+	if n.must(err); !slices.Equal(r.Missing, []string{"home/data/followers.json"}) || r.Store.Count() != 1 {
+		t.Errorf("the backup holds %+v, and lacks %v", r.Store, r.Missing)
 	}
 }
 

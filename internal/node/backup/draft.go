@@ -148,10 +148,11 @@ func (d *draft) copy(name string, from vfs.File) error {
 		if isCurrent(d.files[name]) || isCurrent(d.earlier[name].file) && d.share(d.earlier[name]) == nil {
 			return nil
 		}
-		if err := d.write(name, io.NewSectionReader(from, 0, size)); err != nil {
+		in := &patchy{file: from, size: size}
+		if err := d.write(name, in); err != nil {
 			return err
 		}
-		if sectors.HasBadSector(from) { // It is not noted, so the next backup tries again.
+		if in.hasZeros() { // It is not noted, so the next backup tries again.
 			return d.noteBadSector(name)
 		}
 		if info, err = from.Stat(); err != nil {
@@ -299,6 +300,9 @@ func (p part) mirror(dir string, names []string) error {
 	for _, name := range names {
 		from, err := sectors.Open(p.draft.fs, p.draft.fs.PathJoin(dir, name))
 		if errors.Is(err, os.ErrNotExist) { // It was a draft of the node's.
+			continue
+		} else if errors.Is(err, os.ErrPermission) {
+			p.draft.missing[path.Join(p.name, name)] = true
 			continue
 		} else if err != nil {
 			return err

@@ -46,10 +46,12 @@ type node struct {
 	disk   *vfs.MemFS
 	home   *home.Home
 	blocks []chain.Block
+
+	segmentBytes int64
 }
 
 func newNode(t *testing.T) *node {
-	n := &node{Network: chaintest.New(1), t: t, disk: vfs.NewCrashableMem()}
+	n := &node{Network: chaintest.New(1), t: t, disk: vfs.NewCrashableMem(), segmentBytes: 100 << 10}
 	n.home = &home.Home{Dir: nodeDir, Config: home.DefaultConfig(), Genesis: n.Genesis}
 	n.home.Config.Name, n.home.Config.Storage.StateDir = "v000", stateDir
 	for _, path := range slices.Concat(restoredFiles, keptFiles, omittedFiles) {
@@ -81,7 +83,7 @@ func (n *node) remove(paths ...string) {
 
 func (n *node) openStore(disk vfs.FS) *store.Store {
 	n.t.Helper()
-	s, err := store.Open(disk, n.home.Dir.Store(), n.Genesis, store.Options{Archive: true, SegmentBytes: 100 << 10})
+	s, err := store.Open(disk, n.home.Dir.Store(), n.Genesis, store.Options{Archive: true, SegmentBytes: n.segmentBytes})
 	n.must(err)
 	return s
 }

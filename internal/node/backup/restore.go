@@ -178,9 +178,15 @@ func (r *restorer) restoreHome(b *Backup, files []file) error {
 			return err
 		}
 	}
-	for _, isLast := range []bool{false, true} {
+	stepOf := func(f file) int { // What was a link comes after the other files, which it may lead to.
+		if f.Name == configFile {
+			return 2
+		}
+		return min(len(b.linkOver(f.Name)), 1)
+	}
+	for step := range 3 {
 		for _, f := range files {
-			if (f.Name == configFile) != isLast {
+			if stepOf(f) != step {
 				continue
 			}
 			if err := r.addToHome(b, f); err != nil {
@@ -232,7 +238,7 @@ func (r *restorer) tolerate(f file, err error) error {
 	return err
 }
 
-// fetch copies a backup's file to a path, even if it turns out damaged. A bad sector reads as zeros, which fail the checksum.
+// fetch copies a backup's file to a path, even if it turns out damaged. Bad sectors read as zeros, which fail the checksum.
 func (r *restorer) fetch(b *Backup, f file, to string) error {
 	name := r.fs.PathJoin(b.Dir, f.Name)
 	from, err := sectors.Open(r.fs, name)
@@ -245,7 +251,11 @@ func (r *restorer) fetch(b *Backup, f file, to string) error {
 		return err
 	}
 	defer from.Close()
-	copied, err := r.fill(to, from)
+	info, err := from.Stat()
+	if err != nil {
+		return err
+	}
+	copied, err := r.fill(to, &patchy{file: from, size: info.Size()})
 	if err == nil && !copied.matches(f) {
 		err = errDamaged
 	}

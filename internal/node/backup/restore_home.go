@@ -95,6 +95,9 @@ func (r *restorer) linkAgain(b *Backup, f file) (isLinked bool, _ error) {
 	if err := r.makeParent(to); err != nil {
 		return false, err
 	}
+	if link == f.Name { // A relative link stays one, so that the home can be moved.
+		target = b.Links[link]
+	}
 	r.Restored++
 	return true, os.Symlink(target, to)
 }

@@ -93,3 +93,6 @@ func Is(err error) bool {
 	}
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, ErrFormat)
 }
+
+// IsDevice reports whether err is an [ErrDevice], explained or not.
+func IsDevice(err error) bool { return Is(err) && errors.Is(Explain(err), ErrDevice) }

@@ -91,14 +91,10 @@ type sectorFile struct {
 	adrift   bool  // The system's own position has stayed before a bad sector.
 }
 
-func isDeviceError(err error) bool {
-	return diskerr.Is(err) && errors.Is(diskerr.Explain(err), diskerr.ErrDevice)
-}
-
 func (f *sectorFile) Read(p []byte) (n int, err error) {
 	if f.adrift {
 		n, err = f.ReadAt(p, f.position)
-	} else if n, err = f.File.Read(p); n == 0 && isDeviceError(err) {
+	} else if n, err = f.File.Read(p); n == 0 && diskerr.IsDevice(err) {
 		f.adrift = true
 		n, err = f.readAround(p, f.position, err)
 	}
@@ -110,7 +106,7 @@ func (f *sectorFile) Read(p []byte) (n int, err error) {
 
 func (f *sectorFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	if err == nil || !isDeviceError(err) {
+	if err == nil || !diskerr.IsDevice(err) {
 		return n, err
 	}
 	return f.readAround(p, offset, err)
@@ -120,7 +116,7 @@ func (f *sectorFile) ReadAt(p []byte, offset int64) (int, error) {
 // That cures the sector. What else the page had stays damaged, until its own repair.
 func (f *sectorFile) WriteAt(p []byte, offset int64) (int, error) {
 	n, failure := f.File.WriteAt(p, offset)
-	if failure == nil || !isDeviceError(failure) {
+	if failure == nil || !diskerr.IsDevice(failure) {
 		return n, failure
 	}
 	u := f.uncached()
@@ -131,7 +127,7 @@ func (f *sectorFile) WriteAt(p []byte, offset int64) (int, error) {
 	cured := false
 	for _, number := range slices.Compact([]int64{offset / pageSize, (offset + int64(len(p)) - 1) / pageSize}) {
 		page := make([]byte, pageSize)
-		if _, err := f.File.ReadAt(page, number*pageSize); !isDeviceError(err) || !u.isBad(number) {
+		if _, err := f.File.ReadAt(page, number*pageSize); !diskerr.IsDevice(err) || !u.isBad(number) {
 			continue
 		}
 		clear(page)
@@ -150,7 +146,7 @@ func (f *sectorFile) WriteAt(p []byte, offset int64) (int, error) {
 
 // readAround repeats a read that has failed, page by page. It returns that failure unless bad sectors explain it.
 func (f *sectorFile) readAround(p []byte, offset int64, failure error) (n int, err error) {
-	if _, err := f.File.ReadAt(p, offset); !isDeviceError(err) {
+	if _, err := f.File.ReadAt(p, offset); !diskerr.IsDevice(err) {
 		return 0, failure
 	}
 	u := f.uncached()
@@ -207,7 +203,7 @@ func (u *uncachedFile) read(number int64) ([]byte, error) {
 
 func (u *uncachedFile) fails(number int64) bool {
 	_, err := u.read(number)
-	return isDeviceError(err)
+	return diskerr.IsDevice(err)
 }
 
 // isBad judges a page that has just failed.
