@@ -73,10 +73,10 @@ Both tests above judged the host as much as the code. Each now times signature c
 | Test | Reference | On a slower host | On a faster one |
 |---|---|---|---|
 | `TestWhatAFloodCostsAValidator` | 75 µs a check, the price in package `budget`. It is timed after each measured second | The time is scaled to the reference | As before |
-| `TestNodesThatShareOneCoreSaveEveryPost` | 50 µs, timed for two seconds before the run | A core gets only as many of the 41 nodes as load it equally, and the others go to the next | As before |
+| `TestNodesThatShareOneCoreSaveEveryPost` | 58 µs, the best of three seconds before the run | A core gets only as many of the 41 nodes as load it equally, and the others go to the next | As before |
 
 The flood test also counts the signatures and the sessions, which depend on no host. No limit has changed.
-The second reference is a judgement. With checks at 58 µs, on a crowded machine, the 41 nodes needed 1.36 s of their core for each block, and the slowest post waited 25 s. At 50 µs that is 1.17 s, so the core is still overloaded.
+The second reference is the slowest core on which the test has passed: the 41 nodes needed 1.36 s of it for each block, and the slowest post waited 25 s. We first took 50 µs and one timing. Two models that had not written the change objected that this eased the test on a host where it had passed, and after any moment's load. They also noted that both tests now allow a host slower than the reference more than they did, which is the purpose.
 A quota from a control group would be finer than whole nodes, but needs root and a writable hierarchy. Neither test has yet run on a host as slow as the one on which they failed.
 
 All lanes with real clocks now come before those in virtual time, so that the machine needs to be quiet only at first.

@@ -37,14 +37,17 @@ func TestNodesReceiveFewCopiesOfABlob(t *testing.T) {
 }
 
 // So many nodes need about all of a core to keep the pace, and so are often late.
-// That is a core which checks a signature in 50 µs. A slower one gets only as many of them as load it equally.
+// The slowest core on which that has been seen to work checks a signature in 58 µs. A slower one gets only as many of them as load it equally.
 func TestNodesThatShareOneCoreSaveEveryPost(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has taskset")
 	}
-	const validators, followers, referenceCheck = 31, 10, 50 * time.Microsecond
+	const validators, followers, referenceCheck = 31, 10, 58 * time.Microsecond
 	began := time.Now()
-	check := yardstick.SignatureCheck(40_000, func() time.Duration { return time.Since(began) })
+	measure := func() time.Duration {
+		return yardstick.SignatureCheck(20_000, func() time.Duration { return time.Since(began) })
+	}
+	check := min(measure(), measure(), measure()) // A moment's load must not make the test easier.
 	perCore := max(1, int((validators+followers)*referenceCheck/max(check, referenceCheck)))
 	if t.Logf("a check takes %v, so a core gets %d nodes", check, perCore); perCore*runtime.NumCPU() < validators+followers {
 		t.Fatalf("this host is too slow for the test: its %d cores together do less than one that checks a signature in %v", runtime.NumCPU(), referenceCheck)
