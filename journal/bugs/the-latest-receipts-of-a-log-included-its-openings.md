@@ -10,3 +10,5 @@
 **Cause.** Only the forward list had the filter.
 
 **Fix.** Openings are left out before the page is cut to its size.
+
+**Cost.** The explorer lists a namespace by this route, so it now shows an opening only on the page of its block. `TestAnOrderedNamespaceShowsItsPosition` had expected it in the list, and now checks both pages.

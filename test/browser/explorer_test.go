@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -165,7 +166,16 @@ func TestAnOrderedNamespaceShowsItsPosition(t *testing.T) {
 	n.Must(err)
 	b := open(t, n.All[0])
 	b.search("log")
-	b.sees("#page", `^Namespace log Ordered stream Epoch 1 Last record 2 Next number 3 .* record 2 .* record 1 .* opening of epoch 1`)
+	b.sees("#page", `^Namespace log Ordered stream Epoch 1 Last record 2 Next number 3 .* 2 blobs in blocks .* record 2 .* record 1 \w+ 3 B$`)
+	// Lists leave openings out, so only its block shows that one.
+	for height := uint64(1); ; height++ {
+		block, err := c.Block(n.Context(), height)
+		if n.Must(err); slices.ContainsFunc(block.Header().Blobs, chain.BlobRef.IsOpening) {
+			b.search(height)
+			b.sees("#page", `log opening of epoch 1`)
+			return
+		}
+	}
 }
 
 func randomBlobs(count int) (blobs [][]byte) {
