@@ -109,6 +109,9 @@ func (r *rotator) run(ctx context.Context) (client.CharterMember, error) {
 		case now.VotingKey != old && r.replacesBoth && now.Key == oldNetwork:
 			r.say("An earlier rotation has replaced only the voting key, so another follows.")
 			old, r.note = now.VotingKey, nil
+		case now.VotingKey != old && r.home.MayHaveBeenAtNode(now.VotingKey):
+			r.say("An earlier rotation has brought a voting key that may have been at the node, so another follows.")
+			old, r.note = now.VotingKey, nil
 		case now.VotingKey != old:
 			return now, nil
 		case next.VotingKey != old:
@@ -145,7 +148,7 @@ func (r *rotator) submit(ctx context.Context, member chain.Member, old chain.Pri
 		if err != nil {
 			return err
 		}
-		voting, err := r.home.Dir.AddKey(home.Voting)
+		voting, err := r.home.AddVotingKey()
 		if err != nil {
 			return err
 		}

@@ -1074,3 +1074,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12203](a-genesis-from-a-fast-clock-did-not-launch.md) | A genesis from a fast clock did not launch until its date | fixed |
 | [12202](a-revoked-old-key-locked-out-a-validator-that-missed-its-rotation.md) | A revoked old key locked out a validator that had missed its rotation | fixed |
 | [12701](restored-disks-were-live-before-they-had-the-attestations.md) | Restored disks were live before they had the attestations | fixed |
+| [12600](a-rotation-at-a-signer-reported-a-key-that-had-been-at-the-node.md) | A rotation at a signer reported a key that had been at the node | fixed |
+| [12601](an-abandoned-rotation-left-a-key-for-the-next-break-in.md) | An abandoned rotation left a key for the next break-in | fixed |

@@ -182,11 +182,10 @@ func (h *Home) lastUse(key chain.PublicKey) *chain.Charter {
 // SpareNetworkKey returns one that the home has, and no charter has had.
 // One that was made at a signer comes last, since the node may lack it.
 func (h *Home) SpareNetworkKey() (spare chain.PrivateKey, found bool) {
-	var fresh chain.PublicKey
-	_ = ReadJSON(h.Dir.Path(freshKeyFile), &fresh) // Most homes have none.
+	fresh, _ := h.Dir.freshKeys() // Most homes have none.
 	for _, key := range h.Dir.NetworkKeys() {
 		if h.lastUse(key.Public()) == nil {
-			if spare, found = key, true; key.Public() != fresh {
+			if spare, found = key, true; !fresh.has(key.Public()) {
 				break
 			}
 		}

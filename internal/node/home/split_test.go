@@ -3,7 +3,9 @@ package home
 import (
 	"os"
 	"testing"
+	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 )
 
@@ -21,6 +23,44 @@ func TestASignersSpareKeyIsTheOneThatItsNodeHas(t *testing.T) {
 		if spare, found := signer.SpareNetworkKey(); !found || spare.Public() == fresh.Public() {
 			t.Error("it takes the key that was made at the signer")
 		}
+	}
+}
+
+func TestASignerDoesNotTakeTheNetworkKeyOfAnAbandonedRotation(t *testing.T) {
+	h, dir := firstHome(t, chaintest.New(2), ""), Dir(t.TempDir()+"/signer")
+	succeed(t, h.SplitOffSigner(dir, "127.0.0.1:7100"))
+	signer, err := Load(dir)
+	succeed(t, err)
+	atNode, _ := signer.SpareNetworkKey()
+	for age, isTaken := range map[time.Duration]bool{time.Minute: true, 24 * time.Hour: false, -24 * time.Hour: false} {
+		first, _, err := signer.FreshNetworkKey(func(string) {})
+		succeed(t, err)
+		keys, err := dir.freshKeys()
+		succeed(t, err)
+		keys[len(keys)-1].Made = chain.TimeOf(time.Now().Add(-age))
+		succeed(t, WriteJSON(dir.Path(freshKeyFile), keys))
+		next, isNew, err := signer.FreshNetworkKey(func(string) {})
+		if succeed(t, err); isNew == isTaken || (next.Public() == first.Public()) != isTaken {
+			t.Errorf("with a key that is %s old, the next is new: %t", age, isNew)
+		}
+		if spare, _ := signer.SpareNetworkKey(); spare.Public() != atNode.Public() {
+			t.Error("a plain rotation would take a key that the node may lack")
+		}
+	}
+}
+
+func TestASignerKnowsWhichVotingKeysHaveBeenAtItsNode(t *testing.T) {
+	h, dir := firstHome(t, chaintest.New(2), ""), Dir(t.TempDir()+"/signer")
+	underWay, err := h.AddVotingKey()
+	if succeed(t, err); h.MayHaveBeenAtNode(underWay.Public()) {
+		t.Error("a validator without a signer would rotate twice")
+	}
+	succeed(t, h.SplitOffSigner(dir, "127.0.0.1:7100"))
+	signer, err := Load(dir)
+	succeed(t, err)
+	own, err := signer.AddVotingKey()
+	if succeed(t, err); !signer.MayHaveBeenAtNode(underWay.Public()) || signer.MayHaveBeenAtNode(own.Public()) {
+		t.Error("it does not tell the key of a rotation that was under way at the split from its own")
 	}
 }
 
