@@ -3,6 +3,7 @@ package signerlink
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -125,6 +126,16 @@ func TestANodeNamesTheReleaseOfAnOldSignerForAsLongAsThatRuns(t *testing.T) {
 		if c.connect(t.Context()) {
 			t.Fatal("it has a session")
 		}
+	}
+}
+
+func TestAMuteValidatorGivesTheLatestReason(t *testing.T) {
+	c := dialSigner(t, serve(t), secret)
+	c.Reset(errors.New("it was stopped"))
+	s, _, err := signer.NewRemote(c, nil).Open(network.Charter, 0, chain.Order{})
+	c.note(errors.New("it is back with another release"))
+	if mute := must(s, err).Mute(); !errors.Is(mute, signer.ErrMute) || !strings.Contains(mute.Error(), "another release") {
+		t.Errorf("it says %v", mute)
 	}
 }
 

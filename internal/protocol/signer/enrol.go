@@ -1,8 +1,6 @@
 package signer
 
 import (
-	"fmt"
-
 	"github.com/barge-chain/barge/chain"
 )
 
@@ -51,7 +49,7 @@ func (r *Remote) Enrol(g *chain.Genesis, order chain.Order, head chain.Proof) er
 		_, err = r.call(request, 0)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrMute, err)
+		return muteError{err}
 	}
 	return nil
 }

@@ -148,7 +148,7 @@ func (r *Remote) ask(request *Request, signatures int) ([]chain.Signature, error
 		r.link.Reset(err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrMute, err)
+		return nil, muteError{err}
 	}
 	return reply.Signatures, nil
 }

@@ -47,8 +47,14 @@ func open(charter *chain.Charter, self int, custody custody, frames [][]byte) (*
 
 // muted returns a Signer that signs nothing, for a reason.
 func muted(charter *chain.Charter, self int, reason error) *Signer {
-	return &Signer{charter: charter, self: self, record: blankRecord(charter), mute: fmt.Errorf("%w: %w", ErrMute, reason)}
+	return &Signer{charter: charter, self: self, record: blankRecord(charter), mute: muteError{reason}}
 }
+
+// muteError is an [ErrMute] that reads its reason anew each time, since a link learns more of why its signer is away.
+type muteError struct{ reason error }
+
+func (e muteError) Error() string   { return ErrMute.Error() + ": " + e.reason.Error() }
+func (e muteError) Unwrap() []error { return []error{ErrMute, e.reason} }
 
 // ErrMute is wrapped by the error of a Signer that signs and records nothing. Its validator goes on as a reader.
 var ErrMute = errors.New("not voting")
