@@ -19,3 +19,5 @@
 |---|---|---|---|
 | 0.25 s | 6 of 34 | 0 of 132 | 0 of 166 |
 | 0.5 s | 49 of 52 | 0 of 132 | 0 of 168 |
+
+In one run a second validator was stopped while a signer with 0.5 s was resting. The node went back to that signer, and the chain had its next two blocks after 18 s. It then made 6 blocks in 20 s.

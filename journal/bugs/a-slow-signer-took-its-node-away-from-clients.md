@@ -11,4 +11,4 @@
 
 **Fix.** A request no longer waits for a ping's reply. A node that the chain leaves behind while it mostly waits [rests its signer](../slow-signers.md), and says so. With replies 0.25 s or 0.5 s late, all 132 reads and all posts were then served. A stalled node also names its signer's recent refusal, which the next session used to hide.
 
-**Cost.** Clients suffer the first few seconds, and a few more at each new try. If the chain comes to need a rested signer, it stalls for two block intervals and 2 s before the node goes back to it.
+**Cost.** Clients suffer the first few seconds, and a few more at each new try. If the chain comes to need a rested signer, it stalls for two block intervals and 2 s before the node goes back to it. In one run the next two blocks took 18 s in all.
