@@ -30,9 +30,15 @@ const (
 // claims is what a key may send without paying, and what that follows from.
 type claims struct {
 	credit   map[wire.Kind]*[resources]limit.Usage
-	feeds    bool         // This node has asked it for the stream of blocks, and it has not refused.
-	signedAt uint64       // the highest height of any statement that it has sent as its own
-	posted   []chain.Hash // the blobs for which it is in Budgets.posters, oldest first
+	feeds    bool      // This node has asked it for the stream of blocks, and it has not refused.
+	signedAt uint64    // the highest height of any statement that it has sent as its own
+	posted   []posting // the blobs for which it is in Budgets.posters, oldest first
+}
+
+// posting is what earns one refund. Records with equal bytes each take a slot, so their numbers tell them apart.
+type posting struct {
+	commitment chain.Hash
+	number     uint64
 }
 
 // Sent must see each frame before it is sent to a key. A request earns the key credit for the answer.
@@ -150,8 +156,12 @@ func (b *Budgets) Decoded(now time.Time, key chain.PublicKey, m wire.Message) {
 		a.charge(now, checkPrice.times(float64(len(revocations.Vouchers))))
 	}
 	if post, ok := m.(*wire.Post); ok {
+		var number uint64
+		if refs := post.Signed.Refs; len(refs) == 1 { // A record is posted alone, and only its reference has its number.
+			number = refs[0].Number
+		}
 		for _, blob := range post.Blobs {
-			b.notePoster(a, blob.Commitment())
+			b.notePoster(a, posting{blob.Commitment(), number})
 		}
 	}
 }
@@ -164,7 +174,7 @@ func (b *Budgets) expectSlices(now time.Time, a *account, blocks float64) {
 	}
 }
 
-func (b *Budgets) notePoster(a *account, blob chain.Hash) {
+func (b *Budgets) notePoster(a *account, blob posting) {
 	if b.posters[blob] != nil {
 		return
 	}
@@ -182,8 +192,9 @@ func (b *Budgets) notePoster(a *account, blob chain.Hash) {
 func (b *Budgets) Committed(now time.Time, blobs []chain.BlobRef) {
 	const signedPostBytes = 512
 	for _, ref := range blobs {
-		if a := b.posters[ref.Commitment]; a != nil {
-			delete(b.posters, ref.Commitment)
+		blob := posting{ref.Commitment, ref.Number}
+		if a := b.posters[blob]; a != nil {
+			delete(b.posters, blob)
 			a.grant(now, wire.KindPost, priceOf(wire.KindPost, ref.Size+signedPostBytes).times(postRefund))
 		}
 	}
