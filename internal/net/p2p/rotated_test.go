@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -156,5 +157,24 @@ func TestARemovedValidatorThatIsRevokedIsAskedForAnOrder(t *testing.T) {
 	late.SetRegistry(&chain.Registry{Revoked: []chain.PublicKey{contact.key}})
 	if d := (&dialer{network: late.Network, peer: contact.Self()}); !d.needs(contact.key) {
 		bug.Error("the removed validator is not called")
+	}
+}
+
+// The node that is called has the lower key, so it begins the session with its hello. The caller does not know that key yet. See bug 10604.
+func TestACallerThatTakesAValidatorForAStrangerIsNotBanned(t *testing.T) {
+	n := chaintest.New(8)
+	before := n.Copy().NewestCharter()
+	_, config := rotated(n, "v000", n.Keys[0])
+	validator := start(t, config)
+	higher := slices.IndexFunc(n.Keys[1:], func(key chain.PrivateKey) bool { return key.Public().String() > validator.key.String() })
+	late := start(t, Config{Charter: before, Key: n.Keys[1+higher]})
+	late.Dial(validator.Self())
+	validator.expect(Connected, late)
+	late.expectLog(string(stranger))
+	validator.expect(Disconnected, late)
+	validator.mu.Lock()
+	defer validator.mu.Unlock()
+	if _, isBanned := validator.bans[late.key]; isBanned {
+		t.Errorf("the caller is banned:\n%s", validator.logs)
 	}
 }
