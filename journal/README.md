@@ -156,4 +156,5 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [second-reading.md](second-reading.md) | And those that changed since `7d367a10`? |
 | [loosened-checks.md](loosened-checks.md) | Which checks had been loosened, and which are strict again? |
 | [bugs.md](bugs.md) | What was broken, how was it found, and which test guards it? |
+| [untested-bugs.md](untested-bugs.md) | What is known of the open bugs that showed only among 520 nodes? |
 | [bugs/](bugs/README.md) | The same for each bug that the independent reviews of `6dca25a` and later testers found: which are fixed, and at what cost? |

@@ -1076,3 +1076,20 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12701](restored-disks-were-live-before-they-had-the-attestations.md) | Restored disks were live before they had the attestations | fixed |
 | [12600](a-rotation-at-a-signer-reported-a-key-that-had-been-at-the-node.md) | A rotation at a signer reported a key that had been at the node | fixed |
 | [12601](an-abandoned-rotation-left-a-key-for-the-next-break-in.md) | An abandoned rotation left a key for the next break-in | fixed |
+| [12001](a-rollback-makes-ended-signatures-valid-again.md) | A rollback makes ended signatures valid again | open |
+| [10601](a-large-record-that-outlives-its-pieces-blocks-its-streams.md) | A large record that outlives its pieces blocks its streams | open |
+| [12101](a-handover-after-an-unsigned-order-leaves-the-verifier-stuck.md) | A hand-over after an unsigned order leaves the verifier stuck | open |
+| [10701](later-records-keep-the-due-one-out-of-a-proxy.md) | Later records keep the due one out of a proxy | open |
+| [10503](later-records-keep-the-due-one-out-of-a-nodes-memory.md) | Later records keep the due one out of a node's memory | open |
+| [10502](later-records-take-the-share-that-the-due-ones-pieces-need.md) | Later records take the token's share that the due one's pieces need | open |
+| [10802](a-flood-at-a-follower-holds-up-posts-within-their-shares.md) | A flood at a follower holds up posts within their shares | open |
+| [10508](equal-records-got-their-follower-throttled.md) | Equal records got their follower throttled | fixed |
+| [10509](records-behind-a-gap-get-their-follower-throttled.md) | Records behind a gap get their follower throttled | open |
+| [10906](a-charter-makes-a-lagging-follower-refuse-every-post.md) | A charter makes a lagging follower refuse every post | open |
+| [10907](a-follower-that-fell-behind-in-a-quiet-while-refuses-every-post.md) | A follower that fell behind in a quiet while refuses every post | open |
+| [10905](a-node-on-a-slow-link-never-catches-up.md) | A node on a slow link never catches up | open |
+| [10908](a-new-node-on-a-slow-link-never-leaves-height-0.md) | A new node on a slow link never leaves height 0 | open |
+| [10909](slow-disks-make-a-chain-that-commits-answer-503.md) | Slow disks make a chain that commits answer 503 | open |
+| [10604](a-node-that-had-missed-a-rotation-was-banned.md) | A node that had missed a rotation was banned | fixed |
+| [10803](a-full-validator-throttles-the-followers-that-it-has-refused.md) | A full validator throttles the followers that it has refused | open |
+| [12003](a-follower-within-a-wide-clock-bound-saves-no-post.md) | A follower within a wide clock bound saves no post | open |

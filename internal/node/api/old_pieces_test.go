@@ -3,6 +3,9 @@ package api_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"testing"
@@ -100,4 +103,31 @@ func TestASubmitThatWasCutOffSucceedsWhenItIsRepeatedLate(t *testing.T) {
 			t.Error(err)
 		}
 	}, func(p *chain.Params) { p.MaxBlobs = 1 })
+}
+
+// The first try posts only the pieces. The hole may be avoided, or be called expired, but it must not end the stream.
+func TestARecordThatOutlivesItsPiecesBlocksNoStream(t *testing.T) {
+	const before, after = 4 * time.Minute, 20 * time.Minute
+	bug := known.Open(t, 10601, "older pieces that this node does not hold")
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, ctx := n.Add(), t.Context()
+		epoch := must(node.OpenEpoch(ctx, "a")).Epoch
+		for _, piece := range chain.NewRecordPayload(1, [][]byte{full(1), full(2)}).Pieces {
+			ask(node, "POST /v1/namespaces/a/pieces", fmt.Appendf(nil, "--b\r\n\r\n%s\r\n--b--\r\n", piece.Bytes()), "Content-Type", formType).want(t, http.StatusOK)
+		}
+		n.Amend(func(m *chain.Motion) { m.Retention.Duration = after })
+		time.Sleep(2 * time.Second)
+		must(node.PostRecord(ctx, "a", epoch, 1, append(full(1), full(2)...)))
+		must(node.PostRecord(ctx, "a", epoch, 2, []byte("small")))
+		time.Sleep(2 * before)
+		if _, err := node.Record(ctx, "a", 1); !errors.Is(err, client.ErrExpired) {
+			bug.Check(err)
+		}
+		impatient := http.Client{Transport: n.HTTP.Transport, Timeout: 10 * time.Second}
+		stream := must(impatient.Get(node.URL + "/v1/namespaces/a/records?from_height=0"))
+		defer stream.Body.Close()
+		if events, _ := io.ReadAll(stream.Body); !bytes.Contains(events, []byte(`"number":2`)) { // The timeout ends a stream that works.
+			bug.Errorf("the stream from the earliest height gets %d without record 2: %.300s", stream.StatusCode, events)
+		}
+	}, apitest.Ordered("a"), func(p *chain.Params) { p.Retention.Duration = before })
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 )
 
 func keyOf(name string) Keys {
@@ -113,5 +114,27 @@ func TestNoOrderIsEndorsedBeforeItIsObeyedAndDurable(t *testing.T) {
 		if signature, err := endorser.Endorse(o, n.Validators[0].VotingKey); (err == nil) != isObeyed || isObeyed && signature != n.Endorse(o).Signature {
 			t.Errorf("order %d for height %d: %v", o.Era, o.Height, err)
 		}
+	}
+}
+
+// Once a later charter has been handed over, a verifier takes an unsigned order only on that charter's word.
+func TestACharterThatFollowsAnOrderEndorsesItToo(t *testing.T) {
+	bug, w := known.Open(t, 12101, "only the charters [0] have endorsed"), newWorld(t, 4)
+	w.Era = 7
+	w.Obey(chain.Order{Era: w.Era, Hash: w.Genesis.Hash()})
+	w.blocks, _ = w.Amend(w.Anchor(), func(m *chain.Motion) { m.Validators = m.Validators[:3] })
+	if later := w.NewestCharter(); later.Number != 1 || later.NewestEra() != w.Era {
+		t.Fatalf("the newest charter is %d, of era %d", later.Number, later.NewestEra())
+	}
+	for _, n := range w.nodes {
+		w.goBy(n)
+	}
+	w.run(20)
+	var numbers []uint64
+	for _, e := range w.nodes[0].endorsing.shown.Load().Complete {
+		numbers = append(numbers, e.Charter)
+	}
+	if !slices.Contains(numbers, 1) {
+		bug.Errorf("only the charters %v have endorsed the order", numbers)
 	}
 }

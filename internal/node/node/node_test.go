@@ -15,6 +15,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/replica"
@@ -175,4 +176,25 @@ func TestEvidenceIsKeptAfterALineThatWasCutShort(t *testing.T) {
 	if got, err := ReadEvidence(n.Genesis, file.path); err != nil || !slices.Equal(got, want) {
 		t.Errorf("read %v, %v", got, err)
 	}
+}
+
+// Every fsync takes 2 s, so a pass of the loop with two of them takes 4. The node has measured that, and its chain commits.
+func TestAPostWaitsForALoopThatIsNoSlowerThanUsual(t *testing.T) {
+	bug := known.Open(t, 10909, replica.ErrStalled.Error())
+	synctest.Test(t, func(t *testing.T) {
+		n, status := &node{posts: make(chan func(), callQueue)}, replica.Status{State: replica.Live}
+		status.Slowness = 16
+		n.view.set(status, time.Now())
+		var loop sync.WaitGroup
+		defer loop.Wait()
+		loop.Go(func() {
+			time.Sleep(4 * time.Second)
+			n.view.set(status, time.Now())
+			(<-n.posts)()
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := n.await(ctx, pool.Request{}, func(done func([]chain.Receipt, error)) func() { done(nil, nil); return func() {} })
+		bug.Check(err)
+	})
 }

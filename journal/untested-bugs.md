@@ -1,0 +1,29 @@
+# Open bugs that have no test yet
+
+A model that tested `f9313310` saw these three among 120 validators and 400 followers, on 220 machines with four cores each. The nodes had real TCP in five emulated regions, 1 Gbit/s each, registered shares and a retention of 30 s. The hosts withheld 7 to 10% of most machines' processor time, and up to 63% of the worst.
+
+Each job was run once, with the scripts of `bench/machines` and `--traffic harbor --warmup 5s`. The records show no wrong answer, fork or crash, and every recorded post was saved. None of the three has been shown at a smaller size.
+
+## 11103. Posts at lagging followers waited up to 82 s
+
+**How it showed.** With `--replace-validators 40`, a tenth of the posts waited over 15 s, and the slowest 82 s. With `--load 60 --overload` they waited up to 49 s. The slowest entered at followers whose machine had lost a third to a half of its processor time, and were tried about 40 times. Three of those followers were 20 to 27 s behind. They received 248 Mbit/s, which is just the chain's rate, and sent almost nothing. In a rolling restart with the Go client, which moves on to another node, followers as far behind cost 4.5 s at most.
+
+**Cause.** It is not traced. [10906](bugs/a-charter-makes-a-lagging-follower-refuse-every-post.md) and [10907](bugs/a-follower-that-fell-behind-in-a-quiet-while-refuses-every-post.md) fit it, and the short retention may add to it. The charter was also announced only after 67 s, which is not traced either.
+
+**Next.** Fix those two, and run the job again.
+
+## 11104. The backlog of an outage outlasts its target
+
+**How it showed.** With `--cut us-east,us-west --outage 30s --outage-at 5s`, the first block came 1.3 s after the heal. But from 35 to 65 s after it, payloads still waited 16 s in the mean and 21.9 s at worst, where the target is 2 s.
+
+**Cause.** That is what a capacity of about 45 MB/s gives under a load of 30. A link carries 114 MB/s of blobs. At the limit, validators send 1.86 bytes for each byte of the chain, and use two thirds of their links. For the rest they probably [wait for one dealer](where-the-time-goes.md), which these runs did not measure.
+
+**Next.** It needs more capacity. At that ratio a link ends at 61 MB/s.
+
+## 11105. At twice Harbor's load the benchmark lost a record
+
+**How it showed.** With `--load 60 --overload` for 100 s, the large rollup's machine wrote no record before its time was up, so the run failed. Its four nodes had committed to the end.
+
+**Cause.** It is not traced, and may lie in the benchmark. The load was a third above what the chain carried.
+
+**Next.** Run the job again, with a longer limit and that machine's log.
