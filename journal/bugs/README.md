@@ -1093,3 +1093,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10604](a-node-that-had-missed-a-rotation-was-banned.md) | A node that had missed a rotation was banned | fixed |
 | [10803](a-full-validator-throttles-the-followers-that-it-has-refused.md) | A full validator throttles the followers that it has refused | open |
 | [12003](a-follower-within-a-wide-clock-bound-saves-no-post.md) | A follower within a wide clock bound saves no post | open |
+| [12800](posts-were-dealt-ahead-and-then-ended.md) | Posts were dealt ahead, and ended before their height opened | fixed |

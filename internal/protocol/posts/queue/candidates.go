@@ -39,10 +39,11 @@ func (q *Queue) candidatesFor(w World, t Turn) *candidates {
 func (p *candidates) gather(t Turn, expected int) (posts, manifests []*order.Post) {
 	byID := make(map[chain.Hash]*order.Post, expected)
 	p.carried = make(map[chain.Hash]chain.Blob, expected)
+	opens := p.elapsed + p.delay()
 	for _, ingress := range p.queue.ingresses {
 		for _, o := range ingress.offers {
 			isChange := o.refs[0].IsDocument()
-			if o.void || isChange && ingress.voidChange || !isChange && t.ChangesOnly || !timing.Lasts(p.charter, o.signed.Time, p.elapsed) || p.taken.Overlaps(o.refs) || pool.IsVoid(p.cursor, o.refs[0]) {
+			if o.void || isChange && ingress.voidChange || !isChange && t.ChangesOnly || !timing.Lasts(p.charter, o.signed.Time, opens) || p.taken.Overlaps(o.refs) || pool.IsVoid(p.cursor, o.refs[0]) {
 				continue
 			}
 			for _, blob := range o.blobs {
@@ -68,6 +69,16 @@ func (p *candidates) gather(t Turn, expected int) (posts, manifests []*order.Pos
 		return waits
 	})
 	return posts, manifests
+}
+
+// delay returns how much later than usual the turn of the next height may open on a slow network.
+// A post that is dealt ahead and ends meanwhile has cost every validator its shards, and the turn its slot.
+func (p *candidates) delay() time.Duration {
+	if p.turn.Stage != Near || p.turn.Height <= p.world.Tip().Height+1 {
+		return 0
+	}
+	interval := p.charter.BlockInterval.Duration
+	return min(p.turn.Slowness.Stretch(interval)-interval, p.charter.PostLifetime()*2/5)
 }
 
 // ageOf returns how long a post has waited. Anybody can copy an offer, so a claim that it is older than its signature bears out counts only

@@ -483,3 +483,19 @@ func TestAForgedOfferCostsANamespaceNoTokenFromAnOutage(t *testing.T) {
 	f.deliver(f.asks)
 	f.expect(picked(f.fetch()), backlog[:net.MaxBlobs])
 }
+
+// A turn that may be late leaves its room to the posts that will still be valid then. See bug 12800.
+func TestALateTurnTakesNoPostThatMayEndBeforeIt(t *testing.T) {
+	f := newFixture(t)
+	ending := f.offer(0, "a", 1)
+	f.Wait(net.PostLifetime() - 3*time.Second)
+	fresh := f.newPost("b", 1)
+	f.add(1, wire.Offered{Signed: net.SignPost(net.Keys[1], nil, fresh, net.ElapsedAt(f.Tip(), f.Clock()))})
+	f.expect(picked(f.fetch()), ending, fresh)
+	next := queue.Turn{Height: 2, Room: net.BlockBytes}
+	f.expect(picked(f.Plan(f, next)), ending, fresh)
+	for range 10 {
+		next.Slowness.Observe(5 * time.Second)
+	}
+	f.expect(picked(f.Plan(f, next)), fresh)
+}
