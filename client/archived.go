@@ -59,7 +59,10 @@ func (c *Client) ClaimedHeights(ctx context.Context, ns chain.Namespace, commitm
 		claims := make(chan uint64, len(c.nodes))
 		for _, n := range c.nodes {
 			go func() {
-				height, _ := n.claimedHeight(ctx, ns, commitment) // It is then zero.
+				height, err := n.claimedHeight(ctx, ns, commitment)                        // It is zero after an error.
+				if p, ok := errors.AsType[*Problem](err); ok && p.Code == ErrUnavailable { // A stalled node names a block too.
+					height = p.Height
+				}
 				claims <- height
 			}()
 		}

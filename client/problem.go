@@ -56,7 +56,7 @@ type Problem struct {
 	Title          string     `json:"title"`
 	Detail         string     `json:"detail" doc:"What happened and what to do about it"`
 	EarliestHeight uint64     `json:"earliest_height,omitempty" doc:"With expired: the first block inside this node's window"`
-	Height         uint64     `json:"height,omitempty" doc:"With expired: the block that has expired. For a read of a receipt, no later block has that commitment. For a payload's that holds only if the request names its namespace"`
+	Height         uint64     `json:"height,omitempty" doc:"With expired: the block that has expired. For a read of a receipt, no later block has that commitment. For a payload's that holds only if the request names its namespace. With unavailable: a block that has the commitment, which may not be the last"`
 	NextHeight     uint64     `json:"next_height,omitempty" doc:"With expired: the next block that this node has. It is below earliest_height if the node has only some of the blocks before that"`
 	ChainTime      *int64     `json:"elapsed_ms,omitempty" doc:"With invalid, for a signed post that is dated too far ahead or behind: the chain's time"`
 	Genesis        chain.Hash `json:"genesis,omitzero" doc:"With invalid, for a request whose Barge-Genesis names another chain: the hash of this node's genesis"`

@@ -176,3 +176,44 @@ func TestManyListenersCostTheNodesNoMoreThanOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamFromTheEarliestHeightPassesOverWhatExpiredBeforeTheProxyBegan(t *testing.T) {
+	for name, age := range map[string]int{"a young chain": 140, "an old chain": 370} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(w *world) {
+				node := w.links[0].node.Load()
+				for len(w.Blocks()) < age {
+					must(node.Post(w.t.Context(), "b", randomBytes(10)))
+					time.Sleep(1500 * time.Millisecond)
+				}
+				p := w.start()
+				time.Sleep(2 * retention)
+				gaps := p.archives["b"].Report().Gaps
+				if e := first(1, listen(w, p.asNode(), "b/records?from_height=0", ""))[0]; e.Height-gaps[len(gaps)-1].To > 2 {
+					w.t.Errorf("the stream begins at height %d, and the gaps are %v", e.Height, gaps)
+				}
+			})
+		})
+	}
+}
+
+func TestAStreamFromTheEarliestHeightSkipsNothingWhileALostProgressIsRebuilt(t *testing.T) {
+	run(t, func(w *world) {
+		time.Sleep(6 * retention)
+		p := w.start()
+		r := w.post([]byte("early"))
+		w.prune()
+		w.prune()
+		p.stop()
+		w.remove("/a/progress")
+		host := w.start((&farStore{Store: w.store, delay: time.Second}).use).asNode()
+		for tries := 0; tries < 100; tries++ {
+			response := request(w, host, "HEAD", "a/records?from_height=0", "")
+			if response.Body.Close(); response.StatusCode == http.StatusOK {
+				break
+			}
+			time.Sleep(time.Second)
+		}
+		wantEvents(w, first(1, listen(w, host, "a/records?from_height=0", "")), []client.RecordReceipt{client.RecordReceipt(r)}, [][]byte{[]byte("early")})
+	})
+}

@@ -50,6 +50,9 @@ func TestARecordThatAPostHasSavedIsServedWithEveryNodeDead(t *testing.T) {
 				w.t.Fatalf("%s, the archive has followed the chain to %d", when, through)
 			}
 			p.want(200, "confirmed", p.stale().do("GET", "/v1/namespaces/a/records/1", nil))
+			if e := first(1, listen(w, p.stale().asNode(), "a/records?from=1", ""))[0]; e.RecordReceipt != r {
+				w.t.Errorf("%s, the stream gives %+v", when, e)
+			}
 			p = w.restartAlone(p)
 		}
 	}, apitest.Ordered("a"))

@@ -71,6 +71,12 @@ func (b backend) follow(ctx context.Context, from uint64, stored func(context.Co
 				goesOn = giveStored(from)
 			case found:
 				goesOn = give(block, nil)
+			case from <= b.archive.Stored().Through && b.watch.stalledFor() > 0: // Posts have saved later blocks, so this one is no news to wait for.
+				if b.archive.Stored().Has(from) {
+					goesOn = giveStored(from)
+				} else {
+					goesOn = give(block, b.readFailure(from))
+				}
 			default:
 				select {
 				case <-state.changed:

@@ -105,3 +105,17 @@ func TestAnOldBlockOfAnArchiveIsProvedByItsOwnSegment(t *testing.T) {
 		}
 	})
 }
+
+func TestAnArchivedBlobIsFoundByItsCommitmentInAStall(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		r := w.post([]byte("expired"))
+		w.prune()
+		w.Halt(time.Hour)
+		for i := range w.links {
+			w.links[i].node.Load().Stall()
+		}
+		time.Sleep(time.Minute)
+		p.want(200, "expired", p.do("GET", fmt.Sprint("/v1/blobs/", r.Commitment), nil))
+	})
+}

@@ -1094,3 +1094,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10803](a-full-validator-throttles-the-followers-that-it-has-refused.md) | A full validator throttles the followers that it has refused | open |
 | [12003](a-follower-within-a-wide-clock-bound-saves-no-post.md) | A follower within a wide clock bound saves no post | open |
 | [12800](posts-were-dealt-ahead-and-then-ended.md) | Posts were dealt ahead, and ended before their height opened | fixed |
+| [12721](at-a-new-proxy-a-stream-from-the-earliest-height-never-began.md) | At a new proxy a stream from the earliest height never began | fixed |
+| [12722](after-a-kill-a-proxys-streams-lacked-confirmed-records.md) | After a kill a proxy's streams lacked confirmed records | fixed |
+| [12107](in-a-stall-a-proxy-withheld-archived-blobs-by-commitment.md) | In a stall a proxy withheld archived blobs by commitment | fixed |

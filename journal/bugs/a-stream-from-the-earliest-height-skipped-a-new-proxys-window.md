@@ -9,6 +9,6 @@
 
 **Cause.** Any gap from height 1 was taken for the time before the rollup.
 
-**Fix.** The earliest height is the lowest of three: the median of the nodes' edges, the first height that was ever held, and the first block in the store. The last covers a lost `progress.json`. Heights in a gap are read from the nodes.
+**Fix.** The earliest height is the median of the nodes' edges, or [the archive's start](at-a-new-proxy-a-stream-from-the-earliest-height-never-began.md) if that is lower. Heights in a gap are read from the nodes.
 
-**Cost.** Unless the archive begins at height 1, such a stream first asks each node for its status, and lists one key.
+**Cost.** Unless the archive begins at height 1, such a stream first asks each node for its status.

@@ -43,6 +43,9 @@ type Stored struct {
 	Gaps    []Range
 }
 
+// Has reports whether a height is among them.
+func (s Stored) Has(height uint64) bool { return height <= s.Through && !heights(s.Gaps).has(height) }
+
 // Stored is the [Report] together with the blocks that posts have saved above it. It makes no request.
 func (a *Archive) Stored() Stored {
 	p := a.snapshot()

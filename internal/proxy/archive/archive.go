@@ -56,6 +56,8 @@ type Archive struct {
 	namespace chain.Namespace
 	log       *slog.Logger
 
+	hasRechecked atomic.Bool // The gaps have been sought in the store once, so the progress does not merely lack them.
+
 	followed atomic.Uint64 // the last height that has come to the worker that follows the chain
 	wanted   chan uint64   // to the worker that follows the chain
 	writer   chan *signs   // has its one value taken while the progress is rewritten

@@ -105,7 +105,10 @@ func (c checker) doubtWindow(ctx context.Context) {
 func (c checker) recheckGaps(ctx context.Context) {
 	gaps, checked := c.snapshot().gaps(), uint64(0) // below which height
 	pace, found := newCheckPace(), []heights(nil)
-	defer func() { c.checkEach(ctx, pace, found) }() // What fails stays a gap.
+	defer func() {
+		c.checkEach(ctx, pace, found) // What fails stays a gap.
+		c.hasRechecked.Store(c.hasRechecked.Load() || c.failed() == nil)
+	}()
 	for _, gap := range gaps {
 		if gap.To < checked {
 			continue
@@ -193,6 +196,9 @@ func (c checker) check(ctx context.Context, window *flow.Window, some heights) e
 		if err := c.saveSections(ctx, some.top(), s); err != nil {
 			return err
 		}
+	}
+	if i := slices.IndexFunc(blocks, func(b Block) bool { return len(b.Proof.Blobs) > 0 && complete.has(b.Header().Height) }); i >= 0 {
+		c.startBy(blocks[i].Header().Height)
 	}
 	c.hold(b.since, complete, 0)
 	return errors.Join(unknown, unresolved, unread)

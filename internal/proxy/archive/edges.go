@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -47,45 +48,28 @@ func (e edges) choice(turn int) uint64 {
 	return e[min(turn, len(e)-1)]
 }
 
-var errNoEdge = errors.New("no node has said where its blocks begin")
+var (
+	errNoEdge     = errors.New("no node has said where its blocks begin")
+	errRebuilding = errors.New("the store has earlier blocks than the progress, which have yet to be checked")
+)
 
-// Earliest returns the first height that the store has had, or that the nodes have if that is lower. Whatever lies below is from before the proxy's time.
+// Earliest returns the height at which the archive starts, or the nodes' window if that is lower. Whatever lies below is from before the proxy's time.
 // It needs a node's word unless the store alone will do.
 func (a *Archive) Earliest(ctx context.Context, storeWillDo bool) (uint64, error) {
-	p := a.snapshot()
-	if p.First == 1 {
+	hasRechecked, p := a.hasRechecked.Load(), a.snapshot()
+	if p.Start == 1 || p.Start > 0 && p.Held.hasAll(Range{1, p.Start}) {
 		return 1, nil
 	}
-	edge := make(chan edges, 1)
-	go func() { edge <- a.askEdges(ctx) }()
-	first, err := a.firstStored(ctx) // The progress may have been lost.
-	if err != nil {
-		return 0, err
+	if !hasRechecked { // The progress may have been lost.
+		key, err := a.first(ctx, a.root+"/headers", "")
+		if from, isSegment := heightOf(key); err != nil || isSegment && (p.Start == 0 || from < segmentOf(p.Start).From) {
+			return 0, cmp.Or(err, errRebuilding)
+		}
 	}
-	known := slices.DeleteFunc([]uint64{p.First, first}, func(height uint64) bool { return height == 0 })
-	if claims := <-edge; len(claims) > 0 {
-		known = append(known, claims.choice(0))
-	} else if !storeWillDo || len(known) == 0 {
+	if claims := a.askEdges(ctx); len(claims) > 0 {
+		return min(cmp.Or(p.Start, everyHeight.To), claims.choice(0)), nil
+	} else if !storeWillDo || p.Start == 0 {
 		return 0, errNoEdge
 	}
-	return slices.Min(known), nil
-}
-
-// firstStored returns the lowest height that the store has a block of, or zero. If the first segment is damaged, it returns its first height.
-func (a *Archive) firstStored(ctx context.Context) (uint64, error) {
-	for after := ""; ; {
-		key, err := a.first(ctx, a.root+"/headers", after)
-		if err != nil || key == "" {
-			return 0, err
-		} else if from, isSegment := heightOf(key); isSegment {
-			s, err := a.partsOf(from).loadShared(ctx, from)
-			for height := range (heights{segmentOf(from)}).each() {
-				if len(s.at(height)) > 0 {
-					return height, nil
-				}
-			}
-			return max(from, 1), err
-		}
-		after = key
-	}
+	return p.Start, nil
 }

@@ -166,10 +166,15 @@ func (f filler) save(ctx context.Context, b *batch, era chain.Era, from source) 
 	}
 	if err := f.saveBlocks(ctx, blocks, from); err != nil {
 		return err
-	} else if from.open != nil {
+	}
+	complete := b.complete(f.namespace, len(blocks))
+	if len(complete) > 0 {
+		f.startBy(complete[0].From)
+	}
+	if from.open != nil {
 		f.tip.save(f.root, blocks)
 	} else if from.aside != nil {
-		for _, r := range b.complete(f.namespace, len(blocks)) {
+		for _, r := range complete {
 			*from.aside = from.aside.with(r)
 			f.change(func(p *progress) { p.First = min(cmp.Or(p.First, r.From), r.From) }) // Their headers are then fetched, should they expire.
 		}
@@ -179,7 +184,7 @@ func (f filler) save(ctx context.Context, b *batch, era chain.Era, from source) 
 		if f.snapshot().Era != era {
 			return errNewEra
 		}
-		f.hold(b.since, b.complete(f.namespace, len(blocks)), blocks[len(blocks)-1].Header().Height)
+		f.hold(b.since, complete, blocks[len(blocks)-1].Header().Height)
 		return nil
 	})
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -119,6 +120,13 @@ func (l *ledger) hold(since *news, complete heights, through uint64) {
 			l.unchecked = l.unchecked.without(r)
 		}
 	})
+}
+
+// startBy notes a height from which on the archive has been meant to have every block.
+func (l *ledger) startBy(height uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.progress.Start = min(cmp.Or(l.progress.Start, height), height)
 }
 
 // lose makes a gap, and reports whether any of it was held.

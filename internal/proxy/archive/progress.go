@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,7 +23,8 @@ type progress struct {
 	Era     chain.Era  `json:"era"`
 	Through uint64     `json:"through"` // the last height that was stored, whether or not it is complete
 	Held    heights    `json:"held"`
-	First   uint64     `json:"first"` // the lowest height that was ever held, or saved in a stall. The checksum leaves it out, as in earlier releases
+	First   uint64     `json:"first"`           // the lowest height that was ever held, or saved in a stall. The checksum leaves it out, as in earlier releases
+	Start   uint64     `json:"start,omitempty"` // the same, but for empty heights that were only found or fetched after they had expired
 	Sum     chain.Hash `json:"checksum"`
 }
 
@@ -59,6 +61,7 @@ func (a *Archive) loadProgress(ctx context.Context) error {
 	}
 	var saved progress
 	if data := w.progress.stored; json.Unmarshal(data, &saved) == nil && saved.Sum == saved.checksum() {
+		saved.Start = cmp.Or(saved.Start, saved.First) // Earlier releases lack it.
 		a.assume(func(p *progress) { *p = saved })
 		a.resume(&w.stamp)
 	} else if data != nil {
