@@ -333,3 +333,18 @@ func TestRestartsDoNotPutOffTheCheckOfTheWindow(t *testing.T) {
 		w.wantInStore(p, f)
 	}, seededWindow)
 }
+
+func TestACheckOfTheWindowThatNoNodeAnswersIsMadeUpFor(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		f := p.put(100)
+		time.Sleep(10 * time.Second)
+		w.flip(f.data)
+		time.Sleep(40 * time.Second)
+		w.fail(dead, 0, 1, 2) // The check is due after a minute, and again after two.
+		time.Sleep(10 * time.Second)
+		w.fail(nil, 0, 1, 2)
+		time.Sleep(20 * time.Second)
+		w.wantInStore(p, f)
+	}, seededWindow)
+}

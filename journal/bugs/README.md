@@ -1097,3 +1097,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12721](at-a-new-proxy-a-stream-from-the-earliest-height-never-began.md) | At a new proxy a stream from the earliest height never began | fixed |
 | [12722](after-a-kill-a-proxys-streams-lacked-confirmed-records.md) | After a kill a proxy's streams lacked confirmed records | fixed |
 | [12107](in-a-stall-a-proxy-withheld-archived-blobs-by-commitment.md) | In a stall a proxy withheld archived blobs by commitment | fixed |
+| [12500](a-proxys-check-of-the-window-was-put-off-if-no-node-answered.md) | A proxy's check of the window was put off if no node answered | fixed |

@@ -90,14 +90,15 @@ func (c checker) doubtWindow(ctx context.Context) {
 			sleep(ctx, min(left, 5*firstPause), nil)
 		}
 		c.links.written.Clear() // The next save then mends the charters, which every later block needs.
-		if claims := c.askEdges(ctx); len(claims) > 0 {
-			if window := (Range{claims.choice(0), c.snapshot().Through}); window.From <= window.To {
-				c.doubt(window)
-			}
+		claims := c.askEdges(ctx)
+		if len(claims) == 0 { // The check stays due.
+			sleep(ctx, 5*firstPause, nil)
+			continue
 		}
-		if ctx.Err() == nil {
-			c.bookmark.windowAt.Store(time.Now().UnixMilli())
+		if window := (Range{claims.choice(0), c.snapshot().Through}); window.From <= window.To {
+			c.doubt(window)
 		}
+		c.bookmark.windowAt.Store(time.Now().UnixMilli())
 	}
 }
 
