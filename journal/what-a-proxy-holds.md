@@ -26,7 +26,7 @@ The rule alone would have made two of the manual's promises false: that lost hea
 | A copy beside each save | A fourth put every second in a busy namespace |
 | **One object for each finished segment, beside its packs** | One put in 32 blocks, at the same time as the part's |
 
-The newest segment has no copy until it is finished, but the nodes then still have its blocks. If a kill leaves a segment unfinished, whoever writes its last part loads the earlier ones, and copies all. Whatever closes a gap puts the copy too, since a save may have failed between the two puts (12720). Segments that earlier releases wrote have no copy. They have no records either.
+The newest segment has no copy until it is finished or the proxy stops (12723). If a kill leaves a segment unfinished, whoever writes its last part loads the earlier ones, and copies all. Whatever closes a gap puts the copy too, since a save may have failed between the two puts (12720). Segments that earlier releases wrote have no copy. They have no records either.
 
 A copy is read only for a segment that has traces of the namespace. It is not read back by the check, so its rot shows only if the parts are lost too, as a gap.
 

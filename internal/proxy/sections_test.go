@@ -177,6 +177,22 @@ func TestAnotherProxysPacksBringItsRecords(t *testing.T) {
 	}, apitest.Ordered("a"))
 }
 
+func TestAStoppedProxysPacksHaveItsLastRecords(t *testing.T) {
+	run(t, func(w *world) {
+		var log sampleLog
+		p := w.start()
+		log.grow(w, 3)
+		if p.stop(); len(w.Blocks()) >= 31 {
+			w.t.Fatal("the first segment is finished")
+		}
+		w.prune()
+		w.remove("/a/headers/")
+		p = w.start()
+		time.Sleep(time.Minute)
+		log.wantByEveryRoute(w, p)
+	}, apitest.Ordered("a"))
+}
+
 func TestTheGoClientPassesExpiredBlocksOfOtherNamespaces(t *testing.T) {
 	run(t, func(w *world) {
 		var log sampleLog

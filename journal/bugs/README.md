@@ -1098,3 +1098,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12722](after-a-kill-a-proxys-streams-lacked-confirmed-records.md) | After a kill a proxy's streams lacked confirmed records | fixed |
 | [12107](in-a-stall-a-proxy-withheld-archived-blobs-by-commitment.md) | In a stall a proxy withheld archived blobs by commitment | fixed |
 | [12500](a-proxys-check-of-the-window-was-put-off-if-no-node-answered.md) | A proxy's check of the window was put off if no node answered | fixed |
+| [12723](a-stopped-proxys-packs-lacked-the-sections-of-its-last-records.md) | A stopped proxy's packs lacked the sections of its last records | fixed |

@@ -24,13 +24,19 @@ type filler struct {
 func (f filler) mustYield() bool { return isClosed(f.urgent) }
 
 func (f filler) follow(ctx context.Context) error {
+	open := &draft{}
+	defer func() {
+		if ctx.Err() != nil && f.failed() == nil {
+			f.saveLastSections(open.blocks)
+		}
+	}()
 	return f.keep(ctx, source{
 		blocks: func(ctx context.Context) iter.Seq2[Block, error] { return f.fromNodes(ctx, Range{}) },
 		blob: func(ctx context.Context, among *run, blob chain.Entry) error {
 			return f.fetchBlob(ctx, among, blob, false)
 		},
 		wanted: f.wanted,
-		open:   &draft{},
+		open:   open,
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -37,6 +38,26 @@ func (a *Archive) saveSections(ctx context.Context, height uint64, s segment) er
 		return nil
 	}
 	return a.put(ctx, fmt.Sprintf("%s/%s%s", packFolder(a.root, height), sectionsName, chain.Sum(data)), data)
+}
+
+// lastSectionsWithin is how long a proxy that stops waits for the store.
+const lastSectionsWithin = 2 * time.Second
+
+// saveLastSections is for the segment that a proxy leaves unfinished when it stops, since it may never run again.
+func (a *Archive) saveLastSections(blocks []Block) {
+	if len(blocks) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), lastSectionsWithin)
+	defer cancel()
+	s := segment{}
+	s.add(blocks)
+	var saving underWay
+	saving.begin(func() error { return a.saveSections(ctx, blocks[0].Header().Height, s) })
+	select {
+	case <-saving: // If it has failed, the next run puts the copy.
+	case <-ctx.Done(): // A disk that hangs heeds no context.
+	}
 }
 
 // restoreSections replaces traces with sections from the copies, in the blocks that need one. It makes no request if none does.
