@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -44,15 +45,16 @@ func TestARecordThatAPostHasSavedIsServedWithEveryNodeDead(t *testing.T) {
 		}, 0, 1, 2)
 		time.Sleep(40 * time.Second)
 		r := must(p.asNode().PostRecord(ctx, "a", epoch, 1, []byte("confirmed")))
+		time.Sleep(3 * time.Second)
+		last := must(p.asNode().PostRecord(ctx, "a", epoch, 2, []byte("the last")))
 		w.fail(dead, 0, 1, 2)
 		for _, when := range []string{"before a restart", "after it"} {
 			if through := p.report().Through; through+1 >= r.Height {
 				w.t.Fatalf("%s, the archive has followed the chain to %d", when, through)
 			}
 			p.want(200, "confirmed", p.stale().do("GET", "/v1/namespaces/a/records/1", nil))
-			if e := first(1, listen(w, p.stale().asNode(), "a/records?from=1", ""))[0]; e.RecordReceipt != r {
-				w.t.Errorf("%s, the stream gives %+v", when, e)
-			}
+			events := first(2, listen(w, p.stale().asNode(), "a/records?from=1", ""))
+			wantEvents(w, events, []client.RecordReceipt{r, last}, [][]byte{[]byte("confirmed"), []byte("the last")})
 			p = w.restartAlone(p)
 		}
 	}, apitest.Ordered("a"))

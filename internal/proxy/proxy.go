@@ -27,7 +27,6 @@ import (
 	"github.com/barge-chain/barge/internal/node/api/fair"
 	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/node/connector/nitro"
-	"github.com/barge-chain/barge/internal/node/connector/records"
 	"github.com/barge-chain/barge/internal/node/connector/rollups"
 	"github.com/barge-chain/barge/internal/node/reply"
 	"github.com/barge-chain/barge/internal/proxy/archive"
@@ -149,7 +148,7 @@ func (p *Proxy) handler() http.Handler {
 	for ns := range p.archives {
 		b := p.backendOf(ns)
 		hosts[string(ns)] = rollups.Routes(b.host())
-		maps.Copy(hosts[string(ns)], records.Routes(b.host(), recordBackend{b, new(emptyRuns), new(seenNumbers)}))
+		maps.Copy(hosts[string(ns)], b.recordRoutes())
 	}
 	routes := connector.Routes{
 		"GET /livez":      getLive,

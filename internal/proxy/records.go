@@ -24,6 +24,13 @@ type recordBackend struct {
 	seen  *seenNumbers
 }
 
+// recordRoutes count the blocks that posts have saved as stored, so that a stream goes on from one without the nodes.
+func (b backend) recordRoutes() connector.Routes {
+	host := b.host()
+	host.LastStored = func() uint64 { return b.archive.Stored().Through }
+	return records.Routes(host, recordBackend{b, new(emptyRuns), new(seenNumbers)})
+}
+
 func (b recordBackend) Open(_ http.ResponseWriter, r *http.Request, ns chain.Namespace) (client.Position, error) {
 	if err := b.authorize(r); err != nil {
 		return client.Position{}, err

@@ -11,4 +11,4 @@
 
 **Fix.** While no node shows a new block, it also reads those that posts have saved above the progress. At a missing one it says so. A stream by number then locates its next record, and goes on there.
 
-**Cost.** Such a stream gives one block's records a second.
+**Cost.** Such a stream gives one block's records a second. One by height cannot pass the blocks that no post has saved, since they may have other writers' blobs. It says so until a node is back.
