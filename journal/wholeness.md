@@ -9,7 +9,7 @@ None counted a block that had come in part, and the state gave a refill up after
 
 - **The record of damage is the source.** The index always had it for missing files. Now what a read or the scrub finds goes there too, once the store has read the block again itself. The syncer's list follows the record, and not the other way round.
 - **It outlasts the index,** through a copy in `blobs/damaged` that is written before any repair can give a file its full length.
-- **Lost is apart.** A block is lost once every validator of the charter, every listed follower or twin, and every connected peer has said that it cannot give it, and their parts of it are stored. That is on record too, so a restart beside a stopped validator does not take it back.
+- **Lost is apart.** A block is lost once every validator of the charter, every listed follower or twin, and every connected peer has said that it cannot give it, and their parts of it are stored. That is on record too, so a restart beside a stopped validator does not take it back. The record counts the block's sound blobs, since [those can still go](bugs/one-lost-blob-hid-the-rest-of-its-block.md).
 
 ## What was tried or weighed
 

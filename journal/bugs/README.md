@@ -1099,3 +1099,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12107](in-a-stall-a-proxy-withheld-archived-blobs-by-commitment.md) | In a stall a proxy withheld archived blobs by commitment | fixed |
 | [12500](a-proxys-check-of-the-window-was-put-off-if-no-node-answered.md) | A proxy's check of the window was put off if no node answered | fixed |
 | [12723](a-stopped-proxys-packs-lacked-the-sections-of-its-last-records.md) | A stopped proxy's packs lacked the sections of its last records | fixed |
+| [12700](one-lost-blob-hid-the-rest-of-its-block.md) | One lost blob hid the rest of its block from live | fixed |
+| [12702](an-adoption-left-a-node-filling-for-good.md) | An adoption of empty blocks left a node filling for good | fixed |

@@ -53,10 +53,10 @@ func (q *inquiry) forget(run span) {
 	}
 }
 
-// newlyLost returns the blocks that are lost, and not on record as such. It is told where the chain's window starts.
-func (q *inquiry) newlyLost(self chain.PublicKey, windowStart func() uint64) heights {
+// newlyLost returns the blocks that are lost, and not on record as such. It is told those that are on record as damaged, and where the chain's window starts.
+func (q *inquiry) newlyLost(self chain.PublicKey, recorded heights, windowStart func() uint64) heights {
 	s, b := q.syncer, q.syncer.backlog
-	if len(b.damaged) == 0 && b.debt.Lacks == 0 {
+	if len(recorded) == 0 && b.debt.Lacks == 0 {
 		return nil
 	}
 	asked := slices.Clone(s.peers)
@@ -78,7 +78,7 @@ func (q *inquiry) newlyLost(self chain.PublicKey, windowStart func() uint64) hei
 		return nil
 	}
 	lost := b.debt.owed()
-	for _, run := range b.damaged {
+	for _, run := range recorded {
 		lost.add(run)
 	}
 	lost.remove(span{b.debt.Unplaced().Low, b.debt.Unplaced().High})

@@ -13,10 +13,11 @@ const heightsPerNote = 256
 // recorder keeps the [backlog] in step with the store's record of damage, which is what says whether the node is whole.
 // Whatever is on record is fetched, and whatever a reader has found damaged or the peers have denied goes on record.
 type recorder struct {
-	env    *host.Env
-	syncer *Syncer
-	seen   *store.Damage
-	isBusy bool
+	env      *host.Env
+	syncer   *Syncer
+	seen     *store.Damage
+	recorded heights // what that has
+	isBusy   bool
 }
 
 // news is what the backlog has for the recorder.
@@ -41,9 +42,9 @@ func (r *recorder) tend(isStored bool) {
 			return nil
 		})
 	} else if b.inquiry.hasNews && isStored {
-		lost := b.inquiry.newlyLost(r.env.Self.Key, r.windowStart)
-		some := lost.take(heightsPerNote)
-		if b.inquiry.hasNews = len(lost) > 0; len(some) > 0 {
+		lost := b.inquiry.newlyLost(r.env.Self.Key, r.recorded, r.windowStart)
+		b.inquiry.hasNews = false // If the record changes, that is news again.
+		if some := lost.take(heightsPerNote); len(some) > 0 {
 			r.env.Logger.Error("no peer can give some blocks, which count as lost until one does", "first", some[0], "count", len(some))
 			r.note(func() error { return r.env.Store.NoteLost(some) })
 		}
@@ -67,6 +68,7 @@ func (r *recorder) followChanges() {
 	}
 	r.seen, b.news.hasDropped = damage, false
 	var recorded heights
+	wereLost := b.inquiry.lost
 	b.inquiry.lost, b.inquiry.hasNews = nil, true
 	for _, run := range damage.Within(store.Span{Low: r.env.Store.Bounds().Kept, High: endless}) {
 		if recorded.add(span{run.Low, run.High}); run.IsLost {
@@ -74,7 +76,8 @@ func (r *recorder) followChanges() {
 		}
 	}
 	b.gaps = b.gaps.without(recorded) // The store holds those now.
-	b.news.unrecorded = b.news.unrecorded.without(recorded)
+	r.recorded, b.news.unrecorded = recorded, b.news.unrecorded.without(recorded.without(b.inquiry.lost))
+	b.damaged = b.damaged.without(wereLost.without(b.inquiry.lost)) // Those that have got worse are listed anew, so that every peer is asked again.
 	for _, run := range recorded.without(b.damaged).without(b.storing.heights) {
 		b.listRepair(run)
 	}

@@ -227,6 +227,9 @@ func (m *Repairer) salvaged(s Salvage, outcome store.Outcome) {
 		m.syncer.shelved(s.Height, true)
 	}
 	if !outcome.Whole {
+		if b := m.syncer.backlog; b.inquiry.lost.has(s.Height) { // It may have more sound blobs than the record says.
+			b.news.unrecorded.add(span{s.Height, s.Height})
+		}
 		return
 	}
 	if h, err := m.env.Store.Header(s.Height); !store.IsAbsent(err) && m.env.Check(err) {

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"hash/crc32"
 	"os"
-	"slices"
 
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/sectors"
 	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
 	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
-	"github.com/barge-chain/barge/internal/storage/store/internal/ledger"
 	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
@@ -32,10 +30,10 @@ type (
 // Damage does not touch the disk. It returns the same pointer until the record changes.
 func (s *Store) Damage() *Damage { return s.index.Damage() }
 
-// NoteDamage reads a block, and puts it on record if it is damaged. It may wait for a cold disk.
+// NoteDamage reads a block, and puts it on record if it is damaged, or back among the damaged ones if it was lost and has got worse. It may wait for a cold disk.
 func (s *Store) NoteDamage(height uint64) error {
 	if s.Damage().Has(height) {
-		return nil
+		return s.reviewLost([]uint64{height})
 	}
 	_, err := read(s, func() (none struct{}, _ error) {
 		proof, err := s.ledger.Proof(height)
@@ -85,7 +83,7 @@ func (s *Store) recordDamage(heights []uint64) error {
 		} else {
 			runs = append(runs, Span{Low: height, High: height})
 		}
-		changes.SetDamaged(height, false)
+		changes.SetDamaged(height)
 	}
 	if changes.Changes.Empty() {
 		return nil
@@ -94,58 +92,6 @@ func (s *Store) recordDamage(heights []uint64) error {
 		return err
 	}
 	return s.ledger.Apply(changes, *s.ledger.State())
-}
-
-// NoteLost records that every peer has said that it cannot give some blocks. It ignores those that are neither damaged nor owed.
-// One that is owed is held from then on, with all its blobs damaged. [Store.Put] repairs them like any others.
-func (s *Store) NoteLost(heights []uint64) error {
-	return s.write(&s.writing, func() error {
-		changes := s.index.NewBatch()
-		var owed []uint64
-		for _, height := range heights {
-			if !s.Damage().Has(height) {
-				l, isOwed, err := s.emptyLayout(height)
-				if err != nil {
-					return err
-				} else if !isOwed {
-					continue
-				}
-				changes.SetUncertified(height, l)
-				owed = append(owed, height)
-			}
-			changes.SetDamaged(height, true)
-		}
-		if len(owed) > 0 {
-			if err := s.salvage.NoteFetched(slices.Min(owed)); err != nil {
-				return err
-			}
-		}
-		return s.applyHeld(changes, owed...)
-	})
-}
-
-// emptyLayout returns that of an owed block of which no blob has come. It has no places while the block lacks its references: see [Store.restoreRefs].
-func (s *Store) emptyLayout(height uint64) (l segfile.Layout, isOwed bool, err error) {
-	if bounds := s.Bounds(); height < bounds.Earliest || height > bounds.Lacks {
-		return l, false, nil
-	} else if own, err := s.ledger.Lacking(height); own == nil {
-		return l, false, err
-	}
-	if l, err = s.ledger.FirstLayout(height); err != nil { // As in [Store.fill].
-		return l, false, err
-	}
-	l.Runs = nil
-	h, err := s.index.Header(height)
-	if errors.Is(err, indexdb.ErrNoRefs) {
-		return l, true, nil
-	} else if err != nil {
-		return l, false, err
-	}
-	places, err := new(ledger.Shelver).Places(s.index, h)
-	if err == nil {
-		l.Runs = segfile.RunsOf(h, places)
-	}
-	return l, err == nil, err
 }
 
 func spansOf(runs []DamagedRun) (spans []Span) {
@@ -199,7 +145,7 @@ func (s *Store) restoreDamage(changes *indexdb.Batch, bounds Bounds) error {
 	for _, r := range runs {
 		err := s.index.Layouts(Span{Low: max(r.Low, bounds.Kept), High: min(r.High, bounds.Tip.Height)}, func(height uint64, l segfile.Layout) error {
 			if len(l.Runs) > 0 {
-				changes.SetDamaged(height, false)
+				changes.SetDamaged(height)
 			}
 			return nil
 		})

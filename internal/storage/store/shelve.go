@@ -61,7 +61,7 @@ func (s *Store) holdOlder(changes *indexdb.Batch, h *chain.Header, places []segf
 	}
 	l.Runs = segfile.RunsOf(h, places)
 	changes.SetUncertified(h.Height, l)
-	return s.applyHeld(changes, h.Height)
+	return s.ledger.ApplyHeld(changes, h.Height)
 }
 
 // recordShelved adds the layouts of a run of blocks that have been shelved.
@@ -143,14 +143,5 @@ func (s *Store) fill(offers []*offer) error {
 	if err := s.catalog.Sync(); err != nil {
 		return err
 	}
-	return s.applyHeld(changes, added...)
-}
-
-// applyHeld writes a batch after which some skipped blocks are held.
-func (s *Store) applyHeld(changes *indexdb.Batch, added ...uint64) error {
-	next := *s.ledger.State()
-	if err := s.ledger.SettleLacks(&next.Bounds, added...); err != nil {
-		return err
-	}
-	return s.ledger.Apply(changes, next)
+	return s.ledger.ApplyHeld(changes, added...)
 }

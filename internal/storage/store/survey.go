@@ -35,6 +35,9 @@ func (s *Store) Survey(from uint64) (damaged []Span, next uint64, err error) {
 			return nil, next, err
 		}
 	}
+	if err := s.reviewLost(v.withoutBlob); err != nil {
+		return nil, next, err
+	}
 	if len(v.withoutBlob) > 0 {
 		if err := s.write(&s.writing, func() error { return s.recordDamage(v.withoutBlob) }); err != nil {
 			return nil, next, err

@@ -9,7 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
+	"github.com/barge-chain/barge/internal/storage/store/internal/salvage"
 )
 
 // fullOf returns a store with blocks of two blobs each, all in one segment.
@@ -83,6 +85,50 @@ func TestAHalfRepairedSegmentIsNotWholeAfterTheIndexIsLost(t *testing.T) {
 	}
 }
 
+func TestALostBlockCountsAgainIfMoreOfItGoes(t *testing.T) {
+	for _, scene := range []string{"its file goes", "another blob rots"} {
+		t.Run(scene, func(t *testing.T) {
+			c, fs := newHistory(1), vfs.NewMem()
+			s := c.fullOf(t, fs, archive, 1)
+			places, path := placesOf(t, s, 1), s.segments.Path(1)
+			ok(t, errors.Join(s.Close(), fs.Remove(path)))
+			s = c.open(t, fs, archive)
+			wantDamage(t, s, 1, 0)
+			ok(t, errors.Join(s.NoteLost([]uint64{1}), s.Close()))
+			s = c.open(t, fs, archive)
+			wantDamage(t, s, 0, 1) // Its file is still missing, which is no news.
+
+			_, err := s.PutSome(1, nil, c.blocks[1].Blobs()[:1])
+			ok(t, errors.Join(err, s.NoteDamage(1)))
+			wantDamage(t, s, 0, 1)
+			data := contents(t, fs, path)
+			if data[places[0].Offset+20] ^= 1; scene == "its file goes" {
+				ok(t, fs.Remove(path))
+			} else {
+				rewrite(t, fs, path, slices.Concat(data, make([]byte, 300))) // No survey shows that.
+				ok(t, s.NoteDamage(1))
+			}
+			wantDamage(t, s, 1, 0)
+		})
+	}
+}
+
+// Block 3 is empty, and lies between two that have come without their certificates.
+func TestAnAdoptionOfTheLastOwedBlockEndsTheDebt(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	for height := 1; height <= 5; height++ {
+		c.add(0, []chain.Blob{c.blob(100)}[:min(1, (height+2)%5)]...)
+	}
+	s := c.open(t, fs, Options{})
+	ok(t, errors.Join(c.takeBase(s, 1, 5), s.Put(c.blocks[1]), fs.MkdirAll(fs.PathJoin(testDir, salvage.UnclaimedDir), 0o700)))
+	for _, height := range []uint64{2, 4} {
+		ok(t, errorOf(s.PutSome(height, c.blocks[height].Header(), c.blocks[height].Blobs())))
+	}
+	if adopt(t, s); s.FirstHeld(3) != 3 || s.Bounds().IsFilling() {
+		t.Errorf("it holds the blocks from %d on, and owes %+v", s.FirstHeld(3), s.Bounds().Debt)
+	}
+}
+
 func TestABlockBelowABaseCountsUntilItIsWholeOrLost(t *testing.T) {
 	for _, hasRefs := range []bool{false, true} {
 		c, fs := newHistory(1), vfs.NewMem()
@@ -112,8 +158,10 @@ func TestTheDamageInMemoryIsThatOfTheIndex(t *testing.T) {
 		for range random.IntN(8) {
 			if height := 1 + random.Uint64N(40); random.IntN(4) == 0 {
 				changes.DeleteHeights(indexdb.TagDamaged, height, height+random.Uint64N(1+random.Uint64N(30)))
+			} else if random.IntN(3) == 0 {
+				changes.SetLost(height, random.IntN(2))
 			} else {
-				changes.SetDamaged(height, random.IntN(3) == 0)
+				changes.SetDamaged(height)
 			}
 		}
 		ok(t, s.ledger.Apply(changes, *s.ledger.State()))

@@ -2,10 +2,13 @@ package indexdb
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
 )
 
 // DamagedRun is consecutive blocks that await a repair.
@@ -31,6 +34,9 @@ func (d *Damage) Within(heights Span) (runs []DamagedRun) {
 
 // Has reports whether a block is on record.
 func (d *Damage) Has(height uint64) bool { return d.overlaps(Span{height, height}) }
+
+// IsLost reports whether it is on record as lost.
+func (d *Damage) IsLost(height uint64) bool { return d.Has(height) && d.Runs[d.index(height)].IsLost }
 
 // Count returns how many blocks from a height on are lost, and how many others are on record.
 func (d *Damage) Count(from uint64) (lost, others uint64) {
@@ -101,13 +107,27 @@ func (d *Damage) apply(c damageChange) {
 }
 
 // SetDamaged records that a block which is held awaits a repair.
-func (b *Batch) SetDamaged(height uint64, isLost bool) {
-	var value []byte
-	if isLost {
-		value = []byte{1}
+func (b *Batch) SetDamaged(height uint64) {
+	b.Set(Key(TagDamaged, height), nil)
+	b.damage = append(b.damage, damageChange{DamagedRun: DamagedRun{Span: Span{height, height}}})
+}
+
+// SetLost records that no peer can repair it, and how many of its blobs are sound.
+func (b *Batch) SetLost(height uint64, sound int) {
+	b.Set(Key(TagDamaged, height), binary.AppendUvarint(nil, uint64(sound)))
+	b.damage = append(b.damage, damageChange{DamagedRun: DamagedRun{Span{height, height}, true}})
+}
+
+// SoundWhenLost returns that count, or zero if the block is not lost.
+func (x *Index) SoundWhenLost(height uint64) (int, error) {
+	count, err := Get(x, Key(TagDamaged, height), func(data []byte) (int, error) {
+		count, _ := binary.Uvarint(data)
+		return int(count), nil
+	}, func() error { return folder.ErrNotFound })
+	if errors.Is(err, folder.ErrNotFound) {
+		return 0, nil
 	}
-	b.Set(Key(TagDamaged, height), value)
-	b.damage = append(b.damage, damageChange{DamagedRun: DamagedRun{Span{height, height}, isLost}})
+	return count, err
 }
 
 // Damage returns the records as of the last batch. It does not touch the disk.

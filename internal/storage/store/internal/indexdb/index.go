@@ -308,7 +308,7 @@ func (b *Batch) SetCertified(proof chain.Proof, l segfile.Layout) {
 func (b *Batch) SetUncertified(height uint64, l segfile.Layout) {
 	b.Set(Key(TagLayout, height), l.Encode())
 	b.Set(Key(TagCertificate, height), nil)
-	b.SetDamaged(height, false)
+	b.SetDamaged(height)
 }
 
 // DeleteTag removes all of a tag's records.

@@ -77,6 +77,15 @@ func (l *Ledger) Lacking(height uint64) (*chain.Brief, error) {
 	return h, nil
 }
 
+// ApplyHeld is [Ledger.Apply] for a batch after which some skipped blocks are held.
+func (l *Ledger) ApplyHeld(changes *indexdb.Batch, added ...uint64) error {
+	next := *l.State()
+	if err := l.SettleLacks(&next.Bounds, added...); err != nil {
+		return err
+	}
+	return l.Apply(changes, next)
+}
+
 // SettleLacks lowers that of some bounds to the highest block which the index does not hold. It counts those that are about to be added as held.
 func (l *Ledger) SettleLacks(b *indexdb.Bounds, added ...uint64) (err error) {
 	for b.Lacks > 0 && err == nil {

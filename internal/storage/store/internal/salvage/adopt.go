@@ -289,7 +289,7 @@ func (a *Adoption) adoptEmpty() (held []uint64, err error) {
 			changes.SetUncertified(height, l)
 			held = append(held, height)
 		}
-		return s.Ledger.Apply(changes, *s.Ledger.State())
+		return s.Ledger.ApplyHeld(changes, held...)
 	})
 	if err != nil {
 		return nil, err
