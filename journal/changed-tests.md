@@ -752,5 +752,5 @@ The other changed tests of records and backups were not read again.
 | `TestANodeIsNotWholeHoweverSlowlyItsBlocksComeBack` | It replaces a test which demanded that a slow refill end in `live`. That was [the bug](bugs/a-stalled-refill-passed-for-live.md) |
 | `TestANodeThatHasLostItsBlobsIsLiveOnlyOnceItHasThemOrEveryPeerLacksThem` | The node must be `filling`, and not `syncing`, for 30 s while one peer is silent. It may be `live` without the blob only once all four have denied it, and must then count it as lost |
 | `TestANodeIsNotWholeUntilItsSurveyHasReachedTheTip` | It asks the store, which its fixture now opens anew |
-| The store's `deniesNothing`, and `TestANewStoreCallsNoRecordExpiredThatItHasYetToFetch` | `ErrUnlinked` is no longer a kind of `ErrSkipped`, so they name it. The simulator's readers name all the errors that they accepted before |
+| The store's `deniesNothing`, and `TestANewStoreCallsNoRecordExpiredThatItHasYetToFetch` | `ErrUnlinked` is no longer a kind of `ErrSkipped`, so they name it. The simulator's readers take only `ErrPruned` for expired, and the others only from a node that has a gap |
 | The backups' `expectRestored`, and `TestTheRunbooksBackupHasLinkedKeysAndAttestations` | They also demand the note that attestations are owed |

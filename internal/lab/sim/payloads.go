@@ -210,13 +210,16 @@ func (c *clients) readPayload(p *process, m manifest) {
 	case errors.Is(err, chain.ErrFalseManifest), errors.Is(err, chain.ErrMalformed):
 		read.Answer = audit.NotFound
 		w.coverage["false manifest"]++
-	case store.IsAbsent(err):
+	case errors.Is(err, store.ErrPruned):
 		read.Answer = audit.Expired
-	case errors.Is(err, store.ErrDamaged) && p.rotted, errors.Is(err, store.ErrOffline) && p.mayBeOffline():
+	case store.IsUnfetched(err) && hasGap(p.store.Bounds()), errors.Is(err, store.ErrDamaged) && p.rotted, errors.Is(err, store.ErrOffline) && p.mayBeOffline():
 		read.Answer = audit.Unavailable
 	}
 	w.witness.audit.Observe(read)
 }
+
+// hasGap reports whether a store may lack a block of its window, or a header or its hints.
+func hasGap(b store.Bounds) bool { return b.Whole() > b.Oldest() || b.HidesAny(1, b.Tip.Height) }
 
 func assemble(s *store.Store, charter *chain.Charter, at chain.Receipt) (data []byte, err error) {
 	blob, err := s.Blob(at.Height, at.Index)

@@ -195,10 +195,10 @@ func (l *logLedger) checkLookups(p *process, s *logState) {
 		switch {
 		case errors.Is(err, store.ErrNotFound):
 			isRight = i == len(s.records) || s.heights[i] > bounds.Tip.Height
-		case store.IsUnfetched(err) && bounds.IsFilling():
+		case store.IsUnfetched(err): // Whole is Earliest unless the node is filling.
 			isRight = i < len(s.records) && s.heights[i] < bounds.Whole()
-		case store.IsAbsent(err):
-			isRight = i < len(s.records) && s.heights[i] < bounds.Earliest
+		case errors.Is(err, store.ErrPruned):
+			isRight = i < len(s.records) && s.heights[i] < bounds.Oldest()
 		case err != nil:
 			isRight = true // It does not know.
 		default:
