@@ -1101,3 +1101,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12723](a-stopped-proxys-packs-lacked-the-sections-of-its-last-records.md) | A stopped proxy's packs lacked the sections of its last records | fixed |
 | [12700](one-lost-blob-hid-the-rest-of-its-block.md) | One lost blob hid the rest of its block from live | fixed |
 | [12702](an-adoption-left-a-node-filling-for-good.md) | An adoption of empty blocks left a node filling for good | fixed |
+| [12357](every-restart-measured-every-cold-file.md) | Every restart measured every cold file before the node was live | fixed |

@@ -188,6 +188,7 @@ func (d *disk) renew(a *area) error {
 	f.mu.Lock()
 	a.claimed, a.renewed = true, true
 	f.mu.Unlock()
+	d.noteMeasured(a)
 	return f.setSerial(a, now.serial+1)
 }
 
