@@ -20,6 +20,7 @@ None counted a block that had come in part, and the state gave a refill up after
 | Lost once every *connected* peer lacks it, as `repair.unavailable` counts | In 10101 the fourth validator is stopped, so its sessions end, and the other three all lack the block |
 | Lost once every *contact* lacks it | A follower that lists only two new followers would call its whole window lost |
 | Wait for every validator for a keeper's expired blocks too | Seed 310378588: an archive that had lost a cold disk stayed `filling` for good, since one validator was down. Only keepers have such blocks, and the operator names those as twins. So a quorum of the validators will do there, with all twins and connected peers |
+| Wait for a peer that has been banned for a false reply | The same seed, with other delays: the archive's one listed follower forged every reply, and so never gave its word |
 | Take a peer's withholding for its word | A peer with a hung cold disk withholds too. So a reply has a flag, `owes`. Without it, two new nodes would keep each other filling until the block expired |
 | Keep each peer's word for good | A wiped peer denies a block, fetches it, and then its source is wiped. A word now lasts a minute and a tour, which can only delay the verdict |
 | Read every blob after a rebuild | 1.25 TB at the default load |
@@ -28,7 +29,7 @@ None counted a block that had come in part, and the state gave a refill up after
 
 ## Costs
 
-- A silent or Byzantine validator keeps a block from counting as lost. The nodes that lack it are then `filling` until it expires: they vote, take posts and serve all else, but `/readyz` fails. That undoes a part of the fix of [352](bugs/a-drip-of-lost-blocks-kept-nodes-not-ready.md) on purpose.
+- A silent validator or twin keeps a block from counting as lost. The nodes that lack it are then `filling` until it expires: they vote, take posts and serve all else, but `/readyz` fails. That undoes a part of the fix of [352](bugs/a-drip-of-lost-blocks-kept-nodes-not-ready.md) on purpose.
 - One flipped bit makes a node `filling` until the repair has come.
 - The verdict takes one request for each block and peer. In the simulator, 200 lost blocks among four validators take under two minutes with the join. A long run among 120 validators was not measured.
 - If keys have retired within the window, a new node is `live` no sooner than it has copied their attestations, at 256 a tick of 250 ms at best. A past without any is passed over in one page, since an empty page now names the peer's next attestation.

@@ -9,7 +9,7 @@ import (
 
 // A block that is damaged or owed keeps a node from being whole, however long it takes to come. The one exception is a block that is lost:
 // every validator, every contact and every connected peer has lately said that it cannot give it, and what they had of it has been stored.
-// A peer that is down, silent or withholding may have the only copy, so it keeps the question open. The search goes on either way.
+// A peer that is down, silent or withholding may have the only copy, so it keeps the question open, unless it has been caught lying. The search goes on either way.
 //
 // Only a keeper has a block that has expired, and the operator names those as twins. So for such a block a quorum of the validators will do.
 // Among many, one is always down, and a lone archive would never be live again after one flipped bit.
@@ -67,14 +67,14 @@ func (q *inquiry) newlyLost(self chain.PublicKey, recorded heights, windowStart 
 	}
 	var heard chain.Set
 	for i, v := range s.charter.Validators {
-		if p := s.byKey[v.Key]; v.Key == self {
+		if p := s.byKey[v.Key]; v.Key == self || hasLied(p) {
 			heard.Add(i)
 		} else if len(q.deniedBy(p)) > 0 {
 			heard.Add(i)
 			asked = append(asked, p)
 		}
 	}
-	if !s.charter.IsQuorum(s.charter.Power(heard)) || slices.ContainsFunc(asked, func(p *peer) bool { return len(q.deniedBy(p)) == 0 }) {
+	if asked = slices.DeleteFunc(asked, hasLied); !s.charter.IsQuorum(s.charter.Power(heard)) || slices.ContainsFunc(asked, func(p *peer) bool { return len(q.deniedBy(p)) == 0 }) {
 		return nil
 	}
 	lost := b.debt.owed()
@@ -90,6 +90,8 @@ func (q *inquiry) newlyLost(self chain.PublicKey, recorded heights, windowStart 
 	}
 	return lost
 }
+
+func hasLied(p *peer) bool { return p != nil && p.hasLied }
 
 // undenied returns the first of some blocks that a peer has been passed over for. A sweep strides over many, and until a block
 // is lost that does no harm. From then on each needs every peer's word, or the node would not be whole for hours.
