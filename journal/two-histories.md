@@ -11,6 +11,8 @@ The [fault model](../docs/promises.md#the-fault-model) counts some honest valida
 | What happened before a start was proved | [No mark was kept](bugs/an-unproved-validator-kept-no-mark.md) |
 | Any commit or era in the mark | [`barge resume` excused it](bugs/resume-gave-up-blocks-that-a-mark-showed.md) |
 
+The tables below are about snapshots. `barge restore` and a record that is known to be lost [leave a note](restore-notes.md), which was a fifth such trace.
+
 ## What is left
 
 `internal/lab/mesh/histories_test.go` plays each of these twice with four validators, A to D. All stop at block 3. In the first history nothing happens, and in the second a quorum commits more blocks and is put back. The test hashes every message among those that return, and the hashes are equal. So any rule either stalls in the first history or forks in the second.

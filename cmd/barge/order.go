@@ -40,7 +40,7 @@ func orderCommand() *cobra.Command {
 highest one, and GIVES UP EVERY OTHER BLOCK. It derives the heights and the era
 from their stores. Read "A fork" or "Giving up blocks" in docs/recovery.md first.
 
-Copy the result to one node's home as order.json, and start that node. Nodes
+Copy the result to each validator's home as order.json, and start them. Nodes
 pass a signed order on, and store it. Without --operator-key the result is a
 draft: sign it on another machine with --draft or, if the key is lost, copy it
 to every node.
@@ -62,7 +62,7 @@ It also names any block that it gives up although a validator had locked it.`,
 	}
 	cmd.Flags().StringArrayVar(&f.homes, "home", nil, "the `folder` of a stopped node whose blocks are kept; repeat it for more")
 	cmd.Flags().StringArrayVar(&f.drafts, "draft", nil, "a `file` that this command wrote for such a node; repeat it for more")
-	cmd.Flags().StringVar(&f.genesis, "genesis", os.Getenv("BARGE_GENESIS"), "the chain's genesis `file`, unless --home is given ($BARGE_GENESIS)")
+	cmd.Flags().StringVar(&f.genesis, "genesis", os.Getenv("BARGE_GENESIS"), "the chain's genesis `file`, beside which the checkpoint lies; optional with --home ($BARGE_GENESIS)")
 	cmd.Flags().StringVar(&f.keyFile, "operator-key", "", "the `file` of the operator's key")
 	cmd.Flags().StringVarP(&f.output, "output", "o", "", "write the order to this `file`, and not to standard output")
 	cmd.Flags().BoolVar(&f.keepNothing, "keep-nothing", false, "if none of those nodes has a block, give up all")

@@ -126,7 +126,7 @@ func (f *orderFlags) past(g *chain.Genesis, order *forks.Order) (last signing, _
 
 // checkCharters fails if a charter may have been announced whose validators nobody here can name.
 func (f *orderFlags) checkCharters(g *chain.Genesis, order forks.Order) error {
-	const fetch = "run 'barge charter show' with the operator's genesis at a node that has it, or copy such a node's folder charters/ beside that genesis"
+	const fetch = "run 'barge charter show' at a node that has it, with the same --genesis as here, or copy that node's folder charters/ beside the genesis"
 	if f.lastCharter >= 0 {
 		if !knowsCharter(g, proposed{Number: uint64(f.lastCharter)}) {
 			return usageErrorf("the era must wait for the validators of charter %d, which neither the drafts nor the checkpoint know: %s", f.lastCharter, fetch)

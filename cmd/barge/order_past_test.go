@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/signer"
@@ -44,6 +45,24 @@ func TestAnOrderHasTheChartersOfTheOperatorsCheckpointThatItUndoes(t *testing.T)
 		o.Impose(g)
 		if awaited := g.Outrunning(o.Order); len(awaited) != 1 || awaited[0].ID != later.ID || len(o.Later) != 1 || g.NewestCharter().Number != 0 {
 			t.Errorf("under charter %d the era waits for %d charters", g.NewestCharter().Number, len(awaited))
+		}
+	}
+}
+
+func TestAnOrderFromALiarStillWaitsForTheChartersThatItUndoes(t *testing.T) {
+	bug, d := known.Open(t, 12452, "waits for nobody"), newSigningDesk(t)
+	draft := d.draft(d.first, time.Minute)
+	d.Amend(d.second.Header().Anchor(), chaintest.ReplaceAll("heir"))
+	d.check(home.KeepCheckpoint(d.genesis, d.Genesis))
+	o, _ := d.order(draft)
+	m, g := o.Message(), d.Copy()
+	if len(m.Links) != 1 {
+		t.Fatalf("an honest peer passes on %d links", len(m.Links))
+	}
+	m.Links = nil
+	if taken, err := forks.VerifyOrder(g.NewestCharter(), m); err == nil {
+		if taken.Impose(g); len(g.Outrunning(taken.Order, taken.Undone...)) == 0 {
+			bug.Error("the order is taken, and its era waits for nobody")
 		}
 	}
 }

@@ -1102,3 +1102,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12700](one-lost-blob-hid-the-rest-of-its-block.md) | One lost blob hid the rest of its block from live | fixed |
 | [12702](an-adoption-left-a-node-filling-for-good.md) | An adoption of empty blocks left a node filling for good | fixed |
 | [12357](every-restart-measured-every-cold-file.md) | Every restart measured every cold file before the node was live | fixed |
+| [12452](a-peer-can-pass-an-order-on-without-what-it-undoes.md) | A peer can pass an order on without the charters and orders that it undoes | open |
