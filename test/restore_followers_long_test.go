@@ -102,3 +102,23 @@ func TestTheBackupOfAHomeAloneRemembersTheFollowers(t *testing.T) {
 	recoverAt(t, n, n.Status(n.Followers[0]).Height+3, n.All)
 	n.Check(saved, n.All...)
 }
+
+// The node's settings survive, so only the signer's restore can leave a note. The signer is a quorum by itself.
+func TestRestoredSignersHoldTheirNodesBack(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0))
+	p, backups := n.Validators[0], t.TempDir()
+	n.Must(p.Stop())
+	signer := splitOffSigner(t, n, p)
+	n.Must(errorOf(harness.Barge(t, "backup", "--home", string(signer.Dir), "--to", backups)))
+	n.Must(signer.Reboot())
+	n.Must(os.RemoveAll(string(signer.Dir)))
+	n.Must(errorOf(harness.Barge(t, "restore", "--home", string(signer.Dir), "--from", backups)))
+	n.Must(os.RemoveAll(p.Dir.Store()))
+	n.Must(signer.Start())
+	n.Start(p)
+	n.WaitStatus(p, "waits for a witness", func(s client.Status) bool { return s.Wait != nil && s.Wait.Restored })
+	if out, err := resume(t, n, p); err == nil || !strings.Contains(out+err.Error(), "were restored") {
+		t.Errorf("barge resume ends with %v:\n%s", err, out)
+	}
+}

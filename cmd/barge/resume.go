@@ -151,6 +151,9 @@ func checkNothingIsLost(waiting client.Status, all []client.Status, last lastRec
 			"start the missing nodes, or if they are lost, see 'Giving up blocks' in docs/recovery.md. %s says: %s", waiting.Name, waiting.Reason)
 	}
 	if err := last.check(waiting); err != nil {
+		if order := waiting.Order; order.Era > 0 && last.height > order.Height {
+			return usageErrorf("order %d has given up the blocks above %d, so leave out --height and --hash if the receipt is from before it. If it is later: %w", order.Era, order.Height, err)
+		}
 		return err
 	}
 	for _, s := range all {

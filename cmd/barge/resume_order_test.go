@@ -68,3 +68,10 @@ func TestResumeTakesAReceiptAboveTheTipOnlyByTheHashOfTheLock(t *testing.T) {
 		}
 	}
 }
+
+func TestResumeSaysThatTheOrderMayHaveGivenTheReceiptUp(t *testing.T) {
+	waiting := client.Status{Height: 100, Order: chain.Order{Era: 2, Height: 100}, Wait: &client.Wait{}}
+	if err := checkNothingIsLost(waiting, nil, lastReceipt{height: 130}); err == nil || !strings.Contains(err.Error(), "leave out --height") {
+		t.Errorf("it ends with %v", err)
+	}
+}

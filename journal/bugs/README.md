@@ -1103,3 +1103,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12702](an-adoption-left-a-node-filling-for-good.md) | An adoption of empty blocks left a node filling for good | fixed |
 | [12357](every-restart-measured-every-cold-file.md) | Every restart measured every cold file before the node was live | fixed |
 | [12452](a-peer-can-pass-an-order-on-without-what-it-undoes.md) | A peer can pass an order on without the charters and orders that it undoes | open |
+| [12741](restored-signers-left-no-note.md) | Restored signers left no note, and the chain replaced blocks | fixed |
+| [12740](after-an-order-resume-advised-another.md) | After an order, the resume that the status printed advised another order | fixed |

@@ -10,3 +10,5 @@
 **Cause.** A node without a note shows how far it had come, and not how far the chain had. It looks just like one that was there until the end.
 
 **Tried on paper.** The witness could be made to hold a third of the power, so that it meets every quorum. Then every restore of a quorum needs a rollback, even beside a follower with every block. To wait for all remembered followers does not cover one that joined later. Step 3 of "Restoring many validators" avoids the case, but no program enforces it.
+
+**By reading,** a validator whose store was copied in by hand, without its record, passes for a witness too, unless a peer shows it a vote of its own. It could find that vote in its last commit, and does not look.

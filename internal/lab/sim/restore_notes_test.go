@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/restorenote"
 )
 
@@ -201,7 +202,10 @@ func (r *restorer) giveUpTheBlocksOf(holder *node) {
 	r.moveStoreAway(holder)
 	r.watch(2 * time.Second)
 	r.order()
-	for kept, deadline := r.height(), r.now+recovery; r.height() == kept && !r.isOver(); r.goOnAtAnyCost(holder) {
+	if r.watch(time.Second + timing.OrderWait); r.height() == r.last.Height && strings.Contains(r.statuses(), "of the last receipt") {
+		r.fail("a status asks for a receipt that the order has given up\n%s", r.statuses())
+	}
+	for kept, deadline := r.last.Height, r.now+recovery; r.height() == kept && !r.isOver(); r.goOnAtAnyCost(holder) {
 		if r.watch(3 * time.Second); r.now > deadline {
 			r.fail("the new era does not begin\n%s", r.statuses())
 		}

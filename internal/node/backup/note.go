@@ -11,7 +11,7 @@ import (
 // leaveNote writes the note of a restore, unless something has survived that shows how far the node had come. It goes before
 // every file of the backup, so that no node can start on restored files without it.
 func (r *restorer) leaveNote(b *Backup) error {
-	if survived, err := r.hasSurvived(); survived || err != nil || b.IsSigner { // A signer's node finds that the record is lost.
+	if survived, err := r.hasSurvived(); survived || err != nil {
 		return err
 	}
 	h := home.Home{Dir: r.Dir, Config: r.Config}
@@ -21,6 +21,7 @@ func (r *restorer) leaveNote(b *Backup) error {
 }
 
 // hasSurvived reports whether the node still has a store, a copy of its signing record, or the settings that name its signer.
+// That signer has a note of its own if it is restored.
 func (r *restorer) hasSurvived() (bool, error) {
 	h := home.Home{Dir: r.Dir, Config: r.Config}
 	logs := h.SigningLogs()

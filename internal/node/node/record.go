@@ -50,11 +50,11 @@ func (v *localVault) Close() error {
 }
 
 // openRestoreNote returns the note of a restore. One that cannot be read is written again, so that a later order can end it.
-func (n *node) openRestoreNote() *restorenote.Kept {
-	kept := &restorenote.Kept{Copies: n.home.RestoreNote(), Present: home.PresentEra}
+func openRestoreNote(h *home.Home, log *slog.Logger) *restorenote.Kept {
+	kept := &restorenote.Kept{Copies: h.RestoreNote(), Present: home.PresentEra}
 	var err error
 	if kept.Note, err = kept.Copies.Read(home.PresentEra()); err != nil {
-		n.log.Warn("this node counts as restored until it has rejoined the chain", "error", errors.Join(err, kept.Copies.Write(kept.Note)).Error())
+		log.Warn("this home counts as restored until it has rejoined the chain", "error", errors.Join(err, kept.Copies.Write(kept.Note)).Error())
 	}
 	return kept
 }

@@ -76,6 +76,15 @@ func (v *Server) proveMark(height uint64) (err error) {
 	} else if err = k.nameCharter(); err == nil {
 		err = k.mark.log.Prove()
 	}
-	v.start = k.start()
-	return err
+	if v.start = k.start(); err != nil {
+		return err
+	}
+	return v.endNoteIfProved()
+}
+
+func (v *Server) endNoteIfProved() error {
+	if note := v.config.Note; note != nil && note.Since > 0 && v.start.Proved {
+		return note.End()
+	}
+	return nil
 }

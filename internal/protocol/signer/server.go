@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/restorenote"
 )
 
 // ServerConfig is what a [Server] is made from.
@@ -21,6 +22,8 @@ type ServerConfig struct {
 	Certified func(*chain.Header)
 	// TakeRecovery, if not nil, uses up an order to recover that the operator has given at the signer, and reports whether there was one.
 	TakeRecovery func() bool
+	// Note, if not nil, says whether the signer's home was restored. Its node is told until the start is proved, and keeps the note from then on.
+	Note *restorenote.Kept
 }
 
 // Server signs for a node that it does not trust. Whatever it is asked, it signs no two statements for one position,
@@ -103,6 +106,11 @@ func (v *Server) open(r *OpenRequest, reply *Reply) error {
 	}
 	s.dropForgeries()
 	v.signer, v.start = s, v.config.Keeper.start()
+	if err := v.endNoteIfProved(); err != nil {
+		return err
+	} else if v.config.Note != nil {
+		start.RestoredSince = v.config.Note.Since
+	}
 	reply.Record, reply.Damaged, reply.Start = encodeFrame(s.summary()), s.Damaged(), start
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/restorenote"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
@@ -292,5 +293,22 @@ func TestARetiredKeySignsNothingBeyondItsLastHeight(t *testing.T) {
 	}
 	if s, _, _ = remote.Open(next.Charter, 1, chain.Order{}); s.Last(next.From).Step != chain.Prevote {
 		t.Errorf("the record has been lost: %v", s.Mute())
+	}
+}
+
+func TestARestoredSignerTellsItsNodeUntilItIsProved(t *testing.T) {
+	b := newBooth(t)
+	copies := restorenote.Copies{FS: b.disk, Folders: []string{"notes"}}
+	b.server.config.Note = &restorenote.Kept{Copies: copies}
+	if err := b.server.config.Note.Adopt(7); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []chain.Era{7, 0} {
+		remote := NewRemote(b, func() *chain.Proof { return nil })
+		_, start, errOpen := remote.Open(b.Charter, 0, chain.Order{})
+		kept, errRead := copies.Read(0)
+		if err := errors.Join(errOpen, errRead, remote.Prove(1)); err != nil || start.RestoredSince != want || kept.Since != want {
+			t.Fatalf("it names a note of %d and keeps one of %d, not of %d: %v", start.RestoredSince, kept.Since, want, err)
+		}
 	}
 }

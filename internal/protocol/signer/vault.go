@@ -37,6 +37,8 @@ type Start struct {
 	Committed chain.Position
 	// LaterEra takes the place of those if the validator has run there under a later order than it has now.
 	LaterEra chain.Era
+	// RestoredSince is the date of the note of a restore in a signer's own home, or zero.
+	RestoredSince chain.Era
 }
 
 // Reaches reports whether the machine may have signed at a height or above, by its mark.

@@ -134,7 +134,7 @@ func (o *Operator) reason(stalled bool) string {
 		return o.describeUnwitnessed(own)
 	}
 	var reasons []string
-	awaited, advice := o.namesOf(own.Missing, own.Contacts), "start them, or if that cannot be done, "+runResume
+	awaited, advice := o.namesOf(own.Missing, own.Contacts), "start them, or if that cannot be done, "+o.runResume()
 	conjunction := "so"
 	if awaited != nil {
 		reasons, conjunction = append(reasons, "so it waits for the answers of "+strings.Join(awaited, ",")), "and"
@@ -144,14 +144,14 @@ func (o *Operator) reason(stalled bool) string {
 	}
 	if own.IsAlone {
 		reasons = append(reasons, "and as a quorum by itself it waits for the operator")
-		advice = "if no node has later blocks, " + runResume
+		advice = "if no node has later blocks, " + o.runResume()
 	}
 	reason := strings.Join(slices.Insert(reasons, 0, "nothing proves this validator's signing record current, as after a reboot"), ", ")
 	if own.Lacks != (voter.Lack{}) {
 		reason += "; " + describe(own.Lacks) + ", so to go on without that would fork the chain"
 	} else if own.Knowing != nil {
 		reason += fmt.Sprintf("; by the word of %s there are later blocks, which no peer shows, so to go on may fork the chain", strings.Join(o.env.Charter.Names(own.Knowing), ","))
-		advice = "start a node that has them, or see 'Giving up blocks' in docs/recovery.md; only if that word is false, " + runResume
+		advice = "start a node that has them, or see 'Giving up blocks' in docs/recovery.md; only if that word is false, " + o.runResume()
 	}
 	if stalled {
 		reason += "; " + advice
@@ -159,7 +159,13 @@ func (o *Operator) reason(stalled bool) string {
 	return reason
 }
 
-const runResume = "run barge resume with the --height and --hash of the last receipt"
+// runResume is the advice to do so. An order has given up the receipts above its block, so they must not be named until its era has had one.
+func (o *Operator) runResume() string {
+	if last := o.guard.Highest(); o.guard.Era() > 0 && (last == nil || last.Certificate.Era < o.guard.Era()) {
+		return "run barge resume, and name a receipt only if it is from after the order"
+	}
+	return "run barge resume with the --height and --hash of the last receipt"
+}
 
 // namesOf returns those of some members of the lineup, and of some contacts.
 func (o *Operator) namesOf(members chain.Set, contacts []wire.Contact) []string {

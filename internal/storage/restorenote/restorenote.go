@@ -102,6 +102,15 @@ func (k *Kept) Take(era chain.Era, storeOnly bool) error {
 	return k.Copies.Write(k.Note)
 }
 
+// Adopt durably takes over the note of a validator's signer, whose date may be zero, unless its own says as much.
+func (k *Kept) Adopt(since chain.Era) error {
+	if since == 0 || since <= k.Since && !k.StoreOnly {
+		return nil
+	}
+	k.Note = Note{Since: since}
+	return k.Copies.Write(k.Note)
+}
+
 // End removes the note, since the node has rejoined a live chain.
 func (k *Kept) End() error {
 	k.Note = Note{}
