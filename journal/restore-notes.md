@@ -15,7 +15,7 @@ A restore leaves a note beside each copy of the signing record, and a record tha
 | It ends with a block that is dated after the start | A node that has only fetched the blocks of other restored nodes knows no more than they do |
 | Followers have notes too, also for an empty store | Otherwise a follower that was restored with the validators, or has just copied their blocks, is the one witness |
 | Any follower without a note is a witness | The backups may be from before the only one joined |
-| None is written if the store or the record has survived | Either shows how far the node had come. A record that is lost beside its store is noticed from the peers' answers |
+| None is written if the store has survived, and beside a record only one that counts for a follower | Either shows how far a validator had come. A record that is lost beside its store is noticed from the peers' answers |
 | A signer has its own, and hands it to its node | We first left it to the node to notice the lost record, [which forked](bugs/restored-signers-left-no-note.md) |
 | A blank record beside a full store is no note by itself | A newcomer that had not enrolled has just that, and so has the benchmark's prefilled chain. It is part of [bug 12450](bugs/a-witness-that-missed-the-last-blocks-lets-restored-validators-go-on.md) |
 

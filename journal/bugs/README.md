@@ -1105,3 +1105,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12452](a-peer-can-pass-an-order-on-without-what-it-undoes.md) | A peer can pass an order on without the charters and orders that it undoes | open |
 | [12741](restored-signers-left-no-note.md) | Restored signers left no note, and the chain replaced blocks | fixed |
 | [12740](after-an-order-resume-advised-another.md) | After an order, the resume that the status printed advised another order | fixed |
+| [12742](an-old-signing-record-hid-a-followers-restore.md) | A former validator's old signing record hid its restore | fixed |
+| [12743](a-removed-validator-passed-for-a-witness.md) | A validator that was restored from before its removal passed for a witness | fixed |

@@ -280,3 +280,31 @@ func TestRestoredValidatorsDoNotGoOnBesideAWitnessThatHasMissedBlocks(t *testing
 		w.witness.audit = audit.New(w.chain.Genesis)
 	})
 }
+
+// Its backup is from before its removal, or its disk is empty. So it first takes itself for a validator, while the others see a follower.
+func TestAValidatorThatIsRestoredFromBeforeItsRemovalIsNoWitness(t *testing.T) {
+	t.Parallel()
+	for _, isEmpty := range []bool{false, true} {
+		stage(t, reforming(1, "one replaced", 1), func(w *world) {
+			w.clients.quiet = true
+			old := slices.Clone(w.validators())
+			w.awaitHeight(3)
+			w.backUpAll()
+			w.awaitHeight(w.announce().From + 5)
+			removed := slices.DeleteFunc(old, func(n *node) bool { return slices.Contains(w.validators(), n) })[0]
+			before := removed.backup
+			w.backUpAll()
+			w.awaitHeight(w.witness.height + 5)
+			w.witness.isAway = true
+			validators := slices.Clone(w.validators())
+			if w.restoreByCommand(removed, before); isEmpty {
+				removed.disk = vfs.NewCrashableMem()
+			}
+			for _, n := range validators {
+				w.restoreByCommand(n, n.backup)
+			}
+			w.expectAWait("any node that was not restored", validators...)
+			w.witness.audit = audit.New(w.chain.Genesis)
+		})
+	}
+}

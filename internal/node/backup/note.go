@@ -8,22 +8,31 @@ import (
 	"github.com/barge-chain/barge/internal/storage/restorenote"
 )
 
-// leaveNote writes the note of a restore, unless something has survived that shows how far the node had come. It goes before
-// every file of the backup, so that no node can start on restored files without it.
+// leaveNote writes the note of a restore, unless the store has survived. It goes before every file of the backup,
+// so that no node can start on restored files without it.
+//
+// A signing record that has survived shows how far a validator had come. It says nothing of a follower that once was one, so the note is then about the store.
 func (r *restorer) leaveNote(b *Backup) error {
-	if survived, err := r.hasSurvived(); survived || err != nil {
+	names, err := filetree.List(r.fs, r.Dir.Store(), nil)
+	if err != nil || len(names) > 0 && !slices.Contains(names, home.RestoringFile) {
 		return err
 	}
 	h := home.Home{Dir: r.Dir, Config: r.Config}
-	copies := h.RestoreNote()
+	hasRecord, err := r.hasRecord(&h)
+	if err != nil {
+		return err
+	}
+	copies, note := h.RestoreNote(), restorenote.Note{Since: max(home.PresentEra(), b.Era+1), StoreOnly: hasRecord}
 	copies.FS = r.fs
-	return copies.Write(restorenote.Note{Since: max(home.PresentEra(), b.Era+1)})
+	if earlier, _ := copies.Read(note.Since); hasRecord && earlier.Since > 0 && !earlier.StoreOnly { // It says more, and stays.
+		return nil
+	}
+	return copies.Write(note)
 }
 
-// hasSurvived reports whether the node still has a store, a copy of its signing record, or the settings that name its signer.
+// hasRecord reports whether the node still has a copy of its signing record, or the settings that name its signer.
 // That signer has a note of its own if it is restored.
-func (r *restorer) hasSurvived() (bool, error) {
-	h := home.Home{Dir: r.Dir, Config: r.Config}
+func (r *restorer) hasRecord(h *home.Home) (bool, error) {
 	logs := h.SigningLogs()
 	traces := logs[:]
 	if r.Config.Signer.Address != "" {
@@ -34,6 +43,5 @@ func (r *restorer) hasSurvived() (bool, error) {
 			return found, err
 		}
 	}
-	names, err := filetree.List(r.fs, r.Dir.Store(), nil)
-	return len(names) > 0 && !slices.Contains(names, home.RestoringFile), err
+	return false, nil
 }

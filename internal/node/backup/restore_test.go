@@ -298,7 +298,7 @@ func TestARestoreLeavesANoteUnlessTheStoreOrTheSigningRecordHasSurvived(t *testi
 		earlier := home.PresentEra() - 1
 		_, err := n.tryRestore(n.disk, backups)
 		n.must(err)
-		if note, err := copies.Read(0); err != nil || note.HoldsIn(earlier) != (survivor == "") || note.HoldsIn(home.PresentEra()) {
+		if note, err := copies.Read(0); err != nil || note.HoldsIn(earlier) != (survivor != "store") || note.StoreOnly != (survivor == "record") || note.HoldsIn(home.PresentEra()) {
 			t.Errorf("beside the survivor %q the note is %+v: %v", survivor, note, err)
 		}
 	}

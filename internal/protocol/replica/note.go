@@ -18,17 +18,14 @@ type restoreNote struct {
 	started chain.Time
 }
 
-// newRestoreNote gives a follower with an empty store a note, since it could fetch old blocks and then pass for a witness of them.
+// newRestoreNote gives a node with an empty store a note, since it could fetch old blocks and then, as a follower, pass for a witness of them.
 func newRestoreNote(env *host.Env, c Config, feeder *follow.Feeder) restoreNote {
 	n := restoreNote{cmp.Or(c.Note, new(restorenote.Kept)), env, feeder, env.Clock()}
-	if env.IsValidator() {
-		return n
-	}
 	_, isRebuilding := env.Store.Rebuilding()
 	if n.Since == 0 && env.Store.Bounds().Tip.Height == 0 && !isRebuilding && !env.IsAtLaunch() {
 		env.Check(n.Take(c.Fork.Era, true))
 	}
-	feeder.Restored = n.Since > 0
+	feeder.Restored = n.Since > 0 && !env.IsValidator()
 	return n
 }
 

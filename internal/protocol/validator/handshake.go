@@ -81,7 +81,8 @@ func (h *handshake) onHeartbeat(p *peers.Peer, m *wire.Heartbeat) {
 	if h.voter.Handshake().NoteContact(p.Key); p.IsValidator() {
 		return
 	}
-	if h.followers.onHeartbeat(p, h.voter.Handshake().IsProved()); !m.Restored && m.Height > 0 {
+	// A validator's lineage is itself alone. One that has yet to learn of its removal is behind, and its heartbeats do not show its note.
+	if h.followers.onHeartbeat(p, h.voter.Handshake().IsProved()); !m.Restored && m.Height > 0 && len(m.Lineage) != 1 {
 		h.followers.noteWitness(p)
 		h.voter.Handshake().NoteWitness()
 	}

@@ -21,7 +21,7 @@ const Name = "restored.json"
 type Note struct {
 	// Since is the lowest era that an order can have if it was made after the loss. Eras are dates, in seconds.
 	Since chain.Era `json:"since"`
-	// StoreOnly says that the node has only started on an empty store. A validator's signing record makes up for that.
+	// StoreOnly says that the node has only lost its store. A validator's signing record makes up for that.
 	StoreOnly bool `json:"store_only,omitempty"`
 }
 
