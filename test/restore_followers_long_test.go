@@ -3,6 +3,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -111,7 +112,7 @@ func TestRestoredSignersHoldTheirNodesBack(t *testing.T) {
 	n.Must(p.Stop())
 	signer := splitOffSigner(t, n, p)
 	n.Must(errorOf(harness.Barge(t, "backup", "--home", string(signer.Dir), "--to", backups)))
-	n.Must(signer.Reboot())
+	n.Must(errors.Join(signer.Reboot(), p.Reboot()))
 	n.Must(os.RemoveAll(string(signer.Dir)))
 	n.Must(errorOf(harness.Barge(t, "restore", "--home", string(signer.Dir), "--from", backups)))
 	n.Must(os.RemoveAll(p.Dir.Store()))

@@ -99,10 +99,9 @@ func TestWithoutItsNotesAnOrderMustBeToldWhatItUndoes(t *testing.T) {
 	}
 }
 
-func TestAnOrderNamesTheLockedBlockThatItGivesUp(t *testing.T) {
-	d := newSigningDesk(t)
-	h := d.homeWith(d.first)
-	log, frames, err := h.OpenSigningLog(vfs.Default, wal.Mark{})
+// draftBesideALock returns the draft of a home with the first block. The record of a home, which may be that one, is locked on the second.
+func (d *signingDesk) draftBesideALock(h, withRecord *home.Home) string {
+	log, frames, err := withRecord.OpenSigningLog(vfs.Default, wal.Mark{})
 	d.check(err)
 	record, err := signer.Open(d.Charter, d.Keys[0], log, frames)
 	d.check(err)
@@ -111,8 +110,22 @@ func TestAnOrderNamesTheLockedBlockThatItGivesUp(t *testing.T) {
 	_, err = record.Precommit(polka)
 	d.check(err, log.Close())
 
-	draft := filepath.Join(t.TempDir(), "draft.json")
-	d.check(execute(t.Context(), "order", "--home", string(h.Dir), "--output", draft))
+	draft := filepath.Join(d.t.TempDir(), "draft.json")
+	d.check(execute(d.t.Context(), "order", "--home", string(h.Dir), "--output", draft))
+	return draft
+}
+
+func TestAnOrderNamesTheBlockThatASignerHasLocked(t *testing.T) {
+	bug, d := known.Open(t, 12745, "names no block"), newSigningDesk(t)
+	if o, _ := d.order(d.draftBesideALock(d.homeWith(d.first), d.homeWith(d.first))); o.Locked == nil {
+		bug.Error("it names no block")
+	}
+}
+
+func TestAnOrderNamesTheLockedBlockThatItGivesUp(t *testing.T) {
+	d := newSigningDesk(t)
+	h := d.homeWith(d.first)
+	draft := d.draftBesideALock(h, h)
 	if o, _ := d.order(draft); !slices.Equal(o.Locked, []signer.LockedBlock{{Height: 2, Hash: d.second.Hash()}}) {
 		t.Errorf("it names %v", o.Locked)
 	}

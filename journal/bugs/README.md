@@ -1107,3 +1107,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12740](after-an-order-resume-advised-another.md) | After an order, the resume that the status printed advised another order | fixed |
 | [12742](an-old-signing-record-hid-a-followers-restore.md) | A former validator's old signing record hid its restore | fixed |
 | [12743](a-removed-validator-passed-for-a-witness.md) | A validator that was restored from before its removal passed for a witness | fixed |
+| [12744](an-empty-validator-passed-for-a-witness.md) | An empty validator passed for a witness until it saw its own vote | fixed |
+| [12745](an-order-names-no-lock-of-a-signer.md) | An order names no block that only a remote signer has locked | open |
+| [12453](a-lagging-follower-took-a-live-chain-for-stalled.md) | A lagging follower took a live chain for stalled | fixed |

@@ -308,3 +308,25 @@ func TestAValidatorThatIsRestoredFromBeforeItsRemovalIsNoWitness(t *testing.T) {
 		})
 	}
 }
+
+// The fourth has only its keys, and no block that the others have kept has its vote.
+func TestAnEmptyValidatorIsNoWitness(t *testing.T) {
+	t.Parallel()
+	stage(t, plain(1, 4, 0), func(w *world) {
+		r, empty := &restorer{ledger: newLedger(w)}, w.nodes[3]
+		r.grow(2)
+		empty.process.kill(time.Hour)
+		r.grow(4)
+		w.backUpAll()
+		r.grow(4)
+		for _, n := range w.nodes[:3] {
+			w.restoreByCommand(n, n.backup)
+			r.excuse(n)
+		}
+		empty.disk, empty.memory, empty.found, empty.forgot = vfs.NewCrashableMem(), vfs.NewMem(), audit.EmptyDisk, true
+		r.excuse(empty)
+		empty.start(nil)
+		r.expectARefusal()
+		w.witness.audit = audit.New(w.chain.Genesis)
+	})
+}

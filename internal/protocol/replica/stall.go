@@ -107,9 +107,10 @@ func (w *stallWatch) listen() (linkedAt time.Time) {
 
 // givesUpAt returns until when a node that hears a quorum waits for a block.
 // A follower sees no votes, and a Byzantine node can open its own round at any time. So it waits on only as long as the validators sign that they do.
+// A certified header counts as a block, since posts get their receipts from it.
 func (w *stallWatch) givesUpAt() time.Time {
 	r := w.r
-	began := later(later(w.startedAt, r.heights.CommittedAt()), w.excusedAt)
+	began := later(later(w.startedAt, w.excusedAt), later(r.heights.CommittedAt(), r.heights.Ahead.MovedAt()))
 	return later(began.Add(timing.LongestHeight(r.env.Charter.BlockInterval.Duration)), r.requester.PatientUntil())
 }
 

@@ -26,6 +26,7 @@ type Operator struct {
 	starts     map[int]askedStart // by validator
 	guard      *forks.Guard
 	note       *restorenote.Kept // refuses its commands for as long as an absent node may have later blocks
+	isEmpty    bool              // The validator has started with no store and no signing record.
 }
 
 // askedStart is what a validator's last question said.
@@ -43,6 +44,7 @@ func (o *Operator) Recover(lost chain.Set) bool { return o.voter.Handshake().Rec
 func (o *Operator) IsBeyondRecovery() bool { return o.voter.Handshake().IsBeyondRecovery(o.world) }
 
 func (o *Operator) onRecoveryRequest(p *peers.Peer, m *wire.RecoveryRequest) {
+	o.noteIfEmpty()
 	o.starts[p.Index()] = askedStart{m.Start, o.env.Now(), m.LacksWitnesses}
 }
 
@@ -89,6 +91,19 @@ func (o *Operator) draft(stalled, isMute bool) *chain.Resume {
 		return &chain.Resume{Starts: starts, Without: missing}
 	}
 	return nil
+}
+
+// noteIfEmpty takes an empty start for a lost record once the era is seen to have a block. Until then it may be a launch.
+// That must come before any answer, since nobody may remember a vote of this validator.
+func (o *Operator) noteIfEmpty() {
+	if !o.isEmpty {
+		return
+	}
+	if last := o.guard.Highest(); last != nil && last.Certificate.Era == o.guard.Era() {
+		if o.isEmpty = false; o.voter.Handshake().NoteRestore() {
+			o.env.Check(o.note.Take(o.guard.Era(), false))
+		}
+	}
 }
 
 // IsUnwitnessed reports whether barge resume and barge recover are refused, since restored validators would go on while an absent node may have later blocks.

@@ -84,9 +84,11 @@ func (u *wait) noteLoss(s *seat) bool {
 		return false
 	}
 	u.witnesses.restored.Add(s.signer.Self())
-	s.emit(Restored{})
 	return true
 }
+
+// NoteRestore takes the news that the validator has lost its home, and reports whether the caller must write the note.
+func (v *Handshake) NoteRestore() bool { return v.handshake.wait.noteLoss(&v.seat) }
 
 // Unwitnessed returns nil unless the wait of this start can end only with more nodes, or by an order.
 func (v *Handshake) Unwitnessed() *Unwitnessed {
