@@ -11,10 +11,10 @@ MODULES := $(patsubst %/go.mod,%,$(shell $(FILES) '*/go.mod'))
 LANES := prepare:0 one-core:0 \
 	chaos:6 flood:3 sieges:4 serial:4 soak:3 processes:8 raced-sieges:4 \
 	raced-processes:8 open:4 $(MODULES:%=module/%:4) tagged:4 sockets:6 short:2 \
-	scripts:4 crowds:4 storms:4 regions:2 raced-store:4 raced-cuts:4 store:4 raced-seeds:6 raced:6 \
-	seeds:6 checker:4 lint:4 planted:8 attacks-120:4 smaller:2 attacks:2
+	scripts:4 raced:4 raced-seeds:4 store:4 seeds:4 $(patsubst %,raced-store/%:2,1 2 3 4 5 6) regions:2 storms:4 crowds:4 \
+	checker:4 lint:4 planted:8 attacks-120:4 smaller:2 attacks:2
 
-.PHONY: build release test rollup blackbox mutants shifts few-shifts install $(filter-out module/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
+.PHONY: build release test rollup blackbox mutants shifts few-shifts install $(filter-out module/% raced-store/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
@@ -149,12 +149,10 @@ raced:
 
 store:
 	$(BOUNDED) $(LONG) ./internal/storage/store
-# Under the race detector Pebble records a stack for each read, under one lock for the whole process. So two processes are quicker than one.
-CUTS := ^TestAPowerCut
-raced-store:
-	$(BOUNDED) $(RACED) ./internal/storage/store -skip '$(CUTS)'
-raced-cuts:
-	$(BOUNDED) $(RACED) ./internal/storage/store -run '$(CUTS)'
+# Under the race detector Pebble records a stack for each read, under one lock for the whole process. So six processes take every sixth test each.
+raced-store/%:
+	tests=$$(go test -race -vet=off -list . ./internal/storage/store | grep -E '^(Test|Fuzz|Example)' | sed -n '$*~6p' | paste -sd '|'); \
+	$(BOUNDED) $(RACED) ./internal/storage/store -run "^($$tests)$$"
 
 SEEDS := ^TestSeeds|^TestASeedReplaysExactly$$
 REGIONS := ^TestARegionReturns

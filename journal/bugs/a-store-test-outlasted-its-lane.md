@@ -11,6 +11,6 @@
 
 **A wrong guess.** A reader suspected a deadlock in Pebble's disk in memory. The dump showed the test at work.
 
-**Fix.** `checkCuts` checks the disks on all cores, and the tests of power cuts have a process and a lane of their own, `raced-cuts`. Every cut is still checked, with the race detector and without.
+**Fix.** `checkCuts` checks the disks on all cores, and the store's tests are dealt out to six processes. With two, each had not ended after a quarter of an hour, and used a third of its four cores. Every cut is still checked, with the race detector and without.
 
 **Cost.** None for the product.
