@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,6 +58,7 @@ func TestManyBlobsShareAnObjectAndEachIsReadAlone(t *testing.T) {
 				if !isFilled {
 					p = w.start(store.use)
 				}
+				synctest.Wait() // A block is due at this moment. If it took the first batch, there would be eleven.
 				receipts := w.postFor(10 * time.Second)
 				if isFilled {
 					p = w.start(store.use)
