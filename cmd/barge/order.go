@@ -42,8 +42,8 @@ from their stores. Read "A fork" or "Giving up blocks" in docs/recovery.md first
 
 Copy the result to each validator's home as order.json, and start them. Nodes
 pass a signed order on, and store it. Without --operator-key the result is a
-draft: sign it on another machine with --draft or, if the key is lost, copy it
-to every node.
+draft: finish it on the operator's machine with --draft and --genesis. If the key
+is lost, do that without the key, and copy the result to every node.
 
 Each order is noted beside the key and the --genesis file. So the same drafts
 give the same order again. A single draft keeps its era, so signing one that is
@@ -103,6 +103,8 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 	remark := "It is not signed, so no node passes it on."
 	if order.IsSigned() {
 		remark = "It takes effect once a node starts with it as " + home.OrderFile + " in its home."
+	} else if len(f.notes()) == 0 && !f.inForce {
+		remark += " It is only a draft, and knows nothing of later validators that its nodes have missed: finish it with --draft and --genesis, even without the key."
 	}
 	if err == nil {
 		cmd.PrintErrf("Order %d keeps the blocks through %d (%s), and gives up all others.\n%s\n", order.Era, order.Height, order.Hash, remark)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -131,5 +132,14 @@ func TestAnOrderNamesTheLockedBlockThatItGivesUp(t *testing.T) {
 	}
 	if o, _ := d.order(draft, "--draft", d.draft(d.second, 0)); o.Locked != nil {
 		t.Errorf("an order that keeps the block names %v", o.Locked)
+	}
+}
+
+func TestADraftSaysThatItMustBeFinished(t *testing.T) {
+	d, draft := newSigningDesk(t), filepath.Join(t.TempDir(), "draft.json")
+	_, ofDraft, errDraft := typeLine("order --home %s --output %s", d.homeWith(d.first).Dir, draft)
+	_, ofOrder, errOrder := typeLine("order --draft %s --genesis %s", draft, d.genesis)
+	if d.check(errDraft, errOrder); !strings.Contains(ofDraft, "finish it with --draft") || strings.Contains(ofOrder, "finish it") {
+		t.Errorf("the draft says %q, and the order %q", ofDraft, ofOrder)
 	}
 }

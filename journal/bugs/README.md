@@ -1110,3 +1110,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12744](an-empty-validator-passed-for-a-witness.md) | An empty validator passed for a witness until it saw its own vote | fixed |
 | [12745](an-order-names-no-lock-of-a-signer.md) | An order names no block that only a remote signer has locked | open |
 | [12453](a-lagging-follower-took-a-live-chain-for-stalled.md) | A lagging follower took a live chain for stalled | fixed |
+| [12746](the-help-had-a-draft-used-as-an-order.md) | The help had a draft used as an order, which waited for nobody | fixed |
