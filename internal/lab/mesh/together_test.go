@@ -327,3 +327,43 @@ func TestNobodyIsBlamedForRoundsThatWereSkipped(t *testing.T) {
 		t.Errorf("block 5 is of round %d, and blames %d", h.Round, h.Missed.Len())
 	}
 }
+
+// These are the scenes in which [mesh.showUp] is needed, without it. Two have lost their records, so nobody can rule out that the silent one has later blocks.
+func TestTwoWipedValidatorsGoOnOnlyOnceTheSilentOneIsBack(t *testing.T) {
+	for name, isLiar := range map[string]bool{"a survivor that saw round 2 is down": false, "a liar is connected and silent": true} {
+		t.Run(name, func(t *testing.T) {
+			w := running(t)
+			order := proposers.New(w.Charter).Order(4)
+			other, silent, lost := order[0], order[1], order[2:]
+			if !isLiar {
+				w.isolate(other)
+				w.failRounds(2)
+			}
+			w.stop(silent)
+			w.wipe(lost...)
+			w.start(lost...)
+			if w.connect(other, lost[0], lost[1]); isLiar {
+				w.connect(order...)
+			}
+			height := w.tip(other)
+			for range 3 {
+				w.run(10 * time.Second)
+				for _, id := range lost {
+					w.recover(id)
+				}
+			}
+			w.run(time.Minute)
+			for _, id := range lost {
+				s := w.machines[id].Status()
+				if s.Voting || s.Height > height || !strings.Contains(s.Reason, "waits for the answers of "+w.Validators[silent].Name+"; an absent node") {
+					t.Fatalf("validator %d is at height %d, and says: %s", id, s.Height, s.Reason)
+				}
+			}
+			w.isolate(silent)
+			w.start(silent)
+			w.connect(order...)
+			w.recoverRunningUntil(height+3, order...)
+			w.expectNoSecondSignature()
+		})
+	}
+}
