@@ -1111,3 +1111,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12745](an-order-names-no-lock-of-a-signer.md) | An order names no block that only a remote signer has locked | open |
 | [12453](a-lagging-follower-took-a-live-chain-for-stalled.md) | A lagging follower took a live chain for stalled | fixed |
 | [12746](the-help-had-a-draft-used-as-an-order.md) | The help had a draft used as an order, which waited for nobody | fixed |
+| [12763](a-first-backup-without-the-stores-disk-exited-with-0.md) | A first backup without the disk of its store exited with 0 | fixed |
+| [12765](a-backup-without-the-state-folder-exited-with-0.md) | A backup without the state folder exited with 0 | fixed |
+| [12762](bad-sectors-in-a-short-file-stopped-every-backup-and-restore.md) | Bad sectors in a short file stopped every backup and restore | fixed |

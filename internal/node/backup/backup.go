@@ -111,7 +111,7 @@ func Make(ctx context.Context, fs vfs.FS, h *home.Home, to string, o Options) (R
 		m.Era = max(m.Era, m.Store.Era)
 	}
 	// The home comes second, so that it has the keys, charters and attestations for all of the store's blocks.
-	rest := &homeCopy{draft: d, home: h, places: places, options: o}
+	rest := &homeCopy{draft: d, home: h, places: places, options: o, last: lastOf(earlier.sound)}
 	if err := rest.copyAll(); err != nil {
 		return Result{}, err
 	}
@@ -141,6 +141,9 @@ func checkStore(fs vfs.FS, dir home.Dir, earlier []*Backup) error {
 	} else if restoring {
 		return fmt.Errorf("the copy of a store into %s is unfinished: finish the restore first", dir.Store())
 	}
+	if leadsNowhere(fs, dir.Store()) {
+		return fmt.Errorf("%s is a link that leads nowhere: mount its disk, or back up only the home with --no-store", dir.Store())
+	}
 	index, err := filetree.List(fs, fs.PathJoin(dir.Store(), "index"), nil)
 	if last := fullestOf(earlier, wishes{}); err == nil && len(index) == 0 && last != nil && last.Store.Tip > 0 {
 		return fmt.Errorf("%s has no index, though it had %d blocks: mount its disk, start the node, or back up only the home with --no-store", dir.Store(), last.Store.Tip)
@@ -154,4 +157,10 @@ func exists(fs vfs.FS, path string) (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+func leadsNowhere(fs vfs.FS, path string) bool {
+	_, errLink := os.Readlink(path)
+	found, _ := exists(fs, path)
+	return errLink == nil && !found
 }

@@ -159,3 +159,41 @@ func TestARestoreTakesADamagedFileOfTheHomeFromAnEarlierBackup(t *testing.T) {
 	n.write(n.backUp().Dir+"/home/node.key", "rot")
 	n.heightOfRestore(n.disk, backups)
 }
+
+func TestARunOfBadSectorsInAShortFileStopsNoBackupOrRestore(t *testing.T) {
+	n := newNode(t)
+	n.runTo(8)
+	const run = 17 * 4096
+	r, err := n.tryBackup(badSector{n.disk, nodeDir + "/data/" + firstSegment, run}, false)
+	if n.must(err); r.Store.Damaged == 0 || r.Store.Count() < 5 {
+		t.Errorf("the backup holds %+v", r.Store)
+	}
+	r = n.backUp()
+	n.remove(nodeDir, stateDir)
+	_, err = n.tryRestore(errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && isIn(r.Dir+"/store", op.Path) {
+			return syscall.EIO
+		}
+		return nil
+	})), backups)
+	if isMarked, _ := exists(n.disk, n.mark()); err == nil || !isMarked {
+		t.Errorf("a drive that gives none of the short files has ended the restore with %v", err)
+	}
+	done, err := n.tryRestore(badSector{n.disk, r.Dir + "/" + firstSegment, run}, backups)
+	if isMarked, _ := exists(n.disk, n.mark()); err != nil || isMarked || !slices.Equal(done.Damaged, []string{firstSegment}) {
+		t.Errorf("it did %+v, and left the mark: %v, %v", done, isMarked, err)
+	}
+}
+
+func TestAStateFolderThatHasGoneIsMissingAndComesFromAnEarlierBackup(t *testing.T) {
+	n := newNode(t)
+	n.runTo(1)
+	n.backUp()
+	n.remove(stateDir)
+	for range 3 {
+		if r := n.backUp(); !slices.Equal(r.Missing, []string{statePart}) {
+			t.Fatalf("%s lacks %v", r.Dir, r.Missing)
+		}
+	}
+	n.heightOfRestore(n.disk, backups)
+}

@@ -16,6 +16,7 @@ type homeCopy struct {
 	home    *home.Home
 	places  places
 	options Options
+	last    *Backup // nil for the first
 
 	links   map[string]string // as in a [manifest]
 	leftOut []string          // as in a [Result]
@@ -30,6 +31,9 @@ func (c *homeCopy) copyAll() error {
 		})
 		if err != nil {
 			return err
+		}
+		if name == statePart && c.hasLostState(dir) {
+			c.missing[statePart] = true
 		}
 		if name == homePart { // Those may lie in a folder that is left out.
 			files = slices.Compact(slices.Sorted(slices.Values(append(files, named...))))
@@ -69,13 +73,20 @@ func (c *homeCopy) skips(name, at string, isFolder bool) bool {
 	case !isFolder && isOfOneMoment(name):
 		return true
 	}
-	if c.noteLink(name, at) {
-		if found, _ := exists(c.fs, at); !found { // Its volume may be away.
-			c.missing[name] = true
-			return true
-		}
+	if c.noteLink(name, at) && leadsNowhere(c.fs, at) { // Its volume may be away.
+		c.missing[name] = true
+		return true
 	}
 	return false
+}
+
+// hasLostState tells a state folder that has gone from one that the node has yet to make.
+func (c *homeCopy) hasLostState(dir string) bool {
+	if found, _ := exists(c.fs, dir); found {
+		return false
+	}
+	hadFiles := slices.ContainsFunc(slices.Collect(maps.Keys(c.earlier)), func(name string) bool { return isIn(statePart, name) })
+	return hadFiles || leadsNowhere(c.fs, dir) || c.last != nil && slices.Contains(c.last.Missing, statePart)
 }
 
 func (c *homeCopy) noteLink(name, at string) (isLink bool) {

@@ -85,15 +85,27 @@ func mountOf(path string, device deviceOf) string {
 	return path
 }
 
-// Resolve returns an absolute path, and follows the links in as much of a path as exists.
+// Resolve returns an absolute path, and follows its links, also those that lead nowhere, as to a disk that is not mounted.
 func Resolve(path string) string {
 	path, _ = filepath.Abs(path) // It fails only without a working folder, and the home has been read.
+	linksLeft := 40              // Links may form a loop.
+	return resolve(path, &linksLeft)
+}
+
+func resolve(path string, linksLeft *int) string {
 	if resolved, err := filepath.EvalSymlinks(path); err == nil {
 		return resolved
-	} else if parent := filepath.Dir(path); parent != path {
-		return filepath.Join(Resolve(parent), filepath.Base(path))
+	} else if filepath.Dir(path) == path {
+		return path
 	}
-	return path
+	parent := resolve(filepath.Dir(path), linksLeft)
+	path = filepath.Join(parent, filepath.Base(path))
+	target, err := os.Readlink(path)
+	if err != nil || *linksLeft == 0 {
+		return path
+	}
+	*linksLeft--
+	return resolve(filepath.Clean(Dir(parent).Path(target)), linksLeft)
 }
 
 func isWithin(path, folder string) bool { return strings.HasPrefix(path+"/", folder+"/") }

@@ -49,3 +49,24 @@ func TestAStartWithoutTheDiskOfSomeDataIsRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestALinkIntoADiskThatIsAwayIsFollowed(t *testing.T) {
+	for _, link := range []string{"data/store", "state"} {
+		h, disk := &Home{Dir: Dir(Resolve(t.TempDir()))}, Resolve(t.TempDir())
+		h.Config.Storage.StateDir = "state"
+		err := errors.Join(os.Mkdir(h.Dir.Data(), 0o700), os.Symlink(disk+"/folder", h.Dir.Path(link)), os.WriteFile(h.Dir.Path(MountsFile), []byte(disk+"\n"), 0o600))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := h.CheckMounts(); err == nil || !strings.Contains(err.Error(), disk+" is not mounted") {
+			t.Errorf("with %s as a link, the check says %v", link, err)
+		}
+	}
+}
+
+func TestALoopOfLinksResolves(t *testing.T) {
+	loop := Resolve(t.TempDir()) + "/loop"
+	if err := os.Symlink("loop", loop); err != nil || Resolve(loop+"/file") != loop+"/file" {
+		t.Errorf("it leads to %s: %v", Resolve(loop+"/file"), err)
+	}
+}

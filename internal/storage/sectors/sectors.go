@@ -55,6 +55,12 @@ func HasBadSector(file vfs.File) bool {
 	return found
 }
 
+// AnswersBeside reports whether the device of a wrapped file system's file gives the bytes of another file.
+func AnswersBeside(file vfs.File) bool {
+	f, isWrapped := file.(*sectorFile)
+	return isWrapped && f.fs.answersBeside(f.path)
+}
+
 // Open opens one file as a wrapped file system would, and warns of nothing: see [HasBadSector].
 func Open(fs vfs.FS, path string) (vfs.File, error) {
 	return Wrap(fs, slog.New(slog.DiscardHandler)).Open(path)
