@@ -77,6 +77,9 @@ func warnOfBackup(cmd *cobra.Command, r backup.Result) {
 	if w := r.Wholeness; !w.IsWhole() && w.Damaged == 0 {
 		cmd.PrintErrf("Warning: the node is still filling (%s), so this backup lacks that too. Its keys and settings are good. Repeat once the node is live.\n", w.Reason())
 	}
+	if w := r.Wholeness; w.Damaged+w.Lost > 0 && r.Store.Damaged == 0 {
+		cmd.PrintErrf("Warning: the node lacks the certificates of %d blocks, and so does this backup. It has their blobs.\n", w.Damaged+w.Lost)
+	}
 	if s := r.Surplus; s.Backup != nil {
 		cmd.PrintErrf("Warning: the node lacks %d blocks of %s. Keep that backup.\n", s.Blocks, s.Dir)
 	}

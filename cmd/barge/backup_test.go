@@ -356,3 +356,31 @@ func TestVerifyFindsALostListOfFollowers(t *testing.T) {
 	n.write(n.Dir.Path("followers.json"), "[")
 	n.run(exitFailure, "followers.json", "verify")
 }
+
+func TestARottenGenesisOrConfigComesFromAnotherBackupOrIsNamed(t *testing.T) {
+	for _, name := range []string{home.GenesisFile, home.ConfigFile} {
+		n := newKeptNode(t)
+		n.runTo(1)
+		n.backUp(0, "")
+		n.backUp(0, "")
+		sound, err := os.ReadFile(n.Dir.Path(name))
+		copies := n.inBackups("home/" + name)
+		n.must(err, os.Remove(copies[1])) // It may be a hard link.
+		n.write(copies[1], "rot")
+		n.lose()
+		n.restore(0, "The blocks up to 1")
+
+		n.write(copies[0], "rot")
+		n.lose()
+		n.restore(exitFailure, name+" is damaged or unreadable")
+		n.write(n.Dir.Path(name), string(sound))
+		n.restore(0, "The blocks up to 1")
+	}
+}
+
+func TestABackupNamesRottenAttestations(t *testing.T) {
+	n := newKeptNode(t)
+	n.runTo(1)
+	n.write(n.Dir.Attestations()+"/000000000000.att", strings.Repeat("rot", 4096))
+	n.backUp(exitTryAgain, "home/data/attestations/000000000000.att")
+}

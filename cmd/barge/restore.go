@@ -124,18 +124,23 @@ func (f *restoreFlags) choose() (backup.Source, error) {
 	case f.noStore:
 		source.Store = nil
 	}
-	holderOf := func(file string) home.Dir {
+	var damage error // of the last file. It explains a failure, and does not stop a restore that can use the file.
+	holderOf := func(file string) (holder home.Dir) {
+		holder, damage = f.target.Dir, nil
 		if _, err := os.Stat(f.target.Dir.Path(file)); errors.Is(err, fs.ErrNotExist) && source.Home != nil {
-			return source.Home.HomeDir()
+			holder, damage = source.HolderOf(vfs.Default, file)
 		}
-		return f.target.Dir
+		return holder
 	}
 	if f.target.Config, err = home.ReadConfig(holderOf(home.ConfigFile)); errors.Is(err, fs.ErrNotExist) && f.storeOnly {
 		return source, fmt.Errorf("%s is not a node's home yet: run 'barge join' first, or leave out --store-only", f.target.Dir)
 	} else if err != nil {
-		return source, err
+		return source, errors.Join(damage, err)
 	}
 	f.target.Genesis, err = home.ReadGenesis(holderOf(home.GenesisFile).Path(home.GenesisFile))
+	if damage != nil && (err != nil || f.target.Genesis.Hash() != source.Home.Genesis) {
+		return source, errors.Join(damage, err)
+	}
 	var order chain.Order
 	if h, err := home.Load(f.target.Dir); err == nil { // Otherwise the check after the restore finds what its order gives up.
 		order, _ = h.Genesis.Obeyed()

@@ -1114,3 +1114,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12763](a-first-backup-without-the-stores-disk-exited-with-0.md) | A first backup without the disk of its store exited with 0 | fixed |
 | [12765](a-backup-without-the-state-folder-exited-with-0.md) | A backup without the state folder exited with 0 | fixed |
 | [12762](bad-sectors-in-a-short-file-stopped-every-backup-and-restore.md) | Bad sectors in a short file stopped every backup and restore | fixed |
+| [12764](a-backup-took-lost-certificates-for-lost-blobs.md) | A backup took lost certificates for lost blobs | fixed |
+| [12760](a-backup-exits-with-0-without-a-file-that-is-no-blob.md) | A backup exits with 0 without a file that is no blob | open |
+| [12761](one-bit-in-a-backups-list-stops-the-restore.md) | One bit in a backup's list stops the restore | open |

@@ -115,6 +115,9 @@ func Make(ctx context.Context, fs vfs.FS, h *home.Home, to string, o Options) (R
 	if err := rest.copyAll(); err != nil {
 		return Result{}, err
 	}
+	if err := d.auditAttestations(); err != nil {
+		return Result{}, err
+	}
 	if m.HasTokens, err = exists(fs, string(h.Dir.Tokens())); err != nil {
 		return Result{}, err
 	}

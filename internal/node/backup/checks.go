@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/storage/attestdir"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -77,4 +78,13 @@ func (d *draft) audit(h *home.Home) (_ *store.Holdings, w store.Wholeness, err e
 	w = s.Wholeness()
 	w.Unsurveyed = false // The audit has done that.
 	return &held, w, nil
+}
+
+// auditAttestations counts the copies that are damaged as missing. Those by retired keys may have no other copy than an earlier backup's.
+func (d *draft) auditAttestations() error {
+	damaged, err := attestdir.Damaged(d.fs, d.path(attestations))
+	for _, at := range damaged {
+		d.missing[path.Join(attestations, d.fs.PathBase(at))] = true
+	}
+	return err
 }

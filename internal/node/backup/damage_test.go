@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
@@ -196,4 +197,28 @@ func TestAStateFolderThatHasGoneIsMissingAndComesFromAnEarlierBackup(t *testing.
 		}
 	}
 	n.heightOfRestore(n.disk, backups)
+}
+
+func TestAnArchivesBackupNamesAttestationsThatHaveGone(t *testing.T) {
+	bug := known.Open(t, 12760, "names nothing as missing")
+	n := newNode(t)
+	n.home.Config.Storage.Archive = true
+	n.runTo(1)
+	n.backUp()
+	n.remove(nodeDir + "/data/attestations/1")
+	if r := n.backUp(); len(r.Missing) == 0 {
+		bug.Errorf("%s names nothing as missing", r.Dir)
+	}
+}
+
+func TestADamagedLineOfTheListCostsARestoreOnlyItsFile(t *testing.T) {
+	bug := known.Open(t, 12761, "backup.json is damaged")
+	n, r := lostNode(t, 1)
+	list, err := durable.ReadFile(n.disk, r.Dir+"/"+manifestFile)
+	n.must(err)
+	n.write(r.Dir+"/"+manifestFile, strings.Replace(string(list), `"name":"store/label`, `"name";"store/label`, 1))
+	_, err = n.tryRestore(n.disk, backups)
+	if hasKey, _ := exists(n.disk, nodeDir+"/node.key"); !hasKey {
+		bug.Errorf("not even the key is restored: %v", err)
+	}
 }

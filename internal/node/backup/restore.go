@@ -361,7 +361,7 @@ func (r *restorer) keepSurvivor(from Source, files []file) error {
 	s, err := store.OpenToRead(r.fs, r.Dir.Store(), r.Genesis, store.Options{})
 	var held store.Holdings
 	if err == nil {
-		if held, err = s.Holdings(); err == nil {
+		if held, _, err = s.Audit(r.ctx, func(string) bool { return true }); err == nil { // It counts as a backup does, and trusts every file.
 			held.Kept, err = firstKept(s, r.Config)
 		}
 		err = errors.Join(err, s.Close())

@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"slices"
 	"strings"
 
@@ -52,6 +54,22 @@ func (s Source) For(c home.Config, order chain.Order) Source {
 		s.Store = chosen.Store
 	}
 	return s
+}
+
+// HolderOf returns the newest backup's home that has a sound copy of one of its files. If none has, it returns the newest, and says so.
+func (s Source) HolderOf(fs vfs.FS, name string) (_ home.Dir, damage error) {
+	files, _ := s.Home.files(fs) // The restore says if the list is damaged.
+	i := slices.IndexFunc(files, func(f file) bool { return f.Name == path.Join(homePart, name) })
+	if i < 0 {
+		return s.Home.HomeDir(), nil
+	}
+	c := newCopier(context.Background(), fs, nil)
+	for _, b := range slices.Backward(s.all) {
+		if c.check(b.HomeDir().Path(name), files[i]) == nil {
+			return b.HomeDir(), nil
+		}
+	}
+	return s.Home.HomeDir(), fmt.Errorf("%s is damaged or unreadable, and no backup beside it has a sound copy: put one into the home, and repeat", s.Home.HomeDir().Path(name))
 }
 
 // SurplusOver returns what the backups have beyond a store.

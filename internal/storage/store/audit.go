@@ -11,14 +11,16 @@ import (
 )
 
 // Audit is [Store.Holdings] for a copy, which may have damage that its node has yet to find. It reads and checks the blobs of every
-// block that has one in a file for which isProved is false. It also returns the names of the files that it has thereby proved.
+// block that has one in a file for which isProved is false, or that may be on record only for its certificate. It also returns the names of the files that it has thereby proved.
 func (s *Store) Audit(ctx context.Context, isProved func(name string) bool) (_ Holdings, proved []string, _ error) {
 	nameOf := func(segment uint64) string {
 		return path.Join(blobsFolder, s.fuse.FS.PathBase(s.segments.Path(segment)))
 	}
 	isSound, floor := map[uint64]bool{}, uint64(0)
 	held, err := s.holdings(func(height uint64, l segfile.Layout, isDamaged bool) (bool, error) {
-		if !isDamaged && slices.ContainsFunc(l.Runs, func(r segfile.Run) bool { return !isProved(nameOf(r.At.Segment)) }) {
+		if isDamaged {
+			isDamaged = !s.lacksOnlyCertificate(height)
+		} else if slices.ContainsFunc(l.Runs, func(r segfile.Run) bool { return !isProved(nameOf(r.At.Segment)) }) {
 			h, err := s.ledger.Header(height)
 			if err == nil {
 				err = s.checkRows(h)
@@ -40,6 +42,15 @@ func (s *Store) Audit(ctx context.Context, isProved func(name string) bool) (_ H
 		}
 	}
 	return held, proved, err
+}
+
+// lacksOnlyCertificate reads the blobs of a block that has no certificate. The record of damage does not say what a block lacks.
+func (s *Store) lacksOnlyCertificate(height uint64) bool {
+	if _, err := s.ledger.Certificate(height); !errors.Is(err, ErrDamaged) {
+		return false
+	}
+	h, err := s.ledger.Header(height)
+	return err == nil && s.checkRows(h) == nil
 }
 
 // HasBlobs reports whether a file of a store is one of those that [Store.Audit] reads.

@@ -725,3 +725,28 @@ func TestBlocksWithoutCertificatesAreCommittedOnlyWithTheOneThatProvesThem(t *te
 		c.agrees(t, s)
 	}
 }
+
+func TestAnAuditCountsTheBlobsOfBlocksWithoutCertificates(t *testing.T) {
+	t.Parallel()
+	for _, hasLostBlobs := range []bool{false, true} {
+		c := newHistory(3)
+		fs, _ := c.filled(t, smallArchive, 40)
+		for height := uint64(1); height < 30; height++ {
+			spoilEntries(t, c, fs, height)
+		}
+		if ok(t, DiscardIndex(fs, testDir)); hasLostBlobs {
+			ok(t, fs.Remove(folder.NumberedPath(fs, testDir+"/blobs", 2, segfile.SegmentSuffix)))
+		}
+		s, _ := c.rebuilt(t, fs, smallArchive)
+		var lost uint64
+		for height := uint64(1); height <= 40; height++ {
+			if _, err := s.Blobs(height); err != nil {
+				lost++
+			}
+		}
+		held, _, err := s.Audit(t.Context(), func(string) bool { return true })
+		if ok(t, err); (lost > 0) != hasLostBlobs || held.Damaged != lost || held.Count() != 40-lost {
+			t.Errorf("%d blocks lack a blob, and the audit finds %+v", lost, held)
+		}
+	}
+}
