@@ -754,3 +754,4 @@ The other changed tests of records and backups were not read again.
 | `TestANodeIsNotWholeUntilItsSurveyHasReachedTheTip` | It asks the store, which its fixture now opens anew |
 | The store's `deniesNothing`, and `TestANewStoreCallsNoRecordExpiredThatItHasYetToFetch` | `ErrUnlinked` is no longer a kind of `ErrSkipped`, so they name it. The simulator's readers take only `ErrPruned` for expired, and the others only from a node that has a gap |
 | The backups' `expectRestored`, and `TestTheRunbooksBackupHasLinkedKeysAndAttestations` | They also demand the note that attestations are owed |
+| `TestAKilledNodeFreesItsHomeWhileItsColdDiskHangs` | It failed 3 of 5 runs on busy cores, in its cleanup, which could meet the killed process before that was gone. It now waits for that end. What it checks has not changed |

@@ -56,6 +56,7 @@ func TestAKilledNodeFreesItsHomeWhileItsColdDiskHangs(t *testing.T) {
 	p, hdd := n.Validators[0], filepath.Join(t.TempDir(), "hdd")
 	n.Must(os.Mkdir(hdd, 0o700))
 	taken, end := mountHungDisk(t, hdd)
+	defer n.Kill(p) // It is gone only once the wait has ended, and the network would take that for a failed stop.
 	defer end()
 	n.Configure(p, func(c *home.Config) { c.Storage.Cold = []string{hdd} })
 	n.Start(p)
