@@ -205,7 +205,7 @@ func (h *Sharer) abroad(missing heights, lookahead uint64, depth int) (own, late
 	for height := missing.from(1); height > 0 && height <= max(lookahead, s.tip+uint64(depth)*members); height = missing.from(height + 1) {
 		turn := bits.Len64((place + members - height%members) % members)
 		if h.isFollower && members > 1 {
-			turn = lateTurn
+			turn = h.followersTurn(height)
 		}
 		if h.isInRegion(height, true) || turn > 0 && (height > s.target.height || h.isFollower && height > lookahead) {
 			continue
@@ -221,6 +221,15 @@ func (h *Sharer) abroad(missing heights, lookahead uint64, depth int) (own, late
 		}
 	}
 	return own, late
+}
+
+// followersTurn allows one more wait for a block that has crossed already. A validator withholds what it has until it has caught up,
+// and all the region's followers would otherwise fetch the same blocks from afar just before that.
+func (h *Sharer) followersTurn(height uint64) int {
+	if slices.ContainsFunc(h.partners, func(p partner) bool { return p.has(height) && h.syncer.Chooser.standingOf(p.peer) == declined }) {
+		return lateTurn + 1
+	}
+	return lateTurn
 }
 
 // pickFar asks a peer nearby only for the next block, since it may have more than it has said.
