@@ -302,3 +302,14 @@ By hand, four validators, two followers and a proxy gave no wrong answer in thes
 | Records move to cold folders, which are unmounted. Then the index is lost | Reads got 503 and never 410, and repeats their receipts. All came back |
 
 After the last change to the programs, the black box ran twice more, beside other tests. Seed 9321 played `race`, `fill`, `giveup`, `signers` and `turnover` with large blocks, and 50 promises held. Seed 9317 played `blackout`, `storm`, `restore`, `proxy`, `race`, `fill`, `repeal` and `charter`, and 54 held. None was broken, and 25 and 21 were not exercised. No whole run has finished on these programs.
+
+## Before and after the fixes of wholeness, restores and records
+
+2027-01-10. Two models that wrote none of the code recorded clients' requests on real processes, and checked each record with a checker outside this project.
+
+| Commit | Runs | Requests | Faults | Result |
+|---|---|---|---|---|
+| `f9313310` | 6, with 4 to 19 validators, power cuts, signers and lying nodes | 351,460 | 204 | No fork, crash, wrong byte, false 404 or early 410. Eight known bugs showed |
+| `07eb031d`, `e06d24d1` and `52f83c72` | 9, with restores, cold disks, full disks and joins | 484,491 | 322 | No fork, loss, panic or wrong answer. [Bug 12780](bugs/a-repeat-at-a-filling-node-fails-its-verify.md) is new, and bugs 161, 1002 and 7150 showed |
+
+One run of each row lacks its final reading, for want of disk. Seven alarms were put down to the checker or to crowded cores. The second row had no orders, lying nodes, shares or S3, and neither had rollbacks.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 )
 
@@ -256,5 +257,19 @@ func TestAStateHasItsDebtAsASuffix(t *testing.T) {
 	}
 	if !bytes.HasPrefix(filling.Encode()[:len(filling.Encode())-1], full.Encode()) {
 		t.Fatal("a debt is not a suffix")
+	}
+}
+
+// A client's repeat brings a block's blobs before any peer has brought its certificate.
+func TestVerifyPassesAnOwedBlockThatARepeatHasBrought(t *testing.T) {
+	t.Parallel()
+	bug, c, fs := known.Open(t, 12780, "the certificate of block 4900"), joinedChain(), vfs.NewCrashableMem()
+	s := c.open(t, fs, Options{})
+	ok(t, c.takeBase(s, longReach, longBase))
+	_, err := s.PutSome(4900, c.blocks[4900].Header(), c.blocks[4900].Blobs())
+	ok(t, errors.Join(err, s.Close()))
+	damage, err := c.verify(fs)
+	if ok(t, err); len(damage) > 0 {
+		bug.Errorf("Verify finds %v", damage)
 	}
 }
