@@ -1,4 +1,4 @@
-package chain_test
+package forks
 
 import (
 	"testing"
@@ -19,7 +19,7 @@ func TestASignatureThatHasEndedStaysEndedAfterARollback(t *testing.T) {
 	for givenUp.Elapsed < kept.Elapsed+2*window {
 		givenUp = n.Header(givenUp, "").Anchor()
 	}
-	signed := n.SignPost(n.Keys[0], nil, refsOf("a", "one"), givenUp.Elapsed-n.PostLifetime()-time.Second)
+	signed := n.SignPost(n.Keys[0], nil, []chain.BlobRef{chaintest.Blob([]byte("one")).Ref("a")}, givenUp.Elapsed-n.PostLifetime()-time.Second)
 	if post, err := n.VerifyPost(signed); err != nil || post.End() >= givenUp.Elapsed {
 		t.Fatalf("the post has not ended before the order: %v", err)
 	}
