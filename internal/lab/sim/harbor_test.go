@@ -27,6 +27,34 @@ type quarter struct {
 	waiting int
 }
 
+func aQuarterOfHarbor(validators, followers int, hasShares bool) scenario {
+	s := onLimitedMachines(validators, followers)
+	s.seed, s.pace, s.maxBlobs, s.blockBytes, s.bandwidth, s.retention = *harborSeed, chain.Eager, 1024, 16<<20, 31_250_000, 20*time.Second
+	var writers []chain.PublicKey
+	for i := range min(s.followers, chain.MaxWriters) {
+		writers = append(writers, chaintest.Key(fmt.Sprintf("f%03d", i)).Public())
+	}
+	if hasShares {
+		s.registered = []chain.Registration{
+			{Name: "large", Writers: writers, Share: 48 * chain.BlobPerSecond}, {Name: "batch", Writers: writers, Share: 24 * chain.BlobPerSecond},
+			{Name: "small", Writers: writers, Share: 12 * chain.BlobPerSecond},
+		}
+	}
+	return s
+}
+
+// startQuarter spreads the nodes over five regions, and lets them connect. Posts enter at the followers that a namespace can list as its writers.
+func (w *world) startQuarter() *quarter {
+	q := &quarter{clients: w.clients, entries: w.nodes[len(w.powers):][:min(w.followers, chain.MaxWriters)], waits: map[string][]time.Duration{}}
+	q.quiet = true
+	w.inFiveRegions()
+	for _, n := range w.nodes {
+		n.skew, n.core.slowness = 0, 0.25
+	}
+	w.run(6 * time.Second)
+	return q
+}
+
 // timed returns what a post of a class calls when it is saved.
 func (q *quarter) timed(class string) func(*process, chain.Receipt) {
 	began := q.world.now
@@ -72,26 +100,8 @@ func TestAQuarterOfHarbor(t *testing.T) {
 	for _, hasShares := range []bool{false, true} {
 		t.Run(fmt.Sprint("shares ", hasShares), func(t *testing.T) {
 			t.Parallel()
-			s := onLimitedMachines(*harborValidators, 5)
-			s.seed, s.pace, s.maxBlobs, s.blockBytes, s.bandwidth, s.retention = *harborSeed, chain.Eager, 1024, 16<<20, 31_250_000, 20*time.Second
-			var writers []chain.PublicKey
-			for i := range s.followers {
-				writers = append(writers, chaintest.Key(fmt.Sprintf("f%03d", i)).Public())
-			}
-			if hasShares {
-				s.registered = []chain.Registration{
-					{Name: "large", Writers: writers, Share: 48 * chain.BlobPerSecond}, {Name: "batch", Writers: writers, Share: 24 * chain.BlobPerSecond},
-					{Name: "small", Writers: writers, Share: 12 * chain.BlobPerSecond},
-				}
-			}
-			stage(t, s, func(w *world) {
-				q := &quarter{clients: w.clients, entries: w.nodes[len(w.powers):], waits: map[string][]time.Duration{}}
-				q.quiet = true
-				w.inFiveRegions()
-				for _, n := range w.nodes {
-					n.skew, n.core.slowness = 0, 0.25
-				}
-				w.run(6 * time.Second)
+			stage(t, aQuarterOfHarbor(*harborValidators, 5, hasShares), func(w *world) {
+				q := w.startQuarter()
 				length := time.Duration(*harborSeconds) * time.Second
 				q.offer("warm-up", 1, 2*time.Second)
 				q.offer("calm", 1, length)
