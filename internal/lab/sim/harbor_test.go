@@ -30,6 +30,7 @@ type quarter struct {
 func aQuarterOfHarbor(validators, followers int, hasShares bool) scenario {
 	s := onLimitedMachines(validators, followers)
 	s.seed, s.pace, s.maxBlobs, s.blockBytes, s.bandwidth, s.retention = *harborSeed, chain.Eager, 1024, 16<<20, 31_250_000, 20*time.Second
+	s.sharesDisks = true
 	var writers []chain.PublicKey
 	for i := range min(s.followers, chain.MaxWriters) {
 		writers = append(writers, chaintest.Key(fmt.Sprintf("f%03d", i)).Public())
