@@ -127,7 +127,7 @@ func NewOffers(charter *chain.Charter) *Offers {
 
 // Sent must see each offer.
 func (o *Offers) Sent(proposer int, m *wire.Offer) {
-	a, size := o.of(proposer), len(wire.Encode(m))
+	a, size := o.of(proposer), wire.NewDraft(m).Size
 	a.spent = a.spent.plus(priceOf(wire.KindOffer, size)).plus(overcharge(m, size).times(-1))
 }
 

@@ -44,13 +44,29 @@ func (n *node) keyFault() string {
 	if n.role() == home.Validator {
 		return ""
 	}
-	if err := n.home.CheckAdmission(); err != nil && !n.view.status().State.IsAtTip() {
+	if err := n.checkAdmission(); err != nil && !n.view.status().State.IsAtTip() {
 		return "waiting for a peer with a charter that admits this node; by those that it has, " + err.Error()
 	}
 	if err := n.home.CheckNetworkKey(n.charter()); err != nil {
 		return "not voting: " + err.Error()
 	}
 	return ""
+}
+
+// admission is whether the home is admitted while some charter is its newest.
+type admission struct {
+	charter *chain.Charter
+	err     error
+}
+
+// checkAdmission verifies the node's ticket once for each charter. Every read asks for the status, and a signature costs more than a small blob.
+func (n *node) checkAdmission() error {
+	known := n.admission.Load()
+	if charter := n.home.Charter(); known == nil || known.charter != charter {
+		known = &admission{charter, n.home.CheckAdmission()}
+		n.admission.Store(known)
+	}
+	return known.err
 }
 
 // forwards returns what leads from the node's earlier network keys to one.
