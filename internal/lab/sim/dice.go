@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"time"
 )
@@ -73,15 +74,11 @@ func (d dice) between(lo, hi time.Duration) time.Duration {
 }
 
 func (d dice) bytes(n int) []byte {
-	b := make([]byte, n)
-	var word uint64
-	for i := range b {
-		if i%8 == 0 {
-			word = d.Uint64()
-		}
-		b[i], word = byte(word), word>>8
+	b := make([]byte, 0, n+7)
+	for len(b) < n {
+		b = binary.LittleEndian.AppendUint64(b, d.Uint64())
 	}
-	return b
+	return b[:n:n]
 }
 
 func oneOf[T any](d dice, items ...T) T { return items[d.IntN(len(items))] }
