@@ -1,4 +1,4 @@
-# `make test` runs every test, in lanes that have cores of their own. `make LANE` runs one lane. See docs/testing.md.
+# `make test` runs every test, in lanes that run side by side. `make LANE` runs one lane. See docs/testing.md.
 SHELL := bash
 .SHELLFLAGS := -euo pipefail -c
 
@@ -6,15 +6,16 @@ FILES := git ls-files --cached --others --exclude-standard
 # Modules of their own keep the dependencies of tests and comparisons out of the node.
 MODULES := $(patsubst %/go.mod,%,$(shell $(FILES) '*/go.mod'))
 
-# Each lane with its cores, where 0 is all. They start in this order as cores become free.
-# Those with real clocks come first, since they need a quiet machine. Those in virtual time follow, the longest first.
+# Each lane with its cores, where 0 is all. They start in this order as there is room, the longest first.
+# Those with real clocks have cores of their own, and come first, since they need a quiet machine.
+# Those in virtual time, after the plus sign, share the rest.
 LANES := prepare:0 one-core:0 \
-	chaos:6 flood:3 sieges:4 serial:4 soak:3 processes:8 raced-sieges:4 \
-	raced-processes:8 open:4 $(MODULES:%=module/%:4) tagged:4 sockets:6 short:2 \
-	scripts:4 raced:4 raced-seeds:4 store:4 seeds:4 $(patsubst %,raced-store/%:2,1 2 3 4 5 6) regions:2 storms:4 crowds:4 \
-	checker:4 lint:4 planted:8 attacks-120:4 smaller:2 attacks:2
+	chaos:6 flood:4 serial:4 soak:4 processes:8 sieges:4 short:2 raced-sieges:4 raced-processes:8 sockets:6 \
+	open:4 $(MODULES:%=module/%:4) tagged:4 \
+	+ regions:2 scripts:4 raced-seeds:6 seeds:8 raced:6 storms:4 store:6 $(patsubst %,raced-store/%:2,1 2 3 4) crowds:4 \
+	planted:8 checker:4 lint:4 attacks-120:4 smaller:2 attacks:2
 
-.PHONY: build release test rollup blackbox mutants shifts few-shifts install $(filter-out module/% raced-store/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
+.PHONY: build release test rollup blackbox mutants shifts few-shifts install jumps $(filter-out + module/% raced-store/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
@@ -27,7 +28,7 @@ release:
 test:
 	go -C tools build -o ../bin/ ./lanes
 	rm -rf out/test
-	bin/lanes -logs out/test $(LANES)
+	bin/lanes -logs out/test -skips .ci/skips $(LANES)
 
 # Runs a whole OP Stack chain on Barge through failures, and tells what happens. See docs/rollups.md.
 rollup:
@@ -55,7 +56,11 @@ shift/%:
 TEST = go test $(JSON) -vet=off -count=1 -timeout 60m
 LONG = $(TEST) -tags long
 # By default the race detector maps fresh pages for each allocation over 64 KiB, which can take most of a test's time.
-RACED = GORACE=clear_shadow_mmap_threshold=16777216 $(TEST) -race
+RACE := -race -modfile bin/.raced/go.mod
+RACED = GORACE=clear_shadow_mmap_threshold=16777216 $(TEST) $(RACE)
+raced-processes raced-sieges sockets raced raced-seeds: bin/.raced/go.mod
+bin/.raced/go.mod: go.mod go.sum tools/raced.sh
+	tools/raced.sh $(@D)
 # These tests make garbage faster than a small machine could hold it.
 BOUNDED := GOMEMLIMIT=16GiB
 
@@ -64,8 +69,9 @@ prepare:
 	$(MAKE) -j install compile-raced compile/. $(MODULES:%=compile/%) bin/staticcheck
 install:
 	.ci/install
-compile-raced: $(if $(shell command -v gcc),,install)
-	go list -race -test -export ./... >/dev/null
+compile-raced: bin/.raced/go.mod $(if $(shell command -v gcc),,install)
+	go list $(RACE) -test -export ./... >/dev/null
+	go list -race -export ./cmd/barge >/dev/null
 compile/%:
 	go -C $* list -tags long -test -export ./... >/dev/null
 bin/staticcheck: tools/go.mod
@@ -144,14 +150,18 @@ tagged:
 ## Lanes in virtual time
 
 CLOCKLESS := ./chain/... ./internal/protocol/... ./internal/net/budget ./internal/lab/mesh ./internal/lint
-raced:
-	$(RACED) $(CLOCKLESS)
+# This one hashes millions of headers on one goroutine, which takes ten times as long under the race detector.
+JUMPS := ^TestAJumpForEveryHundredIntervalsLeavesEightTenthsOfTheWindow$$
+raced: jumps
+	$(RACED) $(CLOCKLESS) -skip '$(JUMPS)'
+jumps:
+	$(TEST) ./chain -run '$(JUMPS)'
 
 store:
-	$(BOUNDED) $(LONG) ./internal/storage/store
-# Under the race detector Pebble records a stack for each read, under one lock for the whole process. So six processes take every sixth test each.
-raced-store/%:
-	tests=$$(go test -race -vet=off -list . ./internal/storage/store | grep -E '^(Test|Fuzz|Example)' | sed -n '$*~6p' | paste -sd '|'); \
+	GOGC=400 $(BOUNDED) $(LONG) ./internal/storage/store
+# Most of these tests are not parallel, so four processes take every fourth each.
+raced-store/%: bin/.raced/go.mod
+	tests=$$(go test $(RACE) -vet=off -list . ./internal/storage/store | grep -E '^(Test|Fuzz|Example)' | sed -n '$*~4p' | paste -sd '|'); \
 	$(BOUNDED) $(RACED) ./internal/storage/store -run "^($$tests)$$"
 
 SEEDS := ^TestSeeds|^TestASeedReplaysExactly$$

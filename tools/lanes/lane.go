@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -20,20 +21,18 @@ import (
 const shownLines = 60
 
 type lane struct {
-	name   string
-	wanted int    // cores
-	path   string // of its log and its list of tests, without the ending
-	cores  []int
+	name    string
+	wanted  int      // cores
+	shares  bool     // It has none of its own.
+	path    string   // of its log and its list of tests, without the ending
+	maySkip []string // tests, or a star for all
+	cores   func() []int
 
 	began, took, cpu time.Duration
 	largest          int64 // the resident bytes of its largest process
 	tests            int
 	failures         []string
 	err              error
-}
-
-func (l *lane) coreList() string {
-	return strings.ReplaceAll(strings.Trim(fmt.Sprint(l.cores), "[]"), " ", ",")
 }
 
 func (l *lane) verdict() string {
@@ -62,9 +61,12 @@ func (l *lane) make(ctx context.Context, terminal io.Writer) error {
 	}
 	defer list.Close()
 
-	cmd := exec.CommandContext(ctx, "taskset", "-c", l.coreList(), "make", "--no-print-directory", "--keep-going", l.name, "JSON=-json")
+	cmd := exec.CommandContext(ctx, "taskset", "-c", coreList(l.cores()), "make", "--no-print-directory", "--keep-going", l.name, "JSON=-json")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
+	if l.shares {
+		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", l.wanted))
+	}
 	output, err := cmd.StdoutPipe()
 	if err != nil {
 		return err
@@ -73,13 +75,21 @@ func (l *lane) make(ctx context.Context, terminal io.Writer) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
+	following, stop := context.WithCancel(ctx)
+	if l.shares {
+		go follow(following, cmd.Process.Pid, l.cores)
+	}
 	other := l.record(output, log, list, terminal)
+	stop()
 	err = cmd.Wait()
 	if usage, ok := cmd.ProcessState.SysUsage().(*syscall.Rusage); ok {
 		l.cpu, l.largest = time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), int64(usage.Maxrss)<<10
 	}
 	if err != nil && l.failures == nil {
 		l.show(terminal, other)
+	}
+	if err == nil && l.failures != nil {
+		return errors.New("it skipped a test that is not listed")
 	}
 	return err
 }
@@ -128,6 +138,9 @@ func (l *lane) record(output io.Reader, log, list, terminal io.Writer) (other []
 			io.WriteString(log, strings.Join(text, ""))
 			if e.Action == "fail" {
 				l.failures = append(l.failures, strings.TrimSpace(name))
+				l.show(terminal, text)
+			} else if e.Action == "skip" && e.Test != "" && !slices.Contains(l.maySkip, e.Test) && !slices.Contains(l.maySkip, "*") {
+				l.failures = append(l.failures, name+" was skipped")
 				l.show(terminal, text)
 			}
 		}
