@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/internal/storage/store/internal/cold"
+	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
+	"github.com/barge-chain/barge/internal/storage/store/internal/labelfile"
 	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
@@ -44,9 +46,22 @@ func ColdFolders(fs vfs.FS, dir string) ([]ColdFolder, error) {
 // ErrColdRefused says that a folder can be read, but is an old or partial copy, another store's, or inside this one.
 var ErrColdRefused = cold.ErrRefused
 
-// ProbeCold returns why the store in dir could not use one of its cold folders now. It reads from the device itself, and may hang with that.
+// ProbeCold returns why the store in dir could not use one of its cold folders now, with the window of its last start.
+// It reads from the device itself, and may hang with that.
 func ProbeCold(fs vfs.FS, dir string, f ColdFolder) error {
-	return cold.Probe(fs, fs.PathJoin(dir, "blobs"), f)
+	window := labelfile.ForGood
+	if l, err := (labelfile.Labels{Fuse: &folder.Fuse{FS: fs, Dir: dir}}).Read(); err == nil && l != nil { // Otherwise the next start writes the label.
+		window = l.Window
+	}
+	return cold.Probe(fs, fs.PathJoin(dir, "blobs"), f, window)
+}
+
+func (s *Store) coldWindows() cold.Windows {
+	own := s.ownLabel().Window
+	if !s.keepsMore() {
+		return cold.Windows{Own: own}
+	}
+	return cold.Windows{Own: own, Stamped: own}
 }
 
 // PlaceCold gives some segments and shelves of a closed store their place at a cold path. It returns the folder into which the caller must copy them.

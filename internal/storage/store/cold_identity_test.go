@@ -406,3 +406,51 @@ func TestARebuildLeavesOlderBlocksOnAColdDiskThatIsAwayForLater(t *testing.T) {
 		c.servesAnyBlobs(t, s, 300, 304)
 	}
 }
+
+// The original is in another container, where the copy cannot look. The copy may have run, and so have taken the folder, before it is pruned.
+func TestPruningACopyThatCannotSeeItsOriginalDeletesNoColdFile(t *testing.T) {
+	for name, test := range map[string]struct {
+		path         string
+		later, ranTo uint64 // the tips that the original and the copy reach after the copy is made
+	}{
+		"a copy":                  {"/copy", 100, 0},
+		"a copy that has run":     {"/copy", 100, 110},
+		"a snapshot":              {testDir, 120, 0},
+		"a snapshot that has run": {testDir, 120, 130},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, fs := newHistory(32), coldDisk(t)
+			ok(t, c.cooled(t, fs, archive, 100).Close())
+			clone(t, fs, testDir, "/taken")
+			ok(t, errors.Join(c.cooled(t, fs, archive, test.later).Close(), fs.Rename(testDir, "/unseen"), fs.Rename("/taken", test.path)))
+			if test.ranTo > 0 {
+				copied, err := Open(fs, test.path, c.Genesis, tiered(archive))
+				ok(t, err)
+				c.commitTo(t, copied, test.ranTo)
+				ok(t, errors.Join(tend(copied), tend(copied), copied.Close()))
+			}
+			had := files(t, fs, hdds[0], "")
+
+			fails(t, Shorten(fs, test.path, c.Genesis, tiered(Options{})), ErrOffline)
+			copied, err := Open(fs, test.path, c.Genesis, tiered(Options{}))
+			ok(t, err)
+			fails(t, tend(copied), ErrOffline)
+			wantStates(t, copied, "refused", "refused")
+			ok(t, copied.Close())
+			if has := files(t, fs, hdds[0], ""); !maps.Equal(had, has) {
+				t.Fatalf("the disk had %v, and has %v", had, has)
+			}
+
+			folders, err := ColdFolders(fs, test.path)
+			ok(t, err)
+			for _, f := range folders { // The operator says that the home has moved.
+				fails(t, ProbeCold(fs, test.path, f), ErrColdRefused)
+				ok(t, fs.Remove(fs.PathJoin(f.Dir, "stamp")))
+			}
+			ok(t, Shorten(fs, test.path, c.Genesis, tiered(Options{})))
+			if has := files(t, fs, hdds[0], ""); len(has) >= len(had)-1 {
+				t.Fatalf("the disk had %d files, and has %d", len(had), len(has))
+			}
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -134,10 +135,10 @@ func (d *disk) vet(a *area, k Keeper) error {
 	}
 	if s != nil && s.owner == f.self {
 		f.mu.Lock()
-		defer f.mu.Unlock()
 		a.claimed = true
-		return nil
-	} else if f.standing(a).ahead > 0 { // The listing comes first.
+		f.mu.Unlock()
+	}
+	if s != nil && *s == f.ownStamp(a, s.serial) || f.standing(a).ahead > 0 { // If it is ahead, the listing comes first.
 		return nil
 	}
 	err = d.renew(a)
@@ -147,7 +148,12 @@ func (d *disk) vet(a *area, k Keeper) error {
 	return err
 }
 
-// stampOf returns a folder's stamp, or nil if it has none. It fails if that shows an old copy or another owner. It needs d.changing.
+// ownStamp returns the stamp that this store would give a folder.
+func (f *Folders) ownStamp(a *area, serial uint64) stamp {
+	return stamp{serial, f.self, f.windows.Stamped, f.standing(a).former}
+}
+
+// stampOf returns a folder's stamp, or nil if it has none. It fails if that shows an old copy, another owner or a longer window. It needs d.changing.
 func (d *disk) stampOf(a *area) (*stamp, error) {
 	f, now := d.all, d.all.standing(a)
 	var s *stamp
@@ -157,15 +163,22 @@ func (d *disk) stampOf(a *area) (*stamp, error) {
 		}
 		return cmp.Or(err, s.checkOwner(fs, f.blobs, a.id), s.checkAge(now.serial))
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case s == nil:
-	case now.claimed && s.owner != f.self: // That store cannot be seen from here, as in another container.
-		return nil, fmt.Errorf("%w: a copy of this home has begun to use it: stop that, and restart this node", ErrRefused)
-	case s.serial > now.serial && now.disk == d:
-		f.mu.Lock()
-		defer f.mu.Unlock()
+	}
+	var former time.Duration
+	if s != nil {
+		if now.claimed && s.owner != f.self { // That store cannot be seen from here, as in another container.
+			return nil, fmt.Errorf("%w: a copy of this home has begun to use it: stop that, and restart this node", ErrRefused)
+		}
+		former = max(now.former, s.othersWindow(f.self, now.serial))
+	}
+	if err := checkWindow(f.windows.Own, former, d.dir(a)); err != nil {
+		return nil, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if a.former = former; s != nil && s.serial > now.serial && now.disk == d {
 		a.ahead = s.serial
 		d.doubted.Store(true)
 	}
@@ -182,7 +195,8 @@ func (d *disk) renew(a *area) error {
 	if now.ahead > 0 {
 		return errAhead
 	}
-	if err := d.do(func(fs vfs.FS) error { return writeStamp(fs, d.dir(a), stamp{now.serial + 1, f.self}) }); err != nil {
+	next := f.ownStamp(a, now.serial+1)
+	if err := d.do(func(fs vfs.FS) error { return writeStamp(fs, d.dir(a), next) }); err != nil {
 		return err
 	}
 	f.mu.Lock()

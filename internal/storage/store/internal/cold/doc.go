@@ -3,7 +3,7 @@
 // The operator names a path on each such disk. There the store makes a folder with a random ID, and the fast disk records what that holds:
 //
 //	PATH/ID/NAME            a segment or a shelf, with the name and the bytes that it had in blobs/
-//	PATH/ID/stamp           a serial number, and which store uses the folder
+//	PATH/ID/stamp           a serial number, which store uses the folder, and for how long it and any earlier one keep blobs
 //	PATH/ID/unclaimed/NAME  files that this store cannot account for; only the operator removes them
 //	blobs/cold/ID/path      PATH, where the folder was last seen
 //	blobs/cold/ID/serial-N  the serial number of the last stamp that this store knows of
@@ -17,6 +17,7 @@
 // Each turn reads the stamp from the device, and changes a folder only if that shows it to be this store's and up to date:
 //
 //	another owner     refused while that store has the folder on record; otherwise the home has moved
+//	a longer window   refused if another store has used the folder with that, since this one would delete its files
 //	a lower serial    refused as an old copy
 //	a higher serial   the fast disk is from an earlier day, so a file without a marker may have blobs that the store lacks
 //	at another path   taken only if it has every file, and is missing from its own path or is the same folder

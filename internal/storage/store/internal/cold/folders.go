@@ -28,6 +28,13 @@ type Options struct {
 	NewID func() string
 }
 
+// Windows say for how long a store keeps blobs.
+type Windows struct {
+	Own time.Duration
+	// Stamped is Own, or zero if every node of the chain keeps blobs for as long.
+	Stamped time.Duration
+}
+
 // Folders is all the cold folders of one store. It is safe for concurrent use.
 type Folders struct {
 	fuse    *folder.Fuse
@@ -35,6 +42,7 @@ type Folders struct {
 	blobs   string
 	self    owner // fixed by [Folders.Load]
 	options Options
+	windows Windows
 	stripe  uint64  // how many segments in a row go to one disk
 	disks   []*disk // fixed by [Folders.Load]
 
@@ -76,6 +84,8 @@ type standing struct {
 	ahead            uint64 // that of a later stamp, until the folder has been listed; the fast disk may be from an earlier day
 	claimed, renewed bool   // In this run it has had this store's stamp, and has got a new one.
 
+	former time.Duration // for its next stamp
+
 	measured bool     // Its files' lengths have been checked since it last turned up.
 	listed   bool     // in this run
 	aside    []string // the names in its unclaimed/
@@ -91,12 +101,13 @@ type home struct {
 // New returns the cold folders that go with a folder of blobs. It does not touch the disk.
 func New(fuse *folder.Fuse, blobs string) *Folders {
 	f := &Folders{fuse: fuse, fs: fuse.FS, blobs: blobs, stopped: make(chan struct{}), homes: map[uint64]home{}, moving: map[uint64]bool{}}
-	f.Configure(Options{}, 0)
+	f.Configure(Options{}, 0, Windows{})
 	return f
 }
 
 // Configure must come before [Folders.Load]. Without it the folders that are on record are only read and pruned.
-func (f *Folders) Configure(options Options, segmentBytes int64) {
+func (f *Folders) Configure(options Options, segmentBytes int64, windows Windows) {
+	f.windows = windows
 	if options.Patience = cmp.Or(options.Patience, usualPatience); options.NewID == nil {
 		options.NewID = randomID
 	}

@@ -43,7 +43,7 @@ func TestALargeFolderIsMeasuredAgainOnlyIfItIsACopy(t *testing.T) {
 			return nil
 		}))
 		f := New(&folder.Fuse{FS: fs, Dir: home, Logger: slog.New(slog.DiscardHandler)}, blobs)
-		f.Configure(Options{Paths: []string{hdd}, Patience: -1}, 1)
+		f.Configure(Options{Paths: []string{hdd}, Patience: -1}, 1, Windows{})
 		must(f.Load(false))
 		_, err := f.Tend(hdd, Keeper{
 			Edges:        func() (Edges, error) { return Edges{}, nil },

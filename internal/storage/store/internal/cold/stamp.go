@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,6 +29,10 @@ type stamp struct {
 	// serial rises before each new file, and before the first other write of a run. The record on the fast disk follows.
 	serial uint64
 	owner  owner
+	// window is for how long the owner keeps blobs, or zero if that is no longer than the chain does.
+	window time.Duration
+	// former is the longest window of an earlier owner. That store may still exist where this one cannot see it.
+	former time.Duration
 }
 
 // owner is a store's folder of blobs. A copy of a home has the same records, but not the same folder.
@@ -35,10 +41,10 @@ type owner struct {
 	inode uint64
 }
 
-const stampFormat = "serial %d\ninode %d\nowner %q\n"
+const stampFormat = "serial %d\ninode %d\nowner %q\nwindow %d\nformer %d\n"
 
 func (s stamp) encode() []byte {
-	text := fmt.Appendf(nil, stampFormat, s.serial, s.owner.inode, s.owner.path)
+	text := fmt.Appendf(nil, stampFormat, s.serial, s.owner.inode, s.owner.path, s.window, s.former)
 	return fmt.Appendf(text, "%08x\n", crc32.ChecksumIEEE(text))
 }
 
@@ -58,7 +64,7 @@ func readStamp(fs vfs.FS, dir string) (*stamp, error) {
 		return nil, err
 	}
 	var s stamp
-	if _, err := fmt.Sscanf(string(data), stampFormat, &s.serial, &s.owner.inode, &s.owner.path); err != nil || string(s.encode()) != string(data) {
+	if _, err := fmt.Sscanf(string(data), stampFormat, &s.serial, &s.owner.inode, &s.owner.path, &s.window, &s.former); err != nil || string(s.encode()) != string(data) {
 		return nil, nil
 	}
 	return &s, nil
@@ -114,6 +120,26 @@ func (s *stamp) checkOwner(fs vfs.FS, blobs, id string) error {
 		ErrRefused, id, s.owner.path)
 }
 
+// othersWindow returns the longest window of any store that has used the folder, other than the one with some record of it.
+// A snapshot of a disk has its original's path and inode, and shows only by the stamps that it has missed. A crash misses one at most.
+func (s *stamp) othersWindow(self owner, serial uint64) time.Duration {
+	if s == nil {
+		return 0
+	} else if s.owner != self || s.serial > serial+1 {
+		return max(s.former, s.window)
+	}
+	return s.former
+}
+
+// checkWindow fails if a store would delete files that another one keeps. Only the operator knows whether that one still exists.
+func checkWindow(own, others time.Duration, dir string) error {
+	if own >= others {
+		return nil
+	}
+	return fmt.Errorf("%w: another copy of this home has used it, and keeps blobs for longer: if that copy is in use, declare the folder lost here; "+
+		"if it is gone for good, as after a move, delete %s", ErrRefused, filepath.Join(dir, stampFile))
+}
+
 // checkAge fails if the store has written to the folder since this copy of it was made.
 func (s *stamp) checkAge(serial uint64) error {
 	if s != nil && s.serial < serial {
@@ -157,15 +183,14 @@ func errInside(path string) error {
 	return fmt.Errorf("%w: storage.cold has %s, which is part of the node's own store: use a folder outside that, such as \"/hdd1\"", ErrRefused, path)
 }
 
-// Probe returns why a store could not use a folder now, as its node would judge. It may hang with the disk.
-func Probe(fs vfs.FS, blobs string, r Record) error {
+// Probe returns why a store could not use a folder now, as its node would judge with some window. It may hang with the disk.
+func Probe(fs vfs.FS, blobs string, r Record, window time.Duration) error {
 	s, err := readStamp(fs, r.Dir)
 	if err != nil {
 		return err
 	} else if s == nil {
 		return checkFiles(fs, r.Dir, r.Files)
-	} else if err := s.checkOwner(fs, blobs, r.ID); err != nil {
-		return err
 	}
-	return s.checkAge(r.serial)
+	self, _, err := identify(fs, blobs)
+	return cmp.Or(err, s.checkOwner(fs, blobs, r.ID), s.checkAge(r.serial), checkWindow(window, s.othersWindow(self, r.serial), r.Dir))
 }
