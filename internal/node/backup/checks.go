@@ -75,9 +75,9 @@ func (d *draft) audit(h *home.Home) (_ *store.Holdings, w store.Wholeness, err e
 		return nil, w, err
 	}
 	_, _ = s.Positions(held.Tip) // It notes whether they are known.
-	w = s.Wholeness()
+	w, err = s.WholenessOnDisk()
 	w.Unsurveyed = false // The audit has done that.
-	return &held, w, nil
+	return &held, w, err
 }
 
 // auditAttestations counts the copies that are damaged as missing. Those by retired keys may have no other copy than an earlier backup's.

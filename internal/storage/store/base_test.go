@@ -14,7 +14,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 )
 
@@ -263,13 +262,24 @@ func TestAStateHasItsDebtAsASuffix(t *testing.T) {
 // A client's repeat brings a block's blobs before any peer has brought its certificate.
 func TestVerifyPassesAnOwedBlockThatARepeatHasBrought(t *testing.T) {
 	t.Parallel()
-	bug, c, fs := known.Open(t, 12780, "the certificate of block 4900"), joinedChain(), vfs.NewCrashableMem()
+	c, fs := joinedChain(), vfs.NewCrashableMem()
 	s := c.open(t, fs, Options{})
 	ok(t, c.takeBase(s, longReach, longBase))
 	_, err := s.PutSome(4900, c.blocks[4900].Header(), c.blocks[4900].Blobs())
 	ok(t, errors.Join(err, s.Close()))
 	damage, err := c.verify(fs)
 	if ok(t, err); len(damage) > 0 {
-		bug.Errorf("Verify finds %v", damage)
+		t.Errorf("Verify finds %v", damage)
+	}
+
+	s = c.open(t, fs, Options{})
+	held, errHeld := s.Holdings()
+	w, err := s.WholenessOnDisk()
+	if ok(t, errors.Join(errHeld, err)); held.Damaged > 0 || w.Damaged > 0 || w.Lacks < 4900 || !s.Damage().Has(4900) || s.Damage().IsLost(4900) {
+		t.Errorf("the store holds %+v, stands at %+v, and awaits repairs of %v", held, w, s.Damage())
+	}
+	ok(t, errors.Join(s.NoteLost([]uint64{4900}), s.Close()))
+	if damage, _ := c.verify(fs); len(damage) != 1 {
+		t.Errorf("once no peer has the certificate, Verify finds %v", damage)
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
@@ -36,13 +37,19 @@ func (s *Store) holdings(judge func(height uint64, l segfile.Layout, isDamaged b
 	v := &survey{store: s, sizes: map[uint64]int64{}}
 	return read(s, func() (Holdings, error) {
 		recorded := s.Damage()
-		err := s.index.Layouts(Span{Low: h.Kept, High: h.Tip}, func(height uint64, l segfile.Layout) error {
+		owed, err := s.index.Owed(h.Kept)
+		if err != nil {
+			return h, err
+		}
+		err = s.index.Layouts(Span{Low: h.Kept, High: h.Tip}, func(height uint64, l segfile.Layout) error {
 			v.withoutBlob = nil
 			if err := v.checkBlobs(height, l); err != nil {
 				return err
 			}
 			isDamaged, err := judge(height, l, len(v.withoutBlob) > 0 || recorded.Has(height))
-			h.add(height, isDamaged)
+			if _, isOwed := slices.BinarySearch(owed, height); !isOwed || !isDamaged {
+				h.add(height, isDamaged)
+			}
 			return err
 		})
 		return h, err

@@ -51,7 +51,7 @@ func (s *Store) NoteLost(heights []uint64) error {
 
 // emptyLayout returns that of an owed block of which no blob has come. It has no places while the block lacks its references: see [Store.restoreRefs].
 func (s *Store) emptyLayout(height uint64) (l segfile.Layout, isOwed bool, err error) {
-	if bounds := s.Bounds(); height < bounds.Earliest || height > bounds.Lacks {
+	if !s.Bounds().Owes(height) {
 		return l, false, nil
 	} else if own, err := s.ledger.Lacking(height); own == nil {
 		return l, false, err

@@ -61,6 +61,9 @@ func (s *Store) holdOlder(changes *indexdb.Batch, h *chain.Header, places []segf
 	}
 	l.Runs = segfile.RunsOf(h, places)
 	changes.SetUncertified(h.Height, l)
+	if s.Bounds().Owes(h.Height) {
+		changes.SetOwed(h.Height)
+	}
 	return s.ledger.ApplyHeld(changes, h.Height)
 }
 

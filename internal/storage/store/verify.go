@@ -52,8 +52,12 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 	}
 	bounds := s.Bounds()
 	sums := indexdb.NewHintSums(bounds.Tip.Height + 1)
-	if err := errors.Join(s.index.ReadFilters(), sums.Scan(s.index)); err != nil {
+	owed, err := s.index.Owed(bounds.Kept)
+	if err := errors.Join(err, s.index.ReadFilters(), sums.Scan(s.index)); err != nil {
 		return endedEarly(err)
+	}
+	if len(owed) > 0 { // What has not come of those is no damage.
+		bounds.Lacks = max(bounds.Lacks, slices.Max(owed))
 	}
 	// Runs are checked on all cores, and reported in order.
 	results, stop := make(chan chan []error, runtime.GOMAXPROCS(0)), make(chan struct{})
@@ -66,7 +70,7 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 			result := make(chan []error, 1)
 			select {
 			case results <- result:
-				workers.Go(func() { result <- s.verifyRun(from, min(from+sums.Run, sums.End), sums) })
+				workers.Go(func() { result <- s.verifyRun(from, min(from+sums.Run, sums.End), sums, owed) })
 			case <-stop:
 				return
 			}
@@ -88,7 +92,7 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 }
 
 // verifyRun returns what is wrong at each height in [from, to).
-func (s *Store) verifyRun(from, to uint64, sums *indexdb.HintSums) (damage []error) {
+func (s *Store) verifyRun(from, to uint64, sums *indexdb.HintSums, owed []uint64) (damage []error) {
 	var briefs []*chain.Brief
 	if s.ledger.RequireHeaders(from, to-1) == nil {
 		briefs = s.soundRun(from, to, sums)
@@ -101,7 +105,7 @@ func (s *Store) verifyRun(from, to uint64, sums *indexdb.HintSums) (damage []err
 		} else if height >= held {
 			err = s.checkHeld(briefs[height-from])
 		}
-		if IsAbsent(err) {
+		if _, isOwed := slices.BinarySearch(owed, height); IsAbsent(err) || isOwed && errors.Is(err, ErrDamaged) {
 			err = nil
 		}
 		if awaitingCharters(err) == nil {

@@ -1,5 +1,7 @@
 package store
 
+import "slices"
+
 // Wholeness says whether a node has its whole window, which is what an operator goes by before destroying another copy.
 // It follows from what is on the disk, and no part of it passes with time.
 type Wholeness struct {
@@ -56,4 +58,14 @@ func (s *Store) Wholeness() Wholeness {
 		w.From = max(w.From, damage.Runs[last].High+1)
 	}
 	return w
+}
+
+// WholenessOnDisk is [Store.Wholeness] for a report. It counts an owed block of which only a part has come as owed, and not as damaged.
+func (s *Store) WholenessOnDisk() (Wholeness, error) {
+	w := s.Wholeness()
+	owed, err := read(s, func() ([]uint64, error) { return s.index.Owed(s.Bounds().Oldest()) })
+	if len(owed) > 0 {
+		w.Damaged, w.Lacks = w.Damaged-min(w.Damaged, uint64(len(owed))), max(w.Lacks, slices.Max(owed))
+	}
+	return w, err
 }

@@ -72,6 +72,9 @@ func (d Debt) Unplaced() Span {
 // Whole returns the first height inside the window from which every block can be read.
 func (b Bounds) Whole() uint64 { return max(b.Earliest, b.Lacks+1, b.Unlinked.High+1) }
 
+// Owes reports whether a block is owed, if it is not held.
+func (b Bounds) Owes(height uint64) bool { return b.Earliest <= height && height <= b.Lacks }
+
 // Oldest returns the first height inside this node's window, whether or not that block is held.
 func (b Bounds) Oldest() uint64 {
 	if b.Older.High == 0 || b.Older.Low > b.Older.High {

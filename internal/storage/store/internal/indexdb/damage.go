@@ -1,6 +1,7 @@
 package indexdb
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -112,6 +113,22 @@ func (b *Batch) SetDamaged(height uint64) {
 	b.damage = append(b.damage, damageChange{DamagedRun: DamagedRun{Span: Span{height, height}}})
 }
 
+// owedMark is the record of such a block if it was owed, and only a part of it has come. No count is encoded so.
+var owedMark = []byte{0x80}
+
+// SetOwed must follow [Batch.SetUncertified]. It records that the store has never had the rest of the block.
+func (b *Batch) SetOwed(height uint64) { b.Set(Key(TagDamaged, height), owedMark) }
+
+// Owed returns the blocks from a height on that have that record, in order.
+func (x *Index) Owed(from uint64) (heights []uint64, _ error) {
+	err := x.eachDamaged(from, func(height uint64, record []byte) {
+		if bytes.Equal(record, owedMark) {
+			heights = append(heights, height)
+		}
+	})
+	return heights, err
+}
+
 // SetLost records that no peer can repair it, and how many of its blobs are sound.
 func (b *Batch) SetLost(height uint64, sound int) {
 	b.Set(Key(TagDamaged, height), binary.AppendUvarint(nil, uint64(sound)))
@@ -135,15 +152,21 @@ func (x *Index) Damage() *Damage { return x.damage.Load() }
 
 // LoadDamage must follow [Index.Open].
 func (x *Index) LoadDamage() error {
-	iter, err := x.DB.NewIter(&pebble.IterOptions{LowerBound: Key(TagDamaged, 0), UpperBound: Key(TagDamaged+1, 0)})
+	d := new(Damage)
+	err := x.eachDamaged(0, func(height uint64, record []byte) {
+		d.apply(damageChange{DamagedRun: DamagedRun{Span{height, height}, len(record) > 0 && !bytes.Equal(record, owedMark)}})
+	})
+	x.damage.Store(d)
+	return err
+}
+
+func (x *Index) eachDamaged(from uint64, visit func(height uint64, record []byte)) error {
+	iter, err := x.DB.NewIter(&pebble.IterOptions{LowerBound: Key(TagDamaged, from), UpperBound: Key(TagDamaged+1, 0)})
 	if err != nil {
 		return x.Explain(err)
 	}
-	d := new(Damage)
 	for iter.First(); iter.Valid(); iter.Next() {
-		height := binary.BigEndian.Uint64(iter.Key()[1:])
-		d.apply(damageChange{DamagedRun: DamagedRun{Span{height, height}, len(iter.Value()) > 0}})
+		visit(binary.BigEndian.Uint64(iter.Key()[1:]), iter.Value())
 	}
-	x.damage.Store(d)
 	return x.Explain(iter.Close())
 }

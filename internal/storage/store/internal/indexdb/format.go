@@ -16,7 +16,7 @@ import (
 const (
 	TagRefs        = 'b' // | height | row u16 → the start of its root, and its references
 	TagCertificate = 'c' // | height → certificate, or nothing if it is lost
-	TagDamaged     = 'd' // | height → nothing, or the count of its sound blobs if it is lost; the block awaits a repair
+	TagDamaged     = 'd' // | height → nothing, 0x80 if it is owed, or the count of its sound blobs if it is lost; the block awaits a repair
 	TagHeader      = 'h' // | height → brief
 	TagTraces      = 'k' // | height | part u16 → traces, from version 3 on each with its tail
 	TagLayout      = 'l' // | height → layout
