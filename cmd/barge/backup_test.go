@@ -372,6 +372,10 @@ func TestARottenGenesisOrConfigComesFromAnotherBackupOrIsNamed(t *testing.T) {
 
 		n.write(copies[0], "rot")
 		n.lose()
+		n.restore(0, "The blocks up to 1")
+
+		n.write(n.inBackups("spare/home/" + name)[1], "rot")
+		n.lose()
 		n.restore(exitFailure, name+" is damaged or unreadable")
 		n.write(n.Dir.Path(name), string(sound))
 		n.restore(0, "The blocks up to 1")

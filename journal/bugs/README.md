@@ -1115,7 +1115,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12765](a-backup-without-the-state-folder-exited-with-0.md) | A backup without the state folder exited with 0 | fixed |
 | [12762](bad-sectors-in-a-short-file-stopped-every-backup-and-restore.md) | Bad sectors in a short file stopped every backup and restore | fixed |
 | [12764](a-backup-took-lost-certificates-for-lost-blobs.md) | A backup took lost certificates for lost blobs | fixed |
-| [12760](a-backup-exits-with-0-without-a-file-that-is-no-blob.md) | A backup exits with 0 without a file that is no blob | open |
-| [12761](one-bit-in-a-backups-list-stops-the-restore.md) | One bit in a backup's list stops the restore | open |
+| [12760](a-backup-exits-with-0-without-a-file-that-is-no-blob.md) | A backup exits with 0 without a file that is no blob | fixed |
+| [12761](one-bit-in-a-backups-list-stops-the-restore.md) | One bit in a backup's list stops the restore | fixed |
 | [12780](a-repeat-at-a-filling-node-fails-its-verify.md) | A repeat at a filling node fails its verify, and its backup's restore | fixed |
 | [12801](a-regions-followers-fetched-blocks-that-had-crossed.md) | A returning region's followers fetched blocks that had crossed already | fixed |

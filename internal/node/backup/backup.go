@@ -4,6 +4,7 @@
 //
 //	000007-20270110T064508Z/
 //	  backup.json   whose it is, which blocks it holds, and each file's size and checksum
+//	  spare/        second copies of that, the genesis and the settings, without which nothing could be restored
 //	  home/         the home, without the store and the signing record
 //	  state/        storage.state_dir, if that is another folder
 //	  store/        see [store.Copy]
@@ -14,6 +15,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,22 +102,25 @@ func Make(ctx context.Context, fs vfs.FS, h *home.Home, to string, o Options) (R
 	}
 	defer d.close()
 	var r Result
+	var gone goneAttestations
+	var copied audited
 	if !o.NoStore {
+		gone = d.findGoneAttestations(h.Dir.Attestations(), earlier.sound)
 		_, err := store.Copy(fs, h.Dir.Store(), h.Genesis, part{d, storePart})
 		if err = errors.Join(err, checkStore(fs, h.Dir, earlier.sound)); err != nil {
 			return Result{}, err
 		}
-		if m.Store, r.Wholeness, err = d.audit(h); err != nil {
+		if copied, err = d.audit(h); err != nil {
 			return Result{}, err
 		}
-		m.Era = max(m.Era, m.Store.Era)
+		m.Store, r.Wholeness, m.Era = copied.held, copied.wholeness, max(m.Era, copied.held.Era)
 	}
 	// The home comes second, so that it has the keys, charters and attestations for all of the store's blocks.
 	rest := &homeCopy{draft: d, home: h, places: places, options: o, last: lastOf(earlier.sound)}
 	if err := rest.copyAll(); err != nil {
 		return Result{}, err
 	}
-	if err := d.auditAttestations(); err != nil {
+	if err := cmp.Or(d.auditAttestations(gone, m.Store, copied.oldest), d.auditCharters(h), d.copySpares()); err != nil {
 		return Result{}, err
 	}
 	if m.HasTokens, err = exists(fs, string(h.Dir.Tokens())); err != nil {

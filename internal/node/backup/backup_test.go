@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -269,7 +272,13 @@ func FuzzManifest(f *testing.F) {
 	f.Add([]byte(`{"format":1,"files":1}{"name":"/etc/x"}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		n := &node{t: t, disk: vfs.NewMem()}
+		var summed []byte // The checksums would keep nearly all input from the parser.
+		for _, line := range bytes.SplitAfter(bytes.ReplaceAll(data, []byte("}{"), []byte("}\n{")), []byte("\n")) {
+			line = bytes.TrimSuffix(bytes.TrimSpace(line), []byte("}"))
+			summed = fmt.Appendf(append(summed, line...), sumField, crc32.Checksum(line, castagnoli))
+		}
 		n.write(backups+"/"+manifestFile, string(data))
+		n.write(backups+"/"+spareFolder+"/"+manifestFile, string(summed))
 		r := &restorer{copier: copier{fs: n.disk}, Target: Target{Dir: nodeDir}}
 		b, err := read(n.disk, backups, func(f file) {
 			if place := r.place(f.Name); !isIn(nodeDir, place) {

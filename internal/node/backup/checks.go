@@ -10,11 +10,10 @@ import (
 	"strings"
 
 	"github.com/barge-chain/barge/internal/node/home"
-	"github.com/barge-chain/barge/internal/storage/attestdir"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// A backup checks each blob once, after it has copied it. From then on the file is shared, and its checksum is checked in turn.
+// A backup checks each blob and each large file of the store once, after it has copied it. From then on the file is shared, and its checksum is checked in turn.
 
 // Each backup reads one in checkTurns of the shared bytes again, and usualCheckBytes at least.
 const checkTurns, usualCheckBytes = 16, 4 << 30
@@ -54,37 +53,58 @@ func (c *copier) check(path string, f file) error {
 	return err
 }
 
-// audit checks the blobs that no earlier backup has checked, and says what the copy of a home's store holds.
-func (d *draft) audit(h *home.Home) (_ *store.Holdings, w store.Wholeness, err error) {
+// audited is what the copy of a store holds.
+type audited struct {
+	held      *store.Holdings
+	wholeness store.Wholeness
+	oldest    uint64 // as in [store.Bounds]
+}
+
+// audit checks what no earlier backup has checked of the copy of a home's store. It counts damaged files without blobs as missing.
+func (d *draft) audit(h *home.Home) (a audited, err error) {
 	s, err := store.OpenToRead(d.fs, d.path(storePart), h.Genesis, store.Options{})
 	if err != nil {
-		return nil, w, err
+		return a, err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
-	held, proved, err := s.Audit(d.ctx, func(name string) bool { return d.files[path.Join(storePart, name)].IsProved })
+	isProved := func(name string) bool { return d.files[path.Join(storePart, name)].IsProved }
+	held, proved, err := s.Audit(d.ctx, isProved)
 	if err != nil {
-		return nil, w, err
+		return a, err
 	}
-	for _, name := range proved {
+	damaged, others, err := s.AuditFiles(d.ctx, isProved)
+	if err != nil {
+		return a, err
+	}
+	for _, name := range damaged {
+		d.missing[path.Join(storePart, name)] = true
+	}
+	for _, name := range append(proved, others...) {
 		if f, found := d.files[path.Join(storePart, name)]; found {
 			f.IsProved = true
 			d.files[f.Name] = f
 		}
 	}
 	if held.Kept, err = firstKept(s, h.Config); err != nil {
-		return nil, w, err
+		return a, err
 	}
 	_, _ = s.Positions(held.Tip) // It notes whether they are known.
-	w, err = s.WholenessOnDisk()
+	w, err := s.WholenessOnDisk()
 	w.Unsurveyed = false // The audit has done that.
-	return &held, w, err
+	return audited{&held, w, s.Bounds().Oldest()}, err
 }
 
-// auditAttestations counts the copies that are damaged as missing. Those by retired keys may have no other copy than an earlier backup's.
-func (d *draft) auditAttestations() error {
-	damaged, err := attestdir.Damaged(d.fs, d.path(attestations))
-	for _, at := range damaged {
-		d.missing[path.Join(attestations, d.fs.PathBase(at))] = true
+// auditCharters counts the damaged copies of links, orders and hand-overs as missing.
+func (d *draft) auditCharters(h *home.Home) error {
+	for _, parent := range []string{storePart, dataFolder, homePart, statePart} {
+		folder := path.Join(parent, home.ChartersDir)
+		damaged, err := h.DamagedChartersIn(d.fs, d.path(folder))
+		if err != nil {
+			return err
+		}
+		for _, at := range damaged {
+			d.missing[path.Join(folder, d.fs.PathBase(at))] = true
+		}
 	}
-	return err
+	return nil
 }

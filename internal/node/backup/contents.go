@@ -26,6 +26,11 @@ const (
 	configFile   = homePart + "/" + home.ConfigFile
 )
 
+// spareFolder has second copies of the list of files, and of sparedFiles under their own names.
+const spareFolder = "spare"
+
+var sparedFiles = []string{configFile, homePart + "/" + home.GenesisFile}
+
 // dataFolders are those in data/ that are a part of the home. Any other may be a store that the operator has moved aside.
 var dataFolders = []string{attestations, abandoned, dataFolder + "/" + home.ChartersDir, dataFolder + "/" + home.EndorsementsDir}
 

@@ -1,6 +1,9 @@
 package backup
 
 import (
+	"errors"
+	"maps"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -10,8 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/storage/attestdir"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 const firstSegment, secondSegment = "store/blobs/0000000001.seg", "store/blobs/0000000002.seg"
@@ -200,25 +204,91 @@ func TestAStateFolderThatHasGoneIsMissingAndComesFromAnEarlierBackup(t *testing.
 }
 
 func TestAnArchivesBackupNamesAttestationsThatHaveGone(t *testing.T) {
-	bug := known.Open(t, 12760, "names nothing as missing")
 	n := newNode(t)
 	n.home.Config.Storage.Archive = true
 	n.runTo(1)
 	n.backUp()
 	n.remove(nodeDir + "/data/attestations/1")
-	if r := n.backUp(); len(r.Missing) == 0 {
-		bug.Errorf("%s names nothing as missing", r.Dir)
+	for range 3 {
+		if r := n.backUp(); !slices.Equal(r.Missing, []string{attestations + "/1"}) {
+			t.Fatalf("%s lacks %v", r.Dir, r.Missing)
+		}
+	}
+	n.heightOfRestore(n.disk, backups)
+}
+
+func TestABackupNamesLostSlotsOfTheBlocksThatItHolds(t *testing.T) {
+	n := newNode(t)
+	n.runTo(2)
+	attest := func(heights ...uint64) {
+		n.remove(n.home.Dir.Attestations()+"/000000000000.att", n.home.Dir.Attestations()+"/uncopied")
+		slots := attestdir.NewSlots(n.disk, n.home.Dir.Attestations())
+		for _, height := range heights {
+			e := attestdir.Entry{Checked: true}
+			e.Height = height
+			n.must(slots.Put(e))
+		}
+		n.must(slots.Flush())
+	}
+	for i, step := range []struct {
+		heights []uint64
+		missing int
+	}{{[]uint64{1, 2, 3}, 0}, {[]uint64{1, 2}, 0}, {[]uint64{2}, 1}, {[]uint64{2}, 1}, {nil, 1}, {[]uint64{1, 2}, 0}} {
+		attest(step.heights...)
+		if r := n.backUp(); len(r.Missing) != step.missing {
+			t.Fatalf("backup %d lacks %v", i, r.Missing)
+		}
 	}
 }
 
+func TestABackupNamesTheDamagedFilesOfTheStoreThatHaveNoBlobs(t *testing.T) {
+	n := newNode(t)
+	s := n.openStore(n.disk)
+	for range 1030 {
+		n.must(s.Commit(n.Commit(n.Header(s.Bounds().Tip, "a"))))
+	}
+	n.must(s.Prune(), s.Commit(n.Commit(n.Header(s.Bounds().Tip, "a"))), s.Close())
+	n.runTo(0)
+	sound := n.disk
+	tables := slices.DeleteFunc(slices.Sorted(maps.Keys(n.contents(sound, nodeDir+"/data/store/index"))), func(name string) bool { return path.Ext(name) != ".sst" })
+	const headers, catalog = "store/headers/0000000000.hdr", "store/blobs/0000000000-256.cat"
+	for name, canGo := range map[string]bool{headers: true, catalog: true, "store/label": true, "store/headers/0000000000.refs": false, strings.TrimPrefix(tables[0], nodeDir+"/data/"): false} {
+		n.disk = afterPowerCut(sound)
+		n.flip(nodeDir + "/data/" + name)
+		for range 2 { // The second shares the file. A damaged index may stop the backup.
+			if r, err := n.tryBackup(n.disk, false); !slices.Equal(missingOf(r), []string{name}) && (path.Ext(name) != ".sst" || !errors.Is(err, store.ErrCorrupt)) {
+				t.Errorf("with a bit flipped in %s, the backup lacks %v: %v", name, missingOf(r), err)
+			}
+		}
+		if n.disk = afterPowerCut(sound); !canGo {
+			continue
+		} else if r := n.backUp(); len(r.Missing) > 0 {
+			t.Fatalf("the backup of a sound store lacks %v", r.Missing)
+		}
+		n.remove(nodeDir + "/data/" + name)
+		if r := n.backUp(); !slices.Equal(r.Missing, []string{name}) {
+			t.Errorf("without %s, the backup lacks %v", name, r.Missing)
+		}
+	}
+}
+
+func missingOf(r Result) []string {
+	if r.Backup == nil {
+		return nil
+	}
+	return r.Missing
+}
+
 func TestADamagedLineOfTheListCostsARestoreOnlyItsFile(t *testing.T) {
-	bug := known.Open(t, 12761, "backup.json is damaged")
 	n, r := lostNode(t, 1)
 	list, err := durable.ReadFile(n.disk, r.Dir+"/"+manifestFile)
 	n.must(err)
-	n.write(r.Dir+"/"+manifestFile, strings.Replace(string(list), `"name":"store/label`, `"name";"store/label`, 1))
-	_, err = n.tryRestore(n.disk, backups)
-	if hasKey, _ := exists(n.disk, nodeDir+"/node.key"); !hasKey {
-		bug.Errorf("not even the key is restored: %v", err)
+	for _, change := range [][2]string{{`"name":"store/label`, `"name";"store/label`}, {"store/label", "store/lacel"}, {"v000", "v001"}, {"\n", "\v"}, {string(list), ""}} {
+		n.write(r.Dir+"/"+manifestFile, strings.Replace(string(list), change[0], change[1], 1))
+		n.heightOfRestore(n.disk, backups)
 	}
+	n.remove(r.Dir + "/" + manifestFile)
+	n.flip(r.Dir + "/home/genesis.json")
+	n.flip(r.Dir + "/home/config.toml")
+	n.heightOfRestore(n.disk, r.Dir)
 }

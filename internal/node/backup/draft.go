@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -99,7 +98,7 @@ func (d *draft) resume() error {
 	noted := map[string]file{}
 	for line := range bytes.Lines(notes) {
 		var f file
-		if json.Unmarshal(line, &f) == nil && f.hasSoundName() { // A power cut may have torn it.
+		if parseLine(line, &f) && f.hasSoundName() { // A power cut may have torn it.
 			noted[f.Name] = f
 		}
 	}
@@ -110,7 +109,7 @@ func (d *draft) resume() error {
 	notes = nil
 	for _, name := range names {
 		if f, found := noted[name]; found && d.hasSize(d.path(name), f.Size) {
-			d.files[name], notes = f, f.appendLine(notes)
+			d.files[name], notes = f, appendLine(notes, f)
 		} else if name != progressFile {
 			if err := d.fs.Remove(d.path(name)); err != nil {
 				return err
@@ -144,8 +143,7 @@ func (d *draft) copy(name string, from vfs.File) error {
 			return err
 		}
 		size, changed := info.Size(), info.ModTime()
-		isCurrent := func(f file) bool { return f.Changed != 0 && f.Changed == changed.UnixNano() && f.Size == size }
-		if isCurrent(d.files[name]) || isCurrent(d.earlier[name].file) && d.share(d.earlier[name]) == nil {
+		if d.files[name].isCopyOf(info) || d.earlier[name].isCopyOf(info) && d.share(d.earlier[name]) == nil {
 			return nil
 		}
 		in := &patchy{file: from, size: size}
@@ -228,7 +226,7 @@ func (d *draft) note(name string, changed time.Time) error {
 	if err := durable.SyncDir(d.fs, d.fs.PathDir(d.path(name))); err != nil {
 		return err
 	}
-	if _, err := d.progress.Write(f.appendLine(nil)); err != nil {
+	if _, err := d.progress.Write(appendLine(nil, f)); err != nil {
 		return err
 	}
 	return d.progress.SyncData()
@@ -240,6 +238,24 @@ func (d *draft) remove(name string) error {
 	}
 	delete(d.files, name)
 	return d.fs.Remove(d.path(name))
+}
+
+// copySpares gives the files that a restore cannot do without second copies, which no other backup shares.
+func (d *draft) copySpares() error {
+	for _, name := range sparedFiles {
+		if _, found := d.files[name]; !found {
+			continue
+		}
+		to := d.path(path.Join(spareFolder, name))
+		data, err := durable.ReadFile(d.fs, d.path(name))
+		if err = cmp.Or(err, d.makeParent(to)); err == nil {
+			_, err = d.fill(to, bytes.NewReader(data))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // seal makes the draft durable, and then gives it the name of a backup.

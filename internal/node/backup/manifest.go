@@ -1,12 +1,17 @@
 package backup
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"io/fs"
+	"maps"
 	"os"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +30,7 @@ const (
 )
 
 // manifest is the first line of a [manifestFile]. Each later line is a [file], so that many backups can be compared without reading those.
+// Each line ends with the checksum of the rest, and one that fails it is taken from the second copy.
 type manifest struct {
 	Format   int        `json:"format"`
 	Node     string     `json:"node"`
@@ -54,13 +60,26 @@ type file struct {
 	Changed int64 `json:"changed,omitempty"`
 	// Read is the time, in seconds, of the backup that has written it or has last read it again.
 	Read int64 `json:"read,omitempty"`
-	// IsProved says that the blobs in it have been checked against their commitments.
+	// IsProved says that its contents have been checked against the chain.
 	IsProved bool `json:"proved,omitempty"`
 }
 
-func (f file) appendLine(to []byte) []byte {
-	line, _ := json.Marshal(f) // It has only plain values.
-	return append(append(to, line...), '\n')
+func (f file) isCopyOf(original vfs.FileInfo) bool {
+	return f.Changed != 0 && f.Changed == original.ModTime().UnixNano() && f.Size == original.Size()
+}
+
+const sumField = `,"sum":"%08x"}` + "\n"
+
+// appendLine takes a struct that has only plain values.
+func appendLine(to []byte, value any) []byte {
+	line, _ := json.Marshal(value)
+	line = line[:len(line)-1]
+	return fmt.Appendf(append(to, line...), sumField, crc32.Checksum(line, castagnoli))
+}
+
+func parseLine(line []byte, value any) bool {
+	end := len(line) - len(fmt.Sprintf(sumField, 0))
+	return end > 0 && string(line[end:]) == fmt.Sprintf(sumField, crc32.Checksum(line[:end], castagnoli)) && json.Unmarshal(line, value) == nil
 }
 
 // Backup is a finished one.
@@ -69,30 +88,61 @@ type Backup struct {
 	manifest
 }
 
+// spare returns its second copies, as if they were a backup.
+func (b *Backup) spare() *Backup { return &Backup{Dir: path.Join(b.Dir, spareFolder)} }
+
 // read returns the backup in a folder. With visit it also reads the list of files.
 func read(disk vfs.FS, dir string, visit func(file)) (*Backup, error) {
-	path := disk.PathJoin(dir, manifestFile)
-	in, err := disk.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer in.Close()
-	b, lines := &Backup{Dir: dir}, json.NewDecoder(in)
-	if err = lines.Decode(&b.manifest); err == nil && b.Format != format {
-		return nil, fmt.Errorf("%s has the format %d, which this release does not know", path, b.Format)
-	}
-	for i := 0; i < b.Files && visit != nil && err == nil; i++ {
-		var f file
-		if err = lines.Decode(&f); err == nil && !f.hasSoundName() {
-			err = fmt.Errorf("%q is no name of a backup's file", f.Name)
-		} else if err == nil {
-			visit(f)
+	b, files := &Backup{Dir: dir}, map[string]file{}
+	isWhole := func() bool { return b.Format != 0 && (visit == nil || len(files) == b.Files) }
+	own := disk.PathJoin(dir, manifestFile)
+	var failure error
+	for _, path := range []string{own, disk.PathJoin(b.spare().Dir, manifestFile)} {
+		if isWhole() {
+			break
+		}
+		err := eachLine(disk, path, func(line []byte, isFirst bool) (goOn bool) {
+			var f file
+			if isFirst && b.Format == 0 {
+				parseLine(line, &b.manifest)
+			} else if !isFirst && parseLine(line, &f) && f.hasSoundName() {
+				files[f.Name] = f
+			}
+			return visit != nil
+		})
+		if path == own {
+			failure = err
 		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	switch {
+	case b.Format != 0 && b.Format != format:
+		return nil, fmt.Errorf("%s has the format %d, which this release does not know", own, b.Format)
+	case !isWhole():
+		return nil, cmp.Or(failure, fmt.Errorf("%s is damaged, and so is its second copy", own))
+	}
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		if visit != nil {
+			visit(files[name])
+		}
 	}
 	return b, nil
+}
+
+func eachLine(disk vfs.FS, path string, visit func(line []byte, isFirst bool) (goOn bool)) error {
+	in, err := disk.Open(path)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	lines := bufio.NewReader(in)
+	for isFirst := true; ; isFirst = false {
+		line, err := lines.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil || !visit(line, isFirst) {
+			return err
+		}
+	}
 }
 
 // hasSoundName keeps a restore from writing outside the node's folders.
@@ -108,19 +158,23 @@ func (b *Backup) files(disk vfs.FS) (files []file, err error) {
 
 func (m manifest) write(disk vfs.FS, dir string, files []file) error {
 	m.Files = len(files)
-	data, err := json.Marshal(m)
-	if err != nil {
-		return err
-	}
-	data = append(data, '\n')
+	data := appendLine(nil, m)
 	for _, f := range files {
-		data = f.appendLine(data)
+		data = appendLine(data, f)
 	}
-	out, err := durable.Replace(disk, disk.PathJoin(dir, manifestFile), data)
-	if err != nil {
-		return err
+	for _, folder := range []string{disk.PathJoin(dir, spareFolder), dir} {
+		if err := durable.MkdirAll(disk, folder); err != nil {
+			return err
+		}
+		out, err := durable.Replace(disk, disk.PathJoin(folder, manifestFile), data)
+		if err == nil {
+			err = out.Close()
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return out.Close()
+	return nil
 }
 
 // series is the backups in one folder.

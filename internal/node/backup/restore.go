@@ -224,12 +224,6 @@ func (r *restorer) add(b *Backup, f file) (wasThere bool, _ error) {
 	return found, err
 }
 
-// addBesideStore is for attestations.
-func (r *restorer) addBesideStore(b *Backup, f file) error {
-	_, err := r.add(b, f)
-	return r.tolerate(f, err)
-}
-
 func (r *restorer) tolerate(f file, err error) error {
 	if errors.Is(err, errDamaged) {
 		r.Damaged = append(r.Damaged, f.Name)
@@ -243,7 +237,8 @@ func (r *restorer) fetch(b *Backup, f file, to string) error {
 	name := r.fs.PathJoin(b.Dir, f.Name)
 	from, err := sectors.Open(r.fs, name)
 	if errors.Is(err, os.ErrNotExist) {
-		if _, err := r.fs.Stat(r.fs.PathJoin(b.Dir, manifestFile)); err != nil { // Its disk has gone, which is no damage.
+		hasSpare, _ := exists(r.fs, r.fs.PathJoin(b.spare().Dir, manifestFile))
+		if _, err := r.fs.Stat(r.fs.PathJoin(b.Dir, manifestFile)); err != nil && !hasSpare { // Its disk has gone, which is no damage.
 			return err
 		}
 		return fmt.Errorf("%s: %w: %w", name, errDamaged, os.ErrNotExist)
@@ -311,14 +306,14 @@ func (r *restorer) restoreStore(b *Backup, files []file) error {
 		}
 	}
 	for _, f := range files {
-		if isIn(storePart, f.Name) {
-			err = r.tolerate(f, r.replace(b, f))
-		} else {
-			err = r.addBesideStore(b, f)
-		}
-		if err != nil {
+		if !isIn(storePart, f.Name) {
+			continue
+		} else if err := r.tolerate(f, r.replace(b, f)); err != nil {
 			return err
 		}
+	}
+	if err := r.addAttestations(b, files); err != nil {
+		return err
 	}
 	if err := r.syncFolders(); err != nil {
 		return err
@@ -377,12 +372,8 @@ func (r *restorer) keepSurvivor(from Source, files []file) error {
 	if held.Era != b.Store.Era { // The backup's attestations may be of blocks that have been given up.
 		return nil
 	}
-	for _, f := range files {
-		if isIn(attestations, f.Name) {
-			if err := r.addBesideStore(b, f); err != nil {
-				return err
-			}
-		}
+	if err := r.addAttestations(b, files); err != nil {
+		return err
 	}
 	return r.syncFolders()
 }

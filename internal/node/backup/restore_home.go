@@ -48,7 +48,7 @@ func (r *restorer) addToHome(b *Backup, f file) error {
 		return err
 	}
 	isDeleted := true
-	for _, from := range slices.Backward(append(slices.Clone(r.earlier), b)) {
+	for _, from := range slices.Backward(holdersOf(f.Name, append(slices.Clone(r.earlier), b)...)) {
 		wasThere, err := r.add(from, f)
 		switch {
 		case errors.Is(err, errDamaged):

@@ -251,6 +251,7 @@ func TestARestoreNoticesARottenBackup(t *testing.T) {
 	}
 
 	n.write(r.Dir+"/"+manifestFile, "{")
+	n.write(r.spare().Dir+"/"+manifestFile, "{")
 	_, err = n.tryRestore(n.disk, backups)
 	expectRefusal(t, err, "name the folder of an earlier one")
 }

@@ -64,12 +64,20 @@ func (s Source) HolderOf(fs vfs.FS, name string) (_ home.Dir, damage error) {
 		return s.Home.HomeDir(), nil
 	}
 	c := newCopier(context.Background(), fs, nil)
-	for _, b := range slices.Backward(s.all) {
+	for _, b := range slices.Backward(holdersOf(files[i].Name, s.all...)) {
 		if c.check(b.HomeDir().Path(name), files[i]) == nil {
 			return b.HomeDir(), nil
 		}
 	}
 	return s.Home.HomeDir(), fmt.Errorf("%s is damaged or unreadable, and no backup beside it has a sound copy: put one into the home, and repeat", s.Home.HomeDir().Path(name))
+}
+
+// holdersOf returns the places that may have a file of the last of some backups, with the best at the end.
+func holdersOf(name string, backups ...*Backup) []*Backup {
+	if !slices.Contains(sparedFiles, name) {
+		return backups
+	}
+	return append([]*Backup{lastOf(backups).spare()}, backups...)
 }
 
 // SurplusOver returns what the backups have beyond a store.

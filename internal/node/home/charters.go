@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/attestdir"
 	"github.com/barge-chain/barge/internal/storage/charterdir"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -85,9 +86,14 @@ func RoleUnder(ch *chain.Charter, key chain.PublicKey) Role {
 
 // DamagedCharters returns the files of links, orders and hand-overs that are.
 func (h *Home) DamagedCharters() ([]string, error) {
-	paths, err := charterdir.Damaged(vfs.Default, h.Genesis, h.charterFolders()...)
+	return h.DamagedChartersIn(vfs.Default, h.charterFolders()...)
+}
+
+// DamagedChartersIn is the same for copies of the home's folders.
+func (h *Home) DamagedChartersIn(disk vfs.FS, folders ...string) ([]string, error) {
+	paths, err := charterdir.Damaged(disk, h.Genesis, folders...)
 	for ch := h.Genesis.CharterNumbered(1); ch != nil; ch = ch.Successor() {
-		paths = append(paths, h.Handovers(vfs.Default).Damaged(ch)...)
+		paths = append(paths, attestdir.Handovers{FS: disk, Folders: folders}.Damaged(ch)...)
 	}
 	return paths, err
 }

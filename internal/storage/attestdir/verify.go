@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -37,4 +38,25 @@ func Damaged(fs vfs.FS, folder string) (paths []string, _ error) {
 		}
 	}
 	return paths, nil
+}
+
+// Lacks reports whether a file of an earlier copy of the folder has anything that this one has lost, and the heights of any such slots.
+// It passes over those that the node has yet to copy, and over a peer's word that the node may have found false.
+func (s *Slots) Lacks(earlier *Slots, name string) (heights []uint64, isLacking bool) {
+	isGone := func(from *Slots) bool {
+		_, err := from.fs.Stat(from.fs.PathJoin(from.folder, name))
+		return errors.Is(err, os.ErrNotExist)
+	}
+	var first uint64
+	hasLostFile, owed := isGone(s), s.OwedFrom()
+	if _, other := fmt.Sscanf(name, fileName, &first); other != nil {
+		return nil, hasLostFile && !isGone(earlier) && !strings.HasPrefix(name, debtFile)
+	}
+	own := s.Read(first, slotsPerFile)
+	for _, e := range earlier.Read(first, slotsPerFile) {
+		if (e.Checked || hasLostFile) && (owed == 0 || e.Height < owed) && !slices.ContainsFunc(own, func(o Entry) bool { return o.Height == e.Height }) {
+			heights = append(heights, e.Height)
+		}
+	}
+	return heights, len(heights) > 0
 }

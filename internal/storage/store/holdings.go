@@ -67,6 +67,11 @@ func (h *Holdings) add(height uint64, isDamaged bool) {
 	}
 }
 
+// Has reports whether a block is held.
+func (h Holdings) Has(height uint64) bool {
+	return slices.ContainsFunc(h.Held, func(span Span) bool { return span.Has(height) })
+}
+
 // Count returns how many blocks are held.
 func (h Holdings) Count() (count uint64) {
 	for _, span := range h.Held {

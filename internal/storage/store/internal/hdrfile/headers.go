@@ -243,15 +243,15 @@ func (h *Files) Check(height uint64) error {
 	if (height+1)%catfile.EntriesPerFile != 0 || h.ledger.RequireHeaders(height+1-catfile.EntriesPerFile, height) != nil {
 		return nil
 	}
-	last, err := h.index.Brief(height)
+	return cmp.Or(h.CheckFile(height/catfile.EntriesPerFile, HeadersSuffix), h.CheckFile(height/catfile.EntriesPerFile, RefsSuffix))
+}
+
+// CheckFile checks one of them.
+func (h *Files) CheckFile(number uint64, suffix string) error {
+	last, err := h.index.Brief((number+1)*catfile.EntriesPerFile - 1)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(h.checkHeaderFile(last, HeadersSuffix), h.checkHeaderFile(last, RefsSuffix))
-}
-
-func (h *Files) checkHeaderFile(last *chain.Brief, suffix string) error {
-	number := last.Height / catfile.EntriesPerFile
 	copies, err := h.openHeaders(number, suffix)
 	if err != nil {
 		return err

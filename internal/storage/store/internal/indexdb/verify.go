@@ -1,11 +1,14 @@
 package indexdb
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"hash/maphash"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -84,4 +87,32 @@ func (x *Index) ReadFilters() error {
 		}
 	}
 	return nil
+}
+
+// Tables returns the names of the files of the tables that are in use.
+func (x *Index) Tables() (names []string, _ error) {
+	levels, err := x.DB.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		names = append(names, table.BackingSSTNum.String()+".sst")
+	}
+	return names, x.Explain(err)
+}
+
+// CheckTable reads all of one, and compares each of its checksums.
+func (x *Index) CheckTable(name string) error {
+	file, err := x.Fuse.FS.Open(x.Fuse.FS.PathJoin(x.path(), name))
+	if err != nil {
+		return x.Explain(err)
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return x.Explain(errors.Join(err, file.Close()))
+	}
+	options := x.Options(x.Fuse.FS, true)
+	options.EnsureDefaults()
+	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+	if err != nil {
+		return x.Explain(errors.Join(err, readable.Close()))
+	}
+	return x.Explain(errors.Join(table.ValidateBlockChecksums(), table.Close()))
 }

@@ -1,0 +1,97 @@
+package backup
+
+import (
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/attestdir"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// Attestations by retired keys may have no other copy than an earlier backup's. So a backup names as missing each file of them that is
+// damaged, or lacks what the node once had, for as long as that lasts. A restore then takes the last one that the node did give.
+
+// lastToGive returns the newest of some backups that had no complaint of a file, unless an order has come since. The file may be absent there.
+func lastToGive(backups []*Backup, era chain.Era, name string) *Backup {
+	for _, b := range slices.Backward(backups) {
+		if b.Store != nil && b.Store.Era == era && !slices.Contains(b.Missing, name) {
+			return b
+		}
+	}
+	return nil
+}
+
+// goneAttestations is what the earlier backups have of those, and the node does not.
+type goneAttestations struct {
+	era     chain.Era
+	heights map[string][]uint64 // by file; none for a file that has no slots
+}
+
+// findGoneAttestations must come before the copy of the store. Whatever the node has pruned is then outside that copy's window.
+func (d *draft) findGoneAttestations(folder string, earlier []*Backup) (gone goneAttestations) {
+	last := lastWithStore(earlier)
+	if last == nil {
+		return gone
+	}
+	gone = goneAttestations{last.Store.Era, map[string][]uint64{}}
+	slots := attestdir.NewSlots(d.fs, folder)
+	for _, name := range slices.Concat(slices.Collect(maps.Keys(d.earlier)), last.Missing) {
+		if path.Dir(name) != attestations {
+			continue
+		}
+		b := lastToGive(earlier, gone.era, name)
+		info, err := d.fs.Stat(d.fs.PathJoin(folder, path.Base(name)))
+		if b == nil || b == last && err == nil && d.earlier[name].isCopyOf(info) {
+			continue
+		}
+		if heights, isLacking := slots.Lacks(attestdir.NewSlots(d.fs, d.fs.PathJoin(b.Dir, attestations)), path.Base(name)); isLacking {
+			gone.heights[name] = heights
+		}
+	}
+	return gone
+}
+
+// auditAttestations counts as missing the copies that are damaged, and the files that lack attestations from a height on.
+func (d *draft) auditAttestations(gone goneAttestations, held *store.Holdings, from uint64) error {
+	for name, heights := range gone.heights {
+		if held.Era == gone.era && (heights == nil || slices.ContainsFunc(heights, func(h uint64) bool { return h >= from && held.Has(h) })) {
+			d.missing[name] = true
+		}
+	}
+	damaged, err := attestdir.Damaged(d.fs, d.path(attestations))
+	for _, at := range damaged {
+		d.missing[path.Join(attestations, d.fs.PathBase(at))] = true
+	}
+	return err
+}
+
+// addAttestations puts back those of a backup that the node lacks.
+func (r *restorer) addAttestations(b *Backup, files []file) error {
+	sources, lists := map[string]link{}, map[*Backup][]file{}
+	for _, f := range files {
+		if isIn(attestations, f.Name) {
+			sources[f.Name] = link{f, b.Dir}
+		}
+	}
+	for _, name := range b.Missing {
+		older := lastToGive(r.earlier, b.Store.Era, name)
+		if path.Dir(name) != attestations || older == nil {
+			continue
+		} else if lists[older] == nil {
+			lists[older], _ = older.files(r.fs) // The restore warns of what is missing anyway.
+		}
+		if i := slices.IndexFunc(lists[older], func(f file) bool { return f.Name == name }); i >= 0 {
+			sources[name] = link{lists[older][i], older.Dir}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(sources)) {
+		l := sources[name]
+		_, err := r.add(&Backup{Dir: l.dir}, l.file)
+		if err := r.tolerate(l.file, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
