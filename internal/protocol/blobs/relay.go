@@ -160,7 +160,7 @@ func (sp *Spreader) rebuilt(s *spread, d *deal, row *chain.Row, forged []wire.Fr
 	switch {
 	case sp.isOver(s.height, s.round):
 	case row != nil:
-		sp.inventory.ReceiveRow(row)
+		sp.inventory.receiveDealt(s.height, row)
 	case len(forged) > 0:
 		sp.rebuildIfAble(s, d)
 	default:

@@ -41,7 +41,10 @@ func shardsOf(height uint64, round int, batch ...chain.Blob) map[int]*wire.Shard
 
 // dealtOn is shardsOf for any network, and a proposer that may spoil the fragments before it makes their root.
 func dealtOn(net *chaintest.Network, height uint64, round int, row *chain.Row, spoil func(pieces [][]byte)) map[int]*wire.Shard {
-	proposer := proposers.New(net.Charter).Order(height).Proposer(round)
+	return dealtBy(net, proposers.New(net.Charter).Order(height).Proposer(round), height, round, row, spoil)
+}
+
+func dealtBy(net *chaintest.Network, proposer int, height uint64, round int, row *chain.Row, spoil func(pieces [][]byte)) map[int]*wire.Shard {
 	layout := shard.ForProposer(net.Charter, proposer).ForRow(net.Charter, round, row.Ref())
 	_, fragments := layout.SplitRow(row)
 	var pieces [][]byte

@@ -21,7 +21,7 @@ const givenHeights = blobs.DetourHeights
 const farHeights, farTurns = 256, 3
 
 // prefetcher fetches the posts that ingress validators have given to this validator's coming turns. No earlier turn
-// wants them, so it need not know what those take. It only fetches: the [Fetcher] takes a turn over once its parent is sealed.
+// wants them, so it need not know what those take. The [Fetcher] takes a turn over once its parent is sealed.
 type prefetcher struct {
 	queueWorld
 	asker *asker
@@ -30,13 +30,31 @@ type prefetcher struct {
 }
 
 type comingTurn struct {
-	queue     *queue.Queue    // nil while it has nothing that the Fetcher has not taken over
-	review    review[[2]bool] // by whether the disks are full, and whether it gathers
-	began     time.Time       // when it was first given a post
+	queue     *queue.Queue // nil while it has nothing that the Fetcher has not taken over
+	review    review[outlook]
+	picks     []queue.Pick // of the last plan for that queue
+	spread    ahead
+	began     time.Time // when it was first given a post
 	isOurs    bool
 	judgedAt  uint64 // the height at which that was worked out
 	isAwaited bool   // posts wait for a later turn
 }
+
+// outlook is what a coming turn's plan is for.
+type outlook struct {
+	noRoom, gathers bool
+	spread, taken   int
+}
+
+func (p *prefetcher) turn(height uint64) *comingTurn {
+	if p.turns[height] == nil {
+		p.turns[height] = &comingTurn{}
+	}
+	return p.turns[height]
+}
+
+// spreadFor returns what has been spread ahead of a height.
+func (p *prefetcher) spreadFor(height uint64) *ahead { return &p.turn(height).spread }
 
 func (p *prefetcher) onOffer(ingress int, m *wire.Offer) {
 	tip := p.Tip().Height
@@ -55,16 +73,13 @@ func (p *prefetcher) onOffer(ingress int, m *wire.Offer) {
 		}
 		p.far[ingress] = m.Height
 	}
-	if p.turns[m.Height] == nil {
-		p.turns[m.Height] = &comingTurn{}
-	}
-	t := p.turns[m.Height]
+	t := p.turn(m.Height)
 	if len(m.Posts) == 0 {
 		t.isAwaited = true
 		return
 	}
 	if t.queue == nil {
-		t.queue, t.review = queue.New(p.env.Charter), review[[2]bool]{}
+		t.queue, t.review, t.picks = queue.New(p.env.Charter), review[outlook]{}, nil
 	}
 	if t.began.IsZero() {
 		t.began = p.Now()
@@ -104,7 +119,7 @@ func (p *prefetcher) fetchFor(height uint64) {
 	}
 	h := p.heights.Current()
 	gathers := p.shares.HasBacklog() && (!p.env.DueOrWake(t.began.Add(timing.Crossing)) || height == h.Number()+2 && !isClosed(charter, h))
-	if !t.review.isDueOrWake(p.env, [2]bool{p.noRoom, gathers}, t.queue.Version(), rest(charter, t.queue.Len(), restPerOffer)) {
+	if !t.review.isDueOrWake(p.env, outlook{p.noRoom, gathers, t.spread.spent, len(h.Refs())}, t.queue.Version(), rest(charter, t.queue.Len(), restPerOffer)) {
 		return
 	}
 	if tip := p.Tip().Height; t.judgedAt != tip+1 {
@@ -113,11 +128,17 @@ func (p *prefetcher) fetchFor(height uint64) {
 	if !t.isOurs {
 		return
 	}
-	turn := queue.Turn{Height: height, Room: charter.MaxBlockBytes(), Spent: charter.MaxBlockBytes() - p.shares.AheadBytes(), Taken: h.Refs(), Patient: true, Stage: queue.Ahead}
+	spread := t.spread.refs()
+	turn := queue.Turn{
+		Height: height, Room: charter.MaxBlockBytes() - t.spread.spent, Spent: charter.MaxBlockBytes() - p.shares.AheadBytes() + chain.SizeOf(spread),
+		Taken: slices.Concat(h.Refs(), spread), Repeats: t.spread.repeats(), Patient: true, Stage: queue.Ahead,
+	}
 	if gathers {
 		turn.Stage = queue.Gathering
 	}
-	t.review.againAt(p.env, p.asker.plan(t.queue, turn).Overdue)
+	plan := p.asker.plan(t.queue, turn)
+	t.picks = plan.Picks
+	t.review.againAt(p.env, plan.Overdue)
 	t.review.end(p.env)
 }
 
@@ -125,7 +146,7 @@ func (p *prefetcher) fetchFor(height uint64) {
 func (p *prefetcher) handOver(height uint64, to *queue.Queue) {
 	if t := p.turns[height]; t != nil && t.queue != nil {
 		to.Absorb(t.queue)
-		t.queue = nil
+		t.queue, t.picks = nil, nil
 	}
 }
 
@@ -133,6 +154,12 @@ func (p *prefetcher) committed(h *chain.Header) {
 	maps.DeleteFunc(p.turns, func(height uint64, _ *comingTurn) bool { return height <= h.Height })
 	for _, q := range p.queues() {
 		q.Commit(h)
+	}
+	for _, t := range p.turns {
+		if t.picks = nil; len(t.spread.picks) > 0 {
+			taken := order.NewTaken(h.Blobs)
+			t.spread.picks = slices.DeleteFunc(t.spread.picks, func(pick queue.Pick) bool { return taken.Overlaps(pick.Refs) })
+		}
 	}
 }
 

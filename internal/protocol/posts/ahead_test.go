@@ -33,7 +33,7 @@ func (n *node) ready(count int) (blobs []chain.Blob) {
 func spreadTwoAhead(t *testing.T) (n *node, spread, others []chain.Blob) {
 	n = nextProposer(t)
 	spread = n.ready(2)
-	if picks := n.fetcher.Prepare(); !slices.Equal(pool.Refs("a", n.fetcher.SpreadAhead(picks)), pool.Refs("a", spread)) {
+	if picks := n.fetcher.Prepare(); !slices.Equal(pool.Refs("a", n.fetcher.SpreadAhead(n.Heights.Next().Number(), picks)), pool.Refs("a", spread)) {
 		t.Fatalf("it picks %v", picks)
 	}
 	return n, spread, n.ready(net.MaxBlobs)

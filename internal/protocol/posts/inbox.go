@@ -14,6 +14,7 @@ type Inbox struct {
 	queue  *queue.Queue // of the turn that is being planned, and of the offers that name no height
 	coming *prefetcher
 	strays strays
+	waste  waste
 }
 
 func (in *Inbox) queues() []*queue.Queue { return append(in.coming.queues(), in.queue) }
@@ -71,6 +72,7 @@ func (in *Inbox) committed(h *chain.Header) {
 	in.queue.Commit(h)
 	in.strays.committed()
 	in.coming.committed(h)
+	in.waste.note(in.world.env.Charter, h)
 }
 
 func (in *Inbox) reset() {

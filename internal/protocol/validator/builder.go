@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
@@ -20,13 +21,12 @@ type builder struct {
 	voter     *voter.Voter
 	spreader  *blobs.Spreader
 
-	own   load // of the current round
-	ahead load // dealt for round 0 of a height before that has opened
+	own   load             // of the current round
+	ahead map[uint64]*load // dealt for round 0 of each height before that has opened
 }
 
 // load is the rows of one turn.
 type load struct {
-	height uint64
 	rows   []*chain.Row
 	refs   []chain.RowRef
 	blobs  []chain.BlobRef
@@ -40,9 +40,8 @@ func (l *load) add(rows ...*chain.Row) {
 }
 
 func (b *builder) beginRound() {
-	if b.own = (load{}); b.ahead.height < b.heights.Current().Number() {
-		b.ahead = load{}
-	}
+	b.own = load{}
+	maps.DeleteFunc(b.ahead, func(height uint64, _ *load) bool { return height < b.heights.Current().Number() })
 }
 
 // resume takes up the stream that was signed before a restart, as far as the disk still has its rows.
@@ -52,26 +51,25 @@ func (b *builder) resume() {
 	b.own.signed = len(b.own.rows)
 }
 
-// aheadOf returns what has been dealt for round 0 of the next height.
-func (b *builder) aheadOf(next *pending.Height) *load {
-	if b.ahead.height != next.Number() {
-		b.ahead = load{height: next.Number()}
+// aheadOf returns what has been dealt for round 0 of a coming height.
+func (b *builder) aheadOf(h *pending.Height) *load {
+	if b.ahead[h.Number()] == nil {
+		b.ahead[h.Number()] = &load{}
 	}
-	return &b.ahead
+	return b.ahead[h.Number()]
 }
 
 // dealAhead deals some posts for that round.
-func (b *builder) dealAhead(picks []queue.Pick, rowBytes int) {
-	next := b.heights.Next()
-	b.deal(next, b.aheadOf(next), picks, rowBytes)
+func (b *builder) dealAhead(h *pending.Height, picks []queue.Pick, rowBytes int) {
+	b.deal(h, b.aheadOf(h), picks, rowBytes)
 }
 
 // add deals some posts for the current round, and has them made durable. Those that were dealt ahead keep their rows.
 func (b *builder) add(picks []queue.Pick, rowBytes int) {
 	h, isDealt := b.heights.Current(), func(pick queue.Pick) bool { return pick.IsSpread }
-	if b.ahead.height == h.Number() && slices.ContainsFunc(picks, isDealt) {
-		b.own.add(b.ahead.rows...)
-		b.ahead = load{}
+	if slices.ContainsFunc(picks, isDealt) {
+		b.own.add(b.aheadOf(h).rows...)
+		delete(b.ahead, h.Number())
 	}
 	b.deal(h, &b.own, slices.DeleteFunc(slices.Clone(picks), isDealt), rowBytes)
 	b.inventory.Staging().Persist(b.own.rows[b.own.signed:])

@@ -74,7 +74,9 @@ func (n *needs) searches() (searches []blobs.Search) {
 
 // pin lists the rows that a validator needs beyond those of the open heights. It keeps the tip's for those that a lying proposer has left out.
 func (n *needs) pin(pins cache.Pins) {
-	pins.Add(n.rows.ahead.refs)
+	for _, turn := range n.rows.ahead {
+		pins.Add(turn.refs)
+	}
 	pins.Add(n.rows.own.refs)
 	if tip := n.heights.TipProof(); tip != nil {
 		pins.Add(tip.Header.Rows)
