@@ -20,6 +20,8 @@ var (
 	capacitySeconds    = flag.Int("capacity-seconds", 12, "for how long it counts")
 	capacityOutage     = flag.Int("capacity-outage", 0, "for how many of the first seconds two regions are cut off")
 	capacityDead       = flag.Int("capacity-dead", 0, "how many validators die as the count begins")
+	capacityInterval   = flag.Duration("capacity-interval", 500*time.Millisecond, "the block interval; with 1 s the pace allows Harbor's mix only 59 MB/s")
+	capacityFull       = flag.Bool("capacity-full", false, "plays all of the bytes on whole links and blocks")
 	capacityHeights    = flag.Bool("capacity-heights", false, "has it print the course of each height")
 )
 
@@ -30,6 +32,11 @@ const capacityWindow = 4 * time.Second
 // Its seed is -harbor-seed.
 func BenchmarkCapacity(b *testing.B) {
 	s := aQuarterOfHarbor(*capacityValidators, *capacityFollowers, true)
+	scale := capacityScale()
+	s.interval, s.maxBlobs, s.blockBytes, s.bandwidth = *capacityInterval, scale*s.maxBlobs, scale*s.blockBytes, scale*s.bandwidth
+	for i := range s.registered {
+		s.registered[i].Share *= chain.Rate(scale * int(time.Second/s.interval))
+	}
 	if *capacityOutage > 0 { // Signatures last a tenth of it.
 		s.retention = 10 * time.Minute
 	}
@@ -40,8 +47,16 @@ func BenchmarkCapacity(b *testing.B) {
 	}
 }
 
+func capacityScale() int {
+	if *capacityFull {
+		return 4
+	}
+	return 1
+}
+
 func measureCapacity(w *world) {
 	q, times := w.startQuarter(), *capacityLoad/30
+	q.scale = capacityScale()
 	q.offer("warm-up", times, capacityWindow)
 	for _, n := range w.validators()[:*capacityDead] {
 		n.process.kill(time.Hour)
@@ -77,7 +92,7 @@ func measureCapacity(w *world) {
 		fmt.Printf("%s %.2f (%s)\n", role.name, all, kinds)
 	}
 	fmt.Printf("Saved %.1f of %.0f MB/s at full size, in %d blocks and %d rounds, with %d drops. The rest took %.1f s\n",
-		4*float64(bytes)/took.Seconds()/1e6, *capacityLoad, to-from, rounds, w.coverage["downlink overflow"], (w.now - began - took).Seconds())
+		float64(4/q.scale*bytes)/took.Seconds()/1e6, *capacityLoad, to-from, rounds, w.coverage["downlink overflow"], (w.now - began - took).Seconds())
 }
 
 // capacityMeter notes the bytes that nodes send and receive, by whether they validate, and when the steps of each height are taken.

@@ -25,6 +25,7 @@ type quarter struct {
 	entries []*node // The first is the large rollup's.
 	waits   map[string][]time.Duration
 	waiting int
+	scale   int // 1, or 4 for the whole of Harbor
 }
 
 func aQuarterOfHarbor(validators, followers int, hasShares bool) scenario {
@@ -46,7 +47,7 @@ func aQuarterOfHarbor(validators, followers int, hasShares bool) scenario {
 
 // startQuarter spreads the nodes over five regions, and lets them connect. Posts enter at the followers that a namespace can list as its writers.
 func (w *world) startQuarter() *quarter {
-	q := &quarter{clients: w.clients, entries: w.nodes[len(w.powers):][:min(w.followers, chain.MaxWriters)], waits: map[string][]time.Duration{}}
+	q := &quarter{clients: w.clients, entries: w.nodes[len(w.powers):][:min(w.followers, chain.MaxWriters)], waits: map[string][]time.Duration{}, scale: 1}
 	q.quiet = true
 	w.inFiveRegions()
 	for _, n := range w.nodes {
@@ -68,8 +69,9 @@ func (q *quarter) timed(class string) func(*process, chain.Receipt) {
 // offer plays so many times the load for some time.
 func (q *quarter) offer(phase string, times float64, length time.Duration) {
 	w := q.world
+	times *= float64(q.scale)
 	for at := time.Duration(0); at < length; {
-		pieces := 2 + q.IntN(31)
+		pieces := 2 + q.IntN(32*q.scale-1)
 		at += time.Duration(float64(pieces*chain.MaxBlobSize) / (5e6 * times) * float64(time.Second))
 		w.after(min(at, length), func() {
 			payload := chain.MaskPayload(q.randomBlobs(pieces, chain.MaxBlobSize))
