@@ -50,7 +50,7 @@ func (w wiring) flow(from, to int) *flow {
 }
 
 func (w wiring) send(from, to int, m wire.Message) {
-	w.nodes[from].process.sender.queue(parcel{w.frameOf(m), 1, []*socket{w.flow(from, to).socket}})
+	w.nodes[from].process.sender.queue(parcel{w.frameOf(m), []*socket{w.flow(from, to).socket}})
 }
 
 func (w wiring) sendBlobs(from, to, count int) {

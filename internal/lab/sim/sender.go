@@ -38,9 +38,8 @@ func newSender(p *process) *sender {
 
 // parcel is a frame on its way to the outboxes.
 type parcel struct {
-	frame     *frame
-	receivers int // that the replica has named, which decides the class of a shard
-	sockets   []*socket
+	frame   *frame
+	sockets []*socket
 }
 
 // queue puts a frame into the outboxes that have room for it.
@@ -55,7 +54,7 @@ func (s *sender) queue(out parcel) {
 			to = append(to, socket.flow.outbox)
 		}
 	}
-	f, room := s.outboxes.NewFrame(out.frame.message, out.receivers), p2p.RoomOf(w.limits)
+	f, room := s.outboxes.NewFrame(out.frame.message), p2p.RoomOf(w.limits)
 	f.Tag = out.frame
 	for range append(s.outboxes.Send(f, room, to...), s.outboxes.Shed(room, s.eachOutbox)...) {
 		w.note("outbox overflow", "at %s, with a %s", p.node, out.frame.kind)

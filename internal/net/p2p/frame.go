@@ -12,25 +12,22 @@ import (
 type class byte
 
 const (
-	passing  class = iota // nothing: votes, and all else that is small
-	offering              // only those: offers, which may carry small posts
-	relaying              // the link: a shard that all validators wait for
-	feeding               // its share of the link: rows for followers, and posts on their way to a proposer
-	dealing               // likewise: a shard for one validator
-	syncing               // what those leave
+	passing   class = iota // nothing: votes, and all else that is small
+	offering               // only those: offers, which may carry small posts
+	spreading              // its share of the link, and the shards of earlier heights: a shard, whether dealt, relayed or lent
+	feeding                // its share of the link: rows for followers, and posts on their way to a proposer
+	syncing                // what those leave
 	classes
 )
 
-func classOf(kind wire.Kind, receivers int) class {
+func classOf(kind wire.Kind) class {
 	switch {
 	case kind == wire.KindOffer:
 		return offering
 	case kind.IsSync():
 		return syncing
-	case kind == wire.KindShard && receivers > 1:
-		return relaying
 	case kind == wire.KindShard:
-		return dealing
+		return spreading
 	case kind.IsBulk():
 		return feeding
 	}
@@ -47,16 +44,16 @@ func (c class) lane() lane {
 	return bulk
 }
 
-// shares divides a line among the classes of bulk. While all wait, relaying and feeding each get three bytes for each one
-// of dealing, and so none can starve. It holds how far each class is ahead of its share.
+// shares divides a line among the classes of bulk. While all wait, spreading and feeding each get twelve bytes for each one
+// of sync, and so none can starve. It holds how far each class is ahead of its share.
 type shares [classes]int
 
-var bytePrices = [classes]int{relaying: 1, feeding: 1, dealing: 3, syncing: 12}
+var bytePrices = [classes]int{spreading: 1, feeding: 1, syncing: 12}
 
 // next returns the class that is furthest behind among those that wait, or [passing] if none does.
 func (s *shares) next(waits func(class) bool) class {
 	next := passing
-	for c := relaying; c < classes; c++ {
+	for c := spreading; c < classes; c++ {
 		if waits(c) && (next == passing || s[c] < s[next]) {
 			next = c
 		}
@@ -78,26 +75,24 @@ type Frame struct {
 	kind    wire.Kind
 	class   class
 	size    int
-	height  uint64 // unless it is zero, the frame is not begun once this node has committed that height
+	height  uint64 // of a shard; zero for any other frame
+	lapses  bool   // It is not begun once this node has committed that height.
 	draft   wire.Draft
 	data    []byte // from the pool; nil until the first receiver's turn
 	holders atomic.Int32
 	total   *atomic.Int64
 }
 
-// usefulUntil returns the height whose commit makes a message useless that is queued at some tip, or zero.
-// A shard that still waits then would only hold up those of the next height, and keep a slow session behind for good. Its receiver can borrow another.
-func usefulUntil(m wire.Message, tip uint64) uint64 {
-	if s, ok := m.(*wire.Shard); ok && s.Label.Height > tip {
-		return s.Label.Height
-	}
-	return 0
-}
-
-// newFrame returns a frame that the caller holds.
-func newFrame(m wire.Message, receivers int, total *atomic.Int64) *Frame {
+// newFrame returns a frame that the caller holds, of a message that is queued at some tip.
+//
+// A shard that still waits at its height's commit would only hold up those of the next height,
+// and keep a slow session behind for good. Its receiver can borrow another.
+func newFrame(m wire.Message, tip uint64, total *atomic.Int64) *Frame {
 	draft := wire.NewDraft(m)
-	f := &Frame{kind: draft.Kind, class: classOf(draft.Kind, receivers), size: draft.Size, draft: draft, total: total}
+	f := &Frame{kind: draft.Kind, class: classOf(draft.Kind), size: draft.Size, draft: draft, total: total}
+	if s, ok := m.(*wire.Shard); ok {
+		f.height, f.lapses = s.Label.Height, s.Label.Height > tip
+	}
 	f.holders.Store(1)
 	total.Add(int64(f.cost()))
 	return f
@@ -111,7 +106,7 @@ func (f *Frame) bytes() []byte {
 	return f.data
 }
 
-func (f *Frame) isUseless(tip uint64) bool { return f.height != 0 && f.height <= tip }
+func (f *Frame) isUseless(tip uint64) bool { return f.lapses && f.height <= tip }
 
 func (f *Frame) cost() int { return QueuedCost(f.size) }
 

@@ -30,11 +30,9 @@ func (all *Outboxes) Add(wake func()) *Outbox { return newOutbox(all.pacer, wake
 // GiveTurns wakes the outboxes whose bulk may leave now. It returns how soon it must be called again, or 0 if nobody waits.
 func (all *Outboxes) GiveTurns() time.Duration { return all.pacer.giveTurns() }
 
-// NewFrame prepares a message for so many receivers. It must be passed to [Outboxes.Send].
-func (all *Outboxes) NewFrame(m wire.Message, receivers int) *Frame {
-	f := newFrame(m, receivers, &all.queued)
-	f.height = usefulUntil(m, all.pacer.tip.Load())
-	return f
+// NewFrame prepares a message. It must be passed to [Outboxes.Send].
+func (all *Outboxes) NewFrame(m wire.Message) *Frame {
+	return newFrame(m, all.pacer.tip.Load(), &all.queued)
 }
 
 // Send queues a frame in some outboxes, and returns those that have no room for it. Call [Outboxes.Shed] afterwards.

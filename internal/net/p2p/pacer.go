@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,8 @@ import (
 // payloadPercent of a link is left by the headers of packets, and the acknowledgements for the other direction.
 const payloadPercent = 94
 
-// pacer keeps bulk inside the node until the uplink has room for it, so that votes can pass it. Sessions take turns, a batch each.
+// pacer keeps bulk inside the node until the uplink has room for it, so that votes can pass it. Sessions take turns, a batch each,
+// and among those with shards the lowest height goes first.
 // It works where bytes leave, because a peer can stop reading and then take all that is queued at once.
 type pacer struct {
 	now  func() time.Time
@@ -25,14 +27,15 @@ type pacer struct {
 	link            limit.Bucket // is full when all that has been allowed has left
 	queued, written Uplink       // pace sync; they are told of the bytes as those enter the outboxes, and as they leave
 	waiting         [classes]fifo[*Outbox]
-	backlog         int // of the outboxes that wait to relay or deal
+	backlog         int // of the outboxes that wait to spread or feed
 	shares          shares
 }
 
 // turn is an outbox's place at the pacer, and is under the pacer's lock.
 type turn struct {
-	wanted  int // zero if it has no place
-	backlog int // of relaying and dealing, when it asked
+	wanted  int    // zero if it has no place
+	height  uint64 // the lowest of its shards, if it asks for those
+	backlog int    // of spreading and feeding, when it asked
 	granted int
 }
 
@@ -89,7 +92,7 @@ func (p *pacer) queuedUntil() time.Time {
 
 // admit returns how many of the bytes that it wants of a class an outbox may write now.
 // If that is none, it is woken when its turn has come, and asks again.
-func (p *pacer) admit(o *Outbox, c class, wanted, backlog int) (granted int) {
+func (p *pacer) admit(o *Outbox, c class, t turn) (granted int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if o.turn != (turn{}) {
@@ -98,15 +101,36 @@ func (p *pacer) admit(o *Outbox, c class, wanted, backlog int) (granted int) {
 	}
 	now := p.now()
 	if p.backlog == 0 && len(p.waiting[c]) == 0 && p.waitFor(now, c) <= 0 {
-		return p.grant(now, c, wanted)
+		return p.grant(now, c, t.wanted)
 	}
-	if o.turn.wanted = wanted; c != syncing {
-		o.turn.backlog, p.backlog = backlog, p.backlog+backlog
+	if o.turn = t; c != syncing {
+		p.backlog += t.backlog
 	}
-	if p.waiting[c].push(o); len(p.waiting[c]) == 1 {
+	if p.line(o, c); len(p.waiting[c]) == 1 {
 		p.wake()
 	}
 	return 0
+}
+
+// line puts an outbox behind those of its class that wait with the same height or a lower one.
+func (p *pacer) line(o *Outbox, c class) {
+	i := len(p.waiting[c])
+	for i > 0 && p.waiting[c][i-1].turn.height > o.turn.height {
+		i--
+	}
+	p.waiting[c] = slices.Insert(p.waiting[c], i, o)
+}
+
+// moveUp says that an outbox, which may wait to spread, has got a shard of some height.
+func (p *pacer) moveUp(o *Outbox, height uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if height >= o.turn.height {
+		return
+	}
+	i := slices.Index(p.waiting[spreading], o)
+	o.turn.height, p.waiting[spreading] = height, slices.Delete(p.waiting[spreading], i, i+1)
+	p.line(o, spreading)
 }
 
 func (p *pacer) grant(now time.Time, c class, wanted int) int {
@@ -138,7 +162,7 @@ func (p *pacer) giveTurns() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := p.now()
-	p.gauge.beginIfDue(now, p.backlog, p.waiting[relaying], p.waiting[feeding], p.waiting[dealing])
+	p.gauge.beginIfDue(now, p.backlog, p.waiting[spreading], p.waiting[feeding])
 	for c := p.next(now); c != passing; c = p.next(now) {
 		if wait := p.waitFor(now, c); wait > 0 {
 			return wait + pacingLead/4

@@ -36,7 +36,7 @@ func TestBulkWaitsInsideTheNodeAndAVoteDoesNot(t *testing.T) {
 		o.Fill(&b)
 		return b
 	}
-	enqueue(o, fullPost, 1)
+	enqueue(o, fullPost)
 	began, written := time.Now(), 0
 	for range 100 {
 		written += len(write().Chunks)
@@ -45,24 +45,24 @@ func TestBulkWaitsInsideTheNodeAndAVoteDoesNot(t *testing.T) {
 	if most := int((time.Since(began) + pacingLead + trialBurst).Microseconds()) + 2*BatchBytes; written == 0 || written > most {
 		t.Errorf("it has written %d bytes, and the link has room for %d", written, most)
 	}
-	if enqueue(o, &wire.RecoveryRequest{}, 1); write().frames != 1 {
+	if enqueue(o, &wire.RecoveryRequest{}); write().frames != 1 {
 		t.Error("the urgent frame waits")
 	}
 }
 
-func enqueue(o *Outbox, m wire.Message, receivers int) {
-	f := newFrame(m, receivers, &new(Outboxes).queued)
+func enqueue(o *Outbox, m wire.Message) {
+	f := newFrame(m, 0, &new(Outboxes).queued)
 	o.push(f, rulesOf(testChain.Charter).room)
 	f.release()
 }
 
-func TestRelayingGoesFirstAndTheOtherClassesKeepAMinimum(t *testing.T) {
+func TestShardsGoFirstAndTheOtherClassesKeepAMinimum(t *testing.T) {
 	o := newOutbox(newPacer(0, time.Now, func() {}), func() {})
 	shard := &wire.Shard{Fragment: wire.Fragment{Data: fullBlob.Bytes()}}
 	for range 30 {
-		enqueue(o, &wire.SyncReply{Intact: []chain.Blob{fullBlob}}, 1)
-		enqueue(o, shard, 1)
-		enqueue(o, shard, 2)
+		enqueue(o, &wire.SyncReply{Intact: []chain.Blob{fullBlob}})
+		enqueue(o, &wire.Blob{Blob: fullBlob})
+		enqueue(o, shard)
 	}
 	var order []class
 	for b := (Batch{Chunks: make([]byte, 0, largestBatch)}); len(order) < 34; b = (Batch{Chunks: b.Chunks[:0]}) {
@@ -74,7 +74,7 @@ func TestRelayingGoesFirstAndTheOtherClassesKeepAMinimum(t *testing.T) {
 	for _, c := range order {
 		sent[c]++
 	}
-	if order[0] != relaying || sent[relaying] < 2*sent[dealing] || sent[dealing] < 2*sent[syncing] || sent[syncing] == 0 {
+	if order[0] != spreading || sent[spreading] < sent[feeding] || sent[feeding] < sent[spreading]-1 || sent[feeding] < 6*sent[syncing] || sent[syncing] == 0 {
 		t.Errorf("the frames left in the order %v", order)
 	}
 }
@@ -118,24 +118,53 @@ func TestShardsLeaveByTheirHeightsAndNotAfterTheCommit(t *testing.T) {
 	var total Outboxes
 	for _, height := range []uint64{5, 7, 5, 6, 7, 5, 4} {
 		m := &wire.Shard{Label: wire.Label{Height: height}, Fragment: wire.Fragment{Data: fullBlob.Bytes()}}
-		f := newFrame(m, 2, &total.queued)
-		f.height = usefulUntil(m, 4) // The last is lent from the tip.
+		f := newFrame(m, 4, &total.queued) // The last is lent from the tip.
 		o.push(f, rulesOf(testChain.Charter).room)
 		f.release()
 	}
 	var heights []uint64
-	for _, f := range o.queues[relaying].frames {
+	for _, f := range o.queues[spreading].frames {
 		heights = append(heights, f.height)
 	}
 	sent := 0
 	for o.Queued() > 0 {
 		b := Batch{Chunks: make([]byte, 0, largestBatch)}
 		o.Fill(&b)
-		sent += b.frames
-		o.pacer.tip.Store(5) // The first has been begun.
+		if sent += b.frames; sent == 1 && b.frames == 0 { // The second has been begun.
+			o.pacer.tip.Store(5)
+		}
 	}
-	if !slices.Equal(heights, []uint64{5, 5, 5, 6, 7, 7, 0}) || sent != 5 || total.queued.Load() != 0 {
+	if !slices.Equal(heights, []uint64{4, 5, 5, 5, 6, 7, 7}) || sent != 5 || total.queued.Load() != 0 {
 		t.Errorf("of the heights %v it has sent %d, and keeps %d bytes", heights, sent, total.queued.Load())
+	}
+}
+
+// A proposer deals its own height while it relays or lends shards of the one before, to other validators.
+func TestTheLowestHeightGoesFirstAmongAllSessions(t *testing.T) {
+	now := time.Unix(1, 0)
+	p := newPacer(1_000_000, func() time.Time { return now }, func() {})
+	p.gauge.due = now.Add(time.Hour)
+	p.link.Charge(now, 2*pacingLead)
+	outboxes, left := []*Outbox{newOutbox(p, func() {}), newOutbox(p, func() {}), newOutbox(p, func() {})}, []uint64(nil)
+	fill := func(o *Outbox) {
+		o.Fill(&Batch{Chunks: make([]byte, 0, largestBatch), OnFrame: func(f *Frame) { left = append(left, f.height) }})
+	}
+	for _, s := range []struct {
+		to     int
+		height uint64
+	}{{0, 7}, {0, 7}, {1, 7}, {2, 6}, {2, 6}, {2, 7}, {1, 5}} { // The last finds its session in line already.
+		enqueue(outboxes[s.to], &wire.Shard{Label: wire.Label{Height: s.height}, Fragment: wire.Fragment{Data: make([]byte, BatchBytes*3/4)}})
+		fill(outboxes[s.to])
+	}
+	for range 1000 {
+		now = now.Add(time.Millisecond)
+		p.giveTurns()
+		for _, o := range slices.Concat(outboxes, outboxes) {
+			fill(o)
+		}
+	}
+	if !slices.Equal(left, []uint64{5, 6, 6, 7, 7, 7, 7}) {
+		t.Errorf("the shards left in the order %v", left)
 	}
 }
 

@@ -55,10 +55,10 @@ func TestAFullLaneSlowsItsSenderAndEndsNoSession(t *testing.T) {
 func TestAVotePassesAnOfferThatIsHalfSent(t *testing.T) {
 	o := newOutbox(newPacer(0, time.Now, func() {}), func() {})
 	for range 10 {
-		enqueue(o, fullOffer, 1)
+		enqueue(o, fullOffer)
 	}
 	o.Fill(&Batch{Chunks: make([]byte, 0, BatchBytes)})
-	enqueue(o, &wire.Votes{}, 1)
+	enqueue(o, &wire.Votes{})
 	b := Batch{Chunks: make([]byte, 0, BatchBytes)}
 	if o.Fill(&b); b.frames != 1 || lane(b.Chunks[0]) != urgent {
 		t.Errorf("the next write ends %d frames, and begins in lane %d", b.frames, b.Chunks[0])
