@@ -40,6 +40,23 @@ func (ns *namespace) enter() error {
 	return os.NewSyscallError("setns", unix.Setns(int(ns.handle.Fd()), unix.CLONE_NEWNET))
 }
 
+// replaceSocket puts a new TCP socket of the namespace in the place of another.
+func (ns *namespace) replaceSocket(fd int) error {
+	ns.entering.Lock()
+	defer ns.entering.Unlock()
+	return onOwnThread(func() error {
+		if err := ns.enter(); err != nil {
+			return err
+		}
+		socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+		if err != nil {
+			return os.NewSyscallError("socket", err)
+		}
+		defer unix.Close(socket)
+		return os.NewSyscallError("dup3", unix.Dup3(socket, fd, unix.O_CLOEXEC))
+	})
+}
+
 func openDevice() (*os.File, error) {
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {

@@ -2,10 +2,12 @@ package wan
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -78,13 +80,14 @@ func (r *Router) listen(address string, serve func(*net.TCPConn)) error {
 	return nil
 }
 
-// dial needs a literal address, with which Go opens the socket on the calling thread.
-func (r *Router) dial(name, address string) (conn *net.TCPConn, _ error) {
-	err := r.Inside(name, func() error {
-		c, err := (&net.Dialer{Timeout: socksTimeout}).DialContext(r.ctx, "tcp4", address)
-		conn, _ = c.(*net.TCPConn)
-		return err
-	})
+// dial connects from a node's namespace. Only the socket is made there, so a dial that waits holds no thread.
+func (r *Router) dial(name, address string) (*net.TCPConn, error) {
+	dialer := net.Dialer{Timeout: socksTimeout, Control: func(_, _ string, socket syscall.RawConn) (err error) {
+		closed := socket.Control(func(fd uintptr) { err = r.machines[r.host(name)].replaceSocket(int(fd)) })
+		return errors.Join(closed, err)
+	}}
+	c, err := dialer.DialContext(r.ctx, "tcp4", address)
+	conn, _ := c.(*net.TCPConn)
 	return conn, err
 }
 

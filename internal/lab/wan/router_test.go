@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"testing"
 	"time"
 )
@@ -103,5 +104,41 @@ func TestTheRouterLosesOneWayOrBoth(t *testing.T) {
 			r.Lose(0, 1) // The two are in different regions.
 			expect(near, true)
 		})
+	}
+}
+
+func TestDialsThatWaitHoldNoThreads(t *testing.T) {
+	const dials = 300
+	r, _ := routed(t)
+	r.Partition([]string{"far"}, []string{"near"})
+	count := func() int {
+		entries, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(entries)
+	}
+	threads := count()
+	for range dials {
+		go r.dial("near", farAddress) // It ends with the router.
+	}
+	// The test knows that they all wait by the sockets of the namespace, which the kernel lists under a heading.
+	waiting := func() (sockets int) {
+		if err := r.Inside("near", func() error {
+			table, err := os.ReadFile("/proc/thread-self/net/tcp")
+			sockets = bytes.Count(table, []byte("\n")) - 1
+			return err
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return sockets
+	}
+	for deadline := time.Now().Add(socksTimeout); waiting() < dials*2/3; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("only %d dials wait", waiting())
+		}
+	}
+	if more := count() - threads; more > dials/3 {
+		t.Errorf("%d dials hold %d threads", dials, more)
 	}
 }
