@@ -43,6 +43,7 @@ type Report struct {
 	Reads      Reads           `json:"reads"`
 	Usage      []Usage         `json:"usage"`
 	Stages     []StageSplit    `json:"stages"`
+	Leads      []Lead          `json:"leads"`
 	Phases     []Phase         `json:"phases"`
 	Activities []Activity      `json:"activities"`
 	Faults     []bench.Fault   `json:"faults"`
@@ -107,7 +108,7 @@ func New(records []*bench.Record) (*Report, error) {
 	if r.Plan.Cut != "" {
 		report.Return = r.returnOfCut()
 	}
-	report.Usage, report.Phases, report.Activities = r.usage(), r.phases(), r.activities()
+	report.Usage, report.Leads, report.Phases, report.Activities = r.usage(), r.leads(), r.phases(), r.activities()
 	return report, nil
 }
 

@@ -15,7 +15,7 @@ func (r *Report) Text() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d posts in %.0f s, on %d nodes of %d host(s), seed %d. Times are in seconds.\n",
 		r.Wait.Count, r.Length, r.Nodes, r.Hosts, r.Plan.Seed)
-	tables := []table{r.spreadTable(), r.phaseTable(), r.activityTable(), r.usageTable(), r.faultTable(), r.roundTable()}
+	tables := []table{r.spreadTable(), r.leadTable(), r.phaseTable(), r.activityTable(), r.usageTable(), r.faultTable(), r.roundTable()}
 	if r.Plan.Flood > 0 {
 		tables = append(tables, r.namespaceTable())
 	}
