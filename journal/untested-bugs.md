@@ -1,8 +1,8 @@
 # Open bugs that have no test yet
 
-A model that tested `f9313310` saw these three among 120 validators and 400 followers, on 220 machines with four cores each. The nodes had real TCP in five emulated regions, 1 Gbit/s each, registered shares and a retention of 30 s. The hosts withheld 7 to 10% of most machines' processor time, and up to 63% of the worst.
+A model that tested `f9313310` saw these among 120 validators and 400 followers, on 220 machines with four cores each. The nodes had real TCP in five emulated regions, 1 Gbit/s each, registered shares and a retention of 30 s. The hosts withheld 7 to 10% of most machines' processor time, and up to 63% of the worst.
 
-Each job was run once, with the scripts of `bench/machines` and `--traffic harbor --warmup 5s`. The records show no wrong answer, fork or crash, and every recorded post was saved. None of the three has been shown at a smaller size.
+Each job was run once, with the scripts of `bench/machines` and `--traffic harbor --warmup 5s`. The records show no wrong answer, fork or crash, and every recorded post was saved. None has been shown at a smaller size.
 
 ## 11103. Posts at lagging followers waited up to 82 s
 
@@ -19,11 +19,3 @@ Each job was run once, with the scripts of `bench/machines` and `--traffic harbo
 **Cause.** That is what a capacity of about 45 MB/s gives under a load of 30. A link carries 114 MB/s of blobs. At the limit, validators send 1.86 bytes for each byte of the chain, and use two thirds of their links. For the rest they probably [wait for one dealer](where-the-time-goes.md), which these runs did not measure.
 
 **Next.** It needs more capacity. At that ratio a link ends at 61 MB/s.
-
-## 11105. At twice Harbor's load the benchmark lost a record
-
-**How it showed.** With `--load 60 --overload` for 100 s, the large rollup's machine wrote no record before its time was up, so the run failed. Its four nodes had committed to the end.
-
-**Cause.** It is not traced, and may lie in the benchmark. The load was a third above what the chain carried.
-
-**Next.** Run the job again, with a longer limit and that machine's log.

@@ -37,6 +37,8 @@ parse_job() {
 	w9) pace=eager usual=200 flags="--replace-validators $((validators / 3)),$validators" ;;
 	a1) pace=eager usual=45 drain=12 flags=$harbor ;;
 	a1double) pace=eager usual=45 drain=12 flags="$harbor --load 60 --overload" ;;
+	r5at[0-9]*) pace=eager usual=180 drain=12 flags="$harbor --load ${scenario#r5at} --overload" ;;
+	h5) pace=eager usual=85 drain=12 flags="$harbor --cut us-east,us-west --outage 30s --outage-at 5s" ;;
 	a1ordered) pace=eager usual=45 drain=12 flags="$harbor --ordered" ;;
 	a1disks) pace=eager usual=45 drain=12 flags="$harbor --slow follower-disks" ;;
 	a1cores) pace=eager usual=45 drain=12 flags="$harbor --slow follower-cores" ;;

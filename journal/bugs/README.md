@@ -1119,3 +1119,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12761](one-bit-in-a-backups-list-stops-the-restore.md) | One bit in a backup's list stops the restore | fixed |
 | [12780](a-repeat-at-a-filling-node-fails-its-verify.md) | A repeat at a filling node fails its verify, and its backup's restore | fixed |
 | [12801](a-regions-followers-fetched-blocks-that-had-crossed.md) | A returning region's followers fetched blocks that had crossed already | fixed |
+| [11105](the-benchmark-lost-a-record-at-overload.md) | The benchmark lost a machine's record at overload | fixed |
+| [12900](the-router-took-a-thread-for-each-dial.md) | The benchmark's router took a thread for each dial | fixed |

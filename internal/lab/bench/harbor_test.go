@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
@@ -197,5 +198,23 @@ func BenchmarkHarborsGenerator(b *testing.B) {
 		b.ReportMetric(1e3*float64(r.Lateness.P99), "late-p99-ms")
 		b.ReportMetric(1e3*float64(r.Lateness.Max), "late-max-ms")
 		b.ReportMetric(r.DriverCores, "cores")
+	}
+}
+
+// The readers of the other hosts go with their nodes at the end of the drain, and whoever started this host waits only a little longer.
+func TestAHostHasItsRecordSoonAfterTheDrainThoughNobodyAnswersItsReads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	plan := harborPlan
+	plan.Drain, plan.Harbor.Load, plan.Harbor.Scanners = 2, 1, 0
+	network := withReaders(t, inTwoRegions(t, honest, honest))
+	r, records := play(t, plan, network, "f000")
+	if late := time.Since(r.Plan.End()); late > 8*time.Second {
+		t.Errorf("the record came %v after the drain", late)
+	}
+	if !slices.ContainsFunc(records[0].Posts, func(p bench.Post) bool { return p.Height > 0 && p.Read == bench.Never }) {
+		t.Errorf("no post is saved and unread:\n%s", r.Text())
 	}
 }

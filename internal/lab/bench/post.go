@@ -254,12 +254,12 @@ func (r *run) notePost(fate *Post) {
 
 // checkReceipts compares every receipt with the block that it names.
 func (r *run) checkReceipts(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := r.bePatient(ctx)
 	defer cancel()
 	check := func(height uint64, commitment chain.Hash, isBorneOut func(client.Block) bool) {
 		for r.ledger.last().Height < height && sleep(ctx, retryPause) {
 		}
-		if height <= r.ledger.last().Height && !r.obtain(ctx, height) {
+		if !r.obtain(ctx, height) {
 			r.failf("the receipt for %s cannot be checked, since no node has shown block %d", commitment, height)
 		} else if !isBorneOut(r.ledger.at(height)) {
 			r.failf("block %d does not bear out the receipt for %s", height, commitment)

@@ -18,10 +18,10 @@ const (
 )
 
 // readBack reads all the parts of a post that a node has just saved at a node of another
-// region, and returns how long that took. It goes on past the end of the drain.
+// region, and returns how long that took. It goes on for as long as [run.bePatient] allows.
 func (r *run) readBack(ctx context.Context, savedAt string, parts []stored) Seconds {
 	began, readers := r.now(), r.farFrom(savedAt)
-	reading, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+	reading, cancel := r.bePatient(context.WithoutCancel(ctx))
 	defer cancel()
 	first := rand.IntN(len(readers))
 	var unread atomic.Bool

@@ -25,6 +25,8 @@ const (
 	maxFailures = 20
 	// One application in neighbourEvery shares the large rollup's node, however many nodes there are.
 	neighbourEvery = 20
+	// lastWord is how long after the drain one host among several still waits for an answer.
+	lastWord = time.Second
 	// retryPause follows a request that reached no node, or one that could not help.
 	retryPause = 100 * time.Millisecond
 )
@@ -265,6 +267,15 @@ func (r *run) awaitEmptyQueue(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// bePatient returns a context for a read or a check that may outlast the drain. One host among several
+// waits only a moment longer: the others' nodes and readers are gone by then, and its own record is due.
+func (r *run) bePatient(ctx context.Context) (context.Context, context.CancelFunc) {
+	if r.Host == "" {
+		return context.WithTimeout(ctx, patience)
+	}
+	return context.WithTimeout(ctx, min(patience, time.Until(r.end)+lastWord))
 }
 
 // failf records a wrong answer.
