@@ -236,6 +236,8 @@ func (f *following) readPayload(ctx context.Context, r *run, manifest chain.Entr
 	var record Record
 	if record, r.err = f.payloadOf(ctx, r.block, f.genesis.ReceiptsOf(r.block.Header(), manifest)[0], recent); r.err == nil {
 		r.blobs = []Blob{{chain.Receipt(record.RecordReceipt), record.Data}}
+	} else if errors.Is(r.err, ErrExpired) && manifest.IsRecord() { // Its pieces may have expired before the records around it.
+		r.err = fmt.Errorf("record %d is gone, and the next number is %d: %w", manifest.Number, manifest.Number+1, r.err)
 	}
 }
 

@@ -31,6 +31,25 @@ func (b backend) recordRoutes() connector.Routes {
 	return records.Routes(host, recordBackend{b, new(emptyRuns), new(seenNumbers)})
 }
 
+// HasExpired finds the payloads that this proxy has begun too late for. Any other that it lacks is damage, which a repair may mend.
+func (b recordBackend) HasExpired(ctx context.Context, f connector.Frame) bool {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	isGone := func(i int) (bool, error) {
+		precedes, err := b.archive.Precedes(ctx, f.LastsWith, f.Blobs[i].Commitment)
+		if precedes {
+			_, err = b.fromNodesOnce(ctx, f.Blobs[i].Commitment)
+		}
+		return precedes && errors.Is(err, client.ErrExpired), err
+	}
+	for isGone, err := range flow.Ahead(len(f.Blobs), firstReads, isGone) {
+		if isGone || err != nil {
+			return isGone
+		}
+	}
+	return false
+}
+
 func (b recordBackend) Open(_ http.ResponseWriter, r *http.Request, ns chain.Namespace) (client.Position, error) {
 	if err := b.authorize(r); err != nil {
 		return client.Position{}, err

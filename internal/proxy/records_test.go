@@ -463,3 +463,30 @@ func TestAnOpeningsBodyIsReadBeforeAnythingIsPosted(t *testing.T) {
 		time.Sleep(5 * time.Second)
 	})
 }
+
+func TestAProxyThatBeganAfterARecordsPiecesSaysSoAndStreamsTheRest(t *testing.T) {
+	run(t, func(w *world) {
+		node, ctx := w.links[0].node.Load(), w.t.Context()
+		epoch, large := must(node.OpenEpoch(ctx, "a")).Epoch, randomBytes(2*chain.MaxBlobSize)
+		for _, piece := range chain.NewRecordPayload(1, [][]byte{slices.Clone(large[:chain.MaxBlobSize]), slices.Clone(large[chain.MaxBlobSize:])}).Pieces {
+			form := fmt.Sprintf("--b\r\n\r\n%s\r\n--b--\r\n", piece.Bytes())
+			check(w.t, must(w.HTTP.Post(node.URL+"/v1/namespaces/a/pieces", "multipart/form-data; boundary=b", strings.NewReader(form))).Body.Close())
+		}
+		w.Amend(func(m *chain.Motion) { m.Retention.Duration = 20 * retention })
+		time.Sleep(2 * time.Second)
+		must(node.PostRecord(ctx, "a", epoch, 1, large))
+		must(node.PostRecord(ctx, "a", epoch, 2, []byte("small")))
+		time.Sleep(5 * retention)
+
+		p := w.start()
+		time.Sleep(retention)
+		p.want(http.StatusGone, "The next number is 2", p.do(http.MethodGet, "/v1/namespaces/a/records/1", nil))
+		for query, words := range map[string]string{"from=1": "The next number is 2", "from_height=0": `"number":2`} {
+			stream := must((&http.Client{Transport: p, Timeout: 10 * time.Second}).Get("http://localhost/v1/namespaces/a/records?" + query))
+			if events, _ := io.ReadAll(stream.Body); !strings.Contains(string(events), words) { // The timeout ends a stream that works.
+				w.t.Errorf("%s gets %d: %.300s", query, stream.StatusCode, events)
+			}
+			stream.Body.Close()
+		}
+	}, apitest.Ordered("a"), func(p *chain.Params) { p.Retention.Duration = 4 * retention })
+}

@@ -815,7 +815,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7221](liars-escape-bans-around-a-change-of-charter.md) | Liars escape bans around a change of charter | open |
 | [7222](a-lagging-validators-lying-child-starves-its-followers.md) | A lagging validator's lying child starves its followers | fixed |
 | [7223](a-record-that-came-byte-by-byte-was-free.md) | A record of TLS that came byte by byte was free | fixed |
-| [7260](a-node-can-lack-the-pieces-of-a-celestia-height.md) | A node can lack the pieces of a Celestia height | open |
+| [7260](a-node-can-lack-the-pieces-of-a-celestia-height.md) | A node can lack the pieces of a Celestia height | partly fixed |
 | [7300](a-container-restarted-a-twin.md) | The container's command restarted a node whose key ran elsewhere | fixed |
 | [7301](the-manual-left-out-two-alerts-that-page.md) | The manual left out two alerts that page | fixed |
 | [7100](a-proxy-served-given-up-batches-though-its-nodes-had-the-order.md) | A proxy served given-up batches though its nodes had the order | fixed |
@@ -889,7 +889,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7522](a-dispute-goes-by-the-newest-scope.md) | A dispute goes by the newest scope | fixed |
 | [7523](a-shown-era-opens-a-charters-last-blocks.md) | A shown era opens an expired charter's last blocks to the operator | fixed |
 | [7524](an-era-shown-before-a-hand-over-opened-the-verifier.md) | An era that was shown before a hand-over opened the verifier to a deep order | fixed |
-| [7621](a-celestia-height-outlasts-its-pieces-after-a-raise.md) | A Celestia height outlasts its pieces after a raise of the retention | open |
+| [7621](a-celestia-height-outlasts-its-pieces-after-a-raise.md) | A Celestia height outlasts its pieces after a raise of the retention | partly fixed |
 | [7624](a-proxy-withheld-the-empty-heights-before-its-first.md) | A proxy withheld the empty heights before its first | fixed |
 | [7625](a-batch-landed-in-a-block-without-an-attestation.md) | A batch landed in a block without an attestation | fixed |
 | [7680](a-rollback-hides-a-contract-from-the-posters-host.md) | A rollback hides a contract from the poster's host | fixed |
@@ -1077,7 +1077,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12600](a-rotation-at-a-signer-reported-a-key-that-had-been-at-the-node.md) | A rotation at a signer reported a key that had been at the node | fixed |
 | [12601](an-abandoned-rotation-left-a-key-for-the-next-break-in.md) | An abandoned rotation left a key for the next break-in | fixed |
 | [12001](a-rollback-makes-ended-signatures-valid-again.md) | A rollback makes ended signatures valid again | open |
-| [10601](a-large-record-that-outlives-its-pieces-blocks-its-streams.md) | A large record that outlives its pieces blocks its streams | open |
+| [10601](a-large-record-that-outlives-its-pieces-blocks-its-streams.md) | A large record that outlives its pieces blocks its streams | fixed |
 | [12101](a-handover-after-an-unsigned-order-leaves-the-verifier-stuck.md) | A hand-over after an unsigned order leaves the verifier stuck | open |
 | [10701](later-records-keep-the-due-one-out-of-a-proxy.md) | Later records keep the due one out of a proxy | open |
 | [10503](later-records-keep-the-due-one-out-of-a-nodes-memory.md) | Later records keep the due one out of a node's memory | open |

@@ -1,11 +1,11 @@
 # A Celestia height outlasts its pieces after a raise of the retention
 
 - **Bug:** 7621
-- **State:** open
+- **State:** partly fixed
 - **Found by:** a model that tested the connectors and the proxy
-- **Tests:** `TestACelestiaHeightLastsItsWindowThoughItsPiecesHadAShorterOne`
+- **Tests:** `TestACelestiaHeightLastsItsWindowThoughItsPiecesHadAShorterOne`, `TestASubmitThatSpansARaiseOfTheRetentionIsPostedAnew`, `TestBeforeVersion4ACelestiaHeightSaysThatItsPiecesHaveExpired`
 
-**How it shows.** A charter raises the retention while a `Submit` of several blocks is under way. From the end of the old window to the end of the new one, every node and every new proxy answers 503 for that height. An ev-node that syncs cannot pass it, except at an archive or at a proxy that was running then.
+**How it showed.** A charter raises the retention while a `Submit` of several blocks is under way. From the end of the old window to the end of the new one, every node and every new proxy answers 503 for that height. An ev-node that syncs cannot pass it, except at an archive or at a proxy that was running then.
 
 **Cause.** A payload counts by its manifest's charter, and its pieces are deleted by their own.
 
@@ -14,4 +14,6 @@ It also kept the charter's announcement, so `TestAnUnknownCharterIsNoDamageAndHi
 
 **Rejected.** Not counting such a payload at once. Rollups have derived from those heights, and hosts of two releases would differ.
 
-**Suggested fix, untried.** From a new version of the protocol on, count no payload with a piece from a charter of a shorter retention. `Submit` already posts anew what readers would not count.
+**Fix.** From version 4 on, readers count no payload with a piece from a charter of a shorter retention. A `Submit` that spans a raise gets 503, and its repeat posts new pieces.
+
+**What is left.** Heights of earlier versions keep their payloads. A node now answers 410 for them once the pieces are gone for good, and not 503. Go to version 4 before a raise.

@@ -184,8 +184,8 @@ func (b connectorBackend) Read(ctx context.Context, blobs []chain.Receipt, use f
 	})
 }
 
-// readWith goes by the window of one block alone. Older blobs stay on the disk for a while after their own.
-func (s *server) readWith(ctx context.Context, height uint64, blobs []chain.Receipt, use func(int, []byte) error) error {
+// checkPieces goes by the window of one block alone. Older blobs stay on the disk for a while after their own.
+func (s *server) checkPieces(ctx context.Context, height uint64, blobs []chain.Receipt) error {
 	header, err := s.brief(height)
 	if err != nil {
 		return err
@@ -193,9 +193,19 @@ func (s *server) readWith(ctx context.Context, height uint64, blobs []chain.Rece
 	if err := s.mayAnswer(ctx, bytesAt(store.PlacementIn(header, 0))); err != nil {
 		return err
 	}
-	lacking := refuse(client.ErrUnavailable, "A payload of block %d has older pieces that this node does not hold. Ask another node, or a proxy.", height)
-	if slices.ContainsFunc(blobs, func(blob chain.Receipt) bool { return blob.Height < s.Store.Bounds().Kept }) {
-		return lacking
+	lacking := slices.DeleteFunc(slices.Clone(blobs), func(blob chain.Receipt) bool {
+		standing := s.Store.Standing(blob.Height)
+		return standing != store.Expired && standing != store.Skipped
+	})
+	if len(lacking) > 0 {
+		return s.lacksPiece(height, slices.MinFunc(lacking, func(a, b chain.Receipt) int { return cmp.Compare(a.Height, b.Height) }).Height)
+	}
+	return nil
+}
+
+func (s *server) readWith(ctx context.Context, height uint64, blobs []chain.Receipt, use func(int, []byte) error) error {
+	if err := s.checkPieces(ctx, height, blobs); err != nil {
+		return err
 	}
 	places := make([]store.Placement, len(blobs))
 	for i, blob := range blobs {
@@ -206,12 +216,25 @@ func (s *server) readWith(ctx context.Context, height uint64, blobs []chain.Rece
 		_, err := loadHeld(ctx, s, blobs[i].Height, func(uint64) (none struct{}, _ error) {
 			err := s.peek(ctx, places[i], func(data []byte, _ chain.Hash) error { return use(i, data) })
 			if store.IsAbsent(err) && blobs[i].Height < s.Store.Bounds().Earliest { // A later one is owed, and is fetched.
-				return none, lacking
+				return none, s.lacksPiece(height, blobs[i].Height)
 			}
 			return none, err
 		})
 		return err
 	})
+}
+
+// lacksPiece refuses a payload in a block of the window, whose piece is in an earlier one that this node does not hold.
+// That is final once the other nodes have given it up too, and none of this one's contacts has it.
+func (s *server) lacksPiece(height, piece uint64) error {
+	next, err := s.Store.Brief(piece + 1)
+	withGrace := func(retention time.Duration) time.Duration { return retention + store.Grace(s.Genesis, retention) }
+	if err != nil || !s.isGone(piece, s.bounds()) || s.Genesis.WindowLeftBy(withGrace, next.Anchor(), s.Store.Bounds().Tip) >= 0 {
+		return refuse(client.ErrUnavailable, "A payload of block %d has older pieces that this node does not hold. Ask another node, or a proxy.", height)
+	}
+	p := refuse(client.ErrExpired, "A payload of block %d has expired with its piece in block %d. Only an archive node or a proxy may still have it.", height, piece)
+	p.Height, p.EarliestHeight = piece, s.start()
+	return p
 }
 
 func inTurns(ctx context.Context, count int, read func(i int) error) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/node/connector/records"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -141,6 +142,10 @@ func (b recordBackend) ReceiptsAt(ctx context.Context, ns chain.Namespace, heigh
 		return nil, err
 	}
 	return block.Receipts()
+}
+
+func (b recordBackend) HasExpired(ctx context.Context, f connector.Frame) bool {
+	return errors.Is(b.s.checkPieces(ctx, f.LastsWith, f.Blobs), client.ErrExpired)
 }
 
 // Era is that of the order in force, which is known before its first block.

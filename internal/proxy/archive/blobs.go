@@ -35,6 +35,18 @@ func (a *Archive) Blob(ctx context.Context, height uint64, commitment chain.Hash
 	return nil, l.err()
 }
 
+// Precedes reports whether a piece of the manifest at a height is known to lie before the archive's first block.
+func (a *Archive) Precedes(ctx context.Context, height uint64, piece chain.Hash) (bool, error) {
+	if p := a.snapshot(); p.Start <= 1 || height < p.Start || !p.Held.hasAll(Range{p.Start, height}) {
+		return false, errors.New("the archive has all blocks before it, or a gap that may have it")
+	}
+	l := &lookup{Archive: a, sought: piece[:], began: time.Now()}
+	if listedAt := l.find(ctx, height); errors.Is(l.err(), ErrLacks) && listedAt < a.snapshot().Start {
+		return true, nil
+	}
+	return false, l.err()
+}
+
 // needsRepair takes an error of a [lookup]. A blob's hash fixes its bytes, so another copy of an unreadable one loses nothing.
 func needsRepair(err error) bool { return errors.Is(err, ErrLacks) || errors.Is(err, errUnreadable) }
 

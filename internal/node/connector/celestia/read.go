@@ -15,6 +15,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/node/reply"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // decodeParams reports whether a call has just these parameters.
@@ -111,15 +112,13 @@ func (e *exchange) frameOf(block connector.Block, receipt chain.Receipt) (frame 
 	if !receipt.MayBeManifest() {
 		return connector.BlobFrame(receipt), true, nil
 	}
-	ch := e.Host.Genesis.CharterAt(receipt.Height)
-	maxAge := min(2*ch.RetryWindow(), ch.Retention.Duration/2) // A retry may reuse pieces for one retry window.
-	if ch.Version < chain.MovingWindowVersion {
-		maxAge = min(maxAge, ch.Genesis.Retention.Duration/2)
-	}
+	maxAge, lowest := limitsOfPieces(e.Host.Genesis, block.Header())
 	m, err := e.Host.Manifest(e.R.Context(), receipt)
 	if err == nil && !m.Marked { // Its age comes first, because it can name any block, also one that this host lacks.
 		oldest := slices.MinFunc(m.Pieces, func(a, b chain.Piece) int { return cmp.Compare(a.Height, b.Height) })
-		if counts, err = e.isWithin(oldest.Height, block.Header(), maxAge); !counts {
+		if oldest.Height < lowest {
+			return frame, false, nil
+		} else if counts, err = e.isWithin(oldest.Height, block.Header(), maxAge); !counts {
 			return frame, false, e.Host.Failure(err)
 		}
 	}
@@ -128,11 +127,26 @@ func (e *exchange) frameOf(block connector.Block, receipt chain.Receipt) (frame 
 	}
 	if errors.Is(err, client.ErrNotFound) {
 		return connector.BlobFrame(receipt), true, nil
-	} else if err != nil || !m.Marked || maxAge >= ch.LongestRetryWindow() { // The validators allow no more.
+	} else if err != nil || !m.Marked || lowest == 0 && maxAge >= e.Host.Genesis.CharterAt(receipt.Height).LongestRetryWindow() { // The validators allow no more.
 		return frame, err == nil, err
 	}
-	counts, err = e.areWithin(frame.Blobs, block, maxAge)
+	counts, err = e.areWithin(frame.Blobs, block, maxAge, lowest)
 	return frame, counts, e.Host.Failure(err)
+}
+
+// limitsOfPieces returns how old the pieces of a payload in a block may be, and from which height on.
+// From version 4 on, nodes hold all pieces that count for as long as the block's window, unless that is so short that no large payload would count.
+func limitsOfPieces(g *chain.Genesis, h *chain.Header) (maxAge time.Duration, lowest uint64) {
+	ch := g.CharterAt(h.Height)
+	maxAge = min(2*ch.RetryWindow(), ch.Retention.Duration/2) // A retry may reuse pieces for one retry window.
+	switch {
+	case ch.Version < chain.MovingWindowVersion:
+		return min(maxAge, g.Retention.Duration/2), 0
+	case ch.Version < chain.Version4:
+		return maxAge, 0
+	}
+	forLargest := time.Duration(2*chain.MaxPayloadSize/ch.MaxBlockBytes()) * ch.BlockInterval.Duration
+	return min(maxAge, max(store.Grace(g, ch.Retention.Duration), forLargest)), g.RaisedAt(h)
 }
 
 // isWithin reports whether a height is that of a block, or of one up to some time before it.
@@ -152,8 +166,8 @@ func (e *exchange) isWithin(height uint64, block *chain.Header, age time.Duratio
 	}
 }
 
-// areWithin reports whether some blobs are all in a block, or in those up to some time before it.
-func (e *exchange) areWithin(blobs []chain.Receipt, block connector.Outline, age time.Duration) (bool, error) {
+// areWithin reports whether some blobs are all in a block, or in those from a height on and up to some time before it.
+func (e *exchange) areWithin(blobs []chain.Receipt, block connector.Outline, age time.Duration, lowest uint64) (bool, error) {
 	blobs = slices.Clone(blobs)
 	back := func(i int) (connector.Outline, error) {
 		if i == 0 {
@@ -161,7 +175,7 @@ func (e *exchange) areWithin(blobs []chain.Receipt, block connector.Outline, age
 		}
 		return e.Host.Outline(e.R.Context(), e.namespace, block.Header().Height-uint64(i))
 	}
-	for earlier, err := range connector.Ahead(e.Host, int(block.Header().Height), back) {
+	for earlier, err := range connector.Ahead(e.Host, int(block.Header().Height+1-max(lowest, 1)), back) {
 		if err != nil || earlier.Header().Elapsed < block.Header().Elapsed-age {
 			return false, err
 		}

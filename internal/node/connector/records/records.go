@@ -38,6 +38,9 @@ type Backend interface {
 	// that the host has. It yields none before it first waits, and again every few seconds while it waits.
 	Receipts(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[Batch, error]
 
+	// HasExpired reports whether a piece of a payload is known to be gone for good.
+	HasExpired(ctx context.Context, f connector.Frame) bool
+
 	// Era returns the latest that the host knows of. It makes no request.
 	Era() chain.Era
 }
@@ -159,13 +162,16 @@ func (s server) getPosition(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s server) getRecord(w http.ResponseWriter, r *http.Request) error {
-	_, frame, err := s.find(r)
+	own, frame, err := s.find(r)
 	if err != nil {
 		return err
 	}
 	uncached := *s.Host // After a rollback the number means other bytes.
 	uncached.AllowCaching = nil
-	return uncached.Send(w, r, frame)
+	if err = uncached.Send(w, r, frame); mayHaveExpired(err) && own.Manifest && s.log.HasExpired(r.Context(), frame) {
+		return refuseExpired(own, err)
+	}
+	return err
 }
 
 func (s server) getReceipt(w http.ResponseWriter, r *http.Request) error {
@@ -202,7 +208,7 @@ func (s server) find(r *http.Request) (own chain.Receipt, _ connector.Frame, _ e
 	return receipts[i], frame, err
 }
 
-// frameOf reads a payload in the window of its manifest, so that a log expires from its start and never has a hole.
+// frameOf reads a payload in the window of its manifest, so that a log expires from its start while the host holds the pieces.
 func (s server) frameOf(ctx context.Context, own chain.Receipt) (connector.Frame, error) {
 	if !own.Manifest {
 		return connector.BlobFrame(own), nil

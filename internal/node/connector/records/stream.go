@@ -150,8 +150,11 @@ func (t *stream) followInEra(ctx context.Context, era chain.Era, onlyBegins bool
 			return t.flush()
 		}
 		due := slices.DeleteFunc(batch.Receipts, t.passesOver)
+		if t.from == 0 && t.next == 0 && t.at.anchor.Height == 0 { // It asked for the first height, and has had no event.
+			due = t.withoutExpired(ctx, due)
+		}
 		for run := range runsOf(due) {
-			if err := t.send(ctx, run); err != nil {
+			if err := t.sendUntilExpired(ctx, run); err != nil {
 				return err
 			}
 		}
@@ -331,7 +334,7 @@ func (e *event) Write(p []byte) (int, error) {
 		return 0, nil
 	}
 	t, r := e.stream, e.receipt
-	id := place{anchor: chain.Ancestor{Height: r.Height, Hash: r.BlockHash}, index: r.Index, number: r.Number}
+	id := placeOf(chain.Receipt(r))
 	if e.data == nil {
 		fields, err := json.Marshal(r)
 		if err != nil {
