@@ -111,3 +111,13 @@ The median is 1.7 times the limit, and the p99 1.8 to 2.3 times.
 | A post waits for the block before its own | 0.28 to 0.31 s from a validator to the seal | Sealing on the polka pays only after that rule |
 | A bare quorum waits for its slowest member three times a height | Each vote takes 0.23 s, where the farthest hop takes 0.11. In the first run the last voter was nearly always one of four VMs, of which one had lost 63% of its time | Nothing. It needs machines that keep their cores, to tell the product's share |
 | One dealer's uplink | At 60 MB/s a block took 0.8 s from its first row to the median prevote, and dealing begins only at the parent's seal | Nothing yet. Deal two heights ahead, or fewer shards |
+
+## The questions on capacity
+
+One machine plays a quarter of the bytes among 15 validators, and is short of processors at twice the load. It has neither the cold sessions of 120 validators nor regions of 80 followers. So these need the full size:
+
+1. At 60 MB/s, do validators wait for one dealer, or does the dealer wait for posts?
+2. Do the changes that gain in the simulator carry 60 MB/s for three minutes, and then 75? What gives way next?
+3. Is an outage's backlog gone in its own time, and are healthy waits as they were?
+
+A trial among ten validators and 15 followers comes first, since the scripts have new jobs.
