@@ -36,8 +36,14 @@ func newNamespace(address netip.Addr) (*namespace, error) {
 	return ns, nil
 }
 
+// enter fails once the namespace is closed, and keeps it open meanwhile.
 func (ns *namespace) enter() error {
-	return os.NewSyscallError("setns", unix.Setns(int(ns.handle.Fd()), unix.CLONE_NEWNET))
+	handle, err := ns.handle.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := handle.Control(func(fd uintptr) { err = unix.Setns(int(fd), unix.CLONE_NEWNET) })
+	return errors.Join(closed, os.NewSyscallError("setns", err))
 }
 
 // replaceSocket puts a new TCP socket of the namespace in the place of another.
