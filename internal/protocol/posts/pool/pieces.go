@@ -35,9 +35,10 @@ type conduct struct {
 // conducts has that of each gateway.
 type conducts map[chain.PublicKey]conduct
 
-// judge takes a block, before its posts are answered. Pieces whose gateway has had its blocks go to
-// the others if this one had room for them and has less from that gateway than the slowest link gives,
-// has none of this node's pieces, or is the second to leave them behind later ones.
+// judge takes a block, before its posts are answered. Pieces whose gateway has had its blocks go to the others if those blocks
+// have all shown it to be idle, or if this is the second to leave them behind later ones.
+//
+// One poor block proves nothing against the pieces that wait in line at a busy gateway. Their copies would only make every line longer.
 func (cs conducts) judge(posts []*Post, b *block, now time.Time) {
 	alone, lastServed := slices.DeleteFunc(slices.Clone(posts), func(post *Post) bool { return !post.goesOnce() || len(post.gateways) == 0 }), -1
 	served := map[chain.PublicKey]int{}
@@ -48,8 +49,12 @@ func (cs conducts) judge(posts []*Post, b *block, now time.Time) {
 	}
 	isServed := slices.ContainsFunc(posts, func(post *Post) bool { return post.pieces && b.overlaps(post.Pending()) })
 	for i, post := range alone {
-		isPassedOver := b.hadRoomFor(post) && served[post.gateways[0].key] < order.LeastGiven || !isServed || post.overtaken
-		post.passes, post.overtaken = post.passes+1, post.overtaken || i < lastServed
+		post.passes, post.idle = post.passes+1, post.idle+1
+		if isServed && (served[post.gateways[0].key] >= order.LeastGiven || !b.hadRoomFor(post)) {
+			post.idle = 0
+		}
+		isPassedOver := post.idle >= withheldAfter || post.overtaken
+		post.overtaken = post.overtaken || i < lastServed
 		if post.queued { // It waits its turn at the gateway, and others overtake it there.
 			isPassedOver = post.passes >= queuedBlocks || post.passes >= idleBlocks && cs[post.gateways[0].key].height+idleBlocks <= b.header.Height
 		}

@@ -1,10 +1,13 @@
 package pool_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -96,6 +99,45 @@ func TestInABacklogPiecesGoToTheOthersABlockAfterTheyAreOvertaken(t *testing.T) 
 	for _, i := range []int{0, 1, 2, 3, 4, 5, 7, 8} {
 		n.expectHandovers("")
 		n.blockAfter(500*ms, append(pool.Refs("b", n.NewBlobs(59)), pieces[i].Ref("a"))...)
+	}
+	n.expectHandovers("1 2")
+}
+
+// mebibyte returns so much of full blobs, which differ for each mark.
+func mebibyte(mark byte) (pieces []chain.Blob) {
+	for i := range byte(8) {
+		pieces = append(pieces, chaintest.Blob(bytes.Repeat([]byte{mark, i}, chain.MaxBlobSize/2)))
+	}
+	return pieces
+}
+
+// The last pieces wait for seven blocks. One of those is empty, and each of the others takes a MiB from their gateway.
+func TestPiecesThatWaitInLineAtABusyGatewayGoToNoOther(t *testing.T) {
+	n, _ := newLargeNode(t)
+	var posts [][]chain.Blob
+	for i := range byte(7) {
+		pieces := mebibyte(i)
+		n.postPieces(pieces...)
+		posts = append(posts, pieces)
+	}
+	if handed, _ := n.HandOver(n, gateways, 1, 0); len(handed) != len(posts) {
+		t.Fatalf("it hands over %d posts", len(handed))
+	}
+	for _, pieces := range [][]chain.Blob{posts[0], posts[1], posts[2], posts[3], nil, posts[4], posts[5]} {
+		n.blockAfter(400*ms, pool.Refs("a", pieces)...)
+		n.expectHandovers("")
+	}
+}
+
+func TestABusyGatewayHoldsPiecesBackForFourBlocksAtMost(t *testing.T) {
+	n := handedOnce(t)
+	for i := range byte(4) {
+		pieces := mebibyte(i)
+		n.postPieces(pieces...)
+		if handed, _ := n.HandOver(n, gateways, 1, 0); len(handed) != 1 {
+			t.Fatalf("after %d blocks it hands over %d posts", i, len(handed))
+		}
+		n.blockAfter(400*ms, pool.Refs("a", pieces)...)
 	}
 	n.expectHandovers("1 2")
 }
