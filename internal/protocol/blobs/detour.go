@@ -12,7 +12,7 @@ import (
 
 const (
 	// DetourHeights is how many heights before its turn a proposer may have its neighbours fetch for it.
-	DetourHeights = 4
+	DetourHeights = 6
 	// leastNeighbours is how many it takes for that to be worth the second hop.
 	leastNeighbours = 4
 )

@@ -17,8 +17,8 @@ import (
 // givenHeights is for how many heights above its tip a validator keeps what it is given. An ingress validator may be a block ahead.
 const givenHeights = blobs.DetourHeights
 
-// A batch that needs longer to travel is given to a turn up to farHeights ahead. A validator fetches for farTurns of those.
-const farHeights, farTurns = 256, 3
+// A batch that needs longer to travel is given to a turn from leastFar to farHeights ahead. A validator fetches for farTurns of those.
+const leastFar, farHeights, farTurns = 4, 256, 3
 
 // prefetcher fetches the posts that ingress validators have given to this validator's coming turns. No earlier turn
 // wants them, so it need not know what those take. The [Fetcher] takes a turn over once its parent is sealed.

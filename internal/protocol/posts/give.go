@@ -50,7 +50,7 @@ func (g *giver) lead(charter *chain.Charter, r pool.Ranked) (travel time.Duratio
 		return 0, 0
 	}
 	travel = min(time.Duration(chain.SizeOf(r.Refs))*timing.PerByte<<min(m.times, 9)/2, charter.PostLifetime()/4)
-	if heights = min(givenHeights+uint64(travel/max(g.gap, time.Millisecond)), farHeights-order.BatchHeights); m.isCrowdedOut {
+	if heights = min(leastFar+uint64(travel/max(g.gap, time.Millisecond)), farHeights-order.BatchHeights); m.isCrowdedOut {
 		heights += -(g.tip.Height + heights) % order.BatchHeights
 	}
 	return max(travel, time.Duration(heights)*g.gap), heights

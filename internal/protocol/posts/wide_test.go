@@ -3,6 +3,7 @@ package posts_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -155,9 +156,21 @@ func TestALargePayloadIsDividedBetweenTwoTurns(t *testing.T) {
 	n := newWideNode(t, wideIngress)
 	n.Wait(ms)
 	n.postPieces(8)
-	n.expectGiven(4, 2)
+	if posts, hurried := n.given(); !maps.Equal(posts, map[uint64]int{4: 2, 5: 6}) || !slices.Equal(hurried, []uint64{2, 3, 4}) {
+		t.Fatalf("it gives %v, and hurries %v", posts, hurried)
+	}
 	n.commit(300*ms, "a")
-	n.expectGiven(5, 6)
+	n.expectGiven(0, 0)
+}
+
+func TestInABacklogATurnThatIsAboutToSealIsGivenNoMore(t *testing.T) {
+	n := newWideNode(t, wideIngress)
+	n.commit(time.Second, "other", n.fullBlobs(60)...)
+	n.postPieces(1)
+	n.expectGiven(5, 1)
+	n.Wait(1500 * ms) // The turn of height 5 should seal two seconds after the last commit.
+	n.postPieces(1)
+	n.expectGiven(6, 1)
 }
 
 // gives has an ingress validator give a turn so many posts of four pieces.
@@ -253,7 +266,7 @@ func TestInABacklogNoTwoTurnsInARowAreGivenTheSameBatch(t *testing.T) {
 		}
 	}
 	for _, heights := range turns {
-		if len(heights) != 1 || heights[0] < 5 {
+		if len(heights) != 2 || heights[0] < 5 || (heights[0]+heights[1])%2 != 0 {
 			t.Errorf("a post is offered for the heights %v", heights)
 		}
 	}
