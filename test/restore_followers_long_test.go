@@ -62,6 +62,25 @@ func expectAWaitForTheFollower(t *testing.T, n *harness.Network) {
 	}
 }
 
+// goOnWithTheFollowersBlocks starts the follower. The validators fetch its blocks, refuse a recovery, and go on by an order that keeps all.
+func goOnWithTheFollowersBlocks(t *testing.T, n *harness.Network, saved []chain.Receipt) {
+	n.Start(n.Followers...)
+	tip := n.Status(n.Followers[0]).Height
+	for _, p := range n.Validators {
+		n.WaitStatus(p, "has the blocks, and asks for an order", func(s client.Status) bool {
+			return s.Height >= tip && strings.Contains(s.Reason, "if the quorum still needs it, see 'Giving up blocks'") && !strings.Contains(s.Reason, "barge recover")
+		})
+	}
+	if out, err := harness.Barge(t, "recover", "--home", string(n.Validators[0].Dir)); err == nil || !strings.Contains(out+err.Error(), "after barge restore") {
+		t.Errorf("barge recover ends with %v:\n%s", err, out)
+	}
+	n.Kill(n.Followers...)
+	giveOrder(t, n, n.Followers, n.Followers)
+	n.Start(n.Followers...)
+	recoverAt(t, n, tip+3, n.All)
+	n.Check(saved, n.All...)
+}
+
 func TestValidatorsThatAreAllRestoredByTheRunbookWaitForALateFollower(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, harness.Size(4, 1))
@@ -75,9 +94,7 @@ func TestValidatorsThatAreAllRestoredByTheRunbookWaitForALateFollower(t *testing
 	if err == nil || !strings.Contains(out+err.Error(), "could fork the chain") {
 		t.Fatalf("below the last receipt barge resume ends with %v:\n%s", err, out)
 	}
-	n.Start(n.Followers...)
-	recoverAt(t, n, n.Status(n.Followers[0]).Height+3, n.All)
-	n.Check(saved, n.All...)
+	goOnWithTheFollowersBlocks(t, n, saved)
 }
 
 // The state folder is lost too, and no store is restored. Without the list, that would look like a launch.
@@ -99,9 +116,7 @@ func TestTheBackupOfAHomeAloneRemembersTheFollowers(t *testing.T) {
 	}
 	n.Start(n.Validators...)
 	expectAWaitForTheFollower(t, n)
-	n.Start(n.Followers...)
-	recoverAt(t, n, n.Status(n.Followers[0]).Height+3, n.All)
-	n.Check(saved, n.All...)
+	goOnWithTheFollowersBlocks(t, n, saved)
 }
 
 // The node's settings survive, so only the signer's restore can leave a note. The signer is a quorum by itself.

@@ -63,6 +63,8 @@ type Config struct {
 	Restored []Restore
 	// Resumes has the operator run barge resume at every validator that waits. HasNotes has each restore leave its note.
 	Resumes, HasNotes bool
+	// Recovers has the operator run barge recover there too. FromBackup makes the notes those of barge restore.
+	Recovers, FromBackup bool
 	// Mortal dies for good, at any time before the network turns timely.
 	Mortal int
 	// SpareRounds is how many honest proposers' rounds that begin on a timely network may fail.

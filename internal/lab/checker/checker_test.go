@@ -131,6 +131,21 @@ func TestOnlyTheNotesOfRestoresKeepTheOperatorFromForkingTheChain(t *testing.T) 
 	}
 }
 
+// Three that have precommitted a block are restored. All four answer, and the operator runs both commands.
+func TestValidatorsFromBackupsSignNothingAgainBesideAWitness(t *testing.T) {
+	for _, fromBackup := range []bool{true, false} {
+		t.Run(fmt.Sprint("from backups ", fromBackup), func(t *testing.T) {
+			t.Parallel()
+			c := withRestores(1, Restore{0, Nobody}, Restore{1, Nobody}, Restore{2, Nobody})
+			c.Resumes, c.Recovers, c.HasNotes, c.FromBackup = true, true, true, fromBackup
+			r := Check(c)
+			if t.Logf("%d states: %s", r.States, r.Failure); fromBackup != (r.Failure == "") {
+				t.Error("the search does not end as it should")
+			}
+		})
+	}
+}
+
 // The search tries only small batches. Here validators get any mixture of what has been sent and what the liar
 // could sign, as one that forgets nothing would hold it, and must do nothing that the search has not found.
 func TestLargerBatchesCauseNothingNew(t *testing.T) {

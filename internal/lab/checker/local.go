@@ -121,6 +121,10 @@ func (r *runner) move(from localID, batch []message, e event) *move {
 		if t.shakeHands(); t.runner.Resumes {
 			t.resume()
 		}
+		if t.runner.Recovers && t.restored && !t.done && t.voter.Handshake().Recover(t, t.runner.namedLost()) {
+			t.changed = true
+			t.shakeHands()
+		}
 	case restart:
 		t.restart()
 	case putBack:

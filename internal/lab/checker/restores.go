@@ -20,7 +20,7 @@ type Restore struct {
 // putBack boots on an empty disk, with a start that is not proved.
 func (t *turn) putBack() {
 	t.runner.disk.frames, t.held, t.restored = nil, 0, true
-	t.bootWith(voter.Start{Restored: t.runner.HasNotes})
+	t.bootWith(voter.Start{Restored: t.runner.HasNotes, FromBackup: t.runner.FromBackup})
 	t.changed = true
 	t.run()
 }

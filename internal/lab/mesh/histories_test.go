@@ -110,16 +110,24 @@ func TestARebootedQuorumGoesOnWithoutTheOperator(t *testing.T) {
 	histories{committers: everybody, returning: firstThree, rebooted: firstThree}.judge(t, known.Open(t, 5023, "stalls"))
 }
 
-// Validator 2 returns as from barge restore. Validator 3 lies that it is where 1 is, which was down, and 0 is named as lost.
 func TestARecoveryBesideALiarReplacesNoBlock(t *testing.T) {
-	bug, w := known.Open(t, 5003, "forks"), running(t)
+	recoverBesideALiar(t, t, restorenote.Note{Since: 1})
+}
+
+func TestTheRecoveryOfAnEmptyHomeBesideALiarReplacesNoBlock(t *testing.T) {
+	recoverBesideALiar(t, known.Open(t, 5003, "forks"), restorenote.Note{})
+}
+
+// Validator 2 returns with nothing but a note. Validator 3 lies that it is where 1 is, which was down, and 0 is named as lost.
+func recoverBesideALiar(t *testing.T, bug testing.TB, note restorenote.Note) {
+	w := running(t)
 	w.stop(1)
 	past := w.backup(3)
 	w.await("later blocks", func() bool { return w.tip(0) >= 7 })
 	w.isolate(0)
 	w.powerOff(2)
 	w.wipe(2)
-	w.must(restoreNoteOn(w.machines[2].disk).Write(restorenote.Note{Since: 1}))
+	w.must(restoreNoteOn(w.machines[2].disk).Write(note))
 	w.restoreWithMemory(3, past)
 	w.start(1, 2)
 	w.connect(1, 2, 3)

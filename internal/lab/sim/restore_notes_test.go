@@ -156,13 +156,16 @@ func TestRestoredValidatorsGoOnBelowAnAbsentFollowerOnlyByAnOrder(t *testing.T) 
 						n.process.cutPower(time.Second)
 					}
 					r.expectARefusal(follower)
+					committed := r.height()
 					if isLost {
 						r.giveUpTheBlocksOf(follower)
 					}
-					w.barriers = nil
+					if w.barriers = nil; !isLost {
+						w.expectARefusalBesideWitnesses(validators)
+					}
 					r.revive()
-					if r.grow(2); isLost != (r.last.Era > 0) {
-						w.fail("the chain is in era %d", r.last.Era)
+					if r.grow(2); r.last.Era == 0 || isLost != (r.last.Height < committed) {
+						w.fail("order %d keeps %d of %d blocks", r.last.Era, r.last.Height, committed)
 					}
 					for _, n := range validators {
 						if note := must(restoreNoteOn(n.disk).Read(0)); note.Since != 0 {
@@ -252,32 +255,59 @@ func TestOneRestoredValidatorNeedsNoOperator(t *testing.T) {
 	})
 }
 
-// The one validator that was not restored has been down since the backups, and those remember no follower.
+// restoreBesideALaggard puts three validators back. The fourth has been down since the backups, and those remember no follower.
+// It returns a complaint if a recovery lets one of them vote below the blocks of the absent follower.
+func restoreBesideALaggard(w *world, restore func(*node)) error {
+	restored, witness, follower := w.nodes[:3], w.nodes[3], w.nodes[4]
+	r := &restorer{ledger: newLedger(w)}
+	w.cutOff(follower)
+	r.grow(3)
+	w.backUpAll()
+	witness.process.kill(time.Hour)
+	w.barriers = nil
+	w.until("the follower has later blocks", func() bool { return follower.tip() >= 10 })
+	w.cutOff(follower)
+	for _, n := range restored {
+		restore(n)
+		r.excuse(n)
+	}
+	w.run(2 * time.Second)
+	witness.start(nil)
+	w.run(20 * time.Second)
+	restored[0].process.recoverWithout(nil) // A second recovery would make the quorum.
+	w.run(5 * time.Second)
+	if w.witness.audit = audit.New(w.chain.Genesis); restored[0].process.replica.Status().Voting {
+		return fmt.Errorf("%s votes again above block %d, and the chain has %d", restored[0], restored[0].tip(), follower.tip())
+	}
+	return nil
+}
+
 func TestRestoredValidatorsDoNotGoOnBesideAWitnessThatHasMissedBlocks(t *testing.T) {
+	t.Parallel()
+	stage(t, plain(1, 4, 1), func(w *world) {
+		if err := restoreBesideALaggard(w, func(n *node) { w.restoreByCommand(n, n.backup) }); err != nil {
+			w.fail("%v", err)
+		}
+		w.expectARefusalBesideWitnesses(w.nodes[:3], w.nodes[4])
+	})
+}
+
+func (w *world) expectARefusalBesideWitnesses(restored []*node, away ...*node) {
+	for range 5 {
+		w.goOnAtAnyCost(away...)
+		w.run(3 * time.Second)
+	}
+	w.expectAWait("if the quorum still needs it, see 'Giving up blocks'", restored...)
+}
+
+func TestHomesThatAreRebuiltByHandDoNotGoOnBesideAWitnessThatHasMissedBlocks(t *testing.T) {
 	t.Parallel()
 	bug := known.Open(t, 12450, "votes again")
 	stage(t, plain(1, 4, 1), func(w *world) {
-		restored, witness, follower := w.nodes[:3], w.nodes[3], w.nodes[4]
-		r := &restorer{ledger: newLedger(w)}
-		w.cutOff(follower)
-		r.grow(3)
-		w.backUpAll()
-		witness.process.kill(time.Hour)
-		w.barriers = nil
-		w.until("the follower has later blocks", func() bool { return follower.tip() >= 10 })
-		w.cutOff(follower)
-		for _, n := range restored {
+		bug.Check(restoreBesideALaggard(w, func(n *node) {
 			w.restoreByCommand(n, n.backup)
-			r.excuse(n)
-		}
-		w.run(2 * time.Second)
-		witness.start(nil)
-		w.run(20 * time.Second)
-		restored[0].process.recoverWithout(nil) // A second recovery would make the quorum.
-		if w.run(5 * time.Second); restored[0].process.replica.Status().Voting {
-			bug.Errorf("%s votes again above block %d, and the chain has %d", restored[0], restored[0].tip(), follower.tip())
-		}
-		w.witness.audit = audit.New(w.chain.Genesis)
+			check(restoreNoteOn(n.disk).Write(restorenote.Note{}))
+		}))
 	})
 }
 

@@ -69,7 +69,7 @@ func (n *node) obeyRecovery(ctx context.Context, patience time.Duration) error {
 func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience time.Duration) (failure string) {
 	isSound := func() bool {
 		s := n.view.status()
-		return s.Voting && !strings.Contains(s.Reason, "barge recover") && !n.isBeyondRecovery(ctx) && ctx.Err() == nil
+		return s.Voting && !strings.Contains(s.Reason, "barge recover") && !n.askOperator(ctx, (*validator.Operator).IsBeyondRecovery) && ctx.Err() == nil
 	}
 	_ = n.takeSignersRefusal() // An earlier one is not about this order.
 	needed, refused := make(chan bool, 1), make(chan string, 1)
@@ -110,7 +110,9 @@ func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience 
 		return refusal.Error()
 	} else if wait := n.Status().Wait; wait != nil && wait.Restored {
 		return "too many validators were restored, and no recovery gives up the blocks that an absent node may have: " + reason
-	} else if n.isBeyondRecovery(ctx) {
+	} else if n.askOperator(ctx, (*validator.Operator).NeedsOthers) {
+		return "after barge restore it cannot know which blocks its forgotten votes have decided, and no recovery gives those up: " + reason
+	} else if n.askOperator(ctx, (*validator.Operator).IsBeyondRecovery) {
 		return "it knows that the chain went further than any peer shows, and no recovery gives that up: " + reason + ". " + givingUp
 	}
 	return "it still does not vote, and the order is withdrawn: " + reason +
@@ -124,15 +126,15 @@ func (n *node) takeSignersRefusal() error {
 	return n.signer.TakeRefusal()
 }
 
-// isBeyondRecovery asks the loop. The status cannot tell, since such a validator may take part in the rounds.
-func (n *node) isBeyondRecovery(ctx context.Context) bool {
+// askOperator asks the loop. The status cannot tell, since a validator that is beyond recovery may take part in the rounds.
+func (n *node) askOperator(ctx context.Context, question func(*validator.Operator) bool) bool {
 	answer := make(chan bool, 1)
-	n.call(func() { answer <- n.role() == home.Validator && n.replica.Operator().IsBeyondRecovery() })
+	n.call(func() { answer <- n.role() == home.Validator && question(n.replica.Operator()) })
 	select {
 	case <-ctx.Done():
 		return false
-	case isBeyond := <-answer:
-		return isBeyond
+	case isSo := <-answer:
+		return isSo
 	}
 }
 

@@ -43,6 +43,9 @@ func (o *Operator) Recover(lost chain.Set) bool { return o.voter.Handshake().Rec
 // IsBeyondRecovery reports whether a recovery is refused, since it would give up a committed block or an order.
 func (o *Operator) IsBeyondRecovery() bool { return o.voter.Handshake().IsBeyondRecovery(o.world) }
 
+// NeedsOthers reports whether that is because barge restore has put this validator back.
+func (o *Operator) NeedsOthers() bool { return o.voter.Handshake().NeedsOthers() }
+
 func (o *Operator) onRecoveryRequest(p *peers.Peer, m *wire.RecoveryRequest) {
 	o.noteIfEmpty()
 	o.starts[p.Index()] = askedStart{m.Start, o.env.Now(), m.LacksWitnesses}

@@ -23,6 +23,8 @@ type Start struct {
 	LaterEra          chain.Era
 	// Restored says that it has the note of a restore or of a lost record, and no order has been made since.
 	Restored bool
+	// FromBackup says that barge restore has written that note.
+	FromBackup bool
 	// Contacts are the nodes that it is set to dial.
 	Contacts []wire.Contact
 	// Followers are those that it had lately heard from, as far as its disk remembers.

@@ -23,6 +23,8 @@ type Note struct {
 	Since chain.Era `json:"since"`
 	// StoreOnly says that the node has only lost its store. A validator's signing record makes up for that.
 	StoreOnly bool `json:"store_only,omitempty"`
+	// Found says that the node has noticed the loss by itself. Otherwise barge restore has written the note.
+	Found bool `json:"found,omitempty"`
 }
 
 // HoldsIn reports whether the note counts under the order of an era. An order that was made after the loss has given up all that the node may have had.
@@ -47,7 +49,8 @@ func (c Copies) Read(present chain.Era) (note Note, err error) {
 		if failure != nil || found.Since == 0 {
 			found, err = Note{Since: present}, errors.Join(err, errors.New(c.FS.PathJoin(folder, Name)+" cannot be read"), failure)
 		}
-		note = Note{max(note.Since, found.Since), found.StoreOnly && (note.StoreOnly || note.Since == 0)}
+		isFirst := note.Since == 0
+		note = Note{max(note.Since, found.Since), found.StoreOnly && (note.StoreOnly || isFirst), found.Found && (note.Found || isFirst)}
 	}
 	return note, err
 }
@@ -96,7 +99,7 @@ type Kept struct {
 
 // Take durably notes a loss that has been found under the order of an era.
 func (k *Kept) Take(era chain.Era, storeOnly bool) error {
-	if k.Note = (Note{era + 1, storeOnly}); k.Present != nil {
+	if k.Note = (Note{era + 1, storeOnly, true}); k.Present != nil {
 		k.Since = max(k.Since, k.Present())
 	}
 	return k.Copies.Write(k.Note)
@@ -104,7 +107,7 @@ func (k *Kept) Take(era chain.Era, storeOnly bool) error {
 
 // Adopt durably takes over the note of a validator's signer, whose date may be zero, unless its own says as much.
 func (k *Kept) Adopt(since chain.Era) error {
-	if since == 0 || since <= k.Since && !k.StoreOnly {
+	if since == 0 || since <= k.Since && !k.StoreOnly && !k.Found {
 		return nil
 	}
 	k.Note = Note{Since: since}
