@@ -36,10 +36,10 @@ func (o Order) appendClaim(b []byte) []byte {
 func (o Order) Append(b []byte) []byte { return append(o.appendClaim(b), o.Signature[:]...) }
 
 // DecodeOrder is the inverse of [Order.Append].
-func DecodeOrder(data []byte) (Order, error) {
-	return decode(data, "order", func(r *reader) Order {
-		return Order{Era: Era(r.uint64()), Height: r.uint64(), Hash: r.hash(), Earliest: r.uint64(), Ancestry: r.hash(), Branch: Era(r.uint64()), Signature: r.signature()}
-	})
+func DecodeOrder(data []byte) (Order, error) { return decode(data, "order", readOrder) }
+
+func readOrder(r *reader) Order {
+	return Order{Era: Era(r.uint64()), Height: r.uint64(), Hash: r.hash(), Earliest: r.uint64(), Ancestry: r.hash(), Branch: Era(r.uint64()), Signature: r.signature()}
 }
 
 // IsSigned reports whether the order has a signature, valid or not.

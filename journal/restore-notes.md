@@ -32,6 +32,22 @@ We also first held a recovery back whenever any answer knew of more. Three valid
 - A quorum of one that was restored needs a follower that was not, or an order.
 - A clock that is wrong at the restore moves the note's date. If it is ahead, no order ends the note until that date. If it is behind the last order, that order ends it.
 
+## No recovery after barge restore
+
+Both ways in which such a wait ends could still fork. A witness [may have missed the last blocks](bugs/a-witness-that-missed-the-last-blocks-lets-restored-validators-go-on.md), and a proved third [may be a liar and a laggard](bugs/one-restored-machine-beside-a-liar-forks-the-chain.md). A block can be hidden whenever the restored, the absent and f liars make a quorum. So it is safe to go on only if the validators that answer, and were not restored, are a quorum. But those need no recovery.
+
+| Option | Result |
+|---|---|
+| A witness must have run without a break since its last block | It may have been cut off |
+| All remembered followers must answer | One may have joined later, and among 400 one is always down |
+| An order if the restored are a quorum, and no `--lost` | Leaves two restored validators of four beside a liar and a laggard |
+| An order after every lost record that the quorum needs | Safe, but ends `barge recover`, which is released and promised |
+| **No recovery with the note of `barge restore`** | Chosen. It needs no message, since each validator goes by its own note |
+
+Such a validator also takes its blank record for a lost one, whether or not a peer remembers a vote. `voter/backup.go` has the rule. The model checker restores three validators that have precommitted, lets all four answer, and runs both commands. It finds no fault in 2,792 states, and without the rule a second signature after 334.
+
+**Cost.** With a third of the power restored, or fewer beside dead validators, the chain needs an order. Clients follow a signed one by themselves, and a verifier must be given it.
+
 ## An order whose later validators are destroyed
 
 An era waits for a quorum of each charter that its order undoes. If the keys of a third of that charter are destroyed, it waits for good. We looked for a way out again, and found none that is safe.

@@ -77,6 +77,9 @@ func goOnWithTheFollowersBlocks(t *testing.T, n *harness.Network, saved []chain.
 	n.Kill(n.Followers...)
 	giveOrder(t, n, n.Followers, n.Followers)
 	n.Start(n.Followers...)
+	for _, p := range n.Validators {
+		n.WaitStatus(p, "has the order", func(s client.Status) bool { return s.Order.Height == tip && s.Order.Era > 0 })
+	}
 	recoverAt(t, n, tip+3, n.All)
 	n.Check(saved, n.All...)
 }

@@ -103,7 +103,7 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 	remark := "It is not signed, so no node passes it on."
 	if order.IsSigned() {
 		remark = "It takes effect once a node starts with it as " + home.OrderFile + " in its home."
-	} else if len(f.notes()) == 0 && !f.inForce {
+	} else if order.IsDraft {
 		remark += " It is only a draft, and knows nothing of later validators that its nodes have missed: finish it with --draft and --genesis, even without the key."
 	}
 	if err == nil {
@@ -137,8 +137,9 @@ func (f *orderFlags) finish(cmd *cobra.Command, g *chain.Genesis, order forks.Or
 	if order.Later, err = order.LinksBeyond(g); err != nil {
 		return order, err
 	}
+	order.IsDraft, order.IsPartial = len(f.notes()) == 0 && (!f.inForce || order.IsDraft || order.IsPartial), false
 	if f.keyFile != "" {
-		order.Order = g.SignOrder(key, order.Order)
+		order.Sign(g, key)
 	}
 	if err := order.Check(g.NewestCharter()); err != nil {
 		return order, err
@@ -289,7 +290,7 @@ func mergeDrafts(drafts []forks.Order) (forks.Order, error) {
 	} else if len(drafts) > 1 && order.Drafted == 0 { // Earlier releases dated a draft only by its era.
 		order.Drafted = chain.TimeOf(time.Unix(int64(order.Era)+1, 0))
 	}
-	order.Signature = chain.Signature{}
+	order.Signature, order.Annex = chain.Signature{}, nil
 	return order, nil
 }
 

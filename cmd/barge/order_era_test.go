@@ -28,8 +28,11 @@ type signingDesk struct {
 	first, second chain.Block
 }
 
-func newSigningDesk(t *testing.T) *signingDesk {
-	dir, n := t.TempDir(), chaintest.New(1, func(p *chain.Params) { p.Time = now().Add(-10 * time.Minute) })
+func newSigningDesk(t *testing.T) *signingDesk { return newSigningDeskAfter(t, 10*time.Minute) }
+
+// newSigningDeskAfter is for a chain that has stood still for some time.
+func newSigningDeskAfter(t *testing.T, stall time.Duration) *signingDesk {
+	dir, n := t.TempDir(), chaintest.New(1, func(p *chain.Params) { p.Time = now().Add(-stall) })
 	d := &signingDesk{Network: n, t: t, genesis: filepath.Join(dir, home.GenesisFile), key: filepath.Join(dir, "operator.key")}
 	d.first = n.Block(n.Anchor(), "a")
 	d.second = n.Block(d.first.Header().Anchor(), "a")
@@ -157,6 +160,22 @@ func TestADraftFromAFastClockIsRefused(t *testing.T) {
 		}
 		cancel()
 		d.forgetOrders()
+	}
+}
+
+// The draft was written yesterday, by a clock that was a day ahead. The chain then made one more block.
+func TestADraftFromAFastClockGivesUpNoBlockAtItsFalseDate(t *testing.T) {
+	d := newSigningDeskAfter(t, 24*time.Hour)
+	h := d.homeWith(d.first, d.second)
+	d.check(d.signTo(h.Dir.Path(home.OrderFile), d.draft(d.first, 0)))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := execute(ctx, "node", "--home", string(h.Dir)); err == nil || !strings.Contains(err.Error(), "only one clock") {
+		t.Errorf("with the later block: %v", err)
+	}
+	d.check(execute(ctx, "rewind", "--home", string(h.Dir)))
+	if err := execute(ctx, "node", "--home", string(h.Dir)); err == nil || !strings.Contains(err.Error(), home.LinkKeyFile) {
+		t.Errorf("once the operator has given that block up: %v", err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,9 +14,11 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/restorenote"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
@@ -51,20 +54,61 @@ func TestAnOrderHasTheChartersOfTheOperatorsCheckpointThatItUndoes(t *testing.T)
 }
 
 func TestAnOrderFromALiarStillWaitsForTheChartersThatItUndoes(t *testing.T) {
-	bug, d := known.Open(t, 12452, "waits for nobody"), newSigningDesk(t)
+	d := newSigningDesk(t)
 	draft := d.draft(d.first, time.Minute)
 	d.Amend(d.second.Header().Anchor(), chaintest.ReplaceAll("heir"))
 	d.check(home.KeepCheckpoint(d.genesis, d.Genesis))
 	o, _ := d.order(draft)
-	m, g := o.Message(), d.Copy()
-	if len(m.Links) != 1 {
-		t.Fatalf("an honest peer passes on %d links", len(m.Links))
-	}
-	m.Links = nil
-	if taken, err := forks.VerifyOrder(g.NewestCharter(), m); err == nil {
-		if taken.Impose(g); len(g.Outrunning(taken.Order, taken.Undone...)) == 0 {
-			bug.Error("the order is taken, and its era waits for nobody")
+	for lie, tell := range map[string]func(*wire.Order){
+		"none":           func(*wire.Order) {},
+		"no links":       func(m *wire.Order) { m.Links = nil },
+		"neither":        func(m *wire.Order) { m.Links, m.Annex = nil, nil },
+		"a shorter list": func(m *wire.Order) { m.Links, m.Annex = nil, &chain.Annex{Signature: m.Annex.Signature} },
+	} {
+		m, g := o.Message(), d.Copy()
+		tell(m)
+		taken, err := forks.VerifyOrder(g.NewestCharter(), m)
+		if (err != nil) != (lie == "a shorter list") {
+			t.Fatalf("with %s: %v", lie, err)
+		} else if err != nil {
+			continue
 		}
+		data, err := home.EncodeOrder(g, taken)
+		path, restarted := filepath.Join(t.TempDir(), home.OrderFile), d.Copy()
+		d.check(err, os.WriteFile(path, data, 0o600))
+		stored, err := home.ReadOrder(restarted, path)
+		d.check(err)
+		stored.Impose(restarted)
+		if waits := len(restarted.Outrunning(stored.Order, stored.Undone...)) > 0; waits != (lie == "none") || stored.IsPartial == waits {
+			t.Errorf("with %s, the era waits for the charter: %v, and for the rest of the order: %v", lie, waits, stored.IsPartial)
+		}
+	}
+}
+
+func TestAValidatorThatHasLostItsHomeTakesNoDraftForAnOrder(t *testing.T) {
+	d := newSigningDesk(t)
+	h := d.homeWith(d.first)
+	file := h.Dir.Path(home.OrderFile)
+	start := func(want string) {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := execute(ctx, "node", "--home", string(h.Dir)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want %q: %v", want, err)
+		}
+	}
+	d.check(execute(t.Context(), "order", "--home", string(h.Dir), "--output", file))
+	start(home.LinkKeyFile)
+	d.check(h.RestoreNote().Write(restorenote.Note{Since: 1}))
+	start("only a draft")
+	d.check(execute(t.Context(), "order", "--home", string(h.Dir), "--in-force", "--output", file))
+	start("only a draft")
+	d.check(d.signTo(file, file, noKey))
+	start(home.LinkKeyFile)
+
+	h.Config.Signer.Address = ""
+	if d.check(h.RestoreNote().Write(restorenote.Note{})); !h.MayHaveForgotten() {
+		t.Error("a home without a signing record passes for one that has run")
 	}
 }
 

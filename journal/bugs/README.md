@@ -691,7 +691,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [4905](a-backup-passed-off-half-a-restore.md) | A backup passed off half a restore | fixed |
 | [4950](a-node-with-a-signer-started-under-its-spare-key.md) | A node with a signer started under its spare key | fixed |
 | [5002](restoring-every-machine-leaves-no-trace.md) | Restoring every machine leaves no trace | partly fixed |
-| [5003](one-restored-machine-beside-a-liar-forks-the-chain.md) | One restored machine beside a liar forks the chain | open |
+| [5003](one-restored-machine-beside-a-liar-forks-the-chain.md) | One restored machine beside a liar forks the chain | partly fixed |
 | [5004](the-operator-can-leave-out-the-only-holder.md) | The operator can leave out the only holder of a block | partly fixed |
 | [5005](an-old-home-with-its-old-mark-signs-again.md) | An old home with its old mark signs again | partly fixed |
 | [5006](a-keeper-that-loses-its-index-and-a-catalog-entry-loses-that-block.md) | A keeper that loses its index and a catalog entry loses that block | fixed |
@@ -1042,7 +1042,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10904](restored-validators-went-on-with-no-witness.md) | Restored validators went on with no witness, after barge recover alone | fixed |
 | [10901](an-order-from-old-backups-ran-beside-the-later-validators.md) | An order from old backups ran beside the later validators | fixed |
 | [10902](a-second-order-without-the-notes-ran-beside-the-first.md) | A second order without the notes ran beside the first | fixed |
-| [12450](a-witness-that-missed-the-last-blocks-lets-restored-validators-go-on.md) | A witness that has missed the last blocks lets restored validators go on | open |
+| [12450](a-witness-that-missed-the-last-blocks-lets-restored-validators-go-on.md) | A witness that has missed the last blocks lets restored validators go on | partly fixed |
 | [11003](strangers-kept-a-large-record-out.md) | Strangers kept a token holder's large record out | fixed |
 | [11005](record-streams-held-every-pieces-receipt.md) | Record streams held the receipts of 64 payloads each | fixed |
 | [12103](a-late-verifier-could-not-be-told-of-a-fork.md) | A verifier that was updated late could never be told of a fork | fixed |
@@ -1102,7 +1102,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12700](one-lost-blob-hid-the-rest-of-its-block.md) | One lost blob hid the rest of its block from live | fixed |
 | [12702](an-adoption-left-a-node-filling-for-good.md) | An adoption of empty blocks left a node filling for good | fixed |
 | [12357](every-restart-measured-every-cold-file.md) | Every restart measured every cold file before the node was live | fixed |
-| [12452](a-peer-can-pass-an-order-on-without-what-it-undoes.md) | A peer can pass an order on without the charters and orders that it undoes | open |
+| [12452](a-peer-can-pass-an-order-on-without-what-it-undoes.md) | A peer could pass an order on without the charters and orders that it undoes | fixed |
 | [12741](restored-signers-left-no-note.md) | Restored signers left no note, and the chain replaced blocks | fixed |
 | [12740](after-an-order-resume-advised-another.md) | After an order, the resume that the status printed advised another order | fixed |
 | [12742](an-old-signing-record-hid-a-followers-restore.md) | A former validator's old signing record hid its restore | fixed |

@@ -1,14 +1,18 @@
 # A witness that has missed the last blocks lets restored validators go on
 
 - **Bug:** 12450
-- **State:** open
+- **State:** partly fixed
 - **Found by:** the fix of [bug 10904](restored-validators-went-on-with-no-witness.md), of which it is the rest
-- **Tests:** `TestRestoredValidatorsDoNotGoOnBesideAWitnessThatHasMissedBlocks`
+- **Tests:** `TestRestoredValidatorsDoNotGoOnBesideAWitnessThatHasMissedBlocks`, `TestValidatorsFromBackupsSignNothingAgainBesideAWitness`, `TestHomesThatAreRebuiltByHandDoNotGoOnBesideAWitnessThatHasMissedBlocks`
 
-**How it shows.** One validator is down while the others commit blocks. Those are restored, and the follower that has the blocks is away, and is not remembered or is in a minority. Every validator answers, and one has no note. So `barge recover` lets them replace those blocks.
+**How it showed.** One validator is down while the others commit blocks. Those are restored, and the follower that has the blocks is away, and is not remembered or is in a minority. Every validator answers, and one has no note. So `barge recover` let them replace those blocks.
 
-**Cause.** A node without a note shows how far it had come, and not how far the chain had. It looks just like one that was there until the end.
+**Cause.** A node without a note shows how far it had come, and not how far the chain had. It looks just like one that was there until the end, so no choice of witnesses is enough.
 
-**Tried on paper.** The witness could be made to hold a third of the power, so that it meets every quorum. Then every restore of a quorum needs a rollback, even beside a follower with every block. To wait for all remembered followers does not cover one that joined later. Step 3 of "Restoring many validators" avoids the case, but no program enforces it.
+**Fix.** A validator that `barge restore` has put back [never recovers](../restore-notes.md#no-recovery-after-barge-restore). If the quorum needs it, the chain goes on only by an order.
 
-**By reading,** a validator whose store was copied in by hand, without its record, passes for a witness too, unless a peer shows it a vote of its own. It could find that vote in its last commit, and does not look.
+**Cost.** If the validators that were not restored make no quorum, it takes an order, even beside a follower with every block. That order gives up nothing that any node has.
+
+**What is left.** Homes that are rebuilt by hand, or put back from snapshots, still recover beside a witness. So does a validator whose store was copied in without its record, which also passes for a witness until a peer shows it a vote of its own.
+
+**An attempt that failed.** We demanded an order whenever the validators with any kind of note were a quorum. Eleven tests of `internal/lab/mesh` then failed, and `TestAQuorumRestoredFromBackupsBelievesAFollower` and `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice` of the simulator, before that run was stopped. They play the procedure of `5fd37a32`, and promise F6, by which `barge recover` lets such a quorum sign again. `barge restore` is not released, so only its rule could change without breaking that.

@@ -373,7 +373,7 @@ func TestASignedOrderReachesAllValidatorsAndTheyKeepItsWaitingTime(t *testing.T)
 	w.stop(0)
 	w.nameTheLastBlockOf(0)
 	order, given := forks.NewOrder(w.Charter, 40, w.chosen, 0, nil), w.now
-	order.Order = w.SignOrder(w.OperatorKey, order.Order)
+	order.Sign(w.Genesis, w.OperatorKey)
 	w.machines[0].err = &forks.Superseded{By: order}
 	w.await("a block of the new era", func() bool {
 		for id, n := range w.machines {
@@ -389,4 +389,42 @@ func TestASignedOrderReachesAllValidatorsAndTheyKeepItsWaitingTime(t *testing.T)
 	if w.must(err); last.Certificate.Era != 40 || w.now.Sub(given) < timing.OrderWait || w.now.Sub(given) > timing.OrderWait+3*time.Second {
 		t.Errorf("a block of era %d came after %v", last.Certificate.Era, w.now.Sub(given))
 	}
+}
+
+// Only validator 0 is given the order, and it passes that on without the annex until it is restarted.
+func TestNoEraBeginsByAnOrderThatAPeerHasStripped(t *testing.T) {
+	w := newMesh(t, chaintest.New(4))
+	w.start(0, 1, 2, 3)
+	w.connect(0, 1, 2, 3)
+	w.await("some blocks", func() bool { return min(w.tip(0), w.tip(1), w.tip(2), w.tip(3)) == 5 })
+	w.stop(0)
+	w.nameTheLastBlockOf(0)
+	order := forks.NewOrder(w.Charter, 40, w.chosen, 0, nil)
+	order.Sign(w.Genesis, w.OperatorKey)
+	lies := true
+	w.tap = func(_, _ int, m wire.Message) wire.Message {
+		if passed, ok := m.(*wire.Order); ok && lies {
+			return &wire.Order{Order: passed.Order, Kept: passed.Kept, Uptake: passed.Uptake}
+		}
+		return m
+	}
+	hasBegun := func() bool {
+		for id, n := range w.machines {
+			if superseded, ok := errors.AsType[*forks.Superseded](n.err); ok {
+				n.order = superseded.By
+				w.restore(id, n.disk)
+				w.connect(0, 1, 2, 3)
+			}
+		}
+		return w.tip(3) > 5
+	}
+	w.machines[0].err = &forks.Superseded{By: order}
+	if w.until(time.Minute, hasBegun) {
+		t.Fatal("the era has begun")
+	}
+	if n := w.machines[3]; n.order.Era != 40 || !strings.Contains(n.Status().Reason, "copy the operator's order.json") {
+		t.Fatalf("under order %d it says %q", n.order.Era, n.Status().Reason)
+	}
+	lies, w.machines[0].err = false, &forks.Superseded{By: order}
+	w.await("a block of the new era", hasBegun)
 }

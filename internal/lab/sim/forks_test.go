@@ -220,7 +220,7 @@ func TestAFastForwardOntoAnotherBranchIsAFork(t *testing.T) {
 			t.Fatal(err)
 		}
 		order := forks.NewOrder(w.chain.Charter, chain.Era(follower.tip()), named, 0, nil)
-		order.Order = w.chain.SignOrder(w.chain.OperatorKey, order.Order)
+		order.Sign(w.chain.Genesis, w.chain.OperatorKey)
 		for _, n := range w.nodes[:3] {
 			n.order = order
 			n.process.kill(time.Millisecond)

@@ -121,7 +121,7 @@ func (l *ledger) giveUpAbove(height uint64) {
 		kept = must(l.chain.CertifyOnItsBranch(l.blocks[height-1]))
 	}
 	l.last = forks.NewOrder(l.chain.Charter, l.last.Era+1, kept, l.earliest, nil)
-	l.last.Order = l.chain.SignOrder(l.chain.OperatorKey, l.last.Order)
+	l.last.Sign(l.chain.Genesis, l.chain.OperatorKey)
 	l.last.Impose(l.chain.Genesis)
 }
 

@@ -22,8 +22,8 @@ const (
 	MaxLinks = 16
 	// MaxAwaited bounds the charters of an [Uptake].
 	MaxAwaited = 8
-	// MaxUndone bounds [Order.Undone], so that the frame keeps within the limit of 1.0.0.
-	MaxUndone = 2
+	// MaxAnnexBytes bounds the encoding of [Order.Annex]. That is room for 40 orders beside 40 charters.
+	MaxAnnexBytes = 8 << 10
 )
 
 type (
@@ -90,6 +90,20 @@ func encodeUptake(m *Uptake) *pb.Uptake {
 
 func (d *decoder) uptake(m *pb.Uptake) *Uptake {
 	return &Uptake{list(d, m.Awaited, 0, MaxAwaited, func(a *pb.Awaited) Awaited { return Awaited{a.Number, d.hash(a.Id)} }), d.hash(m.Of)}
+}
+
+func (d *decoder) annex(data []byte) *chain.Annex {
+	if len(data) == 0 || !d.require(len(data) <= MaxAnnexBytes, "annex") {
+		return nil
+	}
+	return new(parse(d, data, "annex", chain.DecodeAnnex))
+}
+
+func encodeAnnex(a *chain.Annex) []byte {
+	if a == nil {
+		return nil
+	}
+	return a.Append(nil)
 }
 
 func (d *decoder) link(data []byte) chain.Link { return parse(d, data, "link", chain.DecodeLink) }

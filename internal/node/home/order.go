@@ -41,6 +41,9 @@ type orderFile struct {
 	Drafted   chain.Time           `json:"drafted_at,omitzero"`
 	Undone    []chain.Order        `json:"undone,omitempty"`
 	Later     [][]byte             `json:"later_links,omitempty"`
+	Annex     []byte               `json:"annex,omitempty"`
+	IsPartial bool                 `json:"partial,omitempty"`
+	IsDraft   bool                 `json:"draft,omitempty"`
 	Locked    []signer.LockedBlock `json:"locked,omitempty"`
 	Block     *client.Block        `json:"block,omitempty"`
 	Links     [][]byte             `json:"links,omitempty"` // of the charters that the block names, so that the genesis suffices to check it
@@ -55,7 +58,10 @@ func EncodeOrder(g *chain.Genesis, o forks.Order) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := orderFile{Order: o.Order, Drafted: o.Drafted, Undone: o.Undone, Locked: o.Locked, Ancestors: o.Ancestors}
+	file := orderFile{Order: o.Order, Drafted: o.Drafted, Undone: o.Undone, IsPartial: o.IsPartial, IsDraft: o.IsDraft, Locked: o.Locked, Ancestors: o.Ancestors}
+	if o.Annex != nil {
+		file.Annex = o.Annex.Append(nil)
+	}
 	if !o.Chosen.IsZero() {
 		file.Block = new(client.NewBlock(branch, o.Chosen.Proof()))
 	}
@@ -97,7 +103,14 @@ func (f orderFile) refuse(why error) error {
 }
 
 func (f orderFile) check(g *chain.Genesis) (_ forks.Order, err error) {
-	o := forks.Order{Order: f.Order, Drafted: f.Drafted, Undone: f.Undone, Locked: f.Locked, Ancestors: f.Ancestors}
+	o := forks.Order{Order: f.Order, Drafted: f.Drafted, Undone: f.Undone, IsPartial: f.IsPartial, IsDraft: f.IsDraft, Locked: f.Locked, Ancestors: f.Ancestors}
+	if f.Annex != nil {
+		annex, err := chain.DecodeAnnex(f.Annex)
+		if err != nil {
+			return forks.Order{}, f.refuse(err)
+		}
+		o.Annex = &annex
+	}
 	for _, data := range f.Links {
 		if link, err := chain.DecodeLink(data); err == nil {
 			_ = g.Remember(link) // If the block needs it, that is refused.
@@ -178,7 +191,7 @@ func (h *Home) lastOrder() (forks.Order, error) {
 	for _, path := range append([]string{h.Dir.Path(OrderFile)}, h.stateFiles(OrderFile)...) {
 		if file, err := readOrderFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return forks.Order{}, err
-		} else if file.Replaces(last.Order) {
+		} else if file.Replaces(last.Order) || file.Order == last.Order && last.IsPartial && !file.IsPartial {
 			last = file
 		}
 	}

@@ -52,6 +52,18 @@ func (h *Home) RestoreNote() restorenote.Copies {
 	return restorenote.Copies{FS: vfs.Default, Folders: slices.Compact([]string{h.Dir.Data(), filepath.Clean(h.StateDir())})}
 }
 
+// MayHaveForgotten reports whether a validator's home has the note of a restore, whatever order has been made since, or lacks its signing record.
+func (h *Home) MayHaveForgotten() bool {
+	if note, _ := h.RestoreNote().Read(PresentEra()); note.Since > 0 && !note.StoreOnly { // One that cannot be read counts.
+		return true
+	}
+	logs := h.SigningLogs()
+	return h.Config.Signer.Address == "" && !slices.ContainsFunc(logs[:], func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	})
+}
+
 // OpenSigningLog opens a validator's signing record, and returns the frames of its newer copy.
 func (h *Home) OpenSigningLog(disk vfs.FS, mark wal.Mark) (*wal.Mirror, [][]byte, error) {
 	return wal.OpenMirror(wal.MirrorConfig{

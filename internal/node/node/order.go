@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -65,6 +66,14 @@ func writeOrder(h *home.Home, o forks.Order, name string) error {
 // Its operator cannot have meant that block. One whose time has yet to come says nothing, and no new draft could be later.
 // A draft whose time has yet to come may be older than any block.
 func RefuseStaleOrder(h *home.Home, o forks.Order, s *store.Store) error {
+	return refuseStaleOrder(h, o, s, math.MaxInt64)
+}
+
+// believedDraftLag is how long after its kept block a draft may be dated, for a starting node to believe that date.
+// Only the drafting machine's clock vouches for a later one, and a fast clock would make a stale draft look fresh.
+const believedDraftLag = time.Hour
+
+func refuseStaleOrder(h *home.Home, o forks.Order, s *store.Store, believedLag time.Duration) error {
 	if o.Drafted == 0 {
 		return nil
 	}
@@ -77,17 +86,37 @@ func RefuseStaleOrder(h *home.Home, o forks.Order, s *store.Store) error {
 		return nil
 	}
 	now, slack := chain.TimeOf(time.Now().UTC()), h.Genesis.ClockBound.Duration
+	keptAt := h.Genesis.Time
+	if !o.Chosen.IsZero() {
+		keptAt = o.Chosen.Header().Time
+	}
 	when := fmt.Sprintf("was committed %s after the order's draft", tip.Time.Sub(o.Drafted))
 	switch made := tip.Time.Add(-slack); {
 	case made > now:
 		return nil
 	case o.Drafted > now.Add(slack):
 		when = fmt.Sprintf("may have been committed after the order's draft, since that is dated %s ahead of this machine's clock", o.Drafted.Sub(now).Round(time.Second))
-	case made <= o.Drafted:
+	case made > o.Drafted:
+	case o.Drafted.Sub(keptAt) > believedLag:
+		when = fmt.Sprintf("may have been committed after the order's draft, since only one clock says that this was written %s after its block", o.Drafted.Sub(keptAt).Round(time.Second))
+	default:
 		return nil
 	}
 	return fmt.Errorf("order %d would give up block %d, which %s. "+
 		"If the chain runs under that order already, move this node's store away, or name the last block that both branches share in 'barge rewind --to'. "+
 		"If not, put back the %s that this node had before, or remove it if it had none, and make the order from a new draft",
 		o.Era, tip.Height, when, h.Dir.Path(home.OrderFile))
+}
+
+// refuseDraft keeps a validator that has lost its home from beginning an era by a draft. Every quorum then has an honest member
+// that knows the charters and orders which the era must wait for: from the operator's notes, or because it has seen them.
+func refuseDraft(h *home.Home, o forks.Order, s *store.Store) error {
+	if !o.IsDraft || !h.MayValidate() || !h.MayHaveForgotten() {
+		return nil
+	}
+	if last, err := s.LastCommit(); err != nil || last != nil && last.Certificate.Era >= o.Era {
+		return err
+	}
+	return fmt.Errorf("order %d is only a draft, and this validator's home is restored or new, so neither may know of later validators that could go on beside its era. "+
+		"Finish it on the operator's machine with 'barge order --draft FILE --genesis FILE', even without the key, and copy the result to %s", o.Era, h.Dir.Path(home.OrderFile))
 }

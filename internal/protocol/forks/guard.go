@@ -102,14 +102,22 @@ func (g *Guard) Heeded() chain.Era {
 // Believed returns the latest era whose commits this node takes. No peer's word moves it, and no quorum's.
 func (g *Guard) Believed() chain.Era { return g.believed }
 
-// OnOrder stops the replica with [Superseded] if a peer passes on a later order, or a signed copy of its unsigned one. An error means that it is forged.
+// OnOrder stops the replica with [Superseded] if a peer passes on a later order, a signed copy of its unsigned one, or all that its partial one lacks.
+// An error means that it is forged.
 func (g *Guard) OnOrder(m *wire.Order) error {
-	if !m.Order.Replaces(g.order.Order) || m.Order.Era < g.believed {
+	own, isNews := g.order, m.Order.Replaces(g.order.Order)
+	mayComplete := own.IsPartial && g.claimed < own.Era && m.Order == own.Order && m.Annex != nil
+	if !isNews && !mayComplete || m.Order.Era < g.believed {
 		return nil
 	}
 	later, err := VerifyOrder(g.env.Charter, m)
 	if err == nil {
-		g.env.Check(&Superseded{later})
+		if later.IsPartial && later.Era == own.Era && !own.IsPartial { // A signed copy takes nothing away that the unsigned file has said.
+			later.Undone, later.Later, later.IsDraft, later.IsPartial = own.Undone, own.Later, own.IsDraft, false
+		}
+		if isNews || !later.IsPartial {
+			g.env.Check(&Superseded{later})
+		}
 	} else if errors.Is(err, chain.ErrOrderTooDeep) {
 		if g.watch.refused != m.Order.Era {
 			g.watch.refused = m.Order.Era

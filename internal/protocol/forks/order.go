@@ -23,6 +23,12 @@ type Order struct {
 	Undone []chain.Order
 	// Later are the links of charters that it gives up, and which this node may never have seen. They too can only add to its [Uptake].
 	Later []chain.Link
+	// Annex is the operator's signed list of both, or nil.
+	Annex *chain.Annex
+	// IsPartial says that a peer has passed the order on without its annex, or without a link that this names. Its era does not begin at this node.
+	IsPartial bool
+	// IsDraft says that it was never compared with the operator's notes, so that Undone and Later have only what its drafts' nodes knew.
+	IsDraft bool
 	// Locked are the blocks above the kept one on which its drafts' validators were locked. They are only shown to the operator.
 	Locked []signer.LockedBlock
 	// SettledThrough is the highest height of a branch that was abandoned before there were eras. It needs no order.
@@ -64,6 +70,30 @@ func (o Order) LinksBeyond(g *chain.Genesis) ([]chain.Link, error) {
 	}), nil
 }
 
+// Sign gives the order, and the lists of what it undoes, the operator's signatures.
+func (o *Order) Sign(g *chain.Genesis, operator chain.PrivateKey) {
+	annex := chain.Annex{Orders: o.Undone}
+	for _, link := range o.Later {
+		annex.Charters = append(annex.Charters, link.Certificate.Digest)
+	}
+	o.Order, o.Annex = g.SignOrder(operator, o.Order), new(g.SignAnnex(operator, o.Order, annex))
+}
+
+// takeAnnex fills the lists in from the annex, and from the links that g knows. It reports whether they are complete.
+func (o *Order) takeAnnex(g *chain.Genesis) bool {
+	if o.Annex == nil {
+		return false
+	}
+	known, lacking := g.Checkpoint(), slices.Clone(o.Annex.Charters)
+	o.Undone, o.Later = o.Undoing(o.Annex.Orders), nil
+	for _, link := range slices.Concat(known.Links, known.Void) {
+		if i := slices.Index(lacking, link.Certificate.Digest); i >= 0 {
+			o.Later, lacking = append(o.Later, link), slices.Delete(lacking, i, i+1)
+		}
+	}
+	return len(lacking) == 0
+}
+
 // AddLater verifies a link for [Order.Later], and has g remember it. One whose parent is not known is left out.
 func (o *Order) AddLater(g *chain.Genesis, link chain.Link) error {
 	if link.Certificate.Era >= o.Era {
@@ -91,6 +121,9 @@ func (o Order) Check(charter *chain.Charter) error {
 	if err == nil && o.IsSigned() {
 		err = branch.VerifyOrder(o.Order)
 	}
+	if err == nil && o.Annex != nil {
+		err = branch.VerifyAnnex(o.Order, *o.Annex)
+	}
 	switch err := cmp.Or(err, charter.ValidateOrder(o.Order), charter.ValidateBranch(o.Order, o.named())); {
 	case err != nil:
 		return err
@@ -117,13 +150,15 @@ func (o Order) KeptAt(height uint64) (_ chain.Hash, known bool) {
 
 // Message returns what passes a signed order on.
 func (o Order) Message() *wire.Order {
-	signed := slices.DeleteFunc(slices.Clone(o.Undone), func(undone chain.Order) bool { return !undone.IsSigned() })
-	m := &wire.Order{Order: o.Order, Undone: signed[max(0, len(signed)-wire.MaxUndone):]}
+	m := &wire.Order{Order: o.Order}
+	if o.Annex != nil && len(o.Annex.Append(nil)) <= wire.MaxAnnexBytes {
+		m.Annex = o.Annex
+	}
 	if !o.Chosen.IsZero() {
 		m.Kept = new(o.Chosen.Proof())
 	}
 	room := wire.MaxLinkBytes
-	for _, link := range o.Later[:min(len(o.Later), wire.MaxLinks)] { // The validators of the last one that fits know the next.
+	for _, link := range o.Later[:min(len(o.Later), wire.MaxLinks)] { // A validator that lacks one which does not fit needs the file.
 		if room -= len(link.Append(nil)); room >= 0 {
 			m.Links = append(m.Links, link)
 		}
@@ -133,7 +168,7 @@ func (o Order) Message() *wire.Order {
 
 // VerifyOrder returns the order that a peer has passed on. Its block may be of any branch, so it must first have the signature of the present operator.
 func VerifyOrder(charter *chain.Charter, m *wire.Order) (o Order, err error) {
-	if o.Order = m.Order; !o.IsSigned() {
+	if o.Order, o.Annex = m.Order, m.Annex; !o.IsSigned() {
 		return Order{}, errors.New("an order lacks its signature")
 	}
 	if err := charter.VerifyOrder(o.Order); err != nil {
@@ -153,7 +188,7 @@ func VerifyOrder(charter *chain.Charter, m *wire.Order) (o Order, err error) {
 			return Order{}, err
 		}
 	}
-	o.Undone = o.Undoing(slices.DeleteFunc(slices.Clone(m.Undone), func(undone chain.Order) bool { return charter.VerifyOrder(undone) != nil }))
+	o.IsPartial = !o.takeAnnex(charter.Genesis)
 	return o, o.Check(charter)
 }
 

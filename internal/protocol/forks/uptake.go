@@ -24,6 +24,7 @@ type Uptake struct {
 	order     chain.Order
 	hash      chain.Hash
 	signsFrom time.Time // when the waiting time ends, which every order has
+	isPartial bool      // see [Order.IsPartial]
 	known     []*chain.Charter
 	waits     []*wait // for those in which the order's holders are no quorum yet
 	told      int     // how many there were when all peers last heard of them
@@ -38,7 +39,7 @@ type wait struct {
 }
 
 func newUptake(env *host.Env, order Order) Uptake {
-	u := Uptake{order: order.Order, hash: sha256.Sum256(order.Append(nil)), signsFrom: env.Now().Add(timing.OrderWait)}
+	u := Uptake{order: order.Order, isPartial: order.IsPartial, hash: sha256.Sum256(order.Append(nil)), signsFrom: env.Now().Add(timing.OrderWait)}
 	if order.Era > 0 {
 		u.known = env.Charter.Outrunning(order.Order, order.Undone...)
 	}
@@ -69,6 +70,9 @@ func (u *Uptake) Note(node chain.PublicKey, m *wire.Order) {
 	}
 	u.waits = slices.DeleteFunc(u.waits, func(w *wait) bool { return w.charter.IsQuorum(w.charter.Power(w.holders)) })
 }
+
+// IsPartial reports whether this node cannot know whom its era must wait for, since a peer has given it only part of the order.
+func (u *Uptake) IsPartial() bool { return u.isPartial }
 
 // Uptake returns that of the last order.
 func (g *Guard) Uptake() *Uptake { return &g.uptake }
@@ -110,6 +114,9 @@ func (u *Uptake) tell(g *Guard) {
 func (g *Guard) Unreached() (names []string) {
 	if g.claimed >= g.order.Era {
 		return nil
+	}
+	if g.uptake.isPartial {
+		return []string{"the validators that only the rest of the order names"}
 	}
 	for _, w := range g.uptake.waits {
 		for i, v := range w.charter.Validators {

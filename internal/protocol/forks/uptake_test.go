@@ -83,17 +83,24 @@ func TestAnOrderBringsTheOrdersThatItUndoesToANodeThatMissedThem(t *testing.T) {
 	blocks, next := n.Amend(early.Header().Anchor(), chaintest.ReplaceAll("a", "b", "c", "d"))
 	late := next.Block(blocks[len(blocks)-1].Header().Anchor(), "a")
 	missed := n.SignOrder(n.OperatorKey, NewOrder(n.Charter, 40, early.Certified, 0, nil).Order)
-	forged := n.SignOrder(n.Keys[0], missed)
+	unsigned := missed
+	unsigned.Signature = chain.Signature{}
 	order := signedOrder(next, 41, late)
-	for undone, awaited := range map[chain.Order]int{missed: 4, forged: 0} {
+	for _, undone := range []chain.Order{missed, unsigned} {
 		order.Undone = []chain.Order{undone}
+		order.Sign(next.Genesis, next.OperatorKey)
+		forged := order.Message()
+		forged.Annex = new(next.SignAnnex(n.Keys[0], order.Order, *order.Annex))
+		if _, err := VerifyOrder(next.Charter, forged); err == nil {
+			t.Error("a validator's list is taken")
+		}
 		heard, err := VerifyOrder(next.Charter, order.Message())
 		if err != nil {
 			t.Fatal(err)
 		}
 		env, _ := hosttest.New(t, next, next.Validators[0].Key)
-		if names := NewGuard(env, peers.NewTable(env), heard).Unreached(); len(names) != awaited {
-			t.Errorf("it waits for %q, and should for %d", names, awaited)
+		if names := NewGuard(env, peers.NewTable(env), heard).Unreached(); len(names) != 4 {
+			t.Errorf("it waits for %q", names)
 		}
 	}
 }

@@ -133,7 +133,9 @@ func mayResume(w *voter.Waiting) bool {
 
 // reason says why this validator's start holds it back, if it does.
 func (o *Operator) reason(stalled bool) string {
-	if names := o.unreached(); names != nil {
+	if names := o.unreached(); names != nil && o.guard.Uptake().IsPartial() {
+		return "a peer has passed the order on without the orders and charters that it undoes, whose validators could go on; copy the operator's order.json to this home, and restart it"
+	} else if names != nil {
 		return "the given-up blocks could go on under a later charter, since the order is not known to have reached " + strings.Join(names, ",") +
 			"; start them with order.json, or if they are destroyed, see 'Making an order' in docs/recovery.md"
 	}

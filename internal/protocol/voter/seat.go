@@ -18,6 +18,7 @@ type seat struct {
 	current *consensus.Machine
 	effects []Effect
 	fresh   bool // see [Start.Fresh]
+	backup  backup
 
 	// Launched must be set if the validator starts after the launch, when even an empty record may have lost something.
 	Launched bool
@@ -95,4 +96,9 @@ func (s *seat) LockProof() *chain.Proof {
 func (s *seat) LacksLockedBlobs(w World) bool {
 	lock := s.LockProof()
 	return lock != nil && !w.Holds(lock.Header)
+}
+
+// isFloored reports whether the record forbids signing at the current height, since an earlier one was lost.
+func (s *seat) isFloored() bool {
+	return s.signer.Loss().Unbounded || s.signer.Floor() >= s.current.Height()
 }

@@ -58,7 +58,7 @@ func (t traces) lack(s *seat, highest uint64) Lack {
 // isBeyondRecovery reports whether the traces show a committed block or an order that a recovery would give up, or an absent node may have one.
 // The current block is not given up if a polka is known with which it will be decided again.
 func (h *handshake) isBeyondRecovery(s *seat, w World) bool {
-	if h.hasLostACommit(s) && s.LacksLockedBlobs(w) || h.wait.unwitnessed(s, h) != nil || h.needsOthers(s) {
+	if h.hasLostACommit(s) && s.LacksLockedBlobs(w) || h.wait.unwitnessed(s, h) != nil || s.backup.needsOthers(s, h) {
 		return true
 	}
 	t, since := h.wait.traces, chain.Position{Height: s.current.Height()}
