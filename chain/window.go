@@ -78,8 +78,30 @@ func (ch *Charter) AdvisedPieces(size int) int {
 // if it is dated before its parent, and otherwise at most enough to end every retry
 // window and every signed post. So a long stall still ends those, and so does a jump of the
 // validators' clocks. Neither shortens the retention, which must also pass in [Header.Uptime].
+//
+// From [Version4] on, the first block of the era that g obeys adds the whole step. The blocks that the order has given up
+// have counted that time too, and the posts that were signed in it must not become valid again.
 func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
-	return parent.Elapsed + min(max(0, at.Sub(parent.Time)), max(g.CharterAt(parent.Height).LongestRetryWindow(), 2*g.PostLifetime()))
+	usual, first := g.elapsedChoices(parent, at)
+	if usual != first {
+		if order, _ := g.Obeyed(); order.Era > 0 && order.Height == parent.Height {
+			return first
+		}
+	}
+	return usual
+}
+
+// longestLeap keeps wrong clocks from taking elapsed time beyond what a post can state.
+const longestLeap = 365 * 24 * time.Hour
+
+// elapsedChoices returns [Header.Elapsed] for a child of parent, and what it is instead if that begins an era.
+// A header does not show its era, so either is valid, and validators check which is due before they prevote.
+func (g *Genesis) elapsedChoices(parent Anchor, at Time) (usual, first time.Duration) {
+	step, most := max(0, at.Sub(parent.Time)), max(g.CharterAt(parent.Height).LongestRetryWindow(), 2*g.PostLifetime())
+	if usual = parent.Elapsed + min(step, most); step <= most || g.CharterAt(parent.Height+1).Version < Version4 {
+		return usual, usual
+	}
+	return usual, parent.Elapsed + min(step, longestLeap)
 }
 
 // credited returns how much time a child of parent, dated at and built in a round, counts as having passed.
@@ -126,7 +148,11 @@ func (h *Header) WithChange(r *Registry) *Header {
 // expected returns what h must be, as far as its parent can tell.
 func (ch *Charter) expected(parent Anchor, h *Header) *Header {
 	_, changes := h.RegistryChange()
-	return ch.Extend(parent, *h).Announcing(h.Charter.Next).WithChange(&Registry{EndsPause: changes && h.Pause == 0})
+	due := ch.Extend(parent, *h)
+	if usual, first := ch.elapsedChoices(parent, h.Time); h.Elapsed == usual || h.Elapsed == first {
+		due.Elapsed = h.Elapsed
+	}
+	return due.Announcing(h.Charter.Next).WithChange(&Registry{EndsPause: changes && h.Pause == 0})
 }
 
 // tenth is that of the retention, in whole milliseconds.

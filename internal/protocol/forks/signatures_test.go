@@ -6,13 +6,11 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 // An order gives up two retry windows of blocks. A post was signed, and had ended, near the end of those.
 func TestASignatureThatHasEndedStaysEndedAfterARollback(t *testing.T) {
 	const window = 2 * time.Minute
-	bug := known.Open(t, 12001, "is valid again")
 	n := chaintest.New(1, chaintest.Current, func(p *chain.Params) { p.Retention.Duration = window })
 	kept := n.Header(n.Anchor(), "").Anchor()
 	givenUp := kept
@@ -29,8 +27,36 @@ func TestASignatureThatHasEndedStaysEndedAfterARollback(t *testing.T) {
 	n.Obey(chain.Order{Era: n.Era, Height: kept.Height, Hash: kept.Hash})
 	for h := n.Extend(kept, chain.Header{Time: givenUp.Time.Add(time.Minute)}); h.Elapsed < givenUp.Elapsed; h = n.Header(h.Anchor(), "") {
 		if post, err := n.VerifyPost(signed); err == nil && post.ValidAt(h.Elapsed) {
-			bug.Errorf("the signature is valid again in block %d, %v after its commits_by", h.Height, h.Time.Sub(commitsBy))
+			t.Errorf("the signature is valid again in block %d, %v after its commits_by", h.Height, h.Time.Sub(commitsBy))
 			return
+		}
+	}
+}
+
+func TestOnlyAnErasFirstBlockAtVersion4AddsAWholeStall(t *testing.T) {
+	const stall = 5 * time.Hour
+	for version, want := range map[chain.Version]time.Duration{chain.Version3: time.Hour, chain.Version4: stall} {
+		n := chaintest.New(1, func(p *chain.Params) { p.FirstVersion = version })
+		kept, unaware := n.Header(n.Anchor(), "").Anchor(), n.Copy()
+		after := func(parent chain.Anchor) *chain.Header {
+			draft := *n.Header(parent, "")
+			draft.Time = parent.Time.Add(stall)
+			return n.Extend(parent, draft)
+		}
+		givenUp := after(kept)
+		n.Obey(chain.Order{Era: 1, Height: kept.Height, Hash: kept.Hash})
+		first := after(kept)
+		if second := after(first.Anchor()); first.Elapsed-kept.Elapsed != want || givenUp.Elapsed-kept.Elapsed != time.Hour || second.Elapsed-first.Elapsed != time.Hour {
+			t.Errorf("at version %d the steps end at %s, %s and %s", version, givenUp.Elapsed, first.Elapsed, second.Elapsed)
+		}
+		for step, isValid := range map[time.Duration]bool{time.Hour: true, 2 * time.Hour: false, stall: want == stall} {
+			h := *first
+			h.Elapsed = kept.Elapsed + step
+			for _, g := range []*chain.Genesis{n.Genesis, unaware} {
+				if err := g.ValidateHeader(kept, &h); (err == nil) != isValid {
+					t.Errorf("at version %d, with a step of %s: %v", version, step, err)
+				}
+			}
 		}
 	}
 }

@@ -143,3 +143,23 @@ func TestAPrevoteWaitsForTheDiskHoweverLongThatTakes(t *testing.T) {
 		t.Error("it has not prevoted once the row was durable")
 	}
 }
+
+func TestOnlyAnErasFirstHeaderMayAddMoreThanARetryWindow(t *testing.T) {
+	const stall = 5 * time.Hour
+	for _, beginsEra := range []bool{false, true} {
+		for _, step := range []time.Duration{time.Hour, stall} {
+			useNetwork(t, chaintest.Current)
+			r := newRig(t, bystander())
+			if r.host.Time = r.host.Time.Add(stall); beginsEra {
+				r.env.Charter.Obey(chain.Order{Era: 1, Hash: network.Hash()})
+			}
+			draft := *r.header()
+			draft.Time = network.Time.Add(stall)
+			h := network.Extend(r.heights.Tip(), draft)
+			h.Elapsed = step
+			if r.seal(h, nil); (r.judge.verdict == consensus.Invalid) != (beginsEra != (step == stall)) {
+				t.Errorf("as an era's first: %v, with a step of %s, the verdict is %d", beginsEra, step, r.judge.verdict)
+			}
+		}
+	}
+}
