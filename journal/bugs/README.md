@@ -1087,8 +1087,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10802](a-flood-at-a-follower-holds-up-posts-within-their-shares.md) | A flood at a follower holds up posts within their shares | open |
 | [10508](equal-records-got-their-follower-throttled.md) | Equal records got their follower throttled | fixed |
 | [10509](records-behind-a-gap-get-their-follower-throttled.md) | Records behind a gap get their follower throttled | open |
-| [10906](a-charter-makes-a-lagging-follower-refuse-every-post.md) | A charter makes a lagging follower refuse every post | open |
-| [10907](a-follower-that-fell-behind-in-a-quiet-while-refuses-every-post.md) | A follower that fell behind in a quiet while refuses every post | open |
+| [10906](a-charter-makes-a-lagging-follower-refuse-every-post.md) | A charter makes a lagging follower refuse every post | fixed |
+| [10907](a-follower-that-fell-behind-in-a-quiet-while-refuses-every-post.md) | A follower that fell behind in a quiet while refuses every post | fixed |
 | [10905](a-node-on-a-slow-link-never-catches-up.md) | A node on a slow link never catches up | open |
 | [10908](a-new-node-on-a-slow-link-never-leaves-height-0.md) | A new node on a slow link never leaves height 0 | open |
 | [10909](slow-disks-make-a-chain-that-commits-answer-503.md) | Slow disks make a chain that commits answer 503 | open |

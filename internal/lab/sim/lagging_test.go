@@ -40,7 +40,7 @@ func withOneFollower(t *testing.T, s scenario, script func(w *world, follower *n
 
 func TestALaggingFollowerTakesPostsOnceACharterHasBegun(t *testing.T) {
 	t.Parallel()
-	bug, s := known.Sometimes(t, 10906, "this node is catching up"), plain(1, 4, 1)
+	s := plain(1, 4, 1)
 	s.reforms = []string{"limits"}
 	withOneFollower(t, s, func(w *world, follower *node) {
 		w.run(5 * time.Second)
@@ -55,14 +55,13 @@ func TestALaggingFollowerTakesPostsOnceACharterHasBegun(t *testing.T) {
 			return unless(next.Number > 0 && follower.tip() > next.From, "the follower has not begun the charter")
 		})
 		if saved, refusal := w.postEverySecond(follower, 20); saved < 20 {
-			bug.Errorf("after the charter, %d of 20 posts are saved: %v", saved, refusal)
+			t.Errorf("after the charter, %d of 20 posts are saved: %v", saved, refusal)
 		}
 	})
 }
 
 func TestAFollowerThatFellBehindWhileNobodyPostedTakesPosts(t *testing.T) {
 	t.Parallel()
-	bug := known.Sometimes(t, 10907, "this node is catching up")
 	withOneFollower(t, plain(1, 4, 1), func(w *world, follower *node) {
 		w.run(5 * time.Second)
 		w.clients.unread = follower
@@ -72,7 +71,7 @@ func TestAFollowerThatFellBehindWhileNobodyPostedTakesPosts(t *testing.T) {
 			w.run(3 * time.Second)
 		}
 		if saved, refusal := w.postEverySecond(follower, 20); saved < 19 { // The first may only set the head moving.
-			bug.Errorf("after a quiet while, %d of 20 posts are saved: %v", saved, refusal)
+			t.Errorf("after a quiet while, %d of 20 posts are saved: %v", saved, refusal)
 		}
 	})
 }

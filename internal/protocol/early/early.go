@@ -25,6 +25,8 @@ const (
 	askedGateways, amongGateways, turnHeights = 2, 3, 8
 	// askAgainAfter is how long a request may bring no commit that is due.
 	askAgainAfter = timing.IdleTick
+	// expectsFor is how long after a post a follower that is far behind keeps its head moving, so that it can take the next.
+	expectsFor = time.Minute
 )
 
 // Posts is what a [Follower] needs of the node's posts.
@@ -52,6 +54,7 @@ type Follower struct {
 	fetcher *fetcher
 
 	waits    []*wait
+	postedAt time.Time
 	asked    uint64 // the first height of the last request
 	askedAt  time.Time
 	retries  uint64    // since the start
@@ -81,6 +84,9 @@ func (f *Follower) Seek(height uint64, patience time.Duration) (stop func()) {
 	return func() { w.height = 0 }
 }
 
+// NotePost is told of each client's post, even one that is refused because the head is too old.
+func (f *Follower) NotePost() { f.postedAt = f.env.Now() }
+
 // MoveHead takes the commits that follow the head, and answers the posts that they list.
 func (f *Follower) MoveHead() {
 	for h := f.heights.Ahead.Grow(); h != nil; h = f.heights.Ahead.Grow() {
@@ -96,7 +102,8 @@ func (f *Follower) Tend() {
 	f.fetcher.tend()
 	now, head := f.env.Now(), f.heights.Ahead.Head().Height
 	f.waits = slices.DeleteFunc(f.waits, func(w *wait) bool { return w.height <= head || now.After(w.until) })
-	if len(f.waits) == 0 && f.posts.Blobs() == 0 || f.heights.Ahead.AwaitsStore() || !f.heights.Ahead.CanGrow() || !f.heights.Ahead.KeepsUp() || f.isFed(head) {
+	isWanted := len(f.waits) > 0 || f.posts.Blobs() > 0 || f.heights.FarBehind() && now.Sub(f.postedAt) < expectsFor
+	if !isWanted || f.heights.Ahead.AwaitsStore() || !f.heights.Ahead.CanReach() || f.isFed(head) {
 		return
 	}
 	if f.asked == head+1 {

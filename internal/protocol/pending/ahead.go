@@ -71,6 +71,11 @@ func (a *Ahead) KeepsUp() bool {
 	return last != nil && last.Header.Elapsed-head.Elapsed < hs.env.Charter.PostLifetime()/3 && hs.Target() <= min(last.Header.Height, hs.tip.Height+MaxAhead) && a.CanGrow()
 }
 
+// CanReach reports whether the head could come near enough to the chain's, however old it is now.
+func (a *Ahead) CanReach() bool {
+	return a.CanGrow() && a.heights.Target() <= a.heights.tip.Height+MaxAhead+timing.MaxLag
+}
+
 // CanGrow reports whether the head could move before the tip does, as far as is known.
 func (a *Ahead) CanGrow() bool {
 	hs := a.heights
