@@ -1089,8 +1089,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10509](records-behind-a-gap-get-their-follower-throttled.md) | Records behind a gap get their follower throttled | open |
 | [10906](a-charter-makes-a-lagging-follower-refuse-every-post.md) | A charter makes a lagging follower refuse every post | fixed |
 | [10907](a-follower-that-fell-behind-in-a-quiet-while-refuses-every-post.md) | A follower that fell behind in a quiet while refuses every post | fixed |
-| [10905](a-node-on-a-slow-link-never-catches-up.md) | A node on a slow link never catches up | open |
-| [10908](a-new-node-on-a-slow-link-never-leaves-height-0.md) | A new node on a slow link never leaves height 0 | open |
+| [10905](a-node-on-a-slow-link-never-catches-up.md) | A node on a slow link never catches up | fixed |
+| [10908](a-new-node-on-a-slow-link-never-leaves-height-0.md) | A new node on a slow link never leaves height 0 | fixed |
 | [10909](slow-disks-make-a-chain-that-commits-answer-503.md) | Slow disks make a chain that commits answer 503 | open |
 | [10604](a-node-that-had-missed-a-rotation-was-banned.md) | A node that had missed a rotation was banned | fixed |
 | [10803](a-full-validator-throttles-the-followers-that-it-has-refused.md) | A full validator throttles the followers that it has refused | open |

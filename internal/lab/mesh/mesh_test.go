@@ -354,6 +354,8 @@ func (*machine) Hangup(chain.PublicKey)                  {}
 
 func (*machine) DownlinkLoad() float64 { return 0 }
 
+func (*machine) Downloaded() uint64 { return 0 }
+
 func passAll(_, _ int, m wire.Message) wire.Message { return m }
 
 // onlyVotesTo is a tap that lets a validator hear votes and nothing else, as if it were far behind.

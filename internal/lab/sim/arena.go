@@ -377,3 +377,5 @@ func (s *seat) Hangup(chain.PublicKey) { panic("a validator hung up on another")
 func (s *seat) Silence(chain.PublicKey) time.Duration { return 0 }
 
 func (*seat) DownlinkLoad() float64 { return 0 }
+
+func (*seat) Downloaded() uint64 { return 0 }

@@ -82,7 +82,7 @@ func TestANodeOnASlowLinkCatchesUp(t *testing.T) {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	bug, s := known.Sometimes(t, 10905, "blocks behind"), onLimitedMachines(4, 1)
+	s := onLimitedMachines(4, 1)
 	s.retention, s.blobSize = time.Hour, 75_000
 	withOneFollower(t, s, func(w *world, follower *node) {
 		const seconds = 100
@@ -92,7 +92,7 @@ func TestANodeOnASlowLinkCatchesUp(t *testing.T) {
 		follower.process.kill(10 * time.Second)
 		w.run(seconds * time.Second)
 		if behind := w.witness.height - follower.tip(); behind > 10 {
-			bug.Errorf("90 s after it missed 10 s, the follower is %d blocks behind", behind)
+			t.Errorf("90 s after it missed 10 s, the follower is %d blocks behind", behind)
 		}
 	})
 }
@@ -103,7 +103,7 @@ func TestANewNodeOnASlowLinkReachesTheTip(t *testing.T) {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	bug, s := known.Sometimes(t, 10908, "still at height 0"), onLimitedMachines(4, 1)
+	s := onLimitedMachines(4, 1)
 	s.retention, s.history = 2*time.Hour, longHistory
 	s.absent.Add(4)
 	withOneFollower(t, s, func(w *world, follower *node) {
@@ -112,7 +112,7 @@ func TestANewNodeOnASlowLinkReachesTheTip(t *testing.T) {
 			w.run(time.Second)
 		}
 		if follower.tip() < longHistory {
-			bug.Errorf("after two minutes the follower is still at height %d", follower.tip())
+			t.Errorf("after two minutes the follower is still at height %d", follower.tip())
 		}
 	})
 }

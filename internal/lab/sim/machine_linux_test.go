@@ -188,3 +188,5 @@ func (m *machine) Hangup(chain.PublicKey)                  { panic("a validator 
 func (m *machine) Ban(_ chain.PublicKey, why error)        { panic(why) }
 
 func (*machine) DownlinkLoad() float64 { return 0 }
+
+func (*machine) Downloaded() uint64 { return 0 }

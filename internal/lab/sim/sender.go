@@ -167,6 +167,8 @@ func (p *process) SyncRoomAt() time.Time {
 	return p.sender.outboxes.SyncRoomAt()
 }
 
+func (p *process) Downloaded() uint64 { return p.link.arrived }
+
 func (p *process) DownlinkLoad() float64 {
 	if p.sender == nil {
 		return 0

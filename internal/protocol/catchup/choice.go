@@ -228,6 +228,9 @@ func (c *Chooser) Owes(key chain.PublicKey) bool {
 	return c.syncer.pipeline.count(func(r *request) bool { return r.peer.key == key && !r.answered && !r.optional && !r.needless }) > 0
 }
 
+// UseDownlink has requests fit a link that somebody samples.
+func (c *Chooser) UseDownlink(link *timing.Downlink) { c.syncer.pipeline.link = link }
+
 // LeaveToSwarm has no committed block above a height asked for, because neighbours are expected to bring those.
 func (c *Chooser) LeaveToSwarm(above uint64) {
 	c.syncer.clock.changed, c.reach = c.syncer.clock.changed || above > c.reach, above

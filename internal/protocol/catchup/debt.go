@@ -116,7 +116,7 @@ func (d *debt) pick(p *peer, h heights) uint64 {
 		return s.backlog.inquiry.undenied(p, h)
 	}
 	run := unasked[len(unasked)-1]
-	return run.last + 1 - min(uint64(run.len()), fitting(s.pipeline.blockBytes, maxBlocks))
+	return run.last + 1 - min(uint64(run.len()), s.pipeline.fitting(s.pipeline.blockBytes, maxBlocks))
 }
 
 func (d *debt) hasRoom() bool {

@@ -137,13 +137,13 @@ func (f fetcher) portion(n need, o offer) *request {
 	case n.form == asRows:
 		r.part = s.Collector.portion(o.height)
 	case n.form == asHeaders:
-		r.first = o.height + 1 - min(o.height+1-run.first, fitting(s.pipeline.headerBytes, maxHeaders))
+		r.first = o.height + 1 - min(o.height+1-run.first, s.pipeline.fitting(s.pipeline.headerBytes, maxHeaders))
 	case n.shared:
 		if !o.isFar() {
 			s.Sharer.swapped.add(r.span)
 		}
 	case n.optional:
-		r.last = min(run.last, o.height+fitting(s.pipeline.blockBytes, maxBlocks)-1)
+		r.last = min(run.last, o.height+s.pipeline.fitting(s.pipeline.blockBytes, maxBlocks)-1)
 	default:
 		reach := s.target.height
 		if claim := min(o.claim, endless); claim > s.tip+1 {
@@ -153,7 +153,7 @@ func (f fetcher) portion(n need, o offer) *request {
 		} else if o.claims(o.height) {
 			reach = claim
 		}
-		r.last = min(run.last, max(reach, o.height), o.height+fitting(s.pipeline.blockBytes, maxBlocks)-1)
+		r.last = min(run.last, max(reach, o.height), o.height+s.pipeline.fitting(s.pipeline.blockBytes, maxBlocks)-1)
 	}
 	return r
 }

@@ -55,7 +55,3 @@ func blockSize(b wire.Block) int {
 func isLarge(h *chain.Header) bool { return chain.SizeOf(h.Blobs) > replyBytes }
 
 func isBare(b wire.Block) bool { return len(b.Blobs) == 0 && isLarge(b.Proof.Header) }
-
-// fitting returns how many items of about that size to ask for. It aims a little
-// low, since a short reply leaves a remainder that needs a request of its own.
-func fitting(size, limit int) uint64 { return uint64(min(limit, 1+replyBytes*3/4/size)) }

@@ -14,7 +14,8 @@ import (
 type pipeline struct {
 	requests []*request // oldest first
 	depth    int        // how many may be under way
-	chunks   chunks     // of verified blocks above the tip
+	link     *timing.Downlink
+	chunks   chunks // of verified blocks above the tip
 
 	blockBytes, headerBytes int // the mean size in the latest reply
 
@@ -52,6 +53,9 @@ func (r *request) isSlow() bool { return r.took >= transit(r.part.bytes)+timing.
 // This node's own link slows all of the last replies, and a Byzantine node only its own. Byzantine nodes can drag the mean of shared ones after them, but the node then fetches alone.
 func (l *pipeline) deadline(r *request) time.Time {
 	patience := 3 * slices.Min(l.replyTimes[:])
+	if r.form == asBlocks { // Even a single block may be more than fits a tight link.
+		patience = max(patience, l.link.Transit(2*minDepth*l.blockBytes))
+	}
 	if r.shared {
 		patience = 2 * l.sharedTime
 	} else if l.clogged {
@@ -64,7 +68,9 @@ func (l *pipeline) deadline(r *request) time.Time {
 func (l *pipeline) expire(clock *alarm, tip uint64, giveUp func(*request)) {
 	for _, r := range l.requests {
 		if r.needless = !r.optional && !r.below && r.last <= tip && (!l.clogged || r.overdue); r.isAwaited() && clock.due(l.deadline(r)) {
-			r.overdue = true
+			if r.overdue = true; r.timeout >= timing.SyncTimeout && !r.shared { // It may still be arriving.
+				l.link.NoteLate()
+			}
 			giveUp(r)
 		}
 	}
@@ -129,12 +135,19 @@ func (l *pipeline) time(r *request, reply *wire.SyncReply) {
 		l.sharedTime += (r.took - l.sharedTime) / 4
 	case r.isSlow():
 		l.depth = max(l.depth-1, minDepth)
-	case !r.overdue:
+		l.link.NoteLate()
+	case !r.overdue && !l.link.IsTight():
 		l.depth = min(l.depth+1, maxDepth)
 	}
 	if hasBlobs && !r.shared {
 		l.replyTimes = [...]time.Duration{r.took, l.replyTimes[0], l.replyTimes[1]}
 	}
+}
+
+// fitting returns how many items of about that size to ask for. It aims a little
+// low, since a short reply leaves a remainder that needs a request of its own.
+func (l *pipeline) fitting(size, limit int) uint64 {
+	return uint64(min(limit, 1+l.link.Fit(replyBytes)*3/4/size))
 }
 
 // noteSizes has the next requests ask for as many heights as would have filled a reply.

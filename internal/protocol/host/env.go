@@ -20,6 +20,8 @@ type Env struct {
 	*timing.Alarm
 	// Slowness is measured by a validator, at each vote and commit. On a follower it stretches nothing.
 	timing.Slowness
+	// Downlink is measured by sync and the swarm, and sizes the requests of both.
+	Downlink timing.Downlink
 
 	Charter  *chain.Charter
 	Self     wire.Contact

@@ -35,6 +35,8 @@ func (deafHost) Notify(replica.Event)                    {}
 
 func (deafHost) DownlinkLoad() float64 { return 0 }
 
+func (deafHost) Downloaded() uint64 { return 0 }
+
 func TestOnlyANodeThatIsFarBehindRefusesPosts(t *testing.T) {
 	network, self := chaintest.New(4), chaintest.Key("f000")
 	s, err := store.Open(vfs.NewMem(), "store", network.Genesis, store.Options{})

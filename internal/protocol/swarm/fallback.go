@@ -59,7 +59,7 @@ func (s *Swarm) TakeFailure() (hasFailed bool) {
 // as verified slices of it keep coming, so no claim can hold sync off.
 func (s *Swarm) Reach() uint64 {
 	tip, h := s.heights.Tip().Height, s.heights.Current()
-	if s.heights.FarBehind() || len(s.members.all) == 0 || s.heights.Target() == tip {
+	if s.heights.FarBehind() || s.isCrowdedOut() || len(s.members.all) == 0 || s.heights.Target() == tip {
 		return math.MaxUint64
 	}
 	if h.Decision() != nil && s.fallback.givenUp != h.Number() {
@@ -81,6 +81,11 @@ func (s *Swarm) Reach() uint64 {
 		}
 	}
 	return math.MaxUint64
+}
+
+// isCrowdedOut reports whether a follower on a tight link lags. Slices of later blocks would then only take the link from the sync of the next.
+func (s *Swarm) isCrowdedOut() bool {
+	return !s.env.IsValidator() && s.env.Downlink.IsTight() && s.heights.Target() > s.heights.Tip().Height+2
 }
 
 // trickles reports whether slices come so slowly that the follower is over two heights behind, although its downlink has room.

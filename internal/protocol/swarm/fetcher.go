@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -46,13 +47,14 @@ type fetcher struct {
 	env     *host.Env
 	members *members
 	usual   time.Duration // for a slice to come from anybody
+	owed    int           // bytes that are on their way from all, and not late
 	isDue   bool
 	dueAt   time.Time
 }
 
 // patience returns how long a slice may take before it is asked for elsewhere. It grows with the usual time, so a follower that is itself slow does not ask twice.
 func (f *fetcher) patience(row chain.RowRef) time.Duration {
-	return max(timing.SliceWait(sliceSize(row)), min(3*f.usual, timing.SearchEvery))
+	return max(timing.SliceWait(sliceSize(row)), min(3*f.usual, timing.SearchEvery), f.env.Downlink.Transit(2*(f.owed+sliceSize(row))))
 }
 
 // hasRoom allows a neighbour one request, or more if it has just answered in time. A gateway may be a follower's only source, and far away, so it has a window.
@@ -97,15 +99,17 @@ func (f *fetcher) ask(lacking []*row, isStarved, lags bool) {
 		depth = hurry
 	}
 	now, room := f.env.Now(), depth*window
-	f.isDue, f.dueAt = false, now.Add(timing.IdleTick)
+	f.isDue, f.dueAt, f.owed = false, now.Add(timing.IdleTick), 0
 	var suppliers []*member
 	for _, m := range f.members.all {
 		f.excuse(m)
 		if f.expire(m); m.isNeighbour() || m.isGateway() {
 			suppliers = append(suppliers, m)
 		}
-		if m.isNeighbour() && len(m.requests) > 0 && now.Before(m.requests[0].overdueAt) {
-			room -= m.owes()
+		if len(m.requests) > 0 && now.Before(m.requests[0].overdueAt) {
+			if f.owed += m.owes(); m.isNeighbour() {
+				room -= m.owes()
+			}
 		}
 	}
 	rests := func(m *member) bool { return now.Before(m.restsTill) }
@@ -113,7 +117,7 @@ func (f *fetcher) ask(lacking []*row, isStarved, lags bool) {
 		return cmp.Or(falseFirst(rests(a), rests(b)), falseFirst(a.isGateway() == isStarved, b.isGateway() == isStarved), cmp.Compare(a.took, b.took))
 	})
 	for _, m := range suppliers {
-		for i := 0; i < len(lacking) && f.hasRoom(m, depth) && (room > 0 || m.isGateway()); {
+		for i := 0; i < len(lacking) && f.hasRoom(m, depth) && (room > 0 || m.isGateway()) && f.owed < f.env.Downlink.Fit(math.MaxInt); {
 			r := lacking[i]
 			open := f.unasked(r, m) & m.claims.of(r.ref)
 			if rests(m) && !rests(suppliers[0]) {
@@ -121,7 +125,10 @@ func (f *fetcher) ask(lacking []*row, isStarved, lags bool) {
 			}
 			if open == 0 {
 				i++
-			} else if f.send(m, r, f.pick(open)); m.isNeighbour() {
+				continue
+			}
+			f.send(m, r, f.pick(open))
+			if f.owed += sliceSize(r.ref); m.isNeighbour() {
 				room -= sliceSize(r.ref)
 			}
 		}
@@ -206,7 +213,7 @@ func (r *request) putOff(until time.Time) {
 
 // expire gives up a supplier's requests once the oldest is lost, and has it rest ever longer. A neighbour is replaced.
 func (f *fetcher) expire(m *member) {
-	if now := f.env.Now(); len(m.requests) > 0 && now.Sub(m.requests[0].at) > timing.LinkSilence {
+	if now := f.env.Now(); len(m.requests) > 0 && now.Sub(m.requests[0].at) > timing.LinkSilence+f.env.Downlink.Transit(m.owes()) {
 		for _, r := range m.requests {
 			m.claims.remove(r.Row, r.Index)
 		}
@@ -255,6 +262,7 @@ func (f *fetcher) answered(m *member, s *wire.Slice) (_ wire.WantSlice, isAsked 
 	} else {
 		m.usefulAt, m.took, m.quickest = now, m.took+(took-m.took)/4, min(cmp.Or(m.quickest, took), took)
 		m.pace(sliceSize(s.Row), took)
+		f.env.Downlink.Came(sliceSize(s.Row), took)
 		if took < f.usual { // Quick answers weigh more. This node's own link slows them all, and a slow neighbour only its own.
 			f.usual += (took - f.usual) / 4
 		} else {

@@ -93,15 +93,18 @@ func (s *Swarm) review() {
 		}
 	}
 	open := []*pending.Height{s.heights.Current(), s.heights.Next()}
+	last := min(s.heights.Target(), tip+timing.MaxLag)
 	if s.heights.FarBehind() {
 		open = nil
+	} else if s.isCrowdedOut() {
+		open, last = nil, 0
 	} else if s.env.IsValidator() { // Its followers have not been sent the next stream.
 		open = open[:1]
 	}
 	for _, h := range open {
 		want(h.Number(), h.Rows(), h.Decision() != nil)
 	}
-	for height, bytes := tip+3, 0; height <= min(s.heights.Target(), tip+timing.MaxLag) && bytes < keptBytes; height++ {
+	for height, bytes := tip+3, 0; height <= last && bytes < keptBytes; height++ {
 		if c := s.heights.Decisions.At(height); !c.IsZero() {
 			size, _ := chain.SizeOfRows(c.Header().Rows)
 			bytes += size

@@ -75,6 +75,9 @@ func (*Host) Silence(chain.PublicKey) time.Duration { return 0 }
 // DownlinkLoad returns Load.
 func (h *Host) DownlinkLoad() float64 { return h.Load }
 
+// Downloaded returns zero.
+func (*Host) Downloaded() uint64 { return 0 }
+
 // Dial does nothing.
 func (*Host) Dial(wire.Contact) {}
 
