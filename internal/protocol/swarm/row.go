@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -13,6 +14,7 @@ import (
 type row struct {
 	ref       chain.RowRef
 	height    uint64    // that last named it
+	place     int       // among that height's rows
 	decidedAt time.Time // when its block was; zero until then
 	movedAt   time.Time // the same, or when a slice came since
 
@@ -35,6 +37,11 @@ func newRow(ref chain.RowRef) *row {
 
 // sliceSize returns the mean size of a row's slices.
 func sliceSize(ref chain.RowRef) int { return ref.Size / wire.SlicesOf(ref) }
+
+// compare puts rows in the order in which followers ask for them.
+func (r *row) compare(other *row) int {
+	return cmp.Or(cmp.Compare(r.height, other.height), cmp.Compare(r.place, other.place))
+}
 
 func (r *row) missing() wire.Slices { return wire.AllSlices(r.ref) &^ r.have }
 

@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	maxShows = 5
 	// witnesses is how many followers must have a slice before it counts as spreading. The first may withhold it.
 	witnesses = 2
+	// firstsAmong is for how many of a region's validators one shows each slice at once. Then a slow follower seldom holds a slice up.
+	firstsAmong = 12
 )
 
 // audience is a part of a gateway's followers that is shown each slice by itself.
@@ -53,17 +56,19 @@ func (m *member) audience() audience {
 
 // seed is what a gateway has done for one slice.
 type seed struct {
-	row    *row
-	index  int
-	heldAt time.Time
-	sends  int  // to followers that are not starved
-	isOpen bool // It is in [seeder.seeds].
-	to     [audiences]showing
+	row     *row
+	index   int
+	heldAt  time.Time
+	holders int  // among the nearby followers, by their word
+	sends   int  // to followers that are not starved
+	isOpen  bool // It is in [seeder.seeds].
+	to      [audiences]showing
 }
 
 type showing struct {
 	shown           []*member
 	shownAt, nextAt time.Time
+	wait            time.Duration // that ends at nextAt
 	isEnded         bool
 }
 
@@ -99,6 +104,11 @@ func (sd *seeder) wait(s *seed) time.Duration {
 // confirmed times the slices that a follower was the last to be shown. Quick answers weigh more, so that slow followers do not set the pace.
 func (sd *seeder) confirmed(m *member, r *row, held wire.Slices) {
 	for i := range r.seeds {
+		if s := &r.seeds[i]; held.Has(i) && m.audience() == nearby {
+			if s.holders++; s.holders == witnesses {
+				sd.noteSpreading(r)
+			}
+		}
 		to := &r.seeds[i].to[nearby]
 		if !held.Has(i) || len(to.shown) == 0 || to.shown[len(to.shown)-1] != m {
 			continue
@@ -107,6 +117,15 @@ func (sd *seeder) confirmed(m *member, r *row, held wire.Slices) {
 			sd.usual += (took - sd.usual) / 4
 		} else {
 			sd.usual += (took - sd.usual) / 8
+		}
+	}
+}
+
+// noteSpreading begins the waits anew for a row's slices and all later ones. Followers that are busy with it have no use for more copies of those.
+func (sd *seeder) noteSpreading(r *row) {
+	for _, s := range sd.seeds {
+		if to := &s.to[nearby]; s.row.compare(r) >= 0 && to.nextAt.After(s.heldAt) {
+			to.nextAt = sd.env.Now().Add(to.wait)
 		}
 	}
 }
@@ -151,7 +170,8 @@ func (sd *seeder) show() {
 	sd.dueAt = sd.env.Now().Add(timing.LinkSilence)
 	sd.seeds = slices.DeleteFunc(sd.seeds, func(s *seed) bool {
 		if to := &s.to[nearby]; to.nextAt.IsZero() {
-			to.nextAt = s.heldAt.Add(sd.delay(s, rank, validators, len(clients[nearby])))
+			to.wait = sd.delay(s, rank, validators, len(clients[nearby]))
+			to.nextAt = s.heldAt.Add(to.wait)
 		}
 		s.isOpen = false
 		for a := range audiences {
@@ -205,8 +225,11 @@ func (sd *seeder) delay(s *seed, rank, validators, followers int) time.Duration 
 	if rank == noPlace {
 		turn = validators
 	}
-	longest := 2 * sd.wait(s)
-	return longest * time.Duration(turn*max(0, followers-1)) / time.Duration(validators*max(1, followers))
+	steps := float64(max(0, turn-(validators-1)/firstsAmong))
+	if steps > 2 {
+		steps = 1 + math.Log2(steps)
+	}
+	return time.Duration(steps*float64(2*sd.wait(s))) * time.Duration(max(0, followers-1)) / time.Duration(min(validators, 3)*max(1, followers))
 }
 
 // showNext shows a slice to one more follower of an audience, unless that is of no use, and reports whether it did.
@@ -241,7 +264,7 @@ func (sd *seeder) showNext(s *seed, a audience, clients []*member) bool {
 	if wait <<= min(len(to.shown), maxShows); a == starved {
 		wait = sd.wait(s) / time.Duration(max(4, len(clients)))
 	}
-	m.shownAt, to.shownAt, to.nextAt, to.shown = now, now, now.Add(wait), append(to.shown, m)
+	m.shownAt, to.shownAt, to.wait, to.nextAt, to.shown = now, now, wait, now.Add(wait), append(to.shown, m)
 	sd.env.Send(&wire.Has{Rows: []wire.Held{{Row: s.row.ref, Slices: 1 << s.index}}}, m.Key)
 	return true
 }

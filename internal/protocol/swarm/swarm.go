@@ -84,9 +84,9 @@ func (s *Swarm) review() {
 	tip, wanted := s.heights.Tip().Height, map[*row]bool{}
 	s.lacking = nil
 	want := func(height uint64, refs []chain.RowRef, isDecided bool) {
-		for _, ref := range refs {
+		for place, ref := range refs {
 			if r := s.take(ref, height, isDecided); !wanted[r] {
-				if wanted[r] = true; r.whole == nil {
+				if r.place, wanted[r] = place, true; r.whole == nil {
 					s.lacking = append(s.lacking, r)
 				}
 			}
