@@ -23,6 +23,8 @@ const (
 	witnesses = 2
 	// firstsAmong is for how many of a region's validators one shows each slice at once. Then a slow follower seldom holds a slice up.
 	firstsAmong = 12
+	// earlyTurns is how many validators go by the clock alone, so that each makes up for another whose uplink is busy.
+	earlyTurns = 3
 )
 
 // audience is a part of a gateway's followers that is shown each slice by itself.
@@ -68,7 +70,7 @@ type seed struct {
 type showing struct {
 	shown           []*member
 	shownAt, nextAt time.Time
-	wait            time.Duration // that ends at nextAt
+	yields          time.Duration // the wait that ends at nextAt, if it begins anew while earlier slices spread
 	isEnded         bool
 }
 
@@ -124,8 +126,8 @@ func (sd *seeder) confirmed(m *member, r *row, held wire.Slices) {
 // noteSpreading begins the waits anew for a row's slices and all later ones. Followers that are busy with it have no use for more copies of those.
 func (sd *seeder) noteSpreading(r *row) {
 	for _, s := range sd.seeds {
-		if to := &s.to[nearby]; s.row.compare(r) >= 0 && to.nextAt.After(s.heldAt) {
-			to.nextAt = sd.env.Now().Add(to.wait)
+		if to := &s.to[nearby]; to.yields > 0 && s.row.compare(r) >= 0 {
+			to.nextAt = sd.env.Now().Add(to.yields)
 		}
 	}
 }
@@ -170,8 +172,10 @@ func (sd *seeder) show() {
 	sd.dueAt = sd.env.Now().Add(timing.LinkSilence)
 	sd.seeds = slices.DeleteFunc(sd.seeds, func(s *seed) bool {
 		if to := &s.to[nearby]; to.nextAt.IsZero() {
-			to.wait = sd.delay(s, rank, validators, len(clients[nearby]))
-			to.nextAt = s.heldAt.Add(to.wait)
+			delay, isLate := sd.delay(s, rank, validators, len(clients[nearby]))
+			if to.nextAt = s.heldAt.Add(delay); isLate {
+				to.yields = delay
+			}
 		}
 		s.isOpen = false
 		for a := range audiences {
@@ -182,7 +186,9 @@ func (sd *seeder) show() {
 				}
 			}
 			if !to.isEnded && !sd.env.Now().Before(to.nextAt) {
-				to.isEnded = !sd.showNext(s, a, clients[a])
+				if to.isEnded = !sd.showNext(s, a, clients[a]); validators > earlyTurns {
+					to.yields = to.nextAt.Sub(to.shownAt)
+				}
 			}
 			if !to.isEnded && to.nextAt.Before(sd.dueAt) {
 				sd.dueAt = to.nextAt
@@ -211,7 +217,7 @@ func (sd *seeder) rank() (rank, validators int) {
 		}
 	}
 	if validators > 0 && deals(sd.env.Index) {
-		return noPlace, 1
+		return noPlace, validators
 	}
 	return rank, validators + 1
 }
@@ -220,7 +226,9 @@ const noPlace = -1
 
 // delay returns how long a validator leaves a slice to the others of its region. They go first in turns, and the later ones
 // find that it is spreading, so nobody needs to know who is up or has followers. To show all to a single follower costs a third of a copy.
-func (sd *seeder) delay(s *seed, rank, validators, followers int) time.Duration {
+//
+// A turn comes a step after the last, in which that one's copy can spread. After the early ones, each step has twice as many validators.
+func (sd *seeder) delay(s *seed, rank, validators, followers int) (_ time.Duration, isLate bool) {
 	turn := (rank + int(s.row.ref.Root[0])<<8 + int(s.row.ref.Root[1]) + s.index) % validators
 	if rank == noPlace {
 		turn = validators
@@ -229,7 +237,8 @@ func (sd *seeder) delay(s *seed, rank, validators, followers int) time.Duration 
 	if steps > 2 {
 		steps = 1 + math.Log2(steps)
 	}
-	return time.Duration(steps*float64(2*sd.wait(s))) * time.Duration(max(0, followers-1)) / time.Duration(min(validators, 3)*max(1, followers))
+	early := time.Duration(min(validators, earlyTurns))
+	return time.Duration(steps*float64(2*sd.wait(s))) * time.Duration(max(0, followers-1)) / (early * time.Duration(max(1, followers))), turn >= earlyTurns
 }
 
 // showNext shows a slice to one more follower of an audience, unless that is of no use, and reports whether it did.
@@ -264,7 +273,7 @@ func (sd *seeder) showNext(s *seed, a audience, clients []*member) bool {
 	if wait <<= min(len(to.shown), maxShows); a == starved {
 		wait = sd.wait(s) / time.Duration(max(4, len(clients)))
 	}
-	m.shownAt, to.shownAt, to.wait, to.nextAt, to.shown = now, now, wait, now.Add(wait), append(to.shown, m)
+	m.shownAt, to.shownAt, to.nextAt, to.shown = now, now, now.Add(wait), append(to.shown, m)
 	sd.env.Send(&wire.Has{Rows: []wire.Held{{Row: s.row.ref, Slices: 1 << s.index}}}, m.Key)
 	return true
 }
