@@ -75,7 +75,7 @@ func (t trial) catch() {
 	output, passed := "", true
 	if t.bug.Seed != "" {
 		// Any change to the node's timing gives a seed another path, so it gets many timings of the network. One core stops at the first that fails.
-		if output, passed = t.run(t.bug.Name, "-from", t.bug.Seed, "-seeds", "1", "-timings", "128", "-failures", "1", "-test.cpu", "1"); passed {
+		if output, passed = t.run(t.bug.Name, exactly(t.bug.Seed, "-seeds", "1", "-timings", "128", "-failures", "1", "-test.cpu", "1")...); passed {
 			t.Logf("seed %s no longer catches it, which costs a search: run this test with -update", t.bug.Seed)
 		}
 	}
@@ -101,7 +101,7 @@ func (t trial) checkSeed(output string) {
 	if seed == nil {
 		t.Fatalf("the run failed, but no seed did:\n%s", output)
 	}
-	if output, passed := t.run("", "-from", seed[1], "-seeds", "1"); !passed {
+	if output, passed := t.run("", exactly(seed[1], "-seeds", "1")...); !passed {
 		t.Fatalf("seed %s fails without the bug too:\n%s", seed[1], output)
 	}
 	if *update {
@@ -127,4 +127,9 @@ func (t trial) run(on string, flags ...string) (output string, passed bool) {
 		t.Fatal(err)
 	}
 	return string(printed), err == nil
+}
+
+// exactly adds the flags that play a seed at the version which its own bits name.
+func exactly(seed string, flags ...string) []string {
+	return append(flags, "-chain-version", "1", "-from", seed)
 }

@@ -16,8 +16,10 @@ func TestSeedsThatChangeTheCharter(t *testing.T) {
 	if testing.Short() {
 		count = 2
 	}
-	s := runSeeds(t, count, func(i uint64) uint64 { return charterSeeds + *firstSeed + i })
-	t.Log(s)
+	s := runSeeds(t, count, func(i uint64) uint64 { return charterSeeds + nthSeed(i) })
+	if t.Log(s); plainVersion == chain.CurrentVersion {
+		mustReach(t, s, "the version was raised")
+	}
 }
 
 func TestSeedsWithHardFaultsAtABoundary(t *testing.T) {
@@ -25,7 +27,7 @@ func TestSeedsWithHardFaultsAtABoundary(t *testing.T) {
 	if testing.Short() {
 		count = 1
 	}
-	t.Log(runSeeds(t, count, func(i uint64) uint64 { return hardCharterSeeds + *firstSeed + i }))
+	t.Log(runSeeds(t, count, func(i uint64) uint64 { return hardCharterSeeds + nthSeed(i) }))
 }
 
 // reforming returns a healthy network whose charter a script changes. Blocks come fast, since a change takes many.

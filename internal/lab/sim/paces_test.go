@@ -31,7 +31,7 @@ func TestTheSeedsDrawEveryKindOfFaultAtBothPaces(t *testing.T) {
 		kinds = append(kinds, f.name)
 	}
 	for seed := range uint64(2000) {
-		s := draw(seed + 1)
+		s := draw(currentSeeds + seed + 1)
 		for _, kind := range slices.Compact(slices.Sorted(slices.Values(kindsOfFault(s)))) {
 			counts[s.pace][kind]++
 			kinds = append(kinds, kind)

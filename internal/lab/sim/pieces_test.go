@@ -255,7 +255,7 @@ func TestSeedsOnAWideChain(t *testing.T) {
 		t.Skip("slow")
 	}
 	var wide []scenario
-	for seed := *firstSeed; uint64(len(wide)) < 2+*seedCount/400; seed++ {
+	for seed := nthSeed(0); uint64(len(wide)) < 2+*seedCount/400; seed++ {
 		if s := draw(seed % timings); s.maxBlobs > 6 && len(s.powers) < 14 {
 			s.load, s.bandwidth = s.load*float64(s.maxBlobs)/256, s.bandwidth/s.maxBlobs*256
 			if s.blockBytes > 0 {

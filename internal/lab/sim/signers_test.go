@@ -8,5 +8,5 @@ func TestSeedsWithSigners(t *testing.T) {
 	if testing.Short() {
 		count = 1
 	}
-	t.Log(runSeeds(t, count, func(i uint64) uint64 { return signerSeeds + *firstSeed + i }))
+	t.Log(runSeeds(t, count, func(i uint64) uint64 { return signerSeeds + nthSeed(i) }))
 }

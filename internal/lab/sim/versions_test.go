@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,35 +9,15 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
-// It plays a part of each range of seeds with [currentSeeds].
-func TestSeedsAtTheCurrentVersion(t *testing.T) {
+// It plays a part of each range of seeds, at version 1 and version 3.
+func TestSeedsAtEarlierVersions(t *testing.T) {
 	count := max(*seedCount/4, 20)
 	if testing.Short() {
 		count = 10
 	}
 	ranges := []uint64{0, charterSeeds, 0, 0, signerSeeds, 0, 0, hardCharterSeeds, 0, 0, 0}
-	s := playRuns(t, count, func(i uint64) (string, Result) {
-		seed := ranges[i%uint64(len(ranges))] + currentSeeds + *firstSeed + i
-		var first, last *chain.Header
-		result := play(draw(seed), nil, func(w *world) {
-			w.stormAndCalm()
-			first, last = w.witness.headers[1], w.witness.headers[w.witness.height]
-		})
-		if result.Err == nil {
-			if first.Version < last.Version {
-				result.Coverage["the version was raised"]++
-			}
-			if last.Outlived > 1 {
-				result.Coverage["a header called blocks outlived"]++
-			}
-		}
-		return fmt.Sprint("seed ", seed), result
-	})
-	for _, kind := range []string{"the version was raised", "a header called blocks outlived"} {
-		if t.Logf("in %d of %d runs %s", s.reached[kind], s.runs, kind); s.reached[kind] == 0 && count >= 100 {
-			t.Error("that is too few")
-		}
-	}
+	// Seeds with the same remainder have the same kind of fault, so the version changes with every third.
+	runSeeds(t, count, func(i uint64) uint64 { return ranges[i%uint64(len(ranges))] + i/3%2*version3Seeds + *firstSeed + i })
 }
 
 // A header does not show the mark of a blob that it skips, but 5fd37a32 could not decode its row. Version 4 shows that nothing else is wrong with it.
