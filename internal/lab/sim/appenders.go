@@ -36,17 +36,20 @@ func (s *scenario) drawRecords() {
 		s.records.rest = s.retention + s.shortMargin() + 15*s.interval // Blobs are held for ten blocks past their window.
 		s.stormLength, s.lengthened, s.faults = s.stormLength+s.records.rest, true, append(slices.Clip(s.faults), "empty disk")
 	}
-	hasShare := d.chance(0.3)
+	if d.chance(0.3) {
+		s.records.share = s.network().Rate() / 2
+	}
 	for id, tactics := range s.liars {
-		// Without the writers' namespace such posts flood the commons for good, and only a share is promised any slot then.
-		hasShare = hasShare || !s.writers && slices.Contains(tactics, "foreign posts")
 		if s.liars[id] = append(slices.Clip(tactics), "replayed records"); id < len(s.powers) {
 			s.liars[id] = append(s.liars[id], "false records")
 		}
 	}
-	if hasShare {
-		s.records.share = s.network().Rate() / 2
-	}
+}
+
+// sparesTheLog reports whether liars leave the commons alone by now. An open commons is reserved all that no share has,
+// so a flood of it may take every slot from a namespace without one. Its records are then demanded once the flood has ended.
+func (w *world) sparesTheLog() bool {
+	return w.records.isPlanned && w.records.share == 0 && !w.writers && w.healed && w.now > w.calmSince+30*time.Second
 }
 
 // withLog registers the namespace to the owner's key and to the honest nodes.
