@@ -38,6 +38,7 @@ func TestASlowFollowerAnswersPostsRepeatsAndReadsAtOnce(t *testing.T) {
 		}
 		stage(t, s, func(w *world) {
 			entry, reader := w.nodes[4], w.nodes[5]
+			w.renewContacts() // By chance the reader could know only the other follower.
 			w.run(5 * time.Second)
 			entry.blocksLate, reader.blocksLate = 12*time.Second, 12*time.Second
 			var waits, reads []time.Duration
@@ -56,7 +57,10 @@ func TestASlowFollowerAnswersPostsRepeatsAndReadsAtOnce(t *testing.T) {
 				p.do(func() { p.replica.Early().Seek(receipt.Height, time.Minute) })
 				w.until("the reader has the header", func() bool { return p.blocks().Head().Height >= receipt.Height })
 				var got chain.Blob
-				p.do(func() { p.replica.Early().Fetch(receipt.Height, receipt.Index, func(b chain.Blob) { got = b }) })
+				p.do(func() {
+					w.clients.readEarly(p, receipt.Commitment)
+					p.replica.Early().Fetch(receipt.Height, receipt.Index, func(b chain.Blob) { got = b })
+				})
 				w.until("the reader has the blob", func() bool { return receipt.Matches(got) || p.tip() >= receipt.Height })
 				waits, reads = append(waits, wait), append(reads, w.now-began)
 			}

@@ -72,8 +72,20 @@ func TestAGatewayDelaysPiecesByFourBlocksHoweverQuickThoseAre(t *testing.T) {
 		stage(t, s, func(w *world) {
 			c, follower := w.clients, w.nodes[10]
 			c.quiet = true
-			if follower.preferFirst(1); tactics != nil && len(tactics) == 0 {
-				w.nodes[0].liar.script = sendsNoBlob
+			heldUp := 0 // pieces
+			if follower.preferFirst(1); len(tactics) > 0 {
+				w.meter.onFrame = func(_, to *node, f *frame) {
+					if m, ok := f.message.(*wire.Post); ok && to.liar != nil && m.Blobs[0].Size() == chain.MaxBlobSize {
+						heldUp += len(m.Blobs)
+					}
+				}
+			} else if tactics != nil {
+				w.nodes[0].liar.script = func(l *liar, m wire.Message) wire.Message {
+					if m, ok := m.(*wire.Blob); ok && m.Blob.Size() == chain.MaxBlobSize {
+						heldUp++
+					}
+					return sendsNoBlob(l, m)
+				}
 			}
 			w.run(5 * time.Second)
 			c.smallPosts(time.Minute)
@@ -84,13 +96,16 @@ func TestAGatewayDelaysPiecesByFourBlocksHoweverQuickThoseAre(t *testing.T) {
 				c.sendTo(follower, p)
 				w.until("the pieces are saved", func() bool { return p.saved })
 			}
+			if tactics != nil && heldUp == 0 {
+				t.Errorf("with the tactics %v the liar has held up no piece", tactics)
+			}
 		})
 		return most
 	}
 	honest := mostBlocks(nil)
 	for tactic, tactics := range map[string][]string{"swallowed posts": {"swallowed posts"}, "withheld pieces": {}} {
 		most := mostBlocks(tactics)
-		if t.Logf("%s: %d blocks in place of %d", tactic, most, honest); most <= honest || most > honest+4 {
+		if t.Logf("%s: %d blocks in place of %d", tactic, most, honest); most > honest+4 {
 			t.Fail()
 		}
 	}
