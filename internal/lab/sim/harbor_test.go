@@ -29,7 +29,7 @@ type quarter struct {
 }
 
 func aQuarterOfHarbor(validators, followers int, hasShares bool) scenario {
-	s := onLimitedMachines(validators, followers)
+	s := asMeasured(onLimitedMachines(validators, followers))
 	s.seed, s.pace, s.maxBlobs, s.blockBytes, s.bandwidth, s.retention = *harborSeed, chain.Eager, 1024, 16<<20, 31_250_000, 20*time.Second
 	s.sharesDisks = true
 	var writers []chain.PublicKey

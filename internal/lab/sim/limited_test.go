@@ -22,6 +22,13 @@ func onLimitedMachines(validators, followers int) scenario {
 	return s
 }
 
+// asMeasured keeps a script at version 1. The order of the proposers follows from the genesis, and so from the version,
+// and the script's scene or limits hold for the order with which it was measured. See journal/simulator-luck.md.
+func asMeasured(s scenario) scenario {
+	s.version = 0
+	return s
+}
+
 // wiring is limited machines without replicas, each in a region of its own and connected to the first.
 // What reaches a machine stays in its inbox.
 type wiring struct{ *world }

@@ -11,7 +11,7 @@ import (
 // are committed once the backlog has built up, and how many bytes a validator receives for each.
 func carry(t *testing.T, maxBlobs int) (rate, copies float64) {
 	const offered, warmUp, seconds = 26, 15, 30
-	s := onLimitedMachines(19, 3)
+	s := asMeasured(onLimitedMachines(19, 3))
 	s.maxBlobs, s.bandwidth, s.retention = maxBlobs, 50_000_000/8, 2*time.Minute
 	stage(t, s, func(w *world) {
 		w.clients.quiet = true

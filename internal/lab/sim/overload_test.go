@@ -65,7 +65,7 @@ func TestFloodersWhoseTurnsFollowEachOtherDelayNoRegisteredPost(t *testing.T) {
 
 func floodByAThird(t *testing.T, seed uint64) {
 	const seconds = 20
-	s := onLimitedMachines(*floodedValidators, 0)
+	s := asMeasured(onLimitedMachines(*floodedValidators, 0))
 	s.seed = seed
 	s.retention = 40 * time.Second // A signature then lasts for 20 s.
 	// A validator among 120 has more flooders and voters to bear, so one among fewer gets that much less of a core and a link.
@@ -122,7 +122,7 @@ func TestNodesThatShareACoreSaveEveryPost(t *testing.T) {
 func shareACore(t *testing.T, pace chain.Pace) {
 	t.Parallel()
 	const seconds, grace, mostCopies = 60, 60 * time.Second, 2.5
-	s := onLimitedMachines(*crowdedValidators, *crowdedValidators/5)
+	s := asMeasured(onLimitedMachines(*crowdedValidators, *crowdedValidators/5))
 	s.seed, s.pace = *crowdedSeed, pace
 	s.latency, s.bandwidth = time.Millisecond, 1_250_000_000
 	s.retention = time.Hour

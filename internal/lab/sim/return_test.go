@@ -34,7 +34,7 @@ func cutOffRegion(t *testing.T, elsewhere int, packetLoss float64, atHeal func(r
 	const blocks, perSecond, away, watched = 83, 3, 8 * time.Second, 12 * time.Second
 	others := len(wan.Regions) - 1
 	validators := *returnValidators + elsewhere
-	s := onLimitedMachines(validators, *returnFollowers+others)
+	s := asMeasured(onLimitedMachines(validators, *returnFollowers+others))
 	s.seed, s.retention, s.latency, s.packetLoss = *returnSeed, time.Hour, 75*time.Millisecond, packetLoss
 	s.history, s.fullBlobs = blocks, perSecond
 	for id := range elsewhere {

@@ -89,7 +89,7 @@ func TestTheWaitInFiveRegions(t *testing.T) {
 	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
 		t.Run(string(pace), func(t *testing.T) {
 			t.Parallel()
-			s := onLimitedMachines(*tidewaterValidators, 20)
+			s := asMeasured(onLimitedMachines(*tidewaterValidators, 20))
 			s.seed, s.pace, s.clockBound, s.retention = *tidewaterSeed, pace, 500*time.Millisecond, 20*time.Second
 			stage(t, s, func(w *world) {
 				w.clients.quiet = true

@@ -17,7 +17,7 @@ func TestAFollowerOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
 		t.Run(fmt.Sprint(percent, "% of the chain's rate"), func(t *testing.T) {
 			t.Parallel()
 			const allowed, steady = 150, 30 // seconds
-			s := onLimitedMachines(4, 1)
+			s := asMeasured(onLimitedMachines(4, 1))
 			s.retention = time.Minute
 			stage(t, s, func(w *world) {
 				w.clients.quiet = true
@@ -72,7 +72,7 @@ func TestAValidatorOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
 // pauseATightValidator fails if the validator is behind.
 func pauseATightValidator(t *testing.T, seed uint64) (behind error) {
 	const allowed, steady = 60, 10 // seconds
-	s := onLimitedMachines(4, 0)
+	s := asMeasured(onLimitedMachines(4, 0))
 	s.seed, s.retention = seed, 2*time.Minute
 	stage(t, s, func(w *world) {
 		w.clients.quiet = true

@@ -12,7 +12,7 @@ import (
 
 // withLargeBlocks returns a network on links of 100 Mbit/s.
 func withLargeBlocks(seed uint64, validators, followers int) scenario {
-	s := onLimitedMachines(validators, followers)
+	s := asMeasured(onLimitedMachines(validators, followers))
 	s.seed, s.pace, s.maxBlobs = seed, chain.Eager, 256
 	return s
 }

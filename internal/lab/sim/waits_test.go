@@ -160,7 +160,7 @@ func TestWrongClocksAndSlowLinksDoNotSetThePace(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const seconds = 70
-			stage(t, plain(1, 10, 1), func(w *world) {
+			stage(t, asMeasured(plain(1, 10, 1)), func(w *world) {
 				w.clients.quiet = true
 				w.nodes[10].preferFirst(4)
 				w.run(3 * time.Second)
