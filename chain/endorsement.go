@@ -3,6 +3,7 @@ package chain
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/barge-chain/barge/chain/bls"
 )
@@ -28,13 +29,14 @@ func (g *Genesis) EndorsementOf(order Hash) *bls.Message {
 
 // Endorsers returns the charters whose members endorse the order that g obeys: the one to which it returns, and those of [Genesis.Outrunning].
 // The era needs a quorum of each in order to begin. Those that cannot attest are left out, since no contract has them.
+//
+// The newest charter endorses an unsigned order too, since a contract that has been handed it takes no earlier one's word.
 func (g *Genesis) Endorsers(o Order, earlier ...Order) (charters []*Charter) {
-	for _, ch := range append([]*Charter{g.CharterAt(o.Height + 1)}, g.Outrunning(o, earlier...)...) {
-		if ch.Attests() {
-			charters = append(charters, ch)
-		}
+	charters = append([]*Charter{g.CharterAt(o.Height + 1)}, g.Outrunning(o, earlier...)...)
+	if newest := g.NewestCharter(); !o.IsSigned() && !slices.ContainsFunc(charters, func(ch *Charter) bool { return ch.ID == newest.ID }) {
+		charters = append(charters, newest)
 	}
-	return charters
+	return slices.DeleteFunc(charters, func(ch *Charter) bool { return !ch.Attests() })
 }
 
 // EndorserOf returns the charter that an endorsement names, on whichever branch, or nil if that is not known.

@@ -12,7 +12,11 @@ import (
 )
 
 // locksOf returns the blocks on which a home's signing record is locked. Such a block may have been decided, and have receipts, although the store lacks it.
-func locksOf(h *home.Home) (locks []signer.LockedBlock, _ error) {
+func locksOf(h *home.Home) ([]signer.LockedBlock, error) {
+	locks, err := h.Dir.SignerLocks()
+	if err != nil {
+		return nil, fmt.Errorf("cannot tell which blocks its signer has locked: %w", err)
+	}
 	for _, path := range h.SigningLogs() {
 		frames, err := wal.Read(vfs.Default, path)
 		if err != nil {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/forks"
@@ -161,9 +160,11 @@ func (d *signingDesk) draftBesideALock(h, withRecord *home.Home) string {
 }
 
 func TestAnOrderNamesTheBlockThatASignerHasLocked(t *testing.T) {
-	bug, d := known.Open(t, 12745, "names no block"), newSigningDesk(t)
-	if o, _ := d.order(d.draftBesideALock(d.homeWith(d.first), d.homeWith(d.first))); o.Locked == nil {
-		bug.Error("it names no block")
+	d := newSigningDesk(t)
+	h, want := d.homeWith(d.first), []signer.LockedBlock{{Height: 2, Hash: d.second.Hash()}}
+	d.check(h.Dir.NoteSignerLocks(append([]signer.LockedBlock{{Height: 1, Hash: d.first.Hash()}}, want...)))
+	if o, _ := d.order(d.draftBesideALock(h, d.homeWith(d.first))); !slices.Equal(o.Locked, want) {
+		t.Errorf("it names %v", o.Locked)
 	}
 }
 

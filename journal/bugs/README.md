@@ -1081,6 +1081,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12001](a-rollback-makes-ended-signatures-valid-again.md) | A rollback makes ended signatures valid again | fixed |
 | [10601](a-large-record-that-outlives-its-pieces-blocks-its-streams.md) | A large record that outlives its pieces blocks its streams | open |
 | [12101](a-handover-after-an-unsigned-order-leaves-the-verifier-stuck.md) | A hand-over after an unsigned order leaves the verifier stuck | open |
+| [12101](a-handover-after-an-unsigned-order-leaves-the-verifier-stuck.md) | A hand-over after an unsigned order leaves the verifier stuck | fixed |
 | [10701](later-records-keep-the-due-one-out-of-a-proxy.md) | Later records keep the due one out of a proxy | open |
 | [10503](later-records-keep-the-due-one-out-of-a-nodes-memory.md) | Later records keep the due one out of a node's memory | open |
 | [10502](later-records-take-the-share-that-the-due-ones-pieces-need.md) | Later records take the token's share that the due one's pieces need | open |
@@ -1110,7 +1111,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12742](an-old-signing-record-hid-a-followers-restore.md) | A former validator's old signing record hid its restore | fixed |
 | [12743](a-removed-validator-passed-for-a-witness.md) | A validator that was restored from before its removal passed for a witness | fixed |
 | [12744](an-empty-validator-passed-for-a-witness.md) | An empty validator passed for a witness until it saw its own vote | fixed |
-| [12745](an-order-names-no-lock-of-a-signer.md) | An order names no block that only a remote signer has locked | open |
+| [12745](an-order-names-no-lock-of-a-signer.md) | An order names no block that only a remote signer has locked | fixed |
 | [12453](a-lagging-follower-took-a-live-chain-for-stalled.md) | A lagging follower took a live chain for stalled | fixed |
 | [12746](the-help-had-a-draft-used-as-an-order.md) | The help had a draft used as an order, which waited for nobody | fixed |
 | [12763](a-first-backup-without-the-stores-disk-exited-with-0.md) | A first backup without the disk of its store exited with 0 | fixed |

@@ -1,7 +1,7 @@
 # A hand-over after an unsigned order leaves the verifier stuck
 
 - **Bug:** 12101
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the clients and connectors
 - **Tests:** `TestACharterThatFollowsAnOrderEndorsesItToo`
 
@@ -9,4 +9,6 @@
 
 **Cause.** `obey` takes only the newest charter's endorsement, and `handOver` takes a charter of an era whose order the contract lacks. `Genesis.Endorsers` names only the charter to which the order returns and those that it outruns. By reading, two unsigned orders with a charter between them end the same way, and the way out is to appoint a new operator, hand that over, and sign the order.
 
-**What a fix needs.** Each later charter must endorse the last order too, which mends deployed verifiers. With the newest charter added to the ballots, the test passes. That was not tried with the contract, nor with remote signers, which endorse an unsigned order only if their homes have its file.
+**Fix.** The newest charter endorses the last order too, if that is unsigned. Deployed verifiers need no change. The finder's case passes with the contract. It was not tried with remote signers, which endorse an unsigned order only if their homes have its file.
+
+**Limit.** Nodes endorse only the last order. So give a verifier each unsigned order before the charter that follows the next one.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 func keyOf(name string) Keys {
@@ -119,7 +118,7 @@ func TestNoOrderIsEndorsedBeforeItIsObeyedAndDurable(t *testing.T) {
 
 // Once a later charter has been handed over, a verifier takes an unsigned order only on that charter's word.
 func TestACharterThatFollowsAnOrderEndorsesItToo(t *testing.T) {
-	bug, w := known.Open(t, 12101, "only the charters [0] have endorsed"), newWorld(t, 4)
+	w := newWorld(t, 4)
 	w.Era = 7
 	w.Obey(chain.Order{Era: w.Era, Hash: w.Genesis.Hash()})
 	w.blocks, _ = w.Amend(w.Anchor(), func(m *chain.Motion) { m.Validators = m.Validators[:3] })
@@ -135,6 +134,6 @@ func TestACharterThatFollowsAnOrderEndorsesItToo(t *testing.T) {
 		numbers = append(numbers, e.Charter)
 	}
 	if !slices.Contains(numbers, 1) {
-		bug.Errorf("only the charters %v have endorsed the order", numbers)
+		t.Errorf("only the charters %v have endorsed the order", numbers)
 	}
 }

@@ -74,7 +74,7 @@ func isOfOneMachine(name string) bool { return name == path.Join(homePart, home.
 // An old signing record lacks the latest votes, an order to recover is about one stall, and the note of a restore about one restore.
 func isOfOneMoment(name string) bool {
 	hasStem := func(file string) bool { return strings.HasPrefix(path.Base(name), filepath.Base(file)) }
-	return hasStem(home.Dir("").SigningLog()) || hasStem(home.SigningCopyFile) || hasStem(restorenote.Name) || path.Dir(name) == dataFolder && hasStem("recover")
+	return hasStem(home.Dir("").SigningLog()) || hasStem(home.SigningCopyFile) || hasStem(restorenote.Name) || path.Dir(name) == dataFolder && (hasStem("recover") || hasStem(home.SignerLocksFile))
 }
 
 func isIn(folder, name string) bool { return name == folder || strings.HasPrefix(name, folder+"/") }

@@ -143,6 +143,32 @@ func (m *markedMachine) openRemotely(theirs *localVault) signer.Start {
 	return start
 }
 
+func TestANodeNotesTheLocksOfItsSigner(t *testing.T) {
+	n, m := chaintest.New(1), newMarkedMachine(t)
+	theirs, charter := m.vault(wayToRun{asSigner: true}), m.home.Genesis.CharterAt(1)
+	defer theirs.Close()
+	server := signer.NewServer(signer.ServerConfig{Genesis: m.home.Genesis, Name: charter.Validators[0].Name, Keeper: theirs.Keeper})
+	n.Genesis, n.Charter = m.home.Genesis, charter
+	header := n.Header(charter.Anchor(), "a")
+	polka, err := n.CertifyPolka(chain.Proof{Header: header, Certificate: n.Certificate(header, 0, chain.Prevote)})
+	m.check(err)
+	for _, locks := range []bool{true, false} { // The second node learns of it from the record.
+		dir := home.Dir(t.TempDir())
+		m.check(os.Mkdir(dir.Data(), 0o700))
+		link := newLockNoter(directLink{server}, dir, slog.New(slog.DiscardHandler))
+		s, _, err := signer.NewRemote(link, func() *chain.Proof { return nil }).Open(charter, 0, chain.Order{})
+		if m.check(err); locks {
+			_, err = s.Precommit(polka)
+			m.check(err)
+		}
+		link.close()
+		server.EndSession()
+		if noted, err := dir.SignerLocks(); len(noted) != 1 || noted[0] != (signer.LockedBlock{Height: 1, Hash: header.Hash()}) {
+			t.Errorf("the node has noted %v: %v", noted, err)
+		}
+	}
+}
+
 type directLink struct{ *signer.Server }
 
 func (l directLink) Call(r *signer.Request) (*signer.Reply, error) { return l.Serve(r) }

@@ -100,6 +100,12 @@ type remoteVault struct {
 	*signerlink.Client
 	voidMarks func() error
 	home      *home.Home
+	locks     *lockNoter
+}
+
+func (v remoteVault) Close() error {
+	defer v.locks.close()
+	return v.Client.Close()
 }
 
 // SignReadiness has the node keep its network key, as the signer keeps the voting key.
@@ -133,7 +139,8 @@ func (n *node) openVault(ctx context.Context, disk vfs.FS) (vault, error) {
 	if n.signer, err = signerlink.Dial(ctx, h.Config.Signer.Address, key, n.log); err != nil {
 		return nil, err
 	}
-	return remoteVault{signer.NewRemote(n.signer, n.lastCommit), n.signer, sync.OnceValue(h.VoidNodeMarks), h}, nil
+	locks := newLockNoter(n.signer, h.Dir, n.log)
+	return remoteVault{signer.NewRemote(locks, n.lastCommit), n.signer, sync.OnceValue(h.VoidNodeMarks), h, locks}, nil
 }
 
 func (n *node) lastCommit() *chain.Proof {
