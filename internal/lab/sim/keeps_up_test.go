@@ -31,7 +31,7 @@ func TestASlowDiskKeepsUp(t *testing.T) {
 			s.seed, s.pace, s.maxBlobs, s.retention = *harborSeed, chain.Eager, int(1024*times), 20*time.Second
 			s.blockBytes, s.bandwidth, s.segmentBytes = int(times*(16<<20)), int(times*31_250_000), 128<<20
 			stage(t, s, func(w *world) {
-				q := &quarter{clients: w.clients, entries: w.nodes[validators : validators+2], waits: map[string][]time.Duration{}}
+				q := &quarter{clients: w.clients, entries: w.nodes[validators : validators+2], waits: map[string][]time.Duration{}, scale: 1}
 				q.quiet = true
 				for _, n := range w.nodes {
 					n.skew, n.core.slowness = 0, 0.25/times
