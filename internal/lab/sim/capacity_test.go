@@ -22,6 +22,7 @@ var (
 	capacityDead       = flag.Int("capacity-dead", 0, "how many validators die as the count begins")
 	capacityInterval   = flag.Duration("capacity-interval", 500*time.Millisecond, "the block interval; with 1 s the pace allows Harbor's mix only 59 MB/s")
 	capacityFull       = flag.Bool("capacity-full", false, "plays all of the bytes on whole links and blocks")
+	capacityDisk       = flag.Int("capacity-disk", 0, "the MB a second that a disk writes at full size, or 0 for no limit")
 	capacityHeights    = flag.Bool("capacity-heights", false, "has it print the course of each height")
 )
 
@@ -57,6 +58,11 @@ func capacityScale() int {
 func measureCapacity(w *world) {
 	q, times := w.startQuarter(), *capacityLoad/30
 	q.scale = capacityScale()
+	for _, n := range w.nodes {
+		if *capacityDisk > 0 {
+			n.byteTime = 4 * time.Microsecond / time.Duration(*capacityDisk*q.scale)
+		}
+	}
 	q.offer("warm-up", times, capacityWindow)
 	for _, n := range w.validators()[:*capacityDead] {
 		n.process.kill(time.Hour)

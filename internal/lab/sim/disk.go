@@ -33,7 +33,8 @@ var errDisk = errors.New("simulated disk failure")
 type mount struct {
 	vfs.FS
 	hook   func(name string, do func() error) error
-	synced func() // if not nil, is told of each fsync that the hook sees
+	synced func(bytes int) // if not nil, is told of each fsync that the hook sees, and of what was written since the last
+	dirty  int             // those bytes, outside the index
 }
 
 func inIndex(name string) bool { return strings.HasPrefix(name, indexDir) }
@@ -97,7 +98,14 @@ type mountedFile struct {
 	name  string
 }
 
+func (f *mountedFile) count(written []byte) {
+	if !inIndex(f.name) {
+		f.mount.dirty += len(written)
+	}
+}
+
 func (f *mountedFile) Write(p []byte) (n int, err error) {
+	f.count(p)
 	err = f.mount.write(f.name, func() (err error) {
 		n, err = f.File.Write(p)
 		return err
@@ -106,6 +114,7 @@ func (f *mountedFile) Write(p []byte) (n int, err error) {
 }
 
 func (f *mountedFile) WriteAt(p []byte, offset int64) (n int, err error) {
+	f.count(p)
 	err = f.mount.write(f.name, func() (err error) {
 		n, err = f.File.WriteAt(p, offset)
 		return err
@@ -118,7 +127,8 @@ func (f *mountedFile) SyncData() error { return f.Sync() }
 func (f *mountedFile) Sync() error {
 	isLog := inIndex(f.name) && path.Ext(f.name) == ".log"
 	if f.mount.synced != nil && (isLog || !inIndex(f.name)) {
-		f.mount.synced()
+		f.mount.synced(f.mount.dirty)
+		f.mount.dirty = 0
 	}
 	if isLog {
 		return f.mount.hook(indexDir+"/log", f.File.Sync) // Its number depends on the background work.

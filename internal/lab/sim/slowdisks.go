@@ -29,13 +29,14 @@ func (w *world) slowDisks() {
 
 // awaitSync has a limited machine pay for an fsync. The replica cannot be stopped within a call. So its
 // clocks run ahead, what it sends from here on leaves that much later, and it gets no further pass until then.
-func (p *process) awaitSync() {
+func (p *process) awaitSync(bytes int) {
+	took := p.syncTime + time.Duration(bytes)*p.byteTime
 	switch {
-	case p.syncTime == 0 || p.loop == nil || p.replica == nil:
+	case took == 0 || p.loop == nil || p.replica == nil:
 	case p.aside != nil:
-		*p.aside += p.syncTime
+		*p.aside += took
 	default:
-		p.diskFree = p.ownTime() + p.syncTime
+		p.diskFree = p.ownTime() + took
 	}
 }
 
