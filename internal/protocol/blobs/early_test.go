@@ -54,3 +54,15 @@ func TestOnlyAnHonestTurnIsRelayedTwoHeightsAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestARowThatWasDealtAheadIsWrittenAsItsHeightOpens(t *testing.T) {
+	n, row, _ := dealEarly(t, chain.Eager, 1)
+	for height := 3; height <= 4; height++ {
+		n.Commit("a")
+		n.Sweep()
+		n.Staging().StageEarly()
+		if n.Host.FinishBackground(); n.Staging().IsDurable(rowOf(row...).Ref()) != (height == 4) {
+			t.Errorf("at height %d the row of height 4 is durable: %v", height, height != 4)
+		}
+	}
+}

@@ -25,6 +25,7 @@ type Staging struct {
 
 // StageEarly writes the current stream's rows in the background as they arrive, so that the votes
 // and the commit find them durable. Those that arrive during one write share the next, and its fsync.
+// Rows that were dealt ahead do not wait for their parts, which follow the proposer's own write of them.
 //
 // A follower takes the round from its upstream, which could show it rounds that never were, and what is staged stays on disk
 // for the whole window. So it writes early only the rows of round 0 or of a decided block, and only if blocks are large.
@@ -37,6 +38,9 @@ func (s *Staging) StageEarly() {
 	}
 	if !isWanted || supply == s.upTo || !s.disk.isIdle() || s.heights.Rebuilding() || s.heights.Committing {
 		return
+	}
+	if len(rows) == 0 && h.Round() == 0 && DealsEarly(s.env.Charter, h.Number()) {
+		rows = s.inventory.dealtFor(h.Number())
 	}
 	s.upTo = supply
 	s.Persist(s.inventory.Rows(rows))
