@@ -18,7 +18,7 @@ func (sp *Spreader) Deal(h *pending.Height, row *chain.Row) {
 	}
 	s.own[row.Ref()] = true
 	d := &deal{label: wire.Label{Height: s.height, Round: s.round, Row: row.Ref()}, layout: s.layout.ForRow(sp.env.Charter, s.round, row.Ref())}
-	d.label.Urgent = (h == sp.heights.Current() || h == sp.heights.Next() && row.Ref().Size < 32<<10*row.Ref().Blobs) && row.Ref().Size <= min(shard.SmallBlock, sp.env.Charter.RowBytes()-chain.MaxBlobSize)
+	d.label.Urgent = h == sp.heights.Current() && row.Ref().Size <= min(shard.SmallBlock, sp.env.Charter.RowBytes()-chain.MaxBlobSize)
 	earlier := sp.relayedToAll(s.height, row.Ref())
 	sp.dealer.do(row.Ref().Size, func() func() {
 		// Any shards of a row that was coded truly rebuild it. So a round that was only too slow is not followed by the same work again.

@@ -30,7 +30,6 @@ type load struct {
 	rows   []*chain.Row
 	refs   []chain.RowRef
 	blobs  []chain.BlobRef
-	isCut  bool
 	signed int // how many of the rows have their parts
 }
 
