@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -19,8 +20,9 @@ var (
 	seedingFollowers  = flag.Int("seeding-followers", 80, "and how many followers")
 	seedingLoad       = flag.Float64("seeding-load", 60, "the MB a second")
 	seedingSeconds    = flag.Float64("seeding-seconds", 3, "for how long it counts")
-	seedingSlowness   = flag.Float64("seeding-slowness", 0.4, "of the followers' cores")
+	seedingSlowness   = flag.Float64("seeding-slowness", 0.15, "of the followers' cores")
 	seedingPaused     = flag.Int("seeding-paused", 0, "how many followers lose a third of their time, in pauses of up to 0.1 s")
+	seedingSlow       = flag.Int("seeding-slow", 0, "how many have cores that are too slow for the load")
 	seedingLiars      = flag.Int("seeding-liars", 0, "how many use -seeding-tactic")
 	seedingTactic     = flag.String("seeding-tactic", "withheld slices", "see -seeding-liars")
 	seedingAway       = flag.Duration("seeding-away", 0, "for how long one follower is paused as the count begins")
@@ -93,9 +95,9 @@ type seeding struct {
 	bytes          int                // of the chain
 	seeded         map[string]float64 // by all validators together, by cause
 	all, received  float64
-	entrySent      float64 // of slices
-	messages       float64 // that a follower gets for each slice
-	work           time.Duration
+	entryGot       float64
+	entrySent      float64         // of slices
+	messages       float64         // that a follower gets for each slice
 	lags, entryLag []time.Duration // from the commit of the region's median validator
 }
 
@@ -106,7 +108,7 @@ func (y *wideRegion) measure(length time.Duration) seeding {
 		index int
 	}
 	got, isStarved, sent := seeding{seeded: map[string]float64{}}, map[*node]bool{}, map[copyOf]bool{}
-	slicesGot := 0
+	slicesGot, had, fresh := 0, map[heldBlob]bool{}, 0
 	y.meter.onFrame = func(from, to *node, f *frame) {
 		if pull, ok := f.message.(*wire.Pull); ok && pull.From == wire.Gateway {
 			isStarved[from] = pull.Starved
@@ -116,6 +118,14 @@ func (y *wideRegion) measure(length time.Duration) seeding {
 			return
 		} else if got.messages++; !isSlice && f.kind != wire.KindSyncReply {
 			return
+		}
+		if to == y.followers[0] {
+			got.entryGot += float64(f.size)
+		}
+		for _, b := range blobsIn(f.message) {
+			if held := (heldBlob{to, b.Commitment()}); !had[held] {
+				had[held], fresh = true, fresh+b.Size()
+			}
 		}
 		if got.received, slicesGot = got.received+float64(f.size), slicesGot+1; from == y.followers[0] {
 			got.entrySent += float64(f.size)
@@ -148,16 +158,8 @@ func (y *wideRegion) measure(length time.Duration) seeding {
 		}
 	}
 	from := y.witness.height
-	for _, f := range y.followers {
-		got.work -= f.process.loop.spent
-	}
 	y.offer(length)
 	to := y.witness.height
-	for _, f := range y.followers {
-		if f.liar == nil {
-			got.work += f.process.loop.spent
-		}
-	}
 	y.meter.onFrame = nil
 	y.offer(time.Second / 2)
 	y.observer = nil
@@ -170,16 +172,17 @@ func (y *wideRegion) measure(length time.Duration) seeding {
 			}
 			if lag := max(0, at-commits[height][len(commits[height])/2]); i == 0 {
 				got.entryLag = append(got.entryLag, lag)
-			} else if f.liar == nil {
+			} else if f.liar == nil && f.core.slowness == y.followers[0].core.slowness {
 				got.lags = append(got.lags, lag)
 			}
 		}
 	}
-	needed := y.load * length.Seconds()
+	needed := float64(fresh) / float64(len(y.followers))
 	for cause := range got.seeded {
 		got.seeded[cause] /= needed
 	}
 	got.all, got.entrySent, got.messages = got.all/needed, got.entrySent/needed, got.messages/float64(slicesGot)
+	got.entryGot /= needed
 	got.received /= needed * float64(len(y.followers))
 	return got
 }
@@ -194,6 +197,9 @@ func BenchmarkSeeding(b *testing.B) {
 			for i := range *seedingPaused {
 				y.stutter(y.followers[last-i])
 			}
+			for _, n := range y.followers[last/2:][:*seedingSlow] {
+				n.core.slowness = 50 / *seedingLoad
+			}
 			for _, n := range y.followers[2:][:*seedingLiars] {
 				y.plot.enlist(n, []string{*seedingTactic})
 			}
@@ -206,8 +212,9 @@ func BenchmarkSeeding(b *testing.B) {
 			for _, cause := range slices.Sorted(maps.Keys(got.seeded)) {
 				fmt.Printf(" %s %.1f;", cause, got.seeded[cause])
 			}
-			fmt.Printf("\nA follower gets %.2f copies, and %.1f messages a slice. The entry follower sends %.2f, and lags by %v at most\n", got.received, got.messages, got.entrySent, slices.Max(got.entryLag))
+			fmt.Printf("\nA follower gets %.2f copies, and %.1f messages a slice. The entry follower gets %.2f, sends %.2f, and lags by %v at most\n", got.received, got.messages, got.entryGot, got.entrySent, slices.Max(got.entryLag))
 			slices.Sort(got.lags)
+			fmt.Printf("The furthest is %d heights behind. ", y.witness.height-slices.MinFunc(y.followers, func(a, b *node) int { return cmp.Compare(a.tip(), b.tip()) }).tip())
 			fmt.Printf("Lag: median %v, 90%% %v, 99%% %v, longest %v\n", got.lags[len(got.lags)/2], got.lags[len(got.lags)*9/10], got.lags[len(got.lags)*99/100], slices.Max(got.lags))
 		})
 		if result.Err != nil {

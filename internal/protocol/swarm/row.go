@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
 )
 
 // row is what a node has of one row. Its table comes with the first slice, and says which blobs each slice has.
@@ -85,10 +86,32 @@ func (r *row) add(s *wire.Slice) (gained wire.Slices, err error) {
 	if r.have.Has(s.Index) {
 		return 0, nil
 	}
-	copy(r.slice(s.Index), s.Blobs)
-	if r.have |= 1 << s.Index; r.missing() == 0 {
+	return 1 << s.Index, r.put(s.Index, s.Blobs)
+}
+
+func (r *row) put(index int, blobs []chain.Blob) (err error) {
+	copy(r.slice(index), blobs)
+	if r.have |= 1 << index; r.missing() == 0 {
 		next := -1
 		r.whole, err = chain.JoinRow(r.table, func(chain.BlobRef) (chain.Blob, bool) { next++; return r.blobs[next], true })
 	}
-	return 1 << s.Index, err
+	return err
+}
+
+// addPosted takes the missing slices whose blobs have all been posted at this node, and returns them. The table must be here.
+func (r *row) addPosted(posted blobs.Posted) (gained wire.Slices, err error) {
+	for i := range wire.SlicesOf(r.ref) {
+		var found []chain.Blob
+		for _, ref := range r.refs[r.starts[i]:r.starts[i+1]] {
+			blob, isHere := posted.Blob(ref.Commitment)
+			if !isHere || !ref.Matches(blob) {
+				break
+			}
+			found = append(found, blob)
+		}
+		if !r.have.Has(i) && len(found) > 0 && len(found) == len(r.slice(i)) {
+			gained, err = gained|1<<i, r.put(i, found)
+		}
+	}
+	return gained, err
 }

@@ -5,6 +5,7 @@
 //  3. It asks each neighbour for one slice at a time. So one that is slow, dead or lying holds up one slice, which is then asked for elsewhere (fetcher.go).
 //  4. If a decided block stops coming, the follower tells its gateways that it is starved, and as a last resort syncs (fallback.go).
 //  5. A gateway shows its starved followers every slice, and gives them equal shares of what it can spare (starved.go).
+//  6. A follower that uploads much of its own serves only what others leave, and does not pull its own blobs (uploader.go).
 //
 // Package follow chooses the gateways and the neighbours, and brings the stream that names the rows. journal/pulling.md has the alternatives.
 package swarm
@@ -42,6 +43,7 @@ type Swarm struct {
 	seeder   seeder
 	fetcher  fetcher
 	fallback fallback
+	uploader uploader
 }
 
 // view changes whenever other rows may be wanted, or have come to the inventory.
@@ -53,10 +55,11 @@ type view struct {
 }
 
 // New returns a Swarm with no members.
-func New(env *host.Env, heights *pending.Heights, table *peers.Table, inventory *blobs.Inventory) *Swarm {
+func New(env *host.Env, heights *pending.Heights, table *peers.Table, inventory *blobs.Inventory, posted blobs.Posted) *Swarm {
 	s := &Swarm{env: env, heights: heights, inventory: inventory, rows: map[chain.RowRef]*row{}}
 	s.members = members{env: env, table: table}
 	s.seeder = seeder{env: env, heights: heights, members: &s.members}
+	s.uploader.posted = posted
 	s.fetcher = fetcher{env: env, members: &s.members}
 	return s
 }
@@ -154,7 +157,7 @@ func (s *Swarm) sweep(wanted map[*row]bool) {
 func (s *Swarm) gained(r *row, gained wire.Slices) {
 	s.seeder.open(r, gained)
 	if !s.env.IsValidator() {
-		s.members.note(r, gained)
+		s.members.note(r, gained, s.uploader.isBusy(s.env.Now()))
 	}
 }
 
@@ -306,6 +309,10 @@ func (s *Swarm) onSlice(m *member, slice *wire.Slice) error {
 		return nil
 	}
 	gained, err := r.add(slice)
+	if gained != 0 && gained == r.have && r.whole == nil && s.uploader.isBusy(s.env.Now()) {
+		own, _ := r.addPosted(s.uploader.posted) // The table has been read once already.
+		gained |= own
+	}
 	if gained == 0 {
 		return err
 	}

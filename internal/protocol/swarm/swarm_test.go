@@ -52,6 +52,15 @@ type rig struct {
 	host       *hosttest.Host
 	table      *peers.Table
 	neighbours []chain.PublicKey
+	posted     posted
+}
+
+// posted is the blobs of the node's own clients.
+type posted map[chain.Hash]chain.Blob
+
+func (p posted) Blob(commitment chain.Hash) (chain.Blob, bool) {
+	blob, isHere := p[commitment]
+	return blob, isHere
 }
 
 func newRig(t *testing.T, self chain.PublicKey) *rig {
@@ -63,7 +72,8 @@ func newRig(t *testing.T, self chain.PublicKey) *rig {
 	draft := *network.Header(network.Anchor(), "demo")
 	draft.SetRows([]*chain.Row{threeSlices}, nil)
 	heights.Learn(network.Commit(network.Extend(network.Anchor(), draft), threeSlices.Blobs()...).Certified)
-	return &rig{Swarm: New(env, heights, table, inventory), t: t, host: host, table: table}
+	own := posted{}
+	return &rig{Swarm: New(env, heights, table, inventory, own), t: t, host: host, table: table, posted: own}
 }
 
 func (r *rig) peer(name string) *peers.Peer {

@@ -1,0 +1,39 @@
+package swarm
+
+import (
+	"math"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+const (
+	// busyFrom is how many bytes a second a follower's clients must post for it to be busy. That is a third of 100 Mbit/s.
+	busyFrom = 4 << 20
+	// busyHalfLife bridges the pauses between a rollup's payloads.
+	busyHalfLife = 2 * time.Second
+	// leaveFor is how long a busy follower leaves a slice to the others before it tells its neighbours. By then they have it, unless nobody else delivers.
+	leaveFor = timing.IdleTick
+)
+
+// uploader is a follower as the entry of its clients' posts. A large rollup's needs its uplink and its processor for those.
+type uploader struct {
+	posted blobs.Posted
+	bytes  limit.Usage
+}
+
+func (u *uploader) isBusy(now time.Time) bool {
+	return u.bytes.At(now, busyHalfLife)*math.Ln2 >= busyFrom*busyHalfLife.Seconds()
+}
+
+// NotePost is told of each client's post.
+func (s *Swarm) NotePost(posted []chain.Blob) {
+	bytes := 0
+	for _, blob := range posted {
+		bytes += blob.Size()
+	}
+	s.uploader.bytes.Charge(s.env.Now(), float64(bytes), busyHalfLife)
+}
