@@ -15,7 +15,8 @@ const (
 	passing   class = iota // nothing: votes, and all else that is small
 	offering               // only those: offers, which may carry small posts
 	spreading              // its share of the link, and the shards of earlier heights: a shard, whether dealt, relayed or lent
-	feeding                // its share of the link: rows for followers, and posts on their way to a proposer
+	supplying              // its share of the link: posts on their way to a proposer, and all other bulk
+	feeding                // likewise: slices for followers
 	syncing                // what those leave
 	classes
 )
@@ -28,8 +29,10 @@ func classOf(kind wire.Kind) class {
 		return syncing
 	case kind == wire.KindShard:
 		return spreading
-	case kind.IsBulk():
+	case kind == wire.KindSlice:
 		return feeding
+	case kind.IsBulk():
+		return supplying
 	}
 	return passing
 }
@@ -44,11 +47,11 @@ func (c class) lane() lane {
 	return bulk
 }
 
-// shares divides a line among the classes of bulk. While all wait, spreading and feeding each get twelve bytes for each one
-// of sync, and so none can starve. It holds how far each class is ahead of its share.
+// shares divides a line among the classes of bulk. While all wait, spreading and supplying each get two bytes for each one
+// of feeding, since the next blocks wait for them, and none can starve. It holds how far each class is ahead of its share.
 type shares [classes]int
 
-var bytePrices = [classes]int{spreading: 1, feeding: 1, syncing: 12}
+var bytePrices = [classes]int{spreading: 1, supplying: 1, feeding: 2, syncing: 12}
 
 // next returns the class that is furthest behind among those that wait, or [passing] if none does.
 func (s *shares) next(waits func(class) bool) class {

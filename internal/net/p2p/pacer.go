@@ -27,7 +27,7 @@ type pacer struct {
 	link            limit.Bucket // is full when all that has been allowed has left
 	queued, written Uplink       // pace sync; they are told of the bytes as those enter the outboxes, and as they leave
 	waiting         [classes]fifo[*Outbox]
-	backlog         int // of the outboxes that wait to spread or feed
+	backlog         int // of the outboxes that wait for any class but sync
 	shares          shares
 }
 
@@ -35,7 +35,7 @@ type pacer struct {
 type turn struct {
 	wanted  int    // zero if it has no place
 	height  uint64 // the lowest of its shards, if it asks for those
-	backlog int    // of spreading and feeding, when it asked
+	backlog int    // of all but sync, when it asked
 	granted int
 }
 
@@ -162,7 +162,7 @@ func (p *pacer) giveTurns() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := p.now()
-	p.gauge.beginIfDue(now, p.backlog, p.waiting[spreading], p.waiting[feeding])
+	p.gauge.beginIfDue(now, p.backlog, p.waiting[spreading], p.waiting[supplying], p.waiting[feeding])
 	for c := p.next(now); c != passing; c = p.next(now) {
 		if wait := p.waitFor(now, c); wait > 0 {
 			return wait + pacingLead/4

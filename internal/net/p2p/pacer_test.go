@@ -61,11 +61,12 @@ func TestShardsGoFirstAndTheOtherClassesKeepAMinimum(t *testing.T) {
 	shard := &wire.Shard{Fragment: wire.Fragment{Data: fullBlob.Bytes()}}
 	for range 30 {
 		enqueue(o, &wire.SyncReply{Intact: []chain.Blob{fullBlob}})
+		enqueue(o, &wire.Slice{Blobs: []chain.Blob{fullBlob}})
 		enqueue(o, &wire.Blob{Blob: fullBlob})
 		enqueue(o, shard)
 	}
 	var order []class
-	for b := (Batch{Chunks: make([]byte, 0, largestBatch)}); len(order) < 34; b = (Batch{Chunks: b.Chunks[:0]}) {
+	for b := (Batch{Chunks: make([]byte, 0, largestBatch)}); len(order) < 2*(12+12+6+1); b = (Batch{Chunks: b.Chunks[:0]}) {
 		if o.Fill(&b); b.frames > 0 {
 			order = append(order, o.sending)
 		}
@@ -74,7 +75,7 @@ func TestShardsGoFirstAndTheOtherClassesKeepAMinimum(t *testing.T) {
 	for _, c := range order {
 		sent[c]++
 	}
-	if order[0] != spreading || sent[spreading] < sent[feeding] || sent[feeding] < sent[spreading]-1 || sent[feeding] < 6*sent[syncing] || sent[syncing] == 0 {
+	if order[0] != spreading || sent != [classes]int{spreading: 24, supplying: 24, feeding: 12, syncing: 2} {
 		t.Errorf("the frames left in the order %v", order)
 	}
 }
