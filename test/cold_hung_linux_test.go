@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
@@ -51,7 +50,6 @@ func mountHungDisk(t *testing.T, path string) (taken <-chan struct{}, end func()
 
 func TestAKilledNodeFreesItsHomeWhileItsColdDiskHangs(t *testing.T) {
 	t.Parallel()
-	bug := known.Sometimes(t, 10210, "in use")
 	n := harness.New(t, harness.Size(1, 0), quickly)
 	p, hdd := n.Validators[0], filepath.Join(t.TempDir(), "hdd")
 	n.Must(os.Mkdir(hdd, 0o700))
@@ -70,7 +68,6 @@ func TestAKilledNodeFreesItsHomeWhileItsColdDiskHangs(t *testing.T) {
 	for deadline := time.Now().Add(3 * time.Second); err != nil && time.Now().Before(deadline); unlock, err = p.Dir.Lock() {
 		time.Sleep(50 * time.Millisecond)
 	}
-	if bug.Check(err); err == nil {
-		unlock()
-	}
+	n.Must(err)
+	unlock()
 }

@@ -1030,7 +1030,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12106](one-frozen-node-hid-a-proxys-second-namespace.md) | One frozen node hid a proxy's second namespace | fixed |
 | [12108](one-dead-node-kept-go-readers-out-of-a-proxys-archive.md) | One dead node kept Go readers out of a proxy's archive | fixed |
 | [10506](one-read-of-a-record-scanned-an-archives-gap.md) | One read of an old record scanned an archive's whole gap | fixed |
-| [10210](a-killed-node-cannot-start-while-its-cold-disk-hangs.md) | A node that is killed while its cold disk hangs cannot start | open |
+| [10210](a-killed-node-cannot-start-while-its-cold-disk-hangs.md) | A node that is killed while its cold disk hangs cannot start | fixed |
 | [10212](a-rebuild-waited-for-a-cold-disk.md) | A rebuild waited for a cold disk although the catalog was whole | fixed |
 | [12403](a-cold-file-that-was-cut-short-passed-for-whole.md) | A cold file that was cut short passed for whole | fixed |
 | [12404](a-disk-without-a-size-was-full.md) | A cold disk that did not know its size was full | fixed |

@@ -79,7 +79,7 @@ func TestASigningLogFromBeforeTheErasIsRefusedUnchanged(t *testing.T) {
 	if err = errors.Join(err, errRead); err != nil {
 		t.Fatal(err)
 	}
-	err = runOnce(t.Context(), h, forks.Order{}, slog.New(slog.DiscardHandler), newSharedClock(n.Genesis))
+	err = runOnce(t.Context(), h, forks.Order{}, slog.New(slog.DiscardHandler), newSharedClock(n.Genesis), nil)
 	after, _ := os.ReadFile(h.Dir.SigningLog())
 	if files, _ := os.ReadDir(h.Dir.Data()); !errors.Is(err, diskerr.ErrFormat) || !bytes.Equal(before, after) || len(files) != 1 {
 		t.Errorf("it ends with %v, and leaves %v and the log %x, which was %x", err, files, after, before)

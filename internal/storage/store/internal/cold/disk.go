@@ -108,7 +108,7 @@ func (d *disk) probe(f func(vfs.FS) error) error {
 }
 
 // do runs f on the disk. If it gives up, f runs on, so f must change nothing that the caller then uses.
-// No other call begins until that one has returned, so a late write overtakes none.
+// No other call begins until that one has returned, so a late write overtakes none. f uses no file but those that it opens and closes.
 func (d *disk) do(f func(vfs.FS) error) error {
 	return d.call(writePatience*d.all.options.Patience, &d.lateWrites, make(chan struct{}, 1), f)
 }
@@ -132,7 +132,11 @@ func (d *disk) call(patience time.Duration, late *atomic.Int32, slots chan struc
 	result := make(chan error, 1)
 	go func() {
 		defer func() { <-slots }()
-		result <- f(d.all.fs)
+		if apart := d.all.options.Apart; apart != nil {
+			apart(func() { result <- f(d.all.real) })
+		} else {
+			result <- f(d.all.fs)
+		}
 	}()
 	select {
 	case err := <-result:

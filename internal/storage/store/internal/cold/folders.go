@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/barge-chain/barge/internal/storage/sectors"
 	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
 )
 
@@ -26,6 +27,9 @@ type Options struct {
 	Patience time.Duration
 	// NewID replaces the random names of new folders.
 	NewID func() string
+	// Apart, if not nil, runs each call to a cold disk on a thread that shares no descriptor with the others.
+	// Those calls then go to the real file system, since the store's may have files open.
+	Apart func(task func())
 }
 
 // Windows say for how long a store keeps blobs.
@@ -39,6 +43,7 @@ type Windows struct {
 type Folders struct {
 	fuse    *folder.Fuse
 	fs      vfs.FS
+	real    vfs.FS // for [Options.Apart]
 	blobs   string
 	self    owner // fixed by [Folders.Load]
 	options Options
@@ -107,7 +112,7 @@ func New(fuse *folder.Fuse, blobs string) *Folders {
 
 // Configure must come before [Folders.Load]. Without it the folders that are on record are only read and pruned.
 func (f *Folders) Configure(options Options, segmentBytes int64, windows Windows) {
-	f.windows = windows
+	f.windows, f.real = windows, sectors.Wrap(vfs.Default, f.fuse.Logger)
 	if options.Patience = cmp.Or(options.Patience, usualPatience); options.NewID == nil {
 		options.NewID = randomID
 	}

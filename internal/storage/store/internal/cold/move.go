@@ -265,54 +265,32 @@ func (d *disk) copy(source vfs.File, path string) (want digest, err error) {
 	} else if err := d.measure(info.Size()); err != nil {
 		return want, err
 	}
-	// A call that is given up keeps its file. So the goroutine of the last call closes it, whenever that returns.
-	var copied vfs.File
-	idle := make(chan struct{}, 1)
-	onCopy := func(f func(vfs.FS) error) error {
-		return d.do(func(fs vfs.FS) error {
-			idle <- struct{}{}
-			defer func() { <-idle }()
-			return f(fs)
-		})
-	}
-	release := func(vfs.FS) (err error) {
-		if copied != nil {
-			copied, err = nil, copied.Close()
+	err = d.do(func(fs vfs.FS) error {
+		copied, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
 		}
-		return err
-	}
-	defer func() {
-		if err != nil && errors.Is(onCopy(release), errHung) || d.all.isStopped() {
-			go func() { idle <- struct{}{}; _ = release(nil); <-idle }()
-		}
-	}()
-	if err := onCopy(func(fs vfs.FS) (err error) { copied, err = fs.Create(path, vfs.WriteCategoryUnspecified); return err }); err != nil {
-		return want, d.fail(err)
-	}
+		return copied.Close()
+	})
 	buffer := make([]byte, min(pieceBytes, info.Size()))
-	for want.size < info.Size() {
+	for err == nil && want.size < info.Size() {
 		offset, piece := want.size, buffer[:min(pieceBytes, info.Size()-want.size)]
 		if n, err := source.ReadAt(piece, offset); n < len(piece) {
 			return want, d.all.fuse.ReadFailed(err)
 		}
 		want.add(piece)
 		syncs := len(want.pieces)%piecesPerSync == 0 || want.size == info.Size()
-		if err := onCopy(func(vfs.FS) error {
-			if copied == nil {
-				return errStopped
-			} else if err := writeSparse(copied, piece, offset); err != nil || !syncs {
-				return err
-			}
-			defer dropCache(copied)
-			return copied.Sync()
-		}); err != nil {
-			return want, d.fail(err)
-		}
+		err = d.do(func(fs vfs.FS) error {
+			return folder.ChangeFile(fs, path, func(copied vfs.File) error {
+				if err := writeSparse(copied, piece, offset); err != nil || !syncs {
+					return err
+				}
+				defer dropCache(copied)
+				return copied.Sync()
+			})
+		})
 	}
-	if err := onCopy(release); err != nil {
-		return want, d.fail(err)
-	}
-	return want, nil
+	return want, d.fail(err)
 }
 
 // matches reads a cold file, and compares it with a digest.
