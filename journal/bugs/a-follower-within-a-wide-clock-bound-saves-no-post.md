@@ -1,7 +1,7 @@
 # A follower within a wide clock bound saves no post
 
 - **Bug:** 12003
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the core
 - **Tests:** `TestAFollowerWithinAWideClockBoundSavesPosts`
 
@@ -9,4 +9,6 @@
 
 **Cause.** The follower signs with the tip's `elapsed`, but the pool's `rank` judges the signature by the node's own clock. It so takes the signature for ended, and never forwards it. The posts' `world.Clock` corrects for a clock only beyond 10 s and twice the bound.
 
-**What a fix needs.** Judge by the tip's date and the time since it came. Or refuse a new genesis whose bound is over a quarter of `PostLifetime`, which would not help a chain that has one.
+**Fix.** If the bound is over a quarter of a signature's lifetime, that correction begins at half of the lifetime. Chains with a narrower bound are as they were.
+
+**Checked** in the simulator with a bound of a minute, retentions of an hour and 40 s, and a follower or a validator at eight offsets from 59 s behind to 59 s ahead. All 320 posts were saved.

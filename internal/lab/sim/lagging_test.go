@@ -6,7 +6,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
@@ -119,7 +118,6 @@ func TestANewNodeOnASlowLinkReachesTheTip(t *testing.T) {
 
 func TestAFollowerWithinAWideClockBoundSavesPosts(t *testing.T) {
 	t.Parallel()
-	bug := known.Sometimes(t, 12003, "with its clock 59s ahead")
 	for _, ahead := range []time.Duration{30 * time.Second, 59 * time.Second} {
 		s := plain(1, 4, 1)
 		s.clockBound = time.Minute
@@ -131,7 +129,7 @@ func TestAFollowerWithinAWideClockBoundSavesPosts(t *testing.T) {
 			w.awaitState(20*time.Second, replica.Live, follower)
 			w.run(30 * time.Second)
 			if saved, refusal := w.postEverySecond(follower, 10); saved < 10 {
-				bug.Errorf("with its clock %v ahead, %d of 10 posts are saved: %v", ahead, saved, refusal)
+				t.Errorf("with its clock %v ahead, %d of 10 posts are saved: %v", ahead, saved, refusal)
 			}
 		})
 	}
