@@ -16,6 +16,9 @@ type Doubt struct {
 // believedLeap is believed however short the retention is: a restart of a quorum may take so long, and its receipts are to have a whole window.
 const believedLeap = 5 * time.Minute
 
+// leastDoubt is what is left of one that only waits for a block with blobs.
+const leastDoubt = time.Millisecond
+
 // dateOr returns the date that a block's receipts count from.
 func (d Doubt) dateOr(blockTime Time) Time {
 	if d == (Doubt{}) {
@@ -30,14 +33,21 @@ func (h *Header) ReceiptDate() Time { return h.Doubt.dateOr(h.Time) }
 func (a Anchor) receiptDate() Time { return a.Doubt.dateOr(a.Time) }
 
 // doubtAt returns [Header.Doubt] for a child of parent that is dated at, and is credited with some time.
-// The first block has none, since a genesis may be written at any time before its chain starts.
-func (ch *Charter) doubtAt(parent Anchor, at Time, credited time.Duration) Doubt {
+// The first block's date is believed, since a genesis may be written at any time before its chain starts.
+//
+// From [Version4] on, only a block with blobs ends a doubt or spares the first. Any other has no receipts, so its date must not pause expiry.
+func (ch *Charter) doubtAt(parent Anchor, at Time, credited time.Duration, hasBlobs bool) Doubt {
 	believed := max(ch.tenth(), believedLeap, slackIntervals*ch.BlockInterval.Duration)
 	d := Doubt{parent.receiptDate().Add(credited), parent.Doubt.Left - credited}
-	if at.Sub(parent.Time) > believed {
+	if parent.Height > 0 && at.Sub(parent.Time) > believed {
 		d.Left = ch.tenth()
 	}
-	if parent.Height == 0 || d.Left <= 0 || at.Sub(d.Date) <= believed {
+	if ch.Version >= Version4 && d.Left <= leastDoubt {
+		if d.Left = 0; !hasBlobs && (parent.Height == 0 || parent.Doubt != Doubt{}) {
+			d.Left = leastDoubt
+		}
+	}
+	if d.Left <= 0 || at.Sub(d.Date) <= believed {
 		return Doubt{}
 	}
 	return d

@@ -37,6 +37,19 @@ func TestOutagesShortenReceiptsOnlyIfLongAndOnlyForATenthOfTheWindow(t *testing.
 	}
 }
 
+func TestTheFirstBlobOfAnIdleChainHasItsWholeWindow(t *testing.T) {
+	s := newSchedule(chain.Steady, chaintest.Current)
+	s.tip = s.Anchor()
+	for at, i := s.tip.Time.Add(100*24*time.Hour), 0; i < 10; at, i = at.Add(time.Second), i+1 {
+		if s.tip = s.Extend(s.tip, chain.Header{Time: at}).Anchor(); s.tip.Doubt == (chain.Doubt{}) {
+			t.Fatalf("empty block %d ends the doubt", s.tip.Height)
+		}
+	}
+	if h := s.dated(s.tip.Time.Add(time.Second)); s.Receipt(h, 0).ExpiresAt.Sub(h.Time) != s.Retention.Duration || s.tip.Uptime < 10*time.Second {
+		t.Errorf("after %s of uptime, it has the doubt %+v", h.Uptime, h.Doubt)
+	}
+}
+
 func TestSettingBlockTimeBackEndsADoubt(t *testing.T) {
 	s := newSchedule(chain.Steady, func(p *chain.Params) { p.Retention.Duration = time.Hour })
 	start := s.tip.Time

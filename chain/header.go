@@ -101,7 +101,7 @@ func (ch *Charter) Extend(parent Anchor, draft Header) *Header {
 	draft.Slot = ch.slot(parent, draft.Time, ch.WeightOf(draft.Blobs))
 	draft.Elapsed = ch.ElapsedAt(parent, draft.Time)
 	credited := ch.credited(parent, draft.Time, draft.Round)
-	draft.Doubt = ch.doubtAt(parent, draft.Time, credited)
+	draft.Doubt = ch.doubtAt(parent, draft.Time, credited, len(draft.Blobs) > 0)
 	draft.Uptime, draft.Pause = uptimeAt(parent, draft.ReceiptDate(), credited)
 	draft.Registry = registryAfter(parent, &draft)
 	return &draft

@@ -16,7 +16,7 @@ type Version uint8
 const CurrentVersion Version = 4
 
 // Version4 is the first with ordered namespaces: [Registry.Ordered], a [Mark] on a blob, and [Header.Positions] that are not zero.
-// It also lets an era's first block add more to [Header.Elapsed]: see [Genesis.ElapsedAt].
+// It also lets an era's first block add more to [Header.Elapsed], and keeps a [Doubt] until a block has blobs.
 // Its headers have the layout of version 3, so deployed contracts read them.
 const Version4 Version = 4
 

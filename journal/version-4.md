@@ -22,7 +22,7 @@ A release still accepts the number after its own, so the next upgrade can roll.
 
 Version 4 has the header of version 3, and allows what that must not have: ordered namespaces in a registry, marks, and positions that are not zero. The wire's number alone would not do, since clients and proxies make no handshake.
 
-It also lets an era's first block add a whole stall to `elapsed`, so that [no signature of a given-up branch is valid again](bugs/a-rollback-makes-ended-signatures-valid-again.md).
+It also lets an era's first block add a whole stall to `elapsed`, so that [no signature of a given-up branch is valid again](bugs/a-rollback-makes-ended-signatures-valid-again.md). And [blocks without blobs pause no expiry](bugs/empty-blocks-fill-the-disks-in-a-pause.md), whatever their dates.
 
 A header does not show the marks of the blobs that it skips, nor those of its rows' posts. So the rule for headers was not enough: a proposer could have had a row committed under version 3 that `5fd37a32` cannot decode. Validators now check the rows too.
 

@@ -822,7 +822,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7180](a-bad-sector-of-attestations-stayed-unseen.md) | A bad sector among the attestations stayed, and verify passed it | fixed |
 | [7181](a-failed-write-of-the-checkpoint-was-final.md) | A failed write of the checkpoint was not tried again | fixed |
 | [7182](a-store-with-only-its-blobs-did-not-start.md) | A store that had only its blobs left did not start | fixed |
-| [7183](empty-blocks-fill-the-disks-in-a-pause.md) | Empty blocks fill the disks in a long pause of expiry | open |
+| [7183](empty-blocks-fill-the-disks-in-a-pause.md) | Empty blocks fill the disks in a long pause of expiry | partly fixed |
 | [7184](a-full-disk-without-a-tally-cannot-be-pruned.md) | A full disk that copies on write cannot be pruned without a tally | open |
 | [7185](a-skipped-repeat-counts-as-held-after-a-rebuild.md) | A skipped block that repeats a held one can count as damaged after a rebuild | open |
 | [7143](equal-readers-that-came-at-once-evicted-each-other.md) | Equal readers that came at once evicted each other | fixed |

@@ -33,18 +33,36 @@ func TestBlobsLeaveTheDiskAboutTwoHoursPastTheWindow(t *testing.T) {
 	}
 }
 
-// Promises D5 and D7. Empty blocks take room too, so such a disk fills although posts are refused.
-func TestStorageLevelsOffAfterOneBlockFromTheFuture(t *testing.T) {
-	bug, c := known.Open(t, 7183, "nothing has expired"), newHistory(1)
+// checkLevelsOff dates the first blocks a year ahead, each with blobs of some sizes. Empty blocks take room too, so a pause fills the disk although posts are refused.
+func checkLevelsOff(t *testing.T, bug testing.TB, misdated int, sizes ...int) {
+	c := newHistory(1)
+	c.Network = chaintest.New(1, chaintest.Current, func(p *chain.Params) { p.Retention.Duration = testRetention })
 	s := c.open(t, vfs.NewMem(), Options{})
 	const year = 365 * 24 * time.Hour
-	ok(t, s.Commit(c.add(year), c.add(-year)))
+	for i, late := 1, year; i <= misdated; i, late = i+1, 0 {
+		var blobs []chain.Blob
+		for _, size := range sizes {
+			blobs = append(blobs, c.blob(size))
+		}
+		ok(t, s.Commit(c.add(late, blobs...)))
+	}
+	ok(t, s.Commit(c.add(-year)))
 	for range 10 * c.Retention.Duration / c.BlockInterval.Duration {
 		ok(t, s.Commit(c.add(0)))
 	}
-	if s.Bounds().Kept == 1 {
-		bug.Errorf("after ten windows nothing has expired, and the pause lasts another %s", s.Bounds().Tip.Pause)
+	if s.Bounds().Kept == 1 || s.Bounds().Tip.Pause > 0 {
+		bug.Errorf("after ten windows nothing has expired since block %d, and the pause lasts another %s", s.Bounds().Kept, s.Bounds().Tip.Pause)
 	}
+}
+
+// Promises D5 and D7.
+func TestStorageLevelsOffAfterEmptyBlocksFromTheFuture(t *testing.T) {
+	checkLevelsOff(t, t, 1)
+	checkLevelsOff(t, t, int(testRetention/time.Second))
+}
+
+func TestStorageLevelsOffAfterOneBlobFromTheFuture(t *testing.T) {
+	checkLevelsOff(t, known.Open(t, 7183, "nothing has expired"), 1, 100)
 }
 
 func TestAnArchiveIsPrunedOnADiskThatAllowsOnlyDeletionsThoughItHasNoTally(t *testing.T) {
