@@ -91,16 +91,6 @@ func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
 	return usual
 }
 
-// ElapsedAcrossJump returns what [Header.Elapsed] may be instead from [Version4] on, if the validators' monotonic clocks
-// show that the step is a jump of their wall clocks. It still ends every signed post, but no retry window.
-func (g *Genesis) ElapsedAcrossJump(parent Anchor, at Time) time.Duration {
-	usual := g.ElapsedAt(parent, at)
-	if order, _ := g.Obeyed(); g.CharterAt(parent.Height+1).Version < Version4 || order.Era > 0 && order.Height == parent.Height {
-		return usual
-	}
-	return min(usual, parent.Elapsed+2*g.PostLifetime())
-}
-
 // longestLeap keeps wrong clocks from taking elapsed time beyond what a post can state.
 const longestLeap = 365 * 24 * time.Hour
 
@@ -159,7 +149,7 @@ func (h *Header) WithChange(r *Registry) *Header {
 func (ch *Charter) expected(parent Anchor, h *Header) *Header {
 	_, changes := h.RegistryChange()
 	due := ch.Extend(parent, *h)
-	if usual, first := ch.elapsedChoices(parent, h.Time); h.Elapsed == usual || h.Elapsed == first || ch.Version >= Version4 && h.Elapsed == min(usual, parent.Elapsed+2*ch.PostLifetime()) {
+	if usual, first := ch.elapsedChoices(parent, h.Time); h.Elapsed == usual || h.Elapsed == first {
 		due.Elapsed = h.Elapsed
 	}
 	return due.Announcing(h.Charter.Next).WithChange(&Registry{EndsPause: changes && h.Pause == 0})

@@ -16,12 +16,11 @@ type Stopwatch struct {
 	env    *host.Env
 	uptime time.Duration // of the tip
 	spent  time.Time     // the real time up to this moment has been counted in it
-	dated  time.Time     // when this node's clock showed the tip's date, as of its commit
 }
 
 // NewStopwatch returns that of a node that starts now.
 func NewStopwatch(env *host.Env, tip chain.Anchor) *Stopwatch {
-	s := &Stopwatch{env: env, uptime: tip.Uptime, spent: env.Now(), dated: env.Now().Add(-env.Clock().Sub(tip.Time).Abs())}
+	s := &Stopwatch{env: env, uptime: tip.Uptime, spent: env.Now()}
 	if tip.Height == 0 { // A chain is launched only once, and the first sync of an older one uses this up.
 		s.spent = s.spent.Add(-env.Charter.UptimeLead())
 	}
@@ -49,11 +48,7 @@ func (s *Stopwatch) TipMoved(tip chain.Anchor) {
 	now := s.env.Now()
 	inHand := min(max(0, now.Sub(s.reaches(tip.Uptime))), s.env.Charter.UptimeLead())
 	s.uptime, s.spent = tip.Uptime, now.Add(-inHand)
-	s.dated = now.Add(-s.env.Clock().Sub(tip.Time).Abs())
 }
-
-// isTipYoungerThan goes by the monotonic clock. A tip whose date this node's clock did not bear out counts as old.
-func (s *Stopwatch) isTipYoungerThan(age time.Duration) bool { return s.env.Now().Sub(s.dated) < age }
 
 func (s *Stopwatch) hasPassedOrWake(uptime time.Duration) bool {
 	return s.env.DueOrWake(s.reaches(uptime))
