@@ -32,5 +32,7 @@ With four validators, a window of an hour and a stall of five minutes, a reboote
 
 **What is left.** If a third of the power has missed the stall too, or stays silent, the node is late as before. The table above shows why less than a quorum must not do. Chains at version 1 or 2 are as before.
 
+**No version mends that.** If over a third has missed the stall, the rest is no quorum, so its word may be a liar's and one wrong clock's. Such a node then sees the same headers and the same dates as after a jump of the wall clocks, where it must not refuse.
+
 **Weighed, and not built.** Such a node could answer 503 for a block that is past its date and whose age it cannot prove. But those blocks are always the first of its range. A reader that starts at `earliest_height` would wait until that block
 is deleted, resume at the next, and never get further. To move `earliest_height` past them is to call them expired, which is the failed attempt again.

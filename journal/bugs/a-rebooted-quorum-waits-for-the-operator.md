@@ -9,4 +9,4 @@
 
 **Cause.** They see what they would if they had been restored, and the missing one had later blocks.
 
-**No fix keeps both agreement and progress,** as [the two histories](../two-histories.md) show. At `b930fe78` they went on, and forked the chain in that case.
+**No fix keeps both agreement and progress,** as [the two histories](../two-histories.md) show. At `b930fe78` they went on, and forked the chain in that case. The [notes of restores](../restore-notes.md) do not change that. A quorum could go on whenever none of it has a note, but a disk snapshot leaves none, and the test's second history would then fork.

@@ -15,4 +15,6 @@
 
 **Why the rest has no fix.** Until one of those calls it has had the same transactions as on a chain without the order, where it must accept the proof. The operator can call `obey` before giving the order to any node.
 
+**Weighed, and not built.** The contract could demand a recent attestation with each proof, and a new era could wait for longer than that lasts, as it does for testimonies. A transaction can take many minutes to be included, so each order would stall the chain for as long. And no proof would verify during a stall, so a rollup could lose a dispute because Barge is down. Deployed contracts would gain nothing.
+
 **Checked.** When `judge` passes over a lacking order again, `TestTheVerifierAcceptsNoOlderBlockOnceItKnowsThatItLacksAnOrder` fails in all three cases. `TestOnlyTheNewestQuorumSuspendsTheVerifier` passes then, since it guards against too much: it fails if any charter's quorum can suspend the verifier.

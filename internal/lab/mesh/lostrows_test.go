@@ -16,6 +16,11 @@ import (
 
 // lostBlobs has some validators precommit block 4, and then all return with a data/ that lacks its blobs.
 func lostBlobs(t *testing.T, lockers int) *mesh {
+	w, _ := loseBlobsAfter(t, lockers)
+	return w
+}
+
+func loseBlobsAfter(t *testing.T, lockers int) (_ *mesh, precommits []chain.Statement) {
 	w := running(t)
 	w.blackout(0, everybody...)
 	var backups [4]*vfs.MemFS
@@ -32,6 +37,7 @@ func lostBlobs(t *testing.T, lockers int) *mesh {
 			case s.Height != 4 || s.Digest.IsZero():
 			case s.Step == chain.Precommit:
 				locked.Add(from)
+				precommits = append(precommits, s)
 				return nil
 			case s.Step == chain.Prevote && to >= lockers:
 				return nil
@@ -46,7 +52,7 @@ func lostBlobs(t *testing.T, lockers int) *mesh {
 	}
 	w.tap = passAll
 	w.connect(everybody...)
-	return w
+	return w, precommits
 }
 
 func (w *mesh) passesTheLostBlock() bool {
@@ -69,6 +75,27 @@ func TestALockWhoseBlobsAllHaveLostNeedsNoOperator(t *testing.T) {
 	}
 	if w.recoverAll(); !w.passesTheLostBlock() {
 		t.Error("a recovery does not help")
+	}
+}
+
+// This is why they wait. Validator 3 could have completed the two precommits, for a follower that is cut off, and then have acted just as it does here.
+func TestOneLiarCanHaveCommittedALockWhoseBlobsAllHaveLost(t *testing.T) {
+	w, precommits := loseBlobsAfter(t, 2)
+	lock := precommits[0]
+	var signers chain.Set
+	for _, s := range append(precommits, w.sign(3, lock.Height, lock.Round, chain.Precommit, lock.Digest)) {
+		if w.must(w.VerifyStatement(s)); s.Position == lock.Position && s.Digest == lock.Digest {
+			signers.Add(s.Signer)
+		}
+	}
+	if w.run(5 * time.Second); !w.IsQuorum(w.Power(signers)) {
+		t.Fatalf("only %d have precommitted the block", signers.Len())
+	}
+	if w.recoverAll(); !w.passesTheLostBlock() {
+		t.Fatal("a recovery does not help")
+	}
+	if instead, err := w.machines[0].store.Header(lock.Height); err != nil || instead.Hash() == lock.Digest {
+		t.Errorf("the chain has gone on with that block: %v", err)
 	}
 }
 

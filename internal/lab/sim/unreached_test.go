@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/audit"
 )
 
@@ -101,6 +102,22 @@ func TestNoEraBeginsWhileALaterCharterCanGoOnWithoutTheOrder(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The founders hear nothing of the newcomers, as in the last test, where those are only cut off and the founders must wait.
+func TestAnOrderCanReplaceValidatorsWhoseKeysAreDestroyed(t *testing.T) {
+	t.Parallel()
+	bug := known.Open(t, 13020, "the era does not begin")
+	stageUndoing(t, reforming(1, "half replaced", 2), beforeTheAnnouncement, func(u undoing) {
+		for _, n := range u.newcomers {
+			n.process.kill(time.Hour)
+		}
+		u.watch(20 * time.Second)
+		u.resume()
+		if u.watch(20 * time.Second); u.height() == u.last.Height {
+			bug.Error("the era does not begin")
+		}
+	})
 }
 
 func TestAnEraBeginsByItselfOnceAQuorumOfTheVoidCharterHasTheOrder(t *testing.T) {
