@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+var (
+	recoveryBlock = flag.Int("recovery-block", 64, "the MiB that a block of BenchmarkRecovery may hold")
+	recoveryCut   = flag.Int("recovery-cut", 2, "how many regions its outage cuts off")
+)
+
+// BenchmarkRecovery is BenchmarkCapacity, with its flags, on a chain whose blocks are made for links four times as fast.
+// It prints how soon waits are normal, and with -capacity-heights each block.
+func BenchmarkRecovery(b *testing.B) {
+	s := aQuarterOfHarbor(*capacityValidators, *capacityFollowers, true)
+	s.maxBlobs, s.blockBytes, s.retention = 64**recoveryBlock, *recoveryBlock<<20, 10*time.Minute
+	for i := range s.registered {
+		s.registered[i].Share *= chain.Rate(*recoveryBlock / 16)
+	}
+	for b.Loop() {
+		if result := play(s, nil, measureRecovery); result.Err != nil {
+			b.Fatal(result.Err)
+		}
+	}
+}
+
+func measureRecovery(w *world) {
+	q, times, outage := w.startQuarter(), *capacityLoad/30, time.Duration(*capacityOutage)*time.Second
+	q.offer("warm-up", times, capacityWindow)
+	for _, n := range w.validators()[:*capacityDead] {
+		n.process.kill(time.Hour)
+	}
+	if outage > 0 {
+		w.cutSilently(outage, slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return RegionOf(n.id) >= *recoveryCut }))
+	}
+	from, healed, decided := w.witness.height, w.now+outage, map[uint64]time.Duration{}
+	sealed := map[uint64]time.Duration{}
+	w.observer = func(e replica.Event) {
+		if e.Kind == replica.Decided && decided[e.Height] == 0 {
+			decided[e.Height] = w.now
+		}
+		if e.Kind == replica.Sealed {
+			sealed[e.Height] = w.now
+		}
+	}
+	uploads := w.watchUploads(q.entries[0], healed)
+	for at := time.Duration(0); at < time.Duration(*capacitySeconds)*time.Second; at += capacityWindow {
+		q.offer(fmt.Sprintf("%3.0f s", (at-outage).Seconds()), times, capacityWindow)
+	}
+	bytes, lost, gap := 0, 0, time.Duration(0)
+	for height := from + 1; height <= w.witness.height; height++ {
+		h := w.witness.headers[height]
+		if decided[height] <= healed {
+			continue
+		}
+		bytes, lost, gap = bytes+chain.SizeOf(h.Blobs), lost+h.Round, max(gap, decided[height]-max(healed, decided[height-1]))
+		if *capacityHeights {
+			fmt.Printf("%d: %4.1f MB and %.1f skipped, by %d in round %d, sealed at %.2f, decided at %.2f\n",
+				height, float64(chain.SizeOf(h.Blobs))/1e6, float64(chain.SizeOf(h.Skipped))/1e6, h.Proposer, h.Round, (sealed[height] - healed).Seconds(), (decided[height] - healed).Seconds())
+		}
+	}
+	if *capacityHeights {
+		fmt.Print(uploads)
+	}
+	took, blocks := w.now-healed, w.witness.height-from
+	w.until("all posts are saved", func() bool { return q.waiting == 0 })
+	for _, class := range slices.Sorted(maps.Keys(q.waits)) {
+		fmt.Printf("%-16s %v\n", class+":", figuresOf(q.waits[class]))
+	}
+	fmt.Printf("Saved %.1f MB/s at full size, in %d blocks, with %d lost rounds, a longest gap of %.1f s and %d drops. The rest took %.1f s\n",
+		4*float64(bytes)/took.Seconds()/1e6, blocks, lost, gap.Seconds(), w.coverage["downlink overflow"], (w.now - healed - took).Seconds())
+}
+
+// uploadLog has the bytes of posts that followers have sent in each second since a heal.
+type uploadLog map[int]*struct{ large, largeAgain, other, otherAgain float64 }
+
+func (w *world) watchUploads(large *node, healed time.Duration) uploadLog {
+	log, seen := uploadLog{}, map[chain.Hash]bool{}
+	w.meter.onFrame = func(from, _ *node, f *frame) {
+		post, isPost := f.message.(*wire.Post)
+		if !isPost || len(post.Blobs) == 0 {
+			return
+		}
+		second, first := int((w.now+time.Hour-healed).Seconds())-3600, post.Blobs[0].Commitment()
+		if log[second] == nil {
+			log[second] = &struct{ large, largeAgain, other, otherAgain float64 }{}
+		}
+		all, again := &log[second].other, &log[second].otherAgain
+		if from == large {
+			all, again = &log[second].large, &log[second].largeAgain
+		}
+		if *all += float64(f.size) / 1e6; seen[first] {
+			*again += float64(f.size) / 1e6
+		}
+		seen[first] = true
+	}
+	return log
+}
+
+func (l uploadLog) String() (text string) {
+	for _, second := range slices.Sorted(maps.Keys(l)) {
+		u := l[second]
+		text += fmt.Sprintf("At %3d s the large rollup's node uploads %4.1f MB, %4.1f of them again; the others %4.1f and %4.1f\n", second, u.large, u.largeAgain, u.other, u.otherAgain)
+	}
+	return text
+}
