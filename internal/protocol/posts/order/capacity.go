@@ -22,11 +22,13 @@ const (
 // It is a congestion window, and comes from the committed headers alone. While blocks keep the pace it is up to twice their
 // size, and it never falls for want of posts. Once they are late, it falls toward what would have been on time,
 // but by no more than half in three blocks: Byzantine nodes can make a few late that hold nothing.
-func (s *Shares) Capacity() int { return slices.Max(s.carried[:]) }
+//
+// Where blocks are sealed at once it is also no more than two of the turns that the network has proved: see [proof].
+func (s *Shares) Capacity() int { return min(slices.Max(s.carried[:]), 2*s.proof.turn) }
 
 // CapacityIn returns how many bytes a round's proposer should put into its block. Each lost round halves that, so that a height which began too boldly ends.
 func (s *Shares) CapacityIn(round int) int {
-	return min(max(s.Capacity()>>round, leastCapacity), TurnBytes(s.charter))
+	return min(max(min(s.Capacity(), s.proof.turn)>>round, leastCapacity), TurnBytes(s.charter))
 }
 
 // IntervalsWorth returns how many bytes of blobs the network commits in one interval. Posts that move further ahead of their blocks than a few of those only take its time.
@@ -59,12 +61,64 @@ func (s *Shares) noteCarried(h *chain.Header) {
 		return
 	}
 	took, allowed := s.timeOf(h)
-	mean := (chain.SizeOf(s.last.Blobs) + chain.SizeOf(h.Blobs)) / 2
-	carried := int(float64(mean) * float64(allowed) / float64(max(took, allowed/2)))
-	kept := s.Capacity()
+	latest := span{(chain.SizeOf(s.last.Blobs) + chain.SizeOf(h.Blobs)) / 2, took}
+	s.proof.note(latest, allowed/2, TurnBytes(s.charter))
+	kept := slices.Max(s.carried[:])
 	if took > allowed {
 		kept /= 2
 	}
 	copy(s.carried[1:], s.carried[:])
-	s.carried[0] = max(carried, kept, leastCapacity)
+	s.carried[0] = max(latest.in(allowed, 2), kept, leastCapacity)
+}
+
+// span is the time between two seals, and the bytes that it went into.
+type span struct {
+	bytes int
+	took  time.Duration
+}
+
+func meanOf(spans []span) (mean span) {
+	for _, s := range spans {
+		mean = span{mean.bytes + s.bytes/len(spans), mean.took + s.took/time.Duration(len(spans))}
+	}
+	return mean
+}
+
+// in returns how many bytes some time carries at that rate, but at most so many times the span's.
+func (s span) in(d, most time.Duration) int {
+	return int(float64(s.bytes) * float64(d) / float64(max(s.took, d/most)))
+}
+
+// provingSpans is how many heights show a rate. In fewer, the bytes that were dealt ahead would count for too much.
+const provingSpans = 4
+
+// proof keeps the turns of a chain that seals at once to what its network has carried in an interval. The links would carry larger ones
+// no faster, small posts would wait behind them, and a validator that missed one would need seconds to catch up.
+//
+// A backlog's first turns are fetched and dealt before any header can show that they are too large. So the turn begins small, and
+// never falls. Byzantine nodes can only delay its growth, or hasten it up to [TurnBytes].
+type proof struct {
+	turn  int
+	spans [provingSpans]span // newest first
+	best  int                // bytes in an interval, when the turn last grew for that
+}
+
+// newProof returns that of a network which has carried nothing yet.
+func newProof(charter *chain.Charter) proof {
+	if !SealsAtOnce(charter) {
+		return proof{turn: unlimited / 2}
+	}
+	return proof{turn: min(ProfileOf(charter).FirstCapacity, chain.MaxPayloadSize)}
+}
+
+// note takes the next height. Lost packets or slow disks can make any take over an interval, and
+// then only a larger turn carries more. So the turn also grows by a quarter for as long as that raises the rate.
+func (p *proof) note(latest span, interval time.Duration, most int) {
+	copy(p.spans[1:], p.spans[:])
+	p.spans[0] = latest
+	mean := meanOf(p.spans[:])
+	rate := mean.in(interval, 4)
+	if p.turn = max(p.turn, min(rate, most)); rate > p.best+p.best/8 {
+		p.turn, p.best = max(p.turn, min(mean.bytes+mean.bytes/4, most)), rate
+	}
 }

@@ -106,3 +106,87 @@ func TestLiarsKeepLittleOutOfHonestBlocks(t *testing.T) {
 func fullBlobs(count int) []chain.BlobRef {
 	return slices.Repeat([]chain.BlobRef{{Namespace: "demo", Size: chain.MaxBlobSize}}, count)
 }
+
+// harbor is a chain with Harbor's blocks, which commits blocks of so many MiB.
+type harbor struct {
+	*order.Shares
+	charter chain.Charter
+	headers []*chain.Header
+}
+
+func newHarbor() *harbor {
+	h := &harbor{charter: *net.Charter, headers: []*chain.Header{{}}}
+	h.charter.Pace, h.charter.MaxBlobs, h.charter.BlockBytes = chain.Eager, 4096, 64<<20
+	h.Shares = order.NewShares(&h.charter, newWorld().Registry)
+	h.Commit(h.headers[0], nil)
+	return h
+}
+
+func (h *harbor) turn() int { return h.CapacityIn(0) >> 20 }
+
+func (h *harbor) commit(mib int, seconds float64) {
+	last := h.headers[len(h.headers)-1]
+	next := &chain.Header{Height: last.Height + 1, Elapsed: last.Elapsed + time.Duration(seconds*float64(time.Second)), Blobs: fullBlobs(8 * mib)}
+	h.headers = append(h.headers, next)
+	h.Commit(next, nil)
+}
+
+// drain fills every turn. The links carry so many MiB a second, two heights at a time, and no height is quicker than some seconds.
+func (h *harbor) drain(heights int, rate, least float64) {
+	for i := range heights {
+		seconds := least
+		if i%2 == 0 {
+			seconds = max(least, 2*float64(h.turn())/rate-least)
+		}
+		h.commit(h.turn(), seconds)
+	}
+}
+
+func TestATurnIsWhatTheNetworkHasCarriedInASecond(t *testing.T) {
+	for name, c := range map[string]struct {
+		heights     int
+		rate, least float64
+		from, to    int
+	}{
+		"gigabit links fill it within a few heights": {6, 70, 0.4, 32, 32},
+		"a quarter of that speed leaves it small":    {200, 15, 0.4, 16, 20},
+		"and where every height is slow it grows":    {20, 70, 1.4, 32, 32},
+	} {
+		h := newHarbor()
+		if h.drain(c.heights, c.rate, c.least); h.turn() < c.from || h.turn() > c.to {
+			t.Errorf("%s: it is %d MiB", name, h.turn())
+		}
+	}
+}
+
+func TestAProvedTurnOutlastsIdlenessAnOutageAndARestart(t *testing.T) {
+	h := newHarbor()
+	h.drain(10, 70, 0.4)
+	for _, seconds := range []float64{1, 1, 1, 1, 1, 1, 600, 1, 1} {
+		if h.commit(0, seconds); h.turn() != 32 {
+			t.Fatalf("it is %d MiB at height %d", h.turn(), len(h.headers))
+		}
+	}
+	restarted := newHarbor()
+	if restarted.Recall(h.headers); restarted.turn() != 32 {
+		t.Errorf("after a restart it is %d MiB", restarted.turn())
+	}
+}
+
+// A third of the blocks are liars'. Each is empty and late, and makes the next one late too.
+func TestLiarsOnlyDelayTheGrowthOfATurn(t *testing.T) {
+	for seed := range uint64(20) {
+		h, random, owed := newHarbor(), rand.New(rand.NewPCG(seed, 2)), 0.0
+		for h.turn() < 32 {
+			if len(h.headers) > 100 {
+				t.Fatalf("with seed %d it is still %d MiB", seed, h.turn())
+			} else if random.IntN(3) == 0 {
+				h.commit(0, 2.1)
+				owed = 2.1
+			} else {
+				h.commit(h.turn(), max(0.4, owed))
+				owed = 0
+			}
+		}
+	}
+}

@@ -128,6 +128,9 @@ func (s *Shares) Inherit(past *Shares, tip chain.Anchor) bool {
 
 func (s *Shares) takeUp(past *Shares) {
 	s.now, s.buckets = past.now, past.buckets
+	if SealsAtOnce(past.charter) {
+		s.proof.turn = max(s.proof.turn, past.proof.turn)
+	}
 	a, was := &s.arrears, &past.arrears
 	a.date, a.dated, a.resumed = was.date, true, was.resumed
 	a.outages, a.drainsFrom, a.doubted, a.wide, a.wideUntil = was.outages, was.drainsFrom, was.doubted, was.wide, was.wideUntil

@@ -116,7 +116,7 @@ func TestInABacklogAFollowerHandsOverLittleAndDistrustsOnlyGatewaysThatServeNoth
 			h.Submit(h.w, pool.Client(i), pool.Request{Namespace: ns, Blobs: h.blobs[:1]})
 			refs, others = append(refs, h.blobs[0].Ref(ns)), append(others, h.blobs[1].Ref(ns))
 		}
-		if handovers, _ := h.HandOver(h.w, gateways, 1, 0); len(handovers) != 128 {
+		if handovers, _ := h.HandOver(h.w, gateways, 1, 0); len(handovers) != 64 {
 			t.Fatalf("at first it hands over %d full blobs", len(handovers))
 		}
 		distrusts := false
