@@ -56,27 +56,19 @@ func (s *Shares) timeOf(h *chain.Header) (took, allowed time.Duration) {
 }
 
 // noteCarried takes the next block. The time since its parent's seal went into that one's votes and this one's shards, so both sizes count.
-//
-// Where blocks are sealed at once, two proposers deal together, and so a slow height is followed by a quick one. Two are then judged together.
-// A Byzantine node or an outage makes two such pairs late, as one can make its own block and the next. A third is the network's doing.
 func (s *Shares) noteCarried(h *chain.Header) {
 	if s.last == nil {
 		return
 	}
 	took, allowed := s.timeOf(h)
-	copy(s.spans[1:], s.spans[:])
-	s.spans[0] = span{(chain.SizeOf(s.last.Blobs) + chain.SizeOf(h.Blobs)) / 2, took}
-	judged := s.spans[0]
-	if SealsAtOnce(s.charter) {
-		judged = meanOf(s.spans[:2])
-		s.proof.note(s.spans, allowed/2, TurnBytes(s.charter))
-	}
+	latest := span{(chain.SizeOf(s.last.Blobs) + chain.SizeOf(h.Blobs)) / 2, took}
+	s.proof.note(latest, allowed/2, TurnBytes(s.charter))
 	kept := slices.Max(s.carried[:])
-	if judged.took > allowed {
-		kept = s.Capacity() / 2
+	if took > allowed {
+		kept /= 2
 	}
 	copy(s.carried[1:], s.carried[:])
-	s.carried[0] = max(judged.in(allowed, 2), kept, leastCapacity)
+	s.carried[0] = max(latest.in(allowed, 2), kept, leastCapacity)
 }
 
 // span is the time between two seals, and the bytes that it went into.
@@ -106,8 +98,9 @@ const provingSpans = 4
 // A backlog's first turns are fetched and dealt before any header can show that they are too large. So the turn begins small, and
 // never falls. Byzantine nodes can only delay its growth, or hasten it up to [TurnBytes].
 type proof struct {
-	turn int
-	best int // bytes in an interval, when the turn last grew for that
+	turn  int
+	spans [provingSpans]span // newest first
+	best  int                // bytes in an interval, when the turn last grew for that
 }
 
 // newProof returns that of a network which has carried nothing yet.
@@ -118,10 +111,12 @@ func newProof(charter *chain.Charter) proof {
 	return proof{turn: min(ProfileOf(charter).FirstCapacity, chain.MaxPayloadSize)}
 }
 
-// note takes the last heights. Lost packets or slow disks can make any take over an interval, and
+// note takes the next height. Lost packets or slow disks can make any take over an interval, and
 // then only a larger turn carries more. So the turn also grows by a quarter for as long as that raises the rate.
-func (p *proof) note(spans [provingSpans]span, interval time.Duration, most int) {
-	mean := meanOf(spans[:])
+func (p *proof) note(latest span, interval time.Duration, most int) {
+	copy(p.spans[1:], p.spans[:])
+	p.spans[0] = latest
+	mean := meanOf(p.spans[:])
 	rate := mean.in(interval, 4)
 	if p.turn = max(p.turn, min(rate, most)); rate > p.best+p.best/8 {
 		p.turn, p.best = max(p.turn, min(mean.bytes+mean.bytes/4, most)), rate

@@ -114,9 +114,9 @@ type harbor struct {
 	headers []*chain.Header
 }
 
-func newHarbor(pace chain.Pace) *harbor {
+func newHarbor() *harbor {
 	h := &harbor{charter: *net.Charter, headers: []*chain.Header{{}}}
-	h.charter.Pace, h.charter.MaxBlobs, h.charter.BlockBytes = pace, 4096, 64<<20
+	h.charter.Pace, h.charter.MaxBlobs, h.charter.BlockBytes = chain.Eager, 4096, 64<<20
 	h.Shares = order.NewShares(&h.charter, newWorld().Registry)
 	h.Commit(h.headers[0], nil)
 	return h
@@ -152,7 +152,7 @@ func TestATurnIsWhatTheNetworkHasCarriedInASecond(t *testing.T) {
 		"a quarter of that speed leaves it small":    {200, 15, 0.4, 16, 20},
 		"and where every height is slow it grows":    {20, 70, 1.4, 32, 32},
 	} {
-		h := newHarbor(chain.Eager)
+		h := newHarbor()
 		if h.drain(c.heights, c.rate, c.least); h.turn() < c.from || h.turn() > c.to {
 			t.Errorf("%s: it is %d MiB", name, h.turn())
 		}
@@ -160,47 +160,33 @@ func TestATurnIsWhatTheNetworkHasCarriedInASecond(t *testing.T) {
 }
 
 func TestAProvedTurnOutlastsIdlenessAnOutageAndARestart(t *testing.T) {
-	h := newHarbor(chain.Eager)
+	h := newHarbor()
 	h.drain(10, 70, 0.4)
 	for _, seconds := range []float64{1, 1, 1, 1, 1, 1, 600, 1, 1} {
 		if h.commit(0, seconds); h.turn() != 32 {
 			t.Fatalf("it is %d MiB at height %d", h.turn(), len(h.headers))
 		}
 	}
-	restarted := newHarbor(chain.Eager)
+	restarted := newHarbor()
 	if restarted.Recall(h.headers); restarted.turn() != 32 {
 		t.Errorf("after a restart it is %d MiB", restarted.turn())
 	}
 }
 
-func TestATurnFallsAlthoughHeightsGoInPairs(t *testing.T) {
-	h := newHarbor(chain.Eager)
-	h.drain(10, 70, 0.4)
-	if h.drain(8, 8, 0.4); h.turn() > 16 {
-		t.Errorf("it is %d MiB, of which the links carry 8 in a second", h.turn())
-	}
-}
-
-// A third of the blocks are liars'. Each is sealed so late, and is decided so slowly that the next is. A steady chain judges each height alone.
-func TestLiarsGainNothingWhereHeightsAreJudgedInPairs(t *testing.T) {
-	for _, late := range [][2]float64{{2.1, 2.1}, {3.2, 4.5}, {9, 0}, {9, 2.1}} {
-		var kept [2]float64
-		for i, pace := range []chain.Pace{chain.Steady, chain.Eager} {
-			h, random, owed, honest := newHarbor(pace), rand.New(rand.NewPCG(1, 2)), 0.0, 0.0
-			for range 1000 {
-				if random.IntN(3) == 0 {
-					h.commit(0, late[0]+owed)
-					owed = late[1]
-					continue
-				}
-				kept[i], honest = kept[i]+float64(h.CapacityIn(0))/float64(order.TurnBytes(&h.charter)), honest+1
-				h.commit(h.turn(), max(0.5, owed))
+// A third of the blocks are liars'. Each is empty and late, and makes the next one late too.
+func TestLiarsOnlyDelayTheGrowthOfATurn(t *testing.T) {
+	for seed := range uint64(20) {
+		h, random, owed := newHarbor(), rand.New(rand.NewPCG(seed, 2)), 0.0
+		for h.turn() < 32 {
+			if len(h.headers) > 100 {
+				t.Fatalf("with seed %d it is still %d MiB", seed, h.turn())
+			} else if random.IntN(3) == 0 {
+				h.commit(0, 2.1)
+				owed = 2.1
+			} else {
+				h.commit(h.turn(), max(0.4, owed))
 				owed = 0
 			}
-			kept[i] /= honest
-		}
-		if t.Logf("%v s late: honest blocks keep %.2f of their size, and in pairs %.2f", late, kept[0], kept[1]); kept[1] < kept[0] {
-			t.Error("that is less")
 		}
 	}
 }
