@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
 )
 
@@ -110,14 +111,12 @@ func fullBlobs(count int) []chain.BlobRef {
 // harbor is a chain with Harbor's blocks, which commits blocks of so many MiB.
 type harbor struct {
 	*order.Shares
-	charter chain.Charter
 	headers []*chain.Header
 }
 
 func newHarbor() *harbor {
-	h := &harbor{charter: *net.Charter, headers: []*chain.Header{{}}}
-	h.charter.Pace, h.charter.MaxBlobs, h.charter.BlockBytes = chain.Eager, 4096, 64<<20
-	h.Shares = order.NewShares(&h.charter, newWorld().Registry)
+	charter := chaintest.New(4, func(p *chain.Params) { p.Pace, p.MaxBlobs, p.BlockBytes = chain.Eager, 4096, 64<<20 }).Charter
+	h := &harbor{order.NewShares(charter, newWorld().Registry), []*chain.Header{{}}}
 	h.Commit(h.headers[0], nil)
 	return h
 }
