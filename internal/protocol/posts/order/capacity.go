@@ -16,6 +16,21 @@ const (
 	lateBlocks = 3
 )
 
+// capacity is what the committed headers have shown of the network.
+type capacity struct {
+	carried [lateBlocks]int // by the last blocks, newest first
+	proof   proof
+}
+
+func newCapacity(charter *chain.Charter) capacity {
+	first := ProfileOf(charter).FirstCapacity
+	c := capacity{carried: [lateBlocks]int{first}, proof: proof{turn: unlimited / 2}}
+	if SealsAtOnce(charter) {
+		c.proof.turn = min(first, chain.MaxPayloadSize)
+	}
+	return c
+}
+
 // Capacity returns how many bytes of blobs the network commits in good time, which is two intervals, or two seconds if that is more.
 // The genesis may allow far more than the machines carry, and such a block would be lost in round after round.
 //
@@ -24,11 +39,13 @@ const (
 // but by no more than half in three blocks: Byzantine nodes can make a few late that hold nothing.
 //
 // Where blocks are sealed at once it is also no more than two of the turns that the network has proved: see [proof].
-func (s *Shares) Capacity() int { return min(slices.Max(s.carried[:]), 2*s.proof.turn) }
+func (s *Shares) Capacity() int {
+	return min(slices.Max(s.capacity.carried[:]), 2*s.capacity.proof.turn)
+}
 
 // CapacityIn returns how many bytes a round's proposer should put into its block. Each lost round halves that, so that a height which began too boldly ends.
 func (s *Shares) CapacityIn(round int) int {
-	return min(max(min(s.Capacity(), s.proof.turn)>>round, leastCapacity), TurnBytes(s.charter))
+	return min(max(min(s.Capacity(), s.capacity.proof.turn)>>round, leastCapacity), TurnBytes(s.charter))
 }
 
 // IntervalsWorth returns how many bytes of blobs the network commits in one interval. Posts that move further ahead of their blocks than a few of those only take its time.
@@ -62,13 +79,13 @@ func (s *Shares) noteCarried(h *chain.Header) {
 	}
 	took, allowed := s.timeOf(h)
 	latest := span{(chain.SizeOf(s.last.Blobs) + chain.SizeOf(h.Blobs)) / 2, took}
-	s.proof.note(latest, allowed/2, TurnBytes(s.charter))
-	kept := slices.Max(s.carried[:])
+	s.capacity.proof.note(latest, allowed/2, TurnBytes(s.charter))
+	kept := slices.Max(s.capacity.carried[:])
 	if took > allowed {
 		kept /= 2
 	}
-	copy(s.carried[1:], s.carried[:])
-	s.carried[0] = max(latest.in(allowed, 2), kept, leastCapacity)
+	copy(s.capacity.carried[1:], s.capacity.carried[:])
+	s.capacity.carried[0] = max(latest.in(allowed, 2), kept, leastCapacity)
 }
 
 // span is the time between two seals, and the bytes that it went into.
@@ -101,14 +118,6 @@ type proof struct {
 	turn  int
 	spans [provingSpans]span // newest first
 	best  int                // bytes in an interval, when the turn last grew for that
-}
-
-// newProof returns that of a network which has carried nothing yet.
-func newProof(charter *chain.Charter) proof {
-	if !SealsAtOnce(charter) {
-		return proof{turn: unlimited / 2}
-	}
-	return proof{turn: min(ProfileOf(charter).FirstCapacity, chain.MaxPayloadSize)}
 }
 
 // note takes the next height. Lost packets or slow disks can make any take over an interval, and

@@ -129,7 +129,7 @@ func (s *Shares) Inherit(past *Shares, tip chain.Anchor) bool {
 func (s *Shares) takeUp(past *Shares) {
 	s.now, s.buckets = past.now, past.buckets
 	if SealsAtOnce(past.charter) {
-		s.proof.turn = max(s.proof.turn, past.proof.turn)
+		s.capacity.proof.turn = max(s.capacity.proof.turn, past.capacity.proof.turn)
 	}
 	a, was := &s.arrears, &past.arrears
 	a.date, a.dated, a.resumed = was.date, true, was.resumed
