@@ -1125,3 +1125,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [11105](the-benchmark-lost-a-record-at-overload.md) | The benchmark lost a machine's record at overload | fixed |
 | [12900](the-router-took-a-thread-for-each-dial.md) | The benchmark's router took a thread for each dial | fixed |
 | [13020](an-order-cannot-replace-destroyed-validators.md) | An order cannot replace validators whose keys are destroyed | open |
+| [13060](a-follower-behind-a-slow-one-stopped-asking-for-commits.md) | A follower behind a slow one stopped asking for commits | fixed |

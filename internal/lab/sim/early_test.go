@@ -7,6 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -72,6 +73,33 @@ func TestASlowFollowerAnswersPostsRepeatsAndReadsAtOnce(t *testing.T) {
 			}
 		}, "early receipt", "blob fetched for a reader")
 	}
+}
+
+// Its only peer passes certificates on, but has none of their blocks, and so cannot say that a store has them.
+func TestAFollowerBehindASlowOneGetsEachHeaderABlockLater(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 4, 2)
+	s.version = chain.CurrentVersion
+	stage(t, s, func(w *world) {
+		entry, reader := w.nodes[4], w.nodes[5]
+		w.renewContacts()
+		reader.contacts, w.clients.quiet = []wire.Contact{entry.contact}, true
+		w.run(5 * time.Second)
+		entry.blocksLate, reader.blocksLate = 12*time.Second, 12*time.Second
+		w.postSteadily(2, 30, []*node{entry}) // These keep its head moving.
+		w.postSteadily(2, 30, w.validators())
+		w.run(3 * time.Second)
+		for range 8 {
+			w.run(w.interval)
+			began, height, p := w.now, w.witness.height, reader.process
+			p.do(func() { p.replica.Early().Seek(height, time.Minute) })
+			w.until("the reader has the header", func() bool { return p.blocks().Head().Height >= height })
+			within(t, "the wait for a header", w.now-began, 0, 2*w.interval)
+			if entry.tip() >= height {
+				t.Errorf("its peer has block %d", height)
+			}
+		}
+	})
 }
 
 // The power could be cut at any moment, so a receipt must not come while every node is still writing its block.

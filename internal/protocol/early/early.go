@@ -59,6 +59,9 @@ type Follower struct {
 	askedAt  time.Time
 	retries  uint64    // since the start
 	outrunAt time.Time // since when a gateway has been above the head; zero if none is
+
+	unwritten   uint64 // the last commit that has had to wait for a store
+	unwrittenAt time.Time
 }
 
 // wait is a client that needs the head to move.
@@ -103,8 +106,18 @@ func (f *Follower) Tend() {
 	now, head := f.env.Now(), f.heights.Ahead.Head().Height
 	f.waits = slices.DeleteFunc(f.waits, func(w *wait) bool { return w.height <= head || now.After(w.until) })
 	isWanted := len(f.waits) > 0 || f.posts.Blobs() > 0 || f.heights.FarBehind() && now.Sub(f.postedAt) < expectsFor
-	if !isWanted || f.heights.Ahead.AwaitsStore() || !f.heights.Ahead.CanReach() || f.isFed(head) {
+	if !isWanted || !f.heights.Ahead.CanReach() || f.isFed(head) {
 		return
+	}
+	// A gateway soon says that it has written the block. One that lags cannot, but the commit after it shows the same.
+	if f.heights.Ahead.AwaitsStore() {
+		if f.unwritten != head+1 {
+			f.unwritten, f.unwrittenAt = head+1, now
+		}
+		if !f.env.DueOrWake(f.unwrittenAt.Add(askAgainAfter)) {
+			return
+		}
+		head++
 	}
 	if f.asked == head+1 {
 		patience := askAgainAfter
