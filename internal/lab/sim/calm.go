@@ -23,8 +23,9 @@ func (w *world) calm() {
 	w.heal()
 	began, goal := w.now, w.witness.height+2
 	healed := audit.Healed{At: w.clock()}
-	w.calmDue = began + w.calmLimit()
-	w.await(w.calmLimit()+w.calmGrace, func() error { return w.unsettled(goal) })
+	limit := w.calmLimit() + w.timeForThePast()
+	w.calmDue = began + limit
+	w.await(limit+w.calmGrace, func() error { return w.unsettled(goal) })
 	if w.isOver() {
 		return
 	}

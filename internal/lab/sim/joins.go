@@ -20,14 +20,21 @@ func drawJoins(seed uint64) scenario {
 	for next := seed &^ joinSeeds; len(s.powers) > 7; s = draw(next) {
 		next += 1009
 	}
-	s.seed, s.boundsWork = seed, false
+	s.seed = seed
 	s.history = max(s.history, oneOf(d, 140, 140, 200, 300, 300, longHistory))
-	s.bandwidth = max(s.bandwidth, 500*s.history)    // A link must carry the past's blocks in a few seconds. The usual ones have only 1 or 2 Mbit/s.
 	if s.retention >= time.Minute && d.chance(0.5) { // The window ends inside the past, and moves while the node fills it.
 		s.retention = max(time.Minute, time.Duration(s.history/2)*s.interval)
 	}
 	s.faults = append(s.faults, newDisk.name, newDisk.name)
 	return s
+}
+
+// timeForThePast returns how long a slow link takes to carry the past to a new disk, at 500 bytes a block. The calm has that long on top.
+func (s *scenario) timeForThePast() time.Duration {
+	if bytes := 500 * s.history; s.seed&joinSeeds != 0 && bytes > s.bandwidth {
+		return time.Second * time.Duration(bytes) / time.Duration(s.bandwidth)
+	}
+	return 0
 }
 
 // newDisk empties a disk, and then often cuts the power, at any write from the start to the end of the filling.
