@@ -57,6 +57,7 @@ type meter struct {
 	orderHeight uint64
 	names       map[naming]bool
 	named       int
+	ahead       map[naming]int // by their hashes, the sizes of the rows that are dealt and not yet named; zero once they are
 	largestBlob int
 	greetingCap map[wire.Kind]int
 	peak        float64 // the largest part of its bound that any validator has used
@@ -142,7 +143,7 @@ type handing struct {
 }
 
 func newMeter(w *world) *meter {
-	m := &meter{world: w, fedBy: map[int]int{}, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize, greetingCap: largestGreetings(w.chain.Charter)}
+	m := &meter{world: w, fedBy: map[int]int{}, rounds: map[roundID]bool{}, names: map[naming]bool{}, ahead: map[naming]int{}, largestBlob: w.blobSize, greetingCap: largestGreetings(w.chain.Charter)}
 	for range w.powers {
 		m.accounts = append(m.accounts, account{byKind: map[wire.Kind]int{}, posts: map[handing]bool{}, greeted: map[greeting]bool{}, firstLife: map[chain.Hash]*process{}})
 	}
@@ -163,12 +164,26 @@ func (m *meter) entered(height uint64, round int) {
 }
 
 // sent sees each frame that leaves a node. A blob is named by the frame in which a proposer, honest or not, signs for it.
+// A row that is dealt before its height has begun counts from then on, until a header takes its place.
 func (m *meter) sent(from *node, f *frame) {
 	if is[*wire.Slice](f.message) {
 		m.fedBy[from.id] += f.size
 	}
+	if shard, ok := f.message.(*wire.Shard); ok && from.liar == nil && m.world.limited && shard.Label.Height > m.world.witness.height+1 {
+		row := naming{roundID{shard.Label.Height, shard.Label.Round}, shard.Label.Row.Root}
+		if _, isKnown := m.ahead[row]; !isKnown {
+			m.ahead[row] = shard.Label.Row.Size
+			m.named += shard.Label.Row.Size
+		}
+	}
 	if len(f.refs) == 0 {
 		return
+	}
+	if seal, ok := f.message.(*wire.Seal); ok && seal.Statement.Signer == from.id {
+		for _, ref := range seal.Header.Rows {
+			row := naming{roundID{seal.Statement.Height, seal.Statement.Round}, ref.Root}
+			m.named, m.ahead[row] = m.named-m.ahead[row], 0
+		}
 	}
 	for _, s := range wire.Statements(f.message) {
 		for _, ref := range f.refs {
