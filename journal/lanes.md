@@ -80,3 +80,20 @@ The second reference is the slowest core on which the test has passed: the 41 no
 A quota from a control group would be finer than whole nodes, but needs root and a writable hierarchy. Neither test has yet run on a host as slow as the one on which they failed.
 
 All lanes with real clocks now come before those in virtual time, so that the machine needs to be quiet only at first.
+
+## Sharing the cores, and a cheaper race detector
+
+The whole had grown to 34 to 36 minutes on 32 cores. The lanes in virtual time kept 40 to 75% of their own cores busy.
+
+| Change | Why, and what it gains |
+|---|---|
+| Lanes in virtual time share all cores that no other lane holds | They are admitted up to one and a half times that number, as far as the memory goes. The runner widens their threads' sets as lanes with real clocks end |
+| Raced lanes build with a copy of Pebble, by `tools/raced.sh` | Under the race detector Pebble prints a stack for each read of a table. That was 64% of two raced tests of the store, and took one lock for the whole process. Its disk in memory also grew files a byte at a time. Its assertions all stay |
+| One test of package `chain` runs without the race detector | It has one goroutine, and took 299 s there, against 31 |
+| `GOGC=400` for the store's long tests | `TestDamageToEveryKindOfFile` takes 22% less processor time |
+| Lanes with real clocks take an even number of cores, which are dealt by physical core | So no timed test shares one. Our virtual machine hides which they are, and there it is only a guess that neighbours are siblings |
+| `sockets` and `short` start before the modules | They were the last lanes with real clocks to end |
+
+A seed's profile is flat: signatures have 15%, hashes 6%, and the disk in memory about 10%. A raced seed takes seven times as long, nearly all of it in the detector. We found nothing large to save in either.
+
+A skipped test now fails its lane unless `.ci/skips` lists it. So `make test` needs root, FUSE and `systemd-analyze`, without which some tests used to pass by skipping.
