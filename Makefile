@@ -13,9 +13,9 @@ LANES := prepare:0 one-core:0 \
 	chaos:6 flood:4 serial:4 soak:4 processes:8 sieges:4 short:2 raced-sieges:4 raced-processes:8 sockets:6 \
 	open:4 $(MODULES:%=module/%:4) tagged:4 \
 	+ regions:2 scripts:4 raced-seeds:6 seeds:8 raced:6 storms:4 store:6 $(patsubst %,raced-store/%:2,1 2 3 4) crowds:4 \
-	planted:8 checker:4 lint:4 attacks-120:4 smaller:2 attacks:2
+	planted:8 few-shifts:4 checker:4 lint:4 attacks-120:4 smaller:2 attacks:2
 
-.PHONY: build release test rollup blackbox mutants shifts few-shifts install jumps $(filter-out + module/% raced-store/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
+.PHONY: build release test rollup blackbox mutants shifts install jumps $(filter-out + module/% raced-store/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
@@ -183,7 +183,7 @@ storms:
 	$(BOUNDED) $(LONG) ./internal/lab/sim -run '$(STORMS)'
 scripts:
 	$(BOUNDED) $(LONG) ./internal/lab/sim -skip '$(SEEDS)|$(REGIONS)|$(CROWDS)|$(STORMS)'
-# Add it to LANES once it passes: see journal/simulator-luck.md.
+# The quick scripts under three other sets of random streams.
 few-shifts:
 	for shift in 1 2 3; do $(TEST) -short ./internal/lab/sim -skip '$(SEEDS)' -shift $$shift; done
 # A simulation has one goroutine, so it can race only with Pebble's and with other simulations.

@@ -15,7 +15,7 @@ var lossRate = flag.Float64("loss", 0.01, "the share of packets between regions 
 func TestLostPacketsCostABareQuorumLittle(t *testing.T) {
 	t.Parallel()
 	bug := known.Sometimes(t, 680, "after its seal, on average")
-	s := onLimitedMachines(*tidewaterValidators, 10)
+	s := asMeasured(onLimitedMachines(*tidewaterValidators, 10))
 	s.seed, s.pace, s.clockBound, s.retention, s.packetLoss = *tidewaterSeed, chain.Eager, 500*time.Millisecond, 20*time.Second, *lossRate
 	stage(t, s, func(w *world) {
 		w.clients.quiet = true
