@@ -47,11 +47,11 @@ func (c class) lane() lane {
 	return bulk
 }
 
-// shares divides a line among the classes of bulk. While all wait, spreading and supplying each get two bytes for each one
-// of feeding, since the next blocks wait for them, and none can starve. It holds how far each class is ahead of its share.
+// shares divides a line among the classes of bulk. While all wait, each of the others gets twelve bytes for each one
+// of sync, and so none can starve. It holds how far each class is ahead of its share.
 type shares [classes]int
 
-var bytePrices = [classes]int{spreading: 1, supplying: 1, feeding: 2, syncing: 12}
+var bytePrices = [classes]int{spreading: 1, supplying: 1, feeding: 1, syncing: 12}
 
 // next returns the class that is furthest behind among those that wait, or [passing] if none does.
 func (s *shares) next(waits func(class) bool) class {

@@ -66,7 +66,7 @@ func TestShardsGoFirstAndTheOtherClassesKeepAMinimum(t *testing.T) {
 		enqueue(o, shard)
 	}
 	var order []class
-	for b := (Batch{Chunks: make([]byte, 0, largestBatch)}); len(order) < 2*(12+12+6+1); b = (Batch{Chunks: b.Chunks[:0]}) {
+	for b := (Batch{Chunks: make([]byte, 0, largestBatch)}); len(order) < 2*(3*12+1); b = (Batch{Chunks: b.Chunks[:0]}) {
 		if o.Fill(&b); b.frames > 0 {
 			order = append(order, o.sending)
 		}
@@ -75,7 +75,7 @@ func TestShardsGoFirstAndTheOtherClassesKeepAMinimum(t *testing.T) {
 	for _, c := range order {
 		sent[c]++
 	}
-	if order[0] != spreading || sent != [classes]int{spreading: 24, supplying: 24, feeding: 12, syncing: 2} {
+	if order[0] != spreading || sent != [classes]int{spreading: 24, supplying: 24, feeding: 24, syncing: 2} {
 		t.Errorf("the frames left in the order %v", order)
 	}
 }
