@@ -175,7 +175,7 @@ type asker struct {
 // window returns how many bytes of given posts may be on their way. A whole turn from all ingress
 // validators at once would overflow this validator's link, above all while that brings the shards of full blocks.
 func (a *asker) window() int {
-	least := min(a.shares.Capacity()/8, order.ProfileOf(a.env.Charter).FarWindow)
+	least := min(a.shares.Capacity()/4, order.ProfileOf(a.env.Charter).FarWindow)
 	switch {
 	case a.env.DownlinkLoad() > blobs.BusyLoad:
 		return max(least, a.shares.Capacity()/64)

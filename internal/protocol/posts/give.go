@@ -17,7 +17,7 @@ import (
 // without it, has ended or has declined it, or the proposer's session has ended.
 //
 // Bytes that come too late are wasted, and delay those for the next turn. So the allowance is a congestion window:
-// it halves when a turn has left out what it had asked for, and doubles when one has taken all that it was allowed.
+// it falls by half of what a turn has asked for and left out, and doubles when one has taken all that it was allowed.
 //
 // A batch cannot be cut to fit that window. So one that has come too late goes to a turn further ahead: first so far that it could
 // cross a link of 100 Mbit/s meanwhile, and then twice as far each time. Who will propose there is only likely.
@@ -26,6 +26,7 @@ type giver struct {
 	misses    map[chain.Hash]miss // by the post
 	tip       chain.Anchor        // as last seen
 	gap       time.Duration       // between the last blocks, on average; an interval at first
+	pace      time.Duration       // likewise, but it follows them more quickly, and may be longer than an interval
 }
 
 type miss struct {
@@ -37,11 +38,14 @@ type miss struct {
 // note takes the tip, and forgets the batches that are gone.
 func (g *giver) note(in *Intake) {
 	if tip := in.world.Tip(); tip.Height > g.tip.Height {
-		gap := min((tip.Elapsed-g.tip.Elapsed)/time.Duration(tip.Height-g.tip.Height), in.env.Charter.BlockInterval.Duration)
-		g.tip, g.gap = tip, (3*g.gap+gap)/4
+		gap := (tip.Elapsed - g.tip.Elapsed) / time.Duration(tip.Height-g.tip.Height)
+		g.tip, g.gap, g.pace = tip, (3*g.gap+min(gap, in.env.Charter.BlockInterval.Duration))/4, (g.pace+min(gap, 4*giftLead))/2
 		maps.DeleteFunc(g.misses, func(_ chain.Hash, m miss) bool { _, waits := in.Blob(m.first); return !waits })
 	}
 }
+
+// isQuick reports whether heights follow each other so quickly that the last known turn may have too little time to fetch a post.
+func (g *giver) isQuick() bool { return g.pace <= 3*giftLead/2 }
 
 // lead returns how long a batch is to have for its way, and how many heights above the tip that is. Both are zero if it has missed no turn.
 func (g *giver) lead(charter *chain.Charter, r pool.Ranked) (travel time.Duration, heights uint64) {
@@ -70,34 +74,24 @@ type given struct {
 
 type givenPost struct {
 	refs    []chain.BlobRef
+	since   time.Time
 	isAsked bool
 }
 
 // add gives a post to a turn, and reports whether that could take it. The post that uses up the allowance is the last.
-func (g *giver) add(charter *chain.Charter, to *given, r pool.Ranked) bool {
-	if to.isLimited = to.isLimited || to.bytes >= g.allowance; to.isFull || to.bytes >= g.allowance || to.taken >= queue.OfferedBlocks*order.TurnBytes(charter) {
+func (t *given) add(charter *chain.Charter, r pool.Ranked, allowance int) bool {
+	if t.isLimited = t.isLimited || t.bytes >= allowance; t.isFull || t.bytes >= allowance || t.taken >= queue.OfferedBlocks*order.TurnBytes(charter) {
 		return false
 	}
-	if to.posts == nil {
-		to.posts, to.holds = map[chain.Hash]*givenPost{}, map[chain.Hash]*givenPost{}
+	if t.posts == nil {
+		t.posts, t.holds = map[chain.Hash]*givenPost{}, map[chain.Hash]*givenPost{}
 	}
-	post := &givenPost{refs: r.Refs}
-	to.posts[r.Pooled.ID()], to.bytes, to.taken = post, to.bytes+chain.SizeOf(r.Refs), to.taken+queue.RoomOf(charter, r.Pooled.Signed())
+	post := &givenPost{refs: r.Refs, since: r.Pooled.Since()}
+	t.posts[r.Pooled.ID()], t.bytes, t.taken = post, t.bytes+chain.SizeOf(r.Refs), t.taken+queue.RoomOf(charter, r.Pooled.Signed())
 	for _, ref := range r.Refs {
-		to.holds[ref.Commitment] = post
+		t.holds[ref.Commitment] = post
 	}
 	return true
-}
-
-// freshPart is how much of a turn an ingress validator fills with pieces that have come since the last block.
-const freshPart = 10
-
-// waitsForNextTurn reports whether some pieces are held back for one height, so that a large payload is divided between two blocks.
-// Small posts wait for all the bytes of their block and of its parent. In a backlog every block is full anyway.
-func waitsForNextTurn(in *Intake, to *given, r pool.Ranked) bool {
-	charter := in.env.Charter
-	return order.SealsAtOnce(charter) && r.Pooled.IsPieces() && to.bytes >= max(order.TurnBytes(charter)/freshPart, order.LeastGiven) &&
-		!in.Shares().HasBacklog() && r.Waited < in.env.Now().Sub(in.heights.CommittedAt())
 }
 
 // takeBack reports whether a post was given and has not been asked for. It is then free again, and the turn gets no more.
@@ -116,12 +110,12 @@ func (g *giver) settle(in *Intake, t *given, taken taken) {
 	if len(t.posts) == 0 {
 		return
 	}
-	isLeftOut := false
+	leftOut := 0
 	for id, post := range t.posts {
 		if _, waits := in.Blob(post.refs[0].Commitment); !post.isAsked || !waits || taken.Overlaps(post.refs) {
 			continue
 		}
-		if isLeftOut = true; order.IsBulk(in.env.Charter, post.refs, false) {
+		if leftOut += chain.SizeOf(post.refs); order.IsBulk(in.env.Charter, post.refs, false) {
 			times := g.misses[id].times
 			if times == 0 || !t.farUntil.IsZero() { // Only a far turn shows that its lead was too short.
 				times++
@@ -129,8 +123,11 @@ func (g *giver) settle(in *Intake, t *given, taken taken) {
 			g.misses[id] = miss{post.refs[0].Commitment, times, taken.weight+order.Weigh(in.env.Charter, post.refs) > in.env.Charter.MaxBlockBytes()}
 		}
 	}
-	if isLeftOut {
-		g.allowance = max(order.LeastGiven, min(g.allowance, t.bytes)/2)
+	if used := min(g.allowance, t.bytes); leftOut > 0 {
+		if !g.isQuick() { // The post has had seconds, so the link is full. In a quick height one slow session is enough.
+			leftOut = used
+		}
+		g.allowance = max(order.LeastGiven, used-min(used, leftOut)/2)
 	} else if t.isLimited {
 		g.allowance = min(2*g.allowance, order.TurnBytes(in.env.Charter))
 	}

@@ -173,6 +173,40 @@ func TestInABacklogATurnThatIsAboutToSealIsGivenNoMore(t *testing.T) {
 	n.expectGiven(6, 1)
 }
 
+func TestInABacklogAllButALittleIsGivenAHeightFurtherAhead(t *testing.T) {
+	n := newWideNode(t, wideIngress)
+	n.commit(time.Second, "other", n.fullBlobs(60)...)
+	n.postPiecesAfter(time.Second, 8)
+	if posts, _ := n.given(); !maps.Equal(posts, map[uint64]int{5: 2, 6: 6}) {
+		t.Errorf("it gives %v", posts)
+	}
+}
+
+// They are a copy of what another gateway has withheld, or was late with.
+func TestOvertakenPiecesGoToTheNearestTurnOnceTheCurrentBlockIsKnown(t *testing.T) {
+	n := newWideNode(t, wideIngress)
+	n.commit(time.Second, "other", n.fullBlobs(60)...)
+	n.postPieces(8)
+	n.given()
+	pieces := n.postPiecesAfter(3*time.Second, 2)
+	n.Wait(timing.Jitter)
+	n.expectGiven(0, 0)
+	n.Heights.Current().Decide(wideNet.Block(n.Heights.Tip(), "large", pieces[:4]...).Certified)
+	n.expectGiven(5, 1)
+}
+
+func TestOneLatePostCostsAnIngressLittleOfItsAllowance(t *testing.T) {
+	n := newWideNode(t, wideIngress)
+	pieces := n.postPiecesAfter(time.Second, 8)
+	n.expectGiven(4, 8)
+	n.askedFor(wideProposer(4), pieces)
+	n.commit(300*ms, "a")
+	n.commit(300*ms, "a")
+	n.commit(300*ms, "large", pieces[8:]...)
+	n.postPiecesAfter(time.Second, 8)
+	n.expectGiven(7, 7)
+}
+
 // gives has an ingress validator give a turn so many posts of four pieces.
 func (n *node) gives(ingress int, height uint64, count int) (pieces []chain.Blob) {
 	m := &wire.Offer{Height: height}

@@ -45,8 +45,8 @@ func ProfileOf(charter *chain.Charter) Profile {
 		p.Carried, p.CheckedInPlace, p.OfferedBlobs = smallPost, 8, budget.MostOffered(charter)
 	}
 	if block := charter.MaxBlockBytes(); block > fastBlock {
-		// A burst could not wait for the capacity to grow. The window is what half of such a link brings in a round trip between regions.
-		p.FirstCapacity, p.FarWindow = min(block, fastCapacity), 8<<20
+		// A burst could not wait for the capacity to grow. The window is what a third of such a link brings while far sessions deliver a request, in two or three round trips.
+		p.FirstCapacity, p.FarWindow = min(block, fastCapacity), 16<<20
 	}
 	return p
 }

@@ -106,6 +106,9 @@ func (p *Post) IsBackup() bool { return p.backup }
 // IsPieces reports whether it is pieces of a payload or of a follower's backlog, which no other ingress validator need have.
 func (p *Post) IsPieces() bool { return p.pieces }
 
+// Since returns from when its age counts.
+func (p *Post) Since() time.Time { return p.since }
+
 // IsShared reports whether other ingress validators are likely to have it too.
 func (p *Post) IsShared() bool { return p.adopted && !p.pieces }
 
