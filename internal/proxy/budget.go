@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/monotonic"
+	"github.com/barge-chain/barge/internal/node/connector/records"
 	"github.com/barge-chain/barge/internal/node/reply"
 )
 
@@ -22,6 +23,7 @@ var errNoMemory = reply.Refuse(client.ErrOverloaded, "This proxy's memory is tak
 // budget bounds the bytes of frames that requests hold in memory. They get it in the order in which they came.
 type budget struct {
 	genesis *chain.Genesis
+	kind    records.Rooms
 	bytes   *semaphore.Weighted // of mostBudget, of which the budget itself holds all but its size
 
 	resizing sync.Mutex
@@ -32,8 +34,11 @@ type budget struct {
 
 const mostBudget = 256 << 20
 
-func newBudget(g *chain.Genesis) *budget {
-	b := &budget{genesis: g, bytes: semaphore.NewWeighted(mostBudget), size: mostBudget}
+// Records take room of two kinds.
+const forSmallPosts, forPosts records.Rooms = 1, 2
+
+func newBudget(g *chain.Genesis, kind records.Rooms) *budget {
+	b := &budget{genesis: g, kind: kind, bytes: semaphore.NewWeighted(mostBudget), size: mostBudget}
 	b.follow()
 	return b
 }
@@ -54,12 +59,17 @@ func (b *budget) follow() int {
 	return size
 }
 
-// take counts a small frame as a full blob, for the buffers that any request needs.
 func (b *budget) take(ctx context.Context, bytes int) (release func(), _ error) {
+	return b.takeFor(ctx, bytes, nil)
+}
+
+// takeFor waits for room, which a record gets before the later ones of its log. It counts a small frame as a full blob, for the buffers that any request needs.
+func (b *budget) takeFor(ctx context.Context, bytes int, seat *records.Seat) (release func(), _ error) {
 	ctx, cancel := context.WithTimeout(ctx, roomTimeout)
 	defer cancel()
 	weight := int64(min(max(bytes, chain.MaxBlobSize), b.follow()))
-	if b.bytes.Acquire(ctx, weight) != nil {
+	try, wait := func() bool { return b.bytes.TryAcquire(weight) }, func(ctx context.Context) bool { return b.bytes.Acquire(ctx, weight) == nil }
+	if !seat.Await(ctx, b.kind, try, wait) {
 		return nil, errNoMemory
 	}
 	return func() { b.bytes.Release(weight) }, nil
@@ -78,6 +88,7 @@ type chargedBody struct {
 	from    io.Reader
 	proxy   *Proxy
 	ctx     context.Context
+	seat    *records.Seat
 	step    int // bytes of the body
 	cost    int // of a step, in memory
 	left    int // of the steps so far, and not yet read
@@ -105,13 +116,13 @@ func (b *chargedBody) reserve() error {
 		budget = b.proxy.smallPosts
 	}
 	if b.held == 0 {
-		release, err := budget.take(b.ctx, b.cost)
+		release, err := budget.takeFor(b.ctx, b.cost, b.seat)
 		if err != nil {
 			return err
 		}
 		b.returns = append(b.returns, release)
 	}
-	for began := time.Now(); b.held > 0 && !b.extend(); monotonic.Sleep(b.ctx, roomPoll) {
+	for began := time.Now(); b.held > 0 && !b.seat.Take(b.ctx, forPosts, b.extend); monotonic.Sleep(b.ctx, roomPoll) {
 		if b.ctx.Err() != nil || time.Since(began) >= roomTimeout {
 			return errNoMemory
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -19,7 +18,6 @@ func TestLaterRecordsLeaveTheDueOneRoomInAProxy(t *testing.T) {
 		t.Skip("slow")
 	}
 	const inFlight = 600
-	bug := known.Sometimes(t, 10701, "memory is taken by other requests")
 	run(t, func(w *world) {
 		host := w.start().asNode()
 		epoch := must(host.OpenEpoch(w.t.Context(), "a")).Epoch
@@ -36,6 +34,34 @@ func TestLaterRecordsLeaveTheDueOneRoomInAProxy(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 		_, err := host.PostRecord(ctx, "a", epoch, 1, []byte("due"))
-		bug.Check(err)
+		check(w.t, err)
+	}, apitest.Ordered("a"), func(p *chain.Params) { p.MaxBlobs, p.BlockBytes = 256, 768<<10 })
+}
+
+// Room for only the due record would save one a block.
+func TestAWholeRunOfRecordsGetsIntoAFullProxy(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	const inFlight = 600
+	run(t, func(w *world) {
+		host := w.start().asNode()
+		epoch, began := must(host.OpenEpoch(w.t.Context(), "a")).Epoch, len(w.Blocks())
+		ctx, cancel := context.WithTimeout(w.t.Context(), time.Minute)
+		defer cancel()
+		var all sync.WaitGroup
+		for number := uint64(inFlight); number > 0; number-- {
+			all.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+					if _, err := host.PostRecord(ctx, "a", epoch, number, []byte("record")); err == nil {
+						return
+					}
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if all.Wait(); len(w.Blocks())-began > 12 {
+			w.t.Errorf("%d records have taken %d blocks", inFlight, len(w.Blocks())-began)
+		}
 	}, apitest.Ordered("a"), func(p *chain.Params) { p.MaxBlobs, p.BlockBytes = 256, 768<<10 })
 }

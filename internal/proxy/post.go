@@ -12,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/node/connector/records"
 	"github.com/barge-chain/barge/internal/node/reply"
 	"github.com/barge-chain/barge/internal/proxy/archive"
 )
@@ -26,7 +27,7 @@ const (
 var errNeverCarried = reply.Refuse(client.ErrTooLarge, "This chain cannot carry so much within its retry window. Send smaller frames, or have the operator raise the retention or the block size.")
 
 func (b backend) Post(w http.ResponseWriter, r *http.Request, u connector.Upload) (connector.Posted, error) {
-	pieces, release, err := b.receive(w, r, u)
+	pieces, release, err := b.receive(w, r, u, nil)
 	if err != nil {
 		return connector.Posted{}, err
 	}
@@ -66,7 +67,7 @@ func (b backend) secure(ctx context.Context, post archive.Post) error {
 }
 
 // receive reads a frame into memory that it has set aside.
-func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upload) (pieces [][]byte, release func(), refusal error) {
+func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upload, seat *records.Seat) (pieces [][]byte, release func(), refusal error) {
 	defer func() {
 		if refusal != nil { // Many clients look for the answer only after sending everything, and would see a reset instead.
 			_, _ = io.CopyN(io.Discard, r.Body, 2*int64(u.Limit))
@@ -84,7 +85,7 @@ func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upl
 	} else if r.ContentLength >= 0 {
 		length = int(r.ContentLength)
 	}
-	body := &chargedBody{from: http.MaxBytesReader(w, r.Body, int64(u.Limit)), proxy: b.Proxy, ctx: r.Context(), step: math.MaxInt}
+	body := &chargedBody{from: http.MaxBytesReader(w, r.Body, int64(u.Limit)), proxy: b.Proxy, ctx: r.Context(), seat: seat, step: math.MaxInt}
 	frame, atMost := u.Decode(body, length)
 	if body.cost = atMost; u.Buffers {
 		body.cost += length

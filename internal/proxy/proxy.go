@@ -96,7 +96,7 @@ func New(cfg Config) (*Proxy, error) {
 	}
 	p := &Proxy{
 		cfg: cfg, client: c, watch: newWatch(c), archives: map[chain.Namespace]*archive.Archive{}, feeds: map[chain.Namespace]*feeds{},
-		smallPosts: newBudget(c.Genesis()), posts: newBudget(c.Genesis()), wholeFrames: newBudget(c.Genesis()), answers: fair.NewPool(answerBytes),
+		smallPosts: newBudget(c.Genesis(), forSmallPosts), posts: newBudget(c.Genesis(), forPosts), wholeFrames: newBudget(c.Genesis(), 0), answers: fair.NewPool(answerBytes),
 		atNodes: fair.NewTurns(maxAttempts, 0), atArchives: fair.NewTurns(maxAttempts, 0), inflow: newInflow(), hanging: newHanging(),
 		warned: map[string]time.Time{}, refusesPosts: cfg.lacksSecret(),
 	}

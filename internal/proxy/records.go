@@ -22,13 +22,14 @@ type recordBackend struct {
 	backend
 	empty *emptyRuns
 	seen  *seenNumbers
+	usher *records.Usher
 }
 
 // recordRoutes count the blocks that posts have saved as stored, so that a stream goes on from one without the nodes.
 func (b backend) recordRoutes() connector.Routes {
 	host := b.host()
 	host.LastStored = func() uint64 { return b.archive.Stored().Through }
-	return records.Routes(host, recordBackend{b, new(emptyRuns), new(seenNumbers)})
+	return records.Routes(host, recordBackend{b, new(emptyRuns), new(seenNumbers), new(records.Usher)})
 }
 
 // HasExpired finds the payloads that this proxy has begun too late for. Any other that it lacks is damage, which a repair may mend.
@@ -66,17 +67,21 @@ func (b recordBackend) Open(_ http.ResponseWriter, r *http.Request, ns chain.Nam
 }
 
 func (b recordBackend) Append(w http.ResponseWriter, r *http.Request, u connector.Upload, place chain.Mark) (none client.ProvenRecord, _ error) {
-	pieces, release, err := b.receive(w, r, u)
+	seated, seat := b.usher.Enter(r.Context(), b.namespace, place)
+	defer seat.Leave()
+	pieces, release, err := b.receive(w, r, u, seat)
 	if err != nil {
 		return none, err
 	}
 	defer release()
-	ctx, cancel := b.whilePosting(r.Context(), len(pieces))
+	ctx, cancel := b.whilePosting(seated, len(pieces))
 	defer cancel()
 	record := client.NewCutRecord(b.namespace, place.Epoch, place.Number, pieces)
 	receipt, err := b.client.PostCutRecord(ctx, b.namespace, record)
 	if errors.Is(err, client.ErrTooLarge) && record.IsPayload() && b.client.Genesis().CharterInForce().CheckCarries(record.Payload) != nil {
 		return none, errNeverCarried
+	} else if err != nil && seated.Err() != nil {
+		return none, records.ErrSentAway
 	} else if err != nil {
 		return none, b.recordFailure(err)
 	}

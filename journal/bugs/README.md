@@ -1082,9 +1082,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10601](a-large-record-that-outlives-its-pieces-blocks-its-streams.md) | A large record that outlives its pieces blocks its streams | open |
 | [12101](a-handover-after-an-unsigned-order-leaves-the-verifier-stuck.md) | A hand-over after an unsigned order leaves the verifier stuck | open |
 | [12101](a-handover-after-an-unsigned-order-leaves-the-verifier-stuck.md) | A hand-over after an unsigned order leaves the verifier stuck | fixed |
-| [10701](later-records-keep-the-due-one-out-of-a-proxy.md) | Later records keep the due one out of a proxy | open |
-| [10503](later-records-keep-the-due-one-out-of-a-nodes-memory.md) | Later records keep the due one out of a node's memory | open |
-| [10502](later-records-take-the-share-that-the-due-ones-pieces-need.md) | Later records take the token's share that the due one's pieces need | open |
+| [10701](later-records-keep-the-due-one-out-of-a-proxy.md) | Later records keep the due one out of a proxy | fixed |
+| [10503](later-records-keep-the-due-one-out-of-a-nodes-memory.md) | Later records keep the due one out of a node's memory | fixed |
+| [10502](later-records-take-the-share-that-the-due-ones-pieces-need.md) | Later records take the token's share that the due one's pieces need | fixed |
 | [10802](a-flood-at-a-follower-holds-up-posts-within-their-shares.md) | A flood at a follower holds up posts within their shares | open |
 | [10508](equal-records-got-their-follower-throttled.md) | Equal records got their follower throttled | fixed |
 | [10509](records-behind-a-gap-get-their-follower-throttled.md) | Records behind a gap get their follower throttled | open |

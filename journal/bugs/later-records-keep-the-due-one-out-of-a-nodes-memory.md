@@ -1,7 +1,7 @@
 # Later records keep the due one out of a node's memory
 
 - **Bug:** 10503
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested ordered namespaces
 - **Tests:** `TestLaterRecordsLeaveTheDueOneRoomInANodesMemory`
 
@@ -9,4 +9,6 @@
 
 **Cause.** A request keeps its whole body's memory while its manifest waits behind the gap. `reserveOfLarge` does not know which record is due, and the fair pool never evicts for the same caller.
 
-**What a fix needs.** Let the due record evict its sender's later ones, with 503 and not 429, since they have left the node. Or free the bytes once the pieces are committed, although a later pass may need them again. A `Retry-After` on the 504 would only improve the odds.
+**Fix.** That of [bug 10701](later-records-keep-the-due-one-out-of-a-proxy.md): an earlier record takes the memory of its own sender's later ones. They get 503 and not 429, since they have left the node.
+
+**Rejected.** To free the bytes once the pieces are committed, since a later pass may need them again.

@@ -1,7 +1,7 @@
 # Later records take the token's share that the due one's pieces need
 
 - **Bug:** 10502
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested ordered namespaces
 - **Tests:** `TestLaterRecordsLeaveTheDueOnesPiecesRoomInATokensShare`
 
@@ -9,4 +9,8 @@
 
 **Cause.** The later records hold the token's places while they wait, and take them again after each 504. The due record has a share of its own (`forMarked`), but only a request with a number can use that. The client sends the pieces to `/pieces`, without one, so they get 429. `barge post` and the proxy post through the same client.
 
-**What a fix needs.** Give marked pieces a share of their own, as manifests have. The test passes with that, in three lines. But it raises what one token can hold, and pieces of later records would share those places, so it was left until that has been judged.
+**Fix.** Marked pieces have a share of their own, as manifests do. Those of later records share it, but a piece waits for no record, so they leave it again.
+
+**Cost.** A token of an ordered namespace can have twice its share of full blobs waiting. The namespace's room in the pool still bounds them.
+
+**Rejected.** Admission by number, as for [memory](later-records-keep-the-due-one-out-of-a-proxy.md). Pieces carry no number, and a later record stays in the pool, and in the share, after its request has ended.

@@ -29,6 +29,7 @@ func markOf(r *http.Request) (chain.Mark, error) {
 }
 
 // forMarked lets the record that is due pass the later ones, which wait for it: it has a share of its own, and the pool makes way for it.
+// Pieces do not say which record they are of. They wait for none, so they have another share.
 func (s *server) forMarked(p permit, r *http.Request) permit {
 	mark, _ := markOf(r) // The route has checked it.
 	if mark.IsRecord() {
@@ -37,6 +38,8 @@ func (s *server) forMarked(p permit, r *http.Request) permit {
 	}
 	if p.isDue && p.holder != "" {
 		p.holder += "/due"
+	} else if mark.Piece && p.holder != "" {
+		p.holder += "/pieces"
 	}
 	return p
 }

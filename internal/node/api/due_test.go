@@ -10,7 +10,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -49,16 +48,16 @@ func TestLaterRecordsLeaveTheDueOneRoomInANodesMemory(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	bug := known.Sometimes(t, 10503, "The queue of posts is full")
 	run(t, func(t *testing.T, n *apitest.Network) {
-		bug.Check(postDueBehind(t, n.Add().Node, 3, 8<<20, 8<<20))
+		if err := postDueBehind(t, n.Add().Node, 3, 8<<20, 8<<20); err != nil {
+			t.Error(err)
+		}
 	}, apitest.Ordered("a"), func(p *chain.Params) { p.Retention.Duration, p.MaxBlobs = time.Hour, 32 })
 }
 
 // The Go client sends the pieces of a large record without its number.
 func TestLaterRecordsLeaveTheDueOnesPiecesRoomInATokensShare(t *testing.T) {
 	const share = 3
-	bug := known.Sometimes(t, 10502, "is not saved after 30 s")
 	run(t, func(t *testing.T, n *apitest.Network) {
 		tokens, option := withTokens(t)
 		node := n.Add(option)
@@ -73,7 +72,7 @@ func TestLaterRecordsLeaveTheDueOnesPiecesRoomInATokensShare(t *testing.T) {
 			appender.Append(ctx, []byte{i})
 		}
 		if _, err := due.Wait(ctx); errors.Is(err, context.DeadlineExceeded) && node.Overloads.Load() > 0 {
-			bug.Errorf("record 1 is not saved after 30 s, in which the node has refused %d posts", node.Overloads.Load())
+			t.Errorf("record 1 is not saved after 30 s, in which the node has refused %d posts", node.Overloads.Load())
 		} else if err != nil {
 			t.Error(err)
 		}

@@ -79,6 +79,7 @@ type server struct {
 	started  time.Time
 	limits   *limits
 	shares   *shares
+	usher    records.Usher
 	full     fullQueues
 	inUse    signaturesInUse
 	recent   recent

@@ -1,15 +1,18 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"io"
 	"mime"
 	"net/http"
 	"strings"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api/fair"
 	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/node/connector/records"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/text"
 )
@@ -27,9 +30,19 @@ type upload struct {
 	conn         *connection
 	payer        fair.Client // for its memory
 	memory       []*fair.Claim
-	prepaid      int // how much of that was for an encoded body, and is not yet used for its pieces
+	seat         *records.Seat // nil unless it is a record
+	prepaid      int           // how much of that was for an encoded body, and is not yet used for its pieces
 	releaseShare func()
 }
+
+// logOf names one sender's records in a namespace. No other sender can have them sent away.
+type logOf struct {
+	sender    fair.Client
+	namespace chain.Namespace
+}
+
+// inMemory is the one kind of room that a node's records are seated for.
+const inMemory records.Rooms = 1
 
 // admit checks who is asking, and sets aside a place in the sender's share, before any of the body is read.
 func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*upload, error) {
@@ -71,8 +84,15 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 	if s.limits.connections.IsCrowdedBy(u.conn.caller.client(saving)) {
 		return nil, queueFull()
 	}
-	u.releaseShare, err = s.shares.open(p)
-	return u, err
+	if u.releaseShare, err = s.shares.open(p); err != nil {
+		return nil, err
+	}
+	if mark, _ := markOf(r); mark.IsRecord() { // The route has checked it.
+		var seated context.Context
+		seated, u.seat = s.usher.Enter(r.Context(), logOf{u.payer, p.namespace}, mark)
+		u.request = bounded.WithContext(seated)
+	}
+	return u, nil
 }
 
 // mayRepeat reports whether a post is read although the pool has no room for it. A signature names its blobs, and so tells in advance.
@@ -113,29 +133,44 @@ func refuseEncoded(header map[string][]string) error {
 
 // reserve sets aside memory for bytes that are about to be read. The upload loses
 // all its memory, with its connection, to another sender who holds less.
-func (u *upload) reserve(bytes int) error { return u.reserveBy(u.conn.limits.postBytes.Take, bytes) }
+func (u *upload) reserve(bytes int) error {
+	return u.reserveIf(func() bool { return u.claim(u.conn.limits.postBytes.Take, bytes) })
+}
 
-func (u *upload) reserveBy(take func(fair.Client, int, func()) *fair.Claim, bytes int) error {
+// reserveIf lets a record take the memory of its sender's later ones.
+func (u *upload) reserveIf(try func() bool) error {
+	tryOrRest := func() bool {
+		hasRoom := try()
+		if !hasRoom && u.seat != nil { // It may have to wait.
+			u.conn.rest()
+		}
+		return hasRoom
+	}
+	if !u.seat.Take(u.request.Context(), inMemory, tryOrRest) {
+		return queueFull()
+	}
+	return nil
+}
+
+func (u *upload) claim(take func(fair.Client, int, func()) *fair.Claim, bytes int) bool {
 	if len(u.memory) == 0 {
 		bytes += postOverhead
 	}
 	claim := take(u.payer, bytes, u.conn.evict)
-	if claim == nil {
-		return queueFull()
+	if claim != nil {
+		u.memory = append(u.memory, claim)
 	}
-	u.memory = append(u.memory, claim)
-	return nil
+	return claim != nil
 }
 
 // reserveOfLarge is reserve for a part of a post of more than a blob, of which so many more bytes are known to follow.
 // It refuses at once what would be refused later, so that no upload takes memory and time in vain.
 func (u *upload) reserveOfLarge(bytes, more int) error {
 	l := u.conn.limits
-	isSure := l.postBytes.HeldByGroupOf(u.payer)+bytes+more+postOverhead < int(l.postBudget.Load())/2 // The other group must then give way.
-	if !isSure && !l.postBytes.Admits(u.payer, bytes+more+l.reserved()) {
-		return queueFull()
-	}
-	return u.reserveBy(l.postBytes.TakeFromLarger, bytes)
+	return u.reserveIf(func() bool {
+		isSure := l.postBytes.HeldByGroupOf(u.payer)+bytes+more+postOverhead < int(l.postBudget.Load())/2 // The other group must then give way.
+		return (isSure || l.postBytes.Admits(u.payer, bytes+more+l.reserved())) && u.claim(l.postBytes.TakeFromLarger, bytes)
+	})
 }
 
 func (u *upload) release() {
@@ -143,6 +178,7 @@ func (u *upload) release() {
 		claim.Release()
 	}
 	u.releaseShare()
+	u.seat.Leave()
 }
 
 // readPieces cuts at most so many bytes into the pieces of a payload. It reserves
