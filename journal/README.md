@@ -111,6 +111,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [backlog.md](backlog.md) | What grows with the square of the backlog? |
 | [room-to-grow.md](room-to-grow.md) | Does one proposer's link limit the size of a block? |
 | [dealing.md](dealing.md) | How does a row reach every validator, and with how many bytes? |
+| [dealing-ahead.md](dealing-ahead.md) | Did validators wait for one dealer, and how early may it begin? |
 | [borrowing.md](borrowing.md) | To which relays does a validator listen, and what if their shards are late? |
 | [after-a-failure.md](after-a-failure.md) | Where do the seconds after a proposer, a region or a third fail go? |
 | [full-links.md](full-links.md) | Why does a saturated chain carry under half of a link? |
