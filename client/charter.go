@@ -216,6 +216,9 @@ func (c *Client) prepareFor(ctx context.Context, n Node, b Block, v view) error 
 		}
 	case c.calendar.isOnlyTold(era) && c.genesis.CharterBefore(era) == c.genesis.NewestCharter() && (!isKnown() || c.genesis.IsRetired(b.Height)):
 		_ = c.obeyOrderOf(ctx, n, b, v) // It may have voided a charter that was kept.
+		if !isKnown() {
+			c.obeyOrdersBefore(ctx, n, b, v)
+		}
 	}
 	if order, _ := c.genesis.Obeyed(); order.Era > 0 && !isKnown() {
 		if _ = c.learnFrom(ctx, n); !isKnown() {

@@ -46,12 +46,28 @@ func (c *Client) obeyOrderIn(ctx context.Context, n Node, status Status, b Block
 		"if the operator has settled a fork without signing, name the order in Config.Era (--settled-through)", b.Height, b.Certificate.Era)
 }
 
-// catchUpWith obeys the orders that the client has missed, as it would have in their time, if that shows a later one to be the operator's.
-// A charter that one of them has voided hides the one that names the next operator. It tries them on a copy first, since each has been replaced.
+// obeyOrdersBefore is for a block of an era that the client is only told of, and that does not fit its charters. An earlier order may have voided one.
+func (c *Client) obeyOrdersBefore(ctx context.Context, n Node, b Block, v view) {
+	status, err := n.Status(ctx)
+	fits := func(trial *chain.Genesis) bool { _, err := b.verifyAs(trial, v); return err == nil }
+	obeyed, _ := c.genesis.Obeyed()
+	if err == nil && b.Certificate.Era == c.calendar.told && c.obeyMissed(ctx, n, status.EarlierOrders, obeyed.Era, c.calendar.told, fits) {
+		c.checkpoint.keep()
+	}
+}
+
+// catchUpWith obeys the orders that the client has missed, if that shows a later one to be the operator's.
+// A charter that one of them has voided hides the one that names the next operator.
 func (c *Client) catchUpWith(ctx context.Context, n Node, last chain.Order, earlier chain.Orders) bool {
-	missed := slices.DeleteFunc(slices.Clone(earlier), func(o chain.Order) bool { return o.Era <= c.calendar.ordered() || o.Era >= last.Era })
+	return last.IsSigned() && c.obeyMissed(ctx, n, earlier, c.calendar.ordered(), last.Era, func(trial *chain.Genesis) bool { return trial.VerifyOrder(last) == nil })
+}
+
+// obeyMissed obeys the signed orders between two eras, as the client would have in their time, until its charters fit what it has been shown.
+// It tries them on a copy first, since each has been replaced.
+func (c *Client) obeyMissed(ctx context.Context, n Node, orders chain.Orders, after, before chain.Era, fits func(trial *chain.Genesis) bool) bool {
+	missed := slices.DeleteFunc(slices.Clone(orders), func(o chain.Order) bool { return o.Era <= after || o.Era >= before })
 	trial := c.genesis.Copy()
-	if !last.IsSigned() || len(missed) == 0 || trial.Recall(c.genesis.Checkpoint()) != nil {
+	if len(missed) == 0 || trial.Recall(c.genesis.Checkpoint()) != nil {
 		return false
 	}
 	slices.SortFunc(missed, func(a, b chain.Order) int { return cmp.Compare(a.Era, b.Era) })
@@ -60,7 +76,7 @@ func (c *Client) catchUpWith(ctx context.Context, n Node, last chain.Order, earl
 			break
 		}
 		trial.Obey(o)
-		if _ = c.teachFrom(ctx, n, trial); trial.VerifyOrder(last) == nil {
+		if _ = c.teachFrom(ctx, n, trial); fits(trial) {
 			for _, o := range missed[:i+1] {
 				c.genesis.Obey(o)
 			}

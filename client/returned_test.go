@@ -13,7 +13,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -161,7 +160,7 @@ func TestANewClientReadsABlockOfAnEraWhoseOrderNoNodeShows(t *testing.T) {
 // A signed order has voided a charter, and the next order is unsigned. A node that has missed both has taught the client that charter.
 func TestAVoidCharterStopsNoClientThatIsToldOfALaterUnsignedOrder(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		bug, void := known.Open(t, 7800, "it cannot follow"), voidCharterOf(n).Link()
+		void := voidCharterOf(n).Link()
 		first := n.SignOrder(n.OperatorKey, chain.Order{Era: 2, Hash: n.Genesis.Hash()})
 		n.OperatorKey = chaintest.Key("nobody")
 		n.Enter(3)
@@ -175,7 +174,7 @@ func TestAVoidCharterStopsNoClientThatIsToldOfALaterUnsignedOrder(t *testing.T) 
 			bounded, cancel := context.WithTimeout(ctx, 10*time.Second)
 			defer cancel()
 			if _, err := c.Latest(bounded); err != nil && isTaught {
-				bug.Errorf("it cannot follow the chain: %v", err)
+				t.Errorf("it cannot follow the chain: %v", err)
 			} else if err != nil {
 				t.Error(err)
 			}

@@ -881,7 +881,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7623](reads-by-hash-waited-for-most-nodes-in-a-stall.md) | Reads by hash waited for most nodes in a stall | fixed |
 | [7801](a-receipt-timed-out-without-a-stream.md) | A receipt timed out without a stream | fixed |
 | [7802](get-printed-a-payload-at-height-0.md) | Get printed a payload at height 0 | fixed |
-| [7800](a-void-charter-stops-a-client-after-an-unsigned-order.md) | A void charter stops a client after an unsigned order | open |
+| [7800](a-void-charter-stops-a-client-after-an-unsigned-order.md) | A void charter stops a client after an unsigned order | fixed |
 | [7502](the-nearest-node-chose-the-chain.md) | Without a genesis, the nearest node chose the chain | fixed |
 | [7504](readers-starve-after-a-slow-bucket-has-hung.md) | Readers starve after a slow bucket has hung | fixed |
 | [7520](a-poster-without-the-scope-posts-below-its-first-height.md) | A poster without the scope posts below its first height | fixed |
