@@ -100,6 +100,8 @@ type Payload struct {
 	Size   int  // of the payload
 	Mask   Hash // its SHA-256
 	Pieces []Blob
+
+	isNarrow bool // although it may have only one piece
 }
 
 // NewPayload takes ownership of the pieces that [CutBytes] gave, and makes each the blob that is posted for it:
@@ -140,7 +142,7 @@ func MaskPayload(pieces []Blob) Payload {
 
 // ManifestIn returns the manifest that is posted with p's pieces.
 func (p Payload) ManifestIn(ns Namespace) Manifest {
-	m := Manifest{Namespace: ns, Size: p.Size, Mask: p.Mask, Marked: true, Narrow: len(p.Pieces) > 1 && p.Pieces[0].Size() == NarrowPieceSize}
+	m := Manifest{Namespace: ns, Size: p.Size, Mask: p.Mask, Marked: true, Narrow: p.isNarrow || len(p.Pieces) > 1 && p.Pieces[0].Size() == NarrowPieceSize}
 	for _, piece := range p.Pieces {
 		m.Pieces = append(m.Pieces, Piece{Commitment: piece.commitment})
 	}

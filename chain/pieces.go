@@ -1,5 +1,7 @@
 package chain
 
+import "encoding/binary"
+
 // RaisedAt returns the height from which all blocks through h have at least its retention, if a manifest in h may have
 // a piece from below that. Such a piece expires long before its manifest. It returns zero if there can be none.
 func (g *Genesis) RaisedAt(h *Header) uint64 {
@@ -12,4 +14,12 @@ func (g *Genesis) RaisedAt(h *Header) uint64 {
 		return 0
 	}
 	return first.From
+}
+
+// NewNarrowPayload is [NewPayload] for narrow pieces, of which there may be just one. Its mask depends on a salt too,
+// so neither a piece nor the manifest repeats an earlier post of the same bytes.
+func NewNarrowPayload(salt uint64, pieces [][]byte) Payload {
+	p := newPayload(pieces, func(sum Hash) Hash { return Sum(binary.BigEndian.AppendUint64(sum[:], salt)) })
+	p.isNarrow = true
+	return p
 }

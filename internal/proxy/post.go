@@ -35,7 +35,7 @@ func (b backend) Post(w http.ResponseWriter, r *http.Request, u connector.Upload
 	ctx, cancel := b.whilePosting(r.Context(), len(pieces))
 	defer cancel()
 	ns := chain.Namespace(r.PathValue("namespace"))
-	posted, blobs, err := b.commit(ctx, ns, pieces)
+	posted, blobs, err := b.commit(ctx, ns, u, pieces)
 	if err != nil {
 		return connector.Posted{}, b.frameFailure(ctx, ns, err)
 	}
@@ -114,13 +114,26 @@ func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upl
 }
 
 // commit also returns the frame's blob, or its pieces as they were posted.
-func (b backend) commit(ctx context.Context, ns chain.Namespace, pieces [][]byte) (connector.Posted, []chain.Blob, error) {
+func (b backend) commit(ctx context.Context, ns chain.Namespace, u connector.Upload, pieces [][]byte) (posted connector.Posted, blobs []chain.Blob, err error) {
+	var payload chain.Payload
 	if len(pieces) == 1 {
-		r, err := b.client.Post(ctx, ns, pieces[0])
+		var r chain.Receipt
+		r, err = b.client.Post(ctx, ns, pieces[0])
 		blob, _ := chain.NewBlob(pieces[0]) // Post has checked it.
-		return connector.Posted{Height: r.Height, Commitment: r.Commitment}, []chain.Blob{blob}, err
+		posted, blobs = connector.Posted{Height: r.Height, Commitment: r.Commitment}, []chain.Blob{blob}
+	} else {
+		payload = chain.NewPayload(pieces)
+		posted, blobs, err = b.commitPayload(ctx, ns, payload)
 	}
-	payload := chain.NewPayload(pieces)
+	if err != nil {
+		return posted, blobs, err
+	} else if again, isNeeded := u.Again(posted, blobs, payload); isNeeded {
+		return b.commitPayload(ctx, ns, again)
+	}
+	return posted, blobs, nil
+}
+
+func (b backend) commitPayload(ctx context.Context, ns chain.Namespace, payload chain.Payload) (connector.Posted, []chain.Blob, error) {
 	r, err := b.client.PostMasked(ctx, ns, payload)
 	if errors.Is(err, client.ErrTooLarge) && b.client.Genesis().CharterInForce().CheckCarries(payload) != nil { // The nodes' word alone may be false.
 		err = errNeverCarried

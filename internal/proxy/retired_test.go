@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -99,9 +100,23 @@ func TestAnArchiveFromBeforeACharterServesItsHeightsWithEveryNodeDown(t *testing
 }
 
 func TestAnArchiveFromBeforeACharterServesItsLastHeightWithEveryNodeDown(t *testing.T) {
+	checkpoint := withACheckpoint(t)
+	run(t, func(w *world) {
+		last := w.restoreAcrossACharter(checkpoint)
+		w.fail(dead, 0, 1, 2)
+		check(t, w.start(withOnlyTheGenesis, checkpoint).stale().getAll(int(last)).has(`"result"`))
+	})
+}
+
+func TestAnArchiveFromLongBeforeACharterServesItsLastHeightWithEveryNodeDown(t *testing.T) {
 	bug, checkpoint := known.Open(t, 7622, "it is withheld"), withACheckpoint(t)
 	run(t, func(w *world) {
 		last := w.restoreAcrossACharter(checkpoint)
+		var cfg Config
+		checkpoint(&cfg)
+		for _, ring := range must(filepath.Glob(cfg.Client.Checkpoint + "*-recent")) { // Later blocks have taken its places.
+			check(t, os.WriteFile(ring, randomBytes(1<<16), 0o644))
+		}
 		w.fail(dead, 0, 1, 2)
 		if err := w.start(withOnlyTheGenesis, checkpoint).stale().getAll(int(last)).has(`"result"`); err != nil {
 			bug.Errorf("it is withheld: %v", err)

@@ -1,6 +1,11 @@
 package proxy
 
 import (
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -52,7 +57,9 @@ func TestAPosterWithoutTheScopeGetsNoRepeatFromBeforeTheCharter(t *testing.T) {
 		p.want(200, anAttestedCertificate, p.storeWithoutAScope())
 		w.Amend(func(m *chain.Motion) { m.MaxBlobs++ })
 		time.Sleep(3 * time.Second)
-		p.want(200, "takes none below", p.storeWithoutAScope())
+		if _, height := certificateIn(p.storeWithoutAScope()); height < w.NewestCharter().From {
+			t.Errorf("the repeat has a certificate for block %d", height)
+		}
 		check(t, w.at(p, "")("store", "0x02", "0x0").has(anAttestedCertificate))
 	}, chaintest.WithBLSKeys, longWindow)
 }
@@ -96,13 +103,47 @@ func TestABatchThatCameTooEarlyIsStoredOnceTheChainIsHighEnough(t *testing.T) {
 }
 
 func TestABatchFromBeforeAMoveCanBeStoredAgainAfterIt(t *testing.T) {
-	bug := known.Open(t, 7681, "none below 20")
 	runAttested(t, func(w *world) {
 		p := w.start()
 		check(t, w.nitroAt(p)("store", "0x01", "0x0").has(anAttestedCertificate))
 		time.Sleep(25 * time.Second)
-		bug.Check(w.moved(p, 1, 20)("store", "0x01", "0x0").has(anAttestedCertificate))
+		check(t, w.moved(p, 1, 20)("store", "0x01", "0x0").has(anAttestedCertificate))
 	})
+}
+
+// certificateIn returns the attested one of a store's answer, and the height of its block.
+func certificateIn(a answer) (certificate string, height uint64) {
+	var stored struct{ Result map[string]string }
+	must(0, errors.Join(a.has(anAttestedCertificate), json.Unmarshal(a.body, &stored)))
+	certificate = stored.Result["serialized-da-cert"]
+	data := must(hex.DecodeString(certificate[len("0x014241"):]))
+	return certificate, must(chain.DecodeBlobProof(data[2:][:binary.BigEndian.Uint16(data)])).Height
+}
+
+func TestABatchThatIsStoredAgainAfterAMoveHasItsBytesInALaterBlock(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		first, next := w.twoScopes(1, 20)
+		atNode := w.scopedBy(func(_ string, body []byte) answer {
+			return w.postAtNode(fmt.Sprintf("/nitro/a?scope=%s,%s", first, next), body)
+		})
+		var batches [][]byte
+		for _, size := range []int{1, 33, chain.NarrowPieceSize + 1, 2*chain.NarrowPieceSize + 99} {
+			batches = append(batches, randomBytes(size))
+			check(t, w.nitroAt(p)("store", fmt.Sprintf("%#x", batches[len(batches)-1]), "0x0").has(anAttestedCertificate))
+		}
+		time.Sleep(15 * time.Second)
+		for i, batch := range batches {
+			hosts := []scoped{atNode, w.moved(p, 1, 20)}
+			certificate, height := certificateIn(hosts[i%2]("store", fmt.Sprintf("%#x", batch), "0x0"))
+			if _, again := certificateIn(hosts[1-i%2]("store", fmt.Sprintf("%#x", batch), "0x0")); height < 20 || again != height {
+				t.Errorf("%d bytes are in the blocks %d and %d", len(batch), height, again)
+			}
+			for _, host := range hosts {
+				check(t, host.recover(certificate).has(`"`+base64.StdEncoding.EncodeToString(batch)+`"`))
+			}
+		}
+	}, chaintest.WithBLSKeys, longWindow)
 }
 
 func TestAPosterDoesNotWaitForAContractThatJudgesNoMoreBatches(t *testing.T) {

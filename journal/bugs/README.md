@@ -893,7 +893,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7624](a-proxy-withheld-the-empty-heights-before-its-first.md) | A proxy withheld the empty heights before its first | fixed |
 | [7625](a-batch-landed-in-a-block-without-an-attestation.md) | A batch landed in a block without an attestation | fixed |
 | [7680](a-rollback-hides-a-contract-from-the-posters-host.md) | A rollback hides a contract from the poster's host | fixed |
-| [7681](a-batch-from-before-a-move-cannot-be-stored-again.md) | A batch from before a move cannot be stored again | open |
+| [7681](a-batch-from-before-a-move-cannot-be-stored-again.md) | A batch from before a move cannot be stored again | fixed |
 | [7682](a-url-can-lack-a-scope-of-1-0-0.md) | A URL can lack a scope of 1.0.0 | fixed |
 | [7683](a-poster-waits-for-a-replaced-contracts-height.md) | A poster waits for a replaced contract's first height | open |
 | [7684](an-old-fork-could-not-be-traced.md) | An old fork could not be traced past an expired charter | fixed |

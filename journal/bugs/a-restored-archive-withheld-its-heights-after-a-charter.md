@@ -3,7 +3,7 @@
 - **Bug:** 7622
 - **State:** partly fixed
 - **Found by:** a model that tested the proxy, with real processes
-- **Tests:** `TestAnArchiveFromBeforeACharterServesItsHeightsWithEveryNodeDown`, `TestAnArchiveFromBeforeACharterServesItsLastHeightInAStall`, `TestAnArchiveFromBeforeACharterServesItsLastHeightWithEveryNodeDown`
+- **Tests:** `TestAnArchiveFromBeforeACharterServesItsHeightsWithEveryNodeDown`, `TestAnArchiveFromBeforeACharterServesItsLastHeightInAStall`, `TestAnArchiveFromBeforeACharterServesItsLastHeightWithEveryNodeDown`, `TestAnArchiveFromLongBeforeACharterServesItsLastHeightWithEveryNodeDown`
 
 **How it showed.** A proxy's archive was restored from before a charter that its checkpoint knew. Without a quorum it served no Celestia height and no attested Nitro batch, although two nodes were up.
 
@@ -11,8 +11,10 @@
 
 **Fix.** A second file beside the checkpoint names one stored block of every 64. A path may begin at one of those, and may use the headers of a stall, since hashes prove them.
 
-**What remains.** With every node down, up to 63 heights at the backup's end are withheld. So is all that was stored before that file was, if it and the backup have no height in common.
+A third file is a ring with a 16-byte tag for each of the last two million blocks, which is 24 days at a block a second.
 
-**Rejected.** To name every block would take 32 times the space. A seal in the archive's progress, made with a local key, fails for a copy of a running proxy, whose progress is newer than its headers. Neither was built.
+**What remains.** With every node down, up to 63 heights at the end of a backup that is older than the ring are withheld. So is all that was stored before that file was, if it and the backup have no height in common.
 
-**Cost.** One byte for each block and namespace beside the checkpoint, and one more small write for each save.
+**Rejected.** To name every block for good would take 500 MB a year. A seal in the archive's progress, made with a local key, fails for a copy of a running proxy, whose progress is newer than its headers. Neither was built.
+
+**Cost.** One byte for each block and namespace beside the checkpoint, up to 32 MiB for each namespace's ring, and one small write for each block.

@@ -60,16 +60,24 @@ func (b connectorBackend) Post(w http.ResponseWriter, r *http.Request, how conne
 		return payload.Pieces, err
 	}
 	err = b.s.receive(w, r, how.Limit, read, func(u *upload, pieces []chain.Blob) error {
-		if len(pieces) > 1 {
+		commit := func(payload chain.Payload) error {
 			receipt, _, err := b.s.commitPayload(u, payload)
-			posted = connector.Posted{Height: receipt.Height, Commitment: receipt.Commitment, FirstPiece: pieces[0].Commitment()}
+			posted = connector.Posted{Height: receipt.Height, Commitment: receipt.Commitment, FirstPiece: payload.Pieces[0].Commitment()}
 			return err
 		}
-		receipts, err := b.s.commitBatch(u, pieces)
-		if err == nil {
+		if len(pieces) > 1 {
+			if err := commit(payload); err != nil {
+				return err
+			}
+		} else if receipts, err := b.s.commitBatch(u, pieces); err != nil {
+			return err
+		} else {
 			posted = connector.Posted{Height: receipts[0].Height, Commitment: receipts[0].Commitment}
 		}
-		return err
+		if again, isNeeded := how.Again(posted, pieces, payload); isNeeded {
+			return b.s.host.AfterCommit(commit(again))
+		}
+		return nil
 	})
 	return posted, err
 }

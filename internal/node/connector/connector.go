@@ -88,6 +88,24 @@ type Upload struct {
 	Buffers bool
 	// Narrow has the frame cut into blobs of at most [chain.NarrowPieceSize].
 	Narrow bool
+	// Lowest, if not nil, returns the first height at which such a frame is of use, once that has been read.
+	Lowest func() uint64
+}
+
+// Again returns what to commit in place of a frame that has repeated one in too early a block.
+// It takes the frame's one blob, or its pieces with their payload.
+func (u Upload) Again(posted Posted, blobs []chain.Blob, payload chain.Payload) (_ chain.Payload, isNeeded bool) {
+	if u.Lowest == nil || posted.Height >= u.Lowest() {
+		return chain.Payload{}, false
+	}
+	layout, pieces := payload.ManifestIn(""), make([][]byte, len(blobs))
+	for i, blob := range blobs {
+		if pieces[i] = bytes.Clone(blob.Bytes()); len(blobs) > 1 {
+			head, rest := layout.Unmask(i, pieces[i])
+			pieces[i] = pieces[i][:copy(pieces[i], head)+len(rest)]
+		}
+	}
+	return chain.NewNarrowPayload(u.Lowest(), pieces), true
 }
 
 // UploadOf posts a blob that the host has made, in place of the request's body.

@@ -13,12 +13,15 @@ import (
 // The checkpoint may know of a charter that has retired the keys of all stored blocks, and the store alone could have forged those.
 // So a file beside the checkpoint, which is trusted as that is, names the last block that this proxy has seen on the chain and stored.
 // A second file names earlier ones, for a store that has since lost its last blocks or been restored from a backup.
+// A third names every block of the last weeks, since a backup can end with any.
 
 const (
 	// trailStride is how many heights share a place in the second file. It has the last of them that was stored.
 	trailStride = 64
 	// trailBytes is the size of a place, which thus lies within one sector: era u64 | height u64 | hash 32 | zeros
 	trailBytes = 64
+	// The third file is a ring with a [tagOf] for each of so many heights.
+	ringHeights, tagBytes = 1 << 21, 16
 )
 
 // tip is those files.
@@ -44,6 +47,43 @@ func (a *Archive) KeepTipIn(path string) {
 
 func (t *tip) trailPath() string { return t.path + "s" }
 
+func (t *tip) ringPath() string { return t.path + "-recent" }
+
+// tagOf covers the era too, since the same block may have been given up in an earlier one.
+func tagOf(block Block) [tagBytes]byte {
+	hash := block.Hash()
+	sum := chain.Sum(binary.BigEndian.AppendUint64(hash[:], uint64(block.Certificate().Era)))
+	return [tagBytes]byte(sum[:])
+}
+
+func placeInRing(block Block) int64 { return int64(block.Header().Height % ringHeights * tagBytes) }
+
+func (t *tip) saveRing(blocks []Block) {
+	ring, err := os.OpenFile(t.ringPath(), os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return
+	}
+	defer ring.Close()
+	for _, block := range blocks {
+		tag := tagOf(block)
+		_, _ = ring.WriteAt(tag[:], placeInRing(block))
+	}
+}
+
+func (t *tip) isInRing(block Block) bool {
+	if t.path == "" {
+		return false
+	}
+	ring, err := os.Open(t.ringPath())
+	if err != nil {
+		return false
+	}
+	defer ring.Close()
+	var tag [tagBytes]byte
+	_, err = ring.ReadAt(tag[:], placeInRing(block))
+	return err == nil && tag == tagOf(block)
+}
+
 func vouchedFor(root string, block Block) *vouched {
 	return &vouched{root, block.Certificate().Era, chain.Ancestor{Height: block.Header().Height, Hash: block.Hash()}}
 }
@@ -57,6 +97,7 @@ func (t *tip) save(root string, blocks []Block) {
 	if data, err := json.Marshal(v); err == nil && os.WriteFile(t.path+".new", data, 0o644) == nil {
 		_ = os.Rename(t.path+".new", t.path)
 	}
+	t.saveRing(blocks)
 	trail, err := os.OpenFile(t.trailPath(), os.O_WRONLY|os.O_CREATE, 0o644)
 	if err != nil {
 		return
@@ -111,5 +152,5 @@ func (t *tip) leadsTo(ctx context.Context, block Block, era chain.Era, end uint6
 		}
 		return at.Hash == block.Hash()
 	}
-	return leads(last) || leads(t.trailAt(height)) || leads(t.trailAt(end-min(end, trailStride)))
+	return block.Certificate().Era >= era && t.isInRing(block) || leads(last) || leads(t.trailAt(height)) || leads(t.trailAt(end-min(end, trailStride)))
 }

@@ -138,12 +138,13 @@ func (e *exchange) storeAttested(u connector.Upload) ([]byte, error) {
 		return nil, reply.Refuse(client.ErrUnavailable, "This chain has no attestations until a quorum of its validators has rotated its keys.")
 	}
 	var first uint64
-	// It comes before the commit, since a repeat of the batch would get the same block again.
+	// It comes before the commit, so that the batch is in no block that is too early.
 	admit := connector.Step(func() (err error) {
 		first, err = e.admit()
 		return err
 	})
 	decode := u.Decode
+	u.Lowest = func() uint64 { return first }
 	u.Narrow, u.Decode = true, func(body io.Reader, atMost int) (io.Reader, int) {
 		batch, atMost := decode(body, atMost)
 		return io.MultiReader(&padded{batch: batch}, admit), atMost + 1
