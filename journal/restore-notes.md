@@ -46,6 +46,8 @@ Both ways in which such a wait ends could still fork. A witness [may have missed
 
 Such a validator also takes its blank record for a lost one, whether or not a peer remembers a vote. `voter/backup.go` has the rule. The model checker restores three validators that have precommitted, lets all four answer, and runs both commands. It finds no fault in 2,792 states, and without the rule a second signature after 334.
 
+We first kept the kind of a note in one of its fields. Two storms then flipped a byte in the only copy of a found one, which passed for that of `barge restore`, and the chain waited for an order. So an empty file beside the note now says that the node has found the loss itself.
+
 **Cost.** With a third of the power restored, or fewer beside dead validators, the chain needs an order. Clients follow a signed one by themselves, and a verifier must be given it.
 
 ## An order whose later validators are destroyed

@@ -17,6 +17,9 @@ import (
 // Name is that of each copy.
 const Name = "restored.json"
 
+// foundName is that of an empty file beside a copy, which stands for [Note.Found]. So no damaged byte can change what the note holds back.
+const foundName = Name + ".found"
+
 // Note says since when a node has been no witness. The zero value is no note.
 type Note struct {
 	// Since is the lowest era that an order can have if it was made after the loss. Eras are dates, in seconds.
@@ -24,7 +27,7 @@ type Note struct {
 	// StoreOnly says that the node has only lost its store. A validator's signing record makes up for that.
 	StoreOnly bool `json:"store_only,omitempty"`
 	// Found says that the node has noticed the loss by itself. Otherwise barge restore has written the note.
-	Found bool `json:"found,omitempty"`
+	Found bool `json:"-"`
 }
 
 // HoldsIn reports whether the note counts under the order of an era. An order that was made after the loss has given up all that the node may have had.
@@ -49,8 +52,9 @@ func (c Copies) Read(present chain.Era) (note Note, err error) {
 		if failure != nil || found.Since == 0 {
 			found, err = Note{Since: present}, errors.Join(err, errors.New(c.FS.PathJoin(folder, Name)+" cannot be read"), failure)
 		}
+		_, unmarked := c.FS.Stat(c.FS.PathJoin(folder, foundName))
 		isFirst := note.Since == 0
-		note = Note{max(note.Since, found.Since), found.StoreOnly && (note.StoreOnly || isFirst), found.Found && (note.Found || isFirst)}
+		note = Note{max(note.Since, found.Since), found.StoreOnly && (note.StoreOnly || isFirst), unmarked == nil && (note.Found || isFirst)}
 	}
 	return note, err
 }
@@ -59,7 +63,10 @@ func (c Copies) Read(present chain.Era) (note Note, err error) {
 func (c Copies) Write(note Note) (err error) {
 	for _, folder := range c.Folders {
 		if note == (Note{}) {
-			err = errors.Join(err, c.remove(folder))
+			err = errors.Join(err, c.remove(folder, Name))
+			if err == nil {
+				err = c.remove(folder, foundName)
+			}
 		} else {
 			err = errors.Join(err, c.replace(folder, note))
 		}
@@ -72,15 +79,27 @@ func (c Copies) replace(folder string, note Note) error {
 	if err = errors.Join(err, durable.MkdirAll(c.FS, folder)); err != nil {
 		return err
 	}
-	file, err := durable.Replace(c.FS, c.FS.PathJoin(folder, Name), append(data, '\n'))
+	if note.Found {
+		err = c.put(folder, foundName, nil)
+	} else {
+		err = c.remove(folder, foundName)
+	}
+	if err != nil {
+		return err
+	}
+	return c.put(folder, Name, append(data, '\n'))
+}
+
+func (c Copies) put(folder, name string, data []byte) error {
+	file, err := durable.Replace(c.FS, c.FS.PathJoin(folder, name), data)
 	if err != nil {
 		return err
 	}
 	return file.Close()
 }
 
-func (c Copies) remove(folder string) error {
-	if err := c.FS.Remove(c.FS.PathJoin(folder, Name)); errors.Is(err, os.ErrNotExist) {
+func (c Copies) remove(folder, name string) error {
+	if err := c.FS.Remove(c.FS.PathJoin(folder, name)); errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
