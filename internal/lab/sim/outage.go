@@ -156,12 +156,7 @@ func (l *liar) abstains(m wire.Message) bool {
 
 // followRunbook runs barge recover on a validator whose status says so. In the storm, it may then crash.
 func (w *world) followRunbook(p *process) {
-	reason := p.replica.Status().Reason
-	if w.healed && p.hasDamagedNote && w.outage.victims.Has(p.id) && strings.Contains(reason, "until the others have made blocks without it") {
-		w.note("a damaged note needs an order", "%s", p.node) // The quorum needs this validator, and a storm's operator gives no orders.
-		w.beyondF = true
-	}
-	if !strings.Contains(reason, "run barge recover") {
+	if !strings.Contains(p.replica.Status().Reason, "run barge recover") {
 		return
 	}
 	w.note("operator recovers", "%s", p.node)

@@ -151,8 +151,7 @@ func restoreNoteOn(disk vfs.FS) restorenote.Copies {
 // restoreNote opens the one on the process's disk.
 func (p *process) restoreNote() *restorenote.Kept {
 	copies := restoreNoteOn(p.fs.FS)
-	note, err := copies.Read(p.world.nextEra()) // A damaged one counts.
-	p.hasDamagedNote = p.hasDamagedNote || err != nil
+	note, _ := copies.Read(p.world.nextEra()) // A damaged one counts.
 	return &restorenote.Kept{Note: note, Copies: copies, Present: p.world.nextEra}
 }
 
