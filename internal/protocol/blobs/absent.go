@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -16,42 +17,55 @@ type absent struct {
 	lookedAt, grewAt time.Time
 }
 
-// watch counts a relay as absent if it is away, or has been silent since half of a late row's shards came. It stays so until it is heard.
+// watch counts a relay as absent if it is away, or owes us a shard of a late row and has been silent since half of that came. It stays so until it is heard.
 func (a *absent) watch(sp *Spreader) {
 	if sp.env.Charter.BlockBytes <= shard.SmallBlock {
 		return
 	}
-	lateSince := a.lateSince(sp)
+	s, late := a.lateRow(sp)
 	if due := a.lookedAt.Add(timing.Jitter); sp.env.Now().Before(due) {
-		if !lateSince.IsZero() {
+		if late != nil {
 			sp.env.WakeAt(due)
 		}
 		return
 	}
-	before, hasGrown := a.Set, false
+	before, v := a.Set, sp.validators
 	a.Set, a.lookedAt = nil, sp.env.Now()
 	for i := range sp.env.Charter.Validators {
-		if v := sp.validators; v.IsAway(i) || v.IsSilentSince(i, lateSince) || before.Has(i) && v.IsSilentSince(i, a.grewAt) {
+		if v.IsAway(i) || before.Has(i) && v.IsSilentSince(i, a.grewAt) {
 			a.Add(i)
-			hasGrown = hasGrown || !before.Has(i)
 		}
 	}
-	if hasGrown {
+	// Any other relay may be silent because it has nothing for us. The turn of each that is added passes to another, which may be silent too.
+	for count := -1; late != nil && a.Len() > count; {
+		senders := sp.sendersTo(sp.env.Index, s, late)
+		count = a.Len()
+		for i := range sp.env.Charter.Validators {
+			if (senders == nil || senders.Has(i)) && !late.relays.Has(i) && v.IsSilentSince(i, late.halfAt) {
+				a.Add(i)
+			}
+		}
+	}
+	if slices.ContainsFunc(slices.Collect(a.All()), func(i int) bool { return !before.Has(i) }) {
 		a.grewAt = sp.env.Now()
 		a.standIn(sp)
 	}
 }
 
-// lateSince returns the last time at which half of the shards of a thin row had come, if the rest is overdue by now.
-func (*absent) lateSince(sp *Spreader) (since time.Time) {
+// lateRow returns the thin row that was the last to get half of its shards, among those whose rest is overdue by now.
+// It is of the current height, since the shards of later ones give way and may well be late.
+func (*absent) lateRow(sp *Spreader) (of *spread, late *deal) {
 	for _, s := range sp.spreads {
+		if s.height != sp.heights.Current().Number() || sp.isOver(s.height, s.round) {
+			continue
+		}
 		for _, d := range s.deals {
-			if d.isThin && d.halfAt.After(since) && sp.lacks(d) && !sp.isOver(s.height, s.round) && sp.env.DueOrWake(d.halfAt.Add(sp.env.Stretch(timing.Delay(0)))) {
-				since = d.halfAt
+			if d.isThin && !d.halfAt.IsZero() && (late == nil || d.halfAt.After(late.halfAt)) && sp.lacks(d) && sp.env.DueOrWake(d.halfAt.Add(sp.env.Stretch(timing.Delay(0)))) {
+				of, late = s, d
 			}
 		}
 	}
-	return since
+	return of, late
 }
 
 // standIn sends our shards of the open rows to those for whom the turn has passed to us.

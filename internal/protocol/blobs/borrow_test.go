@@ -247,6 +247,17 @@ func TestARelayTakesOverTheTurnsOfThoseThatHaveFailedWithoutBeingAsked(t *testin
 			l.Wait(timing.VotesGrace)
 			l.HearAllBut(failed...)
 		}, true},
+		"only a row of the next height is late, and they are silent": {func(l listener, failed []int) {
+			l.Wait(timing.Jitter)
+			shards := dealtBy(thinNet, l.Heights.Likely(4), 4, 0, fullRow(1), truly)
+			for _, relay := range l.heard[len(failed):][:7] {
+				if m := shards[relay]; m != nil {
+					l.Must(l.onShard(relay, m))
+				}
+			}
+			l.Wait(timing.VotesGrace)
+			l.HearAllBut(failed...)
+		}, false},
 		"the row is late, but they are heard": {func(l listener, failed []int) {
 			l.Wait(timing.Jitter)
 			l.hearFrom(fullRow(0), l.heard[len(failed):][:6]...)
@@ -270,4 +281,24 @@ func TestARelayTakesOverTheTurnsOfThoseThatHaveFailedWithoutBeingAsked(t *testin
 			t.Errorf("%s: it has spared %v, and then sent its shard to %v", name, spared, later)
 		}
 	}
+}
+
+func TestARelayThatOwesNothingIsNotTakenForAbsent(t *testing.T) {
+	l, row := newListener(t), fullRow(0)
+	var spared chain.Set
+	for _, relay := range l.heard[:4] {
+		spared.Add(relay)
+	}
+	l.spreader.OnSpare(l.Env.Index, &wire.Spare{Relays: spared})
+	l.Must(l.onShard(l.proposer, l.hearFrom(row)[l.Env.Index]))
+	blobstest.Take[*wire.Shard](l.Node)
+	l.Wait(timing.Jitter)
+	l.hearFrom(row, l.heard[4:][:6]...)
+	l.Wait(timing.VotesGrace)
+	l.HearAllBut(l.heard[:4]...)
+	for range 2 {
+		l.Wait(timing.Jitter)
+		l.tend()
+	}
+	blobstest.ExpectSent[*wire.Shard](l.Node)
 }
