@@ -158,7 +158,7 @@ jumps:
 	$(TEST) ./chain -run '$(JUMPS)'
 
 store:
-	GOGC=400 $(BOUNDED) $(LONG) ./internal/storage/store
+	GOGC=400 GOMEMLIMIT=8GiB $(LONG) ./internal/storage/store
 # Most of these tests are not parallel, so four processes take every fourth each.
 raced-store/%: bin/.raced/go.mod
 	tests=$$(go test $(RACE) -vet=off -list . ./internal/storage/store | grep -E '^(Test|Fuzz|Example)' | sed -n '$*~4p' | paste -sd '|'); \
@@ -189,7 +189,7 @@ few-shifts:
 # A simulation has one goroutine, so it can race only with Pebble's and with other simulations.
 # The seeds try both under every kind of fault, and the scripted tests would add nothing.
 raced-seeds:
-	$(RACED) ./internal/lab/sim -run '^TestSeeds'
+	GOMEMLIMIT=4GiB $(RACED) ./internal/lab/sim -run '^TestSeeds'
 
 checker:
 	$(TEST) ./internal/lab/checker -size short

@@ -97,3 +97,5 @@ The whole had grown to 34 to 36 minutes on 32 cores. The lanes in virtual time k
 A seed's profile is flat: signatures have 15%, hashes 6%, and the disk in memory about 10%. A raced seed takes seven times as long, nearly all of it in the detector. We found nothing large to save in either.
 
 A skipped test now fails its lane unless `.ci/skips` lists it. So `make test` needs root, FUSE and `systemd-analyze`, without which some tests used to pass by skipping.
+
+The disks of the returning regions, the saturated links and Tidewater now share their segments' bytes. Their figures are the same to the last digit. The small `TestARegionReturns` takes 0.6 GB for 5.9, and a quarter less processor time.

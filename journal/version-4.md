@@ -56,6 +56,8 @@ Each network had four validators, one of them with a signer, two followers and a
 | `5fd37a32` | 344, 151, 155 | 185 | 2.0 s | 0 | 0 |
 | `b8d36700` | 322, 147, 151 | 162 | 1.9 s | 0 | 0 |
 
+Both were run again after the first changes for speed, with 607 and 621 posts, and again nothing was wrong or missing and nobody was banned.
+
 At the end every node gave every byte, receipt and pointer, and the proxy gave every frame with all nodes stopped. `barge verify` passed on each home. The old proxy took frames through the new nodes before the charter. An ordered namespace was refused before it, and registered after.
 
 ## Cost

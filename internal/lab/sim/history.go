@@ -40,7 +40,7 @@ func (w *world) invent() {
 		} else if w.absent == nil && w.fate.chance(0.7) {
 			held = blocks[:w.fate.IntN(len(blocks)/4)]
 		}
-		s := must(n.openStore(n.disk))
+		s := must(n.openStore(n.sharing(n.disk)))
 		check(errors.Join(s.Commit(held...), s.Close()))
 	}
 }

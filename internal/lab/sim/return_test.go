@@ -35,6 +35,7 @@ func cutOffRegion(t *testing.T, elsewhere int, packetLoss float64, atHeal func(r
 	others := len(wan.Regions) - 1
 	validators := *returnValidators + elsewhere
 	s := asMeasured(onLimitedMachines(validators, *returnFollowers+others))
+	s.sharesDisks = true
 	s.seed, s.retention, s.latency, s.packetLoss = *returnSeed, time.Hour, 75*time.Millisecond, packetLoss
 	s.history, s.fullBlobs = blocks, perSecond
 	for id := range elsewhere {

@@ -86,6 +86,7 @@ func TestSaturatedLinksCarryFewCopiesOnOtherSeeds(t *testing.T) {
 
 func expectFewCopies(t *testing.T, seed uint64) {
 	s := asMeasured(onAWideChain(seed, *fullValidators, *fullFollowers))
+	s.sharesDisks = true
 	s.maxBlobs, s.bandwidth, s.retention = *fullBlobs, *fullMbit*125_000, 20*time.Second
 	stage(t, s, func(w *world) {
 		w.clients.quiet = true

@@ -19,6 +19,14 @@ type sharingFS struct {
 	segments map[string]*sharedSegment // by path; the disk itself has an empty file of that name
 }
 
+// sharing makes a node's disk such a one, if the scenario says so.
+func (n *node) sharing(disk vfs.FS) vfs.FS {
+	if n.world.sharesDisks {
+		return sharingFS{disk, n.segments}
+	}
+	return disk
+}
+
 func (fs sharingFS) file(name string, f vfs.File, err error) (vfs.File, error) {
 	if err != nil || path.Dir(name) != segmentDir {
 		return f, err

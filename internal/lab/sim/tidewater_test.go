@@ -90,6 +90,7 @@ func TestTheWaitInFiveRegions(t *testing.T) {
 		t.Run(string(pace), func(t *testing.T) {
 			t.Parallel()
 			s := asMeasured(onLimitedMachines(*tidewaterValidators, 20))
+			s.sharesDisks = true
 			s.seed, s.pace, s.clockBound, s.retention = *tidewaterSeed, pace, 500*time.Millisecond, 20*time.Second
 			stage(t, s, func(w *world) {
 				w.clients.quiet = true
