@@ -1092,7 +1092,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10907](a-follower-that-fell-behind-in-a-quiet-while-refuses-every-post.md) | A follower that fell behind in a quiet while refuses every post | fixed |
 | [10905](a-node-on-a-slow-link-never-catches-up.md) | A node on a slow link never catches up | fixed |
 | [10908](a-new-node-on-a-slow-link-never-leaves-height-0.md) | A new node on a slow link never leaves height 0 | fixed |
-| [10909](slow-disks-make-a-chain-that-commits-answer-503.md) | Slow disks make a chain that commits answer 503 | open |
+| [10909](slow-disks-make-a-chain-that-commits-answer-503.md) | Slow disks make a chain that commits answer 503 | fixed |
 | [10604](a-node-that-had-missed-a-rotation-was-banned.md) | A node that had missed a rotation was banned | fixed |
 | [10803](a-full-validator-throttles-the-followers-that-it-has-refused.md) | A full validator throttles the followers that it has refused | open |
 | [12003](a-follower-within-a-wide-clock-bound-saves-no-post.md) | A follower within a wide clock bound saves no post | fixed |
@@ -1126,3 +1126,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12900](the-router-took-a-thread-for-each-dial.md) | The benchmark's router took a thread for each dial | fixed |
 | [13020](an-order-cannot-replace-destroyed-validators.md) | An order cannot replace validators whose keys are destroyed | open |
 | [13060](a-follower-behind-a-slow-one-stopped-asking-for-commits.md) | A follower behind a slow one stopped asking for commits | fixed |
+| [12980](after-an-outage-followers-left-their-near-gateways.md) | After an outage followers left their near gateways | fixed |

@@ -150,3 +150,32 @@ func TestAReceiptFromAnOldBlockThatCameDuringThePostNeedsAQuorumsWord(t *testing
 		})
 	}
 }
+
+// slowToConfirm is a node whose validators need longer for their word than a read waits.
+type slowToConfirm struct {
+	catchingUp
+	answersAt time.Time
+}
+
+func (s *slowToConfirm) Confirm() <-chan struct{} {
+	answered := make(chan struct{})
+	if !time.Now().Before(s.answersAt) {
+		close(answered)
+	}
+	return answered
+}
+
+// See bug 10909. The block is old when it arrives, since its height has taken that long.
+func TestANewReceiptWaitsForValidatorsThatAnswerSlowly(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		backend := new(slowToConfirm)
+		node := n.Add(func(c *api.Config) { backend.Backend, c.Backend = c.Backend, backend })
+		node.CutOff(client.Stalled)
+		backend.receipt = must(n.Add().Post(t.Context(), "a", []byte("x")))
+		block := n.Blocks()[backend.receipt.Height-1]
+		backend.fetch = sync.OnceFunc(func() { node.Deliver(block) })
+		time.Sleep(timing.OrderWait)
+		backend.answersAt = time.Now().Add(8 * time.Second)
+		ask(node, "POST /v1/namespaces/a/blobs", []byte("x")).want(t, http.StatusOK)
+	})
+}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/replica"
@@ -178,23 +177,51 @@ func TestEvidenceIsKeptAfterALineThatWasCutShort(t *testing.T) {
 	}
 }
 
-// Every fsync takes 2 s, so a pass of the loop with two of them takes 4. The node has measured that, and its chain commits.
+// Every fsync takes 2 s, so a pass of the loop with two of them takes 4. Its chain commits.
 func TestAPostWaitsForALoopThatIsNoSlowerThanUsual(t *testing.T) {
-	bug := known.Open(t, 10909, replica.ErrStalled.Error())
 	synctest.Test(t, func(t *testing.T) {
 		n, status := &node{posts: make(chan func(), callQueue)}, replica.Status{State: replica.Live}
-		status.Slowness = 16
 		n.view.set(status, time.Now())
 		var loop sync.WaitGroup
 		defer loop.Wait()
 		loop.Go(func() {
-			time.Sleep(4 * time.Second)
+			fsyncs(&n.view, 2*time.Second, 2*time.Second)
 			n.view.set(status, time.Now())
 			(<-n.posts)()
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		_, err := n.await(ctx, pool.Request{}, func(done func([]chain.Receipt, error)) func() { done(nil, nil); return func() {} })
-		bug.Check(err)
+		if err != nil {
+			t.Error(err)
+		}
 	})
+}
+
+func fsyncs(v *view, times ...time.Duration) {
+	for _, took := range times {
+		v.writes.timed(func() error { time.Sleep(took); return nil })
+	}
+}
+
+func TestOnlyFsyncsThatEndOnAChainAsSlowExcuseALateLoop(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		target uint64
+		fsyncs []time.Duration
+		then   time.Duration
+	}{
+		"a slow disk hangs":        {0, []time.Duration{s / 2}, 4 * s},
+		"another disk is quick":    {0, slices.Repeat([]time.Duration{s / 10}, 31), 0},
+		"the others are far ahead": {3, []time.Duration{2 * s, 2 * s}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var v view
+			v.set(replica.Status{State: replica.Live, Sync: catchup.Progress{Target: c.target}}, time.Now())
+			fsyncs(&v, c.fsyncs...)
+			if time.Sleep(c.then); !v.isStuck() {
+				t.Errorf("%s, and the clients go on waiting", name)
+			}
+		})
+	}
 }

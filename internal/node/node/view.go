@@ -23,6 +23,7 @@ type view struct {
 	latest  replica.Status
 	wake    time.Time
 	commits bell
+	writes  writes
 
 	setAt      time.Time
 	stalledFor time.Duration
@@ -57,16 +58,19 @@ func (v *view) stall() time.Duration {
 func (v *view) status() replica.Status {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	status := v.latest
+	status, late := v.latest, time.Since(v.wake)
+	if status.Sync.Target <= status.Height+1 { // A slow disk is no excuse where the chain is quicker.
+		late = time.Since(v.writes.explainUntil(v.wake))
+	}
 	switch {
 	case v.wake.IsZero():
 		status.State, status.Reason = replica.Syncing, "this node is starting"
 	case v.leaving.Load():
 		status.State, status.Reason = replica.Stalled, errStopping.Error()
-	case status.State.IsAtTip() && time.Since(v.wake) > overdue:
+	case status.State.IsAtTip() && late > overdue:
 		status.State, status.Reason = replica.Stalled, notRunning
 	}
-	if !v.wake.IsZero() && time.Since(v.wake) > stuckAfter {
+	if !v.wake.IsZero() && late > stuckAfter {
 		status.CannotCommit = notRunning
 	}
 	return status

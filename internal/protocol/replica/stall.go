@@ -52,7 +52,7 @@ func (w *stallWatch) tend() {
 	}
 	r.requester.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.givesUpAt().Add(-2*timing.NextAnswer))) // That leaves time to ask the upstream too.
 	if w.reason == "" && r.env.DueOrWake(w.givesUpAt()) {
-		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", timing.LongestHeight(r.env.Charter.BlockInterval.Duration))
+		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", w.longestHeight().Truncate(time.Second))
 	}
 	if w.reason != "" {
 		r.intake.Dismiss()
@@ -111,16 +111,32 @@ func (w *stallWatch) listen() (linkedAt time.Time) {
 func (w *stallWatch) givesUpAt() time.Time {
 	r := w.r
 	began := later(later(w.startedAt, w.excusedAt), later(r.heights.CommittedAt(), r.heights.Ahead.MovedAt()))
-	return later(began.Add(timing.LongestHeight(r.env.Charter.BlockInterval.Duration)), r.requester.PatientUntil())
+	return later(began.Add(w.longestHeight()), r.requester.PatientUntil())
 }
 
-// patience returns how much longer this validator will let its clients wait because a round has failed.
+func (w *stallWatch) longestHeight() time.Duration {
+	return timing.LongestHeight(w.r.env.Charter.BlockInterval.Duration) + w.forDisk()
+}
+
+// forDisk returns how much longer a height may take if the validators' disks are as slow as this one's.
+func (w *stallWatch) forDisk() time.Duration {
+	if w.r.validator == nil {
+		return 0
+	}
+	return w.r.env.Disk.Stretch(time.Second) - time.Second
+}
+
+// patience returns how much longer this validator will let its clients wait because a round has failed, or its disk is slow.
 // What its own late start or commit adds is left out: a follower has its own count of that, and Byzantine nodes could make it wait twice.
 func (w *stallWatch) patience() time.Duration {
 	if w.reason != "" || w.round.Height != w.r.heights.Current().Number() {
 		return 0
 	}
-	return max(0, w.excusedAt.Add(timing.LongestHeight(w.r.env.Charter.BlockInterval.Duration)).Sub(w.r.env.Now()))
+	began := w.excusedAt
+	if w.forDisk() > 0 {
+		began = later(began, w.r.heights.CommittedAt())
+	}
+	return max(0, began.Add(w.longestHeight()).Sub(w.r.env.Now()))
 }
 
 // waitsOn reports whether this validator has had no block lately, and may still take posts when a follower next hears of it:

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"maps"
-	"math"
 	"strings"
 
 	"github.com/barge-chain/barge/chain"
@@ -149,21 +148,15 @@ func (n namespaces) addRegistered(r *chain.Registry) {
 
 // ScanAside visits the records of a file that has been set aside, as far as they can be told apart.
 func (s *Salvager) ScanAside(path string, visit func(segfile.Record) error) error {
-	return s.scanAsideAt(path, func(_ int64, r segfile.Record) error { return visit(r) })
-}
-
-// scanAsideAt also gives the offset of each blob's bytes.
-func (s *Salvager) scanAsideAt(path string, visit func(offset int64, r segfile.Record) error) error {
 	if !strings.HasSuffix(path, PackSuffix) {
-		return s.Segments.Comb(path, func(at uint64, r segfile.Record) error { return visit(int64(at)+segfile.RecordHeadSize, r) })
+		return s.Segments.Comb(path, func(_ uint64, r segfile.Record) error { return visit(r) })
 	}
 	file, err := s.Fuse.FS.Open(path)
 	if err != nil {
 		return s.Fuse.ReadFailed(err)
 	}
 	defer file.Close()
-	whole := io.NewSectionReader(file, 0, math.MaxInt64)
-	buffered := bufio.NewReaderSize(whole, segfile.GatherBuffered)
+	buffered := bufio.NewReaderSize(file, segfile.GatherBuffered)
 	for packed := tar.NewReader(buffered); ; {
 		entry, err := packed.Next()
 		var data []byte
@@ -180,8 +173,7 @@ func (s *Salvager) scanAsideAt(path string, visit func(offset int64, r segfile.R
 			return s.Fuse.ReadFailed(err)
 		default:
 			if r, intact := unpack(entry.Name, data); intact {
-				read, _ := whole.Seek(0, io.SeekCurrent)
-				if err := visit(read-int64(buffered.Buffered()+len(data)), r); err != nil {
+				if err := visit(r); err != nil {
 					return err
 				}
 			}
