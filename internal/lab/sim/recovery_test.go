@@ -113,3 +113,35 @@ func (l uploadLog) String() (text string) {
 	}
 	return text
 }
+
+// A follower cannot tell an outage from gateways that withhold blocks, and so leaves them one after another.
+func TestAfterAnOutagePostsGoToNearGatewaysAgain(t *testing.T) {
+	for name, isCut := range map[string]func(*node) bool{
+		"two regions are cut off":   func(n *node) bool { return RegionOf(n.id) < 2 },
+		"the followers are cut off": func(n *node) bool { return !n.validates() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			stage(t, onLimitedMachines(15, 5), func(w *world) {
+				q, outage := w.startQuarter(), 15*time.Second
+				w.cutSilently(outage, slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !isCut(n) }))
+				w.run(outage + 5*time.Second)
+				near, far := 0, 0
+				w.meter.onFrame = func(from, to *node, f *frame) {
+					if f.kind == wire.KindPost && RegionOf(from.id) == RegionOf(to.id) {
+						near++
+					} else if f.kind == wire.KindPost {
+						far++
+					}
+				}
+				for _, n := range q.entries {
+					q.sendTo(n, &post{namespace: "a", blobs: q.randomBlobs(1, 200), then: q.timed("")})
+				}
+				w.until("the posts are saved", func() bool { return q.waiting == 0 })
+				if near == 0 || far > 0 {
+					t.Errorf("%d copies of posts went to near gateways, and %d to far ones", near, far)
+				}
+			})
+		})
+	}
+}

@@ -74,6 +74,21 @@ func (s *Seeker) Distrust(now time.Time) {
 	}
 }
 
+// Pardon is for a follower that has learned that no gateway could have served it since some time, because the chain had no block.
+// It would otherwise leave them all, for far ones, just when they are needed for the backlog.
+func (s *Seeker) Pardon(since time.Time) { s.links.pardon(since) }
+
+func (s *linkSet) pardon(since time.Time) {
+	for _, l := range slices.Concat(s.known, s.standIns) {
+		if !l.failed.Before(since) {
+			l.failed = time.Time{}
+		}
+	}
+	if !s.distrusted.Before(since) {
+		s.distrusted = time.Time{}
+	}
+}
+
 // Roam is for a follower that finds no upstream: its few links may be alive and yet
 // lack or withhold what it needs. It has the oldest gateway replaced.
 func (s *Seeker) Roam(now time.Time) {
@@ -140,6 +155,10 @@ func (s *linkSet) keepGateways(now time.Time) {
 	}
 	if len(links) == gateways || s.scouted.IsZero() {
 		s.scouted = now
+	}
+	// Byzantine gateways cannot keep the other contacts from answering, so it is then our own link that has failed.
+	if len(links) == 0 && !s.answered.IsZero() && now.Sub(s.answered) > 2*timing.LinkSilence {
+		s.pardon(s.answered)
 	}
 	switch {
 	case len(links) < gateways:

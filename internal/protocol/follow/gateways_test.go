@@ -319,3 +319,32 @@ func TestGatewaysThatAreAllSilentAreReplacedAtOnceByOnesThatAreHeard(t *testing.
 	avoid("abcdf")
 	s.does(0, "")
 }
+
+func TestOnlyDisfavourFromAStallIsPardoned(t *testing.T) {
+	s := fedScript(t, "abcA", "")
+	s.links.known[2].failed = s.now
+	s.now = s.now.Add(timing.RoamEvery + instant)
+	began := s.now
+	s.Distrust(s.now)
+	s.wantOutlets("bca")
+	s.Pardon(began)
+	if outlets, near := s.Outlets(s.now); namesOf(outlets) != "abc" || near != 2 || !s.links.distrusted.IsZero() {
+		t.Errorf("the outlets are %s, of which %d are in favour; it fears the near ones since %v", namesOf(outlets), near, s.links.distrusted)
+	}
+}
+
+func TestGatewaysThatFallSilentTogetherArePardonedOnlyIfNobodyElseAnswers(t *testing.T) {
+	for _, isCutOff := range []bool{true, false} {
+		s := fedScript(t, "abcdA", "")
+		s.step(timing.HeartbeatEvery)
+		clear(s.beating)
+		s.step(timing.LinkSilence + instant)
+		if !isCutOff {
+			s.connect('d', "d")
+		}
+		s.step(timing.LinkSilence)
+		if isPardoned := s.links.known[1].failed.IsZero(); isPardoned != isCutOff {
+			t.Errorf("it is cut off: %t; its gateway is pardoned: %t", isCutOff, isPardoned)
+		}
+	}
+}

@@ -30,6 +30,7 @@ type linkSet struct {
 
 	scouted, roamed time.Time // when we last tried further gateways, and last swapped one
 	distrusted      time.Time // when we last took a far one for fear of the near ones
+	answered        time.Time // when the last heartbeat of a gateway came
 
 	connectTime time.Duration // how long the last call took, with the lookup of its name
 }

@@ -200,6 +200,9 @@ func (s *Seeker) Heartbeat(from chain.PublicKey, m *wire.Heartbeat, now time.Tim
 		l.rests = time.Time{} // It may have refused us for being unfed.
 	}
 	l.state, l.heard, l.lineage, l.height = answering, now, m.Lineage, m.Height
+	if l.gateway {
+		s.links.answered = now
+	}
 	if l.sureAt = now; m.CutOff || m.LosingQuorum {
 		l.sureAt = time.Time{}
 	}

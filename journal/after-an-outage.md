@@ -1,0 +1,3 @@
+# After an outage
+
+## Followers left their gateways
