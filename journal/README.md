@@ -114,6 +114,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [dealing-ahead.md](dealing-ahead.md) | Did validators wait for one dealer, and how early may it begin? |
 | [borrowing.md](borrowing.md) | To which relays does a validator listen, and what if their shards are late? |
 | [after-a-failure.md](after-a-failure.md) | Where do the seconds after a proposer, a region or a third fail go? |
+| [after-an-outage.md](after-an-outage.md) | What slowed the backlog of an outage, and how large may a turn be? |
 | [full-links.md](full-links.md) | Why does a saturated chain carry under half of a link? |
 | [pacing.md](pacing.md) | How does bulk wait for a link whose speed nobody knows? |
 | [flooded-gateways.md](flooded-gateways.md) | Why did a rollup wait for so long under a flood? |

@@ -1127,3 +1127,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13020](an-order-cannot-replace-destroyed-validators.md) | An order cannot replace validators whose keys are destroyed | open |
 | [13060](a-follower-behind-a-slow-one-stopped-asking-for-commits.md) | A follower behind a slow one stopped asking for commits | fixed |
 | [12980](after-an-outage-followers-left-their-near-gateways.md) | After an outage followers left their near gateways | fixed |
+| [12981](a-follower-cannot-learn-that-very-slow-validators-wait.md) | A follower cannot learn that very slow validators wait | open |
