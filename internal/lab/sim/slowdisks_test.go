@@ -64,10 +64,10 @@ func TestAChainThatCommitsOnSlowDisksSendsNoClientAway(t *testing.T) {
 			if !atValidators {
 				entries, report = w.nodes[4:], known.Sometimes(t, 12981, "sent away").Errorf
 			}
-			w.postSteadily(1, 90, entries)
-			w.run(90 * time.Second)
-			if blocks := w.witness.height - from; blocks < 2 || blocks > 5 {
-				t.Errorf("%d blocks came in 90 s, which is not the case to test", blocks)
+			w.postSteadily(1, 150, entries)
+			w.run(150 * time.Second)
+			if blocks := w.witness.height - from; blocks < 2 || blocks > 7 {
+				t.Errorf("%d blocks came in 150 s, which is not the case to test", blocks)
 			}
 			if sent := w.coverage["post sent away in a stall"]; sent > 0 {
 				report("%d clients were sent away", sent)
