@@ -53,12 +53,12 @@ type Feeder struct {
 
 // Post returns once a payload's pieces and their manifest are committed.
 // If it fails after any piece has left, the error is [ErrPending] or [ErrUnavailable] and no other [Code].
-func (f Feeder) Post(ctx context.Context, payload chain.Payload) (chain.PayloadReceipt, error) {
+func (f Feeder) Post(ctx context.Context, payload chain.Payload) (_ chain.PayloadReceipt, err error) {
 	if f.Namespace == "" && payload.Size > chain.MaxPlacedSize {
 		return chain.PayloadReceipt{}, fmt.Errorf("%w: a Feeder without a Namespace posts at most %d bytes", ErrTooLarge, chain.MaxPlacedSize)
 	}
 	leave, err := f.Line.enter(ctx, f.Namespace, payload.Size)
-	defer leave()
+	defer func() { leave(err == nil) }()
 	if err != nil {
 		return chain.PayloadReceipt{}, err
 	}
