@@ -27,14 +27,14 @@ We also first held a recovery back whenever any answer knew of more. Three valid
 
 ## What it costs
 
-- A launch, a plain reboot and one restored validator beside a quorum or a proved third take the steps that they took.
+- A launch, a plain reboot and one restored validator beside a quorum take the steps that they took.
 - Of four validators, one lost record, one reboot and one dead machine now need that machine or an order, where `barge resume` and `barge recover --lost` did. So do two lost records beside a dead machine. The simulator's storms reach the first case, so its operator now starts the absent validator until it has answered.
-- A quorum of one that was restored needs a follower that was not, or an order.
+- A quorum of one that was restored needs an order.
 - A clock that is wrong at the restore moves the note's date. If it is ahead, no order ends the note until that date. If it is behind the last order, that order ends it.
 
 ## No recovery after barge restore
 
-Both ways in which such a wait ends could still fork. A witness [may have missed the last blocks](bugs/a-witness-that-missed-the-last-blocks-lets-restored-validators-go-on.md), and a proved third [may be a liar and a laggard](bugs/one-restored-machine-beside-a-liar-forks-the-chain.md). A block can be hidden whenever the restored, the absent and f liars make a quorum. So it is safe to go on only if the validators that answer, and were not restored, are a quorum. But those need no recovery.
+Both ways in which such a wait ends could still fork. Take A, B and C, restored, and D, which went down when their backups were made. A follower that joined later has seven more blocks, and is cut off. Every validator answers, no follower is remembered, and D has no note, so a recovery replaced those blocks. A witness [may have missed the last blocks](bugs/a-witness-that-missed-the-last-blocks-lets-restored-validators-go-on.md), and a proved third [may be a liar and a laggard](bugs/one-restored-machine-beside-a-liar-forks-the-chain.md). A block can be hidden whenever the restored, the absent and f liars make a quorum. So it is safe to go on only if the validators that answer, and were not restored, are a quorum. But those need no recovery.
 
 | Option | Result |
 |---|---|
