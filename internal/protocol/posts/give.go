@@ -65,6 +65,7 @@ type given struct {
 	posts     map[chain.Hash]*givenPost
 	holds     map[chain.Hash]*givenPost // by the commitments of their blobs
 	bytes     int
+	overtaken int       // of those: see [Offerer.giveOvertaken]
 	taken     int       // of the proposer's room for offers
 	farUntil  time.Time // If it is a far turn, it should have come near by then.
 	isLimited bool      // by the allowance

@@ -26,7 +26,7 @@ func (o *Offerer) give(posts []pool.Ranked, open []*turn, hasBacklog bool) {
 		return
 	}
 	hasBacklog = hasBacklog && order.SealsAtOnce(charter)
-	isPressed := hasBacklog && o.giver.isQuick()
+	isPressed := (hasBacklog || order.SealsAtOnce(charter) && order.IsBusy(o.intake.Shares())) && o.giver.isQuick()
 	turns, first := o.takers(open, isPressed)
 	if isPressed {
 		posts = o.giveOvertaken(turns, posts)
@@ -36,8 +36,8 @@ func (o *Offerer) give(posts []pool.Ranked, open []*turn, hasBacklog bool) {
 			switch {
 			case !order.SealsAtOnce(charter):
 				return true
-			case hasBacklog && r.Pooled.IsShared(): // Its gateways get it at different times, and must not give it to two turns in a row.
-				return (uint64(r.Pooled.ID()[0])+turns[i].height)%2 == 1
+			case hasBacklog && r.Pooled.IsShared():
+				return hasParity(r, turns[i])
 			case o.needsSecondTurn(&turns[first].given, r, hasBacklog, isPressed):
 				return i == first+1
 			}
@@ -49,23 +49,30 @@ func (o *Offerer) give(posts []pool.Ranked, open []*turn, hasBacklog bool) {
 	}
 }
 
-// firstPart is how much of a turn an ingress validator fills with pieces at short notice.
-const firstPart = 10
+// hasParity reports whether a post may go to a turn. If several gateways have it, they get it at different times, and must not give it to two turns in a row.
+func hasParity(r pool.Ranked, t *turn) bool {
+	return !r.Pooled.IsShared() || (uint64(r.Pooled.ID()[0])+t.height)%2 == 1
+}
+
+// shortNotice returns how many bytes an ingress validator gives a turn that has little time to fetch them.
+func shortNotice(charter *chain.Charter) int {
+	return max(order.TurnBytes(charter)/10, order.LeastGiven)
+}
 
 // needsSecondTurn reports whether a post is for the turn after the first that could have it, which has been given so much.
 //
 // A large payload is divided between two blocks, since small posts wait for all the bytes of their block and of its parent.
-// In a backlog the sessions to another region need that further height for anything but a little.
+// On a busy chain the sessions to another region need that further height for anything but a little.
 func (o *Offerer) needsSecondTurn(first *given, r pool.Ranked, hasBacklog, isPressed bool) bool {
 	in := o.intake
 	isFresh := r.Pooled.IsPieces() && r.Waited < in.env.Now().Sub(in.heights.CommittedAt())
-	return (isFresh && !hasBacklog || isPressed) && first.bytes >= max(order.TurnBytes(in.env.Charter)/firstPart, order.LeastGiven)
+	return (isFresh && !hasBacklog || isPressed) && first.bytes >= shortNotice(in.env.Charter)
 }
 
-// giveOvertaken hands the nearest turns the pieces that later ones have passed, beyond the allowance, and returns the other posts.
-// Those have missed a turn, or another gateway has. Their follower is about to send copies, or has, so they wait to see what the current block takes.
+// giveOvertaken hands the nearest turns a few posts that later ones have passed, beyond the allowance, and returns the others.
+// Those have missed a turn, here or at another gateway. A follower is about to send copies of such pieces, or has, so they wait to see what the current block takes.
 func (o *Offerer) giveOvertaken(turns []*turn, posts []pool.Ranked) []pool.Ranked {
-	newest := map[chain.Namespace]time.Time{}
+	charter, newest := o.intake.env.Charter, map[chain.Namespace]time.Time{}
 	for _, t := range turns {
 		for _, post := range t.posts {
 			if name := post.refs[0].Namespace; post.since.After(newest[name]) {
@@ -74,14 +81,19 @@ func (o *Offerer) giveOvertaken(turns []*turn, posts []pool.Ranked) []pool.Ranke
 		}
 	}
 	isOvertaken := func(r pool.Ranked) bool {
-		return r.Pooled.IsPieces() && r.Pooled.Since().Before(newest[r.Refs[0].Namespace])
+		if r.Pooled.IsPieces() {
+			return r.Pooled.Since().Before(newest[r.Refs[0].Namespace])
+		}
+		return r.Pooled.IsOffered()
 	}
 	if !o.review.situation.closed {
 		return slices.DeleteFunc(posts, isOvertaken)
 	}
 	for i, t := range turns {
 		if t.height > o.intake.heights.Next().Number() {
-			posts = o.giveTo(t, turns[:i], posts, o.giver.allowance+order.TurnBytes(o.intake.env.Charter)/4, isOvertaken)
+			before := t.bytes
+			posts = o.giveTo(t, turns[:i], posts, t.bytes+2*shortNotice(charter)-t.overtaken, func(r pool.Ranked) bool { return isOvertaken(r) && hasParity(r, t) })
+			t.overtaken += t.bytes - before
 		}
 	}
 	return posts
@@ -91,7 +103,7 @@ func (o *Offerer) giveOvertaken(turns []*turn, posts []pool.Ranked) []pool.Ranke
 const giftLead = 4 * timing.Crossing
 
 // takers returns the turns that can be given posts, and which is the first that is sure to have the time to fetch them.
-// A steady height waits for its tick, so any has. An eager one seals when its parent is committed, and in a backlog waits for nothing.
+// A steady height waits for its tick, so any has. An eager one seals when its parent is committed, and on a busy chain waits for nothing.
 func (o *Offerer) takers(open []*turn, isPressed bool) (turns []*turn, first int) {
 	env, heights := o.intake.env, o.intake.heights
 	add := func(t *turn) {

@@ -195,6 +195,33 @@ func TestOvertakenPiecesGoToTheNearestTurnOnceTheCurrentBlockIsKnown(t *testing.
 	n.expectGiven(5, 1)
 }
 
+func TestOnlyAFewOvertakenPiecesGoToTheNearestTurn(t *testing.T) {
+	n := newWideNode(t, wideIngress)
+	n.commit(time.Second, "other", n.fullBlobs(60)...)
+	n.postPieces(1)
+	n.given()
+	n.postPiecesAfter(3*time.Second, 7)
+	n.Heights.Current().Decide(wideNet.Block(n.Heights.Tip(), "a").Certified)
+	if posts, _ := n.given(); !maps.Equal(posts, map[uint64]int{5: 4, 6: 3}) {
+		t.Errorf("it gives %v", posts)
+	}
+}
+
+// No block is full, so there is no backlog.
+func TestOnABusyChainASealWaitsForNoGivenPost(t *testing.T) {
+	for _, blobs := range []int{8, 39} {
+		n := newWideNode(t, wideProposer(7))
+		for range 5 {
+			n.commit(time.Second, "other", n.fullBlobs(blobs)...)
+		}
+		old := wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[wideIngress], nil, pool.Refs("large", n.fullBlobs(4)), n.Heights.Tip().Elapsed), Waited: 3 * time.Second}
+		n.fetcher.Inbox.OnOffer(wideIngress, &wire.Offer{Height: 7, Posts: []wire.Offered{old}})
+		if _, awaits := n.fetcher.Plan(pool.Refs("small", n.newBlobs(1)), true); awaits != (blobs == 8) || n.Shares().HasBacklog() {
+			t.Errorf("after blocks of %d blobs it waits: %t; there is a backlog: %t", blobs, awaits, n.Shares().HasBacklog())
+		}
+	}
+}
+
 func TestOneLatePostCostsAnIngressLittleOfItsAllowance(t *testing.T) {
 	n := newWideNode(t, wideIngress)
 	pieces := n.postPiecesAfter(time.Second, 8)

@@ -109,6 +109,9 @@ func (p *Post) IsPieces() bool { return p.pieces }
 // Since returns from when its age counts.
 func (p *Post) Since() time.Time { return p.since }
 
+// IsOffered reports whether a validator has offered it to any proposer.
+func (p *Post) IsOffered() bool { return p.state == Sent }
+
 // IsShared reports whether other ingress validators are likely to have it too.
 func (p *Post) IsShared() bool { return p.adopted && !p.pieces }
 

@@ -160,12 +160,12 @@ func (q *Queue) Plan(w World, t Turn) Plan {
 
 // isWorthWaiting reports whether a block that is sealed at once waits for a post all the same. One that was given
 // ahead has usually had a height or two to come. Where heights are quicker than across the world, the block has time to spare for it.
-// In a backlog it has none, and every post is old.
+// On a busy chain it has none, and gifts come earlier.
 func (p *planner) isWorthWaiting(post *order.Post) bool {
 	if !p.isGiven(post) {
 		return post.Advanced || !post.Spare && post.Waited > missedBlock
 	}
-	if p.world.Shares().HasBacklog() {
+	if order.IsBusy(p.world.Shares()) {
 		return post.Advanced
 	}
 	asked := p.requester.requestsFor(post)[0].at
