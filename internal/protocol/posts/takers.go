@@ -26,7 +26,7 @@ func (o *Offerer) give(posts []pool.Ranked, open []*turn, hasBacklog bool) {
 		return
 	}
 	hasBacklog = hasBacklog && order.SealsAtOnce(charter)
-	isPressed := (hasBacklog || order.SealsAtOnce(charter) && order.IsBusy(o.intake.Shares())) && o.giver.isQuick()
+	isPressed := (hasBacklog || order.SealsAtOnce(charter) && o.intake.Shares().Recent().IsBusy) && o.giver.isQuick()
 	turns, first := o.takers(open, isPressed)
 	if isPressed {
 		posts = o.giveOvertaken(turns, posts)

@@ -222,6 +222,23 @@ func TestOnABusyChainASealWaitsForNoGivenPost(t *testing.T) {
 	}
 }
 
+// Heights take a quarter of a signature's life, and the turn is two heights off.
+func TestAPostIsNotFetchedAheadIfItsSignatureWillEndBeforeTheSeal(t *testing.T) {
+	life := wideNet.Charter.PostLifetime()
+	for age, wanted := range map[time.Duration]int{life / 4: 4, life * 2 / 3: 0} {
+		n := newWideNode(t, wideProposer(9))
+		for range 5 {
+			n.commit(life/4, "a")
+		}
+		post := wideNet.SignPost(wideNet.Keys[wideIngress], nil, pool.Refs("large", n.fullBlobs(4)), n.Heights.Tip().Elapsed-age)
+		n.fetcher.Inbox.OnOffer(wideIngress, &wire.Offer{Height: 9, Posts: []wire.Offered{{Signed: post}}})
+		n.prepare()
+		if wants, _ := blobstest.Take[*wire.Want](n.Node); len(wants) != wanted {
+			t.Errorf("it asks for %d blobs of a post that was signed %v ago", len(wants), age)
+		}
+	}
+}
+
 func TestOneLatePostCostsAnIngressLittleOfItsAllowance(t *testing.T) {
 	n := newWideNode(t, wideIngress)
 	pieces := n.postPiecesAfter(time.Second, 8)

@@ -55,7 +55,7 @@ func (s *Shares) IntervalsWorth() int { return max(s.Capacity()/2, leastCapacity
 func (s *Shares) IsFull(h *chain.Header) bool {
 	took, allowed := s.timeOf(h)
 	size := chain.SizeOf(h.Blobs)
-	return s.charter.IsFull(s.charter.WeightOf(h.Blobs)) || IsWide(s.charter) && size >= s.AheadBytes() || size >= leastCapacity && took > allowed*3/4 || s.keptHeadroom(h)
+	return s.charter.IsFull(s.charter.WeightOf(h.Blobs)) || IsWide(s.charter) && size >= s.AheadBytes() || size >= leastCapacity && took > allowed*3/4 || keptHeadroom(s.charter, s.registry(), h)
 }
 
 // IsBrisk reports whether the next block shows that posts reach proposers promptly: it has some, it came on time, and there is no backlog.

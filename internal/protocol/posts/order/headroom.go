@@ -32,7 +32,7 @@ func HasRollups(r *chain.Registry, refs []chain.BlobRef) bool {
 }
 
 // keptHeadroom reports whether one more blob beyond its share would have taken a block into the [Headroom].
-func (s *Shares) keptHeadroom(h *chain.Header) bool {
-	headroom, slot := Headroom(s.charter, s.registry()), s.charter.Rate().Period()
+func keptHeadroom(charter *chain.Charter, r *chain.Registry, h *chain.Header) bool {
+	headroom, slot := Headroom(charter, r), charter.Rate().Period()
 	return headroom > 0 && h.Time.Sub(h.Slot) < headroom+slot && len(h.Blobs) > 0
 }

@@ -71,14 +71,20 @@ func (p *candidates) gather(t Turn, expected int) (posts, manifests []*order.Pos
 	return posts, manifests
 }
 
-// delay returns how much later than usual the turn of the next height may open on a slow network.
+// delay returns how much later a turn above the current height may open: after the heights before it where those are sealed at once, and later than usual on a slow network.
 // A post that is dealt ahead and ends meanwhile has cost every validator its shards, and the turn its slot.
-func (p *candidates) delay() time.Duration {
-	if p.turn.Stage != Near || p.turn.Height <= p.world.Tip().Height+1 {
+func (p *candidates) delay() (delay time.Duration) {
+	current, interval := p.world.Tip().Height+1, p.charter.BlockInterval.Duration
+	if p.turn.Height <= current {
 		return 0
 	}
-	interval := p.charter.BlockInterval.Duration
-	return min(p.turn.Slowness.Stretch(interval)-interval, p.charter.PostLifetime()*2/5)
+	if order.SealsAtOnce(p.charter) {
+		delay = time.Duration(min(p.turn.Height-current, 2)) * p.world.Shares().Recent().Pace
+	}
+	if p.turn.Stage == Near {
+		delay = max(delay, p.turn.Slowness.Stretch(interval)-interval)
+	}
+	return min(delay, p.charter.PostLifetime()*2/5)
 }
 
 // ageOf returns how long a post has waited. Anybody can copy an offer, so a claim that it is older than its signature bears out counts only

@@ -165,7 +165,7 @@ func (p *planner) isWorthWaiting(post *order.Post) bool {
 	if !p.isGiven(post) {
 		return post.Advanced || !post.Spare && post.Waited > missedBlock
 	}
-	if order.IsBusy(p.world.Shares()) {
+	if p.world.Shares().Recent().IsBusy {
 		return post.Advanced
 	}
 	asked := p.requester.requestsFor(post)[0].at
