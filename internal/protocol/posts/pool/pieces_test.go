@@ -162,3 +162,18 @@ func TestPiecesGoToOneOtherIfTheirGatewayIsLost(t *testing.T) {
 		t.Error("a gateway that was only quiet is sent them again")
 	}
 }
+
+func TestTheOtherGatewaysHaveTheirOwnTimeForPiecesThatOneHasLetDown(t *testing.T) {
+	n := handedOnce(t)
+	for range 4 {
+		n.blockAfter(time.Second)
+	}
+	n.expectHandovers("1 2")
+	widened := n.Now()
+	for !n.Buried() && n.Now().Sub(widened) < time.Minute {
+		n.blockAfter(400 * ms)
+	}
+	if took, least := n.Now().Sub(widened), 2*timing.Transfer(n.Net.Charter); took < least || took > least+time.Second {
+		t.Errorf("it doubts them all after %v, and they need %v", took, least)
+	}
+}
