@@ -1128,3 +1128,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13060](a-follower-behind-a-slow-one-stopped-asking-for-commits.md) | A follower behind a slow one stopped asking for commits | fixed |
 | [12980](after-an-outage-followers-left-their-near-gateways.md) | After an outage followers left their near gateways | fixed |
 | [12981](a-follower-cannot-learn-that-very-slow-validators-wait.md) | A follower cannot learn that very slow validators wait | open |
+| [13061](repeated-commits-filled-a-slow-link.md) | Repeated commits filled a slow link, and no follower caught up | fixed |

@@ -25,6 +25,8 @@ const (
 	askedGateways, amongGateways, turnHeights = 2, 3, 8
 	// askAgainAfter is how long a request may bring no commit that is due.
 	askAgainAfter = timing.IdleTick
+	// Far behind, each repeat brings many commits again, ahead of all bulk. So the wait then doubles each time, or they could fill a slow link.
+	mostDoublings = 5
 	// expectsFor is how long after a post a follower that is far behind keeps its head moving, so that it can take the next.
 	expectsFor = time.Minute
 )
@@ -60,6 +62,7 @@ type Follower struct {
 	retries  uint64    // since the start
 	outrunAt time.Time // since when a gateway has been above the head; zero if none is
 
+	doublings   int    // of askAgainAfter, since the head was last near the chain's
 	unwritten   uint64 // the last commit that has had to wait for a store
 	unwrittenAt time.Time
 }
@@ -119,15 +122,21 @@ func (f *Follower) Tend() {
 		}
 		head++
 	}
+	isFar := f.heights.Target() > head+timing.MaxLag
+	if !isFar {
+		f.doublings = 0
+	}
 	if f.asked == head+1 {
-		patience := askAgainAfter
+		patience := askAgainAfter << f.doublings
 		if len(f.waits) == 0 && f.heights.Target() <= head { // The next block may not exist yet.
 			patience += f.env.Charter.BlockInterval.Duration
 		}
 		if !f.env.DueOrWake(f.askedAt.Add(patience)) {
 			return
 		}
-		f.retries++
+		if f.retries++; isFar {
+			f.doublings = min(f.doublings+1, mostDoublings)
+		}
 	}
 	gateways := f.Gateways()
 	if gateways = gateways[:min(len(gateways), amongGateways)]; len(gateways) == 0 {

@@ -106,6 +106,26 @@ func TestNoReceiptIsGivenBeforeSomeNodeHasCommittedItsBlock(t *testing.T) {
 	expect("the one after that", 1, 2)
 }
 
+func TestAFollowerFarBehindRepeatsItsRequestLessAndLessOften(t *testing.T) {
+	n, blocks := newNode(t, follower), fullBlocks(20)
+	n.gateways = n.gateways[:1]
+	requestsIn := func(length time.Duration) int {
+		for end := n.Time.Add(length); n.Time < end; n.Time = n.Time.Add(50 * time.Millisecond) {
+			n.Tend()
+		}
+		return len(n.Take(n.gateways[0]))
+	}
+	n.learn(blocks[19])
+	n.Seek(21, time.Hour)
+	if got := requestsIn(20 * time.Second); got < 5 || got > 8 {
+		t.Errorf("far behind, it has asked %d times in 20 s", got)
+	}
+	n.learn(blocks...)
+	if got := requestsIn(time.Second); got != 4 {
+		t.Errorf("at the tip, it has asked %d times in a second", got)
+	}
+}
+
 func TestNoHeaderOfAnotherEraOrThatCarriesADocumentBecomesTheHead(t *testing.T) {
 	later := *network
 	later.Era = 1
