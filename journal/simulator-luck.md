@@ -71,8 +71,7 @@ The protocol hardly asks for the version. But the order of the proposers follows
 ## The loosenings that were undone
 
 **Seeds with a past have their slow links again,** and are held to the bound on work, since bugs 10905 and 10908 are fixed. Of 275 such runs and their neighbours two failed.
-In 276824188 a new validator took 4,600 headers and 3,600 blocks over 1.5 Mbit/s at about half the link's rate, and ended a second after the calm's 90 s. In 310378663 one copy of a lost record's note was damaged, which makes it count as a restore, so the quorum needed an order.
-
+In 276824188 a new validator took 4,600 headers and 3,600 blocks over 1.5 Mbit/s at about half the link's rate, and ended a second after the calm's 90 s. In 310378663 one copy of a lost record's note was damaged, which made it count as a restore, so the quorum needed an order. That has been fixed since.
 After further changes a third showed [bug 13061](bugs/repeated-commits-filled-a-slow-link.md), which the fast links had hidden.
 
 **Records race without a share amid a flood again.** We traced seed 2550137886. An open commons is reserved all the rate that no share has. So its flood is always within a share, and a namespace without one gets only slots that are left over. With one blob a block there were none. Of 25 such scenarios the other 24 passed.

@@ -57,14 +57,18 @@ type Follower struct {
 
 	waits    []*wait
 	postedAt time.Time
-	asked    uint64 // the first height of the last request
-	askedAt  time.Time
-	retries  uint64    // since the start
 	outrunAt time.Time // since when a gateway has been above the head; zero if none is
 
-	doublings   int    // of askAgainAfter, since the head was last near the chain's
-	unwritten   uint64 // the last commit that has had to wait for a store
-	unwrittenAt time.Time
+	asked     moment // the last request, by its first height
+	unwritten moment // the last commit that has had to wait for a store
+	retries   uint64 // since the start
+	doublings int    // of askAgainAfter, since the head was last near the chain's
+}
+
+// moment is a height, and when something happened to it.
+type moment struct {
+	height uint64
+	at     time.Time
 }
 
 // wait is a client that needs the head to move.
@@ -114,10 +118,10 @@ func (f *Follower) Tend() {
 	}
 	// A gateway soon says that it has written the block. One that lags cannot, but the commit after it shows the same.
 	if f.heights.Ahead.AwaitsStore() {
-		if f.unwritten != head+1 {
-			f.unwritten, f.unwrittenAt = head+1, now
+		if f.unwritten.height != head+1 {
+			f.unwritten = moment{head + 1, now}
 		}
-		if !f.env.DueOrWake(f.unwrittenAt.Add(askAgainAfter)) {
+		if !f.env.DueOrWake(f.unwritten.at.Add(askAgainAfter)) {
 			return
 		}
 		head++
@@ -126,12 +130,12 @@ func (f *Follower) Tend() {
 	if !isFar {
 		f.doublings = 0
 	}
-	if f.asked == head+1 {
+	if f.asked.height == head+1 {
 		patience := askAgainAfter << f.doublings
 		if len(f.waits) == 0 && f.heights.Target() <= head { // The next block may not exist yet.
 			patience += f.env.Charter.BlockInterval.Duration
 		}
-		if !f.env.DueOrWake(f.askedAt.Add(patience)) {
+		if !f.env.DueOrWake(f.asked.at.Add(patience)) {
 			return
 		}
 		if f.retries++; isFar {
@@ -148,7 +152,7 @@ func (f *Follower) Tend() {
 	}
 	// One more than is needed covers the time that the next request takes.
 	f.env.Send(&wire.WantCommits{From: head + 1, Count: int(min(max(f.heights.Target(), head)-head+2, wire.MaxWantedCommits))}, to...)
-	f.asked, f.askedAt = head+1, now
+	f.asked = moment{head + 1, now}
 }
 
 // isFed reports whether the next commit can be left to the upstream. If that is prompt,
