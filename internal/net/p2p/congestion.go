@@ -26,6 +26,7 @@ type tunable interface {
 
 type tcpState struct {
 	retransmitted uint32
+	needless      uint32        // of those, the peer has had so many twice. A peer that was only busy makes them.
 	roundTrip     time.Duration // the shortest
 	queue         time.Duration // what the latest round trips have added to that
 }
@@ -33,10 +34,10 @@ type tcpState struct {
 // congestion moves a link to BBR once it has a backlog while it loses packets, and a short one only if no queue explains the loss. It stays
 // there: the backlog shows BBR the real bandwidth, and Linux would go on pacing cubic.
 type congestion struct {
-	socket        tunable // nil if it cannot be tuned, or has been
-	retransmitted uint32
-	looked, lost  time.Time
-	unexplained   int // looks that have found a loss and no queue, since the last that found both
+	socket       tunable // nil if it cannot be tuned, or has been
+	losses       int     // of packets, as of the last look
+	looked, lost time.Time
+	unexplained  int // looks that have found a loss and no queue, since the last that found both
 }
 
 // adapt is told how many bytes wait in the outbox.
@@ -49,16 +50,17 @@ func (c *congestion) adapt(queued int, now time.Time) {
 		return
 	}
 	s := c.socket.state()
-	if s.retransmitted != c.retransmitted {
+	losses := int(s.retransmitted) - int(s.needless)
+	if losses > c.losses {
 		switch {
 		case s.queue >= shortQueue || now.Sub(c.lost) >= recentLoss:
 			c.unexplained = 0
 		case queued > backlog: // An idle link has no queue now, whatever it had at the loss.
 			c.unexplained++
 		}
-		c.retransmitted, c.lost = s.retransmitted, now
+		c.lost = now
 	}
-	c.looked = now
+	c.losses, c.looked = losses, now
 	if queued > backlog && (s.roundTrip > longLink || c.unexplained >= faultyLooks) && now.Sub(c.lost) < recentLoss {
 		c.socket.use(whenLossy)
 		c.socket = nil

@@ -64,3 +64,19 @@ func TestAShortLinkLeavesCubicIfItLosesPacketsWithoutAQueue(t *testing.T) {
 		}
 	}
 }
+
+// BBR would hold such a link to four packets for a moment in every ten seconds, for as long as its session lasts.
+func TestAPacketThatWasSentAgainNeedlesslyIsNoLoss(t *testing.T) {
+	socket, now := &fakeSocket{tcpState: tcpState{roundTrip: 160 * time.Millisecond}, algorithm: atFirst}, time.Now()
+	link := congestion{socket: socket}
+	for _, needless := range []uint32{1, 2, 2} {
+		if socket.algorithm != atFirst {
+			t.Fatalf("it uses %s before any loss", socket.algorithm)
+		}
+		socket.retransmitted, socket.needless, now = socket.retransmitted+1, needless, now.Add(idleLook)
+		link.adapt(2*backlog, now)
+	}
+	if socket.algorithm != whenLossy {
+		t.Errorf("it uses %s after a loss", socket.algorithm)
+	}
+}

@@ -45,7 +45,7 @@ func (s tcpSocket) state() (state tcpState) {
 	_ = s.Control(func(socket uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			shortest, latest := time.Duration(info.Min_rtt)*time.Microsecond, time.Duration(info.Rtt)*time.Microsecond
-			state = tcpState{info.Total_retrans, shortest, latest - shortest}
+			state = tcpState{info.Total_retrans, info.Dsack_dups, shortest, latest - shortest}
 		}
 	})
 	return state
