@@ -37,18 +37,31 @@ func (c Coding) Check(f wire.Fragment) error {
 	return nil
 }
 
+// leopardWidth is how much of each fragment the Leopard code is given at once. It passes over its 256 points many times, and these then stay in a core's cache.
+const leopardWidth = 4 << 10
+
 // Rebuild returns the bytes that enough different fragments, which fit, stand for.
 // The library writes the missing fragments straight into their places.
 func (c Coding) Rebuild(fragments []wire.Fragment) []byte {
-	pieces, size := make([][]byte, c.Total), c.FragmentSize(c.Size)
-	for _, f := range fragments {
-		pieces[f.Index] = f.Data
+	size := c.FragmentSize(c.Size)
+	all, pieces, width := make([]byte, c.Needed*size), make([][]byte, c.Total), size
+	if c.isLeopard() {
+		width = leopardWidth
 	}
-	all := make([]byte, c.Needed*size)
-	for i := range c.Needed {
-		pieces[i] = append(all[i*size:i*size:(i+1)*size], pieces[i]...)
+	for from := 0; from < size; from += width {
+		to := min(from+width, size)
+		for i := range c.Needed {
+			pieces[i] = all[i*size+from : i*size+from : i*size+to]
+		}
+		for _, f := range fragments {
+			if f.Index < c.Needed {
+				pieces[f.Index] = append(pieces[f.Index], f.Data[from:to]...)
+			} else {
+				pieces[f.Index] = f.Data[from:to]
+			}
+		}
+		must(c.coder().ReconstructData(pieces))
 	}
-	must(c.coder().ReconstructData(pieces))
 	return all[:c.Size:c.Size]
 }
 
