@@ -75,9 +75,8 @@ func (*absent) standIn(sp *Spreader) {
 			if d.spare.Len() == 0 || sp.isOver(s.height, s.round) {
 				continue
 			}
-			spare := sp.doWithout(s, d)
 			for _, p := range sp.validators.All() {
-				if i := p.Index(); i != s.proposer && d.spare.Has(i) && !spare.Has(i) {
+				if i := p.Index(); i != s.proposer && d.spare.Has(i) && !sp.takeTurns(i, s, d, allBut(sp.env.Index)) {
 					d.spare.Remove(i)
 					sp.send(d, p)
 				}

@@ -28,30 +28,47 @@ type sparing struct {
 	absent   absent
 }
 
-// sendersTo returns the relays whose turn it is to send a validator their shards of a row, or nil for all.
+// takeTurns calls take with each relay whose turn it is to send a validator its shards of a row, until that returns false.
+// It reports whether it has come to the end, and those were enough. If they are not, it is everybody's turn.
 // The proposers before and after the row's are taken last, since their own rows fill their uplinks.
-func (sp *Spreader) sendersTo(validator int, s *spread, d *deal) (senders chain.Set) {
+func (sp *sparing) takeTurns(validator int, s *spread, d *deal, take func(relay int) bool) (isEnough bool) {
 	count := len(sp.spared)
 	first, end := d.layout.Owned(validator)
-	lacking, start := d.layout.Needed+margin(d.layout)-(end-first), validator+int(binary.BigEndian.Uint16(d.label.Root[:]))
+	lacking, i := d.layout.Needed+margin(d.layout)-(end-first), (validator+int(binary.BigEndian.Uint16(d.label.Root[:])))%count
 	for step := range 2 * count {
-		if i := (start + step) % count; i != validator && !sp.spared[validator].Has(i) && !sp.absent.Has(i) && s.busy.Has(i) == (step >= count) {
-			senders.Add(i)
+		if i != validator && !sp.spared[validator].Has(i) && !sp.absent.Has(i) && s.busy.Has(i) == (step >= count) {
+			if !take(i) {
+				return false
+			}
 			first, end = d.layout.Owned(i)
 			if lacking -= end - first; lacking <= 0 {
-				return senders
+				return true
 			}
 		}
+		if i++; i == count {
+			i = 0
+		}
+	}
+	return false
+}
+
+// sendersTo returns the relays whose turn it is, or nil for all.
+func (sp *sparing) sendersTo(validator int, s *spread, d *deal) (senders chain.Set) {
+	if sp.takeTurns(validator, s, d, func(relay int) bool { senders.Add(relay); return true }) {
+		return senders
 	}
 	return nil
 }
+
+// allBut has [sparing.takeTurns] report whether a validator is sent enough shards without those of one relay.
+func allBut(relay int) func(int) bool { return func(other int) bool { return other != relay } }
 
 func margin(l shard.Layout) int { return max(1, l.Needed/marginDivisor) }
 
 // doWithout returns the validators that are not to be sent our shards of a row unless they ask.
 func (sp *Spreader) doWithout(s *spread, d *deal) (validators chain.Set) {
 	for i := 0; d.isThin && i < len(sp.spared); i++ {
-		if senders := sp.sendersTo(i, s, d); senders != nil && !senders.Has(sp.env.Index) {
+		if sp.takeTurns(i, s, d, allBut(sp.env.Index)) {
 			validators.Add(i)
 		}
 	}
