@@ -58,7 +58,7 @@ func checkRebuilds(t *testing.T, code shard.Code, sizes ...int) {
 
 func TestEnoughFragmentsInAnyOrderRebuildTheBlobs(t *testing.T) {
 	for _, validators := range []int{2, 4, 7, 16, 120} {
-		for _, sizes := range [][]int{{1}, {19}, {4097}, {chain.MaxBlobSize}, {1, chain.MaxBlobSize, 64}} {
+		for _, sizes := range [][]int{{1}, {19}, {4097}, {chain.MaxBlobSize}, {1, chain.MaxBlobSize, 64}, slices.Repeat([]int{chain.MaxBlobSize}, 5)} {
 			checkRebuilds(t, shard.ForProposer(withPowers(validators, equal), 1).Code, sizes...)
 		}
 	}
