@@ -21,6 +21,8 @@ const (
 	// hurry is how many times as much may be on its way, from each and from all, while the follower lags although its downlink has room.
 	// Then it is the round trips that hold it up, as on a machine that often waits for a processor.
 	hurry = 4
+	// backlog is how many slices a follower may lack before it counts as lagging. Heights alone would leave it a whole large block behind.
+	backlog = 16
 	// maxRequests is how many a gateway may have at a time.
 	maxRequests = 32
 )
@@ -95,7 +97,7 @@ func (f *fetcher) ask(lacking []*row, isStarved, lags bool) {
 		return
 	}
 	depth := 1
-	if lags && f.env.DownlinkLoad() <= blobs.BusyLoad {
+	if (lags || countMissing(lacking) > backlog) && f.env.DownlinkLoad() <= blobs.BusyLoad {
 		depth = hurry
 	}
 	now, room := f.env.Now(), depth*window
@@ -139,6 +141,13 @@ func (f *fetcher) ask(lacking []*row, isStarved, lags bool) {
 		}
 	}
 	f.env.WakeAt(f.dueAt)
+}
+
+func countMissing(rows []*row) (count int) {
+	for _, r := range rows {
+		count += bits.OnesCount16(uint16(r.missing()))
+	}
+	return count
 }
 
 // unasked returns the missing slices of a row that a member could be asked for. Neighbours wait while its table is on the way, or each would send that too.
