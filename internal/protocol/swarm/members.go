@@ -89,14 +89,6 @@ type members struct {
 	env   *host.Env
 	table *peers.Table
 	all   []*member
-	later []putOff // oldest first
-}
-
-// putOff is some slices of which the neighbours are yet to be told.
-type putOff struct {
-	row   *row
-	held  wire.Slices
-	until time.Time
 }
 
 func (ms *members) get(key chain.PublicKey) *member {
@@ -197,20 +189,10 @@ func (ms *members) note(r *row, held wire.Slices, isBusy bool) {
 			m.note(r, held)
 		}
 	}
-	if isBusy {
-		ms.later = append(ms.later, putOff{r, held, ms.env.Now().Add(leaveFor).Truncate(timing.Jitter)})
-	}
 }
 
 // announce tells the neighbours their news at once. A gateway's is gathered, since it has many followers.
 func (ms *members) announce() {
-	for ; len(ms.later) > 0 && ms.env.DueOrWake(ms.later[0].until); ms.later = slices.Delete(ms.later, 0, 1) {
-		for _, m := range ms.all {
-			if m.isNeighbour() {
-				m.note(ms.later[0].row, ms.later[0].held)
-			}
-		}
-	}
 	for _, m := range ms.all {
 		if len(m.news) == 0 || !m.isNeighbour() && !ms.env.DueOrWake(m.toldAt.Add(timing.Jitter)) {
 			continue

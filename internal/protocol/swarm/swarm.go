@@ -5,7 +5,7 @@
 //  3. It asks each neighbour for one slice at a time. So one that is slow, dead or lying holds up one slice, which is then asked for elsewhere (fetcher.go).
 //  4. If a decided block stops coming, the follower tells its gateways that it is starved, and as a last resort syncs (fallback.go).
 //  5. A gateway shows its starved followers every slice, and gives them equal shares of what it can spare (starved.go).
-//  6. A follower that uploads much of its own serves only what others leave, and does not pull its own blobs (uploader.go).
+//  6. A follower that uploads much of its own serves no neighbour, and does not pull its own blobs (uploader.go).
 //
 // Package follow chooses the gateways and the neighbours, and brings the stream that names the rows. journal/pulling.md has the alternatives.
 package swarm
@@ -157,7 +157,7 @@ func (s *Swarm) sweep(wanted map[*row]bool) {
 func (s *Swarm) gained(r *row, gained wire.Slices) {
 	s.seeder.open(r, gained)
 	if !s.env.IsValidator() {
-		s.members.note(r, gained, s.uploader.isBusy(s.env.Now()))
+		s.members.note(r, gained, s.IsUploading())
 	}
 }
 
@@ -173,7 +173,9 @@ func (s *Swarm) Keep(gateways, neighbours []chain.PublicKey) (useless []chain.Pu
 func (s *Swarm) greet(m *member) {
 	m.news = nil
 	for _, r := range s.kept {
-		m.note(r, r.have)
+		if !m.isNeighbour() || !s.IsUploading() {
+			m.note(r, r.have)
+		}
 	}
 	s.fetcher.isDue = true
 }
@@ -309,7 +311,7 @@ func (s *Swarm) onSlice(m *member, slice *wire.Slice) error {
 		return nil
 	}
 	gained, err := r.add(slice)
-	if gained != 0 && gained == r.have && r.whole == nil && s.uploader.isBusy(s.env.Now()) {
+	if gained != 0 && gained == r.have && r.whole == nil && s.IsUploading() {
 		own, _ := r.addPosted(s.uploader.posted) // The table has been read once already.
 		gained |= own
 	}

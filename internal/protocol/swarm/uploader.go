@@ -7,7 +7,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
-	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 const (
@@ -15,8 +14,6 @@ const (
 	busyFrom = 4 << 20
 	// busyHalfLife bridges the pauses between a rollup's payloads.
 	busyHalfLife = 2 * time.Second
-	// leaveFor is how long a busy follower leaves a slice to the others before it tells its neighbours. By then they have it, unless nobody else delivers.
-	leaveFor = timing.IdleTick
 )
 
 // uploader is a follower as the entry of its clients' posts. A large rollup's needs its uplink and its processor for those.
@@ -28,6 +25,9 @@ type uploader struct {
 func (u *uploader) isBusy(now time.Time) bool {
 	return u.bytes.At(now, busyHalfLife)*math.Ln2 >= busyFrom*busyHalfLife.Seconds()
 }
+
+// IsUploading reports whether a follower is busy. It then names no slice to its neighbours, which are starved and find others if it was their only source.
+func (s *Swarm) IsUploading() bool { return !s.env.IsValidator() && s.uploader.isBusy(s.env.Now()) }
 
 // NotePost is told of each client's post.
 func (s *Swarm) NotePost(posted []chain.Blob) {

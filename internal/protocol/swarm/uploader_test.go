@@ -4,28 +4,21 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // makeBusy has the follower's clients post 15 MiB.
 func (r *rig) makeBusy() { r.NotePost(slices.Repeat(threeSlices.Blobs(), 20)) }
 
-func TestABusyFollowerOffersOnlyWhatItsNeighboursStillLackLater(t *testing.T) {
-	r := newFollower(t, "a", "fed", "unfed")
+func TestABusyFollowerOffersItsNeighboursNothing(t *testing.T) {
+	r := newFollower(t, "a", "b")
 	r.makeBusy()
 	r.hear("a", claimOf(0b001))
-	r.hear("a", sliceOf(threeSlices, r.asked("a")))
-	if r.wait(leaveFor - timing.Jitter); r.shown("fed")|r.shown("unfed") != 0 {
-		t.Fatal("it has named the slice early")
-	}
-	r.hear("fed", claimOf(0b001))
-	if r.wait(timing.Jitter); r.shown("fed") != 0 || r.shown("unfed") != 0b001 || !r.gets("unfed", 0) {
-		t.Fatal("the slice is not offered to just the neighbour that lacks it")
+	if r.hear("a", sliceOf(threeSlices, r.asked("a"))); r.shown("b") != 0 {
+		t.Fatal("it has named the slice")
 	}
 	r.wait(2 * time.Second)
 	r.hear("a", claimOf(0b010))
-	if r.hear("a", sliceOf(threeSlices, r.asked("a"))); r.shown("unfed") != 0b010 {
+	if r.hear("a", sliceOf(threeSlices, r.asked("a"))); r.shown("b") != 0b010 {
 		t.Error("it is still busy after its clients have stopped")
 	}
 }
