@@ -145,3 +145,38 @@ func TestAfterAnOutagePostsGoToNearGatewaysAgain(t *testing.T) {
 		})
 	}
 }
+
+var recoverySmall = flag.Int("recovery-small", 9000, "how many posts BenchmarkABacklogOfSmallPosts makes during its outage")
+
+// BenchmarkABacklogOfSmallPosts prints how long those take after the heal, and how often they travel in offers.
+// It takes -capacity-validators and -capacity-followers.
+func BenchmarkABacklogOfSmallPosts(b *testing.B) {
+	s := onLimitedMachines(*capacityValidators, *capacityFollowers)
+	s.seed, s.pace, s.maxBlobs, s.blockBytes, s.bandwidth, s.retention, s.sharesDisks = *harborSeed, chain.Eager, 4096, 64<<20, 125_000_000, 10*time.Minute, true
+	measure := func(w *world) {
+		count, size, outage := *recoverySmall, 3000, 30*time.Second
+		q, followers := w.startQuarter(), w.nodes[len(w.powers):]
+		w.cutSilently(outage, slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return RegionOf(n.id) > 1 }))
+		for i := range count {
+			w.after(outage*time.Duration(i)/time.Duration(count), func() {
+				entry := followers[i%len(followers)]
+				q.sendTo(entry, &post{namespace: chain.Namespace(fmt.Sprint("n", i%40)), blobs: q.randomBlobs(1, size), home: entry, then: q.timed("")})
+			})
+		}
+		w.run(outage)
+		offered, healed, from, rounds := 0, w.now, w.witness.height, len(w.meter.rounds)
+		w.meter.onFrame = func(_, _ *node, f *frame) {
+			if f.kind == wire.KindOffer {
+				offered += f.size
+			}
+		}
+		w.until("all posts are saved", func() bool { return q.waiting == 0 })
+		copies, blocks := float64(offered)/float64(count*size), w.witness.height-from
+		fmt.Printf("They took %v, in %d blocks and %d rounds, and each was offered %.1f times\n", w.now-healed, blocks, len(w.meter.rounds)-rounds, copies)
+	}
+	for b.Loop() {
+		if result := play(s, nil, measure); result.Err != nil {
+			b.Fatal(result.Err)
+		}
+	}
+}

@@ -317,3 +317,33 @@ func TestALargeBurstWithinAShareKeepsItsBackupsWhileBlocksHaveRoom(t *testing.T)
 		t.Errorf("its %d posts are uploaded %d times", burst, len(handovers))
 	}
 }
+
+func TestAfterAnOutageAFollowerDistrustsNoGatewaysThatServeItsOlderPosts(t *testing.T) {
+	for _, serves := range []bool{true, false} {
+		h := newHarborPool()
+		blobs := h.w.NewBlobs(20)
+		submit := func(first pool.Client) {
+			for i, blob := range blobs {
+				h.Submit(h.w, first+pool.Client(i), pool.Request{Namespace: "a", Blobs: []chain.Blob{blob}})
+			}
+		}
+		submit(0)
+		h.Dismiss(h.w)
+		submit(100)
+		h.HandOver(h.w, gateways, 1, 0)
+		distrusts := false
+		for i := range 12 {
+			var taken []chain.BlobRef
+			if serves {
+				taken = append(taken, blobs[i].Ref("a"))
+			}
+			h.w.Wait(500 * ms)
+			header := h.w.Append(h.w.Header(taken...))
+			h.w.Shares().Commit(header, h.Commit(h.w, header))
+			distrusts = h.Buried() || distrusts
+		}
+		if distrusts == serves {
+			t.Errorf("its gateways serve: %t; it doubts them: %t", serves, distrusts)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package posts_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+)
+
+// Among 40 validators each may offer 102 stale posts.
+func TestATurnIsOfferedAPartOfTheStaleSmallPostsAndAllFreshOnes(t *testing.T) {
+	for _, c := range []struct{ stale, fresh, want int }{{0, 300, 300}, {100, 0, 100}, {300, 20, 122}, {1200, 0, 150}} {
+		n := newWideNode(t, wideIngress)
+		for i := range c.stale + c.fresh {
+			request := pool.Request{Namespace: "a", Blobs: n.newBlobs(1)}
+			if i < c.stale {
+				request.Waited = 20 * time.Second
+			}
+			n.submit(request)
+		}
+		n.offerer.Offer()
+		got := 0
+		offers, to := blobstest.Take[*wire.Offer](n.Node)
+		for i, m := range offers {
+			if to[i] == wideProposer(2) {
+				got += len(m.Posts)
+			}
+		}
+		if got != c.want {
+			t.Errorf("of %d stale and %d fresh posts the proposer is offered %d, want %d", c.stale, c.fresh, got, c.want)
+		}
+	}
+}
