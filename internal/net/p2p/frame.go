@@ -14,8 +14,8 @@ type class byte
 const (
 	passing   class = iota // nothing: votes, and all else that is small
 	offering               // only those: offers, which may carry small posts
-	spreading              // its share of the link, and the shards of earlier heights: a shard that is dealt or relayed
-	supplying              // its share of the link: posts on their way to a proposer, shards that were asked for, and all other bulk
+	spreading              // its share of the link, and the shards of earlier heights: a shard, whether dealt, relayed or lent
+	supplying              // its share of the link: posts on their way to a proposer, and all other bulk
 	feeding                // likewise: slices for followers
 	syncing                // what those leave
 	classes
@@ -51,10 +51,7 @@ func (c class) lane() lane {
 // of sync, and so none can starve. It holds how far each class is ahead of its share.
 type shares [classes]int
 
-var bytePrices = [classes]int{spreading: 4, supplying: 4, feeding: 4, syncing: 48}
-
-// dealtPrice gives a proposer's own shards four times the share. Nobody else can send them, and its followers have other gateways.
-var dealtPrice = 1
+var bytePrices = [classes]int{spreading: 1, supplying: 1, feeding: 1, syncing: 12}
 
 // next returns the class that is furthest behind among those that wait, or [passing] if none does.
 func (s *shares) next(waits func(class) bool) class {
@@ -71,13 +68,7 @@ func (s *shares) next(waits func(class) bool) class {
 	return next
 }
 
-func (s *shares) charge(c class, bytes int, isDealt bool) {
-	if isDealt {
-		s[c] += bytes * dealtPrice
-	} else {
-		s[c] += bytes * bytePrices[c]
-	}
-}
+func (s *shares) charge(c class, bytes int) { s[c] += bytes * bytePrices[c] }
 
 // Frame is a message that is shared by the outboxes of all its receivers.
 // It counts toward a total until the last of them lets go.
@@ -87,9 +78,8 @@ type Frame struct {
 	kind    wire.Kind
 	class   class
 	size    int
-	height  uint64 // of a shard that is spreading; zero for any other frame
-	lapses  uint64 // unless it is zero, the frame is not begun once this node has committed that height
-	isDealt bool
+	height  uint64 // of a shard; zero for any other frame
+	lapses  bool   // It is not begun once this node has committed that height.
 	draft   wire.Draft
 	data    []byte // from the pool; nil until the first receiver's turn
 	holders atomic.Int32
@@ -104,14 +94,7 @@ func newFrame(m wire.Message, tip uint64, total *atomic.Int64) *Frame {
 	draft := wire.NewDraft(m)
 	f := &Frame{kind: draft.Kind, class: classOf(draft.Kind), size: draft.Size, draft: draft, total: total}
 	if s, ok := m.(*wire.Shard); ok {
-		if f.isDealt = s.Hop == wire.FromProposer; s.Hop == wire.FromLender {
-			f.class = supplying // Byzantine nodes can ask for a whole block, which must not hold up the shards of later heights.
-		} else {
-			f.height = s.Label.Height
-		}
-		if s.Label.Height > tip {
-			f.lapses = s.Label.Height
-		}
+		f.height, f.lapses = s.Label.Height, s.Label.Height > tip
 	}
 	f.holders.Store(1)
 	total.Add(int64(f.cost()))
@@ -126,7 +109,7 @@ func (f *Frame) bytes() []byte {
 	return f.data
 }
 
-func (f *Frame) isUseless(tip uint64) bool { return f.lapses != 0 && f.lapses <= tip }
+func (f *Frame) isUseless(tip uint64) bool { return f.lapses && f.height <= tip }
 
 func (f *Frame) cost() int { return QueuedCost(f.size) }
 

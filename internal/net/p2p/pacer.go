@@ -35,7 +35,6 @@ type pacer struct {
 type turn struct {
 	wanted  int    // zero if it has no place
 	height  uint64 // the lowest of its shards, if it asks for those
-	isDealt bool   // the first of them
 	backlog int    // of all but sync, when it asked
 	granted int
 }
@@ -172,7 +171,7 @@ func (p *pacer) giveTurns() time.Duration {
 		bytes := p.grant(now, c, o.turn.wanted)
 		if c != syncing {
 			p.backlog -= o.turn.backlog
-			p.shares.charge(c, bytes, o.turn.isDealt)
+			p.shares.charge(c, bytes)
 		}
 		o.turn = turn{granted: bytes}
 		o.wake()

@@ -8,16 +8,6 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire/pb"
 )
 
-// Hop says who sends a shard.
-type Hop uint8
-
-// The hops.
-const (
-	FromRelay    Hop = iota // the validator whose shard it is
-	FromProposer            // to that relay
-	FromLender              // any other that has it, on request
-)
-
 // plainShard decodes a shard whose fields are in the order of their numbers, as [Encode] writes them, and returns nil for any other frame.
 // A validator gets one from each of the others for every row, and to decode in general copies each field by itself.
 func (d *decoder) plainShard(frame []byte) *Shard {

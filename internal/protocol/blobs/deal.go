@@ -52,7 +52,7 @@ func (sp *Spreader) sendDeal(s *spread, d *deal, row *chain.Row, root chain.Hash
 	d.label.Root = root
 	d.label.Signature = sp.env.Charter.Sign(sp.key, "label", Claim(d.label))
 	for _, f := range fragments {
-		d.sent = append(d.sent, &wire.Shard{Label: d.label, Fragment: f, Hop: wire.FromProposer})
+		d.sent = append(d.sent, &wire.Shard{Label: d.label, Fragment: f})
 	}
 	s.deals = append(s.deals, d)
 	for _, p := range sp.validators.All() {
