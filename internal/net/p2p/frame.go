@@ -14,8 +14,8 @@ type class byte
 const (
 	passing   class = iota // nothing: votes, and all else that is small
 	offering               // only those: offers, which may carry small posts
-	spreading              // its share of the link, and the shards of earlier heights: a shard, whether dealt, relayed or lent
-	supplying              // its share of the link: posts on their way to a proposer, and all other bulk
+	spreading              // its share of the link, and the shards of earlier heights: a shard that is dealt or relayed
+	supplying              // its share of the link: posts on their way to a proposer, lent shards, and all other bulk
 	feeding                // likewise: slices for followers
 	syncing                // what those leave
 	classes
@@ -78,8 +78,8 @@ type Frame struct {
 	kind    wire.Kind
 	class   class
 	size    int
-	height  uint64 // of a shard; zero for any other frame
-	lapses  bool   // It is not begun once this node has committed that height.
+	height  uint64 // of a shard that is spreading; zero for any other frame
+	lapses  uint64 // unless it is zero, the frame is not begun once this node has committed that height
 	draft   wire.Draft
 	data    []byte // from the pool; nil until the first receiver's turn
 	holders atomic.Int32
@@ -94,7 +94,14 @@ func newFrame(m wire.Message, tip uint64, total *atomic.Int64) *Frame {
 	draft := wire.NewDraft(m)
 	f := &Frame{kind: draft.Kind, class: classOf(draft.Kind), size: draft.Size, draft: draft, total: total}
 	if s, ok := m.(*wire.Shard); ok {
-		f.height, f.lapses = s.Label.Height, s.Label.Height > tip
+		if s.IsLent { // Byzantine nodes can borrow a whole block, which must not go before the shards of later heights.
+			f.class = supplying
+		} else {
+			f.height = s.Label.Height
+		}
+		if s.Label.Height > tip {
+			f.lapses = s.Label.Height
+		}
 	}
 	f.holders.Store(1)
 	total.Add(int64(f.cost()))
@@ -109,7 +116,7 @@ func (f *Frame) bytes() []byte {
 	return f.data
 }
 
-func (f *Frame) isUseless(tip uint64) bool { return f.lapses && f.height <= tip }
+func (f *Frame) isUseless(tip uint64) bool { return f.lapses != 0 && f.lapses <= tip }
 
 func (f *Frame) cost() int { return QueuedCost(f.size) }
 

@@ -119,7 +119,7 @@ func TestShardsLeaveByTheirHeightsAndNotAfterTheCommit(t *testing.T) {
 	var total Outboxes
 	for _, height := range []uint64{5, 7, 5, 6, 7, 5, 4} {
 		m := &wire.Shard{Label: wire.Label{Height: height}, Fragment: wire.Fragment{Data: fullBlob.Bytes()}}
-		f := newFrame(m, 4, &total.queued) // The last is lent from the tip.
+		f := newFrame(m, 4, &total.queued) // The last is asked for after its commit.
 		o.push(f, rulesOf(testChain.Charter).room)
 		f.release()
 	}
@@ -140,7 +140,25 @@ func TestShardsLeaveByTheirHeightsAndNotAfterTheCommit(t *testing.T) {
 	}
 }
 
-// A proposer deals its own height while it relays or lends shards of the one before, to other validators.
+func TestLoansHoldUpNoLaterHeightAndEndWithTheirOwn(t *testing.T) {
+	o := newOutbox(newPacer(0, time.Now, func() {}), func() {})
+	for range 10 {
+		enqueue(o, &wire.Shard{Label: wire.Label{Height: 5}, Fragment: wire.Fragment{Data: fullBlob.Bytes()}, IsLent: true})
+		enqueue(o, &wire.Shard{Label: wire.Label{Height: 6}, Fragment: wire.Fragment{Data: fullBlob.Bytes()}})
+	}
+	sent := map[uint64]int{}
+	for turns := 0; o.Queued() > 0 && turns < 1000; turns++ {
+		o.Fill(&Batch{Chunks: make([]byte, 0, largestBatch), OnFrame: func(f *Frame) { sent[f.lapses]++ }})
+		if sent[6] == 4 {
+			o.pacer.tip.Store(5)
+		}
+	}
+	if sent[5] != 3 || sent[6] != 10 {
+		t.Errorf("it has lent %d shards, and relayed %d", sent[5], sent[6])
+	}
+}
+
+// A proposer deals its own height while it relays shards of the one before, to other validators.
 func TestTheLowestHeightGoesFirstAmongAllSessions(t *testing.T) {
 	now := time.Unix(1, 0)
 	p := newPacer(1_000_000, func() time.Time { return now }, func() {})

@@ -153,7 +153,7 @@ func (sp *Spreader) Lend(asker int, m *wire.WantRow) {
 	for _, f := range append(d.assembly.Fragments(), d.held...) {
 		if left > 0 && d.lent < d.layout.Needed && m.Pieces.Has(f.Index) && d.layout.Owner(f.Index) != sp.env.Index {
 			left, d.lent = left-1, d.lent+1
-			sp.env.Send(&wire.Shard{Label: d.label, Fragment: f}, p.Key)
+			sp.env.Send(&wire.Shard{Label: d.label, Fragment: f, IsLent: true}, p.Key)
 		}
 	}
 }

@@ -205,7 +205,7 @@ func TestAllAskersTogetherBorrowOneRowsWorthUntilTheNextCommit(t *testing.T) {
 		for _, asker := range l.heard {
 			l.spreader.Lend(asker, &wire.WantRow{Row: row.Ref(), Pieces: chain.Set{0xff, 0x7f}, Shards: 4})
 		}
-		if lent, _ := blobstest.Take[*wire.Shard](l.Node); len(lent) != want || (l.spreader.Bytes() == 0) != (want == 0) {
+		if lent, _ := blobstest.Take[*wire.Shard](l.Node); len(lent) != want || (l.spreader.Bytes() == 0) != (want == 0) || slices.ContainsFunc(lent, func(m *wire.Shard) bool { return !m.IsLent }) {
 			t.Errorf("after %d commits it has lent %d shards, and keeps %d bytes", commits, len(lent), l.spreader.Bytes())
 		}
 	}
