@@ -117,6 +117,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [after-an-outage.md](after-an-outage.md) | What slowed the backlog of an outage, and how large may a turn be? |
 | [full-links.md](full-links.md) | Why does a saturated chain carry under half of a link? |
 | [pacing.md](pacing.md) | How does bulk wait for a link whose speed nobody knows? |
+| [sharing-the-uplink.md](sharing-the-uplink.md) | What goes first on a full uplink, where do a validator's other bytes go, and what does its processor do at 60 MB/s? |
 | [flooded-gateways.md](flooded-gateways.md) | Why did a rollup wait for so long under a flood? |
 | [pulling.md](pulling.md) | How do followers get blocks, when some of them are slow or lie? |
 | [late-trees.md](late-trees.md) | How does a tree of followers get over being late? |
