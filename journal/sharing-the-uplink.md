@@ -11,7 +11,7 @@ Among 520 nodes the chain carried 45 MB/s on links of 114. A validator received 
 ## No constant caps a gigabit link
 
 By reading: the pacer allows 117.5 MB/s, the outboxes hold 256 MiB, and followers may post 123 MB/s together. A relay's budget is 1.8 shares of a full block for each round, so it grows with the pace.
-In the one validator's `ss` that was read at 60 MB/s, far peers offered windows of 0.7 to 1.5 MB, and the receive window held a session back for 0.3% of its time at most. It had sent 300 of 994,000 segments again.
+In two validators' `ss` at 60 MB/s, far peers offered windows of 0.3 MB or more, and those held only one of 259 sessions back for over 6% of its time. The two had repeated 0.03% and 0.2% of their segments.
 
 ## The order on the uplink
 
@@ -33,7 +33,7 @@ A shard for one validator had a class of its own, with a quarter of the link whi
 - It also moved Tidewater's simulated mean wait at the steady pace from 1.073 to 1.085 s, over its test's limit. With a class for posts it was 1.079.
 
 Among 120 validators at 60 MB/s, with the other changes of the day, the median prevote came 0.18 s after the seal, and 0.29 s at the p99.
-At 75 MB/s, 8 of 83 heights took over 0.36 s, and all validators waited alike. Six of those dealers were in the one region whose followers lagged, and the five slowest sent 91 to 110 MB/s around their turns. So the dealer's link is still the tail.
+At 75 MB/s, 8 of 84 heights took over 0.36 s, and all validators waited alike. Six of those dealers were in the one region whose followers lagged, and the five slowest sent 91 to 110 MB/s around their turns. So the dealer's link is still the tail.
 
 ## Where 1.15 goes
 
@@ -64,8 +64,8 @@ Now the row must be of the current height, and the relay must owe a shard of it 
 
 We first blamed the requests to spared relays, wrongly. The last row would leave a silent failure to borrowing until two heights had passed, so it was left out. The rest is probably validators whose own downlinks have overflowed.
 
-**Needless retransmissions moved sessions to BBR.** After 40 s among 120 validators, 3 of one validator's 129 sessions had moved, and the one that we read had lost nothing: its peer had reported both repeated packets as duplicates.
-It stood at BBR's four packets with 120 kB unsent, and a session never moves back. Duplicates no longer count as losses (`970cd80a`). One that is reported only after the node has looked still does. The gain was not measured.
+**Needless retransmissions moved sessions to BBR.** Within a minute among 120 validators, 3 of one validator's 129 sessions had moved, and 68 of 130 on a machine that had lost 42% of its processor time. In 69 of those the peer had reported every repeated packet as a duplicate.
+Four stood at BBR's least window of four packets just then, and a session never moves back. Duplicates no longer count as losses (`970cd80a`), and a long link waits two round trips for the peer's word. The gain was not measured.
 
 ## Full links are bound by uplinks
 

@@ -35,7 +35,8 @@ type tcpState struct {
 // there: the backlog shows BBR the real bandwidth, and Linux would go on pacing cubic.
 type congestion struct {
 	socket       tunable // nil if it cannot be tuned, or has been
-	losses       int     // of packets, as of the last look
+	last         tcpState
+	losses       int // of packets, as far as they are sure
 	looked, lost time.Time
 	unexplained  int // looks that have found a loss and no queue, since the last that found both
 }
@@ -44,23 +45,26 @@ type congestion struct {
 func (c *congestion) adapt(queued int, now time.Time) {
 	pause := idleLook
 	if queued > backlog {
-		pause = busyLook
+		pause = max(busyLook, 2*c.last.roundTrip)
 	}
 	if c.socket == nil || now.Sub(c.looked) < pause {
 		return
 	}
 	s := c.socket.state()
-	losses := int(s.retransmitted) - int(s.needless)
-	if losses > c.losses {
+	repeated := s.retransmitted
+	if s.roundTrip > longLink { // The peer has yet to say which of the latest were needless.
+		repeated = c.last.retransmitted
+	}
+	if losses := int(repeated) - int(s.needless); losses > c.losses {
 		switch {
 		case s.queue >= shortQueue || now.Sub(c.lost) >= recentLoss:
 			c.unexplained = 0
 		case queued > backlog: // An idle link has no queue now, whatever it had at the loss.
 			c.unexplained++
 		}
-		c.lost = now
+		c.losses, c.lost = losses, now
 	}
-	c.losses, c.looked = losses, now
+	c.last, c.looked = s, now
 	if queued > backlog && (s.roundTrip > longLink || c.unexplained >= faultyLooks) && now.Sub(c.lost) < recentLoss {
 		c.socket.use(whenLossy)
 		c.socket = nil

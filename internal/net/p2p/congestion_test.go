@@ -69,11 +69,12 @@ func TestAShortLinkLeavesCubicIfItLosesPacketsWithoutAQueue(t *testing.T) {
 func TestAPacketThatWasSentAgainNeedlesslyIsNoLoss(t *testing.T) {
 	socket, now := &fakeSocket{tcpState: tcpState{roundTrip: 160 * time.Millisecond}, algorithm: atFirst}, time.Now()
 	link := congestion{socket: socket}
-	for _, needless := range []uint32{1, 2, 2} {
+	// The peer's word on the first comes a look later, and on the second at once. The third was lost.
+	for _, look := range [][2]uint32{{1, 0}, {1, 1}, {2, 2}, {2, 2}, {3, 2}, {4, 2}} {
 		if socket.algorithm != atFirst {
-			t.Fatalf("it uses %s before any loss", socket.algorithm)
+			t.Fatalf("it uses %s before any loss is sure", socket.algorithm)
 		}
-		socket.retransmitted, socket.needless, now = socket.retransmitted+1, needless, now.Add(idleLook)
+		socket.retransmitted, socket.needless, now = look[0], look[1], now.Add(time.Second)
 		link.adapt(2*backlog, now)
 	}
 	if socket.algorithm != whenLossy {
