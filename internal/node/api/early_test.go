@@ -144,3 +144,18 @@ func TestTheLatestBlockAndAListWithoutAnEndHaveWhatTheNodeGaveAReceiptFor(t *tes
 		}
 	})
 }
+
+// A client that follows the node's store dates its posts by a block that is older than a signature lasts. See bug 11103.
+func TestALaggingFollowerTellsTheChainsTimeToAPostThatIsDatedByItsStore(t *testing.T) {
+	runLagging(t, func(t *testing.T, n *apitest.Network, node *apitest.Node) {
+		const route = "POST /v1/namespaces/a/blobs"
+		time.Sleep(2 * time.Minute)
+		data := []byte("frame")
+		old := signNow(n, node, writer, "a", data)
+		told := problemIn(ask(node, route, data, pairs(old)...).want(t, http.StatusBadRequest)).ChainTime
+		if told == nil {
+			t.Fatal("it is not told the chain's time")
+		}
+		ask(node, route, data, pairs(n.SignPost(writer, nil, old.Refs, time.Duration(*told)*time.Millisecond))...).want(t, http.StatusOK)
+	}, ownedByWriter)
+}

@@ -85,6 +85,7 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 		c := connectionOf(r.Context())
 		c.chargeTo(c.stranger, posting)
 		if err := s.mayAnswer(r.Context(), asOfNow); err != nil {
+			s.Backend.Confirm() // That moves a lagging follower's head, so it can judge the next try.
 			return chain.VerifiedPost{}, err
 		}
 		err = s.admitSigned(s.Store.Head(), post)
@@ -140,8 +141,9 @@ func (s *server) refuseSignature(ns chain.Namespace, err error) error {
 	if err := s.mayAnswer(context.Background(), onBranch); err != nil {
 		return err
 	}
-	if state := s.Backend.Status().State; !state.IsAtTip() {
-		return refuse(client.ErrUnavailable, "This node is %s, so it may not know the chain's time or the registry. By what it knows: %v. Ask again, or another node.", state, err)
+	// A follower that lacks only blobs knows the chain's time. Its client may have only its store's, and needs to be told.
+	if status := s.Backend.Status(); !status.State.IsAtTip() && !(errors.Is(err, chain.ErrMisdated) && keepsUp(status)) {
+		return refuse(client.ErrUnavailable, "This node is %s, so it may not know the chain's time or the registry. By what it knows: %v. Ask again, or another node.", status.State, err)
 	}
 	if refusal := refuseKind(ns, err); refusal != nil {
 		return refusal
