@@ -99,6 +99,9 @@ func (c *Chooser) offers(n need) (offers []offer) {
 			o.free = load < minDepth
 		default:
 			o.wait, o.free = p.score*time.Duration((load+1)*(2+p.cost)), load < peerDepth || n.form == asRows && load < 2*peerDepth
+			if n.form == asRows && p.isValidator { // Large blocks need its uplink.
+				o.wait *= quicker
+			}
 			quickest = min(quickest, p.score)
 		}
 		offers = append(offers, o)

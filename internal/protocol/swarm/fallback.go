@@ -99,13 +99,18 @@ func (s *Swarm) trickles() bool {
 }
 
 // hasStopped reports whether no slice of a decided block has come for so many times the patience with a supplier.
+// The few that gateways seed to any follower hold sync off, but do not keep it from being starved.
 func (s *Swarm) hasStopped(refs []chain.RowRef, patiences time.Duration) bool {
 	var movedAt time.Time
 	wait := timing.SyncGrace
 	for _, ref := range refs {
 		if r := s.rows[ref]; r != nil {
-			if r.movedAt.After(movedAt) {
-				movedAt = r.movedAt
+			at := r.movedAt
+			if patiences == starvesAfter {
+				at = r.sharedAt
+			}
+			if at.After(movedAt) {
+				movedAt = at
 			}
 			if r.whole == nil {
 				wait = max(wait, patiences*s.fetcher.patience(ref))

@@ -46,12 +46,13 @@ type request struct {
 
 // fetcher asks for the slices that a follower lacks.
 type fetcher struct {
-	env     *host.Env
-	members *members
-	usual   time.Duration // for a slice to come from anybody
-	owed    int           // bytes that are on their way from all, and not late
-	isDue   bool
-	dueAt   time.Time
+	env         *host.Env
+	members     *members
+	usual       time.Duration // for a slice to come from anybody
+	owed        int           // bytes that are on their way from all, and not late
+	hedgesUntil time.Time     // see hedge.go
+	isDue       bool
+	dueAt       time.Time
 }
 
 // patience returns how long a slice may take before it is asked for elsewhere. It grows with the usual time, so a follower that is itself slow does not ask twice.
@@ -114,22 +115,35 @@ func (f *fetcher) ask(lacking []*row, isStarved, lags bool) {
 			}
 		}
 	}
-	rests := func(m *member) bool { return now.Before(m.restsTill) }
+	hedges := f.hedges(suppliers)
+	if hedges {
+		room += hurry * window
+	}
+	rests := func(m *member) bool { return now.Before(m.restsTill) && !(hedges && m.isNeighbour()) }
 	slices.SortStableFunc(suppliers, func(a, b *member) int {
 		return cmp.Or(falseFirst(rests(a), rests(b)), falseFirst(a.isGateway() == isStarved, b.isGateway() == isStarved), cmp.Compare(a.took, b.took))
 	})
 	for _, m := range suppliers {
-		for i := 0; i < len(lacking) && f.hasRoom(m, depth) && (room > 0 || m.isGateway()) && f.owed < f.env.Downlink.Fit(math.MaxInt); {
+		for i := 0; i < len(lacking) && (f.hasRoom(m, depth) || hedges && m.takesHedge(now)) && (room > 0 || m.isGateway()) && f.owed < f.env.Downlink.Fit(math.MaxInt); {
 			r := lacking[i]
-			open := f.unasked(r, m) & m.claims.of(r.ref)
+			open := r.missing()
+			if open != 0 {
+				open &= m.claims.of(r.ref)
+			}
+			if open != 0 {
+				open &= f.unasked(r, m)
+			}
 			if rests(m) && !rests(suppliers[0]) {
 				open = lastResort(r, open, suppliers, rests)
+			}
+			if open != 0 && isStarved && m.isGateway() {
+				open &^= f.sharedAsWell(r, m, suppliers)
 			}
 			if open == 0 {
 				i++
 				continue
 			}
-			f.send(m, r, f.pick(open))
+			f.send(m, r, f.pick(open), hedges)
 			if f.owed += sliceSize(r.ref); m.isNeighbour() {
 				room -= sliceSize(r.ref)
 			}
@@ -182,6 +196,17 @@ func lastResort(r *row, open wire.Slices, suppliers []*member, rests func(*membe
 	return open
 }
 
+// sharedAsWell returns the slices of a row that some neighbour claims who answers in time, unless a gateway is twice as quick.
+// A follower that is itself slow seems starved too, and would otherwise take most of a copy from the validators for no gain.
+func (f *fetcher) sharedAsWell(r *row, gateway *member, suppliers []*member) (held wire.Slices) {
+	for _, m := range suppliers {
+		if m.isNeighbour() && m.isPrompt && m.took < 2*gateway.took && (len(m.requests) == 0 || f.env.Now().Before(m.requests[0].overdueAt)) {
+			held |= m.claims.of(r.ref)
+		}
+	}
+	return held
+}
+
 // pick draws one of some slices, so that neighbours come to have different ones.
 func (f *fetcher) pick(open wire.Slices) int {
 	for range f.env.Rand.IntN(bits.OnesCount16(uint16(open))) {
@@ -190,10 +215,12 @@ func (f *fetcher) pick(open wire.Slices) int {
 	return bits.TrailingZeros16(uint16(open))
 }
 
-func (f *fetcher) send(m *member, r *row, index int) {
+func (f *fetcher) send(m *member, r *row, index int, hedges bool) {
 	now, patience := f.env.Now(), f.patience(r.ref)
 	if m.isGateway() { // What it shows is seldom to be had elsewhere, and its uplink has other work.
 		patience = max(patience, min(3*m.took, timing.SearchEvery))
+	} else if hedges {
+		patience = timing.SliceWait(sliceSize(r.ref))
 	}
 	if !m.Near() {
 		patience = max(patience, timing.SliceWait(sliceSize(r.ref))+2*timing.Crossing)

@@ -2,7 +2,7 @@
 //
 //  1. A gateway shows each slice to one of its followers, and to another if it does not spread. That takes two copies at most (seeder.go).
 //  2. A follower checks each slice against the row's signed reference (row.go), and then tells its neighbours that it has it.
-//  3. It asks each neighbour for one slice at a time. So one that is slow, dead or lying holds up one slice, which is then asked for elsewhere (fetcher.go).
+//  3. It asks each neighbour for one slice at a time. So one that is slow, dead or lying holds up one slice, which is then asked for elsewhere (fetcher.go, hedge.go).
 //  4. If a decided block stops coming, the follower tells its gateways that it is starved, and as a last resort syncs (fallback.go).
 //  5. A gateway shows its starved followers every slice, and gives them equal shares of what it can spare (starved.go).
 //  6. A follower that uploads much of its own serves no neighbour, and does not pull its own blobs (uploader.go).
@@ -126,7 +126,7 @@ func (s *Swarm) take(ref chain.RowRef, height uint64, isDecided bool) *row {
 		s.rows[ref], s.kept = r, append(s.kept, r)
 	}
 	if r.height = height; isDecided && r.movedAt.IsZero() {
-		r.decidedAt, r.movedAt = s.env.Now(), s.env.Now()
+		r.decidedAt, r.movedAt, r.sharedAt = s.env.Now(), s.env.Now(), s.env.Now()
 	}
 	if r.whole != nil && !s.env.IsValidator() {
 		s.inventory.ReceiveRow(r.whole) // It keeps those of later heights only while it is reminded.
@@ -320,7 +320,9 @@ func (s *Swarm) onSlice(m *member, slice *wire.Slice) error {
 	}
 	s.fallback.count(m)
 	if s.gained(r, gained); !r.movedAt.IsZero() {
-		r.movedAt = s.env.Now()
+		if r.movedAt = s.env.Now(); m.isNeighbour() || s.fallback.isStarved(r.movedAt) {
+			r.sharedAt = r.movedAt
+		}
 	}
 	if r.whole != nil {
 		s.inventory.ReceiveRow(r.whole)

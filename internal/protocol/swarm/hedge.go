@@ -1,0 +1,44 @@
+package swarm
+
+import (
+	"time"
+
+	"github.com/barge-chain/barge/internal/protocol/blobs"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// A follower's patience grows with its neighbours' answers, in case it is slow itself. If its gateways show that it is not,
+// it hedges: it asks one neighbour after another for the same slice, and takes the first answer. That uses its idle downlink,
+// where to be starved would use the validators' uplinks, which cannot carry a copy for each follower of a region.
+
+// tricklesFrom is how long a neighbour's answers take if it trickles. Those of followers that are short of processor time take half as long.
+const tricklesFrom = timing.IdleTick
+
+// hedges reports whether most neighbours have lately trickled, and been twice as slow as a gateway, while the downlink has room.
+func (f *fetcher) hedges(suppliers []*member) bool {
+	if f.env.Downlink.IsTight() || f.env.DownlinkLoad() > blobs.BusyLoad {
+		return false
+	}
+	gateway, slow, all := timing.SearchEvery, 0, 0
+	for _, m := range suppliers {
+		if m.isGateway() && m.took > 0 {
+			gateway = min(gateway, m.took)
+		}
+	}
+	for _, m := range suppliers {
+		if m.isNeighbour() && m.Near() && m.took > 0 {
+			if all++; m.took > max(tricklesFrom, 2*gateway) {
+				slow++
+			}
+		}
+	}
+	if 2*slow > all { // It outlasts the times in which starved followers queue at the gateways.
+		f.hedgesUntil = f.env.Now().Add(timing.RoamEvery)
+	}
+	return f.env.Now().Before(f.hedgesUntil)
+}
+
+// takesHedge reports whether a neighbour that is late may have one more request. It must have lately delivered.
+func (m *member) takesHedge(now time.Time) bool {
+	return m.isNeighbour() && m.took > 0 && now.Sub(m.usefulAt) < timing.LinkSilence && len(m.requests) < hurry
+}
