@@ -98,7 +98,7 @@ func (f *fetcher) ask(lacking []*row, isStarved, lags bool) {
 		return
 	}
 	depth := 1
-	if (lags || countMissing(lacking) > backlog) && f.env.DownlinkLoad() <= blobs.BusyLoad {
+	if lags && f.env.DownlinkLoad() <= blobs.BusyLoad {
 		depth = hurry
 	}
 	now, room := f.env.Now(), depth*window

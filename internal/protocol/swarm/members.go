@@ -16,6 +16,8 @@ const (
 	maxCallers = 8
 	// maxClaims is for how many rows, at least, a peer's word is remembered. It may come before the stream that names them.
 	maxClaims = 512
+	// gatherFor is the least time between two claims to a neighbour, in a backlog.
+	gatherFor = timing.Jitter / 2
 )
 
 // member is a peer that this node pulls from, or that pulls from it.
@@ -86,9 +88,10 @@ func (c *claims) remove(row chain.RowRef, index int) {
 
 // members is all of them. One stays for as long as its session, so that a change of roles clears no record.
 type members struct {
-	env   *host.Env
-	table *peers.Table
-	all   []*member
+	env    *host.Env
+	table  *peers.Table
+	all    []*member
+	toldAt time.Time // when a neighbour last was
 }
 
 func (ms *members) get(key chain.PublicKey) *member {
@@ -191,11 +194,24 @@ func (ms *members) note(r *row, held wire.Slices, isBusy bool) {
 	}
 }
 
-// announce tells the neighbours their news at once. A gateway's is gathered, since it has many followers.
-func (ms *members) announce() {
+// announce tells the members their news. A gateway's is gathered, since it has many followers. So is the neighbours'
+// while this follower has a backlog: they then have enough to ask for too, and each message costs both ends processor time.
+func (ms *members) announce(hasBacklog bool) {
+	neighboursAt := ms.toldAt
+	if hasBacklog {
+		neighboursAt = ms.toldAt.Add(gatherFor)
+	}
 	for _, m := range ms.all {
-		if len(m.news) == 0 || !m.isNeighbour() && !ms.env.DueOrWake(m.toldAt.Add(timing.Jitter)) {
+		dueAt := m.toldAt.Add(timing.Jitter)
+		if m.isNeighbour() {
+			dueAt = neighboursAt
+		}
+		if len(m.news) == 0 || !ms.env.DueOrWake(dueAt) {
 			continue
+		}
+		if m.isNeighbour() { // It may have got some meanwhile.
+			m.news = slices.DeleteFunc(m.news, func(held wire.Held) bool { return held.Slices&^m.claims.of(held.Row) == 0 })
+			ms.toldAt = ms.env.Now()
 		}
 		for rows := range slices.Chunk(m.news, wire.MaxHeld) {
 			ms.env.Send(&wire.Has{Rows: rows}, m.Key)

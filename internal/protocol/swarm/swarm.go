@@ -77,8 +77,9 @@ func (s *Swarm) Tend() {
 	s.seeder.show()
 	s.feedStarved()
 	if !s.env.IsValidator() {
-		s.members.announce()
-		s.fetcher.ask(s.lacking, s.fallback.isStarved(s.env.Now()), s.heights.Behind())
+		hasBacklog := countMissing(s.lacking) > backlog
+		s.members.announce(hasBacklog)
+		s.fetcher.ask(s.lacking, s.fallback.isStarved(s.env.Now()), hasBacklog || s.heights.Behind())
 	}
 }
 
