@@ -119,6 +119,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [pacing.md](pacing.md) | How does bulk wait for a link whose speed nobody knows? |
 | [sharing-the-uplink.md](sharing-the-uplink.md) | What goes first on a full uplink, where do a validator's other bytes go, and what does its processor do at 60 MB/s? |
 | [flooded-gateways.md](flooded-gateways.md) | Why did a rollup wait for so long under a flood? |
+| [seeding.md](seeding.md) | Why did validators send their followers 18 copies, and how did that become three? |
 | [pulling.md](pulling.md) | How do followers get blocks, when some of them are slow or lie? |
 | [late-trees.md](late-trees.md) | How does a tree of followers get over being late? |
 | [lost-packets.md](lost-packets.md) | What does loss cost when every vote is needed? |

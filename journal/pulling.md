@@ -10,7 +10,7 @@ Crews, thirds, missing rows and trailing were each added to soften that, and onl
 Package `swarm` has it. A gateway sends the stream and the commit, which name the rows. The rows come in slices of about 256 KiB, in the same way for every size of block.
 
 - **Proof.** A slice is whole blobs. A row's first slice brings its table, which the row's reference proves, and the table proves each blob. So no header changes, and chains of every version use it. A Merkle path for each slice would not cover the posts, and the asker could not know which blobs to expect.
-- **Seeding.** For each slice the region's validators have an order, by its hash. The first shows it at once, to the follower whose turn it is. The others wait for up to about 0.2 s, and show it only if fewer than two of their followers have it by then. Fixed shares would need every validator to be up and to have followers. The two proposers go last.
+- **Seeding.** For each slice the region's validators have an order, by its hash. The first shows it at once, to the follower whose turn it is. The others wait for up to about 0.2 s, and show it only if fewer than two of their followers have it by then. Fixed shares would need every validator to be up and to have followers. The two proposers go last. [seeding.md](seeding.md) has the turns of a large region, and later changes to what follows.
 - **Pulling.** A neighbour gets one request at a time, or four while the follower lags and its downlink has room. A gateway may be far away and the only source, so it has a window, which grows while its answers do not queue. A window of the genesis's rate times the round trip put 1.3 s of slices behind one validator on full links.
 - **Liars.** A false claim costs one slice one wait, and then the liar is asked for nothing until it answers. Only verified slices hold sync off. Claims can make validators think that a slice has spread, so a follower whose block stops coming says that it is starved, and is then shown everything.
 - **A validator's load** is two copies at most, and beyond those only uplink that would be idle. It also sends each follower whose upstream it is the stream and the commit, and reads its reports, at most 50 a second. Its 96 sessions bound that.

@@ -4,14 +4,6 @@ A model that tested `f9313310` saw these among 120 validators and 400 followers,
 
 Each job was run once, with the scripts of `bench/machines` and `--traffic harbor --warmup 5s`. The records show no wrong answer, fork or crash, and every recorded post was saved. None has been shown at a smaller size.
 
-## 11103. Posts at lagging followers waited up to 82 s
-
-**How it showed.** With `--replace-validators 40`, a tenth of the posts waited over 15 s, and the slowest 82 s. With `--load 60 --overload` they waited up to 49 s. The slowest entered at followers whose machine had lost a third to a half of its processor time, and were tried about 40 times. Three of those followers were 20 to 27 s behind. They received 248 Mbit/s, which is just the chain's rate, and sent almost nothing. In a rolling restart with the Go client, which moves on to another node, followers as far behind cost 4.5 s at most.
-
-**Cause.** It is not traced. [10906](bugs/a-charter-makes-a-lagging-follower-refuse-every-post.md) and [10907](bugs/a-follower-that-fell-behind-in-a-quiet-while-refuses-every-post.md) fit it, and the short retention may add to it. The charter was also announced only after 67 s, which is not traced either.
-
-**Next.** Fix those two, and run the job again.
-
 ## 11104. The backlog of an outage outlasts its target
 
 **How it showed.** With `--cut us-east,us-west --outage 30s --outage-at 5s`, the first block came 1.3 s after the heal. But from 35 to 65 s after it, payloads still waited 16 s in the mean and 21.9 s at worst, where the target is 2 s.

@@ -1089,6 +1089,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10508](equal-records-got-their-follower-throttled.md) | Equal records got their follower throttled | fixed |
 | [10509](records-behind-a-gap-get-their-follower-throttled.md) | Records behind a gap get their follower throttled | open |
 | [10906](a-charter-makes-a-lagging-follower-refuse-every-post.md) | A charter makes a lagging follower refuse every post | fixed |
+| [12960](a-lagging-follower-refuses-posts-until-it-has-passed-a-change.md) | A lagging follower refuses posts until it has passed a change | open |
 | [10907](a-follower-that-fell-behind-in-a-quiet-while-refuses-every-post.md) | A follower that fell behind in a quiet while refuses every post | fixed |
 | [10905](a-node-on-a-slow-link-never-catches-up.md) | A node on a slow link never catches up | fixed |
 | [10908](a-new-node-on-a-slow-link-never-leaves-height-0.md) | A new node on a slow link never leaves height 0 | fixed |
@@ -1122,6 +1123,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12761](one-bit-in-a-backups-list-stops-the-restore.md) | One bit in a backup's list stops the restore | fixed |
 | [12780](a-repeat-at-a-filling-node-fails-its-verify.md) | A repeat at a filling node fails its verify, and its backup's restore | fixed |
 | [12801](a-regions-followers-fetched-blocks-that-had-crossed.md) | A returning region's followers fetched blocks that had crossed already | fixed |
+| [11103](posts-at-lagging-followers-waited-up-to-82-s.md) | Posts at lagging followers waited up to 82 s | fixed |
 | [11105](the-benchmark-lost-a-record-at-overload.md) | The benchmark lost a machine's record at overload | fixed |
 | [12900](the-router-took-a-thread-for-each-dial.md) | The benchmark's router took a thread for each dial | fixed |
 | [13020](an-order-cannot-replace-destroyed-validators.md) | An order cannot replace validators whose keys are destroyed | open |

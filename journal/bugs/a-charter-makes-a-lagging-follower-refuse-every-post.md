@@ -11,4 +11,4 @@
 
 **Fix.** `KeepsUp` only admits posts. A follower that is over eight heights behind moves its head for a minute after any client's post, even one that it has refused. It does not if it is over `MaxAhead` behind, where that gains nothing.
 
-**Cost.** Such a follower fetches each header twice more. It still refuses posts, at once, from when its head meets a pending change until its tip has passed that change.
+**Cost.** Such a follower fetches each header twice more. It still refuses posts, at once, from when its head meets a pending change until its tip has passed that change. That is [12960](a-lagging-follower-refuses-posts-until-it-has-passed-a-change.md).

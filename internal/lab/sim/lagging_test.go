@@ -6,6 +6,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
@@ -55,6 +56,22 @@ func TestALaggingFollowerTakesPostsOnceACharterHasBegun(t *testing.T) {
 		})
 		if saved, refusal := w.postEverySecond(follower, 20); saved < 20 {
 			t.Errorf("after the charter, %d of 20 posts are saved: %v", saved, refusal)
+		}
+	})
+}
+
+func TestALaggingFollowerTakesPostsWhileACharterIsPending(t *testing.T) {
+	t.Parallel()
+	bug, s := known.Open(t, 12960, "this node is catching up"), plain(1, 4, 1)
+	s.reforms = []string{"limits"}
+	withOneFollower(t, s, func(w *world, follower *node) {
+		w.run(5 * time.Second)
+		follower.blocksLate = 25 * time.Second
+		w.postEverySecond(follower, 30)
+		w.assembly.convene(s.reforms[0])
+		w.await(5*time.Minute, func() error { return unless(w.chain.NewestCharter().Number > 0, "no charter is announced") })
+		if saved, refusal := w.postEverySecond(follower, 20); saved < 20 {
+			bug.Errorf("after the announcement, %d of 20 posts are saved: %v", saved, refusal)
 		}
 	})
 }
