@@ -13,7 +13,7 @@ LANES := prepare:0 one-core:0 \
 	chaos:6 flood:4 serial:4 soak:4 processes:8 sieges:4 short:2 raced-sieges:4 raced-processes:8 sockets:6 \
 	open:4 $(MODULES:%=module/%:4) tagged:4 \
 	+ regions:2 scripts:4 raced-seeds:6 seeds:8 raced:6 storms:4 store:6 $(patsubst %,raced-store/%:2,1 2 3 4) crowds:4 \
-	planted:8 few-shifts:4 checker:4 lint:4 attacks-120:4 smaller:2 attacks:2
+	checker:4 lint:4 planted:8 few-shifts:4 attacks-120:4 smaller:2 attacks:2
 
 .PHONY: build release test rollup blackbox mutants shifts install jumps $(filter-out + module/% raced-store/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
 

@@ -99,3 +99,6 @@ A seed's profile is flat: signatures have 15%, hashes 6%, and the disk in memory
 A skipped test now fails its lane unless `.ci/skips` lists it. So `make test` needs root, FUSE and `systemd-analyze`, without which some tests used to pass by skipping.
 
 The disks of the returning regions, the saturated links and Tidewater now share their segments' bytes. Their figures are the same to the last digit. The small `TestARegionReturns` takes 0.6 GB for 5.9, and a quarter less processor time.
+
+In the first whole run after that, with a partly filled cache, the lanes with real clocks had all ended at 14:17. From minute 14 on, other work took about half the cores, so **that run does not show whether the whole now takes 25 minutes.** The lanes in virtual time need about 300 minutes of processor time, by the sum of separate runs, which would give 23 to 26.
+In it the first quarter of the raced store took 3:30, where the slowest sixth had taken 18:30. The lanes used far less memory than the runner allowed for, so it now counts 2.5 GiB a core, for 3.

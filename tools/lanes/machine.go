@@ -16,7 +16,7 @@ import (
 )
 
 // memoryPerCore is what a lane may need for each of its cores. On a machine with less, some cores stay unused.
-const memoryPerCore = 3 << 30
+const memoryPerCore = 2560 << 20
 
 type machine struct {
 	cores  []int // The threads of one physical core are neighbours, so a lane that takes an even number shares none.
