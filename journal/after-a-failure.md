@@ -77,7 +77,7 @@ The single rules are drafts, and the drafts' first figure lacks the second rule.
 | 64 MiB, as the suite has them | 12 s, with four lost rounds | 26 to 35 MB, about 7 MB/s | 14.9; 33 s |
 | 16 MiB | 3 s | 9.5 MB, about 10 MB/s | 2.0; 17 s |
 
-- The suite keeps Harbor's blocks on links of a quarter of the speed, and a chain with such blocks assumes gigabit links. The capacity did not fall for seven blocks. Heights go in pairs, a slow and a quick one, and it falls only after three late ones in a row. [A draft](unlanded/capacity-by-pairs.patch) judges two heights together. In one pair of runs the small posts' p99 was 8.4 s without it and 5.6 with it. That is too little to go by, and it gives liars more of a hold on the capacity, so it was left out.
+- The suite keeps Harbor's blocks on links of a quarter of the speed, and a chain with such blocks assumes gigabit links. The capacity did not fall for seven blocks. Heights go in pairs, a slow and a quick one, and it falls only after three late ones in a row. [A draft](unlanded/capacity-by-pairs.patch) judges two heights together. In one pair of runs the small posts' p99 was 8.4 s without it and 5.6 with it. That is too little to go by, and it gives liars more of a hold on the capacity, so it was left out. [A turn is now kept to a proved rate](after-an-outage.md#turns-were-too-large) instead.
 - A second pair of runs failed. Without the draft, the benchmark ran out of threads, since each dial into a namespace takes one. With it, the record lacked a fifth of the posts, and all 719 that it had from 20 s after the heal were unsaved. Other work took over the machine during that run, and it was not traced.
 - To be done in 20 s the chain must carry 14.4 MB/s, which is half of a link. That is [the rate on full links](full-links.md), which is missed too. So smaller blocks alone will not meet the target.
 

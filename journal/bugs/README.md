@@ -1132,3 +1132,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12981](a-follower-cannot-learn-that-very-slow-validators-wait.md) | A follower cannot learn that very slow validators wait | open |
 | [13061](repeated-commits-filled-a-slow-link.md) | Repeated commits filled a slow link, and no follower caught up | fixed |
 | [13000](needless-retransmissions-moved-sessions-to-bbr.md) | Needless retransmissions moved sessions to BBR for good | fixed |
+| [12982](a-batch-too-large-for-the-links-costs-round-after-round.md) | A batch too large for the links costs round after round | open |
