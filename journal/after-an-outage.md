@@ -9,7 +9,7 @@ At a quarter of Harbor, whose blocks may be as large but whose links are four ti
 
 `BenchmarkRecovery` plays that quarter in the simulator, and with `-capacity-heights` prints each block and each second's uploads. Its rates are scaled to the full size.
 
-Five causes were found. The figures of each are against the build just before it, and other work on the rate landed in between.
+Six causes were found. The figures of each are against the build just before it, and other work on the rate landed in between.
 
 ## Turns were too large
 
@@ -63,12 +63,19 @@ Among 520 nodes the first nine seconds after the heal carried 20 MB/s. The recor
 |---|---|
 | Small posts from the outage | 9,264, with 31 MB |
 | Offers of them, by all ingress validators | 33,494. Each may offer a turn 512, and the median one had 214 |
-| A proposer received in its 3 s | 60 to 100 MB more than other validators |
-| From the parent's decision to the seal | 0.25 to 1.0 s, in place of 0.05. One round was lost before its seal had arrived |
+| A proposer received around its turn | About 100 MB more than other validators |
+| From the parent's decision to the seal | 0.25 to 1.0 s, in place of 0.05. |
 
 Of the small posts that have waited 4 s, an ingress validator now offers a turn an eighth, and 34 at least among 120 (`d7106a38`). Fresh posts always go. If they counted too, a busy gateway would stay eight blocks behind for good.
 
 `BenchmarkABacklogOfSmallPosts` with 60 validators and 30 followers had each post offered 8.3 times in place of 13.0, and took **4.3 s in place of 3.8.** It has no other traffic, and charges nothing for sorting offers. So it shows the cost, and the gain rests on the records above.
+
+## A long seal looked like silence
+
+That run lost one round after the heal. Its seal listed about 2,000 blobs, and took 0.36 s to reach the median validator and 0.57 s to reach the last. No heartbeat passes a seal, and 47 of the 120 voted nil before they had it.
+
+The parts say how many blobs a seal will list. Validators now allow it one more round trip for each doubling beyond 512. A liar can get that time without sending anything, but never more than it could by trickling shards.
+Ten simulated validators lost no round with 3,456 blobs even before, so only the wait itself is tested.
 
 ## Overload, and a dead third
 

@@ -13,8 +13,13 @@ import (
 )
 
 // restedRig returns a validator of an eager chain at the start of height 4. The schedule has credit, and the tip is 300 ms old.
-func restedRig(t *testing.T, self int) *rig {
-	useNetwork(t, func(p *chain.Params) { p.Pace = chain.Eager })
+func restedRig(t *testing.T, self int, changes ...func(*chain.Params)) *rig {
+	useNetwork(t, func(p *chain.Params) {
+		p.Pace = chain.Eager
+		for _, change := range changes {
+			change(p)
+		}
+	})
 	if self == proposes {
 		self = proposerOf(4, 0)
 	} else {
@@ -239,6 +244,24 @@ func TestHowLongAProposerThatHasNotOpenedIsAwaited(t *testing.T) {
 		}
 		if took != c.want {
 			t.Errorf("%s: it is given up after %s, not %s", name, took, c.want)
+		}
+	}
+}
+
+// The seal of 2,000 blobs took up to 0.57 s to reach 120 validators, and their proposer was given up as silent.
+func TestAProposerThatHasNamedManyBlobsHasTheTimeToListThem(t *testing.T) {
+	for blobs, want := range map[int]time.Duration{512: 315 * ms, 513: 565 * ms, 2000: 815 * ms, 4096: 1065 * ms} {
+		r := restedRig(t, watches, func(p *chain.Params) { p.MaxBlobs, p.BlockBytes = 4096, 64<<20 })
+		took := r.timeToGiveUp(func(since time.Duration) {
+			if since > 0 {
+				return
+			}
+			ref, proposer := chain.RowRef{Blobs: blobs, Size: 100 * blobs}, proposerOf(4, 0)
+			r.hear(proposer, &wire.Part{Statement: network.SignStatement(network.Keys[proposer], chain.Position{Height: 4, Step: chain.Part}, ref.Hash()), Row: ref})
+			r.hear(proposerOf(4, 1), &wire.Hurry{Height: 4})
+		})
+		if took != want {
+			t.Errorf("with %d blobs it is given up after %v, not %v", blobs, took, want)
 		}
 	}
 }
