@@ -47,6 +47,15 @@ This was [bug 12980](bugs/after-an-outage-followers-left-their-near-gateways.md)
 
 With the pardon the backlog is gone before those 17 s are over, so its rate is a lower bound.
 
+Over real TCP, as above but with 15 followers, `d7106a38` ran in turn with itself without the pardon, with seeds 1 to 3. The host was busy, and 9 to 35 threads waited for a core.
+
+| MB/s in the 15 s after the heal | Without | With |
+|---|---|---|
+| `no-quorum` | 10.6, 10.3, 11.6 | 11.3, 11.7, 10.7 |
+| `backlog` | 8.1, 6.5, 8.7 | **11.7, 11.7, 10.6** |
+
+**Both still miss the target,** which needs 13.1. In `no-quorum`, payloads that were due 20 to 25 s after the heal waited up to 3.7, 5.7 and 5.7 s, where 2 are allowed.
+
 A busy follower also replaced honest gateways with no outage, twice in 45 s among 520 nodes. Blocks counted against all three from when the first had got a piece (`e3f1cb92`). That fix was not timed.
 
 ## The client's line
@@ -86,6 +95,7 @@ Ten simulated validators lost no round with 3,456 blobs even before, so only the
 
 ## What stands in the way
 
+- **The quarter's first seconds, and its links.** Over real TCP the first 2.5 s after a heal carry under 6 MB. Heights then take about a second for 14 MB, while a validator receives 1.6 bytes for each, and 2.0 among seven.
 - **Copies of overtaken pieces.** The promise that a gateway delays a piece by four blocks at most needs them, and an honest gateway that has missed a turn looks the same. With none, one simulated drain rose from 50 to 56 MB/s, and another stayed at 50.
 - **Signatures end in a long outage** if the retention is short, as in the benchmark. What a follower had handed over then travels once more.
 
