@@ -92,7 +92,7 @@ A further limit on slow networks passed that seed and failed three others, so it
 
 ## What is left
 
-- **Nothing but TCP's losses limits what many senders put on one downlink.** That is the bottleneck. The next step is a rate for each session that the receiver sets.
+- **Nothing but TCP's losses limits what many senders put on one downlink.** That is the bottleneck. The next step is a rate for each session that the receiver sets. [A later entry](sharing-the-uplink.md#full-links-are-bound-by-uplinks) found that the uplinks bind first.
 - A proposer's uplink carries 1.49 blocks of its own and, in a crew, two thirds of a block for followers, within two heights. With 0.8 s for hops and votes, that allows about 64 blobs a second at 100 Mbit/s. So 60 also needs a third dealer, or a crew that spares its dealer.
 - The gauge cannot work behind a queue that serves connections in turn, since its marks pass the other sessions' bytes. It then finds any link fast, and the node stops pacing.
 

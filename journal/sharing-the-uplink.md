@@ -25,12 +25,13 @@ A shard for one validator had a class of its own, with a quarter of the link whi
 | A class for posts. Shards, posts and slices share 2:2:1 (`45e3a416`) | 55.8, 59.0, 60.2 | 59.6, 62.8, 61.2 | No |
 | They share 1:1:1 (`8bacb782`) | 59.0, 60.2 | 55.8, 57.1 | Yes |
 | They share 1:2:1 | 59.0, 60.2 | 58.9, 62.4 | No |
-| A proposer's own shards get four times the share (`DEALT`) | 57.1 | 56.1 | No |
+| They share 2:1:2, against 1:1:1; later, with 10 followers and 70 MB/s for 12 s | 59.3, 59.1, 58.6 | 60.1, 60.0, 56.3 | No |
+| A proposer's own shards get four times the share (`a3f60298`) | 57.1 | 56.1 | No |
 | And the proposer two heights later is spared from relaying too | 57.1 | 57.9 | No |
 
 - **2:2:1 starved followers.** Where three validators feed three followers that beg for everything, the honest one stayed 5 s behind in place of 0.3. `TestAFollowerWithNoHonestNeighbourKeepsUp` showed that.
-- **The first change gave liars a hold.** Shards that were lent went by their heights too, and any asker may borrow. So Byzantine nodes could have put a block's worth ahead of each relay's later heights. Loans now share the class of other answers (`LENT`). This was found by reading.
-- It also moved Tidewater's simulated mean wait at the steady pace from 1.073 to 1.085 s, over its test's limit. With a class for posts it was 1.079.
+- **The first change gave liars a hold.** Shards that were lent went by their heights too, and any asker may borrow. So Byzantine nodes could have put a block's worth ahead of each relay's later heights. Loans now share the class of other answers (`8a24e33f`). This was found by reading.
+- The first change also moved Tidewater's simulated mean wait at the steady pace from 1.073 to 1.085 s, over its test's limit. With a class for posts it was 1.079.
 
 Among 120 validators at 60 MB/s, with the other changes of the day, the median prevote came 0.18 s after the seal, and 0.29 s at the p99.
 At 75 MB/s, 8 of 84 heights took over 0.36 s, and all validators waited alike. Six of those dealers were in the one region whose followers lagged, and the five slowest sent 91 to 110 MB/s around their turns. So the dealer's link is still the tail.
@@ -62,10 +63,10 @@ Now the row must be of the current height, and the relay must owe a shard of it 
 | That, and a row that lacks few shards is borrowed on a full downlink too | 40.9, 39.9, 40.9 | 1.11, 1.18, 1.15 |
 | That clock, and silence never counts | 41.9, 43.0, 42.5 | 1.01, 1.00, 1.01 |
 
-We first blamed the requests to spared relays, wrongly. The last row would leave a silent failure to borrowing until two heights had passed, so it was left out. The rest is probably validators whose own downlinks have overflowed.
+We first blamed the requests to spared relays, wrongly. The last row would leave a silent failure to borrowing until two heights had passed, so it was left out. The rest is validators whose own downlinks are full. Not to count silence then gave 1.02 on three seeds, for 1.04 to 1.08, but 41.7, 44.8 and 42.0 blobs a second for 39.4, 44.5 and 43.1. It was left out too.
 
 **Needless retransmissions moved sessions to BBR.** Within a minute among 120 validators, 3 of one validator's 129 sessions had moved, and 68 of 130 on a machine that had lost 42% of its processor time. In 69 of those the peer had reported every repeated packet as a duplicate.
-Four stood at BBR's least window of four packets just then, and a session never moves back. Duplicates no longer count as losses (`970cd80a`), and a long link waits two round trips for the peer's word. The gain was not measured.
+Four stood at BBR's least window of four packets just then, and a session never moves back. Duplicates no longer count as losses ([bug 13000](bugs/needless-retransmissions-moved-sessions-to-bbr.md)), and a long link waits two round trips for the peer's word. The gain was not measured.
 
 ## Full links are bound by uplinks
 
