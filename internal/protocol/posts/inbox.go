@@ -15,6 +15,7 @@ type Inbox struct {
 	coming *prefetcher
 	strays strays
 	waste  waste
+	pace   recentPace
 }
 
 func (in *Inbox) queues() []*queue.Queue { return append(in.coming.queues(), in.queue) }
@@ -73,6 +74,7 @@ func (in *Inbox) committed(h *chain.Header) {
 	in.strays.committed()
 	in.coming.committed(h)
 	in.waste.note(in.world.env.Charter, h)
+	in.pace.note(h)
 }
 
 func (in *Inbox) reset() {
