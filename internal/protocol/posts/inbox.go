@@ -15,7 +15,6 @@ type Inbox struct {
 	coming *prefetcher
 	strays strays
 	waste  waste
-	pace   recentPace
 }
 
 func (in *Inbox) queues() []*queue.Queue { return append(in.coming.queues(), in.queue) }
@@ -74,7 +73,6 @@ func (in *Inbox) committed(h *chain.Header) {
 	in.strays.committed()
 	in.coming.committed(h)
 	in.waste.note(in.world.env.Charter, h)
-	in.pace.note(h)
 }
 
 func (in *Inbox) reset() {
