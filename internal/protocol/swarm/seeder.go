@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -26,8 +25,6 @@ const (
 	firstsAmong = 12
 	// earlyTurns is how many validators go by the clock alone, so that each makes up for another whose uplink is busy.
 	earlyTurns = 3
-	// sparingFrom is how many other validators a region needs to do without those that deal.
-	sparingFrom = 12
 )
 
 // audience is a part of a gateway's followers that is shown each slice by itself.
@@ -171,7 +168,7 @@ func (sd *seeder) show() {
 		return
 	}
 	clients := sd.clients()
-	rank, validators, isSpared := sd.rank()
+	rank, validators := sd.rank()
 	sd.dueAt = sd.env.Now().Add(timing.LinkSilence)
 	sd.seeds = slices.DeleteFunc(sd.seeds, func(s *seed) bool {
 		if to := &s.to[nearby]; to.nextAt.IsZero() {
@@ -180,7 +177,7 @@ func (sd *seeder) show() {
 				to.yields = delay
 			}
 		}
-		s.isOpen, s.to[nearby].isEnded = false, s.to[nearby].isEnded || isSpared
+		s.isOpen = false
 		for a := range audiences {
 			to := &s.to[a]
 			if a != nearby && len(to.shown) == 0 { // A proposer leaves these to their other gateways too, but holds up no decided block.
@@ -205,35 +202,24 @@ func (sd *seeder) show() {
 
 // rank returns this node's place among the validators of its region, and their number. A follower has no such fellows.
 // The proposers of the open heights need their uplinks for shards, so they are left out, and have no place.
-//
-// One with no place still shows what does not spread, and while followers lag that is everything. So where
-// blocks are dealt early and the region has many validators, its three dealers are spared the nearby followers altogether.
-func (sd *seeder) rank() (rank, validators int, isSpared bool) {
+func (sd *seeder) rank() (rank, validators int) {
 	if !sd.env.IsValidator() {
-		return 0, 1, false
+		return 0, 1
 	}
-	var fellows []int
+	deals := func(index int) bool {
+		return index == sd.heights.Current().Proposer() || index == sd.heights.Next().Proposer()
+	}
 	for _, p := range sd.members.table.All() {
-		if p.IsValidator() && p.Near() {
-			fellows = append(fellows, p.Index())
-		}
-	}
-	dealers := []int{sd.heights.Current().Proposer(), sd.heights.Next().Proposer()}
-	spares := len(fellows) >= sparingFrom && blobs.DealsEarly(sd.env.Charter, sd.heights.Current().Number())
-	if spares && sd.heights.Later() != nil {
-		dealers = append(dealers, sd.heights.Later().Proposer())
-	}
-	for _, index := range fellows {
-		if !slices.Contains(dealers, index) {
-			if validators++; index < sd.env.Index {
+		if p.IsValidator() && p.Near() && !deals(p.Index()) {
+			if validators++; p.Index() < sd.env.Index {
 				rank++
 			}
 		}
 	}
-	if validators > 0 && slices.Contains(dealers, sd.env.Index) {
-		return noPlace, validators, spares
+	if validators > 0 && deals(sd.env.Index) {
+		return noPlace, validators
 	}
-	return rank, validators + 1, false
+	return rank, validators + 1
 }
 
 const noPlace = -1
