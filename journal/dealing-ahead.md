@@ -44,6 +44,10 @@ Over real TCP, `c4a0327b` ran in turn with itself with both switched off, on one
 
 **So heights are shorter, and by itself that saved no more bytes.** Gateways then still gave many pieces twice, which bounded the rate.
 
+On saturated links of 100 Mbit/s (`TestSaturatedLinksCarryFewCopies -full 20 -full-mbit 100 -full-seconds 20`, two seeds) it first gained nothing: 49.7 and 49.2 blobs a second against 49.4 and 49.0. **It cost 2.4 to 3 times the drops,** and validators received 1.21 and 1.28 as shards in place of 1.14 and 1.10, mostly in loans.
+
+Among 520 nodes, with all the changes of that day, the median height took 0.43 s at 60 MB/s and 0.44 at 75.
+
 ## Duplicates and liars
 
 A post that two turns in a row are given may be dealt by both, and the second block skips it. While followers copied late pieces to all their gateways, that was 7 to 8% of the bytes. Three things limit it.
@@ -61,14 +65,18 @@ A lying proposer gets no more bytes relayed than before, only a height sooner, a
 | Idea | What happened |
 |---|---|
 | Deal the last small row at the parent's polka, and seal only what has left (`e8327a3c`, reverted) | A height fell from 0.38 to 0.33 s. But a post that missed the earlier cut waited a height more, and small posts' mean rose from 0.64 to 0.69 |
+| Deal nothing early while heights are long and carry little (``, reverted) | At 100 Mbit/s, after later changes to giving, drops fell from 1,160 and 1,414 to 609 and 238. But the rate fell from 52.7 and 52.1 to 48.5 and 49.8 |
+| Begin a row's wait for loans only as its height opens. Or deal early one row at a time, and not while the downlink is full | Neither saved shards there: 1.25 and 1.23, and 1.24 and 1.22. They were drafts, and are not in the history |
+| A large region's three dealers show its followers nothing (``, reverted) | Simulated with 13 of 26 validators and 34 followers in one region, 30 of them slow, at 72 MB/s: the latest prevotes on that region's blocks came after 0.45 and 1.11 s, against 0.72 and 0.63. The others sent more slices, and 53.5 and 56.8 MB/s were saved against 59.9 and 56.0 |
 | The seal waits for the disk | The store writes 1 GB/s here, so a turn takes 30 ms, and that is hidden behind the last row's two hops. It shows only on slower disks |
-| 0.14 s pass between the parent's commit and the seal | That was a mean less a median. The median is 0.01 s. The rest is a linger of 0.25 s for late gifts, at one height in five to ten |
+| 0.14 s pass between the parent's commit and the seal | That was a mean less a median. The median is 0.01 s on one machine, and 0.05 among 520. One height in five to twenty lingers for 0.25 s, for late gifts |
 | Deal to 85 relays in place of 119 | Not built. With two heights the dealer's link does not bind. And neighbours would all lack the same shards, so none could [lend](borrowing.md) |
 | Rows that have not left ride on to the next block | Not built. A label names its height and its proposer, so another turn would have to adopt them |
 | Write rows before their height opens | Not built. A commit forgets all that is staged, and a rebuild relies on that |
 
 ## What stands in the way
 
+- **A dealer whose uplink is full.** Among 520 nodes at 75 MB/s, the median prevote came over 0.5 s after the seal at four of 74 heights. All four proposers were in one region, where the validators that we looked at sent 100 to 116 MB/s, against about 90 elsewhere. One had dealt most of its block 1.2 s before the seal. We think that they were seeding followers that lagged, but the records do not count bytes by kind.
 - **The proposer's own write** still comes before its parts and its seal. On disks of 250 MB/s a height takes 0.44 s, against 0.38 to 0.39 without a limit.
-- **A turn fetches 28 MiB ahead,** and few bytes come after that. At a height of 0.38 s that ends at 77 MB/s. It follows `block_bytes`, so we left it alone: with `-capacity-full`, 20 validators and 75 MB/s offered, blocks of 80 MiB saved 65.5 and those of 64 MiB saved 64.5, one run each. The larger were seldom full.
+- **A turn fetches 28 MiB ahead,** and few bytes come after that. At a height of 0.38 s that ends at 77 MB/s. It follows `block_bytes`, so we left it alone: with `-capacity-full`, 20 validators and 75 MB/s offered, blocks of 80 MiB saved 65.5 and those of 64 MiB saved 64.5, one run each. With 15 validators and 90 offered they saved 64.4 and 59.5. Among 520 nodes at 75 MB/s most blocks had 30 to 32 MB, so larger ones should be tried there.
 - **The last small row takes two hops,** so a height takes four, or 0.33 to 0.37 s from the seal to the decision.
