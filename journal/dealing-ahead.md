@@ -65,9 +65,9 @@ A lying proposer gets no more bytes relayed than before, only a height sooner, a
 | Idea | What happened |
 |---|---|
 | Deal the last small row at the parent's polka, and seal only what has left (`e8327a3c`, reverted) | A height fell from 0.38 to 0.33 s. But a post that missed the earlier cut waited a height more, and small posts' mean rose from 0.64 to 0.69 |
-| Deal nothing early while heights are long and carry little (``, reverted) | At 100 Mbit/s, after later changes to giving, drops fell from 1,160 and 1,414 to 609 and 238. But the rate fell from 52.7 and 52.1 to 48.5 and 49.8 |
+| Deal nothing early while heights are long and carry little (`f4c3b1ad`, reverted) | At 100 Mbit/s, after later changes to giving, drops fell from 1,160 and 1,414 to 609 and 238. But the rate fell from 52.7 and 52.1 to 48.5 and 49.8 |
 | Begin a row's wait for loans only as its height opens. Or deal early one row at a time, and not while the downlink is full | Neither saved shards there: 1.25 and 1.23, and 1.24 and 1.22. They were drafts, and are not in the history |
-| A large region's three dealers show its followers nothing (``, reverted) | Simulated with 13 of 26 validators and 34 followers in one region, 30 of them slow, at 72 MB/s: the latest prevotes on that region's blocks came after 0.45 and 1.11 s, against 0.72 and 0.63. The others sent more slices, and 53.5 and 56.8 MB/s were saved against 59.9 and 56.0 |
+| A large region's three dealers show its followers nothing (`d57d1fa1`, reverted) | Simulated with 13 of 26 validators and 34 followers in one region, 30 of them slow, at 72 MB/s: the latest prevotes on that region's blocks came after 0.45 and 1.11 s, against 0.72 and 0.63. The others sent more slices, and 53.5 and 56.8 MB/s were saved against 59.9 and 56.0 |
 | The seal waits for the disk | The store writes 1 GB/s here, so a turn takes 30 ms, and that is hidden behind the last row's two hops. It shows only on slower disks |
 | 0.14 s pass between the parent's commit and the seal | That was a mean less a median. The median is 0.01 s on one machine, and 0.05 among 520. One height in five to twenty lingers for 0.25 s, for late gifts |
 | Deal to 85 relays in place of 119 | Not built. With two heights the dealer's link does not bind. And neighbours would all lack the same shards, so none could [lend](borrowing.md) |
