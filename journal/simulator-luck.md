@@ -79,6 +79,8 @@ With a share that seed now fails otherwise: five minutes of posts on a chain of 
 
 **`few-shifts` is a lane again.** The slow follower's failures had three causes. One was [bug 13060](bugs/a-follower-behind-a-slow-one-stopped-asking-for-commits.md), and one the test's scene. Under shifts 14 and 19 of 25, its background clients fill two blocks, and a post waits 2.3 s for 2.2. That stays.
 
+`TestGiftsWithoutBytesOnlyDelayPieces` is too slow for that lane, and **still fails under five of twelve shifts,** always by its first post: 2.1 to 2.6 s for 2. Four pieces take 0.67 s over a cold link. In the run that we traced, an honest proposer sealed 16 ms before the last came, between two liars' turns. `TestProposersThatHoardPiecesOnlyDelayAPayload` passes under all twelve.
+
 ### Changed tests, not yet read by a second reader
 
 | Test | Change |
