@@ -89,7 +89,8 @@ Ten simulated validators lost no round with 3,456 blobs even before, so only the
 ## Overload, and a dead third
 
 - **The two rounds that 60 MB/s lost with no fault are not traced,** since that run's records are gone. Each cost about half a second, which is the wait for a silent proposer, and hosts withheld up to half of a validator's processor. The next run at that load lost none.
-- **Overload had a second stable state.** A piece that is overtaken goes to two more gateways. Those copies fill the follower's uplink, so more pieces are late. After a simulated outage, 60 to 100% of the large rollup's uploads were copies for seconds.
+- **Overload still has a second stable state.** A piece that is overtaken goes to two more gateways. Those copies fill the follower's uplink, so more pieces are late. At `87daa144`, after a simulated outage of 15 s, one seed of three stayed so for 17 s: a full uplink, of which 60 to 95% was copies.
+  Its payloads that were due 21 to 25 s after the heal waited up to 3.0 s, and the other seeds' 1.3 and 1.4 s. At four times the load the same build saved 64.5 MB/s, and lost no round.
 - **Five of 16 validators dying on full links** (`-full 16 -full-dying 5 -full-mbit 100`, seeds 1 and 2) gave longest gaps of 2.6 and 2.6 s before the smaller turns and the earlier dealing, and 1.3 and 1.6 s after both. The rate was 42 and 45 blobs a second, and then 40 and 45.
 - **Nothing was changed for a dead third at Harbor's load.** A bare quorum waits for its slowest member three times a height, and only another rule of voting would end that.
 
@@ -97,6 +98,7 @@ Ten simulated validators lost no round with 3,456 blobs even before, so only the
 
 - **The quarter's first seconds, and its links.** Over real TCP the first 2.5 s after a heal carry under 6 MB. Heights then take about a second for 14 MB, while a validator receives 1.6 bytes for each, and 2.0 among seven.
 - **Copies of overtaken pieces.** The promise that a gateway delays a piece by four blocks at most needs them, and an honest gateway that has missed a turn looks the same. With none, one simulated drain rose from 50 to 56 MB/s, and another stayed at 50.
+  Next, count a piece's blocks from when it has left the follower. The protocol cannot tell that yet, and an outbox takes seconds' worth.
 - **Signatures end in a long outage** if the retention is short, as in the benchmark. What a follower had handed over then travels once more.
 
 **Wrong guesses.** That the capacity was what kept the drain slow: turns of 8 to 32 MiB all gave 41 to 47 MB/s in the simulator. And that its stragglers were the product's. Its clients retry at any node, and most of those are no writers.
