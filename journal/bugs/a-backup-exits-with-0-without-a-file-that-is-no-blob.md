@@ -11,7 +11,7 @@
 
 **Fix.** The audit runs the checks of `barge verify` on the copy's other files. Headers, references, the catalog and the index's tables are checked once, as blobs are, and the small files each time. The index tells which files must exist. The backup names what fails, and exits with 5.
 
-Attestations are compared with the last backup that had no complaint of them, slot by slot. A file stays named until the node has them back, and a restore takes that backup's copy.
+Attestations are compared with the last backup that had no complaint of them, slot by slot. A file stays named until the node has them back, and a restore [adds what that backup has](a-restore-dropped-sound-attestations-for-an-older-file.md).
 
 **Wrong guess.** To compare the finished copy would raise false alarms, since a running node prunes while it is copied. So the comparison comes first, and only the heights that the later copy of the store still has in its window count.
 

@@ -11,7 +11,7 @@ import (
 )
 
 // Attestations by retired keys may have no other copy than an earlier backup's. So a backup names as missing each file of them that is
-// damaged, or lacks what the node once had, for as long as that lasts. A restore then takes the last one that the node did give.
+// damaged, or lacks what the node once had, for as long as that lasts. A restore then adds what the earlier backups have of it.
 
 // lastToGive returns the newest of some backups that had no complaint of a file, unless an order has come since. The file may be absent there.
 func lastToGive(backups []*Backup, era chain.Era, name string) *Backup {
@@ -67,31 +67,37 @@ func (d *draft) auditAttestations(gone goneAttestations, held *store.Holdings, f
 	return err
 }
 
-// addAttestations puts back those of a backup that the node lacks.
+// addAttestations puts back those of a backup that the node lacks. A file that the backup names as missing
+// also gets what each earlier one has, back to the last that had no complaint of it.
 func (r *restorer) addAttestations(b *Backup, files []file) error {
-	sources, lists := map[string]link{}, map[*Backup][]file{}
 	for _, f := range files {
 		if isIn(attestations, f.Name) {
-			sources[f.Name] = link{f, b.Dir}
+			_, err := r.add(b, f)
+			if err := r.tolerate(f, err); err != nil {
+				return err
+			}
 		}
 	}
-	for _, name := range b.Missing {
-		older := lastToGive(r.earlier, b.Store.Era, name)
-		if path.Dir(name) != attestations || older == nil {
+	slots := attestdir.NewSlots(r.fs, r.Dir.Attestations())
+	wanted := slices.DeleteFunc(slices.Clone(b.Missing), func(name string) bool { return path.Dir(name) != attestations })
+	for _, older := range slices.Backward(r.earlier) {
+		if len(wanted) == 0 || older.Store == nil || older.Store.Era != b.Store.Era {
 			continue
-		} else if lists[older] == nil {
-			lists[older], _ = older.files(r.fs) // The restore warns of what is missing anyway.
 		}
-		if i := slices.IndexFunc(lists[older], func(f file) bool { return f.Name == name }); i >= 0 {
-			sources[name] = link{lists[older][i], older.Dir}
+		theirs, _ := older.files(r.fs) // The restore warns of what is missing anyway.
+		for _, f := range theirs {
+			if !slices.Contains(wanted, f.Name) {
+				continue
+			}
+			_, err := r.add(older, f)
+			if err = r.tolerate(f, err); err == nil {
+				err = slots.Refill(attestdir.NewSlots(r.fs, r.fs.PathJoin(older.Dir, attestations)), path.Base(f.Name))
+			}
+			if err != nil {
+				return err
+			}
 		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(sources)) {
-		l := sources[name]
-		_, err := r.add(&Backup{Dir: l.dir}, l.file)
-		if err := r.tolerate(l.file, err); err != nil {
-			return err
-		}
+		wanted = slices.DeleteFunc(wanted, func(name string) bool { return !slices.Contains(older.Missing, name) })
 	}
 	return nil
 }

@@ -241,6 +241,32 @@ func TestABackupNamesLostSlotsOfTheBlocksThatItHolds(t *testing.T) {
 	}
 }
 
+// Each backup has a slot that the others lack.
+func TestARestoreJoinsTheSoundSlotsOfADamagedFileFromEveryBackup(t *testing.T) {
+	n := newNode(t)
+	n.runTo(4)
+	folder := n.home.Dir.Attestations()
+	slots := attestdir.NewSlots(n.disk, folder)
+	for height := uint64(1); height <= 3; height++ {
+		e := attestdir.Entry{Checked: true}
+		e.Height = height
+		if n.must(slots.Put(e), slots.Flush()); height > 1 {
+			data, err := durable.ReadFile(n.disk, folder+"/000000000000.att")
+			n.must(err)
+			data[len(data)/int(height+1)*int(height)-1] ^= 1 // in the slot before
+			n.write(folder+"/000000000000.att", string(data))
+		}
+		if r := n.backUp(); len(slots.Read(0, 4)) != 1 || (len(r.Missing) > 0) != (height > 1) {
+			t.Fatalf("the node has %v, and its backup lacks %v", slots.Read(0, 4), r.Missing)
+		}
+	}
+	n.remove(nodeDir, stateDir)
+	_, err := n.tryRestore(n.disk, backups)
+	if n.must(err); len(attestdir.NewSlots(n.disk, folder).Read(0, 4)) != 3 {
+		t.Errorf("the restored node has %v", attestdir.NewSlots(n.disk, folder).Read(0, 4))
+	}
+}
+
 func TestABackupNamesTheDamagedFilesOfTheStoreThatHaveNoBlobs(t *testing.T) {
 	n := newNode(t)
 	s := n.openStore(n.disk)

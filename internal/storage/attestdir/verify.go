@@ -60,3 +60,20 @@ func (s *Slots) Lacks(earlier *Slots, name string) (heights []uint64, isLacking 
 	}
 	return heights, len(heights) > 0
 }
+
+// Refill durably fills the empty and damaged slots of a file with those that an earlier copy of the folder had checked. Other files have no slots.
+func (s *Slots) Refill(earlier *Slots, name string) error {
+	var first uint64
+	if _, other := fmt.Sscanf(name, fileName, &first); other != nil {
+		return nil
+	}
+	own := s.Read(first, slotsPerFile)
+	for _, e := range earlier.Read(first, slotsPerFile) {
+		if e.Checked && !slices.ContainsFunc(own, func(o Entry) bool { return o.Height == e.Height }) {
+			if err := s.Put(e); err != nil {
+				return err
+			}
+		}
+	}
+	return s.Flush()
+}
