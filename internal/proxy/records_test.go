@@ -19,6 +19,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -464,7 +465,8 @@ func TestAnOpeningsBodyIsReadBeforeAnythingIsPosted(t *testing.T) {
 	})
 }
 
-func TestAProxyThatBeganAfterARecordsPiecesSaysSoAndStreamsTheRest(t *testing.T) {
+// withALateProxy starts a proxy once the pieces of record 1 have expired, and neither its manifest nor record 2 has.
+func withALateProxy(t *testing.T, play func(*world, *running)) {
 	run(t, func(w *world) {
 		node, ctx := w.links[0].node.Load(), w.t.Context()
 		epoch, large := must(node.OpenEpoch(ctx, "a")).Epoch, randomBytes(2*chain.MaxBlobSize)
@@ -480,13 +482,35 @@ func TestAProxyThatBeganAfterARecordsPiecesSaysSoAndStreamsTheRest(t *testing.T)
 
 		p := w.start()
 		time.Sleep(retention)
+		play(w, p)
+	}, apitest.Ordered("a"), func(p *chain.Params) { p.Retention.Duration = 4 * retention })
+}
+
+// streamOf returns what a proxy's stream of records brings in ten seconds.
+func streamOf(p *running, query string) string {
+	stream := must((&http.Client{Transport: p, Timeout: 10 * time.Second}).Get("http://localhost/v1/namespaces/a/records?" + query))
+	defer stream.Body.Close()
+	events, _ := io.ReadAll(stream.Body) // The timeout ends a stream that works.
+	return string(events)
+}
+
+func TestAProxyThatBeganAfterARecordsPiecesSaysSoAndStreamsTheRest(t *testing.T) {
+	withALateProxy(t, func(w *world, p *running) {
 		p.want(http.StatusGone, "The next number is 2", p.do(http.MethodGet, "/v1/namespaces/a/records/1", nil))
 		for query, words := range map[string]string{"from=1": "The next number is 2", "from_height=0": `"number":2`} {
-			stream := must((&http.Client{Transport: p, Timeout: 10 * time.Second}).Get("http://localhost/v1/namespaces/a/records?" + query))
-			if events, _ := io.ReadAll(stream.Body); !strings.Contains(string(events), words) { // The timeout ends a stream that works.
-				w.t.Errorf("%s gets %d: %.300s", query, stream.StatusCode, events)
+			if events := streamOf(p, query); !strings.Contains(events, words) {
+				w.t.Errorf("%s gets %.300s", query, events)
 			}
-			stream.Body.Close()
 		}
-	}, apitest.Ordered("a"), func(p *chain.Params) { p.Retention.Duration = 4 * retention })
+	})
+}
+
+func TestALateProxyStreamsFromItsFirstHeightWhileItsNodesAreDown(t *testing.T) {
+	bug := known.Open(t, 12902, "brings no record")
+	withALateProxy(t, func(w *world, p *running) {
+		w.fail(dead, 0, 1, 2)
+		if events := streamOf(p, "from_height=0&stale=true"); !strings.Contains(events, `"number":2`) {
+			bug.Errorf("the stream brings no record: %.300s", events)
+		}
+	})
 }

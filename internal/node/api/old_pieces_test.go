@@ -200,6 +200,8 @@ func TestAStreamThatMeetsAnExpiredPayloadSaysWhereToGoOn(t *testing.T) {
 		}
 		n.Amend(func(m *chain.Motion) { m.Retention.Duration = afterRaise })
 		time.Sleep(2 * time.Second)
+		_, quiet, _ := strings.Cut(listen(n, node.URL+"/v1/namespaces/a/records?from_height=0", ""), "id: ")
+		quiet, _, _ = strings.Cut(quiet, "\n")
 		for i, data := range [][]byte{[]byte("one"), append(full(1), full(2)...), []byte("two")} {
 			must(node.PostRecord(ctx, "a", epoch, uint64(i+1), data))
 		}
@@ -217,6 +219,7 @@ func TestAStreamThatMeetsAnExpiredPayloadSaysWhereToGoOn(t *testing.T) {
 			return events
 		}
 		want("a/records?from_height=0", "", false, true, "")
+		want("a/records?from_height=0", quiet, true, false, "The next number is 3")
 		want("a/records?from=1", "", true, false, "The next number is 3")
 		want("a/records?from=2", "", false, false, `"code":"expired"`)
 		want("b/records?from_height=0", "", true, true, "")

@@ -150,7 +150,7 @@ func (t *stream) followInEra(ctx context.Context, era chain.Era, onlyBegins bool
 			return t.flush()
 		}
 		due := slices.DeleteFunc(batch.Receipts, t.passesOver)
-		if t.from == 0 && t.next == 0 && t.at.anchor.Height == 0 { // It asked for the first height, and has had no event.
+		if t.from == 0 && t.next == 0 && t.asked.isZero() && t.at.anchor.Height == 0 { // It is new, asked for the first height, and has had no event.
 			due = t.withoutExpired(ctx, due)
 		}
 		for run := range runsOf(due) {
