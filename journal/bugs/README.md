@@ -1095,7 +1095,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10908](a-new-node-on-a-slow-link-never-leaves-height-0.md) | A new node on a slow link never leaves height 0 | fixed |
 | [10909](slow-disks-make-a-chain-that-commits-answer-503.md) | Slow disks make a chain that commits answer 503 | fixed |
 | [10604](a-node-that-had-missed-a-rotation-was-banned.md) | A node that had missed a rotation was banned | fixed |
-| [10803](a-full-validator-throttles-the-followers-that-it-has-refused.md) | A full validator throttles the followers that it has refused | open |
+| [10803](a-full-validator-throttles-the-followers-that-it-has-refused.md) | A full validator throttles the followers that it has refused | fixed |
 | [12003](a-follower-within-a-wide-clock-bound-saves-no-post.md) | A follower within a wide clock bound saves no post | fixed |
 | [12800](posts-were-dealt-ahead-and-then-ended.md) | Posts were dealt ahead, and ended before their height opened | fixed |
 | [12721](at-a-new-proxy-a-stream-from-the-earliest-height-never-began.md) | At a new proxy a stream from the earliest height never began | fixed |

@@ -1,7 +1,7 @@
 # A full validator throttles the followers that it has refused
 
 - **Bug:** 10803
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that tested the limits of the data path
 - **Tests:** `TestAFollowerThatWasRefusedForLackOfRoomIsReadOnceItHasAPlace`
 
@@ -9,4 +9,8 @@
 
 **Cause.** A follower that finds no place calls again every 2 s while it has under three gateways. After four, `Budgets.Proved` charges each handshake 7.5 ms, also if it is refused, and all followers share 8 ms a second. The same budget pays for frames, so a follower that then gets a place is not read until it has paid. The test shows that in the budgets alone, where the first post waits 14 s. On the real programs it was not traced which followers were in debt, but the run passed with that surplus a hundred times as large.
 
-**What a fix needs.** A referred follower should call the full validator far more seldom, and a refused handshake should not be charged as a session. Keep the debt for handshakes apart from the reading of a session that has begun. A follower that reconnects in a loop must still be bounded.
+**Fix.** A follower's debt for handshakes is kept apart from its budget for frames, and is paid from a surplus of its own. It must be paid before the next handshake, so a follower that reconnects in a loop is bounded as before. It no longer keeps a session from being read, and callers no longer use up the surplus of the followers that have places.
+
+**Cost.** Lying followers can use both surpluses, which is 8 ms a second more of a core on a default chain.
+
+**Not changed.** A refused follower calls as often as before, and its handshake costs as much as a session.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -37,7 +36,7 @@ func TestEachOfSomeEqualRecordsEarnsItsRefund(t *testing.T) {
 // A validator is full. For 30 s, 54 more followers call it as often as they may, and are refused. One of them then gets a place.
 func TestAFollowerThatWasRefusedForLackOfRoomIsReadOnceItHasAPlace(t *testing.T) {
 	const refused, redial = 54, 2 * time.Second
-	bug, s := known.Open(t, 10803, "its first post waits"), &scene{Budgets: New(chaintest.New(1).Charter), now: time.Unix(1e9, 0)}
+	s := &scene{Budgets: New(chaintest.New(1).Charter), now: time.Unix(1e9, 0)}
 	var placed chain.PublicKey
 	for step := 0; placed == (chain.PublicKey{}) && step < 1000*refused; step++ {
 		if key := followerKey(step % refused); s.SessionWait(s.now, key) == 0 {
@@ -59,6 +58,6 @@ func TestAFollowerThatWasRefusedForLackOfRoomIsReadOnceItHasAPlace(t *testing.T)
 		s.now = s.now.Add(redial / refused)
 	}
 	if wait := s.now.Sub(began); wait > 2*time.Second {
-		bug.Errorf("its first post waits %v to be read", wait.Round(time.Millisecond))
+		t.Errorf("its first post waits %v to be read", wait.Round(time.Millisecond))
 	}
 }
