@@ -1085,9 +1085,9 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10701](later-records-keep-the-due-one-out-of-a-proxy.md) | Later records keep the due one out of a proxy | fixed |
 | [10503](later-records-keep-the-due-one-out-of-a-nodes-memory.md) | Later records keep the due one out of a node's memory | fixed |
 | [10502](later-records-take-the-share-that-the-due-ones-pieces-need.md) | Later records take the token's share that the due one's pieces need | fixed |
-| [10802](a-flood-at-a-follower-holds-up-posts-within-their-shares.md) | A flood at a follower holds up posts within their shares | open |
+| [10802](a-flood-at-a-follower-holds-up-posts-within-their-shares.md) | A flood at a follower holds up posts within their shares | fixed |
 | [10508](equal-records-got-their-follower-throttled.md) | Equal records got their follower throttled | fixed |
-| [10509](records-behind-a-gap-get-their-follower-throttled.md) | Records behind a gap get their follower throttled | open |
+| [10509](records-behind-a-gap-get-their-follower-throttled.md) | Records behind a gap get their follower throttled | fixed |
 | [10906](a-charter-makes-a-lagging-follower-refuse-every-post.md) | A charter makes a lagging follower refuse every post | fixed |
 | [12960](a-lagging-follower-refuses-posts-until-it-has-passed-a-change.md) | A lagging follower refuses posts until it has passed a change | open |
 | [10907](a-follower-that-fell-behind-in-a-quiet-while-refuses-every-post.md) | A follower that fell behind in a quiet while refuses every post | fixed |

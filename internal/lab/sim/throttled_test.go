@@ -6,7 +6,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
@@ -36,17 +35,15 @@ func (w *world) postUntil(until time.Duration, n *node, ns chain.Namespace, blob
 	})
 }
 
-// judgeRollup has the rollup post once a second at the followers in turn. The mark excuses its delay only if an honest peer was throttled.
-func (w *world) judgeRollup(bug *known.Bug, length time.Duration) {
+// judgeRollup has the rollup post once a second at the followers in turn.
+func (w *world) judgeRollup(t *testing.T, length time.Duration) {
 	began, followers := w.now, w.nodes[len(w.powers):]
 	r := newRollup(newCrowd(w, length), modestWriter, modestNamespace)
 	r.postSteadily(time.Second, func(post int) *node { return followers[post%len(followers)] })
 	w.run(length)
 	v := r.promised(began)
-	if bug.Log(v); v.breached+v.refusals > 0 && w.coverage["honest peer over its budget"] > 0 {
-		bug.Errorf("honest peers are throttled, and %v", v)
-	} else if v.breached+v.refusals > 0 {
-		bug.Error(v)
+	if t.Log(v); v.breached+v.refusals > 0 {
+		t.Fail()
 	}
 	w.witness.audit = audit.New(w.chain.Genesis) // It has not been shown these posts.
 }
@@ -57,7 +54,6 @@ func TestAFloodAtFollowersHoldsUpNoPostWithinItsShare(t *testing.T) {
 	}
 	t.Parallel()
 	const length, clientsEach = 15 * time.Second, 500
-	bug := known.Sometimes(t, 10802, "honest peers are throttled")
 	stage(t, withManySlots(12), func(w *world) {
 		w.clients.quiet = true
 		w.run(5 * time.Second)
@@ -69,7 +65,7 @@ func TestAFloodAtFollowersHoldsUpNoPostWithinItsShare(t *testing.T) {
 				w.after(w.fate.between(0, time.Second), post)
 			}
 		}
-		w.judgeRollup(bug, length)
+		w.judgeRollup(t, length)
 	})
 }
 
@@ -79,7 +75,7 @@ func TestRecordsBehindAGapHoldUpNoOtherRollup(t *testing.T) {
 	}
 	t.Parallel()
 	const length, records = 60 * time.Second, 1024
-	bug, s := known.Sometimes(t, 10509, "honest peers are throttled"), withManySlots(1)
+	s := withManySlots(1)
 	s.registered = append(s.registered, chain.Registration{Name: logNamespace, Writers: []chain.PublicKey{chaintest.Key("f000").Public()}, Share: chain.BlobPerSecond})
 	s.records.isOrdered, s.pace = true, chain.Eager
 	stage(t, s, func(w *world) {
@@ -90,6 +86,6 @@ func TestRecordsBehindAGapHoldUpNoOtherRollup(t *testing.T) {
 		for i := range uint64(records) { // Record 1 never comes.
 			w.postUntil(w.now+length, q.entries[0], logNamespace, chaintest.Blob(w.fate.bytes(100)).AsRecord(q.epoch, 2+i), func() { t.Error("a record has passed the gap") })
 		}
-		w.judgeRollup(bug, length)
+		w.judgeRollup(t, length)
 	})
 }
