@@ -22,7 +22,7 @@ We traced each piece and batch in `BenchmarkCapacity`: its uploads, the turns th
 
 ## What each change gained
 
-All runs are simulated, at a quarter of the bytes and links, for 12 s. MB/s are scaled to the full size, and waits are the worst p99 of three windows, in seconds. With so few posts that is about the longest wait.
+The first runs are simulated, at a quarter of the bytes and links, for 12 s. MB/s are scaled to the full size, and waits are the worst p99 of three windows, in seconds. With so few posts that is about the longest wait.
 **A quarter's blocks are too small for the profile of a gigabit chain,** so its proposers' windows were set to a quarter of the full size's by a patch. Other work landed between the tables, so compare only within one.
 
 15 validators, which have no detours, and one seed:
@@ -50,6 +50,18 @@ All runs are simulated, at a quarter of the bytes and links, for 12 s. MB/s are 
 **Giving ahead from half a turn on** (the first form of `05623f3f`) took the batches from 3.51 and 3.14 s to 2.52 and 2.27, and the small posts from 1.11 and 1.06 to 1.02 and 1.01. Payloads went from 3.01 and 4.68 to 3.97 and 3.25.
 
 **Fetching nothing whose signature will end** (`ca7c5109`) took `TestSaturatedLinksCarryFewCopies` from 20.4 to 22.5 blobs a second, in the mean of 11 seeds. The most copies as shards fell from 1.90 to 1.37.
+
+**Over real TCP,** `d7106a38` ran in turn with itself less these five commits, three times each, on one quiet machine with 32 cores. The changes were not timed one by one there, and the proposers had a quarter's own small window.
+
+```sh
+barge bench --tcp --traffic=harbor --signed --validators=15 --followers=5 --mbit=250 --largest-payload=4 --max-blobs=1024 \
+  --block-bytes=16MiB --block-interval=500ms --duration=16s --warmup=4s --drain=10s --overload --load=15
+```
+
+| | MB/s of 15 | Small, p99 | Batch, longest | Payload, longest | A validator receives |
+|---|---|---|---|---|---|
+| Without | 11.1, 12.4, 11.5 | 1.76, 1.60, 1.47 | 4.07, 4.56, 3.99 | two unsaved, 8.47, 9.82 | 1.57, 1.52, 1.54 |
+| With | 14.9, 14.7, 15.0 | 1.17, 1.25, 1.08 | 2.60, 4.23, 2.52 | 3.71, 5.30, 5.22 | 1.36, 1.36, 1.33 |
 
 Among 520 nodes, with the first three commits and that day's other changes, blocks at 75 MB/s held 29 to 31 MB in most heights, which is all that a turn fetches ahead. A piece reached 1.2 to 1.4 gateways, and was fetched 1.06 to 1.08 times.
 
