@@ -99,14 +99,14 @@ func (s *Swarm) trickles() bool {
 }
 
 // hasStopped reports whether no slice of a decided block has come for so many times the patience with a supplier.
-// The few that gateways seed to any follower hold sync off, but do not keep it from being starved.
+// The few that gateways seed to any follower hold sync off, but do not keep it from being starved, unless it hedges.
 func (s *Swarm) hasStopped(refs []chain.RowRef, patiences time.Duration) bool {
 	var movedAt time.Time
 	wait := timing.SyncGrace
 	for _, ref := range refs {
 		if r := s.rows[ref]; r != nil {
 			at := r.movedAt
-			if patiences == starvesAfter {
+			if patiences == starvesAfter && !s.env.Now().Before(s.fetcher.hedgesUntil) {
 				at = r.sharedAt
 			}
 			if at.After(movedAt) {

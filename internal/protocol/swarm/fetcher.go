@@ -124,6 +124,10 @@ func (f *fetcher) ask(lacking []*row, isStarved, lags bool) {
 		return cmp.Or(falseFirst(rests(a), rests(b)), falseFirst(a.isGateway() == isStarved, b.isGateway() == isStarved), cmp.Compare(a.took, b.took))
 	})
 	for _, m := range suppliers {
+		lacking := lacking
+		if hedges && isStarved && m.isGateway() && f.hasRoom(m, depth) {
+			lacking = f.shuffled(lacking)
+		}
 		for i := 0; i < len(lacking) && (f.hasRoom(m, depth) || hedges && m.takesHedge(now)) && (room > 0 || m.isGateway()) && f.owed < f.env.Downlink.Fit(math.MaxInt); {
 			r := lacking[i]
 			open := r.missing()
@@ -167,8 +171,9 @@ func countMissing(rows []*row) (count int) {
 // unasked returns the missing slices of a row that a member could be asked for. Neighbours wait while its table is on the way, or each would send that too.
 func (f *fetcher) unasked(r *row, m *member) wire.Slices {
 	open, now := r.missing(), f.env.Now()
+	isHedge := m.isNeighbour() && now.Before(f.hedgesUntil)
 	for i, overdueAt := range r.overdueAt {
-		if now.Before(overdueAt) {
+		if now.Before(overdueAt) && !isHedge {
 			open &^= 1 << i
 		}
 	}
@@ -220,13 +225,15 @@ func (f *fetcher) send(m *member, r *row, index int, hedges bool) {
 	if m.isGateway() { // What it shows is seldom to be had elsewhere, and its uplink has other work.
 		patience = max(patience, min(3*m.took, timing.SearchEvery))
 	} else if hedges {
-		patience = timing.SliceWait(sliceSize(r.ref))
+		patience = timing.Jitter
 	}
 	if !m.Near() {
 		patience = max(patience, timing.SliceWait(sliceSize(r.ref))+2*timing.Crossing)
 	}
 	want := wire.WantSlice{Row: r.ref, Index: index, Table: r.table == nil}
-	r.overdueAt[index] = now.Add(patience)
+	if !hedges || m.isGateway() {
+		r.overdueAt[index] = now.Add(patience)
+	}
 	m.requests = append(m.requests, request{want, r, now, now.Add(patience)})
 	f.env.Send(&want, m.Key)
 }
@@ -283,7 +290,9 @@ func (f *fetcher) answered(m *member, s *wire.Slice) (_ wire.WantSlice, isAsked 
 	took := now.Sub(r.at)
 	m.requests, f.isDue = slices.Delete(m.requests, i, i+1), true
 	m.isPrompt = !s.Refused && !now.After(r.overdueAt)
-	if r.release(); !m.isPrompt {
+	if r.release(); s.Refused && m.isGateway() && r.row.have.Has(s.Index) && now.Before(f.hedgesUntil) {
+		m.isPrompt = true // A neighbour has been quicker, and the gateway knows.
+	} else if !m.isPrompt {
 		m.restsTill = now.Add(min(4*took, timing.LinkSilence))
 	} else {
 		m.restsTill, m.rests = time.Time{}, limit.Backoff{}

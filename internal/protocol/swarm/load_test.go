@@ -49,7 +49,6 @@ func TestAFollowerHedgesOnlyIfAGatewayShowsThatItIsNotSlowItself(t *testing.T) {
 		r.hear("a", claimOf(0b001))
 		r.hear("b", claimOf(0b001))
 		r.asked("a")
-		r.wait(timing.SliceWait(sliceSize(threeSlices.Ref())) + time.Millisecond)
 		if hedges := len(take[*wire.WantSlice](r, r.peer("b").Key)) > 0; hedges != want {
 			t.Errorf("a gateway takes %v, and it hedges: %t", took, hedges)
 		}
