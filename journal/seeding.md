@@ -34,6 +34,12 @@ The third row failed in a small region, where a validator's own uplink is often 
 | Slices of 512 KiB | Half the requests, but twice the wait for each that a liar holds |
 | Slices at half the share of shards on the uplink | Tried, and taken back: a follower beside three that beg fell behind |
 
+Over real sockets, with 24 validators and 60 followers on one machine and no distance, a validator sent 1.53, 1.43 and 1.49 before, and 1.39, 1.40 and 1.39 after. Followers sent 0.95 of the 1.03 that they got, and then 0.99. Blocks were small there, 30 a second. The first run before had a slow spell.
+
+```
+TMPDIR=/dev/shm barge bench --traffic harbor --signed --validators 24 --followers 60 --block-interval 500ms --duration 10s --warmup 3s --drain 5s --overload --load 10 --retention 20s
+```
+
 ## Among 520 nodes
 
 One run each, at 60 MB/s. The later build has the turns above, and the other changes for capacity.
@@ -87,9 +93,11 @@ These are the seconds behind, on four seeds.
 | That, and starved a height sooner | 8.3, 12.4, 7.0, 11.9 |
 | That, and starved a height later | 4.8, 5.5, 7.4, 6.3 |
 | That, and a slice that waits at a gateway is asked of neighbours too | 1.4, 11.0, 1.8, 2.3 |
-| Hedging for 5 s, from answers of 250 ms in place of 57, so that followers on busy machines do not. Spare slices as they were. **Kept** | 3.4, 12.9, 2.1, 3.6 |
+| Hedging for 5 s, from answers of 250 ms in place of 57, so that followers on busy machines do not. Spare slices as they were | 3.4, 12.9, 2.1, 3.6 |
+| Every neighbour that claims a slice is asked at once, eight requests each, and gateways for rows drawn by lot. **Kept** | 1.1, 10.8, 9.9, 2.8 |
 
-So on one seed the region still tips into queueing at its gateways, and stays 2 s behind.
+On four more seeds the last two rows gave 5.9, 3.0, 3.3 and 11.6, and 2.6, 2.3, 1.9 and 2.7. So on two seeds of eight the region still tips into queueing at its gateways, and stays 1.4 s behind.
+All this is only for chains with large blocks. On others it made 41 nodes that share one core miss a limit.
 The wrong guess, through half of that table, was that the gateways should do more. Whatever a follower may do, the nine others do too.
 
 A gateway's few seeds also used to count as progress, so a follower with no honest neighbour was starved only when it was three heights behind. They no longer do. Beside nine that beg, its p99 lag fell from 556 to 332 ms.

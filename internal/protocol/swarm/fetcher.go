@@ -140,7 +140,7 @@ func (f *fetcher) ask(lacking []*row, isStarved, lags bool) {
 			if rests(m) && !rests(suppliers[0]) {
 				open = lastResort(r, open, suppliers, rests)
 			}
-			if open != 0 && isStarved && m.isGateway() {
+			if open != 0 && isStarved && m.isGateway() && timing.HasLargeBlocks(f.env.Charter) {
 				open &^= f.sharedAsWell(r, m, suppliers)
 			}
 			if open == 0 {

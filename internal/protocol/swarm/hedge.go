@@ -11,13 +11,14 @@ import (
 // A follower's patience grows with its neighbours' answers, in case it is slow itself. If its gateways show that it is not,
 // it hedges: it asks every neighbour that claims a slice, and takes the first answer. That uses its idle downlink,
 // where to be starved would use the validators' uplinks, which cannot carry a copy for each follower of a region.
+// They can if blocks are small, and processor time is then scarcer than bytes.
 
 // tricklesFrom is how long a neighbour's answers take if it trickles. Those of followers that are short of processor time take half as long.
 const tricklesFrom = timing.IdleTick
 
 // hedges reports whether most neighbours have lately trickled, and been twice as slow as a gateway, while the downlink has room.
 func (f *fetcher) hedges(suppliers []*member) bool {
-	if f.env.Downlink.IsTight() || f.env.DownlinkLoad() > blobs.BusyLoad {
+	if !timing.HasLargeBlocks(f.env.Charter) || f.env.Downlink.IsTight() || f.env.DownlinkLoad() > blobs.BusyLoad {
 		f.hedgesUntil = time.Time{}
 		return false
 	}

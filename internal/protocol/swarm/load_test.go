@@ -7,9 +7,17 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
+
+// underLargeBlocks is [newFollower] on a chain whose blocks may be large.
+func underLargeBlocks(t *testing.T, neighbours ...string) *rig {
+	r := newFollower(t, neighbours...)
+	r.env.Charter = chaintest.New(4, func(p *chain.Params) { p.MaxBlobs = 64 }).Charter
+	return r
+}
 
 // addBacklog has the follower lack 24 further slices.
 func (r *rig) addBacklog() {
@@ -19,7 +27,7 @@ func (r *rig) addBacklog() {
 }
 
 func TestAFollowerWithABacklogAsksForMoreAndGathersItsClaims(t *testing.T) {
-	r := newFollower(t, "a", "b")
+	r := underLargeBlocks(t, "a", "b")
 	r.addBacklog()
 	r.hear("a", claimOf(0b111))
 	first := r.asked("a")
@@ -39,7 +47,7 @@ func TestAFollowerWithABacklogAsksForMoreAndGathersItsClaims(t *testing.T) {
 // Two neighbours claim the row, and their answers have taken 0.5 s. A gateway's have been quick, or as slow.
 func TestAFollowerHedgesOnlyIfAGatewayShowsThatItIsNotSlowItself(t *testing.T) {
 	for took, want := range map[time.Duration]bool{20 * time.Millisecond: true, 400 * time.Millisecond: false} {
-		r := newFollower(t, "a", "b")
+		r := underLargeBlocks(t, "a", "b")
 		r.fetcher.usual = 500 * time.Millisecond
 		for _, m := range r.members.all {
 			if m.took = r.fetcher.usual; m.isGateway() {
@@ -57,7 +65,7 @@ func TestAFollowerHedgesOnlyIfAGatewayShowsThatItIsNotSlowItself(t *testing.T) {
 
 func TestAStarvedFollowerLeavesAGatewayWhatANeighbourSendsAsSoon(t *testing.T) {
 	for took, want := range map[time.Duration]int{10 * time.Millisecond: 1, 40 * time.Millisecond: 0} {
-		r := newFollower(t, "a")
+		r := underLargeBlocks(t, "a")
 		gateway := r.members.get(network.Validators[0].Key)
 		r.fallback.starve(r.env.Now())
 		r.hear("a", claimOf(0b111))
@@ -73,7 +81,7 @@ func TestAStarvedFollowerLeavesAGatewayWhatANeighbourSendsAsSoon(t *testing.T) {
 }
 
 func TestAGatewaysSeedsDoNotKeepAFollowerFromBeingStarved(t *testing.T) {
-	r := newFollower(t, "a")
+	r := underLargeBlocks(t, "a")
 	gateway, wait := r.members.get(network.Validators[0].Key), timing.SliceWait(sliceSize(threeSlices.Ref()))
 	r.wait(wait)
 	if err := r.Receive(gateway.Peer, claimOf(0b001)); err != nil {

@@ -209,9 +209,11 @@ func (ms *members) announce(hasBacklog bool) {
 		if len(m.news) == 0 || !ms.env.DueOrWake(dueAt) {
 			continue
 		}
-		if m.isNeighbour() { // It may have got some meanwhile.
-			m.news = slices.DeleteFunc(m.news, func(held wire.Held) bool { return held.Slices&^m.claims.of(held.Row) == 0 })
+		if m.isNeighbour() {
 			ms.toldAt = ms.env.Now()
+		}
+		if m.isNeighbour() && hasBacklog { // It may have got some meanwhile.
+			m.news = slices.DeleteFunc(m.news, func(held wire.Held) bool { return held.Slices&^m.claims.of(held.Row) == 0 })
 		}
 		for rows := range slices.Chunk(m.news, wire.MaxHeld) {
 			ms.env.Send(&wire.Has{Rows: rows}, m.Key)

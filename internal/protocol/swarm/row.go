@@ -18,7 +18,7 @@ type row struct {
 	place     int       // among that height's rows
 	decidedAt time.Time // when its block was; zero until then
 	movedAt   time.Time // the same, or when a slice came since
-	sharedAt  time.Time // the same, but for those that a gateway has seeded
+	sharedAt  time.Time // the same, but for those that a gateway has seeded, if blocks are large
 
 	have   wire.Slices
 	table  []byte

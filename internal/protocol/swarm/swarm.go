@@ -78,7 +78,7 @@ func (s *Swarm) Tend() {
 	s.feedStarved()
 	if !s.env.IsValidator() {
 		hasBacklog := countMissing(s.lacking) > backlog
-		s.members.announce(hasBacklog)
+		s.members.announce(hasBacklog && timing.HasLargeBlocks(s.env.Charter))
 		s.fetcher.ask(s.lacking, s.fallback.isStarved(s.env.Now()), hasBacklog || s.heights.Behind())
 	}
 }
@@ -321,7 +321,7 @@ func (s *Swarm) onSlice(m *member, slice *wire.Slice) error {
 	}
 	s.fallback.count(m)
 	if s.gained(r, gained); !r.movedAt.IsZero() {
-		if r.movedAt = s.env.Now(); m.isNeighbour() || s.fallback.isStarved(r.movedAt) {
+		if r.movedAt = s.env.Now(); m.isNeighbour() || s.fallback.isStarved(r.movedAt) || !timing.HasLargeBlocks(s.env.Charter) {
 			r.sharedAt = r.movedAt
 		}
 	}
