@@ -3,7 +3,7 @@
 - **Bug:** 3205
 - **State:** partly fixed
 - **Found by:** a model that followed up leads
-- **Tests:** `TestAnArchiveKeepsTheBlobsThatNoCatalogDescribes`, `TestAnArchiveServesTheBlobsThatNoCatalogDescribed`, `TestAnArchiveWithoutIndexAndCatalogServesEveryBlobAgain`, `TestDamageToWhatWasSetAsideCostsNoLaterBlock`, `TestAnArchiveServesTheUndescribedBlobsThatItGotWithoutTables`, `TestAnArchiveWithoutTablesLacksNoBlockAfterAnAdoption`, `TestAnAdoptionNamesTheBlocksThatItCannotPlace`, `TestABlockWhoseBlobsAreSetAsideIsNotCalledGone`, `TestAnArchiveServesAnUndescribedBlobWhoseNamespaceIsForgotten`, `TestAnAdoptionDamagesNoEmptyBlockThatWasNeverHeld`
+- **Tests:** `TestAnArchiveKeepsTheBlobsThatNoCatalogDescribes`, `TestAnArchiveServesTheBlobsThatNoCatalogDescribed`, `TestAnArchiveWithoutIndexAndCatalogServesEveryBlobAgain`, `TestDamageToWhatWasSetAsideCostsNoLaterBlock`, `TestAnArchiveServesTheUndescribedBlobsThatItGotWithoutTables`, `TestAnArchiveWithoutTablesLacksNoBlockAfterAnAdoption`, `TestAnAdoptionNamesTheBlocksThatItCannotPlace`, `TestABlockWhoseBlobsAreSetAsideIsNotCalledGone`, `TestAnArchiveServesAnUndescribedBlobWhoseNamespaceIsForgotten`, `TestAnAdoptionDamagesNoEmptyBlockThatWasNeverHeld`, `TestAnArchiveGivesAReceiptForAnUndescribedBlobWhoseNamespaceIsForgotten`, `TestAKeeperServesABlobThatIsSetAsideThoughItCannotPlaceItsBlock`
 
 **How it showed.** An archive lost both, after its peers had pruned. It started at an earlier block, jumped, and ten of ten blobs were on no disk.
 
@@ -21,5 +21,5 @@ A trace has only a hash of its namespace, so the name comes from the registry or
 Taking every such gap, as a first version did, brought [bug 1009](empty-blocks-were-shelved-without-certificates.md) back.
 
 **What is left.** Without a table, that fails if no name fits, if a blob of the block is damaged, or if the block skips a blob, which leaves no trace. The references are then behind a hash, and no receipt or proof can be made.
-Serving the bare bytes without them has not been tried. Such a block now gets 503 and not 410, and the status says to keep the folder. So it does if a file there cannot be read. The other skipped blocks get 503 as well, also at its twins, until the folder is removed. [Bug 7720](a-repeat-kept-every-keepers-search-open.md) narrowed which blocks count.
+No fix can find them, short of guessing what was hashed. The node serves the bare bytes by commitment, from the file where the adoption has found them, since the traces show that they were committed. All else of such a block gets 503 and not 410, and the status says to keep the folder. So it does if a file there cannot be read. The other skipped blocks get 503 as well, also at its twins, until the folder is removed. [Bug 7720](a-repeat-kept-every-keepers-search-open.md) narrowed which blocks count.
 A post to the forgotten namespace and a restart bring its blocks back.

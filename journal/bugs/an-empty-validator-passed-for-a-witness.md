@@ -11,4 +11,4 @@
 
 **Fix.** A validator that starts with no store and no record writes its note as soon as it is shown any block of its era, and before it answers. A launch has no block, and so needs no more steps.
 
-**Cost.** A validator that has missed the launch counts as restored until it has joined. So if its first start follows a power cut of all, and another of four is down, that now takes an order where `barge resume` did.
+**Cost.** A validator that has missed the launch counts as restored until it has joined. So if its first start follows a power cut of all, and another of four is down, that now takes an order where `barge resume` did (12747). No fix is safe: its home is byte for byte that of a validator which has voted, and has then been set up again from the launch's files. Any sign of a first start in the home would come back with those.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
@@ -87,6 +89,31 @@ func TestAKeeperCallsARecordExpiredOnceNoContactHasItsBlock(t *testing.T) {
 			ask(keeper, "POST /v1/namespaces/a/records?epoch=1&number=1", []byte("x")).want(t, status)
 		}
 	}, apitest.Ordered("a"))
+}
+
+func TestAKeeperServesABlobThatIsSetAsideThoughItCannotPlaceItsBlock(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, keeper := n.Add(), n.Add(keepingAnHour)
+		keeper.CutOff(client.Syncing)
+		saved := must(node.Post(t.Context(), "forgotten", []byte("only")))
+		must(0, keeper.FS.MkdirAll("store/blobs/unclaimed", 0o700))
+		must(0, vfs.CopyAcrossFS(node.FS, "store/blobs/0000000001.seg", keeper.FS, "store/blobs/unclaimed/0000000001.seg"))
+		time.Sleep(2 * retention)
+		for _, b := range n.Blocks()[:saved.Height] {
+			must(0, keeper.Store.Backfill([]chain.Outline{b.Header().Outline().Expired()}))
+		}
+		must(0, keeper.Store.FastForward(n.Blocks()[saved.Height]))
+		keeper.Heal()
+		keeper.SetOlder(&client.Older{Through: saved.Height, Newest: saved.Height, Search: "its blobs are set aside"})
+		request := "GET /v1/blobs/" + saved.Commitment.String()
+		ask(keeper, request, nil).want(t, http.StatusServiceUnavailable)
+		for adoption := must(keeper.Store.Adoption()); !adoption.Done(); {
+			must(adoption.Step())
+		}
+		if answer := ask(keeper, request, nil).want(t, http.StatusOK); string(answer.body) != "only" || keeper.Store.Standing(saved.Height) != store.Skipped {
+			t.Errorf("it serves %q, of a block that stands at %d", answer.body, keeper.Store.Standing(saved.Height))
+		}
+	})
 }
 
 // cutOffEarly is a lagging follower's headers, once no peer gives it their blobs.

@@ -139,11 +139,25 @@ func withForgottenNamespace(t *testing.T) (*history, *Store) {
 }
 
 func TestAnArchiveServesAnUndescribedBlobWhoseNamespaceIsForgotten(t *testing.T) {
-	bug := known.Open(t, 3205, "is not served")
+	c, s := withForgottenNamespace(t)
+	adopt(t, s)
+	for i, want := range c.blocks[1].Blobs() {
+		blob, errBlob := s.Blob(1, i)
+		data, commitment, err := s.Peek(1, i, new(Buffer))
+		if err := errors.Join(errBlob, err); err != nil || blob.Commitment() != want.Commitment() || chain.Sum(data) != commitment || commitment != want.Commitment() {
+			t.Errorf("a blob that is on its disk is not served: %v", err)
+		}
+	}
+	ok(t, s.fuse.FS.RemoveAll(s.fuse.FS.PathJoin(testDir, "unclaimed")))
+	fails(t, errorOf(s.Blob(1, 1)), ErrSkipped)
+}
+
+func TestAnArchiveGivesAReceiptForAnUndescribedBlobWhoseNamespaceIsForgotten(t *testing.T) {
+	bug := known.Open(t, 3205, "has no receipt")
 	_, s := withForgottenNamespace(t)
 	adopt(t, s)
-	if _, err := s.Blob(1, 1); err != nil {
-		bug.Errorf("a blob that is on its disk is not served: %v", err)
+	if _, err := s.Receipt(1, 1); err != nil {
+		bug.Errorf("a blob that is on its disk has no receipt: %v", err)
 	}
 }
 

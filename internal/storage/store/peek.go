@@ -18,7 +18,9 @@ func (s *Store) Peek(height uint64, index int, buf *Buffer) (data []byte, commit
 	data, err = read(s, func() ([]byte, error) {
 		ref, at, err := s.locate(height, index)
 		if err != nil {
-			return nil, err
+			b, err := s.looseOr(height, index, err)
+			commitment = b.Commitment()
+			return b.Bytes(), err
 		}
 		record := buf[:segfile.RecordHeadSize+ref.Size]
 		commitment = ref.Commitment

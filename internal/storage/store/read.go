@@ -102,7 +102,23 @@ func (s *Store) Path(height uint64, index int) (chain.Path, error) {
 // Blob returns one blob of a block, checked against the header. It fails with
 // [ErrPruned] below [Bounds.Kept], and with [ErrDamaged] if the bytes are bad.
 func (s *Store) Blob(height uint64, index int) (chain.Blob, error) {
-	return read(s, func() (chain.Blob, error) { return s.placed(Placement{Height: height, Index: index}) })
+	return read(s, func() (chain.Blob, error) {
+		b, err := s.placed(Placement{Height: height, Index: index})
+		if err != nil {
+			return s.looseOr(height, index, err)
+		}
+		return b, nil
+	})
+}
+
+// looseOr takes the failure of a read. A skipped block's blob may lie in a file that a rebuild has set aside.
+func (s *Store) looseOr(height uint64, index int, failure error) (chain.Blob, error) {
+	if errors.Is(failure, ErrSkipped) {
+		if b, found := s.salvage.Loose(height, index); found {
+			return b, nil
+		}
+	}
+	return chain.Blob{}, failure
 }
 
 // Row is [Store.Blob] for all that a block commits of one of its rows.

@@ -135,29 +135,31 @@ func (a *Adoption) Step() (held []uint64, err error) {
 
 func (a *Adoption) adoptFile(i int) (held []uint64, err error) {
 	s, gathered, size := a.store, map[uint64][]chain.Blob{}, 0
-	above := a.expired.Height
+	above, offsets := a.expired.Height, map[chain.Hash]int64{}
 	if i < a.unused { // The note is only about this store's own files.
 		above = 0
 	}
 	flush := func() error {
 		for _, height := range slices.Sorted(maps.Keys(gathered)) {
-			if taken, err := a.offer(i, height, gathered[height]); err != nil {
+			if taken, err := a.offer(i, height, gathered[height], offsets); err != nil {
 				return err
 			} else if taken {
 				held = append(held, height)
 			}
 		}
 		clear(gathered)
+		clear(offsets)
 		size = 0
 		return nil
 	}
-	err = s.ScanAside(a.Files[i], func(r segfile.Record) error {
+	err = s.scanAsideAt(a.Files[i], func(offset int64, r segfile.Record) error {
 		if r.IsTable() {
 			return nil
 		}
 		heights, err := readBy(a.keeper, func() ([]uint64, error) { return a.wanting(r.Blob.Commitment(), above) })
 		for _, height := range heights {
 			gathered[height], size = append(gathered[height], r.Blob), size+r.Size()
+			offsets[r.Blob.Commitment()] = offset
 		}
 		if err != nil || size < adoptedAtOnce {
 			return err
@@ -186,7 +188,7 @@ func (a *Adoption) wanting(c chain.Hash, above uint64) (heights []uint64, err er
 }
 
 // offer stores blobs of the i-th file, and reports whether their block was skipped until now.
-func (a *Adoption) offer(i int, height uint64, blobs []chain.Blob) (taken bool, err error) {
+func (a *Adoption) offer(i int, height uint64, blobs []chain.Blob, offsets map[chain.Hash]int64) (taken bool, err error) {
 	s := a.store
 	o, err := readBy(a.keeper, func() (chain.Outline, error) { return s.Index.Outline(height, true) })
 	if err != nil {
@@ -197,6 +199,7 @@ func (a *Adoption) offer(i int, height uint64, blobs []chain.Blob) (taken bool, 
 		d := a.unplaced[height]
 		for _, b := range blobs {
 			d.blobs = append(d.blobs, b.Commitment())
+			s.noteLoose(b, a.Files[i], offsets[b.Commitment()])
 		}
 		a.unplaced[height] = doubt{d.blobs, d.nameless || errors.Is(err, errNoName)}
 		return false, nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"math"
 	"strings"
 
 	"github.com/barge-chain/barge/chain"
@@ -148,15 +149,21 @@ func (n namespaces) addRegistered(r *chain.Registry) {
 
 // ScanAside visits the records of a file that has been set aside, as far as they can be told apart.
 func (s *Salvager) ScanAside(path string, visit func(segfile.Record) error) error {
+	return s.scanAsideAt(path, func(_ int64, r segfile.Record) error { return visit(r) })
+}
+
+// scanAsideAt also gives the offset of each blob's bytes.
+func (s *Salvager) scanAsideAt(path string, visit func(offset int64, r segfile.Record) error) error {
 	if !strings.HasSuffix(path, PackSuffix) {
-		return s.Segments.Comb(path, func(_ uint64, r segfile.Record) error { return visit(r) })
+		return s.Segments.Comb(path, func(at uint64, r segfile.Record) error { return visit(int64(at)+segfile.RecordHeadSize, r) })
 	}
 	file, err := s.Fuse.FS.Open(path)
 	if err != nil {
 		return s.Fuse.ReadFailed(err)
 	}
 	defer file.Close()
-	buffered := bufio.NewReaderSize(file, segfile.GatherBuffered)
+	whole := io.NewSectionReader(file, 0, math.MaxInt64)
+	buffered := bufio.NewReaderSize(whole, segfile.GatherBuffered)
 	for packed := tar.NewReader(buffered); ; {
 		entry, err := packed.Next()
 		var data []byte
@@ -173,7 +180,8 @@ func (s *Salvager) ScanAside(path string, visit func(segfile.Record) error) erro
 			return s.Fuse.ReadFailed(err)
 		default:
 			if r, intact := unpack(entry.Name, data); intact {
-				if err := visit(r); err != nil {
+				read, _ := whole.Seek(0, io.SeekCurrent)
+				if err := visit(read-int64(buffered.Buffered()+len(data)), r); err != nil {
 					return err
 				}
 			}

@@ -6,10 +6,16 @@
 //	later.go      leaving some of those until a cold disk is back
 //	unclaimed.go  saving the blobs that no entry describes
 //	adopt.go      giving those to their blocks, once the headers are here
+//	loose.go      serving those whose blocks cannot be placed
 //	expired.go    the blocks that must not get any
 package salvage
 
-import "github.com/barge-chain/barge/internal/storage/store/internal/parts"
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/barge-chain/barge/internal/storage/store/internal/parts"
+)
 
 // Salvager saves what it can of one store. Its methods need that store's lock for writing.
 type Salvager struct {
@@ -18,6 +24,9 @@ type Salvager struct {
 	mayHaveOnlyCopies func() bool
 	expired           expiredNote
 	hasLeftAny        bool // A rebuild has left something for later.
+
+	loose    sync.Map // from a [looseKey] to a [loosePlace]
+	hasLoose atomic.Bool
 }
 
 // New does not touch the disk.
