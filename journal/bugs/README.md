@@ -1136,3 +1136,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12901](a-restore-dropped-sound-attestations-for-an-older-file.md) | A restore dropped sound attestations for an older file | fixed |
 | [12902](a-late-proxys-stream-waits-for-a-silent-node.md) | A late proxy's stream waits for a silent node | open |
 | [12903](a-resumed-stream-skipped-a-readable-record.md) | A resumed stream skipped a readable record | fixed |
+| [12904](a-short-retention-refuses-a-slow-celestia-payload.md) | A short retention refuses a slow Celestia payload | open |
