@@ -41,6 +41,9 @@ func (ch *Charter) doubtAt(parent Anchor, at Time, credited time.Duration, hasBl
 	d := Doubt{parent.receiptDate().Add(credited), parent.Doubt.Left - credited}
 	if parent.Height > 0 && at.Sub(parent.Time) > believed {
 		d.Left = ch.tenth()
+		if ch.Version >= Version4 && parent.Doubt.Left == leastDoubt { // A blob would have had the parent's date, so only this leap is in doubt.
+			d.Date = parent.Time.Add(credited)
+		}
 	}
 	if ch.Version >= Version4 && d.Left <= leastDoubt {
 		if d.Left = 0; !hasBlobs && (parent.Height == 0 || parent.Doubt != Doubt{}) {

@@ -187,3 +187,16 @@ func TestOnlyABlockThatChangesTheRegistryCanEndAPause(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageOfAnIdleChainShortensReceiptsOnlyByItsOwnLength(t *testing.T) {
+	const day = 24 * time.Hour
+	s := newSchedule(chain.Steady, chaintest.Current)
+	s.tip = s.Anchor()
+	for _, step := range []time.Duration{30 * day, time.Second, 2 * day, time.Second} {
+		s.tip = s.Extend(s.tip, chain.Header{Time: s.tip.Time.Add(step)}).Anchor()
+	}
+	h := s.dated(s.tip.Time.Add(time.Second))
+	if got, want := s.Receipt(h, 0).ExpiresAt.Sub(h.Time), s.Retention.Duration-2*day+time.Second; got != want {
+		t.Errorf("the first receipt promises %s, not %s", got, want)
+	}
+}

@@ -10,7 +10,7 @@ The test shows that nothing expires, and fills no disk. `barge end-pause` ends i
 
 **Cause.** Blocks expire in order, and none may go before its receipts' date.
 
-**Fix.** A pause keeps receipts true, and a block without blobs has none. So from version 4 on, such a block never ends a doubt, and a first block without blobs begins one. Wrong clocks on an idle chain, as at its launch, then pause nothing, however long they last. This needs no new field.
+**Fix.** A pause keeps receipts true, and a block without blobs has none. So from version 4 on, such a block never ends a doubt, and a first block without blobs begins one. Wrong clocks on an idle chain, as at its launch, then pause nothing, however long they last, unless [a second leap](an-idle-chains-first-receipt-had-expired.md) follows. This needs no new field.
 
 **Cost.** A chain that is launched long after its genesis was written shows `doubt` in its headers until its first blob.
 
