@@ -1137,3 +1137,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12902](a-late-proxys-stream-waits-for-a-silent-node.md) | A late proxy's stream waits for a silent node | open |
 | [12903](a-resumed-stream-skipped-a-readable-record.md) | A resumed stream skipped a readable record | fixed |
 | [12904](a-short-retention-refuses-a-slow-celestia-payload.md) | A short retention refuses a slow Celestia payload | open |
+| [13110](an-idle-chains-first-receipt-had-expired.md) | An idle chain's first receipt had expired | fixed |
+| [13111](restored-signers-took-a-mere-draft.md) | Restored signers took a mere draft | fixed |
+| [13112](a-draft-in-force-locked-a-restored-validator-out.md) | A draft in force locked a restored validator out | fixed |

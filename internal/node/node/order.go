@@ -110,13 +110,16 @@ func refuseStaleOrder(h *home.Home, o forks.Order, s *store.Store, believedLag t
 
 // refuseDraft keeps a validator that has lost its home from beginning an era by a draft. Every quorum then has an honest member
 // that knows the charters and orders which the era must wait for: from the operator's notes, or because it has seen them.
-func refuseDraft(h *home.Home, o forks.Order, s *store.Store) error {
-	if !o.IsDraft || !h.MayValidate() || !h.MayHaveForgotten() {
+// A remote signer's note counts as the home's own, once the signer has shown it.
+func refuseDraft(h *home.Home, o forks.Order, s *store.Store, isSignerRestored bool) error {
+	if !o.IsDraft || !h.MayValidate() || !isSignerRestored && !h.MayHaveForgotten() {
 		return nil
 	}
 	if last, err := s.LastCommit(); err != nil || last != nil && last.Certificate.Era >= o.Era {
 		return err
 	}
-	return fmt.Errorf("order %d is only a draft, and this validator's home is restored or new, so neither may know of later validators that could go on beside its era. "+
-		"Finish it on the operator's machine with 'barge order --draft FILE --genesis FILE', even without the key, and copy the result to %s", o.Era, h.Dir.Path(home.OrderFile))
+	return fmt.Errorf("order %d is only a draft, and this validator's home or signer is restored or new, so neither may know of later validators that could go on beside its era. "+
+		"If the chain runs under that order already, write its draft with 'barge order --home %s --in-force --output draft.json'. If not, take the draft that you have. "+
+		"Finish it on the operator's machine with 'barge order --draft draft.json --genesis genesis.json --output order.json', even without the key, and copy the result to %s",
+		o.Era, h.Dir, h.Dir.Path(home.OrderFile))
 }

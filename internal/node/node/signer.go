@@ -101,6 +101,8 @@ type remoteVault struct {
 	voidMarks func() error
 	home      *home.Home
 	locks     *lockNoter
+	// checkRestored returns an error if the node must not go on with a signer that was restored.
+	checkRestored func() error
 }
 
 func (v remoteVault) Close() error {
@@ -120,6 +122,9 @@ func (v remoteVault) SignReadiness(g *chain.Genesis, r chain.Readiness) (chain.R
 // on this machine has by then taken over the one that an earlier release kept under the node's name.
 func (v remoteVault) Open(charter *chain.Charter, member int, order chain.Order) (*signer.Signer, signer.Start, error) {
 	s, start, err := v.Remote.Open(charter, member, order)
+	if err == nil && start.RestoredSince > 0 {
+		err = v.checkRestored()
+	}
 	if err == nil && s.Mute() == nil {
 		err = v.voidMarks()
 	}
@@ -140,7 +145,8 @@ func (n *node) openVault(ctx context.Context, disk vfs.FS) (vault, error) {
 		return nil, err
 	}
 	locks := newLockNoter(n.signer, h.Dir, n.log)
-	return remoteVault{signer.NewRemote(locks, n.lastCommit), n.signer, sync.OnceValue(h.VoidNodeMarks), h, locks}, nil
+	checkRestored := func() error { return refuseDraft(h, n.order, n.store, true) }
+	return remoteVault{signer.NewRemote(locks, n.lastCommit), n.signer, sync.OnceValue(h.VoidNodeMarks), h, locks, checkRestored}, nil
 }
 
 func (n *node) lastCommit() *chain.Proof {
