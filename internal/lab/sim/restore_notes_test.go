@@ -292,6 +292,20 @@ func TestRestoredValidatorsDoNotGoOnBesideAWitnessThatHasMissedBlocks(t *testing
 	})
 }
 
+// One start on the new machine has left a blank signing record, so barge restore writes the note of a lost store.
+func TestABlankRecordBeforeTheRestoreAllowsNoRecovery(t *testing.T) {
+	t.Parallel()
+	stage(t, plain(1, 4, 1), func(w *world) {
+		if err := restoreBesideALaggard(w, func(n *node) {
+			w.restoreByCommand(n, n.backup)
+			check(restoreNoteOn(n.disk).Write(restorenote.Note{Since: w.nextEra(), StoreOnly: true}))
+		}); err != nil {
+			w.fail("%v", err)
+		}
+		w.expectARefusalBesideWitnesses(w.nodes[:3], w.nodes[4])
+	})
+}
+
 func (w *world) expectARefusalBesideWitnesses(restored []*node, away ...*node) {
 	for range 5 {
 		w.goOnAtAnyCost(away...)

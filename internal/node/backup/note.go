@@ -24,8 +24,8 @@ func (r *restorer) leaveNote(b *Backup) error {
 	}
 	copies, note := h.RestoreNote(), restorenote.Note{Since: max(home.PresentEra(), b.Era+1), StoreOnly: hasRecord}
 	copies.FS = r.fs
-	if earlier, _ := copies.Read(note.Since); hasRecord && earlier.Since > 0 && !earlier.StoreOnly { // It says more, and stays.
-		return nil
+	if earlier, _ := copies.Read(note.Since); hasRecord && earlier.Since > 0 && !earlier.StoreOnly { // The record is itself a lost one.
+		note = restorenote.Note{Since: earlier.Since}
 	}
 	return copies.Write(note)
 }

@@ -281,6 +281,22 @@ func TestARestoreGivesANodeWithASignerNoVotingKey(t *testing.T) {
 	}
 }
 
+func TestARestoreBesideALostRecordMakesTheNoteItsOwn(t *testing.T) {
+	t.Parallel()
+	n, _ := lostNode(t, 1)
+	copies := n.home.RestoreNote()
+	copies.FS = n.disk
+	n.must(copies.Write(restorenote.Note{Since: 7, Found: true}))
+	file, err := durable.Replace(n.disk, n.home.SigningLogs()[1], nil)
+	n.must(err)
+	n.must(file.Close())
+	_, err = n.tryRestore(n.disk, backups)
+	n.must(err)
+	if note, err := copies.Read(0); err != nil || note != (restorenote.Note{Since: 7}) {
+		t.Errorf("the note is %+v: %v", note, err)
+	}
+}
+
 func TestARestoreLeavesANoteUnlessTheStoreOrTheSigningRecordHasSurvived(t *testing.T) {
 	t.Parallel()
 	for _, survivor := range []string{"", "store", "record"} {
