@@ -32,19 +32,20 @@ We also first held a recovery back whenever any answer knew of more. Three valid
 - A quorum of one that was restored needs an order.
 - A clock that is wrong at the restore moves the note's date. If it is ahead, no order ends the note until that date. If it is behind the last order, that order ends it.
 
-## No recovery after barge restore
+## Recovery after barge restore
 
-Both ways in which such a wait ends could still fork. Take A, B and C, restored, and D, which went down when their backups were made. A follower that joined later has seven more blocks, and is cut off. Every validator answers, no follower is remembered, and D has no note, so a recovery replaced those blocks. A witness [may have missed the last blocks](bugs/a-witness-that-missed-the-last-blocks-lets-restored-validators-go-on.md), and a proved third [may be a liar and a laggard](bugs/one-restored-machine-beside-a-liar-forks-the-chain.md). A block can be hidden whenever the restored, the absent and f liars make a quorum. So it is safe to go on only if the validators that answer, and were not restored, are a quorum. But those need no recovery.
+Both ways in which such a wait ends could still fork. Take A, B and C, restored, and D, which went down when their backups were made. A follower that joined later has seven more blocks, and is cut off. Every validator answers, no follower is remembered, and D has no note, so a recovery replaced those blocks. A witness [may have missed the last blocks](bugs/a-witness-that-missed-the-last-blocks-lets-restored-validators-go-on.md), and a proved third [may be a liar and a laggard](bugs/one-restored-machine-beside-a-liar-forks-the-chain.md). A block can be hidden whenever the restored, the absent and f liars make a quorum. So it is safe against every liar only if the validators that answer, and were not restored, are a quorum. But those need no recovery.
 
 | Option | Result |
 |---|---|
 | A witness must have run without a break since its last block | It may have been cut off |
 | All remembered followers must answer | One may have joined later, and among 400 one is always down |
-| An order if the restored are a quorum, and no `--lost` | Leaves two restored validators of four beside a liar and a laggard |
 | An order after every lost record that the quorum needs | Safe, but ends `barge recover`, which is released and promised |
-| **No recovery with the note of `barge restore`** | Chosen. It needs no message, since each validator goes by its own note |
+| No recovery with the note of `barge restore` | Chosen at first. The order that it forces [lost a receipt](bugs/two-restores-forced-an-order-that-lost-a-receipt.md) after two restores of four |
+| A recovery once a third of the power answers with intact records | With `--lost`, one liar hides the blocks of one restored validator. The model checker also finds a second signature after 330 states |
+| **That, with no `--lost`, and only a proved third ends the wait** | Chosen. It leaves two restored validators of four beside a liar and a laggard |
 
-Such a validator also takes its blank record for a lost one, whether or not a peer remembers a vote. `voter/backup.go` has the rule. The model checker restores three validators that have precommitted, lets all four answer, and runs both commands. It finds no fault in 2,792 states, and without the rule a second signature after 334.
+Such a validator also takes its blank record for a lost one, whether or not a peer remembers a vote. `voter/backup.go` has the rule. The model checker restores three validators that have precommitted, lets all four answer, and runs both commands. It finds no fault, and without the rule a second signature after 334 states. With two restored, two rounds and `-more 1`, it finds none in about 890,000.
 
 We first kept the kind of a note in one of its fields. Two storms then flipped a byte in the only copy of a found one, which passed for that of `barge restore`, and the chain waited for an order. So an empty file beside the note now says that the node has found the loss itself.
 

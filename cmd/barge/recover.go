@@ -32,10 +32,10 @@ func recoverCommand() *cobra.Command {
 heights, and needs no help while the others hold a quorum. If they do not, the
 chain stalls and 'barge status' says so. Recover is the way out. It waits for the
 answer of every other validator, except those that --lost names, and refuses a
-record that is intact. It also refuses after 'barge restore', and if so many
-records were lost that a node which is absent may have later blocks. That takes
-an order: see 'Restoring many validators' in docs/recovery.md. If the validator
-has a signer, run it on that one's home first.
+record that is intact. It also refuses if so many records were lost that a node
+which is absent may have later blocks. That takes an order: see 'Restoring many
+validators' in docs/recovery.md. After 'barge restore' it leaves nobody out. If
+the validator has a signer, run it on that one's home first.
 
 It works on a running node, or on one that is started within ten minutes.
 If the node runs and the order has

@@ -1140,3 +1140,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13110](an-idle-chains-first-receipt-had-expired.md) | An idle chain's first receipt had expired | fixed |
 | [13111](restored-signers-took-a-mere-draft.md) | Restored signers took a mere draft | fixed |
 | [13112](a-draft-in-force-locked-a-restored-validator-out.md) | A draft in force locked a restored validator out | fixed |
+| [13100](two-restores-forced-an-order-that-lost-a-receipt.md) | Two restores forced an order that lost a receipt | fixed |
+| [13101](a-start-before-the-restore-let-validators-recover.md) | A start before the restore let validators recover | fixed |

@@ -146,6 +146,16 @@ func TestValidatorsFromBackupsSignNothingAgainBesideAWitness(t *testing.T) {
 	}
 }
 
+// Two that have precommitted a block are restored, and may recover. Nobody remembers their votes, and any of those may still arrive.
+func TestTwoValidatorsFromBackupsRecoverWithoutAFork(t *testing.T) {
+	c := withRestores(1+*more, Restore{0, Nobody}, Restore{1, Nobody})
+	c.Resumes, c.Recovers, c.HasNotes, c.FromBackup = true, true, true, true
+	r := Check(c)
+	if t.Logf("%d states", r.States); r.Failure != "" {
+		t.Error(r.Failure)
+	}
+}
+
 // The search tries only small batches. Here validators get any mixture of what has been sent and what the liar
 // could sign, as one that forgets nothing would hold it, and must do nothing that the search has not found.
 func TestLargerBatchesCauseNothingNew(t *testing.T) {

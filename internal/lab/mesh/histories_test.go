@@ -140,3 +140,24 @@ func recoverBesideALiar(t *testing.T, bug testing.TB, note restorenote.Note) {
 		}
 	}
 }
+
+// Validator 3 lies that it is where 1 is, which was down. It has made the later blocks with the two that are restored, and all four answer.
+func TestTwoRecoveriesBesideALiarReplaceNoBlock(t *testing.T) {
+	bug, w := known.Open(t, 5003, "forks"), running(t)
+	w.stop(1)
+	past := w.backup(3)
+	w.await("later blocks", func() bool { return w.tip(0) >= 7 })
+	first, err := w.machines[0].store.Header(6)
+	w.must(err)
+	w.restoreByCommand(0, 2)
+	w.restoreWithMemory(3, past)
+	w.start(0, 1, 2)
+	w.connect(everybody...)
+	w.run(10 * time.Second)
+	if w.recover(2); w.until(time.Minute, func() bool { return w.tip(1) >= 6 }) {
+		second, err := w.machines[1].store.Header(6)
+		if w.must(err); first.Hash() != second.Hash() {
+			bug.Error("the chain forks")
+		}
+	}
+}

@@ -111,7 +111,7 @@ func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience 
 	} else if wait := n.Status().Wait; wait != nil && wait.Restored {
 		return "too many validators were restored, and no recovery gives up the blocks that an absent node may have: " + reason
 	} else if n.askOperator(ctx, (*validator.Operator).NeedsOthers) {
-		return "after barge restore it cannot know which blocks its forgotten votes have decided, and no recovery gives those up: " + reason
+		return "after barge restore it recovers only if every validator answers, and those with intact records hold a third of the power and are no quorum: " + reason
 	} else if n.askOperator(ctx, (*validator.Operator).IsBeyondRecovery) {
 		return "it knows that the chain went further than any peer shows, and no recovery gives that up: " + reason + ". " + givingUp
 	}

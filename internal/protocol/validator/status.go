@@ -63,7 +63,7 @@ func (v *Validator) Status(stalled bool) Status {
 		s.Reasons = append(s.Reasons, "not voting until a quorum has confirmed this validator's signing record")
 	case stalled && v.voter.Handshake().NeedsOthers() && v.voter.Handshake().Unwitnessed() == nil:
 		s.Reasons = append(s.Reasons, "this validator's home was restored and its signing record was lost, so it signs nothing until the others have made blocks without it; "+
-			"start them and every node that may have later blocks, and if the quorum still needs it, see 'Giving up blocks' in docs/recovery.md")
+			"start or restore every validator, start every node that may have later blocks, and if the quorum still needs it, see 'Giving up blocks' in docs/recovery.md")
 	case unheard != nil && !hasLost && v.voter.Handshake().Unwitnessed() == nil && (stalled || !s.Voting):
 		names := strings.Join(v.env.Charter.Names(unheard), ",")
 		s.Reasons = append(s.Reasons, fmt.Sprintf("its recovery waits for the answers of %s: start them, or if they are lost for good, run barge recover --lost %[1]s", names))

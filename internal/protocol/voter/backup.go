@@ -1,9 +1,18 @@
 package voter
 
-// backup holds back a validator that barge restore has put back. It has forgotten its votes, and with a liar, or with others like it,
-// those may have decided blocks that only an absent node has. No answer rules that out: a witness that was down or cut off looks just
-// like one that was there until the end. So it never recovers, and votes again only once the others have moved the chain, or in a new era.
-type backup struct{ isRestored bool }
+import (
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// backup holds back a validator that barge restore has put back. It has forgotten its votes, and with others like it those may have decided
+// blocks that only an absent node has. A witness that was down or cut off looks just like one that was there until the end.
+// So it recovers only once every validator has answered, and those with intact records include a signer of every certificate.
+// Otherwise it votes again only once the others have moved the chain, or in a new era.
+type backup struct {
+	isRestored bool
+	intact     chain.Set // the validators whose latest answers show neither a note nor a lost record
+}
 
 // begin takes a blank record for a lost one, since no peer may remember a vote that would show it.
 func (b backup) begin(s *seat, h *handshake) {
@@ -12,10 +21,46 @@ func (b backup) begin(s *seat, h *handshake) {
 	}
 }
 
-// needsOthers reports whether the validator sits out for that reason. An echo shows that the chain has moved.
-func (b backup) needsOthers(s *seat, h *handshake) bool {
-	return b.isRestored && !h.echoed && (h.isLost(s) || s.isFloored())
+func (b *backup) hear(from int, answer *wire.RecoveryResponse) {
+	if b.isRestored {
+		include(&b.intact, from, !answer.Restored && !answer.Forgetful && !answer.Unsure)
+	}
 }
 
-// NeedsOthers reports whether the validator was restored from a backup, and sits out until the others make blocks without it or an order is made.
+// needsOthers reports whether the validator sits out, and no recovery helps it. An echo shows that the chain has moved.
+func (b backup) needsOthers(s *seat, h *handshake) bool {
+	if !b.isRestored || h.echoed {
+		return false
+	} else if h.isLost(s) || s.isFloored() {
+		// Nobody is excused, since a single liar could otherwise hide the blocks of those that are left out.
+		return !h.wait.isOn() || !b.isNeededByAThird(s) || everybodyBut(s.charter.Validators, h.answered, nil) != nil
+	}
+	return h.wait.isOn() && b.hasRecovered(s) && !s.charter.IncludesHonest(s.charter.Power(b.intact))
+}
+
+// awaitsRecovery reports whether the validator sits out, and the intact third may need it to recover.
+func (b backup) awaitsRecovery(s *seat, h *handshake) bool {
+	return b.isRestored && !h.echoed && s.isFloored() && b.isNeededByAThird(s)
+}
+
+// needsVouchers reports whether only a proved third can end the wait. A recovery then lets the validator pass, and no more.
+// It votes once that third has left the rounds in which a forgotten vote could still decide a block.
+//
+// At a launch every record is blank, and looks lost until a quorum has answered its owner. So there the notes alone say whom to wait for.
+func (b backup) needsVouchers(s *seat, h *handshake) bool {
+	return b.isRestored && (b.isNeededByAThird(s) || b.hasRecovered(s) || s.current.Height() == 1 && isAThirdButNoQuorum(s.charter, h.wait.witnesses.powerWithoutNotes(s)))
+}
+
+// isNeededByAThird reports whether those with intact records share a member with every quorum, and are no quorum themselves.
+func (b backup) isNeededByAThird(s *seat) bool {
+	return isAThirdButNoQuorum(s.charter, s.charter.Power(b.intact))
+}
+
+func isAThirdButNoQuorum(charter *chain.Charter, power uint64) bool {
+	return charter.IncludesHonest(power) && !charter.IsQuorum(power)
+}
+
+func (backup) hasRecovered(s *seat) bool { return s.signer.Loss().Recovered >= s.current.Height() }
+
+// NeedsOthers reports whether the validator was restored from a backup, and by the answers so far only the others or an order can move the chain.
 func (v *Handshake) NeedsOthers() bool { return v.backup.needsOthers(&v.seat, &v.handshake) }

@@ -228,11 +228,16 @@ func (h *handshake) lacksAnswers(s *seat) bool {
 		return false
 	case h.lack(s) != Lack{} || u.isAlone || len(u.contacts) > 0:
 		return true
-	case u.unsteady(s) == nil && u.followers.needed() == 0 && u.lackOfWitnesses(s, h) == nil:
+	case u.hasHeardAll(s, h) && !s.backup.needsVouchers(s, h):
 		return false
 	}
 	_, found := u.firstNewRound(s)
 	return !found
+}
+
+// hasHeardAll reports whether nothing is left that another node's answer or the operator's word could add to the wait.
+func (u *wait) hasHeardAll(s *seat, h *handshake) bool {
+	return h.lack(s) == Lack{} && !u.isAlone && len(u.contacts) == 0 && u.unsteady(s) == nil && u.followers.needed() == 0 && u.lackOfWitnesses(s, h) == nil
 }
 
 // repeatedQuestion returns what a wait asks a validator. One that has answered before need not send the same certificates again.
@@ -267,6 +272,9 @@ func (v *Voter) endWait(w World) (bool, error) {
 		s.emit(AskAgain{})
 	}
 	if !h.wait.isOn() || h.purpose != settled || h.isLost(s) || h.lacksAnswers(s) || !w.IsCurrent() || h.tip >= s.current.Height() || len(v.early) > 0 {
+		return false, nil
+	}
+	if s.backup.awaitsRecovery(s, h) { // The floor would refuse the pass below, and a recovery would then sign in those rounds.
 		return false, nil
 	}
 	var polkas []chain.Polka
@@ -343,7 +351,7 @@ type Waiting struct {
 // Waiting returns what a validator waits for, or nil. One that lacks even a quorum's answers, or is catching up, cannot tell yet.
 func (v *Handshake) Waiting() *Waiting {
 	h, height := &v.handshake, v.current.Height()
-	if !h.confirmed(&v.seat) || h.tip >= height || !h.lacksAnswers(&v.seat) {
+	if !h.confirmed(&v.seat) || h.tip >= height || !h.lacksAnswers(&v.seat) || h.wait.hasHeardAll(&v.seat, h) {
 		return nil
 	}
 	u := &h.wait
