@@ -58,7 +58,8 @@ It uploads two thirds of the chain. In the simulator it also sent 0.2 to 0.45 co
 | Step | Slices sent, in copies |
 |---|---|
 | It names a slice to its neighbours only 250 ms later, if they still lack it | 0.00 at 30 MB/s, and 0.1 to 0.3 at 60. Among 520 nodes 42 MB/s, since its neighbours were later than that |
-| It names none, and leaves sync by rows to others. **Kept** | 0.00 |
+| It names none, and leaves sync by rows to others | 0.00. But a follower whose only way to the chain led through it stopped |
+| It serves those whose gateway or upstream it is, and tells its own gateways to seed to others. **Kept** | |
 
 It also takes a slice from its own pool once it has the row's table, so it downloads 0.4 to 0.6 of the chain in place of all. Both apply from 4 MiB/s of its clients' posts.
 
@@ -66,6 +67,9 @@ It also takes a slice from its own pool once it has the row's table, so it downl
 
 A follower asked each neighbour for one slice at a time until it was two heights behind. On busy machines that did not carry the load, so the median follower stayed about a height behind. It now asks for four once it lacks 16 slices.
 In the simulator, among 13 and 40, two at a time lowered the p99 lag from 245 to 171 ms.
+
+That and the uploader's second row were timed together over real TCP, with 10 validators and 25 followers at a quarter of 52 MB/s. The median follower was 0.29, 0.18 and 0.10 s behind the validators before, and 0.26, 0.08 and 0.19 after, so no gain showed. Nine tenths had the block 1.2, 1.0 and 1.1 s after the seal before, and **2.1, 1.2 and 1.9 after.**
+The likely cause is that in a region of five followers a fifth of the first showings went to the uploader, and no further. Hence its last row, which was not timed.
 
 With that backlog it also gathers its claims for 10 ms. With 8 ms and no condition, a follower in the simulator got 4.4 messages a slice in place of 6.5, and was no later.
 

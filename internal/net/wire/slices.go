@@ -57,7 +57,7 @@ type (
 		From Role
 		// Starved says that the sender's neighbours do not bring it slices, or that it has none.
 		Starved bool
-		// Full says that the sender has no room for the receiver, which has taken it for a neighbour.
+		// Full says that the sender has no room for the receiver, which has taken it for a neighbour. To a gateway it says that the sender passes no slice on.
 		Full bool
 	}
 

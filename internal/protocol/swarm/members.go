@@ -29,6 +29,7 @@ type member struct {
 	toldAt       time.Time
 	usefulAt     time.Time // when it became a neighbour, or last brought a slice
 	isUseless    bool
+	isFed        bool // This node has been its upstream.
 
 	supplier
 	client
@@ -44,6 +45,11 @@ func (m *member) isGateway() bool { return m.ours.From == wire.Gateway && !m.isN
 
 // isClient reports whether this node is the member's gateway.
 func (m *member) isClient() bool { return m.theirs.From == wire.Gateway && !m.isNeighbour() }
+
+// hasOthers reports whether a member is a neighbour that does not rely on this node as its gateway or upstream.
+func (*members) hasOthers(m *member) bool {
+	return m.isNeighbour() && m.theirs.From != wire.Gateway && !m.isFed
+}
 
 // needs reports whether the member says that it is near enough to a row's height, and below it.
 func (m *member) needs(r *row) bool {
@@ -115,7 +121,7 @@ func (ms *members) remove(m *member) {
 }
 
 // keep tells the peers what this follower takes them for, and returns those whose role is new.
-func (ms *members) keep(gateways, neighbours []chain.PublicKey, isStarved bool) (changed []*member) {
+func (ms *members) keep(gateways, neighbours []chain.PublicKey, isStarved, isUploading bool) (changed []*member) {
 	for _, keys := range [][]chain.PublicKey{gateways, neighbours} {
 		for _, key := range keys {
 			if p := ms.table.Get(key); p != nil {
@@ -127,7 +133,7 @@ func (ms *members) keep(gateways, neighbours []chain.PublicKey, isStarved bool) 
 	for _, m := range ms.all {
 		var pull wire.Pull
 		if slices.Contains(gateways, m.Key) {
-			pull = wire.Pull{From: wire.Gateway, Starved: isStarved}
+			pull = wire.Pull{From: wire.Gateway, Starved: isStarved, Full: isUploading && m.IsValidator()}
 		} else if slices.Contains(neighbours, m.Key) && !m.IsValidator() {
 			pull.From = wire.Neighbour
 		}
@@ -188,7 +194,7 @@ func (ms *members) takeUseless() (keys []chain.PublicKey) {
 
 func (ms *members) note(r *row, held wire.Slices, isBusy bool) {
 	for _, m := range ms.all {
-		if !isBusy || !m.isNeighbour() {
+		if !isBusy || !ms.hasOthers(m) {
 			m.note(r, held)
 		}
 	}

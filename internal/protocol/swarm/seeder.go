@@ -106,7 +106,7 @@ func (sd *seeder) wait(s *seed) time.Duration {
 // confirmed times the slices that a follower was the last to be shown. Quick answers weigh more, so that slow followers do not set the pace.
 func (sd *seeder) confirmed(m *member, r *row, held wire.Slices) {
 	for i := range r.seeds {
-		if s := &r.seeds[i]; held.Has(i) && m.audience() == nearby {
+		if s := &r.seeds[i]; held.Has(i) && m.audience() == nearby && !m.theirs.Full {
 			if s.holders++; s.holders == witnesses {
 				sd.noteSpreading(r)
 			}
@@ -247,9 +247,9 @@ func (sd *seeder) showNext(s *seed, a audience, clients []*member) bool {
 	to, now, holders := &s.to[a], sd.env.Now(), 0
 	var lacking []*member
 	for _, m := range clients {
-		if m.claims.of(s.row.ref).Has(s.index) {
+		if isHeld := m.claims.of(s.row.ref).Has(s.index); isHeld && !m.theirs.Full {
 			holders++
-		} else if m.needs(s.row) && !slices.Contains(to.shown, m) {
+		} else if !isHeld && m.needs(s.row) && !slices.Contains(to.shown, m) {
 			lacking = append(lacking, m)
 		}
 	}
@@ -265,7 +265,9 @@ func (sd *seeder) showNext(s *seed, a audience, clients []*member) bool {
 		return false
 	}
 	isSlow := func(m *member) bool { return a == nearby && (now.Before(m.slowUntil) || m.Height()+3 < s.row.height) }
-	m := slices.MinFunc(lacking, func(a, b *member) int { return cmp.Or(falseFirst(isSlow(a), isSlow(b)), a.shownAt.Compare(b.shownAt)) })
+	m := slices.MinFunc(lacking, func(a, b *member) int {
+		return cmp.Or(falseFirst(a.theirs.Full, b.theirs.Full), falseFirst(isSlow(a), isSlow(b)), a.shownAt.Compare(b.shownAt))
+	})
 	wait := sd.wait(s)
 	if !m.Near() {
 		wait += 2 * timing.Crossing

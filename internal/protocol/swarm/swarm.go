@@ -164,7 +164,7 @@ func (s *Swarm) gained(r *row, gained wire.Slices) {
 
 // Keep tells a follower's swarm whom to pull from. It returns the neighbours that should be replaced.
 func (s *Swarm) Keep(gateways, neighbours []chain.PublicKey) (useless []chain.PublicKey) {
-	for _, m := range s.members.keep(gateways, neighbours, s.fallback.isStarved(s.env.Now())) {
+	for _, m := range s.members.keep(gateways, neighbours, s.fallback.isStarved(s.env.Now()), s.IsUploading()) {
 		s.greet(m)
 	}
 	return s.members.takeUseless()
@@ -174,7 +174,7 @@ func (s *Swarm) Keep(gateways, neighbours []chain.PublicKey) (useless []chain.Pu
 func (s *Swarm) greet(m *member) {
 	m.news = nil
 	for _, r := range s.kept {
-		if !m.isNeighbour() || !s.IsUploading() {
+		if !s.members.hasOthers(m) || !s.IsUploading() {
 			m.note(r, r.have)
 		}
 	}

@@ -26,8 +26,21 @@ func (u *uploader) isBusy(now time.Time) bool {
 	return u.bytes.At(now, busyHalfLife)*math.Ln2 >= busyFrom*busyHalfLife.Seconds()
 }
 
-// IsUploading reports whether a follower is busy. It then names no slice to its neighbours, which are starved and find others if it was their only source.
+// IsUploading reports whether a follower is busy. It then serves only those that have no other source, and its gateways seed to others.
 func (s *Swarm) IsUploading() bool { return !s.env.IsValidator() && s.uploader.isBusy(s.env.Now()) }
+
+// NoteFed tells a follower whose upstream it is. That holds for the session, since one that lags leaves its upstream although it has no other.
+func (s *Swarm) NoteFed(feeds func(chain.PublicKey) bool) {
+	for _, m := range s.members.all {
+		m.isFed = m.isFed || feeds(m.Key)
+	}
+}
+
+// LeavesToOthers reports whether a busy follower should not serve a peer's sync.
+func (s *Swarm) LeavesToOthers(key chain.PublicKey) bool {
+	m := s.members.get(key)
+	return m != nil && s.members.hasOthers(m) && s.IsUploading()
+}
 
 // NotePost is told of each client's post.
 func (s *Swarm) NotePost(posted []chain.Blob) {
