@@ -1142,3 +1142,5 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13112](a-draft-in-force-locked-a-restored-validator-out.md) | A draft in force locked a restored validator out | fixed |
 | [13100](two-restores-forced-an-order-that-lost-a-receipt.md) | Two restores forced an order that lost a receipt | fixed |
 | [13101](a-start-before-the-restore-let-validators-recover.md) | A start before the restore let validators recover | fixed |
+| [12905](slow-links-outlast-the-calm-with-a-long-past.md) | On slow links a long past outlasts the calm | open |
+| [12906](a-lone-validator-dated-a-block-ahead.md) | A lone validator dated a block 1.6 s ahead | open |

@@ -1,0 +1,25 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/barge-chain/barge/internal/known"
+)
+
+// A seed takes another path once the code changes, so these may stop showing their bugs.
+
+func TestNodesOnSlowLinksFetchALongPastWithinTheCalm(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	known.Sometimes(t, 12905, "and the goal is").Check(Run(280436898, nil).Err)
+}
+
+func TestALoneValidatorWhoseDiskRecoversDatesNoBlockAhead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("its seed needs the unshifted streams")
+	}
+	t.Parallel()
+	known.Sometimes(t, 12906, "into the future").Check(Run(280436025, nil).Err)
+}
