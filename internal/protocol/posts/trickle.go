@@ -16,10 +16,10 @@ const trickledPart, trickledOffers = 8, 4096
 //
 // Small posts travel in their offers, from three gateways each. If all ingress validators offered all that they have, each coming
 // proposer would be sent the whole backlog three times, for a block that takes a small part of it.
-// Fresh posts always go, so only the backlog waits for this.
-func trickle(charter *chain.Charter, posts []pool.Ranked) []pool.Ranked {
+// Fresh posts always go, so only the backlog waits for this. While blocks have room all go, since no such block may pass a post over.
+func trickle(charter *chain.Charter, shares *order.Shares, posts []pool.Ranked) []pool.Ranked {
 	least := trickledOffers / len(charter.Validators)
-	if !order.SealsAtOnce(charter) || len(posts) <= least {
+	if !order.SealsAtOnce(charter) || !shares.HasBacklog() || len(posts) <= least {
 		return posts
 	}
 	isStale := func(r pool.Ranked) bool {

@@ -9,10 +9,14 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
 
-// Among 40 validators each may offer 102 stale posts.
+// Among 40 validators each may offer 102 stale posts, and all of them while blocks have room.
 func TestATurnIsOfferedAPartOfTheStaleSmallPostsAndAllFreshOnes(t *testing.T) {
-	for _, c := range []struct{ stale, fresh, want int }{{0, 300, 300}, {100, 0, 100}, {300, 20, 122}, {1200, 0, 150}} {
+	for _, c := range []struct {
+		stale, fresh, want int
+		hasRoom            bool
+	}{{0, 300, 300, false}, {100, 0, 100, false}, {300, 20, 122, false}, {1200, 0, 150, false}, {300, 20, 320, true}} {
 		n := newWideNode(t, wideIngress)
+		n.commit(300*ms, "other", n.fullBlobs(map[bool]int{false: 60}[c.hasRoom])...)
 		for i := range c.stale + c.fresh {
 			request := pool.Request{Namespace: "a", Blobs: n.newBlobs(1)}
 			if i < c.stale {
@@ -24,7 +28,7 @@ func TestATurnIsOfferedAPartOfTheStaleSmallPostsAndAllFreshOnes(t *testing.T) {
 		got := 0
 		offers, to := blobstest.Take[*wire.Offer](n.Node)
 		for i, m := range offers {
-			if to[i] == wideProposer(2) {
+			if to[i] == wideProposer(3) {
 				got += len(m.Posts)
 			}
 		}
