@@ -1,13 +1,15 @@
 # Open bugs that have no test yet
 
-A model that tested `f9313310` saw these among 120 validators and 400 followers, on 220 machines with four cores each. The nodes had real TCP in five emulated regions, 1 Gbit/s each, registered shares and a retention of 30 s. The hosts withheld 7 to 10% of most machines' processor time, and up to 63% of the worst.
-
-Each job was run once, with the scripts of `bench/machines` and `--traffic harbor --warmup 5s`. The records show no wrong answer, fork or crash, and every recorded post was saved. None has been shown at a smaller size.
+These have shown only among 120 validators and 400 followers. [capacity.md](capacity.md) has the runs.
 
 ## 11104. The backlog of an outage outlasts its target
 
-**How it showed.** With `--cut us-east,us-west --outage 30s --outage-at 5s`, the first block came 1.3 s after the heal. But from 35 to 65 s after it, payloads still waited 16 s in the mean and 21.9 s at worst, where the target is 2 s.
+**How it showed.** At `f9313310`, from 35 to 65 s after an outage of 30 s, payloads still waited 16 s in the mean and 21.9 s at worst. The target is 2 s.
 
-**Cause.** That is what a capacity of about 45 MB/s gives under a load of 30. A link carries 114 MB/s of blobs. At the limit, validators send 1.86 bytes for each byte of the chain, and use two thirds of their links. For the rest they probably [wait for one dealer](where-the-time-goes.md), which these runs did not measure.
+**Cause.** The chain carried about 45 MB/s under a load of 30.
 
-**Next.** It needs more capacity. At that ratio a link ends at 61 MB/s.
+**What is left.** `d5860500` drains at 54 MB/s. From 35 s after the heal, payloads waited 1.5 s in the mean and 3.3 s at worst, in one run.
+
+## What is left of 11103
+
+At 60 MB/s for three minutes, 42 of 115,920 posts waited over 12 s, and the slowest 33 s. The slowest got 503 about 20 times, at followers whose machine had lost 48% of its processor time. Those were 30 s behind, which was the whole retention. It is not traced beyond [that bug's fix](bugs/posts-at-lagging-followers-waited-up-to-82-s.md).

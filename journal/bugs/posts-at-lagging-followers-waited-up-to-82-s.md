@@ -15,4 +15,4 @@ A later run showed it: at one follower a batch was saved while the tip was 9 s o
 
 **Cost.** One more round trip for such a client.
 
-**Wrong guesses.** The fix of 10906 and 10907 was taken for the whole cure. The next run among 520 nodes still had eight batches that were refused until its end.
+**Wrong guesses.** The fix of 10906 and 10907 was taken for the whole cure. The next run among 520 nodes still had eight batches that were refused until its end. After this fix every post was saved, but [some still waited 33 s](../untested-bugs.md#what-is-left-of-11103).

@@ -23,3 +23,11 @@ func TestALoneValidatorWhoseDiskRecoversDatesNoBlockAhead(t *testing.T) {
 	t.Parallel()
 	known.Sometimes(t, 12906, "into the future").Check(Run(280436025, nil).Err)
 }
+
+func TestAHeightOnATimelyNetworkTakesThreeHonestRoundsAtMost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("its seed needs the unshifted streams")
+	}
+	t.Parallel()
+	known.Sometimes(t, 12908, "of honest proposers on a timely network").Check(Run(272541986, nil).Err)
+}
