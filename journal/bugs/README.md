@@ -1146,3 +1146,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12906](a-lone-validator-dated-a-block-ahead.md) | A lone validator dated a block 1.6 s ahead | open |
 | [12907](empty-blocks-passed-over-an-outages-small-posts.md) | Nearly empty blocks passed over an outage's small posts | fixed |
 | [12908](a-height-took-a-fourth-honest-round.md) | A height took a fourth honest round | open |
+| [12909](a-backup-missed-attestations-that-can-be-signed-again.md) | A backup missed attestations that can be signed again | fixed |

@@ -25,8 +25,9 @@ func lastToGive(backups []*Backup, era chain.Era, name string) *Backup {
 
 // goneAttestations is what the earlier backups have of those, and the node does not.
 type goneAttestations struct {
-	era     chain.Era
-	heights map[string][]uint64 // by file; none for a file that has no slots
+	era      chain.Era
+	heights  map[string][]uint64 // by file; none for a file that has no slots
+	isAbsent map[string]bool     // the whole file
 }
 
 // findGoneAttestations must come before the copy of the store. Whatever the node has pruned is then outside that copy's window.
@@ -35,7 +36,7 @@ func (d *draft) findGoneAttestations(folder string, earlier []*Backup) (gone gon
 	if last == nil {
 		return gone
 	}
-	gone = goneAttestations{last.Store.Era, map[string][]uint64{}}
+	gone = goneAttestations{last.Store.Era, map[string][]uint64{}, map[string]bool{}}
 	slots := attestdir.NewSlots(d.fs, folder)
 	for _, name := range slices.Concat(slices.Collect(maps.Keys(d.earlier)), last.Missing) {
 		if path.Dir(name) != attestations {
@@ -47,16 +48,20 @@ func (d *draft) findGoneAttestations(folder string, earlier []*Backup) (gone gon
 			continue
 		}
 		if heights, isLacking := slots.Lacks(attestdir.NewSlots(d.fs, d.fs.PathJoin(b.Dir, attestations)), path.Base(name)); isLacking {
-			gone.heights[name] = heights
+			gone.heights[name], gone.isAbsent[name] = heights, err != nil
 		}
 	}
 	return gone
 }
 
 // auditAttestations counts as missing the copies that are damaged, and the files that lack attestations from a height on.
-func (d *draft) auditAttestations(gone goneAttestations, held *store.Holdings, from uint64) error {
+// A single slot counts only if its signers have retired. Any other is signed again when a client asks, so a node need not have it.
+func (d *draft) auditAttestations(g *chain.Genesis, gone goneAttestations, held *store.Holdings, from uint64) error {
 	for name, heights := range gone.heights {
-		if held.Era == gone.era && (heights == nil || slices.ContainsFunc(heights, func(h uint64) bool { return h >= from && held.Has(h) })) {
+		isLost := func(h uint64) bool {
+			return h >= from && held.Has(h) && (gone.isAbsent[name] || attestdir.HaveRetiredSigners(g, h, held.Tip))
+		}
+		if held.Era == gone.era && (heights == nil || slices.ContainsFunc(heights, isLost)) {
 			d.missing[name] = true
 		}
 	}

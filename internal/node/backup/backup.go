@@ -120,7 +120,7 @@ func Make(ctx context.Context, fs vfs.FS, h *home.Home, to string, o Options) (R
 	if err := rest.copyAll(); err != nil {
 		return Result{}, err
 	}
-	if err := cmp.Or(d.auditAttestations(gone, m.Store, copied.oldest), d.auditCharters(h), d.copySpares()); err != nil {
+	if err := cmp.Or(d.auditAttestations(h.Genesis, gone, m.Store, copied.oldest), d.auditCharters(h), d.copySpares()); err != nil {
 		return Result{}, err
 	}
 	if m.HasTokens, err = exists(fs, string(h.Dir.Tokens())); err != nil {

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/storage/attestdir"
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -218,25 +220,40 @@ func TestAnArchivesBackupNamesAttestationsThatHaveGone(t *testing.T) {
 }
 
 func TestABackupNamesLostSlotsOfTheBlocksThatItHolds(t *testing.T) {
-	n := newNode(t)
+	n := newNode(t, chaintest.WithBLSKeys)
+	blocks, next := n.Amend(n.Anchor(), func(m *chain.Motion) { m.Validators = []chain.Member{chaintest.Attester("new")} })
+	n.blocks = append(blocks, next.Block(blocks[len(blocks)-1].Header().Anchor(), "a"))
+	n.runTo(uint64(len(n.blocks)))
+	beyond := uint64(len(n.blocks)) + 1
+	n.expectSlotsMissing([]slotsAndMissing{{[]uint64{1, 2, beyond}, 0}, {[]uint64{1, 2}, 0}, {[]uint64{2}, 1}, {[]uint64{2}, 1}, {nil, 1}, {[]uint64{1, 2}, 0}})
+}
+
+// A node that was restored from another's backup may never get the slots that only it had.
+func TestABackupNamesNoSlotThatCanBeSignedAgain(t *testing.T) {
+	n := newNode(t, chaintest.WithBLSKeys)
 	n.runTo(2)
-	attest := func(heights ...uint64) {
+	n.expectSlotsMissing([]slotsAndMissing{{[]uint64{1, 2}, 0}, {[]uint64{2}, 0}, {nil, 1}, {[]uint64{2}, 0}})
+}
+
+// slotsAndMissing is the slots that a node has, and how many files its next backup names.
+type slotsAndMissing struct {
+	heights []uint64
+	missing int
+}
+
+func (n *node) expectSlotsMissing(steps []slotsAndMissing) {
+	n.t.Helper()
+	for i, step := range steps {
 		n.remove(n.home.Dir.Attestations()+"/000000000000.att", n.home.Dir.Attestations()+"/uncopied")
 		slots := attestdir.NewSlots(n.disk, n.home.Dir.Attestations())
-		for _, height := range heights {
+		for _, height := range step.heights {
 			e := attestdir.Entry{Checked: true}
 			e.Height = height
 			n.must(slots.Put(e))
 		}
 		n.must(slots.Flush())
-	}
-	for i, step := range []struct {
-		heights []uint64
-		missing int
-	}{{[]uint64{1, 2, 3}, 0}, {[]uint64{1, 2}, 0}, {[]uint64{2}, 1}, {[]uint64{2}, 1}, {nil, 1}, {[]uint64{1, 2}, 0}} {
-		attest(step.heights...)
 		if r := n.backUp(); len(r.Missing) != step.missing {
-			t.Fatalf("backup %d lacks %v", i, r.Missing)
+			n.t.Fatalf("backup %d lacks %v", i, r.Missing)
 		}
 	}
 }

@@ -50,8 +50,8 @@ type node struct {
 	segmentBytes int64
 }
 
-func newNode(t *testing.T) *node {
-	n := &node{Network: chaintest.New(1), t: t, disk: vfs.NewCrashableMem(), segmentBytes: 100 << 10}
+func newNode(t *testing.T, adjust ...func(*chain.Params)) *node {
+	n := &node{Network: chaintest.New(1, adjust...), t: t, disk: vfs.NewCrashableMem(), segmentBytes: 100 << 10}
 	n.home = &home.Home{Dir: nodeDir, Config: home.DefaultConfig(), Genesis: n.Genesis}
 	n.home.Config.Name, n.home.Config.Storage.StateDir = "v000", stateDir
 	for _, path := range slices.Concat(restoredFiles, keptFiles, omittedFiles) {
