@@ -75,7 +75,7 @@ Among 520 nodes the first nine seconds after the heal carried 20 MB/s. The recor
 | A proposer received around its turn | About 100 MB more than other validators |
 | From the parent's decision to the seal | 0.25 to 1.0 s, in place of 0.05. |
 
-Of the small posts that have waited 4 s, an ingress validator now offers a turn an eighth, and 34 at least among 120 (`d7106a38`). Fresh posts always go. If they counted too, a busy gateway would stay eight blocks behind for good. It applies [only while blocks are full](bugs/empty-blocks-passed-over-an-outages-small-posts.md).
+Of the small posts that have waited 4 s, an ingress validator now offers a turn an eighth, and 34 at least among 120 (`d7106a38`). Fresh posts always go. If they counted too, a busy gateway would stay eight blocks behind for good. It applies [only while blocks are full, and to no post within a share](bugs/empty-blocks-passed-over-an-outages-small-posts.md).
 
 `BenchmarkABacklogOfSmallPosts` with 60 validators and 30 followers had each post offered 8.3 times in place of 13.0, and took **4.3 s in place of 3.8.** It has no other traffic, and charges nothing for sorting offers. So it shows the cost, and the gain rests on the records above.
 

@@ -130,6 +130,18 @@ A block's votes now take as long at 60 MB/s as at 30. The last followers were on
 | `--validators 20 --followers 20 --reads 1 --max-blobs 256 --saturate --duration 20s --retention 10m` (R1, target 60) | Blobs a second | 36.6, 26.7, 39.8 | 39.2, 40.8, 40.9 |
 | | Longest gap | 4.2, 7.1, 5.3 | 1.6, 1.7, 1.4 |
 
+Two of the supply's changes were also timed by themselves, in turn with their parents, over real TCP. That had 15 validators and 5 followers on 32 quiet cores, at a quarter of the links and blocks, with 15 MB/s offered for 16 s. **Neither gains beyond the noise alone,** where [all five together](supply-at-the-limit.md) go from 12 to 15 MB/s. Most other changes were timed only in groups or in the simulator, as their entries say.
+
+| | Saved by the parent | By it | Payloads' mean at the parent | At it |
+|---|---|---|---|---|
+| `227b7486`: a queue is no withholding | 12.5, 11.8, 13.1 | 12.4, 10.7, 13.3 | 6.9, 5.1, 4.6 | 6.5, 8.1, 6.2 |
+| `7c92149a`: no cascade of copies | 13.2, 13.2, 14.1 | 13.4, 13.4, 14.4 | 5.8, 4.1, 4.4 | 3.9, 5.0, 3.4 |
+
+### Liars and faults
+
+A model that had written none of it ran nine recorded runs of real processes with kills, pauses, cuts, wipes, outages and new charters, among up to 16 validators. It saw no loss or wrong answer. It found two faults of these changes, which are fixed: a follower behind an uploading follower stood still, and [12907](bugs/empty-blocks-passed-over-an-outages-small-posts.md). It tried no liars or power cuts.
+The adversary's saved attacks still fail, but no new search was run. [dealing-ahead.md](dealing-ahead.md) has what a lying gateway gains.
+
 ### Fresh seeds
 
 `06ea9051` played 10,000 seeds from 4,100,000, and 400 longer storms. **Three failed,** and all three fail at `e22d41e2` too: 272537172 is [12906](bugs/a-lone-validator-dated-a-block-ahead.md), 272538270 is 0.7% over the bound on work, and 272541986 is [12908](bugs/a-height-took-a-fourth-honest-round.md). Ten of 2,170 seeds with a past failed, nine of them by [12905](bugs/slow-links-outlast-the-calm-with-a-long-past.md). None lost data or forked.

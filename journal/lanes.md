@@ -102,3 +102,7 @@ The disks of the returning regions, the saturated links and Tidewater now share 
 
 In the first whole run after that, with a partly filled cache, the lanes with real clocks had all ended at 14:17. From minute 14 on, other work took about half the cores, so **that run does not show whether the whole now takes 25 minutes.** The lanes in virtual time need about 300 minutes of processor time, by the sum of separate runs, which would give 23 to 26.
 In it the first quarter of the raced store took 3:30, where the slowest sixth had taken 18:30. The lanes used far less memory than the runner allowed for, so it now counts 2.5 GiB a core, for 3.
+
+## The whole, on 32 cores
+
+`3e68f08f` took 24:28, with other work beside its lanes in virtual time. One lane failed, by [bug 12909](bugs/a-backup-missed-attestations-that-can-be-signed-again.md).

@@ -65,3 +65,18 @@ The box ran its charters last, so no order or restore had met one. The new phase
 | 7750 | steady, expiry, large | Those, `squall` and `expired` | None broken. C3 fell short |
 
 No run had all phases with `repeal` among them.
+
+## With the work on capacity
+
+A model that had not written them read the changes to existing tests from `e22d41e2` to `3e68f08f`, and found these looser. [simulator-luck.md](simulator-luck.md) gives the reasons for the first five. None has been tightened again.
+
+1. The bound on work counts rows that were dealt ahead and never sealed, so wasted dealing raises its own bound. This matters most.
+2. The longer storms excuse bug 1163 in one more case.
+3. For records without a share, the flood ends 30 s into the calm, in place of a forced share.
+4. Seeds with a past get a longer calm, though on slower links.
+5. A reader with one slow peer gets 2 s for the header, where it was held to 0.8 s.
+6. Restored validators below an absent follower now need an order, which their test used to forbid.
+7. The lanes `flood` and `soak` have four cores in place of three.
+8. Version 1 gets far fewer seeds, and one test of `chain` is no longer raced.
+
+Another reader found that the test of 12745 plants its lock file itself, so that nothing covers the node's writing of it. What is left of 7183 on older chains, and of 7260 at version 4, has no marked test.

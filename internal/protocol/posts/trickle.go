@@ -16,7 +16,7 @@ const trickledPart, trickledOffers = 8, 4096
 //
 // Small posts travel in their offers, from three gateways each. If all ingress validators offered all that they have, each coming
 // proposer would be sent the whole backlog three times, for a block that takes a small part of it.
-// Fresh posts always go, so only the backlog waits for this. While blocks have room all go, since no such block may pass a post over.
+// Fresh posts always go, so only the backlog waits for this. So do those within a registered share, and all while blocks have room, since no block may pass those over.
 func trickle(charter *chain.Charter, shares *order.Shares, posts []pool.Ranked) []pool.Ranked {
 	least := trickledOffers / len(charter.Validators)
 	if !order.SealsAtOnce(charter) || !shares.HasBacklog() || len(posts) <= least {
@@ -24,7 +24,7 @@ func trickle(charter *chain.Charter, shares *order.Shares, posts []pool.Ranked) 
 	}
 	isStale := func(r pool.Ranked) bool {
 		first := r.Refs[0]
-		return r.Waited > timing.StaleAfter(charter.BlockInterval.Duration) && order.IsCarried(charter, r.Refs) && !first.Manifest && !first.IsOrdered() && !first.IsDocument()
+		return !r.Reserved() && r.Waited > timing.StaleAfter(charter.BlockInterval.Duration) && order.IsCarried(charter, r.Refs) && !first.Manifest && !first.IsOrdered() && !first.IsDocument()
 	}
 	stale := 0
 	for _, r := range posts {

@@ -1,9 +1,13 @@
 package posts_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
@@ -35,5 +39,27 @@ func TestATurnIsOfferedAPartOfTheStaleSmallPostsAndAllFreshOnes(t *testing.T) {
 		if got != c.want {
 			t.Errorf("of %d stale and %d fresh posts the proposer is offered %d, want %d", c.stale, c.fresh, got, c.want)
 		}
+	}
+}
+
+func TestATurnIsOfferedAllStaleSmallPostsWithinAShare(t *testing.T) {
+	net := chaintest.New(40, func(p *chain.Params) {
+		p.Pace, p.MaxBlobs, p.BlockBytes = chain.Eager, 1024, 16<<20
+		p.FirstRegistry = p.FirstRegistry.With(chain.Registration{Name: "rollup", Share: 50 * chain.BlobPerSecond, Writers: []chain.PublicKey{wideNet.Keys[wideIngress].Public()}})
+	})
+	n := newNodeOf(t, net, wideIngress, oneRegion)
+	n.commit(time.Second, "a")
+	n.commit(300*ms, "other", n.fullBlobs(60)...)
+	for range 300 {
+		n.submit(pool.Request{Namespace: "rollup", Blobs: n.newBlobs(1), Waited: 20 * time.Second})
+	}
+	n.offerer.Offer()
+	got := map[int]int{}
+	offers, to := blobstest.Take[*wire.Offer](n.Node)
+	for i, m := range offers {
+		got[to[i]] += len(m.Posts)
+	}
+	if !slices.Contains(slices.Collect(maps.Values(got)), 300) {
+		t.Errorf("of 300 posts the proposers are offered %v", got)
 	}
 }
