@@ -1076,11 +1076,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12701](restored-disks-were-live-before-they-had-the-attestations.md) | Restored disks were live before they had the attestations | fixed |
 | [12600](a-rotation-at-a-signer-reported-a-key-that-had-been-at-the-node.md) | A rotation at a signer reported a key that had been at the node | fixed |
 | [12601](an-abandoned-rotation-left-a-key-for-the-next-break-in.md) | An abandoned rotation left a key for the next break-in | fixed |
-| [12001](a-rollback-makes-ended-signatures-valid-again.md) | A rollback makes ended signatures valid again | open |
-| [10601](a-large-record-that-outlives-its-pieces-blocks-its-streams.md) | A large record that outlives its pieces blocks its streams | fixed |
 | [12001](a-rollback-makes-ended-signatures-valid-again.md) | A rollback makes ended signatures valid again | fixed |
-| [10601](a-large-record-that-outlives-its-pieces-blocks-its-streams.md) | A large record that outlives its pieces blocks its streams | open |
-| [12101](a-handover-after-an-unsigned-order-leaves-the-verifier-stuck.md) | A hand-over after an unsigned order leaves the verifier stuck | open |
+| [10601](a-large-record-that-outlives-its-pieces-blocks-its-streams.md) | A large record that outlives its pieces blocks its streams | fixed |
 | [12101](a-handover-after-an-unsigned-order-leaves-the-verifier-stuck.md) | A hand-over after an unsigned order leaves the verifier stuck | fixed |
 | [10701](later-records-keep-the-due-one-out-of-a-proxy.md) | Later records keep the due one out of a proxy | fixed |
 | [10503](later-records-keep-the-due-one-out-of-a-nodes-memory.md) | Later records keep the due one out of a node's memory | fixed |
