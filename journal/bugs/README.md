@@ -1144,3 +1144,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12907](empty-blocks-passed-over-an-outages-small-posts.md) | Nearly empty blocks passed over an outage's small posts | fixed |
 | [12908](a-height-took-a-fourth-honest-round.md) | A height took a fourth honest round | open |
 | [12909](a-backup-missed-attestations-that-can-be-signed-again.md) | A backup missed attestations that can be signed again | fixed |
+| [13450](a-seed-did-not-replay-when-the-index-began-a-log.md) | A seed did not replay when the index began a new log | fixed |

@@ -27,7 +27,7 @@ var errDisk = errors.New("simulated disk failure")
 //
 // Pebble flushes and compacts on goroutines of its own, so which of its writes
 // comes next is not a function of the seed. The hook therefore sees only the
-// fsyncs of Pebble's log, for which the replica waits, and a power cut keeps
+// fsyncs of Pebble's batches, for which the replica waits, and a power cut keeps
 // exactly what Pebble had synced. That is the same data whatever the background
 // work has done to the files.
 type mount struct {
@@ -50,7 +50,7 @@ func (m *mount) file(name string, f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &mountedFile{f, m, name}, nil
+	return &mountedFile{File: f, mount: m, name: name}, nil
 }
 
 func (m *mount) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -96,12 +96,23 @@ type mountedFile struct {
 	vfs.File
 	mount *mount
 	name  string
+
+	written, flushed int // bytes of a file of the index, in all and at its last fsync
 }
 
 func (f *mountedFile) count(written []byte) {
-	if !inIndex(f.name) {
+	if inIndex(f.name) {
+		f.written += len(written)
+	} else {
 		f.mount.dirty += len(written)
 	}
+}
+
+// endsLog reports whether an fsync only closes a log whose batches are all durable. Pebble does that when its
+// memtable is full, and the memtable is a skip list whose nodes have random sizes.
+func (f *mountedFile) endsLog() bool {
+	const trailerSize = 11
+	return f.flushed > 0 && f.written-f.flushed <= trailerSize
 }
 
 func (f *mountedFile) Write(p []byte) (n int, err error) {
@@ -126,6 +137,10 @@ func (f *mountedFile) SyncData() error { return f.Sync() }
 
 func (f *mountedFile) Sync() error {
 	isLog := inIndex(f.name) && path.Ext(f.name) == ".log"
+	if isLog && f.endsLog() {
+		return f.File.Sync()
+	}
+	f.flushed = f.written
 	if f.mount.synced != nil && (isLog || !inIndex(f.name)) {
 		f.mount.synced(f.mount.dirty)
 		f.mount.dirty = 0
