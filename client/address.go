@@ -68,7 +68,18 @@ var ErrPlainToken = errors.New("the token would cross the network unencrypted")
 // isExposed reports whether a request may cross a public network unencrypted. A name may stand for any address.
 func isExposed(u *url.URL) bool {
 	ip, _ := netip.ParseAddr(u.Hostname())
-	return u.Scheme != "https" && u.Hostname() != "localhost" && !ip.IsLoopback() && !ip.IsPrivate()
+	return u.Scheme != "https" && !isLoopback(u) && !ip.IsPrivate()
+}
+
+func isLoopback(u *url.URL) bool {
+	ip, _ := netip.ParseAddr(u.Hostname())
+	return u.Hostname() == "localhost" || ip.IsLoopback()
+}
+
+// isElsewhere reports whether a node's URL may lead to another machine.
+func isElsewhere(node string) bool {
+	u, err := parseURL(node)
+	return err == nil && !isLoopback(u)
 }
 
 // CheckPrivate returns [ErrPlainToken] if the node's Token, or one in its URL, may cross a public network unencrypted.

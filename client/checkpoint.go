@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,36 @@ type checkpoint struct {
 	saved    knowledge // at the last try
 	failedAt time.Time // if that has failed
 	writing  *writing  // nil unless the file is being written
+}
+
+// DefaultCheckpoint returns the checkpoint of a client that names none: a file in the folder "barge" of [os.UserCacheDir], which it creates.
+// It returns "" if that folder cannot be used, or all nodes are on this machine and so remember for the client.
+// It also does for a chain whose ID is "test" or begins with "devnet-", since tests make many histories from one genesis.
+func DefaultCheckpoint(g *chain.Genesis, nodes []string) string {
+	if g.ChainID == "test" || strings.HasPrefix(g.ChainID, "devnet-") || !slices.ContainsFunc(nodes, isElsewhere) {
+		return ""
+	}
+	cache, err := os.UserCacheDir()
+	folder := filepath.Join(cache, "barge")
+	if err != nil || os.MkdirAll(folder, 0o700) != nil {
+		return ""
+	}
+	path := filepath.Join(folder, fmt.Sprintf("%.16s.checkpoint", g.Hash().String()))
+	if _, err := os.Stat(path); err != nil && !errors.Is(err, fs.ErrNotExist) { // The folder is another user's, as under sudo.
+		return ""
+	}
+	return path
+}
+
+// checkpointFile returns "" for none.
+func (cfg Config) checkpointFile() string {
+	switch cfg.Checkpoint {
+	case "":
+		return DefaultCheckpoint(cfg.Genesis, slices.Concat(cfg.Nodes, cfg.Archives))
+	case os.DevNull:
+		return ""
+	}
+	return cfg.Checkpoint
 }
 
 // writing is the goroutine that writes the file, for as long as there is news.
