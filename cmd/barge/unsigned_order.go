@@ -49,7 +49,7 @@ func (f *clientFlags) checkOrder(ctx context.Context, c *client.Client, abandon 
 	switch link := newest.Link(); {
 	case uint64(order.Era) > f.era && c.MayLackOrder():
 		abandon(fmt.Errorf("%w: if the operator confirms its number, add --settled-through %d", errUnsignedOrder, order.Era))
-	case uint64(order.Era) == f.era && f.genesis != "" && newest.Number > 0 && link.Certificate.Era < order.Era && link.Header.Height > order.Height:
+	case uint64(order.Era) == f.era && f.checkpoint(g) != "" && newest.Number > 0 && link.Certificate.Era < order.Era && link.Header.Height > order.Height:
 		abandon(fmt.Errorf("%w, and that undoes charter %d: delete %s", errUnsignedOrder, newest.Number, f.checkpoint(g)))
 	}
 }
