@@ -35,8 +35,8 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.
 In an ordered namespace each file is a record of up to 16 MiB, and they are appended
 in order. Give --epoch and the first one's --number, which is safe to repeat. Or give
 --take-over, which fences every other appender and goes on after the last record.
-To repeat that would save the files again, so after a failure give the --epoch and
---number that it prints. The default timeout begins anew with each receipt.
+That refuses files which an earlier take-over has left at the end of the log, and prints
+the --epoch and --number to go on with. The default timeout begins anew with each receipt.
 Exit code 7 means that the epoch is over, or that a number has other bytes.` + clientExitHelp,
 		Example: `  echo hello | barge post demo
   barge post my-rollup frame-1.bin frame-2.bin --json

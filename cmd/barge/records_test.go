@@ -58,6 +58,30 @@ func TestAFailedTakeOverSaysHowToRepeatIt(t *testing.T) {
 	})
 }
 
+func TestARepeatedTakeOverSavesNoFileTwice(t *testing.T) {
+	withFiles(t, 30, func(t *testing.T, n *apitest.Network, post string) {
+		node := post[strings.Index(post, "--node"):]
+		if _, _, err := typeLine("post log block-1 block-0 %s --take-over", node); err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(3500*time.Millisecond, func() { n.Halt(90 * time.Second) })
+		// The log ends with the first file, but no take-over began with that record.
+		if _, _, err := typeLine("%s --take-over", post); exitCodeOf(err) != exitTryAgain {
+			t.Fatalf("in a stall: %v", err)
+		}
+		out, _, err := typeLine("%s --take-over", post)
+		if out != "" || exitCodeOf(err) != exitUsage || !strings.Contains(err.Error(), "finish that post, give --epoch 3 --number 3 ") {
+			t.Fatalf("the repeat prints %q: %v", out, err)
+		}
+		if out, _, err := typeLine("%s --epoch 3 --number 3", post); err != nil || !strings.Contains(out, "record 32 ") || strings.Contains(out, "record 33 ") {
+			t.Fatalf("the advice gives %q: %v", out, err)
+		}
+		if _, _, err := typeLine("%s --take-over", post); !strings.Contains(fmt.Sprint(err), "again, give --epoch 4 --number 33") {
+			t.Errorf("once all are saved: %v", err)
+		}
+	})
+}
+
 func TestWatchFailsIfItsWorkIsAbandonedWithoutASignal(t *testing.T) {
 	cmd := &cobra.Command{}
 	cmd.SetContext(t.Context())
