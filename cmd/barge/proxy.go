@@ -84,6 +84,13 @@ func (f *proxyFlags) serve(cmd *cobra.Command) error {
 	if err != nil {
 		return exitError{exitUsage, err}
 	}
+	for _, ns := range cfg.Namespaces {
+		release, err := claimArchive(f.archive, ns, cfg.Client.Checkpoint)
+		if err != nil {
+			return exitError{exitUsage, err}
+		}
+		defer release()
+	}
 	p, err := proxy.New(cfg)
 	if err != nil {
 		return exitError{exitUsage, explainPlainToken(err)}
