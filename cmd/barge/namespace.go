@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -86,11 +87,15 @@ type edit = func(chain.Registry) (chain.Registry, error)
 func onRegistry(cmd *cobra.Command, parse func(args []string, keys *keyReader) (edit, error)) *cobra.Command {
 	return onRegistryByCharter(cmd, func(args []string, keys *keyReader) (editByCharter, error) {
 		change, err := parse(args, keys)
-		return func(_ *chain.Charter, r chain.Registry) (chain.Registry, string, error) {
-			edited, err := change(r)
-			return edited, "", err
-		}, err
+		return withoutCharter(change), err
 	})
+}
+
+func withoutCharter(change edit) editByCharter {
+	return func(_ *chain.Charter, r chain.Registry) (chain.Registry, string, error) {
+		edited, err := change(r)
+		return edited, "", err
+	}
 }
 
 // editByCharter is an edit that depends on the newest charter. Its warning, if any, is printed once it is in force.
@@ -125,8 +130,11 @@ func onRegistryByCharter(cmd *cobra.Command, parse func(args []string, keys *key
 				if edited, warning, refusal = change(c.Genesis().NewestCharter(), r); refusal != nil {
 					return r, nil
 				}
-				return edited, nil
+				return edited, flags.checkUse(ctx, cmd, c, &r, &edited)
 			})
+			if err == nil {
+				keepRegistry(cmd, *keyFile, c.Genesis(), r)
+			}
 			if err = cmp.Or(err, refusal); err != nil {
 				return err
 			}
@@ -149,7 +157,8 @@ func namespaceSetCommand() *cobra.Command {
 or the key in the status of a node that is to sign for its own clients.
 
 With --ordered it takes only numbered records from then on, from one appender at a time.
-That cannot be undone. A namespace that is registered then needs no --writer and no --share.`,
+That cannot be undone, so a namespace that has blobs also needs --yes. One that is
+registered needs no --writer and no --share.`,
 		Example: `  barge namespace set acme --writer $KEY --share 0.5 --operator-key operator.key
   barge namespace set acme --ordered --operator-key operator.key`,
 		Args: cobra.ExactArgs(1),
@@ -157,12 +166,13 @@ That cannot be undone. A namespace that is registered then needs no --writer and
 	writers := cmd.Flags().StringSlice("writer", nil, "a public `key`, beginning with bargepub_, that may sign its posts; repeat it for more")
 	share := cmd.Flags().String("share", "", "the `rate` that is reserved for it, in blobs a second, such as 0.5")
 	ordered := cmd.Flags().Bool("ordered", false, "take only records, in order and once each, for good")
+	addYesFlag(cmd)
 	cmd.PreRun = func(*cobra.Command, []string) {
 		if flags := cmd.Flags(); !flags.Changed("ordered") || flags.Changed("writer") || flags.Changed("share") {
 			requireFlags(cmd, "writer", "share")
 		}
 	}
-	return onRegistry(cmd, func(args []string, keys *keyReader) (_ edit, err error) {
+	return onRegistryByCharter(cmd, func(args []string, keys *keyReader) (_ editByCharter, err error) {
 		n := chain.Registration{Name: chain.Namespace(args[0]), Writers: make([]chain.PublicKey, len(*writers))}
 		order := func(r chain.Registry) (chain.Registry, error) {
 			switch _, isRegistered := r.Lookup(n.Name); {
@@ -176,7 +186,7 @@ That cannot be undone. A namespace that is registered then needs no --writer and
 			return r, nil
 		}
 		if !cmd.Flags().Changed("share") {
-			return order, n.Name.Validate()
+			return withoutCharter(order), n.Name.Validate()
 		}
 		for i, writer := range *writers {
 			if n.Writers[i], err = keys.read(writer); err != nil {
@@ -186,8 +196,22 @@ That cannot be undone. A namespace that is registered then needs no --writer and
 		if n.Share, err = chain.ParseRate(*share); err != nil {
 			return nil, fmt.Errorf("--share: %w", err)
 		}
-		return func(r chain.Registry) (chain.Registry, error) { return order(r.With(n)) }, n.Name.Validate()
+		return func(_ *chain.Charter, r chain.Registry) (chain.Registry, string, error) {
+			edited, err := order(r.With(n))
+			return edited, nameDropped(r, n), err
+		}, n.Name.Validate()
 	})
+}
+
+// nameDropped lists the writers that a new registration takes away, so that the operator can give them back.
+func nameDropped(r chain.Registry, n chain.Registration) (warning string) {
+	old, _ := r.Lookup(n.Name)
+	for _, key := range old.Writers {
+		if !slices.Contains(n.Writers, key) {
+			warning = cmp.Or(warning, "these keys can no longer post to "+string(n.Name)+":") + " " + key.Printed()
+		}
+	}
+	return warning
 }
 
 func namespaceRemoveCommand() *cobra.Command {

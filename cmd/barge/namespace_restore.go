@@ -18,9 +18,10 @@ func namespaceRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Give the chain back a registry that all nodes have lost",
-		Long: `Restore posts a signed registry again, from the JSON that 'barge namespace list --json'
-or any change with --json has printed. A chain halts while its validators lack the registry in
-force. One node is enough, since it passes the registry on.`,
+		Long: `Restore posts a signed registry again, from the file *.registry that each change leaves
+beside the operator's key, or from the JSON that 'barge namespace list --json' has printed.
+A chain halts while its validators lack the registry in force. One node is enough, since it
+passes the registry on.`,
 		Example: "  barge namespace restore registry.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
