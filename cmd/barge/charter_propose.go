@@ -166,7 +166,7 @@ func (f *proposeFlags) edit(ch *chain.Charter, m *chain.Motion) error {
 		m.Validators = slices.Delete(m.Validators, i, i+1)
 	}
 	for _, file := range f.add {
-		member, err := readNewcomer(file)
+		member, err := readNewcomer(file, slices.Concat(f.ticketedKeys(), ch.KeysNamed(&ch.FirstRegistry)))
 		if err != nil {
 			return fmt.Errorf("--add: %w", err)
 		}
@@ -239,12 +239,12 @@ func setInCharter(m *chain.Motion, name, value string) (err error) {
 }
 
 // readNewcomer gives a contact its one key for both uses, as a genesis does, unless the file also has a voting_key.
-func readNewcomer(file string) (chain.Member, error) {
+func readNewcomer(file string, known []chain.PublicKey) (chain.Member, error) {
 	var contact home.Candidate
 	if err := home.ReadJSON(file, &contact); err != nil {
 		return chain.Member{}, err
 	}
-	if err := cmp.Or(contact.Validate(), contact.CheckNoSecret()); err != nil {
+	if err := cmp.Or(contact.Validate(), contact.CheckNoSecret(known...)); err != nil {
 		return chain.Member{}, fmt.Errorf("%s: %w", file, err)
 	}
 	if err := contact.BLSKey.CheckProof(nil, contact.BLSProof); err != nil && !contact.BLSKey.IsZero() {

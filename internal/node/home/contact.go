@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -17,24 +18,40 @@ type Candidate struct {
 	Contact
 	// VotingKey is zero if the network key votes too.
 	VotingKey chain.PublicKey `json:"voting_key,omitzero"`
+
+	// bare has the keys that the file gave in bare hex, as a key's file does too.
+	bare [2]chain.PublicKey
 }
 
 // UnmarshalJSON is needed because that of [Contact] would skip the voting key.
 func (c *Candidate) UnmarshalJSON(data []byte) error {
-	return cmp.Or(json.Unmarshal(data, &c.Contact), json.Unmarshal(data, &struct {
+	var texts struct {
+		Key    string `json:"key"`
+		Voting string `json:"voting_key"`
+	}
+	err := cmp.Or(json.Unmarshal(data, &c.Contact), json.Unmarshal(data, &texts), json.Unmarshal(data, &struct {
 		Key *chain.PublicKey `json:"voting_key"`
 	}{&c.VotingKey}))
+	for i, text := range []string{texts.Key, texts.Voting} {
+		if key, isBare, _ := chain.ParsePublicKey([]byte(text)); isBare {
+			c.bare[i] = key
+		}
+	}
+	return err
 }
 
 // Voter returns the key with which it would vote.
 func (c Candidate) Voter() chain.PublicKey { return cmp.Or(c.VotingKey, c.Key) }
 
 // CheckNoSecret refuses a contact in which a key's file was pasted for the public key, before a genesis, a charter or a ticket publishes it.
-func (c Candidate) CheckNoSecret() error {
+// Only the BLS key tells the two apart. So a contact without one may give a key in bare hex only if that is known to be public.
+func (c Candidate) CheckNoSecret(known ...chain.PublicKey) error {
 	for _, key := range []chain.PublicKey{c.Key, c.Voter()} {
 		asPrivate := chain.NewPrivateKey(key)
 		if key != (chain.PublicKey{}) && !key.HasPrivateKey() || asPrivate.BLS().Public() == c.BLSKey {
 			return errors.New("its key is not one that 'barge keygen' makes, and may be a private one: use the contact.json as that wrote it")
+		} else if c.BLSKey.IsZero() && key != (chain.PublicKey{}) && slices.Contains(c.bare[:], key) && !slices.Contains(known, key) {
+			return errors.New("it has no bls_key, and its key is in bare hex and may be a private one: put in the key that begins with bargepub_, as 'barge namespace key node.key' prints it")
 		}
 	}
 	return nil

@@ -67,7 +67,7 @@ func Enrol(dir home.Dir, self home.Contact) (home.Contact, error) {
 		_, err := os.Lstat(dir.Path(name))
 		return err == nil
 	}
-	if earlier, err := ReadContact(dir.Path(home.ContactFile)); err == nil && (has(home.KeyFile) || has(home.KeysFolder)) { // A home that has rotated needs no key file.
+	if earlier := (home.Contact{}); home.ReadJSON(dir.Path(home.ContactFile), &earlier) == nil && (has(home.KeyFile) || has(home.KeysFolder)) { // A home that has rotated needs no key file.
 		return earlier, checkRepeat(dir, earlier, self)
 	}
 	for _, name := range []string{home.KeysFolder, home.ConfigFile} {
@@ -104,15 +104,16 @@ func checkRepeat(dir home.Dir, earlier, self home.Contact) error {
 	return err
 }
 
-// ReadContact reads the public file that [Enrol] wrote.
-func ReadContact(path string) (contact home.Contact, _ error) {
-	if err := home.ReadJSON(path, &contact); err != nil {
-		return contact, fmt.Errorf("%w: name a copy of the %s that 'barge keygen' wrote", err, home.ContactFile)
+// ReadContact reads the public file that [Enrol] wrote. Some keys are known to be public already.
+func ReadContact(path string, known ...chain.PublicKey) (home.Contact, error) {
+	var c home.Candidate
+	if err := home.ReadJSON(path, &c); err != nil {
+		return home.Contact{}, fmt.Errorf("%w: name a copy of the %s that 'barge keygen' wrote", err, home.ContactFile)
 	}
-	if err := (home.Candidate{Contact: contact}).CheckNoSecret(); err != nil {
-		return contact, fmt.Errorf("%s: %w", path, err)
+	if err := c.CheckNoSecret(known...); err != nil {
+		return home.Contact{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return contact, nil
+	return c.Contact, nil
 }
 
 // Assemble makes the charter of a chain whose validators have equal power.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/launch"
 )
@@ -58,5 +59,13 @@ func TestEnrollingLeavesARotatedHomeAlone(t *testing.T) {
 	}
 	if _, err := os.Stat(dir.Path(home.KeyFile)); err == nil {
 		t.Error("it has made a key")
+	}
+}
+
+func TestAProgramCannotRegisterAnOldPrivateKeyAsAWriter(t *testing.T) {
+	bug := known.Open(t, 13405, "publishes")
+	key := chain.NewPrivateKey(chaintest.Key("its seed is a public key too").Public())
+	if _, err := assemble(key.Seed()); err == nil {
+		bug.Error("the registry publishes a private key")
 	}
 }
