@@ -1145,3 +1145,10 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12908](a-height-took-a-fourth-honest-round.md) | A height took a fourth honest round | open |
 | [12909](a-backup-missed-attestations-that-can-be-signed-again.md) | A backup missed attestations that can be signed again | fixed |
 | [13450](a-seed-did-not-replay-when-the-index-began-a-log.md) | A seed did not replay when the index began a new log | fixed |
+| [13400](a-node-could-choose-the-chain-at-every-command.md) | Without a genesis, a node could choose the chain at every command | fixed |
+| [13401](a-client-without-a-checkpoint-forgot-its-charters.md) | A client without a checkpoint forgot its charters | fixed |
+| [13402](a-repeated-take-over-saved-its-files-twice.md) | A repeated take-over saved its files twice | fixed |
+| [13403](two-proxies-shared-the-default-archive.md) | Two proxies shared the default archive | fixed |
+| [13404](a-change-of-the-registry-stopped-a-running-rollup.md) | A change of the registry stopped a running rollup by the way | fixed |
+| [13405](an-old-private-key-passes-for-a-public-one.md) | An old private key passes for a public one | partly fixed |
+| [13406](only-the-operators-diligence-kept-the-registry.md) | Only a manual step kept a copy of the registry | fixed |
