@@ -177,7 +177,7 @@ needs a change or a restart.`,
 			if err != nil {
 				return err
 			}
-			follower, err := launch.ReadContact(files[0], slices.Concat(launch.TicketedKeys(folder), charter.Genesis.KeysNamed(&charter.Genesis.FirstRegistry))...)
+			follower, err := charter.ReadFollower(folder, files[0])
 			if err != nil {
 				return err
 			}

@@ -104,13 +104,28 @@ func checkRepeat(dir home.Dir, earlier, self home.Contact) error {
 	return err
 }
 
-// ReadContact reads the public file that [Enrol] wrote. Some keys are known to be public already.
-func ReadContact(path string, known ...chain.PublicKey) (home.Contact, error) {
+// ReadContact reads the public file that [Enrol] wrote.
+func ReadContact(path string) (home.Contact, error) {
+	return readContact(path, func(home.Contact) []chain.PublicKey { return nil })
+}
+
+// ReadFollower is [ReadContact] for a ticket in the charter's folder. The keys that are named there are public already.
+// A leaver's node writes its next key by itself, and with a signer has no BLS key to show for it.
+func (c Kit) ReadFollower(folder, path string) (home.Contact, error) {
+	return readContact(path, func(follower home.Contact) []chain.PublicKey {
+		if home.HasLeft(c.Genesis, follower.Name) {
+			return []chain.PublicKey{follower.Key}
+		}
+		return append(TicketedKeys(folder), c.Genesis.KeysNamed(&c.Genesis.FirstRegistry)...)
+	})
+}
+
+func readContact(path string, public func(home.Contact) []chain.PublicKey) (home.Contact, error) {
 	var c home.Candidate
 	if err := home.ReadJSON(path, &c); err != nil {
 		return home.Contact{}, fmt.Errorf("%w: name a copy of the %s that 'barge keygen' wrote", err, home.ContactFile)
 	}
-	if err := c.CheckNoSecret(known...); err != nil {
+	if err := c.CheckNoSecret(public(c.Contact)...); err != nil {
 		return home.Contact{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return c.Contact, nil
