@@ -5,11 +5,12 @@ import (
 	"errors"
 )
 
-// Annex says what an [Order] undoes, so that a peer which passes the order on can leave none of that out.
+// Annex says what an [Order] undoes and carries over, so that a peer which passes the order on can leave none of that out.
 // It has a signature of its own, since deployed contracts check the format of the order's.
 type Annex struct {
 	Orders    []Order // whose eras it gives up
 	Charters  []Hash  // of the blocks that announce the charters which it gives up
+	Carried   Hash    // of the block above the kept one that its era must commit first, or zero
 	Signature Signature
 }
 
@@ -17,7 +18,7 @@ const annexPurpose = "annex"
 
 // appendClaim adds what the operator signs, after the order's own claim:
 //
-//	orders u32 | order… | charters u32 | hash 32…
+//	orders u32 | order… | charters u32 | hash 32… | carried 32
 func (a Annex) appendClaim(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(b, uint32(len(a.Orders)))
 	for _, o := range a.Orders {
@@ -27,7 +28,7 @@ func (a Annex) appendClaim(b []byte) []byte {
 	for _, hash := range a.Charters {
 		b = append(b, hash[:]...)
 	}
-	return b
+	return append(b, a.Carried[:]...)
 }
 
 // Append adds a's encoding to b: its claim, and then its signature.
@@ -36,7 +37,7 @@ func (a Annex) Append(b []byte) []byte { return append(a.appendClaim(b), a.Signa
 // DecodeAnnex is the inverse of [Annex.Append]. It does not check the signature.
 func DecodeAnnex(data []byte) (Annex, error) {
 	return decode(data, "annex", func(r *reader) Annex {
-		return Annex{readList(r, int(r.uint32()), readOrder), readList(r, int(r.uint32()), (*reader).hash), r.signature()}
+		return Annex{readList(r, int(r.uint32()), readOrder), readList(r, int(r.uint32()), (*reader).hash), r.hash(), r.signature()}
 	})
 }
 

@@ -6,3 +6,6 @@ package chain
 // valid for ever, so what is signed since must differ from it. An era lasts until the next order, since nobody
 // can know how high that branch went. It is named by the order's number, which rises with each. Era 0 is before any order.
 type Era uint64
+
+// isAfter reports whether an era's order was drafted after some date. An era is at least the Unix time of its draft.
+func (e Era) isAfter(t Time) bool { return t >= 0 && Era(t/1000) <= e }

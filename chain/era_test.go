@@ -43,8 +43,9 @@ func TestAHeaderIsProposedAgainOnlyWithAPolkaOfTheSameEra(t *testing.T) {
 	for _, n.Era = range []chain.Era{0, 40, 41} {
 		polka := n.Certificate(h, 0, chain.Prevote)
 		seal := n.SignInEra(n.Keys[1], chain.Position{Height: 1, Round: 1, Step: chain.Seal}, 40, chain.SealDigest(h, polka))
-		if _, err := n.VerifyProposal(1, seal, h, polka); (err == nil) != (n.Era == 40) {
-			t.Errorf("with a polka of era %d: %v", n.Era, err)
+		p, err := n.VerifyProposal(1, seal, h, polka)
+		if (err == nil) != (n.Era <= 40) || p.Polka().IsZero() != (n.Era != 40) || p.IsCarried() != (n.Era == 0) {
+			t.Errorf("with a polka of era %d it may release locks: %v, and is carried over: %v: %v", n.Era, !p.Polka().IsZero(), p.IsCarried(), err)
 		}
 	}
 }

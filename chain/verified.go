@@ -132,13 +132,14 @@ func SealDigest(h *Header, attached *Certificate) Hash {
 	return Sum(binary.BigEndian.AppendUint32(claim, uint32(attached.Round)))
 }
 
-// Proposal is a header that a round's proposer has sealed. It is either fresh,
-// which means built by that proposer in that round, or has a polka from an earlier round.
+// Proposal is a header that a round's proposer has sealed. It is fresh, which means built by that proposer
+// in that round, or has a polka from an earlier round, or is carried over from an earlier era: see [Proposal.IsCarried].
 type Proposal struct {
 	seal        Verified
 	header      *Header
 	hash        Hash
 	polka       Polka
+	isCarried   bool
 	parentRound int
 }
 
@@ -146,6 +147,7 @@ type Proposal struct {
 // The attached certificate is the polka of an older header, or the commit of a fresh header's parent, or nil.
 func (ch *Charter) VerifyProposal(proposer int, seal Statement, h *Header, attached *Certificate) (Proposal, error) {
 	again := attached != nil && attached.Step == Prevote
+	isCarried := again && attached.Era < seal.Era
 	switch {
 	case seal.Step != Seal || seal.Signer != proposer:
 		return Proposal{}, errors.New("a proposal is not sealed by its round's proposer")
@@ -153,19 +155,23 @@ func (ch *Charter) VerifyProposal(proposer int, seal Statement, h *Header, attac
 		return Proposal{}, errors.New("a seal is not about its header")
 	case !again && (h.Round != seal.Round || h.Proposer != proposer):
 		return Proposal{}, errors.New("a header from another round or proposer is proposed without a polka")
-	case again && attached.Round >= seal.Round:
+	case isCarried && h.Round > seal.Round:
+		return Proposal{}, errors.New("a header is carried over into a round in which it could have no certificate")
+	case again && !isCarried && attached.Round >= seal.Round:
 		return Proposal{}, errors.New("a header is proposed again with a polka that is not from an earlier round")
-	case again && attached.Era != seal.Era:
-		return Proposal{}, errors.New("a header is proposed again with a polka of another era")
+	case again && attached.Era > seal.Era:
+		return Proposal{}, errors.New("a header is proposed again with a polka of a later era")
 	case !again && attached != nil && (attached.Step != Precommit || attached.Height+1 != h.Height || attached.Digest != h.Parent):
 		return Proposal{}, errors.New("a fresh header comes with a certificate that is not its parent's commit")
 	case !again && attached != nil && h.Height == ch.From:
 		return Proposal{}, errors.New("the first header of a charter comes with its parent's commit")
 	}
-	p := Proposal{header: h, hash: h.Hash(), parentRound: NoRound}
+	p := Proposal{header: h, hash: h.Hash(), isCarried: isCarried, parentRound: NoRound}
 	var err error
 	switch p.seal, err = ch.Authenticate(seal); {
 	case err != nil:
+	case isCarried:
+		_, err = ch.CertifyPolka(Proof{h, attached})
 	case again:
 		p.polka, err = ch.CertifyPolka(Proof{h, attached})
 	case attached != nil:
@@ -191,6 +197,10 @@ func (p Proposal) Hash() Hash { return p.hash }
 
 // Polka returns why the header is proposed again. It is zero for a fresh header.
 func (p Proposal) Polka() Polka { return p.polka }
+
+// IsCarried reports whether the header comes with a polka of an earlier era. That releases no lock, so [Proposal.Polka]
+// is zero. Validators prevote for it only if their order names it in [Annex.Carried].
+func (p Proposal) IsCarried() bool { return p.isCarried }
 
 // ParentRound returns a round in which the parent was committed, if the proposer has proved one, and otherwise NoRound.
 func (p Proposal) ParentRound() int { return p.parentRound }

@@ -81,10 +81,11 @@ func (ch *Charter) AdvisedPieces(size int) int {
 //
 // From [Version4] on, the first block of the era that g obeys adds the whole step. The blocks that the order has given up
 // have counted that time too, and the posts that were signed in it must not become valid again.
+// So does the second if the first is dated before the order, which has then carried it over.
 func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
 	usual, first := g.elapsedChoices(parent, at)
 	if usual != first {
-		if order, _ := g.Obeyed(); order.Era > 0 && order.Height == parent.Height {
+		if order, _ := g.Obeyed(); order.Era > 0 && (parent.Height == order.Height || parent.Height == order.Height+1 && order.Era.isAfter(parent.Time)) {
 			return first
 		}
 	}

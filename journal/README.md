@@ -132,6 +132,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [endorsements.md](endorsements.md) | How does that contract learn which order the validators go by? |
 | [deleting.md](deleting.md) | What does each place that deletes or overwrites rely on? |
 | [restore-notes.md](restore-notes.md) | What may validators do that know they were restored? |
+| [carried-blocks.md](carried-blocks.md) | How does an order keep a block that is only locked? |
 | [two-histories.md](two-histories.md) | Which restores can no node tell from a harmless fault? |
 | [parts.md](parts.md) | How does a proxy's archive lose no record to a late or false answer? |
 | [packs.md](packs.md) | How does a proxy's archive last for years, and what does a restart read? |

@@ -11,8 +11,8 @@ import (
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
-// locksOf returns the blocks on which a home's signing record is locked. Such a block may have been decided, and have receipts, although the store lacks it.
-func locksOf(h *home.Home) ([]signer.LockedBlock, error) {
+// locksOf returns those of a home's signing record, the highest last. Such a block may have been decided, and have receipts, although the store lacks it.
+func locksOf(h *home.Home) ([]signer.Lock, error) {
 	locks, err := h.Dir.SignerLocks()
 	if err != nil {
 		return nil, fmt.Errorf("cannot tell which blocks its signer has locked: %w", err)
@@ -22,14 +22,8 @@ func locksOf(h *home.Home) ([]signer.LockedBlock, error) {
 		if err != nil {
 			return nil, fmt.Errorf("cannot tell which blocks it has locked: %w", err)
 		}
-		locks = append(locks, signer.LockedBlocks(frames)...)
+		locks = append(locks, signer.Locks(frames)...)
 	}
-	return locksAbove(0, locks), nil
-}
-
-// locksAbove returns each of those above a height once, in order.
-func locksAbove(height uint64, locks []signer.LockedBlock) []signer.LockedBlock {
-	locks = slices.DeleteFunc(slices.Clone(locks), func(l signer.LockedBlock) bool { return l.Height <= height })
-	slices.SortFunc(locks, signer.LockedBlock.Compare)
-	return slices.Compact(locks)
+	slices.SortStableFunc(locks, func(a, b signer.Lock) int { return a.Block().Compare(b.Block()) })
+	return locks, nil
 }

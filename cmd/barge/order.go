@@ -53,7 +53,11 @@ made since. To replace an order, write new drafts.
 The new era waits for the validators of every order and charter that it undoes.
 The command finds those in its notes and in the checkpoint beside the genesis. If
 they cannot tell, it refuses until it is given --last-order and --last-charter.
-It also names any block that it gives up although a validator had locked it.`,
+
+A block that a validator has only locked may have receipts too. If a draft's node
+has that lock and the blobs, the new era commits the same block again. So write
+a draft on every validator that was not restored. The command names any locked
+block that it gives up.`,
 		Example: `  barge order --home devnet/v000 --home devnet/v001 --operator-key devnet/operator.key --output devnet/v000/order.json
   barge order --home /var/lib/barge --output draft.json
   barge order --draft draft.json --genesis genesis.json --operator-key operator.key --output order.json`,
@@ -77,7 +81,7 @@ It also names any block that it gives up although a validator had locked it.`,
 }
 
 func (f *orderFlags) run(cmd *cobra.Command) error {
-	g, drafts, err := f.gather()
+	g, drafts, err := f.gather(cmd.PrintErrf)
 	if err != nil {
 		return err
 	}
@@ -85,7 +89,7 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if order.Height == 0 && !f.keepNothing && !f.inForce {
+	if order.MergeLocks(g, drafts); order.Height == 0 && order.Carried.IsZero() && !f.keepNothing && !f.inForce {
 		return errors.New("none of these nodes has a block: name one that has or, to give up the whole chain, add --keep-nothing")
 	}
 	if order, err = f.finish(cmd, g, order); err != nil {
@@ -108,8 +112,11 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 	}
 	if err == nil {
 		cmd.PrintErrf("Order %d keeps the blocks through %d (%s), and gives up all others.\n%s\n", order.Era, order.Height, order.Hash, remark)
+		if !order.Carried.IsZero() {
+			cmd.PrintErrf("It carries block %d (%s) over, which a validator had locked: the new era commits that first, so its receipts stay true.\n", order.Height+1, order.CarriedHash())
+		}
 		for _, block := range order.Locked {
-			cmd.PrintErrf("It gives up %s, which a validator had locked, and which may have receipts. To keep it, use no order: see 'After many reboots' in docs/troubleshooting.md.\n", block)
+			cmd.PrintErrf("It gives up %s, which a validator had locked, and which may have receipts. To keep it, add the draft of a validator that has its blobs, or use no order: see 'After many reboots' in docs/troubleshooting.md.\n", block)
 		}
 	}
 	return err
@@ -148,7 +155,7 @@ func (f *orderFlags) finish(cmd *cobra.Command, g *chain.Genesis, order forks.Or
 		cmd.PrintErrln("This is no new order, and a node that has it gives up nothing more. For a new one, write new drafts with this release.")
 	}
 	if order.Era > last.Era || order.Era == last.Era && order.Drafted != 0 && order.IsSigned() && !last.IsSigned() {
-		if err := (signing{order.Order, order.Drafted, g.Hash(), last.history()}).write(f.notes()); err != nil {
+		if err := (signing{order.Order, order.Drafted, order.CarriedHash(), g.Hash(), last.history()}).write(f.notes()); err != nil {
 			cmd.PrintErrf("This order cannot be noted (%v). So do not repeat this command, and write new drafts for any other order.\n", err)
 		}
 	}
@@ -171,7 +178,7 @@ func (f *orderFlags) operatorKey(g *chain.Genesis, order forks.Order) (chain.Pri
 }
 
 // gather returns the chain, and a draft for each home and file.
-func (f *orderFlags) gather() (g *chain.Genesis, drafts []forks.Order, err error) {
+func (f *orderFlags) gather(warn func(string, ...any)) (g *chain.Genesis, drafts []forks.Order, err error) {
 	if f.inForce && len(f.homes) > 1 {
 		return nil, nil, usageErrorf("--in-force takes one --home")
 	}
@@ -183,7 +190,7 @@ func (f *orderFlags) gather() (g *chain.Genesis, drafts []forks.Order, err error
 		if g = cmp.Or(g, h.Genesis); g.Hash() != h.Genesis.Hash() {
 			return nil, nil, usageErrorf("%s and %s are of different chains", f.homes[0], dir)
 		}
-		draft, err := f.draftOf(h)
+		draft, err := f.draftOf(h, warn)
 		if err == nil {
 			err = learnChartersOf(draft, h.Genesis, g)
 		}
@@ -225,7 +232,7 @@ func learnChartersOf(draft forks.Order, source, g *chain.Genesis) error {
 }
 
 // draftOf returns an order that keeps all of a stopped node's blocks.
-func (f *orderFlags) draftOf(h *home.Home) (draft forks.Order, _ error) {
+func (f *orderFlags) draftOf(h *home.Home, warn func(string, ...any)) (draft forks.Order, _ error) {
 	earlier, err := h.ObeyLastOrder()
 	switch {
 	case err != nil:
@@ -243,20 +250,25 @@ func (f *orderFlags) draftOf(h *home.Home) (draft forks.Order, _ error) {
 			return errRebuilding
 		}
 		last, err := s.LastCommit()
-		if draft = forks.NewOrder(h.Charter(), era, chain.Certified{}, 0, nil); last == nil {
-			return err
-		}
-		chosen, err := h.Genesis.CertifyOnItsBranch(*last)
 		if err != nil {
 			return err
 		}
-		earliest := min(s.Bounds().Earliest, last.Header.Height)
-		draft = forks.NewOrder(h.Charter(), max(era, last.Certificate.Era+1), chosen, earliest, ancestorsOf(s, chosen))
-		return nil
+		if draft = forks.NewOrder(h.Charter(), era, chain.Certified{}, 0, nil); last != nil {
+			chosen, err := h.Genesis.CertifyOnItsBranch(*last)
+			if err != nil {
+				return err
+			}
+			earliest := min(s.Bounds().Earliest, last.Header.Height)
+			draft = forks.NewOrder(h.Charter(), max(era, last.Certificate.Era+1), chosen, earliest, ancestorsOf(s, chosen))
+		}
+		if err := s.FindStaged(); err != nil { // The order then names the locked blocks, and the disk's other blocks can still be kept.
+			warn("%s: cannot read the blobs of a locked block: %v\n", h.Dir, err)
+		}
+		locks, err := locksOf(h)
+		draft.NoteLocks(h.Genesis, locks, earlier, s)
+		return err
 	})
-	if draft.Drafted = now(); err == nil {
-		draft.Locked, err = locksOf(h)
-	}
+	draft.Drafted = now()
 	return draft, err
 }
 
@@ -282,7 +294,7 @@ func mergeDrafts(drafts []forks.Order) (forks.Order, error) {
 		if kept, known := order.KeptAt(d.Height); known && kept != d.Hash {
 			return forks.Order{}, fmt.Errorf("these nodes have different blocks at height %d: name only nodes of the branch that you keep", d.Height)
 		}
-		order.Era, order.Locked = max(order.Era, d.Era), locksAbove(order.Height, slices.Concat(order.Locked, d.Locked))
+		order.Era = max(order.Era, d.Era)
 	}
 	order.Earliest = earliestOf(drafts)
 	if len(drafts) == 1 && order.IsSigned() { // It is an order already, and keeps its era.

@@ -23,6 +23,7 @@ const signedSuffix = home.OrderNoteSuffix
 type signing struct {
 	chain.Order
 	Drafted chain.Time `json:"drafted_at,omitzero"`
+	Carried chain.Hash `json:"carried,omitzero"`
 	Genesis chain.Hash `json:"genesis"`
 	Earlier []signing  `json:"earlier,omitempty"` // Any of them may be the one in force.
 }
@@ -93,7 +94,7 @@ func (s signing) write(paths []string) error {
 
 // isRepeatedBy reports whether merged drafts are the order itself, or those from which it was made.
 func (s signing) isRepeatedBy(draft forks.Order) bool {
-	return s.Hash == draft.Hash && s.Earliest == draft.Earliest && (s.Era == draft.Era || s.Era > draft.Era && s.Drafted == draft.Drafted)
+	return s.Hash == draft.Hash && s.Earliest == draft.Earliest && s.Carried == draft.CarriedHash() && (s.Era == draft.Era || s.Era > draft.Era && s.Drafted == draft.Drafted)
 }
 
 const signInForce = "To sign an order that is in force, take its draft from a node with --in-force"

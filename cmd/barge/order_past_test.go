@@ -162,7 +162,7 @@ func (d *signingDesk) draftBesideALock(h, withRecord *home.Home) string {
 func TestAnOrderNamesTheBlockThatASignerHasLocked(t *testing.T) {
 	d := newSigningDesk(t)
 	h, want := d.homeWith(d.first), []signer.LockedBlock{{Height: 2, Hash: d.second.Hash()}}
-	d.check(h.Dir.NoteSignerLocks(append([]signer.LockedBlock{{Height: 1, Hash: d.first.Hash()}}, want...)))
+	d.check(h.Dir.NoteSignerLocks([]signer.Lock{{At: chain.Position{Height: 1}, Digest: d.first.Hash()}, {At: chain.Position{Height: 2}, Digest: d.second.Hash()}}))
 	if o, _ := d.order(d.draftBesideALock(h, d.homeWith(d.first))); !slices.Equal(o.Locked, want) {
 		t.Errorf("it names %v", o.Locked)
 	}
@@ -170,6 +170,7 @@ func TestAnOrderNamesTheBlockThatASignerHasLocked(t *testing.T) {
 
 func TestAnOrderNamesTheLockedBlockThatItGivesUp(t *testing.T) {
 	d := newSigningDesk(t)
+	d.second = d.Block(d.first.Header().Anchor(), "a", chaintest.Blob([]byte("no store has it")))
 	h := d.homeWith(d.first)
 	draft := d.draftBesideALock(h, h)
 	if o, _ := d.order(draft); !slices.Equal(o.Locked, []signer.LockedBlock{{Height: 2, Hash: d.second.Hash()}}) {

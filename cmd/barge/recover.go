@@ -62,7 +62,7 @@ order that the node has not taken yet.
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n", recoveryRisk)
 			if locks, _ := locksOf(h); len(locks) > 0 { // A record that cannot be read is why the command is run.
-				fmt.Fprintf(cmd.OutOrStdout(), "Its latest lock is on %s, which may have receipts. That is given up if no peer that answers has it.\n", locks[len(locks)-1])
+				fmt.Fprintf(cmd.OutOrStdout(), "Its latest lock is on %s, which may have receipts. That is given up if no peer that answers has it.\n", locks[len(locks)-1].Block())
 			}
 			if h.Config.Signer.Listen != "" {
 				fmt.Fprintf(cmd.OutOrStdout(), "The signer of %s may sign at one height again, and give up its lock there, in the next %.0f minutes. Now run this on its node's home.\n", h.Config.Name, home.RecoveryLifetime.Minutes())

@@ -1152,3 +1152,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13404](a-change-of-the-registry-stopped-a-running-rollup.md) | A change of the registry stopped a running rollup by the way | fixed |
 | [13405](an-old-private-key-passes-for-a-public-one.md) | An old private key passes for a public one | partly fixed |
 | [13406](only-the-operators-diligence-kept-the-registry.md) | Only a manual step kept a copy of the registry | fixed |
+| [13350](an-order-could-not-keep-a-locked-block.md) | An order could not keep a block that was only locked | partly fixed |

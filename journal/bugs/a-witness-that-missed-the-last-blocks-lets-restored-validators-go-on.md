@@ -11,7 +11,7 @@
 
 **Fix.** A validator that `barge restore` has put back [recovers only beside an intact third](../restore-notes.md#recovery-after-barge-restore). If a quorum was restored, the chain goes on only by an order.
 
-**Cost.** If the validators that were not restored hold less than a third of the power, it takes an order, even beside a follower with every block. That order gives up no block that any node has committed, but [cannot keep one that is only locked](two-restores-forced-an-order-that-lost-a-receipt.md).
+**Cost.** If the validators that were not restored hold less than a third of the power, it takes an order, even beside a follower with every block. That order gives up no block that any node has committed, and [carries a locked one over](../carried-blocks.md).
 
 **What is left.** Homes that are rebuilt by hand, or put back from snapshots, still recover beside a witness. So does a validator whose store was copied in without its record, which also passes for a witness until a peer shows it a vote of its own.
 

@@ -11,6 +11,6 @@
 
 **Fix.** Such a validator [recovers](../restore-notes.md#recovery-after-barge-restore) if every validator answers, and those with intact records hold a third of the power. One of those has signed every certificate, so the answers show each decided block, as a commit or a lock. The recovery lets it only pass. It votes once a proved third has finished its round, and locks on their latest polka, as after a reboot.
 
-**Cost.** A part of [bug 5003](one-restored-machine-beside-a-liar-forks-the-chain.md) is back. An order still cannot keep a locked block. It is still needed if a quorum was restored, or if a lost validator has no backup and the others need a restored one.
+**Cost.** A part of [bug 5003](one-restored-machine-beside-a-liar-forks-the-chain.md) is back. An order is still needed if a quorum was restored, or if a lost validator has no backup and the others need a restored one.
 
 **Wrong guesses.** We first let it recover as it did before, from the peers' memory. The model checker had it propose again in a round in which it had precommitted. We then let only the proved third end the wait while that third was needed. But a later answer can change who is intact, so the rule now holds from the recovery on. At a launch the others can answer while their blank records still look lost, which ended the wait too early, so there the notes alone decide whether it goes on.

@@ -49,7 +49,12 @@ func (l *ledger) height() uint64 { return uint64(len(l.blocks)) }
 
 func (l *ledger) isOnBranch(n *node) bool {
 	tip := n.process.store.Bounds().Tip
-	return tip.Height == 0 || tip.Height <= l.height() && l.blocks[tip.Height-1].Certificate.Digest == tip.Hash
+	if tip.Height == 0 || tip.Height > l.height() {
+		return tip.Height == 0
+	}
+	kept := l.blocks[tip.Height-1].Certificate // A block that was carried over has a commit in each of two eras.
+	own, err := n.process.store.Proof(tip.Height)
+	return kept.Digest == tip.Hash && (err != nil || own.Certificate.Era == kept.Era)
 }
 
 func (l *ledger) isAtTip(n *node) bool { return n.tip() == l.height() && l.isOnBranch(n) }
@@ -74,17 +79,19 @@ func (l *ledger) noteSent(from *node, m wire.Message) {
 // watch lets time pass, and then reads the new blocks of every node.
 func (l *ledger) watch(d time.Duration) {
 	l.run(d)
-	l.failures = slices.DeleteFunc(l.failures, l.repairs)
+	failed := len(l.failures)
 	for _, n := range l.running() {
 		p := n.process
-		for l.read[p] = max(l.read[p], p.store.Bounds().Kept-1); l.read[p] < n.tip() && !l.isOver(); l.read[p]++ {
+		for l.read[p] = max(l.read[p], p.store.Bounds().Kept-1); l.read[p] < n.tip() && len(l.failures) == failed; l.read[p]++ {
 			l.noteBlock(p, must(p.store.Proof(l.read[p]+1)))
 		}
 	}
+	l.failures = slices.DeleteFunc(l.failures, l.repairs) // A node may have stopped for a block that is only now read.
 }
 
 func (l *ledger) noteBlock(p *process, b chain.Proof) {
-	if l.seen[b.Certificate.Digest] {
+	isCarried := b.Certificate.Digest == l.last.CarriedHash() && b.Certificate.Era == l.last.Era && b.Header.Height > l.height()
+	if l.seen[b.Certificate.Digest] && !isCarried {
 		return
 	}
 	if b.Header.Height != l.height()+1 || b.Certificate.Era != l.last.Era {

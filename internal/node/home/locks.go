@@ -7,17 +7,47 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
-// SignerLocksFile is in data/. It names the blocks on which the node last knew its remote signer to be locked, so that an order can name them.
+// SignerLocksFile is in data/. It has the locks that the node last knew its remote signer to hold, so that an order can keep or name their blocks.
 const SignerLocksFile = "signer-locks.json"
+
+// notedLock is an entry of that file.
+type notedLock struct {
+	signer.LockedBlock
+	Polka *proofFile `json:"polka,omitempty"`
+}
+
+// proofFile is a [chain.Proof] in a file.
+type proofFile struct {
+	Header      []byte `json:"header"`
+	Certificate []byte `json:"certificate"`
+}
+
+func fileOf(p chain.Proof) *proofFile {
+	return &proofFile{p.Header.Append(nil), p.Certificate.Append(nil)}
+}
+
+func (f *proofFile) decode() (p chain.Proof, err error) {
+	if p.Header, err = chain.DecodeHeader(f.Header); err == nil {
+		p.Certificate, err = chain.DecodeCertificate(f.Certificate)
+	}
+	return p, err
+}
 
 func (d Dir) signerLocks() string { return filepath.Join(d.Data(), SignerLocksFile) }
 
 // NoteSignerLocks overwrites that file, and does not sync it. After a power cut the signer tells the node again.
-func (d Dir) NoteSignerLocks(locks []signer.LockedBlock) error {
-	data, err := json.Marshal(locks)
+func (d Dir) NoteSignerLocks(locks []signer.Lock) error {
+	noted := make([]notedLock, len(locks))
+	for i, lock := range locks {
+		if noted[i].LockedBlock = lock.Block(); lock.Polka != nil {
+			noted[i].Polka = fileOf(*lock.Polka)
+		}
+	}
+	data, err := json.Marshal(noted)
 	if err != nil {
 		return err
 	}
@@ -30,7 +60,7 @@ func (d Dir) NoteSignerLocks(locks []signer.LockedBlock) error {
 }
 
 // SignerLocks returns what was noted last. A power cut may have left nothing, or an earlier note.
-func (d Dir) SignerLocks() (locks []signer.LockedBlock, _ error) {
+func (d Dir) SignerLocks() (locks []signer.Lock, _ error) {
 	file, err := os.Open(d.signerLocks())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -38,8 +68,18 @@ func (d Dir) SignerLocks() (locks []signer.LockedBlock, _ error) {
 		return nil, err
 	}
 	defer file.Close()
-	if json.NewDecoder(file).Decode(&locks) != nil {
+	var noted []notedLock
+	if json.NewDecoder(file).Decode(&noted) != nil {
 		return nil, nil
+	}
+	for _, n := range noted {
+		lock := signer.Lock{At: chain.Position{Height: n.Height}, Digest: n.Hash}
+		if n.Polka != nil {
+			if polka, err := n.Polka.decode(); err == nil {
+				lock.Polka = &polka
+			}
+		}
+		locks = append(locks, lock)
 	}
 	return locks, nil
 }

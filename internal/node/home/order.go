@@ -45,6 +45,7 @@ type orderFile struct {
 	IsPartial bool                 `json:"partial,omitempty"`
 	IsDraft   bool                 `json:"draft,omitempty"`
 	Locked    []signer.LockedBlock `json:"locked,omitempty"`
+	Carried   *proofFile           `json:"carried,omitempty"`
 	Block     *client.Block        `json:"block,omitempty"`
 	Links     [][]byte             `json:"links,omitempty"` // of the charters that the block names, so that the genesis suffices to check it
 	Ancestors []chain.Hash         `json:"ancestors,omitempty"`
@@ -61,6 +62,9 @@ func EncodeOrder(g *chain.Genesis, o forks.Order) ([]byte, error) {
 	file := orderFile{Order: o.Order, Drafted: o.Drafted, Undone: o.Undone, IsPartial: o.IsPartial, IsDraft: o.IsDraft, Locked: o.Locked, Ancestors: o.Ancestors}
 	if o.Annex != nil {
 		file.Annex = o.Annex.Append(nil)
+	}
+	if !o.Carried.IsZero() {
+		file.Carried = fileOf(o.Carried.Proof())
 	}
 	if !o.Chosen.IsZero() {
 		file.Block = new(client.NewBlock(branch, o.Chosen.Proof()))
@@ -127,6 +131,12 @@ func (f orderFile) check(g *chain.Genesis) (_ forks.Order, err error) {
 	}
 	if f.Block != nil {
 		o.Chosen, err = VerifyOnItsBranch(g, *f.Block)
+	}
+	if err == nil && f.Carried != nil {
+		var polka chain.Proof
+		if polka, err = f.Carried.decode(); err == nil {
+			err = o.Carry(g, polka)
+		}
 	}
 	if err == nil {
 		err = o.Check(g.NewestCharter())

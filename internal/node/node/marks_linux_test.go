@@ -163,7 +163,7 @@ func TestANodeNotesTheLocksOfItsSigner(t *testing.T) {
 		}
 		link.close()
 		server.EndSession()
-		if noted, err := dir.SignerLocks(); len(noted) != 1 || noted[0] != (signer.LockedBlock{Height: 1, Hash: header.Hash()}) {
+		if noted, err := dir.SignerLocks(); len(noted) != 1 || noted[0].Block() != (signer.LockedBlock{Height: 1, Hash: header.Hash()}) || noted[0].Polka.Header.Hash() != header.Hash() {
 			t.Errorf("the node has noted %v: %v", noted, err)
 		}
 	}

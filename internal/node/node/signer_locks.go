@@ -26,10 +26,10 @@ func newLockNoter(link signer.Link, dir home.Dir, log *slog.Logger) *lockNoter {
 		defer close(l.done)
 		failing := false
 		for part := <-l.frames; part != nil; part = <-l.frames {
-			if locks := signer.LockedBlocks([][]byte{part.frame}); len(locks) > 0 || part.isWhole {
+			if locks := signer.Locks([][]byte{part.frame}); len(locks) > 0 || part.isWhole {
 				err := dir.NoteSignerLocks(locks)
 				if err != nil && !failing {
-					log.Warn("cannot note the signer's lock, so an order may not name it", "error", err)
+					log.Warn("cannot note the signer's lock, so an order may not keep it", "error", err)
 				}
 				failing = err != nil
 			}

@@ -32,7 +32,8 @@ type Guard struct {
 	traced *chain.Proof // the last that TakeChosen has returned
 	shown  int          // counts the peers that were shown the highest commit in turn
 
-	onChosen bool // see [Guard.IsOnChosenBranch]
+	onChosen bool   // see [Guard.IsOnChosenBranch]
+	givenUp  uint64 // the height of the tip, if its commit is from before the order and above the kept block
 }
 
 // NewGuard returns the Guard of a replica that starts now. If the order keeps a block, [Guard.Choose] must follow.
@@ -47,6 +48,9 @@ func NewGuard(env *host.Env, table *peers.Table, order Order) *Guard {
 	if last, err := env.Store.LastCommit(); env.Check(err) && last != nil {
 		g.watch.keep(*last)
 		g.believed, g.claimed = max(g.believed, last.Certificate.Era), last.Certificate.Era
+		if last.Certificate.Era < order.Era && last.Header.Height > order.Height {
+			g.givenUp = last.Header.Height
+		}
 	}
 	return g
 }
@@ -113,7 +117,7 @@ func (g *Guard) OnOrder(m *wire.Order) error {
 	later, err := VerifyOrder(g.env.Charter, m)
 	if err == nil {
 		if later.IsPartial && later.Era == own.Era && !own.IsPartial { // A signed copy takes nothing away that the unsigned file has said.
-			later.Undone, later.Later, later.IsDraft, later.IsPartial = own.Undone, own.Later, own.IsDraft, false
+			later.Undone, later.Later, later.Carried, later.IsDraft, later.IsPartial = own.Undone, own.Later, own.Carried, own.IsDraft, false
 		}
 		if isNews || !later.IsPartial {
 			g.env.Check(&Superseded{later})
@@ -147,7 +151,7 @@ func (g *Guard) IsOnChosenBranch() bool {
 		_, rebuilding := g.env.Store.Rebuilding()
 		tip := g.env.Store.Bounds().Tip
 		kept, known := g.order.KeptAt(tip.Height)
-		g.onChosen = g.watch.era == 0 || !rebuilding && (known && kept == tip.Hash || g.watch.vouchesForTip())
+		g.onChosen = g.watch.era == 0 || !rebuilding && g.givenUp == 0 && (known && kept == tip.Hash || g.watch.vouchesForTip())
 	}
 	return g.onChosen && g.claimed <= g.believed
 }
@@ -157,7 +161,7 @@ func (g *Guard) Height() uint64 { return g.watch.height() }
 
 // Doubts reports whether a commit may be of an abandoned branch or a forgery by retired keys, or is of an era whose order is lacking. [Guard.Accept] would refuse it.
 func (g *Guard) Doubts(commit chain.Proof) bool {
-	return commit.Certificate.Era > g.believed || g.watch.doubts(commit) || g.mayBeForged(commit)
+	return commit.Certificate.Era > g.believed || g.watch.doubts(commit) || g.mayBeForged(commit) || g.revivesOldCommit(commit)
 }
 
 // mayBeForged reports whether a commit above the tip rests on retired keys alone. It counts once the store has the headers that link it to the root.
@@ -198,7 +202,7 @@ func (g *Guard) Accept(c chain.Certified) bool {
 		g.claimed = max(g.claimed, g.watch.refused)
 		return false
 	}
-	if g.env.Err() != nil || g.watch.doubts(c.Proof()) || g.mayBeForged(c.Proof()) {
+	if g.env.Err() != nil || g.watch.doubts(c.Proof()) || g.mayBeForged(c.Proof()) || g.revivesOldCommit(c.Proof()) {
 		return false
 	}
 	era := c.Certificate().Era
@@ -232,7 +236,12 @@ func (g *Guard) isOfRetiredKeys(commit chain.Proof) bool {
 }
 
 // HoldsGivenUp returns the height of the named block, if this node has blocks above it that the order gives up.
-func (g *Guard) HoldsGivenUp() (named uint64, holds bool) { return g.watch.isAboveNamed() }
+func (g *Guard) HoldsGivenUp() (named uint64, holds bool) {
+	if g.givenUp > 0 {
+		return g.order.Height, true
+	}
+	return g.watch.isAboveNamed()
+}
 
 // TakeChosen returns each commit of the chosen branch once, if this node has yet to fetch heights below it at which
 // an abandoned branch has blocks, or retired keys could sign one. [Guard.Accept] refuses those heights until the store has all headers below that commit.
@@ -275,7 +284,7 @@ func (g *Guard) check(err error) bool {
 func (g *Guard) Greet(p *peers.Peer) {
 	if order := g.order; order.IsSigned() || g.claimed < order.Era {
 		if g.claimed >= order.Era { // The era has begun, so nobody waits for those.
-			order.Later = nil
+			order.Later, order.Carried = nil, chain.Polka{}
 		}
 		g.env.Send(g.uptake.message(order), p.Key)
 	}

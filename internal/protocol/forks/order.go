@@ -23,13 +23,15 @@ type Order struct {
 	Undone []chain.Order
 	// Later are the links of charters that it gives up, and which this node may never have seen. They too can only add to its [Uptake].
 	Later []chain.Link
-	// Annex is the operator's signed list of both, or nil.
+	// Carried is the polka of a locked block just above the kept one, or zero. Its era commits that block first, so its receipts stay true.
+	Carried chain.Polka
+	// Annex is the operator's signed list of those three, or nil.
 	Annex *chain.Annex
-	// IsPartial says that a peer has passed the order on without its annex, or without a link that this names. Its era does not begin at this node.
+	// IsPartial says that a peer has passed the order on without its annex, or without a link or the polka that this names. Its era does not begin at this node.
 	IsPartial bool
 	// IsDraft says that it was never compared with the operator's notes, so that Undone and Later have only what its drafts' nodes knew.
 	IsDraft bool
-	// Locked are the blocks above the kept one on which its drafts' validators were locked. They are only shown to the operator.
+	// Locked are the blocks above the kept one on which its drafts' validators were locked, and which it gives up. They are only shown to the operator.
 	Locked []signer.LockedBlock
 	// SettledThrough is the highest height of a branch that was abandoned before there were eras. It needs no order.
 	SettledThrough uint64
@@ -72,7 +74,7 @@ func (o Order) LinksBeyond(g *chain.Genesis) ([]chain.Link, error) {
 
 // Sign gives the order, and the lists of what it undoes, the operator's signatures.
 func (o *Order) Sign(g *chain.Genesis, operator chain.PrivateKey) {
-	annex := chain.Annex{Orders: o.Undone}
+	annex := chain.Annex{Orders: o.Undone, Carried: o.CarriedHash()}
 	for _, link := range o.Later {
 		annex.Charters = append(annex.Charters, link.Certificate.Digest)
 	}
@@ -91,7 +93,7 @@ func (o *Order) takeAnnex(g *chain.Genesis) bool {
 			o.Later, lacking = append(o.Later, link), slices.Delete(lacking, i, i+1)
 		}
 	}
-	return len(lacking) == 0
+	return len(lacking) == 0 && o.CarriedHash() == o.Annex.Carried
 }
 
 // AddLater verifies a link for [Order.Later], and has g remember it. One whose parent is not known is left out.
@@ -131,6 +133,8 @@ func (o Order) Check(charter *chain.Charter) error {
 		return errors.New("the order does not come with the block that it keeps")
 	case o.Height > 0 && o.Chosen.Certificate().Era >= o.Era:
 		return errors.New("the order's era is not later than that of the block that it keeps")
+	case o.Annex != nil && o.Annex.Carried != o.CarriedHash() && !(o.IsPartial && o.Carried.IsZero()):
+		return errors.New("the order does not come with the locked block that it carries over")
 	case len(o.Ancestors) > 0 && chain.Ancestry(o.Ancestors) != o.Ancestry:
 		return errors.New("the order's list of ancestors is damaged")
 	}
@@ -156,6 +160,9 @@ func (o Order) Message() *wire.Order {
 	}
 	if !o.Chosen.IsZero() {
 		m.Kept = new(o.Chosen.Proof())
+	}
+	if m.Annex != nil && !o.Carried.IsZero() {
+		m.Carried = new(o.Carried.Proof())
 	}
 	room := wire.MaxLinkBytes
 	for _, link := range o.Later[:min(len(o.Later), wire.MaxLinks)] { // A validator that lacks one which does not fit needs the file.
@@ -185,6 +192,11 @@ func VerifyOrder(charter *chain.Charter, m *wire.Order) (o Order, err error) {
 	}
 	for _, link := range m.Links {
 		if err := o.AddLater(charter.Genesis, link); err != nil {
+			return Order{}, err
+		}
+	}
+	if m.Carried != nil && o.Annex != nil {
+		if err := o.Carry(charter.Genesis, *m.Carried); err != nil {
 			return Order{}, err
 		}
 	}

@@ -60,3 +60,15 @@ func TestOnlyAnErasFirstBlockAtVersion4AddsAWholeStall(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBlockAfterACarriedOneAddsTheWholeStall(t *testing.T) {
+	const stall = 5 * time.Hour
+	n := chaintest.New(1, chaintest.Current)
+	kept := n.Header(n.Anchor(), "").Anchor()
+	carried := n.Header(kept, "").Anchor()
+	ordered := carried.Time.Add(stall - time.Minute)
+	n.Obey(chain.Order{Era: chain.Era(ordered.Std().Unix()), Height: kept.Height, Hash: kept.Hash})
+	if step := n.ElapsedAt(carried, carried.Time.Add(stall)) - carried.Elapsed; step != stall {
+		t.Errorf("it adds %s", step)
+	}
+}

@@ -8,6 +8,7 @@
 //	gate.go      a starting validator listens for higher commits before it signs
 //	watch.go     every verified commit is compared with what the node knows
 //	order.go     the operator's decision, which nodes pass on
+//	carry.go     a locked block that its era commits again
 //	refused.go   an order that goes back too far for this node
 //	evidence.go  what a node keeps when two of them disagree
 package forks

@@ -21,8 +21,11 @@ func (b LockedBlock) Compare(other LockedBlock) int {
 	return cmp.Or(cmp.Compare(b.Height, other.Height), bytes.Compare(b.Hash[:], other.Hash[:]))
 }
 
-// LockedBlocks returns those of the frames of a signing record, as far as the frames can be read.
-func LockedBlocks(frames [][]byte) (blocks []LockedBlock) {
+// Block names the block of a lock.
+func (l Lock) Block() LockedBlock { return LockedBlock{l.At.Height, l.Digest} }
+
+// Locks returns those of the frames of a signing record, as far as the frames can be read.
+func Locks(frames [][]byte) (locks []Lock) {
 	entries, _ := decodeFrames(frames)
 	var r record
 	for _, e := range entries {
@@ -30,8 +33,8 @@ func LockedBlocks(frames [][]byte) (blocks []LockedBlock) {
 	}
 	for _, own := range r.own {
 		if own.lock != nil {
-			blocks = append(blocks, LockedBlock{own.height, own.lock.Digest})
+			locks = append(locks, *own.lock)
 		}
 	}
-	return blocks
+	return locks
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
 func TestAPolkaOfAnotherEraIsDroppedUnread(t *testing.T) {
@@ -26,5 +27,28 @@ func TestAPolkaOfAnotherEraIsDroppedUnread(t *testing.T) {
 				t.Errorf("of a polka of era %d (recalled: %t) it remembers %v", era, recalled, seen)
 			}
 		}
+	}
+}
+
+func TestOnlyTheBlockThatTheOrderCarriesOverGetsAPrevoteWithoutAPolkaOfItsEra(t *testing.T) {
+	r := newRig(t, bystander())
+	named, other := r.header(), r.header()
+	other.Echo = 1
+	r.host.Time = named.Time
+	isValid := func(h *chain.Header, oldPolka *chain.Certificate) bool {
+		seal := network.SignInEra(network.Keys[h.Proposer], chain.Position{Height: 1, Step: chain.Seal}, 40, chain.SealDigest(h, oldPolka))
+		p, err := network.VerifyProposal(h.Proposer, seal, h, oldPolka)
+		r.must(err)
+		return r.judge.validate(p) == nil
+	}
+	polka, ofOther := network.Certificate(named, 0, chain.Prevote), network.Certificate(other, 0, chain.Prevote)
+	if isValid(named, polka) || !isValid(other, nil) {
+		t.Error("with nothing to carry over, an old block is valid or a fresh one is not")
+	}
+	carried, err := network.CertifyPolka(chain.Proof{Header: named, Certificate: polka})
+	r.must(err)
+	r.judge.voter = voter.New(network.Charter, r.handshake.signer, 1, voter.Start{Carried: carried})
+	if !isValid(named, polka) || isValid(other, ofOther) || isValid(other, nil) {
+		t.Error("the carried block is not valid, or another is")
 	}
 }

@@ -86,10 +86,13 @@ func (n *needs) pin(pins cache.Pins) {
 	}
 }
 
-// kept returns the polkas whose blobs must stay: our lock's, and those that the voter may act on.
+// kept returns the polkas whose blobs must stay: our lock's, the one that the order carries over, and those that the voter may act on.
 func (n *needs) kept() (polkas []chain.Proof) {
 	if lock := n.voter.LockProof(); lock != nil {
 		polkas = append(polkas, *lock)
+	}
+	if carried := n.voter.Carried(); carried != nil {
+		polkas = append(polkas, *carried)
 	}
 	for _, polka := range n.keep {
 		polkas = append(polkas, polka.Proof())

@@ -31,6 +31,8 @@ type Start struct {
 	Followers []wire.Follower
 	// Fresh says that the charter had not begun when this run did, so that no earlier run has signed under it.
 	Fresh bool
+	// Carried is the polka of the block that its order carries over from an earlier era, or zero.
+	Carried chain.Polka
 }
 
 // wait holds back a validator whose start is not proved. Its whole machine may have been put back, and so may any

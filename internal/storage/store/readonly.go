@@ -12,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
 	"github.com/barge-chain/barge/internal/storage/store/internal/labelfile"
 	"github.com/barge-chain/barge/internal/storage/store/internal/migration"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 var errReadOnly = errors.New("the store was opened only to be read")
@@ -60,4 +61,26 @@ func LastCataloged(fs vfs.FS, dir string, g *chain.Genesis) (*chain.Proof, error
 		return nil, err
 	}
 	return &top.Proof, nil
+}
+
+// FindStaged lets [Store.StagedRow] answer for a store that was opened only to be read. It reads all that follows the last commit.
+func (s *Store) FindStaged() error {
+	numbers, err := s.segments.List()
+	if err != nil {
+		return err
+	}
+	staging := s.ledger.State().Staging
+	s.staged.reset(staging)
+	for _, from := range segfile.StartsFrom(staging, numbers) {
+		if s.segments.IsCold(from.Segment) {
+			continue
+		}
+		if err := s.segments.Scan(from, func(at segfile.Location, r segfile.Record) error {
+			s.staged.add(s.genesis.NewestCharter(), at, r)
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
