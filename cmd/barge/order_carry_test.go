@@ -50,7 +50,9 @@ func TestAnOrderCarriesALockedBlockOver(t *testing.T) {
 	for lie, tell := range map[string]func(*wire.Order){
 		"none":     func(*wire.Order) {},
 		"no polka": func(m *wire.Order) { m.Carried = nil },
-		"another":  func(m *wire.Order) { m.Carried = &chain.Proof{Header: other, Certificate: d.Certificate(other, 0, chain.Prevote)} },
+		"another": func(m *wire.Order) {
+			m.Carried = &chain.Proof{Header: other, Certificate: d.Certificate(other, 0, chain.Prevote)}
+		},
 	} {
 		m := o.Message()
 		tell(m)

@@ -84,13 +84,13 @@ func (o Order) CarriedHash() chain.Hash {
 	return o.Carried.Hash()
 }
 
-// revivesOldCommit reports whether a commit is that of a carried block in its old era, or builds on such a one in the store.
+// isOldCarry reports whether a commit is that of a carried block in its old era, or builds on such a one in the store.
 // The block is of the chain, but clients refuse a certificate that an order has given up. So no store may go on with it.
-func (g *Guard) revivesOldCommit(commit chain.Proof) bool {
-	if g.believed != g.order.Era {
+func (o Order) isOldCarry(commit chain.Proof, believed chain.Era, w *watch) bool {
+	if believed != o.Era {
 		return false
-	} else if commit.Certificate.Era < g.order.Era {
-		return commit.Header.Height == g.order.Height+1
+	} else if commit.Certificate.Era < o.Era {
+		return commit.Header.Height == o.Height+1
 	}
-	return g.givenUp > 0 && commit.Header.Parent == g.env.Store.Bounds().Tip.Hash
+	return w.hasOldTip && commit.Header.Parent == w.ledger.Bounds().Tip.Hash
 }

@@ -32,8 +32,7 @@ type Guard struct {
 	traced *chain.Proof // the last that TakeChosen has returned
 	shown  int          // counts the peers that were shown the highest commit in turn
 
-	onChosen bool   // see [Guard.IsOnChosenBranch]
-	givenUp  uint64 // the height of the tip, if its commit is from before the order and above the kept block
+	onChosen bool // see [Guard.IsOnChosenBranch]
 }
 
 // NewGuard returns the Guard of a replica that starts now. If the order keeps a block, [Guard.Choose] must follow.
@@ -48,9 +47,7 @@ func NewGuard(env *host.Env, table *peers.Table, order Order) *Guard {
 	if last, err := env.Store.LastCommit(); env.Check(err) && last != nil {
 		g.watch.keep(*last)
 		g.believed, g.claimed = max(g.believed, last.Certificate.Era), last.Certificate.Era
-		if last.Certificate.Era < order.Era && last.Header.Height > order.Height {
-			g.givenUp = last.Header.Height
-		}
+		g.watch.hasOldTip = last.Certificate.Era < order.Era && last.Header.Height > order.Height
 	}
 	return g
 }
@@ -151,7 +148,7 @@ func (g *Guard) IsOnChosenBranch() bool {
 		_, rebuilding := g.env.Store.Rebuilding()
 		tip := g.env.Store.Bounds().Tip
 		kept, known := g.order.KeptAt(tip.Height)
-		g.onChosen = g.watch.era == 0 || !rebuilding && g.givenUp == 0 && (known && kept == tip.Hash || g.watch.vouchesForTip())
+		g.onChosen = g.watch.era == 0 || !rebuilding && !g.watch.hasOldTip && (known && kept == tip.Hash || g.watch.vouchesForTip())
 	}
 	return g.onChosen && g.claimed <= g.believed
 }
@@ -161,7 +158,7 @@ func (g *Guard) Height() uint64 { return g.watch.height() }
 
 // Doubts reports whether a commit may be of an abandoned branch or a forgery by retired keys, or is of an era whose order is lacking. [Guard.Accept] would refuse it.
 func (g *Guard) Doubts(commit chain.Proof) bool {
-	return commit.Certificate.Era > g.believed || g.watch.doubts(commit) || g.mayBeForged(commit) || g.revivesOldCommit(commit)
+	return commit.Certificate.Era > g.believed || g.watch.doubts(commit) || g.mayBeForged(commit) || g.order.isOldCarry(commit, g.believed, g.watch)
 }
 
 // mayBeForged reports whether a commit above the tip rests on retired keys alone. It counts once the store has the headers that link it to the root.
@@ -202,7 +199,7 @@ func (g *Guard) Accept(c chain.Certified) bool {
 		g.claimed = max(g.claimed, g.watch.refused)
 		return false
 	}
-	if g.env.Err() != nil || g.watch.doubts(c.Proof()) || g.mayBeForged(c.Proof()) || g.revivesOldCommit(c.Proof()) {
+	if g.env.Err() != nil || g.watch.doubts(c.Proof()) || g.mayBeForged(c.Proof()) || g.order.isOldCarry(c.Proof(), g.believed, g.watch) {
 		return false
 	}
 	era := c.Certificate().Era
@@ -237,7 +234,7 @@ func (g *Guard) isOfRetiredKeys(commit chain.Proof) bool {
 
 // HoldsGivenUp returns the height of the named block, if this node has blocks above it that the order gives up.
 func (g *Guard) HoldsGivenUp() (named uint64, holds bool) {
-	if g.givenUp > 0 {
+	if g.watch.hasOldTip {
 		return g.order.Height, true
 	}
 	return g.watch.isAboveNamed()

@@ -53,6 +53,8 @@ type watch struct {
 	// chosen is a commit of the chosen branch. Of the commits that the order has overruled, only its ancestors are believed.
 	// It is the first one seen that is not overruled. Until then it is the one that the operator has named, or nil for the genesis.
 	chosen *chain.Proof
+	// hasOldTip says that the ledger ends above the named block, with a commit from before the order.
+	hasOldTip bool
 
 	root    *chain.Proof // the first accepted commit of the latest charter that has any; of earlier charters' commits, only its ancestors are believed
 	retired *chain.Proof // the first rival of retired keys; it has been reported

@@ -91,7 +91,7 @@ func (n *needs) kept() (polkas []chain.Proof) {
 	if lock := n.voter.LockProof(); lock != nil {
 		polkas = append(polkas, *lock)
 	}
-	if carried := n.voter.Carried(); carried != nil {
+	if carried := n.voter.Carried.At(n.voter.Current()); carried != nil {
 		polkas = append(polkas, *carried)
 	}
 	for _, polka := range n.keep {

@@ -90,7 +90,7 @@ func (v *Validator) Status(stalled bool) Status {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("this validator has committed block %d, and waits for it; if no node has it, see 'Giving up blocks' in docs/recovery.md", lost))
 	} else if lacksDecided {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("block %d is decided, and this validator waits for its blobs; if no node has them, see 'Giving up blocks' in docs/recovery.md", current.Number()))
-	} else if carried := v.voter.Carried(); stalled && carried != nil && !v.world().Holds(carried.Header) {
+	} else if carried := v.voter.Carried.At(v.voter.Current()); stalled && carried != nil && !v.world().Holds(carried.Header) {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("the order carries block %d over, and this validator waits for its blobs; "+
 			"start a validator that had locked it, or if none has them, see 'Giving up blocks' in docs/recovery.md", current.Number()))
 	}

@@ -124,7 +124,7 @@ func (f *fence) mustPass(s *seat) bool {
 	if height >= f.opening {
 		f.opening = 0
 	}
-	opens = opens || consensus.IsSkipRound(s.charter, round) || s.precedesCarried()
+	opens = opens || consensus.IsSkipRound(s.charter, round) || s.Carried.isAheadOf(s.current)
 	return (opens || f.mayHaveBegun(s)) && s.signer.Allows(chain.Position{Height: height, Round: round, Step: chain.Precommit})
 }
 

@@ -19,8 +19,9 @@ type seat struct {
 	effects []Effect
 	fresh   bool // see [Start.Fresh]
 	backup  backup
-	carried chain.Polka // see [Start.Carried]
 
+	// Carried is the block that the order carries over.
+	Carried Carried
 	// Launched must be set if the validator starts after the launch, when even an empty record may have lost something.
 	Launched bool
 }
@@ -102,19 +103,4 @@ func (s *seat) LacksLockedBlobs(w World) bool {
 // isFloored reports whether the record forbids signing at the current height, since an earlier one was lost.
 func (s *seat) isFloored() bool {
 	return s.signer.Loss().Unbounded || s.signer.Floor() >= s.current.Height()
-}
-
-// Carried returns the polka of the block that the order carries over, if that is of the current height, and otherwise nil.
-// It takes the place of a fresh block there. It is no lock and releases none, so safety does not depend on it.
-func (s *seat) Carried() *chain.Proof {
-	if s.carried.IsZero() || s.carried.Header().Height != s.current.Height() {
-		return nil
-	}
-	return new(s.carried.Proof())
-}
-
-// precedesCarried reports whether the current round is before that in which the carried block was built, so that it could get no certificate.
-func (s *seat) precedesCarried() bool {
-	carried := s.Carried()
-	return carried != nil && s.current.Round() < carried.Header.Round
 }
