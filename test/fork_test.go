@@ -70,7 +70,7 @@ func TestARestoredQuorumCatchesUpFromAFollowerAndDoesNotFork(t *testing.T) {
 	if out, err := resume(t, n, restored[0]); err == nil || !strings.Contains(out+err.Error(), "were restored") {
 		t.Errorf("without the fourth, barge resume ends with %v:\n%s", err, out)
 	}
-	if out, err := harness.Barge(t, "recover", "--home", string(restored[0].Dir), "--lost", n.Validators[3].Name); err == nil || !strings.Contains(out+err.Error(), "were restored") {
+	if out, err := harness.Barge(t, "recover", "--home", string(restored[0].Dir), "--lost", n.Validators[3].Name, "--force"); err == nil || !strings.Contains(out+err.Error(), "were restored") {
 		t.Errorf("without the fourth, barge recover ends with %v:\n%s", err, out)
 	}
 	n.Start(n.Validators[3])
@@ -232,15 +232,16 @@ func restoreHomes(n *harness.Network, backups map[*devnet.Process]string) {
 	}
 }
 
-// recoverUntil follows the runbook's last step: it recovers each validator whose status says so, until all nodes have reached a height.
+// recoverUntil recovers each validator whose status says that the quorum needs it, by force unless that asks for it, until all nodes have reached a height.
 func recoverUntil(t *testing.T, n *harness.Network, height uint64) { recoverAt(t, n, height, n.All) }
 
 // recoverAt is recoverUntil for a network in which only some nodes can reach that height, or whose operator takes further steps.
 func recoverAt(t *testing.T, n *harness.Network, height uint64, nodes devnet.Fleet, further ...func(*testing.T, *harness.Network)) {
 	n.Eventually("the chain goes on", func() error {
 		for _, p := range n.Validators {
-			if strings.Contains(n.Status(p).Reason, "barge recover") {
-				out, err := harness.Barge(t, "recover", "--home", string(p.Dir))
+			if reason := n.Status(p).Reason; strings.Contains(reason, "Lost signing records") {
+				isForced := !strings.Contains(reason, "run barge recover:")
+				out, err := harness.Barge(t, "recover", "--home", string(p.Dir), fmt.Sprint("--force=", isForced))
 				t.Log(out, err) // The chain may have moved meanwhile.
 			}
 		}
@@ -263,7 +264,7 @@ func giveUpPrecommit(t *testing.T, n *harness.Network) {
 	statuses := map[string]client.Status{}
 	for _, p := range n.All {
 		s := n.Status(p)
-		if strings.Contains(s.Reason, "barge recover") || strings.Contains(s.Reason, "waits for the answers") {
+		if strings.Contains(s.Reason, "Lost signing records") || strings.Contains(s.Reason, "waits for the answers") {
 			return
 		}
 		statuses[p.Name], tip = s, max(tip, s.Height)
@@ -324,7 +325,7 @@ func TestTheOperatorCanGiveUpBlocksThatNoNodeCanSupply(t *testing.T) {
 	n.Start(follower, n.Validators[0], n.Validators[1])
 	lost := n.WaitStatus(n.Validators[0], "waits for the lost blocks", func(s client.Status) bool { return s.Sync != nil && s.Sync.Target > damaged+2 }).Sync.Target
 	n.Start(n.Validators[2:]...)
-	if out, err := harness.Barge(t, "recover", "--home", string(n.Validators[0].Dir)); err == nil || !strings.Contains(out+err.Error(), "Giving up blocks") {
+	if out, err := harness.Barge(t, "recover", "--home", string(n.Validators[0].Dir), "--force"); err == nil || !strings.Contains(out+err.Error(), "Giving up blocks") {
 		t.Errorf("a recovery that has no effect ends with %v:\n%s", err, out)
 	}
 

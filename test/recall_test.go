@@ -78,7 +78,7 @@ func forgetMidHeight(t *testing.T, n *harness.Network, changeDisk func() error) 
 	floor = n.WaitStatus(p, "catches up and explains the stall", func(s client.Status) bool {
 		// v000 may return with the last precommit, or the commit, of a block sealed before the kill.
 		caughtUp := s.Height == height-1 || s.Height == height && s.Time <= killed
-		return caughtUp && s.State == client.Stalled && strings.Contains(s.Reason, "barge recover")
+		return caughtUp && s.State == client.Stalled && strings.Contains(s.Reason, "Lost signing records")
 	}).Floor
 	if floor < height || signedThrough(n, p, floor) {
 		t.Fatalf("it had signed at height %d, and has a floor of %d: %+v", height, floor, events(n, p))
@@ -141,7 +141,10 @@ func TestAQuorumThatNeedsAForgetfulValidatorWaitsForTheOperator(t *testing.T) {
 			up := harness.Without(n.All, n.Validators[1])
 			expectStall(t, n, up)
 
-			out, err := harness.Barge(t, "recover", "--home", string(p.Dir), "--lost", n.Validators[1].Name)
+			if out, err := harness.Barge(t, "recover", "--home", string(p.Dir), "--lost", n.Validators[1].Name); err == nil || !strings.Contains(out+err.Error(), "could fork") {
+				t.Errorf("without --force, barge recover ends with %v:\n%s", err, out)
+			}
+			out, err := harness.Barge(t, "recover", "--force", "--home", string(p.Dir), "--lost", n.Validators[1].Name)
 			if n.Must(err); !strings.Contains(out, "risk") {
 				t.Errorf("barge recover does not state the risk:\n%s", out)
 			}
@@ -184,7 +187,7 @@ func TestAQuorumThatLosesItsDataWaitsForTheBlocksAndNeedsNoOperator(t *testing.T
 	n.Must(errors.Join(lost[0].Restore(backup), lost[1].Wipe(), lost[2].Wipe()))
 	n.Start(lost...)
 	n.WaitStatus(lost[1], "explains the stall", func(s client.Status) bool { return strings.Contains(s.Reason, "above its chain") })
-	if out, err := harness.Barge(t, "recover", "--home", string(lost[1].Dir), "--lost", holder.Name); err == nil || !strings.Contains(out+err.Error(), "intact") {
+	if out, err := harness.Barge(t, "recover", "--force", "--home", string(lost[1].Dir), "--lost", holder.Name); err == nil || !strings.Contains(out+err.Error(), "intact") {
 		t.Errorf("the recovery of an intact record ends with %v:\n%s", err, out)
 	}
 	expectStall(t, n, lost)

@@ -29,16 +29,16 @@ func TestRecoverAtTheNodeAlonePassesOnItsSignersAdvice(t *testing.T) {
 	n.Must(signer.RestoreHome(backup))
 	n.Must(signer.Start())
 	n.Start(p)
-	asks := func(s client.Status) bool { return s.Floor > 0 && strings.Contains(s.Reason, "run barge recover") }
+	asks := func(s client.Status) bool { return s.Floor > 0 && strings.Contains(s.Reason, "Lost signing records") }
 	n.WaitStatus(p, "asks for a recovery", asks)
 
-	out, err := harness.Barge(t, "recover", "--home", string(p.Dir), "--lost", lost.Name)
+	out, err := harness.Barge(t, "recover", "--force", "--home", string(p.Dir), "--lost", lost.Name)
 	if err == nil || !strings.Contains(out+err.Error(), "on the signer's home") || strings.Contains(out+err.Error(), "Giving up blocks") {
 		t.Fatalf("a recovery that the signer refuses ends with %v:\n%s", err, out)
 	}
 	n.WaitStatus(p, "asks for a recovery", asks)
 	for _, at := range []*devnet.Process{signer, p} {
-		_, err = harness.Barge(t, "recover", "--home", string(at.Dir), "--lost", lost.Name)
+		_, err = harness.Barge(t, "recover", "--force", "--home", string(at.Dir), "--lost", lost.Name)
 		n.Must(err)
 	}
 	n.WaitBlocks(3, p)
@@ -52,7 +52,7 @@ func TestRecoverCallsNoRecordIntactThatItCannotReach(t *testing.T) {
 	splitOffSigner(t, n, p)
 	n.Start(p)
 	n.WaitStatus(p, "only reads", func(s client.Status) bool { return strings.Contains(s.Reason, "cannot use its signer") })
-	out, err := harness.Barge(t, "recover", "--home", string(p.Dir))
+	out, err := harness.Barge(t, "recover", "--force", "--home", string(p.Dir))
 	if err == nil || !strings.Contains(out+err.Error(), "cannot use its signer") || strings.Contains(out+err.Error(), "Giving up blocks") {
 		t.Errorf("a recovery without the signer ends with %v:\n%s", err, out)
 	}
@@ -79,7 +79,7 @@ func TestRecoverFailsWhereItWouldGiveUpACommittedBlock(t *testing.T) {
 	}
 	n.Start(n.All...)
 	n.WaitStatus(p, "stalls", func(s client.Status) bool { return s.State == client.Stalled })
-	if out, err := harness.Barge(t, "recover", "--home", string(p.Dir)); err == nil {
+	if out, err := harness.Barge(t, "recover", "--force", "--home", string(p.Dir)); err == nil {
 		t.Errorf("a recovery that was refused ends well:\n%s", out)
 	}
 }

@@ -54,8 +54,8 @@ func expectAWaitForTheFollower(t *testing.T, n *harness.Network) {
 			if s.Voting {
 				t.Fatalf("%s votes above block %d", p.Name, s.Height)
 			}
-			if strings.Contains(s.Reason, "run barge recover") {
-				out, err := harness.Barge(t, "recover", "--home", string(p.Dir))
+			if strings.Contains(s.Reason, "Lost signing records") {
+				out, err := harness.Barge(t, "recover", "--force", "--home", string(p.Dir))
 				t.Log(out, err)
 			}
 		}
@@ -68,10 +68,10 @@ func goOnWithTheFollowersBlocks(t *testing.T, n *harness.Network, saved []chain.
 	tip := n.Status(n.Followers[0]).Height
 	for _, p := range n.Validators {
 		n.WaitStatus(p, "has the blocks, and asks for an order", func(s client.Status) bool {
-			return s.Height >= tip && strings.Contains(s.Reason, "if the quorum still needs it, see 'Giving up blocks'") && !strings.Contains(s.Reason, "barge recover")
+			return s.Height >= tip && strings.Contains(s.Reason, "if the quorum still needs it, see 'Giving up blocks'") && !strings.Contains(s.Reason, "Lost signing records")
 		})
 	}
-	if out, err := harness.Barge(t, "recover", "--home", string(n.Validators[0].Dir)); err == nil || !strings.Contains(out+err.Error(), "after barge restore") {
+	if out, err := harness.Barge(t, "recover", "--force", "--home", string(n.Validators[0].Dir)); err == nil || !strings.Contains(out+err.Error(), "after barge restore") {
 		t.Errorf("barge recover ends with %v:\n%s", err, out)
 	}
 	n.Kill(n.Followers...)

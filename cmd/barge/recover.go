@@ -23,19 +23,22 @@ no other machine runs with this key, and recover no more than the quorum needs.`
 
 func recoverCommand() *cobra.Command {
 	var dir home.Dir
-	var lost []string
+	var order home.Recovery
 	cmd := &cobra.Command{
 		Use:     "recover",
 		GroupID: groupRun,
 		Short:   "Let a validator that lost its signing record vote again",
 		Long: `A validator that has lost both copies of its signing record sits out the next two
 heights, and needs no help while the others hold a quorum. If they do not, the
-chain stalls and 'barge status' says so. Recover is the way out. It waits for the
-answer of every other validator, except those that --lost names, and refuses a
-record that is intact. It also refuses if so many records were lost that a node
-which is absent may have later blocks. That takes an order: see 'Restoring many
-validators' in docs/recovery.md. After 'barge restore' it leaves nobody out. If
-the validator has a signer, run it on that one's home first.
+chain stalls and 'barge status' says so. The safe way out is an order: see 'Lost
+signing records' in docs/troubleshooting.md. Run recover where a status asks for
+it, which it may after that order. Elsewhere it could fork the chain, and has no
+effect without --force.
+
+It waits for the answer of every other validator, except those that --lost names,
+and refuses a record that is intact. Even with --force it refuses if too many
+records were lost, and after 'barge restore' it leaves nobody out. If the
+validator has a signer, run it on that one's home first.
 
 It works on a running node, or on one that is started within ten minutes.
 If the node runs and the order has
@@ -44,7 +47,7 @@ node has not said, and that the order may still stand. Ctrl-C withdraws an
 order that the node has not taken yet.
 
 ` + recoveryRisk,
-		Example: "  barge recover --home devnet/v003\n  barge recover --home devnet/v003 --lost v001",
+		Example: "  barge recover --home devnet/v003\n  barge recover --home devnet/v003 --lost v001 --force",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			h, err := home.Load(dir)
@@ -54,10 +57,10 @@ order that the node has not taken yet.
 			if !h.MayValidate() {
 				return fmt.Errorf("%s is a follower, which signs nothing and needs no recovery: just start it", h.Config.Name)
 			}
-			if _, err := h.Others(h.Genesis.CharterBegun(), lost); err != nil { // The node looks them up again, in the charter in force.
+			if _, err := h.Others(h.Genesis.CharterBegun(), order.Lost); err != nil { // The node looks them up again, in the charter in force.
 				return fmt.Errorf("--lost: %w", err)
 			}
-			if err := dir.OrderRecovery(time.Now(), lost...); err != nil {
+			if err := dir.OrderRecovery(time.Now(), order); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n", recoveryRisk)
@@ -79,7 +82,8 @@ order that the node has not taken yet.
 		},
 	}
 	addHomeFlag(cmd, &dir)
-	cmd.Flags().StringSliceVar(&lost, "lost", nil, "the `names` of validators that are lost for good, whose answers are not awaited")
+	cmd.Flags().StringSliceVar(&order.Lost, "lost", nil, "the `names` of validators that are lost for good, whose answers are not awaited")
+	cmd.Flags().BoolVar(&order.IsForced, "force", false, "trust the peers' word even where that could fork the chain")
 	return cmd
 }
 

@@ -13,7 +13,7 @@ import (
 func TestAnOrderToRecoverThatStillStandsIsNotReportedAsFailed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := home.Dir(t.TempDir())
-		if err := dir.OrderRecovery(time.Now()); err != nil {
+		if err := dir.OrderRecovery(time.Now(), home.Recovery{}); err != nil {
 			t.Fatal(err)
 		}
 		if taken, _, err := dir.TakeRecovery(time.Now()); !taken {

@@ -151,9 +151,9 @@ func (r *run) full(dice *rand.Rand) {
 }
 
 // operate runs a command on a node's home, and records its exit code.
-func (r *run) operate(l *Line, n *node, patience time.Duration) *Line {
+func (r *run) operate(l *Line, n *node, patience time.Duration, flags ...string) *Line {
 	l.Kind, l.Node, l.T0 = "operator", n.Name, r.now()
-	return r.runOperator(l, patience, l.What, "--home", n.Home)
+	return r.runOperator(l, patience, append([]string{l.What, "--home", n.Home}, flags...)...)
 }
 
 func (r *run) runOperator(l *Line, patience time.Duration, args ...string) *Line {
@@ -245,12 +245,12 @@ func (r *run) resume(l *Line, restored []*node, starts map[*node]func()) {
 	r.revive(l, restored)
 }
 
-// revive runs `barge recover` at one validator after another that asks for it, until the chain has passed the height that a line names. It then records that line.
+// revive runs `barge recover --force` at one validator after another that the quorum needs, until the chain has passed the height that a line names. It then records that line.
 func (r *run) revive(l *Line, restored []*node) {
 	moved := func() bool { return r.tip.Load().Height > l.Height+1 }
 	for end := r.now() + 2*deadline; !until(3*time.Second, moved) && r.now() < end; {
-		if i := slices.IndexFunc(restored, func(n *node) bool { return strings.Contains(n.status.Load().Status.Reason, "barge recover") }); i >= 0 {
-			r.add(r.operate(&Line{What: "recover"}, restored[i], deadline*time.Second))
+		if i := slices.IndexFunc(restored, func(n *node) bool { return strings.Contains(n.status.Load().Status.Reason, "Lost signing records") }); i >= 0 {
+			r.add(r.operate(&Line{What: "recover"}, restored[i], deadline*time.Second, "--force"))
 		}
 	}
 	if !moved() {

@@ -250,6 +250,7 @@ func (t *traveller) IsCurrent() bool               { return t.height > t.shown }
 func (*traveller) Proposer(int) int                { return 3 }
 func (*traveller) Holds(*chain.Header) bool        { return true }
 func (*traveller) IsTipNew() bool                  { return true }
+func (*traveller) MayTrustPeers(bool) bool         { return true }
 func (*traveller) Spans(uint64) int                { return 1 }
 func (*traveller) Spent() int                      { return 0 }
 func (*traveller) MakeDurable(*chain.Header) error { return nil }

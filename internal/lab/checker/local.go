@@ -199,8 +199,9 @@ type turn struct {
 
 func (t *turn) Proposer(round int) int { return t.runner.proposer(round) }
 
-func (t *turn) IsCurrent() bool { return true }
-func (t *turn) IsTipNew() bool  { return true }
+func (t *turn) IsCurrent() bool       { return true }
+func (t *turn) IsTipNew() bool        { return true }
+func (*turn) MayTrustPeers(bool) bool { return true }
 
 func (t *turn) Spans(uint64) int { return 1 }
 func (t *turn) Spent() int       { return 0 }

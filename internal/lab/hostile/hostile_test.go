@@ -1030,7 +1030,7 @@ func run(seed uint64) *world {
 		switch n := pick(r, w.nodes...); {
 		case w.calm:
 		case r.IntN(8) == 0:
-			n.do(func() { n.rep.Recover(chain.Set{0xff}) })
+			n.do(func() { n.rep.Recover(chain.Set{0xff}, true) })
 		case r.IntN(2) == 0:
 			n.restart(n.ticket != nil && r.IntN(2) == 0)
 		case !n.cutOff:

@@ -21,12 +21,12 @@ func (w *mesh) restoreByCommand(ids ...int) {
 	}
 }
 
-// recoverAsTold runs barge recover at a validator whose status asks for that, and for nothing else.
+// recoverAsTold forces the recovery of a validator whose status says that the quorum needs it, and asks for nothing else.
 func (w *mesh) recoverAsTold(id int) {
 	w.t.Helper()
 	w.await("the advice to recover", func() bool {
 		s := w.machines[id].Status()
-		return strings.Contains(s.Reason, "run barge recover") && !strings.Contains(s.Reason, "barge resume")
+		return strings.Contains(s.Reason, "Lost signing records") && !strings.Contains(s.Reason, "barge resume")
 	})
 	w.recover(id)
 }
@@ -74,6 +74,7 @@ func TestTwoRestoredValidatorsKeepTheBlockThatTheOthersHaveLocked(t *testing.T) 
 func TestTwoHomesThatAreRestoredBeforeTheLaunchNeedNoOrder(t *testing.T) {
 	w := newMesh(t, chaintest.New(4))
 	w.restoreByCommand(0, 1)
+	w.neverForces = true
 	w.start(everybody...)
 	for id := 1; id < 4; id++ { // The others answer it before any quorum has answered them.
 		w.connect(0, id)

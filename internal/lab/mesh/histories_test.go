@@ -111,16 +111,21 @@ func TestARebootedQuorumGoesOnWithoutTheOperator(t *testing.T) {
 }
 
 func TestARecoveryBesideALiarReplacesNoBlock(t *testing.T) {
-	recoverBesideALiar(t, t, restorenote.Note{Since: 1})
+	recoverBesideALiar(t, t, restorenote.Note{Since: 1}, true)
 }
 
 func TestTheRecoveryOfAnEmptyHomeBesideALiarReplacesNoBlock(t *testing.T) {
-	recoverBesideALiar(t, known.Open(t, 5003, "forks"), restorenote.Note{})
+	recoverBesideALiar(t, t, restorenote.Note{}, false)
+}
+
+func TestAForcedRecoveryBesideALiarReplacesNoBlock(t *testing.T) {
+	recoverBesideALiar(t, known.Open(t, 5003, "forks"), restorenote.Note{}, true)
 }
 
 // Validator 2 returns with nothing but a note. Validator 3 lies that it is where 1 is, which was down, and 0 is named as lost.
-func recoverBesideALiar(t *testing.T, bug testing.TB, note restorenote.Note) {
+func recoverBesideALiar(t *testing.T, bug testing.TB, note restorenote.Note, forces bool) {
 	w := running(t)
+	w.neverForces = !forces
 	w.stop(1)
 	past := w.backup(3)
 	w.await("later blocks", func() bool { return w.tip(0) >= 7 })
@@ -143,7 +148,8 @@ func recoverBesideALiar(t *testing.T, bug testing.TB, note restorenote.Note) {
 
 // Validator 3 lies that it is where 1 is, which was down. It has made the later blocks with the two that are restored, and all four answer.
 func TestTwoRecoveriesBesideALiarReplaceNoBlock(t *testing.T) {
-	bug, w := known.Open(t, 5003, "forks"), running(t)
+	w := running(t)
+	w.neverForces = true
 	w.stop(1)
 	past := w.backup(3)
 	w.await("later blocks", func() bool { return w.tip(0) >= 7 })
@@ -157,7 +163,7 @@ func TestTwoRecoveriesBesideALiarReplaceNoBlock(t *testing.T) {
 	if w.recover(2); w.until(time.Minute, func() bool { return w.tip(1) >= 6 }) {
 		second, err := w.machines[1].store.Header(6)
 		if w.must(err); first.Hash() != second.Hash() {
-			bug.Error("the chain forks")
+			t.Error("the chain forks")
 		}
 	}
 }

@@ -69,7 +69,7 @@ func TestALockWhoseBlobsAllHaveLostNeedsNoOperator(t *testing.T) {
 	bug, w := known.Open(t, 7000, "the chain stalls"), lostBlobs(t, 2)
 	if !w.passesTheLostBlock() {
 		bug.Error("a quorum has every committed block, and the chain stalls")
-		if reason := w.machines[0].Status().Reason; !strings.Contains(reason, "run barge recover") {
+		if reason := w.machines[0].Status().Reason; !strings.Contains(reason, "Lost signing records") {
 			t.Errorf("the status asks for no recovery: %s", reason)
 		}
 	}
@@ -102,9 +102,9 @@ func TestOneLiarCanHaveCommittedALockWhoseBlobsAllHaveLost(t *testing.T) {
 func TestAStatusAsksForNoRecoveryThatCannotEnd(t *testing.T) {
 	for lockers := 3; lockers <= 4; lockers++ {
 		w := lostBlobs(t, lockers)
-		asks := !w.passesTheLostBlock() && strings.Contains(w.machines[0].Status().Reason, "run barge recover")
+		asks := !w.passesTheLostBlock() && strings.Contains(w.machines[0].Status().Reason, "Lost signing records")
 		for id, n := range w.machines {
-			if reason := n.Status().Reason; strings.Contains(reason, "run barge recover") || !strings.Contains(reason, "Giving up blocks") {
+			if reason := n.Status().Reason; strings.Contains(reason, "Lost signing records") || !strings.Contains(reason, "Giving up blocks") {
 				t.Errorf("with %d precommits validator %d does not name the way out: %s", lockers, id, reason)
 			}
 		}

@@ -25,6 +25,8 @@ const copyFile = "signing-copy.log"
 
 // mesh is validators whose messages take 5 ms. One that is not started is played by the test.
 type mesh struct {
+	neverForces bool // The operator runs barge recover without --force.
+
 	*chaintest.Network
 	t        *testing.T
 	now      chain.Time
@@ -199,7 +201,7 @@ func (w *mesh) recover(id int) {
 }
 
 func (w *mesh) recoverWithout(id int, lost chain.Set) {
-	w.machines[id].do(func(r *replica.Replica) { r.Recover(lost) })
+	w.machines[id].do(func(r *replica.Replica) { r.Recover(lost, !w.neverForces) })
 }
 
 func pairOf(a, b int) [2]int { return [2]int{min(a, b), max(a, b)} }

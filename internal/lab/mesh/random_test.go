@@ -227,7 +227,7 @@ func (s *restoreStorm) heal() {
 // followRunbook recovers one validator that asks for it, and names nobody as lost.
 func (s *restoreStorm) followRunbook() {
 	for _, id := range s.dice.Perm(len(s.all)) {
-		if strings.Contains(s.w.machines[id].Status().Reason, "barge recover") {
+		if strings.Contains(s.w.machines[id].Status().Reason, "Lost signing records") {
 			s.note("recover", id)
 			s.w.recoverWithout(id, nil)
 			return

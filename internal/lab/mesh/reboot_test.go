@@ -28,7 +28,7 @@ func (w *mesh) recoverAndReach(height uint64) {
 	w.connect(0, 1, 2, 3)
 	w.run(10 * time.Second)
 	for id, n := range w.machines {
-		if strings.Contains(n.Status().Reason, "barge recover") {
+		if strings.Contains(n.Status().Reason, "Lost signing records") {
 			w.recoverWithout(id, nil)
 		}
 	}

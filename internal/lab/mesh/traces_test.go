@@ -164,7 +164,7 @@ func putBackWithOneMark(t *testing.T, blocks uint64) *mesh {
 func TestARecoveryGivesUpNoBlockThatAMarkShowsCommitted(t *testing.T) {
 	for _, blocks := range []uint64{2, 6} {
 		w := putBackWithOneMark(t, blocks)
-		if reason := w.machines[3].Status().Reason; strings.Contains(reason, "barge recover") {
+		if reason := w.machines[3].Status().Reason; strings.Contains(reason, "Lost signing records") {
 			t.Errorf("its status asks for a recovery: %s", reason)
 		}
 		w.recover(3)
@@ -207,7 +207,7 @@ func TestNoRecoveryReleasesTheLockOnABlockThatAMarkShowsCommitted(t *testing.T) 
 			}
 			w.run(30 * time.Second)
 			for id, n := range w.machines {
-				if s := n.Status(); s.Height > 3 || !strings.Contains(s.Reason, "Giving up blocks") || strings.Contains(s.Reason, "barge recover") {
+				if s := n.Status(); s.Height > 3 || !strings.Contains(s.Reason, "Giving up blocks") || strings.Contains(s.Reason, "Lost signing records") {
 					t.Errorf("validator %d is at height %d, and says %q", id, s.Height, s.Reason)
 				}
 			}

@@ -79,7 +79,7 @@ func TestAQuorumRestoredFromBackupsBelievesAFollower(t *testing.T) {
 				}
 				w.hearTheAbsent(w.nodes[restored:validators]...)
 				if !slices.ContainsFunc(w.nodes[:restored], func(n *node) bool {
-					return strings.Contains(n.process.replica.Status().Reason, "barge recover")
+					return strings.Contains(n.process.replica.Status().Reason, "Lost signing records")
 				}) {
 					w.fail("no validator tells the operator what to do\n%s", w.statuses())
 				}

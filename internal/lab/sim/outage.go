@@ -154,9 +154,9 @@ func (l *liar) abstains(m wire.Message) bool {
 	return l.node.left && slices.ContainsFunc(wire.Statements(m), forBlock)
 }
 
-// followRunbook runs barge recover on a validator whose status says so. In the storm, it may then crash.
+// followRunbook forces the recovery of a validator whose status says that the quorum needs it. In the storm, it may then crash.
 func (w *world) followRunbook(p *process) {
-	if !strings.Contains(p.replica.Status().Reason, "run barge recover") {
+	if !strings.Contains(p.replica.Status().Reason, "Lost signing records") {
 		return
 	}
 	w.note("operator recovers", "%s", p.node)
@@ -175,5 +175,5 @@ func (w *world) followRunbook(p *process) {
 
 func (p *process) recoverWithout(lost chain.Set) {
 	p.node.wasRecovered = true
-	p.do(func() { p.replica.Recover(lost) })
+	p.do(func() { p.replica.Recover(lost, true) })
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/restorenote"
@@ -47,7 +46,7 @@ func (w *world) goOnAtAnyCost(away ...*node) {
 		}
 		p.do(func() {
 			if p.replica.Charter() == ch && p.replica.Status().State == "stalled" {
-				n.wasRecovered = p.replica.Recover(lost) || n.wasRecovered
+				n.wasRecovered = p.replica.Recover(lost, true) || n.wasRecovered
 			}
 		})
 	}
@@ -257,7 +256,7 @@ func TestOneRestoredValidatorNeedsNoOperator(t *testing.T) {
 
 // restoreBesideALaggard puts three validators back. The fourth has been down since the backups, and those remember no follower.
 // It returns a complaint if a recovery lets one of them vote below the blocks of the absent follower.
-func restoreBesideALaggard(w *world, restore func(*node)) error {
+func restoreBesideALaggard(w *world, forces bool, restore func(*node)) error {
 	restored, witness, follower := w.nodes[:3], w.nodes[3], w.nodes[4]
 	r := &restorer{ledger: newLedger(w)}
 	w.cutOff(follower)
@@ -274,7 +273,8 @@ func restoreBesideALaggard(w *world, restore func(*node)) error {
 	w.run(2 * time.Second)
 	witness.start(nil)
 	w.run(20 * time.Second)
-	restored[0].process.recoverWithout(nil) // A second recovery would make the quorum.
+	p := restored[0].process
+	p.do(func() { p.replica.Recover(nil, forces) }) // A second recovery would make the quorum.
 	w.run(5 * time.Second)
 	if w.witness.audit = audit.New(w.chain.Genesis); restored[0].process.replica.Status().Voting {
 		return fmt.Errorf("%s votes again above block %d, and the chain has %d", restored[0], restored[0].tip(), follower.tip())
@@ -285,7 +285,7 @@ func restoreBesideALaggard(w *world, restore func(*node)) error {
 func TestRestoredValidatorsDoNotGoOnBesideAWitnessThatHasMissedBlocks(t *testing.T) {
 	t.Parallel()
 	stage(t, plain(1, 4, 1), func(w *world) {
-		if err := restoreBesideALaggard(w, func(n *node) { w.restoreByCommand(n, n.backup) }); err != nil {
+		if err := restoreBesideALaggard(w, true, func(n *node) { w.restoreByCommand(n, n.backup) }); err != nil {
 			w.fail("%v", err)
 		}
 		w.expectARefusalBesideWitnesses(w.nodes[:3], w.nodes[4])
@@ -296,7 +296,7 @@ func TestRestoredValidatorsDoNotGoOnBesideAWitnessThatHasMissedBlocks(t *testing
 func TestABlankRecordBeforeTheRestoreAllowsNoRecovery(t *testing.T) {
 	t.Parallel()
 	stage(t, plain(1, 4, 1), func(w *world) {
-		if err := restoreBesideALaggard(w, func(n *node) {
+		if err := restoreBesideALaggard(w, true, func(n *node) {
 			w.restoreByCommand(n, n.backup)
 			check(restoreNoteOn(n.disk).Write(restorenote.Note{Since: w.nextEra(), StoreOnly: true}))
 		}); err != nil {
@@ -316,12 +316,14 @@ func (w *world) expectARefusalBesideWitnesses(restored []*node, away ...*node) {
 
 func TestHomesThatAreRebuiltByHandDoNotGoOnBesideAWitnessThatHasMissedBlocks(t *testing.T) {
 	t.Parallel()
-	bug := known.Open(t, 12450, "votes again")
 	stage(t, plain(1, 4, 1), func(w *world) {
-		bug.Check(restoreBesideALaggard(w, func(n *node) {
+		if err := restoreBesideALaggard(w, false, func(n *node) {
 			w.restoreByCommand(n, n.backup)
 			check(restoreNoteOn(n.disk).Write(restorenote.Note{}))
-		}))
+		}); err != nil {
+			w.fail("%v", err)
+		}
+		w.expectAWait("make an order", w.nodes[:3]...)
 	})
 }
 

@@ -180,7 +180,7 @@ func (o *operator) follow() (asksForOrder bool) {
 	for _, n := range o.inReach() {
 		p := n.process
 		s := p.replica.Status()
-		asksForOrder = asksForOrder || strings.Contains(s.Reason, "Giving up blocks")
+		asksForOrder = asksForOrder || strings.Contains(s.Reason, "Giving up blocks") || strings.Contains(s.Reason, "make an order")
 		switch _, lost, namesLost := strings.Cut(s.Reason, "run barge recover --lost "); {
 		case strings.Contains(s.Reason, "move data/store away"):
 			p.kill(o.interval)
@@ -196,10 +196,10 @@ func (o *operator) follow() (asksForOrder bool) {
 				}
 			}
 			o.note("operator names validators as lost", "%s without %v", n, members(named))
-			p.recoverWithout(named)
+			p.do(func() { p.replica.Recover(named, false) })
 		case strings.Contains(s.Reason, "run barge recover") && !hasRecovered:
 			o.note("operator recovers", "%s", n)
-			p.recoverWithout(nil)
+			p.do(func() { p.replica.Recover(nil, false) })
 			hasRecovered = o.chance(0.5)
 		}
 	}

@@ -165,7 +165,7 @@ func (r *restorer) followRunbook() {
 		case strings.Contains(reason, "move data/store away"):
 			n.process.kill(r.interval)
 			r.moveStoreAway(n)
-		case strings.Contains(reason, "run barge recover"):
+		case strings.Contains(reason, "Lost signing records"):
 			r.note("operator recovers", "%s", n)
 			n.process.recoverWithout(nil)
 		}

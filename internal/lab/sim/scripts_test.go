@@ -64,7 +64,7 @@ func TestAQuorumOfLostRecordsStallsUntilTheOperatorRecovers(t *testing.T) {
 		w.run(10 * time.Second)
 		for _, n := range lost {
 			s := n.process.replica.Status()
-			if w.witness.height != stuck || s.State != replica.Stalled || !strings.Contains(s.Reason, "barge recover") {
+			if w.witness.height != stuck || s.State != replica.Stalled || !strings.Contains(s.Reason, "Lost signing records") {
 				t.Errorf("the chain went from %d to %d, and %s says %+v", stuck, w.witness.height, n, s)
 			}
 			n.process.recoverWithout(w.down())

@@ -125,7 +125,7 @@ func TestAnOrderToRecoverActsOnceAndOnlySoon(t *testing.T) {
 	given := time.Now()
 	for delay, stands := range map[time.Duration]bool{9 * time.Minute: true, 11 * time.Minute: false, -time.Hour: false} {
 		dir := home.Dir(t.TempDir())
-		if err := dir.OrderRecovery(given); err != nil {
+		if err := dir.OrderRecovery(given, home.Recovery{}); err != nil {
 			t.Fatal(err)
 		}
 		if got, _, err := dir.TakeRecovery(given.Add(delay)); got != stands || errors.Is(err, home.ErrStaleRecovery) == stands {
@@ -141,7 +141,7 @@ func TestAnOrderToRecoverActsOnceAndOnlySoon(t *testing.T) {
 func TestAnOrderIsReadableWhateverTheUmask(t *testing.T) {
 	dir := home.Dir(t.TempDir())
 	defer syscall.Umask(syscall.Umask(0o077))
-	if err := dir.OrderRecovery(time.Now()); err != nil {
+	if err := dir.OrderRecovery(time.Now(), home.Recovery{}); err != nil {
 		t.Fatal(err)
 	}
 	if info, err := os.Stat(filepath.Join(dir.Data(), "recover")); err != nil || info.Mode().Perm() != 0o644 {

@@ -27,17 +27,29 @@ func (d Dir) recovery() string { return filepath.Join(d.Data(), "recover") }
 
 func (d Dir) recoveryOutcome() string { return d.recovery() + ".outcome" }
 
+// Recovery is the operator's order to recover.
+type Recovery struct {
+	Lost     []string // the names of the validators that are lost for good
+	IsForced bool     // It is to be carried out even where it could fork the chain.
+}
+
+const forcedSuffix = " forced"
+
 // OrderRecovery leaves the operator's order for the node, running or next started.
 // The time is in the file because copying a file may change its modification time.
-// The names of the validators that are lost for good follow it.
-func (d Dir) OrderRecovery(now time.Time, lost ...string) error {
+// The names of the lost validators follow it, a line for each.
+func (d Dir) OrderRecovery(now time.Time, r Recovery) error {
 	if err := os.MkdirAll(d.Data(), 0o755); err != nil {
 		return err
 	}
 	if err := os.Remove(d.recoveryOutcome()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return leave(d.recovery(), strings.Join(append([]string{now.UTC().Format(time.RFC3339)}, lost...), "\n"))
+	first := now.UTC().Format(time.RFC3339)
+	if r.IsForced {
+		first += forcedSuffix
+	}
+	return leave(d.recovery(), strings.Join(append([]string{first}, r.Lost...), "\n"))
 }
 
 // leave writes a file for another process, which must not see half of it.
@@ -77,21 +89,22 @@ func (d Dir) WithdrawRecovery() (bool, error) {
 }
 
 // TakeRecovery removes the order, if there is one, and reports whether it stands.
-func (d Dir) TakeRecovery(now time.Time) (stands bool, lost []string, err error) {
+func (d Dir) TakeRecovery(now time.Time) (stands bool, r Recovery, err error) {
 	text, err := os.ReadFile(d.recovery())
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil, nil
+		return false, r, nil
 	} else if err != nil {
-		return false, nil, err
+		return false, r, err
 	}
 	if ours, err := d.WithdrawRecovery(); !ours {
-		return false, nil, err
+		return false, r, err
 	}
 	lines := strings.Split(string(text), "\n")
-	if given, err := time.Parse(time.RFC3339, lines[0]); err != nil || now.Sub(given).Abs() > RecoveryLifetime {
-		return false, nil, fmt.Errorf("%w that is dated %.40q: run 'barge recover' again if you mean it", ErrStaleRecovery, lines[0])
+	date, isForced := strings.CutSuffix(lines[0], forcedSuffix)
+	if given, err := time.Parse(time.RFC3339, date); err != nil || now.Sub(given).Abs() > RecoveryLifetime {
+		return false, r, fmt.Errorf("%w that is dated %.40q: run 'barge recover' again if you mean it", ErrStaleRecovery, lines[0])
 	}
-	return true, lines[1:], nil
+	return true, Recovery{lines[1:], isForced}, nil
 }
 
 // Others returns the validators of a charter that have some names. None may be this node's own.

@@ -50,14 +50,14 @@ func (n *node) repeat(ctx context.Context, what string, chore func() error) erro
 }
 
 func (n *node) obeyRecovery(ctx context.Context, patience time.Duration) error {
-	ordered, names, err := n.home.Dir.TakeRecovery(time.Now().UTC())
+	ordered, order, err := n.home.Dir.TakeRecovery(time.Now().UTC())
 	if errors.Is(err, home.ErrStaleRecovery) {
 		n.log.Warn(err.Error())
 		return nil
 	}
 	if ordered {
-		n.log.Warn("the operator has ordered this validator to recover", "lost", names)
-		if failure := n.recoverAndWait(ctx, names, patience); !n.home.Dir.IsRecoveryWaiting() { // A later order gets its own report.
+		n.log.Warn("the operator has ordered this validator to recover", "lost", order.Lost, "forced", order.IsForced)
+		if failure := n.recoverAndWait(ctx, order, patience); !n.home.Dir.IsRecoveryWaiting() { // A later order gets its own report.
 			err = n.home.Dir.ReportRecovery(failure)
 		}
 	}
@@ -66,21 +66,21 @@ func (n *node) obeyRecovery(ctx context.Context, patience time.Duration) error {
 
 // recoverAndWait returns why the order has had no effect, or "" once the validator votes again.
 // An order that fails is withdrawn, since the operator goes on to the next validator.
-func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience time.Duration) (failure string) {
+func (n *node) recoverAndWait(ctx context.Context, order home.Recovery, patience time.Duration) (failure string) {
 	isSound := func() bool {
 		s := n.view.status()
-		return s.Voting && !strings.Contains(s.Reason, "barge recover") && !n.askOperator(ctx, (*validator.Operator).IsBeyondRecovery) && ctx.Err() == nil
+		return s.Voting && !strings.Contains(s.Reason, validator.LostRecords) && !n.askOperator(ctx, (*validator.Operator).IsBeyondRecovery) && ctx.Err() == nil
 	}
 	_ = n.takeSignersRefusal() // An earlier one is not about this order.
 	needed, refused := make(chan bool, 1), make(chan string, 1)
 	n.call(func() {
 		// A validator's index holds under one charter only, so the names are looked up on the loop, in the replica's own.
-		if lost, err := n.home.Others(n.replica.Charter(), lostNames); err != nil {
+		if lost, err := n.home.Others(n.replica.Charter(), order.Lost); err != nil {
 			refused <- "--lost: " + err.Error()
 		} else if n.role() != home.Validator {
 			refused <- "it is a follower under the charter in force, and signs nothing"
 		} else {
-			needed <- n.replica.Recover(lost)
+			needed <- n.replica.Recover(lost, order.IsForced)
 		}
 	})
 	select {
@@ -114,6 +114,8 @@ func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience 
 		return "after barge restore it recovers only if every validator answers, and those with intact records hold a third of the power and are no quorum: " + reason
 	} else if n.askOperator(ctx, (*validator.Operator).IsBeyondRecovery) {
 		return "it knows that the chain went further than any peer shows, and no recovery gives that up: " + reason + ". " + givingUp
+	} else if !order.IsForced && n.askOperator(ctx, (*validator.Operator).CouldFork) {
+		return "a recovery could fork the chain, since an absent node may have blocks of which the others say nothing, and an order cannot: " + reason + ". " + givingUp
 	}
 	return "it still does not vote, and the order is withdrawn: " + reason +
 		". It needs the answers of a quorum and of every validator that is not named as lost, and every block that was committed. " + givingUp

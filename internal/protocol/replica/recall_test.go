@@ -32,7 +32,7 @@ func TestARecoveryWaitsForAFellowThatIsStillConnecting(t *testing.T) {
 	}
 	near, far, forgotten := s.others[:2], s.others[2], sign(2)
 	s.Disconnected(wideNetwork.Validators[far].Key)
-	s.Recover(nil)
+	s.Recover(nil, true)
 	s.wait(3 * time.Second) // The patience counts from the quorum, however late that comes.
 	first, _, _ := propose(wideNetwork.Anchor(), 0)
 	s.hear(near[0], commitOf(first))

@@ -61,7 +61,7 @@ func (r *recovery) prevotesAFreshBlock(own []chain.Statement, polka *chain.Proof
 	r.answerFor(time.Second, own, polka)
 	var lost chain.Set
 	lost.Add(r.dead)
-	r.Recover(lost)
+	r.Recover(lost, true)
 	r.answerFor(3*time.Second, own, polka)
 
 	round := 1

@@ -34,7 +34,7 @@ func TestThoseWhoHaveNotAnsweredAreAskedAgainAfterAPause(t *testing.T) {
 		t.Error("it did not ask exactly the other five")
 	}
 	r.wantReasons(false, "until a quorum has confirmed")
-	if r.confirm(r.others[1:4]...); !r.Status(false).Voting || r.Operator().Recover(nil) {
+	if r.confirm(r.others[1:4]...); !r.Status(false).Voting || r.Operator().Recover(nil, true) {
 		t.Error("it does not vote, or has something to recover from")
 	}
 	r.wantReasons(true)
@@ -76,7 +76,7 @@ func TestAValidatorThatMeetsItsOwnForgottenVoteSetsAFloorUntilItIsRecovered(t *t
 		t.Fatalf("it reported %v, and its status is %+v", raised, r.Status(false))
 	}
 	r.wantReasons(false, "signs nothing through height 3")
-	r.wantReasons(true, "signs nothing through height 3", "run barge recover")
+	r.wantReasons(true, "signs nothing through height 3", "make an order: see "+LostRecords)
 }
 
 func TestARecoveryAsksAtOnceAndWaitsForAllThatAreNotNamedAsLost(t *testing.T) {
@@ -86,7 +86,7 @@ func TestARecoveryAsksAtOnceAndWaitsForAllThatAreNotNamedAsLost(t *testing.T) {
 	r.hear(r.others[0], &wire.RecoveryResponse{Nonce: r.voter.Handshake().Question(r.others[0]).Nonce, Own: forgotten})
 	r.confirm(r.others...)
 	clear(r.host.Sent)
-	if !r.Operator().Recover(nil) {
+	if !r.Operator().Recover(nil, true) {
 		t.Fatal("it sees nothing to recover from")
 	}
 	if r.wait(0); len(sentTo[*wire.RecoveryRequest](r, r.others...)) != 6 {
@@ -95,7 +95,7 @@ func TestARecoveryAsksAtOnceAndWaitsForAllThatAreNotNamedAsLost(t *testing.T) {
 	r.confirm(r.others[:4]...)
 	var lost chain.Set
 	lost.Add(r.others[4])
-	r.Operator().Recover(lost)
+	r.Operator().Recover(lost, true)
 	if r.wait(time.Minute); len(r.events(host.Recovered)) != 0 {
 		t.Error("it did not wait")
 	}

@@ -38,7 +38,14 @@ type askedStart struct {
 
 // Recover starts the recovery of a lost signing record, and reports whether one holds this validator back.
 // The recovery waits for the answer of every validator but those that are lost for good.
-func (o *Operator) Recover(lost chain.Set) bool { return o.voter.Handshake().Recover(o.world, lost) }
+// Unless it is forced, it has no effect where it could fork the chain.
+func (o *Operator) Recover(lost chain.Set, isForced bool) bool {
+	o.world.trust.isForced = isForced
+	return o.voter.Handshake().Recover(o.world, lost)
+}
+
+// CouldFork reports whether a recovery has no effect unless it is forced.
+func (o *Operator) CouldFork() bool { return !o.world.trust.isSafe(o.voter.LacksLockedBlobs(o.world)) }
 
 // IsBeyondRecovery reports whether a recovery is refused, since it would give up a committed block or an order.
 func (o *Operator) IsBeyondRecovery() bool { return o.voter.Handshake().IsBeyondRecovery(o.world) }

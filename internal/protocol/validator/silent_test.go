@@ -17,7 +17,7 @@ func TestOneSilentLiarHoldsNoRecoveryUp(t *testing.T) {
 	forgotten := []chain.Statement{sign(self, 1, 0, chain.Prevote, chain.Hash{})}
 	r.hear(r.others[0], &wire.RecoveryResponse{Nonce: r.voter.Handshake().Question(r.others[0]).Nonce, Own: forgotten})
 	r.confirm(r.others...)
-	if !r.Operator().Recover(nil) {
+	if !r.Operator().Recover(nil, true) {
 		t.Fatal("it sees nothing to recover from")
 	}
 	r.wait(0)

@@ -58,6 +58,7 @@ func (v *Validator) Status(stalled bool) Status {
 	lacksDecided := stalled && current.Decision() != nil && !v.world().Holds(current.Header()) // A recovery would wait for that block too.
 	mayRecover := stalled && !lacksDecided && !v.voter.Handshake().IsBeyondRecovery(v.world())
 	lost, hasLost := v.voter.Handshake().LostCommit()
+	trust, lacksBlobs := v.trust, v.voter.LacksLockedBlobs(v.world())
 	switch unheard := v.voter.Handshake().Unheard(); {
 	case !v.voter.Handshake().Confirmed():
 		s.Reasons = append(s.Reasons, "not voting until a quorum has confirmed this validator's signing record")
@@ -66,22 +67,22 @@ func (v *Validator) Status(stalled bool) Status {
 			"start or restore every validator, start every node that may have later blocks, and if the quorum still needs it, see 'Giving up blocks' in docs/recovery.md")
 	case unheard != nil && !hasLost && v.voter.Handshake().Unwitnessed() == nil && (stalled || !s.Voting):
 		names := strings.Join(v.env.Charter.Names(unheard), ",")
-		s.Reasons = append(s.Reasons, fmt.Sprintf("its recovery waits for the answers of %s: start them, or if they are lost for good, run barge recover --lost %[1]s", names))
+		s.Reasons = append(s.Reasons, fmt.Sprintf("its recovery waits for the answers of %s: start them, or if they are lost for good, %s", names, trust.adviceWithout(names, lacksBlobs)))
 	case s.Floor > 0:
 		s.Reasons = append(s.Reasons, fmt.Sprintf("this validator's signing record was lost, so it signs nothing through height %d", s.Floor))
 		if mayRecover {
-			s.Reasons = append(s.Reasons, "if the quorum needs it, run barge recover")
+			s.Reasons = append(s.Reasons, "if the quorum needs it, "+trust.advice(lacksBlobs))
 		}
 	case v.handshake.signer.Loss().Unbounded:
 		s.Reasons = append(s.Reasons, "this validator's signing record was lost, so it signs nothing until a quorum of the others has answered it or made a block for it")
 		if mayRecover {
-			s.Reasons = append(s.Reasons, "if the quorum needs it, run barge recover")
+			s.Reasons = append(s.Reasons, "if the quorum needs it, "+trust.advice(lacksBlobs))
 		}
 	case !s.Voting && v.env.IsAtLaunch():
 		s.Reasons = append(s.Reasons, "not voting until this validator's clock is past the genesis time")
-	case mayRecover && v.voter.LacksLockedBlobs(v.world()):
+	case mayRecover && lacksBlobs:
 		s.Reasons = append(s.Reasons, fmt.Sprintf("the disk has lost blobs of the block on which this validator is locked, which is block %d (%s); "+
-			"if no peer supplies them, run barge recover, which may give it up", current.Number(), v.voter.LockProof().Certificate.Digest))
+			"if no peer supplies them, it must be given up: %s", current.Number(), v.voter.LockProof().Certificate.Digest, trust.advice(true)))
 	}
 	if signed := v.handshake.signer.Height(); stalled && signed > v.heights.Current().Number()+1 {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("this validator has signed at height %d, above its chain, and waits for those blocks; "+

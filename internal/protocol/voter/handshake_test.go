@@ -25,6 +25,7 @@ func (node) Holds(*chain.Header) bool        { return true }
 func (node) Spans(uint64) int                { return 1 }
 func (node) Spent() int                      { return 0 }
 func (node) IsTipNew() bool                  { return true }
+func (node) MayTrustPeers(bool) bool         { return true }
 func (node) IsCurrent() bool                 { return true }
 func (node) MakeDurable(*chain.Header) error { return nil }
 func (node) Append([]byte) error             { return nil }

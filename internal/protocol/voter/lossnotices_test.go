@@ -24,9 +24,10 @@ type restored struct {
 	last     chain.Position // of its latest statement
 }
 
-func (*restored) Spans(uint64) int  { return 4 }
-func (*restored) IsTipNew() bool    { return false }
-func (r *restored) IsCurrent() bool { return !r.isBehind }
+func (*restored) Spans(uint64) int        { return 4 }
+func (*restored) IsTipNew() bool          { return false }
+func (*restored) MayTrustPeers(bool) bool { return true }
+func (r *restored) IsCurrent() bool       { return !r.isBehind }
 
 func restore(t *testing.T, id int, height uint64) *restored {
 	r := &restored{node: node{t: t, g: chaintest.New(4)}}

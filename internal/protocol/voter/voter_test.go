@@ -52,6 +52,7 @@ func (*rig) Proposer(round int) int            { return round % 4 }
 func (r *rig) Holds(*chain.Header) bool        { return !r.lacks }
 func (r *rig) Spans(uint64) int                { return 1 }
 func (r *rig) IsTipNew() bool                  { return true }
+func (*rig) MayTrustPeers(bool) bool           { return true }
 func (r *rig) Spent() int                      { return 0 }
 func (r *rig) IsCurrent() bool                 { return !r.behind }
 func (r *rig) MakeDurable(*chain.Header) error { return r.blobError }
