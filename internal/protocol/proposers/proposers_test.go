@@ -107,3 +107,19 @@ func TestTurnsAreFixedThreeHeightsAheadExceptWhereAnEarlierReleaseMayHaveBeen(t 
 		}
 	}
 }
+
+// An order has voided a charter with a fifth validator, and this node still has blocks of that.
+func TestHeadersOfAVoidCharterSayNothingOfTheTurns(t *testing.T) {
+	kept, givenUp := chaintest.New(4), chaintest.New(4)
+	blocks, void := givenUp.Amend(givenUp.Anchor(), func(m *chain.Motion) { m.Validators = append(m.Validators, chaintest.Newcomer("fifth")) })
+	s, parent := proposers.New(kept.Charter), blocks[len(blocks)-1].Header().Anchor()
+	for range 8 {
+		h := void.Header(parent, "")
+		h.Proposer, h.Complaints, h.Missed = 4, span(0, 5), span(4, 5)
+		s.Add(h)
+		parent = h.Anchor()
+	}
+	if order := s.Order(parent.Height + 1); len(order) != 4 {
+		t.Errorf("the order is %v", order)
+	}
+}
