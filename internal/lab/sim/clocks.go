@@ -87,9 +87,10 @@ func (n *node) hasJumped() bool { return n.jumped }
 func (n *node) hasGoneWild() bool { return n.wildClock }
 
 // checkDate holds a new block to the real time, unless a quorum cannot be relied on to know that.
-func (x *witness) checkDate(h *chain.Header) {
+// A process that has waited for its disk within this step commits at the end of those waits.
+func (x *witness) checkDate(p *process, h *chain.Header) {
 	w := x.world
-	ahead, parent := h.Time.Std().Sub(w.clock()), x.headers[h.Height-1]
+	ahead, parent := h.Time.Std().Sub(w.clock().Add(p.ownTime()-w.now)), x.headers[h.Height-1]
 	setBack := parent != nil && h.Time < parent.Time
 	early := ahead > 2*w.clockBound && x.proposed[h.Hash()] != nil // A script that plays the validators itself may run a few blocks ahead.
 	switch {

@@ -21,7 +21,9 @@ func TestALoneValidatorWhoseDiskRecoversDatesNoBlockAhead(t *testing.T) {
 		t.Skip("its seed needs the unshifted streams")
 	}
 	t.Parallel()
-	known.Sometimes(t, 12906, "into the future").Check(Run(280436025, nil).Err)
+	if err := Run(280436025, nil).Err; err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAHeightOnATimelyNetworkTakesThreeHonestRoundsAtMost(t *testing.T) {
