@@ -30,7 +30,7 @@ We also first held a recovery back whenever any answer knew of more. Three valid
 - A launch, a plain reboot and one restored validator beside a quorum take the steps that they took.
 - Of four validators, one lost record, one reboot and one dead machine now need that machine or an order, where `barge resume` and `barge recover --lost` did. So do two lost records beside a dead machine. The simulator's storms reach the first case, so its operator now starts the absent validator until it has answered.
 - A quorum of one that was restored needs an order.
-- A clock that is wrong at the restore moves the note's date. If it is ahead, no order ends the note until that date. If it is behind the last order, that order ends it.
+- A clock that is wrong at the restore [moves the note's date](bugs/a-wrong-clock-misdated-the-note-of-a-restore.md). A start corrects that where it can tell.
 
 ## Recovery after barge restore
 
@@ -50,6 +50,21 @@ Such a validator also takes its blank record for a lost one, whether or not a pe
 We first kept the kind of a note in one of its fields. Two storms then flipped a byte in the only copy of a found one, which passed for that of `barge restore`, and the chain waited for an order. So an empty file beside the note now says that the node has found the loss itself.
 
 **Cost.** With a third of the power restored, or fewer beside dead validators, the chain needs an order. Clients follow a signed one by themselves, and a verifier must be given it.
+
+## An order in the place of a recovery
+
+Three forks were left that took only printed commands: homes rebuilt by hand beside a laggard, one such home beside a liar with `--lost`, and two restored homes beside a liar and a laggard. The argument above shows that no choice of answers is safe wherever a recovery is needed. We had kept it for two reasons. An order lost a block that was only locked, and it [no longer does](carried-blocks.md). And `barge recover` is promised (F6).
+
+| Option | Result |
+|---|---|
+| Refuse only where a fork needs no liar | Two thresholds, and one liar with one lost record still forks the chain by a printed command |
+| Change only what the status prints | A script that runs the command still forks it |
+| Remove the recovery | It is promised, and an order makes every client and verifier change its era |
+| **The status asks for an order, and the command needs `--force`** | Chosen |
+
+A recovery needs no flag where the validator cannot have voted in the era: after an order that was made since the loss, and at a launch. The same rule holds for a lock whose blobs are lost, since with `--lost` its release can replace a decided block. `validator/trust.go` has it.
+
+**Cost.** One lost record beside one dead validator of four, or a lock whose blobs all have lost, now takes an order: every node is stopped, and the era waits 15 s. A script that ran `barge recover` where a status said so must make that order, or add `--force`. One restored validator beside a live chain, a reboot and a launch are as before. The older tests of recoveries all force them, and so still check what the flag does.
 
 ## An order whose later validators are destroyed
 

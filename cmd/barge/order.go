@@ -106,7 +106,8 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 	}
 	remark := "It is not signed, so no node passes it on."
 	if order.IsSigned() {
-		remark = "It takes effect once a node starts with it as " + home.OrderFile + " in its home."
+		remark = "It takes effect once a node starts with it as " + home.OrderFile + " in its home.\n" +
+			"Give it to any Ethereum verifier first, with 'barge contract order': until then that accepts the blocks which it gives up."
 	} else if order.IsDraft {
 		remark += " It is only a draft, and knows nothing of later validators that its nodes have missed: finish it with --draft and --genesis, even without the key."
 	}

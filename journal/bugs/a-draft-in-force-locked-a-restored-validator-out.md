@@ -14,3 +14,5 @@
 **Not chosen.** Printing a large `--max-age` would also pass a stale draft that is not in force.
 
 **Cost.** Such a validator still needs its operator, since it cannot tell at its start that the era has begun. A finished order avoids that.
+
+**Weighed again, and not built.** It could start, and sign nothing until it has seen a block of the era, as under a partial order. But that start creates the signing record whose absence is the only sign of an emptied home, so the next start would take the draft. And a validator endorses its order as soon as it runs.

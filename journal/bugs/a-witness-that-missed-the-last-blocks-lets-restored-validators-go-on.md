@@ -1,7 +1,7 @@
 # A witness that has missed the last blocks lets restored validators go on
 
 - **Bug:** 12450
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** the fix of [bug 10904](restored-validators-went-on-with-no-witness.md), of which it is the rest
 - **Tests:** `TestRestoredValidatorsDoNotGoOnBesideAWitnessThatHasMissedBlocks`, `TestValidatorsFromBackupsSignNothingAgainBesideAWitness`, `TestHomesThatAreRebuiltByHandDoNotGoOnBesideAWitnessThatHasMissedBlocks`
 
@@ -13,6 +13,6 @@
 
 **Cost.** If the validators that were not restored hold less than a third of the power, it takes an order, even beside a follower with every block. That order gives up no block that any node has committed, and [carries a locked one over](../carried-blocks.md).
 
-**What is left.** Homes that are rebuilt by hand, or put back from snapshots, still recover beside a witness. So does a validator whose store was copied in without its record, which also passes for a witness until a peer shows it a vote of its own.
+**Second fix.** Homes that were rebuilt by hand, or put back from snapshots, still recovered beside such a witness. Now no status asks for `barge recover` where it could fork the chain, and the command [has no effect there without `--force`](../restore-notes.md#an-order-in-the-place-of-a-recovery).
 
-**An attempt that failed.** We demanded an order whenever the validators with any kind of note were a quorum. Eleven tests of `internal/lab/mesh` then failed, and `TestAQuorumRestoredFromBackupsBelievesAFollower` and `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice` of the simulator, before that run was stopped. They play the procedure of `5fd37a32`, and promise F6, by which `barge recover` lets such a quorum sign again. `barge restore` is not released, so only its rule could change without breaking that.
+**An attempt that failed.** We first demanded an order whenever the validators with any kind of note were a quorum, with no way round it. Thirteen tests then failed, which play promise F6: `barge recover` lets such a quorum sign again. The flag keeps that possible, and they now give it.

@@ -3,7 +3,7 @@
 - **Bug:** 5003
 - **State:** partly fixed
 - **Found by:** a comparison of the fault model with the promises
-- **Tests:** `TestOneRestoredMachineBesideALiarReplacesNoBlock`, `TestARecoveryBesideALiarReplacesNoBlock`, `TestTheRecoveryOfAnEmptyHomeBesideALiarReplacesNoBlock`, `TestTwoRecoveriesBesideALiarReplaceNoBlock`
+- **Tests:** `TestOneRestoredMachineBesideALiarReplacesNoBlock`, `TestARecoveryBesideALiarReplacesNoBlock`, `TestTheRecoveryOfAnEmptyHomeBesideALiarReplacesNoBlock`, `TestTwoRecoveriesBesideALiarReplaceNoBlock`, `TestAForcedRecoveryBesideALiarReplacesNoBlock`
 
 **How it shows.** One restored and rebooted validator beside f Byzantine ones can fork the chain, if the holders of the later blocks are cut off.
 
@@ -15,6 +15,6 @@
 
 **Cost.** One restored validator beside one dead one of four needs the dead one to be started or restored, or an order.
 
-**What is left.** The snapshot, and a home that is rebuilt by hand and then recovered with the holders' names in `--lost`. To refuse that too would leave the flag no use, and the release `5fd37a32` promises it. Its help says that such a validator counts as faulty.
+**Second fix.** A home that was rebuilt by hand still forked the chain with the `barge recover --lost` that its status printed. So did two restored validators of four, beside a liar and a laggard. Both statuses now ask for [an order](../restore-notes.md#an-order-in-the-place-of-a-recovery), and the command has no effect without `--force`.
 
-After `barge restore`, a recovery still forks the chain if the restored and the liars together make a quorum, and every other validator has missed their blocks: of four, two restored, one liar and one laggard. To refuse that recovery [lost a receipt with no liar at all](two-restores-forced-an-order-that-lost-a-receipt.md).
+**What is left** is a limit of the fault model: the snapshot, which no node can see, and the operator's `--force`. Homes that `barge restore` has made before the launch still recover without it, since a launch must get no harder. A liar and a validator that never ran can make a lost chain look like one.

@@ -13,7 +13,9 @@
 
 **Cost.** Kept blocks wait too, until the order is given.
 
-**Why the rest has no fix.** Until one of those calls it has had the same transactions as on a chain without the order, where it must accept the proof. The operator can call `obey` before giving the order to any node.
+**Why the rest has no fix.** Until one of those calls it has had the same transactions as on a chain without the order, where it must accept the proof. So the manual now has the operator call `obey` before giving the order to any node, and `barge order` says so.
+
+**Why the command cannot insist.** Anybody may deploy a verifier, and nothing on Barge's chain names one. To check the call it would need a list of them and an Ethereum client. A flag that says "done" checks nothing, and to make an era wait for Ethereum would halt every rollup for one that is gone.
 
 **Weighed, and not built.** The contract could demand a recent attestation with each proof, and a new era could wait for longer than that lasts, as it does for testimonies. A transaction can take many minutes to be included, so each order would stall the chain for as long. And no proof would verify during a stall, so a rollup could lose a dispute because Barge is down. Deployed contracts would gain nothing.
 

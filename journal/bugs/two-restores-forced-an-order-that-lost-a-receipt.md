@@ -13,4 +13,6 @@
 
 **Cost.** A part of [bug 5003](one-restored-machine-beside-a-liar-forks-the-chain.md) is back. An order is still needed if a quorum was restored, or if a lost validator has no backup and the others need a restored one.
 
+**Since then** an order [keeps the locked block](an-order-could-not-keep-a-locked-block.md). So the status asks for one again, and this recovery needs `--force`, except at a launch.
+
 **Wrong guesses.** We first let it recover as it did before, from the peers' memory. The model checker had it propose again in a round in which it had precommitted. We then let only the proved third end the wait while that third was needed. But a later answer can change who is intact, so the rule now holds from the recovery on. At a launch the others can answer while their blank records still look lost, which ended the wait too early, so there the notes alone decide whether it goes on.
