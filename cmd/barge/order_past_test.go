@@ -111,6 +111,20 @@ func TestAValidatorThatHasLostItsHomeTakesNoDraftForAnOrder(t *testing.T) {
 	}
 }
 
+func TestABlankRecordFromBeforeTheRestoreLetsNoDraftPass(t *testing.T) {
+	d := newSigningDesk(t)
+	h := d.homeWith(d.first)
+	h.Config.Signer.Address = ""
+	log, _, err := h.OpenSigningLog(vfs.Default, wal.Mark{})
+	d.check(err)
+	if d.check(log.Close(), h.RestoreNote().Write(restorenote.Note{Since: 1, StoreOnly: true})); !h.MayHaveForgotten() {
+		t.Error("a blank record passes for one that has survived")
+	}
+	if d.draftBesideALock(d.homeWith(d.first), h); h.MayHaveForgotten() {
+		t.Error("a record that has survived passes for a blank one")
+	}
+}
+
 func TestANodesChartersBesideTheGenesisTellAnOrderWhatItUndoes(t *testing.T) {
 	d := newSigningDesk(t)
 	draft := d.draft(d.first, time.Minute)

@@ -1042,7 +1042,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [10904](restored-validators-went-on-with-no-witness.md) | Restored validators went on with no witness, after barge recover alone | fixed |
 | [10901](an-order-from-old-backups-ran-beside-the-later-validators.md) | An order from old backups ran beside the later validators | fixed |
 | [10902](a-second-order-without-the-notes-ran-beside-the-first.md) | A second order without the notes ran beside the first | fixed |
-| [12450](a-witness-that-missed-the-last-blocks-lets-restored-validators-go-on.md) | A witness that has missed the last blocks lets restored validators go on | partly fixed |
+| [12450](a-witness-that-missed-the-last-blocks-lets-restored-validators-go-on.md) | A witness that has missed the last blocks lets restored validators go on | fixed |
 | [11003](strangers-kept-a-large-record-out.md) | Strangers kept a token holder's large record out | fixed |
 | [11005](record-streams-held-every-pieces-receipt.md) | Record streams held the receipts of 64 payloads each | fixed |
 | [12103](a-late-verifier-could-not-be-told-of-a-fork.md) | A verifier that was updated late could never be told of a fork | fixed |
@@ -1140,7 +1140,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13100](two-restores-forced-an-order-that-lost-a-receipt.md) | Two restores forced an order that lost a receipt | fixed |
 | [13101](a-start-before-the-restore-let-validators-recover.md) | A start before the restore let validators recover | fixed |
 | [12905](slow-links-outlast-the-calm-with-a-long-past.md) | On slow links a long past outlasts the calm | open |
-| [12906](a-lone-validator-dated-a-block-ahead.md) | A lone validator dated a block 1.6 s ahead | open |
+| [12906](a-lone-validator-dated-a-block-ahead.md) | A lone validator dated a block 1.6 s ahead | fixed |
 | [12907](empty-blocks-passed-over-an-outages-small-posts.md) | Nearly empty blocks passed over an outage's small posts | fixed |
 | [12908](a-height-took-a-fourth-honest-round.md) | A height took a fourth honest round | open |
 | [12909](a-backup-missed-attestations-that-can-be-signed-again.md) | A backup missed attestations that can be signed again | fixed |
@@ -1153,3 +1153,8 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13405](an-old-private-key-passes-for-a-public-one.md) | An old private key passes for a public one | partly fixed |
 | [13406](only-the-operators-diligence-kept-the-registry.md) | Only a manual step kept a copy of the registry | fixed |
 | [13350](an-order-could-not-keep-a-locked-block.md) | An order could not keep a block that was only locked | partly fixed |
+| [13351](a-validator-with-blocks-of-a-void-charter-crashed.md) | A validator with the blocks of a void charter crashed | fixed |
+| [13352](a-wrong-clock-misdated-the-note-of-a-restore.md) | A wrong clock misdated the note of a restore | partly fixed |
+| [13353](a-start-before-the-restore-let-a-draft-pass.md) | A start before the restore let a draft pass for an order | fixed |
+| [13354](one-restored-file-made-a-signer-a-restored-validator.md) | One restored file made a signer a restored validator | fixed |
+| [13355](a-start-that-synced-before-the-restore-let-validators-recover.md) | A start that synced before the restore let validators recover | fixed |

@@ -22,10 +22,10 @@ func (r *restorer) leaveNote(b *Backup) error {
 	if err != nil {
 		return err
 	}
-	copies, note := h.RestoreNote(), restorenote.Note{Since: max(home.PresentEra(), b.Era+1), StoreOnly: hasRecord}
+	copies, note := h.RestoreNote(), restorenote.Note{Since: max(home.PresentEra(), b.Era+1), StoreOnly: hasRecord, Written: home.ThisMoment()}
 	copies.FS = r.fs
 	if earlier, _ := copies.Read(note.Since); hasRecord && earlier.Since > 0 && !earlier.StoreOnly { // The record is itself a lost one.
-		note = restorenote.Note{Since: earlier.Since}
+		note = restorenote.Note{Since: earlier.Since, Written: earlier.Written}
 	}
 	return copies.Write(note)
 }

@@ -6,10 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/barge-chain/barge/internal/node/ages"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/restorenote"
@@ -52,13 +54,26 @@ func (h *Home) RestoreNote() restorenote.Copies {
 	return restorenote.Copies{FS: vfs.Default, Folders: slices.Compact([]string{h.Dir.Data(), filepath.Clean(h.StateDir())})}
 }
 
+// ThisMoment returns the time by which the note of a restore outlasts a step of the clock.
+func ThisMoment() restorenote.Moment {
+	if r := ages.Now(); r.Boot != "" {
+		return restorenote.Moment{Boot: r.Boot, Seconds: uint64(r.SinceBoot / time.Second)}
+	}
+	return restorenote.Moment{}
+}
+
 // MayHaveForgotten reports whether a validator's home has the note of a restore, whatever order has been made since, or lacks its signing record.
 func (h *Home) MayHaveForgotten() bool {
-	if note, _ := h.RestoreNote().Read(PresentEra()); note.Since > 0 && !note.StoreOnly { // One that cannot be read counts.
+	note, _ := h.RestoreNote().Read(PresentEra()) // One that cannot be read counts.
+	if note.Since > 0 && !note.StoreOnly {
 		return true
 	}
 	logs := h.SigningLogs()
 	return h.Config.Signer.Address == "" && !slices.ContainsFunc(logs[:], func(path string) bool {
+		if note.Since > 0 && !note.Found { // barge restore has found a record, which one start on a new machine may have made.
+			frames, _ := wal.Read(vfs.Default, path)
+			return len(signer.Locks(frames)) > 0
+		}
 		_, err := os.Stat(path)
 		return err == nil
 	})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/restorenote"
@@ -49,12 +50,15 @@ func (v *localVault) Close() error {
 	return v.record.Close()
 }
 
-// openRestoreNote returns the note of a restore. One that cannot be read is written again, so that a later order can end it.
-func openRestoreNote(h *home.Home, log *slog.Logger) *restorenote.Kept {
-	kept := &restorenote.Kept{Copies: h.RestoreNote(), Present: home.PresentEra}
+// openRestoreNote returns the note of a restore, for a start under the order of an era. One that cannot be read is written again, so that a later order can end it.
+func openRestoreNote(h *home.Home, era chain.Era, log *slog.Logger) *restorenote.Kept {
+	kept := &restorenote.Kept{Copies: h.RestoreNote(), Present: home.PresentEra, Now: home.ThisMoment}
 	var err error
 	if kept.Note, err = kept.Copies.Read(home.PresentEra()); err != nil {
 		log.Warn("this home counts as restored until it has rejoined the chain", "error", errors.Join(err, kept.Copies.Write(kept.Note)).Error())
+	}
+	if isRedated, err := kept.Redate(era); isRedated {
+		log.Warn("a clock was wrong at this home's restore or at the last order, so only an order from this era on counts as made since", "era", kept.Since, "error", err)
 	}
 	return kept
 }

@@ -62,7 +62,7 @@ func RunSigner(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 	defer closeInto(&err, vault)
 	eraser := keyEraser{home: h, log: log}
 	server := signer.NewServer(signer.ServerConfig{
-		Genesis: h.Genesis, Name: h.Config.Name, Keeper: vault.Keeper, Order: order.Order, Note: openRestoreNote(h, log),
+		Genesis: h.Genesis, Name: h.Config.Name, Keeper: vault.Keeper, Order: order.Order, Note: openRestoreNote(h, order.Era, log),
 		TakeRecovery: func() bool {
 			ordered, _, err := dir.TakeRecovery(time.Now().UTC())
 			if err != nil {

@@ -108,8 +108,8 @@ func (v *Server) open(r *OpenRequest, reply *Reply) error {
 	v.signer, v.start = s, v.config.Keeper.start()
 	if err := v.endNoteIfProved(); err != nil {
 		return err
-	} else if v.config.Note != nil {
-		start.RestoredSince = v.config.Note.Since
+	} else if note := v.config.Note; note != nil && (!note.StoreOnly || s.Height() == 0) { // A record that has survived makes up for the restore, unless it is blank.
+		start.RestoredSince = note.Since
 	}
 	reply.Record, reply.Damaged, reply.Start = encodeFrame(s.summary()), s.Damaged(), start
 	return nil

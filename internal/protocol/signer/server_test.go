@@ -312,3 +312,18 @@ func TestARestoredSignerTellsItsNodeUntilItIsProved(t *testing.T) {
 		}
 	}
 }
+
+func TestASignerWhoseRecordHasSurvivedARestoreNamesNoNote(t *testing.T) {
+	b := newBooth(t)
+	b.server.config.Note = &restorenote.Kept{Note: restorenote.Note{Since: 7, StoreOnly: true}}
+	for _, want := range []chain.Era{7, 0} { // At first the record is blank.
+		b.server.EndSession()
+		s, start, err := NewRemote(b, func() *chain.Proof { return nil }).Open(b.Charter, 0, chain.Order{})
+		if err != nil || start.RestoredSince != want {
+			t.Fatalf("it names a note of %d, not of %d: %v", start.RestoredSince, want, err)
+		}
+		if _, err := s.Vote(chain.Position{Height: 1, Round: int(7 - want), Step: chain.Prevote}, chain.Hash{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

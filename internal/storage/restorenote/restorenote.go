@@ -28,6 +28,10 @@ type Note struct {
 	StoreOnly bool `json:"store_only,omitempty"`
 	// Found says that the node has noticed the loss by itself. Otherwise barge restore has written the note.
 	Found bool `json:"-"`
+	// Written is when Since was read from the clock, by another clock that is never set.
+	Written Moment `json:"written,omitzero"`
+	// IsRaised says that an order from the future has moved Since: see [Kept.Redate].
+	IsRaised bool `json:"raised,omitempty"`
 }
 
 // HoldsIn reports whether the note counts under the order of an era. An order that was made after the loss has given up all that the node may have had.
@@ -54,7 +58,11 @@ func (c Copies) Read(present chain.Era) (note Note, err error) {
 		}
 		_, unmarked := c.FS.Stat(c.FS.PathJoin(folder, foundName))
 		isFirst := note.Since == 0
-		note = Note{max(note.Since, found.Since), found.StoreOnly && (note.StoreOnly || isFirst), unmarked == nil && (note.Found || isFirst)}
+		isStoreOnly, isFound := found.StoreOnly && (note.StoreOnly || isFirst), unmarked == nil && (note.Found || isFirst)
+		if found.Since > note.Since {
+			note = found
+		}
+		note.StoreOnly, note.Found = isStoreOnly, isFound
 	}
 	return note, err
 }
@@ -114,12 +122,17 @@ type Kept struct {
 	Copies Copies
 	// Present, unless it is nil, returns the era that an order would have if it were made now.
 	Present func() chain.Era
+	// Now may be nil too.
+	Now func() Moment
 }
 
 // Take durably notes a loss that has been found under the order of an era.
 func (k *Kept) Take(era chain.Era, storeOnly bool) error {
-	if k.Note = (Note{era + 1, storeOnly, true}); k.Present != nil {
+	if k.Note = (Note{Since: era + 1, StoreOnly: storeOnly, Found: true}); k.Present != nil {
 		k.Since = max(k.Since, k.Present())
+	}
+	if k.Now != nil {
+		k.Written = k.Now()
 	}
 	return k.Copies.Write(k.Note)
 }
