@@ -22,6 +22,12 @@ func (ch *Charter) LastKey(key PublicKey) PublicKey {
 	return key
 }
 
+// HasRemoved reports whether a network key is that of a validator of an earlier charter, which ch lists by no key.
+func (ch *Charter) HasRemoved(key PublicKey) bool {
+	name, wasMember := ch.NameOf(key)
+	return wasMember && ch.IndexOfName(name) < 0
+}
+
 // HasReplacedVoter reports whether a rotation up to ch has replaced a voting key, and no charter has had that key since.
 func (ch *Charter) HasReplacedVoter(key PublicKey) bool {
 	for ; ch.previous != nil && ch.IndexOfVoter(key) < 0; ch = ch.previous {

@@ -917,7 +917,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7762](a-late-loss-notice-costs-a-round.md) | A late loss notice costs a height one round too many | open |
 | [7780](an-order-did-not-wait-for-an-unsigned-orders-era.md) | An order did not wait for the era of an unsigned order | fixed |
 | [7781](validators-that-missed-an-order-did-not-wait-for-its-era.md) | Validators that had missed an order did not wait for its era | fixed |
-| [7782](an-order-misses-a-node-that-has-revoked-the-returned-validators.md) | An order misses a node that holds the returned validators as revoked | open |
+| [7782](an-order-misses-a-node-that-has-revoked-the-returned-validators.md) | An order misses a node that holds the returned validators as revoked | fixed |
 | [7783](resume-looked-names-up-in-a-void-charter.md) | `barge resume` looked names up in a void charter | fixed |
 | [7820](a-signer-made-a-spare-key-while-its-leaver-could-return.md) | A signer made a spare key while its leaver could still return | fixed |
 | [7822](an-archive-called-its-first-empty-blocks-expired.md) | An archive called its first empty blocks expired | fixed |
@@ -1158,3 +1158,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13353](a-start-before-the-restore-let-a-draft-pass.md) | A start before the restore let a draft pass for an order | fixed |
 | [13354](one-restored-file-made-a-signer-a-restored-validator.md) | One restored file made a signer a restored validator | fixed |
 | [13355](a-start-that-synced-before-the-restore-let-validators-recover.md) | A start that synced before the restore let validators recover | fixed |
+| [13356](a-paused-machine-keeps-the-quorums-word.md) | A paused machine keeps the quorum's word | open |

@@ -21,3 +21,5 @@ Package `client` refuses such a receipt, since a lying node could pass it off, a
 | 4 | 0 of 5 | 2.6 s |
 
 So it helps only while a quorum keeps running, and the proposer is honest. And where it works, it brings back the harm of the first attempt. By reading, package `client` judges a receipt, and a payload's pieces, by their dates, as any other program that compares `expires_at` does. It would refuse the first receipt, and no block could give it another for an hour. A second copy is the smaller harm.
+
+**Why it is a bug, and no limit of the fault model.** A validator that keeps running can see the jump. A third attempt needs clients that accept an old receipt during it, and programs that compare dates would not.

@@ -140,3 +140,21 @@ func TestAnOrderReachesALateValidatorThatHoldsTheOldKeysAsRevoked(t *testing.T) 
 		t.Error("a node without the order's file stays out")
 	}
 }
+
+func TestAnOrderReachesALateNodeThatHoldsItsOnlyContactAsRemovedAndRevoked(t *testing.T) {
+	t.Parallel()
+	c := newConsole(t, 4, harness.Size(4, 2), func(o *devnet.Options) { o.BlockInterval = 20 * time.Millisecond }).launch()
+	removed, keeper, late := c.Validators[3], c.Followers[0], c.Followers[1]
+	c.WaitBlocks(2, c.All...)
+	c.Must(keeper.Stop())
+	c.enact(c.propose("--remove", removed.Name))
+	c.run("ticket", "revoke", c.Genesis.Validators[3].Key.String(), "--operator-key", c.operator, "--genesis", c.GenesisFile(), "--node", late.API)
+	c.WaitBlocks(3, late)
+	c.Must(harness.Without(c.All, keeper).Stop())
+	c.run("order", "--home", string(keeper.Dir), "--operator-key", c.operator, "--output", keeper.Dir.Path(home.OrderFile))
+	c.Must(os.RemoveAll(removed.Dir.Store()))
+	c.copyOrder(keeper, removed)
+	c.keepOneContact(late, removed)
+	c.Start(removed, late)
+	c.WaitLog(late, "a peer has passed on an order")
+}

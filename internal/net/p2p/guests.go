@@ -18,10 +18,14 @@ import (
 
 var errAdmitted = errors.New("the guest has turned out to belong to the network, and gets a new session")
 
-// mayAsk reports whether a key has been replaced by one that is not revoked.
+// mayAsk reports whether a key has been replaced by one that is not revoked, or is the last of a removed validator.
+// The replica hangs up on the second kind once it has a new block.
 func (n *Network) mayAsk(key chain.PublicKey) bool {
-	last := n.rules.Load().charter.LastKey(key)
-	return last != key && !n.isRevoked(last)
+	charter := n.rules.Load().charter
+	if last := charter.LastKey(key); last != key {
+		return !n.isRevoked(last)
+	}
+	return charter.HasRemoved(key)
 }
 
 // carries reports whether a message passes. With a guest that is only what shows which charter is in force.

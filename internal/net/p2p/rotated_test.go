@@ -8,7 +8,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -150,13 +149,13 @@ func TestARetiredKeyThatIsRevokedIsOnlyAsked(t *testing.T) {
 
 // An order may have made it a validator again.
 func TestARemovedValidatorThatIsRevokedIsAskedForAnOrder(t *testing.T) {
-	bug, n := known.Open(t, 7782, "is not called"), chaintest.New(4)
+	n := chaintest.New(4)
 	contact := start(t, Config{Charter: n.Copy().NewestCharter(), Key: n.Keys[0]})
 	_, next := n.Amend(n.Anchor(), func(m *chain.Motion) { m.Validators = m.Validators[1:] })
 	late := start(t, Config{Charter: next.Charter, Key: n.Keys[1]})
 	late.SetRegistry(&chain.Registry{Revoked: []chain.PublicKey{contact.key}})
 	if d := (&dialer{network: late.Network, peer: contact.Self()}); !d.needs(contact.key) {
-		bug.Error("the removed validator is not called")
+		t.Error("the removed validator is not called")
 	}
 }
 

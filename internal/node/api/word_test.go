@@ -15,6 +15,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -201,5 +202,18 @@ func TestOnlyReadsHaveTheWordRenewedAndABusyReaderWaitsOnce(t *testing.T) {
 			t.Errorf("in a minute the reader waited %v, and the quorum was asked %d times", waited, b.asked.Load())
 		}
 		time.Sleep(b.takes)
+	})
+}
+
+// No time passes for a machine that is paused with both of its clocks, while an order gives its blocks up.
+func TestAPausedMachineServesNoBlockByAWordFromBeforeThePause(t *testing.T) {
+	bug := known.Open(t, 13356, "is served")
+	runFedByALiar(t, func(t *testing.T, node *apitest.Node, b *fedByALiar) {
+		must(node.PostPayload(t.Context(), "a", []byte("y")))
+		ask(node, "GET /v1/blocks/1", nil).want(t, http.StatusOK)
+		b.isCut.Store(true)
+		if got := ask(node, "GET /v1/blocks/1", nil); got.StatusCode == http.StatusOK {
+			bug.Error("the block is served")
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package handover_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,5 +39,24 @@ func TestAForgerIsBannedAtTheStartOfACharter(t *testing.T) {
 	f.Time = f.Time.Add(time.Minute)
 	if f.mustHear(f.honest, &wire.Stripe{}); len(f.Banned) == 0 {
 		bug.Error("a peer that was never under the last charter is not banned for a validator's message")
+	}
+}
+
+func TestARemovedValidatorThatIsRevokedIsAskedOnlyUntilThereIsANewBlock(t *testing.T) {
+	first := chaintest.New(4)
+	removed := first.Validators[0].Key
+	blocks, n := first.Amend(first.Anchor(), func(m *chain.Motion) { m.Validators = m.Validators[1:] })
+	blocks = append(blocks, n.Block(tipOf(blocks), chain.RegistryNamespace, chaintest.Blob(n.SignRegistry(n.OperatorKey, n.FirstRegistry.Revoking(removed)).Append(nil))))
+	for range chain.CharterDelay {
+		blocks = append(blocks, n.Block(tipOf(blocks), ""))
+	}
+	f := start(t, first, blocks...)
+	f.Connected(wire.Contact{Key: removed})
+	if f.mustHear(removed, standingOf(n.Charter, 1)); slices.Contains(f.hungUp, removed) || !f.Status().Admitting.IsRevoked(removed) {
+		t.Fatal("it hangs up before it has a new block, or the key is not revoked")
+	}
+	f.mustHear(f.honest, standingOf(n.Charter, 1))
+	if f.serve(f.honest, append(blocks, n.Block(tipOf(blocks), ""))); !slices.Contains(f.hungUp, removed) {
+		t.Errorf("it keeps the session at height %d", f.Status().Height)
 	}
 }

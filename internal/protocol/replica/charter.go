@@ -99,6 +99,8 @@ type clerk struct {
 	readyAt  uint64 // the tip from which this node sends its readiness, or zero while it owes none
 	wasReady bool   // It has sent one since it began to owe it.
 	isBusy   bool
+	// asksRemoved says that a removed validator whose key is revoked may be a peer: see [Replica.DropIfRevoked].
+	asksRemoved bool
 }
 
 // stopIfOutlived must follow each commit before anything else is done. A testimony of this charter says nothing of the next one's heights.
