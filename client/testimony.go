@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -211,11 +212,12 @@ func (c *Client) awaitTestimony(ctx context.Context, since time.Time) error {
 			noteLack(ctx, nil)
 			return nil
 		}
-		noteLack(ctx, &errNoTestimony)
+		lack := cmp.Or(c.genesis.NewestCharter().CheckVersion(), errNoTestimony) // This release can verify no testimony under a later version.
+		noteLack(ctx, &lack)
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", errNoTestimony, ctx.Err())
+			return fmt.Errorf("%w: %w", lack, ctx.Err())
 		}
 	}
 }

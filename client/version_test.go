@@ -1,14 +1,17 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
 func TestABlockVerifiesInItsOwnVersionOnly(t *testing.T) {
@@ -37,4 +40,19 @@ func TestABlockCannotClaimACharterThatItsSignaturesDoNotCover(t *testing.T) {
 			t.Errorf("it can in version %d", version)
 		}
 	}
+}
+
+// See bug 13407.
+func TestAPostWithoutAKeyNamesTheReleaseThatItsReceiptNeeds(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node, later := n.Add(), chaintest.New(4, func(p *chain.Params) { *p = n.Params })
+		later.Amend(later.Anchor(), func(m *chain.Motion) { m.Version, m.Release = chain.CurrentVersion+1, "v9.9" })
+		time.Sleep((chain.CharterDelay + 5) * time.Second)
+		c := must(client.New(client.Config{Genesis: later.Genesis, Nodes: []string{node.URL}, HTTP: n.HTTP}))
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		if _, err := c.Post(ctx, "a", []byte("x")); !errors.Is(err, client.ErrPending) || !strings.Contains(err.Error(), "install Barge v9.9") {
+			t.Errorf("it ends with %v", err)
+		}
+	})
 }

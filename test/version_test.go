@@ -71,6 +71,9 @@ func TestANetworkRollsToTheNextVersionUnderLoad(t *testing.T) {
 	if out, err := harness.Barge(t, "charter", "show", "--timeout", "3s", "--node", entry.API); err == nil || !strings.Contains(out, "install Barge "+release) {
 		t.Errorf("an old client without a checkpoint says: %s", out)
 	}
+	if out, err := harness.Barge(t, "post", "demo", n.GenesisFile(), "--timeout", "3s", "--node", entry.API); err == nil || !strings.Contains(out, "install Barge "+release) {
+		t.Errorf("an old post without a key says: %s", out)
+	}
 	upgrade(laggard, sleeper)
 	n.WaitStatus(laggard, "votes again", isVoting)
 	n.Kill(v[:2]...)
