@@ -70,6 +70,20 @@ func TestOneReadersStreamsLockNobodyOutOfNginx(t *testing.T) {
 	}
 }
 
+func TestNginxCountsStreamsOfRecordsAsStreams(t *testing.T) {
+	t.Parallel()
+	c := newConsole(t, 1)
+	node, _ := c.behindNginx("barge_streams 64", "barge_streams 2")
+	for i, want := range []int{http.StatusOK, http.StatusOK, http.StatusTooManyRequests} {
+		stream, err := node.HTTP.Get(node.URL + "/v1/namespaces/acme/records?from_height=1")
+		c.Must(err)
+		defer stream.Body.Close()
+		if stream.StatusCode != want {
+			t.Errorf("stream %d of two gets %d", i+1, stream.StatusCode)
+		}
+	}
+}
+
 func TestNginxLimitsReadsByRPC(t *testing.T) {
 	t.Parallel()
 	c := newConsole(t, 1)
