@@ -229,3 +229,5 @@ At `21c53385` we ran 10,000 seeds and 400 longer storms, in batches of 500 seeds
 | A wrong "expired", which was [the simulator's own client](changed-tests.md) | 12006272 |
 
 With the last fix we ran as many from 13000000. Two failed, and we traced neither. Seed 13007420 was 0.1% over the bound on work, mostly with stripes. In the longer storm of 13004697 a post still waited 92 s after the storm.
+
+Those four untraced runs pass with version 4's code. A seed takes another path once the code changes, so that proves no fix. Their symptoms are those of bugs 1065 and 1163, which stay open.

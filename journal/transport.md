@@ -83,7 +83,7 @@ That leaves a healthy network as it was. Always BBR got through the heal better 
 goes on pacing cubic once BBR has had the socket. On a path of 100 ms a shard took 51 ms with cubic, 58 with BBR, and 75 with cubic after BBR. So since `d005a21` a socket
 stays on BBR until its session ends. We have not measured what that costs after days, when many links may have moved.
 
-Without BBR in the kernel the collapse remains, since nothing above TCP holds back pulls on a link that is full.
+Without BBR in the kernel the collapse remained, since nothing above TCP held back pulls on a link that is full. In the simulator, whose links know only cubic, `TestARegionReturnsOverLossyLinks` now has the region back within 15 s. That has not been repeated over real TCP.
 
 ## Decisions that were reasoned, not measured
 

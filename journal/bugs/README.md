@@ -1159,3 +1159,10 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13354](one-restored-file-made-a-signer-a-restored-validator.md) | One restored file made a signer a restored validator | fixed |
 | [13355](a-start-that-synced-before-the-restore-let-validators-recover.md) | A start that synced before the restore let validators recover | fixed |
 | [13356](a-paused-machine-keeps-the-quorums-word.md) | A paused machine keeps the quorum's word | open |
+| [13407](a-post-without-a-key-named-no-release.md) | A post without a key named no release | fixed |
+| [13408](nginx-counted-no-stream-of-records.md) | The sample for nginx counted no stream of records | fixed |
+| [13410](a-validator-that-missed-the-launch-counts-as-restored.md) | A validator that missed the launch counts as restored | open |
+| [13411](a-small-flood-passes-for-a-backlog.md) | A small flood passes for a backlog | open |
+| [13412](a-liar-ends-more-rounds-after-a-start.md) | A liar ends more rounds after a start | open |
+| [13413](a-copy-that-cannot-see-its-original-takes-its-cold-folder.md) | A copy that cannot see its original takes its cold folder | open |
+| [13414](a-silent-relay-passes-for-a-local-program.md) | A relay that adds no header passes for a local program | open |

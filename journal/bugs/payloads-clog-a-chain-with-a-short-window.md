@@ -26,4 +26,7 @@ Full blocks now count for a manifest's signature too.
 In seed 9009947 and the longer storm of seed 417 the check was wrong. A manifest was in a block that had been sealed before an outage, and whose window had ended before the request. Such a block gives no receipt, but the simulator's client waited for one, where package `client` posts again.
 A payload of several pieces can still be spread over more than the window by other authors' turns. Its client then gets an error after five tries. Giving a begun payload the next slots would let a flood of payloads keep a light author waiting for a whole window.
 
+**To refuse such settings would not end it.** Among equal authors, a payload takes its pieces times their number in slots. So for any window, enough authors outlast it, and a limit would have to be the hour that is the default. That would forbid the short retentions with which launches are rehearsed.
+A payload that cannot fit even an idle chain is refused at once. Any other fails with an error, loses nothing, and fits once its namespace has a share that carries it within the window.
+
 Since followers pull, seed 7000797 misses its limit again, by 0.15 s of 175. Of its calm's 169 blocks, 8 have a blob of a payload for the second time. Its test excuses up to 10 s.

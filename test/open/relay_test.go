@@ -3,6 +3,7 @@
 package open
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/launch"
@@ -97,4 +100,12 @@ func TestNoRelayLendsStrangersARealNetworksKey(t *testing.T) {
 	guarded := relayedProxy("--post-token-file", secretFile)
 	put(http.StatusUnauthorized, guarded, "")
 	put(http.StatusOK, guarded, secret)
+}
+
+func TestNoRelayLendsStrangersATestNetworksKey(t *testing.T) {
+	t.Parallel()
+	bug, c := known.Open(t, 13414, "signs"), newConsole(t, 1).launch()
+	if _, err := (client.Node{URL: c.relay(c.All[0].API)}).Post(c.Context(), "acme", []byte("a stranger's")); !errors.Is(err, client.ErrUnauthorized) && !errors.Is(err, client.ErrForbidden) {
+		bug.Errorf("the node signs a relayed post without a token: %v", err)
+	}
 }
