@@ -153,6 +153,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [crossed-fixes.md](crossed-fixes.md) | Do the fixes that came with version 3 hold where they meet restores, charters, orders, signers and the proxy? |
 | [limits.md](limits.md) | Which limits did the documents admit, which promises were narrowed, and what became of each? |
 | [caveats.md](caveats.md) | Which warnings admitted a wrong result, a loss or a leak, and what became of each? |
+| [unsafe-defaults.md](unsafe-defaults.md) | Which defaults gave a wrong result, a loss or a leak, and which were changed? |
 | [contradictions.md](contradictions.md) | Where did the documents contradict each other, and which statement stands? |
 | [price-of-the-fixes.md](price-of-the-fixes.md) | What do the fixes of the numbered bugs cost a healthy chain, all together? |
 | [inputs.md](inputs.md) | Which files and values are tidied, and which are refused? |

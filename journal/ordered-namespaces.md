@@ -87,5 +87,4 @@ Of 400 seeds with racing appenders, none broke the log's order, and two failed. 
 
 ## Limits that remain
 
-- A rebuild that has lost a block's catalog entry and its file of references looks for tables by their roots. Two rows of records with equal bytes share a root, so it may then need a peer for that block.
 - A validator offers at most 64 waiting manifests to a turn, so more payloads in flight at one node gain little.

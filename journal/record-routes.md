@@ -92,3 +92,7 @@ At that commit batches missed the allowance of 0.1 s. As records they are payloa
 
 Now a record of up to six pieces travels as one ordinary batch, and a read takes whichever comes first. With seeds 1 and 2, the longest batch took 0.56 and 0.53 s plain, and 0.60 and 0.58 s ordered. Its longest read took 0.04 s.
 The ordered run of seed 3 says nothing: its processes were set to idle priority after 11 s, and half of its posts were never saved.
+
+## A removed namespace
+
+Once an ordered namespace is removed, a node refuses its records with 403. A proxy that has been posting there answers the first with 503, and the repeat with 403. That is right: its signature had left, and a refusal must mean that the record is never committed.
