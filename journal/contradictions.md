@@ -38,3 +38,64 @@ A model that compared the manual, the help texts and the changelog of `18e90a58`
 | CX32 | Exit code 2 and `--json` hold for all commands, or not | The help now says what they do |
 | CX33 | `--archive` names a node, or a proxy's folder | It depends on the command, and renaming either would break scripts. The proxy has `--archive-node` (3123) |
 | CX34 | A node is not restarted after exit code 8, yet the container was | It is not (7300) |
+
+## The second comparison
+
+Another model compared the texts of `f9313310`, and found 35 more. The product was at fault in those that name a bug.
+
+| The two statements | Outcome |
+|---|---|
+| Releases of version 3 roll, yet version 3 had changed with no new number | It is version 4 now, and the releases refuse each other (10303, 10304) |
+| The upgrade stops all nodes, or begins with the followers | It stops all. The runbook says so |
+| The promise to old programs covers 1.0.0, or the last two releases | Every release from 1.0.0 on. The changelog has a section for each |
+| An empty node catches up before it votes or answers, yet joins at the tip | It votes once it has the tip, answers only what it knows, and is `live` only when whole (10101) |
+| Heights have no hole, yet a filling node has some | The first stands for a node that is `live`. A filling one says that it is, and its `earliest_height` says so too |
+| Any node returns a blob of the window, yet some say 503 | A node that lacks the bytes, or a quorum's word for a height, can only refuse. That costs time, and no right answer |
+| Only a lost quorum stalls the chain, yet a whole one can wait | The first stands, and 5023 and 13020 are open |
+| No data is lost, yet the steps for an old backup left out its attestations | The changelog has them |
+| A node refuses after the window, yet some serve or say 503 | The first stands, and 5012 and 5036 are open |
+| Delete a retired key from backups, yet a restore then failed | Fixed (10302) |
+| A receipt covers that node's disk, or only a quorum's | A quorum's. The page on the API was wrong |
+| The list of promises is frozen, yet rows had changed unnamed | It names them. See below |
+| The summary narrows nothing, yet did for a new node | Where it says less, the list holds |
+| A blob outlasts its date, or ends before it if clocks stay ahead | The first stands, and 5011 is open |
+| The fault model excludes all limits, or only some | Those that can fork the chain |
+| No fork or loss is listed, yet the README began with them | The README also tells of the limits of the fault model |
+| 7680, 1004 and 1010 are open, or fixed | Fixed. The changelog and the list were out of date |
+| Four bugs under "Fixed" are open | They were fixed in part. The changelog says that some are |
+| Renew backups with a script that the runbook no longer has | With `barge backup` |
+| A node has three states, or four | Four. The API's description lacked `filling` |
+| Local callers see the peers' addresses, or only the owner | The owner, and local callers on a test network |
+| A node signs only for tokens, or for anybody with `api.open_posts` | Both pages and the help name that setting |
+| The proxy verifies everything, yet passes on its nodes' refusals | Only on the Go client's routes, which that client verifies. Its page says so |
+| A restore passes over the newest store if it lacks any block, or more than it adds | The second. The help was wrong |
+| A restore checks as `barge verify` does, yet ignores its exit code 5 | It checks for damage. The node fetches what is only missing |
+| Commands with the operator's key need `--genesis`, yet examples lacked it | They have it, and `TestEveryExampleWithTheOperatorsKeyNamesItsChain` checks that |
+| A repeat gets its receipt anywhere, yet not in an outage or after a jump | The first stands, and 7150 and 5018 are open |
+| A page has at most 1,000 receipts, or more by design | The first stands, and 1002 is open |
+| Blobs leave the disk after two hours, or seven | Two stands, and 1001 is open |
+| A reverse proxy must limit streams, yet nginx counted no records | Fixed (13408) |
+| Nitro falls back by the node's trouble, the last block's age, or the server's wait | By the server's wait, while it cannot commit. The API's description was loose |
+| A proof is valid for ever, yet an order voids it | It never expires. A rollback can void it |
+| Without `--genesis` the nodes are believed, or still verified | They give the genesis, and must keep to it (13400) |
+| A lost store is fetched from peers, yet an archive's may be nowhere else | From peers that keep it |
+| The genesis fixes the retry window, or the charter | The charter. The comment was wrong |
+
+## Promises that said less
+
+That comparison also found where the promises had come to say less than at `b8d36700`. None of these has a small fix.
+
+| What changed | Why, and what stands |
+|---|---|
+| A receipt covers a quorum's disks, and no longer the follower's own. A follower that lags answers by certified headers | [Early receipts](early-receipts.md) keep a slow follower from holding posts up. The brief's promise, that a saved blob is committed and on a quorum's disks, is whole |
+| A new node votes and answers before it has its window | [Joining at the tip](joining-at-the-tip.md). It says 503 for what it lacks, and [is not `live`](wholeness.md) |
+| A starved follower fetches by sync after 0.3 s, and beyond two copies gets only idle uplink | [Pulling](pulling.md) replaced the trees, in which one slow follower held up all below it |
+| Equal bytes can take two slots | Only as records with different numbers, which are different posts |
+| The proxy passes on its nodes' refusals and headers | Only on routes that it did not have before, for a client that verifies them |
+| A read by height, also at a proxy, needs a quorum's recent word or `stale=true` | Otherwise it can be a given-up block (5015). The old behaviour was a wrong answer |
+| After reboots the chain waits for followers too, and after some orders for a quorum that may be gone | Either wait prevents a fork. They are open as 5023 and 13020 |
+| Releases before version 3 talk to no later one, and [nor does `5fd37a32`](version-4.md#cost) | The promise is broken once more, and the changelog says so first |
+| A restored validator is faulty if `resume` or `recover` leaves out any node that knows more | That now holds only for snapshots. `barge restore` leaves a [note](restore-notes.md) |
+| Ten open bugs became limits of the fault model | Each keeps its number and its marked test. What `barge restore` could still fork was fixed as a bug (10903, 10904) |
+| A test network signs for local callers even where it is public | Only if it listens on loopback. A relay is 13414 |
+| The README gives no bug numbers, and fewer measurements | The known issues and `BENCHMARKS.md` have them |

@@ -8,7 +8,7 @@ Ids are those of [the list of promises](../test/blackbox/promises.md), and numbe
 ## Promises that now say less than the list
 
 Each is the cost of the fix that it names. **A weaker promise is not a fix,** and only a row that gives an argument rests on one. The others are choices, and nothing shows that the old promise could not be kept.
-The list keeps its words. Two comparisons with it found these rows, and a third may find more.
+The list keeps its words, except in [the rows that it names](../test/blackbox/promises.md#what-has-changed). Two comparisons with it found these rows, and a third may find more.
 
 | Id | The list says | Now | Why |
 |---|---|---|---|

@@ -18,7 +18,7 @@ func charterConsentCommand() *cobra.Command {
 		Long: `Consent signs the latest block with a key, and prints the result. It is no secret, and
 changes nothing. Whoever proposes the key as the operator's gives it to --set operator=.
 It lasts for as many blocks as the retention has intervals.` + charterExitHelp,
-		Example: "  barge charter consent --operator-key new-operator.key",
+		Example: "  barge charter consent --genesis genesis.json --operator-key new-operator.key",
 		Args:    cobra.NoArgs,
 	}
 	flags.add(cmd)

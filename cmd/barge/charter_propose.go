@@ -53,8 +53,8 @@ only if nobody else can have that key, or until the followers have new ones. The
 
 If the operator's key is lost, a validator can propose another with --home in place of
 --operator-key. That also approves it, and nothing else can be changed that way.` + charterExitHelp,
-		Example: `  barge charter propose --operator-key operator.key --add v4.json --remove v0
-  barge charter propose --operator-key operator.key --set max_blobs=4096 --set block_bytes=64MiB`,
+		Example: `  barge charter propose --genesis genesis.json --operator-key operator.key --add v4.json --remove v0
+  barge charter propose --genesis genesis.json --operator-key operator.key --set max_blobs=4096 --set block_bytes=64MiB`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if f.sponsor != "" {
@@ -108,7 +108,7 @@ func (f *proposeFlags) propose(ctx context.Context, cmd *cobra.Command, c *clien
 	cmd.PrintErrf("The proposal is on record. It would:\n%sEach validator approves it with: barge charter approve %s --home HOME\n", listChanges(client.Differences(ch, next)), id)
 	for _, v := range ch.Validators {
 		if next.IndexOf(v.Key) < 0 {
-			cmd.PrintErrf("If the key of %s is lost or stolen, run this once the charter is in force: barge ticket revoke %s --operator-key %s\n", v.Name, v.Key.Printed(), f.operatorKey)
+			cmd.PrintErrf("If the key of %s is lost or stolen, run this once the charter is in force: barge ticket revoke %s --genesis %s --operator-key %s\n", v.Name, v.Key.Printed(), f.genesis, f.operatorKey)
 		}
 	}
 	return printEffect(func() error { return f.printLine(cmd, map[string]any{"id": id}, id.String()) })
@@ -221,7 +221,7 @@ func setInCharter(m *chain.Motion, name, value string) (err error) {
 	case name == "operator":
 		var consent chain.Consent
 		if consent.UnmarshalText([]byte(value)) != nil {
-			return errors.New("give what 'barge charter consent --operator-key NEW.key' prints, which shows that somebody holds the key")
+			return errors.New("give what 'barge charter consent --genesis FILE --operator-key NEW.key' prints, which shows that somebody holds the key")
 		}
 		m.Appoint(consent)
 	case name == "tickets" && (value == "void" || value == "keep"):

@@ -18,7 +18,7 @@ too late. Once the clocks are right, no blob expires until those dates are no lo
 ahead; the latest block's pause_ms says for how long. End-pause ends that wait, so that
 the disks do not fill. Those blobs then last a whole window, but expire before the date
 on their receipts. Tell their owners first. It is signed as a change to the registry.`,
-		Example: "  barge end-pause --operator-key operator.key",
+		Example: "  barge end-pause --genesis genesis.json --operator-key operator.key",
 		Args:    cobra.NoArgs,
 	}, func([]string, *keyReader) (edit, error) {
 		return func(r chain.Registry) (chain.Registry, error) {

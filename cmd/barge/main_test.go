@@ -51,3 +51,16 @@ func TestTheStatusOfANewNodeClaimsNoBlockAndNoProgress(t *testing.T) {
 		t.Error(text)
 	}
 }
+
+func TestEveryExampleWithTheOperatorsKeyNamesItsChain(t *testing.T) {
+	for commands := []*cobra.Command{newRoot()}; len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+		for line := range strings.Lines(commands[0].Example) {
+			if !strings.Contains(line, "--operator-key") || strings.Contains(line, "--genesis") {
+				continue
+			}
+			if named, _, err := commands[0].Root().Find(strings.Fields(line)[1:]); err == nil && named.Flags().Lookup("node") != nil {
+				t.Errorf("this is refused as printed: %s", line)
+			}
+		}
+	}
+}

@@ -34,7 +34,7 @@ func namespaceCommand() *cobra.Command {
 rate that is reserved for it. All other names are the commons. The registry is on
 the chain, and the operator's key changes it.`,
 		Example: `  barge namespace keygen acme.key
-  barge namespace set acme --writer $KEY --share 0.5 --operator-key devnet/operator.key
+  barge namespace set acme --writer $KEY --share 0.5 --genesis devnet/genesis.json --operator-key devnet/operator.key
   barge namespace list`,
 	}
 	cmd.AddCommand(namespaceKeygenCommand(), namespaceKeyCommand(), namespaceSetCommand(), namespaceApplyCommand(), namespaceRemoveCommand(), namespaceCommonsCommand(), namespaceListCommand(), namespaceRestoreCommand())
@@ -159,8 +159,8 @@ or the key in the status of a node that is to sign for its own clients.
 With --ordered it takes only numbered records from then on, from one appender at a time.
 That cannot be undone, so a namespace that has blobs also needs --yes. One that is
 registered needs no --writer and no --share.`,
-		Example: `  barge namespace set acme --writer $KEY --share 0.5 --operator-key operator.key
-  barge namespace set acme --ordered --operator-key operator.key`,
+		Example: `  barge namespace set acme --writer $KEY --share 0.5 --genesis genesis.json --operator-key operator.key
+  barge namespace set acme --ordered --genesis genesis.json --operator-key operator.key`,
 		Args: cobra.ExactArgs(1),
 	}
 	writers := cmd.Flags().StringSlice("writer", nil, "a public `key`, beginning with bargepub_, that may sign its posts; repeat it for more")
@@ -219,7 +219,7 @@ func namespaceRemoveCommand() *cobra.Command {
 		Use:     "remove NAME",
 		Short:   "Return a namespace to the commons",
 		Long:    "Remove frees a namespace's share. Its blobs stay, and while the commons is open anybody can post to the name.\nAn ordered namespace keeps its position, and takes no posts until it is registered again.",
-		Example: "  barge namespace remove acme --operator-key operator.key",
+		Example: "  barge namespace remove acme --genesis genesis.json --operator-key operator.key",
 		Args:    cobra.ExactArgs(1),
 	}, func(args []string, _ *keyReader) (edit, error) {
 		name := chain.Namespace(args[0])
@@ -238,7 +238,7 @@ func namespaceCommonsCommand() *cobra.Command {
 		Short: "Set the rule for the names that are not registered",
 		Long: `An open commons has whatever share no namespace has reserved. One with a rate has that
 share, which namespaces cannot take. A closed one refuses every post.`,
-		Example: "  barge namespace commons 0.5 --operator-key operator.key",
+		Example: "  barge namespace commons 0.5 --genesis genesis.json --operator-key operator.key",
 		Args:    cobra.ExactArgs(1),
 	}, func(args []string, _ *keyReader) (edit, error) {
 		var commons chain.Commons
@@ -262,7 +262,7 @@ A validator that a charter has removed is a follower too. 'barge charter propose
 prints its key, and so does 'barge charter show' until it has left. Any of its network
 keys revokes them all, also those that it has rotated to since. A retired key of a
 validator that has not left is revoked alone, and the validator stays.`,
-		Example: "  barge ticket revoke $KEY --operator-key operator.key",
+		Example: "  barge ticket revoke $KEY --genesis genesis.json --operator-key operator.key",
 		Args:    cobra.ExactArgs(1),
 	}, func(args []string, keys *keyReader) (editByCharter, error) {
 		key, err := keys.read(args[0])

@@ -34,13 +34,13 @@ func restoreCommand() *cobra.Command {
 		Use:     "restore",
 		GroupID: groupRun,
 		Short:   "Put a backup into a stopped node's home, and verify it",
-		Long: `Restore puts back what the home lacks, and then checks it as 'barge verify' does.
+		Long: `Restore puts back what the home lacks, and then checks it for damage, as 'barge verify' does.
 It replaces nothing: a store, key or signing record that has survived is newer,
 and stays. It brings back no signing record, and only the tokens that you name.
 If it is cut short, repeat it. Make sure that the node's old machine stays off.
 
 Of several backups it takes the newest home, and the newest store unless that
-lacks an earlier one's blocks. To choose, name the folder of one backup.
+lacks more of an earlier one's blocks than it adds. To choose, name one backup's folder.
 A damaged file costs only that file: it restores the rest, and exits with 1.
 It exits with 5 if an order gives up some of the blocks that it has restored.`,
 		Example: "  barge restore --from backup-v000 --home devnet/v000\n  barge restore --from backup-v000 --home devnet/f000 --store-only",

@@ -41,7 +41,7 @@ locked on it. It also refuses if any --node has a later block than they do.
 
 It returns once the chain has made a block. Exit codes: 0 done, 1 failed, 2 refused
 with no effect, 5 no block in time (see barge status; running it again is safe).`,
-		Example: "  barge resume --operator-key operator.key --node http://10.0.0.1:7001 --height 86400 --hash $BLOCK_HASH",
+		Example: "  barge resume --genesis genesis.json --operator-key operator.key --node http://10.0.0.1:7001 --height 86400 --hash $BLOCK_HASH",
 		Args:    cobra.NoArgs,
 	}
 	flags.add(cmd)

@@ -20,8 +20,9 @@ func tokenCommand() *cobra.Command {
 		Use:     "token",
 		GroupID: groupRun,
 		Short:   "Say which sequencers may post to a node",
-		Long: `A node signs no post without a token. Only on a test network does it sign for local
-programs, until its first token. A post that its writer has signed needs none.
+		Long: `A node signs no post without a token. Until its first token there are two exceptions: it
+signs for anybody if api.open_posts is set, and on a test network for local programs.
+A post that its writer has signed needs none.
 
 Changes apply to a running node at once. Each token is a file in the home's
 tokens/ that holds only a hash: copy it to other homes to make the token work at

@@ -127,10 +127,10 @@ With a namespace, every block is still sent, but lists only that namespace's blo
 An open stream holds its next event back while the node lacks a quorum's word.
 A browser's EventSource does not retry after an error status, so open it again after 429 or 503. When it resumes by itself, with Last-Event-ID and Accept: text/event-stream, it gets an empty stream in place of 503, and tries again.`,
 
-	"getStatus": `"state" is live, syncing or stalled, and "reason" says why. cannot_commit and no_room say why posts get 503. "down" names the validators that are down.
+	"getStatus": `"state" is live, filling, syncing or stalled, and "reason" says why. cannot_commit and no_room say why posts get 503. "down" names the validators that are down.
 "rebuild", "repair" and "older" show the progress of an index rebuild, of repairs, and of an archive's search for older blocks.`,
 
-	"getPeers": `Only programs on the node's own machine get the peers' addresses.`,
+	"getPeers": `Only 'barge peers --home' gets the peers' addresses, and on a test network so do programs on the node's own machine.`,
 
 	"altDAPut": `At /altda/{namespace}/fallback_after/5m/put, a stall gets 504 in place of 503 until it has lasted so long.`,
 

@@ -51,7 +51,7 @@ var (
 		"prover":         {Schema: textSchema, Description: "Which of several scopes is that of the contract in the rollup's prover. If absent, a certificate on which they differ gets no proof of validity"},
 		"notes":          {Schema: textSchema, Description: "A namespace that the caller may post to, in which a false certificate is dated. If absent, the rollup's own"},
 		"duration":       {Schema: textSchema, Description: "The length of a height, from 100ms to 1m"},
-		"fallback_after": {Schema: textSchema, Description: "A duration such as 5m. Once the node has been unable to commit for so long, a store gets the error that makes Nitro fall back. If absent, it never does"},
+		"fallback_after": {Schema: textSchema, Description: "A duration such as 5m. Once the server has run for so long with no new block, and cannot commit, a store gets the error that makes Nitro fall back. If absent, it never does"},
 
 		client.HeaderAuthor:    {Schema: textSchema, Description: "Of a signed post, which needs no token: the writer's Ed25519 public key, in hex"},
 		client.HeaderTime:      {Schema: numberSchema, Description: "Of a signed post: the elapsed_ms of a recent block"},
