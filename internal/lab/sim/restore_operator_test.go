@@ -143,11 +143,13 @@ func (o *operator) recall() {
 	o.away, o.barriers = nil, nil
 }
 
-// repair follows the statuses until every node has new blocks. It takes the absent for lost until it has made so many orders, or is at a dead end.
+// repair follows the statuses until every node has new blocks, and every validator votes. It takes the absent for lost until it has made so many orders, or is at a dead end.
 func (o *operator) repair(ordersWhileAway int) {
 	const patience = timing.OrderWait + 15*time.Second
 	goal, since, moved := o.height()+2, o.now, o.height()
-	isBehind := func(n *node) bool { return !n.up() || n.tip() < goal || n.order.Era < o.last.Era || !o.isOnBranch(n) }
+	isBehind := func(n *node) bool {
+		return !n.up() || n.tip() < goal || n.order.Era < o.last.Era || !o.isOnBranch(n) || n.validates() && !n.process.replica.Status().Voting
+	}
 	for deadline := o.now + 10*time.Minute; !o.isOver() && slices.ContainsFunc(o.nodes, isBehind); {
 		o.probe()
 		o.watch(o.between(time.Second, 3*time.Second))
@@ -180,7 +182,8 @@ func (o *operator) follow() (asksForOrder bool) {
 	for _, n := range o.inReach() {
 		p := n.process
 		s := p.replica.Status()
-		asksForOrder = asksForOrder || strings.Contains(s.Reason, "Giving up blocks") || strings.Contains(s.Reason, "make an order")
+		asksForOrder = asksForOrder || strings.Contains(s.Reason, "Giving up blocks") || strings.Contains(s.Reason, "make an order") ||
+			strings.Contains(s.Reason, "if no node has that, see docs/recovery.md")
 		switch _, lost, namesLost := strings.Cut(s.Reason, "run barge recover --lost "); {
 		case strings.Contains(s.Reason, "move data/store away"):
 			p.kill(o.interval)

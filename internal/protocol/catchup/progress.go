@@ -57,7 +57,7 @@ func (s *Syncer) obstacle() string {
 	case stuck && !s.fastForward.mayJump():
 		return fmt.Sprintf("no peer has delivered what follows block %d: if that lasts, see \"An archive that stands still\" in docs/troubleshooting.md", s.tip)
 	case stuck:
-		return fmt.Sprintf("no peer has delivered what follows block %d", s.tip)
+		return fmt.Sprintf("no peer has delivered what follows block %d: if no node has that, see docs/recovery.md", s.tip)
 	}
 	return ""
 }
