@@ -97,7 +97,7 @@ func awaitRecovery(ctx context.Context, dir home.Dir) (string, error) {
 		case failure != "":
 			return "", errors.New(failure)
 		case reported:
-			return "votes again", nil
+			return "has recovered. If the chain does not move, see what the other statuses ask for", nil
 		case ctx.Err() != nil:
 			if withdrawn, err := dir.WithdrawRecovery(); err != nil {
 				return "", fmt.Errorf("the order stands, since it cannot be withdrawn: %w", err)

@@ -157,8 +157,12 @@ func checkNothingIsLost(waiting client.Status, all []client.Status, last lastRec
 		return err
 	}
 	for _, s := range all {
-		if s.GenesisHash == waiting.GenesisHash && s.Height > waiting.Height && s.Order.Era >= waiting.Order.Era {
-			return usageErrorf("%s ends at block %d and %s has block %d, so to go on could fork the chain: let it fetch that first", waiting.Name, waiting.Height, s.Name, s.Height)
+		height := s.Height
+		if s.CertifiedHeight != waiting.Height+1 || waiting.Wait.Locked.IsZero() { // A lagging follower gives receipts. The locked block will be committed.
+			height = max(height, s.CertifiedHeight)
+		}
+		if s.GenesisHash == waiting.GenesisHash && height > waiting.Height && s.Order.Era >= waiting.Order.Era {
+			return usageErrorf("%s ends at block %d and %s has block %d, so to go on could fork the chain: let it fetch that first", waiting.Name, waiting.Height, s.Name, height)
 		}
 	}
 	return nil

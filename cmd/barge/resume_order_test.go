@@ -75,3 +75,16 @@ func TestResumeSaysThatTheOrderMayHaveGivenTheReceiptUp(t *testing.T) {
 		t.Errorf("it ends with %v", err)
 	}
 }
+
+func TestResumeHeedsWhatALaggingFollowerHasCertified(t *testing.T) {
+	for _, c := range []struct {
+		certified uint64
+		locked    chain.Hash
+		refuses   bool
+	}{{100, chain.Hash{}, false}, {101, chain.Hash{}, true}, {101, chain.Hash{1}, false}, {102, chain.Hash{1}, true}} {
+		waiting, follower := client.Status{Height: 100, Wait: &client.Wait{Locked: c.locked}}, client.Status{Height: 90, CertifiedHeight: c.certified}
+		if err := checkNothingIsLost(waiting, []client.Status{waiting, follower}, lastReceipt{}); (err != nil) != c.refuses {
+			t.Errorf("with %+v it ends with %v", c, err)
+		}
+	}
+}

@@ -1166,3 +1166,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13412](a-liar-ends-more-rounds-after-a-start.md) | A liar ends more rounds after a start | open |
 | [13413](a-copy-that-cannot-see-its-original-takes-its-cold-folder.md) | A copy that cannot see its original takes its cold folder | open |
 | [13414](a-silent-relay-passes-for-a-local-program.md) | A relay that adds no header passes for a local program | open |
+| [13357](a-removed-newcomer-stalled-a-reboot.md) | A removed validator that was once a follower stalled a reboot | fixed |
+| [13358](a-recovery-that-had-worked-exited-with-1.md) | A recovery that had worked exited with 1 | fixed |
+| [13359](resume-overlooked-a-lagging-followers-receipts.md) | Resume overlooked a lagging follower's receipts | fixed |
+| [13360](a-status-named-no-way-on-from-a-lost-block.md) | A status named no way on from a block that no node has | fixed |

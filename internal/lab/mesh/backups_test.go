@@ -84,3 +84,23 @@ func TestTwoHomesThatAreRestoredBeforeTheLaunchNeedNoOrder(t *testing.T) {
 	w.recoverAsTold(0)
 	w.await("blocks", func() bool { return min(w.tip(0), w.tip(1), w.tip(2), w.tip(3)) >= 3 })
 }
+
+// The two intact validators have been rebooted, so the first recovery lets nobody vote yet.
+func TestARecoveryThatNeedsOthersCountsAsDone(t *testing.T) {
+	w := newMesh(t, chaintest.New(6))
+	all := []int{0, 1, 2, 3, 4, 5}
+	w.start(all...)
+	w.connect(all...)
+	w.await("blocks", func() bool { return min(w.tip(4), w.tip(5)) >= 3 })
+	w.restoreByCommand(0, 1, 2, 3)
+	w.powerOff(4, 5)
+	w.start(all...)
+	w.connect(all...)
+	if w.run(20 * time.Second); w.machines[0].Operator().HasRecovered() {
+		t.Fatal("it counts as recovered before the command")
+	}
+	w.recoverAsTold(0)
+	if w.run(10 * time.Second); !w.machines[0].Operator().HasRecovered() || w.machines[0].Status().Voting {
+		t.Errorf("its status is %+v", w.machines[0].Status())
+	}
+}

@@ -64,7 +64,7 @@ func (n *node) obeyRecovery(ctx context.Context, patience time.Duration) error {
 	return diskerr.Explain(err)
 }
 
-// recoverAndWait returns why the order has had no effect, or "" once the validator votes again.
+// recoverAndWait returns why the order has had no effect, or "" once the validator votes again, or waits only for others.
 // An order that fails is withdrawn, since the operator goes on to the next validator.
 func (n *node) recoverAndWait(ctx context.Context, order home.Recovery, patience time.Duration) (failure string) {
 	isSound := func() bool {
@@ -108,6 +108,8 @@ func (n *node) recoverAndWait(ctx context.Context, order home.Recovery, patience
 	}
 	if refusal := n.takeSignersRefusal(); refusal != nil {
 		return refusal.Error()
+	} else if n.askOperator(ctx, (*validator.Operator).HasRecovered) {
+		return ""
 	} else if wait := n.Status().Wait; wait != nil && wait.Restored {
 		return "too many validators were restored, and no recovery gives up the blocks that an absent node may have: " + reason
 	} else if n.askOperator(ctx, (*validator.Operator).NeedsOthers) {

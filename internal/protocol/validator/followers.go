@@ -107,10 +107,12 @@ func (f *followers) hasJustLeft(key chain.PublicKey) bool {
 	return false
 }
 
-// forget drops those that have long been gone. It is for a validator that is at the tip.
+// forget drops those that have long been gone, and removed validators whose entries are from before their terms. It is for a validator that is at the tip.
 func (f *followers) forget() {
 	uptime := f.heights.Tip().Uptime
-	isGone := func(known followerfile.Follower) bool { return uptime-known.Seen > ForgetFollowersAfter }
+	isGone := func(known followerfile.Follower) bool {
+		return uptime-known.Seen > ForgetFollowersAfter || f.hasJustLeft(known.Key) && f.charter.HasRemoved(known.Key)
+	}
 	if slices.ContainsFunc(f.record.List, isGone) {
 		f.keep(slices.DeleteFunc(slices.Clone(f.record.List), isGone))
 	}

@@ -44,6 +44,11 @@ func (o *Operator) Recover(lost chain.Set, isForced bool) bool {
 	return o.voter.Handshake().Recover(o.world, lost)
 }
 
+// HasRecovered reports whether a recovery has done all that it can for this validator, which may not vote yet.
+func (o *Operator) HasRecovered() bool {
+	return o.voter.Handshake().HasRecovered() && !o.voter.LacksLockedBlobs(o.world) && !o.IsBeyondRecovery()
+}
+
 // CouldFork reports whether a recovery has no effect unless it is forced.
 func (o *Operator) CouldFork() bool { return !o.world.trust.isSafe(o.voter.LacksLockedBlobs(o.world)) }
 

@@ -62,5 +62,10 @@ func isAThirdButNoQuorum(charter *chain.Charter, power uint64) bool {
 
 func (backup) hasRecovered(s *seat) bool { return s.signer.Loss().Recovered >= s.current.Height() }
 
+// HasRecovered reports whether a recovery has replaced the record at the current height. The validator may still wait for others to recover.
+func (v *Handshake) HasRecovered() bool {
+	return v.backup.hasRecovered(&v.seat) && !v.handshake.isLost(&v.seat) && !v.isFloored()
+}
+
 // NeedsOthers reports whether the validator was restored from a backup, and by the answers so far only the others or an order can move the chain.
 func (v *Handshake) NeedsOthers() bool { return v.backup.needsOthers(&v.seat, &v.handshake) }
