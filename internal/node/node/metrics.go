@@ -13,6 +13,8 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/usage"
 	"github.com/barge-chain/barge/internal/node/version"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -126,14 +128,17 @@ func (r registry) addStatus(n *node) {
 	r.gauge("pending_blobs", "Blobs posted here and not yet committed.", func() int { return status().PendingBlobs })
 	r.gauge("offers", "Offers of posts that this validator keeps for its turns to propose; 0 on a follower.", func() int { return status().Offers })
 	r.gauge("sync_target_height", "The highest height known to be committed.", func() int { s := status(); return int(max(s.Height, s.Sync.Target)) })
-	r.addWholeness(n)
+	r.addWholeness(n, status)
 	r.gauge("filling_bytes_left", "About how many bytes of its window the node has yet to fetch.", func() int { return int(status().Sync.Filling.Bytes) })
 	r.gauge("repairs_pending", "Damaged blocks that are still to be fetched again.", func() int { return status().Sync.Repairs })
 	r.gauge("repairs_unavailable", "Damaged blocks that every connected peer has pruned.", func() int { return status().Sync.Unavailable })
 }
 
-func (r registry) addWholeness(n *node) {
-	r.gauge("filling", "1 while the node does not have its whole window, whatever its state. Lost blocks do not count.", func() int { return one(!n.wholeness().IsWhole()) })
+func (r registry) addWholeness(n *node, status func() replica.Status) {
+	r.gauge("filling", "1 while the node does not have its whole window, whatever its state. Lost blocks do not count.", func() int {
+		s := status() // The store knows only of the blocks below its tip.
+		return one(s.Sync.Target > s.Height+timing.MaxLag || !n.wholeness().IsWhole())
+	})
 	r.gauge("lost_blocks", "Blocks of its window that the node lacks a part of, and that every peer has said it lacks too.", func() int { return int(n.wholeness().Lost) })
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -23,7 +24,8 @@ func TestTheGaugeOfFillingCountsDamage(t *testing.T) {
 	defer s.Close()
 	n := &node{home: &home.Home{Dir: home.Dir(t.TempDir()), Genesis: g.Genesis, Key: g.Keys[0]}, log: slog.New(slog.DiscardHandler), store: s}
 	all := prometheus.NewRegistry()
-	registry{promauto.With(all)}.addWholeness(n)
+	var status replica.Status
+	registry{promauto.With(all)}.addWholeness(n, func() replica.Status { return status })
 	want := func(err error, filling, lost float64) {
 		t.Helper()
 		families, errGather := all.Gather()
@@ -35,6 +37,9 @@ func TestTheGaugeOfFillingCountsDamage(t *testing.T) {
 			t.Errorf("the gauges are %v: %v", got, err)
 		}
 	}
+	status.Sync.Target = 100 // It has yet to take a base, or is an archive.
+	want(nil, 1, 0)
+	status.Height = 99
 	want(s.Commit(g.Block(g.Anchor(), "a", chaintest.Blob([]byte("blob")))), 0, 0)
 	want(errors.Join(disk.Remove("store/blobs/0000000001.seg"), s.NoteDamage(1)), 1, 0)
 	want(s.NoteLost([]uint64{1}), 0, 1)
