@@ -283,3 +283,13 @@ func TestVerifyPassesAnOwedBlockThatARepeatHasBrought(t *testing.T) {
 		t.Errorf("once no peer has the certificate, Verify finds %v", damage)
 	}
 }
+
+// A commit resets the filters just before it shows its bounds, and the chore can come between the two.
+func TestTracesAreNotRecalledBelowABaseThatIsNotShownYet(t *testing.T) {
+	t.Parallel()
+	c := joinedChain()
+	s := c.open(t, vfs.NewMem(), Options{})
+	ok(t, s.Backfill(c.expired(longReach, longBase-1)))
+	s.recent.reset(c.anchor(longBase - 1))
+	ok(t, errors.Join(s.RecallRecent(), s.Base(c.blocks[longBase]), s.RecallRecent()))
+}

@@ -124,8 +124,12 @@ func (s *Store) RecallRecent() error {
 		r.mu.RLock()
 		top := r.below
 		r.mu.RUnlock()
+		bounds := s.Bounds()
+		if top.Height > bounds.Tip.Height { // A jump has yet to show which headers the store has.
+			return nil
+		}
 		var traces []chain.Trace
-		below, tip, unlinked := top, s.Bounds().Tip, s.Bounds().Unlinked
+		below, tip, unlinked := top, bounds.Tip, bounds.Unlinked
 		for below.Height > 0 && !unlinked.Overlaps(below.Height-1, below.Height) && tip.Elapsed-below.Elapsed <= ledger.Reach(s.genesis) && top.Height-below.Height < recalledHeights && len(traces) < recalledTraces {
 			b, err := s.index.Brief(below.Height)
 			if err != nil {
