@@ -191,3 +191,36 @@ func TestANewValidatorOutlivesAProposalThatNamesAMissingHeader(t *testing.T) {
 		w.calm()
 	}, "base without older headers")
 }
+
+// The operator gives up the blocks above the one at which the nodes wait, so they must not wait at block 0.
+func TestNewNodesFetchWhatThereIsWhileNoPeerHasTheirBase(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 4, 1)
+	s.history, s.absent = 150, chain.Set{0}
+	stage(t, s, func(w *world) {
+		holder, joiners, follower := w.nodes[0], w.nodes[1:4], w.nodes[4]
+		w.clients.quiet = true
+		w.awaitState(20*time.Second, replica.Live, w.nodes...)
+		last := follower.tip()
+		follower.process.kill(time.Hour)
+		w.run(5 * time.Second)
+		w.loseStores(joiners...)
+		for _, n := range joiners {
+			n.workLate = time.Second
+		}
+		w.until("they know of the tip", func() bool {
+			return !slices.ContainsFunc(joiners, func(n *node) bool { return !n.up() || n.process.replica.Status().Sync.Target <= last })
+		})
+		holder.process.kill(time.Hour)
+		follower.start(nil)
+		for _, n := range joiners {
+			if n.workLate = 0; n.tip() > 0 {
+				w.fail("%s has its base", n)
+			}
+		}
+		w.await(time.Minute, func() error {
+			return unless(!slices.ContainsFunc(joiners, func(n *node) bool { return n.tip() < last }), "they lack the follower's blocks")
+		})
+		w.calm()
+	})
+}

@@ -262,3 +262,11 @@ func TestARebuildAsksPeersThatClaimNothingOnlyForTheHeadersThatItNeedsNext(t *te
 		t.Errorf("it sent %d requests", len(s.last.Requests))
 	}
 }
+
+func TestADescentThatBeginsAgainShowsNoRate(t *testing.T) {
+	position := uint64(4000)
+	m := meter{sampled: -position, sampledAt: time.Unix(1, 0)}
+	if m.advance(-position-10, time.Unix(3, 0)); m.rate != 0 {
+		t.Errorf("it shows %g headers a second", m.rate)
+	}
+}

@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"slices"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -23,8 +25,9 @@ type joiner struct {
 	// isNew is set once the store is seen empty or wholly expired. See [Repairer.KeepBaseIf].
 	isNew bool
 
-	syncer *Syncer
-	base   chain.Proof // zero unless one is being taken
+	syncer  *Syncer
+	base    chain.Proof // zero unless one is being taken
+	givenUp uint64      // the height of one that was out of reach
 }
 
 func (j *joiner) isJoining() bool { return j.base.Header != nil }
@@ -37,11 +40,28 @@ func (j *joiner) step() {
 	if j.isJoining() && j.base.Header.Height <= s.tip+1 {
 		j.base, s.descent = chain.Proof{}, nil
 	}
+	if j.isJoining() && s.meter.isStuck(s.clock.now) && j.isOutOfReach(j.base.Header.Height) {
+		j.base, j.givenUp, s.descent = chain.Proof{}, j.base.Header.Height, nil
+		s.fastForward.bridge = bridge{syncer: s, tip: s.tip}
+	}
+	if s.target.height == j.givenUp && !j.isClaimed(j.givenUp) {
+		return
+	}
 	if j.allowed && j.isNew && isFar && !g.IsRetired(s.target.height) && (!j.isJoining() || j.isOutdated()) {
 		j.base = s.target.proof
 		s.descendFrom(j.base)
 		s.descent.toBase, s.descent.whole = true, true // A manifest is judged by its pieces' references.
 	}
+}
+
+// isOutOfReach reports whether no peer has a block, although one has more than this node. The node then fetches what there is,
+// in order, until a peer has that block or the chain goes on. Otherwise it would wait at block 0, and hide where the chain's blocks end.
+func (j *joiner) isOutOfReach(height uint64) bool {
+	return !j.isClaimed(height) && j.isClaimed(j.syncer.tip+1)
+}
+
+func (j *joiner) isClaimed(height uint64) bool {
+	return slices.ContainsFunc(j.syncer.peers, func(p *peer) bool { return p.claims(height) })
 }
 
 // isOutdated goes by time and not by heights, or a node that is far from a fast chain would begin again for ever.

@@ -129,7 +129,7 @@ func (m *meter) advance(position uint64, now time.Time) {
 		m.position, m.movedAt = position, now
 	}
 	if elapsed := now.Sub(m.sampledAt); elapsed >= timing.SyncTimeout/2 {
-		rate := float64(position-m.sampled) / elapsed.Seconds()
+		rate := float64(max(0, int64(position-m.sampled))) / elapsed.Seconds() // A descent may have begun again.
 		if m.rate > 0 {
 			rate = (rate + 2*m.rate) / 3
 		}
