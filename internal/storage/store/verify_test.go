@@ -7,12 +7,16 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/store/internal/catfile"
+	"github.com/barge-chain/barge/internal/storage/store/internal/hdrfile"
 	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 )
 
@@ -147,5 +151,23 @@ func TestVerifyReadsExpiredHeightsInOrder(t *testing.T) {
 	ok(t, Verify(counted, testDir, p.Genesis, func(_ uint64, _ Bounds, damage error) { ok(t, damage) }))
 	if blocks := bytesIn(t, fs, testDir, ".sst") / 4096; reads.Load() > 4*blocks {
 		t.Errorf("%d reads for about %d blocks of the index", reads.Load(), blocks)
+	}
+}
+
+func TestAMissingFileOfWholeHeadersIsDamageUntilItIsWrittenAgain(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewCrashableMem()
+	c.Network = chaintest.New(1, func(p *chain.Params) { p.FirstVersion, p.Retention.Duration = chain.Version4, time.Hour })
+	for range catfile.EntriesPerFile {
+		c.add(0)
+	}
+	s := c.open(t, fs, Options{})
+	ok(t, errors.Join(s.Commit(c.blocks[1:]...), s.Prune(), s.Commit(c.add(0)), s.Close(), fs.Remove(s.headerFiles.Path(0, hdrfile.RefsSuffix))))
+	if damaged, err := c.verify(fs); len(damaged) != 1 || err != nil {
+		t.Fatal(damaged, err)
+	}
+	s = c.open(t, fs, Options{})
+	ok(t, errors.Join(errorOf(s.RepairHeaders(0)), s.Close()))
+	if damaged, err := c.verify(fs); len(damaged) > 0 || err != nil {
+		t.Fatal(damaged, err)
 	}
 }

@@ -257,7 +257,7 @@ func (h *Files) CheckFile(number uint64, suffix string) error {
 		return err
 	}
 	defer copies.close()
-	if copies.file == nil && (suffix == RefsSuffix || number >= h.ledger.State().Filed) {
+	if copies.file == nil && (suffix == RefsSuffix && !h.mustHaveRefs(last) || number >= h.ledger.State().Filed) {
 		return nil
 	}
 	for want := (indexdb.Link{Height: last.Height, Hash: last.Hash()}); want.Height >= copies.first; {
@@ -268,6 +268,13 @@ func (h *Files) CheckFile(number uint64, suffix string) error {
 		want = indexdb.Link{Height: want.Height - 1, Hash: o.Parent}
 	}
 	return nil
+}
+
+// mustHaveRefs reports whether the file that ends with a block was written with its whole headers, and is still needed.
+// It may not have been for blocks that were fetched later, nor by a release that came before version 4.
+func (h *Files) mustHaveRefs(last *chain.Brief) bool {
+	b := h.ledger.Bounds()
+	return last.Version >= chain.Version4 && last.Height >= b.Earliest && last.Height > b.Older.High
 }
 
 // Linked returns the copies that lead down from a link, highest first, as far as they are intact, in one file and one step's work.
