@@ -1,9 +1,9 @@
 # An adoption damages an empty block that was never held
 
 - **Bug:** 7740
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** the black box, on seed 7743
-- **Tests:** `TestAnAdoptionDamagesNoEmptyBlockBelowAnArchivesFirst`, `TestAnAdoptionTakesNoEmptyBlockBelowTheFirstOnAShelf`, and for the rest `TestAnAdoptionDamagesNoEmptyBlockOfALaterJump`
+- **Tests:** `TestAnAdoptionDamagesNoEmptyBlockBelowAnArchivesFirst`, `TestAnAdoptionTakesNoEmptyBlockBelowTheFirstOnAShelf`, `TestAnAdoptionDamagesNoEmptyBlockOfALaterJump`, `TestAnAdoptionTakesTheEmptyBlocksOfALaterJumpThatWereFetched`
 
 **How it shows.** Six keepers held every block but the first, which was empty and had expired. One lost its index and its catalog. Within five seconds its twins were repairing block 1 too, and at the end all six answered 503 for it, as damaged. No blob is lost.
 The box called that not judged, since its cores were full. Seed 4035 may have shown the same.
@@ -14,5 +14,6 @@ The box called that not judged, since its cores were full. Seed 4035 may have sh
 
 **Cost.** That of the note. A first version also left out empty blocks that had been fetched, which was [bug 7822](an-archive-called-its-first-empty-blocks-expired.md).
 
-**What is left.** A later jump over empty blocks alone leaves no note, and neither did an earlier release. An empty block leaves no trace in the segments or on a shelf, so it may have been fetched since.
-To leave such gaps would have lists begin after them, and miss the blobs before. A note of every jump and every fill has not been tried.
+**Later jumps.** The note also has the run of each later jump. A fetch ends its run just below the blocks that it brings, so a gap that is filled upwards costs one write. A jump notes nothing while blobs are set aside or a cold folder is unlisted, since it may then cross blocks that the node had.
+
+**Limit.** The jumps of earlier releases left no note, and the empty blocks above a run's first fetched one count as fetched. An empty block leaves no trace in the segments or on a shelf, so nothing else can tell. To leave such gaps would have lists begin after them, and miss the blobs before.

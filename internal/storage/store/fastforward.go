@@ -103,9 +103,11 @@ func (s *Store) cross(first uint64, end chain.Block, jumps bool) error {
 		default:
 			next.Bounds = Bounds{Tip: h.Anchor(), Earliest: first, Kept: next.Kept, Older: Span{Low: next.Oldest(), High: first - 1}, Debt: Debt{Unlinked: next.Unlinked, Unhinted: next.Unhinted}}
 		}
-		wasEmpty := s.Bounds().Tip.Height == 0
-		if err := s.jump(first, end, next); err != nil || !wasEmpty || !s.keepsMore() {
+		last := s.Bounds().Tip.Height
+		if err := s.jump(first, end, next); err != nil || !s.keepsMore() {
 			return err
+		} else if last > 0 {
+			return s.salvage.NoteSkipped(Span{Low: last + 1, High: first - 1})
 		}
 		return s.salvage.NoteExpired(first - 1)
 	})

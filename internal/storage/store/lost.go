@@ -41,7 +41,7 @@ func (s *Store) NoteLost(heights []uint64) error {
 			changes.SetLost(height, sound[height])
 		}
 		if len(owed) > 0 {
-			if err := s.salvage.NoteFetched(slices.Min(owed)); err != nil {
+			if err := s.salvage.NoteFetched(slices.Min(owed), slices.Max(owed)); err != nil {
 				return err
 			}
 		}

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/barge-chain/barge/internal/known"
 )
 
 // Its twins cannot repair that block, and take it over as damaged.
@@ -30,7 +28,7 @@ func TestAnAdoptionDamagesNoEmptyBlockBelowAnArchivesFirst(t *testing.T) {
 
 // The archive has jumped over block 2 after it had stored block 1.
 func TestAnAdoptionDamagesNoEmptyBlockOfALaterJump(t *testing.T) {
-	bug, c, fs := known.Open(t, 7740, "damaged on disk"), newHistory(1), vfs.NewMem()
+	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, archive)
 	ok(t, s.Commit(c.add(0, c.blob(100))))
 	for len(c.blocks) < 60 {
@@ -39,6 +37,20 @@ func TestAnAdoptionDamagesNoEmptyBlockOfALaterJump(t *testing.T) {
 	c.jumpTo(t, s, 60)
 	ok(t, s.Commit(c.add(0, c.blob(100))))
 	if _, err := c.recounted(t, fs, s, 120).Proof(2); !errors.Is(err, ErrSkipped) {
-		bug.Errorf("a block that it never held gives: %v", err)
+		t.Errorf("a block that it never held gives: %v", err)
 	}
+}
+
+func TestAnAdoptionTakesTheEmptyBlocksOfALaterJumpThatWereFetched(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, archive)
+	ok(t, s.Commit(c.add(0, c.blob(100))))
+	for len(c.blocks) < 60 {
+		c.add(0)
+	}
+	c.jumpTo(t, s, 60)
+	ok(t, errors.Join(s.Commit(c.add(0, c.blob(100))), s.Put(c.span(30, 59)...)))
+	s = c.recounted(t, fs, s, 120)
+	fails(t, errorOf(s.Proof(29)), ErrSkipped)
+	fails(t, errorOf(s.Proof(30)), ErrDamaged) // It is held, and has lost only its certificate.
 }

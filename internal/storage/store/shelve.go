@@ -52,7 +52,7 @@ func (s *Store) shelve(h *chain.Header, blobs []chain.Blob) (taken bool, err err
 }
 
 func (s *Store) holdOlder(changes *indexdb.Batch, h *chain.Header, places []segfile.Location) error {
-	if err := s.salvage.NoteFetched(h.Height); err != nil {
+	if err := s.salvage.NoteFetched(h.Height, h.Height); err != nil {
 		return err
 	}
 	l, err := s.ledger.FirstLayout(h.Height) // As in [Store.fill].
@@ -120,7 +120,7 @@ func (s *Store) fill(offers []*offer) error {
 	if len(offers) == 0 {
 		return nil
 	}
-	if err := s.salvage.NoteFetched(slices.MinFunc(offers, byHeight).height); err != nil {
+	if err := s.salvage.NoteFetched(slices.MinFunc(offers, byHeight).height, slices.MaxFunc(offers, byHeight).height); err != nil {
 		return err
 	}
 	if err := s.shelveWhole(offers); err != nil {

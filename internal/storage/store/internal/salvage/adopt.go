@@ -269,7 +269,7 @@ func (a *Adoption) findEmpty() error {
 	return nil
 }
 
-// adoptEmpty takes the next blocks of those gaps.
+// adoptEmpty takes the next blocks of those gaps, but for those that the store has jumped over and never fetched.
 func (a *Adoption) adoptEmpty() (held []uint64, err error) {
 	s, blocks := a.store, a.empty[0]
 	if a.empty[0].Low += segfile.HeightsPerShelf; a.empty[0].Low > blocks.High {
@@ -282,7 +282,7 @@ func (a *Adoption) adoptEmpty() (held []uint64, err error) {
 		for height := blocks.Low; height <= min(blocks.High, s.Ledger.Bounds().Older.High); height++ {
 			if own, err := s.Ledger.Lacking(height); err != nil {
 				return err
-			} else if own == nil || len(own.Rows) > 0 {
+			} else if own == nil || len(own.Rows) > 0 || slices.ContainsFunc(a.expired.Skipped, func(run indexdb.Span) bool { return run.Has(height) }) {
 				continue
 			}
 			l, err := s.Ledger.FirstLayout(height) // A shelf is pruned by its heights, so the floor is that of the later blocks.

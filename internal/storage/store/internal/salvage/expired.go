@@ -5,22 +5,30 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math"
 	"os"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/store/internal/folder"
+	"github.com/barge-chain/barge/internal/storage/store/internal/indexdb"
 )
 
 // The segments may have the bytes of blocks that a keeper does not hold: those that had expired before it became one, and repeats
 // of those below its first. Once the catalog is lost, an [Adoption] would take them for blocks that have lost their certificates.
 // So a file beside the segments names a block up to which they hold none. Such blocks may be on shelves,
-// where an empty one leaves no trace, so it also says from which height they have been fetched.
+// where an empty one leaves no trace, so it also says from which height they have been fetched, and which runs of later jumps have not.
 //
-//	height u64 | hash 32 | fetched u64 | CRC-32C of all that u32
+//	height u64 | hash 32 | fetched u64 | any number of (low u64 | high u64) | CRC-32C of all that u32
 const expiredFile = "expired"
 
 type expiredNote struct {
+	firstJump
+	Skipped []indexdb.Span // in later jumps, and never held
+}
+
+type firstJump struct {
 	Height  uint64
 	Hash    chain.Hash
 	Fetched uint64 // no block below this is held
@@ -34,14 +42,18 @@ func (s *Salvager) readExpired() (note expiredNote, _ error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return note, s.Fuse.ReadFailed(err)
 	}
-	if _, err := binary.Decode(data, binary.BigEndian, &note); err != nil || !bytes.Equal(data, note.encode()) {
+	n, err := binary.Decode(data, binary.BigEndian, &note.firstJump)
+	note.Skipped = make([]indexdb.Span, len(data[n:])/binary.Size(indexdb.Span{}))
+	_, _ = binary.Decode(data[n:], binary.BigEndian, note.Skipped) // It is long enough.
+	if err != nil || !bytes.Equal(data, note.encode()) {
 		return expiredNote{}, nil
 	}
 	return note, nil
 }
 
 func (n expiredNote) encode() []byte {
-	data, _ := binary.Append(nil, binary.BigEndian, n) // It fails only for types of no fixed size.
+	data, _ := binary.Append(nil, binary.BigEndian, n.firstJump) // It fails only for types of no fixed size.
+	data, _ = binary.Append(data, binary.BigEndian, n.Skipped)
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, folder.Castagnoli))
 }
 
@@ -53,14 +65,14 @@ func (s *Salvager) writeExpired(note expiredNote) error {
 	return s.Fuse.WriteFailed(err)
 }
 
-// ownExpired returns the zero note also if the file names no block of this chain.
+// ownExpired returns no first jump if the file names no block of this chain.
 func (s *Salvager) ownExpired() (expiredNote, error) {
 	note, err := s.readExpired()
 	if note.Height == 0 || note.Height > s.Ledger.Bounds().Tip.Height {
-		return expiredNote{}, err
+		return expiredNote{Skipped: note.Skipped}, err
 	}
 	if b, err := s.Index.Brief(note.Height); err != nil || b.Hash() != note.Hash {
-		return expiredNote{}, err
+		return expiredNote{Skipped: note.Skipped}, err
 	}
 	return note, nil
 }
@@ -89,21 +101,45 @@ func (s *Salvager) NoteExpired(through uint64) error {
 	if err != nil {
 		return err
 	}
-	return s.writeExpired(expiredNote{through, b.Hash(), through + 1})
+	return s.writeExpired(expiredNote{firstJump{through, b.Hash(), through + 1}, s.expired.Skipped})
 }
 
-// NoteFetched must come before an older block is held.
-func (s *Salvager) NoteFetched(height uint64) error {
-	if height >= s.expired.Fetched {
+// NoteSkipped follows a later jump of a keeper. Like [Salvager.NoteExpired], it does nothing if anything has been set aside, or may be on a cold disk.
+func (s *Salvager) NoteSkipped(run indexdb.Span) error {
+	cold := s.Segments.Cold.Aside()
+	if found, err := s.HasSetAside(); found || err != nil || run.Low > run.High || cold.Partial || len(cold.Unused) > 0 {
+		return err
+	}
+	return s.writeExpired(expiredNote{s.expired.firstJump, append(s.skippedWithout(run), run)})
+}
+
+// skippedWithout ends each run that some blocks are in just below them. Gaps are filled upwards, so one write does for a whole run.
+func (s *Salvager) skippedWithout(blocks indexdb.Span) (runs []indexdb.Span) {
+	for _, run := range s.expired.Skipped {
+		if run.Overlaps(blocks.Low, blocks.High) {
+			run.High = blocks.Low - 1
+		}
+		if run.Low <= run.High {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
+// NoteFetched must come before some older blocks are held.
+func (s *Salvager) NoteFetched(low, high uint64) error {
+	next := expiredNote{s.expired.firstJump, s.skippedWithout(indexdb.Span{Low: low, High: high})}
+	if low >= next.Fetched && slices.Equal(next.Skipped, s.expired.Skipped) {
 		return nil
 	}
-	return s.writeExpired(expiredNote{s.expired.Height, s.expired.Hash, height})
+	next.Fetched = min(next.Fetched, low)
+	return s.writeExpired(next)
 }
 
-// DisownExpired must come before a block goes into the segments. It removes the file if that would no longer be true.
+// DisownExpired must come before a block goes into the segments. It changes or removes the file if that would no longer be true.
 func (s *Salvager) DisownExpired(height uint64) error {
 	if height > s.expired.Height {
-		return nil
+		return s.NoteFetched(height, math.MaxUint64)
 	}
 	if err := errors.Join(folder.RemoveIfExists(s.Fuse.FS, s.ExpiredPath()), durable.SyncDir(s.Fuse.FS, s.Segments.Dir)); err != nil {
 		return s.Fuse.WriteFailed(err)
