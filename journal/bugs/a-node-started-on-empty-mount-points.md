@@ -13,4 +13,4 @@
 
 **Cost.** To go on without such a disk, the operator deletes that file.
 
-**Limit.** A read-only home cannot keep the list, and says so in the log. A bind mount of the same file system is not seen.
+**Limit.** A read-only home cannot keep the list, and says so in the log. It and a first start [go by `/etc/fstab`](a-first-start-used-an-empty-mount-point.md). A bind mount of the same file system is not seen.

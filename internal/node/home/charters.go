@@ -26,7 +26,7 @@ func (h *Home) OpenCharters(fs vfs.FS) (*charterdir.Dir, error) {
 // StoreOptions returns those of the home's store, which keeps in the home any charter that it recalls. The logger may be nil.
 func (h *Home) StoreOptions(fs vfs.FS, log *slog.Logger) store.Options {
 	storage := h.Config.Storage
-	return store.Options{Keep: storage.Keep.Duration, Archive: storage.Archive, Cold: store.ColdOptions{Paths: storage.ColdPaths()}, Hot: storage.Hot.Duration, Logger: log, KeepCharters: func() error {
+	return store.Options{Keep: storage.Keep.Duration, Archive: storage.Archive, Cold: store.ColdOptions{Paths: storage.ColdPaths(), CheckDisk: h.CheckListedDisk}, Hot: storage.Hot.Duration, Logger: log, KeepCharters: func() error {
 		dir, err := h.OpenCharters(fs)
 		if err != nil {
 			return err

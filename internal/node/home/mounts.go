@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -36,7 +37,17 @@ func (h *Home) dataFolders() (folders []string) {
 
 // CheckMounts fails if a disk that had some of the node's data is not mounted, and that data has not been put in its place.
 // The node would take the data for lost, and fill the disk beneath.
-func (h *Home) CheckMounts() error { return h.checkMounts(realDevice) }
+func (h *Home) CheckMounts() error {
+	return cmp.Or(h.checkMounts(realDevice), h.checkUnused(fstab, realDevice))
+}
+
+// checkUnused is for a first start, and for a home that cannot keep its list.
+func (h *Home) checkUnused(table string, device deviceOf) (err error) {
+	for _, folder := range slices.DeleteFunc(h.dataFolders(), hasFiles) {
+		err = cmp.Or(err, h.checkListed(folder, table, device))
+	}
+	return err
+}
 
 func (h *Home) checkMounts(device deviceOf) error {
 	for _, point := range h.notedMounts() {

@@ -70,3 +70,30 @@ func TestALoopOfLinksResolves(t *testing.T) {
 		t.Errorf("it leads to %s: %v", Resolve(loop+"/file"), err)
 	}
 }
+
+func TestAFirstStartIsRefusedWithoutADiskThatTheMachineLists(t *testing.T) {
+	h, mounted := &Home{Dir: Dir(Resolve(t.TempDir()) + "/my home")}, false
+	table, point := t.TempDir()+"/fstab", h.Dir.Data()
+	device := func(path string) (uint64, error) {
+		if mounted && isWithin(path, point) {
+			return 2, nil
+		}
+		return 1, nil
+	}
+	check := func(options string) error {
+		escaped := strings.ReplaceAll(point, " ", `\040`)
+		text := "# a table\n/dev/a / ext4 defaults 0 1\n/dev/b " + filepath.Dir(escaped) + " ext4 defaults\n/dev/c " + escaped + " xfs " + options + " 0 2\n"
+		if err := errors.Join(os.MkdirAll(point, 0o700), os.WriteFile(table, []byte(text), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		return h.checkUnused(table, device)
+	}
+	if err := check("nofail"); err == nil || !strings.Contains(err.Error(), point+" is not mounted") {
+		t.Errorf("a start says %v", err)
+	}
+	errBound := check("nofail,bind")
+	mounted = true
+	if err := errors.Join(errBound, check("nofail")); err != nil {
+		t.Error(err)
+	}
+}

@@ -454,3 +454,18 @@ func TestPruningACopyThatCannotSeeItsOriginalDeletesNoColdFile(t *testing.T) {
 		})
 	}
 }
+
+func TestAPathGetsItsFirstFolderOnlyOnceItsDiskIsMounted(t *testing.T) {
+	c, fs, options := newHistory(33), coldDisk(t), tiered(archive)
+	away := errors.New("not mounted")
+	options.Cold.CheckDisk = func(path string) error { return map[string]error{hdds[0]: away}[path] }
+	s := c.open(t, fs, options)
+	c.commitTo(t, s, 30)
+	fails(t, tend(s), ErrOffline)
+	if wantStates(t, s, "unmounted", ColdOK); len(files(t, fs, hdds[0], "")) > 0 {
+		t.Error("the empty mount point is in use")
+	}
+	away = nil
+	ok(t, tend(s))
+	wantStates(t, s, ColdOK, ColdOK)
+}

@@ -6,6 +6,11 @@ import (
 	"path"
 	"slices"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store/internal/segfile"
 )
 
 // repairFromAside makes a pass for the damaged blocks, as a node does when files turn up.
@@ -81,5 +86,82 @@ func TestAnAdoptionIsPartialUntilEveryColdFolderHasBeenListed(t *testing.T) {
 	mount()
 	if ok(t, tend(s)); first == nil || !first.Partial || first.Finds == s.ColdFinds() || adopt(t, s) != nil {
 		t.Errorf("the first pass is %+v, and the second %+v", first, adopt(t, s))
+	}
+}
+
+func TestAStoreWhoseColdFoldersAreAllGivenUpRepairsOnTheFastDiskWhileThatHasRoom(t *testing.T) {
+	c, disk := newHistory(31), coldDisk(t)
+	s := c.cooled(t, disk, archive, 60)
+	lost := heightsIn(t, s, "/hdd")
+	for _, hdd := range hdds {
+		unmount(t, disk, hdd)
+	}
+	declareLost(t, disk, hdds[0], false)
+	_ = tend(s) // The other is still awaited.
+	fails(t, s.Put(c.blocks[surveyed(t, s)[0]]), ErrOffline)
+
+	declareLost(t, disk, hdds[1], false)
+	ok(t, tend(s))
+	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 36})
+	fails(t, s.Put(c.blocks[lost[0]]), ErrOffline)
+	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 38})
+	for _, height := range lost {
+		ok(t, s.Put(c.blocks[height]))
+	}
+	if c.agrees(t, s); !s.Wholeness().IsWhole() {
+		t.Error("the store is not whole:", s.Wholeness().Reason())
+	}
+}
+
+func TestAFastDiskFromAnEarlierDayTakesNoHalfRepairedColdFileForWhole(t *testing.T) {
+	for name, harm := range map[string]func(vfs.FS, string){
+		"cut short": func(fs vfs.FS, name string) { rewrite(t, fs, name, nil) },
+		"removed":   func(fs vfs.FS, name string) { ok(t, fs.Remove(name)) },
+	} {
+		c, fs := newHistory(32), coldDisk(t)
+		s := c.cooled(t, fs, archive, 40)
+		file := slices.MaxFunc(slices.Sorted(maps.Keys(files(t, fs, hdds[0], ".seg"))), func(a, b string) int { return len(heightsIn(t, s, a)) - len(heightsIn(t, s, b)) })
+		held := heightsIn(t, s, file)
+		ok(t, s.Close())
+		earlier := copyOf(fs, c)
+		harm(fs, file)
+		s = c.runAt(t, fs, 40, hdds...)
+		ok(t, errors.Join(s.Put(c.blocks[held[len(held)-1]]), s.Close(), fs.RemoveAll(testDir), errorOf(vfs.Clone(earlier, fs, testDir, testDir))))
+
+		s = c.runAt(t, fs, 40, hdds...)
+		if got := surveyed(t, s); len(held) < 2 || !slices.Equal(got, held) {
+			t.Fatalf("%s: blocks %v count as damaged, and the file had %v", name, got, held)
+		}
+		for _, height := range held {
+			ok(t, s.Put(c.blocks[height]))
+		}
+		ok(t, s.Close())
+		c.agrees(t, c.runAt(t, fs, 40, hdds...))
+	}
+}
+
+func TestARepairThatAKilledProcessHasLeftInThePageCacheIsSyncedBeforeItCounts(t *testing.T) {
+	for _, dir := range []string{hdds[0], testDir} {
+		c, fs := newHistory(34), coldDisk(t)
+		s := c.cooled(t, fs, archive, 40)
+		height := heightsIn(t, s, dir)[0]
+		at := placesOf(t, s, height)[0]
+		name := s.segments.Path(at.Segment)
+		sound := contents(t, fs, name)
+		spoilt := slices.Clone(sound)
+		spoilt[int(at.Offset)+segfile.RecordHeadSize] ^= 1
+		rewrite(t, fs, name, spoilt)
+		ok(t, errors.Join(durable.SyncDir(fs, path.Dir(name)), s.NoteDamage(height), s.Close()))
+		file, err := fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+		ok(t, err)
+		ok(t, errors.Join(file.Sync(), errorOf(file.WriteAt(sound, 0)), file.Close()))
+
+		s = c.open(t, fs, tiered(archive))
+		if outcome, err := s.PutSome(height, nil, nil); err != nil || !outcome.Whole {
+			t.Fatal(outcome, err)
+		}
+		if _, err := c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), tiered(archive)).Blobs(height); err != nil {
+			t.Errorf("after a power cut, the block in %s gives: %v", dir, err)
+		}
 	}
 }

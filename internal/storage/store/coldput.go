@@ -74,7 +74,12 @@ func (d *doneCold) forget(first *coldFirst) {
 func (s *Store) doCold(first *coldFirst) error {
 	losses, _ := s.segments.Cold.Losses()
 	if h := first.check; h != nil {
-		_, err := read(s, func() ([]chain.Blob, error) { return s.blobs(h.Height, 0, h.Blobs) })
+		_, err := read(s, func() (none struct{}, err error) {
+			if _, err = s.blobs(h.Height, 0, h.Blobs); err == nil {
+				err = s.syncFiles(h, true)
+			}
+			return none, err
+		})
 		if errors.Is(err, ErrOffline) {
 			return err
 		}

@@ -335,6 +335,14 @@ func (d *disk) begin(awaited error) error {
 	} else if awaited != nil {
 		return d.fail(awaited)
 	}
+	if check := f.options.CheckDisk; check != nil {
+		if err := d.do(func(vfs.FS) error { return check(d.path) }); stateOf(err) == Failing {
+			d.note(Unmounted, err)
+			return d.offline(err)
+		} else if err != nil {
+			return d.fail(err)
+		}
+	}
 	a := &area{id: idPrefix + f.options.NewID(), standing: standing{disk: d, presence: present}}
 	if err := d.do(func(fs vfs.FS) error { return makeFolder(fs, d.path, a.id) }); err != nil {
 		return d.fail(err)

@@ -71,7 +71,8 @@ type disk struct {
 	missed                atomic.Bool   // A read has not found its file since the last listing.
 	unwritable            atomic.Bool   // A write has failed, and no stamp has been written since.
 
-	changing sync.Mutex // held while its files are listed, or one is written in place, begins to count or is removed
+	changing sync.Mutex      // held while its files are listed, or one is written in place, begins to count or is removed
+	grown    map[string]bool // the paths of those that have got a note in this run; see grown.go
 
 	tending  sync.Mutex // held by [Folders.Tend]; it guards the next fields
 	turns    int        // of Tend

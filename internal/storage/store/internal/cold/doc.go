@@ -3,6 +3,7 @@
 // The operator names a path on each such disk. There the store makes a folder with a random ID, and the fast disk records what that holds:
 //
 //	PATH/ID/NAME            a segment or a shelf, with the name and the bytes that it had in blobs/
+//	PATH/ID/NAME.grown-N    that file was made or lengthened in place, under the stamp with that serial number
 //	PATH/ID/stamp           a serial number, which store uses the folder, and for how long it and any earlier one keep blobs
 //	PATH/ID/unclaimed/NAME  files that this store cannot account for; only the operator removes them
 //	blobs/cold/ID/path      PATH, where the folder was last seen
@@ -19,7 +20,8 @@
 //	another owner     refused while that store has the folder on record; otherwise the home has moved
 //	a longer window   refused if another store has used the folder with that, since this one would delete its files
 //	a lower serial    refused as an old copy
-//	a higher serial   the fast disk is from an earlier day, so a file without a marker may have blobs that the store lacks
+//	a higher serial   the fast disk is from an earlier day, so a file without a marker may have blobs that the store lacks,
+//	                  and one that has grown since may have holes
 //	at another path   taken only if it has every file, and is missing from its own path or is the same folder
 //
 // A file has one home. A move copies it, syncs the copy, reads that back, marks it, and only then removes the source.

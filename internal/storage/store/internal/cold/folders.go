@@ -25,6 +25,8 @@ type Options struct {
 	Paths []string
 	// Patience is how long a read waits, if not two seconds. If it is negative, calls run on the caller's goroutine, as a simulator needs.
 	Patience time.Duration
+	// CheckDisk, if not nil, fails while a path is known to be an empty mount point. The path then gets no folder.
+	CheckDisk func(path string) error
 	// NewID replaces the random names of new folders.
 	NewID func() string
 	// Apart, if not nil, runs each call to a cold disk on a thread that shares no descriptor with the others.
@@ -167,7 +169,7 @@ func (f *Folders) diskAt(path string) *disk {
 	if i := slices.IndexFunc(f.disks, func(d *disk) bool { return d.path == path }); i >= 0 {
 		return f.disks[i]
 	}
-	d := &disk{all: f, path: path, state: Unknown, leftOver: map[string]bool{}, reads: make(chan struct{}, maxReads), probes: make(chan struct{}, 1)}
+	d := &disk{all: f, path: path, state: Unknown, leftOver: map[string]bool{}, grown: map[string]bool{}, reads: make(chan struct{}, maxReads), probes: make(chan struct{}, 1)}
 	d.doubted.Store(true)
 	f.disks = append(f.disks, d)
 	return d
@@ -306,6 +308,23 @@ func (f *Folders) Stat(n uint64) (vfs.FileInfo, error) {
 		}
 		return info, nil
 	})
+}
+
+// Sync makes a file's bytes durable, whether or not it is cold.
+func (f *Folders) Sync(n uint64) error {
+	sync := func(fs vfs.FS, path string) error {
+		file, err := fs.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	}
+	_, err := inEither(f, n,
+		func(path string) (none struct{}, _ error) { return none, sync(f.fs, path) },
+		func(d *disk, path string) (none struct{}, _ error) {
+			return none, d.fail(d.do(func(fs vfs.FS) error { return sync(fs, path) }))
+		})
+	return err
 }
 
 // OpenPath opens a file by its path, which may lie in a cold folder.

@@ -256,6 +256,8 @@ func (d *disk) account(a *area, k Keeper) error {
 			err = d.adopt(a, n, edges, k)
 		} else if stem, isCopy := strings.CutSuffix(name, copySuffix); isCopy && folder.IsNumbered(stem) {
 			err = d.fail(d.do(func(fs vfs.FS) error { return folder.RemoveIfExists(fs, fs.PathJoin(d.dir(a), name)) }))
+		} else {
+			err = d.heedGrowth(a, name)
 		}
 	}
 	if d.pruned = (Edge{}); err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,7 +15,8 @@ import (
 // Claim reports whether a write to a file must go to a cold folder. So it must if the file is there, or is nowhere and is aged.
 // The caller excludes moves, as in [Keeper.Exclude], so a file that is on the fast disk stays there meanwhile.
 //
-// It fails if no folder can take the file. The fast disk has no room for all the old blocks that a node may fetch.
+// It fails if no folder can take the file, since the fast disk may have no room for all the old blocks that a node fetches.
+// Once the operator has given up every folder, none will, and the fast disk takes what it can spare.
 func (f *Folders) Claim(n uint64, edges func() (Edges, error)) (isCold bool, err error) {
 	if h, d := f.homeOf(n); h.missing {
 		return false, d.offline(errors.New("its loss is being recorded"))
@@ -28,6 +30,8 @@ func (f *Folders) Claim(n uint64, edges func() (Edges, error)) (isCold bool, err
 	}
 	if e, err := edges(); err != nil || !e.Aged.Covers(n) {
 		return false, err
+	} else if f.areGivenUp() {
+		return false, f.checkHotRoom()
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -40,6 +44,19 @@ func (f *Folders) Claim(n uint64, edges func() (Edges, error)) (isCold bool, err
 	}
 	f.setHome(n, home{area: f.taker(takers, n).targetLocked(), unmade: true})
 	return true, nil
+}
+
+// areGivenUp reports whether each configured path has a record, and no folder.
+func (f *Folders) areGivenUp() bool {
+	return !slices.ContainsFunc(f.disks, func(d *disk) bool { return d.configured && (len(d.areas()) == 0 || len(d.live()) > 0) })
+}
+
+// checkHotRoom leaves the last eighth of the fast disk to new blocks. A node counts as short of room at a tenth at most.
+func (f *Folders) checkHotRoom() error {
+	if usage, err := f.fs.GetDiskUsage(f.blobs); err == nil && usage.AvailBytes < usage.TotalBytes/8 {
+		return fmt.Errorf("%w: all are lost, and the fast disk is too full for old blobs: add a disk to storage.cold", folder.ErrOffline)
+	}
+	return nil
 }
 
 // Piece is bytes for a place in a file.
@@ -77,12 +94,17 @@ func (f *Folders) Write(n uint64, pieces []Piece) error {
 }
 
 // write needs d.changing.
-func (d *disk) write(h home, n uint64, pieces []Piece) (err error) {
+func (d *disk) write(h home, n uint64, pieces []Piece) error {
 	a, now := h.area, d.all.standing(h.area)
 	if d.all.lengths.Delete(n); now.presence != present || now.disk != d {
 		return d.offline(errors.New("its folder has not been seen there"))
-	} else if h.unmade || !now.renewed {
+	}
+	grows, err := d.willGrow(h, n, pieces)
+	if err == nil && (grows || !now.renewed) {
 		err = d.renew(a)
+	}
+	if err == nil && grows {
+		err = d.noteGrowth(a, n)
 	}
 	if err == nil {
 		err = d.do(func(fs vfs.FS) error {
