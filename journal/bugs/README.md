@@ -912,7 +912,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [7644](verify-passed-torn-attestations-and-old-registries.md) | Verify passed torn attestations and old registries | fixed |
 | [7648](a-new-archive-copied-the-window-last.md) | A new archive copied the window's attestations last | fixed |
 | [7600](a-power-cut-brought-back-a-corrected-order.md) | A power cut brought back an order that had been corrected | fixed |
-| [7740](an-adoption-damages-an-empty-block-that-was-never-held.md) | An adoption damages an empty block that was never held | partly fixed |
+| [7740](an-adoption-damages-an-empty-block-that-was-never-held.md) | An adoption damages an empty block that was never held | fixed |
 | [7646](a-new-follower-missed-a-replaced-operators-revocation.md) | A new follower missed a replaced operator's revocation | fixed |
 | [7762](a-late-loss-notice-costs-a-round.md) | A late loss notice costs a height one round too many | open |
 | [7780](an-order-did-not-wait-for-an-unsigned-orders-era.md) | An order did not wait for the era of an unsigned order | fixed |
@@ -1170,3 +1170,13 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13358](a-recovery-that-had-worked-exited-with-1.md) | A recovery that had worked exited with 1 | fixed |
 | [13359](resume-overlooked-a-lagging-followers-receipts.md) | Resume overlooked a lagging follower's receipts | fixed |
 | [13360](a-status-named-no-way-on-from-a-lost-block.md) | A status named no way on from a block that no node has | fixed |
+| [13250](a-node-far-behind-counted-as-full.md) | A node that was far behind counted as full | fixed |
+| [13251](a-lost-blob-stops-the-nodes-that-are-below-it.md) | A lost blob stops the nodes that are below it | open |
+| [13252](a-node-without-any-cold-disk-repaired-nothing.md) | A node that had given up its only cold disk repaired nothing | fixed |
+| [13253](an-old-fast-disk-took-a-half-repaired-cold-file-for-whole.md) | An old fast disk took a half-repaired cold file for whole | fixed |
+| [13254](a-repair-in-the-page-cache-counted-as-done.md) | A repair that was only in the page cache counted as done | fixed |
+| [13255](new-nodes-waited-at-block-0-for-a-base-that-nobody-had.md) | New nodes waited at block 0 for a base that nobody had | fixed |
+| [13256](a-chore-called-the-index-corrupt-amid-a-base.md) | A chore could call the index corrupt while a node took its base | fixed |
+| [13257](verify-passed-a-store-without-its-whole-headers.md) | `barge verify` passed a store without a file of whole headers | fixed |
+| [13258](a-first-start-used-an-empty-mount-point.md) | A first start used an empty mount point | fixed |
+| [13259](a-second-descent-showed-an-absurd-rate.md) | A descent that began again showed an absurd rate | fixed |

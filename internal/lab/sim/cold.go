@@ -34,6 +34,7 @@ type coldDisks struct {
 	troubles map[string]string // by path: slow, full, failing or unmounted
 	troubled bool              // One has had trouble, so the store may put a read off.
 	made     int               // folders
+	turns    int               // of the chore
 	asked    bool              // A client is reading.
 }
 
@@ -117,7 +118,7 @@ func (p *process) tendCold() {
 					p.tendOne(path)
 				}
 			})
-			if p.fuse == own {
+			if p.cold.turns++; p.fuse == own {
 				p.fuse = nil
 			} else if own != nil {
 				p.cold.troubled = true
@@ -178,6 +179,11 @@ func (w *world) harmColdFolder(d dice, n *node, path, harm string) {
 		return
 	}
 	check(errors.Join(n.disk.RemoveAll(path), durable.MkdirAll(n.disk, path)))
+	n.declareReplaced()
+}
+
+// declareReplaced gives up the folders that are on none of the node's disks.
+func (n *node) declareReplaced() {
 	for _, folder := range must(store.ColdFolders(n.disk, storeDir)) {
 		if !hasFolder(n.disk, folder.ID) {
 			check(store.DeclareLost(n.disk, storeDir, folder.ID, true))

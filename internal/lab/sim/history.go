@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
@@ -9,13 +10,20 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
+// blobsOfALargeBlock is how many full blobs exceed one sync reply.
+const blobsOfALargeBlock = 11
+
 // invent gives the chain a past that ends at the present. The validators
 // that signed it hold all of it, and the other nodes may have left early.
 func (w *world) invent() {
 	blocks, tip := make([]chain.Block, w.history), w.chain.Anchor()
 	for i := range blocks {
 		blobs := []chain.Blob{chaintest.Blob(w.fate.bytes(16))}
-		for range w.fullBlobs {
+		full := w.fullBlobs
+		if slices.Contains(w.largeBlocks, i+1) {
+			full = blobsOfALargeBlock
+		}
+		for range full {
 			blobs = append(blobs, chaintest.Blob(w.fate.bytes(chain.MaxBlobSize)))
 		}
 		blocks[i] = w.chain.Block(tip, "past", blobs...)
@@ -23,7 +31,9 @@ func (w *world) invent() {
 		w.witness.headers[tip.Height] = blocks[i].Header()
 		w.witness.audit.Observe(audit.Block{Proof: blocks[i].Proof()})
 	}
-	w.witness.height = tip.Height
+	if w.witness.height = tip.Height; w.largeBlocks != nil {
+		w.past = blocks
+	}
 	last := blocks[len(blocks)-1].Certificate()
 	for _, n := range w.nodes {
 		held := blocks
@@ -41,6 +51,9 @@ func (w *world) invent() {
 			held = blocks[:w.fate.IntN(len(blocks)/4)]
 		}
 		s := must(n.openStore(n.sharing(n.disk)))
+		for size := len(held)/16 + 1; w.largeBlocks != nil && len(held) > size; held = held[size:] {
+			check(s.Commit(held[:size]...))
+		}
 		check(errors.Join(s.Commit(held...), s.Close()))
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -233,5 +234,22 @@ func TestALoneArchiveWaitsForAStoppedValidatorOnlyUntilItsBlockHasExpired(t *tes
 		w.run(time.Second)
 		w.staysFilling(45*time.Second, archive)
 		w.awaitWhole(2*time.Minute, 1, archive)
+	})
+}
+
+func TestANodeWithAnOldStorePassesABlockThatHasALostBlob(t *testing.T) {
+	t.Parallel()
+	bug, s := known.Open(t, 13251, "it stands still"), plain(1, 4, 1)
+	stage(t, s, func(w *world) {
+		late, blobs := w.nodes[4], w.blockOf(false)
+		w.clients.quiet = true
+		w.awaitState(20*time.Second, replica.Live, w.nodes...)
+		late.process.kill(150 * time.Second)
+		height := w.save(w.nodes[0], blobs...)[0].Height
+		w.run(2 * time.Second)
+		w.spoil(blobs[0].Bytes(), w.nodes[:4]...)
+		if w.run(4 * time.Minute); late.tip() <= height {
+			bug.Errorf("it stands still at block %d of %d", late.tip(), w.witness.height)
+		}
 	})
 }
