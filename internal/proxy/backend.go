@@ -40,7 +40,7 @@ func (b backend) host() *connector.Host {
 	return &connector.Host{
 		Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Distant: true, Known: b.known, Once: b.once, Expired: b.outline,
 		LastStored:  func() uint64 { return b.archive.Report().Through },
-		AwaitStored: b.archive.Await,
+		AwaitStored: b.archive.Confirm,
 		BeginRead:   func(r *http.Request) error { api.ChargeAsRead(r); return nil },
 	}
 }

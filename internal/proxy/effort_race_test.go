@@ -3,4 +3,4 @@
 package proxy
 
 // With the race detector a history takes half a minute.
-const defaultSeeds = 3
+const defaultSeeds, defaultStorms = 3, 1

@@ -2,4 +2,4 @@
 
 package proxy
 
-const defaultSeeds = 6
+const defaultSeeds, defaultStorms = 6, 4

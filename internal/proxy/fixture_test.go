@@ -248,6 +248,11 @@ func (l idleListener) Addr() net.Addr            { return &net.TCPAddr{} }
 
 // start starts a proxy for the namespaces a and b, and gives it five seconds.
 func (w *world) start(adjust ...func(*Config)) *running {
+	defer time.Sleep(5 * time.Second)
+	return w.launch(adjust...)
+}
+
+func (w *world) launch(adjust ...func(*Config)) *running {
 	cfg := Config{
 		Client:     client.Config{Genesis: w.Genesis, Nodes: []string{"http://0", "http://1", "http://2"}, HTTP: &http.Client{Transport: w}},
 		Namespaces: []chain.Namespace{"a", "b"}, Archive: w.store, Logger: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
@@ -263,7 +268,6 @@ func (w *world) start(adjust ...func(*Config)) *running {
 	serving.Go(func() { must(0, p.Serve(ctx, l)) })
 	r := &running{p, w.t, p.handler(), &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}, func() { cancel(); serving.Wait() }}
 	w.t.Cleanup(r.stop)
-	time.Sleep(5 * time.Second)
 	return r
 }
 

@@ -57,9 +57,7 @@ func (p *Proxy) whilePosting(ctx context.Context, blobs int) (context.Context, c
 func (b backend) secure(ctx context.Context, post archive.Post) error {
 	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
-	if err := b.archive.Secure(ctx, post); errors.Is(err, archive.ErrUnusable) {
-		b.watch.noteUnsaved(post.Height)
-	} else if err != nil {
+	if err := b.archive.Secure(ctx, post); err != nil && !errors.Is(err, archive.ErrUnusable) {
 		b.warn("a post is not archived", err)
 		return reply.Refuse(client.ErrUnavailable, "The frame was committed, but is not in this proxy's archive yet. Send the same bytes again.")
 	}

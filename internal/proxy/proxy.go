@@ -113,6 +113,7 @@ func New(cfg Config) (*Proxy, error) {
 		if cfg.Client.Checkpoint != "" {
 			p.archives[ns].KeepBookmarkIn(cfg.Client.Checkpoint + "." + string(ns) + ".checked")
 			p.archives[ns].KeepTipIn(cfg.Client.Checkpoint + "." + string(ns) + ".tip")
+			p.archives[ns].KeepReachIn(cfg.Client.Checkpoint + "." + string(ns) + ".reach")
 		}
 	}
 	if len(p.archives) == 0 {

@@ -15,7 +15,7 @@ type report struct {
 
 func (p *Proxy) reportOn(a *archive.Archive) report {
 	r := a.Report()
-	return report{r, p.watch.behind(r.Through)}
+	return report{r, max(p.watch.due(), a.Due(p.watch.isMoving()), r.Through) - r.Through}
 }
 
 func (r report) missing() uint64 {

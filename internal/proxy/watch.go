@@ -35,7 +35,6 @@ type watch struct {
 	triedAt time.Time // when the last look began that succeeded or had all its time
 	posted  uint64    // the greatest height of a post that was answered in postEra
 	postEra chain.Era
-	unsaved uint64        // the highest that was answered without the store
 	seen    []uint64      // the heights after the last looks, of which the first is due
 	still   time.Duration // for how long looks have shown no new block
 }
@@ -75,9 +74,6 @@ func (w *watch) look(ctx context.Context) (chain.Certified, error) {
 	}
 	if err != nil {
 		return block, err
-	}
-	if !w.latest.IsZero() && eraOf(block) > eraOf(w.latest) {
-		w.unsaved = 0
 	}
 	if w.latest.IsZero() || eraOf(block) > eraOf(w.latest) || eraOf(block) == eraOf(w.latest) && block.Header().Height > w.latest.Header().Height {
 		w.latest, w.still = block, 0
@@ -121,12 +117,6 @@ func (w *watch) noteCommitted(height uint64) {
 	}
 }
 
-func (w *watch) noteUnsaved(height uint64) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.unsaved = max(w.unsaved, height)
-}
-
 func (w *watch) lastPosted() uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -154,12 +144,12 @@ func (w *watch) last() (uint64, chain.Era) {
 	return w.latest.Header().Height, eraOf(w.latest)
 }
 
-// behind returns how many heights above one an archive should have by now.
-func (w *watch) behind(through uint64) uint64 {
+// due returns a height that an archive should have by now.
+func (w *watch) due() uint64 {
 	height, _ := w.last() // An order may have lowered it.
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return max(min(w.seen[0], height), w.unsaved, through) - through
+	return min(w.seen[0], height)
 }
 
 // stalledFor is zero until more time has passed than a lost round and a slow look explain.

@@ -48,7 +48,7 @@ func (s Stored) Has(height uint64) bool { return height <= s.Through && !heights
 
 // Stored is the [Report] together with the blocks that posts have saved above it. It makes no request.
 func (a *Archive) Stored() Stored {
-	p := a.snapshot()
+	p := a.standing()
 	all := p.Held
 	for _, r := range a.ahead.since(max(p.Era, a.client.Era())) {
 		all = all.with(r)
@@ -59,14 +59,14 @@ func (a *Archive) Stored() Stored {
 
 // findAhead notes the blocks that an earlier run has saved above the progress. It ends once a block has come, since those are then a gap, which is checked.
 func (a *Archive) findAhead(ctx context.Context) error {
-	through, after := a.snapshot().Through, ""
+	through, after := a.standing().Through, ""
 	if from := segmentOf(through + 1).From; from > 0 {
 		after = a.segmentKey(from - 1)
 	}
 	next := segmentOf(through + 1).From
 	for key, err := range a.store.List(ctx, a.root+"/headers", after) {
 		from, isSegment := heightOf(key)
-		if err != nil || a.snapshot().Through != through {
+		if err != nil || a.standing().Through > through {
 			return err
 		} else if !isSegment || from < next {
 			continue

@@ -23,6 +23,7 @@ import (
 	"log/slog"
 	"path"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -42,6 +43,7 @@ type Archive struct {
 	links   links
 	written recent
 	tip     tip
+	reach   reach
 	ahead   ahead
 	walks   walks
 	scans   scans
@@ -78,8 +80,8 @@ func New(c *client.Client, nodes []client.Node, ns chain.Namespace, store object
 	return &Archive{
 		client: c, nodes: nodes, namespace: ns, shelf: s, log: log.With("namespace", ns), ledger: newLedger(), writer: writer, wanted: make(chan uint64),
 		packer: newPacker(s), hasLoose: newShared[bool](), scans: scans{all: map[scanKey]*scan{}, waiting: map[scanKey]*scan{}},
-		loading: map[string]*loading{},
-		links:   links{turn: make(chan struct{}, 1), read: map[string]chain.Checkpoint{}},
+		loading: map[string]*loading{}, reach: reach{root: root, turn: make(chan struct{}, 1)},
+		links: links{turn: make(chan struct{}, 1), read: map[string]chain.Checkpoint{}},
 	}
 }
 
@@ -95,9 +97,21 @@ type Report struct {
 	Failure   string  `json:"failure,omitempty"` // why the store cannot be used
 }
 
+// standing returns the progress without the heights that an order has given up. [filler.enter] drops those too, but needs the store and the nodes.
+func (a *Archive) standing() progress {
+	p := a.snapshot()
+	if p.Era < a.client.Era() {
+		orders := a.client.Genesis().Orders()
+		p.Through = uint64(sort.Search(int(p.Through), func(i int) bool { return orders.Fate(p.Era, uint64(i)+1) == chain.GivenUp }))
+		p.Held = p.Held.without(Range{p.Through + 1, everyHeight.To})
+	}
+	return p
+}
+
 // Report makes no request.
 func (a *Archive) Report() Report {
-	r := a.report()
+	p := a.standing()
+	r := a.report(p, p.Era < a.client.Era())
 	if err := a.failed(); err != nil {
 		r.Failure = err.Error()
 	}
@@ -110,6 +124,13 @@ func (a *Archive) Packed() (packs, bytes int64) { return a.packer.puts.Load(), a
 // Offers reports whether a read at a height is likely to succeed.
 func (a *Archive) Offers(height uint64) bool {
 	return a.failed() == nil && a.snapshot().Held.has(height)
+}
+
+// Confirm is [Archive.Await] for a height that a rollup is about to be told of. If the store does not get it, it is [Archive.Due].
+func (a *Archive) Confirm(ctx context.Context, height uint64) {
+	era := a.client.Era()
+	a.Await(ctx, height)
+	a.reach.extend(mark{era, height}, !filler{Archive: a}.isHeld(height))
 }
 
 // Await has a new height saved at once, and returns when the store has it, when the store fails, or when ctx ends.

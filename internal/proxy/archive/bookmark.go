@@ -19,8 +19,8 @@ import (
 // bookmark is a file beside the checkpoint that says which heights have been read back, so that a start goes on where the last run ended.
 //
 // A copy of a running archive has holes, which a copy of the bookmark would hide. So it counts only for a store that has the stamp
-// which this proxy put last, and only if neither file is a copy. A second file, the seal, has what the file system says of the two
-// and no copy keeps. Without either file, all of the store is checked.
+// which this proxy put last, and only if neither file is a copy. A second file, the seal, has what no copy keeps: what the file
+// system says of the two, or a bucket's address. Without either file, all of the store is checked.
 type bookmark struct {
 	path     string       // empty if there is no checkpoint
 	sealed   []byte       // the seal's contents, under the archive's writer
@@ -62,11 +62,13 @@ func (a *Archive) saveBookmark(stamp, next []byte) {
 
 func (b *bookmark) sealPath() string { return b.path + ".seal" }
 
-// seal returns what tells the bookmark's file, and the stamp's in a folder, from any copy.
+// seal returns what tells the bookmark's file, and the store, from any copy.
 func (a *Archive) seal(stampKey string) []byte {
 	seal := fileIdentity(a.bookmark.path)
 	if folder, ok := a.store.(objects.Local); ok {
 		seal += " " + fileIdentity(folder.Path(stampKey))
+	} else if bucket, ok := a.store.(objects.Remote); ok {
+		seal += " " + bucket.Address()
 	}
 	return []byte(seal + "\n")
 }

@@ -242,11 +242,12 @@ func (c checker) sort(ctx context.Context, s segment, some heights) (blocks []Bl
 
 // onChain returns the one of a height's stored blocks that the chain of an era has. It asks the nodes only if the archive's own headers do not tell.
 func (c checker) onChain(ctx context.Context, blocks []Block, era chain.Era) (Block, error) {
-	if len(blocks) == 1 {
-		knowsEra := blocks[0].Certificate().Era >= era || c.client.IsOverruled(blocks[0].Certified)
-		if knowsEra && c.Proves(ctx, blocks[0]) {
-			return blocks[0], nil
-		}
+	proved := slices.DeleteFunc(slices.Clone(blocks), func(b Block) bool {
+		knowsEra := b.Certificate().Era >= era || c.client.IsOverruled(b.Certified)
+		return !knowsEra || !c.Proves(ctx, b)
+	})
+	if len(proved) == 1 { // Both branches of a fork have one era.
+		return proved[0], nil
 	}
 	return c.keptAmong(ctx, blocks)
 }

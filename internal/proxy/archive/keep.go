@@ -172,7 +172,9 @@ func (f filler) save(ctx context.Context, b *batch, era chain.Era, from source) 
 		f.startBy(complete[0].From)
 	}
 	if from.open != nil {
+		last := blocks[len(blocks)-1]
 		f.tip.save(f.root, blocks)
+		f.reach.extend(mark{last.Certificate().Era, last.Header().Height}, false)
 	} else if from.aside != nil {
 		for _, r := range complete {
 			*from.aside = from.aside.with(r)

@@ -61,11 +61,15 @@ func (l *ledger) toCheck() heights {
 	return l.unchecked.within(l.progress.Held)
 }
 
-func (l *ledger) report() Report {
+// report describes a progress. None of one from before an order counts as checked.
+func (l *ledger) report(p progress, isOverruled bool) Report {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	r := Report{Through: l.progress.Through, Gaps: l.progress.gaps(), Damaged: l.damaged}
-	for _, some := range l.unchecked.within(l.progress.Held) {
+	r, unchecked := Report{Through: p.Through, Gaps: p.gaps(), Damaged: l.damaged}, p.Held
+	if !isOverruled {
+		unchecked = l.unchecked.within(p.Held)
+	}
+	for _, some := range unchecked {
 		r.Unchecked += some.Len()
 	}
 	return r

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -28,8 +29,9 @@ type Post struct {
 	Blobs      []chain.Blob // its blob, or its pieces
 }
 
-// Secure returns nil once the store has a post's blobs and its block, and [ErrUnusable] as soon as the store has failed.
-func (a *Archive) Secure(ctx context.Context, p Post) error {
+// Secure returns nil once the store has a post's blobs and its block, and [ErrUnusable] as soon as the store has failed. The post's height is then [Archive.Due].
+func (a *Archive) Secure(ctx context.Context, p Post) (err error) {
+	defer func(era chain.Era) { a.reach.extend(mark{era, p.Height}, errors.Is(err, ErrUnusable)) }(a.client.Era())
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan error, 1)
@@ -124,7 +126,7 @@ func (f filler) secureBlock(ctx context.Context, p Post) error {
 	if err := f.written.once(ctx, blocks[0].Hash(), func() error { return f.savePosted(ctx, blocks) }); err != nil {
 		return err
 	}
-	f.ahead.add(blocks[0], f.snapshot().Through)
+	f.ahead.add(blocks[0], f.standing().Through)
 	return nil
 }
 

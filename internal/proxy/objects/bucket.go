@@ -75,6 +75,8 @@ func openBucket(location string) (Store, error) {
 	return &bucket{*core, writer, keys, u.Host, strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, nil
 }
 
+func (b *bucket) Address() string { return b.core.EndpointURL().Host + "/" + b.name + "/" + b.prefix }
+
 func (b *bucket) Get(ctx context.Context, key string, from, limit int) (data []byte, err error) {
 	err = patiently(ctx, b.keys.renewed(func() (err error) {
 		data, err = b.get(ctx, key, from, limit)

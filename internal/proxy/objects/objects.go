@@ -34,6 +34,12 @@ type Local interface {
 	Path(key string) string
 }
 
+// Remote is a [Store] at a server.
+type Remote interface {
+	// Address differs between a store and any copy of it.
+	Address() string
+}
+
 // Open returns the store at a folder's path, or at an s3:// URL. It does not contact a bucket.
 func Open(location string) (Store, error) {
 	if strings.Contains(location, "://") || strings.HasPrefix(strings.ToLower(location), "s3:") {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -62,7 +63,31 @@ func New(adjust ...func(*chain.Params)) *Network { return NewOf(4, adjust...) }
 // NewOf is [New] for any number of validators.
 func NewOf(validators int, adjust ...func(*chain.Params)) *Network {
 	startNow := func(p *chain.Params) { p.Time = chain.TimeOf(time.Now()) }
-	n := &Network{Network: chaintest.New(validators, append([]func(*chain.Params){startNow, chaintest.Current}, adjust...)...), receipts: map[chain.BlobRef]chain.Receipt{}}
+	return begin(chaintest.New(validators, append([]func(*chain.Params){startNow, chaintest.Current}, adjust...)...))
+}
+
+// RollBack halts a chain that has its first charter. It returns the branch of an order that keeps so many blocks, with no nodes yet.
+func (n *Network) RollBack(kept uint64, era chain.Era) *Network {
+	n.Halt(math.MaxInt64)
+	n.mu.Lock()
+	rules := *n.Network
+	n.mu.Unlock()
+	rules.Charter = n.Genesis.Copy().CharterAt(1)
+	branch := begin(&rules)
+	branch.Halt(math.MaxInt64)
+	defer branch.Halt(0)
+	branch.mu.Lock()
+	for _, block := range n.Blocks()[:kept] {
+		branch.append(block)
+	}
+	branch.Positions = branch.positions.Hash()
+	branch.mu.Unlock()
+	branch.Enter(era)
+	return branch
+}
+
+func begin(rules *chaintest.Network) *Network {
+	n := &Network{Network: rules, receipts: map[chain.BlobRef]chain.Receipt{}}
 	n.HTTP = &http.Client{Transport: &http.Transport{DialContext: n.dial}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.running.Go(func() {
@@ -187,15 +212,20 @@ func (n *Network) seal() {
 			return true
 		})
 	}
-	n.positions = n.positions.After(draft.Blobs)
-	draft.Positions, n.Positions = n.positions.Hash(), n.positions.Hash()
-	header := n.Extend(parent, draft)
-	n.blocks = append(n.blocks, n.Commit(header, blobs...))
-	for i, ref := range header.Blobs {
-		n.receipts[ref] = n.Receipt(header, i)
-	}
+	n.Positions = n.positions.After(draft.Blobs).Hash()
+	draft.Positions = n.Positions
+	n.append(n.Commit(n.Extend(parent, draft), blobs...))
 	for _, node := range n.nodes {
 		node.catchUp()
+	}
+}
+
+// append needs the mutex.
+func (n *Network) append(block chain.Block) {
+	header := block.Header()
+	n.blocks, n.positions = append(n.blocks, block), n.positions.After(header.Blobs)
+	for i, ref := range header.Blobs {
+		n.receipts[ref] = n.Receipt(header, i)
 	}
 }
 
