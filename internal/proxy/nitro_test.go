@@ -154,7 +154,7 @@ func TestANewerCheckpointHidesNoArchivedBatch(t *testing.T) {
 
 		must(0, os.Remove(checkpoint+".a.tip")) // The store alone could have forged the block with the retired keys.
 		must(0, os.Remove(checkpoint+".a.tips"))
-		must(0, os.Remove(checkpoint+".a.tip-recent"))
+		must(0, os.Remove(checkpoint+".a.tip-key"))
 		check(t, w.nitroAt(w.restartAlone(p, withOnlyTheGenesis, shared).stale()).recover(certificate).has("a quorum's word"))
 	})
 }

@@ -350,3 +350,26 @@ func TestACheckOfTheWindowThatNoNodeAnswersIsMadeUpFor(t *testing.T) {
 		w.wantInStore(p, f)
 	}, seededWindow)
 }
+
+func TestRotInExpiredPacksIsFoundWithoutAReaderAndAcrossRestarts(t *testing.T) {
+	checkpoint := withACheckpoint(t)
+	run(t, func(w *world) {
+		p := w.start(checkpoint)
+		frames := w.postFrames(p, 12)
+		w.prune()
+		rotten := []frame{frames[0], frames[11]}
+		for _, f := range rotten {
+			w.flip(f.data)
+		}
+		for range 12 { // One run reads back a quarter of the archive.
+			p.stop()
+			p = w.start(checkpoint)
+			time.Sleep(25 * time.Second)
+		}
+		for _, f := range rotten {
+			if r, height := p.reports()["a"], (confirmed{frame: f}).height(); r.promises(height, height) {
+				t.Errorf("the blob at height %d has rotted, and the archive reports %+v", height, r)
+			}
+		}
+	})
+}

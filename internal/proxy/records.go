@@ -34,6 +34,19 @@ func (b backend) recordRoutes() connector.Routes {
 
 // HasExpired finds the payloads that this proxy has begun too late for. Any other that it lacks is damage, which a repair may mend.
 func (b recordBackend) HasExpired(ctx context.Context, f connector.Frame) bool {
+	return b.lacksEarlierPiece(ctx, f, func(err error) bool { return errors.Is(err, client.ErrExpired) })
+}
+
+// BeginsEarlier needs no node's word once the archive's own headers prove that the blocks before its first have left the window.
+func (b recordBackend) BeginsEarlier(ctx context.Context, f connector.Frame) bool {
+	if !b.archive.StartsAfterExpired(ctx) {
+		return b.HasExpired(ctx, f)
+	}
+	return b.lacksEarlierPiece(ctx, f, func(err error) bool { return err != nil })
+}
+
+// lacksEarlierPiece reports whether a piece is from before the archive's first block, and its read at the nodes fails in some way.
+func (b recordBackend) lacksEarlierPiece(ctx context.Context, f connector.Frame, isFinal func(error) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	isGone := func(i int) (bool, error) {
@@ -41,7 +54,7 @@ func (b recordBackend) HasExpired(ctx context.Context, f connector.Frame) bool {
 		if precedes {
 			_, err = b.fromNodesOnce(ctx, f.Blobs[i].Commitment)
 		}
-		return precedes && errors.Is(err, client.ErrExpired), err
+		return precedes && isFinal(err), err
 	}
 	for isGone, err := range flow.Ahead(len(f.Blobs), firstReads, isGone) {
 		if isGone || err != nil {

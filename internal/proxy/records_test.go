@@ -19,7 +19,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -506,11 +505,24 @@ func TestAProxyThatBeganAfterARecordsPiecesSaysSoAndStreamsTheRest(t *testing.T)
 }
 
 func TestALateProxyStreamsFromItsFirstHeightWhileItsNodesAreDown(t *testing.T) {
-	bug := known.Open(t, 12902, "brings no record")
 	withALateProxy(t, func(w *world, p *running) {
 		w.fail(dead, 0, 1, 2)
 		if events := streamOf(p, "from_height=0&stale=true"); !strings.Contains(events, `"number":2`) {
-			bug.Errorf("the stream brings no record: %.300s", events)
+			w.t.Errorf("the stream brings no record: %.300s", events)
 		}
 	})
+}
+
+func TestALateProxyStreamsFromItsFirstHeightWhileOneNodeIsSilent(t *testing.T) {
+	for name, f := range map[string]fault{"dead": dead, "frozen": frozen} {
+		t.Run(name, func(t *testing.T) {
+			withALateProxy(t, func(w *world, p *running) {
+				w.fail(f, 1)
+				if events := streamOf(p, "from_height=0"); !strings.Contains(events, `"number":2`) {
+					w.t.Errorf("the stream brings no record: %.300s", events)
+				}
+				p.want(http.StatusServiceUnavailable, "", p.do(http.MethodGet, "/v1/namespaces/a/records/1", nil)) // That node may be an archive.
+			})
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,17 +109,35 @@ func TestAnArchiveFromBeforeACharterServesItsLastHeightWithEveryNodeDown(t *test
 	})
 }
 
+// readRestoredWithout reads the last height of a restored archive with every node down, after some files beside the checkpoint have been scrambled.
+func (w *world) readRestoredWithout(checkpoint func(*Config), isScrambled func(name string) bool) answer {
+	last := w.restoreAcrossACharter(checkpoint)
+	var cfg Config
+	checkpoint(&cfg)
+	for _, name := range must(filepath.Glob(cfg.Client.Checkpoint + ".*")) {
+		if isScrambled(name) {
+			check(w.t, os.WriteFile(name, randomBytes(1<<16), 0o644))
+		}
+	}
+	w.fail(dead, 0, 1, 2)
+	return w.start(withOnlyTheGenesis, checkpoint).stale().getAll(int(last))
+}
+
+func isKeyFile(name string) bool { return strings.HasSuffix(name, "-key") }
+
+// No file that names blocks is of any use, as if later blocks had taken its places.
 func TestAnArchiveFromLongBeforeACharterServesItsLastHeightWithEveryNodeDown(t *testing.T) {
+	checkpoint := withACheckpoint(t)
+	run(t, func(w *world) {
+		check(t, w.readRestoredWithout(checkpoint, func(name string) bool { return !isKeyFile(name) }).has(`"result"`))
+	})
+}
+
+// An earlier release's blocks have no tags, which is the same as tags of another key.
+func TestAnUntaggedArchiveFromBeforeACharterServesItsLastHeightWithEveryNodeDown(t *testing.T) {
 	bug, checkpoint := known.Open(t, 7622, "it is withheld"), withACheckpoint(t)
 	run(t, func(w *world) {
-		last := w.restoreAcrossACharter(checkpoint)
-		var cfg Config
-		checkpoint(&cfg)
-		for _, ring := range must(filepath.Glob(cfg.Client.Checkpoint + "*-recent")) { // Later blocks have taken its places.
-			check(t, os.WriteFile(ring, randomBytes(1<<16), 0o644))
-		}
-		w.fail(dead, 0, 1, 2)
-		if err := w.start(withOnlyTheGenesis, checkpoint).stale().getAll(int(last)).has(`"result"`); err != nil {
+		if err := w.readRestoredWithout(checkpoint, isKeyFile).has(`"result"`); err != nil {
 			bug.Errorf("it is withheld: %v", err)
 		}
 	})

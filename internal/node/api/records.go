@@ -148,6 +148,10 @@ func (b recordBackend) HasExpired(ctx context.Context, f connector.Frame) bool {
 	return errors.Is(b.s.checkPieces(ctx, f.LastsWith, f.Blobs), client.ErrExpired)
 }
 
+func (b recordBackend) BeginsEarlier(ctx context.Context, f connector.Frame) bool {
+	return b.HasExpired(ctx, f)
+}
+
 // Era is that of the order in force, which is known before its first block.
 func (b recordBackend) Era() chain.Era {
 	order, _ := b.s.Genesis.Obeyed()

@@ -17,8 +17,9 @@ type Block struct {
 	// IsPartial says that some blobs of a block without a proof were not found by their traces, and so are not listed.
 	IsPartial bool
 
-	catalog catalog // of its whole segment, in a block that was loaded
-	tables  []table // of the packs that have its blobs, in one that is to be saved
+	isTagged bool    // by this proxy, in a block that was loaded
+	catalog  catalog // of its whole segment, in a block that was loaded
+	tables   []table // of the packs that have its blobs, in one that is to be saved
 }
 
 // MayOmit reports whether the block may have a blob that it does not list.

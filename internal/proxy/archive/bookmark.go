@@ -25,6 +25,8 @@ type bookmark struct {
 	path     string       // empty if there is no checkpoint
 	sealed   []byte       // the seal's contents, under the archive's writer
 	windowAt atomic.Int64 // when the window was last doubted, in Unix milliseconds
+
+	nextExpired atomic.Uint64 // the height below the window whose turn to be doubted comes next
 }
 
 // checked is the contents of a bookmark.
@@ -34,6 +36,7 @@ type checked struct {
 	Era      chain.Era
 	Heights  heights
 	WindowAt int64
+	Expired  uint64
 	Sum      chain.Hash
 }
 
@@ -53,7 +56,7 @@ func (a *Archive) saveBookmark(stamp, next []byte) {
 	if a.bookmark.path == "" {
 		return
 	}
-	c := checked{Root: a.root, Stamps: [2][]byte{next, stamp}, WindowAt: a.bookmark.windowAt.Load()}
+	c := checked{Root: a.root, Stamps: [2][]byte{next, stamp}, WindowAt: a.bookmark.windowAt.Load(), Expired: a.bookmark.nextExpired.Load()}
 	c.Era, c.Heights = a.checked()
 	if file, err := durable.Replace(vfs.Default, a.bookmark.path, c.encode()); err == nil { // The old one does not fit the new stamp.
 		_ = file.Close() // It has been synced.
@@ -114,5 +117,6 @@ func (a *Archive) resume(s *sign) {
 		return
 	}
 	a.bookmark.windowAt.Store(min(c.WindowAt, time.Now().UnixMilli()))
+	a.bookmark.nextExpired.Store(c.Expired)
 	a.trust(c.Heights)
 }

@@ -78,7 +78,7 @@ func (c checker) checkEach(ctx context.Context, pace checkPace, some []heights) 
 	return outcomes
 }
 
-// doubtWindow has the heights that the nodes still have checked from time to time, until ctx ends.
+// doubtWindow has the heights that the nodes still have checked from time to time, and as many older ones, until ctx ends.
 func (c checker) doubtWindow(ctx context.Context) {
 	c.bookmark.windowAt.CompareAndSwap(0, time.Now().UnixMilli())
 	for ctx.Err() == nil {
@@ -97,8 +97,26 @@ func (c checker) doubtWindow(ctx context.Context) {
 		}
 		if window := (Range{claims.choice(0), c.snapshot().Through}); window.From <= window.To {
 			c.doubt(window)
+			c.doubtExpired(window)
 		}
 		c.bookmark.windowAt.Store(time.Now().UnixMilli())
+	}
+}
+
+// doubtExpired takes the heights below the window in turn, so that rot is found while a backup or another proxy may still have them.
+func (c checker) doubtExpired(window Range) {
+	expired := c.snapshot().Held.without(Range{window.From, everyHeight.To})
+	next, found := expired.firstFrom(c.bookmark.nextExpired.Load())
+	if !found {
+		next, found = expired.firstFrom(everyHeight.From)
+	}
+	if found {
+		turn := Range{next.From, min(next.From+window.Len(), window.From) - 1}
+		c.doubt(turn)
+		if turn.To >= expired.top() { // Otherwise it would follow the window's edge for ever.
+			turn.To = 0
+		}
+		c.bookmark.nextExpired.Store(turn.To + 1)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/barge-chain/barge/chain"
 )
 
 // statusTimeout is how long a node gets to say how far back it reaches, once most of the others have.
@@ -52,6 +54,21 @@ var (
 	errNoEdge     = errors.New("no node has said where its blocks begin")
 	errRebuilding = errors.New("the store has earlier blocks than the progress, which have yet to be checked")
 )
+
+// StartsAfterExpired reports whether the first and the last stored block prove that all earlier ones have had their window.
+func (a *Archive) StartsAfterExpired(ctx context.Context) bool {
+	p := a.standing()
+	var ends []chain.Anchor
+	for _, height := range []uint64{p.Start, p.Held.top()} {
+		blocks, _ := a.unresolved(ctx, height) // Without them nothing is proved.
+		i := slices.IndexFunc(blocks, func(b Block) bool { return a.Proves(ctx, b) })
+		if i < 0 {
+			return false
+		}
+		ends = append(ends, blocks[i].Header().Anchor())
+	}
+	return a.client.Genesis().Expired(ends[0], ends[1])
+}
 
 // Earliest returns the height at which the archive starts, or the nodes' window if that is lower. Whatever lies below is from before the proxy's time.
 // It needs a node's word unless the store alone will do.

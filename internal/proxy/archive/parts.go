@@ -88,7 +88,7 @@ func (p parts) load(ctx context.Context) (segment, error) {
 		places.add(key, t.rows())
 	}
 	for hash, block := range s {
-		block.catalog = places
+		block.catalog, block.isTagged = places, p.tip.isTaggedIn(data, block)
 		s[hash] = block
 	}
 	return s, err
@@ -142,7 +142,7 @@ type draft struct {
 // extend takes the blocks that follow the draft's.
 func (d *draft) extend(ctx context.Context, p parts, blocks []Block) (err error) {
 	d.blocks = append(d.blocks, blocks...)
-	data := encodePart(d.blocks, nil)
+	data := p.tip.appendTags(encodePart(d.blocks, nil), d.blocks)
 	if blocks[len(blocks)-1].Header().Height < segmentOf(blocks[0].Header().Height).To {
 		d.key, err = p.write(ctx, d.key, data)
 		return err

@@ -25,7 +25,7 @@ func segmentOf(height uint64) Range {
 
 // segment is the blocks that were committed at some heights, on any branch, by their hashes.
 //
-// It is stored as records, each of which is a brief header, the section or the traces of the header before it, a pack's [table], or a certificate:
+// It is stored as records, each of which is a brief header, the section or the traces of the header before it, a pack's [table], a certificate, or a block's [tip.tagOf]:
 //
 //	kind u8 | length u32 | the encoding of package chain
 //
@@ -38,6 +38,7 @@ const (
 	tracesRecord      = 't'
 	tableRecord       = 'p'
 	certificateRecord = 'c'
+	tagRecord         = 'k'
 )
 
 // recordHead is the size of a record's kind and length.
@@ -150,11 +151,13 @@ func (s *stored) prove(header chain.Certified, ns chain.Namespace) (_ Block, ok 
 	return Block{}, false
 }
 
+func appendRecord(data []byte, kind byte, body []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(append(data, kind), uint32(len(body))), body...)
+}
+
 // encodePart takes consecutive blocks, and the headers that lead from the last one's certificate to it.
 func encodePart(blocks []Block, path []*chain.Header) (data []byte) {
-	record := func(kind byte, body []byte) {
-		data = append(binary.BigEndian.AppendUint32(append(data, kind), uint32(len(body))), body...)
-	}
+	record := func(kind byte, body []byte) { data = appendRecord(data, kind, body) }
 	for _, b := range blocks {
 		record(headerRecord, b.Header().Brief().Append(nil))
 		if b.Traces != nil {

@@ -1,9 +1,15 @@
 package archive
 
 import (
+	"bytes"
 	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
+	"io/fs"
 	"os"
 	"sync/atomic"
 
@@ -13,20 +19,21 @@ import (
 // The checkpoint may know of a charter that has retired the keys of all stored blocks, and the store alone could have forged those.
 // So a file beside the checkpoint, which is trusted as that is, names the last block that this proxy has seen on the chain and stored.
 // A second file names earlier ones, for a store that has since lost its last blocks or been restored from a backup.
-// A third names every block of the last weeks, since a backup can end with any.
+// A backup can end with any block. So a third file has a secret key, with which the proxy tags each block that it stores.
 
 const (
 	// trailStride is how many heights share a place in the second file. It has the last of them that was stored.
 	trailStride = 64
 	// trailBytes is the size of a place, which thus lies within one sector: era u64 | height u64 | hash 32 | zeros
 	trailBytes = 64
-	// The third file is a ring with a [tagOf] for each of so many heights.
-	ringHeights, tagBytes = 1 << 21, 16
+	// The third file has a key of at least so many bytes.
+	leastKeyBytes, tagBytes = 26, 16
 )
 
 // tip is those files.
 type tip struct {
 	path  string // empty if there is no checkpoint
+	key   []byte // likewise nil
 	block atomic.Pointer[vouched]
 }
 
@@ -43,45 +50,43 @@ func (a *Archive) KeepTipIn(path string) {
 		a.tip.block.Store(&v)
 	}
 	a.tip.path = path
+	a.tip.loadKey(path + "-key")
 }
 
 func (t *tip) trailPath() string { return t.path + "s" }
 
-func (t *tip) ringPath() string { return t.path + "-recent" }
-
-// tagOf covers the era too, since the same block may have been given up in an earlier one.
-func tagOf(block Block) [tagBytes]byte {
-	hash := block.Hash()
-	sum := chain.Sum(binary.BigEndian.AppendUint64(hash[:], uint64(block.Certificate().Era)))
-	return [tagBytes]byte(sum[:])
-}
-
-func placeInRing(block Block) int64 { return int64(block.Header().Height % ringHeights * tagBytes) }
-
-func (t *tip) saveRing(blocks []Block) {
-	ring, err := os.OpenFile(t.ringPath(), os.O_WRONLY|os.O_CREATE, 0o644)
-	if err != nil {
+// loadKey draws one unless the file has it. If that cannot be written, the tags of this run prove nothing to the next.
+func (t *tip) loadKey(path string) {
+	key, err := os.ReadFile(path)
+	if t.key = key; len(key) >= leastKeyBytes {
 		return
 	}
-	defer ring.Close()
-	for _, block := range blocks {
-		tag := tagOf(block)
-		_, _ = ring.WriteAt(tag[:], placeInRing(block))
+	if t.key = []byte(rand.Text()); err == nil || errors.Is(err, fs.ErrNotExist) { // A file that cannot be read is not known to be damaged.
+		if file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
+			_, _ = file.Write(t.key)
+			_, _ = file.Sync(), file.Close()
+		}
 	}
 }
 
-func (t *tip) isInRing(block Block) bool {
-	if t.path == "" {
-		return false
+// tagOf covers the era too, since the same block may have been given up in an earlier one.
+func (t *tip) tagOf(block Block) []byte {
+	hash, mac := block.Hash(), hmac.New(sha256.New, t.key)
+	mac.Write(binary.BigEndian.AppendUint64(hash[:], uint64(block.Certificate().Era)))
+	return mac.Sum(nil)[:tagBytes]
+}
+
+// appendTags adds a record for each block to a part.
+func (t *tip) appendTags(part []byte, blocks []Block) []byte {
+	for i := 0; t.key != nil && i < len(blocks); i++ {
+		part = appendRecord(part, tagRecord, t.tagOf(blocks[i]))
 	}
-	ring, err := os.Open(t.ringPath())
-	if err != nil {
-		return false
-	}
-	defer ring.Close()
-	var tag [tagBytes]byte
-	_, err = ring.ReadAt(tag[:], placeInRing(block))
-	return err == nil && tag == tagOf(block)
+	return part
+}
+
+// isTaggedIn reports whether a segment's parts show that this proxy has seen a block on the chain.
+func (t *tip) isTaggedIn(parts []byte, block Block) bool {
+	return t.key != nil && bytes.Contains(parts, t.tagOf(block))
 }
 
 func vouchedFor(root string, block Block) *vouched {
@@ -97,7 +102,6 @@ func (t *tip) save(root string, blocks []Block) {
 	if data, err := json.Marshal(v); err == nil && os.WriteFile(t.path+".new", data, 0o644) == nil {
 		_ = os.Rename(t.path+".new", t.path)
 	}
-	t.saveRing(blocks)
 	trail, err := os.OpenFile(t.trailPath(), os.O_WRONLY|os.O_CREATE, 0o644)
 	if err != nil {
 		return
@@ -152,5 +156,5 @@ func (t *tip) leadsTo(ctx context.Context, block Block, era chain.Era, end uint6
 		}
 		return at.Hash == block.Hash()
 	}
-	return block.Certificate().Era >= era && t.isInRing(block) || leads(last) || leads(t.trailAt(height)) || leads(t.trailAt(end-min(end, trailStride)))
+	return block.Certificate().Era >= era && block.isTagged || leads(last) || leads(t.trailAt(height)) || leads(t.trailAt(end-min(end, trailStride)))
 }

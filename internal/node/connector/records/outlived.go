@@ -14,14 +14,14 @@ import (
 // A payload ends with its oldest piece, which can be long before its manifest does: after a raise of the retention, or at a host
 // that began in between. A stream from the host's first height begins after such payloads, and any other ends at one, and says so.
 
-// findExpired reports for each of some receipts whether it is the manifest of a payload that has expired.
-func (s server) findExpired(ctx context.Context, receipts []chain.Receipt) (isExpired []bool) {
+// findExpired reports for each of some receipts whether it is the manifest of a payload that has expired, by some test.
+func (s server) findExpired(ctx context.Context, receipts []chain.Receipt, test func(context.Context, connector.Frame) bool) (isExpired []bool) {
 	check := func(i int) (bool, error) {
 		if !receipts[i].Manifest {
 			return false, nil
 		}
 		frame, err := s.frameOf(ctx, receipts[i])
-		return err == nil && s.log.HasExpired(ctx, frame), nil // The read reports any failure.
+		return err == nil && test(ctx, frame), nil // The read reports any failure.
 	}
 	for found := range connector.Ahead(s.Host, len(receipts), check) {
 		isExpired = append(isExpired, found)
@@ -31,7 +31,7 @@ func (s server) findExpired(ctx context.Context, receipts []chain.Receipt) (isEx
 
 // withoutExpired is for the first receipts of a stream. A log begins after the last such payload, so that it has no hole.
 func (s server) withoutExpired(ctx context.Context, receipts []chain.Receipt) (kept []chain.Receipt) {
-	for i, isExpired := range s.findExpired(ctx, receipts) {
+	for i, isExpired := range s.findExpired(ctx, receipts, s.log.BeginsEarlier) {
 		if !isExpired {
 			kept = append(kept, receipts[i])
 		} else if receipts[i].IsRecord() {
@@ -48,7 +48,7 @@ func (t *stream) sendUntilExpired(ctx context.Context, receipts []chain.Receipt)
 		return err
 	}
 	left := slices.DeleteFunc(slices.Clone(receipts), t.hasSent)
-	i := slices.Index(t.findExpired(ctx, left), true)
+	i := slices.Index(t.findExpired(ctx, left, t.log.HasExpired), true)
 	if i < 0 {
 		return err
 	} else if err := t.send(ctx, left[:i]); err != nil { // A distant host reads several together.

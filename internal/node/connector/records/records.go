@@ -41,6 +41,9 @@ type Backend interface {
 	// HasExpired reports whether a piece of a payload is known to be gone for good.
 	HasExpired(ctx context.Context, f connector.Frame) bool
 
+	// BeginsEarlier reports whether a piece of a payload is from before the host's first height. Unlike HasExpired, it does not wait for the word of a silent archive.
+	BeginsEarlier(ctx context.Context, f connector.Frame) bool
+
 	// Era returns the latest that the host knows of. It makes no request.
 	Era() chain.Era
 }
