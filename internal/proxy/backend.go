@@ -39,9 +39,18 @@ func (p *Proxy) backendOf(ns chain.Namespace) backend { return backend{p, ns, p.
 func (b backend) host() *connector.Host {
 	return &connector.Host{
 		Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Distant: true, Known: b.known, Once: b.once, Expired: b.outline,
-		LastStored:  func() uint64 { return b.archive.Report().Through },
-		AwaitStored: b.archive.Confirm,
+		LastStored:  func() uint64 { return b.archive.Stored().Through },
+		AwaitStored: b.awaitStored,
 		BeginRead:   func(r *http.Request) error { api.ChargeAsRead(r); return nil },
+	}
+}
+
+// awaitStored takes a height that an order may have given up since the caller saw it.
+func (b backend) awaitStored(ctx context.Context, height uint64) {
+	if last, era := b.watch.last(); height <= last {
+		b.archive.Confirm(ctx, era, height)
+	} else {
+		b.archive.Await(ctx, height)
 	}
 }
 

@@ -367,7 +367,7 @@ func TestRotInExpiredPacksIsFoundWithoutAReaderAndAcrossRestarts(t *testing.T) {
 			time.Sleep(25 * time.Second)
 		}
 		for _, f := range rotten {
-			if r, height := p.reports()["a"], (confirmed{frame: f}).height(); r.promises(height, height) {
+			if r, height := p.reports()["a"], heightIn(f.pointer); r.promises(height, height) {
 				t.Errorf("the blob at height %d has rotted, and the archive reports %+v", height, r)
 			}
 		}

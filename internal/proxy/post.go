@@ -34,7 +34,7 @@ func (b backend) Post(w http.ResponseWriter, r *http.Request, u connector.Upload
 	defer release()
 	ctx, cancel := b.whilePosting(r.Context(), len(pieces))
 	defer cancel()
-	ns := chain.Namespace(r.PathValue("namespace"))
+	ns, era := chain.Namespace(r.PathValue("namespace")), b.client.Era()
 	posted, blobs, err := b.commit(ctx, ns, u, pieces)
 	if err != nil {
 		return connector.Posted{}, b.frameFailure(ctx, ns, err)
@@ -43,7 +43,7 @@ func (b backend) Post(w http.ResponseWriter, r *http.Request, u connector.Upload
 	if ns != b.namespace { // It is a challenger's note, which is no part of the rollup's archive.
 		return posted, nil
 	}
-	return posted, b.secure(r.Context(), archive.Post{Height: posted.Height, Commitment: posted.Commitment, Blobs: blobs})
+	return posted, b.secure(r.Context(), archive.Post{Era: era, Height: posted.Height, Commitment: posted.Commitment, Blobs: blobs})
 }
 
 // whilePosting ends when a post of so many blobs has had its time.

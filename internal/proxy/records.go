@@ -25,11 +25,8 @@ type recordBackend struct {
 	usher *records.Usher
 }
 
-// recordRoutes count the blocks that posts have saved as stored, so that a stream goes on from one without the nodes.
 func (b backend) recordRoutes() connector.Routes {
-	host := b.host()
-	host.LastStored = func() uint64 { return b.archive.Stored().Through }
-	return records.Routes(host, recordBackend{b, new(emptyRuns), new(seenNumbers), new(records.Usher)})
+	return records.Routes(b.host(), recordBackend{b, new(emptyRuns), new(seenNumbers), new(records.Usher)})
 }
 
 // HasExpired finds the payloads that this proxy has begun too late for. Any other that it lacks is damage, which a repair may mend.
@@ -89,7 +86,7 @@ func (b recordBackend) Append(w http.ResponseWriter, r *http.Request, u connecto
 	defer release()
 	ctx, cancel := b.whilePosting(seated, len(pieces))
 	defer cancel()
-	record := client.NewCutRecord(b.namespace, place.Epoch, place.Number, pieces)
+	record, era := client.NewCutRecord(b.namespace, place.Epoch, place.Number, pieces), b.client.Era()
 	receipt, err := b.client.PostCutRecord(ctx, b.namespace, record)
 	if errors.Is(err, client.ErrTooLarge) && record.IsPayload() && b.client.Genesis().CharterInForce().CheckCarries(record.Payload) != nil {
 		return none, errNeverCarried
@@ -103,7 +100,7 @@ func (b recordBackend) Append(w http.ResponseWriter, r *http.Request, u connecto
 	if !record.IsPayload() {
 		blobs = []chain.Blob{record.Blob}
 	}
-	return client.ProvenRecord{RecordReceipt: receipt}, b.secure(r.Context(), archive.Post{Height: receipt.Height, Commitment: receipt.Commitment, Blobs: blobs})
+	return client.ProvenRecord{RecordReceipt: receipt}, b.secure(r.Context(), archive.Post{Era: era, Height: receipt.Height, Commitment: receipt.Commitment, Blobs: blobs})
 }
 
 // recordFailure passes on only a refusal that the client has proved, and so has in its own words.

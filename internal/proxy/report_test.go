@@ -20,7 +20,7 @@ func TestAPostThatTheStoreMissedIsStillMissingAfterARestart(t *testing.T) {
 	run(t, func(w *world) {
 		p := w.start(checkpoint)
 		w.store.isDown.Store(true)
-		height := confirmed{frame: p.put(100)}.height()
+		height := heightIn(p.put(100).pointer)
 		p.stop()
 		w.store.isDown.Store(false)
 		if r := w.restartAlone(p, checkpoint).reports()["a"]; r.Through+r.Behind < height {
@@ -55,7 +55,7 @@ func TestACopyOfARunningProxysBucketIsCheckedThoughItHasTheLastStamp(t *testing.
 	checkpoint := withACheckpoint(t)
 	run(t, func(w *world) {
 		p := w.start(checkpoint, func(c *Config) { c.Archive = addressed{w.store, "old"} })
-		height := confirmed{frame: p.put(100)}.height()
+		height := heightIn(p.put(100).pointer)
 		time.Sleep(12 * time.Second)
 		p.stop()
 		copied := addressed{must(objects.OpenFolder(vfs.NewMem(), "copy")), "new"}
@@ -128,5 +128,25 @@ func TestHeightsWithTheBlocksOfTwoErasAreCheckedWithoutTheNodes(t *testing.T) {
 		if r := w.restartAlone(p, checkpoint, func(c *Config) { c.Archive = copied }).reports()["a"]; r.Unchecked > 0 || len(r.Gaps) > 0 || r.Through < 30 {
 			w.t.Errorf("the proxy reports %+v", r)
 		}
+	})
+}
+
+// A put of the progress that has failed may land much later.
+func TestAProgressFromBeforeAnOrderHidesNoLaterBlock(t *testing.T) {
+	checkpoint := withACheckpoint(t)
+	run(t, func(w *world) {
+		p := w.start(checkpoint)
+		key := w.objects("/a/progress")[0]
+		old := w.load(key)
+		time.Sleep(10 * time.Second)
+		branch := w.RollBack(12, 1000)
+		w.t.Cleanup(branch.Close)
+		w.moveTo(branch)
+		time.Sleep(30 * time.Second)
+		p.stop()
+		w.overwrite(key, old)
+		p = w.restartAlone(p, checkpoint)
+		time.Sleep(5 * time.Second)
+		p.want(http.StatusOK, `"height":"10"`, p.stale().do("POST", "/celestia/a/every/3s", rpcCall("header.GetByHeight", 10)))
 	})
 }

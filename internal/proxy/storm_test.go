@@ -59,8 +59,9 @@ type storm struct {
 	bucket   *moodyStore
 	folder   string // with the checkpoint
 
-	isUnsettled bool // The proxy has not been whole since a rollback, or the move to a copy.
-	mayHaveLost bool // The bucket has failed for longer than the window.
+	isCopied     bool // The proxy has not been whole since the move to a copy,
+	isRolledBack bool // or since a rollback.
+	mayHaveLost  bool // The bucket has failed for longer than the window.
 
 	alive     atomic.Pointer[life]
 	isRestful atomic.Bool // The rollups post seldom.
@@ -228,7 +229,7 @@ func (s *storm) round() {
 	m, share := mood(s.random.IntN(int(moods))), []float64{0.1, 0.4, 1}[s.random.IntN(3)]
 	s.note("mood", m, share)
 	s.bucket.set(m, share)
-	events := []func(){s.stall, s.loseNodes, s.restart, s.restart, s.rollBack, s.moveToCopy}
+	events := []func(){s.stall, s.loseNodes, s.withholdBlobs, s.restart, s.restart, s.rollBack, s.moveToCopy}
 	for range 1 + s.random.IntN(3) {
 		s.pause(6 * time.Second)
 		events[s.random.IntN(len(events))]()
@@ -270,13 +271,13 @@ func (s *storm) stall() {
 	time.Sleep(d / 2)
 }
 
-// withoutNodes returns the function that brings them back.
-func (s *storm) withoutNodes() func() {
+// failAll returns the function that gives each node its earlier fault back.
+func (s *storm) failAll(f fault) func() {
 	var before [len(s.links)]*fault
 	for i := range s.links {
 		before[i] = s.links[i].fault.Load()
 	}
-	s.fail(dead, 0, 1, 2)
+	s.fail(f, 0, 1, 2)
 	return func() {
 		for i := range s.links {
 			s.links[i].fault.Store(before[i])
@@ -286,8 +287,20 @@ func (s *storm) withoutNodes() func() {
 
 func (s *storm) loseNodes() {
 	s.note("nodes gone")
-	defer s.withoutNodes()()
+	defer s.failAll(dead)()
 	s.pause(12 * time.Second)
+}
+
+// withholdBlobs lasts for longer than the archive waits for one.
+func (s *storm) withholdBlobs() {
+	s.note("blobs withheld")
+	defer s.failAll(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/blobs/") {
+			return dead(r, honest)
+		}
+		return honest()
+	})()
+	time.Sleep(between(s.random, 8*time.Second, 18*time.Second))
 }
 
 func (s *storm) restart() {
@@ -308,7 +321,7 @@ func (s *storm) rollBack() {
 	s.branches = append(s.branches, next)
 	s.mu.Unlock()
 	s.connect(next.Network)
-	s.isUnsettled = true
+	s.isRolledBack = true
 }
 
 // moveToCopy copies the store by name while the proxy runs, as a backup does, and restarts the proxy on the copy with its own checkpoint.
@@ -335,7 +348,7 @@ func (s *storm) moveToCopy() {
 	}
 	s.kill()
 	s.use(to)
-	s.isUnsettled = true
+	s.isCopied = true
 	s.startProxy()
 }
 
@@ -363,12 +376,12 @@ func (s *storm) longOutage() {
 func (s *storm) awaitWhole() {
 	tip := s.chain().tip()
 	lacks := func(r report) bool {
-		return r.Failure != "" || r.Through <= tip || r.Through > s.chain().tip() || r.Unchecked > 0 || len(r.Gaps) > 0 && !s.mayHaveLost
+		return r.Failure != "" || r.Behind > 0 || r.Through <= tip || r.Through > s.chain().tip() || r.Unchecked > 0 || len(r.Gaps) > 0 && !s.mayHaveLost
 	}
 	for began := time.Now(); !s.t.Failed(); time.Sleep(time.Second) {
 		all := s.alive.Load().reports()
 		if !lacks(all["a"]) && !lacks(all["b"]) {
-			s.isUnsettled = false
+			s.isCopied, s.isRolledBack = false, false
 			return
 		} else if time.Since(began) > healsWithin {
 			s.t.Fatalf("%v after the last fault, at height %d, the proxy reports %+v", healsWithin, s.chain().tip(), all)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/proxy/archive"
+	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
 // post is something that the proxy has confirmed.
@@ -26,6 +28,7 @@ type post struct {
 	first     uint64         // No read of it needs an earlier block,
 	last      chain.Ancestor // or a later one than this.
 	reads     []probe
+	savedIn   objects.Store // if the proxy's report promised it at once
 }
 
 // probe is a request, and bytes that its answer must have.
@@ -77,6 +80,9 @@ func (s *storm) startWriters() (stop func()) {
 
 // confirm notes an answer, unless the proxy that gave it had been killed.
 func (s *storm) confirm(by *life, p *post) {
+	if r := by.reports()[p.namespace]; r.Unchecked == 0 && r.promises(p.first, p.last.Height) {
+		p.savedIn = by.store
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !by.isKilled.Load() {
@@ -146,21 +152,24 @@ func rpcCall(method string, params ...any) []byte {
 	return must(json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params}))
 }
 
+func heightIn(pointer []byte) uint64 { return binary.BigEndian.Uint64(pointer[len(pointer)-40:]) }
+
 // batch posts once, by one of the rollups' protocols.
 func (s *storm) batch(_ context.Context, random *rand.Rand) {
 	l, on, data := s.alive.Load(), s.chain(), someData(random)
 	p, encoded := &post{namespace: "b", first: on.tip()}, base64.StdEncoding.AppendEncode(nil, data)
-	var height uint64 // of the post, if the answer tells
+	var height uint64
 	switch protocol := random.IntN(5); protocol {
 	case 0, 1:
 		if a := l.do("POST", "/altda/b/put", data); a.code == http.StatusOK {
-			height, p.reads = binary.BigEndian.Uint64(a.body[len(a.body)-40:]), []probe{{"GET", fmt.Sprintf("/altda/b/get/0x%x", a.body), nil, data}}
+			height, p.reads = heightIn(a.body), []probe{{"GET", fmt.Sprintf("/altda/b/get/0x%x", a.body), nil, data}}
 		}
 	case 2:
 		const path = "/nitro/b?scope=none"
 		var stored struct{ Result map[string]string }
 		_ = json.Unmarshal(l.do("POST", path, rpcCall("daprovider_store", fmt.Sprintf("0x%x", data), "0x0")).body, &stored) // A refusal has no result.
 		if certificate := stored.Result["serialized-da-cert"]; certificate != "" {
+			height = heightIn(must(hex.DecodeString(certificate[2:])))
 			p.reads = []probe{{"POST", path, rpcCall("daprovider_recoverPayload", "0x1", "0x", fmt.Sprintf("0x%080d%s", 0, certificate[2:])), encoded}}
 		}
 	default:
@@ -181,11 +190,8 @@ func (s *storm) batch(_ context.Context, random *rand.Rand) {
 			}
 		}
 	}
-	if blocks := on.Blocks(); p.reads != nil && on == s.chain() {
-		if height == 0 {
-			height = uint64(len(blocks))
-		}
-		p.last = chain.Ancestor{Height: height, Hash: blocks[height-1].Hash()}
+	if p.reads != nil && on == s.chain() {
+		p.last = chain.Ancestor{Height: height, Hash: on.Blocks()[height-1].Hash()}
 		s.confirm(l, p)
 	}
 }
@@ -206,7 +212,7 @@ func (r report) promises(first, last uint64) bool {
 func (s *storm) audit(kills bool) (served int) {
 	s.note("audit", kills)
 	posts, before := s.standing(), s.alive.Load().reports()
-	defer s.withoutNodes()()
+	defer s.failAll(dead)()
 	if kills {
 		s.kill()
 		s.startProxy()
@@ -216,14 +222,17 @@ func (s *storm) audit(kills bool) (served int) {
 	l := s.alive.Load()
 	after := l.reports()
 	s.t.Logf("the proxy has said %v, and says %v", before, after)
-	if s.isUnsettled { // It may learn of the order between the two.
+	if s.isRolledBack { // It may learn of the order between the two.
 		before = after
 	}
 	// The manual says to rely on the gaps of a copy, or after an order, once all is checked. A block from before an order is proved by the later ones.
 	isBinding := func(r report) bool {
-		return (!s.isUnsettled || r.Unchecked == 0 && r.Behind == 0) && (len(r.Gaps) == 0 || len(s.allBranches()) == 1)
+		return (!s.isCopied || r.Unchecked == 0) && (!s.isRolledBack || r.Unchecked == 0 && r.Behind == 0) && (len(r.Gaps) == 0 || len(s.allBranches()) == 1)
 	}
 	posts = slices.DeleteFunc(posts, func(p *post) bool {
+		if p.savedIn == l.store && !s.isCopied && len(s.allBranches()) == 1 {
+			return false
+		}
 		return !slices.ContainsFunc([]report{before[p.namespace], after[p.namespace]}, func(r report) bool { return isBinding(r) && r.promises(p.first, p.last.Height) })
 	})
 	var reads sync.WaitGroup

@@ -16,15 +16,14 @@ type ahead struct {
 }
 
 // add also forgets what the progress has reached, and what is of an earlier era.
-func (h *ahead) add(block Block, through uint64) {
+func (h *ahead) add(era chain.Era, height, through uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if era := block.Certificate().Era; era > h.era {
+	if era > h.era {
 		h.era, h.heights = era, nil
 	} else if era < h.era {
 		return
 	}
-	height := block.Header().Height
 	h.heights = h.heights.with(Range{height, height}).without(Range{0, through})
 }
 
@@ -76,7 +75,9 @@ func (a *Archive) findAhead(ctx context.Context) error {
 			return err
 		}
 		for _, block := range s {
-			a.ahead.add(block, through)
+			if era := block.Certificate().Era; era >= a.client.Era() || a.Proves(ctx, block) {
+				a.ahead.add(max(era, a.client.Era()), block.Header().Height, through)
+			}
 		}
 		next = segmentOf(from).To + 1
 	}

@@ -102,7 +102,16 @@ func (a *Archive) standing() progress {
 	p := a.snapshot()
 	if p.Era < a.client.Era() {
 		orders := a.client.Genesis().Orders()
-		p.Through = uint64(sort.Search(int(p.Through), func(i int) bool { return orders.Fate(p.Era, uint64(i)+1) == chain.GivenUp }))
+		isGivenUp := func(i int) bool {
+			era, height := p.Era, uint64(i)+1
+			for _, o := range slices.Backward(orders) { // An era that has been given up altogether began with kept blocks.
+				if o.Era == era && height <= o.Height {
+					era = o.Branch
+				}
+			}
+			return orders.Fate(era, height) == chain.GivenUp
+		}
+		p.Through = uint64(sort.Search(int(p.Through), isGivenUp))
 		p.Held = p.Held.without(Range{p.Through + 1, everyHeight.To})
 	}
 	return p
@@ -126,9 +135,8 @@ func (a *Archive) Offers(height uint64) bool {
 	return a.failed() == nil && a.snapshot().Held.has(height)
 }
 
-// Confirm is [Archive.Await] for a height that a rollup is about to be told of. If the store does not get it, it is [Archive.Due].
-func (a *Archive) Confirm(ctx context.Context, height uint64) {
-	era := a.client.Era()
+// Confirm is [Archive.Await] for a height of an era that a rollup is about to be told of. If the store does not get it, it is [Archive.Due].
+func (a *Archive) Confirm(ctx context.Context, era chain.Era, height uint64) {
 	a.Await(ctx, height)
 	a.reach.extend(mark{era, height}, !filler{Archive: a}.isHeld(height))
 }

@@ -24,6 +24,7 @@ const (
 
 // Post is a frame that has just been committed.
 type Post struct {
+	Era        chain.Era // the latest that was known before it was sent, since a later one may lack its height
 	Height     uint64
 	Commitment chain.Hash   // of its blob, or of its manifest
 	Blobs      []chain.Blob // its blob, or its pieces
@@ -31,7 +32,7 @@ type Post struct {
 
 // Secure returns nil once the store has a post's blobs and its block, and [ErrUnusable] as soon as the store has failed. The post's height is then [Archive.Due].
 func (a *Archive) Secure(ctx context.Context, p Post) (err error) {
-	defer func(era chain.Era) { a.reach.extend(mark{era, p.Height}, errors.Is(err, ErrUnusable)) }(a.client.Era())
+	defer func() { a.reach.extend(mark{p.Era, p.Height}, errors.Is(err, ErrUnusable)) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan error, 1)
@@ -126,7 +127,7 @@ func (f filler) secureBlock(ctx context.Context, p Post) error {
 	if err := f.written.once(ctx, blocks[0].Hash(), func() error { return f.savePosted(ctx, blocks) }); err != nil {
 		return err
 	}
-	f.ahead.add(blocks[0], f.standing().Through)
+	f.ahead.add(blocks[0].Certificate().Era, p.Height, f.standing().Through)
 	return nil
 }
 
