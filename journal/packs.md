@@ -66,8 +66,7 @@ This one filled 825 and 772, with 0.07 ms a blob. `b8d36700` cannot follow this 
 
 ## What is left
 
-- Expired heights are read back only after an order, for another copy of the store, or when the operator deletes the file. Rot there is otherwise found by a reader.
-- A copy of a bucket that was begun while the proxy ran, and that took the stamp within 10 s of its stop, passes for the same store. [A copy of a folder](bugs/a-copy-of-a-proxys-folder-had-a-hole-that-nothing-reported.md) does not. The window's next check finds what it lacks, if that has not expired.
+- Rot in an expired pack waits for its turn. Each check of the window takes as many older heights, so a lap lasts up to half of the archive's age, and the checks read twice as much.
 - A damaged pack stays beside its repair, unless the repair has the same blobs. A post that is saved while the archive is over 5 s behind may be stored twice.
 - A lost pack costs up to 8 MiB of blobs, where a lost object cost one blob.
 - A post's pack waits in one line with those of a fill.

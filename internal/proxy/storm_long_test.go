@@ -14,7 +14,7 @@ import (
 	"github.com/barge-chain/barge/test/harness/s3"
 )
 
-// This storm has a kill, a rollback, a copy and a long outage.
+// The first storm has kills, rollbacks and copies.
 func TestAStormAtABucketInSeaweedFS(t *testing.T) {
 	server := s3.Start(t)
 	t.Setenv("AWS_ACCESS_KEY_ID", s3.KeyID)

@@ -1131,7 +1131,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13000](needless-retransmissions-moved-sessions-to-bbr.md) | Needless retransmissions moved sessions to BBR for good | fixed |
 | [12982](a-batch-too-large-for-the-links-costs-round-after-round.md) | A batch too large for the links costs round after round | open |
 | [12901](a-restore-dropped-sound-attestations-for-an-older-file.md) | A restore dropped sound attestations for an older file | fixed |
-| [12902](a-late-proxys-stream-waits-for-a-silent-node.md) | A late proxy's stream waits for a silent node | open |
+| [12902](a-late-proxys-stream-waits-for-a-silent-node.md) | A late proxy's stream waits for a silent node | fixed |
 | [12903](a-resumed-stream-skipped-a-readable-record.md) | A resumed stream skipped a readable record | fixed |
 | [12904](a-short-retention-refuses-a-slow-celestia-payload.md) | A short retention refuses a slow Celestia payload | open |
 | [13110](an-idle-chains-first-receipt-had-expired.md) | An idle chain's first receipt had expired | fixed |
@@ -1180,3 +1180,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13257](verify-passed-a-store-without-its-whole-headers.md) | `barge verify` passed a store without a file of whole headers | fixed |
 | [13258](a-first-start-used-an-empty-mount-point.md) | A first start used an empty mount point | fixed |
 | [13259](a-second-descent-showed-an-absurd-rate.md) | A descent that began again showed an absurd rate | fixed |
+| [13300](a-restart-hid-a-post-that-the-store-had-missed.md) | A restart hid a post that the store had missed | fixed |
+| [13301](a-copy-of-a-bucket-passed-for-the-original.md) | A copy of a bucket passed for the original | fixed |
+| [13302](a-progress-from-before-an-order-hid-kept-records.md) | A progress from before an order hid kept records | fixed |

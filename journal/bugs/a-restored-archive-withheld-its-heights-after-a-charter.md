@@ -3,7 +3,7 @@
 - **Bug:** 7622
 - **State:** partly fixed
 - **Found by:** a model that tested the proxy, with real processes
-- **Tests:** `TestAnArchiveFromBeforeACharterServesItsHeightsWithEveryNodeDown`, `TestAnArchiveFromBeforeACharterServesItsLastHeightInAStall`, `TestAnArchiveFromBeforeACharterServesItsLastHeightWithEveryNodeDown`, `TestAnArchiveFromLongBeforeACharterServesItsLastHeightWithEveryNodeDown`
+- **Tests:** `TestAnArchiveFromBeforeACharterServesItsHeightsWithEveryNodeDown`, `TestAnArchiveFromBeforeACharterServesItsLastHeightInAStall`, `TestAnArchiveFromBeforeACharterServesItsLastHeightWithEveryNodeDown`, `TestAnArchiveFromLongBeforeACharterServesItsLastHeightWithEveryNodeDown`, `TestAnUntaggedArchiveFromBeforeACharterServesItsLastHeightWithEveryNodeDown`
 
 **How it showed.** A proxy's archive was restored from before a charter that its checkpoint knew. Without a quorum it served no Celestia height and no attested Nitro batch, although two nodes were up.
 
@@ -11,10 +11,10 @@
 
 **Fix.** A second file beside the checkpoint names one stored block of every 64. A path may begin at one of those, and may use the headers of a stall, since hashes prove them.
 
-A third file is a ring with a 16-byte tag for each of the last two million blocks, which is 24 days at a block a second.
+A third file has a secret key. The proxy stores a 16-byte tag under that key with each block that it sees on the chain, so a backup of any age proves its own last blocks.
 
-**What remains.** With every node down, up to 63 heights at the end of a backup that is older than the ring are withheld. So is all that was stored before that file was, if it and the backup have no height in common.
+**What remains.** Blocks that an earlier release stored have no tags. With every node down, up to 63 heights at the end of such a backup are withheld, or all of one from 1.0.0. Nothing tells those from blocks that the store has forged with the retired keys, so no fix is safe. Any node that answers proves them.
 
-**Rejected.** To name every block for good would take 500 MB a year. A seal in the archive's progress, made with a local key, fails for a copy of a running proxy, whose progress is newer than its headers. Neither was built.
+**Rejected.** A ring of tags beside the checkpoint was built first. It took 32 MiB for each namespace, and covered only 24 days. To name every block there for good would take 500 MB a year. A seal in the archive's progress fails for a copy of a running proxy, whose progress is newer than its headers.
 
-**Cost.** One byte for each block and namespace beside the checkpoint, up to 32 MiB for each namespace's ring, and one small write for each block.
+**Cost.** One byte for each block and namespace beside the checkpoint, and 21 in the store.
