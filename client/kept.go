@@ -139,8 +139,12 @@ func (c *calendar) locate(b chain.Certified) (_ fate, l *line, from chain.Ancest
 	height := b.Header().Height
 	if l = c.currentLine(); l != nil && height >= l.top() {
 		return givenUp, l, from
-	} else if l = cmp.Or(l, c.orderedLine(height)); l == nil {
+	}
+	ordered := c.orderedLine(height)
+	if l = cmp.Or(l, ordered); l == nil {
 		return unproved, nil, from
+	} else if ordered != nil && ordered.top() < l.top() { // The headers between the two may not be at hand.
+		l.insert(ordered.known[0])
 	}
 	if from = l.nearest(height); from.Height > height {
 		return unproved, l, from

@@ -1,7 +1,10 @@
 package proxy
 
 import (
+	"cmp"
 	"net/http"
+	"path"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -148,5 +151,30 @@ func TestAProgressFromBeforeAnOrderHidesNoLaterBlock(t *testing.T) {
 		p = w.restartAlone(p, checkpoint)
 		time.Sleep(5 * time.Second)
 		p.want(http.StatusOK, `"height":"10"`, p.stale().do("POST", "/celestia/a/every/3s", rpcCall("header.GetByHeight", 10)))
+	})
+}
+
+func TestAGapJustAfterAnOrderHidesNoKeptBlock(t *testing.T) {
+	checkpoint := withACheckpoint(t)
+	run(t, func(w *world) {
+		p := w.start(checkpoint)
+		time.Sleep(40 * time.Second)
+		w.learnOfOrder(p, 43)
+		time.Sleep(40 * time.Second)
+		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+			if height, _ := strconv.Atoi(cmp.Or(r.URL.Query().Get("from"), path.Base(r.URL.Path))); height > 43 && height < 80 || strings.HasSuffix(r.URL.Path, "/headers") {
+				return dead(r, honest)
+			}
+			return honest()
+		}, 0, 1, 2)
+		p = w.start(checkpoint)
+		time.Sleep(10 * time.Second)
+		p = w.restartAlone(p, checkpoint)
+		if r := p.reports()["a"]; len(r.Gaps) != 1 || r.Gaps[0].From != 44 {
+			w.t.Fatalf("the proxy reports %+v", r)
+		}
+		for _, height := range []int{2, 33, 43} {
+			p.want(http.StatusOK, `"result":null`, p.stale().getAll(height))
+		}
 	})
 }

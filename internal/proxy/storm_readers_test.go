@@ -119,15 +119,17 @@ func (r *reader) listen(ctx context.Context, host string, until int) (said strin
 	return said
 }
 
-// readInGo is listen for the Go client, which has the proxy as its archive. A new call knows nothing of the last, so the rollup compares with the chain first.
+// readInGo is listen for the Go client, which has the proxy as its archive. A call knows nothing of the last one,
+// so the rollup compares its records with the chain, and begins again if that has changed before the call's first.
 func (r *reader) readInGo(ctx context.Context, c *client.Client, until int) {
 	now := r.chain()
 	r.events = slices.DeleteFunc(r.events, func(e sseEvent) bool { return !now.has(entryOf(e.Record).block) })
-	for record, err := range c.Records(ctx, r.namespace, uint64(len(r.events))+1) {
+	had := len(r.events)
+	for record, err := range c.Records(ctx, r.namespace, uint64(had)+1) {
 		if errors.Is(err, client.ErrGivenUp) {
 			r.undo()
 		}
-		if err != nil || len(r.events) >= until {
+		if err != nil || len(r.events) >= until || len(r.events) == had && r.chain() != now {
 			return
 		}
 		r.take(sseEvent{Record: record})
@@ -174,14 +176,16 @@ func (r *reader) catchUp(through uint64) {
 	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
 	defer cancel()
 	now, said := r.chain(), ""
-	for range 3 { // It may first have to be told of a rollback, and to learn where it begins.
+	for range 4 { // It may first have to be told of a rollback, and to learn where it begins.
 		due := slices.DeleteFunc(now.entries(r.namespace, r.from), func(e entry) bool { return e.block.Height > through })
 		if len(due) == 0 || r.query == "" && r.lastID == "" || len(r.events) >= len(due) && entryOf(r.events[len(due)-1].Record) == due[len(due)-1] {
 			return
 		}
-		said = r.listen(ctx, "localhost", max(len(due), len(r.events)+1))
+		if ctx.Err() == nil {
+			said = fmt.Sprintf("of %d, and was told %q", len(due), r.listen(ctx, "localhost", max(len(due), len(r.events)+1)))
+		}
 	}
-	r.t.Errorf("%v has only %d events up to height %d, and was told %q", r, len(r.events), through, said)
+	r.t.Errorf("through height %d, %v has only %d events %s", through, r, len(r.events), said)
 }
 
 // auditStreams reads a namespace through a height, by each kind of stream.

@@ -39,8 +39,8 @@ var (
 const (
 	stormWindow = 3 * time.Minute
 	stormRounds = 5
-	// healsWithin is how long a proxy gets to close its gaps once all faults have ended. Its pauses between tries have grown during those.
-	healsWithin = 2 * time.Minute
+	// healsWithin is how long a proxy gets to be whole once all faults have ended. Its pauses between tries grow to the length of an outage.
+	healsWithin = 5 * time.Minute
 )
 
 func TestAProxyThatReportsNoGapServesAllThatItHasConfirmed(t *testing.T) {

@@ -28,6 +28,7 @@ type post struct {
 	first     uint64         // No read of it needs an earlier block,
 	last      chain.Ancestor // or a later one than this.
 	reads     []probe
+	isPeriod  bool          // It is found by a search, which any gap can stop.
 	savedIn   objects.Store // if the proxy's report promised it at once
 }
 
@@ -80,7 +81,7 @@ func (s *storm) startWriters() (stop func()) {
 
 // confirm notes an answer, unless the proxy that gave it had been killed.
 func (s *storm) confirm(by *life, p *post) {
-	if r := by.reports()[p.namespace]; r.Unchecked == 0 && r.promises(p.first, p.last.Height) {
+	if r := by.reports()[p.namespace]; r.Unchecked == 0 && !p.isPeriod && r.promises(p.first, p.last.Height) {
 		p.savedIn = by.store
 	}
 	s.mu.Lock()
@@ -181,8 +182,8 @@ func (s *storm) batch(_ context.Context, random *rand.Rand) {
 				{"POST", path, rpcCall("blob.GetAll", at, [][]byte{namespace}), encoded},
 				{"POST", path, rpcCall("header.GetByHeight", at), fmt.Appendf(nil, `"height":"%d"`, at)},
 			}
-			p.first, height = 1, at // A height has others' payloads too, and a period is found among all blocks.
-			if protocol == 4 {
+			p.first, height = 1, at // A height has others' payloads too.
+			if p.isPeriod = protocol == 4; p.isPeriod {
 				height = uint64(1 + slices.IndexFunc(on.Blocks(), func(b chain.Block) bool { return b.Header().Uptime >= time.Duration(at)*3*time.Second }))
 				if height == 0 || l.watch.stalledFor() > 0 { // In a stall the answer names a period that has yet to end.
 					return
@@ -233,7 +234,9 @@ func (s *storm) audit(kills bool) (served int) {
 		if p.savedIn == l.store && !s.isCopied && len(s.allBranches()) == 1 {
 			return false
 		}
-		return !slices.ContainsFunc([]report{before[p.namespace], after[p.namespace]}, func(r report) bool { return isBinding(r) && r.promises(p.first, p.last.Height) })
+		return !slices.ContainsFunc([]report{before[p.namespace], after[p.namespace]}, func(r report) bool {
+			return isBinding(r) && r.promises(p.first, p.last.Height) && (!p.isPeriod || len(r.Gaps) == 0 && r.Behind == 0)
+		})
 	})
 	var reads sync.WaitGroup
 	turns := make(chan struct{}, 32)
