@@ -62,6 +62,9 @@ const HeaderWaited = "Barge-Waited"
 // HeaderPieces, with the value "true", says that a batch is pieces of a payload.
 const HeaderPieces = "Barge-Pieces"
 
+// HeaderFirstBlob has the SHA-256 of a post's first blob or piece. A node that has no room reads a long post only if that is saved already.
+const HeaderFirstBlob = "Barge-First-Blob"
+
 // Post sends a blob and waits until it is committed.
 func (n Node) Post(ctx context.Context, ns chain.Namespace, data []byte) (chain.Receipt, error) {
 	return decode[chain.Receipt](n.do(ctx, http.MethodPost, namespacePath(ns, "blobs"), rawBytes(), bytes.Clone(data)))
@@ -142,7 +145,9 @@ func (n Node) postForm(ctx context.Context, path string, header http.Header, blo
 		_, _ = part.Write(data)
 	}
 	_ = form.Close()
-	header.Set("Content-Type", form.FormDataContentType())
+	if header.Set("Content-Type", form.FormDataContentType()); len(blobs) > 1 {
+		header.Set(HeaderFirstBlob, chain.Sum(blobs[0]).String())
+	}
 	resp, err := n.do(ctx, http.MethodPost, path, header, body.Bytes())
 	if err != nil {
 		return nil, err

@@ -20,6 +20,7 @@ may be cached for 15 s, since the operator can roll a block back. Nothing else m
 **Optional headers.** Barge-Genesis names the genesis hash that you expect, and a node of another chain answers 400.
 Barge-Waited gives the milliseconds since a post's first try, of which the node credits up to 4 s in a backlog.
 Barge-Pieces: true marks a batch of a payload's pieces, which a follower then uploads to only one validator.
+Barge-First-Blob gives the SHA-256 of a post's first blob or piece. Without it or a signature, the repeat of over 1 MiB can get 429 in a backlog.
 
 **Reads by height.** The operator can give blocks up, and a node that is cut off cannot know. So a route that takes "stale" answers only if a quorum has shown in the last 15 s
 that the node is up to date. The node asks for that when it is read, so the first read after a pause can take a little longer. Otherwise it answers 503, unless the URL has stale=true.

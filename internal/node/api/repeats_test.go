@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,6 +71,20 @@ func TestASavedBlobGetsItsReceiptAgainInABacklogOfLargeBlocks(t *testing.T) {
 		if err != nil {
 			t.Errorf("a post that is saved got 429: %v", err)
 		}
+	}, withManyBlobs, longRetention)
+}
+
+func TestALongBatchGetsItsReceiptsAgainInABacklogOfLargeBlocks(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		post := func(data []byte) (any, error) {
+			return node.PostBatch(t.Context(), "a", slices.Collect(slices.Chunk(data, chain.MaxBlobSize))...)
+		}
+		saved := randomBytes(2 << 20)
+		if err := repeatInABacklog(t, node, post, saved); err != nil {
+			t.Error(err)
+		}
+		wantCode(t, "new blobs behind a saved one", errOf(post(append(saved[:chain.MaxBlobSize], randomBytes(1<<20)...))), client.ErrOverloaded)
 	}, withManyBlobs, longRetention)
 }
 

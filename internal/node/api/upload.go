@@ -26,6 +26,8 @@ type upload struct {
 	noPayload bool
 	// onlyRepeat means that the pool has no room for it, so it is read only to see whether it is saved already.
 	onlyRepeat bool
+	// namesRepeat means that its header names a saved blob as its first. It is set only while the pool has no room.
+	namesRepeat bool
 
 	conn         *connection
 	payer        fair.Client // for its memory
@@ -75,10 +77,11 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 	}
 	// With small blocks a flood has few bytes, so the pool can judge each post.
 	if tip := s.Store.Head().Height; timing.HasLargeBlocks(s.Genesis.CharterInForce()) && !p.isDue {
-		if s.full.refuses(p, tip, int(r.ContentLength)) && !s.mayRepeat(u) {
+		isRefused := s.full.refuses(p, tip, int(r.ContentLength))
+		u.noPayload = s.full.refusesPayload(p, tip)
+		if u.namesRepeat = (isRefused || u.noPayload) && s.namesRepeat(r, p.namespace); isRefused && !s.mayRepeat(u) {
 			return nil, queueFull()
 		}
-		u.noPayload = s.full.refusesPayload(p, tip)
 	}
 	// Each new connection would evict the post that has waited longest, and so none would be saved.
 	if s.limits.connections.IsCrowdedBy(u.conn.caller.client(saving)) {
@@ -103,9 +106,15 @@ func (s *server) mayRepeat(u *upload) bool {
 	return u.readAsRepeat()
 }
 
-// readAsRepeat sets onlyRepeat, unless the body is so long that it would not be read after a refusal either.
+// namesRepeat reports whether a request's header says that it begins with a blob that is saved.
+func (s *server) namesRepeat(r *http.Request, ns chain.Namespace) bool {
+	first, err := chain.ParseHash(r.Header.Get(client.HeaderFirstBlob))
+	return err == nil && s.shares.isRepeat(chain.BlobRef{Namespace: ns, Commitment: first, Mark: chain.Mark{Piece: strings.HasSuffix(r.Pattern, "/pieces")}})
+}
+
+// readAsRepeat sets onlyRepeat, unless the body is so long that it would not be read after a refusal either, and nothing says that it is one.
 func (u *upload) readAsRepeat() bool {
-	u.onlyRepeat = 0 <= u.request.ContentLength && u.request.ContentLength <= keptAliveBytes
+	u.onlyRepeat = 0 <= u.request.ContentLength && u.request.ContentLength <= keptAliveBytes || u.namesRepeat
 	return u.onlyRepeat
 }
 
