@@ -149,3 +149,21 @@ func TestAConfirmedPeriodIsServedAfterAKillWithEveryNodeDead(t *testing.T) {
 		p.want(200, `"data":"AAAB"`, call(p.stale(), "blob.GetAll", submitted.Result, [][]byte{make([]byte, 29)}))
 	})
 }
+
+func TestAGapJustAfterAPeriodDoesNotHideItWithEveryNodeDead(t *testing.T) {
+	run(t, func(w *world) {
+		w.Halt(3 * time.Second) // Uptime and heights then differ, so the search's first guess misses.
+		p := w.start()
+		time.Sleep(27 * time.Second)
+		p.stop()
+		time.Sleep(20 * time.Second)
+		w.fail(withholding(1, 49), 0, 1, 2)
+		p = w.restartAlone(w.start())
+		gaps := p.report().Gaps
+		if time.Sleep(5 * time.Second); len(gaps) != 1 {
+			w.t.Fatalf("the gaps are %v", gaps)
+		}
+		period := (w.Blocks()[gaps[0].From-2].Header().Uptime / (100 * time.Millisecond)) // The last that the block before the gap ends.
+		p.want(200, `"result":null`, p.stale().do("POST", "/celestia/a/every/100ms", rpcCall("blob.GetAll", int(period), [][]byte{make([]byte, 29)})))
+	})
+}

@@ -46,6 +46,17 @@ func TestAPeriodWhoseEndTheStoreMissedCountsAsMissing(t *testing.T) {
 	})
 }
 
+// withholding gives neither some blocks nor any headers, so that a gap stays.
+func withholding(from, to int) fault {
+	return func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
+		height, _ := strconv.Atoi(cmp.Or(r.URL.Query().Get("from"), path.Base(r.URL.Path))) // Other requests have none.
+		if from <= height && height <= to || strings.HasSuffix(r.URL.Path, "/headers") {
+			return dead(r, honest)
+		}
+		return honest()
+	}
+}
+
 // addressed is a bucket.
 type addressed struct {
 	objects.Store
@@ -161,12 +172,7 @@ func TestAGapJustAfterAnOrderHidesNoKeptBlock(t *testing.T) {
 		time.Sleep(40 * time.Second)
 		w.learnOfOrder(p, 43)
 		time.Sleep(40 * time.Second)
-		w.fail(func(r *http.Request, honest func() (*http.Response, error)) (*http.Response, error) {
-			if height, _ := strconv.Atoi(cmp.Or(r.URL.Query().Get("from"), path.Base(r.URL.Path))); height > 43 && height < 80 || strings.HasSuffix(r.URL.Path, "/headers") {
-				return dead(r, honest)
-			}
-			return honest()
-		}, 0, 1, 2)
+		w.fail(withholding(44, 79), 0, 1, 2)
 		p = w.start(checkpoint)
 		time.Sleep(10 * time.Second)
 		p = w.restartAlone(p, checkpoint)

@@ -28,7 +28,7 @@ type post struct {
 	first     uint64         // No read of it needs an earlier block,
 	last      chain.Ancestor // or a later one than this.
 	reads     []probe
-	isPeriod  bool          // It is found by a search, which any gap can stop.
+	isPeriod  bool          // It is found by a search, which gaps on both sides can stop.
 	savedIn   objects.Store // if the proxy's report promised it at once
 }
 
@@ -235,7 +235,7 @@ func (s *storm) audit(kills bool) (served int) {
 			return false
 		}
 		return !slices.ContainsFunc([]report{before[p.namespace], after[p.namespace]}, func(r report) bool {
-			return isBinding(r) && r.promises(p.first, p.last.Height) && (!p.isPeriod || len(r.Gaps) == 0 && r.Behind == 0)
+			return isBinding(r) && r.promises(p.first, p.last.Height) && (!p.isPeriod || len(r.Gaps) == 0)
 		})
 	})
 	var reads sync.WaitGroup

@@ -1183,3 +1183,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13300](a-restart-hid-a-post-that-the-store-had-missed.md) | A restart hid a post that the store had missed | fixed |
 | [13301](a-copy-of-a-bucket-passed-for-the-original.md) | A copy of a bucket passed for the original | fixed |
 | [13302](a-progress-from-before-an-order-hid-kept-records.md) | A progress from before an order hid kept records | fixed |
+| [13303](a-gap-after-a-period-hid-it.md) | A gap after a Celestia period hid it | fixed |

@@ -145,14 +145,23 @@ func (p periods) closed(height uint64) (last chain.Anchor, later *chain.Header, 
 
 // lastOf returns the last block before a height's end, or else the genesis. It takes some block from after that end.
 //
-// It steps from a guess at doubling distances, and then bisects. A header that the host lacks is taken for
-// an early one, as from before its archive. That is safe, since the answer needs the two on either side of the end.
+// A header that the host lacks is first taken for an early one, as from before its archive. A proxy without nodes may also have a gap after the end.
+// Either guess is safe, since the answer needs the two headers on either side of the end.
 func (p periods) lastOf(height uint64, later *chain.Header) (chain.Anchor, error) {
+	last, err := p.search(height, later, false)
+	if err != nil && p.Host.Distant && p.Host.StalledFor() > 0 {
+		return p.search(height, later, true)
+	}
+	return last, err
+}
+
+// search steps from a guess at doubling distances, and then bisects.
+func (p periods) search(height uint64, later *chain.Header, lacksLate bool) (chain.Anchor, error) {
 	last, end := p.Host.Genesis.Anchor(), time.Duration(height)*p.length
 	if height == 0 {
 		return last, nil
 	}
-	var failure error
+	var lacksLast, lacksLater error
 	for at, step := p.marks.guess(end, later), int64(1); last.Height+1 < later.Height; step = min(2*step, int64(later.Height)) {
 		if at <= int64(last.Height) || at >= int64(later.Height) {
 			at = int64(last.Height+later.Height) / 2
@@ -160,15 +169,17 @@ func (p periods) lastOf(height uint64, later *chain.Header) (chain.Anchor, error
 		switch block, err := p.Host.Outline(p.R.Context(), p.namespace, uint64(at)); {
 		case p.R.Context().Err() != nil:
 			return last, reply.Refuse(client.ErrUnavailable, "The blocks of that height were not found in time. Ask again.")
+		case err != nil && lacksLate:
+			later, lacksLater, at = &chain.Header{Height: uint64(at)}, err, at-step
 		case err != nil:
-			last, failure, at = chain.Anchor{Height: uint64(at)}, err, at+step
+			last, lacksLast, at = chain.Anchor{Height: uint64(at)}, err, at+step
 		case block.Header().Uptime < end:
-			last, failure, at = block.Header().Anchor(), nil, at+step
+			last, lacksLast, at = block.Header().Anchor(), nil, at+step
 		default:
-			later, at = block.Header(), at-step
+			later, lacksLater, at = block.Header(), nil, at-step
 		}
 	}
-	if failure != nil {
+	if failure := cmp.Or(lacksLast, lacksLater); failure != nil {
 		return last, p.Host.Failure(failure)
 	} else if last.Height > 0 && later.Parent != last.Hash {
 		return last, errOtherBranch
