@@ -14,6 +14,6 @@
 **What remains.** If the liar keeps lying, or dies before it takes the lie back, those reads stop until the proxy gets a testimony or most of its nodes show no order. A restart of the proxy without that node ends the doubt.
 
 **Why the rest has no fix.** Take a proxy whose other nodes are down, and whose last node shows an unsigned order and then dies. In one history that node has lied. In the other it is honest, the operator has installed the order at the validators, and the chain goes on out of the proxy's reach. The proxy sees the same in both, since an unsigned order needs no key.
-To serve in the first is to serve given-up batches in the second, which was bug 7110. A time limit on the doubt only delays that wrong answer. So the proxy waits.
+To serve in the first is to serve given-up batches in the second, which was bug 7110. A time limit on the doubt only delays that wrong answer. So the proxy waits. A setting to heed only signed orders would be that same wrong answer for whoever chose it, so it was not built.
 
 **Cost.** If the only node that has shown a true order loses it, the client is like one that has never heard of that order.

@@ -13,4 +13,6 @@
 
 **Cost.** One more lookup for each payload.
 
-**What is left.** The Go client cuts a payload itself, and sends the new manifest before it knows that the pieces are repeats. A node could refuse that manifest, but then a stranger in the commons could make any post of a 1.0.0 client fail. Refusing it only if the older one is in a block of version 0 would be safe, and is untried.
+**What is left.** The Go client cuts a payload itself, and sends the new manifest before it knows that the pieces are repeats. A node could refuse that manifest, but then a stranger in the commons could make any post of a 1.0.0 client fail. Refusing it only if the older one is in a block of version 0 would be safe from strangers, and was not built.
+
+**Why it stays.** No released client can follow such a refusal, so its post would fail for up to an hour where it is now saved twice. A client could instead hold its manifest back until the pieces' receipts show their blocks' version. That would cost every payload a block, on every chain from before 1.0.0, for the sake of one retry in the hour after one old upgrade.

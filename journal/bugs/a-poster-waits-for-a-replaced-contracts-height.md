@@ -9,4 +9,4 @@
 
 **Cause.** `daprovider_store` does not name the batch's number.
 
-**Why it has no fix.** The host gets the same call for the last batch of the old contract, which would be skipped. It refuses both, since a wait is better than a loss.
+**Why it has no fix.** The host gets the same call for the last batch of the old contract, which would be skipped. It refuses both, since a wait is better than a loss. A URL could say that a scope is finished. That was not built: if it were said one batch early, the old contract would skip that batch for good, and the host could not notice.

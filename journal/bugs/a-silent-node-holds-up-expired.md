@@ -23,4 +23,4 @@ A node that the caller has named as an archive, or whose last word was that it k
 
 **Cost.** A read no longer outwaits an archive that is paused, if nobody has named it and the client has not heard that it is one. The caller must ask again, and a `Follow` ends.
 
-**What remains.** C3 says that a frozen node costs a read less than 3 s. It still costs this read its answer: the exit code is 5 and not 4, for as long as that node is frozen.
+**What remains.** C3 says that a frozen node costs a read less than 3 s. It still costs this read its answer: the exit code is 5 and not 4, for as long as that node is frozen. A setting by which the caller states that it lists no archive would leave the default as it is, and would bring the wrong answer back once a node became one. It was not built.

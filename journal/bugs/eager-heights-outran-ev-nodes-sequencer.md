@@ -13,4 +13,4 @@
 
 **Cost.** A Submit waits for the end of its period. A read looks at a few more headers, and at some dozens after a start.
 
-**What is left.** A running rollup cannot change its heights, so it should leave forced inclusion off.
+**What is left.** A running rollup cannot change its heights, so it should leave forced inclusion off. No fix is possible at its URL: its full nodes have derived from those heights, and a block's height says nothing of time. A charter cannot change the pace either. ev-node's forced inclusion has still not been run against either URL.
