@@ -1184,3 +1184,6 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13301](a-copy-of-a-bucket-passed-for-the-original.md) | A copy of a bucket passed for the original | fixed |
 | [13302](a-progress-from-before-an-order-hid-kept-records.md) | A progress from before an order hid kept records | fixed |
 | [13303](a-gap-after-a-period-hid-it.md) | A gap after a Celestia period hid it | fixed |
+| [13200](a-flood-at-many-followers-throttles-them.md) | A flood at many followers throttles them, and holds up posts within their shares | fixed |
+| [13201](a-gateway-that-gives-no-credit-holds-payloads.md) | A gateway that gives no credit holds a follower's payloads | fixed |
+| [13202](lying-proposers-make-honest-ones-pass-a-share-over.md) | Lying proposers make honest ones pass over a post within its share | fixed |

@@ -173,6 +173,7 @@ func (n *node) Clock() chain.Time                       { return chain.TimeOf(n.
 func (n *node) CanSend(wire.Kind, chain.PublicKey) bool { return true }
 func (n *node) SyncRoomAt() time.Time                   { return time.Time{} }
 func (*node) HasLowDisk() bool                          { return false }
+func (*node) Prepay(chain.PublicKey) wire.Credit        { return budget.Unlimited }
 func (n *node) IsThrottled(chain.PublicKey) bool        { return false }
 func (n *node) Silence(chain.PublicKey) time.Duration   { return 0 }
 func (n *node) Dial(c wire.Contact)                     { n.dials[c.Key] = true }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/budget"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/replica"
@@ -349,6 +350,7 @@ func (n *machine) Notify(e replica.Event)                { n.events = append(n.e
 func (*machine) CanSend(wire.Kind, chain.PublicKey) bool { return true }
 func (*machine) SyncRoomAt() (at time.Time)              { return at }
 func (*machine) HasLowDisk() bool                        { return false }
+func (*machine) Prepay(chain.PublicKey) wire.Credit      { return budget.Unlimited }
 func (*machine) IsThrottled(chain.PublicKey) bool        { return false }
 func (*machine) Silence(chain.PublicKey) time.Duration   { return 0 }
 func (*machine) Dial(wire.Contact)                       {}

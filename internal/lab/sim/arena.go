@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/net/budget"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
@@ -366,6 +367,9 @@ func (s *seat) CanSend(wire.Kind, chain.PublicKey) bool { return true }
 func (s *seat) SyncRoomAt() time.Time                   { return s.Now().Add(s.syncRoom - s.arena.now) }
 
 func (*seat) HasLowDisk() bool { return false }
+
+// Prepay sets no limit, since an arena has no budgets.
+func (*seat) Prepay(chain.PublicKey) wire.Credit { return budget.Unlimited }
 
 // IsThrottled is true only of liars. See [Arena.Throttle].
 func (s *seat) IsThrottled(key chain.PublicKey) bool {

@@ -3,6 +3,7 @@ package sim
 import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/budget"
+	"github.com/barge-chain/barge/internal/net/wire"
 )
 
 // The limits of package p2p's inbox.
@@ -98,6 +99,14 @@ func (p *process) IsThrottled(key chain.PublicKey) bool {
 	return p.loop != nil && p.loop.budgets.IsThrottled(p.Now(), key)
 }
 
+// Prepay is free there too.
+func (p *process) Prepay(key chain.PublicKey) wire.Credit {
+	if p.loop == nil {
+		return budget.Unlimited
+	}
+	return p.loop.budgets.Prepay(p.Now(), key)
+}
+
 // read takes a frame that has arrived at a limited machine. It stays in the socket until its sender has paid for it.
 func (s *socket) read(f *frame) {
 	s.unreadBytes += f.size
@@ -117,6 +126,9 @@ func (s *socket) readOn(charged bool) {
 		if wait := budgets.Wait(p.Now(), key); wait > 0 {
 			if from.liar == nil {
 				p.world.note("honest peer over its budget", "%s waits %v with a %s from %s", p.node, wait, f.kind, from)
+				if budgets.IsThrottled(p.Now(), key) && !p.world.isOver() {
+					p.world.fail("%s throttles %s, which is honest, at a %s", p.node, from, f.kind)
+				}
 			}
 			p.world.after(wait, func() { s.readOn(true) })
 			return

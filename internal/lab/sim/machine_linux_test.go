@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/net/budget"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
@@ -182,6 +183,7 @@ func (m *machine) Dial(wire.Contact)                       {} // All are connect
 func (m *machine) CanSend(wire.Kind, chain.PublicKey) bool { return true }
 func (m *machine) SyncRoomAt() (at time.Time)              { return at }
 func (*machine) HasLowDisk() bool                          { return false }
+func (*machine) Prepay(chain.PublicKey) wire.Credit        { return budget.Unlimited }
 func (m *machine) IsThrottled(chain.PublicKey) bool        { return false }
 func (m *machine) Silence(chain.PublicKey) time.Duration   { return 0 }
 func (m *machine) Hangup(chain.PublicKey)                  { panic("a validator hung up on another") }

@@ -85,10 +85,6 @@ func (a *allowance) earn(t offerTerms, rounds uint64) {
 	a.rounds = rounds
 }
 
-func (a *allowance) isBelow(most amount) bool {
-	return a.spent[cpu] < most[cpu] && a.spent[link] < most[link]
-}
-
 // offering is the receiver's side of an allowance.
 type offering struct {
 	allowance
@@ -98,7 +94,7 @@ type offering struct {
 
 // cover takes the whole price of a frame if anything is left, as its sender does, and reports whether it has.
 func (o *offering) cover(t offerTerms, size int) bool {
-	if o.size, o.isCovered = size, o.isBelow(t.capacity); o.isCovered {
+	if o.size, o.isCovered = size, o.spent.isBelow(t.capacity); o.isCovered {
 		o.spent = o.spent.plus(priceOf(wire.KindOffer, size))
 	}
 	return o.isCovered
@@ -132,11 +128,11 @@ func (o *Offers) Sent(proposer int, m *wire.Offer) {
 }
 
 // Allows reports whether a proposer may be sent another offer.
-func (o *Offers) Allows(proposer int) bool { return o.of(proposer).isBelow(o.terms.capacity) }
+func (o *Offers) Allows(proposer int) bool { return o.of(proposer).spent.isBelow(o.terms.capacity) }
 
 // HasSpare reports whether a turn's worth is left. That is kept for the posts which a proposer is about to need.
 func (o *Offers) HasSpare(proposer int) bool {
-	return o.of(proposer).isBelow(o.terms.capacity.times(1 - 1.0/savedTurns))
+	return o.of(proposer).spent.isBelow(o.terms.capacity.times(1 - 1.0/savedTurns))
 }
 
 func (o *Offers) of(proposer int) *allowance {

@@ -41,6 +41,12 @@ func (n *Network) IsThrottled(key chain.PublicKey) (is bool) {
 	return is
 }
 
+// Prepay pays for a peer's next posts. See [budget.Budgets.Prepay].
+func (n *Network) Prepay(key chain.PublicKey) (credit wire.Credit) {
+	n.budgets.use(func(all *budget.Budgets, now time.Time) { credit = all.Prepay(now, key) })
+	return credit
+}
+
 func (b *budgets) beginSession(key chain.PublicKey) (ok bool) {
 	b.use(func(all *budget.Budgets, now time.Time) { ok = all.BeginSession(now, key) })
 	return ok

@@ -242,9 +242,8 @@ func TestALongBacklogIsSortedLessOftenThanPostsCome(t *testing.T) {
 		n.Must(n.post("a", n.newBlobs(1)...).err)
 		n.Wait(time.Millisecond)
 		n.offerer.Offer()
-		forwarder.Forward()
 		offered, _ := blobstest.Take[*wire.Offer](n.Node)
-		forwarded, _ := blobstest.Take[*wire.Post](n.Node)
+		forwarded := n.forwardOnCredit(forwarder)
 		offers, forwards = offers+min(1, len(offered)), forwards+min(1, len(forwarded))
 		if wait := n.Env.NextWake().Sub(n.Env.Now()); offered == nil && wait > 20*time.Millisecond {
 			t.Fatalf("a new post waits for %v", wait)

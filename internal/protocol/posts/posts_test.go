@@ -310,8 +310,7 @@ func TestALateFollowerHandsOverABlocksWorthMoreForEachThatItLacks(t *testing.T) 
 	for _, c := range []struct{ lag, blocks int }{{0, 4}, {2, 2}, {1, 0}} {
 		s.lag = c.lag
 		n.Wait(timing.IdleTick)
-		f.Forward()
-		if handed, _ := blobstest.Take[*wire.Post](n.Node); len(handed) != c.blocks*net.MaxBlobs {
+		if handed := n.forwardOnCredit(f); len(handed) != c.blocks*net.MaxBlobs {
 			t.Errorf("%d blocks behind, it has handed over %d posts more", c.lag, len(handed))
 		}
 	}

@@ -10,11 +10,9 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/net/budget"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
 	"github.com/barge-chain/barge/internal/protocol/peers"
-	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
@@ -468,38 +466,6 @@ func TestAWorkerChecksWhatFollowersHandOver(t *testing.T) {
 	if n.Host.FinishBackground(); n.Blobs() != 4 || !slices.Equal(n.Host.Banned, []chain.PublicKey{{3}}) {
 		t.Errorf("it has %d blobs, and bans %v", n.Blobs(), n.Host.Banned)
 	}
-}
-
-// Its one gateway reads nothing at first. Then it answers, and claims to have read more than it was sent.
-func TestAFollowerSendsAGatewayLittleMoreThanItHasRead(t *testing.T) {
-	narrow := chaintest.New(4, func(p *chain.Params) { p.MaxBlobs, p.BlockBytes = 256, 768<<10 })
-	n, gateway := newNodeOf(t, narrow, 0, oneRegion), newNodeOf(t, narrow, 1, oneRegion)
-	f, prompt := posts.NewForwarder(n.Intake, &gateways{keys: []chain.PublicKey{narrow.Validators[1].Key}}), budget.PromptPosts(narrow.Charter)
-	for _, blob := range n.newBlobs(100) {
-		n.post("a", blob)
-	}
-	forward := func(after time.Duration, least, most int) []*wire.Post {
-		t.Helper()
-		n.Wait(after)
-		f.Forward()
-		sent, _ := blobstest.Take[*wire.Post](n.Node)
-		if len(sent) < least || len(sent) > most {
-			t.Fatalf("it sends %d posts, want %d to %d", len(sent), least, most)
-		}
-		return sent
-	}
-	sent := forward(0, prompt, prompt)
-	forward(500*ms, 0, 0)
-	for _, m := range append(sent, forward(time.Second, 1, 1)...) {
-		gateway.Must(gateway.OnPost(gateway.Validators.Get(0), m))
-	}
-	answers, _ := blobstest.Take[*wire.Refusal](gateway.Node)
-	for _, m := range answers {
-		f.OnRefusal(n.Validators.Get(1), m)
-	}
-	forward(100*ms, prompt+1, 2*prompt)
-	f.OnRefusal(n.Validators.Get(1), &wire.Refusal{Read: 100})
-	forward(100*ms, 0, 0)
 }
 
 func idOf(post chain.SignedPost) chain.Hash { return order.ID(post.Author, post.Refs) }

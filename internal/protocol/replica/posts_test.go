@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/budget"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -26,6 +27,7 @@ func (deafHost) Dial(wire.Contact)                       {}
 func (deafHost) CanSend(wire.Kind, chain.PublicKey) bool { return true }
 func (deafHost) SyncRoomAt() (at time.Time)              { return at }
 func (deafHost) HasLowDisk() bool                        { return false }
+func (deafHost) Prepay(chain.PublicKey) wire.Credit      { return budget.Unlimited }
 func (deafHost) IsThrottled(chain.PublicKey) bool        { return false }
 func (deafHost) Silence(chain.PublicKey) time.Duration   { return 0 }
 func (deafHost) Hangup(chain.PublicKey)                  {}

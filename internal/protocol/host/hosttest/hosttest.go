@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/budget"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -27,6 +28,7 @@ type Host struct {
 	Sent      map[chain.PublicKey][]wire.Message
 	Banned    []chain.PublicKey
 	Throttled map[chain.PublicKey]bool // is for the test to set
+	Budgets   *budget.Budgets
 	Full      map[chain.PublicKey]bool // likewise: the peers whose queues have no room
 	Events    []host.Event
 	Work      []func() (then func()) // for the background
@@ -65,6 +67,14 @@ func (h *Host) Send(m wire.Message, to ...chain.PublicKey) {
 
 // CanSend looks in Full.
 func (h *Host) CanSend(_ wire.Kind, to chain.PublicKey) bool { return !h.Full[to] }
+
+// Prepay asks Budgets, if a test has set it.
+func (h *Host) Prepay(key chain.PublicKey) wire.Credit {
+	if h.Budgets == nil {
+		return budget.Unlimited
+	}
+	return h.Budgets.Prepay(h.Now(), key)
+}
 
 // IsThrottled looks in Throttled.
 func (h *Host) IsThrottled(key chain.PublicKey) bool { return h.Throttled[key] }

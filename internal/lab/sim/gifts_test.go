@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// The follower's one near gateway passes every post on. It never gives credit, or only a little every 0.4 s. See bug 13201.
+func TestAGatewayThatWithholdsCreditHoldsUpNoPayload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	for _, answersLate := range []bool{false, true} {
+		s := onAWideChain(1, 4, 1)
+		s.pace, s.blockBytes, s.bandwidth, s.liars[0] = chain.Steady, 4<<20, 125_000_000, []string{}
+		s.retention = 10 * time.Minute
+		stage(t, s, func(w *world) {
+			c, follower, withheld := w.clients, w.nodes[4], 0
+			c.quiet = true
+			for _, n := range w.nodes {
+				n.contact.Region = n.String()
+			}
+			follower.contact.Region = w.nodes[0].contact.Region
+			follower.contacts = w.contactsOf(follower)
+			w.nodes[0].liar.script = func(l *liar, m wire.Message) wire.Message {
+				answer, ok := m.(*wire.Refusal)
+				if !ok || answer.Question == 0 {
+					return m
+				}
+				if withheld++; answersLate {
+					w.after(400*time.Millisecond, func() {
+						l.send(follower, &wire.Refusal{Question: answer.Question, Credit: wire.Credit{Work: 1, Bytes: 1}})
+					})
+				}
+				return nil
+			}
+			w.run(5 * time.Second)
+			began := w.now
+			var pieces []*post
+			for range 16 {
+				pieces = append(pieces, &post{namespace: "large", blobs: c.randomBlobs(4, chain.MaxBlobSize), pieces: true})
+				c.sendTo(follower, pieces[len(pieces)-1])
+			}
+			w.until("the pieces are saved", func() bool { return unsaved(pieces) == 0 })
+			if within(t, "the wait of two blocks' worth", w.now-began, 0, healthyWait+4*w.interval); withheld == 0 {
+				t.Error("the liar was never asked for credit")
+			}
+		})
+	}
+}
+
+// Pieces flood the chain, and two of seven validators take no offer of a rollup's posts. See bug 13202.
+func TestProposersThatLeaveOutARollupMakeNoOtherPassItOver(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	for _, pace := range []chain.Pace{chain.Eager, chain.Steady} {
+		t.Run(string(pace), func(t *testing.T) {
+			t.Parallel()
+			const length = 30 * time.Second
+			s := onAWideChain(2, 7, 2)
+			s.latency = 20 * time.Millisecond
+			s.pace, s.blockBytes, s.bandwidth, s.retention, s.sharesDisks = pace, 4<<20, 125_000_000, 10*time.Minute, true
+			s.registered = []chain.Registration{{Name: modestNamespace, Writers: []chain.PublicKey{modestWriter.Public()}, Share: 4 * chain.BlobPerSecond}}
+			s.liars[0], s.liars[3] = []string{}, []string{}
+			stage(t, s, func(w *world) {
+				c := w.clients
+				c.quiet = true
+				for _, l := range w.plot.liars {
+					l.hears = withoutOffersOf(modestNamespace)
+				}
+				w.run(5 * time.Second)
+				until := w.now + length
+				var flood func(entry *node)
+				flood = func(entry *node) {
+					if w.now < until {
+						c.sendTo(entry, &post{namespace: "large", blobs: c.randomBlobs(4, chain.MaxBlobSize), pieces: true, then: func(*process, chain.Receipt) { flood(entry) }})
+					}
+				}
+				for i := range 96 {
+					flood(w.nodes[[]int{7, 7, 1, 8, 6}[i%5]])
+				}
+				w.run(5 * time.Second)
+				r := newRollup(newCrowd(w, until-w.now), modestWriter, modestNamespace)
+				r.size = chain.MaxBlobSize
+				began := w.now
+				r.postSteadily(time.Second/2, func(post int) *node { return w.nodes[[]int{7, 7, 8, 1}[post%4]] })
+				w.run(until - w.now + 5*time.Second)
+				r.promised(began).check(t)
+			})
+		})
+	}
+}
+
+// withoutOffersOf has a liar hear no offer of a namespace's posts.
+func withoutOffersOf(ns chain.Namespace) func(wire.Message) wire.Message {
+	return func(m wire.Message) wire.Message {
+		offer, ok := m.(*wire.Offer)
+		if !ok {
+			return m
+		}
+		rest := *offer
+		rest.Posts = slices.DeleteFunc(slices.Clone(offer.Posts), func(p wire.Offered) bool { return p.Signed.Refs[0].Namespace == ns })
+		return &rest
+	}
+}
