@@ -1126,7 +1126,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13020](an-order-cannot-replace-destroyed-validators.md) | An order cannot replace validators whose keys are destroyed | open |
 | [13060](a-follower-behind-a-slow-one-stopped-asking-for-commits.md) | A follower behind a slow one stopped asking for commits | fixed |
 | [12980](after-an-outage-followers-left-their-near-gateways.md) | After an outage followers left their near gateways | fixed |
-| [12981](a-follower-cannot-learn-that-very-slow-validators-wait.md) | A follower cannot learn that very slow validators wait | open |
+| [12981](a-follower-cannot-learn-that-very-slow-validators-wait.md) | A follower cannot learn that very slow validators wait | fixed |
 | [13061](repeated-commits-filled-a-slow-link.md) | Repeated commits filled a slow link, and no follower caught up | fixed |
 | [13000](needless-retransmissions-moved-sessions-to-bbr.md) | Needless retransmissions moved sessions to BBR for good | fixed |
 | [12982](a-batch-too-large-for-the-links-costs-round-after-round.md) | A batch too large for the links costs round after round | open |

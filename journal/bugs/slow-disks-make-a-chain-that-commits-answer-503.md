@@ -15,4 +15,4 @@
 
 **Wrong guess.** That the measured slowness was enough. It is known only after the first slow pass of the loop, and 9 to 12 posts of 90 still got 503.
 
-**Not covered.** The node does not see the fsyncs of a remote signer. Two signatures of 2 s in one pass still count as a loop that is stuck. With disks twice as slow again, followers [still answer 503](a-follower-cannot-learn-that-very-slow-validators-wait.md).
+**Not covered.** The node does not see the fsyncs of a remote signer. Two signatures of 2 s in one pass still count as a loop that is stuck. With disks twice as slow again, followers [still answered 503](a-follower-cannot-learn-that-very-slow-validators-wait.md).

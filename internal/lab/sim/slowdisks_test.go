@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 // See bug 8301. An fsync takes so many milliseconds at each validator, or it is dead. The simulator writes the two copies of the signing record one after the other.
@@ -60,9 +59,9 @@ func TestAChainThatCommitsOnSlowDisksSendsNoClientAway(t *testing.T) {
 			for _, n := range w.validators() {
 				n.syncTime = 2 * time.Second
 			}
-			from, entries, report := w.witness.height, w.validators(), t.Errorf
+			from, entries := w.witness.height, w.validators()
 			if !atValidators {
-				entries, report = w.nodes[4:], known.Sometimes(t, 12981, "sent away").Errorf
+				entries = w.nodes[4:]
 			}
 			w.postSteadily(1, 150, entries)
 			w.run(150 * time.Second)
@@ -70,7 +69,7 @@ func TestAChainThatCommitsOnSlowDisksSendsNoClientAway(t *testing.T) {
 				t.Errorf("%d blocks came in 150 s, which is not the case to test", blocks)
 			}
 			if sent := w.coverage["post sent away in a stall"]; sent > 0 {
-				report("%d clients were sent away", sent)
+				t.Errorf("%d clients were sent away", sent)
 			}
 		})
 	}

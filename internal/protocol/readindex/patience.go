@@ -30,8 +30,9 @@ func (in *Requester) patienceOf(q *readIndexRequest, heads []wire.Head) time.Tim
 	var patient, waiting chain.Set
 	var left time.Duration
 	charter := in.env.Charter
+	tip, _, _ := in.node.Patience() // It may have moved since the request began.
 	for _, h := range slices.SortedFunc(slices.Values(heads), func(a, b wire.Head) int { return cmp.Compare(b.Patience, a.Patience) }) {
-		if h.Tip != q.tip {
+		if h.Tip != tip {
 			continue
 		}
 		if patient.Add(h.Signer); charter.IncludesHonest(charter.Power(patient)) {
@@ -45,6 +46,17 @@ func (in *Requester) patienceOf(q *readIndexRequest, heads []wire.Head) time.Tim
 		left = max(left, timing.NextAnswer)
 	}
 	return q.began.Add(left)
+}
+
+// notePatienceOfParts counts the heads of all parts together, since patience needs no quorum.
+func (in *Requester) notePatienceOfParts(q *readIndexRequest) {
+	var heads []wire.Head
+	for _, part := range q.parts.held {
+		heads = append(heads, part.Heads...)
+	}
+	if until := in.patienceOf(q, heads); q.asksPatience && until.After(in.patientUntil) {
+		in.patientUntil = until
+	}
 }
 
 // passOnAll gives those whom a read-index request is for all its heads, if the height is long. The first quorum to answer may

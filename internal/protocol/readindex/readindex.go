@@ -191,6 +191,7 @@ func (in *Requester) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 		if !strikeOff(&q.parts.from, p.Key) {
 			return nil
 		}
+		defer in.notePatienceOfParts(q)
 		return q.parts.take(charter, m)
 	}
 	if !strikeOff(&q.proxies, p.Key) {
@@ -281,6 +282,9 @@ func (in *Requester) begin() {
 
 // longestWait returns that of the clients and peers whom the next read-index request is for.
 func (in *Requester) longestWait() (waits time.Duration) {
+	if in.asksPatience {
+		waits = timing.TestimonyPatience
+	}
 	for _, c := range in.clients {
 		waits = max(waits, c.waits)
 	}

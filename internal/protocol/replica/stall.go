@@ -50,7 +50,7 @@ func (w *stallWatch) tend() {
 	if r.follower != nil && w.isDisputed() {
 		w.reason = ""
 	}
-	r.requester.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.givesUpAt().Add(-2*timing.NextAnswer))) // That leaves time to ask the upstream too.
+	r.requester.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.asksPatienceAt()))
 	if w.reason == "" && r.env.DueOrWake(w.givesUpAt()) {
 		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", w.longestHeight().Truncate(time.Second))
 	}
@@ -114,6 +114,16 @@ func (w *stallWatch) givesUpAt() time.Time {
 	return later(began.Add(w.longestHeight()), r.requester.PatientUntil())
 }
 
+// asksPatienceAt returns when a follower begins to ask whether the validators still wait. That leaves time to ask the upstream too.
+// One that has posts asks as soon as it is stale, since validators with very slow disks take three slow passes of their loops to answer.
+func (w *stallWatch) asksPatienceAt() time.Time {
+	lead, interval := 2*timing.NextAnswer, w.r.env.Charter.BlockInterval.Duration
+	if w.r.intake.Blobs() > 0 {
+		lead = timing.LongestHeight(interval) - timing.StaleAfter(interval)
+	}
+	return w.givesUpAt().Add(-lead)
+}
+
 func (w *stallWatch) longestHeight() time.Duration {
 	return timing.LongestHeight(w.r.env.Charter.BlockInterval.Duration) + w.forDisk()
 }
@@ -123,7 +133,7 @@ func (w *stallWatch) forDisk() time.Duration {
 	if w.r.validator == nil {
 		return 0
 	}
-	return w.r.env.Disk.Stretch(time.Second) - time.Second
+	return time.Duration((w.r.env.Disk.Feared() - 1) * float64(time.Second))
 }
 
 // patience returns how much longer this validator will let its clients wait because a round has failed, or its disk is slow.

@@ -37,8 +37,13 @@ func (d *Disk) ObserveVote(took time.Duration) { d.votes.add(took) }
 func (d *Disk) ObserveCommit(took time.Duration) { d.commits.add(took / writesPerCommit) }
 
 // Factor returns by how much the disk stretches every wait. It is 1 while the writes fit into the usual [Delay].
-func (d *Disk) Factor() float64 {
-	return max(1, writesPerDelay*float64(max(d.votes.median(), d.commits.median()))/float64(Delay(0)))
+func (d *Disk) Factor() float64 { return factorOf(max(d.votes.median(), d.commits.median())) }
+
+// Feared is [Disk.Factor], unless the latest write was slower. With very slow disks the second write ends too late to tell anybody.
+func (d *Disk) Feared() float64 { return max(d.Factor(), factorOf(max(d.votes[0], d.commits[0]))) }
+
+func factorOf(write time.Duration) float64 {
+	return max(1, writesPerDelay*float64(write)/float64(Delay(0)))
 }
 
 // Signing returns how long the next signature will take to be recorded, or zero if the disk is fast.
