@@ -1129,7 +1129,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [12981](a-follower-cannot-learn-that-very-slow-validators-wait.md) | A follower cannot learn that very slow validators wait | fixed |
 | [13061](repeated-commits-filled-a-slow-link.md) | Repeated commits filled a slow link, and no follower caught up | fixed |
 | [13000](needless-retransmissions-moved-sessions-to-bbr.md) | Needless retransmissions moved sessions to BBR for good | fixed |
-| [12982](a-batch-too-large-for-the-links-costs-round-after-round.md) | A batch too large for the links costs round after round | open |
+| [12982](a-batch-too-large-for-the-links-costs-round-after-round.md) | A batch too large for the links costs round after round | partly fixed |
 | [12901](a-restore-dropped-sound-attestations-for-an-older-file.md) | A restore dropped sound attestations for an older file | fixed |
 | [12902](a-late-proxys-stream-waits-for-a-silent-node.md) | A late proxy's stream waits for a silent node | fixed |
 | [12903](a-resumed-stream-skipped-a-readable-record.md) | A resumed stream skipped a readable record | fixed |

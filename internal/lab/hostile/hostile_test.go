@@ -180,6 +180,8 @@ func (n *node) Dial(c wire.Contact)                     { n.dials[c.Key] = true 
 
 func (*node) DownlinkLoad() float64 { return 0 }
 
+func (*node) LinkSpeed() int { return 0 }
+
 func (*node) Downloaded() uint64 { return 0 }
 
 func (n *node) Hangup(key chain.PublicKey) {

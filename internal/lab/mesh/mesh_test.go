@@ -358,6 +358,8 @@ func (*machine) Hangup(chain.PublicKey)                  {}
 
 func (*machine) DownlinkLoad() float64 { return 0 }
 
+func (*machine) LinkSpeed() int { return 0 }
+
 func (*machine) Downloaded() uint64 { return 0 }
 
 func passAll(_, _ int, m wire.Message) wire.Message { return m }

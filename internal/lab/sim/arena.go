@@ -382,4 +382,6 @@ func (s *seat) Silence(chain.PublicKey) time.Duration { return 0 }
 
 func (*seat) DownlinkLoad() float64 { return 0 }
 
+func (*seat) LinkSpeed() int { return 0 }
+
 func (*seat) Downloaded() uint64 { return 0 }

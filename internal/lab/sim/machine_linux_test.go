@@ -191,4 +191,6 @@ func (m *machine) Ban(_ chain.PublicKey, why error)        { panic(why) }
 
 func (*machine) DownlinkLoad() float64 { return 0 }
 
+func (*machine) LinkSpeed() int { return 0 }
+
 func (*machine) Downloaded() uint64 { return 0 }

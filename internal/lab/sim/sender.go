@@ -169,6 +169,13 @@ func (p *process) SyncRoomAt() time.Time {
 
 func (p *process) Downloaded() uint64 { return p.link.arrived }
 
+func (p *process) LinkSpeed() int {
+	if p.sender == nil {
+		return 0
+	}
+	return p.sender.outboxes.LinkSpeed()
+}
+
 func (p *process) DownlinkLoad() float64 {
 	if p.sender == nil {
 		return 0

@@ -69,6 +69,14 @@ func (all *Outboxes) DownlinkLoad(received uint64) float64 {
 	return p.downlink.at(p.now(), received, p.gauge.speed())
 }
 
+// LinkSpeed returns how many bytes the uplink carries in a second, by its setting or as measured, or 0 for any number.
+func (all *Outboxes) LinkSpeed() int {
+	p := all.pacer
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.gauge.speed()
+}
+
 // Shed drops what waits in some outboxes until all fit their common bound, and returns those. The sequence has each, and whether its peer is a validator.
 //
 // Followers give way while they hold more than half of it, and validators otherwise, so neither kind can take the other's half.

@@ -37,6 +37,8 @@ func (deafHost) Notify(replica.Event)                    {}
 
 func (deafHost) DownlinkLoad() float64 { return 0 }
 
+func (deafHost) LinkSpeed() int { return 0 }
+
 func (deafHost) Downloaded() uint64 { return 0 }
 
 func TestOnlyANodeThatIsFarBehindRefusesPosts(t *testing.T) {

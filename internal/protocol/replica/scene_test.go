@@ -126,6 +126,8 @@ func (s *scene) Silence(chain.PublicKey) time.Duration {
 
 func (*scene) DownlinkLoad() float64 { return 0 }
 
+func (*scene) LinkSpeed() int { return 0 }
+
 func (*scene) Downloaded() uint64 { return 0 }
 
 func (s *scene) Notify(e replica.Event) { s.events = append(s.events, e) }

@@ -85,6 +85,9 @@ func (*Host) Silence(chain.PublicKey) time.Duration { return 0 }
 // DownlinkLoad returns Load.
 func (h *Host) DownlinkLoad() float64 { return h.Load }
 
+// LinkSpeed sets no limit.
+func (*Host) LinkSpeed() int { return 0 }
+
 // Downloaded returns zero.
 func (*Host) Downloaded() uint64 { return 0 }
 
