@@ -227,7 +227,7 @@ func readBrief(r *reader) *Brief {
 		Landmarks: Landmarks{r.hash(), r.hash()}, Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: r.duration(), Uptime: r.duration(), Pause: r.duration(),
 		Doubt: r.doubt(), Registry: r.succession(), Round: r.round(), Proposer: r.validator(), Echo: r.uint64(),
 		Heard: r.set(), Missed: r.set(), Complaints: r.set(), Slowest: r.set(),
-		Sections: r.hash(), Traces: r.hash(), Rows: readList(r, int(r.uint16()), readRowRef), Skips: append(Set(nil), r.bytes(int(r.uint16()))...),
+		Sections: r.hash(), Traces: r.hash(), Rows: readList(r, int(r.uint16()), readRowRef), Skips: append(Set(nil), r.bytes(min(int(r.uint16()), len(r.rest)+1))...),
 	}
 	if version >= Version3 {
 		b.Tails, b.Outlived, b.Positions, b.ShardRoots = r.hash(), r.uint64(), r.hash(), readList(r, int(r.uint16()), (*reader).hash)

@@ -50,6 +50,8 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [posts-travel-once.md](posts-travel-once.md) | Should a post's bytes stay at its follower until a proposer wants them? |
 | [backlog.md](backlog.md) | Why did a burst tip the chain into a slow state, and why did payloads wait among 120 validators? |
 | [supply-at-the-limit.md](supply-at-the-limit.md) | Why did blocks not fill while a rollup's payloads waited? |
+| [sweep.md](sweep.md) | What does each corner of the charters do under ten times its capacity? |
+| [what-a-caller-can-make-a-node-hold.md](what-a-caller-can-make-a-node-hold.md) | What bounds the memory behind each new message and route? |
 | [twice-the-limit.md](twice-the-limit.md) | What costs the rate under overload, and why is the first run on a machine slow? |
 | [registry.md](registry.md) | Who may write to a namespace, and how does every node agree on that at every height? |
 | [signed-posts.md](signed-posts.md) | Who wrote a post, for how long is it valid, and when is it sent again? |

@@ -15,7 +15,8 @@ const feedBlocks = 32
 // feeds gives all listeners of a namespace one stream from the nodes. So they cost the nodes, and the posts that wait there, no more than one does.
 type feeds struct {
 	mu      sync.Mutex
-	current *feed // nil while nobody listens
+	current *feed     // nil while nobody listens
+	ahead   readAhead // of the blocks before those
 }
 
 // feed is one stream of blocks from the latest on. It waits for no listener.

@@ -7,14 +7,13 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/flow"
 	"github.com/barge-chain/barge/internal/node/reply"
 	"github.com/barge-chain/barge/internal/proxy/archive"
 )
 
 const (
-	// blocksAhead is how many of the archive's blocks a listener has read at once, and storedRun after how many it looks how far the archive is.
-	blocksAhead, storedRun = 32, 4096
+	// storedRun is after how many blocks a listener looks how far the archive is.
+	storedRun = 4096
 	// waitingEvery is how often a listener is told that no block has come.
 	waitingEvery = 5 * time.Second
 )
@@ -44,7 +43,7 @@ func (b backend) follow(ctx context.Context, from uint64, stored func(context.Co
 		}
 		giveStored := func(through uint64) bool {
 			first := from
-			for block, err := range flow.Ahead(int(min(through-first+1, storedRun)), blocksAhead, func(i int) (archive.Block, error) { return stored(ctx, first+uint64(i)) }) {
+			for block, err := range b.feeds[b.namespace].ahead.blocks(int(min(through-first+1, storedRun)), func(i int) (archive.Block, error) { return stored(ctx, first+uint64(i)) }) {
 				if !give(block, err) {
 					return false
 				}

@@ -1187,3 +1187,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13200](a-flood-at-many-followers-throttles-them.md) | A flood at many followers throttles them, and holds up posts within their shares | fixed |
 | [13201](a-gateway-that-gives-no-credit-holds-payloads.md) | A gateway that gives no credit holds a follower's payloads | fixed |
 | [13202](lying-proposers-make-honest-ones-pass-a-share-over.md) | Lying proposers make honest ones pass over a post within its share | fixed |
+| [13203](unread-streams-held-a-proxys-blocks.md) | Unread streams held a proxy's blocks | fixed |
+| [13204](a-late-slice-banned-an-honest-peer.md) | A late slice banned an honest peer | fixed |
+| [13205](a-false-length-in-a-header-allocated-128-kb.md) | A false length in a header allocated 128 kB | fixed |
+| [13206](a-namespace-was-taken-for-a-route.md) | A namespace was taken for a route | fixed |

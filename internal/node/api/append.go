@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"path"
+	"strings"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -19,6 +20,8 @@ import (
 // markOf returns the mark that a post's URL gives its blobs.
 func markOf(r *http.Request) (chain.Mark, error) {
 	switch route, query := path.Base(r.URL.Path), r.URL.Query(); {
+	case !strings.HasPrefix(r.URL.Path, "/v1/"): // A connector's path may end with any namespace.
+		return chain.Mark{}, nil
 	case route == "records", route == "manifests" && (query.Has("epoch") || query.Has("number")):
 		return records.ParsePlace(r)
 	case route == "openings":

@@ -34,6 +34,7 @@ type supplier struct {
 	quickest  time.Duration // and the least, which is about its round trip
 	widened   int           // bytes by which a gateway's window has grown
 	isPrompt  bool          // Its last answer was a slice, and in time.
+	hasLapsed bool          // Some of its requests have been given up.
 	restsTill time.Time     // It is the last resort until then.
 	rests     limit.Backoff
 }
@@ -260,7 +261,7 @@ func (f *fetcher) expire(m *member) {
 		for _, r := range m.requests {
 			m.claims.remove(r.Row, r.Index)
 		}
-		m.isPrompt = false
+		m.isPrompt, m.hasLapsed = false, true
 		m.requests, m.restsTill, m.isUseless = nil, now.Add(m.rests.Next(timing.RoamEvery, timing.ShunFor)), m.ours.From == wire.Neighbour
 	}
 }

@@ -305,6 +305,9 @@ func (s *Swarm) onSlice(m *member, slice *wire.Slice) error {
 		return nil
 	}
 	if asked.Table && slice.Table == nil {
+		if m.hasLapsed { // It may answer a request that was given up, from when the row had its table.
+			return nil
+		}
 		return errors.New("a slice came without the table that was asked for")
 	}
 	r := s.rows[slice.Row]
