@@ -65,7 +65,7 @@ func (sp *Spreader) borrow() {
 func (sp *Spreader) borrowFor(s *spread, d *deal) {
 	delay, isHalf := timing.Delay(0), !d.halfAt.IsZero()
 	hasPassed := func(since time.Time, wait time.Duration) bool {
-		if d.isThin || !sp.env.IsPromptNearby() {
+		if d.isThin || !sp.env.Loans.ArePrompt() {
 			wait = sp.env.Stretch(wait)
 		}
 		return sp.env.DueOrWake(since.Add(wait))
@@ -165,7 +165,7 @@ func (sp *Spreader) takeLent(s *spread, from int, m *wire.Shard) {
 		return
 	}
 	if d.owed--; !d.isThin {
-		sp.env.ObserveLoan(sp.env.Now().Sub(d.lenders[from]))
+		sp.env.Loans.Observe(sp.env.Now().Sub(d.lenders[from]))
 	}
 	coding := d.assembly.Coding
 	sp.checker.do(len(m.Data), func() func() {

@@ -26,11 +26,11 @@ const (
 //
 // Slow disks can keep every height from ending, so the [Disk] counts by itself.
 type Slowness struct {
-	Disk Disk
+	Disk  Disk
+	Loans Loans
 
 	recent   [agreeing]time.Duration // newest first
 	estimate time.Duration
-	nearby   time.Duration // the mean time that neighbours have lately taken to lend a shard, or zero
 }
 
 // Observe takes the time from when a block was due to its commit.
@@ -41,11 +41,8 @@ func (s *Slowness) Observe(took time.Duration) {
 	slices.Sort(sorted[:])
 	least, median, old := sorted[0], sorted[agreeing/2], max(s.estimate, UsualCommit)
 	s.estimate = min(max(old, least), median, old*3/2, MaxSlowness*UsualCommit)
-	s.nearby = min(s.nearby*9/8, UsualCommit) // Old answers must stop counting.
+	s.Loans.mean = min(s.Loans.mean*9/8, UsualCommit) // Old answers must stop counting.
 }
-
-// ObserveLoan takes the time that a neighbour has taken to lend a shard that was late.
-func (s *Slowness) ObserveLoan(took time.Duration) { s.nearby = (cmp.Or(s.nearby, took) + took) / 2 }
 
 // Factor returns the estimate, which is at least 1.
 func (s Slowness) Factor() float64 {
@@ -64,13 +61,19 @@ func (s Slowness) ExpectsPulses() bool {
 func isUnder(took, limit time.Duration) bool { return took > 0 && took < limit }
 
 // IsSevere reports whether the network takes twice as long as usual. It is then better to save work than to save time.
-// That is not so if [Slowness.IsPromptNearby]. Stripes, small rows and loans are just what makes up for lost packets.
-func (s Slowness) IsSevere() bool { return s.Factor() >= 2 && !s.IsPromptNearby() }
-
-// IsPromptNearby reports whether neighbours have lately lent shards at once. Cores and links then have room, and only far connections are slow.
-func (s Slowness) IsPromptNearby() bool { return s.nearby > 0 && s.nearby <= Jitter }
+// That is not so if [Loans.ArePrompt]. Stripes, small rows and loans are just what makes up for lost packets.
+func (s Slowness) IsSevere() bool { return s.Factor() >= 2 && !s.Loans.ArePrompt() }
 
 // Stretch returns how long to wait in place of a duration that suits a network that is not slow.
 func (s Slowness) Stretch(usual time.Duration) time.Duration {
 	return time.Duration(float64(usual) * s.Factor())
 }
+
+// Loans is how long neighbours have lately taken to lend a shard that was late.
+type Loans struct{ mean time.Duration }
+
+// Observe takes the time of one.
+func (l *Loans) Observe(took time.Duration) { l.mean = (cmp.Or(l.mean, took) + took) / 2 }
+
+// ArePrompt reports whether neighbours have lately lent shards at once. Cores and links then have room, and only far connections are slow.
+func (l Loans) ArePrompt() bool { return l.mean > 0 && l.mean <= Jitter }

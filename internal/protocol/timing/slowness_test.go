@@ -57,11 +57,11 @@ func TestASlowNetworkIsNotOverloadedWhileNeighboursLendAtOnce(t *testing.T) {
 	for range 10 {
 		s.Observe(4 * UsualCommit)
 	}
-	if s.ObserveLoan(Jitter / 4); s.IsSevere() {
+	if s.Loans.Observe(Jitter / 4); s.IsSevere() {
 		t.Error("a prompt loan has not counted")
 	}
 	late := s
-	if late.ObserveLoan(2 * Jitter); !late.IsSevere() {
+	if late.Loans.Observe(2 * Jitter); !late.IsSevere() {
 		t.Error("a late loan has not counted")
 	}
 	for range 12 {
