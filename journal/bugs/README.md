@@ -1191,3 +1191,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13204](a-late-slice-banned-an-honest-peer.md) | A late slice banned an honest peer | fixed |
 | [13205](a-false-length-in-a-header-allocated-128-kb.md) | A false length in a header allocated 128 kB | fixed |
 | [13206](a-namespace-was-taken-for-a-route.md) | A namespace was taken for a route | fixed |
+| [13361](a-shard-of-a-given-up-branch-got-its-sender-banned.md) | A shard of a given-up branch got its sender banned | fixed |

@@ -69,6 +69,10 @@ func placesOf(seal *wire.Seal) int {
 // whatever stream is held for its round.
 func (hs *Heights) OnCommit(p *peers.Peer, proof chain.Proof) error {
 	number := proof.Header.Height
+	if era := hs.guard.Era(); proof.Certificate.Era < era {
+		order, _ := hs.env.Charter.Obeyed()
+		p.HoldsGivenUp = p.HoldsGivenUp || order.Era == era && number > order.Height
+	}
 	h := hs.at(number)
 	highest := number > hs.Target() && !hs.guard.Doubts(proof)
 	if !highest && (h == nil || h.decision != nil) && !hs.lacksEarly(number) && !hs.Ahead.lacks(proof) && !hs.guard.IsNews(proof) {

@@ -4,7 +4,11 @@ import (
 	"testing"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/forks"
+	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
+	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
@@ -50,5 +54,25 @@ func TestOnlyTheBlockThatTheOrderCarriesOverGetsAPrevoteWithoutAPolkaOfItsEra(t 
 	r.judge.voter = voter.New(network.Charter, r.handshake.signer, 1, voter.Start{Carried: carried})
 	if !isValid(named, polka) || isValid(other, ofOther) || isValid(other, nil) {
 		t.Error("the carried block is not valid, or another is")
+	}
+}
+
+func TestAShardOfAGivenUpBranchGetsNobodyBanned(t *testing.T) {
+	for _, hasShownIt := range []bool{false, true} {
+		r := newRig(t, bystander())
+		order := forks.NewOrder(network.Charter, 1, chain.Certified{}, 0, nil)
+		env, _ := hosttest.New(t, &chaintest.Network{Charter: network.Copy().CharterAt(1)}, keyOf(bystander()))
+		order.Impose(env.Charter.Genesis)
+		heights, from := pending.New(env, r, forks.NewGuard(env, r.table, order)), r.peer(proposerOf(1, 0))
+		if heights.Restore(); hasShownIt {
+			r.must(heights.OnCommit(from, r.proof(r.header(), 0, chain.Precommit)))
+		}
+		proposer := newRig(t, proposerOf(1, 0))
+		proposer.supply.spreader.Deal(proposer.heights.Current(), chaintest.Row("a", chaintest.Blob(make([]byte, chain.MaxBlobSize))))
+		shard := *sentTo[*wire.Shard](proposer, bystander())[0]
+		shard.Label.Signature[0]++
+		if err := r.Receive(from, &shard); (err == nil) != hasShownIt {
+			t.Errorf("from a peer that has shown such a commit (%v), a shard with another signature gives %v", hasShownIt, err)
+		}
 	}
 }
