@@ -18,7 +18,7 @@ Three things had to stay true: a devnet and plain `curl` need no key, a launch t
 | 4 | `barge recover` can give up a lock, sign twice or fork the chain | **Changed** by [12450](bugs/a-witness-that-missed-the-last-blocks-lets-restored-validators-go-on.md): it refuses wherever it could fork, unless `--force` is given |
 | 5 | A copy of a test network shares the original's marks, and a rehearsed order is not isolated | Stays. The copy has the same keys and genesis, so it is the same validator. A mark for each folder would let an old copy of a real home sign twice |
 | 6 | A snapshot of the machine has both copies of the signing record | Stays. No program knows a folder that snapshots leave out. The mark in RAM already makes such a start wait |
-| 7 | A validator from a backup older than an order can revive the abandoned branch | **Changed** by [10904](bugs/restored-validators-went-on-with-no-witness.md): a quorum of restored validators does not go on by itself, and any peer with the order passes it on |
+| 7 | A validator from a backup older than an order can revive the abandoned branch | **Changed** by [10904](bugs/restored-validators-went-on-with-no-witness.md): after `barge restore` its note holds it back, and no era begins before a quorum of each undone charter has the order. Snapshots are [2001](bugs/restored-validators-did-not-wait-for-newcomers.md) |
 | 8 | Without `--genesis`, a node chooses the chain for a command | **Changed** by [13400](bugs/a-node-could-choose-the-chain-at-every-command.md): only at its first use |
 | 9 | A client's only node can deny that a blob exists | Stays. The default node is the user's own, and no header proves absence by commitment. No default can name two more nodes |
 | 10 | A Go client keeps no checkpoint, so retired keys can mislead each run | **Changed** by [13401](bugs/a-client-without-a-checkpoint-forgot-its-charters.md). A first run is [5037](bugs/retired-keys-mislead-a-client-that-has-only-the-genesis.md) |
@@ -50,22 +50,22 @@ Three things had to stay true: a devnet and plain `curl` need no key, a launch t
 | Case | By default | Verdict |
 |---|---|---|
 | 33 | Blobs are deleted after 18 days, and a late proxy has a gap | Stays. That is the promise, and the proxy reports its gap |
-| 34 | Replacing disks too quickly loses older blobs, since filling validators vote | **Changed** by [10101](bugs/a-node-was-live-with-half-a-block.md): `live`, `/readyz` and `barge status --wait` hold until the node is whole. No node can keep an operator from wiping another |
+| 34 | Replacing disks too quickly loses older blobs, since filling validators vote | Stays. No default stops a hand on a disk, and validators that sat out would halt the chain and save no blob. Since [10101](bugs/a-node-was-live-with-half-a-block.md), `live`, `/readyz` and `barge status --wait` hold until the node is whole |
 | 35 | Replacing a second archive's disk too soon loses old blobs | The same: what an archive still awaits counts against `live` |
-| 36 | An archive skips ahead after four minutes, and waits for no twin that has validated | Stays: [449](bugs/an-archive-waits-four-minutes-for-its-twin.md). It deletes nothing, and fetches what it has skipped when the twin returns |
-| 37 | Backups share files that they never read again | **Changed:** each backup checks shared files again in turn |
-| 38 | `barge restore` takes one store, and leaves out blobs that only another backup has | **Changed** by [10311](bugs/a-restore-left-out-an-archives-pruned-blobs.md): it no longer leaves an archive's blobs out in silence |
-| 39 | After a rollback, `barge restore` brings back the given-up store | **Changed** by [10312](bugs/a-restore-took-the-given-up-store.md) |
+| 36 | An archive skips ahead after four minutes, and waits for no twin that has validated | Stays: [449](bugs/an-archive-waits-four-minutes-for-its-twin.md). A skip loses nothing: the gap gets 503, and is fetched from any contact |
+| 37 | Backups share files that they never read again | **Changed:** each backup checks shared files again in turn (`TestSharedFilesAreCheckedInTurn`) |
+| 38 | `barge restore` takes one store, and leaves out blobs that only another backup has | No loss since [10311](bugs/a-restore-left-out-an-archives-pruned-blobs.md). Nothing is deleted, and both commands name each backup that has blocks which the store lacks |
+| 39 | After a rollback, `barge restore` brings back the given-up store | No wrong answer. The first peer passes a signed order on, and without a quorum's word the node serves nothing by height. Since [10312](bugs/a-restore-took-the-given-up-store.md) a store from after the order goes first. An older one must still be moved by hand |
 | 40 | A backup from before a rotation lacks the new keys | Stays. No backup can hold a key that is made later. The rotation asks for a new backup, and a restored node names the key that it lacks |
 | 41 | The old scripts' backups lack attestations, and what is behind a link | **Changed:** `barge backup` takes both. No release can mend a backup that is made |
 | 42 | A removed validator that never rotated has its only key erased | Stays: [3214](bugs/a-removed-validator-erases-its-only-key.md). A retired key that is kept allows a long-range attack. The node makes its next key by itself |
 | 43 | If an order undoes a charter whose keys are destroyed, the chain must launch anew | Stays: [13020](bugs/an-order-cannot-replace-destroyed-validators.md). To go on without those validators could fork the chain |
-| 44 | `barge order` gives up every block that the given nodes lack | That is its purpose. It carries a locked block over, and names any that it gives up |
-| 45 | A store that is moved aside, or an old cold folder, may be the only copy | No loss. Nothing deletes them, and a node copies what it lacks from old cold folders |
-| 46 | `barge prune` deletes for good, and is a step of seeding | Stays. It deletes only expired blobs that the node's own setting does not keep |
-| 47 | A node starts on empty mount points | **Changed** by [12400](bugs/a-node-started-on-empty-mount-points.md) |
+| 44 | `barge order` gives up every block that the given nodes lack | That is its purpose. Since [13350](bugs/an-order-could-not-keep-a-locked-block.md) it carries a locked block over. It names what it gives up, deletes nothing, and a later order can return |
+| 45 | A store that is moved aside, or an old cold folder, may be the only copy | **Changed:** the log says to keep them, and a node copies what it lacks from old cold folders |
+| 46 | `barge prune` deletes for good, and is a step of seeding | Stays. The command is the confirmation: a node refuses to start rather than delete, and seeding prunes only a copy |
+| 47 | A node starts on empty mount points | **Changed** by [12400](bugs/a-node-started-on-empty-mount-points.md) and [13258](bugs/a-first-start-used-an-empty-mount-point.md) |
 | 48 | An archive without its index and catalog cannot place some blobs of 1.0.0 | No setting is involved: [3205](bugs/an-archive-deleted-blobs-that-no-catalog-described.md). It keeps them, and serves them by commitment |
-| 49 | If no cold folder takes blobs, the fast disk fills | Stays. The status and an alert report it, and the chain refuses posts before the disks are full |
+| 49 | If no cold folder takes blobs, the fast disk fills | Stays. The alternative is to drop blobs. Posts are refused before the disk is full, and a unit that may write everywhere is less safe |
 | 50 | A proxy answers a post although its store has failed | Stays. The chain has the blob for 18 days, the proxy fetches it when its store returns, and `/readyz` fails meanwhile. To refuse would stop the rollup, and save nothing that is committed already |
 | 51 | A proxy does not read expired packs back | Stays. A damaged pack gives 503 and a gap, never wrong bytes, and no ordinary node could mend it. Reading all of a bucket again and again has a cost without bound |
 | 52 | Two proxies in one folder share the default archive | **Changed** by [13403](bugs/two-proxies-shared-the-default-archive.md) |
@@ -74,7 +74,7 @@ Three things had to stay true: a devnet and plain `curl` need no key, a launch t
 | 55 | `namespace apply` removes what its file lacks, and `set` the writers that are not repeated | **Changed** by [13404](bugs/a-change-of-the-registry-stopped-a-running-rollup.md) for a namespace that is posting. `set` names the writers that it drops |
 | 56 | `--ordered` and a revocation cannot be undone, and neither asks | **Changed** by [13404](bugs/a-change-of-the-registry-stopped-a-running-rollup.md) for a name that has blobs. A revocation names its one key, must be quick, and costs only a new ticket |
 | 57 | A pointer that 1.0.0 mended by a second put must be restored again | Stays. The old way gave bytes to made-up pointers ([1004](bugs/after-an-order-a-made-up-pointer-gets-bytes.md)). The answer is 503, and the frame is kept |
-| 58 | In a long pause of expiry, empty blocks fill the disks | **Changed** for an idle chain from version 4 on. The rest is [7183](bugs/empty-blocks-fill-the-disks-in-a-pause.md) |
+| 58 | In a long pause of expiry, empty blocks fill the disks | **Changed** for an idle chain from version 4 on. With a misdated blob no safe default exists: [7183](bugs/empty-blocks-fill-the-disks-in-a-pause.md) |
 
 ## A leak, or access that was not meant
 

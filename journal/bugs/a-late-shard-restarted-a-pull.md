@@ -21,3 +21,4 @@ A moment later all 34 holders were asked again. Those four copies delayed the ne
 
 **What is left.** Seed 6 had failed in another way, which did not recur and has no fix. Followers that are each other's gateways pass the same backlog around, and one waited 80 ms for its budget.
 And while the simulator's operator still gave all 50 validators an order at the launch, the first block took 16 s. Seed 18 then lost 18 rounds, and had 36 posts unsaved after two minutes. That is not traced.
+With version 4's code, seed 18 saves all 180 posts at either pace, and loses two and five rounds.
