@@ -72,7 +72,7 @@ func (f *clientFlags) sinceLastBlob(ctx context.Context, c *client.Client, nodes
 		copy(nodes, append(slices.Clone(nodes[1:]), nodes[0]))
 		select {
 		case <-ctx.Done():
-			return 0, fmt.Errorf("no node says whether %s is in use, so nothing has changed (%v): %w", name, err, ctx.Err())
+			return 0, fmt.Errorf("no node says whether %s is in use, so nothing has changed; --yes goes on without that (%v): %w", name, err, ctx.Err())
 		case <-time.After(othersWithin):
 		}
 	}
