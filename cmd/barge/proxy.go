@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/net/express"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/node"
@@ -84,7 +86,7 @@ func (f *proxyFlags) serve(cmd *cobra.Command) error {
 	if err != nil {
 		return exitError{exitUsage, err}
 	}
-	for _, ns := range cfg.Namespaces {
+	for _, ns := range slices.Compact(slices.Sorted(slices.Values(cfg.Namespaces))) {
 		release, err := claimArchive(f.archive, ns, cfg.Client.Checkpoint)
 		if err != nil {
 			return exitError{exitUsage, err}
@@ -96,7 +98,7 @@ func (f *proxyFlags) serve(cmd *cobra.Command) error {
 		return exitError{exitUsage, explainPlainToken(err)}
 	}
 	node.TuneCollector(home.Follower, 0)
-	l, err := net.Listen("tcp", f.listen)
+	l, err := express.Listen(f.listen)
 	if err != nil {
 		return err
 	}

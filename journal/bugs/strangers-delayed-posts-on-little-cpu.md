@@ -3,7 +3,7 @@
 - **Bug:** 54
 - **State:** partly fixed
 - **Found by:** an independent review of the API
-- **Tests:** `TestACrowdOfConnectionsWaitsInTheKernelAndNotForTheProcessor`, `TestStrangersDelayNoTokenHolderAtNodesWithLittleCPU`
+- **Tests:** `TestACrowdOfConnectionsWaitsInTheKernelAndNotForTheProcessor`, `TestAFavouredHostWaitsBehindNoCrowd`, `TestOnlyATrustedCallersHostGetsTheSecondQueue`, `TestStrangersDelayNoTokenHolderAtNodesWithLittleCPU`
 
 **How it showed.** With five validators on one core and strangers at 64 addresses, the 99th percentile of the wait was 17 to 29 s, against 1.4 s alone.
 
@@ -44,4 +44,15 @@ That would hit probes, and every token holder and validator after a restart, so 
 The strangers made an eighth as many connections. In two runs of the test's workload the 99th percentile was 2.1 and 0.8 s above the ideal, against 2.2 s in one run without it. The mean was 0.15 and 0 s above, against 0.86 s. The machine was busy, most of all in the first run.
 It was not kept. It spared the token holders' and members' address by a constant, knew only IPv4, and would shut out a reverse proxy or a member that shares a flooder's address.
 
-**Cost.** A new connection waits in the kernel behind the strangers', at both ports. What that costs a validator that returns amid an attack was not measured.
+**The second queue has since been built without a pace,** for the API and the proxy, on Linux. The last 128 hosts that have shown a token or a writer's signature get it, and the two queues take turns. So nobody is refused or paced. The first socket is bound before it is shared, so a port that is in use is still refused.
+These are runs of the test's workload on a crowded machine, in seconds. The last two of each row alternated.
+
+| | Mean above the ideal | 90th percentile | 99th percentile above the ideal |
+|---|---|---|---|
+| One queue | 0.84, 1.12, 0.54 | 3.7, 5.9, 2.3 | 4.8, 7.2, 3.6 |
+| Two | 0.31, 0.23, 0.17, 0.33 | 1.5, 1.4, 1.5, 1.6 | 4.4, 4.4, 0.7, 4.3 |
+
+**What is left.** Three of those four still miss the limit of 2 s. Where we listed the slowest posts, they came in the first ten seconds, and waited to get into a node. That fits a first post there, from an address that the node does not know yet. Until it has read a token, it cannot tell that connection from a stranger's.
+The peer port still has one queue.
+
+**Cost.** The API no longer offers Multipath TCP, and a host that is not known yet may get only half of the turns. A new connection waits in the kernel behind the strangers', at both ports, unless it has the second queue. What that costs a validator that returns amid an attack was not measured.

@@ -19,7 +19,8 @@ var errOverBudget = errors.New("the request has had all the bytes that one may")
 // It lies below HTTP and TLS, so it sees every byte of their framing.
 type connection struct {
 	net.Conn
-	outer    net.Conn // what HTTP is spoken on: this connection, or TLS over it
+	outer    net.Conn     // what HTTP is spoken on: this connection, or TLS over it
+	door     net.Listener // that has accepted it
 	limits   *limits
 	ctx      context.Context // ends when the connection is evicted, its client has gone or the node stops
 	cancel   context.CancelFunc
@@ -67,6 +68,9 @@ func (c *connection) chargeTo(who caller, why purpose) {
 		who = c.limits.known.classify(c.stranger)
 	} else {
 		c.limits.known.note(c.stranger, who)
+		if door, ok := c.door.(interface{ Favor(net.Addr) }); ok { // See package express.
+			door.Favor(c.RemoteAddr())
+		}
 	}
 	c.caller, c.purpose = who, why
 	c.claim.Renew(c.client())

@@ -30,7 +30,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if tcp, ok := socket.(*net.TCPConn); ok {
 		limitUnsent(tcp)
 	}
-	c := &connection{Conn: socket, limits: l.limits, stranger: strangerAt(socket.RemoteAddr())}
+	c := &connection{Conn: socket, door: l.Listener, limits: l.limits, stranger: strangerAt(socket.RemoteAddr())}
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(cmp.Or(l.working, l.stopping), connectionKey{}, c))
 	c.caller, c.purpose = l.limits.known.classify(c.stranger), connecting
 	c.claim = l.limits.connections.Displace(c.client(), 1, c.evict) // An older one can always make way.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// own covers the standard streams, the runtime, three listeners, the home's
+	// own covers the standard streams, the runtime, the listeners, the home's
 	// lock, the signing log, and small files that are open for a moment.
 	own = 32
 	// AdminConnections is how many connections the admin port takes at once.

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/express"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/files"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -71,7 +72,7 @@ func localOnly(next http.Handler) http.Handler {
 }
 
 func (n *node) listen(setting, address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := express.Listen(address)
 	if errors.Is(err, syscall.EADDRINUSE) {
 		return nil, fmt.Errorf("cannot listen on %s: %w; stop the program that has the port, or change %s in %s",
 			address, syscall.EADDRINUSE, setting, n.home.Dir.Path(home.ConfigFile))
