@@ -147,6 +147,9 @@ func (a *Appender) sendMore() {
 		}
 		var ctx context.Context
 		ctx, ack.cancel = context.WithCancel(a.posting)
+		if i > 0 {
+			ctx = context.WithValue(ctx, earlierKey{}, a.flight[i-1].Done())
+		}
 		go a.send(ctx, ack, ack.pieces)
 		ack.pieces, a.sent = nil, i+1
 	}
@@ -160,7 +163,32 @@ func (a *Appender) send(ctx context.Context, ack *Ack, pieces [][]byte) {
 			a.end(ack, receipt, err)
 			return
 		}
-		sleep(ctx, pause)
+		if sleep(ctx, pause); record.IsPayload() && errors.Is(err, ErrOverloaded) {
+			awaitEarlier(ctx)
+		}
+	}
+}
+
+// earlierKey has a channel that is closed once the records before one have their outcomes.
+type earlierKey struct{}
+
+func hasEarlier(ctx context.Context) bool {
+	earlier, ok := ctx.Value(earlierKey{}).(<-chan struct{})
+	select {
+	case <-earlier:
+		return false
+	default:
+		return ok
+	}
+}
+
+// awaitEarlier is for a record whose pieces have found no room. A node cannot tell whose they are, so they must leave it to the due record's.
+func awaitEarlier(ctx context.Context) {
+	if earlier, ok := ctx.Value(earlierKey{}).(<-chan struct{}); ok {
+		select {
+		case <-earlier:
+		case <-ctx.Done():
+		}
 	}
 }
 

@@ -255,6 +255,33 @@ func TestLaterRecordsCannotTakeATokensShareFromTheOneThatIsDue(t *testing.T) {
 	})
 }
 
+func TestLaterRecordsPiecesLeaveATokensShareToTheDueOnes(t *testing.T) {
+	runLog(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		tokens := token.Folder(t.TempDir())
+		node := n.Add(func(c *api.Config) { c.Tokens = tokens })
+		secret := must(tokens.Add(token.Grant{Name: "log", Namespaces: []chain.Namespace{"log"}, Share: 2}))
+		a := must(must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{node.URL}, Token: secret, PlainTokens: true, HTTP: n.HTTP})).OpenAppender(ctx, "log"))
+		defer a.Close()
+		const records, pieces = 12, 6
+		var acks []*client.Ack
+		for i := range records {
+			data := make([]byte, pieces*chain.MaxBlobSize)
+			for piece := range pieces {
+				data[piece*chain.MaxBlobSize], data[piece*chain.MaxBlobSize+100] = byte(i), byte(piece)
+			}
+			acks = append(acks, a.Append(ctx, data))
+		}
+		first, saved := must(acks[0].Wait(ctx)), 0
+		for _, block := range n.Blocks()[:first.Height] {
+			saved += len(block.Blobs())
+		}
+		if saved > 5*pieces { // One or two later records may have had the share first.
+			t.Errorf("%d blobs were saved before the first record, which has %d pieces", saved, pieces)
+		}
+		must(acks[records-1].Wait(ctx))
+	}, func(p *chain.Params) { p.MaxBlobs = 32 })
+}
+
 func TestAKeySignsNothingForAWrongPlace(t *testing.T) {
 	runLog(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		node, posts := n.Add(), 0

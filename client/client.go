@@ -225,6 +225,9 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs []chain.Blo
 		if err != nil && len(refs) == 1 && refs[0].IsOrdered() {
 			return nil, c.checkRefusal(ctx, n, refs[0], err, prove)
 		} else if err != nil {
+			if errors.Is(err, ErrOverloaded) && hasEarlier(ctx) && refs[0].Piece { // The sender then waits for those.
+				prove(proved{err})
+			}
 			return nil, err
 		}
 		if len(receipts) != len(refs) {
@@ -245,7 +248,7 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs []chain.Blo
 		return withoutPaths(receipts), nil
 	})
 	proof, isProved := errors.AsType[proved](context.Cause(ctx))
-	if c.key != nil && (err == nil || isProved && !errors.Is(proof, ErrPending)) {
+	if c.key != nil && (err == nil || isProved && !errors.Is(proof, ErrPending) && !errors.Is(proof, ErrOverloaded)) {
 		c.tries.saved(refs)
 	}
 	switch {

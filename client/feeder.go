@@ -334,6 +334,7 @@ func (f *feeding) send(ctx, wanted context.Context, batch []chain.Blob) ([]chain
 			defer f.refused.Add(-1)
 		}
 		sleep(wanted, feedPause)
+		awaitEarlier(wanted)
 	}
 	return nil, wanted.Err()
 }

@@ -16,6 +16,7 @@ import (
 func (c *Client) Latest(ctx context.Context) (chain.Certified, error) { return c.latest(ctx, whole) }
 
 // LatestBrief is [Client.Latest] for a caller that needs no list of blobs. Its header is a [chain.Brief].
+// A follower that lags has no latest block, but can show a testimony, whose block then stands for it.
 func (c *Client) LatestBrief(ctx context.Context) (chain.Certified, error) {
 	return c.latest(ctx, brief)
 }
@@ -35,6 +36,9 @@ func (c *Client) latest(ctx context.Context, v view) (chain.Certified, error) {
 			block, err := c.latestFrom(ctx, n, v)
 			if errors.Is(err, ErrUnavailable) {
 				_, _ = c.statusFrom(ctx, n) // An order may be why.
+				if testified, _ := c.calendar.testifiedSince(began); v == brief && !testified.IsZero() && !c.calendar.isOverruled(testified) {
+					return testified, nil
+				}
 			}
 			return block, err
 		},

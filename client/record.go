@@ -40,26 +40,43 @@ type Record struct {
 // IsWhole reports whether a blob stands for something that was posted: it is neither a marked piece nor an opening.
 func IsWhole(ref chain.BlobRef) bool { return !ref.Piece && !ref.IsOpening() }
 
-// piecesWithin is how many blocks before a manifest [FindPieces] looks through.
-const piecesWithin = 256
+// piecesWithin is how many blocks before a manifest [FindPieces] looks through. After piecesNear of them it follows its hints.
+const piecesWithin, piecesNear = 256, 32
 
 // FindPieces returns the receipts of a marked manifest's pieces, for a reader that has no index. receiptsAt gives the namespace's in a block.
 // If some are not found, it adds one that expires as early as any of them can.
-func FindPieces(g *chain.Genesis, m chain.Manifest, own chain.Receipt, receiptsAt func(height uint64) ([]chain.Receipt, error)) (pieces []chain.Receipt) {
+func FindPieces(g *chain.Genesis, m chain.Manifest, own chain.Receipt, receiptsAt func(height uint64) ([]chain.Receipt, error)) []chain.Receipt {
+	return FindPiecesWithHints(g, m, own, receiptsAt, func(chain.Hash) uint64 { return 0 })
+}
+
+// FindPiecesWithHints is [FindPieces], but looks for a piece that is not near the manifest at the height that hint gives. That may be false, or zero.
+func FindPiecesWithHints(g *chain.Genesis, m chain.Manifest, own chain.Receipt, receiptsAt func(height uint64) ([]chain.Receipt, error), hint func(piece chain.Hash) uint64) (pieces []chain.Receipt) {
 	sought := map[chain.Hash]bool{}
 	for _, piece := range m.Pieces {
 		sought[piece.Commitment] = true
 	}
-	for height := own.Height; len(sought) > 0 && height > 0 && own.Height-height < piecesWithin; height-- {
+	lookAt := func(height uint64) error {
 		receipts, err := receiptsAt(height)
-		if err != nil {
-			break
-		}
 		for _, r := range receipts {
 			if sought[r.Commitment] && !r.Manifest {
 				delete(sought, r.Commitment)
 				pieces = append(pieces, r)
 			}
+		}
+		return err
+	}
+	followHints := func() {
+		for _, piece := range m.Pieces {
+			if !sought[piece.Commitment] {
+				continue
+			} else if height := hint(piece.Commitment); height == 0 || height > own.Height || lookAt(height) != nil || sought[piece.Commitment] {
+				return
+			}
+		}
+	}
+	for height := own.Height; len(sought) > 0 && height > 0 && own.Height-height < piecesWithin && lookAt(height) == nil; height-- {
+		if own.Height-height == piecesNear {
+			followHints()
 		}
 	}
 	if len(sought) > 0 {
@@ -272,7 +289,7 @@ func (c *Client) manifestOf(ctx context.Context, block chain.Certified, own chai
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookTimeout) // The date is not worth a long wait.
 	defer cancel()
-	pieces := FindPieces(c.genesis, m, own, func(height uint64) (_ []chain.Receipt, err error) {
+	pieces := FindPiecesWithHints(c.genesis, m, own, func(height uint64) (_ []chain.Receipt, err error) {
 		var s Section
 		if i := slices.IndexFunc(atHand, func(s Section) bool { return s.Header().Height == height }); i >= 0 {
 			s = atHand[i]
@@ -280,6 +297,9 @@ func (c *Client) manifestOf(ctx context.Context, block chain.Certified, own chai
 			return nil, err
 		}
 		return c.genesis.ReceiptsOf(s.Header(), s.Proof.Blobs...), nil
+	}, func(piece chain.Hash) uint64 {
+		height, _ := c.ClaimedHeight(ctx, own.Namespace, piece) // It is zero after an error.
+		return height
 	})
 	return m, NewRecordReceipt(own, m.Receipt(own, pieces)), nil
 }

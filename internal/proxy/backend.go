@@ -40,9 +40,20 @@ func (b backend) host() *connector.Host {
 	return &connector.Host{
 		Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Distant: true, Known: b.known, Once: b.once, Expired: b.outline,
 		LastStored:  func() uint64 { return b.archive.Stored().Through },
+		HeightHint:  b.heightHint,
 		AwaitStored: b.awaitStored,
 		BeginRead:   func(r *http.Request) error { api.ChargeAsRead(r); return nil },
 	}
+}
+
+// heightHint waits only a moment, since the nodes may be gone.
+func (b backend) heightHint(ctx context.Context, ns chain.Namespace, commitment chain.Hash) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, 4*otherAfter)
+	defer cancel()
+	for height := range b.client.ClaimedHeights(ctx, ns, commitment) {
+		return height
+	}
+	return 0
 }
 
 // awaitStored takes a height that an order may have given up since the caller saw it.

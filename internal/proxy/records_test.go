@@ -526,3 +526,19 @@ func TestALateProxyStreamsFromItsFirstHeightWhileOneNodeIsSilent(t *testing.T) {
 		})
 	}
 }
+
+func TestARecordWhosePiecesAreFarBeforeItHasOneExpiryEverywhere(t *testing.T) {
+	run(t, func(w *world) {
+		p, node, ctx := w.start(), w.links[0].node.Load(), w.t.Context()
+		epoch, large := must(node.OpenEpoch(ctx, "a")).Epoch, randomBytes(2*chain.MaxBlobSize)
+		for _, piece := range chain.NewRecordPayload(1, [][]byte{slices.Clone(large[:chain.MaxBlobSize]), slices.Clone(large[chain.MaxBlobSize:])}).Pieces {
+			form := fmt.Sprintf("--b\r\n\r\n%s\r\n--b--\r\n", piece.Bytes())
+			check(w.t, must(w.HTTP.Post(node.URL+"/v1/namespaces/a/pieces", "multipart/form-data; boundary=b", strings.NewReader(form))).Body.Close())
+		}
+		time.Sleep(300 * time.Second)
+		want := must(node.PostRecord(ctx, "a", epoch, 1, large))
+		if atProxy, inGo := must(p.asNode().RecordReceipt(ctx, "a", 1)), must(w.goClient().GetRecord(ctx, "a", 1)).RecordReceipt; atProxy != want || inGo != want {
+			w.t.Errorf("it expires at %v, at a proxy at %v, and in Go at %v", want.ExpiresAt, atProxy.ExpiresAt, inGo.ExpiresAt)
+		}
+	}, apitest.Ordered("a"), func(p *chain.Params) { p.Retention.Duration = 24 * time.Hour })
+}

@@ -67,8 +67,10 @@ func (b backend) Seek(ctx context.Context, ns chain.Namespace, commitment chain.
 	})
 	return false, func() (bool, error) {
 		outlive() // A late answer serves the next store.
-		time.AfterFunc(readTimeout, end)
+		began := time.Now()
+		defer time.AfterFunc(postTimeout, end).Stop() // On a slow chain a testimony takes as long as a post.
 		last := testified()
+		time.AfterFunc(max(readTimeout-time.Since(began), otherAfter), end)
 		isArchived := func() bool { return b.settleByArchive(ctx, f, !last.IsZero() && b.covers(ctx, ns, f, last)) }
 		if !isArchived() && !isAnswered() {
 			if b.recall(ctx, f); !isArchived() {

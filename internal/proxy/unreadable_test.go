@@ -3,6 +3,10 @@ package proxy
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -180,4 +184,75 @@ func TestBlocksThatWereGivenUpAreNotCountedAsDamage(t *testing.T) {
 			t.Errorf("the archive reports %+v", p.report())
 		}
 	})
+}
+
+func TestHeadersThatCannotBeReadAreNotCalledExpired(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		height := heightIn(p.put(100).pointer)
+		w.prune()
+		p.stop()
+		var store objects.Store = w.store
+		for _, key := range w.objects(firstSegment) {
+			store = unreadable{store, key}
+		}
+		w.fail(withholding(0, -1), 0, 1, 2)
+		p = w.start(func(c *Config) { c.Archive = store })
+		p.want(http.StatusServiceUnavailable, "", p.do("GET", fmt.Sprintf("/v1/blocks/%d?namespace=a", height), nil))
+	})
+}
+
+// flaky is a store that denies some objects, whose keys it has as one text.
+type flaky struct {
+	objects.Store
+	hides atomic.Pointer[string]
+}
+
+func (s *flaky) Get(ctx context.Context, key string, from, limit int) ([]byte, error) {
+	if hidden := s.hides.Load(); hidden != nil && strings.Contains(*hidden, key) {
+		return nil, objects.ErrMissing
+	}
+	return s.Store.Get(ctx, key, from, limit)
+}
+
+func TestALoadThatMissedAPartDoesNotHideItsBlocks(t *testing.T) {
+	checkpoint := withACheckpoint(t)
+	run(t, func(w *world) {
+		store := &flaky{Store: w.store}
+		p := w.start(checkpoint, func(c *Config) { c.Archive = store })
+		time.Sleep(10 * time.Second)
+		old := w.objects(firstSegment)
+		branch := w.RollBack(3, 1000)
+		w.t.Cleanup(branch.Close)
+		w.moveTo(branch)
+		time.Sleep(100 * time.Second)
+		w.fail(dead, 0, 1, 2)
+		p.stop()
+		p = w.start(checkpoint, func(c *Config) { c.Archive = store })
+		later := strings.Join(slices.DeleteFunc(w.objects(firstSegment), func(key string) bool { return slices.Contains(old, key) }), " ")
+		store.hides.Store(&later)
+		p.archives["a"].Blocks(w.t.Context(), 10) // It gets the given-up block alone.
+		store.hides.Store(nil)
+		p.want(http.StatusOK, w.Blocks()[9].Hash().String(), p.stale().do("GET", "/v1/blocks/10?namespace=a", nil))
+	}, longWindow)
+}
+
+// limited is a bucket behind a gateway that takes 1 MiB.
+type limited struct{ objects.Store }
+
+func (s limited) Put(ctx context.Context, key string, data []byte) error {
+	if len(data) > 1<<20 {
+		return objects.ErrTooLarge
+	}
+	return s.Store.Put(ctx, key, data)
+}
+
+func TestPacksStayBelowASizeThatTheStoreHasRefused(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start(func(c *Config) { c.Archive = limited{w.store} })
+		frames := []frame{p.put(2 << 20), p.put(2 << 20), p.put(2 << 20)}
+		w.prune()
+		p.wantWhole(w.Network)
+		p.wantFrames(time.Minute, frames...)
+	}, func(p *chain.Params) { p.MaxBlobs = 32 })
 }

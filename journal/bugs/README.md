@@ -1192,3 +1192,10 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13205](a-false-length-in-a-header-allocated-128-kb.md) | A false length in a header allocated 128 kB | fixed |
 | [13206](a-namespace-was-taken-for-a-route.md) | A namespace was taken for a route | fixed |
 | [13361](a-shard-of-a-given-up-branch-got-its-sender-banned.md) | A shard of a given-up branch got its sender banned | fixed |
+| [13304](a-lagging-follower-made-its-proxy-order-a-fallback.md) | A lagging follower made its proxy order a fallback | fixed |
+| [13305](a-flaky-bucket-made-a-proxy-call-its-blobs-expired.md) | A flaky bucket made a proxy call its blobs expired | fixed |
+| [13306](a-repeat-of-a-large-record-got-another-expiry.md) | A repeat of a large record got another expiry | fixed |
+| [13307](a-proxy-stored-no-nitro-batch-on-a-slow-chain.md) | A proxy stored no Nitro batch on a slow chain | fixed |
+| [13308](later-pieces-held-up-the-due-record-in-a-tokens-share.md) | Later pieces held up the due record in a token's share | fixed |
+| [13309](behind-nginx-an-abandoned-opening-fenced.md) | Behind a default nginx, an abandoned opening fenced | fixed |
+| [13310](a-gateways-limit-cost-the-archive-its-large-frames.md) | A gateway's limit cost the archive its large frames | fixed |

@@ -7,12 +7,17 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 )
 
 // A connection whose client has stopped sending is checked for a reset after firstHangupPoll. The pause
 // then doubles up to lastHangupPoll, because a client can stay so for good, and pays nothing for the checks.
 const firstHangupPoll, lastHangupPoll = 20 * time.Millisecond, 2 * time.Second
+
+// halfClosesWithin is how soon after its request a client closes its sending half, if it does. An opening by HTTP/1.0 cannot
+// be probed, and would fence its caller's next one if it went on. So a later close counts as a hang-up.
+const halfClosesWithin = 250 * time.Millisecond
 
 // hangupWatch ends a connection's context if its client has gone, and not if it has only closed its sending half.
 //
@@ -33,8 +38,9 @@ func watchHangup(r *http.Request) (w *hangupWatch, stop func()) {
 	if w.answering = !r.ProtoAtLeast(1, 1); !w.answering { // HTTP/1.0 has no interim responses.
 		w.mayProbe <- struct{}{}
 	}
+	began, fences := time.Now(), w.answering && strings.HasSuffix(r.URL.Path, "/epochs")
 	unwatch := context.AfterFunc(r.Context(), func() {
-		if w.clientHasGone() {
+		if fences && time.Since(began) > halfClosesWithin || w.clientHasGone() {
 			w.conn.cancel()
 		}
 	})

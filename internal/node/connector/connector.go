@@ -145,6 +145,8 @@ type Host struct {
 
 	// LastStored returns the height of the last block that the host has, or zero. It makes no request.
 	LastStored func() uint64
+	// HeightHint, at a distant host, returns where some node says that a blob is, or zero.
+	HeightHint func(ctx context.Context, ns chain.Namespace, commitment chain.Hash) uint64
 	// AwaitStored, if not nil, returns once a host that stores blocks after it has seen them has one, or cannot store it.
 	AwaitStored func(ctx context.Context, height uint64)
 	// Known, if not nil, returns the certified blocks that the host has stored at a height, of any branch. It must be quick, and may return none.

@@ -17,6 +17,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -170,12 +171,14 @@ func (a *Archive) Blocks(ctx context.Context, height uint64) ([]Block, error) {
 }
 
 func (a *Archive) unresolved(ctx context.Context, height uint64) ([]Block, error) {
-	if blocks := a.partsOf(height).cached(height); len(blocks) > 0 {
-		return blocks, nil
-	}
 	wasHeld := a.snapshot().Held.has(height)
+	if blocks := a.partsOf(height).cached(height); len(blocks) > 0 && (!wasHeld || slices.ContainsFunc(blocks, a.mayBeHeld)) {
+		return blocks, nil
+	} else if len(blocks) > 0 { // The load has missed a part.
+		a.uncache(a.segmentKey(height))
+	}
 	s, err := a.partsOf(height).loadShared(ctx, height)
-	if err != nil {
+	if err != nil && !errors.Is(err, errUnreadable) {
 		return nil, err
 	}
 	blocks := s.at(height)
@@ -183,9 +186,15 @@ func (a *Archive) unresolved(ctx context.Context, height uint64) ([]Block, error
 		if wasHeld {
 			a.noteDamage(s.lostAround(height), a.segmentKey(height))
 		}
-		return nil, ErrLacks
+		return nil, cmp.Or(err, ErrLacks) // Readers may take only the second for absent.
 	}
 	return blocks, nil
+}
+
+// mayBeHeld reports whether a block can be the one for which the progress holds its height.
+func (a *Archive) mayBeHeld(b Block) bool {
+	era := b.Certificate().Era
+	return b.ListsAll(a.namespace) && (era >= a.snapshot().Era || a.client.Genesis().Orders().Fate(era, b.Header().Height) != chain.GivenUp)
 }
 
 // Block returns the block that the chain has at a height now. That takes a quorum's fresh word, so it waits in a stall.

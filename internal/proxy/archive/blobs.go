@@ -227,7 +227,7 @@ func (l *lookup) segmentWith(ctx context.Context, height uint64) (s segment) {
 	}
 	for _, p := range both {
 		if len(s.at(height)) == 0 && !l.isOver() {
-			if loaded, err := p.loadShared(ctx, height); l.note(err) && (len(s) == 0 || len(loaded.at(height)) > 0) {
+			if loaded, err := p.loadShared(ctx, height); (l.note(err) || errors.Is(err, errUnreadable)) && (len(s) == 0 || len(loaded.at(height)) > 0) {
 				s = loaded
 			}
 		}

@@ -17,8 +17,8 @@ type cachedSegment struct {
 type loading struct {
 	done chan struct{}
 	segment
-	err         error
-	isAbandoned bool // by the one who began it
+	err, unreadable error
+	isAbandoned     bool // by the one who began it
 }
 
 func (p parts) cached(height uint64) []Block { return p.cachedSegment().at(height) }
@@ -34,7 +34,7 @@ func (p parts) cachedSegment() segment {
 	return nil
 }
 
-// loadShared reads the segment, and caches it if it has a height.
+// loadShared reads the segment, and caches it if it has a height. If it has not, and a part cannot be read, it also returns [errUnreadable].
 func (p parts) loadShared(ctx context.Context, height uint64) (segment, error) {
 	p.mu.Lock()
 	l, hasBegun := p.loading[p.key]
@@ -52,10 +52,10 @@ func (p parts) loadShared(ctx context.Context, height uint64) (segment, error) {
 		if l.isAbandoned {
 			return p.loadShared(ctx, height)
 		}
-		return l.segment, l.err
+		return l.result(height)
 	}
 	defer close(l.done)
-	l.segment, l.err = p.load(ctx)
+	l.segment, l.unreadable, l.err = p.loadNoting(ctx)
 	l.isAbandoned = l.err != nil && ctx.Err() != nil
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -63,6 +63,13 @@ func (p parts) loadShared(ctx context.Context, height uint64) (segment, error) {
 		if delete(p.loading, p.key); l.err == nil && len(l.at(height)) > 0 {
 			p.cache = append(p.cache[max(0, len(p.cache)+1-cachedSegments):], cachedSegment{p.key, l.segment})
 		}
+	}
+	return l.result(height)
+}
+
+func (l *loading) result(height uint64) (segment, error) {
+	if l.err == nil && len(l.at(height)) == 0 {
+		return l.segment, l.unreadable
 	}
 	return l.segment, l.err
 }

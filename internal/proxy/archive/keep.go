@@ -220,7 +220,7 @@ func (f filler) enter(ctx context.Context, era chain.Era) error {
 func (f filler) lastKept(ctx context.Context, held heights) (uint64, error) {
 	for _, r := range slices.Backward(held) {
 		for height := r.To; height >= r.From; height-- {
-			if _, err := f.Block(ctx, height); !errors.Is(err, ErrLacks) {
+			if _, err := f.Block(ctx, height); !needsRepair(err) {
 				return height, err
 			}
 		}

@@ -3,16 +3,19 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/flow"
+	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
 const (
 	// A pack is full at a size between these. That doubles after a quick put and halves after a slow one, so no put nears storeTimeout.
+	// It stays below any size that the store has refused.
 	smallestPack, firstPack, largestPack = 256 << 10, 1 << 20, 8 << 20
 	quickPack, slowPack                  = 1500 * time.Millisecond, 4 * time.Second
 	// longestOpen is after how long a pack is put although nobody waits for it.
@@ -25,6 +28,7 @@ type packer struct {
 	shelf       *shelf
 	window      *flow.Window
 	fullAt      atomic.Int64
+	largest     atomic.Int64  // that fullAt may become
 	puts, bytes atomic.Int64  // of the packs that it has stored
 	latest      fading[*pack] // by commitment. So a post and a worker do not both send the same bytes over a link that is already slow
 	turn        chan struct{} // has a value while somebody uses the open packs
@@ -35,6 +39,7 @@ type packer struct {
 func newPacker(s *shelf) *packer {
 	p := &packer{shelf: s, window: flow.NewWindow(packing), turn: make(chan struct{}, 1), open: map[uint64]*pack{}, loose: map[chain.Hash]bool{}}
 	p.fullAt.Store(firstPack)
+	p.largest.Store(largestPack)
 	return p
 }
 
@@ -137,10 +142,14 @@ func (p *packer) put(ctx context.Context, k *pack) error {
 		p.puts.Add(1)
 		p.bytes.Add(int64(len(data)))
 	}
-	if took := time.Since(began); took > slowPack {
+	isRefused := errors.Is(err, objects.ErrTooLarge)
+	if isRefused {
+		p.largest.Store(max(min(p.largest.Load(), int64(k.size)/2), smallestPack))
+	}
+	if took := time.Since(began); took > slowPack || isRefused {
 		p.fullAt.Store(max(min(p.fullAt.Load(), int64(k.size))/2, smallestPack))
 	} else if err == nil && took < quickPack {
-		p.fullAt.Store(min(max(p.fullAt.Load(), 2*int64(k.size)), largestPack))
+		p.fullAt.Store(min(max(p.fullAt.Load(), 2*int64(k.size)), p.largest.Load()))
 	}
 	return err
 }

@@ -51,25 +51,31 @@ func (a *Archive) partsOf(height uint64) parts { return parts{a, a.segmentKey(he
 
 // load leaves out a part that cannot be read. Its heights are then fetched again, into another.
 func (p parts) load(ctx context.Context) (segment, error) {
+	s, _, err := p.loadNoting(ctx)
+	return s, err
+}
+
+// loadNoting also returns the failure at a part that it has left out.
+func (p parts) loadNoting(ctx context.Context) (_ segment, unreadable, _ error) {
 	keys, err := hedged(ctx, p.shelf, func(ctx context.Context) ([]string, error) { return p.list(ctx, p.key+partsSuffix) })
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	contents := make([][]byte, len(keys)+1)
+	contents, leftOut := make([][]byte, len(keys)+1), make([]error, len(keys)+1)
 	reads := flow.NewWindow(reading).Group(ctx)
 	for i, key := range append(keys, p.key) {
 		reads.Go(typicalObject, func(ctx context.Context) (err error) {
 			contents[i], err = hedged(ctx, p.shelf, func(ctx context.Context) ([]byte, error) { return p.get(ctx, key, maxSegment) })
 			if errors.Is(err, errUnreadable) {
-				return nil
+				leftOut[i], err = err, nil
 			}
 			return err
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return nil, err
+		return nil, nil, err
 	} else if err := p.loadCharters(ctx, false); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	lacksCharter := false
 	certify := func(proof chain.Proof) (chain.Certified, error) {
@@ -91,7 +97,7 @@ func (p parts) load(ctx context.Context) (segment, error) {
 		block.catalog, block.isTagged = places, p.tip.isTaggedIn(data, block)
 		s[hash] = block
 	}
-	return s, err
+	return s, cmp.Or(leftOut...), err
 }
 
 // write puts a part under a key, or under a new one if that is empty or fails. It returns the key that has it.

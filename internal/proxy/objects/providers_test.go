@@ -51,3 +51,26 @@ func TestAThrottledGetSaysNothingOfItsObject(t *testing.T) {
 		}
 	}
 }
+
+func TestACutAnswerAndARefusedSizeAreToldFromDamage(t *testing.T) {
+	clearEnvironment(t)
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			http.Error(w, "<html>413 Request Entity Too Large</html>", http.StatusRequestEntityTooLarge)
+			return
+		}
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		w.Header().Set("Content-Length", "100")
+		fmt.Fprint(w, "half")
+	}))
+	defer server.Close()
+	s := open(t, "s3://blobs?endpoint="+server.URL)
+	if _, err := s.Get(t.Context(), "a/b", 0, 100); !errors.Is(err, objects.ErrBusy) {
+		t.Error("a cut answer:", err)
+	}
+	if err := s.Put(t.Context(), "a/b", []byte("x")); !errors.Is(err, objects.ErrTooLarge) {
+		t.Error("a refused put:", err)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"time"
@@ -16,6 +17,9 @@ var ErrBusy = errors.New("the store is busy or out of reach")
 
 // ErrInternal says that the server has failed. That may pass, or may be its answer for a damaged object.
 var ErrInternal = errors.New("the store's server has failed")
+
+// ErrTooLarge says that the server, or a gateway before it, takes no object of that size.
+var ErrTooLarge = errors.New("the store refuses so large an object")
 
 // A throttled request is repeated after firstPause, and then ever less often. Some providers take only one write a second to a key.
 const firstPause, lastPause = 150 * time.Millisecond, 3 * time.Second
@@ -37,10 +41,13 @@ func patiently(ctx context.Context, request func() error) error {
 
 func classify(err error) error {
 	_, isCut := errors.AsType[net.Error](err)
+	isCut = isCut || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
 	if status := minio.ToErrorResponse(err).StatusCode; isCut || status == http.StatusTooManyRequests || status > http.StatusInternalServerError {
 		return fmt.Errorf("%w: %w", ErrBusy, err)
 	} else if status == http.StatusInternalServerError {
 		return fmt.Errorf("%w: %w", ErrInternal, err)
+	} else if status == http.StatusRequestEntityTooLarge || minio.ToErrorResponse(err).Code == "EntityTooLarge" {
+		return fmt.Errorf("%w: %w", ErrTooLarge, err)
 	}
 	return err
 }

@@ -227,7 +227,8 @@ func (s server) receiptOf(ctx context.Context, own chain.Receipt, f connector.Fr
 	if !own.Manifest {
 		return client.RecordReceipt(own)
 	} else if s.Distant {
-		pieces = client.FindPieces(s.Genesis, f.Layout, own, func(height uint64) ([]chain.Receipt, error) { return s.log.ReceiptsAt(ctx, own.Namespace, height) })
+		receiptsAt := func(height uint64) ([]chain.Receipt, error) { return s.log.ReceiptsAt(ctx, own.Namespace, height) }
+		pieces = client.FindPiecesWithHints(s.Genesis, f.Layout, own, receiptsAt, func(piece chain.Hash) uint64 { return s.HeightHint(ctx, own.Namespace, piece) })
 	}
 	return client.NewRecordReceipt(own, f.Layout.Receipt(own, pieces))
 }

@@ -1,0 +1,14 @@
+# A gateway's limit cost the archive its large frames
+
+- **Bug:** 13310
+- **State:** fixed
+- **Found by:** a model that tested the clients and connectors, with real processes
+- **Tests:** `TestPacksStayBelowASizeThatTheStoreHasRefused`, `TestACutAnswerAndARefusedSizeAreToldFromDamage`
+
+**How it showed.** A gateway before the bucket answered 413 above 1 MiB, as nginx does by default. Every frame of 2 MB was lost with its window. The gap was reported.
+
+**Cause.** Packs shrank only after a slow put, and the first size is just over 1 MiB.
+
+**Fix.** Packs stay below half of any size that the store has refused, down to 256 KiB. The refused heights are a gap, and are fetched again.
+
+**Cost.** Each start learns the limit anew, by one refused put.
