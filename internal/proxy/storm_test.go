@@ -107,6 +107,9 @@ func playStorm(t *testing.T, seed uint64, newStore func() objects.Store) {
 		if w.t.Failed() {
 			return
 		}
+		for end := time.Now().Add(time.Minute); len(s.standing()) < 10 && time.Now().Before(end); { // A rollback may have left none.
+			time.Sleep(time.Second)
+		}
 		stopWriters()
 		s.awaitWhole()
 		stopReaders(!s.mayHaveLost && !w.t.Failed())

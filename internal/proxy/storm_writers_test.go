@@ -204,8 +204,11 @@ func (p *running) reports() (all map[chain.Namespace]report) {
 
 // promises reports whether a proxy that says so must serve some heights: they are not in a gap, and it has stored them or names nothing that it lacks.
 func (r report) promises(first, last uint64) bool {
-	isInGap := slices.ContainsFunc(r.Gaps, func(gap archive.Range) bool { return gap.From <= last && gap.To >= first })
-	return !isInGap && (last <= r.Through || len(r.Gaps) == 0 && r.Behind == 0 && r.Failure == "")
+	return !r.hasGapIn(first, last) && (last <= r.Through || len(r.Gaps) == 0 && r.Behind == 0 && r.Failure == "")
+}
+
+func (r report) hasGapIn(first, last uint64) bool {
+	return slices.ContainsFunc(r.Gaps, func(gap archive.Range) bool { return gap.From <= last && gap.To >= first })
 }
 
 // audit takes the nodes away, and may kill the proxy. It then reads by every route whatever the proxy has promised before or promises
@@ -231,7 +234,7 @@ func (s *storm) audit(kills bool) (served int) {
 		return (!s.isCopied || r.Unchecked == 0) && (!s.isRolledBack || r.Unchecked == 0 && r.Behind == 0) && (len(r.Gaps) == 0 || len(s.allBranches()) == 1)
 	}
 	posts = slices.DeleteFunc(posts, func(p *post) bool {
-		if p.savedIn == l.store && !s.isCopied && len(s.allBranches()) == 1 {
+		if p.savedIn == l.store && !s.isCopied && len(s.allBranches()) == 1 && !after[p.namespace].hasGapIn(p.first, p.last.Height) {
 			return false
 		}
 		return !slices.ContainsFunc([]report{before[p.namespace], after[p.namespace]}, func(r report) bool {

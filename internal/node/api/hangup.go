@@ -9,6 +9,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 // A connection whose client has stopped sending is checked for a reset after firstHangupPoll. The pause
@@ -38,7 +40,7 @@ func watchHangup(r *http.Request) (w *hangupWatch, stop func()) {
 	if w.answering = !r.ProtoAtLeast(1, 1); !w.answering { // HTTP/1.0 has no interim responses.
 		w.mayProbe <- struct{}{}
 	}
-	began, fences := time.Now(), w.answering && strings.HasSuffix(r.URL.Path, "/epochs")
+	began, fences := monotonic.Now(), w.answering && strings.HasSuffix(r.URL.Path, "/epochs")
 	unwatch := context.AfterFunc(r.Context(), func() {
 		if fences && time.Since(began) > halfClosesWithin || w.clientHasGone() {
 			w.conn.cancel()
