@@ -1199,3 +1199,4 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [13308](later-pieces-held-up-the-due-record-in-a-tokens-share.md) | Later pieces held up the due record in a token's share | fixed |
 | [13309](behind-nginx-an-abandoned-opening-fenced.md) | Behind a default nginx, an abandoned opening fenced | fixed |
 | [13310](a-gateways-limit-cost-the-archive-its-large-frames.md) | A gateway's limit cost the archive its large frames | fixed |
+| [13207](a-flood-that-is-dealt-ahead-leaves-a-share-eight-posts.md) | A flood that is dealt ahead leaves a share eight posts a block | fixed |

@@ -70,22 +70,13 @@ func TestProposersThatLeaveOutARollupMakeNoOtherPassItOver(t *testing.T) {
 			s.registered = []chain.Registration{{Name: modestNamespace, Writers: []chain.PublicKey{modestWriter.Public()}, Share: 4 * chain.BlobPerSecond}}
 			s.liars[0], s.liars[3] = []string{}, []string{}
 			stage(t, s, func(w *world) {
-				c := w.clients
-				c.quiet = true
+				w.clients.quiet = true
 				for _, l := range w.plot.liars {
 					l.hears = withoutOffersOf(modestNamespace)
 				}
 				w.run(5 * time.Second)
 				until := w.now + length
-				var flood func(entry *node)
-				flood = func(entry *node) {
-					if w.now < until {
-						c.sendTo(entry, &post{namespace: "large", blobs: c.randomBlobs(4, chain.MaxBlobSize), pieces: true, then: func(*process, chain.Receipt) { flood(entry) }})
-					}
-				}
-				for i := range 96 {
-					flood(w.nodes[[]int{7, 7, 1, 8, 6}[i%5]])
-				}
+				w.floodWithPieces(length, 96, w.nodes[7], w.nodes[7], w.nodes[1], w.nodes[8], w.nodes[6])
 				w.run(5 * time.Second)
 				r := newRollup(newCrowd(w, until-w.now), modestWriter, modestNamespace)
 				r.size = chain.MaxBlobSize
@@ -108,5 +99,44 @@ func withoutOffersOf(ns chain.Namespace) func(wire.Message) wire.Message {
 		rest := *offer
 		rest.Posts = slices.DeleteFunc(slices.Clone(offer.Posts), func(p wire.Offered) bool { return p.Signed.Refs[0].Namespace == ns })
 		return &rest
+	}
+}
+
+// Heights take about a second, so the flood's pieces are dealt ahead and use up each turn. See bug 13207.
+func TestAFloodThatIsDealtAheadLeavesRoomForSmallPosts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	const length = 20 * time.Second
+	s := onAWideChain(1, 4, 1)
+	s.maxBlobs, s.blockBytes, s.latency, s.bandwidth, s.retention, s.sharesDisks = 4096, 4<<20, 20*time.Millisecond, 125_000_000, 10*time.Minute, true
+	s.registered = []chain.Registration{{Name: modestNamespace, Writers: []chain.PublicKey{modestWriter.Public()}, Share: 4 * chain.BlobPerSecond}}
+	stage(t, s, func(w *world) {
+		w.clients.quiet = true
+		for _, n := range w.validators() {
+			n.syncTime = 100 * time.Millisecond
+		}
+		w.run(5 * time.Second)
+		w.floodWithPieces(length, 64, w.nodes...)
+		w.run(5 * time.Second)
+		r, began := newRollup(newCrowd(w, length-5*time.Second), modestWriter, modestNamespace), w.now
+		r.postSteadily(time.Second/40, func(post int) *node { return w.nodes[post%len(w.nodes)] })
+		w.run(length)
+		r.promised(began).check(t)
+	})
+}
+
+// floodWithPieces has so many clients post pieces in the commons for some time, each as soon as its last are saved.
+func (w *world) floodWithPieces(length time.Duration, clients int, entries ...*node) {
+	until := w.now + length
+	var flood func(entry *node)
+	flood = func(entry *node) {
+		if w.now < until {
+			w.clients.sendTo(entry, &post{namespace: "large", blobs: w.clients.randomBlobs(4, chain.MaxBlobSize), pieces: true, then: func(*process, chain.Receipt) { flood(entry) }})
+		}
+	}
+	for i := range clients {
+		flood(entries[i%len(entries)])
 	}
 }

@@ -47,7 +47,7 @@ func IsCarried(charter *chain.Charter, refs []chain.BlobRef) bool {
 }
 
 // IsLight reports whether a post is small and within a share, on a chain whose turns leave half of a block empty.
-// Such posts have a [Reserve] of their own beyond the turn, so they never wait behind a backlog of large ones.
+// Such posts have a [Lane] of their own beyond the turn, so they never wait behind a backlog of large ones.
 func IsLight(charter *chain.Charter, p *Post) bool {
 	return !p.Spare && SealsAtOnce(charter) && IsCarried(charter, p.Refs)
 }
@@ -73,6 +73,14 @@ func TurnBytes(charter *chain.Charter) int {
 func Reserve(charter *chain.Charter) int {
 	if reserve := TurnBytes(charter) / 8; reserve >= smallBlock {
 		return reserve
+	}
+	return 0
+}
+
+// Lane returns how many bytes a block takes beyond its turn, in posts that are [IsLight]. A turn can be dealt ahead, and so be used up, before those have come or are checked.
+func Lane(charter *chain.Charter) int {
+	if turn := TurnBytes(charter); turn < charter.MaxBlockBytes() {
+		return turn / 8
 	}
 	return 0
 }

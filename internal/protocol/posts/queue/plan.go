@@ -68,7 +68,7 @@ const (
 
 // roomFor returns how much weight the block may still take, if it is to take the foremost of some posts.
 func (t Turn) roomFor(charter *chain.Charter, arranged []*order.Post) (room int) {
-	left, lane := charter.MaxBlockBytes()-t.Spent, order.Reserve(charter)-t.Light
+	left, lane := charter.MaxBlockBytes()-t.Spent, order.Lane(charter)-t.Light
 	for _, post := range arranged {
 		if size := chain.SizeOf(post.Refs); lane > 0 && order.IsLight(charter, post) {
 			room, lane = room+post.Weight, lane-size
@@ -216,7 +216,7 @@ func (p *planner) arrange(posts []*order.Post, t Turn, counts func(*order.Post) 
 	}
 	shares := p.world.Shares()
 	shares.AdvanceBatch(arranged, t.Height)
-	return inLogOrder(p.byWay(p.askedFirst(arranged), order.Reserve(p.charter)-t.Light))
+	return inLogOrder(p.byWay(p.askedFirst(arranged), order.Lane(p.charter)-t.Light))
 }
 
 // askedFirst lets the given posts that are here or on their way keep their places, except that one within a registered share displaces any other.
