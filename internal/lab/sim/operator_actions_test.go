@@ -148,18 +148,23 @@ func (c *custodian) mountLate(n *node, old *vfs.MemFS) {
 		c.stop(n, c.downtime())
 	}
 	move(n.disk, at, awayDir)
-	check(durable.MkdirAll(n.disk, at))
-	if old != nil && exists(old, at) {
-		clone(old, at, n.disk, at)
-		h := c.copies[n.id]
-		h.unread, h.hadOldCopy = slices.Clone(h.flipped), true
-	}
-	c.gone(n)
-	c.after(c.between(time.Second, 20*time.Second), func() {
+	// The mount point is empty for two seconds around each disk, since these files have no inodes by which a node could tell a quicker swap.
+	mount := func(fill func()) {
 		remove(n.disk, at)
-		move(n.disk, awayDir, at)
+		fill()
+		h := c.copies[n.id]
+		h.unread = slices.Clone(h.flipped)
 		c.gone(n)
-	})
+	}
+	empty := func() { mount(func() { check(durable.MkdirAll(n.disk, at)) }) }
+	empty()
+	back := c.between(time.Second, 20*time.Second)
+	if old != nil && exists(old, at) {
+		c.copies[n.id].mayBeRefused, back = true, back+4*time.Second
+		c.after(2*time.Second, func() { mount(func() { clone(old, at, n.disk, at) }) })
+		c.after(back-2*time.Second, empty)
+	}
+	c.after(back, func() { mount(func() { move(n.disk, awayDir, at) }) })
 }
 
 // settleDisks waits until the node's cold disks are back, as an operator does before other work on them.
@@ -305,6 +310,7 @@ func filesOfBlobs(n *node) (all []string) {
 func (c *custodian) loseFile(n *node) {
 	c.stop(n, c.downtime())
 	files := shuffled(c.dice, filesOfBlobs(n))
+	c.copies[n.id].mayBeRefused = true // A folder that has just been moved must have every file.
 	for _, name := range files[:min(len(files), oneOf(c.dice, 1, 3, 100))] {
 		data := readFile(n.disk, name)
 		if remove(n.disk, name); c.chance(0.5) {

@@ -82,12 +82,12 @@ type holding struct {
 	// flipped are the blocks in which a bit has ever been, and unread those that the node has yet to be shown.
 	flipped, unread []uint64
 	// A cold disk has gone from under this process, whose chore has had so many turns.
-	unprobed   *process
-	turns      int
-	snapshot   *vfs.MemFS // of its disks, from an earlier day
-	hadOldCopy bool       // of a cold disk mounted
-	rows       int        // replies with some rows of a large block that it has been sent
-	bases      int        // since it got its store
+	unprobed     *process
+	turns        int
+	snapshot     *vfs.MemFS // of its disks, from an earlier day
+	mayBeRefused bool       // A cold folder of its may be an old or a partial copy.
+	rows         int        // replies with some rows of a large block that it has been sent
+	bases        int        // since it got its store
 }
 
 func newCustodian(w *world, d dice) *custodian {
@@ -261,11 +261,11 @@ func (c *custodian) showDamage() bool {
 	return true
 }
 
-// giveUpFolders follows the status, which names a folder that has been replaced since, or of which only an old copy is left.
+// giveUpFolders follows the status, which names a folder that has been replaced since, or of which only an old or partial copy is left.
 func (c *custodian) giveUpFolders() bool {
 	for _, n := range slices.DeleteFunc(c.running(), c.hasDiskAway) {
 		for _, f := range must(store.ColdFolders(n.disk, storeDir)) {
-			if !f.Lost && (!hasFolder(n.disk, f.ID) || c.copies[n.id].hadOldCopy && store.ProbeCold(n.disk, storeDir, f) != nil) {
+			if !f.Lost && (!hasFolder(n.disk, f.ID) || c.copies[n.id].mayBeRefused && store.ProbeCold(n.disk, storeDir, f) != nil) {
 				check(store.DeclareLost(n.disk, storeDir, f.ID, true))
 				n.process.store.HeedColdLosses()
 			}

@@ -133,6 +133,7 @@ func (d *disk) vet(a *area, k Keeper) error {
 			return err
 		}
 	}
+	d.heedSwap(a)
 	if s != nil && s.owner == f.self {
 		f.mu.Lock()
 		a.claimed = true
@@ -199,8 +200,9 @@ func (d *disk) renew(a *area) error {
 	if err := d.do(func(fs vfs.FS) error { return writeStamp(fs, d.dir(a), next) }); err != nil {
 		return err
 	}
+	identity := d.stampIdentity(a)
 	f.mu.Lock()
-	a.claimed, a.renewed = true, true
+	a.claimed, a.renewed, a.identity = true, true, identity
 	f.mu.Unlock()
 	d.noteMeasured(a)
 	return f.setSerial(a, now.serial+1)

@@ -93,6 +93,7 @@ type standing struct {
 
 	former time.Duration // for its next stamp
 
+	identity string   // of its stamp, when that was last read or written; see [disk.stampIdentity]
 	measured bool     // Its files' lengths have been checked since it last turned up.
 	listed   bool     // in this run
 	aside    []string // the names in its unclaimed/

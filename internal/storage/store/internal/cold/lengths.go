@@ -62,6 +62,17 @@ func (d *disk) stampIdentity(a *area) string {
 	return identityOf(info)
 }
 
+// heedSwap has a folder listed and measured again if a copy with the same stamp has taken its place between two turns. It needs d.changing.
+func (d *disk) heedSwap(a *area) {
+	identity := d.stampIdentity(a)
+	d.all.mu.Lock()
+	defer d.all.mu.Unlock()
+	if identity != "" && identity != a.identity {
+		a.identity, a.measured = identity, false
+		d.doubted.Store(true)
+	}
+}
+
 // wasMeasured reports whether a folder is the very one that an earlier run has measured. A restart then leaves its lengths to the scrub.
 func (d *disk) wasMeasured(a *area) bool {
 	f := d.all
