@@ -85,19 +85,38 @@ func (s *Store) positionsHash(height uint64) (chain.Hash, error) {
 	return b.Positions, nil
 }
 
-// positionsAt goes down to the nearest height whose positions are at hand, and replays the blocks that have changed them since.
+// positionsAt searches no further than for a file if the positions are known to be lacking.
 func (s *Store) positionsAt(height uint64) (chain.Positions, error) {
 	k := &s.positions
-	k.mu.Lock()
-	lacked := k.lacked
-	k.mu.Unlock()
-	hash, err := s.positionsHash(height)
+	lacked, depth := k.areLacking(), uint64(searchedHeights)
+	if lacked {
+		depth = 0
+	}
+	p, found, err := s.replayPositions(height, depth)
 	if err != nil {
 		return chain.Positions{}, err
 	}
-	p, found := s.positionsNamed(hash)
+	isTip := height == s.Bounds().Tip.Height
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !found {
+		k.lacked = k.lacked || isTip && !lacked
+		return chain.Positions{}, errors.Join(fmt.Errorf("block %d: %w", height, ErrNoPositions), s.fuse.Err())
+	}
+	k.lacked = k.lacked && !isTip
+	return p, nil
+}
+
+// replayPositions goes down, by some heights at most, to the nearest whose positions are at hand, and replays the blocks that have changed them since.
+// It remembers the result.
+func (s *Store) replayPositions(height, depth uint64) (p chain.Positions, found bool, _ error) {
+	hash, err := s.positionsHash(height)
+	if err != nil {
+		return p, false, err
+	}
+	p, found = s.positionsNamed(hash)
 	var changes []uint64
-	for at := height; !found && !lacked && err == nil && height-at < searchedHeights; at-- {
+	for at := height; !found && err == nil && height-at < depth; at-- {
 		above := hash
 		if hash, err = s.positionsHash(at - 1); err == nil && hash != above {
 			changes = append(changes, at)
@@ -111,16 +130,37 @@ func (s *Store) positionsAt(height uint64) (chain.Positions, error) {
 		}
 		found = err == nil && p.Hash() == h.Positions
 	}
-	isTip := height == s.Bounds().Tip.Height
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if !found {
-		k.lacked = k.lacked || isTip && !lacked
-		return chain.Positions{}, errors.Join(fmt.Errorf("block %d: %w", height, ErrNoPositions), s.fuse.Err())
+	if k := &s.positions; found {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.remember(p)
 	}
-	k.lacked = k.lacked && !isTip
-	k.remember(p)
-	return p, nil
+	return p, found, nil
+}
+
+// recoverPositions searches all the blocks that are held, since every peer may have lost its files too. It gives up once a peer's have come.
+func (s *Store) recoverPositions() error {
+	var p chain.Positions
+	replay := func(height uint64) bool {
+		found, _ := read(s, func() (found bool, err error) {
+			p, found, err = s.replayPositions(height, searchedHeights)
+			return found, err
+		})
+		return found
+	}
+	at := s.Bounds().Tip.Height
+	for found := false; !found; found = replay(at) {
+		if at < s.Bounds().Kept || !s.positions.areLacking() {
+			return nil
+		}
+		at -= min(at, searchedHeights)
+	}
+	for at < s.Bounds().Tip.Height {
+		if at = min(at+searchedHeights, s.Bounds().Tip.Height); !replay(at) {
+			return nil
+		}
+	}
+	return s.KeepPositions(p)
 }
 
 func (k *knownPositions) areLacking() bool {

@@ -175,3 +175,25 @@ func TestDamagedPositionsAreReportedAndNeverBelieved(t *testing.T) {
 	fails(t, err, ErrNoPositions)
 	ok(t, errors.Join(s.KeepPositions(c.positions[70]), s.Close(), verify()))
 }
+
+func TestASurveyWorksOutPositionsThatWereLastChangedLongAgo(t *testing.T) {
+	c, fs := newLogHistory(9, func(p *chain.Params) { p.Retention.Duration = 24 * time.Hour }), vfs.NewMem()
+	c.extend(20, 3)
+	c.extend(searchedHeights, 0)
+	c.extend(20, 3)
+	c.extend(searchedHeights, 0)
+	s := c.open(t, fs, Options{})
+	ok(t, errors.Join(s.Commit(c.blocks[1:]...), s.Close(), fs.RemoveAll(fs.PathJoin(testDir, positionsDir))))
+	s = c.open(t, fs, Options{})
+	fails(t, errorOf(s.Positions(s.Bounds().Tip.Height)), ErrNoPositions)
+	for from := uint64(1); from > 0; {
+		var err error
+		_, from, err = s.Survey(from)
+		ok(t, err)
+	}
+	if !s.Wholeness().IsWhole() {
+		t.Error(s.Wholeness().Reason())
+	}
+	ok(t, s.Close())
+	c.knowsTheLog(t, c.open(t, fs, Options{}))
+}

@@ -44,7 +44,11 @@ func (s *Store) Survey(from uint64) (damaged []Span, next uint64, err error) {
 		}
 	}
 	if next == 0 {
-		_, _ = s.Positions(st.Tip.Height) // It notes whether they are known.
+		if _, err := s.Positions(st.Tip.Height); errors.Is(err, ErrNoPositions) && !s.readOnly {
+			if err := s.recoverPositions(); err != nil {
+				return nil, next, err
+			}
+		}
 	}
 	if due := s.unsurveyed.Load(); max(due, st.Kept) >= from && due > 0 && (next == 0 || next > due) {
 		s.unsurveyed.CompareAndSwap(due, next)
