@@ -247,7 +247,7 @@ Two models that wrote none of the fixes checked `74967f57`, the last commit that
 | 9103 | eager, expiry | Whole | 14,408 | 1,365 | **B5 broken.** C3 falls short, by bug 161 |
 | 9106 | steady, expiry, large | 13, from `blackout` to `recount` | 19,800 | 341 | Held. C3 falls short |
 
-On seed 9103, `moves` restarted all nodes. Five keepers then took 61 to 66 s to end their search for blocks that none of them had. The sixth still said 503 in place of 410 after 89 s, and gave 410 for other such blocks at 96 s. The box allows a minute. **That is not traced, and has no test.**
+On seed 9103, `moves` restarted all nodes. Five keepers then took 61 to 66 s to end their search for blocks that none of them had. The sixth still said 503 in place of 410 after 89 s, and gave 410 for other such blocks at 96 s. The box allows a minute. That is probably [bug 13262](bugs/a-retired-contact-made-a-keepers-search-last.md).
 
 An independent record of 195,900 requests amid 315 faults exercised 231 of the 506 promises that the reviews had listed, many only in part. It called two broken, W6 and HT38, for six refusals by nodes that were syncing. Three were at a validator just back from 97 s away. The others were at followers that fell two or three heights behind for about 0.2 s, amid a flood on busy cores.
 

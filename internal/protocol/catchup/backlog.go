@@ -224,6 +224,9 @@ func (b *backlog) refused(r *request, reply Checked) {
 	w, run := &r.peer.sweep, span{r.first, r.first}
 	if r.window > 0 && (reply.search > 0 || !w.asked.has(b.gaps.from(1))) && reply.search != w.search {
 		w.search, w.repeats = reply.search, 0 // Word that goes round a ring must die out soon.
+		if c := b.syncer.fastForward.scout.find(r.peer.key); c != nil {
+			c.isSearching = w.search > 0
+		}
 	}
 	edge := min(max(reply.first, reply.edge), endless)
 	switch {

@@ -39,6 +39,8 @@ type contact struct {
 	passed  bool      // It is past that block, and should have kept it.
 	pruned  bool      // It has given that block up, so it is not about to fetch it.
 	leftAt  time.Time // when a follower's or twin's session ended after it had said that, if one has
+
+	isSearching bool // for older blocks, by its last word. This node's own search waits for that to end.
 }
 
 // lacksNext reports whether a contact has said that it lacks the block after a tip. The word of a follower or twin
@@ -88,7 +90,7 @@ func (s *Scout) gave(key chain.PublicKey, now time.Time) {
 // restart has the next tour begin at once.
 func (s *Scout) restart() { s.began, s.rest = time.Time{}, limit.Backoff{} }
 
-// step chooses the probes. A contact that has sent blocks is kept for as long as it does.
+// step chooses the probes. A contact that has sent blocks is kept for as long as it does, and so is one that is searching itself.
 func (s *Scout) step(clock *alarm, seeking bool) {
 	needsTwins := seeking || s.NeedsTwins != nil && s.NeedsTwins()
 	if !seeking {
@@ -101,7 +103,7 @@ func (s *Scout) step(clock *alarm, seeking bool) {
 		due = s.tour(clock)
 	}
 	for _, c := range s.contacts {
-		if !clock.due(c.gaveAt.Add(timing.Probe)) || needsTwins && c.always || slices.Contains(due, c) {
+		if !clock.due(c.gaveAt.Add(timing.Probe)) || needsTwins && c.always || seeking && c.isSearching || slices.Contains(due, c) {
 			s.probes = append(s.probes, c.Key)
 			clock.wakeAt(clock.now.Add(timing.Probe)) // This very Step may bring the last block that is sought.
 		}

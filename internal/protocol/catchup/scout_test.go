@@ -929,3 +929,30 @@ func TestAnOldSearchIsStaleUntilEveryContactHasAnsweredAgain(t *testing.T) {
 		t.Errorf("it has not asked its twin: %+v", older)
 	}
 }
+
+// A contact that never answers makes the tours rare, and a validator that keeps blobs too would say only on the next that its own search has ended.
+func TestAKeeperStaysWithAValidatorForAsLongAsThatIsSearching(t *testing.T) {
+	hops := uint32(1)
+	v := &server{name: "v", search: func(uint64) uint32 { return hops }}
+	w, c := keeping(t), &contact{Contact: wire.Contact{Key: v.key(), Name: v.name}}
+	scout := w.list()
+	scout.contacts = []*contact{c, {Contact: wire.Contact{Key: (&server{name: "gone"}).key()}, retired: true}}
+	scout.validators = scout.contacts
+	isConnected := false
+	run := func(d time.Duration) {
+		for ; d > 0; d -= time.Second {
+			if isProbed := slices.Contains(scout.Probes(), v.key()); isProbed && !isConnected {
+				w.connect(v)
+			} else if !isProbed && isConnected {
+				w.RemovePeer(v.key())
+			}
+			isConnected = slices.Contains(scout.Probes(), v.key())
+			w.run(time.Second)
+		}
+	}
+	run(62 * time.Second)
+	w.wantSearch(oldEdge-1, "contact v is still looking")
+	hops = 0
+	run(15 * time.Second)
+	w.wantSearch(oldEdge-1, "")
+}
