@@ -1,7 +1,7 @@
 # A skipped block that repeats a held one can count as damaged after a rebuild
 
 - **Bug:** 7185
-- **State:** open
+- **State:** fixed
 - **Found by:** a model that read the documents and the journal
 - **Tests:** `TestASkippedRepeatStaysSkippedThoughTwoEntriesAreLost`
 
@@ -15,4 +15,6 @@ That cured the marked test. But an earlier rebuild may have guessed those ends, 
 `TestASecondRebuildKeepsARepeatWhoseRecordSeemsTooEarly` then saw a block that was held count as skipped. To give up a block is worse than a 503, so it was taken back, and that test stays.
 The rule would also not have helped where the older block is the last before the jump.
 
-**Left to try.** Mark guessed layouts, or name the height in each record. Either changes the store's format, and cannot help with what is stored already.
+**Fix.** A keeper now [notes the run of each jump](an-adoption-damages-an-empty-block-that-was-never-held.md) beside the segments, so that fact has a second copy. A rebuild takes no record in the segments for a block of such a run.
+
+**Limit.** The jumps of earlier releases left no note, and a run ends below the first of its blocks that is fetched.

@@ -183,7 +183,7 @@ func TestAnAdoptionDamagesNoEmptyBlockThatWasNeverHeld(t *testing.T) {
 }
 
 func TestASkippedRepeatStaysSkippedThoughTwoEntriesAreLost(t *testing.T) {
-	bug, c, fs := known.Open(t, 7185, "damaged on disk"), newHistory(1), vfs.NewMem()
+	c, fs := newHistory(1), vfs.NewMem()
 	for height := 1; height <= 103; height++ {
 		if height == 5 {
 			c.add(0, c.blocks[2].Blobs()...)
@@ -199,6 +199,6 @@ func TestASkippedRepeatStaysSkippedThoughTwoEntriesAreLost(t *testing.T) {
 	spoilEntries(t, c, fs, 2, 100)
 	s, _ = c.rebuilt(t, fs, archive)
 	if _, err := s.Proof(5); !errors.Is(err, ErrSkipped) {
-		bug.Errorf("a block that it never held gets: %v", err)
+		t.Errorf("a block that it never held gets: %v", err)
 	}
 }

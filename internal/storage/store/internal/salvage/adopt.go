@@ -282,7 +282,7 @@ func (a *Adoption) adoptEmpty() (held []uint64, err error) {
 		for height := blocks.Low; height <= min(blocks.High, s.Ledger.Bounds().Older.High); height++ {
 			if own, err := s.Ledger.Lacking(height); err != nil {
 				return err
-			} else if own == nil || len(own.Rows) > 0 || slices.ContainsFunc(a.expired.Skipped, func(run indexdb.Span) bool { return run.Has(height) }) {
+			} else if own == nil || len(own.Rows) > 0 || a.expired.hasSkipped(height) {
 				continue
 			}
 			l, err := s.Ledger.FirstLayout(height) // A shelf is pruned by its heights, so the floor is that of the later blocks.

@@ -28,6 +28,10 @@ type expiredNote struct {
 	Skipped []indexdb.Span // in later jumps, and never held
 }
 
+func (n expiredNote) hasSkipped(height uint64) bool {
+	return slices.ContainsFunc(n.Skipped, func(run indexdb.Span) bool { return run.Has(height) })
+}
+
 type firstJump struct {
 	Height  uint64
 	Hash    chain.Hash

@@ -181,7 +181,7 @@ func (l *locator) fill(next indexdb.State) error {
 			return err
 		}
 		disowned := e != nil && e.IsSkipped() && e.Header.Hash() == h.Hash()
-		places, held, err := l.place(h, disowned || found.Skipped > 0)
+		places, held, err := l.place(h, disowned || found.Skipped > 0 || s.expired.hasSkipped(h.Height))
 		if err != nil {
 			if err := s.leaveForLater(err, st.Goal, h.Height); err != nil {
 				return err
