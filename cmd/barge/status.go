@@ -26,7 +26,8 @@ func statusCommand() *cobra.Command {
 		GroupID: groupClient,
 		Short:   "Show what nodes say about themselves",
 		Long: `Status asks each node once. It exits with 0 if all are live and can read their cold folders, and otherwise with 5.
-With --wait it asks until all are live and each validator votes, or until --timeout.`,
+With --wait it asks until all are live and each validator votes, or until --timeout.
+With --timeout 0 it also waits while a node that keeps old blobs may yet get some from a contact.`,
 		Example: `  barge status
   barge status --node f000
   barge status --home alice --wait
@@ -38,7 +39,7 @@ With --wait it asks until all are live and each validator votes, or until --time
 				return err
 			}
 			statuses, failures := askEach(cmd.Context(), &flags, client.Node.Status)
-			for end := time.Now().Add(flags.timeout); waits && !areReady(statuses) && cmd.Context().Err() == nil && (flags.timeout == 0 || time.Now().Before(end)); {
+			for end := time.Now().Add(flags.timeout); waits && !areReady(statuses, flags.timeout == 0) && cmd.Context().Err() == nil && (flags.timeout == 0 || time.Now().Before(end)); {
 				time.Sleep(askAgainAfter)
 				statuses, failures = askEach(cmd.Context(), &flags, client.Node.Status)
 			}
@@ -56,6 +57,8 @@ With --wait it asks until all are live and each validator votes, or until --time
 					failures[i] = fmt.Errorf("%s is %s", s.Name, s.State)
 				} else if waits && !isReady(s) {
 					failures[i] = fmt.Errorf("%s does not vote", s.Name)
+				} else if waits && !areReady(statuses[i:i+1], flags.timeout == 0) {
+					failures[i] = fmt.Errorf("%s may yet get older blocks", s.Name)
 				}
 			}
 			if err := errors.Join(failures...); err != nil {
@@ -76,8 +79,9 @@ func isReady(s client.Status) bool {
 	return s.State == client.Live && (s.Voting || s.Role != "validator")
 }
 
-func areReady(statuses []client.Status) bool {
-	return !slices.ContainsFunc(statuses, func(s client.Status) bool { return !isReady(s) })
+// areReady waits for a keeper's search only if it may wait for ever, as between two new disks. Any contact that is down keeps that open, and must not stop a rollout.
+func areReady(statuses []client.Status, awaitsSearch bool) bool {
+	return !slices.ContainsFunc(statuses, func(s client.Status) bool { return !isReady(s) || awaitsSearch && s.Older != nil && s.Older.Search != "" })
 }
 
 const checkTheNode = "check that the node runs, and that --node ($BARGE_NODE) is its api.listen"
